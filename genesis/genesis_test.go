@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 func encodeTestFile(t testing.TB) string {

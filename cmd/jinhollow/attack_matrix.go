@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/jinhollow/jinhollow/internal/localnet/matrix"
+	"github.com/jinhollow/jinhollow/internal/testing/matrix"
 )
 
 func init() {

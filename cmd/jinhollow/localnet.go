@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/jinhollow/jinhollow/internal/localnet"
-	"github.com/jinhollow/jinhollow/internal/localnet/scenario"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
 func init() {

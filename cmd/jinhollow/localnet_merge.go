@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/jinhollow/jinhollow/internal/localnet"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet"
 )
 
 func init() {

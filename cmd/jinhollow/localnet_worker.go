@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"github.com/jinhollow/jinhollow/internal/localnet/worker"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/worker"
 )
 
 const workerCommandName = "localnet-worker"

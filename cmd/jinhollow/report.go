@@ -7,7 +7,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/jinhollow/jinhollow/internal/localnet/history"
+	"github.com/jinhollow/jinhollow/internal/testing/history"
 )
 
 type reportFlags struct {

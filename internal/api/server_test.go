@@ -18,7 +18,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/store"
-	"github.com/jinhollow/jinhollow/internal/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 const (

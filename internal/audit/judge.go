@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 )
 
 // An update is never called a copy or a replay unless its angle to the source is below these shares

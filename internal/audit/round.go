@@ -12,7 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/model"
-	"github.com/jinhollow/jinhollow/internal/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 	"github.com/jinhollow/jinhollow/signing"
 )
 

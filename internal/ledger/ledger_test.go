@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/internal/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
 

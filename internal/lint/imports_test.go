@@ -20,20 +20,16 @@ const (
 // subpackages, may import only its own layer and later ones.
 var layers = [][]string{
 	{"cmd"},
-	{"internal/localnet", "internal/simulation"},
+	{"internal/testing", "internal/lint"},
 	{"internal/api", "internal/trainer"},
 	{"internal/node"},
-	{"internal/gossip", "internal/payload"},
-	{"internal/transport", "internal/consensus", "internal/audit"},
-	{"internal/store", "internal/voting", "internal/dag", "internal/model"},
-	{"internal/stripe", "internal/ledger", "internal/lattice", "internal/codec", "internal/testnetwork", "internal/lint"},
-	{"certificate", "genesis", "signing", "internal/merkle", "internal/parallel", "internal/wire"},
+	{"internal/payload", "internal/blob", "internal/chunkstore", "internal/chain", "internal/modelstore"},
+	{"internal/transport", "internal/audit"},
+	{"internal/store", "internal/model"},
+	{"internal/protocol"},
+	{"internal/update", "internal/ledger", "internal/codec"},
+	{"certificate", "genesis", "signing", "internal/merkle", "internal/parallel", "internal/wire", "internal/input"},
 }
-
-// deterministicPackages run unchanged in the simulator, so they must not reach the operating system.
-var deterministicPackages = []string{"internal/gossip", "internal/consensus", "internal/voting", "internal/dag", "internal/stripe"}
-
-var nondeterministicImports = []string{"os", "net", "syscall", "crypto/rand", "math/rand"}
 
 func findLayer(path string) int {
 	return slices.IndexFunc(layers, func(layer []string) bool {
@@ -56,9 +52,6 @@ func TestImportsPointDown(t *testing.T) {
 		for _, imported := range source.Imports {
 			if local, isLocal := strings.CutPrefix(imported, modulePath); isLocal && findLayer(local) < findLayer(path) {
 				t.Errorf("package %s imports %s from a higher layer", path, local)
-			}
-			if slices.Contains(deterministicPackages, path) && slices.Contains(nondeterministicImports, imported) {
-				t.Errorf("deterministic package %s imports %s", path, imported)
 			}
 		}
 		return nil

@@ -13,7 +13,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/merkle"
-	"github.com/jinhollow/jinhollow/internal/model/reference"
+	"github.com/jinhollow/jinhollow/internal/testing/reference"
 )
 
 var defaultStep = Step{Rate: 0.7, Momentum: 0.9, MemberCount: 4}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/merkle"
 	"github.com/jinhollow/jinhollow/internal/model"
-	"github.com/jinhollow/jinhollow/internal/node/modelstore"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/model"
-	"github.com/jinhollow/jinhollow/internal/node/modelstore"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node/nodepb"
 	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/store"

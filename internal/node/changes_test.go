@@ -9,7 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/store"
-	"github.com/jinhollow/jinhollow/internal/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 // applyAmendment has approvers propose and approve amendment, and waits until it is in force.

@@ -8,9 +8,9 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
-	"github.com/jinhollow/jinhollow/internal/gossip"
 	"github.com/jinhollow/jinhollow/internal/payload"
-	"github.com/jinhollow/jinhollow/internal/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 	"github.com/jinhollow/jinhollow/signing"
 )
 

@@ -2,7 +2,7 @@ package node
 
 import (
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/internal/node/chain"
+	"github.com/jinhollow/jinhollow/internal/chain"
 )
 
 // followChain processes the certificates that were added since the last call.

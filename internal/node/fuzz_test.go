@@ -11,7 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
 	"github.com/jinhollow/jinhollow/internal/node/nodepb"
 	"github.com/jinhollow/jinhollow/internal/store"
-	"github.com/jinhollow/jinhollow/internal/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
 

@@ -2,10 +2,10 @@ package node
 
 import (
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/consensus"
-	"github.com/jinhollow/jinhollow/internal/gossip"
 	"github.com/jinhollow/jinhollow/internal/node/nodepb"
 	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/signing"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/chain"
 	"github.com/jinhollow/jinhollow/internal/model"
-	"github.com/jinhollow/jinhollow/internal/node/chain"
-	"github.com/jinhollow/jinhollow/internal/node/modelstore"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/signing"

@@ -6,7 +6,7 @@ import (
 	"io"
 
 	"github.com/jinhollow/jinhollow/internal/model"
-	"github.com/jinhollow/jinhollow/internal/node/modelstore"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
 )
 
 // PinModel durably stores the checkpoint of round and exempts it from retention.

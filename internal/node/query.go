@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/node/chain"
+	"github.com/jinhollow/jinhollow/internal/chain"
 	"github.com/jinhollow/jinhollow/internal/node/nodepb"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )

@@ -6,7 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/node/chain"
+	"github.com/jinhollow/jinhollow/internal/chain"
 )
 
 // WaitForDecision blocks until GetRound(round) succeeds.

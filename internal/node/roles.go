@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/gossip"
 	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )
 

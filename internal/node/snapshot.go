@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/node/chain"
+	"github.com/jinhollow/jinhollow/internal/chain"
 	"github.com/jinhollow/jinhollow/internal/node/nodepb"
 )
 

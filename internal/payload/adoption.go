@@ -1,6 +1,6 @@
 package payload
 
-import "github.com/jinhollow/jinhollow/internal/stripe"
+import "github.com/jinhollow/jinhollow/internal/protocol/stripe"
 
 // Adoption is takeover for all updates at once. It replaces holders that miss most updates, because they
 // failed, are slow or censor many labs. It starts early even on a busy link, which leaves the grace

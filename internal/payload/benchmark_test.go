@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/internal/localnet/link"
+	"github.com/jinhollow/jinhollow/internal/testing/link"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )
 

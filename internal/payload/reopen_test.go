@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 )
 
 func TestTakeoverResumesAfterEndorsementsAreRetracted(t *testing.T) {

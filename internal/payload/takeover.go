@@ -3,7 +3,7 @@ package payload
 import (
 	"time"
 
-	"github.com/jinhollow/jinhollow/internal/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 )
 
 // Takeover makes later holders of a stripe step in when the earlier ones give too few endorsements of

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 func TestTopologyConnectsAndCoversEveryStripe(t *testing.T) {

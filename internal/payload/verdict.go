@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/audit"
-	"github.com/jinhollow/jinhollow/internal/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 )
 
 // maxAuditWorkers bounds the goroutines that audit pieces. Each holds one piece in memory.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/store"
-	"github.com/jinhollow/jinhollow/internal/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 func TestNewestValidRecordCounts(t *testing.T) {

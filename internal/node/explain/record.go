@@ -13,9 +13,9 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
-	"github.com/jinhollow/jinhollow/internal/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 	"github.com/jinhollow/jinhollow/internal/store"
-	"github.com/jinhollow/jinhollow/internal/stripe"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )

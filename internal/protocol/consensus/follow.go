@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+)
+
+const (
+	// baseFollowCost is the number of known forkers' events that following one event
+	// may add to the own ancestry. It doubles with each second that the round is stalled.
+	baseFollowCost = 8
+	// followRetryInterval is the time between attempts to follow the events that cost more.
+	followRetryInterval = 100 * time.Millisecond
+)
+
+// following chooses what the next own event sees. Until a fork is known that is
+// the newest event of every creator. After that it omits the forkers, and prefers
+// the events that add few of their events to the ancestry (journal/fork-floods.md).
+type following struct {
+	// followed is the frontier of the next own event, and followedView its view.
+	followed     dag.Frontier
+	followedView *lattice.Builder
+	layerCounts  []int // followed witnesses per layer
+
+	ancestry *dag.Ancestry
+	// hasNewForker says that followed may include too much. It is recomputed only before it is used.
+	hasNewForker bool
+	// costly holds the creators, not known forkers, whose newest event is not followed.
+	costly        lattice.Bits
+	followRetryAt time.Duration
+}
+
+func newFollowing(graph *dag.Graph) following {
+	creatorCount := len(graph.Config.FullNodes)
+	return following{followed: make(dag.Frontier, creatorCount), followedView: graph.Space.NewBuilder(), ancestry: dag.NewAncestry(graph), costly: lattice.NewBits(creatorCount)}
+}
+
+func (r *Round) getFollowCost() int {
+	return baseFollowCost << min(r.getStallDuration()/time.Second, 20)
+}
+
+// considerEvent follows a newly admitted first-branch event, or leaves it for retryCostly.
+func (r *Round) considerEvent(event *dag.Event) {
+	switch creator := event.Creator; {
+	case creator == r.self:
+		r.followEvent(event)
+	case r.graph.IsForker(creator) || r.costly.Has(creator):
+	case r.graph.ForkerCount() == 0 || r.hasNewForker || r.ancestry.Add(event, r.getFollowCost()):
+		r.followEvent(event)
+	default:
+		r.costly.Add(creator)
+	}
+}
+
+// followEvent advances the entry of event's creator to event, which may be nil.
+func (r *Round) followEvent(event *dag.Event) {
+	if event == nil {
+		return
+	}
+	previous := r.followed[event.Creator]
+	r.followed[event.Creator] = event
+	r.followedView.Join(event.View)
+	r.countVerdicts(previous, event)
+	for layer := previous.LayerCount(); layer < event.LayerCount(); layer++ {
+		r.layerCounts = append(r.layerCounts, make([]int, max(0, layer+1-len(r.layerCounts)))...)
+		r.layerCounts[layer]++
+	}
+}
+
+func (r *Round) countWitnesses(layer int) int {
+	if layer < len(r.layerCounts) {
+		return r.layerCounts[layer]
+	}
+	return 0
+}
+
+// refreshFollowed retracts what newly known forks have made costly, and reports whether it ran.
+func (r *Round) refreshFollowed() bool {
+	if !r.hasNewForker {
+		return false
+	}
+	r.hasNewForker, r.layerCounts, r.resolution = false, nil, newResolution(r.graph)
+	clear(r.followed)
+	clear(r.costly)
+	r.followedView.Reset()
+	r.ancestry.Reset(r.getOwnTip())
+	for creator, seen := range r.graph.Frontier(r.getOwnTip()) {
+		if r.followEvent(seen); creator != r.self && !r.graph.IsForker(creator) && seen != r.graph.Tip(creator) {
+			r.costly.Add(creator)
+		}
+	}
+	r.followCostly()
+	return true
+}
+
+func (r *Round) retryCostly() {
+	if !r.costly.IsEmpty() && r.isDue(r.followRetryAt) {
+		if !r.refreshFollowed() {
+			r.followCostly()
+		}
+		r.isDue(r.followRetryAt)
+	}
+}
+
+// followCostly follows what the current cost limit allows. While more than f creators
+// remain one of them is honest, so the limit doubles without waiting.
+func (r *Round) followCostly() {
+	r.followRetryAt = r.now + followRetryInterval
+	for maxCost := r.getFollowCost(); ; maxCost *= 2 {
+		var tips []*dag.Event
+		for creator := range r.costly.All() {
+			tips = append(tips, r.graph.Tip(creator))
+		}
+		slices.SortFunc(tips, func(first, second *dag.Event) int { return cmp.Compare(first.Index, second.Index) })
+		for _, tip := range tips {
+			if r.ancestry.Add(tip, maxCost) {
+				r.followEvent(tip)
+				r.costly.Remove(tip.Creator)
+				continue
+			}
+			// The chain's older events may be cheaper.
+			for next := r.followed[tip.Creator].Height() + 1; next < tip.Sequence && r.ancestry.Add(r.graph.Event(tip.Creator, next), maxCost); next++ {
+				r.followEvent(r.graph.Event(tip.Creator, next))
+			}
+		}
+		if r.costly.Count() <= r.config.FaultBound() {
+			return
+		}
+	}
+}

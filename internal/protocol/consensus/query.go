@@ -1,0 +1,246 @@
+package consensus
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+)
+
+// Graph returns the DAG, for reading only.
+func (r *Round) Graph() *dag.Graph { return r.graph }
+
+// Heights returns the length of each creator's first branch. The Round updates the result in place.
+func (r *Round) Heights() []uint32 { return r.graph.Heights() }
+
+// HeldHeight is creator's height, including the following events that wait for admission.
+func (r *Round) HeldHeight(creator int) uint32 { return r.buffer.HeldHeight(creator) }
+
+// Event returns the event at sequence on creator's first branch, or nil.
+func (r *Round) Event(creator int, sequence uint32) *dag.Event {
+	return r.graph.Event(creator, sequence)
+}
+
+// Events returns all admitted events in a topological order. It only grows at its end.
+func (r *Round) Events() []*dag.Event { return r.graph.Events() }
+
+// Envelope returns event's wire form. The caller must not modify it.
+func (r *Round) Envelope(event *dag.Event) []byte { return r.graph.Envelope(event) }
+
+// IsForker reports whether creator is known to have forked in this round. Its events then travel only on request.
+func (r *Round) IsForker(creator int) bool { return r.graph.IsForker(creator) }
+
+// ForkProofs returns one proof for each known forker.
+func (r *Round) ForkProofs() []certificate.Evidence {
+	var proofs []certificate.Evidence
+	for creator := range r.followed {
+		if proof := r.graph.ForkProof(creator); proof != nil {
+			proofs = append(proofs, *proof)
+		}
+	}
+	return proofs
+}
+
+// Decision returns the certified Decision, or nil.
+func (r *Round) Decision() *certificate.Decision { return r.decision }
+
+// IsTimely reports whether header is its participant's first, and was known
+// before the own deadline or is seen by the deadline events of f+1 creators.
+func (r *Round) IsTimely(header certificate.Header) bool {
+	return r.isFirstHeader(header) && r.timely.Has(int(header.Participant))
+}
+
+// IsResolved reports whether participant's update has enough endorsements, evidence
+// against it, or refusals from half of all full nodes. A forker's verdicts stop
+// counting, so the result can revert to false after Ready.Forks.
+func (r *Round) IsResolved(participant genesis.Participant) bool {
+	r.refreshFollowed()
+	return r.graph.IsEligible(participant) && r.getResolved().Has(int(participant))
+}
+
+// Shortfall returns the stripes of header's payload that lack enough endorsements.
+func (r *Round) Shortfall(header certificate.Header) stripe.Set {
+	layout, slot := r.graph.Layout, int(header.Participant)
+	if !r.graph.IsEligible(header.Participant) {
+		return layout.Stripes()
+	}
+	var shortfall stripe.Set
+	if r.getResolved(); r.endorsed.Has(slot) {
+		return shortfall
+	}
+	for stripeIndex := range layout.Count() {
+		if _, isEnough := layout.FindSufficientDepth(stripeIndex, func(creator int) bool { return r.followed[creator].Endorsed(stripeIndex).Has(slot) }); !isEnough {
+			shortfall = shortfall.With(stripeIndex)
+		}
+	}
+	return shortfall
+}
+
+// EndorsedStripes returns, per creator, the stripes of participant's update that it endorses.
+func (r *Round) EndorsedStripes(participant genesis.Participant) []stripe.Set {
+	sets := make([]stripe.Set, len(r.followed))
+	if !r.graph.IsEligible(participant) {
+		return sets
+	}
+	for creator, event := range r.followed {
+		for _, endorsement := range event.Endorsements() {
+			if endorsement.Participants.Has(int(participant)) {
+				sets[creator] |= endorsement.Stripes
+			}
+		}
+	}
+	return sets
+}
+
+// CountRefusals returns the number of creators that refuse participant's update.
+func (r *Round) CountRefusals(participant genesis.Participant) int {
+	if !r.graph.IsEligible(participant) {
+		return 0
+	}
+	return r.refusalCounts[participant]
+}
+
+// Explanation is what this node's DAG says about one participant's update.
+type Explanation struct {
+	IsBanned bool
+	// Headers lists the known headers, the first one first.
+	Headers  []certificate.Header
+	IsTimely bool
+	// Endorsers and Refusers are in roster order.
+	Endorsers []Endorser
+	Refusers  []Refuser
+	Shortfall stripe.Set
+	Evidence  *certificate.Evidence
+}
+
+// Endorser is a full node and the stripes that it endorses.
+type Endorser struct {
+	Participant genesis.Participant
+	Stripes     stripe.Set
+}
+
+// Refuser is a full node and the reason that it signed.
+type Refuser struct {
+	Participant genesis.Participant
+	Reason      []byte
+}
+
+// Explain returns the Explanation of one participant.
+func (r *Round) Explain(participant genesis.Participant) Explanation {
+	explanation := r.explainEndorsements(participant, nil)
+	if r.CountRefusals(participant) > 0 {
+		r.visitRefusals(func(refused genesis.Participant, refuser Refuser) {
+			if refused == participant {
+				explanation.Refusers = append(explanation.Refusers, refuser)
+			}
+		})
+	}
+	return explanation
+}
+
+// ExplainAll yields every participant's Explanation, and decodes each refusal only once. The
+// Endorsers of one Explanation are overwritten by the next.
+func (r *Round) ExplainAll() iter.Seq2[genesis.Participant, Explanation] {
+	return func(yield func(genesis.Participant, Explanation) bool) {
+		refusers, buffer := make([][]Refuser, len(r.config.Members)), make([]Endorser, 0, len(r.followed))
+		r.visitRefusals(func(refused genesis.Participant, refuser Refuser) {
+			refusers[refused] = append(refusers[refused], refuser)
+		})
+		for participant := range genesis.Participant(len(refusers)) {
+			explanation := r.explainEndorsements(participant, buffer)
+			if explanation.Refusers = refusers[participant]; !yield(participant, explanation) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Round) explainEndorsements(participant genesis.Participant, buffer []Endorser) Explanation {
+	if !r.config.IsActive(participant) {
+		return Explanation{}
+	}
+	explanation := Explanation{
+		IsBanned: !r.graph.IsEligible(participant), Headers: slices.Clone(r.graph.Headers(participant)), IsTimely: r.timely.Has(int(participant)),
+		Shortfall: r.Shortfall(certificate.Header{Participant: participant}), Evidence: r.graph.Evidence(participant), Endorsers: buffer,
+	}
+	for creator, stripes := range r.EndorsedStripes(participant) {
+		if stripes != 0 {
+			explanation.Endorsers = append(explanation.Endorsers, Endorser{r.config.FullNodes[creator], stripes})
+		}
+	}
+	return explanation
+}
+
+func (r *Round) visitRefusals(visit func(refused genesis.Participant, refuser Refuser)) {
+	for creator, event := range r.followed {
+		for ; event.Refused() != nil; event = event.SelfParent {
+			if slices.Equal(event.Refused(), event.SelfParent.Refused()) {
+				continue
+			}
+			for _, refusal := range r.graph.Body(event).Refusals {
+				visit(refusal.Participant, Refuser{r.config.FullNodes[creator], slices.Clone(refusal.Reason)})
+			}
+		}
+	}
+}
+
+// Phase is how far a Round has come.
+type Phase string
+
+// The phases, in order.
+const (
+	PhaseOpen      Phase = "open"      // before the own deadline
+	PhaseDeadline  Phase = "deadline"  // waiting for a quorum of deadline events
+	PhaseGrace     Phase = "grace"     // waiting for the timely headers to be resolved
+	PhaseVoting    Phase = "voting"    // after the cut
+	PhaseDecided   Phase = "decided"   // waiting for a quorum of signatures
+	PhaseCertified Phase = "certified" // done
+)
+
+// Status summarizes a Round.
+type Status struct {
+	Phase     Phase
+	IsSigning bool
+	// LacksQuorum says that the own deadline has passed, and the node waits for a quorum of
+	// deadline events, of its newest witness's layer, or of signatures.
+	LacksQuorum bool
+
+	EventCount, PendingCount, ForkerCount int
+	// HeaderCount and ResolvedCount count participants; HeaderCount includes those with evidence.
+	HeaderCount, ResolvedCount int
+	// DeadlineCount, WitnessCounts (by layer) and SignatureCount count creators.
+	DeadlineCount, SignatureCount int
+	WitnessCounts                 []int
+}
+
+// Status returns the current Status.
+func (r *Round) Status() Status {
+	eligible, quorum := r.graph.Eligible(), r.config.Quorum()
+	status := Status{
+		Phase: PhaseOpen, IsSigning: r.isSigning && !r.hasUnknownOwnEvent,
+		EventCount: len(r.graph.Events()), PendingCount: r.buffer.Len(), ForkerCount: r.graph.ForkerCount(),
+		HeaderCount:   eligible.Count() - eligible.Without(r.graph.Known().AtLeast(lattice.Accept)).Count(),
+		ResolvedCount: r.getResolved().Count(),
+		DeadlineCount: r.deadlineCount, SignatureCount: r.validCount + len(r.unverified), WitnessCounts: slices.Clone(r.layerCounts),
+	}
+	switch {
+	case r.decision != nil:
+		status.Phase = PhaseCertified
+	case r.decided != nil:
+		status.Phase, status.LacksQuorum = PhaseDecided, true
+	case r.isClosed:
+		status.Phase, status.LacksQuorum = PhaseVoting, r.countWitnesses(max(r.getOwnTip().LayerCount()-1, 0)) < quorum
+	case r.graceStart.isSet:
+		status.Phase = PhaseGrace
+	case r.deadline.isSet:
+		status.Phase, status.LacksQuorum = PhaseDeadline, true
+	}
+	return status
+}
+
+// Rank returns this node's rank in an estimate layer, which is even and at least 2. Rank 0 is the best.
+func (r *Round) Rank(layer int) int { return r.evaluator.Ranks(layer)[r.self] }

@@ -1,0 +1,248 @@
+package consensus
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+func TestUncontestedRoundTakesFiveEventsPerCreator(t *testing.T) {
+	c := newCluster(t, 10, 7, nil)
+	c.publish(10)
+	decision := c.runToDecision(time.Second)
+	checkKinds(t, decision.Table, "aaaaaaaaaa")
+	if expected := c.newHeader(8, "").PayloadHash; decision.Table[8].PayloadHash != expected {
+		t.Errorf("payload hash is %s, expected %s", decision.Table[8].PayloadHash, expected)
+	}
+	if count := len(c.nodes[0].Events()); count != 5*7 {
+		t.Errorf("the DAG has %d events, expected %d", count, 5*7)
+	}
+}
+
+func TestEveryOutcome(t *testing.T) {
+	c := newCluster(t, 9, 4, func(options *Options) {
+		options.Round, options.Bans = 3, certificate.Bans{8: {PunishedRound: 1, LastRound: 5}}
+	})
+	c.judge = func(node *testNode, header certificate.Header) {
+		if header.Participant == 4 {
+			node.Refuse(c.now, header, []byte("norm"))
+		} else {
+			node.Endorse(c.now, header, 1)
+		}
+	}
+	c.publish(6)
+	c.submit(3, c.newHeader(5, "second"))
+	if err := c.nodes[0].AddHeader(0, c.newHeader(8, "")); err == nil {
+		t.Error("a banned lab's header was taken")
+	}
+	old := certificate.Header{Participant: 7, Round: 2}
+	other := certificate.Header{Participant: 7, Round: 2, PayloadHash: signing.Hash{1}}
+	if err := c.nodes[2].AddEvidence(0, certificate.NewHeaderEvidence(old.Sign(c.Config.NetworkID, c.Keys[7]), other.Sign(c.Config.NetworkID, c.Keys[7]))); err != nil {
+		t.Fatal(err)
+	}
+	checkKinds(t, c.runToDecision(testPeriod+time.Second).Table, "aaaaremeb")
+	if c.now < testPeriod {
+		t.Errorf("the round ended at %v, before the deadline of the missing lab", c.now)
+	}
+	var explanations []Explanation
+	for _, explanation := range c.nodes[1].ExplainAll() {
+		explanation.Endorsers = append([]Endorser(nil), explanation.Endorsers...)
+		explanations = append(explanations, explanation)
+	}
+	if refusers := explanations[4].Refusers; len(refusers) != 4 || string(refusers[2].Reason) != "norm" || len(c.nodes[1].Explain(4).Refusers) != 4 {
+		t.Errorf("refusers of lab 4 are %v, expected 4 with reason norm", refusers)
+	}
+	if len(explanations[0].Endorsers) != 4 || explanations[5].Evidence == nil || !explanations[8].IsBanned {
+		t.Errorf("unexpected explanations %+v", explanations)
+	}
+}
+
+func TestEveryStripeNeedsItsOwnEndorsements(t *testing.T) {
+	c := newCluster(t, 7, 7, nil, func(file *genesis.File) { file.Settings.Stripes = 4 })
+	layout := c.nodes[0].graph.Layout
+	c.judge = func(node *testNode, header certificate.Header) {
+		stripes := layout.HeldStripes(node.self, layout.MinDepth())
+		if header.Participant == 6 {
+			// Every node endorses lab 6, but only f of them its stripe 2.
+			if stripes = layout.Stripes(); layout.Rank(2, node.self) >= c.Config.FaultBound() {
+				stripes &^= 1 << 2
+			}
+		}
+		node.Endorse(c.now, header, stripes)
+	}
+	c.publish(7)
+	c.runUntil(time.Second)
+	if shortfall := c.nodes[0].Shortfall(c.newHeader(6, "")); shortfall != stripe.Set(1<<2) || !c.nodes[0].IsResolved(5) {
+		t.Errorf("shortfall is %b, expected stripe 2 only, and lab 5 resolved", shortfall)
+	}
+	checkKinds(t, c.runToDecision(testPeriod+maxGracePeriod+time.Second).Table, "aaaaaar")
+}
+
+func TestSmallestChangeIsDecided(t *testing.T) {
+	c := newCluster(t, 4, 4, nil)
+	var expected certificate.Change
+	for index, amendment := range []string{"[settings]\nban_rounds = 7\n", "[settings]\nban_rounds = 8\n", "[settings]\nban_rounds = 9\n"} {
+		change := certificate.Change{ConfigDigest: c.Config.Digest, Amendment: amendment}
+		if err := c.nodes[index].AddChange(0, change); err == nil {
+			t.Fatal("a change without approvals was taken")
+		}
+		change.Approvals = c.Certify(change.Message(c.Config.NetworkID))
+		if err := c.nodes[index].AddChange(0, change); err != nil {
+			t.Fatal(err)
+		}
+		if index == 0 || change.Digest(c.Config.NetworkID).String() < expected.Digest(c.Config.NetworkID).String() {
+			expected = change
+		}
+	}
+	c.runUntil(2 * time.Second)
+	c.publish(4)
+	if decision := c.runToDecision(time.Second); decision.Amendment != expected.Amendment || decision.Statement.NextConfigDigest == c.Config.Digest {
+		t.Errorf("amendment is %q, expected %q", decision.Amendment, expected.Amendment)
+	}
+}
+
+func TestPausedNetworkWaitsForTheDeadline(t *testing.T) {
+	c := newCluster(t, 4, 4, nil, func(file *genesis.File) { file.Settings.State = genesis.Paused })
+	if err := c.nodes[0].AddHeader(0, c.newHeader(0, "")); err == nil {
+		t.Error("a paused network took a header")
+	}
+	if checkKinds(t, c.runToDecision(testPeriod+time.Second).Table, "mmmm"); c.now < testPeriod {
+		t.Errorf("the round ended at %v, before its deadline", c.now)
+	}
+}
+
+func TestDAGStopsGrowingWithoutQuorum(t *testing.T) {
+	c := newCluster(t, 6, 6, nil)
+	c.isLinked = func(from, to int) bool { return from/3 == to/3 }
+	c.publish(6)
+	c.runUntil(2 * testPeriod)
+	count := len(c.nodes[0].Events())
+	c.runUntil(10 * testPeriod)
+	if status := c.nodes[0].Status(); status.EventCount != count || !status.LacksQuorum {
+		t.Fatalf("status is %+v, expected %d events and no quorum", status, count)
+	}
+	if at, isSet := c.nodes[0].NextTick(); isSet {
+		t.Errorf("a stalled round has a tick at %v", at)
+	}
+	c.isLinked = func(int, int) bool { return true }
+	checkKinds(t, c.runToDecision(2*time.Second).Table, "aaaaaa")
+}
+
+// The first deadline event of the small side completes the large side's quorum, but makes no header timely yet.
+func TestHealedMinorityKeepsItsUpdates(t *testing.T) {
+	c := newCluster(t, 6, 6, nil)
+	c.isLinked = func(from, to int) bool { return from/4 == to/4 }
+	c.publish(6)
+	c.runUntil(testPeriod + time.Second)
+	for _, node := range c.nodes[:4] {
+		for _, event := range c.nodes[4].Events() {
+			if event.Creator == 4 || event.DeadlineEvent() == nil {
+				node.AddEvents(c.now, 4, [][]byte{c.nodes[4].Envelope(event)})
+			}
+		}
+	}
+	c.runUntil(c.now + time.Second)
+	if phase := c.nodes[0].Status().Phase; phase != PhaseGrace {
+		t.Fatalf("phase is %s, expected %s", phase, PhaseGrace)
+	}
+	c.isLinked = func(int, int) bool { return true }
+	checkKinds(t, c.runToDecision(2*time.Second).Table, "aaaaaa")
+}
+
+func TestLateHeaderIsNotEndorsed(t *testing.T) {
+	c := newCluster(t, 5, 4, nil)
+	c.publish(4)
+	c.runUntil(testPeriod - testStep)
+	c.now = testPeriod
+	for node := range c.nodes {
+		c.submit(node, c.newHeader(4, ""))
+	}
+	checkKinds(t, c.runToDecision(time.Second).Table, "aaaar")
+}
+
+func TestRestoreFromEveryPrefix(t *testing.T) {
+	c := newCluster(t, 6, 4, nil)
+	c.publish(6)
+	c.submit(0, c.newHeader(5, "second"))
+	decision := c.runToDecision(5 * time.Second)
+	original := c.nodes[1]
+	for length := range len(original.records) + 1 {
+		restored := New(original.options)
+		if err := restored.Restore(original.records[:length]); err != nil {
+			t.Fatal(err)
+		}
+		ready := restored.Ready()
+		for index, event := range ready.Events {
+			if event.ID != original.Events()[index].ID {
+				t.Fatalf("prefix %d: event %d differs", length, index)
+			}
+		}
+		if length == len(original.records) && (ready.Decision == nil || ready.Decision.Statement != decision.Statement || len(ready.Headers) != 6 || len(ready.Evidence) != 1 || len(ready.Records) > 0) {
+			t.Fatalf("the complete WAL restores %+v", ready)
+		}
+	}
+}
+
+func TestAdoptDecision(t *testing.T) {
+	c := newCluster(t, 4, 4, nil)
+	c.publish(4)
+	decision := c.runToDecision(time.Second)
+	round := New(c.nodes[0].options)
+	short := decision
+	short.Certificate.Signatures = short.Certificate.Signatures[1:]
+	if err := round.AdoptDecision(short); err == nil || !strings.Contains(err.Error(), "quorum") {
+		t.Fatalf("error is %v, expected a missing quorum", err)
+	}
+	if err := round.AdoptDecision(decision); err != nil {
+		t.Fatal(err)
+	}
+	if ready := round.Ready(); ready.Decision == nil || !ready.MustSync {
+		t.Errorf("Ready is %+v, expected a Decision to sync", ready)
+	}
+}
+
+// A frozen node's witnesses arrive after the decision, and must not reopen it.
+func TestOldWitnessesDoNotReopenTheRound(t *testing.T) {
+	c := newCluster(t, 4, 4, nil)
+	c.isLinked = func(from, to int) bool { return from != 3 }
+	c.publish(4)
+	before := c.runToDecision(testPeriod+time.Second, c.nodes[:3]...)
+	c.isLinked = func(int, int) bool { return true }
+	c.runUntil(c.now + time.Second)
+	if checkKinds(t, before.Table, "aaam"); c.nodes[0].Decision().Statement != before.Statement || c.nodes[0].Ready().Decision != nil {
+		t.Error("the decision changed or was reported again")
+	}
+}
+
+func TestForcedEventsStayWithinTheValidityLimit(t *testing.T) {
+	c := newCluster(t, 4, 4, func(options *Options) { options.ForcedEventRate = 20 })
+	c.publish(3)
+	checkKinds(t, c.runToDecision(testPeriod+time.Second).Table, "aaam")
+	if height, limit := int(c.nodes[0].Heights()[1]), dag.MaxOrdinaryEvents(c.Config); height < limit-2*dag.MaxEndorsingEvents {
+		t.Errorf("height is %d, expected nearly %d", height, limit)
+	}
+}
+
+func FuzzRestore(f *testing.F) {
+	c := newCluster(f, 5, 4, nil)
+	c.publish(5)
+	c.submit(0, c.newHeader(4, "second"))
+	c.runToDecision(5 * time.Second)
+	records := c.nodes[0].records
+	for index, record := range records {
+		f.Add(uint8(index), record)
+	}
+	f.Fuzz(func(t *testing.T, index uint8, record []byte) {
+		round := New(c.nodes[0].options)
+		if round.Restore(append(slices.Clone(records[:int(index)%len(records)]), record)) == nil && len(round.Ready().Events) != len(round.Events()) {
+			t.Fatal("Ready omits restored events")
+		}
+	})
+}

@@ -1,0 +1,305 @@
+package dag
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// dependencies is what a candidate lacks for admission.
+type dependencies struct {
+	// positions are absent first-branch events of creators that are not known to have forked.
+	positions []position
+	// events are absent events whose hash the candidate's signature covers.
+	events []ID
+	// needsHashes says that the digest does not match the parents that this node would choose.
+	needsHashes bool
+}
+
+// AddTrusted admits an envelope whose signatures need no check: an own event, or
+// one from the WAL. All its parents must be admitted.
+func (g *Graph) AddTrusted(envelope []byte) (*Event, error) {
+	c, err := g.parse(envelope)
+	if err != nil {
+		return nil, err
+	}
+	if event := g.Find(c.ID); event != nil {
+		return event, nil
+	}
+	event, _, err := g.admit(c)
+	if event == nil && err == nil {
+		err = fmt.Errorf("event %d of creator %d has an unknown parent", c.Sequence, c.Creator)
+	}
+	return event, err
+}
+
+// admit adds a candidate with verified signatures to the Graph. It returns
+// exactly one of: the event, what the candidate lacks, or why it is invalid.
+// Validity is a function of the event's hash alone.
+func (g *Graph) admit(c *candidate) (*Event, dependencies, error) {
+	var selfParent *Event
+	if c.Sequence > 1 {
+		id := ID{c.Creator, c.Sequence - 1, c.selfParentHash}
+		if selfParent = g.Find(id); selfParent == nil {
+			if g.heights[id.Creator] < id.Sequence && !g.IsForker(id.Creator) {
+				return nil, dependencies{positions: []position{id.getPosition()}}, nil
+			}
+			return nil, dependencies{events: []ID{id}}, nil
+		}
+	}
+	base := g.loadReferences(selfParent)
+	absent, err := g.resolveParents(c, base)
+	if err != nil || len(absent.positions) > 0 || len(absent.events) > 0 || absent.needsHashes {
+		return nil, absent, err
+	}
+	event := &Event{
+		ID: c.ID, SelfParent: selfParent, Index: int32(len(g.events)), envelope: c.envelope,
+		FirstBranch: selfParent == g.Tip(c.Creator),
+	}
+	g.view.Reset()
+	if selfParent != nil {
+		g.view.Join(selfParent.View)
+	}
+	if err := g.checkNovelty(c); err != nil {
+		return nil, absent, err
+	}
+	for _, parent := range g.parents {
+		if entry := base[parent.Creator]; (!parent.FirstBranch || entry&secondBranchBit != 0) && !g.descendsFrom(parent, entry) {
+			return nil, absent, fmt.Errorf("the entry of creator %d changes branch", parent.Creator)
+		}
+		g.view.Join(parent.View)
+	}
+	if event.chain, err = g.extendChain(event, c); err != nil {
+		return nil, absent, err
+	}
+	var frontier Frontier
+	if event.IsWitness() {
+		frontier = g.frontier
+		for creator, entry := range base {
+			frontier[creator] = g.resolveReference(creator, entry)
+		}
+		for _, parent := range g.parents {
+			frontier[parent.Creator] = parent
+		}
+		frontier[c.Creator] = event
+		if layer := event.LayerCount() - 1; layer > 0 && frontier.CountWitnesses(layer-1) < g.Config.Quorum() {
+			return nil, absent, fmt.Errorf("a witness of layer %d sees no quorum of layer %d", layer, layer-1)
+		}
+	}
+	g.insertEvent(event, c, base)
+	g.observer.OnEvent(event, &c.Body, frontier)
+	return event, absent, nil
+}
+
+// resolveParents sets g.parents to the candidate's other-parents, or returns what is absent.
+func (g *Graph) resolveParents(c *candidate, base []reference) (absent dependencies, err error) {
+	g.parents, g.parentHashes = g.parents[:0], g.parentHashes[:0]
+	if c.flags&flagParents == 0 {
+		return absent, nil
+	}
+	positions, err := c.parents.decode(g.positions[:0], len(g.chains))
+	if err != nil {
+		return absent, err
+	}
+	g.positions = positions
+	if c.parents.bitmap[c.Creator/8]>>(c.Creator%8)&1 != 0 {
+		return absent, errors.New("an other-parent has the event's own creator")
+	}
+	if c.parentHashes != nil && len(c.parentHashes) != len(positions)*sha256.Size {
+		return absent, fmt.Errorf("the digest covers %d bytes, but the bitmap names %d parents", len(c.parentHashes), len(positions))
+	}
+	// This pass reads only dense arrays, so an event that arrives before its parents costs little.
+	for index := range positions {
+		parent := &positions[index]
+		if parent.sequence += g.getSequence(base[parent.creator]); parent.sequence > g.heights[parent.creator] && !g.IsForker(int(parent.creator)) {
+			absent.positions = append(absent.positions, *parent)
+		}
+	}
+	if len(absent.positions) > 0 {
+		return absent, nil
+	}
+	hints := c.hints
+	for index, parent := range positions {
+		creator, sequence := int(parent.creator), parent.sequence
+		var hash []byte
+		if c.parentHashes != nil {
+			hash = c.parentHashes[index*sha256.Size:][:sha256.Size]
+		} else if len(hints) > 0 && int(binary.BigEndian.Uint16(hints)) == creator {
+			hash, hints = hints[2:hintSize], hints[hintSize:]
+		}
+		switch {
+		case hash != nil:
+			id := ID{creator, sequence, signing.Hash(hash)}
+			g.parentHashes = append(g.parentHashes, hash...)
+			if event := g.Find(id); event != nil {
+				g.parents = append(g.parents, event)
+			} else {
+				absent.events = append(absent.events, id)
+			}
+		case sequence <= g.heights[creator]:
+			event := g.chains[creator][sequence-1]
+			g.parents, g.parentHashes = append(g.parents, event), append(g.parentHashes, event.Hash[:]...)
+		default:
+			return dependencies{needsHashes: true}, nil
+		}
+	}
+	// Unless the digest matches, a hint may be false, and nothing is fetched by its hash.
+	if c.parentHashes == nil && signing.Sum(g.parentHashes) != c.parentDigest {
+		return dependencies{needsHashes: true}, nil
+	}
+	return absent, nil
+}
+
+// checkNovelty requires every header, evidence and change in the body to raise
+// g.view, which is the self-parent's. This bounds what one chain can carry.
+func (g *Graph) checkNovelty(c *candidate) error {
+	for _, header := range c.Headers {
+		value := g.view.Get(int(header.Participant))
+		if value.Level == lattice.Equivocation || value == (lattice.Value{Level: lattice.Accept, Variant: g.findVariant(header)}) {
+			return fmt.Errorf("the header of participant %d adds nothing to the self-parent", header.Participant)
+		}
+	}
+	for _, evidence := range c.Evidence {
+		if g.view.Get(int(evidence.Participant)).Level == lattice.Equivocation {
+			return fmt.Errorf("the evidence against participant %d adds nothing to the self-parent", evidence.Participant)
+		}
+	}
+	if c.Change != nil {
+		digest := c.Change.Digest(g.Config.NetworkID)
+		if value := g.view.Get(g.Space.ChangeSlot()); value.Level == lattice.Accept && bytes.Compare(digest[:], g.changes[value.Variant].digest[:]) >= 0 {
+			return fmt.Errorf("change %s adds nothing to the self-parent", digest.Short())
+		}
+	}
+	return nil
+}
+
+// extendChain returns event's chainState. g.view is the join of all its parents' views.
+func (g *Graph) extendChain(event *Event, c *candidate) (*chainState, error) {
+	previous := event.SelfParent.getChain()
+	isWitness := c.flags&flagWitness != 0
+	if !isWitness && int(c.Sequence)-len(previous.witnesses) > g.maxOrdinaryEvents {
+		return nil, fmt.Errorf("the chain exceeds %d events that are not witnesses", g.maxOrdinaryEvents)
+	}
+	hasVerdicts := len(c.Endorsements)+len(c.Refusals) > 0
+	if c.flags&(flagWitness|flagDeadline) == 0 && !hasVerdicts && c.DecisionSignature == nil {
+		return previous, nil
+	}
+	chain := new(*previous)
+	if isWitness {
+		chain.witnesses = append(slices.Clip(chain.witnesses), event)
+	}
+	if chain.deadline == nil && c.flags&(flagWitness|flagDeadline) != 0 {
+		chain.deadline = event
+	}
+	if c.DecisionSignature != nil {
+		if chain.hasSigned {
+			return nil, errors.New("the chain has a second decision signature")
+		}
+		chain.hasSigned = true
+	}
+	if !hasVerdicts {
+		return chain, nil
+	}
+	if len(previous.witnesses) > 0 {
+		return nil, errors.New("an endorsement or a refusal follows the creator's cut")
+	}
+	return chain, g.addVerdicts(chain, c)
+}
+
+func (g *Graph) addVerdicts(chain *chainState, c *candidate) error {
+	seen := slices.Clone(g.view.AtLeast(lattice.Accept))
+	for _, header := range c.Headers {
+		seen.Add(int(header.Participant))
+	}
+	for _, evidence := range c.Evidence {
+		seen.Add(int(evidence.Participant))
+	}
+	if len(c.Endorsements) > 0 {
+		if chain.endorsingEventCount++; chain.endorsingEventCount > MaxEndorsingEvents && c.flags&flagWitness == 0 {
+			return fmt.Errorf("the chain exceeds %d events with endorsements", MaxEndorsingEvents)
+		}
+	}
+	for _, endorsement := range c.Endorsements {
+		if !endorsement.Participants.IsSubset(seen) {
+			return errors.New("an endorsement names a participant whose header the event does not see")
+		}
+		chain.endorsed = mergeEndorsement(chain.endorsed, endorsement)
+	}
+	if len(c.Refusals) > 0 {
+		refused := g.Space.NewBits()
+		refused.AddAll(chain.refused)
+		chain.refused = refused
+	}
+	for _, refusal := range c.Refusals {
+		slot := int(refusal.Participant)
+		if !seen.Has(slot) || chain.refused.Has(slot) {
+			return fmt.Errorf("the refusal of participant %d is repeated, or the event does not see its header", slot)
+		}
+		chain.refused.Add(slot)
+	}
+	return nil
+}
+
+// mergeEndorsement returns the union of added and entries, whose stripes are disjoint, in the same form.
+func mergeEndorsement(entries []Endorsement, added Endorsement) []Endorsement {
+	var merged []Endorsement
+	for _, entry := range entries {
+		if common := entry.Stripes & added.Stripes; common != 0 {
+			union := slices.Clone(entry.Participants)
+			union.AddAll(added.Participants)
+			merged = append(merged, Endorsement{common, union})
+			entry.Stripes, added.Stripes = entry.Stripes&^common, added.Stripes&^common
+		}
+		if entry.Stripes != 0 {
+			merged = append(merged, entry)
+		}
+	}
+	if added.Stripes != 0 {
+		merged = append(merged, added)
+	}
+	return merged
+}
+
+// insertEvent stores a valid event whose other-parents are g.parents, and completes its View.
+func (g *Graph) insertEvent(event *Event, c *candidate, base []reference) {
+	references := base
+	if !event.FirstBranch || event.SelfParent == nil {
+		references = slices.Clone(base)
+	}
+	for _, parent := range g.parents {
+		references[parent.Creator] = newReference(parent)
+		if g.forkerCount > 0 && g.isAmbiguous(parent) {
+			g.hints[event] = append(g.hints[event], parent)
+		}
+	}
+	references[c.Creator] = newReference(event)
+	g.events = append(g.events, event)
+	if event.FirstBranch {
+		g.chains[c.Creator] = append(g.chains[c.Creator], event)
+		g.heights[c.Creator], g.tipReferences[c.Creator] = c.Sequence, references
+	} else {
+		g.secondBranches[c.Hash] = event
+		g.cacheReferences(event, references)
+	}
+	for _, header := range c.Headers {
+		g.view.JoinValue(int(header.Participant), g.registerHeader(header))
+	}
+	for _, evidence := range c.Evidence {
+		g.view.JoinValue(int(evidence.Participant), lattice.Value{Level: lattice.Equivocation})
+		g.registerEvidence(evidence)
+	}
+	if c.Change != nil {
+		g.view.JoinValue(g.Space.ChangeSlot(), g.registerChange(*c.Change))
+	}
+	event.View = g.view.Freeze()
+	if !event.FirstBranch && !g.IsForker(c.Creator) {
+		// The first event that leaves a branch has a sibling on that branch.
+		g.registerFork(c, g.Claim(g.Event(c.Creator, c.Sequence)))
+	}
+}

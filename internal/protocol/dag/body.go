@@ -1,0 +1,139 @@
+package dag
+
+import (
+	"encoding/binary"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/wire"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Body is what an event carries. It never holds a vote.
+type Body struct {
+	Headers      []certificate.Header
+	Evidence     []certificate.Evidence
+	Endorsements []Endorsement
+	Refusals     []Refusal
+	Change       *certificate.Change
+	// DecisionSignature is opaque to the DAG: a node checks it against its own decision statement.
+	DecisionSignature *signing.Signature
+}
+
+// Endorsement endorses the given stripes of the headers that its event sees for Participants.
+type Endorsement struct {
+	Stripes      stripe.Set
+	Participants lattice.Bits
+}
+
+// Refusal refuses the header that its event sees for Participant.
+type Refusal struct {
+	Participant genesis.Participant
+	Reason      []byte
+}
+
+// Each body item is one of these tags followed by its encoding.
+const (
+	tagHeader      = 1 + iota // certificate.Header
+	tagEvidence               // certificate.Evidence
+	tagEndorsement            // stripe set (8) | bitmap of participants
+	tagRefusal                // participant (2) | length (1) | reason
+	tagChange                 // certificate.Change
+	tagSignature              // signature (64)
+)
+
+func (g *Graph) appendBody(data []byte, body Body) []byte {
+	for _, header := range body.Headers {
+		data = header.Append(append(data, tagHeader))
+	}
+	for _, evidence := range body.Evidence {
+		data = evidence.Append(append(data, tagEvidence))
+	}
+	for _, endorsement := range body.Endorsements {
+		data = binary.BigEndian.AppendUint64(append(data, tagEndorsement), uint64(endorsement.Stripes))
+		for index := range (len(g.Config.Members) + 7) / 8 {
+			data = append(data, byte(endorsement.Participants[index/8]>>(index%8*8)))
+		}
+	}
+	for _, refusal := range body.Refusals {
+		data = appendUint16(append(data, tagRefusal), int(refusal.Participant))
+		data = append(append(data, byte(len(refusal.Reason))), refusal.Reason...)
+	}
+	if body.Change != nil {
+		data = body.Change.Append(append(data, tagChange))
+	}
+	if body.DecisionSignature != nil {
+		data = append(append(data, tagSignature), body.DecisionSignature[:]...)
+	}
+	return data
+}
+
+// decodeBody also applies the validity rules that need neither parents nor signatures.
+func (g *Graph) decodeBody(data []byte) (Body, error) {
+	var body Body
+	if len(data) == 0 {
+		return body, nil
+	}
+	reader := wire.NewReader(data)
+	carried, refused := g.Space.NewBits(), g.Space.NewBits()
+	claimSlot := func(slots lattice.Bits, participant genesis.Participant) {
+		if !g.IsEligible(participant) || slots.Has(int(participant)) {
+			reader.Fail("participant %d is banned, not in the roster, or repeated in the body", participant)
+			return
+		}
+		slots.Add(int(participant))
+	}
+	for reader.Remaining() > 0 {
+		switch tag := reader.Uint8(); {
+		case tag == tagHeader:
+			header := certificate.ReadHeader(reader)
+			claimSlot(carried, header.Participant)
+			if err := g.checkHeaderRound(header); err != nil {
+				reader.Fail("%w", err)
+			}
+			body.Headers = append(body.Headers, header)
+		case tag == tagEvidence:
+			evidence := certificate.ReadEvidence(reader)
+			claimSlot(carried, evidence.Participant)
+			if !g.Bans.CountsEvidence(evidence, g.Round) {
+				reader.Fail("evidence of round %d against participant %d does not count in round %d", evidence.Round, evidence.Participant, g.Round)
+			}
+			body.Evidence = append(body.Evidence, evidence)
+		case tag == tagEndorsement && len(body.Endorsements) < g.Layout.Count():
+			endorsement := Endorsement{Stripes: stripe.Set(reader.Uint64()), Participants: g.Space.NewBits()}
+			for index, value := range reader.Bytes((len(g.Config.Members) + 7) / 8) {
+				endorsement.Participants[index/8] |= uint64(value) << (index % 8 * 8)
+			}
+			if endorsement.Stripes&^g.Layout.Stripes() != 0 || !endorsement.Participants.IsSubset(g.eligible) {
+				reader.Fail("an endorsement names an ineligible participant, or stripes %#x are out of range", uint64(endorsement.Stripes))
+			}
+			body.Endorsements = append(body.Endorsements, endorsement)
+		case tag == tagRefusal:
+			refusal := Refusal{Participant: genesis.Participant(readUint16(reader))}
+			claimSlot(refused, refusal.Participant)
+			if refusal.Reason = reader.Bytes(int(reader.Uint8())); len(refusal.Reason) > MaxReasonBytes {
+				reader.Fail("a refusal's reason has %d bytes, the limit is %d", len(refusal.Reason), MaxReasonBytes)
+			}
+			body.Refusals = append(body.Refusals, refusal)
+		case tag == tagChange && body.Change == nil:
+			body.Change = new(certificate.ReadChange(reader))
+		case tag == tagSignature && body.DecisionSignature == nil:
+			body.DecisionSignature = new(signing.Signature)
+			reader.Fill(body.DecisionSignature[:])
+		default:
+			reader.Fail("body item %d is unknown or too often repeated", tag)
+		}
+	}
+	return body, reader.Finish()
+}
+
+// Body decodes event's body.
+func (g *Graph) Body(event *Event) Body {
+	body, err := g.decodeBody(g.getContent(event).body)
+	if err != nil {
+		panic("decode the body of an admitted event: " + err.Error())
+	}
+	return body
+}

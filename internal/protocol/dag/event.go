@@ -1,0 +1,123 @@
+// Package dag holds one round's event DAG: the event format, the validity
+// rules, and the buffer that admits events after their parents. It is
+// deterministic and does no I/O. docs/protocol.md specifies the bytes and rules.
+package dag
+
+import (
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// ID identifies an event. Creator is an index into genesis.Config.FullNodes,
+// and Sequence starts at 1. Hash does not cover the signature.
+type ID struct {
+	Creator  int
+	Sequence uint32
+	Hash     signing.Hash
+}
+
+// Event is an admitted event. It is immutable. It keeps its encoding and no
+// per-creator array, so that a DAG of 216,000 events fits in memory.
+type Event struct {
+	ID
+	// View is what the event and its ancestors carry: Accept for exactly one
+	// header of a participant, Equivocation for two or for evidence.
+	View       *lattice.Vector
+	SelfParent *Event
+	// Index is the event's index in Graph.Events.
+	Index int32
+	// FirstBranch is true if the event is on the first chain of its creator that this node admitted.
+	FirstBranch bool
+
+	chain    *chainState
+	envelope []byte // without hints
+}
+
+// chainState accumulates an event and its self-ancestors. An event that changes
+// none of it shares its self-parent's.
+type chainState struct {
+	witnesses           []*Event      // by layer
+	deadline            *Event        // the first deadline event or cut
+	endorsed            []Endorsement // with disjoint stripes
+	endorsingEventCount int
+	refused             lattice.Bits
+	hasSigned           bool
+}
+
+var emptyChain = &chainState{}
+
+func (e *Event) getChain() *chainState {
+	if e == nil {
+		return emptyChain
+	}
+	return e.chain
+}
+
+// The following methods describe the self-parent chain that ends in e. They
+// accept a nil Event, which is the empty chain.
+
+// Height returns the number of events in the chain.
+func (e *Event) Height() uint32 {
+	if e == nil {
+		return 0
+	}
+	return e.Sequence
+}
+
+// LayerCount returns the number of witnesses in the chain.
+func (e *Event) LayerCount() int { return len(e.getChain().witnesses) }
+
+// Witness returns the chain's witness of layer, or nil.
+func (e *Event) Witness(layer int) *Event {
+	if witnesses := e.getChain().witnesses; layer < len(witnesses) {
+		return witnesses[layer]
+	}
+	return nil
+}
+
+// IsWitness reports whether e itself is a witness. Its layer is then LayerCount()-1.
+func (e *Event) IsWitness() bool {
+	return e.LayerCount() > 0 && e.Witness(e.LayerCount()-1) == e
+}
+
+// DeadlineEvent returns the chain's first deadline event or cut, or nil.
+func (e *Event) DeadlineEvent() *Event { return e.getChain().deadline }
+
+// Endorsed returns the participants whose piece of stripe the chain endorses, or nil.
+func (e *Event) Endorsed(stripe int) lattice.Bits {
+	for _, endorsement := range e.getChain().endorsed {
+		if endorsement.Stripes.Contains(stripe) {
+			return endorsement.Participants
+		}
+	}
+	return nil
+}
+
+// Endorsements returns all that the chain endorses, as entries with disjoint stripes. The caller must not modify them.
+func (e *Event) Endorsements() []Endorsement { return e.getChain().endorsed }
+
+// EndorsingEventCount returns the number of the chain's events that carry endorsements.
+func (e *Event) EndorsingEventCount() int { return e.getChain().endorsingEventCount }
+
+// Refused returns the participants whose update the chain refuses, or nil.
+func (e *Event) Refused() lattice.Bits { return e.getChain().refused }
+
+// HasSignedDecision reports whether the chain carries a signature of a decision statement.
+func (e *Event) HasSignedDecision() bool { return e.getChain().hasSigned }
+
+// Size returns the length of the event's envelope without hints.
+func (e *Event) Size() int { return len(e.envelope) }
+
+// Frontier holds, per creator, the newest event that an event sees, or nil.
+type Frontier []*Event
+
+// CountWitnesses returns the number of witnesses of layer that the frontier sees.
+func (f Frontier) CountWitnesses(layer int) int {
+	count := 0
+	for _, event := range f {
+		if event.LayerCount() > layer {
+			count++
+		}
+	}
+	return count
+}

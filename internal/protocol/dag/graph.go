@@ -1,0 +1,275 @@
+package dag
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Parameters determine which events are valid.
+type Parameters struct {
+	Config *genesis.Config
+	Round  uint64
+	// PreviousDigest is the digest of the previous round's decision statement, or the network id in round 1.
+	PreviousDigest signing.Hash
+	// Bans is the state before the round.
+	Bans certificate.Bans
+}
+
+// Observer receives what a Graph learns, in order. Its methods must not add anything to the Graph.
+type Observer interface {
+	// OnHeader reports the first header of a participant, before the event that carries it.
+	OnHeader(header certificate.Header)
+	// OnEvidence reports the first evidence that counts against a participant.
+	OnEvidence(evidence certificate.Evidence)
+	// OnFork reports the first proof that creator has forked in this round.
+	OnFork(creator int, proof certificate.Evidence)
+	// OnSigned reports a validly signed event from a peer that is not yet admitted.
+	OnSigned(id ID)
+	// OnEvent reports an admitted event. frontier is set for a witness only, and is valid during the call.
+	OnEvent(event *Event, body *Body, frontier Frontier)
+}
+
+// Graph is one round's DAG. It is not safe for concurrent use.
+type Graph struct {
+	Parameters
+	Layout *stripe.Layout
+	Space  *lattice.Space
+	// SignatureCache is optional.
+	SignatureCache *SignatureCache
+
+	observer          Observer
+	eligible          lattice.Bits
+	maxEnvelopeBytes  int
+	maxOrdinaryEvents int
+
+	events  []*Event
+	chains  [][]*Event // the first branch of each creator
+	heights []uint32
+	// secondBranches holds every event that is not in chains.
+	secondBranches map[signing.Hash]*Event
+	// hints holds the other-parents that were ambiguous when their child
+	// was admitted. They include every other-parent on a second branch.
+	hints map[*Event][]*Event
+	// tipReferences holds the frontier of each first branch's newest event. Other
+	// frontiers are rebuilt from the encodings on demand, and some kept in referenceCache.
+	tipReferences  [][]reference
+	referenceCache map[*Event][]reference
+
+	registry
+	// verified holds the digests of the evidence and changes that passed verification.
+	verified map[signing.Hash]struct{}
+
+	// Scratch space, reused across calls.
+	hashInput         []byte
+	hashPrefixLength  int
+	parentHashes      []byte
+	positions         []position
+	replayedPositions []position
+	parents           []*Event
+	frontier          Frontier
+	view              *lattice.Builder
+	noReferences      []reference
+}
+
+// NewGraph returns an empty Graph.
+func NewGraph(parameters Parameters, observer Observer) *Graph {
+	config := parameters.Config
+	creatorCount := len(config.FullNodes)
+	g := &Graph{
+		Parameters: parameters, Layout: stripe.NewLayout(config), observer: observer,
+		maxEnvelopeBytes: MaxEnvelopeBytes(config), maxOrdinaryEvents: MaxOrdinaryEvents(config),
+		chains: make([][]*Event, creatorCount), heights: make([]uint32, creatorCount),
+		secondBranches: map[signing.Hash]*Event{}, hints: map[*Event][]*Event{}, verified: map[signing.Hash]struct{}{},
+		tipReferences: make([][]reference, creatorCount), referenceCache: map[*Event][]reference{},
+		frontier: make(Frontier, creatorCount), noReferences: make([]reference, creatorCount),
+	}
+	g.Space = lattice.NewSpace(len(config.Members), g.prefersChange)
+	g.registry = newRegistry(config, g.Space)
+	g.view, g.eligible = g.Space.NewBuilder(), g.Space.NewBits()
+	for index := range config.Members {
+		if participant := genesis.Participant(index); config.IsActive(participant) && !g.Bans.IsBanned(participant, g.Round) {
+			g.eligible.Add(index)
+		}
+	}
+	g.hashInput = signing.NewMessage("event-content", config.NetworkID).Uint64(g.Round).Hash(g.PreviousDigest)
+	g.hashPrefixLength = len(g.hashInput)
+	return g
+}
+
+// Eligible returns the participants that are in the roster and not banned. The caller must not modify the result.
+func (g *Graph) Eligible() lattice.Bits { return g.eligible }
+
+// IsEligible reports whether participant is in the roster and not banned.
+func (g *Graph) IsEligible(participant genesis.Participant) bool {
+	return g.Config.IsActive(participant) && g.eligible.Has(int(participant))
+}
+
+// Events returns all admitted events in a topological order. It only grows at its end.
+func (g *Graph) Events() []*Event { return g.events }
+
+// Heights returns the length of each creator's first branch. The Graph updates the result in place.
+func (g *Graph) Heights() []uint32 { return g.heights }
+
+// Event returns the event at sequence on creator's first branch, or nil.
+func (g *Graph) Event(creator int, sequence uint32) *Event {
+	if creator < 0 || creator >= len(g.chains) || sequence-1 >= g.heights[creator] {
+		return nil
+	}
+	return g.chains[creator][sequence-1]
+}
+
+// Tip returns the newest event of creator's first branch, or nil.
+func (g *Graph) Tip(creator int) *Event { return g.Event(creator, g.heights[creator]) }
+
+// Find returns the admitted event with the given ID on any branch, or nil.
+func (g *Graph) Find(id ID) *Event {
+	if event := g.Event(id.Creator, id.Sequence); event != nil && event.Hash == id.Hash {
+		return event
+	}
+	if event := g.secondBranches[id.Hash]; event != nil && event.ID == id {
+		return event
+	}
+	return nil
+}
+
+// reference is a frontier entry in four bytes: a sequence on the first branch
+// (0 for none), or secondBranchBit plus an index into Graph.events.
+type reference uint32
+
+const secondBranchBit reference = 1 << 31
+
+func newReference(event *Event) reference {
+	if event.FirstBranch {
+		return reference(event.Sequence)
+	}
+	return secondBranchBit | reference(event.Index)
+}
+
+func (g *Graph) resolveReference(creator int, entry reference) *Event {
+	if entry&secondBranchBit != 0 {
+		return g.events[entry&^secondBranchBit]
+	}
+	return g.Event(creator, uint32(entry))
+}
+
+func (g *Graph) getSequence(entry reference) uint32 {
+	if entry&secondBranchBit != 0 {
+		return g.events[entry&^secondBranchBit].Sequence
+	}
+	return uint32(entry)
+}
+
+// loadReferences returns the frontier of event, which may be nil. The result is
+// shared, and valid until the next admission.
+func (g *Graph) loadReferences(event *Event) []reference {
+	if event == nil {
+		return g.noReferences
+	}
+	if event == g.Tip(event.Creator) {
+		return g.tipReferences[event.Creator]
+	}
+	if references := g.referenceCache[event]; references != nil {
+		return references
+	}
+	references := make([]reference, len(g.chains))
+	var chain []*Event
+	for ancestor := event; ancestor != nil && copy(references, g.referenceCache[ancestor]) == 0; ancestor = ancestor.SelfParent {
+		chain = append(chain, ancestor)
+	}
+	for _, ancestor := range slices.Backward(chain) {
+		g.replayedPositions = g.decodeAdmittedParents(ancestor, g.replayedPositions[:0])
+		for _, parent := range g.replayedPositions {
+			references[parent.creator] = reference(g.getSequence(references[parent.creator]) + parent.sequence)
+		}
+		for _, parent := range g.hints[ancestor] {
+			references[parent.Creator] = newReference(parent)
+		}
+	}
+	references[event.Creator] = newReference(event)
+	g.cacheReferences(event, references)
+	return references
+}
+
+const maxCachedFrontiers = 256
+
+func (g *Graph) cacheReferences(event *Event, references []reference) {
+	if len(g.referenceCache) >= maxCachedFrontiers {
+		clear(g.referenceCache)
+	}
+	g.referenceCache[event] = references
+}
+
+func (g *Graph) decodeAdmittedParents(event *Event, result []position) []position {
+	result, err := g.getContent(event).parents.decode(result, len(g.chains))
+	if err != nil {
+		panic(fmt.Sprintf("decode the parents of admitted event %d of creator %d: %v", event.Sequence, event.Creator, err))
+	}
+	return result
+}
+
+// Frontier returns what event sees. A nil event sees nothing.
+func (g *Graph) Frontier(event *Event) Frontier {
+	frontier := make(Frontier, len(g.chains))
+	for creator, entry := range g.loadReferences(event) {
+		frontier[creator] = g.resolveReference(creator, entry)
+	}
+	return frontier
+}
+
+// Parents returns event's other-parents in ascending order of creator.
+func (g *Graph) Parents(event *Event) []*Event {
+	references := g.loadReferences(event)
+	var parents []*Event
+	for _, parent := range g.decodeAdmittedParents(event, nil) {
+		parents = append(parents, g.resolveReference(int(parent.creator), references[parent.creator]))
+	}
+	return parents
+}
+
+// SelectParents returns the other-parents with which creator's next event after
+// selfParent sees target, omitting the entries that cannot advance to it.
+func (g *Graph) SelectParents(creator int, selfParent *Event, target Frontier) []*Event {
+	var parents []*Event
+	for other, entry := range g.loadReferences(selfParent) {
+		if parent := target[other]; other != creator && parent.Height() > g.getSequence(entry) && g.descendsFrom(parent, entry) {
+			parents = append(parents, parent)
+		}
+	}
+	return parents
+}
+
+// ReduceParents drops, from the oldest on, the other-parents that add nothing to
+// an event's view. Only a witness needs to see more than that.
+func (g *Graph) ReduceParents(selfParent *Event, parents []*Event) []*Event {
+	g.view.Reset()
+	if selfParent != nil {
+		g.view.Join(selfParent.View)
+	}
+	slices.SortFunc(parents, func(first, second *Event) int { return cmp.Compare(second.Index, first.Index) })
+	var kept []*Event
+	for _, parent := range parents {
+		if g.view.Raise(parent.View) {
+			kept = append(kept, parent)
+		}
+	}
+	slices.SortFunc(kept, func(first, second *Event) int { return cmp.Compare(first.Creator, second.Creator) })
+	return kept
+}
+
+// descendsFrom reports whether entry, which has a lower sequence, is on event's self-parent chain.
+func (g *Graph) descendsFrom(event *Event, entry reference) bool {
+	sequence := g.getSequence(entry)
+	for ; event.Height() > sequence; event = event.SelfParent {
+		if event.FirstBranch {
+			return entry&secondBranchBit == 0
+		}
+	}
+	return event == nil || newReference(event) == entry
+}

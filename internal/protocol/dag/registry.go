@@ -1,0 +1,184 @@
+package dag
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// registry holds the verified headers, evidence and changes that a node knows,
+// from any branch or from outside the DAG. It numbers the variants of each slot.
+type registry struct {
+	known       *lattice.Builder
+	headers     [][]certificate.Header // by participant, then variant
+	evidence    []*certificate.Evidence
+	forkProofs  []*certificate.Evidence // by creator
+	forkerCount int
+	changes     []registeredChange // by variant
+	// onFork lets the Buffer re-evaluate the events that wait for a creator.
+	onFork func(creator int)
+}
+
+type registeredChange struct {
+	certificate.Change
+	digest signing.Hash
+}
+
+func newRegistry(config *genesis.Config, space *lattice.Space) registry {
+	return registry{
+		known: space.NewBuilder(), headers: make([][]certificate.Header, len(config.Members)),
+		evidence: make([]*certificate.Evidence, len(config.Members)), forkProofs: make([]*certificate.Evidence, len(config.FullNodes)),
+		onFork: func(int) {},
+	}
+}
+
+// Known returns the join of everything that the node knows, in the form of Event.View. The Graph updates it in place.
+func (g *Graph) Known() *lattice.Builder { return g.known }
+
+// Headers returns participant's known headers, indexed by variant.
+func (g *Graph) Headers(participant genesis.Participant) []certificate.Header {
+	return g.headers[participant]
+}
+
+// Evidence returns the first known evidence that counts against participant, or nil.
+func (g *Graph) Evidence(participant genesis.Participant) *certificate.Evidence {
+	return g.evidence[participant]
+}
+
+// ForkProof returns the proof that creator has forked in this round, or nil.
+func (g *Graph) ForkProof(creator int) *certificate.Evidence { return g.forkProofs[creator] }
+
+// IsForker reports whether creator is known to have forked in this round.
+func (g *Graph) IsForker(creator int) bool { return g.forkProofs[creator] != nil }
+
+// isAmbiguous reports whether another node is known to possibly have a different event at event's sequence.
+func (g *Graph) isAmbiguous(event *Event) bool {
+	proof := g.forkProofs[event.Creator]
+	return proof != nil && (!event.FirstBranch || event.Sequence >= proof.Events[0].Sequence)
+}
+
+// Change returns the change with the given variant of the change slot.
+func (g *Graph) Change(variant int) certificate.Change { return g.changes[variant].Change }
+
+func (g *Graph) prefersChange(first, second int) bool {
+	return bytes.Compare(g.changes[first].digest[:], g.changes[second].digest[:]) < 0
+}
+
+func (g *Graph) checkHeaderRound(header certificate.Header) error {
+	if header.Round != g.Round {
+		return fmt.Errorf("the header of participant %d is for round %d, expected %d", header.Participant, header.Round, g.Round)
+	}
+	if state := g.Config.Settings.State; state != genesis.Running {
+		return fmt.Errorf("round %d takes no header: the network is %s", g.Round, state)
+	}
+	return nil
+}
+
+// AddHeader verifies and registers a header from outside the DAG. A second header of a participant yields evidence.
+func (g *Graph) AddHeader(header certificate.Header) error {
+	if err := g.checkHeaderRound(header); err != nil {
+		return err
+	}
+	if !g.IsEligible(header.Participant) {
+		return fmt.Errorf("participant %d is banned or not in the roster in round %d", header.Participant, g.Round)
+	}
+	if !slices.Contains(g.headers[header.Participant], header) {
+		if err := header.Verify(g.Config); err != nil {
+			return err
+		}
+		g.registerLooseHeader(header)
+	}
+	return nil
+}
+
+// registerLooseHeader registers a header that no admitted event carries. It keeps at most two per participant.
+func (g *Graph) registerLooseHeader(header certificate.Header) {
+	if len(g.headers[header.Participant]) < 2 {
+		g.registerHeader(header)
+	}
+}
+
+func (g *Graph) findVariant(header certificate.Header) int {
+	return slices.IndexFunc(g.headers[header.Participant], header.SameContent)
+}
+
+func (g *Graph) registerHeader(header certificate.Header) lattice.Value {
+	value := lattice.Value{Level: lattice.Accept, Variant: g.findVariant(header)}
+	if value.Variant >= 0 {
+		return value
+	}
+	headers := append(g.headers[header.Participant], header)
+	g.headers[header.Participant], value.Variant = headers, len(headers)-1
+	g.known.JoinValue(int(header.Participant), value)
+	if value.Variant == 0 {
+		g.observer.OnHeader(header)
+	} else {
+		g.registerEvidence(certificate.NewHeaderEvidence(headers[0], header))
+	}
+	return value
+}
+
+// AddEvidence verifies and registers evidence of this round or an earlier one.
+// Evidence that cannot punish its participant again has no effect on the table.
+func (g *Graph) AddEvidence(evidence certificate.Evidence) error {
+	if evidence.Round > g.Round || !g.Config.IsActive(evidence.Participant) {
+		return fmt.Errorf("evidence of round %d against participant %d does not apply to round %d", evidence.Round, evidence.Participant, g.Round)
+	}
+	if _, isNewFork := g.findNewForker(evidence); !isNewFork && g.evidence[evidence.Participant] != nil {
+		return nil
+	}
+	if err := g.verifyEvidence(evidence); err != nil {
+		return err
+	}
+	g.registerEvidence(evidence)
+	return nil
+}
+
+func (g *Graph) findNewForker(evidence certificate.Evidence) (int, bool) {
+	creator, isFull := g.Config.CreatorIndex(evidence.Participant)
+	return creator, isFull && len(evidence.Events) > 0 && evidence.Round == g.Round && !g.IsForker(creator)
+}
+
+func (g *Graph) registerEvidence(evidence certificate.Evidence) {
+	if creator, isNewFork := g.findNewForker(evidence); isNewFork {
+		g.forkProofs[creator] = &evidence
+		g.forkerCount++
+		g.observer.OnFork(creator, evidence)
+		g.onFork(creator)
+	}
+	if g.evidence[evidence.Participant] == nil && g.Bans.CountsEvidence(evidence, g.Round) {
+		g.evidence[evidence.Participant] = &evidence
+		if g.IsEligible(evidence.Participant) {
+			g.known.JoinValue(int(evidence.Participant), lattice.Value{Level: lattice.Equivocation})
+		}
+		g.observer.OnEvidence(evidence)
+	}
+}
+
+// AddChange verifies and registers a change that a quorum has approved.
+func (g *Graph) AddChange(change certificate.Change) error {
+	if err := g.verifyChange(change); err != nil {
+		return err
+	}
+	g.registerChange(change)
+	return nil
+}
+
+func (g *Graph) registerChange(change certificate.Change) lattice.Value {
+	digest := change.Digest(g.Config.NetworkID)
+	variant := slices.IndexFunc(g.changes, func(known registeredChange) bool { return known.digest == digest })
+	if variant < 0 {
+		variant, g.changes = len(g.changes), append(g.changes, registeredChange{change, digest})
+	}
+	value := lattice.Value{Level: lattice.Accept, Variant: variant}
+	g.known.JoinValue(g.Space.ChangeSlot(), value)
+	return value
+}
+
+// ForkerCount returns the number of creators that are known to have forked.
+func (g *Graph) ForkerCount() int { return g.forkerCount }

@@ -1,0 +1,259 @@
+package gossip
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+const testDeadline = 10 * time.Second
+
+// network runs one round of every full node on a simulated clock, over ordered links with a fixed delay.
+type network struct {
+	testnetwork.Network
+	t        testing.TB
+	topology *Topology
+	cache    *dag.SignatureCache
+	random   *rand.Rand
+	nodes    []*testNode
+
+	now      time.Duration
+	delay    time.Duration
+	queue    actionQueue
+	sequence int
+	// filter may drop (nil) or replace a message.
+	filter func(from, to int, message []byte) []byte
+	// adoptsDecisions makes nodes fetch a neighbour's certificate, as package node does.
+	adoptsDecisions bool
+}
+
+type testNode struct {
+	*Round
+	index            int
+	isFrozen         bool
+	tickAt           timer
+	records          [][]byte
+	notes            []Note
+	faulty           []genesis.Participant
+	receivedBytes    int
+	sawUnknownOwn    bool
+	cutAt, decidedAt time.Duration
+}
+
+type action struct {
+	at       time.Duration
+	sequence int
+	run      func()
+}
+
+type actionQueue []action
+
+func (q actionQueue) Len() int      { return len(q) }
+func (q actionQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q actionQueue) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].sequence < q[j].sequence
+}
+func (q *actionQueue) Push(value any) { *q = append(*q, value.(action)) }
+func (q *actionQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+// newNetwork returns count nodes without links.
+func newNetwork(t testing.TB, count int) *network {
+	n := &network{
+		Network: testnetwork.New(count, count, func(file *genesis.File) { file.Settings.Stripes = 1 }), t: t,
+		cache: dag.NewSignatureCache(), random: rand.New(rand.NewPCG(1, uint64(count))), delay: 50 * time.Millisecond, adoptsDecisions: true,
+	}
+	n.topology = NewTopology(n.Config)
+	for index := range count {
+		n.nodes = append(n.nodes, n.newNode(index))
+	}
+	return n
+}
+
+func (n *network) newNode(index int, edits ...func(*consensus.Options)) *testNode {
+	options := consensus.Options{
+		Config: n.Config, Round: 1, PreviousDigest: n.Config.NetworkID, Self: genesis.Participant(index), Key: n.Keys[index],
+		Hooks: consensus.Hooks{SignatureCache: n.cache},
+	}
+	for _, edit := range edits {
+		edit(&options)
+	}
+	round := New(options, Options{Topology: n.topology})
+	round.Consensus().SetDeadline(testDeadline)
+	round.Consensus().EnableSigning()
+	return &testNode{Round: round, index: index}
+}
+
+func (n *network) schedule(at time.Duration, run func()) {
+	n.sequence++
+	heap.Push(&n.queue, action{max(at, n.now), n.sequence, run})
+}
+
+func (n *network) runUntil(end time.Duration) {
+	for len(n.queue) > 0 && n.queue[0].at <= end {
+		next := heap.Pop(&n.queue).(action)
+		n.now = next.at
+		next.run()
+	}
+	n.now = end
+}
+
+// apply gives a node an input and handles its output.
+func (n *network) apply(index int, input func(node *testNode)) {
+	node := n.nodes[index]
+	if node.isFrozen {
+		return
+	}
+	input(node)
+	for hasInput := true; hasInput; {
+		ready := node.Ready()
+		n.handleReady(node, ready)
+		for _, header := range ready.Headers {
+			node.Consensus().Endorse(n.now, header, node.Consensus().Graph().Layout.Stripes())
+		}
+		hasInput = len(ready.Headers) > 0
+	}
+	if at, ok := node.NextTick(); ok && (!node.tickAt.armed || at < node.tickAt.at) {
+		node.tickAt.arm(at)
+		n.schedule(at, func() {
+			if node.tickAt.expire(n.now) {
+				n.apply(index, func(node *testNode) { node.Tick(n.now) })
+			}
+		})
+	}
+}
+
+func (n *network) handleReady(node *testNode, ready Ready) {
+	node.records, node.notes = append(node.records, ready.Records...), append(node.notes, ready.Notes...)
+	node.faulty, node.sawUnknownOwn = append(node.faulty, ready.Faulty...), node.sawUnknownOwn || ready.UnknownOwnEvent
+	if ready.Cut {
+		node.cutAt = n.now
+	}
+	if ready.Decision != nil {
+		node.decidedAt = n.now
+		for _, p := range node.peers {
+			if n.adoptsDecisions {
+				n.schedule(n.now+3*n.delay, func() {
+					n.apply(p.creator, func(other *testNode) { n.check(other.Consensus().AdoptDecision(*ready.Decision)) })
+				})
+			}
+		}
+	}
+	for _, message := range ready.Messages {
+		if len(message.Data) > MaxMessageBytes {
+			n.t.Fatalf("node %d sends a message of %d bytes", node.index, len(message.Data))
+		}
+		if n.filter != nil {
+			message.Data = n.filter(node.index, int(message.Peer), message.Data)
+		}
+		if message.Data != nil {
+			n.send(node.index, int(message.Peer), message.Data)
+		}
+	}
+}
+
+func (n *network) send(from, to int, data []byte) {
+	n.schedule(n.now+n.delay, func() {
+		n.apply(to, func(node *testNode) {
+			node.receivedBytes += len(data)
+			n.check(node.Receive(n.now, genesis.Participant(from), data))
+		})
+	})
+}
+
+func (n *network) check(err error) {
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// addPeer tells one end that a link is up.
+func (n *network) addPeer(index, other int) {
+	n.apply(index, func(node *testNode) { node.AddPeer(n.now, genesis.Participant(other)) })
+}
+
+func (n *network) connect(first, second int) {
+	n.addPeer(first, second)
+	n.addPeer(second, first)
+}
+
+func (n *network) addBasePeers(index int) {
+	for _, other := range n.topology.Neighbors(index) {
+		n.addPeer(index, other)
+	}
+}
+
+func (n *network) connectAll() {
+	for index := range n.nodes {
+		n.addBasePeers(index)
+	}
+}
+
+func (n *network) publish(index int, payload string) {
+	header := certificate.Header{Participant: genesis.Participant(index), Round: 1, PayloadHash: signing.Sum(fmt.Append(nil, index, payload))}
+	n.apply(index, func(node *testNode) {
+		n.check(node.Consensus().AddHeader(n.now, header.Sign(n.Config.NetworkID, n.Keys[index])))
+	})
+}
+
+// publishAll schedules every node's header at a random time of the next window.
+func (n *network) publishAll(window time.Duration) {
+	for index := range n.nodes {
+		n.schedule(n.now+time.Duration(n.random.Int64N(int64(window))), func() { n.publish(index, "") })
+	}
+}
+
+func (n *network) publishNote(index int, kind NoteKind, body []byte) {
+	n.apply(index, func(node *testNode) { n.check(node.PublishNote(kind, body)) })
+}
+
+// requireDecision checks that every running node has certified the same table, which accepts their updates.
+func (n *network) requireDecision() {
+	n.t.Helper()
+	var expected *certificate.Decision
+	for _, node := range n.nodes {
+		if node.isFrozen {
+			continue
+		}
+		decision := node.Consensus().Decision()
+		if expected == nil {
+			expected = decision
+		}
+		if decision == nil || decision.Statement != expected.Statement || decision.Table[node.index].Kind != certificate.Accept {
+			n.t.Fatalf("node %d lacks the common decision or its accept at %v: %+v", node.index, n.now, node.Consensus().Status())
+		}
+	}
+}
+
+func (n *network) sumStatistics() (total Statistics) {
+	for _, node := range n.nodes {
+		statistics := node.Statistics()
+		total.MessagesReceived += statistics.MessagesReceived
+		total.ItemsReceived += statistics.ItemsReceived
+		total.DuplicateItems += statistics.DuplicateItems
+		total.RepairRequests += statistics.RepairRequests
+	}
+	return total
+}
+
+// editBatch returns message with edit applied to its Batch.
+func editBatch(t testing.TB, message []byte, edit func(*Batch)) []byte {
+	round, batch, err := DecodeBatch(message)
+	if err != nil {
+		t.Fatal(err)
+	}
+	edit(batch)
+	return EncodeBatch(round, batch)
+}

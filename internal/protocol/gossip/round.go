@@ -1,0 +1,259 @@
+package gossip
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+const (
+	// stallTimeout is the time without a new item after which a round that expects one is stalled.
+	stallTimeout = 2 * time.Second
+	// minJoinedPeers is the number of neighbours in the same round below which a node looks for more.
+	minJoinedPeers = 3
+	// The tick grows by lagFactor times the lag, so that a node that is short of CPU works in larger, cheaper batches.
+	lagFactor = 3
+)
+
+// Round gossips the events of one consensus.Round, and that round's notes.
+type Round struct {
+	core         *consensus.Round
+	config       *genesis.Config
+	number       uint64
+	key          *signing.PrivateKey
+	self         int // This node's creator index.
+	creatorCount int
+	topology     *Topology
+	timing       timing
+
+	streams        []stream // Indexed by kind*creatorCount + creator.
+	routes         []route  // By creator.
+	repairs        []*repair
+	peers          []*peer // In the order of AddPeer.
+	peersByCreator []*peer
+
+	eventInbox []consensus.Batch
+	noteInbox  []receivedNote
+	inboxBytes int
+
+	now                       time.Duration
+	started                   bool
+	lastProgress              time.Duration
+	lag                       time.Duration // A decaying maximum of the time by which ticks are late.
+	deadlinePassed            bool
+	nextFlush                 time.Duration // The earliest time of the next flush.
+	flushTimer, announceTimer timer
+	// lagTimer is when the flush for a received message is due. flushTimer cannot measure lag:
+	// Ready and PublishNote arm it without knowing the time, so it may be far in the past.
+	lagTimer              timer
+	flushDue, announceDue bool
+
+	output       Ready
+	noteRecords  [][]byte
+	unsentEvents []*dag.Event // Scratch space.
+	statistics   Statistics
+}
+
+// stream is one creator's first-branch events, or its notes of one kind.
+type stream struct {
+	height uint32
+	notes  []*SignedNote // notes[i] has sequence i+1. Events stay in the consensus layer.
+	repair *repair
+}
+
+// Statistics counts a round's inbound traffic.
+type Statistics struct {
+	BytesReceived, MessagesReceived, ItemsReceived, DuplicateItems, RepairRequests, FetchRequests int
+}
+
+// New returns the Round of a full node, with a new consensus.Round.
+func New(coreOptions consensus.Options, options Options) *Round {
+	config := coreOptions.Config
+	self, ok := config.CreatorIndex(coreOptions.Self)
+	if !ok {
+		panic(fmt.Sprintf("gossip: participant %d is not a full node in round %d", coreOptions.Self, coreOptions.Round))
+	}
+	if options.Topology == nil {
+		options.Topology = NewTopology(config)
+	}
+	count := len(config.FullNodes)
+	return &Round{
+		core: consensus.New(coreOptions), config: config, number: coreOptions.Round, key: coreOptions.Key,
+		self: self, creatorCount: count, topology: options.Topology, timing: newTiming(count),
+		streams: make([]stream, streamKindCount*count), routes: make([]route, count), peersByCreator: make([]*peer, count),
+	}
+}
+
+// Consensus returns the wrapped round. The caller uses it for everything but Restore, Tick, NextTick and Ready.
+func (r *Round) Consensus() *consensus.Round { return r.core }
+
+// Statistics returns the counters so far.
+func (r *Round) Statistics() Statistics { return r.statistics }
+
+// Restore replays the Records of earlier Ready values. It must precede every other input.
+func (r *Round) Restore(records [][]byte) error {
+	var coreRecords [][]byte
+	for _, record := range records {
+		if len(record) == 0 || record[0] != noteRecordTag {
+			coreRecords = append(coreRecords, record)
+		} else if err := r.restoreNote(record); err != nil {
+			return err
+		}
+	}
+	if err := r.core.Restore(coreRecords); err != nil {
+		return err
+	}
+	r.appendEvents(r.core.Events())
+	return nil
+}
+
+func (r *Round) advanceClock(now time.Duration) {
+	r.now = max(r.now, now)
+	if !r.started {
+		r.started, r.lastProgress = true, now
+	}
+}
+
+// Tick runs the timers that are due.
+func (r *Round) Tick(now time.Duration) {
+	r.advanceClock(now)
+	if r.lagTimer.expire(r.now) {
+		r.lag = max(r.now-r.lagTimer.at, r.lag-r.lag/16)
+	}
+	announceDue := r.announceTimer.expire(r.now)
+	repairDue := len(r.repairs) > 0 && r.getRepairTime() <= r.now
+	if r.flushTimer.expire(r.now) || announceDue || repairDue {
+		r.processInbox()
+		r.flushDue, r.announceDue = true, r.announceDue || announceDue
+	}
+	r.core.Tick(r.now)
+}
+
+// NextTick returns the time at which to call Tick, which may be in the past. Call it after Ready.
+func (r *Round) NextTick() (at time.Duration, ok bool) {
+	next := r.flushTimer
+	if r.announceTimer.armed {
+		next.arm(r.announceTimer.at)
+	}
+	if len(r.repairs) > 0 {
+		next.arm(r.getRepairTime())
+	}
+	if at, ok := r.core.NextTick(); ok {
+		next.arm(at)
+	}
+	return next.at, next.armed
+}
+
+// Ready returns the output since the previous call. Call it after each batch of inputs, to this Round or to Consensus.
+func (r *Round) Ready() Ready {
+	coreReady := r.core.Ready()
+	r.appendEvents(coreReady.Events)
+	r.deadlinePassed = r.deadlinePassed || coreReady.Deadline || coreReady.Cut
+	for _, proof := range coreReady.Forks {
+		data := proof.Append(nil)
+		for _, p := range r.peers {
+			if p.joined {
+				p.forkProofs = append(p.forkProofs, data)
+			}
+		}
+		r.scheduleFlush()
+	}
+	for _, request := range coreReady.Requests {
+		r.routeFetch(request)
+	}
+	if r.flushDue {
+		r.flush()
+	}
+
+	ready := r.output
+	ready.Ready = coreReady
+	ready.UnknownOwnEvent = coreReady.UnknownOwnEvent || r.output.UnknownOwnEvent
+	if len(r.noteRecords) > 0 {
+		ready.Records, ready.MustSync = append(r.noteRecords, coreReady.Records...), true
+	}
+	r.output, r.noteRecords = Ready{}, nil
+	return ready
+}
+
+func (r *Round) flush() {
+	r.expireRepairs()
+	r.discardCompletedRepairs()
+	r.flushTimer, r.lagTimer, r.nextFlush = timer{}, timer{}, r.now+r.timing.tick+min(lagFactor*r.lag, r.timing.announce)
+	for _, p := range r.peers {
+		r.flushPeer(p, r.announceDue)
+	}
+	r.flushDue, r.announceDue = false, false
+}
+
+// routeFetch sends a first attempt to the neighbour that caused it, and later attempts to each neighbour in turn.
+func (r *Round) routeFetch(request consensus.Request) {
+	var target *peer
+	if request.Attempt == 0 && request.Source >= 0 && request.Source < r.creatorCount {
+		target = r.peersByCreator[request.Source]
+	}
+	for offset := 0; (target == nil || !target.joined) && offset < len(r.peers); offset++ {
+		target = r.peers[(max(request.Source, 0)+request.Attempt+offset)%len(r.peers)]
+	}
+	if target != nil && target.joined && len(target.fetchRequests) < MaxQueuedFetches {
+		target.fetchRequests = append(target.fetchRequests, request.Body)
+		r.statistics.FetchRequests++
+		r.scheduleFlush()
+	}
+}
+
+// appendEvents adds the first-branch events that their streams lack.
+func (r *Round) appendEvents(events []*dag.Event) {
+	for _, event := range events {
+		if event.FirstBranch && event.Sequence == r.streams[event.Creator].height+1 {
+			r.extendStream(event.Creator)
+		}
+	}
+}
+
+// extendStream counts a newly admitted item and queues it, or its announcement, for each neighbour.
+func (r *Round) extendStream(stream int) {
+	r.streams[stream].height++
+	r.lastProgress = r.now
+	for _, p := range r.peers {
+		if hasBit(p.subscriptions, stream%r.creatorCount) {
+			r.markUnsent(p, stream)
+		} else {
+			p.unannounced.Set(uint(stream))
+		}
+	}
+	r.announceTimer.arm(r.now + r.timing.announce)
+}
+
+// getHeldHeight is the stream's height including the events that wait for their parents.
+func (r *Round) getHeldHeight(stream int) uint32 {
+	if stream < r.creatorCount {
+		return r.core.HeldHeight(stream)
+	}
+	return r.streams[stream].height
+}
+
+// isForked reports whether a stream holds the events of a known forker, which travel only when fetched by hash.
+func (r *Round) isForked(stream int) bool { return stream < r.creatorCount && r.core.IsForker(stream) }
+
+// isClosed reports whether this node needs no further item of a stream. A certified round ignores events.
+func (r *Round) isClosed(stream int) bool {
+	return r.isForked(stream) || stream < r.creatorCount && r.core.Decision() != nil
+}
+
+// IsStalled reports whether other neighbours might help: no item has arrived for stallTimeout although the deadline
+// has passed without a decision, or although few neighbours are in this round.
+func (r *Round) IsStalled(now time.Duration) bool {
+	joinedCount := 0
+	for _, p := range r.peers {
+		if p.joined {
+			joinedCount++
+		}
+	}
+	expectsItems := r.deadlinePassed && r.core.Decision() == nil || joinedCount < minJoinedPeers
+	r.advanceClock(now)
+	return expectsItems && now-r.lastProgress >= stallTimeout
+}

@@ -1,0 +1,444 @@
+package gossip
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+func TestEachEventArrivesOnce(t *testing.T) {
+	for _, count := range []int{4, 14, 50} {
+		n := newNetwork(t, count)
+		n.connectAll()
+		n.runUntil(time.Second)
+		n.publishAll(time.Second)
+		n.runUntil(time.Minute)
+		n.requireDecision()
+		if total := n.sumStatistics(); total.RepairRequests*100 > total.ItemsReceived || total.ItemsReceived < 3*count*(count-1) {
+			t.Errorf("%d nodes: %+v", count, total)
+		}
+		if index := slices.IndexFunc(n.nodes, func(node *testNode) bool { return node.lag != 0 }); index >= 0 {
+			t.Errorf("%d nodes: node %d measures a lag of %v although no tick is late", count, index, n.nodes[index].lag)
+		}
+		if len(n.queue) > 0 {
+			t.Errorf("%d nodes: %d actions remain after the round", count, len(n.queue))
+		}
+	}
+}
+
+func TestTreesAreRepairedAroundFrozenNodes(t *testing.T) {
+	n := newNetwork(t, 40)
+	n.connectAll()
+	n.runUntil(time.Second)
+	for _, node := range n.nodes[:n.Config.FaultBound()] {
+		node.isFrozen = true
+	}
+	n.publishAll(time.Second)
+	n.runUntil(testDeadline + 3*time.Second)
+	n.requireDecision()
+	if total := n.sumStatistics(); total.RepairRequests == 0 || total.DuplicateItems*10 > total.ItemsReceived {
+		t.Errorf("%+v", total)
+	}
+}
+
+// The faulty nodes claim every item of every stream in each message, and deliver none.
+func TestFalseAnnouncementsDoNotBlockRepair(t *testing.T) {
+	n := newNetwork(t, 31)
+	var claims heightList
+	for stream := range streamKindCount * len(n.nodes) {
+		claims.add(stream, math.MaxUint32)
+	}
+	n.filter = func(from, _ int, message []byte) []byte {
+		if from >= n.Config.FaultBound() {
+			return message
+		}
+		return editBatch(t, message, func(batch *Batch) { batch.Events, batch.Announcements = nil, claims.pairs })
+	}
+	n.connectAll()
+	n.publishAll(time.Second)
+	n.runUntil(testDeadline + 10*time.Second)
+	for _, node := range n.nodes[:n.Config.FaultBound()] {
+		node.isFrozen = true
+	}
+	n.requireDecision()
+	n.runUntil(2 * time.Minute)
+	if len(n.queue) > 0 {
+		t.Errorf("%d actions remain: requests for items that do not exist never stop", len(n.queue))
+	}
+}
+
+func TestNodesOpenTheRoundAtDifferentTimes(t *testing.T) {
+	n := newNetwork(t, 20)
+	for index, node := range n.nodes {
+		node.isFrozen = true // It drops messages, as a node in another round does.
+		n.schedule(time.Duration(n.random.Int64N(int64(4*time.Second))), func() {
+			node.isFrozen = false
+			n.addBasePeers(index)
+			n.publish(index, "")
+		})
+	}
+	n.runUntil(testDeadline - time.Second)
+	n.requireDecision()
+}
+
+func TestRoutesFollowRemovedPeers(t *testing.T) {
+	n := newNetwork(t, 20)
+	n.adoptsDecisions = false
+	n.connectAll()
+	n.runUntil(time.Second)
+	for _, other := range n.topology.Neighbors(0)[1:] {
+		n.apply(0, func(node *testNode) { node.RemovePeer(n.now, genesis.Participant(other)) })
+		n.apply(other, func(node *testNode) { node.RemovePeer(n.now, 0) })
+	}
+	for index := range n.nodes {
+		n.publishNote(index, NoteOnline, nil)
+	}
+	n.runUntil(5 * time.Second)
+	for _, node := range n.nodes {
+		if len(node.notes) != len(n.nodes) {
+			t.Errorf("node %d has %d notes", node.index, len(node.notes))
+		}
+	}
+}
+
+func TestNotes(t *testing.T) {
+	n := newNetwork(t, 16)
+	n.connectAll()
+	statement := certificate.ModelStatement{NetworkID: n.Config.NetworkID, Round: 1, DecisionDigest: signing.Hash{1}, ModelHash: signing.Hash{2}, AggregateRoot: signing.Hash{3}}
+	for range 2 { // Repeating a note has no effect.
+		n.publishNote(3, NoteModel, EncodeModelNote(statement))
+		n.publishNote(3, NoteAttestation, []byte("first"))
+		n.publishNote(3, NoteAttestation, []byte("second"))
+	}
+	for _, err := range []error{
+		n.nodes[3].PublishNote(NoteModel, make([]byte, modelNoteBytes)),
+		n.nodes[3].PublishNote(NoteAttestation, make([]byte, MaxAttestationBytes+1)),
+		n.nodes[3].PublishNote(0, nil),
+	} {
+		if err == nil {
+			t.Error("a conflicting, oversized or unknown note was published")
+		}
+	}
+	n.runUntil(2 * time.Second)
+	for _, node := range n.nodes {
+		notes := node.notes
+		if len(notes) != 3 || string(notes[1].Body) != "first" || string(notes[2].Body) != "second" || notes[2].Creator != 3 {
+			t.Fatalf("node %d has notes %v", node.index, notes)
+		}
+		if notes[0].ModelStatement(n.Config, 1) != statement || !n.Config.Verifier(3).Verify(statement.Message(), notes[0].Signature) {
+			t.Fatalf("node %d: the model note does not sign the model statement", node.index)
+		}
+	}
+}
+
+func TestRestartSyncsAndDetectsAStaleDisk(t *testing.T) {
+	for _, lost := range []string{"nothing", "event", "note"} {
+		n := newNetwork(t, 5)
+		n.connectAll()
+		n.publish(1, "")
+		n.publishNote(0, NoteAttestation, []byte("first"))
+		n.runUntil(time.Second)
+		records := n.nodes[0].records
+		switch lost {
+		case "event":
+			n.publish(0, "")
+		case "note":
+			n.publishNote(0, NoteAttestation, []byte("second"))
+		}
+		n.publish(2, "")
+		n.runUntil(2 * time.Second)
+
+		node := n.newNode(0)
+		n.nodes[0] = node
+		n.check(node.Restore(records))
+		n.apply(0, func(node *testNode) { node.Tick(n.now) })
+		n.connect(0, 1)
+		if node.IsSynced(1) || len(node.notes) != 1 {
+			t.Errorf("lost %s: synced before any message, or restored %d notes", lost, len(node.notes))
+		}
+		n.runUntil(3 * time.Second)
+		if !node.IsSynced(1) || node.Consensus().Heights()[2] != 1 || node.sawUnknownOwn != (lost != "nothing") {
+			t.Errorf("lost %s: synced %v, heights %v, unknown own message %v", lost, node.IsSynced(1), node.Consensus().Heights(), node.sawUnknownOwn)
+		}
+	}
+}
+
+func TestBadlySignedCopyDoesNotHideTheRealItem(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.filter = func(from, to int, message []byte) []byte {
+		if from != 1 || to != 0 {
+			return message
+		}
+		return editBatch(t, message, func(batch *Batch) {
+			for _, note := range batch.Notes {
+				note.Signature[0]++
+			}
+			for _, envelope := range batch.Events {
+				envelope[bytes.Index(envelope, getFirstSignature(n.nodes[1]))]++
+			}
+		})
+	}
+	n.connectAll()
+	n.publish(1, "")
+	n.publishNote(1, NoteOnline, nil)
+	n.runUntil(3 * time.Second)
+	if node := n.nodes[0]; len(node.notes) != 1 || node.Consensus().Heights()[1] != 1 || !slices.Equal(slices.Compact(node.faulty), []genesis.Participant{1}) {
+		t.Errorf("%d notes, heights %v, faulty %v", len(node.notes), node.Consensus().Heights(), node.faulty)
+	}
+}
+
+// getFirstSignature returns the signature of a node's first event.
+func getFirstSignature(node *testNode) []byte {
+	signature := node.Consensus().Graph().Claim(node.Consensus().Event(node.index, 1)).Signature
+	return signature[:]
+}
+
+func TestForkIsResolvedAndItsProofSpreads(t *testing.T) {
+	n := newNetwork(t, 20)
+	n.nodes[0].isFrozen = true
+	n.connectAll()
+	n.runUntil(time.Second)
+	for index, victim := range n.topology.Neighbors(0)[:2] {
+		twin := n.newNode(0)
+		header := certificate.Header{Round: 1, PayloadHash: signing.Hash{byte(index)}}
+		n.check(twin.Consensus().AddHeader(n.now, header.Sign(n.Config.NetworkID, n.Keys[0])))
+		n.send(0, victim, EncodeBatch(1, &Batch{Events: [][]byte{twin.Consensus().Envelope(twin.Ready().Events[0])}}))
+	}
+	n.publishAll(time.Second)
+	n.runUntil(testDeadline + 5*time.Second)
+	n.requireDecision()
+	for _, node := range n.nodes[1:] {
+		if !node.Consensus().IsForker(0) || node.Consensus().Decision().Table[0].Kind != certificate.Equivocation {
+			t.Fatalf("node %d does not know of the fork", node.index)
+		}
+	}
+}
+
+func TestRepeatedRequestsAreRateLimited(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.connectAll()
+	for index := range MaxAttestationCount {
+		n.publishNote(0, NoteAttestation, bytes.Repeat([]byte{byte(index)}, MaxAttestationBytes))
+	}
+	n.runUntil(time.Second)
+	sentBytes := 0
+	n.filter = func(_, _ int, message []byte) []byte { sentBytes += len(message); return nil }
+	const seconds = 2
+	for range seconds * 100 {
+		n.send(1, 0, EncodeBatch(1, &Batch{Requests: []uint32{uint32(NoteAttestation) * 4, 0}}))
+		n.runUntil(n.now + 10*time.Millisecond)
+	}
+	if sentBytes < seconds*MaxSendBytesPerSecond || sentBytes > (seconds+1)*MaxSendBytesPerSecond {
+		t.Errorf("sent %d bytes in %d s", sentBytes, seconds)
+	}
+}
+
+func TestInvalidMessagesAreRefused(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.connect(0, 1)
+	signature := make([]byte, len(signing.Signature{}))
+	for name, batch := range map[string]*Batch{
+		"odd height list":   {Announcements: []uint32{1}},
+		"unknown stream":    {Requests: []uint32{15, 1, math.MaxUint32, 1}},
+		"short bitmap":      {Subscriptions: []byte{1, 2}},
+		"truncated event":   {Events: [][]byte{{1}}},
+		"note among events": {Notes: []*SignedNote{{Stream: 1, Sequence: 1, Signature: signature}}},
+		"short model note":  {Notes: []*SignedNote{{Stream: 9, Sequence: 1, Signature: signature}}},
+		"truncated proof":   {ForkProofs: [][]byte{{1}}},
+		"oversized message": {FetchRequests: [][]byte{make([]byte, MaxMessageBytes)}},
+	} {
+		if n.nodes[0].Receive(0, 1, EncodeBatch(1, batch)) == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+	n.check(n.nodes[0].Receive(0, 1, EncodeBatch(math.MaxUint64, &Batch{Announcements: []uint32{2, 9}})))
+	if len(n.nodes[0].repairs) > 0 {
+		t.Error("a message of another round started a repair")
+	}
+}
+
+func TestStallDetection(t *testing.T) {
+	n := newNetwork(t, 7)
+	for _, node := range n.nodes[4:] {
+		node.isFrozen = true
+	}
+	n.nodes[3].IsStalled(0)
+	for first := range 4 {
+		for second := range first {
+			n.connect(first, second)
+		}
+	}
+	isolated := n.newNode(4)
+	if isolated.IsStalled(0) || !isolated.IsStalled(stallTimeout) {
+		t.Error("a node without neighbors must be stalled after stallTimeout")
+	}
+	if n.runUntil(testDeadline - time.Second); n.nodes[0].IsStalled(n.now) {
+		t.Error("stalled before the deadline")
+	}
+	if n.runUntil(testDeadline + 2*stallTimeout); !n.nodes[0].IsStalled(n.now) {
+		t.Error("not stalled without a quorum")
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	n := newNetwork(f, 4)
+	n.filter = func(_, to int, message []byte) []byte {
+		if to == 0 {
+			f.Add(message)
+		}
+		return message
+	}
+	n.connectAll()
+	n.publishAll(time.Second)
+	n.publishNote(1, NoteAttestation, []byte("body"))
+	n.runUntil(testDeadline)
+	f.Fuzz(func(t *testing.T, message []byte) {
+		node := n.newNode(0)
+		_ = node.Restore([][]byte{append([]byte{noteRecordTag}, message...)})
+		node.AddPeer(0, 1)
+		_ = node.Receive(0, 1, EncodeBatch(1, &Batch{Greeting: Batch_GREETING_HELLO}))
+		_ = node.Receive(0, 1, message)
+		for now := time.Duration(0); now < 2*time.Second; now += 500 * time.Millisecond {
+			node.Tick(now)
+			for _, output := range node.Ready().Messages {
+				if _, _, err := DecodeBatch(output.Data); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+	})
+}
+
+// BenchmarkRound reports one node's share of a simulated round with 100 ms round trips. Finality is on the simulated
+// clock, on which computation is free.
+func BenchmarkRound(b *testing.B) {
+	for _, count := range []int{100, 600} {
+		for _, frozenPercent := range []int{0, 30} {
+			b.Run(fmt.Sprintf("nodes=%d/frozen=%d", count, frozenPercent), func(b *testing.B) {
+				for b.Loop() {
+					measureRound(b, count, count*frozenPercent/100)
+				}
+			})
+		}
+	}
+}
+
+func measureRound(b *testing.B, count, frozenCount int) {
+	n := newNetwork(b, count)
+	n.connectAll()
+	n.runUntil(time.Second)
+	n.publishAll(3 * time.Second)
+	n.runUntil(3 * time.Second)
+	for _, node := range n.nodes[:frozenCount] {
+		node.isFrozen = true
+	}
+	n.runUntil(time.Minute)
+	n.requireDecision()
+	running := n.nodes[frozenCount:]
+	firstCut, lastDecision, receivedBytes := n.now, time.Duration(0), 0
+	for _, node := range running {
+		firstCut, lastDecision, receivedBytes = min(firstCut, node.cutAt), max(lastDecision, node.decidedAt), receivedBytes+node.receivedBytes
+	}
+	n.nodes = running
+	total, nodeCount := n.sumStatistics(), float64(len(running))
+	b.ReportMetric((lastDecision - firstCut).Seconds(), "finality-s")
+	b.ReportMetric(float64(receivedBytes)/nodeCount/1000, "kB/node")
+	b.ReportMetric(float64(total.MessagesReceived)/nodeCount, "messages/node")
+	b.ReportMetric(float64(total.ItemsReceived)/nodeCount, "items/node")
+	b.ReportMetric(float64(total.DuplicateItems)/nodeCount, "duplicates/node")
+}
+
+func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
+	n := newNetwork(t, 16)
+	for index := range n.nodes {
+		n.nodes[index] = n.newNode(index, func(options *consensus.Options) { options.ForcedEventRate = 4 })
+		n.nodes[index].Consensus().SetDeadline(time.Hour)
+	}
+	late := n.nodes[0]
+	late.isFrozen = true
+	n.connectAll()
+	n.runUntil(time.Minute)
+	for _, node := range n.nodes {
+		node.isFrozen = node != late && node != n.nodes[1]
+	}
+	n.runUntil(n.now + time.Second)
+	source := n.nodes[1].Consensus()
+	previousIndex, sentCount := int32(-1), 0
+	n.filter = func(_, to int, message []byte) []byte {
+		return editBatch(t, message, func(batch *Batch) {
+			for _, envelope := range batch.Events {
+				if creator, sequence, _ := dag.PeekPosition(envelope); to == 0 {
+					index := source.Event(creator, sequence).Index
+					if index <= previousIndex {
+						t.Fatalf("event %d is sent after event %d", index, previousIndex)
+					}
+					previousIndex, sentCount = index, sentCount+1
+				}
+			}
+		})
+	}
+	n.connect(0, 1)
+	n.runUntil(n.now + time.Second)
+	if !late.IsSynced(1) || sentCount <= maxWindowEvents {
+		t.Errorf("synced %v after %d events", late.IsSynced(1), sentCount)
+	}
+}
+
+func TestLateTicksLengthenTheTick(t *testing.T) {
+	n := newNetwork(t, 4)
+	measureInterval := func(lateness time.Duration) time.Duration {
+		node := n.newNode(0)
+		node.AddPeer(0, 1)
+		n.check(node.Receive(0, 1, EncodeBatch(1, &Batch{Greeting: Batch_GREETING_HELLO})))
+		node.Tick(lateness)
+		node.Ready()
+		node.AddPeer(lateness, 2)
+		at, _ := node.NextTick()
+		return at - lateness
+	}
+	expected := newTiming(4)
+	for lateness, interval := range map[time.Duration]time.Duration{
+		0: expected.tick, 10 * time.Millisecond: expected.tick + 30*time.Millisecond, 5 * time.Second: expected.tick + expected.announce,
+	} {
+		if actual := measureInterval(lateness); actual != interval {
+			t.Errorf("after a tick that is %v late the interval is %v, expected %v", lateness, actual, interval)
+		}
+	}
+}
+
+// Every third node forwards 600 ms late, which is beyond the initial repair timeout.
+func TestDuplicatesLengthenTheRepairTimeout(t *testing.T) {
+	n := newNetwork(t, 40)
+	n.filter = func(from, to int, message []byte) []byte {
+		if from%3 != 0 {
+			return message
+		}
+		n.schedule(n.now+600*time.Millisecond, func() { n.send(from, to, message) })
+		return nil
+	}
+	n.connectAll()
+	n.runUntil(2 * time.Second)
+	node := n.nodes[1]
+	measureTimeout := func() time.Duration {
+		repairs := node.repairs
+		defer func() { node.repairs = repairs }()
+		node.repairs = []*repair{{startedAt: time.Hour}}
+		return node.getRepairTime() - time.Hour
+	}
+	initial := measureTimeout()
+	n.publishAll(time.Second)
+	n.runUntil(time.Minute)
+	n.requireDecision()
+	if final := measureTimeout(); node.Statistics().DuplicateItems == 0 || final <= initial || final > 8*initial {
+		t.Errorf("the timeout went from %v to %v with %+v", initial, final, node.Statistics())
+	}
+}

@@ -1,0 +1,208 @@
+package gossip
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+)
+
+const (
+	// targetMessageBytes is the amount of items after which a message is complete.
+	targetMessageBytes = 128 << 10
+	// itemOverheadBytes bounds the protobuf framing of an item, and a note's fields other than its body.
+	itemOverheadBytes = 96
+	// One tick considers about maxWindowEvents events for a neighbour, and at least minStreamWindow of each stream.
+	maxWindowEvents = 2048
+	minStreamWindow = 4
+)
+
+// scheduleFlush arms the tick: at once after an idle period, otherwise one interval after the previous flush.
+func (r *Round) scheduleFlush() { r.flushTimer.arm(max(r.now, r.nextFlush)) }
+
+// markUnsent queues the items of a stream that p lacks.
+func (r *Round) markUnsent(p *peer, stream int) {
+	if r.streams[stream].height > p.sent[stream] {
+		p.unsent.Set(uint(stream))
+		r.scheduleFlush()
+	}
+}
+
+// outbox splits one tick's output for a neighbour into messages.
+type outbox struct {
+	round     *Round
+	peer      *peer
+	batch     *Batch // nil if nothing is pending.
+	itemBytes int
+}
+
+// reserve returns the batch to which the caller adds byteCount bytes.
+func (o *outbox) reserve(byteCount int) *Batch {
+	if o.itemBytes > 0 && o.itemBytes+byteCount > targetMessageBytes {
+		o.finishMessage()
+	}
+	if o.batch == nil {
+		o.batch = new(Batch)
+	}
+	o.itemBytes += byteCount
+	o.peer.sendBudget -= byteCount
+	return o.batch
+}
+
+func (o *outbox) finishMessage() {
+	if o.batch != nil {
+		o.round.output.Messages = append(o.round.output.Messages, Message{o.peer.id, EncodeBatch(o.round.number, o.batch)})
+		o.batch, o.itemBytes = nil, 0
+	}
+}
+
+// flushPeer emits what is pending for p. Unless announce is set, announcements only accompany other output.
+func (r *Round) flushPeer(p *peer, announce bool) {
+	out := outbox{round: r, peer: p}
+	r.writeGreeting(&out)
+	if p.joined {
+		elapsed := min(r.now-p.refilledAt, time.Second)
+		p.sendBudget = min(p.sendBudget+int(elapsed*MaxSendBytesPerSecond/time.Second), MaxSendBytesPerSecond)
+		p.refilledAt = r.now
+		r.writeRequests(&out)
+		r.writeItems(&out)
+		r.writeFetches(&out)
+		if announce || out.batch != nil {
+			r.writeAnnouncements(&out)
+		}
+	}
+	out.finishMessage()
+}
+
+func (r *Round) writeGreeting(out *outbox) {
+	p := out.peer
+	if p.greeting == Batch_GREETING_NONE {
+		return
+	}
+	var heights heightList
+	for stream := range r.streams {
+		if height := r.streams[stream].height; height > 0 {
+			heights.add(stream, height)
+		}
+	}
+	batch := out.reserve(len(heights.pairs))
+	batch.Greeting, batch.Announcements, batch.Subscriptions = p.greeting, heights.pairs, r.encodeSubscriptions(p)
+	p.greeting, p.subscriptionsChanged = Batch_GREETING_NONE, false
+	p.unannounced.ClearAll()
+	out.finishMessage()
+}
+
+func (r *Round) encodeSubscriptions(p *peer) []byte {
+	bitmap := make([]byte, len(p.subscriptions))
+	for creator, route := range r.routes {
+		if route.upstream == p {
+			setBit(bitmap, creator)
+		}
+	}
+	return bitmap
+}
+
+func (r *Round) writeRequests(out *outbox) {
+	p := out.peer
+	if p.subscriptionsChanged {
+		out.reserve(0).Subscriptions, p.subscriptionsChanged = r.encodeSubscriptions(p), false
+	}
+	if p.unrequested.Any() {
+		var heights heightList
+		for stream := range p.unrequested.EachSet() {
+			heights.add(int(stream), r.getHeldHeight(int(stream)))
+		}
+		p.unrequested.ClearAll()
+		out.reserve(0).Requests = heights.pairs
+	}
+}
+
+// writeItems sends notes, then events in topological order, until the rate limit is reached.
+func (r *Round) writeItems(out *outbox) {
+	p := out.peer
+	events := r.unsentEvents[:0]
+	// A long backlog is sent in windows, so that a tick's work does not depend on it. Events from
+	// firstOmitted on must wait, because they may descend from one beyond its stream's window.
+	window := uint32(max(minStreamWindow, maxWindowEvents/max(p.unsent.Count(), 1)))
+	firstOmitted := int32(math.MaxInt32)
+	for index := range p.unsent.EachSet() {
+		stream, s := int(index), &r.streams[index]
+		p.unsent.Clear(index)
+		if stream < r.creatorCount {
+			for height := p.sent[stream]; height < s.height && !r.isForked(stream); height++ {
+				event := r.core.Event(stream, height+1)
+				if events = append(events, event); height-p.sent[stream] == window {
+					firstOmitted = min(firstOmitted, event.Index)
+					break
+				}
+			}
+			continue
+		}
+		for ; p.sent[stream] < s.height && p.sendBudget > 0; p.sent[stream]++ {
+			note := s.notes[p.sent[stream]]
+			batch := out.reserve(len(note.Body) + itemOverheadBytes)
+			batch.Notes = append(batch.Notes, note)
+		}
+		r.markUnsent(p, stream)
+	}
+	slices.SortFunc(events, func(first, second *dag.Event) int { return cmp.Compare(first.Index, second.Index) })
+	for _, event := range events {
+		if p.sendBudget <= 0 || event.Index >= firstOmitted {
+			r.markUnsent(p, event.Creator)
+			continue
+		}
+		envelope := r.core.Envelope(event)
+		batch := out.reserve(len(envelope) + itemOverheadBytes)
+		batch.Events, p.sent[event.Creator] = append(batch.Events, envelope), event.Sequence
+	}
+	r.unsentEvents = events
+}
+
+// writeFetches sends fork proofs, and the requests and replies by which the consensus layer resolves forks.
+func (r *Round) writeFetches(out *outbox) {
+	p := out.peer
+	if p.needsAllForkProofs {
+		p.needsAllForkProofs, p.forkProofs = false, nil
+		for _, proof := range r.core.ForkProofs() {
+			p.forkProofs = append(p.forkProofs, proof.Append(nil))
+		}
+	}
+	for _, proof := range p.forkProofs {
+		batch := out.reserve(len(proof) + itemOverheadBytes)
+		batch.ForkProofs = append(batch.ForkProofs, proof)
+	}
+	for _, request := range p.fetchRequests {
+		batch := out.reserve(len(request) + itemOverheadBytes)
+		batch.FetchRequests = append(batch.FetchRequests, request)
+	}
+	p.forkProofs, p.fetchRequests = nil, nil
+	for ; len(p.unansweredFetches) > 0 && p.sendBudget > 0; p.unansweredFetches = p.unansweredFetches[1:] {
+		reply, err := r.core.Serve(p.unansweredFetches[0])
+		if err != nil {
+			r.reportFaulty(p)
+		} else if len(reply) > 0 {
+			batch := out.reserve(len(reply) + itemOverheadBytes)
+			batch.FetchReplies = append(batch.FetchReplies, reply)
+		}
+	}
+	if len(p.unansweredFetches) > 0 {
+		r.scheduleFlush()
+	}
+}
+
+// writeAnnouncements announces the new heights that p is not known to have reached.
+func (r *Round) writeAnnouncements(out *outbox) {
+	p := out.peer
+	var heights heightList
+	for stream := range p.unannounced.EachSet() {
+		if height := r.streams[stream].height; height > p.sent[stream] {
+			heights.add(int(stream), height)
+		}
+	}
+	p.unannounced.ClearAll()
+	if len(heights.pairs) > 0 {
+		out.reserve(0).Announcements = heights.pairs
+	}
+}

@@ -1,0 +1,199 @@
+package voting
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// This file follows the text of docs/protocol.md, one participant at a time. It
+// shares no code with the evaluator, and never looks at a dag.Event.
+
+type naiveValue struct {
+	level lattice.Level
+	hash  signing.Hash
+}
+
+var noStrongValue = naiveValue{level: lattice.Undefined}
+
+type naiveEvent struct {
+	creator    int
+	selfParent *naiveEvent
+	parents    []*naiveEvent
+	layer      int // -1 unless a witness
+	body       dag.Body
+	votes      map[int]naiveValue
+}
+
+type naiveRules struct {
+	config *genesis.Config
+	layout *stripe.Layout
+	round  uint64
+}
+
+func (e *naiveEvent) getFrontier() map[int]*naiveEvent {
+	frontier := map[int]*naiveEvent{}
+	if e.selfParent != nil {
+		frontier = e.selfParent.getFrontier()
+	}
+	for _, parent := range e.parents {
+		frontier[parent.creator] = parent
+	}
+	frontier[e.creator] = e
+	return frontier
+}
+
+func (e *naiveEvent) listSeen() []*naiveEvent {
+	var seen []*naiveEvent
+	for _, event := range e.getFrontier() {
+		for ; event != nil; event = event.selfParent {
+			seen = append(seen, event)
+		}
+	}
+	return seen
+}
+
+func (e *naiveEvent) listSeenWitnesses(layer int) []*naiveEvent {
+	return slices.DeleteFunc(e.listSeen(), func(other *naiveEvent) bool { return other.layer != layer || other == e })
+}
+
+func (e *naiveEvent) collectAncestors(ancestors map[*naiveEvent]bool) map[*naiveEvent]bool {
+	if e != nil && !ancestors[e] {
+		ancestors[e] = true
+		for _, parent := range append([]*naiveEvent{e.selfParent}, e.parents...) {
+			parent.collectAncestors(ancestors)
+		}
+	}
+	return ancestors
+}
+
+func (r naiveRules) join(slot int, first, second naiveValue) naiveValue {
+	if first.level == lattice.Accept && second.level == lattice.Accept && first != second {
+		if slot < len(r.config.Members) {
+			return naiveValue{level: lattice.Equivocation}
+		}
+		if bytes.Compare(first.hash[:], second.hash[:]) < 0 {
+			return first
+		}
+		return second
+	}
+	if first.level > second.level {
+		return first
+	}
+	return second
+}
+
+func (r naiveRules) getOwnView(cut *naiveEvent, slot int) naiveValue {
+	var view naiveValue
+	for ancestor := range cut.collectAncestors(map[*naiveEvent]bool{}) {
+		for _, header := range ancestor.body.Headers {
+			if int(header.Participant) == slot {
+				view = r.join(slot, view, naiveValue{lattice.Accept, header.PayloadHash})
+			}
+		}
+		for _, evidence := range ancestor.body.Evidence {
+			if int(evidence.Participant) == slot {
+				view = naiveValue{level: lattice.Equivocation}
+			}
+		}
+		if change := ancestor.body.Change; change != nil && slot == len(r.config.Members) {
+			view = r.join(slot, view, naiveValue{lattice.Accept, change.Digest(r.config.NetworkID)})
+		}
+	}
+	if view.level != lattice.Accept || slot == len(r.config.Members) {
+		return view
+	}
+	for stripeIndex := range r.layout.Count() {
+		endorsers := map[int]bool{}
+		for _, event := range cut.listSeen() {
+			for _, endorsement := range event.body.Endorsements {
+				endorsers[event.creator] = endorsers[event.creator] || endorsement.Stripes.Contains(stripeIndex) && endorsement.Participants.Has(slot)
+			}
+		}
+		if _, isEnough := r.layout.FindSufficientDepth(stripeIndex, func(creator int) bool { return endorsers[creator] }); !isEnough {
+			return naiveValue{level: lattice.Rejected}
+		}
+	}
+	return view
+}
+
+func (r naiveRules) joinCuts(witness *naiveEvent, slot int) naiveValue {
+	var result naiveValue
+	for _, cut := range witness.listSeenWitnesses(0) {
+		result = r.join(slot, result, r.getVote(cut, slot))
+	}
+	return result
+}
+
+func (r naiveRules) outranks(first, second *naiveEvent) bool {
+	getKey := func(witness *naiveEvent) string {
+		return signing.NewMessage("rank", r.config.NetworkID).Uint64(r.round).Uint32(uint32((witness.layer - 2) / 2)).Uint32(uint32(witness.creator)).Digest().String()
+	}
+	return getKey(first) < getKey(second)
+}
+
+func (r naiveRules) getVote(witness *naiveEvent, slot int) naiveValue {
+	if _, isKnown := witness.votes[slot]; !isKnown {
+		witness.votes[slot] = r.computeVote(witness, slot)
+	}
+	return witness.votes[slot]
+}
+
+func (r naiveRules) computeVote(witness *naiveEvent, slot int) naiveValue {
+	if witness.layer == 0 {
+		return r.join(slot, r.getOwnView(witness, slot), r.joinCuts(witness, slot))
+	}
+	if witness.layer%2 == 1 {
+		counts := map[naiveValue]int{}
+		for _, estimate := range witness.listSeenWitnesses(witness.layer - 1) {
+			value := r.getVote(estimate, slot)
+			if counts[value]++; counts[value] == r.config.Quorum() {
+				return value
+			}
+		}
+		return noStrongValue
+	}
+	best := witness
+	for _, other := range witness.listSeenWitnesses(witness.layer) {
+		if r.outranks(other, best) {
+			best = other
+		}
+	}
+	if best != witness {
+		return r.getVote(best, slot)
+	}
+	for _, confirm := range witness.listSeenWitnesses(witness.layer - 1) {
+		if value := r.getVote(confirm, slot); value != noStrongValue {
+			return value
+		}
+	}
+	return r.joinCuts(witness, slot)
+}
+
+// listDecisions returns every value that confirm witnesses of one layer, on any branch, decide.
+func (r naiveRules) listDecisions(events []*naiveEvent, slot int) []naiveValue {
+	type key struct {
+		layer int
+		value naiveValue
+	}
+	creators, decisions := map[key]map[int]bool{}, map[naiveValue]bool{}
+	for _, event := range events {
+		if event.layer%2 != 1 || r.getVote(event, slot) == noStrongValue {
+			continue
+		}
+		k := key{event.layer, r.getVote(event, slot)}
+		if creators[k] == nil {
+			creators[k] = map[int]bool{}
+		}
+		if creators[k][event.creator] = true; len(creators[k]) >= r.config.Quorum() {
+			decisions[k.value] = true
+		}
+	}
+	return slices.Collect(maps.Keys(decisions))
+}

@@ -1,0 +1,73 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/testing/reference"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// recomputeModels recomputes the models from the accepted payloads with the
+// naive implementation, from round 1 for as long as the record has the payloads.
+// It returns the number of rounds whose certified model hash matched.
+func (h *History) recomputeModels(initialWeights []float32) (uint64, []Violation) {
+	if initialWeights == nil {
+		return 0, nil
+	}
+	var model *reference.Model
+	for number := uint64(1); number <= h.getLastRound(); number++ {
+		input, isComplete, err := h.collectInput(number)
+		if err != nil {
+			return number - 1, []Violation{{PromiseEqualModels, number, err.Error()}}
+		}
+		if !isComplete {
+			return number - 1, nil
+		}
+		if model == nil {
+			model = reference.New(initialWeights)
+		}
+		model.Apply(input)
+		if expected, certified := signing.Hash(model.Hash()), *h.rounds[number].document.ModelHash; certified != expected {
+			detail := fmt.Sprintf("the certified model is %s, but the accepted updates give %s", certified, expected)
+			return number - 1, []Violation{{PromiseEqualModels, number, detail}}
+		}
+	}
+	return h.getLastRound(), nil
+}
+
+func (h *History) collectInput(number uint64) (input reference.Round, isComplete bool, err error) {
+	round, config := h.getRound(number), h.GetConfig(number)
+	if round.document == nil || round.document.ModelHash == nil {
+		return input, false, nil
+	}
+	input = reference.Round{
+		StripeCount: stripe.GetCount(config), Rate: config.Settings.OuterRate, Momentum: config.Settings.OuterMomentum,
+		MemberCount: len(round.document.Decisions),
+	}
+	for _, decision := range round.document.Decisions {
+		if decision.Reason == certificate.Rejected.String() {
+			input.RejectedCount++
+		}
+		if decision.Outcome != certificate.OutcomeAccept {
+			continue
+		}
+		steps := round.nodes[int(decision.Participant)]
+		if steps == nil {
+			return input, false, nil
+		}
+		index := slices.IndexFunc(steps.publishes, func(entry Entry) bool { return entry.PayloadHash == decision.PayloadHash })
+		if index < 0 || steps.publishes[index].Pieces == nil {
+			return input, false, nil
+		}
+		pieces := steps.publishes[index].Pieces
+		if hash, err := payload.HashPayload(config, number, decision.Participant, pieces); err != nil || hash != decision.PayloadHash {
+			return input, false, fmt.Errorf("the update that lab %d published is not the accepted payload %s", decision.Participant, decision.PayloadHash)
+		}
+		input.Updates = append(input.Updates, pieces)
+	}
+	return input, true, nil
+}

@@ -1,0 +1,169 @@
+package worker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/node/nodepb"
+	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// defaultServeDelay is the delay of slow_serve in round periods: just under the
+// eighth of a period after which a payload is refused as unavailable.
+const defaultServeDelay = 0.1
+
+// inventedRound is the round that lie_to_joiner claims to have certified.
+const inventedRound = 1 << 40
+
+func (w *worker) installFullNodeAdversaries(hooks *node.Hooks) {
+	hooks.Payload = w.buildPayloadHooks()
+	if w.hasAdversary(byzantine.Kinds()...) {
+		hooks.NewProtocol = w.newProtocol
+	}
+	if w.hasAdversary("wrong_model") {
+		hooks.AlterModelHash = w.alterModelHash
+	}
+	if w.hasAdversary("lie_to_joiner") {
+		hooks.AlterSyncReply, hooks.AlterCertificates = w.alterSyncReply, w.alterCertificates
+		hooks.AlterProgress = func(progress *nodepb.Progress) {
+			if _, isActive := w.startAttack(w.getCurrentRound(), "lie_to_joiner"); isActive {
+				progress.CertifiedRound, progress.DecidedRound = inventedRound, inventedRound
+			}
+		}
+	}
+	hooks.IgnoreSecondProcess = w.hasAdversary("twin")
+	if w.IsTwin {
+		w.eventListeners = append(w.eventListeners, func(event node.Event) { w.startAttack(event.Round, "twin") })
+	}
+}
+
+// newProtocol returns the round of the node's Byzantine kind, or an honest one.
+func (w *worker) newProtocol(options consensus.Options, gossipOptions gossip.Options) gossip.Protocol {
+	for _, kind := range byzantine.Kinds() {
+		index, isActive := w.findAdversary(options.Round, kind)
+		if !isActive {
+			continue
+		}
+		adversary := &w.scenario.Adversaries[index]
+		spec := byzantine.Spec{
+			Kind: kind, Seed: w.scenario.Seed, Branches: adversary.Branches,
+			Colluders: map[genesis.Participant]*signing.PrivateKey{},
+			OnAct:     func() { w.reportAttack(index, options.Round) },
+		}
+		for _, colluder := range adversary.Nodes.ListBelow(w.scenario.Labs) {
+			spec.Colluders[genesis.Participant(colluder)] = DeriveKey(w.scenario, colluder)
+		}
+		for _, victim := range adversary.Victims.ListBelow(w.scenario.Labs) {
+			spec.Victims = append(spec.Victims, genesis.Participant(victim))
+		}
+		return byzantine.New(spec, options, gossipOptions)
+	}
+	return gossip.New(options, gossipOptions)
+}
+
+// alterSyncReply hides the caller's own messages. It claims an invented round
+// to even-numbered callers, and no certified round to the others.
+func (w *worker) alterSyncReply(caller genesis.Participant, reply *nodepb.SyncReply) {
+	if _, isActive := w.startAttack(w.getCurrentRound(), "lie_to_joiner"); !isActive {
+		return
+	}
+	reply.CallerHeader, reply.CallerEvent = nil, nil
+	reply.Progress = &nodepb.Progress{OpenRound: reply.GetProgress().GetOpenRound()}
+	if caller%2 == 0 {
+		reply.Progress.CertifiedRound, reply.Progress.DecidedRound = inventedRound, inventedRound
+	}
+}
+
+func (w *worker) alterCertificates(batch []*nodepb.RoundCertificates) {
+	// A batch of one round goes to a node that is current.
+	for index := 1; index < len(batch); index++ {
+		batch[index].Decision = w.corruptIfActive(w.getCurrentRound(), "lie_to_joiner", batch[index].Decision)
+	}
+}
+
+// buildPayloadHooks returns the data-plane behaviour of the full-node adversaries.
+func (w *worker) buildPayloadHooks() payload.Hooks {
+	var hooks payload.Hooks
+	if w.hasAdversary("silent", "censor", "slow_serve") {
+		hooks.DelayServe = w.getServeDelay
+	}
+	if w.hasAdversary("censor", "endorse_all") {
+		hooks.OverrideVerdict = w.overrideVerdict
+	}
+	if w.hasAdversary("endorse_all") {
+		hooks.EndorseUnseen = func(header certificate.Header) bool {
+			_, isActive := w.startAttack(header.Round, "endorse_all")
+			return isActive
+		}
+	}
+	if w.hasAdversary("wrong_model") {
+		hooks.AlterStripeResult = func(round uint64, _ int, result []byte) []byte {
+			return w.corruptIfActive(round, "wrong_model", result)
+		}
+	}
+	if w.hasAdversary("lie_to_joiner") {
+		hooks.AlterBlobChunk = func(_ payload.BlobID, chunk []byte) []byte {
+			return w.corruptIfActive(w.getCurrentRound(), "lie_to_joiner", chunk)
+		}
+	}
+	return hooks
+}
+
+func (w *worker) getCurrentRound() uint64 {
+	if running := w.node.Load(); running != nil {
+		return running.Status().Round
+	}
+	return 0
+}
+
+// corruptIfActive returns data with one bit changed, the same at all colluders, if kind is active in round.
+func (w *worker) corruptIfActive(round uint64, kind string, data []byte) []byte {
+	if _, isActive := w.startAttack(round, kind); !isActive || len(data) == 0 {
+		return data
+	}
+	corrupted := slices.Clone(data)
+	corrupted[len(corrupted)*3/4] ^= 1
+	return corrupted
+}
+
+func (w *worker) alterModelHash(round uint64, hash signing.Hash) signing.Hash {
+	return signing.Hash(w.corruptIfActive(round, "wrong_model", hash[:]))
+}
+
+// startCensoring reports whether this node censors participant in round, and records that it does.
+func (w *worker) startCensoring(round uint64, participant genesis.Participant) bool {
+	index, isActive := w.findAdversary(round, "censor")
+	if !isActive || !w.scenario.IsVictim(&w.scenario.Adversaries[index], int(participant)) {
+		return false
+	}
+	w.reportAttack(index, round)
+	return true
+}
+
+func (w *worker) getServeDelay(round uint64, requester genesis.Participant, _ int) time.Duration {
+	if _, isSilent := w.findAdversary(round, "silent"); isSilent || w.startCensoring(round, requester) {
+		return -1
+	}
+	if adversary, isActive := w.startAttack(round, "slow_serve"); isActive {
+		return time.Duration(cmp.Or(adversary.Factor, defaultServeDelay) * float64(w.genesis.Settings.RoundPeriod))
+	}
+	return 0
+}
+
+func (w *worker) overrideVerdict(verdict payload.Verdict) (payload.Verdict, bool) {
+	if w.startCensoring(verdict.Header.Round, verdict.Header.Participant) {
+		// A refusal counts towards rejection, while silence delays the takeover.
+		return payload.Verdict{Header: verdict.Header, Refusal: &audit.Refusal{Reason: audit.ReasonUnavailable}}, w.Node%2 == 0
+	}
+	_, endorsesAll := w.findAdversary(verdict.Header.Round, "endorse_all")
+	return verdict, !endorsesAll || verdict.Refusal == nil
+}

@@ -1,0 +1,185 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/testing/attack"
+	"github.com/jinhollow/jinhollow/internal/testing/history"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
+	"github.com/jinhollow/jinhollow/internal/trainer"
+)
+
+// retryWindow is how long after a restart a lab publishes without its scheduled delay.
+const retryWindow = time.Second
+
+// BuildRecipe returns the recipe of the scenario's trainers. An external
+// trainer gets that of the built-in model.
+func BuildRecipe(s *scenario.Scenario) trainer.Recipe {
+	recipe := trainer.DefaultRecipe()
+	if s.Model.Trainer == scenario.TrainerSynthetic {
+		recipe.Kind = trainer.KindSynthetic
+	}
+	recipe.Seed, recipe.ParameterCount = s.Seed, s.Model.Parameters
+	recipe.DirichletAlpha, recipe.SizeSigma = s.Data.DirichletAlpha, s.Data.SizeSigma
+	return recipe
+}
+
+// CheckScenario returns an error if the scenario's trainer cannot run one of its adversaries.
+func CheckScenario(s *scenario.Scenario) error {
+	for _, adversary := range s.Adversaries {
+		if s.Model.Trainer == scenario.TrainerSynthetic && slices.Contains(attack.Kinds(), adversary.Kind) && attack.NeedsRealModel(adversary.Kind) {
+			return fmt.Errorf(`adversary %q needs model.trainer = "builtin"`, adversary.Kind)
+		}
+	}
+	return nil
+}
+
+// runTrainer publishes the lab's updates through the node's HTTP API.
+func (w *worker) runTrainer(ctx context.Context, apiURL string) error {
+	if w.scenario.Model.Trainer == scenario.TrainerExternal {
+		return nil
+	}
+	client, err := api.NewClient(api.ClientOptions{URL: apiURL, Token: w.token})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	options := trainer.Options{
+		Recipe: BuildRecipe(w.scenario), Participant: genesis.Participant(w.Node), LastRound: w.scenario.Rounds, Logger: w.logger,
+		ReportValidationLoss: w.Node == 0 && w.scenario.Model.Trainer == scenario.TrainerBuiltin,
+		Hooks:                trainer.Hooks{BeforePublish: w.waitForPublishTime, AfterPublish: w.reportRefusal},
+	}
+	if w.IsTwin {
+		// Another shard makes the twin's updates differ from the original's.
+		options.Participant += genesis.MaxMembers
+	}
+	if options.Middleware, err = w.buildAttacks(); err != nil {
+		return err
+	}
+	return trainer.Run(ctx, client, options)
+}
+
+// buildAttacks returns the lab's attacks on its update, or nil if it has none.
+func (w *worker) buildAttacks() (trainer.Middleware, error) {
+	var middlewares []trainer.Middleware
+	if w.isRestart {
+		middlewares = append(middlewares, perturbUpdate)
+	}
+	for index, adversary := range w.scenario.Adversaries {
+		if !adversary.Nodes.Contains(w.Node) || !slices.Contains(attack.Kinds(), adversary.Kind) {
+			continue
+		}
+		spec := attack.Spec{
+			Kind: adversary.Kind, Participant: genesis.Participant(w.Node), Seed: w.scenario.Seed, Rounds: adversary.Rounds.ContainsRound,
+			Factor: adversary.Factor, Noise: adversary.Noise, AgeRounds: int(adversary.AgeRounds),
+			Settings: w.genesis.Settings, StripeCount: stripe.GetCount(w.genesis),
+			Victims: w.listObservedLabs(&adversary), Observer: w,
+			OnAct: func(round uint64) { w.reportAttack(index, round) },
+		}
+		middleware, err := attack.New(spec)
+		if err != nil {
+			return nil, fmt.Errorf("adversary %d: %w", index+1, err)
+		}
+		middlewares = append(middlewares, middleware)
+	}
+	if middlewares == nil {
+		return nil, nil
+	}
+	return func(producer trainer.Producer) trainer.Producer {
+		for _, middleware := range middlewares {
+			producer = middleware(producer)
+		}
+		return producer
+	}, nil
+}
+
+// perturbUpdate flips random signs in the first block. The trainers are seeded,
+// so a restarted node that wrongly signed again would otherwise repeat its header exactly.
+func perturbUpdate(next trainer.Producer) trainer.Producer {
+	return func(ctx context.Context, task trainer.Task) ([]float32, error) {
+		update, err := next(ctx, task)
+		for index := range update[:min(len(update), codec.BlockSize)] {
+			update[index] *= float32(2*rand.IntN(2) - 1)
+		}
+		return update, err
+	}
+}
+
+// waitForPublishTime blocks until the scenario lets the lab publish in round,
+// or the round is over. It returns false if the lab skips the round.
+func (w *worker) waitForPublishTime(ctx context.Context, round uint64) bool {
+	schedule := w.scenario.GetPublishTime(w.Node, round)
+	if schedule.Skip {
+		return false
+	}
+	if w.isRestart && time.Since(w.startTime) < retryWindow {
+		// A trainer that outlives its node retries at once, before peers can tell the node what it has signed.
+		schedule.Delay = 0
+	}
+	lateIndex, isLate := w.findAdversary(round, "late")
+	if !isLate && schedule == (scenario.PublishTime{}) {
+		return true
+	}
+	running := w.node.Load()
+	roundContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_ = running.WaitForModel(roundContext, round)
+		cancel()
+	}()
+	switch {
+	case isLate:
+		waitForDeadline(roundContext, running, 0)
+		// All nodes' deadlines pass within this margin, and the grace period is still running.
+		parallel.Sleep(roundContext, w.genesis.Settings.Period()/8+w.scenario.GetMaxRoundTrip())
+		w.reportAttack(lateIndex, round)
+	case schedule.BeforeDeadline != 0:
+		waitForDeadline(roundContext, running, schedule.BeforeDeadline)
+		parallel.Sleep(roundContext, schedule.Delay)
+	default:
+		parallel.Sleep(roundContext, schedule.Delay-time.Since(getOpenTime(running, round)))
+	}
+	return ctx.Err() == nil
+}
+
+// waitForDeadline blocks until the node's deadline is at most margin away.
+func waitForDeadline(ctx context.Context, running *node.Node, margin time.Duration) {
+	// The deadline moves: round 1's timer starts late, and peers can advance it.
+	for ctx.Err() == nil {
+		status := running.Status()
+		remaining := status.TimeToDeadline - margin
+		if !slices.ContainsFunc(running.Timelines(), func(timeline node.Timeline) bool { return timeline.Round == status.Round && !timeline.Open.IsZero() }) {
+			// A starting node reports no deadline.
+			remaining = 100 * time.Millisecond
+		} else if remaining <= 0 {
+			return
+		}
+		parallel.Sleep(ctx, min(remaining, time.Second))
+	}
+}
+
+func getOpenTime(running *node.Node, round uint64) time.Time {
+	for _, timeline := range running.Timelines() {
+		if timeline.Round == round && !timeline.Open.IsZero() {
+			return timeline.Open
+		}
+	}
+	return time.Now()
+}
+
+func (w *worker) reportRefusal(round uint64, err error) {
+	if apiError, isAPIError := errors.AsType[*api.Error](err); isAPIError && apiError.Code != api.CodeUnavailable {
+		w.reportEntry(history.Entry{Kind: history.KindRefusal, Round: round, Error: apiError.Code})
+	}
+}

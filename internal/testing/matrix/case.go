@@ -1,0 +1,126 @@
+// Package matrix runs the attack matrix: training runs in one process in which some labs attack.
+// It uses the real trainer, codec, audit (one auditor per honest full node), stripe thresholds,
+// aggregation and outer step. It leaves out the network and the DAG.
+package matrix
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jinhollow/jinhollow/internal/testing/attack"
+)
+
+// Attacks that change something other than the values of an update.
+const (
+	// AttackNone has the attacking labs train honestly.
+	AttackNone = "none"
+	// attackAbsent has them publish nothing. It gives the baseline: the honest labs alone.
+	attackAbsent    = "absent"
+	attackMalformed = "malformed"
+	attackStaleBase = "stale_base"
+	// attackCopyFirst is copy by attackers whose headers overtake their victims' at every node.
+	attackCopyFirst = "copy_first"
+)
+
+// DefaultAttacks lists every attack, and the disguised variants that were hardest to stop.
+var DefaultAttacks = []string{
+	AttackNone, attackMalformed, attackStaleBase, "zero", "scale:factor=10", "stripe_poison", "stripe_poison:factor=2",
+	"replay", "replay:age=10", "replay:noise=0.3", "replay:noise=1", "replay:noise=1:age=4",
+	"replay_aggregate", "replay_aggregate:noise=1", "replay_aggregate:noise=2", "copy", "copy:noise=0.3", "copy:noise=1", attackCopyFirst, "noise",
+	"sign_flip", "label_flip", "alie:noise=1", "inner_product", "inner_product:noise=1",
+	"inner_product:factor=2:noise=4", "backdoor", "decoy", "preempt", "oppose:factor=1",
+}
+
+// parseAttack decodes KIND[:KEY=VALUE]..., with the keys factor, noise and age.
+func parseAttack(text string) (attack.Spec, error) {
+	fields := strings.Split(text, ":")
+	spec := attack.Spec{Kind: fields[0]}
+	for _, field := range fields[1:] {
+		key, valueText, _ := strings.Cut(field, "=")
+		value, err := strconv.ParseFloat(valueText, 64)
+		if err != nil || !(value >= 0 && value <= 1000) {
+			return spec, fmt.Errorf("attack %q: %s is %q, expected a number from 0 to 1000", text, key, valueText)
+		}
+		switch key {
+		case "factor":
+			spec.Factor = value
+		case "noise":
+			spec.Noise = value
+		case "age":
+			spec.AgeRounds = int(value)
+		default:
+			return spec, fmt.Errorf("attack %q: unknown key %q, expected factor, noise or age", text, key)
+		}
+	}
+	return spec, nil
+}
+
+func forgesValues(kind string) bool {
+	return kind != AttackNone && kind != attackAbsent && kind != attackMalformed && kind != attackStaleBase
+}
+
+// Defense selects the audit of a run. Block clipping is part of the aggregate in every run.
+type Defense string
+
+// The defenses.
+const (
+	// DefenseOff accepts every update that can be decoded.
+	DefenseOff Defense = "off"
+	// DefenseBasic is the audit without its behavior checks.
+	DefenseBasic Defense = "basic"
+	// DefenseFull is the audit with the default settings.
+	DefenseFull Defense = "full"
+)
+
+// Data selects the skew of the shards.
+type Data string
+
+// The data distributions.
+const (
+	DataIID    Data = "iid"
+	DataNonIID Data = "non-iid"
+)
+
+var dirichletAlphas = map[Data]float64{DataIID: 0, DataNonIID: 0.1}
+
+// Phase selects when the attack starts.
+type Phase string
+
+// The phases.
+const (
+	// PhaseEarly attacks from round 1.
+	PhaseEarly Phase = "early"
+	// PhaseLate attacks near convergence, after the attackers have built an honest record.
+	PhaseLate Phase = "late"
+)
+
+// Case identifies one run.
+type Case struct {
+	Attack  string  `json:"attack"`
+	Defense Defense `json:"defense"`
+	Data    Data    `json:"data"`
+	Phase   Phase   `json:"phase"`
+	Seed    uint64  `json:"seed"`
+}
+
+// Result holds the measurements of one run, over its attack rounds.
+type Result struct {
+	Case
+	// Losses holds the held-out loss after each round, from FirstRound on.
+	FirstRound uint64    `json:"first_round"`
+	Losses     []float64 `json:"losses"`
+	// ExcessLoss is the mean loss of the last rounds, minus that of the honest labs alone.
+	ExcessLoss float64 `json:"excess_loss"`
+	// HonestAccepted is the share of honest updates that were accepted, and WorstLabAccepted the lowest share of one honest lab.
+	HonestAccepted   float64 `json:"honest_accepted"`
+	WorstLabAccepted float64 `json:"worst_lab_accepted"`
+	// ForgedCount is the number of forged updates, and ForgedAccepted the share of them that were accepted.
+	ForgedCount    int     `json:"forged_count"`
+	ForgedAccepted float64 `json:"forged_accepted"`
+	// BackdoorLoss is the final loss on held-out examples that carry the backdoor's trigger and target.
+	BackdoorLoss float64 `json:"backdoor_loss"`
+	// HonestRefusals and ForgedRefusals count the refusals of the honest full nodes, by reason.
+	HonestRefusals map[string]int `json:"honest_refusals"`
+	ForgedRefusals map[string]int `json:"forged_refusals"`
+}

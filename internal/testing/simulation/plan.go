@@ -1,0 +1,200 @@
+// Package simulation runs the production consensus and gossip code of a whole
+// network in one goroutine, on a simulated clock, sparse network and crashable
+// disk. A Plan injects faults, heals them, and requires every round to be
+// certified within 60 simulated seconds. A seed replays a run exactly.
+//
+// The data plane and the node's round lifecycle are models, not production code.
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
+)
+
+// Plan determines a run. Labs and nodes are numbered as participants; the full nodes come first.
+type Plan struct {
+	Seed          uint64
+	FullNodeCount int
+	Labs          []LabKind
+	StripeCount   int
+	RoundCount    uint64
+	Period        time.Duration
+	// MaxLatency bounds the one-way latency of a link.
+	MaxLatency time.Duration
+	// Byzantine maps a node to its kind in package byzantine.
+	Byzantine map[int]string
+	// Faults end by HealAt, except those of kind Stop.
+	Faults []Fault
+	// Until HealAt a message is delayed by up to MaxExtraDelay with probability DelayProbability.
+	HealAt, MaxExtraDelay time.Duration
+	DelayProbability      float64
+	// Amendments are approved by all full nodes and submitted in round 1.
+	Amendments []string
+}
+
+// LabKind is how a lab publishes.
+type LabKind uint8
+
+// The kinds of lab.
+const (
+	Honest        LabKind = iota
+	Absent                // publishes nothing
+	Borderline            // publishes at the deadline
+	Controversial         // about half of the receivers refuse its payload
+	Poisoner              // every honest receiver refuses its payload
+	Withholder            // publishes only a header
+	Late                  // publishes once every honest node's deadline has passed
+	Equivocator           // publishes a second header at a random time
+	labKindCount
+)
+
+// FaultKind is a fault of honest nodes or of the network.
+type FaultKind uint8
+
+// The kinds of fault. Only Stop and Wipe count against the fault bound.
+const (
+	Partition FaultKind = iota // closes the links between Nodes and the rest
+	Blackhole                  // keeps those links open, but holds their messages
+	Pause
+	PowerLoss // drops unsynced WAL records
+	Stop      // for the rest of the run
+	Wipe      // a power loss that empties the disk; the node then only observes
+)
+
+// Trigger starts a Fault instead of its time.
+type Trigger uint8
+
+// The triggers. Each fires once, in round 1, unless HealAt has passed.
+const (
+	AtTime Trigger = iota
+	AtFirstCut
+	AtFirstTable
+	AtFirstDecision
+)
+
+// Fault affects Nodes from Start, or from its Trigger, for Duration or until HealAt.
+type Fault struct {
+	Kind            FaultKind
+	Nodes           []int
+	Trigger         Trigger
+	Start, Duration time.Duration
+}
+
+func choose[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
+
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(limit) + 1))
+}
+
+// NewPlan draws the Plan of seed. If fullNodeCount is 0 it draws that too, from 4 to 31.
+func NewPlan(seed uint64, fullNodeCount int) Plan {
+	random := rand.New(rand.NewPCG(seed, 1))
+	if fullNodeCount == 0 {
+		// Small networks reach the rare schedules most cheaply.
+		fullNodeCount = 4 + random.IntN(choose(random, 4, 4, 7, 10, 10, 28))
+	}
+	plan := Plan{
+		Seed: seed, FullNodeCount: fullNodeCount, Labs: make([]LabKind, fullNodeCount+random.IntN(6)),
+		StripeCount: choose(random, 1, 1, 2, 4, 16), RoundCount: 1, Period: choose(random, 20*time.Second, 2*time.Minute),
+		MaxLatency: choose(random, 2*time.Millisecond, 50*time.Millisecond, 150*time.Millisecond), Byzantine: map[int]string{},
+	}
+	if plan.isLarge() {
+		plan.Period = 20 * time.Second
+	}
+	plan.StripeCount = min(plan.StripeCount, fullNodeCount)
+	for range choose(random, 0, 1, 3, len(plan.Labs)) {
+		plan.Labs[random.IntN(len(plan.Labs))] = LabKind(random.IntN(int(labKindCount)))
+	}
+	budget := (fullNodeCount - 1) / 3
+	if !plan.isLarge() && random.IntN(4) == 0 {
+		plan.RoundCount = 2
+		if random.IntN(2) == 0 {
+			budget = plan.drawAmendments(random)
+		}
+	}
+	if random.IntN(3) > 0 {
+		plan.drawFaults(random)
+	}
+	if random.IntN(4) == 0 {
+		budget = random.IntN(budget + 1)
+	}
+	faultyNodes := random.Perm(fullNodeCount)[:budget]
+	if plan.isLarge() {
+		stoppedCount := budget * choose(random, 0, 4, 7, 7, 7, 8) / 8
+		plan.Faults, faultyNodes = append(plan.Faults, Fault{Kind: Stop, Nodes: faultyNodes[:stoppedCount]}), faultyNodes[stoppedCount:]
+	}
+	plan.drawFaultyNodes(random, faultyNodes)
+	return plan
+}
+
+// isLarge selects cheaper plans, because the cost of a seed grows with the cube of
+// the running nodes: one short round, a short publishing window, and often stopped
+// nodes in place of Byzantine ones.
+func (p *Plan) isLarge() bool { return p.FullNodeCount > 31 }
+
+// drawAmendments returns the fault bound of the smallest roster that can result.
+func (p *Plan) drawAmendments(random *rand.Rand) int {
+	smallestCount := p.FullNodeCount
+	for range 1 + random.IntN(2) {
+		amendment := formatSettingChange(1 + random.IntN(3))
+		switch kind := random.IntN(4); {
+		case kind == 0 && len(p.Labs) > p.FullNodeCount:
+			amendment = formatPromotion(len(p.Labs) - 1)
+		case kind < 3 && p.FullNodeCount > max(4, p.StripeCount):
+			amendment, smallestCount = formatDeparture(choose(random, "remove", "demote"), random.IntN(p.FullNodeCount)), p.FullNodeCount-1
+		}
+		p.Amendments = append(p.Amendments, amendment)
+	}
+	return (smallestCount - 1) / 3
+}
+
+func (p *Plan) drawFaults(random *rand.Rand) {
+	p.HealAt = p.Period/2 + drawDuration(random, p.Period+30*time.Second)
+	if random.IntN(2) == 0 {
+		p.MaxExtraDelay, p.DelayProbability = choose(random, time.Second, 4*time.Second, 15*time.Second), choose(random, 0.05, 0.3, 1)
+	}
+	for range random.IntN(5) {
+		fault := Fault{
+			Kind: choose(random, Partition, Blackhole, Pause, PowerLoss), Nodes: random.Perm(p.FullNodeCount),
+			Trigger: choose(random, AtTime, AtTime, AtFirstCut, AtFirstTable, AtFirstDecision),
+			Start:   drawDuration(random, p.HealAt), Duration: drawDuration(random, choose(random, time.Second, 10*time.Second, p.Period)),
+		}
+		if fault.Kind != PowerLoss || random.IntN(2) == 0 {
+			fault.Nodes = fault.Nodes[:1+random.IntN(p.FullNodeCount-1)]
+		}
+		p.Faults = append(p.Faults, fault)
+	}
+}
+
+func (p *Plan) drawFaultyNodes(random *rand.Rand, nodes []int) {
+	kinds := append(byzantine.Kinds(), byzantine.Fork, byzantine.SplitVotes, byzantine.SplitVotes, "")
+	isMixed, kind := random.IntN(3) == 0, choose(random, kinds...)
+	// A flood costs about 30 times as much to simulate, and more with a long period.
+	allowsFlood, floodCount := p.Period < time.Minute && random.IntN(3) == 0, 0
+	for _, node := range nodes {
+		if isMixed {
+			kind = choose(random, kinds...)
+		}
+		if kind == byzantine.EventFlood {
+			if floodCount++; !allowsFlood || floodCount > 10 {
+				kind = byzantine.SplitVotes
+			}
+		}
+		if kind != "" {
+			p.Byzantine[node] = kind
+			continue
+		}
+		p.Faults = append(p.Faults, Fault{
+			Kind: choose(random, Stop, Stop, Wipe), Nodes: []int{node}, Trigger: choose(random, AtTime, AtFirstCut),
+			Start: drawDuration(random, p.HealAt), Duration: drawDuration(random, 5*time.Second),
+		})
+	}
+}
+
+// isSynchronous reports whether only faults within the fault bound occur, so that every timely honest update must be accepted.
+func (p *Plan) isSynchronous() bool {
+	return p.DelayProbability == 0 && !slices.ContainsFunc(p.Faults, func(fault Fault) bool { return fault.Kind < Stop })
+}
