@@ -15,7 +15,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/model"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -69,7 +69,7 @@ type RoundOptions struct {
 
 // OpenRound starts the audit of one round.
 func (a *Auditor) OpenRound(options RoundOptions) *Round {
-	layout := codec.Layout{ParameterCount: options.Base.ParameterCount(), StripeCount: stripe.GetCount(options.Config)}
+	layout := codec.Layout{ParameterCount: options.Base.ParameterCount(), StripeCount: availability.GetStripeCount(options.Config)}
 	round := &Round{
 		auditor: a, config: options.Config, number: options.Round, baseHash: options.BaseHash, layout: layout,
 		normReference: options.Base.NormReference(layout.StripeCount), entriesByKey: map[entryKey]*entry{},

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
 
 // An update is never called a copy or a replay unless its angle to the source is below these shares
@@ -162,7 +162,7 @@ func computeMedian(entries []*entry, getValue func(*entry) float64) float64 {
 }
 
 // computeBlockNorm returns the root mean square block norm of those pieces of stripes that have no reference norm.
-func (r *Round) computeBlockNorm(e *entry, stripes stripe.Set) float64 {
+func (r *Round) computeBlockNorm(e *entry, stripes availability.StripeSet) float64 {
 	if e.norms == nil {
 		return 0
 	}
@@ -179,7 +179,7 @@ func (r *Round) hasNormReference() bool { return slices.Max(r.normReference.Norm
 
 // checkUnreferencedNorms applies the norm bounds before a reference is certified, with this round's
 // median in its place. Blocks are dealt round-robin, so the home stripes represent every stripe.
-func (r *Round) checkUnreferencedNorms(e *entry, stripes stripe.Set) *Refusal {
+func (r *Round) checkUnreferencedNorms(e *entry, stripes availability.StripeSet) *Refusal {
 	if r.hasNormReference() {
 		return nil
 	}
@@ -189,7 +189,7 @@ func (r *Round) checkUnreferencedNorms(e *entry, stripes stripe.Set) *Refusal {
 	}
 	for index := range stripes.All() {
 		// One small stripe may hold only frozen parameters, so the lower bound applies to the home stripes together.
-		ratio := max(r.computeBlockNorm(e, stripe.Set(0).With(index)), r.computeBlockNorm(e, r.homeStripes)) / median
+		ratio := max(r.computeBlockNorm(e, availability.StripeSet(0).With(index)), r.computeBlockNorm(e, r.homeStripes)) / median
 		if refusal := r.checkNorm(index, ratio); refusal != nil {
 			return refusal
 		}

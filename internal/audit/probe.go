@@ -8,7 +8,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/model"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -89,7 +89,7 @@ func multiplyLevels(first, second codec.Block) int {
 
 // computeHomeCosine returns the median of the home pieces' cosines, or NaN.
 func (r *Round) computeHomeCosine(e *entry) float64 {
-	cosines := make([]float32, 0, stripe.MaxCount)
+	cosines := make([]float32, 0, availability.MaxStripeCount)
 	for index := range r.homeStripes.All() {
 		if cosine := e.pieceCosines[index]; !math.IsNaN(float64(cosine)) {
 			cosines = append(cosines, cosine)
@@ -102,7 +102,7 @@ func (r *Round) computeHomeCosine(e *entry) float64 {
 	return float64(cosines[(len(cosines)-1)/2]+cosines[len(cosines)/2]) / 2
 }
 
-func (r *Round) checkStripeBalance(e *entry, stripes stripe.Set) *Refusal {
+func (r *Round) checkStripeBalance(e *entry, stripes availability.StripeSet) *Refusal {
 	// A node may lack the median that guards this check, so it is off after a round that rejected most updates.
 	if !r.config.Settings.Audit.BehaviorChecks || r.normReference.Widening > 0 {
 		return nil

@@ -12,7 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/model"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -32,7 +32,7 @@ type Round struct {
 	baseHash      signing.Hash
 	layout        codec.Layout
 	normReference model.NormReference
-	homeStripes   stripe.Set
+	homeStripes   availability.StripeSet
 	memberCount   int
 	sampler       *sampler
 	view          *historyView
@@ -61,7 +61,7 @@ type entry struct {
 	header certificate.Header
 	order  int
 	// received holds the stripes that passed the checks of AddPiece, and reported those of them in a Verdict.
-	received, reported stripe.Set
+	received, reported availability.StripeSet
 	norms              []uint64 // By stripe. Kept only while there is no reference norm.
 	sample             []codec.Block
 	digest             uint64 // Zero if there is none.

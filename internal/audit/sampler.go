@@ -10,14 +10,14 @@ import (
 	"gonum.org/v1/gonum/blas/blas32"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
 const (
 	// maxSampleBlocks gives 16,384 values: the cosine of unrelated samples has a deviation near 0.01.
 	maxSampleBlocks = 256
-	minSampleBlocks = stripe.MaxCount
+	minSampleBlocks = availability.MaxStripeCount
 	// sketchWords gives 1,024 bits: an angle of 30 degrees is estimated with a deviation of 2 degrees.
 	sketchWords = 16
 )
@@ -25,7 +25,7 @@ const (
 // sampler is a node's private choice of blocks from its home stripes.
 type sampler struct {
 	layout  codec.Layout
-	stripes stripe.Set
+	stripes availability.StripeSet
 	// id is equal for two samplers exactly if their samples and sketches are comparable.
 	id uint64
 	// blocks lists the sampled blocks as indexes into the parameter vector's blocks, ascending.
@@ -37,7 +37,7 @@ type sampler struct {
 	signs []float32
 }
 
-func newSampler(secret [32]byte, layout codec.Layout, stripes stripe.Set) *sampler {
+func newSampler(secret [32]byte, layout codec.Layout, stripes availability.StripeSet) *sampler {
 	seed := signing.Sum(signing.Message(secret[:]).Uint64(uint64(layout.ParameterCount)).Uint32(uint32(layout.StripeCount)).Uint64(uint64(stripes)))
 	random := rand.New(rand.NewChaCha8(seed))
 	s := &sampler{layout: layout, stripes: stripes, id: random.Uint64(), slots: make([][]int, layout.StripeCount)}

@@ -9,8 +9,8 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -44,7 +44,7 @@ func (n *Node) openDataPlane(r *round) (bool, error) {
 		if err := n.openAuditor(); err != nil {
 			return false, err
 		}
-		layout := stripe.NewLayout(r.config)
+		layout := availability.NewLayout(r.config)
 		creator, _ := r.config.CreatorIndex(n.identity.participant)
 		r.audit = n.auditor.OpenRound(audit.RoundOptions{
 			Config: r.config, Round: r.number, Base: base, BaseHash: r.baseModelHash,

@@ -1,6 +1,6 @@
 package payload
 
-import "github.com/jinhollow/jinhollow/internal/protocol/stripe"
+import "github.com/jinhollow/jinhollow/internal/protocol/availability"
 
 // Adoption is takeover for all updates at once. It replaces holders that miss most updates, because they
 // failed, are slow or censor many labs. It starts early even on a busy link, which leaves the grace
@@ -12,7 +12,7 @@ func (r *Round) getLagLimit() int { return max(3, len(r.config.Members)/20) }
 
 // recordLag scores the creators once per update: a creator gains a point if it has not endorsed u one step
 // after half of the nodes judged it, and loses one otherwise. endorsed is nil if u was resolved in time.
-func (r *Round) recordLag(u *update, endorsed []stripe.Set) {
+func (r *Round) recordLag(u *update, endorsed []availability.StripeSet) {
 	if u.isLagRecorded {
 		return
 	}
@@ -39,7 +39,7 @@ func (r *Round) recordLag(u *update, endorsed []stripe.Set) {
 // adoptStripes adopts the stripes that lack enough holders before this node once the lagging ones are
 // left out, and reports whether there were any.
 func (r *Round) adoptStripes() bool {
-	var adopted stripe.Set
+	var adopted availability.StripeSet
 	for stripeIndex := range (r.layout.Stripes() &^ r.startStripes).All() {
 		rank, laggingCount := r.layout.Rank(stripeIndex, r.creator), 0
 		depth, isSufficient := r.layout.FindSufficientDepth(stripeIndex, func(creator int) bool {

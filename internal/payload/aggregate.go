@@ -13,7 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/merkle"
 	"github.com/jinhollow/jinhollow/internal/model"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -72,9 +72,9 @@ type aggregation struct {
 	// results is indexed by stripe. An entry is set once its part of aggregate.Data is final.
 	results []*Blob
 	// fetched holds the stripes whose attested result is being downloaded, or has been.
-	fetched stripe.Set
+	fetched availability.StripeSet
 	// assigned holds the stripes whose accepted pieces are being fetched, and computed those computed here.
-	assigned, computed stripe.Set
+	assigned, computed availability.StripeSet
 	// isDone is closed when aggregate is complete or err is set.
 	isDone chan struct{}
 	err    error
@@ -88,7 +88,7 @@ type aggregation struct {
 	nextStepAt time.Duration
 }
 
-func newAggregation(layout *stripe.Layout) aggregation {
+func newAggregation(layout *availability.Layout) aggregation {
 	return aggregation{
 		results:      make([]*Blob, layout.Count()),
 		isDone:       make(chan struct{}),
@@ -179,7 +179,7 @@ func (r *Round) startAggregation(table certificate.Table) {
 }
 
 // assignStripes fetches every accepted piece of stripes, in order to compute their results.
-func (r *Round) assignStripes(stripes stripe.Set) {
+func (r *Round) assignStripes(stripes availability.StripeSet) {
 	r.aggregation.assigned |= stripes
 	chunks := r.geometry.getChunks(stripes)
 	for _, u := range r.aggregation.accepted {
@@ -190,12 +190,12 @@ func (r *Round) assignStripes(stripes stripe.Set) {
 }
 
 // getComputableStripes returns the stripes of which all accepted pieces are stored.
-func (r *Round) getComputableStripes() stripe.Set {
+func (r *Round) getComputableStripes() availability.StripeSet {
 	stored := r.geometry.getAllChunks()
 	for _, u := range r.aggregation.accepted {
 		stored &= u.stored
 	}
-	var stripes stripe.Set
+	var stripes availability.StripeSet
 	for stripeIndex := range r.layout.Count() {
 		if r.geometry.getPieceChunks(stripeIndex)&^stored == 0 {
 			stripes = stripes.With(stripeIndex)
@@ -296,7 +296,7 @@ func (r *Round) storeResult(stripeIndex int, result []byte, tree *merkle.Tree) {
 
 // fetchAttestedResults starts to download those of stripes that have enough matching attestations and
 // that this node cannot compute.
-func (r *Round) fetchAttestedResults(stripes stripe.Set) {
+func (r *Round) fetchAttestedResults(stripes availability.StripeSet) {
 	a := &r.aggregation
 	for stripeIndex := range (stripes &^ a.fetched).All() {
 		root, _, ok := r.findAttestedRoot(stripeIndex)
@@ -306,7 +306,7 @@ func (r *Round) fetchAttestedResults(stripes stripe.Set) {
 		a.fetched = a.fetched.With(stripeIndex)
 		if abandoned := a.assigned &^ r.startStripes; abandoned.Contains(stripeIndex) {
 			// The takeover has become unnecessary, and would compete with the download of the results.
-			a.assigned &^= stripe.Set(0).With(stripeIndex)
+			a.assigned &^= availability.StripeSet(0).With(stripeIndex)
 			for _, u := range a.accepted {
 				u.needed &^= r.geometry.getPieceChunks(stripeIndex) &^ u.relayed
 			}
@@ -344,7 +344,7 @@ func (r *Round) advanceAggregation(idleTime time.Duration) {
 	}
 	a.step++
 	weights := r.rateAttesters()
-	var stripes stripe.Set
+	var stripes availability.StripeSet
 	shortCount := 0
 	for stripeIndex := range r.layout.Count() {
 		if _, _, isAttested := r.findAttestedRoot(stripeIndex); isAttested {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -17,7 +17,7 @@ import (
 const (
 	attestationVersion = 1
 	// MaxAttestationBytes bounds Output.Attestation.
-	MaxAttestationBytes = 1 + 8 + stripe.MaxCount*hashBytes
+	MaxAttestationBytes = 1 + 8 + availability.MaxStripeCount*hashBytes
 )
 
 // attestations holds the attested roots of one round.
@@ -29,11 +29,11 @@ type attestations struct {
 	attesterCount int
 
 	ownRoots              []signing.Hash // by stripe
-	ownStripes, published stripe.Set
+	ownStripes, published availability.StripeSet
 	unpublishedFor        time.Duration
 }
 
-func newAttestations(layout *stripe.Layout) attestations {
+func newAttestations(layout *availability.Layout) attestations {
 	a := attestations{
 		roots:       make([][]signing.Hash, layout.Count()),
 		hasAttested: make([]bool, layout.NodeCount()),
@@ -74,11 +74,11 @@ func (r *Round) publishAttestation() {
 func (r *Round) AddAttestation(creator int, body []byte) error {
 	reader := wire.NewReader(body)
 	reader.Version(attestationVersion)
-	stripes := stripe.Set(reader.Uint64())
+	stripes := availability.StripeSet(reader.Uint64())
 	if stripes&^r.layout.Stripes() != 0 {
 		reader.Fail("stripe set %#x exceeds the %d stripes", uint64(stripes), r.layout.Count())
 	}
-	var roots [stripe.MaxCount]signing.Hash
+	var roots [availability.MaxStripeCount]signing.Hash
 	for stripeIndex := range stripes.All() {
 		reader.Fill(roots[stripeIndex][:])
 	}
@@ -91,7 +91,7 @@ func (r *Round) AddAttestation(creator int, body []byte) error {
 	return nil
 }
 
-func (r *Round) recordAttestation(creator int, stripes stripe.Set, getRoot func(stripeIndex int) signing.Hash) {
+func (r *Round) recordAttestation(creator int, stripes availability.StripeSet, getRoot func(stripeIndex int) signing.Hash) {
 	a := &r.aggregation
 	if !a.hasAttested[creator] {
 		a.hasAttested[creator] = true

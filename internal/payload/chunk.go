@@ -10,7 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/merkle"
 	"github.com/jinhollow/jinhollow/internal/parallel"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -36,7 +36,7 @@ func (s chunkSet) count() int { return bits.OnesCount64(uint64(s)) }
 
 func (s chunkSet) contains(index int) bool { return s>>index&1 != 0 }
 
-func (s chunkSet) all() iter.Seq[int] { return stripe.Set(s).All() }
+func (s chunkSet) all() iter.Seq[int] { return availability.StripeSet(s).All() }
 
 // geometry splits every piece into chunksPerPiece chunks of equal size, apart from the last.
 // Chunk c of stripe s has index s*chunksPerPiece + c.
@@ -81,7 +81,7 @@ func (g *geometry) getPieceChunks(stripeIndex int) chunkSet {
 	return (chunkSet(1)<<g.chunksPerPiece - 1) << (stripeIndex * g.chunksPerPiece)
 }
 
-func (g *geometry) getChunks(stripes stripe.Set) chunkSet {
+func (g *geometry) getChunks(stripes availability.StripeSet) chunkSet {
 	var chunks chunkSet
 	for stripeIndex := range stripes.All() {
 		chunks |= g.getPieceChunks(stripeIndex)
@@ -182,7 +182,7 @@ func HashPayload(config *genesis.Config, round uint64, participant genesis.Parti
 
 // GetCodecLayout returns the layout of the updates of the network that config describes.
 func GetCodecLayout(config *genesis.Config) codec.Layout {
-	return codec.Layout{ParameterCount: config.Model.ParameterCount(), StripeCount: stripe.GetCount(config)}
+	return codec.Layout{ParameterCount: config.Model.ParameterCount(), StripeCount: availability.GetStripeCount(config)}
 }
 
 func (r *Round) verifyFrame(frame chunkFrame) bool {

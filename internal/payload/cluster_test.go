@@ -15,7 +15,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/model"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/link"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -41,14 +41,14 @@ type cluster struct {
 	options clusterOptions
 	network testnetwork.Network
 	config  *genesis.Config
-	layout  *stripe.Layout
+	layout  *availability.Layout
 	ctx     context.Context
 	nodes   []*testNode
 
 	mutex    sync.Mutex
 	number   uint64
 	pieces   map[updateKey][][]byte
-	endorsed map[genesis.Participant][]stripe.Set
+	endorsed map[genesis.Participant][]availability.StripeSet
 	refusals map[genesis.Participant]map[int]audit.Reason
 	blobs    map[BlobID]*Blob
 }
@@ -93,7 +93,7 @@ func startCluster(t testing.TB, options clusterOptions) *cluster {
 			c.nodes = append(c.nodes, node)
 		}
 	})
-	c.config, c.layout = c.network.Config, stripe.NewLayout(c.network.Config)
+	c.config, c.layout = c.network.Config, availability.NewLayout(c.network.Config)
 	for _, node := range c.nodes {
 		c.startNode(node)
 	}
@@ -164,10 +164,10 @@ func (c *cluster) openRound(number uint64, excluded ...int) {
 	}
 	c.mutex.Lock()
 	c.number, c.pieces = number, map[updateKey][][]byte{}
-	c.endorsed, c.refusals = map[genesis.Participant][]stripe.Set{}, map[genesis.Participant]map[int]audit.Reason{}
+	c.endorsed, c.refusals = map[genesis.Participant][]availability.StripeSet{}, map[genesis.Participant]map[int]audit.Reason{}
 	for _, node := range c.nodes {
 		node.round = nil
-		c.endorsed[node.id], c.refusals[node.id] = make([]stripe.Set, c.layout.NodeCount()), map[int]audit.Reason{}
+		c.endorsed[node.id], c.refusals[node.id] = make([]availability.StripeSet, c.layout.NodeCount()), map[int]audit.Reason{}
 	}
 	c.mutex.Unlock()
 	for index, node := range c.nodes {
@@ -237,7 +237,7 @@ func (c *cluster) recordOutput(node *testNode, round *Round, output Output) {
 	}
 }
 
-func (c *cluster) EndorsedStripes(participant genesis.Participant) []stripe.Set {
+func (c *cluster) EndorsedStripes(participant genesis.Participant) []availability.StripeSet {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return slices.Clone(c.endorsed[participant])
@@ -258,7 +258,7 @@ func (c *cluster) isEndorsed(participant genesis.Participant) bool {
 }
 
 func (c *cluster) IsJudgedByHalf(participant genesis.Participant) bool {
-	endorsers := slices.DeleteFunc(c.EndorsedStripes(participant), func(stripes stripe.Set) bool { return stripes == 0 })
+	endorsers := slices.DeleteFunc(c.EndorsedStripes(participant), func(stripes availability.StripeSet) bool { return stripes == 0 })
 	return 2*(len(endorsers)+c.countRefusals(participant)) >= c.layout.NodeCount()
 }
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
 
 func TestTakeoverResumesAfterEndorsementsAreRetracted(t *testing.T) {
@@ -24,7 +24,7 @@ func TestTakeoverResumesAfterEndorsementsAreRetracted(t *testing.T) {
 	c.mutex.Lock()
 	for participant := range genesis.Participant(10) {
 		for _, forker := range c.layout.Order(0)[:c.config.FaultBound()] {
-			c.endorsed[participant][forker] &^= stripe.Set(1)
+			c.endorsed[participant][forker] &^= availability.StripeSet(1)
 		}
 	}
 	c.mutex.Unlock()

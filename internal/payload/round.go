@@ -12,7 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
@@ -43,7 +43,7 @@ type RoundOptions struct {
 type Verdict struct {
 	Header certificate.Header
 	// Stripes are the stripes to endorse. Their pieces are durable.
-	Stripes stripe.Set
+	Stripes availability.StripeSet
 	// Refusal is nil for an endorsement.
 	Refusal *audit.Refusal
 }
@@ -55,7 +55,7 @@ type Progress interface {
 	// IsJudgedByHalf reports whether half of the full nodes have endorsed or refused the update.
 	IsJudgedByHalf(genesis.Participant) bool
 	// EndorsedStripes returns the stripes that each creator endorsed. It is called once per takeover step.
-	EndorsedStripes(genesis.Participant) []stripe.Set
+	EndorsedStripes(genesis.Participant) []availability.StripeSet
 }
 
 // Output is what a Round produced since the previous Poll.
@@ -82,9 +82,9 @@ type update struct {
 	relayed  chunkSet // needed only for neighbours
 	isQueued bool     // in Round.downloads
 
-	heldStripes    stripe.Set // to audit and endorse
-	auditedStripes stripe.Set // passed to the audit queue
-	isRefused      bool       // the audit refused it
+	heldStripes    availability.StripeSet // to audit and endorse
+	auditedStripes availability.StripeSet // passed to the audit queue
+	isRefused      bool                   // the audit refused it
 	isUnavailable  bool
 	isAuditSkipped bool // the audit no longer waits for it
 	isResolved     bool
@@ -132,7 +132,7 @@ type Round struct {
 	peers     map[genesis.Participant]*peer
 	// startStripes are the stripes that this node holds for every update: those within startDepths, and
 	// those that it adopted.
-	startStripes stripe.Set
+	startStripes availability.StripeSet
 	lagScores    []int // by creator
 	// subscription is the union of the chunks needed of any update.
 	subscription chunkSet

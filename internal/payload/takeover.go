@@ -3,7 +3,7 @@ package payload
 import (
 	"time"
 
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
 
 // Takeover makes later holders of a stripe step in when the earlier ones give too few endorsements of
@@ -134,7 +134,7 @@ func (r *Round) checkEndorsements(progress Progress) {
 		endorsed := progress.EndorsedStripes(participant)
 		pieceCount := shortCount * divideCeiling(r.countMissingEndorsements(endorsed), r.baseDepth)
 		u.shortfallFor, u.stepDelay = 0, min(r.estimateDownloadTime(pieceCount), r.config.Settings.Period()/6)
-		var stripes stripe.Set
+		var stripes availability.StripeSet
 		for stripeIndex := range candidates.All() {
 			agrees := func(creator int) bool { return endorsed[creator].Contains(stripeIndex) }
 			if r.shouldTakeOver(stripeIndex, u.takeoverStep, agrees, func(creator int) bool { return endorsed[creator] != 0 }) {
@@ -152,7 +152,7 @@ func (r *Round) checkEndorsements(progress Progress) {
 }
 
 // countMissingEndorsements returns the number of pieces of one update that later holders must fetch.
-func (r *Round) countMissingEndorsements(endorsed []stripe.Set) (missingCount int) {
+func (r *Round) countMissingEndorsements(endorsed []availability.StripeSet) (missingCount int) {
 	for stripeIndex, depth := range r.startDepths {
 		agreeingCount := r.countAgreeing(stripeIndex, func(creator int) bool { return endorsed[creator].Contains(stripeIndex) })
 		missingCount += max(r.layout.Threshold(depth)-agreeingCount, 0)

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -28,7 +28,7 @@ const (
 // topology is a node's position in the data plane under one configuration. It is immutable.
 type topology struct {
 	config   *genesis.Config
-	layout   *stripe.Layout
+	layout   *availability.Layout
 	geometry *geometry
 	// creator is this node's creator index, or -1 on a light node.
 	creator int
@@ -38,7 +38,7 @@ type topology struct {
 }
 
 func newTopology(config *genesis.Config, self genesis.Participant) *topology {
-	layout := stripe.NewLayout(config)
+	layout := availability.NewLayout(config)
 	t := &topology{
 		config:   config,
 		layout:   layout,

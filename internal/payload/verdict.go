@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/audit"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
 
 // maxAuditWorkers bounds the goroutines that audit pieces. Each holds one piece in memory.
@@ -26,7 +26,7 @@ func (r *Round) FlushAudit() {
 }
 
 // holdStripes starts to fetch, audit and endorse stripes of u.
-func (r *Round) holdStripes(u *update, stripes stripe.Set) {
+func (r *Round) holdStripes(u *update, stripes availability.StripeSet) {
 	if !u.isRefused {
 		u.heldStripes |= stripes
 		r.addNeededChunks(u, r.geometry.getChunks(stripes))

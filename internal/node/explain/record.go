@@ -13,8 +13,8 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
@@ -27,7 +27,7 @@ const RetainedRounds = 1000
 type Record struct {
 	HasHeader, IsTimely bool
 	// Shortfall holds the stripes without enough endorsements.
-	Shortfall stripe.Set
+	Shortfall availability.StripeSet
 	Endorsers []genesis.Participant
 	// Refusals has one group per reason, the largest first.
 	Refusals []RefusalGroup
@@ -126,7 +126,7 @@ func DecodeRecord(data []byte) (Record, error) {
 	flags := reader.Uint8()
 	record := Record{
 		HasHeader: flags&flagHasHeader != 0, IsTimely: flags&flagIsTimely != 0,
-		Shortfall: stripe.Set(reader.Uint64()), Endorsers: readSet(reader),
+		Shortfall: availability.StripeSet(reader.Uint64()), Endorsers: readSet(reader),
 	}
 	groupCount := reader.Uint8()
 	if groupCount > maxGroupCount {

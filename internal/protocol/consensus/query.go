@@ -6,9 +6,9 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 )
 
 // Graph returns the DAG, for reading only.
@@ -63,12 +63,12 @@ func (r *Round) IsResolved(participant genesis.Participant) bool {
 }
 
 // Shortfall returns the stripes of header's payload that lack enough endorsements.
-func (r *Round) Shortfall(header certificate.Header) stripe.Set {
+func (r *Round) Shortfall(header certificate.Header) availability.StripeSet {
 	layout, slot := r.graph.Layout, int(header.Participant)
 	if !r.graph.IsEligible(header.Participant) {
 		return layout.Stripes()
 	}
-	var shortfall stripe.Set
+	var shortfall availability.StripeSet
 	if r.getResolved(); r.endorsed.Has(slot) {
 		return shortfall
 	}
@@ -81,8 +81,8 @@ func (r *Round) Shortfall(header certificate.Header) stripe.Set {
 }
 
 // EndorsedStripes returns, per creator, the stripes of participant's update that it endorses.
-func (r *Round) EndorsedStripes(participant genesis.Participant) []stripe.Set {
-	sets := make([]stripe.Set, len(r.followed))
+func (r *Round) EndorsedStripes(participant genesis.Participant) []availability.StripeSet {
+	sets := make([]availability.StripeSet, len(r.followed))
 	if !r.graph.IsEligible(participant) {
 		return sets
 	}
@@ -113,14 +113,14 @@ type Explanation struct {
 	// Endorsers and Refusers are in roster order.
 	Endorsers []Endorser
 	Refusers  []Refuser
-	Shortfall stripe.Set
+	Shortfall availability.StripeSet
 	Evidence  *certificate.Evidence
 }
 
 // Endorser is a full node and the stripes that it endorses.
 type Endorser struct {
 	Participant genesis.Participant
-	Stripes     stripe.Set
+	Stripes     availability.StripeSet
 }
 
 // Refuser is a full node and the reason that it signed.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 	"github.com/jinhollow/jinhollow/internal/protocol/voting"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -238,7 +238,7 @@ func (r *Round) AddChange(now time.Duration, change certificate.Change) error {
 // Endorse says that the given stripes of header's payload are audited and durable.
 // It may be called again with more stripes, and before or after Refuse. The
 // endorsement waits until the header is timely, and is dropped after the cut.
-func (r *Round) Endorse(now time.Duration, header certificate.Header, stripes stripe.Set) {
+func (r *Round) Endorse(now time.Duration, header certificate.Header, stripes availability.StripeSet) {
 	if r.Tick(now); !r.acceptVerdict(header) {
 		return
 	}

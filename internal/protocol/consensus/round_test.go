@@ -8,8 +8,8 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -79,7 +79,7 @@ func TestEveryStripeNeedsItsOwnEndorsements(t *testing.T) {
 	}
 	c.publish(7)
 	c.runUntil(time.Second)
-	if shortfall := c.nodes[0].Shortfall(c.newHeader(6, "")); shortfall != stripe.Set(1<<2) || !c.nodes[0].IsResolved(5) {
+	if shortfall := c.nodes[0].Shortfall(c.newHeader(6, "")); shortfall != availability.StripeSet(1<<2) || !c.nodes[0].IsResolved(5) {
 		t.Errorf("shortfall is %b, expected stripe 2 only, and lab 5 resolved", shortfall)
 	}
 	checkKinds(t, c.runToDecision(testPeriod+maxGracePeriod+time.Second).Table, "aaaaaar")

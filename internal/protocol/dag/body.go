@@ -5,8 +5,8 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -24,7 +24,7 @@ type Body struct {
 
 // Endorsement endorses the given stripes of the headers that its event sees for Participants.
 type Endorsement struct {
-	Stripes      stripe.Set
+	Stripes      availability.StripeSet
 	Participants lattice.Bits
 }
 
@@ -102,7 +102,7 @@ func (g *Graph) decodeBody(data []byte) (Body, error) {
 			}
 			body.Evidence = append(body.Evidence, evidence)
 		case tag == tagEndorsement && len(body.Endorsements) < g.Layout.Count():
-			endorsement := Endorsement{Stripes: stripe.Set(reader.Uint64()), Participants: g.Space.NewBits()}
+			endorsement := Endorsement{Stripes: availability.StripeSet(reader.Uint64()), Participants: g.Space.NewBits()}
 			for index, value := range reader.Bytes((len(g.Config.Members) + 7) / 8) {
 				endorsement.Participants[index/8] |= uint64(value) << (index % 8 * 8)
 			}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -39,7 +39,7 @@ type Observer interface {
 // Graph is one round's DAG. It is not safe for concurrent use.
 type Graph struct {
 	Parameters
-	Layout *stripe.Layout
+	Layout *availability.Layout
 	Space  *lattice.Space
 	// SignatureCache is optional.
 	SignatureCache *SignatureCache
@@ -83,7 +83,7 @@ func NewGraph(parameters Parameters, observer Observer) *Graph {
 	config := parameters.Config
 	creatorCount := len(config.FullNodes)
 	g := &Graph{
-		Parameters: parameters, Layout: stripe.NewLayout(config), observer: observer,
+		Parameters: parameters, Layout: availability.NewLayout(config), observer: observer,
 		maxEnvelopeBytes: MaxEnvelopeBytes(config), maxOrdinaryEvents: MaxOrdinaryEvents(config),
 		chains: make([][]*Event, creatorCount), heights: make([]uint32, creatorCount),
 		secondBranches: map[signing.Hash]*Event{}, hints: map[*Event][]*Event{}, verified: map[signing.Hash]struct{}{},

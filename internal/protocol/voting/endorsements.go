@@ -3,15 +3,15 @@ package voting
 import (
 	"slices"
 
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 )
 
 // FindUnendorsed returns the slots of candidates for which frontier does not see
 // enough endorsements. Enough means that every stripe has a depth k at which
 // layout.Threshold(k) of its first k holders endorse.
-func FindUnendorsed(layout *stripe.Layout, frontier dag.Frontier, candidates lattice.Bits) lattice.Bits {
+func FindUnendorsed(layout *availability.Layout, frontier dag.Frontier, candidates lattice.Bits) lattice.Bits {
 	if candidates.IsEmpty() {
 		return candidates
 	}
@@ -50,5 +50,5 @@ func FindUnendorsed(layout *stripe.Layout, frontier dag.Frontier, candidates lat
 
 // holder has the stripes for which a creator endorses any participant, and those for which it endorses every candidate.
 type holder struct {
-	endorsed, complete stripe.Set
+	endorsed, complete availability.StripeSet
 }

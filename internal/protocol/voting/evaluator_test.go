@@ -10,9 +10,9 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -106,7 +106,7 @@ func (d *randomDAG) drawBody(draft dag.Draft, mayCut bool) dag.Body {
 		body.Headers = []certificate.Header{d.newHeader(slot, 0)}
 	}
 	if draft.SelfParent != nil && draft.SelfParent.LayerCount() == 0 {
-		endorsement := dag.Endorsement{Stripes: d.Layout.Stripes() & stripe.Set(d.random.Uint64()|d.random.Uint64()), Participants: d.Space.NewBits()}
+		endorsement := dag.Endorsement{Stripes: d.Layout.Stripes() & availability.StripeSet(d.random.Uint64()|d.random.Uint64()), Participants: d.Space.NewBits()}
 		for slot := range draft.SelfParent.View.AtLeast(lattice.Accept).All() {
 			if slot != d.Space.ChangeSlot() && d.random.IntN(4) > 0 {
 				endorsement.Participants.Add(slot)

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -33,7 +33,7 @@ type naiveEvent struct {
 
 type naiveRules struct {
 	config *genesis.Config
-	layout *stripe.Layout
+	layout *availability.Layout
 	round  uint64
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/payload"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/internal/testing/reference"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -83,7 +83,7 @@ func newTestRun(t *testing.T, scenarioText string, edits testEdits) *testRun {
 func (r *testRun) add(entries ...Entry) { r.entries = append(r.entries, entries...) }
 
 func (r *testRun) addPublishes(round uint64, edits testEdits) (certificate.Table, reference.Round) {
-	layout := codec.Layout{ParameterCount: len(r.weights), StripeCount: stripe.GetCount(r.Config)}
+	layout := codec.Layout{ParameterCount: len(r.weights), StripeCount: availability.GetStripeCount(r.Config)}
 	input := reference.Round{StripeCount: layout.StripeCount, Rate: 0.7, Momentum: 0.9, MemberCount: testLabCount}
 	table := make(certificate.Table, testLabCount)
 	for node := range testLabCount {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/payload"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/reference"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -45,7 +45,7 @@ func (h *History) collectInput(number uint64) (input reference.Round, isComplete
 		return input, false, nil
 	}
 	input = reference.Round{
-		StripeCount: stripe.GetCount(config), Rate: config.Settings.OuterRate, Momentum: config.Settings.OuterMomentum,
+		StripeCount: availability.GetStripeCount(config), Rate: config.Settings.OuterRate, Momentum: config.Settings.OuterMomentum,
 		MemberCount: len(round.document.Decisions),
 	}
 	for _, decision := range round.document.Decisions {

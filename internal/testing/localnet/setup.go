@@ -20,7 +20,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/worker"
@@ -123,7 +123,7 @@ func (l *launcher) writeFiles() error {
 	if l.genesis, err = genesis.Parse(l.genesisText); err != nil {
 		return InputError{err}
 	}
-	l.Scenario.ResolveHolderRanks(stripe.NewLayout(l.genesis).Order(0))
+	l.Scenario.ResolveHolderRanks(availability.NewLayout(l.genesis).Order(0))
 	if err := resolveSurroundedLabs(l.Scenario, l.genesis); err != nil {
 		return InputError{err}
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/parallel"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -25,7 +25,7 @@ type submission struct {
 	pieces   [][]byte
 	isForged bool
 	// endorsed and refusals hold each full node's verdict.
-	endorsed []stripe.Set
+	endorsed []availability.StripeSet
 	refusals []*audit.Refusal
 }
 
@@ -33,7 +33,7 @@ type submission struct {
 type network struct {
 	config  *genesis.Config
 	layout  codec.Layout
-	holders *stripe.Layout
+	holders *availability.Layout
 	state   *model.State
 	// isAttacker marks the nodes that endorse without auditing.
 	isAttacker []bool
@@ -77,7 +77,7 @@ func (r *receiver) recordVerdicts(verdicts []audit.Verdict) {
 	}
 }
 
-func (r *receiver) addPieces(update *submission, stripes stripe.Set) {
+func (r *receiver) addPieces(update *submission, stripes availability.StripeSet) {
 	for index := range stripes.All() {
 		r.recordVerdicts(r.round.AddPiece(time.Time{}, update.header, index, update.pieces[index]))
 	}
@@ -102,7 +102,7 @@ func (n *network) auditRound(round uint64, submissions []*submission) (receivers
 	byParticipant := map[genesis.Participant]*submission{}
 	for _, update := range submissions {
 		byParticipant[update.header.Participant] = update
-		update.endorsed, update.refusals = make([]stripe.Set, len(n.isAttacker)), make([]*audit.Refusal, len(n.isAttacker))
+		update.endorsed, update.refusals = make([]availability.StripeSet, len(n.isAttacker)), make([]*audit.Refusal, len(n.isAttacker))
 	}
 	for node, auditor := range n.auditors {
 		if auditor != nil {
@@ -134,7 +134,7 @@ func (n *network) auditRound(round uint64, submissions []*submission) (receivers
 		r.recordVerdicts(r.round.Flush())
 	})
 	// Takeover, to the full depth: every node that has not refused an update audits the stripes that fall short.
-	shortfalls := make([]stripe.Set, len(submissions))
+	shortfalls := make([]availability.StripeSet, len(submissions))
 	for index, update := range submissions {
 		shortfalls[index] = n.findShortfall(update)
 	}
@@ -149,7 +149,7 @@ func (n *network) auditRound(round uint64, submissions []*submission) (receivers
 }
 
 // findShortfall returns the stripes of update that lack enough endorsements.
-func (n *network) findShortfall(update *submission) (shortfall stripe.Set) {
+func (n *network) findShortfall(update *submission) (shortfall availability.StripeSet) {
 	for index := range n.layout.StripeCount {
 		_, isEnough := n.holders.FindSufficientDepth(index, func(node int) bool {
 			if n.isAttacker[node] {

@@ -12,7 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/parallel"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/internal/trainer"
@@ -92,7 +92,7 @@ func newRun(options Options, start *snapshot, attackText string, defense Defense
 		file.Name = signing.Sum(start.recipe.Encode()).String()[:16] // A new holder order for every seed.
 		file.Settings.Stripes, file.Settings.Audit.BehaviorChecks = options.StripeCount, defense == DefenseFull
 	}).Config
-	r.holders, r.isCensoring = stripe.NewLayout(r.config), options.Censor
+	r.holders, r.isCensoring = availability.NewLayout(r.config), options.Censor
 	r.layout = codec.Layout{ParameterCount: start.state.ParameterCount(), StripeCount: r.holders.Count()}
 	r.snapshot.state, r.labs = nil, nil
 	r.network.state = start.state.Clone()

@@ -7,9 +7,9 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -22,7 +22,7 @@ type roundRecord struct {
 
 	payloads [][]signing.Hash // published, by lab
 	// honestStripes holds the stripes of each payload that some honest node has endorsed.
-	honestStripes map[signing.Hash]stripe.Set
+	honestStripes map[signing.Hash]availability.StripeSet
 	// sightingCounts counts, per lab, the honest nodes that have learned its header,
 	// and informedCuts holds those that knew evidence against it before their cut.
 	sightingCounts []int
@@ -38,7 +38,7 @@ func (s *simulation) getRound(options consensus.Options) *roundRecord {
 	if options.Round > uint64(len(s.rounds)) {
 		s.rounds = append(s.rounds, &roundRecord{
 			number: options.Round, config: options.Config, bans: options.Bans, openedAt: s.now, latestDeadline: s.now + s.Period,
-			payloads: make([][]signing.Hash, len(s.Labs)), honestStripes: map[signing.Hash]stripe.Set{},
+			payloads: make([][]signing.Hash, len(s.Labs)), honestStripes: map[signing.Hash]availability.StripeSet{},
 			sightingCounts: make([]int, len(s.Labs)), informedCuts: make([]map[int]bool, len(s.Labs)), pastDeadline: map[int]bool{},
 		})
 		s.startLabs(s.rounds[options.Round-1])
@@ -131,7 +131,7 @@ func (n *node) checkTable(record *roundRecord, table certificate.Table) {
 		return
 	}
 	record.table = table
-	allStripes := stripe.FullSet(stripe.GetCount(record.config))
+	allStripes := availability.GetAllStripes(availability.GetStripeCount(record.config))
 	for lab, value := range table {
 		id, kind := genesis.Participant(lab), n.Labs[lab]
 		isHonest := kind == Honest && n.nodes[lab].isHonest() && !n.nodes[lab].isStopped && !n.nodes[lab].isWiped && record.config.IsActive(id)

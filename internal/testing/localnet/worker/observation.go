@@ -13,7 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/parallel"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
@@ -69,7 +69,7 @@ func (w *worker) exposeUpdates() {
 
 // WaitForUpdates implements attack.Observer. It stops waiting a quarter of a period before the deadline.
 func (w *worker) WaitForUpdates(ctx context.Context, round uint64, participants []genesis.Participant) (updates [][]float32, err error) {
-	layout := codec.Layout{ParameterCount: w.genesis.Model.ParameterCount(), StripeCount: stripe.GetCount(w.genesis)}
+	layout := codec.Layout{ParameterCount: w.genesis.Model.ParameterCount(), StripeCount: availability.GetStripeCount(w.genesis)}
 	for _, participant := range participants {
 		data, err := os.ReadFile(w.getObservationPath(round, participant))
 		for ; err != nil && ctx.Err() == nil && w.canWaitForUpdates(round); data, err = os.ReadFile(w.getObservationPath(round, participant)) {

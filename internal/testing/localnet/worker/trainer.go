@@ -13,7 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/parallel"
-	"github.com/jinhollow/jinhollow/internal/protocol/stripe"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
@@ -83,7 +83,7 @@ func (w *worker) buildAttacks() (trainer.Middleware, error) {
 		spec := attack.Spec{
 			Kind: adversary.Kind, Participant: genesis.Participant(w.Node), Seed: w.scenario.Seed, Rounds: adversary.Rounds.ContainsRound,
 			Factor: adversary.Factor, Noise: adversary.Noise, AgeRounds: int(adversary.AgeRounds),
-			Settings: w.genesis.Settings, StripeCount: stripe.GetCount(w.genesis),
+			Settings: w.genesis.Settings, StripeCount: availability.GetStripeCount(w.genesis),
 			Victims: w.listObservedLabs(&adversary), Observer: w,
 			OnAct: func(round uint64) { w.reportAttack(index, round) },
 		}

@@ -1,4 +1,4 @@
-package stripe
+package availability
 
 import (
 	"testing"
@@ -20,8 +20,8 @@ func TestGetCount(t *testing.T) {
 			file.Settings.Stripes = test.setting
 			file.Model.Tensors[0].Shape = []int{test.parameterCount}
 		}).Config
-		if actual := GetCount(config); actual != test.expected {
-			t.Errorf("%+v: GetCount is %d", test, actual)
+		if actual := GetStripeCount(config); actual != test.expected {
+			t.Errorf("%+v: GetStripeCount is %d", test, actual)
 		}
 	}
 }

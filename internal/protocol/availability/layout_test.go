@@ -1,4 +1,4 @@
-package stripe
+package availability
 
 import (
 	"slices"
@@ -11,7 +11,7 @@ func drawLayout(t *rapid.T) *Layout {
 	return New(Parameters{
 		Seed:        [32]byte{rapid.Byte().Draw(t, "seed")},
 		NodeCount:   rapid.IntRange(1, 200).Draw(t, "nodeCount"),
-		StripeCount: rapid.IntRange(1, MaxCount).Draw(t, "stripeCount"),
+		StripeCount: rapid.IntRange(1, MaxStripeCount).Draw(t, "stripeCount"),
 	})
 }
 

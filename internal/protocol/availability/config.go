@@ -1,4 +1,4 @@
-package stripe
+package availability
 
 import (
 	"github.com/jinhollow/jinhollow/genesis"
@@ -15,8 +15,8 @@ const (
 	minStripedUpdateBytes = 60_000
 )
 
-// GetCount returns the stripe count of the rounds in which config is in force.
-func GetCount(config *genesis.Config) int {
+// GetStripeCount returns the stripe count of the rounds in which config is in force.
+func GetStripeCount(config *genesis.Config) int {
 	if config.Settings.Stripes != 0 {
 		return config.Settings.Stripes
 	}
@@ -33,7 +33,7 @@ func NewLayout(config *genesis.Config) *Layout {
 	return New(Parameters{
 		Seed:        config.NetworkID,
 		NodeCount:   len(config.FullNodes),
-		StripeCount: GetCount(config),
+		StripeCount: GetStripeCount(config),
 		Sampling:    config.Settings.HolderSampling,
 	})
 }

@@ -1,4 +1,4 @@
-// Package stripe assigns the stripes of an update to full nodes, and defines how many of a
+// Package availability assigns the stripes of an update to full nodes, and defines how many of a
 // stripe's holders must endorse a piece or attest a result. It is pure and deterministic.
 //
 // The full nodes form one pseudo-random ring. The holder order of stripe s starts at ring position
@@ -6,7 +6,7 @@
 // nodes that are close on the ring hold the same stripes, so the stripes' meshes share connections.
 //
 // Full nodes are identified by creator index, 0 to n-1.
-package stripe
+package availability
 
 import (
 	"bytes"
@@ -20,7 +20,7 @@ import (
 type Parameters struct {
 	Seed        [32]byte // seed of the ring permutation
 	NodeCount   int      // number of full nodes, n
-	StripeCount int      // 1 to MaxCount; 1 is a flood
+	StripeCount int      // 1 to MaxStripeCount; 1 is a flood
 	Sampling    bool     // replace f+1 by the hypergeometric bound
 }
 
@@ -36,7 +36,7 @@ type Layout struct {
 // New returns the layout for parameters. It panics if a count is out of range.
 func New(parameters Parameters) *Layout {
 	nodeCount := parameters.NodeCount
-	if nodeCount < 1 || parameters.StripeCount < 1 || parameters.StripeCount > MaxCount {
+	if nodeCount < 1 || parameters.StripeCount < 1 || parameters.StripeCount > MaxStripeCount {
 		panic(fmt.Sprintf("stripe: invalid NodeCount %d or StripeCount %d", nodeCount, parameters.StripeCount))
 	}
 	ring := shuffleCreators(parameters.Seed, nodeCount)
@@ -75,7 +75,7 @@ func (l *Layout) Count() int { return l.stripeCount }
 func (l *Layout) NodeCount() int { return len(l.positions) }
 
 // Stripes returns the set of all stripes.
-func (l *Layout) Stripes() Set { return FullSet(l.stripeCount) }
+func (l *Layout) Stripes() StripeSet { return GetAllStripes(l.stripeCount) }
 
 // Position returns the ring position of creator.
 func (l *Layout) Position(creator int) int { return l.positions[creator] }
@@ -106,8 +106,8 @@ func (l *Layout) Threshold(depth int) int { return l.thresholds[depth] }
 func (l *Layout) MinDepth() int { return l.minDepth }
 
 // HeldStripes returns the stripes in whose order creator is among the first depth holders.
-func (l *Layout) HeldStripes(creator, depth int) Set {
-	var held Set
+func (l *Layout) HeldStripes(creator, depth int) StripeSet {
+	var held StripeSet
 	for stripe := range l.stripeCount {
 		if l.Rank(stripe, creator) < depth {
 			held = held.With(stripe)

@@ -1,4 +1,4 @@
-package stripe
+package availability
 
 import "math/big"
 
