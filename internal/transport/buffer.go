@@ -13,7 +13,7 @@ const (
 var bufferPool = sync.Pool{New: func() any { return new([pooledBufferBytes]byte) }}
 
 // usesBufferPool reports whether the bodies of the channel's frames are recycled.
-func (c Channel) usesBufferPool() bool { return c == ChannelPayload || c == ChannelBlob }
+func usesBufferPool(c Channel) bool { return c == ChannelPayload || c == ChannelBlob }
 
 // NewBuffer returns size bytes with unspecified contents. Sending the buffer, as a message or a response
 // on ChannelPayload or ChannelBlob, releases it: it must be sent once and not be used afterwards.

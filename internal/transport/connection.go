@@ -158,7 +158,7 @@ func (c *connection) writeFrames() error {
 			return err
 		}
 		for _, f := range frames {
-			if f.channel.usesBufferPool() {
+			if usesBufferPool(f.channel) {
 				ReleaseBuffer(f.body)
 			}
 		}

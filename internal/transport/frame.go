@@ -60,7 +60,7 @@ func readFrame(reader io.Reader, header *[frameHeaderBytes]byte, maxBodyBytes in
 	if length > uint32(maxBodyBytes) {
 		return frame{}, fmt.Errorf("frame body of %d bytes exceeds the limit of %d", length, maxBodyBytes)
 	}
-	if f.channel.usesBufferPool() {
+	if usesBufferPool(f.channel) {
 		f.body = NewBuffer(int(length))
 	} else {
 		f.body = make([]byte, length)

@@ -17,53 +17,32 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// Purpose is a reason for two nodes to be neighbours.
-type Purpose uint8
-
-const (
-	// PurposeGossip links two full nodes that exchange events.
-	PurposeGossip Purpose = iota
-	// PurposePayload links two nodes that exchange payloads and blobs.
-	PurposePayload
-	// PurposeLight links a light node to a full node that relays its header and pushes certificates to it.
-	PurposeLight
-
-	purposeCount
+// Purpose and Channel, with their values, are defined in package machine.
+type (
+	Purpose = machine.Purpose
+	Channel = machine.Channel
 )
 
-// Channel selects the handler of a message or call, and its traffic counter.
-type Channel uint8
-
+// The purposes and channels of package machine.
 const (
-	// ChannelGossip carries events and notes.
-	ChannelGossip Channel = iota
-	// ChannelNode carries status, headers of light nodes and certificates.
-	ChannelNode
-	// ChannelSync carries catch-up and recovery calls.
-	ChannelSync
-	// ChannelPayloadControl carries announcements of and requests for pieces.
-	ChannelPayloadControl
-	// ChannelPayload carries pieces.
-	ChannelPayload
-	// ChannelBlob carries aggregates, checkpoints and other blobs.
-	ChannelBlob
-	// ChannelExplain carries a light node's calls for the explanation of a decision.
-	ChannelExplain
+	PurposeGossip  = machine.PurposeGossip
+	PurposePayload = machine.PurposePayload
+	PurposeLight   = machine.PurposeLight
+	purposeCount   = machine.PurposeCount
 
-	// ChannelCount is the number of channels.
-	ChannelCount
+	ChannelGossip         = machine.ChannelGossip
+	ChannelNode           = machine.ChannelNode
+	ChannelSync           = machine.ChannelSync
+	ChannelPayloadControl = machine.ChannelPayloadControl
+	ChannelPayload        = machine.ChannelPayload
+	ChannelBlob           = machine.ChannelBlob
+	ChannelExplain        = machine.ChannelExplain
+	ChannelCount          = machine.ChannelCount
 )
-
-func (c Channel) String() string {
-	names := [ChannelCount]string{"gossip", "node", "sync", "payload_control", "payload", "blob", "explain"}
-	if c >= ChannelCount {
-		return fmt.Sprintf("channel(%d)", uint8(c))
-	}
-	return names[c]
-}
 
 // Limits on neighbours. The full-node limits count outbound and inbound neighbours together and sum to 64.
 const (
