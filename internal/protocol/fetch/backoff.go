@@ -1,0 +1,27 @@
+package fetch
+
+import "time"
+
+// Backoff is a retry delay that doubles from Min to Max. It is ready until the first failure.
+type Backoff struct {
+	Min, Max time.Duration
+
+	delay, retryAt time.Duration
+}
+
+// Fail starts the next delay. A failure during a delay changes nothing, so concurrent requests count as one attempt.
+func (b *Backoff) Fail(now time.Duration) {
+	if b.IsReady(now) {
+		b.delay = min(max(2*b.delay, b.Min), b.Max)
+		b.retryAt = now + b.delay
+	}
+}
+
+// Reset records a success.
+func (b *Backoff) Reset() { b.delay, b.retryAt = 0, 0 }
+
+// IsReady reports whether the delay has passed.
+func (b *Backoff) IsReady(now time.Duration) bool { return now >= b.retryAt }
+
+// RetryAt returns the end of the last delay.
+func (b *Backoff) RetryAt() time.Duration { return b.retryAt }
