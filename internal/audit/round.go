@@ -13,11 +13,9 @@ import (
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
-
-// waitDivisor bounds the time for which a verdict waits for other updates to 1/8 of the round period.
-const waitDivisor = 8
 
 // Round audits the updates of one round. Each method returns the verdicts that the call made
 // final, which may concern other headers.
@@ -234,7 +232,7 @@ func (r *Round) releaseVerdicts(now time.Time) {
 	for r.settledCount < len(r.entries) && r.entries[r.settledCount].isSettled {
 		r.settledCount++
 	}
-	expiry := now.Add(-r.config.Settings.Period() / waitDivisor)
+	expiry := now.Add(-timing.New(r.config).AuditWait())
 	// waiting is in order of arrival, so the expired entries come first.
 	mayExpire := !now.IsZero()
 	r.waiting = slices.DeleteFunc(r.waiting, func(e *entry) bool {

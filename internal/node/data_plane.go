@@ -16,9 +16,6 @@ import (
 
 const auditDirectory = "audit"
 
-// getAuditFlushDelay is two thirds of the grace period, which leaves the rest for the endorsements to spread.
-func getAuditFlushDelay(config *genesis.Config) time.Duration { return config.Settings.Period() / 4 }
-
 // noAudit gives no verdict. It serves a round that opens again after a disk failure,
 // when its table is decided and its aggregate has replaced the base model.
 type noAudit struct{}

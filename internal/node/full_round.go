@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
@@ -99,7 +100,7 @@ func (n *Node) handleReady(r *round, ready gossip.Ready) {
 	}
 	if ready.DeadlineQuorum {
 		n.cadence.observeDeadline(r.number, now)
-		r.auditFlushTime = now + getAuditFlushDelay(r.config)
+		r.auditFlushTime = now + timing.New(r.config).AuditFlush()
 	}
 	if ready.Cut && !r.hasCut {
 		r.hasCut = true

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 const (
@@ -112,9 +113,9 @@ func (n *Node) getPhase() (Phase, string) {
 	return PhaseOpen, ""
 }
 
-// isOverdue reports whether r has lasted half a period beyond its deadline, which includes the grace period.
+// isOverdue reports whether r has lasted longer than its grace period and its vote should take.
 func (n *Node) isOverdue(r *round, now time.Duration) bool {
-	return r.timer.hasPassed && now-max(r.timer.passTime, n.catchUp.lastProgress) > r.config.Settings.Period()/2+minOverdueTime
+	return r.timer.hasPassed && now-max(r.timer.passTime, n.catchUp.lastProgress) > timing.New(r.config).OverdueDelay()
 }
 
 func (n *Node) explainStall(r *round) string {

@@ -1,8 +1,12 @@
 package payload
 
-import "time"
+import (
+	"time"
 
-// timeouts derive from the round period. The comments give the values for the default of 120 s.
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+// timeouts derive from the round period, and are bounded with the grace period. The comments give the values for the default of 120 s.
 type timeouts struct {
 	tick time.Duration // 250 ms: resolution of the others
 	// flush is the time for which announcements and verdicts are batched: 10 ms, more for small chunks.
@@ -21,7 +25,7 @@ type timeouts struct {
 }
 
 func newTimeouts(t *topology) timeouts {
-	period := t.config.Settings.Period()
+	period := min(t.config.Settings.Period(), timing.New(t.config).Scale(2*time.Minute))
 	result := timeouts{
 		tick:    clamp(period/100, 20*time.Millisecond, 250*time.Millisecond),
 		flush:   10 * time.Millisecond,

@@ -59,7 +59,7 @@ func newOutbox(graph *dag.Graph) outbox {
 
 // getWaveTimeout estimates the time in which an event reaches every node. It grows with the wave.
 func (r *Round) getWaveTimeout(wave int) time.Duration {
-	return (250*time.Millisecond + time.Duration(len(r.followed))*time.Millisecond) * time.Duration(2+wave) / 2
+	return r.timing.Dissemination() * time.Duration(2+wave) / 2
 }
 
 // getCopyDelay staggers the nodes that learn the same header, evidence or change at once,
@@ -244,27 +244,27 @@ func (r *Round) areVerdictsDue() bool {
 		return false
 	}
 	r.unsentSince.setOnce(r.now)
-	delay := r.period / 8
+	delay := r.timing.Scale(15 * time.Second)
 	if !r.closingSince.isSet {
 		if r.graph.Layout.Count() == 1 {
-			delay = r.period / 2
+			delay = r.timing.Period / 2
 		}
 	} else if outstandingCount := r.timely.Without(r.judged, r.getResolved()).Count(); outstandingCount == 0 {
 		// A takeover's verdicts arrive one by one, so the gap doubles with every other batch.
-		gap := min(maxInitialGap<<min(r.closingBatchCount/2, 16), r.period/32)
+		gap := min(maxInitialGap<<min(r.closingBatchCount/2, 16), r.timing.VerdictBatch())
 		if delay = 0; r.closingBatchCount > 0 {
 			delay = max(0, r.lastVerdicts.at+gap-r.unsentSince.at)
 		}
 	} else if outstandingCount <= 1+r.timely.Count()/32 {
 		// The last payloads get this long from when the last header was known, or most nodes would emit twice.
-		delay = min(delay, max(0, r.closingSince.at-r.unsentSince.at)+r.period/32)
+		delay = min(delay, max(0, r.closingSince.at-r.unsentSince.at)+r.timing.VerdictBatch())
 	}
 	// Align with the others' batches, or they would take this node's delay for a shortfall.
 	if r.graph.Layout.Count() > 1 && delay > 0 && r.isAwaited(r.getSendable()) {
-		delay = min(delay, max(0, r.lastVerdicts.at+r.period/32-r.unsentSince.at))
+		delay = min(delay, max(0, r.lastVerdicts.at+r.timing.VerdictBatch()-r.unsentSince.at))
 	}
 	budget := min(r.countSpareEvents(), dag.MaxEndorsingEvents-r.getOwnTip().EndorsingEventCount())
-	return r.isDue(r.unsentSince.at+delay) && r.isPaced(r.lastVerdicts, budget, dag.MaxEndorsingEvents, r.period/4)
+	return r.isDue(r.unsentSince.at+delay) && r.isPaced(r.lastVerdicts, budget, dag.MaxEndorsingEvents, r.timing.Scale(30*time.Second))
 }
 
 // getUnseen returns the slots at which the node knows more than its next event would see.
@@ -294,7 +294,7 @@ func (r *Round) isCopyDue() bool {
 	for slot := range r.getUnseen().All() {
 		if r.isCopyDueAt(slot) {
 			// Only verdicts may use the last dag.MaxEndorsingEvents events of the budget.
-			return r.isPaced(r.lastEvent, r.countSpareEvents()-dag.MaxEndorsingEvents, dag.MaxOrdinaryEvents(r.config), r.period)
+			return r.isPaced(r.lastEvent, r.countSpareEvents()-dag.MaxEndorsingEvents, dag.MaxOrdinaryEvents(r.config), r.timing.Period)
 		}
 	}
 	return false

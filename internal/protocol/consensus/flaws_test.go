@@ -9,6 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -58,7 +59,7 @@ func TestF1LaterCutInheritsAnEarlyAccept(t *testing.T) {
 	c.nodes[0].Ready()
 	c.deliver(3, 1, cut)
 	c.deliver(3, 2, cut)
-	checkKinds(t, c.runToDecision(testPeriod+maxGracePeriod, c.nodes[:3]...).Table, "aaaea")
+	checkKinds(t, c.runToDecision(testPeriod+timing.MaxGrace, c.nodes[:3]...).Table, "aaaea")
 	for _, node := range c.nodes[1:3] {
 		if level := node.getCutValue(4); node.endorsed.Has(4) || level != lattice.Accept {
 			t.Errorf("the cut of node %d has level %d for lab 4, expected an inherited accept", node.self, level)
@@ -72,7 +73,7 @@ func TestF2NothingIsEndorsedAfterTheCut(t *testing.T) {
 	c.publish(4)
 	c.runUntil(testPeriod + time.Second)
 	// The nodes are paused through the grace period, and get their verdicts as they resume.
-	c.now += maxGracePeriod
+	c.now += timing.MaxGrace
 	for _, node := range c.nodes {
 		node.Endorse(c.now, c.newHeader(0, ""), 1)
 	}

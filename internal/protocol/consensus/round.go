@@ -15,6 +15,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/protocol/voting"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -104,7 +105,7 @@ type Round struct {
 	options   Options
 	config    *genesis.Config
 	self      int // creator index
-	period    time.Duration
+	timing    timing.Schedule
 	graph     *dag.Graph
 	buffer    *dag.Buffer
 	evaluator *voting.Evaluator
@@ -132,7 +133,7 @@ func New(options Options) *Round {
 		panic(fmt.Sprintf("participant %d is not a full node in round %d", options.Self, options.Round))
 	}
 	creatorCount := len(options.Config.FullNodes)
-	r := &Round{options: options, config: options.Config, self: self, period: options.Config.Settings.Period()}
+	r := &Round{options: options, config: options.Config, self: self, timing: timing.New(options.Config)}
 	r.graph = dag.NewGraph(dag.Parameters{Config: options.Config, Round: options.Round, PreviousDigest: options.PreviousDigest, Bans: options.Bans}, (*observer)(r))
 	r.graph.SignatureCache = options.Hooks.SignatureCache
 	r.buffer, r.evaluator, r.following = dag.NewBuffer(r.graph), voting.NewEvaluator(r.graph), newFollowing(r.graph)
@@ -157,7 +158,7 @@ func (r *Round) Tick(now time.Duration) {
 	if r.deadlineTimer.isSet && r.now >= r.deadlineTimer.at {
 		r.passDeadline()
 	}
-	if r.graceStart.isSet && r.now >= r.graceStart.at+r.getGracePeriod() {
+	if r.graceStart.isSet && r.now >= r.graceStart.at+r.timing.Grace() {
 		r.closeEndorsements()
 	}
 }

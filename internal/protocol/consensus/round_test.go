@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -82,7 +83,7 @@ func TestEveryStripeNeedsItsOwnEndorsements(t *testing.T) {
 	if shortfall := c.nodes[0].Shortfall(c.newHeader(6, "")); shortfall != availability.StripeSet(1<<2) || !c.nodes[0].IsResolved(5) {
 		t.Errorf("shortfall is %b, expected stripe 2 only, and lab 5 resolved", shortfall)
 	}
-	checkKinds(t, c.runToDecision(testPeriod+maxGracePeriod+time.Second).Table, "aaaaaar")
+	checkKinds(t, c.runToDecision(testPeriod+timing.MaxGrace+time.Second).Table, "aaaaaar")
 }
 
 func TestSmallestChangeIsDecided(t *testing.T) {

@@ -10,9 +10,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/voting"
 )
 
-// maxGracePeriod leaves 15 s for the vote, of the 60 s in which a round must finalize.
-const maxGracePeriod = 45 * time.Second
-
 const progressCredit = 20 * time.Second
 
 // schedule tracks a round from its opening to the own cut.
@@ -34,8 +31,6 @@ type schedule struct {
 func newSchedule(graph *dag.Graph) schedule {
 	return schedule{timely: graph.Space.NewBits(), sightings: make([]int, len(graph.Config.Members))}
 }
-
-func (r *Round) getGracePeriod() time.Duration { return min(r.period*3/8, maxGracePeriod) }
 
 func (r *Round) getStallDuration() time.Duration {
 	if !r.deadline.isSet && !r.isClosed {
@@ -101,7 +96,7 @@ func (r *Round) updateSchedule() {
 	}
 	if r.deadlineCount >= r.config.Quorum() && r.hasTime && r.graceStart.setOnce(r.now) {
 		// Any lab can make the round wait for refusals, so that alone is no stall.
-		r.ready.DeadlineQuorum, r.progressAt = true, r.now+r.getGracePeriod()/2
+		r.ready.DeadlineQuorum, r.progressAt = true, r.now+r.timing.Grace()/2
 	}
 	if !r.isClosed && r.isCutDue() && (!r.refreshFollowed() || r.isCutDue()) {
 		r.closeEndorsements()
@@ -118,12 +113,12 @@ func (r *Round) isCutDue() bool {
 	if !r.graceStart.isSet {
 		return false
 	}
-	if r.isDue(r.graceStart.at + r.getGracePeriod()) {
+	if r.isDue(r.graceStart.at + r.timing.Grace()) {
 		return true
 	}
 	// After a partition, the deadline events that make the other side's headers timely
 	// arrive just after the one that completes the quorum.
-	return r.timely.IsSubset(r.getResolved()) && (!r.hasContestedHeader() || r.isDue(r.graceStart.at+min(r.period/8, 5*time.Second)))
+	return r.timely.IsSubset(r.getResolved()) && (!r.hasContestedHeader() || r.isDue(r.graceStart.at+min(r.timing.Grace()/3, 5*time.Second)))
 }
 
 // hasAllHeaders reports whether every eligible participant has a known header, or evidence against it.
@@ -203,7 +198,7 @@ func (r *Round) getResolved() lattice.Bits {
 		candidates := r.followedView.AtLeast(lattice.Accept).Without(r.endorsed)
 		r.endorsed.AddAll(candidates.Without(voting.FindUnendorsed(r.graph.Layout, r.followed, candidates)))
 	}
-	resolved := r.endorsed.Without()
+	resolved := r.endorsed.Clone()
 	resolved.AddAll(r.refused)
 	resolved.AddAll(r.graph.Known().AtLeast(lattice.Equivocation))
 	return resolved

@@ -3,6 +3,7 @@ package lattice
 import (
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // Bits is a fixed-size set of slots. Operands of one operation have equal length.
@@ -27,13 +28,50 @@ func (b Bits) AddAll(other Bits) {
 	}
 }
 
+// Clone returns a copy.
+func (b Bits) Clone() Bits { return slices.Clone(b) }
+
+// RemoveAll deletes every slot of other, which may be nil.
+func (b Bits) RemoveAll(other Bits) {
+	for index, word := range other {
+		b[index] &^= word
+	}
+}
+
+// Intersect returns a new set of the slots that are also in other.
+func (b Bits) Intersect(other Bits) Bits {
+	result := make(Bits, len(b))
+	for index, word := range other {
+		result[index] = b[index] & word
+	}
+	return result
+}
+
+// AppendBitmap appends the first slotCount slots, rounded up to whole bytes. Slot i is bit i%8 of byte i/8.
+func (b Bits) AppendBitmap(data []byte, slotCount int) []byte {
+	for index := range (slotCount + 7) / 8 {
+		data = append(data, byte(b[index/8]>>(index%8*8)))
+	}
+	return data
+}
+
+// ParseBitmap is the inverse of AppendBitmap. It reports false if bitmap has another length or a slot from slotCount on.
+func (b Bits) ParseBitmap(bitmap []byte, slotCount int) bool {
+	if len(bitmap) != (slotCount+7)/8 || slotCount%8 != 0 && bitmap[slotCount/8]>>(slotCount%8) != 0 {
+		return false
+	}
+	clear(b)
+	for index, value := range bitmap {
+		b[index/8] |= uint64(value) << (index % 8 * 8)
+	}
+	return true
+}
+
 // Without returns a new set of the slots that are in none of others.
 func (b Bits) Without(others ...Bits) Bits {
-	result := append(Bits(nil), b...)
+	result := b.Clone()
 	for _, other := range others {
-		for index, word := range other {
-			result[index] &^= word
-		}
+		result.RemoveAll(other)
 	}
 	return result
 }
@@ -58,7 +96,9 @@ func (b Bits) Count() int {
 }
 
 // IsEmpty reports whether the set has no slot.
-func (b Bits) IsEmpty() bool { return b.Count() == 0 }
+func (b Bits) IsEmpty() bool {
+	return !slices.ContainsFunc(b, func(word uint64) bool { return word != 0 })
+}
 
 // All iterates over the slots in ascending order.
 func (b Bits) All() iter.Seq[int] {

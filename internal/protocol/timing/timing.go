@@ -1,0 +1,59 @@
+// Package timing owns every duration of the protocol. Each state machine has one file of Schedule methods
+// and constants here, and one property test of the inequalities on which it relies.
+//
+// Only the time between deadlines derives from the round period. Everything that follows a deadline derives
+// from the grace period, which is bounded, or from the time that gossip needs. Values in comments are those
+// of the default period of 2 minutes with 600 full nodes.
+package timing
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+const (
+	// FinalityBound is the promised time from a round's deadline, or the end of a network fault, to its certificate.
+	FinalityBound = 60 * time.Second
+	// VotingBound is the part of FinalityBound from the first cut to the certificate.
+	VotingBound = 12 * time.Second
+	// MaxGrace is the grace period of every round period from 2 minutes on.
+	MaxGrace = 45 * time.Second
+	// minGraceDisseminations leaves a short period time for closing, keys, endorsements and one repair.
+	minGraceDisseminations = 8
+)
+
+// Schedule computes the durations of one config.
+type Schedule struct {
+	// Period is the time between deadlines.
+	Period        time.Duration
+	FullNodeCount int
+}
+
+// New returns the Schedule of the rounds in which config is in force.
+func New(config *genesis.Config) Schedule {
+	return Schedule{Period: config.Settings.Period(), FullNodeCount: len(config.FullNodes)}
+}
+
+// addPerNode returns base plus increment for each full node.
+func (s Schedule) addPerNode(base, increment time.Duration) time.Duration {
+	return base + increment*time.Duration(s.FullNodeCount)
+}
+
+// Dissemination estimates the time in which gossip takes an item to every full node: 850 ms.
+func (s Schedule) Dissemination() time.Duration {
+	return s.addPerNode(250*time.Millisecond, time.Millisecond)
+}
+
+// Grace is the longest time from a round's deadline to its cut: 45 s.
+func (s Schedule) Grace() time.Duration {
+	return min(max(s.Period*3/8, minGraceDisseminations*s.Dissemination()), MaxGrace)
+}
+
+// Scale returns the same share of Grace that nominal is of MaxGrace.
+func (s Schedule) Scale(nominal time.Duration) time.Duration {
+	return nominal / time.Microsecond * (s.Grace() / time.Microsecond) / (MaxGrace / time.Microsecond) * time.Microsecond
+}
+
+// OverdueDelay is the time from a round's deadline after which a node reports a stall: 65 s.
+func (s Schedule) OverdueDelay() time.Duration { return s.Scale(FinalityBound) + 5*time.Second }
