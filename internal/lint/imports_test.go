@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"internal/transport", "internal/audit"},
 	{"internal/store", "internal/model"},
 	{"internal/protocol"},
-	{"internal/update", "internal/ledger", "internal/codec"},
+	{"internal/update", "internal/fingerprint", "internal/ledger", "internal/codec"},
 	{"certificate", "genesis", "signing", "internal/merkle", "internal/parallel", "internal/wire", "internal/input"},
 }
 

@@ -1,0 +1,72 @@
+// Package fingerprint identifies the values of an update, whoever publishes them in whichever round.
+//
+// A payload hash ends with its update's fingerprint, so the certified decision tables list every
+// update that was ever paid, and a node needs no other history to refuse an exact replay.
+//
+// A fingerprint is a sum over blocks, so each holder verifies one term, and the stripe count does not
+// change it. It need not resist collisions: a lab that chooses its fingerprint can only match an
+// earlier update and be refused, because it cannot predict the values of another lab's later update.
+package fingerprint
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Size is the length of a Fingerprint in bytes. After four weeks of 600 labs, an honest update matches
+// an earlier one with probability 4e-8. The other 26 bytes of a payload hash take 2^104 work to collide.
+const Size = 6
+
+// Fingerprint is a little-endian integer modulo 2^48. That of an update whose values are all zero is zero.
+type Fingerprint [Size]byte
+
+// Uint64 returns the integer value of f.
+func (f Fingerprint) Uint64() uint64 {
+	return uint64(binary.LittleEndian.Uint32(f[:])) | uint64(binary.LittleEndian.Uint16(f[4:]))<<32
+}
+
+func truncateSum(sum uint64) Fingerprint {
+	return Fingerprint(binary.LittleEndian.AppendUint64(nil, sum))
+}
+
+// foldProduct returns the exclusive or of the two halves of a 128-bit product, as wyhash does.
+func foldProduct(first, second uint64) uint64 {
+	high, low := bits.Mul64(first, second)
+	return high ^ low
+}
+
+// ComputePiece returns the term of a plaintext piece, whose length is layout.PieceSize(stripe).
+func ComputePiece(layout codec.Layout, stripe int, piece []byte) Fingerprint {
+	var sum uint64
+	for index := range layout.BlockCount(stripe) {
+		// The planes of a block with scale 0 do not affect its values.
+		if block := codec.GetBlock(piece, index); block.ScaleCode != 0 {
+			position := uint64(layout.GlobalBlock(stripe, index))<<8 | uint64(block.ScaleCode)
+			sum += foldProduct(
+				foldProduct(block.Plane0^0xa0761d6478bd642f, block.Plane1^0xe7037ed1a0b428db),
+				foldProduct(block.Plane2^0x8ebc6af09c88c6e3, position^0x589965cc75374cc3))
+		}
+	}
+	return truncateSum(sum)
+}
+
+// Sum returns the fingerprint of an update from the terms of all its pieces.
+func Sum(terms []Fingerprint) Fingerprint {
+	var sum uint64
+	for _, term := range terms {
+		sum += term.Uint64()
+	}
+	return truncateSum(sum)
+}
+
+// FromPayloadHash returns the fingerprint that a payload hash of protocol version 2 claims.
+func FromPayloadHash(hash signing.Hash) Fingerprint { return Fingerprint(hash[len(hash)-Size:]) }
+
+// Embed returns hash with its last Size bytes replaced by f.
+func (f Fingerprint) Embed(hash signing.Hash) signing.Hash {
+	copy(hash[len(hash)-Size:], f[:])
+	return hash
+}
