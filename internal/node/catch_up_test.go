@@ -1,4 +1,4 @@
-package node
+package node_test
 
 import (
 	"bytes"
@@ -8,144 +8,144 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/node/nodepb"
 	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
 func TestLabJoinsBeforeTheFirstCheckpoint(t *testing.T) {
-	w := newTestNetwork(t, 5, 4, shortPeriod)
-	for _, lab := range w.labs[:4] {
-		lab.start()
-	}
-	w.waitForRound(2)
-	w.labs[4].start()
-	w.waitForAccept(w.labs[4])
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		for _, lab := range w.Labs[:4] {
+			lab.Start()
+		}
+		w.WaitForRound(2)
+		w.Labs[4].Start()
+		w.WaitForAccept(w.Labs[4])
+	})
 }
 
 func TestLabJoinsFromACheckpointAlthoughANeighborLies(t *testing.T) {
-	w := newTestNetwork(t, 5, 4, shortPeriod)
-	var isLying atomic.Bool
-	corrupt := func(data []byte) []byte {
-		if isLying.Load() && len(data) > 0 {
-			data = slices.Clone(data)
-			data[len(data)-1] ^= 1
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		var isLying atomic.Bool
+		corrupt := func(data []byte) []byte {
+			if isLying.Load() && len(data) > 0 {
+				data = slices.Clone(data)
+				data[len(data)-1] ^= 1
+			}
+			return data
 		}
-		return data
-	}
-	for _, lab := range w.labs {
-		lab.start(func(options *Options) {
-			if lab.index != 1 {
-				return
-			}
-			options.Hooks.Payload.AlterBlobChunk = func(_ payload.BlobID, chunk []byte) []byte { return corrupt(chunk) }
-			options.Hooks.AlterCertificates = func(batch []*nodepb.RoundCertificates) {
-				for _, entry := range batch {
-					entry.Decision, entry.Model = corrupt(entry.Decision), corrupt(entry.Model)
+		for _, lab := range w.Labs {
+			lab.Start(func(options *node.Options) {
+				if lab.Index != 1 {
+					return
 				}
-			}
-		})
-	}
-	w.waitUntilAllSign()
-	w.waitForRound(21)
-	lab := w.labs[4]
-	lab.stop()
-	isLying.Store(true)
-	lab.disk = store.NewMemoryFS()
-	lab.start()
-	w.waitForAccept(lab)
-	_, err := lab.GetRound(1)
-	w.require(err)
-	_, err = lab.readModel(3)
-	requireErrorIs(t, err, ErrPruned)
-	if initial, err := lab.readModel(0); err != nil || !bytes.Equal(initial, must(w.labs[0].readModel(0))) {
-		t.Errorf("the joiner does not serve the initial model (error: %v)", err)
-	}
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
+				options.Hooks.Payload.AlterBlobChunk = func(_ payload.BlobID, chunk []byte) []byte { return corrupt(chunk) }
+				options.Hooks.AlterCertificates = func(batch []*nodepb.RoundCertificates) {
+					for _, entry := range batch {
+						entry.Decision, entry.Model = corrupt(entry.Decision), corrupt(entry.Model)
+					}
+				}
+			})
+		}
+		w.WaitUntilAllSign()
+		w.WaitForRound(21)
+		lab := w.Labs[4]
+		lab.Stop()
+		isLying.Store(true)
+		lab.Disk = store.NewMemoryFS()
+		lab.Start()
+		w.WaitForAccept(lab)
+		_, err := lab.GetRound(1)
+		w.Require(err)
+		_, err = lab.ReadModel(3)
+		w.RequireErrorIs(err, node.ErrPruned)
+		if initial, err := lab.ReadModel(0); err != nil || !bytes.Equal(initial, nodetest.Must(w.Labs[0].ReadModel(0))) {
+			t.Errorf("the joiner does not serve the initial model (error: %v)", err)
+		}
+	})
 }
 
 func TestCorruptModelFilesAreFetchedAgain(t *testing.T) {
-	w := newTestNetwork(t, 4, 4, longPeriod)
-	w.startAll()
-	for round := range uint64(6) {
-		w.runRound(round + 1)
-	}
-	lab := w.labs[2]
-	expected := must(lab.readModel(6))
-	lab.stop()
-	for _, name := range must(lab.disk.ReadDir("models")) {
-		data := must(store.ReadFile(lab.disk, "models/"+name))
-		if len(data) > 0 {
-			data[len(data)/2] ^= 1
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		for round := range uint64(6) {
+			w.RunRound(round + 1)
 		}
-		w.require(store.WriteFileAtomic(lab.disk, "models/"+name, data))
-	}
-	lab.start()
-	if !bytes.Equal(must(lab.readModel(6)), expected) {
-		t.Error("the node serves other weights after its files were corrupted")
-	}
-	w.runRound(7)
+		lab := w.Labs[2]
+		expected := nodetest.Must(lab.ReadModel(6))
+		lab.Stop()
+		for _, name := range nodetest.Must(lab.Disk.ReadDir("models")) {
+			data := nodetest.Must(store.ReadFile(lab.Disk, "models/"+name))
+			if len(data) > 0 {
+				data[len(data)/2] ^= 1
+			}
+			w.Require(store.WriteFileAtomic(lab.Disk, "models/"+name, data))
+		}
+		lab.Start()
+		if !bytes.Equal(nodetest.Must(lab.ReadModel(6)), expected) {
+			t.Error("the node serves other weights after its files were corrupted")
+		}
+		w.RunRound(7)
+	})
 }
 
 func TestCheckpointLostInACrashOnAllNodesIsRebuiltForJoiners(t *testing.T) {
-	w := newTestNetwork(t, 5, 4, longPeriod)
-	w.startAll()
-	for round := range uint64(checkpointInterval + 1) {
-		w.runRound(round + 1)
-	}
-	for _, lab := range w.labs {
-		lab.stop()
-		w.require(lab.disk.RemoveAll(modelstore.FormatName(modelstore.Checkpoint, checkpointInterval)))
-	}
-	w.labs[4].disk = store.NewMemoryFS()
-	for _, lab := range w.labs {
-		lab.start()
-	}
-	w.waitForRound(checkpointInterval + 1)
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		for round := range uint64(node.CheckpointInterval + 1) {
+			w.RunRound(round + 1)
+		}
+		for _, lab := range w.Labs {
+			lab.Stop()
+			w.Require(lab.Disk.RemoveAll(modelstore.FormatName(modelstore.Checkpoint, node.CheckpointInterval)))
+		}
+		w.Labs[4].Disk = store.NewMemoryFS()
+		for _, lab := range w.Labs {
+			lab.Start()
+		}
+		w.WaitForRound(node.CheckpointInterval + 1)
+	})
 }
 
 func TestRetentionKeepsRecentAndPinnedModels(t *testing.T) {
-	w := newTestNetwork(t, 4, 4, longPeriod)
-	w.startAll()
-	lab := w.labs[1]
-	weights := map[uint64][]byte{}
-	const lastRound = 21
-	for round := uint64(1); round <= lastRound; round++ {
-		w.runRound(round)
-		weights[round] = must(lab.readModel(round))
-		if round == 5 {
-			w.require(lab.PinModel(w.ctx, 3))
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		lab := w.Labs[1]
+		weights := map[uint64][]byte{}
+		const lastRound = 21
+		for round := uint64(1); round <= lastRound; round++ {
+			w.RunRound(round)
+			weights[round] = nodetest.Must(lab.ReadModel(round))
+			if round == 5 {
+				w.Require(lab.PinModel(w.Context, 3))
+			}
 		}
-	}
-	for round := uint64(1); round <= lastRound; round++ {
-		actual, err := lab.readModel(round)
-		if round != 3 && round < 12 {
-			requireErrorIs(t, err, ErrPruned)
-		} else if err != nil || !bytes.Equal(actual, weights[round]) {
-			t.Errorf("the model of round %d differs from what the node served then (error: %v)", round, err)
+		for round := uint64(1); round <= lastRound; round++ {
+			actual, err := lab.ReadModel(round)
+			if round != 3 && round < 12 {
+				w.RequireErrorIs(err, node.ErrPruned)
+			} else if err != nil || !bytes.Equal(actual, weights[round]) {
+				t.Errorf("the model of round %d differs from what the node served then (error: %v)", round, err)
+			}
 		}
-	}
-	if checkpoints := must(lab.modelFiles.List(modelstore.Checkpoint)); !slices.Equal(checkpoints, []uint64{0, 12, 16, 20}) {
-		t.Errorf("the checkpoints are those of rounds %v", checkpoints)
-	}
-	if walCount, payloadCount := len(must(lab.disk.ReadDir(walDirectory))), len(must(lab.disk.ReadDir(payloadDirectory))); walCount > 2 || payloadCount > 1 {
-		t.Errorf("the node keeps %d WALs and %d payload logs", walCount, payloadCount)
-	}
+		if checkpoints := nodetest.Must(nodetest.Must(modelstore.OpenFiles(lab.Disk)).List(modelstore.Checkpoint)); !slices.Equal(checkpoints, []uint64{0, 12, 16, 20}) {
+			t.Errorf("the checkpoints are those of rounds %v", checkpoints)
+		}
+		if walCount, payloadCount := len(nodetest.Must(lab.Disk.ReadDir(node.WALDirectory))), len(nodetest.Must(lab.Disk.ReadDir(node.PayloadDirectory))); walCount > 2 || payloadCount > 1 {
+			t.Errorf("the node keeps %d WALs and %d payload logs", walCount, payloadCount)
+		}
 
-	var file bytes.Buffer
-	w.require(lab.WriteCheckpoint(w.ctx, 3, &file))
-	_, state, err := model.ReadInitialState(&file, nil)
-	w.require(err)
-	if certified := must(lab.GetRound(3)).Model.Statement.ModelHash; state.Hash() != certified {
-		t.Errorf("the exported checkpoint has hash %s, expected %s", state.Hash(), certified)
-	}
-	w.require(lab.UnpinModel(3))
-	_, err = lab.readModel(3)
-	requireErrorIs(t, err, ErrPruned)
+		var file bytes.Buffer
+		w.Require(lab.WriteCheckpoint(w.Context, 3, &file))
+		_, state, err := model.ReadInitialState(&file, nil)
+		w.Require(err)
+		if certified := nodetest.Must(lab.GetRound(3)).Model.Statement.ModelHash; state.Hash() != certified {
+			t.Errorf("the exported checkpoint has hash %s, expected %s", state.Hash(), certified)
+		}
+		w.Require(lab.UnpinModel(3))
+		_, err = lab.ReadModel(3)
+		w.RequireErrorIs(err, node.ErrPruned)
+	})
 }

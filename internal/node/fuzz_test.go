@@ -1,8 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"math"
+	"net"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -18,16 +21,18 @@ import (
 // FuzzPeerInput gives a running full node any bytes as a message and as a call.
 // The node must neither panic nor leave round 1, since the input has no quorum of keys.
 func FuzzPeerInput(f *testing.F) {
+	weights := make([]float32, 64*64)
 	network := testnetwork.New(5, 4, func(file *genesis.File) {
-		file.Model = must(model.BuildGenesisModel(testTensors, buildVector(0, 0, 1), nil))
+		file.Model = must(model.BuildGenesisModel(file.Model.Tensors, weights, nil))
 	})
 	config, key := network.Config, network.Keys[1]
 	disk := store.NewMemoryFS()
-	if err := InitDataDirectory(disk, config, encodeVector(buildVector(0, 0, 1)), nil); err != nil {
+	var file bytes.Buffer
+	if err := errors.Join(model.WriteSafetensors(&file, config.Model.Tensors, weights), InitDataDirectory(disk, config, &file, nil)); err != nil {
 		f.Fatal(err)
 	}
-	noPeers := &testNetwork{}
-	running := must(Start(Options{Genesis: config, Key: network.Keys[0], FS: disk, Dial: noPeers.dial}))
+	refuseDial := func(context.Context, genesis.Participant, string) (net.Conn, error) { return nil, net.ErrClosed }
+	running := must(Start(Options{Genesis: config, Key: network.Keys[0], FS: disk, Dial: refuseDial}))
 	f.Cleanup(func() { running.Close() })
 
 	decision := certificate.NewDecision(config, 1, config.NetworkID, nil, make(certificate.Table, 5), "")

@@ -1,4 +1,4 @@
-package node
+package node_test
 
 import (
 	"bytes"
@@ -6,110 +6,108 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/node/nodepb"
-	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
 // hasSigned reports whether the certified record of round holds any signature of lab.
-func hasSigned(w *testNetwork, lab *testLab, round uint64) bool {
-	w.require(lab.WaitForModel(w.ctx, round))
+func hasSigned(w *nodetest.Network, lab *nodetest.Lab, round uint64) bool {
+	w.Require(lab.WaitForModel(w.Context, round))
 	record, err := lab.GetRound(round)
-	w.require(err)
+	w.Require(err)
 	signatures := slices.Concat(record.Decision.Certificate.Signatures, record.Model.Certificate.Signatures)
-	return record.Decision.Table[lab.index].Kind != certificate.Missing ||
-		slices.ContainsFunc(signatures, func(s certificate.Signature) bool { return int(s.Signer) == lab.index })
-}
-
-func waitForNotSigningReason(w *testNetwork, lab *testLab, expected string) {
-	w.t.Helper()
-	w.waitUntil(fmt.Sprintf("lab %d reports %q", lab.index, expected), func() bool {
-		return strings.Contains(lab.Status().NotSigningReason, expected)
-	})
+	return record.Decision.Table[lab.Index].Kind != certificate.Missing ||
+		slices.ContainsFunc(signatures, func(s certificate.Signature) bool { return int(s.Signer) == lab.Index })
 }
 
 func TestPowerLossOnAllNodesKeepsEveryDecision(t *testing.T) {
-	w := newTestNetwork(t, 5, 4, shortPeriod)
-	for range 3 {
-		w.startAll()
-		round := w.labs[0].Status().DecidedRound + 2
-		w.require(w.labs[0].WaitForDecision(w.ctx, round))
-		for _, lab := range w.labs {
-			lab.Node.stop(ErrClosed)
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		for range 3 {
+			w.StartAll()
+			round := w.Labs[0].Status().DecidedRound + 2
+			w.Require(w.Labs[0].WaitForDecision(w.Context, round))
+			for _, lab := range w.Labs {
+				lab.BeginClose()
+			}
+			for _, lab := range w.Labs {
+				lab.Stop()
+			}
+			w.Labs[0].Start()
+			_, err := w.Labs[0].GetRound(round)
+			w.Require(err)
+			w.Labs[0].Stop()
 		}
-		for _, lab := range w.labs {
-			lab.stop()
+		w.StartAll()
+		for _, lab := range w.Labs {
+			w.WaitForAccept(lab)
 		}
-		w.labs[0].start()
-		_, err := w.labs[0].GetRound(round)
-		w.require(err)
-		w.labs[0].stop()
-	}
-	w.startAll()
-	for _, lab := range w.labs {
-		w.waitForAccept(lab)
-	}
+	})
 }
 
 func TestLostDiskAbstainsAndReturns(t *testing.T) {
 	type testCase struct {
 		index   int
-		prepare func(w *testNetwork, lab *testLab, old *store.MemoryFS) RecoveryMode
+		prepare func(w *nodetest.Network, lab *nodetest.Lab, old *store.MemoryFS) node.RecoveryMode
 	}
-	useEmptyDisk := func(_ *testNetwork, lab *testLab, _ *store.MemoryFS) RecoveryMode {
-		lab.disk = store.NewMemoryFS()
-		return RecoveryAutomatic
+	useEmptyDisk := func(_ *nodetest.Network, lab *nodetest.Lab, _ *store.MemoryFS) node.RecoveryMode {
+		lab.Disk = store.NewMemoryFS()
+		return node.RecoveryAutomatic
 	}
-	useOldDisk := func(_ *testNetwork, lab *testLab, old *store.MemoryFS) RecoveryMode {
-		lab.disk = old
-		return RecoveryAutomatic
+	useOldDisk := func(_ *nodetest.Network, lab *nodetest.Lab, old *store.MemoryFS) node.RecoveryMode {
+		lab.Disk = old
+		return node.RecoveryAutomatic
 	}
 	for name, test := range map[string]testCase{
 		"empty disk of a full node":  {3, useEmptyDisk},
 		"empty disk of a light node": {4, useEmptyDisk},
 		"old disk of a full node":    {3, useOldDisk},
 		"old disk of a light node":   {4, useOldDisk},
-		"declared restore":           {3, func(*testNetwork, *testLab, *store.MemoryFS) RecoveryMode { return RecoveryRestored }},
-		"repeated init": {3, func(w *testNetwork, lab *testLab, _ *store.MemoryFS) RecoveryMode {
-			lab.disk = store.NewMemoryFS()
-			w.require(InitDataDirectory(lab.disk, w.config, nil, nil))
-			return RecoveryAutomatic
+		"declared restore": {3, func(*nodetest.Network, *nodetest.Lab, *store.MemoryFS) node.RecoveryMode {
+			return node.RecoveryRestored
+		}},
+		"repeated init": {3, func(w *nodetest.Network, lab *nodetest.Lab, _ *store.MemoryFS) node.RecoveryMode {
+			lab.Disk = store.NewMemoryFS()
+			w.Require(node.InitDataDirectory(lab.Disk, w.Config, nil, nil))
+			return node.RecoveryAutomatic
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newTestNetwork(t, 5, 4, shortPeriod)
-			w.startAll()
-			lab := w.labs[test.index]
-			w.waitForAccept(lab)
-			lab.stop()
-			old := lab.disk.CrashClone(nil)
-			lab.start()
-			w.waitForAccept(lab)
-			w.waitForAccept(lab)
-			lab.stop()
-			// The lab may have signed in the round after the last certified one. In the next it must not.
-			w.waitForRound(w.labs[0].Status().Round + 1)
-			certifiedRound := w.labs[0].Status().FinalizedRound
-			w.waitForRound(certifiedRound)
+			nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+				w.StartAll()
+				lab := w.Labs[test.index]
+				w.WaitForAccept(lab)
+				lab.Stop()
+				old := lab.Disk.CrashClone(nil)
+				lab.Start()
+				w.WaitForAccept(lab)
+				w.WaitForAccept(lab)
+				lab.Stop()
+				// The lab may have signed in the round after the last certified one. In the next it must not.
+				w.WaitForRound(w.Labs[0].Status().Round + 1)
+				certifiedRound := w.Labs[0].Status().FinalizedRound
+				w.WaitForRound(certifiedRound)
 
-			mode := test.prepare(w, lab, old)
-			lab.start(func(options *Options) { options.Recovery = mode })
-			waitForNotSigningReason(w, lab, "abstaining through round")
-			for round := certifiedRound + 1; round <= certifiedRound+abstentionRounds; round++ {
-				if hasSigned(w, lab, round) {
-					t.Errorf("the lab signed in round %d after returning in round %d", round, certifiedRound+1)
+				mode := test.prepare(w, lab, old)
+				lab.Start(func(options *node.Options) { options.Recovery = mode })
+				w.WaitForNotSigningReason(lab, "abstaining through round")
+				for round := certifiedRound + 1; round <= certifiedRound+node.AbstentionRounds; round++ {
+					if hasSigned(w, lab, round) {
+						t.Errorf("the lab signed in round %d after returning in round %d", round, certifiedRound+1)
+					}
 				}
-			}
-			w.waitForAccept(lab)
+				w.WaitForAccept(lab)
+			})
 		})
 	}
 }
@@ -117,219 +115,211 @@ func TestLostDiskAbstainsAndReturns(t *testing.T) {
 func TestDiskFromEarlierInTheOpenRoundIsDetected(t *testing.T) {
 	for name, index := range map[string]int{"full node": 3, "light node": 4} {
 		t.Run(name, func(t *testing.T) {
-			w := newTestNetwork(t, 5, 4, longPeriod)
-			w.startAll()
-			w.runRound(1)
-			lab := w.labs[index]
-			lab.stop()
-			old := lab.disk.CrashClone(nil)
-			lab.start()
-			lab.mustPublish(2)
-			waitForHeaderAtFullNodes(w, lab, w.labs[:3])
-			lab.stop()
+			nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+				w.StartAll()
+				w.RunRound(1)
+				lab := w.Labs[index]
+				lab.Stop()
+				old := lab.Disk.CrashClone(nil)
+				lab.Start()
+				lab.MustPublish(2)
+				waitForHeaderAtFullNodes(w, lab, w.Labs[:3])
+				lab.Stop()
 
-			lab.disk = old
-			lab.start()
-			if _, err := lab.publish(2, 1); !errors.Is(err, ErrAlreadyPublished) && !errors.Is(err, ErrNotSigning) {
-				t.Fatalf("a second update on the old disk gives error %v", err)
-			}
-			waitForNotSigningReason(w, lab, "the directory is old")
+				lab.Disk = old
+				lab.Start()
+				if _, err := lab.PublishVariant(2, 1); !errors.Is(err, node.ErrAlreadyPublished) && !errors.Is(err, node.ErrNotSigning) {
+					t.Fatalf("a second update on the old disk gives error %v", err)
+				}
+				w.WaitForNotSigningReason(lab, "the directory is old")
+			})
 		})
 	}
 }
 
-func waitForHeaderAtFullNodes(w *testNetwork, lab *testLab, fullNodes []*testLab) {
+func waitForHeaderAtFullNodes(w *nodetest.Network, lab *nodetest.Lab, fullNodes []*nodetest.Lab) {
 	for _, other := range fullNodes {
-		w.waitUntil("the header has spread", func() bool {
-			reply, err := callOnLoop(w.ctx, other.Node, func() (*nodepb.SyncReply, error) {
-				return other.describeCaller(genesis.Participant(lab.index)), nil
-			})
-			return err == nil && len(reply.CallerHeader) > 0
+		w.WaitUntil("the header has spread", func() bool {
+			return other.HasHeaderOf(genesis.Participant(lab.Index))
 		})
 	}
 }
 
 func TestOverrideResumesAfterTooManyLostDisks(t *testing.T) {
-	w := newTestNetwork(t, 4, 4, longPeriod)
-	w.startAll()
-	w.runRound(1)
-	lost := w.labs[2:]
-	for _, lab := range lost {
-		lab.mustPublish(2)
-		waitForHeaderAtFullNodes(w, lab, w.labs[:2])
-		// Without the payload the round would wait for its deadline.
-		w.waitUntil("a surviving node holds the payload", func() bool { return hasPayloadOf(w.labs[0], lab, 2) })
-	}
-	for _, lab := range lost {
-		lab.stop()
-		lab.disk = store.NewMemoryFS()
-	}
-	for _, lab := range lost {
-		lab.start()
-	}
-	for _, lab := range lost {
-		waitForNotSigningReason(w, lab, "abstaining through round 3")
-	}
-	w.labs[0].mustPublish(2)
-	w.labs[1].mustPublish(2)
-	parallel.Sleep(w.ctx, shortPeriod)
-	if decidedRound := w.labs[0].Status().DecidedRound; decidedRound != 1 {
-		t.Fatalf("round %d was decided although two of four nodes abstain", decidedRound)
-	}
-	for _, lab := range lost {
-		lab.stop()
-		lab.start(func(options *Options) { options.Recovery = RecoveryForceSigning })
-	}
-	w.waitForRound(2)
-	w.runRound(3)
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		lost := w.Labs[2:]
+		for _, lab := range lost {
+			lab.MustPublish(2)
+			waitForHeaderAtFullNodes(w, lab, w.Labs[:2])
+			// Without the payload the round would wait for its deadline.
+			w.WaitUntil("a surviving node holds the payload", func() bool { return hasPayloadOf(w.Labs[0], lab, 2) })
+		}
+		for _, lab := range lost {
+			lab.Stop()
+			lab.Disk = store.NewMemoryFS()
+		}
+		for _, lab := range lost {
+			lab.Start()
+		}
+		for _, lab := range lost {
+			w.WaitForNotSigningReason(lab, "abstaining through round 3")
+		}
+		w.Labs[0].MustPublish(2)
+		w.Labs[1].MustPublish(2)
+		time.Sleep(nodetest.ShortPeriod)
+		if decidedRound := w.Labs[0].Status().DecidedRound; decidedRound != 1 {
+			t.Fatalf("round %d was decided although two of four nodes abstain", decidedRound)
+		}
+		for _, lab := range lost {
+			lab.Stop()
+			lab.Start(func(options *node.Options) { options.Recovery = node.RecoveryForceSigning })
+		}
+		w.WaitForRound(2)
+		w.RunRound(3)
+	})
 }
 
 // hasPayloadOf reports whether lab's chunk log of round holds the first piece of author's update.
-func hasPayloadOf(lab, author *testLab, round uint64) bool {
-	pieces := must(model.EncodeUpdate(author.buildUpdate(round, 0), testTensors, payload.GetCodecLayout(lab.Config())))
-	log, _ := store.ReadFile(lab.disk, fmt.Sprintf("%s/%d", payloadDirectory, round))
+func hasPayloadOf(lab, author *nodetest.Lab, round uint64) bool {
+	pieces := nodetest.Must(model.EncodeUpdate(author.BuildUpdate(round, 0), nodetest.Tensors, payload.GetCodecLayout(lab.Config())))
+	log, _ := store.ReadFile(lab.Disk, fmt.Sprintf("%s/%d", node.PayloadDirectory, round))
 	return bytes.Contains(log, pieces[0])
 }
 
 func TestWALCutAnywhereNeverForksTheNode(t *testing.T) {
-	w := newTestNetwork(t, 4, 4, longPeriod)
-	w.startAll()
-	lab := w.labs[3]
-	first := lab.mustPublish(1)
-	waitForHeaderAtFullNodes(w, lab, w.labs[:3])
-	lab.stop()
-	complete := lab.disk
-	data, err := store.ReadFile(complete, formatWALName(1))
-	w.require(err)
-	// Package store tests every offset. These check what the node makes of a shorter log.
-	for length := 0; length < len(data); length += max(len(data)/12, 1) {
-		lab.disk = complete.CrashClone(nil)
-		w.require(store.WriteFileAtomic(lab.disk, formatWALName(1), data[:length]))
-		lab.start()
-		if header, err := lab.publish(1, 1); err == nil {
-			t.Fatalf("with %d of %d WAL bytes the node signed payload %s after payload %s", length, len(data), header.PayloadHash, first.PayloadHash)
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		lab := w.Labs[3]
+		first := lab.MustPublish(1)
+		waitForHeaderAtFullNodes(w, lab, w.Labs[:3])
+		lab.Stop()
+		complete := lab.Disk
+		data, err := store.ReadFile(complete, node.FormatWALName(1))
+		w.Require(err)
+		// Package store tests every offset. These check what the node makes of a shorter log.
+		for length := 0; length < len(data); length += max(len(data)/12, 1) {
+			lab.Disk = complete.CrashClone(nil)
+			w.Require(store.WriteFileAtomic(lab.Disk, node.FormatWALName(1), data[:length]))
+			lab.Start()
+			if header, err := lab.PublishVariant(1, 1); err == nil {
+				t.Fatalf("with %d of %d WAL bytes the node signed payload %s after payload %s", length, len(data), header.PayloadHash, first.PayloadHash)
+			}
+			lab.Stop()
 		}
-		lab.stop()
-	}
-	lab.disk = complete
-	lab.start()
-	w.runRound(1)
+		lab.Disk = complete
+		lab.Start()
+		w.RunRound(1)
+	})
 }
 
 func TestFailedWriteStopsSigningUntilTheDiskRecovers(t *testing.T) {
-	w := newTestNetwork(t, 5, 4, shortPeriod)
-	w.startAll()
-	for _, lab := range w.labs[3:] {
-		w.waitForAccept(lab)
-		lab.disk.SetWriteError(syscall.ENOSPC)
-		waitForNotSigningReason(w, lab, syscall.ENOSPC.Error())
-		decidedRound := lab.chain.Head().DecidedRound()
-		silentRound := w.labs[0].Status().Round + 2
-		w.require(w.labs[0].WaitForModel(w.ctx, silentRound))
-		if _, err := lab.GetRound(decidedRound + 2); !errors.Is(err, ErrNotFound) {
-			t.Errorf("the node reports a decision that it cannot store (error: %v)", err)
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		for _, lab := range w.Labs[3:] {
+			w.WaitForAccept(lab)
+			lab.Disk.SetWriteError(syscall.ENOSPC)
+			w.WaitForNotSigningReason(lab, syscall.ENOSPC.Error())
+			decidedRound := lab.GetDecidedRound()
+			silentRound := w.Labs[0].Status().Round + 2
+			w.Require(w.Labs[0].WaitForModel(w.Context, silentRound))
+			if _, err := lab.GetRound(decidedRound + 2); !errors.Is(err, node.ErrNotFound) {
+				t.Errorf("the node reports a decision that it cannot store (error: %v)", err)
+			}
+			lab.Disk.SetWriteError(nil)
+			if hasSigned(w, lab, silentRound) {
+				t.Errorf("lab %d signed in round %d with a full disk", lab.Index, silentRound)
+			}
+			w.WaitForAccept(lab)
 		}
-		lab.disk.SetWriteError(nil)
-		if hasSigned(w, lab, silentRound) {
-			t.Errorf("lab %d signed in round %d with a full disk", lab.index, silentRound)
-		}
-		w.waitForAccept(lab)
-	}
+	})
 }
 
 func TestSecondProcessWithTheSameKeyRefusesToRun(t *testing.T) {
-	w := newTestNetwork(t, 5, 4, longPeriod)
-	w.startAll()
-	w.runRound(1)
-	for _, lab := range w.labs[3:] {
-		// The check can miss the first process if a reply is late, so the test retries.
-		w.waitUntil("the second process refuses to run", func() bool {
-			options := lab.buildOptions()
-			options.FS = lab.disk.CrashClone(nil)
-			second, err := Start(options)
-			w.require(err)
-			select {
-			case <-second.Done():
-			case <-second.keyCheck.isPassed:
-			}
-			return errors.Is(second.Close(), ErrKeyInUse)
-		})
-	}
-	w.runRound(2)
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		for _, lab := range w.Labs[3:] {
+			// The check can miss the first process if a reply is late, so the test retries.
+			w.WaitUntil("the second process refuses to run", func() bool {
+				options := lab.BuildOptions()
+				options.FS = lab.Disk.CrashClone(nil)
+				second, err := node.Start(options)
+				w.Require(err)
+				select {
+				case <-second.Done():
+				case <-second.KeyCheckPassed():
+				}
+				return errors.Is(second.Close(), node.ErrKeyInUse)
+			})
+		}
+		w.RunRound(2)
+	})
 }
 
 func TestUndetectedSecondProcessNeverSigns(t *testing.T) {
-	w := newTestNetwork(t, 4, 4, longPeriod)
-	w.labs[0].start()
-	lab := w.labs[0]
-	_, err := callOnLoop(w.ctx, lab.Node, func() (struct{}, error) {
-		lab.abstainThrough(5, "the data directory was empty")
-		lab.handleUnknownOwnMessage(4, "an event") // The lost disk explains this one.
-		if reason := lab.getAbstention(6); reason != "" {
-			return struct{}{}, fmt.Errorf("round 6: %s", reason)
-		}
-		for round := uint64(5); round < 9; round++ {
-			lab.handleUnknownOwnMessage(round, "an event")
-			if reason := lab.getAbstention(round + 1); !strings.Contains(reason, "another process") {
-				return struct{}{}, fmt.Errorf("after a message in round %d the abstention is %q", round, reason)
-			}
-		}
-		return struct{}{}, nil
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.Labs[0].Start()
+		lab := w.Labs[0]
+		w.Require(lab.CheckAbstentionOfSecondProcess())
 	})
-	w.require(err)
 }
 
 func TestInventedRoundNeitherMovesNorBlocksANode(t *testing.T) {
-	w := newTestNetwork(t, 7, 7, shortPeriod)
-	for _, lab := range w.labs[:6] {
-		lab.start(func(options *Options) {
-			if lab.index == 1 {
-				options.Hooks.AlterProgress = func(progress *nodepb.Progress) {
-					progress.CertifiedRound, progress.DecidedRound = math.MaxUint64-1, math.MaxUint64
+	nodetest.Run(t, nodetest.Options{Labs: 7, FullNodes: 7, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		for _, lab := range w.Labs[:6] {
+			lab.Start(func(options *node.Options) {
+				if lab.Index == 1 {
+					options.Hooks.AlterProgress = func(progress *nodepb.Progress) {
+						progress.CertifiedRound, progress.DecidedRound = math.MaxUint64-1, math.MaxUint64
+					}
 				}
-			}
-		})
-	}
-	w.waitUntilAllSign()
-	w.waitForRound(2)
-	lab := w.labs[6]
-	lab.disk = store.NewMemoryFS()
-	lab.start()
-	w.waitForAccept(lab)
+			})
+		}
+		w.WaitUntilAllSign()
+		w.WaitForRound(2)
+		lab := w.Labs[6]
+		lab.Disk = store.NewMemoryFS()
+		lab.Start()
+		w.WaitForAccept(lab)
+	})
 }
 
 func TestFullNodeRestartsWithAllItsNeighborsDead(t *testing.T) {
 	const fullNodeCount = 40
-	w := newTestNetwork(t, fullNodeCount, fullNodeCount, longPeriod)
-	lab := w.labs[fullNodeCount-1]
-	neighbors := gossip.NewTopology(w.config).Neighbors(lab.index)
-	if len(neighbors) > w.config.FaultBound() {
-		t.Fatalf("the node has %d base neighbours, more than the fault bound %d", len(neighbors), w.config.FaultBound())
-	}
-	w.startAll()
-	w.runRound(1)
-	lab.stop()
-	for _, index := range neighbors {
-		w.labs[index].stop()
-	}
-	lab.start()
-	lab.mustPublish(2)
-	waitForHeaderAtFullNodes(w, lab, slices.DeleteFunc(slices.Clone(w.labs), func(other *testLab) bool { return other.Node == nil }))
+	nodetest.Run(t, nodetest.Options{Labs: fullNodeCount, FullNodes: fullNodeCount, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		lab := w.Labs[fullNodeCount-1]
+		neighbors := gossip.NewTopology(w.Config).Neighbors(lab.Index)
+		if len(neighbors) > w.Config.FaultBound() {
+			t.Fatalf("the node has %d base neighbours, more than the fault bound %d", len(neighbors), w.Config.FaultBound())
+		}
+		w.StartAll()
+		w.RunRound(1)
+		lab.Stop()
+		for _, index := range neighbors {
+			w.Labs[index].Stop()
+		}
+		lab.Start()
+		lab.MustPublish(2)
+		waitForHeaderAtFullNodes(w, lab, slices.DeleteFunc(slices.Clone(w.Labs), func(other *nodetest.Lab) bool { return other.Node == nil }))
+	})
 }
 
 func TestRestartedNodeSignsNothingUntilMoreThanFPeersAnswer(t *testing.T) {
-	w := newTestNetwork(t, 4, 4, longPeriod)
-	w.startAll()
-	w.runRound(1)
-	for _, lab := range w.labs[1:] {
-		lab.stop()
-	}
-	lab := w.labs[1]
-	lab.start()
-	parallel.Sleep(w.ctx, 2*firstSyncTimeout)
-	if reason := lab.Status().NotSigningReason; reason != syncingReason {
-		t.Fatalf("with one peer, the reason for not signing is %q", reason)
-	}
-	w.labs[2].start()
-	lab.mustPublish(2)
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		for _, lab := range w.Labs[1:] {
+			lab.Stop()
+		}
+		lab := w.Labs[1]
+		lab.Start()
+		time.Sleep(2 * node.FirstSyncTimeout)
+		if reason := lab.Status().NotSigningReason; reason != node.SyncingReason {
+			t.Fatalf("with one peer, the reason for not signing is %q", reason)
+		}
+		w.Labs[2].Start()
+		lab.MustPublish(2)
+	})
 }

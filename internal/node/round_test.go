@@ -1,198 +1,203 @@
-package node
+package node_test
 
 import (
 	"bytes"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
 func TestFullAndLightNodesHoldTheSameCertifiedModel(t *testing.T) {
-	w := newTestNetwork(t, 6, 4, longPeriod)
-	w.startAll()
-	w.runRound(1)
-	w.runRound(2)
-	initial, err := w.labs[0].readModel(0)
-	w.require(err)
-	expected, err := w.labs[0].readModel(2)
-	w.require(err)
-	if bytes.Equal(initial, expected) {
-		t.Fatal("two rounds left the weights unchanged")
-	}
-	for _, lab := range w.labs {
-		record, err := lab.GetRound(2)
-		w.require(err)
-		w.require(certificate.NewRoundDocument(record.Config, record.Transitions, record.Decision, record.Model).Verify(w.config))
-		if acceptedCount := len(record.Decision.Table.Accepted()); acceptedCount != len(w.labs) {
-			t.Errorf("lab %d reports %d accepted updates, expected %d", lab.index, acceptedCount, len(w.labs))
+	nodetest.Run(t, nodetest.Options{Labs: 6, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		w.RunRound(2)
+		initial, err := w.Labs[0].ReadModel(0)
+		w.Require(err)
+		expected, err := w.Labs[0].ReadModel(2)
+		w.Require(err)
+		if bytes.Equal(initial, expected) {
+			t.Fatal("two rounds left the weights unchanged")
 		}
-		if weights, err := lab.readModel(2); err != nil || !bytes.Equal(weights, expected) {
-			t.Errorf("lab %d serves other weights than lab 0 (error: %v)", lab.index, err)
+		for _, lab := range w.Labs {
+			record, err := lab.GetRound(2)
+			w.Require(err)
+			w.Require(certificate.NewRoundDocument(record.Config, record.Transitions, record.Decision, record.Model).Verify(w.Config))
+			if acceptedCount := len(record.Decision.Table.Accepted()); acceptedCount != len(w.Labs) {
+				t.Errorf("lab %d reports %d accepted updates, expected %d", lab.Index, acceptedCount, len(w.Labs))
+			}
+			if weights, err := lab.ReadModel(2); err != nil || !bytes.Equal(weights, expected) {
+				t.Errorf("lab %d serves other weights than lab 0 (error: %v)", lab.Index, err)
+			}
+			w.WaitUntil("the recipe is fetched", func() bool { recipe, _ := lab.GetRecipe(); return string(recipe) == nodetest.Recipe })
 		}
-		w.waitUntil("the recipe is fetched", func() bool { recipe, _ := lab.GetRecipe(); return string(recipe) == testRecipe })
-	}
-	_, err = w.labs[5].GetRound(3)
-	requireErrorIs(t, err, ErrNotFound)
+		_, err = w.Labs[5].GetRound(3)
+		w.RequireErrorIs(err, node.ErrNotFound)
+	})
 }
 
 func TestPublishNeverSignsASecondHeader(t *testing.T) {
-	w := newTestNetwork(t, 5, 4, longPeriod)
-	w.startAll()
-	for _, lab := range w.labs[3:] { // one full and one light node
-		first := lab.mustPublish(1)
-		lab.stop()
-		lab.start()
-		if retry := lab.mustPublish(1); retry != first {
-			t.Errorf("an identical retry returns header %+v, expected %+v", retry, first)
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		for _, lab := range w.Labs[3:] { // one full and one light node
+			first := lab.MustPublish(1)
+			lab.Stop()
+			lab.Start()
+			if retry := lab.MustPublish(1); retry != first {
+				t.Errorf("an identical retry returns header %+v, expected %+v", retry, first)
+			}
+			_, err := lab.PublishVariant(1, 1)
+			w.RequireErrorIs(err, node.ErrAlreadyPublished)
 		}
-		_, err := lab.publish(1, 1)
-		requireErrorIs(t, err, ErrAlreadyPublished)
-	}
-	w.runRound(1)
-	record, err := w.labs[0].GetRound(1)
-	w.require(err)
-	if acceptedCount := len(record.Decision.Table.Accepted()); acceptedCount != 5 {
-		t.Errorf("%d updates are accepted after the restarts, expected 5", acceptedCount)
-	}
+		w.RunRound(1)
+		record, err := w.Labs[0].GetRound(1)
+		w.Require(err)
+		if acceptedCount := len(record.Decision.Table.Accepted()); acceptedCount != 5 {
+			t.Errorf("%d updates are accepted after the restarts, expected 5", acceptedCount)
+		}
+	})
 }
 
 func TestPublishRefusesBadRequests(t *testing.T) {
-	w := newTestNetwork(t, 4, 4, longPeriod)
-	w.startAll()
-	w.runRound(1)
-	w.runRound(2)
-	lab := w.labs[1]
-	// The accepted update of round 1 is older than the node's last header.
-	_, err := lab.publish(1, 0)
-	w.require(err)
-	_, err = lab.publish(1, 1)
-	requireErrorIs(t, err, ErrAlreadyPublished)
-	_, err = lab.publish(0, 0)
-	requireErrorIs(t, err, ErrLate)
-	_, err = lab.publish(4, 0)
-	requireErrorIs(t, err, ErrRoundNotOpen)
-	_, err = lab.Publish(w.ctx, 3, strings.NewReader("not safetensors"))
-	requireErrorIs(t, err, ErrInvalidUpdate)
-	w.runRound(3)
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		w.RunRound(2)
+		lab := w.Labs[1]
+		// The accepted update of round 1 is older than the node's last header.
+		_, err := lab.PublishVariant(1, 0)
+		w.Require(err)
+		_, err = lab.PublishVariant(1, 1)
+		w.RequireErrorIs(err, node.ErrAlreadyPublished)
+		_, err = lab.PublishVariant(0, 0)
+		w.RequireErrorIs(err, node.ErrLate)
+		_, err = lab.PublishVariant(4, 0)
+		w.RequireErrorIs(err, node.ErrRoundNotOpen)
+		_, err = lab.Publish(w.Context, 3, strings.NewReader("not safetensors"))
+		w.RequireErrorIs(err, node.ErrInvalidUpdate)
+		w.RunRound(3)
+	})
 }
 
 func TestRoundOneWaitsForAQuorum(t *testing.T) {
-	w := newTestNetwork(t, 4, 4, shortPeriod)
-	w.labs[0].start()
-	w.labs[1].start()
-	w.waitUntil("the status explains the wait", func() bool {
-		status := w.labs[0].Status()
-		return status.Phase == PhaseWaitingForQuorum && strings.Contains(status.StallReason, "2 of 4 full nodes are online")
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.Labs[0].Start()
+		w.Labs[1].Start()
+		w.WaitUntil("the status explains the wait", func() bool {
+			status := w.Labs[0].Status()
+			return status.Phase == node.PhaseWaitingForQuorum && strings.Contains(status.StallReason, "2 of 4 full nodes are online")
+		})
+		time.Sleep(3 * nodetest.ShortPeriod)
+		if phase := w.Labs[0].Status().Phase; phase != node.PhaseWaitingForQuorum {
+			t.Fatalf("the phase is %s without a quorum", phase)
+		}
+		w.Labs[2].Start()
+		w.WaitForRound(1)
 	})
-	parallel.Sleep(w.ctx, 3*shortPeriod)
-	if phase := w.labs[0].Status().Phase; phase != PhaseWaitingForQuorum {
-		t.Fatalf("the phase is %s without a quorum", phase)
-	}
-	w.labs[2].start()
-	w.waitForRound(1)
 }
 
 func TestStalledNetworkStopsGrowingAndResumes(t *testing.T) {
-	w := newTestNetwork(t, 4, 4, shortPeriod)
-	w.startAll()
-	w.waitForRound(1)
-	w.labs[2].stop()
-	w.labs[3].stop()
-	lab := w.labs[0]
-	w.waitUntil("the node reports the stall", func() bool {
-		status := lab.Status()
-		return status.Phase == PhaseStalled && strings.Contains(status.StallReason, "the quorum is 3")
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.WaitForRound(1)
+		w.Labs[2].Stop()
+		w.Labs[3].Stop()
+		lab := w.Labs[0]
+		w.WaitUntil("the node reports the stall", func() bool {
+			status := lab.Status()
+			return status.Phase == node.PhaseStalled && strings.Contains(status.StallReason, "the quorum is 3")
+		})
+		round, eventCount := lab.Status().Round, lab.CountEvents()
+		time.Sleep(10 * nodetest.ShortPeriod)
+		if lab.Status().Round != round || lab.CountEvents() != eventCount {
+			t.Errorf("without a quorum the node went from round %d with %d events to round %d with %d", round, eventCount, lab.Status().Round, lab.CountEvents())
+		}
+		w.Labs[2].Start()
+		w.WaitForRound(round + 1)
 	})
-	countEvents := func() int {
-		count, err := callOnLoop(w.ctx, lab.Node, func() (int, error) { return len(lab.round.protocol.Consensus().Events()), nil })
-		w.require(err)
-		return count
-	}
-	round, eventCount := lab.Status().Round, countEvents()
-	parallel.Sleep(w.ctx, 10*shortPeriod)
-	if lab.Status().Round != round || countEvents() != eventCount {
-		t.Errorf("without a quorum the node went from round %d with %d events to round %d with %d", round, eventCount, lab.Status().Round, countEvents())
-	}
-	w.labs[2].start()
-	w.waitForRound(round + 1)
 }
 
 func TestLightNodeReplacesDeadUplinks(t *testing.T) {
-	w := newTestNetwork(t, 11, 10, shortPeriod)
-	for _, lab := range w.labs[:7] {
-		lab.start()
-	}
-	light := w.labs[10]
-	light.start(func(options *Options) { options.Hooks.InitialNeighbors = []genesis.Participant{7, 8, 9} })
-	w.waitForAccept(light)
+	nodetest.Run(t, nodetest.Options{Labs: 11, FullNodes: 10, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		for _, lab := range w.Labs[:7] {
+			lab.Start()
+		}
+		light := w.Labs[10]
+		light.Start(func(options *node.Options) { options.Hooks.InitialNeighbors = []genesis.Participant{7, 8, 9} })
+		w.WaitForAccept(light)
+	})
 }
 
 func TestSecondHeaderAfterAnAcceptBansTheLabLater(t *testing.T) {
-	w := newTestNetwork(t, 6, 4, shortPeriod)
-	w.isEvidenceExpected = true
-	w.labs[4].isTraining = false
-	w.startAll()
-	cheater := w.labs[4]
-	var header certificate.Header
-	w.waitUntil("the first header is accepted", func() bool {
-		var err error
-		if header, err = cheater.publish(cheater.Status().Round, 0); err != nil {
-			return false
+	nodetest.Run(t, nodetest.Options{Labs: 6, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.IsEvidenceExpected = true
+		w.Labs[4].IsTraining = false
+		w.StartAll()
+		cheater := w.Labs[4]
+		var header certificate.Header
+		w.WaitUntil("the first header is accepted", func() bool {
+			var err error
+			if header, err = cheater.PublishVariant(cheater.Status().Round, 0); err != nil {
+				return false
+			}
+			w.Require(cheater.WaitForModel(w.Context, header.Round))
+			record, err := cheater.GetRound(header.Round)
+			return err == nil && record.Decision.Table[4].Kind == certificate.Accept
+		})
+		second := header
+		second.PayloadHash[0] ^= 1
+		w.WaitUntil("the lab is banned", func() bool {
+			cheater.SendHeader(second.Sign(w.Config.NetworkID, cheater.Key))
+			record, err := w.Labs[0].GetRound(w.Labs[0].Status().DecidedRound)
+			return err == nil && record.Decision.Table[4].Kind == certificate.Banned
+		})
+		if record, _ := w.Labs[0].GetRound(header.Round); record.Decision.Table[4].Kind != certificate.Accept {
+			t.Error("the evidence reversed an accept")
 		}
-		w.require(cheater.WaitForModel(w.ctx, header.Round))
-		record, err := cheater.GetRound(header.Round)
-		return err == nil && record.Decision.Table[4].Kind == certificate.Accept
+		// A light node, and a node that has lost its disk, fetch the evidence.
+		w.Labs[3].Stop()
+		w.Labs[3].Disk = store.NewMemoryFS()
+		w.Labs[3].Start()
+		for _, lab := range []*nodetest.Lab{w.Labs[3], w.Labs[5]} {
+			w.WaitUntil("the evidence is fetched", func() bool { evidence, _ := lab.ListEvidence(); return len(evidence) == 1 })
+			evidence, _ := lab.ListEvidence()
+			w.Require(evidence[0].Verify(w.Config))
+		}
 	})
-	second := header
-	second.PayloadHash[0] ^= 1
-	w.waitUntil("the lab is banned", func() bool {
-		cheater.SendHeader(second.Sign(w.config.NetworkID, cheater.key))
-		record, err := w.labs[0].GetRound(w.labs[0].Status().DecidedRound)
-		return err == nil && record.Decision.Table[4].Kind == certificate.Banned
-	})
-	if record, _ := w.labs[0].GetRound(header.Round); record.Decision.Table[4].Kind != certificate.Accept {
-		t.Error("the evidence reversed an accept")
-	}
-	// A light node, and a node that has lost its disk, fetch the evidence.
-	w.labs[3].stop()
-	w.labs[3].disk = store.NewMemoryFS()
-	w.labs[3].start()
-	for _, lab := range []*testLab{w.labs[3], w.labs[5]} {
-		w.waitUntil("the evidence is fetched", func() bool { evidence, _ := lab.ListEvidence(); return len(evidence) == 1 })
-		evidence, _ := lab.ListEvidence()
-		w.require(evidence[0].Verify(w.config))
-	}
 }
 
 func TestStartRefusesAForeignOrLockedDataDirectory(t *testing.T) {
-	w := newTestNetwork(t, 4, 4, longPeriod)
-	w.startAll()
-	w.runRound(1)
-	lab := w.labs[0]
-	_, err := Start(lab.buildOptions())
-	requireErrorIs(t, err, store.ErrLocked)
-	lab.stop()
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		lab := w.Labs[0]
+		_, err := node.Start(lab.BuildOptions())
+		w.RequireErrorIs(err, store.ErrLocked)
+		lab.Stop()
 
-	otherNetwork := *w.config
-	otherNetwork.NetworkID[0] ^= 1
-	for expected, edit := range map[string]func(*Options){
-		"belongs to network":       func(options *Options) { options.Genesis = &otherNetwork },
-		"belongs to participant 0": func(options *Options) { options.Key = w.labs[1].key },
-	} {
-		options := lab.buildOptions()
-		edit(&options)
-		if _, err := Start(options); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("error is %v, expected one with %q", err, expected)
+		otherNetwork := *w.Config
+		otherNetwork.NetworkID[0] ^= 1
+		for expected, edit := range map[string]func(*node.Options){
+			"belongs to network":       func(options *node.Options) { options.Genesis = &otherNetwork },
+			"belongs to participant 0": func(options *node.Options) { options.Key = w.Labs[1].Key },
+		} {
+			options := lab.BuildOptions()
+			edit(&options)
+			if _, err := node.Start(options); err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("error is %v, expected one with %q", err, expected)
+			}
 		}
-	}
-	if err := InitDataDirectory(lab.disk, w.config, nil, nil); err == nil {
-		t.Error("InitDataDirectory accepts a directory that is in use")
-	}
-	if err := InitDataDirectory(store.NewMemoryFS(), w.config, encodeVector(buildVector(1, 0, 1)), nil); err == nil || !strings.Contains(err.Error(), "initial_hash") {
-		t.Errorf("the error for a wrong initial model is %v", err)
-	}
+		if err := node.InitDataDirectory(lab.Disk, w.Config, nil, nil); err == nil {
+			t.Error("InitDataDirectory accepts a directory that is in use")
+		}
+		if err := node.InitDataDirectory(store.NewMemoryFS(), w.Config, nodetest.EncodeVector(nodetest.BuildVector(1, 0, 1)), nil); err == nil || !strings.Contains(err.Error(), "initial_hash") {
+			t.Errorf("the error for a wrong initial model is %v", err)
+		}
+	})
 }

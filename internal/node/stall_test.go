@@ -1,4 +1,4 @@
-package node
+package node_test
 
 import (
 	"sync/atomic"
@@ -7,70 +7,74 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/node/nodepb"
-	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
 // Only the old roster has the aggregates that the promoted nodes lack.
 func TestPromotedNodesCatchUpFromTheOldRoster(t *testing.T) {
-	w := newTestNetwork(t, 8, 4, shortPeriod)
-	var isWithholding atomic.Bool
-	amendment := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}
-	for _, lab := range w.labs {
-		lab.start(func(options *Options) {
-			options.Hooks.AlterCertificates = func(batch []*nodepb.RoundCertificates) {
-				for _, entry := range batch {
-					if isWithholding.Load() {
-						entry.Reset()
+	nodetest.Run(t, nodetest.Options{Labs: 8, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		var isWithholding atomic.Bool
+		amendment := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}
+		for _, lab := range w.Labs {
+			lab.Start(func(options *node.Options) {
+				options.Hooks.AlterCertificates = func(batch []*nodepb.RoundCertificates) {
+					for _, entry := range batch {
+						if isWithholding.Load() {
+							entry.Reset()
+						}
 					}
 				}
+			})
+			if lab.Index >= 4 {
+				amendment.Promote = append(amendment.Promote, genesis.Promotion{Participant: genesis.Participant(lab.Index), Address: lab.Address})
 			}
-		})
-		if lab.index >= 4 {
-			amendment.Promote = append(amendment.Promote, genesis.Promotion{Participant: genesis.Participant(lab.index), Address: lab.address})
 		}
-	}
-	w.waitUntilAllSign()
-	w.waitForRound(1)
-	isWithholding.Store(true)
-	w.require(w.labs[0].WaitForModel(w.ctx, w.labs[0].Status().Round+1))
-	applyAmendment(w, amendment, w.labs[:3]...)
-	isWithholding.Store(false)
-	w.waitForAccept(w.labs[4])
+		w.WaitUntilAllSign()
+		w.WaitForRound(1)
+		isWithholding.Store(true)
+		w.Require(w.Labs[0].WaitForModel(w.Context, w.Labs[0].Status().Round+1))
+		applyAmendment(w, amendment, w.Labs[:3]...)
+		isWithholding.Store(false)
+		w.WaitForAccept(w.Labs[4])
+	})
 }
 
 // Full nodes store the same data, so their disks tend to fill in the same round.
 func TestRoundResumesAfterMoreThanFDisksWereFull(t *testing.T) {
-	w := newTestNetwork(t, 4, 4, shortPeriod)
-	w.startAll()
-	for attempt := range 6 {
-		w.waitForAccept(w.labs[0])
-		parallel.Sleep(w.ctx, time.Duration(attempt)*3*time.Millisecond) // Varies the step of the round that fails.
-		for _, lab := range w.labs[:2] {
-			lab.disk.SetWriteError(syscall.ENOSPC)
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		for attempt := range 6 {
+			w.WaitForAccept(w.Labs[0])
+			time.Sleep(time.Duration(attempt) * 3 * time.Millisecond) // Varies the step of the round that fails.
+			for _, lab := range w.Labs[:2] {
+				lab.Disk.SetWriteError(syscall.ENOSPC)
+			}
+			for _, lab := range w.Labs[:2] {
+				w.WaitForNotSigningReason(lab, syscall.ENOSPC.Error())
+			}
+			for _, lab := range w.Labs[:2] {
+				lab.Disk.SetWriteError(nil)
+			}
 		}
-		for _, lab := range w.labs[:2] {
-			waitForNotSigningReason(w, lab, syscall.ENOSPC.Error())
-		}
-		for _, lab := range w.labs[:2] {
-			lab.disk.SetWriteError(nil)
-		}
-	}
-	w.waitForAccept(w.labs[0])
+		w.WaitForAccept(w.Labs[0])
+	})
 }
 
 // No added lab was in the old roster, which alone has the model.
 func TestAddedNodesCatchUpFromTheOldRoster(t *testing.T) {
-	w := newTestNetwork(t, 4, 4, shortPeriod)
-	w.startAll()
-	w.waitForRound(5)
-	amendment := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}
-	for range 4 {
-		lab := w.addLab()
-		lab.isTraining = true
-		lab.start()
-		amendment.Add = append(amendment.Add, describeLab(lab, true))
-	}
-	applyAmendment(w, amendment, w.labs[:3]...)
-	w.waitForAccept(w.labs[4])
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.WaitForRound(5)
+		amendment := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}
+		for range 4 {
+			lab := w.AddLab()
+			lab.IsTraining = true
+			lab.Start()
+			amendment.Add = append(amendment.Add, describeLab(lab, true))
+		}
+		applyAmendment(w, amendment, w.Labs[:3]...)
+		w.WaitForAccept(w.Labs[4])
+	})
 }

@@ -42,6 +42,9 @@ type partitionState struct {
 
 // Network is one node's view of the emulated network.
 type Network struct {
+	// DialSocket opens the connection that Dial wraps. It is TCP unless a test replaces it before the first Dial.
+	DialSocket func(ctx context.Context, network, address string) (net.Conn, error)
+
 	self           int
 	profiles       []Profile
 	indexByAddress map[string]int
@@ -57,6 +60,7 @@ type Network struct {
 // by node; a node that accepts no connections has an empty address.
 func NewNetwork(self int, profiles []Profile, addresses []string) *Network {
 	network := &Network{
+		DialSocket:     new(net.Dialer).DialContext,
 		self:           self,
 		profiles:       profiles,
 		indexByAddress: make(map[string]int, len(addresses)),
@@ -135,7 +139,7 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := n.DialSocket(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
