@@ -203,7 +203,7 @@ getElement("follow").onchange = ({ target }) => selectRound(target.checked ? nul
 getElement("search").oninput = () => renderLabs(samples.at(-1), selectedLab, refusals.reasons);
 getElement("download").onclick = () => downloadEvidence().catch((error) => renderAlerts([`The download failed: ${error.message}.`]));
 main.onclick = selectTarget;
-main.onkeydown = (event) => event.key === "Enter" && selectTarget(event);
+main.addEventListener("keydown", (event) => event.key === "Enter" && selectTarget(event));
 window.onresize = renderPage;
 window.onhashchange = readLoginLink;
 document.onvisibilitychange = pollNode;
