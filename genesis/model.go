@@ -3,6 +3,7 @@ package genesis
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -10,10 +11,23 @@ import (
 // MaxParameters bounds the size of a model.
 const MaxParameters = 1 << 30
 
+// TensorKind says how a round advances a tensor.
+type TensorKind string
+
+const (
+	// Trained tensors follow the outer optimizer.
+	Trained TensorKind = ""
+	// Averaged tensors, such as running statistics, follow the mean of the labs' values.
+	Averaged TensorKind = "averaged"
+	// Frozen tensors never change.
+	Frozen TensorKind = "frozen"
+)
+
 // Tensor is one named array of the model.
 type Tensor struct {
-	Name  string `toml:"name" json:"name"`
-	Shape []int  `toml:"shape" json:"shape"`
+	Name  string     `toml:"name" json:"name"`
+	Shape []int      `toml:"shape" json:"shape"`
+	Kind  TensorKind `toml:"kind,omitempty" json:"kind,omitempty"`
 }
 
 // ElementCount returns the product of the shape.
@@ -61,6 +75,9 @@ func (m Model) Validate() error {
 			return fmt.Errorf("tensor name %q is empty or repeated", tensor.Name)
 		}
 		names[tensor.Name] = true
+		if kinds := []TensorKind{Trained, Averaged, Frozen}; !slices.Contains(kinds, tensor.Kind) {
+			return fmt.Errorf("tensor %q has kind %q, expected one of %q", tensor.Name, tensor.Kind, kinds)
+		}
 		elementCount := int64(1)
 		for _, dimension := range tensor.Shape {
 			if dimension < 1 || int64(dimension) > MaxParameters/elementCount {

@@ -7,6 +7,9 @@ dependencies:
   - numpy
   - safetensors
   - transformers
+  - accelerate
+  - lightning
+  - peft
   - pytest
   - pytest-xdist
   - ruff

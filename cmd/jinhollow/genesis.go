@@ -24,7 +24,7 @@ type genesisCommand struct {
 type genesisCreateCommand struct {
 	Entries []string          `arg:"" help:"The labs' public entry files, in participant order."`
 	Name    string            `default:"jinhollow" help:"The run's name (default: ${default})."`
-	Model   string            `xor:"model" required:"" placeholder:"FILE" help:"The initial model as safetensors, or a file from model export --checkpoint."`
+	Model   []string          `xor:"model" required:"" sep:"none" placeholder:"FILE" help:"The initial model: a safetensors file, a shard index, a Hugging Face directory or an exported checkpoint. Repeat it for shards."`
 	Builtin bool              `xor:"model" required:"" help:"Use the built-in model, and write model.safetensors and recipe.json beside the genesis file."`
 	Recipe  string            `placeholder:"FILE" help:"A file that describes what the labs train. With --builtin, JSON that overrides keys of the default recipe."`
 	Set     map[string]string `placeholder:"KEY=VALUE" help:"Override a setting, such as round_period=30s. Repeatable."`
@@ -92,14 +92,17 @@ func (c *genesisCreateCommand) loadInitialModel() (initialModel, error) {
 		state, err := model.NewState(builtin.BuildInitialWeights())
 		return initialModel{builtin.ListTensors(), state, builtin.Encode()}, err
 	}
-	file, err := os.Open(c.Model)
+	files, err := model.OpenFiles(c.Model...)
 	if err != nil {
 		return initialModel{}, inputErrorf("--model: %w", err)
 	}
-	defer file.Close()
-	tensors, state, err := model.ReadInitialState(file, nil)
+	defer files.Close()
+	for _, tensor := range files.Untrained {
+		fmt.Fprintf(os.Stderr, "tensor %q is not part of the model, because it %s; model export --template restores it\n", tensor.Name, tensor.Reason)
+	}
+	tensors, state, err := model.ReadInitialState(files.NewReader(), nil)
 	if err != nil {
-		return initialModel{}, inputErrorf("--model %s: %w", c.Model, err)
+		return initialModel{}, inputErrorf("--model %s: %w", strings.Join(c.Model, ", "), err)
 	}
 	return initialModel{tensors, state, recipe}, nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
@@ -30,7 +31,7 @@ type initCommand struct {
 	Key        string       `default:"lab.key" placeholder:"FILE" help:"The lab's private key, which stays where it is (default: ${default})."`
 	NetworkID  signing.Hash `name:"network-id" placeholder:"HASH" help:"Fail unless the genesis file has this network id."`
 	Joining    bool         `help:"The key is not in the genesis file: a roster change adds it."`
-	Model      string       `placeholder:"FILE" help:"The initial model as safetensors. At least one full node needs it; the others fetch it."`
+	Model      []string     `sep:"none" placeholder:"PATH" help:"The initial model, as for genesis create. One full node needs it; the others fetch it."`
 	Recipe     string       `placeholder:"FILE" help:"The recipe. At least one full node needs it; the others fetch it."`
 	Listen     string       `placeholder:"HOST:PORT" help:"Address that accepts peers (default: the port of the lab's roster address)."`
 	APIAddress string       `name:"api-address" default:"127.0.0.1:7100" placeholder:"HOST:PORT" help:"Address of the HTTP API (default: ${default})."`
@@ -114,13 +115,13 @@ func (c *initCommand) buildFiles() (*node.ConfigFile, map[string][]byte, error) 
 
 func (c *initCommand) initDataDirectory(directory string, genesisConfig *genesis.Config) error {
 	var initialModel io.Reader
-	if c.Model != "" {
-		file, err := os.Open(c.Model)
+	if len(c.Model) > 0 {
+		files, err := model.OpenFiles(c.Model...)
 		if err != nil {
 			return inputErrorf("--model: %w", err)
 		}
-		defer file.Close()
-		initialModel = file
+		defer files.Close()
+		initialModel = files.NewReader()
 	}
 	recipe, err := readRecipe(c.Recipe)
 	if err != nil {

@@ -23,7 +23,8 @@ type modelCommand struct {
 type modelExportCommand struct {
 	Output     string        `short:"o" placeholder:"FILE" help:"File to write (default: model-ROUND.safetensors, or model-ROUND.checkpoint)."`
 	Round      *uint64       `placeholder:"ROUND" help:"Export the weights after this round (default: the last finalized round)."`
-	Checkpoint bool          `help:"Write a checkpoint file with the optimizer state, from which genesis create --model founds a new run."`
+	Template   string        `xor:"format" placeholder:"DIRECTORY" help:"Write a directory for from_pretrained, with the configuration, tokenizer and untrained tensors of this Hugging Face directory."`
+	Checkpoint bool          `xor:"format" help:"Write a checkpoint file with the optimizer state, from which genesis create --model founds a new run."`
 	Wait       time.Duration `placeholder:"DURATION" help:"Wait up to this long for the round's model to be certified."`
 	clientFlags
 	outputFlags
@@ -41,6 +42,10 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 		}
 		c.Round = &status.FinalizedRound
 	}
+	writeOutput := replaceFile
+	if c.Template != "" {
+		c.Output, writeOutput = cmp.Or(c.Output, fmt.Sprintf("model-%d", *c.Round)), c.writeModelDirectory
+	}
 	var weights io.ReadCloser
 	if c.Checkpoint {
 		c.Output = cmp.Or(c.Output, fmt.Sprintf("model-%d.checkpoint", *c.Round))
@@ -53,7 +58,7 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer weights.Close()
-	byteCount, err := replaceFile(c.Output, weights)
+	byteCount, err := writeOutput(c.Output, weights)
 	if err != nil {
 		return err
 	}

@@ -1,16 +1,13 @@
 package model
 
 import (
-	"encoding/binary"
-	"encoding/json"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
-
-	"github.com/nlpodyssey/safetensors"
+	"strings"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
@@ -38,7 +35,7 @@ func MaxSafetensorsSize(parameterCount int) int64 {
 
 // EncodeUpdate reads a pseudo-gradient as safetensors and returns its pieces.
 // It holds only the pieces in memory. The input has exactly the given tensors,
-// in any order, each as F32, F16, BF16 or F64.
+// in any order, each with a floating-point dtype.
 func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layout) ([][]byte, error) {
 	stored, err := readHeader(reader)
 	if err != nil {
@@ -58,7 +55,7 @@ func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layou
 
 // ReadSafetensors reads a parameter vector, as EncodeUpdate reads its input.
 // With nil tensors it takes the input's floating-point tensors, sorted by name. It returns
-// the tensors that it used. Every value is valid for NewState.
+// the tensors that it used.
 func ReadSafetensors(reader io.Reader, tensors []genesis.Tensor) ([]genesis.Tensor, []float32, error) {
 	stored, err := readHeader(reader)
 	if err != nil {
@@ -72,7 +69,8 @@ func ReadSafetensors(reader io.Reader, tensors []genesis.Tensor) ([]genesis.Tens
 	weights := make([]float32, genesis.Model{Tensors: tensors}.ParameterCount())
 	err = readValues(reader, stored, tensors, func(offset int, values []float32) error {
 		if index := slices.IndexFunc(values, func(value float32) bool { return !isValidWeight(value) }); index >= 0 {
-			return newFormatError("%s is %v, expected a finite magnitude below %d", describeElement(tensors, offset+index), values[index], MaxWeight)
+			return newFormatError("%s is %v, expected a finite magnitude below %d",
+				describeElement(tensors, offset+index), values[index], MaxWeight)
 		}
 		copy(weights[offset:], values)
 		return nil
@@ -83,17 +81,14 @@ func ReadSafetensors(reader io.Reader, tensors []genesis.Tensor) ([]genesis.Tens
 	return tensors, weights, nil
 }
 
-func listTensors(stored map[string]*safetensors.TensorInfo) ([]genesis.Tensor, error) {
+func listTensors(stored safetensorsHeader) ([]genesis.Tensor, error) {
 	var tensors []genesis.Tensor
 	for _, name := range slices.Sorted(maps.Keys(stored)) {
-		if !isFloat(stored[name]) {
+		info := stored[name]
+		if !info.isFloat() {
 			continue
 		}
-		shape := make([]int, len(stored[name].Shape))
-		for axis, dimension := range stored[name].Shape {
-			shape[axis] = int(min(dimension, math.MaxInt))
-		}
-		tensors = append(tensors, genesis.Tensor{Name: name, Shape: shape})
+		tensors = append(tensors, genesis.Tensor{Name: name, Shape: info.Shape, Kind: cmp.Or(info.kind, inferKind(name))})
 	}
 	if err := (genesis.Model{Tensors: tensors}).Validate(); err != nil {
 		return nil, newFormatError("%v", err)
@@ -101,8 +96,12 @@ func listTensors(stored map[string]*safetensors.TensorInfo) ([]genesis.Tensor, e
 	return tensors, nil
 }
 
-func isFloat(info *safetensors.TensorInfo) bool {
-	return slices.Contains([]safetensors.DType{safetensors.F32, safetensors.F16, safetensors.BF16, safetensors.F64}, info.DType)
+// inferKind recognizes PyTorch's running statistics by name, so that any saved state_dict founds a network.
+func inferKind(name string) genesis.TensorKind {
+	if attribute := name[strings.LastIndex(name, ".")+1:]; attribute == "running_mean" || attribute == "running_var" {
+		return genesis.Averaged
+	}
+	return genesis.Trained
 }
 
 // describeElement names the tensor and the element at an index of the parameter vector.
@@ -122,97 +121,52 @@ func readPart(reader io.Reader, buffer []byte, part string) error {
 	return err
 }
 
-func readHeader(reader io.Reader) (map[string]*safetensors.TensorInfo, error) {
-	var lengthField [8]byte
-	if err := readPart(reader, lengthField[:], "the header length"); err != nil {
-		return nil, err
-	}
-	length := binary.LittleEndian.Uint64(lengthField[:])
-	if length > MaxSafetensorsHeaderSize {
-		return nil, newFormatError("header length is %d, expected at most %d; the input starts with %q", length, MaxSafetensorsHeaderSize, lengthField)
-	}
-	header := make([]byte, length)
-	if err := readPart(reader, header, "the header"); err != nil {
-		return nil, err
-	}
-	var metadata safetensors.Metadata
-	if err := json.Unmarshal(header, &metadata); err != nil {
-		return nil, newFormatError("header: %.300v", err)
-	}
-	return metadata.Tensors(), nil
-}
-
-// inputTensor is a tensor as the input stores it.
-type inputTensor struct {
-	genesis.Tensor
-	info   *safetensors.TensorInfo
-	offset int // in the parameter vector; unused for an integer tensor
-}
-
-// matchTensors checks stored against the model and returns it in the input's
-// order. Integer and boolean tensors outside the model, such as step counters
-// and masks, are not trained and are allowed.
-func matchTensors(stored map[string]*safetensors.TensorInfo, tensors []genesis.Tensor) ([]inputTensor, error) {
-	var inputs []inputTensor
-	unexpected, offset := maps.Clone(stored), 0
-	for _, tensor := range tensors {
-		info := stored[tensor.Name]
-		switch {
-		case info == nil:
+// matchTensors checks stored against the model, and returns each model tensor's index in tensors. Integer and
+// boolean tensors outside the model, such as step counters and masks, are not trained and are allowed.
+func matchTensors(stored safetensorsHeader, tensors []genesis.Tensor) (map[string]int, error) {
+	indexes := make(map[string]int, len(tensors))
+	for index, tensor := range tensors {
+		switch info, found := stored[tensor.Name]; {
+		case !found:
 			return nil, newFormatError("tensor %q of shape %v is missing", tensor.Name, tensor.Shape)
-		case !slices.EqualFunc(info.Shape, tensor.Shape, func(actual uint64, expected int) bool { return actual == uint64(expected) }):
+		case !slices.Equal(info.Shape, tensor.Shape):
 			return nil, newFormatError("tensor %q has shape %v, expected %v", tensor.Name, info.Shape, tensor.Shape)
-		case !isFloat(info):
+		case !info.isFloat():
 			return nil, newFormatError("tensor %q has dtype %v, expected F32, F16, BF16 or F64", tensor.Name, info.DType)
 		}
-		delete(unexpected, tensor.Name)
-		inputs = append(inputs, inputTensor{tensor, info, offset})
-		offset += tensor.ElementCount()
+		indexes[tensor.Name] = index
 	}
-	for _, name := range slices.Sorted(maps.Keys(unexpected)) {
-		info := stored[name]
-		if isFloat(info) {
+	for _, name := range slices.Sorted(maps.Keys(stored)) {
+		if _, found := indexes[name]; !found && stored[name].isFloat() {
 			return nil, newFormatError("tensor %.200q is not part of the model", name)
 		}
-		elementCount := min((info.DataOffsets[1]-info.DataOffsets[0])/info.DType.Size(), genesis.MaxParameters)
-		inputs = append(inputs, inputTensor{Tensor: genesis.Tensor{Name: name, Shape: []int{int(elementCount)}}, info: info})
 	}
-	slices.SortStableFunc(inputs, func(a, b inputTensor) int { return slices.Compare(a.info.DataOffsets[:], b.info.DataOffsets[:]) })
-	var position uint64
-	for _, input := range inputs {
-		expected := [2]uint64{position, position + uint64(input.ElementCount())*input.info.DType.Size()}
-		if input.info.DataOffsets != expected {
-			return nil, newFormatError("tensor %q has data_offsets %v, expected %v", input.Name, input.info.DataOffsets, expected)
-		}
-		position = expected[1]
-	}
-	return inputs, nil
+	return indexes, nil
 }
 
 // readValues passes the input's data to consume as ranges of the parameter vector.
-func readValues(reader io.Reader, stored map[string]*safetensors.TensorInfo, tensors []genesis.Tensor, consume func(offset int, values []float32) error) error {
-	inputs, err := matchTensors(stored, tensors)
+func readValues(reader io.Reader, stored safetensorsHeader, tensors []genesis.Tensor,
+	consume func(offset int, values []float32) error,
+) error {
+	indexes, err := matchTensors(stored, tensors)
 	if err != nil {
 		return err
 	}
-	encoded, values := make([]byte, 8*streamValues), make([]float32, streamValues)
-	for _, input := range inputs {
-		part := fmt.Sprintf("tensor %q", input.Name)
-		for start, elementCount := 0, input.ElementCount(); start < elementCount; start += streamValues {
-			count := min(streamValues, elementCount-start)
-			if err := readPart(reader, encoded[:count*int(input.info.DType.Size())], part); err != nil {
-				return err
-			}
-			if !isFloat(input.info) {
-				continue
-			}
-			convertValues(input.info.DType, encoded, values[:count])
-			if err := consume(input.offset+start, values[:count]); err != nil {
-				return err
-			}
+	offsets := make([]int, len(tensors)+1)
+	for index, tensor := range tensors {
+		offsets[index+1] = offsets[index] + tensor.ElementCount()
+	}
+	decoder := new(tensorDecoder)
+	for _, name := range stored.listNamesByOffset() {
+		index := indexes[name]
+		err := decoder.readTensor(reader, name, stored[name], func(start int, values []float32) error {
+			return consume(offsets[index]+start, values)
+		})
+		if err != nil {
+			return err
 		}
 	}
-	switch _, err := io.ReadFull(reader, encoded[:1]); err {
+	switch _, err := io.ReadFull(reader, decoder.encoded[:1]); err {
 	case io.EOF:
 		return nil
 	case nil:
@@ -222,36 +176,29 @@ func readValues(reader io.Reader, stored map[string]*safetensors.TensorInfo, ten
 	}
 }
 
-func convertValues(dataType safetensors.DType, encoded []byte, values []float32) {
-	switch dataType {
-	case safetensors.F32:
-		for index := range values {
-			values[index] = math.Float32frombits(binary.LittleEndian.Uint32(encoded[4*index : 4*index+4]))
-		}
-	case safetensors.F64:
-		for index := range values {
-			values[index] = float32(math.Float64frombits(binary.LittleEndian.Uint64(encoded[8*index : 8*index+8])))
-		}
-	case safetensors.BF16:
-		for index := range values {
-			values[index] = math.Float32frombits(uint32(binary.LittleEndian.Uint16(encoded[2*index:2*index+2])) << 16)
-		}
-	case safetensors.F16:
-		for index := range values {
-			values[index] = convertFloat16(binary.LittleEndian.Uint16(encoded[2*index : 2*index+2]))
-		}
-	}
+// tensorDecoder holds the buffers of readTensor.
+type tensorDecoder struct {
+	encoded [8 * streamValues]byte
+	values  [streamValues]float32
 }
 
-func convertFloat16(half uint16) float32 {
-	sign, magnitude := uint32(half&0x8000)<<16, uint32(half&0x7fff)
-	switch magnitude >> 10 {
-	case 0: // zero or subnormal
-		magnitude = math.Float32bits(float32(magnitude) / (1 << 24))
-	case 31: // infinity or NaN
-		magnitude = magnitude<<13 | 0xff<<23
-	default:
-		magnitude = magnitude<<13 + (127-15)<<23
+// readTensor reads one tensor's data, and passes the values of a floating-point tensor to consume in ranges.
+func (d *tensorDecoder) readTensor(reader io.Reader, name string, info tensorInfo, consume func(start int, values []float32) error) error {
+	part, dataType := fmt.Sprintf("tensor %.200q", name), dataTypes[info.DType]
+	for start, remaining := 0, info.getByteCount(); remaining > 0; start += streamValues {
+		encoded := d.encoded[:min(remaining, int64(streamValues/8*dataType.bitCount))]
+		remaining -= int64(len(encoded))
+		if err := readPart(reader, encoded, part); err != nil {
+			return err
+		}
+		if !info.isFloat() {
+			continue
+		}
+		values := d.values[:8*len(encoded)/dataType.bitCount]
+		dataType.decode(encoded, values)
+		if err := consume(start, values); err != nil {
+			return err
+		}
 	}
-	return math.Float32frombits(sign | magnitude)
+	return nil
 }

@@ -97,7 +97,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 	for expected, file := range map[string][]byte{
 		`tensor "a" has shape [2 1], expected [1 2]`:               editHeader("[1,2]", "[2,1]"),
 		`tensor "b" of shape [] is missing`:                        editHeader(`"b"`, `"c"`),
-		`tensor "c" is not part of the model`:                      editHeader(`"b"`, `"c":{"dtype":"F32","shape":[0],"data_offsets":[0,0]},"b"`),
+		`tensor "c" is not part of the model`:                      editHeader(`"b"`, `"c":{"dtype":"F32","shape":[1],"data_offsets":[12,16]},"b"`),
 		`tensor "a" has dtype I32, expected F32, F16, BF16 or F64`: editHeader("F32", "I32"),
 		`tensor "b" has data_offsets [4 8], expected [8 12]`:       editHeader("[8,12]", "[4,8]"),
 		`element 1 of tensor "a" is NaN`:                           buildFile(smallHeader, []float32{0, float32(math.NaN()), 0}),

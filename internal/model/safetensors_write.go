@@ -2,12 +2,9 @@ package model
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"io"
 	"math"
-
-	"github.com/nlpodyssey/safetensors"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
@@ -16,23 +13,14 @@ import (
 // makeHeader returns the length field and the header of a float32 safetensors
 // file whose data section is the parameter vector.
 func makeHeader(tensors []genesis.Tensor) []byte {
-	// Hugging Face loaders require the format key.
-	entries := map[string]any{"__metadata__": map[string]string{"format": "pt"}}
-	var position uint64
+	header := safetensorsHeader{}
+	var position int64
 	for _, tensor := range tensors {
-		end := position + 4*uint64(tensor.ElementCount())
-		info := safetensors.TensorInfo{DType: safetensors.F32, Shape: []uint64{}, DataOffsets: [2]uint64{position, end}}
-		for _, dimension := range tensor.Shape {
-			info.Shape = append(info.Shape, uint64(dimension))
-		}
-		entries[tensor.Name], position = info, end
+		end := position + 4*int64(tensor.ElementCount())
+		header[tensor.Name] = tensorInfo{DType: "F32", Shape: tensor.Shape, DataOffsets: [2]int64{position, end}, kind: tensor.Kind}
+		position = end
 	}
-	header, err := json.Marshal(entries)
-	if err != nil {
-		panic(fmt.Sprintf("model: marshal safetensors header: %v", err))
-	}
-	header = append(header, "       "[:-len(header)&7]...)
-	return append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...)
+	return header.encode()
 }
 
 // WriteSafetensors writes a parameter vector as float32 safetensors.

@@ -49,12 +49,12 @@ func buildInitialModel(s *scenario.Scenario) (initial initialModel, err error) {
 		}
 		initial = initialModel{recipe.ListTensors(), recipe.BuildInitialWeights(), recipe.Encode()}
 	} else {
-		file, err := os.Open(s.Model.InitialModel)
+		file, err := model.OpenFiles(s.Model.InitialModel)
 		if err != nil {
 			return initial, fmt.Errorf("model.file: %w", err)
 		}
 		defer file.Close()
-		if initial.tensors, initial.weights, err = model.ReadSafetensors(file, nil); err != nil {
+		if initial.tensors, initial.weights, err = model.ReadSafetensors(file.NewReader(), nil); err != nil {
 			return initial, fmt.Errorf("model.file %s: %w", s.Model.InitialModel, err)
 		}
 	}

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/jinhollow/jinhollow/internal/model"
+)
+
+const publicDirectoryMode = 0o755
+
+// weightFilePattern matches the files of a Hugging Face directory that hold or list the initial weights.
+var weightFilePattern = regexp.MustCompile(`\.(safetensors|bin|pt|pth|ckpt|h5|msgpack|gguf|onnx|ot|tflite)(\.index\.json)?$`)
+
+// writeModelDirectory creates a copy of the template directory that holds weights, and returns the size of its weight file.
+func (c *modelExportCommand) writeModelDirectory(outputDirectory string, weights io.Reader) (byteCount int64, err error) {
+	weightName, err := model.FindWeightFile(c.Template)
+	if err != nil {
+		return 0, inputErrorf("--template: %w", err)
+	}
+	if err := os.Mkdir(outputDirectory, publicDirectoryMode); err != nil {
+		return 0, inputError{err}
+	}
+	byteCount, err = c.writeMergedWeights(filepath.Join(outputDirectory, strings.TrimSuffix(weightName, ".index.json")), weights)
+	if err == nil {
+		err = copyAuxiliaryFiles(c.Template, outputDirectory)
+	}
+	if err != nil {
+		return 0, errors.Join(err, os.RemoveAll(outputDirectory))
+	}
+	return byteCount, nil
+}
+
+func (c *modelExportCommand) writeMergedWeights(path string, weights io.Reader) (int64, error) {
+	template, err := model.OpenFiles(c.Template)
+	if err != nil {
+		return 0, inputErrorf("--template: %w", err)
+	}
+	defer template.Close()
+	downloadPath := path + ".download"
+	if _, err := replaceFile(downloadPath, weights); err != nil {
+		return 0, err
+	}
+	defer os.Remove(downloadPath)
+	exported, err := model.OpenFiles(downloadPath)
+	if err != nil {
+		return 0, err
+	}
+	defer exported.Close()
+	merged, err := template.ReplaceWeights(exported)
+	if err != nil {
+		return 0, inputErrorf("--template %s: %w", c.Template, err)
+	}
+	return replaceFile(path, merged)
+}
+
+// copyAuxiliaryFiles copies the configuration and the tokenizer. It follows links, of which a Hugging Face cache consists.
+func copyAuxiliaryFiles(templateDirectory, outputDirectory string) error {
+	entries, err := os.ReadDir(templateDirectory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		path := filepath.Join(templateDirectory, entry.Name())
+		info, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		if !info.Mode().IsRegular() || weightFilePattern.MatchString(entry.Name()) {
+			continue
+		}
+		source, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		_, err = replaceFile(filepath.Join(outputDirectory, entry.Name()), source)
+		if err := errors.Join(err, source.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

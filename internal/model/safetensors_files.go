@@ -1,0 +1,204 @@
+package model
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"slices"
+)
+
+// Files is a model on disk: one or more safetensors shards, or one checkpoint file.
+type Files struct {
+	// Untrained lists the tensors that cannot be part of a network's model, sorted by name.
+	Untrained []UntrainedTensor
+
+	files      []*os.File
+	tensors    map[string]fileTensor
+	checkpoint *os.File
+}
+
+// UntrainedTensor is a tensor that Files.NewReader omits. Reason continues the words "because it".
+type UntrainedTensor struct{ Name, Reason string }
+
+type fileTensor struct {
+	tensorInfo
+	file       *os.File
+	dataOffset int64 // of the file's data section
+}
+
+func (t fileTensor) newReader() io.Reader {
+	return io.NewSectionReader(t.file, t.dataOffset+t.DataOffsets[0], t.getByteCount())
+}
+
+// OpenFiles opens the model that paths hold together. A path is a safetensors file, a shard index, a Hugging Face
+// directory or a checkpoint file.
+func OpenFiles(paths ...string) (*Files, error) {
+	files := &Files{tensors: map[string]fileTensor{}}
+	if err := files.addPaths(paths); err != nil {
+		files.Close()
+		return nil, err
+	}
+	decoder := new(tensorDecoder)
+	for _, name := range slices.Sorted(maps.Keys(files.tensors)) {
+		if reason := explainUntrained(decoder, name, files.tensors[name]); reason != "" {
+			files.Untrained = append(files.Untrained, UntrainedTensor{name, reason})
+		}
+	}
+	return files, nil
+}
+
+// Close closes the files.
+func (f *Files) Close() {
+	for _, file := range f.files {
+		file.Close()
+	}
+}
+
+func (f *Files) addPaths(paths []string) error {
+	var shardPaths, indexedNames []string
+	for _, path := range paths {
+		shards, names, err := listShards(path)
+		if err != nil {
+			return err
+		}
+		shardPaths, indexedNames = append(shardPaths, shards...), append(indexedNames, names...)
+	}
+	for _, path := range shardPaths {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		f.files = append(f.files, file)
+		if err := f.addFile(file); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if f.checkpoint != nil && len(shardPaths) > 1 {
+		return fmt.Errorf("%s is a checkpoint file, which cannot be combined with other files", f.checkpoint.Name())
+	}
+	for _, name := range indexedNames {
+		if _, found := f.tensors[name]; !found {
+			return fmt.Errorf("the shard index lists tensor %.200q, which is in no shard", name)
+		}
+	}
+	return checkShardCount(shardPaths)
+}
+
+func (f *Files) addFile(file *os.File) error {
+	var magic [4]byte
+	if _, err := file.ReadAt(magic[:], 0); err == nil && string(magic[:]) == checkpointFileMagic[:len(magic)] {
+		f.checkpoint = file
+		return nil
+	}
+	header, err := readHeader(file)
+	if err != nil {
+		return err
+	}
+	dataOffset, offsetError := file.Seek(0, io.SeekCurrent)
+	size, sizeError := file.Seek(0, io.SeekEnd)
+	if err := errors.Join(offsetError, sizeError); err != nil {
+		return err
+	}
+	expectedSize := dataOffset
+	for _, name := range header.listNamesByOffset() {
+		if other, found := f.tensors[name]; found {
+			return fmt.Errorf("tensor %.200q is also in %s", name, other.file.Name())
+		}
+		f.tensors[name] = fileTensor{header[name], file, dataOffset}
+		expectedSize += header[name].getByteCount()
+	}
+	if size != expectedSize {
+		return newFormatError("the file has %d bytes, and its header describes %d", size, expectedSize)
+	}
+	return nil
+}
+
+// explainUntrained returns why tensor cannot be part of a model, or "" if it can.
+func explainUntrained(decoder *tensorDecoder, name string, tensor fileTensor) string {
+	switch {
+	case tensor.getByteCount() == 0:
+		return "has no elements"
+	case !tensor.isFloat():
+		return "has dtype " + tensor.DType
+	case isAdditiveMask(decoder, name, tensor):
+		return "is an attention mask"
+	}
+	return ""
+}
+
+// maxMaskValue is above the values that masks use for minus infinity, such as -1e9.
+const maxMaskValue = -1 << 20
+
+var errNotMask = errors.New("not a mask")
+
+// isAdditiveMask recognizes a tensor of only zeros and values up to maxMaskValue. A read error recurs in NewReader.
+func isAdditiveMask(decoder *tensorDecoder, name string, tensor fileTensor) bool {
+	hasMaskedValue := false
+	err := decoder.readTensor(tensor.newReader(), name, tensor.tensorInfo, func(_ int, values []float32) error {
+		for _, value := range values {
+			if value <= maxMaskValue {
+				hasMaskedValue = true
+			} else if value != 0 {
+				return errNotMask
+			}
+		}
+		return nil
+	})
+	return err == nil && hasMaskedValue
+}
+
+// NewReader returns the input of ReadInitialState: the checkpoint file, or the shards as one safetensors file
+// without the untrained tensors.
+func (f *Files) NewReader() io.Reader {
+	if f.checkpoint != nil {
+		return io.NewSectionReader(f.checkpoint, 0, math.MaxInt64)
+	}
+	return mergeTensors(f.selectTrained())
+}
+
+func (f *Files) selectTrained() map[string]fileTensor {
+	tensors := maps.Clone(f.tensors)
+	for _, tensor := range f.Untrained {
+		delete(tensors, tensor.Name)
+	}
+	return tensors
+}
+
+// ReplaceWeights returns f as one safetensors file in which the tensors of exported replace the trained ones.
+func (f *Files) ReplaceWeights(exported *Files) (io.Reader, error) {
+	tensors, trained := maps.Clone(f.tensors), f.selectTrained()
+	for _, name := range slices.Sorted(maps.Keys(exported.tensors)) {
+		tensor := exported.tensors[name]
+		if original, found := trained[name]; !found || !slices.Equal(original.Shape, tensor.Shape) {
+			return nil, fmt.Errorf("it has no tensor %q of shape %v, so it did not found the network", name, tensor.Shape)
+		}
+		tensors[name] = tensor
+		delete(trained, name)
+	}
+	if len(trained) > 0 {
+		return nil, fmt.Errorf("its tensor %.200q is not in the network's model", slices.Sorted(maps.Keys(trained))[0])
+	}
+	return mergeTensors(tensors), nil
+}
+
+// mergeTensors returns one safetensors file. Wider dtypes come first, so that every tensor is aligned.
+func mergeTensors(tensors map[string]fileTensor) io.Reader {
+	names := slices.Sorted(maps.Keys(tensors))
+	slices.SortStableFunc(names, func(a, b string) int {
+		return dataTypes[tensors[b].DType].bitCount - dataTypes[tensors[a].DType].bitCount
+	})
+	header, readers := safetensorsHeader{}, make([]io.Reader, 1)
+	var position int64
+	for _, name := range names {
+		info := tensors[name].tensorInfo
+		info.DataOffsets = [2]int64{position, position + info.getByteCount()}
+		header[name], position = info, info.DataOffsets[1]
+		readers = append(readers, tensors[name].newReader())
+	}
+	readers[0] = bytes.NewReader(header.encode())
+	return io.MultiReader(readers...)
+}

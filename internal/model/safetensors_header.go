@@ -1,0 +1,149 @@
+package model
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+const (
+	metadataKey = "__metadata__"
+	// kindsKey is the metadata entry that maps tensor names to a genesis.TensorKind, as a JSON object.
+	kindsKey      = "jinhollow_kinds"
+	maxDimensions = 64
+	// maxStoredElements keeps the sizes of a header's tensors from overflowing.
+	maxStoredElements = 1 << 40
+)
+
+// safetensorsHeader holds the tensors of a safetensors file by name.
+type safetensorsHeader map[string]tensorInfo
+
+type tensorInfo struct {
+	DType       string   `json:"dtype"`
+	Shape       []int    `json:"shape"`
+	DataOffsets [2]int64 `json:"data_offsets"`
+	kind        genesis.TensorKind
+}
+
+func (t tensorInfo) getByteCount() int64 { return t.DataOffsets[1] - t.DataOffsets[0] }
+
+// isFloat reports whether the tensor holds at least one floating-point value.
+func (t tensorInfo) isFloat() bool { return dataTypes[t.DType].decode != nil && t.getByteCount() > 0 }
+
+// readHeader reads the length field and the header, and checks that the tensors' data is contiguous.
+func readHeader(reader io.Reader) (safetensorsHeader, error) {
+	var lengthField [8]byte
+	if err := readPart(reader, lengthField[:], "the header length"); err != nil {
+		return nil, err
+	}
+	length := binary.LittleEndian.Uint64(lengthField[:])
+	if length > MaxSafetensorsHeaderSize {
+		return nil, newFormatError("header length is %d, expected at most %d; the input starts with %q",
+			length, MaxSafetensorsHeaderSize, lengthField)
+	}
+	encoded := make([]byte, length)
+	if err := readPart(reader, encoded, "the header"); err != nil {
+		return nil, err
+	}
+	header, err := decodeHeader(encoded)
+	if err != nil {
+		return nil, newFormatError("header: %.300v", err)
+	}
+	return header, header.validate()
+}
+
+func decodeHeader(encoded []byte) (safetensorsHeader, error) {
+	var entries map[string]json.RawMessage
+	if err := json.Unmarshal(encoded, &entries); err != nil {
+		return nil, err
+	}
+	var metadata map[string]string
+	if entry, found := entries[metadataKey]; found {
+		if err := json.Unmarshal(entry, &metadata); err != nil {
+			return nil, fmt.Errorf("%s: %w", metadataKey, err)
+		}
+		delete(entries, metadataKey)
+	}
+	var kinds map[string]genesis.TensorKind
+	if err := json.Unmarshal([]byte(cmp.Or(metadata[kindsKey], "{}")), &kinds); err != nil {
+		return nil, fmt.Errorf("%s: %w", kindsKey, err)
+	}
+	header := safetensorsHeader{}
+	for name, entry := range entries {
+		var info tensorInfo
+		if err := json.Unmarshal(entry, &info); err != nil {
+			return nil, fmt.Errorf("tensor %.200q: %w", name, err)
+		}
+		if _, found := dataTypes[info.DType]; !found {
+			return nil, fmt.Errorf("tensor %.200q has the unknown dtype %.20q; convert it to F32", name, info.DType)
+		}
+		info.kind = kinds[name]
+		header[name] = info
+	}
+	return header, nil
+}
+
+func (h safetensorsHeader) validate() error {
+	var position int64
+	for _, name := range h.listNamesByOffset() {
+		info, elementCount := h[name], int64(1)
+		if len(info.Shape) > maxDimensions {
+			return newFormatError("tensor %.200q has %d dimensions, expected at most %d", name, len(info.Shape), maxDimensions)
+		}
+		for _, dimension := range info.Shape {
+			if dimension < 0 || int64(dimension) > maxStoredElements/max(elementCount, 1) {
+				return newFormatError("tensor %.200q has shape %v, expected 0 to %d elements", name, info.Shape, int64(maxStoredElements))
+			}
+			elementCount *= int64(dimension)
+		}
+		expected := [2]int64{position, position + elementCount*int64(dataTypes[info.DType].bitCount)/8}
+		if info.DataOffsets != expected {
+			return newFormatError("tensor %.200q has data_offsets %v, expected %v", name, info.DataOffsets, expected)
+		}
+		position = expected[1]
+	}
+	return nil
+}
+
+func (h safetensorsHeader) listNamesByOffset() []string {
+	return slices.SortedFunc(maps.Keys(h), func(a, b string) int {
+		first, second := h[a].DataOffsets, h[b].DataOffsets
+		return cmp.Or(slices.Compare(first[:], second[:]), cmp.Compare(a, b))
+	})
+}
+
+// encode returns the length field and the header.
+func (h safetensorsHeader) encode() []byte {
+	// Hugging Face loaders require the format key.
+	metadata := map[string]string{"format": "pt"}
+	entries := map[string]any{metadataKey: metadata}
+	kinds := map[string]genesis.TensorKind{}
+	for _, name := range h.listNamesByOffset() {
+		info := h[name]
+		info.Shape = append([]int{}, info.Shape...) // The shape of a scalar is [], not null.
+		entries[name] = info
+		if info.kind != genesis.Trained {
+			kinds[name] = info.kind
+		}
+	}
+	if len(kinds) > 0 {
+		metadata[kindsKey] = string(marshalJSON(kinds))
+	}
+	encoded := marshalJSON(entries)
+	encoded = append(encoded, "       "[:-len(encoded)&7]...)
+	return append(binary.LittleEndian.AppendUint64(nil, uint64(len(encoded))), encoded...)
+}
+
+func marshalJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("model: marshal safetensors header: %v", err))
+	}
+	return encoded
+}
