@@ -11,7 +11,7 @@ import (
 
 // Ban is a lab's most recent punishment.
 type Ban struct {
-	// PunishedRound is the round whose table says Equivocation.
+	// PunishedRound is the round whose table says Equivocation, or that agreed to lift the ban.
 	PunishedRound uint64
 	// LastRound is the last round in which the lab's entry is Banned.
 	LastRound uint64
@@ -33,13 +33,40 @@ func (b Bans) CountsEvidence(evidence Evidence, round uint64) bool {
 	return b[evidence.Participant].PunishedRound < evidence.Round && evidence.Round <= round
 }
 
-// Advance returns the state after round, which config governs and table decides.
-func (b Bans) Advance(config *genesis.Config, round uint64, table Table) Bans {
-	next := make(Bans, len(b))
-	maps.Copy(next, b)
+const (
+	// firstBanRounds is short, because an honest lab can sign twice by accident.
+	firstBanRounds  = 4
+	banGrowthFactor = 8
+)
+
+// escalate returns the ban that follows b for an equivocation in round. An offence
+// more than maxBanRounds after the end of b counts as a first one.
+func (b Ban) escalate(round, maxBanRounds uint64) Ban {
+	banRounds := uint64(firstBanRounds)
+	if round <= b.LastRound+maxBanRounds {
+		banRounds = max(banRounds, banGrowthFactor*(b.LastRound-b.PunishedRound))
+	}
+	return Ban{PunishedRound: round, LastRound: round + min(banRounds, maxBanRounds)}
+}
+
+// computeNextBans returns the bans after the round that table decides. nextConfig governs the round after it.
+func (c RoundContext) computeNextBans(table Table, nextConfig *genesis.Config) Bans {
+	next, settings := make(Bans, len(c.Bans)), c.Config.Settings
+	maps.Copy(next, c.Bans)
 	for index, value := range table {
-		if value.Kind == Equivocation {
-			next[genesis.Participant(index)] = Ban{PunishedRound: round, LastRound: round + config.Settings.BanRounds}
+		switch participant := genesis.Participant(index); {
+		case value.Kind != Equivocation:
+		case settings.ProtocolVersion == 1:
+			next[participant] = Ban{PunishedRound: c.Round, LastRound: c.Round + settings.BanRounds}
+		default:
+			next[participant] = next[participant].escalate(c.Round, settings.BanRounds)
+		}
+	}
+	if nextConfig.FirstRound == c.Round+1 {
+		for _, participant := range nextConfig.Unbanned {
+			if _, isPunished := next[participant]; isPunished {
+				next[participant] = Ban{PunishedRound: c.Round, LastRound: c.Round}
+			}
 		}
 	}
 	return next

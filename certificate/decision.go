@@ -21,15 +21,32 @@ type DecisionStatement struct {
 	// of the next. They differ if the round agreed on a Change.
 	ConfigDigest     signing.Hash `json:"config_digest"`
 	NextConfigDigest signing.Hash `json:"next_config_digest"`
+	// NextSeed is the seed of the next round. It is zero in, and only in, a statement of protocol version 1.
+	NextSeed signing.Hash `json:"next_seed,omitzero"`
+}
+
+// Version returns the protocol version whose layout s has.
+func (s DecisionStatement) Version() int {
+	if s.NextSeed.IsZero() {
+		return 1
+	}
+	return 2
 }
 
 func (s DecisionStatement) appendFields(message signing.Message) signing.Message {
-	return message.Uint64(s.Round).Hash(s.PreviousDigest).Hash(s.TableRoot).Hash(s.BansDigest).Hash(s.ConfigDigest).Hash(s.NextConfigDigest)
+	message = message.Uint64(s.Round).Hash(s.PreviousDigest).Hash(s.TableRoot).Hash(s.BansDigest).Hash(s.ConfigDigest).Hash(s.NextConfigDigest)
+	if s.Version() == 1 {
+		return message
+	}
+	return message.Hash(s.NextSeed)
 }
 
 // Message returns the signed bytes.
 func (s DecisionStatement) Message() signing.Message {
-	return s.appendFields(signing.NewMessage("decision", s.NetworkID))
+	if s.Version() == 1 {
+		return s.appendFields(signing.NewMessage("decision", s.NetworkID))
+	}
+	return s.appendFields(signing.NewMessage("decision-v2", s.NetworkID))
 }
 
 // Digest identifies the statement, whichever quorum signed it.
@@ -43,6 +60,9 @@ func (s DecisionStatement) Verify(config *genesis.Config, certificate Certificat
 	if s.ConfigDigest != config.Digest || s.Round < config.FirstRound {
 		return fmt.Errorf("the statement of round %d names config %s, expected config %s, in force from round %d", s.Round, s.ConfigDigest, config.Digest, config.FirstRound)
 	}
+	if expected := config.Settings.ProtocolVersion; s.Version() != expected {
+		return fmt.Errorf("the statement of round %d has the fields of protocol version %d, expected %d", s.Round, s.Version(), expected)
+	}
 	if err := certificate.Verify(config, s.Message()); err != nil {
 		return fmt.Errorf("decision certificate of round %d: %w", s.Round, err)
 	}
@@ -51,17 +71,23 @@ func (s DecisionStatement) Verify(config *genesis.Config, certificate Certificat
 
 // Append appends the encoding of s to data.
 func (s DecisionStatement) Append(data []byte) []byte {
-	return s.appendFields(signing.Message(data).Uint8(formatVersion).Hash(s.NetworkID))
+	return s.appendFields(signing.Message(data).Uint8(uint8(s.Version())).Hash(s.NetworkID))
 }
 
 // ReadDecisionStatement decodes what DecisionStatement.Append wrote.
 func ReadDecisionStatement(reader *wire.Reader) DecisionStatement {
 	var statement DecisionStatement
-	reader.Version(formatVersion)
+	version := int(reader.Uint8())
 	reader.Fill(statement.NetworkID[:])
 	statement.Round = reader.Uint64()
 	for _, field := range []*signing.Hash{&statement.PreviousDigest, &statement.TableRoot, &statement.BansDigest, &statement.ConfigDigest, &statement.NextConfigDigest} {
 		reader.Fill(field[:])
+	}
+	if version >= 2 {
+		reader.Fill(statement.NextSeed[:])
+	}
+	if version != statement.Version() {
+		reader.Fail("unsupported format version %d, expected %d", version, statement.Version())
 	}
 	return statement
 }
@@ -73,21 +99,6 @@ type Decision struct {
 	// Amendment is the text of the Change that the round agreed on, or empty.
 	Amendment   string
 	Certificate Certificate
-}
-
-// NewDecision returns the Decision of a round, without signatures. bans is the
-// state before the round. amendment is empty or the text of a verified Change.
-func NewDecision(config *genesis.Config, round uint64, previousDigest signing.Hash, bans Bans, table Table, amendment string) Decision {
-	decision := Decision{Table: table, Amendment: amendment, Statement: DecisionStatement{
-		NetworkID:      config.NetworkID,
-		Round:          round,
-		PreviousDigest: previousDigest,
-		TableRoot:      table.Root(),
-		BansDigest:     bans.Advance(config, round, table).Digest(config.NetworkID),
-		ConfigDigest:   config.Digest,
-	}}
-	decision.Statement.NextConfigDigest = must(amendConfig(config, round, amendment)).Digest
-	return decision
 }
 
 // Verify checks the certificate, the table and the amendment under the Config of the round.

@@ -10,9 +10,6 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// DocumentVersion is the format_version of the JSON documents.
-const DocumentVersion = 1
-
 // The values of DecisionEntry.Outcome.
 const (
 	OutcomeAccept  = "accept"
@@ -54,9 +51,18 @@ type Chain struct {
 	Transitions []Transition `json:"transitions,omitempty"`
 }
 
-func (c Chain) follow(genesisConfig *genesis.Config) (*genesis.Config, error) {
-	if c.FormatVersion != DocumentVersion {
-		return nil, fmt.Errorf("format_version is %d, expected %d", c.FormatVersion, DocumentVersion)
+// newChain returns the Chain of a document with the given statement. Its format version is the highest version of any statement.
+func newChain(transitions []Transition, statement DecisionStatement) Chain {
+	chain := Chain{FormatVersion: statement.Version(), Transitions: transitions}
+	for _, transition := range transitions {
+		chain.FormatVersion = max(chain.FormatVersion, transition.Statement.Version())
+	}
+	return chain
+}
+
+func (c Chain) follow(genesisConfig *genesis.Config, statement DecisionStatement) (*genesis.Config, error) {
+	if expected := newChain(c.Transitions, statement).FormatVersion; c.FormatVersion != expected {
+		return nil, fmt.Errorf("format_version is %d, expected %d", c.FormatVersion, expected)
 	}
 	return FollowTransitions(genesisConfig, c.Transitions)
 }
@@ -80,7 +86,7 @@ type RoundDocument struct {
 func NewRoundDocument(config *genesis.Config, transitions []Transition, decision Decision, model *Model) RoundDocument {
 	document := RoundDocument{
 		DecisionStatement: decision.Statement, Amendment: decision.Amendment, Certificate: decision.Certificate,
-		Chain: Chain{DocumentVersion, transitions},
+		Chain: newChain(transitions, decision.Statement),
 	}
 	for index, value := range decision.Table {
 		if participant := genesis.Participant(index); config.IsActive(participant) {
@@ -95,7 +101,7 @@ func NewRoundDocument(config *genesis.Config, transitions []Transition, decision
 
 // Verify checks every field against the Config of the genesis file.
 func (d RoundDocument) Verify(genesisConfig *genesis.Config) error {
-	config, err := d.follow(genesisConfig)
+	config, err := d.follow(genesisConfig, d.DecisionStatement)
 	if err != nil {
 		return err
 	}
@@ -151,13 +157,13 @@ type OriginDocument struct {
 func NewOriginDocument(transitions []Transition, decision Decision, participant genesis.Participant) OriginDocument {
 	return OriginDocument{
 		DecisionEntry: NewDecisionEntry(participant, decision.Table[participant]), DecisionStatement: decision.Statement,
-		Proof: decision.Table.Prove(participant), Certificate: decision.Certificate, Chain: Chain{DocumentVersion, transitions},
+		Proof: decision.Table.Prove(participant), Certificate: decision.Certificate, Chain: newChain(transitions, decision.Statement),
 	}
 }
 
 // Verify checks every field against the Config of the genesis file.
 func (d OriginDocument) Verify(genesisConfig *genesis.Config) error {
-	config, err := d.follow(genesisConfig)
+	config, err := d.follow(genesisConfig, d.DecisionStatement)
 	if err != nil {
 		return err
 	}
@@ -182,12 +188,12 @@ type EvidenceDocument struct {
 
 // NewEvidenceDocument builds the document of evidence. transitions lead to a Config under which it verifies.
 func NewEvidenceDocument(transitions []Transition, evidence Evidence) EvidenceDocument {
-	return EvidenceDocument{Evidence: evidence, Chain: Chain{DocumentVersion, transitions}}
+	return EvidenceDocument{Evidence: evidence, Chain: newChain(transitions, DecisionStatement{})}
 }
 
 // Verify checks every field against the Config of the genesis file.
 func (d EvidenceDocument) Verify(genesisConfig *genesis.Config) error {
-	config, err := d.follow(genesisConfig)
+	config, err := d.follow(genesisConfig, DecisionStatement{})
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ package certificate
 
 import "github.com/jinhollow/jinhollow/internal/wire"
 
-// formatVersion is the first byte of each top-level binary encoding.
+// formatVersion is the first byte of each top-level binary encoding, except that of a DecisionStatement.
 const formatVersion = 1
 
 // Decode applies one of the package's Read functions to all of data.

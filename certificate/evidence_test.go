@@ -38,7 +38,8 @@ func TestEvidence(t *testing.T) {
 func TestBansExpireAndEvidenceCountsOnce(t *testing.T) {
 	config := testnetwork.New(4, 4, func(file *genesis.File) { file.Settings.BanRounds = 2 }).Config
 	var initial certificate.Bans
-	bans := initial.Advance(config, 5, certificate.Table{1: {Kind: certificate.Equivocation}, 2: {Kind: certificate.Rejected}})
+	table := certificate.Table{1: {Kind: certificate.Equivocation}, 2: {Kind: certificate.Rejected}}
+	bans := certificate.RoundContext{Config: config, Round: 5}.Advance(certificate.Decision{Table: table}).Bans
 	for round, expected := range map[uint64]bool{5: false, 6: true, 7: true, 8: false} {
 		if bans.IsBanned(1, round) != expected || bans.IsBanned(2, round) {
 			t.Errorf("round %d: bans are %v, expected participant 1 banned = %v and participant 2 not", round, bans, expected)

@@ -22,7 +22,7 @@ func newTable(length int) certificate.Table {
 }
 
 func certifyRound(network testnetwork.Network, round uint64, table certificate.Table, amendment string) (certificate.Decision, certificate.Model) {
-	decision := certificate.NewDecision(network.Config, round, network.Config.NetworkID, nil, table, amendment)
+	decision := certificate.RoundContext{Config: network.Config, Round: round}.NewDecision(table, amendment, signing.Hash{})
 	decision.Certificate = network.Certify(decision.Statement.Message())
 	statement := certificate.ModelStatement{
 		NetworkID: network.Config.NetworkID, Round: round, DecisionDigest: decision.Statement.Digest(),

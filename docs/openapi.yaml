@@ -413,6 +413,7 @@ components:
         bans_digest: {$ref: "#/components/schemas/Hash"}
         config_digest: {$ref: "#/components/schemas/Hash"}
         next_config_digest: {$ref: "#/components/schemas/Hash"}
+        next_seed: {$ref: "#/components/schemas/Hash", description: Absent in a round of protocol version 1.}
 
     Decision:
       type: object
@@ -431,7 +432,7 @@ components:
       description: protocol.md says how to verify a document.
       required: [format_version]
       properties:
-        format_version: {const: 1}
+        format_version: {enum: [1, 2]}
         transitions:
           type: array
           items:

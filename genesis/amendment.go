@@ -3,6 +3,7 @@ package genesis
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/pelletier/go-toml/v2"
@@ -21,20 +22,29 @@ type Amendment struct {
 	ReplaceKey []KeyReplacement `toml:"replace_key,omitempty"`
 	// Add gives the new members the next unused participant numbers, in order.
 	Add []Member `toml:"add,omitempty"`
+	// Unban lifts the bans of these labs, and pardons their offences so far.
+	Unban    []Participant `toml:"unban,omitempty"`
+	Rollback *Rollback     `toml:"rollback,omitempty"`
 	// Settings holds the keys of Settings that change.
 	Settings map[string]any `toml:"settings,omitempty"`
 }
 
+// Rollback returns the model to the certified one of an earlier round. No decision changes.
+type Rollback struct {
+	Round     uint64       `toml:"round" required:"true"`
+	ModelHash signing.Hash `toml:"model_hash" required:"true"`
+}
+
 // Promotion makes a light node a full node that listens at Address.
 type Promotion struct {
-	Participant Participant `toml:"participant"`
+	Participant Participant `toml:"participant" required:"true"`
 	Address     string      `toml:"address"`
 }
 
 // KeyReplacement gives a member a new key.
 type KeyReplacement struct {
-	Participant Participant       `toml:"participant"`
-	PublicKey   signing.PublicKey `toml:"public_key"`
+	Participant Participant       `toml:"participant" required:"true"`
+	PublicKey   signing.PublicKey `toml:"public_key" required:"true"`
 }
 
 // Encode returns the text that Config.Amend takes.
@@ -57,16 +67,35 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 		Digest:     signing.NewMessage("config", c.NetworkID).Hash(c.Digest).Uint64(firstRound).Bytes(text).Digest(),
 		FirstRound: firstRound,
 		Name:       c.Name, Settings: c.Settings, Model: c.Model, Members: slices.Clone(c.Members),
+		Unbanned: amendment.Unban, Rollback: amendment.Rollback,
 	}
 	if err := errors.Join(next.amendMembers(amendment), next.Settings.Override(amendment.Settings)); err != nil {
 		return nil, err
 	}
-	if next.Settings == c.Settings && slices.Equal(next.Members, c.Members) {
+	hasAction := len(next.Unbanned) > 0 || next.Rollback != nil
+	if !hasAction && next.Settings == c.Settings && slices.Equal(next.Members, c.Members) {
 		return nil, errors.New("the amendment changes nothing")
 	}
 	if err := next.buildIndexes(); err != nil {
 		return nil, err
 	}
+	var err error
+	switch version := next.Settings.ProtocolVersion; {
+	case version < c.Settings.ProtocolVersion:
+		err = fmt.Errorf("protocol_version cannot go back from %d to %d", c.Settings.ProtocolVersion, version)
+	case version >= 2: // Certified amendments of version 1 were agreed without these rules.
+		err = errors.Join(
+			checkUnambiguous[Amendment](text),
+			checkShape("settings", amendment.Settings, reflect.TypeFor[Settings]()),
+			checkNewMembers(c.Members, next.Members),
+		)
+	case hasAction:
+		err = errors.New("unban and rollback need protocol_version = 2")
+	}
+	if err != nil {
+		return nil, err
+	}
+	next.inheritHolders(c)
 	return next, nil
 }
 
@@ -102,6 +131,9 @@ func (c *Config) amendMembers(amendment Amendment) error {
 	}
 	for _, replacement := range amendment.ReplaceKey {
 		editMember(replacement.Participant, func(member *Member) { member.PublicKey = replacement.PublicKey })
+	}
+	for _, participant := range amendment.Unban {
+		editMember(participant, func(*Member) {})
 	}
 	c.Members = append(c.Members, amendment.Add...)
 	return errors.Join(problems...)

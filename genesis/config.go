@@ -22,6 +22,14 @@ type Config struct {
 	// FullNodes maps a creator index to its participant, in ascending order.
 	FullNodes []Participant
 
+	// Unbanned and Rollback are those of the Amendment that made this Config. They take effect once, at FirstRound.
+	Unbanned []Participant
+	Rollback *Rollback
+
+	// holders is indexed by Participant. Every round since firstTicketRound has had tickets, if this Config has them.
+	holders          []holderState
+	firstTicketRound uint64
+
 	creatorIndexes []int
 	verifiers      []*signing.Verifier
 	participants   map[signing.PublicKey]Participant
@@ -32,6 +40,12 @@ func (c *Config) Quorum() int { return 2*len(c.FullNodes)/3 + 1 }
 
 // FaultBound returns f = floor((n-1)/3) for n full nodes.
 func (c *Config) FaultBound() int { return (len(c.FullNodes) - 1) / 3 }
+
+// NeedsUpgrade reports whether the network has yet to vote for the ProtocolVersion of this release.
+func (c *Config) NeedsUpgrade() bool { return c.Settings.ProtocolVersion < ProtocolVersion }
+
+// AcceptsUpdates reports whether labs may publish. A network that needs the upgrade behaves as a paused one.
+func (c *Config) AcceptsUpdates() bool { return c.Settings.State == Running && !c.NeedsUpgrade() }
 
 // IsActive reports whether participant is in the roster and not removed.
 func (c *Config) IsActive(participant Participant) bool { return c.Verifier(participant) != nil }

@@ -3,19 +3,20 @@
 package genesis
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"os"
-	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
 // FormatVersion is the version of the genesis file.
 const FormatVersion = 1
+
+// MaxFileBytes bounds the size of a genesis file.
+const MaxFileBytes = 16 << 20
 
 // File is the content of genesis.toml.
 type File struct {
@@ -45,7 +46,7 @@ func (f File) Build() (*Config, error) {
 
 // Load parses the genesis file at path.
 func Load(path string) (*Config, error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path, MaxFileBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read genesis file: %w", err)
 	}
@@ -58,7 +59,7 @@ func Load(path string) (*Config, error) {
 
 // Parse returns the Config of round 1. The network id is the SHA-256 digest of NormalizeText(text).
 func Parse(text []byte) (*Config, error) {
-	file := File{Settings: DefaultSettings()}
+	file := File{Settings: getOmittedSettings()}
 	if err := DecodeTOML(text, &file); err != nil {
 		return nil, err
 	}
@@ -76,34 +77,12 @@ func Parse(text []byte) (*Config, error) {
 	if err := config.buildIndexes(); err != nil {
 		return nil, err
 	}
+	// Running networks of version 1 were founded without these rules.
+	if config.Settings.ProtocolVersion >= 2 {
+		if err := errors.Join(checkUnambiguous[File](text), checkNewMembers(nil, config.Members)); err != nil {
+			return nil, err
+		}
+	}
+	config.inheritHolders(&Config{})
 	return config, nil
-}
-
-// NormalizeText undoes what editors change on saving: it drops a byte order
-// mark, converts CRLF to LF and ends the text with exactly one LF.
-func NormalizeText(text []byte) []byte {
-	text = bytes.ReplaceAll(bytes.TrimPrefix(text, []byte("\ufeff")), []byte("\r\n"), []byte("\n"))
-	return append(bytes.TrimRight(text, " \t\r\n"), '\n')
-}
-
-// DecodeTOML decodes text over the values already in target. Its error names
-// the line of a bad value and every unknown key.
-func DecodeTOML(text []byte, target any) error {
-	err := toml.NewDecoder(bytes.NewReader(NormalizeText(text))).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(target)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		var keyErrors []error
-		for _, keyError := range unknown.Errors {
-			line, _ := keyError.Position()
-			keyErrors = append(keyErrors, fmt.Errorf("line %d: unknown key %q", line, strings.Join(keyError.Key(), ".")))
-		}
-		return errors.Join(keyErrors...)
-	}
-	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := invalid.Position()
-		if key := strings.Join(invalid.Key(), "."); key != "" {
-			return fmt.Errorf("line %d: key %q: %w", line, key, err)
-		}
-		return fmt.Errorf("line %d: %w", line, err)
-	}
-	return err
 }

@@ -48,11 +48,16 @@ const (
 // MaxStripes bounds Settings.Stripes, so that a set of stripes fits a uint64.
 const MaxStripes = 64
 
+// ProtocolVersion is the version of the protocol under which this release trains.
+const ProtocolVersion = 2
+
 // Settings are the protocol parameters on which all nodes must agree.
 type Settings struct {
+	// ProtocolVersion selects the signed and hashed layouts. An amendment can raise it.
+	ProtocolVersion int `toml:"protocol_version" json:"protocol_version"`
 	// RoundPeriod is the time between deadlines.
 	RoundPeriod Duration `toml:"round_period" json:"round_period"`
-	// BanRounds is the number of rounds for which an equivocator is excluded.
+	// BanRounds is the length of the longest ban, to which repeated equivocation escalates.
 	BanRounds uint64 `toml:"ban_rounds" json:"ban_rounds"`
 	// Stripes is the number of pieces of a payload: 1 is a flood, 0 chooses from the roster and model size.
 	Stripes int `toml:"stripes" json:"stripes"`
@@ -61,6 +66,13 @@ type Settings struct {
 	// the equal-model promise probabilistic; turn it on with several hundred full
 	// nodes whose faults are independent of the holder order (journal/stripes.md).
 	HolderSampling bool `toml:"holder_sampling" json:"holder_sampling"`
+	// HolderSecurityBits bounds the probability per seed, as 2^-bits, that faulty nodes alone are enough
+	// for some stripe of a drawn ring. 0 keeps the fixed ring.
+	HolderSecurityBits int `toml:"holder_security_bits" json:"holder_security_bits"`
+	// HolderWarmupRounds is the number of rounds before a ring is first drawn, and before a new key's tickets count.
+	HolderWarmupRounds uint64 `toml:"holder_warmup_rounds" json:"holder_warmup_rounds"`
+	// LinkMbit is the nominal link rate of a full node in Mbit/s, from which all nodes derive one transfer order.
+	LinkMbit float64 `toml:"link_mbit" json:"link_mbit"`
 	// OuterRate and OuterMomentum parameterize the outer Nesterov step.
 	OuterRate     float64       `toml:"outer_rate" json:"outer_rate"`
 	OuterMomentum float64       `toml:"outer_momentum" json:"outer_momentum"`
@@ -68,15 +80,26 @@ type Settings struct {
 	Audit         AuditSettings `toml:"audit" json:"audit"`
 }
 
-// DefaultSettings returns the value of every setting that a genesis file omits.
+// DefaultSettings returns the settings of a new network.
 func DefaultSettings() Settings {
+	settings := getOmittedSettings()
+	settings.ProtocolVersion = ProtocolVersion
+	settings.HolderSecurityBits = 50
+	return settings
+}
+
+// getOmittedSettings returns the value of every setting that a genesis file omits. Running networks depend on these values.
+func getOmittedSettings() Settings {
 	return Settings{
-		RoundPeriod:   Duration(2 * time.Minute),
-		BanRounds:     720,
-		OuterRate:     0.7,
-		OuterMomentum: 0.9,
-		State:         Running,
-		Audit:         DefaultAuditSettings(),
+		ProtocolVersion:    1,
+		HolderWarmupRounds: 32,
+		LinkMbit:           1000,
+		RoundPeriod:        Duration(2 * time.Minute),
+		BanRounds:          720,
+		OuterRate:          0.7,
+		OuterMomentum:      0.9,
+		State:              Running,
+		Audit:              DefaultAuditSettings(),
 	}
 }
 
@@ -90,6 +113,10 @@ func (s Settings) Validate() error {
 		stateError = fmt.Errorf("state is %q, expected running, paused or ended", s.State)
 	}
 	return errors.Join(
+		checkRange("protocol_version", s.ProtocolVersion, 1, ProtocolVersion),
+		checkRange("holder_security_bits", s.HolderSecurityBits, 0, 128),
+		checkRange("holder_warmup_rounds", s.HolderWarmupRounds, 0, 1<<32),
+		checkRange("link_mbit", s.LinkMbit, 0.1, 1e6),
 		checkRange("round_period", s.Period(), 100*time.Millisecond, 24*time.Hour),
 		checkRange("ban_rounds", s.BanRounds, 0, 1<<32),
 		checkRange("stripes", s.Stripes, 0, MaxStripes),

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+
+	"github.com/jinhollow/jinhollow/internal/input"
 )
 
 // WriteKeyFile stores key as PKCS #8 PEM in a new file that only its owner can
@@ -26,7 +28,7 @@ func WriteKeyFile(path string, key *PrivateKey) error {
 
 // ReadKeyFile loads a key written by WriteKeyFile. It refuses a file that other users can access.
 func ReadKeyFile(path string) (*PrivateKey, error) {
-	data, err := os.ReadFile(path)
+	data, err := input.ReadFile(path, input.MaxTextBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}

@@ -36,7 +36,8 @@ func TestOfflineLedgerCountsOnlyCertifiedRounds(t *testing.T) {
 	accept := certificate.Value{Kind: certificate.Accept, PayloadHash: signing.Hash{1}}
 	var documents []certificate.RoundDocument
 	for round := uint64(1); round <= 3; round++ {
-		decision := certificate.NewDecision(network.Config, round, signing.Hash{}, nil, certificate.Table{accept, {Kind: certificate.Rejected}, {}, accept}, "")
+		table := certificate.Table{accept, {Kind: certificate.Rejected}, {}, accept}
+		decision := certificate.RoundContext{Config: network.Config, Round: round}.NewDecision(table, "", signing.Hash{})
 		decision.Certificate = network.Certify(decision.Statement.Message())
 		documents = append(documents, certificate.NewRoundDocument(network.Config, nil, decision, nil))
 	}

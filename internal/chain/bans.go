@@ -47,7 +47,7 @@ func loadBans(fileSystem store.FS, archive *store.Archive, head *Head) (certific
 		if err != nil {
 			return nil, fmt.Errorf("decision of round %d: %w", round, err)
 		}
-		bans = bans.Advance(head.GetConfig(round), round, decision.Table)
+		bans = certificate.RoundContext{Config: head.GetConfig(round), Round: round, Bans: bans}.Advance(decision).Bans
 	}
 	if !isCertified(bans) {
 		return nil, fmt.Errorf("%w: the tables through round %d do not give bans digest %s",

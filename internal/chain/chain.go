@@ -26,8 +26,9 @@ type Head struct {
 	CertifiedRound uint64
 	PreviousDigest signing.Hash
 	ModelHash      signing.Hash
-	// Config and Bans are in force in round CertifiedRound+1.
+	// Config, Seed and Bans are in force in round CertifiedRound+1.
 	Config *genesis.Config
+	Seed   signing.Hash
 	Bans   certificate.Bans
 	// Decision is that of round CertifiedRound+1, or nil.
 	Decision *certificate.Decision
@@ -42,6 +43,13 @@ func (h *Head) DecidedRound() uint64 {
 		return h.CertifiedRound + 1
 	}
 	return h.CertifiedRound
+}
+
+// RoundContext returns the context of round CertifiedRound+1.
+func (h *Head) RoundContext() certificate.RoundContext {
+	return certificate.RoundContext{
+		Config: h.Config, Round: h.CertifiedRound + 1, PreviousDigest: h.PreviousDigest, Seed: h.Seed, Bans: h.Bans,
+	}
 }
 
 // Superseded is closed when a later Head exists.
@@ -85,6 +93,7 @@ func loadHead(fileSystem store.FS, archive *store.Archive, config *genesis.Confi
 	head := &Head{
 		CertifiedRound: archive.LastModelRound(),
 		PreviousDigest: config.NetworkID,
+		Seed:           config.NetworkID,
 		ModelHash:      config.Model.InitialHash,
 		configs:        []*genesis.Config{config},
 		superseded:     make(chan struct{}),
@@ -103,6 +112,11 @@ func loadHead(fileSystem store.FS, archive *store.Archive, config *genesis.Confi
 			return nil, err
 		}
 		head.PreviousDigest, head.ModelHash = model.Statement.DecisionDigest, model.Statement.ModelHash
+		last, err := archive.GetDecision(head.CertifiedRound)
+		if err != nil {
+			return nil, err
+		}
+		head.Seed = last.Statement.GetNextSeed()
 		if head.Bans, err = loadBans(fileSystem, archive, head); err != nil {
 			return nil, err
 		}
@@ -194,12 +208,14 @@ func (c *Chain) addModel(model certificate.Model, trusted bool) error {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 	}
+	context := head.RoundContext().Advance(*head.Decision)
 	next := &Head{
 		CertifiedRound: round,
 		PreviousDigest: model.Statement.DecisionDigest,
 		ModelHash:      model.Statement.ModelHash,
-		Config:         head.Decision.NextConfig(head.Config),
-		Bans:           head.Bans.Advance(head.Config, round, head.Decision.Table),
+		Config:         context.Config,
+		Seed:           context.Seed,
+		Bans:           context.Bans,
 		configs:        head.configs,
 	}
 	if next.Config != head.Config {

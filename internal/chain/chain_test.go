@@ -15,7 +15,7 @@ import (
 func certifyRound(network testnetwork.Network, head *Head, table certificate.Table, amendment string) (certificate.Decision, certificate.Model) {
 	network.Config = head.Config
 	round := head.CertifiedRound + 1
-	decision := certificate.NewDecision(head.Config, round, head.PreviousDigest, head.Bans, table, amendment)
+	decision := head.RoundContext().NewDecision(table, amendment, signing.Hash{})
 	decision.Certificate = network.Certify(decision.Statement.Message())
 	statement := certificate.ModelStatement{NetworkID: head.Config.NetworkID, Round: round, DecisionDigest: decision.Statement.Digest(), ModelHash: signing.Hash{byte(round)}}
 	return decision, certificate.Model{Statement: statement, Certificate: network.Certify(statement.Message())}
@@ -47,7 +47,7 @@ func TestHeadSurvivesPowerLoss(t *testing.T) {
 			}
 		}
 	}
-	for round, amendment := range []string{"", "[settings]\nban_rounds = 5\n", "", ""} {
+	for round, amendment := range []string{"", "[settings]\nban_rounds = 3\n", "", ""} {
 		table := make(certificate.Table, 5)
 		if round < 3 {
 			table[round].Kind = certificate.Equivocation
@@ -63,7 +63,7 @@ func TestHeadSurvivesPowerLoss(t *testing.T) {
 		requireSameAfterCrash()
 	}
 	head := c.Head()
-	if head.CertifiedRound != 4 || head.GetConfig(2) != network.Config || head.GetConfig(3).Settings.BanRounds != 5 || head.Bans[2].LastRound != 8 {
+	if head.CertifiedRound != 4 || head.GetConfig(2) != network.Config || head.GetConfig(3).Settings.BanRounds != 3 || head.Bans[2].LastRound != 6 {
 		t.Errorf("the head is %+v", head)
 	}
 }

@@ -194,5 +194,6 @@ func (e *Evaluator) BuildDecision() (certificate.Decision, bool) {
 	if value := decided.Get(graph.Space.ChangeSlot()); value.Level == lattice.Accept {
 		amendment = graph.Change(value.Variant).Amendment
 	}
-	return certificate.NewDecision(graph.Config, graph.Round, graph.PreviousDigest, graph.Bans, table, amendment), true
+	context := certificate.RoundContext{Config: graph.Config, Round: graph.Round, PreviousDigest: graph.PreviousDigest, Bans: graph.Bans}
+	return context.NewDecision(table, amendment, signing.Hash{}), true
 }

@@ -69,10 +69,11 @@ func newTestRun(t *testing.T, scenarioText string, edits testEdits) *testRun {
 			edits.editInput(&input)
 		}
 		model.Apply(input)
-		decision := certificate.NewDecision(r.Config, round, previousDigest, bans, table, "")
+		context := certificate.RoundContext{Config: r.Config, Round: round, PreviousDigest: previousDigest, Bans: bans}
+		decision := context.NewDecision(table, "", signing.Hash{})
 		decision.Certificate = r.Certify(decision.Statement.Message())
 		r.addOutcome(decision, model.Hash())
-		if bans = bans.Advance(r.Config, round, table); !edits.isUnchained {
+		if bans = context.Advance(decision).Bans; !edits.isUnchained {
 			previousDigest = decision.Statement.Digest()
 		}
 	}

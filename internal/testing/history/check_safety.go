@@ -118,15 +118,21 @@ func (c *checker) checkEquivocators() {
 		}
 	}
 
-	lastBannedRounds := map[int]uint64{}
+	lastBannedRounds, banLengths := map[int]uint64{}, map[int]uint64{}
 	for number := uint64(1); number <= c.getLastRound() && c.listDecisions(number) != nil; number++ {
+		config := c.GetConfig(number)
 		for _, decision := range c.listDecisions(number) {
 			node, outcome := int(decision.Participant), getOutcome(decision)
+			isPardoned := number == config.FirstRound && slices.Contains(config.Unbanned, decision.Participant)
+			if isPardoned || number > lastBannedRounds[node]+config.Settings.BanRounds {
+				lastBannedRounds[node], banLengths[node] = 0, 0
+			}
 			if isBanned := number <= lastBannedRounds[node]; isBanned != (outcome == "banned") {
 				c.addViolation(PromiseEquivocation, number, "the outcome of lab %d is %q, but its ban lasts through round %d", node, outcome, lastBannedRounds[node])
 			}
 			if outcome == "equivocation" {
-				lastBannedRounds[node] = number + c.GetConfig(number).Settings.BanRounds
+				banLengths[node] = min(max(4, 8*banLengths[node]), config.Settings.BanRounds)
+				lastBannedRounds[node] = number + banLengths[node]
 				if first, isKnown := firstEvidenceRounds[node]; !isKnown || first > number {
 					c.addViolation(PromiseEquivocation, number, "lab %d is excluded for equivocation, but no node serves evidence", node)
 				}

@@ -77,7 +77,7 @@ func (n *node) start() {
 
 func (n *node) advanceOptions(decision certificate.Decision) {
 	options := &n.options
-	options.Bans = options.Bans.Advance(options.Config, options.Round, decision.Table)
+	options.Bans = certificate.RoundContext{Config: options.Config, Round: options.Round, Bans: options.Bans}.Advance(decision).Bans
 	if decision.Amendment != "" {
 		options.Config, n.mesh = decision.NextConfig(options.Config), nil
 	}

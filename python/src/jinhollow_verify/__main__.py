@@ -7,14 +7,22 @@ from pathlib import Path
 from jinhollow_verify import InvalidDocumentError, parse_documents, parse_genesis, verify_document
 
 
+def read_file(path: Path, max_bytes: int) -> bytes:
+    with path.open("rb") as file:
+        data = file.read(max_bytes + 1)
+    if len(data) > max_bytes:
+        raise ValueError(f"{path} exceeds the limit of {max_bytes} bytes")
+    return data
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m jinhollow_verify", description=__doc__)
     parser.add_argument("--genesis", type=Path, required=True, help="the network's genesis.toml")
     parser.add_argument("document", type=Path, help="a JSON file with one document or a list of documents")
     arguments = parser.parse_args()
     try:
-        config = parse_genesis(arguments.genesis.read_bytes())
-        encoded = arguments.document.read_bytes()
+        config = parse_genesis(read_file(arguments.genesis, max_bytes=16 << 20))
+        encoded = read_file(arguments.document, max_bytes=64 << 20)
     except (OSError, ValueError) as error:
         parser.error(str(error))
     try:

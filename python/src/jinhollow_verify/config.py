@@ -27,12 +27,13 @@ class Member:
 
 @dataclass(frozen=True)
 class Config:
-    """The roster in force from `first_round`. No check depends on the settings, so they are omitted."""
+    """The roster in force from `first_round`. Of the settings, only the protocol version affects a check."""
 
     network_id: bytes
     digest: bytes
     first_round: int
     members: tuple[Member, ...]
+    protocol_version: int
 
     def get_member(self, participant: Any) -> Member:
         """Return a member that is not removed."""
@@ -76,10 +77,12 @@ class Config:
         # The text is parsed only once it is known to be the one that a quorum certified.
         require(digest == expected_digest, "amendment does not give next_config_digest")
         try:
-            members = _amend_members(list(self.members), tomllib.loads(text.removeprefix("\ufeff")))
-        except (LookupError, TypeError, tomllib.TOMLDecodeError) as error:
+            amendment = _parse_toml(encoded)
+            members = _amend_members(list(self.members), amendment)
+            version = _get_protocol_version(amendment, self.protocol_version)
+        except (AttributeError, LookupError, TypeError, ValueError) as error:
             raise InvalidDocumentError(f"amendment is malformed: {error!r}") from error
-        return Config(self.network_id, digest, round_number + 1, tuple(members))
+        return Config(self.network_id, digest, round_number + 1, tuple(members), version)
 
 
 def _amend_members(members: list[Member], amendment: dict[str, Any]) -> list[Member]:
@@ -99,11 +102,38 @@ def _parse_member(entry: dict[str, Any]) -> Member:
     return Member(decode_hex(entry.get("public_key", "").lower(), "public_key"), entry.get("full", False))
 
 
+def _normalize_text(text: bytes) -> bytes:
+    return text.removeprefix(codecs.BOM_UTF8).replace(b"\r\n", b"\n").rstrip(b" \t\r\n") + b"\n"
+
+
+def _check_key_case(value: Any) -> None:
+    """Nodes of protocol version 1 matched keys in any case, so they read a key such as `Remove` differently."""
+    if isinstance(value, dict):
+        for key in value:
+            require(key.isascii() and key.islower(), f"the key {key!r} is not in lower case")
+        value = list(value.values())
+    if isinstance(value, list):
+        for element in value:
+            _check_key_case(element)
+
+
+def _parse_toml(text: bytes) -> dict[str, Any]:
+    document = tomllib.loads(_normalize_text(text).decode())
+    _check_key_case(document)
+    return document
+
+
+def _get_protocol_version(document: dict[str, Any], previous_version: int) -> int:
+    version: int = document.get("settings", {}).get("protocol_version", previous_version)
+    require(version in range(previous_version, 3), f"protocol_version is {version!r}, expected {previous_version} to 2")
+    return version
+
+
 def parse_genesis(text: bytes) -> Config:
     """Return the config of round 1. Raises ValueError if `text` is not a genesis file."""
-    normalized = text.removeprefix(codecs.BOM_UTF8).replace(b"\r\n", b"\n").rstrip(b" \t\r\n") + b"\n"
-    document = tomllib.loads(normalized.decode())
+    document = _parse_toml(text)
     if document.get("format_version") != 1 or not document.get("member"):
         raise ValueError("the genesis file needs format_version = 1 and [[member]] tables")
-    network_id = compute_hash(normalized)
-    return Config(network_id, network_id, 1, tuple(_parse_member(entry) for entry in document["member"]))
+    network_id = compute_hash(_normalize_text(text))
+    members = tuple(_parse_member(entry) for entry in document["member"])
+    return Config(network_id, network_id, 1, members, _get_protocol_version(document, 1))

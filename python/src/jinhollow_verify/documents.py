@@ -16,8 +16,9 @@ from jinhollow_verify.encoding import (
 )
 from jinhollow_verify.merkle import compute_root, compute_root_from_proof
 
-_STATEMENT_HASHES = ("previous_digest", "table_root", "bans_digest", "config_digest", "next_config_digest")
-_STATEMENT_KEYS = ("network_id", "round", *_STATEMENT_HASHES)
+_VERSION_1_HASHES = ("previous_digest", "table_root", "bans_digest", "config_digest", "next_config_digest")
+_STATEMENT_HASHES = {1: _VERSION_1_HASHES, 2: (*_VERSION_1_HASHES, "next_seed")}
+_STATEMENT_DOMAINS = {1: "decision", 2: "decision-v2"}
 _MODEL_KEYS = ("model_hash", "aggregate_root", "model_certificate")
 _ACCEPT_KIND = 2
 _EXCLUDE_KINDS = {"missing": 0, "rejected": 1, "equivocation": 3, "banned": 4}
@@ -45,15 +46,19 @@ def verify_document(genesis: Config, document: Any) -> str:
     """
     require(isinstance(document, dict), "the document is not an object")
     body = dict(document)
-    require(encode_integer(body.pop("format_version", None), "format_version", 1) == b"\x01", "format_version is not 1")
-    config = genesis
+    format_version = encode_integer(body.pop("format_version", None), "format_version", 1)[0]
+    config, expected_version = genesis, 1
     for transition in check_list(body.pop("transitions", []), "transitions"):
         check_keys(transition, "a transition", ["statement", "certificate"], ["amendment"])
         statement = transition["statement"]
-        check_keys(statement, "a transition's statement", _STATEMENT_KEYS)
+        check_keys(statement, "a transition's statement", _list_statement_keys(config))
+        expected_version = config.protocol_version
         _check_statement(config, statement, transition["certificate"])
         next_digest = bytes.fromhex(statement["next_config_digest"])
         config = config.apply_amendment(transition.get("amendment", ""), statement["round"], next_digest)
+    if "decisions" in body or "proof" in body:
+        expected_version = config.protocol_version
+    require(format_version == expected_version, f"format_version is {format_version}, expected {expected_version}")
     if "decisions" in body:
         return _check_round(config, body)
     if "proof" in body:
@@ -61,10 +66,15 @@ def verify_document(genesis: Config, document: Any) -> str:
     return _check_evidence(config, body)
 
 
+def _list_statement_keys(config: Config) -> tuple[str, ...]:
+    return ("network_id", "round", *_STATEMENT_HASHES[config.protocol_version])
+
+
 def _check_statement(config: Config, statement: Any, certificate: Any) -> bytes:
     """Return the decision digest."""
-    message = encode_prefix("decision", config.network_id) + encode_integer(statement["round"], "round", 8)
-    message += b"".join(decode_hex(statement[key], key) for key in _STATEMENT_HASHES)
+    message = encode_prefix(_STATEMENT_DOMAINS[config.protocol_version], config.network_id)
+    message += encode_integer(statement["round"], "round", 8)
+    message += b"".join(decode_hex(statement[key], key) for key in _STATEMENT_HASHES[config.protocol_version])
     require(statement["network_id"] == config.network_id.hex(), "network_id is not the genesis file's")
     require(statement["config_digest"] == config.digest.hex(), "config_digest is not the digest of the config")
     require(statement["round"] >= config.first_round, f"round is before the config's first round {config.first_round}")
@@ -85,9 +95,8 @@ def _encode_leaf(decision: Any, other_keys: tuple[str, ...] = ()) -> bytes:
 
 
 def _check_round(config: Config, document: Any) -> str:
-    check_keys(
-        document, "the round document", [*_STATEMENT_KEYS, "decisions", "certificate", *_MODEL_KEYS], ["amendment"]
-    )
+    required_keys = [*_list_statement_keys(config), "decisions", "certificate", *_MODEL_KEYS]
+    check_keys(document, "the round document", required_keys, ["amendment"])
     decisions = check_list(document["decisions"], "decisions")
     listed_leaves = [_encode_leaf(decision) for decision in decisions]
     participants = [participant for participant, member in enumerate(config.members) if not member.is_removed]
@@ -113,7 +122,7 @@ def _check_round(config: Config, document: Any) -> str:
 
 
 def _check_origin(config: Config, document: Any) -> str:
-    leaf = _encode_leaf(document, other_keys=(*_STATEMENT_KEYS, "proof", "certificate"))
+    leaf = _encode_leaf(document, other_keys=(*_list_statement_keys(config), "proof", "certificate"))
     participant = document["participant"]
     require(participant < len(config.members), f"participant {participant} is not a member")
     proof = [decode_hex(node, "an element of proof") for node in check_list(document["proof"], "proof")]

@@ -1,0 +1,64 @@
+package certificate
+
+import (
+	"cmp"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// RoundContext is what the decisions of all earlier rounds determine about a round.
+type RoundContext struct {
+	Config *genesis.Config
+	Round  uint64
+	// PreviousDigest is the digest of the previous round's DecisionStatement, or the network id in round 1.
+	PreviousDigest signing.Hash
+	// Seed draws the round's holders, and is the input of its tickets.
+	Seed signing.Hash
+	Bans Bans
+}
+
+// NewFirstRoundContext returns the context of round 1.
+func NewFirstRoundContext(genesisConfig *genesis.Config) RoundContext {
+	return RoundContext{Config: genesisConfig, Round: 1, PreviousDigest: genesisConfig.NetworkID, Seed: genesisConfig.NetworkID}
+}
+
+// NewDecision returns the round's Decision, without signatures. amendment is empty or the text
+// of a verified Change. ticketOutput is the Output of the decided Ticket, or zero if there is none.
+func (c RoundContext) NewDecision(table Table, amendment string, ticketOutput signing.Hash) Decision {
+	networkID, nextConfig := c.Config.NetworkID, must(amendConfig(c.Config, c.Round, amendment))
+	statement := DecisionStatement{
+		NetworkID:        networkID,
+		Round:            c.Round,
+		PreviousDigest:   c.PreviousDigest,
+		TableRoot:        table.Root(),
+		BansDigest:       c.computeNextBans(table, nextConfig).Digest(networkID),
+		ConfigDigest:     c.Config.Digest,
+		NextConfigDigest: nextConfig.Digest,
+	}
+	if c.Config.Settings.ProtocolVersion >= 2 {
+		statement.NextSeed = signing.NewMessage("seed", networkID).Uint64(c.Round).Hash(c.Seed).Hash(ticketOutput).Digest()
+	}
+	return Decision{Statement: statement, Table: table, Amendment: amendment}
+}
+
+// Advance returns the context of the next round. decision is this round's, and verified.
+func (c RoundContext) Advance(decision Decision) RoundContext {
+	nextConfig := decision.NextConfig(c.Config)
+	return RoundContext{
+		Config:         nextConfig,
+		Round:          c.Round + 1,
+		PreviousDigest: decision.Statement.Digest(),
+		Seed:           decision.Statement.GetNextSeed(),
+		Bans:           c.computeNextBans(decision.Table, nextConfig),
+	}
+}
+
+// GetNextSeed returns the seed of the next round. After a statement of version 1 that is its digest.
+func (s DecisionStatement) GetNextSeed() signing.Hash { return cmp.Or(s.NextSeed, s.Digest()) }
+
+// NewDecision is RoundContext.NewDecision without a seed and a ticket.
+func NewDecision(config *genesis.Config, round uint64, previousDigest signing.Hash, bans Bans, table Table, amendment string) Decision {
+	context := RoundContext{Config: config, Round: round, PreviousDigest: previousDigest, Bans: bans}
+	return context.NewDecision(table, amendment, signing.Hash{})
+}

@@ -1,0 +1,136 @@
+package genesis
+
+import (
+	"bytes"
+	"encoding"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// NormalizeText undoes what editors change on saving: it drops a byte order
+// mark, converts CRLF to LF and ends the text with exactly one LF.
+func NormalizeText(text []byte) []byte {
+	text = bytes.ReplaceAll(bytes.TrimPrefix(text, []byte("\ufeff")), []byte("\r\n"), []byte("\n"))
+	return append(bytes.TrimRight(text, " \t\r\n"), '\n')
+}
+
+// DecodeTOML decodes text over the values already in target. Its error names
+// the line of a bad value and every unknown key.
+func DecodeTOML(text []byte, target any) error {
+	err := toml.NewDecoder(bytes.NewReader(NormalizeText(text))).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(target)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		var keyErrors []error
+		for _, keyError := range unknown.Errors {
+			line, _ := keyError.Position()
+			keyErrors = append(keyErrors, fmt.Errorf("line %d: unknown key %q", line, strings.Join(keyError.Key(), ".")))
+		}
+		return errors.Join(keyErrors...)
+	}
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := invalid.Position()
+		if key := strings.Join(invalid.Key(), "."); key != "" {
+			return fmt.Errorf("line %d: key %q: %w", line, key, err)
+		}
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+// checkUnambiguous refuses text that DecodeTOML accepts for a T, but that a TOML 1.0
+// parser with case-sensitive keys would refuse or read differently.
+func checkUnambiguous[T any](text []byte) error {
+	text = NormalizeText(text)
+	var document map[string]any
+	if err := toml.Unmarshal(text, &document); err != nil {
+		return err
+	}
+	return errors.Join(checkSyntaxVersion(text), checkShape("", document, reflect.TypeFor[T]()))
+}
+
+// checkShape requires exact key names, the keys that are tagged required, and the declared nesting.
+func checkShape(path string, value any, expected reflect.Type) error {
+	switch {
+	case reflect.PointerTo(expected).Implements(reflect.TypeFor[encoding.TextUnmarshaler]()):
+		if _, isString := value.(string); !isString {
+			return fmt.Errorf("key %q must be a string", path)
+		}
+	case expected.Kind() == reflect.Pointer:
+		return checkShape(path, value, expected.Elem())
+	case expected.Kind() == reflect.Slice:
+		elements, isArray := value.([]any)
+		if !isArray {
+			return fmt.Errorf("key %q must be an array", path)
+		}
+		for _, element := range elements {
+			if err := checkShape(path, element, expected.Elem()); err != nil {
+				return err
+			}
+		}
+	case expected.Kind() == reflect.Map || expected.Kind() == reflect.Struct:
+		table, isTable := value.(map[string]any)
+		if !isTable {
+			return fmt.Errorf("key %q must be a table", path)
+		}
+		if expected.Kind() == reflect.Struct {
+			return checkTableKeys(path, table, expected)
+		}
+	}
+	return nil
+}
+
+func checkTableKeys(path string, table map[string]any, expected reflect.Type) error {
+	unknown, prefix := maps.Clone(table), strings.TrimPrefix(path+".", ".")
+	for _, field := range reflect.VisibleFields(expected) {
+		key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+		if value, found := table[key]; found {
+			delete(unknown, key)
+			if err := checkShape(prefix+key, value, field.Type); err != nil {
+				return err
+			}
+		} else if field.Tag.Get("required") != "" {
+			return fmt.Errorf("key %q is missing", prefix+key)
+		}
+	}
+	if len(unknown) > 0 {
+		return fmt.Errorf("unknown key %q: keys are case-sensitive", prefix+slices.Min(slices.Collect(maps.Keys(unknown))))
+	}
+	return nil
+}
+
+var (
+	// tomlToken matches a string, a comment, a brace with any comma before it, or a line end.
+	tomlToken  = regexp.MustCompile(`(?s)"""(?:\\.|[^\\])*?"{3,5}|'''.*?'{3,5}|"(?:\\.|[^"\\])*"|'[^']*'|#[^\r\n]*|,[ \t]*}|[{}\r\n]`)
+	tomlEscape = regexp.MustCompile(`(?s)\\.`)
+)
+
+// checkSyntaxVersion refuses what TOML 1.1 added. text is valid TOML.
+func checkSyntaxVersion(text []byte) error {
+	line, inlineTableDepth := 1, 0
+	for _, token := range tomlToken.FindAllString(string(text), -1) {
+		switch token[0] {
+		case '{':
+			inlineTableDepth++
+		case '}':
+			inlineTableDepth--
+		case ',', '\n':
+			if inlineTableDepth > 0 {
+				return fmt.Errorf("line %d: an inline table must be on one line and have no trailing comma", line)
+			}
+		case '\r':
+			return fmt.Errorf("line %d: stray carriage return", line)
+		case '"':
+			if escapes := tomlEscape.FindAllString(token, -1); slices.Contains(escapes, `\e`) || slices.Contains(escapes, `\x`) {
+				return fmt.Errorf(`line %d: TOML 1.0 has neither the escape \e nor \x`, line)
+			}
+		}
+		line += strings.Count(token, "\n")
+	}
+	return nil
+}
