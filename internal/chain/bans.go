@@ -28,34 +28,6 @@ func saveChangedBans(fileSystem store.FS, previous certificate.Bans, head *Head)
 	return nil
 }
 
-// loadBans returns the bans after head.CertifiedRound. It uses the bans file if
-// the certified digest confirms it, and otherwise replays all tables.
-func loadBans(fileSystem store.FS, archive *store.Archive, head *Head) (certificate.Bans, error) {
-	last, err := archive.GetDecision(head.CertifiedRound)
-	if err != nil {
-		return nil, err
-	}
-	isCertified := func(bans certificate.Bans) bool {
-		return bans.Digest(head.Config.NetworkID) == last.Statement.BansDigest
-	}
-	if cached := readBansFile(fileSystem); isCertified(cached) {
-		return cached, nil
-	}
-	var bans certificate.Bans
-	for round := uint64(1); round <= head.CertifiedRound; round++ {
-		decision, err := archive.GetDecision(round)
-		if err != nil {
-			return nil, fmt.Errorf("decision of round %d: %w", round, err)
-		}
-		bans = certificate.RoundContext{Config: head.GetConfig(round), Round: round, Bans: bans}.Advance(decision).Bans
-	}
-	if !isCertified(bans) {
-		return nil, fmt.Errorf("%w: the tables through round %d do not give bans digest %s",
-			store.ErrCorrupt, head.CertifiedRound, last.Statement.BansDigest)
-	}
-	return bans, nil
-}
-
 // readBansFile returns nil if the file is missing or malformed.
 func readBansFile(fileSystem store.FS) certificate.Bans {
 	data, err := store.ReadFile(fileSystem, bansFileName)

@@ -27,6 +27,7 @@ func mustOpen(t *testing.T, disk store.FS, network testnetwork.Network) *Chain {
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() { c.Close() })
 	return c
 }
 

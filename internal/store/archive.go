@@ -16,6 +16,8 @@ import (
 var (
 	// ErrNotFound reports a round that the Archive does not hold.
 	ErrNotFound = errors.New("not in the archive")
+	// ErrLost is the ErrNotFound of a round that precedes a stored one.
+	ErrLost = fmt.Errorf("%w: its record is damaged or deleted", ErrNotFound)
 	// ErrConflict reports two different certified statements for one round.
 	ErrConflict = errors.New("conflicts with the archived statement")
 )
@@ -28,6 +30,9 @@ var (
 // order and with gaps. The caller verifies values first. An Archive is safe for
 // concurrent use.
 type Archive struct {
+	// OnLost, if set before the first read, is called for each ErrLost. It must not block.
+	OnLost func()
+
 	decisions, models *roundLog
 
 	writeMutex    sync.Mutex // held across an fsync; taken before mutex
@@ -45,18 +50,18 @@ type evidenceKey struct {
 }
 
 // OpenArchive opens or creates the archive. Its time and memory do not grow
-// with the number of rounds.
+// with the number of rounds. Damaged records are dropped, and may be put again.
 func OpenArchive(fileSystem FS) (*Archive, error) {
 	a := &Archive{transitions: map[uint64]certificate.Transition{}, evidence: map[evidenceKey]certificate.Evidence{}}
 	var errs [4]error
 	a.decisions, errs[0] = openRoundLog(fileSystem, "archive/decisions")
 	a.models, errs[1] = openRoundLog(fileSystem, "archive/models")
-	a.transitionLog, errs[2] = OpenLog(fileSystem, "archive/transitions.log", func(_ int64, record []byte) error {
+	a.transitionLog, errs[2] = SalvageLog(fileSystem, "archive/transitions.log", func(_ int64, record []byte) error {
 		transition, err := certificate.Decode(record, certificate.ReadTransition)
 		a.transitions[transition.Statement.Round] = transition
 		return err
 	})
-	a.evidenceLog, errs[3] = OpenLog(fileSystem, "archive/evidence.log", func(_ int64, record []byte) error {
+	a.evidenceLog, errs[3] = SalvageLog(fileSystem, "archive/evidence.log", func(_ int64, record []byte) error {
 		evidence, err := certificate.Decode(record, certificate.ReadEvidence)
 		a.evidence[evidenceKey{evidence.Round, evidence.Participant}] = evidence
 		return err
@@ -96,7 +101,7 @@ func (a *Archive) PutDecision(decision certificate.Decision) error {
 
 // GetDecision returns a round's decision, or ErrNotFound.
 func (a *Archive) GetDecision(round uint64) (certificate.Decision, error) {
-	return getDecoded(a.decisions, round, certificate.ReadDecision)
+	return getDecoded(a, a.decisions, round, certificate.ReadDecision)
 }
 
 // LastDecisionRound returns the highest round with a decision, or 0.
@@ -112,14 +117,32 @@ func (a *Archive) PutModel(model certificate.Model) error {
 
 // GetModel returns a round's model certificate, or ErrNotFound.
 func (a *Archive) GetModel(round uint64) (certificate.Model, error) {
-	return getDecoded(a.models, round, certificate.ReadModel)
+	return getDecoded(a, a.models, round, certificate.ReadModel)
 }
 
 // LastModelRound returns the highest round with a model certificate, or 0.
 func (a *Archive) LastModelRound() uint64 { return a.models.lastRound.Load() }
 
-func getDecoded[T any](log *roundLog, round uint64, read func(*wire.Reader) T) (value T, err error) {
+// LacksRound reports whether a certificate of round is known to be absent.
+func (a *Archive) LacksRound(round uint64) bool {
+	return slices.ContainsFunc([]*roundLog{a.decisions, a.models}, func(log *roundLog) bool {
+		found, err := log.hasRecord(round)
+		return err == nil && !found
+	})
+}
+
+// DropIndexes makes the next access to each segment read and check all of it.
+func (a *Archive) DropIndexes() {
+	for _, segment := range append(a.decisions.listSegments(), a.models.listSegments()...) {
+		segment.index.Store(nil)
+	}
+}
+
+func getDecoded[T any](a *Archive, log *roundLog, round uint64, read func(*wire.Reader) T) (value T, err error) {
 	record, err := log.getRecord(round)
+	if errors.Is(err, ErrLost) && a.OnLost != nil {
+		a.OnLost()
+	}
 	if err != nil {
 		return value, err
 	}

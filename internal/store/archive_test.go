@@ -1,9 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -81,4 +84,78 @@ func TestArchiveDoesNotReportAFailedWrite(t *testing.T) {
 		t.Errorf("error is %v and the last round %d, expected ErrNotFound and 1", err, archive.LastDecisionRound())
 	}
 	must(archive.GetDecision(1))
+}
+
+// stalledFS blocks the opening of one file until resume is closed.
+type stalledFS struct {
+	FS
+	name   string
+	resume chan struct{}
+}
+
+func (s stalledFS) OpenFile(name string, flag int) (File, error) {
+	if name == s.name {
+		s.resume <- struct{}{}
+		<-s.resume
+	}
+	return s.FS.OpenFile(name, flag)
+}
+
+func TestReadersOfOldRoundsDoNotDelayTheNextDecision(t *testing.T) {
+	fileSystem := &stalledFS{FS: NewMemoryFS(), resume: make(chan struct{})}
+	archive := must(OpenArchive(fileSystem))
+	for round := range uint64(8) {
+		requireNoError(archive.PutDecision(makeDecision(1+round*segmentRounds, "")))
+	}
+	fileSystem.name = "archive/decisions/000000000000.log"
+	go archive.GetDecision(1)
+	<-fileSystem.resume
+	defer close(fileSystem.resume)
+	stored := make(chan error, 1)
+	go func() { stored <- archive.PutDecision(makeDecision(archive.LastDecisionRound()+1, "")) }()
+	select {
+	case err := <-stored:
+		requireNoError(err)
+	case <-time.After(30 * time.Second):
+		t.Fatal("PutDecision waits for a reader of an old round")
+	}
+}
+
+func TestSalvageKeepsAllButTheDamagedRecord(t *testing.T) {
+	const name, roundCount = "archive/decisions/000000000000.log", 4
+	fileSystem := NewMemoryFS()
+	archive := must(OpenArchive(fileSystem))
+	for round := range uint64(roundCount) {
+		requireNoError(archive.PutDecision(makeDecision(round+1, "")))
+	}
+	data := must(ReadFile(fileSystem, name))
+	for offset := range data {
+		damaged := slices.Clone(data)
+		damaged[offset] ^= 0x10
+		requireNoError(WriteFileAtomic(fileSystem, name, damaged))
+		archive, lostCount := must(OpenArchive(fileSystem)), 0
+		for round := range uint64(roundCount) {
+			if decision, err := archive.GetDecision(round + 1); errors.Is(err, ErrNotFound) {
+				lostCount++
+			} else if decision.Statement != makeDecision(round+1, "").Statement {
+				t.Fatalf("damage at offset %d: round %d is %+v, error %v", offset, round+1, decision, err)
+			}
+		}
+		if lostCount > 1 {
+			t.Fatalf("damage at offset %d loses %d rounds", offset, lostCount)
+		}
+	}
+}
+
+func FuzzSalvageLog(f *testing.F) {
+	fileSystem := NewMemoryFS()
+	must(appendDurably(must(OpenLog(fileSystem, "log", nil)), []byte("record")))
+	f.Add(must(ReadFile(fileSystem, "log")))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, record := range listIntactRecords(data) {
+			if !bytes.Contains(data, append(makeFrameHeader(uint32(len(record)), record), record...)) {
+				t.Fatalf("record %x has no valid frame", record)
+			}
+		}
+	})
 }

@@ -294,11 +294,28 @@ func (l *Log) Sync() error {
 // ReadRecord returns the record at an offset from Append or replay, after
 // verifying its checksum.
 func (l *Log) ReadRecord(offset int64) ([]byte, error) {
-	start := offset - frameHeaderSize
-	available := l.Size() - start
-	record, _, err := readFrame(io.NewSectionReader(l.file, start, available), available)
+	return readRecordAt(l.file, l.name, offset, l.Size())
+}
+
+// readLogRecord is ReadRecord for a log that need not be open.
+func readLogRecord(fileSystem FS, name string, offset int64) ([]byte, error) {
+	file, err := fileSystem.OpenFile(name, os.O_RDONLY)
 	if err != nil {
-		return nil, fmt.Errorf("read log %s at offset %d: %w", l.name, offset, err)
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	return readRecordAt(file, name, offset, size)
+}
+
+func readRecordAt(file File, name string, offset, fileSize int64) ([]byte, error) {
+	start := offset - frameHeaderSize
+	record, _, err := readFrame(io.NewSectionReader(file, start, fileSize-start), fileSize-start)
+	if err != nil {
+		return nil, fmt.Errorf("read log %s at offset %d: %w", name, offset, err)
 	}
 	return record, nil
 }

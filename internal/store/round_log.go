@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,143 +13,216 @@ import (
 
 const (
 	segmentRounds     = 128
-	maxOpenSegments   = 3
 	segmentNameFormat = "%012d.log"
+	roundPrefixSize   = 8
+	// maxConcurrentReads bounds the file descriptors and the disk bandwidth of readers.
+	maxConcurrentReads = 4
 )
 
-// roundLog stores one record per round, in one Log per segmentRounds rounds.
-// A segment is indexed when it is first used. A record starts with its round
-// as a little-endian u64.
+var errArchiveClosed = errors.New("archive is closed")
+
+// roundLog stores one record per round, in one Log per segmentRounds rounds. A record starts
+// with its round as a little-endian u64. A segment is scanned when it is first used, and again
+// when a read fails; a scan drops damaged records. Readers hold no lock that a writer needs,
+// except to scan the writer's own segment.
 type roundLog struct {
 	fileSystem FS
 	directory  string
 	lastRound  atomic.Uint64
+	readSlots  chan struct{}
 
-	mutex          sync.Mutex
-	segmentNumbers map[uint64]bool // the segments that exist
-	openSegments   []*segment      // least recently used first
-	err            error           // the first write error, or errArchiveClosed
+	writeMutex   sync.Mutex // taken before segment.mutex
+	writeSegment *segment
+
+	mutex    sync.Mutex // taken last
+	segments map[uint64]*segment
+	err      error // the first write error, or errArchiveClosed
 }
 
-var errArchiveClosed = errors.New("archive is closed")
+// segmentIndex holds the offset of each round's record, or 0. It is immutable.
+type segmentIndex [segmentRounds]int64
 
 type segment struct {
-	number  uint64
-	log     *Log
-	offsets map[uint64]int64
+	name  string
+	index atomic.Pointer[segmentIndex] // nil before the scan
+
+	mutex sync.Mutex // held to scan or append
+	log   *Log       // nil unless this is the writeSegment
 }
 
 // openRoundLog returns a roundLog that can be closed even if the error is not nil.
 func openRoundLog(fileSystem FS, directory string) (*roundLog, error) {
-	r := &roundLog{fileSystem: fileSystem, directory: directory, segmentNumbers: map[uint64]bool{}}
+	r := &roundLog{
+		fileSystem: fileSystem, directory: directory,
+		readSlots: make(chan struct{}, maxConcurrentReads), segments: map[uint64]*segment{},
+	}
 	if err := fileSystem.MkdirAll(directory); err != nil {
 		return r, err
 	}
 	names, err := fileSystem.ReadDir(directory)
-	if err != nil {
-		return r, err
-	}
 	for _, name := range slices.Backward(names) {
 		var number uint64
 		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err != nil {
 			continue
 		}
-		r.segmentNumbers[number] = true
-		if r.lastRound.Load() == 0 {
-			if _, err := r.openSegment(number); err != nil {
-				return r, err
-			}
+		if _, err := r.getIndex(r.getSegment(number*segmentRounds), nil); err != nil || r.lastRound.Load() > 0 {
+			return r, err
 		}
 	}
-	return r, nil
+	return r, err
 }
 
-func (r *roundLog) openSegment(number uint64) (*segment, error) {
-	if index := slices.IndexFunc(r.openSegments, func(s *segment) bool { return s.number == number }); index >= 0 {
-		found := r.openSegments[index]
-		r.openSegments = append(slices.Delete(r.openSegments, index, index+1), found)
-		return found, nil
+func (r *roundLog) getSegment(round uint64) *segment {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	number := round / segmentRounds
+	if r.segments[number] == nil {
+		r.segments[number] = &segment{name: r.directory + "/" + fmt.Sprintf(segmentNameFormat, number)}
 	}
-	// Opening replays the file, which after a failed fsync may hold a record that is not durable.
-	if r.err != nil {
-		return nil, r.err
+	return r.segments[number]
+}
+
+func (r *roundLog) listSegments() []*segment {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Values(r.segments))
+}
+
+// recordError keeps the first error that is not nil, and returns it.
+func (r *roundLog) recordError(err error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.err == nil {
+		r.err = err
 	}
-	opened, lastRound := &segment{number: number, offsets: map[uint64]int64{}}, r.lastRound.Load()
-	log, err := OpenLog(r.fileSystem, r.directory+"/"+fmt.Sprintf(segmentNameFormat, number), func(offset int64, record []byte) error {
-		if len(record) < 8 {
-			return fmt.Errorf("record at offset %d has %d bytes: %w", offset, len(record), ErrCorrupt)
+	return r.err
+}
+
+// getIndex returns the index of s. It scans s if the index is absent or is staleIndex.
+func (r *roundLog) getIndex(s *segment, staleIndex *segmentIndex) (*segmentIndex, error) {
+	if index := s.index.Load(); index != nil && index != staleIndex {
+		return index, nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, err := r.scanSegment(s)
+	return index, errors.Join(err, s.closeLog())
+}
+
+// scanSegment opens s.log and replaces s.index. The caller holds s.mutex.
+func (r *roundLog) scanSegment(s *segment) (_ *segmentIndex, err error) {
+	// After a failed fsync the file may hold a record that is not durable.
+	if err := r.recordError(s.closeLog()); err != nil {
+		return nil, err
+	}
+	index, lastRound := new(segmentIndex), uint64(0)
+	s.log, err = SalvageLog(r.fileSystem, s.name, func(offset int64, record []byte) error {
+		if len(record) >= roundPrefixSize {
+			round := binary.LittleEndian.Uint64(record)
+			index[round%segmentRounds], lastRound = offset, max(lastRound, round)
 		}
-		round := binary.LittleEndian.Uint64(record)
-		opened.offsets[round], lastRound = offset, max(lastRound, round)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	opened.log, r.segmentNumbers[number] = log, true
-	r.lastRound.Store(lastRound)
-	if r.openSegments = append(r.openSegments, opened); len(r.openSegments) > maxOpenSegments {
-		err = r.openSegments[0].log.Close()
-		r.openSegments = slices.Delete(r.openSegments, 0, 1)
-	}
-	return opened, err
+	r.publishIndex(s, index, lastRound)
+	return index, nil
 }
 
-func (s *segment) readRecord(round uint64) ([]byte, error) {
-	offset, found := s.offsets[round]
-	if !found {
-		return nil, fmt.Errorf("round %d is %w", round, ErrNotFound)
-	}
-	record, err := s.log.ReadRecord(offset)
-	if err != nil {
-		return nil, err
-	}
-	return record[8:], nil
-}
-
-func (r *roundLog) getRecord(round uint64) ([]byte, error) {
+func (r *roundLog) publishIndex(s *segment, index *segmentIndex, round uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.segmentNumbers[round/segmentRounds] {
+	s.index.Store(index)
+	r.lastRound.Store(max(r.lastRound.Load(), round))
+}
+
+// closeLog requires s.mutex.
+func (s *segment) closeLog() error {
+	log := s.log
+	if s.log = nil; log == nil {
+		return nil
+	}
+	return log.Close()
+}
+
+func (s *segment) release() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.closeLog()
+}
+
+func (r *roundLog) hasRecord(round uint64) (bool, error) {
+	index, err := r.getIndex(r.getSegment(round), nil)
+	return err == nil && index[round%segmentRounds] != 0, err
+}
+
+func (r *roundLog) getRecord(round uint64) (record []byte, err error) {
+	if round == 0 || round > r.lastRound.Load() {
 		return nil, fmt.Errorf("round %d is %w", round, ErrNotFound)
 	}
-	segment, err := r.openSegment(round / segmentRounds)
-	if err != nil {
-		return nil, err
+	r.readSlots <- struct{}{}
+	defer func() { <-r.readSlots }()
+	s := r.getSegment(round)
+	var index *segmentIndex
+	for range 2 {
+		if index, err = r.getIndex(s, index); err != nil {
+			return nil, err
+		}
+		offset := index[round%segmentRounds]
+		if offset == 0 {
+			break
+		}
+		record, err = readLogRecord(r.fileSystem, s.name, offset)
+		if len(record) >= roundPrefixSize && binary.LittleEndian.Uint64(record) == round {
+			return record[roundPrefixSize:], nil
+		}
+		if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 	}
-	return segment.readRecord(round)
+	return nil, fmt.Errorf("round %d is %w", round, ErrLost)
 }
 
 // putRecord durably stores record, unless the round has one. That one must then satisfy isEquivalent.
 func (r *roundLog) putRecord(round uint64, record []byte, isEquivalent func(stored []byte) bool) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	segment, err := r.openSegment(round / segmentRounds)
-	if err != nil {
-		return err
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
+	previous, s := r.writeSegment, r.getSegment(round)
+	if r.writeSegment = s; previous != nil && previous != s {
+		if err := previous.release(); err != nil {
+			return err
+		}
 	}
-	if stored, err := segment.readRecord(round); !errors.Is(err, ErrNotFound) {
-		if err == nil && !isEquivalent(stored) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, err := s.index.Load(), error(nil)
+	if s.log == nil || index == nil {
+		if index, err = r.scanSegment(s); err != nil {
+			return err
+		}
+	}
+	if offset := index[round%segmentRounds]; offset != 0 {
+		stored, err := s.log.ReadRecord(offset)
+		if err == nil && !isEquivalent(stored[roundPrefixSize:]) {
 			return fmt.Errorf("%s: round %d %w", r.directory, round, ErrConflict)
 		}
-		return err
+		if !errors.Is(err, ErrCorrupt) {
+			return err
+		}
 	}
-	offset, err := appendDurably(segment.log, binary.LittleEndian.AppendUint64(nil, round), record)
-	if err != nil {
-		r.err = err
-		return err
+	index = new(*index)
+	if index[round%segmentRounds], err = appendDurably(s.log, binary.LittleEndian.AppendUint64(nil, round), record); err != nil {
+		return r.recordError(err)
 	}
-	segment.offsets[round] = offset
-	r.lastRound.Store(max(r.lastRound.Load(), round))
+	r.publishIndex(s, index, round)
 	return nil
 }
 
 func (r *roundLog) closeSegments() (err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, segment := range r.openSegments {
-		err = errors.Join(err, segment.log.Close())
+	r.recordError(errArchiveClosed)
+	for _, s := range r.listSegments() {
+		err = errors.Join(err, s.release())
 	}
-	r.openSegments, r.err = nil, errArchiveClosed
 	return err
 }

@@ -1,0 +1,113 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+)
+
+const archivedRoundCount = 260
+
+func buildArchive(t *testing.T, network testnetwork.Network) (*Chain, *store.MemoryFS) {
+	disk := store.NewMemoryFS()
+	c := mustOpen(t, disk, network)
+	for round := 1; round <= archivedRoundCount; round++ {
+		table, amendment := make(certificate.Table, 4), ""
+		if round%100 == 0 {
+			table[1].Kind, amendment = certificate.Equivocation, fmt.Sprintf("[settings]\nban_rounds = %d\n", round)
+		}
+		decision, model := certifyRound(network, c.Head(), table, amendment)
+		if err := errors.Join(c.AddTrustedDecision(decision), c.AddTrustedModel(model)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	synctest.Wait()
+	return c, disk
+}
+
+// requireRepair supplies the rounds that c's head asks for, as catch-up does, and compares c with source.
+func requireRepair(t *testing.T, name string, c, source *Chain) {
+	for range archivedRoundCount {
+		synctest.Wait()
+		head := c.Head()
+		if expected := source.Head().GetConfig(head.CertifiedRound + 1); head.Config.Digest != expected.Digest {
+			t.Fatalf("%s: round %d has the config of round %d", name, head.CertifiedRound+1, head.Config.FirstRound)
+		}
+		round := cmp.Or(head.FirstDamagedRound, min(head.CertifiedRound+1, archivedRoundCount))
+		decision, _ := source.Archive().GetDecision(round)
+		model, _ := source.Archive().GetModel(round)
+		if err := errors.Join(c.AddDecision(decision), c.AddModel(model)); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+	}
+	for round := uint64(1); round <= archivedRoundCount; round++ {
+		_, decisionError := c.Archive().GetDecision(round)
+		if _, err := c.Archive().GetModel(round); err != nil || decisionError != nil {
+			t.Fatalf("%s: %v", name, errors.Join(decisionError, err))
+		}
+	}
+	if head := c.Head(); !maps.Equal(head.Bans, source.Head().Bans) || len(c.Archive().ListTransitions(archivedRoundCount)) != 2 {
+		t.Errorf("%s: bans or transitions are missing at head %+v", name, head)
+	}
+}
+
+func TestDamagedArchiveIsDetectedAndRepaired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, random := testnetwork.New(4, 4), rand.New(rand.NewPCG(1, 1))
+		source, sourceDisk := buildArchive(t, network)
+		for _, name := range []string{
+			"transitions.log", "bans", "decisions/000000000001.log", "decisions/000000000002.log",
+			"models/000000000000.log", "models/000000000002.log",
+		} {
+			for _, damage := range []string{"delete", "truncate", "flip a bit", "flip a header bit"} {
+				disk, path := sourceDisk.CrashClone(nil), "archive/"+name
+				data, _ := store.ReadFile(disk, path)
+				switch offset := random.IntN(len(data)); damage {
+				case "truncate":
+					data = data[:offset]
+				case "flip a bit":
+					data[offset] ^= 1
+				case "flip a header bit":
+					data[offset%20] ^= 1
+				}
+				if store.WriteFileAtomic(disk, path, data); damage == "delete" {
+					disk.RemoveAll(path)
+				}
+				requireRepair(t, name+": "+damage, mustOpen(t, disk, network), source)
+			}
+		}
+	})
+}
+
+func TestDamageIsDetectedWhileRunning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := testnetwork.New(4, 4)
+		source, sourceDisk := buildArchive(t, network)
+		disk := sourceDisk.CrashClone(nil)
+		c := mustOpen(t, disk, network)
+		synctest.Wait()
+		disk.RemoveAll("archive/decisions/000000000001.log")
+		if _, err := c.Archive().GetDecision(200); !errors.Is(err, store.ErrLost) {
+			t.Errorf("error is %v, expected ErrLost", err)
+		}
+		synctest.Wait()
+		forged, _ := certifyRound(network, &Head{Config: c.Head().GetConfig(128), CertifiedRound: 127}, make(certificate.Table, 4), "")
+		if err := c.AddDecision(forged); !errors.Is(err, ErrInvalid) {
+			t.Errorf("a decision of another branch gives error %v, expected ErrInvalid", err)
+		}
+		requireRepair(t, "found by a reader", c, source)
+
+		disk.RemoveAll("archive/models/000000000000.log")
+		time.Sleep(scrubInterval)
+		requireRepair(t, "found by the scrubber", c, source)
+	})
+}
