@@ -1,0 +1,230 @@
+package simnet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/transport"
+)
+
+// Process is the program on a host. Its methods, and all callbacks that it gives to its Host, are inputs: they run
+// one at a time, never inside a Host method, not while the host is paused or blocked, and never after a crash.
+type Process interface {
+	HandleNeighbor(peer genesis.Participant, purpose machine.Purpose, isUp bool)
+	// HandlePacket receives a control or bulk message.
+	HandlePacket(peer genesis.Participant, packet Packet)
+	// ServeCall calls reply at most once, then or later.
+	ServeCall(peer genesis.Participant, request Packet, reply func(Packet, error))
+	// Flush follows each batch of inputs. It is where a process calls Ready.
+	Flush()
+}
+
+// HostOptions describes a machine. Zero rates and counts impose no limit.
+type HostOptions struct {
+	Participant              genesis.Participant
+	UploadMbit, DownloadMbit float64
+	RoundTrip                time.Duration
+	// IsBehindNAT refuses inbound connections.
+	IsBehindNAT        bool
+	DiskBytesPerSecond float64
+	FsyncDelay         time.Duration
+	CoreCount          int
+}
+
+// Host is one machine, which runs one process at a time.
+type Host struct {
+	HostOptions
+	// Traffic counts over all processes of the host.
+	Traffic transport.Traffic
+	// DiskBytesWritten is the sum of the arguments of WriteDisk.
+	DiskBytesWritten int64
+
+	network          *Network
+	upload, download port
+	diskFreeAt       time.Duration
+	coreFreeAt       []time.Duration
+
+	// epoch invalidates the callbacks of earlier processes.
+	epoch int
+	processState
+}
+
+// processState is what a crash clears.
+type processState struct {
+	process      Process
+	inputs       []func()
+	isBusy       bool
+	pauseCount   int
+	blockedUntil time.Duration
+	timer        machine.Deadline
+
+	config    *genesis.Config
+	peers     []*peer // by participant
+	endpoints []*endpoint
+	requested [machine.PurposeCount][]*peer
+}
+
+// AddHost returns a new host without a process.
+func (n *Network) AddHost(options HostOptions) *Host {
+	host := &Host{HostOptions: options, network: n, coreFreeAt: make([]time.Duration, options.CoreCount)}
+	host.upload.initialize(&n.Clock, options.UploadMbit)
+	host.download.initialize(&n.Clock, options.DownloadMbit)
+	n.hosts = append(n.hosts, host)
+	return host
+}
+
+// Start runs process, which authenticates peers by config until SetConfig. Its first input is a Flush.
+func (h *Host) Start(process Process, config *genesis.Config) {
+	h.process, h.config = process, config
+	if !h.IsBehindNAT {
+		h.network.listeners[h.Participant] = h
+	}
+	h.After(0, func() {})
+}
+
+// Crash ends the process. Its peers see their connections close.
+func (h *Host) Crash() {
+	h.process = nil
+	for _, e := range slices.Clone(h.endpoints) {
+		e.close()
+	}
+	for _, p := range h.peers {
+		if p != nil && p.callEndpoint != nil {
+			p.callEndpoint.isClosed = true
+		}
+	}
+	h.epoch++
+	h.processState = processState{}
+	h.network.Schedule(0, h.network.releaseHeldFlows)
+}
+
+// IsUp reports whether the host has a process.
+func (h *Host) IsUp() bool { return h.process != nil }
+
+// Pause suspends the process, as SIGSTOP does, until resume is called. Pauses may overlap.
+func (h *Host) Pause() (resume func()) {
+	h.pauseCount++
+	epoch, isResumed := h.epoch, false
+	h.network.Schedule(stallTimeout, func() {
+		if h.epoch == epoch && !isResumed {
+			for _, e := range slices.Clone(h.endpoints) {
+				e.remote.close()
+			}
+		}
+	})
+	return func() {
+		isResumed = true
+		if h.epoch == epoch {
+			h.pauseCount--
+			h.After(0, func() {})
+			h.network.Schedule(0, h.network.releaseHeldFlows)
+		}
+	}
+}
+
+// After gives the current process an input after delay.
+func (h *Host) After(delay time.Duration, input func()) {
+	epoch := h.epoch
+	h.network.Schedule(delay, func() {
+		if h.epoch == epoch {
+			h.runInput(input)
+		}
+	})
+}
+
+// SetTimer makes tick an input at the time at, unless a tick is already due by then. Its arguments after the first are those of
+// a machine's NextTick. A tick may come early, and Flush then sets the timer again.
+func (h *Host) SetTimer(tick func(), at time.Duration, isSet bool) {
+	if !isSet || h.timer.IsDue(at) {
+		return
+	}
+	h.timer = machine.At(at)
+	epoch := h.epoch
+	h.network.Schedule(at-h.network.now, func() {
+		if h.epoch == epoch && h.timer == machine.At(at) {
+			h.timer.Clear()
+			h.runInput(tick)
+		}
+	})
+}
+
+// Block makes input the next input, and lets none run for duration: the event loop waits, as for an fsync.
+func (h *Host) Block(duration time.Duration, input func()) {
+	h.blockedUntil = h.network.now + duration
+	h.inputs = slices.Insert(h.inputs, 0, input)
+	h.After(duration, func() {})
+}
+
+// queueInput is runInput for use inside a Host method.
+func (h *Host) queueInput(input func()) {
+	if h.process != nil {
+		h.inputs = append(h.inputs, input)
+		h.After(0, func() {})
+	}
+}
+
+func (h *Host) canRun() bool {
+	return h.process != nil && h.pauseCount == 0 && h.network.now >= h.blockedUntil
+}
+
+func (h *Host) runInput(input func()) {
+	if h.process == nil {
+		return
+	}
+	h.inputs = append(h.inputs, input)
+	if h.isBusy || !h.canRun() {
+		return
+	}
+	epoch, inputs := h.epoch, h.inputs
+	h.inputs, h.isBusy = nil, true
+	for _, input := range inputs {
+		if input(); h.epoch != epoch {
+			return
+		}
+	}
+	if h.process.Flush(); h.epoch != epoch {
+		return
+	}
+	h.isBusy = false
+	if h.inputs == nil {
+		clear(inputs)
+		h.inputs = inputs[:0]
+	}
+}
+
+// WriteDisk queues byteCount bytes behind the earlier writes, and returns the time until an fsync that follows them completes.
+func (h *Host) WriteDisk(byteCount int) time.Duration {
+	h.DiskBytesWritten += int64(byteCount)
+	h.diskFreeAt = max(h.diskFreeAt, h.network.now) + getTransferTime(byteCount, h.DiskBytesPerSecond)
+	return h.diskFreeAt - h.network.now + h.FsyncDelay
+}
+
+// Compute queues work for the core that is free first, and returns the time until it completes.
+func (h *Host) Compute(work time.Duration) time.Duration {
+	if len(h.coreFreeAt) == 0 {
+		return work
+	}
+	freeAt := &h.coreFreeAt[slices.Index(h.coreFreeAt, slices.Min(h.coreFreeAt))]
+	*freeAt = max(*freeAt, h.network.now) + work
+	return *freeAt - h.network.now
+}
+
+// Execute carries out a machine's output. handleResult may be nil if it has no calls.
+func (h *Host) Execute(output *machine.Output, handleResult func(machine.CallResult)) {
+	for _, request := range output.Neighbors {
+		h.SetNeighbors(request.Purpose, request.Peers)
+	}
+	for _, message := range output.Messages {
+		h.Send(message.Peer, Packet{Channel: message.Channel, Data: message.Data})
+	}
+	for _, call := range output.Calls {
+		h.Call(call.Peer, Packet{Channel: call.Channel, Data: call.Request}, call.Timeout, func(response Packet, err error) {
+			handleResult(machine.CallResult{ID: call.ID, Peer: call.Peer, Response: response.Data, Err: err})
+		})
+	}
+	for _, disconnect := range output.Disconnects {
+		h.Disconnect(disconnect.Peer)
+	}
+}

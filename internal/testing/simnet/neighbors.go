@@ -1,0 +1,325 @@
+package simnet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/transport"
+)
+
+// The timeouts of package transport.
+const (
+	stallTimeout    = 30 * time.Second
+	unusedTimeout   = 2 * time.Second
+	idleCallTimeout = 3 * time.Second
+	evictionAge     = 5 * time.Second
+	sweepInterval   = time.Second
+	minRedialDelay  = 100 * time.Millisecond
+	maxRedialDelay  = 2 * time.Second
+	// handshakeLatencies is the number of one-way delays until the acceptor has the dialer's hello: TCP, TLS and the hello.
+	handshakeLatencies = 5
+)
+
+type purposeSet uint8
+
+func (s purposeSet) contains(purpose machine.Purpose) bool { return s&(1<<purpose) != 0 }
+
+type purposeState struct{ requested, granted purposeSet }
+
+// peer is what a process knows about another participant.
+type peer struct {
+	id          genesis.Participant
+	isFull      bool
+	requested   purposeSet
+	endpoint    *endpoint
+	isDialing   bool
+	redialDelay time.Duration
+	nextGrantAt [machine.PurposeCount]time.Duration
+	// callEndpoint is the short-lived connection for calls, which is closed at callIdleAt.
+	callEndpoint *endpoint
+	callIdleAt   time.Duration
+}
+
+// endpoint is one end of a link. Its flows are outbound.
+type endpoint struct {
+	host          *Host
+	epoch         int
+	peer          *peer
+	remote        *endpoint
+	control, bulk flow
+	isClosed      bool
+
+	local, announced, known purposeState
+	active                  purposeSet
+	grantedAt               [machine.PurposeCount]time.Duration
+	unusedSince             time.Duration
+	isSweepScheduled        bool
+}
+
+func newEndpoints(dialer, acceptor *Host) (dialed, accepted *endpoint) {
+	dialed, accepted = &endpoint{host: dialer}, &endpoint{host: acceptor}
+	dialed.remote, accepted.remote = accepted, dialed
+	latency := dialer.network.GetLatency(dialer, acceptor)
+	for _, e := range [...]*endpoint{dialed, accepted} {
+		e.epoch, e.peer, e.unusedSince = e.host.epoch, e.host.findPeer(e.remote.host.Participant), dialer.network.now
+		e.control.initialize(e, latency)
+		e.bulk.initialize(e, latency)
+	}
+	return dialed, accepted
+}
+
+// findPeer returns nil unless id is another member of the roster.
+func (h *Host) findPeer(id genesis.Participant) *peer {
+	if int(id) < len(h.peers) && h.peers[id] != nil {
+		return h.peers[id]
+	}
+	if h.process == nil || id == h.Participant || !h.config.IsActive(id) {
+		return nil
+	}
+	h.peers = append(h.peers, make([]*peer, max(len(h.config.Members)-len(h.peers), 0))...)
+	h.peers[id] = &peer{id: id, isFull: h.config.IsFull(id)}
+	return h.peers[id]
+}
+
+func (h *Host) findNeighbor(id genesis.Participant) *endpoint {
+	if p := h.findPeer(id); p != nil && p.endpoint != nil && p.endpoint.active != 0 {
+		return p.endpoint
+	}
+	return nil
+}
+
+// SetConfig is transport.Host.SetConfig.
+func (h *Host) SetConfig(config *genesis.Config) {
+	h.config = config
+	for _, p := range h.peers {
+		if p == nil {
+			continue
+		}
+		if config.IsActive(p.id) && config.IsFull(p.id) == p.isFull {
+			h.maintainLink(p)
+			continue
+		}
+		p.requested, h.peers[p.id] = 0, nil
+		for purpose := range h.requested {
+			h.requested[purpose] = slices.DeleteFunc(h.requested[purpose], func(other *peer) bool { return other == p })
+		}
+		if p.endpoint != nil {
+			p.endpoint.close()
+		}
+	}
+}
+
+// SetNeighbors is transport.Host.SetNeighbors.
+func (h *Host) SetNeighbors(purpose machine.Purpose, ids []genesis.Participant) {
+	previous := h.requested[purpose]
+	for _, p := range previous {
+		p.requested &^= 1 << purpose
+	}
+	var requested []*peer
+	limit := getNeighborLimit(purpose, true)
+	for _, id := range ids {
+		if p := h.findPeer(id); p != nil && !p.requested.contains(purpose) && len(requested) < limit {
+			p.requested |= 1 << purpose
+			requested = append(requested, p)
+		}
+	}
+	h.requested[purpose] = requested
+	for h.countSlots(purpose, true) > limit && h.evictOldest(purpose, true, 0) {
+	}
+	for _, p := range slices.Concat(previous, requested) {
+		if p.endpoint != nil {
+			p.endpoint.updateGrants()
+		}
+		h.maintainLink(p)
+	}
+}
+
+// Disconnect is transport.Host.Disconnect.
+func (h *Host) Disconnect(id genesis.Participant) {
+	if p := h.findPeer(id); p != nil && p.endpoint != nil {
+		p.endpoint.close()
+	}
+}
+
+func getNeighborLimit(purpose machine.Purpose, isPeerFull bool) int {
+	if isPeerFull {
+		return [...]int{
+			machine.PurposeGossip:  transport.MaxGossipNeighbors,
+			machine.PurposePayload: transport.MaxPayloadNeighbors,
+			machine.PurposeLight:   transport.MaxLightUplinks,
+		}[purpose]
+	}
+	if purpose == machine.PurposeGossip {
+		return 0
+	}
+	return transport.MaxLightClients
+}
+
+func (h *Host) needsDial(p *peer) bool {
+	return h.process != nil && p.requested != 0 && p.endpoint == nil && h.config.Members[p.id].Address != ""
+}
+
+func (h *Host) maintainLink(p *peer) {
+	if p.isDialing || !h.needsDial(p) {
+		return
+	}
+	n, epoch := h.network, h.epoch
+	delay := p.redialDelay/2 + time.Duration(n.random.Int64N(int64(p.redialDelay/2+1)))
+	if target := n.listeners[p.id]; target != nil {
+		delay += handshakeLatencies * n.GetLatency(h, target)
+	}
+	p.isDialing, p.redialDelay = true, min(max(2*p.redialDelay, minRedialDelay), maxRedialDelay)
+	n.Schedule(delay, func() {
+		if p.isDialing = false; h.epoch != epoch || !h.needsDial(p) {
+			return
+		}
+		if target := n.listeners[p.id]; h.canConnect(target) {
+			h.connect(target)
+		}
+		h.maintainLink(p)
+	})
+}
+
+func (h *Host) canConnect(target *Host) bool {
+	return target != nil && target.findPeer(h.Participant) != nil && !h.network.isBlocked(h, target) && !h.network.isBlocked(target, h)
+}
+
+func (h *Host) connect(target *Host) {
+	dialed, accepted := newEndpoints(h, target)
+	if replaced := accepted.peer.endpoint; replaced != nil {
+		replaced.close()
+	}
+	for _, e := range [...]*endpoint{dialed, accepted} {
+		e.peer.endpoint, e.host.endpoints = e, append(e.host.endpoints, e)
+	}
+	dialed.announced.requested = dialed.peer.requested
+	accepted.known = dialed.announced
+	dialed.updateGrants()
+	accepted.updateGrants()
+}
+
+func (e *endpoint) isUnsolicited(purpose machine.Purpose, isFull bool) bool {
+	return e.peer.isFull == isFull && e.local.granted.contains(purpose) && !e.peer.requested.contains(purpose)
+}
+
+func (h *Host) countSlots(purpose machine.Purpose, isFull bool) (count int) {
+	for _, p := range h.requested[purpose] {
+		if p.isFull == isFull {
+			count++
+		}
+	}
+	for _, e := range h.endpoints {
+		if e.isUnsolicited(purpose, isFull) {
+			count++
+		}
+	}
+	return count
+}
+
+func (h *Host) evictOldest(purpose machine.Purpose, isFull bool, minAge time.Duration) bool {
+	var oldest *endpoint
+	for _, e := range h.endpoints {
+		if e.isUnsolicited(purpose, isFull) && (oldest == nil || e.grantedAt[purpose] < oldest.grantedAt[purpose]) {
+			oldest = e
+		}
+	}
+	if oldest == nil || h.network.now-oldest.grantedAt[purpose] < minAge {
+		return false
+	}
+	oldest.local.granted &^= 1 << purpose
+	oldest.peer.nextGrantAt[purpose] = h.network.now + evictionAge
+	oldest.announceState()
+	return true
+}
+
+func (h *Host) reserveSlot(p *peer, purpose machine.Purpose) bool {
+	if p.isFull && purpose == machine.PurposeLight {
+		return false
+	}
+	if h.countSlots(purpose, p.isFull) < getNeighborLimit(purpose, p.isFull) {
+		return true
+	}
+	if h.network.now < p.nextGrantAt[purpose] {
+		return false
+	}
+	p.nextGrantAt[purpose] = h.network.now + evictionAge
+	return h.evictOldest(purpose, p.isFull, evictionAge)
+}
+
+func (e *endpoint) updateGrants() {
+	e.local.requested = e.peer.requested
+	for purpose := range machine.PurposeCount {
+		if e.local.requested.contains(purpose) || !e.known.requested.contains(purpose) {
+			e.local.granted &^= 1 << purpose
+		} else if !e.local.granted.contains(purpose) && e.host.reserveSlot(e.peer, purpose) {
+			e.local.granted |= 1 << purpose
+			e.grantedAt[purpose] = e.host.network.now
+		}
+	}
+	e.announceState()
+}
+
+func (e *endpoint) announceState() {
+	if state := e.local; state != e.announced {
+		e.announced = state
+		e.control.sendControl(frameOverheadBytes, func() {
+			e.remote.known = state
+			e.remote.updateGrants()
+		})
+	}
+	e.setActive(e.local.requested&(e.known.requested|e.known.granted) | e.known.requested&e.local.granted)
+	if e.active.contains(machine.PurposePayload) {
+		e.openBulkConnection()
+	}
+	if isSettled := e.active != 0 && e.known.requested&^e.active == 0; !isSettled && !e.isSweepScheduled {
+		e.isSweepScheduled = true
+		e.host.After(sweepInterval, e.sweep)
+	}
+}
+
+// sweep closes an unused link, and reconsiders a refused request.
+func (e *endpoint) sweep() {
+	e.isSweepScheduled = false
+	if e.active == 0 && e.host.network.now-e.unusedSince >= unusedTimeout {
+		e.close()
+	} else if !e.isClosed {
+		e.updateGrants()
+	}
+}
+
+func (e *endpoint) setActive(active purposeSet) {
+	if active == e.active {
+		return
+	}
+	for purpose := range machine.PurposeCount {
+		if isUp := active.contains(purpose); isUp != e.active.contains(purpose) {
+			e.host.queueInput(func() { e.host.process.HandleNeighbor(e.peer.id, purpose, isUp) })
+		}
+	}
+	if now := e.host.network.now; active == 0 {
+		if now-e.unusedSince >= sweepInterval {
+			e.peer.redialDelay = 0
+		}
+		e.unusedSince = now
+	}
+	e.active = active
+}
+
+func (e *endpoint) isOpen() bool { return !e.isClosed && e.epoch == e.host.epoch }
+
+func (e *endpoint) close() {
+	if e.isOpen() {
+		e.control.sendControl(frameOverheadBytes, e.remote.closeLocally)
+		e.closeLocally()
+	}
+}
+
+func (e *endpoint) closeLocally() {
+	e.isClosed, e.peer.endpoint = true, nil
+	e.host.endpoints = slices.DeleteFunc(e.host.endpoints, func(other *endpoint) bool { return other == e })
+	e.setActive(0)
+	e.bulk.failPending()
+	e.host.maintainLink(e.peer)
+}
