@@ -1,0 +1,118 @@
+// Package update defines a sealed payload: its chunks, their frames and proofs, the payload hash and the key reveal.
+//
+// A lab encrypts the pieces of its update and splits them into at most 64 chunks, the leaves of the chunk tree. The payload
+// hash commits to the tree's root and to the key, which the lab reveals once the round is closed.
+//
+// The chunk tree is a Merkle sum tree: the last bytes of every node are the sum of the fingerprint terms below it. So a
+// chunk's proof also shows that its term is part of the fingerprint that ends the payload hash.
+package update
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/transparency-dev/merkle/rfc6962"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
+	"github.com/jinhollow/jinhollow/internal/merkle"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// ID identifies a payload within a round.
+type ID struct {
+	Participant genesis.Participant
+	PayloadHash signing.Hash
+}
+
+// ChunkID identifies a chunk within a round.
+type ChunkID struct {
+	ID
+	Index int
+}
+
+// Frame is a chunk as it travels and is stored. The Geometry determines the lengths of the last two fields.
+//
+//	+-----------------+-------------------+-----------+----------------------+---------------------+-------+------------+
+//	| participant (4) | payload hash (32) | index (1) | fingerprint term (6) | key commitment (32) | proof | ciphertext |
+//	+-----------------+-------------------+-----------+----------------------+---------------------+-------+------------+
+type Frame []byte
+
+const (
+	hashBytes = len(signing.Hash{})
+
+	payloadHashOffset = 4
+	indexOffset       = payloadHashOffset + hashBytes
+	termOffset        = indexOffset + 1
+	commitmentOffset  = termOffset + fingerprint.Size
+	proofOffset       = commitmentOffset + hashBytes
+)
+
+var errShortFrame = errors.New("chunk frame is truncated")
+
+// ID returns the chunk that the frame claims to be.
+func (f Frame) ID() ChunkID {
+	return ChunkID{ID{genesis.Participant(binary.BigEndian.Uint32(f)), signing.Hash(f[payloadHashOffset:])}, int(f[indexOffset])}
+}
+
+// Term returns the chunk's fingerprint term. The terms of a piece's chunks must sum to the fingerprint of its plaintext.
+func (f Frame) Term() fingerprint.Fingerprint { return fingerprint.Fingerprint(f[termOffset:]) }
+
+// KeyCommitment returns the commitment to the payload's seal key.
+func (f Frame) KeyCommitment() signing.Hash { return signing.Hash(f[commitmentOffset:]) }
+
+// CutFrame returns the frame at the start of data, unverified, and the bytes after it.
+func (g *Geometry) CutFrame(data []byte) (frame Frame, rest []byte, err error) {
+	if len(data) <= indexOffset {
+		return nil, nil, errShortFrame
+	}
+	index := int(data[indexOffset])
+	if index >= g.ChunkCount {
+		return nil, nil, fmt.Errorf("chunk index is %d, expected less than %d", index, g.ChunkCount)
+	}
+	size := g.GetFrameSize(index)
+	if len(data) < size {
+		return nil, nil, errShortFrame
+	}
+	return data[:size], data[size:], nil
+}
+
+// Format builds and verifies the frames of one round.
+type Format struct {
+	*Geometry
+	NetworkID signing.Hash
+	Round     uint64
+}
+
+// GetOrigin returns the origin of participant's payloads.
+func (f Format) GetOrigin(participant genesis.Participant) Origin {
+	return Origin{f.NetworkID, f.Round, participant}
+}
+
+func (f Format) hashChunk(frame Frame) signing.Hash {
+	id := frame.ID()
+	prefix := f.GetOrigin(id.Participant).newMessage("sealed-chunk").Uint8(uint8(id.Index))
+	return frame.Term().Embed(merkle.HashLeaf(prefix, frame[f.FrameHeaderBytes():]))
+}
+
+func hashChildren(left, right signing.Hash) signing.Hash {
+	sum := fingerprint.Sum([]fingerprint.Fingerprint{fingerprint.FromPayloadHash(left), fingerprint.FromPayloadHash(right)})
+	return sum.Embed(signing.Hash(rfc6962.DefaultHasher.HashChildren(left[:], right[:])))
+}
+
+// VerifyFrame checks a result of CutFrame against the payload hash that it claims, and returns the root of its chunk tree.
+func (f Format) VerifyFrame(frame Frame) (chunkRoot signing.Hash, err error) {
+	id, node := frame.ID(), f.hashChunk(frame)
+	for level := range f.getProofLength() {
+		if sibling := signing.Hash(frame[proofOffset+level*hashBytes:]); id.Index>>level&1 == 0 {
+			node = hashChildren(node, sibling)
+		} else {
+			node = hashChildren(sibling, node)
+		}
+	}
+	if f.GetOrigin(id.Participant).hashPayload(node, frame.KeyCommitment()) != id.PayloadHash {
+		return node, fmt.Errorf("chunk %d of participant %d does not match payload hash %s", id.Index, id.Participant, id.PayloadHash.Short())
+	}
+	return node, nil
+}

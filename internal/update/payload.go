@@ -1,0 +1,62 @@
+package update
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
+	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Payload is a sealed update.
+type Payload struct {
+	ID
+	// Reveal stays secret until the round is closed.
+	Reveal Reveal
+	Frames []Frame // by chunk index
+}
+
+// Seal encrypts pieces, one per stripe, whose contents it does not validate. Equal arguments give an equal result.
+func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]byte) (*Payload, error) {
+	if len(pieces) != len(f.pieceSizes) {
+		return nil, fmt.Errorf("payload has %d pieces, expected %d", len(pieces), len(f.pieceSizes))
+	}
+	for stripe, piece := range pieces {
+		if len(piece) != f.pieceSizes[stripe] {
+			return nil, fmt.Errorf("piece %d has %d bytes, expected %d", stripe, len(piece), f.pieceSizes[stripe])
+		}
+	}
+	origin := f.GetOrigin(participant)
+	cipher, commitment := NewCipher(origin, key), origin.CommitToKey(key)
+	frames := make([]Frame, f.ChunkCount)
+	// Node i has the children 2i and 2i+1. The leaves beyond the last chunk are zero.
+	firstLeaf := 1 << f.getProofLength()
+	nodes := make([]signing.Hash, 2*firstLeaf)
+	parallel.ForEach(len(frames), func(index int) {
+		stripe, start, end := f.LocateChunk(index)
+		frame := make(Frame, f.GetFrameSize(index))
+		binary.BigEndian.PutUint32(frame, uint32(participant))
+		frame[indexOffset] = byte(index)
+		if index%f.ChunksPerPiece == 0 {
+			term := fingerprint.ComputePiece(f.Layout, stripe, pieces[stripe])
+			copy(frame[termOffset:], term[:])
+		}
+		copy(frame[commitmentOffset:], commitment[:])
+		cipher.XORKeyStream(frame[f.FrameHeaderBytes():], pieces[stripe][start:end], stripe, start)
+		frames[index], nodes[firstLeaf+index] = frame, f.hashChunk(frame)
+	})
+	for node := firstLeaf - 1; node > 0; node-- {
+		nodes[node] = hashChildren(nodes[2*node], nodes[2*node+1])
+	}
+	reveal := NewReveal(nodes[1], key)
+	hash := reveal.ComputePayloadHash(origin)
+	for index, frame := range frames {
+		copy(frame[payloadHashOffset:], hash[:])
+		for level := range f.getProofLength() {
+			copy(frame[proofOffset+level*hashBytes:], nodes[(firstLeaf+index)>>level^1][:])
+		}
+	}
+	return &Payload{ID: ID{participant, hash}, Reveal: reveal, Frames: frames}, nil
+}
