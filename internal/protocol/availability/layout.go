@@ -10,18 +10,18 @@ package availability
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"github.com/jinhollow/jinhollow/signing"
 )
 
-// Parameters determine a Layout.
+// Parameters determine a fixed ring.
 type Parameters struct {
 	Seed        [32]byte // seed of the ring permutation
 	NodeCount   int      // number of full nodes, n
 	StripeCount int      // 1 to MaxStripeCount; 1 is a flood
-	Sampling    bool     // replace f+1 by the hypergeometric bound
 }
 
 // Layout is the immutable assignment of stripes to holders. It is safe for concurrent use.
@@ -31,41 +31,61 @@ type Layout struct {
 	positions   []int // ring position of each creator
 	thresholds  []int // indexed by depth, 0 to n
 	minDepth    int
+	homeStripes []int // by creator; nil on a fixed ring
 }
 
-// New returns the layout for parameters. It panics if a count is out of range.
+// New returns the fixed ring for parameters. It panics if a count is out of range.
 func New(parameters Parameters) *Layout {
-	nodeCount := parameters.NodeCount
-	if nodeCount < 1 || parameters.StripeCount < 1 || parameters.StripeCount > MaxStripeCount {
-		panic(fmt.Sprintf("stripe: invalid NodeCount %d or StripeCount %d", nodeCount, parameters.StripeCount))
+	prefix := append([]byte("jinhollow/stripe-ring/v1"), parameters.Seed[:]...)
+	ring := sortCreators(parameters.NodeCount, func(creator int) signing.Hash {
+		return signing.Sum(binary.BigEndian.AppendUint32(prefix, uint32(creator)))
+	})
+	return newLayout(ring, parameters.StripeCount, 0)
+}
+
+func newLayout(ring []int, stripeCount, securityBits int) *Layout {
+	if len(ring) < 1 || stripeCount < 1 || stripeCount > MaxStripeCount {
+		panic(fmt.Sprintf("availability: invalid node count %d or stripe count %d", len(ring), stripeCount))
 	}
-	ring := shuffleCreators(parameters.Seed, nodeCount)
 	layout := &Layout{
-		stripeCount: parameters.StripeCount,
+		stripeCount: stripeCount,
 		ring:        slices.Concat(ring, ring),
-		positions:   make([]int, nodeCount),
-		thresholds:  computeThresholds(parameters),
+		positions:   make([]int, len(ring)),
+		thresholds:  getThresholds(thresholdKey{len(ring), stripeCount, securityBits}),
 	}
 	for position, creator := range ring {
 		layout.positions[creator] = position
 	}
-	for layout.thresholds[layout.minDepth] > layout.minDepth {
-		layout.minDepth++
-	}
+	layout.minDepth = findMinDepth(layout.thresholds)
 	return layout
 }
 
-// shuffleCreators sorts the creators by SHA-256(domain tag, seed, creator as big-endian uint32).
-func shuffleCreators(seed [32]byte, nodeCount int) []int {
-	prefix := append([]byte("jinhollow/stripe-ring/v1"), seed[:]...)
-	keys := make([][sha256.Size]byte, nodeCount)
+// sortCreators returns the creators in ascending order of computeKey.
+func sortCreators(nodeCount int, computeKey func(creator int) signing.Hash) []int {
+	keys := make([]signing.Hash, nodeCount)
 	ring := make([]int, nodeCount)
 	for creator := range ring {
-		ring[creator] = creator
-		keys[creator] = sha256.Sum256(binary.BigEndian.AppendUint32(prefix, uint32(creator)))
+		ring[creator], keys[creator] = creator, computeKey(creator)
 	}
 	slices.SortFunc(ring, func(a, b int) int { return bytes.Compare(keys[a][:], keys[b][:]) })
 	return ring
+}
+
+// IsDrawn reports whether the ring was drawn for one round.
+func (l *Layout) IsDrawn() bool { return l.homeStripes != nil }
+
+// SureDepth returns the number of holders of each stripe while nothing fails. Every creator is among them for some stripe.
+func (l *Layout) SureDepth() int { return max(l.minDepth, (l.NodeCount()-1)/l.stripeCount+1) }
+
+// SureStripes returns the stripes that creator holds while nothing fails.
+func (l *Layout) SureStripes(creator int) StripeSet { return l.HeldStripes(creator, l.SureDepth()) }
+
+// HomeStripes returns the stripes by which creator approves or refuses an update. There is at least one.
+func (l *Layout) HomeStripes(creator int) StripeSet {
+	if l.IsDrawn() {
+		return StripeSet(0).With(l.homeStripes[creator])
+	}
+	return l.SureStripes(creator)
 }
 
 // Count returns the number of stripes.

@@ -59,17 +59,8 @@ func TestFaultyNodesNeitherSufficeNorBlock(t *testing.T) {
 }
 
 func TestFloodRequiresMajorityOfAllNodes(t *testing.T) {
-	layout := New(Parameters{NodeCount: 10, StripeCount: 1, Sampling: true})
+	layout := New(Parameters{NodeCount: 10, StripeCount: 1})
 	if layout.MinDepth() != 10 || layout.Threshold(10) != 6 {
 		t.Fatalf("MinDepth %d, Threshold(10) %d; expected 10 and 6", layout.MinDepth(), layout.Threshold(10))
-	}
-}
-
-func TestSampledThresholds(t *testing.T) {
-	layout := New(Parameters{NodeCount: 600, StripeCount: 30, Sampling: true})
-	for depth, expected := range map[int]int{30: 29, 60: 46, 150: 87, 399: 200, 600: 301} {
-		if actual := layout.Threshold(depth); actual != expected {
-			t.Errorf("Threshold(%d) = %d, expected %d", depth, actual, expected)
-		}
 	}
 }

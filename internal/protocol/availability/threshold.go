@@ -1,29 +1,52 @@
 package availability
 
-import "math/big"
+import (
+	"math/big"
+	"sync"
+)
 
-// SamplingSecurityBits bounds one sampled test: if the f faulty nodes are independent of the ring,
-// Threshold(k) or more of a stripe's first k holders are faulty with probability at most 2^-40.
-const SamplingSecurityBits = 40
+// thresholdKey determines the thresholds. securityBits is 0 on a fixed ring.
+type thresholdKey struct{ nodeCount, stripeCount, securityBits int }
 
-// computeThresholds returns the threshold of every depth from 0 to n.
-func computeThresholds(parameters Parameters) []int {
-	nodeCount := parameters.NodeCount
-	faultBound := (nodeCount - 1) / 3
-	thresholds := make([]int, nodeCount+1)
+// thresholdCache maps a thresholdKey to its thresholds, which take tens of milliseconds and serve every round of a config.
+var thresholdCache sync.Map
+
+// getThresholds returns the threshold of every depth from 0 to n. The caller must not modify them.
+func getThresholds(key thresholdKey) []int {
+	thresholds, isCached := thresholdCache.Load(key)
+	if !isCached {
+		thresholds, _ = thresholdCache.LoadOrStore(key, computeThresholds(key))
+	}
+	return thresholds.([]int)
+}
+
+func computeThresholds(key thresholdKey) []int {
+	faultBound := (key.nodeCount - 1) / 3
+	thresholds := make([]int, key.nodeCount+1)
 	for depth := range thresholds {
 		thresholds[depth] = max(faultBound+1, depth/2+1)
-		if parameters.StripeCount == 1 && depth < nodeCount {
-			thresholds[depth] = nodeCount + 1
+		if key.stripeCount == 1 && depth < key.nodeCount {
+			thresholds[depth] = key.nodeCount + 1
 		}
 	}
-	if parameters.Sampling && parameters.StripeCount > 1 {
-		distribution := newHypergeometric(nodeCount, faultBound)
+	if key.securityBits > 0 && key.stripeCount > 1 {
+		distribution := newHypergeometric(key.nodeCount, faultBound)
+		// The union bound divides 2^-securityBits equally among all stripes and depths.
+		inverseProbability := new(big.Int).Lsh(big.NewInt(int64(key.stripeCount*2*faultBound)), uint(key.securityBits))
 		for depth := 1; depth <= 2*faultBound; depth++ {
-			thresholds[depth] = max(distribution.findTailBound(depth), depth/2+1)
+			thresholds[depth] = max(distribution.findTailBound(depth, inverseProbability), depth/2+1)
 		}
 	}
 	return thresholds
+}
+
+// findMinDepth returns the smallest depth whose threshold can be reached.
+func findMinDepth(thresholds []int) int {
+	depth := 0
+	for thresholds[depth] > depth {
+		depth++
+	}
+	return depth
 }
 
 // hypergeometric is the distribution of the number of faulty nodes in a sample without replacement.
@@ -50,9 +73,9 @@ func computeBinomialRow(n int) []*big.Int {
 }
 
 // findTailBound returns the smallest t such that a sample of sampleSize nodes, at most the honest
-// count, has t or more faulty nodes with probability at most 2^-SamplingSecurityBits.
-func (h hypergeometric) findTailBound(sampleSize int) int {
-	limit := new(big.Int).Rsh(h.all[sampleSize], SamplingSecurityBits)
+// count, has t or more faulty nodes with probability at most 1/inverseProbability.
+func (h hypergeometric) findTailBound(sampleSize int, inverseProbability *big.Int) int {
+	limit := new(big.Int).Quo(h.all[sampleSize], inverseProbability)
 	var tail, term big.Int
 	for faultyCount := min(sampleSize, len(h.faulty)-1); ; faultyCount-- {
 		tail.Add(&tail, term.Mul(h.faulty[faultyCount], h.honest[sampleSize-faultyCount]))
