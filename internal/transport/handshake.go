@@ -11,6 +11,8 @@ import (
 	"io"
 	"math/big"
 	"net"
+	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -55,7 +57,7 @@ func newTLSConfig(key *signing.PrivateKey, networkID signing.Hash) (*tls.Config,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
-		NextProtos:                  []string{fmt.Sprintf("jinhollow/1/%x", networkID[:])},
+		NextProtos:                  []string{formatALPN(wireVersion, networkID), formatALPN(1, networkID)},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection compares the key with the roster.
 		SessionTicketsDisabled:      true,
@@ -69,7 +71,7 @@ func (h *Host) authenticate(ctx context.Context, raw net.Conn, expected *peer) (
 	c.calls.issued, c.calls.served = map[uint16]chan frame{}, map[uint16]context.CancelFunc{}
 	config := h.tlsConfig.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if state.NegotiatedProtocol != config.NextProtos[0] {
+		if !slices.Contains(config.NextProtos, state.NegotiatedProtocol) {
 			return fmt.Errorf("protocol %q differs from %q", state.NegotiatedProtocol, config.NextProtos[0])
 		}
 		key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
@@ -90,6 +92,7 @@ func (h *Host) authenticate(ctx context.Context, raw net.Conn, expected *peer) (
 		return err
 	}
 	if expected != nil {
+		config.NextProtos = config.NextProtos[:1]
 		c.stream = tls.Client(c.socket, config)
 	} else {
 		c.stream = tls.Server(c.socket, config)
@@ -156,7 +159,10 @@ func (c *connection) exchangeHello(ctx context.Context, local purposeState) (pur
 }
 
 func (h *Host) acceptConnections() {
-	var pending [MaxPendingHandshakes]context.CancelFunc
+	// Strangers get at most a quarter of the file descriptors, so that the disk and the neighbours always have theirs.
+	var descriptorLimit syscall.Rlimit
+	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptorLimit)
+	pending := make([]func(), min(descriptorLimit.Cur/4, MaxPendingHandshakes))
 	for index := 0; ; index = (index + 1) % len(pending) {
 		raw, err := h.options.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) || err != nil && h.ctx.Err() != nil {
@@ -171,8 +177,13 @@ func (h *Host) acceptConnections() {
 			pending[index]()
 		}
 		ctx, cancel := context.WithCancel(h.ctx)
-		pending[index] = cancel
+		done := make(chan struct{})
+		pending[index] = func() {
+			cancel()
+			<-done
+		}
 		h.goroutines.Go(func() {
+			defer close(done)
 			defer cancel()
 			if err := h.acceptConnection(ctx, raw); err != nil {
 				h.logger.Debug("inbound connection refused", "address", raw.RemoteAddr(), "error", err)
@@ -189,6 +200,9 @@ func (h *Host) acceptConnection(ctx context.Context, raw net.Conn) error {
 	var remote purposeState
 	if c.kind, remote, err = c.receiveHello(ctx); err != nil {
 		return err
+	}
+	if c.stream.ConnectionState().NegotiatedProtocol != h.tlsConfig.NextProtos[0] {
+		return h.refuseOutdatedPeer(ctx, c)
 	}
 	if err = h.admitConnection(c, remote); err != nil {
 		c.close(err)

@@ -22,10 +22,11 @@ var errNotificationBacklog = errors.New("too many undelivered neighbor notificat
 
 // Host is a node's network endpoint. Register handlers, then call Start. All methods are safe for concurrent use.
 type Host struct {
-	options   Options
-	logger    *slog.Logger
-	publicKey signing.PublicKey
-	tlsConfig *tls.Config
+	upgradeNotices *rate.Limiter
+	options        Options
+	logger         *slog.Logger
+	publicKey      signing.PublicKey
+	tlsConfig      *tls.Config
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -84,13 +85,14 @@ func NewHost(options Options) (*Host, error) {
 		options.Dial = dialTCP
 	}
 	h := &Host{
-		options:   options,
-		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		publicKey: options.Key.Public(),
-		tlsConfig: tlsConfig,
-		config:    options.Config,
-		peers:     map[genesis.Participant]*peer{},
-		links:     map[genesis.Participant]*link{},
+		upgradeNotices: rate.NewLimiter(rate.Every(upgradeNoticeInterval), 1),
+		options:        options,
+		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		publicKey:      options.Key.Public(),
+		tlsConfig:      tlsConfig,
+		config:         options.Config,
+		peers:          map[genesis.Participant]*peer{},
+		links:          map[genesis.Participant]*link{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	return h, nil
