@@ -3,10 +3,10 @@ package main
 import (
 	"cmp"
 	"net"
-	"os"
 	"strings"
 
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/node"
 )
 
@@ -60,7 +60,7 @@ func getLocalAPIURL(config *node.ConfigFile) string {
 }
 
 func readToken(path string) (string, error) {
-	content, err := os.ReadFile(path)
+	content, err := input.ReadFile(path, input.MaxTextBytes)
 	if err != nil {
 		return "", inputErrorf("read api_token_file: %w", err)
 	}

@@ -1,10 +1,15 @@
 package main
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/internal/input"
 )
 
 const (
@@ -26,8 +31,21 @@ func createFile(path string, data []byte, mode os.FileMode) error {
 	return nil
 }
 
+// checkReplaceable refuses an existing key, token or settings file.
+func checkReplaceable(path string) error {
+	content, err := input.ReadFile(path, input.MaxTextBytes)
+	hasProtectedName := slices.Contains([]string{".key", ".token", ".toml"}, filepath.Ext(path))
+	if err == nil && (hasProtectedName || bytes.Contains(content, []byte("PRIVATE KEY-----"))) {
+		return inputErrorf("refusing to replace %s, which holds a key, a token or settings", path)
+	}
+	return nil
+}
+
 // replaceFile copies source to path and returns the byte count. If it fails, path is unchanged.
 func replaceFile(path string, source io.Reader) (int64, error) {
+	if err := checkReplaceable(path); err != nil {
+		return 0, err
+	}
 	temporaryPath := path + "." + rand.Text() + ".tmp"
 	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, publicFileMode)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -100,7 +101,7 @@ func (c *initCommand) buildFiles() (*node.ConfigFile, map[string][]byte, error) 
 		ListenAddress: c.Listen, APIAddress: c.APIAddress, APITokenFile: "api.token",
 	}
 	files := map[string][]byte{config.APITokenFile: []byte(rand.Text() + "\n")}
-	if files[config.GenesisFile], err = os.ReadFile(c.Genesis); err != nil {
+	if files[config.GenesisFile], err = input.ReadFile(c.Genesis, genesis.MaxFileBytes); err != nil {
 		return nil, nil, err
 	}
 	if len(c.APITLSHost) > 0 {
@@ -142,7 +143,7 @@ func readRecipe(path string) ([]byte, error) {
 	if path == "" {
 		return nil, nil
 	}
-	recipe, err := os.ReadFile(path)
+	recipe, err := input.ReadFile(path, genesis.MaxRecipeBytes)
 	if err != nil {
 		return nil, inputErrorf("--recipe: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -46,7 +47,7 @@ func (c *keygenCommand) Run() error {
 // loadEntry reads a public entry file that keygen wrote.
 func loadEntry(path string) (genesis.Member, error) {
 	var member genesis.Member
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path, input.MaxTextBytes)
 	if err != nil {
 		return member, inputErrorf("read public entry: %w", err)
 	}

@@ -10,9 +10,9 @@ import (
 	"maps"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -20,6 +20,9 @@ import (
 )
 
 const (
+	version         = "0.3.0"
+	shutdownTimeout = 20 * time.Second
+
 	exitFailure    = 1 // The command ran and failed.
 	exitInputError = 2 // An argument, a flag or an input file is invalid.
 )
@@ -57,25 +60,25 @@ func main() {
 	os.Exit(exitFailure)
 }
 
-// getVersion returns the module version that the Go toolchain recorded in the binary.
-func getVersion() string {
-	if build, found := debug.ReadBuildInfo(); found {
-		return build.Main.Version
-	}
-	return "unknown"
+// newSignalContext returns a context that SIGINT and SIGTERM cancel. A second signal, or shutdownTimeout,
+// terminates the process. A command without a context keeps the default handlers.
+func newSignalContext() (context.Context, error) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, func() {
+		stop()
+		time.Sleep(shutdownTimeout)
+		fmt.Fprintf(os.Stderr, "jinhollow: the command did not stop within %s of the signal\n", shutdownTimeout)
+		os.Exit(exitFailure)
+	})
+	return ctx, nil
 }
 
 func runCommand(args []string) error {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	// After the first signal the default handler is restored, so a second one terminates the process.
-	context.AfterFunc(ctx, stop)
-
 	options := []kong.Option{
 		kong.Name("jinhollow"),
 		kong.Description("Byzantine fault-tolerant federated training."),
-		kong.Vars{"version": "jinhollow " + getVersion()},
-		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Vars{"version": "jinhollow " + version},
+		kong.BindSingletonProvider(newSignalContext),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 	}
 	for _, name := range slices.Sorted(maps.Keys(commands)) {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"os/signal"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +23,7 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
+	signal.Ignore(syscall.SIGHUP) // A closed terminal or a log rotation must not stop the node.
 	config, err := node.LoadConfigFile(c.Config)
 	if err != nil {
 		return inputError{err}

@@ -74,11 +74,19 @@ func (c *rosterProposeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	text, err := amendment.Encode()
+	client, err := c.newClient()
 	if err != nil {
 		return err
 	}
-	client, err := c.newClient()
+	network, err := client.GetNetwork(ctx)
+	if err != nil {
+		return err
+	}
+	// This release trains only under its own protocol version, so any change includes the upgrade.
+	if network.Settings.ProtocolVersion == 1 {
+		amendment.Settings["protocol_version"] = genesis.ProtocolVersion
+	}
+	text, err := amendment.Encode()
 	if err != nil {
 		return err
 	}

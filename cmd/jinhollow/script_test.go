@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -38,6 +39,7 @@ func TestScripts(t *testing.T) {
 			"exits":      checkExitCode,
 			"wait-until": waitUntilOutputMatches,
 			"listen":     occupyAddress,
+			"connect":    openIdleConnections,
 			"check-mode": checkFileMode,
 			"capture":    captureOutput,
 			"download":   downloadDocument,
@@ -122,4 +124,15 @@ func downloadDocument(script *testscript.TestScript, _ bool, args []string) {
 	var document json.RawMessage
 	script.Check(client.GetJSON(context.Background(), args[2], &document))
 	script.Check(os.WriteFile(script.MkAbs(args[3]), document, 0o600))
+}
+
+// openIdleConnections implements "connect COUNT ADDRESS". The connections stay open until the script ends.
+func openIdleConnections(script *testscript.TestScript, _ bool, args []string) {
+	count, err := strconv.Atoi(args[0])
+	script.Check(err)
+	for range count {
+		connection, err := net.Dial("tcp", args[1])
+		script.Check(err)
+		script.Defer(func() { connection.Close() })
+	}
 }

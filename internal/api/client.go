@@ -10,11 +10,11 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/input"
 )
 
 // ClientOptions configures NewClient.
@@ -40,7 +40,7 @@ func NewClient(options ClientOptions) (*Client, error) {
 	}
 	transport := &http.Transport{IdleConnTimeout: time.Minute, WriteBufferSize: 64 << 10, ReadBufferSize: 64 << 10}
 	if options.CAFile != "" {
-		certificates, err := os.ReadFile(options.CAFile)
+		certificates, err := input.ReadFile(options.CAFile, input.MaxTextBytes)
 		if err != nil {
 			return nil, fmt.Errorf("read API certificate: %w", err)
 		}

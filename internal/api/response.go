@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/store"
 )
 
 func newError(httpStatus int, code, format string, args ...any) *Error {
@@ -25,6 +26,7 @@ var errorMappings = []struct {
 }{
 	{node.ErrInvalidUpdate, http.StatusBadRequest, CodeInvalidUpdate},
 	{node.ErrInvalidChange, http.StatusBadRequest, CodeBadRequest},
+	{store.ErrLost, http.StatusServiceUnavailable, CodeUnavailable},
 	{node.ErrNotFound, http.StatusNotFound, CodeNotFound},
 	{node.ErrLate, http.StatusConflict, CodeLate},
 	{node.ErrAlreadyPublished, http.StatusConflict, CodeAlreadyPublished},

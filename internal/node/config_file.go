@@ -11,6 +11,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/input"
 )
 
 // DefaultAPIAddress is the HTTP API's listen address if the file sets none.
@@ -44,7 +45,7 @@ type ConfigFile struct {
 
 // LoadConfigFile reads and validates the configuration file at path.
 func LoadConfigFile(path string) (*ConfigFile, error) {
-	data, err := os.ReadFile(path)
+	data, err := input.ReadFile(path, input.MaxTextBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read node configuration: %w", err)
 	}
@@ -81,7 +82,7 @@ func parseConfigFile(data []byte, directory string) (*ConfigFile, error) {
 		}
 	}
 	if config.AdvertisedAddress != "" {
-		if err := genesis.ValidateAddress(config.AdvertisedAddress); err != nil {
+		if err := genesis.ValidateDialAddress(config.AdvertisedAddress); err != nil {
 			return nil, fmt.Errorf("advertised_address: %w", err)
 		}
 	}
@@ -102,7 +103,7 @@ func (c *ConfigFile) LoadBootstrap(genesisConfig *genesis.Config) (*genesis.Conf
 	if c.BootstrapFile == "" {
 		return nil, nil
 	}
-	data, err := os.ReadFile(c.BootstrapFile)
+	data, err := input.ReadFile(c.BootstrapFile, certificate.MaxDocumentBytes)
 	var document certificate.Chain
 	if err == nil {
 		err = json.Unmarshal(genesis.NormalizeText(data), &document)

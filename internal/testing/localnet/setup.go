@@ -18,6 +18,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
@@ -59,7 +60,7 @@ func buildInitialModel(s *scenario.Scenario) (initial initialModel, err error) {
 		}
 	}
 	if s.Model.Recipe != "" {
-		initial.recipe, err = os.ReadFile(s.Model.Recipe)
+		initial.recipe, err = input.ReadFile(s.Model.Recipe, genesis.MaxRecipeBytes)
 	}
 	return initial, err
 }

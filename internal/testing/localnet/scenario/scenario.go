@@ -5,10 +5,10 @@ package scenario
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/input"
 )
 
 // Duration is a time.Duration with a text form.
@@ -137,7 +137,7 @@ const (
 
 // Load parses the scenario file at path.
 func Load(path string, overrides Overrides) (*Scenario, error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path, input.MaxTextBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
