@@ -81,7 +81,7 @@ func (n *Node) advanceProtocol(r *round) time.Duration {
 func (n *Node) handleReady(r *round, ready gossip.Ready) {
 	now := n.now()
 	r.headers = append(r.headers, ready.Headers...)
-	if len(ready.Headers) > 0 && !r.timer.hasPassed {
+	if len(ready.Headers) > 0 && !r.timer.HasPassed() {
 		r.lastHeaderTime = time.Now()
 	}
 	for _, header := range ready.Headers {
@@ -99,7 +99,7 @@ func (n *Node) handleReady(r *round, ready gossip.Ready) {
 		n.passDeadline(r)
 	}
 	if ready.DeadlineQuorum {
-		n.cadence.observeDeadline(r.number, now)
+		r.timer.ObserveClosing(now)
 		r.auditFlushTime = now + timing.New(r.config).AuditFlush()
 	}
 	if ready.Cut && !r.hasCut {
@@ -124,8 +124,9 @@ func (n *Node) handleReady(r *round, ready gossip.Ready) {
 func (n *Node) handleNote(r *round, note gossip.Note) {
 	switch note.Kind {
 	case gossip.NoteOnline:
-		if r.onlineCount++; r.onlineCount >= r.config.Quorum() && !r.timer.isRunning {
-			n.startTimer(r, n.now()+r.config.Settings.Period())
+		if r.onlineCount++; r.onlineCount == r.config.Quorum() {
+			r.timer.Start(n.now())
+			n.applyDeadline(r)
 			n.logger.Info("a quorum of full nodes is online", "round", r.number)
 		}
 	case gossip.NoteAttestation:

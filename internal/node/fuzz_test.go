@@ -35,7 +35,7 @@ func FuzzPeerInput(f *testing.F) {
 	running := must(Start(Options{Genesis: config, Key: network.Keys[0], FS: disk, Dial: refuseDial}))
 	f.Cleanup(func() { running.Close() })
 
-	decision := certificate.NewDecision(config, 1, config.NetworkID, nil, make(certificate.Table, 5), "")
+	decision := certificate.NewFirstRoundContext(config).NewDecision(make(certificate.Table, 5), "", signing.Hash{})
 	decision.Certificate.Signatures = []certificate.Signature{{Signer: 1, Signature: key.Sign(decision.Statement.Message())}}
 	change := certificate.Change{ConfigDigest: config.Digest, Amendment: "remove = [4]\n"}
 	change.Approvals.Signatures = []certificate.Signature{{Signer: 1, Signature: key.Sign(change.Message(config.NetworkID))}}

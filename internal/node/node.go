@@ -27,6 +27,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node/proposals"
 	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
@@ -90,7 +91,7 @@ type loopState struct {
 	round, lingering    *round
 	auditor             *audit.Auditor
 	signer              signer
-	cadence             cadence
+	timer               replica.Timer
 	headers             headerHistory
 	timelines           []Timeline
 	areTimelinesChanged bool

@@ -106,7 +106,7 @@ func (n *Node) receiveProgress(id genesis.Participant, p *peer, progress *nodepb
 	firstRound := n.head.Config.FirstRound
 	hasReachedConfig := p.progress != nil && p.progress.CertifiedRound+1 < firstRound && progress.CertifiedRound+1 >= firstRound
 	p.progress, p.progressTime, p.isClaimDoubted = progress, n.now(), false
-	n.updateDeadlineHint()
+	n.updateDeadlineReports()
 	if hasReachedConfig {
 		// The peer has discarded what it was sent under its earlier configuration.
 		n.sendAddresses(id, n.addresses.List())
@@ -173,7 +173,7 @@ func (n *Node) buildProgress() *nodepb.Progress {
 	progress := &nodepb.Progress{DecidedRound: n.head.DecidedRound(), CertifiedRound: n.head.CertifiedRound}
 	if r := n.round; r != nil {
 		progress.OpenRound = r.number
-		if deadline, isRunning := n.estimateDeadline(r); r.timer.hasPassed {
+		if deadline, isRunning := r.timer.GetDeadline(); r.timer.HasPassed() {
 			progress.DeadlineMilliseconds = new(uint32(0))
 		} else if isRunning {
 			progress.DeadlineMilliseconds = new(uint32(max(deadline-n.now(), 0).Milliseconds()))

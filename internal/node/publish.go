@@ -139,7 +139,7 @@ func (n *Node) getPublishTarget(number uint64) (publishTarget, error) {
 	case !r.isSigning:
 		return target, fmt.Errorf("%w: %s", ErrNotSigning, syncingReason)
 	}
-	target.round, target.payloads, target.isLate = r, r.payloads, r.timer.hasPassed
+	target.round, target.payloads, target.isLate = r, r.payloads, r.timer.HasPassed()
 	return target, nil
 }
 
@@ -182,7 +182,7 @@ func (n *Node) storeAndSign(ctx context.Context, target publishTarget, publicati
 		return certificate.Header{}, fmt.Errorf("%w: %w", ErrNotSigning, err)
 	}
 	return callOnLoop(ctx, n, func() (certificate.Header, error) {
-		isLate := target.isLate || r.decision != nil || r.protocol != nil && r.timer.hasPassed
+		isLate := target.isLate || r.decision != nil || r.protocol != nil && r.timer.HasPassed()
 		switch {
 		case len(r.ownHeaders) > 0 && !isAdditional:
 			return certificate.Header{}, fmt.Errorf("%w: round %d", ErrAlreadyPublished, r.number)

@@ -11,6 +11,8 @@ import (
 	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -38,7 +40,7 @@ type round struct {
 	// isSynced is true once peers have been asked for own messages that the WAL lacks.
 	isSynced bool
 
-	timer      roundTimer
+	timer      *replica.Timer
 	lingerEnd  time.Duration
 	ownHeaders []certificate.Header
 	// headerToDeliver is the header that a light node sends to each new uplink, or nil.
@@ -76,16 +78,15 @@ func (n *Node) openRound() error {
 	r.ctx, r.cancel = context.WithCancel(n.ctx)
 	r.wal, r.ownHeaders = wal, contents.ownHeaders
 	n.round = r
-	r.timer.openTime = n.now()
+	r.timer = &n.timer
+	r.timer.OpenRound(n.now(), r.number, timing.New(r.config))
 	if n.identity.isFull {
 		if err := n.startProtocol(r, contents.protocolRecords); err != nil {
 			return err
 		}
 	}
-	if r.number > 1 {
-		n.startTimer(r, n.cadence.getDeadline(r.number, r.timer.openTime, r.config.Settings.Period()))
-	}
-	n.updateDeadlineHint()
+	n.applyDeadline(r)
+	n.updateDeadlineReports()
 	for _, header := range r.ownHeaders {
 		n.headers.lastOwn = header
 	}
@@ -133,7 +134,7 @@ func (n *Node) adoptDecision(r *round, decision certificate.Decision) {
 	_, remainsMember := decision.NextConfig(r.config).FindParticipant(n.options.Key.Public())
 	r.isLastAsMember = !remainsMember
 	n.passDeadline(r)
-	n.cadence.observeDeadline(r.number, n.now())
+	r.timer.ObserveDecision(n.now())
 	if r.protocol == nil {
 		return
 	}
@@ -159,7 +160,7 @@ func (n *Node) advanceRound(r *round) time.Duration {
 			n.handleDiskFailure(err)
 		}
 	}
-	if deadline, isRunning := n.estimateDeadline(r); isRunning && !r.timer.hasPassed {
+	if deadline, isRunning := r.timer.GetDeadline(); isRunning && !r.timer.HasPassed() {
 		if n.now() < deadline {
 			return min(next, deadline)
 		}

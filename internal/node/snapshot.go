@@ -78,8 +78,8 @@ func (n *Node) buildSnapshotValues() snapshotValues {
 	} else {
 		values.isAboutToSign = n.head.CertifiedRound >= r.number
 	}
-	if r != nil && !r.timer.hasPassed {
-		if values.deadline, values.isTimerRunning = n.estimateDeadline(r); !values.isTimerRunning {
+	if r != nil && !r.timer.HasPassed() {
+		if values.deadline, values.isTimerRunning = r.timer.EstimateDeadline(); !values.isTimerRunning {
 			status.TimeToDeadline = r.config.Settings.Period()
 		}
 	}
@@ -105,9 +105,10 @@ func (n *Node) getPhase() (Phase, string) {
 		return PhaseAggregating, ""
 	case r.config.Settings.State == genesis.Paused:
 		return PhasePaused, ""
-	case r.timer.hasPassed:
+	case r.timer.HasPassed():
 		return PhaseDeciding, ""
-	case !r.timer.isRunning && !r.timer.hasHint:
+	}
+	if _, isRunning := r.timer.EstimateDeadline(); !isRunning {
 		return PhaseWaitingForQuorum, n.explainStall(r)
 	}
 	return PhaseOpen, ""
@@ -115,7 +116,8 @@ func (n *Node) getPhase() (Phase, string) {
 
 // isOverdue reports whether r has lasted longer than its grace period and its vote should take.
 func (n *Node) isOverdue(r *round, now time.Duration) bool {
-	return r.timer.hasPassed && now-max(r.timer.passTime, n.catchUp.lastProgress) > timing.New(r.config).OverdueDelay()
+	passTime, hasPassed := r.timer.GetPassTime()
+	return hasPassed && now-max(passTime, n.catchUp.lastProgress) > timing.New(r.config).OverdueDelay()
 }
 
 func (n *Node) explainStall(r *round) string {
@@ -127,11 +129,11 @@ func (n *Node) explainStall(r *round) string {
 		return "no full node is connected; check the network, the addresses in the roster, and that the lab was not removed"
 	case n.head.CertifiedRound >= r.number:
 		return fmt.Sprintf("the model of round %d is certified, but no peer has supplied its aggregate", r.number)
-	case r.protocol == nil && !r.timer.hasPassed:
+	case r.protocol == nil && !r.timer.HasPassed():
 		return fmt.Sprintf("fewer than %d of %d full nodes are online", quorum, total)
 	case r.protocol == nil:
 		return fmt.Sprintf("no full node reports the certificates of round %d, which need %d of %d full nodes", r.number, quorum, total)
-	case !r.timer.hasPassed:
+	case !r.timer.HasPassed():
 		return fmt.Sprintf("%d of %d full nodes are online, and the quorum is %d", r.onlineCount, total, quorum)
 	case r.decision != nil:
 		signatureCount := 0

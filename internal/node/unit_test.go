@@ -12,26 +12,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
-func TestDeadlineFollowsThePreviousOne(t *testing.T) {
-	const period = 120 * time.Second
-	var c cadence
-	c.observeDeadline(4, 1000*time.Second)
-	c.observeDeadline(4, 1010*time.Second) // Only the first observation counts.
-	for _, test := range []struct {
-		name           string
-		round          uint64
-		open, expected time.Duration
-	}{
-		{"a fast sync keeps the cadence", 5, 1020 * time.Second, 1120 * time.Second},
-		{"a stall leaves half a period", 5, 1500 * time.Second, 1560 * time.Second},
-		{"catch-up gives an upper bound", 7, 1300 * time.Second, 1420 * time.Second},
-	} {
-		if deadline := c.getDeadline(test.round, test.open, period); deadline != test.expected {
-			t.Errorf("%s: the deadline is %v, expected %v", test.name, deadline, test.expected)
-		}
-	}
-}
-
 func TestUplinksVisitEveryFullNodeWithoutProgress(t *testing.T) {
 	config := testnetwork.New(11, 10).Config
 	u := newUplinks(config, 10, nil)

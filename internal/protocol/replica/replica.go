@@ -1,0 +1,2 @@
+// Package replica moves one lab's node through the phases of its rounds.
+package replica
