@@ -35,13 +35,15 @@ const (
 	ChannelBlob
 	// ChannelExplain carries a light node's calls for the explanation of a decision.
 	ChannelExplain
+	// ChannelSigner carries sessions and key checks.
+	ChannelSigner
 
 	// ChannelCount is the number of channels.
 	ChannelCount
 )
 
 func (c Channel) String() string {
-	names := [ChannelCount]string{"gossip", "node", "sync", "payload_control", "payload", "blob", "explain"}
+	names := [ChannelCount]string{"gossip", "node", "sync", "payload_control", "payload", "blob", "explain", "signer"}
 	if c >= ChannelCount {
 		return fmt.Sprintf("channel(%d)", uint8(c))
 	}

@@ -1,0 +1,184 @@
+package catchup
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+// maxPushedRounds bounds the certificates that a light client is sent unasked.
+const maxPushedRounds = 2
+
+// certificateFetcher asks neighbours for the certificates that they announce, and other full nodes if that fails.
+type certificateFetcher struct {
+	// growthTime is when the history last grew.
+	growthTime time.Duration
+	// asked, if not nil, is the neighbour that was asked at requestTime and has not delivered.
+	asked       *source
+	requestTime time.Duration
+
+	poll     *query
+	nextPoll time.Duration
+	// isBehindQuery says that the reply to a confirmation has claimed certificates that the node lacks.
+	isBehindQuery bool
+
+	repair *query
+	// comparison fetches the decision of a peer that names another one than the node has.
+	comparison     *query
+	nextComparison time.Duration
+	conflict       *Conflict
+}
+
+func (f *certificateFetcher) recordGrowth(now time.Duration) {
+	f.growthTime, f.asked, f.isBehindQuery = now, nil, false
+}
+
+func encodeCertificateRequest(progress *nodepb.Progress, maxRounds uint32) []byte {
+	request := &nodepb.CertificateRequest{Progress: progress, MaxRounds: maxRounds}
+	return nodepb.Encode(&nodepb.Request{Kind: &nodepb.Request_Certificates{Certificates: request}})
+}
+
+func encodeRangeRequest(firstRound uint64, maxRounds uint32) []byte {
+	return encodeCertificateRequest(&nodepb.Progress{DecidedRound: firstRound - 1, CertifiedRound: firstRound - 1}, maxRounds)
+}
+
+// requestCertificates asks one random neighbour that claims to be ahead.
+func (m *Machine) requestCertificates() {
+	f := &m.fetcher
+	if f.asked != nil {
+		if m.now-f.requestTime < timing.CertificateRequestTimeout {
+			return
+		}
+		f.asked.hasTimedOut, f.asked = true, nil
+	}
+	var untried, timedOut []*source
+	for _, s := range m.neighborhood.sources {
+		switch {
+		case !m.head.IsBehind(s.progress):
+		case s.hasTimedOut:
+			timedOut = append(timedOut, s)
+		default:
+			untried = append(untried, s)
+		}
+	}
+	var selected *source
+	switch {
+	case len(untried) > 0:
+		selected = untried[m.options.Random.IntN(len(untried))]
+		f.asked = selected
+	case len(timedOut) > 0 && m.now-f.requestTime >= 2*timing.CertificateRequestTimeout:
+		// This request does not delay one to a neighbour that announces in the meantime.
+		selected = timedOut[m.options.Random.IntN(len(timedOut))]
+	default:
+		return
+	}
+	f.requestTime = m.now
+	m.ready.Send(selected.id, machine.ChannelNode, nodepb.Encode(&nodepb.Message{Progress: m.buildProgress(), RequestCertificates: true}))
+}
+
+// needsPoll reports whether the neighbours may be unable to supply the next certificate. After a roster change, nodes
+// refuse a link for a role that the node no longer has, and its remaining neighbours may be as far behind as it is.
+func (m *Machine) needsPoll() bool {
+	idleTime := m.now - m.fetcher.growthTime
+	isChangePending := m.head.Decision != nil && m.head.Decision.Amendment != ""
+	switch {
+	case m.head.Config.Settings.State == genesis.Ended:
+		return false
+	case !m.role.IsMember:
+		return true
+	case len(m.neighborhood.sources) == 0 || isChangePending || m.fetcher.isBehindQuery:
+		return idleTime >= timing.PollInterval
+	}
+	return idleTime >= m.getSchedule().CertificateTimeout()
+}
+
+// pollCertificates calls random full nodes, which needs no link.
+func (m *Machine) pollCertificates() {
+	f := &m.fetcher
+	if f.poll.IsActive() || m.now < f.nextPoll || !m.needsPoll() {
+		return
+	}
+	f.poll = m.queries.Start(&query{
+		Peers: m.getHeadRole().ShufflePeers(m.options.Random), Required: 1, BuildRequest: m.buildPollRequest,
+		Accept: func(peer genesis.Participant, reply *Input) bool {
+			if reply == nil {
+				return false
+			}
+			if len(m.neighborhood.sources) == 0 {
+				m.callOnce(peer, nodepb.Encode(&nodepb.Request{Kind: &nodepb.Request_Addresses{Addresses: new(nodepb.Empty)}}), nil)
+			}
+			m.pullCertificates(reply, m.now+timing.PullTimeout)
+			return true
+		},
+	})
+}
+
+func (m *Machine) buildPollRequest() []byte {
+	m.fetcher.nextPoll = m.now + timing.PollInterval
+	return encodeCertificateRequest(m.buildProgress(), maxBatchRounds)
+}
+
+// pullCertificates asks the sender of reply again while it is ahead and delivers, and another full node after endTime.
+func (m *Machine) pullCertificates(reply *Input, endTime time.Duration) {
+	f := &m.fetcher
+	hasGrown := f.growthTime > f.nextPoll-timing.PollInterval
+	if reply != nil && hasGrown && m.head.IsBehind(reply.progress) && m.now < endTime {
+		f.poll = m.callOnce(reply.Peer, m.buildPollRequest(), func(next *Input) { m.pullCertificates(next, endTime) })
+	}
+}
+
+// callOnce calls peer without a retry. handleReply may be nil, and so may its argument.
+func (m *Machine) callOnce(peer genesis.Participant, request []byte, handleReply func(*Input)) *query {
+	return m.queries.Start(&query{
+		Peers: fetch.NewRotation([]genesis.Participant{peer}, nil), Required: 1, BuildRequest: func() []byte { return request },
+		Accept: func(_ genesis.Participant, reply *Input) bool {
+			if handleReply != nil {
+				handleReply(reply)
+			}
+			return true
+		},
+	})
+}
+
+// pushCertificates sends light clients the certificates that follow previous.
+func (m *Machine) pushCertificates(previous Head) {
+	if len(m.neighborhood.clients) == 0 || m.head.DecidedRound() > previous.CertifiedRound+maxPushedRounds {
+		return
+	}
+	progress := &nodepb.Progress{DecidedRound: previous.DecidedRound(), CertifiedRound: previous.CertifiedRound}
+	batch := Server{m.options.Store}.listCertificates(new(Input), progress, maxPushedRounds)
+	m.sendToClients(nodepb.Encode(&nodepb.Message{Certificates: batch}))
+}
+
+// repairArchive fetches the certificates that the Store has lost.
+func (m *Machine) repairArchive() {
+	f, damagedRound := &m.fetcher, m.head.FirstDamagedRound
+	if damagedRound == 0 || f.repair.IsActive() {
+		return
+	}
+	f.repair = m.queries.Start(&query{
+		Peers: m.getHeadRole().ShufflePeers(m.options.Random), Required: 1,
+		BuildRequest: func() []byte { return encodeRangeRequest(damagedRound, maxBatchRounds) },
+		Accept:       func(genesis.Participant, *Input) bool { return m.head.FirstDamagedRound != damagedRound },
+	})
+}
+
+// checkHistory records a proof of another history, and asks a peer that claims one for the proof.
+func (m *Machine) checkHistory(input *Input) {
+	switch f := &m.fetcher; {
+	case f.conflict != nil:
+	case input.conflict != nil:
+		f.conflict, m.ready.Conflict = input.conflict, input.conflict
+		m.loseCurrency("a peer has another history")
+	case input.isForeign && !f.comparison.IsActive() && m.now >= f.nextComparison:
+		f.nextComparison = m.now + timing.PollInterval
+		f.comparison = m.callOnce(input.Peer, encodeRangeRequest(input.progress.DecidedRound, 1), nil)
+	}
+}
+
+// GetConflict returns the first proof of another history that the node has received, or nil.
+func (m *Machine) GetConflict() *Conflict { return m.fetcher.conflict }

@@ -1,0 +1,252 @@
+package catchup
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+// State says whether the node's history is known to be the network's.
+//
+//	From            Event                                                             To
+//	Confirming      A quorum claims no further certificate                            Current
+//	Confirming      A sample claims none, and no round is decided                     AwaitingQuorum
+//	Confirming      A sample claims none, and the next certificate is overdue         Overdue
+//	Confirming      A sample claims none otherwise                                    Current
+//	AwaitingQuorum  A sample reports that the timer of round 1 runs                   Current
+//	AwaitingQuorum  A certificate arrives                                             Confirming
+//	Overdue         A certificate arrives                                             Confirming
+//	Current         The process was suspended, has no neighbour, has skipped a round,
+//	                waits for an overdue certificate or learns of another history     Confirming
+//
+// A process asks a quorum until it has been current once, and a sample after that or before the first decision.
+type State uint8
+
+// The states of a Machine.
+const (
+	StateConfirming State = iota
+	StateAwaitingQuorum
+	StateOverdue
+	StateCurrent
+)
+
+type currency struct {
+	state          State
+	hasBeenCurrent bool
+	// cause says why the node last ceased to be current.
+	cause string
+	check *confirmation
+	// confirmedRound is the last certified round at the latest confirmation.
+	confirmedRound uint64
+	// progressTime is when the history last grew or a quorum confirmed it.
+	progressTime  time.Duration
+	isolatedSince time.Duration
+
+	// requested is the time of the latest call of Confirm that is not satisfied, and requestedCheck serves it.
+	requested      machine.Deadline
+	requestedCheck *confirmation
+	// quorumTime is the start of the latest requested confirmation that has succeeded.
+	quorumTime machine.Deadline
+}
+
+// confirmation is a query that counts the full nodes that claim no certificate that this node lacks. An invented
+// claim therefore costs one reply and no more.
+type confirmation struct {
+	*query
+	replyCount int
+}
+
+func (c *confirmation) isActive() bool { return c != nil && c.IsActive() }
+
+func (c *confirmation) cancel() {
+	if c != nil {
+		c.Cancel()
+	}
+}
+
+func (m *Machine) startConfirmation(required int, needsTimer bool, finish func()) *confirmation {
+	c := new(confirmation)
+	c.query = m.queries.Start(&query{
+		Peers: m.getHeadRole().OrderPeers(), Required: required, Finish: finish,
+		BuildRequest: func() []byte { return encodeCertificateRequest(nil, 0) },
+		Accept: func(_ genesis.Participant, reply *Input) bool {
+			if reply == nil || reply.progress == nil || reply.isForeign {
+				return false
+			}
+			if m.head.IsBehind(reply.progress) {
+				m.fetcher.isBehindQuery = true
+				return false
+			}
+			if needsTimer && reply.progress.DeadlineMilliseconds == nil {
+				return false
+			}
+			c.replyCount++
+			return true
+		},
+	})
+	return c
+}
+
+func (m *Machine) loseCurrency(cause string) {
+	c := &m.currency
+	if c.state != StateConfirming {
+		c.state, c.cause = StateConfirming, cause
+	}
+	c.check.cancel()
+}
+
+// followHistory runs after the history has grown from previous.
+func (m *Machine) followHistory(previous Head) {
+	c := &m.currency
+	c.progressTime = m.now
+	isNewConfig := m.head.Config != previous.Config
+	switch {
+	case m.head.DecidedRound() > previous.CertifiedRound+1:
+		m.loseCurrency("the node has missed a round")
+	case c.state == StateAwaitingQuorum || c.state == StateOverdue:
+		m.loseCurrency(c.cause)
+	case isNewConfig || previous.DecidedRound() == 0:
+		c.check.cancel()
+	}
+	if isNewConfig {
+		c.requestedCheck.cancel()
+	}
+	for _, check := range []*confirmation{c.check, c.requestedCheck} {
+		if check.isActive() {
+			check.RetrySoon(m.now)
+		}
+	}
+}
+
+func (m *Machine) isCertificateOverdue() bool {
+	return m.now-m.currency.progressTime > m.getSchedule().CertificateTimeout()
+}
+
+func (m *Machine) updateCurrency() {
+	c := &m.currency
+	if len(m.neighborhood.sources) > 0 {
+		c.isolatedSince = m.now
+	}
+	if m.head.Config.Settings.State == genesis.Ended {
+		// No certificate follows.
+		m.becomeCurrent()
+		c.quorumTime = machine.At(m.now)
+		return
+	}
+	switch {
+	case c.state != StateCurrent:
+	case m.now-c.isolatedSince > timing.IsolationTimeout:
+		m.loseCurrency("no full node is connected")
+	case m.isCertificateOverdue():
+		m.loseCurrency("the next certificate is overdue")
+	}
+	// Peers refuse a key outside their roster, and the roster before a bootstrap configuration is obsolete.
+	if role := m.getHeadRole(); role.IsMember && role.Config == m.head.Config {
+		m.startDueConfirmation(role)
+		m.startRequestedConfirmation(role)
+	} else {
+		m.loseCurrency("the key is not in the roster")
+	}
+}
+
+func (m *Machine) startDueConfirmation(role Role) {
+	c := &m.currency
+	reportsTimer := func(s *source) bool { return s.progress != nil && s.progress.DeadlineMilliseconds != nil }
+	switch {
+	case c.check.isActive():
+	case c.state == StateConfirming:
+		m.confirmHistory(role, true)
+	case c.state == StateAwaitingQuorum && slices.ContainsFunc(m.neighborhood.sources, reportsTimer):
+		c.check = m.startConfirmation(role.GetSampleSize(), true, func() {
+			c.progressTime = m.now
+			m.becomeCurrent()
+		})
+	}
+}
+
+// confirmHistory repeats a slow confirmation if mayRepeat is set, because its first replies may be out of date.
+func (m *Machine) confirmHistory(role Role, mayRepeat bool) {
+	c, startTime := &m.currency, m.now
+	required := role.GetQuorumSize()
+	if c.hasBeenCurrent || m.head.DecidedRound() == 0 {
+		required = role.GetSampleSize()
+	}
+	c.check = m.startConfirmation(required, false, func() {
+		switch {
+		case mayRepeat && m.now-startTime > m.getSchedule().SuspensionThreshold():
+			m.confirmHistory(role, false)
+		case required == role.GetQuorumSize():
+			c.progressTime = m.now
+			m.becomeCurrent()
+		case !c.hasBeenCurrent:
+			c.state = StateAwaitingQuorum
+		case m.isCertificateOverdue():
+			c.state = StateOverdue
+		default:
+			m.becomeCurrent()
+		}
+	})
+}
+
+func (m *Machine) becomeCurrent() {
+	c := &m.currency
+	c.state, c.hasBeenCurrent = StateCurrent, true
+	c.confirmedRound, c.isolatedSince = m.head.CertifiedRound, m.now
+	c.check.cancel()
+	m.fetcher.isBehindQuery = false
+}
+
+// Confirm asks a quorum whether the history is complete, for at most timing.ConfirmationTimeout. It has succeeded once
+// GetConfirmationTime returns now or a later time.
+func (m *Machine) Confirm(now time.Duration) {
+	m.advance(now)
+	m.currency.requested = machine.At(m.now)
+}
+
+func (m *Machine) startRequestedConfirmation(role Role) {
+	c, startTime := &m.currency, m.now
+	if c.requested.Expire(m.now - timing.ConfirmationTimeout) {
+		c.requestedCheck.cancel()
+	}
+	if c.requested.IsSet() && !c.requestedCheck.isActive() {
+		c.requestedCheck = m.startConfirmation(role.GetQuorumSize(), false, func() {
+			c.quorumTime, c.progressTime = machine.At(startTime), m.now
+			c.requested.Expire(startTime)
+			m.becomeCurrent()
+		})
+	}
+}
+
+// GetConfirmationTime returns a time such that the history has every round whose model was certified before it.
+func (m *Machine) GetConfirmationTime() machine.Deadline { return m.currency.quorumTime }
+
+// GetState returns the state. It is valid after Ready.
+func (m *Machine) GetState() State { return m.currency.state }
+
+// IsCurrent reports whether a node that holds the model of finalizedRound may present it as the latest. The model of
+// the newest round may still be on its way. The answer is valid until GetExpiryTime.
+func (m *Machine) IsCurrent(finalizedRound uint64) bool {
+	return m.currency.state == StateCurrent && finalizedRound >= m.currency.confirmedRound && finalizedRound+1 >= m.head.DecidedRound()
+}
+
+// GetExpiryTime returns the time after which a Machine that has had no input is no longer current.
+func (m *Machine) GetExpiryTime() time.Duration {
+	return m.nextMaintenance + m.getSchedule().SuspensionThreshold()
+}
+
+// ExplainState says why the state is not StateCurrent.
+func (m *Machine) ExplainState() string {
+	c := &m.currency
+	switch {
+	case c.state == StateAwaitingQuorum:
+		return fmt.Sprintf("fewer than %d of %d full nodes are online", m.head.Config.Quorum(), len(m.head.Config.FullNodes))
+	case c.state == StateConfirming && c.check.isActive():
+		return fmt.Sprintf("%s, and %d of the %d other full nodes that it needs have confirmed that round %d is the last certified one",
+			c.cause, c.check.replyCount, c.check.Required, m.head.CertifiedRound)
+	}
+	return fmt.Sprintf("%s, so rounds after %d may be certified", c.cause, m.head.CertifiedRound)
+}

@@ -1,0 +1,225 @@
+// Package catchup keeps a node's certified history equal to the network's. It spreads and fetches certificates,
+// decides whether the node is current, delivers headers, and turns conflicting headers into evidence.
+//
+// A peer's claim about its progress has no effect but a request: only verified certificates extend the history.
+package catchup
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Options configures a Machine.
+type Options struct {
+	Key    signing.PublicKey
+	Store  Store
+	Random *rand.Rand
+	// Bootstrap, if set, is a verified configuration whose full nodes supply the certificates that lead to it.
+	Bootstrap *genesis.Config
+	// InitialUplinks, if set, replaces a light node's home uplinks as its first choice.
+	InitialUplinks []genesis.Participant
+}
+
+// Ready is a Machine's output.
+type Ready struct {
+	// Evidence is to be archived.
+	Evidence []certificate.Evidence
+	machine.Output
+	// RoundHeaders and RoundEvidence are for the DAG of the open round.
+	RoundHeaders  []certificate.Header
+	RoundEvidence []certificate.Evidence
+	// FinishedHeaders holds the headers of each finished round, to be stored in the background for Store.ListHeaders.
+	FinishedHeaders [][]certificate.Header
+	// HasDeadlineReports says that the result of ListDeadlineReports has changed.
+	HasDeadlineReports bool
+	// DeadlineAnswer is the result of QueryDeadline.
+	DeadlineAnswer DeadlineAnswer
+	// Conflict is set once, for the first proof of another history.
+	Conflict *Conflict
+}
+
+type query = fetch.Query[Input]
+
+// Machine lives as long as the process. It is not safe for concurrent use.
+type Machine struct {
+	options Options
+	head    Head
+	// role is the one that the node's links follow. During a roster handover it can be that of the previous configuration.
+	role Role
+
+	now       time.Duration
+	isChanged bool
+	ready     Ready
+	wakeup    machine.Deadline
+	// nextMaintenance is when the timers that need no precision are checked.
+	nextMaintenance time.Duration
+	queries         fetch.Queries[Input]
+
+	round        openRound
+	neighborhood neighborhood
+	fetcher      certificateFetcher
+	currency     currency
+	headers      headerBook
+	evidence     evidenceBook
+	recipe       recipeFetcher
+}
+
+// openRound is the round in which the node takes part. number is 0 if there is none.
+type openRound struct {
+	number   uint64
+	deadline machine.Deadline
+	delivery
+	deadlineQuery
+}
+
+// New returns a Machine whose role is that of the Store's head.
+func New(now time.Duration, options Options) *Machine {
+	m := &Machine{options: options, head: options.Store.GetHead(), now: now, nextMaintenance: now}
+	m.fetcher.growthTime = now
+	m.currency.isolatedSince, m.currency.cause = now, "the node has started"
+	m.headers = headerBook{rounds: map[uint64]*roundHeaders{}, pending: map[genesis.Participant][]certificate.Header{}}
+	m.recipe.isMissing = m.head.Config.Model.RecipeBytes > 0 && options.Store.GetRecipe() == nil
+	m.loadEvidence()
+	m.SetRole(now, m.head.Config)
+	return m
+}
+
+// advance begins every input.
+func (m *Machine) advance(now time.Duration) {
+	lateness := now - max(m.now, m.nextMaintenance)
+	m.now, m.isChanged = max(m.now, now), true
+	if lateness > m.getSchedule().SuspensionThreshold() {
+		m.loseCurrency("the process was suspended")
+	}
+}
+
+func (m *Machine) getSchedule() timing.Schedule { return timing.New(m.head.Config) }
+
+// getHeadRole returns the role in the newest known configuration, whose full nodes the queries ask.
+func (m *Machine) getHeadRole() Role {
+	if bootstrap := m.options.Bootstrap; bootstrap != nil && bootstrap.FirstRound > m.head.Config.FirstRound {
+		return FindRole(bootstrap, m.options.Key)
+	}
+	return FindRole(m.head.Config, m.options.Key)
+}
+
+// Tick advances the time.
+func (m *Machine) Tick(now time.Duration) { m.advance(now) }
+
+// NextTick returns when Tick and Ready are next due. It is valid after Ready.
+func (m *Machine) NextTick() (time.Duration, bool) { return m.wakeup.Get() }
+
+// Ready returns and clears the output.
+func (m *Machine) Ready() Ready {
+	if !m.isChanged {
+		return Ready{}
+	}
+	if m.now >= m.nextMaintenance {
+		m.nextMaintenance = m.now + timing.MaintenanceInterval
+		m.maintainUplinks()
+	}
+	m.updateCurrency()
+	m.requestCertificates()
+	m.pollCertificates()
+	m.repairArchive()
+	m.fetchEvidence()
+	m.fetchRecipe()
+	m.readBackHeader()
+	m.submitSuspectHeaders()
+	m.expireDeadlineQuery()
+	m.announceProgress()
+	m.wakeup = m.queries.IssueCalls(m.now, machine.ChannelSync, &m.ready.Output)
+	m.wakeup.Arm(m.nextMaintenance)
+	m.wakeup.Merge(m.round.readBackTime.Get())
+	m.wakeup.Merge(m.round.deadlineQuery.timeout.Get())
+	m.isChanged = false
+	return machine.Take(&m.ready)
+}
+
+// SetHead takes the Store's head, after HandleDecision for each new decision.
+func (m *Machine) SetHead(now time.Duration, head Head) {
+	m.advance(now)
+	previous := m.head
+	m.head = head
+	if head.CertifiedRound == previous.CertifiedRound && head.DecidedRound() == previous.DecidedRound() {
+		return
+	}
+	if head.Config != previous.Config {
+		for _, stale := range []*query{m.fetcher.poll, m.fetcher.repair, m.evidence.query, m.recipe.query, m.headers.submission} {
+			stale.Cancel()
+		}
+		m.fetcher.nextPoll = now
+	}
+	m.fetcher.recordGrowth(now)
+	m.followHistory(previous)
+	m.pushCertificates(previous)
+	m.neighborhood.isProgressChanged = true
+}
+
+// HandleDecision takes each durable decision once, in the order of the rounds.
+func (m *Machine) HandleDecision(now time.Duration, decision certificate.Decision) {
+	m.advance(now)
+	m.findMissingEvidence(decision)
+	m.setTable(decision)
+}
+
+// OpenRound says that the node takes part in round Head.CertifiedRound+1.
+func (m *Machine) OpenRound(now time.Duration) {
+	m.CloseRound(now)
+	m.round.number = m.head.CertifiedRound + 1
+	m.openHeaders()
+	m.submitPendingEvidence()
+}
+
+// SetDeadline sets the node's own deadline of the open round, which it reports to its peers.
+func (m *Machine) SetDeadline(now, deadline time.Duration) {
+	m.advance(now)
+	// The neighbours know when the announced deadline passes.
+	m.neighborhood.isProgressChanged = m.neighborhood.isProgressChanged || deadline > now
+	m.round.deadline = machine.At(deadline)
+}
+
+// CloseRound says that the node has finished or dropped the open round, if there is one.
+func (m *Machine) CloseRound(now time.Duration) {
+	m.advance(now)
+	m.round.readBack.Cancel()
+	m.answerDeadlineQuery(DeadlinePassed)
+	m.closeHeaders()
+	m.round = openRound{}
+	m.neighborhood.isProgressChanged = true
+}
+
+// Receive takes the result of Server.ReadMessage.
+func (m *Machine) Receive(now time.Duration, input *Input) {
+	m.advance(now)
+	if input.answer != nil {
+		m.ready.Send(input.Peer, machine.ChannelNode, input.answer)
+	}
+	m.receiveProgress(input)
+	m.checkHistory(input)
+	m.receiveHeaders(input)
+}
+
+// ServeCall takes the result of Server.ReadRequest, and returns the reply.
+func (m *Machine) ServeCall(now time.Duration, input *Input) *nodepb.Reply {
+	m.advance(now)
+	input.reply.Progress, input.reply.HadHeaders = m.buildProgress(), m.receiveHeaders(input)
+	return input.reply
+}
+
+// HandleReply takes the outcome of a call: the result of Server.ReadReply, or nil. SetHead must precede it.
+func (m *Machine) HandleReply(now time.Duration, id machine.CallID, peer genesis.Participant, input *Input) {
+	m.advance(now)
+	if input != nil {
+		m.checkHistory(input)
+	}
+	m.queries.HandleReply(now, id, peer, input)
+}

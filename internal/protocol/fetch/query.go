@@ -1,0 +1,156 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+const (
+	// initialQueryWindow is the number of concurrent calls, and of failures per retry interval, that a query starts
+	// with. Each accepted reply adds one to both, so a network that is down or far ahead is not flooded with connections.
+	initialQueryWindow = 12
+	maxQueryWindow     = 64
+	// maxQueryCalls bounds the calls in flight, slow ones included.
+	maxQueryCalls = 256
+)
+
+// Query calls peers until Required distinct ones have given an acceptable reply of type R. It replaces calls that
+// fail or are slow, and repeats failed calls with backoff.
+type Query[R any] struct {
+	Peers    *Rotation
+	Required int
+	// BuildRequest is called for each batch of calls.
+	BuildRequest func() []byte
+	// Accept reports whether the reply counts. reply is nil if the call failed.
+	Accept func(peer genesis.Participant, reply *R) bool
+	// Finish, if set, is called once Required replies count.
+	Finish func()
+
+	isActive bool
+	// called holds the peers whose call is in flight, was accepted, or has failed in this retry interval.
+	called        map[genesis.Participant]bool
+	inFlight      []queryCall // oldest first
+	failed        []genesis.Participant
+	acceptedCount int
+	retry         machine.Deadline
+	retryInterval time.Duration
+}
+
+type queryCall struct {
+	peer      genesis.Participant
+	startTime time.Duration
+}
+
+// IsActive reports whether q, which may be nil, has started and is neither finished nor cancelled.
+func (q *Query[R]) IsActive() bool { return q != nil && q.isActive }
+
+// Cancel ends q, which may be nil. Its outstanding replies are ignored.
+func (q *Query[R]) Cancel() {
+	if q != nil {
+		q.isActive = false
+	}
+}
+
+// RetrySoon resets the backoff of q, which may be nil.
+func (q *Query[R]) RetrySoon(now time.Duration) {
+	if q.IsActive() && q.retry.IsSet() {
+		q.retryInterval = timing.MinQueryRetry
+		q.retry.Arm(now + q.retryInterval)
+	}
+}
+
+// selectPeers returns the peers to call now, and arms next with the time at which there may be others.
+func (q *Query[R]) selectPeers(now time.Duration, next *machine.Deadline) (peers []genesis.Participant) {
+	if q.retry.Expire(now) {
+		for _, peer := range q.failed {
+			delete(q.called, peer)
+		}
+		q.failed = nil
+	}
+	slowCount := 0
+	for slowCount < len(q.inFlight) && now >= q.inFlight[slowCount].startTime+timing.SlowCallAge {
+		slowCount++
+	}
+	window := initialQueryWindow + q.acceptedCount
+	callLimit := min(slowCount+min(window, maxQueryWindow, q.Required-q.acceptedCount), maxQueryCalls)
+	for len(q.inFlight) < callLimit && len(q.failed) < min(window, q.Required+1) {
+		peer, found := q.Peers.Next(func(peer genesis.Participant) bool { return !q.called[peer] })
+		if !found {
+			break
+		}
+		q.called[peer] = true
+		q.inFlight = append(q.inFlight, queryCall{peer, now})
+		peers = append(peers, peer)
+	}
+	if slowCount < len(q.inFlight) {
+		next.Arm(q.inFlight[slowCount].startTime + timing.SlowCallAge)
+	}
+	next.Merge(q.retry.Get())
+	return peers
+}
+
+func (q *Query[R]) handleReply(now time.Duration, peer genesis.Participant, reply *R) {
+	q.inFlight = slices.DeleteFunc(q.inFlight, func(call queryCall) bool { return call.peer == peer })
+	if !q.Accept(peer, reply) {
+		q.failed = append(q.failed, peer)
+		if !q.retry.IsSet() {
+			q.retryInterval = min(max(2*q.retryInterval, timing.MinQueryRetry), timing.MaxQueryRetry)
+			q.retry.Arm(now + q.retryInterval)
+		}
+		return
+	}
+	if q.acceptedCount++; q.isActive && q.acceptedCount >= q.Required {
+		q.isActive = false
+		if q.Finish != nil {
+			q.Finish()
+		}
+	}
+}
+
+// Queries runs the queries of one machine.
+type Queries[R any] struct {
+	active []*Query[R]
+	calls  map[machine.CallID]*Query[R]
+	lastID machine.CallID
+}
+
+// Start adds query, whose Required must be positive, and returns it.
+func (s *Queries[R]) Start(query *Query[R]) *Query[R] {
+	query.isActive, query.called = true, map[genesis.Participant]bool{}
+	s.active = append(s.active, query)
+	return query
+}
+
+// IssueCalls adds the calls that are due to output, and returns when it must be called again without a reply.
+func (s *Queries[R]) IssueCalls(now time.Duration, channel machine.Channel, output *machine.Output) (next machine.Deadline) {
+	if s.calls == nil {
+		s.calls = map[machine.CallID]*Query[R]{}
+	}
+	s.active = slices.DeleteFunc(s.active, func(query *Query[R]) bool { return !query.isActive })
+	for _, query := range s.active {
+		var request []byte
+		for _, peer := range query.selectPeers(now, &next) {
+			if request == nil {
+				request = query.BuildRequest()
+			}
+			s.lastID++
+			s.calls[s.lastID] = query
+			call := machine.Call{ID: s.lastID, Peer: peer, Channel: channel, Request: request, Timeout: timing.CallTimeout}
+			output.Calls = append(output.Calls, call)
+		}
+	}
+	return next
+}
+
+// HandleReply takes the outcome of a call. reply is nil if the call failed.
+func (s *Queries[R]) HandleReply(now time.Duration, id machine.CallID, peer genesis.Participant, reply *R) {
+	query := s.calls[id]
+	delete(s.calls, id)
+	if query.IsActive() {
+		query.handleReply(now, peer, reply)
+	}
+}

@@ -1,0 +1,48 @@
+package signer
+
+import (
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+)
+
+// DAG is a Signer's read-only view of the open round.
+type DAG interface {
+	FindHeader(genesis.Participant) (certificate.Header, bool)
+	// GetHeight and FindEvent refer to the participant's first branch.
+	GetHeight(genesis.Participant) uint32
+	FindEvent(participant genesis.Participant, sequence uint32) (certificate.EventClaim, bool)
+}
+
+type consensusDAG struct {
+	config *genesis.Config
+	round  *consensus.Round
+}
+
+// NewDAG returns the view of round, which config governs.
+func NewDAG(config *genesis.Config, round *consensus.Round) DAG { return consensusDAG{config, round} }
+
+func (d consensusDAG) FindHeader(participant genesis.Participant) (certificate.Header, bool) {
+	if d.config.IsActive(participant) {
+		if headers := d.round.Graph().Headers(participant); len(headers) > 0 {
+			return headers[0], true
+		}
+	}
+	return certificate.Header{}, false
+}
+
+func (d consensusDAG) GetHeight(participant genesis.Participant) uint32 {
+	if creator, isFull := d.config.CreatorIndex(participant); isFull {
+		return d.round.Heights()[creator]
+	}
+	return 0
+}
+
+func (d consensusDAG) FindEvent(participant genesis.Participant, sequence uint32) (certificate.EventClaim, bool) {
+	if creator, isFull := d.config.CreatorIndex(participant); isFull {
+		if event := d.round.Event(creator, sequence); event != nil {
+			return d.round.Graph().Claim(event), true
+		}
+	}
+	return certificate.EventClaim{}, false
+}

@@ -1,0 +1,105 @@
+package signer
+
+import (
+	"fmt"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Permission says what the key may sign in the open round. Each value includes the lesser ones.
+type Permission uint8
+
+// The permissions. If that of a round decreases, the node must drop the round and open it again.
+const (
+	// PermitNothing: the node only observes.
+	PermitNothing Permission = iota
+	// PermitNotes: it runs the data plane, sends a header that it has signed before, and signs notes. None of that can
+	// become evidence.
+	PermitNotes
+	// PermitEvents: a full node votes.
+	PermitEvents
+	// PermitHeader: the node signs the lab's update, unless the lab is banned.
+	PermitHeader
+)
+
+// GetPermission returns the permission for the open round. It is valid once the Record of the last Ready is durable.
+func (s *Signer) GetPermission() Permission {
+	r, round := &s.rounds, s.rounds.open.Number
+	switch {
+	case round == 0 || round > r.authorizedThrough || s.state == stateStopped:
+		return PermitNothing
+	case s.record.Mode == ModeRecovering || round <= s.record.AbstainThrough:
+		return PermitNothing
+	case round+1 < r.lastWALRound: // The archive has lost rounds, and the WAL of this one is deleted.
+		return PermitNothing
+	case s.AdoptsOwnEvents(round) && s.lacksPeerEvent():
+		return PermitNothing
+	case !s.hasBeenCurrent || s.isInStandby(round):
+		return PermitNotes
+	case round <= s.record.UncertainThrough:
+		return PermitEvents
+	}
+	return PermitHeader
+}
+
+// RefusalKind classifies a Refusal.
+type RefusalKind uint8
+
+// The kinds of Refusal.
+const (
+	// NotRefused: a header may be signed once the round is open.
+	NotRefused RefusalKind = iota
+	// RefusedForNow: the node is waiting for peers, and may still sign in this round.
+	RefusedForNow
+	// RefusedForRound: the node signs no header in this round.
+	RefusedForRound
+	// RefusedAsBanned: the lab is banned in this round.
+	RefusedAsBanned
+)
+
+// Refusal says why the node signs no new header.
+type Refusal struct {
+	Kind   RefusalKind
+	Reason string
+}
+
+// GetRefusal returns why the node signs no new header in the first round without a model certificate.
+func (s *Signer) GetRefusal() Refusal {
+	record, round := &s.record, s.head.CertifiedRound+1
+	switch {
+	case !s.role.IsMember:
+		return Refusal{RefusedForRound, "the key is not in the roster"}
+	case s.state == stateStopped:
+		return Refusal{RefusedForRound, "the node is stopping"}
+	case s.head.Bans.IsBanned(s.role.Self, round) && s.history == catchup.StateCurrent:
+		ban := s.head.Bans[s.role.Self]
+		return Refusal{RefusedAsBanned, fmt.Sprintf("the lab is banned through round %d, because round %d found that its key had signed twice; "+
+			"a vote can lift the ban", ban.LastRound, ban.PunishedRound)}
+	case record.Mode == ModeRecovering:
+		return Refusal{RefusedForRound, record.Cause + "; waiting for a quorum of full nodes to report the certified round"}
+	case round <= record.AbstainThrough:
+		return Refusal{RefusedForRound, fmt.Sprintf("abstaining through round %d: %s", record.AbstainThrough, record.Cause)}
+	case round > s.rounds.authorizedThrough || !s.hasBeenCurrent:
+		return Refusal{RefusedForNow, "waiting for a quorum of full nodes to confirm that no other process has signed with this key"}
+	case round <= record.UncertainThrough && (s.rounds.open.Number != round || s.rounds.open.OwnHeader == nil):
+		return Refusal{RefusedForRound, fmt.Sprintf("skipping round %d: the last process did not shut down, "+
+			"and may have signed an update that the data directory lacks", record.UncertainThrough)}
+	}
+	return Refusal{}
+}
+
+// GetOwnHeader returns the header that the key is known to have signed in the open round, or nil.
+func (s *Signer) GetOwnHeader() *certificate.Header { return s.rounds.open.OwnHeader }
+
+// SignHeader signs the one header of the open round, if that is permitted. It must be in the WAL before it is sent.
+func (s *Signer) SignHeader(payloadHash signing.Hash) (certificate.Header, bool) {
+	open := &s.rounds.open
+	if s.GetPermission() < PermitHeader || open.OwnHeader != nil || s.head.Bans.IsBanned(open.Self, open.Number) {
+		return certificate.Header{}, false
+	}
+	header := certificate.Header{Participant: open.Self, Round: open.Number, BaseModelHash: open.BaseModelHash, PayloadHash: payloadHash}
+	open.OwnHeader = new(header.Sign(s.record.NetworkID, s.options.Key))
+	return *open.OwnHeader, true
+}

@@ -1,0 +1,76 @@
+package signer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// recordVersion 1 has no ModeStopped and no sessions.
+const recordVersion = 2
+
+// ErrMalformedRecord reports a Record that is not JSON of the expected form.
+var ErrMalformedRecord = errors.New("malformed signer record")
+
+// Mode says whether the data directory holds all that the sessions in its Record have signed.
+type Mode string
+
+// The modes of a Record.
+const (
+	// ModeFirstStart: the directory is new, and was made for a key that has signed nothing.
+	ModeFirstStart Mode = "first_start"
+	// ModeStopped: the last process shut down, so it signed nothing after this record.
+	ModeStopped Mode = "stopped"
+	// ModeActive: a process runs or has crashed. A copy of a running node's directory looks the same.
+	ModeActive Mode = "active"
+	// ModeRecovering: signatures may be missing, and it is not yet known through which round.
+	ModeRecovering Mode = "recovering"
+)
+
+// Record is the durable state of a Signer.
+type Record struct {
+	Version   int          `json:"version"`
+	NetworkID signing.Hash `json:"network_id"`
+	Mode      Mode         `json:"mode"`
+	// Participant is the lab that has used this directory, or nil.
+	Participant *genesis.Participant `json:"participant,omitempty"`
+	// AbstainThrough is the last round in which the key signs nothing, and Cause says why it recovers or abstains.
+	AbstainThrough uint64 `json:"abstain_through,omitempty"`
+	Cause          string `json:"cause,omitempty"`
+	// UncertainThrough is the last round in which a process that did not shut down may have signed.
+	UncertainThrough uint64 `json:"uncertain_through,omitempty"`
+	// Registered is the newest session whose registration has completed. The rounds above account for all earlier ones.
+	Registered SessionID `json:"registered,omitzero"`
+	// Attempts are the later sessions that this directory has begun, oldest first.
+	Attempts []SessionID `json:"attempts,omitempty"`
+}
+
+// Encode returns r as JSON text.
+func (r Record) Encode() []byte {
+	r.Version = recordVersion
+	data, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		panic(fmt.Sprintf("signer: encode %+v: %v", r, err))
+	}
+	return append(data, '\n')
+}
+
+// DecodeRecord decodes the Record of the network with the given id.
+func DecodeRecord(data []byte, networkID signing.Hash) (*Record, error) {
+	record := new(Record)
+	if err := json.Unmarshal(data, record); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformedRecord, err)
+	}
+	isKnownMode := slices.Contains([]Mode{ModeFirstStart, ModeStopped, ModeActive, ModeRecovering}, record.Mode)
+	if record.Version < 1 || record.Version > recordVersion || !isKnownMode {
+		return nil, fmt.Errorf("this program does not support version %d with mode %.40q", record.Version, record.Mode)
+	}
+	if record.NetworkID != networkID {
+		return nil, fmt.Errorf("the data directory belongs to network %s, but the genesis file has network id %s", record.NetworkID, networkID)
+	}
+	return record, nil
+}

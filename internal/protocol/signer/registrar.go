@@ -1,0 +1,158 @@
+package signer
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/wire"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+const (
+	// maxSessionsPerKey covers the caller's session and the greatest other one, also in a repeated call.
+	maxSessionsPerKey = 2
+	// The stored registry is: version u8 | entries of public key (32) and session | SHA-256 of all that.
+	registryVersion = 1
+)
+
+// registrar is a full node's service for the keys of other labs.
+type registrar struct {
+	// sessions holds the greatest sessions of each key, in descending order.
+	sessions map[signing.PublicKey][]session
+	// isUnsaved says that sessions has changed since the last Ready.Registry. saveTime is unset while isSaving.
+	isUnsaved, isSaving bool
+	saveTime            machine.Deadline
+	// challenges holds each lab's latest key check.
+	challenges map[genesis.Participant]*challenge
+}
+
+type challenge struct {
+	nonce     []byte
+	endTime   time.Duration
+	signature []byte
+}
+
+// newRegistrar ignores damaged data. Labs register their sessions again on each new link.
+func newRegistrar(data []byte) registrar {
+	r := registrar{sessions: map[signing.PublicKey][]session{}, challenges: map[genesis.Participant]*challenge{}}
+	checksumOffset := max(len(data)-len(signing.Hash{}), 0)
+	if checksum := signing.Sum(data[:checksumOffset]); !bytes.Equal(checksum[:], data[checksumOffset:]) {
+		return r
+	}
+	reader := wire.NewReader(data[:checksumOffset])
+	for reader.Version(registryVersion); reader.Remaining() > 0; {
+		var key signing.PublicKey
+		reader.Fill(key[:])
+		if entry := readSession(reader); reader.Err() == nil && len(r.sessions[key]) < maxSessionsPerKey {
+			r.sessions[key] = append(r.sessions[key], entry)
+		}
+	}
+	return r
+}
+
+func (s *Signer) saveRegistry() {
+	r := &s.registrar
+	if r.isUnsaved && !r.isSaving {
+		r.saveTime.Arm(s.now + timing.RegistrySaveInterval)
+	}
+	if !r.saveTime.Expire(s.now) {
+		return
+	}
+	data := signing.Message{registryVersion}
+	for _, member := range s.head.Config.Members {
+		for _, entry := range r.sessions[member.PublicKey] {
+			data = append(append(data, member.PublicKey[:]...), entry.encode()...)
+		}
+	}
+	s.ready.Registry = data.Hash(data.Digest())
+	r.isUnsaved, r.isSaving = false, true
+}
+
+// HandleRegistrySaved takes the result of storing Ready.Registry.
+func (s *Signer) HandleRegistrySaved(now time.Duration, err error) {
+	s.Tick(now)
+	s.registrar.isSaving, s.registrar.isUnsaved = false, s.registrar.isUnsaved || err != nil
+}
+
+// registerSession records peer's session, and shows it to the process with that key that is connected.
+func (s *Signer) registerSession(peer genesis.Participant, data []byte) error {
+	entry, err := certificate.Decode(data, readSession)
+	if err != nil {
+		return fmt.Errorf("session: %w", err)
+	}
+	if !s.role.IsFull || !s.head.Config.IsActive(peer) {
+		return nil
+	}
+	key := s.head.Config.Members[peer].PublicKey
+	known := s.registrar.sessions[key]
+	index, found := slices.BinarySearchFunc(known, entry, func(a, b session) int { return b.id.compare(a.id) })
+	if found || index >= maxSessionsPerKey {
+		return nil
+	}
+	if !entry.isSignedBy(s.head.Config, peer) {
+		return fmt.Errorf("the session of participant %d has an invalid signature", peer)
+	}
+	known = slices.Insert(known, index, entry)
+	s.registrar.sessions[key], s.registrar.isUnsaved = known[:min(len(known), maxSessionsPerKey)], true
+	if slices.Contains(s.neighbors, peer) {
+		s.sendMessage(peer, &nodepb.SignerMessage{RecipientSessions: s.listSessions(peer)})
+	}
+	return nil
+}
+
+func (s *Signer) listSessions(peer genesis.Participant) (list [][]byte) {
+	if s.head.Config.IsActive(peer) {
+		for _, entry := range s.registrar.sessions[s.head.Config.Members[peer].PublicKey] {
+			list = append(list, entry.encode())
+		}
+	}
+	return list
+}
+
+// describeCaller returns the node's progress and what it holds of the caller's key.
+func (s *Signer) describeCaller(caller genesis.Participant) *nodepb.RegistrationReply {
+	round := s.rounds.open
+	reply := &nodepb.RegistrationReply{
+		Progress:       &nodepb.Progress{DecidedRound: s.head.DecidedRound(), CertifiedRound: s.head.CertifiedRound},
+		IsVoting:       s.isVoting(),
+		CallerSessions: s.listSessions(caller),
+	}
+	if round.DAG == nil {
+		return reply
+	}
+	reply.Progress.OpenRound = round.Number
+	if header, found := round.DAG.FindHeader(caller); found {
+		reply.CallerHeader = header.Append(nil)
+	}
+	if claim, found := round.DAG.FindEvent(caller, round.DAG.GetHeight(caller)); found {
+		reply.CallerEvent = claim.Append(nil)
+	}
+	return reply
+}
+
+// serveKeyCheck challenges the connected process with the caller's key. The caller repeats its call for the result.
+func (s *Signer) serveKeyCheck(caller genesis.Participant, nonce []byte) *nodepb.KeyCheckReply {
+	c := s.registrar.challenges[caller]
+	if c == nil || !bytes.Equal(c.nonce, nonce) {
+		c = &challenge{nonce: nonce}
+		s.registrar.challenges[caller] = c
+		if slices.Contains(s.neighbors, caller) {
+			c.endTime = s.now + timing.KeyProofTimeout
+			s.sendMessage(caller, &nodepb.SignerMessage{ChallengeNonce: nonce})
+		}
+	}
+	return &nodepb.KeyCheckReply{IsPending: s.now < c.endTime, Signature: c.signature}
+}
+
+func (s *Signer) receiveProof(peer genesis.Participant, proof *nodepb.KeyProof) {
+	if c := s.registrar.challenges[peer]; c != nil && bytes.Equal(c.nonce, proof.Nonce) {
+		c.endTime, c.signature = 0, proof.Signature
+	}
+}

@@ -1,0 +1,171 @@
+package signer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+const (
+	// AbstentionRounds is the distance from the last certified round that a quorum reports to the last round in which
+	// the key may have signed: a signature in round r follows a quorum's signatures of model r-1, and an honest one of
+	// those signers replies and holds the decision of round r-1 and the model certificate of round r-2.
+	AbstentionRounds = 2
+	// maxAttempts bounds Record.Attempts. A forgotten attempt looks like another process, which costs an abstention.
+	maxAttempts = 64
+)
+
+type registration struct {
+	// session is zero until the first registration starts, and after it has met a greater one.
+	session session
+	// greatestGeneration is the greatest one of another process's session.
+	greatestGeneration uint64
+	hasCompleted       bool
+
+	query *fetch.Query[nodepb.SignerReply]
+	// voterCount is the number of other full nodes that claim to vote. It is evaluated at countTime.
+	voterCount int
+	countTime  machine.Deadline
+}
+
+func (s *Signer) suspendRegistration() {
+	if s.state == stateRegistering || s.state == stateRegistered {
+		s.state = stateCatchingUp
+		s.registration.query.Cancel()
+	}
+}
+
+// startRecovery stops all signing until a quorum has bounded the rounds in which another process may have signed.
+func (s *Signer) startRecovery(cause string) {
+	if s.record.Mode != ModeRecovering {
+		s.record.Mode, s.record.Cause = ModeRecovering, cause+": the directory is old, or another process uses the key"
+		s.isRecordChanged = true
+		s.suspendRegistration()
+	}
+}
+
+func (s *Signer) updateRegistration() {
+	isRunning := s.role.IsMember && s.head.Config.Settings.State != genesis.Ended
+	if s.state == stateCatchingUp && isRunning && s.isHistoryConfirmed() {
+		s.beginSession()
+		s.startRegistration()
+	}
+	// An earlier process that has not heard of the session by now has missed a round, and asks before it signs.
+	if s.state == stateRegistered && s.head.CertifiedRound > max(s.record.AbstainThrough, s.record.UncertainThrough) {
+		s.registration.query.Cancel()
+	}
+}
+
+func (s *Signer) beginSession() {
+	r, record := &s.registration, &s.record
+	if r.session != (session{}) {
+		return
+	}
+	generation := max(r.greatestGeneration, record.Registered.Generation)
+	for _, attempt := range record.Attempts {
+		generation = max(generation, attempt.Generation)
+	}
+	id := SessionID{Generation: generation + 1, Nonce: s.options.Random.Uint64()}
+	r.session = session{id: id, signature: s.options.Key.Sign(id.buildMessage(record.NetworkID))}
+	record.Attempts = append(slices.Clip(record.Attempts[max(len(record.Attempts)+1-maxAttempts, 0):]), id)
+	// A copy of the directory that has the session must not claim to hold all that the session signs.
+	if record.Mode != ModeRecovering {
+		record.Mode = ModeActive
+	}
+	record.Participant, s.isRecordChanged = new(s.role.Self), true
+}
+
+// startRegistration asks a quorum. A sample suffices for a renewal, since a superseding session is at a quorum, and at
+// the founding, when all nodes ask at once. If an earlier process may still run, the query continues to all full nodes.
+func (s *Signer) startRegistration() {
+	r, otherCount := &s.registration, len(s.head.Config.FullNodes)-(s.head.Config.Quorum()-s.role.GetQuorumSize())
+	required, target := s.role.GetQuorumSize(), otherCount
+	switch {
+	case s.record.Mode == ModeRecovering:
+	case r.hasCompleted || s.startMode == ModeFirstStart && s.head.DecidedRound() == 0:
+		required, target = s.role.GetSampleSize(), s.role.GetSampleSize()
+	case s.startMode != ModeActive:
+		target = required
+	}
+	request := nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Session{Session: r.session.encode()}})
+	replyCount := 0
+	s.state, r.voterCount = stateRegistering, 0
+	r.query = s.queries.Start(&fetch.Query[nodepb.SignerReply]{
+		Peers: s.role.OrderPeers(), Required: target, BuildRequest: func() []byte { return request },
+		Accept: func(peer genesis.Participant, reply *nodepb.SignerReply) bool {
+			if !s.checkRegistrationReply(peer, reply.GetRegistration()) || !r.query.IsActive() {
+				return false
+			}
+			if reply.Registration.IsVoting {
+				r.voterCount++
+			}
+			if replyCount++; replyCount == required {
+				s.completeRegistration()
+			}
+			if r.countTime.IsSet() && r.voterCount+otherCount-replyCount < s.head.Config.Quorum() {
+				r.countTime.Arm(s.now)
+			}
+			return true
+		},
+	})
+}
+
+// checkRegistrationReply reports whether reply, which may be nil, counts. It must come from a node that has a DAG in
+// which to find the key's messages, and claim no certificate that this node lacks.
+func (s *Signer) checkRegistrationReply(peer genesis.Participant, reply *nodepb.RegistrationReply) bool {
+	s.checkOwnSessions(peer, reply.GetCallerSessions())
+	s.checkOwnMessages(reply.GetCallerHeader(), reply.GetCallerEvent())
+	return reply.GetProgress().GetOpenRound() != 0 && !s.head.IsBehind(reply.GetProgress())
+}
+
+func (s *Signer) completeRegistration() {
+	r, record := &s.registration, &s.record
+	switch {
+	case record.Mode == ModeRecovering:
+		record.Mode, record.AbstainThrough = ModeActive, max(record.AbstainThrough, s.head.CertifiedRound+AbstentionRounds)
+		s.isRecordChanged = true
+	case !r.hasCompleted && s.startMode == ModeActive:
+		record.UncertainThrough = max(record.UncertainThrough, s.head.DecidedRound()+1)
+	}
+	if !r.hasCompleted {
+		record.Registered, record.Attempts = r.session.id, nil
+		r.hasCompleted, s.isRecordChanged = true, true
+		r.countTime = machine.At(s.now + timing.SlowCallAge)
+	}
+	s.state = stateRegistered
+	s.extendAuthorization()
+}
+
+// checkOwnSessions takes the sessions that peer has registered for this node's key.
+func (s *Signer) checkOwnSessions(peer genesis.Participant, list [][]byte) {
+	for _, data := range list[:min(len(list), maxSessionsPerKey)] {
+		other, err := certificate.Decode(data, readSession)
+		isAccountedFor := other.id.compare(s.record.Registered) <= 0 || slices.Contains(s.record.Attempts, other.id)
+		if err == nil && !isAccountedFor && s.role.IsMember && other.isSignedBy(s.head.Config, s.role.Self) {
+			s.handleUnknownSession(peer, other.id)
+		}
+	}
+}
+
+func (s *Signer) handleUnknownSession(peer genesis.Participant, id SessionID) {
+	r := &s.registration
+	if r.hasCompleted {
+		s.stop(fmt.Errorf("%w: it started after this one and has registered with participant %d; start this node again only if that one is gone",
+			ErrKeyInUse, peer))
+		return
+	}
+	r.greatestGeneration = max(r.greatestGeneration, id.Generation)
+	if id.compare(r.session.id) > 0 {
+		r.session = session{}
+		s.suspendRegistration()
+	}
+	if s.options.Recovery != RecoveryForceSigning {
+		s.startRecovery("a process that the data directory does not record has run with this key")
+	}
+}

@@ -1,0 +1,108 @@
+package signer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Round is the open round, as restored from its WAL.
+type Round struct {
+	Number        uint64
+	Self          genesis.Participant
+	BaseModelHash signing.Hash
+	// OwnHeader is the header that the key has signed in the round, or nil.
+	OwnHeader *certificate.Header
+	// DAG is nil on a light node.
+	DAG DAG
+}
+
+type roundState struct {
+	// open has Number 0 if no round is open.
+	open Round
+	// authorizedThrough is the last round that the registration covers. A later process signs no header in it.
+	authorizedThrough uint64
+	// lastWALRound is the last round whose own messages the disk accounts for.
+	lastWALRound uint64
+	// peerHeaders and peerEvents are the own messages that registrations have revealed, from the open round on.
+	peerHeaders []certificate.Header
+	peerEvents  []certificate.EventClaim
+
+	// isNeeded says that the uncertain round may lack a quorum without this node's events. It is set at standbyEnd.
+	isNeeded   bool
+	standbyEnd machine.Deadline
+	hasCut     bool
+}
+
+// OpenRound takes the round after the head of the last call of Follow.
+func (s *Signer) OpenRound(round Round) {
+	r := &s.rounds
+	s.CloseRound()
+	r.open = round
+	r.peerHeaders = slices.DeleteFunc(r.peerHeaders, func(header certificate.Header) bool { return header.Round < round.Number })
+	r.peerEvents = slices.DeleteFunc(r.peerEvents, func(claim certificate.EventClaim) bool { return claim.Round < round.Number })
+	s.compareWithOpenRound()
+	s.extendAuthorization()
+}
+
+// CloseRound says that the node has finished or dropped the open round.
+func (s *Signer) CloseRound() {
+	s.rounds.open, s.rounds.hasCut = Round{}, false
+	s.rounds.standbyEnd.Clear()
+}
+
+// extendAuthorization covers each round that begins while the node follows the network without interruption. Its
+// neighbours would have shown it a later session.
+func (s *Signer) extendAuthorization() {
+	r := &s.rounds
+	if s.state == stateRegistered {
+		r.authorizedThrough = s.head.CertifiedRound + 1
+	}
+	if r.open.Number <= r.authorizedThrough && r.open.Number > s.record.AbstainThrough {
+		r.lastWALRound = max(r.lastWALRound, r.open.Number)
+	}
+}
+
+// HandleRoundOutput takes each output of the open round's DAG.
+func (s *Signer) HandleRoundOutput(now time.Duration, output consensus.Ready) {
+	r := &s.rounds
+	for _, header := range output.Headers {
+		s.compareOwnHeader(header)
+	}
+	if output.UnknownOwnEvent {
+		s.handleUnknownMessage(r.open.Number, "an event or note")
+	}
+	if !output.Deadline && !output.DeadlineQuorum && !output.Cut {
+		return
+	}
+	// The deadline and the vote need a quorum of events. The grace period between them does not.
+	s.Tick(now)
+	r.hasCut = r.hasCut || output.Cut
+	r.standbyEnd = machine.At(now + timing.New(s.head.Config).StandbyTimeout())
+	if output.DeadlineQuorum && !r.hasCut {
+		r.standbyEnd = machine.At(now + timing.New(s.head.Config).Grace())
+	}
+}
+
+// updateStandby lets a full node vote in its uncertain round if the others may be too few.
+func (s *Signer) updateStandby() {
+	hasTooFewVoters := s.registration.countTime.Expire(s.now) && s.registration.voterCount < s.head.Config.Quorum()
+	isUndecidedAtTimeout := s.rounds.standbyEnd.Expire(s.now) && s.head.DecidedRound() < s.rounds.open.Number
+	s.rounds.isNeeded = s.rounds.isNeeded || hasTooFewVoters || isUndecidedAtTimeout
+}
+
+func (s *Signer) isInStandby(round uint64) bool {
+	return round <= s.record.UncertainThrough && !s.rounds.isNeeded && s.options.Recovery != RecoveryForceSigning
+}
+
+// isVoting reports whether the node signs events in the first undecided round.
+func (s *Signer) isVoting() bool {
+	round := s.head.DecidedRound() + 1
+	return s.registration.hasCompleted && s.record.Mode == ModeActive && round > s.record.AbstainThrough && !s.isInStandby(round)
+}

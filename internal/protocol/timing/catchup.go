@@ -1,0 +1,63 @@
+package timing
+
+import "time"
+
+// Queries of full nodes.
+const (
+	// CallTimeout bounds one call of a query, including its connection.
+	CallTimeout = 10 * time.Second
+	// SlowCallAge is the age at which a query no longer expects a call's reply, and calls another node.
+	SlowCallAge = 1500 * time.Millisecond
+	// MinQueryRetry and MaxQueryRetry bound the doubling interval at which a query repeats failed calls.
+	MinQueryRetry = 100 * time.Millisecond
+	MaxQueryRetry = time.Second
+)
+
+// Catch-up.
+const (
+	// MaintenanceInterval is the period of the timers that need no precision.
+	MaintenanceInterval = 500 * time.Millisecond
+	// CertificateRequestTimeout is when a request for certificates goes to the next neighbour.
+	CertificateRequestTimeout = time.Second
+	// PollInterval spaces the calls for certificates by a node that its neighbours do not serve.
+	PollInterval = time.Second
+	// PullTimeout is when such a node turns to another source, so that a slow one cannot hold it.
+	PullTimeout = 3 * time.Second
+	// MaxEvidenceRetry bounds the backoff between requests for missing evidence.
+	MaxEvidenceRetry = time.Minute
+	// UplinkTimeout is how long a light node's uplink may be silent or behind.
+	UplinkTimeout = 2 * time.Second
+	// IsolationTimeout is how long a node stays current without a neighbour.
+	IsolationTimeout = 3 * time.Second
+	// DeadlineQueryTimeout bounds a light node's check of its deadline with random full nodes.
+	DeadlineQueryTimeout = 2 * time.Second
+	// ConfirmationTimeout bounds a confirmation that a client has asked for.
+	ConfirmationTimeout = 20 * time.Second
+)
+
+// Signer.
+const (
+	// KeyCheckTimeout bounds a starting node's search for another process with its key.
+	KeyCheckTimeout = 3 * time.Second
+	// KeyProofTimeout bounds the wait for that process's signature, and for the last reply of the search.
+	KeyProofTimeout = time.Second
+	// RegistrySaveInterval spaces the writes of the registered sessions.
+	RegistrySaveInterval = 250 * time.Millisecond
+)
+
+// UplinkRotation is the interval at which a light node without a new certificate replaces an uplink: 30 s.
+func (s Schedule) UplinkRotation() time.Duration { return max(s.Period/4, UplinkTimeout) }
+
+// HeaderReadBack is the time that a header gets to spread before its lab reads it back: 2 s.
+func (s Schedule) HeaderReadBack() time.Duration { return min(s.Period/16, 2*time.Second) }
+
+// SuspensionThreshold is the lateness of a tick, or the age of a reply, beyond which the network may have moved on: 2 s.
+func (s Schedule) SuspensionThreshold() time.Duration { return min(s.Period/2, 2*time.Second) }
+
+// CertificateTimeout is the time without a new certificate after which a node is no longer current: 185 s.
+func (s Schedule) CertificateTimeout() time.Duration { return s.Period + s.OverdueDelay() }
+
+// StandbyTimeout is how long a step of the round may lack a quorum before a full node in standby votes: 5 s.
+func (s Schedule) StandbyTimeout() time.Duration {
+	return max(s.Scale(5*time.Second), 3*s.Dissemination())
+}
