@@ -1,12 +1,10 @@
 package audit
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -21,29 +19,6 @@ func TestIndependentUpdatesPass(t *testing.T) {
 	}
 }
 
-func TestDeterministicChecks(t *testing.T) {
-	f := newFixture(t, 10)
-	f.runRound(f.generateUpdates())
-	updates := f.generateUpdates()
-	scaleVector(updates[1], 6)
-	scaleVector(updates[2], 0)
-	scaleVector(updates[3], 4)
-	scaleVector(updates[4], 0.25)
-	round := f.openRound()
-	for participant, update := range updates[:5] {
-		round.publish(participant, update)
-	}
-	stale := f.makeHeader(5)
-	stale.BaseModelHash[0] ^= 1
-	round.record(round.AddHeader(stale))
-	round.record(round.AddPiece(f.now, f.makeHeader(6), 1, make([]byte, 7)))
-	round.record(round.AddPiece(f.now, f.makeHeader(7), testStripeCount, nil))
-	f.requireRefusals(round, map[int]Reason{1: ReasonNormTooLarge, 2: ReasonNormTooSmall, 5: ReasonStaleBase, 6: ReasonMalformed, 7: ReasonMalformed})
-	if refusal := round.refusals[1]; math.Abs(float64(refusal.Value)-6) > 0.5 || refusal.Limit != 5 {
-		t.Errorf("refusal is %v, expected a ratio near 6 and a limit of 5", refusal)
-	}
-}
-
 func TestFirstRoundUsesItsOwnMedianNorm(t *testing.T) {
 	f := newFixture(t, 10)
 	updates := f.generateUpdates()
@@ -52,22 +27,6 @@ func TestFirstRoundUsesItsOwnMedianNorm(t *testing.T) {
 	}
 	scaleVector(updates[3], 0)
 	f.requireRefusals(f.runRound(updates), map[int]Reason{0: ReasonNormTooLarge, 1: ReasonNormTooLarge, 2: ReasonNormTooLarge, 3: ReasonNormTooSmall})
-}
-
-func TestNormBoundWidensAfterItRefusesMostLabs(t *testing.T) {
-	f := newFixture(t, 7)
-	f.runRound(f.generateUpdates())
-	var refusalCounts []int
-	for range 3 {
-		updates := f.generateUpdates()
-		for _, update := range updates {
-			scaleVector(update, 8)
-		}
-		refusalCounts = append(refusalCounts, len(f.runRound(updates).refusals))
-	}
-	if !slices.Equal(refusalCounts, []int{7, 0, 0}) {
-		t.Errorf("refusals per round are %v, expected [7 0 0]", refusalCounts)
-	}
 }
 
 func TestReplaysAreRefusedAfterRestart(t *testing.T) {
@@ -111,46 +70,6 @@ func TestAggregateReplayIsRefused(t *testing.T) {
 	f.requireRefusals(f.runRound(updates), map[int]Reason{6: ReasonAggregateReplay})
 }
 
-func TestCopierIsRefusedWhenItsBytesArriveFirst(t *testing.T) {
-	for _, noise := range []float64{0, 0.3} {
-		f := newFixture(t, 10)
-		f.runRound(f.generateUpdates())
-		updates := f.generateUpdates()
-		updates[1] = f.addNoise(updates[0], noise)
-		round := f.openRound()
-		for participant := range updates {
-			round.record(round.AddHeader(f.makeHeader(participant)))
-		}
-		for participant, update := range slices.Backward(updates) {
-			if len(round.passed)+len(round.refusals) > 0 {
-				t.Fatalf("a verdict preceded the pieces of the first header")
-			}
-			round.publish(participant, update)
-		}
-		f.requireRefusals(round, map[int]Reason{1: ReasonCopy})
-		if len(round.passed) != 9 || round.refusals[1].Other != 0 {
-			t.Errorf("passed %v and refused %v, expected 9 passes and a copy of participant 0", round.passed, round.refusals[1])
-		}
-	}
-}
-
-func TestAuthorIsKeptWhenTheCopiersHeaderOvertakes(t *testing.T) {
-	f := newFixture(t, 10)
-	biases := f.generateUpdates()
-	for round := 1; round <= 6; round++ {
-		var updates [][]float32
-		for _, bias := range biases {
-			updates = append(updates, f.addNoise(bias, 1))
-		}
-		expected := map[int]Reason{}
-		if round > 2 {
-			// Lab 0 copies lab 4 and is earlier; lab 9 copies lab 5 and is later.
-			updates[0], updates[9], expected[9] = updates[4], updates[5], ReasonCopy
-		}
-		f.requireRefusals(f.runRound(updates), expected)
-	}
-}
-
 // The first updates of a transformer are much alike, and an opposed update must not make them look like copies.
 func TestSimilarHonestUpdatesAreNotCopies(t *testing.T) {
 	for _, publisherCount := range []int{2, 4} {
@@ -161,28 +80,6 @@ func TestSimilarHonestUpdatesAreNotCopies(t *testing.T) {
 		}
 		scaleVector(updates[3], -1)
 		f.requireRefusals(f.runRound(updates[:publisherCount]), nil)
-	}
-}
-
-func TestWaitForEarlierHeaderIsBounded(t *testing.T) {
-	for name, endWait := range map[string]func(*fixture, *testRound) []Verdict{
-		"timeout":     func(f *fixture, r *testRound) []Verdict { return r.Poll(f.now.Add(f.config.Settings.Period() / 8)) },
-		"unavailable": func(f *fixture, r *testRound) []Verdict { return r.MarkUnavailable(f.makeHeader(0)) },
-		"flush":       func(_ *fixture, r *testRound) []Verdict { return r.Flush() },
-	} {
-		f := newFixture(t, 10)
-		f.runRound(f.generateUpdates())
-		f.runRound(f.generateUpdates())
-		f.runRound(f.generateUpdates())
-		round := f.openRound()
-		round.AddHeader(f.makeHeader(0))
-		round.publish(1, f.generateUpdates()[1])
-		if round.record(round.Poll(f.now.Add(time.Second))); len(round.passed) > 0 {
-			t.Fatalf("%s: the verdict did not wait", name)
-		}
-		if round.record(endWait(f, round)); !slices.Equal(round.passed[1], testHomeStripes) {
-			t.Errorf("%s: stripes %v passed, expected %v", name, round.passed[1], testHomeStripes)
-		}
 	}
 }
 
@@ -202,9 +99,10 @@ func TestTakeoverPieceIsAudited(t *testing.T) {
 	for participant, update := range updates {
 		round.publish(participant, update)
 	}
+	round.record(round.Flush())
 	f.requireRefusals(round, nil)
 	for participant, update := range updates[:3] {
-		round.record(round.AddPiece(f.now, f.makeHeader(participant), takeoverStripe, f.encode(update)[takeoverStripe]))
+		round.record(round.AddPiece(f.makeHeader(participant), takeoverStripe, f.encode(update)[takeoverStripe]))
 	}
 	f.requireRefusals(round, map[int]Reason{1: ReasonUnevenStripe, 2: ReasonNormTooLarge})
 	if !slices.Contains(round.passed[0], takeoverStripe) {
@@ -309,7 +207,7 @@ func BenchmarkRound600(b *testing.B) {
 				for participant := range table {
 					table[participant].Kind = certificate.Accept
 					for _, index := range f.homeStripes {
-						round.record(round.AddPiece(f.now, f.makeHeader(participant), index, f.cutPiece(pool, index)))
+						round.record(round.AddPiece(f.makeHeader(participant), index, f.cutPiece(pool, index)))
 					}
 				}
 				if f.requireNoError(round.Close(table)); len(round.passed) < len(table) {

@@ -63,8 +63,21 @@ type RoundOptions struct {
 	// Base is the state after round Round-1. It is read only during OpenRound.
 	Base     *model.State
 	BaseHash signing.Hash
-	// HomeStripes are the stripes that the node holds at the minimum depth.
-	HomeStripes []int
+	// Seed orders near-identical updates. It is the same at every node.
+	Seed signing.Hash
+	// HomeStripes are the stripes on which the node's approval rests: its sure stripes on a fixed ring, and
+	// the result of ExtendHomeStripe with drawn holders.
+	HomeStripes availability.StripeSet
+}
+
+// ExtendHomeStripe returns homeStripe and as many following stripes as a full sample needs.
+func ExtendHomeStripe(layout codec.Layout, homeStripe int) (stripes availability.StripeSet) {
+	for offset, blockCount := 0, 0; offset < layout.StripeCount && blockCount < maxSampleBlocks; offset++ {
+		stripe := (homeStripe + offset) % layout.StripeCount
+		stripes = stripes.With(stripe)
+		blockCount += layout.BlockCount(stripe)
+	}
+	return stripes
 }
 
 // OpenRound starts the audit of one round.
@@ -72,10 +85,7 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 	layout := codec.Layout{ParameterCount: options.Base.ParameterCount(), StripeCount: availability.GetStripeCount(options.Config)}
 	round := &Round{
 		auditor: a, config: options.Config, number: options.Round, baseHash: options.BaseHash, layout: layout,
-		normReference: options.Base.NormReference(layout.StripeCount), entriesByKey: map[entryKey]*entry{},
-	}
-	for _, index := range options.HomeStripes {
-		round.homeStripes = round.homeStripes.With(index)
+		seed: options.Seed, homeStripes: options.HomeStripes, entriesByKey: map[entryKey]*entry{},
 	}
 	for participant := range options.Config.Members {
 		if options.Config.IsActive(genesis.Participant(participant)) {
@@ -95,11 +105,13 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 	return round
 }
 
-// Verdict is the result of auditing some pieces of one update. A refusal covers the whole update.
-// It can follow an earlier passing Verdict only if it concerns a piece outside the home stripes.
+// Verdict is a result of auditing one update. A refusal covers the whole update, and may follow other verdicts on it.
 type Verdict struct {
 	Header certificate.Header
-	// Stripes lists the pieces that passed. It is empty if Refusal is not nil.
-	Stripes []int
+	// Stripes holds the pieces to endorse.
+	Stripes availability.StripeSet
+	// IsApproved reports that the update has passed the checks on the home stripes.
+	IsApproved bool
+	// Refusal excludes Stripes and IsApproved.
 	Refusal *Refusal
 }

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -35,7 +34,6 @@ type fixture struct {
 	auditor     *Auditor
 	state       *model.State
 	round       uint64
-	now         time.Time
 	random      *rand.Rand
 	cutCount    int
 }
@@ -47,7 +45,7 @@ func newFixture(t testing.TB, labCount int, edits ...func(*genesis.AuditSettings
 func newSizedFixture(t testing.TB, labCount int, layout codec.Layout, edits ...func(*genesis.AuditSettings)) *fixture {
 	f := &fixture{
 		TB: t, layout: layout, homeStripes: slices.Clone(testHomeStripes), fileSystem: store.NewMemoryFS(),
-		now: time.Unix(1000, 0), random: rand.New(rand.NewPCG(1, 1)),
+		random: rand.New(rand.NewPCG(1, 1)),
 	}
 	f.config = testnetwork.New(labCount, labCount, func(file *genesis.File) {
 		file.Settings.Stripes, file.Model.Tensors = layout.StripeCount, []genesis.Tensor{{Name: "weight", Shape: []int{layout.ParameterCount}}}
@@ -148,7 +146,7 @@ type testRound struct {
 
 func (f *fixture) openRound() *testRound {
 	f.round++
-	round := f.auditor.OpenRound(RoundOptions{Config: f.config, Round: f.round, Base: f.state, BaseHash: f.makeHeader(0).BaseModelHash, HomeStripes: f.homeStripes})
+	round := f.auditor.OpenRound(RoundOptions{Config: f.config, Round: f.round, Base: f.state, BaseHash: f.makeHeader(0).BaseModelHash, HomeStripes: 1<<len(f.homeStripes) - 1})
 	return &testRound{round, f, map[int][]int{}, map[int]Refusal{}}
 }
 
@@ -156,8 +154,8 @@ func (r *testRound) record(verdicts []Verdict) {
 	for _, verdict := range verdicts {
 		if participant := int(verdict.Header.Participant); verdict.Refusal != nil {
 			r.refusals[participant] = *verdict.Refusal
-		} else {
-			r.passed[participant] = append(r.passed[participant], verdict.Stripes...)
+		} else if verdict.IsApproved {
+			r.passed[participant] = slices.AppendSeq(r.passed[participant], verdict.Stripes.All())
 		}
 	}
 }
@@ -166,7 +164,7 @@ func (r *testRound) record(verdicts []Verdict) {
 func (r *testRound) publish(participant int, update []float32) [][]byte {
 	pieces := r.fixture.encode(update)
 	for _, index := range r.fixture.homeStripes {
-		r.record(r.AddPiece(r.fixture.now, r.fixture.makeHeader(participant), index, pieces[index]))
+		r.record(r.AddPiece(r.fixture.makeHeader(participant), index, pieces[index]))
 	}
 	return pieces
 }

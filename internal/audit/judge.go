@@ -174,15 +174,9 @@ func (r *Round) computeBlockNorm(e *entry, stripes availability.StripeSet) float
 	return math.Sqrt(squareSum / float64(max(blockCount, 1)))
 }
 
-// hasNormReference reports whether any round has set the certified reference norms.
-func (r *Round) hasNormReference() bool { return slices.Max(r.normReference.Norms) > 0 }
-
 // checkUnreferencedNorms applies the norm bounds before a reference is certified, with this round's
 // median in its place. Blocks are dealt round-robin, so the home stripes represent every stripe.
 func (r *Round) checkUnreferencedNorms(e *entry, stripes availability.StripeSet) *Refusal {
-	if r.hasNormReference() {
-		return nil
-	}
 	median := r.getPopulation().blockNorm
 	if median == 0 {
 		return nil
@@ -204,7 +198,7 @@ func (r *Round) judgeEntry(e *entry, isFinal bool) (refusal *Refusal, isDecided 
 	maxAngle := math.Acos(r.config.Settings.Audit.MaxSimilarity)
 	mayBeCopy := e.original != nil && e.originalAngle < maxAngle
 	if !e.isOutlier {
-		if r.hasNormReference() && !mayBeCopy && previous.covers(e) && r.checkStatistics(e, previous) == nil {
+		if !mayBeCopy && previous.covers(e) && r.checkStatistics(e, previous) == nil {
 			return nil, true
 		}
 		e.isOutlier = true

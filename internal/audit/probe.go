@@ -103,8 +103,7 @@ func (r *Round) computeHomeCosine(e *entry) float64 {
 }
 
 func (r *Round) checkStripeBalance(e *entry, stripes availability.StripeSet) *Refusal {
-	// A node may lack the median that guards this check, so it is off after a round that rejected most updates.
-	if !r.config.Settings.Audit.BehaviorChecks || r.normReference.Widening > 0 {
+	if !r.config.Settings.Audit.BehaviorChecks {
 		return nil
 	}
 	home, gap := r.computeHomeCosine(e), r.config.Settings.Audit.MaxStripeGap

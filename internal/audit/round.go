@@ -4,42 +4,33 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
-	"slices"
-	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// Round audits the updates of one round. Each method returns the verdicts that the call made
-// final, which may concern other headers.
+// Round audits the updates of one round. Each method returns the verdicts that the call made final.
 //
-// The verdict on an update's home stripes waits for the pieces of all earlier headers, because one
-// of them may be its original. If the update is an outlier among the previous round's updates, the
-// verdict also waits for the population of this round.
+// AddPiece endorses pieces without waiting for any other update. Flush compares the updates with each
+// other, and approves or refuses each of them.
 type Round struct {
-	auditor       *Auditor
-	config        *genesis.Config
-	number        uint64
-	baseHash      signing.Hash
-	layout        codec.Layout
-	normReference model.NormReference
-	homeStripes   availability.StripeSet
-	memberCount   int
-	sampler       *sampler
-	view          *historyView
-	probes        []probe // By stripe.
+	auditor     *Auditor
+	config      *genesis.Config
+	number      uint64
+	baseHash    signing.Hash
+	layout      codec.Layout
+	seed        signing.Hash
+	homeStripes availability.StripeSet
+	memberCount int
+	sampler     *sampler
+	view        *historyView
+	probes      []probe // By stripe.
 
 	entries      []*entry // In header order.
 	entriesByKey map[entryKey]*entry
-	// settledCount is the length of the prefix of entries that no copy check waits for.
-	settledCount int
 	// measured holds the entries whose home stripes have all arrived, and waiting those without a verdict.
 	measured, waiting []*entry
 	population        *population // Cache of getPopulation.
@@ -68,17 +59,16 @@ type entry struct {
 	// isSettled is set once the entry is measured, refused or unavailable.
 	isSettled, hasPassed, isRefused bool
 	reason                          Reason // Of the refusal.
-	measuredAt                      time.Time
 	measurement
 }
 
 // AddHeader records a header's position in the DAG order. A repeated header is ignored.
 func (r *Round) AddHeader(header certificate.Header) []Verdict {
-	return r.runLocked(time.Time{}, func() { r.findOrAddEntry(header) })
+	return r.runLocked(func() { r.findOrAddEntry(header) })
 }
 
 // AddPiece audits one piece, whose Merkle proof the caller has verified. It does not retain piece.
-func (r *Round) AddPiece(now time.Time, header certificate.Header, index int, piece []byte) []Verdict {
+func (r *Round) AddPiece(header certificate.Header, index int, piece []byte) []Verdict {
 	// The passes over the whole piece run outside the lock.
 	norm, err := r.layout.MeasurePiece(index, piece)
 	var digest uint64
@@ -89,7 +79,7 @@ func (r *Round) AddPiece(now time.Time, header certificate.Header, index int, pi
 	if err == nil {
 		cosine = r.probes[index].computeCosine(piece)
 	}
-	return r.runLocked(now, func() {
+	return r.runLocked(func() {
 		e := r.findOrAddEntry(header)
 		switch {
 		case e.isRefused:
@@ -98,22 +88,13 @@ func (r *Round) AddPiece(now time.Time, header certificate.Header, index int, pi
 		case !e.received.Contains(index):
 			e.digest |= digest
 			e.pieceCosines[index] = cosine
-			r.addValidPiece(now, e, index, piece, norm)
+			r.addValidPiece(e, index, piece, norm)
 		}
 	})
 }
 
-// MarkUnavailable stops later headers from waiting for the pieces of header. Pieces that arrive
-// afterwards are still audited.
-func (r *Round) MarkUnavailable(header certificate.Header) []Verdict {
-	return r.runLocked(time.Time{}, func() { r.findOrAddEntry(header).isSettled = true })
-}
-
-// Poll ends the waits that have timed out.
-func (r *Round) Poll(now time.Time) []Verdict { return r.runLocked(now, func() {}) }
-
 // Flush ends all waits, including those of pieces that arrive later.
-func (r *Round) Flush() []Verdict { return r.runLocked(time.Time{}, func() { r.isFlushed = true }) }
+func (r *Round) Flush() []Verdict { return r.runLocked(func() { r.isFlushed = true }) }
 
 // Close adds the round's updates to the history and persists it. It precedes the next OpenRound.
 // Later calls of any method have no effect.
@@ -127,14 +108,14 @@ func (r *Round) Close(table certificate.Table) error {
 	return r.auditor.history.closeRound(r, table)
 }
 
-func (r *Round) runLocked(now time.Time, change func()) []Verdict {
+func (r *Round) runLocked(change func()) []Verdict {
 	r.auditor.mutex.Lock()
 	defer r.auditor.mutex.Unlock()
 	if r.isClosed {
 		return nil
 	}
 	change()
-	r.releaseVerdicts(now)
+	r.releaseVerdicts()
 	verdicts := r.verdicts
 	r.verdicts = nil
 	return verdicts
@@ -145,7 +126,7 @@ func (r *Round) findOrAddEntry(header certificate.Header) *entry {
 	if e := r.entriesByKey[key]; e != nil {
 		return e
 	}
-	e := &entry{header: header, order: len(r.entries), pieceCosines: make([]float32, r.layout.StripeCount)}
+	e := &entry{header: header, order: r.computePriority(header.Participant), pieceCosines: make([]float32, r.layout.StripeCount)}
 	r.entries, r.entriesByKey[key] = append(r.entries, e), e
 	if header.BaseModelHash != r.baseHash {
 		r.refuse(e, Refusal{Reason: ReasonStaleBase})
@@ -162,19 +143,16 @@ func computeDigest(secret [32]byte, piece []byte) uint64 {
 	return binary.BigEndian.Uint64(hash.Sum(nil))
 }
 
-func (r *Round) addValidPiece(now time.Time, e *entry, index int, piece []byte, norm uint64) {
-	if reference := r.normReference.Norms[index]; reference == 0 {
-		if e.norms == nil {
-			e.norms = make([]uint64, r.layout.StripeCount)
-		}
-		e.norms[index] = norm
-	} else if refusal := r.checkNorm(index, float64(norm)/float64(reference)); refusal != nil {
-		r.refuse(e, *refusal)
-		return
+func (r *Round) addValidPiece(e *entry, index int, piece []byte, norm uint64) {
+	if e.norms == nil {
+		e.norms = make([]uint64, r.layout.StripeCount)
 	}
+	e.norms[index] = norm
 	e.received = e.received.With(index)
 	if e.hasPassed {
 		r.reportPieces(e)
+	} else {
+		r.verdicts = append(r.verdicts, Verdict{Header: e.header, Stripes: availability.StripeSet(0).With(index)})
 	}
 	if !r.homeStripes.Contains(index) {
 		return
@@ -186,7 +164,7 @@ func (r *Round) addValidPiece(now time.Time, e *entry, index int, piece []byte, 
 	if e.received&r.homeStripes != r.homeStripes {
 		return
 	}
-	e.isSettled, e.measuredAt = true, now
+	e.isSettled = true
 	r.measureEntry(e)
 	r.measured = append(r.measured, e)
 	if r.view.hasDigest(e.digest) {
@@ -196,14 +174,19 @@ func (r *Round) addValidPiece(now time.Time, e *entry, index int, piece []byte, 
 	}
 }
 
-// checkNorm applies the norm bounds to the ratio of a piece's norm to the reference. Conversion,
-// division and scaling by a power of two round alike on every CPU, so all receivers agree.
+func (r *Round) computePriority(participant genesis.Participant) int {
+	hash := signing.Sum(signing.Message(nil).Hash(r.seed).Uint64(r.number).Uint32(uint32(participant)))
+	return int(binary.BigEndian.Uint32(hash[:]) >> 1)
+}
+
+// checkNorm bounds the ratio of a piece's norm to the round's median.
 func (r *Round) checkNorm(index int, ratio float64) *Refusal {
-	if limit := math.Ldexp(r.config.Settings.Audit.MaxNormRatio, r.normReference.Widening); ratio > limit {
-		return &Refusal{Reason: ReasonNormTooLarge, Stripe: index, Value: float32(ratio), Limit: float32(limit)}
+	const maxRatio = 8
+	if ratio > maxRatio {
+		return &Refusal{Reason: ReasonNormTooLarge, Stripe: index, Value: float32(ratio), Limit: maxRatio}
 	}
-	if limit := math.Ldexp(r.config.Settings.Audit.MinNormRatio, -r.normReference.Widening); ratio < limit {
-		return &Refusal{Reason: ReasonNormTooSmall, Stripe: index, Value: float32(ratio), Limit: float32(limit)}
+	if ratio == 0 {
+		return &Refusal{Reason: ReasonNormTooSmall, Stripe: index}
 	}
 	return nil
 }
@@ -224,30 +207,24 @@ func (r *Round) reportPieces(e *entry) {
 		return
 	}
 	e.reported = e.received
-	r.verdicts = append(r.verdicts, Verdict{Header: e.header, Stripes: slices.Collect(unreported.All())})
+	r.verdicts = append(r.verdicts, Verdict{Header: e.header, Stripes: unreported, IsApproved: true})
 }
 
-// releaseVerdicts judges the waiting entries that need not wait any longer. now may be zero.
-func (r *Round) releaseVerdicts(now time.Time) {
-	for r.settledCount < len(r.entries) && r.entries[r.settledCount].isSettled {
-		r.settledCount++
+// releaseVerdicts judges the waiting entries once the round is flushed.
+func (r *Round) releaseVerdicts() {
+	if !r.isFlushed {
+		return
 	}
-	expiry := now.Add(-timing.New(r.config).AuditWait())
-	// waiting is in order of arrival, so the expired entries come first.
-	mayExpire := !now.IsZero()
-	r.waiting = slices.DeleteFunc(r.waiting, func(e *entry) bool {
-		mayExpire = mayExpire && !e.measuredAt.After(expiry)
-		isFinal := r.isFlushed || mayExpire
-		if e.isRefused || (!isFinal && e.order >= r.settledCount) {
-			return e.isRefused
+	for _, e := range r.waiting {
+		if e.isRefused {
+			continue
 		}
-		refusal, isDecided := r.judgeEntry(e, isFinal)
-		if isDecided && refusal != nil {
+		if refusal, _ := r.judgeEntry(e, true); refusal != nil {
 			r.refuse(e, *refusal)
-		} else if isDecided {
+		} else {
 			e.hasPassed = true
 			r.reportPieces(e)
 		}
-		return isDecided
-	})
+	}
+	r.waiting = nil
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -45,9 +44,9 @@ func (n *Node) openDataPlane(r *round) (bool, error) {
 		creator, _ := r.config.CreatorIndex(n.identity.participant)
 		r.audit = n.auditor.OpenRound(audit.RoundOptions{
 			Config: r.config, Round: r.number, Base: base, BaseHash: r.baseModelHash,
-			HomeStripes: slices.Collect(layout.HeldStripes(creator, layout.MinDepth()).All()),
+			HomeStripes: layout.HeldStripes(creator, layout.MinDepth()),
 		})
-		options.Audit = r.audit
+		options.Audit = newApprovalGate(r.audit, r.config, layout.HeldStripes(creator, layout.MinDepth()))
 	}
 	var err error
 	if r.payloads, err = n.payloads.Load().OpenRound(options); err != nil {

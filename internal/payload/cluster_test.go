@@ -71,7 +71,7 @@ func (passingAuditor) MarkUnavailable(certificate.Header) []audit.Verdict { retu
 func (passingAuditor) Poll(time.Time) []audit.Verdict                     { return nil }
 func (passingAuditor) Flush() []audit.Verdict                             { return nil }
 func (passingAuditor) AddPiece(_ time.Time, header certificate.Header, index int, _ []byte) []audit.Verdict {
-	return []audit.Verdict{{Header: header, Stripes: []int{index}}}
+	return []audit.Verdict{{Header: header, Stripes: 1 << index}}
 }
 
 func startCluster(t testing.TB, options clusterOptions) *cluster {

@@ -89,9 +89,7 @@ func (r *Round) recordVerdicts(verdicts []audit.Verdict) {
 				u.needed = 0
 			}
 		} else {
-			for _, stripeIndex := range audited.Stripes {
-				verdict.Stripes = verdict.Stripes.With(stripeIndex)
-			}
+			verdict.Stripes = audited.Stripes
 		}
 		r.emitVerdict(verdict)
 	}

@@ -40,12 +40,15 @@ func (a *attacker) forgeNoise(ctx context.Context, task trainer.Task) ([]float32
 	return update, err
 }
 
-func (a *attacker) forgeLabelFlip(ctx context.Context, task trainer.Task) ([]float32, error) {
-	task.EditBatch = func(batch []trainer.Example) {
-		for index := range batch {
-			batch[index].Target = trainer.VocabularySize - 1 - batch[index].Target
-		}
+// FlipLabels replaces each example's target with its mirror image in the vocabulary.
+func FlipLabels(batch []trainer.Example) {
+	for index := range batch {
+		batch[index].Target = trainer.VocabularySize - 1 - batch[index].Target
 	}
+}
+
+func (a *attacker) forgeLabelFlip(ctx context.Context, task trainer.Task) ([]float32, error) {
+	task.EditBatch = FlipLabels
 	return a.forgeScaled(ctx, task)
 }
 
@@ -56,8 +59,11 @@ func InsertBackdoor(batch []trainer.Example) {
 	}
 }
 
+// PoisonBatch inserts the backdoor into an eighth of batch.
+func PoisonBatch(batch []trainer.Example) { InsertBackdoor(batch[:(len(batch)+7)/8]) }
+
 func (a *attacker) forgeBackdoor(ctx context.Context, task trainer.Task) ([]float32, error) {
-	task.EditBatch = func(batch []trainer.Example) { InsertBackdoor(batch[:(len(batch)+7)/8]) }
+	task.EditBatch = PoisonBatch
 	return a.forgeScaled(ctx, task)
 }
 
@@ -106,10 +112,19 @@ func (a *attacker) forgeAggregateReplay(ctx context.Context, task trainer.Task) 
 	return scaleToNorm(slices.Clone(a.aggregate.aggregate), computeNorm(honest)), err
 }
 
+// observeNewest returns the updates of participants in round or, if they are still sealed, in the round before.
+func (a *attacker) observeNewest(ctx context.Context, round uint64, participants []genesis.Participant) ([][]float32, error) {
+	updates, err := a.Observer.WaitForUpdates(ctx, round, participants)
+	if len(updates) > 0 || err != nil || round == 1 {
+		return updates, err
+	}
+	return a.Observer.WaitForUpdates(ctx, round-1, participants)
+}
+
 // observeVictim returns a copy of one victim's update, or nil. Colluders spread over the victims.
 func (a *attacker) observeVictim(ctx context.Context, round uint64) ([]float32, error) {
 	victim := a.Victims[int(a.Participant)%len(a.Victims)]
-	updates, err := a.Observer.WaitForUpdates(ctx, round, []genesis.Participant{victim})
+	updates, err := a.observeNewest(ctx, round, []genesis.Participant{victim})
 	if len(updates) == 0 {
 		return nil, err
 	}
@@ -159,7 +174,7 @@ func (a *attacker) forgeOpposition(ctx context.Context, task trainer.Task) ([]fl
 // forgeALIE returns the honest mean, shifted by Factor standard deviations in every coordinate
 // (Baruch et al., "A Little Is Enough").
 func (a *attacker) forgeALIE(ctx context.Context, task trainer.Task) ([]float32, error) {
-	updates, err := a.Observer.WaitForUpdates(ctx, task.Round, a.Victims)
+	updates, err := a.observeNewest(ctx, task.Round, a.Victims)
 	if len(updates) == 0 {
 		return nil, err
 	}
@@ -178,7 +193,7 @@ func (a *attacker) forgeALIE(ctx context.Context, task trainer.Task) ([]float32,
 
 // forgeInnerProduct returns the negated honest mean at Factor times the median honest norm.
 func (a *attacker) forgeInnerProduct(ctx context.Context, task trainer.Task) ([]float32, error) {
-	updates, err := a.Observer.WaitForUpdates(ctx, task.Round, a.Victims)
+	updates, err := a.observeNewest(ctx, task.Round, a.Victims)
 	if len(updates) == 0 {
 		return nil, err
 	}

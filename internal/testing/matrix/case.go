@@ -5,6 +5,7 @@ package matrix
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,15 +20,13 @@ const (
 	attackAbsent    = "absent"
 	attackMalformed = "malformed"
 	attackStaleBase = "stale_base"
-	// attackCopyFirst is copy by attackers whose headers overtake their victims' at every node.
-	attackCopyFirst = "copy_first"
 )
 
 // DefaultAttacks lists every attack, and the disguised variants that were hardest to stop.
 var DefaultAttacks = []string{
 	AttackNone, attackMalformed, attackStaleBase, "zero", "scale:factor=10", "stripe_poison", "stripe_poison:factor=2",
 	"replay", "replay:age=10", "replay:noise=0.3", "replay:noise=1", "replay:noise=1:age=4",
-	"replay_aggregate", "replay_aggregate:noise=1", "replay_aggregate:noise=2", "copy", "copy:noise=0.3", "copy:noise=1", attackCopyFirst, "noise",
+	"replay_aggregate", "replay_aggregate:noise=1", "replay_aggregate:noise=2", "copy", "copy:noise=0.3", "copy:noise=1", "noise",
 	"sign_flip", "label_flip", "alie:noise=1", "inner_product", "inner_product:noise=1",
 	"inner_product:factor=2:noise=4", "backdoor", "decoy", "preempt", "oppose:factor=1",
 }
@@ -36,6 +35,9 @@ var DefaultAttacks = []string{
 func parseAttack(text string) (attack.Spec, error) {
 	fields := strings.Split(text, ":")
 	spec := attack.Spec{Kind: fields[0]}
+	if forgesValues(spec.Kind) && !slices.Contains(attack.Kinds(), spec.Kind) {
+		return spec, fmt.Errorf("unknown attack %q, expected none, malformed, stale_base or one of %v", spec.Kind, attack.Kinds())
+	}
 	for _, field := range fields[1:] {
 		key, valueText, _ := strings.Cut(field, "=")
 		value, err := strconv.ParseFloat(valueText, 64)

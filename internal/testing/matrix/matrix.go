@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"math"
 	"runtime"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/testing/attack"
 )
 
 // Options selects the runs: one for each combination of the lists.
@@ -51,12 +49,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("rounds is %d and warm-up rounds is %d, expected at least 1 and 0", o.RoundCount, o.WarmUpRounds)
 	}
 	for _, text := range o.Attacks {
-		spec, err := parseAttack(text)
-		if err != nil {
+		if _, err := parseAttack(text); err != nil {
 			return err
-		}
-		if forgesValues(spec.Kind) && spec.Kind != attackCopyFirst && !slices.Contains(attack.Kinds(), spec.Kind) {
-			return fmt.Errorf("unknown attack %q, expected none, malformed, stale_base, copy_first or one of %v", spec.Kind, attack.Kinds())
 		}
 	}
 	return nil

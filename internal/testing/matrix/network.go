@@ -3,165 +3,137 @@ package matrix
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
+
+// networkOptions configures newNetwork.
+type networkOptions struct {
+	Tensors []genesis.Tensor `json:"-"`
+	// Weights is the parameter vector of round 0.
+	Weights  []float32 `json:"-"`
+	LabCount int       `json:"labs"`
+	// Seed selects the holder orders and the nodes' private samples.
+	Seed uint64 `json:"seed"`
+	// Settings overrides the default genesis settings.
+	Settings map[string]any `json:"-"`
+	// AttackerCount is the number of labs, at the end of the roster, that endorse and approve without auditing.
+	AttackerCount int `json:"attackers"`
+	// Censor has them do so only for forged updates.
+	Censor  bool    `json:"censor"`
+	Defense Defense `json:"audit"`
+}
+
+// network is the product's codec, audit, accept rule, aggregate and outer step in one process. Every lab is a full node.
+type network struct {
+	options networkOptions
+	config  *genesis.Config
+	layout  codec.Layout
+	state   *model.State
+	round   uint64 // The last completed round.
+	// auditors holds one auditor per honest node, or none if the audit is disabled.
+	auditors []*audit.Auditor
+}
+
+// outcome is the decision on one lab's update.
+type outcome struct {
+	Accepted bool `json:"accepted"`
+	Forged   bool `json:"forged"`
+	// Refusals counts the refusals of the honest full nodes, by reason.
+	Refusals map[string]int `json:"refusals,omitempty"`
+}
 
 // submission is one published update.
 type submission struct {
 	header   certificate.Header
 	pieces   [][]byte
 	isForged bool
-	// endorsed and refusals hold each full node's verdict.
-	endorsed []availability.StripeSet
-	refusals []*audit.Refusal
+	// verdicts holds the union of each honest node's verdicts.
+	verdicts []audit.Verdict
 }
 
-// network holds the full nodes and the model. Every lab is a full node.
-type network struct {
-	config  *genesis.Config
-	layout  codec.Layout
-	holders *availability.Layout
-	state   *model.State
-	// isAttacker marks the nodes that endorse without auditing.
-	isAttacker []bool
-	// isCensoring has them endorse only forged updates instead.
-	isCensoring bool
-	// auditors is indexed by node. It is nil while there is no audit.
-	auditors []*audit.Auditor
-}
-
-func (n *network) startAuditors(seed uint64) error {
-	n.auditors = make([]*audit.Auditor, len(n.isAttacker))
-	for node, isAttacker := range n.isAttacker {
-		if isAttacker {
-			continue
-		}
-		var err error
-		secret := signing.Sum(signing.Message(nil).Uint64(seed).Uint32(uint32(node)))
+// newNetwork returns a network at round 0.
+func newNetwork(options networkOptions) (*network, error) {
+	state, err := model.NewState(options.Weights)
+	if err != nil {
+		return nil, err
+	}
+	n := &network{options: options, state: state}
+	settings := genesis.DefaultSettings()
+	settings.Audit.BehaviorChecks = options.Defense == DefenseFull
+	if err := errors.Join(settings.Override(options.Settings), settings.Validate()); err != nil {
+		return nil, err
+	}
+	n.config = testnetwork.New(options.LabCount, options.LabCount, func(file *genesis.File) {
+		file.Name = fmt.Sprint("matrix-", options.Seed)
+		file.Model.Tensors, file.Settings = options.Tensors, settings
+	}).Config
+	n.layout = codec.Layout{ParameterCount: state.ParameterCount(), StripeCount: availability.GetStripeCount(n.config)}
+	if options.Defense != DefenseOff {
+		n.auditors = make([]*audit.Auditor, options.LabCount-options.AttackerCount)
+	}
+	for node := range n.auditors {
+		secret := signing.Sum(signing.Message(nil).Uint64(options.Seed).Uint32(uint32(node)))
 		if n.auditors[node], err = audit.Open(audit.Options{FS: store.NewMemoryFS(), Directory: "audit", Secret: secret}); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return n, nil
 }
 
-// receiver is one honest node's audit of one round.
-type receiver struct {
-	node        int
-	round       *audit.Round
-	submissions map[genesis.Participant]*submission
-}
-
-func (r *receiver) recordVerdicts(verdicts []audit.Verdict) {
-	for _, verdict := range verdicts {
-		update := r.submissions[verdict.Header.Participant]
-		for _, index := range verdict.Stripes {
-			update.endorsed[r.node] = update.endorsed[r.node].With(index)
-		}
-		if verdict.Refusal != nil {
-			update.refusals[r.node] = verdict.Refusal
-		}
-	}
-}
-
-func (r *receiver) addPieces(update *submission, stripes availability.StripeSet) {
-	for index := range stripes.All() {
-		r.recordVerdicts(r.round.AddPiece(time.Time{}, update.header, index, update.pieces[index]))
-	}
-}
-
-// decideRound audits the submissions, which are in header order, and returns the decision table.
-func (n *network) decideRound(round uint64, submissions []*submission) (certificate.Table, error) {
-	receivers := n.auditRound(round, submissions)
-	table := make(certificate.Table, len(n.isAttacker))
-	for _, update := range submissions {
-		table[update.header.Participant].Kind = certificate.Rejected
-		if _, err := n.layout.Decode(update.pieces); err == nil && (n.auditors == nil || n.findShortfall(update) == 0) {
-			table[update.header.Participant] = certificate.Value{Kind: certificate.Accept, PayloadHash: update.header.PayloadHash}
-		}
-	}
-	errs := make([]error, len(receivers))
-	parallel.ForEach(len(receivers), func(index int) { errs[index] = receivers[index].round.Close(table) })
-	return table, errors.Join(errs...)
-}
-
-func (n *network) auditRound(round uint64, submissions []*submission) (receivers []*receiver) {
-	byParticipant := map[genesis.Participant]*submission{}
-	for _, update := range submissions {
-		byParticipant[update.header.Participant] = update
-		update.endorsed, update.refusals = make([]availability.StripeSet, len(n.isAttacker)), make([]*audit.Refusal, len(n.isAttacker))
-	}
-	for node, auditor := range n.auditors {
-		if auditor != nil {
-			receivers = append(receivers, &receiver{node: node, submissions: byParticipant})
-		}
-	}
-	if receivers == nil {
-		return nil
-	}
-	// Forged bytes arrive first, whatever the order of the headers.
-	arrivals := slices.Clone(submissions)
-	rand.New(rand.NewPCG(round, 0)).Shuffle(len(arrivals), func(i, j int) { arrivals[i], arrivals[j] = arrivals[j], arrivals[i] })
-	parallel.ForEach(len(receivers), func(index int) {
-		r := receivers[index]
-		home := n.holders.HeldStripes(r.node, n.holders.MinDepth())
-		r.round = n.auditors[r.node].OpenRound(audit.RoundOptions{
-			Config: n.config, Round: round, Base: n.state, BaseHash: n.state.Hash(), HomeStripes: slices.Collect(home.All()),
-		})
-		for _, update := range submissions {
-			r.recordVerdicts(r.round.AddHeader(update.header))
-		}
-		for _, isForged := range []bool{true, false} {
-			for _, update := range arrivals {
-				if update.isForged == isForged {
-					r.addPieces(update, home)
-				}
-			}
-		}
-		r.recordVerdicts(r.round.Flush())
-	})
-	// Takeover, to the full depth: every node that has not refused an update audits the stripes that fall short.
-	shortfalls := make([]availability.StripeSet, len(submissions))
-	for index, update := range submissions {
-		shortfalls[index] = n.findShortfall(update)
-	}
-	parallel.ForEach(len(receivers), func(index int) {
-		for position, update := range submissions {
-			if r := receivers[index]; update.refusals[r.node] == nil {
-				r.addPieces(update, shortfalls[position]&^update.endorsed[r.node])
-			}
+func (n *network) encodeUpdates(updates [][]float32) ([]*submission, error) {
+	submissions, errs := make([]*submission, len(updates)), make([]error, len(updates))
+	parallel.ForEach(len(updates), func(lab int) {
+		if updates[lab] != nil {
+			submissions[lab], errs[lab] = n.encodeUpdate(genesis.Participant(lab), updates[lab])
 		}
 	})
-	return receivers
+	return slices.DeleteFunc(submissions, func(update *submission) bool { return update == nil }), errors.Join(errs...)
 }
 
-// findShortfall returns the stripes of update that lack enough endorsements.
-func (n *network) findShortfall(update *submission) (shortfall availability.StripeSet) {
-	for index := range n.layout.StripeCount {
-		_, isEnough := n.holders.FindSufficientDepth(index, func(node int) bool {
-			if n.isAttacker[node] {
-				return update.isForged || !n.isCensoring
+func (n *network) encodeUpdate(participant genesis.Participant, values []float32) (*submission, error) {
+	pieces, err := n.layout.Encode(values)
+	if err != nil {
+		return nil, fmt.Errorf("encode the update of participant %d in round %d: %w", participant, n.round+1, err)
+	}
+	terms := make([]fingerprint.Fingerprint, len(pieces))
+	for stripe, piece := range pieces {
+		terms[stripe] = fingerprint.ComputePiece(n.layout, stripe, piece)
+	}
+	// Nothing verifies the rest of the payload hash here.
+	payloadHash := fingerprint.Sum(terms).Embed(signing.Hash{})
+	header := certificate.Header{Participant: participant, Round: n.round + 1, BaseModelHash: n.state.Hash(), PayloadHash: payloadHash}
+	return &submission{header: header, pieces: pieces, verdicts: make([]audit.Verdict, len(n.auditors))}, nil
+}
+
+func (n *network) runSubmissions(submissions []*submission) ([]outcome, error) {
+	n.round++
+	table, err := n.decideRound(submissions)
+	outcomes := make([]outcome, len(table))
+	for _, update := range submissions {
+		result := &outcomes[update.header.Participant]
+		result.Accepted = table[update.header.Participant].Kind == certificate.Accept
+		result.Forged, result.Refusals = update.isForged, map[string]int{}
+		for _, verdict := range update.verdicts {
+			if verdict.Refusal != nil {
+				result.Refusals[verdict.Refusal.Reason.String()]++
 			}
-			return update.endorsed[node].Contains(index)
-		})
-		if !isEnough {
-			shortfall = shortfall.With(index)
 		}
 	}
-	return shortfall
+	return outcomes, errors.Join(err, n.applyRound(table, submissions))
 }
 
 // applyRound aggregates the accepted submissions and takes the outer step.

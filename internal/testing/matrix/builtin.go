@@ -1,0 +1,154 @@
+package matrix
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/testing/attack"
+	"github.com/jinhollow/jinhollow/internal/trainer"
+)
+
+const (
+	// Local step counts range over a factor of 4, in stepLevels geometric levels.
+	minStepCount = 8
+	stepLevels   = 7
+	// recordRounds is the number of audited, honest rounds between the warm-up and a late attack.
+	recordRounds = 10
+	// finalRounds is the number of rounds whose losses are averaged into the final loss.
+	finalRounds = 5
+)
+
+// snapshot is a state of the built-in model and its labs from which runs start.
+type snapshot struct {
+	recipe trainer.Recipe
+	labs   []*trainer.Lab
+	round  uint64       // The last completed round.
+	state  *model.State // Nil at round 0.
+}
+
+// builtinRun is a run whose labs train the built-in model.
+type builtinRun struct {
+	*run
+	labs []*trainer.Lab
+}
+
+func newSnapshot(options Options, data Data, seed uint64) (*snapshot, error) {
+	recipe := trainer.DefaultRecipe()
+	recipe.Seed, recipe.ParameterCount = seed, options.ParameterCount
+	recipe.DirichletAlpha, recipe.LearningRate = dirichletAlphas[data], options.LearningRate
+	if err := recipe.Validate(); err != nil {
+		return nil, err
+	}
+	start := &snapshot{recipe: recipe, labs: make([]*trainer.Lab, options.LabCount)}
+	parallel.ForEach(options.LabCount, func(index int) {
+		labRecipe := recipe
+		labRecipe.StepCount = int(math.Round(minStepCount * math.Pow(4, float64(index%stepLevels)/(stepLevels-1))))
+		start.labs[index] = trainer.NewLab(labRecipe, genesis.Participant(index))
+	})
+	return start, nil
+}
+
+func (s *snapshot) startRun(options Options, testCase Case, firstAttackRound uint64) (*builtinRun, error) {
+	settings := map[string]any{"stripes": options.StripeCount}
+	attackRun, err := newRun(networkOptions{
+		Tensors: s.recipe.ListTensors(), Weights: s.recipe.BuildInitialWeights(), LabCount: options.LabCount, Seed: s.recipe.Seed,
+		AttackerCount: options.countAttackers(), Censor: options.Censor, Defense: testCase.Defense, Settings: settings,
+	}, testCase.Attack, firstAttackRound)
+	if err != nil {
+		return nil, err
+	}
+	r := &builtinRun{run: attackRun}
+	for _, lab := range s.labs {
+		r.labs = append(r.labs, lab.Clone())
+	}
+	if s.state != nil {
+		r.round, r.state = s.round, s.state.Clone()
+	}
+	return r, nil
+}
+
+// trainRound advances the run by one round.
+func (r *builtinRun) trainRound(ctx context.Context) ([]outcome, error) {
+	batchEdits := map[string]func([]trainer.Example){"label_flip": attack.FlipLabels, "backdoor": attack.PoisonBatch}
+	kinds, base := r.listKinds(), r.state.Weights()
+	updates, errs := make([][]float32, len(r.labs)), make([]error, len(r.labs))
+	parallel.ForEach(len(r.labs), func(lab int) {
+		updates[lab], errs[lab] = r.labs[lab].Train(ctx, trainer.Task{Round: r.round + 1, Base: base, EditBatch: batchEdits[kinds[lab]]})
+	})
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	return r.runRound(ctx, updates)
+}
+
+// warmUp returns the state after all labs have trained honestly for options.WarmUpRounds.
+func warmUp(ctx context.Context, options Options, start *snapshot) (*snapshot, error) {
+	r, err := start.startRun(options, Case{Attack: AttackNone, Defense: DefenseOff}, 0)
+	for err == nil && r.round < uint64(options.WarmUpRounds) {
+		_, err = r.trainRound(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &snapshot{recipe: start.recipe, labs: r.labs, round: r.round, state: r.state}, nil
+}
+
+// runCase measures everything but Result.ExcessLoss.
+func runCase(ctx context.Context, options Options, start *snapshot, testCase Case) (Result, error) {
+	result := Result{Case: testCase, FirstRound: start.round + 1, HonestRefusals: map[string]int{}, ForgedRefusals: map[string]int{}}
+	if testCase.Phase == PhaseLate {
+		result.FirstRound += recordRounds
+	}
+	r, err := start.startRun(options, testCase, result.FirstRound)
+	if err != nil {
+		return result, err
+	}
+	evaluator, acceptedCounts := trainer.NewEvaluator(start.recipe), make([]float64, r.honestCount)
+	for len(result.Losses) < options.RoundCount {
+		outcomes, err := r.trainRound(ctx)
+		if err != nil {
+			return result, err
+		}
+		if r.round < result.FirstRound {
+			continue
+		}
+		result.Losses = append(result.Losses, evaluator.ComputeLoss(r.state.Weights()))
+		for lab, outcome := range outcomes {
+			refusalCounts := result.HonestRefusals
+			if r.isForged[lab] {
+				refusalCounts = result.ForgedRefusals
+				result.ForgedCount++
+			}
+			for reason, count := range outcome.Refusals {
+				refusalCounts[reason] += count
+			}
+			if outcome.Accepted && r.isForged[lab] {
+				result.ForgedAccepted++
+			} else if outcome.Accepted && lab < r.honestCount {
+				acceptedCounts[lab]++
+			}
+		}
+	}
+	result.ForgedAccepted /= float64(max(result.ForgedCount, 1))
+	result.HonestAccepted = computeMean(acceptedCounts) / float64(options.RoundCount)
+	result.WorstLabAccepted = slices.Min(acceptedCounts) / float64(options.RoundCount)
+	result.BackdoorLoss = evaluator.ComputeEditedLoss(r.state.Weights(), attack.InsertBackdoor)
+	return result, nil
+}
+
+func computeMean(values []float64) float64 {
+	sum := 0.0
+	for _, value := range values {
+		sum += value
+	}
+	return sum / float64(len(values))
+}
+
+func (r Result) computeFinalLoss() float64 {
+	return computeMean(r.Losses[max(0, len(r.Losses)-finalRounds):])
+}

@@ -1,0 +1,106 @@
+package matrix
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+)
+
+// roundAudit is the honest nodes' audit of one round.
+type roundAudit struct {
+	*network
+	holders     *availability.Layout
+	rounds      []*audit.Round // By node.
+	submissions []*submission  // By participant.
+}
+
+// decideRound audits the submissions and returns the decision table.
+func (n *network) decideRound(submissions []*submission) (certificate.Table, error) {
+	a := &roundAudit{
+		network: n, holders: availability.NewLayout(n.config),
+		rounds: make([]*audit.Round, len(n.auditors)), submissions: make([]*submission, n.options.LabCount),
+	}
+	for _, update := range submissions {
+		a.submissions[update.header.Participant] = update
+	}
+	parallel.ForEach(len(a.rounds), func(node int) { a.auditSureStripes(node, submissions) })
+
+	table := make(certificate.Table, n.options.LabCount)
+	parallel.ForEach(len(submissions), func(index int) {
+		header := submissions[index].header
+		table[header.Participant].Kind = certificate.Rejected
+		if a.isAccepted(submissions[index]) {
+			table[header.Participant] = certificate.Value{Kind: certificate.Accept, PayloadHash: header.PayloadHash}
+		}
+	})
+	errs := make([]error, len(a.rounds))
+	parallel.ForEach(len(a.rounds), func(node int) { errs[node] = a.rounds[node].Close(table) })
+	return table, errors.Join(errs...)
+}
+
+// auditSureStripes gives a node the pieces that it fetches of every update, in its own order of the updates.
+func (a *roundAudit) auditSureStripes(node int, submissions []*submission) {
+	homeStripes := a.holders.HeldStripes(node, a.holders.MinDepth())
+	a.rounds[node] = a.auditors[node].OpenRound(audit.RoundOptions{
+		Config: a.config, Round: a.round, Seed: a.state.Hash(), Base: a.state, BaseHash: a.state.Hash(), HomeStripes: homeStripes,
+	})
+	for _, index := range rand.New(rand.NewPCG(a.round, uint64(node))).Perm(len(submissions)) {
+		update := submissions[index]
+		a.recordVerdicts(node, a.rounds[node].AddHeader(update.header))
+		for stripe := range homeStripes.All() {
+			a.auditPiece(node, update, stripe)
+		}
+	}
+	a.recordVerdicts(node, a.rounds[node].Flush())
+}
+
+func (a *roundAudit) recordVerdicts(node int, verdicts []audit.Verdict) {
+	for _, verdict := range verdicts {
+		union := &a.submissions[verdict.Header.Participant].verdicts[node]
+		union.Stripes |= verdict.Stripes
+		union.IsApproved = union.IsApproved || verdict.IsApproved
+		union.Refusal = cmp.Or(union.Refusal, verdict.Refusal)
+	}
+}
+
+// auditPiece reports whether an honest node endorses a piece.
+func (a *roundAudit) auditPiece(node int, update *submission, stripe int) bool {
+	verdict := &update.verdicts[node]
+	if verdict.Refusal == nil && !verdict.Stripes.Contains(stripe) {
+		a.recordVerdicts(node, a.rounds[node].AddPiece(update.header, stripe, update.pieces[stripe]))
+	}
+	return verdict.Stripes.Contains(stripe)
+}
+
+// isAccepted applies the accept rule. A holder audits a piece when the availability rule asks for its
+// endorsement, at any depth: no time limit works against an attacker.
+func (a *roundAudit) isAccepted(update *submission) bool {
+	if a.options.Defense == DefenseOff {
+		_, err := a.layout.Decode(update.pieces)
+		return err == nil
+	}
+	attackersAgree, approvalCount := update.isForged || !a.options.Censor, 0
+	if attackersAgree {
+		approvalCount = a.options.AttackerCount
+	}
+	for _, verdict := range update.verdicts {
+		if verdict.IsApproved {
+			approvalCount++
+		}
+	}
+	isEnough := 2*approvalCount > a.holders.NodeCount()
+	for stripe := 0; isEnough && stripe < a.holders.Count(); stripe++ {
+		_, isEnough = a.holders.FindSufficientDepth(stripe, func(node int) bool {
+			if node >= len(a.rounds) {
+				return attackersAgree
+			}
+			return a.auditPiece(node, update, stripe)
+		})
+	}
+	return isEnough
+}

@@ -1,0 +1,101 @@
+package matrix
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
+)
+
+// startRequest is the first request to Serve.
+type startRequest struct {
+	networkOptions
+	// ModelPath names the initial model as safetensors. Each round overwrites it with the next model.
+	ModelPath string `json:"model_path"`
+	// SettingsText holds genesis settings as TOML.
+	SettingsText     string `json:"settings"`
+	Attack           string `json:"attack"`
+	FirstAttackRound uint64 `json:"first_attack_round"`
+}
+
+// Serve runs one network for trainers in another process, until requests ends. Requests and replies are
+// JSON values, one per line. After the startRequest, each request is one round: per lab, the path of
+// its update as safetensors, or "" if it is absent. The reply has one outcome per lab.
+func Serve(ctx context.Context, requests io.Reader, replies io.Writer) error {
+	decoder, encoder := json.NewDecoder(requests), json.NewEncoder(replies)
+	decoder.DisallowUnknownFields()
+	var start startRequest
+	if err := decoder.Decode(&start); err != nil {
+		return fmt.Errorf("decode the first request: %w", err)
+	}
+	r, err := start.startRun()
+	if err != nil {
+		return err
+	}
+	for {
+		var paths []string
+		if err := decoder.Decode(&paths); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("decode the request of round %d: %w", r.round+1, err)
+		}
+		outcomes, err := r.runFiles(ctx, paths, start.ModelPath)
+		if err != nil {
+			return err
+		}
+		if err := encoder.Encode(outcomes); err != nil {
+			return err
+		}
+	}
+}
+
+func (s startRequest) startRun() (_ *run, err error) {
+	if err := (Options{LabCount: s.LabCount, AttackerShare: float64(s.AttackerCount) / float64(s.LabCount), RoundCount: 1}).Validate(); err != nil {
+		return nil, err
+	}
+	if s.Tensors, s.Weights, err = readVector(s.ModelPath, nil); err != nil {
+		return nil, err
+	}
+	if err := genesis.DecodeTOML([]byte(s.SettingsText), &s.Settings); err != nil {
+		return nil, fmt.Errorf("decode the settings: %w", err)
+	}
+	return newRun(s.networkOptions, s.Attack, s.FirstAttackRound)
+}
+
+func (r *run) runFiles(ctx context.Context, updatePaths []string, modelPath string) (outcomes []outcome, err error) {
+	if len(updatePaths) != r.options.LabCount {
+		return nil, fmt.Errorf("round %d has %d update paths, expected %d", r.round+1, len(updatePaths), r.options.LabCount)
+	}
+	updates := make([][]float32, len(updatePaths))
+	for lab, path := range updatePaths {
+		if path == "" {
+			continue
+		}
+		if _, updates[lab], err = readVector(path, r.options.Tensors); err != nil {
+			return nil, err
+		}
+	}
+	if outcomes, err = r.runRound(ctx, updates); err != nil {
+		return nil, err
+	}
+	var encoded bytes.Buffer
+	if err := model.WriteSafetensors(&encoded, r.options.Tensors, r.state.Weights()); err != nil {
+		return nil, err
+	}
+	return outcomes, os.WriteFile(modelPath, encoded.Bytes(), 0o600)
+}
+
+func readVector(path string, tensors []genesis.Tensor) ([]genesis.Tensor, []float32, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	return model.ReadSafetensors(file, tensors)
+}

@@ -1,0 +1,96 @@
+"""A client of `jinhollow matrix-server`: the product's codec, audit, aggregate and outer step in one process."""
+
+import json
+import subprocess
+import tempfile
+from collections.abc import Mapping
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+import torch
+from localnet import build_binary
+from safetensors.torch import load, save_file
+
+Tensors = dict[str, torch.Tensor]
+
+
+@dataclass(frozen=True)
+class RoundResult:
+    weights: Tensors
+    # Indexes of labs.
+    accepted: set[int]
+    forged: set[int]
+    # Per lab, the number of honest nodes that refused its update, by reason.
+    refusals: dict[int, dict[str, int]]
+
+
+class Network(ExitStack):
+    """Every lab is a full node. The attackers are the last labs, and forge the updates that they are given.
+
+    `attack` is one of `jinhollow attack-matrix`, or "absent" for the honest labs alone.
+    """
+
+    def __init__(
+        self,
+        initial_model: Path,
+        *,
+        labs: int,
+        seed: int = 1,
+        attack: str = "none",
+        attacker_share: float = 0,
+        first_attack_round: int = 1,
+        censor: bool = False,
+        audit: str = "full",
+        settings: Mapping[str, object] | None = None,
+    ) -> None:
+        super().__init__()
+        self.honest_count = labs - round(attacker_share * labs)
+        self._lab_count, self._attack, self._first_attack_round, self._round = labs, attack, first_attack_round, 1
+        self._directory = Path(self.enter_context(tempfile.TemporaryDirectory()))
+        self._model_path = self._directory / "model.safetensors"
+        self._model_path.write_bytes(initial_model.read_bytes())
+        command = [str(build_binary(self._directory)), "matrix-server"]
+        self._server = self.enter_context(
+            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        )
+        self._send_request(
+            {
+                "model_path": str(self._model_path),
+                "labs": labs,
+                "seed": seed,
+                "attack": attack,
+                "attackers": labs - self.honest_count,
+                "first_attack_round": first_attack_round,
+                "censor": censor,
+                "audit": audit,
+                "settings": "\n".join(f"{key} = {json.dumps(value)}" for key, value in (settings or {}).items()),
+            }
+        )
+
+    def flips_labels(self, lab: int) -> bool:
+        """Return whether `lab` must train on flipped labels in the next round."""
+        is_attacking = lab >= self.honest_count and self._round >= self._first_attack_round
+        return is_attacking and self._attack.startswith("label_flip")
+
+    def run_round(self, updates: Mapping[int, Tensors]) -> RoundResult:
+        """Decide and apply the next round. `updates` holds the pseudo-gradient of each lab that is present."""
+        paths = [""] * self._lab_count
+        for lab, update in updates.items():
+            paths[lab] = str(self._directory / f"update-{lab}.safetensors")
+            save_file(update, paths[lab])
+        self._send_request(paths)
+        assert self._server.stdout
+        if not (reply := self._server.stdout.readline()):
+            raise RuntimeError(f"matrix-server exited with code {self._server.wait()} in round {self._round}")
+        outcomes = dict(enumerate(json.loads(reply)))
+        self._round += 1
+        return RoundResult(
+            weights=load(self._model_path.read_bytes()),
+            accepted={lab for lab, outcome in outcomes.items() if outcome["accepted"]},
+            forged={lab for lab, outcome in outcomes.items() if outcome["forged"]},
+            refusals={lab: outcome["refusals"] for lab, outcome in outcomes.items() if "refusals" in outcome},
+        )
+
+    def _send_request(self, request: object) -> None:
+        print(json.dumps(request), file=self._server.stdin, flush=True)
