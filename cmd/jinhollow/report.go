@@ -30,7 +30,11 @@ func (f reportFlags) printReport(report *history.Report, progress io.Writer) err
 	for _, violation := range report.Violations {
 		fmt.Fprintln(&verdict, violation)
 	}
-	if len(report.Violations) == 0 {
+	switch {
+	case len(report.Violations) > 0:
+	case !report.HasAcceptedUpdate():
+		fmt.Fprintf(&verdict, "no update was accepted in %d rounds\n", len(report.Rounds))
+	default:
 		fmt.Fprintf(&verdict, "ok: %d rounds, no promise violated, %d models recomputed independently\n", len(report.Rounds), report.RecomputedRounds)
 	}
 	fmt.Fprint(progress, verdict.String())

@@ -67,6 +67,7 @@ func (h *History) Check() []Violation {
 	c.checkEquivocators()
 	c.checkCompletion()
 	c.checkAcceptance()
+	c.checkAnyAcceptance()
 	c.checkScenario()
 	c.checkTrace()
 	slices.SortStableFunc(c.violations, func(a, b Violation) int { return cmp.Compare(a.Round, b.Round) })

@@ -159,6 +159,34 @@ func (c *checker) checkAcceptance() {
 	}
 }
 
+func isAccepted(entry certificate.DecisionEntry) bool {
+	return entry.Outcome == certificate.OutcomeAccept
+}
+
+// HasAcceptedUpdate reports whether any round accepted an update.
+func (r *Report) HasAcceptedUpdate() bool {
+	return slices.ContainsFunc(r.Rounds, func(round RoundReport) bool { return slices.ContainsFunc(round.Decisions, isAccepted) })
+}
+
+// checkAnyAcceptance fails a run that trained nothing. checkAcceptance passes it if every update was late.
+func (c *checker) checkAnyAcceptance() {
+	updateCount := 0
+	for number := uint64(1); number <= c.getLastRound(); number++ {
+		decisions := c.listDecisions(number)
+		if slices.ContainsFunc(decisions, isAccepted) {
+			return
+		}
+		if c.GetConfig(number).AcceptsUpdates() {
+			updateCount += len(decisions)
+		}
+	}
+	// A user may interrupt a network before any trainer has joined it.
+	isIdle := c.isInterrupted && c.scenario.Model.Trainer == scenario.TrainerExternal
+	if updateCount > 0 && !isIdle {
+		c.addViolation(PromiseNone, 0, "0 of %d updates were accepted; if the labs were late, raise round_period", updateCount)
+	}
+}
+
 // timelyUpdates describes the honest updates of a round that had to be accepted.
 type timelyUpdates struct {
 	round         uint64

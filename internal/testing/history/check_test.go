@@ -26,6 +26,14 @@ func excludeLab(kinds ...certificate.Kind) testEdits {
 	return edits
 }
 
+func excludeAllLabs() testEdits {
+	edits := testEdits{values: map[[2]int]certificate.Value{}}
+	for index := range testRoundCount * testLabCount {
+		edits.values[[2]int{1 + index/testLabCount, index % testLabCount}] = certificate.Value{Kind: certificate.Missing}
+	}
+	return edits
+}
+
 // delayNode moves the decision and the model of node in round 2 to offsetSeconds.
 func (r *testRun) delayNode(node int, offsetSeconds float64) {
 	r.findEntry(KindDecision, node, 2).Time = getTestTime(2, offsetSeconds)
@@ -147,6 +155,9 @@ func TestCheckerJudgesHistories(t *testing.T) {
 		}},
 		"payload to a non-neighbour": {detail: "not neighbours", damage: func(r *testRun) {
 			r.add(Entry{Time: 3, Kind: KindTrace, Trace: []TraceRow{{Type: "payload.chunks"}}})
+		}},
+		"every update late": {detail: "0 of 24 updates were accepted", edits: excludeAllLabs(), damage: func(r *testRun) {
+			r.deleteEntries(func(entry Entry) bool { return entry.Kind == KindPublish })
 		}},
 		"missing records": {detail: "no record covers nodes 0-1", damage: func(r *testRun) { r.entries[0].Run.Nodes = []int{2, 3, 4, 5} }},
 	} {
