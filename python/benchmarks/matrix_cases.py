@@ -1,0 +1,92 @@
+"""The cases of the honest matrix."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+
+import torch
+from gpt import GPT, Recipe
+from matrix_models import (
+    HashedExpertsGPT,
+    Llama,
+    build_batch_norm_gpt,
+    build_routed_experts_gpt,
+    build_sparse_embedding_gpt,
+)
+from torch import nn
+
+SMALL_RECIPE = Recipe(context_length=32, learning_rate=0.003, steps_per_round=16)
+
+
+@dataclass(frozen=True)
+class Case:
+    build_model: Callable[[Recipe], nn.Module] = GPT
+    recipe: Recipe = SMALL_RECIPE
+    round_count: int = 40
+    dtype: torch.dtype = torch.float32
+    # Half of the labs train on the first text and the others on the remaining ones. Otherwise all share the first.
+    is_multilingual: bool = False
+    # Maps the number of rounds' worth of steps that a lab has taken to the factor of its learning rate.
+    schedule: Callable[[float], float] = lambda _: 1.0
+    # The ratios of the largest to the smallest lab's step count and shard size. The labs are spaced geometrically.
+    step_ratio: float = 1
+    data_ratio: float = 1
+    # In round 1 the labs take 1 to this many steps.
+    max_first_round_steps: int | None = None
+    # The number of a round's steps that a lab takes before it has the previous round's model.
+    overlap_steps: int = 0
+    # Maps a lab index and a round number to whether the lab publishes.
+    is_present: Callable[[int, int], bool] = lambda _index, _round: True
+    # The model is pretrained on the first text, and the labs train LoRA adapters.
+    uses_lora: bool = False
+    # The shared model has the frozen parameters too.
+    shares_frozen_parameters: bool = False
+
+
+LANGUAGES = Case(Llama, is_multilingual=True)
+
+MATRIX_CASES = {
+    "gpt": Case(),
+    "llama": Case(Llama),
+    "languages": LANGUAGES,
+    "warm_up": Case(schedule=lambda rounds: min(1, rounds / 10)),
+    "step_decay": Case(schedule=lambda rounds: 0.1 ** ((rounds > 24) + (rounds > 32))),
+    "restarts": Case(schedule=lambda rounds: (1 + math.cos(math.pi * (rounds % 15) / 15)) / 2),
+    "partial_first_round": Case(schedule=lambda rounds: min(1, rounds / 4), max_first_round_steps=2),
+    "uneven_steps": Case(step_ratio=16),
+    "uneven_data": Case(data_ratio=16),
+    "overlap": Case(overlap_steps=4),
+    "bf16": Case(Llama, dtype=torch.bfloat16),
+    "lora": replace(LANGUAGES, uses_lora=True),
+    "lora_with_backbone": replace(LANGUAGES, uses_lora=True, shares_frozen_parameters=True),
+    "sparse_embedding": Case(build_sparse_embedding_gpt, is_multilingual=True),
+    "routed_experts": Case(build_routed_experts_gpt, is_multilingual=True),
+    "hashed_experts": Case(HashedExpertsGPT, is_multilingual=True),
+    "batch_norm": Case(build_batch_norm_gpt),
+    "convergence": Case(
+        recipe=replace(SMALL_RECIPE, width=32),
+        round_count=200,
+        schedule=lambda rounds: 0.505 + 0.495 * math.cos(math.pi * min(1, rounds / 170)),
+    ),
+    "half_absent": Case(is_present=lambda index, _: index % 2 == 0),
+    "alternating_halves": Case(is_present=lambda index, round_number: (index + round_number) % 2 == 0),
+}
+
+# The cases that only run by name.
+LARGE_CASES = {
+    "gpt_1m": Case(recipe=replace(SMALL_RECIPE, width=200, learning_rate=0.001, steps_per_round=8), round_count=30),
+    "gpt_2m": Case(
+        recipe=Recipe(layer_count=3, width=256, context_length=128),
+        round_count=100,
+        schedule=lambda rounds: min(1, rounds / 2),
+    ),
+    "gpt_40m": Case(
+        recipe=Recipe(
+            layer_count=12, width=528, head_count=11, context_length=256, batch_size=16, learning_rate=0.0003
+        ),
+        round_count=24,
+        schedule=lambda rounds: min(1, rounds / 2),
+    ),
+}
+
+CASES = MATRIX_CASES | LARGE_CASES

@@ -1,0 +1,100 @@
+"""One training run of a matrix case, through Jinhollow or with float32 DiLoCo."""
+
+import statistics
+import tempfile
+from collections import Counter
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import torch
+from matrix_cases import CASES
+from matrix_client import Network
+from matrix_labs import Labs, Tensors, is_running_statistic
+from safetensors.torch import save_file
+
+FINAL_ROUND_COUNT = 4
+EVALUATION_INTERVAL = 10
+
+
+@dataclass(frozen=True)
+class Run:
+    case: str
+    lab_count: int
+    seed: int
+    outer_rate: float
+    outer_momentum: float
+    text_directory: Path
+    device: str = "cpu"
+
+    def create_labs(self) -> Labs:
+        return Labs(CASES[self.case], self.text_directory, self.lab_count, self.seed, torch.device(self.device))
+
+
+@dataclass
+class Result:
+    # The held-out loss after some rounds, and its mean over the last FINAL_ROUND_COUNT.
+    losses: dict[int, float] = field(default_factory=dict)
+    final_loss: float = 0
+    # By lab index.
+    published_counts: Counter[int] = field(default_factory=Counter)
+    accepted_counts: Counter[int] = field(default_factory=Counter)
+    # The refusals of honest updates by single nodes, by reason.
+    refusal_counts: Counter[str] = field(default_factory=Counter)
+
+
+def train_rounds(run: Run, labs: Labs, result: Result, run_round: Callable[[int, Tensors], Tensors]) -> Result:
+    weights, round_count = labs.initial_weights, CASES[run.case].round_count
+    for round_number in range(1, round_count + 1):
+        weights = run_round(round_number, weights)
+        if round_number % EVALUATION_INTERVAL == 0 or round_number > round_count - FINAL_ROUND_COUNT:
+            result.losses[round_number] = labs.compute_held_out_loss(weights)
+    result.final_loss = statistics.mean(list(result.losses.values())[-FINAL_ROUND_COUNT:])
+    return result
+
+
+def run_diloco(run: Run) -> Result:
+    """Train with the plain float32 mean and PyTorch's Nesterov optimizer. Running statistics are only averaged."""
+    labs = run.create_labs()
+    weights = {name: tensor.clone() for name, tensor in labs.initial_weights.items()}
+    trained = [tensor for name, tensor in weights.items() if not is_running_statistic(name)]
+    averaged = [tensor for name, tensor in weights.items() if is_running_statistic(name)]
+    optimizer = torch.optim.SGD(trained, run.outer_rate, run.outer_momentum, nesterov=run.outer_momentum > 0)
+    optimizer.add_param_group({"params": averaged, "lr": 1, "momentum": 0})
+
+    def run_round(round_number: int, base: Tensors) -> Tensors:
+        updates = labs.train_round(round_number, base, set()).values()
+        for name, tensor in weights.items():
+            tensor.grad = torch.stack([update[name] for update in updates]).mean(0)
+        optimizer.step()
+        return weights
+
+    return train_rounds(run, labs, Result(), run_round)
+
+
+def run_jinhollow(
+    run: Run, settings: Mapping[str, object], record_directory: Path | None = None, **network_options: Any
+) -> Result:
+    """Train through a `Network`. `record_directory` receives model 0 and each update, as ROUND-LAB.safetensors."""
+    labs, result = run.create_labs(), Result()
+    settings = {"outer_rate": run.outer_rate, "outer_momentum": run.outer_momentum, **settings}
+
+    def run_round(round_number: int, base: Tensors) -> Tensors:
+        updates = labs.train_round(round_number, base, set(filter(network.flips_labels, range(run.lab_count))))
+        if record_directory:
+            for index, update in updates.items():
+                save_file(update, record_directory / f"{round_number}-{index}.safetensors")
+        decided = network.run_round(updates)
+        result.published_counts.update(updates.keys())
+        result.accepted_counts.update(decided.accepted)
+        for index in decided.refusals.keys() - decided.forged:
+            result.refusal_counts.update(decided.refusals[index])
+        return decided.weights
+
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        model_path = Path(record_directory or temporary_directory, "model.safetensors")
+        model_path.parent.mkdir(parents=True, exist_ok=True)
+        save_file(labs.initial_weights, model_path)
+        with Network(model_path, labs=run.lab_count, seed=run.seed, settings=settings, **network_options) as network:
+            return train_rounds(run, labs, result, run_round)
