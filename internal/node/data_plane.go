@@ -114,6 +114,7 @@ func (n *Node) pollDataPlane(r *round, now time.Duration) {
 	}
 	for _, verdict := range output.Verdicts {
 		if verdict.Refusal == nil {
+			core.Approve(now, verdict.Header)
 			core.Endorse(now, verdict.Header, verdict.Stripes)
 			continue
 		}

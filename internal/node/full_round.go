@@ -99,7 +99,7 @@ func (n *Node) handleReady(r *round, ready gossip.Ready) {
 		n.passDeadline(r)
 	}
 	if ready.DeadlineQuorum {
-		r.timer.ObserveClosing(now)
+		r.timer.ObserveClosing(now - timing.New(r.config).HeaderSpread())
 		r.auditFlushTime = now + timing.New(r.config).AuditFlush()
 	}
 	if ready.Cut && !r.hasCut {

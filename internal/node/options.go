@@ -40,9 +40,6 @@ type Options struct {
 	// Bootstrap, if set, is a later configuration than Genesis that the caller has
 	// verified. The node contacts its full nodes until its own chain reaches it.
 	Bootstrap *genesis.Config
-	// ForcedEventRate is the number of events per second that a full node emits
-	// whether needed or not. It exists for load tests.
-	ForcedEventRate float64
 	// Observer is called synchronously, possibly from several goroutines, and
 	// must not block.
 	Observer func(Event)

@@ -9,10 +9,12 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -105,11 +107,13 @@ func (n *Node) openRound() error {
 
 func (n *Node) startProtocol(r *round, records [][]byte) error {
 	coreOptions := consensus.Options{
-		Config: r.config, Round: r.number, PreviousDigest: n.head.PreviousDigest, Bans: n.head.Bans,
-		Self: n.identity.participant, Key: n.options.Key, ForcedEventRate: n.options.ForcedEventRate,
+		RoundContext: n.head.RoundContext(), Layout: availability.NewRoundLayout(n.head.RoundContext()),
+		Self: n.identity.participant, Key: n.options.Key,
 		AdoptOwnEvents: n.signer.isOverridden(r.number),
 	}
-	gossipOptions := gossip.Options{Topology: n.mesh.Topology()}
+	gossipOptions := gossip.Options{Topology: n.mesh.Topology(), VerifyKey: func(header certificate.Header, reveal []byte) bool {
+		return update.VerifyReveal(r.config.NetworkID, header, reveal)
+	}}
 	if hook := n.options.Hooks.NewProtocol; hook != nil {
 		r.protocol = hook(coreOptions, gossipOptions)
 	} else {

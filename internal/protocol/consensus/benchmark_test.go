@@ -34,7 +34,7 @@ func (t *traceBuilder) addEvent(creator, lag int, draft dag.Draft) {
 	if draft.DecisionSignature == nil && len(draft.Headers) == 0 {
 		draft.Parents = graph.SelectParents(creator, draft.SelfParent, t.lagging)
 	}
-	if len(draft.Endorsements) > 0 {
+	if len(draft.Endorsements) > 0 || draft.Deadline {
 		draft.Parents = graph.ReduceParents(draft.SelfParent, draft.Parents)
 	}
 	if _, err := graph.AddTrusted(graph.Sign(draft, t.Keys[creator])); err != nil {
@@ -53,7 +53,7 @@ func (t *traceBuilder) addLayer(newDraft func(creator int) dag.Draft) {
 func buildTrace(nodeCount, stripeCount, forcedCount int) (Options, [][]byte) {
 	t := &traceBuilder{random: rand.New(rand.NewPCG(1, 1)), lagging: make(dag.Frontier, nodeCount)}
 	t.Network = testnetwork.New(nodeCount, nodeCount, func(file *genesis.File) { file.Settings.Stripes = stripeCount })
-	options := Options{Config: t.Config, Round: 1, PreviousDigest: t.Config.NetworkID, Key: t.Keys[0], Hooks: Hooks{IgnoreOwnForks: true}}
+	options := newOptions(t.Network, 0)
 	t.round = New(options)
 	graph := t.round.graph
 	publishStep := make([]int, nodeCount)
@@ -70,9 +70,10 @@ func buildTrace(nodeCount, stripeCount, forcedCount int) (Options, [][]byte) {
 			t.addEvent(creator, t.random.IntN(nodeCount/3), draft)
 		}
 	}
+	t.addLayer(func(int) dag.Draft { return dag.Draft{Deadline: true} })
 	t.addLayer(func(creator int) dag.Draft {
-		stripes := graph.Layout.HeldStripes(creator, graph.Layout.MinDepth())
-		return dag.Draft{Body: dag.Body{Endorsements: []dag.Endorsement{{Stripes: stripes, Participants: graph.Eligible()}}}}
+		stripes := options.Layout.HeldStripes(creator, options.Layout.MinDepth())
+		return dag.Draft{Body: dag.Body{Endorsements: []dag.Endorsement{{Stripes: stripes, Participants: graph.Eligible()}}, Approvals: graph.Eligible()}}
 	})
 	for range 2 {
 		t.addLayer(func(int) dag.Draft { return dag.Draft{Witness: true} })

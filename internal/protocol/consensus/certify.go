@@ -37,9 +37,9 @@ func (r *Round) updateCertification() {
 		if !isDecided {
 			return
 		}
-		r.closeEndorsements()
+		r.markCut()
 		r.decided, r.decidedAt = new(decided), r.now
-		r.ready.Table = &r.decided.Table
+		r.ready.Table, r.ready.Decided = &r.decided.Table, r.decided
 	}
 	// Signatures are verified in one batch once they can form a quorum, and no more than that.
 	quorum := r.config.Quorum()
@@ -92,7 +92,7 @@ func (r *Round) AdoptTrustedDecision(decision certificate.Decision) error {
 }
 
 func (r *Round) setDecision(decision certificate.Decision) {
-	r.closeEndorsements()
+	r.markCut()
 	r.decision, r.ready.Decision, r.ready.MustSync = &decision, &decision, true
 	r.appendRecord(decision.Append([]byte{recordDecision}))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
@@ -40,14 +41,26 @@ type testNode struct {
 	cursors []int
 }
 
+func newOptions(network testnetwork.Network, index int) Options {
+	context := certificate.NewFirstRoundContext(network.Config)
+	return Options{RoundContext: context, Layout: availability.NewRoundLayout(context), Self: genesis.Participant(index), Key: network.Keys[index]}
+}
+
+// accept approves header's update and endorses stripes.
+func (n *testNode) accept(now time.Duration, header certificate.Header, stripes availability.StripeSet) {
+	n.Approve(now, header)
+	n.Endorse(now, header, stripes)
+}
+
 func newCluster(t testing.TB, labCount, fullNodeCount int, edit func(*Options), fileEdits ...func(*genesis.File)) *cluster {
 	c := &cluster{Network: testnetwork.New(labCount, fullNodeCount, fileEdits...), t: t, isLinked: func(int, int) bool { return true }}
 	c.judge = func(node *testNode, header certificate.Header) {
-		node.Endorse(c.now, header, node.graph.Layout.Stripes())
+		node.accept(c.now, header, node.layout.Stripes())
 	}
 	cache := dag.NewSignatureCache()
 	for index := range fullNodeCount {
-		options := Options{Config: c.Config, Round: 1, PreviousDigest: c.Config.NetworkID, Self: genesis.Participant(index), Key: c.Keys[index], Hooks: Hooks{SignatureCache: cache}}
+		options := newOptions(c.Network, index)
+		options.SignatureCache = cache
 		if edit != nil {
 			edit(&options)
 		}
@@ -106,7 +119,7 @@ func (c *cluster) step() {
 			c.judge(node, header)
 		}
 		for _, request := range ready.Requests {
-			reply, err := c.nodes[request.Source].Serve(request.Body)
+			reply, _, err := c.nodes[request.Source].graph.Serve(request.Body)
 			if err != nil {
 				c.t.Fatal(err)
 			}

@@ -42,10 +42,11 @@ func (n *testNode) getCutValue(slot int) lattice.Level {
 
 func TestF1LaterCutInheritsAnEarlyAccept(t *testing.T) {
 	c := newCluster(t, 5, 4, nil)
-	c.nodes[3].isSigning, c.isLinked = false, func(from, _ int) bool { return from != 3 }
+	c.nodes[3].DisableSigning()
+	c.isLinked = func(from, _ int) bool { return from != 3 }
 	c.judge = func(node *testNode, header certificate.Header) {
 		if node.self != 2 || header.Participant != 4 {
-			node.Endorse(c.now, header, 1)
+			node.accept(c.now, header, 1)
 		}
 	}
 	for participant := range 5 {
@@ -53,7 +54,9 @@ func TestF1LaterCutInheritsAnEarlyAccept(t *testing.T) {
 	}
 	c.runUntil(10 * time.Second)
 	// Node 3 shows the third endorsement of lab 4 to node 0 only, and a cut to the others.
-	endorsing := c.signAs(3, dag.Draft{Creator: 3, Body: dag.Body{Endorsements: []dag.Endorsement{{Stripes: 1, Participants: c.nodes[3].graph.Eligible()}}}})
+	all := c.nodes[3].graph.Eligible()
+	verdicts := dag.Body{Endorsements: []dag.Endorsement{{Stripes: 1, Participants: all}}, Approvals: all}
+	endorsing := c.signAs(3, dag.Draft{Creator: 3, Body: verdicts})
 	cut := c.signAs(3, dag.Draft{Creator: 3, Witness: true})
 	c.deliver(3, 0, endorsing)
 	c.nodes[0].Ready()
@@ -61,7 +64,7 @@ func TestF1LaterCutInheritsAnEarlyAccept(t *testing.T) {
 	c.deliver(3, 2, cut)
 	checkKinds(t, c.runToDecision(testPeriod+timing.MaxGrace, c.nodes[:3]...).Table, "aaaea")
 	for _, node := range c.nodes[1:3] {
-		if level := node.getCutValue(4); node.endorsed.Has(4) || level != lattice.Accept {
+		if level := node.getCutValue(4); node.acceptable.Has(4) || level != lattice.Accept {
 			t.Errorf("the cut of node %d has level %d for lab 4, expected an inherited accept", node.self, level)
 		}
 	}
@@ -75,7 +78,7 @@ func TestF2NothingIsEndorsedAfterTheCut(t *testing.T) {
 	// The nodes are paused through the grace period, and get their verdicts as they resume.
 	c.now += timing.MaxGrace
 	for _, node := range c.nodes {
-		node.Endorse(c.now, c.newHeader(0, ""), 1)
+		node.accept(c.now, c.newHeader(0, ""), 1)
 	}
 	checkKinds(t, c.runToDecision(time.Second).Table, "rrrr")
 	graph := c.nodes[0].graph
@@ -89,21 +92,28 @@ func TestF3TwoAcceptsJoinToEquivocation(t *testing.T) {
 	c := newCluster(t, 8, 7, nil, func(file *genesis.File) { file.Settings.Stripes = 2 })
 	c.publish(7)
 	c.runUntil(testPeriod / 2)
-	// Each side has enough holders of both stripes.
-	layout := c.nodes[0].graph.Layout
-	isSmallSide := func(node int) bool { return layout.Rank(0, node) < 5 && layout.Rank(1, node) < 5 }
-	c.isLinked = func(from, to int) bool { return isSmallSide(from) == isSmallSide(to) }
-	for node := range c.nodes {
-		c.submit(node, c.newHeader(7, map[bool]string{true: "first", false: "second"}[isSmallSide(node)]))
+	// Nodes 5 and 6 fork, so that each side has a majority. Node 4 hears nobody, and closes the round on both sides.
+	for _, forker := range []int{5, 6} {
+		c.nodes = append(c.nodes, &testNode{Round: c.nodes[forker].Round})
+		for _, node := range c.nodes {
+			node.cursors = make([]int, len(c.nodes))
+		}
+		c.restart(len(c.nodes)-1, c.nodes[forker].records)
 	}
-	c.runUntil(c.now + time.Second)
-	for _, node := range c.nodes {
+	const sides = "aabb-aabb"
+	c.isLinked = func(from, to int) bool { return sides[from] == sides[to] || from == 4 }
+	for _, node := range []int{0, 2} {
+		c.submit(node, c.newHeader(7, sides[node:node+1]))
+	}
+	c.runUntil(testPeriod + 2*time.Second)
+	for _, node := range c.nodes[:4] {
 		if level := node.getCutValue(7); level != lattice.Accept {
 			t.Fatalf("the cut of node %d has level %d for lab 7, expected an accept", node.self, level)
 		}
 	}
-	c.isLinked = func(int, int) bool { return true }
-	checkKinds(t, c.runToDecision(5*time.Second).Table, "aaaaaaae")
+	c.isLinked = func(from, to int) bool { return from < 5 && to < 5 }
+	table := c.runToDecision(5*time.Second, c.nodes[:5]...).Table
+	checkKinds(t, append(table[:5:5], table[7]), "aaaaae")
 }
 
 func TestF4CutCarriesAllKnownEvidence(t *testing.T) {
@@ -164,12 +174,13 @@ func TestF7StaleDiskStopsSigning(t *testing.T) {
 	for name, keepsFirstEvent := range map[string]bool{"empty disk": false, "disk from earlier in the round": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 5, 4, nil)
-			c.publish(4)
+			c.publish(3)
 			c.step()
 			var image [][]byte
 			if keepsFirstEvent {
 				image = slices.Clone(c.nodes[0].records)
 			}
+			c.submit(0, c.newHeader(3, ""))
 			c.runUntil(testPeriod - time.Second)
 			height := c.nodes[0].Heights()[0]
 			stale := c.restart(0, image)
@@ -186,7 +197,8 @@ func TestF7StaleDiskStopsSigning(t *testing.T) {
 
 func TestF8LongSecondBranchStaysFetchable(t *testing.T) {
 	c := newCluster(t, 4, 4, nil)
-	c.nodes[3].isSigning, c.isLinked = false, func(from, _ int) bool { return from != 3 }
+	c.nodes[3].DisableSigning()
+	c.isLinked = func(from, _ int) bool { return from != 3 }
 	// Node 0 follows a branch that is much longer than the burst of the fetch budget.
 	c.deliver(3, 1, c.signAs(3, dag.Draft{Creator: 3, Deadline: true}))
 	c.deliver(3, 2, c.nodes[3].getOwnTip())
@@ -211,10 +223,10 @@ func TestF8LongSecondBranchStaysFetchable(t *testing.T) {
 
 func TestF9LaterHolderOverridesACensor(t *testing.T) {
 	c := newCluster(t, 7, 7, nil, func(file *genesis.File) { file.Settings.Stripes = 2 })
-	layout, victim := c.nodes[0].graph.Layout, c.newHeader(6, "")
+	layout, victim := c.nodes[0].layout, c.newHeader(6, "")
 	c.judge = func(node *testNode, header certificate.Header) {
 		if header != victim || node.self != layout.Order(0)[0] {
-			node.Endorse(c.now, header, layout.HeldStripes(node.self, layout.MinDepth()))
+			node.accept(c.now, header, layout.HeldStripes(node.self, layout.MinDepth()))
 		}
 	}
 	c.publish(7)
@@ -255,7 +267,8 @@ func TestF10EvidenceIsNotReplayed(t *testing.T) {
 
 func TestOwnEventsOmitAForkBombAndItsCarrier(t *testing.T) {
 	c := newCluster(t, 7, 7, nil)
-	c.nodes[6].isSigning, c.isLinked = false, func(from, _ int) bool { return from < 5 }
+	c.nodes[6].DisableSigning()
+	c.isLinked = func(from, _ int) bool { return from < 5 }
 	// Node 0 admits 30 events of creator 5 as a first branch, and creator 6's header on top of them, before it learns of the fork.
 	var tip *dag.Event
 	for range 30 {

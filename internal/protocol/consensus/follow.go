@@ -7,15 +7,12 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
-const (
-	// baseFollowCost is the number of known forkers' events that following one event
-	// may add to the own ancestry. It doubles with each second that the round is stalled.
-	baseFollowCost = 8
-	// followRetryInterval is the time between attempts to follow the events that cost more.
-	followRetryInterval = 100 * time.Millisecond
-)
+// baseFollowCost is the number of known forkers' events that following one event
+// may add to the own ancestry. It doubles with each timing.StallStep of a stall.
+const baseFollowCost = 8
 
 // following chooses what the next own event sees. Until a fork is known that is
 // the newest event of every creator. After that it omits the forkers, and prefers
@@ -40,7 +37,7 @@ func newFollowing(graph *dag.Graph) following {
 }
 
 func (r *Round) getFollowCost() int {
-	return baseFollowCost << min(r.getStallDuration()/time.Second, 20)
+	return baseFollowCost << min(r.getStallDuration()/timing.StallStep, 20)
 }
 
 // considerEvent follows a newly admitted first-branch event, or leaves it for retryCostly.
@@ -98,18 +95,18 @@ func (r *Round) refreshFollowed() bool {
 }
 
 func (r *Round) retryCostly() {
-	if !r.costly.IsEmpty() && r.isDue(r.followRetryAt) {
+	if !r.costly.IsEmpty() && r.checkOrArm(r.followRetryAt) {
 		if !r.refreshFollowed() {
 			r.followCostly()
 		}
-		r.isDue(r.followRetryAt)
+		r.checkOrArm(r.followRetryAt)
 	}
 }
 
 // followCostly follows what the current cost limit allows. While more than f creators
 // remain one of them is honest, so the limit doubles without waiting.
 func (r *Round) followCostly() {
-	r.followRetryAt = r.now + followRetryInterval
+	r.followRetryAt = r.now + timing.FollowRetryInterval
 	for maxCost := r.getFollowCost(); ; maxCost *= 2 {
 		var tips []*dag.Event
 		for creator := range r.costly.All() {

@@ -48,33 +48,27 @@ func (r *Round) ForkProofs() []certificate.Evidence {
 // Decision returns the certified Decision, or nil.
 func (r *Round) Decision() *certificate.Decision { return r.decision }
 
-// IsTimely reports whether header is its participant's first, and was known
-// before the own deadline or is seen by the deadline events of f+1 creators.
-func (r *Round) IsTimely(header certificate.Header) bool {
-	return r.isFirstHeader(header) && r.timely.Has(int(header.Participant))
-}
+// Self returns the node's creator index.
+func (r *Round) Self() int { return r.self }
 
-// IsResolved reports whether participant's update has enough endorsements, evidence
-// against it, or refusals from half of all full nodes. A forker's verdicts stop
-// counting, so the result can revert to false after Ready.Forks.
+// Timely returns the participants whose header f+1 deadline events see. The caller must not modify the result.
+func (r *Round) Timely() lattice.Bits { return r.timely }
+
+// Layout returns Options.Layout.
+func (r *Round) Layout() *availability.Layout { return r.layout }
+
+// IsResolved reports whether participant is in Resolved.
 func (r *Round) IsResolved(participant genesis.Participant) bool {
-	r.refreshFollowed()
-	return r.graph.IsEligible(participant) && r.getResolved().Has(int(participant))
+	return r.graph.IsEligible(participant) && r.Resolved().Has(int(participant))
 }
 
 // Shortfall returns the stripes of header's payload that lack enough endorsements.
 func (r *Round) Shortfall(header certificate.Header) availability.StripeSet {
-	layout, slot := r.graph.Layout, int(header.Participant)
-	if !r.graph.IsEligible(header.Participant) {
-		return layout.Stripes()
-	}
+	r.Resolved()
 	var shortfall availability.StripeSet
-	if r.getResolved(); r.endorsed.Has(slot) {
-		return shortfall
-	}
-	for stripeIndex := range layout.Count() {
-		if _, isEnough := layout.FindSufficientDepth(stripeIndex, func(creator int) bool { return r.followed[creator].Endorsed(stripeIndex).Has(slot) }); !isEnough {
-			shortfall = shortfall.With(stripeIndex)
+	for stripe, endorsed := range r.enoughEndorsed {
+		if !r.graph.IsEligible(header.Participant) || !endorsed.Has(int(header.Participant)) {
+			shortfall = shortfall.With(stripe)
 		}
 	}
 	return shortfall
@@ -101,7 +95,15 @@ func (r *Round) CountRefusals(participant genesis.Participant) int {
 	if !r.graph.IsEligible(participant) {
 		return 0
 	}
-	return r.refusalCounts[participant]
+	return r.refusalCounts[participant/64].Get(int(participant % 64))
+}
+
+// CountApprovals returns the number of creators that approve participant's update.
+func (r *Round) CountApprovals(participant genesis.Participant) int {
+	if !r.graph.IsEligible(participant) {
+		return 0
+	}
+	return r.approvalCounts[participant/64].Get(int(participant % 64))
 }
 
 // Explanation is what this node's DAG says about one participant's update.
@@ -111,10 +113,11 @@ type Explanation struct {
 	Headers  []certificate.Header
 	IsTimely bool
 	// Endorsers and Refusers are in roster order.
-	Endorsers []Endorser
-	Refusers  []Refuser
-	Shortfall availability.StripeSet
-	Evidence  *certificate.Evidence
+	Endorsers     []Endorser
+	Refusers      []Refuser
+	ApprovalCount int
+	Shortfall     availability.StripeSet
+	Evidence      *certificate.Evidence
 }
 
 // Endorser is a full node and the stripes that it endorses.
@@ -166,6 +169,7 @@ func (r *Round) explainEndorsements(participant genesis.Participant, buffer []En
 	explanation := Explanation{
 		IsBanned: !r.graph.IsEligible(participant), Headers: slices.Clone(r.graph.Headers(participant)), IsTimely: r.timely.Has(int(participant)),
 		Shortfall: r.Shortfall(certificate.Header{Participant: participant}), Evidence: r.graph.Evidence(participant), Endorsers: buffer,
+		ApprovalCount: r.CountApprovals(participant),
 	}
 	for creator, stripes := range r.EndorsedStripes(participant) {
 		if stripes != 0 {
@@ -188,19 +192,6 @@ func (r *Round) visitRefusals(visit func(refused genesis.Participant, refuser Re
 	}
 }
 
-// Phase is how far a Round has come.
-type Phase string
-
-// The phases, in order.
-const (
-	PhaseOpen      Phase = "open"      // before the own deadline
-	PhaseDeadline  Phase = "deadline"  // waiting for a quorum of deadline events
-	PhaseGrace     Phase = "grace"     // waiting for the timely headers to be resolved
-	PhaseVoting    Phase = "voting"    // after the cut
-	PhaseDecided   Phase = "decided"   // waiting for a quorum of signatures
-	PhaseCertified Phase = "certified" // done
-)
-
 // Status summarizes a Round.
 type Status struct {
 	Phase     Phase
@@ -221,23 +212,17 @@ type Status struct {
 func (r *Round) Status() Status {
 	eligible, quorum := r.graph.Eligible(), r.config.Quorum()
 	status := Status{
-		Phase: PhaseOpen, IsSigning: r.isSigning && !r.hasUnknownOwnEvent,
+		Phase: r.Phase(), IsSigning: r.author.MaySign(),
 		EventCount: len(r.graph.Events()), PendingCount: r.buffer.Len(), ForkerCount: r.graph.ForkerCount(),
 		HeaderCount:   eligible.Count() - eligible.Without(r.graph.Known().AtLeast(lattice.Accept)).Count(),
-		ResolvedCount: r.getResolved().Count(),
+		ResolvedCount: r.refreshResolved().Count(),
 		DeadlineCount: r.deadlineCount, SignatureCount: r.validCount + len(r.unverified), WitnessCounts: slices.Clone(r.layerCounts),
 	}
-	switch {
-	case r.decision != nil:
-		status.Phase = PhaseCertified
-	case r.decided != nil:
-		status.Phase, status.LacksQuorum = PhaseDecided, true
-	case r.isClosed:
-		status.Phase, status.LacksQuorum = PhaseVoting, r.countWitnesses(max(r.getOwnTip().LayerCount()-1, 0)) < quorum
-	case r.graceStart.isSet:
-		status.Phase = PhaseGrace
-	case r.deadline.isSet:
-		status.Phase, status.LacksQuorum = PhaseDeadline, true
+	switch status.Phase {
+	case PhaseDeadline, PhaseDecided:
+		status.LacksQuorum = true
+	case PhaseVoting:
+		status.LacksQuorum = r.countWitnesses(max(r.getOwnTip().LayerCount()-1, 0)) < quorum
 	}
 	return status
 }

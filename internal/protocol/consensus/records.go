@@ -13,8 +13,8 @@ const (
 	recordHeader                     // a certificate.Header from outside the DAG
 	recordEvidence                   // a certificate.Evidence
 	recordChange                     // a certificate.Change
-	recordDeadline                   // the own deadline passed
-	recordClosed                     // the node stopped endorsing
+	recordDeadline                   // the node marked its deadline
+	recordCut                        // the node stopped endorsing
 	recordUnknownOwnEvent            // the disk is stale
 	recordDecision                   // a certified certificate.Decision
 )
@@ -36,7 +36,6 @@ func (r *Round) Restore(records [][]byte) error {
 			return fmt.Errorf("WAL record %d of round %d: %w", index, r.options.Round, err)
 		}
 	}
-	r.judged = r.getJudged(r.getOwnTip())
 	// The records may have been read from the page cache of a process that died before its fsync.
 	r.ready.MustSync = len(records) > 0
 	return nil
@@ -69,11 +68,11 @@ func (r *Round) restoreRecord(record []byte) error {
 		}
 		return r.AddChange(r.now, change)
 	case recordDeadline:
-		r.passDeadline()
-	case recordClosed:
-		r.closeEndorsements()
+		r.markDeadline()
+	case recordCut:
+		r.markCut()
 	case recordUnknownOwnEvent:
-		r.hasUnknownOwnEvent = !r.options.AdoptOwnEvents
+		r.ReportUnknownOwnMessage()
 	case recordDecision:
 		decision, err := certificate.Decode(value, certificate.ReadDecision)
 		if err != nil {

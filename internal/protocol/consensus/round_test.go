@@ -9,12 +9,11 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
-	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-func TestUncontestedRoundTakesFiveEventsPerCreator(t *testing.T) {
+func TestUncontestedRoundTakesSixEventsPerCreator(t *testing.T) {
 	c := newCluster(t, 10, 7, nil)
 	c.publish(10)
 	decision := c.runToDecision(time.Second)
@@ -22,8 +21,8 @@ func TestUncontestedRoundTakesFiveEventsPerCreator(t *testing.T) {
 	if expected := c.newHeader(8, "").PayloadHash; decision.Table[8].PayloadHash != expected {
 		t.Errorf("payload hash is %s, expected %s", decision.Table[8].PayloadHash, expected)
 	}
-	if count := len(c.nodes[0].Events()); count != 5*7 {
-		t.Errorf("the DAG has %d events, expected %d", count, 5*7)
+	if count := len(c.nodes[0].Events()); count != 6*7 {
+		t.Errorf("the DAG has %d events, expected %d", count, 6*7)
 	}
 }
 
@@ -35,7 +34,7 @@ func TestEveryOutcome(t *testing.T) {
 		if header.Participant == 4 {
 			node.Refuse(c.now, header, []byte("norm"))
 		} else {
-			node.Endorse(c.now, header, 1)
+			node.accept(c.now, header, 1)
 		}
 	}
 	c.publish(6)
@@ -67,7 +66,7 @@ func TestEveryOutcome(t *testing.T) {
 
 func TestEveryStripeNeedsItsOwnEndorsements(t *testing.T) {
 	c := newCluster(t, 7, 7, nil, func(file *genesis.File) { file.Settings.Stripes = 4 })
-	layout := c.nodes[0].graph.Layout
+	layout := c.nodes[0].layout
 	c.judge = func(node *testNode, header certificate.Header) {
 		stripes := layout.HeldStripes(node.self, layout.MinDepth())
 		if header.Participant == 6 {
@@ -76,7 +75,7 @@ func TestEveryStripeNeedsItsOwnEndorsements(t *testing.T) {
 				stripes &^= 1 << 2
 			}
 		}
-		node.Endorse(c.now, header, stripes)
+		node.accept(c.now, header, stripes)
 	}
 	c.publish(7)
 	c.runUntil(time.Second)
@@ -161,7 +160,7 @@ func TestLateHeaderIsNotEndorsed(t *testing.T) {
 	c := newCluster(t, 5, 4, nil)
 	c.publish(4)
 	c.runUntil(testPeriod - testStep)
-	c.now = testPeriod
+	c.now = testPeriod + timing.New(c.Config).HeaderSpread()
 	for node := range c.nodes {
 		c.submit(node, c.newHeader(4, ""))
 	}
@@ -219,15 +218,6 @@ func TestOldWitnessesDoNotReopenTheRound(t *testing.T) {
 	c.runUntil(c.now + time.Second)
 	if checkKinds(t, before.Table, "aaam"); c.nodes[0].Decision().Statement != before.Statement || c.nodes[0].Ready().Decision != nil {
 		t.Error("the decision changed or was reported again")
-	}
-}
-
-func TestForcedEventsStayWithinTheValidityLimit(t *testing.T) {
-	c := newCluster(t, 4, 4, func(options *Options) { options.ForcedEventRate = 20 })
-	c.publish(3)
-	checkKinds(t, c.runToDecision(testPeriod+time.Second).Table, "aaam")
-	if height, limit := int(c.nodes[0].Heights()[1]), dag.MaxOrdinaryEvents(c.Config); height < limit-2*dag.MaxEndorsingEvents {
-		t.Errorf("height is %d, expected nearly %d", height, limit)
 	}
 }
 

@@ -1,205 +1,255 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/voting"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
-const progressCredit = 20 * time.Second
+// Phase is how far a Round has come. A Round may skip phases.
+//
+//	To         When
+//	deadline   HeaderSpread after the timer; f+1 deadline events; or a header of every eligible lab
+//	grace      a quorum of deadline events: the round is closed, and labs reveal their keys
+//	voting     the cut is due: see isCutDue
+//	decided    every slot is decided
+//	certified  a quorum has signed the decision statement, or a peer's certificate is adopted
+type Phase string
+
+// The phases, in order.
+const (
+	PhaseOpen      Phase = "open"
+	PhaseDeadline  Phase = "deadline"
+	PhaseGrace     Phase = "grace"
+	PhaseVoting    Phase = "voting"
+	PhaseDecided   Phase = "decided"
+	PhaseCertified Phase = "certified"
+)
 
 // schedule tracks a round from its opening to the own cut.
 type schedule struct {
-	deadlineTimer instant
-	// deadline and graceStart are when the own deadline passed and when a quorum of deadline events was seen.
-	deadline, graceStart instant
+	// timer is the argument of SetDeadline.
+	timer machine.Deadline
+	// hasMarked says that the own deadline event exists or is due. graceStart is valid from then on.
+	hasMarked  bool
+	graceStart time.Duration
+	// closedAt is when a quorum of deadline events was seen. graceEnd is set with it.
+	closedAt, graceEnd machine.Deadline
+	closingProof       []byte
+	// onlyDisputedSince is when the cut began to wait for nothing but disputed updates.
+	onlyDisputedSince machine.Deadline
+	// hasCut says that the node endorses nothing more, and that its cut exists or is due.
+	hasCut bool
 	// progressAt is when the node last entered a phase or emitted a witness, plus a credit for the witnesses admitted since.
 	progressAt time.Duration
-	// isClosed says that the node endorses nothing more, and that its cut is due.
-	isClosed bool
-	timely   lattice.Bits
-	// sightings counts, for each header that is not timely, the deadline events that see it.
-	sightings []int
+
+	// timely holds the headers that f+1 deadline events see, and fetchable also those that the node knew before its own.
+	timely, fetchable lattice.Bits
+	// abandoned holds the updates for which the data plane has stopped waiting.
+	abandoned lattice.Bits
+	// seenByCounts counts, for each header that is not timely, the deadline events that see it.
+	seenByCounts []int
 	// deadlineCount is the number of creators with a deadline event on their first branch.
 	deadlineCount int
 }
 
 func newSchedule(graph *dag.Graph) schedule {
-	return schedule{timely: graph.Space.NewBits(), sightings: make([]int, len(graph.Config.Members))}
+	space := graph.Space
+	return schedule{
+		timely: space.NewBits(), fetchable: space.NewBits(), abandoned: space.NewBits(),
+		seenByCounts: make([]int, len(graph.Config.Members)),
+	}
+}
+
+// Phase returns the current Phase.
+func (r *Round) Phase() Phase {
+	switch {
+	case r.decision != nil:
+		return PhaseCertified
+	case r.decided != nil:
+		return PhaseDecided
+	case r.hasCut:
+		return PhaseVoting
+	case r.closedAt.IsSet():
+		return PhaseGrace
+	case r.hasMarked:
+		return PhaseDeadline
+	}
+	return PhaseOpen
+}
+
+// SetDeadline sets the time until which labs may publish. The own deadline event follows HeaderSpread later.
+func (r *Round) SetDeadline(at time.Duration) {
+	r.timer = machine.At(at)
+	r.hasInput = true
+}
+
+// GraceEnd returns the latest time of the own cut, once the round is closed.
+func (r *Round) GraceEnd() (at time.Duration, isClosed bool) { return r.graceEnd.Get() }
+
+// ClosingProof returns the input of dag.VerifyClosingProof, or nil before the round is closed. The caller must not modify it.
+func (r *Round) ClosingProof() []byte {
+	if r.closingProof == nil && r.closedAt.IsSet() {
+		r.closingProof = r.graph.BuildClosingProof()
+	}
+	return r.closingProof
+}
+
+// SetWaiting says whether the cut should wait for participant's update, as it does at first.
+// An update for which it does not wait can still be accepted.
+func (r *Round) SetWaiting(now time.Duration, participant genesis.Participant, isWaiting bool) {
+	r.beginInput(now)
+	switch {
+	case !r.graph.IsEligible(participant):
+	case isWaiting:
+		r.abandoned.Remove(int(participant))
+	default:
+		r.abandoned.Add(int(participant))
+	}
 }
 
 func (r *Round) getStallDuration() time.Duration {
-	if !r.deadline.isSet && !r.isClosed {
+	if !r.hasMarked {
 		return 0
 	}
 	return max(0, r.now-r.progressAt)
 }
 
+// markFetchable ignores a slot that has evidence and no header.
+func (r *Round) markFetchable(slot int) {
+	if headers := r.graph.Headers(genesis.Participant(slot)); len(headers) > 0 && !r.fetchable.Has(slot) {
+		r.fetchable.Add(slot)
+		r.ready.FetchableHeaders = append(r.ready.FetchableHeaders, headers[0])
+	}
+}
+
 func (r *Round) markTimely(slot int) {
-	if headers := r.graph.Headers(genesis.Participant(slot)); len(headers) > 0 {
+	if r.markFetchable(slot); r.fetchable.Has(slot) {
 		r.timely.Add(slot)
-		r.ready.TimelyHeaders = append(r.ready.TimelyHeaders, headers[0])
+		r.ready.TimelyHeaders = append(r.ready.TimelyHeaders, r.graph.Headers(genesis.Participant(slot))[0])
 	}
 }
 
-func (r *Round) passDeadline() {
-	if r.deadline.setOnce(r.now) {
-		r.ready.Deadline, r.progressAt = true, r.now
-		r.appendRecord([]byte{recordDeadline})
+func (r *Round) markDeadline() {
+	if r.hasMarked {
+		return
 	}
+	r.hasMarked, r.ready.Deadline = true, true
+	r.progressAt = r.now
+	r.graceStart = r.now - r.timing.HeaderSpread()
+	// Labs that all publish early keep the time that they have gained.
+	if at, isSet := r.timer.Get(); isSet && (at < r.graceStart || r.hasAllHeaders()) {
+		r.graceStart = at
+	}
+	r.appendRecord([]byte{recordDeadline})
 }
 
-func (r *Round) closeEndorsements() {
-	if !r.isClosed {
-		r.passDeadline()
-		r.isClosed, r.ready.Cut, r.progressAt = true, true, r.now
-		r.appendRecord([]byte{recordClosed})
+func (r *Round) markCut() {
+	if r.hasCut {
+		return
 	}
+	r.markDeadline()
+	r.hasCut, r.ready.Cut = true, true
+	r.progressAt = r.now
+	r.appendRecord([]byte{recordCut})
 }
 
 // recordProgress takes a first-branch event. A round in which witnesses keep arriving
-// is slow and not stalled, but f creators together can claim only a third of progressCredit per layer.
+// is slow and not stalled, but f creators together can claim only a third of the credit of each layer.
 func (r *Round) recordProgress(event *dag.Event) {
 	isDeadline := event.DeadlineEvent() == event
 	if isDeadline || event.IsWitness() {
-		r.progressAt += min(r.getStallDuration(), progressCredit/time.Duration(len(r.followed)))
+		r.progressAt += min(r.getStallDuration(), r.timing.ProgressCredit())
 	}
 	if isDeadline {
 		r.countDeadlineEvent(event)
 	}
 }
 
-// countDeadlineEvent runs at admission, so that a header admitted after f+1 deadline events is late.
+// countDeadlineEvent runs at admission, so that a header admitted after f+1 deadline events is not fetched.
 func (r *Round) countDeadlineEvent(event *dag.Event) {
 	r.deadlineCount++
-	if r.deadline.isSet {
-		for slot := range event.View.AtLeast(lattice.Accept).Without(r.timely).All() {
-			if slot < len(r.sightings) {
-				if r.sightings[slot]++; r.sightings[slot] == r.config.FaultBound()+1 {
-					r.markTimely(slot)
-				}
-			}
+	for slot := range event.View.AtLeast(lattice.Accept).Without(r.timely).All() {
+		if slot >= len(r.seenByCounts) {
+			break
+		}
+		if r.seenByCounts[slot]++; r.seenByCounts[slot] > r.config.FaultBound() {
+			r.markTimely(slot)
 		}
 	}
 	if r.deadlineCount > r.config.FaultBound() || event.Creator == r.self {
-		r.passDeadline()
+		r.markDeadline()
+	}
+}
+
+// checkTimers enters the phases that the time alone decides.
+func (r *Round) checkTimers() {
+	if !r.hasMarked && r.checkOrArmAfter(r.timer, r.timing.HeaderSpread()) {
+		r.markDeadline()
+	}
+	if !r.hasCut && r.checkOrArmAfter(r.graceEnd, 0) {
+		r.markCut()
 	}
 }
 
 func (r *Round) updateSchedule() {
-	if !r.deadline.isSet && r.deadlineTimer.isSet && r.isDue(r.deadlineTimer.at) {
-		r.passDeadline()
+	if !r.hasMarked && r.hasAllHeaders() {
+		r.markDeadline()
 	}
-	if r.deadlineCount >= r.config.Quorum() && r.hasTime && r.graceStart.setOnce(r.now) {
-		// Any lab can make the round wait for refusals, so that alone is no stall.
-		r.ready.DeadlineQuorum, r.progressAt = true, r.now+r.timing.Grace()/2
+	if r.deadlineCount >= r.config.Quorum() && r.hasTime && !r.closedAt.IsSet() {
+		r.closedAt, r.ready.DeadlineQuorum = machine.At(r.now), true
+		r.graceEnd = machine.At(max(r.graceStart+r.timing.Grace(), r.now+r.timing.LateGrace()))
+		if !r.hasCut {
+			// Payloads may take this long, so the absence of witnesses is no stall.
+			r.progressAt = r.now + r.timing.Grace()/2
+		}
 	}
-	if !r.isClosed && r.isCutDue() && (!r.refreshFollowed() || r.isCutDue()) {
-		r.closeEndorsements()
+	r.checkTimers()
+	if !r.hasCut && r.isCutDue() && (!r.refreshFollowed() || r.isCutDue()) {
+		r.markCut()
 	}
 }
 
+// isCutDue has the reasons to cut before the grace period ends.
 func (r *Round) isCutDue() bool {
 	if r.countWitnesses(0) > r.config.FaultBound() || r.getOwnTip().LayerCount() > 0 {
 		return true
 	}
-	if eligible := r.graph.Eligible(); r.hasAllHeaders() && !eligible.IsEmpty() && eligible.IsSubset(r.getResolved()) {
-		return true
-	}
-	if !r.graceStart.isSet {
+	if !r.closedAt.IsSet() {
 		return false
 	}
-	if r.isDue(r.graceStart.at + r.timing.Grace()) {
-		return true
+	unresolved := r.timely.Without(r.refreshResolved())
+	awaited := unresolved.Without(r.abandoned)
+	// If most updates seem to fail, the fault is more likely this node's, and f faulty cuts would turn its cut into everyone's.
+	if !awaited.IsSubset(r.disputed) || 2*unresolved.Count() > r.graph.Eligible().Count() {
+		r.onlyDisputedSince.Clear()
+		return false
+	}
+	r.onlyDisputedSince.Arm(r.now)
+	if !awaited.IsEmpty() && !r.checkOrArmAfter(r.onlyDisputedSince, r.timing.Feedback()) {
+		return false
 	}
 	// After a partition, the deadline events that make the other side's headers timely
 	// arrive just after the one that completes the quorum.
-	return r.timely.IsSubset(r.getResolved()) && (!r.hasContestedHeader() || r.isDue(r.graceStart.at+min(r.timing.Grace()/3, 5*time.Second)))
+	return !r.hasContestedHeader() || r.checkOrArmAfter(r.closedAt, r.timing.ContestedWait())
 }
 
-// hasAllHeaders reports whether every eligible participant has a known header, or evidence against it.
+// hasAllHeaders reports whether there are eligible participants, and each has a known header or evidence against it.
 func (r *Round) hasAllHeaders() bool {
-	return r.graph.Eligible().IsSubset(r.graph.Known().AtLeast(lattice.Accept))
+	eligible := r.graph.Eligible()
+	return !eligible.IsEmpty() && eligible.IsSubset(r.graph.Known().AtLeast(lattice.Accept))
 }
 
 // hasContestedHeader reports whether an unresolved header that some deadline event sees can still become timely.
 func (r *Round) hasContestedHeader() bool {
 	absentCount := len(r.followed) - r.deadlineCount
-	for slot := range r.graph.Known().AtLeast(lattice.Accept).Without(r.timely, r.getResolved()).All() {
-		if slot < len(r.sightings) && r.sightings[slot] > 0 && r.sightings[slot]+absentCount > r.config.FaultBound() {
+	for slot := range r.graph.Eligible().Without(r.timely, r.refreshResolved()).All() {
+		if count := r.seenByCounts[slot]; count > 0 && count+absentCount > r.config.FaultBound() {
 			return true
 		}
 	}
 	return false
-}
-
-// resolution tracks which headers need no further verdict, as the next own event would see them.
-type resolution struct {
-	// endorsed holds the slots with enough endorsements, and refused those that half of all full nodes refuse.
-	endorsed, refused lattice.Bits
-	refusalCounts     []int
-	// judgeCounts counts, per slot, the creators with a verdict.
-	judgeCounts        []lattice.Counter
-	hasNewEndorsements bool
-}
-
-func newResolution(graph *dag.Graph) resolution {
-	return resolution{
-		endorsed: graph.Space.NewBits(), refused: graph.Space.NewBits(), refusalCounts: make([]int, len(graph.Config.Members)),
-		judgeCounts: make([]lattice.Counter, len(graph.Eligible())),
-	}
-}
-
-// countVerdicts counts what a followed chain has added between previous and event.
-func (r *Round) countVerdicts(previous, event *dag.Event) {
-	hasEndorsed, hasRefused := event.EndorsingEventCount() > previous.EndorsingEventCount(), !slices.Equal(event.Refused(), previous.Refused())
-	if !hasEndorsed && !hasRefused {
-		return
-	}
-	r.hasNewEndorsements = r.hasNewEndorsements || hasEndorsed
-	for slot := range event.Refused().Without(previous.Refused()).All() {
-		if r.refusalCounts[slot]++; 2*r.refusalCounts[slot] >= len(r.followed) {
-			r.refused.Add(slot)
-		}
-	}
-	for index, word := range r.getJudged(event).Without(r.getJudged(previous)) {
-		r.judgeCounts[index].Add(word)
-	}
-}
-
-// getJudged returns the slots on which the chain that ends in event has a verdict.
-func (r *Round) getJudged(event *dag.Event) lattice.Bits {
-	judged := r.graph.Space.NewBits()
-	judged.AddAll(event.Refused())
-	for _, endorsement := range event.Endorsements() {
-		judged.AddAll(endorsement.Participants)
-	}
-	return judged
-}
-
-// isAwaited reports whether more than f creators have given a verdict on one of slots, which is still unresolved.
-func (r *Round) isAwaited(slots lattice.Bits) bool {
-	for index, word := range slots.Without(r.getResolved()) {
-		if word&r.judgeCounts[index].AtLeast(r.config.FaultBound()+1) != 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// getResolved returns the slots with enough endorsements, evidence, or refusals from half of all full nodes.
-func (r *Round) getResolved() lattice.Bits {
-	if r.hasNewEndorsements {
-		r.hasNewEndorsements = false
-		candidates := r.followedView.AtLeast(lattice.Accept).Without(r.endorsed)
-		r.endorsed.AddAll(candidates.Without(voting.FindUnendorsed(r.graph.Layout, r.followed, candidates)))
-	}
-	resolved := r.endorsed.Clone()
-	resolved.AddAll(r.refused)
-	resolved.AddAll(r.graph.Known().AtLeast(lattice.Equivocation))
-	return resolved
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -186,7 +187,7 @@ func (g *Graph) extendChain(event *Event, c *candidate) (*chainState, error) {
 	if !isWitness && int(c.Sequence)-len(previous.witnesses) > g.maxOrdinaryEvents {
 		return nil, fmt.Errorf("the chain exceeds %d events that are not witnesses", g.maxOrdinaryEvents)
 	}
-	hasVerdicts := len(c.Endorsements)+len(c.Refusals) > 0
+	hasVerdicts := len(c.Endorsements)+len(c.Approvals)+len(c.Refusals) > 0
 	if c.flags&(flagWitness|flagDeadline) == 0 && !hasVerdicts && c.DecisionSignature == nil {
 		return previous, nil
 	}
@@ -196,6 +197,9 @@ func (g *Graph) extendChain(event *Event, c *candidate) (*chainState, error) {
 	}
 	if chain.deadline == nil && c.flags&(flagWitness|flagDeadline) != 0 {
 		chain.deadline = event
+	}
+	if g.isSealed && (chain.deadline == event) != (c.flags&flagDeadline != 0) {
+		return nil, errors.New("the deadline flag is repeated, or a witness precedes it")
 	}
 	if c.DecisionSignature != nil {
 		if chain.hasSigned {
@@ -207,7 +211,7 @@ func (g *Graph) extendChain(event *Event, c *candidate) (*chainState, error) {
 		return chain, nil
 	}
 	if len(previous.witnesses) > 0 {
-		return nil, errors.New("an endorsement or a refusal follows the creator's cut")
+		return nil, errors.New("a verdict follows the creator's cut")
 	}
 	return chain, g.addVerdicts(chain, c)
 }
@@ -220,7 +224,8 @@ func (g *Graph) addVerdicts(chain *chainState, c *candidate) error {
 	for _, evidence := range c.Evidence {
 		seen.Add(int(evidence.Participant))
 	}
-	if len(c.Endorsements) > 0 {
+	chain.verdictEventCount++
+	if len(c.Endorsements)+len(c.Approvals) > 0 {
 		if chain.endorsingEventCount++; chain.endorsingEventCount > MaxEndorsingEvents && c.flags&flagWitness == 0 {
 			return fmt.Errorf("the chain exceeds %d events with endorsements", MaxEndorsingEvents)
 		}
@@ -230,6 +235,12 @@ func (g *Graph) addVerdicts(chain *chainState, c *candidate) error {
 			return errors.New("an endorsement names a participant whose header the event does not see")
 		}
 		chain.endorsed = mergeEndorsement(chain.endorsed, endorsement)
+	}
+	if c.Approvals != nil {
+		if !c.Approvals.IsSubset(seen) {
+			return errors.New("an approval names a participant whose header the event does not see")
+		}
+		chain.approved = uniteBits(c.Approvals, chain.approved)
 	}
 	if len(c.Refusals) > 0 {
 		refused := g.Space.NewBits()
@@ -246,14 +257,33 @@ func (g *Graph) addVerdicts(chain *chainState, c *candidate) error {
 	return nil
 }
 
+// uniteBits returns the union of two immutable sets, of which second may be nil.
+func uniteBits(first, second lattice.Bits) lattice.Bits {
+	if second.IsSubset(first) {
+		return first
+	}
+	union := first.Clone()
+	union.AddAll(second)
+	return union
+}
+
+// AppendEndorsement adds stripes to the entry that has these participants, or appends one.
+func AppendEndorsement(entries []Endorsement, stripes availability.StripeSet, participants lattice.Bits) []Endorsement {
+	for index := range entries {
+		if slices.Equal(entries[index].Participants, participants) {
+			entries[index].Stripes |= stripes
+			return entries
+		}
+	}
+	return append(entries, Endorsement{stripes, participants})
+}
+
 // mergeEndorsement returns the union of added and entries, whose stripes are disjoint, in the same form.
 func mergeEndorsement(entries []Endorsement, added Endorsement) []Endorsement {
-	var merged []Endorsement
+	merged := make([]Endorsement, 0, len(entries)+1)
 	for _, entry := range entries {
 		if common := entry.Stripes & added.Stripes; common != 0 {
-			union := slices.Clone(entry.Participants)
-			union.AddAll(added.Participants)
-			merged = append(merged, Endorsement{common, union})
+			merged = AppendEndorsement(merged, common, uniteBits(added.Participants, entry.Participants))
 			entry.Stripes, added.Stripes = entry.Stripes&^common, added.Stripes&^common
 		}
 		if entry.Stripes != 0 {
@@ -261,7 +291,7 @@ func mergeEndorsement(entries []Endorsement, added Endorsement) []Endorsement {
 		}
 	}
 	if added.Stripes != 0 {
-		merged = append(merged, added)
+		merged = AppendEndorsement(merged, added.Stripes, added.Participants)
 	}
 	return merged
 }

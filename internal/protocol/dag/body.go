@@ -16,8 +16,10 @@ type Body struct {
 	Headers      []certificate.Header
 	Evidence     []certificate.Evidence
 	Endorsements []Endorsement
-	Refusals     []Refusal
-	Change       *certificate.Change
+	// Approvals holds the participants whose update has passed the audit of the creator's home stripes, or is nil.
+	Approvals lattice.Bits
+	Refusals  []Refusal
+	Change    *certificate.Change
 	// DecisionSignature is opaque to the DAG: a node checks it against its own decision statement.
 	DecisionSignature *signing.Signature
 }
@@ -42,6 +44,7 @@ const (
 	tagRefusal                // participant (2) | length (1) | reason
 	tagChange                 // certificate.Change
 	tagSignature              // signature (64)
+	tagApprovals              // bitmap of participants
 )
 
 func (g *Graph) appendBody(data []byte, body Body) []byte {
@@ -53,9 +56,10 @@ func (g *Graph) appendBody(data []byte, body Body) []byte {
 	}
 	for _, endorsement := range body.Endorsements {
 		data = binary.BigEndian.AppendUint64(append(data, tagEndorsement), uint64(endorsement.Stripes))
-		for index := range (len(g.Config.Members) + 7) / 8 {
-			data = append(data, byte(endorsement.Participants[index/8]>>(index%8*8)))
-		}
+		data = endorsement.Participants.AppendBitmap(data, len(g.Config.Members))
+	}
+	if body.Approvals != nil {
+		data = body.Approvals.AppendBitmap(append(data, tagApprovals), len(g.Config.Members))
 	}
 	for _, refusal := range body.Refusals {
 		data = appendUint16(append(data, tagRefusal), int(refusal.Participant))
@@ -101,15 +105,14 @@ func (g *Graph) decodeBody(data []byte) (Body, error) {
 				reader.Fail("evidence of round %d against participant %d does not count in round %d", evidence.Round, evidence.Participant, g.Round)
 			}
 			body.Evidence = append(body.Evidence, evidence)
-		case tag == tagEndorsement && len(body.Endorsements) < g.Layout.Count():
-			endorsement := Endorsement{Stripes: availability.StripeSet(reader.Uint64()), Participants: g.Space.NewBits()}
-			for index, value := range reader.Bytes((len(g.Config.Members) + 7) / 8) {
-				endorsement.Participants[index/8] |= uint64(value) << (index % 8 * 8)
-			}
-			if endorsement.Stripes&^g.Layout.Stripes() != 0 || !endorsement.Participants.IsSubset(g.eligible) {
-				reader.Fail("an endorsement names an ineligible participant, or stripes %#x are out of range", uint64(endorsement.Stripes))
+		case tag == tagEndorsement && len(body.Endorsements) < g.StripeCount:
+			endorsement := Endorsement{Stripes: availability.StripeSet(reader.Uint64()), Participants: g.readParticipants(reader)}
+			if endorsement.Stripes>>g.StripeCount != 0 {
+				reader.Fail("stripes %#x of an endorsement are out of range", uint64(endorsement.Stripes))
 			}
 			body.Endorsements = append(body.Endorsements, endorsement)
+		case tag == tagApprovals && body.Approvals == nil:
+			body.Approvals = g.readParticipants(reader)
 		case tag == tagRefusal:
 			refusal := Refusal{Participant: genesis.Participant(readUint16(reader))}
 			claimSlot(refused, refusal.Participant)
@@ -127,6 +130,14 @@ func (g *Graph) decodeBody(data []byte) (Body, error) {
 		}
 	}
 	return body, reader.Finish()
+}
+
+func (g *Graph) readParticipants(reader *wire.Reader) lattice.Bits {
+	participants, memberCount := g.Space.NewBits(), len(g.Config.Members)
+	if !participants.ParseBitmap(reader.Bytes((memberCount+7)/8), memberCount) || !participants.IsSubset(g.eligible) {
+		reader.Fail("a verdict names a participant that is banned or not in the roster")
+	}
+	return participants
 }
 
 // Body decodes event's body.

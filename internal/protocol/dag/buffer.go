@@ -5,19 +5,23 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
 // Local admission limits. They may delay an event, but never decide its validity.
 const (
-	// A creator's events are admitted at eventRate per second after a burst, unless
+	// A creator's events are admitted one per timing.EventInterval after a burst, unless
 	// f+1 creators are as far, or an event within its own allowance waits for them.
-	eventRate  = 4
 	eventBurst = 32
 	// maxPendingBytes bounds one creator's buffered events beyond its next one.
 	maxPendingBytes = 256 << 10
 	pendingOverhead = 512
 )
+
+// VerificationBatchSize is the number of events or notes whose signatures are verified together.
+const VerificationBatchSize = 128
 
 // Batch is the envelopes that one peer sent.
 type Batch struct {
@@ -30,6 +34,13 @@ type Batch struct {
 // none. Duplicate includes the events that were dropped unread.
 type Receipt struct {
 	New, Duplicate, Invalid int
+	// NewBytes is the length of the New envelopes.
+	NewBytes int
+}
+
+// DroppedEvent is an event that a Receipt counted as New, and that expired or proved invalid while it was pending.
+type DroppedEvent struct {
+	Source, Size int
 }
 
 // pendingEvent is a candidate with verified signatures that waits for admission.
@@ -63,6 +74,7 @@ type Buffer struct {
 	positionWaiters map[position][]*pendingEvent
 	missing         map[ID]*missingEvent
 	queue           []*pendingEvent
+	dropped         []DroppedEvent
 
 	// neededHeights is the highest sequence of each creator for which an event has waited.
 	neededHeights []uint32
@@ -117,51 +129,91 @@ func (b *Buffer) setTime(now time.Duration) {
 	}
 }
 
-// Add verifies all batches together, admits what it can, and returns one Receipt per batch.
+// Add verifies the batches together, admits what it can, and returns one Receipt per batch.
+// After an invalid envelope it verifies at most VerificationBatchSize further ones from that source.
 func (b *Buffer) Add(now time.Duration, batches []Batch) []Receipt {
 	b.setTime(now)
-	receipts := make([]Receipt, len(batches))
-	var candidates []*candidate
-	var batchIndexes []int
-	// A copy is a duplicate only if its signature is equal too: it must not hide behind a forged one.
-	selected := map[signing.Hash]signing.Signature{}
-	var missingSelfParent signing.Hash
+	in := intake{Buffer: b, batches: batches, receipts: make([]Receipt, len(batches))}
 	for batchIndex, batch := range batches {
 		for _, envelope := range batch.Envelopes {
-			if b.isAdmitted(envelope) {
-				receipts[batchIndex].Duplicate++
-				continue
+			if slices.Contains(in.faultySources, batch.Source) {
+				break
 			}
-			c, err := b.graph.parse(envelope)
-			if err != nil {
-				receipts[batchIndex].Invalid++
-				continue
+			if in.selectEnvelope(batchIndex, envelope); len(in.candidates) == VerificationBatchSize {
+				in.admitSelected()
 			}
-			isAwaited := b.missing[c.ID] != nil || c.Hash == missingSelfParent
-			if signature, isSelected := selected[c.Hash]; isSelected && signature == c.signature || b.isKnown(c, batch.Source) || !isAwaited && !b.hasRoom(c) {
-				receipts[batchIndex].Duplicate++
-				continue
-			}
-			if isAwaited {
-				missingSelfParent = c.selfParentHash
-			}
-			selected[c.Hash] = c.signature
-			candidates, batchIndexes = append(candidates, c), append(batchIndexes, batchIndex)
 		}
 	}
-	for index, isValid := range b.graph.verifyCandidates(candidates) {
-		c, receipt, source := candidates[index], &receipts[batchIndexes[index]], batches[batchIndexes[index]].Source
-		switch {
-		case isValid && b.isKnown(c, source):
+	in.admitSelected()
+	return in.receipts
+}
+
+// intake is the state of one call of Buffer.Add.
+type intake struct {
+	*Buffer
+	batches       []Batch
+	receipts      []Receipt
+	faultySources []int
+
+	// candidates wait for verification, and batchIndexes says where each came from.
+	candidates   []*candidate
+	batchIndexes []int
+	// A requested event may be followed by ancestorBudget self-ancestors, of which nextAncestor is the first.
+	nextAncestor   signing.Hash
+	ancestorBudget int
+}
+
+func (in *intake) countInvalid(batchIndex int) {
+	in.receipts[batchIndex].Invalid++
+	in.faultySources = append(in.faultySources, in.batches[batchIndex].Source)
+}
+
+// selectEnvelope adds an envelope to the candidates if it is worth verifying.
+func (in *intake) selectEnvelope(batchIndex int, envelope []byte) {
+	if in.isAdmitted(envelope) {
+		in.receipts[batchIndex].Duplicate++
+		return
+	}
+	c, err := in.graph.parse(envelope)
+	if err != nil {
+		in.countInvalid(batchIndex)
+		return
+	}
+	// An event that is missing but not yet requested is not awaited, or a neighbour could push past the fetch budget.
+	missing := in.missing[c.ID]
+	isRequested := missing != nil && missing.attempt > 0
+	isAncestor := c.Hash == in.nextAncestor && in.ancestorBudget > 0
+	// A copy is a duplicate only if its signature is equal too: it must not hide behind a forged one.
+	isCopy := slices.ContainsFunc(in.candidates, func(other *candidate) bool { return other.ID == c.ID && other.signature == c.signature })
+	if isCopy || in.isKnown(c, in.batches[batchIndex].Source) || !(isRequested || isAncestor || in.hasRoom(c)) {
+		in.receipts[batchIndex].Duplicate++
+		return
+	}
+	if isRequested {
+		in.ancestorBudget = maxBranchLength
+	}
+	if isRequested || isAncestor {
+		in.nextAncestor = c.selfParentHash
+		in.ancestorBudget--
+	}
+	in.candidates, in.batchIndexes = append(in.candidates, c), append(in.batchIndexes, batchIndex)
+}
+
+func (in *intake) admitSelected() {
+	for index, isValid := range in.graph.verifyCandidates(in.candidates) {
+		c, batchIndex := in.candidates[index], in.batchIndexes[index]
+		switch receipt, source := &in.receipts[batchIndex], in.batches[batchIndex].Source; {
+		case isValid && in.isKnown(c, source):
 			receipt.Duplicate++
-		case isValid && b.insert(c, source) == nil:
+		case isValid && in.insert(c, source) == nil:
 			receipt.New++
+			receipt.NewBytes += len(c.envelope) + len(c.hints)
 		default:
-			receipt.Invalid++
+			in.countInvalid(batchIndex)
 		}
-		b.drainQueue()
+		in.drainQueue()
 	}
-	return receipts
+	in.candidates, in.batchIndexes = in.candidates[:0], in.batchIndexes[:0]
 }
 
 // isAdmitted recognizes a first-branch event without hashing it.
@@ -210,7 +262,7 @@ func (b *Buffer) insert(c *candidate, source int) error {
 	isBlocked, err := b.attemptAdmission(pending)
 	if isBlocked {
 		if len(b.byHash) == 0 {
-			b.nextScanAt = b.now + scanInterval
+			b.nextScanAt = b.now + timing.PendingScanInterval
 		}
 		b.byHash[c.Hash], b.order = pending, append(b.order, pending)
 		b.pendingBytes[c.Creator] += c.getPendingSize()
@@ -225,6 +277,17 @@ func (b *Buffer) insert(c *candidate, source int) error {
 }
 
 func (c *candidate) getPendingSize() int { return len(c.envelope) + len(c.hints) + pendingOverhead }
+
+// TakeDropped returns the events that were dropped since the previous call.
+func (b *Buffer) TakeDropped() []DroppedEvent { return machine.Take(&b.dropped) }
+
+func (b *Buffer) drop(pending *pendingEvent) {
+	// A known forker's events came on request, or before the fork was known.
+	if !b.graph.IsForker(pending.Creator) {
+		b.dropped = append(b.dropped, DroppedEvent{Source: pending.source, Size: len(pending.envelope)})
+	}
+	b.remove(pending)
+}
 
 func (b *Buffer) remove(pending *pendingEvent) {
 	pending.isRemoved = true
@@ -244,7 +307,7 @@ func (b *Buffer) remove(pending *pendingEvent) {
 }
 
 func (b *Buffer) isOverAllowance(c *candidate) bool {
-	allowance := eventBurst + max(b.commonHeight, uint32((b.now-b.startedAt)/(time.Second/eventRate)))
+	allowance := eventBurst + max(b.commonHeight, uint32((b.now-b.startedAt)/timing.EventInterval))
 	return c.Sequence > max(allowance, b.neededHeights[c.Creator]) && !b.graph.IsForker(c.Creator)
 }
 
@@ -341,7 +404,9 @@ func (b *Buffer) drainQueue() {
 		}
 		if b.graph.Find(pending.ID) != nil {
 			b.remove(pending)
-		} else if isBlocked, _ := b.attemptAdmission(pending); !isBlocked {
+		} else if isBlocked, err := b.attemptAdmission(pending); err != nil {
+			b.drop(pending)
+		} else if !isBlocked {
 			b.remove(pending)
 		} else if pending.absent.needsHashes || len(pending.absent.events) > 0 {
 			b.requestScan()

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -30,7 +31,8 @@ func (testNode) OnSigned(ID)                      {}
 func (testNode) OnEvent(*Event, *Body, Frontier)  {}
 
 func newTestNode(t testing.TB) testNode {
-	graph := NewGraph(Parameters{Config: network.Config, Round: 2, Bans: certificate.Bans{8: {PunishedRound: 1, LastRound: 9}}}, testNode{})
+	context := certificate.RoundContext{Config: network.Config, Round: 2, Bans: certificate.Bans{8: {PunishedRound: 1, LastRound: 9}}}
+	graph := NewGraph(Parameters{RoundContext: context, StripeCount: 1}, testNode{})
 	return testNode{graph, NewBuffer(graph), t}
 }
 
@@ -66,15 +68,15 @@ func (n testNode) receiveEvents(now time.Duration, events ...*Event) {
 
 // fetch lets source answer the node's requests from start to end, and returns their number.
 func (n testNode) fetch(source testNode, start, end time.Duration, isStalled bool) (requestCount int) {
-	for now := start; now < end; now += minScanInterval {
+	for now := start; now < end; now += timing.MinPendingScanInterval {
 		stalledFor := time.Duration(0)
 		if isStalled {
 			stalledFor = now - start
 		}
 		for _, request := range n.Tick(now, stalledFor) {
 			requestCount++
-			reply, err := source.Serve(request.Body)
-			if receipt := n.AddReply(now, 0, reply); err != nil || receipt.Invalid > 0 {
+			reply, _, err := source.Serve(request.Body)
+			if receipt := n.AddReply(now, 0, reply); err != nil || len(reply) > 0 && receipt.Invalid > 0 {
 				n.t.Fatalf("reply has %d invalid events, error %v", receipt.Invalid, err)
 			}
 		}
@@ -177,7 +179,7 @@ func TestParentsThatDoNotExistExpire(t *testing.T) {
 	receiver.receiveEvents(0, source.createChain(1, 1, 1)[0])
 	receiver.receiveEvents(0, source.create(Draft{Creator: 2, Parents: source.createChain(0, 3, 1)[2:]}))
 	receiver.receive(0, source.Envelope(source.create(Draft{Creator: 3, Parents: source.createChain(1, 1, 2)})))
-	end := pendingTimeout + sweepInterval + time.Second
+	end := timing.PendingTimeout + timing.PendingSweepInterval + time.Second
 	if count := receiver.fetch(newTestNode(t), 0, end, true); count == 0 || count > 20 {
 		t.Errorf("the receiver sent %d requests, expected 1 to 20", count)
 	}
@@ -238,13 +240,24 @@ func TestSecondBranchesAreFetchedAtARate(t *testing.T) {
 	}
 }
 
+func TestSecondBranchCannotBePushed(t *testing.T) {
+	source, receiver := newTestNode(t), newTestNode(t)
+	first, bomb := source.createChain(0, 1, 1), source.createChain(0, 100, 2)
+	receiver.receiveEvents(0, first[0], bomb[0])
+	receiver.receive(0, source.Envelope(source.create(Draft{Creator: 1, Parents: bomb[len(bomb)-1:]})))
+	slices.Reverse(bomb)
+	if receiver.receiveEvents(0, bomb...); len(receiver.Events())+receiver.Len() != 2 {
+		t.Errorf("%d events are admitted and %d pending, expected the first branch and the carrier", len(receiver.Events()), receiver.Len())
+	}
+}
+
 func TestEventFloodIsRateLimited(t *testing.T) {
 	source, receiver := newTestNode(t), newTestNode(t)
 	flood := source.createChain(0, 300, 1)
 	receiver.receiveEvents(0, flood...)
 	receiver.Tick(10*time.Second, 0)
-	if height := receiver.Heights()[0]; height != eventBurst+10*eventRate || receiver.HeldHeight(0) != 300 {
-		t.Fatalf("height is %d after 10 s, expected %d", height, eventBurst+10*eventRate)
+	if height := receiver.Heights()[0]; height != eventBurst+uint32(10*time.Second/timing.EventInterval) || receiver.HeldHeight(0) != 300 {
+		t.Fatalf("height is %d after 10 s, expected %d", height, eventBurst+uint32(10*time.Second/timing.EventInterval))
 	}
 	receiver.receiveEvents(10*time.Second, source.create(Draft{Creator: 1, Parents: flood[199:200]}))
 	if heights := receiver.Heights(); heights[0] != 200 || heights[1] != 1 {

@@ -24,9 +24,10 @@ import (
 // Hints are not signed. They name the other-parents whose creator has forked,
 // and count only if the digest then matches.
 const (
-	positionSize = 6
-	prefixSize   = positionSize + 2
-	hintSize     = 2 + sha256.Size
+	positionSize  = 6
+	prefixSize    = positionSize + 2
+	contentOffset = prefixSize + len(signing.Signature{}) // in an envelope without hints
+	hintSize      = 2 + sha256.Size
 
 	flagParents  = 1
 	flagDeadline = 2
@@ -90,7 +91,7 @@ func (g *Graph) readContent(reader *wire.Reader, sequence uint32) content {
 }
 
 func (g *Graph) getContent(event *Event) content {
-	return g.readContent(wire.NewReader(event.envelope[prefixSize+len(signing.Signature{}):]), event.Sequence)
+	return g.readContent(wire.NewReader(event.envelope[contentOffset:]), event.Sequence)
 }
 
 // parse decodes and hashes an envelope. It checks no signature. The result does not alias envelope.
@@ -126,7 +127,14 @@ func (g *Graph) parse(envelope []byte) (*candidate, error) {
 
 // hashEvent returns the hash of an envelope without hints.
 func (g *Graph) hashEvent(envelope []byte) signing.Hash {
-	g.hashInput = append(append(g.hashInput[:g.hashPrefixLength], envelope[:positionSize]...), envelope[prefixSize+len(signing.Signature{}):]...)
+	if g.isSealed && envelope[contentOffset]&flagDeadline != 0 {
+		return hashDeadlineEvent(g.RoundContext, g.hashContent(envelope))
+	}
+	return g.hashContent(envelope)
+}
+
+func (g *Graph) hashContent(envelope []byte) signing.Hash {
+	g.hashInput = append(append(g.hashInput[:g.hashPrefixLength], envelope[:positionSize]...), envelope[contentOffset:]...)
 	return signing.Sum(g.hashInput)
 }
 
@@ -176,8 +184,9 @@ func (g *Graph) Sign(draft Draft, key *signing.PrivateKey) []byte {
 	id := ID{Creator: draft.Creator, Sequence: draft.SelfParent.Height() + 1}
 	envelope := binary.BigEndian.AppendUint32(appendUint16(make([]byte, 0, 512), id.Creator), id.Sequence)
 	envelope = append(envelope, make([]byte, 2+len(signing.Signature{}))...)
+	isDeadline := draft.Deadline || g.isSealed && draft.Witness && draft.SelfParent.DeadlineEvent() == nil
 	var flags byte
-	for index, isSet := range [...]bool{len(draft.Parents) > 0, draft.Deadline, draft.Witness} {
+	for index, isSet := range [...]bool{len(draft.Parents) > 0, isDeadline, draft.Witness} {
 		if isSet {
 			flags |= 1 << index
 		}

@@ -40,7 +40,8 @@ type chainState struct {
 	deadline            *Event        // the first deadline event or cut
 	endorsed            []Endorsement // with disjoint stripes
 	endorsingEventCount int
-	refused             lattice.Bits
+	verdictEventCount   int
+	approved, refused   lattice.Bits
 	hasSigned           bool
 }
 
@@ -96,8 +97,14 @@ func (e *Event) Endorsed(stripe int) lattice.Bits {
 // Endorsements returns all that the chain endorses, as entries with disjoint stripes. The caller must not modify them.
 func (e *Event) Endorsements() []Endorsement { return e.getChain().endorsed }
 
-// EndorsingEventCount returns the number of the chain's events that carry endorsements.
+// EndorsingEventCount returns the number of the chain's events that carry endorsements or approvals.
 func (e *Event) EndorsingEventCount() int { return e.getChain().endorsingEventCount }
+
+// VerdictEventCount returns the number of the chain's events that carry endorsements, approvals or refusals.
+func (e *Event) VerdictEventCount() int { return e.getChain().verdictEventCount }
+
+// Approved returns the participants whose update the chain approves, or nil.
+func (e *Event) Approved() lattice.Bits { return e.getChain().approved }
 
 // Refused returns the participants whose update the chain refuses, or nil.
 func (e *Event) Refused() lattice.Bits { return e.getChain().refused }

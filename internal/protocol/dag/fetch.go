@@ -5,19 +5,11 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 const (
-	scanInterval    = 250 * time.Millisecond
-	minScanInterval = 20 * time.Millisecond
-	// repairDelay is how long gossip has to deliver a first-branch parent before it is requested.
-	repairDelay = 1500 * time.Millisecond
-	// The delay after which a request is repeated doubles up to maxRetryDelay.
-	maxRetryDelay = 4 * time.Second
-	// pendingTimeout drops an event for which nothing arrives. Gossip offers it again if a neighbour admits it.
-	pendingTimeout = 15 * time.Second
-	sweepInterval  = 2 * time.Second
-
 	// Requests for second branches and parent hashes are charged to the creator, not
 	// known to have forked, whose event needs them. The budget is a rate and never a
 	// cap, because an honest event's ancestors must stay fetchable. The rate starts at
@@ -38,9 +30,7 @@ func (r *retryState) isDue(now time.Duration) bool { return r.attempt == 0 || no
 
 // startAttempt returns the number of earlier attempts.
 func (b *Buffer) startAttempt(retry *retryState) int {
-	// A neighbour's queues grow with the number of creators, and a premature retry adds to them.
-	delay := 400*time.Millisecond + 3*time.Millisecond*time.Duration(len(b.creators))
-	retry.retryAt = b.now + min(delay<<min(retry.attempt, 8), maxRetryDelay)
+	retry.retryAt = b.now + timing.New(b.graph.Config).FetchRetry(retry.attempt)
 	retry.attempt++
 	return retry.attempt - 1
 }
@@ -73,7 +63,7 @@ func newFetcher(creatorCount int) fetcher {
 }
 
 func (b *Buffer) requestScan() {
-	b.nextScanAt = min(b.nextScanAt, max(b.now, b.lastScanAt+minScanInterval))
+	b.nextScanAt = min(b.nextScanAt, max(b.now, b.lastScanAt+timing.MinPendingScanInterval))
 }
 
 // NextTick returns when Tick is next due.
@@ -92,12 +82,12 @@ func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 	}
 	b.drainQueue()
 	if now >= b.nextSweepAt {
-		b.nextSweepAt = now + sweepInterval
+		b.nextSweepAt = now + timing.PendingSweepInterval
 		b.dropExpiredEvents()
 	}
 	b.order = slices.DeleteFunc(b.order, func(pending *pendingEvent) bool { return pending.isRemoved })
 	burst := b.refillTokens(stalledFor)
-	b.lastScanAt, b.nextScanAt = now, now+scanInterval
+	b.lastScanAt, b.nextScanAt = now, now+timing.PendingScanInterval
 	b.scanNumber++
 	for _, pending := range b.order {
 		if b.graph.IsForker(pending.Creator) {
@@ -107,7 +97,7 @@ func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 			b.requestDependencies(pending, &b.creators[pending.Creator], burst)
 		}
 		// An update stays timely although the event that carries it is blocked.
-		if !pending.hasRegisteredHeaders && now-pending.receivedAt >= scanInterval {
+		if !pending.hasRegisteredHeaders && now-pending.receivedAt >= timing.PendingScanInterval {
 			pending.hasRegisteredHeaders = true
 			for _, header := range pending.Headers {
 				b.graph.registerLooseHeader(header)
@@ -138,7 +128,7 @@ func (b *Buffer) refillTokens(stalledFor time.Duration) float64 {
 		state := &b.creators[index]
 		state.spentTokens = max(0, state.spentTokens-rate*(b.now-b.lastScanAt).Seconds())
 	}
-	return max(fetchBurst, rate*scanInterval.Seconds())
+	return max(fetchBurst, rate*timing.PendingScanInterval.Seconds())
 }
 
 // requestDependencies requests what pending and its pending ancestors on second
@@ -148,7 +138,7 @@ func (b *Buffer) requestDependencies(pending *pendingEvent, payer *creatorFetchS
 	if pending.scanNumber == b.scanNumber {
 		return true
 	}
-	if b.now-pending.receivedAt >= repairDelay || b.graph.IsForker(pending.Creator) {
+	if b.now-pending.receivedAt >= timing.ParentFetchDelay || b.graph.IsForker(pending.Creator) {
 		for _, parent := range pending.absent.positions {
 			b.requestPosition(parent, pending.source)
 		}
@@ -202,7 +192,7 @@ func (b *Buffer) requestPosition(parent position, source int) {
 		return
 	}
 	// A held event that stays blocked may be a decoy on another branch than the parent's.
-	if held := b.byPosition[position{parent.creator, first}]; held != nil && b.now-held.receivedAt < 2*repairDelay {
+	if held := b.byPosition[position{parent.creator, first}]; held != nil && b.now-held.receivedAt < 2*timing.ParentFetchDelay {
 		return
 	}
 	state := &b.creators[creator]
@@ -223,7 +213,7 @@ func (b *Buffer) dropExpiredEvents() {
 	b.scanNumber++
 	var live []*pendingEvent
 	for _, pending := range b.order {
-		if !pending.isRemoved && !b.graph.IsForker(pending.Creator) && b.now-b.markAncestors(pending) < pendingTimeout {
+		if !pending.isRemoved && !b.graph.IsForker(pending.Creator) && b.now-b.markAncestors(pending) < timing.PendingTimeout {
 			live = append(live, pending)
 		}
 	}
@@ -233,7 +223,7 @@ func (b *Buffer) dropExpiredEvents() {
 	}
 	for _, pending := range b.order {
 		if !pending.isRemoved && pending.scanNumber != b.scanNumber {
-			b.remove(pending)
+			b.drop(pending)
 		}
 	}
 	isRemoved := func(pending *pendingEvent) bool { return pending.isRemoved }

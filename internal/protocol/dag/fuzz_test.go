@@ -58,11 +58,11 @@ func FuzzRequestAndReply(f *testing.F) {
 		requests.add(0, 0, requestItem{kind, event.ID, 3})
 	}
 	request := requests.takeRequests()[0].Body
-	reply, _ := source.Serve(request)
+	reply, _, _ := source.Serve(request)
 	f.Add(request)
 	f.Add(reply)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if reply, _ := source.Serve(data); len(reply) > source.MaxReplyBytes() {
+		if reply, _, _ := source.Serve(data); len(reply) > source.MaxReplyBytes() {
 			t.Fatalf("reply has %d bytes, the limit is %d", len(reply), source.MaxReplyBytes())
 		}
 		receiver, _ := newFuzzNode(t)

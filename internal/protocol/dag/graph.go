@@ -7,19 +7,16 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
 // Parameters determine which events are valid.
 type Parameters struct {
-	Config *genesis.Config
-	Round  uint64
-	// PreviousDigest is the digest of the previous round's decision statement, or the network id in round 1.
-	PreviousDigest signing.Hash
-	// Bans is the state before the round.
-	Bans certificate.Bans
+	certificate.RoundContext
+	StripeCount int
+	// SignatureCache is optional.
+	SignatureCache *SignatureCache
 }
 
 // Observer receives what a Graph learns, in order. Its methods must not add anything to the Graph.
@@ -39,15 +36,14 @@ type Observer interface {
 // Graph is one round's DAG. It is not safe for concurrent use.
 type Graph struct {
 	Parameters
-	Layout *availability.Layout
-	Space  *lattice.Space
-	// SignatureCache is optional.
-	SignatureCache *SignatureCache
+	Space *lattice.Space
 
 	observer          Observer
 	eligible          lattice.Bits
 	maxEnvelopeBytes  int
 	maxOrdinaryEvents int
+	// isSealed says that deadline events can be quoted in a closing proof.
+	isSealed bool
 
 	events  []*Event
 	chains  [][]*Event // the first branch of each creator
@@ -83,7 +79,7 @@ func NewGraph(parameters Parameters, observer Observer) *Graph {
 	config := parameters.Config
 	creatorCount := len(config.FullNodes)
 	g := &Graph{
-		Parameters: parameters, Layout: availability.NewLayout(config), observer: observer,
+		Parameters: parameters, observer: observer, isSealed: config.AcceptsUpdates(),
 		maxEnvelopeBytes: MaxEnvelopeBytes(config), maxOrdinaryEvents: MaxOrdinaryEvents(config),
 		chains: make([][]*Event, creatorCount), heights: make([]uint32, creatorCount),
 		secondBranches: map[signing.Hash]*Event{}, hints: map[*Event][]*Event{}, verified: map[signing.Hash]struct{}{},

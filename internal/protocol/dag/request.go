@@ -39,8 +39,9 @@ const (
 	// MaxRequestBytes bounds Request.Body.
 	MaxRequestBytes = 32 * maxItemSize
 	maxItemSize     = 8 + sha256.Size
-	// replyTargetBytes is the length from which a reply gets no further entry.
-	replyTargetBytes = 512 << 10
+	// replyTargetBytes bounds a reply that has more than one entry.
+	replyTargetBytes   = 512 << 10
+	entryOverheadBytes = 5 + sha256.Size
 )
 
 type requestItem struct {
@@ -78,14 +79,16 @@ func (r *requestBuilder) takeRequests() []Request {
 }
 
 // MaxReplyBytes bounds the result of Serve.
-func (g *Graph) MaxReplyBytes() int { return replyTargetBytes + 64 + g.maxEnvelopeBytes }
+func (g *Graph) MaxReplyBytes() int {
+	return max(replyTargetBytes, entryOverheadBytes+g.maxEnvelopeBytes)
+}
 
 // Serve answers a Request.Body from the admitted events. The reply is empty if the Graph has none of them.
-func (g *Graph) Serve(request []byte) ([]byte, error) {
+// cost estimates the work that the length of the reply does not show, as a number of bytes.
+func (g *Graph) Serve(request []byte) (reply []byte, cost int, err error) {
 	if len(request) > MaxRequestBytes {
-		return nil, fmt.Errorf("request has %d bytes, the limit is %d", len(request), MaxRequestBytes)
+		return nil, 0, fmt.Errorf("request has %d bytes, the limit is %d", len(request), MaxRequestBytes)
 	}
-	var reply signing.Message
 	for reader := wire.NewReader(request); reader.Remaining() > 0; {
 		item := requestItem{kind: reader.Uint8(), ID: ID{Creator: readUint16(reader), Sequence: reader.Uint32()}, count: min(int(reader.Uint8()), maxRangeLength)}
 		switch item.kind {
@@ -96,16 +99,23 @@ func (g *Graph) Serve(request []byte) ([]byte, error) {
 			reader.Fail("unknown request kind %d", item.kind)
 		}
 		if reader.Err() != nil {
-			return nil, reader.Err()
+			return nil, 0, reader.Err()
 		}
 		reply = g.serveItem(reply, item)
+		if item.kind == requestHashes && g.Find(item.ID) != nil {
+			// The parents are rebuilt from the bitmaps of the whole chain.
+			cost += int(item.Sequence) * len(g.chains) / 8
+		}
 	}
-	return reply, nil
+	return reply, cost, nil
 }
 
 func (g *Graph) serveItem(reply signing.Message, item requestItem) signing.Message {
+	hasRoom := func(byteCount int) bool {
+		return len(reply) == 0 || len(reply)+entryOverheadBytes+byteCount <= replyTargetBytes
+	}
 	appendEvent := func(event *Event) {
-		if event != nil && len(reply) < replyTargetBytes {
+		if event != nil && hasRoom(event.Size()+len(g.hints[event])*hintSize) {
 			reply = reply.Uint8(replyEvent).Bytes(g.Envelope(event))
 		}
 	}
@@ -118,9 +128,9 @@ func (g *Graph) serveItem(reply signing.Message, item requestItem) signing.Messa
 		for count := 0; count < min(item.count, maxBranchLength) && event != nil; count, event = count+1, event.SelfParent {
 			appendEvent(event)
 		}
-	case event != nil && len(reply) < replyTargetBytes:
+	case event != nil && hasRoom(len(g.chains)*sha256.Size):
 		parents := g.Parents(event)
-		reply = slices.Grow(reply, 64+len(parents)*sha256.Size)
+		reply = slices.Grow(reply, entryOverheadBytes+len(parents)*sha256.Size)
 		reply = reply.Uint8(replyHashes).Hash(event.Hash).Uint32(uint32(len(parents) * sha256.Size))
 		for _, parent := range parents {
 			reply = reply.Hash(parent.Hash)
@@ -131,7 +141,7 @@ func (g *Graph) serveItem(reply signing.Message, item requestItem) signing.Messa
 
 // AddReply takes the result of a peer's Serve.
 func (b *Buffer) AddReply(now time.Duration, source int, reply []byte) Receipt {
-	if len(reply) > b.graph.MaxReplyBytes() {
+	if len(reply) == 0 || len(reply) > b.graph.MaxReplyBytes() {
 		return Receipt{Invalid: 1}
 	}
 	b.setTime(now)
@@ -140,6 +150,9 @@ func (b *Buffer) AddReply(now time.Duration, source int, reply []byte) Receipt {
 	for reader.Remaining() > 0 {
 		switch kind := reader.Uint8(); kind {
 		case replyEvent:
+			if len(batch.Envelopes) > len(reply)/contentOffset {
+				reader.Fail("a reply of %d bytes has more than %d events", len(reply), len(batch.Envelopes))
+			}
 			batch.Envelopes = append(batch.Envelopes, reader.Bytes(reader.Count(1)))
 		case replyHashes:
 			var hash signing.Hash

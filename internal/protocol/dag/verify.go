@@ -32,30 +32,33 @@ type Check struct {
 	Signature signing.Signature
 }
 
-// VerifyAll verifies checks in one batch and returns each one's result.
-func (g *Graph) VerifyAll(checks []Check) []bool {
+// VerifyAll verifies checks in one batch and returns each one's result. A nil cache verifies all of them.
+func (c *SignatureCache) VerifyAll(config *genesis.Config, checks []Check) []bool {
 	var batch signing.Batch
 	var uncached []int
 	results := make([]bool, len(checks))
 	for index, check := range checks {
-		if g.SignatureCache != nil {
-			cached := g.SignatureCache.valid[check.Signature]
-			if results[index] = cached.key == g.Config.Members[check.Signer].PublicKey && cached.message == string(check.Message); results[index] {
-				continue
-			}
+		if c != nil {
+			cached := c.valid[check.Signature]
+			results[index] = cached.key == config.Members[check.Signer].PublicKey && cached.message == string(check.Message)
 		}
-		uncached = append(uncached, index)
-		batch.Add(g.Config.Verifier(check.Signer), check.Message, check.Signature)
+		if !results[index] {
+			uncached = append(uncached, index)
+			batch.Add(config.Verifier(check.Signer), check.Message, check.Signature)
+		}
 	}
 	_, valid := batch.Verify()
 	for batchIndex, index := range uncached {
-		if results[index] = valid[batchIndex]; results[index] && g.SignatureCache != nil {
+		if results[index] = valid[batchIndex]; results[index] && c != nil {
 			check := checks[index]
-			g.SignatureCache.valid[check.Signature] = cachedSignature{g.Config.Members[check.Signer].PublicKey, string(check.Message)}
+			c.valid[check.Signature] = cachedSignature{config.Members[check.Signer].PublicKey, string(check.Message)}
 		}
 	}
 	return results
 }
+
+// VerifyAll is SignatureCache.VerifyAll with the Graph's cache and config.
+func (g *Graph) VerifyAll(checks []Check) []bool { return g.SignatureCache.VerifyAll(g.Config, checks) }
 
 // verifyCandidates checks every signature that decides a candidate's validity, and returns each one's result.
 //

@@ -7,11 +7,12 @@
 package gossip
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -92,6 +93,8 @@ type Batch struct {
 	// Requests for events by hash, and their replies. Both are opaque to this layer.
 	FetchRequests [][]byte `protobuf:"bytes,8,rep,name=fetch_requests,json=fetchRequests,proto3" json:"fetch_requests,omitempty"`
 	FetchReplies  [][]byte `protobuf:"bytes,9,rep,name=fetch_replies,json=fetchReplies,proto3" json:"fetch_replies,omitempty"`
+	// Seal keys: a 2-byte participant number, then the reveal.
+	Keys          [][]byte `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +192,13 @@ func (x *Batch) GetFetchReplies() [][]byte {
 	return nil
 }
 
+func (x *Batch) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type SignedNote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -261,7 +271,7 @@ var File_gossip_proto protoreflect.FileDescriptor
 
 const file_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\fgossip.proto\x12\x10jinhollow.gossip\"\xad\x03\n" +
+	"\fgossip.proto\x12\x10jinhollow.gossip\"\xc1\x03\n" +
 	"\x05Batch\x12<\n" +
 	"\bgreeting\x18\x01 \x01(\x0e2 .jinhollow.gossip.Batch.GreetingR\bgreeting\x12$\n" +
 	"\rannouncements\x18\x02 \x03(\rR\rannouncements\x12$\n" +
@@ -272,7 +282,9 @@ const file_gossip_proto_rawDesc = "" +
 	"\vfork_proofs\x18\a \x03(\fR\n" +
 	"forkProofs\x12%\n" +
 	"\x0efetch_requests\x18\b \x03(\fR\rfetchRequests\x12#\n" +
-	"\rfetch_replies\x18\t \x03(\fR\ffetchReplies\"E\n" +
+	"\rfetch_replies\x18\t \x03(\fR\ffetchReplies\x12\x12\n" +
+	"\x04keys\x18\n" +
+	" \x03(\fR\x04keys\"E\n" +
 	"\bGreeting\x12\x11\n" +
 	"\rGREETING_NONE\x10\x00\x12\x12\n" +
 	"\x0eGREETING_HELLO\x10\x01\x12\x12\n" +
@@ -282,7 +294,7 @@ const file_gossip_proto_rawDesc = "" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignatureB0Z.github.com/jinhollow/jinhollow/internal/gossipb\x06proto3"
+	"\tsignature\x18\x04 \x01(\fR\tsignatureB9Z7github.com/jinhollow/jinhollow/internal/protocol/gossipb\x06proto3"
 
 var (
 	file_gossip_proto_rawDescOnce sync.Once

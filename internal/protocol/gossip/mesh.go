@@ -5,18 +5,13 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-const (
-	// stalledExtraCount is the number of rotating neighbours of a stalled node; other nodes have one.
-	stalledExtraCount = 4
-	// stalledRotationInterval is the time between new neighbours of a stalled node.
-	stalledRotationInterval = time.Second
-	// minRotationInterval and rotationsPerPeriod set that time for other nodes.
-	minRotationInterval = 2 * time.Second
-	rotationsPerPeriod  = 4
-)
+// stalledExtraCount is the number of rotating neighbours of a stalled node; other nodes have one.
+const stalledExtraCount = 4
 
 // Mesh chooses a full node's gossip neighbours: its base neighbours in the Topology, and extra ones that rotate
 // through all other full nodes. Rotation never stops, because faulty neighbours can simulate progress; it is faster
@@ -25,13 +20,12 @@ type Mesh struct {
 	topology *Topology
 	interval time.Duration
 
-	base       []genesis.Participant
-	candidates []genesis.Participant // The other full nodes, in rotation order.
-	extra      []genesis.Participant // Oldest first.
+	base     []genesis.Participant
+	rotation *fetch.Rotation       // Through the other full nodes.
+	extra    []genesis.Participant // Oldest first.
 
-	nextCandidate int
-	started       bool
-	lastRotation  time.Duration
+	started      bool
+	lastRotation time.Duration
 }
 
 // NewMesh returns the Mesh of self, which must be a full node of config.
@@ -41,16 +35,18 @@ func NewMesh(config *genesis.Config, self genesis.Participant) *Mesh {
 
 // NewMeshWithTopology is NewMesh for callers that share one Topology between many nodes.
 func NewMeshWithTopology(config *genesis.Config, self genesis.Participant, topology *Topology) *Mesh {
-	m := &Mesh{topology: topology, interval: max(config.Settings.Period()/rotationsPerPeriod, minRotationInterval)}
+	m := &Mesh{topology: topology, interval: timing.New(config).GossipRotation()}
 	creator, _ := config.CreatorIndex(self)
 	neighbors := topology.Neighbors(creator)
+	var candidates []genesis.Participant
 	for _, other := range shuffleCreators(config, signing.NewMessage("rotation", config.NetworkID).Uint32(uint32(self))) {
 		if slices.Contains(neighbors, other) {
 			m.base = append(m.base, config.FullNodes[other])
 		} else if other != creator {
-			m.candidates = append(m.candidates, config.FullNodes[other])
+			candidates = append(candidates, config.FullNodes[other])
 		}
 	}
+	m.rotation = fetch.NewRotation(candidates, nil)
 	return m
 }
 
@@ -62,15 +58,14 @@ func (m *Mesh) Topology() *Topology { return m.topology }
 func (m *Mesh) Select(now time.Duration, stalled bool) (peers []genesis.Participant, changed bool) {
 	interval, extraCount := m.interval, 1
 	if stalled {
-		interval, extraCount = stalledRotationInterval, stalledExtraCount
+		interval, extraCount = timing.StalledRotation, stalledExtraCount
 	}
 	if !m.started || now-m.lastRotation >= interval {
 		previous := m.extra
-		if len(m.candidates) > 0 {
-			extra := append(slices.Clone(m.extra), m.candidates[m.nextCandidate])
-			m.extra = extra[max(0, len(extra)-min(extraCount, len(m.candidates))):]
-			m.nextCandidate = (m.nextCandidate + 1) % len(m.candidates)
+		if next, ok := m.rotation.Next(nil); ok && !slices.Contains(m.extra, next) {
+			m.extra = append(slices.Clone(m.extra), next)
 		}
+		m.extra = m.extra[max(0, len(m.extra)-extraCount):]
 		changed = !m.started || !slices.Equal(previous, m.extra)
 		m.started, m.lastRotation = true, now
 	}

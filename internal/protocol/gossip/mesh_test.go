@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
@@ -29,7 +30,7 @@ func TestTopologyIsSymmetricBoundedAndShallow(t *testing.T) {
 func TestMeshRotatesThroughTheWholeRoster(t *testing.T) {
 	const fullNodeCount, self = 60, 7
 	config := testnetwork.New(80, fullNodeCount).Config
-	for stalled, interval := range map[bool]time.Duration{true: stalledRotationInterval, false: config.Settings.Period() / rotationsPerPeriod} {
+	for stalled, interval := range map[bool]time.Duration{true: timing.StalledRotation, false: timing.New(config).GossipRotation()} {
 		mesh, selected := NewMesh(config, self), map[genesis.Participant]bool{}
 		var previous []genesis.Participant
 		for now := time.Duration(0); now < fullNodeCount*interval; now += 500 * time.Millisecond {

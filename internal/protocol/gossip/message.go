@@ -4,7 +4,10 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
 const roundBytes = 8
@@ -20,10 +23,13 @@ func PeekRound(message []byte) (round uint64, ok bool) {
 
 // EncodeBatch returns the message that holds batch.
 func EncodeBatch(round uint64, batch *Batch) []byte {
-	data := binary.BigEndian.AppendUint64(make([]byte, 0, roundBytes+proto.Size(batch)), round)
-	data, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(data, batch)
+	return appendMessage(binary.BigEndian.AppendUint64(nil, round), batch)
+}
+
+func appendMessage(prefix []byte, message proto.Message) []byte {
+	data, err := proto.MarshalOptions{}.MarshalAppend(prefix, message)
 	if err != nil {
-		panic(fmt.Sprintf("gossip: encode batch of round %d: %v", round, err))
+		panic(fmt.Sprintf("gossip: encode %T: %v", message, err))
 	}
 	return data
 }
@@ -34,12 +40,39 @@ func DecodeBatch(message []byte) (round uint64, batch *Batch, err error) {
 	if !ok || len(message) > MaxMessageBytes {
 		return 0, nil, fmt.Errorf("gossip message has %d bytes, expected %d to %d", len(message), roundBytes, MaxMessageBytes)
 	}
+	if err := checkDecodedSize(message[roundBytes:]); err != nil {
+		return 0, nil, err
+	}
 	batch = new(Batch)
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(message[roundBytes:], batch); err != nil {
 		return 0, nil, fmt.Errorf("decode gossip message: %w", err)
 	}
 	return round, batch, nil
 }
+
+// checkDecodedSize refuses a Batch that would take much more memory than its encoding.
+func checkDecodedSize(data []byte) error {
+	const announcementsField, requestsField = 2, 4
+	const maxHeightBytes = 2 * streamKindCount * genesis.MaxMembers * maxPairBytes
+	heightBytes := 0
+	for fieldCount := 1; len(data) > 0; fieldCount++ {
+		number, _, length := protowire.ConsumeField(data)
+		if length < 0 {
+			return fmt.Errorf("decode gossip message: %w", protowire.ParseError(length))
+		}
+		if number == announcementsField || number == requestsField {
+			heightBytes += length
+		}
+		if fieldCount > MaxMessageFields || heightBytes > maxHeightBytes {
+			return fmt.Errorf("gossip message has more than %d fields or %d bytes of heights", MaxMessageFields, maxHeightBytes)
+		}
+		data = data[length:]
+	}
+	return nil
+}
+
+// maxPairBytes bounds the mean length of a pair in a long heightList.
+const maxPairBytes = 4
 
 // heightList builds the pairs of Batch.Announcements or Batch.Requests, in ascending stream order.
 type heightList struct {
@@ -66,7 +99,3 @@ func visitHeights(pairs []uint32, streamCount int, visit func(stream int, height
 	}
 	return nil
 }
-
-func hasBit(bitmap []byte, index int) bool { return bitmap[index/8]>>(index%8)&1 != 0 }
-
-func setBit(bitmap []byte, index int) { bitmap[index/8] |= 1 << (index % 8) }

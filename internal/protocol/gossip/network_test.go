@@ -4,13 +4,16 @@ import (
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -40,7 +43,8 @@ type testNode struct {
 	*Round
 	index            int
 	isFrozen         bool
-	tickAt           timer
+	tickAt           machine.Deadline
+	keys             []Key
 	records          [][]byte
 	notes            []Note
 	faulty           []genesis.Participant
@@ -82,15 +86,16 @@ func newNetwork(t testing.TB, count int) *network {
 	return n
 }
 
-func (n *network) newNode(index int, edits ...func(*consensus.Options)) *testNode {
-	options := consensus.Options{
-		Config: n.Config, Round: 1, PreviousDigest: n.Config.NetworkID, Self: genesis.Participant(index), Key: n.Keys[index],
-		Hooks: consensus.Hooks{SignatureCache: n.cache},
-	}
-	for _, edit := range edits {
-		edit(&options)
-	}
-	round := New(options, Options{Topology: n.topology})
+func verifyTestKey(header certificate.Header, reveal []byte) bool {
+	return header.PayloadHash == signing.Sum(reveal)
+}
+
+func (n *network) newNode(index int) *testNode {
+	context := certificate.NewFirstRoundContext(n.Config)
+	round := New(consensus.Options{
+		RoundContext: context, Layout: availability.NewRoundLayout(context),
+		Self: genesis.Participant(index), Key: n.Keys[index], SignatureCache: n.cache,
+	}, Options{Topology: n.topology, VerifyKey: verifyTestKey})
 	round.Consensus().SetDeadline(testDeadline)
 	round.Consensus().EnableSigning()
 	return &testNode{Round: round, index: index}
@@ -121,14 +126,15 @@ func (n *network) apply(index int, input func(node *testNode)) {
 		ready := node.Ready()
 		n.handleReady(node, ready)
 		for _, header := range ready.Headers {
-			node.Consensus().Endorse(n.now, header, node.Consensus().Graph().Layout.Stripes())
+			node.Consensus().Endorse(n.now, header, node.Consensus().Layout().Stripes())
+			node.Consensus().Approve(n.now, header)
 		}
 		hasInput = len(ready.Headers) > 0
 	}
-	if at, ok := node.NextTick(); ok && (!node.tickAt.armed || at < node.tickAt.at) {
-		node.tickAt.arm(at)
+	if at, ok := node.NextTick(); ok && !node.tickAt.IsDue(at) {
+		node.tickAt.Arm(at)
 		n.schedule(at, func() {
-			if node.tickAt.expire(n.now) {
+			if node.tickAt.Expire(n.now) {
 				n.apply(index, func(node *testNode) { node.Tick(n.now) })
 			}
 		})
@@ -138,6 +144,7 @@ func (n *network) apply(index int, input func(node *testNode)) {
 func (n *network) handleReady(node *testNode, ready Ready) {
 	node.records, node.notes = append(node.records, ready.Records...), append(node.notes, ready.Notes...)
 	node.faulty, node.sawUnknownOwn = append(node.faulty, ready.Faulty...), node.sawUnknownOwn || ready.UnknownOwnEvent
+	node.keys = append(node.keys, ready.Keys...)
 	if ready.Cut {
 		node.cutAt = n.now
 	}
@@ -168,7 +175,9 @@ func (n *network) send(from, to int, data []byte) {
 	n.schedule(n.now+n.delay, func() {
 		n.apply(to, func(node *testNode) {
 			node.receivedBytes += len(data)
-			n.check(node.Receive(n.now, genesis.Participant(from), data))
+			if err := node.Receive(n.now, genesis.Participant(from), data); !slices.Contains(node.faulty, genesis.Participant(from)) {
+				n.check(err)
+			}
 		})
 	})
 }
@@ -201,10 +210,13 @@ func (n *network) connectAll() {
 	}
 }
 
-func (n *network) publish(index int, payload string) {
-	header := certificate.Header{Participant: genesis.Participant(index), Round: 1, PayloadHash: signing.Sum(fmt.Append(nil, index, payload))}
+func (n *network) publish(index int, payload string) { n.submit(index, index, payload) }
+
+// submit gives lab's header to a node.
+func (n *network) submit(index, lab int, payload string) {
+	header := certificate.Header{Participant: genesis.Participant(lab), Round: 1, PayloadHash: signing.Sum(fmt.Append(nil, lab, payload))}
 	n.apply(index, func(node *testNode) {
-		n.check(node.Consensus().AddHeader(n.now, header.Sign(n.Config.NetworkID, n.Keys[index])))
+		n.check(node.Consensus().AddHeader(n.now, header.Sign(n.Config.NetworkID, n.Keys[lab])))
 	})
 }
 

@@ -9,6 +9,8 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -22,16 +24,34 @@ const (
 	NoteModel
 	// NoteAttestation holds the hashes of the stripe results that the creator computed.
 	NoteAttestation
+	// NoteProgress says how far the creator's payload transfer has come. It is advisory, and the newest one counts.
+	NoteProgress
 
 	// streamKindCount counts the note kinds and the events, which are kind 0.
-	streamKindCount = int(NoteAttestation) + 1
+	streamKindCount = int(NoteProgress) + 1
 )
 
-// Limits on the notes of kind NoteAttestation. A creator has at most one note of each other kind in a round.
+// Limits on one creator's notes in a round.
 const (
-	MaxAttestationBytes = 4 << 10
-	MaxAttestationCount = 64
+	MaxModelNoteCount   = 3
+	MaxAttestationBytes = 2100
+	MaxAttestationCount = 128
+	MaxProgressBytes    = 64
+	MaxProgressCount    = 64
 )
+
+// noteRules holds the limits of each kind. A durable note is synced to the WAL before it is sent. Any other may be
+// lost or contradicted after a restart.
+var noteRules = [streamKindCount]struct {
+	maxCount           uint32
+	minBytes, maxBytes int
+	isDurable          bool
+}{
+	NoteOnline:      {maxCount: 1, isDurable: true},
+	NoteModel:       {maxCount: MaxModelNoteCount, minBytes: modelNoteBytes, maxBytes: modelNoteBytes, isDurable: true},
+	NoteAttestation: {maxCount: MaxAttestationCount, maxBytes: MaxAttestationBytes, isDurable: true},
+	NoteProgress:    {maxCount: MaxProgressCount, maxBytes: MaxProgressBytes},
+}
 
 const (
 	hashBytes      = len(signing.Hash{})
@@ -66,11 +86,10 @@ func (n Note) ModelStatement(config *genesis.Config, round uint64) certificate.M
 }
 
 func validateNote(kind NoteKind, sequence uint32, body []byte) error {
-	switch {
-	case kind == NoteOnline && sequence == 1 && len(body) == 0:
-	case kind == NoteModel && sequence == 1 && len(body) == modelNoteBytes:
-	case kind == NoteAttestation && sequence >= 1 && sequence <= MaxAttestationCount && len(body) <= MaxAttestationBytes:
-	default:
+	if int(kind) >= streamKindCount {
+		return fmt.Errorf("note has the unknown kind %d", kind)
+	}
+	if rule := noteRules[kind]; sequence-1 >= rule.maxCount || len(body) < rule.minBytes || len(body) > rule.maxBytes {
 		return fmt.Errorf("note of kind %d with sequence %d and %d body bytes is outside the limits", kind, sequence, len(body))
 	}
 	return nil
@@ -103,30 +122,50 @@ func (r *Round) buildSignedBytes(note Note, sequence uint32) signing.Message {
 		Uint8(uint8(note.Kind)).Uint32(sequence).Bytes(note.Body)
 }
 
-// PublishNote signs body and disseminates it. The next Ready holds the note and its WAL record. Publishing the body of
-// an earlier own note of that kind does nothing, so a restarted node may repeat its calls.
+// PublishNote signs body and disseminates it, in the first Ready in which the node may sign. Publishing the body of
+// an earlier durable note of that kind does nothing, so a restarted node may repeat its calls.
 func (r *Round) PublishNote(kind NoteKind, body []byte) error {
 	if err := validateNote(kind, 1, body); err != nil {
 		return err
 	}
-	index := int(kind)*r.creatorCount + r.self
-	notes := r.streams[index].notes
-	if slices.ContainsFunc(notes, func(own *SignedNote) bool { return bytes.Equal(own.Body, body) }) {
+	var bodies [][]byte
+	for _, own := range r.streams[int(kind)*r.creatorCount+r.self].notes {
+		bodies = append(bodies, own.Body)
+	}
+	for _, own := range r.unsignedNotes {
+		if own.Kind == kind {
+			bodies = append(bodies, own.Body)
+		}
+	}
+	if noteRules[kind].isDurable && slices.ContainsFunc(bodies, func(own []byte) bool { return bytes.Equal(own, body) }) {
 		return nil
 	}
-	signed := &SignedNote{Stream: uint32(index), Sequence: uint32(len(notes) + 1), Body: bytes.Clone(body)}
-	if err := validateNote(kind, signed.Sequence, body); err != nil {
+	if err := validateNote(kind, uint32(len(bodies)+1), body); err != nil {
 		return err
 	}
-	signature := r.key.Sign(r.buildSignedBytes(r.parseNote(signed), signed.Sequence))
-	signed.Signature = signature[:]
-	record, err := proto.MarshalOptions{}.MarshalAppend([]byte{noteRecordTag}, signed)
-	if err != nil {
-		return fmt.Errorf("encode note of kind %d: %w", kind, err)
-	}
-	r.noteRecords = append(r.noteRecords, record)
-	r.admitNote(signed)
+	r.unsignedNotes = append(r.unsignedNotes, Note{Kind: kind, Body: bytes.Clone(body)})
 	return nil
+}
+
+func (r *Round) signNotes() {
+	author := r.core.Author()
+	if len(r.unsignedNotes) == 0 || !author.MaySign() {
+		return
+	}
+	for _, note := range machine.Take(&r.unsignedNotes) {
+		index := int(note.Kind)*r.creatorCount + r.self
+		signed := &SignedNote{Stream: uint32(index), Sequence: r.streams[index].height + 1, Body: note.Body}
+		// Peers may have returned own notes from before a restart.
+		if signed.Sequence > noteRules[note.Kind].maxCount {
+			continue
+		}
+		signature := author.Sign(r.buildSignedBytes(r.parseNote(signed), signed.Sequence))
+		signed.Signature = signature[:]
+		if noteRules[note.Kind].isDurable {
+			r.records, r.mustSync = append(r.records, appendMessage([]byte{noteRecordTag}, signed)), true
+		}
+		r.admitNote(signed)
+	}
 }
 
 func (r *Round) restoreNote(record []byte) error {
@@ -149,33 +188,69 @@ func (r *Round) admitNote(signed *SignedNote) bool {
 		return false
 	}
 	s.notes = append(s.notes, signed)
-	r.extendStream(int(signed.Stream))
+	r.extendStream(int(signed.Stream), len(signed.Body))
 	r.output.Notes = append(r.output.Notes, r.parseNote(signed))
 	return true
 }
 
 type receivedNote struct {
-	source *peer
+	source int
 	signed *SignedNote
 }
 
-// verifyNotes checks the queued notes in one signature batch.
+// queuedStream identifies the unverified notes of one stream from one neighbour.
+type queuedStream struct {
+	source int
+	stream uint32
+}
+
+// receiveNote queues a note only if it continues its stream, so a neighbour has each valid note verified at most once.
+func (r *Round) receiveNote(p *peer, signed *SignedNote) error {
+	if err := r.validateSignedNote(signed); err != nil {
+		return err
+	}
+	r.statistics.ItemsReceived++
+	r.recordDelivery(p, int(signed.Stream), signed.Sequence)
+	queue := queuedStream{p.creator, signed.Stream}
+	if signed.Sequence != max(r.streams[signed.Stream].height, r.queuedNotes[queue])+1 {
+		r.statistics.DuplicateItems++
+		return nil
+	}
+	r.queuedNotes[queue] = signed.Sequence
+	r.noteInbox = append(r.noteInbox, receivedNote{p.creator, signed})
+	return nil
+}
+
+// verifyNotes checks the queued notes in signature batches. It reads no further note from the sender of an invalid one.
 func (r *Round) verifyNotes() {
-	if len(r.noteInbox) == 0 {
-		return
-	}
-	var batch signing.Batch
-	for _, received := range r.noteInbox {
-		note := r.parseNote(received.signed)
-		batch.Add(r.config.Verifier(note.Creator), r.buildSignedBytes(note, received.signed.Sequence), note.Signature)
-	}
-	_, valid := batch.Verify()
-	for index, received := range r.noteInbox {
-		if !valid[index] {
-			r.reportFaulty(received.source)
-		} else if r.admitNote(received.signed) && int(received.signed.Stream)%r.creatorCount == r.self {
-			r.output.UnknownOwnEvent = true
+	clear(r.queuedNotes)
+	for notes := range slices.Chunk(machine.Take(&r.noteInbox), dag.VerificationBatchSize) {
+		notes = slices.DeleteFunc(notes, func(received receivedNote) bool {
+			return r.isFaulty(received.source) || received.signed.Sequence <= r.streams[received.signed.Stream].height
+		})
+		checks := make([]dag.Check, len(notes))
+		for index, received := range notes {
+			note := r.parseNote(received.signed)
+			message := r.buildSignedBytes(note, received.signed.Sequence)
+			checks[index] = dag.Check{Signer: note.Creator, Message: message, Signature: note.Signature}
+		}
+		for index, isValid := range r.core.Graph().VerifyAll(checks) {
+			if isValid {
+				r.admitReceivedNote(notes[index])
+			} else {
+				r.reportFaulty(notes[index].source)
+			}
 		}
 	}
-	r.noteInbox = nil
+}
+
+func (r *Round) admitReceivedNote(received receivedNote) {
+	signed := received.signed
+	if !r.admitNote(signed) {
+		return
+	}
+	r.chargeInput(received.source, -len(signed.Body)-len(signed.Signature))
+	if stream := int(signed.Stream); stream%r.creatorCount == r.self && noteRules[stream/r.creatorCount].isDurable {
+		r.core.ReportUnknownOwnMessage()
+	}
 }

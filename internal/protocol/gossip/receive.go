@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,33 +10,63 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
-// Receive takes a message from a neighbour. Its items are verified on the next tick. An error means that the
-// neighbour is faulty. A message from a node that is not a neighbour, or for another round, is ignored.
+// Receive takes a message from a neighbour. Its items are verified on the next tick. After an error the caller
+// must disconnect the neighbour. A message from a node that is not a neighbour, or for another round, is ignored.
 func (r *Round) Receive(now time.Duration, id genesis.Participant, message []byte) error {
 	r.advanceClock(now)
-	p := r.findPeer(id)
-	if p == nil {
+	creator, isFull := r.config.CreatorIndex(id)
+	if number, ok := PeekRound(message); !isFull || ok && number != r.number {
 		return nil
 	}
-	number, batch, err := DecodeBatch(message)
-	if err == nil && number == r.number {
-		r.statistics.MessagesReceived++
-		r.statistics.BytesReceived += len(message)
-		r.inboxBytes += len(message)
-		err = r.receiveBatch(p, batch)
+	if err := r.receiveMessage(creator, message); err != nil {
+		return fmt.Errorf("participant %d in round %d: %w", id, r.number, err)
 	}
-	if r.flushTimer.armed {
-		r.lagTimer.arm(max(r.now, r.flushTimer.at))
+	if at, isSet := r.flushTimer.Get(); isSet {
+		r.lagTimer.Arm(max(r.now, at))
 	}
 	if r.inboxBytes > MaxInboxBytes {
 		r.processInbox()
 	}
-	if err != nil {
-		return fmt.Errorf("participant %d in round %d: %w", id, r.number, err)
-	}
 	return nil
+}
+
+func (r *Round) receiveMessage(creator int, message []byte) error {
+	p := r.peersByCreator[creator]
+	if p == nil {
+		if a := r.accounts[creator]; a != nil && a.isLinkRefused {
+			return errRefused
+		}
+		return nil
+	}
+	r.statistics.MessagesReceived++
+	r.statistics.BytesReceived += len(message)
+	_, batch, err := DecodeBatch(message)
+	if err == nil && !r.chargeInput(creator, len(message)+getFixedCost(batch)) {
+		r.refusePeer(creator, r.now+timing.OverloadPenalty)
+		return errOverBudget
+	}
+	if err == nil {
+		r.inboxBytes += len(message)
+		err = r.receiveBatch(p, batch)
+	}
+	if err != nil {
+		r.refusePeer(creator, endOfRound)
+	}
+	return err
+}
+
+func getFixedCost(batch *Batch) int {
+	cost := messageCost + 8*len(batch.Subscriptions)
+	cost += itemOverheadBytes * (len(batch.Keys) + len(batch.FetchRequests) + len(batch.FetchReplies))
+	if batch.Greeting != Batch_GREETING_NONE {
+		cost += greetingCost
+	}
+	return cost
 }
 
 func (r *Round) receiveBatch(p *peer, batch *Batch) error {
@@ -50,9 +81,6 @@ func (r *Round) receiveBatch(p *peer, batch *Batch) error {
 	if err != nil {
 		return err
 	}
-	if batch.Greeting != Batch_GREETING_NONE {
-		p.syncTargets = slices.Clone(p.claimed)
-	}
 	if err := r.receiveSubscriptions(p, batch.Subscriptions); err != nil {
 		return err
 	}
@@ -64,6 +92,9 @@ func (r *Round) receiveBatch(p *peer, batch *Batch) error {
 		return err
 	}
 	if len(batch.FetchRequests) > 0 {
+		if slices.ContainsFunc(batch.FetchRequests, func(request []byte) bool { return len(request) > dag.MaxRequestBytes }) {
+			return fmt.Errorf("a fetch request exceeds %d bytes", dag.MaxRequestBytes)
+		}
 		room := MaxQueuedFetches - len(p.unansweredFetches)
 		p.unansweredFetches = append(p.unansweredFetches, batch.FetchRequests[:min(room, len(batch.FetchRequests))]...)
 		r.scheduleFlush()
@@ -77,7 +108,8 @@ func (r *Round) receiveGreeting(p *peer, greeting Batch_Greeting) {
 		clear(p.claimed)
 		clear(p.sent)
 		clear(p.subscriptions)
-		p.unsent.ClearAll()
+		clear(p.unsent)
+		r.forgetKeys(p)
 		p.greeting = Batch_GREETING_REPLY
 	} else if p.joined {
 		return
@@ -98,19 +130,19 @@ func (r *Round) receiveItems(p *peer, batch *Batch) error {
 		r.eventInbox = append(r.eventInbox, consensus.Batch{Source: p.creator, Envelopes: batch.Events})
 	}
 	for _, signed := range batch.Notes {
-		if err := r.validateSignedNote(signed); err != nil {
+		if err := r.receiveNote(p, signed); err != nil {
 			return err
 		}
-		r.statistics.ItemsReceived++
-		r.recordDelivery(p, int(signed.Stream), signed.Sequence)
-		if signed.Sequence > r.streams[signed.Stream].height {
-			r.noteInbox = append(r.noteInbox, receivedNote{p, signed})
-		} else {
-			r.statistics.DuplicateItems++
+	}
+	for _, key := range batch.Keys {
+		if err := r.receiveKey(p, key); err != nil {
+			return err
 		}
 	}
 	for _, reply := range batch.FetchReplies {
-		r.applyReceipt(p, r.core.AddReply(r.now, p.creator, reply))
+		if !r.applyReceipt(p.creator, r.core.AddReply(r.now, p.creator, reply)) {
+			return errors.New("a fetch reply is invalid")
+		}
 	}
 	if len(r.eventInbox)+len(r.noteInbox) > 0 {
 		r.scheduleFlush()
@@ -118,18 +150,17 @@ func (r *Round) receiveItems(p *peer, batch *Batch) error {
 	return nil
 }
 
-func (r *Round) receiveSubscriptions(p *peer, subscriptions []byte) error {
-	if len(subscriptions) == 0 {
+func (r *Round) receiveSubscriptions(p *peer, bitmap []byte) error {
+	if len(bitmap) == 0 {
 		return nil
 	}
-	if len(subscriptions) != len(p.subscriptions) {
-		return fmt.Errorf("subscription bitmap has %d bytes, expected %d", len(subscriptions), len(p.subscriptions))
+	subscriptions := lattice.NewBits(r.creatorCount)
+	if !subscriptions.ParseBitmap(bitmap, r.creatorCount) {
+		return fmt.Errorf("subscription bitmap of %d bytes does not fit %d creators", len(bitmap), r.creatorCount)
 	}
-	for creator := range r.creatorCount {
-		if hasBit(subscriptions, creator) && !hasBit(p.subscriptions, creator) {
-			for stream := creator; stream < len(r.streams); stream += r.creatorCount {
-				r.markUnsent(p, stream)
-			}
+	for creator := range subscriptions.Without(p.subscriptions).All() {
+		for stream := creator; stream < len(r.streams); stream += r.creatorCount {
+			r.markUnsent(p, stream)
 		}
 	}
 	p.subscriptions = subscriptions
@@ -157,26 +188,22 @@ func (r *Round) receiveForkProofs(proofs [][]byte) error {
 
 // processInbox verifies the input of all neighbours together, because signature batches are cheaper when larger.
 func (r *Round) processInbox() {
-	if len(r.eventInbox) > 0 {
-		for index, receipt := range r.core.AddBatches(r.now, r.eventInbox) {
-			r.applyReceipt(r.peersByCreator[r.eventInbox[index].Source], receipt)
+	batches := slices.DeleteFunc(machine.Take(&r.eventInbox), func(batch consensus.Batch) bool { return r.isFaulty(batch.Source) })
+	if len(batches) > 0 {
+		for index, receipt := range r.core.AddBatches(r.now, batches) {
+			if source := batches[index].Source; !r.applyReceipt(source, receipt) {
+				r.reportFaulty(source)
+			}
 		}
-		r.eventInbox = nil
 	}
 	r.verifyNotes()
 	r.inboxBytes = 0
 }
 
-func (r *Round) applyReceipt(p *peer, receipt consensus.Receipt) {
+// applyReceipt reports false if source sent an invalid event.
+func (r *Round) applyReceipt(source int, receipt consensus.Receipt) bool {
 	r.statistics.ItemsReceived += receipt.New + receipt.Duplicate
 	r.statistics.DuplicateItems += receipt.Duplicate
-	if receipt.Invalid > 0 && p != nil {
-		r.reportFaulty(p)
-	}
-}
-
-func (r *Round) reportFaulty(p *peer) {
-	if !slices.Contains(r.output.Faulty, p.id) {
-		r.output.Faulty = append(r.output.Faulty, p.id)
-	}
+	r.chargeInput(source, -receipt.NewBytes)
+	return receipt.Invalid == 0
 }

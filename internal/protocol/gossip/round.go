@@ -1,18 +1,17 @@
 package gossip
 
 import (
-	"fmt"
+	"bytes"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
-	"github.com/jinhollow/jinhollow/signing"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 const (
-	// stallTimeout is the time without a new item after which a round that expects one is stalled.
-	stallTimeout = 2 * time.Second
 	// minJoinedPeers is the number of neighbours in the same round below which a node looks for more.
 	minJoinedPeers = 3
 	// The tick grows by lagFactor times the lag, so that a node that is short of CPU works in larger, cheaper batches.
@@ -24,38 +23,47 @@ type Round struct {
 	core         *consensus.Round
 	config       *genesis.Config
 	number       uint64
-	key          *signing.PrivateKey
+	options      Options
 	self         int // This node's creator index.
 	creatorCount int
 	topology     *Topology
-	timing       timing
+	timing       timing.Schedule
 
 	streams        []stream // Indexed by kind*creatorCount + creator.
 	routes         []route  // By creator.
 	repairs        []*repair
 	peers          []*peer // In the order of AddPeer.
 	peersByCreator []*peer
+	accounts       []*account // By creator; nil until its first link.
+	keyTable
+	// itemBytes is the size of all items that the Round has, as they are charged when sent.
+	itemBytes int
 
 	eventInbox []consensus.Batch
 	noteInbox  []receivedNote
-	inboxBytes int
+	// queuedNotes holds the highest sequence in noteInbox.
+	queuedNotes map[queuedStream]uint32
+	inboxBytes  int
 
-	now                       time.Duration
-	started                   bool
-	lastProgress              time.Duration
-	lag                       time.Duration // A decaying maximum of the time by which ticks are late.
-	deadlinePassed            bool
-	nextFlush                 time.Duration // The earliest time of the next flush.
-	flushTimer, announceTimer timer
+	now                                time.Duration
+	started                            bool
+	lastProgress                       time.Duration
+	lag                                time.Duration // A decaying maximum of the time by which ticks are late.
+	repairTimeout, duplicatesDecayedAt time.Duration
+	deadlinePassed                     bool
+	nextFlush                          time.Duration // The earliest time of the next flush.
+	flushTimer, announceTimer          machine.Deadline
 	// lagTimer is when the flush for a received message is due. flushTimer cannot measure lag:
 	// Ready and PublishNote arm it without knowing the time, so it may be far in the past.
-	lagTimer              timer
+	lagTimer              machine.Deadline
 	flushDue, announceDue bool
 
-	output       Ready
-	noteRecords  [][]byte
-	unsentEvents []*dag.Event // Scratch space.
-	statistics   Statistics
+	output        Ready
+	records       [][]byte
+	mustSync      bool
+	unsignedNotes []Note
+	unsentEvents  []*dag.Event // Scratch space.
+	statistics    Statistics
 }
 
 // stream is one creator's first-branch events, or its notes of one kind.
@@ -72,19 +80,23 @@ type Statistics struct {
 
 // New returns the Round of a full node, with a new consensus.Round.
 func New(coreOptions consensus.Options, options Options) *Round {
-	config := coreOptions.Config
-	self, ok := config.CreatorIndex(coreOptions.Self)
-	if !ok {
-		panic(fmt.Sprintf("gossip: participant %d is not a full node in round %d", coreOptions.Self, coreOptions.Round))
-	}
+	return Wrap(consensus.New(coreOptions), options)
+}
+
+// Wrap returns the Round that gossips for core, which has had no input.
+func Wrap(core *consensus.Round, options Options) *Round {
+	config := core.Graph().Config
 	if options.Topology == nil {
 		options.Topology = NewTopology(config)
 	}
-	count := len(config.FullNodes)
+	count, memberCount := len(config.FullNodes), len(config.Members)
 	return &Round{
-		core: consensus.New(coreOptions), config: config, number: coreOptions.Round, key: coreOptions.Key,
-		self: self, creatorCount: count, topology: options.Topology, timing: newTiming(count),
-		streams: make([]stream, streamKindCount*count), routes: make([]route, count), peersByCreator: make([]*peer, count),
+		core: core, options: options, config: config, number: core.Graph().Round,
+		self: core.Self(), creatorCount: count, topology: options.Topology, timing: timing.New(config),
+		repairTimeout: timing.New(config).RepairTimeout(),
+		streams:       make([]stream, streamKindCount*count), routes: make([]route, count),
+		peersByCreator: make([]*peer, count), accounts: make([]*account, count), queuedNotes: map[queuedStream]uint32{},
+		keyTable: keyTable{keyIndexes: make([][]int32, memberCount), unmatchedKeys: make([][]unmatchedKey, memberCount)},
 	}
 }
 
@@ -98,9 +110,16 @@ func (r *Round) Statistics() Statistics { return r.statistics }
 func (r *Round) Restore(records [][]byte) error {
 	var coreRecords [][]byte
 	for _, record := range records {
-		if len(record) == 0 || record[0] != noteRecordTag {
+		var err error
+		switch {
+		case bytes.HasPrefix(record, []byte{noteRecordTag}):
+			err = r.restoreNote(record)
+		case bytes.HasPrefix(record, []byte{keyRecordTag}):
+			err = r.restoreKey(record)
+		default:
 			coreRecords = append(coreRecords, record)
-		} else if err := r.restoreNote(record); err != nil {
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -121,12 +140,12 @@ func (r *Round) advanceClock(now time.Duration) {
 // Tick runs the timers that are due.
 func (r *Round) Tick(now time.Duration) {
 	r.advanceClock(now)
-	if r.lagTimer.expire(r.now) {
-		r.lag = max(r.now-r.lagTimer.at, r.lag-r.lag/16)
+	if at, _ := r.lagTimer.Get(); r.lagTimer.Expire(r.now) {
+		r.lag = max(min(r.now-at, r.timing.AnnounceInterval()), r.lag-r.lag/16)
 	}
-	announceDue := r.announceTimer.expire(r.now)
+	announceDue := r.announceTimer.Expire(r.now)
 	repairDue := len(r.repairs) > 0 && r.getRepairTime() <= r.now
-	if r.flushTimer.expire(r.now) || announceDue || repairDue {
+	if r.flushTimer.Expire(r.now) || announceDue || repairDue {
 		r.processInbox()
 		r.flushDue, r.announceDue = true, r.announceDue || announceDue
 	}
@@ -136,16 +155,12 @@ func (r *Round) Tick(now time.Duration) {
 // NextTick returns the time at which to call Tick, which may be in the past. Call it after Ready.
 func (r *Round) NextTick() (at time.Duration, ok bool) {
 	next := r.flushTimer
-	if r.announceTimer.armed {
-		next.arm(r.announceTimer.at)
-	}
+	next.Merge(r.announceTimer.Get())
+	next.Merge(r.core.NextTick())
 	if len(r.repairs) > 0 {
-		next.arm(r.getRepairTime())
+		next.Arm(r.getRepairTime())
 	}
-	if at, ok := r.core.NextTick(); ok {
-		next.arm(at)
-	}
-	return next.at, next.armed
+	return next.Get()
 }
 
 // Ready returns the output since the previous call. Call it after each batch of inputs, to this Round or to Consensus.
@@ -165,24 +180,36 @@ func (r *Round) Ready() Ready {
 	for _, request := range coreReady.Requests {
 		r.routeFetch(request)
 	}
+	for _, dropped := range coreReady.Dropped {
+		r.chargeInput(dropped.Source, droppedEventFactor*dropped.Size)
+	}
+	for _, header := range coreReady.Headers {
+		r.retryKeys(header.Participant)
+	}
+	if coreReady.Table != nil {
+		r.setTable(*coreReady.Table)
+	} else if coreReady.Decision != nil {
+		r.setTable(coreReady.Decision.Table)
+	}
+	r.signNotes()
 	if r.flushDue {
 		r.flush()
 	}
 
-	ready := r.output
-	ready.Ready = coreReady
-	ready.UnknownOwnEvent = coreReady.UnknownOwnEvent || r.output.UnknownOwnEvent
-	if len(r.noteRecords) > 0 {
-		ready.Records, ready.MustSync = append(r.noteRecords, coreReady.Records...), true
-	}
-	r.output, r.noteRecords = Ready{}, nil
-	return ready
+	// A key's record follows that of its header, so that no prefix of the WAL has a key for another first header.
+	coreReady.Records = append(coreReady.Records, machine.Take(&r.records)...)
+	coreReady.MustSync = machine.Take(&r.mustSync) || coreReady.MustSync
+	r.output.Ready = coreReady
+	return machine.Take(&r.output)
 }
 
 func (r *Round) flush() {
+	r.updateRepairTimeout()
 	r.expireRepairs()
 	r.discardCompletedRepairs()
-	r.flushTimer, r.lagTimer, r.nextFlush = timer{}, timer{}, r.now+r.timing.tick+min(lagFactor*r.lag, r.timing.announce)
+	r.flushTimer.Clear()
+	r.lagTimer.Clear()
+	r.nextFlush = r.now + r.timing.GossipTick() + min(lagFactor*r.lag, r.timing.AnnounceInterval())
 	for _, p := range r.peers {
 		r.flushPeer(p, r.announceDue)
 	}
@@ -209,23 +236,29 @@ func (r *Round) routeFetch(request consensus.Request) {
 func (r *Round) appendEvents(events []*dag.Event) {
 	for _, event := range events {
 		if event.FirstBranch && event.Sequence == r.streams[event.Creator].height+1 {
-			r.extendStream(event.Creator)
+			r.extendStream(event.Creator, event.Size())
 		}
 	}
 }
 
 // extendStream counts a newly admitted item and queues it, or its announcement, for each neighbour.
-func (r *Round) extendStream(stream int) {
+func (r *Round) extendStream(stream, size int) {
 	r.streams[stream].height++
-	r.lastProgress = r.now
+	r.countItem(size)
+	creator := stream % r.creatorCount
 	for _, p := range r.peers {
-		if hasBit(p.subscriptions, stream%r.creatorCount) {
+		if p.subscriptions.Has(creator) {
 			r.markUnsent(p, stream)
 		} else {
-			p.unannounced.Set(uint(stream))
+			p.unannounced.Add(stream)
 		}
 	}
-	r.announceTimer.arm(r.now + r.timing.announce)
+	r.announceTimer.Arm(r.now + r.timing.AnnounceInterval())
+}
+
+func (r *Round) countItem(size int) {
+	r.itemBytes += size + itemOverheadBytes
+	r.lastProgress = r.now
 }
 
 // getHeldHeight is the stream's height including the events that wait for their parents.
@@ -244,7 +277,7 @@ func (r *Round) isClosed(stream int) bool {
 	return r.isForked(stream) || stream < r.creatorCount && r.core.Decision() != nil
 }
 
-// IsStalled reports whether other neighbours might help: no item has arrived for stallTimeout although the deadline
+// IsStalled reports whether other neighbours might help: no item has arrived for timing.GossipStall although the deadline
 // has passed without a decision, or although few neighbours are in this round.
 func (r *Round) IsStalled(now time.Duration) bool {
 	joinedCount := 0
@@ -255,5 +288,5 @@ func (r *Round) IsStalled(now time.Duration) bool {
 	}
 	expectsItems := r.deadlinePassed && r.core.Decision() == nil || joinedCount < minJoinedPeers
 	r.advanceClock(now)
-	return expectsItems && now-r.lastProgress >= stallTimeout
+	return expectsItems && now-r.lastProgress >= timing.GossipStall
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -120,12 +120,12 @@ func TestNotes(t *testing.T) {
 		n.publishNote(3, NoteAttestation, []byte("second"))
 	}
 	for _, err := range []error{
-		n.nodes[3].PublishNote(NoteModel, make([]byte, modelNoteBytes)),
+		n.nodes[3].PublishNote(NoteModel, make([]byte, modelNoteBytes-1)),
 		n.nodes[3].PublishNote(NoteAttestation, make([]byte, MaxAttestationBytes+1)),
 		n.nodes[3].PublishNote(0, nil),
 	} {
 		if err == nil {
-			t.Error("a conflicting, oversized or unknown note was published")
+			t.Error("a short, oversized or unknown note was published")
 		}
 	}
 	n.runUntil(2 * time.Second)
@@ -162,12 +162,12 @@ func TestRestartSyncsAndDetectsAStaleDisk(t *testing.T) {
 		n.check(node.Restore(records))
 		n.apply(0, func(node *testNode) { node.Tick(n.now) })
 		n.connect(0, 1)
-		if node.IsSynced(1) || len(node.notes) != 1 {
-			t.Errorf("lost %s: synced before any message, or restored %d notes", lost, len(node.notes))
+		if len(node.notes) != 1 {
+			t.Errorf("lost %s: restored %d notes", lost, len(node.notes))
 		}
 		n.runUntil(3 * time.Second)
-		if !node.IsSynced(1) || node.Consensus().Heights()[2] != 1 || node.sawUnknownOwn != (lost != "nothing") {
-			t.Errorf("lost %s: synced %v, heights %v, unknown own message %v", lost, node.IsSynced(1), node.Consensus().Heights(), node.sawUnknownOwn)
+		if node.Consensus().Heights()[2] != 1 || node.sawUnknownOwn != (lost != "nothing") {
+			t.Errorf("lost %s: heights %v, unknown own message %v", lost, node.Consensus().Heights(), node.sawUnknownOwn)
 		}
 	}
 }
@@ -237,7 +237,7 @@ func TestRepeatedRequestsAreRateLimited(t *testing.T) {
 		n.send(1, 0, EncodeBatch(1, &Batch{Requests: []uint32{uint32(NoteAttestation) * 4, 0}}))
 		n.runUntil(n.now + 10*time.Millisecond)
 	}
-	if sentBytes < seconds*MaxSendBytesPerSecond || sentBytes > (seconds+1)*MaxSendBytesPerSecond {
+	if sentBytes < MaxSendBytesPerSecond || sentBytes > MaxSendBytesPerSecond+(seconds+1)*MaxResendBytesPerSecond {
 		t.Errorf("sent %d bytes in %d s", sentBytes, seconds)
 	}
 }
@@ -256,7 +256,8 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 		"truncated proof":   {ForkProofs: [][]byte{{1}}},
 		"oversized message": {FetchRequests: [][]byte{make([]byte, MaxMessageBytes)}},
 	} {
-		if n.nodes[0].Receive(0, 1, EncodeBatch(1, batch)) == nil {
+		node := n.newNode(0)
+		if node.AddPeer(0, 1); node.Receive(0, 1, EncodeBatch(1, batch)) == nil {
 			t.Errorf("%s: accepted", name)
 		}
 	}
@@ -278,13 +279,13 @@ func TestStallDetection(t *testing.T) {
 		}
 	}
 	isolated := n.newNode(4)
-	if isolated.IsStalled(0) || !isolated.IsStalled(stallTimeout) {
-		t.Error("a node without neighbors must be stalled after stallTimeout")
+	if isolated.IsStalled(0) || !isolated.IsStalled(timing.GossipStall) {
+		t.Error("a node without neighbors must be stalled after timing.GossipStall")
 	}
 	if n.runUntil(testDeadline - time.Second); n.nodes[0].IsStalled(n.now) {
 		t.Error("stalled before the deadline")
 	}
-	if n.runUntil(testDeadline + 2*stallTimeout); !n.nodes[0].IsStalled(n.now) {
+	if n.runUntil(testDeadline + 2*timing.GossipStall); !n.nodes[0].IsStalled(n.now) {
 		t.Error("not stalled without a quorum")
 	}
 }
@@ -357,10 +358,22 @@ func measureRound(b *testing.B, count, frozenCount int) {
 	b.ReportMetric(float64(total.DuplicateItems)/nodeCount, "duplicates/node")
 }
 
+func (node *testNode) addEmptyEvent() {
+	graph := node.Consensus().Graph()
+	tips := make(dag.Frontier, node.creatorCount)
+	for creator := range tips {
+		tips[creator] = graph.Tip(creator)
+	}
+	parents := graph.SelectParents(node.index, tips[node.index], tips)
+	node.Consensus().Author().AddEvent(graph, dag.Draft{Creator: node.index, SelfParent: tips[node.index], Parents: parents})
+}
+
 func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
 	n := newNetwork(t, 16)
 	for index := range n.nodes {
-		n.nodes[index] = n.newNode(index, func(options *consensus.Options) { options.ForcedEventRate = 4 })
+		for at := time.Duration(index) * time.Millisecond; at < time.Minute; at += timing.EventInterval {
+			n.schedule(at, func() { n.apply(index, (*testNode).addEmptyEvent) })
+		}
 		n.nodes[index].Consensus().SetDeadline(time.Hour)
 	}
 	late := n.nodes[0]
@@ -388,8 +401,8 @@ func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
 	}
 	n.connect(0, 1)
 	n.runUntil(n.now + time.Second)
-	if !late.IsSynced(1) || sentCount <= maxWindowEvents {
-		t.Errorf("synced %v after %d events", late.IsSynced(1), sentCount)
+	if len(late.Consensus().Events()) < len(source.Events()) || sentCount <= maxWindowEvents {
+		t.Errorf("%d events are admitted and %d sent", len(late.Consensus().Events()), sentCount)
 	}
 }
 
@@ -405,9 +418,9 @@ func TestLateTicksLengthenTheTick(t *testing.T) {
 		at, _ := node.NextTick()
 		return at - lateness
 	}
-	expected := newTiming(4)
+	expected := timing.New(n.Config)
 	for lateness, interval := range map[time.Duration]time.Duration{
-		0: expected.tick, 10 * time.Millisecond: expected.tick + 30*time.Millisecond, 5 * time.Second: expected.tick + expected.announce,
+		0: expected.GossipTick(), 10 * time.Millisecond: expected.GossipTick() + 30*time.Millisecond, 5 * time.Second: expected.GossipTick() + expected.AnnounceInterval(),
 	} {
 		if actual := measureInterval(lateness); actual != interval {
 			t.Errorf("after a tick that is %v late the interval is %v, expected %v", lateness, actual, interval)
@@ -415,30 +428,25 @@ func TestLateTicksLengthenTheTick(t *testing.T) {
 	}
 }
 
-// Every third node forwards 600 ms late, which is beyond the initial repair timeout.
-func TestDuplicatesLengthenTheRepairTimeout(t *testing.T) {
+// Every link is up to 1.2 s late, which is beyond the initial repair timeout.
+func TestDuplicatesLengthenTheRepairTimeoutTemporarily(t *testing.T) {
 	n := newNetwork(t, 40)
 	n.filter = func(from, to int, message []byte) []byte {
-		if from%3 != 0 {
-			return message
-		}
-		n.schedule(n.now+600*time.Millisecond, func() { n.send(from, to, message) })
+		n.schedule(n.now+time.Duration((from*7+to)%5)*300*time.Millisecond, func() { n.send(from, to, message) })
 		return nil
 	}
 	n.connectAll()
 	n.runUntil(2 * time.Second)
-	node := n.nodes[1]
-	measureTimeout := func() time.Duration {
-		repairs := node.repairs
-		defer func() { node.repairs = repairs }()
-		node.repairs = []*repair{{startedAt: time.Hour}}
-		return node.getRepairTime() - time.Hour
-	}
-	initial := measureTimeout()
+	base, longest := timing.New(n.Config).RepairTimeout(), time.Duration(0)
 	n.publishAll(time.Second)
-	n.runUntil(time.Minute)
+	for n.now < time.Minute {
+		n.runUntil(n.now + 100*time.Millisecond)
+		longest = max(longest, n.nodes[1].repairTimeout)
+	}
 	n.requireDecision()
-	if final := measureTimeout(); node.Statistics().DuplicateItems == 0 || final <= initial || final > 8*initial {
-		t.Errorf("the timeout went from %v to %v with %+v", initial, final, node.Statistics())
+	n.publishNote(0, NoteOnline, nil)
+	n.runUntil(2 * time.Minute)
+	if final := n.nodes[1].repairTimeout; longest <= base || longest > timing.MaxRepairScale*base || final != base {
+		t.Errorf("the timeout went from %v to %v and then %v, expected a rise and a return", base, longest, final)
 	}
 }

@@ -3,6 +3,8 @@ package gossip
 import (
 	"slices"
 	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // route says where a creator's items come from.
@@ -12,11 +14,43 @@ type route struct {
 	repaired bool
 }
 
-// rankUpstream orders the neighbours as sources for a creator: by distance, then pseudo-randomly to balance the load.
+// reliability is what a neighbour has done as a source.
+type reliability struct {
+	// failureCount is the number of items, since it last delivered a new one, that were overdue from it.
+	failureCount int
+	// duplicateScore is a decaying count of the items that it delivered after another neighbour.
+	duplicateScore int
+}
+
+// rankUpstream orders the neighbours as sources for a creator: those that deliver, base neighbours,
+// by distance, then pseudo-randomly to balance the load.
 func (r *Round) rankUpstream(p *peer, creator int) uint64 {
 	mixed := (uint64(p.creator)<<32 ^ uint64(creator)<<16 ^ uint64(r.self)) * 0x9e3779b97f4a7c15
 	mixed = (mixed ^ mixed>>29) * 0xbf58476d1ce4e5b9
-	return uint64(p.distances[creator])<<32 | mixed>>32
+	rank := uint64(p.distances[creator])<<32 | mixed>>32
+	if !p.isBase {
+		rank |= 1 << 62
+	}
+	if p.failureCount > 0 {
+		rank |= 1 << 63
+	}
+	return rank
+}
+
+// replaceUpstream moves the subscriptions at previous to the best-ranked neighbours.
+func (r *Round) replaceUpstream(previous *peer) {
+	for creator, route := range r.routes {
+		if route.upstream != previous {
+			continue
+		}
+		var best *peer
+		for _, p := range r.peers {
+			if best == nil || r.rankUpstream(p, creator) < r.rankUpstream(best, creator) {
+				best = p
+			}
+		}
+		r.setUpstream(creator, best, false)
+	}
 }
 
 // setUpstream moves the subscription to a creator to p, which may be nil.
@@ -34,7 +68,7 @@ func (r *Round) setUpstream(creator int, p *peer, repaired bool) {
 		// p may not know the current heights, and would push items that this node holds.
 		for stream := creator; stream < len(r.streams); stream += r.creatorCount {
 			if r.getHeldHeight(stream) > 0 {
-				p.unrequested.Set(uint(stream))
+				p.unrequested.Add(stream)
 			}
 		}
 	}
@@ -72,18 +106,43 @@ func (r *Round) scheduleRepair(pending *repair) {
 	r.repairs = append(r.repairs, pending)
 }
 
-// getRepairTime returns when the oldest repair times out. A duplicate means that the upstream
-// was slow and not broken, so each one lengthens the timeout for the rest of the round.
+// getRepairTime returns when the oldest repair times out, or the timeout shortens.
 func (r *Round) getRepairTime() time.Duration {
-	const duplicatesPerStep, maxSteps = 32, 8
-	scale := min(duplicatesPerStep+r.statistics.DuplicateItems, maxSteps*duplicatesPerStep)
-	return max(r.repairs[0].startedAt+r.timing.repair*time.Duration(scale)/duplicatesPerStep, r.nextFlush)
+	at := r.repairs[0].startedAt + r.repairTimeout
+	if r.repairTimeout > r.timing.RepairTimeout() {
+		at = min(at, r.duplicatesDecayedAt+timing.DuplicateHalfLife)
+	}
+	return max(at, r.nextFlush)
 }
+
+// updateRepairTimeout lengthens the timeout under overload, which shows as late ticks or as duplicates: their
+// sender was slow and not broken. It takes the median over the neighbours, so that a few cannot slow the repairs down.
+func (r *Round) updateRepairTimeout() {
+	halvingCount := (r.now - r.duplicatesDecayedAt) / timing.DuplicateHalfLife
+	r.duplicatesDecayedAt += halvingCount * timing.DuplicateHalfLife
+	scores := make([]int, 1, 64)
+	for _, p := range r.peers {
+		p.duplicateScore >>= halvingCount
+		scores = append(scores, p.duplicateScore)
+	}
+	slices.Sort(scores)
+	base := r.timing.RepairTimeout()
+	extension := max(base*time.Duration(scores[len(scores)/2])/duplicatesPerStep, lagFactor*r.lag)
+	r.repairTimeout = base + extension
+}
+
+// duplicatesPerStep is the median duplicateScore that adds one timing.Schedule.RepairTimeout.
+const duplicatesPerStep = 2
 
 // recordDelivery makes p the upstream of a creator if it delivers an item that it was asked to repair.
 func (r *Round) recordDelivery(p *peer, stream int, sequence uint32) {
-	if pending := r.streams[stream].repair; pending != nil && sequence > r.getHeldHeight(stream) && slices.Contains(pending.requested, p) {
-		r.setUpstream(stream%r.creatorCount, p, true)
+	if sequence <= r.getHeldHeight(stream) {
+		p.duplicateScore = min(p.duplicateScore+1, (timing.MaxRepairScale-1)*duplicatesPerStep)
+	} else {
+		p.failureCount = 0
+		if pending := r.streams[stream].repair; pending != nil && slices.Contains(pending.requested, p) {
+			r.setUpstream(stream%r.creatorCount, p, true)
+		}
 	}
 	r.recordClaim(p, stream, sequence)
 }
@@ -142,7 +201,7 @@ func (r *Round) requestRepair(pending *repair) bool {
 				attempts++
 			}
 		}
-		if attempts < bestAttempts || best != nil && attempts == bestAttempts && p.failureCount < best.failureCount {
+		if attempts < bestAttempts || best != nil && attempts == bestAttempts && p.isMoreReliable(best) {
 			best, bestAttempts = p, attempts
 		}
 	}
@@ -150,10 +209,17 @@ func (r *Round) requestRepair(pending *repair) bool {
 		return false
 	}
 	pending.requested = append(pending.requested, best)
-	best.unrequested.Set(uint(pending.stream))
+	best.unrequested.Add(pending.stream)
 	r.statistics.RepairRequests++
 	r.scheduleFlush()
 	return true
+}
+
+func (p *peer) isMoreReliable(other *peer) bool {
+	if p.failureCount != other.failureCount {
+		return p.failureCount < other.failureCount
+	}
+	return p.isBase && !other.isBase
 }
 
 func (r *Round) getHighestClaim(stream int) (height uint32) {

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
 const (
@@ -20,12 +20,12 @@ const (
 )
 
 // scheduleFlush arms the tick: at once after an idle period, otherwise one interval after the previous flush.
-func (r *Round) scheduleFlush() { r.flushTimer.arm(max(r.now, r.nextFlush)) }
+func (r *Round) scheduleFlush() { r.flushTimer.Arm(max(r.now, r.nextFlush)) }
 
 // markUnsent queues the items of a stream that p lacks.
 func (r *Round) markUnsent(p *peer, stream int) {
 	if r.streams[stream].height > p.sent[stream] {
-		p.unsent.Set(uint(stream))
+		p.unsent.Add(stream)
 		r.scheduleFlush()
 	}
 }
@@ -36,6 +36,8 @@ type outbox struct {
 	peer      *peer
 	batch     *Batch // nil if nothing is pending.
 	itemBytes int
+	// budget is the number of bytes that may still be sent.
+	budget int
 }
 
 // reserve returns the batch to which the caller adds byteCount bytes.
@@ -47,8 +49,14 @@ func (o *outbox) reserve(byteCount int) *Batch {
 		o.batch = new(Batch)
 	}
 	o.itemBytes += byteCount
-	o.peer.sendBudget -= byteCount
+	o.spend(byteCount)
 	return o.batch
+}
+
+func (o *outbox) spend(byteCount int) {
+	o.budget -= byteCount
+	o.peer.account.sent.spent += byteCount
+	o.peer.account.resent.spent += byteCount
 }
 
 func (o *outbox) finishMessage() {
@@ -60,13 +68,11 @@ func (o *outbox) finishMessage() {
 
 // flushPeer emits what is pending for p. Unless announce is set, announcements only accompany other output.
 func (r *Round) flushPeer(p *peer, announce bool) {
-	out := outbox{round: r, peer: p}
+	out := outbox{round: r, peer: p, budget: r.getSendBudget(p)}
 	r.writeGreeting(&out)
 	if p.joined {
-		elapsed := min(r.now-p.refilledAt, time.Second)
-		p.sendBudget = min(p.sendBudget+int(elapsed*MaxSendBytesPerSecond/time.Second), MaxSendBytesPerSecond)
-		p.refilledAt = r.now
 		r.writeRequests(&out)
+		r.writeKeys(&out)
 		r.writeItems(&out)
 		r.writeFetches(&out)
 		if announce || out.batch != nil {
@@ -90,18 +96,18 @@ func (r *Round) writeGreeting(out *outbox) {
 	batch := out.reserve(len(heights.pairs))
 	batch.Greeting, batch.Announcements, batch.Subscriptions = p.greeting, heights.pairs, r.encodeSubscriptions(p)
 	p.greeting, p.subscriptionsChanged = Batch_GREETING_NONE, false
-	p.unannounced.ClearAll()
+	clear(p.unannounced)
 	out.finishMessage()
 }
 
 func (r *Round) encodeSubscriptions(p *peer) []byte {
-	bitmap := make([]byte, len(p.subscriptions))
+	creators := lattice.NewBits(r.creatorCount)
 	for creator, route := range r.routes {
 		if route.upstream == p {
-			setBit(bitmap, creator)
+			creators.Add(creator)
 		}
 	}
-	return bitmap
+	return creators.AppendBitmap(nil, r.creatorCount)
 }
 
 func (r *Round) writeRequests(out *outbox) {
@@ -109,13 +115,13 @@ func (r *Round) writeRequests(out *outbox) {
 	if p.subscriptionsChanged {
 		out.reserve(0).Subscriptions, p.subscriptionsChanged = r.encodeSubscriptions(p), false
 	}
-	if p.unrequested.Any() {
+	if !p.unrequested.IsEmpty() {
 		var heights heightList
-		for stream := range p.unrequested.EachSet() {
-			heights.add(int(stream), r.getHeldHeight(int(stream)))
+		for stream := range p.unrequested.All() {
+			heights.add(stream, r.getHeldHeight(stream))
 		}
-		p.unrequested.ClearAll()
-		out.reserve(0).Requests = heights.pairs
+		clear(p.unrequested)
+		out.reserve(len(heights.pairs)).Requests = heights.pairs
 	}
 }
 
@@ -127,9 +133,9 @@ func (r *Round) writeItems(out *outbox) {
 	// firstOmitted on must wait, because they may descend from one beyond its stream's window.
 	window := uint32(max(minStreamWindow, maxWindowEvents/max(p.unsent.Count(), 1)))
 	firstOmitted := int32(math.MaxInt32)
-	for index := range p.unsent.EachSet() {
-		stream, s := int(index), &r.streams[index]
-		p.unsent.Clear(index)
+	for stream := range p.unsent.All() {
+		s := &r.streams[stream]
+		p.unsent.Remove(stream)
 		if stream < r.creatorCount {
 			for height := p.sent[stream]; height < s.height && !r.isForked(stream); height++ {
 				event := r.core.Event(stream, height+1)
@@ -140,7 +146,7 @@ func (r *Round) writeItems(out *outbox) {
 			}
 			continue
 		}
-		for ; p.sent[stream] < s.height && p.sendBudget > 0; p.sent[stream]++ {
+		for ; p.sent[stream] < s.height && out.budget > 0; p.sent[stream]++ {
 			note := s.notes[p.sent[stream]]
 			batch := out.reserve(len(note.Body) + itemOverheadBytes)
 			batch.Notes = append(batch.Notes, note)
@@ -149,7 +155,7 @@ func (r *Round) writeItems(out *outbox) {
 	}
 	slices.SortFunc(events, func(first, second *dag.Event) int { return cmp.Compare(first.Index, second.Index) })
 	for _, event := range events {
-		if p.sendBudget <= 0 || event.Index >= firstOmitted {
+		if out.budget <= 0 || event.Index >= firstOmitted {
 			r.markUnsent(p, event.Creator)
 			continue
 		}
@@ -178,11 +184,13 @@ func (r *Round) writeFetches(out *outbox) {
 		batch.FetchRequests = append(batch.FetchRequests, request)
 	}
 	p.forkProofs, p.fetchRequests = nil, nil
-	for ; len(p.unansweredFetches) > 0 && p.sendBudget > 0; p.unansweredFetches = p.unansweredFetches[1:] {
-		reply, err := r.core.Serve(p.unansweredFetches[0])
+	for ; len(p.unansweredFetches) > 0 && out.budget > 0; p.unansweredFetches = p.unansweredFetches[1:] {
+		reply, cost, err := r.core.Graph().Serve(p.unansweredFetches[0])
 		if err != nil {
-			r.reportFaulty(p)
-		} else if len(reply) > 0 {
+			r.reportFaulty(p.creator)
+			return
+		}
+		if out.spend(cost); len(reply) > 0 {
 			batch := out.reserve(len(reply) + itemOverheadBytes)
 			batch.FetchReplies = append(batch.FetchReplies, reply)
 		}
@@ -196,13 +204,13 @@ func (r *Round) writeFetches(out *outbox) {
 func (r *Round) writeAnnouncements(out *outbox) {
 	p := out.peer
 	var heights heightList
-	for stream := range p.unannounced.EachSet() {
+	for stream := range p.unannounced.All() {
 		if height := r.streams[stream].height; height > p.sent[stream] {
-			heights.add(int(stream), height)
+			heights.add(stream, height)
 		}
 	}
-	p.unannounced.ClearAll()
+	clear(p.unannounced)
 	if len(heights.pairs) > 0 {
-		out.reserve(0).Announcements = heights.pairs
+		out.reserve(len(heights.pairs)).Announcements = heights.pairs
 	}
 }

@@ -15,6 +15,14 @@ func NewBits(slotCount int) Bits { return make(Bits, (slotCount+63)/64) }
 // Has reports whether slot is in the set. A nil set is empty.
 func (b Bits) Has(slot int) bool { return b != nil && b[slot>>6]>>(slot&63)&1 != 0 }
 
+// Word returns the slots from 64*index on. A nil set is empty.
+func (b Bits) Word(index int) uint64 {
+	if b == nil {
+		return 0
+	}
+	return b[index]
+}
+
 // Add inserts slot.
 func (b Bits) Add(slot int) { b[slot>>6] |= 1 << (slot & 63) }
 
@@ -121,6 +129,15 @@ func (c *Counter) Add(mask uint64) {
 	for level := 0; mask != 0; level++ {
 		c[level], mask = c[level]^mask, c[level]&mask
 	}
+}
+
+// Get returns the count at index.
+func (c *Counter) Get(index int) int {
+	count := 0
+	for level, word := range c {
+		count |= int(word>>index&1) << level
+	}
+	return count
 }
 
 // AtLeast returns the mask of the counts that are at least threshold.

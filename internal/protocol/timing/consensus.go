@@ -2,5 +2,51 @@ package timing
 
 import "time"
 
-// VerdictBatch bounds the time for which a node holds back a verdict that can complete the round: 3.75 s.
-func (s Schedule) VerdictBatch() time.Duration { return s.Scale(3750 * time.Millisecond) }
+const (
+	// InitialEventGap bounds the pacing of a node's optional events while two thirds of their budget remain.
+	InitialEventGap = 100 * time.Millisecond
+	// FollowRetryInterval is the time between attempts to follow events that descend from many events of forkers.
+	FollowRetryInterval = 100 * time.Millisecond
+	// StallStep is the length of a stall after which the limits on work for forkers' events double.
+	StallStep = time.Second
+	// layerCredit is the time by which one deadline event or witness of every creator shortens a stall.
+	layerCredit = 20 * time.Second
+	// minLeaderCount is the number of ranks that have a turn of their own in wave 0.
+	minLeaderCount = 3
+)
+
+// HeaderSpread is the time from a node's deadline to its deadline event: 1.25 s. A header that is published
+// just before the deadline reaches f+1 full nodes in it.
+func (s Schedule) HeaderSpread() time.Duration {
+	return min(s.Dissemination()+400*time.Millisecond, s.Period/16)
+}
+
+// LateGrace is the least time from a round's closing to the end of its grace period: 40 s. It applies
+// when a network fault has delayed the closing, and leaves that fault's recovery a part of FinalityBound.
+func (s Schedule) LateGrace() time.Duration { return s.Scale(40 * time.Second) }
+
+// ContestedWait is the time from the closing for which a cut waits for a header that can still become timely: 5 s.
+func (s Schedule) ContestedWait() time.Duration { return min(s.Grace()/3, 5*time.Second) }
+
+// VerdictBatch is the time for which a node collects verdicts for one event: 1 s.
+func (s Schedule) VerdictBatch() time.Duration { return s.Dissemination() + 150*time.Millisecond }
+
+// VerdictGap is the least time between a node's events with verdicts: 283 ms.
+func (s Schedule) VerdictGap() time.Duration { return s.Dissemination() / 3 }
+
+// Feedback bounds the time from a verdict until every full node has it: 1.85 s.
+func (s Schedule) Feedback() time.Duration { return s.VerdictBatch() + s.Dissemination() }
+
+// ProgressCredit is the time by which one deadline event or witness shortens a stall.
+func (s Schedule) ProgressCredit() time.Duration { return layerCredit / time.Duration(s.FullNodeCount) }
+
+// WaveTimeout is the time for which a witness of a wave waits for another's. It grows with the wave.
+func (s Schedule) WaveTimeout(wave int) time.Duration {
+	return s.Dissemination() * time.Duration(2+wave) / 2
+}
+
+// EstimateDelay is the time for which an estimate waits for one of a better rank than rank.
+// All ranks after the first few share one turn, so the delay does not grow with the number of stopped leaders.
+func (s Schedule) EstimateDelay(wave, rank int) time.Duration {
+	return time.Duration(min(rank, minLeaderCount+wave)) * s.WaveTimeout(wave)
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/signing"
@@ -17,6 +18,7 @@ import (
 // Evaluator holds the votes of one Graph.
 type Evaluator struct {
 	graph  *dag.Graph
+	layout *availability.Layout
 	quorum int
 	// votes is indexed by Event.Index. It holds the estimate of a witness of an
 	// even layer, and what a witness of an odd layer strongly sees.
@@ -37,10 +39,10 @@ type wave struct {
 }
 
 // NewEvaluator returns an Evaluator for a Graph that has no witness yet.
-func NewEvaluator(graph *dag.Graph) *Evaluator {
+func NewEvaluator(graph *dag.Graph, layout *availability.Layout) *Evaluator {
 	space := graph.Space
 	e := &Evaluator{
-		graph: graph, quorum: graph.Config.Quorum(), ranks: map[int][]int{},
+		graph: graph, layout: layout, quorum: graph.Config.Quorum(), ranks: map[int][]int{},
 		decided: space.NewBuilder(), builder: space.NewBuilder(), ownView: space.NewBuilder(),
 	}
 	for slot := range space.ChangeSlot() + 1 {
@@ -100,7 +102,7 @@ func (e *Evaluator) computeCut(cut *dag.Event, frontier dag.Frontier) *lattice.V
 	unproven.Remove(e.graph.Space.ChangeSlot())
 	e.ownView.Reset()
 	e.ownView.Join(cut.View)
-	e.ownView.Reject(FindUnendorsed(e.graph.Layout, frontier, unproven))
+	e.ownView.Reject(unproven.Without(findAcceptable(e.layout, frontier, unproven)))
 	e.builder.Join(e.ownView.Freeze())
 	return e.builder.Freeze()
 }
@@ -132,15 +134,21 @@ func (e *Evaluator) FindLeader(frontier dag.Frontier, layer int) *dag.Event {
 func (e *Evaluator) Ranks(layer int) []int {
 	waveIndex := layer/2 - 1
 	if e.ranks[waveIndex] == nil {
-		e.ranks[waveIndex] = computeRanks(e.graph.Config, e.graph.Round, waveIndex)
+		e.ranks[waveIndex] = computeRanks(e.graph.RoundContext, waveIndex)
 	}
 	return e.ranks[waveIndex]
 }
 
-func computeRanks(config *genesis.Config, round uint64, waveIndex int) []int {
+func computeRanks(context certificate.RoundContext, waveIndex int) []int {
+	config := context.Config
+	// The previous digest covers this round's seed, so nobody knows the ranks more than a round ahead.
+	prefix := signing.NewMessage("rank-v2", config.NetworkID).Hash(context.PreviousDigest)
+	if config.Settings.ProtocolVersion < 2 {
+		prefix = signing.NewMessage("rank", config.NetworkID)
+	}
 	keys, order := make([]signing.Hash, len(config.FullNodes)), make([]int, len(config.FullNodes))
 	for creator := range keys {
-		keys[creator] = signing.NewMessage("rank", config.NetworkID).Uint64(round).Uint32(uint32(waveIndex)).Uint32(uint32(creator)).Digest()
+		keys[creator] = prefix.Uint64(context.Round).Uint32(uint32(waveIndex)).Uint32(uint32(creator)).Digest()
 		order[creator] = creator
 	}
 	slices.SortFunc(order, func(first, second int) int { return bytes.Compare(keys[first][:], keys[second][:]) })
@@ -180,9 +188,19 @@ func (e *Evaluator) BuildDecision() (certificate.Decision, bool) {
 	if !decided.UndefinedSlots().IsEmpty() {
 		return certificate.Decision{}, false
 	}
+	amendment := ""
+	if value := decided.Get(graph.Space.ChangeSlot()); value.Level == lattice.Accept {
+		amendment = graph.Change(value.Variant).Amendment
+	}
+	return graph.NewDecision(e.BuildTable(&decided.Vector), amendment, signing.Hash{}), true
+}
+
+// BuildTable returns the table of values, in which no slot is Undefined.
+func (e *Evaluator) BuildTable(values *lattice.Vector) certificate.Table {
+	graph := e.graph
 	table := make(certificate.Table, len(graph.Config.Members))
 	for slot := range table {
-		participant, value := genesis.Participant(slot), decided.Get(slot)
+		participant, value := genesis.Participant(slot), values.Get(slot)
 		table[slot].Kind = certificate.Kind(value.Level)
 		if value.Level == lattice.Accept {
 			table[slot].PayloadHash = graph.Headers(participant)[value.Variant].PayloadHash
@@ -190,10 +208,5 @@ func (e *Evaluator) BuildDecision() (certificate.Decision, bool) {
 			table[slot].Kind = certificate.Banned
 		}
 	}
-	amendment := ""
-	if value := decided.Get(graph.Space.ChangeSlot()); value.Level == lattice.Accept {
-		amendment = graph.Change(value.Variant).Amendment
-	}
-	context := certificate.RoundContext{Config: graph.Config, Round: graph.Round, PreviousDigest: graph.PreviousDigest, Bans: graph.Bans}
-	return context.NewDecision(table, amendment, signing.Hash{}), true
+	return table
 }

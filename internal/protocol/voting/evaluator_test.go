@@ -27,8 +27,10 @@ type replica struct {
 
 func newReplica(config *genesis.Config, cache *dag.SignatureCache) *replica {
 	r := &replica{}
-	r.Graph = dag.NewGraph(dag.Parameters{Config: config, Round: 1}, r)
-	r.Evaluator, r.SignatureCache = NewEvaluator(r.Graph), cache
+	context := certificate.NewFirstRoundContext(config)
+	layout := availability.NewRoundLayout(context)
+	r.Graph = dag.NewGraph(dag.Parameters{RoundContext: context, StripeCount: layout.Count(), SignatureCache: cache}, r)
+	r.Evaluator = NewEvaluator(r.Graph, layout)
 	return r
 }
 
@@ -106,13 +108,16 @@ func (d *randomDAG) drawBody(draft dag.Draft, mayCut bool) dag.Body {
 		body.Headers = []certificate.Header{d.newHeader(slot, 0)}
 	}
 	if draft.SelfParent != nil && draft.SelfParent.LayerCount() == 0 {
-		endorsement := dag.Endorsement{Stripes: d.Layout.Stripes() & availability.StripeSet(d.random.Uint64()|d.random.Uint64()), Participants: d.Space.NewBits()}
+		endorsement := dag.Endorsement{Stripes: d.layout.Stripes() & availability.StripeSet(d.random.Uint64()|d.random.Uint64()), Participants: d.Space.NewBits()}
 		for slot := range draft.SelfParent.View.AtLeast(lattice.Accept).All() {
 			if slot != d.Space.ChangeSlot() && d.random.IntN(4) > 0 {
 				endorsement.Participants.Add(slot)
 			}
 		}
 		body.Endorsements = []dag.Endorsement{endorsement}
+		if d.random.IntN(4) > 0 {
+			body.Approvals = draft.SelfParent.View.AtLeast(lattice.Accept).Intersect(d.Eligible())
+		}
 	}
 	return body
 }
@@ -163,7 +168,7 @@ func (d *randomDAG) replay(t *testing.T) *replica {
 	}
 	for ; buffer.Len() > 0; now += 50 * time.Millisecond {
 		for _, request := range buffer.Tick(now, now) {
-			reply, err := d.Serve(request.Body)
+			reply, _, err := d.Serve(request.Body)
 			if receipt := buffer.AddReply(now, 0, reply); err != nil || receipt.Invalid > 0 {
 				t.Fatalf("reply has %d invalid events, error %v", receipt.Invalid, err)
 			}
@@ -181,7 +186,7 @@ func TestEvaluatorMatchesNaiveRulesInEveryArrivalOrder(t *testing.T) {
 	voteCount, decisionCounts := 0, map[lattice.Level]int{}
 	for seed := range uint64(*dagCount) {
 		d := newRandomDAG(t, seed)
-		rules := naiveRules{config: d.Config, layout: d.Layout, round: 1}
+		rules := naiveRules{config: d.Config, layout: d.layout, round: 1}
 		for _, r := range []*replica{d.replica, d.replay(t), d.replay(t)} {
 			for _, slot := range d.slots {
 				for _, event := range r.Events() {

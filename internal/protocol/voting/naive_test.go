@@ -109,6 +109,15 @@ func (r naiveRules) getOwnView(cut *naiveEvent, slot int) naiveValue {
 	if view.level != lattice.Accept || slot == len(r.config.Members) {
 		return view
 	}
+	approvers := map[int]bool{}
+	for _, event := range cut.listSeen() {
+		if event.body.Approvals.Has(slot) {
+			approvers[event.creator] = true
+		}
+	}
+	if 2*len(approvers) <= len(r.config.FullNodes) {
+		return naiveValue{level: lattice.Rejected}
+	}
 	for stripeIndex := range r.layout.Count() {
 		endorsers := map[int]bool{}
 		for _, event := range cut.listSeen() {
@@ -133,7 +142,8 @@ func (r naiveRules) joinCuts(witness *naiveEvent, slot int) naiveValue {
 
 func (r naiveRules) outranks(first, second *naiveEvent) bool {
 	getKey := func(witness *naiveEvent) string {
-		return signing.NewMessage("rank", r.config.NetworkID).Uint64(r.round).Uint32(uint32((witness.layer - 2) / 2)).Uint32(uint32(witness.creator)).Digest().String()
+		return signing.NewMessage("rank-v2", r.config.NetworkID).Hash(r.config.NetworkID).
+			Uint64(r.round).Uint32(uint32((witness.layer - 2) / 2)).Uint32(uint32(witness.creator)).Digest().String()
 	}
 	return getKey(first) < getKey(second)
 }

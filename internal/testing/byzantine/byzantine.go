@@ -30,10 +30,14 @@ const (
 	SplitVotes = "split_votes"
 	// Frame sends forged events, hints and evidence against honest nodes.
 	Frame = "frame"
+	// RepeatMessages takes part honestly, and floods its neighbours with valid messages that hold nothing new.
+	RepeatMessages = "repeat_messages"
 )
 
 // Kinds returns the kinds that New implements.
-func Kinds() []string { return []string{Silent, Fork, ForkBomb, EventFlood, SplitVotes, Frame} }
+func Kinds() []string {
+	return []string{Silent, Fork, ForkBomb, EventFlood, SplitVotes, Frame, RepeatMessages}
+}
 
 // Spec describes one adversary.
 type Spec struct {
@@ -46,6 +50,9 @@ type Spec struct {
 	// Branches is the number of branches of Fork (default 2), or of second-branch
 	// events behind each carrier of ForkBomb (default 1,024).
 	Branches int
+	// RepeatMessages sends RepeatCount items to each neighbour every RepeatInterval. The defaults exceed every rate limit.
+	RepeatCount    int
+	RepeatInterval time.Duration
 	// OnAct, if set, is called when the adversary first deviates in the round.
 	OnAct func()
 }
@@ -82,16 +89,8 @@ type peer struct {
 func New(spec Spec, options consensus.Options, gossipOptions gossip.Options) gossip.Protocol {
 	r := &round{spec: spec, random: rand.New(rand.NewPCG(spec.Seed, options.Round<<32|uint64(options.Self)))}
 	r.self, _ = options.Config.CreatorIndex(options.Self)
-	options.Hooks.IgnoreOwnForks = true
-	options.Hooks.EditDraft = func(_ *dag.Graph, draft *dag.Draft) {
-		if r.editDraft != nil {
-			r.editDraft(draft)
-		}
-	}
-	if spec.Kind == EventFlood {
-		options.ForcedEventRate = floodRate
-	}
-	r.options, r.Round = options, gossip.New(options, gossipOptions)
+	r.options = options
+	r.Round = gossip.Wrap(consensus.NewWithAuthor(options, author{consensus.NewAuthor(options.Key), r}), gossipOptions)
 	r.graph = r.Consensus().Graph()
 	switch spec.Kind {
 	case Silent:
@@ -102,10 +101,13 @@ func New(spec Spec, options consensus.Options, gossipOptions gossip.Options) gos
 		r.startForkBomb()
 	case EventFlood:
 		r.editDraft = func(*dag.Draft) { r.reportAction() }
+		return ForceEvents(r, floodRate)
 	case SplitVotes:
 		r.startSplitVotes()
 	case Frame:
 		r.startFrame()
+	case RepeatMessages:
+		r.startRepeatMessages()
 	default:
 		panic(fmt.Sprintf("unknown Byzantine kind %q", spec.Kind))
 	}

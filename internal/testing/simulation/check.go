@@ -17,6 +17,7 @@ import (
 type roundRecord struct {
 	number                               uint64
 	config                               *genesis.Config
+	layout                               *availability.Layout
 	bans                                 certificate.Bans
 	openedAt, latestDeadline, firstCutAt time.Duration
 
@@ -38,6 +39,7 @@ func (s *simulation) getRound(options consensus.Options) *roundRecord {
 	if options.Round > uint64(len(s.rounds)) {
 		s.rounds = append(s.rounds, &roundRecord{
 			number: options.Round, config: options.Config, bans: options.Bans, openedAt: s.now, latestDeadline: s.now + s.Period,
+			layout:   availability.NewRoundLayout(options.RoundContext),
 			payloads: make([][]signing.Hash, len(s.Labs)), honestStripes: map[signing.Hash]availability.StripeSet{},
 			sightingCounts: make([]int, len(s.Labs)), informedCuts: make([]map[int]bool, len(s.Labs)), pastDeadline: map[int]bool{},
 		})

@@ -82,7 +82,7 @@ func (n *node) fetchPayloads(headers []certificate.Header) {
 		return
 	}
 	n.setTimer(n.MaxLatency+drawDuration(n.random, choose(n.random, 4*n.MaxLatency, n.Period/32)), func() {
-		n.judgePayloads(slices.Clone(headers), n.protocol.Consensus().Graph().Layout.MinDepth())
+		n.judgePayloads(slices.Clone(headers), n.protocol.Consensus().Layout().MinDepth())
 	})
 }
 
@@ -90,9 +90,9 @@ func (n *node) fetchPayloads(headers []certificate.Header) {
 func (n *node) judgePayloads(headers []certificate.Header, depth int) {
 	n.protocol.Tick(n.now)
 	core, record := n.protocol.Consensus(), n.rounds[n.options.Round-1]
-	layout := core.Graph().Layout
+	layout := core.Layout()
 	creator, _ := n.options.Config.CreatorIndex(n.id)
-	held := layout.HeldStripes(creator, depth)
+	held := layout.HeldStripes(creator, depth) | layout.HomeStripes(creator)
 	headers = slices.DeleteFunc(headers, func(header certificate.Header) bool {
 		stripes := held
 		if depth > layout.MinDepth() {
@@ -105,6 +105,7 @@ func (n *node) judgePayloads(headers []certificate.Header, depth int) {
 		switch kind := n.Labs[header.Participant]; {
 		case stripes == 0:
 		case !n.isHonest():
+			core.Approve(n.now, header)
 			core.Endorse(n.now, header, layout.Stripes())
 		case kind == Withholder:
 			n.setTimer(n.Period/8, func() { core.Refuse(n.now, header, []byte("unavailable")) })
@@ -113,6 +114,7 @@ func (n *node) judgePayloads(headers []certificate.Header, depth int) {
 			core.Refuse(n.now, header, []byte("audit"))
 			return true
 		default:
+			core.Approve(n.now, header)
 			core.Endorse(n.now, header, stripes)
 			record.honestStripes[header.PayloadHash] |= stripes
 		}

@@ -18,10 +18,10 @@ var runsMutants = flag.Bool("mutants", false, "build each mutant and require tha
 var mutants = []struct{ name, file, original, replacement, violation string }{
 	{"quorum minus one", "../../protocol/voting/evaluator.go", "quorum: graph.Config.Quorum(),", "quorum: graph.Config.Quorum() - 1,", "agreement|validity"},
 	{"no rule 2", "../../protocol/voting/evaluator.go", "e.builder.OverlayAll(e.collectVotes(frontier, layer-1))", "", "agreement"},
-	{"no fsync before send", "../../protocol/consensus/emit.go", "r.ready.MustSync, r.lastEvent = true,", "r.lastEvent =", "WAL lacks|evidence against honest"},
-	{"no endorsement check", "../../protocol/voting/evaluator.go", "e.ownView.Reject(FindUnendorsed(e.graph.Layout, frontier, unproven))", "", "validity"},
-	{"every header timely", "../../protocol/consensus/round.go", "if !r.deadline.isSet {\n\t\tr.markTimely", "if true {\n\t\tr.markTimely", "late update"},
-	{"cut omits evidence", "../../protocol/consensus/emit.go", "draft.Witness && r.isCarrier(slot)", "draft.Witness && isHeader", "evidence against lab"},
+	{"no fsync before send", "../../protocol/consensus/round.go", "r.ready.MustSync || event.Creator == r.self", "false", "WAL lacks|evidence against honest"},
+	{"no endorsement check", "../../protocol/voting/evaluator.go", "e.ownView.Reject(unproven.Without(findAcceptable(e.layout, frontier, unproven)))", "", "validity"},
+	{"every header timely", "../../protocol/consensus/round.go", "if !r.hasMarked {\n\t\tr.markFetchable", "if true {\n\t\tr.markTimely", "late update"},
+	{"cut omits evidence", "../../protocol/consensus/emit.go", "kindWitness && r.isCarrier(slot)", "kindWitness && isHeader", "evidence against lab"},
 }
 
 func TestMutantsAreCaught(t *testing.T) {

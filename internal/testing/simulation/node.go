@@ -67,8 +67,9 @@ func (n *node) start() {
 		return
 	}
 	n.isUp, n.mesh, n.knownEvidence = true, nil, nil
-	n.options = consensus.Options{Config: n.network.Config, Round: 1, PreviousDigest: n.network.Config.NetworkID, Self: n.id, Key: n.network.Keys[n.index]}
-	n.options.Hooks.SignatureCache = n.cache
+	n.options = consensus.Options{
+		RoundContext: certificate.NewFirstRoundContext(n.network.Config), Self: n.id, Key: n.network.Keys[n.index], SignatureCache: n.cache,
+	}
 	for _, decision := range n.disk.decisions {
 		n.advanceOptions(decision)
 	}
@@ -76,12 +77,10 @@ func (n *node) start() {
 }
 
 func (n *node) advanceOptions(decision certificate.Decision) {
-	options := &n.options
-	options.Bans = certificate.RoundContext{Config: options.Config, Round: options.Round, Bans: options.Bans}.Advance(decision).Bans
+	n.options.RoundContext = n.options.Advance(decision)
 	if decision.Amendment != "" {
-		options.Config, n.mesh = decision.NextConfig(options.Config), nil
+		n.mesh = nil
 	}
-	options.Round, options.PreviousDigest = options.Round+1, decision.Statement.Digest()
 }
 
 func (n *node) losePower() {
@@ -144,7 +143,7 @@ func (n *node) openRound() {
 		n.mesh = gossip.NewMeshWithTopology(config, n.id, n.topologies[config.Digest])
 	}
 	if n.options.Round <= n.RoundCount {
-		n.startProtocol(gossip.Options{Topology: n.mesh.Topology()})
+		n.startProtocol(gossip.Options{Topology: n.mesh.Topology(), VerifyKey: func(certificate.Header, []byte) bool { return false }})
 	}
 	var maintainLinks func()
 	maintainLinks = func() {
@@ -155,6 +154,8 @@ func (n *node) openRound() {
 }
 
 func (n *node) startProtocol(gossipOptions gossip.Options) {
+	record := n.getRound(n.options)
+	n.options.Layout = record.layout
 	if kind := n.Byzantine[n.index]; kind == "" {
 		n.protocol = gossip.New(n.options, gossipOptions)
 	} else {
@@ -164,6 +165,7 @@ func (n *node) startProtocol(gossipOptions gossip.Options) {
 				spec.Colluders[genesis.Participant(index)] = n.network.Keys[index]
 			}
 		}
+		spec.RepeatCount, spec.RepeatInterval = 4, n.Period/16
 		if kind == byzantine.ForkBomb {
 			spec.Branches = 8 * len(spec.Colluders)
 		}
@@ -172,7 +174,6 @@ func (n *node) startProtocol(gossipOptions gossip.Options) {
 	if err := n.protocol.Restore(n.disk.records); err != nil && n.isHonest() {
 		n.fail("node %d cannot restore its WAL: %v", n.index, err)
 	}
-	record := n.getRound(n.options)
 	if n.disk.deadline == 0 {
 		// A node that opens late learns the deadline from the others' deadline events.
 		n.disk.deadline = max(record.openedAt+n.Period, n.now+n.Period/2) + drawDuration(n.random, n.MaxLatency)
@@ -280,7 +281,7 @@ func (n *node) handleReady() {
 		n.handleReady()
 		return
 	}
-	n.fetchPayloads(ready.TimelyHeaders)
+	n.fetchPayloads(ready.FetchableHeaders)
 	if len(ready.Forks) > 0 {
 		n.fetchPayloads(n.resolvedHeaders)
 		n.resolvedHeaders = nil

@@ -26,8 +26,11 @@ const inventedRound = 1 << 40
 
 func (w *worker) installFullNodeAdversaries(hooks *node.Hooks) {
 	hooks.Payload = w.buildPayloadHooks()
-	if w.hasAdversary(byzantine.Kinds()...) {
-		hooks.NewProtocol = w.newProtocol
+	hooks.NewProtocol = func(options consensus.Options, gossipOptions gossip.Options) gossip.Protocol {
+		if rate := w.scenario.Gossip.ForcedEventRate; rate > 0 {
+			return byzantine.ForceEvents(w.newProtocol(options, gossipOptions), rate)
+		}
+		return w.newProtocol(options, gossipOptions)
 	}
 	if w.hasAdversary("wrong_model") {
 		hooks.AlterModelHash = w.alterModelHash

@@ -80,7 +80,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	nodeOptions := node.Options{
 		Genesis: w.genesis, Key: w.key, FS: w.fileSystem, Logger: w.logger,
-		ForcedEventRate: w.scenario.Gossip.ForcedEventRate, Observer: w.observeEvent,
+		Observer: w.observeEvent,
 	}
 	apiListener, err := w.bindPorts(&nodeOptions)
 	if err != nil {

@@ -1,0 +1,67 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Author holds a full node's key for one round. It signs all of the node's events, notes and decision statements.
+type Author interface {
+	// SetEnabled switches signing on or off. It is off at first.
+	SetEnabled(isEnabled bool)
+	// Revoke switches signing off for good.
+	Revoke()
+	MaySign() bool
+	// Sign and AddEvent require MaySign. AddEvent signs draft and admits it to graph.
+	Sign(message signing.Message) signing.Signature
+	AddEvent(graph *dag.Graph, draft dag.Draft)
+}
+
+type keyAuthor struct {
+	// key is nil once it is revoked.
+	key       *signing.PrivateKey
+	isEnabled bool
+}
+
+// NewAuthor returns the Author that signs with key.
+func NewAuthor(key *signing.PrivateKey) Author { return &keyAuthor{key: key} }
+
+func (a *keyAuthor) SetEnabled(isEnabled bool) { a.isEnabled = isEnabled }
+
+func (a *keyAuthor) Revoke() { a.key = nil }
+
+func (a *keyAuthor) MaySign() bool { return a.isEnabled && a.key != nil }
+
+func (a *keyAuthor) Sign(message signing.Message) signing.Signature { return a.key.Sign(message) }
+
+func (a *keyAuthor) AddEvent(graph *dag.Graph, draft dag.Draft) {
+	event, err := graph.AddTrusted(graph.Sign(draft, a.key))
+	if err != nil || !event.FirstBranch {
+		panic(fmt.Sprintf("own event %d in round %d does not extend the own chain: %v", draft.SelfParent.Height()+1, graph.Round, err))
+	}
+}
+
+// Author returns the holder of the node's key.
+func (r *Round) Author() Author { return r.author }
+
+// EnableSigning lets the Round sign.
+func (r *Round) EnableSigning() {
+	r.author.SetEnabled(true)
+	r.hasInput = true
+}
+
+// DisableSigning makes the Round only observe, until EnableSigning.
+func (r *Round) DisableSigning() { r.author.SetEnabled(false) }
+
+// ReportUnknownOwnMessage says that a peer has an event or note by this node's key that the WAL lacks.
+func (r *Round) ReportUnknownOwnMessage() {
+	isAdopting := r.options.AdoptOwnEvents && !r.author.MaySign()
+	if r.hasUnknownOwnEvent || isAdopting {
+		return
+	}
+	r.hasUnknownOwnEvent = true
+	r.author.Revoke()
+	r.appendRecord([]byte{recordUnknownOwnEvent})
+}

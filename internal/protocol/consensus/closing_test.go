@@ -1,0 +1,187 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+func ignoreHeader(*testNode, certificate.Header) {}
+
+func (c *cluster) checkPhase(expected Phase) {
+	c.t.Helper()
+	if actual := c.nodes[0].Phase(); actual != expected {
+		c.t.Fatalf("phase is %s at %v, expected %s", actual, c.now, expected)
+	}
+}
+
+func TestEarlyClosingKeepsTheWholeGracePeriod(t *testing.T) {
+	c := newCluster(t, 5, 4, nil)
+	c.judge = ignoreHeader
+	c.publish(5)
+	c.runUntil(time.Second)
+	if end, isClosed := c.nodes[0].GraceEnd(); !isClosed || end != testPeriod+timing.MaxGrace {
+		t.Fatalf("GraceEnd() = %v, %v, expected %v", end, isClosed, testPeriod+timing.MaxGrace)
+	}
+	c.runUntil(testPeriod + timing.MaxGrace - time.Second)
+	for _, node := range c.nodes {
+		node.accept(c.now, c.newHeader(4, ""), 1)
+	}
+	checkKinds(t, c.runToDecision(2*time.Second).Table, "rrrra")
+}
+
+func TestHeaderJustBeforeTheDeadlineIsTimely(t *testing.T) {
+	c := newCluster(t, 9, 7, nil)
+	c.publish(7)
+	c.runUntil(testPeriod - testStep)
+	c.now = testPeriod - 1
+	c.submit(3, c.newHeader(7, ""))
+	checkKinds(t, c.runToDecision(2*time.Second).Table, "aaaaaaaam")
+}
+
+// Nodes 5 and 6 lag, and take a header that was made after the closing. Everybody would approve it.
+func TestHeaderAfterTheClosingIsNeverTimely(t *testing.T) {
+	c := newCluster(t, 9, 7, nil)
+	accept := c.judge
+	c.judge = func(node *testNode, header certificate.Header) {
+		if header.Participant != 0 {
+			accept(node, header)
+		}
+	}
+	c.publish(7)
+	c.runUntil(time.Second)
+	c.isLinked = func(_, to int) bool { return to < 5 }
+	for _, node := range c.nodes[5:] {
+		node.SetDeadline(2 * testPeriod)
+	}
+	c.runUntil(testPeriod + time.Second)
+	c.checkPhase(PhaseGrace)
+	c.submit(5, c.newHeader(7, ""))
+	c.submit(6, c.newHeader(7, ""))
+	c.isLinked = func(int, int) bool { return true }
+	checkKinds(t, c.runToDecision(timing.FinalityBound).Table, "raaaaaarm")
+	if count := c.nodes[0].CountApprovals(7); count > 0 {
+		t.Errorf("the header has %d approvals, expected none", count)
+	}
+}
+
+func TestCutStopsWaitingForAnAbandonedOrDisputedUpdate(t *testing.T) {
+	for _, cause := range []string{"abandoned", "disputed"} {
+		c := newCluster(t, 7, 7, nil)
+		c.judge = func(node *testNode, header certificate.Header) {
+			if header.Participant != 6 || node.self < 3 {
+				node.accept(c.now, header, 1)
+			} else if node.self < 5 {
+				node.Refuse(c.now, header, nil)
+			}
+		}
+		c.publish(7)
+		c.runUntil(10 * time.Second)
+		c.checkPhase(PhaseGrace)
+		if cause == "disputed" {
+			c.nodes[5].Refuse(c.now, c.newHeader(6, ""), nil)
+			c.runUntil(c.now + timing.New(c.Config).Feedback() - testStep)
+			c.checkPhase(PhaseGrace)
+		}
+		for _, node := range c.nodes[:3] {
+			node.SetWaiting(c.now, 6, cause != "abandoned")
+		}
+		checkKinds(t, c.runToDecision(time.Second).Table, "aaaaaar")
+	}
+}
+
+func TestNodeThatAbandonsMostUpdatesDoesNotCut(t *testing.T) {
+	c := newCluster(t, 4, 4, nil)
+	c.judge = func(node *testNode, header certificate.Header) { node.SetWaiting(c.now, header.Participant, false) }
+	c.publish(4)
+	c.runUntil(testPeriod)
+	c.checkPhase(PhaseGrace)
+}
+
+func TestAcceptNeedsApprovalsOfAMajority(t *testing.T) {
+	c := newCluster(t, 6, 6, nil)
+	c.judge = func(node *testNode, header certificate.Header) {
+		if node.Endorse(c.now, header, 1); node.self <= int(header.Participant) {
+			node.Approve(c.now, header)
+		}
+	}
+	c.publish(6)
+	checkKinds(t, c.runToDecision(testPeriod+timing.FinalityBound).Table, "rrraaa")
+}
+
+// One node gets an endorsement in every step and asks for a flush, which would use up its events in seconds.
+func TestEndorsementsSpreadWithinASecondUntilTheGracePeriodEnds(t *testing.T) {
+	const labCount, stripeCount = 240, 4
+	c := newCluster(t, labCount+1, 4, nil, func(file *genesis.File) { file.Settings.Stripes = stripeCount })
+	c.judge = ignoreHeader
+	c.publish(labCount)
+	c.runUntil(testPeriod + time.Second)
+	for count := 0; c.nodes[0].Phase() == PhaseGrace; count++ {
+		c.nodes[0].Endorse(c.now, c.newHeader(count%labCount, ""), 1<<(count/labCount))
+		c.nodes[0].FlushVerdicts(c.now)
+		if c.step(); c.nodes[1].CountEndorsedPieces(0) < count-int(time.Second/testStep) {
+			t.Fatalf("at %v node 1 has %d of %d endorsements", c.now, c.nodes[1].CountEndorsedPieces(0), count)
+		}
+	}
+	if c.now < testPeriod+timing.MaxGrace {
+		t.Errorf("the grace period ended at %v", c.now)
+	}
+}
+
+func TestCutOfTheLargestRosterCarriesEverythingInSeveralEvents(t *testing.T) {
+	c := newCluster(t, genesis.MaxMembers, 4, nil)
+	c.isLinked = func(int, int) bool { return false }
+	node := c.nodes[0]
+	for participant := 4; participant < genesis.MaxMembers; participant++ {
+		if err := node.AddEvidence(0, certificate.NewHeaderEvidence(c.newHeader(participant, "a"), c.newHeader(participant, "b"))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	node.markCut()
+	ready := node.Ready()
+	for _, event := range ready.Events {
+		if event.Size() > 1<<20 {
+			t.Errorf("event %d has %d bytes, which no gossip message holds", event.Sequence, event.Size())
+		}
+	}
+	isUnpunished := func(value certificate.Value) bool { return value.Kind != certificate.Equivocation }
+	if ready.ExpectedTable == nil || slices.ContainsFunc((*ready.ExpectedTable)[4:], isUnpunished) {
+		t.Error("the cut is absent or omits evidence")
+	}
+}
+
+func FuzzClosingProof(f *testing.F) {
+	c := newCluster(f, 4, 4, nil)
+	if c.step(); c.nodes[0].ClosingProof() != nil {
+		f.Fatal("an open round has a closing proof")
+	}
+	c.publish(4)
+	c.runToDecision(time.Second)
+	context, proof := c.nodes[0].options.RoundContext, c.nodes[0].ClosingProof()
+	nextRound := context
+	nextRound.Round++
+	if err := dag.VerifyClosingProof(context, nil, proof); err != nil || dag.VerifyClosingProof(nextRound, nil, proof) == nil {
+		f.Fatalf("the proof is valid in the next round, or invalid in its own: %v", err)
+	}
+	entrySize := len(proof) / c.Config.Quorum()
+	f.Add(proof[entrySize:])
+	f.Add(slices.Repeat(proof[:entrySize], c.Config.Quorum()))
+	// The first event of creator 0 is validly signed, but not a deadline event.
+	ordinary := c.nodes[0].graph.Claim(c.nodes[0].Event(0, 1))
+	f.Add(slices.Concat([]byte{0, 0, 0, 0, 0, 1}, ordinary.ContentHash[:], ordinary.Signature[:], proof[entrySize:]))
+	for index := 0; index < len(proof); index += 5 {
+		damaged := slices.Clone(proof)
+		damaged[index] ^= 1
+		f.Add(damaged)
+	}
+	f.Fuzz(func(t *testing.T, other []byte) {
+		if dag.VerifyClosingProof(context, nil, other) == nil && !slices.Equal(other, proof) {
+			t.Error("a damaged proof is valid")
+		}
+	})
+}

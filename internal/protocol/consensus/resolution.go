@@ -1,0 +1,153 @@
+package consensus
+
+import (
+	"math/bits"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/voting"
+)
+
+// resolution counts the verdicts that the next own event would see. Its sets hold participants.
+type resolution struct {
+	approvalCounts, refusalCounts []lattice.Counter
+	// judgeCounts counts the creators with an approval or a refusal.
+	judgeCounts []lattice.Counter
+
+	// pieceCounts holds the number of pieces that each creator endorses.
+	pieceCounts []int
+
+	// hasNewVerdicts and staleStripes say what refreshResolved must recompute.
+	hasNewVerdicts bool
+	staleStripes   availability.StripeSet
+
+	enoughEndorsed                 []lattice.Bits // by stripe
+	acceptable, disputed, resolved lattice.Bits
+}
+
+func newResolution(graph *dag.Graph) resolution {
+	space, wordCount := graph.Space, len(graph.Eligible())
+	return resolution{
+		approvalCounts: make([]lattice.Counter, wordCount), refusalCounts: make([]lattice.Counter, wordCount),
+		judgeCounts: make([]lattice.Counter, wordCount), enoughEndorsed: newStripeBits(graph),
+		pieceCounts: make([]int, len(graph.Config.FullNodes)),
+		acceptable:  space.NewBits(), disputed: space.NewBits(), resolved: space.NewBits(),
+	}
+}
+
+// newStripeBits returns one empty set for each stripe.
+func newStripeBits(graph *dag.Graph) []lattice.Bits {
+	sets := make([]lattice.Bits, graph.StripeCount)
+	for stripe := range sets {
+		sets[stripe] = graph.Space.NewBits()
+	}
+	return sets
+}
+
+// countVerdicts counts what a followed chain has added between previous and event.
+func (r *Round) countVerdicts(previous, event *dag.Event) {
+	if event.VerdictEventCount() == previous.VerdictEventCount() {
+		return
+	}
+	r.hasNewVerdicts = true
+	if r.ready.Progressed == nil {
+		r.ready.Progressed = r.graph.Space.NewBits()
+	}
+	for index := range r.ready.Progressed {
+		approvedBefore, refusedBefore := previous.Approved().Word(index), previous.Refused().Word(index)
+		approved, refused := event.Approved().Word(index)&^approvedBefore, event.Refused().Word(index)&^refusedBefore
+		r.approvalCounts[index].Add(approved)
+		r.refusalCounts[index].Add(refused)
+		r.judgeCounts[index].Add((approved | refused) &^ (approvedBefore | refusedBefore))
+		r.ready.Progressed[index] |= approved | refused
+	}
+	for _, endorsement := range event.Endorsements() {
+		for _, before := range previous.Endorsements() {
+			r.countEndorsement(event.Creator, endorsement.Stripes&before.Stripes, before.Participants, endorsement.Participants)
+			endorsement.Stripes &^= before.Stripes
+		}
+		r.countEndorsement(event.Creator, endorsement.Stripes, nil, endorsement.Participants)
+	}
+}
+
+// countEndorsement takes the participants whose stripes creator endorses, before and after an event.
+func (r *Round) countEndorsement(creator int, stripes availability.StripeSet, before, after lattice.Bits) {
+	if stripes == 0 {
+		return
+	}
+	for index, word := range after {
+		if added := word &^ before.Word(index); added != 0 {
+			r.staleStripes |= stripes
+			r.pieceCounts[creator] += stripes.Count() * bits.OnesCount64(added)
+			r.ready.Progressed[index] |= added
+		}
+	}
+}
+
+// refreshResolved brings the sets up to date, and returns resolved.
+func (r *Round) refreshResolved() lattice.Bits {
+	r.resolved.AddAll(r.graph.Known().AtLeast(lattice.Equivocation))
+	if !r.hasNewVerdicts {
+		return r.resolved
+	}
+	r.hasNewVerdicts = false
+	if candidates := r.followedView.AtLeast(lattice.Accept).Intersect(r.graph.Eligible()).Without(r.acceptable); r.staleStripes != 0 {
+		counter := voting.NewEndorsementCounter(r.layout, r.followed, candidates)
+		for stripe := range r.staleStripes.All() {
+			slots := candidates.Without(r.enoughEndorsed[stripe])
+			slots.RemoveAll(counter.FindUnendorsed(stripe, slots))
+			r.enoughEndorsed[stripe].AddAll(slots)
+		}
+		r.staleStripes = 0
+	}
+	creatorCount := len(r.followed)
+	for index := range r.resolved {
+		acceptable := r.approvalCounts[index].AtLeast(voting.GetApprovalThreshold(creatorCount))
+		for _, endorsed := range r.enoughEndorsed {
+			acceptable &= endorsed[index]
+		}
+		r.acceptable[index] = acceptable
+		r.disputed[index] = r.refusalCounts[index].AtLeast(r.config.FaultBound() + 1)
+		r.resolved[index] |= acceptable | r.refusalCounts[index].AtLeast((creatorCount+1)/2)
+	}
+	return r.resolved
+}
+
+// The following methods return sets of participants, which the caller must not modify or keep. A forker's verdicts
+// stop counting, so the sets can shrink after Ready.Forks.
+
+// Resolved returns the updates that need no further verdict: those with enough approvals and endorsements,
+// evidence against them, or refusals from half of all full nodes.
+func (r *Round) Resolved() lattice.Bits {
+	r.refreshFollowed()
+	return r.refreshResolved()
+}
+
+// Excluded returns the resolved updates that the node's cut would not accept.
+func (r *Round) Excluded() lattice.Bits {
+	excluded := r.Resolved().Without(r.acceptable)
+	excluded.AddAll(r.graph.Known().AtLeast(lattice.Equivocation))
+	return excluded
+}
+
+// Disputed returns the updates that more than f creators refuse.
+func (r *Round) Disputed() lattice.Bits {
+	r.Resolved()
+	return r.disputed
+}
+
+// EnoughEndorsed returns the updates whose piece of stripe has enough endorsements.
+func (r *Round) EnoughEndorsed(stripe int) lattice.Bits {
+	r.Resolved()
+	return r.enoughEndorsed[stripe]
+}
+
+// EndorsedBy returns the updates whose piece of stripe creator endorses, or nil.
+func (r *Round) EndorsedBy(creator, stripe int) lattice.Bits {
+	r.refreshFollowed()
+	return r.followed[creator].Endorsed(stripe)
+}
+
+// CountEndorsedPieces returns the number of pairs of an update and a stripe that creator endorses.
+func (r *Round) CountEndorsedPieces(creator int) int { return r.pieceCounts[creator] }

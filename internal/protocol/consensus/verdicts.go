@@ -1,0 +1,179 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+)
+
+// ownVerdicts holds the node's verdicts, and batches them into events. A verdict waits until its header
+// is timely, and is dropped after the cut.
+type ownVerdicts struct {
+	// These sets include the verdicts that are in own events.
+	endorsed          []lattice.Bits // by stripe
+	approved, refused lattice.Bits
+	// reasons holds the unsent refusals, by participant.
+	reasons [][]byte
+
+	// unsent holds the participants with a verdict that is in no own event.
+	unsent lattice.Bits
+	// sureStripes are those that the node holds at the least depth. batchStripes have endorsements in the open batch.
+	sureStripes, batchStripes availability.StripeSet
+	// batchStart is when the open batch got its first verdict that can resolve an update.
+	batchStart, lastBatch machine.Deadline
+	isFlushRequested      bool
+}
+
+func newOwnVerdicts(graph *dag.Graph, sureStripes availability.StripeSet) ownVerdicts {
+	space := graph.Space
+	return ownVerdicts{
+		endorsed: newStripeBits(graph), approved: space.NewBits(), refused: space.NewBits(), unsent: space.NewBits(),
+		reasons: make([][]byte, len(graph.Config.Members)), sureStripes: sureStripes,
+	}
+}
+
+// Endorse says that the given stripes of header's payload are audited and durable.
+// It may be called again with more stripes, and before or after Refuse.
+func (r *Round) Endorse(now time.Duration, header certificate.Header, stripes availability.StripeSet) {
+	if !r.beginVerdict(now, header) {
+		return
+	}
+	own, slot := &r.verdicts, int(header.Participant)
+	for stripe := range (stripes & r.layout.Stripes()).All() {
+		own.endorsed[stripe].Add(slot)
+		if !r.getOwnTip().Endorsed(stripe).Has(slot) {
+			own.unsent.Add(slot)
+			own.batchStripes = own.batchStripes.With(stripe)
+		}
+	}
+}
+
+// Approve says that header's update has passed the audit of the node's home stripes.
+func (r *Round) Approve(now time.Duration, header certificate.Header) {
+	if !r.beginVerdict(now, header) {
+		return
+	}
+	slot := int(header.Participant)
+	if r.verdicts.approved.Add(slot); !r.getOwnTip().Approved().Has(slot) {
+		r.verdicts.unsent.Add(slot)
+	}
+}
+
+// Refuse signs a refusal of header's payload. Only the first reason counts; it has at most dag.MaxReasonBytes.
+func (r *Round) Refuse(now time.Duration, header certificate.Header, reason []byte) {
+	if len(reason) > dag.MaxReasonBytes {
+		panic(fmt.Sprintf("refusal reason has %d bytes, the limit is %d", len(reason), dag.MaxReasonBytes))
+	}
+	own, slot := &r.verdicts, int(header.Participant)
+	if !r.beginVerdict(now, header) || own.refused.Has(slot) {
+		return
+	}
+	if own.refused.Add(slot); !r.getOwnTip().Refused().Has(slot) {
+		own.reasons[slot] = append([]byte{}, reason...)
+		own.unsent.Add(slot)
+	}
+}
+
+// FlushVerdicts says that no further verdict is imminent, so the open batch need not wait for one.
+func (r *Round) FlushVerdicts(now time.Duration) {
+	r.beginInput(now)
+	r.verdicts.isFlushRequested = true
+}
+
+// beginVerdict reports whether the node can still give a verdict on header.
+func (r *Round) beginVerdict(now time.Duration, header certificate.Header) bool {
+	r.beginInput(now)
+	return !r.hasCut && r.isFirstHeader(header)
+}
+
+func (r *Round) isFirstHeader(header certificate.Header) bool {
+	return r.graph.IsEligible(header.Participant) && slices.IndexFunc(r.graph.Headers(header.Participant), header.SameContent) == 0
+}
+
+// getSendable returns the slots whose unsent verdict may go out in an event that also carries headers.
+func (r *Round) getSendable(headers ...certificate.Header) lattice.Bits {
+	seen := r.followedView.AtLeast(lattice.Accept).Clone()
+	for _, header := range headers {
+		seen.Add(int(header.Participant))
+	}
+	for index, equivocators := range r.graph.Known().AtLeast(lattice.Equivocation) {
+		seen[index] &= r.verdicts.unsent[index] & r.timely[index] &^ equivocators
+	}
+	return seen
+}
+
+// areVerdictsDue sends a batch once it is complete or VerdictBatch old. Verdicts on resolved updates start no batch.
+func (r *Round) areVerdictsDue() bool {
+	own := &r.verdicts
+	if own.unsent.IsEmpty() || r.getSendable().IsSubset(r.Resolved()) {
+		own.batchStart.Clear()
+		own.isFlushRequested = false
+		return false
+	}
+	own.batchStart.Arm(r.now)
+	if own.lastBatch.IsSet() && !r.checkOrArmAfter(own.lastBatch, r.timing.VerdictGap()) {
+		return false
+	}
+	if !own.isFlushRequested && !r.checkOrArmAfter(own.batchStart, r.timing.VerdictBatch()) && !r.isBatchComplete() {
+		return false
+	}
+	// The remaining events are spread over the rest of the grace period, so that the last endorsements still have one.
+	horizon := r.timing.Grace()
+	if end, isSet := r.graceEnd.Get(); isSet {
+		horizon = min(horizon, end-r.now)
+	}
+	budget := min(r.countSpareEvents(), dag.MaxEndorsingEvents-r.getOwnTip().EndorsingEventCount())
+	return r.isPaced(own.lastBatch, budget, dag.MaxEndorsingEvents, horizon)
+}
+
+// isBatchComplete reports whether no awaited update lacks this node's approval, or its endorsement of a sure stripe
+// or of one in the open batch.
+func (r *Round) isBatchComplete() bool {
+	own := &r.verdicts
+	awaited := r.timely.Without(r.refreshResolved(), r.abandoned, own.refused)
+	if !awaited.IsSubset(own.approved) {
+		return false
+	}
+	for stripe := range (own.sureStripes | own.batchStripes).All() {
+		if !awaited.Without(own.endorsed[stripe]).IsSubset(r.enoughEndorsed[stripe]) {
+			return false
+		}
+	}
+	return true
+}
+
+// fillVerdicts moves the sendable verdicts into draft, whose headers are set.
+func (r *Round) fillVerdicts(draft *dag.Draft) {
+	own, sendable := &r.verdicts, r.getSendable(draft.Headers...)
+	if sendable.IsEmpty() {
+		return
+	}
+	own.unsent.RemoveAll(sendable)
+	own.batchStart.Clear()
+	own.lastBatch = machine.At(r.now)
+	own.batchStripes, own.isFlushRequested = 0, false
+	for stripe, endorsed := range own.endorsed {
+		participants := endorsed.Intersect(sendable)
+		if participants.RemoveAll(draft.SelfParent.Endorsed(stripe)); participants.IsEmpty() {
+			continue
+		}
+		// Repeating what the chain has endorsed lets more stripes share one bitmap.
+		participants.AddAll(draft.SelfParent.Endorsed(stripe))
+		draft.Endorsements = dag.AppendEndorsement(draft.Endorsements, availability.StripeSet(0).With(stripe), participants)
+	}
+	if approved := own.approved.Intersect(sendable).Without(draft.SelfParent.Approved()); !approved.IsEmpty() {
+		draft.Approvals = approved
+	}
+	for slot := range sendable.Intersect(own.refused).All() {
+		if reason := machine.Take(&own.reasons[slot]); reason != nil && !draft.SelfParent.Refused().Has(slot) {
+			draft.Refusals = append(draft.Refusals, dag.Refusal{Participant: genesis.Participant(slot), Reason: reason})
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package gossip
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+// revealKey gives node the key of what network.publish publishes for lab and payload.
+func (n *network) revealKey(node, lab int, payload string) {
+	n.apply(node, func(node *testNode) { node.AddKey(n.now, genesis.Participant(lab), fmt.Append(nil, lab, payload)) })
+}
+
+func TestKeyReachesEveryNodeOnceAndSurvivesARestart(t *testing.T) {
+	n := newNetwork(t, 31)
+	n.filter = func(from, _ int, message []byte) []byte {
+		if from >= n.Config.FaultBound() {
+			return message
+		}
+		return editBatch(t, message, func(batch *Batch) { batch.Events, batch.Keys = nil, [][]byte{{0, 20, 1, 2, 3}} })
+	}
+	n.connectAll()
+	// The key precedes its header, and overtakes it behind the faulty nodes.
+	n.revealKey(30, 20, "")
+	n.revealKey(29, 21, "another payload")
+	n.publish(20, "")
+	n.publish(21, "")
+	n.runUntil(5 * time.Second)
+	for _, node := range n.nodes[n.Config.FaultBound():] {
+		restarted := n.newNode(node.index)
+		n.check(restarted.Restore(node.records))
+		for _, keys := range [][]Key{node.keys, restarted.Ready().Keys} {
+			if len(keys) != 1 || keys[0].Participant != 20 || string(keys[0].Reveal) != "20" {
+				t.Fatalf("node %d has the keys %v, expected that of lab 20", node.index, keys)
+			}
+		}
+	}
+}
+
+func TestKeyOfTheAcceptedHeaderReachesANodeThatKnowsAnother(t *testing.T) {
+	n := newNetwork(t, 5)
+	n.adoptsDecisions = false
+	for first := range 4 {
+		for second := range first {
+			n.connect(first, second)
+		}
+	}
+	n.publish(0, "")
+	n.revealKey(0, 0, "")
+	n.submit(4, 0, "second")
+	n.revealKey(4, 0, "second")
+	n.runUntil(2 * testDeadline)
+	n.filter = func(_, _ int, message []byte) []byte {
+		return editBatch(t, message, func(batch *Batch) { batch.Events = nil })
+	}
+	n.connect(3, 4)
+	n.runUntil(3 * testDeadline)
+	decision := n.nodes[3].Consensus().Decision()
+	n.apply(4, func(node *testNode) { n.check(node.Consensus().AdoptDecision(*decision)) })
+	if !slices.ContainsFunc(n.nodes[4].keys, func(key Key) bool { return key.PayloadHash == decision.Table[0].PayloadHash }) {
+		t.Errorf("node 4 has the keys %v, and the table has %v", n.nodes[4].keys, decision.Table[0])
+	}
+}

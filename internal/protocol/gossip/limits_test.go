@@ -1,0 +1,128 @@
+package gossip
+
+import (
+	"bytes"
+	"errors"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+func measureAllocation(run func()) int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run()
+	runtime.ReadMemStats(&after)
+	return int(after.TotalAlloc - before.TotalAlloc)
+}
+
+func TestEveryKindOfUselessInputIsBounded(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.publish(1, "")
+	n.publishNote(1, NoteAttestation, []byte{1})
+	n.publishNote(1, NoteAttestation, []byte{2})
+	sender, twin := n.nodes[1], n.newNode(1)
+	twin.addEmptyEvent()
+	envelope := sender.Consensus().Envelope(sender.Consensus().Event(1, 1))
+	twin.Consensus().AddEvents(0, 0, [][]byte{envelope})
+	repeat := func(item []byte) [][]byte { return slices.Repeat([][]byte{item}, 1000) }
+	for name, batch := range map[string]*Batch{
+		"empty messages":   {},
+		"greetings":        {Greeting: Batch_GREETING_HELLO},
+		"announcements":    {Announcements: []uint32{2, 9}},
+		"subscriptions":    {Subscriptions: []byte{15}},
+		"requests":         {Requests: []uint32{0, 0}},
+		"events":           {Events: repeat(envelope)},
+		"notes with a gap": {Notes: slices.Repeat(sender.streams[int(NoteAttestation)*4+1].notes[1:], 1000)},
+		"keys":             {Keys: repeat([]byte{0, 2, 9})},
+		"fork proofs":      {ForkProofs: repeat(twin.Consensus().ForkProofs()[0].Append(nil))},
+		"fetch requests":   {FetchRequests: repeat(nil)},
+		"fetch replies":    {FetchReplies: repeat(signing.Message{2}.Hash(signing.Hash{}).Bytes(nil))},
+	} {
+		node, message := n.newNode(0), EncodeBatch(1, batch)
+		node.AddPeer(0, 1)
+		var err error
+		for acceptedBytes := 0; err == nil && acceptedBytes <= UselessBurstBytes; acceptedBytes += len(message) + messageCost {
+			err = node.Receive(0, 1, message)
+		}
+		if !errors.Is(err, errOverBudget) || len(node.noteInbox) > 0 || len(node.unmatchedKeys[2]) > maxKeysPerLab {
+			t.Fatalf("%s: error is %v, and %d notes await verification", name, err, len(node.noteInbox))
+		}
+		if node.AddPeer(time.Second, 1); !errors.Is(node.Receive(time.Second, 1, message), errRefused) {
+			t.Errorf("%s: a new link renews the budget", name)
+		}
+		if node.AddPeer(timing.OverloadPenalty, 1); node.Receive(timing.OverloadPenalty, 1, message) != nil {
+			t.Errorf("%s: the neighbour is still refused after its penalty", name)
+		}
+	}
+}
+
+func TestSenderOfAnInvalidItemIsRefusedForTheRound(t *testing.T) {
+	n := newNetwork(t, 4)
+	forged := &SignedNote{Stream: uint32(NoteOnline)*4 + 2, Sequence: 1, Signature: make([]byte, len(signing.Signature{}))}
+	var forgedEvents [][]byte
+	for index := range 2000 {
+		forgedEvents = append(forgedEvents, append([]byte{0, 2, 0, 0, 0, 1, 0, 0, byte(index), byte(index >> 8)}, make([]byte, 63)...))
+	}
+	for name, batch := range map[string]*Batch{
+		"note": {Notes: []*SignedNote{forged}}, "events": {Events: forgedEvents}, "empty fetch reply": {FetchReplies: [][]byte{nil}},
+	} {
+		node := n.newNode(0)
+		node.AddPeer(0, 1)
+		err := node.Receive(0, 1, EncodeBatch(1, batch))
+		if node.Tick(time.Second); err == nil && !slices.Equal(node.Ready().Faulty, []genesis.Participant{1}) {
+			t.Errorf("%s: the sender is not reported", name)
+		}
+		if node.AddPeer(time.Hour, 1); !errors.Is(node.Receive(time.Hour, 1, EncodeBatch(1, &Batch{})), errRefused) {
+			t.Errorf("%s: the sender is accepted again", name)
+		}
+	}
+	if receipt := n.newNode(0).Consensus().AddEvents(0, 1, forgedEvents); receipt.Invalid != dag.VerificationBatchSize {
+		t.Errorf("%d forged events were verified, expected %d", receipt.Invalid, dag.VerificationBatchSize)
+	}
+}
+
+func TestPaddedMessagesTakeLittleMemory(t *testing.T) {
+	for field := range byte(11) {
+		message := append(EncodeBatch(1, &Batch{}), bytes.Repeat([]byte{field<<3 | 2, 0}, MaxMessageBytes/2-roundBytes)...)
+		var err error
+		if size := measureAllocation(func() { _, _, err = DecodeBatch(message) }); err == nil || size > MaxMessageBytes {
+			t.Errorf("a message of empty fields %d took %d bytes, with error %v", field, size, err)
+		}
+	}
+}
+
+func TestLargestEventAndReplyFitIntoAMessage(t *testing.T) {
+	config := &genesis.Config{FullNodes: make([]genesis.Participant, genesis.MaxMembers)}
+	config.Members = make([]genesis.Member, genesis.MaxMembers)
+	if size := dag.MaxEnvelopeBytes(config) + 2*itemOverheadBytes + genesis.MaxMembers/8; size > MaxMessageBytes {
+		t.Errorf("a message with one event has up to %d bytes, the limit is %d", size, MaxMessageBytes)
+	}
+}
+
+func TestNotesWaitUntilTheKeyMaySign(t *testing.T) {
+	n := newNetwork(t, 4)
+	node := n.nodes[0]
+	node.Consensus().DisableSigning()
+	if n.publishNote(0, NoteOnline, nil); len(node.notes) > 0 {
+		t.Fatal("a node that may not sign signed a note")
+	}
+	node.Consensus().EnableSigning()
+	if ready := node.Ready(); len(ready.Notes) != 1 || !ready.MustSync {
+		t.Fatalf("Ready is %+v, expected the note and a sync", ready)
+	}
+	n.check(node.PublishNote(NoteProgress, []byte{1}))
+	if ready := node.Ready(); len(ready.Notes) != 1 || ready.MustSync {
+		t.Fatalf("Ready is %+v, expected a progress note without a sync", ready)
+	}
+	node.Consensus().ReportUnknownOwnMessage()
+	if n.publishNote(0, NoteAttestation, nil); len(node.notes) > 0 {
+		t.Error("a node with a stale disk signed a note")
+	}
+}

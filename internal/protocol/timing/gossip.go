@@ -1,0 +1,57 @@
+package timing
+
+import "time"
+
+const (
+	// GossipStall is the time without a new item after which a round that expects one looks for other neighbours.
+	GossipStall = 2 * time.Second
+	// StalledRotation is the time between new gossip neighbours of a stalled node.
+	StalledRotation = time.Second
+	// DuplicateHalfLife is the time in which a needless repair loses half of its effect on the repair timeout.
+	DuplicateHalfLife = time.Second
+	// MaxRepairScale bounds the factor by which overload lengthens RepairTimeout.
+	MaxRepairScale = 8
+	// OverloadPenalty is the time for which a neighbour that exceeded its budget of useless input is refused.
+	OverloadPenalty = 5 * time.Second
+)
+
+// The timers of events that wait for their parents.
+const (
+	// PendingScanInterval is the time between searches for what pending events lack. A new need shortens it to MinPendingScanInterval.
+	PendingScanInterval    = 250 * time.Millisecond
+	MinPendingScanInterval = 20 * time.Millisecond
+	// ParentFetchDelay is the time that gossip has to deliver a first-branch parent before it is fetched.
+	ParentFetchDelay = 1500 * time.Millisecond
+	// MaxFetchRetry bounds FetchRetry.
+	MaxFetchRetry = 4 * time.Second
+	// PendingTimeout drops an event for which nothing arrives. Gossip offers it again if a neighbour admits it.
+	PendingTimeout       = 15 * time.Second
+	PendingSweepInterval = 2 * time.Second
+	// EventInterval is the time in which a creator earns the admission of one further event.
+	EventInterval = 250 * time.Millisecond
+)
+
+// The following intervals grow with the number of full nodes, as does the work per layer.
+// journal/dissemination.md has the measurements behind them.
+
+// GossipTick is the least time between batches: 20 ms. Input is verified, and output sent, once per tick.
+func (s Schedule) GossipTick() time.Duration {
+	return s.addPerNode(2*time.Millisecond, 30*time.Microsecond)
+}
+
+// AnnounceInterval is the time between announcements that no other message carries: 348 ms.
+func (s Schedule) AnnounceInterval() time.Duration {
+	return s.addPerNode(108*time.Millisecond, 400*time.Microsecond)
+}
+
+// RepairTimeout is the time for which an announced item may be missing before it is requested: 448 ms.
+func (s Schedule) RepairTimeout() time.Duration { return s.AnnounceInterval() + 100*time.Millisecond }
+
+// GossipRotation is the time between new gossip neighbours of a node that is not stalled: 30 s.
+func (s Schedule) GossipRotation() time.Duration { return max(s.Scale(30*time.Second), 2*time.Second) }
+
+// FetchRetry is the time after which a request for parents is repeated: 2.2 s after attempt 0.
+// A neighbour's queues grow with the number of full nodes, and a premature retry adds to them.
+func (s Schedule) FetchRetry(attempt int) time.Duration {
+	return min(s.addPerNode(400*time.Millisecond, 3*time.Millisecond)<<min(attempt, 8), MaxFetchRetry)
+}

@@ -1,0 +1,73 @@
+package byzantine
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// The defaults of RepeatMessages: messages with as many items as a receiver decodes, 16 times per second.
+const (
+	defaultRepeatCount    = gossip.MaxMessageFields - 8
+	defaultRepeatInterval = time.Second / 16
+)
+
+// startRepeatMessages sends only valid messages, because an invalid one ends the attack for the round.
+func (r *round) startRepeatMessages() {
+	var nextAt time.Duration
+	r.act = func(ready *gossip.Ready) time.Duration {
+		if len(r.peers) == 0 || r.Consensus().Decision() != nil {
+			return 0
+		}
+		if r.now >= nextAt {
+			r.reportAction()
+			nextAt = r.now + cmp.Or(r.spec.RepeatInterval, defaultRepeatInterval)
+			data := gossip.EncodeBatch(r.options.Round, r.buildRepetition(cmp.Or(r.spec.RepeatCount, defaultRepeatCount)))
+			for _, p := range r.peers {
+				ready.Messages = append(ready.Messages, gossip.Message{Peer: p.id, Data: data})
+			}
+		}
+		return nextAt
+	}
+}
+
+func (r *round) buildRepetition(count int) *gossip.Batch {
+	config := r.options.Config
+	repeat := func(item []byte) [][]byte {
+		return slices.Repeat([][]byte{item}, min(count, gossip.MaxMessageBytes/(len(item)+16)))
+	}
+	events, proofs := r.graph.Events(), r.Consensus().ForkProofs()
+	switch kind := r.random.IntN(8); {
+	case kind == 0 && len(events) > 0:
+		return &gossip.Batch{Events: repeat(r.graph.Envelope(events[len(events)-1]))}
+	case kind == 1 && len(proofs) > 0:
+		return &gossip.Batch{ForkProofs: repeat(proofs[0].Append(nil))}
+	case kind == 2: // A request for every event.
+		requests := slices.Repeat([]uint32{1, 0}, len(config.FullNodes))
+		requests[0] = 0
+		return &gossip.Batch{Requests: requests}
+	case kind == 3: // Fetches of the first 64 events of creator 0.
+		return &gossip.Batch{FetchRequests: repeat(slices.Repeat([]byte{1, 0, 0, 0, 0, 0, 1, 64}, 32))}
+	case kind == 4: // Parent hashes that nobody requested.
+		return &gossip.Batch{FetchReplies: repeat(signing.Message{2}.Hash(signing.Hash{}).Bytes(nil))}
+	case kind == 5: // A key that opens no payload.
+		return &gossip.Batch{Keys: repeat(append(binary.BigEndian.AppendUint16(nil, uint16(r.findEligibleLab())), r.newNonce()[:]...))}
+	}
+	// A note whose sequence has a gap.
+	const sequence = gossip.MaxAttestationCount
+	message := signing.NewMessage("note", config.NetworkID).Uint64(r.options.Round).Uint32(uint32(r.options.Self))
+	signature := r.options.Key.Sign(message.Uint8(uint8(gossip.NoteAttestation)).Uint32(sequence).Bytes(nil))
+	stream := uint32(int(gossip.NoteAttestation)*len(config.FullNodes) + r.self)
+	return &gossip.Batch{Notes: slices.Repeat([]*gossip.SignedNote{{Stream: stream, Sequence: sequence, Signature: signature[:]}}, count)}
+}
+
+func (r *round) findEligibleLab() int {
+	for participant := range r.graph.Eligible().All() {
+		return participant
+	}
+	return 0
+}
