@@ -151,8 +151,6 @@ func (r *Round) addValidPiece(e *entry, index int, piece []byte, norm uint64) {
 	e.received = e.received.With(index)
 	if e.hasPassed {
 		r.reportPieces(e)
-	} else {
-		r.verdicts = append(r.verdicts, Verdict{Header: e.header, Stripes: availability.StripeSet(0).With(index)})
 	}
 	if !r.homeStripes.Contains(index) {
 		return
