@@ -37,13 +37,15 @@ const (
 	ChannelExplain
 	// ChannelSigner carries sessions and key checks.
 	ChannelSigner
+	// ChannelResult carries announcements of the parts of an aggregate.
+	ChannelResult
 
 	// ChannelCount is the number of channels.
 	ChannelCount
 )
 
 func (c Channel) String() string {
-	names := [ChannelCount]string{"gossip", "node", "sync", "payload_control", "payload", "blob", "explain", "signer"}
+	names := [ChannelCount]string{"gossip", "node", "sync", "payload_control", "payload", "blob", "explain", "signer", "result"}
 	if c >= ChannelCount {
 		return fmt.Sprintf("channel(%d)", uint8(c))
 	}

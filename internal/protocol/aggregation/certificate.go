@@ -1,0 +1,182 @@
+package aggregation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+)
+
+// signatures holds a round's model signatures.
+type signatures struct {
+	// models has one entry per statement that any full node has signed.
+	models []*certificate.Model
+	// ownStatements includes those whose note gossip has not reported yet.
+	ownStatements []certificate.ModelStatement
+	// maySignAgain allows one more own statement. Only Recompute and Skip set it.
+	maySignAgain bool
+	// isSkipped is true once the node's model of the round is its base model. It never becomes false again.
+	isSkipped   bool
+	isCertified bool
+}
+
+// addSignature reports whether the note may allow progress.
+func (r *round) addSignature(note gossip.Note) bool {
+	statement := note.ModelStatement(r.config, r.number)
+	index := slices.IndexFunc(r.models, func(model *certificate.Model) bool { return model.Statement == statement })
+	if index < 0 {
+		index, r.models = len(r.models), append(r.models, &certificate.Model{Statement: statement})
+	}
+	list := &r.models[index].Certificate.Signatures
+	if !slices.ContainsFunc(*list, func(other certificate.Signature) bool { return other.Signer == note.Creator }) {
+		*list = append(*list, certificate.Signature{Signer: note.Creator, Signature: note.Signature})
+	}
+	if note.Creator == r.self && !slices.Contains(r.ownStatements, statement) {
+		r.ownStatements = append(r.ownStatements, statement)
+	}
+	return len(*list) >= r.config.Quorum()
+}
+
+// advanceCertificate signs the computed model, and outputs the certificate once the chain can take it.
+func (m *Machine) advanceCertificate() {
+	r := m.round
+	if r.decision == nil || r.isCertified || r.number <= m.certifiedRound {
+		return
+	}
+	isComputed := m.model.state == stateComputed && m.model.Round == r.number
+	if isComputed && r.isSigning && (len(r.ownStatements) == 0 || r.maySignAgain) {
+		statement := certificate.ModelStatement{
+			NetworkID: r.config.NetworkID, Round: r.number, DecisionDigest: r.decision.Digest(),
+			ModelHash: m.model.Hash, AggregateRoot: m.model.aggregateRoot,
+		}
+		r.maySignAgain = false
+		if !slices.Contains(r.ownStatements, statement) {
+			r.ownStatements = append(r.ownStatements, statement)
+			m.ready.Notes = append(m.ready.Notes, Note{Kind: gossip.NoteModel, Body: gossip.EncodeModelNote(statement)})
+		}
+	}
+	quorum := r.config.Quorum()
+	for _, model := range r.models {
+		if len(model.Certificate.Signatures) >= quorum && m.decision != nil && model.Statement.DecisionDigest == r.decision.Digest() {
+			r.isCertified = true
+			m.ready.Certificate = &certificate.Model{Statement: model.Statement}
+			m.ready.Certificate.Certificate.Signatures = slices.Clone(model.Certificate.Signatures[:quorum])
+		}
+	}
+}
+
+// Recompute is an operator's command after more than f full nodes have signed wrong models. The node discards its results
+// and its model of the round, computes them again from verified data, and signs the outcome.
+func (m *Machine) Recompute(now time.Duration, number uint64) error {
+	r, err := m.prepareRecovery(now, number, 0)
+	if err != nil {
+		return err
+	}
+	isSkip := func(statement certificate.ModelStatement) bool { return statement.AggregateRoot.IsZero() }
+	if r.isSkipped || slices.ContainsFunc(r.ownStatements, isSkip) {
+		return fmt.Errorf("this node has signed a model of round %d without an aggregate, which is final", number)
+	}
+	if len(r.ownStatements) >= gossip.MaxModelNoteCount-1 {
+		return fmt.Errorf("this node has signed %d models of round %d, and can only skip it", len(r.ownStatements), number)
+	}
+	r.results = results{acceptedDigest: r.acceptedDigest, complete: r.complete}
+	r.refreshAttested(r.indexes)
+	r.maySignAgain = true
+	m.model = modelProgress{}
+	return nil
+}
+
+// Skip is an operator's command after an accepted piece, or the checkpoint of a rollback, is lost everywhere. The node
+// signs that the round leaves the model unchanged, and signs no other model of it afterwards.
+func (m *Machine) Skip(now time.Duration, number uint64) error {
+	// The node's earlier statement may be right, so faulty nodes must not be able to complete its certificate.
+	r, err := m.prepareRecovery(now, number, m.history.GetConfig(m.certifiedRound+1).FaultBound())
+	if err != nil || r.isSkipped {
+		return err
+	}
+	r.isSkipped, r.maySignAgain = true, true
+	if m.model.state == stateComputed {
+		m.model = modelProgress{}
+	}
+	return nil
+}
+
+// prepareRecovery returns the round unless an own statement could still be certified, if doubleSignerCount of the full nodes
+// that have signed other statements signed it too.
+func (m *Machine) prepareRecovery(now time.Duration, number uint64, doubleSignerCount int) (*round, error) {
+	r := m.findRound(now, number)
+	switch {
+	case number <= m.certifiedRound:
+		return nil, fmt.Errorf("the model of round %d is already certified", number)
+	case r == nil || r.decision == nil || !r.isSigning:
+		return nil, fmt.Errorf("round %d is not a decided round in which this node signs as a full node", number)
+	case r.isSkipped:
+		return r, nil
+	case m.model.state == stateWorking:
+		return nil, fmt.Errorf("the node is computing the model of round %d; try again", m.model.Round)
+	}
+	required := len(r.config.FullNodes) - r.config.Quorum() + 1 + doubleSignerCount
+	for _, own := range r.ownStatements {
+		signers := r.listSigners(func(statement certificate.ModelStatement) bool { return statement != own })
+		signers.RemoveAll(r.listSigners(func(statement certificate.ModelStatement) bool { return statement == own }))
+		if signers.Count() < required {
+			return nil, fmt.Errorf("this node has signed model %s, which may still be certified: %d full nodes have signed only "+
+				"other models, and %d are required", own.ModelHash.Short(), signers.Count(), required)
+		}
+	}
+	return r, nil
+}
+
+// listSigners returns the participants that have signed any statement of which isSelected is true.
+func (r *round) listSigners(isSelected func(certificate.ModelStatement) bool) lattice.Bits {
+	signers := lattice.NewBits(len(r.config.Members))
+	for _, model := range r.models {
+		if isSelected(model.Statement) {
+			for _, signature := range model.Certificate.Signatures {
+				signers.Add(int(signature.Signer))
+			}
+		}
+	}
+	return signers
+}
+
+// Status says what the open round's model certificate is waiting for.
+type Status struct {
+	// LackingStripes have neither an own result nor enough matching attestations.
+	LackingStripes availability.StripeSet
+	// Rollback is the model that the round returns to, while the node lacks it.
+	Rollback *Model
+	// Signers have signed the statement with the most signatures. OtherSignerCount full nodes have signed only others.
+	Signers          []genesis.Participant
+	OtherSignerCount int
+	// IsOutvoted is true if this node is one of those.
+	IsOutvoted bool
+}
+
+// Status returns the Status of the open round.
+func (m *Machine) Status() Status {
+	r := m.round
+	if r == nil {
+		return Status{}
+	}
+	status := Status{LackingStripes: r.demand.Stripes}
+	if m.model.state != stateComputed {
+		status.Rollback = r.rollback
+	}
+	if len(r.models) > 0 {
+		leading := slices.MaxFunc(r.models, func(a, b *certificate.Model) int {
+			return len(a.Certificate.Signatures) - len(b.Certificate.Signatures)
+		})
+		for _, signature := range leading.Certificate.Signatures {
+			status.Signers = append(status.Signers, signature.Signer)
+		}
+	}
+	status.OtherSignerCount = r.listSigners(func(certificate.ModelStatement) bool { return true }).Count() - len(status.Signers)
+	status.IsOutvoted = len(r.ownStatements) > 0 && !slices.Contains(status.Signers, r.self)
+	return status
+}

@@ -1,0 +1,254 @@
+package aggregation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// extraPeerCount is the number of full nodes, besides the neighbours, that a slow download calls at one time.
+const extraPeerCount = 4
+
+// The first window holds a sixteenth of a 20 MB aggregate, which is what each neighbour of a full node has to supply
+// among 600, so that takes one round trip. The largest is the transport's limit on concurrent calls.
+var trackerOptions = fetch.Options{
+	MinWindowBytes: ChunkBytes, InitialWindowBytes: 6 * ChunkBytes, MaxWindowBytes: 16 * ChunkBytes,
+	QueueDelay: timing.BlobQueueDelay, MinTimeout: timing.MinBlobTimeout,
+	Backoff: fetch.Backoff{Min: timing.MinBlobRetryDelay, Max: timing.MaxBlobRetryDelay},
+}
+
+// reason is why a blob is needed, and decides who is asked for it.
+type reason uint8
+
+const (
+	// reasonAnnounced: the blob may turn out to be needed. Only the neighbours that announce it are asked.
+	reasonAnnounced reason = iota + 1
+	// reasonRetrieved: the blob replaces a stored file. It is treated as reasonCertified, but with windows of its own,
+	// because perhaps nobody has it, and the refusals must not delay a round.
+	reasonRetrieved
+	// reasonAttested: an honest node has the blob. If the announcers do not deliver it, other full nodes are asked.
+	reasonAttested
+	// reasonCertified: most full nodes have the blob. Without an announcer, every neighbour is asked as well.
+	reasonCertified
+)
+
+// download is a blob in the executor's memory, complete or not.
+type download struct {
+	blob Blob
+	// reason is the highest for which the running advance has required the blob, or zero.
+	reason                    reason
+	size                      int64
+	chunkCount, receivedCount int
+	received                  lattice.Bits
+	// queue holds the chunks to request, which may have been received meanwhile.
+	queue     []int
+	startedAt time.Duration
+	// parts is the contents of a held BlobManifest.
+	parts []Blob
+}
+
+func (d *download) isHeld() bool { return d.receivedCount == d.chunkCount }
+
+type chunkID struct {
+	download *download
+	chunk    int
+}
+
+type downloader struct {
+	downloads map[Blob]*download
+	// order holds the values of downloads, oldest first.
+	order                     []*download
+	tracker, retrievalTracker *fetch.Tracker[chunkID]
+	// retrievedAt is when the last chunk of a retrieval arrived.
+	retrievedAt time.Duration
+
+	rotation       *fetch.Rotation
+	extraPeers     []genesis.Participant
+	nextRotationAt time.Duration
+}
+
+func newDownloader() downloader {
+	d := downloader{downloads: map[Blob]*download{}, retrievalTracker: fetch.NewTracker[chunkID](trackerOptions)}
+	d.resetWindows()
+	return d
+}
+
+// resetWindows runs between rounds, because a window that one burst has shrunk would slow the start of the next.
+func (d *downloader) resetWindows() { d.tracker = fetch.NewTracker[chunkID](trackerOptions) }
+
+// require keeps blob in memory until the next advance, and downloads it if necessary.
+func (m *Machine) require(blob Blob, reason reason) *download {
+	d := m.downloader.downloads[blob]
+	if d == nil {
+		d = &download{blob: blob, size: m.history.GetBlobSize(blob), startedAt: m.now}
+		d.chunkCount = int((d.size + ChunkBytes - 1) / ChunkBytes)
+		d.received = lattice.NewBits(d.chunkCount)
+		for chunk := range d.chunkCount {
+			d.queue = append(d.queue, chunk)
+		}
+		m.downloader.downloads[blob] = d
+		m.downloader.order = append(m.downloader.order, d)
+	}
+	d.reason = max(d.reason, reason)
+	return d
+}
+
+// addHeldBlob records a blob that needs no download.
+func (m *Machine) addHeldBlob(blob Blob) {
+	d := m.require(blob, 0)
+	d.receivedCount = d.chunkCount
+}
+
+// requireAggregate requires the aggregate with the root and round of manifest, and returns its parts once all are held.
+func (m *Machine) requireAggregate(manifest Blob, reason reason) []Blob {
+	parts := m.requireManifest(manifest, reason)
+	isHeld := true
+	for _, part := range parts {
+		isHeld = m.require(part, reason).isHeld() && isHeld
+	}
+	if !isHeld {
+		return nil
+	}
+	return parts
+}
+
+// requireManifest returns the parts that manifest lists, or nil while it is being downloaded.
+func (m *Machine) requireManifest(manifest Blob, reason reason) []Blob {
+	config := m.history.GetConfig(manifest.Round)
+	if GetPartCount(config) == 1 {
+		return []Blob{newPart(manifest.Round, 0, manifest.Root)}
+	}
+	d := m.require(manifest, reason)
+	for _, source := range m.announcer.sources {
+		if root, parts := source.getAggregate(config, manifest.Round); parts != nil && root == manifest.Root {
+			d.parts, d.receivedCount = parts, d.chunkCount
+		}
+	}
+	if d.parts == nil {
+		// Any part of the round that was downloaded before the certificate may be listed.
+		for _, other := range m.downloader.order {
+			if other.blob.Round == manifest.Round {
+				other.reason = max(other.reason, reasonAnnounced)
+			}
+		}
+	}
+	return d.parts
+}
+
+// HandleFetch takes the result of job. roots is the contents of a BlobManifest.
+func (m *Machine) HandleFetch(now time.Duration, job Fetch, roots []signing.Hash, err error) {
+	m.markDirty(now)
+	state, d, id := &m.downloader, job.download, chunkID{job.download, job.Chunk}
+	if err != nil {
+		state.tracker.Fail(now, job.Peer, id)
+		state.retrievalTracker.Fail(now, job.Peer, id)
+		d.queue = append(d.queue, job.Chunk)
+		return
+	}
+	state.tracker.Complete(now, job.Peer, id)
+	if state.retrievalTracker.Complete(now, job.Peer, id) {
+		state.retrievedAt = now
+	}
+	if !d.isHeld() && !d.received.Has(job.Chunk) {
+		d.received.Add(job.Chunk)
+		d.receivedCount++
+		d.parts = ListParts(d.blob.Round, roots)
+	}
+}
+
+// advanceDownloads releases the blobs that this advance has not required, and requests chunks of the others.
+func (m *Machine) advanceDownloads() {
+	state := &m.downloader
+	trackers := [...]*fetch.Tracker[chunkID]{state.tracker, state.retrievalTracker}
+	for _, tracker := range trackers {
+		for _, overdue := range tracker.Expire(m.now) {
+			overdue.Key.download.queue = append(overdue.Key.download.queue, overdue.Key.chunk)
+		}
+	}
+	state.order = slices.DeleteFunc(state.order, func(d *download) bool {
+		if d.reason == 0 {
+			delete(state.downloads, d.blob)
+			m.ready.Releases = append(m.ready.Releases, d.blob)
+		}
+		return d.reason == 0
+	})
+	for _, d := range state.order {
+		m.requestChunks(d)
+		d.reason = 0
+	}
+	for _, tracker := range trackers {
+		m.nextTick.Merge(tracker.NextTick(m.now))
+	}
+}
+
+func (m *Machine) requestChunks(d *download) {
+	tracker := m.downloader.tracker
+	if d.reason == reasonRetrieved {
+		tracker = m.downloader.retrievalTracker
+	}
+	for ; len(d.queue) > 0 && !d.isHeld(); d.queue = d.queue[1:] {
+		id := chunkID{d, d.queue[0]}
+		if d.received.Has(id.chunk) || tracker.IsPending(id) {
+			continue
+		}
+		peer, ok := m.selectPeer(d, tracker)
+		if !ok {
+			return
+		}
+		tracker.Add(m.now, peer, id, int(min(d.size-int64(id.chunk)*ChunkBytes, ChunkBytes)))
+		m.ready.Fetches = append(m.ready.Fetches, Fetch{Peer: peer, Blob: d.blob, Chunk: id.chunk, download: d})
+	}
+}
+
+// selectPeer returns the peer with the most room in its window, among those that may be asked for d.
+func (m *Machine) selectPeer(d *download, tracker *fetch.Tracker[chunkID]) (best genesis.Participant, ok bool) {
+	bestCapacity := 0
+	considerPeer := func(peer genesis.Participant) {
+		if capacity := tracker.GetCapacity(m.now, peer); capacity > bestCapacity {
+			best, bestCapacity = peer, capacity
+		}
+	}
+	sources := m.announcer.sources
+	isAnnounced := slices.ContainsFunc(sources, func(s *source) bool { return s.contains(d.blob) && !tracker.IsOverdue(s.id) })
+	searchDelay := timing.BlobSearchInterval
+	if isAnnounced {
+		searchDelay = timing.AnnouncedBlobSearchDelay
+	}
+	isSearching := d.reason != reasonAnnounced && (len(sources) == 0 || m.checkOrArmTimer(d.startedAt+searchDelay))
+	isWidelyHeld := d.reason == reasonCertified || d.reason == reasonRetrieved
+	for _, s := range sources {
+		if s.contains(d.blob) || (isWidelyHeld && (!isAnnounced || isSearching)) {
+			considerPeer(s.id)
+		}
+	}
+	if isSearching {
+		for _, peer := range m.rotateExtraPeers() {
+			considerPeer(peer)
+		}
+	}
+	return best, bestCapacity > 0
+}
+
+// rotateExtraPeers replaces, at intervals, the extra peers that are not delivering. If all are, it replaces the oldest,
+// because faulty ones can deliver just fast enough to stay.
+func (m *Machine) rotateExtraPeers() []genesis.Participant {
+	state := &m.downloader
+	if m.checkOrArmTimer(state.nextRotationAt) {
+		busy := slices.DeleteFunc(state.extraPeers, func(peer genesis.Participant) bool {
+			return state.tracker.GetPendingBytes(peer)+state.retrievalTracker.GetPendingBytes(peer) == 0
+		})
+		if len(busy) == extraPeerCount {
+			busy = busy[1:]
+		}
+		isOther := func(peer genesis.Participant) bool { return m.announcer.findSource(peer) < 0 }
+		state.extraPeers = state.rotation.Fill(busy, extraPeerCount, isOther)
+		state.nextRotationAt = m.now + timing.BlobSearchInterval
+		m.nextTick.Arm(state.nextRotationAt)
+	}
+	return state.extraPeers
+}

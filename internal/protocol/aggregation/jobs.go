@@ -1,0 +1,68 @@
+package aggregation
+
+import (
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Model identifies the model after a round.
+type Model struct {
+	Round uint64
+	Hash  signing.Hash
+}
+
+// Jobs is the work for the executor, which keeps in memory the node's model and every blob that was computed or
+// downloaded and not yet released. The executor must take the Jobs of a Ready before the Machine gets its next input.
+type Jobs struct {
+	// Releases are the blobs to drop from memory.
+	Releases []Blob
+	// Finalized says that the result of the last Step or Load is certified, and so becomes the node's model. Its round
+	// is earlier than the previous one while the node replaces a wrong model.
+	Finalized   *Model
+	Computation *Computation
+	Fetches     []Fetch
+	Step        *Step
+	Load        *Load
+	Retrievals  []Retrieval
+}
+
+// Computation aggregates the pieces that Table accepts into parts. Its result goes to Machine.HandleComputation.
+type Computation struct {
+	Config *genesis.Config
+	Round  uint64
+	Table  certificate.Table
+	// Indexes selects the parts.
+	Indexes availability.StripeSet
+}
+
+// Fetch calls Peer for one chunk of a blob and verifies it. Its result goes to Machine.HandleFetch.
+type Fetch struct {
+	Peer  genesis.Participant
+	Blob  Blob
+	Chunk int
+
+	download *download
+}
+
+// Step stores the aggregate of Round durably and applies it to the node's model, which is that of the previous round.
+// Its result goes to Machine.HandleModel.
+type Step struct {
+	Round uint64
+	Parts []Blob
+}
+
+// Load makes Checkpoint, which may be of an earlier round, the durable model of Round. It fails if Checkpoint was not
+// downloaded and the node does not store it. Its result goes to Machine.HandleModel.
+type Load struct {
+	Round      uint64
+	Checkpoint Blob
+}
+
+// Retrieval is the outcome of Machine.Retrieve.
+type Retrieval struct {
+	Target Blob
+	// Blobs holds the checkpoint or the parts of the aggregate. It is empty if no peer supplied them.
+	Blobs []Blob
+}

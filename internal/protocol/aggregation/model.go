@@ -1,0 +1,191 @@
+package aggregation
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// A checkpoint download moves to a newer checkpoint until it has 1/retargetDivisor of its chunks. That covers
+// certificates that are still arriving, and a checkpoint that no peer has.
+const retargetDivisor = 8
+
+// modelState is the state of the one model that the executor has in memory.
+//
+//	State     Event                                                      Next state
+//	missing   a served checkpoint is stored or downloaded: Load          working
+//	holding   the next aggregate is held, and decided or certified: Step working
+//	holding   the next round is a rollback or is skipped: Load           working
+//	holding   full nodes no longer serve the next aggregate              missing
+//	working   the job succeeds                                           computed
+//	working   a Load finds no checkpoint, which is then downloaded       the previous one
+//	working   a Step fails                                               missing
+//	computed  the same hash is certified: Finalized                      holding
+//	computed  another hash is certified, or an operator recovers         missing
+type modelState uint8
+
+const (
+	stateMissing modelState = iota
+	stateHolding
+	stateWorking
+	stateComputed
+)
+
+type modelProgress struct {
+	state modelState
+	// Model is the held or computed model, or in stateMissing the checkpoint to load. In stateWorking it has only a round.
+	Model
+	// aggregateRoot is zero unless the model results from a Step.
+	aggregateRoot signing.Hash
+	// absentCheckpoint is the last one that a Load did not find.
+	absentCheckpoint Blob
+	// retryAt delays the next job after a failure.
+	retryAt time.Duration
+	// onFailure is, in stateWorking, the state after a failure of the job.
+	onFailure *modelProgress
+	// announcedParts is the aggregate of the next round that a node downloads before it is certified.
+	announcedParts []Blob
+}
+
+func (m *Machine) advanceModel() {
+	model := &m.model
+	if model.state == stateComputed && model.Round <= m.certifiedRound {
+		m.finalizeModel()
+	}
+	if model.state == stateHolding && model.Round < GetOldestServedCheckpoint(m.certifiedRound) {
+		*model = modelProgress{}
+	}
+	next, r := model.Round+1, m.round
+	switch {
+	case model.state == stateMissing:
+		m.loadServedCheckpoint()
+	case model.state != stateHolding:
+	case next <= m.certifiedRound:
+		m.followCertifiedModel(next)
+	case r == nil || r.number != next:
+		m.prefetchAggregate(next)
+	case r.isSkipped:
+		m.startLoad(next, model.Model)
+	case r.rollback != nil:
+		m.startLoad(next, *r.rollback)
+	case r.decision != nil:
+		m.startStep(r.parts)
+	}
+}
+
+func (m *Machine) finalizeModel() {
+	computed := m.model.Model
+	if certified, ok := m.readStatement(computed.Round); ok && certified.ModelHash == computed.Hash {
+		m.model, m.ready.Finalized = modelProgress{state: stateHolding, Model: computed}, &computed
+		m.downloader.resetWindows()
+	} else if ok {
+		m.model, m.ready.WrongModel = modelProgress{retryAt: m.now + timing.ModelRetryDelay}, &computed
+	}
+}
+
+// readStatement fails while the archive is damaged, and then requests another attempt.
+func (m *Machine) readStatement(round uint64) (certificate.ModelStatement, bool) {
+	statement, err := m.history.GetModel(round)
+	if err != nil {
+		m.nextTick.Arm(m.now + timing.ModelRetryDelay)
+	}
+	return statement, err == nil
+}
+
+func (m *Machine) loadServedCheckpoint() {
+	model, newest := &m.model, RoundDownToCheckpoint(m.certifiedRound)
+	current := m.downloader.downloads[model.getCheckpoint()]
+	isAdvanced := current != nil && current.receivedCount*retargetDivisor > current.chunkCount
+	isStillServed := model.Round >= GetOldestServedCheckpoint(m.certifiedRound)
+	if model.Hash.IsZero() || (model.Round != newest && !(isAdvanced && isStillServed)) {
+		statement, ok := m.readStatement(newest)
+		if !ok {
+			return
+		}
+		model.Model = Model{Round: newest, Hash: statement.ModelHash}
+	}
+	m.startLoad(model.Round, model.Model)
+}
+
+func (m *Machine) followCertifiedModel(round uint64) {
+	if m.certified.Round != round {
+		statement, ok := m.readStatement(round)
+		if !ok {
+			return
+		}
+		m.certified = statement
+	}
+	if m.certified.AggregateRoot.IsZero() {
+		m.startLoad(round, Model{Round: round, Hash: m.certified.ModelHash})
+		return
+	}
+	parts := m.requireAggregate(Blob{Kind: BlobManifest, Round: round, Root: m.certified.AggregateRoot}, reasonCertified)
+	for _, part := range parts {
+		m.offerPart(part)
+	}
+	m.startStep(parts)
+}
+
+// prefetchAggregate downloads at most one aggregate per round: the first that more than a third of the full neighbours
+// announce. By then the full nodes have nearly finished their own downloads, with which this one would compete.
+func (m *Machine) prefetchAggregate(round uint64) {
+	if m.model.announcedParts == nil {
+		counts := map[signing.Hash]int{}
+		for _, source := range m.announcer.sources {
+			if root, parts := source.getAggregate(m.history.GetConfig(round), round); parts != nil {
+				counts[root]++
+				if 3*counts[root] > len(m.announcer.sources) {
+					m.model.announcedParts = parts
+				}
+			}
+		}
+	}
+	for _, part := range m.model.announcedParts {
+		m.require(part, reasonAnnounced)
+	}
+}
+
+// startStep does nothing if parts is nil.
+func (m *Machine) startStep(parts []Blob) {
+	if parts == nil {
+		return
+	}
+	round := parts[0].Round
+	m.ready.Step = &Step{Round: round, Parts: parts}
+	m.startWork(round, modelProgress{retryAt: m.now + timing.ModelRetryDelay})
+	m.model.aggregateRoot = ComputeAggregateRoot(m.history.GetConfig(round), parts)
+}
+
+// startLoad makes source the model of round. It downloads source only after a Load has failed without that.
+func (m *Machine) startLoad(round uint64, source Model) {
+	checkpoint, onFailure := source.getCheckpoint(), m.model
+	onFailure.absentCheckpoint = checkpoint
+	if m.model.absentCheckpoint == checkpoint {
+		if !m.require(checkpoint, reasonCertified).isHeld() {
+			return
+		}
+		onFailure.retryAt = m.now + timing.ModelRetryDelay
+	}
+	if m.checkOrArmTimer(m.model.retryAt) {
+		m.ready.Load = &Load{Round: round, Checkpoint: checkpoint}
+		m.startWork(round, onFailure)
+	}
+}
+
+func (m *Machine) startWork(round uint64, onFailure modelProgress) {
+	m.model = modelProgress{state: stateWorking, Model: Model{Round: round}, onFailure: &onFailure}
+}
+
+// HandleModel takes the result of the running Step or Load: the hash of the new model, or an error.
+func (m *Machine) HandleModel(now time.Duration, hash signing.Hash, err error) {
+	m.markDirty(now)
+	if err != nil {
+		m.model = *m.model.onFailure
+		return
+	}
+	m.model.state, m.model.Hash, m.model.onFailure = stateComputed, hash, nil
+}
+
+func (m Model) getCheckpoint() Blob { return Blob{Kind: BlobCheckpoint, Round: m.Round, Root: m.Hash} }

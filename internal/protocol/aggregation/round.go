@@ -1,0 +1,299 @@
+package aggregation
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// maxSpeculativeNotes leaves enough of gossip.MaxAttestationCount to attest each stripe of the decided table separately.
+const maxSpeculativeNotes = 16
+
+// round is a full node's state in the open round.
+type round struct {
+	config    *genesis.Config
+	number    uint64
+	layout    *availability.Layout
+	self      genesis.Participant
+	creator   int
+	isSigning bool
+	// indexes are those of all parts of the aggregate.
+	indexes availability.StripeSet
+	// sureStripes are those for which the node is needed even if nothing fails.
+	sureStripes availability.StripeSet
+
+	// table is the expected table until decision is set. It is nil before either is known.
+	table    certificate.Table
+	decision *certificate.DecisionStatement
+	// rollback is the model to which decision returns, or nil.
+	rollback *Model
+	results
+	demand Demand
+
+	tally     tally
+	noteCount int
+	signatures
+}
+
+// results is the progress of the aggregate of one set of accepted updates.
+//
+//	A part is    once
+//	complete     the node stores all its accepted pieces
+//	computed     the node has aggregated them; it then attests the root
+//	attested     enough holders attest one root, which overrides the computed one
+//	prefetched   a neighbour announces a root while the part is none of the above
+type results struct {
+	acceptedDigest                 signing.Hash
+	complete                       availability.StripeSet
+	computed, attested, prefetched Roots
+	// computation is the running job, or nil. After a failure the next one starts at retryAt.
+	computation *Computation
+	retryAt     time.Duration
+	// parts is the aggregate, while the node holds all of it.
+	parts []Blob
+}
+
+// OpenRound starts a round on a full node of config, and replaces the open one.
+func (m *Machine) OpenRound(now time.Duration, config *genesis.Config, number uint64, layout *availability.Layout) {
+	m.markDirty(now)
+	r := &round{config: config, number: number, layout: layout, tally: tally{layout: layout}}
+	r.indexes = availability.GetAllStripes(GetPartCount(config))
+	r.self, _ = config.FindParticipant(m.options.Key)
+	r.creator, _ = config.CreatorIndex(r.self)
+	r.sureStripes = layout.SureStripes(r.creator)
+	m.round = r
+	if m.decision != nil {
+		m.Decide(now, *m.decision)
+	}
+}
+
+// CloseRound drops the open round. A model that the node has computed for it stays.
+func (m *Machine) CloseRound(now time.Duration) {
+	m.markDirty(now)
+	m.round = nil
+}
+
+// findRound returns the open round, for an input to it, if it has the given number.
+func (m *Machine) findRound(now time.Duration, number uint64) *round {
+	if m.round == nil || m.round.number != number {
+		return nil
+	}
+	m.markDirty(now)
+	return m.round
+}
+
+// SetSigning says whether the node may publish notes in a round. AddNotes must have had the own notes of the WAL.
+func (m *Machine) SetSigning(now time.Duration, number uint64, isSigning bool) {
+	if r := m.findRound(now, number); r != nil {
+		r.isSigning = isSigning
+	}
+}
+
+// ExpectTable starts to aggregate the table that a round will probably decide. Only the first call counts.
+func (m *Machine) ExpectTable(now time.Duration, number uint64, table certificate.Table) {
+	if r := m.findRound(now, number); r != nil && r.table == nil {
+		r.setTable(table)
+	}
+}
+
+// Decide reports a round's decision, which needs no certificate if the node derived it from its DAG.
+func (m *Machine) Decide(now time.Duration, decision certificate.Decision) {
+	r := m.findRound(now, decision.Statement.Round)
+	if r == nil || r.decision != nil {
+		return
+	}
+	r.decision = &decision.Statement
+	if next := decision.NextConfig(r.config); next != r.config && next.Rollback != nil {
+		r.rollback = &Model{Round: next.Rollback.Round, Hash: next.Rollback.ModelHash}
+	}
+	r.setTable(decision.Table)
+}
+
+// SetCompleteStripes reports the stripes of which the node stores every piece that the last Demand.Table accepts.
+func (m *Machine) SetCompleteStripes(now time.Duration, number uint64, stripes availability.StripeSet) {
+	r := m.findRound(now, number)
+	if r == nil || len(r.table.Accepted()) == 0 {
+		return
+	}
+	r.complete = stripes & r.indexes
+	if r.indexes != r.layout.Stripes() && stripes != r.layout.Stripes() {
+		r.complete = 0 // The only part consists of all stripes.
+	}
+}
+
+// AddNotes records verified notes of a round, own ones included.
+func (m *Machine) AddNotes(now time.Duration, number uint64, notes []gossip.Note) {
+	r := m.round
+	if r == nil || r.number != number {
+		return
+	}
+	for _, note := range notes {
+		hasProgress := false
+		switch note.Kind {
+		case gossip.NoteAttestation:
+			creator, _ := r.config.CreatorIndex(note.Creator)
+			hasProgress = r.refreshAttested(r.tally.add(creator, note.Body))
+			if note.Creator == r.self {
+				r.noteCount++
+			}
+		case gossip.NoteModel:
+			hasProgress = r.addSignature(note)
+		}
+		if hasProgress {
+			m.markDirty(now)
+		}
+	}
+}
+
+// setTable keeps the results if table accepts the same updates as its predecessor.
+func (r *round) setTable(table certificate.Table) {
+	r.table = table
+	message := signing.NewMessage("accepted", r.config.NetworkID)
+	for _, participant := range table.Accepted() {
+		message = message.Uint32(uint32(participant)).Hash(table[participant].PayloadHash)
+	}
+	if digest := message.Digest(); digest != r.acceptedDigest {
+		r.results, r.demand = results{acceptedDigest: digest}, Demand{}
+		r.refreshAttested(r.indexes)
+	}
+	if len(table.Accepted()) == 0 {
+		r.complete = r.indexes
+	}
+}
+
+// refreshAttested reports whether any of stripes has become attested.
+func (r *round) refreshAttested(stripes availability.StripeSet) bool {
+	if r.table == nil || r.indexes.Count() == 1 {
+		return false
+	}
+	previous := r.attested.Indexes
+	for stripe := range (stripes &^ previous).All() {
+		if root, ok := r.tally.findAttestedRoot(stripe, r.acceptedDigest); ok {
+			r.attested.Set(stripe, root)
+		}
+	}
+	return r.attested.Indexes != previous
+}
+
+// advanceResults obtains every part of the open round's aggregate, by computation or download, whichever is first.
+func (m *Machine) advanceResults() {
+	r := m.round
+	if r.table == nil {
+		return
+	}
+	if r.rollback != nil {
+		m.setDemand(0)
+		return
+	}
+	m.attestResults()
+	var held availability.StripeSet
+	roots := r.computed
+	for index := range r.attested.Indexes.All() {
+		roots.Set(index, r.attested.Values[index])
+	}
+	for index := range roots.Indexes.All() {
+		if part := newPart(r.number, index, roots.Values[index]); m.require(part, reasonAttested).isHeld() {
+			held = held.With(index)
+			m.offerPart(part)
+		}
+	}
+	r.parts = nil
+	if held == r.indexes {
+		r.parts = ListParts(r.number, roots.Values[:held.Count()])
+	}
+	if r.number <= m.certifiedRound {
+		m.setDemand(0)
+		return
+	}
+	m.prefetchResults(r.indexes &^ (roots.Indexes | r.complete))
+	m.startComputation(r.complete &^ r.computed.Indexes &^ (held & r.attested.Indexes))
+	m.setDemand(r.indexes &^ roots.Indexes)
+}
+
+func (m *Machine) setDemand(indexes availability.StripeSet) {
+	r := m.round
+	demand := Demand{Round: r.number, Table: r.table, IsDecided: r.decision != nil, Stripes: indexes}
+	if indexes == r.indexes {
+		demand.Stripes = r.layout.Stripes()
+	}
+	demand.HasAttested = r.computed.Indexes != 0 || demand.Stripes&r.sureStripes == 0
+	isSamePhase := demand.IsDecided == r.demand.IsDecided && demand.HasAttested == r.demand.HasAttested
+	if r.demand.Table == nil || !isSamePhase || demand.Stripes != r.demand.Stripes {
+		r.demand, m.ready.Demand = demand, new(demand)
+	}
+}
+
+// startComputation computes the stripes for which the node is sure to be needed before any others.
+func (m *Machine) startComputation(indexes availability.StripeSet) {
+	r := m.round
+	if indexes == 0 || r.computation != nil || !m.checkOrArmTimer(r.retryAt) {
+		return
+	}
+	if sure := indexes & r.sureStripes; sure != 0 {
+		indexes = sure
+	}
+	r.computation = &Computation{Config: r.config, Round: r.number, Table: r.table, Indexes: indexes}
+	m.ready.Computation = r.computation
+}
+
+// HandleComputation takes the roots of the parts that job has put in memory. A part that is absent, because a piece was
+// damaged or unreadable, is computed again later.
+func (m *Machine) HandleComputation(now time.Duration, job *Computation, roots *Roots) {
+	m.markDirty(now)
+	for index := range roots.Indexes.All() {
+		m.addHeldBlob(newPart(job.Round, index, roots.Values[index]))
+	}
+	r := m.round
+	if r == nil || r.computation != job {
+		return
+	}
+	r.computation = nil
+	for index := range roots.Indexes.All() {
+		r.computed.Set(index, roots.Values[index])
+	}
+	if roots.Indexes != job.Indexes {
+		r.retryAt = now + timing.ModelRetryDelay
+	}
+}
+
+// attestResults publishes the computed roots that the node has not attested. An aggregate of one part, or of no update,
+// needs no attestation: every full node computes it.
+func (m *Machine) attestResults() {
+	r := m.round
+	if !r.isSigning || r.indexes.Count() == 1 || (r.decision == nil && r.noteCount >= maxSpeculativeNotes) {
+		return
+	}
+	var stripes availability.StripeSet
+	for stripe := range r.computed.Indexes.All() {
+		if creators := r.tally.findAttesters(stripe, r.acceptedDigest, r.computed.Values[stripe]); creators == nil || !creators.Has(r.creator) {
+			stripes = stripes.With(stripe)
+		}
+	}
+	if stripes == 0 || len(r.table.Accepted()) == 0 {
+		return
+	}
+	body := r.computed.appendSubset(append([]byte{attestationVersion}, r.acceptedDigest[:]...), stripes)
+	m.ready.Notes = append(m.ready.Notes, Note{Kind: gossip.NoteAttestation, Body: body})
+	r.refreshAttested(r.tally.add(r.creator, body))
+}
+
+// prefetchResults downloads the first result that a neighbour announces for each of stripes, while its attestations
+// spread. A faulty neighbour can therefore waste at most the bytes of one aggregate per table.
+func (m *Machine) prefetchResults(stripes availability.StripeSet) {
+	r := m.round
+	for _, source := range m.announcer.sources {
+		if source.round == r.number {
+			for stripe := range (stripes & source.Indexes &^ r.prefetched.Indexes).All() {
+				r.prefetched.Set(stripe, source.Values[stripe])
+			}
+		}
+	}
+	for stripe := range (stripes & r.prefetched.Indexes).All() {
+		m.require(newPart(r.number, stripe, r.prefetched.Values[stripe]), reasonAnnounced)
+	}
+}
