@@ -17,6 +17,9 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
+// MaxCoverCount evenly spaced creators include a sure holder of every stripe.
+const MaxCoverCount = 32
+
 // Parameters determine a fixed ring.
 type Parameters struct {
 	Seed        [32]byte // seed of the ring permutation
@@ -75,7 +78,19 @@ func sortCreators(nodeCount int, computeKey func(creator int) signing.Hash) []in
 func (l *Layout) IsDrawn() bool { return l.homeStripes != nil }
 
 // SureDepth returns the number of holders of each stripe while nothing fails. Every creator is among them for some stripe.
-func (l *Layout) SureDepth() int { return max(l.minDepth, (l.NodeCount()-1)/l.stripeCount+1) }
+func (l *Layout) SureDepth() int {
+	return max(l.minDepth, (l.NodeCount()-1)/min(l.stripeCount, MaxCoverCount)+1)
+}
+
+// FaultyDepth returns the depth that is enough if f creators fail. On a fixed ring they may be adjacent. On a drawn
+// ring the result allows for 3/8 of a stripe's holders.
+func (l *Layout) FaultyDepth() int {
+	depth, faultBound := l.minDepth, (l.NodeCount()-1)/3
+	for depth-faultBound < l.thresholds[depth] && !(l.IsDrawn() && 5*depth >= 8*l.thresholds[depth]) {
+		depth++
+	}
+	return depth
+}
 
 // SureStripes returns the stripes that creator holds while nothing fails.
 func (l *Layout) SureStripes(creator int) StripeSet { return l.HeldStripes(creator, l.SureDepth()) }

@@ -1,0 +1,110 @@
+package dispersal
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+// uploadTimeoutFactor times the upload time at the slowest supported uplink is how long a round waits for an early update.
+const uploadTimeoutFactor = 3
+
+// delivery decides when a full node stops waiting for an update. The update can still be accepted.
+type delivery struct {
+	// progressAt is when the header, the key, a chunk or enough endorsements of a stripe last arrived.
+	headerAt, progressAt time.Duration
+	// starvedFor rises while the link has room for a missing chunk of the update, and falls otherwise. So the time
+	// for which the update waits behind others is never held against its lab. A pause of the process does not count either.
+	starvedFor  time.Duration
+	hasTimedOut bool
+	// isRefused says that the update was in Ready.Unavailable.
+	isRefused bool
+}
+
+func (r *Round) checkDeliveries(now time.Duration) {
+	closedAt, isClosed := r.closedAt.Get()
+	graceEnd, _ := r.Consensus.GraceEnd()
+	interval, timeout, deliveryTimeout := r.timing.TransferPoll(), r.timing.ProgressTimeout(), r.timing.DeliveryTimeout()
+	lastDelivery, uploadTimeout := graceEnd-r.timing.Grace()+deliveryTimeout, uploadTimeoutFactor*r.getSlowestUploadTime(r.Geometry.ChunkCount)
+	r.starvedChunks = 0
+	for index := range r.entries {
+		e, missing := &r.entries[index], r.missing[index]
+		if missing != 0 && r.hasRoomFor(genesis.Participant(index)) {
+			e.starvedFor = min(e.starvedFor+interval, timeout)
+		} else {
+			e.starvedFor = max(e.starvedFor-interval, 0)
+		}
+		isStalled := isClosed && now >= max(e.progressAt, closedAt)+timeout
+		switch e.state {
+		case stateSealed:
+			if isClosed && now >= max(e.headerAt, closedAt)+timeout {
+				e.state, e.hasTimedOut = stateKeyless, true
+			}
+		case stateRevealed:
+			isTooSlow := isClosed && now >= max(min(e.headerAt+uploadTimeout, lastDelivery), closedAt+deliveryTimeout-r.timing.HeaderSpread())
+			e.hasTimedOut = missing != 0 && ((isStalled && e.starvedFor >= timeout/3) || (isTooSlow && e.starvedFor >= timeout))
+		}
+		isAwaited := e.state == stateAccepted || (e.state == stateRevealed && !e.hasTimedOut)
+		if isAwaited && min(e.starvedFor, now-e.progressAt) >= r.timing.ChunkTimeout()/2 {
+			r.starvedChunks |= missing
+		}
+	}
+	if isClosed && now >= graceEnd-r.timing.ApprovalLead() {
+		r.flushAudit()
+	}
+	r.refuseUnavailable()
+}
+
+func (r *Round) hasRoomFor(participant genesis.Participant) bool {
+	best, _ := r.selectBest(participant, r.missing[participant])
+	return best < r.backlog
+}
+
+// isMinority reports whether count labs can all be faulty or slow. If more fail, the fault is more likely this node's.
+func (r *Round) isMinority(count int) bool { return 2*count <= r.labCount }
+
+// flushAuditIfComplete releases the approvals once the audit has the home pieces of every update that may still come.
+func (r *Round) flushAuditIfComplete() {
+	if r.hasFlushed || !r.closedAt.IsSet() {
+		return
+	}
+	timedOutCount := 0
+	for slot := range r.Consensus.Timely().Without(r.Consensus.Resolved()).All() {
+		switch e := &r.entries[slot]; {
+		case e.state == stateExcluded || r.homeChunks&^e.audited == 0:
+		case e.hasTimedOut:
+			timedOutCount++
+		default:
+			return
+		}
+	}
+	if r.isMinority(timedOutCount) {
+		r.flushAudit()
+	}
+}
+
+func (r *Round) flushAudit() {
+	if !r.hasFlushed {
+		r.hasFlushed, r.ready.FlushAudit = true, true
+	}
+}
+
+// refuseUnavailable refuses the updates that have timed out once the cut waits for no other. Until then a timeout
+// is private and revocable: with f faulty refusals, one mistaken refusal would make every node stop waiting.
+func (r *Round) refuseUnavailable() {
+	if !r.hasFlushed || r.demand != nil {
+		return
+	}
+	unresolved, disputed := r.Consensus.Timely().Without(r.Consensus.Resolved()), r.Consensus.Disputed()
+	for slot := range unresolved.All() {
+		if e := &r.entries[slot]; !e.hasTimedOut && !e.isRefused && !disputed.Has(slot) {
+			return
+		}
+	}
+	for slot := range unresolved.All() {
+		if e := &r.entries[slot]; e.hasTimedOut && !e.isRefused && r.isMinority(unresolved.Count()) {
+			e.isRefused = true
+			r.ready.Unavailable = append(r.ready.Unavailable, *e.header)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package dispersal
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+// unattestedTimeoutFactor times HolderTimeout is how long a node that cannot attest its own stripes fetches no others.
+const unattestedTimeoutFactor = 4
+
+// demand is what the aggregation needs.
+type demand struct {
+	// unattested holds the chunks of the stripes that lack enough attestations. Before attestationsDue only the held ones count.
+	unattested      update.ChunkSet
+	attestationsDue machine.Deadline
+	// complete is the last Ready.Complete for the table, or nil.
+	complete *availability.StripeSet
+}
+
+// SetDemand ends the audit. From now on the node fetches only the pieces that table accepts, of the stripes that lack
+// enough attestations. hasAttested says that the node has attested its own stripes, so that the others' attestations are due.
+func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, hasAttested bool) {
+	if r.demand == nil {
+		r.demand = &demand{attestationsDue: machine.At(now + unattestedTimeoutFactor*r.timing.HolderTimeout())}
+	}
+	if hasAttested {
+		r.demand.attestationsDue.Arm(now + r.timing.HolderTimeout())
+	}
+	r.demand.unattested, r.demand.complete = r.getChunks(unattested), nil
+	for index, value := range table {
+		state := stateExcluded
+		if value.Kind == certificate.Accept {
+			state = stateAccepted
+			r.selectPayload(update.ID{Participant: genesis.Participant(index), PayloadHash: value.PayloadHash})
+		}
+		r.entries[index].state = state
+	}
+	r.reportCompleteStripes()
+	r.scheduleStep(now)
+}
+
+func (r *Round) reportCompleteStripes() {
+	if r.demand == nil {
+		return
+	}
+	stored := r.Geometry.AllChunks()
+	for index := range r.entries {
+		if e := &r.entries[index]; e.state == stateAccepted && e.hasKey {
+			stored &= e.stored
+		} else if e.state == stateAccepted {
+			stored = 0
+		}
+	}
+	if complete := r.getWholeStripes(stored); r.demand.complete == nil || complete != *r.demand.complete {
+		r.demand.complete, r.ready.Complete = &complete, &complete
+	}
+}

@@ -1,0 +1,129 @@
+package dispersal
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/update"
+	"github.com/jinhollow/jinhollow/internal/wire"
+)
+
+const chunkEntryBytes = 3
+
+// ChunkList is a sequence of u16(participant) | u8(chunk index). It omits payload hashes, which only an equivocator's
+// chunks would need: their frames show the mismatch.
+type ChunkList []byte
+
+// Add appends chunks of participant's payload.
+func (l *ChunkList) Add(participant genesis.Participant, chunks update.ChunkSet) {
+	for index := range chunks.All() {
+		*l = append(binary.BigEndian.AppendUint16(*l, uint16(participant)), byte(index))
+	}
+}
+
+// Count returns the number of chunks.
+func (l ChunkList) Count() int { return len(l) / chunkEntryBytes }
+
+// All iterates over the participants and chunk indexes.
+func (l ChunkList) All() iter.Seq2[genesis.Participant, int] {
+	return func(yield func(genesis.Participant, int) bool) {
+		for ; len(l) > 0 && yield(genesis.Participant(binary.BigEndian.Uint16(l)), int(l[2])); l = l[chunkEntryBytes:] {
+		}
+	}
+}
+
+// Message is the only message of machine.ChannelPayloadControl. It is encoded as u64(Round), then u16 flags with one bit
+// for each other field that is not zero, from the least significant, then those fields: a set as u64, the others as bytes().
+type Message struct {
+	Round uint64
+	// IsHello says that the sender has no state about the receiver, which discards its own and sends IsReply.
+	IsHello, IsReply bool
+	// Interest adds to the chunk indexes that the receiver must announce, including those that it stores already.
+	Interest update.ChunkSet
+	// FirstCopies are chunks of the sender's own payload that no full node has yet.
+	FirstCopies update.ChunkSet
+	// Announcements can be requested from the sender. Rejections were requested and are not available.
+	Announcements, Requests, Rejections ChunkList
+	// ClosingProof goes from a full node to a light node, which answers with its Reveal.
+	ClosingProof, Reveal []byte
+}
+
+func (m *Message) getFields() ([2]*bool, [2]*update.ChunkSet, [5]*[]byte) {
+	return [...]*bool{&m.IsHello, &m.IsReply}, [...]*update.ChunkSet{&m.Interest, &m.FirstCopies},
+		[...]*[]byte{(*[]byte)(&m.Announcements), (*[]byte)(&m.Requests), (*[]byte)(&m.Rejections), &m.ClosingProof, &m.Reveal}
+}
+
+// Encode returns the message's wire form, or nil if it has nothing but a round.
+func (m *Message) Encode() []byte {
+	booleans, sets, strings := m.getFields()
+	flags, nextFlag, size := uint16(0), uint16(1), 8+2
+	addField := func(isPresent bool, fieldSize int) {
+		if isPresent {
+			flags, size = flags|nextFlag, size+fieldSize
+		}
+		nextFlag <<= 1
+	}
+	for _, value := range booleans {
+		addField(*value, 0)
+	}
+	for _, set := range sets {
+		addField(*set != 0, 8)
+	}
+	for _, value := range strings {
+		addField(len(*value) > 0, 4+len(*value))
+	}
+	if flags == 0 {
+		return nil
+	}
+	data := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(make([]byte, 0, size), m.Round), flags)
+	for _, set := range sets {
+		if *set != 0 {
+			data = binary.BigEndian.AppendUint64(data, uint64(*set))
+		}
+	}
+	for _, value := range strings {
+		if len(*value) > 0 {
+			data = append(binary.BigEndian.AppendUint32(data, uint32(len(*value))), *value...)
+		}
+	}
+	return data
+}
+
+// DecodeMessage allocates nothing: the result aliases data.
+func DecodeMessage(data []byte) (Message, error) {
+	reader := wire.NewReader(data)
+	message := Message{Round: reader.Uint64()}
+	flags := uint16(reader.Uint8())<<8 | uint16(reader.Uint8())
+	takeFlag := func() (isPresent bool) {
+		isPresent, flags = flags&1 != 0, flags>>1
+		return isPresent
+	}
+	booleans, sets, strings := message.getFields()
+	for _, value := range booleans {
+		*value = takeFlag()
+	}
+	for _, set := range sets {
+		if takeFlag() {
+			*set = update.ChunkSet(reader.Uint64())
+		}
+	}
+	for _, value := range strings {
+		if takeFlag() {
+			*value = reader.Bytes(reader.Count(1))
+		}
+	}
+	for _, list := range message.getLists() {
+		if len(list)%chunkEntryBytes != 0 {
+			reader.Fail("chunk list has %d bytes, expected a multiple of %d", len(list), chunkEntryBytes)
+		}
+	}
+	if size := len(message.Reveal); flags != 0 || (size != 0 && size != len(update.Reveal{})) {
+		reader.Fail("unknown flags %#x, or a reveal of %d bytes", flags, size)
+	}
+	return message, reader.Finish()
+}
+
+func (m *Message) getLists() [3]ChunkList {
+	return [...]ChunkList{m.Announcements, m.Requests, m.Rejections}
+}

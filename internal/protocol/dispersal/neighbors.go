@@ -1,0 +1,158 @@
+package dispersal
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+const (
+	// meshRadius is the number of near neighbours on each side of the ring. A long link needs many TCP streams to fill it.
+	meshRadius = 8
+	// Evenly spaced neighbours give a node this many holders of every stripe, as far as availability.MaxCoverCount allows.
+	// A full node needs more, because they bridge an arc of faulty nodes.
+	fullCoverDepth, lightCoverDepth = 4, 2
+	minLightNeighbors               = 4
+	// homeNeighborCount is the number of further holders of its home stripe to which a node of a drawn ring links.
+	homeNeighborCount = 4
+	// maxTemporaryNeighbors bounds the neighbours beyond the base ones.
+	maxTemporaryNeighbors = 4
+)
+
+// ListBaseNeighbors returns the full nodes to which self links while nothing fails. They include a sure holder of every stripe.
+func ListBaseNeighbors(config *genesis.Config, layout *availability.Layout, self genesis.Participant) []genesis.Participant {
+	var neighbors []genesis.Participant
+	addPosition := func(position int) {
+		if id := config.FullNodes[layout.CreatorAt(position)]; id != self && !slices.Contains(neighbors, id) {
+			neighbors = append(neighbors, id)
+		}
+	}
+	nodeCount, depth := layout.NodeCount(), layout.SureDepth()
+	creator, isFull := config.CreatorIndex(self)
+	if !isFull {
+		// Consecutive participants start at consecutive positions, which balances the full nodes' load.
+		seed := signing.NewMessage("upload-targets", config.NetworkID).Digest()
+		count := min(max((lightCoverDepth*nodeCount-1)/depth+1, minLightNeighbors), availability.MaxCoverCount)
+		for index := range count {
+			addPosition(int(binary.BigEndian.Uint16(seed[:])) + int(self) + (index*nodeCount+count/2)/count)
+		}
+		return neighbors
+	}
+	// Distances apply in both directions, so both ends request each link and neither can refuse it.
+	addDistance := func(distance int) {
+		addPosition(layout.Position(creator) + distance)
+		addPosition(layout.Position(creator) - distance)
+	}
+	count := min((fullCoverDepth*nodeCount-1)/depth+1, availability.MaxCoverCount)
+	for index := 1; index <= count/2 && depth < nodeCount; index++ {
+		addDistance((index*nodeCount + count/2) / count)
+	}
+	// The holders of a stripe are an arc of the ring. Quadratic spacing gives it a small diameter with few common factors.
+	span, distance := min(depth*7/10, nodeCount/2), 0
+	for index := range meshRadius {
+		if distance = max(distance+1, 1+span*index*index/(meshRadius*meshRadius)); distance < max(depth, 2) {
+			addDistance(distance)
+		}
+	}
+	for stripe := range (layout.HomeStripes(creator) &^ layout.SureStripes(creator)).All() {
+		for index := range homeNeighborCount {
+			addPosition(layout.Position(layout.Order(stripe)[(layout.Position(creator)+index*depth/homeNeighborCount)%depth]))
+		}
+	}
+	return neighbors
+}
+
+// neighborSet holds the requested and the connected neighbours. The base ones may all be faulty or unreachable, so a
+// node rotates temporary ones through the roster while it needs them.
+type neighborSet struct {
+	base, temporary, connected []genesis.Participant
+	requestedAt                map[genesis.Participant]time.Duration
+	config                     *genesis.Config
+	rotation                   *fetch.Rotation
+	prefersHolder              bool
+}
+
+func (m *Machine) setBaseNeighbors(config *genesis.Config, layout *availability.Layout, self genesis.Participant) {
+	if m.config != config {
+		m.config, m.rotation = config, fetch.NewRotation(config.FullNodes, m.random)
+		m.temporary, m.requestedAt = nil, map[genesis.Participant]time.Duration{}
+	} else if !m.isIsolated() {
+		m.temporary = nil
+	}
+	m.base = ListBaseNeighbors(config, layout, self)
+	m.requestNeighbors()
+}
+
+func (m *Machine) requestNeighbors() {
+	m.ready.RequestNeighbors(machine.PurposePayload, slices.Concat(m.base, m.temporary))
+}
+
+func (s *neighborSet) countConnected(peers []genesis.Participant) (count int) {
+	for _, id := range peers {
+		if slices.Contains(s.connected, id) {
+			count++
+		}
+	}
+	return count
+}
+
+// isIsolated reports whether the node reaches at most a third of its base neighbours.
+func (s *neighborSet) isIsolated() bool { return 3*s.countConnected(s.base) <= len(s.base) }
+
+// rotateNeighbors replaces the idle temporary neighbours while the node is isolated, lacks a source or cannot upload.
+// Otherwise a lab adds one at doubling intervals, which fetches whatever did not reach the network.
+func (r *Round) rotateNeighbors(now time.Duration) {
+	m, own := r.machine, r.publication
+	isIsolated, addedCount := m.isIsolated(), 0
+	switch {
+	case isIsolated || r.starvedChunks != 0 || (r.isUploading() && own.attemptCount > 0):
+		addedCount = maxTemporaryNeighbors
+	case own != nil && now >= own.nextReadBack && !(r.isFull() && r.Consensus.Resolved().Has(int(r.Self))):
+		addedCount, own.nextReadBack = 1, now+2*(now-own.releasedAt)
+	default:
+		return
+	}
+	isIdle := func(id genesis.Participant) bool {
+		p := r.findPeer(id)
+		if p == nil || !p.isOpen {
+			return now >= m.requestedAt[id]+min(timing.NeighborSetup, 2*r.timing.ChunkTimeout())
+		}
+		isOnlyPath := isIsolated && !p.hasFailed && 2*m.countConnected(m.temporary) <= maxTemporaryNeighbors
+		return !isOnlyPath && now >= p.activeAt+r.timing.ChunkTimeout()
+	}
+	isCandidate := func(id genesis.Participant) bool {
+		return id != r.Self && r.findPeer(id) == nil && !slices.Contains(m.base, id) && !slices.Contains(m.temporary, id)
+	}
+	isHolder := func(id genesis.Participant) bool {
+		creator, _ := r.Config.CreatorIndex(id)
+		return isCandidate(id) && r.getChunks(r.Layout.SureStripes(creator))&r.starvedChunks != 0
+	}
+	for range addedCount {
+		replaced := slices.IndexFunc(m.temporary, isIdle)
+		if len(m.temporary) == maxTemporaryNeighbors && replaced < 0 {
+			return
+		}
+		// Every other one is a sure holder of a missing chunk. The only correct holder may be any node, though.
+		id, isFound := genesis.Participant(0), false
+		if m.prefersHolder = !m.prefersHolder; m.prefersHolder && r.starvedChunks != 0 {
+			id, isFound = m.rotation.Next(isHolder)
+		}
+		if !isFound {
+			if id, isFound = m.rotation.Next(isCandidate); !isFound {
+				return
+			}
+		}
+		if len(m.temporary) == maxTemporaryNeighbors {
+			m.temporary = slices.Delete(m.temporary, replaced, replaced+1)
+		}
+		m.temporary, m.requestedAt[id] = append(m.temporary, id), now
+		m.requestNeighbors()
+	}
+}

@@ -1,0 +1,202 @@
+package dispersal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+// maxHellos bounds a peer's hellos on one link in one round. Each costs a pass over all updates.
+const maxHellos = 16
+
+// peer is one neighbour's state in one round.
+type peer struct {
+	id     genesis.Participant
+	isFull bool
+	// sentCount and deliveredCount count the chunks sent to the peer, and the requested ones that it delivered.
+	sentCount, deliveredCount int
+	// requestedFor is the time for which it has had pending requests.
+	requestedFor time.Duration
+	// isUnreliable says that it has left a request unanswered or overdue.
+	isUnreliable bool
+	// sentOwn holds the chunks of the own payload that it was sent.
+	sentOwn update.ChunkSet
+	// hasFailed says that it left first copies of the own payload unacknowledged.
+	hasFailed bool
+	// hasSentProof bounds the closing proofs that it makes this node verify.
+	hasSentProof bool
+	*link
+}
+
+// link is the state of a connected peer.
+type link struct {
+	// isOpen says that the peer is known to have the round open.
+	isOpen, hasSentReveal    bool
+	helloCount, pendingCount int
+	interest                 update.ChunkSet
+	// available holds the chunks that the peer announced, by participant. If either end is a light node, its one
+	// element is for that node's payload.
+	available []update.ChunkSet
+	// firstCopies are the FirstCopies of the peer, and assigned those that it was sent. offered holds the chunks of the own
+	// payload that it may request from a light node.
+	firstCopies, assigned, offered update.ChunkSet
+	// deferred holds the requests that wait for spare upload capacity.
+	deferred []update.ChunkID
+	// activeAt is when the link opened or a chunk last moved.
+	activeAt time.Duration
+	outbox   Message
+}
+
+// findPeer returns a connected peer, or nil.
+func (r *Round) findPeer(id genesis.Participant) *peer {
+	if int(id) >= len(r.peersByID) || r.peersByID[id] == nil || r.peersByID[id].link == nil {
+		return nil
+	}
+	return r.peersByID[id]
+}
+
+// getAvailable returns the element of p.available for participant, or nil if the link does not carry that payload.
+func (r *Round) getAvailable(p *peer, participant genesis.Participant) *update.ChunkSet {
+	switch {
+	case p.isFull && r.isFull():
+		return &p.available[participant]
+	case p.isFull && participant == r.Self, !p.isFull && participant == p.id:
+		return &p.available[0]
+	}
+	return nil
+}
+
+func (r *Round) addPeer(id genesis.Participant) {
+	if !r.Config.IsActive(id) || !(r.isFull() || r.Config.IsFull(id)) {
+		return
+	}
+	if r.peersByID[id] == nil {
+		r.peersByID[id] = &peer{id: id, isFull: r.Config.IsFull(id)}
+	}
+	p, payloadCount := r.peersByID[id], 1
+	if p.isFull && r.isFull() {
+		payloadCount = len(r.entries)
+	}
+	p.link = &link{available: make([]update.ChunkSet, payloadCount), outbox: Message{IsHello: true, Interest: r.interest}}
+	r.peers = append(r.peers, p)
+	r.sendOutbox(p)
+}
+
+func (r *Round) removePeer(now time.Duration, id genesis.Participant) {
+	if p := r.findPeer(id); p != nil {
+		r.cancelRequests(p)
+		p.link = nil
+		r.peers = slices.DeleteFunc(r.peers, func(other *peer) bool { return other == p })
+		r.scheduleStep(now)
+	}
+}
+
+// repeatHellos makes the full neighbours announce everything again.
+func (r *Round) repeatHellos(now time.Duration) {
+	if !r.needsHello || now < r.nextHello {
+		return
+	}
+	r.needsHello, r.nextHello = false, now+r.timing.ChunkTimeout()
+	for _, p := range r.peers {
+		clear(p.available)
+		p.outbox.IsHello, p.outbox.Interest = true, r.interest
+	}
+}
+
+func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) error {
+	if err := r.validateMessage(p, message); err != nil {
+		return err
+	}
+	if message.IsHello {
+		if p.helloCount++; p.helloCount > maxHellos {
+			return fmt.Errorf("more than %d hellos in round %d", maxHellos, r.Round)
+		}
+		r.cancelRequests(p)
+		clear(p.available)
+		p.deferred = nil
+		p.outbox.IsReply, p.outbox.Interest = true, r.interest
+	}
+	if message.IsHello || message.IsReply {
+		p.isOpen, p.interest, p.activeAt = true, 0, now
+		p.outbox.FirstCopies = p.assigned
+		r.sendClosing(p)
+	}
+	if added := message.Interest &^ p.interest; added != 0 || message.IsHello || message.IsReply {
+		p.interest |= added
+		r.announceStored(p, added)
+	}
+	for participant, index := range message.Announcements.All() {
+		*r.getAvailable(p, participant) |= 1 << index
+	}
+	if r.isFull() {
+		r.receiveFirstCopies(p, message.FirstCopies)
+		for participant, index := range message.Rejections.All() {
+			r.failRequest(now, p, chunkKey{participant, index})
+		}
+	}
+	r.scheduleStep(now)
+	return errors.Join(r.serveRequests(now, p, message.Requests), r.receiveClosing(now, p, message))
+}
+
+func (r *Round) validateMessage(p *peer, message *Message) error {
+	for _, list := range message.getLists() {
+		for participant, index := range list.All() {
+			if int(participant) >= len(r.entries) || index >= r.Geometry.ChunkCount || r.getAvailable(p, participant) == nil {
+				return fmt.Errorf("chunk %d of participant %d is out of range", index, participant)
+			}
+		}
+	}
+	if (message.Interest|message.FirstCopies)&^r.Geometry.AllChunks() != 0 {
+		return fmt.Errorf("chunk set exceeds %d chunks", r.Geometry.ChunkCount)
+	}
+	if count := max(message.Requests.Count(), message.Rejections.Count()); count > maxPendingChunks || (count > 0 && !p.isFull && len(message.Requests) > 0) {
+		return fmt.Errorf("%d requests or rejections, expected at most %d, and no request from a light node", count, maxPendingChunks)
+	}
+	return nil
+}
+
+// announceStored announces the stored chunks with the given indexes, and all those of p's own payload.
+func (r *Round) announceStored(p *peer, indexes update.ChunkSet) {
+	if !r.isFull() {
+		p.outbox.Announcements.Add(r.Self, p.offered)
+		return
+	}
+	p.outbox.Announcements.Add(p.id, r.entries[p.id].stored)
+	for index := 0; p.isFull && index < len(r.entries); index++ {
+		p.outbox.Announcements.Add(genesis.Participant(index), r.entries[index].stored&indexes)
+	}
+}
+
+// sendMessages sends each neighbour at most one message. A lab learns of every chunk of its payload, as an acknowledgement.
+func (r *Round) sendMessages() {
+	if !r.isFull() {
+		r.announcements = nil
+	}
+	for participant, index := range r.announcements.All() {
+		if lab := r.findPeer(participant); lab != nil && lab.isOpen {
+			lab.outbox.Announcements.Add(participant, 1<<index)
+		}
+	}
+	for _, p := range r.peers {
+		if p.isFull && p.isOpen {
+			for participant, index := range r.announcements.All() {
+				p.outbox.Announcements.Add(participant, 1<<index&p.interest&^p.available[participant])
+			}
+		}
+		r.sendOutbox(p)
+	}
+	r.announcements = r.announcements[:0]
+}
+
+func (r *Round) sendOutbox(p *peer) {
+	p.outbox.Round = r.Round
+	if data := p.outbox.Encode(); data != nil {
+		r.ready.Send(p.id, machine.ChannelPayloadControl, data)
+		p.outbox = Message{Announcements: p.outbox.Announcements[:0], Requests: p.outbox.Requests[:0]}
+	}
+}

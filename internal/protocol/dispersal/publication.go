@@ -1,0 +1,183 @@
+package dispersal
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+// publication is the upload of the own payload. In each attempt the lab assigns every unacknowledged chunk to one
+// neighbour as a first copy. A light node offers further copies only of acknowledged chunks, and from the second attempt on.
+type publication struct {
+	key        Key
+	releasedAt time.Duration
+	// acknowledged chunks are announced by a neighbour. acknowledgedBefore were so when the attempt began.
+	acknowledged, acknowledgedBefore update.ChunkSet
+	attemptCount                     int
+	// attemptAt is when the attempt began, and activeAt when a chunk was last requested or acknowledged.
+	attemptAt, activeAt time.Duration
+	// attemptEnd is set once half of the attempt's receivers are done.
+	attemptEnd machine.Deadline
+	// nextReadBack is when the lab connects to one more full node, in case all its neighbours only pretend to store.
+	nextReadBack time.Duration
+}
+
+// Release distributes the own payload, which is stored, and reveals its key once the round is closed.
+// Only the first call has an effect.
+func (r *Round) Release(now time.Duration, key Key) {
+	e := &r.entries[r.Self]
+	if r.publication != nil || (e.state != stateUnknown && e.id != key.ID) {
+		return
+	}
+	r.selectPayload(key.ID)
+	r.announcements.Add(r.Self, r.Geometry.AllChunks()&^e.stored)
+	e.stored = r.Geometry.AllChunks()
+	// Holders request nothing before the header has reached them.
+	r.publication = &publication{
+		key: key, releasedAt: now, attemptAt: now, activeAt: now + r.timing.Feedback(), nextReadBack: now + r.timing.ChunkTimeout(),
+	}
+	r.assignFirstCopies()
+	r.revealKey()
+	r.scheduleStep(now)
+}
+
+func (r *Round) isUploading() bool {
+	return r.publication != nil && r.publication.acknowledged != r.Geometry.AllChunks() && r.demand == nil
+}
+
+// assignFirstCopies gives each unassigned chunk to the least loaded holder, or else to the neighbour that ranks best.
+func (r *Round) assignFirstCopies() {
+	unassigned := r.Geometry.AllChunks() &^ r.publication.acknowledged
+	for _, p := range r.peers {
+		if !p.hasFailed {
+			unassigned &^= p.assigned
+		}
+	}
+	for index := range unassigned.All() {
+		var best *peer
+		var bestCost int
+		for _, p := range r.peers {
+			if creator, isFull := r.Config.CreatorIndex(p.id); isFull && p.isOpen && !p.hasFailed {
+				rank := max(r.Layout.Rank(index/r.Geometry.ChunksPerPiece, creator)+1, r.Layout.SureDepth())
+				if cost := rank*2*update.MaxChunkCount + p.assigned.Count(); best == nil || cost < bestCost {
+					best, bestCost = p, cost
+				}
+			}
+		}
+		if best != nil {
+			best.assigned |= 1 << index
+			best.outbox.FirstCopies |= 1 << index
+			r.offerChunks(best, 1<<index)
+		}
+	}
+}
+
+// offerChunks lets p request chunks from a light node. A full node offers all that it stores.
+func (r *Round) offerChunks(p *peer, chunks update.ChunkSet) {
+	if !r.isFull() {
+		p.outbox.Announcements.Add(r.Self, chunks&^p.offered)
+		p.offered |= chunks
+	}
+}
+
+// advancePublication ends an attempt when the upload stalls, or when most receivers are done and the rest take much longer.
+func (r *Round) advancePublication(now time.Duration) {
+	own := r.publication
+	if own == nil {
+		return
+	}
+	var acknowledged, sent update.ChunkSet
+	receiverCount, doneCount := 0, 0
+	for _, p := range r.peers {
+		if p.isFull {
+			acknowledged |= *r.getAvailable(p, r.Self)
+		}
+	}
+	for _, p := range r.peers {
+		if p.assigned&^own.acknowledgedBefore != 0 && !p.hasFailed {
+			receiverCount, sent = receiverCount+1, sent|p.sentOwn
+			if p.assigned&^acknowledged == 0 {
+				doneCount++
+			}
+		}
+	}
+	isComplete, idleTimeout := acknowledged == r.Geometry.AllChunks(), r.timing.ChunkTimeout()/2
+	if acknowledged&^own.acknowledged != 0 {
+		if own.activeAt = now; isComplete && own.attemptCount == 0 {
+			r.machine.uploadTime = now - own.releasedAt
+		}
+	}
+	own.acknowledged = acknowledged
+	if 2*doneCount >= max(receiverCount, 1) {
+		own.attemptEnd.Arm(now + max(idleTimeout, (now-own.attemptAt)/2))
+	}
+	isStalled := now >= own.activeAt+idleTimeout+r.getSlowestUploadTime((sent&^acknowledged).Count())
+	if !isComplete && (isStalled || own.attemptEnd.IsDue(now)) {
+		for _, p := range r.peers {
+			p.hasFailed = p.assigned&^acknowledged != 0
+		}
+		own.attemptCount++
+		own.attemptAt, own.activeAt, own.acknowledgedBefore = now, now, acknowledged
+		own.attemptEnd.Clear()
+	}
+	r.assignFirstCopies()
+	for _, p := range r.peers {
+		if isComplete && now >= own.activeAt+idleTimeout {
+			r.offerChunks(p, acknowledged)
+		}
+		r.offerChunks(p, own.acknowledgedBefore)
+	}
+}
+
+func (r *Round) markClosed(now time.Duration) {
+	r.closedAt = machine.At(now)
+	r.revealKey()
+	r.scheduleStep(now)
+}
+
+// revealKey is called on closing and on the release, in either order.
+func (r *Round) revealKey() {
+	if !r.closedAt.IsSet() {
+		return
+	}
+	if r.isFull() && r.publication != nil {
+		r.ready.Reveals = append(r.ready.Reveals, r.publication.key)
+	}
+	for _, p := range r.peers {
+		r.sendClosing(p)
+	}
+}
+
+// sendClosing sends a light node the closing proof, or a full node the reveal of a light node.
+func (r *Round) sendClosing(p *peer) {
+	switch {
+	case !r.closedAt.IsSet() || !p.isOpen:
+		return
+	case !p.isFull:
+		p.outbox.ClosingProof = r.Consensus.ClosingProof()
+	case !r.isFull() && r.publication != nil:
+		p.outbox.Reveal = r.publication.key.Reveal[:]
+	}
+	r.sendOutbox(p)
+}
+
+func (r *Round) receiveClosing(now time.Duration, p *peer, message *Message) error {
+	if len(message.Reveal) > 0 && r.isFull() && !p.hasSentReveal {
+		p.hasSentReveal = true
+		reveal := update.Reveal(message.Reveal)
+		hash := reveal.ComputePayloadHash(update.Origin{NetworkID: r.Config.NetworkID, Round: r.Round, Participant: p.id})
+		r.ready.Reveals = append(r.ready.Reveals, Key{update.ID{Participant: p.id, PayloadHash: hash}, reveal})
+	}
+	if len(message.ClosingProof) == 0 || r.isFull() || r.closedAt.IsSet() || p.hasSentProof {
+		return nil
+	}
+	p.hasSentProof = true
+	if err := r.VerifyClosingProof(message.ClosingProof); err != nil {
+		return fmt.Errorf("closing proof of round %d: %w", r.Round, err)
+	}
+	r.ready.Closed = true
+	r.markClosed(now)
+	return nil
+}

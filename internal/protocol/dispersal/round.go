@@ -1,0 +1,305 @@
+package dispersal
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+const (
+	// backlogUpdateCount is the number of incomplete updates from which messages are batched for longer.
+	backlogUpdateCount = 32
+	// idlePollFactor lengthens the poll interval while no timeout runs.
+	idlePollFactor = 10
+)
+
+// Consensus is what a full node's DAG says about the updates. *consensus.Round implements it.
+type Consensus interface {
+	Timely() lattice.Bits
+	Resolved() lattice.Bits
+	Disputed() lattice.Bits
+	EnoughEndorsed(stripe int) lattice.Bits
+	CountEndorsedPieces(creator int) int
+	GraceEnd() (at time.Duration, isClosed bool)
+	ClosingProof() []byte
+}
+
+// RoundOptions configures a Round.
+type RoundOptions struct {
+	Config   *genesis.Config
+	Round    uint64
+	Self     genesis.Participant
+	Layout   *availability.Layout
+	Geometry *update.Geometry
+	// HomeStripes are the stripes that the audit needs for an approval.
+	HomeStripes availability.StripeSet
+	// Stored holds the chunks that an earlier process stored. The Round keeps and modifies it. It may be nil.
+	Stored map[update.ID]update.ChunkSet
+	// Consensus is set on a full node, and VerifyClosingProof on a light node.
+	Consensus          Consensus
+	VerifyClosingProof func(proof []byte) error
+}
+
+// entryState says which chunks of an update a full node fetches.
+//
+//	State     Fetches                                     Next states
+//	unknown   nothing                                     sealed: AddHeaders
+//	sealed    the held stripes                            revealed: AddKey; keyless: ProgressTimeout after closing
+//	keyless   nothing                                     revealed: AddKey
+//	revealed  also the pieces that lack endorsements
+//	excluded  nothing                                     Follows any state but accepted: AddRefusal, SetDemand
+//	accepted  the demanded stripes                        Follows any state: SetDemand
+type entryState uint8
+
+const (
+	stateUnknown entryState = iota
+	stateSealed
+	stateKeyless
+	stateRevealed
+	stateExcluded
+	stateAccepted
+)
+
+// entry is one participant's update: that of its first header, or the accepted one.
+type entry struct {
+	state entryState
+	id    update.ID
+	// header is nil if the update is known only from a table.
+	header *certificate.Header
+	hasKey bool
+
+	stored update.ChunkSet
+	// submitted chunks are in an Audit job, and audited ones in a completed one.
+	submitted, audited update.ChunkSet
+	// unendorsed holds the pieces that lack enough endorsements, from endorsementsDue on.
+	unendorsed      update.ChunkSet
+	endorsementsDue machine.Deadline
+	delivery
+}
+
+// Round is the transfer of one round's payloads. Its output is that of its Machine.
+type Round struct {
+	RoundOptions
+	machine *Machine
+	ready   *Ready
+	timing  timing.Schedule
+	// creator is -1 on a light node.
+	creator, labCount int
+
+	entries []entry // by participant
+	// order lists the participants in the order in which all nodes fetch their updates.
+	order []genesis.Participant
+	keys  map[update.ID]bool
+	// peers holds the connected ones of peersByID.
+	peers     []*peer
+	peersByID []*peer
+	// announcements holds the chunks stored since the last step.
+	announcements ChunkList
+
+	closedAt           machine.Deadline
+	nextStep, nextPoll machine.Deadline
+	lastStep           time.Duration
+
+	holders
+	downloads
+	uploads
+	demand      *demand
+	publication *publication
+	// starvedChunks holds the chunk indexes for which the neighbours are no source.
+	starvedChunks update.ChunkSet
+	hasFlushed    bool
+}
+
+func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
+	memberCount := len(options.Config.Members)
+	r := &Round{
+		RoundOptions: options, machine: m, ready: &m.ready, timing: timing.New(options.Config),
+		entries: make([]entry, memberCount), keys: map[update.ID]bool{}, peersByID: make([]*peer, memberCount),
+		order: listUpdateOrder(options.Config, options.Round), nextPoll: machine.At(now + timing.NeighborSetup), lastStep: now,
+	}
+	if r.Stored == nil {
+		r.Stored = map[update.ID]update.ChunkSet{}
+	}
+	r.creator, _ = r.Config.CreatorIndex(r.Self)
+	r.labCount = len(r.order)
+	if r.isFull() {
+		r.initializeHolders()
+		r.initializeDownloads()
+	}
+	return r
+}
+
+// listUpdateOrder rotates a fixed permutation of the active members by the golden ratio in each round. If the links
+// carry only a share of the updates, every lab therefore has its turn within about twice the inverse of that share.
+func listUpdateOrder(config *genesis.Config, round uint64) []genesis.Participant {
+	var order []genesis.Participant
+	for _, index := range rand.New(rand.NewChaCha8(config.NetworkID)).Perm(len(config.Members)) {
+		if config.IsActive(genesis.Participant(index)) {
+			order = append(order, genesis.Participant(index))
+		}
+	}
+	_, fraction := math.Modf(float64(round) * math.Phi)
+	start := int(fraction * float64(len(order)))
+	return slices.Concat(order[start:], order[:start])
+}
+
+func (r *Round) isFull() bool { return r.creator >= 0 }
+
+// AddHeaders starts to fetch the payloads of headers, each of which is its participant's first.
+func (r *Round) AddHeaders(now time.Duration, headers []certificate.Header) {
+	for _, header := range headers {
+		e := &r.entries[header.Participant]
+		if e.state != stateUnknown || !r.Config.AcceptsUpdates() {
+			continue
+		}
+		r.selectPayload(update.ID{Participant: header.Participant, PayloadHash: header.PayloadHash})
+		e.state, e.header = stateSealed, &header
+		e.delivery = delivery{headerAt: now, progressAt: now}
+		if e.hasKey {
+			e.state = stateRevealed
+		}
+		r.ready.Audits = append(r.ready.Audits, Audit{Header: header})
+		r.scheduleStep(now)
+	}
+}
+
+// selectPayload makes id the payload that the node fetches and serves for its participant.
+func (r *Round) selectPayload(id update.ID) {
+	e := &r.entries[id.Participant]
+	if e.id == id {
+		return
+	}
+	if !e.id.PayloadHash.IsZero() {
+		// All announcements for this participant have become meaningless.
+		r.Stored[e.id], r.needsHello = e.stored, true
+	}
+	*e = entry{id: id, hasKey: r.keys[id], stored: r.Stored[id]}
+	r.announcements.Add(id.Participant, e.stored)
+	r.ready.Expected = append(r.ready.Expected, id)
+}
+
+// AddKey takes a verified key.
+func (r *Round) AddKey(now time.Duration, key Key) {
+	r.keys[key.ID] = true
+	r.ready.Keys = append(r.ready.Keys, key)
+	if e := &r.entries[key.Participant]; e.id == key.ID {
+		e.hasKey, e.progressAt = true, now
+		if e.state == stateSealed || e.state == stateKeyless {
+			e.state, e.hasTimedOut = stateRevealed, false
+		}
+		r.scheduleStep(now)
+	}
+}
+
+// HandleAudit reports the stripes of an Audit job that the audit has seen.
+func (r *Round) HandleAudit(now time.Duration, participant genesis.Participant, stripes availability.StripeSet) {
+	e := &r.entries[participant]
+	if e.audited |= r.getChunks(stripes); r.sureChunks&^e.audited == 0 {
+		e.endorsementsDue.Arm(now + r.timing.HolderTimeout())
+	}
+	r.scheduleStep(now)
+}
+
+// AddRefusal stops fetching an update that the audit refuses, unless a table accepts it.
+func (r *Round) AddRefusal(now time.Duration, participant genesis.Participant) {
+	if e := &r.entries[participant]; e.state != stateAccepted {
+		e.state = stateExcluded
+		r.scheduleStep(now)
+	}
+}
+
+// HandleDamage reports that a stored chunk is lost. The node fetches it again if it needs it.
+func (r *Round) HandleDamage(now time.Duration, chunk update.ChunkID) {
+	if e := &r.entries[chunk.Participant]; e.id == chunk.ID && e.stored.Contains(chunk.Index) {
+		e.stored &^= 1 << chunk.Index
+		e.submitted &= e.audited
+		// Neighbours do not announce a chunk that they know this node to have.
+		r.needsHello = r.isFull()
+		r.scheduleStep(now)
+	}
+}
+
+// HandleConsensus says that the round has closed, or that the DAG has new verdicts.
+func (r *Round) HandleConsensus(now time.Duration) {
+	if _, isClosed := r.Consensus.GraceEnd(); isClosed && !r.closedAt.IsSet() {
+		r.markClosed(now)
+	}
+	r.refuseUnavailable()
+}
+
+// scheduleStep batches output: a step follows at once after an idle period, and otherwise after the batch interval.
+func (r *Round) scheduleStep(now time.Duration) {
+	interval := r.timing.TransferBatch()
+	if len(r.queue) >= backlogUpdateCount {
+		interval = timing.BusyTransferBatch
+	}
+	r.nextStep.Arm(max(now, r.lastStep+interval))
+	r.nextPoll.Arm(now + r.timing.TransferPoll())
+}
+
+func (r *Round) runTimers(now time.Duration) {
+	if r.nextPoll.Expire(now) {
+		r.pollTimeouts(now)
+	}
+	if !r.nextStep.Expire(now) {
+		return
+	}
+	if r.isFull() {
+		r.planDownloads(now)
+		r.requestChunks(now)
+		r.flushAuditIfComplete()
+		r.reportCompleteStripes()
+	}
+	r.lastStep = now
+	r.sendDeferredChunks(now)
+	r.sendMessages()
+}
+
+func (r *Round) pollTimeouts(now time.Duration) {
+	if r.isFull() {
+		r.expireRequests(now)
+		r.repeatHellos(now)
+		if r.demand == nil {
+			r.updateHeldStripes(now)
+			r.readEndorsements(now)
+		}
+		r.checkDeliveries(now)
+	}
+	r.advancePublication(now)
+	r.rotateNeighbors(now)
+	interval := r.timing.TransferPoll()
+	if len(r.queue) > 0 || r.isUploading() || (r.isFull() && (r.closedAt.IsSet() || r.demand != nil)) {
+		r.scheduleStep(now)
+	} else {
+		r.nextStep.Arm(now)
+		r.nextPoll.Arm(now + idlePollFactor*interval)
+	}
+}
+
+func (r *Round) getChunks(stripes availability.StripeSet) update.ChunkSet {
+	var chunks update.ChunkSet
+	for stripe := range stripes.All() {
+		chunks |= r.Geometry.GetPieceChunks(stripe)
+	}
+	return chunks
+}
+
+// getWholeStripes returns the stripes all of whose chunks are in chunks.
+func (r *Round) getWholeStripes(chunks update.ChunkSet) availability.StripeSet {
+	var stripes availability.StripeSet
+	for index := range chunks.All() {
+		if stripe := index / r.Geometry.ChunksPerPiece; r.Geometry.GetPieceChunks(stripe)&^chunks == 0 {
+			stripes = stripes.With(stripe)
+		}
+	}
+	return stripes
+}

@@ -1,0 +1,56 @@
+package dispersal
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+const (
+	// slowestUplinkShare is the slowest supported uplink of a lab, 20 Mbit/s, as a share of the nominal link rate of 1 Gbit/s.
+	slowestUplinkShare = 0.02
+	// reliableLinkShare is the share of the nominal link rate on which the publish advice counts.
+	reliableLinkShare = 0.8
+)
+
+func (r *Round) getSlowestUploadTime(chunkCount int) time.Duration {
+	return r.getLinkTime(chunkCount*r.Geometry.ChunkBytes, slowestUplinkShare)
+}
+
+// estimateTransferTime returns the time in which the first depth holders of each stripe receive all labs' updates, at the nominal rate.
+func (r *Round) estimateTransferTime(depth int) time.Duration {
+	stripeCount := (depth*r.Layout.Count()-1)/r.Layout.NodeCount() + 1
+	return r.getLinkTime(r.labCount*stripeCount*r.Geometry.ChunksPerPiece*r.Geometry.ChunkBytes, 1)
+}
+
+// GetPublishLead returns how long before the deadline the trainer should have sent its update. That leaves time to
+// upload half of it again, and for all updates to reach enough holders within the grace period if f holders are faulty.
+func (r *Round) GetPublishLead() time.Duration {
+	uploadTime := r.getSlowestUploadTime(r.Geometry.ChunkCount)
+	if r.isFull() {
+		uploadTime = 0
+	}
+	uploadLead := cmp.Or(r.machine.uploadTime, uploadTime)*3/2 - r.timing.DeliveryTimeout()/2
+	transferTime := time.Duration(float64(r.estimateTransferTime(r.Layout.FaultyDepth())) / reliableLinkShare)
+	transferLead := transferTime + r.timing.HolderTimeout() + r.timing.Feedback() - r.timing.Grace()
+	return min(r.timing.PublishMargin()+max(uploadLead, transferLead, 0), r.timing.MaxPublishLead())
+}
+
+// DescribeUploadProblem returns why the node's update may be refused as unavailable, or "".
+func (r *Round) DescribeUploadProblem() string {
+	m, own := r.machine, r.publication
+	connectivity := func() string {
+		return fmt.Sprintf("the node reaches %d of its %d assigned full nodes and %d others",
+			m.countConnected(m.base), len(m.base), m.countConnected(m.temporary))
+	}
+	switch {
+	case own == nil:
+		return ""
+	case own.attemptCount > 1 && own.acknowledged != r.Geometry.AllChunks():
+		return fmt.Sprintf("full nodes have stored only %d of the update's %d chunks; %s",
+			own.acknowledged.Count(), r.Geometry.ChunkCount, connectivity())
+	case m.isIsolated():
+		return connectivity() + ", which must relay its update; check its outbound connections"
+	}
+	return ""
+}

@@ -1,0 +1,43 @@
+package timing
+
+import "time"
+
+const (
+	// BusyTransferBatch is the time for which a node with a backlog collects chunk announcements and requests.
+	BusyTransferBatch = 50 * time.Millisecond
+	// ChunkQueueDelay is the queueing delay at which the request window for a neighbour stops growing.
+	ChunkQueueDelay = 200 * time.Millisecond
+	// NeighborSetup bounds the time in which a new neighbour connects and answers: 8 round trips of 300 ms.
+	NeighborSetup = 2400 * time.Millisecond
+)
+
+// TransferBatch is the time for which a node without a backlog collects chunk announcements and requests: 50 ms.
+func (s Schedule) TransferBatch() time.Duration {
+	return min(s.addPerNode(2*time.Millisecond, 250*time.Microsecond), BusyTransferBatch)
+}
+
+// TransferPoll is the resolution of the following timeouts: 200 ms.
+func (s Schedule) TransferPoll() time.Duration { return min(s.Grace()/40, 200*time.Millisecond) }
+
+// ChunkTimeout is the least time after which a chunk is requested from another neighbour: 1.5 s.
+func (s Schedule) ChunkTimeout() time.Duration { return min(s.Grace()/6, 1500*time.Millisecond) }
+
+// HolderTimeout is the time from a node's own verdict or attestation until it expects those of the other holders: 1.85 s.
+func (s Schedule) HolderTimeout() time.Duration { return max(s.Feedback(), s.Scale(1500*time.Millisecond)) }
+
+// ProgressTimeout is the time for which a closed round waits for a key, or for any progress of an incomplete update: 3 s.
+func (s Schedule) ProgressTimeout() time.Duration {
+	return max(min(s.Grace()*2/3, 3*time.Second), s.HolderTimeout()+s.Dissemination())
+}
+
+// DeliveryTimeout is the time from the deadline, or a later closing, for which a round waits for a slow upload: 6 s.
+func (s Schedule) DeliveryTimeout() time.Duration { return min(2*s.ProgressTimeout(), s.Grace()*3/4) }
+
+// ApprovalLead is the time before the end of the grace period at which approvals stop waiting for incomplete updates: 3.85 s.
+func (s Schedule) ApprovalLead() time.Duration { return s.Feedback() + s.Scale(2*time.Second) }
+
+// PublishMargin is the time that a node needs to encode, seal and store an update: 2 s.
+func (s Schedule) PublishMargin() time.Duration { return min(s.Period/8, 2*time.Second) }
+
+// MaxPublishLead bounds the time before the deadline at which a trainer is told to publish: 60 s.
+func (s Schedule) MaxPublishLead() time.Duration { return s.Period / 2 }
