@@ -1,0 +1,173 @@
+package chunkstore
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/update"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// spareFileName is the chunk file of a finished round, which the next round overwrites. Overwriting
+// cached pages takes a tenth of the CPU time of extending a file (journal/payload-storage.md).
+const spareFileName = "spare"
+
+// chunkFile is a round's chunks, one update.Frame per fixed-size slot, in order of arrival.
+//
+// It has no checksum and no header. Recovery verifies every slot's proof, whose leaf covers the format version, the
+// network and the round. That rejects torn, corrupt and left-over slots alike.
+type chunkFile struct {
+	store.File
+	slotBytes int
+	// slotCount counts the allocated slots, and writeCount the completed writes.
+	slotCount, writeCount atomic.Int64
+
+	// syncLock guards the following fields. It is a channel, so that waiting for it lets virtual time pass in tests.
+	syncLock    chan struct{}
+	syncedCount int64
+	syncError   error
+}
+
+// syncWrites makes the first writeCount writes durable. A failure is permanent, because the kernel may have dropped the pages.
+func (f *chunkFile) syncWrites(writeCount int64) error {
+	f.syncLock <- struct{}{}
+	defer func() { <-f.syncLock }()
+	if f.syncError == nil && f.syncedCount < writeCount {
+		f.syncedCount = f.writeCount.Load()
+		f.syncError = f.Sync()
+	}
+	return f.syncError
+}
+
+func (s *Store) getFileName(round uint64) string {
+	return path.Join(s.Directory, strconv.FormatUint(round, 10))
+}
+
+// openFile opens the chunk file that an earlier process left for the round, or else reuses the spare one.
+func (r *Round) openFile() error {
+	s, name := r.store, r.store.getFileName(r.Round)
+	if err := s.removeFilesBefore(r.Round); err != nil {
+		return err
+	}
+	file, err := s.FS.OpenFile(name, os.O_RDWR)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
+		if err = s.FS.Rename(path.Join(s.Directory, spareFileName), name); err == nil || errors.Is(err, fs.ErrNotExist) {
+			file, err = s.FS.OpenFile(name, os.O_RDWR|os.O_CREATE)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	r.file = &chunkFile{File: file, slotBytes: r.FrameHeaderBytes() + r.ChunkBytes, syncLock: make(chan struct{}, 1)}
+	if err = s.FS.SyncDirectory(s.Directory); err == nil && !isNew {
+		err = r.recoverChunks()
+	}
+	if err != nil {
+		file.Close()
+	}
+	return err
+}
+
+func (s *Store) removeFilesBefore(round uint64) error {
+	if err := s.FS.MkdirAll(s.Directory); err != nil {
+		return err
+	}
+	names, err := s.FS.ReadDir(s.Directory)
+	for _, name := range names {
+		if number, parseError := strconv.ParseUint(name, 10, 64); parseError == nil && number < round {
+			err = errors.Join(err, s.FS.RemoveAll(s.getFileName(number)))
+		}
+	}
+	return err
+}
+
+// recoverChunks indexes the valid slots of the chunk file.
+func (r *Round) recoverChunks() error {
+	size, err := r.file.Size()
+	slotBytes := int64(r.file.slotBytes)
+	// The earlier process may not have synced its writes.
+	r.file.writeCount.Add(1)
+	parallel.ForEach(int((size+slotBytes-1)/slotBytes), func(slot int) {
+		buffer, offset := getScratch(r.file.slotBytes), int64(slot)*slotBytes
+		defer scratchPool.Put(buffer)
+		count, diskError := r.file.ReadAt(*buffer, offset)
+		var root signing.Hash
+		frame, _, frameError := r.CutFrame((*buffer)[:count])
+		if frameError == nil {
+			root, frameError = r.VerifyFrame(frame)
+		}
+		if frameError == nil && r.store.unsyncedRound.Load() == r.Round {
+			// A failed fsync marks the pages clean, so the next one would skip them.
+			_, diskError = r.file.WriteAt(frame, offset)
+		}
+		if frameError == nil {
+			r.indexFrame(frame, root, offset)
+		}
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if diskError != nil && diskError != io.EOF {
+			err = diskError
+		} else if frameError == nil {
+			r.file.slotCount.Store(max(r.file.slotCount.Load(), int64(slot)+1))
+		}
+	})
+	return err
+}
+
+// storeFrames writes verified frames to consecutive slots. Small ones share one write.
+func (r *Round) storeFrames(frames []update.Frame, chunkRoots []signing.Hash) error {
+	slotBytes := r.file.slotBytes
+	offset := (r.file.slotCount.Add(int64(len(frames))) - int64(len(frames))) * int64(slotBytes)
+	data := []byte(frames[0])
+	if len(frames) > 1 {
+		buffer := getScratch(len(frames) * slotBytes)
+		defer scratchPool.Put(buffer)
+		data = *buffer
+		for index, frame := range frames {
+			slot := data[index*slotBytes:][:slotBytes]
+			clear(slot[copy(slot, frame):])
+		}
+	}
+	if _, err := r.file.WriteAt(data, offset); err != nil {
+		return r.reportFailure(err)
+	}
+	r.file.writeCount.Add(1)
+	for index, frame := range frames {
+		r.indexFrame(frame, chunkRoots[index], offset+int64(index*slotBytes))
+	}
+	return nil
+}
+
+func (r *Round) indexFrame(frame update.Frame, chunkRoot signing.Hash, offset int64) {
+	id, chunk := frame.ID(), newStoredChunk(frame, offset)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if p := r.getPayload(id.ID); p.chunks[id.Index] == nil {
+		p.chunks[id.Index], p.chunkRoot = chunk, chunkRoot
+	}
+}
+
+// closeFile keeps the chunk file under its round's name, or with isObsolete makes it the spare one.
+func (r *Round) closeFile(isObsolete bool) error {
+	s := r.store
+	if !isObsolete {
+		if r.file.syncError != nil {
+			s.unsyncedRound.Store(r.Round)
+		}
+		return r.file.Close()
+	}
+	// The space that one round with many faults needed is given back.
+	size, err := r.file.Size()
+	if used := r.file.slotCount.Load() * int64(r.file.slotBytes); err == nil && size > used+used/4 {
+		err = r.file.Truncate(used)
+	}
+	return errors.Join(err, r.file.Close(), s.FS.Rename(s.getFileName(r.Round), path.Join(s.Directory, spareFileName)))
+}

@@ -1,0 +1,128 @@
+package chunkstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/transport"
+	"github.com/jinhollow/jinhollow/internal/update"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// A message of the payload channel is u64(round) followed by frames.
+const (
+	roundPrefixBytes    = 8
+	maxFramesPerMessage = 256
+	// maxQueuedChunks bounds the unsent chunks of one peer, and the arrivals that carry nothing new. Further ones are dropped.
+	maxQueuedChunks = 8192
+)
+
+// queueUpload requires r.mutex. Each peer has its own goroutine, so a peer that reads slowly delays only itself.
+func (r *Round) queueUpload(send dispersal.Send) {
+	queue, isSending := r.uploads[send.Peer]
+	if len(queue) < maxQueuedChunks {
+		r.uploads[send.Peer] = append(queue, send.Chunks...)
+	}
+	if isSending {
+		return
+	}
+	r.users.Go(func() {
+		for batch := r.takeUploads(send.Peer); len(batch) > 0; batch = r.takeUploads(send.Peer) {
+			if r.store.SendChunks(r.ctx, send.Peer, r.encodeChunks(batch)) != nil {
+				// The link is closed, which cancels the peer's requests.
+				r.mutex.Lock()
+				r.uploads[send.Peer] = nil
+				r.mutex.Unlock()
+			}
+		}
+	})
+}
+
+// takeUploads returns the chunks of the next message. An empty result ends the peer's goroutine.
+func (r *Round) takeUploads(peer genesis.Participant) []update.ChunkID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	queue := r.uploads[peer]
+	if len(queue) == 0 || r.ctx.Err() != nil {
+		delete(r.uploads, peer)
+		return nil
+	}
+	count := min(len(queue), max(update.TargetChunkBytes/r.file.slotBytes, 1), maxFramesPerMessage)
+	r.uploads[peer] = queue[count:]
+	return queue[:count]
+}
+
+// encodeChunks omits the chunks that it cannot read.
+func (r *Round) encodeChunks(batch []update.ChunkID) []byte {
+	message := transport.NewBuffer(roundPrefixBytes + len(batch)*r.file.slotBytes)[:roundPrefixBytes]
+	binary.BigEndian.PutUint64(message, r.Round)
+	for _, id := range batch {
+		end := len(message) + r.GetFrameSize(id.Index)
+		if chunk, err := r.findChunk(id); err == nil && r.readBlocks(message[len(message):end], chunk, 0) == nil {
+			message = message[:end]
+		}
+	}
+	return message
+}
+
+// ReceiveChunks verifies and stores the expected chunks of one message, on the connection's goroutine, and releases
+// message. An error means that the peer is faulty.
+func (s *Store) ReceiveChunks(peer genesis.Participant, message []byte) error {
+	defer transport.ReleaseBuffer(message)
+	if len(message) < roundPrefixBytes {
+		return fmt.Errorf("chunk message has %d bytes", len(message))
+	}
+	r := s.round.Load()
+	if r == nil || r.Round != binary.BigEndian.Uint64(message) {
+		return nil
+	}
+	if err := r.runIfOpen(func() error { return r.receiveFrames(peer, message[roundPrefixBytes:]) }); !errors.Is(err, ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+func (r *Round) receiveFrames(peer genesis.Participant, data []byte) error {
+	var arrivals []Arrival
+	var frames []update.Frame
+	var roots []signing.Hash
+	for len(data) > 0 {
+		frame, rest, err := r.CutFrame(data)
+		if err != nil {
+			return err
+		}
+		if len(arrivals) == maxFramesPerMessage {
+			return fmt.Errorf("message has more than %d chunks", maxFramesPerMessage)
+		}
+		id := frame.ID()
+		isExpected, isStored := r.checkChunk(id)
+		isRepeated := slices.ContainsFunc(frames, func(earlier update.Frame) bool { return earlier.ID() == id })
+		if isExpected && !isStored && !isRepeated {
+			root, err := r.VerifyFrame(frame)
+			if err != nil {
+				return err
+			}
+			frames, roots = append(frames, frame), append(roots, root)
+		}
+		data, arrivals = rest, append(arrivals, Arrival{peer, id, isExpected})
+	}
+	if len(frames) == 0 || r.storeFrames(frames, roots) == nil {
+		r.addResults(func(results *Results) {
+			if len(frames) > 0 || len(results.Arrivals) < maxQueuedChunks {
+				results.Arrivals = append(results.Arrivals, arrivals...)
+			}
+		})
+	}
+	return nil
+}
+
+func (r *Round) checkChunk(id update.ChunkID) (isExpected, isStored bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	p := r.payloads[id.ID]
+	return p != nil && p.isExpected, p != nil && p.chunks[id.Index] != nil
+}
