@@ -44,12 +44,12 @@ const (
 	ChannelCount          = machine.ChannelCount
 )
 
-// Limits on neighbours. The full-node limits count outbound and inbound neighbours together and sum to 64.
+// Limits on neighbours. The full-node limits count outbound and inbound neighbours together.
 const (
 	// MaxGossipNeighbors bounds the full-node neighbours of PurposeGossip.
 	MaxGossipNeighbors = 24
 	// MaxPayloadNeighbors bounds the full-node neighbours of PurposePayload.
-	MaxPayloadNeighbors = 40
+	MaxPayloadNeighbors = 64
 	// MaxLightUplinks bounds a light node's neighbours of PurposeLight.
 	MaxLightUplinks = 16
 	// MaxLightClients bounds the light nodes that a full node serves, for each purpose.
@@ -60,8 +60,8 @@ const (
 const (
 	// MaxMessageBytes bounds a message passed to Send.
 	MaxMessageBytes = 1 << 20
-	// MaxBulkMessageBytes bounds a message passed to SendBulk, and a call response.
-	MaxBulkMessageBytes = 8<<20 + 64<<10
+	// MaxBulkMessageBytes bounds a message passed to SendBulk, and a call response. A chunk of the largest model fits.
+	MaxBulkMessageBytes = 13 << 20
 	// MaxRequestBytes bounds a call request, of which a node holds many while the caller does not read the responses.
 	MaxRequestBytes = 64 << 10
 	// MaxControlQueueBytes bounds the unsent control messages; Send closes the link when it is exceeded.

@@ -23,7 +23,9 @@ func (s Schedule) TransferPoll() time.Duration { return min(s.Grace()/40, 200*ti
 func (s Schedule) ChunkTimeout() time.Duration { return min(s.Grace()/6, 1500*time.Millisecond) }
 
 // HolderTimeout is the time from a node's own verdict or attestation until it expects those of the other holders: 1.85 s.
-func (s Schedule) HolderTimeout() time.Duration { return max(s.Feedback(), s.Scale(1500*time.Millisecond)) }
+func (s Schedule) HolderTimeout() time.Duration {
+	return max(s.Feedback(), s.Scale(1500*time.Millisecond))
+}
 
 // ProgressTimeout is the time for which a closed round waits for a key, or for any progress of an incomplete update: 3 s.
 func (s Schedule) ProgressTimeout() time.Duration {
