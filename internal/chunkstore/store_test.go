@@ -1,0 +1,205 @@
+package chunkstore
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/transport"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+const stripeCount = 2
+
+// endorser endorses every piece.
+type endorser struct{}
+
+func (endorser) AddHeader(certificate.Header) []audit.Verdict { return nil }
+func (endorser) Flush() []audit.Verdict                       { return nil }
+func (endorser) AddPiece(header certificate.Header, stripe int, _ []byte) []audit.Verdict {
+	return []audit.Verdict{{Header: header, Stripes: 1 << stripe}}
+}
+
+type fixture struct {
+	*Round
+	t       testing.TB
+	disk    *store.MemoryFS
+	pieces  [][]byte
+	payload *update.Payload
+	sent    [][]byte
+}
+
+func newGeometry(parameterCount, stripeCount int) *update.Geometry {
+	return update.NewGeometry(availability.GetCodecLayout(testnetwork.New(4, 4, func(file *genesis.File) {
+		file.Model.Tensors[0].Shape, file.Settings.Stripes = []int{parameterCount}, stripeCount
+	}).Config))
+}
+
+func (f *fixture) require(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// newFixture opens a round that expects one payload and has its key.
+func newFixture(t testing.TB, disk *store.MemoryFS, round uint64, parameterCount int) *fixture {
+	f, format := &fixture{t: t, disk: disk}, update.Format{Geometry: newGeometry(parameterCount, stripeCount), Round: round}
+	random := rand.NewChaCha8([32]byte{})
+	for stripe := range stripeCount {
+		f.pieces = append(f.pieces, make([]byte, format.GetPieceSize(stripe)))
+		random.Read(f.pieces[stripe])
+	}
+	var err error
+	f.payload, err = format.Seal(3, update.SealKey{1}, f.pieces)
+	f.require(err)
+	send := func(_ context.Context, _ genesis.Participant, message []byte) error {
+		f.sent = append(f.sent, message[roundPrefixBytes:])
+		return nil
+	}
+	f.Round, err = New(Options{FS: disk, Directory: "payloads", SendChunks: send, Notify: func() {}}).OpenRound(format, endorser{})
+	f.require(err)
+	f.Execute(&dispersal.Jobs{Expected: []update.ID{f.payload.ID}, Keys: []dispersal.Key{{ID: f.payload.ID, Reveal: f.payload.Reveal}}})
+	return f
+}
+
+func (f *fixture) receive(frames ...update.Frame) error {
+	return f.store.ReceiveChunks(1, append(binary.BigEndian.AppendUint64(nil, f.Format.Round), slices.Concat(frames...)...))
+}
+
+func (f *fixture) runAudit() Results {
+	header := certificate.Header{Participant: f.payload.Participant, PayloadHash: f.payload.PayloadHash}
+	f.Execute(&dispersal.Jobs{Audits: []dispersal.Audit{{Header: header, Stripes: availability.GetAllStripes(stripeCount)}}})
+	synctest.Wait()
+	return f.TakeResults()
+}
+
+func (f *fixture) readPiece(stripe, start, end int) ([]byte, error) {
+	reader, err := f.store.OpenPiece(f.Format.Round, f.payload.Participant, f.payload.PayloadHash, stripe)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, end-start)
+	_, err = reader.ReadAt(data, int64(start))
+	return data, err
+}
+
+func TestEndorsedPiecesSurviveAPowerLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, store.NewMemoryFS(), 1, 3_000_000)
+		f.require(f.receive(f.payload.Frames...))
+		if results := f.runAudit(); len(results.Verdicts) != stripeCount || results.Verdicts[0].Refusal != nil {
+			t.Fatalf("the verdicts are %+v, expected %d endorsements", results.Verdicts, stripeCount)
+		}
+		restarted := newFixture(t, f.disk.CrashClone(nil), 1, 3_000_000)
+		if key, ok := restarted.FindKey(f.payload.ID, update.SealKey{1}); !ok || key.Reveal != f.payload.Reveal {
+			t.Error("the reveal cannot be rebuilt from the stored chunks")
+		}
+		random := rand.New(rand.NewPCG(1, 2))
+		for range 200 {
+			stripe := random.IntN(stripeCount)
+			end := 1 + random.IntN(len(f.pieces[stripe]))
+			start := random.IntN(end)
+			if data, err := restarted.readPiece(stripe, start, end); err != nil || !bytes.Equal(data, f.pieces[stripe][start:end]) {
+				t.Fatalf("bytes %d to %d of stripe %d differ; the error is %v", start, end, stripe, err)
+			}
+		}
+		restarted.require(restarted.Close(true))
+		next := newFixture(t, restarted.disk, 2, 3_000_000)
+		next.require(next.Close(false))
+		if stored := newFixture(t, restarted.disk, 2, 3_000_000).ListStored(); len(stored) != 0 {
+			t.Errorf("round 2 recovers the chunks %v of round 1", stored)
+		}
+	})
+}
+
+func TestDamagedChunkIsNeverUsedAndCanBeStoredAgain(t *testing.T) {
+	uses := map[string]func(f *fixture) (Results, bool){
+		"aggregation": func(f *fixture) (Results, bool) {
+			_, err := f.readPiece(0, 0, len(f.pieces[0]))
+			return f.TakeResults(), !errors.Is(err, ErrDamaged)
+		},
+		"audit": func(f *fixture) (Results, bool) {
+			results := f.runAudit()
+			return results, len(results.Verdicts) != 1 || results.Audits[0].Stripes.Contains(0)
+		},
+		"upload": func(f *fixture) (Results, bool) {
+			f.Execute(&dispersal.Jobs{Sends: []dispersal.Send{{Peer: 2, Chunks: []update.ChunkID{f.payload.Frames[0].ID()}}}})
+			synctest.Wait()
+			return f.TakeResults(), len(slices.Concat(f.sent...)) > 0
+		},
+	}
+	for name, use := range uses {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, store.NewMemoryFS(), 1, 100_000)
+			f.require(f.receive(f.payload.Frames...))
+			file, err := f.disk.OpenFile("payloads/1", os.O_RDWR)
+			f.require(err)
+			last := len(f.payload.Frames[0]) - 1
+			_, err = file.WriteAt([]byte{f.payload.Frames[0][last] ^ 1}, int64(last))
+			f.require(err)
+			if results, isUsed := use(f); isUsed || !slices.Equal(results.Damaged, []update.ChunkID{f.payload.Frames[0].ID()}) {
+				t.Fatalf("%s: the damaged chunk is used (%t), or not reported: %v", name, isUsed, results.Damaged)
+			}
+			f.require(f.receive(f.payload.Frames[0]))
+			if _, isUsed := use(f); !isUsed {
+				t.Errorf("%s: the chunk is not used after it was stored again", name)
+			}
+		})
+	}
+}
+
+func TestOnlyValidChunksOfExpectedPayloadsAreWritten(t *testing.T) {
+	f := newFixture(t, store.NewMemoryFS(), 1, 10_000)
+	other, err := f.Seal(3, update.SealKey{2}, f.pieces)
+	f.require(err)
+	f.require(f.receive(other.Frames[0]))
+	if arrivals := f.TakeResults().Arrivals; len(arrivals) != 1 || arrivals[0].IsStored {
+		t.Errorf("an unexpected chunk is reported as %+v", arrivals)
+	}
+	corrupt := slices.Clone(f.payload.Frames[0])
+	corrupt[len(corrupt)-1] ^= 1
+	if f.receive(corrupt) == nil || f.receive(slices.Repeat(f.payload.Frames[:1], maxFramesPerMessage+1)...) == nil {
+		t.Error("a corrupt chunk, or a message of too many chunks, is no error")
+	}
+	for range 2 {
+		f.require(f.receive(f.payload.Frames[0], f.payload.Frames[0]))
+	}
+	if count := f.file.slotCount.Load(); count != 1 {
+		t.Errorf("%d slots are written, expected 1", count)
+	}
+}
+
+func TestPieceWithAFalseFingerprintIsMalformed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, store.NewMemoryFS(), 1, 10_000)
+		f.require(f.receive(f.payload.Frames...))
+		// Another key gives a plaintext that does not have the claimed fingerprint.
+		f.Execute(&dispersal.Jobs{Keys: []dispersal.Key{{ID: f.payload.ID}}})
+		verdicts := f.runAudit().Verdicts
+		if len(verdicts) == 0 || slices.ContainsFunc(verdicts, func(verdict audit.Verdict) bool { return verdict.Refusal == nil }) {
+			t.Errorf("the verdicts are %+v, expected refusals", verdicts)
+		}
+	})
+}
+
+func TestEveryValidModelAndStripeCountFitsAMessage(t *testing.T) {
+	for stripeCount := 1; stripeCount <= genesis.MaxStripes; stripeCount++ {
+		if size := roundPrefixBytes + newGeometry(genesis.MaxParameters, stripeCount).GetFrameSize(0); size > transport.MaxBulkMessageBytes {
+			t.Errorf("stripes = %d gives messages of %d bytes, limit is %d", stripeCount, size, transport.MaxBulkMessageBytes)
+		}
+	}
+}
