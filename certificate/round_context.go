@@ -56,9 +56,3 @@ func (c RoundContext) Advance(decision Decision) RoundContext {
 
 // GetNextSeed returns the seed of the next round. After a statement of version 1 that is its digest.
 func (s DecisionStatement) GetNextSeed() signing.Hash { return cmp.Or(s.NextSeed, s.Digest()) }
-
-// NewDecision is RoundContext.NewDecision without a seed and a ticket.
-func NewDecision(config *genesis.Config, round uint64, previousDigest signing.Hash, bans Bans, table Table, amendment string) Decision {
-	context := RoundContext{Config: config, Round: round, PreviousDigest: previousDigest, Bans: bans}
-	return context.NewDecision(table, amendment, signing.Hash{})
-}

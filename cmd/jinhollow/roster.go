@@ -64,6 +64,7 @@ type rosterProposeCommand struct {
 	Demote     []genesis.Participant          `placeholder:"PARTICIPANT" help:"Make a full node a light node."`
 	Promote    map[genesis.Participant]string `placeholder:"PARTICIPANT=HOST:PORT" help:"Make a light node a full node at this address."`
 	ReplaceKey map[genesis.Participant]string `placeholder:"PARTICIPANT=ENTRY" help:"Give a lab the key of this public entry file."`
+	Unban      []genesis.Participant          `placeholder:"PARTICIPANT" help:"Lift a lab's ban."`
 	Set        map[string]string              `placeholder:"KEY=VALUE" help:"Change a setting, such as round_period=3m, or state=paused, running or ended. Repeatable."`
 	clientFlags
 	outputFlags
@@ -98,7 +99,7 @@ func (c *rosterProposeCommand) Run(ctx context.Context) error {
 }
 
 func (c *rosterProposeCommand) buildAmendment() (genesis.Amendment, error) {
-	amendment := genesis.Amendment{Remove: c.Remove, Demote: c.Demote, Settings: parseSettingValues(c.Set)}
+	amendment := genesis.Amendment{Remove: c.Remove, Demote: c.Demote, Unban: c.Unban, Settings: parseSettingValues(c.Set)}
 	for _, path := range c.Add {
 		member, err := loadEntry(path)
 		if err != nil {

@@ -33,7 +33,9 @@ func TestScripts(t *testing.T) {
 			for index := range 12 {
 				env.Setenv(fmt.Sprintf("ADDRESS%d", index), findUnusedAddress())
 			}
-			return nil
+			testdata, err := filepath.Abs("testdata")
+			env.Setenv("TESTDATA", testdata)
+			return err
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits":      checkExitCode,
