@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // Current is the one model that a node holds in memory. It has one writer and
@@ -36,6 +37,13 @@ func (c *Current) Acquire(round uint64) (state *model.State, release func()) {
 		defer c.mutex.Unlock()
 		held.readerCount--
 	}
+}
+
+// HasHash reports whether a model with the given hash is held. Only the writer calls it.
+func (c *Current) HasHash(hash signing.Hash) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.version != nil && c.version.state.Hash() == hash
 }
 
 // Take removes the model and returns it for modification, or nil if none is held.

@@ -1,5 +1,3 @@
-// Package modelstore keeps a node's models: the current one in memory, and on
-// disk the checkpoints and aggregates from which recent ones can be rebuilt.
 package modelstore
 
 import (
@@ -10,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/jinhollow/jinhollow/internal/store"
 )
@@ -20,20 +17,30 @@ const directory = "models"
 // Kind is the type of a stored file, and the prefix of its name.
 type Kind string
 
-// The files have no checksum, because certificates commit to their contents.
 const (
-	// Checkpoint is a model.State. Prune thins these.
+	// Checkpoint is a model.State. Retention thins these.
 	Checkpoint Kind = "checkpoint"
-	// Pinned is a model.State that Prune keeps.
+	// Pinned is a model.State that is kept until it is unpinned.
 	Pinned Kind = "pinned"
 	// Aggregate is the concatenated stripe results of a round.
 	Aggregate Kind = "aggregate"
 )
 
+// checkpointKinds are the kinds of file that hold a model.
+var checkpointKinds = []Kind{Checkpoint, Pinned}
+
+type fileID struct {
+	kind  Kind
+	round uint64
+}
+
+func (id fileID) String() string { return FormatName(id.kind, id.round) }
+
 // Files is the directory of checkpoints and aggregates. It is safe for concurrent use.
 type Files struct {
 	fileSystem store.FS
-	writeMutex sync.Mutex
+	// writeSlots admits one writer per kind, so that a pin never delays an aggregate.
+	writeSlots map[Kind]chan struct{}
 }
 
 // OpenFiles creates the directory if needed and deletes incomplete files.
@@ -47,7 +54,11 @@ func OpenFiles(fileSystem store.FS) (*Files, error) {
 			err = errors.Join(err, fileSystem.RemoveAll(directory+"/"+name))
 		}
 	}
-	return &Files{fileSystem: fileSystem}, err
+	files := &Files{fileSystem: fileSystem, writeSlots: map[Kind]chan struct{}{}}
+	for _, kind := range []Kind{Checkpoint, Pinned, Aggregate} {
+		files.writeSlots[kind] = make(chan struct{}, 1)
+	}
+	return files, err
 }
 
 // FormatName returns the name of a file in the data directory.
@@ -71,8 +82,8 @@ func (f *Files) List(kind Kind) ([]uint64, error) {
 
 // Write durably stores a file.
 func (f *Files) Write(kind Kind, round uint64, data []byte) error {
-	f.writeMutex.Lock()
-	defer f.writeMutex.Unlock()
+	f.writeSlots[kind] <- struct{}{}
+	defer func() { <-f.writeSlots[kind] }()
 	if err := store.WriteFileAtomic(f.fileSystem, FormatName(kind, round), data); err != nil {
 		return fmt.Errorf("store %s of round %d: %w", kind, round, err)
 	}
@@ -101,33 +112,4 @@ func (f *Files) Exists(kind Kind, round uint64) bool {
 // Remove deletes a file if it exists.
 func (f *Files) Remove(kind Kind, round uint64) error {
 	return f.fileSystem.RemoveAll(FormatName(kind, round))
-}
-
-// Prune deletes the files that no model from oldestRound on needs: all that
-// precede the last checkpoint at or before oldestRound. It keeps the checkpoint
-// of round 0 and pinned checkpoints.
-func (f *Files) Prune(oldestRound uint64) error {
-	checkpoints, checkpointsError := f.List(Checkpoint)
-	aggregates, aggregatesError := f.List(Aggregate)
-	if err := errors.Join(checkpointsError, aggregatesError); err != nil {
-		return err
-	}
-	var base uint64
-	for _, round := range checkpoints {
-		if round <= oldestRound {
-			base = round
-		}
-	}
-	var err error
-	for _, round := range checkpoints {
-		if 0 < round && round < base {
-			err = errors.Join(err, f.Remove(Checkpoint, round))
-		}
-	}
-	for _, round := range aggregates {
-		if round <= base {
-			err = errors.Join(err, f.Remove(Aggregate, round))
-		}
-	}
-	return err
 }

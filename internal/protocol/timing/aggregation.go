@@ -23,4 +23,6 @@ const (
 	RetrievalTimeout = 10 * time.Second
 	// ModelRetryDelay is the time after which a failed computation or load is repeated.
 	ModelRetryDelay = 250 * time.Millisecond
+	// ModelWriteRetryDelay is the time after which a failed write of an aggregate or checkpoint is repeated.
+	ModelWriteRetryDelay = time.Second
 )

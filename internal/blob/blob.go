@@ -1,0 +1,109 @@
+// Package blob transfers large byte strings, such as checkpoints and the parts of aggregates, in chunks that the receiver
+// verifies against a Merkle root. One call on the blob channel moves one chunk:
+//
+//	request:   kind (1) | index (1) | round (8) | root (32) | chunk index (4)
+//	response:  proof length p (1) | proof (32*p) | data
+package blob
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/jinhollow/jinhollow/internal/merkle"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/transport"
+	"github.com/jinhollow/jinhollow/internal/wire"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// EncodeRequest returns the request for one chunk of id.
+func EncodeRequest(id aggregation.Blob, chunkIndex int) []byte {
+	return signing.Message{byte(id.Kind), id.Index}.Uint64(id.Round).Hash(id.Root).Uint32(uint32(chunkIndex))
+}
+
+// DecodeRequest checks only the length of request.
+func DecodeRequest(request []byte) (id aggregation.Blob, chunkIndex int, err error) {
+	reader := wire.NewReader(request)
+	id = aggregation.Blob{Kind: aggregation.BlobKind(reader.Uint8()), Index: reader.Uint8(), Round: reader.Uint64()}
+	reader.Fill(id.Root[:])
+	chunkIndex = int(reader.Uint32())
+	return id, chunkIndex, reader.Finish()
+}
+
+// NewResponse returns a response with the proof of a chunk, and the part of it that the caller fills with the chunk.
+func NewResponse(layout merkle.Blob, tree *merkle.Tree, chunkIndex int) (response, chunk []byte) {
+	start, end := layout.ChunkRange(chunkIndex)
+	proof := tree.Prove(chunkIndex)
+	response = transport.NewBuffer(1 + binary.Size(proof) + int(end-start))
+	prefix := append(response[:0], byte(len(proof)))
+	for _, hash := range proof {
+		prefix = append(prefix, hash[:]...)
+	}
+	return response, response[len(prefix):]
+}
+
+// Buffer is a blob in memory, which never changes once it is complete. It is safe for concurrent use.
+type Buffer struct {
+	Layout merkle.Blob
+	Root   signing.Hash
+
+	mutex        sync.Mutex
+	data         []byte
+	leaves       []signing.Hash
+	missingCount int
+	tree         *merkle.Tree
+}
+
+// NewBuffer returns an empty Buffer for the blob with the given root.
+func NewBuffer(layout merkle.Blob, root signing.Hash) *Buffer {
+	return &Buffer{Layout: layout, Root: root, leaves: make([]signing.Hash, layout.ChunkCount()), missingCount: layout.ChunkCount()}
+}
+
+// Wrap returns the complete Buffer of data, which it keeps.
+func Wrap(layout merkle.Blob, data []byte) *Buffer {
+	tree := layout.BuildTree(data)
+	return &Buffer{Layout: layout, Root: tree.Root(), data: data, tree: tree}
+}
+
+// AddChunk verifies the response to a request for a chunk, and copies the chunk.
+func (b *Buffer) AddChunk(chunkIndex int, response []byte) error {
+	reader := wire.NewReader(response)
+	proof := make([]signing.Hash, reader.Uint8())
+	for level := range proof {
+		reader.Fill(proof[level][:])
+	}
+	start, end := b.Layout.ChunkRange(chunkIndex)
+	chunk := reader.Bytes(int(end - start))
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	leaf := b.Layout.HashChunk(chunkIndex, chunk)
+	if err := merkle.VerifyProof(b.Root, leaf, chunkIndex, b.Layout.ChunkCount(), proof); err != nil {
+		return err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.tree != nil || !b.leaves[chunkIndex].IsZero() {
+		return nil
+	}
+	if b.data == nil {
+		b.data = make([]byte, b.Layout.Size)
+	}
+	copy(b.data[start:], chunk)
+	b.leaves[chunkIndex] = leaf
+	b.missingCount--
+	if b.missingCount == 0 {
+		b.tree = merkle.NewTree(b.leaves)
+	}
+	return nil
+}
+
+// GetContents returns the blob, which the caller must not modify, and its tree. Both are nil while a chunk is missing.
+func (b *Buffer) GetContents() ([]byte, *merkle.Tree) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.tree == nil {
+		return nil, nil
+	}
+	return b.data, b.tree
+}

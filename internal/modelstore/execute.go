@@ -1,0 +1,256 @@
+package modelstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/blob"
+	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/transport"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// largeModelBytes is the model size from which a round's garbage is returned to the system at once. The collector
+// would otherwise let the heap grow to twice the size of the model.
+const largeModelBytes = 64 << 20
+
+var errCheckpointNotStored = errors.New("the checkpoint is not stored")
+
+// Execute starts jobs and does not block. Acquire returns the model of jobs.Finalized afterwards.
+func (s *Store) Execute(jobs *aggregation.Jobs) {
+	for _, id := range jobs.Releases {
+		s.setBuffer(id, nil)
+	}
+	if jobs.Finalized != nil {
+		s.finalizeModel(jobs.Finalized.Round)
+	}
+	if job := jobs.Computation; job != nil {
+		s.cancelComputation()
+		var ctx context.Context
+		ctx, s.cancelComputation = context.WithCancel(s.ctx)
+		s.goroutines.Go(func() { s.computeParts(ctx, job) })
+	}
+	for _, job := range jobs.Fetches {
+		buffer := s.getBuffer(job.Blob)
+		if buffer == nil {
+			buffer = blob.NewBuffer(s.history.getLayout(job.Blob), job.Blob.Root)
+			s.setBuffer(job.Blob, buffer)
+		}
+		s.goroutines.Go(func() { s.fetchChunk(job, buffer) })
+	}
+	if job := jobs.Step; job != nil {
+		parts := s.listContents(job.Parts...)
+		s.startModelJob(func() (*model.State, error) { return s.stepModel(job.Round, parts) })
+	}
+	if job := jobs.Load; job != nil {
+		downloaded := s.listContents(job.Checkpoint)[0]
+		s.startModelJob(func() (*model.State, error) { return s.loadModel(job, downloaded) })
+	}
+	for _, outcome := range jobs.Retrievals {
+		s.finishRetrieval(outcome.Target, s.listContents(outcome.Blobs...))
+	}
+}
+
+func (s *Store) getBuffer(id aggregation.Blob) *blob.Buffer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.buffers[id]
+}
+
+// setBuffer deletes the buffer of id if buffer is nil.
+func (s *Store) setBuffer(id aggregation.Blob, buffer *blob.Buffer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if buffer == nil {
+		delete(s.buffers, id)
+	} else {
+		s.buffers[id] = buffer
+	}
+}
+
+// listContents returns the bytes of each blob, or nil for one that is not complete in memory.
+func (s *Store) listContents(ids ...aggregation.Blob) [][]byte {
+	contents := make([][]byte, len(ids))
+	for index, id := range ids {
+		if buffer := s.getBuffer(id); buffer != nil {
+			contents[index], _ = buffer.GetContents()
+		}
+	}
+	return contents
+}
+
+func (s *Store) fetchChunk(job aggregation.Fetch, buffer *blob.Buffer) {
+	ctx, cancel := context.WithTimeout(s.ctx, timing.BlobCallTimeout)
+	defer cancel()
+	response, err := s.options.Call(ctx, job.Peer, blob.EncodeRequest(job.Blob, job.Chunk))
+	if err == nil {
+		if err = buffer.AddChunk(job.Chunk, response); err != nil {
+			s.options.Logger.Warn("invalid blob chunk", "peer", job.Peer, "error", err)
+		}
+		transport.ReleaseBuffer(response)
+	}
+	var roots []signing.Hash
+	if job.Blob.Kind == aggregation.BlobManifest {
+		manifest, _ := buffer.GetContents()
+		for root := range slices.Chunk(manifest, len(signing.Hash{})) {
+			roots = append(roots, signing.Hash(root))
+		}
+	}
+	s.options.Post(func(now time.Duration, machine *aggregation.Machine) { machine.HandleFetch(now, job, roots, err) })
+}
+
+func (s *Store) computeParts(ctx context.Context, job *aggregation.Computation) {
+	var roots aggregation.Roots
+	buffers := map[aggregation.Blob]*blob.Buffer{}
+	for index := range job.Indexes.All() {
+		if ctx.Err() != nil {
+			return
+		}
+		data, err := s.computePart(job, index)
+		if err != nil {
+			s.options.Logger.Debug("aggregate a stripe", "round", job.Round, "error", err)
+			continue
+		}
+		id := aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(index), Round: job.Round}
+		buffer := blob.Wrap(GetLayout(job.Config, id), data)
+		id.Root = buffer.Root
+		buffers[id] = buffer
+		roots.Set(index, buffer.Root)
+	}
+	s.options.Post(func(now time.Duration, machine *aggregation.Machine) {
+		for id, buffer := range buffers {
+			s.setBuffer(id, buffer)
+		}
+		machine.HandleComputation(now, job, &roots)
+	})
+}
+
+func (s *Store) computePart(job *aggregation.Computation, index int) ([]byte, error) {
+	var data []byte
+	rules := newRules(job.Config)
+	for stripe := range getPartStripes(job.Config, index).All() {
+		var pieces []io.ReaderAt
+		for _, participant := range job.Table.Accepted() {
+			piece, err := s.options.Pieces.OpenPiece(job.Round, participant, job.Table[participant].PayloadHash, stripe)
+			if err != nil {
+				return nil, err
+			}
+			pieces = append(pieces, piece)
+		}
+		result, err := rules.AggregateStripe(stripe, pieces)
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, result...)
+	}
+	return data, nil
+}
+
+// runInOrder starts task after the earlier ones, so that only one at a time uses the model.
+func (s *Store) runInOrder(task func()) {
+	previous, done := s.lastTask, make(chan struct{})
+	s.lastTask = done
+	s.goroutines.Go(func() {
+		defer close(done)
+		<-previous
+		task()
+	})
+}
+
+func (s *Store) startModelJob(compute func() (*model.State, error)) {
+	s.candidate = nil
+	s.runInOrder(func() {
+		var hash signing.Hash
+		state, err := compute()
+		if err == nil {
+			hash = state.Hash()
+		} else if !errors.Is(err, errCheckpointNotStored) && s.ctx.Err() == nil {
+			s.options.Logger.Error("advance the model", "error", err)
+		}
+		s.options.Post(func(now time.Duration, machine *aggregation.Machine) {
+			s.candidate = state
+			machine.HandleModel(now, hash, err)
+		})
+	})
+}
+
+// stepModel returns once the aggregate is durable: a model signature promises that it survives the deletion of the payloads.
+func (s *Store) stepModel(round uint64, parts [][]byte) (*model.State, error) {
+	state := s.current.Take()
+	if state == nil {
+		return nil, fmt.Errorf("a failed load has discarded the model of round %d", round-1)
+	}
+	var writer sync.WaitGroup
+	var writeError error
+	writer.Go(func() {
+		// A rollback or skip of the round that was not certified may have left its checkpoint.
+		removeError := s.removeFile(fileID{Checkpoint, round})
+		writeError = errors.Join(removeError, s.writeUntilDurable(fileID{Aggregate, round}, slices.Concat(parts...)))
+	})
+	err := applyAggregate(state, s.history.GetConfig(round), parts...)
+	state.Hash() // It is cached, and so overlaps the write.
+	writer.Wait()
+	if err != nil {
+		return nil, fmt.Errorf("apply the aggregate of round %d: %w", round, err)
+	}
+	return state, writeError
+}
+
+// loadModel takes the checkpoint of job from downloaded if that is not nil, or else from memory or the disk.
+func (s *Store) loadModel(job *aggregation.Load, downloaded []byte) (state *model.State, err error) {
+	source := job.Checkpoint
+	if downloaded != nil {
+		s.current.Put(0, nil)
+		if state, err = s.decodeCheckpoint(slices.Clone(downloaded)); err != nil {
+			return nil, err
+		}
+	} else if s.current.HasHash(source.Root) {
+		state = s.current.Take()
+	} else if state, _ = s.readCheckpoint(source); state == nil {
+		s.options.Logger.Info("fetching a checkpoint", "round", source.Round)
+		return nil, errCheckpointNotStored
+	}
+	if job.Round != source.Round {
+		if err := migrateState(state, s.history.GetConfig(job.Round)); err != nil {
+			return nil, err
+		}
+	}
+	return state, s.writeUntilDurable(fileID{Checkpoint, job.Round}, state.Checkpoint())
+}
+
+func (s *Store) finalizeModel(round uint64) {
+	state := s.candidate
+	s.candidate = nil
+	s.current.Put(round, state)
+	s.runInOrder(func() {
+		if round%s.getCheckpointInterval() == 0 {
+			s.storeCheckpoint(round, state)
+		}
+		if len(state.Checkpoint()) >= largeModelBytes {
+			debug.FreeOSMemory()
+		}
+	})
+}
+
+// writeUntilDurable retries through a disk failure. It fails only if the Store is closed first.
+func (s *Store) writeUntilDurable(id fileID, data []byte) error {
+	for {
+		err := s.writeFile(id, data)
+		if err == nil {
+			return nil
+		}
+		s.options.ReportDiskFailure(err)
+		if !parallel.Sleep(s.ctx, timing.ModelWriteRetryDelay) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package modelstore
+
+import (
+	"io"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/merkle"
+	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// GetLayout returns the size and hashing of a blob of a round in which config is in force.
+func GetLayout(config *genesis.Config, id aggregation.Blob) merkle.Blob {
+	switch id.Kind {
+	case aggregation.BlobCheckpoint:
+		return model.CheckpointBlob(config.Model.ParameterCount())
+	case aggregation.BlobManifest:
+		return aggregation.GetManifestLayout(config, id.Round)
+	}
+	layout := merkle.Blob{Context: signing.NewMessage("aggregate", config.NetworkID).Uint64(id.Round), ChunkSize: aggregation.ChunkBytes}
+	if aggregation.GetPartCount(config) > 1 {
+		layout.Context = signing.NewMessage("stripe-result", config.NetworkID).Uint64(id.Round).Uint32(uint32(id.Index))
+	}
+	rules := newRules(config)
+	for stripe := range getPartStripes(config, int(id.Index)).All() {
+		layout.Size += int64(rules.ResultSize(stripe))
+	}
+	return layout
+}
+
+// getPartStripes returns the stripes whose results form one part of an aggregate.
+func getPartStripes(config *genesis.Config, index int) availability.StripeSet {
+	if aggregation.GetPartCount(config) == 1 {
+		return availability.GetAllStripes(availability.GetStripeCount(config))
+	}
+	return availability.StripeSet(0).With(index)
+}
+
+// applyAggregate advances state by the aggregate that is the concatenation of segments, each of which holds whole results.
+func applyAggregate(state *model.State, config *genesis.Config, segments ...[]byte) error {
+	rules := newRules(config)
+	var results [][]byte
+	for _, segment := range segments {
+		for len(segment) > 0 {
+			size := rules.ResultSize(len(results))
+			results, segment = append(results, segment[:size]), segment[size:]
+		}
+	}
+	return state.Apply(results, model.Step{Rate: config.Settings.OuterRate, Momentum: config.Settings.OuterMomentum})
+}
+
+// migrateState converts state to the format of config, which is all that a round without updates does.
+func migrateState(state *model.State, config *genesis.Config) error {
+	rules := newRules(config)
+	results := make([][]byte, availability.GetStripeCount(config))
+	for stripe := range results {
+		var err error
+		if results[stripe], err = rules.AggregateStripe(stripe, nil); err != nil {
+			return err
+		}
+	}
+	return applyAggregate(state, config, results...)
+}
+
+type rules struct{ config *genesis.Config }
+
+func newRules(config *genesis.Config) rules { return rules{config} }
+
+func (r rules) ResultSize(stripe int) int {
+	return model.ResultSize(availability.GetCodecLayout(r.config), stripe)
+}
+
+func (r rules) AggregateStripe(stripe int, pieces []io.ReaderAt) ([]byte, error) {
+	return model.AggregateStripe(availability.GetCodecLayout(r.config), stripe, pieces)
+}

@@ -1,0 +1,105 @@
+package modelstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+)
+
+const (
+	// lightCheckpointInterval is that of a light node, which needs checkpoints only to restart.
+	lightCheckpointInterval = 8
+	// rollbackHorizon is the age that the oldest checkpoint of a full node has at least, besides that of round 0.
+	rollbackHorizon = 7 * 24 * time.Hour
+	// maxRelativeAge is the age at which a checkpoint is deleted, in units of the largest power of two that divides its
+	// round. So a rollback that must go back d rounds finds a checkpoint less than 2d rounds back.
+	maxRelativeAge = 4
+	// defaultCheckpointGigabytes holds a week of checkpoints of 40M parameters at a period of 2 minutes.
+	defaultCheckpointGigabytes = 8
+)
+
+// Retention bounds the models that a node keeps. Tables, certificates and evidence are never deleted.
+type Retention struct {
+	// ModelRounds is the least number of recent rounds whose model the node can rebuild. Zero selects the default of 8.
+	ModelRounds uint64 `toml:"model_rounds"`
+	// CheckpointGigabytes bounds the older checkpoints that a full node keeps for rollbacks. Nil selects the default of 8.
+	CheckpointGigabytes *uint32 `toml:"checkpoint_gigabytes,omitempty"`
+}
+
+func (s *Store) getCheckpointInterval() uint64 {
+	if s.isFullNode() {
+		return aggregation.CheckpointInterval
+	}
+	return lightCheckpointInterval
+}
+
+// storeCheckpoint makes state durable, and then prunes the files that it supersedes.
+func (s *Store) storeCheckpoint(round uint64, state *model.State) {
+	// Only the Load that produced state can have stored it.
+	if !s.files.Exists(Checkpoint, round) && s.writeUntilDurable(fileID{Checkpoint, round}, state.Checkpoint()) != nil {
+		return
+	}
+	if err := s.pruneFiles(round, len(state.Checkpoint())); err != nil {
+		s.options.ReportDiskFailure(fmt.Errorf("prune models: %w", err))
+	}
+	s.scrubNextFile(round)
+}
+
+// pruneFiles keeps the files of the recent rounds up to round, the initial model, pins, and on a full node older checkpoints.
+func (s *Store) pruneFiles(round uint64, checkpointBytes int) error {
+	checkpoints, checkpointsError := s.files.List(Checkpoint)
+	aggregates, aggregatesError := s.files.List(Aggregate)
+	err := errors.Join(checkpointsError, aggregatesError)
+	if err != nil {
+		return err
+	}
+	retention := s.options.Retention
+	recentCount, maxOldCount := cmp.Or(retention.ModelRounds, aggregation.ServedRounds), 0
+	if s.isFullNode() {
+		recentCount = max(recentCount, aggregation.ServedRounds)
+		maxOldCount = int(*cmp.Or(retention.CheckpointGigabytes, new(uint32(defaultCheckpointGigabytes)))) * 1e9 / checkpointBytes
+	}
+	var base uint64
+	for _, checkpoint := range checkpoints {
+		if checkpoint <= round-min(round, recentCount) {
+			base = checkpoint
+		}
+	}
+	old := slices.DeleteFunc(checkpoints, func(checkpoint uint64) bool { return checkpoint == 0 || checkpoint >= base })
+	kept := thinCheckpoints(old, round, uint64(rollbackHorizon/s.history.GetConfig(round).Settings.Period()), maxOldCount)
+	for _, checkpoint := range old {
+		if !slices.Contains(kept, checkpoint) {
+			err = errors.Join(err, s.removeFile(fileID{Checkpoint, checkpoint}))
+		}
+	}
+	for _, aggregate := range aggregates {
+		if aggregate <= base {
+			err = errors.Join(err, s.removeFile(fileID{Aggregate, aggregate}))
+		}
+	}
+	return err
+}
+
+// thinCheckpoints returns at most maxCount of checkpoints, which are ascending, positive and before round, at intervals
+// that grow with their age, back to the first that is horizon rounds old. The choice depends only on round numbers, so
+// all full nodes keep the same ones.
+func thinCheckpoints(checkpoints []uint64, round, horizon uint64, maxCount int) []uint64 {
+	getRelativeAge := func(checkpoint uint64) float64 { return float64(round-checkpoint) / float64(checkpoint&-checkpoint) }
+	var kept []uint64
+	for _, checkpoint := range slices.Backward(checkpoints) {
+		if getRelativeAge(checkpoint) >= maxRelativeAge {
+			continue
+		}
+		kept = append(kept, checkpoint)
+		if round-checkpoint >= horizon {
+			break
+		}
+	}
+	slices.SortStableFunc(kept, func(a, b uint64) int { return cmp.Compare(getRelativeAge(a), getRelativeAge(b)) })
+	return kept[:min(len(kept), maxCount)]
+}

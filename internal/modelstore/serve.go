@@ -1,0 +1,172 @@
+package modelstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/blob"
+	"github.com/jinhollow/jinhollow/internal/merkle"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+var errBlobNotFound = errors.New("blob not found")
+
+// servedFile is a file that a peer has asked for. It is hashed once, whatever peers request.
+type servedFile struct {
+	file     store.File
+	getIndex func() fileIndex
+	// reportOnce keeps requests for a damaged chunk from causing more than one check of the file.
+	reportOnce sync.Once
+}
+
+// fileIndex holds the Merkle trees of a file. It is empty if the file cannot be read in full.
+type fileIndex struct {
+	// root is the model hash of a checkpoint, or the root of an aggregate.
+	root     signing.Hash
+	sections []section
+	// manifest is nil unless the file is an aggregate of several parts.
+	manifest *blob.Buffer
+}
+
+// section is one blob in a file.
+type section struct {
+	offset int64
+	layout merkle.Blob
+	tree   *merkle.Tree
+}
+
+// ServeChunk answers a call on the blob channel. It reads and hashes at most one chunk, besides indexing a file once.
+func (s *Store) ServeChunk(_ context.Context, _ genesis.Participant, request []byte) ([]byte, error) {
+	id, chunkIndex, err := blob.DecodeRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	if buffer := s.getBuffer(id); buffer != nil {
+		if response, err := serveFromBuffer(buffer, chunkIndex); err == nil {
+			return response, nil
+		}
+	}
+	kinds := []Kind{Aggregate}
+	if id.Kind == aggregation.BlobCheckpoint {
+		kinds = checkpointKinds
+	}
+	for _, kind := range kinds {
+		if response, err := s.serveFromFile(fileID{kind, id.Round}, id, chunkIndex); err == nil {
+			return response, nil
+		}
+	}
+	return nil, errBlobNotFound
+}
+
+func serveFromBuffer(buffer *blob.Buffer, chunkIndex int) ([]byte, error) {
+	data, tree := buffer.GetContents()
+	if tree == nil || chunkIndex >= buffer.Layout.ChunkCount() {
+		return nil, errBlobNotFound
+	}
+	response, chunk := blob.NewResponse(buffer.Layout, tree, chunkIndex)
+	copy(chunk, data[chunkIndex*buffer.Layout.ChunkSize:])
+	return response, nil
+}
+
+func (s *Store) serveFromFile(fileID fileID, id aggregation.Blob, chunkIndex int) ([]byte, error) {
+	served, err := s.openServedFile(fileID)
+	if err != nil {
+		return nil, err
+	}
+	index := served.getIndex()
+	if id.Kind == aggregation.BlobManifest && index.manifest != nil && index.root == id.Root {
+		return serveFromBuffer(index.manifest, chunkIndex)
+	}
+	if int(id.Index) >= len(index.sections) {
+		return nil, errBlobNotFound
+	}
+	section := index.sections[id.Index]
+	if section.tree.Root() != id.Root || chunkIndex >= section.layout.ChunkCount() {
+		return nil, errBlobNotFound
+	}
+	response, chunk := blob.NewResponse(section.layout, section.tree, chunkIndex)
+	if leaf, err := section.readChunk(served.file, chunkIndex, chunk); err != nil || leaf != section.tree.Leaves()[chunkIndex] {
+		served.reportOnce.Do(func() { s.suspectFile(fileID) })
+		return nil, errBlobNotFound
+	}
+	return response, nil
+}
+
+func (s *Store) openServedFile(id fileID) (*servedFile, error) {
+	s.servedMutex.Lock()
+	defer s.servedMutex.Unlock()
+	if served := s.servedFiles[id]; served != nil {
+		return served, nil
+	}
+	file, err := s.files.Open(id.kind, id.round)
+	if err != nil {
+		return nil, err
+	}
+	s.servedFiles[id] = &servedFile{file: file, getIndex: sync.OnceValue(func() fileIndex {
+		index := s.indexFile(id, file)
+		if certified, err := s.getCertifiedBlob(id); err == nil && certified.Root != index.root {
+			s.suspectFile(id)
+		}
+		return index
+	})}
+	return s.servedFiles[id], nil
+}
+
+func (s *Store) closeServedFile(id fileID) {
+	s.servedMutex.Lock()
+	defer s.servedMutex.Unlock()
+	if served := s.servedFiles[id]; served != nil {
+		served.file.Close()
+		delete(s.servedFiles, id)
+	}
+}
+
+// indexFile hashes the contents of id, one chunk at a time.
+func (s *Store) indexFile(id fileID, contents io.ReaderAt) fileIndex {
+	config := s.history.GetConfig(id.round)
+	blobs := []aggregation.Blob{{Kind: aggregation.BlobCheckpoint, Round: id.round}}
+	if id.kind == Aggregate {
+		blobs = aggregation.ListParts(id.round, make([]signing.Hash, aggregation.GetPartCount(config)))
+	}
+	var index fileIndex
+	var offset int64
+	buffer := make([]byte, aggregation.ChunkBytes)
+	for blobIndex := range blobs {
+		next := section{offset: offset, layout: GetLayout(config, blobs[blobIndex])}
+		leaves := make([]signing.Hash, next.layout.ChunkCount())
+		for chunkIndex := range leaves {
+			var err error
+			if leaves[chunkIndex], err = next.readChunk(contents, chunkIndex, buffer); err != nil {
+				return fileIndex{}
+			}
+		}
+		next.tree = merkle.NewTree(leaves)
+		blobs[blobIndex].Root = next.tree.Root()
+		index.sections = append(index.sections, next)
+		offset += next.layout.Size
+	}
+	if count, _ := contents.ReadAt(buffer[:1], offset); count > 0 {
+		return fileIndex{}
+	}
+	index.root = aggregation.ComputeAggregateRoot(config, blobs)
+	if len(blobs) > 1 {
+		index.manifest = blob.Wrap(aggregation.GetManifestLayout(config, id.round), aggregation.EncodeManifest(blobs))
+	}
+	return index
+}
+
+// readChunk reads a chunk into the start of buffer, and returns its leaf hash.
+func (s section) readChunk(contents io.ReaderAt, chunkIndex int, buffer []byte) (signing.Hash, error) {
+	start, end := s.layout.ChunkRange(chunkIndex)
+	chunk := buffer[:end-start]
+	if count, err := contents.ReadAt(chunk, s.offset+start); count < len(chunk) {
+		return signing.Hash{}, fmt.Errorf("read chunk %d: %w", chunkIndex, err)
+	}
+	return s.layout.HashChunk(chunkIndex, chunk), nil
+}

@@ -1,0 +1,136 @@
+// Package modelstore keeps a node's models: the current one in memory, and on disk the checkpoints and aggregates from
+// which earlier ones can be rebuilt. It executes the jobs of package aggregation, and serves blobs to peers.
+//
+// The files have no checksum, because certificates commit to their contents. Every use compares a file with its
+// certificate, and a damaged one is rebuilt or fetched again.
+package modelstore
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/blob"
+	"github.com/jinhollow/jinhollow/internal/chain"
+	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+const (
+	// maxRebuiltModels bounds the earlier models that are in memory at one time.
+	maxRebuiltModels = 2
+	// maxQueuedChecks bounds the files that wait for repairFiles.
+	maxQueuedChecks = 64
+)
+
+// Pieces reads the plaintext of the open round's updates. A read fails if the stored bytes are damaged.
+type Pieces interface {
+	OpenPiece(round uint64, participant genesis.Participant, payloadHash signing.Hash, stripe int) (io.ReaderAt, error)
+}
+
+// Options configures a Store. The functions are called concurrently, and never by a method of the Store's caller.
+type Options struct {
+	FS        store.FS
+	Chain     *chain.Chain
+	Key       signing.PublicKey
+	Retention Retention
+	Pieces    Pieces
+	Logger    *slog.Logger
+	// Call sends a request on the blob channel and waits for the response.
+	Call func(ctx context.Context, peer genesis.Participant, request []byte) ([]byte, error)
+	// Post runs input on the goroutine that drives the machine and calls Execute. It drops input if the node stops.
+	Post func(input func(now time.Duration, machine *aggregation.Machine))
+	// ReportDiskFailure is told of each failed write of the current model's files, which the Store then repeats.
+	ReportDiskFailure func(error)
+}
+
+// Store is safe for concurrent use, except for Execute.
+type Store struct {
+	options Options
+	history History
+	files   *Files
+	current Current
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	// These fields belong to the goroutine that calls Execute. candidate is the result of the last Step or Load.
+	candidate         *model.State
+	cancelComputation context.CancelFunc
+	// lastTask is closed when the last task that runInOrder started has ended.
+	lastTask chan struct{}
+
+	mutex      sync.Mutex
+	buffers    map[aggregation.Blob]*blob.Buffer
+	retrievals map[aggregation.Blob]*retrieval
+
+	servedMutex sync.Mutex
+	servedFiles map[fileID]*servedFile
+
+	rebuildSlots chan struct{}
+	suspectFiles chan fileID
+	// nextScrubRound belongs to the tasks of runInOrder.
+	nextScrubRound uint64
+}
+
+// Open returns the Store of a data directory, and the newest certified model that its files give, or nil.
+func Open(options Options) (*Store, *aggregation.Model, error) {
+	files, err := OpenFiles(options.FS)
+	if err != nil {
+		return nil, nil, err
+	}
+	s := &Store{
+		options: options, history: History{options.Chain}, files: files,
+		cancelComputation: func() {},
+		lastTask:          make(chan struct{}),
+		buffers:           map[aggregation.Blob]*blob.Buffer{},
+		servedFiles:       map[fileID]*servedFile{},
+		retrievals:        map[aggregation.Blob]*retrieval{},
+		rebuildSlots:      make(chan struct{}, maxRebuiltModels),
+		suspectFiles:      make(chan fileID, maxQueuedChecks),
+	}
+	close(s.lastTask)
+	held, err := s.restoreModel()
+	if err != nil {
+		return nil, nil, err
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.goroutines.Go(s.repairFiles)
+	return s, held, nil
+}
+
+// Close waits for the running jobs. Options.Post must no longer block, and ServeChunk no longer be called.
+func (s *Store) Close() {
+	s.cancel()
+	s.goroutines.Wait()
+	for id := range s.servedFiles {
+		s.closeServedFile(id)
+	}
+}
+
+// Acquire returns the current model if it is that of round, or else nil. It does not change until release is called.
+func (s *Store) Acquire(round uint64) (state *model.State, release func()) {
+	return s.current.Acquire(round)
+}
+
+func (s *Store) isFullNode() bool {
+	config := s.options.Chain.Head().Config
+	self, isMember := config.FindParticipant(s.options.Key)
+	return isMember && config.IsFull(self)
+}
+
+func (s *Store) writeFile(id fileID, data []byte) error {
+	defer s.closeServedFile(id)
+	return s.files.Write(id.kind, id.round, data)
+}
+
+func (s *Store) removeFile(id fileID) error {
+	defer s.closeServedFile(id)
+	return s.files.Remove(id.kind, id.round)
+}
