@@ -36,12 +36,15 @@ type RoundReport struct {
 	TimelyHonestAcceptedCount int  `json:"timely_honest_accepted_count"`
 	WaitedForDeadline         bool `json:"waited_for_deadline"`
 	MeasuredNodeCount         int  `json:"measured_node_count"`
+	// DeadlineWaitSeconds is the time from the last timely publish to the start of SyncSeconds.
+	DeadlineWaitSeconds float64 `json:"deadline_wait_seconds"`
 
 	SyncSeconds               Distribution `json:"sync_seconds"`
 	FullSyncSeconds           Distribution `json:"full_sync_seconds"`
 	LightSyncSeconds          Distribution `json:"light_sync_seconds"`
 	FinalitySeconds           Distribution `json:"finality_seconds"`
 	PublishToDecisionSeconds  Distribution `json:"publish_to_decision_seconds"`
+	PublishToModelSeconds     Distribution `json:"publish_to_model_seconds"`
 	DeadlineToDecisionSeconds Distribution `json:"deadline_to_decision_seconds"`
 	PayloadBytesReceived      Distribution `json:"payload_bytes_received"`
 	PayloadBytesSent          Distribution `json:"payload_bytes_sent"`
@@ -137,6 +140,7 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 	syncStart := lastPublish
 	if report.WaitedForDeadline {
 		syncStart = max(lastPublish, m.deadline)
+		report.DeadlineWaitSeconds = syncStart.secondsSince(lastPublish)
 	}
 
 	config := h.GetConfig(number)
@@ -170,6 +174,9 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 		addDuration(&report.FinalitySeconds, m.cut, decisionTime)
 		addDuration(&report.PublishToDecisionSeconds, lastPublish, decisionTime)
 		addDuration(&report.DeadlineToDecisionSeconds, m.deadline, decisionTime)
+		if len(steps.publishes) > 0 {
+			addDuration(&report.PublishToModelSeconds, steps.publishes[0].Time, heldTime)
+		}
 		isFull := config.IsFull(genesis.Participant(node))
 		if isFull {
 			addDuration(&report.FullSyncSeconds, syncStart, heldTime)

@@ -9,13 +9,13 @@ import (
 var LabAdversaryKinds = []string{
 	"equivocate", "equivocate_after_accept", "withhold", "late", "malformed", "sign_flip", "scale", "zero", "noise",
 	"label_flip", "alie", "inner_product", "backdoor", "stripe_poison", "replay", "replay_aggregate", "stale_base", "copy",
-	"decoy", "preempt", "oppose",
+	"decoy", "preempt", "oppose", "drip", "withhold_key",
 }
 
 // FullNodeAdversaryKinds deviate from the protocol of a full node, and count against the fault bound f.
 var FullNodeAdversaryKinds = []string{
 	"silent", "endorse_all", "censor", "fork", "fork_bomb", "event_flood", "split_votes", "frame", "repeat_messages",
-	"wrong_model", "slow_serve", "lie_to_joiner", "twin",
+	"wrong_model", "slow_serve", "fetch_only", "lie_to_joiner", "twin",
 }
 
 // Adversary makes Nodes misbehave in Rounds. Zero values select the kind's defaults.

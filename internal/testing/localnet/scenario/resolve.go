@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
 // LastPossibleRound is above every round of a run.
@@ -66,6 +68,16 @@ func (s *Scenario) GetNodeSettings(node int) NodeSettings {
 	return settings
 }
 
+// getMedianLinkMbit returns the median download rate of the full nodes, or 0 if that has no cap.
+func (s *Scenario) getMedianLinkMbit() float64 {
+	rates := []float64{0}
+	for node := range min(s.FullNodes, genesis.MaxMembers) {
+		rates = append(rates, s.GetNodeSettings(node).DownloadMbit)
+	}
+	slices.Sort(rates)
+	return max(rates[len(rates)/2], 0)
+}
+
 // NeedsLinkEmulation reports whether connections need more than plain sockets.
 // Restarts do, because a restarted node is isolated while its disk is checked.
 func (s *Scenario) NeedsLinkEmulation() bool {
@@ -79,6 +91,8 @@ type PublishTime struct {
 	// from that long before the deadline.
 	Delay          time.Duration
 	BeforeDeadline time.Duration
+	// IsAdvised replaces BeforeDeadline by the lead that the lab's node advises.
+	IsAdvised bool
 }
 
 // GetPublishTime resolves the publish entries of node in round. The result
@@ -94,6 +108,7 @@ func (s *Scenario) GetPublishTime(node int, round uint64) PublishTime {
 			overrideValue(&sigma, entry.Sigma)
 			overrideValue(&maximum, (*time.Duration)(entry.Max))
 			overrideValue(&result.Skip, entry.Skip)
+			overrideValue(&result.IsAdvised, entry.Advised)
 			overrideValue(&result.BeforeDeadline, (*time.Duration)(entry.BeforeDeadline))
 		}
 	}

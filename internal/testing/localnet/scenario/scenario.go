@@ -78,6 +78,8 @@ type Publish struct {
 	// BeforeDeadline starts the delay this long before the deadline instead of
 	// at the opening of the round.
 	BeforeDeadline *Duration `toml:"before_deadline"`
+	// Advised starts the delay at the time that the lab's node advises.
+	Advised *bool `toml:"advised"`
 }
 
 // Link sets access links. Nil fields keep the value of earlier entries.
@@ -158,7 +160,7 @@ func Parse(text []byte, overrides Overrides) (*Scenario, error) {
 		Model:   Model{Parameters: defaultParameterCount, Trainer: TrainerBuiltin},
 		Data:    Data{DirichletAlpha: 1, SizeSigma: 0.5},
 	}
-	s.Genesis.RoundPeriod = 0
+	s.Genesis.RoundPeriod, s.Genesis.LinkMbit = 0, 0
 	if err := genesis.DecodeTOML(text, s); err != nil {
 		return nil, err
 	}
@@ -177,6 +179,7 @@ func Parse(text []byte, overrides Overrides) (*Scenario, error) {
 	}
 	// All labs share one machine, so training takes longer with more of them.
 	s.Genesis.RoundPeriod = cmp.Or(s.Genesis.RoundPeriod, Duration(max(10*time.Second, time.Duration(s.Labs)*time.Second/2)))
+	s.Genesis.LinkMbit = cmp.Or(s.Genesis.LinkMbit, s.getMedianLinkMbit(), genesis.DefaultSettings().LinkMbit)
 	for index := range s.Adversaries {
 		s.Adversaries[index].applyDefaults()
 	}

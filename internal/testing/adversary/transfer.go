@@ -1,0 +1,185 @@
+package adversary
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+const (
+	// DefaultServeDelay is the delay of slow_serve in round periods.
+	DefaultServeDelay = 0.1
+	// maxGreedyRequests keeps fetch_only below the number of pending requests at which a neighbour disconnects it.
+	maxGreedyRequests = 8000
+)
+
+// TransferKinds are the adversaries that Transfer implements, or of which it implements the serving of chunks.
+var TransferKinds = []string{"silent", "censor", "slow_serve", "fetch_only", "withhold", "withhold_key", "drip", "equivocate"}
+
+// Transfer is a dispersal.Protocol that runs the scenario's TransferKinds on one node.
+type Transfer struct {
+	dispersal.Protocol
+	Scenario *scenario.Scenario
+	// ReportAttack is called whenever the adversary with that index acts.
+	ReportAttack func(index int, round uint64)
+	// FindVariant, if set, returns the stored payload that an equivocator gives to peer instead of the released one.
+	FindVariant func(round uint64, peer genesis.Participant) (dispersal.Key, bool)
+
+	now     time.Duration
+	options dispersal.RoundOptions
+	// delayed is ordered by time.
+	delayed       []delayedSend
+	dripTimes     map[int]time.Duration
+	lastDripTime  time.Duration
+	requestCounts map[genesis.Participant]int
+	greedyOutput  machine.Output
+}
+
+type delayedSend struct {
+	at time.Duration
+	dispersal.Send
+}
+
+// startAttack returns the node's adversary of kind in the open round, or nil, and reports that it acts.
+func (t *Transfer) startAttack(kind string) *scenario.Adversary {
+	for index := range t.Scenario.Adversaries {
+		if a := &t.Scenario.Adversaries[index]; a.Kind == kind && a.Nodes.Contains(int(t.options.Self)) && a.Rounds.ContainsRound(t.options.Round) {
+			t.ReportAttack(index, t.options.Round)
+			return a
+		}
+	}
+	return nil
+}
+
+// OpenRound implements dispersal.Protocol.
+func (t *Transfer) OpenRound(now time.Duration, options dispersal.RoundOptions) *dispersal.Round {
+	t.options, t.delayed = options, nil
+	t.dripTimes, t.requestCounts = map[int]time.Duration{}, map[genesis.Participant]int{}
+	return t.Protocol.OpenRound(now, options)
+}
+
+// CloseRound implements dispersal.Protocol.
+func (t *Transfer) CloseRound() {
+	t.delayed = nil
+	t.Protocol.CloseRound()
+}
+
+// Receive makes fetch_only request every chunk that a full neighbour has, whether or not the node lacks it.
+func (t *Transfer) Receive(now time.Duration, peer genesis.Participant, data []byte) error {
+	t.now = now
+	message, err := dispersal.DecodeMessage(data)
+	if err == nil && message.Round == t.options.Round && t.options.Config.IsFull(peer) && t.startAttack("fetch_only") != nil {
+		reply := dispersal.Message{Round: message.Round}
+		if message.IsHello || message.IsReply {
+			reply.Interest, t.requestCounts[peer] = t.options.Geometry.AllChunks(), 0
+		}
+		for participant, index := range message.Announcements.All() {
+			if t.requestCounts[peer] < maxGreedyRequests && reply.Requests.Count() < maxGreedyRequests/2 {
+				t.requestCounts[peer]++
+				reply.Requests.Add(participant, 1<<index)
+			}
+		}
+		if encoded := reply.Encode(); encoded != nil {
+			t.greedyOutput.Send(peer, machine.ChannelPayloadControl, encoded)
+		}
+	}
+	return t.Protocol.Receive(now, peer, data)
+}
+
+// Tick implements dispersal.Protocol.
+func (t *Transfer) Tick(now time.Duration) {
+	t.now = now
+	t.Protocol.Tick(now)
+}
+
+// NextTick implements dispersal.Protocol.
+func (t *Transfer) NextTick() (at time.Duration, ok bool) {
+	var next machine.Deadline
+	if next.Merge(t.Protocol.NextTick()); len(t.delayed) > 0 {
+		next.Arm(t.delayed[0].at)
+	}
+	return next.Get()
+}
+
+// Ready implements dispersal.Protocol.
+func (t *Transfer) Ready() dispersal.Ready {
+	ready := t.Protocol.Ready()
+	for _, send := range machine.Take(&ready.Sends) {
+		for _, chunk := range send.Chunks {
+			t.delayChunk(send.Peer, chunk)
+		}
+	}
+	for ; len(t.delayed) > 0 && t.delayed[0].at <= t.now; t.delayed = t.delayed[1:] {
+		ready.Sends = append(ready.Sends, t.delayed[0].Send)
+	}
+	ready.Reveals = slices.DeleteFunc(ready.Reveals, func(key dispersal.Key) bool {
+		return key.Participant == t.options.Self && t.startAttack("withhold_key") != nil
+	})
+	for index := range ready.Messages {
+		t.alterReveal(&ready.Messages[index])
+	}
+	ready.Messages = slices.DeleteFunc(ready.Messages, func(message machine.Message) bool { return message.Data == nil })
+	ready.Messages = append(ready.Messages, machine.Take(&t.greedyOutput).Messages...)
+	return ready
+}
+
+func (t *Transfer) findVariant(peer genesis.Participant) (dispersal.Key, bool) {
+	if t.FindVariant == nil {
+		return dispersal.Key{}, false
+	}
+	return t.FindVariant(t.options.Round, peer)
+}
+
+// delayChunk queues a chunk for the time at which the node sends it, if it ever does.
+func (t *Transfer) delayChunk(peer genesis.Participant, chunk update.ChunkID) {
+	at, schedule := t.now, timing.New(t.options.Config)
+	if censor := t.startAttack("censor"); censor != nil && t.Scenario.IsVictim(censor, int(peer)) {
+		return
+	}
+	if t.startAttack("silent") != nil || t.startAttack("fetch_only") != nil {
+		return
+	}
+	if slow := t.startAttack("slow_serve"); slow != nil {
+		at += time.Duration(cmp.Or(slow.Factor, DefaultServeDelay) * float64(schedule.Period))
+	}
+	if chunk.Participant == t.options.Self {
+		if t.startAttack("withhold") != nil {
+			return
+		}
+		if drip := t.startAttack("drip"); drip != nil {
+			if _, isScheduled := t.dripTimes[chunk.Index]; !isScheduled {
+				interval := cmp.Or(drip.Factor, 1) * float64(schedule.Grace()) / float64(t.options.Geometry.ChunkCount)
+				t.lastDripTime = max(t.lastDripTime, t.now) + time.Duration(interval)
+				t.dripTimes[chunk.Index] = t.lastDripTime
+			}
+			at = max(at, t.dripTimes[chunk.Index])
+		}
+		if variant, isFound := t.findVariant(peer); isFound {
+			chunk.ID = variant.ID
+		}
+	}
+	index, _ := slices.BinarySearchFunc(t.delayed, at+1, func(send delayedSend, at time.Duration) int { return cmp.Compare(send.at, at) })
+	t.delayed = slices.Insert(t.delayed, index, delayedSend{at, dispersal.Send{Peer: peer, Chunks: []update.ChunkID{chunk}}})
+}
+
+// alterReveal removes or replaces a light node's reveal. It leaves Data nil if nothing else remains.
+func (t *Transfer) alterReveal(outgoing *machine.Message) {
+	message, err := dispersal.DecodeMessage(outgoing.Data)
+	if err != nil || len(message.Reveal) == 0 {
+		return
+	}
+	if variant, isFound := t.findVariant(outgoing.Peer); isFound {
+		message.Reveal = variant.Reveal[:]
+	}
+	if t.startAttack("withhold_key") != nil {
+		message.Reveal = nil
+	}
+	outgoing.Data = message.Encode()
+}
