@@ -8,7 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // reservedEventCount keeps room, under dag.MaxOrdinaryEvents, for the deadline event, the decision
@@ -108,6 +107,11 @@ func (r *Round) emitDueEvent() bool {
 		return true
 	case tip.LayerCount() == 0:
 		r.fillBody(kind, &draft)
+	case r.hasExceededCost:
+		// Cheaper events may have made the costly ones unnecessary.
+		if r.rebuildFollowed(); r.countWitnesses(tip.LayerCount()-1) < r.config.Quorum() {
+			return true
+		}
 	}
 	draft.Parents = r.selectParents(kind, &draft)
 	r.emit(draft)
@@ -169,9 +173,9 @@ func (r *Round) isPaced(last machine.Deadline, budget, fullBudget int, interval 
 	if budget <= 0 || !last.IsSet() {
 		return budget > 0
 	}
-	gap := interval / time.Duration(budget)
-	if 3*budget > 2*fullBudget {
-		gap = min(gap, timing.InitialEventGap)
+	gap := r.timing.EventGap()
+	if 3*budget <= 2*fullBudget {
+		gap = max(gap, interval/time.Duration(budget))
 	}
 	return r.checkOrArmAfter(last, gap)
 }

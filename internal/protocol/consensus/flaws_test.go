@@ -64,7 +64,7 @@ func TestF1LaterCutInheritsAnEarlyAccept(t *testing.T) {
 	c.deliver(3, 2, cut)
 	checkKinds(t, c.runToDecision(testPeriod+timing.MaxGrace, c.nodes[:3]...).Table, "aaaea")
 	for _, node := range c.nodes[1:3] {
-		if level := node.getCutValue(4); node.acceptable.Has(4) || level != lattice.Accept {
+		if level := node.getCutValue(4); node.CountApprovals(4) > 2 || level != lattice.Accept {
 			t.Errorf("the cut of node %d has level %d for lab 4, expected an inherited accept", node.self, level)
 		}
 	}
@@ -209,6 +209,7 @@ func TestF8LongSecondBranchStaysFetchable(t *testing.T) {
 		tip = c.signAs(3, dag.Draft{Creator: 3, SelfParent: tip})
 		c.deliver(3, 0, tip)
 	}
+	c.runUntil(c.now + timing.New(c.Config).MaxQuarantine())
 	c.deliver(3, 0, c.signAs(3, dag.Draft{Creator: 3, SelfParent: tip, Body: dag.Body{Headers: []certificate.Header{c.newHeader(3, "")}}}))
 	c.publish(3)
 	// An event with another lab's header has other-parents.
@@ -275,7 +276,9 @@ func TestOwnEventsOmitAForkBombAndItsCarrier(t *testing.T) {
 		tip = c.signAs(6, dag.Draft{Creator: 5, SelfParent: tip})
 		c.deliver(6, 0, tip)
 	}
-	carrier := c.signAs(6, dag.Draft{Creator: 6, Body: dag.Body{Headers: []certificate.Header{c.newHeader(6, "")}}})
+	carrier := c.signAs(6, dag.Draft{
+		Creator: 6, Parents: []*dag.Event{tip}, Body: dag.Body{Headers: []certificate.Header{c.newHeader(6, "")}},
+	})
 	c.deliver(6, 0, carrier, c.signAs(6, dag.Draft{Creator: 5, Deadline: true, Parents: []*dag.Event{}}))
 	for _, node := range c.nodes[1:5] {
 		if err := node.AddEvidence(c.now, *c.nodes[0].graph.ForkProof(5)); err != nil {
@@ -287,5 +290,23 @@ func TestOwnEventsOmitAForkBombAndItsCarrier(t *testing.T) {
 	node := c.nodes[0]
 	if frontier := node.graph.Frontier(node.getOwnTip()); node.graph.Find(carrier.ID) == nil || frontier[5] != nil || frontier[6] != nil {
 		t.Errorf("node 0 sees heights %d and %d of the forker and the carrier, expected none", frontier[5].Height(), frontier[6].Height())
+	}
+}
+
+func TestCutOmitsABurstWhoseForkIsStillUnknown(t *testing.T) {
+	c := newCluster(t, 7, 7, nil)
+	c.nodes[6].DisableSigning()
+	c.runUntil(time.Minute)
+	var tip *dag.Event
+	for range 100 {
+		tip = c.signAs(6, dag.Draft{Creator: 5, SelfParent: tip})
+		c.deliver(6, 0, tip)
+	}
+	c.deliver(6, 0, c.signAs(6, dag.Draft{Creator: 6, Parents: []*dag.Event{tip}, Witness: true}))
+	node := c.nodes[0]
+	node.markCut()
+	node.Ready()
+	if frontier := node.graph.Frontier(node.getOwnTip()); frontier[5].Height() > quarantineDepth || frontier[6] != nil {
+		t.Errorf("the cut sees heights %d and %d of the forker and the carrier", frontier[5].Height(), frontier[6].Height())
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // baseFollowCost is the number of known forkers' events that following one event
-// may add to the own ancestry. It doubles with each timing.StallStep of a stall.
+// may add to the own ancestry. It doubles with each own witness.
 const baseFollowCost = 8
 
 // following chooses what the next own event sees. Until a fork is known that is
@@ -23,9 +23,12 @@ type following struct {
 	followedView *lattice.Builder
 	layerCounts  []int // followed witnesses per layer
 
+	quarantine
 	ancestry *dag.Ancestry
 	// hasNewForker says that followed may include too much. It is recomputed only before it is used.
 	hasNewForker bool
+	// hasExceededCost says that followed has events that cost more than the limit, because too few others had arrived.
+	hasExceededCost bool
 	// costly holds the creators, not known forkers, whose newest event is not followed.
 	costly        lattice.Bits
 	followRetryAt time.Duration
@@ -33,19 +36,23 @@ type following struct {
 
 func newFollowing(graph *dag.Graph) following {
 	creatorCount := len(graph.Config.FullNodes)
-	return following{followed: make(dag.Frontier, creatorCount), followedView: graph.Space.NewBuilder(), ancestry: dag.NewAncestry(graph), costly: lattice.NewBits(creatorCount)}
+	return following{
+		followed: make(dag.Frontier, creatorCount), followedView: graph.Space.NewBuilder(),
+		quarantine: newQuarantine(creatorCount), ancestry: dag.NewAncestry(graph), costly: lattice.NewBits(creatorCount),
+	}
 }
 
 func (r *Round) getFollowCost() int {
-	return baseFollowCost << min(r.getStallDuration()/timing.StallStep, 20)
+	return baseFollowCost << min(r.getOwnTip().LayerCount(), 20)
 }
 
-// considerEvent follows a newly admitted first-branch event, or leaves it for retryCostly.
+// considerEvent follows a newly released first-branch event, or leaves it for retryCostly.
 func (r *Round) considerEvent(event *dag.Event) {
+	r.released[event.Creator] = event
 	switch creator := event.Creator; {
 	case creator == r.self:
 		r.followEvent(event)
-	case r.graph.IsForker(creator) || r.costly.Has(creator):
+	case r.graph.IsForker(creator) || r.costly.Has(creator) || event.Sequence <= r.followed[creator].Height():
 	case r.graph.ForkerCount() == 0 || r.hasNewForker || r.ancestry.Add(event, r.getFollowCost()):
 		r.followEvent(event)
 	default:
@@ -62,6 +69,9 @@ func (r *Round) followEvent(event *dag.Event) {
 	r.followed[event.Creator] = event
 	r.followedView.Join(event.View)
 	r.countVerdicts(previous, event)
+	if previous.LayerCount() == 0 && event.LayerCount() > 0 {
+		r.inheritAccepts(event.Witness(0))
+	}
 	for layer := previous.LayerCount(); layer < event.LayerCount(); layer++ {
 		r.layerCounts = append(r.layerCounts, make([]int, max(0, layer+1-len(r.layerCounts)))...)
 		r.layerCounts[layer]++
@@ -80,18 +90,23 @@ func (r *Round) refreshFollowed() bool {
 	if !r.hasNewForker {
 		return false
 	}
+	r.rebuildFollowed()
+	return true
+}
+
+func (r *Round) rebuildFollowed() {
 	r.hasNewForker, r.layerCounts, r.resolution = false, nil, newResolution(r.graph)
+	r.hasExceededCost = false
 	clear(r.followed)
 	clear(r.costly)
 	r.followedView.Reset()
 	r.ancestry.Reset(r.getOwnTip())
 	for creator, seen := range r.graph.Frontier(r.getOwnTip()) {
-		if r.followEvent(seen); creator != r.self && !r.graph.IsForker(creator) && seen != r.graph.Tip(creator) {
+		if r.followEvent(seen); creator != r.self && !r.graph.IsForker(creator) && seen.Height() < r.released[creator].Height() {
 			r.costly.Add(creator)
 		}
 	}
 	r.followCostly()
-	return true
 }
 
 func (r *Round) retryCostly() {
@@ -103,14 +118,13 @@ func (r *Round) retryCostly() {
 	}
 }
 
-// followCostly follows what the current cost limit allows. While more than f creators
-// remain one of them is honest, so the limit doubles without waiting.
+// followCostly follows the cheapest events first, and doubles the cost limit only while the round needs more of them.
 func (r *Round) followCostly() {
 	r.followRetryAt = r.now + timing.FollowRetryInterval
 	for maxCost := r.getFollowCost(); ; maxCost *= 2 {
 		var tips []*dag.Event
 		for creator := range r.costly.All() {
-			tips = append(tips, r.graph.Tip(creator))
+			tips = append(tips, r.released[creator])
 		}
 		slices.SortFunc(tips, func(first, second *dag.Event) int { return cmp.Compare(first.Index, second.Index) })
 		for _, tip := range tips {
@@ -124,8 +138,22 @@ func (r *Round) followCostly() {
 				r.followEvent(r.graph.Event(tip.Creator, next))
 			}
 		}
-		if r.costly.Count() <= r.config.FaultBound() {
+		if !r.needsCostlierEvents(maxCost) {
 			return
 		}
+		r.hasExceededCost = true
 	}
+}
+
+func (r *Round) needsCostlierEvents(maxCost int) bool {
+	layer := r.getOwnTip().LayerCount() - 1
+	if r.costly.IsEmpty() || layer >= 0 && r.countWitnesses(layer) >= r.config.Quorum() {
+		return false
+	}
+	if r.graph.IncludesHonestCreator(r.costly.Count()) {
+		return true
+	}
+	// Every node must fetch what this one follows, so the limit grows more slowly than the rate of fetching.
+	stalledFor, honestCost := r.getStallDuration(), r.getFollowCost()+quarantineDepth*r.graph.ForkerCount()
+	return stalledFor >= timing.StallStep && 2*maxCost <= honestCost<<min(stalledFor/timing.FollowStallStep, 20)
 }

@@ -51,10 +51,7 @@ func (r *Round) countVerdicts(previous, event *dag.Event) {
 		return
 	}
 	r.hasNewVerdicts = true
-	if r.ready.Progressed == nil {
-		r.ready.Progressed = r.graph.Space.NewBits()
-	}
-	for index := range r.ready.Progressed {
+	for index := range r.getProgressed() {
 		approvedBefore, refusedBefore := previous.Approved().Word(index), previous.Refused().Word(index)
 		approved, refused := event.Approved().Word(index)&^approvedBefore, event.Refused().Word(index)&^refusedBefore
 		r.approvalCounts[index].Add(approved)
@@ -69,6 +66,29 @@ func (r *Round) countVerdicts(previous, event *dag.Event) {
 		}
 		r.countEndorsement(event.Creator, endorsement.Stripes, nil, endorsement.Participants)
 	}
+}
+
+// inheritAccepts resolves what a followed cut accepts, as the own cut will, even on the verdicts of a forker.
+func (r *Round) inheritAccepts(cut *dag.Event) {
+	for index, word := range r.evaluator.Vote(cut).AtLeast(lattice.Accept) {
+		added := word & r.graph.Eligible()[index] &^ r.acceptable[index]
+		if added == 0 {
+			continue
+		}
+		r.acceptable[index] |= added
+		r.resolved[index] |= added
+		r.getProgressed()[index] |= added
+		for _, endorsed := range r.enoughEndorsed {
+			endorsed[index] |= added
+		}
+	}
+}
+
+func (r *Round) getProgressed() lattice.Bits {
+	if r.ready.Progressed == nil {
+		r.ready.Progressed = r.graph.Space.NewBits()
+	}
+	return r.ready.Progressed
 }
 
 // countEndorsement takes the participants whose stripes creator endorses, before and after an event.
@@ -107,7 +127,7 @@ func (r *Round) refreshResolved() lattice.Bits {
 		for _, endorsed := range r.enoughEndorsed {
 			acceptable &= endorsed[index]
 		}
-		r.acceptable[index] = acceptable
+		r.acceptable[index] |= acceptable
 		r.disputed[index] = r.refusalCounts[index].AtLeast(r.config.FaultBound() + 1)
 		r.resolved[index] |= acceptable | r.refusalCounts[index].AtLeast((creatorCount+1)/2)
 	}

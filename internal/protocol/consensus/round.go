@@ -194,6 +194,7 @@ func (r *Round) Ready() Ready {
 }
 
 func (r *Round) updateState() {
+	r.releaseEvents()
 	r.retryCostly()
 	r.updateSchedule()
 	r.updateCertification()
@@ -291,7 +292,7 @@ func (o *observer) OnSigned(id dag.ID) {
 	}
 }
 
-func (o *observer) OnEvent(event *dag.Event, body *dag.Body, frontier dag.Frontier) {
+func (o *observer) OnEvent(event *dag.Event, body *dag.Body, parents []*dag.Event, frontier dag.Frontier) {
 	r := (*Round)(o)
 	if !r.isRestoring {
 		r.appendRecord(slices.Concat([]byte{recordEvent}, r.graph.Envelope(event)))
@@ -308,8 +309,8 @@ func (o *observer) OnEvent(event *dag.Event, body *dag.Body, frontier dag.Fronti
 	if body.DecisionSignature != nil {
 		r.addSignature(event.Creator, *body.DecisionSignature)
 	}
+	r.quarantineEvent(event, parents)
 	if event.FirstBranch {
-		r.considerEvent(event)
 		r.recordProgress(event)
 	}
 }

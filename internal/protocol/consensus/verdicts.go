@@ -118,7 +118,7 @@ func (r *Round) areVerdictsDue() bool {
 		return false
 	}
 	own.batchStart.Arm(r.now)
-	if own.lastBatch.IsSet() && !r.checkOrArmAfter(own.lastBatch, r.timing.VerdictGap()) {
+	if own.lastBatch.IsSet() && !r.checkOrArmAfter(own.lastBatch, r.timing.EventGap()) {
 		return false
 	}
 	if !own.isFlushRequested && !r.checkOrArmAfter(own.batchStart, r.timing.VerdictBatch()) && !r.isBatchComplete() {

@@ -94,7 +94,7 @@ func (g *Graph) admit(c *candidate) (*Event, dependencies, error) {
 		}
 	}
 	g.insertEvent(event, c, base)
-	g.observer.OnEvent(event, &c.Body, frontier)
+	g.observer.OnEvent(event, &c.Body, g.parents, frontier)
 	return event, absent, nil
 }
 

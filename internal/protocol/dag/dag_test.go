@@ -24,11 +24,11 @@ type testNode struct {
 	t testing.TB
 }
 
-func (testNode) OnHeader(certificate.Header)      {}
-func (testNode) OnEvidence(certificate.Evidence)  {}
-func (testNode) OnFork(int, certificate.Evidence) {}
-func (testNode) OnSigned(ID)                      {}
-func (testNode) OnEvent(*Event, *Body, Frontier)  {}
+func (testNode) OnHeader(certificate.Header)               {}
+func (testNode) OnEvidence(certificate.Evidence)           {}
+func (testNode) OnFork(int, certificate.Evidence)          {}
+func (testNode) OnSigned(ID)                               {}
+func (testNode) OnEvent(*Event, *Body, []*Event, Frontier) {}
 
 func newTestNode(t testing.TB) testNode {
 	context := certificate.RoundContext{Config: network.Config, Round: 2, Bans: certificate.Bans{8: {PunishedRound: 1, LastRound: 9}}}
@@ -232,8 +232,8 @@ func TestSecondBranchesAreFetchedAtARate(t *testing.T) {
 	carrier := source.create(Draft{Creator: 1, Parents: bomb[len(bomb)-1:]})
 	receiver.receiveEvents(0, bomb[0])
 	receiver.receive(0, source.Envelope(carrier))
-	if count := receiver.fetch(source, 0, 10*time.Second, false); count > fetchBurst+10*baseFetchRate || receiver.Find(carrier.ID) != nil {
-		t.Fatalf("the receiver sent %d requests in 10 s, expected at most %d", count, fetchBurst+10*baseFetchRate)
+	if count := receiver.fetch(source, 0, 10*time.Second, false); count > fetchBurst+2+10*baseFetchRate || receiver.Find(carrier.ID) != nil {
+		t.Fatalf("the receiver sent %d requests in 10 s, expected at most %d", count, fetchBurst+2+10*baseFetchRate)
 	}
 	if receiver.fetch(source, 10*time.Second, 15*time.Second, true); receiver.Find(carrier.ID) == nil {
 		t.Errorf("a stalled receiver has not admitted the carrier: %d events pending", receiver.Len())

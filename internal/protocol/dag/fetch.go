@@ -14,7 +14,7 @@ const (
 	// known to have forked, whose event needs them. The budget is a rate and never a
 	// cap, because an honest event's ancestors must stay fetchable. The rate starts at
 	// baseFetchRate per second, which the blocked creators share equally, and doubles with
-	// each second that the round is stalled, up to maxFetchRate. Honest creators mostly
+	// each timing.StallStep that the round is stalled, up to maxFetchRate. Honest creators mostly
 	// need the same events, so each pays for few of them.
 	baseFetchRate = 8
 	maxFetchRate  = 1000
@@ -119,16 +119,16 @@ func (b *Buffer) refillTokens(stalledFor time.Duration) float64 {
 		}
 	}
 	rate := float64(maxFetchRate)
-	// Among more than f blocked creators one is honest.
-	if blockedCount <= b.graph.Config.FaultBound() {
-		rate = min(rate, baseFetchRate*math.Exp2(min(stalledFor.Seconds(), 32)))
+	if !b.graph.IncludesHonestCreator(blockedCount) {
+		rate = min(rate, baseFetchRate*math.Exp2(min(float64(stalledFor)/float64(timing.StallStep), 32)))
 	}
 	rate /= float64(max(blockedCount, 1))
 	for index := range b.creators {
 		state := &b.creators[index]
 		state.spentTokens = max(0, state.spentTokens-rate*(b.now-b.lastScanAt).Seconds())
 	}
-	return max(fetchBurst, rate*timing.PendingScanInterval.Seconds())
+	// An honest event may descend from a few events of each forker, which take up to two requests.
+	return max(float64(fetchBurst+2*b.graph.forkerCount), rate*timing.PendingScanInterval.Seconds())
 }
 
 // requestDependencies requests what pending and its pending ancestors on second
@@ -174,7 +174,7 @@ func (b *Buffer) estimateBranchLength(id ID) int {
 	if proof := b.graph.ForkProof(id.Creator); proof != nil {
 		return min(max(int(id.Sequence)-int(proof.Events[0].Sequence)+1, 1), maxBranchLength)
 	}
-	return 1
+	return maxBranchLength
 }
 
 func (b *Buffer) findPending(id ID) *pendingEvent {

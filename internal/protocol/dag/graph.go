@@ -29,8 +29,8 @@ type Observer interface {
 	OnFork(creator int, proof certificate.Evidence)
 	// OnSigned reports a validly signed event from a peer that is not yet admitted.
 	OnSigned(id ID)
-	// OnEvent reports an admitted event. frontier is set for a witness only, and is valid during the call.
-	OnEvent(event *Event, body *Body, frontier Frontier)
+	// OnEvent reports an admitted event and its other-parents. frontier is set for a witness only. The slices are valid during the call.
+	OnEvent(event *Event, body *Body, parents []*Event, frontier Frontier)
 }
 
 // Graph is one round's DAG. It is not safe for concurrent use.

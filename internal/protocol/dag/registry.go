@@ -182,3 +182,8 @@ func (g *Graph) registerChange(change certificate.Change) lattice.Value {
 
 // ForkerCount returns the number of creators that are known to have forked.
 func (g *Graph) ForkerCount() int { return g.forkerCount }
+
+// IncludesHonestCreator reports whether any set of count creators that are not known forkers includes an honest one.
+func (g *Graph) IncludesHonestCreator(count int) bool {
+	return count > 0 && count+g.forkerCount > g.Config.FaultBound()
+}

@@ -78,6 +78,13 @@ func (r *requestBuilder) takeRequests() []Request {
 	return requests
 }
 
+// BuildEventRequest returns the Request.Body for one event of the peer's first branch of creator.
+func BuildEventRequest(creator int, sequence uint32) []byte {
+	var builder requestBuilder
+	builder.add(0, 0, requestItem{kind: requestRange, ID: ID{Creator: creator, Sequence: sequence}, count: 1})
+	return builder.requests[0].Body
+}
+
 // MaxReplyBytes bounds the result of Serve.
 func (g *Graph) MaxReplyBytes() int {
 	return max(replyTargetBytes, entryOverheadBytes+g.maxEnvelopeBytes)

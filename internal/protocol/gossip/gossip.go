@@ -14,6 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 //go:generate protoc --go_out=. --go_opt=paths=source_relative gossip.proto
@@ -40,6 +41,8 @@ var _ Protocol = (*Round)(nil)
 type Options struct {
 	// Topology must belong to the round's Config. If it is nil, New computes it.
 	Topology *Topology
+	// Secret is unknown to all other nodes. New derives it from the key.
+	Secret signing.Hash
 	// VerifyKey reports whether reveal opens the payload of header, of which it gets Participant, Round and PayloadHash.
 	VerifyKey func(header certificate.Header, reveal []byte) bool
 }

@@ -94,7 +94,11 @@ type Batch struct {
 	FetchRequests [][]byte `protobuf:"bytes,8,rep,name=fetch_requests,json=fetchRequests,proto3" json:"fetch_requests,omitempty"`
 	FetchReplies  [][]byte `protobuf:"bytes,9,rep,name=fetch_replies,json=fetchReplies,proto3" json:"fetch_replies,omitempty"`
 	// Seal keys: a 2-byte participant number, then the reveal.
-	Keys          [][]byte `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Two bytes for each pair of announcements that names an event.
+	Checksums []byte `protobuf:"bytes,11,opt,name=checksums,proto3" json:"checksums,omitempty"`
+	// A greeting has the salt of the sender's checksums on this link.
+	Salt          uint64 `protobuf:"fixed64,12,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +203,20 @@ func (x *Batch) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *Batch) GetChecksums() []byte {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *Batch) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
 type SignedNote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -271,7 +289,7 @@ var File_gossip_proto protoreflect.FileDescriptor
 
 const file_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\fgossip.proto\x12\x10jinhollow.gossip\"\xc1\x03\n" +
+	"\fgossip.proto\x12\x10jinhollow.gossip\"\xf3\x03\n" +
 	"\x05Batch\x12<\n" +
 	"\bgreeting\x18\x01 \x01(\x0e2 .jinhollow.gossip.Batch.GreetingR\bgreeting\x12$\n" +
 	"\rannouncements\x18\x02 \x03(\rR\rannouncements\x12$\n" +
@@ -284,7 +302,9 @@ const file_gossip_proto_rawDesc = "" +
 	"\x0efetch_requests\x18\b \x03(\fR\rfetchRequests\x12#\n" +
 	"\rfetch_replies\x18\t \x03(\fR\ffetchReplies\x12\x12\n" +
 	"\x04keys\x18\n" +
-	" \x03(\fR\x04keys\"E\n" +
+	" \x03(\fR\x04keys\x12\x1c\n" +
+	"\tchecksums\x18\v \x01(\fR\tchecksums\x12\x12\n" +
+	"\x04salt\x18\f \x01(\x06R\x04salt\"E\n" +
 	"\bGreeting\x12\x11\n" +
 	"\rGREETING_NONE\x10\x00\x12\x12\n" +
 	"\x0eGREETING_HELLO\x10\x01\x12\x12\n" +

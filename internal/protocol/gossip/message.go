@@ -76,8 +76,9 @@ const maxPairBytes = 4
 
 // heightList builds the pairs of Batch.Announcements or Batch.Requests, in ascending stream order.
 type heightList struct {
-	pairs    []uint32
-	previous int
+	pairs     []uint32
+	checksums []byte
+	previous  int
 }
 
 func (l *heightList) add(stream int, height uint32) {

@@ -1,11 +1,13 @@
 package gossip
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // peer is what a Round knows about one neighbour. Slices and bit sets are indexed by stream.
@@ -20,9 +22,12 @@ type peer struct {
 	joined bool
 	reliability
 
-	claimed       []uint32     // The heights that it announced or sent.
-	sent          []uint32     // The heights up to which it needs nothing.
-	subscriptions lattice.Bits // By creator.
+	claimed       []uint32         // The heights that it announced or sent.
+	sent          []uint32         // The heights up to which it needs nothing.
+	subscriptions lattice.Bits     // By creator.
+	announced     []announcedEvent // By creator.
+	// salt is that of its checksums, and ownSalt that of the checksums that it is sent.
+	salt, ownSalt uint64
 	// knownKeys holds the indexes of the keys that it sent. It needs none of the first sentKeyCount.
 	knownKeys    lattice.Bits
 	sentKeyCount int
@@ -55,10 +60,12 @@ func (r *Round) AddPeer(now time.Duration, id genesis.Participant) {
 		return
 	}
 	streamCount := len(r.streams)
+	salt := signing.Message{}.Hash(r.options.Secret).Uint32(uint32(id)).Uint64(uint64(now)).Digest()
 	p := &peer{
 		id: id, creator: creator, account: a, greeting: Batch_GREETING_HELLO,
 		isBase: slices.Contains(r.topology.Neighbors(r.self), creator), distances: r.topology.distances[creator](),
 		claimed: make([]uint32, streamCount), sent: make([]uint32, streamCount),
+		announced: make([]announcedEvent, r.creatorCount), ownSalt: binary.BigEndian.Uint64(salt[:]),
 		subscriptions: lattice.NewBits(r.creatorCount), knownKeys: lattice.NewBits(maxKeysPerLab * len(r.config.Members)),
 		unsent: lattice.NewBits(streamCount), unannounced: lattice.NewBits(streamCount), unrequested: lattice.NewBits(streamCount),
 	}

@@ -71,20 +71,21 @@ func getFixedCost(batch *Batch) int {
 
 func (r *Round) receiveBatch(p *peer, batch *Batch) error {
 	if batch.Greeting != Batch_GREETING_NONE {
+		p.salt = batch.Salt
+		clear(p.announced)
 		r.receiveGreeting(p, batch.Greeting)
 	}
 	// Items come first: a claim that the same message fulfils must not cause a request.
 	if err := r.receiveItems(p, batch); err != nil {
 		return err
 	}
-	err := visitHeights(batch.Announcements, len(r.streams), func(stream int, height uint32) { r.recordClaim(p, stream, height) })
-	if err != nil {
+	if err := r.receiveAnnouncements(p, batch); err != nil {
 		return err
 	}
 	if err := r.receiveSubscriptions(p, batch.Subscriptions); err != nil {
 		return err
 	}
-	err = visitHeights(batch.Requests, len(r.streams), func(stream int, height uint32) {
+	err := visitHeights(batch.Requests, len(r.streams), func(stream int, height uint32) {
 		p.sent[stream] = height
 		r.markUnsent(p, stream)
 	})

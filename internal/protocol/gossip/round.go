@@ -9,6 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 const (
@@ -80,6 +81,7 @@ type Statistics struct {
 
 // New returns the Round of a full node, with a new consensus.Round.
 func New(coreOptions consensus.Options, options Options) *Round {
+	options.Secret = coreOptions.Key.DeriveSecret(signing.NewMessage("gossip", coreOptions.Config.NetworkID).Uint64(coreOptions.Round))
 	return Wrap(consensus.New(coreOptions), options)
 }
 
@@ -225,8 +227,14 @@ func (r *Round) routeFetch(request consensus.Request) {
 	for offset := 0; (target == nil || !target.joined) && offset < len(r.peers); offset++ {
 		target = r.peers[(max(request.Source, 0)+request.Attempt+offset)%len(r.peers)]
 	}
-	if target != nil && target.joined && len(target.fetchRequests) < MaxQueuedFetches {
-		target.fetchRequests = append(target.fetchRequests, request.Body)
+	if target != nil {
+		r.queueFetch(target, request.Body)
+	}
+}
+
+func (r *Round) queueFetch(p *peer, request []byte) {
+	if p.joined && len(p.fetchRequests) < MaxQueuedFetches {
+		p.fetchRequests = append(p.fetchRequests, request)
 		r.statistics.FetchRequests++
 		r.scheduleFlush()
 	}
@@ -237,6 +245,9 @@ func (r *Round) appendEvents(events []*dag.Event) {
 	for _, event := range events {
 		if event.FirstBranch && event.Sequence == r.streams[event.Creator].height+1 {
 			r.extendStream(event.Creator, event.Size())
+			for _, p := range r.peers {
+				r.compareChecksum(p, event)
+			}
 		}
 	}
 }

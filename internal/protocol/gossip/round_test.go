@@ -223,6 +223,24 @@ func TestForkIsResolvedAndItsProofSpreads(t *testing.T) {
 	}
 }
 
+// Every node gets its own branch from the forker, which is its upstream, so no event crosses an honest link.
+func TestForkIsExposedBeforeAnyEventReferencesIt(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.nodes[0].isFrozen = true
+	n.connectAll()
+	n.runUntil(time.Second)
+	for victim := 1; victim < 4; victim++ {
+		draft := dag.Draft{Body: dag.Body{DecisionSignature: &signing.Signature{byte(victim)}}}
+		n.send(0, victim, EncodeBatch(1, &Batch{Events: [][]byte{n.nodes[0].Consensus().Graph().Sign(draft, n.Keys[0])}}))
+	}
+	n.runUntil(n.now + n.delay + timing.New(n.Config).MaxQuarantine())
+	for _, node := range n.nodes[1:] {
+		if !node.Consensus().IsForker(0) {
+			t.Errorf("node %d does not know of the fork", node.index)
+		}
+	}
+}
+
 func TestRepeatedRequestsAreRateLimited(t *testing.T) {
 	n := newNetwork(t, 4)
 	n.connectAll()

@@ -89,12 +89,14 @@ func (r *Round) writeGreeting(out *outbox) {
 	}
 	var heights heightList
 	for stream := range r.streams {
-		if height := r.streams[stream].height; height > 0 {
-			heights.add(stream, height)
+		if r.streams[stream].height > 0 {
+			r.addAnnouncement(&heights, p, stream)
 		}
 	}
 	batch := out.reserve(len(heights.pairs))
-	batch.Greeting, batch.Announcements, batch.Subscriptions = p.greeting, heights.pairs, r.encodeSubscriptions(p)
+	batch.Greeting, batch.Salt = p.greeting, p.ownSalt
+	batch.Announcements, batch.Checksums = heights.pairs, heights.checksums
+	batch.Subscriptions = r.encodeSubscriptions(p)
 	p.greeting, p.subscriptionsChanged = Batch_GREETING_NONE, false
 	clear(p.unannounced)
 	out.finishMessage()
@@ -205,12 +207,13 @@ func (r *Round) writeAnnouncements(out *outbox) {
 	p := out.peer
 	var heights heightList
 	for stream := range p.unannounced.All() {
-		if height := r.streams[stream].height; height > p.sent[stream] {
-			heights.add(stream, height)
+		if r.streams[stream].height > p.sent[stream] {
+			r.addAnnouncement(&heights, p, stream)
 		}
 	}
 	clear(p.unannounced)
 	if len(heights.pairs) > 0 {
-		out.reserve(len(heights.pairs)).Announcements = heights.pairs
+		batch := out.reserve(len(heights.pairs))
+		batch.Announcements, batch.Checksums = heights.pairs, heights.checksums
 	}
 }

@@ -3,14 +3,14 @@ package timing
 import "time"
 
 const (
-	// InitialEventGap bounds the pacing of a node's optional events while two thirds of their budget remain.
-	InitialEventGap = 100 * time.Millisecond
 	// FollowRetryInterval is the time between attempts to follow events that descend from many events of forkers.
 	FollowRetryInterval = 100 * time.Millisecond
-	// StallStep is the length of a stall after which the limits on work for forkers' events double.
-	StallStep = time.Second
+	// StallStep is the length of a stall after which the rate of fetching forkers' events doubles.
+	StallStep = 500 * time.Millisecond
+	// FollowStallStep is that after which an own event may descend from twice as many of them.
+	FollowStallStep = 3 * StallStep
 	// layerCredit is the time by which one deadline event or witness of every creator shortens a stall.
-	layerCredit = 20 * time.Second
+	layerCredit = 8 * time.Second
 	// minLeaderCount is the number of ranks that have a turn of their own in wave 0.
 	minLeaderCount = 3
 )
@@ -31,8 +31,11 @@ func (s Schedule) ContestedWait() time.Duration { return min(s.Grace()/3, 5*time
 // VerdictBatch is the time for which a node collects verdicts for one event: 1 s.
 func (s Schedule) VerdictBatch() time.Duration { return s.Dissemination() + 150*time.Millisecond }
 
-// VerdictGap is the least time between a node's events with verdicts: 283 ms.
-func (s Schedule) VerdictGap() time.Duration { return s.Dissemination() / 3 }
+// EventGap is the least time between a node's events with verdicts, and between those with headers: 283 ms.
+func (s Schedule) EventGap() time.Duration { return s.Dissemination() / 3 }
+
+// MaxQuarantine bounds the time for which a node does not follow an event of a burst: 1.55 s. Gossip exposes a fork in it.
+func (s Schedule) MaxQuarantine() time.Duration { return 2*s.AnnounceInterval() + s.Dissemination() }
 
 // Feedback bounds the time from a verdict until every full node has it: 1.85 s.
 func (s Schedule) Feedback() time.Duration { return s.VerdictBatch() + s.Dissemination() }

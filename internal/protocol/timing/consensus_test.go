@@ -6,12 +6,12 @@ func TestConsensusFitsTheGracePeriod(t *testing.T) {
 	checkInequalities(t, func(s Schedule) []inequality {
 		closing := s.HeaderSpread() + s.Dissemination()
 		return []inequality{
-			{"closing, keys, endorsements and one repair", closing + s.Dissemination() + s.Feedback() + s.VerdictGap(), s.Grace()},
+			{"closing, keys, endorsements and one repair", closing + s.Dissemination() + s.Feedback() + s.EventGap(), s.Grace()},
 			{"a late closing leaves time for keys and verdicts", s.Dissemination() + 2*s.Feedback(), s.LateGrace()},
 			{"a late closing keeps the finality bound", s.Dissemination() + s.LateGrace() + VotingBound, FinalityBound},
 			{"a contested header can be endorsed", s.ContestedWait() + s.Feedback(), s.LateGrace()},
 			{"a contested header can arrive", s.Dissemination(), s.ContestedWait()},
-			{"a complete batch leaves early", s.VerdictGap(), s.VerdictBatch()},
+			{"a complete batch leaves early", s.EventGap(), s.VerdictBatch()},
 			{"the deadline event precedes the earliest next deadline", s.HeaderSpread(), s.Period / 2},
 			{"stopped leaders cost a constant", s.EstimateDelay(0, s.FullNodeCount/3), 4 * s.Dissemination()},
 			{"timeouts grow", s.WaveTimeout(0), s.WaveTimeout(1)},

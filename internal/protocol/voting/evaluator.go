@@ -134,12 +134,13 @@ func (e *Evaluator) FindLeader(frontier dag.Frontier, layer int) *dag.Event {
 func (e *Evaluator) Ranks(layer int) []int {
 	waveIndex := layer/2 - 1
 	if e.ranks[waveIndex] == nil {
-		e.ranks[waveIndex] = computeRanks(e.graph.RoundContext, waveIndex)
+		e.ranks[waveIndex] = ComputeRanks(e.graph.RoundContext, waveIndex)
 	}
 	return e.ranks[waveIndex]
 }
 
-func computeRanks(context certificate.RoundContext, waveIndex int) []int {
+// ComputeRanks returns the rank of each creator in a wave.
+func ComputeRanks(context certificate.RoundContext, waveIndex int) []int {
 	config := context.Config
 	// The previous digest covers this round's seed, so nobody knows the ranks more than a round ahead.
 	prefix := signing.NewMessage("rank-v2", config.NetworkID).Hash(context.PreviousDigest)

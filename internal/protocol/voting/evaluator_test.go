@@ -38,7 +38,7 @@ func (r *replica) OnHeader(certificate.Header)      {}
 func (r *replica) OnEvidence(certificate.Evidence)  {}
 func (r *replica) OnFork(int, certificate.Evidence) {}
 func (r *replica) OnSigned(dag.ID)                  {}
-func (r *replica) OnEvent(event *dag.Event, _ *dag.Body, frontier dag.Frontier) {
+func (r *replica) OnEvent(event *dag.Event, _ *dag.Body, _ []*dag.Event, frontier dag.Frontier) {
 	if event.IsWitness() {
 		r.AddWitness(event, frontier)
 	}

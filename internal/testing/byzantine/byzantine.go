@@ -50,6 +50,8 @@ type Spec struct {
 	// Branches is the number of branches of Fork (default 2), or of second-branch
 	// events behind each carrier of ForkBomb (default 1,024).
 	Branches int
+	// IsTimedToCuts keeps the forks of ForkBomb secret until the honest nodes cut.
+	IsTimedToCuts bool
 	// RepeatMessages sends RepeatCount items to each neighbour every RepeatInterval. The defaults exceed every rate limit.
 	RepeatCount    int
 	RepeatInterval time.Duration
@@ -60,12 +62,13 @@ type Spec struct {
 // round is a gossip.Round whose output an adversary rewrites.
 type round struct {
 	*gossip.Round
-	spec    Spec
-	options consensus.Options
-	graph   *dag.Graph
-	self    int
-	random  *rand.Rand
-	now     time.Duration
+	spec      Spec
+	options   consensus.Options
+	keyAuthor consensus.Author
+	graph     *dag.Graph
+	self      int
+	random    *rand.Rand
+	now       time.Duration
 	// peers are the neighbours that have greeted in this round.
 	peers    []*peer
 	hasActed bool
@@ -89,8 +92,8 @@ type peer struct {
 func New(spec Spec, options consensus.Options, gossipOptions gossip.Options) gossip.Protocol {
 	r := &round{spec: spec, random: rand.New(rand.NewPCG(spec.Seed, options.Round<<32|uint64(options.Self)))}
 	r.self, _ = options.Config.CreatorIndex(options.Self)
-	r.options = options
-	r.Round = gossip.Wrap(consensus.NewWithAuthor(options, author{consensus.NewAuthor(options.Key), r}), gossipOptions)
+	r.options, r.keyAuthor = options, consensus.NewAuthor(options.Key)
+	r.Round = gossip.Wrap(consensus.NewWithAuthor(options, author{r.keyAuthor, r}), gossipOptions)
 	r.graph = r.Consensus().Graph()
 	switch spec.Kind {
 	case Silent:
@@ -179,6 +182,13 @@ func (r *round) Ready() gossip.Ready {
 
 func (r *round) send(ready *gossip.Ready, to genesis.Participant, batch *gossip.Batch) {
 	ready.Messages = append(ready.Messages, gossip.Message{Peer: to, Data: gossip.EncodeBatch(r.options.Round, batch)})
+}
+
+func (r *round) broadcast(ready *gossip.Ready, batch *gossip.Batch) {
+	data := gossip.EncodeBatch(r.options.Round, batch)
+	for _, p := range r.peers {
+		ready.Messages = append(ready.Messages, gossip.Message{Peer: p.id, Data: data})
+	}
 }
 
 // newNonce returns an invalid decision signature, which makes an event differ without making it invalid.

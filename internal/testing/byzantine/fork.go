@@ -2,12 +2,10 @@ package byzantine
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/signing"
@@ -160,51 +158,4 @@ func (f *forker) sendBranches(ready *gossip.Ready) (nextAt time.Duration) {
 		}
 	}
 	return nextAt
-}
-
-// startForkBomb makes every other colluder a carrier. A carrier signs a private
-// branch for each of the remaining colluders, in which every event has all the
-// previous events as parents, and references the tips from its own first branch.
-// The remaining colluders fork as widely as they have neighbours.
-func (r *round) startForkBomb() {
-	var forkers []genesis.Participant
-	for index, colluder := range slices.Sorted(maps.Keys(r.spec.Colluders)) {
-		if index%2 == 0 && r.options.Config.IsFull(colluder) {
-			forkers = append(forkers, colluder)
-		}
-	}
-	if len(forkers) == 0 || slices.Contains(forkers, r.options.Self) {
-		r.startFork(64)
-		return
-	}
-	r.filter = func(batch *gossip.Batch) { batch.ForkProofs = nil }
-	r.editDraft = func(draft *dag.Draft) {
-		if r.hasActed {
-			return
-		}
-		r.reportAction()
-		target := r.buildBomb(forkers, min(max(cmp.Or(r.spec.Branches, 1024)/len(forkers), 2), dag.MaxOrdinaryEvents(r.options.Config)))
-		for _, parent := range draft.Parents {
-			target[parent.Creator] = cmp.Or(target[parent.Creator], parent)
-		}
-		draft.Parents = r.graph.SelectParents(r.self, draft.SelfParent, target)
-	}
-}
-
-func (r *round) buildBomb(forkers []genesis.Participant, depth int) dag.Frontier {
-	tips := make(dag.Frontier, len(r.options.Config.FullNodes))
-	for range depth {
-		previous := slices.Clone(tips)
-		for _, participant := range forkers {
-			creator, _ := r.options.Config.CreatorIndex(participant)
-			draft := dag.Draft{Creator: creator, SelfParent: previous[creator], Parents: r.graph.SelectParents(creator, previous[creator], previous)}
-			if draft.SelfParent == nil {
-				draft.DecisionSignature = r.newNonce()
-			}
-			if event, err := r.graph.AddTrusted(r.graph.Sign(draft, r.spec.Colluders[participant])); err == nil {
-				tips[creator] = event
-			}
-		}
-	}
-	return tips
 }

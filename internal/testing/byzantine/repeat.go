@@ -26,10 +26,7 @@ func (r *round) startRepeatMessages() {
 		if r.now >= nextAt {
 			r.reportAction()
 			nextAt = r.now + cmp.Or(r.spec.RepeatInterval, defaultRepeatInterval)
-			data := gossip.EncodeBatch(r.options.Round, r.buildRepetition(cmp.Or(r.spec.RepeatCount, defaultRepeatCount)))
-			for _, p := range r.peers {
-				ready.Messages = append(ready.Messages, gossip.Message{Peer: p.id, Data: data})
-			}
+			r.broadcast(ready, r.buildRepetition(cmp.Or(r.spec.RepeatCount, defaultRepeatCount)))
 		}
 		return nextAt
 	}

@@ -1,7 +1,7 @@
 package simulation
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -68,8 +69,9 @@ func (n *node) checkReady(ready *gossip.Ready) {
 	if ready.Deadline {
 		n.recordDeadline(record)
 	}
-	if ready.Cut {
-		record.firstCutAt = cmp.Or(record.firstCutAt, n.now)
+	if ready.Cut && record.firstCutAt == 0 {
+		record.firstCutAt = n.now
+		n.publishAll(record, AtCut, 5)
 		n.fire(AtFirstCut)
 	}
 	n.recordOwnWitnesses(record, ready)
@@ -94,9 +96,16 @@ func (n *node) recordDeadline(record *roundRecord) {
 		}
 	}
 	record.hasLateUpdates = true
-	for lab, kind := range n.Labs {
-		if id := genesis.Participant(lab); kind == Late && record.config.IsActive(id) && !record.bans.IsBanned(id, record.number) {
-			n.schedule(1, func() { n.publish(record, lab, 0) })
+	n.publishAll(record, Late, 1)
+}
+
+// publishAll lets each lab of a kind publish its header to copyCount nodes.
+func (s *simulation) publishAll(record *roundRecord, kind LabKind, copyCount int) {
+	for lab := range s.Labs {
+		if id := genesis.Participant(lab); s.Labs[lab] == kind && record.config.IsActive(id) && !record.bans.IsBanned(id, record.number) {
+			for range copyCount {
+				s.schedule(1, func() { s.publish(record, lab, 0) })
+			}
 		}
 	}
 }
@@ -142,7 +151,7 @@ func (n *node) checkTable(record *roundRecord, table certificate.Table) {
 			n.fail("lab %d is %v in round %d, with ban %+v", lab, value.Kind, record.number, record.bans[id])
 		case isAccepted && (!slices.Contains(record.payloads[lab], value.PayloadHash) || record.honestStripes[value.PayloadHash] != allStripes):
 			n.fail("validity: lab %d is accepted in round %d without an honest holder of every stripe", lab, record.number)
-		case isAccepted && kind == Late:
+		case isAccepted && (kind == Late || kind == AtCut):
 			n.fail("validity: the late update of lab %d is accepted in round %d", lab, record.number)
 		case value.Kind == certificate.Equivocation && kind != Equivocator && n.nodes[lab].isHonest():
 			n.fail("validity: honest lab %d is punished in round %d", lab, record.number)
@@ -170,8 +179,21 @@ func (n *node) checkDecision(record *roundRecord, decision *certificate.Decision
 	} else if decision.Statement != record.decision.Statement {
 		n.fail("agreement: round %d has two certified statements", record.number)
 	}
-	n.result.Duration, n.result.VotingTime = n.now, max(n.result.VotingTime, n.now-record.firstCutAt)
-	n.result.Finality = max(n.result.Finality, n.now-n.getFinalityStart(record))
+	finality, votingTime := n.now-n.getFinalityStart(record), n.now-max(record.firstCutAt, n.HealAt)
+	n.result.Duration = n.now
+	n.result.Finality, n.result.VotingTime = max(n.result.Finality, finality), max(n.result.VotingTime, votingTime)
+	if err := checkBounds(finality, votingTime); err != nil {
+		n.fail("liveness: node %d in round %d: %v", n.index, record.number, err)
+	}
+}
+
+// checkBounds takes the times to a certificate from the deadline and from the first cut, or from the healing if that is later.
+func checkBounds(finality, votingTime time.Duration) error {
+	if finality > timing.FinalityBound || votingTime > timing.VotingBound {
+		return fmt.Errorf("finality took %v and the vote %v, the bounds are %v and %v",
+			finality, votingTime, timing.FinalityBound, timing.VotingBound)
+	}
+	return nil
 }
 
 // getFinalityStart returns when the time allowed for record's round begins.
@@ -191,9 +213,9 @@ func (s *simulation) checkProgress() bool {
 		if round > uint64(len(s.rounds)) {
 			continue
 		}
-		if record := s.rounds[round-1]; s.now > s.getFinalityStart(record)+finalityBound && n.protocol != nil {
+		if record := s.rounds[round-1]; s.now > s.getFinalityStart(record)+timing.FinalityBound && n.protocol != nil {
 			s.fail("liveness: node %d has no certificate of round %d: %+v", n.index, round, n.protocol.Consensus().Status())
-		} else if s.now > s.getFinalityStart(record)+2*finalityBound {
+		} else if s.now > s.getFinalityStart(record)+2*timing.FinalityBound {
 			s.fail("liveness: light node %d has no certificate of round %d", n.index, round)
 		}
 	}

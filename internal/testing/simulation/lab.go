@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -20,7 +21,7 @@ func (s *simulation) startLabs(record *roundRecord) {
 	}
 	for index, kind := range s.Labs {
 		participant := genesis.Participant(index)
-		if !record.config.IsActive(participant) || record.bans.IsBanned(participant, record.number) || kind == Absent || kind == Late {
+		if !record.config.IsActive(participant) || record.bans.IsBanned(participant, record.number) || slices.Contains([]LabKind{Absent, Late, AtCut}, kind) {
 			continue
 		}
 		delay := drawDuration(s.random, window)
@@ -81,6 +82,12 @@ func (n *node) fetchPayloads(headers []certificate.Header) {
 	if len(headers) == 0 {
 		return
 	}
+	schedule := timing.New(n.options.Config)
+	n.setTimer(n.Period/32+5*n.MaxLatency+4*schedule.Feedback(), func() {
+		for _, header := range headers {
+			n.protocol.Consensus().SetWaiting(n.now, header.Participant, n.Labs[header.Participant] == Honest)
+		}
+	})
 	n.setTimer(n.MaxLatency+drawDuration(n.random, choose(n.random, 4*n.MaxLatency, n.Period/32)), func() {
 		n.judgePayloads(slices.Clone(headers), n.protocol.Consensus().Layout().MinDepth())
 	})
@@ -108,7 +115,7 @@ func (n *node) judgePayloads(headers []certificate.Header, depth int) {
 			core.Approve(n.now, header)
 			core.Endorse(n.now, header, layout.Stripes())
 		case kind == Withholder:
-			n.setTimer(n.Period/8, func() { core.Refuse(n.now, header, []byte("unavailable")) })
+			n.setTimer(n.Period/40, func() { core.Refuse(n.now, header, []byte("unavailable")) })
 			return true
 		case kind == Poisoner || kind == Controversial && signing.Sum(fmt.Append(nil, n.Seed, n.index, header.Participant))[0] < 112:
 			core.Refuse(n.now, header, []byte("audit"))
@@ -120,9 +127,12 @@ func (n *node) judgePayloads(headers []certificate.Header, depth int) {
 		}
 		return depth == layout.NodeCount()
 	})
+	if depth == layout.NodeCount() {
+		return
+	}
 	if len(headers) > 0 {
 		// Like the real data plane, a node looks for shortfalls on one timer for all updates.
-		step := n.Period / 16
+		step := timing.New(record.config).VerdictBatch()
 		n.setTimer(2*step-n.now%step, func() { n.judgePayloads(headers, min(2*depth, layout.NodeCount())) })
 	}
 }

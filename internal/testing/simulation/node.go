@@ -9,7 +9,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
-	"github.com/jinhollow/jinhollow/signing"
 )
 
 // disk is what survives a restart.
@@ -159,17 +158,7 @@ func (n *node) startProtocol(gossipOptions gossip.Options) {
 	if kind := n.Byzantine[n.index]; kind == "" {
 		n.protocol = gossip.New(n.options, gossipOptions)
 	} else {
-		spec := byzantine.Spec{Kind: kind, Seed: n.Seed, Colluders: map[genesis.Participant]*signing.PrivateKey{}}
-		for index, other := range n.Byzantine {
-			if other == kind {
-				spec.Colluders[genesis.Participant(index)] = n.network.Keys[index]
-			}
-		}
-		spec.RepeatCount, spec.RepeatInterval = 4, n.Period/16
-		if kind == byzantine.ForkBomb {
-			spec.Branches = 8 * len(spec.Colluders)
-		}
-		n.protocol = byzantine.New(spec, n.options, gossipOptions)
+		n.protocol = byzantine.New(n.buildAdversary(kind, n.network.Keys), n.options, gossipOptions)
 	}
 	if err := n.protocol.Restore(n.disk.records); err != nil && n.isHonest() {
 		n.fail("node %d cannot restore its WAL: %v", n.index, err)
@@ -281,7 +270,7 @@ func (n *node) handleReady() {
 		n.handleReady()
 		return
 	}
-	n.fetchPayloads(ready.FetchableHeaders)
+	n.fetchPayloads(ready.TimelyHeaders)
 	if len(ready.Forks) > 0 {
 		n.fetchPayloads(n.resolvedHeaders)
 		n.resolvedHeaders = nil

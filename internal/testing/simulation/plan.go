@@ -7,11 +7,17 @@
 package simulation
 
 import (
+	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/voting"
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // Plan determines a run. Labs and nodes are numbered as participants; the full nodes come first.
@@ -33,6 +39,10 @@ type Plan struct {
 	DelayProbability      float64
 	// Amendments are approved by all full nodes and submitted in round 1.
 	Amendments []string
+	// TargetsRanks moves the faults that count against the fault bound to the best-ranked nodes of round 1's first wave.
+	TargetsRanks bool
+	// IsBombTimed releases each fork bomb as the honest nodes cut.
+	IsBombTimed bool
 }
 
 // LabKind is how a lab publishes.
@@ -49,6 +59,8 @@ const (
 	Late                  // publishes once every honest node's deadline has passed
 	Equivocator           // publishes a second header at a random time
 	labKindCount
+	// AtCut publishes to five nodes at the first cut, so that the cuts differ.
+	AtCut
 )
 
 // FaultKind is a fault of honest nodes or of the network.
@@ -101,9 +113,6 @@ func NewPlan(seed uint64, fullNodeCount int) Plan {
 		StripeCount: choose(random, 1, 1, 2, 4, 16), RoundCount: 1, Period: choose(random, 20*time.Second, 2*time.Minute),
 		MaxLatency: choose(random, 2*time.Millisecond, 50*time.Millisecond, 150*time.Millisecond), Byzantine: map[int]string{},
 	}
-	if plan.isLarge() {
-		plan.Period = 20 * time.Second
-	}
 	plan.StripeCount = min(plan.StripeCount, fullNodeCount)
 	for range choose(random, 0, 1, 3, len(plan.Labs)) {
 		plan.Labs[random.IntN(len(plan.Labs))] = LabKind(random.IntN(int(labKindCount)))
@@ -127,11 +136,75 @@ func NewPlan(seed uint64, fullNodeCount int) Plan {
 		plan.Faults, faultyNodes = append(plan.Faults, Fault{Kind: Stop, Nodes: faultyNodes[:stoppedCount]}), faultyNodes[stoppedCount:]
 	}
 	plan.drawFaultyNodes(random, faultyNodes)
+	plan.drawTargetedAttack(rand.New(rand.NewPCG(seed, 3)))
 	return plan
 }
 
+// drawTargetedAttack has its own source, so that a new attack changes no other part of a seed's plan.
+func (p *Plan) drawTargetedAttack(random *rand.Rand) {
+	p.IsBombTimed = random.IntN(2) == 0
+	replacement := ""
+	switch random.IntN(16) {
+	case 0, 1, 2:
+		p.TargetsRanks = true
+		p.Labs = append(p.Labs, AtCut)
+	case 3:
+		replacement, p.IsBombTimed = byzantine.ForkBomb, true
+	case 4:
+		replacement = byzantine.RepeatMessages
+	}
+	for node, kind := range p.Byzantine {
+		p.Byzantine[node] = cmp.Or(replacement, kind)
+	}
+}
+
+// resolveTargets returns the plan with TargetsRanks applied to the network of config.
+func (p Plan) resolveTargets(config *genesis.Config) Plan {
+	if !p.TargetsRanks {
+		return p
+	}
+	ranks, nextRank := voting.ComputeRanks(certificate.NewFirstRoundContext(config), 0), 0
+	takeBestRanked := func() int {
+		nextRank++
+		return slices.Index(ranks, nextRank-1)
+	}
+	p.Faults = slices.Clone(p.Faults)
+	for index, fault := range p.Faults {
+		if fault.Kind >= Stop {
+			p.Faults[index].Nodes = nil
+			for range fault.Nodes {
+				p.Faults[index].Nodes = append(p.Faults[index].Nodes, takeBestRanked())
+			}
+		}
+	}
+	kinds := p.Byzantine
+	p.Byzantine = map[int]string{}
+	for _, node := range slices.Sorted(maps.Keys(kinds)) {
+		p.Byzantine[takeBestRanked()] = kinds[node]
+	}
+	return p
+}
+
+// buildAdversary returns the Spec of the nodes of one Byzantine kind. keys is indexed by node.
+func (p *Plan) buildAdversary(kind string, keys []*signing.PrivateKey) byzantine.Spec {
+	spec := byzantine.Spec{
+		Kind: kind, Seed: p.Seed, Colluders: map[genesis.Participant]*signing.PrivateKey{}, IsTimedToCuts: p.IsBombTimed,
+		// Computation is free in a simulation, so a high rate would show nothing.
+		RepeatCount: 4, RepeatInterval: p.Period / 16,
+	}
+	for node, other := range p.Byzantine {
+		if other == kind {
+			spec.Colluders[genesis.Participant(node)] = keys[node]
+		}
+	}
+	if kind == byzantine.ForkBomb {
+		spec.Branches = 8 * len(spec.Colluders)
+	}
+	return spec
+}
+
 // isLarge selects cheaper plans, because the cost of a seed grows with the cube of
-// the running nodes: one short round, a short publishing window, and often stopped
+// the running nodes: one round, a short publishing window, and often stopped
 // nodes in place of Byzantine ones.
 func (p *Plan) isLarge() bool { return p.FullNodeCount > 31 }
 
@@ -170,7 +243,10 @@ func (p *Plan) drawFaults(random *rand.Rand) {
 }
 
 func (p *Plan) drawFaultyNodes(random *rand.Rand, nodes []int) {
-	kinds := append(byzantine.Kinds(), byzantine.Fork, byzantine.SplitVotes, byzantine.SplitVotes, "")
+	kinds := []string{
+		byzantine.Silent, byzantine.Fork, byzantine.ForkBomb, byzantine.EventFlood, byzantine.SplitVotes, byzantine.Frame,
+		byzantine.Fork, byzantine.SplitVotes, byzantine.SplitVotes, "",
+	}
 	isMixed, kind := random.IntN(3) == 0, choose(random, kinds...)
 	// A flood costs about 30 times as much to simulate, and more with a long period.
 	allowsFlood, floodCount := p.Period < time.Minute && random.IntN(3) == 0, 0

@@ -19,7 +19,7 @@ var (
 	firstSeed     = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
 	seedCount     = flag.Uint64("seeds", 100, "number of seeds of TestSeeds")
 	fullNodeCount = flag.Int("full-nodes", 0, "number of full nodes in TestSeeds; 0 draws 4 to 31")
-	attackKind    = flag.String("attack", "", "replace each seed's faults by f Byzantine nodes of this kind, or by none if it is \"none\"")
+	attackKind    = flag.String("attack", "", "replace each seed's faults by one of targetedPlans, f Byzantine nodes of this kind, or none")
 	maxFailures   = flag.Int64("max-failures", 10, "number of failed seeds after which TestSeeds stops")
 	printsTrace   = flag.Bool("trace", false, "print the plan and the nodes' steps")
 	printsResults = flag.Bool("results", false, "print the result of every seed")
@@ -28,6 +28,9 @@ var (
 func drawPlan(seed uint64) Plan {
 	plan := NewPlan(seed, *fullNodeCount)
 	if *attackKind != "" {
+		if build := targetedPlans[*attackKind]; build != nil {
+			return build(seed, plan.FullNodeCount)
+		}
 		return newAttackPlan(seed, plan.FullNodeCount, *attackKind)
 	}
 	return plan
@@ -101,15 +104,17 @@ func TestSeeds(t *testing.T) {
 	}
 	workers.Wait()
 	var finality []time.Duration
+	var maxVotingTime time.Duration
 	layerCounts, changeCount := map[int]int{}, 0
 	for _, result := range results {
 		finality, changeCount = append(finality, result.Finality.Round(time.Millisecond)), changeCount+result.ChangeCount
+		maxVotingTime = max(maxVotingTime, result.VotingTime.Round(time.Millisecond))
 		layerCounts[result.LayerCount]++
 	}
 	slices.Sort(finality)
 	count := len(finality)
-	t.Logf("%d seeds, %d failed; finality p50 %v, p99 %v, max %v; %d changes; seeds by layer count %v",
-		count, failureCount.Load(), finality[count/2], finality[count*99/100], finality[count-1], changeCount, layerCounts)
+	t.Logf("%d seeds, %d failed; finality p50 %v, p99 %v, max %v; vote max %v; %d changes; seeds by layer count %v",
+		count, failureCount.Load(), finality[count/2], finality[count*99/100], finality[count-1], maxVotingTime, changeCount, layerCounts)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

@@ -13,9 +13,6 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// finalityBound is the time from a round's deadline or the healing, whichever is later, to its certificate.
-const finalityBound = 60 * time.Second
-
 // Result summarizes a run.
 type Result struct {
 	// Violation is the first broken promise, or nil.
@@ -23,7 +20,7 @@ type Result struct {
 	// Finality is the longest time from a deadline or the healing to an honest node's certificate.
 	Finality time.Duration
 	// Duration is the simulated time until the last honest node has the last certificate, and
-	// VotingTime the longest from a round's first honest cut to an honest node's certificate.
+	// VotingTime the longest from a round's first honest cut, or the healing, to an honest node's certificate.
 	Duration, VotingTime time.Duration
 	// LayerCount is the most layers that an honest node emitted in one round.
 	LayerCount int
@@ -102,6 +99,7 @@ func newSimulation(plan Plan, trace func(format string, arguments ...any)) *simu
 		file.Name = fmt.Sprint("seed ", plan.Seed)
 		file.Settings.RoundPeriod, file.Settings.Stripes = genesis.Duration(plan.Period), plan.StripeCount
 	})
+	s.Plan = plan.resolveTargets(s.network.Config)
 	for index := range plan.Labs {
 		s.nodes = append(s.nodes, newNode(s, index))
 	}

@@ -1,0 +1,76 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+)
+
+// quarantineDepth is the number of events that pass at once: two ordinary ones, a deadline event and a cut.
+const quarantineDepth = 4
+
+// quarantine delays the following of events that arrive faster than an honest creator emits them, and of their
+// descendants. Gossip exposes a fork in that time. So an own event descends from only a few events of each forker that
+// is still unknown, however many the forker has signed (journal/fork-floods.md).
+type quarantine struct {
+	// released holds each creator's newest first-branch event that may be followed.
+	released dag.Frontier
+	// releaseTimes is indexed by Event.Index. No event is released before its parents.
+	releaseTimes []time.Duration
+	// nextSlots holds, by creator, the time from which its next ordinary event is released at once.
+	nextSlots   []time.Duration
+	held        []*dag.Event // in order of admission
+	nextRelease machine.Deadline
+}
+
+func newQuarantine(creatorCount int) quarantine {
+	return quarantine{released: make(dag.Frontier, creatorCount), nextSlots: make([]time.Duration, creatorCount)}
+}
+
+// quarantineEvent takes every admitted event with its other-parents.
+func (r *Round) quarantineEvent(event *dag.Event, parents []*dag.Event) {
+	var releaseAt time.Duration
+	if event.FirstBranch && !event.IsWitness() && event.DeadlineEvent() != event && !r.isRestoring {
+		// Honest events are two intervals apart, and two of them may arrive together.
+		interval := r.timing.EventGap() / 2
+		releaseAt = min(max(r.nextSlots[event.Creator], r.now-interval), r.now+r.timing.MaxQuarantine())
+		r.nextSlots[event.Creator] = releaseAt + interval
+	}
+	if len(r.held) > 0 {
+		for _, parent := range parents {
+			releaseAt = max(releaseAt, r.releaseTimes[parent.Index])
+		}
+		if event.SelfParent != nil {
+			releaseAt = max(releaseAt, r.releaseTimes[event.SelfParent.Index])
+		}
+	}
+	if event.Creator == r.self {
+		releaseAt = 0
+	}
+	r.releaseTimes = append(r.releaseTimes, releaseAt)
+	if !event.FirstBranch {
+		return
+	}
+	if r.releaseEvents(); releaseAt <= r.now {
+		r.considerEvent(event)
+		return
+	}
+	r.held = append(r.held, event)
+	r.nextRelease.Arm(releaseAt)
+}
+
+func (r *Round) releaseEvents() {
+	if r.nextRelease.Expire(r.now) {
+		r.held = slices.DeleteFunc(r.held, func(event *dag.Event) bool {
+			if at := r.releaseTimes[event.Index]; at > r.now {
+				r.nextRelease.Arm(at)
+				return false
+			}
+			r.considerEvent(event)
+			return true
+		})
+	}
+	r.wakeup.Merge(r.nextRelease.Get())
+}

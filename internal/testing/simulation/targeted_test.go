@@ -1,0 +1,59 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
+)
+
+// targetedPlans are the worst cases that are known for the time of the vote, at the default period.
+var targetedPlans = map[string]func(seed uint64, nodeCount int) Plan{
+	// The f best-ranked nodes are down, and a header at the first cut forces a second wave.
+	"best_ranked_down": func(seed uint64, nodeCount int) Plan {
+		plan := newAttackPlan(seed, nodeCount, "none")
+		plan.Period, plan.TargetsRanks = 2*time.Minute, true
+		plan.Labs = append(plan.Labs, Controversial, AtCut)
+		plan.Faults = []Fault{{Kind: Stop, Nodes: make([]int, (nodeCount-1)/3)}}
+		return plan
+	},
+	// f nodes are silent or stopped, and messages are delayed by up to 4 s until just before the deadline.
+	"delays_until_deadline": func(seed uint64, nodeCount int) Plan {
+		plan := newAttackPlan(seed, nodeCount, byzantine.Silent)
+		plan.Period, plan.MaxLatency, plan.StripeCount = 2*time.Minute, 2*time.Millisecond, 16
+		plan.HealAt, plan.MaxExtraDelay, plan.DelayProbability = plan.Period-time.Second, 4*time.Second, 1
+		plan.Labs = append(plan.Labs, Controversial, Controversial, Controversial, Borderline, Borderline, Late, Equivocator)
+		stop := Fault{Kind: Stop}
+		for node := range len(plan.Byzantine) / 2 {
+			delete(plan.Byzantine, node)
+			stop.Nodes = append(stop.Nodes, node)
+		}
+		plan.Faults = []Fault{stop}
+		return plan
+	},
+	"timed_fork_bomb": func(seed uint64, nodeCount int) Plan {
+		plan := newAttackPlan(seed, nodeCount, byzantine.ForkBomb)
+		plan.Period, plan.IsBombTimed = 2*time.Minute, true
+		return plan
+	},
+}
+
+func TestTargetedPlans(t *testing.T) {
+	for name, nodeCount := range map[string]int{"best_ranked_down": 100, "delays_until_deadline": 61, "timed_fork_bomb": 43} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(2) {
+				if result := Run(targetedPlans[name](seed, nodeCount), nil); result.Violation != nil {
+					t.Errorf("seed %d: %v", seed, result.Violation)
+				}
+			}
+		})
+	}
+}
+
+func TestBoundsAreExact(t *testing.T) {
+	const finality, vote = timing.FinalityBound, timing.VotingBound
+	if checkBounds(finality, vote) != nil || checkBounds(finality+1, 0) == nil || checkBounds(0, vote+1) == nil {
+		t.Error("checkBounds does not fail from one nanosecond past each bound")
+	}
+}
