@@ -105,7 +105,7 @@ func (s *Store) fetchChunk(job aggregation.Fetch, buffer *blob.Buffer) {
 			roots = append(roots, signing.Hash(root))
 		}
 	}
-	s.options.Post(func(now time.Duration, machine *aggregation.Machine) { machine.HandleFetch(now, job, roots, err) })
+	s.options.Post(func(now time.Duration, machine aggregation.JobHandler) { machine.HandleFetch(now, job, roots, err) })
 }
 
 func (s *Store) computeParts(ctx context.Context, job *aggregation.Computation) {
@@ -126,7 +126,7 @@ func (s *Store) computeParts(ctx context.Context, job *aggregation.Computation) 
 		buffers[id] = buffer
 		roots.Set(index, buffer.Root)
 	}
-	s.options.Post(func(now time.Duration, machine *aggregation.Machine) {
+	s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
 		for id, buffer := range buffers {
 			s.setBuffer(id, buffer)
 		}
@@ -176,7 +176,7 @@ func (s *Store) startModelJob(compute func() (*model.State, error)) {
 		} else if !errors.Is(err, errCheckpointNotStored) && s.ctx.Err() == nil {
 			s.options.Logger.Error("advance the model", "error", err)
 		}
-		s.options.Post(func(now time.Duration, machine *aggregation.Machine) {
+		s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
 			s.candidate = state
 			machine.HandleModel(now, hash, err)
 		})

@@ -31,7 +31,7 @@ func (s *Store) retrieveFile(ctx context.Context, id fileID) ([]byte, error) {
 	}
 	s.mutex.Unlock()
 	if !isStarted {
-		s.options.Post(func(now time.Duration, machine *aggregation.Machine) { machine.Retrieve(now, target) })
+		s.options.Post(func(now time.Duration, machine aggregation.JobHandler) { machine.Retrieve(now, target) })
 	}
 	select {
 	case <-pending.done:

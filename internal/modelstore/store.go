@@ -44,7 +44,7 @@ type Options struct {
 	// Call sends a request on the blob channel and waits for the response.
 	Call func(ctx context.Context, peer genesis.Participant, request []byte) ([]byte, error)
 	// Post runs input on the goroutine that drives the machine and calls Execute. It drops input if the node stops.
-	Post func(input func(now time.Duration, machine *aggregation.Machine))
+	Post func(input func(now time.Duration, machine aggregation.JobHandler))
 	// ReportDiskFailure is told of each failed write of the current model's files, which the Store then repeats.
 	ReportDiskFailure func(error)
 }

@@ -1,6 +1,8 @@
 package aggregation
 
 import (
+	"time"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
@@ -65,4 +67,12 @@ type Retrieval struct {
 	Target Blob
 	// Blobs holds the checkpoint or the parts of the aggregate. It is empty if no peer supplied them.
 	Blobs []Blob
+}
+
+// JobHandler is the part of a Machine that the executor calls.
+type JobHandler interface {
+	HandleComputation(now time.Duration, job *Computation, roots *Roots)
+	HandleFetch(now time.Duration, job Fetch, roots []signing.Hash, err error)
+	HandleModel(now time.Duration, hash signing.Hash, err error)
+	Retrieve(now time.Duration, target Blob)
 }
