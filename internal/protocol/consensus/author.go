@@ -3,6 +3,8 @@ package consensus
 import (
 	"fmt"
 
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -14,8 +16,9 @@ type Author interface {
 	// Revoke switches signing off for good.
 	Revoke()
 	MaySign() bool
-	// Sign and AddEvent require MaySign. AddEvent signs draft and admits it to graph.
+	// The remaining methods require MaySign. AddEvent signs draft and admits it to graph.
 	Sign(message signing.Message) signing.Signature
+	NewTicket(context certificate.RoundContext, self genesis.Participant) certificate.Ticket
 	AddEvent(graph *dag.Graph, draft dag.Draft)
 }
 
@@ -35,6 +38,10 @@ func (a *keyAuthor) Revoke() { a.key = nil }
 func (a *keyAuthor) MaySign() bool { return a.isEnabled && a.key != nil }
 
 func (a *keyAuthor) Sign(message signing.Message) signing.Signature { return a.key.Sign(message) }
+
+func (a *keyAuthor) NewTicket(context certificate.RoundContext, self genesis.Participant) certificate.Ticket {
+	return context.NewTicket(self, a.key)
+}
 
 func (a *keyAuthor) AddEvent(graph *dag.Graph, draft dag.Draft) {
 	event, err := graph.AddTrusted(graph.Sign(draft, a.key))

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -10,9 +9,9 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
-// reservedEventCount keeps room, under dag.MaxOrdinaryEvents, for the deadline event, the decision
+// reservedEventCount keeps room, under dag.MaxOrdinaryEvents, for the ticket, the deadline event, the decision
 // signature, and the items that do not fit into the deadline event and the cut.
-const reservedEventCount = 2 + 2*(genesis.MaxMembers/dag.MaxCarriedItems)
+const reservedEventCount = 3 + 2*(genesis.MaxMembers/dag.MaxCarriedItems)
 
 // CarrierCount is the number of nodes that carry a given proof of forked events in one round,
 // or that copy a given header from an unfollowed event before their deadline.
@@ -25,6 +24,8 @@ type outbox struct {
 	// copyAt is, per slot, when to carry a known header, evidence or change that no followed event sees.
 	copyAt []time.Duration
 
+	ticket *ownTicket
+
 	lastEvent machine.Deadline
 	// layerStart is when the node first saw a quorum of the layer of its newest witness.
 	layerStart machine.Deadline
@@ -36,11 +37,7 @@ func newOutbox(graph *dag.Graph) outbox {
 	return outbox{submitted: graph.Space.NewBits(), copyAt: make([]time.Duration, graph.Space.ChangeSlot()+1)}
 }
 
-// getCopyDelay staggers the nodes that learn the same header, evidence or change at once,
-// so that most of them see it in another's event before their own turn.
-func (r *Round) getCopyDelay(slot int) time.Duration {
-	return r.timing.Dissemination() * time.Duration(bits.Len(uint(r.getCopyRank(slot)))) / 2
-}
+func (r *Round) getCopyDelay(slot int) time.Duration { return r.timing.TurnDelay(r.getCopyRank(slot)) }
 
 // getCopyRank permutes the creators: the multiplier is a prime above genesis.MaxMembers.
 func (r *Round) getCopyRank(slot int) int {
@@ -69,6 +66,7 @@ const (
 	kindDeadline
 	kindVerdicts
 	kindCopy
+	kindTicket
 )
 
 func (r *Round) findDueEvent() eventKind {
@@ -86,6 +84,8 @@ func (r *Round) findDueEvent() eventKind {
 		return kindVerdicts
 	case layer == 0 && r.isCopyDue():
 		return kindCopy
+	case layer == 0 && r.isTicketDue():
+		return kindTicket
 	}
 	return kindNone
 }
@@ -113,6 +113,9 @@ func (r *Round) emitDueEvent() bool {
 			return true
 		}
 	}
+	if kind != kindTicket {
+		r.lastEvent = machine.At(r.now)
+	}
 	draft.Parents = r.selectParents(kind, &draft)
 	r.emit(draft)
 	return true
@@ -122,7 +125,7 @@ func (r *Round) emitDueEvent() bool {
 // node a look-up, and may turn out to be the carrier of a fork bomb.
 func (r *Round) selectParents(kind eventKind, draft *dag.Draft) []*dag.Event {
 	isOwnHeader := len(draft.Headers) == 1 && draft.Headers[0].Participant == r.options.Self
-	if kind == kindCopy && isOwnHeader {
+	if kind == kindTicket || kind == kindCopy && isOwnHeader {
 		return nil
 	}
 	parents := r.graph.SelectParents(r.self, draft.SelfParent, r.followed)
@@ -133,7 +136,6 @@ func (r *Round) selectParents(kind eventKind, draft *dag.Draft) []*dag.Event {
 }
 
 func (r *Round) emit(draft dag.Draft) {
-	r.lastEvent = machine.At(r.now)
 	if draft.Witness {
 		r.layerStart.Clear()
 		r.unsettledCount, r.progressAt = 0, r.now
@@ -234,6 +236,7 @@ func (r *Round) fillBody(kind eventKind, draft *dag.Draft) {
 			draft.Evidence = append(draft.Evidence, *r.graph.Evidence(participant))
 		}
 	}
+	r.fillTicket(draft)
 	if kind == kindWitness || kind == kindVerdicts {
 		r.fillVerdicts(draft)
 	}

@@ -157,7 +157,7 @@ func (g *Graph) resolveParents(c *candidate, base []reference) (absent dependenc
 	return absent, nil
 }
 
-// checkNovelty requires every header, evidence and change in the body to raise
+// checkNovelty requires every header, evidence, change and ticket in the body to raise
 // g.view, which is the self-parent's. This bounds what one chain can carry.
 func (g *Graph) checkNovelty(c *candidate) error {
 	for _, header := range c.Headers {
@@ -170,6 +170,9 @@ func (g *Graph) checkNovelty(c *candidate) error {
 		if g.view.Get(int(evidence.Participant)).Level == lattice.Equivocation {
 			return fmt.Errorf("the evidence against participant %d adds nothing to the self-parent", evidence.Participant)
 		}
+	}
+	if c.Ticket != nil && !g.BeatsTicket(&g.view.Vector, c.Ticket.Output()) {
+		return errors.New("the ticket adds nothing to the self-parent")
 	}
 	if c.Change != nil {
 		digest := c.Change.Digest(g.Config.NetworkID)
@@ -326,6 +329,9 @@ func (g *Graph) insertEvent(event *Event, c *candidate, base []reference) {
 	}
 	if c.Change != nil {
 		g.view.JoinValue(g.Space.ChangeSlot(), g.registerChange(*c.Change))
+	}
+	if c.Ticket != nil {
+		g.view.JoinValue(g.Space.SeedSlot(), g.registerTicket(c.Ticket.Output()))
 	}
 	event.View = g.view.Freeze()
 	if !event.FirstBranch && !g.IsForker(c.Creator) {

@@ -20,6 +20,8 @@ type Body struct {
 	Approvals lattice.Bits
 	Refusals  []Refusal
 	Change    *certificate.Change
+	// Ticket is the creator's own.
+	Ticket *certificate.Ticket
 	// DecisionSignature is opaque to the DAG: a node checks it against its own decision statement.
 	DecisionSignature *signing.Signature
 }
@@ -45,6 +47,7 @@ const (
 	tagChange                 // certificate.Change
 	tagSignature              // signature (64)
 	tagApprovals              // bitmap of participants
+	tagTicket                 // certificate.Ticket
 )
 
 func (g *Graph) appendBody(data []byte, body Body) []byte {
@@ -67,6 +70,9 @@ func (g *Graph) appendBody(data []byte, body Body) []byte {
 	}
 	if body.Change != nil {
 		data = body.Change.Append(append(data, tagChange))
+	}
+	if body.Ticket != nil {
+		data = body.Ticket.Append(append(data, tagTicket))
 	}
 	if body.DecisionSignature != nil {
 		data = append(append(data, tagSignature), body.DecisionSignature[:]...)
@@ -122,6 +128,8 @@ func (g *Graph) decodeBody(data []byte) (Body, error) {
 			body.Refusals = append(body.Refusals, refusal)
 		case tag == tagChange && body.Change == nil:
 			body.Change = new(certificate.ReadChange(reader))
+		case tag == tagTicket && body.Ticket == nil:
+			body.Ticket = new(certificate.ReadTicket(reader))
 		case tag == tagSignature && body.DecisionSignature == nil:
 			body.DecisionSignature = new(signing.Signature)
 			reader.Fill(body.DecisionSignature[:])

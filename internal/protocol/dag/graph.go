@@ -59,7 +59,7 @@ type Graph struct {
 	referenceCache map[*Event][]reference
 
 	registry
-	// verified holds the digests of the evidence and changes that passed verification.
+	// verified holds the digests of the evidence, changes and tickets that passed verification.
 	verified map[signing.Hash]struct{}
 
 	// Scratch space, reused across calls.
@@ -86,7 +86,10 @@ func NewGraph(parameters Parameters, observer Observer) *Graph {
 		tipReferences: make([][]reference, creatorCount), referenceCache: map[*Event][]reference{},
 		frontier: make(Frontier, creatorCount), noReferences: make([]reference, creatorCount),
 	}
-	g.Space = lattice.NewSpace(len(config.Members), g.prefersChange)
+	if g.SignatureCache != nil {
+		g.verified = g.SignatureCache.verified
+	}
+	g.Space = lattice.NewSpace(len(config.Members), g.prefersVariant)
 	g.registry = newRegistry(config, g.Space)
 	g.view, g.eligible = g.Space.NewBuilder(), g.Space.NewBits()
 	for index := range config.Members {

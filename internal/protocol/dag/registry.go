@@ -14,12 +14,13 @@ import (
 // registry holds the verified headers, evidence and changes that a node knows,
 // from any branch or from outside the DAG. It numbers the variants of each slot.
 type registry struct {
-	known       *lattice.Builder
-	headers     [][]certificate.Header // by participant, then variant
-	evidence    []*certificate.Evidence
-	forkProofs  []*certificate.Evidence // by creator
-	forkerCount int
-	changes     []registeredChange // by variant
+	known         *lattice.Builder
+	headers       [][]certificate.Header // by participant, then variant
+	evidence      []*certificate.Evidence
+	forkProofs    []*certificate.Evidence // by creator
+	forkerCount   int
+	changes       []registeredChange // by variant
+	ticketOutputs []signing.Hash     // by variant
 	// onFork lets the Buffer re-evaluate the events that wait for a creator.
 	onFork func(creator int)
 }
@@ -37,7 +38,8 @@ func newRegistry(config *genesis.Config, space *lattice.Space) registry {
 	}
 }
 
-// Known returns the join of everything that the node knows, in the form of Event.View. The Graph updates it in place.
+// Known returns the join of everything that the node knows, tickets aside, in the form of Event.View.
+// The Graph updates it in place.
 func (g *Graph) Known() *lattice.Builder { return g.known }
 
 // Headers returns participant's known headers, indexed by variant.
@@ -65,7 +67,10 @@ func (g *Graph) isAmbiguous(event *Event) bool {
 // Change returns the change with the given variant of the change slot.
 func (g *Graph) Change(variant int) certificate.Change { return g.changes[variant].Change }
 
-func (g *Graph) prefersChange(first, second int) bool {
+func (g *Graph) prefersVariant(slot, first, second int) bool {
+	if slot == g.Space.SeedSlot() {
+		return bytes.Compare(g.ticketOutputs[first][:], g.ticketOutputs[second][:]) < 0
+	}
 	return bytes.Compare(g.changes[first].digest[:], g.changes[second].digest[:]) < 0
 }
 

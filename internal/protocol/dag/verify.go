@@ -13,6 +13,8 @@ import (
 // pass. It is unbounded and not safe for concurrent use; a real node has none.
 type SignatureCache struct {
 	valid map[signing.Signature]cachedSignature
+	// verified replaces Graph.verified.
+	verified map[signing.Hash]struct{}
 }
 
 type cachedSignature struct {
@@ -22,7 +24,7 @@ type cachedSignature struct {
 
 // NewSignatureCache returns an empty cache.
 func NewSignatureCache() *SignatureCache {
-	return &SignatureCache{valid: map[signing.Signature]cachedSignature{}}
+	return &SignatureCache{valid: map[signing.Signature]cachedSignature{}, verified: map[signing.Hash]struct{}{}}
 }
 
 // Check is one signature to verify. Signer is an active participant.
@@ -89,13 +91,16 @@ func (g *Graph) verifyCandidates(candidates []*candidate) []bool {
 		if c.Change != nil {
 			results[index] = results[index] && g.verifyChange(*c.Change) == nil
 		}
+		if c.Ticket != nil {
+			results[index] = results[index] && c.Ticket.Participant == g.Config.FullNodes[c.Creator] && g.verifyTicket(*c.Ticket) == nil
+		}
 	}
 	return results
 }
 
 // verifyOnce calls verify unless it has already succeeded for an equal encoding.
 func (g *Graph) verifyOnce(encoding []byte, verify func(*genesis.Config) error) error {
-	digest := signing.Sum(encoding)
+	digest := signing.Message(encoding).Hash(g.Config.Digest).Uint64(g.Round).Hash(g.Seed).Digest()
 	if _, isVerified := g.verified[digest]; isVerified {
 		return nil
 	}
@@ -116,6 +121,10 @@ func (g *Graph) verifyEvidence(evidence certificate.Evidence) error {
 	// Evidence.Append omits Participant and Round, which a decoder derives.
 	encoding := signing.Message{tagEvidence}.Uint32(uint32(evidence.Participant)).Uint64(evidence.Round)
 	return g.verifyOnce(evidence.Append(encoding), evidence.Verify)
+}
+
+func (g *Graph) verifyTicket(ticket certificate.Ticket) error {
+	return g.verifyOnce(ticket.Append([]byte{tagTicket}), func(*genesis.Config) error { return ticket.Verify(g.RoundContext) })
 }
 
 func (g *Graph) verifyChange(change certificate.Change) error {

@@ -24,15 +24,15 @@ func TestCounterMatchesIntegers(t *testing.T) {
 	}
 }
 
-func drawVector(random *rand.Rand, space *Space) *Vector {
+func drawVector(random *rand.Rand, space *Space, hasConflicts bool) *Vector {
 	builder := space.NewBuilder()
 	for slot := range space.slotCount {
 		value := Value{Level: Accept}
-		if slot == space.ChangeSlot() || random.IntN(3) == 0 {
-			if value.Level = Level(random.IntN(4)); slot == space.ChangeSlot() {
+		if slot >= space.ChangeSlot() || random.IntN(3) == 0 {
+			if value.Level = Level(random.IntN(4)); slot >= space.ChangeSlot() {
 				value.Level &= Accept
 			}
-			if value.Level == Accept {
+			if value.Level == Accept && (hasConflicts || slot >= space.ChangeSlot()) {
 				value.Variant = random.IntN(1 + random.IntN(9))
 			}
 		}
@@ -43,11 +43,11 @@ func drawVector(random *rand.Rand, space *Space) *Vector {
 
 func TestVectorOperationsMatchScalarOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
-	for range 300 {
-		space := NewSpace(60+random.IntN(80), func(first, second int) bool { return first > second })
-		vectors := []*Vector{drawVector(random, space)}
+	for trial := range 600 {
+		space := NewSpace(60+random.IntN(80), func(_, first, second int) bool { return first > second })
+		vectors := []*Vector{drawVector(random, space, trial%2 == 0)}
 		for range random.IntN(8) {
-			vectors = append(vectors, vectors[0], drawVector(random, space))
+			vectors = append(vectors, vectors[0], drawVector(random, space, trial%2 == 0))
 			vectors = vectors[:len(vectors)-random.IntN(2)]
 		}
 		joined := space.NewBuilder()

@@ -2,8 +2,8 @@
 // that one machine word operates on 64 participants.
 //
 // Values are ordered Missing < Rejected < Accept(h) < Equivocation. Join is the
-// maximum, except that two different accepts join to Equivocation. The last slot
-// is the change slot, in which two different accepts join to the preferred one.
+// maximum, except that two different accepts join to Equivocation. The last two slots
+// are the change slot and the seed slot, in which two different accepts join to the preferred one.
 package lattice
 
 import (
@@ -93,19 +93,27 @@ func (v *Vector) Get(slot int) Value {
 // allocation, so that a pass over n parents handles each distinct one once.
 type Space struct {
 	slotCount, wordCount int
-	prefersChange        func(first, second int) bool
+	prefers              func(slot, first, second int) bool
 	interned             map[uint64]*Vector
 	epoch                uint64
+	// hasConflicts says that some participant has a second variant.
+	hasConflicts bool
 }
 
-// NewSpace returns a Space with one slot per participant and the change slot.
-// prefersChange is a strict total order on the variants of the change slot.
-func NewSpace(participantCount int, prefersChange func(first, second int) bool) *Space {
-	return &Space{slotCount: participantCount + 1, wordCount: participantCount/64 + 1, prefersChange: prefersChange, interned: map[uint64]*Vector{}}
+// NewSpace returns a Space with one slot per participant, the change slot and the seed slot.
+// prefers is a strict total order on the variants of each of the last two.
+func NewSpace(participantCount int, prefers func(slot, first, second int) bool) *Space {
+	slotCount := participantCount + orderedSlotCount
+	return &Space{slotCount: slotCount, wordCount: len(NewBits(slotCount)), prefers: prefers, interned: map[uint64]*Vector{}}
 }
+
+const orderedSlotCount = 2
 
 // ChangeSlot returns the index of the change slot, which equals the participant count.
-func (s *Space) ChangeSlot() int { return s.slotCount - 1 }
+func (s *Space) ChangeSlot() int { return s.slotCount - orderedSlotCount }
+
+// SeedSlot returns the index of the seed slot, which is the last.
+func (s *Space) SeedSlot() int { return s.slotCount - 1 }
 
 // NewBits returns an empty set of this Space's slots.
 func (s *Space) NewBits() Bits { return NewBits(s.slotCount) }
@@ -145,6 +153,13 @@ func (b *Builder) growPlanes(planeCount int) {
 // Set overwrites the value of slot.
 func (b *Builder) Set(slot int, value Value) {
 	b.invalidateVisits()
+	b.writeValue(slot, value)
+}
+
+func (b *Builder) writeValue(slot int, value Value) {
+	if value.Variant > 0 && slot < b.space.ChangeSlot() {
+		b.space.hasConflicts = true
+	}
 	code := value.Variant<<planeVariant | (1<<value.Level - 1)
 	if value.Level == Undefined {
 		code = 1 << planeUndefined
@@ -170,9 +185,9 @@ func (s *Space) joinValues(slot int, first, second Value) Value {
 		return first
 	case first.Level < second.Level:
 		return second
-	case slot != s.ChangeSlot():
+	case slot < s.ChangeSlot():
 		return Value{Level: Equivocation}
-	case s.prefersChange(first.Variant, second.Variant):
+	case s.prefers(slot, first.Variant, second.Variant):
 		return first
 	}
 	return second
@@ -195,18 +210,28 @@ func (b *Builder) Raise(other *Vector) bool {
 }
 
 func (b *Builder) joinUnvisited(other *Vector) {
-	wordCount := b.space.wordCount
-	if max(len(b.words), len(other.words)) == planeVariant*wordCount {
-		Bits(b.words).AddAll(other.words[:planeUndefined*wordCount])
-		return
+	var ordered [orderedSlotCount]Value
+	for index := range ordered {
+		if slot := b.space.ChangeSlot() + index; other.AtLeast(Accept).Has(slot) {
+			ordered[index] = b.space.joinValues(slot, b.Get(slot), other.Get(slot))
+		}
 	}
+	if b.space.hasConflicts {
+		b.joinVariants(other)
+	} else {
+		Bits(b.words).AddAll(other.words[:planeUndefined*b.space.wordCount])
+	}
+	for index, value := range ordered {
+		if value.Level == Accept {
+			b.writeValue(b.space.ChangeSlot()+index, value)
+		}
+	}
+}
+
+// joinVariants joins other into b, so that different accepts become Equivocation.
+func (b *Builder) joinVariants(other *Vector) {
 	b.growPlanes(other.countPlanes())
-	planeCount, changeSlot := b.countPlanes(), b.space.ChangeSlot()
-	hasChange := other.AtLeast(Accept).Has(changeSlot)
-	var change Value
-	if hasChange {
-		change = b.space.joinValues(changeSlot, b.Get(changeSlot), other.Get(changeSlot))
-	}
+	planeCount, wordCount := b.countPlanes(), b.space.wordCount
 	for index := range wordCount {
 		var difference uint64
 		for plane := planeVariant; plane < planeCount; plane++ {
@@ -220,9 +245,6 @@ func (b *Builder) joinUnvisited(other *Vector) {
 		for plane := planeVariant; plane < planeCount; plane++ {
 			b.words[plane*wordCount+index] = (b.getWord(plane, index) | other.getWord(plane, index)) &^ conflict
 		}
-	}
-	if hasChange && b.Get(changeSlot) != change {
-		b.Set(changeSlot, change)
 	}
 }
 

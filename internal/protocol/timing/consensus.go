@@ -1,6 +1,9 @@
 package timing
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 const (
 	// FollowRetryInterval is the time between attempts to follow events that descend from many events of forkers.
@@ -39,6 +42,12 @@ func (s Schedule) MaxQuarantine() time.Duration { return 2*s.AnnounceInterval() 
 
 // Feedback bounds the time from a verdict until every full node has it: 1.85 s.
 func (s Schedule) Feedback() time.Duration { return s.VerdictBatch() + s.Dissemination() }
+
+// TurnDelay staggers the nodes that could carry the same item, so that most of them see it in another's event
+// before their own turn. Each turn has twice as many ranks as the one before.
+func (s Schedule) TurnDelay(rank int) time.Duration {
+	return s.Dissemination() * time.Duration(bits.Len(uint(rank))) / 2
+}
 
 // ProgressCredit is the time by which one deadline event or witness shortens a stall.
 func (s Schedule) ProgressCredit() time.Duration { return layerCredit / time.Duration(s.FullNodeCount) }

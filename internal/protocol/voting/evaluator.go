@@ -45,7 +45,7 @@ func NewEvaluator(graph *dag.Graph, layout *availability.Layout) *Evaluator {
 		graph: graph, layout: layout, quorum: graph.Config.Quorum(), ranks: map[int][]int{},
 		decided: space.NewBuilder(), builder: space.NewBuilder(), ownView: space.NewBuilder(),
 	}
-	for slot := range space.ChangeSlot() + 1 {
+	for slot := range space.SeedSlot() + 1 {
 		e.decided.Set(slot, lattice.Value{Level: lattice.Undefined})
 	}
 	return e
@@ -99,7 +99,7 @@ func (e *Evaluator) computeCut(cut *dag.Event, frontier dag.Frontier) *lattice.V
 	e.joinCuts(frontier)
 	// A slot that a seen cut accepts needs no count: this cut's view has the same header, or a conflict.
 	unproven := cut.View.AtLeast(lattice.Accept).Without(cut.View.AtLeast(lattice.Equivocation), e.builder.AtLeast(lattice.Accept))
-	unproven.Remove(e.graph.Space.ChangeSlot())
+	unproven = unproven.Intersect(e.graph.Eligible())
 	e.ownView.Reset()
 	e.ownView.Join(cut.View)
 	e.ownView.Reject(unproven.Without(findAcceptable(e.layout, frontier, unproven)))
@@ -193,7 +193,11 @@ func (e *Evaluator) BuildDecision() (certificate.Decision, bool) {
 	if value := decided.Get(graph.Space.ChangeSlot()); value.Level == lattice.Accept {
 		amendment = graph.Change(value.Variant).Amendment
 	}
-	return graph.NewDecision(e.BuildTable(&decided.Vector), amendment, signing.Hash{}), true
+	var ticketOutput signing.Hash
+	if value := decided.Get(graph.Space.SeedSlot()); value.Level == lattice.Accept {
+		ticketOutput = graph.TicketOutput(value.Variant)
+	}
+	return graph.NewDecision(e.BuildTable(&decided.Vector), amendment, ticketOutput), true
 }
 
 // BuildTable returns the table of values, in which no slot is Undefined.

@@ -49,6 +49,8 @@ func (r *replica) translate(slot int, value lattice.Value) naiveValue {
 	switch {
 	case value.Level != lattice.Accept:
 		return naiveValue{level: value.Level}
+	case slot == r.Space.SeedSlot():
+		return naiveValue{value.Level, r.TicketOutput(value.Variant)}
 	case slot == r.Space.ChangeSlot():
 		return naiveValue{value.Level, r.Change(value.Variant).Digest(r.Config.NetworkID)}
 	}
@@ -60,7 +62,7 @@ type randomDAG struct {
 	*replica
 	network testnetwork.Network
 	random  *rand.Rand
-	// slots are the participants that publish, and the change slot.
+	// slots are the participants that publish, the change slot and the seed slot.
 	slots     []int
 	byCreator [][]*dag.Event
 	naive     []*naiveEvent // by Event.Index
@@ -69,8 +71,8 @@ type randomDAG struct {
 func newRandomDAG(t *testing.T, seed uint64) *randomDAG {
 	random := rand.New(rand.NewPCG(seed, 0))
 	creatorCount := 4 + random.IntN(1+random.IntN(7))
-	labCount := []int{creatorCount + 2, 63, 64, 70}[random.IntN(4)]
-	d := &randomDAG{random: random, slots: []int{0, 1, 2, 3, labCount - 2, labCount - 1, labCount}, byCreator: make([][]*dag.Event, creatorCount)}
+	labCount := []int{creatorCount + 2, 62, 63, 64, 70}[random.IntN(5)]
+	d := &randomDAG{random: random, slots: []int{0, 1, 2, 3, labCount - 2, labCount - 1, labCount, labCount + 1}, byCreator: make([][]*dag.Event, creatorCount)}
 	d.network = testnetwork.New(labCount, creatorCount, func(file *genesis.File) {
 		file.Name, file.Settings.Stripes = fmt.Sprint(seed), 1+random.IntN(3)
 	})
@@ -96,6 +98,10 @@ func (d *randomDAG) newHeader(slot, variant int) certificate.Header {
 func (d *randomDAG) drawBody(draft dag.Draft, mayCut bool) dag.Body {
 	var body dag.Body
 	switch slot := d.slots[d.random.IntN(len(d.slots))]; {
+	case slot == d.Space.SeedSlot():
+		if mayCut {
+			body.Ticket = new(d.NewTicket(genesis.Participant(draft.Creator), d.network.Keys[draft.Creator]))
+		}
 	case mayCut && d.random.IntN(3) > 0:
 	case slot == d.Space.ChangeSlot() && mayCut:
 		body.Change = &certificate.Change{ConfigDigest: d.Config.Digest, Amendment: fmt.Sprintf("[settings]\nban_rounds = %d\n", 1+d.random.IntN(5))}
@@ -110,7 +116,7 @@ func (d *randomDAG) drawBody(draft dag.Draft, mayCut bool) dag.Body {
 	if draft.SelfParent != nil && draft.SelfParent.LayerCount() == 0 {
 		endorsement := dag.Endorsement{Stripes: d.layout.Stripes() & availability.StripeSet(d.random.Uint64()|d.random.Uint64()), Participants: d.Space.NewBits()}
 		for slot := range draft.SelfParent.View.AtLeast(lattice.Accept).All() {
-			if slot != d.Space.ChangeSlot() && d.random.IntN(4) > 0 {
+			if slot < d.Space.ChangeSlot() && d.random.IntN(4) > 0 {
 				endorsement.Participants.Add(slot)
 			}
 		}

@@ -102,11 +102,14 @@ func (r naiveRules) getOwnView(cut *naiveEvent, slot int) naiveValue {
 				view = naiveValue{level: lattice.Equivocation}
 			}
 		}
+		if ticket := ancestor.body.Ticket; ticket != nil && slot == len(r.config.Members)+1 {
+			view = r.join(slot, view, naiveValue{lattice.Accept, ticket.Output()})
+		}
 		if change := ancestor.body.Change; change != nil && slot == len(r.config.Members) {
 			view = r.join(slot, view, naiveValue{lattice.Accept, change.Digest(r.config.NetworkID)})
 		}
 	}
-	if view.level != lattice.Accept || slot == len(r.config.Members) {
+	if view.level != lattice.Accept || slot >= len(r.config.Members) {
 		return view
 	}
 	approvers := map[int]bool{}

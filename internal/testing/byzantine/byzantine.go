@@ -25,7 +25,7 @@ const (
 	ForkBomb = "fork_bomb"
 	// EventFlood emits all the events that the validity limit allows, at once.
 	EventFlood = "event_flood"
-	// SplitVotes reveals evidence while the honest nodes cut, lets its witnesses see
+	// SplitVotes withholds its ticket, or reveals it with evidence while the honest nodes cut. It lets its witnesses see
 	// arbitrary quorums, delays them per neighbour, and forks when it is well ranked.
 	SplitVotes = "split_votes"
 	// Frame sends forged events, hints and evidence against honest nodes.

@@ -59,16 +59,23 @@ func (r *round) startSplitVotes() {
 	}
 	f.editSibling = r.dropParents
 	r.editDraft = func(draft *dag.Draft) {
-		// The node's last endorsements precede the honest cuts by about one dissemination.
-		isLastEndorsement := len(draft.Endorsements) > 0 && r.Consensus().Status().HeaderCount == r.graph.Eligible().Count()
-		if !draft.Witness && !draft.Deadline && !isLastEndorsement {
+		// The node's approvals precede the honest cuts by about one dissemination.
+		hasApprovals := draft.Approvals != nil
+		if isTicketShown := r.spec.Seed%3 != 0 && (draft.Witness || hasApprovals); !isTicketShown {
+			draft.Ticket = nil
+		}
+		if !draft.Witness && !hasApprovals {
 			return
 		}
 		r.reportAction()
 		r.dropParents(draft)
-		if self := r.options.Self; r.graph.IsEligible(self) && r.graph.Evidence(self) == nil {
+		self := r.options.Self
+		addsEvidence := r.graph.IsEligible(self) && r.graph.Evidence(self) == nil
+		if addsEvidence {
 			draft.Headers = slices.DeleteFunc(slices.Clone(draft.Headers), func(header certificate.Header) bool { return header.Participant == self })
 			draft.Evidence = append(slices.Clip(draft.Evidence), certificate.NewHeaderEvidence(r.newHeader(), r.newHeader()))
+		}
+		if addsEvidence || draft.Ticket != nil {
 			f.holdFrom = int(draft.SelfParent.Height())
 			f.holdUntil = r.now + time.Duration(r.random.Float64()*r.random.Float64()*float64(f.maxWitnessDelay))
 		}

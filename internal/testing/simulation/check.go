@@ -18,6 +18,7 @@ import (
 type roundRecord struct {
 	number                               uint64
 	config                               *genesis.Config
+	context                              certificate.RoundContext
 	layout                               *availability.Layout
 	bans                                 certificate.Bans
 	openedAt, latestDeadline, firstCutAt time.Duration
@@ -40,7 +41,7 @@ func (s *simulation) getRound(options consensus.Options) *roundRecord {
 	if options.Round > uint64(len(s.rounds)) {
 		s.rounds = append(s.rounds, &roundRecord{
 			number: options.Round, config: options.Config, bans: options.Bans, openedAt: s.now, latestDeadline: s.now + s.Period,
-			layout:   availability.NewRoundLayout(options.RoundContext),
+			context: options.RoundContext, layout: availability.NewRoundLayout(options.RoundContext),
 			payloads: make([][]signing.Hash, len(s.Labs)), honestStripes: map[signing.Hash]availability.StripeSet{},
 			sightingCounts: make([]int, len(s.Labs)), informedCuts: make([]map[int]bool, len(s.Labs)), pastDeadline: map[int]bool{},
 		})
@@ -170,6 +171,7 @@ func (n *node) checkDecision(record *roundRecord, decision *certificate.Decision
 		if err := decision.Verify(record.config); err != nil {
 			n.fail("node %d reports an invalid certificate: %v", n.index, err)
 		}
+		n.checkSeed(record)
 		if decision.Amendment != "" {
 			n.result.ChangeCount++
 			if !slices.Contains(n.Amendments, decision.Amendment) {

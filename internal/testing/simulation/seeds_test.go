@@ -103,6 +103,9 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	t.Logf("peak memory %.1f GB", float64(memory.Sys)/1e9)
 	var finality []time.Duration
 	var maxVotingTime time.Duration
 	layerCounts, changeCount := map[int]int{}, 0
