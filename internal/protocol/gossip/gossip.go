@@ -5,7 +5,7 @@
 // does not arrive is requested from an announcer, which becomes the new upstream if it delivers.
 //
 // Like package consensus, this package is deterministic and does no I/O: time and messages go in, and Ready says what
-// to persist and then what to send. Nothing in it is safe for concurrent use, except Topology.
+// to persist and then what to send. Nothing in it is safe for concurrent use.
 package gossip
 
 import (
@@ -39,7 +39,7 @@ var _ Protocol = (*Round)(nil)
 
 // Options configures a Round.
 type Options struct {
-	// Topology must belong to the round's Config. If it is nil, New computes it.
+	// Topology is that of the node's Mesh. If it is nil, New computes it.
 	Topology *Topology
 	// Secret is unknown to all other nodes. New derives it from the key.
 	Secret signing.Hash

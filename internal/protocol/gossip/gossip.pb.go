@@ -98,7 +98,10 @@ type Batch struct {
 	// Two bytes for each pair of announcements that names an event.
 	Checksums []byte `protobuf:"bytes,11,opt,name=checksums,proto3" json:"checksums,omitempty"`
 	// A greeting has the salt of the sender's checksums on this link.
-	Salt          uint64 `protobuf:"fixed64,12,opt,name=salt,proto3" json:"salt,omitempty"`
+	Salt uint64 `protobuf:"fixed64,12,opt,name=salt,proto3" json:"salt,omitempty"`
+	// A nonce that the receiver returns in pong, or 0.
+	Ping          uint64 `protobuf:"fixed64,13,opt,name=ping,proto3" json:"ping,omitempty"`
+	Pong          uint64 `protobuf:"fixed64,14,opt,name=pong,proto3" json:"pong,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +220,20 @@ func (x *Batch) GetSalt() uint64 {
 	return 0
 }
 
+func (x *Batch) GetPing() uint64 {
+	if x != nil {
+		return x.Ping
+	}
+	return 0
+}
+
+func (x *Batch) GetPong() uint64 {
+	if x != nil {
+		return x.Pong
+	}
+	return 0
+}
+
 type SignedNote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -289,7 +306,7 @@ var File_gossip_proto protoreflect.FileDescriptor
 
 const file_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\fgossip.proto\x12\x10jinhollow.gossip\"\xf3\x03\n" +
+	"\fgossip.proto\x12\x10jinhollow.gossip\"\x9b\x04\n" +
 	"\x05Batch\x12<\n" +
 	"\bgreeting\x18\x01 \x01(\x0e2 .jinhollow.gossip.Batch.GreetingR\bgreeting\x12$\n" +
 	"\rannouncements\x18\x02 \x03(\rR\rannouncements\x12$\n" +
@@ -304,7 +321,9 @@ const file_gossip_proto_rawDesc = "" +
 	"\x04keys\x18\n" +
 	" \x03(\fR\x04keys\x12\x1c\n" +
 	"\tchecksums\x18\v \x01(\fR\tchecksums\x12\x12\n" +
-	"\x04salt\x18\f \x01(\x06R\x04salt\"E\n" +
+	"\x04salt\x18\f \x01(\x06R\x04salt\x12\x12\n" +
+	"\x04ping\x18\r \x01(\x06R\x04ping\x12\x12\n" +
+	"\x04pong\x18\x0e \x01(\x06R\x04pong\"E\n" +
 	"\bGreeting\x12\x11\n" +
 	"\rGREETING_NONE\x10\x00\x12\x12\n" +
 	"\x0eGREETING_HELLO\x10\x01\x12\x12\n" +

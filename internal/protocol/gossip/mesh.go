@@ -35,7 +35,7 @@ func NewMesh(config *genesis.Config, self genesis.Participant) *Mesh {
 
 // NewMeshWithTopology is NewMesh for callers that share one Topology between many nodes.
 func NewMeshWithTopology(config *genesis.Config, self genesis.Participant, topology *Topology) *Mesh {
-	m := &Mesh{topology: topology, interval: timing.New(config).GossipRotation()}
+	m := &Mesh{topology: topology.copyGraph(), interval: timing.New(config).GossipRotation()}
 	creator, _ := config.CreatorIndex(self)
 	neighbors := topology.Neighbors(creator)
 	var candidates []genesis.Participant

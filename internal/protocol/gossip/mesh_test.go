@@ -11,12 +11,13 @@ import (
 )
 
 func TestTopologyIsSymmetricBoundedAndShallow(t *testing.T) {
-	for count, maxDistance := range map[int]uint8{4: 1, 13: 1, 14: 3, 100: 4, 1000: 5} {
+	for count, maxDistance := range map[int]uint32{4: 1, 13: 1, 14: 3, 100: 4, 1000: 5} {
 		topology := NewTopology(testnetwork.New(count, count).Config)
 		for creator := range count {
 			neighbors := topology.Neighbors(creator)
-			if len(neighbors) > baseDegree || slices.Contains(neighbors, creator) || slices.Max(topology.distances[creator]()) > maxDistance {
-				t.Fatalf("%d nodes: creator %d has neighbors %v and eccentricity %d", count, creator, neighbors, slices.Max(topology.distances[creator]()))
+			eccentricity := slices.Max(topology.computeDelays(neighbors[0], creator, 1)) - 1
+			if len(neighbors) > baseDegree || slices.Contains(neighbors, creator) || eccentricity > maxDistance {
+				t.Fatalf("%d nodes: creator %d has neighbors %v and eccentricity %d", count, creator, neighbors, eccentricity)
 			}
 			for _, other := range neighbors {
 				if !slices.Contains(topology.Neighbors(other), creator) {

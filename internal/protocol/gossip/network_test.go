@@ -33,6 +33,8 @@ type network struct {
 	delay    time.Duration
 	queue    actionQueue
 	sequence int
+	// getDelay, if set, replaces delay.
+	getDelay func(from, to int) time.Duration
 	// filter may drop (nil) or replace a message.
 	filter func(from, to int, message []byte) []byte
 	// adoptsDecisions makes nodes fetch a neighbour's certificate, as package node does.
@@ -95,7 +97,7 @@ func (n *network) newNode(index int) *testNode {
 	round := New(consensus.Options{
 		RoundContext: context, Layout: availability.NewRoundLayout(context),
 		Self: genesis.Participant(index), Key: n.Keys[index], SignatureCache: n.cache,
-	}, Options{Topology: n.topology, VerifyKey: verifyTestKey})
+	}, Options{Topology: n.topology.copyGraph(), VerifyKey: verifyTestKey})
 	round.Consensus().SetDeadline(testDeadline)
 	round.Consensus().EnableSigning()
 	return &testNode{Round: round, index: index}
@@ -172,7 +174,11 @@ func (n *network) handleReady(node *testNode, ready Ready) {
 }
 
 func (n *network) send(from, to int, data []byte) {
-	n.schedule(n.now+n.delay, func() {
+	delay := n.delay
+	if n.getDelay != nil {
+		delay = n.getDelay(from, to)
+	}
+	n.schedule(n.now+delay, func() {
 		n.apply(to, func(node *testNode) {
 			node.receivedBytes += len(data)
 			if err := node.Receive(n.now, genesis.Participant(from), data); !slices.Contains(node.faulty, genesis.Participant(from)) {

@@ -26,9 +26,11 @@ const (
 	NoteAttestation
 	// NoteProgress says how far the creator's payload transfer has come. It is advisory, and the newest one counts.
 	NoteProgress
+	// noteLinks has one claim for each base neighbour of the creator. It stays inside this package.
+	noteLinks
 
 	// streamKindCount counts the note kinds and the events, which are kind 0.
-	streamKindCount = int(NoteProgress) + 1
+	streamKindCount = int(noteLinks) + 1
 )
 
 // Limits on one creator's notes in a round.
@@ -51,6 +53,7 @@ var noteRules = [streamKindCount]struct {
 	NoteModel:       {maxCount: MaxModelNoteCount, minBytes: modelNoteBytes, maxBytes: modelNoteBytes, isDurable: true},
 	NoteAttestation: {maxCount: MaxAttestationCount, maxBytes: MaxAttestationBytes, isDurable: true},
 	NoteProgress:    {maxCount: MaxProgressCount, maxBytes: MaxProgressBytes},
+	noteLinks:       {maxCount: 1, maxBytes: baseDegree},
 }
 
 const (
@@ -189,7 +192,11 @@ func (r *Round) admitNote(signed *SignedNote) bool {
 	}
 	s.notes = append(s.notes, signed)
 	r.extendStream(int(signed.Stream), len(signed.Body))
-	r.output.Notes = append(r.output.Notes, r.parseNote(signed))
+	if note := r.parseNote(signed); note.Kind == noteLinks {
+		r.applyLinkNote(int(signed.Stream)%r.creatorCount, note.Body)
+	} else {
+		r.output.Notes = append(r.output.Notes, note)
+	}
 	return true
 }
 

@@ -16,11 +16,12 @@ type peer struct {
 	creator int
 	account *account
 	// isBase is false for a rotating neighbour, whose link is short-lived.
-	isBase    bool
-	distances []uint8 // From this neighbour to each creator in the Topology.
+	isBase bool
+	delays []uint32 // Through this base neighbour to each creator.
 	// joined is set by the neighbour's greeting. Until then it may be in another round, so it is sent only a greeting.
 	joined bool
 	reliability
+	probe
 
 	claimed       []uint32         // The heights that it announced or sent.
 	sent          []uint32         // The heights up to which it needs nothing.
@@ -63,12 +64,13 @@ func (r *Round) AddPeer(now time.Duration, id genesis.Participant) {
 	salt := signing.Message{}.Hash(r.options.Secret).Uint32(uint32(id)).Uint64(uint64(now)).Digest()
 	p := &peer{
 		id: id, creator: creator, account: a, greeting: Batch_GREETING_HELLO,
-		isBase: slices.Contains(r.topology.Neighbors(r.self), creator), distances: r.topology.distances[creator](),
+		isBase: slices.Contains(r.topology.Neighbors(r.self), creator), probe: probe{nonce: binary.BigEndian.Uint64(salt[8:]) | 1},
 		claimed: make([]uint32, streamCount), sent: make([]uint32, streamCount),
 		announced: make([]announcedEvent, r.creatorCount), ownSalt: binary.BigEndian.Uint64(salt[:]),
 		subscriptions: lattice.NewBits(r.creatorCount), knownKeys: lattice.NewBits(maxKeysPerLab * len(r.config.Members)),
 		unsent: lattice.NewBits(streamCount), unannounced: lattice.NewBits(streamCount), unrequested: lattice.NewBits(streamCount),
 	}
+	r.updateDelays(p)
 	r.peers = append(r.peers, p)
 	r.peersByCreator[creator] = p
 	for creator, route := range r.routes {
@@ -91,5 +93,5 @@ func (r *Round) RemovePeer(now time.Duration, id genesis.Participant) {
 	// A flush may be iterating over the old slice.
 	r.peers = slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return p == removed })
 	r.forgetKeys(removed)
-	r.replaceUpstream(removed)
+	r.reselectUpstreams(func(route route) bool { return route.upstream == removed })
 }

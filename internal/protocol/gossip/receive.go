@@ -75,6 +75,7 @@ func (r *Round) receiveBatch(p *peer, batch *Batch) error {
 		clear(p.announced)
 		r.receiveGreeting(p, batch.Greeting)
 	}
+	r.receiveProbe(p, batch)
 	// Items come first: a claim that the same message fulfils must not cause a request.
 	if err := r.receiveItems(p, batch); err != nil {
 		return err

@@ -37,6 +37,7 @@ type Round struct {
 	peersByCreator []*peer
 	accounts       []*account // By creator; nil until its first link.
 	keyTable
+	linkTimers
 	// itemBytes is the size of all items that the Round has, as they are charged when sent.
 	itemBytes int
 
@@ -136,6 +137,7 @@ func (r *Round) advanceClock(now time.Duration) {
 	r.now = max(r.now, now)
 	if !r.started {
 		r.started, r.lastProgress = true, now
+		r.reportTimer.Merge(now+timing.LinkReportDelay, !r.topology.isComplete())
 	}
 }
 
@@ -145,6 +147,7 @@ func (r *Round) Tick(now time.Duration) {
 	if at, _ := r.lagTimer.Get(); r.lagTimer.Expire(r.now) {
 		r.lag = max(min(r.now-at, r.timing.AnnounceInterval()), r.lag-r.lag/16)
 	}
+	r.runLinkTimers()
 	announceDue := r.announceTimer.Expire(r.now)
 	repairDue := len(r.repairs) > 0 && r.getRepairTime() <= r.now
 	if r.flushTimer.Expire(r.now) || announceDue || repairDue {
@@ -158,6 +161,8 @@ func (r *Round) Tick(now time.Duration) {
 func (r *Round) NextTick() (at time.Duration, ok bool) {
 	next := r.flushTimer
 	next.Merge(r.announceTimer.Get())
+	next.Merge(r.reportTimer.Get())
+	next.Merge(r.rerouteTimer.Get())
 	next.Merge(r.core.NextTick())
 	if len(r.repairs) > 0 {
 		next.Arm(r.getRepairTime())

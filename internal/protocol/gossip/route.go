@@ -10,7 +10,7 @@ import (
 // route says where a creator's items come from.
 type route struct {
 	upstream *peer // nil for this node's own items and while it has no neighbour.
-	// repaired is set if upstream was chosen because it delivered, and not by its distance in the Topology.
+	// repaired is set if upstream was chosen because it delivered, and not by its delay in the Topology.
 	repaired bool
 }
 
@@ -23,12 +23,14 @@ type reliability struct {
 }
 
 // rankUpstream orders the neighbours as sources for a creator: those that deliver, base neighbours,
-// by distance, then pseudo-randomly to balance the load.
+// by delay, then pseudo-randomly to balance the load.
 func (r *Round) rankUpstream(p *peer, creator int) uint64 {
 	mixed := (uint64(p.creator)<<32 ^ uint64(creator)<<16 ^ uint64(r.self)) * 0x9e3779b97f4a7c15
 	mixed = (mixed ^ mixed>>29) * 0xbf58476d1ce4e5b9
-	rank := uint64(p.distances[creator])<<32 | mixed>>32
-	if !p.isBase {
+	rank := mixed >> 32
+	if p.isBase {
+		rank |= uint64(p.delays[creator]) << 32
+	} else {
 		rank |= 1 << 62
 	}
 	if p.failureCount > 0 {
@@ -37,10 +39,10 @@ func (r *Round) rankUpstream(p *peer, creator int) uint64 {
 	return rank
 }
 
-// replaceUpstream moves the subscriptions at previous to the best-ranked neighbours.
-func (r *Round) replaceUpstream(previous *peer) {
+// reselectUpstreams moves the selected subscriptions to the best-ranked neighbours.
+func (r *Round) reselectUpstreams(isSelected func(route) bool) {
 	for creator, route := range r.routes {
-		if route.upstream != previous {
+		if !isSelected(route) {
 			continue
 		}
 		var best *peer

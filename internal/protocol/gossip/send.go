@@ -71,6 +71,7 @@ func (r *Round) flushPeer(p *peer, announce bool) {
 	out := outbox{round: r, peer: p, budget: r.getSendBudget(p)}
 	r.writeGreeting(&out)
 	if p.joined {
+		r.writeProbe(&out)
 		r.writeRequests(&out)
 		r.writeKeys(&out)
 		r.writeItems(&out)

@@ -2,9 +2,8 @@ package gossip
 
 import (
 	"bytes"
-	"math"
 	"slices"
-	"sync"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/signing"
@@ -16,17 +15,21 @@ const baseDegree = 12
 
 // Topology is the base graph of the full nodes, which every node derives from the Config: a complete graph up to
 // baseDegree+1 nodes, otherwise the union of baseDegree/2 pseudo-random Hamiltonian cycles. A cycle's order depends on
-// participant numbers only, so a roster change moves few edges. Topology is safe for concurrent use.
+// participant numbers only, so a roster change moves few edges.
+// A Topology also keeps, from round to round, what one node knows about the delays of the links.
 type Topology struct {
-	adjacency [][]int          // By creator index.
-	distances []func() []uint8 // Hop counts from each creator, computed on first use.
+	adjacency [][]int // By creator index.
+	// claims holds the body of each creator's newest link note, or nil.
+	claims [][]byte
+	// roundTrips holds this node's measurements, by creator index.
+	roundTrips map[int]time.Duration
 }
 
 // NewTopology returns the base graph of config.
 func NewTopology(config *genesis.Config) *Topology {
 	count := len(config.FullNodes)
-	t := &Topology{adjacency: make([][]int, count), distances: make([]func() []uint8, count)}
-	if count <= baseDegree+1 {
+	t := &Topology{adjacency: make([][]int, count)}
+	if t.isComplete() {
 		for first := range count {
 			for second := range first {
 				t.addEdge(first, second)
@@ -40,10 +43,7 @@ func NewTopology(config *genesis.Config) *Topology {
 			}
 		}
 	}
-	for creator := range count {
-		t.distances[creator] = sync.OnceValue(func() []uint8 { return t.computeDistances(creator) })
-	}
-	return t
+	return t.copyGraph()
 }
 
 // shuffleCreators returns the creator indexes, ordered by the digest of seed and the participant number.
@@ -67,17 +67,9 @@ func (t *Topology) addEdge(first, second int) {
 // Neighbors returns the creator indexes of a creator's base neighbours. The caller must not modify them.
 func (t *Topology) Neighbors(creator int) []int { return t.adjacency[creator] }
 
-func (t *Topology) computeDistances(origin int) []uint8 {
-	const unreached = math.MaxUint8
-	distances := bytes.Repeat([]byte{unreached}, len(t.adjacency))
-	distances[origin] = 0
-	for queue := []int{origin}; len(queue) > 0; queue = queue[1:] {
-		for _, next := range t.adjacency[queue[0]] {
-			if distances[next] == unreached {
-				distances[next] = distances[queue[0]] + 1
-				queue = append(queue, next)
-			}
-		}
-	}
-	return distances
+func (t *Topology) isComplete() bool { return len(t.adjacency) <= baseDegree+1 }
+
+// copyGraph returns a Topology that shares t's graph and knows no delays.
+func (t *Topology) copyGraph() *Topology {
+	return &Topology{adjacency: t.adjacency, claims: make([][]byte, len(t.adjacency)), roundTrips: map[int]time.Duration{}}
 }

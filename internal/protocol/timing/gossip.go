@@ -11,6 +11,9 @@ const (
 	DuplicateHalfLife = time.Second
 	// MaxRepairScale bounds the factor by which overload lengthens RepairTimeout.
 	MaxRepairScale = 8
+	// LinkReportDelay is the time from a round's opening until a node reports its round-trip times, in RoundTripUnit.
+	LinkReportDelay = 2 * time.Second
+	RoundTripUnit   = 20 * time.Millisecond
 	// OverloadPenalty is the time for which a neighbour that exceeded its budget of useless input is refused.
 	OverloadPenalty = 5 * time.Second
 )
@@ -46,6 +49,9 @@ func (s Schedule) AnnounceInterval() time.Duration {
 
 // RepairTimeout is the time for which an announced item may be missing before it is requested: 448 ms.
 func (s Schedule) RepairTimeout() time.Duration { return s.AnnounceInterval() + 100*time.Millisecond }
+
+// RerouteDelay is the time for which a node collects changed link reports before it recomputes its trees: 1.7 s.
+func (s Schedule) RerouteDelay() time.Duration { return 2 * s.Dissemination() }
 
 // GossipRotation is the time between new gossip neighbours of a node that is not stalled: 30 s.
 func (s Schedule) GossipRotation() time.Duration { return max(s.Scale(30*time.Second), 2*time.Second) }

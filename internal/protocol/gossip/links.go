@@ -1,0 +1,143 @@
+package gossip
+
+import (
+	"container/heap"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+// In each round every full node signs the round-trip times to its base neighbours, and all derive the trees of least delay
+// from those notes. A link counts with the greater of its ends' claims, so a faulty node cannot shorten a link to
+// an honest one. Delay never chooses the neighbours themselves, so being near does not help faulty nodes to surround a node.
+
+// linkDown is the claim for a neighbour that has not answered. Other claims count timing.RoundTripUnit.
+const linkDown = math.MaxUint8
+
+// linkTimers are due when the node reports its links, and when it applies the others' reports.
+type linkTimers struct {
+	reportTimer, rerouteTimer machine.Deadline
+}
+
+// probe measures the round-trip time of one link.
+type probe struct {
+	// nonce keeps the neighbour from answering early.
+	nonce      uint64
+	sentAt     machine.Deadline
+	isAnswered bool
+	// unsentPong is the neighbour's nonce, or 0.
+	unsentPong uint64
+}
+
+func (r *Round) writeProbe(out *outbox) {
+	p := out.peer
+	if p.isBase && !p.sentAt.IsSet() && !r.topology.isComplete() {
+		out.reserve(0).Ping, p.sentAt = p.nonce, machine.At(r.now)
+	}
+	if p.unsentPong != 0 {
+		out.reserve(0).Pong = machine.Take(&p.unsentPong)
+	}
+}
+
+func (r *Round) receiveProbe(p *peer, batch *Batch) {
+	if batch.Ping != 0 {
+		p.unsentPong = batch.Ping
+		r.scheduleFlush()
+	}
+	sentAt, isSent := p.sentAt.Get()
+	if !isSent || p.isAnswered || batch.Pong != p.nonce {
+		return
+	}
+	p.isAnswered = true
+	// A sample includes the queues of both ends, so the estimate falls at once and rises slowly.
+	sample := r.now - sentAt
+	if previous, isKnown := r.topology.roundTrips[p.creator]; isKnown {
+		sample = min(sample, previous+timing.RoundTripUnit)
+	}
+	r.topology.roundTrips[p.creator] = sample
+}
+
+func (r *Round) runLinkTimers() {
+	if r.reportTimer.Expire(r.now) {
+		var claims []byte
+		for _, creator := range r.topology.Neighbors(r.self) {
+			claim := time.Duration(linkDown)
+			if p := r.peersByCreator[creator]; p != nil && p.isAnswered && p.failureCount == 0 {
+				claim = min(claim, r.topology.roundTrips[creator]/timing.RoundTripUnit)
+			}
+			claims = append(claims, byte(claim))
+		}
+		r.unsignedNotes = append(r.unsignedNotes, Note{Kind: noteLinks, Body: claims})
+	}
+	// A change of trees delays the items in flight, so after the deadline it waits for the next round.
+	if r.rerouteTimer.Expire(r.now) && !r.deadlinePassed {
+		for _, p := range r.peers {
+			r.updateDelays(p)
+		}
+		r.reselectUpstreams(func(route route) bool { return !route.repaired })
+	}
+}
+
+func (r *Round) applyLinkNote(creator int, claims []byte) {
+	if len(claims) == len(r.topology.Neighbors(creator)) && !slices.Equal(claims, r.topology.claims[creator]) {
+		r.topology.claims[creator] = claims
+		r.rerouteTimer.Arm(r.now + r.timing.RerouteDelay())
+	}
+}
+
+func (r *Round) updateDelays(p *peer) {
+	if p.isBase {
+		// A hop waits for about one tick, and the claims count both directions.
+		p.delays = r.topology.computeDelays(r.self, p.creator, 1+uint32(2*r.timing.GossipTick()/timing.RoundTripUnit))
+	}
+}
+
+func (t *Topology) getClaim(creator, neighbor int) uint32 {
+	if t.claims[creator] == nil {
+		return 0
+	}
+	return uint32(t.claims[creator][slices.Index(t.adjacency[creator], neighbor)])
+}
+
+// computeDelays returns the least delay from self through neighbor to each creator.
+func (t *Topology) computeDelays(self, neighbor int, hopDelay uint32) []uint32 {
+	getDelay := func(first, second int) uint32 {
+		return hopDelay + max(t.getClaim(first, second), t.getClaim(second, first))
+	}
+	delays := slices.Repeat([]uint32{math.MaxUint32}, len(t.adjacency))
+	delays[neighbor] = getDelay(self, neighbor)
+	for queue := (&pathQueue{{neighbor, delays[neighbor]}}); queue.Len() > 0; {
+		nearest := heap.Pop(queue).(path)
+		for _, next := range t.adjacency[nearest.end] {
+			if nearest.delay+hopDelay >= delays[next] {
+				continue
+			}
+			if delay := nearest.delay + getDelay(nearest.end, next); delay < delays[next] {
+				delays[next] = delay
+				heap.Push(queue, path{next, delay})
+			}
+		}
+	}
+	return delays
+}
+
+type path struct {
+	end   int
+	delay uint32
+}
+
+// pathQueue is a heap.Interface with the least delay first.
+type pathQueue []path
+
+func (q pathQueue) Len() int           { return len(q) }
+func (q pathQueue) Less(i, j int) bool { return q[i].delay < q[j].delay }
+func (q pathQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *pathQueue) Push(value any)    { *q = append(*q, value.(path)) }
+func (q *pathQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}

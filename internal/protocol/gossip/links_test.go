@@ -1,0 +1,58 @@
+package gossip
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// getSiteDelay is the one-way delay between three sites with round trips of 100, 180 and 250 ms.
+func getSiteDelay(from, to int) time.Duration {
+	return [3][3]time.Duration{{1, 50, 90}, {50, 1, 125}, {90, 125, 1}}[from%3][to%3] * time.Millisecond
+}
+
+// measureFinality returns the time from the first cut to the last certificate. Without probes the trees minimize hops.
+// The first liarCount nodes claim that all their links have no delay.
+func measureFinality(t testing.TB, count, liarCount int, hasProbes bool) time.Duration {
+	n := newNetwork(t, count)
+	n.getDelay, n.adoptsDecisions = getSiteDelay, false
+	n.connectAll()
+	for index, node := range n.nodes {
+		if !hasProbes || index < liarCount {
+			n.publishNote(index, noteLinks, make([]byte, len(n.topology.Neighbors(index))))
+			node.reportTimer.Clear()
+		}
+	}
+	n.runUntil(6 * time.Second)
+	n.publishAll(time.Second)
+	n.runUntil(time.Minute)
+	n.requireDecision()
+	firstCut, lastDecision := n.now, time.Duration(0)
+	for _, node := range n.nodes {
+		firstCut, lastDecision = min(firstCut, node.cutAt), max(lastDecision, node.decidedAt)
+	}
+	return lastDecision - firstCut
+}
+
+func TestTreesMinimizeDelayDespiteFalseClaims(t *testing.T) {
+	const count = 61
+	byHops := measureFinality(t, count, 0, false)
+	byDelay, withLiars := measureFinality(t, count, 0, true), measureFinality(t, count, count/3, true)
+	if byDelay > byHops*3/4 || withLiars > 2*byHops {
+		t.Errorf("finality is %v with trees of fewest hops, %v with least delay, and %v with false claims", byHops, byDelay, withLiars)
+	}
+}
+
+// BenchmarkThreeSites reports finality on the simulated clock, on which computation is free.
+func BenchmarkThreeSites(b *testing.B) {
+	for _, count := range []int{150, 600, 1000} {
+		for _, trees := range []string{"hops", "delay", "false-claims"} {
+			b.Run(fmt.Sprintf("nodes=%d/trees=%s", count, trees), func(b *testing.B) {
+				liarCount := map[string]int{"false-claims": (count - 1) / 3}[trees]
+				for b.Loop() {
+					b.ReportMetric(measureFinality(b, count, liarCount, trees != "hops").Seconds(), "finality-s")
+				}
+			})
+		}
+	}
+}
