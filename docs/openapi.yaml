@@ -15,6 +15,10 @@ paths:
       operationId: getStatus
       summary: The node's state.
       parameters:
+        - name: confirm
+          in: query
+          description: Ask a quorum first, so that the answer has every round finalized before the request, or is `not_current`.
+          schema: {type: boolean}
         - name: round
           in: query
           description: With `wait`, block until this round is open. A timeout returns the current status.
@@ -256,7 +260,7 @@ components:
             properties:
               code:
                 enum: [bad_request, invalid_update, unauthorized, not_found, method_not_allowed, late,
-                       already_published, round_not_open, pruned, too_large, internal, unavailable]
+                       already_published, round_not_open, banned, pruned, too_large, internal, unavailable, not_current]
               message: {type: string}
 
   schemas:
@@ -284,6 +288,9 @@ components:
         neighbor_count: {$ref: "#/components/schemas/Count"}
         not_signing_reason: {type: string}
         stall_reason: {type: string}
+        current: {type: boolean, description: False if the network may be beyond `round`. `stall_reason` says why.}
+        banned_through_round: {type: integer, description: The last round of this lab's ban. Absent if it is not banned.}
+        conflict: {type: string, description: Present if a peer has shown a valid certificate of another history.}
 
     Network:
       type: object

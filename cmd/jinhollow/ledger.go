@@ -87,6 +87,11 @@ func (c *ledgerExportCommand) openEntries(ctx context.Context) (iter.Seq2[ledger
 	if err != nil {
 		return nil, err
 	}
+	if c.LastRound == 0 {
+		if _, err := client.GetConfirmedStatus(ctx); err != nil {
+			return nil, fmt.Errorf("find the last decided round, the default of --last-round: %w", err)
+		}
+	}
 	return func(yield func(ledger.Entry, error) bool) {
 		for page := (api.LedgerPage{NextRound: &c.FirstRound, LastRound: c.LastRound}); page.NextRound != nil; {
 			if page, err = client.GetLedgerPage(ctx, *page.NextRound, page.LastRound); err == nil && page.LastRound < c.LastRound {

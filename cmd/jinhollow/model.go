@@ -36,9 +36,9 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Round == nil {
-		status, err := client.GetStatus(ctx)
+		status, err := client.GetConfirmedStatus(ctx)
 		if err != nil {
-			return err
+			return fmt.Errorf("find the last finalized round, the default of --round: %w", err)
 		}
 		c.Round = &status.FinalizedRound
 	}

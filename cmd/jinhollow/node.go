@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -76,9 +77,9 @@ func (c *nodeCommand) buildOptions(config *node.ConfigFile) (node.Options, error
 	options := node.Options{Logger: config.NewLogger(), Retention: config.Retention, AdvertisedAddress: config.AdvertisedAddress}
 	switch {
 	case c.Restored:
-		options.Recovery = node.RecoveryRestored
+		options.Recovery = signer.RecoveryRestored
 	case c.ForceSigning:
-		options.Recovery = node.RecoveryForceSigning
+		options.Recovery = signer.RecoveryForceSigning
 	}
 	var err error
 	if options.Genesis, options.Key, err = loadIdentity(config.GenesisFile, config.KeyFile); err != nil {

@@ -33,7 +33,10 @@ func (s *Server) getLedger(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	decidedRound := s.node.GetDecidedRound()
+	currencyError, decidedRound := s.node.CheckCurrent(), s.node.GetDecidedRound()
+	if isOpenRange := lastRound == 0 || lastRound > decidedRound; isOpenRange && currencyError != nil {
+		return currencyError
+	}
 	page := LedgerPage{Entries: []ledger.Entry{}, LastRound: min(cmp.Or(lastRound, decidedRound), decidedRound)}
 	for round = max(round, 1); round <= page.LastRound; round++ {
 		if len(page.Entries) >= maxLedgerEntries {

@@ -31,6 +31,8 @@ var errorMappings = []struct {
 	{node.ErrLate, http.StatusConflict, CodeLate},
 	{node.ErrAlreadyPublished, http.StatusConflict, CodeAlreadyPublished},
 	{node.ErrRoundNotOpen, http.StatusConflict, CodeRoundNotOpen},
+	{node.ErrBanned, http.StatusConflict, CodeBanned},
+	{node.ErrNotCurrent, http.StatusServiceUnavailable, CodeNotCurrent},
 	{node.ErrPruned, http.StatusGone, CodePruned},
 	{node.ErrNotSigning, http.StatusServiceUnavailable, CodeUnavailable},
 	{node.ErrClosed, http.StatusServiceUnavailable, CodeUnavailable},

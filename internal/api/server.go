@@ -5,11 +5,13 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"strings"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/node"
 )
 
@@ -48,8 +50,16 @@ func registerPublicRoute(pattern string, handler handlerFunc) {
 	routes = append(routes, route{pattern: pattern, handler: handler, isPublic: true})
 }
 
+// Publisher takes a trainer's updates, as node.Node does.
+type Publisher interface {
+	Publish(ctx context.Context, round uint64, body io.Reader) (certificate.Header, error)
+}
+
 // Server serves the API of one node.
 type Server struct {
+	// Publisher is the node. A wrapper may replace it before the first request.
+	Publisher Publisher
+
 	node      *node.Node
 	tokenHash [sha256.Size]byte
 	mux       *http.ServeMux
@@ -62,6 +72,7 @@ type Server struct {
 // NewServer returns the API of n. It accepts requests that carry token, and none if token is empty.
 func NewServer(n *node.Node, token string) *Server {
 	s := &Server{
+		Publisher:    n,
 		node:         n,
 		tokenHash:    sha256.Sum256([]byte(token)),
 		mux:          http.NewServeMux(),

@@ -1,14 +1,19 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
 )
+
+// startupWait bounds the time for which a status request waits for a starting node to become current.
+const startupWait = 3 * time.Second
 
 func init() {
 	registerRoute("GET /v1/status", (*Server).getStatus)
@@ -17,35 +22,65 @@ func init() {
 }
 
 func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
-	if text := r.URL.Query().Get("round"); text != "" {
-		round, err := parseInteger("round", text, 63)
-		if err == nil && round > 0 {
-			err = waitForRound(r, round-1, s.node.WaitForModel)
-		}
-		if err != nil {
+	if err := s.waitForStatus(r); err != nil {
+		return err
+	}
+	return writeJSON(w, s.buildStatus())
+}
+
+func (s *Server) waitForStatus(r *http.Request) error {
+	query := r.URL.Query()
+	round, err := parseInteger("round", cmp.Or(query.Get("round"), "0"), 63)
+	if err != nil {
+		return err
+	}
+	needsConfirmation, err := strconv.ParseBool(cmp.Or(query.Get("confirm"), "false"))
+	if err != nil {
+		return newBadRequest("confirm is %.40q, expected true or false", query.Get("confirm"))
+	}
+	if round > 0 {
+		if err := waitForRound(r, round-1, s.node.WaitUntilCurrent); err != nil {
 			return err
 		}
 	}
-	return writeJSON(w, s.buildStatus())
+	if needsConfirmation {
+		return s.node.ConfirmCurrent(r.Context())
+	}
+	// A script that starts with its node and ignores the field "current" must not get the round of an old disk.
+	if !query.Has("wait") && s.node.IsStarting() {
+		ctx, cancel := context.WithTimeout(r.Context(), startupWait)
+		defer cancel()
+		_ = s.node.WaitUntilCurrent(ctx, 0) // The status says if that has failed.
+	}
+	return nil
 }
 
 func (s *Server) buildStatus() Status {
 	status := s.node.Status()
 	return Status{
-		Round:             status.Round,
-		Phase:             string(status.Phase),
-		FinalizedRound:    status.FinalizedRound,
-		ModelHash:         status.ModelHash.String(),
-		SecondsToDeadline: status.TimeToDeadline.Seconds(),
-		NetworkID:         s.node.Genesis().NetworkID.String(),
-		Participant:       uint32(status.Participant),
-		Full:              status.Full,
-		DecidedRound:      status.DecidedRound,
-		Published:         status.Published,
-		NeighborCount:     status.NeighborCount,
-		NotSigningReason:  status.NotSigningReason,
-		StallReason:       status.StallReason,
+		Round:              status.Round,
+		Phase:              string(status.Phase),
+		Current:            status.IsCurrent,
+		FinalizedRound:     status.FinalizedRound,
+		ModelHash:          status.ModelHash.String(),
+		SecondsToDeadline:  status.TimeToDeadline.Seconds(),
+		NetworkID:          s.node.Genesis().NetworkID.String(),
+		Participant:        uint32(status.Participant),
+		Full:               status.Full,
+		DecidedRound:       status.DecidedRound,
+		Published:          status.Published,
+		NeighborCount:      status.NeighborCount,
+		NotSigningReason:   status.NotSigningReason,
+		StallReason:        status.StallReason,
+		BannedThroughRound: status.BannedThroughRound,
+		Conflict:           status.Conflict,
 	}
+}
+
+// GetConfirmedStatus returns a status that has every round that was finalized before the call, or CodeNotCurrent.
+func (c *Client) GetConfirmedStatus(ctx context.Context) (status Status, err error) {
+	err = c.GetJSON(ctx, "/v1/status?confirm=true", &status)
+	return status, err
 }
 
 func (s *Server) getNetwork(w http.ResponseWriter, _ *http.Request) error {

@@ -19,10 +19,12 @@ const (
 	CodeLate             = "late"               // 409
 	CodeAlreadyPublished = "already_published"  // 409; a different update was published for the round
 	CodeRoundNotOpen     = "round_not_open"     // 409; the round is in the future
+	CodeBanned           = "banned"             // 409
 	CodePruned           = "pruned"             // 410
 	CodeTooLarge         = "too_large"          // 413
 	CodeInternal         = "internal"           // 500
 	CodeUnavailable      = "unavailable"        // 503; the node is not signing or is shutting down
+	CodeNotCurrent       = "not_current"        // 503; the answer needs the latest state, which the node has not confirmed
 )
 
 // Error is the body of every response with a status of 400 or above.
@@ -46,19 +48,22 @@ func GetErrorCode(err error) string {
 
 // Status is the response of GET /v1/status. node.Status documents the fields.
 type Status struct {
-	Round             uint64  `json:"round"`
-	Phase             string  `json:"phase"`
-	FinalizedRound    uint64  `json:"finalized_round"`
-	ModelHash         string  `json:"model_hash"`
-	SecondsToDeadline float64 `json:"seconds_to_deadline"`
-	NetworkID         string  `json:"network_id"`
-	Participant       uint32  `json:"participant"`
-	Full              bool    `json:"full"`
-	DecidedRound      uint64  `json:"decided_round"`
-	Published         bool    `json:"published"`
-	NeighborCount     int     `json:"neighbor_count"`
-	NotSigningReason  string  `json:"not_signing_reason,omitempty"`
-	StallReason       string  `json:"stall_reason,omitempty"`
+	Round              uint64  `json:"round"`
+	Phase              string  `json:"phase"`
+	Current            bool    `json:"current"`
+	FinalizedRound     uint64  `json:"finalized_round"`
+	ModelHash          string  `json:"model_hash"`
+	SecondsToDeadline  float64 `json:"seconds_to_deadline"`
+	NetworkID          string  `json:"network_id"`
+	Participant        uint32  `json:"participant"`
+	Full               bool    `json:"full"`
+	DecidedRound       uint64  `json:"decided_round"`
+	Published          bool    `json:"published"`
+	NeighborCount      int     `json:"neighbor_count"`
+	NotSigningReason   string  `json:"not_signing_reason,omitempty"`
+	StallReason        string  `json:"stall_reason,omitempty"`
+	BannedThroughRound uint64  `json:"banned_through_round,omitempty"`
+	Conflict           string  `json:"conflict,omitempty"`
 }
 
 // Network is the response of GET /v1/network: the configuration of the open round.

@@ -39,7 +39,7 @@ func (s *Server) publishBody(r *http.Request, body io.Reader) (PublishResult, er
 	case <-r.Context().Done():
 		return PublishResult{}, r.Context().Err()
 	}
-	header, err := s.node.Publish(r.Context(), round, body)
+	header, err := s.Publisher.Publish(r.Context(), round, body)
 	return PublishResult{Round: round, PayloadHash: header.PayloadHash.String()}, err
 }
 

@@ -1,16 +1,25 @@
 package node
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
-	"github.com/jinhollow/jinhollow/internal/node/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 )
 
-// maxAddressRecordsPerMessage keeps a message of the longest records below transport.MaxMessageBytes.
-const maxAddressRecordsPerMessage = 1024
+// dial is transport.Options.Dial.
+func (n *Node) dial(ctx context.Context, peer genesis.Participant, address string) (net.Conn, error) {
+	address = n.resolveAddress(peer, address)
+	if n.options.Dial != nil {
+		return n.options.Dial(ctx, peer, address)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
 
 // resolveAddress returns the address at which to dial peer.
 func (n *Node) resolveAddress(peer genesis.Participant, rosterAddress string) string {
@@ -64,7 +73,7 @@ func (n *Node) spreadAddresses() error {
 
 func (n *Node) sendAddresses(id genesis.Participant, records []addressbook.Record) {
 	for len(records) > 0 {
-		count := min(len(records), maxAddressRecordsPerMessage)
+		count := min(len(records), catchup.MaxAddressRecords)
 		n.sendMessage(id, &nodepb.Message{AddressRecords: encodeAddressRecords(records[:count])})
 		records = records[count:]
 	}

@@ -9,12 +9,16 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
 )
 
 // A data directory holds:
 //
 //	signer.json  whether the directory holds all that the key has signed (signer.go)
+//	sessions     the newest processes of the other labs' keys (package signer)
+//	published/   the own headers of recent rounds (headers.go)
+//	headers/     all headers of recent rounds (headers.go)
 //	recipe       the run's recipe (recipe.go)
 //	addresses    signed address records (package addressbook)
 //	proposals    pending changes and their approvals (package proposals)
@@ -54,7 +58,7 @@ func InitDataDirectory(fileSystem store.FS, config *genesis.Config, initialModel
 			return fmt.Errorf("initial model: %w", err)
 		}
 	}
-	return writeSignerRecord(fileSystem, signerRecord{NetworkID: config.NetworkID, Mode: modeFirstStart})
+	return writeSignerRecord(fileSystem, signer.Record{NetworkID: config.NetworkID, Mode: signer.ModeFirstStart})
 }
 
 func importInitialModel(fileSystem store.FS, config *genesis.Config, reader io.Reader) error {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/node/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 

@@ -35,9 +35,6 @@ func (n *Node) retryDisk() {
 	err := store.WriteFileAtomic(fileSystem, diskProbeFileName, make([]byte, diskProbeBytes))
 	err = errors.Join(err, fileSystem.RemoveAll(diskProbeFileName), fileSystem.RemoveAll(diskProbeFileName+".tmp"))
 	if err == nil {
-		err = writeSignerRecord(fileSystem, n.signer.signerRecord)
-	}
-	if err == nil {
 		err = n.chain.Reopen()
 	}
 	if n.stopOnCorruption(err) || err != nil {

@@ -18,6 +18,10 @@ var (
 	ErrAlreadyPublished = errors.New("a different update is already published")
 	// ErrNotSigning: the node abstains, has a failed disk, or is not a member.
 	ErrNotSigning = errors.New("node is not signing")
+	// ErrBanned: the lab is banned in the round.
+	ErrBanned = errors.New("update refused")
+	// ErrNotCurrent: the answer needs the latest state, and the node has not confirmed that it has that.
+	ErrNotCurrent = errors.New("the node is not current")
 	// ErrInvalidUpdate: the body is not a valid update of the model's tensors.
 	// The error also wraps the error of the reader or decoder.
 	ErrInvalidUpdate = errors.New("invalid update")

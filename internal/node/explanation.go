@@ -11,6 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node/explain"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
@@ -92,8 +93,8 @@ func (n *Node) fetchExplanation(ctx context.Context, round uint64, participant g
 		record explain.Record
 	}
 	request := signing.Message{explainRequestVersion}.Uint64(round).Uint32(uint32(participant))
-	peers := n.shuffleOtherFullNodes(n.Config())
-	for batch := range slices.Chunk(peers[:min(len(peers), explainBatchSize*maxExplainBatches)], explainBatchSize) {
+	peers := catchup.FindRole(n.Config(), n.options.Key.Public()).ShufflePeers(newRandom())
+	for batch := range slices.Chunk(peers.Fill(nil, explainBatchSize*maxExplainBatches, nil), explainBatchSize) {
 		var calls sync.WaitGroup
 		replies := make([]*reply, len(batch))
 		for index, peer := range batch {

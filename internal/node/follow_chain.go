@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/chain"
 )
@@ -20,7 +22,11 @@ func (n *Node) followChain() {
 		}
 		n.handleDecision(decision)
 	}
-	n.pushCertificates(previous)
+	n.catchUp.SetHead(n.now(), convertHead(head))
+	n.signer.Follow(n.now(), convertHead(head), n.catchUp.GetState())
+	if previous.FirstDamagedRound == 0 && head.FirstDamagedRound != 0 {
+		n.logger.Warn("the archive is damaged; fetching its certificates again", "first_round", head.FirstDamagedRound)
+	}
 	if head.Config != previous.Config {
 		n.configChangeTime = n.now()
 		n.proposals.SetConfig(head.Config)
@@ -28,8 +34,6 @@ func (n *Node) followChain() {
 		n.logger.Info("configuration changed", "first_round", head.Config.FirstRound, "config", head.Config.Digest.Short(),
 			"full_nodes", len(head.Config.FullNodes), "state", head.Config.Settings.State)
 	}
-	n.catchUp.recordProgress(n.now())
-	n.isProgressChanged = true
 }
 
 func (n *Node) getDecision(head *chain.Head, number uint64) (certificate.Decision, error) {
@@ -51,7 +55,34 @@ func (n *Node) handleDecision(decision certificate.Decision) {
 		n.recordDecidedRound(r)
 		n.logger.Info("round decided", "round", number, "accepted", len(decision.Table.Accepted()))
 	}
-	n.checkDecisionForOwnSignatures(decision)
-	n.addMissingEvidence(decision)
+	n.signer.HandleDecision(n.head.GetConfig(number), decision)
+	n.catchUp.HandleDecision(n.now(), decision)
 	n.emit(event)
+}
+
+// watchChain returns a context that ends once isDone is true of the chain's head, or the node stops.
+func (n *Node) watchChain(isDone func(*chain.Head) bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	n.goroutines.Go(func() {
+		defer cancel()
+		_, _ = n.waitForChain(ctx, isDone)
+	})
+	return ctx, cancel
+}
+
+// waitForChain returns the first head of which isDone is true.
+func (n *Node) waitForChain(ctx context.Context, isDone func(*chain.Head) bool) (*chain.Head, error) {
+	for {
+		head := n.chain.Head()
+		if isDone(head) {
+			return head, nil
+		}
+		select {
+		case <-head.Superseded():
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-n.ctx.Done():
+			return nil, ErrClosed
+		}
+	}
 }

@@ -21,8 +21,6 @@ type fullRoundState struct {
 
 	lastHeaderTime time.Time // of the last header before the deadline
 
-	// ownHeightAtPeers is the highest own event sequence that the sync has shown.
-	ownHeightAtPeers   uint32
 	hasSubmittedChange bool
 	onlineCount        int
 	// auditFlushTime, if not zero, is when the audit must stop waiting for earlier payloads.
@@ -62,8 +60,8 @@ func (n *Node) advanceProtocol(r *round) time.Duration {
 	for _, id := range ready.Faulty {
 		n.host.Disconnect(id, fmt.Errorf("invalid event or note in round %d", r.number))
 	}
-	n.storeEvidence(ready.Forks...)
-	n.storeEvidence(ready.Evidence...)
+	n.catchUp.AddEvidence(now, ready.Forks)
+	n.catchUp.AddEvidence(now, ready.Evidence)
 	if r == n.round {
 		n.handleReady(r, ready)
 	}
@@ -84,14 +82,8 @@ func (n *Node) handleReady(r *round, ready gossip.Ready) {
 	if len(ready.Headers) > 0 && !r.timer.HasPassed() {
 		r.lastHeaderTime = time.Now()
 	}
-	for _, header := range ready.Headers {
-		if header.Participant == n.identity.participant {
-			n.checkOwnHeader(r, header)
-		}
-	}
-	if ready.UnknownOwnEvent {
-		n.handleUnknownOwnMessage(r.number, "an event or note")
-	}
+	n.signer.HandleRoundOutput(now, ready.Ready)
+	n.catchUp.AddRoundHeaders(now, ready.Headers)
 	for _, note := range ready.Notes {
 		n.handleNote(r, note)
 	}
@@ -108,6 +100,9 @@ func (n *Node) handleReady(r *round, ready gossip.Ready) {
 	}
 	if ready.Table != nil {
 		r.table = *ready.Table
+		if r.decision == nil {
+			n.catchUp.MarkDecidedLocally()
+		}
 	}
 	if len(ready.Forks) > 0 && r.payloads != nil {
 		r.payloads.ReopenUpdates()

@@ -12,7 +12,9 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
-	"github.com/jinhollow/jinhollow/internal/node/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
@@ -43,16 +45,27 @@ func FuzzPeerInput(f *testing.F) {
 	for _, round := range []uint64{0, 1, 2, math.MaxUint64} {
 		header := certificate.Header{Participant: 1, Round: round}.Sign(config.NetworkID, key).Append(nil)
 		progress := &nodepb.Progress{CertifiedRound: round, DecidedRound: round, OpenRound: round}
-		f.Add(encodeMessage(&nodepb.Message{Header: header, Progress: progress, RequestCertificates: true}))
-		f.Add(encodeMessage(&nodepb.SyncRequest{Header: header, Progress: progress, MaxCertificateRounds: 9, EvidenceParticipants: []uint32{1, 1 << 31}}))
+		f.Add(nodepb.Encode(&nodepb.Message{Header: header, Progress: progress, RequestCertificates: true}))
+		certificates := &nodepb.CertificateRequest{Progress: progress, MaxRounds: 9}
+		f.Add(nodepb.Encode(&nodepb.Request{Kind: &nodepb.Request_Certificates{Certificates: certificates}}))
+		f.Add(nodepb.Encode(&nodepb.Request{Kind: &nodepb.Request_Headers{Headers: &nodepb.HeaderSubmission{Headers: [][]byte{header}}}}))
 	}
-	f.Add(encodeMessage(&nodepb.Message{Certificates: []*nodepb.RoundCertificates{{Decision: decision.Append(nil)}}}))
-	f.Add(encodeMessage(&nodepb.Message{Changes: [][]byte{change.Append(nil)}, AddressRecords: [][]byte{record.Sign(config.NetworkID, key).Append(nil)}}))
-	f.Add(encodeMessage(&nodepb.Message{KeyChallenge: &nodepb.KeyChallenge{Nonce: make([]byte, keyNonceBytes)}, KeyProof: &nodepb.KeyChallenge{}}))
+	f.Add(nodepb.Encode(&nodepb.Message{Certificates: []*nodepb.RoundCertificates{{Decision: decision.Append(nil)}}}))
+	f.Add(nodepb.Encode(&nodepb.Message{Changes: [][]byte{change.Append(nil)}, AddressRecords: [][]byte{record.Sign(config.NetworkID, key).Append(nil)}}))
+	evidence := &nodepb.EvidenceRequest{Participants: []uint32{1, 1 << 31}}
+	f.Add(nodepb.Encode(&nodepb.Request{Kind: &nodepb.Request_Evidence{Evidence: evidence}}))
+	nonce, session := make([]byte, 32), make([]byte, 80)
+	f.Add(nodepb.Encode(&nodepb.SignerMessage{ChallengeNonce: nonce, Proof: &nodepb.KeyProof{}, RecipientSessions: [][]byte{session}}))
+	f.Add(nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_KeyCheckNonce{KeyCheckNonce: nonce}}))
+	f.Add(nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Session{Session: session}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		running.limiters.limiters.Clear()
 		_ = running.receiveMessage(1, data)
-		_, _ = running.serveSync(context.Background(), 1, data)
+		running.receiveSignerMessage(2, data)
+		_, _ = running.serveSignerCall(context.Background(), 3, data)
+		_, _ = running.serveSync(context.Background(), 4, data)
+		running.handleCatchUpResult(machine.CallResult{Peer: 1, Response: data})
+		running.handleSignerResult(machine.CallResult{Peer: 1, Response: data})
 		decidedRound, err := callOnLoop(context.Background(), running, func() (uint64, error) { return running.chain.Head().DecidedRound(), nil })
 		if err != nil || decidedRound != 0 {
 			t.Fatalf("the node is at decided round %d (error: %v)", decidedRound, err)
@@ -67,7 +80,7 @@ func FuzzStoredFiles(f *testing.F) {
 	f.Add([]byte{recordProtocol, 0, 0, 0, 1, 7})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_ = new(walContents).addRecord(data)
-		if record, err := parseSignerRecord(data, signing.Hash{}); err == nil && record.Mode == "" {
+		if record, err := signer.DecodeRecord(data, signing.Hash{}); err == nil && record.Mode == "" {
 			t.Fatal("a record without a mode is accepted")
 		}
 		if config, err := parseConfigFile(data, "."); err == nil && config.KeyFile == "" {

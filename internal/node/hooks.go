@@ -1,20 +1,23 @@
 package node
 
 import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/node/nodepb"
 	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
 // Hooks are the entry points of test adversaries. Every field is optional.
 type Hooks struct {
-	// Publish replaces the one honest publication of pieces by any number of
-	// publications. While it is set, Node.Publish also accepts a late update
-	// for the open round, and drops late publications without IgnoreDeadline.
-	Publish func(round uint64, pieces [][]byte) []Publication
+	// NewSigner replaces signer.New.
+	NewSigner func(time.Duration, signer.Options) signer.Machine
 	// AlterModelHash replaces the model hash that a full node signs.
 	AlterModelHash func(round uint64, hash signing.Hash) signing.Hash
 	// NewProtocol replaces gossip.New in each round of a full node.
@@ -25,24 +28,30 @@ type Hooks struct {
 	// tells peers about its state. They are called concurrently.
 	AlterProgress     func(*nodepb.Progress)
 	AlterCertificates func([]*nodepb.RoundCertificates)
-	AlterSyncReply    func(caller genesis.Participant, reply *nodepb.SyncReply)
-	// IgnoreSecondProcess keeps the node signing although another process uses its key.
-	IgnoreSecondProcess bool
+	AlterSyncReply    func(caller genesis.Participant, reply proto.Message)
 	// InitialNeighbors replaces the first choice of a light node's neighbours.
 	InitialNeighbors []genesis.Participant
 }
 
-// Publication is one payload that the node stores, signs and releases.
-type Publication struct {
-	// Pieces is the payload, one piece per stripe. It is not validated.
-	Pieces [][]byte
-	// BaseModelHash, if not nil, replaces the hash of the round's base model.
-	BaseModelHash *signing.Hash
-	// WithholdPayload sends the header only.
-	WithholdPayload bool
-	// IgnoreDeadline signs and sends the header although the deadline has passed.
-	IgnoreDeadline bool
-	// Peers selects the full nodes that receive the header directly. Nil selects
-	// the node's neighbours, and on a full node its own next event.
-	Peers func(genesis.Participant) bool
+// alterOutgoing applies the Alter hooks to data, the encoding of a message of scratch's type.
+func (h *Hooks) alterOutgoing(peer genesis.Participant, data []byte, scratch proto.Message) []byte {
+	if h.AlterProgress == nil && h.AlterCertificates == nil && h.AlterSyncReply == nil || nodepb.Decode(data, scratch) != nil {
+		return data
+	}
+	type update interface {
+		GetProgress() *nodepb.Progress
+		GetCertificates() []*nodepb.RoundCertificates
+	}
+	if message, isUpdate := scratch.(update); isUpdate {
+		if h.AlterProgress != nil && message.GetProgress() != nil {
+			h.AlterProgress(message.GetProgress())
+		}
+		if h.AlterCertificates != nil {
+			h.AlterCertificates(message.GetCertificates())
+		}
+	}
+	if _, isMessage := scratch.(*nodepb.Message); !isMessage && h.AlterSyncReply != nil {
+		h.AlterSyncReply(peer, scratch)
+	}
+	return nodepb.Encode(scratch)
 }

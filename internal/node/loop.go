@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 const (
@@ -10,7 +12,7 @@ const (
 	// connection or the API request that adds to it.
 	maxQueuedTasks = 256
 	// maintenanceInterval is the period of the timers that need no precision.
-	maintenanceInterval = 500 * time.Millisecond
+	maintenanceInterval = timing.MaintenanceInterval
 )
 
 // runLoop is the event loop. It runs a batch of tasks and then reconciles the
@@ -46,21 +48,20 @@ func (n *Node) reconcile() time.Duration {
 		next = n.nextMaintenance
 		n.runMaintenance(now)
 	}
+	n.advanceCatchUp()
+	n.advanceSigner()
 	for _, r := range [...]*round{n.lingering, n.round} {
 		if r != nil {
 			next = min(next, n.advanceRound(r))
 		}
 	}
-	n.requestCertificates()
-	n.announceProgress()
+	next = min(next, n.advanceCatchUp(), n.advanceSigner())
 	n.publishSnapshot()
 	return next
 }
 
 func (n *Node) runMaintenance(now time.Duration) {
 	n.maintainNeighbors(now)
-	n.pollCertificates(now)
-	n.fetchMissingEvidence(now)
 	n.retryDisk()
 	// Both report their errors as disk failures.
 	_, _ = n.spreadAddresses(), n.storeProposals()

@@ -88,7 +88,7 @@ func (n *Node) restoreModel() (*modelWorker, error) {
 }
 
 func (w *modelWorker) run() {
-	if _, err := w.waitForSnapshot(w.ctx, func(*snapshot) bool { return w.payloads.Load() != nil }); err != nil || w.waitForKeyCheck(w.ctx) != nil {
+	if _, err := w.waitForSnapshot(w.ctx, func(*snapshot) bool { return w.payloads.Load() != nil }); err != nil {
 		return
 	}
 	for {

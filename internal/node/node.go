@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
@@ -26,8 +28,10 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
 	"github.com/jinhollow/jinhollow/internal/node/proposals"
 	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
@@ -53,7 +57,7 @@ type Node struct {
 	blobs      blobCache
 	proposals  *proposals.Pool
 	addresses  *addressbook.Book
-	keyCheck   keyCheck
+	server     catchup.Server
 	// payloads is nil until the node's key is in the roster.
 	payloads         atomic.Pointer[payload.Service]
 	applied          atomic.Pointer[appliedConfig]
@@ -63,7 +67,7 @@ type Node struct {
 	tasks        chan func()
 	wakeups      chan struct{}
 	aggregations chan aggregation
-	publishMutex sync.Mutex
+	publishSlot  *semaphore.Weighted
 	// rebuildSlots bounds the memory of models that are rebuilt from disk.
 	rebuildSlots chan struct{}
 	limiters     peerLimiters
@@ -90,24 +94,22 @@ type loopState struct {
 	// forwards gossip for neighbours that have not finished it.
 	round, lingering    *round
 	auditor             *audit.Auditor
-	signer              signer
 	timer               replica.Timer
-	headers             headerHistory
 	timelines           []Timeline
 	areTimelinesChanged bool
 	roundViews          []*RoundView
 
-	peers   map[genesis.Participant]*peer
-	mesh    *gossip.Mesh
-	uplinks *uplinks
-	catchUp catchUp
-	// isProgressChanged requests a Progress message to every neighbour.
-	isProgressChanged bool
-	nextMaintenance   time.Duration
-	missingEvidence   missingEvidence
-	// newestEvidence holds each lab's archived evidence of the highest round.
-	newestEvidence map[genesis.Participant]certificate.Evidence
-	diskFailure    error
+	peers           map[genesis.Participant]*peer
+	mesh            *gossip.Mesh
+	nextMaintenance time.Duration
+	diskFailure     error
+
+	signer  signer.Machine
+	catchUp *catchup.Machine
+	// unsavedSigner and unsavedEvidence are output that waits for the end of a disk failure.
+	unsavedSigner   signer.Ready
+	unsavedEvidence []certificate.Evidence
+	deadlineWaiters []chan<- catchup.DeadlineAnswer
 }
 
 // Start restores the node from its data directory and joins the network.
@@ -120,9 +122,10 @@ func Start(options Options) (*Node, error) {
 		tasks:        make(chan func(), maxQueuedTasks),
 		wakeups:      make(chan struct{}, 1),
 		aggregations: make(chan aggregation, 1),
+		publishSlot:  semaphore.NewWeighted(1),
 		rebuildSlots: make(chan struct{}, maxRebuiltModels),
 	}
-	n.keyCheck.isPassed = make(chan struct{})
+	n.server.Store = catchUpStore{n}
 	n.peers = map[genesis.Participant]*peer{}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	worker, err := n.open()
@@ -135,8 +138,6 @@ func Start(options Options) (*Node, error) {
 	}
 	n.host.Start()
 	n.goroutines.Go(worker.run)
-	config, self, keyCheckPeers := n.applied.Load().config, n.identity.participant, n.listKeyCheckPeers()
-	n.goroutines.Go(func() { n.checkKeyIsUnused(config, self, keyCheckPeers) })
 	go func() {
 		n.runLoop()
 		n.closeError = n.releaseResources()
@@ -167,7 +168,8 @@ func (n *Node) openStorage() (err error) {
 	if n.lock, err = n.options.FS.Lock(); err != nil {
 		return err
 	}
-	if err := n.loadSigner(); err != nil {
+	signerRecord, err := n.readSignerRecord()
+	if err != nil {
 		return err
 	}
 	if n.chain, err = chain.Open(n.options.FS, n.options.Genesis); err != nil {
@@ -183,7 +185,7 @@ func (n *Node) openStorage() (err error) {
 	if n.addresses, err = addressbook.Load(n.options.FS, n.head.Config); err != nil {
 		return fmt.Errorf("read the address records: %w", err)
 	}
-	return nil
+	return n.startSigner(signerRecord)
 }
 
 func (n *Node) openNetwork() (err error) {
@@ -194,12 +196,10 @@ func (n *Node) openNetwork() (err error) {
 	if err != nil {
 		return err
 	}
+	n.host.SetDialing(false)
 	n.registerHandlers()
+	n.startCatchUp()
 	n.updateRole()
-	if err := n.checkArchivedSignatures(); err != nil {
-		return err
-	}
-	n.loadEvidence()
 	n.publishSnapshot()
 	n.logger.Info("node started", "network_id", n.options.Genesis.NetworkID.Short(), "certified_round", n.head.CertifiedRound)
 	return nil
@@ -218,6 +218,7 @@ func (n *Node) releaseResources() error {
 	n.goroutines.Wait()
 	n.blobs.close()
 	n.closeAuditor()
+	n.closeSigner()
 	if n.chain != nil {
 		errs = append(errs, n.chain.Close())
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
@@ -30,7 +31,7 @@ type Options struct {
 	// Retention bounds the models that the node keeps.
 	Retention Retention
 	// Recovery overrides the treatment of the data directory for this start.
-	Recovery RecoveryMode
+	Recovery signer.Recovery
 	// AdvertisedAddress, if it is set and differs from the address that peers
 	// know, is announced in a signed address record.
 	AdvertisedAddress string
@@ -56,18 +57,3 @@ type Retention struct {
 	// node can reconstruct. The default is 8.
 	ModelRounds uint64 `toml:"model_rounds"`
 }
-
-// RecoveryMode is the operator's statement about the data directory.
-type RecoveryMode uint8
-
-const (
-	// RecoveryAutomatic derives the treatment from the data directory and peers.
-	RecoveryAutomatic RecoveryMode = iota
-	// RecoveryRestored declares that the data directory comes from a backup. The
-	// node abstains from signing as it does with an empty disk.
-	RecoveryRestored
-	// RecoveryForceSigning ends an abstention. It is needed after more than f
-	// full nodes have lost their disks, and the node may then contradict
-	// signatures that it no longer has.
-	RecoveryForceSigning
-)

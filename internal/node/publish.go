@@ -8,68 +8,47 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/model"
-	"github.com/jinhollow/jinhollow/internal/node/nodepb"
-	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
-const (
-	// publishWaitTimeout bounds the wait of Publish for a round that is about to open, or for its sync.
-	publishWaitTimeout = 10 * time.Second
-	// deadlineQueryTimeout bounds a light node's check of its deadline with random full nodes.
-	deadlineQueryTimeout  = 2 * time.Second
-	maxDeadlineQueryPeers = 4
-)
+// publishWaitTimeout bounds the wait of Publish for a round that is about to open, or for the signer's registration.
+const publishWaitTimeout = 10 * time.Second
 
-// publishTarget is the event loop's answer to a request to publish.
-type publishTarget struct {
-	config *genesis.Config
-	// existing is the header that the node has signed for the round, if it has. One that
-	// comes from a certified table has no base model hash and no signature.
-	existing *certificate.Header
-	// The other fields are set if existing is nil.
-	round    *round
-	payloads *payload.Round
-	isLate   bool
-}
+// errPastOwnDeadline is ErrLate on a light node, whose deadline is an estimate.
+var errPastOwnDeadline = errors.New("the own deadline has passed")
 
 // Publish encodes the safetensors pseudo-gradient in body, makes it durable and
 // signs its header. The node then delivers it in the background. An identical
-// retry returns the same payload hash, also in later rounds if the update was accepted.
+// retry returns the same payload hash, also in later rounds.
 func (n *Node) Publish(ctx context.Context, number uint64, body io.Reader) (certificate.Header, error) {
 	if err := n.waitForPublishableRound(ctx, number); err != nil {
 		return certificate.Header{}, err
 	}
 	// The first check refuses a request before its body is read.
-	target, err := n.findPublishTarget(ctx, number)
+	if _, err := n.checkPublication(ctx, number); err != nil {
+		return certificate.Header{}, err
+	}
+	pieces, err := n.EncodeUpdate(number, body)
 	if err != nil {
 		return certificate.Header{}, err
 	}
-	pieces, err := model.EncodeUpdate(body, target.config.Model.Tensors, payload.GetCodecLayout(target.config))
-	if err != nil {
-		return certificate.Header{}, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
-	}
-
-	n.publishMutex.Lock()
-	defer n.publishMutex.Unlock()
-	if target, err = n.findPublishTarget(ctx, number); err != nil {
+	if err := n.publishSlot.Acquire(ctx, 1); err != nil {
 		return certificate.Header{}, err
 	}
-	if target.existing != nil {
-		return n.compareRetry(target, pieces)
+	defer n.publishSlot.Release(1)
+	header, err := n.checkPublication(ctx, number)
+	if header != nil {
+		err = n.compareRetry(*header, pieces)
+	} else if err == nil {
+		header, err = n.storeAndSign(ctx, number, pieces)
 	}
-	publications := []Publication{{Pieces: pieces}}
-	if hook := n.options.Hooks.Publish; hook != nil {
-		publications = hook(number, pieces)
+	if err != nil {
+		return certificate.Header{}, err
 	}
-	var header certificate.Header
-	for index, publication := range publications {
-		if header, err = n.storeAndSign(ctx, target, publication, index > 0); err != nil {
-			return certificate.Header{}, err
-		}
-	}
-	return header, nil
+	n.storeReceipt(*header)
+	return *header, nil
 }
 
 // waitForPublishableRound waits briefly while the node starts or opens round number.
@@ -77,7 +56,8 @@ func (n *Node) waitForPublishableRound(ctx context.Context, number uint64) error
 	waitContext, cancel := context.WithTimeout(ctx, publishWaitTimeout)
 	defer cancel()
 	_, err := n.waitForSnapshot(waitContext, func(s *snapshot) bool {
-		return !s.isAboutToSign || number != n.chain.Head().CertifiedRound+1
+		isRetry := s.status.Published && s.status.Round == number
+		return !s.isAboutToSign || isRetry || number != n.chain.Head().CertifiedRound+1
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		return ctx.Err()
@@ -85,124 +65,149 @@ func (n *Node) waitForPublishableRound(ctx context.Context, number uint64) error
 	return err
 }
 
-func (n *Node) findPublishTarget(ctx context.Context, number uint64) (publishTarget, error) {
-	target, err := callOnLoop(ctx, n, func() (publishTarget, error) { return n.getPublishTarget(number) })
-	if err != nil || !target.isLate {
-		return target, err
-	}
-	// A light node's deadline rests on a few neighbours, so it asks others before it refuses.
-	if !target.config.IsFull(n.Status().Participant) && n.isRoundOpenAtPeers(ctx, target.round) {
-		target.isLate = false
-	} else if n.options.Hooks.Publish == nil {
-		return target, newLateError(number)
-	}
-	return target, nil
-}
-
 func newLateError(round uint64) error {
 	return fmt.Errorf("%w: the deadline of round %d has passed", ErrLate, round)
 }
 
-func (n *Node) getPublishTarget(number uint64) (publishTarget, error) {
-	r, target := n.round, publishTarget{config: n.head.GetConfig(number)}
-	if r != nil && r.number == number && len(r.ownHeaders) > 0 {
-		target.existing = &r.ownHeaders[0]
-		return target, nil
-	}
-	if last := n.headers.lastOwn; number > 0 && last.Round == number {
-		target.existing = &last
-		return target, nil
-	}
-	// A client that lost the first response must not hear that an accepted update was late.
-	if self, isMember := target.config.FindParticipant(n.options.Key.Public()); isMember && number > 0 && number <= n.head.DecidedRound() {
-		decision, err := n.getDecision(n.head, number)
-		if err != nil {
-			return target, fmt.Errorf("read the decision of round %d: %w", number, err)
+// checkPublication returns the header that the key has signed in round number, or why it cannot sign one, or neither.
+func (n *Node) checkPublication(ctx context.Context, number uint64) (*certificate.Header, error) {
+	answers := make(chan catchup.DeadlineAnswer, 1)
+	header, err := callOnLoop(ctx, n, func() (*certificate.Header, error) {
+		if header := n.signer.GetOwnHeader(); header != nil && header.Round == number {
+			return header, nil
 		}
-		if value := decision.Table[self]; value.Kind == certificate.Accept {
-			target.existing = &certificate.Header{Participant: self, Round: number, PayloadHash: value.PayloadHash}
-			return target, nil
+		err := n.checkOpenRound(number)
+		if err == errPastOwnDeadline {
+			n.deadlineWaiters = append(n.deadlineWaiters, answers)
+			n.catchUp.QueryDeadline(n.now())
 		}
-	}
-	isOpen := r != nil && r.number == number
-	switch abstention := n.getAbstention(number); {
-	case number <= n.head.CertifiedRound || number <= n.head.DecidedRound() && (!isOpen || n.options.Hooks.Publish == nil):
-		return target, newLateError(number)
-	case number > n.head.CertifiedRound+1:
-		return target, fmt.Errorf("%w: round %d is in progress, not round %d", ErrRoundNotOpen, n.head.CertifiedRound+1, number)
-	case target.config.Settings.State != genesis.Running:
-		return target, fmt.Errorf("%w: training is %s in round %d", ErrRoundNotOpen, target.config.Settings.State, number)
-	case abstention != "":
-		return target, fmt.Errorf("%w: %s", ErrNotSigning, abstention)
-	case !isOpen:
-		return target, fmt.Errorf("%w: the node does not hold the base model of round %d yet", ErrRoundNotOpen, number)
-	case !r.isSigning:
-		return target, fmt.Errorf("%w: %s", ErrNotSigning, syncingReason)
-	}
-	target.round, target.payloads, target.isLate = r, r.payloads, r.timer.HasPassed()
-	return target, nil
-}
-
-func (n *Node) isRoundOpenAtPeers(ctx context.Context, r *round) bool {
-	ctx, cancel := context.WithTimeout(ctx, deadlineQueryTimeout)
-	defer cancel()
-	isOpen := false
-	required := min(r.config.FaultBound()+1, maxDeadlineQueryPeers)
-	replyCount := n.queryFullNodes(ctx, r.config, required, nil, func(_ genesis.Participant, reply *nodepb.SyncReply) bool {
-		progress := reply.GetProgress()
-		if progress.GetOpenRound() == r.number && (progress.DeadlineMilliseconds == nil || *progress.DeadlineMilliseconds > 0) {
-			isOpen = true
-			cancel()
-		}
-		return true
+		return nil, err
 	})
-	// Without any reply the network may be stalled, and then still takes the update.
-	return isOpen || replyCount == 0 && n.chain.Head().DecidedRound() < r.number
+	switch err {
+	case nil:
+		return header, nil
+	case errPastOwnDeadline:
+		return nil, n.waitForDeadlineAnswer(number, answers)
+	}
+	if header, readError := n.findEarlierHeader(number); header != nil || readError != nil {
+		return header, readError
+	}
+	return nil, err
 }
 
-func (n *Node) compareRetry(target publishTarget, pieces [][]byte) (certificate.Header, error) {
-	existing := *target.existing
-	hash, err := payload.HashPayload(target.config, existing.Round, existing.Participant, pieces)
+// checkOpenRound returns why the node cannot sign a new header for round number, or nil.
+func (n *Node) checkOpenRound(number uint64) error {
+	r, head, refusal := n.round, n.head, n.signer.GetRefusal()
+	switch {
+	case number <= n.chain.Head().DecidedRound():
+		return newLateError(number)
+	case number > head.CertifiedRound+1 && n.catchUp.GetState() != catchup.StateCurrent:
+		return fmt.Errorf("%w: %s", ErrNotSigning, n.catchUp.ExplainState())
+	case number > head.CertifiedRound+1:
+		return fmt.Errorf("%w: round %d is in progress, not round %d", ErrRoundNotOpen, head.CertifiedRound+1, number)
+	case refusal.Kind == signer.RefusedAsBanned:
+		return fmt.Errorf("%w: %s", ErrBanned, refusal.Reason)
+	case !head.Config.AcceptsUpdates() && n.catchUp.GetState() == catchup.StateCurrent:
+		return fmt.Errorf("%w: training is %s in round %d", ErrRoundNotOpen, getIdlePhase(head.Config), number)
+	case refusal.Kind != signer.NotRefused:
+		return fmt.Errorf("%w: %s", ErrNotSigning, refusal.Reason)
+	case n.diskFailure != nil:
+		return fmt.Errorf("%w: a disk operation failed: %w", ErrNotSigning, n.diskFailure)
+	case r == nil || r.number != number || r.permission < signer.PermitHeader:
+		return fmt.Errorf("%w: the node does not hold the base model of round %d yet", ErrRoundNotOpen, number)
+	}
+	if deadline, isRunning := r.timer.GetDeadline(); !r.timer.HasPassed() && (!isRunning || n.now() < deadline) {
+		return nil
+	}
+	if r.protocol == nil {
+		return errPastOwnDeadline
+	}
+	return newLateError(number)
+}
+
+func (n *Node) waitForDeadlineAnswer(number uint64, answers <-chan catchup.DeadlineAnswer) error {
+	select {
+	case <-n.ctx.Done():
+		return ErrClosed
+	case answer := <-answers:
+		if answer == catchup.DeadlineUnknown {
+			return fmt.Errorf("%w: this node's deadline of round %d has passed, and no full node confirms that the round is open", ErrNotSigning, number)
+		}
+		if answer == catchup.DeadlinePassed {
+			return newLateError(number)
+		}
+		return nil
+	}
+}
+
+// findEarlierHeader returns the own header of a round that is not open, or nil. One that comes from the certified table
+// has no base model hash and no signature.
+func (n *Node) findEarlierHeader(number uint64) (*certificate.Header, error) {
+	head := n.chain.Head()
+	config := head.GetConfig(number)
+	for _, header := range readHeaderFile(n.options.FS, receiptDirectory, number) {
+		if header.Verify(config) == nil {
+			return &header, nil
+		}
+	}
+	self, isMember := config.FindParticipant(n.options.Key.Public())
+	if !isMember || number == 0 || number > head.DecidedRound() {
+		return nil, nil
+	}
+	decision, err := n.getDecision(head, number)
 	if err != nil {
-		return certificate.Header{}, err
+		return nil, fmt.Errorf("read the decision of round %d: %w", number, err)
 	}
-	if hash != existing.PayloadHash {
-		return certificate.Header{}, fmt.Errorf("%w: the update of round %d has payload hash %s", ErrAlreadyPublished, existing.Round, existing.PayloadHash)
+	if value := decision.Table[self]; value.Kind == certificate.Accept {
+		return &certificate.Header{Participant: self, Round: number, PayloadHash: value.PayloadHash}, nil
 	}
-	return existing, nil
+	return nil, nil
+}
+
+// storeReceipt keeps header beyond its WAL. A failure costs only the answer to a late retry.
+func (n *Node) storeReceipt(header certificate.Header) {
+	if header.Signature == (signing.Signature{}) {
+		return
+	}
+	if err := writeHeaderFile(n.options.FS, receiptDirectory, []certificate.Header{header}); err != nil {
+		n.logger.Warn("store the own header", "round", header.Round, "error", err)
+	}
 }
 
 // storeAndSign makes the payload durable, then the header, and only then sends either.
-func (n *Node) storeAndSign(ctx context.Context, target publishTarget, publication Publication, isAdditional bool) (certificate.Header, error) {
-	r := target.round
-	hash, err := target.payloads.StoreOwn(publication.Pieces)
-	if errors.Is(err, payload.ErrClosed) {
-		return certificate.Header{}, newLateError(r.number)
-	} else if err != nil {
-		return certificate.Header{}, fmt.Errorf("%w: %w", ErrNotSigning, err)
+func (n *Node) storeAndSign(ctx context.Context, number uint64, pieces [][]byte) (*certificate.Header, error) {
+	hash, err := n.StorePayload(ctx, number, pieces)
+	if err != nil {
+		return nil, err
 	}
-	return callOnLoop(ctx, n, func() (certificate.Header, error) {
-		isLate := target.isLate || r.decision != nil || r.protocol != nil && r.timer.HasPassed()
-		switch {
-		case len(r.ownHeaders) > 0 && !isAdditional:
-			return certificate.Header{}, fmt.Errorf("%w: round %d", ErrAlreadyPublished, r.number)
-		case n.round != r || !r.isSigning || isLate && !publication.IgnoreDeadline:
-			return certificate.Header{}, newLateError(r.number)
+	// Once the task is queued it may sign, and the caller must then store the receipt.
+	return callOnLoop(context.WithoutCancel(ctx), n, func() (*certificate.Header, error) {
+		if err := n.checkOpenRound(number); err != nil && err != errPastOwnDeadline {
+			return nil, err
 		}
-		header := certificate.Header{Participant: n.identity.participant, Round: r.number, BaseModelHash: r.baseModelHash, PayloadHash: hash}
-		if publication.BaseModelHash != nil {
-			header.BaseModelHash = *publication.BaseModelHash
+		header, isSigned := n.signer.SignHeader(hash)
+		if !isSigned {
+			return nil, fmt.Errorf("%w: round %d", ErrAlreadyPublished, number)
 		}
-		header = header.Sign(r.config.NetworkID, n.options.Key)
-		if err := r.wal.appendOwnHeader(header); err != nil {
-			n.handleDiskFailure(fmt.Errorf("write the WAL of round %d: %w", r.number, err))
-			return certificate.Header{}, fmt.Errorf("%w: %w", ErrNotSigning, err)
+		if err := n.round.wal.appendOwnHeader(header); err != nil {
+			n.handleDiskFailure(fmt.Errorf("write the WAL of round %d: %w", number, err))
+			return nil, fmt.Errorf("%w: %w", ErrNotSigning, err)
 		}
-		r.ownHeaders, n.headers.lastOwn = append(r.ownHeaders, header), header
-		n.logger.Info("update published", "round", r.number, "payload_hash", hash.Short())
-		n.emit(Event{Kind: EventPublish, Round: r.number, Header: &header, Pieces: publication.Pieces})
-		n.releaseHeader(r, header, publication)
+		n.logger.Info("update published", "round", number, "payload_hash", hash.Short())
+		n.emit(Event{Kind: EventPublish, Round: number, Header: &header, Pieces: pieces})
+		n.releaseUpdate(n.round, header)
 		n.publishSnapshot()
-		return header, nil
+		return &header, nil
 	})
+}
+
+// releaseUpdate hands a durable own header to the DAG, and its payload to the data plane.
+func (n *Node) releaseUpdate(r *round, header certificate.Header) {
+	if r.protocol != nil {
+		n.addHeader(r, header)
+	}
+	if r.protocol == nil || r.permission < signer.PermitEvents {
+		n.catchUp.DeliverHeader(n.now(), header, n.Status().TimeToDeadline)
+	}
+	r.payloads.Release(header, nil)
 }

@@ -6,8 +6,6 @@ import (
 	"io/fs"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/chain"
-	"github.com/jinhollow/jinhollow/internal/node/nodepb"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -33,30 +31,4 @@ func (n *Node) GetRecipe() ([]byte, error) {
 		return nil, fmt.Errorf("the recipe is being fetched from peers: %w", ErrNotFound)
 	}
 	return recipe, err
-}
-
-// fetchRecipe stores the recipe from any full node, unless the disk has it.
-func (n *Node) fetchRecipe() {
-	for n.options.Genesis.Model.RecipeBytes > 0 && n.ctx.Err() == nil {
-		if _, err := n.GetRecipe(); err == nil {
-			return
-		}
-		n.fetchRecipeFrom(n.Config())
-	}
-}
-
-// fetchRecipeFrom returns once the recipe is stored or config is no longer in force.
-func (n *Node) fetchRecipeFrom(config *genesis.Config) {
-	ctx, cancel := n.watchChain(func(head *chain.Head) bool { return head.Config != config })
-	defer cancel()
-	n.queryFullNodes(ctx, config, 1, &nodepb.SyncRequest{RequestRecipe: true}, func(_ genesis.Participant, reply *nodepb.SyncReply) bool {
-		if checkRecipe(n.options.Genesis, reply.GetRecipe()) != nil {
-			return false
-		}
-		err := store.WriteFileAtomic(n.options.FS, recipeFileName, reply.GetRecipe())
-		if err != nil {
-			n.reportDiskFailure(fmt.Errorf("store the recipe: %w", err))
-		}
-		return err == nil
-	})
 }

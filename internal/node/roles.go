@@ -96,16 +96,11 @@ func (n *Node) applyConfig(config *genesis.Config) {
 	}
 	n.identity = identity{participant: participant, isMember: isMember, isFull: isMember && config.IsFull(participant)}
 	n.host.SetConfig(n.getPeerConfig(config))
-	n.mesh, n.uplinks = nil, nil
-	switch {
-	case n.identity.isFull:
+	n.catchUp.SetRole(n.now(), config)
+	if n.identity.isFull {
 		n.mesh = gossip.NewMesh(config, participant)
-		n.host.SetNeighbors(transport.PurposeLight, nil)
-	case isMember:
-		n.uplinks = newUplinks(config, participant, n.options.Hooks.InitialNeighbors)
-		n.host.SetNeighbors(transport.PurposeGossip, nil)
-	default:
-		n.host.SetNeighbors(transport.PurposeLight, nil)
+	} else {
+		n.mesh = nil
 		n.host.SetNeighbors(transport.PurposeGossip, nil)
 	}
 	n.nextMaintenance = 0
@@ -131,5 +126,4 @@ func (n *Node) applyConfig(config *genesis.Config) {
 	for _, neighbor := range n.host.Neighbors(transport.PurposePayload) {
 		n.host.Disconnect(neighbor, errors.New("the node has joined the roster"))
 	}
-	n.goroutines.Go(n.fetchRecipe)
 }

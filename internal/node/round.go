@@ -13,6 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
@@ -39,15 +40,12 @@ type round struct {
 	payloads  *payload.Round
 	audit     *audit.Round
 	isSigning bool
-	// isSynced is true once peers have been asked for own messages that the WAL lacks.
-	isSynced bool
+	// permission is the signer's, as far as the round has acted on it.
+	permission signer.Permission
 
-	timer      *replica.Timer
-	lingerEnd  time.Duration
-	ownHeaders []certificate.Header
-	// headerToDeliver is the header that a light node sends to each new uplink, or nil.
-	headerToDeliver *certificate.Header
-	decision        *certificate.Decision
+	timer     *replica.Timer
+	lingerEnd time.Duration
+	decision  *certificate.Decision
 	// isLastAsMember is true if decision removes the node's key. Peers may then disconnect before they send the model certificate.
 	isLastAsMember bool
 
@@ -78,7 +76,7 @@ func (n *Node) openRound() error {
 		return fmt.Errorf("open the WAL of round %d: %w", r.number, err)
 	}
 	r.ctx, r.cancel = context.WithCancel(n.ctx)
-	r.wal, r.ownHeaders = wal, contents.ownHeaders
+	r.wal = wal
 	n.round = r
 	r.timer = &n.timer
 	r.timer.OpenRound(n.now(), r.number, timing.New(r.config))
@@ -87,21 +85,16 @@ func (n *Node) openRound() error {
 			return err
 		}
 	}
+	n.openSignerRound(r, contents.ownHeaders)
+	n.catchUp.OpenRound(n.now())
 	n.applyDeadline(r)
 	n.updateDeadlineReports()
-	for _, header := range r.ownHeaders {
-		n.headers.lastOwn = header
-	}
 	n.logger.Info("round opened", "round", r.number, "base_model", r.baseModelHash.Short())
 	n.emit(Event{Kind: EventOpen, Round: r.number})
-	n.isProgressChanged = true
 	if n.head.Decision != nil {
 		n.adoptDecision(r, *n.head.Decision)
 	}
-	n.addPendingHeaders()
-	n.addPendingEvidence(r)
 	n.submitApprovedChange(r)
-	n.startSync(r)
 	return nil
 }
 
@@ -109,7 +102,7 @@ func (n *Node) startProtocol(r *round, records [][]byte) error {
 	coreOptions := consensus.Options{
 		RoundContext: n.head.RoundContext(), Layout: availability.NewRoundLayout(n.head.RoundContext()),
 		Self: n.identity.participant, Key: n.options.Key,
-		AdoptOwnEvents: n.signer.isOverridden(r.number),
+		AdoptOwnEvents: n.signer.AdoptsOwnEvents(r.number),
 	}
 	gossipOptions := gossip.Options{Topology: n.mesh.Topology(), VerifyKey: func(header certificate.Header, reveal []byte) bool {
 		return update.VerifyReveal(r.config.NetworkID, header, reveal)
@@ -173,15 +166,20 @@ func (n *Node) advanceRound(r *round) time.Duration {
 	return next
 }
 
+func (n *Node) detachRound(r *round) {
+	n.round = nil
+	r.cancel()
+	n.signer.CloseRound()
+	n.catchUp.CloseRound(n.now())
+}
+
 // finishRound closes a round whose model is certified.
 func (n *Node) finishRound(r *round) {
 	n.dropLingeringRound()
-	n.round = nil
-	r.cancel()
+	n.detachRound(r)
 	if r.protocol != nil {
 		n.logger.Debug("gossip received", "round", r.number, "statistics", r.protocol.Statistics())
 	}
-	n.headers.addRound(r.number, r.headers)
 	// The chunks may be the only copy until this node's aggregate is durable.
 	if err := r.closeDataPlane(n.finalizedRound >= r.number); err != nil {
 		n.handleDiskFailure(err)
@@ -192,7 +190,6 @@ func (n *Node) finishRound(r *round) {
 	} else {
 		r.closeWAL()
 	}
-	n.isProgressChanged = true
 }
 
 // closeDataPlane stops the payload transfer, and adds a decided round to the audit history.
@@ -232,13 +229,11 @@ func (n *Node) dropLingeringRound() {
 func (n *Node) dropRounds() {
 	n.dropLingeringRound()
 	if r := n.round; r != nil {
-		n.round = nil
-		r.cancel()
+		n.detachRound(r)
 		if err := r.closeDataPlane(false); err != nil {
 			n.logger.Warn("close the round", "round", r.number, "error", err)
 		}
 		r.closeWAL()
-		n.isProgressChanged = true
 	}
 }
 

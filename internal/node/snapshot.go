@@ -8,12 +8,13 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 const (
-	maxTimelines  = 256
-	syncingReason = "asking peers whether they hold messages of this key that the data directory lacks"
+	maxTimelines = 256
 	// minOverdueTime is added to a round's own allowances before the node reports a stall.
 	minOverdueTime = 5 * time.Second
 )
@@ -31,8 +32,11 @@ type snapshotValues struct {
 	// deadline is valid if isTimerRunning.
 	deadline       time.Duration
 	isTimerRunning bool
-	// isAboutToSign is true while only catch-up or the sync keeps the node from signing.
+	// isAboutToSign is true while only catch-up or the signer's registration keeps the node from signing.
 	isAboutToSign bool
+	// expiryTime is when status.IsCurrent ceases to hold if the event loop does not run.
+	expiryTime       time.Duration
+	confirmationTime machine.Deadline
 }
 
 // publishSnapshot replaces the snapshot if it has changed.
@@ -52,6 +56,9 @@ func (n *Node) publishSnapshot() {
 	n.snapshot.Store(next)
 	if previous != nil {
 		close(previous.superseded)
+		if reason := values.status.NotSigningReason; reason != previous.status.NotSigningReason && !values.isAboutToSign && reason != "" {
+			n.logger.Warn("not signing", "round", values.status.Round, "reason", reason)
+		}
 		if values.status.Phase == PhaseStalled && previous.status.Phase != PhaseStalled {
 			n.logger.Warn("round stalled", "round", values.status.Round, "reason", values.status.StallReason)
 		}
@@ -68,22 +75,58 @@ func (n *Node) buildSnapshotValues() snapshotValues {
 	}}
 	status := &values.status
 	status.Phase, status.StallReason = n.getPhase()
-	status.Published = n.headers.lastOwn.Round == status.Round
-	if r == nil || !r.isSigning {
-		status.NotSigningReason = n.getAbstention(n.head.CertifiedRound + 1)
-		values.isAboutToSign = status.NotSigningReason == "" && status.Phase != PhaseEnded
-		if values.isAboutToSign && r != nil && !r.isSynced {
-			status.NotSigningReason = syncingReason
-		}
-	} else {
-		values.isAboutToSign = n.head.CertifiedRound >= r.number
-	}
+	n.describeSigning(&values)
+	n.describeCurrency(&values)
 	if r != nil && !r.timer.HasPassed() {
 		if values.deadline, values.isTimerRunning = r.timer.EstimateDeadline(); !values.isTimerRunning {
 			status.TimeToDeadline = r.config.Settings.Period()
 		}
 	}
 	return values
+}
+
+func (n *Node) describeSigning(values *snapshotValues) {
+	r, status, refusal := n.round, &values.status, n.signer.GetRefusal()
+	status.Published = n.signer.GetOwnHeader() != nil
+	switch {
+	case n.diskFailure != nil:
+		status.NotSigningReason = status.StallReason
+	case status.Phase == PhaseEnded:
+	case refusal.Kind == signer.NotRefused:
+		values.isAboutToSign = r == nil || !r.isSigning || n.head.CertifiedRound >= r.number
+	default:
+		status.NotSigningReason, values.isAboutToSign = refusal.Reason, refusal.Kind == signer.RefusedForNow
+	}
+	if refusal.Kind == signer.RefusedAsBanned {
+		status.BannedThroughRound = n.head.Bans[n.identity.participant].LastRound
+	}
+}
+
+// describeCurrency replaces a phase that presents the round as the network's, if that is not confirmed.
+func (n *Node) describeCurrency(values *snapshotValues) {
+	status := &values.status
+	values.expiryTime, values.confirmationTime = n.catchUp.GetExpiryTime(), n.catchUp.GetConfirmationTime()
+	status.IsCurrent = n.hasModel && n.diskFailure == nil && n.catchUp.IsCurrent(n.finalizedRound)
+	if !status.IsCurrent && status.Phase != PhaseStalled && status.Phase != PhaseCatchingUp {
+		if status.Phase != PhaseWaitingForQuorum || !values.isAboutToSign {
+			status.Phase = PhaseCatchingUp
+		}
+		status.StallReason = n.catchUp.ExplainState()
+	}
+	if conflict := n.catchUp.GetConflict(); conflict != nil {
+		status.Conflict = conflict.String()
+		if status.StallReason != "" {
+			status.StallReason = status.Conflict + "; " + status.StallReason
+		}
+	}
+}
+
+// getIdlePhase returns the phase of a network that accepts no updates.
+func getIdlePhase(config *genesis.Config) Phase {
+	if config.Settings.State == genesis.Ended {
+		return PhaseEnded
+	}
+	return PhasePaused
 }
 
 func (n *Node) getPhase() (Phase, string) {
@@ -117,7 +160,7 @@ func (n *Node) getPhase() (Phase, string) {
 // isOverdue reports whether r has lasted longer than its grace period and its vote should take.
 func (n *Node) isOverdue(r *round, now time.Duration) bool {
 	passTime, hasPassed := r.timer.GetPassTime()
-	return hasPassed && now-max(passTime, n.catchUp.lastProgress) > timing.New(r.config).OverdueDelay()
+	return hasPassed && now-max(passTime, n.catchUp.GetGrowthTime()) > timing.New(r.config).OverdueDelay()
 }
 
 func (n *Node) explainStall(r *round) string {
@@ -187,6 +230,10 @@ func (n *Node) emit(event Event) {
 func (n *Node) Status() Status {
 	current := n.snapshot.Load()
 	status := current.status
+	if status.IsCurrent && !n.isCurrent(current) {
+		status.IsCurrent = false
+		status.Phase, status.StallReason = PhaseCatchingUp, "the process was suspended or is overloaded"
+	}
 	if current.isTimerRunning {
 		status.TimeToDeadline = max(current.deadline-n.now(), 0)
 	}

@@ -10,8 +10,7 @@ import (
 // Phase is the state of a node's current round.
 type Phase string
 
-// The phases of a round. Updates are accepted in PhaseWaitingForQuorum and
-// PhaseOpen.
+// The phases of a round. A node that is not current is in PhaseCatchingUp, PhaseWaitingForQuorum or PhaseStalled.
 const (
 	PhaseCatchingUp       Phase = "catching_up"
 	PhaseWaitingForQuorum Phase = "waiting_for_quorum"
@@ -27,6 +26,8 @@ const (
 type Status struct {
 	Participant genesis.Participant
 	Full        bool
+	// IsCurrent is false if the network may be beyond Round. StallReason then says why.
+	IsCurrent bool
 	// Round is the round in progress: FinalizedRound + 1.
 	Round uint64
 	Phase Phase
@@ -43,6 +44,10 @@ type Status struct {
 	Published bool
 	// NotSigningReason is empty if the node signs.
 	NotSigningReason string
+	// BannedThroughRound is the last round of the lab's ban, or 0 if it is not banned in Round.
+	BannedThroughRound uint64
+	// Conflict, if not empty, describes a valid certificate that contradicts the node's history.
+	Conflict string
 	// StallReason is set in PhaseStalled and PhaseCatchingUp.
 	StallReason string
 	// NeighborCount is the number of connected peers.

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 )
 
@@ -61,7 +62,7 @@ func Run(ctx context.Context, client *api.Client, options Options) error {
 	r := newRunner(client, options)
 	for round := uint64(1); ctx.Err() == nil && r.isInRange(round); {
 		status, err := client.WaitForStatus(ctx, round, statusTimeout)
-		if err == nil && status.Round >= round {
+		if err == nil && status.Phase != string(node.PhaseCatchingUp) && status.Round >= round {
 			if round = status.Round; !status.Published && r.isInRange(round) {
 				err = r.trainRound(ctx, round)
 			}
@@ -134,7 +135,7 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 		r.Hooks.AfterPublish(round, err)
 	}
 	switch code := api.GetErrorCode(err); {
-	case code == api.CodeLate || code == api.CodeAlreadyPublished:
+	case code == api.CodeLate || code == api.CodeAlreadyPublished || code == api.CodeBanned:
 		r.Logger.Warn("the node refused the update", "round", round, "error", err)
 	case err != nil:
 		return err

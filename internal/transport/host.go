@@ -39,6 +39,7 @@ type Host struct {
 	mutex           sync.Mutex
 	config          *genesis.Config
 	started, closed bool
+	isDialingPaused bool
 	peers           map[genesis.Participant]*peer // Created on first contact.
 	links           map[genesis.Participant]*link
 	requested       [purposeCount][]*peer
@@ -58,7 +59,7 @@ type peer struct {
 	callSlots    chan struct{}
 	callDialSlot chan struct{}
 
-	deliveryMutex     sync.Mutex // Orders neighbour notifications and control messages.
+	deliverySlot      chan struct{} // Orders neighbour notifications and control messages. Its holder may block in a handler.
 	notificationMutex sync.Mutex
 	notifications     []notification
 
@@ -139,6 +140,16 @@ func (h *Host) Start() {
 	}
 }
 
+// SetDialing pauses or resumes the dialing of requested neighbours. It affects neither calls nor inbound links.
+func (h *Host) SetDialing(isEnabled bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isDialingPaused = !isEnabled
+	for _, p := range h.peers {
+		h.maintainLink(p)
+	}
+}
+
 // Close closes the listener and all connections without down notifications, and waits for running handlers.
 // The caller must first release any handler that is blocked on it.
 func (h *Host) Close() error {
@@ -194,7 +205,7 @@ func (h *Host) findPeer(id genesis.Participant) (*peer, error) {
 	}
 	p := &peer{
 		id: id, key: member.PublicKey, address: member.Address, full: h.config.IsFull(id),
-		callSlots: make(chan struct{}, MaxConcurrentCalls), callDialSlot: make(chan struct{}, 1),
+		callSlots: make(chan struct{}, MaxConcurrentCalls), callDialSlot: make(chan struct{}, 1), deliverySlot: make(chan struct{}, 1),
 	}
 	p.ctx, p.cancel = context.WithCancel(h.ctx)
 	h.peers[id] = p

@@ -37,7 +37,7 @@ func (h *Host) maintainLink(p *peer) {
 }
 
 func (h *Host) needsDial(p *peer) bool {
-	return h.started && p.requested != 0 && p.link == nil && p.address != "" && p.ctx.Err() == nil
+	return h.started && !h.isDialingPaused && p.requested != 0 && p.link == nil && p.address != "" && p.ctx.Err() == nil
 }
 
 func (h *Host) redial(p *peer) {
@@ -152,8 +152,8 @@ func (h *Host) dispatchControl(l *link, f frame) error {
 	p := l.control.peer
 	switch f.kind {
 	case frameMessage:
-		p.deliveryMutex.Lock()
-		defer p.deliveryMutex.Unlock()
+		p.deliverySlot <- struct{}{}
+		defer func() { <-p.deliverySlot }()
 		h.deliverNotifications(p)
 		if l.control.ctx.Err() == nil {
 			h.deliverMessage(p, f)

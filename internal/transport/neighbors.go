@@ -174,8 +174,8 @@ func (h *Host) setActive(l *link, active purposeSet) {
 	}
 	if len(p.notifications) == 0 {
 		h.goroutines.Go(func() {
-			p.deliveryMutex.Lock()
-			defer p.deliveryMutex.Unlock()
+			p.deliverySlot <- struct{}{}
+			defer func() { <-p.deliverySlot }()
 			h.deliverNotifications(p)
 		})
 	}
@@ -187,7 +187,7 @@ func (h *Host) setActive(l *link, active purposeSet) {
 	l.active = active
 }
 
-// deliverNotifications requires p.deliveryMutex and not h.mutex.
+// deliverNotifications requires p.deliverySlot and not h.mutex.
 func (h *Host) deliverNotifications(p *peer) {
 	p.notificationMutex.Lock()
 	notifications := p.notifications

@@ -238,13 +238,19 @@ func (m *Machine) GetExpiryTime() time.Duration {
 	return m.nextMaintenance + m.getSchedule().SuspensionThreshold()
 }
 
-// ExplainState says why the state is not StateCurrent.
+// ExplainState says why IsCurrent is false.
 func (m *Machine) ExplainState() string {
 	c := &m.currency
 	switch {
+	case c.state == StateCurrent:
+		return fmt.Sprintf("fetching the model of round %d", m.head.CertifiedRound)
 	case c.state == StateAwaitingQuorum:
 		return fmt.Sprintf("fewer than %d of %d full nodes are online", m.head.Config.Quorum(), len(m.head.Config.FullNodes))
-	case c.state == StateConfirming && c.check.isActive():
+	case c.check.isActive() && m.head.DecidedRound() == 0 && !c.hasBeenCurrent:
+		config := m.head.Config
+		onlineCount := c.check.replyCount + config.Quorum() - m.role.GetQuorumSize()
+		return fmt.Sprintf("%d of %d full nodes are online, and the quorum is %d", onlineCount, len(config.FullNodes), config.Quorum())
+	case c.check.isActive():
 		return fmt.Sprintf("%s, and %d of the %d other full nodes that it needs have confirmed that round %d is the last certified one",
 			c.cause, c.check.replyCount, c.check.Required, m.head.CertifiedRound)
 	}

@@ -21,6 +21,7 @@ import (
 type Options struct {
 	Key    signing.PublicKey
 	Store  Store
+	Head   Head
 	Random *rand.Rand
 	// Bootstrap, if set, is a verified configuration whose full nodes supply the certificates that lead to it.
 	Bootstrap *genesis.Config
@@ -80,9 +81,9 @@ type openRound struct {
 	deadlineQuery
 }
 
-// New returns a Machine whose role is that of the Store's head.
+// New returns a Machine whose role is that of Options.Head.
 func New(now time.Duration, options Options) *Machine {
-	m := &Machine{options: options, head: options.Store.GetHead(), now: now, nextMaintenance: now}
+	m := &Machine{options: options, head: options.Head, now: now, nextMaintenance: now}
 	m.fetcher.growthTime = now
 	m.currency.isolatedSince, m.currency.cause = now, "the node has started"
 	m.headers = headerBook{rounds: map[uint64]*roundHeaders{}, pending: map[genesis.Participant][]certificate.Header{}}
@@ -179,12 +180,12 @@ func (m *Machine) OpenRound(now time.Duration) {
 	m.submitPendingEvidence()
 }
 
-// SetDeadline sets the node's own deadline of the open round, which it reports to its peers.
+// SetDeadline sets or advances the node's own deadline of the open round, which it reports to its peers.
 func (m *Machine) SetDeadline(now, deadline time.Duration) {
 	m.advance(now)
 	// The neighbours know when the announced deadline passes.
 	m.neighborhood.isProgressChanged = m.neighborhood.isProgressChanged || deadline > now
-	m.round.deadline = machine.At(deadline)
+	m.round.deadline.Arm(deadline)
 }
 
 // CloseRound says that the node has finished or dropped the open round, if there is one.
@@ -223,3 +224,6 @@ func (m *Machine) HandleReply(now time.Duration, id machine.CallID, peer genesis
 	}
 	m.queries.HandleReply(now, id, peer, input)
 }
+
+// GetGrowthTime returns when the history last grew.
+func (m *Machine) GetGrowthTime() time.Duration { return m.fetcher.growthTime }

@@ -56,8 +56,16 @@ func (r *Round) Author() Author { return r.author }
 // EnableSigning lets the Round sign.
 func (r *Round) EnableSigning() {
 	r.author.SetEnabled(true)
-	r.hasInput = true
+	r.isWithholdingEvents, r.hasInput = false, true
 }
+
+// EnableNotes lets the Round sign notes, but no events until EnableSigning.
+func (r *Round) EnableNotes() {
+	r.author.SetEnabled(true)
+	r.isWithholdingEvents = true
+}
+
+func (r *Round) mayEmit() bool { return r.author.MaySign() && !r.isWithholdingEvents }
 
 // DisableSigning makes the Round only observe, until EnableSigning.
 func (r *Round) DisableSigning() { r.author.SetEnabled(false) }

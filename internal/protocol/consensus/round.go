@@ -93,6 +93,8 @@ type Round struct {
 	evaluator *voting.Evaluator
 	layout    *availability.Layout
 	author    Author
+	// isWithholdingEvents restricts the author to notes.
+	isWithholdingEvents bool
 
 	now    time.Duration
 	wakeup machine.Deadline
@@ -179,7 +181,7 @@ func (r *Round) Ready() Ready {
 		r.wakeup.Clear()
 		r.ready.Requests = r.buffer.Tick(r.now, r.getStallDuration())
 		r.ready.Dropped = r.buffer.TakeDropped()
-		for r.updateState(); r.author.MaySign() && r.decision == nil && r.emitDueEvent(); {
+		for r.updateState(); r.mayEmit() && r.decision == nil && r.emitDueEvent(); {
 			r.updateState()
 		}
 		if at, isSet := r.buffer.NextTick(); isSet {

@@ -83,7 +83,10 @@ func (s *Signer) checkKeyProof(peer genesis.Participant, signature []byte) {
 	}
 }
 
-func (s *Signer) expireKeyCheck() {
+func (s *Signer) updateKeyCheck() {
+	if s.state == stateCheckingKey && !s.keyCheck.timeout.IsSet() {
+		s.startKeyCheck()
+	}
 	if s.keyCheck.timeout.Expire(s.now) {
 		s.keyCheck.query.Cancel()
 		s.state, s.ready.MayDialNeighbors = stateCatchingUp, true

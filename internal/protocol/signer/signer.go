@@ -148,7 +148,7 @@ var _ Machine = (*Signer)(nil)
 
 // New returns a Signer. Its first inputs are the stored decisions after Options.LastWALRound, for HandleDecision.
 func New(now time.Duration, options Options) *Signer {
-	s := &Signer{options: options, now: now, head: options.Head, registrar: newRegistrar(options.Registry)}
+	s := &Signer{options: options, wakeup: machine.At(now), head: options.Head, registrar: newRegistrar(options.Registry)}
 	s.record = Record{NetworkID: s.head.Config.NetworkID, Mode: ModeRecovering, Cause: "the data directory was empty"}
 	if options.Record != nil {
 		s.record = *options.Record
@@ -163,7 +163,6 @@ func New(now time.Duration, options Options) *Signer {
 	s.startMode, s.isRecordChanged = s.record.Mode, options.Record == nil || options.Recovery != RecoveryAutomatic
 	s.rounds.lastWALRound = options.LastWALRound
 	s.role, s.isChanged = catchup.FindRole(s.head.Config, options.Key.Public()), true
-	s.startKeyCheck()
 	return s
 }
 
@@ -201,7 +200,7 @@ func (s *Signer) Ready() Ready {
 	if !s.isChanged && !s.isRecordChanged {
 		return Ready{}
 	}
-	s.expireKeyCheck()
+	s.updateKeyCheck()
 	s.updateRegistration()
 	s.updateStandby()
 	s.saveRegistry()

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/node"
@@ -98,15 +99,20 @@ func (l *Lab) train(running *node.Node, variant uint64) {
 	}
 }
 
-// Stop is Kill for a node that must not have failed.
+// Stop shuts down a node that must not have failed. Only synced writes survive.
 func (l *Lab) Stop() {
-	if err := l.Kill(); err != nil {
+	if err := l.closeNode(); err != nil {
 		l.network.T.Errorf("close lab %d: %v", l.Index, err)
 	}
 }
 
-// Kill ends the node as a power loss does: only synced writes survive. It returns the error of Node.Close.
+// Kill ends the node as a power loss does: it cannot record its shutdown. It returns the error of Node.Close.
 func (l *Lab) Kill() error {
+	l.Disk.SetWriteError(syscall.EIO)
+	return l.closeNode()
+}
+
+func (l *Lab) closeNode() error {
 	n := l.network
 	n.mutex.Lock()
 	if n.listeners[l.listener.address] == l.listener {

@@ -5,14 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/node/nodepb"
 	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -43,7 +46,6 @@ func (w *worker) installFullNodeAdversaries(hooks *node.Hooks) {
 			}
 		}
 	}
-	hooks.IgnoreSecondProcess = w.hasAdversary("twin")
 	if w.IsTwin {
 		w.eventListeners = append(w.eventListeners, func(event node.Event) { w.startAttack(event.Round, "twin") })
 	}
@@ -75,14 +77,21 @@ func (w *worker) newProtocol(options consensus.Options, gossipOptions gossip.Opt
 
 // alterSyncReply hides the caller's own messages. It claims an invented round
 // to even-numbered callers, and no certified round to the others.
-func (w *worker) alterSyncReply(caller genesis.Participant, reply *nodepb.SyncReply) {
+func (w *worker) alterSyncReply(caller genesis.Participant, message proto.Message) {
 	if _, isActive := w.startAttack(w.getCurrentRound(), "lie_to_joiner"); !isActive {
 		return
 	}
-	reply.CallerHeader, reply.CallerEvent = nil, nil
-	reply.Progress = &nodepb.Progress{OpenRound: reply.GetProgress().GetOpenRound()}
-	if caller%2 == 0 {
-		reply.Progress.CertifiedRound, reply.Progress.DecidedRound = inventedRound, inventedRound
+	var progress *nodepb.Progress
+	switch reply := message.(type) {
+	case *nodepb.Reply:
+		progress = reply.Progress
+	case *nodepb.SignerReply:
+		adversary.HideCallerMessages(reply)
+		progress = reply.Registration.GetProgress()
+	}
+	if progress != nil {
+		progress.DecidedRound = inventedRound * uint64(1-caller%2)
+		progress.CertifiedRound = progress.DecidedRound
 	}
 }
 

@@ -9,10 +9,14 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/signing"
 )
+
+// publisherKinds are the adversaries that sign their own headers.
+var publisherKinds = []string{"equivocate", "withhold", "late", "malformed", "stale_base"}
 
 // findAdversary returns the index of the scenario's adversary of kind that this node runs in round.
 func (w *worker) findAdversary(round uint64, kind string) (index int, isActive bool) {
@@ -44,8 +48,11 @@ func (w *worker) installAdversaries(options *node.Options) {
 	for _, neighbor := range w.settings.Neighbors {
 		options.Hooks.InitialNeighbors = append(options.Hooks.InitialNeighbors, genesis.Participant(neighbor))
 	}
-	if w.hasAdversary("equivocate", "withhold", "late", "malformed", "stale_base") {
-		options.Hooks.Publish = w.newPublishHook()
+	if w.hasAdversary(publisherKinds...) || w.hasAdversary("twin") {
+		options.Hooks.NewSigner = adversary.NewSharedKeySigner
+	}
+	if w.hasAdversary(publisherKinds...) {
+		w.lab = &adversary.Lab{Key: w.key, IsHonest: w.isPublisherHonest, Plan: w.newPublicationPlan(), Observer: w.observeEvent}
 	}
 	if w.hasAdversary("equivocate_after_accept") {
 		w.eventListeners = append(w.eventListeners, w.newLateEquivocator())
@@ -54,7 +61,11 @@ func (w *worker) installAdversaries(options *node.Options) {
 	w.installFullNodeAdversaries(&options.Hooks)
 }
 
-func (w *worker) newPublishHook() func(round uint64, pieces [][]byte) []node.Publication {
+func (w *worker) isPublisherHonest(round uint64) bool {
+	return !slices.ContainsFunc(publisherKinds, func(kind string) bool { return w.scenario.HasAdversary(w.Node, round, kind) })
+}
+
+func (w *worker) newPublicationPlan() func(round uint64, pieces [][]byte) []adversary.Publication {
 	var modelHashes sync.Map
 	w.eventListeners = append(w.eventListeners, func(event node.Event) {
 		if event.Kind == node.EventModel {
@@ -62,31 +73,30 @@ func (w *worker) newPublishHook() func(round uint64, pieces [][]byte) []node.Pub
 		}
 	})
 	modelHashes.Store(uint64(0), w.genesis.Model.InitialHash)
-	return func(round uint64, pieces [][]byte) []node.Publication {
-		publication := node.Publication{Pieces: pieces}
-		_, publication.IgnoreDeadline = w.findAdversary(round, "late")
+	return func(round uint64, pieces [][]byte) []adversary.Publication {
+		publication := adversary.Publication{Pieces: pieces}
 		_, publication.WithholdPayload = w.startAttack(round, "withhold")
 		if _, isActive := w.startAttack(round, "malformed"); isActive {
 			publication.Pieces = w.corruptPieces(pieces)
 		}
-		if adversary, isActive := w.startAttack(round, "stale_base"); isActive {
+		if spec, isActive := w.startAttack(round, "stale_base"); isActive {
 			// Without an older model, the base is one that never existed.
 			publication.BaseModelHash = &signing.Hash{1}
-			if hash, isKnown := modelHashes.Load(round - 1 - adversary.AgeRounds); isKnown {
+			if hash, isKnown := modelHashes.Load(round - 1 - spec.AgeRounds); isKnown {
 				publication.BaseModelHash = new(hash.(signing.Hash))
 			}
 		}
-		if adversary, isActive := w.startAttack(round, "equivocate"); isActive {
-			return w.splitPublication(publication, round, adversary.Shares)
+		if spec, isActive := w.startAttack(round, "equivocate"); isActive {
+			return w.splitPublication(publication, round, spec.Shares)
 		}
-		return []node.Publication{publication}
+		return []adversary.Publication{publication}
 	}
 }
 
 // splitPublication returns one valid variant of publication per share, each for that share of the full nodes.
-func (w *worker) splitPublication(publication node.Publication, round uint64, shares []float64) []node.Publication {
+func (w *worker) splitPublication(publication adversary.Publication, round uint64, shares []float64) []adversary.Publication {
 	peers := slices.DeleteFunc(slices.Clone(w.node.Load().Config().FullNodes), func(peer genesis.Participant) bool { return int(peer) == w.Node })
-	var variants []node.Publication
+	var variants []adversary.Publication
 	// The split differs from lab to lab and from round to round. Shares that sum to more than 1 overlap.
 	nextIndex := w.Node + int(round)
 	for index, share := range shares {
@@ -96,12 +106,10 @@ func (w *worker) splitPublication(publication node.Publication, round uint64, sh
 			block.Plane0 ^= uint64(index)
 			codec.SetBlock(piece, 0, block)
 		})
-		isReceiver := map[genesis.Participant]bool{}
 		for range max(1, int(math.Round(share*float64(len(peers))))) {
-			isReceiver[peers[nextIndex%len(peers)]] = true
+			variant.Peers = append(variant.Peers, peers[nextIndex%len(peers)])
 			nextIndex++
 		}
-		variant.Peers = func(peer genesis.Participant) bool { return isReceiver[peer] }
 		variants = append(variants, variant)
 	}
 	return variants

@@ -9,9 +9,10 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/node/nodepb"
 	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )
@@ -61,13 +62,18 @@ func measureParts(frame transport.Frame) map[string]int {
 	case transport.ChannelExplain:
 		return map[string]int{"call": len(frame.Data)}
 	case transport.ChannelSync:
-		candidates = []proto.Message{new(nodepb.SyncRequest), new(nodepb.SyncReply)}
+		candidates = []proto.Message{new(nodepb.Request), new(nodepb.Reply)}
+	case machine.ChannelSigner:
+		candidates = []proto.Message{new(nodepb.SignerMessage)}
+		if frame.Call {
+			candidates = []proto.Message{new(nodepb.SignerRequest), new(nodepb.SignerReply)}
+		}
 	}
 	for _, message := range candidates {
 		if proto.Unmarshal(frame.Data, message) != nil || len(message.ProtoReflect().GetUnknown()) > 0 {
 			continue
 		}
-		if frame.Channel == transport.ChannelSync {
+		if frame.Call {
 			// A frame does not say whether it is the request or the reply of a call.
 			return map[string]int{"call": len(frame.Data)}
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/link"
@@ -63,6 +64,8 @@ type worker struct {
 
 	// eventListeners are the adversaries' observers. They are constant once the node starts.
 	eventListeners []func(node.Event)
+	// lab, if not nil, publishes instead of the node.
+	lab *adversary.Lab
 	// reportedAttacks holds the attackKey values that the launcher has been told.
 	reportedAttacks sync.Map
 }
@@ -113,8 +116,12 @@ func Run(ctx context.Context, options Options) error {
 	w.startTime = time.Now()
 	w.reportEntry(history.Entry{Kind: history.KindStart, Round: running.Status().FinalizedRound})
 
+	server := api.NewServer(running, w.token)
+	if w.lab != nil {
+		w.lab.Node, server.Publisher = running, w.lab
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return api.NewServer(running, w.token).Serve(ctx, apiListener) })
+	group.Go(func() error { return server.Serve(ctx, apiListener) })
 	group.Go(func() error { return w.runTrainer(ctx, "http://"+apiListener.Addr().String()) })
 	group.Go(func() error {
 		select {

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+// startupTime is how long after its start a connected node with a small model has caught up at the latest.
+const startupTime = 10 * time.Second
+
+func (n *Node) isCurrent(s *snapshot) bool { return s.status.IsCurrent && n.now() <= s.expiryTime }
+
+// WaitUntilCurrent blocks until Status().IsCurrent is true and Status().FinalizedRound is at least round.
+func (n *Node) WaitUntilCurrent(ctx context.Context, round uint64) error {
+	_, err := n.waitForSnapshot(ctx, func(s *snapshot) bool { return n.isCurrent(s) && s.status.FinalizedRound >= round })
+	return err
+}
+
+// IsStarting reports whether the node has started so recently that it may be current in a moment.
+func (n *Node) IsStarting() bool { return n.now() < startupTime }
+
+// ConfirmCurrent asks a quorum, and returns once the node holds every model that was certified before the call. It
+// returns ErrNotCurrent if that takes longer than timing.ConfirmationTimeout.
+func (n *Node) ConfirmCurrent(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, timing.ConfirmationTimeout)
+	defer cancel()
+	requestTime := n.now()
+	n.postTask(func() { n.catchUp.Confirm(n.now()) })
+	_, err := n.waitForSnapshot(ctx, func(s *snapshot) bool {
+		confirmationTime, isSet := s.confirmationTime.Get()
+		return isSet && confirmationTime >= requestTime && n.isCurrent(s)
+	})
+	if !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	if err := n.CheckCurrent(); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: no quorum of full nodes has answered in %v", ErrNotCurrent, timing.ConfirmationTimeout)
+}
+
+// CheckCurrent returns ErrNotCurrent, with the reason, unless Status().IsCurrent is true.
+func (n *Node) CheckCurrent() error {
+	if status := n.Status(); !status.IsCurrent {
+		return fmt.Errorf("%w: %s", ErrNotCurrent, status.StallReason)
+	}
+	return nil
+}
