@@ -77,8 +77,7 @@ func (m *Machine) Recompute(now time.Duration, number uint64) error {
 	if err != nil {
 		return err
 	}
-	isSkip := func(statement certificate.ModelStatement) bool { return statement.AggregateRoot.IsZero() }
-	if r.isSkipped || slices.ContainsFunc(r.ownStatements, isSkip) {
+	if r.isSkipped || slices.ContainsFunc(r.ownStatements, hasNoAggregate) {
 		return fmt.Errorf("this node has signed a model of round %d without an aggregate, which is final", number)
 	}
 	if len(r.ownStatements) >= gossip.MaxModelNoteCount-1 {
@@ -115,7 +114,7 @@ func (m *Machine) prepareRecovery(now time.Duration, number uint64, doubleSigner
 		return nil, fmt.Errorf("the model of round %d is already certified", number)
 	case r == nil || r.decision == nil || !r.isSigning:
 		return nil, fmt.Errorf("round %d is not a decided round in which this node signs as a full node", number)
-	case r.isSkipped:
+	case r.isSkipped || (r.rollback == nil && slices.ContainsFunc(r.ownStatements, hasNoAggregate)):
 		return r, nil
 	case m.model.state == stateWorking:
 		return nil, fmt.Errorf("the node is computing the model of round %d; try again", m.model.Round)
@@ -130,6 +129,10 @@ func (m *Machine) prepareRecovery(now time.Duration, number uint64, doubleSigner
 		}
 	}
 	return r, nil
+}
+
+func hasNoAggregate(statement certificate.ModelStatement) bool {
+	return statement.AggregateRoot.IsZero()
 }
 
 // listSigners returns the participants that have signed any statement of which isSelected is true.

@@ -1,0 +1,382 @@
+package aggregation
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Every step of a cluster takes a fixed time, so that tests can count the steps on the critical path.
+const (
+	messageDelay = 100 * time.Millisecond
+	gossipDelay  = 400 * time.Millisecond
+	jobDelay     = 10 * time.Millisecond
+
+	partChunks       = 2
+	checkpointChunks = 64
+)
+
+var errNotStored = errors.New("not stored")
+
+// cluster runs machines with executors that replace arithmetic by hashing.
+type cluster struct {
+	t      *testing.T
+	config *genesis.Config
+	layout *availability.Layout
+	nodes  []*testNode
+
+	now    time.Duration
+	events []event // ordered by time
+	// certified holds the certified statement of each round, from 0.
+	certified []certificate.ModelStatement
+	// signers counts the nodes that have signed each statement.
+	signers map[certificate.ModelStatement]int
+}
+
+type event struct {
+	at  time.Duration
+	run func()
+}
+
+type testNode struct {
+	*Machine
+	cluster   *cluster
+	id        genesis.Participant
+	neighbors []*testNode
+
+	// isDown nodes take no input. isSilent ones never answer a call. A nonzero resultSalt makes computed results wrong.
+	isDown, isSilent bool
+	resultSalt       byte
+	// unreadable holds the stripes whose computation fails.
+	unreadable availability.StripeSet
+
+	memory, stored map[Blob]bool
+	chunkCounts    map[Blob]int
+	manifests      map[Blob][]signing.Hash
+	modelHash      signing.Hash
+
+	headRound                  uint64
+	finalized                  *Model
+	finalizedAt                time.Duration
+	demand                     Demand
+	notes                      []Note
+	stepCount, wrongModelCount int
+	fetches                    []Fetch
+	retrievals                 []Retrieval
+}
+
+// newCluster returns nodes that hold the initial model. Every node is a neighbour of every full node.
+func newCluster(t *testing.T, labCount, fullNodeCount, stripeCount int) *cluster {
+	config := testnetwork.New(labCount, fullNodeCount, func(file *genesis.File) {
+		file.Settings.Stripes, file.Model.InitialHash = stripeCount, signing.Hash{1}
+	}).Config
+	c := &cluster{t: t, config: config, layout: availability.NewLayout(config), signers: map[certificate.ModelStatement]int{}}
+	c.certified = []certificate.ModelStatement{{ModelHash: config.Model.InitialHash}}
+	for id := range genesis.Participant(labCount) {
+		n := &testNode{cluster: c, id: id}
+		n.start(&Model{Hash: config.Model.InitialHash})
+		for _, other := range c.nodes[:min(len(c.nodes), fullNodeCount)] {
+			n.connect(other)
+		}
+		c.nodes = append(c.nodes, n)
+	}
+	return c
+}
+
+func (c *cluster) GetConfig(uint64) *genesis.Config { return c.config }
+
+func (c *cluster) GetModel(round uint64) (certificate.ModelStatement, error) {
+	return c.certified[round], nil
+}
+
+func (c *cluster) GetBlobSize(blob Blob) int64 {
+	return ChunkBytes * map[BlobKind]int64{BlobPart: partChunks, BlobManifest: 1, BlobCheckpoint: checkpointChunks}[blob.Kind]
+}
+
+func (c *cluster) listFullNodes() []*testNode { return c.nodes[:len(c.config.FullNodes)] }
+
+func (c *cluster) schedule(delay time.Duration, run func()) {
+	index, _ := slices.BinarySearchFunc(c.events, c.now+delay+1, func(e event, at time.Duration) int { return int(e.at - at) })
+	c.events = slices.Insert(c.events, index, event{c.now + delay, run})
+}
+
+func (c *cluster) runFor(duration time.Duration) {
+	end := c.now + duration
+	for len(c.events) > 0 && c.events[0].at <= end {
+		next := c.events[0]
+		c.events, c.now = c.events[1:], next.at
+		next.run()
+	}
+	c.now = end
+}
+
+// newTable accepts the updates of the first acceptedCount labs.
+func (c *cluster) newTable(acceptedCount int) certificate.Table {
+	table := make(certificate.Table, len(c.nodes))
+	for participant := range acceptedCount {
+		table[participant] = certificate.Value{Kind: certificate.Accept, PayloadHash: signing.Hash{byte(participant), byte(len(c.certified))}}
+	}
+	return table
+}
+
+func (c *cluster) getOpenRound() uint64 { return uint64(len(c.certified)) }
+
+// cutRound opens the next round, in which each full node expects table and stores its sure stripes except lostStripes.
+func (c *cluster) cutRound(table certificate.Table, lostStripes availability.StripeSet) {
+	round := c.getOpenRound()
+	for creator, n := range c.listFullNodes() {
+		n.input(0, func() {
+			n.OpenRound(c.now, c.config, round, c.layout)
+			n.SetSigning(c.now, round, true)
+			n.ExpectTable(c.now, round, table)
+			n.SetCompleteStripes(c.now, round, c.layout.SureStripes(creator)&^lostStripes)
+		})
+	}
+}
+
+// decideRound makes the full nodes decide after delay, and hold the certificate one dissemination later.
+func (c *cluster) decideRound(delay time.Duration, table certificate.Table, amendment string) {
+	context := certificate.NewFirstRoundContext(c.config)
+	context.Round = c.getOpenRound()
+	decision := context.NewDecision(table, amendment, signing.Hash{})
+	for _, n := range c.listFullNodes() {
+		n.input(delay, func() { n.Decide(c.now, decision) })
+		n.input(delay+gossipDelay, func() {
+			if n.headRound == context.Round-1 {
+				n.SetHead(c.now, n.headRound, &decision)
+			}
+		})
+	}
+}
+
+// runRound runs a round that accepts every update for 30 s.
+func (c *cluster) runRound() {
+	table := c.newTable(len(c.nodes))
+	c.cutRound(table, 0)
+	c.decideRound(2*gossipDelay, table, "")
+	c.runFor(30 * time.Second)
+}
+
+// requireFinalized checks that every running node holds the model of round, and returns when the last one got it.
+func (c *cluster) requireFinalized(round uint64) (last time.Duration) {
+	c.t.Helper()
+	if c.getOpenRound() <= round {
+		c.t.Fatalf("round %d is not certified; node 0 has status %+v", round, c.nodes[0].Status())
+	}
+	for _, n := range c.nodes {
+		if expected := (Model{round, c.certified[round].ModelHash}); !n.isDown && (n.finalized == nil || *n.finalized != expected) {
+			c.t.Fatalf("node %d holds model %v, expected %v", n.id, n.finalized, expected)
+		}
+		last = max(last, n.finalizedAt)
+	}
+	return last
+}
+
+func (c *cluster) requireStall(round uint64) {
+	c.t.Helper()
+	if c.getOpenRound() != round {
+		c.t.Fatalf("round %d is open, expected a stall in round %d", c.getOpenRound(), round)
+	}
+}
+
+// start replaces n by a process without neighbours that has only model, which may be nil.
+func (n *testNode) start(model *Model) {
+	c := n.cluster
+	for _, neighbor := range slices.Clone(n.neighbors) {
+		n.disconnect(neighbor)
+	}
+	*n = testNode{
+		cluster: c, id: n.id, headRound: c.getOpenRound() - 1,
+		memory: map[Blob]bool{}, stored: map[Blob]bool{}, chunkCounts: map[Blob]int{}, manifests: map[Blob][]signing.Hash{},
+	}
+	if model != nil {
+		n.modelHash, n.stored[model.getCheckpoint()] = model.Hash, true
+	}
+	n.Machine = New(Options{History: c, Key: c.config.Members[n.id].PublicKey, Model: model, Random: rand.New(rand.NewPCG(1, uint64(n.id)))})
+	n.SetPeerConfig(c.now, c.config)
+	n.SetHead(c.now, n.headRound, nil)
+	n.input(0, func() {})
+}
+
+func (n *testNode) connect(other *testNode) {
+	for _, pair := range [][2]*testNode{{n, other}, {other, n}} {
+		pair[0].neighbors = append(pair[0].neighbors, pair[1])
+		pair[0].AddPeer(n.cluster.now, pair[1].id)
+	}
+}
+
+func (n *testNode) disconnect(other *testNode) {
+	for _, pair := range [][2]*testNode{{n, other}, {other, n}} {
+		pair[0].neighbors = slices.DeleteFunc(pair[0].neighbors, func(neighbor *testNode) bool { return neighbor == pair[1] })
+		pair[0].RemovePeer(n.cluster.now, pair[1].id)
+	}
+}
+
+// input calls apply after delay, and then executes the machine's output.
+func (n *testNode) input(delay time.Duration, apply func()) {
+	process := n.Machine
+	n.cluster.schedule(delay, func() {
+		if n.isDown || n.Machine != process {
+			return
+		}
+		previousTick, _ := n.NextTick()
+		apply()
+		ready := n.Ready()
+		n.executeJobs(&ready.Jobs)
+		n.executeOutput(&ready)
+		if at, ok := n.NextTick(); ok && (at != previousTick || at <= n.cluster.now) {
+			n.input(max(at-n.cluster.now, 0), func() { n.Tick(n.cluster.now) })
+		}
+	})
+}
+
+func (n *testNode) executeOutput(ready *Ready) {
+	c := n.cluster
+	for _, message := range ready.Messages {
+		receiver := c.nodes[message.Peer]
+		receiver.input(messageDelay, func() {
+			if err := receiver.Receive(c.now, n.id, message.Data); err != nil {
+				c.t.Error(err)
+			}
+		})
+	}
+	if ready.Demand != nil {
+		n.demand = *ready.Demand
+	}
+	if ready.WrongModel != nil {
+		n.wrongModelCount++
+	}
+	for _, own := range ready.Notes {
+		n.publishNote(own)
+	}
+	if ready.Certificate != nil {
+		n.storeCertificate(ready.Certificate)
+	}
+}
+
+func (n *testNode) publishNote(own Note) {
+	c, round := n.cluster, n.round.number
+	n.notes = append(n.notes, own)
+	note := gossip.Note{Kind: own.Kind, Creator: n.id, Body: own.Body}
+	if note.Kind == gossip.NoteModel {
+		statement := note.ModelStatement(c.config, round)
+		c.signers[statement]++
+		for other, count := range c.signers {
+			if other.Round == round && other != statement && min(count, c.signers[statement]) >= c.config.Quorum() {
+				c.t.Errorf("quorums have signed two models of round %d", round)
+			}
+		}
+	}
+	for _, receiver := range c.listFullNodes() {
+		receiver.input(gossipDelay, func() { receiver.AddNotes(c.now, round, []gossip.Note{note}) })
+	}
+}
+
+func (n *testNode) storeCertificate(model *certificate.Model) {
+	c, round := n.cluster, model.Statement.Round
+	if c.signers[model.Statement] < c.config.Quorum() || n.decision == nil {
+		c.t.Fatalf("node %d certifies a model that %d nodes signed, with decision %v", n.id, c.signers[model.Statement], n.decision)
+	}
+	c.certified = append(c.certified[:round], model.Statement)
+	for _, receiver := range c.nodes {
+		delay := messageDelay
+		if receiver == n {
+			delay = 0
+		}
+		receiver.input(delay, func() {
+			receiver.headRound = max(receiver.headRound, round)
+			receiver.SetHead(c.now, receiver.headRound, nil)
+		})
+	}
+}
+
+func (n *testNode) executeJobs(jobs *Jobs) {
+	c := n.cluster
+	for _, blob := range jobs.Releases {
+		delete(n.memory, blob)
+		delete(n.chunkCounts, blob)
+	}
+	if model := jobs.Finalized; model != nil {
+		n.modelHash, n.finalized, n.finalizedAt = model.Hash, model, c.now
+		n.stored[model.getCheckpoint()] = n.stored[model.getCheckpoint()] || model.Round%CheckpointInterval == 0
+		if n.round != nil && n.round.number <= model.Round {
+			n.input(0, func() { n.CloseRound(c.now) })
+		}
+	}
+	if job := jobs.Computation; job != nil {
+		n.input(jobDelay, func() { n.computeParts(job) })
+	}
+	for _, job := range jobs.Fetches {
+		n.fetchChunk(job)
+	}
+	if job := jobs.Step; job != nil {
+		hash := n.stepModel(job)
+		n.input(jobDelay, func() { n.HandleModel(c.now, hash, nil) })
+	}
+	if job := jobs.Load; job != nil {
+		err := errNotStored
+		if n.memory[job.Checkpoint] || n.stored[job.Checkpoint] || n.modelHash == job.Checkpoint.Root {
+			err, n.stored[Model{job.Round, job.Checkpoint.Root}.getCheckpoint()] = nil, true
+		}
+		n.input(jobDelay, func() { n.HandleModel(c.now, job.Checkpoint.Root, err) })
+	}
+	n.retrievals = append(n.retrievals, jobs.Retrievals...)
+}
+
+func (n *testNode) computeParts(job *Computation) {
+	var roots Roots
+	for index := range (job.Indexes &^ n.unreadable).All() {
+		roots.Set(index, signing.Sum(fmt.Append(nil, job.Round, index, job.Table.Accepted(), n.resultSalt)))
+		n.memory[newPart(job.Round, index, roots.Values[index])] = true
+	}
+	n.HandleComputation(n.cluster.now, job, &roots)
+}
+
+func (n *testNode) stepModel(job *Step) signing.Hash {
+	n.stepCount++
+	manifest := Blob{Kind: BlobManifest, Round: job.Round, Root: ComputeAggregateRoot(n.cluster.config, job.Parts)}
+	n.stored[manifest], n.manifests[manifest] = true, nil
+	for _, part := range job.Parts {
+		if !n.memory[part] {
+			n.cluster.t.Errorf("node %d applies %v, which is not in its memory", n.id, part)
+		}
+		n.stored[part], n.manifests[manifest] = true, append(n.manifests[manifest], part.Root)
+	}
+	hash := signing.Sum(fmt.Append(nil, n.modelHash, manifest.Root))
+	n.modelHash = signing.Hash{}
+	return hash
+}
+
+func (n *testNode) fetchChunk(job Fetch) {
+	c, server := n.cluster, n.cluster.nodes[job.Peer]
+	n.fetches = append(n.fetches, job)
+	if server.isSilent || server.isDown {
+		n.input(time.Minute, func() { n.HandleFetch(c.now, job, nil, errNotStored) })
+		return
+	}
+	n.input(2*messageDelay, func() {
+		if !server.memory[job.Blob] && !server.stored[job.Blob] {
+			n.HandleFetch(c.now, job, nil, errNotStored)
+			return
+		}
+		n.chunkCounts[job.Blob]++
+		if int64(n.chunkCounts[job.Blob])*ChunkBytes >= c.GetBlobSize(job.Blob) {
+			n.memory[job.Blob] = true
+		}
+		n.HandleFetch(c.now, job, server.manifests[job.Blob], nil)
+	})
+}
+
+func (n *testNode) countNotes(kind gossip.NoteKind) int {
+	return len(slices.DeleteFunc(slices.Clone(n.notes), func(note Note) bool { return note.Kind != kind }))
+}

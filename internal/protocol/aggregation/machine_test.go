@@ -1,0 +1,428 @@
+package aggregation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// getCorrectHash returns the model of round 1 in a cluster without faults.
+func getCorrectHash(t *testing.T, labCount, fullNodeCount, stripeCount int) signing.Hash {
+	c := newCluster(t, labCount, fullNodeCount, stripeCount)
+	c.runRound()
+	c.requireFinalized(1)
+	return c.certified[1].ModelHash
+}
+
+// encodeFalseAnnouncement announces every part of an aggregate that nobody has.
+func encodeFalseAnnouncement(round uint64, partCount int, variant byte) []byte {
+	a := announcement{round: round}
+	for index := range partCount {
+		a.Set(index, signing.Hash{variant, byte(index)})
+	}
+	return a.encode(a.Indexes)
+}
+
+func requireError(t *testing.T, err error, expected string) {
+	t.Helper()
+	if (err == nil) != (expected == "") || (err != nil && !strings.Contains(err.Error(), expected)) {
+		t.Fatalf("error is %v, expected %q", err, expected)
+	}
+}
+
+func TestModelIsCertifiedTogetherWithTheDecision(t *testing.T) {
+	for _, stripeCount := range []int{1, 8} {
+		c := newCluster(t, 15, 13, stripeCount)
+		c.runRound()
+		c.requireFinalized(1)
+		for _, n := range c.nodes {
+			limit := 3*gossipDelay + jobDelay
+			if !n.isFull {
+				limit += messageDelay + jobDelay
+			}
+			if n.finalizedAt > limit || len(n.fetches) > stripeCount*partChunks || n.countNotes(gossip.NoteAttestation) > min(stripeCount-1, 1) {
+				t.Errorf("%d stripes: node %d finalized at %v (limit %v), with %d fetches and notes %v",
+					stripeCount, n.id, n.finalizedAt, limit, len(n.fetches), n.notes)
+			}
+			if _, hasTimer := n.NextTick(); hasTimer || len(n.memory) > stripeCount {
+				t.Errorf("node %d has a timer (%t) or too many blobs (%d) after the round", n.id, hasTimer, len(n.memory))
+			}
+		}
+	}
+}
+
+func TestResultsAreDownloadedWhileTheirAttestationsSpread(t *testing.T) {
+	c := newCluster(t, 13, 13, 8)
+	c.cutRound(c.newTable(13), 0)
+	c.decideRound(0, c.newTable(13), "")
+	c.runFor(time.Minute)
+	if last, limit := c.requireFinalized(1), 2*gossipDelay+2*jobDelay; last > limit {
+		t.Errorf("the last node finalized at %v, expected at most %v", last, limit)
+	}
+}
+
+func TestNothingIsAppliedOrSignedBeforeTheDecision(t *testing.T) {
+	c := newCluster(t, 9, 7, 4)
+	c.cutRound(c.newTable(8), 0)
+	c.runFor(time.Minute)
+	for _, n := range c.nodes {
+		if n.stepCount > 0 || n.countNotes(gossip.NoteModel) > 0 || len(n.memory) != 4 {
+			t.Fatalf("node %d has %d steps, notes %v and %d parts, expected only the 4 parts", n.id, n.stepCount, n.notes, len(n.memory))
+		}
+	}
+	c.decideRound(0, c.newTable(9), "")
+	c.runFor(time.Minute)
+	c.requireStall(1)
+	for creator, n := range c.listFullNodes() {
+		if !n.demand.IsDecided || n.demand.Stripes != c.layout.Stripes() {
+			t.Fatalf("node %d has demand %+v, expected every stripe of the decided table", n.id, n.demand)
+		}
+		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.SureStripes(creator)) })
+	}
+	c.runFor(time.Minute)
+	c.requireFinalized(1)
+	if c.certified[1].ModelHash != getCorrectHash(t, 9, 7, 4) {
+		t.Error("the certified model is not that of the decided table")
+	}
+}
+
+func TestWrongAttestersLeaveTheirStripeInDemand(t *testing.T) {
+	c := newCluster(t, 13, 13, 4)
+	order, faultBound := c.layout.Order(0), c.config.FaultBound()
+	for _, creator := range order[:faultBound] {
+		c.nodes[creator].resultSalt = 1
+	}
+	c.runRound()
+	c.requireStall(1)
+	if demand := c.nodes[order[faultBound+1]].demand; !demand.Stripes.Contains(0) || demand.Stripes.Contains(2) || !demand.HasAttested {
+		t.Fatalf("the next holder has demand %+v, expected stripe 0 and not the attested stripe 2", demand)
+	}
+	for creator, n := range c.nodes {
+		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.HeldStripes(creator, 2*faultBound+1)) })
+	}
+	c.runFor(time.Minute)
+	c.requireFinalized(1)
+	if c.certified[1].ModelHash != getCorrectHash(t, 13, 13, 4) {
+		t.Error("a wrong model is certified")
+	}
+}
+
+func TestAttestedResultOverridesAWrongOwnOne(t *testing.T) {
+	c := newCluster(t, 7, 7, 7)
+	wrong := c.nodes[3]
+	wrong.resultSalt = 1
+	c.cutRound(c.newTable(7), 0)
+	for _, n := range c.nodes {
+		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.Stripes()) })
+	}
+	c.decideRound(3*gossipDelay, c.newTable(7), "")
+	c.runFor(time.Minute)
+	c.requireFinalized(1)
+	if c.signers[c.certified[1]] != 7 {
+		t.Errorf("%d of 7 nodes signed the certified model", c.signers[c.certified[1]])
+	}
+}
+
+func TestFailedComputationIsRepeated(t *testing.T) {
+	c := newCluster(t, 4, 4, 1)
+	for _, n := range c.nodes[:2] {
+		n.unreadable = 1
+	}
+	c.runRound()
+	c.requireStall(1)
+	c.nodes[0].unreadable = 0
+	c.runFor(timing.ModelRetryDelay + 3*gossipDelay)
+	c.requireFinalized(1)
+}
+
+func TestNodeThatDoesNotSignPublishesNothing(t *testing.T) {
+	c := newCluster(t, 7, 7, 7)
+	c.cutRound(c.newTable(7), 0)
+	for _, n := range c.nodes {
+		n.input(0, func() {
+			n.SetSigning(c.now, 1, n.id != 0)
+			n.SetCompleteStripes(c.now, 1, c.layout.Stripes())
+		})
+	}
+	c.decideRound(0, c.newTable(7), "")
+	c.runFor(time.Minute)
+	c.requireFinalized(1)
+	if notes := c.nodes[0].notes; len(notes) > 0 {
+		t.Errorf("the node published %v", notes)
+	}
+}
+
+func TestRepeatedSignatureCountsOnce(t *testing.T) {
+	c := newCluster(t, 4, 4, 1)
+	c.nodes[2].isDown, c.nodes[3].isDown = true, true
+	c.runRound()
+	c.nodes[0].input(0, func() {
+		c.nodes[0].AddNotes(c.now, 1, []gossip.Note{{Kind: gossip.NoteModel, Creator: 1, Body: c.nodes[1].notes[0].Body}})
+	})
+	c.runFor(time.Minute)
+	c.requireStall(1)
+}
+
+func TestWrongModelIsReplacedByTheCertifiedOne(t *testing.T) {
+	c := newCluster(t, 4, 4, 1)
+	for range CheckpointInterval + 1 {
+		c.runRound()
+	}
+	c.nodes[1].resultSalt = 1
+	c.runRound()
+	c.requireFinalized(CheckpointInterval + 2)
+	if count := c.nodes[1].wrongModelCount; count != 1 {
+		t.Errorf("the node discarded %d models, expected 1", count)
+	}
+}
+
+func TestFalseAnnouncementsWasteAtMostOneAggregate(t *testing.T) {
+	for liarCount, allowedAggregates := range map[int]int{2: 0, 5: 1} {
+		c := newCluster(t, 8, 7, 4)
+		light := c.nodes[7]
+		for variant := range byte(20) {
+			for _, liar := range c.nodes[:liarCount] {
+				light.input(time.Duration(variant)*time.Second, func() {
+					requireError(t, light.Receive(c.now, liar.id, encodeFalseAnnouncement(1, 4, variant)), "")
+				})
+			}
+		}
+		c.runFor(time.Minute)
+		requested := map[Blob]bool{}
+		for _, job := range light.fetches {
+			requested[job.Blob] = true
+		}
+		if len(requested) != 4*allowedAggregates {
+			t.Errorf("%d of 7 neighbours made the node request %d parts, expected %d", liarCount, len(requested), 4*allowedAggregates)
+		}
+		c.runRound()
+		c.requireFinalized(1)
+	}
+}
+
+func TestRepeatedAnnouncementsStopCausingWork(t *testing.T) {
+	n := newCluster(t, 5, 4, 4).nodes[4]
+	for variant := range maxPromptMessages + 1 {
+		n.Ready()
+		requireError(t, n.Receive(0, 1, encodeFalseAnnouncement(1, 4, byte(variant))), "")
+	}
+	if n.isDirty {
+		t.Errorf("announcement %d of one neighbour requests an advance", maxPromptMessages+1)
+	}
+	requireError(t, n.Receive(0, 1, encodeFalseAnnouncement(1, 4, 0)[:50]), "announcement of results")
+}
+
+func TestSilentNeighborsAreBypassed(t *testing.T) {
+	for _, victimID := range []int{12, 13} {
+		c := newCluster(t, 14, 13, 8)
+		victim := c.nodes[victimID]
+		for _, n := range c.listFullNodes() {
+			if n.isSilent = n.id < 4; !n.isSilent && n != victim {
+				victim.disconnect(n)
+			}
+		}
+		c.runRound()
+		c.requireFinalized(1)
+		if limit := 3*gossipDelay + timing.AnnouncedBlobSearchDelay; victim.finalizedAt > limit {
+			t.Errorf("node %d finalized at %v, expected at most %v", victim.id, victim.finalizedAt, limit)
+		}
+	}
+}
+
+func TestNodeCatchesUpFromAggregatesOrACheckpoint(t *testing.T) {
+	for lastRound, expectedSteps := range map[uint64]int{ServedRounds + 3: ServedRounds + 3, ServedRounds + 5: 1} {
+		c := newCluster(t, 5, 4, 4)
+		late := c.nodes[4]
+		late.isDown = true
+		for range lastRound {
+			c.runRound()
+		}
+		late.start(&Model{Hash: c.config.Model.InitialHash})
+		c.runFor(time.Minute)
+		c.requireFinalized(lastRound)
+		if late.stepCount != expectedSteps || len(late.memory) > 0 {
+			t.Errorf("to reach round %d the node took %d steps, expected %d, and keeps %d blobs",
+				lastRound, late.stepCount, expectedSteps, len(late.memory))
+		}
+	}
+}
+
+func TestCheckpointDownloadRestartsOnlyNearItsStart(t *testing.T) {
+	for progressTime, expectedRound := range map[time.Duration]uint64{jobDelay: 2 * CheckpointInterval, 3 * messageDelay: CheckpointInterval} {
+		c := newCluster(t, 5, 4, 4)
+		for range 2 * CheckpointInterval {
+			c.runRound()
+		}
+		joiner := c.nodes[4]
+		joiner.start(nil)
+		joiner.SetHead(c.now, CheckpointInterval, nil)
+		joiner.input(progressTime, func() { joiner.SetHead(c.now, 2*CheckpointInterval, nil) })
+		c.runFor(time.Minute)
+		c.requireFinalized(2 * CheckpointInterval)
+		if loaded := 2*CheckpointInterval - uint64(joiner.stepCount); loaded != expectedRound {
+			t.Errorf("after %v of download the node loaded checkpoint %d, expected %d", progressTime, loaded, expectedRound)
+		}
+	}
+}
+
+func TestRetrievalOfALostBlobFailsWithoutDelayingTheRound(t *testing.T) {
+	c := newCluster(t, 4, 4, 4)
+	c.runRound()
+	healthyTime, start := c.requireFinalized(1), c.now
+	n := c.nodes[0]
+	lost, aggregate := Blob{Kind: BlobCheckpoint, Round: 1}, Blob{Kind: BlobManifest, Round: 1, Root: c.certified[1].AggregateRoot}
+	n.Retrieve(c.now, lost)
+	c.runRound()
+	if elapsed := c.requireFinalized(2) - start; elapsed > healthyTime {
+		t.Errorf("the round took %v, and %v without the retrieval", elapsed, healthyTime)
+	}
+	n.input(0, func() { n.Retrieve(c.now, aggregate) })
+	c.runFor(time.Second)
+	if len(n.retrievals) != 2 || n.retrievals[0].Blobs != nil || len(n.retrievals[1].Blobs) != 4 || len(n.memory) != 4 {
+		t.Errorf("retrievals are %v, and %d blobs stay in memory", n.retrievals, len(n.memory))
+	}
+}
+
+func TestRecomputeResumesAfterMoreThanFWrongSignatures(t *testing.T) {
+	for _, salts := range [][]byte{{1, 2}, {1, 1}, {1, 2, 3, 4}} {
+		c := newCluster(t, 5, 4, 1)
+		for id, salt := range salts {
+			c.nodes[id].resultSalt = salt
+		}
+		c.runRound()
+		c.requireStall(1)
+		for _, n := range c.nodes[:len(salts)] {
+			n.resultSalt = 0
+			n.input(0, func() { requireError(t, n.Recompute(c.now, 1), "") })
+		}
+		c.runFor(time.Minute)
+		c.requireFinalized(1)
+		if c.certified[1].ModelHash != getCorrectHash(t, 5, 4, 1) {
+			t.Errorf("salts %v: a wrong model is certified", salts)
+		}
+		requireError(t, c.nodes[0].Recompute(c.now, 1), "already certified")
+	}
+}
+
+func TestRestartedNodeSignsNoSecondModelByItself(t *testing.T) {
+	c := newCluster(t, 4, 4, 1)
+	n := c.nodes[0]
+	n.resultSalt, c.nodes[1].resultSalt = 1, 1
+	c.runRound()
+	signed := gossip.Note{Kind: gossip.NoteModel, Creator: n.id, Body: n.notes[0].Body}
+	n.start(&Model{Hash: c.config.Model.InitialHash})
+	n.OpenRound(c.now, c.config, 1, c.layout)
+	n.AddNotes(c.now, 1, []gossip.Note{signed})
+	n.SetSigning(c.now, 1, true)
+	n.SetHead(c.now, 0, c.nodes[1].decision)
+	n.SetCompleteStripes(c.now, 1, 1)
+	c.runFor(time.Minute)
+	if n.stepCount != 1 || len(n.notes) > 0 {
+		t.Errorf("the node took %d steps and published %v", n.stepCount, n.notes)
+	}
+}
+
+func TestRecoveryIsRefusedWhileTheSignedModelMayBeCertified(t *testing.T) {
+	c := newCluster(t, 4, 4, 1)
+	c.nodes[2].resultSalt, c.nodes[3].isDown = 1, true
+	requireError(t, c.nodes[0].Skip(c.now, 1), "not a decided round")
+	c.runRound()
+	requireError(t, c.nodes[0].Recompute(c.now, 1), "may still be certified")
+	// Two other signatures allow node 2 to recompute. A skip needs three, because one of their signers may be faulty.
+	requireError(t, c.nodes[2].Skip(c.now, 1), "may still be certified")
+	if status := c.nodes[2].Status(); !status.IsOutvoted || len(status.Signers) != 2 || status.OtherSignerCount != 1 {
+		t.Errorf("status is %+v", status)
+	}
+	requireError(t, c.nodes[2].Recompute(c.now, 1), "")
+}
+
+func TestSkipResumesAfterAPieceIsLost(t *testing.T) {
+	c := newCluster(t, 8, 7, 4)
+	c.runRound()
+	c.cutRound(c.newTable(8), availability.StripeSet(0).With(2))
+	c.decideRound(0, c.newTable(8), "")
+	c.runFor(time.Minute)
+	if lacking := c.nodes[0].Status().LackingStripes; !slices.Equal(slices.Collect(lacking.All()), []int{2}) {
+		t.Errorf("the status lists stripes %b, expected stripe 2", lacking)
+	}
+	for _, n := range c.nodes[:c.config.Quorum()] {
+		c.requireStall(2)
+		n.input(0, func() { requireError(t, n.Skip(c.now, 2), "") })
+		c.runFor(time.Minute)
+	}
+	c.requireFinalized(2)
+	if skipped := c.certified[2]; skipped.ModelHash != c.certified[1].ModelHash || !skipped.AggregateRoot.IsZero() {
+		t.Errorf("the skipped round has statement %+v", skipped)
+	}
+	c.runRound()
+	c.requireFinalized(3)
+}
+
+func TestSkipIsFinalAlthoughThePieceReturns(t *testing.T) {
+	c := newCluster(t, 4, 4, 1)
+	c.cutRound(c.newTable(4), 1)
+	c.decideRound(0, c.newTable(4), "")
+	c.runFor(time.Minute)
+	skipper := c.nodes[0]
+	skipper.input(0, func() { requireError(t, skipper.Skip(c.now, 1), "") })
+	skipper.input(time.Second, func() { requireError(t, skipper.Recompute(c.now, 1), "final") })
+	for _, n := range c.nodes {
+		n.input(2*time.Second, func() { n.SetCompleteStripes(c.now, 1, 1) })
+	}
+	c.runFor(time.Minute)
+	c.requireFinalized(1)
+	if c.certified[1].AggregateRoot.IsZero() || skipper.countNotes(gossip.NoteModel) != 1 {
+		t.Errorf("%+v is certified, and the node that skipped signed %d models", c.certified[1], skipper.countNotes(gossip.NoteModel))
+	}
+}
+
+func TestRollbackNeedsOneCopyOfItsCheckpointOrASkip(t *testing.T) {
+	for _, hasCopy := range []bool{true, false} {
+		c := newCluster(t, 6, 4, 4)
+		c.runRound()
+		c.runRound()
+		expected := Model{Round: 1, Hash: c.certified[1].ModelHash}
+		c.nodes[3].stored[expected.getCheckpoint()] = hasCopy
+		c.cutRound(c.newTable(6), 0)
+		c.decideRound(0, c.newTable(6), fmt.Sprintf("[rollback]\nround = 1\nmodel_hash = %q\n", expected.Hash))
+		c.runFor(time.Minute)
+		if !hasCopy {
+			c.requireStall(3)
+			for _, n := range c.nodes[:3] {
+				n.input(0, func() { requireError(t, n.Skip(c.now, 3), "") })
+			}
+			c.runFor(time.Minute)
+			expected.Hash = c.certified[2].ModelHash
+		}
+		c.requireFinalized(3)
+		if c.certified[3].ModelHash != expected.Hash {
+			t.Errorf("hasCopy is %t: the model is %s, expected %s", hasCopy, c.certified[3].ModelHash, expected.Hash)
+		}
+	}
+}
+
+func FuzzPeerInput(f *testing.F) {
+	f.Add(encodeFalseAnnouncement(1, 4, 0))
+	f.Add(encodeFalseAnnouncement(1, 64, 0))
+	f.Add(slices.Concat([]byte{attestationVersion}, make([]byte, 32), encodeFalseAnnouncement(1, 5, 0)[8:]))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		c := newCluster(t, 5, 4, 4)
+		c.cutRound(c.newTable(5), 0)
+		for _, n := range c.nodes[1:] {
+			n.input(0, func() {
+				_ = n.Receive(c.now, 0, data) // An error only disconnects the sender.
+				n.AddNotes(c.now, 1, []gossip.Note{{Kind: gossip.NoteAttestation, Body: data}})
+			})
+		}
+		c.decideRound(0, c.newTable(5), "")
+		c.runFor(time.Minute)
+		c.requireFinalized(1)
+	})
+}
