@@ -51,7 +51,7 @@ func (c *genesisCreateCommand) Run() error {
 	if err := file.Settings.Override(parseSettingValues(c.Set)); err != nil {
 		return inputErrorf("--set: %w", err)
 	}
-	initial, err := c.loadInitialModel()
+	initial, err := c.loadInitialModel(file.Settings.ProtocolVersion)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (c *genesisCreateCommand) Run() error {
 	return printGenesis(c.outputFlags, config)
 }
 
-func (c *genesisCreateCommand) loadInitialModel() (initialModel, error) {
+func (c *genesisCreateCommand) loadInitialModel(version int) (initialModel, error) {
 	recipe, err := readRecipe(c.Recipe)
 	if err != nil {
 		return initialModel{}, err
@@ -89,7 +89,7 @@ func (c *genesisCreateCommand) loadInitialModel() (initialModel, error) {
 				return initialModel{}, inputErrorf("--recipe %s: %w", c.Recipe, err)
 			}
 		}
-		state, err := model.NewState(builtin.BuildInitialWeights())
+		state, err := model.NewState(version, builtin.ListTensors(), builtin.BuildInitialWeights())
 		return initialModel{builtin.ListTensors(), state, builtin.Encode()}, err
 	}
 	files, err := model.OpenFiles(c.Model...)
@@ -100,7 +100,7 @@ func (c *genesisCreateCommand) loadInitialModel() (initialModel, error) {
 	for _, tensor := range files.Untrained {
 		fmt.Fprintf(os.Stderr, "tensor %q is not part of the model, because it %s; model export --template restores it\n", tensor.Name, tensor.Reason)
 	}
-	tensors, state, err := model.ReadInitialState(files.NewReader(), nil)
+	tensors, state, err := model.ReadInitialState(files.NewReader(), version, nil)
 	if err != nil {
 		return initialModel{}, inputErrorf("--model %s: %w", strings.Join(c.Model, ", "), err)
 	}

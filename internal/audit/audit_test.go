@@ -193,7 +193,7 @@ func BenchmarkRound600(b *testing.B) {
 		parameterCount, stripeCount, homeCount int
 	}{{"10k-flood", 10_000, 1, 1}, {"10k-third", 10_000, 30, 10}, {"40M-third", 40_000_000, 30, 10}} {
 		b.Run(size.name, func(b *testing.B) {
-			f := newSizedFixture(b, 600, codec.Layout{ParameterCount: size.parameterCount, StripeCount: size.stripeCount})
+			f := newSizedFixture(b, 600, codec.NewVectorLayout(size.parameterCount, size.stripeCount))
 			f.homeStripes = f.homeStripes[:0]
 			for index := range size.homeCount {
 				f.homeStripes = append(f.homeStripes, index)

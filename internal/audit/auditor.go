@@ -82,7 +82,7 @@ func ExtendHomeStripe(layout codec.Layout, homeStripe int) (stripes availability
 
 // OpenRound starts the audit of one round.
 func (a *Auditor) OpenRound(options RoundOptions) *Round {
-	layout := codec.Layout{ParameterCount: options.Base.ParameterCount(), StripeCount: availability.GetStripeCount(options.Config)}
+	layout := availability.GetCodecLayout(options.Config)
 	round := &Round{
 		auditor: a, config: options.Config, number: options.Round, baseHash: options.BaseHash, layout: layout,
 		seed: options.Seed, homeStripes: options.HomeStripes, entriesByKey: map[entryKey]*entry{},
@@ -97,7 +97,7 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.sampler == nil || a.sampler.layout != layout || a.sampler.stripes != round.homeStripes {
+	if a.sampler == nil || a.sampler.layout.StripeCount != layout.StripeCount || a.sampler.stripes != round.homeStripes {
 		a.sampler = newSampler(a.secret, layout, round.homeStripes)
 	}
 	round.sampler = a.sampler

@@ -262,7 +262,7 @@ func (b *behavior) closeRound(labs []*entry, table certificate.Table) {
 
 func (b *behavior) setMaxScaleCodes(samples [][]codec.Block) {
 	b.maxScaleCodes = nil
-	if len(samples) < model.MinUpdateCount {
+	if len(samples) < 3 {
 		return
 	}
 	codes := make([]uint8, len(samples))

@@ -39,7 +39,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, labCount int, edits ...func(*genesis.AuditSettings)) *fixture {
-	return newSizedFixture(t, labCount, codec.Layout{ParameterCount: 8192, StripeCount: testStripeCount}, edits...)
+	return newSizedFixture(t, labCount, codec.NewVectorLayout(8192, testStripeCount), edits...)
 }
 
 func newSizedFixture(t testing.TB, labCount int, layout codec.Layout, edits ...func(*genesis.AuditSettings)) *fixture {
@@ -48,13 +48,13 @@ func newSizedFixture(t testing.TB, labCount int, layout codec.Layout, edits ...f
 		random: rand.New(rand.NewPCG(1, 1)),
 	}
 	f.config = testnetwork.New(labCount, labCount, func(file *genesis.File) {
-		file.Settings.Stripes, file.Model.Tensors = layout.StripeCount, []genesis.Tensor{{Name: "weight", Shape: []int{layout.ParameterCount}}}
+		file.Settings.Stripes, file.Model.Tensors = layout.StripeCount, []genesis.Tensor{{Name: "weight", Shape: []int{layout.ParameterCount()}}}
 		for _, edit := range edits {
 			edit(&file.Settings.Audit)
 		}
 	}).Config
 	var err error
-	f.state, err = model.NewState(make([]float32, layout.ParameterCount))
+	f.state, err = model.NewState(genesis.ProtocolVersion, f.config.Model.Tensors, make([]float32, layout.ParameterCount()))
 	f.requireNoError(err)
 	f.restartAuditor()
 	return f
@@ -79,7 +79,7 @@ func (f *fixture) restartAuditor() {
 func (f *fixture) generateUpdates(count ...int) [][]float32 {
 	updates := make([][]float32, append(count, len(f.config.Members))[0])
 	for index := range updates {
-		updates[index] = f.addNoise(make([]float32, f.layout.ParameterCount), 1)
+		updates[index] = f.addNoise(make([]float32, f.layout.ParameterCount()), 1)
 	}
 	return updates
 }
@@ -106,8 +106,8 @@ func (f *fixture) encode(update []float32) [][]byte {
 
 // encodePool returns about size bytes of encoded groups.
 func (f *fixture) encodePool(size int) []byte {
-	layout := codec.Layout{ParameterCount: 1 << 20, StripeCount: 1}
-	pieces, err := layout.Encode(f.addNoise(make([]float32, layout.ParameterCount), 1))
+	layout := codec.NewVectorLayout(1<<20, 1)
+	pieces, err := layout.Encode(f.addNoise(make([]float32, layout.ParameterCount()), 1))
 	f.requireNoError(err)
 	pool := bytes.Repeat(pieces[0], size/len(pieces[0]))
 	for index := range len(pool) / codec.GroupBytes * codec.GroupBlocks {
@@ -188,7 +188,7 @@ func (f *fixture) runRound(updates [][]float32) *testRound {
 			table[participant].Kind, pieces = certificate.Accept, append(pieces, bytes.NewReader(encoded[participant][index]))
 		}
 		var err error
-		results[index], err = model.AggregateStripe(f.layout, index, pieces)
+		results[index], err = model.NewRules(f.config, len(results)).AggregateStripe(index, pieces)
 		f.requireNoError(err)
 	}
 	f.requireNoError(f.state.Apply(results, model.NewStep(f.config, table)))

@@ -45,7 +45,7 @@ func newProbes(secret [32]byte, layout codec.Layout, base *model.State) []probe 
 		}
 		if layout.StripeCount > 1 && len(blocks) >= minProbeBlocks && momentum.normalize() > 0 {
 			// The values have norm 1, so they are encodable.
-			pieces, _ := codec.Layout{ParameterCount: len(momentum), StripeCount: 1}.Encode(momentum)
+			pieces, _ := codec.NewVectorLayout(len(momentum), 1).Encode(momentum)
 			probes[index] = probe{blocks, pieces[0]}
 		}
 	}

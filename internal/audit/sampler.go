@@ -38,7 +38,7 @@ type sampler struct {
 }
 
 func newSampler(secret [32]byte, layout codec.Layout, stripes availability.StripeSet) *sampler {
-	seed := signing.Sum(signing.Message(secret[:]).Uint64(uint64(layout.ParameterCount)).Uint32(uint32(layout.StripeCount)).Uint64(uint64(stripes)))
+	seed := signing.Sum(signing.Message(secret[:]).Uint64(uint64(layout.ParameterCount())).Uint32(uint32(layout.StripeCount)).Uint64(uint64(stripes)))
 	random := rand.New(rand.NewChaCha8(seed))
 	s := &sampler{layout: layout, stripes: stripes, id: random.Uint64(), slots: make([][]int, layout.StripeCount)}
 	// A node that holds every stripe of a small model samples no more than one that holds a third.

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 )
 
@@ -52,6 +53,20 @@ func (b Block) Decode(values *[BlockSize]float32) {
 		}
 	}
 }
+
+// DecodeRaw returns the values of a block of an averaged tensor. Infinities and NaNs decode to zero.
+func (b Block) DecodeRaw() (values [RawBlockSize]float32) {
+	planes := [...]uint64{b.Plane0, b.Plane1, b.Plane2}
+	for index := range values {
+		if value := math.Float32frombits(uint32(planes[index/2] >> (index % 2 * 32))); IsFinite(value) {
+			values[index] = value
+		}
+	}
+	return values
+}
+
+// IsFinite reports whether value is neither an infinity nor NaN.
+func IsFinite(value float32) bool { return value >= -math.MaxFloat32 && value <= math.MaxFloat32 }
 
 // spreadBits moves bit j of its index to bit 0 of byte j.
 var spreadBits = func() (table [256]uint64) {

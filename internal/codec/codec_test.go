@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
 func generateGaussian(random *rand.Rand, count int, deviation float64) []float32 {
@@ -32,8 +34,8 @@ func roundTrip(t *testing.T, layout Layout, values []float32) (pieces [][]byte, 
 func TestErrorIsAtMostOneScale(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, deviation := range []float64{1e-7, 1e-5, 1e-3, 1, 15} {
-		layout := Layout{ParameterCount: 1000 * BlockSize, StripeCount: 1 + random.IntN(7)}
-		values := generateGaussian(random, layout.ParameterCount, deviation)
+		layout := NewVectorLayout(1000*BlockSize, 1+random.IntN(7))
+		values := generateGaussian(random, layout.ParameterCount(), deviation)
 		values[5] = -MaxValue * float32(deviation) / 15
 		pieces, decoded := roundTrip(t, layout, values)
 		var squaredError, squaredInput, squaredOutput, squaredNorms float64
@@ -62,16 +64,21 @@ func TestErrorIsAtMostOneScale(t *testing.T) {
 }
 
 func TestSizeAtTarget(t *testing.T) {
-	if size := (Layout{ParameterCount: 40_000_000, StripeCount: 1}).UpdateSize(); size != 15_625_000 {
-		t.Errorf("update size is %d, expected 15625000", size)
+	if size := NewVectorLayout(40_000_000, 1).UpdateSize(); size != 15_625_002 {
+		t.Errorf("update size is %d, expected 15625002", size)
 	}
 }
 
 func TestRangesInAnyOrderGiveTheSamePieces(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		layout := Layout{ParameterCount: 1 + random.IntN(2000), StripeCount: 1 + random.IntN(20)}
-		values := generateGaussian(random, layout.ParameterCount, 0.1)
+		var tensors []genesis.Tensor
+		for range 1 + random.IntN(6) {
+			kinds := []genesis.TensorKind{genesis.Trained, genesis.Trained, genesis.Averaged, genesis.Frozen}
+			tensors = append(tensors, genesis.Tensor{Shape: []int{1 + random.IntN(700)}, Kind: kinds[random.IntN(len(kinds))]})
+		}
+		layout := NewLayout(tensors, 1+random.IntN(20))
+		values := generateGaussian(random, layout.ParameterCount(), 0.1)
 		expected, _ := roundTrip(t, layout, values)
 		encoder, rangeSize := NewEncoder(layout), 1+random.IntN(200)
 		for _, index := range random.Perm((len(values) + rangeSize - 1) / rangeSize) {
@@ -89,11 +96,11 @@ func TestRangesInAnyOrderGiveTheSamePieces(t *testing.T) {
 }
 
 func TestExactZerosHaveNoBias(t *testing.T) {
-	random, layout := rand.New(rand.NewPCG(3, 3)), Layout{ParameterCount: 2 * BlockSize, StripeCount: 1}
+	random, layout := rand.New(rand.NewPCG(3, 3)), NewVectorLayout(2*BlockSize, 1)
 	const labCount = 2000
-	sums := make([]float64, layout.ParameterCount)
+	sums := make([]float64, layout.ParameterCount())
 	for range labCount {
-		values := make([]float32, layout.ParameterCount)
+		values := make([]float32, layout.ParameterCount())
 		values[0] = 8 + random.Float32()/2
 		_, decoded := roundTrip(t, layout, values)
 		for index, value := range decoded {
@@ -109,10 +116,10 @@ func TestExactZerosHaveNoBias(t *testing.T) {
 }
 
 func TestRefusesValuesOutOfRange(t *testing.T) {
-	layout := Layout{ParameterCount: 130, StripeCount: 2}
+	layout := NewVectorLayout(130, 2)
 	for _, value := range []float64{math.NaN(), math.Inf(1), math.Inf(-1), -100.01, math.MaxFloat32} {
 		for _, index := range []int{0, 127, 129} {
-			values := make([]float32, layout.ParameterCount)
+			values := make([]float32, layout.ParameterCount())
 			values[index] = float32(value)
 			_, err := layout.Encode(values)
 			if valueError := (*ValueError)(nil); !errors.As(err, &valueError) || valueError.Index != index {
@@ -123,23 +130,57 @@ func TestRefusesValuesOutOfRange(t *testing.T) {
 }
 
 func TestRefusesMalformedPieces(t *testing.T) {
-	layout := Layout{ParameterCount: 130, StripeCount: 1}
-	padded := make([]byte, GroupBytes)
+	layout := NewVectorLayout(130, 1)
+	padded := make([]byte, layout.PieceSize(0))
 	padded[3] = 1
 	for _, piece := range [][]byte{nil, make([]byte, GroupBytes+1), padded} {
 		if layout.ValidatePiece(0, piece) == nil {
 			t.Errorf("piece %x is valid, expected an error", piece)
 		}
 	}
-	if layout.ValidatePiece(1, make([]byte, GroupBytes)) == nil {
+	if layout.ValidatePiece(1, make([]byte, layout.PieceSize(0))) == nil {
 		t.Error("stripe 1 of 1 is valid, expected an error")
 	}
 }
 
+func TestEachTensorKindRoundTrips(t *testing.T) {
+	layout := NewLayout([]genesis.Tensor{
+		{Shape: []int{2}}, {Shape: []int{1}}, {Shape: []int{2}, Kind: genesis.Frozen}, {Shape: []int{7}, Kind: genesis.Averaged},
+	}, 2)
+	averaged := []float32{1e-30, -3e20, 0.1, 0, 5, 6, 7}
+	pieces, decoded := roundTrip(t, layout, append([]float32{8, -3, 0, 1, 1}, averaged...))
+	if expected := append([]float32{7, -3, 0, 0, 0}, averaged...); !slices.Equal(decoded, expected) || layout.TotalBlockCount() != 4 {
+		t.Errorf("%d blocks decode to %v, expected 4 blocks and %v", layout.TotalBlockCount(), decoded, expected)
+	}
+	SetBlock(pieces[1], 1, Block{Plane0: math.MaxUint64})
+	if decoded, err := layout.Decode(pieces); err != nil || decoded[11] != 0 {
+		t.Errorf("NaN in an averaged tensor decodes to %v (error %v), expected 0", decoded, err)
+	}
+	if SetBlock(pieces[1], 1, Block{ScaleCode: 1}); layout.ValidatePiece(1, pieces[1]) == nil {
+		t.Error("a scale in a block of an averaged tensor is valid, expected an error")
+	}
+}
+
+func TestTypicalNormIgnoresUntouchedBlocksAndOutliers(t *testing.T) {
+	layout, values := NewVectorLayout(10_000*BlockSize, 1), make([]float32, 10_000*BlockSize)
+	for index := range values[:len(values)/2] {
+		values[index] = 1e-6
+	}
+	for index := range values[:100*BlockSize] {
+		values[index] = 0.01
+	}
+	values[50*BlockSize] = 1
+	pieces, _ := roundTrip(t, layout, values)
+	trailer := [TrailerBytes]byte(pieces[0][len(pieces[0])-TrailerBytes:])
+	if actual, expected := DecodeTrailer(trailer), GetBlock(pieces[0], 0).NormKey(); actual != expected {
+		t.Errorf("typical norm has key %d, expected %d", actual, expected)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
-	f.Add(slices.Repeat([]byte{0xff}, GroupBytes), uint16(511))
+	f.Add(slices.Repeat([]byte{0xff}, GroupBytes+TrailerBytes), uint16(511))
 	f.Fuzz(func(t *testing.T, piece []byte, lastIndex uint16) {
-		layout := Layout{ParameterCount: int(lastIndex) + 1, StripeCount: 1}
+		layout := NewVectorLayout(int(lastIndex)+1, 1)
 		values, err := layout.Decode([][]byte{piece})
 		if err != nil {
 			return

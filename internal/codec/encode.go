@@ -1,8 +1,13 @@
 package codec
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
+	"sort"
+
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
 const (
@@ -12,7 +17,7 @@ const (
 	scaleCodeBias = 8 * (127 + 3 - ScaleBits)
 )
 
-// ValueError reports a value that is not finite or is above MaxValue in magnitude.
+// ValueError reports a value that is not finite, or is in a trained tensor and above MaxValue in magnitude.
 type ValueError struct {
 	// Index is the value's index in the parameter vector.
 	Index int
@@ -39,6 +44,7 @@ type Encoder struct {
 	pieces        [][]byte
 	partialBlocks map[int]*partialBlock
 	valueCount    int
+	norms         normHistogram
 }
 
 type partialBlock struct {
@@ -58,18 +64,32 @@ func NewEncoder(layout Layout) *Encoder {
 // EncodeRange encodes the parameters from index offset on. A value that cannot
 // be encoded gives a *ValueError. It does not keep values.
 func (e *Encoder) EncodeRange(offset int, values []float32) error {
-	if offset < 0 || offset+len(values) > e.layout.ParameterCount {
-		return fmt.Errorf("parameter range [%d, %d) exceeds the parameter count %d", offset, offset+len(values), e.layout.ParameterCount)
+	if offset < 0 || offset+len(values) > e.layout.parameterCount {
+		return fmt.Errorf("parameter range [%d, %d) exceeds the parameter count %d", offset, offset+len(values), e.layout.parameterCount)
 	}
 	e.valueCount += len(values)
-	for len(values) > 0 {
-		blockIndex, start := offset/BlockSize, offset%BlockSize
-		count := min(len(values), BlockSize-start)
+	tensors := e.layout.tensors
+	for index := sort.Search(len(tensors), func(index int) bool { return tensors[index].End > offset }); len(values) > 0; index++ {
+		count := min(len(values), tensors[index].End-offset)
+		if tensors[index].Kind != genesis.Frozen {
+			if err := e.encodeTensorRange(&tensors[index], offset, values[:count]); err != nil {
+				return err
+			}
+		}
+		offset, values = offset+count, values[count:]
+	}
+	return nil
+}
+
+func (e *Encoder) encodeTensorRange(tensor *tensorBlocks, offset int, values []float32) error {
+	for blockIndex := tensor.firstBlock + (offset-tensor.Start)/tensor.blockSize; len(values) > 0; blockIndex++ {
+		span := tensor.getBlockSpan(blockIndex)
+		count := min(len(values), span.End-offset)
 		var err error
 		if count == BlockSize {
-			err = e.storeBlock(blockIndex, (*[BlockSize]float32)(values))
+			err = e.storeBlock(blockIndex, span, (*[BlockSize]float32)(values))
 		} else {
-			err = e.addPartialBlock(blockIndex, start, values[:count])
+			err = e.addPartialBlock(blockIndex, span, offset, values[:count])
 		}
 		if err != nil {
 			return err
@@ -79,29 +99,48 @@ func (e *Encoder) EncodeRange(offset int, values []float32) error {
 	return nil
 }
 
-func (e *Encoder) addPartialBlock(blockIndex, start int, values []float32) error {
+func (e *Encoder) addPartialBlock(blockIndex int, span Span, offset int, values []float32) error {
 	partial := e.partialBlocks[blockIndex]
 	if partial == nil {
 		partial = &partialBlock{}
 		e.partialBlocks[blockIndex] = partial
 	}
-	copy(partial.values[start:], values)
+	copy(partial.values[offset-span.Start:], values)
 	partial.valueCount += len(values)
-	if partial.valueCount < min(BlockSize, e.layout.ParameterCount-blockIndex*BlockSize) {
+	if partial.valueCount < span.End-span.Start {
 		return nil
 	}
 	delete(e.partialBlocks, blockIndex)
-	return e.storeBlock(blockIndex, &partial.values)
+	if span.Kind == genesis.Averaged {
+		return e.storeRawBlock(blockIndex, span, partial.values[:RawBlockSize])
+	}
+	return e.storeBlock(blockIndex, span, &partial.values)
 }
 
-func (e *Encoder) storeBlock(blockIndex int, values *[BlockSize]float32) error {
+func (e *Encoder) setBlock(blockIndex int, block Block) {
+	SetBlock(e.pieces[blockIndex%e.layout.StripeCount], blockIndex/e.layout.StripeCount, block)
+}
+
+func (e *Encoder) storeRawBlock(blockIndex int, span Span, values []float32) error {
+	if index := slices.IndexFunc(values, func(value float32) bool { return !IsFinite(value) }); index >= 0 {
+		return &ValueError{Index: span.Start + index, Value: values[index]}
+	}
+	var planes [3]uint64
+	for index, value := range values {
+		planes[index/2] |= uint64(math.Float32bits(value)) << (index % 2 * 32)
+	}
+	e.setBlock(blockIndex, Block{Plane0: planes[0], Plane1: planes[1], Plane2: planes[2]})
+	return nil
+}
+
+func (e *Encoder) storeBlock(blockIndex int, span Span, values *[BlockSize]float32) error {
 	// The bits of non-negative floats are ordered as the floats are, with
 	// infinity and NaN last, so all comparisons are on integers.
 	maxBits := findMaxMagnitude(values)
 	if maxBits > math.Float32bits(MaxValue) {
 		for index, value := range values {
 			if math.Float32bits(value)&magnitudeMask == maxBits {
-				return &ValueError{Index: blockIndex*BlockSize + index, Value: value}
+				return &ValueError{Index: span.Start + index, Value: value}
 			}
 		}
 	}
@@ -119,19 +158,25 @@ func (e *Encoder) storeBlock(blockIndex int, values *[BlockSize]float32) error {
 	dither := (uint64(maxBits) + uint64(blockIndex)<<32) * 0x9e3779b97f4a7c15
 	dither = (dither ^ dither>>32) * 0xd6e8feb86659fd93
 	negative = negative&nonzero | (dither^dither>>32)&^nonzero
-	SetBlock(e.pieces[blockIndex%e.layout.StripeCount], blockIndex/e.layout.StripeCount, Block{
+	block := Block{
 		ScaleCode: uint8(code),
 		Plane0:    atLeast2 ^ atLeast4 ^ atLeast6 ^ negative,
 		Plane1:    atLeast4 ^ negative,
 		Plane2:    ^negative,
-	})
+	}
+	e.setBlock(blockIndex, block)
+	e.norms[block.NormKey()]++
 	return nil
 }
 
 // Finish returns the pieces, or an error if the ranges did not cover the vector.
 func (e *Encoder) Finish() ([][]byte, error) {
-	if e.valueCount != e.layout.ParameterCount || len(e.partialBlocks) != 0 {
-		return nil, fmt.Errorf("update has %d values, expected each of %d parameters once", e.valueCount, e.layout.ParameterCount)
+	if e.valueCount != e.layout.parameterCount || len(e.partialBlocks) != 0 {
+		return nil, fmt.Errorf("update has %d values, expected each of %d parameters once", e.valueCount, e.layout.parameterCount)
+	}
+	typicalNorm := e.norms.findTypicalNorm()
+	for _, piece := range e.pieces {
+		binary.LittleEndian.PutUint16(piece[len(piece)-TrailerBytes:], uint16(typicalNorm))
 	}
 	return e.pieces, nil
 }

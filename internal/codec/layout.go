@@ -1,21 +1,25 @@
 // Package codec compresses a pseudo-gradient to 3.125 bits per parameter.
 //
-// The parameter vector is cut into blocks of 64 values, which are dealt
-// round-robin to stripes. An update is one piece per stripe. A piece is a
-// sequence of groups of 8 blocks, so that each bit plane of a group fills one
-// 512-bit register:
+// Each tensor is cut into blocks of 64 values, which are dealt round-robin to
+// stripes. An update is one piece per stripe. A piece is a sequence of groups
+// of 8 blocks, so that each bit plane of a group fills one 512-bit register,
+// and ends with a trailer:
 //
 //	| 8 scale codes | 8 x u64 plane 0 | 8 x u64 plane 1 | 8 x u64 plane 2 |
 //	0               8                 72                136               200
 //
 // Bit j of a block's three little-endian planes forms a code c in [0, 7], and
-// value j is the level 2c-7 times the block's scale. Every bit pattern decodes
-// to a finite value.
+// value j is the level 2c-7 times the block's scale. A block of an averaged
+// tensor has scale code 0, and its planes hold 6 uncompressed values. A frozen
+// tensor has no blocks. Every bit pattern decodes to a finite value.
 package codec
 
 import (
 	"fmt"
 	"slices"
+	"sort"
+
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
 const (
@@ -26,36 +30,106 @@ const (
 	// GroupBytes is the encoded size of a group.
 	GroupBytes = GroupBlocks + 3*planeBytes
 	planeBytes = GroupBlocks * BlockSize / 8
+	// TrailerBytes is the size of the NormKey that ends a piece: the update's typical block norm.
+	TrailerBytes = 2
+	// RawBlockSize is the number of values in a block of an averaged tensor.
+	RawBlockSize = 6
 
 	// ScaleBits is the number of fraction bits of scales, decoded integers and norms.
 	ScaleBits = 31
 	// Unit is the real value of 1 in a scale, a decoded integer or a norm.
 	Unit = 1.0 / (1 << ScaleBits)
-	// MaxValue is the largest magnitude that can be encoded.
+	// MaxValue is the largest magnitude that can be compressed.
 	MaxValue = 100
 )
 
-// Layout fixes the size and the contents of each piece. Both fields are positive.
-type Layout struct {
-	ParameterCount int
-	StripeCount    int
+// Span is a range of the parameter vector within one tensor.
+type Span struct {
+	Kind genesis.TensorKind
+	// Start is the index of the first parameter, and End is one past that of the last.
+	Start, End int
 }
 
-// TotalBlockCount returns the number of blocks of the whole parameter vector.
-func (l Layout) TotalBlockCount() int { return (l.ParameterCount + BlockSize - 1) / BlockSize }
+// tensorBlocks is a whole tensor with its range of blocks.
+type tensorBlocks struct {
+	Span
+	firstBlock, endBlock int
+	blockSize            int
+}
+
+func (t *tensorBlocks) getBlockSpan(block int) Span {
+	start := t.Start + (block-t.firstBlock)*t.blockSize
+	return Span{t.Kind, start, min(start+t.blockSize, t.End)}
+}
+
+// Layout fixes the size and the contents of each piece. It is immutable.
+type Layout struct {
+	// StripeCount is positive.
+	StripeCount                int
+	tensors                    []tensorBlocks
+	parameterCount, blockCount int
+}
+
+// NewLayout returns the layout of the updates of a model. No block spans two tensors.
+func NewLayout(tensors []genesis.Tensor, stripeCount int) Layout {
+	layout := Layout{StripeCount: stripeCount, tensors: make([]tensorBlocks, len(tensors))}
+	for index, tensor := range tensors {
+		span := Span{tensor.Kind, layout.parameterCount, layout.parameterCount + tensor.ElementCount()}
+		firstBlock, blockSize := layout.blockCount, BlockSize
+		if tensor.Kind == genesis.Averaged {
+			blockSize = RawBlockSize
+		}
+		if tensor.Kind != genesis.Frozen {
+			layout.blockCount += (tensor.ElementCount() + blockSize - 1) / blockSize
+		}
+		layout.tensors[index], layout.parameterCount = tensorBlocks{span, firstBlock, layout.blockCount, blockSize}, span.End
+	}
+	return layout
+}
+
+// NewVectorLayout is NewLayout for a model of one trained tensor.
+func NewVectorLayout(parameterCount, stripeCount int) Layout {
+	return NewLayout([]genesis.Tensor{{Shape: []int{parameterCount}}}, stripeCount)
+}
+
+// ParameterCount returns the length of the parameter vector, which has no padding.
+func (l Layout) ParameterCount() int { return l.parameterCount }
+
+// TotalBlockCount returns the number of blocks of all tensors.
+func (l Layout) TotalBlockCount() int { return l.blockCount }
 
 // BlockCount returns the number of blocks of a stripe. It is zero if the model
 // has too few blocks to reach that stripe.
-func (l Layout) BlockCount(stripe int) int {
-	return (l.TotalBlockCount() + l.StripeCount - 1 - stripe) / l.StripeCount
+func (l Layout) BlockCount(stripe int) int { return l.countBlocksBefore(stripe, l.blockCount) }
+
+// countBlocksBefore returns the number of a stripe's blocks whose global index is below end.
+func (l Layout) countBlocksBefore(stripe, end int) int {
+	return (end + l.StripeCount - 1 - stripe) / l.StripeCount
 }
 
-// GlobalBlock returns the index in the parameter vector's blocks of a stripe's block.
+// GlobalBlock returns the index among all blocks of a stripe's block.
 func (l Layout) GlobalBlock(stripe, index int) int { return index*l.StripeCount + stripe }
+
+// BlockCursor maps global block indexes to parameters. It searches only when the tensor changes.
+type BlockCursor struct {
+	tensors []tensorBlocks
+	current tensorBlocks
+}
+
+// NewBlockCursor returns a cursor for one goroutine.
+func (l Layout) NewBlockCursor() *BlockCursor { return &BlockCursor{tensors: l.tensors} }
+
+// GetSpan returns the parameters of a block.
+func (c *BlockCursor) GetSpan(block int) Span {
+	if block < c.current.firstBlock || block >= c.current.endBlock {
+		c.current = c.tensors[sort.Search(len(c.tensors), func(index int) bool { return c.tensors[index].endBlock > block })]
+	}
+	return c.current.getBlockSpan(block)
+}
 
 // PieceSize returns the length in bytes of a stripe's piece.
 func (l Layout) PieceSize(stripe int) int {
-	return (l.BlockCount(stripe) + GroupBlocks - 1) / GroupBlocks * GroupBytes
+	return (l.BlockCount(stripe)+GroupBlocks-1)/GroupBlocks*GroupBytes + TrailerBytes
 }
 
 // UpdateSize returns the total length in bytes of an update's pieces.
@@ -67,8 +141,8 @@ func (l Layout) UpdateSize() int {
 	return size
 }
 
-// ValidatePiece checks the length of a piece, and that the unused blocks of
-// its last group have scale code 0.
+// ValidatePiece checks the length of a piece, and that the blocks of averaged
+// tensors and the unused blocks of the last group have scale code 0.
 func (l Layout) ValidatePiece(stripe int, piece []byte) error {
 	if stripe < 0 || stripe >= l.StripeCount {
 		return fmt.Errorf("stripe is %d, expected 0 to %d", stripe, l.StripeCount-1)
@@ -77,8 +151,18 @@ func (l Layout) ValidatePiece(stripe int, piece []byte) error {
 		return fmt.Errorf("piece of stripe %d has %d bytes, expected %d", stripe, len(piece), l.PieceSize(stripe))
 	}
 	if usedCount := l.BlockCount(stripe) % GroupBlocks; usedCount != 0 {
-		if slices.Max(piece[len(piece)-GroupBytes:][usedCount:GroupBlocks]) != 0 {
+		if slices.Max(piece[len(piece)-TrailerBytes-GroupBytes:][usedCount:GroupBlocks]) != 0 {
 			return fmt.Errorf("piece of stripe %d has a nonzero scale in a padding block", stripe)
+		}
+	}
+	for _, tensor := range l.tensors {
+		if tensor.Kind != genesis.Averaged {
+			continue
+		}
+		for index := l.countBlocksBefore(stripe, tensor.firstBlock); index < l.countBlocksBefore(stripe, tensor.endBlock); index++ {
+			if GetBlock(piece, index).ScaleCode != 0 {
+				return fmt.Errorf("piece of stripe %d has a nonzero scale in block %d, which is of an averaged tensor", stripe, index)
+			}
 		}
 	}
 	return nil
@@ -89,14 +173,21 @@ func (l Layout) Decode(pieces [][]byte) ([]float32, error) {
 	if len(pieces) != l.StripeCount {
 		return nil, fmt.Errorf("update has %d pieces, expected %d", len(pieces), l.StripeCount)
 	}
-	values := make([]float32, l.TotalBlockCount()*BlockSize)
 	for stripe, piece := range pieces {
 		if err := l.ValidatePiece(stripe, piece); err != nil {
 			return nil, err
 		}
-		for index := range l.BlockCount(stripe) {
-			GetBlock(piece, index).Decode((*[BlockSize]float32)(values[l.GlobalBlock(stripe, index)*BlockSize:]))
-		}
 	}
-	return values[:l.ParameterCount], nil
+	values, cursor := make([]float32, l.parameterCount), l.NewBlockCursor()
+	var decoded [BlockSize]float32
+	for index := range l.blockCount {
+		block, span := GetBlock(pieces[index%l.StripeCount], index/l.StripeCount), cursor.GetSpan(index)
+		if span.Kind == genesis.Averaged {
+			*(*[RawBlockSize]float32)(decoded[:]) = block.DecodeRaw()
+		} else {
+			block.Decode(&decoded)
+		}
+		copy(values[span.Start:span.End], decoded[:])
+	}
+	return values, nil
 }

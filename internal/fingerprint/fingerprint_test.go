@@ -18,7 +18,7 @@ func generateValues(count int) []float32 {
 
 func computeUpdate(t *testing.T, values []float32, stripeCount int) Fingerprint {
 	t.Helper()
-	layout := codec.Layout{ParameterCount: len(values), StripeCount: stripeCount}
+	layout := codec.NewVectorLayout(len(values), stripeCount)
 	pieces, err := layout.Encode(values)
 	if err != nil {
 		t.Fatal(err)
@@ -64,8 +64,8 @@ func TestEveryBlockAndItsPositionChangeTheFingerprint(t *testing.T) {
 }
 
 func BenchmarkComputePiece(b *testing.B) {
-	layout := codec.Layout{ParameterCount: 625_000, StripeCount: 1}
-	pieces, _ := layout.Encode(generateValues(layout.ParameterCount))
+	layout := codec.NewVectorLayout(625_000, 1)
+	pieces, _ := layout.Encode(generateValues(layout.ParameterCount()))
 	b.SetBytes(int64(len(pieces[0])))
 	for b.Loop() {
 		ComputePiece(layout, 0, pieces[0])

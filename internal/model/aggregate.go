@@ -1,12 +1,14 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"runtime"
 	"slices"
 	"sync"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 )
@@ -29,81 +31,163 @@ var tilePool = sync.Pool{New: func() any { return new(tile) }}
 
 // tile is the working memory of one goroutine.
 type tile struct {
-	data       []byte
-	squareSums []codec.SquareSum
-	kernel     groupKernel
+	data   []byte
+	kernel groupKernel
+}
+
+// stripeJob is one AggregateStripe call.
+type stripeJob struct {
+	Rules
+	stripe int
+	pieces []io.ReaderAt
+	// typicalNorm is the reference value of the pieces' trailers.
+	typicalNorm codec.NormKey
+	result      []byte
 }
 
 // AggregateStripe returns a stripe's result: the mean of the accepted updates'
-// pieces, after clipping each block to that block's median norm. It reads each
-// piece once, from offset 0, in tiles and on all cores. The result depends on
-// neither the order of pieces nor the number of cores. pieces may be empty.
-func AggregateStripe(layout codec.Layout, stripe int, pieces []io.ReaderAt) ([]byte, error) {
+// pieces, after clipping each block to a norm that faulty labs cannot raise. It
+// reads each piece's trailer, then the rest once, in tiles and on all cores. The
+// result depends on neither the order of pieces nor the number of cores. If
+// there are too few pieces to move the model, it reads none.
+func (r Rules) AggregateStripe(stripe int, pieces []io.ReaderAt) ([]byte, error) {
 	if len(pieces) > MaxUpdateCount {
 		return nil, fmt.Errorf("aggregate of %d updates exceeds the limit of %d", len(pieces), MaxUpdateCount)
 	}
-	result := make([]byte, ResultSize(layout, stripe))
-	if len(pieces) == 0 {
-		putResultHeader(result, 0, 0)
-		return result, nil
+	if r.ProtocolVersion == 1 && len(pieces) > 0 {
+		return nil, fmt.Errorf("aggregate has %d updates, expected none under protocol_version 1", len(pieces))
 	}
-	blockCount := layout.BlockCount(stripe)
-	tileBlocks := codec.GroupBlocks * min(tileBytes/codec.GroupBytes/len(pieces), maxTileGroups)
+	job := stripeJob{Rules: r, stripe: stripe, pieces: pieces, result: make([]byte, r.ResultSize(stripe))}
+	var gain uint32
+	if len(pieces) >= getMinUpdateCount(r.MemberCount) {
+		masses, err := job.aggregateBlocks()
+		if err != nil {
+			return nil, fmt.Errorf("aggregate stripe %d: %w", stripe, err)
+		}
+		gain = r.computeGain(masses)
+	}
+	putResultHeader(job.result, r.ProtocolVersion, len(pieces), gain)
+	return job.result, nil
+}
+
+// computeGain returns the factor that keeps nearly empty pieces from diluting the mean. A piece with less than half
+// of the reference mass counts as a fraction of an update, but no more labs are discounted than could be absent or faulty.
+func (r Rules) computeGain(masses []uint64) uint32 {
+	slices.Sort(masses)
+	reference := masses[r.getReferenceRank(len(masses))]
+	var effectiveCount uint64
+	for _, mass := range masses {
+		if 2*mass >= reference {
+			effectiveCount += unitGain
+		} else {
+			effectiveCount += 2 * unitGain * mass / reference
+		}
+	}
+	minCount := max(len(masses)-r.getMaxFaultyCount(), getMinUpdateCount(r.MemberCount))
+	return uint32(uint64(len(masses)) * unitGain * unitGain / max(effectiveCount, uint64(minCount)*unitGain))
+}
+
+// aggregateBlocks fills the blocks of j.result, and returns each piece's mass: the sum of its blocks' weights.
+func (j *stripeJob) aggregateBlocks() ([]uint64, error) {
+	if err := j.readTrailers(); err != nil {
+		return nil, err
+	}
+	blockCount := j.Layout.BlockCount(j.stripe)
+	tileBlocks := codec.GroupBlocks * min(tileBytes/codec.GroupBytes/len(j.pieces), maxTileGroups)
 	var (
 		mutex      sync.Mutex
 		firstError error
-		squareSums = make([]codec.SquareSum, len(pieces))
+		masses     = make([]uint64, len(j.pieces))
 	)
 	parallel.ForEach((blockCount+tileBlocks-1)/tileBlocks, func(tileIndex int) {
 		tileSlots <- struct{}{}
 		defer func() { <-tileSlots }()
 		tile := tilePool.Get().(*tile)
 		defer tilePool.Put(tile)
-		err := tile.aggregateBlocks(result, pieces, tileIndex*tileBlocks, min((tileIndex+1)*tileBlocks, blockCount))
+		err := j.aggregateTile(tile, tileIndex*tileBlocks, min((tileIndex+1)*tileBlocks, blockCount))
 
 		mutex.Lock()
 		defer mutex.Unlock()
-		if firstError == nil {
-			firstError = err
-		}
-		for index, sum := range tile.squareSums {
-			squareSums[index].Add(sum)
+		firstError = cmp.Or(firstError, err)
+		for index := range masses {
+			for _, mass := range &tile.kernel.masses[index] {
+				masses[index] += uint64(mass)
+			}
 		}
 	})
-	if firstError != nil {
-		return nil, fmt.Errorf("aggregate stripe %d: %w", stripe, firstError)
-	}
-	norms := make([]uint64, len(pieces))
-	for index, sum := range squareSums {
-		norms[index] = sum.Norm()
-	}
-	slices.Sort(norms)
-	putResultHeader(result, len(pieces), norms[(len(norms)-1)/2])
-	return result, nil
+	return masses, firstError
 }
 
-// aggregateBlocks computes the result's blocks [start, end), where start is the
-// first block of a group, and leaves each piece's sum of squares in t.squareSums.
-func (t *tile) aggregateBlocks(result []byte, pieces []io.ReaderAt, start, end int) error {
-	stride := (end - start + codec.GroupBlocks - 1) / codec.GroupBlocks * codec.GroupBytes
-	t.data = resizeSlice(t.data, stride*len(pieces))
-	t.squareSums = resizeSlice(t.squareSums, len(pieces))
-	offset := int64(start / codec.GroupBlocks * codec.GroupBytes)
-	for index, piece := range pieces {
-		groups := t.data[index*stride:][:stride]
-		if count, err := piece.ReadAt(groups, offset); count < stride {
-			return fmt.Errorf("read %d bytes of piece %d at offset %d: %w", stride, index, offset, err)
+func (j *stripeJob) readTrailers() error {
+	keys := make([]codec.NormKey, len(j.pieces))
+	var trailer [codec.TrailerBytes]byte
+	for index := range keys {
+		if err := j.readPiece(index, trailer[:], j.Layout.PieceSize(j.stripe)-codec.TrailerBytes); err != nil {
+			return err
 		}
-		t.squareSums[index] = codec.SumSquares(groups)
+		keys[index] = codec.DecodeTrailer(trailer)
 	}
-	t.kernel.setUpdateCount(len(pieces))
+	slices.Sort(keys)
+	j.typicalNorm = keys[j.getReferenceRank(len(keys))]
+	return nil
+}
+
+func (j *stripeJob) readPiece(index int, buffer []byte, offset int) error {
+	if count, err := j.pieces[index].ReadAt(buffer, int64(offset)); count < len(buffer) {
+		return fmt.Errorf("read %d bytes of piece %d at offset %d: %w", len(buffer), index, offset, err)
+	}
+	return nil
+}
+
+// aggregateTile computes the result's blocks [start, end), where start is the
+// first block of a group, and leaves their masses in t.kernel.
+func (j *stripeJob) aggregateTile(t *tile, start, end int) error {
+	updateCount := len(j.pieces)
+	t.kernel.reset(updateCount, j.getReferenceRank(updateCount), j.typicalNorm)
+	stride := (end - start + codec.GroupBlocks - 1) / codec.GroupBlocks * codec.GroupBytes
+	t.data = resizeSlice(t.data, stride*updateCount)
+	for index := range updateCount {
+		if err := j.readPiece(index, t.data[index*stride:][:stride], start/codec.GroupBlocks*codec.GroupBytes); err != nil {
+			return err
+		}
+	}
+	cursor := j.Layout.NewBlockCursor()
 	for first := start; first < end; first += codec.GroupBlocks {
-		t.kernel.sumGroup(t.data[(first-start)/codec.GroupBlocks*codec.GroupBytes:], stride)
+		groups := t.data[(first-start)/codec.GroupBlocks*codec.GroupBytes:]
+		t.kernel.sumGroup(groups, stride)
 		for lane := range min(codec.GroupBlocks, end-first) {
-			encodeResultBlock(getResultBlock(result, first+lane), &t.kernel.sums[lane], t.kernel.getExponent(lane), len(pieces))
+			block := getResultBlock(j.result, first+lane)
+			if cursor.GetSpan(j.Layout.GlobalBlock(j.stripe, first+lane)).Kind == genesis.Averaged {
+				encodeRawResultBlock(block, averageRawBlocks(groups, stride, lane, updateCount, j.getMaxFaultyCount()))
+			} else {
+				encodeResultBlock(block, &t.kernel.sums[lane], t.kernel.getExponent(lane), updateCount)
+			}
 		}
 	}
 	return nil
+}
+
+// averageRawBlocks returns the winsorized means of one block of an averaged tensor. Each lies between zero
+// and some honest lab's change, so the new value lies between the old one and that lab's: a variance stays non-negative.
+func averageRawBlocks(groups []byte, stride, lane, updateCount, faultyCount int) (means [codec.RawBlockSize]float32) {
+	columns := make([]float32, codec.RawBlockSize*updateCount)
+	for update := range updateCount {
+		for position, value := range codec.GetBlock(groups[update*stride:], lane).DecodeRaw() {
+			columns[position*updateCount+update] = value
+		}
+	}
+	for position := range means {
+		// Sorting also fixes the order of the additions.
+		values := columns[position*updateCount:][:updateCount]
+		slices.Sort(values)
+		low, high := min(values[faultyCount], 0), max(values[updateCount-1-faultyCount], 0)
+		var sum float64
+		for _, value := range values {
+			sum += float64(min(max(value, low), high))
+		}
+		means[position] = float32(sum / float64(updateCount))
+	}
+	return means
 }
 
 // resizeSlice returns a slice of the given length with unspecified contents.

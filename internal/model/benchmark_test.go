@@ -27,7 +27,7 @@ func generateTargetValues() []float32 {
 // BenchmarkAggregateThird aggregates one of 3 stripes from a file in the page
 // cache, with a separate range of the file for each piece.
 func BenchmarkAggregateThird(b *testing.B) {
-	layout := codec.Layout{ParameterCount: targetParameterCount, StripeCount: 3}
+	layout := codec.NewVectorLayout(targetParameterCount, 3)
 	random, piece := rand.New(rand.NewPCG(2, 2)), must(layout.Encode(generateTargetValues()))[0]
 	for _, updateCount := range []int{16, 600} {
 		b.Run(fmt.Sprintf("updates=%d", updateCount), func(b *testing.B) {
@@ -36,7 +36,8 @@ func BenchmarkAggregateThird(b *testing.B) {
 			var pieces []io.ReaderAt
 			for index := range updateCount {
 				rotation := random.IntN(len(piece)/codec.GroupBytes) * codec.GroupBytes
-				must(file.Write(slices.Concat(piece[rotation:], piece[:rotation])))
+				end := len(piece) - codec.TrailerBytes
+				must(file.Write(slices.Concat(piece[rotation:end], piece[:rotation], piece[end:])))
 				pieces = append(pieces, io.NewSectionReader(file, int64(index*len(piece)), int64(len(piece))))
 			}
 			if err := file.Sync(); err != nil {
@@ -44,7 +45,7 @@ func BenchmarkAggregateThird(b *testing.B) {
 			}
 			b.SetBytes(int64(updateCount * len(piece)))
 			for b.Loop() {
-				must(AggregateStripe(layout, 0, pieces))
+				must(Rules{layout, 2, updateCount}.AggregateStripe(0, pieces))
 			}
 		})
 	}
@@ -56,12 +57,12 @@ func BenchmarkEncodeUpdate(b *testing.B) {
 		b.Fatal(err)
 	}
 	for b.Loop() {
-		must(EncodeUpdate(bytes.NewReader(file.Bytes()), targetTensors, codec.Layout{ParameterCount: targetParameterCount, StripeCount: 30}))
+		must(EncodeUpdate(bytes.NewReader(file.Bytes()), targetTensors, codec.NewVectorLayout(targetParameterCount, 30)))
 	}
 }
 
 func BenchmarkMeasureUpdate(b *testing.B) {
-	layout := codec.Layout{ParameterCount: targetParameterCount, StripeCount: 1}
+	layout := codec.NewVectorLayout(targetParameterCount, 1)
 	piece := must(layout.Encode(generateTargetValues()))[0]
 	for b.Loop() {
 		must(layout.MeasurePiece(0, piece))
@@ -69,8 +70,8 @@ func BenchmarkMeasureUpdate(b *testing.B) {
 }
 
 func BenchmarkOuterStep(b *testing.B) {
-	layout, values := codec.Layout{ParameterCount: targetParameterCount, StripeCount: 30}, generateTargetValues()
-	state, results := must(NewState(values)), aggregateUpdates(layout, slices.Repeat([][][]byte{must(layout.Encode(values))}, 3))
+	layout, values := codec.NewVectorLayout(targetParameterCount, 30), generateTargetValues()
+	state, results := newVectorState(values), aggregateUpdates(Rules{layout, 2, 4}, slices.Repeat([][][]byte{must(layout.Encode(values))}, 3))
 	state = state.Clone() // The copy has no untouched pages, whose faults only round 1 would pay.
 	for b.Loop() {
 		if err := state.Apply(results, defaultStep); err != nil {
@@ -80,18 +81,9 @@ func BenchmarkOuterStep(b *testing.B) {
 }
 
 func BenchmarkModelHash(b *testing.B) {
-	state := must(NewState(generateTargetValues()))
+	state := newVectorState(generateTargetValues())
 	for b.Loop() {
 		state.invalidateTree()
 		state.Hash()
-	}
-}
-
-func BenchmarkExportWeights(b *testing.B) {
-	state := must(NewState(generateTargetValues()))
-	for b.Loop() {
-		if err := ExportWeights(io.Discard, targetTensors, bytes.NewReader(state.Checkpoint())); err != nil {
-			b.Fatal(err)
-		}
 	}
 }

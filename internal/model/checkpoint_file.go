@@ -10,6 +10,7 @@ import (
 	"io"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -42,23 +43,23 @@ func WriteCheckpointFile(writer io.Writer, tensors []genesis.Tensor, state *Stat
 	return err
 }
 
-// ReadInitialState reads the model of round 0 from safetensors, with zero
-// momentum, or from a checkpoint file. For safetensors, tensors is as in
-// ReadSafetensors. It returns the tensors that it used.
-func ReadInitialState(reader io.Reader, tensors []genesis.Tensor) ([]genesis.Tensor, *State, error) {
+// ReadInitialState reads the model of round 0 of a genesis file with the given
+// protocol version from safetensors, with zero momentum, or from a checkpoint file.
+// For safetensors, tensors is as in ReadSafetensors. It returns the tensors that it used.
+func ReadInitialState(reader io.Reader, version int, tensors []genesis.Tensor) ([]genesis.Tensor, *State, error) {
 	buffered := bufio.NewReader(reader)
 	if prefix, _ := buffered.Peek(checkpointFilePrefix); len(prefix) == checkpointFilePrefix && bytes.HasPrefix(prefix, []byte(checkpointFileMagic)) {
-		return readCheckpointFile(buffered)
+		return readCheckpointFile(buffered, version)
 	}
 	tensors, weights, err := ReadSafetensors(buffered, tensors)
 	if err != nil {
 		return nil, nil, err
 	}
-	state, err := NewState(weights)
+	state, err := NewState(version, tensors, weights)
 	return tensors, state, err
 }
 
-func readCheckpointFile(reader io.Reader) ([]genesis.Tensor, *State, error) {
+func readCheckpointFile(reader io.Reader, version int) ([]genesis.Tensor, *State, error) {
 	var prefix [checkpointFilePrefix]byte
 	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
 		return nil, nil, err
@@ -76,17 +77,43 @@ func readCheckpointFile(reader io.Reader) ([]genesis.Tensor, *State, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("checkpoint file description of %d bytes: %w", length, err)
 	}
-	// Memory grows with the input, not with the size that the description claims.
-	checkpoint, err := io.ReadAll(io.LimitReader(reader, CheckpointBlob(shape.ParameterCount()).Size+1))
+	// Memory grows with the input, not with the size that the description claims. Version 1 is the larger layout.
+	checkpoint, err := io.ReadAll(io.LimitReader(reader, newCheckpointBlob(1, shape.ParameterCount()).Size+1))
 	if err != nil {
 		return nil, nil, err
 	}
-	state, err := LoadCheckpoint(checkpoint, shape.ParameterCount())
-	if err == nil && state.Hash() != description.ModelHash {
-		err = errors.New("the contents do not have the recorded model_hash")
+	state, err := LoadCheckpoint(checkpoint, description.Tensors)
+	if err == nil {
+		err = validateInitialState(state, description.ModelHash, version)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("checkpoint file: %w", err)
 	}
+	if version > state.version {
+		state.migrate()
+	}
 	return description.Tensors, state, nil
+}
+
+// validateInitialState refuses values from which a step could compute NaN, whose bits depend on the CPU.
+func validateInitialState(state *State, expectedHash signing.Hash, version int) error {
+	if state.Hash() != expectedHash {
+		return errors.New("the contents do not have the recorded model_hash")
+	}
+	if state.version > version {
+		return fmt.Errorf("format version is %d, expected at most protocol_version %d", state.version, version)
+	}
+	if state.version == 1 {
+		return nil
+	}
+	const maxMomentum = 1 << 21
+	weights, momenta := state.getSection(weightsSection), state.getSection(momentumSection)
+	for index := range state.ParameterCount() {
+		weight, momentum := getFloat32(weights, index), getFloat32(momenta, index)
+		if isValid := codec.IsFinite(weight) && max(momentum, -momentum) < maxMomentum; !isValid {
+			return fmt.Errorf("parameter %d has weight %v and momentum %v, expected a finite weight and a momentum below %d in magnitude",
+				index, weight, momentum, maxMomentum)
+		}
+	}
+	return nil
 }

@@ -8,22 +8,23 @@ import (
 )
 
 func FuzzReadInitialState(f *testing.F) {
-	state, err := NewState([]float32{1, 2, 3})
+	tensors := []genesis.Tensor{{Name: "bias", Shape: []int{3}}}
+	state, err := NewState(2, tensors, []float32{1, 2, 3})
 	var file bytes.Buffer
 	if err == nil {
-		err = WriteCheckpointFile(&file, []genesis.Tensor{{Name: "bias", Shape: []int{3}}}, state)
+		err = WriteCheckpointFile(&file, tensors, state)
 	}
 	if err != nil {
 		f.Fatal(err)
 	}
-	if _, read, err := ReadInitialState(bytes.NewReader(file.Bytes()), nil); err != nil || read.Hash() != state.Hash() {
+	if _, read, err := ReadInitialState(bytes.NewReader(file.Bytes()), 2, nil); err != nil || read.Hash() != state.Hash() {
 		f.Fatalf("the checkpoint file does not round-trip (error: %v)", err)
 	}
 	f.Add(file.Bytes())
 	f.Add(file.Bytes()[:file.Len()-1])
 	f.Add(append(bytes.Clone(file.Bytes()[:file.Len()-1]), 1))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, read, err := ReadInitialState(bytes.NewReader(data), nil)
+		_, read, err := ReadInitialState(bytes.NewReader(data), 2, nil)
 		if err == nil && bytes.Contains(data, []byte(state.Hash().String())) && bytes.HasPrefix(data, []byte(checkpointFileMagic)) && read.Hash() != state.Hash() {
 			t.Fatal("an altered checkpoint file is accepted")
 		}

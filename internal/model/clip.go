@@ -1,42 +1,39 @@
 package model
 
-import (
-	"math/big"
-	"math/bits"
+import "github.com/jinhollow/jinhollow/internal/codec"
 
-	"github.com/jinhollow/jinhollow/internal/codec"
-)
-
-// A block's norm is scale * root, where root is 256 times the norm of its
-// levels. The median is taken over 13-bit keys, which keep the norm's bit
-// length and its 7 bits after the leading one, and so preserve the order:
-//
-//	key = | bit length (6 bits) | mantissa (7 bits) |
 const (
-	keyMantissaBits = 7
 	// weightBits sets the unit of a weight, the clipped scale of a block:
-	// 2^(median norm's bit length - weightBits). A weight is at most 2^14.
-	weightBits = 25
+	// 2^(the bound's bit length - weightBits). A weight is at most 2^14.
+	weightBits   = 25
+	mantissaMask = 1<<codec.KeyMantissaBits - 1
 )
 
-// rootTable maps LevelSquareSum/8 to root in the low half and to
-// floor(2^weightBits / root) in the high half.
-var rootTable = func() (table [512]uint32) {
-	for index := int64(codec.BlockSize / 8); index <= codec.MaxLevelSquareSum/8; index++ {
-		root := uint32(new(big.Int).Sqrt(big.NewInt(8 * index << 16)).Uint64())
-		table[index] = root | (1<<weightBits/root)<<16
+// rootTable holds codec.LevelNorms in its low halves, and 2^weightBits divided by them in its high halves.
+var rootTable = func() (table [len(codec.LevelNorms)]uint32) {
+	for index, root := range codec.LevelNorms {
+		if root != 0 {
+			table[index] = uint32(root) | (1<<weightBits/uint32(root))<<16
+		}
 	}
 	return table
 }()
 
+// keyRow holds one key per block of a group.
+type keyRow = [codec.GroupBlocks]codec.NormKey
+
 // groupKernel clips and sums one group over all updates.
 type groupKernel struct {
+	referenceRank int
+	typicalNorm   codec.NormKey
+
 	// One row per update and one column per block of the group.
-	keys     [][codec.GroupBlocks]uint16
+	keys     []keyRow
 	inverses [][codec.GroupBlocks]uint16 // high halves of rootTable
 	weights  [][codec.GroupBlocks]uint16
+	masses   [][codec.GroupBlocks]uint32 // sums of weights since reset
 
-	medianKeys [codec.GroupBlocks]uint16
+	boundKeys keyRow
 	// sums holds the sum over all updates of weight * level.
 	sums [codec.GroupBlocks][codec.BlockSize]int32
 }
@@ -44,65 +41,75 @@ type groupKernel struct {
 // paddingRows is the spare capacity of keys and weights, for kernels that read up to 4 rows at a time.
 const paddingRows = 3
 
-func (k *groupKernel) setUpdateCount(updateCount int) {
+func (k *groupKernel) reset(updateCount, referenceRank int, typicalNorm codec.NormKey) {
+	k.referenceRank, k.typicalNorm = referenceRank, typicalNorm
 	k.keys = resizeSlice(k.keys, updateCount+paddingRows)[:updateCount]
 	k.inverses = resizeSlice(k.inverses, updateCount)
 	k.weights = resizeSlice(k.weights, updateCount+paddingRows)[:updateCount]
+	k.masses = resizeSlice(k.masses, updateCount)
+	clear(k.masses)
 }
 
 // sumGroupPortable fills k.sums from one group per update, stride bytes apart in data.
 func (k *groupKernel) sumGroupPortable(data []byte, stride int) {
-	k.computeKeys(data, stride)
-	k.selectMedians()
+	maxKeys := k.computeKeys(data, stride)
+	k.setBounds(k.selectReferences(), maxKeys)
 	k.computeWeights(data, stride)
 	k.accumulateLevels(data, stride)
 }
 
-// getExponent returns the binary logarithm of the unit of k.sums[lane], in multiples of codec.Unit.
-func (k *groupKernel) getExponent(lane int) int {
-	return int(k.medianKeys[lane]>>keyMantissaBits) - weightBits
+// setBounds sets the norm to which each block is clipped. The typical norm lets a block train that few labs
+// touch. A bound above the largest norm would clip nothing, and only make the weights coarser.
+func (k *groupKernel) setBounds(referenceKeys, maxKeys keyRow) {
+	for lane, reference := range referenceKeys {
+		k.boundKeys[lane] = min(max(reference, k.typicalNorm), maxKeys[lane])
+	}
 }
 
-func (k *groupKernel) computeKeys(data []byte, stride int) {
+// getExponent returns the binary logarithm of the unit of k.sums[lane], in multiples of codec.Unit.
+func (k *groupKernel) getExponent(lane int) int {
+	return int(k.boundKeys[lane]>>codec.KeyMantissaBits) - weightBits
+}
+
+func (k *groupKernel) computeKeys(data []byte, stride int) (maxKeys keyRow) {
 	for update := range k.keys {
 		group := data[update*stride:][:codec.GroupBytes]
 		keys, inverses := &k.keys[update], &k.inverses[update]
 		for lane := range codec.GroupBlocks {
 			block := codec.GetBlock(group, lane)
-			entry := rootTable[block.LevelSquareSum()>>3&511]
-			norm := codec.DecodeScale(block.ScaleCode) * uint64(uint16(entry))
-			length := bits.Len64(norm)
-			keys[lane] = uint16(length<<keyMantissaBits) | uint16(norm<<((65-length)&63)>>(64-keyMantissaBits))
-			inverses[lane] = uint16(entry >> 16)
+			keys[lane], inverses[lane] = block.NormKey(), uint16(rootTable[block.LevelSquareSum()>>3&511]>>16)
+			maxKeys[lane] = max(maxKeys[lane], keys[lane])
 		}
 	}
+	return maxKeys
 }
 
-// selectMedians finds each column's lower median with two histograms: one of
-// the keys' bit lengths, and one of the mantissas at the median's bit length.
-func (k *groupKernel) selectMedians() {
+// selectReferences finds each column's key of k.referenceRank with two histograms:
+// one of the keys' bit lengths, and one of the mantissas at that key's bit length.
+func (k *groupKernel) selectReferences() (references keyRow) {
 	var lengthCounts, mantissaCounts [codec.GroupBlocks][256]uint16
 	for update := range k.keys {
 		for lane, key := range &k.keys[update] {
-			lengthCounts[lane][uint8(key>>keyMantissaBits)]++
+			lengthCounts[lane][uint8(key>>codec.KeyMantissaBits)]++
 		}
 	}
 	var ranks [codec.GroupBlocks]uint16
 	for lane := range ranks {
 		var length uint16
-		length, ranks[lane] = findBucket(&lengthCounts[lane], uint16(len(k.keys)-1)/2)
-		k.medianKeys[lane] = length << keyMantissaBits
+		length, ranks[lane] = findBucket(&lengthCounts[lane], uint16(k.referenceRank))
+		references[lane] = codec.NormKey(length << codec.KeyMantissaBits)
 	}
 	for update := range k.keys {
 		for lane, key := range &k.keys[update] {
 			// Keys of any other bit length fall into buckets above 127.
-			mantissaCounts[lane][min(key-k.medianKeys[lane], 255)]++
+			mantissaCounts[lane][min(key-references[lane], 255)]++
 		}
 	}
 	for lane, rank := range ranks {
 		mantissa, _ := findBucket(&mantissaCounts[lane], rank)
-		k.medianKeys[lane] |= mantissa
+		references[lane] |= codec.NormKey(mantissa)
 	}
+	return references
 }
 
 // findBucket returns the bucket that holds the element of a rank, and its rank in that bucket.
@@ -114,20 +121,19 @@ func findBucket(counts *[256]uint16, rank uint16) (bucket, remainder uint16) {
 }
 
 func (k *groupKernel) computeWeights(data []byte, stride int) {
-	for update := range k.weights {
-		codes, inverses, weights := (*[codec.GroupBlocks]byte)(data[update*stride:]), &k.inverses[update], &k.weights[update]
-		for lane, median := range &k.medianKeys {
-			// The clipping bound is the median with its mantissa rounded up.
-			bound := uint64(median&(1<<keyMantissaBits-1)) + 1<<keyMantissaBits + 1
-			scale := codec.DecodeScale(codes[lane]) << weightBits >> (median >> keyMantissaBits & 63)
-			weights[lane] = uint16(min(scale, bound*uint64(inverses[lane])>>8))
+	// A bound is its key's mantissa, rounded up.
+	var bounds [codec.GroupBlocks]uint64
+	for lane, key := range k.boundKeys {
+		if key != 0 {
+			bounds[lane] = uint64(key&mantissaMask) + 1<<codec.KeyMantissaBits + 1
 		}
 	}
-	for lane, median := range k.medianKeys {
-		if median == 0 {
-			for update := range k.weights {
-				k.weights[update][lane] = 0
-			}
+	for update := range k.weights {
+		codes, inverses, weights := (*[codec.GroupBlocks]byte)(data[update*stride:]), &k.inverses[update], &k.weights[update]
+		for lane, key := range &k.boundKeys {
+			scale := codec.DecodeScale(codes[lane]) << weightBits >> (key >> codec.KeyMantissaBits & 63)
+			weights[lane] = uint16(min(scale, bounds[lane]*uint64(inverses[lane])>>8))
+			k.masses[update][lane] += uint32(weights[lane])
 		}
 	}
 }

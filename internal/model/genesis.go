@@ -5,9 +5,9 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// BuildGenesisModel returns the genesis file's commitment to an initial parameter vector and a recipe, which may be empty.
+// BuildGenesisModel returns a new genesis file's commitment to an initial parameter vector and a recipe, which may be empty.
 func BuildGenesisModel(tensors []genesis.Tensor, weights []float32, recipe []byte) (genesis.Model, error) {
-	state, err := NewState(weights)
+	state, err := NewState(genesis.ProtocolVersion, tensors, weights)
 	if err != nil {
 		return genesis.Model{}, err
 	}

@@ -9,8 +9,8 @@
 	VPACKUSDW    X5, xName, X5; \
 	VMOVDQU      X5, address
 
-// func computeKeysAVX2(groups *byte, stride, count int, table *[512]uint32, keys, inverses *[8]uint16)
-TEXT ·computeKeysAVX2(SB), NOSPLIT, $0-48
+// func computeKeysAVX2(groups *byte, stride, count int, table *[512]uint32, keys *keyRow, inverses *[8]uint16, maxKeys *keyRow)
+TEXT ·computeKeysAVX2(SB), NOSPLIT, $0-56
 	MOVQ groups+0(FP), SI
 	MOVQ stride+8(FP), DX
 	MOVQ count+16(FP), CX
@@ -20,6 +20,7 @@ TEXT ·computeKeysAVX2(SB), NOSPLIT, $0-48
 	LEAQ (DX)(DX*2), R9
 	LOAD_GROUP_CONSTANTS
 	BROADCAST(126, X6, Y6)
+	VPXOR Y7, Y7, Y7
 
 loop:
 	// The hardware prefetcher does not follow a stride of several pages.
@@ -44,20 +45,24 @@ loop:
 	VPSLLD    $7, Y1, Y1
 	VPADDD    Y4, Y1, Y1
 	VPSIGND   Y2, Y1, Y1
+	VPMAXSD   Y1, Y7, Y7
 	STORE_WORDS(X1, Y1, (DI))
 	ADDQ      DX, SI
 	ADDQ      $16, DI
 	ADDQ      $16, R8
 	DECQ      CX
 	JNZ       loop
+
+	MOVQ maxKeys+48(FP), DI
+	STORE_WORDS(X7, Y7, (DI))
 	VZEROUPPER
 	RET
 
-// The median is built from its top bit down, for all 8 columns at once: a bit
+// The key is built from its top bit down, for all 8 columns at once: a bit
 // stays set if at most rank keys are below the candidate.
 //
-// func selectMediansAVX2(keys *[8]uint16, quadCount, rank int, medians *[8]uint16)
-TEXT ·selectMediansAVX2(SB), NOSPLIT, $0-32
+// func selectReferencesAVX2(keys *keyRow, quadCount, rank int, references *keyRow)
+TEXT ·selectReferencesAVX2(SB), NOSPLIT, $0-32
 	MOVQ         rank+16(FP), AX
 	VMOVD        AX, X8
 	VPBROADCASTW X8, Y8
@@ -89,26 +94,27 @@ nextQuad:
 	VPTEST     Y9, Y9
 	JNZ        nextBit
 
-	MOVQ    medians+24(FP), DI
+	MOVQ    references+24(FP), DI
 	VMOVDQU X0, (DI)
 	VZEROUPPER
 	RET
 
-// func computeWeightsAVX2(groups *byte, stride, count int, medians, inverses, weights *[8]uint16, totals *[8]uint32)
-TEXT ·computeWeightsAVX2(SB), NOSPLIT, $0-56
+// func computeWeightsAVX2(groups *byte, stride, count int, bounds *keyRow, inverses, weights *[8]uint16, totals, masses *[8]uint32)
+TEXT ·computeWeightsAVX2(SB), NOSPLIT, $0-64
 	MOVQ      groups+0(FP), SI
 	MOVQ      stride+8(FP), DX
 	MOVQ      count+16(FP), CX
-	MOVQ      medians+24(FP), BX
+	MOVQ      bounds+24(FP), BX
 	MOVQ      inverses+32(FP), R8
 	MOVQ      weights+40(FP), DI
+	MOVQ      masses+56(FP), R9
 	LOAD_GROUP_CONSTANTS
 	VPMOVZXWD (BX), Y8
 	BROADCAST(127, X0, Y0)
 	VPAND     Y0, Y8, Y9
 	BROADCAST(129, X0, Y0)
 	VPADDD    Y0, Y9, Y9
-	VPSIGND   Y8, Y9, Y9 // clipping bound, or 0 for median 0
+	VPSIGND   Y8, Y9, Y9 // clipping bound, or 0 for key 0
 	VPSRLD    $7, Y8, Y8
 	BROADCAST(25-16, X0, Y0)
 	VPSUBD    Y0, Y8, Y8
@@ -128,6 +134,9 @@ loop:
 	VPMINUD   Y3, Y2, Y2
 	VPADDD    Y2, Y7, Y7
 	STORE_WORDS(X2, Y2, (DI))
+	VPADDD    (R9), Y2, Y2
+	VMOVDQU   Y2, (R9)
+	ADDQ      $32, R9
 	ADDQ      DX, SI
 	ADDQ      $16, R8
 	ADDQ      $16, DI
@@ -225,79 +234,44 @@ loop:
 	VZEROUPPER
 	RET
 
-// ADD_DECAYED sets Y1 to decay*Y1/65536 + gradient, with the gradient in Y0. It
-// multiplies the 16-bit halves of the magnitude, and so truncates toward zero.
-#define ADD_DECAYED \
-	VPABSD   Y1, Y2;      \
-	VPSRLD   $16, Y2, Y3; \
-	VPMULLD  Y10, Y3, Y3; \
-	VPMULHUW Y10, Y2, Y2; \
-	VPADDD   Y3, Y2, Y2;  \
-	VPSIGND  Y1, Y2, Y1;  \
-	VPADDD   Y0, Y1, Y1
+// STEP_VALUES steps the 8 parameters at offset, whose levels are in the top nibbles of the lanes of Y0.
+#define STEP_VALUES(offset) \
+	VPSRAD    $28, Y0, Y0;                \
+	VCVTDQ2PS Y0, Y0;                     \
+	VMULPS    Y8, Y0, Y0;                 \
+	VMULPS    offset(DX)(CX*4), Y10, Y1;  \
+	VADDPS    Y0, Y1, Y1;                 \
+	VANDPS    Y12, Y1, Y2;                \
+	VPCMPGTD  Y2, Y11, Y2;                \
+	VANDNPS   Y1, Y2, Y1;                 \
+	VMOVUPS   Y1, offset(DX)(CX*4);       \
+	VMULPS    Y10, Y1, Y1;                \
+	VADDPS    Y0, Y1, Y1;                 \
+	VMULPS    Y9, Y1, Y1;                 \
+	VMOVUPS   offset(DI)(CX*4), Y2;       \
+	VSUBPS    Y1, Y2, Y2;                 \
+	VMOVUPS   Y2, offset(DI)(CX*4)
 
-#define BROADCAST_ARGUMENT(xName, yName) VMOVD AX, xName; VPBROADCASTD xName, yName
-
-// func stepBlockAVX2(weights, momenta *[256]byte, levels *[64]byte, multiplier, rate, decay int64, shift uint64) bool
-TEXT ·stepBlockAVX2(SB), NOSPLIT, $0-57
-	MOVQ  weights+0(FP), DI
-	MOVQ  momenta+8(FP), DX
-	MOVQ  levels+16(FP), SI
-	VPXOR Y0, Y0, Y0
-	MOVL  $224, CX
-
-checkRange:
-	VPABSD (DI)(CX*1), Y1
-	VPABSD (DX)(CX*1), Y2
-	VPSRLD $30, Y1, Y1
-	VPSRLD $29, Y2, Y2
-	VPOR   Y1, Y2, Y1
-	VPOR   Y1, Y0, Y0
-	SUBQ   $32, CX
-	JGE    checkRange
-	VPTEST Y0, Y0
-	SETEQ  ret+56(FP)
-	JNZ    done
-
-	MOVQ   multiplier+24(FP), AX
-	BROADCAST_ARGUMENT(X8, Y8)
-	MOVQ   rate+32(FP), AX
-	BROADCAST_ARGUMENT(X9, Y9)
-	MOVQ   decay+40(FP), AX
-	BROADCAST_ARGUMENT(X10, Y10)
-	MOVQ   shift+48(FP), AX
-	BROADCAST_ARGUMENT(X11, Y11)
-	BROADCAST(1, X12, Y12)
-	VPSRLQ $32, Y12, Y13
-	VPSLLQ $18, Y13, Y13 // rounding term of the weight, in 64-bit lanes
-	VPSLLVD Y11, Y12, Y12
-	VPSRLD $1, Y12, Y12  // rounding term of the gradient
-	XORL   CX, CX
+// func stepBlockAVX2(weights, momenta *[256]byte, levels *[32]byte, unit, rate, decay, minMomentum float32)
+TEXT ·stepBlockAVX2(SB), NOSPLIT, $0-40
+	MOVQ         weights+0(FP), DI
+	MOVQ         momenta+8(FP), DX
+	MOVQ         levels+16(FP), SI
+	VBROADCASTSS unit+24(FP), Y8
+	VBROADCASTSS rate+28(FP), Y9
+	VBROADCASTSS decay+32(FP), Y10
+	VBROADCASTSS minMomentum+36(FP), Y11
+	BROADCAST(0x7fffffff, X12, Y12)
+	XORL         CX, CX
 
 loop:
-	VPMOVSXBD (SI)(CX*1), Y0
-	VPMULLD   Y8, Y0, Y0
-	VPADDD    Y12, Y0, Y0
-	VPSRAVD   Y11, Y0, Y0       // gradient
-	VMOVDQU   (DX)(CX*4), Y1
-	ADD_DECAYED                 // momentum
-	VMOVDQU   Y1, (DX)(CX*4)
-	ADD_DECAYED                 // direction
-	VPSRLQ    $32, Y1, Y2
-	VPMULDQ   Y9, Y1, Y1
-	VPMULDQ   Y9, Y2, Y2
-	VPADDQ    Y13, Y1, Y1
-	VPADDQ    Y13, Y2, Y2
-	VPSRLQ    $19, Y1, Y1
-	VPSLLQ    $(32-19), Y2, Y2
-	VPBLENDD  $0xaa, Y2, Y1, Y1 // bits 19 to 50 of each product
-	VMOVDQU   (DI)(CX*4), Y3
-	VPSUBD    Y1, Y3, Y3
-	VMOVDQU   Y3, (DI)(CX*4)
+	VPMOVZXBD (SI)(CX*1), Y3
+	VPSLLD    $28, Y3, Y0
+	STEP_VALUES(0)
+	VPSLLD    $24, Y3, Y0
+	STEP_VALUES(128)
 	ADDQ      $8, CX
-	CMPQ      CX, $64
+	CMPQ      CX, $32
 	JNE       loop
-
-done:
 	VZEROUPPER
 	RET

@@ -2,10 +2,8 @@
 
 package model
 
-import "github.com/jinhollow/jinhollow/internal/codec"
-
 func (k *groupKernel) sumGroup(data []byte, stride int) { k.sumGroupPortable(data, stride) }
 
-func stepBlock(weights, momenta *[blockBytes]byte, levels *[codec.BlockSize]byte, scale, rate, decay int64, gradientShift uint64) {
-	stepBlockPortable(weights, momenta, levels, scale, rate, decay, gradientShift)
+func stepBlock(weights, momenta *[blockBytes]byte, levels *[levelBytes]byte, unit, rate, decay float32) {
+	stepBlockPortable(weights, momenta, levels, unit, rate, decay)
 }

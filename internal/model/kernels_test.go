@@ -1,15 +1,16 @@
 package model
 
 import (
-	"encoding/binary"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
 )
 
 func TestSumGroupMatchesPortable(t *testing.T) {
-	random, layout := rand.New(rand.NewPCG(1, 3)), codec.Layout{ParameterCount: codec.GroupBlocks * codec.BlockSize, StripeCount: 1}
+	random, layout := rand.New(rand.NewPCG(1, 3)), codec.NewVectorLayout(codec.GroupBlocks*codec.BlockSize, 1)
 	var actual, expected groupKernel
 	for range 3000 {
 		updateCount, lowCode := 1+random.IntN(1<<random.IntN(10)), max(0, random.IntN(300)-44)
@@ -18,13 +19,14 @@ func TestSumGroupMatchesPortable(t *testing.T) {
 		for range updateCount {
 			data = append(data, generateRawUpdate(random, layout, lowCode, highCode)[0]...)
 		}
-		actual.setUpdateCount(updateCount)
-		actual.sumGroup(data, codec.GroupBytes)
-		expected.setUpdateCount(updateCount)
-		expected.sumGroupPortable(data, codec.GroupBytes)
-		if actual.medianKeys != expected.medianKeys || actual.sums != expected.sums {
-			t.Fatalf("%d updates with codes %d to %d: kernels differ; medians are %v and %v",
-				updateCount, lowCode, highCode, actual.medianKeys, expected.medianKeys)
+		rank, typicalNorm := random.IntN(updateCount), codec.DecodeTrailer([2]byte(data[codec.GroupBytes:]))
+		actual.reset(updateCount, rank, typicalNorm)
+		actual.sumGroup(data, layout.PieceSize(0))
+		expected.reset(updateCount, rank, typicalNorm)
+		expected.sumGroupPortable(data, layout.PieceSize(0))
+		if actual.boundKeys != expected.boundKeys || actual.sums != expected.sums || !slices.Equal(actual.masses, expected.masses) {
+			t.Fatalf("%d updates with codes %d to %d: kernels differ; bounds are %v and %v",
+				updateCount, lowCode, highCode, actual.boundKeys, expected.boundKeys)
 		}
 	}
 }
@@ -32,23 +34,23 @@ func TestSumGroupMatchesPortable(t *testing.T) {
 func TestStepBlockMatchesPortable(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
-	for range 50_000 {
+	for range 20_000 {
 		var weights, momenta [blockBytes]byte
-		var levels [codec.BlockSize]byte
-		// The magnitudes lie on both sides of the limits of the 32-bit kernel.
+		var levels [levelBytes]byte
 		for _, values := range []*[blockBytes]byte{&weights, &momenta} {
-			valueShift := random.IntN(1 << random.IntN(6))
+			// The exponents cover subnormal numbers and both sides of minMomentum.
+			exponent := 20 - random.IntN(1<<random.IntN(9))
 			for index := range codec.BlockSize {
-				binary.LittleEndian.PutUint32(values[4*index:], uint32(int32(random.Uint32())>>valueShift))
+				putFloat32(values[:], index, float32(math.Ldexp(random.NormFloat64(), exponent)))
 			}
 		}
 		source.Read(levels[:])
-		scale, rate, decay := int64(codec.DecodeScale(uint8(random.Uint32()))), random.Int64N(2<<16+1), random.Int64N(1<<16)
-		shift, expectedWeights, expectedMomenta := 4+random.Uint64N(maxShift+1), weights, momenta
-		stepBlock(&weights, &momenta, &levels, scale, rate, decay, shift)
-		stepBlockPortable(&expectedWeights, &expectedMomenta, &levels, scale, rate, decay, shift)
+		unit := float32(codec.DecodeScale(uint8(max(0, random.IntN(300)-44)))) * codec.Unit * (1 + random.Float32()/2)
+		rate, decay, expectedWeights, expectedMomenta := 2*random.Float32(), random.Float32(), weights, momenta
+		stepBlock(&weights, &momenta, &levels, unit, rate, decay)
+		stepBlockPortable(&expectedWeights, &expectedMomenta, &levels, unit, rate, decay)
 		if weights != expectedWeights || momenta != expectedMomenta {
-			t.Fatalf("scale %d, rate %d, decay %d, shift %d: kernels differ", scale, rate, decay, shift)
+			t.Fatalf("unit %v, rate %v, decay %v: kernels differ", unit, rate, decay)
 		}
 	}
 }

@@ -3,51 +3,75 @@ package model
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/bits"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
 )
 
-// A stripe's result is the clipped mean of its pieces at 8.125 bits per
-// parameter. Integers are little-endian, and a value is int8 times scale.
+// A stripe's result is the clipped mean of its pieces at 4.125 bits per
+// parameter. Numbers are little-endian. Byte j of a block's levels holds levels
+// j and j+32 as signed nibbles, the first in its low half. A value is level * scale * gain.
 //
-//	| version u32 | update count u32 | median piece norm u64 | blocks |
-//	block: | scale code | 64 x int8 |
+//	| version u32 | update count u32 | gain u32 | 4 zero bytes | blocks |
+//	block of a trained tensor:   | scale code | 32 bytes of levels |
+//	block of an averaged tensor: | 0 | 6 x float32 | 8 zero bytes |
 const (
-	resultVersion    = 1
 	resultHeaderSize = 16
-	resultBlockSize  = 1 + codec.BlockSize
-	maxResultLevel   = 127
+	levelBytes       = codec.BlockSize / 2
+	resultBlockSize  = 1 + levelBytes
+	maxResultLevel   = 7
+	// unitGain is the encoding of a gain of 1.
+	unitGain = 1 << 16
 )
 
 // ResultSize returns the length in bytes of a stripe's result.
-func ResultSize(layout codec.Layout, stripe int) int {
-	return resultHeaderSize + layout.BlockCount(stripe)*resultBlockSize
+func (r Rules) ResultSize(stripe int) int {
+	if r.ProtocolVersion == 1 {
+		return getVersion1ResultSize(r.Layout, stripe)
+	}
+	return resultHeaderSize + r.Layout.BlockCount(stripe)*resultBlockSize
 }
 
-func putResultHeader(result []byte, updateCount int, medianNorm uint64) {
-	binary.LittleEndian.PutUint32(result, resultVersion)
+func putResultHeader(result []byte, version, updateCount int, gain uint32) {
+	binary.LittleEndian.PutUint32(result, uint32(version))
 	binary.LittleEndian.PutUint32(result[4:], uint32(updateCount))
-	binary.LittleEndian.PutUint64(result[8:], medianNorm)
+	binary.LittleEndian.PutUint32(result[8:], gain)
 }
 
 func getUpdateCount(result []byte) int { return int(binary.LittleEndian.Uint32(result[4:])) }
 
-func getMedianNorm(result []byte) uint64 { return binary.LittleEndian.Uint64(result[8:]) }
+func getGain(result []byte) float32 {
+	return float32(binary.LittleEndian.Uint32(result[8:])) / unitGain
+}
 
 func getResultBlock(result []byte, index int) *[resultBlockSize]byte {
 	return (*[resultBlockSize]byte)(result[resultHeaderSize+index*resultBlockSize:])
 }
 
 // ValidateResult checks the length and the version of a stripe's result.
-func ValidateResult(layout codec.Layout, stripe int, result []byte) error {
-	if len(result) != ResultSize(layout, stripe) {
-		return fmt.Errorf("result of stripe %d has %d bytes, expected %d", stripe, len(result), ResultSize(layout, stripe))
+func (r Rules) ValidateResult(stripe int, result []byte) error {
+	if len(result) != r.ResultSize(stripe) {
+		return fmt.Errorf("result of stripe %d has %d bytes, expected %d", stripe, len(result), r.ResultSize(stripe))
 	}
-	if version := binary.LittleEndian.Uint32(result); version != resultVersion {
-		return fmt.Errorf("result of stripe %d has format version %d, expected %d", stripe, version, resultVersion)
+	if version := binary.LittleEndian.Uint32(result); version != uint32(r.ProtocolVersion) {
+		return fmt.Errorf("result of stripe %d has format version %d, expected %d", stripe, version, r.ProtocolVersion)
 	}
 	return nil
+}
+
+func encodeRawResultBlock(block *[resultBlockSize]byte, means [codec.RawBlockSize]float32) {
+	for index, mean := range means {
+		putFloat32(block[1:], index, mean)
+	}
+}
+
+func getFloat32(values []byte, index int) float32 {
+	return math.Float32frombits(binary.LittleEndian.Uint32(values[4*index:]))
+}
+
+func putFloat32(values []byte, index int, value float32) {
+	binary.LittleEndian.PutUint32(values[4*index:], math.Float32bits(value))
 }
 
 // encodeResultBlock encodes the means sums[j] * 2^exponent / updateCount, which
@@ -69,13 +93,16 @@ func encodeResultBlock(block *[resultBlockSize]byte, sums *[codec.BlockSize]int3
 	exponent -= int(code >> 3)
 	shift := max(exponent, 0) + 1
 	divisor := uint64(updateCount) * uint64(8+code&7) << max(-exponent, 0)
-	// The dividend is below 256*divisor and divisor is below 2^28, so a 64-bit
+	// The dividend is below 16*divisor and divisor is below 2^29, so a 64-bit
 	// reciprocal that is rounded up gives the exact quotient.
 	reciprocal := (1<<64-1)/(2*divisor) + 1
-	for index, sum := range sums {
+	computeLevel := func(sum int32) byte {
 		sign := sum >> 31
 		level, _ := bits.Mul64(uint64((sum^sign)-sign)<<(shift&63)+divisor, reciprocal)
-		block[1+index] = byte((int32(level) ^ sign) - sign)
+		return byte((int32(level) ^ sign) - sign)
+	}
+	for index := range levelBytes {
+		block[1+index] = computeLevel(sums[index])&15 | computeLevel(sums[index+levelBytes])<<4
 	}
 }
 

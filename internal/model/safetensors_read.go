@@ -68,9 +68,8 @@ func ReadSafetensors(reader io.Reader, tensors []genesis.Tensor) ([]genesis.Tens
 	}
 	weights := make([]float32, genesis.Model{Tensors: tensors}.ParameterCount())
 	err = readValues(reader, stored, tensors, func(offset int, values []float32) error {
-		if index := slices.IndexFunc(values, func(value float32) bool { return !isValidWeight(value) }); index >= 0 {
-			return newFormatError("%s is %v, expected a finite magnitude below %d",
-				describeElement(tensors, offset+index), values[index], MaxWeight)
+		if index := findNonFinite(values); index >= 0 {
+			return newFormatError("%s is %v, expected a finite value", describeElement(tensors, offset+index), values[index])
 		}
 		copy(weights[offset:], values)
 		return nil

@@ -21,7 +21,7 @@ import (
 
 var (
 	smallTensors = []genesis.Tensor{{Name: "a", Shape: []int{1, 2}}, {Name: "b", Shape: []int{}}}
-	smallLayout  = codec.Layout{ParameterCount: 3, StripeCount: 2}
+	smallLayout  = codec.NewVectorLayout(3, 2)
 )
 
 const smallHeader = `{"a":{"dtype":"F32","shape":[1,2],"data_offsets":[0,8]},"b":{"dtype":"F32","shape":[],"data_offsets":[8,12]}}`
@@ -32,8 +32,8 @@ func buildFile(header string, data any) []byte {
 
 func TestEncodeUpdateAcceptsAnyTensorOrder(t *testing.T) {
 	tensors := []genesis.Tensor{{Name: "z", Shape: []int{3}}, {Name: "m", Shape: []int{257, 300}}, {Name: "s", Shape: []int{}}, {Name: "a", Shape: []int{70}}}
-	layout := codec.Layout{ParameterCount: genesis.Model{Tensors: tensors}.ParameterCount(), StripeCount: 3}
-	values := generateValues(rand.New(rand.NewPCG(1, 1)), layout.ParameterCount, 0.01)
+	layout := codec.NewVectorLayout(genesis.Model{Tensors: tensors}.ParameterCount(), 3)
+	values := generateValues(rand.New(rand.NewPCG(1, 1)), layout.ParameterCount(), 0.01)
 	var ownFile bytes.Buffer
 	if err := WriteSafetensors(&ownFile, tensors, values); err != nil {
 		t.Fatal(err)
@@ -73,18 +73,18 @@ func TestExportWeightsRoundTrips(t *testing.T) {
 	tensors := []genesis.Tensor{{Name: "w", Shape: []int{70_001}}}
 	weights := generateValues(rand.New(rand.NewPCG(2, 2)), 70_001, 0.02)
 	weights[100], weights[70_000] = -1e4, 792.25
-	state := must(NewState(weights))
-	var file bytes.Buffer
-	if err := ExportWeights(&file, tensors, bytes.NewReader(state.Checkpoint())); err != nil {
-		t.Fatal(err)
-	}
-	_, exported, err := ReadSafetensors(&file, tensors)
-	if err != nil || !slices.Equal(exported, state.Weights()) || exported[100] != -1e4 || exported[70_000] != 792.25 {
-		t.Fatalf("exported weights differ from State.Weights (error %v)", err)
-	}
-	for index := 128; index < 69_000; index++ {
-		if math.Abs(float64(exported[index]-weights[index])) > 0x1p-25 {
-			t.Fatalf("weight %d is %v, expected %v", index, exported[index], weights[index])
+	for version := 1; version <= genesis.ProtocolVersion; version++ {
+		state := must(NewState(version, tensors, weights))
+		var file bytes.Buffer
+		if err := ExportWeights(&file, tensors, state); err != nil {
+			t.Fatal(err)
+		}
+		_, exported, err := ReadSafetensors(&file, tensors)
+		if err != nil || !slices.Equal(exported, state.Weights()) || exported[100] != -1e4 || exported[70_000] != 792.25 {
+			t.Fatalf("version %d: exported weights differ from State.Weights (error %v)", version, err)
+		}
+		if version > 1 && !slices.Equal(exported, weights) {
+			t.Error("model 0 differs from the initial weights")
 		}
 	}
 }
@@ -102,7 +102,6 @@ func TestErrorsNameTheCause(t *testing.T) {
 		`tensor "b" has data_offsets [4 8], expected [8 12]`:       editHeader("[8,12]", "[4,8]"),
 		`element 1 of tensor "a" is NaN`:                           buildFile(smallHeader, []float32{0, float32(math.NaN()), 0}),
 		`element 0 of tensor "b" is -Inf`:                          buildFile(smallHeader, []float32{0, 0, float32(math.Inf(-1))}),
-		`element 0 of tensor "a" is 3e+06`:                         buildFile(smallHeader, []float32{3e6, 0, 0}),
 		`element 0 of tensor "b" is +Inf`:                          buildFile(strings.Replace(smallHeader, `"F32","shape":[],"data_offsets":[8,12]`, `"F16","shape":[],"data_offsets":[8,10]`, 1), []uint16{0, 0, 0, 0, 0x7c00}),
 		`input ends inside tensor "b"`:                             buildFile(smallHeader, valid[:2]),
 		`input continues after the last tensor`:                    buildFile(smallHeader, []float32{1, 2, 3, 4}),
@@ -117,6 +116,10 @@ func TestErrorsNameTheCause(t *testing.T) {
 				t.Errorf("error is %v, expected %q", err, expected)
 			}
 		}
+	}
+	_, err := EncodeUpdate(bytes.NewReader(buildFile(smallHeader, []float32{3e6, 0, 0})), smallTensors, smallLayout)
+	if expected := `element 0 of tensor "a" is 3e+06`; !errors.Is(err, ErrInvalidSafetensors) || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %v, expected %q", err, expected)
 	}
 	if _, err := EncodeUpdate(iotest.ErrReader(io.ErrClosedPipe), smallTensors, smallLayout); err != io.ErrClosedPipe {
 		t.Errorf("error is %v, expected the reader's error", err)

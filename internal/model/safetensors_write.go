@@ -1,13 +1,11 @@
 package model
 
 import (
-	"encoding/binary"
 	"fmt"
 	"io"
-	"math"
+	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/codec"
 )
 
 // makeHeader returns the length field and the header of a float32 safetensors
@@ -28,47 +26,32 @@ func WriteSafetensors(writer io.Writer, tensors []genesis.Tensor, values []float
 	if count := (genesis.Model{Tensors: tensors}).ParameterCount(); len(values) != count {
 		return fmt.Errorf("parameter vector has %d values, the tensors have %d", len(values), count)
 	}
-	return writeValues(writer, tensors, func(offset, count int) ([]float32, error) { return values[offset : offset+count], nil })
-}
-
-// ExportWeights streams the weights of a checkpoint as float32 safetensors.
-// checkpoint is a stored file, or bytes.NewReader(state.Checkpoint()).
-func ExportWeights(writer io.Writer, tensors []genesis.Tensor, checkpoint io.ReaderAt) error {
-	weightsOffset := computeSections(genesis.Model{Tensors: tensors}.ParameterCount()).weightsOffset
-	shifts, encoded := make([]byte, streamValues/codec.BlockSize), make([]byte, 4*streamValues)
-	values := make([]float32, streamValues)
-	return writeValues(writer, tensors, func(offset, count int) ([]float32, error) {
-		blockCount := (count + codec.BlockSize - 1) / codec.BlockSize
-		// The momentum follows both ranges, so a complete read has no error.
-		_, err := checkpoint.ReadAt(shifts[:blockCount], shiftsOffset+int64(offset/codec.BlockSize))
-		if err == nil {
-			_, err = checkpoint.ReadAt(encoded[:blockCount*blockBytes], weightsOffset+4*int64(offset))
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read checkpoint at parameter %d: %w", offset, err)
-		}
-		for block, shift := range shifts[:blockCount] {
-			decodeFixedPoint((*[blockBytes]byte)(encoded[block*blockBytes:]), shift, fractionBits, (*[codec.BlockSize]float32)(values[block*codec.BlockSize:]))
-		}
-		return values[:count], nil
-	})
-}
-
-func writeValues(writer io.Writer, tensors []genesis.Tensor, getRange func(offset, count int) ([]float32, error)) error {
 	if _, err := writer.Write(makeHeader(tensors)); err != nil {
 		return err
 	}
-	parameterCount := genesis.Model{Tensors: tensors}.ParameterCount()
 	encoded := make([]byte, 4*streamValues)
-	for offset := 0; offset < parameterCount; offset += streamValues {
-		values, err := getRange(offset, min(streamValues, parameterCount-offset))
-		if err != nil {
+	for chunk := range slices.Chunk(values, streamValues) {
+		for index, value := range chunk {
+			putFloat32(encoded, index, value)
+		}
+		if _, err := writer.Write(encoded[:4*len(chunk)]); err != nil {
 			return err
 		}
-		for index, value := range values {
-			binary.LittleEndian.PutUint32(encoded[4*index:4*index+4], math.Float32bits(value))
-		}
-		if _, err := writer.Write(encoded[:4*len(values)]); err != nil {
+	}
+	return nil
+}
+
+// ExportWeights writes the weights of state as float32 safetensors.
+func ExportWeights(writer io.Writer, tensors []genesis.Tensor, state *State) error {
+	if state.version == 1 {
+		return WriteSafetensors(writer, tensors, state.Weights())
+	}
+	if _, err := writer.Write(makeHeader(tensors)); err != nil {
+		return err
+	}
+	// A writer may apply a timeout to each call.
+	for chunk := range slices.Chunk(state.getSection(weightsSection), 4*streamValues) {
+		if _, err := writer.Write(chunk); err != nil {
 			return err
 		}
 	}

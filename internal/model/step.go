@@ -1,9 +1,7 @@
 package model
 
 import (
-	"encoding/binary"
 	"fmt"
-	"math"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -12,120 +10,122 @@ import (
 )
 
 const (
-	// MinUpdateCount is the smallest number of accepted updates that moves the
-	// model. With fewer, one lab would set the median or half of the mean.
-	MinUpdateCount = 3
-	// MaxWidening bounds NormReference.Widening.
-	MaxWidening = 32
-
-	// coefficientBits is the number of fraction bits of the outer rate and momentum.
-	coefficientBits = 16
-	stepTileBlocks  = 1024
+	stepTileBlocks = 1024
+	// A momentum below minMomentum in magnitude becomes zero, so that it does not decay into slow subnormal numbers.
+	minMomentum = 0x1p-60
 )
 
 // Step is what the outer step takes from a round's settings and table.
 type Step struct {
-	// Rate and Momentum are genesis.Settings.OuterRate and OuterMomentum.
-	Rate, Momentum float64
-	// MemberCount is the number of active members, and RejectedCount the
-	// number of the table's Rejected entries.
-	MemberCount, RejectedCount int
+	// ProtocolVersion, Rate and Momentum are genesis.Settings.ProtocolVersion, OuterRate and OuterMomentum.
+	ProtocolVersion int
+	Rate, Momentum  float64
+	// MemberCount is the number of active members.
+	MemberCount int
+	// RejectedCount is the number of the table's Rejected entries. Only version 1 uses it.
+	RejectedCount int
 }
 
 // NewStep returns the Step of the round that config governs and table decides.
 func NewStep(config *genesis.Config, table certificate.Table) Step {
-	step := Step{Rate: config.Settings.OuterRate, Momentum: config.Settings.OuterMomentum}
-	for participant, value := range table {
-		if config.IsActive(genesis.Participant(participant)) {
-			step.MemberCount++
-		}
-		if value.Kind == certificate.Rejected {
-			step.RejectedCount++
-		}
+	return Step{
+		ProtocolVersion: config.Settings.ProtocolVersion, Rate: config.Settings.OuterRate, Momentum: config.Settings.OuterMomentum,
+		MemberCount: countMembers(config), RejectedCount: countEntries(table, certificate.Rejected),
 	}
-	return step
 }
 
 // Apply advances s by one round, in place and on all cores. results holds the
-// result of every stripe. A round of fewer than MinUpdateCount updates leaves
-// the weights and the momentum unchanged. After an error s is unchanged.
+// result of every stripe. A round with too few updates leaves the weights and the
+// momentum unchanged. A step of version 2 first migrates a state of version 1.
+// After an error s is unchanged.
 func (s *State) Apply(results [][]byte, step Step) error {
-	layout := codec.Layout{ParameterCount: s.parameterCount, StripeCount: len(results)}
+	if err := s.validateStep(results, step); err != nil {
+		return err
+	}
+	s.invalidateTree()
+	if step.ProtocolVersion == 1 {
+		s.applyVersion1(results, step)
+		return nil
+	}
+	s.migrate()
+	if getUpdateCount(results[0]) < getMinUpdateCount(step.MemberCount) {
+		return nil
+	}
+	blockCount := s.layout.TotalBlockCount()
+	parallel.ForEach((blockCount+stepTileBlocks-1)/stepTileBlocks, func(tile int) {
+		s.stepBlocks(results, tile*stepTileBlocks, min((tile+1)*stepTileBlocks, blockCount), float32(step.Rate), float32(step.Momentum))
+	})
+	return nil
+}
+
+func (s *State) validateStep(results [][]byte, step Step) error {
+	if step.ProtocolVersion < s.version || step.ProtocolVersion > genesis.ProtocolVersion {
+		return fmt.Errorf("protocol_version is %d, expected %d to %d", step.ProtocolVersion, s.version, genesis.ProtocolVersion)
+	}
 	if len(results) < 1 || len(results) > genesis.MaxStripes {
 		return fmt.Errorf("aggregate has %d stripes, expected 1 to %d", len(results), genesis.MaxStripes)
 	}
+	rules := Rules{Layout: s.layout, ProtocolVersion: step.ProtocolVersion}
+	rules.Layout.StripeCount = len(results)
 	for stripe, result := range results {
-		if err := ValidateResult(layout, stripe, result); err != nil {
+		if err := rules.ValidateResult(stripe, result); err != nil {
 			return err
 		}
-		if getUpdateCount(result) != getUpdateCount(results[0]) {
-			return fmt.Errorf("result of stripe %d has %d updates, that of stripe 0 has %d", stripe, getUpdateCount(result), getUpdateCount(results[0]))
+		if count, expected := getUpdateCount(result), getUpdateCount(results[0]); count != expected {
+			return fmt.Errorf("result of stripe %d has %d updates, that of stripe 0 has %d", stripe, count, expected)
 		}
 	}
 	if !(step.Rate >= 0 && step.Rate <= 2 && step.Momentum >= 0 && step.Momentum <= 0.99) {
 		return fmt.Errorf("outer rate is %v and momentum is %v, expected 0 to 2 and 0 to 0.99", step.Rate, step.Momentum)
 	}
-	s.invalidateTree()
-	s.advanceNormReference(results, step)
-	if getUpdateCount(results[0]) < MinUpdateCount {
-		return nil
-	}
-	// Scaling by a power of two and rounding are exact on every CPU.
-	rate := int64(math.Round(step.Rate * (1 << coefficientBits)))
-	decay := int64(math.Round(step.Momentum * (1 << coefficientBits)))
-	blockCount := layout.TotalBlockCount()
-	parallel.ForEach((blockCount+stepTileBlocks-1)/stepTileBlocks, func(tile int) {
-		for block := tile * stepTileBlocks; block < min((tile+1)*stepTileBlocks, blockCount); block++ {
-			mean := getResultBlock(results[block%len(results)], block/len(results))
-			stepBlock(s.getBlock(s.weightsOffset, block), s.getBlock(s.momentumOffset, block), (*[codec.BlockSize]byte)(mean[1:]),
-				int64(codec.DecodeScale(mean[0])), rate, decay, codec.ScaleBits-momentumFractionBits+uint64(s.data[shiftsOffset+block]))
-		}
-	})
 	return nil
 }
 
-// advanceNormReference makes the round's median norms the next reference. If at
-// most a third of the members were accepted, all of them may be faulty, so a
-// reference then moves by at most a factor of 2.
-func (s *State) advanceNormReference(results [][]byte, step Step) {
-	reference, updateCount := s.NormReference(len(results)), getUpdateCount(results[0])
-	if updateCount < MinUpdateCount && step.RejectedCount <= updateCount {
-		return
-	}
-	isLimited := false
-	if updateCount >= MinUpdateCount {
-		for stripe, previous := range reference.Norms {
-			median := getMedianNorm(results[stripe])
-			reference.Norms[stripe] = median
-			if previous != 0 && updateCount <= step.MemberCount/3 {
-				reference.Norms[stripe] = min(max(median, (previous+1)/2), 2*previous)
-				isLimited = isLimited || reference.Norms[stripe] != median
-			}
+// stepBlocks applies the outer step to the blocks [start, end).
+func (s *State) stepBlocks(results [][]byte, start, end int, rate, decay float32) {
+	allWeights, allMomenta, cursor := s.getSection(weightsSection), s.getSection(momentumSection), s.layout.NewBlockCursor()
+	for block := start; block < end; block++ {
+		result, span := results[block%len(results)], cursor.GetSpan(block)
+		mean := getResultBlock(result, block/len(results))
+		weights, momenta := allWeights[4*span.Start:4*span.End], allMomenta[4*span.Start:4*span.End]
+		levels, unit := (*[levelBytes]byte)(mean[1:]), float32(int64(codec.DecodeScale(mean[0])))*codec.Unit*getGain(result)
+		switch {
+		case span.Kind == genesis.Averaged:
+			subtractMeans(weights, mean[1:])
+		case len(weights) == blockBytes:
+			stepBlock((*[blockBytes]byte)(weights), (*[blockBytes]byte)(momenta), levels, unit, rate, decay)
+		default:
+			var paddedWeights, paddedMomenta [blockBytes]byte
+			copy(paddedWeights[:], weights)
+			copy(paddedMomenta[:], momenta)
+			stepBlock(&paddedWeights, &paddedMomenta, levels, unit, rate, decay)
+			copy(weights, paddedWeights[:])
+			copy(momenta, paddedMomenta[:])
 		}
 	}
-	if step.RejectedCount > updateCount {
-		reference.Widening = min(reference.Widening+1, MaxWidening)
-	} else if !isLimited {
-		reference.Widening = 0
-	}
-	s.setNormReference(reference)
 }
 
-// stepBlockPortable applies the Nesterov step to one block. The decay rounds toward
-// zero, so the momentum of a weight without gradient reaches exactly zero.
-func stepBlockPortable(weights, momenta *[blockBytes]byte, levels *[codec.BlockSize]byte, scale, rate, decay int64, gradientShift uint64) {
-	const weightShift = coefficientBits + momentumFractionBits - fractionBits
-	gradientShift &= 63
-	half := int64(1) << gradientShift >> 1
-	for index, level := range levels {
-		gradient := (int64(int8(level))*scale + half) >> gradientShift
-		momentum := int64(int32(binary.LittleEndian.Uint32(momenta[4*index:])))
-		momentum = saturateInt32(decay*momentum/(1<<coefficientBits) + gradient)
-		direction := saturateInt32(decay*momentum/(1<<coefficientBits) + gradient)
-		weight := int64(int32(binary.LittleEndian.Uint32(weights[4*index:])))
-		binary.LittleEndian.PutUint32(momenta[4*index:], uint32(momentum))
-		binary.LittleEndian.PutUint32(weights[4*index:], uint32(saturateInt32(weight-(rate*direction+1<<(weightShift-1))>>weightShift)))
+// subtractMeans steps a block of an averaged tensor.
+func subtractMeans(weights, means []byte) {
+	for index := range len(weights) / 4 {
+		if weight := getFloat32(weights, index) - getFloat32(means, index); codec.IsFinite(weight) {
+			putFloat32(weights, index, weight)
+		}
 	}
 }
 
-func saturateInt32(value int64) int64 { return min(max(value, math.MinInt32), math.MaxInt32) }
+// stepBlockPortable applies the Nesterov step to one block. Go may fuse a product
+// with a sum unless a conversion rounds it, so every product has one.
+func stepBlockPortable(weights, momenta *[blockBytes]byte, levels *[levelBytes]byte, unit, rate, decay float32) {
+	for index := range codec.BlockSize {
+		level := int8(levels[index%levelBytes]<<(4-index/levelBytes*4)) >> 4
+		gradient := float32(float32(level) * unit)
+		momentum := float32(decay*getFloat32(momenta[:], index)) + gradient
+		if max(momentum, -momentum) < minMomentum {
+			momentum = 0
+		}
+		direction := float32(decay*momentum) + gradient
+		putFloat32(momenta[:], index, momentum)
+		putFloat32(weights[:], index, getFloat32(weights[:], index)-float32(rate*direction))
+	}
+}

@@ -3,11 +3,12 @@ package modelstore
 import (
 	"testing"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 )
 
 func TestWriterCopiesOnlyWhileAReaderIsActive(t *testing.T) {
-	state, err := model.NewState(make([]float32, 64))
+	state, err := model.NewState(genesis.ProtocolVersion, []genesis.Tensor{{Shape: []int{64}}}, make([]float32, 64))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,8 +1,6 @@
 package modelstore
 
 import (
-	"io"
-
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/merkle"
 	"github.com/jinhollow/jinhollow/internal/model"
@@ -15,7 +13,7 @@ import (
 func GetLayout(config *genesis.Config, id aggregation.Blob) merkle.Blob {
 	switch id.Kind {
 	case aggregation.BlobCheckpoint:
-		return model.CheckpointBlob(config.Model.ParameterCount())
+		return model.CheckpointBlob(config)
 	case aggregation.BlobManifest:
 		return aggregation.GetManifestLayout(config, id.Round)
 	}
@@ -48,7 +46,7 @@ func applyAggregate(state *model.State, config *genesis.Config, segments ...[]by
 			results, segment = append(results, segment[:size]), segment[size:]
 		}
 	}
-	return state.Apply(results, model.Step{Rate: config.Settings.OuterRate, Momentum: config.Settings.OuterMomentum})
+	return state.Apply(results, model.NewStep(config, nil))
 }
 
 // migrateState converts state to the format of config, which is all that a round without updates does.
@@ -64,14 +62,6 @@ func migrateState(state *model.State, config *genesis.Config) error {
 	return applyAggregate(state, config, results...)
 }
 
-type rules struct{ config *genesis.Config }
-
-func newRules(config *genesis.Config) rules { return rules{config} }
-
-func (r rules) ResultSize(stripe int) int {
-	return model.ResultSize(availability.GetCodecLayout(r.config), stripe)
-}
-
-func (r rules) AggregateStripe(stripe int, pieces []io.ReaderAt) ([]byte, error) {
-	return model.AggregateStripe(availability.GetCodecLayout(r.config), stripe, pieces)
+func newRules(config *genesis.Config) model.Rules {
+	return model.NewRules(config, availability.GetStripeCount(config))
 }

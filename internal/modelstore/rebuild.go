@@ -209,7 +209,7 @@ func (s *Store) readCheckpoint(checkpoint aggregation.Blob) (state *model.State,
 }
 
 func (s *Store) decodeCheckpoint(data []byte) (*model.State, error) {
-	return model.LoadCheckpoint(data, s.history.GetConfig(0).Model.ParameterCount())
+	return model.LoadCheckpoint(data, s.history.GetConfig(0).Model.Tensors)
 }
 
 // readAggregate returns the stored aggregate with the round and root of manifest, or nil.

@@ -103,7 +103,7 @@ func (n *Node) openBlob(id payload.BlobID) *payload.Blob {
 		return nil
 	}
 	config := n.chain.Head().GetConfig(id.Round)
-	layout := model.CheckpointBlob(config.Model.ParameterCount())
+	layout := model.CheckpointBlob(config)
 	if key.kind == modelstore.Aggregate {
 		layout = payload.GetAggregateLayout(config, id.Round)
 	}

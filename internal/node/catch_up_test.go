@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
@@ -139,7 +140,7 @@ func TestRetentionKeepsRecentAndPinnedModels(t *testing.T) {
 
 		var file bytes.Buffer
 		w.Require(lab.WriteCheckpoint(w.Context, 3, &file))
-		_, state, err := model.ReadInitialState(&file, nil)
+		_, state, err := model.ReadInitialState(&file, genesis.ProtocolVersion, nil)
 		w.Require(err)
 		if certified := nodetest.Must(lab.GetRound(3)).Model.Statement.ModelHash; state.Hash() != certified {
 			t.Errorf("the exported checkpoint has hash %s, expected %s", state.Hash(), certified)

@@ -66,7 +66,7 @@ func (n *Node) getModelHash(round uint64) (signing.Hash, error) {
 // fetchCheckpoint replaces the model by the newest checkpoint that full nodes serve.
 func (w *modelWorker) fetchCheckpoint() error {
 	round := roundDownToCheckpoint(w.chain.Head().CertifiedRound)
-	retargetBytes := model.CheckpointBlob(w.options.Genesis.Model.ParameterCount()).Size / retargetDivisor
+	retargetBytes := model.CheckpointBlob(w.options.Genesis).Size / retargetDivisor
 	var byteCount atomic.Int64
 	ctx, cancel := w.watchChain(func(head *chain.Head) bool {
 		return round < getOldestServedCheckpoint(head) || roundDownToCheckpoint(head.CertifiedRound) > round && byteCount.Load() <= retargetBytes
@@ -108,8 +108,7 @@ func (n *Node) downloadCheckpoint(ctx context.Context, round uint64, byteCount *
 	if err != nil {
 		return nil, err
 	}
-	parameterCount := n.options.Genesis.Model.ParameterCount()
-	layout := model.CheckpointBlob(parameterCount)
+	layout := model.CheckpointBlob(n.chain.Head().GetConfig(round))
 	data := make(payload.Buffer, layout.Size)
 	_, err = retryOnConfigChange(ctx, n, func(ctx context.Context, service *payload.Service) (*merkle.Tree, error) {
 		return service.FetchBlob(ctx, payload.BlobID{Kind: payload.BlobCheckpoint, Round: round, Root: hash}, layout, countingBuffer{data, byteCount})
@@ -117,7 +116,7 @@ func (n *Node) downloadCheckpoint(ctx context.Context, round uint64, byteCount *
 	if err != nil {
 		return nil, fmt.Errorf("fetch the checkpoint of round %d: %w", round, err)
 	}
-	return model.LoadCheckpoint(data, parameterCount)
+	return model.LoadCheckpoint(data, n.options.Genesis.Model.Tensors)
 }
 
 // storeCheckpoint makes state durable, and then prunes the files that it supersedes.
@@ -194,7 +193,7 @@ func (n *Node) readCheckpoint(round uint64) *model.State {
 		}
 		var state *model.State
 		if err == nil {
-			state, err = model.LoadCheckpoint(data, n.options.Genesis.Model.ParameterCount())
+			state, err = model.LoadCheckpoint(data, n.options.Genesis.Model.Tensors)
 		}
 		if err == nil && state.Hash() == hash {
 			return state

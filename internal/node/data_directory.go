@@ -62,7 +62,7 @@ func InitDataDirectory(fileSystem store.FS, config *genesis.Config, initialModel
 }
 
 func importInitialModel(fileSystem store.FS, config *genesis.Config, reader io.Reader) error {
-	_, state, err := model.ReadInitialState(reader, config.Model.Tensors)
+	_, state, err := model.ReadInitialState(reader, config.Settings.ProtocolVersion, config.Model.Tensors)
 	if err != nil {
 		return err
 	}

@@ -157,7 +157,7 @@ func (w *modelWorker) advanceModel() error {
 // releaseLargeModel returns garbage to the system if the model is large. The
 // collector would otherwise let the heap grow to twice the size of the model.
 func releaseLargeModel(config *genesis.Config) {
-	if model.CheckpointBlob(config.Model.ParameterCount()).Size >= largeModelBytes {
+	if model.CheckpointBlob(config).Size >= largeModelBytes {
 		debug.FreeOSMemory()
 	}
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -22,7 +21,7 @@ const (
 // returns ErrNotFound or ErrPruned before it writes anything.
 func (n *Node) WriteModel(ctx context.Context, round uint64, w io.Writer) error {
 	return n.withModel(ctx, round, func(state *model.State) error {
-		return model.ExportWeights(w, n.options.Genesis.Model.Tensors, bytes.NewReader(state.Checkpoint()))
+		return model.ExportWeights(w, n.options.Genesis.Model.Tensors, state)
 	})
 }
 

@@ -27,11 +27,15 @@ type Aggregate struct {
 	Tree *merkle.Tree
 }
 
+func getRules(config *genesis.Config) model.Rules {
+	return model.NewRules(config, availability.GetStripeCount(config))
+}
+
 // GetAggregateLayout returns the size and chunking of a round's BlobAggregate.
 func GetAggregateLayout(config *genesis.Config, round uint64) merkle.Blob {
 	layout, size := GetCodecLayout(config), 0
 	for stripeIndex := range layout.StripeCount {
-		size += model.ResultSize(layout, stripeIndex)
+		size += getRules(config).ResultSize(stripeIndex)
 	}
 	return merkle.Blob{Context: signing.NewMessage("aggregate", config.NetworkID).Uint64(round), Size: int64(size), ChunkSize: targetChunkBytes}
 }
@@ -41,7 +45,7 @@ func SplitAggregate(config *genesis.Config, data []byte) [][]byte {
 	layout := GetCodecLayout(config)
 	results := make([][]byte, layout.StripeCount)
 	for stripeIndex := range results {
-		size := model.ResultSize(layout, stripeIndex)
+		size := getRules(config).ResultSize(stripeIndex)
 		results[stripeIndex], data = data[:size:size], data[size:]
 	}
 	return results
@@ -241,7 +245,7 @@ func (r *Round) computeResult(stripeIndex int) {
 	for index, u := range a.accepted {
 		pieces[index] = pieceReader{r, u, stripeIndex}
 	}
-	result, err := model.AggregateStripe(r.geometry.codec, stripeIndex, pieces)
+	result, err := getRules(r.options.Config).AggregateStripe(stripeIndex, pieces)
 	if err != nil {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -268,7 +272,7 @@ func (r *Round) computeResult(stripeIndex int) {
 func (r *Round) getResultLayout(stripeIndex int) merkle.Blob {
 	return merkle.Blob{
 		Context:   signing.NewMessage("stripe-result", r.config.NetworkID).Uint64(r.number).Uint32(uint32(stripeIndex)),
-		Size:      int64(model.ResultSize(r.geometry.codec, stripeIndex)),
+		Size:      int64(getRules(r.options.Config).ResultSize(stripeIndex)),
 		ChunkSize: targetChunkBytes,
 	}
 }

@@ -182,7 +182,7 @@ func HashPayload(config *genesis.Config, round uint64, participant genesis.Parti
 
 // GetCodecLayout returns the layout of the updates of the network that config describes.
 func GetCodecLayout(config *genesis.Config) codec.Layout {
-	return codec.Layout{ParameterCount: config.Model.ParameterCount(), StripeCount: availability.GetStripeCount(config)}
+	return availability.GetCodecLayout(config)
 }
 
 func (r *Round) verifyFrame(frame chunkFrame) bool {

@@ -14,7 +14,6 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/link"
@@ -343,7 +342,7 @@ func (c *cluster) checkAggregate(headers []certificate.Header, faulty ...int) *A
 		for _, header := range headers {
 			pieces = append(pieces, bytes.NewReader(c.pieces[getKey(header)][index]))
 		}
-		result, err := model.AggregateStripe(GetCodecLayout(c.config), index, pieces)
+		result, err := getRules(c.config).AggregateStripe(index, pieces)
 		c.requireNoError(err)
 		expected = append(expected, result...)
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 func newFormat(parameterCount, stripeCount int) Format {
-	return Format{NewGeometry(codec.Layout{ParameterCount: parameterCount, StripeCount: stripeCount}), signing.Hash{1}, 7}
+	return Format{NewGeometry(codec.NewVectorLayout(parameterCount, stripeCount)), signing.Hash{1}, 7}
 }
 
 func sealRandomPieces(t testing.TB, format Format, participant genesis.Participant) ([][]byte, *Payload) {

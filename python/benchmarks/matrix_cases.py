@@ -15,7 +15,7 @@ from matrix_models import (
 )
 from torch import nn
 
-SMALL_RECIPE = Recipe(context_length=32, learning_rate=0.003, steps_per_round=16)
+SMALL_RECIPE = Recipe(context_length=32, steps_per_round=16)
 
 
 @dataclass(frozen=True)
@@ -44,6 +44,7 @@ class Case:
 
 
 LANGUAGES = Case(Llama, is_multilingual=True)
+LORA = replace(LANGUAGES, recipe=replace(SMALL_RECIPE, learning_rate=0.003), uses_lora=True)
 
 MATRIX_CASES = {
     "gpt": Case(),
@@ -57,14 +58,14 @@ MATRIX_CASES = {
     "uneven_data": Case(data_ratio=16),
     "overlap": Case(overlap_steps=4),
     "bf16": Case(Llama, dtype=torch.bfloat16),
-    "lora": replace(LANGUAGES, uses_lora=True),
-    "lora_with_backbone": replace(LANGUAGES, uses_lora=True, shares_frozen_parameters=True),
+    "lora": LORA,
+    "lora_with_backbone": replace(LORA, shares_frozen_parameters=True),
     "sparse_embedding": Case(build_sparse_embedding_gpt, is_multilingual=True),
     "routed_experts": Case(build_routed_experts_gpt, is_multilingual=True),
     "hashed_experts": Case(HashedExpertsGPT, is_multilingual=True),
     "batch_norm": Case(build_batch_norm_gpt),
     "convergence": Case(
-        recipe=replace(SMALL_RECIPE, width=32),
+        recipe=replace(SMALL_RECIPE, width=32, learning_rate=0.002),
         round_count=200,
         schedule=lambda rounds: 0.505 + 0.495 * math.cos(math.pi * min(1, rounds / 170)),
     ),
@@ -74,7 +75,7 @@ MATRIX_CASES = {
 
 # The cases that only run by name.
 LARGE_CASES = {
-    "gpt_1m": Case(recipe=replace(SMALL_RECIPE, width=200, learning_rate=0.001, steps_per_round=8), round_count=30),
+    "gpt_1m": Case(recipe=replace(SMALL_RECIPE, width=200, steps_per_round=8), round_count=30),
     "gpt_2m": Case(
         recipe=Recipe(layer_count=3, width=256, context_length=128),
         round_count=100,

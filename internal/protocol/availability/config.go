@@ -25,8 +25,11 @@ func GetStripeCount(config *genesis.Config) int {
 	if config.Settings.Stripes != 0 {
 		return config.Settings.Stripes
 	}
-	const groupParameters = codec.GroupBlocks * codec.BlockSize
-	updateBytes := (config.Model.ParameterCount() + groupParameters - 1) / groupParameters * codec.GroupBytes
+	layout := codec.NewLayout(config.Model.Tensors, 1)
+	if config.Settings.ProtocolVersion == 1 {
+		layout = codec.NewVectorLayout(layout.ParameterCount(), 1)
+	}
+	updateBytes := layout.UpdateSize() - codec.TrailerBytes
 	// Removed members count too, so that a roster near the limit does not switch back and forth.
 	roundBytes := int64(updateBytes) * int64(len(config.Members))
 	maxCount := min(updateBytes/minPieceBytes, MaxStripeCount)
@@ -44,7 +47,7 @@ func GetStripeCount(config *genesis.Config) int {
 
 // GetCodecLayout returns the layout of the updates of the rounds in which config is in force.
 func GetCodecLayout(config *genesis.Config) codec.Layout {
-	return codec.Layout{ParameterCount: config.Model.ParameterCount(), StripeCount: GetStripeCount(config)}
+	return codec.NewLayout(config.Model.Tensors, GetStripeCount(config))
 }
 
 // drawingSavesBytes reports whether drawn holders, with a home stripe, receive a tenth less than those of the fixed ring.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
@@ -62,7 +61,7 @@ func newTestRun(t *testing.T, scenarioText string, edits testEdits) *testRun {
 	for node := range testLabCount {
 		r.add(Entry{Time: 2, Kind: KindStart, Node: node})
 	}
-	model, previousDigest, bans := reference.New(r.weights), r.Config.NetworkID, certificate.Bans(nil)
+	model, previousDigest, bans := reference.New(r.Config.Model.Tensors, r.weights), r.Config.NetworkID, certificate.Bans(nil)
 	for round := uint64(1); round <= testRoundCount; round++ {
 		table, input := r.addPublishes(round, edits)
 		if edits.editInput != nil {
@@ -84,8 +83,9 @@ func newTestRun(t *testing.T, scenarioText string, edits testEdits) *testRun {
 func (r *testRun) add(entries ...Entry) { r.entries = append(r.entries, entries...) }
 
 func (r *testRun) addPublishes(round uint64, edits testEdits) (certificate.Table, reference.Round) {
-	layout := codec.Layout{ParameterCount: len(r.weights), StripeCount: availability.GetStripeCount(r.Config)}
-	input := reference.Round{StripeCount: layout.StripeCount, Rate: 0.7, Momentum: 0.9, MemberCount: testLabCount}
+	layout := availability.GetCodecLayout(r.Config)
+	input := reference.Round{StripeCount: layout.StripeCount, MemberCount: testLabCount}
+	input.Rate, input.Momentum = r.Config.Settings.OuterRate, r.Config.Settings.OuterMomentum
 	table := make(certificate.Table, testLabCount)
 	for node := range testLabCount {
 		random, update := rand.New(rand.NewPCG(round, uint64(node))), make([]float32, len(r.weights))
@@ -108,8 +108,6 @@ func (r *testRun) addPublishes(round uint64, edits testEdits) (certificate.Table
 		}
 		if table[node] = value; value.Kind == certificate.Accept {
 			input.Updates = append(input.Updates, pieces)
-		} else if value.Kind == certificate.Rejected {
-			input.RejectedCount++
 		}
 	}
 	return table, input

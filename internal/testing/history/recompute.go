@@ -15,7 +15,7 @@ import (
 // naive implementation, from round 1 for as long as the record has the payloads.
 // It returns the number of rounds whose certified model hash matched.
 func (h *History) recomputeModels(initialWeights []float32) (uint64, []Violation) {
-	if initialWeights == nil {
+	if initialWeights == nil || h.GetConfig(1).NeedsUpgrade() {
 		return 0, nil
 	}
 	var model *reference.Model
@@ -28,7 +28,7 @@ func (h *History) recomputeModels(initialWeights []float32) (uint64, []Violation
 			return number - 1, nil
 		}
 		if model == nil {
-			model = reference.New(initialWeights)
+			model = reference.New(h.GetConfig(1).Model.Tensors, initialWeights)
 		}
 		model.Apply(input)
 		if expected, certified := signing.Hash(model.Hash()), *h.rounds[number].document.ModelHash; certified != expected {
@@ -49,9 +49,6 @@ func (h *History) collectInput(number uint64) (input reference.Round, isComplete
 		MemberCount: len(round.document.Decisions),
 	}
 	for _, decision := range round.document.Decisions {
-		if decision.Reason == certificate.Rejected.String() {
-			input.RejectedCount++
-		}
 		if decision.Outcome != certificate.OutcomeAccept {
 			continue
 		}

@@ -110,7 +110,11 @@ func (l *launcher) buildPlan() (err error) {
 // writeFiles writes the genesis file, the plan and each local node's directory.
 // Existing data directories are kept.
 func (l *launcher) writeFiles() error {
-	commitment, err := model.BuildGenesisModel(l.initial.tensors, l.initial.weights, l.initial.recipe)
+	state, err := model.NewState(l.Scenario.Genesis.ProtocolVersion, l.initial.tensors, l.initial.weights)
+	if err != nil {
+		return InputError{err}
+	}
+	commitment, err := model.DescribeInitialState(l.initial.tensors, state, l.initial.recipe)
 	if err != nil {
 		return InputError{err}
 	}

@@ -67,7 +67,7 @@ type submission struct {
 
 // newNetwork returns a network at round 0.
 func newNetwork(options networkOptions) (*network, error) {
-	state, err := model.NewState(options.Weights)
+	state, err := model.NewState(genesis.ProtocolVersion, options.Tensors, options.Weights)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +81,7 @@ func newNetwork(options networkOptions) (*network, error) {
 		file.Name = fmt.Sprint("matrix-", options.Seed)
 		file.Model.Tensors, file.Settings = options.Tensors, settings
 	}).Config
-	n.layout = codec.Layout{ParameterCount: state.ParameterCount(), StripeCount: availability.GetStripeCount(n.config)}
+	n.layout = availability.GetCodecLayout(n.config)
 	if options.Defense != DefenseOff {
 		n.auditors = make([]*audit.Auditor, options.LabCount-options.AttackerCount)
 	}
@@ -146,7 +146,7 @@ func (n *network) applyRound(table certificate.Table, submissions []*submission)
 				pieces = append(pieces, bytes.NewReader(update.pieces[index]))
 			}
 		}
-		if results[index], err = model.AggregateStripe(n.layout, index, pieces); err != nil {
+		if results[index], err = model.NewRules(n.config, len(results)).AggregateStripe(index, pieces); err != nil {
 			return err
 		}
 	}

@@ -7,101 +7,126 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
-	"math/big"
 	"math/bits"
 	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
 )
+
+// block is a range of the parameter vector.
+type block struct {
+	start, length int
+	isAveraged    bool
+}
 
 // Model is the state after a round.
 type Model struct {
-	parameterCount    int
-	shifts            []byte
-	weights, momentum []int64
-	referenceNorms    []uint64
-	widening          int
+	blocks            []block
+	weights, momentum []float32
 }
 
 // Round is the input of one round. Updates holds the accepted updates, each as one piece per stripe.
 type Round struct {
-	Updates                    [][][]byte
-	StripeCount                int
-	Rate, Momentum             float64
-	MemberCount, RejectedCount int
+	Updates                  [][][]byte
+	StripeCount, MemberCount int
+	Rate, Momentum           float64
 }
 
 // New returns the model of round 0.
-func New(weights []float32) *Model {
-	blockCount := (len(weights) + 63) / 64
-	m := &Model{
-		parameterCount: len(weights),
-		shifts:         make([]byte, blockCount),
-		weights:        make([]int64, 64*blockCount),
-		momentum:       make([]int64, 64*blockCount),
-	}
-	for index, weight := range weights {
-		for math.Abs(float64(weight)) >= math.Ldexp(16, int(m.shifts[index/64])) {
-			m.shifts[index/64]++
+func New(tensors []genesis.Tensor, weights []float32) *Model {
+	m := &Model{weights: slices.Clone(weights), momentum: make([]float32, len(weights))}
+	offset := 0
+	for _, tensor := range tensors {
+		size := map[genesis.TensorKind]int{genesis.Trained: 64, genesis.Averaged: 6}[tensor.Kind]
+		for start := 0; size > 0 && start < tensor.ElementCount(); start += size {
+			m.blocks = append(m.blocks, block{offset + start, min(size, tensor.ElementCount()-start), tensor.Kind == genesis.Averaged})
 		}
-	}
-	for index, weight := range weights {
-		m.weights[index] = int64(math.RoundToEven(math.Ldexp(float64(weight), 24-int(m.shifts[index/64]))))
+		offset += tensor.ElementCount()
 	}
 	return m
 }
 
+func (r Round) movesModel() bool { return len(r.Updates) >= 3 && 2*len(r.Updates) >= r.MemberCount }
+
+func (r Round) getFaultyCount() int { return (r.MemberCount - 1) / 3 }
+
+// findReference returns the (F+1)-th largest value.
+func findReference[T int64 | float64](round Round, values []T) T {
+	return slices.Sorted(slices.Values(values))[len(values)-1-round.getFaultyCount()]
+}
+
+// The float64 product of two float32 values is exact. Their float64 sum may be rounded, but has more than twice
+// their precision, so rounding it again gives the correctly rounded float32 sum.
+func multiply(a, b float32) float32 { return float32(float64(a) * float64(b)) }
+func add(a, b float32) float32      { return float32(float64(a) + float64(b)) }
+
 // Apply advances the model by one round and returns each stripe's result.
 func (m *Model) Apply(round Round) (results [][]byte) {
 	for stripe := range round.StripeCount {
-		var pieces [][]byte
-		for _, update := range round.Updates {
-			pieces = append(pieces, update[stripe])
-		}
-		results = append(results, Aggregate((len(m.shifts)-stripe+round.StripeCount-1)/round.StripeCount, pieces))
+		results = append(results, m.aggregateStripe(round, stripe))
 	}
-	m.updateReference(round, results)
-	if len(round.Updates) < 3 {
+	if !round.movesModel() {
 		return results
 	}
-	rate, decay := int64(math.Round(round.Rate*65536)), int64(math.Round(round.Momentum*65536))
-	saturate := func(value int64) int64 { return min(max(value, -1<<31), 1<<31-1) }
-	for index := range m.weights {
-		block := results[index/64%round.StripeCount][16+65*(index/64/round.StripeCount):]
-		shift := m.shifts[index/64]
-		gradient := (int64(int8(block[1+index%64]))*decodeScale(block[0]) + 8<<shift) >> (4 + shift)
-		m.momentum[index] = saturate(decay*m.momentum[index]/65536 + gradient)
-		direction := saturate(decay*m.momentum[index]/65536 + gradient)
-		m.weights[index] = saturate(m.weights[index] - (rate*direction+1<<18)>>19)
+	rate, decay := float32(round.Rate), float32(round.Momentum)
+	for number, block := range m.blocks {
+		result := results[number%round.StripeCount]
+		encoded := result[16+33*(number/round.StripeCount):]
+		unit := float32(math.Ldexp(float64(decodeScale(encoded[0]))*float64(binary.LittleEndian.Uint32(result[8:])), -47))
+		for position := range block.length {
+			weight, momentum := &m.weights[block.start+position], &m.momentum[block.start+position]
+			if block.isAveraged {
+				if next := add(*weight, -readFloat(encoded[1+4*position:])); !math.IsInf(float64(next), 0) {
+					*weight = next
+				}
+				continue
+			}
+			nibble := int(encoded[1+position%32]) >> (4 * (position / 32)) & 15
+			gradient := multiply(float32((nibble+8)%16-8), unit)
+			if *momentum = add(multiply(decay, *momentum), gradient); math.Abs(float64(*momentum)) < math.Ldexp(1, -60) {
+				*momentum = 0
+			}
+			*weight = add(*weight, -multiply(rate, add(multiply(decay, *momentum), gradient)))
+		}
 	}
 	return results
 }
 
-func (m *Model) updateReference(round Round, results [][]byte) {
-	accepted := len(round.Updates)
-	if accepted < 3 && round.RejectedCount <= accepted {
-		return
+func readFloat(data []byte) float32 { return math.Float32frombits(binary.LittleEndian.Uint32(data)) }
+
+func (m *Model) aggregateStripe(round Round, stripe int) []byte {
+	var pieces [][]byte
+	for _, update := range round.Updates {
+		pieces = append(pieces, update[stripe])
 	}
-	if len(m.referenceNorms) != round.StripeCount {
-		m.referenceNorms, m.widening = make([]uint64, round.StripeCount), 0
-	}
-	limited := false
-	for stripe, previous := range m.referenceNorms {
-		median := binary.LittleEndian.Uint64(results[stripe][8:])
-		mayLimit := previous != 0 && 3*accepted <= round.MemberCount
-		switch {
-		case accepted < 3:
-		case mayLimit && median > 2*previous:
-			m.referenceNorms[stripe], limited = 2*previous, true
-		case mayLimit && 2*median < previous:
-			m.referenceNorms[stripe], limited = (previous+1)/2, true
-		default:
-			m.referenceNorms[stripe] = median
+	result, masses := make([]byte, 16), make([]int64, len(pieces))
+	for number := stripe; number < len(m.blocks); number += round.StripeCount {
+		encoded := make([]byte, 33)
+		if round.movesModel() && m.blocks[number].isAveraged {
+			averageBlock(round, pieces, number/round.StripeCount, encoded)
+		} else if round.movesModel() {
+			clipBlock(round, pieces, number/round.StripeCount, encoded, masses)
 		}
+		result = append(result, encoded...)
 	}
-	if round.RejectedCount > accepted {
-		m.widening = min(m.widening+1, 32)
-	} else if !limited {
-		m.widening = 0
+	binary.LittleEndian.PutUint32(result, 2)
+	binary.LittleEndian.PutUint32(result[4:], uint32(len(pieces)))
+	if round.movesModel() {
+		binary.LittleEndian.PutUint32(result[8:], uint32(computeGain(round, masses)))
 	}
+	return result
+}
+
+func computeGain(round Round, masses []int64) int64 {
+	count, reference := int64(len(masses)), findReference(round, masses)
+	if reference == 0 {
+		return 1 << 16
+	}
+	var effectiveCount int64
+	for _, mass := range masses {
+		effectiveCount += min(1<<16, mass<<17/reference)
+	}
+	return count << 32 / max(effectiveCount, (count-int64(round.getFaultyCount()))<<16, 3<<16, int64(round.MemberCount+1)/2<<16)
 }
 
 func decodeScale(code byte) int64 {
@@ -111,107 +136,111 @@ func decodeScale(code byte) int64 {
 	return int64(8+code%8) << (code / 8)
 }
 
-func decodeBlock(piece []byte, block int) (scale int64, levels [64]int64, squareSum int64) {
-	group := piece[200*(block/8):]
-	for index := range levels {
-		levels[index] = -7
-		for plane := range 3 {
-			levels[index] += int64(group[8+64*plane+8*(block%8)+index/8]>>(index%8)&1) * (2 << plane)
-		}
-		squareSum += levels[index] * levels[index]
-	}
-	return decodeScale(group[block%8]), levels, squareSum
+// getPlanes returns the 24 bytes of a block's planes.
+func getPlanes(piece []byte, index int) []byte {
+	start := 200*(index/8) + 8*(index%8)
+	return slices.Concat(piece[start+8:][:8], piece[start+72:][:8], piece[start+136:][:8])
 }
 
-func findLowerMedian(values []int64) int64 {
-	if len(values) == 0 {
+func decodeBlock(piece []byte, index int) (scale int64, levels [64]int64, root int64) {
+	planes := getPlanes(piece, index)
+	var squareSum int64
+	for position := range levels {
+		levels[position] = -7
+		for plane := range 3 {
+			levels[position] += int64(planes[8*plane+position/8]>>(position%8)&1) * (2 << plane)
+		}
+		squareSum += levels[position] * levels[position]
+	}
+	// The square root of an integer below 2^28 never rounds up to an integer in float64.
+	return decodeScale(piece[200*(index/8)+index%8]), levels, int64(math.Sqrt(float64(squareSum << 16)))
+}
+
+func computeKey(norm int64) int64 {
+	if norm == 0 {
 		return 0
 	}
-	return slices.Sorted(slices.Values(values))[(len(values)-1)/2]
+	length := int64(bits.Len64(uint64(norm)))
+	return 128*length + norm>>(length-8) - 128
 }
 
-// Aggregate returns the result of a stripe of blockCount blocks.
-func Aggregate(blockCount int, pieces [][]byte) []byte {
-	var pieceNorms []int64
+func findBoundKey(round Round, pieces [][]byte, index int) int64 {
+	var keys, typicalKeys []int64
 	for _, piece := range pieces {
-		total := new(big.Int)
-		for block := range blockCount {
-			scale, _, squareSum := decodeBlock(piece, block)
-			total.Add(total, new(big.Int).Mul(big.NewInt(scale), big.NewInt(scale*squareSum)))
+		scale, _, root := decodeBlock(piece, index)
+		typicalKey := min(int64(binary.LittleEndian.Uint16(piece[len(piece)-2:])), 6399)
+		if typicalKey < 1920 {
+			typicalKey = 0
 		}
-		pieceNorms = append(pieceNorms, total.Sqrt(total).Int64())
+		keys, typicalKeys = append(keys, computeKey(scale*root)), append(typicalKeys, typicalKey)
 	}
-	result := binary.LittleEndian.AppendUint32(nil, 1)
-	result = binary.LittleEndian.AppendUint32(result, uint32(len(pieces)))
-	result = binary.LittleEndian.AppendUint64(result, uint64(findLowerMedian(pieceNorms)))
-	for block := range blockCount {
-		result = append(result, aggregateBlock(pieces, block)...)
-	}
-	return result
+	return min(max(findReference(round, keys), findReference(round, typicalKeys)), slices.Max(keys))
 }
 
-func aggregateBlock(pieces [][]byte, block int) []byte {
-	// The square root of an integer below 2^28 never rounds up to an integer in float64.
-	computeRoot := func(squareSum int64) int64 { return int64(math.Sqrt(float64(squareSum << 16))) }
-	encoded := make([]byte, 65)
-	var norms []int64
-	for _, piece := range pieces {
-		scale, _, squareSum := decodeBlock(piece, block)
-		norms = append(norms, scale*computeRoot(squareSum))
+func clipBlock(round Round, pieces [][]byte, index int, encoded []byte, masses []int64) {
+	key := findBoundKey(round, pieces, index)
+	if key == 0 {
+		return
 	}
-	median := findLowerMedian(norms)
-	if median == 0 {
-		return encoded
-	}
-	length := bits.Len64(uint64(median))
-	bound := median>>(length-8) + 1
+	length, bound := key/128, key%128+129
 	var sums [64]int64
-	for _, piece := range pieces {
-		scale, levels, squareSum := decodeBlock(piece, block)
-		weight := min(scale<<25>>length, bound*(1<<25/computeRoot(squareSum))>>8)
-		for index, level := range levels {
-			sums[index] += weight * level
+	for update, piece := range pieces {
+		scale, levels, root := decodeBlock(piece, index)
+		weight := min(scale<<25>>length, bound*(1<<25/root)>>8)
+		masses[update] += weight
+		for position, level := range levels {
+			sums[position] += weight * level
 		}
 	}
 	largest := max(slices.Max(sums[:]), -slices.Min(sums[:]))
 	if largest == 0 {
-		return encoded
+		return
 	}
 	// A mean is sum * 2^numeratorShift / denominator.
 	numeratorShift, denominator := max(length-25, 0), int64(len(pieces))<<max(25-length, 0)
-	for encoded[0] = 1; 127*decodeScale(encoded[0])*denominator < largest<<numeratorShift; {
+	for encoded[0] = 1; 7*decodeScale(encoded[0])*denominator < largest<<numeratorShift; {
 		encoded[0]++
 	}
 	denominator *= decodeScale(encoded[0])
-	for index, sum := range sums {
+	for position, sum := range sums {
 		level := (2*max(sum, -sum)<<numeratorShift + denominator) / (2 * denominator)
 		if sum < 0 {
-			level = -level
+			level = (16 - level) % 16
 		}
-		encoded[1+index] = byte(level)
+		encoded[1+position%32] += byte(level) << (4 * (position / 32))
 	}
-	return encoded
+}
+
+func averageBlock(round Round, pieces [][]byte, index int, encoded []byte) {
+	for position := range 6 {
+		var values, negated []float64
+		for _, piece := range pieces {
+			value := float64(readFloat(getPlanes(piece, index)[4*position:]))
+			if math.IsInf(value, 0) || math.IsNaN(value) {
+				value = 0
+			}
+			values, negated = append(values, value), append(negated, -value)
+		}
+		low, high := -max(findReference(round, negated), 0), max(findReference(round, values), 0)
+		sum := 0.0
+		for _, value := range slices.Sorted(slices.Values(values)) {
+			sum += max(min(value, high), low)
+		}
+		binary.LittleEndian.PutUint32(encoded[1+4*position:], math.Float32bits(float32(sum/float64(len(values)))))
+	}
 }
 
 // Hash returns the model hash.
 func (m *Model) Hash() [32]byte {
-	data := binary.LittleEndian.AppendUint32([]byte("JHMS"), 1)
-	data = binary.LittleEndian.AppendUint64(data, uint64(m.parameterCount))
-	data = binary.LittleEndian.AppendUint32(data, uint32(len(m.referenceNorms)))
-	data = binary.LittleEndian.AppendUint32(data, uint32(m.widening))
-	data = append(data, make([]byte, 40)...)
-	for _, norm := range m.referenceNorms {
-		data = binary.LittleEndian.AppendUint64(data, norm)
-	}
-	data = append(data, make([]byte, 576-len(data))...)
-	data = append(data, m.shifts...)
-	data = append(data, make([]byte, (64-len(data)%64)%64)...)
+	data := binary.LittleEndian.AppendUint32([]byte("JHMS"), 2)
+	data = binary.LittleEndian.AppendUint64(data, uint64(len(m.weights)))
+	data = append(data, make([]byte, 48)...)
 	for _, value := range slices.Concat(m.weights, m.momentum) {
-		data = binary.LittleEndian.AppendUint32(data, uint32(value))
+		data = binary.LittleEndian.AppendUint32(data, math.Float32bits(value))
 	}
 	var leaves [][32]byte
 	for chunk := range slices.Chunk(data, 262144) {
-		prefix := binary.BigEndian.AppendUint64([]byte("\x00jinhollow/checkpoint/v1"), uint64(len(data)))
+		prefix := binary.BigEndian.AppendUint64([]byte("\x00jinhollow/checkpoint/v2"), uint64(len(data)))
 		leaves = append(leaves, sha256.Sum256(append(binary.BigEndian.AppendUint64(prefix, uint64(len(leaves))), chunk...)))
 	}
 	return hashTree(leaves)

@@ -125,7 +125,7 @@ func editFirstPiece(pieces [][]byte, edit func(piece []byte)) [][]byte {
 // corruptPieces gives a scale to the unused last block of one piece. If no piece
 // has such a block, every bit pattern is valid, and one block gets the largest scale.
 func (w *worker) corruptPieces(pieces [][]byte) [][]byte {
-	layout := codec.Layout{ParameterCount: w.genesis.Model.ParameterCount(), StripeCount: len(pieces)}
+	layout := codec.NewLayout(w.genesis.Model.Tensors, len(pieces))
 	stripe, block := 0, 0
 	for index := range pieces {
 		if count := layout.BlockCount(index); count%codec.GroupBlocks != 0 {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
@@ -69,7 +68,7 @@ func (w *worker) exposeUpdates() {
 
 // WaitForUpdates implements attack.Observer. It stops waiting a quarter of a period before the deadline.
 func (w *worker) WaitForUpdates(ctx context.Context, round uint64, participants []genesis.Participant) (updates [][]float32, err error) {
-	layout := codec.Layout{ParameterCount: w.genesis.Model.ParameterCount(), StripeCount: availability.GetStripeCount(w.genesis)}
+	layout := availability.GetCodecLayout(w.genesis)
 	for _, participant := range participants {
 		data, err := os.ReadFile(w.getObservationPath(round, participant))
 		for ; err != nil && ctx.Err() == nil && w.canWaitForUpdates(round); data, err = os.ReadFile(w.getObservationPath(round, participant)) {

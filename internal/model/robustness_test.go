@@ -1,0 +1,105 @@
+package model
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
+)
+
+// newPlainStep returns the step that subtracts the aggregate from the weights.
+func newPlainStep(memberCount int) Step {
+	return Step{ProtocolVersion: 2, Rate: 1, MemberCount: memberCount}
+}
+
+// computeStepNorm returns the distance that the vectors move a model of one tensor.
+func computeStepNorm(t *testing.T, memberCount int, vectors ...[]float32) float64 {
+	state := newVectorState(make([]float32, len(vectors[0])))
+	applyVectors(t, state, newPlainStep(memberCount), vectors...)
+	return computeNorm(state.Weights())
+}
+
+func computeNorm(values []float32) float64 {
+	return computeDistance(values, make([]float32, len(values)))
+}
+
+func TestFaultyLabsNeverSetTheStepSize(t *testing.T) {
+	random, poison := rand.New(rand.NewPCG(5, 6)), slices.Repeat([]float32{codec.MaxValue}, 640)
+	for _, memberCount := range []int{4, 5, 6, 7, 10, 12, 31} {
+		vectors, maxHonestNorm := slices.Repeat([][]float32{poison}, (memberCount-1)/3), 0.0
+		for len(vectors) <= memberCount {
+			norm := computeStepNorm(t, memberCount, vectors...)
+			if expectsStep := len(vectors) >= 3 && 2*len(vectors) >= memberCount; (norm > 0) != expectsStep || norm > maxHonestNorm {
+				t.Errorf("%d of %d members: step has norm %.3g and the largest honest update %.3g; expected a step: %v",
+					len(vectors), memberCount, norm, maxHonestNorm, expectsStep)
+			}
+			honest := generateValues(random, len(poison), 1e-5)
+			vectors, maxHonestNorm = append(vectors, honest), max(maxHonestNorm, computeNorm(honest))
+		}
+	}
+}
+
+func TestFaultyLabsDoNotMoveTheModelWhileHonestLabsAreIdle(t *testing.T) {
+	poison, zeros := slices.Repeat([]float32{codec.MaxValue}, 640), make([]float32, 640)
+	if norm := computeStepNorm(t, 10, poison, poison, poison, zeros, zeros); norm != 0 {
+		t.Errorf("step has norm %v, expected 0", norm)
+	}
+}
+
+func TestTinyUpdatesDoNotDiluteTheStep(t *testing.T) {
+	random := rand.New(rand.NewPCG(6, 7))
+	honest, tiny := make([][]float32, 7), generateValues(random, 640, 1e-5)
+	for index := range honest {
+		honest[index] = generateValues(random, 640, 1e-3)
+	}
+	if ratio := computeStepNorm(t, 10, append(honest, tiny, tiny, tiny)...) / computeStepNorm(t, 10, honest...); math.Abs(ratio-1) > 0.03 {
+		t.Errorf("step is %.3f times that of the honest labs alone, expected 1", ratio)
+	}
+}
+
+func TestBlocksThatFewLabsTouchTrainWithBoundedInfluence(t *testing.T) {
+	const labCount, change = 10, 7.0 / 8192
+	vectors := make([][]float32, labCount)
+	for lab := range vectors {
+		// The first k labs touch block k.
+		vectors[lab] = slices.Repeat([]float32{change}, (labCount+1)*codec.BlockSize)
+		clear(vectors[lab][:(lab+1)*codec.BlockSize])
+	}
+	copy(vectors[labCount-1], slices.Repeat([]float32{codec.MaxValue}, codec.BlockSize))
+	// Blocks that all labs touch give them about the same mass.
+	for lab := range vectors {
+		vectors[lab] = append(vectors[lab], slices.Repeat([]float32{change}, 20*codec.BlockSize)...)
+	}
+	state := newVectorState(make([]float32, len(vectors[0])))
+	applyVectors(t, state, newPlainStep(labCount), vectors...)
+	weights := state.Weights()
+	for block := range labCount {
+		actual, expected := float64(weights[block*codec.BlockSize]/weights[len(weights)-1]), float64(max(block, 1))/labCount
+		if math.Abs(actual/expected-1) > 0.15 {
+			t.Errorf("block %d moves %.3f times as far as one that all labs touch, expected %.1f", block, actual, expected)
+		}
+	}
+}
+
+func TestTensorsDoNotDisturbEachOther(t *testing.T) {
+	tensors := []genesis.Tensor{{Shape: []int{1}}, {Shape: []int{10}}, {Shape: []int{1000}}, {Shape: []int{70}}}
+	unchanged := append([]float32{-1e6}, slices.Repeat([]float32{1e-3, 1e-9}, 5)...)
+	train := func(largeDeviation float32) []float32 {
+		random, state := rand.New(rand.NewPCG(8, 9)), must(NewState(2, tensors, append(unchanged, make([]float32, 1070)...)))
+		for range 50 {
+			update := slices.Concat(make([]float32, 11), generateValues(random, 1000, largeDeviation), generateValues(random, 70, 1e-6))
+			applyVectors(t, state, defaultStep, update, update, update)
+		}
+		return state.Weights()
+	}
+	alone, beside := train(0), train(10)
+	if !slices.Equal(beside[:11], unchanged) {
+		t.Errorf("tensors that no lab changes are %v, expected %v", beside[:11], unchanged)
+	}
+	if computeNorm(alone[1011:]) == 0 || !slices.Equal(alone[1011:], beside[1011:]) {
+		t.Error("a tensor with small updates depends on the large updates of another")
+	}
+}

@@ -1,0 +1,77 @@
+package model
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// version1Run was recorded with release 0.2.0. Its rounds cover saturation, clamped
+// reference norms, widening, changes of the stripe count and empty rounds.
+type version1Run struct {
+	Tensors        []genesis.Tensor
+	InitialWeights []float32
+	InitialHash    signing.Hash
+	Rounds         []struct {
+		Step    Step
+		Results [][]byte
+		Hash    signing.Hash
+	}
+	// The fields below describe the state after the last round.
+	Checkpoint, CheckpointFile []byte
+	Weights, Momentum          []float32
+}
+
+func loadVersion1Run(t *testing.T) (run version1Run) {
+	reader := must(gzip.NewReader(bytes.NewReader(must(os.ReadFile("testdata/version1.json.gz")))))
+	if err := json.NewDecoder(reader).Decode(&run); err != nil || len(run.Rounds) == 0 {
+		t.Fatalf("recorded run has %d rounds (error %v)", len(run.Rounds), err)
+	}
+	return run
+}
+
+func TestVersion1AggregatesGiveTheRecordedHashes(t *testing.T) {
+	run := loadVersion1Run(t)
+	state := must(NewState(1, run.Tensors, run.InitialWeights))
+	if state.Hash() != run.InitialHash {
+		t.Fatalf("model 0 has hash %s, expected %s", state.Hash(), run.InitialHash)
+	}
+	for index, round := range run.Rounds {
+		round.Step.ProtocolVersion = 1
+		if err := state.Apply(round.Results, round.Step); err != nil || state.Hash() != round.Hash {
+			t.Fatalf("model %d has hash %s (error %v), expected %s", index+1, state.Hash(), err, round.Hash)
+		}
+		rules := Rules{codec.NewLayout(run.Tensors, len(round.Results)), 1, round.Step.MemberCount}
+		if getUpdateCount(round.Results[0]) == 0 && !slices.EqualFunc(aggregateUpdates(rules, nil), round.Results, bytes.Equal) {
+			t.Errorf("the empty aggregate of round %d differs from the recorded one", index+1)
+		}
+	}
+}
+
+func TestMigrationKeepsWeightsAndMomentum(t *testing.T) {
+	run := loadVersion1Run(t)
+	state, layout := must(LoadCheckpoint(run.Checkpoint, run.Tensors)), codec.NewLayout(run.Tensors, 1)
+	if err := state.Apply(aggregateUpdates(Rules{layout, 2, 4}, nil), defaultStep); err != nil {
+		t.Fatal(err)
+	}
+	momentum := make([]float32, len(run.Momentum))
+	state.decodeRange(momentumSection, 0, momentum)
+	if state.version != 2 || !slices.Equal(state.Weights(), run.Weights) || !slices.Equal(momentum, run.Momentum) {
+		t.Errorf("state has version %d, expected 2 with the recorded weights and momentum", state.version)
+	}
+	if state.Apply(aggregateUpdates(Rules{layout, 1, 4}, nil), Step{ProtocolVersion: 1}) == nil {
+		t.Error("a step of version 1 applies to a migrated state, expected an error")
+	}
+	for version, expected := range map[int]signing.Hash{1: run.Rounds[len(run.Rounds)-1].Hash, 2: state.Hash()} {
+		if _, initial, err := ReadInitialState(bytes.NewReader(run.CheckpointFile), version, nil); err != nil || initial.Hash() != expected {
+			t.Errorf("the checkpoint file does not give model hash %s under version %d (error %v)", expected, version, err)
+		}
+	}
+}
