@@ -16,8 +16,15 @@ import (
 // publishWaitTimeout bounds the wait of Publish for a round that is about to open, or for the signer's registration.
 const publishWaitTimeout = 10 * time.Second
 
-// errPastOwnDeadline is ErrLate on a light node, whose deadline is an estimate.
-var errPastOwnDeadline = errors.New("the own deadline has passed")
+// A node asks other full nodes before it refuses an update on an estimate.
+var (
+	errPastOwnDeadline      = errors.New("a light node's own deadline has passed")
+	errPastReportedDeadline = errors.New("the deadline that the neighbours report has passed")
+)
+
+func needsDeadlineQuery(err error) bool {
+	return err == errPastOwnDeadline || err == errPastReportedDeadline
+}
 
 // Publish encodes the safetensors pseudo-gradient in body, makes it durable and
 // signs its header. The node then delivers it in the background. An identical
@@ -77,17 +84,17 @@ func (n *Node) checkPublication(ctx context.Context, number uint64) (*certificat
 			return header, nil
 		}
 		err := n.checkOpenRound(number)
-		if err == errPastOwnDeadline {
+		if needsDeadlineQuery(err) {
 			n.deadlineWaiters = append(n.deadlineWaiters, answers)
 			n.catchUp.QueryDeadline(n.now())
 		}
 		return nil, err
 	})
-	switch err {
-	case nil:
+	if err == nil {
 		return header, nil
-	case errPastOwnDeadline:
-		return nil, n.waitForDeadlineAnswer(number, answers)
+	}
+	if needsDeadlineQuery(err) {
+		return nil, n.waitForDeadlineAnswer(number, err, answers)
 	}
 	if header, readError := n.findEarlierHeader(number); header != nil || readError != nil {
 		return header, readError
@@ -116,27 +123,37 @@ func (n *Node) checkOpenRound(number uint64) error {
 	case r == nil || r.number != number || r.permission < signer.PermitHeader:
 		return fmt.Errorf("%w: the node does not hold the base model of round %d yet", ErrRoundNotOpen, number)
 	}
-	if deadline, isRunning := r.timer.GetDeadline(); !r.timer.HasPassed() && (!isRunning || n.now() < deadline) {
-		return nil
-	}
-	if r.protocol == nil {
-		return errPastOwnDeadline
-	}
-	return newLateError(number)
+	return n.checkDeadline(r)
 }
 
-func (n *Node) waitForDeadlineAnswer(number uint64, answers <-chan catchup.DeadlineAnswer) error {
+func (n *Node) checkDeadline(r *round) error {
+	deadline, isRunning := r.timer.GetDeadline()
+	estimate, isEstimated := r.timer.EstimateDeadline()
+	isPastOwnDeadline := r.timer.HasPassed() || isRunning && n.now() >= deadline
+	switch {
+	case isPastOwnDeadline && r.protocol != nil:
+		return newLateError(r.number)
+	case isPastOwnDeadline:
+		return errPastOwnDeadline
+	case isEstimated && n.now() >= estimate:
+		return errPastReportedDeadline
+	}
+	return nil
+}
+
+// waitForDeadlineAnswer refuses for good only after the node's own deadline, because peers' answers are unsigned.
+func (n *Node) waitForDeadlineAnswer(number uint64, cause error, answers <-chan catchup.DeadlineAnswer) error {
 	select {
 	case <-n.ctx.Done():
 		return ErrClosed
 	case answer := <-answers:
-		if answer == catchup.DeadlineUnknown {
-			return fmt.Errorf("%w: this node's deadline of round %d has passed, and no full node confirms that the round is open", ErrNotSigning, number)
+		if answer == catchup.DeadlineAhead {
+			return nil
 		}
-		if answer == catchup.DeadlinePassed {
+		if answer == catchup.DeadlinePassed && cause == errPastOwnDeadline {
 			return newLateError(number)
 		}
-		return nil
+		return fmt.Errorf("%w: %v, and no full node confirms that round %d is open", ErrNotSigning, cause, number)
 	}
 }
 
@@ -182,7 +199,7 @@ func (n *Node) storeAndSign(ctx context.Context, number uint64, pieces [][]byte)
 	}
 	// Once the task is queued it may sign, and the caller must then store the receipt.
 	return callOnLoop(context.WithoutCancel(ctx), n, func() (*certificate.Header, error) {
-		if err := n.checkOpenRound(number); err != nil && err != errPastOwnDeadline {
+		if err := n.checkOpenRound(number); err != nil && !needsDeadlineQuery(err) {
 			return nil, err
 		}
 		header, isSigned := n.signer.SignHeader(hash)

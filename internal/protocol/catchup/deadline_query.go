@@ -29,8 +29,7 @@ type deadlineQuery struct {
 	hasAnswer bool
 }
 
-// QueryDeadline asks random full nodes whether the open round still takes headers. A light node's deadline is an
-// estimate, so it asks before it refuses an update.
+// QueryDeadline asks random full nodes whether the open round still takes headers.
 func (m *Machine) QueryDeadline(now time.Duration) {
 	m.advance(now)
 	d := &m.round.deadlineQuery

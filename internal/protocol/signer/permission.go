@@ -28,7 +28,7 @@ const (
 func (s *Signer) GetPermission() Permission {
 	r, round := &s.rounds, s.rounds.open.Number
 	switch {
-	case round == 0 || round > r.authorizedThrough || s.state == stateStopped:
+	case round == 0 || s.state == stateCheckingKey || s.state == stateStopped:
 		return PermitNothing
 	case s.record.Mode == ModeRecovering || round <= s.record.AbstainThrough:
 		return PermitNothing
@@ -36,7 +36,9 @@ func (s *Signer) GetPermission() Permission {
 		return PermitNothing
 	case s.AdoptsOwnEvents(round) && s.lacksPeerEvent():
 		return PermitNothing
-	case !s.hasBeenCurrent || s.isInStandby(round):
+	case round > r.authorizedThrough && !(round == 1 && s.isFounder):
+		return PermitNothing
+	case round > r.authorizedThrough || s.isInStandby(round):
 		return PermitNotes
 	case round <= s.record.UncertainThrough:
 		return PermitEvents
@@ -81,7 +83,7 @@ func (s *Signer) GetRefusal() Refusal {
 		return Refusal{RefusedForRound, record.Cause + "; waiting for a quorum of full nodes to report the certified round"}
 	case round <= record.AbstainThrough:
 		return Refusal{RefusedForRound, fmt.Sprintf("abstaining through round %d: %s", record.AbstainThrough, record.Cause)}
-	case round > s.rounds.authorizedThrough || !s.hasBeenCurrent:
+	case round > s.rounds.authorizedThrough:
 		return Refusal{RefusedForNow, "waiting for a quorum of full nodes to confirm that no other process has signed with this key"}
 	case round <= record.UncertainThrough && (s.rounds.open.Number != round || s.rounds.open.OwnHeader == nil):
 		return Refusal{RefusedForRound, fmt.Sprintf("skipping round %d: the last process did not shut down, "+

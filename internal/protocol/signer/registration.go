@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
@@ -24,7 +25,7 @@ const (
 type registration struct {
 	// session is zero until the first registration starts, and after it has met a greater one.
 	session session
-	// greatestGeneration is the greatest one of another process's session.
+	// greatestGeneration bounds those of other directories, whose last attempts may have reached only a minority.
 	greatestGeneration uint64
 	hasCompleted       bool
 
@@ -52,7 +53,7 @@ func (s *Signer) startRecovery(cause string) {
 
 func (s *Signer) updateRegistration() {
 	isRunning := s.role.IsMember && s.head.Config.Settings.State != genesis.Ended
-	if s.state == stateCatchingUp && isRunning && s.isHistoryConfirmed() {
+	if s.state == stateCatchingUp && isRunning && s.history == catchup.StateCurrent {
 		s.beginSession()
 		s.startRegistration()
 	}
@@ -160,7 +161,7 @@ func (s *Signer) handleUnknownSession(peer genesis.Participant, id SessionID) {
 			ErrKeyInUse, peer))
 		return
 	}
-	r.greatestGeneration = max(r.greatestGeneration, id.Generation)
+	r.greatestGeneration = max(r.greatestGeneration, id.Generation+maxAttempts)
 	if id.compare(r.session.id) > 0 {
 		r.session = session{}
 		s.suspendRegistration()

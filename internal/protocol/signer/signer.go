@@ -122,8 +122,8 @@ type Signer struct {
 	head    catchup.Head
 	history catchup.State
 	role    catchup.Role
-	// hasBeenCurrent is false while round 1 may lack a quorum of founders that have not signed it before.
-	hasBeenCurrent bool
+	// isFounder says that the node has waited for the quorum of round 1, which needs its online note.
+	isFounder bool
 
 	state  state
 	record Record
@@ -174,19 +174,15 @@ func (s *Signer) Follow(now time.Duration, head catchup.Head, history catchup.St
 	s.Tick(now)
 	isNewConfig := head.Config != s.head.Config
 	s.head, s.history = head, history
-	s.hasBeenCurrent = s.hasBeenCurrent || history == catchup.StateCurrent
+	s.isFounder = s.isFounder || history == catchup.StateAwaitingQuorum
 	if isNewConfig {
 		s.role = catchup.FindRole(head.Config, s.options.Key.Public())
 	}
-	if !s.isHistoryConfirmed() || isNewConfig && s.state == stateRegistering {
+	if history != catchup.StateCurrent || isNewConfig && s.state == stateRegistering {
 		s.suspendRegistration()
 	}
 	s.registration.query.RetrySoon(now)
 	s.extendAuthorization()
-}
-
-func (s *Signer) isHistoryConfirmed() bool {
-	return s.history == catchup.StateCurrent || s.history == catchup.StateAwaitingQuorum
 }
 
 // Tick advances the time.
