@@ -72,7 +72,7 @@ def run_localnet(
     recipe: bytes = b"{}",
     extra_scenario: str = "",
 ) -> AbstractContextManager[list[Node]]:
-    """Run `lab_count` full nodes that start from `model`, a module or a safetensors file.
+    """Run `lab_count` full nodes that start from `model`, a module, a safetensors file or a Hugging Face directory.
 
     `extra_scenario` is TOML that continues the scenario's [genesis] table.
     """

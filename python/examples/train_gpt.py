@@ -1,4 +1,4 @@
-"""One lab's trainer: a plain PyTorch loop, plus the three lines marked "# Jinhollow"."""
+"""One lab's trainer: a plain PyTorch loop, plus the four lines marked "# Jinhollow"."""
 
 import argparse
 from pathlib import Path
@@ -25,6 +25,7 @@ lab = jinhollow.Lab(model, optimizer, steps_per_round=recipe.steps_per_round, re
 
 for _ in range(arguments.rounds * recipe.steps_per_round):
     loss = model(corpus.sample_batch(arguments.lab_index, arguments.lab_count, generator))
+    lab.record_loss(loss)  # Jinhollow
     optimizer.zero_grad()
     loss.backward()
     torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)

@@ -1,3 +1,4 @@
+import os
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -7,6 +8,8 @@ import pytest
 from localnet import Node, build_binary, run_localnet, run_scenario
 from support import LAB_COUNT, LONG_ROUND_SECONDS, TIMEOUT_SECONDS, AdversarialRun, StartNetwork
 from torch import nn
+
+os.environ["HF_HUB_OFFLINE"] = "1"
 
 
 @pytest.fixture(scope="session")

@@ -14,6 +14,7 @@ from localnet import Node
 from torch import nn
 
 import jinhollow
+from jinhollow.tensors import is_sharded
 
 LAB_COUNT = 4
 # A round ends once all labs have published, so with this period no test depends on the machine's speed.
@@ -56,7 +57,7 @@ class Trainer:
 
     def __init__(
         self,
-        client: jinhollow.Client,
+        client: jinhollow.Client | None,
         seed: int,
         model: nn.Module | None = None,
         compute_loss: Callable[[nn.Module, torch.Tensor], torch.Tensor] = nn.Module.__call__,
@@ -115,4 +116,5 @@ def get_weights(client: jinhollow.Client, round_number: int) -> dict[str, torch.
 
 def flatten_weights(weights: nn.Module | dict[str, torch.Tensor]) -> torch.Tensor:
     tensors = dict(weights.named_parameters()) if isinstance(weights, nn.Module) else weights
+    tensors = {name: tensor.full_tensor() if is_sharded(tensor) else tensor for name, tensor in tensors.items()}
     return torch.cat([tensors[name].detach().cpu().float().flatten() for name in sorted(tensors)])

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 
+import pytest
 import torch
 from localnet import Node
 from support import STEP_COUNT, TIMEOUT_SECONDS, StartNetwork, Trainer, create_model, run_labs
@@ -63,6 +64,25 @@ def test_diverged_trainer_recovers_from_next_model(start_network: StartNetwork) 
 
     nodes = start_network(create_model(), round_seconds=SHORT_ROUND_SECONDS)
     assert run_with_fault(nodes, train_diverging) == ["accept", "missing", "accept"]
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_one_nan_gradient_costs_one_round(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture, overlap: bool
+) -> None:
+    def train_diverging(client: jinhollow.Client) -> None:
+        trainer = Trainer(client, 0, overlap=overlap)
+        with trainer.lab:
+            trainer.run_steps(2 * STEP_COUNT - 2)
+            next(trainer.model.parameters()).grad.fill_(torch.nan)
+            trainer.optimizer.step()
+            while trainer.lab.round <= 3:
+                trainer.run_steps(1)
+
+    nodes = start_network(create_model(), round_seconds=SHORT_ROUND_SECONDS)
+    assert run_with_fault(nodes, train_diverging) == ["accept", "missing", "accept"]
+    assert "is NaN" in caplog.text
+    assert "excluded as missing" in caplog.text
 
 
 def test_restarted_trainer_does_not_publish_again(start_network: StartNetwork) -> None:

@@ -1,12 +1,14 @@
 """Hugging Face models, half precision, buffers and frozen parameters, through real nodes."""
 
+import copy
 from pathlib import Path
 
 import pytest
 import safetensors.torch
 import torch
 import transformers
-from support import RECIPE, StartNetwork, Trainer, create_model, flatten_weights, get_weights, run_labs
+from pretrained import compute_language_loss, create_language_model, export_directory
+from support import RECIPE, StartNetwork, Trainer, create_model, flatten_weights, get_weights, run_labs, sample_batch
 from torch import nn
 from torch.nn import functional
 
@@ -23,7 +25,7 @@ def test_hugging_face_model_trains_from_its_own_checkpoint(start_network: StartN
     nodes = start_network(checkpoint_file)
 
     def train_lab(client: jinhollow.Client, seed: int) -> Trainer:
-        return Trainer(client, seed, models[seed], lambda model, batch: model(batch, labels=batch).loss).run_rounds(2)
+        return Trainer(client, seed, models[seed], compute_language_loss).run_rounds(2)
 
     trainers = run_labs(nodes, train_lab)
     assert all(trainer.list_accepted_rounds() == [1, 2] for trainer in trainers)
@@ -32,6 +34,25 @@ def test_hugging_face_model_trains_from_its_own_checkpoint(start_network: StartN
     assert exported.lm_head.weight is exported.transformer.wte.weight
     assert torch.equal(flatten_weights(exported), flatten_weights(models[0]))
     assert not torch.equal(flatten_weights(exported), flatten_weights(models[-1]))
+
+
+def test_mixture_of_experts_founds_network_and_loads_from_export(
+    start_network: StartNetwork, binary: Path, tmp_path: Path
+) -> None:
+    models = [create_language_model("mixtral", num_local_experts=4) for _ in range(5)]
+    models[-1].save_pretrained(tmp_path / "pretrained", max_shard_size="40KB")
+    nodes = start_network(tmp_path / "pretrained")
+
+    trainers = run_labs(
+        nodes, lambda client, seed: Trainer(client, seed, models[seed], compute_language_loss).run_rounds(2)
+    )
+    assert all(trainer.list_accepted_rounds() == [1, 2] for trainer in trainers)
+    exported = transformers.AutoModelForCausalLM.from_pretrained(
+        export_directory(binary, nodes[0], tmp_path / "pretrained")
+    )
+    assert torch.equal(flatten_weights(exported), flatten_weights(models[0]))
+    batch = sample_batch(torch.Generator())
+    assert compute_language_loss(exported, batch) < compute_language_loss(models[-1], batch) - 0.5
 
 
 CUDA = pytest.param("cuda", marks=pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU"))
@@ -78,12 +99,41 @@ def test_buffers_and_frozen_parameters_are_not_trained_by_network(
     safetensors.torch.save_file(initial.state_dict(), tmp_path / "state.safetensors")
     nodes = start_network(tmp_path / "state.safetensors" if has_whole_state else initial)
     # What the genesis file lists comes from the network, and the rest stays the lab's own.
-    source = initial if has_whole_state else models[0]
-    expected_mask, expected_embedding = source.mask.clone(), source.embedding.weight.clone()
+    expected_embedding = (initial if has_whole_state else models[0]).embedding.weight.clone()
 
     trainers = run_labs(nodes, lambda client, seed: Trainer(client, seed, models[seed]).run_rounds(2))
     assert all(trainer.list_accepted_rounds() == [1, 2] for trainer in trainers)
     assert torch.equal(models[0].output.weight, models[1].output.weight)
-    assert torch.equal(models[0].mask, expected_mask)
+    assert torch.equal(models[0].mask, initial.mask)
     torch.testing.assert_close(models[0].embedding.weight, expected_embedding)
     assert 0 < models[0].norm.running_var.min() < 1
+
+
+@pytest.mark.parametrize(("input_scale", "overlap"), [(0.1, False), (1000, True)])
+def test_exported_batch_norm_model_is_as_accurate_as_own_copy(
+    start_network: StartNetwork, tmp_path: Path, input_scale: float, overlap: bool
+) -> None:
+    torch.manual_seed(0)
+    initial = nn.Sequential(nn.Linear(32, 100), nn.BatchNorm1d(100), nn.ReLU(), nn.Linear(100, 10))
+    centers = torch.randn(10, 32)
+
+    def sample_examples(generator: torch.Generator, count: int) -> tuple[torch.Tensor, torch.Tensor]:
+        labels = torch.randint(10, (count,), generator=generator)
+        return (centers[labels] + torch.randn(count, 32, generator=generator) + 5) * input_scale, labels
+
+    def train_lab(client: jinhollow.Client, seed: int) -> Trainer:
+        generator = torch.Generator().manual_seed(seed)
+
+        def compute_loss(model: nn.Module, _: torch.Tensor) -> torch.Tensor:
+            inputs, labels = sample_examples(generator, 64)
+            return functional.cross_entropy(model(inputs), labels)
+
+        return Trainer(client, seed, copy.deepcopy(initial), compute_loss, overlap=overlap).run_rounds(12)
+
+    nodes = start_network(initial)
+    own_copy = run_labs(nodes, train_lab)[0].model
+    (tmp_path / "exported.safetensors").write_bytes(nodes[0].create_client().get_model(12))
+    jinhollow.load_model(initial, tmp_path / "exported.safetensors")
+    inputs, labels = sample_examples(torch.Generator().manual_seed(9), 2000)
+    own, exported = ((model.eval()(inputs).argmax(1) == labels).float().mean() for model in (own_copy, initial))
+    assert exported == own > 0.98

@@ -1,3 +1,5 @@
+import copy
+import pickle
 import threading
 
 import pytest
@@ -103,16 +105,46 @@ def test_setup_errors_name_their_cause(start_network: StartNetwork) -> None:
         jinhollow.Lab(model, optimizer, client=client, steps_per_round=0)
 
 
-def test_ended_run_leaves_final_weights_in_model(start_network: StartNetwork) -> None:
-    nodes = start_network(create_model(), extra_scenario='[[change]]\nround = 2\nsettings = {state = "ended"}')
+def test_removed_lab_stops_waiting(start_network: StartNetwork) -> None:
+    nodes = start_network(create_model(), lab_count=5, extra_scenario='[[change]]\nround = 1\nremove = "4"')
 
-    def train_lab(client: jinhollow.Client, seed: int) -> torch.Tensor:
-        trainer = Trainer(client, seed, overlap=True)
-        with pytest.raises(jinhollow.RunEndedError):
-            trainer.run_steps(1000 * STEP_COUNT)
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        trainer = Trainer(client, seed)
+        if seed == 4:
+            with pytest.raises(jinhollow.LabRemovedError):
+                trainer.run_rounds(1000)
+        while seed < 4 and not client.get_network()["members"][4].get("removed"):
+            trainer.run_steps(STEP_COUNT)
         trainer.lab.close()
-        return flatten_weights(trainer.model)
 
-    weights, client = run_labs(nodes, train_lab), nodes[0].create_client()
-    final = flatten_weights(get_weights(client, client.get_status().finalized_round))
-    assert all(torch.equal(lab_weights, final) for lab_weights in weights)
+    run_labs(nodes, train_lab)
+
+
+@pytest.mark.parametrize("load_step", [0, STEP_COUNT])
+def test_loaded_checkpoint_is_not_published(start_network: StartNetwork, load_step: int) -> None:
+    nodes = start_network(create_model())
+
+    def train_lab(client: jinhollow.Client, seed: int) -> Trainer:
+        trainer = Trainer(client, seed)
+        trainer.run_steps(load_step)
+        if seed == 0:
+            trainer.model.load_state_dict(create_model().state_dict())
+        trainer.run_steps(1)
+        base = flatten_weights(get_weights(client, trainer.lab.round - 1))
+        assert (flatten_weights(trainer.model) - base).abs().max() < 0.01
+        trainer.run_steps(2 * STEP_COUNT - load_step - 1)
+        return trainer.run_rounds(0)
+
+    assert all(trainer.list_accepted_rounds() == [1, 2] for trainer in run_labs(nodes, train_lab))
+
+
+def test_swapping_and_copying_weights_keeps_progress(start_network: StartNetwork) -> None:
+    trainer = Trainer(start_network(create_model())[0].create_client(), 0)
+    with trainer.lab:
+        trainer.run_steps(2)
+        backup = pickle.loads(pickle.dumps(copy.deepcopy(trainer.model)))
+        trainer.model.load_state_dict(create_model().state_dict())
+        trainer.model.load_state_dict(backup.state_dict())
+        trainer.optimizer.zero_grad()
+        trainer.optimizer.step()
+        assert torch.equal(flatten_weights(trainer.model), flatten_weights(backup))

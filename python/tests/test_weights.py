@@ -1,10 +1,14 @@
+import json
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 import safetensors.torch
 import torch
+from pretrained import create_language_model
 from support import create_model, flatten_weights
 from torch import nn
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 import jinhollow
 from jinhollow.weights import ModelBinding
@@ -29,11 +33,9 @@ def test_tied_weight_is_bound_under_any_of_its_names(names: list[str]) -> None:
     model = nn.Sequential(nn.Embedding(4, 2), nn.Linear(2, 4, bias=False))
     model[1].weight = model[0].weight
     binding = ModelBinding(model, dict.fromkeys(names, (4, 2)))
-    base = binding.convert_weights({name: torch.ones(4, 2) for name in names})
-    binding.load_parameters(base)
-    snapshot = binding.allocate_snapshot()
-    binding.rebase_parameters(snapshot, base)
-    binding.copy_parameters(snapshot)
+    base = binding.convert_weights({name: torch.ones(4, 2) for name in names}, binding.shared)
+    snapshot = {"0.weight": torch.full((4, 2), 2.0)}
+    assert list(base) == list(snapshot)
 
     update = safetensors.torch.load(binding.encode_update(base, snapshot))
     assert sorted(update) == names
@@ -43,9 +45,8 @@ def test_tied_weight_is_bound_under_any_of_its_names(names: list[str]) -> None:
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16, torch.float64])
 def test_update_of_untrained_model_contains_no_rounding_error(dtype: torch.dtype) -> None:
     binding = ModelBinding(nn.Linear(8, 8, bias=False, dtype=dtype), {"weight": [8, 8]})
-    base, snapshot = binding.convert_weights({"weight": torch.randn(8, 8)}), binding.allocate_snapshot()
-    binding.load_parameters(base)
-    binding.copy_parameters(snapshot)
+    weight = torch.randn(8, 8)
+    base, snapshot = binding.convert_weights({"weight": weight}, binding.shared), {"weight": weight.to(dtype)}
 
     update = safetensors.torch.load(binding.encode_update(base, snapshot))["weight"]
     assert update.dtype == torch.float32
@@ -56,14 +57,57 @@ def test_channels_last_parameters_are_encoded_row_major() -> None:
     model = nn.Conv2d(3, 4, 2, bias=False).to(memory_format=torch.channels_last)
     binding = ModelBinding(model, {"weight": [4, 3, 2, 2]})
     snapshot = binding.allocate_snapshot()
-    binding.copy_parameters(snapshot)
+    snapshot["weight"].copy_(model.weight.detach())
 
     update = safetensors.torch.load(binding.encode_update({"weight": torch.zeros(4, 3, 2, 2)}, snapshot))
     assert torch.equal(update["weight"], -model.weight)
 
 
-def test_saved_compiled_model_loads_into_plain_model(tmp_path: Path) -> None:
-    saved, loaded = create_model(), create_model()
-    jinhollow.save_model(torch.compile(saved, backend="eager"), tmp_path / "model.safetensors")
+@pytest.mark.parametrize("wrap", [torch.compile, checkpoint_wrapper, nn.DataParallel])
+def test_wrappers_do_not_change_names(tmp_path: Path, wrap: Callable[[nn.Module], nn.Module]) -> None:
+    plain = [nn.Sequential(create_model()) for _ in range(2)]
+    wrapped = [wrap(nn.Sequential(wrap(create_model()))) for _ in range(2)]
+    for saved, loaded in [(plain[0], wrapped[0]), (wrapped[1], plain[1])]:
+        jinhollow.save_model(saved, tmp_path / "model.safetensors")
+        jinhollow.load_model(loaded, tmp_path / "model.safetensors")
+        assert torch.equal(flatten_weights(loaded), flatten_weights(saved))
+
+
+@pytest.mark.parametrize("model_type", ["mixtral", "gpt_neox", "qwen2_moe"])
+def test_converted_checkpoint_is_loaded_and_published_under_its_own_names(tmp_path: Path, model_type: str) -> None:
+    options = {"num_experts": 11, "moe_intermediate_size": 8} if model_type == "qwen2_moe" else {}
+    saved, loaded = (create_language_model(model_type, **options) for _ in range(2))
+    saved.save_pretrained(tmp_path)
     jinhollow.load_model(loaded, tmp_path / "model.safetensors")
     assert torch.equal(flatten_weights(loaded), flatten_weights(saved))
+
+    weights = safetensors.torch.load_file(tmp_path / "model.safetensors")
+    assert set(weights) != set(loaded.state_dict())
+    binding = ModelBinding(loaded, {name: tensor.shape for name, tensor in weights.items()})
+    update = binding.encode_update(binding.convert_weights(weights, binding.shared), binding.allocate_snapshot())
+    torch.testing.assert_close(safetensors.torch.load(update), weights, rtol=0, atol=0)
+
+
+def test_module_with_more_experts_than_network_is_refused(tmp_path: Path) -> None:
+    create_language_model("mixtral", num_local_experts=3).save_pretrained(tmp_path)
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"down_proj' has shape \[4, .* only 6048 of its elements"):
+        jinhollow.load_model(create_language_model("mixtral", num_local_experts=4), tmp_path / "model.safetensors")
+
+
+def test_saved_model_marks_buffers_and_frozen_tensors(tmp_path: Path) -> None:
+    model, path = nn.Linear(2, 2), tmp_path / "model.safetensors"
+    model.bias.requires_grad_(False)
+    for name, size in {"average": 8, "codebook": 1 << 15, "table": 1 << 15}.items():
+        model.register_buffer(name, torch.ones(size))
+    model.register_buffer("mask", torch.tensor([0, -torch.inf]))
+    model.register_buffer("cache", torch.ones(2), persistent=False)
+
+    def save_kinds(**options: object) -> dict[str, str]:
+        jinhollow.save_model(model, path, **options)
+        with safetensors.safe_open(path, "pt") as file:
+            return dict.fromkeys(file.keys(), "") | json.loads(file.metadata()["jinhollow_kinds"])
+
+    expected = {"weight": "", "average": "averaged"}
+    assert save_kinds() == expected
+    expected |= {"codebook": "averaged", "table": "frozen", "bias": "frozen"}
+    assert save_kinds(averaged=["codebook"], include_frozen=True) == expected

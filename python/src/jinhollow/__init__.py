@@ -1,19 +1,23 @@
 """Join a Jinhollow federated training run from a PyTorch training loop. See docs/python.md."""
 
-from jinhollow.client import ApiError, Client, Status
+from jinhollow.client import Client, Status
+from jinhollow.errors import ApiError, LabRemovedError, ModelMismatchError, RunEndedError, UnsupportedError
 from jinhollow.lab import Lab, Timings
-from jinhollow.synchronizer import RoundResult, RunEndedError
-from jinhollow.weights import ModelMismatchError, load_model, save_model
+from jinhollow.synchronizer import RoundResult
+from jinhollow.weights import load_model, save_model
 
+__version__ = "0.3.0"
 __all__ = [
     "ApiError",
     "Client",
     "Lab",
+    "LabRemovedError",
     "ModelMismatchError",
     "RoundResult",
     "RunEndedError",
     "Status",
     "Timings",
+    "UnsupportedError",
     "load_model",
     "save_model",
 ]

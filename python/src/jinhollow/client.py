@@ -5,20 +5,14 @@ import os
 import ssl
 import urllib.error
 import urllib.request
+from collections.abc import Sequence
 from dataclasses import dataclass, fields
 from typing import Any
 
+from jinhollow.errors import ApiError
+
 DEFAULT_URL = "http://127.0.0.1:7100"
 _SOCKET_TIMEOUT_SECONDS = 60.0
-
-
-class ApiError(Exception):
-    """A response with a status of 400 or above. `code` is the API's error code, such as "late"."""
-
-    def __init__(self, status: int, code: str, message: str) -> None:
-        super().__init__(f"{message} (HTTP {status}, {code})")
-        self.status = status
-        self.code = code
 
 
 @dataclass(frozen=True)
@@ -34,6 +28,8 @@ class Status:
     published: bool
     not_signing_reason: str = ""
     stall_reason: str = ""
+    seconds_to_publish: float | None = None
+    recent_rounds: Sequence[Any] = ()
 
 
 class Client:
@@ -79,6 +75,10 @@ class Client:
     def get_origin(self, round_number: int, participant: int) -> Any:
         """Return one participant's decision with its Merkle proof and certificate."""
         return self.get_json(f"/v1/rounds/{round_number}/origins/{participant}")
+
+    def get_explanation(self, round_number: int, participant: int) -> Any:
+        """Return what the node knows about the causes of one participant's decision."""
+        return self.get_json(f"/v1/rounds/{round_number}/origins/{participant}/explanation")
 
     def get_evidence(self) -> Any:
         """Return the list of evidence documents."""

@@ -1,26 +1,23 @@
 """Connects a training loop to a node through a hook on the optimizer's step."""
 
-import enum
-import hashlib
-import logging
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Sequence
 from dataclasses import dataclass
 from types import TracebackType
-from typing import Self
+from typing import NoReturn, Self
 
-import safetensors.torch
 import torch
 from torch import nn
+from torch.utils.hooks import RemovableHandle
 
-from jinhollow.client import ApiError, Client
+from jinhollow import errors
+from jinhollow.client import Client
+from jinhollow.leader import Action, Leader
+from jinhollow.optimizers import Optimizers
+from jinhollow.overwrite import OverwriteDetector
 from jinhollow.replicas import Replicas
-from jinhollow.synchronizer import OpenRound, RoundResult, RunEndedError, Synchronizer, logger
-from jinhollow.weights import ModelBinding
-
-# The leader waits in slices of this length, so that no collective operation of a replica times out.
-_WAIT_SECONDS = 1.0
+from jinhollow.reporter import enable_default_logging, logger
+from jinhollow.synchronizer import RoundResult
 
 
 @dataclass
@@ -32,16 +29,7 @@ class Timings:
     wait_seconds: float = 0
     """Waiting for the next certified model, including the upload and the download."""
     load_seconds: float = 0
-    """Copying the next model into the parameters."""
-
-
-class _Action(enum.IntEnum):
-    """What the leader tells the other replicas after a step."""
-
-    CONTINUE = 0
-    WAIT = 1
-    LOAD = 2
-    FAIL = 3
+    """Copying the next model into the parameters, and checking the optimizer's state."""
 
 
 class Lab:
@@ -51,9 +39,9 @@ class Lab:
     update when it is due and loads the next certified model once it has arrived. The optimizer's state stays local.
 
     Args:
-        model: Any module on any device. With DistributedDataParallel, construct a Lab on every rank; only rank 0
-            calls the node.
-        optimizer: The optimizer whose steps are counted.
+        model: Any module on any device. In a distributed job, construct a Lab on every rank; only rank 0 calls the
+            node, and its exceptions are raised on every rank.
+        optimizer: The optimizer whose steps are counted, or several in the order of their steps.
         steps_per_round: Publish after this many steps, or at the deadline if that comes first. None trains until the
             deadline.
         overlap: Keep training while a round synchronizes, and rebase that progress onto the next model. False blocks
@@ -61,37 +49,55 @@ class Lab:
             overlap gains steps when training runs until the deadline, but with `steps_per_round` only makes them stale.
         recipe: If given, the content of the recipe that this trainer implements. It must be the network's.
         client: The node's API. The default is configured by environment variables; see Client.
+        process_group: The ranks that form this lab. The default is the group of DistributedDataParallel, or all ranks.
 
     Raises:
         ModelMismatchError: A tensor's name or shape differs from the network's model.
+        UnsupportedError: The model or the optimizer cannot be synchronized.
     """
 
     def __init__(
         self,
         model: nn.Module,
-        optimizer: torch.optim.Optimizer,
+        optimizer: torch.optim.Optimizer | Sequence[torch.optim.Optimizer],
         *,
         steps_per_round: int | None = None,
         overlap: bool | None = None,
         recipe: bytes | None = None,
         client: Client | None = None,
+        process_group: "torch.distributed.ProcessGroup | None" = None,
     ) -> None:
         if steps_per_round is not None and steps_per_round < 1:
             raise ValueError(f"steps_per_round is {steps_per_round}, expected at least 1 or None")
         if overlap is None:
             overlap = steps_per_round is None
-        if not logger.hasHandlers():
-            logger.addHandler(logging.StreamHandler())
-            logger.setLevel(logger.level or logging.INFO)
+        enable_default_logging()
         self.round = 0
         """The round whose base model was loaded last."""
-        self._replicas = Replicas(model)
-        self._leader: _Leader | None = None
+        self.published_round = 0
+        """The last round for which a step took an update, or 0."""
+        self._replicas = Replicas(model, process_group)
+        self._optimizers = Optimizers(model, optimizer)
+        self._timings: dict[int, Timings] = {}
+        self._loss_sum: torch.Tensor | float = 0.0
+        self._loss_count = 0
+        self._hooks: list[RemovableHandle] = []
+        self._leader: Leader | None = None
+        self._keys: list[str] = []
+        error = None
         if self._replicas.is_leader:
-            with self._report_failure():
-                self._leader = _Leader(model, client or Client(), steps_per_round, overlap, recipe)
+            try:
+                self._leader = Leader(model, client or Client(), steps_per_round, overlap, recipe)
+                self._keys = list(self._leader.binding.shared)
+            except Exception as leader_error:  # noqa: BLE001 - _raise_on_all_ranks raises it.
+                error = leader_error
+        has_failed, self._keys = self._replicas.broadcast_object((error is not None, self._keys))
+        if has_failed:
+            self._raise_on_all_ranks(error)
         self._synchronize()
-        self._hook = optimizer.register_step_post_hook(lambda *_: self._count_step())
+        self._detector = OverwriteDetector(self._leader.binding.shared if self._leader else {})
+        self._hooks += self._detector.register_hooks()
+        self._hooks += self._optimizers.register_hooks(self._check_weights, self._count_step)
 
     @property
     def results(self) -> list[RoundResult]:
@@ -100,16 +106,36 @@ class Lab:
 
     @property
     def timings(self) -> dict[int, Timings]:
-        """The time that each round blocked the training loop, by round. Empty except on rank 0."""
-        return dict(self._leader.timings) if self._leader else {}
+        """The time that each round blocked this rank's training loop, by round."""
+        return dict(self._timings)
+
+    def record_loss(self, loss: torch.Tensor | float) -> None:
+        """Add a step's loss to the mean that the node's status page shows for the round. It does not wait for a GPU."""
+        self._loss_sum = self._loss_sum + (loss.detach().float().mean() if isinstance(loss, torch.Tensor) else loss)
+        self._loss_count += 1
+
+    def report_validation_loss(self, loss: torch.Tensor | float) -> None:
+        """Show `loss` on the node's status page as the held-out loss of the last certified model."""
+        self._report_loss(self.round - 1, validation_loss=float(loss))
 
     def close(self) -> None:
         """Wait for the round of the last published update, and leave the certified weights in the model."""
+        if not self._hooks:
+            return
         if self._leader:
             self._leader.is_closing = True
-        self._hook.remove()
-        self._synchronize()
-        self._stop()
+        try:
+            self._check_weights()
+            self._synchronize()
+        finally:
+            self.abort()
+
+    def abort(self) -> None:
+        """Detach from the model, the optimizer and the node at once, and leave the weights as they are."""
+        while self._hooks:
+            self._hooks.pop().remove()
+        if self._leader:
+            self._leader.synchronizer.stop()
 
     def __enter__(self) -> Self:
         return self
@@ -120,8 +146,11 @@ class Lab:
         if error is None:
             self.close()
         else:
-            self._hook.remove()
-            self._stop()
+            self.abort()
+
+    def _check_weights(self) -> None:
+        if self._detector.detect_overwrite() and self._leader:
+            self._leader.invalidate_weights("the weights were overwritten, as by loading a checkpoint")
 
     def _count_step(self) -> None:
         if self._leader:
@@ -129,146 +158,57 @@ class Lab:
         self._synchronize()
 
     def _synchronize(self) -> None:
-        action = _Action.WAIT
-        while action == _Action.WAIT:
-            if self._leader:
-                with self._report_failure():
-                    action = self._leader.advance()
-                self.round = self._leader.round_number
-            action_value, self.round = self._replicas.broadcast_integers([action, self.round])
-            action = _Action(action_value)
-        if action == _Action.FAIL:
-            raise RuntimeError("the jinhollow.Lab of rank 0 failed; see that rank's exception")
-        if action == _Action.LOAD:
-            self._replicas.broadcast_state()
+        action = Action.WAIT
+        while action != Action.CONTINUE:
+            timings = self._timings.setdefault(self.round, Timings())
+            start_time = time.monotonic()
+            action = self._receive_action()
+            action_time = time.monotonic()
+            timings.wait_seconds += action_time - start_time
+            if action == Action.PUBLISH:
+                self._publish_update()
+                timings.publish_seconds += time.monotonic() - action_time
+            elif action == Action.LOAD:
+                self._load_model()
+                timings.load_seconds += time.monotonic() - action_time
 
-    @contextmanager
-    def _report_failure(self) -> Iterator[None]:
-        try:
-            yield
-        except Exception:
-            self._replicas.broadcast_integers([_Action.FAIL, self.round])
-            self._stop()
-            raise
-
-    def _stop(self) -> None:
+    def _receive_action(self) -> Action:
+        action, error = Action.FAIL, None
         if self._leader:
-            self._leader.synchronizer.stop()
+            try:
+                action = self._leader.choose_action()
+            except Exception as leader_error:  # noqa: BLE001 - _raise_on_all_ranks raises it.
+                error = leader_error
+            self.round = self._leader.round_number
+        action_value, self.round = self._replicas.broadcast_integers([action, self.round])
+        if action_value == Action.FAIL:
+            self._raise_on_all_ranks(error)
+        return Action(action_value)
 
+    def _publish_update(self) -> None:
+        self._replicas.read_tensors(self._keys, self._leader.copy_to_snapshot if self._leader else None)
+        if self._leader:
+            self._leader.publish_snapshot()
+        self.published_round = self.round
+        if self._loss_count:
+            self._report_loss(self.round, training_loss=float(self._loss_sum) / self._loss_count)
+        self._loss_sum, self._loss_count = 0.0, 0
 
-class _Leader:
-    """The part of a Lab that runs in the training thread of rank 0."""
+    def _load_model(self) -> None:
+        self._replicas.write_tensors(self._keys, self._leader.load_tensor if self._leader else None)
+        if reset_count := self._optimizers.reset_nonfinite_state():
+            message = "round %d: reset the optimizer's state of %d parameters, because it was not finite"
+            logger.warning(message, self.round, reset_count)
 
-    def __init__(
-        self, model: nn.Module, client: Client, steps_per_round: int | None, overlap: bool, recipe: bytes | None
-    ) -> None:
-        network_model = client.get_network()["model"]
-        if recipe is not None and (recipe_hash := hashlib.sha256(recipe).hexdigest()) != network_model["recipe_hash"]:
-            raise ValueError(f"recipe has SHA-256 {recipe_hash}, expected the network's {network_model['recipe_hash']}")
-        self._binding = ModelBinding(model, {tensor["name"]: tensor["shape"] for tensor in network_model["tensors"]})
-        if self._binding.buffers:
-            self._load_initial_buffers(client)
-        self._steps_per_round = steps_per_round
-        self._overlap = overlap
-        self._round: OpenRound | None = None
-        self._step_count = 0  # The steps that the next update contains.
-        self._step_time = self._snapshot_time = time.monotonic()
-        self._step_seconds = self._max_step_seconds = 0.0
-        self.is_closing = False
-        self.timings: dict[int, Timings] = {}
-        self.synchronizer = Synchronizer(client, self._binding)
+    def _report_loss(self, round_number: int, **losses: float) -> None:
+        if self._leader:
+            self._leader.synchronizer.reporter.report_loss(round_number, **losses)
 
-    @property
-    def round_number(self) -> int:
-        return self._round.number if self._round else 0
-
-    def count_step(self) -> None:
-        self._step_count += 1
-        self._step_seconds = time.monotonic() - self._step_time
-        self._max_step_seconds = max(self._step_seconds, 0.99 * self._max_step_seconds)
-
-    def advance(self) -> _Action:
-        """Publish or load if it is time to, blocking for at most _WAIT_SECONDS."""
-        if self._is_update_due():
-            self._take_snapshot()
-        must_wait = self._must_wait()
-        try:
-            with self._measure("wait_seconds"):
-                next_round = self.synchronizer.wait_for_round(self.round_number, _WAIT_SECONDS if must_wait else 0)
-        except RunEndedError:
-            if self._round:
-                self._binding.load_parameters(self._round.base)
-            if not self.is_closing:
-                raise
-            return _Action.LOAD
-        if next_round:
-            self._load_round(next_round)
-            action = _Action.WAIT if self._must_wait() else _Action.LOAD
-        elif must_wait:
-            action = _Action.WAIT
-        elif self.is_closing and self._round:
-            self._binding.load_parameters(self._round.base)
-            action = _Action.LOAD
-        else:
-            action = _Action.CONTINUE
-        self._step_time = time.monotonic()
-        return action
-
-    def _is_update_due(self) -> bool:
-        if not self._round or self._round.snapshot_taken.is_set() or self._round.was_published or self.is_closing:
-            return False
-        if self._steps_per_round and self._step_count >= self._steps_per_round:
-            return True
-        # The decaying maximum allows for a periodic slow step, such as one with an evaluation. It is capped, because
-        # after one long pause the following rounds would otherwise publish at their first step.
-        next_step_seconds = max(self._step_seconds, min(self._max_step_seconds, self._round.period_seconds / 8))
-        return time.monotonic() + next_step_seconds >= self._round.publish_time
-
-    def _must_wait(self) -> bool:
-        if not self._round:
-            return True
-        if self._round.was_published:
-            return True
-        if not self._round.snapshot_taken.is_set():
-            return False
-        if self.is_closing or not self._overlap:
-            return True
-        # Steps on a stale model are bounded, so that a stalled network does not produce an oversized update.
-        if self._steps_per_round and 2 * self._step_count >= self._steps_per_round - 1:
-            return True
-        return time.monotonic() - self._snapshot_time >= self._round.period_seconds
-
-    def _take_snapshot(self) -> None:
-        assert self._round
-        with self._measure("publish_seconds"):
-            self._binding.copy_parameters(self.synchronizer.snapshot)
-        logger.debug("round %d: publishing %d steps", self._round.number, self._step_count)
-        self._step_count = 0
-        self._snapshot_time = time.monotonic()
-        self._round.snapshot_taken.set()
-
-    def _load_round(self, next_round: OpenRound) -> None:
-        with self._measure("load_seconds"):
-            if self._round and self._round.snapshot_taken.is_set() and self._step_count and not self.is_closing:
-                self._binding.rebase_parameters(self.synchronizer.snapshot, next_round.base)
-            else:
-                # Steps that missed their round are dropped: two rounds of steps would fail the norm audit.
-                self._binding.load_parameters(next_round.base)
-                self._step_count = 0
-        self._round = next_round
-
-    def _load_initial_buffers(self, client: Client) -> None:
-        # Later models are not used, because quantization adds noise to a buffer that shares a block with a parameter.
-        try:
-            self._binding.load_buffers(safetensors.torch.load(client.get_model(0, wait=60)))
-        except ApiError as error:
-            if error.code not in ("not_found", "pruned"):
-                raise
-            logger.warning("the module keeps its own buffers, because the initial model is unavailable: %s", error)
-
-    @contextmanager
-    def _measure(self, field_name: str) -> Iterator[None]:
-        start_time = time.monotonic()
-        yield
-        timings = self.timings.setdefault(self.round_number, Timings())
-        setattr(timings, field_name, getattr(timings, field_name) + time.monotonic() - start_time)
+    def _raise_on_all_ranks(self, error: Exception | None) -> NoReturn:
+        """Raise `error` on rank 0, and its equivalent on the other ranks, which pass None."""
+        is_picklable = type(error).__module__ == errors.__name__
+        received = self._replicas.broadcast_object(error if error and is_picklable else RuntimeError(repr(error)))
+        if error:
+            raise error
+        received.add_note("Raised because the jinhollow.Lab of rank 0 failed.")
+        raise received

@@ -1,19 +1,58 @@
-"""Keeps the ranks of a DistributedDataParallel job in step with rank 0."""
+"""Lets rank 0 read and write a model that is replicated (DDP) or sharded (FSDP2) over several processes."""
+
+from collections.abc import Callable, Iterable
+from typing import Any, TypeVar
 
 import torch
 from torch import distributed, nn
 from torch.nn.parallel import DistributedDataParallel
 
+from jinhollow.errors import UnsupportedError
+from jinhollow.tensors import find_unique_references, is_sharded
+
+_Value = TypeVar("_Value")
+Visitor = Callable[[str, torch.Tensor], object]
+"""Receives the key and the whole value of a tensor, on rank 0 only."""
+
+
+def check_unsharded(model: nn.Module, function_name: str) -> None:
+    """Raise UnsupportedError unless this process holds all values of `model`."""
+    _check_model(model)
+    if any(map(is_sharded, model.parameters())):
+        raise UnsupportedError(f"the model is sharded; call {function_name} before fully_shard")
+
+
+def _check_model(model: nn.Module) -> None:
+    if any("_fsdp_wrapped_module" in module._modules for module in model.modules()):
+        raise UnsupportedError("FullyShardedDataParallel (FSDP1) is not supported; use fully_shard (FSDP2)")
+    for name, parameter in model.named_parameters():
+        if hasattr(parameter, "ds_id") or hasattr(parameter, "_hp_mapping"):
+            raise UnsupportedError(f"DeepSpeed, which manages parameter {name!r}, is not supported; use FSDP2")
+        if nn.parameter.is_lazy(parameter) or (parameter.is_meta and parameter.requires_grad):
+            raise UnsupportedError(f"parameter {name!r} has no memory yet; materialize the model first")
+
+
+def _find_process_group(model: nn.Module) -> "distributed.ProcessGroup | None":
+    for module in model.modules():
+        if isinstance(module, DistributedDataParallel):
+            group: distributed.ProcessGroup = module.process_group
+            return group
+    return distributed.group.WORLD if distributed.is_available() else None
+
 
 class Replicas:
-    """The processes that train one lab's model. Without DistributedDataParallel there is one, and nothing is sent."""
+    """The processes that train one lab's model. All of them call each method together. A single one sends nothing."""
 
-    def __init__(self, model: nn.Module) -> None:
-        # torch.compile may wrap the DistributedDataParallel module.
-        self._model = next((module for module in model.modules() if isinstance(module, DistributedDataParallel)), None)
+    def __init__(self, model: nn.Module, process_group: "distributed.ProcessGroup | None") -> None:
+        _check_model(model)
+        self._sharded_modules: list[Any] = [module for module in model.modules() if hasattr(module, "reshard")]
+        self._reshard()
+        self.references = find_unique_references(model)
+        group = process_group or _find_process_group(model)
+        self._group = group if group is not None and group.size() > 1 else None
         self.is_leader = True
-        if self._model is not None:
-            ranks = distributed.get_process_group_ranks(self._model.process_group)
+        if self._group is not None:
+            ranks = distributed.get_process_group_ranks(self._group)
             self._leader_rank = ranks[0]
             self.is_leader = distributed.get_rank() == self._leader_rank
             # A message on the model's NCCL group would make the host wait for the GPU after every step.
@@ -21,15 +60,49 @@ class Replicas:
 
     def broadcast_integers(self, values: list[int]) -> list[int]:
         """Return the leader's `values`, which have the same length on every rank."""
-        if self._model is None:
+        if self._group is None:
             return values
         message = torch.tensor(values, dtype=torch.int64, device="cpu")
         distributed.broadcast(message, self._leader_rank, self._control_group)
         return message.tolist()
 
+    def broadcast_object(self, value: _Value) -> _Value:
+        """Return the leader's `value`."""
+        message = [value]
+        if self._group is not None:
+            distributed.broadcast_object_list(message, self._leader_rank, self._control_group, torch.device("cpu"))
+        return message[0]
+
     @torch.no_grad()
-    def broadcast_state(self) -> None:
-        """Overwrite the parameters and buffers of every rank with the leader's."""
-        if self._model is not None:
-            for tensor in [*self._model.parameters(), *self._model.buffers()]:
-                distributed.broadcast(tensor, self._leader_rank, self._model.process_group)
+    def read_tensors(self, keys: Iterable[str], visit: Visitor | None) -> None:
+        """Pass the tensors `keys` to `visit`. A sharded one is gathered for the duration of that call."""
+        self._reshard()
+        for key in keys:
+            self._visit_tensor(key, visit)
+
+    @torch.no_grad()
+    def write_tensors(self, keys: Iterable[str], visit: Visitor | None) -> None:
+        """Like read_tensors, but `visit` modifies the value in place, and every rank receives the result."""
+        self._reshard()
+        for key in keys:
+            tensor: Any = self.references[key].tensor
+            value = self._visit_tensor(key, visit)
+            if self._group is not None:
+                distributed.broadcast(value, self._leader_rank, self._group)
+            if is_sharded(tensor):
+                from torch.distributed.tensor import distribute_tensor
+
+                tensor.copy_(distribute_tensor(value, tensor.device_mesh, tensor.placements, src_data_rank=None))
+
+    def _visit_tensor(self, key: str, visit: Visitor | None) -> torch.Tensor:
+        tensor: Any = self.references[key].tensor
+        # A shard that is offloaded to the host is gathered on its mesh's device.
+        value: torch.Tensor = tensor.to(tensor.device_mesh.device_type).full_tensor() if is_sharded(tensor) else tensor
+        if visit:
+            visit(key, value)
+        return value
+
+    def _reshard(self) -> None:
+        # After an evaluation FSDP2 keeps gathered copies of parameters, which would outlive a write to the shards.
+        for module in self._sharded_modules:
+            module.reshard()

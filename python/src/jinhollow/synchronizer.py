@@ -1,8 +1,7 @@
-"""The background thread that does all of a Lab's I/O."""
+"""The background thread that transfers a Lab's updates and models."""
 
 import atexit
-import http.client
-import logging
+import http
 import math
 import threading
 import time
@@ -12,18 +11,15 @@ from typing import TypeVar
 
 import safetensors.torch
 
-from jinhollow.client import ApiError, Client, Status
-from jinhollow.weights import ModelBinding, Tensors
-
-logger = logging.getLogger("jinhollow")
+from jinhollow.client import Client, Status
+from jinhollow.errors import ApiError, LabRemovedError, RunEndedError
+from jinhollow.reporter import REQUEST_ERRORS, Reporter, logger
+from jinhollow.tensors import Tensors
+from jinhollow.weights import ModelBinding
 
 _POLL_SECONDS = 0.5
 _STOP_TIMEOUT_SECONDS = 5.0
 _Result = TypeVar("_Result")
-
-
-class RunEndedError(Exception):
-    """The labs voted to end the run, so no further round opens."""
 
 
 class _StoppedError(Exception):
@@ -50,6 +46,8 @@ class OpenRound:
     period_seconds: float
     was_published: bool
     """Whether the node already had an update for the round, from an earlier trainer process."""
+    was_refused: bool = False
+    """Whether the update was invalid or rejected. It is final once the next round is announced."""
     publish_time: float = math.inf
     """The time.monotonic() by which the snapshot must be taken to meet the deadline."""
     snapshot_taken: threading.Event = field(default_factory=threading.Event)
@@ -65,9 +63,11 @@ class Synchronizer:
     def __init__(self, client: Client, binding: ModelBinding) -> None:
         self.snapshot = binding.allocate_snapshot()
         self.results: list[RoundResult] = []
+        self.reporter = Reporter(client)
         self._client = client
         self._binding = binding
         self._upload_seconds = 0.0
+        self._logged_obstacle = ""
         self._latest_round: OpenRound | None = None
         self._error: Exception | None = None
         self._changed = threading.Condition()
@@ -98,6 +98,7 @@ class Synchronizer:
         atexit.unregister(self.stop)
         self._stopped.set()
         self._thread.join(_STOP_TIMEOUT_SECONDS)
+        self.reporter.stop(_STOP_TIMEOUT_SECONDS)
 
     def _run(self) -> None:
         try:
@@ -109,7 +110,7 @@ class Synchronizer:
                 if self._wait_for_snapshot(open_round):
                     self._publish_snapshot(open_round)
                 next_round = self._fetch_round(open_round.number)
-                self._record_result(open_round.number)
+                self._record_result(open_round)
                 open_round = next_round
         except _StoppedError:
             pass
@@ -134,7 +135,7 @@ class Synchronizer:
             if error.code in ("not_found", "pruned"):  # The node is catching up.
                 return None
             raise
-        base = self._binding.convert_weights(safetensors.torch.load(encoded))
+        base = self._binding.convert_weights(safetensors.torch.load(encoded), self._binding.shared)
         # Until an upload has been timed, it is assumed to take as long as a download.
         self._upload_seconds = self._upload_seconds or time.monotonic() - start_time
         period_seconds = self._retry(self._client.get_network)["round_period_seconds"]
@@ -144,13 +145,14 @@ class Synchronizer:
         """Keep `publish_time` current until the snapshot is taken. Return False if the round ends first."""
         while True:
             status = self._retry(self._client.get_status)
-            self._check_running(status)
             if status.finalized_round >= open_round.number:
                 return False
+            self._check_running(status)
             if status.round == open_round.number:
-                # The second term lets the header reach the other nodes before their deadlines.
-                margin_seconds = 2 * self._upload_seconds + min(open_round.period_seconds / 8, 5)
-                open_round.publish_time = time.monotonic() + status.seconds_to_deadline - margin_seconds
+                seconds_to_publish = status.seconds_to_publish
+                if seconds_to_publish is None:  # A node of version 0.2.0 gives no advice.
+                    seconds_to_publish = status.seconds_to_deadline - min(open_round.period_seconds / 8, 5)
+                open_round.publish_time = time.monotonic() + seconds_to_publish - 2 * self._upload_seconds
             if open_round.snapshot_taken.wait(_POLL_SECONDS):
                 return True
 
@@ -159,46 +161,61 @@ class Synchronizer:
         update = self._binding.encode_update(open_round.base, self.snapshot)
         encode_seconds = time.monotonic() - start_time
 
-        def upload_update() -> None:
+        def upload_update() -> bool:
             # The status is cheaper than an upload that the node refuses, which may go on for several rounds.
             status = self._client.get_status()
             if status.finalized_round >= open_round.number:
-                raise ApiError(http.HTTPStatus.CONFLICT, "late", f"round {open_round.number} is finalized")
+                logger.warning("round %d: update not published: the round is finalized", open_round.number)
+                return True
+            self._check_running(status)
             if status.not_signing_reason or status.round < open_round.number:
-                reason = status.not_signing_reason or f"the node is catching up from round {status.round}"
-                raise ApiError(http.HTTPStatus.SERVICE_UNAVAILABLE, "unavailable", reason)
+                return False
             upload_start_time = time.monotonic()
             self._client.publish_update(open_round.number, update)
             self._upload_seconds = encode_seconds + time.monotonic() - upload_start_time
+            return True
 
         try:
             # Every attempt sends the same bytes, which the node treats as one update.
-            self._retry(upload_update)
+            while not self._retry(upload_update):
+                self._stopped.wait(_POLL_SECONDS)
         except ApiError as error:
             # A diverged round (NaN, or a value out of range) is lost, and the next one starts from certified weights.
-            if error.status != http.HTTPStatus.CONFLICT and error.code != "invalid_update":
+            open_round.was_refused = error.code == "invalid_update"
+            if error.status != http.HTTPStatus.CONFLICT and not open_round.was_refused:
                 raise
             logger.warning("round %d: update not published: %s", open_round.number, error)
 
-    def _record_result(self, round_number: int) -> None:
-        participant = self._retry(self._client.get_status).participant
+    def _record_result(self, open_round: OpenRound) -> None:
+        status = self._retry(self._client.get_status)
         try:
-            decision = self._retry(lambda: self._client.get_origin(round_number, participant))
+            decision = self._retry(lambda: self._client.get_origin(open_round.number, status.participant))
         except ApiError as error:  # The node skipped the round, or the lab was not yet a member.
-            logger.warning("round %d: no decision available: %s", round_number, error)
+            logger.warning("round %d: no decision available: %s", open_round.number, error)
             return
-        result = RoundResult(round_number, decision["outcome"] == "accept", decision.get("reason"))
+        result = RoundResult(open_round.number, decision["outcome"] == "accept", decision.get("reason"))
         self.results.append(result)
+        open_round.was_refused |= result.reason == "rejected"
         if result.accepted:
-            logger.info("round %d: update accepted", round_number)
+            logger.info("round %d: update accepted", result.round)
         else:
-            message = "round %d: update excluded (%s); see `jinhollow explain %d %d`"
-            logger.warning(message, round_number, result.reason, round_number, participant)
+            logger.warning("round %d: update excluded (%s)", result.round, result.reason)
+            self.reporter.log_explanation(result.round, status.participant)
+        for entry in status.recent_rounds:
+            if entry["round"] == result.round and not entry["model_moved"]:
+                message = "round %d did not move the model: %d updates were accepted, and %d are required"
+                logger.warning(message, result.round, entry["accepted_count"], entry["required_count"])
 
-    @staticmethod
-    def _check_running(status: Status) -> None:
+    def _check_running(self, status: Status) -> None:
+        """Raise if no further round opens for this lab, and log each new cause of a delay."""
         if status.phase == "ended":
             raise RunEndedError(f"the run ended after round {status.finalized_round}")
+        if status.phase == "removed":
+            raise LabRemovedError(f"the labs voted to remove participant {status.participant} from the roster")
+        obstacle = status.stall_reason or status.not_signing_reason
+        if obstacle and obstacle != self._logged_obstacle:
+            logger.info("round %d: the node reports: %s", status.round, obstacle)
+        self._logged_obstacle = obstacle
 
     def _retry(self, request: Callable[[], _Result]) -> _Result:
         """Call `request` until it fails with neither a connection error nor a status of 500 or above."""
@@ -206,7 +223,7 @@ class Synchronizer:
         while not self._stopped.is_set():
             try:
                 return request()
-            except (ApiError, OSError, http.client.HTTPException) as error:
+            except REQUEST_ERRORS as error:
                 if isinstance(error, ApiError) and error.status < http.HTTPStatus.INTERNAL_SERVER_ERROR:
                     raise
                 if not has_warned:

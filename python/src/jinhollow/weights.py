@@ -1,115 +1,121 @@
-"""Maps a torch.nn.Module to the tensor list of a genesis file."""
+"""Converts between the tensors of a module and those of a network's model."""
 
+import json
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping
 
 import safetensors.torch
 import torch
 from torch import nn
-from torch.nn.parallel import DistributedDataParallel
 
-Tensors = dict[str, torch.Tensor]
+from jinhollow.names import Shapes, match_names
+from jinhollow.replicas import check_unsharded
+from jinhollow.tensors import References, Tensors, find_unique_references, is_finite
 
-
-class ModelMismatchError(ValueError):
-    """The module does not match the network's model."""
-
-
-def unwrap_module(model: nn.Module) -> nn.Module:
-    """Remove the DistributedDataParallel and torch.compile wrappers, which prefix every tensor name."""
-    if isinstance(model, DistributedDataParallel):
-        return unwrap_module(model.module)
-    return unwrap_module(model.get_submodule("_orig_mod")) if hasattr(model, "_orig_mod") else model
+# The kinds of tensors in a genesis file, and the safetensors metadata entry that carries them.
+TRAINED, AVERAGED, FROZEN = "", "averaged", "frozen"
+_KINDS_KEY = "jinhollow_kinds"
+# An averaged tensor travels uncompressed in every update. Larger buffers are usually constant masks or position tables.
+_MAX_AVERAGED_ELEMENTS = 1 << 14
 
 
-def save_model(model: nn.Module, path: str | os.PathLike[str]) -> None:
-    """Write the trainable parameters of `model` for `jinhollow genesis create --model`, tied weights once."""
-    parameters = unwrap_module(model).named_parameters()
-    tensors = {name: value.detach().cpu().contiguous() for name, value in parameters if value.requires_grad}
-    safetensors.torch.save_file(tensors, os.fspath(path))
+def save_model(
+    model: nn.Module, path: str | os.PathLike[str], *, averaged: Collection[str] = (), include_frozen: bool = False
+) -> None:
+    """Write the trainable parameters and the small buffers of `model` for `jinhollow genesis create --model`.
+
+    Args:
+        averaged: The names of further buffers that change during training, such as a large codebook.
+        include_frozen: Also write the other parameters and buffers, which the network then distributes unchanged.
+    """
+    check_unsharded(model, "save_model")
+    references = find_unique_references(model)
+    if unknown_names := set(averaged) - set(references):
+        raise ValueError(f"averaged holds {sorted(unknown_names)}, which are not tensors of the module")
+    kinds = {}
+    for name, reference in references.items():
+        tensor = reference.tensor
+        is_storable_buffer = reference.is_persistent_float_buffer and is_finite(tensor)
+        is_float_parameter = not reference.is_buffer and tensor.is_floating_point()
+        if name in averaged or (is_storable_buffer and tensor.numel() <= _MAX_AVERAGED_ELEMENTS):
+            kinds[name] = AVERAGED
+        elif is_float_parameter and tensor.requires_grad:
+            kinds[name] = TRAINED
+        elif include_frozen and (is_storable_buffer or is_float_parameter):
+            kinds[name] = FROZEN
+    tensors = {name: references[name].tensor.detach().cpu().contiguous() for name in kinds}
+    metadata = {"format": "pt", _KINDS_KEY: json.dumps({name: kind for name, kind in kinds.items() if kind != TRAINED})}
+    safetensors.torch.save_file(tensors, os.fspath(path), metadata)
 
 
+@torch.no_grad()
 def load_model(model: nn.Module, path: str | os.PathLike[str]) -> None:
-    """Load the parameters in a file from `jinhollow model export` into `model`."""
+    """Load the parameters and buffers in a file from `jinhollow model export` into `model`."""
+    check_unsharded(model, "load_model")
+    with safetensors.safe_open(os.fspath(path), "pt") as file:
+        kinds = json.loads((file.metadata() or {}).get(_KINDS_KEY, "{}"))
     weights = safetensors.torch.load_file(os.fspath(path))
-    binding = ModelBinding(model, {name: tensor.shape for name, tensor in weights.items()})
-    binding.load_parameters(binding.convert_weights(weights))
+    binding = ModelBinding(model, {name: tensor.shape for name, tensor in weights.items()}, kinds)
+    for key, value in binding.convert_weights(weights, binding.shared).items():
+        binding.shared[key].tensor.copy_(value)
 
 
 class ModelBinding:
     """The tensors of a module that the network's model lists.
 
-    Buffers are not federated: the outer step extrapolates, which can make a running variance negative. A listed
-    buffer is published as zero.
+    A network tensor has a name, and a module tensor a key: its name in find_unique_references. The methods do not read
+    the module, so any thread may call them.
     """
 
-    def __init__(self, model: nn.Module, shapes: Mapping[str, Sequence[int]]) -> None:
-        module = unwrap_module(model)
-        parameters = dict(module.named_parameters(remove_duplicate=False))
-        tensors = dict(module.named_buffers(remove_duplicate=False)) | parameters
-        mismatches = []
-        for name, shape in shapes.items():
-            if name not in tensors:
-                mismatches.append(f"tensor {name!r} has shape {list(shape)} in the network and is not in the module")
-            elif list(tensors[name].shape) != list(shape):
-                mismatches.append(
-                    f"tensor {name!r} has shape {list(shape)} in the network "
-                    f"and shape {list(tensors[name].shape)} in the module"
-                )
-        # A tied parameter is loaded from the first of its names that the network lists.
-        primary_names = {id(parameters[name]): name for name in reversed(list(shapes)) if name in parameters}
-        mismatches += [
-            f"trainable tensor {name!r} has shape {list(parameter.shape)} in the module and is not in the network"
-            for name, parameter in module.named_parameters()
-            if parameter.requires_grad and id(parameter) not in primary_names
-        ]
-        if mismatches:
-            raise ModelMismatchError("; ".join(mismatches[:10]) + ("; ..." if len(mismatches) > 10 else ""))
+    def __init__(self, model: nn.Module, shapes: Shapes, kinds: Mapping[str, str] | None = None) -> None:
+        self._sources = match_names(model, shapes)
+        references = find_unique_references(model)
+        self.shared: References = {}
+        """The tensors that every round publishes and loads."""
+        self.constants: References = {}
+        """The buffers that the network takes for parameters. They are loaded once and published as zero, because the
+        outer optimizer extrapolates, which can make a running variance negative."""
+        for name, source in self._sources.items():
+            for part in source.parts:
+                is_constant = references[part.key].is_buffer and (kinds or {}).get(name, TRAINED) == TRAINED
+                (self.constants if is_constant else self.shared)[part.key] = references[part.key]
+        tensors = {key: reference.tensor for key, reference in (self.shared | self.constants).items()}
+        self._shapes = {key: tensor.shape for key, tensor in tensors.items()}
+        self._dtypes = {key: tensor.dtype for key, tensor in tensors.items()}
+        self._is_cuda = any(tensor.is_cuda for tensor in tensors.values())
 
-        self._primary_names = {name: primary_names[id(parameters[name])] for name in shapes if name in parameters}
-        self.parameters: Tensors = {name: parameters[name] for name in self._primary_names.values()}
-        self.buffers: Tensors = {name: tensors[name] for name in shapes if name not in parameters}
-
-    def convert_weights(self, weights: Tensors) -> Tensors:
-        """Round `weights` to the parameters' dtypes, so that an update against them contains no rounding error."""
-        return {name: weights[name].to(parameter.dtype) for name, parameter in self.parameters.items()}
+    def convert_weights(self, weights: Tensors, keys: Collection[str]) -> Tensors:
+        """Return the module tensors `keys` in their dtypes, so that an update against them has no rounding error."""
+        converted = {}
+        for name, source in self._sources.items():
+            for part in (part for part in source.parts if part.key in keys):
+                values = weights[name][part.selection].to(self._dtypes[part.key])
+                if part.indexes is None:
+                    converted[part.key] = values
+                    continue
+                if part.key not in converted:
+                    converted[part.key] = values.new_empty(self._shapes[part.key])
+                converted[part.key].view(-1)[part.indexes] = values
+        return converted
 
     def allocate_snapshot(self) -> Tensors:
-        """Return host memory for `copy_parameters`."""
+        """Return host memory for a copy of the shared tensors."""
         return {
-            name: torch.zeros(parameter.shape, dtype=parameter.dtype, device="cpu", pin_memory=parameter.is_cuda)
-            for name, parameter in self.parameters.items()
+            key: torch.zeros(self._shapes[key], dtype=self._dtypes[key], device="cpu", pin_memory=self._is_cuda)
+            for key in self.shared
         }
-
-    @torch.no_grad()
-    def copy_parameters(self, snapshot: Tensors) -> None:
-        """Copy the parameters into `snapshot`."""
-        for name, parameter in self.parameters.items():
-            snapshot[name].copy_(parameter)
-
-    @torch.no_grad()
-    def load_parameters(self, base: Tensors) -> None:
-        """Overwrite the parameters with `base`."""
-        for name, parameter in self.parameters.items():
-            parameter.copy_(base[name])
-
-    @torch.no_grad()
-    def rebase_parameters(self, snapshot: Tensors, base: Tensors) -> None:
-        """Set the parameters to `base` plus their change since `snapshot`."""
-        for name, parameter in self.parameters.items():
-            parameter.sub_(snapshot[name].to(parameter.device)).add_(base[name].to(parameter.device))
-
-    @torch.no_grad()
-    def load_buffers(self, weights: Tensors) -> None:
-        """Overwrite the listed buffers with their values in `weights`."""
-        for name, buffer in self.buffers.items():
-            buffer.copy_(weights[name])
 
     def encode_update(self, base: Tensors, snapshot: Tensors) -> bytes:
         """Return `base` minus `snapshot` as float32 safetensors, with every name that the network lists."""
         update = {
-            name: base[primary_name].float() - snapshot[primary_name].float()
-            for name, primary_name in self._primary_names.items()
+            name: torch.zeros(source.shape, dtype=torch.float32, device="cpu") for name, source in self._sources.items()
         }
-        update |= {name: torch.zeros(buffer.shape, device="cpu") for name, buffer in self.buffers.items()}
+        for name, source in self._sources.items():
+            for part in (part for part in source.parts if part.key in self.shared):
+                before, after = base[part.key], snapshot[part.key]
+                if part.indexes is None:
+                    torch.sub(before.float(), after.float(), out=update[name])
+                else:
+                    before, after = before.view(-1)[part.indexes], after.view(-1)[part.indexes]
+                    update[name][part.selection] = before.float() - after.float()
         return safetensors.torch.save(update)

@@ -1,0 +1,25 @@
+"""FSDP2. Start it with torchrun."""
+
+import torch
+from task import LEARNING_RATE, load_sequences, parse_arguments, sample_batch
+from torch.distributed.fsdp import fully_shard
+from transformers import AutoModelForCausalLM
+
+import jinhollow  # Jinhollow
+
+arguments = parse_arguments()
+torch.distributed.init_process_group()
+sequences = load_sequences(arguments.text)
+model = AutoModelForCausalLM.from_pretrained(arguments.model).train()
+for module in [*model.model.layers, model]:
+    fully_shard(module)
+optimizer = torch.optim.AdamW(model.parameters(), lr=LEARNING_RATE)
+lab = jinhollow.Lab(model, optimizer, steps_per_round=arguments.steps_per_round)  # Jinhollow
+for _ in range(arguments.steps):
+    batch = sample_batch(sequences)
+    loss = model(batch, labels=batch).loss
+    lab.record_loss(loss)  # Jinhollow
+    loss.backward()
+    optimizer.step()
+    optimizer.zero_grad()
+lab.close()  # Jinhollow

@@ -1,0 +1,21 @@
+"""PEFT. An adapter's directory founds the network, and each lab has its own copy of the frozen backbone."""
+
+import torch
+from peft import AutoPeftModelForCausalLM
+from task import LEARNING_RATE, load_sequences, parse_arguments, sample_batch
+
+import jinhollow  # Jinhollow
+
+arguments = parse_arguments()
+sequences = load_sequences(arguments.text)
+model = AutoPeftModelForCausalLM.from_pretrained(arguments.model, is_trainable=True).train()
+optimizer = torch.optim.AdamW(model.parameters(), lr=LEARNING_RATE)
+lab = jinhollow.Lab(model, optimizer, steps_per_round=arguments.steps_per_round)  # Jinhollow
+for _ in range(arguments.steps):
+    batch = sample_batch(sequences)
+    loss = model(batch, labels=batch).loss
+    lab.record_loss(loss)  # Jinhollow
+    loss.backward()
+    optimizer.step()
+    optimizer.zero_grad()
+lab.close()  # Jinhollow

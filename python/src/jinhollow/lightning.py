@@ -1,0 +1,39 @@
+"""A callback for lightning.Trainer."""
+
+from typing import Any
+
+import torch
+from lightning.pytorch import Callback, LightningModule, Trainer
+
+from jinhollow.callback import BaseCallback
+
+
+class LabCallback(BaseCallback, Callback):
+    """Makes Trainer.fit() this lab's part of a federated run. It takes the keyword arguments of jinhollow.Lab.
+
+    Resuming from a checkpoint restores the optimizer and the loop. The weights are always the network's. A logged
+    "val_loss" is reported as the held-out loss.
+    """
+
+    def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        self._open_lab(pl_module, trainer.optimizers)
+
+    def on_before_backward(self, trainer: Trainer, pl_module: LightningModule, loss: torch.Tensor) -> None:
+        assert self.lab
+        self.lab.record_loss(loss.detach() * trainer.accumulate_grad_batches)
+
+    def on_train_batch_end(self, trainer: Trainer, *args: Any, **kwargs: Any) -> None:
+        assert self.lab
+        trainer.should_stop |= self.lab.has_run_ended
+
+    def on_validation_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        if self.lab and "val_loss" in trainer.callback_metrics:
+            self.lab.report_validation_loss(trainer.callback_metrics["val_loss"])
+
+    def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        assert self.lab
+        self.lab.close()
+
+    def on_exception(self, trainer: Trainer, pl_module: LightningModule, exception: BaseException) -> None:
+        if self.lab:
+            self.lab.abort()

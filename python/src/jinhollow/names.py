@@ -1,0 +1,137 @@
+"""Matches the tensor names of a network, which may come from save_pretrained, to the tensors of a module."""
+
+import re
+import sys
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from math import prod
+from types import EllipsisType
+
+import torch
+from torch import nn
+
+from jinhollow.errors import ModelMismatchError
+from jinhollow.tensors import Tensors, find_unique_references, list_references
+
+Shapes = Mapping[str, Sequence[int]]
+
+_MAX_LISTED_MISMATCHES = 10
+# Older checkpoints hold these constants, which current Transformers models compute instead.
+_OBSOLETE_NAME = re.compile(r"\.(rotary_emb\.inv_freq|(attn|attention)\.(masked_)?bias)$")
+
+
+@dataclass(frozen=True)
+class Part:
+    """The equation network_tensor[selection] == module_tensor.flatten()[indexes], or plain equality without indexes."""
+
+    key: str
+    """The module tensor's name in find_unique_references."""
+    indexes: torch.Tensor | None = None
+    selection: torch.Tensor | EllipsisType = ...
+
+
+@dataclass(frozen=True)
+class Source:
+    """Where the values of one network tensor are in the module."""
+
+    shape: list[int]
+    parts: list[Part]
+
+
+def match_names(model: nn.Module, shapes: Shapes) -> dict[str, Source]:
+    """Return the Source of each name in `shapes`, or raise ModelMismatchError."""
+    tensors = {key: reference.tensor for key, reference in find_unique_references(model).items()}
+    keys = {id(tensor): key for key, tensor in tensors.items()}
+    best: dict[str, Source] = {}
+    for root in _list_roots(model):
+        best = max(best, _find_sources(root, shapes, keys), key=len)
+        if len(best) == len(shapes):
+            break
+    obsolete = {name: Source(list(shape), []) for name, shape in shapes.items() if _OBSOLETE_NAME.search(name)}
+    sources = obsolete | best
+    if mismatches := list(_list_mismatches(sources, shapes, tensors)):
+        suffix = "; ..." if len(mismatches) > _MAX_LISTED_MISMATCHES else ""
+        raise ModelMismatchError("; ".join(mismatches[:_MAX_LISTED_MISMATCHES]) + suffix)
+    return sources
+
+
+def _list_roots(module: nn.Module) -> Iterator[nn.Module]:
+    """Yield `module` and each descendant with all its trainable parameters, such as the model in a LightningModule."""
+
+    def count_trainable(module: nn.Module) -> int:
+        return sum(parameter.requires_grad for parameter in module.parameters())
+
+    yield module
+    trainable_count = count_trainable(module)
+    for child in module.children():
+        if count_trainable(child) == trainable_count:
+            yield from _list_roots(child)
+
+
+def _find_sources(root: nn.Module, shapes: Shapes, keys: Mapping[int, str]) -> dict[str, Source]:
+    tensors = {name: reference.tensor for name, reference in list_references(root)}
+    aliases = {name: parameter for name, parameter in root.named_parameters() if id(parameter) in keys} | tensors
+    if (peft := sys.modules.get("peft")) and (adapters := getattr(root, "peft_config", None)):
+        adapter_name = root.active_adapter if isinstance(root, peft.PeftModel) else next(iter(adapters))
+        aliases |= peft.get_peft_model_state_dict(root, tensors, adapter_name, save_embedding_layers=False)
+    sources = {
+        name: Source(list(aliases[name].shape), [Part(keys[id(aliases[name])])]) for name in shapes if name in aliases
+    }
+    if len(sources) < len(shapes):
+        matched_keys = {source.parts[0].key for source in sources.values()}
+        remaining = {name: tensor for name, tensor in tensors.items() if keys[id(tensor)] not in matched_keys}
+        sources = dict(_trace_conversion(root, remaining, shapes, keys)) | sources
+    return sources
+
+
+def _trace_conversion(
+    root: nn.Module, tensors: Tensors, shapes: Shapes, keys: Mapping[int, str]
+) -> Iterator[tuple[str, Source]]:
+    """Learn how save_pretrained renames, splits and joins `tensors`, by applying it to tensors of element indexes."""
+    loading = sys.modules.get("transformers.core_model_loading")
+    if loading is None or not isinstance(root, sys.modules["transformers"].PreTrainedModel):
+        return
+    # The indexes of a module that is far larger than the network's model would only exhaust the memory.
+    parameter_count = sum(tensor.numel() for tensor in tensors.values() if isinstance(tensor, nn.Parameter))
+    if parameter_count > 2 * sum(map(prod, shapes.values())):
+        return
+    ranges, numbered, start = {}, {}, 0
+    for name, tensor in tensors.items():
+        end = start + tensor.numel()
+        numbered[name] = torch.arange(start, end, dtype=torch.int32, device="cpu").view(tensor.shape)
+        ranges[name], start = (start, end), end
+    for saved_name, indexes in loading.revert_weight_conversion(root, dict(numbered)).items():
+        if saved_name not in shapes:
+            continue
+        first, last = map(int, indexes.aminmax())
+        parts = []
+        for name, (start, end) in ranges.items():
+            key = keys[id(tensors[name])]
+            if start <= first and last < end:
+                parts.append(Part(key) if torch.equal(indexes, numbered[name]) else Part(key, indexes - start))
+            elif first < end and start <= last and (selection := (start <= indexes) & (indexes < end)).any():
+                parts.append(Part(key, indexes[selection] - start, selection))
+        yield saved_name, Source(list(indexes.shape), parts)
+
+
+def _list_mismatches(sources: Mapping[str, Source], shapes: Shapes, tensors: Tensors) -> Iterator[str]:
+    element_counts: Counter[str] = Counter()
+    for name, shape in shapes.items():
+        in_network = f"tensor {name!r} has shape {list(shape)} in the network"
+        if name not in sources:
+            yield f"{in_network} and is not in the module"
+            continue
+        if sources[name].shape != list(shape):
+            yield f"{in_network} and shape {sources[name].shape} in the module"
+        for part in sources[name].parts:
+            element_counts[part.key] += (tensors[part.key] if part.indexes is None else part.indexes).numel()
+    for key, tensor in tensors.items():
+        in_module = f"tensor {key!r} has shape {list(tensor.shape)} in the module"
+        if key not in element_counts:
+            if tensor.requires_grad:
+                yield f"trainable {in_module} and is not in the network"
+        elif element_counts[key] < tensor.numel():
+            yield f"{in_module}, and only {element_counts[key]} of its elements are in the network"
+        elif not tensor.is_floating_point():
+            yield f"tensor {key!r} has dtype {tensor.dtype} in the module, expected a floating-point one"

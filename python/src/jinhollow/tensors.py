@@ -1,0 +1,86 @@
+"""Finds and inspects the tensors of a module, which may be wrapped or sharded."""
+
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import torch
+from torch import nn
+from torch.nn.parallel import DataParallel, DistributedDataParallel
+
+Tensors = dict[str, torch.Tensor]
+
+# The attributes under which torch.compile and checkpoint_wrapper keep the original module.
+_WRAPPED_ATTRIBUTES = ("_orig_mod", "_checkpoint_wrapped_module")
+
+
+class TensorReference(NamedTuple):
+    """A parameter or a buffer by its owner, which may replace the tensor object."""
+
+    owner: nn.Module
+    attribute: str
+
+    @property
+    def tensor(self) -> torch.Tensor:
+        tensor: torch.Tensor = getattr(self.owner, self.attribute)
+        return tensor
+
+    @property
+    def is_buffer(self) -> bool:
+        return self.attribute in self.owner._buffers
+
+    @property
+    def is_persistent_float_buffer(self) -> bool:
+        is_persistent = self.attribute not in self.owner._non_persistent_buffers_set
+        return self.is_buffer and is_persistent and self.tensor.is_floating_point()
+
+
+References = dict[str, TensorReference]
+
+
+def list_references(module: nn.Module, prefix: str = "") -> Iterator[tuple[str, TensorReference]]:
+    """Yield every parameter and buffer under each name that it would have without wrappers."""
+    for attribute, tensor in (module._parameters | module._buffers).items():
+        if tensor is not None and tensor.numel() > 0:
+            yield prefix + attribute, TensorReference(module, attribute)
+    is_wrapper = isinstance(module, DataParallel | DistributedDataParallel)
+    for name, child in module._modules.items():
+        if child is not None:
+            yield from list_references(
+                child, prefix if is_wrapper or name in _WRAPPED_ATTRIBUTES else f"{prefix}{name}."
+            )
+
+
+def find_unique_references(module: nn.Module) -> References:
+    """Return every parameter and buffer, and a tied one only under its first name."""
+    unique: dict[int, tuple[str, TensorReference]] = {}
+    for name, reference in list_references(module):
+        unique.setdefault(id(reference.tensor), (name, reference))
+    return dict(unique.values())
+
+
+def is_sharded(tensor: torch.Tensor) -> bool:
+    """Report whether `tensor` is a DTensor, without the second that importing that class takes."""
+    return hasattr(tensor, "device_mesh")
+
+
+def get_local_shard(tensor: torch.Tensor) -> torch.Tensor:
+    """Return the part of `tensor` that this rank holds."""
+    return tensor.to_local() if is_sharded(tensor) else tensor  # type: ignore[attr-defined]
+
+
+def supports_arithmetic(tensor: torch.Tensor) -> bool:
+    """Report whether `tensor` is dense and floating-point. PyTorch can only convert and copy float8."""
+    return tensor.is_floating_point() and tensor.itemsize > 1 and not tensor.is_sparse
+
+
+def is_finite(tensor: torch.Tensor) -> bool:
+    """Report whether this rank's part of `tensor` has neither NaN nor infinity, without allocating a mask."""
+    shard = get_local_shard(tensor.detach())
+    if shard.numel() == 0 or not supports_arithmetic(shard):
+        return True
+    return bool(torch.stack(shard.aminmax()).isfinite().all())
+
+
+def compute_checksums(tensors: Iterable[torch.Tensor]) -> list[float]:
+    """Return values that change when this rank's parts of `tensors` do."""
+    return [float(get_local_shard(tensor.detach()).float().sum().nan_to_num()) for tensor in tensors]
