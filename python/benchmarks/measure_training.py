@@ -34,22 +34,22 @@ POISON_FACTOR = -10
 class TimedClient(jinhollow.Client):
     max_upload_seconds = max_download_seconds = 0.0
 
-    def publish_update(self, round_number: int, update: bytes) -> str:
+    def publish_update(self, round_number: int, update: bytes | bytearray) -> str:
         start_time = time.monotonic()
         payload_hash = super().publish_update(round_number, update)
         self.max_upload_seconds = max(self.max_upload_seconds, time.monotonic() - start_time)
         return payload_hash
 
-    def get_model(self, round_number: int, wait: float = 0) -> bytes:
+    def get_weights(self, round_number: int, wait: float = 0) -> dict[str, torch.Tensor]:
         start_time = time.monotonic()
-        weights = super().get_model(round_number, wait)
+        weights = super().get_weights(round_number, wait)
         self.max_download_seconds = max(self.max_download_seconds, time.monotonic() - start_time)
         return weights
 
 
 class PoisoningClient(TimedClient):
-    def publish_update(self, round_number: int, update: bytes) -> str:
-        poisoned = {name: POISON_FACTOR * tensor for name, tensor in safetensors.torch.load(update).items()}
+    def publish_update(self, round_number: int, update: bytes | bytearray) -> str:
+        poisoned = {name: POISON_FACTOR * tensor for name, tensor in safetensors.torch.load(bytes(update)).items()}
         return super().publish_update(round_number, safetensors.torch.save(poisoned))
 
 

@@ -15,7 +15,7 @@ def create_language_model(model_type: str = "llama", **options: Any) -> transfor
     sizes = {"vocab_size": 257, "hidden_size": 32, "intermediate_size": 63, "num_hidden_layers": 1}
     sizes |= {"num_attention_heads": 2, "num_key_value_heads": 2}
     return transformers.AutoModelForCausalLM.from_config(
-        transformers.AutoConfig.for_model(model_type, **sizes, **options)
+        transformers.AutoConfig.for_model(model_type, **sizes | options)
     )
 
 

@@ -39,7 +39,7 @@ def test_hugging_face_model_trains_from_its_own_checkpoint(start_network: StartN
 def test_mixture_of_experts_founds_network_and_loads_from_export(
     start_network: StartNetwork, binary: Path, tmp_path: Path
 ) -> None:
-    models = [create_language_model("mixtral", num_local_experts=4) for _ in range(5)]
+    models = [create_language_model("mixtral", num_local_experts=4, intermediate_size=64) for _ in range(5)]
     models[-1].save_pretrained(tmp_path / "pretrained", max_shard_size="40KB")
     nodes = start_network(tmp_path / "pretrained")
 

@@ -98,7 +98,7 @@ def test_setup_errors_name_their_cause(start_network: StartNetwork) -> None:
     with pytest.raises(ValueError, match="recipe has SHA-256"):
         jinhollow.Lab(model, optimizer, client=client, recipe=b"second recipe")
     with pytest.raises(jinhollow.ModelMismatchError, match=r"'weight' has shape \[32, 64\] .* shape \[32, 65\]"):
-        jinhollow.Lab(nn.Linear(65, 32), optimizer, client=client)
+        Trainer(client, 0, nn.Linear(65, 32))
     with pytest.raises(jinhollow.ApiError, match="wrong token"):
         jinhollow.Lab(model, optimizer, client=jinhollow.Client(node.api_url, "wrong"))
     with pytest.raises(ValueError, match="steps_per_round is 0"):

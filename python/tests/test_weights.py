@@ -1,3 +1,5 @@
+import http.client
+import io
 import json
 from collections.abc import Callable
 from pathlib import Path
@@ -11,7 +13,37 @@ from torch import nn
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 import jinhollow
+from jinhollow.encoding import TensorReader
 from jinhollow.weights import ModelBinding
+
+
+def encode_update(binding: ModelBinding, base: dict[str, torch.Tensor], snapshot: dict[str, torch.Tensor]) -> bytes:
+    encoded, update = binding.allocate_update()
+    binding.compute_update(base, snapshot, update)
+    return bytes(encoded)
+
+
+def test_download_buffer_is_reused_only_after_its_tensors_are_freed() -> None:
+    reader = TensorReader()
+
+    def read_tensor(value: float) -> torch.Tensor:
+        return reader.read_tensors(io.BytesIO(safetensors.torch.save({"weight": torch.full([9], value)})))["weight"][1:]
+
+    first, second = read_tensor(1.0), read_tensor(2.0)
+    second_address = second.data_ptr()
+    del second
+    assert read_tensor(3.0).data_ptr() == second_address
+    assert first.tolist() == [1.0] * 8
+
+
+def test_truncated_download_is_connection_error() -> None:
+    weights = {"scalar": torch.tensor(2.0), "matrix": torch.randn(3, 5)}
+    encoded = safetensors.torch.save(weights, {"format": "pt"})
+    read_tensors = TensorReader().read_tensors
+    torch.testing.assert_close(read_tensors(io.BytesIO(encoded)), weights, rtol=0, atol=0)
+    for length in range(len(encoded)):
+        with pytest.raises(http.client.IncompleteRead):
+            read_tensors(io.BytesIO(encoded[:length]))
 
 
 @pytest.mark.parametrize(
@@ -37,7 +69,7 @@ def test_tied_weight_is_bound_under_any_of_its_names(names: list[str]) -> None:
     snapshot = {"0.weight": torch.full((4, 2), 2.0)}
     assert list(base) == list(snapshot)
 
-    update = safetensors.torch.load(binding.encode_update(base, snapshot))
+    update = safetensors.torch.load(encode_update(binding, base, snapshot))
     assert sorted(update) == names
     assert all(torch.equal(tensor, torch.full((4, 2), -1.0)) for tensor in update.values())
 
@@ -48,7 +80,7 @@ def test_update_of_untrained_model_contains_no_rounding_error(dtype: torch.dtype
     weight = torch.randn(8, 8)
     base, snapshot = binding.convert_weights({"weight": weight}, binding.shared), {"weight": weight.to(dtype)}
 
-    update = safetensors.torch.load(binding.encode_update(base, snapshot))["weight"]
+    update = safetensors.torch.load(encode_update(binding, base, snapshot))["weight"]
     assert update.dtype == torch.float32
     assert not update.any()
 
@@ -59,7 +91,7 @@ def test_channels_last_parameters_are_encoded_row_major() -> None:
     snapshot = binding.allocate_snapshot()
     snapshot["weight"].copy_(model.weight.detach())
 
-    update = safetensors.torch.load(binding.encode_update({"weight": torch.zeros(4, 3, 2, 2)}, snapshot))
+    update = safetensors.torch.load(encode_update(binding, {"weight": torch.zeros(4, 3, 2, 2)}, snapshot))
     assert torch.equal(update["weight"], -model.weight)
 
 
@@ -84,7 +116,7 @@ def test_converted_checkpoint_is_loaded_and_published_under_its_own_names(tmp_pa
     weights = safetensors.torch.load_file(tmp_path / "model.safetensors")
     assert set(weights) != set(loaded.state_dict())
     binding = ModelBinding(loaded, {name: tensor.shape for name, tensor in weights.items()})
-    update = binding.encode_update(binding.convert_weights(weights, binding.shared), binding.allocate_snapshot())
+    update = encode_update(binding, binding.convert_weights(weights, binding.shared), binding.allocate_snapshot())
     torch.testing.assert_close(safetensors.torch.load(update), weights, rtol=0, atol=0)
 
 

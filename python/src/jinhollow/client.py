@@ -5,11 +5,15 @@ import os
 import ssl
 import urllib.error
 import urllib.request
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, fields
+from http.client import HTTPResponse
 from typing import Any
 
+from jinhollow.encoding import TensorReader
 from jinhollow.errors import ApiError
+from jinhollow.tensors import Tensors
 
 DEFAULT_URL = "http://127.0.0.1:7100"
 _SOCKET_TIMEOUT_SECONDS = 60.0
@@ -49,6 +53,7 @@ class Client:
         self._token = (token or os.environ.get("JINHOLLOW_API_TOKEN", "")).strip()
         if not self._token:
             raise ValueError("no API token: pass token or set JINHOLLOW_API_TOKEN to the content of api.token")
+        self._tensor_reader = TensorReader()
         context = ssl.create_default_context(cafile=ca_file or os.environ.get("JINHOLLOW_API_CA") or None)
         # The empty ProxyHandler keeps the token away from a proxy named in http_proxy.
         self._opener = urllib.request.build_opener(
@@ -88,7 +93,12 @@ class Client:
         """Return the weights after round `round_number` as float32 safetensors."""
         return self._send("GET", f"/v1/models/{round_number}?wait={wait:f}s", wait=wait)
 
-    def publish_update(self, round_number: int, update: bytes) -> str:
+    def get_weights(self, round_number: int, wait: float = 0) -> Tensors:
+        """Return the weights after round `round_number` as float32 tensors."""
+        with self._open("GET", f"/v1/models/{round_number}?wait={wait:f}s", None, wait) as response:
+            return self._tensor_reader.read_tensors(response)
+
+    def publish_update(self, round_number: int, update: bytes | bytearray) -> str:
         """Publish base minus trained weights as safetensors, and return the payload hash. A retry is idempotent."""
         return str(json.loads(self._send("PUT", f"/v1/rounds/{round_number}/update", update))["payload_hash"])
 
@@ -103,13 +113,17 @@ class Client:
         """Return the decoded response of GET `path`."""
         return json.loads(self._send("GET", path, wait=wait))
 
-    def _send(self, method: str, path: str, body: bytes | None = None, wait: float = 0) -> bytes:
+    def _send(self, method: str, path: str, body: bytes | bytearray | None = None, wait: float = 0) -> bytes:
+        with self._open(method, path, body, wait) as response:
+            return response.read()
+
+    @contextmanager
+    def _open(self, method: str, path: str, body: bytes | bytearray | None, wait: float) -> Iterator[HTTPResponse]:
         request = urllib.request.Request(self.url + path, body, method=method)
         request.add_unredirected_header("Authorization", f"Bearer {self._token}")
         try:
             with self._opener.open(request, timeout=_SOCKET_TIMEOUT_SECONDS + wait) as response:
-                content: bytes = response.read()
-                return content
+                yield response
         except urllib.error.HTTPError as error:
             with error:
                 text = error.read().decode(errors="replace")

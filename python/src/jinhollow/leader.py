@@ -4,7 +4,6 @@ import enum
 import hashlib
 import time
 
-import safetensors.torch
 import torch
 from torch import nn
 
@@ -182,7 +181,7 @@ class Leader:
 
     def _load_constants(self, client: Client) -> None:
         try:
-            weights = safetensors.torch.load(client.get_model(0, wait=60))
+            weights = client.get_weights(0, wait=60)
         except ApiError as error:
             if error.code not in ("not_found", "pruned"):
                 raise

@@ -9,8 +9,6 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-import safetensors.torch
-
 from jinhollow.client import Client, Status
 from jinhollow.errors import ApiError, LabRemovedError, RunEndedError
 from jinhollow.reporter import REQUEST_ERRORS, Reporter, logger
@@ -66,6 +64,7 @@ class Synchronizer:
         self.reporter = Reporter(client)
         self._client = client
         self._binding = binding
+        self._encoded_update, self._update = binding.allocate_update()
         self._upload_seconds = 0.0
         self._logged_obstacle = ""
         self._latest_round: OpenRound | None = None
@@ -130,12 +129,12 @@ class Synchronizer:
     def _download_base(self, status: Status) -> OpenRound | None:
         start_time = time.monotonic()
         try:
-            encoded = self._retry(lambda: self._client.get_model(status.finalized_round, _POLL_SECONDS))
+            weights = self._retry(lambda: self._client.get_weights(status.finalized_round, _POLL_SECONDS))
         except ApiError as error:
             if error.code in ("not_found", "pruned"):  # The node is catching up.
                 return None
             raise
-        base = self._binding.convert_weights(safetensors.torch.load(encoded), self._binding.shared)
+        base = self._binding.convert_weights(weights, self._binding.shared)
         # Until an upload has been timed, it is assumed to take as long as a download.
         self._upload_seconds = self._upload_seconds or time.monotonic() - start_time
         period_seconds = self._retry(self._client.get_network)["round_period_seconds"]
@@ -158,7 +157,7 @@ class Synchronizer:
 
     def _publish_snapshot(self, open_round: OpenRound) -> None:
         start_time = time.monotonic()
-        update = self._binding.encode_update(open_round.base, self.snapshot)
+        self._binding.compute_update(open_round.base, self.snapshot, self._update)
         encode_seconds = time.monotonic() - start_time
 
         def upload_update() -> bool:
@@ -171,7 +170,7 @@ class Synchronizer:
             if status.not_signing_reason or status.round < open_round.number:
                 return False
             upload_start_time = time.monotonic()
-            self._client.publish_update(open_round.number, update)
+            self._client.publish_update(open_round.number, self._encoded_update)
             self._upload_seconds = encode_seconds + time.monotonic() - upload_start_time
             return True
 

@@ -8,6 +8,7 @@ import safetensors.torch
 import torch
 from torch import nn
 
+from jinhollow.encoding import allocate_file
 from jinhollow.names import Shapes, match_names
 from jinhollow.replicas import check_unsharded
 from jinhollow.tensors import References, Tensors, find_unique_references, is_finite
@@ -105,11 +106,12 @@ class ModelBinding:
             for key in self.shared
         }
 
-    def encode_update(self, base: Tensors, snapshot: Tensors) -> bytes:
-        """Return `base` minus `snapshot` as float32 safetensors, with every name that the network lists."""
-        update = {
-            name: torch.zeros(source.shape, dtype=torch.float32, device="cpu") for name, source in self._sources.items()
-        }
+    def allocate_update(self) -> tuple[bytearray, Tensors]:
+        """Return an update of zeros as safetensors, and as tensors that share its memory."""
+        return allocate_file({name: source.shape for name, source in self._sources.items()})
+
+    def compute_update(self, base: Tensors, snapshot: Tensors, update: Tensors) -> None:
+        """Write `base` minus `snapshot` to the tensors of allocate_update."""
         for name, source in self._sources.items():
             for part in (part for part in source.parts if part.key in self.shared):
                 before, after = base[part.key], snapshot[part.key]
@@ -118,4 +120,3 @@ class ModelBinding:
                 else:
                     before, after = before.view(-1)[part.indexes], after.view(-1)[part.indexes]
                     update[name][part.selection] = before.float() - after.float()
-        return safetensors.torch.save(update)
