@@ -273,15 +273,15 @@ components:
       type: object
       additionalProperties: false
       required: [round, phase, finalized_round, model_hash, seconds_to_deadline, network_id, participant, full,
-                 decided_round, published, neighbor_count]
+                 decided_round, published, neighbor_count, membership, recent_rounds, alerts]
       properties:
         round: {$ref: "#/components/schemas/Count"}
-        phase: {enum: [catching_up, waiting_for_quorum, open, deciding, aggregating, stalled, paused, ended]}
+        phase: {enum: [catching_up, waiting_for_quorum, open, deciding, aggregating, stalled, paused, ended, joining, removed]}
         finalized_round: {$ref: "#/components/schemas/Count", description: The last round with a certified model.}
         model_hash: {$ref: "#/components/schemas/Hash"}
         seconds_to_deadline: {type: number, minimum: 0, description: The round period until round 1's timer starts.}
         network_id: {$ref: "#/components/schemas/Hash"}
-        participant: {$ref: "#/components/schemas/Count"}
+        participant: {type: [integer, "null"], description: Null while `membership` is `joining`.}
         full: {type: boolean}
         decided_round: {$ref: "#/components/schemas/Count"}
         published: {type: boolean, description: Whether this lab has an update for `round`.}
@@ -291,6 +291,36 @@ components:
         current: {type: boolean, description: False if the network may be beyond `round`. `stall_reason` says why.}
         banned_through_round: {type: integer, description: The last round of this lab's ban. Absent if it is not banned.}
         conflict: {type: string, description: Present if a peer has shown a valid certificate of another history.}
+        membership: {enum: [joining, member, removed]}
+        recent_rounds:
+          type: array
+          description: This lab's decisions in the last 10 rounds, oldest first, without paused rounds.
+          items:
+            type: object
+            additionalProperties: false
+            required: [number, outcome, accepted_count, required_count, model_moved]
+            properties:
+              number: {$ref: "#/components/schemas/Count"}
+              outcome: {enum: [accept, exclude]}
+              reason: {enum: [missing, rejected, equivocation, banned]}
+              accepted_count: {$ref: "#/components/schemas/Count", description: The accepted updates of all labs.}
+              required_count: {$ref: "#/components/schemas/Count", description: The number that moves the model.}
+              model_moved: {type: boolean, description: Also false after a rollback or a skipped aggregate.}
+        waiting_for:
+          $ref: "#/components/schemas/Counts"
+          description: The full nodes that a stalled round lacks, or else those that the stalled node cannot reach.
+        dial_errors:
+          type: array
+          description: The peers that the node has failed to reach within the last minute.
+          items:
+            type: object
+            additionalProperties: false
+            required: [peer, address, error]
+            properties:
+              peer: {$ref: "#/components/schemas/Count"}
+              address: {type: string}
+              error: {type: string}
+        alerts: {type: array, items: {type: string}, description: "What needs an operator's attention. Untrusted text."}
 
     Network:
       type: object
@@ -318,6 +348,11 @@ components:
                 properties:
                   name: {type: string}
                   shape: {type: array, items: {$ref: "#/components/schemas/Count"}}
+                  kind: {enum: [averaged, frozen], description: Absent for a trained tensor.}
+        addresses:
+          type: object
+          description: By participant, the address that this node dials where it differs from the roster's.
+          additionalProperties: {type: string}
         members:
           type: array
           description: Indexed by participant.

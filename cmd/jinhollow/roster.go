@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -38,7 +39,11 @@ func (c *rosterShowCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.printResult(network, fmt.Sprintf("state: %s\n\n%s", network.Settings.State, formatMembers(network.Members)))
+	members := slices.Clone(network.Members)
+	for index := range members {
+		members[index].Address = cmp.Or(network.Addresses[genesis.Participant(index)], members[index].Address)
+	}
+	return c.printResult(network, fmt.Sprintf("state: %s\n\n%s", network.Settings.State, formatMembers(members)))
 }
 
 func formatMembers(members []genesis.Member) string {

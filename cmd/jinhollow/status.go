@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/node"
 )
 
 func init() { registerCommand("status", "Show the state of a running node.", &statusCommand{}) }
@@ -38,20 +40,54 @@ func formatStatus(status api.Status) string {
 			fmt.Fprintf(&text, "%-16s %v\n", label+":", value)
 		}
 	}
-	role := "light node"
-	if status.Full {
-		role = "full node"
-	}
 	addRow("network id", status.NetworkID)
-	addRow("participant", fmt.Sprintf("%d (%s)", status.Participant, role))
-	addRow("round", status.Round)
+	addRow("participant", describeParticipant(status))
+	if status.Current {
+		addRow("round", status.Round)
+	} else {
+		addRow("round", fmt.Sprintf("%d or later", status.Round))
+	}
 	addRow("phase", status.Phase)
-	addRow("cause", status.StallReason)
-	addRow("not signing", status.NotSigningReason)
-	addRow("deadline in", fmt.Sprintf("%.1fs", status.SecondsToDeadline))
+	if status.Phase == string(node.PhaseOpen) {
+		addRow("deadline in", fmt.Sprintf("%.1fs", status.SecondsToDeadline))
+	}
 	addRow("published", status.Published)
+	addRow("recent rounds", formatRecentRounds(status.RecentRounds))
 	addRow("finalized round", status.FinalizedRound)
 	addRow("model hash", status.ModelHash)
 	addRow("neighbors", status.NeighborCount)
+	for _, alert := range status.Alerts {
+		fmt.Fprintf(&text, "\n! %s\n", strings.ReplaceAll(alert, "\n", "\n    "))
+	}
 	return text.String()
+}
+
+func describeParticipant(status api.Status) string {
+	role := "light node"
+	switch {
+	case status.Participant == nil:
+		return "none yet"
+	case status.Membership == node.Removed:
+		role = "removed"
+	case status.Full:
+		role = "full node"
+	}
+	return fmt.Sprintf("%d (%s)", *status.Participant, role)
+}
+
+// formatRecentRounds joins consecutive rounds with the same outcome, as in "3-9 accepted, 10 missing".
+func formatRecentRounds(rounds []api.RecentRound) string {
+	var ranges []string
+	start := 0
+	for index, round := range rounds {
+		if next := index + 1; next < len(rounds) && rounds[next].Round == round.Round+1 && rounds[next].Reason == round.Reason {
+			continue
+		}
+		text := fmt.Sprintf("%d %s", round.Round, cmp.Or(round.Reason, "accepted"))
+		if start < index {
+			text = fmt.Sprintf("%d-%s", rounds[start].Round, text)
+		}
+		ranges, start = append(ranges, text), index+1
+	}
+	return strings.Join(ranges, ", ")
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node/explain"
 )
@@ -29,7 +31,24 @@ func (s *Server) getExplanation(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	evidence, err := s.node.ListEvidence()
+	if err != nil {
+		return err
+	}
+	report.Summary += describeLateEvidence(report, evidence)
 	return writeJSON(w, report)
+}
+
+// describeLateEvidence returns a line about evidence of report's round that its decision does not reflect, or "".
+func describeLateEvidence(report explain.Report, evidence []certificate.EvidenceDocument) string {
+	hasEvidence := slices.ContainsFunc(evidence, func(document certificate.EvidenceDocument) bool {
+		return document.Round == report.Round && document.Participant == report.Participant
+	})
+	if !hasEvidence || report.Outcome == explain.OutcomePending || report.Reason == certificate.Equivocation.String() {
+		return ""
+	}
+	return "\nThe lab's key signed two conflicting messages in this round. The proof came too late for the decision, " +
+		"which is final, so it counts in a later round."
 }
 
 // GetExplanation says why the update of participant did or did not count in round.

@@ -20,7 +20,7 @@ func init() {
 func (s *Server) getMetrics(w http.ResponseWriter, r *http.Request) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { s.collectMetrics(metrics) }))
+		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { s.collectMetrics(metrics, s.buildStatus(r.Context())) }))
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 	return nil
 }
@@ -49,19 +49,27 @@ func (m metricWriter) writeCounter(name, help string, value uint64, labels ...st
 	m.writeMetric(prometheus.CounterValue, name, help, float64(value), labels)
 }
 
-func (s *Server) collectMetrics(m metricWriter) {
-	status, config, traffic := s.node.Status(), s.node.Config(), s.node.Traffic()
+func (s *Server) collectMetrics(m metricWriter, status Status) {
+	config, traffic := s.node.Config(), s.node.Traffic()
 	m.writeGauge("round", "The round in progress.", float64(status.Round))
 	m.writeGauge("decided_round", "The last round with a certified decision table.", float64(status.DecidedRound))
 	m.writeGauge("finalized_round", "The last round whose certified model the node holds.", float64(status.FinalizedRound))
-	m.writeGauge("deadline_seconds", "Time until the deadline of the round in progress.", status.TimeToDeadline.Seconds())
+	m.writeGauge("deadline_seconds", "Time until the deadline of the round in progress.", status.SecondsToDeadline)
 	for _, phase := range []node.Phase{
 		node.PhaseCatchingUp, node.PhaseWaitingForQuorum, node.PhaseOpen, node.PhaseDeciding,
-		node.PhaseAggregating, node.PhaseStalled, node.PhasePaused, node.PhaseEnded,
+		node.PhaseAggregating, node.PhaseStalled, node.PhasePaused, node.PhaseEnded, node.Phase(node.Joining), node.Phase(node.Removed),
 	} {
-		m.writeFlag("phase", "1 for the node's current phase.", status.Phase == phase, "phase", string(phase))
+		m.writeFlag("phase", "1 for the node's current phase.", status.Phase == string(phase), "phase", string(phase))
 	}
 	m.writeFlag("signing", "0 while the node refuses to sign; GET /v1/status gives the reason.", status.NotSigningReason == "")
+	m.writeFlag("current", "0 while the network may be beyond the node's round.", status.Current)
+	m.writeFlag("banned", "1 if this lab is banned in the round in progress.", status.BannedThroughRound != 0)
+	m.writeFlag("conflict", "1 if the node has seen a valid certificate of another history.", status.Conflict != "")
+	m.writeGauge("alerts", "Alerts in GET /v1/status.", float64(len(status.Alerts)))
+	m.writeGauge("unreachable_peers", "Peers that the node has recently failed to dial.", float64(len(status.DialErrors)))
+	if rounds := status.RecentRounds; len(rounds) > 0 {
+		m.writeFlag("model_moved", "1 if the last decided round moved the model.", rounds[len(rounds)-1].ModelMoved)
+	}
 	m.writeFlag("published", "1 if this lab has published in the round in progress.", status.Published)
 	m.writeGauge("full_nodes", "Full nodes in the roster.", float64(len(config.FullNodes)))
 	m.writeGauge("neighbors", "Connected peers.", float64(len(s.node.ListNeighbors())))
@@ -76,17 +84,19 @@ func (s *Server) collectMetrics(m metricWriter) {
 	if record, err := s.node.GetRound(status.DecidedRound); err == nil {
 		collectDecisions(m, record, status)
 	}
-	s.collectTimeline(m)
+	s.collectTimeline(m, status.Full)
 	s.collectLosses(m)
 }
 
-func collectDecisions(m metricWriter, record node.RoundRecord, status node.Status) {
+func collectDecisions(m metricWriter, record node.RoundRecord, status Status) {
 	var counts [certificate.Banned + 1]float64
 	isAccepted := false
 	for _, entry := range listDecisions(record) {
 		kind := record.Decision.Table[entry.Participant].Kind
 		counts[kind]++
-		isAccepted = isAccepted || kind == certificate.Accept && entry.Participant == status.Participant
+		if status.Participant != nil && entry.Participant == *status.Participant {
+			isAccepted = kind == certificate.Accept
+		}
 	}
 	for kind, count := range counts {
 		m.writeGauge("decisions", "Labs by their entry in the last decided round.", count, "outcome", certificate.Kind(kind).String())
@@ -94,17 +104,20 @@ func collectDecisions(m metricWriter, record node.RoundRecord, status node.Statu
 	m.writeFlag("update_accepted", "1 if the last decided round accepted this lab's update.", isAccepted)
 }
 
-func (s *Server) collectTimeline(m metricWriter) {
+func (s *Server) collectTimeline(m metricWriter, isFull bool) {
 	for _, timeline := range slices.Backward(s.node.Timelines()) {
 		if timeline.Model.IsZero() {
 			continue
 		}
-		entry := summarizeTimeline(timeline)
-		for step, seconds := range entry.Steps {
+		for step, seconds := range summarizeTimeline(timeline).Steps {
 			m.writeGauge("step_seconds", "Time from the opening of the last finalized round to each of its steps.", seconds, "step", step)
 		}
-		if entry.SyncSeconds != nil {
-			m.writeGauge("sync_seconds", "Sync time of the last finalized round, as this node observed it.", *entry.SyncSeconds)
+		times := computeRoundTimes(timeline, isFull)
+		if seconds := times.PublishToModelSeconds; seconds != nil {
+			m.writeGauge("publish_to_model_seconds", "Time from this lab's publish to the model of the last finalized round.", *seconds)
+		}
+		if times.SyncSeconds != nil {
+			m.writeGauge("sync_seconds", "Sync time of the last finalized round, as this node observed it.", *times.SyncSeconds)
 		}
 		m.writeGauge("dag_events", "Events in the DAG of the last finalized round.", float64(timeline.EventCount))
 		m.writeGauge("finalized_timestamp_seconds", "Unix time at which the last round was finalized.", float64(timeline.Model.UnixMilli())/1000)
@@ -114,7 +127,7 @@ func (s *Server) collectTimeline(m metricWriter) {
 
 func (s *Server) collectLosses(m metricWriter) {
 	latest := map[string]*float64{}
-	for _, report := range s.losses.listRounds() {
+	for _, report := range s.history.listEntries() {
 		latest["training"] = cmp.Or(report.TrainingLoss, latest["training"])
 		latest["validation"] = cmp.Or(report.ValidationLoss, latest["validation"])
 	}

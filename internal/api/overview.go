@@ -13,12 +13,8 @@ import (
 	"github.com/jinhollow/jinhollow/internal/store"
 )
 
-const (
-	// roundViewTimeout keeps the page updating while the node's event loop is blocked, as by a stalled disk.
-	roundViewTimeout = time.Second
-	// maxOverviewEvidence is the number of the newest evidence documents that an overview lists.
-	maxOverviewEvidence = 200
-)
+// maxOverviewEvidence is the number of the newest evidence documents that an overview lists.
+const maxOverviewEvidence = 200
 
 func init() {
 	registerRoute("GET /page/overview", (*Server).getOverview)
@@ -31,12 +27,13 @@ type overview struct {
 	Period      float64                     `json:"round_period_seconds"`
 	Members     []memberSummary             `json:"members"`
 	Timelines   []timelineEntry             `json:"timelines"`
-	Losses      []RoundLoss                 `json:"losses"`
+	History     []historyEntry              `json:"history"`
 	Neighbors   []node.Neighbor             `json:"neighbors"`
 	Traffic     trafficSummary              `json:"traffic"`
 	Evidence    []evidenceEntry             `json:"evidence"`
 	Round       uint64                      `json:"round"`
 	Decisions   []certificate.DecisionEntry `json:"decisions"` // of Round; null until it is decided
+	IsPaused    bool                        `json:"is_paused"` // in Round
 	Graph       *node.RoundView             `json:"graph"`
 }
 
@@ -48,10 +45,9 @@ type memberSummary struct {
 
 // timelineEntry gives the steps that the node observed, in seconds since the round opened.
 type timelineEntry struct {
-	Round       uint64             `json:"round"`
-	Steps       map[string]float64 `json:"steps"`
-	Age         float64            `json:"age_seconds"`
-	SyncSeconds *float64           `json:"sync_seconds"`
+	Round uint64             `json:"round"`
+	Steps map[string]float64 `json:"steps"`
+	Age   float64            `json:"age_seconds"`
 }
 
 type trafficSummary struct {
@@ -71,8 +67,8 @@ type evidenceEntry struct {
 func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 	config := s.node.Config()
 	result := overview{
-		Status: s.buildStatus(), NetworkName: config.Name, Period: config.Settings.Period().Seconds(),
-		Losses: s.losses.listRounds(), Neighbors: s.node.ListNeighbors(), Traffic: trafficSummary(s.node.Traffic()),
+		Status: s.buildStatus(r.Context()), NetworkName: config.Name, Period: config.Settings.Period().Seconds(),
+		History: s.collectHistory(), Neighbors: s.node.ListNeighbors(), Traffic: trafficSummary(s.node.Traffic()),
 	}
 	for _, member := range config.Members {
 		result.Members = append(result.Members, memberSummary{member.Name, member.Full, member.Removed})
@@ -95,11 +91,11 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	if record, err := s.node.GetRound(result.Round); err == nil {
-		result.Decisions = listDecisions(record)
-	} else if !errors.Is(err, node.ErrNotFound) && !errors.Is(err, store.ErrNotFound) {
+		result.Decisions, result.IsPaused = listDecisions(record), record.Config.Settings.State == genesis.Paused
+	} else if !errors.Is(err, node.ErrNotFound) && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrLost) {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), roundViewTimeout)
+	ctx, cancel := context.WithTimeout(r.Context(), inspectionTimeout)
 	defer cancel()
 	if result.Graph, err = s.node.GetRoundView(ctx, result.Round); err != nil && ctx.Err() == nil {
 		return err
@@ -116,10 +112,27 @@ func summarizeTimeline(timeline node.Timeline) timelineEntry {
 	for step, stepTime := range listSteps(timeline) {
 		entry.Steps[step] = stepTime.Sub(timeline.Open).Seconds()
 	}
-	if !timeline.SyncStart.IsZero() && !timeline.Model.IsZero() {
-		entry.SyncSeconds = new(timeline.Model.Sub(timeline.SyncStart).Seconds())
-	}
 	return entry
+}
+
+// roundTimes holds the durations of a finalized round, as far as the node has observed them.
+type roundTimes struct {
+	// SyncSeconds is nil on a light node, which does not see when other labs publish.
+	SyncSeconds           *float64 `json:"sync_seconds,omitempty"`
+	PublishToModelSeconds *float64 `json:"publish_to_model_seconds,omitempty"`
+}
+
+func computeRoundTimes(timeline node.Timeline, isFull bool) (times roundTimes) {
+	if timeline.Model.IsZero() {
+		return times
+	}
+	if isFull && !timeline.SyncStart.IsZero() {
+		times.SyncSeconds = new(timeline.Model.Sub(timeline.SyncStart).Seconds())
+	}
+	if !timeline.Publish.IsZero() {
+		times.PublishToModelSeconds = new(timeline.Model.Sub(timeline.Publish).Seconds())
+	}
+	return times
 }
 
 // listSteps returns the times of the steps that the node observed, by name.

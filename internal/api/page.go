@@ -17,8 +17,9 @@ const pagePolicy = "default-src 'none'; script-src 'self'; style-src 'self'; con
 func init() {
 	// The files are constant. The page fetches all state with the token.
 	registerPublicRoute("GET /{$}", newFileHandler("index.html"))
-	for _, name := range []string{"icon.svg", "style.css", "main.js", "dom.js", "charts.js", "labs.js", "graph.js"} {
-		registerPublicRoute("GET /page/"+name, newFileHandler(name))
+	entries, _ := pageFiles.ReadDir("page") // The directory is embedded.
+	for _, entry := range entries {
+		registerPublicRoute("GET /page/"+entry.Name(), newFileHandler(entry.Name()))
 	}
 }
 

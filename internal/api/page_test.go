@@ -1,23 +1,14 @@
 package api
 
 import (
-	"context"
 	"encoding/json"
-	"flag"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/log"
-	"github.com/chromedp/cdproto/network"
-	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -26,8 +17,6 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-var screenshotDirectory = flag.String("screenshots", "", "write the status page's screenshots to this `directory`")
-
 // markupNames are the names of the first members. Each would set window.injected or add an element if it were parsed.
 var markupNames = []string{
 	`<img src=x onerror="window.injected=1">`,
@@ -35,79 +24,6 @@ var markupNames = []string{
 	`"><svg id=injected onload=window.injected=1>`,
 	"\u202eright-to-left &amp; " + strings.Repeat("W", 40),
 	`</title><b id="injected">`,
-}
-
-// browser is a headless Chromium tab that can reach only 127.0.0.1.
-type browser struct {
-	t   *testing.T
-	ctx context.Context
-
-	mutex         sync.Mutex
-	requestedURLs []string
-	consoleErrors []string
-}
-
-func startBrowser(t *testing.T) *browser {
-	path, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skip("chromium is not on PATH")
-	}
-	requireNoError(t, err)
-	ctx, cancelTimeout := context.WithTimeout(t.Context(), 3*testTimeout)
-	t.Cleanup(cancelTimeout)
-	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.NoSandbox,
-		chromedp.StartTimeout(testTimeout), chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
-	t.Cleanup(cancelAllocator)
-	ctx, cancelTab := chromedp.NewContext(ctx)
-	t.Cleanup(cancelTab)
-	b := &browser{t: t, ctx: ctx}
-	requireNoError(t, chromedp.Listen(ctx, func(event any) {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		switch event := event.(type) {
-		case *network.EventRequestWillBeSent:
-			b.requestedURLs = append(b.requestedURLs, event.Request.URL)
-		case *runtime.EventExceptionThrown:
-			b.consoleErrors = append(b.consoleErrors, fmt.Sprintf("%+v", event.ExceptionDetails.Exception))
-		case *log.EventEntryAdded:
-			if event.Entry.Level == "error" {
-				b.consoleErrors = append(b.consoleErrors, event.Entry.Text)
-			}
-		}
-	}))
-	return b
-}
-
-func (b *browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
-	b.t.Helper()
-	requireNoError(b.t, chromedp.Do(b.ctx, actions...))
-}
-
-// waitUntil polls a JavaScript expression until it is true. $ and $$ are querySelector and querySelectorAll.
-func (b *browser) waitUntil(format string, arguments ...any) {
-	b.t.Helper()
-	expression := fmt.Sprintf(format, arguments...)
-	script := "(($, $$) => !!(" + expression + "))(s => document.querySelector(s), s => [...document.querySelectorAll(s)])"
-	for deadline := time.Now().Add(testTimeout); ; time.Sleep(50 * time.Millisecond) {
-		isTrue, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](script))
-		if isTrue {
-			return
-		}
-		if time.Now().After(deadline) {
-			b.saveScreenshot("failure")
-			b.mutex.Lock()
-			defer b.mutex.Unlock()
-			b.t.Fatalf("%s is false (error %v); console errors: %q", expression, err, b.consoleErrors)
-		}
-	}
-}
-
-func (b *browser) saveScreenshot(name string) {
-	if *screenshotDirectory != "" {
-		image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
-		requireNoError(b.t, err)
-		requireNoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), image, 0o600))
-	}
 }
 
 // finalizeMixedRound runs rounds until one accepts the four running labs and has a header of lab 5 without a payload.
@@ -139,7 +55,8 @@ func finalizeMixedRound(t *testing.T, labs []testLab) uint64 {
 }
 
 func TestStatusPageInBrowser(t *testing.T) {
-	b := startBrowser(t)
+	tab := startChromium(t)
+	b := browser{tab, t}
 	labs := startTestNetwork(t, func(file *genesis.File) {
 		file.Name, file.Settings.RoundPeriod = markupNames[0], genesis.Duration(4*time.Second)
 		for index := len(file.Members); index < 600; index++ {
@@ -154,15 +71,15 @@ func TestStatusPageInBrowser(t *testing.T) {
 	defer server.Close()
 
 	// The link logs in and leaves no token in the address bar or in a cookie.
-	b.runActions(chromedp.EmulateViewport(1400, 900), chromedp.Navigate(FormatPageURL(server.URL, testToken)))
+	b.setViewport(1400, 900)
+	b.navigate(FormatPageURL(server.URL, testToken))
 	b.waitUntil(`$$("#lab-grid span").length === 600 && location.hash === "" && document.cookie === ""`)
-	// Each poll redraws the timeline, so the look-up and the click are one script.
-	b.waitUntil(`$("#timeline [data-round='%d'] rect").dispatchEvent(new MouseEvent("click", {bubbles: true}))`, round)
+	b.clickElement(fmt.Sprintf("#timeline [data-round='%d'] text", round))
 	b.waitUntil(`$("#graph-title").textContent === "DAG of round %d" && !$("#follow").checked`, round)
 	b.waitUntil(`$$("#lab-grid .accept").length === 4 && $$("#lab-grid .rejected").length === 1 && $$("#lab-grid .missing").length === 594`)
 	b.waitUntil(`$("#lab-rows [data-participant='5']").rowIndex <= 2 && $$("#graph circle.cut").length >= 3 && $$("#graph path[d^=M]").length > 0`)
 	b.waitUntil(`$$("#neighbor-rows bdi").length === 3 && $("#sync-chart circle") && $("#loss-chart").textContent.includes("3.250")`)
-	b.waitUntil(`$("#lab-rows [data-participant='5']").dispatchEvent(new MouseEvent("click", {bubbles: true}))`)
+	b.clickElement("#lab-rows [data-participant='5']")
 	explanation, err := labs[0].client.GetExplanation(t.Context(), round, 5)
 	requireNoError(t, err)
 	quotedSummary, _ := json.Marshal("#5 lab-5\n" + explanation.Summary)
@@ -182,28 +99,31 @@ func TestStatusPageInBrowser(t *testing.T) {
 	// 600 labs fit about one screen, and a phone does not scroll sideways.
 	b.waitUntil(`document.documentElement.scrollHeight < 1400 && document.documentElement.scrollWidth <= 1400`)
 	b.saveScreenshot("desktop")
-	b.runActions(chromedp.EmulateViewport(390, 800))
+	b.setViewport(390, 800)
 	b.waitUntil(`document.documentElement.scrollWidth <= 390`)
-	b.runActions(chromedp.SendKeys(chromedp.CSS("#search"), "lab-599"))
+	b.clickElement("#search")
+	b.pressKeys("lab-599")
 	b.waitUntil(`$$("#lab-rows tr").length === 1 && $$("#lab-grid .filtered").length === 599`)
 	b.saveScreenshot("phone")
 
-	b.mutex.Lock()
-	if len(b.consoleErrors) > 0 || len(b.requestedURLs) == 0 {
-		t.Errorf("%d requests; console errors: %q", len(b.requestedURLs), b.consoleErrors)
+	tab.mutex.Lock()
+	if len(tab.consoleErrors) > 0 || len(tab.requestedURLs) == 0 {
+		t.Errorf("%d requests; console errors: %q", len(tab.requestedURLs), tab.consoleErrors)
 	}
-	for _, url := range b.requestedURLs {
+	for _, url := range tab.requestedURLs {
 		if !strings.HasPrefix(url, server.URL+"/") || strings.Contains(url, testToken) {
 			t.Errorf("the page requested %s", url)
 		}
 	}
-	b.mutex.Unlock()
+	tab.mutex.Unlock()
 
 	// A wrong token shows the form and no state.
-	b.runActions(chromedp.Navigate("about:blank"), chromedp.Navigate(FormatPageURL(server.URL, "wrong")))
+	b.navigate("about:blank")
+	b.navigate(FormatPageURL(server.URL, "wrong"))
 	b.waitUntil(`$("#alerts").textContent.includes("refused the token") && $("main").hidden && !$("#login").hidden`)
 	b.saveScreenshot("login")
-	b.runActions(chromedp.SendKeys(chromedp.CSS("#token"), testToken), chromedp.Click(chromedp.CSS("#login button")))
+	b.pressKeys(testToken)
+	b.clickElement("#login button")
 	b.waitUntil(`$$("#lab-grid span").length === 600`)
 
 	// The page says why the node is stalled, and that it is unreachable.
@@ -216,7 +136,8 @@ func TestStatusPageInBrowser(t *testing.T) {
 }
 
 func TestAnotherOriginCannotPublish(t *testing.T) {
-	b, lab := startBrowser(t), startTestNetwork(t)[0]
+	tab := startChromium(t)
+	b, lab := browser{tab, t}, startTestNetwork(t)[0]
 	server := httptest.NewServer(lab.server)
 	defer server.Close()
 	update := encodeTensors(t, testTensors, generateUpdate(0)).Bytes()
@@ -230,10 +151,10 @@ func TestAnotherOriginCannotPublish(t *testing.T) {
 	defer otherSite.Close()
 
 	// The operator is logged in, and then visits the other site in the same tab.
-	b.runActions(chromedp.Navigate(FormatPageURL(server.URL, testToken)))
+	b.navigate(FormatPageURL(server.URL, testToken))
 	b.waitUntil(`$$("#lab-grid span").length === 4`)
-	b.runActions(chromedp.Navigate(otherSite.URL))
-	statuses, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]int](fmt.Sprintf(`(async () => {
+	b.navigate(otherSite.URL)
+	statuses, err := chromedp.Run(tab.ctx, chromedp.Evaluate[[]int](fmt.Sprintf(`(async () => {
 		const body = await (await fetch("/update")).arrayBuffer();
 		return Promise.all([
 			{method: "PUT"},
@@ -243,8 +164,8 @@ func TestAnotherOriginCannotPublish(t *testing.T) {
 		].map((options) => fetch("%s/v1/rounds/1/update", {...options, body}).then((response) => response.status, () => 0)));
 	})()`, testToken, server.URL), chromedp.EvalAwaitPromise))
 	requireNoError(t, err)
-	if fmt.Sprint(statuses) != "[0 0 0 0]" || lab.server.buildStatus().Published {
-		t.Fatalf("the other site read the statuses %v; node status: %+v", statuses, lab.server.buildStatus())
+	if fmt.Sprint(statuses) != "[0 0 0 0]" || lab.server.buildStatus(t.Context()).Published {
+		t.Fatalf("the other site read the statuses %v; node status: %+v", statuses, lab.server.buildStatus(t.Context()))
 	}
 	// The refusals were not due to the body or the round.
 	_, err = lab.client.PublishUpdate(t.Context(), 1, strings.NewReader(string(update)))

@@ -47,7 +47,7 @@ func (s *Server) listProposals(w http.ResponseWriter, _ *http.Request) error {
 
 func (s *Server) postProposal(w http.ResponseWriter, r *http.Request) error {
 	var request proposalRequest
-	if err := readJSON(w, r, &request); err != nil {
+	if err := readJSON(w, r, maxProposalBytes, &request); err != nil {
 		return err
 	}
 	change, err := s.node.Propose(r.Context(), request.Amendment)

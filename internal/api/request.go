@@ -42,15 +42,22 @@ func waitForRound(r *http.Request, round uint64, wait func(context.Context, uint
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), min(timeout, maxWait))
 	defer cancel()
-	if err := wait(ctx, round); ctx.Err() == nil {
+	e := getExchange(r)
+	pool := e.leavePool()
+	if err := wait(ctx, round); err != nil && ctx.Err() == nil {
 		return err
 	}
-	return r.Context().Err()
+	if err := r.Context().Err(); err != nil {
+		return err
+	}
+	e.readyTime = time.Now()
+	e.recordProgress()
+	return e.switchPool(pool)
 }
 
-// readJSON decodes a request body of at most maxJSONBytes into target, and refuses unknown keys.
-func readJSON(w http.ResponseWriter, r *http.Request, target any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxJSONBytes))
+// readJSON decodes a request body of at most maxBytes into target, and refuses unknown keys.
+func readJSON(w http.ResponseWriter, r *http.Request, maxBytes int64, target any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil {
 		if converted := convertError(err); converted.Code == CodeTooLarge {

@@ -9,24 +9,14 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/node"
 )
 
-// Limits of the server.
-const (
-	maxHeaderBytes       = 16 << 10
-	maxJSONBytes         = 4 << 20
-	maxWait              = 10 * time.Minute
-	maxConcurrentUploads = 2
-	headerTimeout        = 10 * time.Second
-	// transferTimeout bounds the transfer of a JSON body. Updates and models have defaultStallTimeout instead.
-	transferTimeout = 10 * time.Minute
-	idleTimeout     = 2 * time.Minute
-	shutdownTimeout = 2 * time.Second
-)
+const shutdownTimeout = 2 * time.Second
 
 // handlerFunc is a method of Server. An error that it returns becomes the response; see convertError.
 type handlerFunc func(*Server, http.ResponseWriter, *http.Request) error
@@ -63,10 +53,13 @@ type Server struct {
 	node      *node.Node
 	tokenHash [sha256.Size]byte
 	mux       *http.ServeMux
-	// uploadSlots is a semaphore that bounds the memory of updates being encoded.
-	uploadSlots  chan struct{}
-	stallTimeout time.Duration
-	losses       lossHistory
+
+	pools           slotPools
+	idleConnections idleConnections
+	stallTimeout    time.Duration
+
+	history      history
+	recentRounds recentRoundCache
 }
 
 // NewServer returns the API of n. It accepts requests that carry token, and none if token is empty.
@@ -76,21 +69,47 @@ func NewServer(n *node.Node, token string) *Server {
 		node:         n,
 		tokenHash:    sha256.Sum256([]byte(token)),
 		mux:          http.NewServeMux(),
-		uploadSlots:  make(chan struct{}, maxConcurrentUploads),
+		pools:        newSlotPools(),
 		stallTimeout: defaultStallTimeout,
 	}
 	for _, route := range routes {
+		pool := s.pools.selectPool(route.pattern)
 		s.mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) {
-			if !route.isPublic && !s.isAuthorized(r) {
+			var err error
+			switch {
+			case route.isPublic:
+				err = route.handler(s, w, r)
+			case s.isAuthorized(r):
+				err = s.serveAuthorized(w, r, route.handler, pool)
+			default:
 				w.Header().Set("WWW-Authenticate", "Bearer")
-				writeError(w, newError(http.StatusUnauthorized, CodeUnauthorized,
-					"the header Authorization: Bearer TOKEN is missing or has a wrong token"))
-			} else if err := route.handler(s, w, r); err != nil {
+				err = newError(http.StatusUnauthorized, CodeUnauthorized, "the header Authorization: Bearer TOKEN is missing or has a wrong token")
+			}
+			if err != nil {
 				writeError(w, convertError(err))
 			}
 		})
 	}
 	return s
+}
+
+// serveAuthorized calls handler with a slot of pool, which may be nil.
+func (s *Server) serveAuthorized(w http.ResponseWriter, r *http.Request, handler handlerFunc, pool *slotPool) error {
+	e, r := newExchange(w, r, s.stallTimeout)
+	defer e.finish()
+	if err := s.pools.requests.acquire(e); err != nil {
+		return err
+	}
+	defer s.pools.requests.release(e)
+	if e.connection != nil {
+		s.idleConnections.remove(e.connection)
+		defer s.idleConnections.add(e.connection)
+	}
+	defer e.leavePool()
+	if err := e.switchPool(pool); err != nil {
+		return err
+	}
+	return handler(s, e, r)
 }
 
 // isAuthorized accepts the token only in the Authorization header, which a page of another origin cannot set
@@ -126,14 +145,29 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // Serve accepts requests on listener until ctx is cancelled, and closes listener. For TLS, wrap it with
 // tls.NewListener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	s.loadHistory()
+	var saver sync.WaitGroup
+	defer saver.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	saver.Go(func() { s.persistHistory(ctx) })
+
 	httpServer := &http.Server{
-		Handler:           s,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: headerTimeout,
-		ReadTimeout:       maxWait + transferTimeout,
-		WriteTimeout:      maxWait + transferTimeout,
-		IdleTimeout:       idleTimeout,
+		Handler:        s,
+		BaseContext:    func(net.Listener) context.Context { return ctx },
+		MaxHeaderBytes: maxHeaderBytes,
+		ReadTimeout:    headerTimeout,
+		WriteTimeout:   defaultStallTimeout,
+		IdleTimeout:    idleTimeout,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			s.idleConnections.admit(connection)
+			return context.WithValue(ctx, connectionKey{}, connection)
+		},
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				s.idleConnections.remove(connection)
+			}
+		},
 	}
 	served := make(chan error, 1)
 	go func() { served <- httpServer.Serve(listener) }()

@@ -84,7 +84,8 @@ func startLabs(t *testing.T, labCount int, edits ...func(*genesis.File)) []testL
 	}
 	deadline := time.Now().Add(testTimeout)
 	for _, lab := range labs {
-		for status := lab.server.buildStatus(); status.Phase != "open" || status.NotSigningReason != ""; status = lab.server.buildStatus() {
+		getStatus := lab.server.node.Status
+		for status := getStatus(); status.Phase != "open" || status.NotSigningReason != ""; status = getStatus() {
 			if time.Now().After(deadline) {
 				t.Fatalf("round 1 did not open: %+v", status)
 			}
@@ -202,7 +203,7 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 		{"GET /v1/status?round=next", "", 400, `round is "next"`},
 		{"GET /v2/status", "", 404, "no endpoint"},
 		{"PUT /v1/rounds/1/loss", `{"los": 1}`, 400, `unknown field "los"`},
-		{"PUT /v1/rounds/1/loss", strings.Repeat(" ", maxJSONBytes+1), 413, "exceeds"},
+		{"PUT /v1/rounds/1/loss", strings.Repeat(" ", maxLossBytes+1), 413, "exceeds"},
 		{"PUT /v1/rounds/9/loss", `{"training_loss": 1}`, 409, "later than the open round 1"},
 	} {
 		method, target, _ := strings.Cut(test.request, " ")
@@ -215,7 +216,7 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 			t.Errorf("%s: response is %d %s, expected %d and %q", test.request, response.Code, response.Body, test.status, test.message)
 		}
 	}
-	if lab.server.buildStatus().Published {
+	if lab.server.buildStatus(t.Context()).Published {
 		t.Error("an invalid request published an update")
 	}
 }
@@ -279,14 +280,20 @@ func TestCancelledWaitIsUnavailable(t *testing.T) {
 	}
 }
 
-func TestLossHistoryMergesReportsAndIsBounded(t *testing.T) {
-	var history lossHistory
-	for round := range uint64(2 * maxLossRounds) {
-		history.addReport(round+1, LossReport{TrainingLoss: new(1.0)})
-		history.addReport(round, LossReport{ValidationLoss: new(2.0)})
+func TestHistoryMergesReportsIsBoundedAndSurvivesRestart(t *testing.T) {
+	running := startTestNetwork(t)[0].server.node
+	first, second := NewServer(running, testToken), NewServer(running, testToken)
+	for round := range uint64(2 * maxHistoryRounds) {
+		first.history.addEntry(historyEntry{RoundLoss{round + 1, LossReport{TrainingLoss: new(1.0)}}, roundTimes{SyncSeconds: new(3.0)}})
+		first.history.addEntry(historyEntry{RoundLoss: RoundLoss{round, LossReport{ValidationLoss: new(2.0)}}})
 	}
-	rounds := history.listRounds()
-	if oldest := rounds[0]; len(rounds) != maxLossRounds || oldest.Round != maxLossRounds+1 || *oldest.TrainingLoss != 1 || *oldest.ValidationLoss != 2 {
-		t.Errorf("history has %d rounds and starts with %+v", len(rounds), oldest)
+	stopped, cancel := context.WithCancel(t.Context())
+	cancel()
+	requireNoError(t, first.Serve(stopped, listenOnLoopback(t)))
+	requireNoError(t, second.Serve(stopped, listenOnLoopback(t)))
+	rounds := second.history.listEntries()
+	oldest, _ := json.Marshal(rounds[0])
+	if len(rounds) != maxHistoryRounds || string(oldest) != `{"round":1025,"training_loss":1,"validation_loss":2,"sync_seconds":3}` {
+		t.Errorf("history has %d rounds and starts with %s", len(rounds), oldest)
 	}
 }

@@ -25,7 +25,7 @@ func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
 	if err := s.waitForStatus(r); err != nil {
 		return err
 	}
-	return writeJSON(w, s.buildStatus())
+	return writeJSON(w, s.buildStatus(r.Context()))
 }
 
 func (s *Server) waitForStatus(r *http.Request) error {
@@ -55,8 +55,31 @@ func (s *Server) waitForStatus(r *http.Request) error {
 	return nil
 }
 
-func (s *Server) buildStatus() Status {
-	status := s.node.Status()
+func (s *Server) buildStatus(ctx context.Context) Status {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	nodeStatus := s.node.Status()
+	status := s.convertStatus(nodeStatus)
+	status.RecentRounds, status.DialErrors = s.recentRounds.listRounds(ctx, s.node, nodeStatus), s.node.ListDialFailures()
+	status.Membership, status.Participant = s.node.GetMembership()
+	if status.Membership != node.Member {
+		status.Phase, status.StallReason = string(status.Membership), ""
+	}
+	if status.Phase == string(node.PhaseStalled) && s.pools.explanations.limiter.Wait(ctx) == nil {
+		status.WaitingFor, _ = s.node.ListAwaitedNodes(ctx)
+	}
+	if status.StallReason != "" && status.WaitingFor == nil {
+		for _, failure := range status.DialErrors {
+			if s.node.Config().Members[failure.Participant].Full {
+				status.WaitingFor = append(status.WaitingFor, failure.Participant)
+			}
+		}
+	}
+	status.Alerts = listAlerts(status, s.node.Config())
+	return status
+}
+
+func (s *Server) convertStatus(status node.Status) Status {
 	return Status{
 		Round:              status.Round,
 		Phase:              string(status.Phase),
@@ -65,7 +88,6 @@ func (s *Server) buildStatus() Status {
 		ModelHash:          status.ModelHash.String(),
 		SecondsToDeadline:  status.TimeToDeadline.Seconds(),
 		NetworkID:          s.node.Genesis().NetworkID.String(),
-		Participant:        uint32(status.Participant),
 		Full:               status.Full,
 		DecidedRound:       status.DecidedRound,
 		Published:          status.Published,
@@ -84,7 +106,14 @@ func (c *Client) GetConfirmedStatus(ctx context.Context) (status Status, err err
 }
 
 func (s *Server) getNetwork(w http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(w, DescribeNetwork(s.node.Config()))
+	network := DescribeNetwork(s.node.Config())
+	network.Addresses = map[genesis.Participant]string{}
+	for participant := range genesis.Participant(len(network.Members)) {
+		if address := s.node.GetAddress(participant); address != network.Members[participant].Address {
+			network.Addresses[participant] = address
+		}
+	}
+	return writeJSON(w, network)
 }
 
 // DescribeNetwork returns the JSON form of config.

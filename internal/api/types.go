@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -48,22 +50,30 @@ func GetErrorCode(err error) string {
 
 // Status is the response of GET /v1/status. node.Status documents the fields.
 type Status struct {
-	Round              uint64  `json:"round"`
-	Phase              string  `json:"phase"`
-	Current            bool    `json:"current"`
-	FinalizedRound     uint64  `json:"finalized_round"`
-	ModelHash          string  `json:"model_hash"`
-	SecondsToDeadline  float64 `json:"seconds_to_deadline"`
-	NetworkID          string  `json:"network_id"`
-	Participant        uint32  `json:"participant"`
-	Full               bool    `json:"full"`
-	DecidedRound       uint64  `json:"decided_round"`
-	Published          bool    `json:"published"`
-	NeighborCount      int     `json:"neighbor_count"`
-	NotSigningReason   string  `json:"not_signing_reason,omitempty"`
-	StallReason        string  `json:"stall_reason,omitempty"`
-	BannedThroughRound uint64  `json:"banned_through_round,omitempty"`
-	Conflict           string  `json:"conflict,omitempty"`
+	Round              uint64               `json:"round"`
+	Phase              string               `json:"phase"`
+	Current            bool                 `json:"current"`
+	FinalizedRound     uint64               `json:"finalized_round"`
+	ModelHash          string               `json:"model_hash"`
+	SecondsToDeadline  float64              `json:"seconds_to_deadline"`
+	NetworkID          string               `json:"network_id"`
+	Participant        *genesis.Participant `json:"participant"` // nil while Membership is node.Joining
+	Full               bool                 `json:"full"`
+	DecidedRound       uint64               `json:"decided_round"`
+	Published          bool                 `json:"published"`
+	NeighborCount      int                  `json:"neighbor_count"`
+	NotSigningReason   string               `json:"not_signing_reason,omitempty"`
+	StallReason        string               `json:"stall_reason,omitempty"`
+	BannedThroughRound uint64               `json:"banned_through_round,omitempty"`
+	Conflict           string               `json:"conflict,omitempty"`
+
+	Membership   node.Membership `json:"membership"`
+	RecentRounds []RecentRound   `json:"recent_rounds"`
+	// WaitingFor lists the full nodes that a stalled round lacks, or else those that the stalled node cannot reach.
+	WaitingFor []genesis.Participant   `json:"waiting_for,omitempty"`
+	DialErrors []transport.DialFailure `json:"dial_errors,omitempty"`
+	// Alerts states in sentences which of the above needs an operator's attention.
+	Alerts []string `json:"alerts"`
 }
 
 // Network is the response of GET /v1/network: the configuration of the open round.
@@ -74,6 +84,8 @@ type Network struct {
 	Settings           genesis.Settings `json:"settings"`
 	Model              genesis.Model    `json:"model"`
 	Members            []genesis.Member `json:"members"`
+	// Addresses holds the addresses at which the node dials members, where they differ from the roster's.
+	Addresses map[genesis.Participant]string `json:"addresses,omitempty"`
 }
 
 // PublishResult is the response of PUT /v1/rounds/{r}/update.

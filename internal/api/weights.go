@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"net/http"
@@ -18,7 +19,7 @@ func (s *Server) publishUpdate(w http.ResponseWriter, r *http.Request) error {
 	if r.ContentLength > limit {
 		return &http.MaxBytesError{Limit: limit}
 	}
-	body := &uploadReader{body: http.MaxBytesReader(w, r.Body, limit), controller: http.NewResponseController(w), timeout: s.stallTimeout}
+	body := bufio.NewReaderSize(http.MaxBytesReader(w, r.Body, limit), progressBytes)
 	result, err := s.publishBody(r, body)
 	if err != nil {
 		// A client that sends its whole body before it reads would see a connection reset instead of the error.
@@ -28,16 +29,18 @@ func (s *Server) publishUpdate(w http.ResponseWriter, r *http.Request) error {
 	return writeJSONWithStatus(w, http.StatusAccepted, result)
 }
 
-func (s *Server) publishBody(r *http.Request, body io.Reader) (PublishResult, error) {
+func (s *Server) publishBody(r *http.Request, body *bufio.Reader) (PublishResult, error) {
 	round, err := parseRound(r)
 	if err != nil {
 		return PublishResult{}, err
 	}
-	select {
-	case s.uploadSlots <- struct{}{}:
-		defer func() { <-s.uploadSlots }()
-	case <-r.Context().Done():
-		return PublishResult{}, r.Context().Err()
+	// A client that stalls this early takes no slot.
+	if _, err := body.Peek(progressBytes); err != nil && err != io.EOF {
+		return PublishResult{}, newError(http.StatusServiceUnavailable, CodeUnavailable, "read the update: %v", err)
+	}
+	defer getExchange(r).leavePool()
+	if err := getExchange(r).switchPool(s.pools.uploads); err != nil {
+		return PublishResult{}, err
 	}
 	header, err := s.Publisher.Publish(r.Context(), round, body)
 	return PublishResult{Round: round, PayloadHash: header.PayloadHash.String()}, err
@@ -56,9 +59,16 @@ func (s *Server) streamModel(w http.ResponseWriter, r *http.Request, write func(
 	if err := waitForRound(r, round, s.node.WaitForModel); err != nil {
 		return err
 	}
-	body := &downloadWriter{response: w, timeout: s.stallTimeout}
-	err = write(r.Context(), round, body)
-	if err != nil && body.hasWritten {
+	e, pool := getExchange(r), s.pools.currentModels
+	if round < s.node.Status().FinalizedRound {
+		pool = s.pools.earlierModels
+	}
+	if err := e.switchPool(pool); err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	err = write(r.Context(), round, w)
+	if err != nil && e.hasWritten {
 		// The status is sent. Aborting the connection keeps the client from taking a prefix for the whole model.
 		panic(http.ErrAbortHandler)
 	}

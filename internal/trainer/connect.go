@@ -17,7 +17,7 @@ func WaitForNode(ctx context.Context, client *api.Client, logger *slog.Logger) (
 		if err == nil && status.Phase == "open" && status.NotSigningReason == "" {
 			var recipe []byte
 			if recipe, err = client.GetRecipe(ctx); err == nil {
-				return genesis.Participant(status.Participant), recipe, nil
+				return *status.Participant, recipe, nil
 			}
 		}
 		if isPermanent(err) {

@@ -124,6 +124,11 @@ func (h *Host) dial(ctx context.Context, p *peer, kind connectionKind) (*connect
 	if err == nil {
 		c, err = h.authenticate(ctx, raw, p)
 	}
+	if err != nil || kind == kindCall { // A link has succeeded only after its hello.
+		h.mutex.Lock()
+		h.recordDialResult(p, err)
+		h.mutex.Unlock()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("dial participant %d at %s: %w", p.id, address, err)
 	}

@@ -45,6 +45,7 @@ type Host struct {
 	requested       [purposeCount][]*peer
 	removedTraffic  Traffic // Of peers that left the roster.
 	sweepCount      int
+	dialWarningTime time.Time
 }
 
 // peer is the state kept for one roster key.
@@ -69,6 +70,7 @@ type peer struct {
 	requested                   purposeSet
 	link                        *link
 	inboundCalls, outboundCalls *connection
+	outage                      dialOutage
 	dialing                     bool
 	awaitingHello               *connection // An outbound control connection whose hello is unanswered.
 	redialDelay                 time.Duration

@@ -85,6 +85,9 @@ func (h *Host) dialLink(p *peer) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	p.awaitingHello = nil
+	if !errors.Is(context.Cause(c.ctx), errSimultaneousDial) {
+		h.recordDialResult(p, err)
+	}
 	if err != nil || c.ctx.Err() != nil {
 		return err
 	}
@@ -95,6 +98,8 @@ func (h *Host) dialLink(p *peer) error {
 	return nil
 }
 
+var errSimultaneousDial = errors.New("simultaneous dial")
+
 // acceptLink requires h.mutex. When both ends dial at once, the connection of the lower key wins.
 func (h *Host) acceptLink(c *connection, remote purposeState) error {
 	p := c.peer
@@ -104,10 +109,10 @@ func (h *Host) acceptLink(c *connection, remote purposeState) error {
 	// The peer's hello may arrive after it has answered this node's, so a new link counts as a dial in progress.
 	isDialing := p.awaitingHello != nil || p.link != nil && p.link.dialed && h.sweepCount-p.link.startSweep < newLinkSweeps
 	if isDialing && bytes.Compare(h.publicKey[:], p.key[:]) < 0 {
-		return errors.New("simultaneous dial")
+		return errSimultaneousDial
 	}
 	if p.awaitingHello != nil {
-		p.awaitingHello.close(errors.New("simultaneous dial"))
+		p.awaitingHello.close(errSimultaneousDial)
 	}
 	l := &link{control: c, remote: remote}
 	h.replaceLink(p, l)

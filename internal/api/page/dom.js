@@ -1,5 +1,7 @@
 // DOM and formatting helpers. Every string becomes a text node or an attribute value, never markup.
 
+import { keepFocus } from "./keyboard.js";
+
 export const getElement = (id) => document.getElementById(id);
 
 function fillElement(element, attributes, children) {
@@ -31,12 +33,26 @@ export const createName = (name) => createElement("bdi", { title: name }, name);
 
 export const getName = (overview, participant) => overview.members[participant]?.name ?? `#${participant}`;
 
-// replaceContent keeps the existing nodes if they are equal, so that a poll preserves selections and tooltips.
+function updateNode(node, expected) {
+  if (node.nodeName !== expected.nodeName) return node.replaceWith(expected);
+  if (node.isEqualNode(expected)) return;
+  if (node.nodeType === Node.TEXT_NODE) return node.replaceWith(expected);
+  // An element that loses its tabindex loses the focus.
+  const isKept = (name) => expected.hasAttribute(name === "tabindex" ? "data-item" : name);
+  for (const name of node.getAttributeNames().filter((name) => !isKept(name))) node.removeAttribute(name);
+  for (const { name, value } of expected.attributes) node.setAttribute(name, value);
+  updateChildren(node, [...expected.childNodes]);
+}
+
+function updateChildren(parent, expectedNodes) {
+  const nodes = [...parent.childNodes];
+  expectedNodes.forEach((expected, index) => (nodes[index] ? updateNode(nodes[index], expected) : parent.append(expected)));
+  for (const node of nodes.slice(expectedNodes.length)) node.remove();
+}
+
+// replaceContent reuses the existing nodes, so that a poll preserves the focus, selections, tooltips and a click in progress.
 export function replaceContent(container, children) {
-  const nodes = [...fillElement(document.createDocumentFragment(), {}, children).childNodes];
-  if (nodes.length !== container.childNodes.length || nodes.some((node, index) => !node.isEqualNode(container.childNodes[index]))) {
-    container.replaceChildren(...nodes);
-  }
+  keepFocus(container, () => updateChildren(container, [...fillElement(document.createDocumentFragment(), {}, children).childNodes]));
 }
 
 export function replaceRows(id, rows, emptyText) {

@@ -23,6 +23,15 @@ function describeGraph(graph) {
   return `${scope}${graph.event_count} events of ${graph.creator_count} full nodes.${witnesses}`;
 }
 
+// highlightEdges marks the other-parents of the event under the pointer or in focus.
+function highlightEdges() {
+  const container = getElement("graph");
+  const active = container.querySelector(".event:hover") ?? container.querySelector(".event:focus");
+  container.querySelectorAll(".edge").forEach((edge, index) => edge.classList.toggle("highlighted", `${index}` === active?.dataset.index));
+}
+
+for (const type of ["pointerover", "pointerout", "focusin", "focusout"]) getElement("graph").addEventListener(type, highlightEdges);
+
 export function renderGraph(overview) {
   const [container, graph] = [getElement("graph"), overview.graph];
   getElement("graph-title").textContent = `DAG of round ${overview.round}`;
@@ -34,7 +43,7 @@ export function renderGraph(overview) {
   const columnWidth = (width - LABEL_WIDTH - 24) / Math.max(1, ...columns);
   const getY = (creator) => ((graph.creators.indexOf(creator) + 0.5) * HEIGHT) / graph.creators.length;
   const points = graph.events.map(({ creator }, index) => ({ x: LABEL_WIDTH + 12 + columns[index] * columnWidth, y: getY(creator) }));
-  const svg = createSvg("svg", { width, height: HEIGHT, role: "img", "aria-label": describeGraph(graph) });
+  const svg = createSvg("svg", { width, height: HEIGHT, role: "group", "aria-label": describeGraph(graph) });
   for (const creator of graph.creators) {
     const y = getY(creator);
     svg.append(createSvg("g", { class: creator === overview.status.participant ? "selected" : "" },
@@ -50,10 +59,11 @@ export function renderGraph(overview) {
   container.style.setProperty("--edge-opacity", Math.min(0.4, 3.5 / Math.sqrt(edgeCount)));
   graph.events.forEach(({ creator, sequence, kind, parent_count: parentCount }, index) => {
     const title = createSvg("title", {}, `Event ${sequence} of #${creator}: ${KINDS[kind]}, ${parentCount} other-parents`);
-    const circle = createSvg("circle", { class: `mark event ${kind}`, cx: points[index].x, cy: points[index].y, r: kind === "ordinary" ? 4.5 : 6.5 }, title);
-    circle.onpointerenter = circle.onpointerleave = (event) => edges[index].classList.toggle("highlighted", event.type === "pointerenter");
-    svg.append(circle);
+    const position = { cx: points[index].x, cy: points[index].y, r: kind === "ordinary" ? 4.5 : 6.5 };
+    const identity = { "data-item": `${creator}/${sequence}`, "data-index": index };
+    svg.append(createSvg("circle", { class: `mark event ${kind}`, ...position, ...identity }, title));
   });
   const labels = Object.entries(KINDS).filter(([kind]) => graph.events.some((event) => event.kind === kind));
   replaceContent(container, [svg, createLegend(Object.fromEntries(labels)), createNote(describeGraph(graph))]);
+  highlightEdges();
 }

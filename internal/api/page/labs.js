@@ -9,20 +9,25 @@ const OUTCOMES = {
   banned: { label: "banned", reason: "Equivocated in an earlier round" },
   missing: { label: "missing", reason: "No update arrived in time" },
   pending: { label: "undecided", reason: "No header seen" },
+  unknown: { label: "undecided", reason: "A light node sees other labs only in the decision" },
   received: { label: "published", reason: "Header seen; not decided yet" },
   accept: { label: "accepted", reason: "" },
 };
 
+export const getOutcomeLabel = (outcome) => OUTCOMES[outcome].label;
+
 export function listLabs(overview) {
   if (overview.decisions) {
+    const describeReason = (reason) => (reason === "missing" && overview.is_paused ? "The run was paused" : OUTCOMES[reason].reason);
     return overview.decisions.map(({ participant, reason, payload_hash: hash }) => ({
-      participant, outcome: reason ?? "accept", reason: reason ? OUTCOMES[reason].reason : `Payload ${hash.slice(0, 16)}`,
+      participant, outcome: reason ?? "accept", reason: reason ? describeReason(reason) : `Payload ${hash.slice(0, 16)}`,
     }));
   }
   if (overview.round !== overview.status.round) return [];
   const publishers = new Set(overview.graph?.publishers ?? (overview.status.published ? [overview.status.participant] : []));
+  const otherOutcome = overview.status.full ? "pending" : "unknown";
   return overview.members.flatMap(({ removed }, participant) => {
-    const outcome = publishers.has(participant) ? "received" : "pending";
+    const outcome = publishers.has(participant) ? "received" : otherOutcome;
     return removed ? [] : [{ participant, outcome, reason: OUTCOMES[outcome].reason }];
   });
 }
@@ -33,7 +38,9 @@ export function renderLabs(overview, selectedLab, refusals) {
   const query = getElement("search").value.trim().toLowerCase();
   const isMatch = ({ participant }) => getName(overview, participant).toLowerCase().includes(query) || String(participant) === query;
   const getSelection = ({ participant }) => (participant === selectedLab ? "selected" : "");
-  const groups = Object.keys(OUTCOMES).map((outcome) => [outcome, labs.filter((lab) => lab.outcome === outcome)]).filter(([, group]) => group.length > 0);
+  const groups = Object.keys(OUTCOMES)
+    .map((outcome) => [outcome, labs.filter((lab) => lab.outcome === outcome)])
+    .filter(([, group]) => group.length > 0);
 
   const counts = groups.toReversed().map(([outcome, group]) => [outcome, `${group.length} ${OUTCOMES[outcome].label}`]);
   replaceContent(getElement("outcomes"), [...createLegend(Object.fromEntries(counts)).children]);
@@ -47,10 +54,10 @@ export function renderLabs(overview, selectedLab, refusals) {
   })));
 
   const rows = groups.flatMap(([, group]) => group.filter(isMatch)).map((lab) =>
-    createElement("tr", { class: getSelection(lab), "data-participant": lab.participant, tabindex: 0 },
+    createElement("tr", { class: getSelection(lab), "data-participant": lab.participant, "data-item": lab.participant },
       createElement("td", {}, lab.participant),
       createElement("td", {}, createName(getName(overview, lab.participant))),
       createElement("td", {}, createSwatch(lab.outcome), OUTCOMES[lab.outcome].label),
-      createElement("td", { class: "muted", title: refusals.get(lab.participant) ?? lab.reason }, refusals.get(lab.participant) ?? lab.reason)));
+      createElement("td", { class: "muted wide" }, refusals.get(lab.participant) ?? lab.reason)));
   replaceRows("lab-rows", rows, labs.length > 0 ? "No lab matches." : `This node holds no decisions of round ${overview.round}.`);
 }

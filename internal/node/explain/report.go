@@ -98,6 +98,8 @@ func describeOutcome(input Input) (outcome, advice string) {
 	switch {
 	case !input.Config.IsActive(input.Participant):
 		return "the lab had been removed from the roster", ""
+	case input.Config.Settings.State == genesis.Paused && (input.Value == nil || input.Value.Kind == certificate.Missing):
+		return "the run was paused, so it accepted no updates", ""
 	case input.Value == nil && record != nil && !record.HasHeader:
 		return "not decided yet, and no header has arrived", ""
 	case input.Value == nil:

@@ -201,9 +201,11 @@ class Synchronizer:
             logger.warning("round %d: update excluded (%s)", result.round, result.reason)
             self.reporter.log_explanation(result.round, status.participant)
         for entry in status.recent_rounds:
-            if entry["round"] == result.round and not entry["model_moved"]:
-                message = "round %d did not move the model: %d updates were accepted, and %d are required"
-                logger.warning(message, result.round, entry["accepted_count"], entry["required_count"])
+            if entry["number"] == result.round and not entry["model_moved"]:
+                cause = "a rollback or a skipped aggregate discarded its updates"
+                if entry["accepted_count"] < entry["required_count"]:
+                    cause = f"it accepted {entry['accepted_count']} of the {entry['required_count']} updates required"
+                logger.warning("round %d did not move the model: %s", result.round, cause)
 
     def _check_running(self, status: Status) -> None:
         """Raise if no further round opens for this lab, and log each new cause of a delay."""

@@ -1,0 +1,83 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+)
+
+func getDocument(t *testing.T, lab *nodetest.Lab, path string) string {
+	request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+testToken)
+	NewServer(lab.Node, testToken).ServeHTTP(response, request)
+	return response.Body.String()
+}
+
+func waitForDocument(t *testing.T, lab *nodetest.Lab, path string, expected ...string) string {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(time.Second) {
+		document := getDocument(t, lab, path)
+		index := slices.IndexFunc(expected, func(text string) bool { return !strings.Contains(document, text) })
+		if index < 0 {
+			return document
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("GET %s of lab %d lacks %s: %s", path, lab.Index, expected[index], document)
+		}
+	}
+}
+
+var alertTestOptions = nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}
+
+func TestStatusNamesExclusionsAndAwaitedNodes(t *testing.T) {
+	nodetest.Run(t, alertTestOptions, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		waitForDocument(t, w.Labs[4], "/v1/status", `"alerts":[]`, `{"number":1,"outcome":"accept","accepted_count":5`, `"model_moved":true`)
+		waitForDocument(t, w.Labs[4], "/v1/status", "excluded as missing in round 3, and did not count in 2 of the last 3 rounds",
+			"Round 3 did not move the model: it accepted 0 of the 3 updates required")
+
+		w.Labs[1].Stop()
+		w.Labs[3].Stop()
+		for _, lab := range []*nodetest.Lab{w.Labs[0], w.Labs[4]} {
+			waitForDocument(t, lab, "/v1/status", `"waiting_for":[1,3]`, `"dial_errors":[{"peer":1`, `\" is unreachable at `)
+		}
+		w.Labs[1].Start()
+		waitForDocument(t, w.Labs[0], "/v1/status", `"phase":"open"`, `"alerts":["This lab was excluded`)
+	})
+}
+
+func TestStatusNamesMembershipAndPause(t *testing.T) {
+	nodetest.Run(t, alertTestOptions, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		newcomer := w.AddLab()
+		newcomer.Start()
+		waitForDocument(t, newcomer, "/v1/status", `"phase":"joining"`, `"participant":null`)
+
+		for _, lab := range w.Labs[:3] {
+			_, err := lab.Propose(t.Context(), "remove = [4]\n[settings]\nstate = \"paused\"\n")
+			requireNoError(t, err)
+		}
+		waitForDocument(t, w.Labs[4], "/v1/status", `"phase":"removed"`, `"participant":4`, `"alerts":["A vote has removed this key`)
+		waitForDocument(t, w.Labs[0], "/v1/status", `"phase":"paused"`, "The labs have paused the run")
+		waitForDocument(t, w.Labs[0], "/v1/rounds/5/origins/0/explanation", "the run was paused", `"advice":""`)
+	})
+}
+
+func TestAlertsNameBanConflictAndUpgrade(t *testing.T) {
+	status := Status{Conflict: "round 7 has two certificates", BannedThroughRound: 12, NotSigningReason: "banned"}
+	alerts, _ := json.Marshal(listAlerts(status, &genesis.Config{Settings: genesis.Settings{ProtocolVersion: 1, State: genesis.Paused}}))
+	for _, expected := range []string{"round 7 has two certificates", "banned through round 12", "votes for protocol version 2"} {
+		if !strings.Contains(string(alerts), expected) {
+			t.Errorf("alerts %s lack %q", alerts, expected)
+		}
+	}
+}

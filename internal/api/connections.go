@@ -1,0 +1,72 @@
+package api
+
+import (
+	"crypto/tls"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// idleConnections bounds the connections that are not serving an authorized request: new ones, those between two
+// requests, and those of a sender without the token.
+type idleConnections struct {
+	mutex   sync.Mutex
+	entries []idleConnection // oldest first
+}
+
+type idleConnection struct {
+	connection net.Conn
+	host       string
+	since      time.Time
+}
+
+// admit adds an accepted connection, after closing others if there are maxIdleConnections.
+func (c *idleConnections) admit(connection net.Conn) {
+	for delay := c.evictExcess(); delay > 0; delay = c.evictExcess() {
+		time.Sleep(delay)
+	}
+	c.add(connection)
+}
+
+func (c *idleConnections) add(connection net.Conn) {
+	host, _, _ := net.SplitHostPort(connection.RemoteAddr().String())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries = append(c.entries, idleConnection{connection, host, time.Now()})
+}
+
+func (c *idleConnections) remove(connection net.Conn) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries = slices.DeleteFunc(c.entries, func(entry idleConnection) bool { return entry.connection == connection })
+}
+
+// evictExcess closes the oldest connections of the host that has the most, until there is room for one more. If the
+// next one is younger than minIdleTime, it returns how long to wait for it.
+func (c *idleConnections) evictExcess() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.entries) >= maxIdleConnections {
+		counts, maxCount := map[string]int{}, 0
+		for _, entry := range c.entries {
+			counts[entry.host]++
+			maxCount = max(maxCount, counts[entry.host])
+		}
+		index := slices.IndexFunc(c.entries, func(entry idleConnection) bool { return counts[entry.host] == maxCount })
+		if delay := minIdleTime - time.Since(c.entries[index].since); delay > 0 {
+			return delay
+		}
+		closeWithoutBlocking(c.entries[index].connection)
+		c.entries = slices.Delete(c.entries, index, index+1)
+	}
+	return 0
+}
+
+// closeWithoutBlocking skips the TLS alert, which waits for a peer that does not read.
+func closeWithoutBlocking(connection net.Conn) {
+	if encrypted, ok := connection.(*tls.Conn); ok {
+		connection = encrypted.NetConn()
+	}
+	connection.Close()
+}

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// The limits of the server. docs/api.md lists them.
+const (
+	maxHeaderBytes   = 16 << 10
+	maxProposalBytes = 4 << 20
+	maxLossBytes     = 4 << 10
+	maxWait          = 10 * time.Minute
+	// headerTimeout also bounds the whole of a request without the token.
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
+	// inspectionTimeout lets the status and the page answer while the node's event loop or disk is blocked.
+	inspectionTimeout = time.Second
+	// defaultStallTimeout bounds one read from or write to a client.
+	defaultStallTimeout = 30 * time.Second
+
+	// The server holds at most maxIdleConnections + maxRequests descriptors.
+	maxIdleConnections = 128
+	maxRequests        = 64
+	// minIdleTime protects a new connection until its goroutine has run.
+	minIdleTime = 50 * time.Millisecond
+
+	// A transfer loses its slot to a waiting request if progressBytes take longer than maxContendedStallTime.
+	progressBytes         = 128 << 10
+	maxContendedStallTime = 500 * time.Millisecond
+	// maxContendedIdleTime is the same for maxRequests. It leaves a request the time to get a slot of its own pool.
+	maxContendedIdleTime = 3 * maxContendedStallTime
+
+	maxConcurrentUploads = 2
+	requestBurst         = 50
+)
+
+// slotPools holds one pool per resource, so that no class of requests delays another.
+type slotPools struct {
+	// requests has a slot for every authorized request. When it is full, even one that waits for the node is aborted.
+	requests *slotPool
+	// uploads bounds the memory of updates being encoded.
+	uploads *slotPool
+	// currentModels and earlierModels bound the models that are kept in memory or rebuilt for a client.
+	currentModels, earlierModels *slotPool
+	// documents bounds reads of the archive, and the memory and CPU of JSON responses.
+	documents *slotPool
+	// These requests run on the node's event loop, or call its peers.
+	explanations, overviews, proposals *slotPool
+}
+
+func newSlotPools() slotPools {
+	requests := newSlotPool(maxRequests, rate.Inf)
+	requests.getStallTime, requests.maxStallTime = (*exchange).getIdleTime, maxContendedIdleTime
+	return slotPools{
+		requests:      requests,
+		uploads:       newSlotPool(maxConcurrentUploads, rate.Inf),
+		currentModels: newSlotPool(4, rate.Inf),
+		earlierModels: newSlotPool(2, rate.Inf),
+		documents:     newSlotPool(4, rate.Inf),
+		explanations:  newSlotPool(4, 100),
+		overviews:     newSlotPool(2, 20),
+		proposals:     newSlotPool(2, 20),
+	}
+}
+
+// selectPool returns the pool in which the handler of a route starts, or nil.
+func (p slotPools) selectPool(pattern string) *slotPool {
+	hasPrefix := func(prefix string) bool { return strings.HasPrefix(pattern, prefix) }
+	switch {
+	case hasPrefix("GET /v1/status"), hasPrefix("PUT /v1/rounds/"), hasPrefix("GET /v1/models/"), hasPrefix("GET /v1/checkpoints/"):
+		return nil // The request is small, or its handler selects the pool.
+	case hasPrefix("PUT /v1/pins/"):
+		return p.earlierModels
+	case strings.HasSuffix(pattern, "/explanation"):
+		return p.explanations
+	case hasPrefix("GET /page/overview"):
+		return p.overviews
+	case hasPrefix("POST "), hasPrefix("PUT "):
+		return p.proposals
+	}
+	return p.documents
+}

@@ -1,0 +1,103 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// preemptionInterval is how often a waiter looks for a holder that it may abort.
+const preemptionInterval = 20 * time.Millisecond
+
+// slotPool bounds the exchanges that use a resource at one time, such that stalled ones cannot keep it. The newest
+// waiter gets the next slot, so a backlog of stalled requests delays nobody, and it aborts a holder that has stalled.
+type slotPool struct {
+	capacity int
+	// A holder may be aborted once getStallTime exceeds maxStallTime.
+	getStallTime func(*exchange) time.Duration
+	maxStallTime time.Duration
+	limiter      *rate.Limiter
+
+	mutex   sync.Mutex
+	holders []*exchange
+	waiters []slotWaiter // ascending by readyTime
+}
+
+type slotWaiter struct {
+	*exchange
+	granted chan struct{}
+}
+
+func newSlotPool(capacity int, requestRate rate.Limit) *slotPool {
+	return &slotPool{
+		capacity: capacity, getStallTime: (*exchange).getStallTime, maxStallTime: maxContendedStallTime,
+		limiter: rate.NewLimiter(requestRate, requestBurst),
+	}
+}
+
+// acquire blocks until e holds a slot, or its request is cancelled.
+func (p *slotPool) acquire(e *exchange) error {
+	waiter := slotWaiter{e, make(chan struct{})}
+	p.mutex.Lock()
+	index, _ := slices.BinarySearchFunc(p.waiters, waiter, func(a, b slotWaiter) int { return a.readyTime.Compare(b.readyTime) })
+	p.waiters = slices.Insert(p.waiters, index, waiter)
+	p.grantFreeSlot()
+	p.mutex.Unlock()
+	err := p.waitForGrant(waiter)
+	if err == nil {
+		err = p.limiter.Wait(e.ctx)
+	}
+	if err != nil {
+		p.release(e)
+	}
+	return err
+}
+
+func (p *slotPool) waitForGrant(waiter slotWaiter) error {
+	for {
+		select {
+		case <-waiter.granted:
+			return nil
+		case <-waiter.ctx.Done():
+			return waiter.ctx.Err()
+		case <-time.After(preemptionInterval):
+			p.abortStalledHolder()
+		}
+	}
+}
+
+// release removes e from the holders or the waiters.
+func (p *slotPool) release(e *exchange) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.holders = slices.DeleteFunc(p.holders, func(holder *exchange) bool { return holder == e })
+	p.waiters = slices.DeleteFunc(p.waiters, func(waiter slotWaiter) bool { return waiter.exchange == e })
+	p.grantFreeSlot()
+}
+
+// grantFreeSlot requires p.mutex.
+func (p *slotPool) grantFreeSlot() {
+	if last := len(p.waiters) - 1; last >= 0 && len(p.holders) < p.capacity {
+		waiter := p.waiters[last]
+		p.holders, p.waiters = append(p.holders, waiter.exchange), slices.Delete(p.waiters, last, last+1)
+		waiter.recordProgress()
+		close(waiter.granted)
+	}
+}
+
+// abortStalledHolder aborts the holder that has stalled the longest, unless enough holders are about to return.
+func (p *slotPool) abortStalledHolder() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	running := slices.DeleteFunc(slices.Clone(p.holders), func(holder *exchange) bool { return holder.ctx.Err() != nil })
+	if len(running) == 0 || len(running)+len(p.waiters) <= p.capacity {
+		return
+	}
+	holder := slices.MaxFunc(running, func(a, b *exchange) int { return cmp.Compare(p.getStallTime(a), p.getStallTime(b)) })
+	if p.getStallTime(holder) > p.maxStallTime {
+		holder.abort()
+	}
+}

@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/transport"
+)
+
+// Membership is the relation of a node's key to the roster.
+type Membership string
+
+// A key is Removed from the decision on that removes or replaces it, since peers may disconnect before the node has
+// that round's model.
+const (
+	Joining Membership = "joining"
+	Member  Membership = "member"
+	Removed Membership = "removed"
+)
+
+// GetMembership also returns the participant that the key is or was, which is nil while it is Joining.
+func (n *Node) GetMembership() (Membership, *genesis.Participant) {
+	head, key := n.chain.Head(), n.options.Key.Public()
+	for config := head.Config; ; config = head.GetConfig(config.FirstRound - 1) {
+		if participant, found := config.FindParticipant(key); found {
+			latest := head.Config
+			if head.Decision != nil {
+				latest = head.RoundContext().Advance(*head.Decision).Config
+			}
+			if _, remains := latest.FindParticipant(key); remains {
+				return Member, &participant
+			}
+			return Removed, &participant
+		}
+		if config.FirstRound <= 1 {
+			return Joining, nil
+		}
+	}
+}
+
+// ListAwaitedNodes returns the full nodes without which the round in progress cannot take its next step. It returns
+// nil before the deadline, and on a light node, which sees only certificates.
+func (n *Node) ListAwaitedNodes(ctx context.Context) ([]genesis.Participant, error) {
+	return callOnLoop(ctx, n, func() ([]genesis.Participant, error) {
+		r := n.round
+		if r == nil || r.protocol == nil || !r.timer.HasPassed() || n.head.CertifiedRound >= r.number {
+			return nil, nil
+		}
+		if r.decision == nil {
+			return r.protocol.Consensus().ListAwaitedNodes(), nil
+		}
+		awaited := slices.Clone(r.config.FullNodes)
+		for _, signatures := range r.modelSignatures {
+			awaited = slices.DeleteFunc(awaited, func(participant genesis.Participant) bool {
+				return slices.ContainsFunc(signatures, func(signature certificate.Signature) bool { return signature.Signer == participant })
+			})
+		}
+		return awaited, nil
+	})
+}
+
+// ListDialFailures returns the peers that the node has recently failed to reach.
+func (n *Node) ListDialFailures() []transport.DialFailure { return n.host.ListDialFailures() }
+
+// FS returns the data directory.
+func (n *Node) FS() store.FS { return n.options.FS }

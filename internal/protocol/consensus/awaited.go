@@ -1,0 +1,43 @@
+package consensus
+
+import (
+	"math"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+)
+
+// ListAwaitedNodes returns the full nodes that are not known to have taken the first step that lacks a quorum: the
+// deadline event, a layer's witness, or the signature of the table.
+func (r *Round) ListAwaitedNodes() []genesis.Participant {
+	for step := 1; ; step++ {
+		var awaited []genesis.Participant
+		signerCount := 0
+		for creator, participant := range r.config.FullNodes {
+			switch count := countSteps(r.graph.Tip(creator)); {
+			case count < step:
+				awaited = append(awaited, participant)
+			case count == math.MaxInt:
+				signerCount++
+			}
+		}
+		if signerCount >= r.config.Quorum() {
+			return nil
+		}
+		if len(r.config.FullNodes)-len(awaited) < r.config.Quorum() {
+			return awaited
+		}
+	}
+}
+
+func countSteps(tip *dag.Event) int {
+	switch {
+	case tip == nil:
+		return 0
+	case tip.HasSignedDecision():
+		return math.MaxInt
+	case tip.DeadlineEvent() == nil && tip.LayerCount() == 0:
+		return 0
+	}
+	return 1 + tip.LayerCount()
+}
