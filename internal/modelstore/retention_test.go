@@ -1,0 +1,34 @@
+package modelstore
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+)
+
+func TestOldCheckpointsCoverAWeekAtGrowingIntervals(t *testing.T) {
+	// These are the defaults at 40M parameters and a period of 2 minutes.
+	const weekRounds, defaultCount = 7 * 24 * 30, defaultCheckpointGigabytes * 1_000_000_000 / 321_000_000
+	for _, maxCount := range []int{defaultCount, 5, 0} {
+		var kept []uint64
+		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointInterval {
+			kept = thinCheckpoints(append(kept, round-12), round, weekRounds, maxCount)
+			slices.Sort(kept)
+			if len(kept) > maxCount {
+				t.Fatalf("round %d keeps %d checkpoints, expected at most %d", round, len(kept), maxCount)
+			}
+			if maxCount != defaultCount {
+				continue
+			}
+			for index, older := range append([]uint64{0}, kept[:len(kept)-1]...) {
+				if age := round - kept[index]; age < weekRounds && round-older > 2*age {
+					t.Fatalf("round %d keeps %v: a rollback beyond round %d loses over twice the necessary rounds", round, kept, kept[index])
+				}
+			}
+			if len(kept) > 1 && round-kept[1] >= weekRounds {
+				t.Fatalf("round %d keeps %v, of which two are older than a week", round, kept)
+			}
+		}
+	}
+}
