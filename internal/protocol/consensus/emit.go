@@ -156,12 +156,24 @@ func (r *Round) isWitnessDue(layer int) bool {
 		}
 		return r.countWitnesses(layer-1) != r.unsettledCount || r.checkOrArmAfter(r.layerStart, r.timing.WaveTimeout(wave))
 	}
+	return r.checkOrArmAfter(r.layerStart, r.timing.EstimateDelay(wave, r.countAwaitedLeaders(layer)))
+}
+
+// countAwaitedLeaders returns the number of creators that outrank this node and every witness of an estimate layer that
+// it sees. It omits forkers, and creators that took no part in the previous wave.
+func (r *Round) countAwaitedLeaders(layer int) int {
 	ranks := r.evaluator.Ranks(layer)
 	rank := ranks[r.self]
 	if leader := r.evaluator.FindLeader(r.followed, layer); leader != nil {
 		rank = min(rank, ranks[leader.Creator])
 	}
-	return r.checkOrArmAfter(r.layerStart, r.timing.EstimateDelay(wave, rank))
+	count := 0
+	for creator, event := range r.followed {
+		if ranks[creator] < rank && !r.graph.IsForker(creator) && (event.LayerCount() >= layer-1 || r.costly.Has(creator)) {
+			count++
+		}
+	}
+	return count
 }
 
 func (r *Round) countSpareEvents() int {

@@ -11,7 +11,7 @@ import (
 )
 
 // baseFollowCost is the number of known forkers' events that following one event
-// may add to the own ancestry. It doubles with each own witness.
+// may add to the own ancestry.
 const baseFollowCost = 8
 
 // following chooses what the next own event sees. Until a fork is known that is
@@ -42,8 +42,18 @@ func newFollowing(graph *dag.Graph) following {
 	}
 }
 
+// getHonestCost bounds the cost of an honest event that was emitted before its creator knew of the forks.
+func (r *Round) getHonestCost() int { return baseFollowCost + quarantineDepth*r.graph.ForkerCount() }
+
+// getFollowCost returns the cost up to which an event is followed although no quorum needs it.
+// It grows without bound, because a wave may fail until the honest nodes follow each other.
 func (r *Round) getFollowCost() int {
-	return baseFollowCost << min(r.getOwnTip().LayerCount(), 20)
+	const constantWaveCount = 3
+	wave := r.getOwnTip().LayerCount() / 2
+	if wave == 0 {
+		return baseFollowCost
+	}
+	return r.getHonestCost() << min(max(wave-constantWaveCount, 0), 20)
 }
 
 // considerEvent follows a newly released first-branch event, or leaves it for retryCostly.
@@ -154,6 +164,6 @@ func (r *Round) needsCostlierEvents(maxCost int) bool {
 		return true
 	}
 	// Every node must fetch what this one follows, so the limit grows more slowly than the rate of fetching.
-	stalledFor, honestCost := r.getStallDuration(), r.getFollowCost()+quarantineDepth*r.graph.ForkerCount()
+	stalledFor, honestCost := r.getStallDuration(), max(r.getFollowCost(), r.getHonestCost())
 	return stalledFor >= timing.StallStep && 2*maxCost <= honestCost<<min(stalledFor/timing.FollowStallStep, 20)
 }

@@ -57,8 +57,8 @@ func (s Schedule) WaveTimeout(wave int) time.Duration {
 	return s.Dissemination() * time.Duration(2+wave) / 2
 }
 
-// EstimateDelay is the time for which an estimate waits for one of a better rank than rank.
-// All ranks after the first few share one turn, so the delay does not grow with the number of stopped leaders.
-func (s Schedule) EstimateDelay(wave, rank int) time.Duration {
-	return time.Duration(min(rank, minLeaderCount+wave)) * s.WaveTimeout(wave)
+// EstimateDelay is the time for which an estimate waits for those of leaderCount better-ranked creators.
+// Only the first few get a turn, so the delay does not grow with the number of leaders that stop.
+func (s Schedule) EstimateDelay(wave, leaderCount int) time.Duration {
+	return time.Duration(min(leaderCount, minLeaderCount+wave)) * s.WaveTimeout(wave)
 }
