@@ -23,6 +23,8 @@ type certificateFetcher struct {
 
 	poll     *query
 	nextPoll time.Duration
+	// hasGrownSincePoll says that the history has grown since the last request of poll.
+	hasGrownSincePoll bool
 	// isBehindQuery says that the reply to a confirmation has claimed certificates that the node lacks.
 	isBehindQuery bool
 
@@ -34,7 +36,8 @@ type certificateFetcher struct {
 }
 
 func (f *certificateFetcher) recordGrowth(now time.Duration) {
-	f.growthTime, f.asked, f.isBehindQuery = now, nil, false
+	f.growthTime, f.asked = now, nil
+	f.hasGrownSincePoll, f.isBehindQuery = true, false
 }
 
 func encodeCertificateRequest(progress *nodepb.Progress, maxRounds uint32) []byte {
@@ -118,15 +121,14 @@ func (m *Machine) pollCertificates() {
 }
 
 func (m *Machine) buildPollRequest() []byte {
-	m.fetcher.nextPoll = m.now + timing.PollInterval
+	m.fetcher.nextPoll, m.fetcher.hasGrownSincePoll = m.now+timing.PollInterval, false
 	return encodeCertificateRequest(m.buildProgress(), maxBatchRounds)
 }
 
 // pullCertificates asks the sender of reply again while it is ahead and delivers, and another full node after endTime.
 func (m *Machine) pullCertificates(reply *Input, endTime time.Duration) {
 	f := &m.fetcher
-	hasGrown := f.growthTime > f.nextPoll-timing.PollInterval
-	if reply != nil && hasGrown && m.head.IsBehind(reply.progress) && m.now < endTime {
+	if reply != nil && f.hasGrownSincePoll && m.head.IsBehind(reply.progress) && m.now < endTime {
 		f.poll = m.callOnce(reply.Peer, m.buildPollRequest(), func(next *Input) { m.pullCertificates(next, endTime) })
 	}
 }

@@ -19,6 +19,8 @@ type evidenceBook struct {
 	// that had no DAG of the round fetches it.
 	missing map[genesis.Participant]bool
 	query   *query
+	// sources is nil until the first request under a configuration.
+	sources *fetch.Rotation
 	backoff fetch.Backoff
 }
 
@@ -86,8 +88,11 @@ func (m *Machine) awaitsPunishment(evidence certificate.Evidence) bool {
 }
 
 func (m *Machine) archiveEvidence(evidence certificate.Evidence) {
-	m.ready.Evidence = append(m.ready.Evidence, evidence)
-	if evidence.Round >= m.evidence.newest[evidence.Participant].Round {
+	newest, found := m.evidence.newest[evidence.Participant]
+	if !found || evidence.Round != newest.Round {
+		m.ready.Evidence = append(m.ready.Evidence, evidence)
+	}
+	if !found || evidence.Round > newest.Round {
 		m.evidence.newest[evidence.Participant] = evidence
 	}
 }
@@ -110,8 +115,11 @@ func (m *Machine) fetchEvidence() {
 	if len(b.missing) == 0 || b.query.IsActive() || !b.backoff.IsReady(m.now) {
 		return
 	}
+	if b.sources == nil {
+		b.sources = m.getHeadRole().ShufflePeers(m.options.Random)
+	}
 	b.query = m.queries.Start(&query{
-		Peers: m.getHeadRole().ShufflePeers(m.options.Random), Required: 1,
+		Peers: b.sources, Required: 1,
 		BuildRequest: func() []byte {
 			request := new(nodepb.EvidenceRequest)
 			for _, participant := range slices.Sorted(maps.Keys(b.missing)) {

@@ -157,7 +157,7 @@ func (m *Machine) SetHead(now time.Duration, head Head) {
 		for _, stale := range []*query{m.fetcher.poll, m.fetcher.repair, m.evidence.query, m.recipe.query, m.headers.submission} {
 			stale.Cancel()
 		}
-		m.fetcher.nextPoll = now
+		m.fetcher.nextPoll, m.evidence.sources = now, nil
 	}
 	m.fetcher.recordGrowth(now)
 	m.followHistory(previous)

@@ -76,7 +76,8 @@ func (q *Query[R]) selectPeers(now time.Duration, next *machine.Deadline) (peers
 		slowCount++
 	}
 	window := initialQueryWindow + q.acceptedCount
-	callLimit := min(slowCount+min(window, maxQueryWindow, q.Required-q.acceptedCount), maxQueryCalls)
+	// Slow calls suggest that further ones will be slow, so each adds a spare call.
+	callLimit := min(slowCount+min(window, maxQueryWindow, q.Required-q.acceptedCount+slowCount), maxQueryCalls)
 	for len(q.inFlight) < callLimit && len(q.failed) < min(window, q.Required+1) {
 		peer, found := q.Peers.Next(func(peer genesis.Participant) bool { return !q.called[peer] })
 		if !found {

@@ -32,7 +32,7 @@ func (s *Signer) GetPermission() Permission {
 		return PermitNothing
 	case s.record.Mode == ModeRecovering || round <= s.record.AbstainThrough:
 		return PermitNothing
-	case round+1 < r.lastWALRound: // The archive has lost rounds, and the WAL of this one is deleted.
+	case s.isWALDeleted(round):
 		return PermitNothing
 	case s.AdoptsOwnEvents(round) && s.lacksPeerEvent():
 		return PermitNothing
@@ -45,6 +45,9 @@ func (s *Signer) GetPermission() Permission {
 	}
 	return PermitHeader
 }
+
+// isWALDeleted is true of a round to which a node returns after its archive has lost the newest certificates.
+func (s *Signer) isWALDeleted(round uint64) bool { return round+1 < s.rounds.lastWALRound }
 
 // RefusalKind classifies a Refusal.
 type RefusalKind uint8
@@ -83,6 +86,8 @@ func (s *Signer) GetRefusal() Refusal {
 		return Refusal{RefusedForRound, record.Cause + "; waiting for a quorum of full nodes to report the certified round"}
 	case round <= record.AbstainThrough:
 		return Refusal{RefusedForRound, fmt.Sprintf("abstaining through round %d: %s", record.AbstainThrough, record.Cause)}
+	case s.isWALDeleted(round):
+		return Refusal{RefusedForRound, fmt.Sprintf("the archive lacks rounds before %d, in which this key has signed", s.rounds.lastWALRound)}
 	case round > s.rounds.authorizedThrough:
 		return Refusal{RefusedForNow, "waiting for a quorum of full nodes to confirm that no other process has signed with this key"}
 	case round <= record.UncertainThrough && (s.rounds.open.Number != round || s.rounds.open.OwnHeader == nil):

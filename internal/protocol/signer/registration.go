@@ -53,7 +53,8 @@ func (s *Signer) startRecovery(cause string) {
 
 func (s *Signer) updateRegistration() {
 	isRunning := s.role.IsMember && s.head.Config.Settings.State != genesis.Ended
-	if s.state == stateCatchingUp && isRunning && s.history == catchup.StateCurrent {
+	mayBlockRound := s.history == catchup.StateOverdue && s.rounds.authorizedThrough <= s.head.CertifiedRound
+	if s.state == stateCatchingUp && isRunning && (s.history == catchup.StateCurrent || mayBlockRound) {
 		s.beginSession()
 		s.startRegistration()
 	}
@@ -88,10 +89,10 @@ func (s *Signer) startRegistration() {
 	r, otherCount := &s.registration, len(s.head.Config.FullNodes)-(s.head.Config.Quorum()-s.role.GetQuorumSize())
 	required, target := s.role.GetQuorumSize(), otherCount
 	switch {
-	case s.record.Mode == ModeRecovering:
+	case s.record.Mode == ModeRecovering || s.history == catchup.StateOverdue:
 	case r.hasCompleted || s.startMode == ModeFirstStart && s.head.DecidedRound() == 0:
 		required, target = s.role.GetSampleSize(), s.role.GetSampleSize()
-	case s.startMode != ModeActive:
+	case s.startMode != ModeActive && s.head.DecidedRound() >= max(s.record.AbstainThrough, s.record.UncertainThrough):
 		target = required
 	}
 	request := nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Session{Session: r.session.encode()}})

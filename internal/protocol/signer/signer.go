@@ -33,7 +33,7 @@ const MaxMessageBytes = 1 << 10
 //	From          Event                                                         To
 //	checkingKey   No neighbour of the key proves that it runs                   catchingUp
 //	checkingKey   One does                                                      stopped
-//	catchingUp    The history is current                                        registering
+//	catchingUp    The history is current, or a stalled round may need the node  registering
 //	registering   Enough full nodes have answered                               registered
 //	registering   The first one meets a greater session                         catchingUp, with a greater one
 //	registering,

@@ -1,0 +1,39 @@
+package catchup
+
+import (
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/mutant"
+)
+
+func TestMutantsAreCaught(t *testing.T) {
+	for _, edit := range [][4]string{
+		{"quorum minus one", "role.go", "return r.Config.Quorum() - 1", "return r.Config.Quorum() - 2"},
+		{"a start asks a sample", "currency.go", "c.hasBeenCurrent || m.head.DecidedRound() == 0", "true"},
+		{"reply from ahead counts", "currency.go", "if m.head.IsBehind(reply.progress) {", "if false {"},
+		{"reply of another history counts", "currency.go", " || reply.isForeign", ""},
+		{"founders need no quorum", "currency.go", "needsTimer && reply", "false && reply"},
+		{"a sample ends a stall", "currency.go", "c.state = StateOverdue", "m.becomeCurrent()"},
+		{"a client's confirmation asks a sample", "currency.go", "(role.GetQuorumSize(), false,", "(role.GetSampleSize(), false,"},
+		{"current without the model", "currency.go", " && finalizedRound >= m.currency.confirmedRound", ""},
+		{"current after a missed round", "currency.go", "previous.CertifiedRound+1:", "previous.CertifiedRound+2:"},
+		{"current without a neighbour", "currency.go", "len(m.neighborhood.sources) > 0", "true"},
+		{"current in a stall", "currency.go", `m.loseCurrency("the next certificate is overdue")`, ""},
+		{"current after a suspension", "machine.go", `m.loseCurrency("the process was suspended")`, ""},
+		{"one announcer", "certificates.go", "m.now-f.requestTime < timing.CertificateRequestTimeout", "true"},
+		{"one batch per poll", "certificates.go", "&& m.now < endTime", "&& false"},
+		{"no proof of a claimed conflict", "certificates.go", "case input.isForeign &&", "case false &&"},
+		{"unverified conflict", "server_certificates.go", "statement.Round)); err != nil", "statement.Round)); false"},
+		{"other payload is no suspect", "headers.go", " || header.PayloadHash != value.PayloadHash", ""},
+		{"unaccepted header is no suspect", "headers.go", "return value.Kind == certificate.Missing ||", "return"},
+		{"early header is dropped", "headers.go", "case header.Round > m.head.CertifiedRound &&", "case false &&"},
+		{"unbounded variants", "headers.go", " && len(submitted) < maxVariants", ""},
+		{"stored headers are not compared", "server.go", "		s.compareWithStoredHeaders(input)\n", ""},
+		{"evidence is submitted once", "machine.go", "	m.submitPendingEvidence()\n", ""},
+		{"unbounded evidence", "evidence.go", " || m.awaitsPunishment(newest)", ""},
+		{"silence means an open round", "deadline_query.go", "m.answerDeadlineQuery(DeadlineUnknown)", "m.answerDeadlineQuery(DeadlineAhead)"},
+		{"uplink may lag", "uplinks.go", "round >= m.head.CertifiedRound", "round >= 0"},
+	} {
+		mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}.Check(t, "--- FAIL: .*", "-skip", "Mutants", ".")
+	}
+}

@@ -1,0 +1,171 @@
+package signer
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+)
+
+// cluster runs processes of full node 0 against the Signers of the other full nodes.
+type cluster struct {
+	testnetwork.Network
+	t      *testing.T
+	now    time.Duration
+	head   catchup.Head
+	random *rand.Rand
+	// peers is indexed by participant. They share one DAG.
+	peers       []*Signer
+	dag         *fakeDAG
+	unreachable []genesis.Participant
+}
+
+// fakeDAG holds messages of participant 0.
+type fakeDAG struct {
+	header *certificate.Header
+	events []certificate.EventClaim
+}
+
+func (d *fakeDAG) FindHeader(genesis.Participant) (certificate.Header, bool) {
+	if d.header == nil {
+		return certificate.Header{}, false
+	}
+	return *d.header, true
+}
+
+func (d *fakeDAG) GetHeight(genesis.Participant) uint32 { return uint32(len(d.events)) }
+
+func (d *fakeDAG) FindEvent(_ genesis.Participant, sequence uint32) (certificate.EventClaim, bool) {
+	if sequence == 0 || int(sequence) > len(d.events) {
+		return certificate.EventClaim{}, false
+	}
+	return d.events[sequence-1], true
+}
+
+type process struct {
+	*Signer
+	cluster *cluster
+	dag     fakeDAG
+	// disk is the durable Record.
+	disk *Record
+	err  error
+}
+
+// newCluster returns a network in round certifiedRound+1.
+func newCluster(t *testing.T, fullNodeCount int, certifiedRound uint64) *cluster {
+	c := &cluster{Network: testnetwork.New(fullNodeCount, fullNodeCount), t: t, random: rand.New(rand.NewPCG(1, 2)), dag: new(fakeDAG)}
+	c.head = catchup.Head{Config: c.Config, CertifiedRound: certifiedRound}
+	for index := range c.Keys {
+		c.peers = append(c.peers, c.newPeer(index, nil))
+	}
+	return c
+}
+
+// newPeer returns a full node that has registered and votes.
+func (c *cluster) newPeer(index int, registry []byte) *Signer {
+	peer := New(c.now, Options{Key: c.Keys[index], Head: c.head, Record: c.newRecord(ModeActive), Registry: registry, Random: c.random})
+	peer.beginSession()
+	peer.state, peer.registration.hasCompleted = stateRegistered, true
+	peer.Follow(c.now, c.head, catchup.StateCurrent)
+	peer.OpenRound(Round{Number: c.head.CertifiedRound + 1, Self: genesis.Participant(index), DAG: c.dag})
+	return peer
+}
+
+func (c *cluster) newRecord(mode Mode) *Record {
+	return &Record{NetworkID: c.Config.NetworkID, Mode: mode}
+}
+
+func (c *cluster) startProcess(record *Record, edits ...func(*Options)) *process {
+	options := Options{Key: c.Keys[0], Head: c.head, Record: record, Random: c.random}
+	for _, edit := range edits {
+		edit(&options)
+	}
+	p := &process{Signer: New(c.now, options), cluster: c, disk: record}
+	p.followCluster()
+	return p
+}
+
+// advanceRound certifies the open round at all peers and at processes.
+func (c *cluster) advanceRound(processes ...*process) {
+	c.head.CertifiedRound++
+	*c.dag = fakeDAG{}
+	for _, peer := range c.peers {
+		peer.Follow(c.now, c.head, catchup.StateCurrent)
+	}
+	for _, p := range processes {
+		p.followCluster()
+	}
+}
+
+func (c *cluster) signEvent(sequence uint32) certificate.EventClaim {
+	claim := certificate.EventClaim{Round: c.head.CertifiedRound + 1, Sequence: sequence}
+	claim.Signature = c.Keys[0].Sign(claim.Message(c.Config.NetworkID))
+	return claim
+}
+
+func (p *process) followCluster() {
+	p.Follow(p.cluster.now, p.cluster.head, catchup.StateCurrent)
+	p.OpenRound(Round{Number: p.cluster.head.CertifiedRound + 1, DAG: &p.dag})
+	p.runFor(2 * time.Second)
+}
+
+func (p *process) runFor(duration time.Duration) {
+	c := p.cluster
+	for end := c.now + duration; c.now < end; c.now += 50 * time.Millisecond {
+		if at, isSet := p.NextTick(); isSet && at <= c.now {
+			p.Tick(c.now)
+		}
+		ready := p.Ready()
+		if ready.Record != nil {
+			p.disk = p.encodeAndDecode(ready.Record)
+		}
+		p.err = errors.Join(p.err, ready.Stop)
+		for _, call := range ready.Calls {
+			result := machine.CallResult{ID: call.ID, Peer: call.Peer, Err: errors.New("unreachable")}
+			if !slices.Contains(c.unreachable, call.Peer) {
+				result.Response, result.Err = c.peers[call.Peer].ServeCall(c.now, 0, call.Request)
+			}
+			p.HandleCallResult(c.now, result)
+		}
+	}
+}
+
+func (p *process) encodeAndDecode(record *Record) *Record {
+	decoded, err := DecodeRecord(record.Encode(), record.NetworkID)
+	if err != nil {
+		p.cluster.t.Fatal(err)
+	}
+	return decoded
+}
+
+// receiveFrom delivers the messages that peer has queued.
+func (p *process) receiveFrom(peer genesis.Participant) {
+	for _, message := range p.cluster.peers[peer].Ready().Messages {
+		if err := p.Receive(p.cluster.now, peer, message.Data); err != nil {
+			p.cluster.t.Fatal(err)
+		}
+	}
+}
+
+// requirePermissions checks the permissions of the open round and of the following ones, which it opens.
+func (p *process) requirePermissions(expected ...Permission) {
+	p.cluster.t.Helper()
+	for index, permission := range expected {
+		if index > 0 {
+			p.cluster.advanceRound(p)
+		}
+		if actual := p.GetPermission(); actual != permission {
+			p.cluster.t.Fatalf("the permission in round %d is %d, expected %d (%+v)", p.rounds.open.Number, actual, permission, p.GetRefusal())
+		}
+		if isRefused := p.GetRefusal().Kind != NotRefused; isRefused == (permission == PermitHeader) && p.GetOwnHeader() == nil {
+			p.cluster.t.Fatalf("permission %d comes with refusal %+v", permission, p.GetRefusal())
+		}
+	}
+}

@@ -1,0 +1,276 @@
+package signer
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+var abstention = []Permission{PermitNothing, PermitNothing, PermitHeader}
+
+func TestPermissionsAfterAStart(t *testing.T) {
+	startFirst := func(c *cluster) *process { return c.startProcess(c.newRecord(ModeFirstStart)) }
+	for name, test := range map[string]struct {
+		prepareDisk func(c *cluster) *Record
+		expected    []Permission
+	}{
+		"late first start": {func(c *cluster) *Record { return c.newRecord(ModeFirstStart) }, []Permission{PermitHeader}},
+		"shutdown":         {func(c *cluster) *Record { return startFirst(c).Close() }, []Permission{PermitHeader}},
+		"crash":            {func(c *cluster) *Record { return startFirst(c).disk }, []Permission{PermitNotes, PermitHeader}},
+		"crash, then shutdown": {func(c *cluster) *Record {
+			return c.startProcess(startFirst(c).disk).Close()
+		}, []Permission{PermitNotes, PermitHeader}},
+		"crash, then shutdown without a quorum": {func(c *cluster) *Record {
+			disk := startFirst(c).disk
+			c.unreachable = []genesis.Participant{1, 2, 3}
+			defer func() { c.unreachable = nil }()
+			return c.startProcess(disk).Close()
+		}, []Permission{PermitNotes, PermitHeader}},
+		"crash with too few other voters": {func(c *cluster) *Record {
+			c.unreachable = []genesis.Participant{1, 2}
+			return startFirst(c).disk
+		}, []Permission{PermitEvents, PermitHeader}},
+		"copy from before the registration completed": {func(c *cluster) *Record {
+			c.unreachable = []genesis.Participant{1, 2, 3}
+			first := startFirst(c)
+			defer first.runFor(2 * time.Second)
+			c.unreachable = nil
+			return first.disk
+		}, []Permission{PermitNotes, PermitHeader}},
+		"empty disk": {func(*cluster) *Record { return nil }, abstention},
+		"repeated init": {func(c *cluster) *Record {
+			startFirst(c)
+			return c.newRecord(ModeFirstStart)
+		}, abstention},
+		"backup of a stopped node, after all peers have restarted": {func(c *cluster) *Record {
+			backup := startFirst(c).Close()
+			c.startProcess(backup)
+			for index, peer := range c.peers {
+				peer.Ready()
+				peer.Tick(c.now + time.Second)
+				c.peers[index] = c.newPeer(index, peer.Ready().Registry)
+			}
+			return backup
+		}, abstention},
+		"header at peers": {func(c *cluster) *Record {
+			first := startFirst(c)
+			header, _ := first.SignHeader(signing.Hash{1})
+			c.dag.header = &header
+			return first.Close()
+		}, abstention},
+		"event at peers": {func(c *cluster) *Record {
+			disk := startFirst(c).disk
+			c.dag.events = append(c.dag.events, c.signEvent(1))
+			return disk
+		}, abstention},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 7, 4)
+			c.startProcess(test.prepareDisk(c)).requirePermissions(test.expected...)
+		})
+	}
+}
+
+func TestCrashAfterTheDecisionSkipsTheNextRound(t *testing.T) {
+	c := newCluster(t, 7, 4)
+	c.head.Decision = new(certificate.Decision)
+	p := c.startProcess(c.newRecord(ModeActive))
+	c.head.Decision = nil
+	p.requirePermissions(PermitNotes, PermitNotes, PermitHeader)
+}
+
+func TestRegistrationNeedsAQuorumOfValidReplies(t *testing.T) {
+	for name, breakPeer := range map[string]func(c *cluster){
+		"unreachable":   func(c *cluster) { c.unreachable = append(c.unreachable, 1) },
+		"no open round": func(c *cluster) { c.peers[1].CloseRound() },
+		"ahead":         func(c *cluster) { c.peers[1].head.CertifiedRound++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 40, 4)
+			c.unreachable = c.Config.FullNodes[27:40:40]
+			breakPeer(c)
+			p := c.startProcess(c.newRecord(ModeFirstStart))
+			p.requirePermissions(PermitNothing)
+			c.unreachable = c.unreachable[1:]
+			p.runFor(5 * time.Second)
+			p.requirePermissions(PermitHeader)
+		})
+	}
+}
+
+func TestFounderSignsOnlyNotesUntilRoundOneHasAQuorum(t *testing.T) {
+	c := newCluster(t, 40, 0)
+	p := &process{Signer: New(0, Options{Key: c.Keys[0], Head: c.head, Record: c.newRecord(ModeFirstStart), Random: c.random}), cluster: c}
+	p.Follow(0, c.head, catchup.StateAwaitingQuorum)
+	p.OpenRound(Round{Number: 1})
+	p.runFor(time.Minute)
+	p.requirePermissions(PermitNotes)
+	p.followCluster()
+	p.requirePermissions(PermitHeader)
+}
+
+func TestSignsOneHeaderPerRoundUnlessBanned(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	c.head.Bans = certificate.Bans{0: {PunishedRound: 6, LastRound: 7}}
+	p := c.startProcess(c.newRecord(ModeActive))
+	for _, expected := range []bool{false, true, false, true} {
+		if header, isSigned := p.SignHeader(signing.Hash{1}); isSigned != expected || isSigned && header.Verify(c.Config) != nil {
+			t.Fatalf("SignHeader returns %v in round %d", isSigned, p.rounds.open.Number)
+		}
+		if _, isSigned := p.SignHeader(signing.Hash{2}); isSigned {
+			t.Fatalf("a second header is signed in round %d", p.rounds.open.Number)
+		}
+		c.advanceRound(p)
+	}
+}
+
+func TestEarlierProcessStops(t *testing.T) {
+	for name, meetSuccessor := range map[string]func(c *cluster, p *process){
+		"its neighbour is registered with last": func(c *cluster, p *process) {
+			c.peers[1].AddPeer(c.now, 0)
+			c.unreachable = []genesis.Participant{1}
+			successor := c.startProcess(p.disk)
+			c.unreachable = nil
+			successor.runFor(2 * time.Second)
+			p.receiveFrom(1)
+		},
+		"it connects later": func(c *cluster, p *process) {
+			c.startProcess(nil)
+			c.peers[1].AddPeer(c.now, 0)
+			p.receiveFrom(1)
+		},
+		"it renews its registration": func(c *cluster, p *process) {
+			p.Follow(c.now, c.head, catchup.StateConfirming)
+			p.requirePermissions(PermitHeader)
+			c.startProcess(nil)
+			c.advanceRound(p)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 7, 4)
+			p := c.startProcess(c.startProcess(c.newRecord(ModeFirstStart)).Close())
+			meetSuccessor(c, p)
+			if p.runFor(time.Second); !errors.Is(p.err, ErrKeyInUse) {
+				t.Fatalf("the error is %v", p.err)
+			}
+			p.requirePermissions(PermitNothing)
+		})
+	}
+}
+
+func TestNodeRegistersForARoundThatHasStalledWithoutIt(t *testing.T) {
+	c := newCluster(t, 40, 4)
+	p := c.startProcess(c.newRecord(ModeFirstStart))
+	c.advanceRound()
+	p.Follow(c.now, c.head, catchup.StateOverdue)
+	p.OpenRound(Round{Number: 6})
+	c.unreachable = c.Config.FullNodes[14:]
+	p.runFor(10 * time.Second)
+	p.requirePermissions(PermitNothing)
+	c.unreachable = nil
+	p.runFor(3 * time.Second)
+	p.requirePermissions(PermitHeader)
+}
+
+func TestForgedMessagesChangeNothing(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	forged := session{id: SessionID{Generation: 99}}
+	for _, peer := range c.peers {
+		peer.registrar.sessions[c.Keys[0].Public()] = []session{forged}
+	}
+	c.dag.header, c.dag.events = &certificate.Header{Round: 5}, []certificate.EventClaim{{Round: 5, Sequence: 1}}
+	p := c.startProcess(c.newRecord(ModeFirstStart))
+	p.checkKeyProof(1, forged.signature[:])
+	p.requirePermissions(PermitHeader)
+	if c.peers[1].Receive(0, 2, nodepb.Encode(&nodepb.SignerMessage{SenderSession: forged.encode()})) == nil {
+		t.Error("a forged session is registered")
+	}
+}
+
+func TestOnlyAWholeRoundWithoutUnknownMessagesEndsAnAbstention(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	p := c.startProcess(nil)
+	for range 5 {
+		p.HandleRoundOutput(c.now, consensus.Ready{UnknownOwnEvent: true})
+		p.runFor(time.Second)
+		p.requirePermissions(PermitNothing, PermitNothing)
+	}
+	p.requirePermissions(PermitNothing, PermitHeader)
+	p.HandleRoundOutput(c.now, consensus.Ready{Headers: []certificate.Header{{Round: p.rounds.open.Number}}})
+	p.requirePermissions(PermitNothing)
+}
+
+func TestCertifiedOwnMessageWithoutAWALProvesAnOldDisk(t *testing.T) {
+	for lastWALRound, expected := range map[uint64][]Permission{3: abstention, 4: {PermitHeader}} {
+		c := newCluster(t, 4, 4)
+		options := Options{Key: c.Keys[0], Head: c.head, Record: c.newRecord(ModeStopped), Random: c.random, LastWALRound: lastWALRound}
+		p := &process{Signer: New(0, options), cluster: c}
+		statement := certificate.DecisionStatement{Round: 4}
+		p.HandleDecision(c.Config, certificate.Decision{Statement: statement, Table: certificate.Table{{Kind: certificate.Rejected}}})
+		p.followCluster()
+		p.requirePermissions(expected...)
+	}
+}
+
+func TestRoundWhoseWALIsDeletedIsNeverSigned(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	c.startProcess(c.newRecord(ModeStopped), func(options *Options) { options.LastWALRound = 7 }).requirePermissions(PermitNothing, PermitHeader)
+}
+
+func TestStandbyEndsWhenAStepLacksAQuorum(t *testing.T) {
+	for _, test := range []struct {
+		step     consensus.Ready
+		expected Permission
+	}{
+		{consensus.Ready{}, PermitNotes},
+		{consensus.Ready{Deadline: true}, PermitEvents},
+		{consensus.Ready{Deadline: true, DeadlineQuorum: true}, PermitNotes},
+		{consensus.Ready{DeadlineQuorum: true, Cut: true}, PermitEvents},
+	} {
+		c := newCluster(t, 4, 4)
+		p := c.startProcess(c.newRecord(ModeActive))
+		p.HandleRoundOutput(c.now, test.step)
+		p.runFor(6 * time.Second)
+		p.requirePermissions(test.expected)
+	}
+}
+
+func TestForcedNodeVotesOnceItHasItsEvents(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	c.startProcess(c.newRecord(ModeFirstStart))
+	c.dag.events = append(c.dag.events, c.signEvent(1), c.signEvent(2))
+	p := c.startProcess(nil, func(options *Options) { options.Recovery = RecoveryForceSigning })
+	p.requirePermissions(PermitNothing)
+	p.dag = *c.dag
+	p.requirePermissions(PermitEvents, PermitHeader)
+	if p.AdoptsOwnEvents(p.rounds.open.Number) {
+		t.Error("the override outlasts its round")
+	}
+}
+
+// No input without the key's signature may panic or withdraw a permission.
+func FuzzInput(f *testing.F) {
+	nonce := make([]byte, nonceBytes)
+	f.Add(nodepb.Encode(&nodepb.SignerMessage{RecipientSessions: [][]byte{session{}.encode()}, ChallengeNonce: nonce}))
+	f.Add(nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_KeyCheckNonce{KeyCheckNonce: nonce}}))
+	f.Add(nodepb.Encode(&nodepb.SignerReply{Registration: &nodepb.RegistrationReply{CallerHeader: certificate.Header{}.Append(nil)}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		c := newCluster(t, 4, 4)
+		p := c.startProcess(c.newRecord(ModeFirstStart))
+		p.Follow(c.now, c.head, catchup.StateConfirming)
+		p.Follow(c.now, c.head, catchup.StateCurrent)
+		call := p.Ready().Calls[0]
+		p.HandleCallResult(c.now, machine.CallResult{ID: call.ID, Peer: call.Peer, Response: data})
+		_ = p.Receive(c.now, 1, data)
+		_, _ = p.ServeCall(c.now, 9, data)
+		p.requirePermissions(PermitHeader)
+	})
+}
