@@ -64,10 +64,9 @@ func (r *Round) IsResolved(participant genesis.Participant) bool {
 
 // Shortfall returns the stripes of header's payload that lack enough endorsements.
 func (r *Round) Shortfall(header certificate.Header) availability.StripeSet {
-	r.Resolved()
 	var shortfall availability.StripeSet
-	for stripe, endorsed := range r.enoughEndorsed {
-		if !r.graph.IsEligible(header.Participant) || !endorsed.Has(int(header.Participant)) {
+	for stripe := range r.layout.Count() {
+		if !r.graph.IsEligible(header.Participant) || !r.EnoughEndorsed(stripe).Has(int(header.Participant)) {
 			shortfall = shortfall.With(stripe)
 		}
 	}

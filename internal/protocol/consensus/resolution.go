@@ -18,9 +18,12 @@ type resolution struct {
 	// pieceCounts holds the number of pieces that each creator endorses.
 	pieceCounts []int
 
-	// hasNewVerdicts and staleStripes say what refreshResolved must recompute.
+	// hasNewVerdicts says that refreshResolved has work to do.
 	hasNewVerdicts bool
-	staleStripes   availability.StripeSet
+	// uncounted holds, by stripe, the updates with endorsements that enoughEndorsed does not reflect yet.
+	uncounted []lattice.Bits
+	// counter is nil if it is out of date.
+	counter *voting.EndorsementCounter
 
 	enoughEndorsed                 []lattice.Bits // by stripe
 	acceptable, disputed, resolved lattice.Bits
@@ -30,7 +33,7 @@ func newResolution(graph *dag.Graph) resolution {
 	space, wordCount := graph.Space, len(graph.Eligible())
 	return resolution{
 		approvalCounts: make([]lattice.Counter, wordCount), refusalCounts: make([]lattice.Counter, wordCount),
-		judgeCounts: make([]lattice.Counter, wordCount), enoughEndorsed: newStripeBits(graph),
+		judgeCounts: make([]lattice.Counter, wordCount), enoughEndorsed: newStripeBits(graph), uncounted: newStripeBits(graph),
 		pieceCounts: make([]int, len(graph.Config.FullNodes)),
 		acceptable:  space.NewBits(), disputed: space.NewBits(), resolved: space.NewBits(),
 	}
@@ -98,7 +101,10 @@ func (r *Round) countEndorsement(creator int, stripes availability.StripeSet, be
 	}
 	for index, word := range after {
 		if added := word &^ before.Word(index); added != 0 {
-			r.staleStripes |= stripes
+			r.counter = nil
+			for stripe := range stripes.All() {
+				r.uncounted[stripe][index] |= added
+			}
 			r.pieceCounts[creator] += stripes.Count() * bits.OnesCount64(added)
 			r.ready.Progressed[index] |= added
 		}
@@ -112,26 +118,38 @@ func (r *Round) refreshResolved() lattice.Bits {
 		return r.resolved
 	}
 	r.hasNewVerdicts = false
-	if candidates := r.followedView.AtLeast(lattice.Accept).Intersect(r.graph.Eligible()).Without(r.acceptable); r.staleStripes != 0 {
-		counter := voting.NewEndorsementCounter(r.layout, r.followed, candidates)
-		for stripe := range r.staleStripes.All() {
-			slots := candidates.Without(r.enoughEndorsed[stripe])
-			slots.RemoveAll(counter.FindUnendorsed(stripe, slots))
-			r.enoughEndorsed[stripe].AddAll(slots)
-		}
-		r.staleStripes = 0
-	}
-	creatorCount := len(r.followed)
-	for index := range r.resolved {
-		acceptable := r.approvalCounts[index].AtLeast(voting.GetApprovalThreshold(creatorCount))
-		for _, endorsed := range r.enoughEndorsed {
-			acceptable &= endorsed[index]
-		}
-		r.acceptable[index] |= acceptable
+	creatorCount, candidates := len(r.followed), r.graph.Space.NewBits()
+	for index := range candidates {
 		r.disputed[index] = r.refusalCounts[index].AtLeast(r.config.FaultBound() + 1)
-		r.resolved[index] |= acceptable | r.refusalCounts[index].AtLeast((creatorCount+1)/2)
+		r.resolved[index] |= r.refusalCounts[index].AtLeast((creatorCount + 1) / 2)
+		candidates[index] = r.approvalCounts[index].AtLeast(voting.GetApprovalThreshold(creatorCount)) &^ r.acceptable[index]
+		for stripe := 0; stripe < len(r.uncounted) && candidates[index] != 0; stripe++ {
+			candidates[index] &= r.enoughEndorsed[stripe][index] | r.uncounted[stripe][index]
+		}
 	}
+	for stripe := 0; stripe < len(r.uncounted) && !candidates.IsEmpty(); stripe++ {
+		if !candidates.IsSubset(r.enoughEndorsed[stripe]) {
+			candidates = candidates.Intersect(r.refreshStripe(stripe))
+		}
+	}
+	r.acceptable.AddAll(candidates)
+	r.resolved.AddAll(candidates)
 	return r.resolved
+}
+
+// refreshStripe brings one set of enoughEndorsed up to date, and returns it.
+func (r *Round) refreshStripe(stripe int) lattice.Bits {
+	endorsed, uncounted := r.enoughEndorsed[stripe], r.uncounted[stripe]
+	if uncounted.RemoveAll(endorsed); uncounted.IsEmpty() {
+		return endorsed
+	}
+	if r.counter == nil {
+		r.counter = voting.NewEndorsementCounter(r.layout, r.followed, r.followedView.AtLeast(lattice.Accept).Intersect(r.graph.Eligible()))
+	}
+	uncounted.RemoveAll(r.counter.FindUnendorsed(stripe, uncounted))
+	endorsed.AddAll(uncounted)
+	clear(uncounted)
+	return endorsed
 }
 
 // The following methods return sets of participants, which the caller must not modify or keep. A forker's verdicts
@@ -159,8 +177,8 @@ func (r *Round) Disputed() lattice.Bits {
 
 // EnoughEndorsed returns the updates whose piece of stripe has enough endorsements.
 func (r *Round) EnoughEndorsed(stripe int) lattice.Bits {
-	r.Resolved()
-	return r.enoughEndorsed[stripe]
+	r.refreshFollowed()
+	return r.refreshStripe(stripe)
 }
 
 // EndorsedBy returns the updates whose piece of stripe creator endorses, or nil.
