@@ -9,16 +9,10 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
 const (
-	// maxPendingChunks bounds the chunks requested from one peer.
-	maxPendingChunks = 4096
-	// minWindowBytes batches small chunks, whose cost is the number of messages.
-	minWindowBytes = 16 << 10
-	maxWindowBytes = 16 << 20
 	// maxRelayedChunks bounds the first copies that a node takes in one round without holding their stripes.
 	maxRelayedChunks = 4 * update.MaxChunkCount
 	// groupDuration is the time that the sure pieces of one group of updates take at the nominal link rate.
@@ -40,14 +34,9 @@ const (
 	priorityNone       priority = math.MaxInt
 )
 
-type chunkKey struct {
-	participant genesis.Participant
-	index       int
-}
-
 // downloads is a full node's request scheduler. Its slices but queue are indexed by participant.
 type downloads struct {
-	tracker *fetch.Tracker[chunkKey]
+	holderRequests, labRequests *fetch.Tracker[chunkKey]
 	// missing chunks are needed and not stored. pending ones are requested and not overdue.
 	missing, pending []update.ChunkSet
 	// relayed chunks are first copies that the lab could give to no holder.
@@ -68,28 +57,12 @@ type downloads struct {
 	nextHello    time.Duration
 }
 
-// source is a peer during one step.
-type source struct {
-	*peer
-	speed float64
-	// best is the best priority that it offers, or an earlier one.
-	best priority
-}
-
 func (r *Round) initializeDownloads() {
-	windowBytes, count := max(r.Geometry.ChunkBytes, minWindowBytes), len(r.entries)
-	if r.Layout.Count() == 1 {
-		windowBytes = max(windowBytes, update.TargetChunkBytes/2)
-	}
+	count := len(r.entries)
 	r.downloads = downloads{
-		tracker: fetch.NewTracker[chunkKey](fetch.Options{
-			MinWindowBytes: windowBytes, InitialWindowBytes: 2 * windowBytes,
-			MaxWindowBytes: max(2*windowBytes, min(maxWindowBytes, maxPendingChunks/2*r.Geometry.ChunkBytes)),
-			QueueDelay:     timing.ChunkQueueDelay, MinTimeout: r.timing.ChunkTimeout(),
-			Backoff: fetch.Backoff{Min: r.timing.TransferPoll(), Max: r.timing.ProgressTimeout()},
-		}),
-		missing: make([]update.ChunkSet, count), pending: make([]update.ChunkSet, count), groupPriorities: make([]priority, count),
-		relayed: make([]update.ChunkSet, count), homeChunks: r.getChunks(r.HomeStripes), backlog: priorityNone,
+		holderRequests: r.newTracker(), labRequests: r.newTracker(), homeChunks: r.getChunks(r.HomeStripes), backlog: priorityNone,
+		missing: make([]update.ChunkSet, count), pending: make([]update.ChunkSet, count), relayed: make([]update.ChunkSet, count),
+		groupPriorities: make([]priority, count),
 	}
 	r.interest = r.homeChunks | r.sureChunks
 	for stripe := range r.Layout.Count() {
@@ -120,10 +93,7 @@ func (r *Round) planDownloads(now time.Duration) {
 			needed = r.homeChunks | r.heldChunks | r.relayed[participant]
 		case stateRevealed:
 			needed = r.homeChunks | r.heldChunks | r.relayed[participant] | e.unendorsed
-			if stripes := r.getWholeStripes(needed & e.stored &^ e.submitted); stripes != 0 {
-				e.submitted |= r.getChunks(stripes)
-				r.ready.Audits = append(r.ready.Audits, Audit{*e.header, stripes})
-			}
+			r.submitPieces(e, needed)
 		case stateAccepted:
 			needed = demanded
 		}
@@ -139,6 +109,17 @@ func (r *Round) planDownloads(now time.Duration) {
 				p.outbox.Interest |= added
 			}
 		}
+	}
+}
+
+// submitPieces audits the sure pieces together, so that their endorsements share one bitmap in an event.
+func (r *Round) submitPieces(e *entry, needed update.ChunkSet) {
+	if r.sureChunks&^e.stored != 0 {
+		needed &= r.homeChunks &^ r.sureChunks
+	}
+	if stripes := r.getWholeStripes(needed & e.stored &^ e.submitted); stripes != 0 {
+		e.submitted |= r.getChunks(stripes)
+		r.ready.Audits = append(r.ready.Audits, Audit{*e.header, stripes})
 	}
 }
 
@@ -159,71 +140,75 @@ func (r *Round) selectBest(participant genesis.Participant, candidates update.Ch
 	return r.groupPriorities[participant] + 1 + priority(level), candidates & r.Geometry.GetPieceChunks(stripe)
 }
 
-// visitOffers calls visit for the best chunks that can be requested from p, of each update in order, until it returns false.
-func (r *Round) visitOffers(p *peer, visit func(genesis.Participant, priority, update.ChunkSet) bool) {
-	own := r.missing[p.id] &^ r.pending[p.id] & *r.getAvailable(p, p.id)
-	if first := own & p.firstCopies; first != 0 {
+// visitOffers calls visit for the best chunks that can be requested from s, of each update in order, until it returns false.
+func (r *Round) visitOffers(s *source, visit func(genesis.Participant, priority, update.ChunkSet) bool) {
+	p := s.peer
+	if s == &p.asHolder {
+		for _, participant := range r.queue {
+			if candidates := r.missing[participant] &^ r.pending[participant] & p.available[participant]; candidates != 0 && participant != p.id {
+				if best, chunks := r.selectBest(participant, candidates); !visit(participant, best, chunks) {
+					return
+				}
+			}
+		}
+		return
+	}
+	candidates := r.missing[p.id] &^ r.pending[p.id] & *r.getAvailable(p, p.id)
+	if first := candidates & p.firstCopies; first != 0 {
 		visit(p.id, priorityFirstCopy, first)
 		return
 	}
-	if !p.isFull {
-		// A light node's uplink is slow, so it supplies further copies only if no full node can.
-		for index := 0; own != 0 && index < len(r.peers); index++ {
-			if other := r.peers[index]; other.isFull && own&other.available[p.id] != 0 && !other.isUnreliable {
-				own &^= other.available[p.id]
-			}
+	// A light node's uplink is slow, so it supplies further copies only if no full node can.
+	for index := 0; candidates != 0 && !p.isFull && index < len(r.peers); index++ {
+		if other := r.peers[index]; other.isFull && !other.asHolder.isUnreliable {
+			candidates &^= other.available[p.id]
 		}
-		if own != 0 {
-			best, chunks := r.selectBest(p.id, own)
-			visit(p.id, best, chunks)
-		}
-		return
 	}
-	for _, participant := range r.queue {
-		if candidates := r.missing[participant] &^ r.pending[participant] & p.available[participant]; candidates != 0 {
-			if best, chunks := r.selectBest(participant, candidates); !visit(participant, best, chunks) {
-				return
-			}
-		}
+	if candidates != 0 {
+		best, chunks := r.selectBest(p.id, candidates)
+		visit(p.id, best, chunks)
 	}
 }
 
-func (r *Round) findBestOffer(p *peer) priority {
+func (r *Round) findBestOffer(s *source) priority {
 	best := priorityNone
-	r.visitOffers(p, func(participant genesis.Participant, offered priority, _ update.ChunkSet) bool {
+	r.visitOffers(s, func(participant genesis.Participant, offered priority, _ update.ChunkSet) bool {
 		best = min(best, offered)
 		return best > r.groupPriorities[participant]
 	})
 	return best
 }
 
-// requestChunks fills the peers' windows in the order of priority. It stops at a backlogged priority, because requests
-// for later ones would take the link from it. Slow peers cannot cause that, however much they offer.
-func (r *Round) requestChunks(now time.Duration) {
-	sources, totalSpeed, busySpeed := make([]source, 0, 64), 0.0, 0.0
-	for _, p := range r.peers {
-		if p.pendingCount > 0 {
-			p.requestedFor += now - r.lastStep
-		}
-		speed := 0.0
-		if p.isFull {
-			speed = float64(p.deliveredCount) / (p.requestedFor + timing.ChunkQueueDelay).Seconds()
-		}
-		totalSpeed += speed
-		if best := r.findBestOffer(p); best != priorityNone && !r.tracker.IsOverdue(p.id) {
-			sources = append(sources, source{p, speed, best})
+// listSources returns the sources that offer a missing chunk, the fastest first, and the sum of all sources' speeds.
+func (r *Round) listSources(now time.Duration) (sources []*source, totalSpeed float64) {
+	addSource := func(s *source) {
+		if s.best = r.findBestOffer(s); s.best != priorityNone && !s.requests.IsOverdue(s.peer.id) {
+			sources = append(sources, s)
 		}
 	}
-	slices.SortStableFunc(sources, func(a, b source) int { return cmp.Compare(b.speed, a.speed) })
+	for _, p := range r.peers {
+		if addSource(&p.asLab); p.isFull {
+			totalSpeed += p.asHolder.updateSpeed(now - r.lastStep)
+			addSource(&p.asHolder)
+		}
+	}
+	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(b.speed, a.speed) })
+	return sources, totalSpeed
+}
+
+// requestChunks fills the windows in the order of priority. It stops at a backlogged priority, because requests
+// for later ones would take the link from it. Slow sources cannot cause that, however much they offer.
+func (r *Round) requestChunks(now time.Duration) {
+	sources, totalSpeed := r.listSources(now)
+	busySpeed := 0.0
 	for r.backlog = priorityFirstCopy; r.backlog != priorityNone; {
 		next := priorityNone
-		for index := range sources {
-			s := &sources[index]
+		for _, s := range sources {
 			if s.best <= r.backlog {
-				if r.fillWindow(now, s.peer, r.backlog) {
+				if r.fillWindow(now, s, r.backlog) {
 					s.best, busySpeed = priorityNone, busySpeed+s.speed
 				} else {
-					s.best = r.findBestOffer(s.peer)
+					s.best = r.findBestOffer(s)
 				}
 			}
 			next = min(next, s.best)
@@ -235,12 +220,12 @@ func (r *Round) requestChunks(now time.Duration) {
 	}
 }
 
-// fillWindow requests chunks up to the priority limit, and reports whether p offers more than its window takes.
-func (r *Round) fillWindow(now time.Duration, p *peer, limit priority) (isBacklogged bool) {
-	capacity := r.tracker.GetCapacity(now, p.id)
+// fillWindow requests chunks up to the priority limit, and reports whether s offers more than its window takes.
+func (r *Round) fillWindow(now time.Duration, s *source, limit priority) (isBacklogged bool) {
+	capacity := s.requests.GetCapacity(now, s.peer.id)
 	// Nodes start at different chunks, so that they have something to exchange.
 	rotation := r.creator * 7 % r.Geometry.ChunkCount
-	r.visitOffers(p, func(participant genesis.Participant, offered priority, chunks update.ChunkSet) bool {
+	r.visitOffers(s, func(participant genesis.Participant, offered priority, chunks update.ChunkSet) bool {
 		if offered > limit {
 			return limit == priorityHome || r.groupPriorities[participant] <= limit
 		}
@@ -248,72 +233,12 @@ func (r *Round) fillWindow(now time.Duration, p *peer, limit priority) (isBacklo
 			if isBacklogged = capacity <= 0; isBacklogged {
 				return false
 			}
-			index := (rotated + rotation) % update.MaxChunkCount
 			capacity -= r.Geometry.ChunkBytes
-			r.tracker.Add(now, p.id, chunkKey{participant, index}, r.Geometry.ChunkBytes)
-			r.pending[participant] |= 1 << index
-			p.pendingCount++
-			p.outbox.Requests.Add(participant, 1<<index)
+			r.addRequest(now, s, chunkKey{participant, (rotated + rotation) % update.MaxChunkCount})
 		}
 		return true
 	})
 	return isBacklogged
-}
-
-// HandleChunk reports a chunk that a neighbour sent. isStored is false if its payload was not expected.
-func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk update.ChunkID, isStored bool) {
-	if int(chunk.Participant) >= len(r.entries) {
-		return
-	}
-	e, key, p := &r.entries[chunk.Participant], chunkKey{chunk.Participant, chunk.Index}, r.findPeer(sender)
-	isExpected := isStored && e.id == chunk.ID
-	if isExpected && !e.stored.Contains(chunk.Index) {
-		e.stored, e.progressAt = e.stored|1<<chunk.Index, now
-		r.announcements.Add(chunk.Participant, 1<<chunk.Index)
-	}
-	switch {
-	case p == nil || !r.isFull():
-	case !isExpected:
-		r.failRequest(now, p, key)
-	case r.tracker.Complete(now, sender, key):
-		p.deliveredCount, p.activeAt = p.deliveredCount+1, now
-		r.releaseRequest(p, key)
-	}
-	r.scheduleStep(now)
-}
-
-// failRequest handles a rejection, or a chunk of another payload of the same participant.
-func (r *Round) failRequest(now time.Duration, p *peer, key chunkKey) {
-	if r.tracker.Fail(now, p.id, key) {
-		*r.getAvailable(p, key.participant) &^= 1 << key.index
-		p.isUnreliable = true
-		r.releaseRequest(p, key)
-	}
-}
-
-func (r *Round) releaseRequest(p *peer, key chunkKey) {
-	p.pendingCount = r.tracker.GetPendingBytes(p.id) / r.Geometry.ChunkBytes
-	if !r.tracker.IsPending(key) {
-		r.pending[key.participant] &^= 1 << key.index
-	}
-}
-
-// expireRequests lets other peers supply the chunks that a slow or frozen peer owes.
-func (r *Round) expireRequests(now time.Duration) {
-	for _, request := range r.tracker.Expire(now) {
-		p := r.peersByID[request.Peer]
-		p.isUnreliable = true
-		r.releaseRequest(p, request.Key)
-	}
-}
-
-func (r *Round) cancelRequests(p *peer) {
-	if r.isFull() {
-		for _, key := range r.tracker.RemovePeer(p.id) {
-			p.isUnreliable = true
-			r.releaseRequest(p, key)
-		}
-	}
 }
 
 // receiveFirstCopies also takes chunks of stripes that the node does not hold, so that a lab needs to reach only one full node.

@@ -15,7 +15,8 @@ import (
 
 const (
 	// meshRadius is the number of near neighbours on each side of the ring. A long link needs many TCP streams to fill it.
-	meshRadius = 8
+	// A flood has small payloads, whose cost is the number of messages.
+	meshRadius, floodMeshRadius = 8, 5
 	// Evenly spaced neighbours give a node this many holders of every stripe, as far as availability.MaxCoverCount allows.
 	// A full node needs more, because they bridge an arc of faulty nodes.
 	fullCoverDepth, lightCoverDepth = 4, 2
@@ -55,9 +56,12 @@ func ListBaseNeighbors(config *genesis.Config, layout *availability.Layout, self
 		addDistance((index*nodeCount + count/2) / count)
 	}
 	// The holders of a stripe are an arc of the ring. Quadratic spacing gives it a small diameter with few common factors.
-	span, distance := min(depth*7/10, nodeCount/2), 0
-	for index := range meshRadius {
-		if distance = max(distance+1, 1+span*index*index/(meshRadius*meshRadius)); distance < max(depth, 2) {
+	span, distance, radius := min(depth*7/10, nodeCount/2), 0, meshRadius
+	if layout.Count() == 1 {
+		radius = floodMeshRadius
+	}
+	for index := range radius {
+		if distance = max(distance+1, 1+span*index*index/(radius*radius)); distance < max(depth, 2) {
 			addDistance(distance)
 		}
 	}

@@ -20,10 +20,6 @@ type peer struct {
 	isFull bool
 	// sentCount and deliveredCount count the chunks sent to the peer, and the requested ones that it delivered.
 	sentCount, deliveredCount int
-	// requestedFor is the time for which it has had pending requests.
-	requestedFor time.Duration
-	// isUnreliable says that it has left a request unanswered or overdue.
-	isUnreliable bool
 	// sentOwn holds the chunks of the own payload that it was sent.
 	sentOwn update.ChunkSet
 	// hasFailed says that it left first copies of the own payload unacknowledged.
@@ -36,15 +32,17 @@ type peer struct {
 // link is the state of a connected peer.
 type link struct {
 	// isOpen says that the peer is known to have the round open.
-	isOpen, hasSentReveal    bool
-	helloCount, pendingCount int
-	interest                 update.ChunkSet
+	isOpen, hasSentReveal bool
+	helloCount            int
+	interest              update.ChunkSet
 	// available holds the chunks that the peer announced, by participant. If either end is a light node, its one
 	// element is for that node's payload.
 	available []update.ChunkSet
 	// firstCopies are the FirstCopies of the peer, and assigned those that it was sent. offered holds the chunks of the own
 	// payload that it may request from a light node.
 	firstCopies, assigned, offered update.ChunkSet
+	// A slow upload of the peer's own payload does not hold up the requests for what it relays.
+	asLab, asHolder source
 	// deferred holds the requests that wait for spare upload capacity.
 	deferred []update.ChunkID
 	// activeAt is when the link opened or a chunk last moved.
@@ -83,6 +81,7 @@ func (r *Round) addPeer(id genesis.Participant) {
 		payloadCount = len(r.entries)
 	}
 	p.link = &link{available: make([]update.ChunkSet, payloadCount), outbox: Message{IsHello: true, Interest: r.interest}}
+	p.asLab, p.asHolder = source{peer: p, requests: r.labRequests}, source{peer: p, requests: r.holderRequests}
 	r.peers = append(r.peers, p)
 	r.sendOutbox(p)
 }

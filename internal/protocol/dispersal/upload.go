@@ -10,7 +10,7 @@ import (
 
 const (
 	// A peer is in debt once it was sent creditRatio times the chunks that it delivered, plus initialCredit.
-	creditRatio   = 2
+	creditRatio   = 8
 	initialCredit = 32
 	// Peers in debt share what the others leave of usableShare of the nominal link rate, and at least minDebtorShare of it.
 	usableShare    = 0.8

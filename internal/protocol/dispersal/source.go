@@ -1,0 +1,126 @@
+package dispersal
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+const (
+	// maxPendingChunks bounds the chunks requested from one peer.
+	maxPendingChunks = 4096
+	// minWindowBytes batches small chunks, whose cost is the number of messages.
+	minWindowBytes = 16 << 10
+	maxWindowBytes = 16 << 20
+)
+
+type chunkKey struct {
+	participant genesis.Participant
+	index       int
+}
+
+// source is a peer as the supplier of its own payload, or of all others.
+type source struct {
+	peer     *peer
+	requests *fetch.Tracker[chunkKey]
+	// isUnreliable says that it has left a request unanswered or overdue.
+	isUnreliable bool
+	// speed is deliveredCount per second of requestedFor, the time with pending requests.
+	speed          float64
+	deliveredCount int
+	requestedFor   time.Duration
+	// best is the best priority that it offers in the current step.
+	best priority
+}
+
+func (r *Round) newTracker() *fetch.Tracker[chunkKey] {
+	windowBytes := max(r.Geometry.ChunkBytes, minWindowBytes)
+	if r.Layout.Count() == 1 {
+		windowBytes = max(windowBytes, update.TargetChunkBytes/2)
+	}
+	return fetch.NewTracker[chunkKey](fetch.Options{
+		MinWindowBytes: windowBytes, InitialWindowBytes: 2 * windowBytes,
+		MaxWindowBytes: max(2*windowBytes, min(maxWindowBytes, maxPendingChunks/2*r.Geometry.ChunkBytes)),
+		QueueDelay:     timing.ChunkQueueDelay, MinTimeout: r.timing.ChunkTimeout(),
+		Backoff: fetch.Backoff{Min: r.timing.TransferPoll(), Max: r.timing.ProgressTimeout()},
+	})
+}
+
+func (p *peer) getSource(participant genesis.Participant) *source {
+	if participant == p.id {
+		return &p.asLab
+	}
+	return &p.asHolder
+}
+
+func (s *source) updateSpeed(elapsed time.Duration) float64 {
+	if s.requests.GetPendingBytes(s.peer.id) > 0 {
+		s.requestedFor += elapsed
+	}
+	s.speed = float64(s.deliveredCount) / (s.requestedFor + timing.ChunkQueueDelay).Seconds()
+	return s.speed
+}
+
+func (r *Round) addRequest(now time.Duration, s *source, key chunkKey) {
+	s.requests.Add(now, s.peer.id, key, r.Geometry.ChunkBytes)
+	r.pending[key.participant] |= 1 << key.index
+	s.peer.outbox.Requests.Add(key.participant, 1<<key.index)
+}
+
+// HandleChunk reports a chunk that a neighbour sent. isStored is false if its payload was not expected.
+func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk update.ChunkID, isStored bool) {
+	if int(chunk.Participant) >= len(r.entries) || !r.isFull() {
+		return
+	}
+	e, key, p := &r.entries[chunk.Participant], chunkKey{chunk.Participant, chunk.Index}, r.findPeer(sender)
+	isExpected := isStored && e.id == chunk.ID
+	if isExpected && !e.stored.Contains(chunk.Index) {
+		e.stored, e.progressAt = e.stored|1<<chunk.Index, now
+		r.announcements.Add(chunk.Participant, 1<<chunk.Index)
+	}
+	if r.scheduleStep(now); p == nil {
+		return
+	}
+	if s := p.getSource(chunk.Participant); !isExpected {
+		r.failRequest(now, p, key)
+	} else if s.requests.Complete(now, sender, key) {
+		s.deliveredCount++
+		p.deliveredCount, p.activeAt = p.deliveredCount+1, now
+		r.releaseRequest(key)
+	}
+}
+
+// failRequest handles a rejection, or a chunk of another payload of the same participant.
+func (r *Round) failRequest(now time.Duration, p *peer, key chunkKey) {
+	if s := p.getSource(key.participant); s.requests.Fail(now, p.id, key) {
+		*r.getAvailable(p, key.participant) &^= 1 << key.index
+		s.isUnreliable = true
+		r.releaseRequest(key)
+	}
+}
+
+func (r *Round) releaseRequest(key chunkKey) {
+	if !r.holderRequests.IsPending(key) && !r.labRequests.IsPending(key) {
+		r.pending[key.participant] &^= 1 << key.index
+	}
+}
+
+// expireRequests lets other peers supply the chunks that a slow or frozen peer owes.
+func (r *Round) expireRequests(now time.Duration) {
+	for _, request := range append(r.holderRequests.Expire(now), r.labRequests.Expire(now)...) {
+		r.findPeer(request.Peer).getSource(request.Key.participant).isUnreliable = true
+		r.releaseRequest(request.Key)
+	}
+}
+
+func (r *Round) cancelRequests(p *peer) {
+	if !r.isFull() {
+		return
+	}
+	for _, key := range append(r.holderRequests.RemovePeer(p.id), r.labRequests.RemovePeer(p.id)...) {
+		r.releaseRequest(key)
+	}
+}
