@@ -34,10 +34,7 @@ func (s *Store) Execute(jobs *aggregation.Jobs) {
 		s.finalizeModel(jobs.Finalized.Round)
 	}
 	if job := jobs.Computation; job != nil {
-		s.cancelComputation()
-		var ctx context.Context
-		ctx, s.cancelComputation = context.WithCancel(s.ctx)
-		s.goroutines.Go(func() { s.computeParts(ctx, job) })
+		s.startComputation(job)
 	}
 	for _, job := range jobs.Fetches {
 		buffer := s.getBuffer(job.Blob)
@@ -108,30 +105,42 @@ func (s *Store) fetchChunk(job aggregation.Fetch, buffer *blob.Buffer) {
 	s.options.Post(func(now time.Duration, machine aggregation.JobHandler) { machine.HandleFetch(now, job, roots, err) })
 }
 
-func (s *Store) computeParts(ctx context.Context, job *aggregation.Computation) {
-	var roots aggregation.Roots
-	buffers := map[aggregation.Blob]*blob.Buffer{}
+// startComputation cancels the previous computation, whose table job supersedes.
+func (s *Store) startComputation(job *aggregation.Computation) {
+	s.cancelComputation()
+	var ctx context.Context
+	ctx, s.cancelComputation = context.WithCancel(s.ctx)
+	s.goroutines.Go(func() {
+		parts := s.computeParts(ctx, job)
+		s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
+			var roots aggregation.Roots
+			for id, buffer := range parts {
+				s.setBuffer(id, buffer)
+				roots.Set(int(id.Index), id.Root)
+			}
+			machine.HandleComputation(now, job, &roots)
+		})
+	})
+}
+
+// computeParts omits the parts whose pieces cannot be read. The source of the pieces reports why, and replaces them.
+func (s *Store) computeParts(ctx context.Context, job *aggregation.Computation) map[aggregation.Blob]*blob.Buffer {
+	parts := map[aggregation.Blob]*blob.Buffer{}
 	for index := range job.Indexes.All() {
 		if ctx.Err() != nil {
-			return
+			break
 		}
 		data, err := s.computePart(job, index)
 		if err != nil {
-			s.options.Logger.Debug("aggregate a stripe", "round", job.Round, "error", err)
+			s.options.Logger.Warn("aggregate a stripe", "round", job.Round, "error", err)
 			continue
 		}
 		id := aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(index), Round: job.Round}
 		buffer := blob.Wrap(GetLayout(job.Config, id), data)
 		id.Root = buffer.Root
-		buffers[id] = buffer
-		roots.Set(index, buffer.Root)
+		parts[id] = buffer
 	}
-	s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
-		for id, buffer := range buffers {
-			s.setBuffer(id, buffer)
-		}
-		machine.HandleComputation(now, job, &roots)
-	})
+	return parts
 }
 
 func (s *Store) computePart(job *aggregation.Computation, index int) ([]byte, error) {

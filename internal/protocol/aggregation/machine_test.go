@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
@@ -28,6 +29,10 @@ func encodeFalseAnnouncement(round uint64, partCount int, variant byte) []byte {
 		a.Set(index, signing.Hash{variant, byte(index)})
 	}
 	return a.encode(a.Indexes)
+}
+
+func encodeFalseAttestation(stripeCount int, variant byte) []byte {
+	return slices.Concat([]byte{attestationVersion}, make([]byte, 32), encodeFalseAnnouncement(1, stripeCount, variant)[8:])
 }
 
 func requireError(t *testing.T, err error, expected string) {
@@ -130,6 +135,41 @@ func TestAttestedResultOverridesAWrongOwnOne(t *testing.T) {
 	}
 }
 
+func TestSureStripesAreComputedFirst(t *testing.T) {
+	c := newCluster(t, 7, 7, 7)
+	n := c.nodes[0]
+	n.OpenRound(0, c.config, 1, c.layout)
+	n.ExpectTable(0, 1, c.newTable(7))
+	n.SetCompleteStripes(0, 1, c.layout.Stripes())
+	if indexes := n.Ready().Computation.Indexes; indexes != c.layout.SureStripes(0) {
+		t.Errorf("the first job has stripes %b, expected %b", indexes, c.layout.SureStripes(0))
+	}
+}
+
+func TestTallyKeepsOneClaimPerCreatorAndStripe(t *testing.T) {
+	claims := tally{layout: newCluster(t, 4, 4, 4).layout}
+	for variant := range byte(gossip.MaxAttestationCount) {
+		claims.add(2, encodeFalseAttestation(4, variant))
+	}
+	if count := len(claims.claims[3]); count != 1 {
+		t.Errorf("one creator has %d claims", count)
+	}
+}
+
+func TestModelCertificateWaitsForTheDecisionCertificate(t *testing.T) {
+	c := newCluster(t, 4, 4, 1)
+	decision := certificate.NewFirstRoundContext(c.config).NewDecision(c.newTable(4), "", signing.Hash{})
+	c.cutRound(decision.Table, 0)
+	for _, n := range c.nodes {
+		n.input(0, func() { n.Decide(c.now, decision) })
+	}
+	c.runFor(time.Minute)
+	c.requireStall(1)
+	c.nodes[0].input(0, func() { c.nodes[0].SetHead(c.now, 0, &decision) })
+	c.runFor(messageDelay)
+	c.requireFinalized(1)
+}
+
 func TestFailedComputationIsRepeated(t *testing.T) {
 	c := newCluster(t, 4, 4, 1)
 	for _, n := range c.nodes[:2] {
@@ -204,6 +244,24 @@ func TestFalseAnnouncementsWasteAtMostOneAggregate(t *testing.T) {
 		}
 		c.runRound()
 		c.requireFinalized(1)
+	}
+}
+
+func TestLightNodeAppliesOnlyTheCertifiedAggregate(t *testing.T) {
+	c := newCluster(t, 5, 4, 4)
+	light, liar := c.nodes[4], c.nodes[0]
+	light.isDown = true
+	c.runRound()
+	light.start(&Model{Hash: c.config.Model.InitialHash})
+	light.connect(liar)
+	for index := range 4 {
+		liar.stored[newPart(1, index, signing.Hash{7, byte(index)})] = true
+	}
+	requireError(t, light.Receive(c.now, liar.id, encodeFalseAnnouncement(1, 4, 7)), "")
+	c.runFor(time.Minute)
+	c.requireFinalized(1)
+	if light.stepCount != 1 {
+		t.Errorf("the node took %d steps", light.stepCount)
 	}
 }
 
@@ -411,7 +469,7 @@ func TestRollbackNeedsOneCopyOfItsCheckpointOrASkip(t *testing.T) {
 func FuzzPeerInput(f *testing.F) {
 	f.Add(encodeFalseAnnouncement(1, 4, 0))
 	f.Add(encodeFalseAnnouncement(1, 64, 0))
-	f.Add(slices.Concat([]byte{attestationVersion}, make([]byte, 32), encodeFalseAnnouncement(1, 5, 0)[8:]))
+	f.Add(encodeFalseAttestation(5, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := newCluster(t, 5, 4, 4)
 		c.cutRound(c.newTable(5), 0)
