@@ -17,14 +17,26 @@ func init() {
 	registerCommand("localnet", "Run a whole network on this machine, one process per node, and check the promises.", &localnetCommand{})
 }
 
-type localnetCommand struct {
+type scenarioFlags struct {
 	Scenario  string            `placeholder:"FILE" help:"Scenario file (default: 10 labs, of which three cheat)."`
 	Labs      *int              `placeholder:"N" help:"Number of labs."`
 	FullNodes *int              `placeholder:"N" help:"Number of labs that run a full node."`
 	Rounds    *uint64           `placeholder:"N" help:"Number of rounds; 0 runs until interrupted."`
 	Seed      *uint64           `placeholder:"N" help:"Seed of keys, data and delays."`
 	Setting   map[string]string `placeholder:"KEY=VALUE" help:"Override a genesis setting, such as round_period=30s. Repeatable."`
-	Directory string            `placeholder:"DIR" help:"Directory for keys, logs and data (default: a temporary one, kept only after a failure)."`
+}
+
+func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
+	overrides := scenario.Overrides{Labs: f.Labs, FullNodes: f.FullNodes, Rounds: f.Rounds, Seed: f.Seed, Settings: parseSettingValues(f.Setting)}
+	if f.Scenario == "" {
+		return scenario.NewDefault(overrides)
+	}
+	return scenario.Load(f.Scenario, overrides)
+}
+
+type localnetCommand struct {
+	scenarioFlags
+	Directory string `placeholder:"DIR" help:"Directory for keys, logs and data (default: a temporary one, kept only after a failure)."`
 	reportFlags
 
 	Hosts      []string      `group:"Several hosts" placeholder:"HOST[:PORT]" help:"Hosts that share the nodes evenly. Run the same command on each."`
@@ -40,17 +52,12 @@ type localnetCommand struct {
 }
 
 func (c *localnetCommand) Run(ctx context.Context) error {
-	overrides := scenario.Overrides{Labs: c.Labs, FullNodes: c.FullNodes, Rounds: c.Rounds, Seed: c.Seed, Settings: parseSettingValues(c.Setting)}
 	options := localnet.Options{
 		Progress: os.Stdout, Placement: localnet.Placement{Hosts: c.Hosts, LightHosts: c.LightHosts, Index: c.HostIndex},
 		RecordPath: c.Record, Linger: c.Linger, StallTimeout: c.StallTimeout, ProfiledNodes: c.Profile, IsTraced: c.Trace, LogLevel: c.LogLevel,
 	}
 	var err error
-	if c.Scenario == "" {
-		options.Scenario, err = scenario.NewDefault(overrides)
-	} else {
-		options.Scenario, err = scenario.Load(c.Scenario, overrides)
-	}
+	options.Scenario, err = c.loadScenario()
 	if err = errors.Join(err, c.checkFlags()); err != nil {
 		return inputError{err}
 	}

@@ -22,6 +22,11 @@ func (t Traffic) PayloadBytesReceived() uint64 {
 		t.Channels[ChannelBlob].BytesReceived
 }
 
+// PayloadBytesSent returns the bytes sent on the three channels of the data plane.
+func (t Traffic) PayloadBytesSent() uint64 {
+	return t.Channels[ChannelPayloadControl].BytesSent + t.Channels[ChannelPayload].BytesSent + t.Channels[ChannelBlob].BytesSent
+}
+
 // ControlBytesReceived returns all wire bytes received that PayloadBytesReceived does not count.
 func (t Traffic) ControlBytesReceived() uint64 {
 	return t.WireBytesReceived - min(t.WireBytesReceived, t.PayloadBytesReceived())

@@ -131,6 +131,20 @@ func (p *Pool) admit(change certificate.Change) (*proposal, error) {
 	return &proposal{change: change, signers: map[genesis.Participant]bool{}}, nil
 }
 
+// AddEncoded adds each change of list. It returns an error only if their sender misbehaved.
+func (p *Pool) AddEncoded(list [][]byte) error {
+	for _, data := range list {
+		change, err := certificate.Decode(data, certificate.ReadChange)
+		if err == nil {
+			err = p.Add(change)
+		}
+		if err != nil && !errors.Is(err, ErrLimit) {
+			return fmt.Errorf("proposal: %w", err)
+		}
+	}
+	return nil
+}
+
 // Find returns the proposal with the given digest.
 func (p *Pool) Find(digest signing.Hash) (certificate.Change, bool) {
 	p.mutex.Lock()

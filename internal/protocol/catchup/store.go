@@ -35,12 +35,18 @@ type Head struct {
 	// is the digest of its decision, and ModelHash the hash of its model.
 	CertifiedRound            uint64
 	PreviousDigest, ModelHash signing.Hash
-	// Config and Bans are in force in round CertifiedRound+1. Decision is that round's, or nil.
+	// Config, Seed and Bans are in force in round CertifiedRound+1. Decision is that round's, or nil.
 	Config   *genesis.Config
+	Seed     signing.Hash
 	Bans     certificate.Bans
 	Decision *certificate.Decision
 	// FirstDamagedRound, if not 0, is a certified round whose certificates the Store has lost.
 	FirstDamagedRound uint64
+}
+
+// RoundContext returns the context of round CertifiedRound+1.
+func (h Head) RoundContext() certificate.RoundContext {
+	return certificate.RoundContext{Config: h.Config, Round: h.CertifiedRound + 1, PreviousDigest: h.PreviousDigest, Seed: h.Seed, Bans: h.Bans}
 }
 
 // DecidedRound returns the last round with a decision certificate.

@@ -1,2 +1,195 @@
-// Package replica moves one lab's node through the phases of its rounds.
+// Package replica is the whole protocol of one node, full or light, as one deterministic state machine. It moves the
+// node through its rounds and rosters, and passes values between catch-up, the signer, gossip with consensus,
+// dispersal and aggregation. Package node and the simulator drive it.
+//
+// The driver gives it inputs, then calls Ready, executes the result, and calls Ready again at NextTick, which may be
+// at once. The replica writes through its Storage before it returns anything that depends on the write, so the driver
+// has no ordering to get right.
 package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Options configures a Replica. Key, Storage, History and Random are required.
+type Options struct {
+	Key     *signing.PrivateKey
+	Storage Storage
+	History aggregation.History
+	// Model is the certified model that the executor of Ready.ModelJobs holds at the start, or nil.
+	Model *aggregation.Model
+	// Random must differ between processes, and be unpredictable for peers.
+	Random   *rand.Rand
+	Recovery signer.Recovery
+	// Bootstrap, if set, is a verified configuration whose full nodes supply the certificates that lead to it.
+	Bootstrap *genesis.Config
+	// UnavailableReason is the encoded refusal of a payload that was not delivered.
+	UnavailableReason []byte
+	// Factory defaults to DefaultFactory, Cache to a new one, and Logger to discarding.
+	Factory Factory
+	Cache   *Cache
+	Logger  *slog.Logger
+}
+
+// Ready is a Replica's output, to be executed in the order of the fields. It is valid until the next call of a Replica's method.
+type Ready struct {
+	// Stop, if not nil, is the cause with which the process must exit.
+	Stop error
+	// PeerConfig, if not nil, replaces the roster by which the transport dials and authenticates peers.
+	PeerConfig *genesis.Config
+	machine.Output
+	// PayloadJobs concern the payloads that Storage.OpenPayloads opened last.
+	PayloadJobs dispersal.Jobs
+	ModelJobs   aggregation.Jobs
+	// Registry, if not nil, is to be stored in the background. Its result is HandleRegistrySaved.
+	Registry []byte
+	// FinishedHeaders holds the headers of finished rounds, to be stored in the background for Storage.ListHeaders.
+	FinishedHeaders [][]certificate.Header
+	// Conflict is set once, for the first proof of another history.
+	Conflict *catchup.Conflict
+	// DeadlineAnswer, if not 0, is the result of QueryDeadline.
+	DeadlineAnswer catchup.DeadlineAnswer
+	Events         []Event
+}
+
+// Replica lives as long as its process. It is not safe for concurrent use.
+type Replica struct {
+	options Options
+	storage Storage
+	logger  *slog.Logger
+
+	catchUp     CatchUp
+	signer      signer.Machine
+	dispersal   dispersal.Protocol
+	aggregation Aggregation
+
+	now time.Duration
+	// isChanged says that a machine has had an input since its last Ready.
+	isChanged       bool
+	nextMaintenance time.Duration
+	// ready collects the output, and returned is the last result of Ready.
+	ready, returned Ready
+
+	// head is the part of the chain that the machines have been given.
+	head catchup.Head
+	// model is the newest certified model that the node has held, or nil.
+	model  *aggregation.Model
+	roster roster
+	timer  Timer
+	// round is the open round, or nil. draining is its predecessor while that still forwards gossip.
+	round, draining *round
+	links           links
+	diskFailure     error
+	// unsavedSigner is an output of the signer whose record could not be stored.
+	unsavedSigner *signer.Ready
+}
+
+// New restores a Replica from options.Storage.
+func New(now time.Duration, options Options) (*Replica, error) {
+	options.Factory = cmp.Or[Factory](options.Factory, DefaultFactory{})
+	options.Cache = cmp.Or(options.Cache, new(Cache))
+	r := &Replica{
+		options: options, storage: options.Storage, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		now: now, head: options.Storage.GetHead(), model: options.Model, roster: roster{changedAt: now},
+	}
+	factory, key := options.Factory, options.Key.Public()
+	r.catchUp = factory.NewCatchUp(now, catchup.Options{
+		Key: key, Store: r.storage, Head: r.head, Random: options.Random, Bootstrap: options.Bootstrap,
+	})
+	r.dispersal = factory.NewDispersal(options.Random)
+	r.aggregation = factory.NewAggregation(aggregation.Options{History: options.History, Key: key, Model: r.model, Random: options.Random})
+	r.aggregation.SetHead(now, r.head.CertifiedRound, r.head.Decision)
+	r.updateRoster()
+	return r, r.restoreSigner()
+}
+
+// Ready acts on the inputs so far and on the timers that are due, and returns the output.
+func (r *Replica) Ready(now time.Duration) *Ready {
+	r.now = now
+	r.followChain()
+	r.updateRoster()
+	r.updateRounds()
+	r.isChanged = false
+	if now >= r.nextMaintenance {
+		r.nextMaintenance = now + timing.MaintenanceInterval
+		r.retryDisk()
+		r.maintainMesh()
+		r.relayRecords()
+	}
+	r.advanceCatchUp()
+	r.advanceSigner()
+	r.advanceDispersal()
+	r.advanceAggregation()
+	r.advanceRounds()
+	r.releaseNeighborRequests()
+
+	messages := r.returned.Messages
+	clear(messages)
+	r.returned, r.ready = r.ready, Ready{Output: machine.Output{Messages: messages[:0]}}
+	return &r.returned
+}
+
+// NextTick returns when Ready is next due without another input. It is valid after Ready.
+func (r *Replica) NextTick() time.Duration {
+	if r.isChanged {
+		return r.now
+	}
+	next := machine.At(r.nextMaintenance)
+	for _, timed := range [...]ticker{r.catchUp, r.dispersal, r.aggregation} {
+		next.Merge(timed.NextTick())
+	}
+	if r.unsavedSigner == nil {
+		next.Merge(r.signer.NextTick())
+	}
+	for _, round := range [...]*round{r.round, r.draining} {
+		if round != nil {
+			next.Merge(round.nextGossipTick.Get())
+		}
+	}
+	if r.round != nil && r.round.phase == PhaseOpen {
+		next.Merge(r.timer.GetDeadline())
+	}
+	at, _ := next.Get()
+	return at
+}
+
+type ticker interface {
+	Tick(now time.Duration)
+	NextTick() (at time.Duration, isSet bool)
+}
+
+func (r *Replica) tickIfDue(timed ticker) {
+	if at, isSet := timed.NextTick(); isSet && at <= r.now {
+		timed.Tick(r.now)
+	}
+}
+
+func (r *Replica) addOutput(output *machine.Output) {
+	r.links.heldRequests = append(r.links.heldRequests, output.Neighbors...)
+	r.ready.Messages = append(r.ready.Messages, output.Messages...)
+	r.ready.Calls = append(r.ready.Calls, output.Calls...)
+	r.ready.Disconnects = append(r.ready.Disconnects, output.Disconnects...)
+}
+
+// Close ends all signing, closes the rounds' files and records that the process has shut down.
+func (r *Replica) Close(now time.Duration) error {
+	r.now = now
+	r.dropRounds()
+	if record := r.signer.Close(); record != nil && r.diskFailure == nil {
+		return r.storage.SaveSignerRecord(*record)
+	}
+	return nil
+}

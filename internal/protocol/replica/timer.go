@@ -104,3 +104,6 @@ func (t *Timer) isOnTime(at, maxDelay time.Duration) bool {
 	hasSeenRoundOpen := t.round == 1 || at-t.openedAt >= t.schedule.MinObservationTime()
 	return hasSeenRoundOpen && !t.latest.IsDue(at-maxDelay)
 }
+
+// IsClosed reports whether the node has a quorum's signatures that the round is closed.
+func (t *Timer) IsClosed() bool { return t.closedAt.IsSet() }

@@ -78,6 +78,16 @@ const (
 	KindTrace Kind = "trace"
 )
 
+var triggerByKind = map[Kind]string{
+	KindOpen:     scenario.TriggerOpen,
+	KindPublish:  scenario.TriggerPublish,
+	KindDecision: scenario.TriggerFirstDecision,
+	KindModel:    scenario.TriggerFirstModel,
+}
+
+// GetTrigger returns the scenario.Fault.Trigger that an entry of kind k fires, or "".
+func (k Kind) GetTrigger() string { return triggerByKind[k] }
+
 // Entry is one observation.
 type Entry struct {
 	Time  Time   `json:"time,omitempty"`

@@ -30,13 +30,6 @@ type faultState struct {
 
 func newFaultState() faultState { return faultState{triggeredFaults: map[faultKey]bool{}} }
 
-var triggerByKind = map[history.Kind]string{
-	history.KindOpen:     scenario.TriggerOpen,
-	history.KindPublish:  scenario.TriggerPublish,
-	history.KindDecision: scenario.TriggerFirstDecision,
-	history.KindModel:    scenario.TriggerFirstModel,
-}
-
 // triggerFaults schedules the faults that n's entry triggers. The caller holds the mutex.
 func (l *launcher) triggerFaults(n *localNode, entry history.Entry) {
 	if entry.Kind == history.KindOpen && entry.Round > l.openedRound {
@@ -48,7 +41,7 @@ func (l *launcher) triggerFaults(n *localNode, entry history.Entry) {
 	}
 	for index := range l.Scenario.Faults {
 		fault, key := &l.Scenario.Faults[index], faultKey{Index: index, Round: entry.Round}
-		if fault.Trigger != triggerByKind[entry.Kind] || l.triggeredFaults[key] {
+		if fault.Trigger != entry.Kind.GetTrigger() || l.triggeredFaults[key] {
 			continue
 		}
 		targets := fault.ListTargets(entry.Round, l.Scenario.Labs)

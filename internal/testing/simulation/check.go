@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,108 +12,118 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
 // roundRecord is what the checks know about one round, across all nodes.
 type roundRecord struct {
-	number                               uint64
-	config                               *genesis.Config
-	context                              certificate.RoundContext
-	layout                               *availability.Layout
-	bans                                 certificate.Bans
-	openedAt, latestDeadline, firstCutAt time.Duration
+	number               uint64
+	config               *genesis.Config
+	context              certificate.RoundContext
+	bans                 certificate.Bans
+	openedAt, firstCutAt time.Duration
+	// deadlines holds the own deadline of each honest full node that has passed it, or has closed the round early.
+	deadlines map[genesis.Participant]time.Duration
 
-	payloads [][]signing.Hash // published, by lab
-	// honestStripes holds the stripes of each payload that some honest node has endorsed.
-	honestStripes map[signing.Hash]availability.StripeSet
-	// sightingCounts counts, per lab, the honest nodes that have learned its header,
-	// and informedCuts holds those that knew evidence against it before their cut.
-	sightingCounts []int
-	informedCuts   []map[int]bool
-	pastDeadline   map[int]bool
+	publishTimes []time.Duration  // by lab
+	payloads     [][]signing.Hash // published, by lab
+	// informedCuts holds, per lab, the honest nodes that knew evidence against it before their cut.
+	informedCuts   []map[genesis.Participant]bool
+	pastDeadline   map[genesis.Participant]bool
 	hasLateUpdates bool
 
-	table    certificate.Table
-	decision *certificate.Decision
+	table     certificate.Table
+	decision  *certificate.Decision
+	modelHash signing.Hash
 }
 
-func (s *simulation) getRound(options consensus.Options) *roundRecord {
-	if options.Round > uint64(len(s.rounds)) {
+func (s *simulation) getRound(context certificate.RoundContext) *roundRecord {
+	if context.Round > uint64(len(s.rounds)) {
 		s.rounds = append(s.rounds, &roundRecord{
-			number: options.Round, config: options.Config, bans: options.Bans, openedAt: s.now, latestDeadline: s.now + s.Period,
-			context: options.RoundContext, layout: availability.NewRoundLayout(options.RoundContext),
-			payloads: make([][]signing.Hash, len(s.Labs)), honestStripes: map[signing.Hash]availability.StripeSet{},
-			sightingCounts: make([]int, len(s.Labs)), informedCuts: make([]map[int]bool, len(s.Labs)), pastDeadline: map[int]bool{},
+			number: context.Round, config: context.Config, context: context, bans: context.Bans, openedAt: s.Now(),
+			deadlines: map[genesis.Participant]time.Duration{}, pastDeadline: map[genesis.Participant]bool{},
+			payloads: make([][]signing.Hash, len(s.Labs)), informedCuts: make([]map[genesis.Participant]bool, len(s.Labs)),
 		})
-		s.startLabs(s.rounds[options.Round-1])
+		s.startLabs(s.rounds[context.Round-1])
 	}
-	return s.rounds[options.Round-1]
+	return s.rounds[context.Round-1]
+}
+
+// checkEvent takes each step of each node.
+func (s *simulation) checkEvent(n *node, event replica.Event) {
+	if event.Round > s.RoundCount {
+		return
+	}
+	record := s.getRound(n.storage.contexts[event.Round-1])
+	switch {
+	case event.Kind == replica.EventOpen:
+		s.driveLab(n, record)
+	case event.Kind == replica.EventPublish:
+		if record.payloads[n.id] = append(record.payloads[n.id], event.Header.PayloadHash); len(record.payloads[n.id]) > 1 {
+			s.fail("signer: node %d signs a second header in round %d", n.id, record.number)
+		}
+	case n.isByzantine:
+	case event.Kind == replica.EventDeadline && record.config.IsFull(n.id):
+		deadline, _ := n.replica.GetDeadline()
+		record.deadlines[n.id] = cmp.Or(record.deadlines[n.id], max(deadline, s.Now()))
+	case event.Kind == replica.EventDecision:
+		s.checkDecision(n, record, event.Decision)
+		s.fireTrigger(AtFirstDecision)
+	case event.Kind == replica.EventModel:
+		if record.modelHash = cmp.Or(record.modelHash, event.ModelHash); record.modelHash != event.ModelHash {
+			s.fail("agreement: round %d has two models", record.number)
+		}
+	}
 }
 
 // checkReady checks an honest node's output against the promises.
-func (n *node) checkReady(ready *gossip.Ready) {
-	record, core := n.rounds[n.options.Round-1], n.protocol.Consensus()
-	if n.trace != nil && (ready.MustSync || ready.Deadline || ready.Cut || len(ready.Requests) > 0) {
-		n.trace("%v: node %d round %d: %d requests, %+v", n.now, n.index, record.number, len(ready.Requests), core.Status())
-	}
+func (s *simulation) checkReady(round *checkedGossip, ready *gossip.Ready) {
+	n, record := round.node, round.record
 	if ready.UnknownOwnEvent && !n.isWiped {
-		n.fail("node %d kept its disk, but its WAL lacks an event that it sent", n.index)
+		s.fail("node %d kept its disk, but its WAL lacks an event that it sent", n.id)
 	}
 	for _, evidence := range slices.Concat(ready.Evidence, ready.Forks) {
-		if lab := int(evidence.Participant); n.nodes[lab].isHonest() && (n.Labs[lab] != Equivocator || len(evidence.Events) > 0) {
-			n.fail("node %d has evidence against honest lab %d", n.index, lab)
+		if lab := int(evidence.Participant); s.nodes[lab].isHonest() && (s.Labs[lab] != Equivocator || len(evidence.Events) > 0) {
+			s.fail("node %d has evidence against honest lab %d", n.id, lab)
 		}
 	}
-	for _, header := range ready.Headers {
-		record.sightingCounts[header.Participant]++
-	}
 	if ready.Deadline {
-		n.recordDeadline(record)
+		s.recordDeadline(n, record)
 	}
 	if ready.Cut && record.firstCutAt == 0 {
-		record.firstCutAt = n.now
-		n.publishAll(record, AtCut, 5)
-		n.fire(AtFirstCut)
+		record.firstCutAt = s.Now()
+		s.publishAll(record, AtCut, 5)
+		s.fireTrigger(AtFirstCut)
 	}
-	n.recordOwnWitnesses(record, ready)
+	s.recordOwnWitnesses(round, ready)
 	if ready.Table != nil {
-		n.checkTable(record, *ready.Table)
-		n.fire(AtFirstTable)
+		s.checkTable(n, record, *ready.Table)
+		s.fireTrigger(AtFirstTable)
 	}
 	if ready.Decision != nil {
-		n.checkDecision(record, ready.Decision)
-		n.result.EventCount = max(n.result.EventCount, len(core.Events()))
-		n.result.ReceivedBytes = max(n.result.ReceivedBytes, n.receivedBytes)
-		n.fire(AtFirstDecision)
+		s.result.EventCount = max(s.result.EventCount, len(round.Consensus().Events()))
+		s.result.ReceivedBytes = max(s.result.ReceivedBytes, int(n.host.Traffic.Channels[machine.ChannelGossip].BytesReceived))
 	}
 }
 
 // recordDeadline lets the late labs publish once every honest node that can still sign has passed its deadline.
-func (n *node) recordDeadline(record *roundRecord) {
-	record.pastDeadline[n.index] = true
+func (s *simulation) recordDeadline(n *node, record *roundRecord) {
+	record.pastDeadline[n.id] = true
 	for _, id := range record.config.FullNodes {
-		if other := n.nodes[id]; record.hasLateUpdates || other.isHonest() && !other.isStopped && !other.isWiped && !record.pastDeadline[other.index] {
+		if other := s.nodes[id]; record.hasLateUpdates || other.isHonest() && !other.isStopped && !other.isWiped && !record.pastDeadline[other.id] {
 			return
 		}
 	}
 	record.hasLateUpdates = true
-	n.publishAll(record, Late, 1)
+	s.publishAll(record, Late, 1)
 }
 
-// publishAll lets each lab of a kind publish its header to copyCount nodes.
-func (s *simulation) publishAll(record *roundRecord, kind LabKind, copyCount int) {
-	for lab := range s.Labs {
-		if id := genesis.Participant(lab); s.Labs[lab] == kind && record.config.IsActive(id) && !record.bans.IsBanned(id, record.number) {
-			for range copyCount {
-				s.schedule(1, func() { s.publish(record, lab, 0) })
-			}
-		}
-	}
-}
-
-func (n *node) recordOwnWitnesses(record *roundRecord, ready *gossip.Ready) {
+func (s *simulation) recordOwnWitnesses(round *checkedGossip, ready *gossip.Ready) {
+	n, record := round.node, round.record
 	// Restored events come without records.
 	if n.isWiped || !ready.MustSync || len(ready.Records) < len(ready.Events) {
 		return
@@ -120,24 +132,24 @@ func (n *node) recordOwnWitnesses(record *roundRecord, ready *gossip.Ready) {
 		if record.config.FullNodes[event.Creator] != n.id || !event.IsWitness() {
 			continue
 		}
-		n.result.LayerCount = max(n.result.LayerCount, event.LayerCount())
-		for _, evidence := range n.knownEvidence {
+		s.result.LayerCount = max(s.result.LayerCount, event.LayerCount())
+		for _, evidence := range round.knownEvidence {
 			isCarried := len(evidence.Headers) > 0 || len(record.config.FullNodes) <= consensus.CarrierCount
 			if lab := evidence.Participant; isCarried && event.LayerCount() == 1 && !record.bans.IsBanned(lab, record.number) {
 				if record.informedCuts[lab] == nil {
-					record.informedCuts[lab] = map[int]bool{}
+					record.informedCuts[lab] = map[genesis.Participant]bool{}
 				}
-				record.informedCuts[lab][n.index] = true
+				record.informedCuts[lab][n.id] = true
 			}
 		}
 	}
 }
 
-func (n *node) checkTable(record *roundRecord, table certificate.Table) {
+func (s *simulation) checkTable(n *node, record *roundRecord, table certificate.Table) {
 	if record.table != nil {
 		for lab := range table {
 			if table[lab] != record.table[lab] {
-				n.fail("agreement: node %d decides %v for lab %d in round %d, another node %v", n.index, table[lab].Kind, lab, record.number, record.table[lab].Kind)
+				s.fail("agreement: node %d decides %v for lab %d in round %d, another node %v", n.id, table[lab].Kind, lab, record.number, record.table[lab].Kind)
 			}
 		}
 		return
@@ -145,47 +157,50 @@ func (n *node) checkTable(record *roundRecord, table certificate.Table) {
 	record.table = table
 	allStripes := availability.GetAllStripes(availability.GetStripeCount(record.config))
 	for lab, value := range table {
-		id, kind := genesis.Participant(lab), n.Labs[lab]
-		isHonest := kind == Honest && n.nodes[lab].isHonest() && !n.nodes[lab].isStopped && !n.nodes[lab].isWiped && record.config.IsActive(id)
+		id, kind := genesis.Participant(lab), s.Labs[lab]
+		isHonest := kind == Honest && s.nodes[lab].isHonest() && !s.nodes[lab].isStopped && !s.nodes[lab].isWiped && record.config.IsActive(id)
 		switch isAccepted := value.Kind == certificate.Accept; {
 		case (value.Kind == certificate.Banned) != (record.bans.IsBanned(id, record.number) && record.config.IsActive(id)):
-			n.fail("lab %d is %v in round %d, with ban %+v", lab, value.Kind, record.number, record.bans[id])
-		case isAccepted && (!slices.Contains(record.payloads[lab], value.PayloadHash) || record.honestStripes[value.PayloadHash] != allStripes):
-			n.fail("validity: lab %d is accepted in round %d without an honest holder of every stripe", lab, record.number)
+			s.fail("lab %d is %v in round %d, with ban %+v", lab, value.Kind, record.number, record.bans[id])
+		case isAccepted && (!slices.Contains(record.payloads[lab], value.PayloadHash) || s.payloads[update.ID{Participant: id, PayloadHash: value.PayloadHash}].honestStripes != allStripes):
+			s.fail("validity: lab %d is accepted in round %d without an honest holder of every stripe", lab, record.number)
 		case isAccepted && (kind == Late || kind == AtCut):
-			n.fail("validity: the late update of lab %d is accepted in round %d", lab, record.number)
-		case value.Kind == certificate.Equivocation && kind != Equivocator && n.nodes[lab].isHonest():
-			n.fail("validity: honest lab %d is punished in round %d", lab, record.number)
+			s.fail("validity: the late update of lab %d is accepted in round %d", lab, record.number)
+		case value.Kind == certificate.Equivocation && kind != Equivocator && s.nodes[lab].isHonest():
+			s.fail("validity: honest lab %d is punished in round %d", lab, record.number)
 		case value.Kind != certificate.Equivocation && len(record.informedCuts[lab]) > record.config.FaultBound():
-			n.fail("validity: f+1 honest nodes had evidence against lab %d before their cut, but it is %v", lab, value.Kind)
-		case !isAccepted && isHonest && n.isSynchronous():
-			n.fail("validity: the timely update of honest lab %d is %v in round %d", lab, value.Kind, record.number)
+			s.fail("validity: f+1 honest nodes had evidence against lab %d before their cut, but it is %v", lab, value.Kind)
+		case !isAccepted && isHonest && s.isSynchronous():
+			s.fail("validity: the timely update of honest lab %d is %v in round %d", lab, value.Kind, record.number)
 		}
 	}
 }
 
-func (n *node) checkDecision(record *roundRecord, decision *certificate.Decision) {
-	n.checkTable(record, decision.Table)
+func (s *simulation) checkDecision(n *node, record *roundRecord, decision *certificate.Decision) {
+	s.checkTable(n, record, decision.Table)
 	if record.decision == nil {
-		record.decision, n.result.Digest = decision, decision.Statement.Digest()
+		record.decision, s.result.Digest = decision, decision.Statement.Digest()
 		if err := decision.Verify(record.config); err != nil {
-			n.fail("node %d reports an invalid certificate: %v", n.index, err)
+			s.fail("node %d reports an invalid certificate: %v", n.id, err)
 		}
-		n.checkSeed(record)
+		s.checkSeed(record)
 		if decision.Amendment != "" {
-			n.result.ChangeCount++
-			if !slices.Contains(n.Amendments, decision.Amendment) {
-				n.fail("validity: nobody proposed the amendment %q", decision.Amendment)
+			s.result.ChangeCount++
+			if !slices.Contains(s.Amendments, decision.Amendment) {
+				s.fail("validity: nobody proposed the amendment %q", decision.Amendment)
 			}
 		}
 	} else if decision.Statement != record.decision.Statement {
-		n.fail("agreement: round %d has two certified statements", record.number)
+		s.fail("agreement: round %d has two certified statements", record.number)
 	}
-	finality, votingTime := n.now-n.getFinalityStart(record), n.now-max(record.firstCutAt, n.HealAt)
-	n.result.Duration = n.now
-	n.result.Finality, n.result.VotingTime = max(n.result.Finality, finality), max(n.result.VotingTime, votingTime)
+	finality, votingTime := s.Now()-s.getFinalityStart(record), s.Now()-max(record.firstCutAt, s.HealAt)
+	if !record.config.IsFull(n.id) {
+		votingTime = 0
+	}
+	s.result.Duration = s.Now()
+	s.result.Finality, s.result.VotingTime = max(s.result.Finality, finality), max(s.result.VotingTime, votingTime)
 	if err := checkBounds(finality, votingTime); err != nil {
-		n.fail("liveness: node %d in round %d: %v", n.index, record.number, err)
+		s.fail("liveness: node %d in round %d: %v", n.id, record.number, err)
 	}
 }
 
@@ -198,28 +213,38 @@ func checkBounds(finality, votingTime time.Duration) error {
 	return nil
 }
 
-// getFinalityStart returns when the time allowed for record's round begins.
+// getFinalityStart returns when the time allowed for record's round begins: at its deadline, or at the healing if that
+// is later. The deadline is when f+1 honest timers have expired, since that closes the round. A restart begins a
+// node's timer anew, and that of round 1 needs a quorum, so the deadline is at most a period after those.
 func (s *simulation) getFinalityStart(record *roundRecord) time.Duration {
-	return max(record.latestDeadline, s.HealAt)
+	const maxStartTime = 10 * time.Second
+	deadline := max(record.openedAt, s.HealAt) + maxStartTime + s.Period
+	if rank := record.config.FaultBound(); len(record.deadlines) > rank {
+		deadline = min(deadline, slices.Sorted(maps.Values(record.deadlines))[rank])
+	}
+	return max(deadline, s.HealAt)
 }
 
-// checkProgress reports whether every honest full node has certified the last round, and fails if one is overdue.
+// checkProgress reports whether every honest node holds the model of the last round, and fails if one is overdue.
 func (s *simulation) checkProgress() bool {
-	isFinished := true
-	for _, n := range s.nodes {
-		round := uint64(len(n.disk.decisions)) + 1
-		if !n.isHonest() || n.isStopped || round > s.RoundCount {
-			continue
-		}
-		isFinished = false
-		if round > uint64(len(s.rounds)) {
-			continue
-		}
-		if record := s.rounds[round-1]; s.now > s.getFinalityStart(record)+timing.FinalityBound && n.protocol != nil {
-			s.fail("liveness: node %d has no certificate of round %d: %+v", n.index, round, n.protocol.Consensus().Status())
-		} else if s.now > s.getFinalityStart(record)+2*timing.FinalityBound {
-			s.fail("liveness: light node %d has no certificate of round %d", n.index, round)
+	isFinished := uint64(len(s.rounds)) == s.RoundCount
+	for _, record := range s.rounds {
+		delay := s.Now() - s.getFinalityStart(record)
+		for _, n := range s.nodes {
+			// Peers may disconnect a removed lab before it has the certificates.
+			isRemoved := record.decision != nil && !s.advanceContext(record.context, *record.decision).Config.IsActive(n.id)
+			if n.isByzantine || n.isStopped || isRemoved || !record.config.IsActive(n.id) || (n.process != nil && n.finalizedRound >= record.number) {
+				continue
+			}
+			isFinished = false
+			if delay > timing.FinalityBound && uint64(len(n.disk.decisions)) < record.number {
+				s.fail("liveness: node %d has no certificate of round %d", n.id, record.number)
+			} else if delay > 2*timing.FinalityBound {
+				s.fail("liveness: node %d has no model of round %d", n.id, record.number)
+			}
 		}
 	}
 	return isFinished
 }
+
+func (n *node) isHonest() bool { return !n.isByzantine }

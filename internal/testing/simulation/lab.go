@@ -1,138 +1,69 @@
 package simulation
 
 import (
-	"fmt"
-	"slices"
+	"errors"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
-	"github.com/jinhollow/jinhollow/signing"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/testing/simnet"
 )
 
-// startLabs schedules the publications of a round that has just opened.
-func (s *simulation) startLabs(record *roundRecord) {
-	// Most labs publish within a common window, as after equal training work.
-	window := choose(s.random, s.Period/100, s.Period/3)
-	if s.isLarge() {
-		window = s.Period / 20
-	}
-	for index, kind := range s.Labs {
-		participant := genesis.Participant(index)
-		if !record.config.IsActive(participant) || record.bans.IsBanned(participant, record.number) || slices.Contains([]LabKind{Absent, Late, AtCut}, kind) {
-			continue
-		}
-		delay := drawDuration(s.random, window)
-		if kind == Borderline {
-			delay = s.Period - drawDuration(s.random, 6*s.MaxLatency)
-		}
-		s.schedule(delay, func() { s.publish(record, index, 0) })
-		if kind == Equivocator {
-			delay = choose(s.random, delay, drawDuration(s.random, window+time.Second), s.Period+drawDuration(s.random, 6*s.MaxLatency))
-			s.schedule(delay, func() { s.publish(record, index, 1) })
-		}
-	}
-	for _, amendment := range s.Amendments {
-		if record.number == 1 {
-			change := certificate.Change{ConfigDigest: record.config.Digest, Amendment: amendment}
-			change.Approvals = s.network.Certify(change.Message(record.config.NetworkID))
-			s.schedule(drawDuration(s.random, window+time.Second), func() {
-				s.submit(record, s.drawFullNode(record), func(core *consensus.Round) error { return core.AddChange(s.now, change) })
-			})
-		}
-	}
-}
+// publishRetryInterval is the delay after which a trainer repeats an update that its node could not sign yet.
+const publishRetryInterval = 100 * time.Millisecond
 
-func (s *simulation) drawFullNode(record *roundRecord) *node {
-	return s.nodes[choose(s.random, record.config.FullNodes...)]
-}
-
-func (s *simulation) submit(record *roundRecord, n *node, add func(*consensus.Round) error) {
-	n.execute(func() {
-		if n.protocol != nil && n.options.Round == record.number {
-			n.protocol.Tick(s.now)
-			n.checkAccepted(add(n.protocol.Consensus()))
-		}
-	})
-}
-
-// publish gives a header to the lab's own node, or to a random full node. An honest lab resends until the round ends.
-func (s *simulation) publish(record *roundRecord, lab, variant int) {
-	header := certificate.Header{Participant: genesis.Participant(lab), Round: record.number, PayloadHash: signing.Sum(fmt.Append(nil, record.number, lab, variant))}
-	header = header.Sign(record.config.NetworkID, s.network.Keys[lab])
-	record.payloads[lab] = append(record.payloads[lab], header.PayloadHash)
-	var send func()
-	send = func() {
-		target := s.nodes[lab]
-		if variant > 0 || !record.config.IsFull(header.Participant) {
-			target = s.drawFullNode(record)
-		}
-		s.submit(record, target, func(core *consensus.Round) error { return core.AddHeader(s.now, header) })
-		if s.Labs[lab] == Honest && record.decision == nil && record.sightingCounts[lab] <= record.config.FaultBound() {
-			s.schedule(s.Period/100, send)
-		}
-	}
-	send()
-}
-
-// fetchPayloads models the data plane: after a delay the node judges the stripes that it holds.
-func (n *node) fetchPayloads(headers []certificate.Header) {
-	if len(headers) == 0 {
+// publish gives the node a new update for the open round, as a trainer does. It retries until the node signs it,
+// the round ends, or the process does.
+func (n *node) publish(round uint64, quality quality, handleResult func(error)) {
+	if n.storage.head.DecidedRound() >= round {
+		handleResult(replica.ErrLate)
 		return
 	}
-	schedule := timing.New(n.options.Config)
-	n.setTimer(n.Period/32+5*n.MaxLatency+4*schedule.Feedback(), func() {
-		for _, header := range headers {
-			n.protocol.Consensus().SetWaiting(n.now, header.Participant, n.Labs[header.Participant] == Honest)
+	retry := func() { n.host.After(publishRetryInterval, func() { n.publish(round, quality, handleResult) }) }
+	if n.chunks == nil {
+		retry()
+		return
+	}
+	own := n.newPayload(round, n.id, quality)
+	n.chunks.storeOwn(own.ID, func() {
+		if _, err := n.replica.Publish(n.Now(), round, own.Key); errors.Is(err, replica.ErrNotSigning) {
+			retry()
+		} else {
+			handleResult(err)
 		}
-	})
-	n.setTimer(n.MaxLatency+drawDuration(n.random, choose(n.random, 4*n.MaxLatency, n.Period/32)), func() {
-		n.judgePayloads(slices.Clone(headers), n.protocol.Consensus().Layout().MinDepth())
 	})
 }
 
-// judgePayloads gives the verdicts at depth, and takes over at twice the depth on a shortfall.
-func (n *node) judgePayloads(headers []certificate.Header, depth int) {
-	n.protocol.Tick(n.now)
-	core, record := n.protocol.Consensus(), n.rounds[n.options.Round-1]
-	layout := core.Layout()
-	creator, _ := n.options.Config.CreatorIndex(n.id)
-	held := layout.HeldStripes(creator, depth) | layout.HomeStripes(creator)
-	headers = slices.DeleteFunc(headers, func(header certificate.Header) bool {
-		stripes := held
-		if depth > layout.MinDepth() {
-			if core.IsResolved(header.Participant) {
-				n.resolvedHeaders = append(n.resolvedHeaders, header)
-				return true
-			}
-			stripes &= core.Shortfall(header)
+// runBeforeDeadline runs action once the node's deadline, which can move, is at most the result of getMargin away.
+func (n *node) runBeforeDeadline(getMargin func() time.Duration, action func()) {
+	if remaining := n.replica.GetTimeToDeadline(n.Now()) - getMargin(); remaining > 0 {
+		n.host.After(min(remaining, max(remaining/2, time.Second)), func() { n.runBeforeDeadline(getMargin, action) })
+	} else {
+		action()
+	}
+}
+
+// signWithoutNode returns the header of a new payload that a faulty lab signs itself.
+func (n *node) signWithoutNode(round uint64, isPushed bool) certificate.Header {
+	own := n.newPayload(round, n.id, qualityGood)
+	own.isPushed = isPushed
+	return certificate.Header{Participant: n.id, Round: round, PayloadHash: own.PayloadHash}.Sign(n.genesis.NetworkID, n.key)
+}
+
+// injectHeader gives the node a header, as if its lab were a neighbour.
+func (n *node) injectHeader(header certificate.Header) {
+	packet := simnet.Packet{Channel: machine.ChannelNode, Data: nodepb.Encode(&nodepb.Message{Header: header.Append(nil)})}
+	n.host.After(0, func() { n.HandlePacket(header.Participant, packet) })
+}
+
+// injectChange gives the node a proposal, as its operator does.
+func (n *node) injectChange(change certificate.Change) {
+	n.host.After(0, func() {
+		if err := n.storage.proposals.Add(change); err != nil {
+			n.fail("node %d refuses a valid proposal: %v", n.id, err)
 		}
-		switch kind := n.Labs[header.Participant]; {
-		case stripes == 0:
-		case !n.isHonest():
-			core.Approve(n.now, header)
-			core.Endorse(n.now, header, layout.Stripes())
-		case kind == Withholder:
-			n.setTimer(n.Period/40, func() { core.Refuse(n.now, header, []byte("unavailable")) })
-			return true
-		case kind == Poisoner || kind == Controversial && signing.Sum(fmt.Append(nil, n.Seed, n.index, header.Participant))[0] < 112:
-			core.Refuse(n.now, header, []byte("audit"))
-			return true
-		default:
-			core.Approve(n.now, header)
-			core.Endorse(n.now, header, stripes)
-			record.honestStripes[header.PayloadHash] |= stripes
-		}
-		return depth == layout.NodeCount()
+		_ = n.replica.SaveRecords(n.Now()) // It has recorded the disk failure.
 	})
-	if depth == layout.NodeCount() {
-		return
-	}
-	if len(headers) > 0 {
-		// Like the real data plane, a node looks for shortfalls on one timer for all updates.
-		step := timing.New(record.config).VerdictBatch()
-		n.setTimer(2*step-n.now%step, func() { n.judgePayloads(headers, min(2*depth, layout.NodeCount())) })
-	}
 }

@@ -1,296 +1,226 @@
 package simulation
 
 import (
-	"slices"
+	"math/rand/v2"
 	"time"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
-	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
-	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
+	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/testing/adversary"
+	"github.com/jinhollow/jinhollow/internal/testing/simnet"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
-// disk is what survives a restart.
-type disk struct {
-	decisions []certificate.Decision
-	// records is the WAL of the open round, of which the first syncedCount are durable.
-	records     [][]byte
-	syncedCount int
-	deadline    time.Duration
-}
+// maxStepsPerInstant detects a replica whose NextTick never advances.
+const maxStepsPerInstant = 10_000
 
-// node models a node's round lifecycle around the production gossip.Round. It
-// signs at once after a restart and drops a round at once on its certificate,
-// which is harsher on the protocol than the real node.
+// node is a host with a key and a disk. It does for a replica what package node does, without bytes.
 type node struct {
-	*simulation
-	index int
-	id    genesis.Participant
-	disk  disk
+	*world
+	id      genesis.Participant
+	key     *signing.PrivateKey
+	host    *simnet.Host
+	disk    *disk
+	factory replica.Factory
+	// attacks is nil in a Plan, where every Byzantine node endorses all updates.
+	attacks *adversary.Factory
+	// isByzantine exempts the node from the invariants. A Plan's faults set isStopped and isWiped.
+	isByzantine, isStopped, isWiped bool
+	// finalizedRound is that of the newest model that the process has held.
+	finalizedRound uint64
+	// keepsWAL is false for a node that never restarts, which saves the memory of its records.
+	keepsWAL bool
+	// writeError, if not nil, fails every write.
+	writeError error
 
-	// readsWAL is false for a node that never restarts, which saves the memory of its records.
-	readsWAL bool
-
-	isUp, isStopped, isWiped bool
-	// epoch invalidates the timers of an earlier process or round.
-	epoch        int
-	pausedUntil  time.Duration
-	pausedInputs []func()
-
-	options  consensus.Options
-	protocol gossip.Protocol // nil after the last round, and on a light node
-	tickAt   time.Duration
-	mesh     *gossip.Mesh
-	selected []genesis.Participant
-	links    []*link
-	// knownEvidence holds the evidence that the node has learned in the open round.
-	knownEvidence []certificate.Evidence
-	// resolvedHeaders holds the updates whose takeover has ended. A fork reopens them.
-	resolvedHeaders []certificate.Header
-	receivedBytes   int
-	isBusy          bool
+	// process is nil while the node is down.
+	*process
 }
 
-func newNode(s *simulation, index int) *node {
-	readsWAL := slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Kind == PowerLoss && slices.Contains(fault.Nodes, index) })
-	return &node{simulation: s, index: index, id: genesis.Participant(index), readsWAL: readsWAL}
+// process is the state that a crash loses.
+type process struct {
+	replica *replica.Replica
+	storage *storage
+	models  *modelExecutor
+	// chunks is nil unless the replica has opened the payloads of a round.
+	chunks *chunkExecutor
+	// syncTime is the time that the event loop has spent in fsync since its last output.
+	syncTime time.Duration
 }
 
-func (n *node) isHonest() bool { return n.Byzantine[n.index] == "" }
-
-func (n *node) isRunning() bool { return n.isUp && n.now >= n.pausedUntil }
+// newNode returns a stopped node with an initialized disk. A founder has the initial model.
+func (w *world) newNode(key *signing.PrivateKey, options simnet.HostOptions) *node {
+	options.CoreCount, options.DiskBytesPerSecond = coreCount, diskBytesPerSecond
+	options.FsyncDelay += fsyncDelay
+	n := &node{world: w, id: options.Participant, key: key, host: w.AddHost(options), disk: newDisk()}
+	n.disk.signerState.Record = &signer.Record{NetworkID: w.genesis.NetworkID, Mode: signer.ModeFirstStart}
+	if w.genesis.IsActive(n.id) {
+		n.disk.checkpoints[0] = w.genesis.Model.InitialHash
+	}
+	return n
+}
 
 func (n *node) start() {
-	if n.isUp || n.isStopped {
+	if n.process != nil || n.isStopped {
 		return
 	}
-	n.isUp, n.mesh, n.knownEvidence = true, nil, nil
-	n.options = consensus.Options{
-		RoundContext: certificate.NewFirstRoundContext(n.network.Config), Self: n.id, Key: n.network.Keys[n.index], SignatureCache: n.cache,
+	n.process = &process{storage: openStorage(n)}
+	if n.models, n.finalizedRound = newModelExecutor(n), 0; n.models.current != nil {
+		n.finalizedRound = n.models.current.Round
 	}
-	for _, decision := range n.disk.decisions {
-		n.advanceOptions(decision)
+	var err error
+	n.replica, err = replica.New(n.Now(), replica.Options{
+		Key: n.key, Storage: n.storage, History: modelHistory{n.storage}, Model: n.models.current,
+		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), Factory: n.factory, Cache: &n.cache, Logger: n.newLogger().With("node", n.id),
+		UnavailableReason: audit.Refusal{Reason: audit.ReasonUnavailable}.Encode(),
+	})
+	if err != nil {
+		n.fail("node %d cannot start: %v", n.id, err)
+		n.process = nil
+		return
 	}
-	n.execute(n.openRound)
+	n.host.Start(n, n.storage.head.Config)
 }
 
-func (n *node) advanceOptions(decision certificate.Decision) {
-	n.options.RoundContext = n.options.Advance(decision)
-	if decision.Amendment != "" {
-		n.mesh = nil
+// kill ends the process. The disk keeps its unsynced writes.
+func (n *node) kill() {
+	n.host.Crash()
+	n.process = nil
+}
+
+func (n *node) stop() {
+	if n.process != nil {
+		_ = n.replica.Close(n.Now()) // After a failed write the disk looks as after a crash.
 	}
+	n.kill()
 }
 
 func (n *node) losePower() {
-	n.isUp, n.protocol, n.selected, n.pausedUntil, n.pausedInputs = false, nil, nil, 0, nil
-	n.epoch++
-	keptCount := n.disk.syncedCount + n.random.IntN(len(n.disk.records)-n.disk.syncedCount+1)*n.random.IntN(2)
-	n.disk.records, n.disk.syncedCount = n.disk.records[:keptCount], keptCount
-	for _, l := range slices.Clone(n.links) {
-		n.disconnect(l)
-	}
+	n.kill()
+	n.disk.dropUnsyncedWrites(n.random)
 }
 
-func (n *node) pause(duration time.Duration) {
-	n.pausedUntil = max(n.pausedUntil, n.now+duration)
-	n.schedule(duration, func() { n.execute(func() {}) })
+// HandleNeighbor implements simnet.Process.
+func (n *node) HandleNeighbor(peer genesis.Participant, purpose machine.Purpose, isUp bool) {
+	n.replica.HandleNeighbor(n.Now(), peer, purpose, isUp)
 }
 
-// execute gives the node an input, once it runs, and handles the output.
-func (n *node) execute(input func()) {
-	if !n.isUp {
+// HandlePacket implements simnet.Process.
+func (n *node) HandlePacket(peer genesis.Participant, packet simnet.Packet) {
+	if packet.Channel == machine.ChannelPayload {
+		if n.chunks != nil {
+			n.chunks.receiveChunk(peer, packet.Value.(roundChunk))
+		}
 		return
 	}
-	n.pausedInputs = append(n.pausedInputs, input)
-	if !n.isRunning() || n.isBusy {
-		return
-	}
-	n.isBusy = true
-	for index := 0; index < len(n.pausedInputs); index++ {
-		n.pausedInputs[index]()
-		n.handleReady()
-	}
-	clear(n.pausedInputs)
-	n.isBusy, n.pausedInputs = false, n.pausedInputs[:0]
-}
-
-// setTimer runs input after delay, unless the process or the round ends first.
-func (n *node) setTimer(delay time.Duration, input func()) {
-	epoch := n.epoch
-	n.schedule(delay, func() {
-		n.execute(func() {
-			if n.epoch == epoch {
-				input()
-			}
-		})
-	})
-}
-
-func (n *node) openRound() {
-	n.epoch++
-	n.protocol, n.tickAt, n.resolvedHeaders = nil, -1, nil
-	config := n.options.Config
-	if !config.IsFull(n.id) {
-		n.setTimer(time.Second, n.pollDecision)
-		return
-	}
-	if n.topologies[config.Digest] == nil {
-		n.topologies[config.Digest] = gossip.NewTopology(config)
-	}
-	if n.mesh == nil {
-		n.mesh = gossip.NewMeshWithTopology(config, n.id, n.topologies[config.Digest])
-	}
-	if n.options.Round <= n.RoundCount {
-		n.startProtocol(gossip.Options{Topology: n.mesh.Topology(), VerifyKey: func(certificate.Header, []byte) bool { return false }})
-	}
-	var maintainLinks func()
-	maintainLinks = func() {
-		n.updateLinks()
-		n.setTimer(time.Second, maintainLinks)
-	}
-	maintainLinks()
-}
-
-func (n *node) startProtocol(gossipOptions gossip.Options) {
-	record := n.getRound(n.options)
-	n.options.Layout = record.layout
-	if kind := n.Byzantine[n.index]; kind == "" {
-		n.protocol = gossip.New(n.options, gossipOptions)
+	if input, err := (replica.Reader{Store: n.storage}).ReadMessage(peer, packet.Channel, packet.Data); err == nil {
+		n.replica.Receive(n.Now(), input)
 	} else {
-		n.protocol = byzantine.New(n.buildAdversary(kind, n.network.Keys), n.options, gossipOptions)
+		n.checkAccusation(peer, err)
+		n.host.Disconnect(peer)
 	}
-	if err := n.protocol.Restore(n.disk.records); err != nil && n.isHonest() {
-		n.fail("node %d cannot restore its WAL: %v", n.index, err)
-	}
-	if n.disk.deadline == 0 {
-		// A node that opens late learns the deadline from the others' deadline events.
-		n.disk.deadline = max(record.openedAt+n.Period, n.now+n.Period/2) + drawDuration(n.random, n.MaxLatency)
-	}
-	n.protocol.Tick(n.now)
-	core := n.protocol.Consensus()
-	core.SetDeadline(n.disk.deadline)
-	if !n.isWiped {
-		core.EnableSigning()
-		if n.isHonest() {
-			record.latestDeadline = max(record.latestDeadline, n.disk.deadline)
+}
+
+// ServeCall implements simnet.Process.
+func (n *node) ServeCall(peer genesis.Participant, request simnet.Packet, reply func(simnet.Packet, error)) {
+	if request.Channel == machine.ChannelBlob {
+		fetch, delay := request.Value.(aggregation.Fetch), time.Duration(0)
+		if n.attacks != nil {
+			delay = n.attacks.GetServeDelay(fetch.Blob.Round, peer)
 		}
-	}
-	for _, evidence := range n.knownEvidence {
-		if n.options.Bans.CountsEvidence(evidence, n.options.Round) && n.options.Config.IsActive(evidence.Participant) {
-			n.checkAccepted(core.AddEvidence(n.now, evidence))
+		if delay >= 0 {
+			n.host.After(delay, func() { reply(n.models.serveFetch(fetch)) })
 		}
-	}
-	n.knownEvidence = nil
-	for _, l := range n.links {
-		n.addPeer(l)
-	}
-}
-
-func (n *node) checkAccepted(err error) {
-	if err != nil {
-		n.fail("node %d refuses a valid input: %v", n.index, err)
-	}
-}
-
-func (n *node) addPeer(l *link) {
-	if n.protocol != nil && !l.isClosed {
-		n.protocol.AddPeer(n.now, l.to.id)
-	}
-}
-
-// pollDecision follows the rounds on a light node, which a change may promote.
-func (n *node) pollDecision() {
-	if other := n.nodes[n.random.IntN(n.FullNodeCount)]; other.isHonest() && n.canConnect(n, other) && len(other.disk.decisions) > len(n.disk.decisions) {
-		n.finishRound(other.disk.decisions[len(n.disk.decisions)])
 		return
 	}
-	n.setTimer(200*time.Millisecond, n.pollDecision)
+	var response simnet.Packet
+	input, err := replica.Reader{Store: n.storage}.ReadRequest(peer, request.Channel, request.Data)
+	if err == nil {
+		response.Data, err = n.replica.ServeCall(n.Now(), input)
+	}
+	n.checkAccusation(peer, err)
+	reply(response, err)
 }
 
-func (n *node) receive(l *link, message []byte) {
-	n.receivedBytes += len(message)
-	round, _ := gossip.PeekRound(message)
-	if round < n.options.Round {
-		n.sendDecision(l.reverse, round)
-	} else if round == n.options.Round && n.protocol != nil {
-		if err := n.protocol.Receive(n.now, l.from.id, message); err != nil {
-			n.dropFaulty(l.from.id, err)
+// Flush implements simnet.Process.
+func (n *node) Flush() {
+	running := n.process
+	for range maxStepsPerInstant {
+		ready := n.replica.Ready(n.Now())
+		if n.syncTime > 0 {
+			n.host.Block(machine.Take(&n.syncTime), func() { n.execute(ready) })
+			return
+		}
+		if n.execute(ready); n.process != running {
+			return
+		}
+		if next := n.replica.NextTick(); next > n.Now() {
+			n.host.SetTimer(func() {}, next, true)
+			return
 		}
 	}
+	n.fail("node %d asks for %d ticks at one time", n.id, maxStepsPerInstant)
 }
 
-func (n *node) dropFaulty(id genesis.Participant, cause error) {
-	if n.nodes[id].isHonest() {
-		n.fail("node %d takes honest node %d for faulty: %v", n.index, id, cause)
-	}
-	if l := n.findLink(id); l != nil {
-		n.disconnect(l)
-	}
-}
-
-// sendDecision pushes a certificate to a neighbour that lacks it. A Byzantine node pushes none.
-func (n *node) sendDecision(l *link, round uint64) {
-	if !n.isHonest() || l.to.options.Round != round {
+func (n *node) execute(ready *replica.Ready) {
+	if ready.Stop != nil {
+		if !n.isByzantine {
+			n.fail("node %d stops: %v", n.id, ready.Stop)
+		}
+		n.stop()
 		return
 	}
-	decision := n.disk.decisions[round-1]
-	n.send(l, func() {
-		if l.to.options.Round == round && l.to.protocol != nil {
-			l.to.protocol.Tick(n.now)
-			l.to.checkAccepted(l.to.protocol.Consensus().AdoptDecision(decision))
+	if ready.PeerConfig != nil {
+		n.host.SetConfig(ready.PeerConfig)
+	}
+	for _, disconnect := range ready.Disconnects {
+		n.checkAccusation(disconnect.Peer, disconnect.Cause)
+	}
+	for _, call := range machine.Take(&ready.Calls) {
+		n.issueCall(call)
+	}
+	n.host.Execute(&ready.Output, nil)
+	if n.chunks != nil {
+		n.chunks.execute(&ready.PayloadJobs)
+	}
+	n.models.execute(&ready.ModelJobs)
+	if registry := ready.Registry; registry != nil {
+		n.host.After(n.host.WriteDisk(len(registry)), func() {
+			if n.writeError == nil {
+				n.disk.signerState.Registry = registry
+			}
+			n.replica.HandleRegistrySaved(n.Now(), n.writeError)
+		})
+	}
+	for _, headers := range ready.FinishedHeaders {
+		n.disk.headers[headers[0].Round] = headers
+	}
+	for _, event := range ready.Events {
+		if event.Kind == replica.EventModel {
+			n.finalizedRound = event.Round
 		}
+		n.handleEvent(n, event)
+	}
+}
+
+func (n *node) issueCall(call machine.Call) {
+	n.host.Call(call.Peer, simnet.Packet{Channel: call.Channel, Data: call.Request}, call.Timeout, func(response simnet.Packet, err error) {
+		var reply replica.Input
+		if err == nil {
+			reply, err = replica.Reader{Store: n.storage}.ReadReply(call, response.Data)
+			n.checkAccusation(call.Peer, err)
+		}
+		n.replica.HandleReply(n.Now(), call, reply, err)
 	})
 }
 
-func (n *node) handleReady() {
-	if n.protocol == nil {
-		return
+// checkAccusation takes the error, if any, for which the node regards peer as faulty.
+func (n *node) checkAccusation(peer genesis.Participant, cause error) {
+	if cause != nil && !n.isByzantine && !n.nodes[peer].isByzantine {
+		n.fail("node %d takes honest node %d for faulty: %v", n.id, peer, cause)
 	}
-	ready := n.protocol.Ready()
-	if n.readsWAL {
-		if n.disk.records = append(n.disk.records, ready.Records...); ready.MustSync {
-			n.disk.syncedCount = len(n.disk.records)
-		}
-	}
-	for _, message := range ready.Messages {
-		if l := n.findLink(message.Peer); l != nil {
-			n.send(l, func() { l.to.receive(l, message.Data) })
-		}
-	}
-	for _, id := range ready.Faulty {
-		n.dropFaulty(id, nil)
-	}
-	n.knownEvidence = append(n.knownEvidence, ready.Evidence...)
-	if n.isHonest() {
-		n.checkReady(&ready)
-	}
-	if ready.Decision != nil {
-		n.finishRound(*ready.Decision)
-		n.handleReady()
-		return
-	}
-	n.fetchPayloads(ready.TimelyHeaders)
-	if len(ready.Forks) > 0 {
-		n.fetchPayloads(n.resolvedHeaders)
-		n.resolvedHeaders = nil
-	}
-	if at, isSet := n.protocol.NextTick(); isSet && (n.tickAt < 0 || at < n.tickAt) {
-		n.tickAt = at
-		n.setTimer(at-n.now, func() {
-			if n.tickAt == at {
-				n.tickAt = -1
-				n.protocol.Tick(n.now)
-			}
-		})
-	}
-}
-
-func (n *node) finishRound(decision certificate.Decision) {
-	n.disk = disk{decisions: append(n.disk.decisions, decision)}
-	for _, l := range n.links {
-		n.sendDecision(l, n.options.Round)
-	}
-	n.advanceOptions(decision)
-	n.openRound()
 }

@@ -1,9 +1,8 @@
-// Package simulation runs the production consensus and gossip code of a whole
-// network in one goroutine, on a simulated clock, sparse network and crashable
-// disk. A Plan injects faults, heals them, and requires every round to be
-// certified within 60 simulated seconds. A seed replays a run exactly.
+// Package simulation runs the production replicas of a whole network in one goroutine, on the simulated clock, links and
+// disks of package simnet. Only the bytes of payloads and models are missing: their sizes and hashes stand for them.
 //
-// The data plane and the node's round lifecycle are models, not production code.
+// Run executes a Plan, which injects faults, heals them, and checks every step against the promises. RunScenario executes a
+// scenario file and returns its report. A seed replays either exactly.
 package simulation
 
 import (
@@ -185,13 +184,17 @@ func (p Plan) resolveTargets(config *genesis.Config) Plan {
 	return p
 }
 
+// limitRepeats slows byzantine.RepeatMessages down. Computation is free in a simulation, so a high rate would show nothing.
+func limitRepeats(spec *byzantine.Spec, period time.Duration) {
+	spec.RepeatCount, spec.RepeatInterval = 4, period/16
+}
+
 // buildAdversary returns the Spec of the nodes of one Byzantine kind. keys is indexed by node.
 func (p *Plan) buildAdversary(kind string, keys []*signing.PrivateKey) byzantine.Spec {
 	spec := byzantine.Spec{
 		Kind: kind, Seed: p.Seed, Colluders: map[genesis.Participant]*signing.PrivateKey{}, IsTimedToCuts: p.IsBombTimed,
-		// Computation is free in a simulation, so a high rate would show nothing.
-		RepeatCount: 4, RepeatInterval: p.Period / 16,
 	}
+	limitRepeats(&spec, p.Period)
 	for node, other := range p.Byzantine {
 		if other == kind {
 			spec.Colluders[genesis.Participant(node)] = keys[node]

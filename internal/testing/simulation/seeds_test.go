@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -69,7 +70,7 @@ func runSeed(seed uint64) (result Result) {
 		return Run(plan, nil)
 	}
 	fmt.Printf("%+v\n", plan)
-	return Run(plan, func(format string, arguments ...any) { fmt.Printf(format+"\n", arguments...) })
+	return Run(plan, os.Stdout)
 }
 
 func TestSeeds(t *testing.T) {

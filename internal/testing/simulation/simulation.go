@@ -1,14 +1,13 @@
 package simulation
 
 import (
-	"container/heap"
 	"fmt"
-	"math/rand/v2"
+	"io"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/dag"
-	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/testing/simnet"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -34,135 +33,88 @@ type Result struct {
 	Digest signing.Hash
 }
 
-type action struct {
-	at       time.Duration
-	sequence uint64
-	run      func()
-}
-
-type actionQueue []action
-
-func (q actionQueue) Len() int      { return len(q) }
-func (q actionQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q actionQueue) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].sequence < q[j].sequence
-}
-func (q *actionQueue) Push(value any) { *q = append(*q, value.(action)) }
-func (q *actionQueue) Pop() any {
-	last := len(*q) - 1
-	value := (*q)[last]
-	(*q)[last], *q = action{}, (*q)[:last]
-	return value
-}
-
+// simulation runs a Plan.
 type simulation struct {
+	*world
 	Plan
-	network testnetwork.Network
-	random  *rand.Rand
-	now     time.Duration
-	queue   actionQueue
-	count   uint64
-	cache   *dag.SignatureCache
-
-	nodes      []*node
-	rounds     []*roundRecord // by round-1
-	topologies map[signing.Hash]*gossip.Topology
-	cuts       []*networkCut
-	hasFired   [AtFirstDecision + 1]bool
-	result     Result
-	// trace, if set, receives a line for each step of each node.
-	trace func(format string, arguments ...any)
+	network  testnetwork.Network
+	rounds   []*roundRecord // by round-1
+	hasFired [AtFirstDecision + 1]bool
+	result   Result
 }
 
-func (s *simulation) schedule(delay time.Duration, run func()) {
-	s.count++
-	heap.Push(&s.queue, action{s.now + max(delay, 0), s.count, run})
-}
-
-func (s *simulation) fail(format string, arguments ...any) {
-	if s.result.Violation == nil {
-		s.result.Violation = fmt.Errorf("at %v: %s", s.now, fmt.Sprintf(format, arguments...))
-	}
-}
-
-// Run executes plan. trace may be nil.
-func Run(plan Plan, trace func(format string, arguments ...any)) Result {
-	return newSimulation(plan, trace).run()
-}
-
-func newSimulation(plan Plan, trace func(format string, arguments ...any)) *simulation {
-	s := &simulation{
-		Plan: plan, random: rand.New(rand.NewPCG(plan.Seed, 2)), cache: dag.NewSignatureCache(),
-		topologies: map[signing.Hash]*gossip.Topology{}, trace: trace,
-	}
-	s.network = testnetwork.New(len(plan.Labs), plan.FullNodeCount, func(file *genesis.File) {
-		file.Name = fmt.Sprint("seed ", plan.Seed)
+// Run executes plan. trace, if not nil, receives the nodes' logs.
+func Run(plan Plan, trace io.Writer) Result {
+	s := &simulation{network: testnetwork.New(len(plan.Labs), plan.FullNodeCount, func(file *genesis.File) {
+		file.Name, file.Model = fmt.Sprint("seed ", plan.Seed), buildModel(file.Model.ParameterCount())
 		file.Settings.RoundPeriod, file.Settings.Stripes = genesis.Duration(plan.Period), plan.StripeCount
-	})
-	s.Plan = plan.resolveTargets(s.network.Config)
-	for index := range plan.Labs {
-		s.nodes = append(s.nodes, newNode(s, index))
+	})}
+	s.world, s.Plan = newWorld(plan.Seed, s.network.Config, trace), plan.resolveTargets(s.network.Config)
+	s.handleEvent, s.DrawExtraDelay = s.checkEvent, s.drawExtraDelay
+	s.GetLatency = func(_, _ *simnet.Host) time.Duration {
+		return s.MaxLatency/3 + drawDuration(s.random, s.MaxLatency*2/3)
 	}
-	return s
-}
-
-func (s *simulation) run() Result {
-	for _, n := range s.nodes {
-		s.schedule(drawDuration(s.random, 4*s.MaxLatency), n.start)
+	for index, key := range s.network.Keys {
+		n := s.newNode(key, simnet.HostOptions{Participant: genesis.Participant(index), RoundTrip: s.MaxLatency})
+		n.factory, n.isByzantine = planFactory{simulation: s, node: n}, s.Byzantine[index] != ""
+		n.keepsWAL = slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Kind.restartsNodes() && slices.Contains(fault.Nodes, index) })
+		s.nodes = append(s.nodes, n)
+		s.Schedule(drawDuration(s.random, 4*s.MaxLatency), n.start)
 	}
 	for _, fault := range s.Faults {
 		if fault.Trigger == AtTime {
-			s.schedule(fault.Start, func() { s.inject(fault) })
+			s.Schedule(fault.Start, func() { s.injectFault(fault) })
 		}
 	}
-	isFinished := false
-	var poll func()
-	poll = func() {
-		isFinished = s.checkProgress()
-		s.schedule(time.Second, poll)
-	}
-	s.schedule(time.Second, poll)
-	for !isFinished && s.result.Violation == nil {
-		next := heap.Pop(&s.queue).(action)
-		s.now = next.at
-		next.run()
-	}
+	s.runUntil(250*time.Millisecond, s.checkProgress)
+	s.result.Violation = s.violation
 	return s.result
 }
 
-func (s *simulation) fire(trigger Trigger) {
+func (k FaultKind) restartsNodes() bool { return k == PowerLoss || k == Wipe }
+
+func (s *simulation) drawExtraDelay() time.Duration {
+	if s.Now() >= s.HealAt || s.random.Float64() >= s.DelayProbability {
+		return 0
+	}
+	return min(drawDuration(s.random, s.MaxExtraDelay), s.HealAt-s.Now())
+}
+
+func (s *simulation) fireTrigger(trigger Trigger) {
 	if s.hasFired[trigger] {
 		return
 	}
 	s.hasFired[trigger] = true
 	for _, fault := range s.Faults {
-		if fault.Trigger == trigger && (s.now < s.HealAt || fault.Kind == Stop) {
-			s.schedule(0, func() { s.inject(fault) })
+		if fault.Trigger == trigger && (s.Now() < s.HealAt || fault.Kind == Stop) {
+			// The fault strikes before or after the fsync that precedes the node's messages.
+			s.Schedule(min(choose(s.random, 0, 2*fsyncDelay), s.HealAt-s.Now()), func() { s.injectFault(fault) })
 		}
 	}
 }
 
-func (s *simulation) inject(fault Fault) {
-	duration := min(fault.Duration, s.HealAt-s.now)
-	if s.trace != nil {
-		s.trace("%v: fault %+v", s.now, fault)
-	}
-	if fault.Kind == Partition || fault.Kind == Blackhole {
-		s.cutNetwork(fault.Nodes, fault.Kind == Blackhole, duration)
-		return
-	}
-	for _, index := range fault.Nodes {
-		n := s.nodes[index]
-		if fault.Kind == Pause {
-			n.pause(duration)
-			continue
+func (s *simulation) injectFault(fault Fault) {
+	duration := max(min(fault.Duration, s.HealAt-s.Now()), 0)
+	s.newLogger().Info("fault", "fault", fault)
+	switch fault.Kind {
+	case Partition:
+		s.Schedule(duration, s.Cut(s.listHosts(fault.Nodes), simnet.CloseConnections))
+	case Blackhole:
+		s.Schedule(duration, s.Cut(s.listHosts(fault.Nodes), simnet.HoldTraffic))
+	case Pause:
+		for _, host := range s.listHosts(fault.Nodes) {
+			s.Schedule(duration, host.Pause())
 		}
-		n.losePower()
-		n.isStopped = n.isStopped || fault.Kind == Stop
-		if fault.Kind == Wipe {
-			n.disk, n.isWiped = disk{}, true
+	default:
+		for _, index := range fault.Nodes {
+			n := s.nodes[index]
+			n.losePower()
+			n.isStopped = n.isStopped || fault.Kind == Stop
+			if fault.Kind == Wipe {
+				n.disk, n.isWiped = newDisk(), true
+			}
+			s.Schedule(drawDuration(s.random, duration), n.start)
 		}
-		s.schedule(drawDuration(s.random, max(duration, 0)), n.start)
 	}
 }
 

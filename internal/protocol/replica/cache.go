@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/update"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// maxCachedValues covers the rounds or configurations in which the replicas of one network are at one time.
+const maxCachedValues = 4
+
+// Cache holds values that all replicas of a network compute alike, so that those of a simulation compute each once.
+// Its zero value is empty. It is not safe for concurrent use.
+type Cache struct {
+	// Signatures is optional.
+	Signatures *dag.SignatureCache
+
+	topologies recentValues[signing.Hash, *gossip.Topology]
+	geometries recentValues[signing.Hash, *update.Geometry]
+	layouts    recentValues[signing.Hash, *availability.Layout]
+}
+
+// GetTopology returns the base gossip graph of config.
+func (c *Cache) GetTopology(config *genesis.Config) *gossip.Topology {
+	return c.topologies.getOrCompute(config.Digest, func() *gossip.Topology { return gossip.NewTopology(config) })
+}
+
+// GetGeometry returns the chunks of an update under config.
+func (c *Cache) GetGeometry(config *genesis.Config) *update.Geometry {
+	return c.geometries.getOrCompute(config.Digest, func() *update.Geometry { return update.NewGeometry(availability.GetCodecLayout(config)) })
+}
+
+// GetLayout returns the holders of round.
+func (c *Cache) GetLayout(round certificate.RoundContext) *availability.Layout {
+	return c.layouts.getOrCompute(round.PreviousDigest, func() *availability.Layout { return availability.NewRoundLayout(round) })
+}
+
+type recentValues[K comparable, V any] struct {
+	keys   []K
+	values []V
+}
+
+func (r *recentValues[K, V]) getOrCompute(key K, compute func() V) V {
+	if index := slices.Index(r.keys, key); index >= 0 {
+		return r.values[index]
+	}
+	value, start := compute(), max(len(r.keys)+1-maxCachedValues, 0)
+	r.keys, r.values = append(r.keys[start:], key), append(r.values[start:], value)
+	return value
+}

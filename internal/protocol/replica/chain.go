@@ -1,0 +1,77 @@
+package replica
+
+import "github.com/jinhollow/jinhollow/certificate"
+
+// followChain gives the machines the certificates that were stored since the last call. Nothing else moves the node
+// to another round.
+func (r *Replica) followChain() {
+	previous, head := r.head, r.storage.GetHead()
+	hasGrown := head.CertifiedRound != previous.CertifiedRound || head.DecidedRound() != previous.DecidedRound()
+	if !hasGrown && head.FirstDamagedRound == previous.FirstDamagedRound {
+		return
+	}
+	r.head = head
+	for round := previous.DecidedRound() + 1; round <= head.DecidedRound(); round++ {
+		decision, err := r.storage.GetDecision(round)
+		if r.checkWrite("read the decision", round, err) {
+			r.handleDecision(decision)
+		}
+	}
+	r.catchUp.SetHead(r.now, head)
+	r.signer.Follow(r.now, head, r.catchUp.GetState())
+	r.aggregation.SetHead(r.now, head.CertifiedRound, head.Decision)
+	if head.Config != previous.Config {
+		r.roster.changedAt = r.now
+		r.storage.SetConfig(head.Config)
+		r.logger.Info("configuration changed", "first_round", head.Config.FirstRound, "config", head.Config.Digest.Short(),
+			"full_nodes", len(head.Config.FullNodes), "state", head.Config.Settings.State)
+	}
+	if r.round != nil && hasGrown {
+		r.round.progressAt = r.now
+	}
+}
+
+// handleDecision takes each durable decision exactly once, in the order of the rounds.
+func (r *Replica) handleDecision(decision certificate.Decision) {
+	event := Event{Kind: EventDecision, Round: decision.Statement.Round, Decision: &decision}
+	if round := r.round; round != nil && round.Round == event.Round {
+		r.applyDecision(decision)
+		event.Consensus = round.consensus
+		r.logger.Info("round decided", "round", event.Round, "accepted", len(decision.Table.Accepted()))
+	}
+	r.signer.HandleDecision(r.storage.GetConfig(event.Round), decision)
+	r.catchUp.HandleDecision(r.now, decision)
+	r.emit(event)
+}
+
+func (r *Replica) advanceCatchUp() {
+	r.tickIfDue(r.catchUp)
+	ready := r.catchUp.Ready()
+	if len(ready.Evidence) > 0 {
+		r.checkWrite("store evidence", ready.Evidence[0].Round, r.storage.AddEvidence(ready.Evidence))
+	}
+	r.addOutput(&ready.Output)
+	r.ready.FinishedHeaders, r.ready.Conflict, r.ready.DeadlineAnswer = ready.FinishedHeaders, ready.Conflict, ready.DeadlineAnswer
+	round := r.round
+	if round == nil {
+		return
+	}
+	if ready.HasDeadlineReports {
+		r.timer.SetReports(r.catchUp.ListDeadlineReports())
+	}
+	if round.consensus == nil {
+		return
+	}
+	for _, header := range ready.RoundHeaders {
+		r.logIgnoredInput("header", round.modifyConsensus().AddHeader(r.now, header))
+	}
+	for _, evidence := range ready.RoundEvidence {
+		r.logIgnoredInput("evidence", round.modifyConsensus().AddEvidence(r.now, evidence))
+	}
+}
+
+func (r *Replica) logIgnoredInput(kind string, err error) {
+	if err != nil {
+		r.logger.Debug(kind+" ignored", "round", r.round.Round, "error", err)
+	}
+}

@@ -1,0 +1,30 @@
+package replica
+
+import "fmt"
+
+// HandleDiskFailure stops all signing. After a failed write or fsync the contents of the file are unknown, so the next
+// Ready drops the rounds as a crash would, and they are replayed once the disk works. The node must not abstain: a
+// round needs it back if more than f disks fill at once.
+func (r *Replica) HandleDiskFailure(err error) {
+	if r.diskFailure == nil {
+		r.diskFailure, r.isChanged = err, true
+		r.logger.Error("disk failure; the node has stopped signing", "error", err)
+	}
+}
+
+// checkWrite reports whether err is nil, and otherwise records the failure of operation.
+func (r *Replica) checkWrite(operation string, round uint64, err error) bool {
+	if err != nil {
+		r.HandleDiskFailure(fmt.Errorf("%s of round %d: %w", operation, round, err))
+	}
+	return err == nil
+}
+
+func (r *Replica) retryDisk() {
+	// updateRounds must first drop the rounds whose files may be damaged.
+	if r.diskFailure == nil || r.round != nil || r.storage.Reopen() != nil {
+		return
+	}
+	r.diskFailure, r.isChanged = nil, true
+	r.logger.Info("the disk accepts writes again")
+}

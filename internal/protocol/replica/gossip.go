@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+func (r *Replica) startGossip(records [][]byte) error {
+	round := r.round
+	round.gossip = r.options.Factory.NewGossip(consensus.Options{
+		RoundContext: round.RoundContext, Layout: round.layout, Self: r.roster.Self, Key: r.options.Key,
+		AdoptOwnEvents: r.signer.AdoptsOwnEvents(round.Round), SignatureCache: r.options.Cache.Signatures,
+	}, gossip.Options{
+		Topology: r.roster.mesh.Topology(),
+		VerifyKey: func(header certificate.Header, reveal []byte) bool {
+			return update.VerifyReveal(round.Config.NetworkID, header, reveal)
+		},
+	})
+	round.consensus = round.modifyConsensus()
+	if err := round.gossip.Restore(records); err != nil {
+		return err
+	}
+	round.gossip.Tick(r.now)
+	for _, neighbor := range r.links.neighbors {
+		if neighbor.purpose == machine.PurposeGossip {
+			round.gossip.AddPeer(r.now, neighbor.id)
+		}
+	}
+	return nil
+}
+
+func (r *Replica) advanceGossip(round *round) {
+	// The next Ready drops the round, and nothing that it has signed meanwhile may leave.
+	if r.diskFailure != nil || (round == r.round && r.signer.GetPermission() < round.permission) {
+		r.isChanged = true
+		return
+	}
+	r.tickIfDue(round.gossip)
+	ready := round.gossip.Ready()
+	round.hasGossipInput, round.nextGossipTick = false, machine.Deadline{}
+	round.nextGossipTick.Merge(round.gossip.NextTick())
+	if !r.checkWrite("write the WAL", round.Round, persistRecords(round.wal, &ready)) {
+		return
+	}
+	for _, message := range ready.Messages {
+		r.ready.Send(message.Peer, machine.ChannelGossip, message.Data)
+	}
+	for _, peer := range ready.Faulty {
+		r.ready.Disconnect(peer, fmt.Errorf("invalid event or note in round %d", round.Round))
+	}
+	if evidence := slices.Concat(ready.Forks, ready.Evidence); len(evidence) > 0 {
+		r.catchUp.AddEvidence(r.now, evidence)
+		r.isChanged = true
+	}
+	if round == r.round {
+		r.distributeItems(&ready)
+		r.followConsensus(&ready.Ready)
+	}
+}
+
+func persistRecords(wal WAL, ready *gossip.Ready) error {
+	if len(ready.Records) > 0 {
+		if err := wal.AppendRecords(ready.Records); err != nil {
+			return err
+		}
+	}
+	if ready.MustSync {
+		return wal.Sync()
+	}
+	return nil
+}
+
+// distributeItems gives the other machines the headers, keys and notes of the open round.
+func (r *Replica) distributeItems(ready *gossip.Ready) {
+	round := r.round
+	if len(ready.Headers)+len(ready.Notes) > 0 || ready.UnknownOwnEvent || ready.DeadlineQuorum || ready.Cut {
+		r.isChanged = true
+	}
+	if len(ready.Headers) > 0 && round.phase == PhaseOpen {
+		round.lastHeaderAt = machine.At(r.now)
+	}
+	r.signer.HandleRoundOutput(r.now, ready.Ready)
+	r.catchUp.AddRoundHeaders(r.now, ready.Headers)
+	r.aggregation.AddNotes(r.now, round.Round, ready.Notes)
+	if headers := ready.FetchableHeaders; len(headers) > 0 {
+		r.updateTransfer(func(transfer *dispersal.Round) { transfer.AddHeaders(r.now, headers) })
+	}
+	for _, key := range ready.Keys {
+		id := update.ID{Participant: key.Participant, PayloadHash: key.PayloadHash}
+		r.updateTransfer(func(transfer *dispersal.Round) {
+			transfer.AddKey(r.now, dispersal.Key{ID: id, Reveal: update.Reveal(key.Reveal)})
+		})
+	}
+	for _, note := range ready.Notes {
+		switch note.Kind {
+		case gossip.NoteOnline:
+			r.countOnlineNode(note.Creator)
+		case gossip.NoteProgress:
+			r.updateTransfer(func(transfer *dispersal.Round) { transfer.AddProgressNote(note.Creator, note.Body) })
+		}
+	}
+}
+
+// countOnlineNode starts the timer of round 1 once a quorum signs it.
+func (r *Replica) countOnlineNode(creator genesis.Participant) {
+	round := r.round
+	if round.onlineNodes = append(round.onlineNodes, creator); len(round.onlineNodes) == round.Config.Quorum() {
+		r.logger.Info("a quorum of full nodes is online", "round", round.Round)
+		r.timer.Start(r.now)
+		r.applyDeadline()
+	}
+}
+
+// followConsensus acts on the steps that the open round's DAG has taken.
+func (r *Replica) followConsensus(ready *consensus.Ready) {
+	round := r.round
+	if ready.Deadline {
+		r.enterPhase(PhaseDeadline)
+	}
+	if ready.DeadlineQuorum {
+		r.observeClosing()
+	}
+	if ready.DeadlineQuorum || ready.Progressed != nil || len(ready.TimelyHeaders)+len(ready.Evidence) > 0 {
+		r.updateTransfer(func(transfer *dispersal.Round) { transfer.HandleConsensus(r.now) })
+	}
+	if ready.Cut {
+		r.enterPhase(PhaseCut)
+	}
+	if ready.ExpectedTable != nil {
+		r.aggregation.ExpectTable(r.now, round.Round, *ready.ExpectedTable)
+		r.isChanged = true
+	}
+	if ready.Decided != nil {
+		r.catchUp.MarkDecidedLocally()
+		r.aggregation.Decide(r.now, *ready.Decided)
+		r.isChanged = true
+	}
+	if ready.Decision != nil {
+		r.checkWrite("store the decision", round.Round, r.storage.AddTrustedDecision(*ready.Decision))
+		r.isChanged = true
+	}
+}
+
+func (r *Replica) publishNote(kind gossip.NoteKind, body []byte) {
+	if err := r.round.modifyGossip().PublishNote(kind, body); err != nil {
+		r.logger.Error("publish a note", "round", r.round.Round, "kind", kind, "error", err)
+	}
+}
+
+func (r *Replica) maintainMesh() {
+	if r.roster.mesh == nil {
+		return
+	}
+	isStalled := len(r.links.neighbors) == 0
+	if round := r.round; round != nil && round.gossip != nil {
+		isStalled = isStalled || round.gossip.IsStalled(r.now) || r.isOverdue()
+	}
+	if peers, isChanged := r.roster.mesh.Select(r.now, isStalled); isChanged {
+		r.requestGossipNeighbors(peers)
+	}
+}
+
+// isOverdue reports whether the open round has waited too long for its next certificate.
+func (r *Replica) isOverdue() bool {
+	return r.round.phase > PhaseOpen && r.now-r.round.progressAt > timing.New(r.round.Config).OverdueDelay()
+}

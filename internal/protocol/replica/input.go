@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+)
+
+// Input is a peer's message, call or reply after a Reader's work on it.
+type Input struct {
+	Peer    genesis.Participant
+	Channel machine.Channel
+	// Cost is the work that the input causes, in the unit of catchup.Input.Cost. The driver limits each peer's cost per
+	// second. It is 0 on the channels whose machines do that themselves.
+	Cost int
+
+	data     []byte
+	verified *catchup.Input
+}
+
+const (
+	// MaxCostPerSecond bounds the sum of Input.Cost for one peer. The burst is one second's worth.
+	MaxCostPerSecond = 8 << 20
+	// signerInputCost allows a peer 32 inputs a second whose signatures the replica itself checks.
+	signerInputCost = MaxCostPerSecond / 32
+)
+
+// The channels on which a replica receives.
+var (
+	MessageChannels = []machine.Channel{
+		machine.ChannelGossip, machine.ChannelNode, machine.ChannelSigner, machine.ChannelPayloadControl, machine.ChannelResult,
+	}
+	CallChannels = []machine.Channel{machine.ChannelSync, machine.ChannelSigner}
+)
+
+// Reader does the work on a peer's input that needs no state but the Store: it verifies and stores certificates, and
+// reads the archive. It is safe for concurrent use, so a node runs it on the peer's goroutine. An error from any
+// method means that the peer is faulty.
+type Reader struct{ Store catchup.Store }
+
+// ReadMessage returns the argument of Replica.Receive.
+func (r Reader) ReadMessage(peer genesis.Participant, channel machine.Channel, data []byte) (Input, error) {
+	return r.readInput(peer, channel, data, catchup.Server.ReadMessage)
+}
+
+// ReadRequest returns the argument of Replica.ServeCall.
+func (r Reader) ReadRequest(peer genesis.Participant, channel machine.Channel, data []byte) (Input, error) {
+	return r.readInput(peer, channel, data, catchup.Server.ReadRequest)
+}
+
+// ReadReply returns the argument of Replica.HandleReply.
+func (r Reader) ReadReply(call machine.Call, data []byte) (Input, error) {
+	return r.readInput(call.Peer, call.Channel, data, catchup.Server.ReadReply)
+}
+
+func (r Reader) readInput(
+	peer genesis.Participant, channel machine.Channel, data []byte,
+	verify func(catchup.Server, genesis.Participant, []byte) (*catchup.Input, error),
+) (input Input, err error) {
+	input = Input{Peer: peer, Channel: channel}
+	switch channel {
+	case machine.ChannelNode, machine.ChannelSync:
+		// The work on an invalid input is unknown.
+		input.Cost = MaxCostPerSecond
+		if input.verified, err = verify(catchup.Server{Store: r.Store}, peer, data); err == nil {
+			input.Cost = max(len(data)+input.verified.Cost, catchup.SignatureCost)
+		}
+	case machine.ChannelSigner:
+		input.data, input.Cost = data, max(len(data), signerInputCost)
+	default:
+		input.data = data
+	}
+	return input, err
+}
+
+// Receive takes a neighbour's message.
+func (r *Replica) Receive(now time.Duration, input Input) {
+	r.now = now
+	if err := r.routeMessage(input); err != nil {
+		r.logger.Warn("invalid message", "peer", input.Peer, "channel", input.Channel, "error", err)
+		r.ready.Disconnect(input.Peer, err)
+	}
+}
+
+func (r *Replica) routeMessage(input Input) error {
+	switch input.Channel {
+	case machine.ChannelGossip:
+		number, _ := gossip.PeekRound(input.data)
+		if round := r.findGossipRound(number); round != nil {
+			return round.modifyGossip().Receive(r.now, input.Peer, input.data)
+		}
+	case machine.ChannelNode:
+		r.followChain()
+		wasBehindConfig := r.isBehindConfig(input.Peer)
+		r.catchUp.Receive(r.now, input.verified)
+		r.handleRelayedRecords(input.verified, wasBehindConfig)
+	case machine.ChannelSigner:
+		return r.signer.Receive(r.now, input.Peer, input.data)
+	case machine.ChannelPayloadControl:
+		return r.dispersal.Receive(r.now, input.Peer, input.data)
+	case machine.ChannelResult:
+		return r.aggregation.Receive(r.now, input.Peer, input.data)
+	}
+	return nil
+}
+
+// ServeCall answers a call of any roster member.
+func (r *Replica) ServeCall(now time.Duration, input Input) ([]byte, error) {
+	r.now = now
+	r.followChain()
+	if input.Channel == machine.ChannelSigner {
+		return r.signer.ServeCall(now, input.Peer, input.data)
+	}
+	return nodepb.Encode(r.catchUp.ServeCall(now, input.verified)), nil
+}
+
+// HandleReply takes the outcome of one of Ready.Calls: reply, or the error of the call or of Reader.ReadReply.
+func (r *Replica) HandleReply(now time.Duration, call machine.Call, reply Input, err error) {
+	r.now = now
+	r.followChain()
+	if call.Channel == machine.ChannelSigner {
+		r.signer.HandleCallResult(now, machine.CallResult{ID: call.ID, Peer: call.Peer, Response: reply.data, Err: err})
+	} else {
+		r.catchUp.HandleReply(now, call.ID, call.Peer, reply.verified)
+	}
+}

@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+)
+
+// Models returns the receiver of the results of Ready.ModelJobs.
+func (r *Replica) Models() ModelResults { return r.aggregation }
+
+func (r *Replica) advanceAggregation() {
+	r.tickIfDue(r.aggregation)
+	ready := r.aggregation.Ready()
+	r.addOutput(&ready.Output)
+	r.ready.ModelJobs = ready.Jobs
+	if demand := ready.Demand; demand != nil {
+		r.updateTransfer(func(transfer *dispersal.Round) {
+			transfer.SetDemand(r.now, demand.Table, demand.Stripes, demand.HasAttested)
+		})
+	}
+	for _, note := range ready.Notes {
+		r.publishNote(note.Kind, note.Body)
+	}
+	if certified := ready.Certificate; certified != nil {
+		r.checkWrite("store the model certificate", certified.Statement.Round, r.storage.AddTrustedModel(*certified))
+		r.isChanged = true
+	}
+	if wrong := ready.WrongModel; wrong != nil {
+		r.logger.Error("another model is certified; loading a checkpoint", "round", wrong.Round, "computed_hash", wrong.Hash)
+	}
+	if ready.Finalized != nil {
+		r.finalizeModel(ready.Finalized)
+	}
+}
+
+// finalizeModel ignores the earlier models through which a node replaces a wrong one.
+func (r *Replica) finalizeModel(model *aggregation.Model) {
+	if r.model != nil && model.Round <= r.model.Round {
+		return
+	}
+	r.model, r.isChanged = model, true
+	if model.Round > 0 {
+		r.logger.Info("round finalized", "round", model.Round, "model_hash", model.Hash.Short())
+		r.emit(Event{Kind: EventModel, Round: model.Round, ModelHash: model.Hash})
+	}
+}

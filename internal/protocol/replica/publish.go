@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+)
+
+// The causes for which an update is refused. They are returned wrapped, with the round and the details in the message.
+var (
+	// ErrLate: the deadline of the round has passed.
+	ErrLate = errors.New("update is late")
+	// ErrRoundNotOpen: the round is later than the open round, or the node does not hold its base model yet.
+	ErrRoundNotOpen = errors.New("round is not open")
+	// ErrAlreadyPublished: the node has signed a different update for the round.
+	ErrAlreadyPublished = errors.New("a different update is already published")
+	// ErrNotSigning: the node abstains, has a failed disk, or is not a member.
+	ErrNotSigning = errors.New("node is not signing")
+	// ErrBanned: the lab is banned in the round.
+	ErrBanned = errors.New("update refused")
+)
+
+// A node asks other full nodes, with QueryDeadline, before it refuses an update on one of these estimates.
+var (
+	ErrPastOwnDeadline      = errors.New("a light node's own deadline has passed")
+	ErrPastReportedDeadline = errors.New("the deadline that the neighbours report has passed")
+)
+
+// NeedsDeadlineQuery reports whether err, a result of CheckPublication, rests on an estimate.
+func NeedsDeadlineQuery(err error) bool {
+	return err == ErrPastOwnDeadline || err == ErrPastReportedDeadline
+}
+
+// NewLateError returns the ErrLate of round.
+func NewLateError(round uint64) error {
+	return fmt.Errorf("%w: the deadline of round %d has passed", ErrLate, round)
+}
+
+// GetOwnHeader returns the header that the key is known to have signed in the open round, or nil.
+func (r *Replica) GetOwnHeader() *certificate.Header { return r.signer.GetOwnHeader() }
+
+// CheckPublication returns why the node cannot sign a new header for round number, or nil.
+func (r *Replica) CheckPublication(now time.Duration, number uint64) error {
+	r.now = now
+	r.followChain()
+	head, refusal, isCurrent := r.head, r.signer.GetRefusal(), r.catchUp.GetState() == catchup.StateCurrent
+	switch {
+	case number <= head.DecidedRound():
+		return NewLateError(number)
+	case number > head.CertifiedRound+1 && !isCurrent:
+		return fmt.Errorf("%w: %s", ErrNotSigning, r.catchUp.ExplainState())
+	case number > head.CertifiedRound+1:
+		return fmt.Errorf("%w: round %d is in progress, not round %d", ErrRoundNotOpen, head.CertifiedRound+1, number)
+	case refusal.Kind == signer.RefusedAsBanned:
+		return fmt.Errorf("%w: %s", ErrBanned, refusal.Reason)
+	case head.Config.Settings.State == genesis.Ended:
+		return fmt.Errorf("%w: training is ended in round %d", ErrRoundNotOpen, number)
+	case !head.Config.AcceptsUpdates() && isCurrent:
+		return fmt.Errorf("%w: training is paused in round %d", ErrRoundNotOpen, number)
+	case refusal.Kind != signer.NotRefused:
+		return fmt.Errorf("%w: %s", ErrNotSigning, refusal.Reason)
+	case r.diskFailure != nil:
+		return fmt.Errorf("%w: a disk operation failed: %w", ErrNotSigning, r.diskFailure)
+	case r.round == nil || r.round.Round != number || r.round.permission < signer.PermitHeader:
+		return fmt.Errorf("%w: the node does not hold the base model of round %d yet", ErrRoundNotOpen, number)
+	}
+	return r.checkDeadline()
+}
+
+// checkDeadline refuses only by a full node's own timer and by signed facts. A light node's timer is an estimate.
+func (r *Replica) checkDeadline() error {
+	deadline, isRunning := r.timer.GetDeadline()
+	hasPassed := r.round.phase > PhaseOpen || (isRunning && r.now >= deadline)
+	switch {
+	case r.timer.IsClosed() || (hasPassed && r.round.consensus != nil):
+		return NewLateError(r.round.Round)
+	case hasPassed:
+		return ErrPastOwnDeadline
+	case r.getTimeToDeadline() == 0:
+		return ErrPastReportedDeadline
+	}
+	return nil
+}
+
+// Publish signs the header of the own payload that key opens, which must be durable, and starts to deliver both.
+// It refuses on no estimate.
+func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key) (certificate.Header, error) {
+	if err := r.CheckPublication(now, number); err != nil && !NeedsDeadlineQuery(err) {
+		return certificate.Header{}, err
+	}
+	header, isSigned := r.signer.SignHeader(key.PayloadHash)
+	if !isSigned {
+		return certificate.Header{}, fmt.Errorf("%w: round %d", ErrAlreadyPublished, number)
+	}
+	if err := errors.Join(r.round.wal.AppendOwnHeader(header), r.round.wal.Sync()); !r.checkWrite("write the WAL", number, err) {
+		return certificate.Header{}, fmt.Errorf("%w: %w", ErrNotSigning, err)
+	}
+	r.logger.Info("update published", "round", number, "payload_hash", key.PayloadHash.Short())
+	r.emit(Event{Kind: EventPublish, Round: number, Header: &header})
+	r.releaseHeader(header)
+	r.ReleasePayload(now, number, key)
+	return header, nil
+}
+
+// ReleasePayload distributes a durable own payload, if the payloads of round number are open.
+func (r *Replica) ReleasePayload(now time.Duration, number uint64, key dispersal.Key) {
+	if round := r.round; round != nil && round.Round == number && round.transfer != nil {
+		round.transfer.Release(now, key)
+	}
+}
+
+// SendHeader submits any signed header, also of an earlier round, to the given full nodes, or else to the neighbours.
+func (r *Replica) SendHeader(now time.Duration, header certificate.Header, fullNodes []genesis.Participant) {
+	if len(fullNodes) > 0 {
+		r.catchUp.SendHeader(now, header, fullNodes)
+		return
+	}
+	for _, receiver := range r.links.neighbors {
+		r.ready.Send(receiver.id, machine.ChannelNode, nodepb.Encode(&nodepb.Message{Header: header.Append(nil)}))
+	}
+}
+
+// QueryDeadline asks full nodes whether the open round still takes headers. The result is Ready.DeadlineAnswer.
+func (r *Replica) QueryDeadline(now time.Duration) { r.catchUp.QueryDeadline(now) }
+
+// GetTimeToDeadline returns the trainer's estimate, which is 0 without an open round.
+func (r *Replica) GetTimeToDeadline(now time.Duration) time.Duration {
+	if r.now = now; r.round == nil {
+		return 0
+	}
+	return r.getTimeToDeadline()
+}
+
+// GetPublishLead returns how long before the deadline the trainer should have sent its update, or 0 if that is not known yet.
+func (r *Replica) GetPublishLead() time.Duration {
+	if r.round == nil || r.round.transfer == nil {
+		return 0
+	}
+	return r.round.transfer.GetPublishLead()
+}
+
+// GetDeadline returns the node's own deadline of the round that it opened last.
+func (r *Replica) GetDeadline() (at time.Duration, isRunning bool) { return r.timer.GetDeadline() }

@@ -1,0 +1,254 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Phase is how far the node has come in a round. It only increases, and may skip values.
+//
+//	To         When
+//	Open       the node holds the previous round's certified model, and its key is in the roster
+//	Deadline   its own timer expires, its DAG marks the deadline, or it learns that the round has closed
+//	Cut        a full node has emitted its cut
+//	Decided    the decision certificate is durable
+//	Draining   the node holds the round's model, or the next round is certified; a full node forwards gossip for DrainTime
+//
+// A disk failure, or a lower permission from the signer, drops the round in any phase. It then opens again from its WAL.
+type Phase uint8
+
+// The phases of a round.
+const (
+	PhaseOpen Phase = iota
+	PhaseDeadline
+	PhaseCut
+	PhaseDecided
+	PhaseDraining
+)
+
+// round is the node's state in one round.
+type round struct {
+	certificate.RoundContext
+	baseModelHash signing.Hash
+	layout        *availability.Layout
+	wal           WAL
+
+	phase Phase
+	// progressAt is when the deadline passed, the chain last grew, or draining began.
+	progressAt time.Duration
+	permission signer.Permission
+	// transfer exists from signer.PermitNotes on. deferred holds its inputs until then.
+	transfer *dispersal.Round
+	deferred []func(*dispersal.Round)
+
+	// The other fields are those of a full node. consensus is that of gossip.
+	gossip    gossip.Protocol
+	consensus *consensus.Round
+	// hasGossipInput says that gossip or consensus has had an input since the last Ready.
+	hasGossipInput bool
+	nextGossipTick machine.Deadline
+	// onlineNodes have announced that they sign round 1.
+	onlineNodes []genesis.Participant
+	// lastHeaderAt is when the last header before the deadline arrived.
+	lastHeaderAt       machine.Deadline
+	hasSubmittedChange bool
+}
+
+func (r *round) modifyGossip() gossip.Protocol {
+	r.hasGossipInput = true
+	return r.gossip
+}
+
+func (r *round) modifyConsensus() *consensus.Round { return r.modifyGossip().Consensus() }
+
+func (r *Replica) getFinalizedRound() uint64 {
+	if r.model == nil {
+		return 0
+	}
+	return r.model.Round
+}
+
+// updateRounds is the only place where a round opens, finishes or is dropped while the replica runs.
+func (r *Replica) updateRounds() {
+	if r.draining != nil && r.now >= r.draining.progressAt+timing.DrainTime {
+		r.dropDrainingRound()
+	}
+	if round := r.round; round != nil && (r.getFinalizedRound() >= round.Round || r.head.CertifiedRound > round.Round) {
+		r.finishRound()
+	}
+	if r.diskFailure != nil || (r.round != nil && r.signer.GetPermission() < r.round.permission) {
+		r.dropRounds()
+	}
+	hasBaseModel := r.model != nil && r.model.Round == r.head.CertifiedRound
+	if r.round == nil && r.diskFailure == nil && hasBaseModel && r.roster.IsMember && r.head.Config.Settings.State != genesis.Ended {
+		r.openRound()
+	}
+}
+
+func (r *Replica) openRound() {
+	round := &round{RoundContext: r.head.RoundContext(), baseModelHash: r.head.ModelHash}
+	round.layout = r.options.Cache.GetLayout(round.RoundContext)
+	wal, contents, err := r.storage.OpenWAL(round.Round)
+	if !r.checkWrite("open the WAL", round.Round, err) {
+		return
+	}
+	round.wal, r.round = wal, round
+	signerRound := signer.Round{Number: round.Round, Self: r.roster.Self, BaseModelHash: round.baseModelHash, OwnHeader: contents.OwnHeader}
+	if r.roster.IsFull {
+		if !r.checkWrite("replay the WAL", round.Round, r.startGossip(contents.Records)) {
+			r.dropRounds()
+			return
+		}
+		signerRound.DAG = signer.NewDAG(round.Config, round.consensus)
+		r.aggregation.OpenRound(r.now, round.Config, round.Round, round.layout)
+	}
+	r.signer.OpenRound(signerRound)
+	r.catchUp.OpenRound(r.now)
+	r.timer.OpenRound(r.now, round.Round, timing.New(round.Config))
+	r.timer.SetReports(r.catchUp.ListDeadlineReports())
+	r.applyDeadline()
+	r.logger.Info("round opened", "round", round.Round, "base_model", round.baseModelHash.Short())
+	r.emit(Event{Kind: EventOpen, Round: round.Round})
+	if r.head.Decision != nil {
+		r.applyDecision(*r.head.Decision)
+	}
+	r.submitApprovedChange()
+}
+
+// applyDeadline gives the own deadline to consensus and to the neighbours, if the timer runs.
+func (r *Replica) applyDeadline() {
+	deadline, isRunning := r.timer.GetDeadline()
+	if !isRunning {
+		return
+	}
+	if r.round.phase == PhaseOpen {
+		r.catchUp.SetDeadline(r.now, deadline)
+	}
+	if r.round.consensus != nil {
+		r.round.modifyConsensus().SetDeadline(deadline)
+	}
+}
+
+// enterPhase moves the open round forward to phase, unless it has reached it.
+func (r *Replica) enterPhase(phase Phase) {
+	round := r.round
+	if round.phase >= phase {
+		return
+	}
+	if round.phase == PhaseOpen {
+		round.progressAt, r.isChanged = r.now, true
+		r.catchUp.SetDeadline(r.now, r.now)
+		r.emit(Event{Kind: EventDeadline, Round: round.Round})
+	}
+	if round.phase = phase; phase == PhaseCut {
+		r.emit(Event{Kind: EventCut, Round: round.Round})
+	}
+}
+
+// observeClosing takes a quorum's signatures that the open round is closed.
+func (r *Replica) observeClosing() {
+	r.enterPhase(PhaseDeadline)
+	r.timer.ObserveClosing(r.now - timing.New(r.round.Config).HeaderSpread())
+}
+
+// applyDecision gives the open round its durable, certified decision.
+func (r *Replica) applyDecision(decision certificate.Decision) {
+	r.enterPhase(PhaseDecided)
+	r.timer.ObserveDecision(r.now)
+	if round := r.round; round.consensus != nil && round.consensus.Decision() == nil {
+		if err := round.modifyConsensus().AdoptTrustedDecision(decision); err != nil {
+			panic(fmt.Sprintf("replica: consensus refuses the certified decision of round %d: %v", round.Round, err))
+		}
+	}
+}
+
+func (r *Replica) advanceRounds() {
+	if deadline, isRunning := r.timer.GetDeadline(); r.round != nil && isRunning && r.now >= deadline {
+		r.enterPhase(PhaseDeadline)
+	}
+	for _, round := range [...]*round{r.draining, r.round} {
+		if round != nil && (round.hasGossipInput || round.nextGossipTick.IsDue(r.now)) {
+			r.advanceGossip(round)
+		}
+	}
+}
+
+func (r *Replica) finishRound() {
+	r.dropDrainingRound()
+	round := r.round
+	var table certificate.Table
+	// The chunks may be the only copy until this node's aggregate is durable.
+	if decision, err := r.storage.GetDecision(round.Round); err == nil && r.getFinalizedRound() >= round.Round {
+		table = decision.Table
+	}
+	r.closeRound(table)
+	if round.gossip == nil {
+		round.wal.Close()
+		return
+	}
+	r.logger.Debug("gossip received", "round", round.Round, "statistics", round.gossip.Statistics())
+	// The last signatures then reach the neighbours without a request for the certificate.
+	round.phase, round.progressAt, r.draining = PhaseDraining, r.now, round
+	round.consensus.DisableSigning()
+}
+
+func (r *Replica) closeRound(finalizedTable certificate.Table) {
+	round := r.round
+	r.round = nil
+	r.signer.CloseRound()
+	r.catchUp.CloseRound(r.now)
+	r.aggregation.CloseRound(r.now)
+	if round.transfer != nil {
+		round.transfer = nil
+		r.dispersal.CloseRound()
+		r.checkWrite("close the payloads", round.Round, r.storage.ClosePayloads(finalizedTable))
+	}
+	if round.Config != r.roster.Config && r.roster.IsMember {
+		r.dispersal.SetConfig(r.roster.Config, r.roster.Self)
+	}
+}
+
+func (r *Replica) dropDrainingRound() {
+	if round := machine.Take(&r.draining); round != nil {
+		round.wal.Close()
+		r.emit(Event{Kind: EventDrained, Round: round.Round, Consensus: round.consensus})
+	}
+}
+
+// dropRounds discards the rounds in memory, as a crash would, and keeps their files.
+func (r *Replica) dropRounds() {
+	r.dropDrainingRound()
+	if round := r.round; round != nil {
+		r.closeRound(nil)
+		round.wal.Close()
+	}
+}
+
+// findGossipRound returns the round that takes gossip of the given number, or nil.
+func (r *Replica) findGossipRound(number uint64) *round {
+	for _, round := range [...]*round{r.round, r.draining} {
+		if round != nil && round.Round == number && round.gossip != nil {
+			return round
+		}
+	}
+	return nil
+}
+
+// FindConsensus returns, for reading only, the state of the open or the draining round of a full node, or nil.
+func (r *Replica) FindConsensus(number uint64) *consensus.Round {
+	if round := r.findGossipRound(number); round != nil {
+		return round.consensus
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+)
+
+// restoreSigner repeats the checks of stored decisions that a crash may have interrupted.
+func (r *Replica) restoreSigner() error {
+	state, err := r.storage.LoadSigner()
+	if err != nil {
+		return err
+	}
+	if state.Record != nil && state.Record.Participant != nil && r.roster.IsMember && *state.Record.Participant != r.roster.Self {
+		return fmt.Errorf("the data directory belongs to participant %d, but the key is that of participant %d",
+			*state.Record.Participant, r.roster.Self)
+	}
+	r.signer = r.options.Factory.NewSigner(r.now, signer.Options{
+		Key: r.options.Key, Head: r.head, Record: state.Record, Registry: state.Registry, LastWALRound: state.LastWALRound,
+		Recovery: r.options.Recovery, KeyCheckPeers: signer.ListKeyCheckPeers(r.roster.Role), Random: r.options.Random,
+	})
+	for round := state.LastWALRound + 1; round <= r.head.DecidedRound(); round++ {
+		if decision, err := r.storage.GetDecision(round); err == nil {
+			r.signer.HandleDecision(r.storage.GetConfig(round), decision)
+		}
+	}
+	return nil
+}
+
+// advanceSigner holds the signer's output back until its record is durable, and meanwhile takes no further one.
+func (r *Replica) advanceSigner() {
+	r.signer.Follow(r.now, r.head, r.catchUp.GetState())
+	if r.diskFailure != nil && r.unsavedSigner != nil {
+		return
+	}
+	var ready signer.Ready
+	if unsaved := machine.Take(&r.unsavedSigner); unsaved != nil {
+		ready, r.isChanged = *unsaved, true
+	} else {
+		r.tickIfDue(r.signer)
+		ready = r.signer.Ready()
+	}
+	if record := ready.Record; record != nil {
+		if !r.checkWrite("store the signer record", r.head.CertifiedRound+1, r.storage.SaveSignerRecord(*record)) {
+			r.unsavedSigner = new(ready)
+			return
+		}
+	}
+	r.addOutput(&ready.Output)
+	r.ready.Registry, r.ready.Stop = ready.Registry, ready.Stop
+	r.links.mayDial = r.links.mayDial || ready.MayDialNeighbors
+	if r.round != nil && r.diskFailure == nil && r.head.CertifiedRound < r.round.Round {
+		r.raisePermission(r.signer.GetPermission())
+	}
+}
+
+// raisePermission starts what permission adds to that of the open round.
+func (r *Replica) raisePermission(permission signer.Permission) {
+	round := r.round
+	previous := round.permission
+	if permission <= previous || (previous == signer.PermitNothing && !r.openTransfer()) {
+		return
+	}
+	round.permission, r.isChanged = permission, true
+	if round.consensus != nil && previous < signer.PermitNotes {
+		r.aggregation.SetSigning(r.now, round.Round, true)
+		round.modifyConsensus().EnableNotes()
+		if round.Round == 1 {
+			r.publishNote(gossip.NoteOnline, nil)
+		}
+	}
+	if round.consensus != nil && permission >= signer.PermitEvents {
+		round.modifyConsensus().EnableSigning()
+	}
+	if header := r.signer.GetOwnHeader(); header != nil && previous == signer.PermitNothing {
+		r.releaseHeader(*header)
+	}
+}
+
+// releaseHeader takes a durable own header to the DAG: in an own event, or else through the neighbours.
+func (r *Replica) releaseHeader(header certificate.Header) {
+	round := r.round
+	if round.consensus != nil {
+		r.logIgnoredInput("own header", round.modifyConsensus().AddHeader(r.now, header))
+	}
+	if round.consensus == nil || round.permission < signer.PermitEvents {
+		r.catchUp.DeliverHeader(r.now, header, r.getTimeToDeadline())
+	}
+}
+
+// getTimeToDeadline returns the round period until the timer of round 1 starts.
+func (r *Replica) getTimeToDeadline() time.Duration {
+	if r.round.phase > PhaseOpen {
+		return 0
+	}
+	if deadline, isRunning := r.timer.EstimateDeadline(); isRunning {
+		return max(deadline-r.now, 0)
+	}
+	return r.round.Config.Settings.Period()
+}
+
+// HandleRegistrySaved takes the result of storing Ready.Registry.
+func (r *Replica) HandleRegistrySaved(now time.Duration, err error) {
+	r.signer.HandleRegistrySaved(now, err)
+}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/update"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Storage is a replica's data directory. Its methods are synchronous, and an error from one that writes is a disk
+// failure. The certified history may also grow on other goroutines, through a Reader.
+type Storage interface {
+	catchup.Store
+	// AddTrustedDecision and AddTrustedModel durably add a certificate whose signatures the replica has verified.
+	AddTrustedDecision(certificate.Decision) error
+	AddTrustedModel(certificate.Model) error
+	AddEvidence([]certificate.Evidence) error
+
+	LoadSigner() (SignerState, error)
+	SaveSignerRecord(signer.Record) error
+	// OpenWAL opens or creates the WAL of round, and deletes those of earlier rounds but one.
+	OpenWAL(round uint64) (WAL, WALContents, error)
+
+	// OpenPayloads opens the chunks of the open round, and on a full node its audit.
+	OpenPayloads(PayloadOptions) (PayloadContents, error)
+	// ClosePayloads ends the payload jobs, none of whose results may follow. If the node holds the round's model,
+	// finalizedTable is its table and the chunks are deleted.
+	ClosePayloads(finalizedTable certificate.Table) error
+
+	// SetConfig drops the proposals and address records that config voids.
+	SetConfig(config *genesis.Config)
+	// ListChanges returns the pending proposals, in the order of their digests.
+	ListChanges() []certificate.Change
+	// SaveNewRecords makes durable, and returns, the proposals and address records that have changed since the previous call.
+	SaveNewRecords() (changes []certificate.Change, addressRecords [][]byte, err error)
+
+	// Reopen succeeds if the disk accepts writes again after a failure.
+	Reopen() error
+}
+
+// SignerState is what earlier processes have left for the signer. See signer.Options.
+type SignerState struct {
+	Record       *signer.Record
+	Registry     []byte
+	LastWALRound uint64
+}
+
+// WAL is the write-ahead log of one round. It holds everything that the node has signed in the round, and every
+// event on which those signatures depend.
+type WAL interface {
+	AppendRecords(records [][]byte) error
+	AppendOwnHeader(certificate.Header) error
+	Sync() error
+	Close()
+}
+
+// WALContents is what a WAL held when it was opened.
+type WALContents struct {
+	Records   [][]byte
+	OwnHeader *certificate.Header
+}
+
+// PayloadOptions describes the round of Storage.OpenPayloads.
+type PayloadOptions struct {
+	certificate.RoundContext
+	Self          genesis.Participant
+	BaseModelHash signing.Hash
+	Layout        *availability.Layout
+	Geometry      *update.Geometry
+	// OwnHeader is the header that the key has signed in the round, or nil.
+	OwnHeader *certificate.Header
+}
+
+// PayloadContents is the result of Storage.OpenPayloads.
+type PayloadContents struct {
+	// HomeStripes are the stripes that the audit needs for an approval.
+	HomeStripes availability.StripeSet
+	// Stored holds the chunks that an earlier process stored.
+	Stored map[update.ID]update.ChunkSet
+	// OwnReveal is set if the whole payload of PayloadOptions.OwnHeader is stored.
+	OwnReveal *update.Reveal
+}

@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+// Verdict is a result of the audit.
+type Verdict struct {
+	Header certificate.Header
+	// Stripes are audited and durable pieces to endorse.
+	Stripes    availability.StripeSet
+	IsApproved bool
+	// Refusal, if not nil, is the encoded reason for which the node refuses the update.
+	Refusal []byte
+}
+
+// openTransfer starts the data plane of the open round. It returns false after a disk failure.
+func (r *Replica) openTransfer() bool {
+	round, ownHeader := r.round, r.signer.GetOwnHeader()
+	options := dispersal.RoundOptions{
+		Config: round.Config, Round: round.Round, Self: r.roster.Self, Layout: round.layout, Geometry: r.options.Cache.GetGeometry(round.Config),
+	}
+	contents, err := r.storage.OpenPayloads(PayloadOptions{
+		RoundContext: round.RoundContext, Self: options.Self, BaseModelHash: round.baseModelHash,
+		Layout: round.layout, Geometry: options.Geometry, OwnHeader: ownHeader,
+	})
+	if !r.checkWrite("open the payloads", round.Round, err) {
+		return false
+	}
+	options.HomeStripes, options.Stored = contents.HomeStripes, contents.Stored
+	if round.consensus != nil {
+		options.Consensus = round.consensus
+	} else {
+		options.VerifyClosingProof = func(proof []byte) error {
+			return dag.VerifyClosingProof(round.RoundContext, r.options.Cache.Signatures, proof)
+		}
+	}
+	round.transfer = r.dispersal.OpenRound(r.now, options)
+	if contents.OwnReveal != nil {
+		id := update.ID{Participant: ownHeader.Participant, PayloadHash: ownHeader.PayloadHash}
+		round.transfer.Release(r.now, dispersal.Key{ID: id, Reveal: *contents.OwnReveal})
+	}
+	for _, input := range machine.Take(&round.deferred) {
+		input(round.transfer)
+	}
+	return true
+}
+
+// updateTransfer gives the data plane of the open round an input, now or when it starts.
+func (r *Replica) updateTransfer(input func(*dispersal.Round)) {
+	if round := r.round; round.transfer == nil {
+		round.deferred = append(round.deferred, input)
+	} else {
+		input(round.transfer)
+		r.isChanged = true
+	}
+}
+
+func (r *Replica) advanceDispersal() {
+	r.tickIfDue(r.dispersal)
+	ready := r.dispersal.Ready()
+	r.addOutput(&ready.Output)
+	r.ready.PayloadJobs = ready.Jobs
+	round := r.round
+	for _, key := range ready.Reveals {
+		r.AddReveal(r.now, key)
+	}
+	if ready.ProgressNote != nil {
+		r.publishNote(gossip.NoteProgress, ready.ProgressNote)
+	}
+	for _, header := range ready.Unavailable {
+		round.modifyConsensus().Refuse(r.now, header, r.options.UnavailableReason)
+		round.consensus.SetWaiting(r.now, header.Participant, false)
+	}
+	if ready.Complete != nil {
+		r.aggregation.SetCompleteStripes(r.now, round.Round, *ready.Complete)
+	}
+	if ready.Closed {
+		r.observeClosing()
+	}
+}
+
+// AddReveal gives the open round of a full node a key that comes from its lab.
+func (r *Replica) AddReveal(now time.Duration, key dispersal.Key) {
+	r.round.modifyGossip().AddKey(now, key.Participant, key.Reveal[:])
+}
+
+// HandleChunk reports a chunk that a neighbour sent. isStored is false if its payload was not expected.
+// Like the other results of Ready.PayloadJobs, it requires that the payloads are open.
+func (r *Replica) HandleChunk(now time.Duration, sender genesis.Participant, chunk update.ChunkID, isStored bool) {
+	r.round.transfer.HandleChunk(now, sender, chunk, isStored)
+}
+
+// HandleAudit reports the stripes of an Audit job that the audit has seen.
+func (r *Replica) HandleAudit(now time.Duration, participant genesis.Participant, stripes availability.StripeSet) {
+	r.round.transfer.HandleAudit(now, participant, stripes)
+}
+
+// HandleDamage reports that a stored chunk is lost.
+func (r *Replica) HandleDamage(now time.Duration, chunk update.ChunkID) {
+	r.round.transfer.HandleDamage(now, chunk)
+}
+
+// HandleVerdicts gives consensus the audit's verdicts.
+func (r *Replica) HandleVerdicts(now time.Duration, verdicts []Verdict) {
+	for _, verdict := range verdicts {
+		core := r.round.modifyConsensus()
+		if verdict.Stripes != 0 {
+			core.Endorse(now, verdict.Header, verdict.Stripes)
+		}
+		if verdict.IsApproved {
+			core.Approve(now, verdict.Header)
+		}
+		if verdict.Refusal != nil {
+			core.Refuse(now, verdict.Header, verdict.Refusal)
+			r.round.transfer.AddRefusal(now, verdict.Header.Participant)
+		}
+	}
+}

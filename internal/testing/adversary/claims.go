@@ -1,0 +1,89 @@
+package adversary
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+)
+
+// inventedRound is the round that lie_to_joiner claims to have certified.
+const inventedRound = 1 << 40
+
+// falseClaims is a replica.CatchUp that runs false_deadline and lie_to_joiner.
+type falseClaims struct {
+	replica.CatchUp
+	factory *Factory
+}
+
+func (c falseClaims) Ready() catchup.Ready {
+	ready := c.CatchUp.Ready()
+	for index, outgoing := range ready.Messages {
+		if message := new(nodepb.Message); nodepb.Decode(outgoing.Data, message) == nil {
+			c.factory.alterProgress(message.Progress, true)
+			c.factory.alterCertificates(message.Certificates)
+			ready.Messages[index].Data = nodepb.Encode(message)
+		}
+	}
+	return ready
+}
+
+func (c falseClaims) ServeCall(now time.Duration, input *catchup.Input) *nodepb.Reply {
+	reply := c.CatchUp.ServeCall(now, input)
+	c.factory.alterProgress(reply.Progress, input.Peer%2 == 0)
+	c.factory.alterCertificates(reply.Certificates)
+	return reply
+}
+
+// falseRegistrar is a signer.Machine that hides a caller's own sessions and messages from it.
+type falseRegistrar struct {
+	signer.Machine
+	factory *Factory
+}
+
+func (r falseRegistrar) ServeCall(now time.Duration, peer genesis.Participant, data []byte) ([]byte, error) {
+	response, err := r.Machine.ServeCall(now, peer, data)
+	reply := new(nodepb.SignerReply)
+	if err != nil || nodepb.Decode(response, reply) != nil || !r.factory.IsLyingToJoiners() {
+		return response, err
+	}
+	HideCallerMessages(reply)
+	r.factory.alterProgress(reply.GetRegistration().GetProgress(), peer%2 == 0)
+	return nodepb.Encode(reply), nil
+}
+
+func (f *Factory) getCurrentRound() uint64 { return f.store.GetHead().CertifiedRound + 1 }
+
+// IsLyingToJoiners reports whether lie_to_joiner acts now. It is safe for concurrent use.
+func (f *Factory) IsLyingToJoiners() bool {
+	return f.StartAttack(f.getCurrentRound(), "lie_to_joiner") != nil
+}
+
+// alterProgress makes false_deadline claim that the first undecided round has no time left, also before it opens.
+// lie_to_joiner claims an invented round, or else none.
+func (f *Factory) alterProgress(progress *nodepb.Progress, inventsRound bool) {
+	if progress == nil {
+		return
+	}
+	if f.StartAttack(f.getCurrentRound(), "false_deadline") != nil {
+		progress.OpenRound, progress.DeadlineMilliseconds = progress.DecidedRound+1, new(uint32(0))
+	}
+	if f.IsLyingToJoiners() {
+		progress.CertifiedRound, progress.DecidedRound = 0, 0
+		if inventsRound {
+			progress.CertifiedRound, progress.DecidedRound = inventedRound, inventedRound
+		}
+	}
+}
+
+// alterCertificates spares a batch of one round, which goes to a node that is current.
+func (f *Factory) alterCertificates(batch []*nodepb.RoundCertificates) {
+	for index, entry := range batch {
+		if index > 0 && len(entry.Decision) > 0 && f.IsLyingToJoiners() {
+			entry.Decision[len(entry.Decision)*3/4] ^= 1
+		}
+	}
+}

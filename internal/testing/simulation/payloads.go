@@ -1,0 +1,255 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/testing/adversary"
+	"github.com/jinhollow/jinhollow/internal/testing/simnet"
+	"github.com/jinhollow/jinhollow/internal/update"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// quality is how the audit judges a payload.
+type quality uint8
+
+const (
+	qualityGood quality = iota
+	// qualityMalformed is refused by every receiver of a piece.
+	qualityMalformed
+	// qualityPoisoned has its pieces endorsed, and is refused by every node instead of being approved.
+	qualityPoisoned
+	// qualityBorderline is qualityPoisoned at 44% of the nodes.
+	qualityBorderline
+)
+
+// payload stands for the bytes of a sealed update.
+type payload struct {
+	dispersal.Key
+	round   uint64
+	quality quality
+	// isPushed gives every node the chunks and the key as soon as it expects them, as a faulty lab with enough links can.
+	isPushed bool
+	// honestStripes are those that some honest node has stored durably and endorsed.
+	honestStripes availability.StripeSet
+}
+
+func (w *world) newPayload(round uint64, participant genesis.Participant, quality quality) *payload {
+	reveal := update.NewReveal(signing.Sum(fmt.Append(nil, len(w.payloads))), update.SealKey{})
+	hash := reveal.ComputePayloadHash(update.Origin{NetworkID: w.genesis.NetworkID, Round: round, Participant: participant})
+	added := &payload{Key: dispersal.Key{ID: update.ID{Participant: participant, PayloadHash: hash}, Reveal: reveal}, round: round, quality: quality}
+	w.payloads[added.ID] = added
+	return added
+}
+
+func getPayloadID(header certificate.Header) update.ID {
+	return update.ID{Participant: header.Participant, PayloadHash: header.PayloadHash}
+}
+
+// roundChunk is the value of a packet of machine.ChannelPayload.
+type roundChunk struct {
+	round uint64
+	update.ChunkID
+}
+
+// chunkExecutor executes the payload jobs of one round, and checks that the node has what each of them needs.
+type chunkExecutor struct {
+	*node
+	options     replica.PayloadOptions
+	homeStripes availability.StripeSet
+	updates     map[update.ID]*storedUpdate
+	// unjudged holds the updates whose home pieces are audited, until the flush.
+	unjudged   []certificate.Header
+	hasFlushed bool
+}
+
+type storedUpdate struct {
+	isExpected, hasKey bool
+	audited            availability.StripeSet
+}
+
+func (s *storage) OpenPayloads(options replica.PayloadOptions) (contents replica.PayloadContents, err error) {
+	d := s.disk
+	if s.writeError != nil {
+		return contents, s.writeError
+	}
+	if d.chunkRound != options.Round {
+		d.chunkRound, d.storedChunks = options.Round, map[update.ID]update.ChunkSet{}
+	}
+	d.syncedChunks, contents.Stored = maps.Clone(d.storedChunks), maps.Clone(d.storedChunks)
+	if creator, isFull := options.Config.CreatorIndex(options.Self); isFull {
+		contents.HomeStripes = options.Layout.HomeStripes(creator)
+	}
+	if own := options.OwnHeader; own != nil && d.storedChunks[getPayloadID(*own)] == options.Geometry.AllChunks() {
+		contents.OwnReveal = &s.payloads[getPayloadID(*own)].Reveal
+	}
+	s.chunks = &chunkExecutor{node: s.node, options: options, homeStripes: contents.HomeStripes, updates: map[update.ID]*storedUpdate{}}
+	return contents, nil
+}
+
+func (s *storage) ClosePayloads(finalizedTable certificate.Table) error {
+	if s.chunks = nil; finalizedTable != nil {
+		s.disk.chunkRound = 0
+	}
+	return nil
+}
+
+func (e *chunkExecutor) getUpdate(id update.ID) *storedUpdate {
+	if e.updates[id] == nil {
+		e.updates[id] = new(storedUpdate)
+	}
+	return e.updates[id]
+}
+
+// finishAfter runs the last step of a job that writes, unless the round closes or the disk fails first.
+func (e *chunkExecutor) finishAfter(delay time.Duration, finish func()) {
+	e.host.After(delay, func() {
+		if e.chunks != e {
+			return
+		}
+		if e.reportFailure(e.writeError); e.writeError == nil {
+			finish()
+		}
+	})
+}
+
+func (e *chunkExecutor) execute(jobs *dispersal.Jobs) {
+	for _, id := range jobs.Expected {
+		e.getUpdate(id).isExpected = true
+		if pushed := e.payloads[id]; pushed != nil && pushed.isPushed {
+			e.receivePushedPayload(pushed)
+		}
+	}
+	for _, key := range jobs.Keys {
+		e.getUpdate(key.ID).hasKey = true
+	}
+	for _, send := range jobs.Sends {
+		e.sendChunks(send)
+	}
+	if len(jobs.Audits) > 0 {
+		e.auditPieces(jobs.Audits)
+	}
+	if jobs.FlushAudit {
+		const flushTimePerUpdate = 300 * time.Microsecond
+		e.finishAfter(e.host.Compute(flushTimePerUpdate*time.Duration(len(e.unjudged))), func() {
+			e.hasFlushed = true
+			e.judgeUpdates()
+		})
+	}
+}
+
+func (e *chunkExecutor) receivePushedPayload(pushed *payload) {
+	for index := range e.options.Geometry.ChunkCount {
+		e.receiveChunk(pushed.Participant, roundChunk{pushed.round, update.ChunkID{ID: pushed.ID, Index: index}})
+	}
+	e.finishAfter(0, func() { e.replica.AddReveal(e.Now(), pushed.Key) })
+}
+
+func (e *chunkExecutor) sendChunks(send dispersal.Send) {
+	for _, chunk := range send.Chunks {
+		if !e.disk.storedChunks[chunk.ID].Contains(chunk.Index) {
+			e.fail("data plane: node %d sends chunk %d of lab %d, which it does not store", e.id, chunk.Index, chunk.Participant)
+		}
+		e.host.SendBulk(send.Peer, simnet.Packet{
+			Channel: machine.ChannelPayload, Value: roundChunk{e.options.Round, chunk}, ValueBytes: e.options.Geometry.GetFrameSize(chunk.Index),
+		}, nil)
+	}
+}
+
+func (e *chunkExecutor) receiveChunk(sender genesis.Participant, chunk roundChunk) {
+	if chunk.round != e.options.Round {
+		return
+	}
+	byteCount, isStored := e.options.Geometry.GetFrameSize(chunk.Index), e.getUpdate(chunk.ID).isExpected
+	e.finishAfter(e.host.Compute(getWorkTime(byteCount, verifyBytesPerSecond)), func() {
+		if isStored {
+			e.host.WriteDisk(byteCount)
+			e.disk.storedChunks[chunk.ID] |= 1 << chunk.Index
+		}
+		e.replica.HandleChunk(e.Now(), sender, chunk.ChunkID, isStored)
+	})
+}
+
+// storeOwn calls publish once the own payload is durable.
+func (e *chunkExecutor) storeOwn(id update.ID, publish func()) {
+	geometry := e.options.Geometry
+	e.finishAfter(e.host.WriteDisk(geometry.ChunkCount*geometry.ChunkBytes), func() {
+		e.disk.storedChunks[id], e.disk.syncedChunks[id] = geometry.AllChunks(), geometry.AllChunks()
+		publish()
+	})
+}
+
+// requirePiece returns the size of a piece whose plaintext a job reads.
+func (e *chunkExecutor) requirePiece(id update.ID, stripe int) int {
+	if e.options.Geometry.GetPieceChunks(stripe)&^e.disk.storedChunks[id] != 0 || !e.getUpdate(id).hasKey {
+		e.fail("data plane: node %d reads stripe %d of lab %d without all its chunks and its key", e.id, stripe, id.Participant)
+	}
+	return e.options.Geometry.GetPieceSize(stripe)
+}
+
+func (e *chunkExecutor) auditPieces(audits []dispersal.Audit) {
+	var auditTime time.Duration
+	for _, job := range audits {
+		for stripe := range job.Stripes.All() {
+			auditTime = max(auditTime, e.host.Compute(getWorkTime(e.requirePiece(getPayloadID(job.Header), stripe), auditBytesPerSecond)))
+		}
+	}
+	e.finishAfter(e.host.WriteDisk(0)+auditTime, func() {
+		for _, job := range audits {
+			e.finishAudit(job)
+		}
+		e.judgeUpdates()
+	})
+}
+
+func (e *chunkExecutor) finishAudit(job dispersal.Audit) {
+	id := getPayloadID(job.Header)
+	for stripe := range job.Stripes.All() {
+		e.disk.syncedChunks[id] |= e.options.Geometry.GetPieceChunks(stripe)
+	}
+	stored, audited, verdict := e.getUpdate(id), e.payloads[id], replica.Verdict{Header: job.Header, Stripes: job.Stripes}
+	if job.Stripes != 0 && audited.quality == qualityMalformed {
+		verdict = replica.Verdict{Header: job.Header, Refusal: audit.Refusal{Reason: audit.ReasonMalformed}.Encode()}
+	}
+	if lacking := e.homeStripes &^ stored.audited; lacking != 0 && lacking&^verdict.Stripes == 0 {
+		e.unjudged = append(e.unjudged, job.Header)
+	}
+	if stored.audited |= verdict.Stripes; !e.isByzantine && verdict.Stripes != 0 {
+		audited.honestStripes |= verdict.Stripes
+	}
+	e.reportVerdict(verdict)
+	e.replica.HandleAudit(e.Now(), id.Participant, job.Stripes)
+}
+
+// judgeUpdates approves or refuses updates, from the flush on.
+func (e *chunkExecutor) judgeUpdates() {
+	if !e.hasFlushed {
+		return
+	}
+	for _, header := range machine.Take(&e.unjudged) {
+		quality, verdict := e.payloads[getPayloadID(header)].quality, replica.Verdict{Header: header, IsApproved: true}
+		isRefuser := quality == qualityBorderline && signing.Sum(fmt.Append(header.PayloadHash[:], e.id))[0] < 112
+		if quality == qualityPoisoned || isRefuser {
+			verdict = replica.Verdict{Header: header, Refusal: audit.Refusal{Reason: audit.ReasonMalformed}.Encode()}
+		}
+		e.reportVerdict(verdict)
+	}
+}
+
+// reportVerdict applies the adversaries endorse_all and censor.
+func (e *chunkExecutor) reportVerdict(verdict replica.Verdict) {
+	if e.attacks != nil {
+		verdict = e.attacks.AlterVerdict(verdict, e.options.Layout.Stripes())
+	} else if e.isByzantine {
+		verdict = adversary.EndorseAll(verdict.Header, e.options.Layout.Stripes())
+	}
+	e.replica.HandleVerdicts(e.Now(), []replica.Verdict{verdict})
+}

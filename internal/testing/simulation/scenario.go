@@ -1,0 +1,222 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/testing/adversary"
+	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
+	"github.com/jinhollow/jinhollow/internal/testing/history"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
+	"github.com/jinhollow/jinhollow/internal/testing/simnet"
+	"github.com/jinhollow/jinhollow/internal/transport"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// scenarioRun does in a world what package localnet does with processes, and keeps the same history.
+type scenarioRun struct {
+	*world
+	scenario  *scenario.Scenario
+	history   *history.History
+	addresses []string
+
+	openedRound     uint64
+	documentedRound uint64
+	// finishedAt is when the last round was first finalized.
+	lastProgressAt, finishedAt time.Duration
+	reportedAttacks            map[int]bool
+	// reportedTraffic holds each node's counters at its last model.
+	reportedTraffic []transport.Traffic
+	scenarioFaults
+}
+
+// RunScenario simulates s, which it modifies, and returns the report that a localnet run would. It has no trainer and
+// no audit: an update is judged by the kind of its lab's adversary. trace, if not nil, receives the nodes' logs.
+func RunScenario(ctx context.Context, s *scenario.Scenario, trace io.Writer) (*history.Report, error) {
+	if s.Rounds == 0 || s.Model.InitialModel != "" {
+		return nil, errors.New("a simulation needs rounds above 0, and model.parameters instead of model.file")
+	}
+	r := &scenarioRun{scenario: s, reportedAttacks: map[int]bool{}, reportedTraffic: make([]transport.Traffic, s.Labs)}
+	r.scenarioFaults = scenarioFaults{triggeredFaults: map[faultKey]bool{}, oldDisks: map[diskKey]*disk{}, twins: map[int]*node{}}
+	for index := range s.Labs {
+		r.addresses = append(r.addresses, fmt.Sprintf("127.0.0.1:%d", 1+index))
+	}
+	file := s.BuildGenesisFile(buildModel(s.Model.Parameters), r.addresses)
+	config, err := file.Build()
+	if err != nil {
+		return nil, err
+	}
+	if err := s.ResolveNodes(config); err != nil {
+		return nil, err
+	}
+	r.world, r.history = newWorld(s.Seed, config, trace), history.New(s, config)
+	r.handleEvent = r.recordEvent
+	allNodes := new(scenario.Set).ListBelow(s.Labs)
+	r.addEntry(history.Entry{Kind: history.KindRun, Run: &history.Run{Version: history.RecordVersion, NetworkID: config.NetworkID, Nodes: allNodes}})
+	for index := range s.Labs {
+		r.nodes = append(r.nodes, r.newScenarioNode(index))
+	}
+	for _, n := range r.nodes[:len(config.Members)] {
+		r.startNode(n, false)
+	}
+	r.runUntil(100*time.Millisecond, func() bool { return ctx.Err() != nil || r.isFinished() })
+	return r.buildReport(), ctx.Err()
+}
+
+func buildModel(parameterCount int) genesis.Model {
+	return genesis.Model{InitialHash: signing.Hash{1}, Tensors: []genesis.Tensor{{Name: "weight", Shape: []int{parameterCount}}}}
+}
+
+func (r *scenarioRun) newScenarioNode(index int) *node {
+	s, settings := r.scenario, r.scenario.GetNodeSettings(index)
+	n := r.newNode(s.DeriveKey(index), simnet.HostOptions{
+		Participant: genesis.Participant(index), UploadMbit: settings.UploadMbit, DownloadMbit: settings.DownloadMbit,
+		RoundTrip: max(settings.RoundTrip, time.Millisecond), IsBehindNAT: !settings.Inbound, FsyncDelay: settings.FsyncDelay,
+	})
+	n.attacks = &adversary.Factory{Scenario: s, Node: index, ReportAttack: r.reportAttack, EditSpec: func(spec *byzantine.Spec) {
+		limitRepeats(spec, s.Genesis.Period())
+	}}
+	n.factory, n.isByzantine = n.attacks, s.IsByzantine(index, scenario.LastPossibleRound)
+	n.keepsWAL = n.attacks.HasKind("twin") || slices.ContainsFunc(s.Faults, func(fault scenario.Fault) bool {
+		return fault.Nodes.Contains(index) && fault.Duration != nil && (fault.EndsProcess() || fault.Kind == scenario.FaultDiskFull)
+	})
+	return n
+}
+
+func (r *scenarioRun) startNode(n *node, isRolledBack bool) {
+	n.start()
+	r.addEntry(history.Entry{Kind: history.KindStart, Node: int(n.id), Round: n.finalizedRound, IsRolledBack: isRolledBack})
+}
+
+func (r *scenarioRun) addEntry(entry history.Entry) {
+	entry.Time = history.Time(r.Now() + 1)
+	if err := r.history.Add(entry); err != nil {
+		r.fail("%v", err)
+	}
+}
+
+func (r *scenarioRun) reportAttack(index int, round uint64) {
+	if !r.reportedAttacks[index] {
+		r.reportedAttacks[index] = true
+		r.addEntry(history.Entry{Kind: history.KindAttack, Index: index, Round: round})
+	}
+}
+
+func (r *scenarioRun) recordEvent(n *node, event replica.Event) {
+	r.driveLab(n, event)
+	if n != r.nodes[n.id] || event.Kind == replica.EventDrained {
+		return
+	}
+	entry := history.Entry{Kind: history.Kind(event.Kind.String()), Node: int(n.id), Round: event.Round, ModelHash: event.ModelHash}
+	switch event.Kind {
+	case replica.EventPublish:
+		entry.PayloadHash, entry.ByteCount = event.Header.PayloadHash, r.cache.GetGeometry(n.storage.GetConfig(event.Round)).Layout.UpdateSize()
+	case replica.EventDecision:
+		if entry.DecisionDigest = event.Decision.Statement.Digest(); event.Consensus != nil {
+			entry.EventCount = len(event.Consensus.Events())
+		}
+	case replica.EventModel:
+		entry.Usage, r.lastProgressAt = r.takeUsage(n), r.Now()
+		r.addDocuments(n, event.Round)
+	}
+	if r.addEntry(entry); !n.isByzantine || event.Kind == replica.EventPublish {
+		r.triggerFaults(entry)
+	}
+}
+
+func (r *scenarioRun) takeUsage(n *node) *history.Usage {
+	previous, current := r.reportedTraffic[n.id], n.host.Traffic
+	r.reportedTraffic[n.id] = current
+	return &history.Usage{
+		PayloadBytesReceived: current.PayloadBytesReceived() - previous.PayloadBytesReceived(),
+		PayloadBytesSent:     current.PayloadBytesSent() - previous.PayloadBytesSent(),
+		// A chunk counts as control traffic until it is complete.
+		ControlBytesReceived: current.ControlBytesReceived() - min(previous.ControlBytesReceived(), current.ControlBytesReceived()),
+	}
+}
+
+// addDocuments records the certificates of each round once, and starts the labs that a change has added.
+func (r *scenarioRun) addDocuments(n *node, lastRound uint64) {
+	for ; r.documentedRound < lastRound; r.documentedRound++ {
+		round := r.documentedRound + 1
+		if round == r.scenario.Rounds {
+			r.finishedAt = r.Now()
+		}
+		document := certificate.NewRoundDocument(n.storage.GetConfig(round), listTransitions(n.disk, round),
+			n.disk.decisions[round-1], &n.disk.models[round-1])
+		r.addEntry(history.Entry{Kind: history.KindDocument, Round: round, Document: &document})
+		for _, joiner := range r.nodes[len(n.storage.GetConfig(round).Members):len(n.storage.GetConfig(round+1).Members)] {
+			r.Schedule(0, func() { r.startNode(joiner, false) })
+		}
+	}
+}
+
+// proposeChange has the full nodes approve the first change that is due and not yet in force, as their operators would.
+func (r *scenarioRun) proposeChange(round uint64) {
+	s, index, config := r.scenario, r.history.CountChanges(), r.history.GetConfig(round)
+	if index >= len(s.Changes) || s.Changes[index].Round > round {
+		return
+	}
+	text, err := s.BuildAmendment(&s.Changes[index], r.addresses).Encode()
+	if err != nil {
+		r.fail("change %d: %v", index+1, err)
+	}
+	for _, id := range config.FullNodes {
+		if n := r.nodes[id]; !s.IsByzantine(int(id), round) {
+			change := certificate.Change{ConfigDigest: config.Digest, Amendment: string(text)}
+			change.Approvals.Signatures = []certificate.Signature{{Signer: id, Signature: n.key.Sign(change.Message(config.NetworkID))}}
+			n.injectChange(change)
+		}
+	}
+}
+
+func (r *scenarioRun) isFinished() bool {
+	s := r.scenario
+	if r.pendingFaultCount > 0 {
+		return false
+	}
+	config := r.history.GetConfig(s.Rounds + 1)
+	isAwaited := func(n *node) bool {
+		return n.finalizedRound < s.Rounds && n.process != nil && !n.isByzantine && config.IsActive(n.id)
+	}
+	// The network runs on while it waits for a node that a fault holds for good.
+	hasWaited := r.history.GetFinalizedRound() >= s.Rounds && r.Now()-r.finishedAt > history.FinalityLimit
+	isStalled := r.Now()-r.lastProgressAt > s.Genesis.Period()+3*history.FinalityLimit/2
+	return isStalled || hasWaited || !slices.ContainsFunc(r.nodes, isAwaited)
+}
+
+func (r *scenarioRun) buildReport() *history.Report {
+	isRecorded := map[genesis.Participant]bool{}
+	for _, n := range r.nodes {
+		for _, evidence := range n.disk.evidence {
+			if n.process != nil && !n.isByzantine && !isRecorded[evidence.Participant] {
+				isRecorded[evidence.Participant] = true
+				document := certificate.NewEvidenceDocument(listTransitions(n.disk, evidence.Round), evidence)
+				r.addEntry(history.Entry{Kind: history.KindEvidence, Node: int(n.id), Evidence: &document})
+			}
+		}
+	}
+	r.addEntry(history.Entry{Kind: history.KindEnd})
+	report := r.history.BuildReport(nil)
+	if r.violation != nil {
+		report.Violations = slices.Insert(report.Violations, 0, history.Violation{Detail: r.violation.Error()})
+	}
+	return report
+}
+
+// listTransitions returns those that lead to the configuration of round.
+func listTransitions(d *disk, round uint64) (transitions []certificate.Transition) {
+	for _, decision := range d.decisions {
+		if decision.Amendment != "" && decision.Statement.Round < round {
+			transitions = append(transitions, decision.Transition())
+		}
+	}
+	return transitions
+}

@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/testing/adversary"
+	"github.com/jinhollow/jinhollow/internal/testing/history"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
+)
+
+// driveLab is the trainer of a scenario's node, with its lab adversaries.
+func (r *scenarioRun) driveLab(n *node, event replica.Event) {
+	switch round := event.Round; {
+	case event.Kind == replica.EventOpen && r.scenario.IncludesRound(round):
+		r.schedulePublish(n, round)
+	case event.Kind == replica.EventDecision && slices.Contains(event.Decision.Table.Accepted(), n.id):
+		if n.attacks.StartAttack(round, "equivocate_after_accept") != nil {
+			r.publishWithoutNode(n, round)
+		}
+	}
+}
+
+func (r *scenarioRun) schedulePublish(n *node, round uint64) {
+	s, schedule := r.scenario, r.scenario.GetPublishTime(int(n.id), round)
+	publishAfterDelay := func() { n.host.After(schedule.Delay, func() { r.publishUpdate(n, round) }) }
+	switch {
+	case schedule.Skip:
+	case n.attacks.StartAttack(round, "late") != nil:
+		n.runBeforeDeadline(func() time.Duration { return 0 }, func() {
+			n.host.After(s.GetLateDelay(), func() { r.publishWithoutNode(n, round) })
+		})
+	case schedule.IsAdvised:
+		n.runBeforeDeadline(n.replica.GetPublishLead, publishAfterDelay)
+	case schedule.BeforeDeadline != 0:
+		n.runBeforeDeadline(func() time.Duration { return schedule.BeforeDeadline }, publishAfterDelay)
+	default:
+		publishAfterDelay()
+	}
+}
+
+func (r *scenarioRun) publishUpdate(n *node, round uint64) {
+	if equivocator := n.attacks.StartAttack(round, "equivocate"); equivocator != nil {
+		for range equivocator.Shares {
+			r.publishWithoutNode(n, round)
+		}
+		return
+	}
+	n.publish(round, r.chooseQuality(n, round), func(err error) {
+		if errors.Is(err, replica.ErrLate) {
+			r.addEntry(history.Entry{Kind: history.KindRefusal, Node: int(n.id), Round: round, Error: api.CodeLate})
+		}
+	})
+}
+
+// chooseQuality assumes that the audit detects every attack on an update's values. The attack matrix tests that.
+func (r *scenarioRun) chooseQuality(n *node, round uint64) quality {
+	for _, kind := range scenario.LabAdversaryKinds {
+		isDeliveryAttack := slices.Contains(adversary.TransferKinds, kind) || kind == "equivocate_after_accept"
+		if isDeliveryAttack || n.attacks.StartAttack(round, kind) == nil {
+			continue
+		}
+		switch kind {
+		case "borderline":
+			return qualityBorderline
+		case "malformed", "stale_base", "copy", "replay":
+			return qualityMalformed
+		}
+		return qualityPoisoned
+	}
+	return qualityGood
+}
+
+// publishWithoutNode gives a random full node a further header of n's lab.
+func (r *scenarioRun) publishWithoutNode(n *node, round uint64) {
+	header := n.signWithoutNode(round, true)
+	r.nodes[choose(r.random, n.storage.GetConfig(round).FullNodes...)].injectHeader(header)
+	r.recordEvent(n, replica.Event{Kind: replica.EventPublish, Round: round, Header: &header})
+}
