@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -30,11 +31,19 @@ type rosterShowCommand struct {
 	outputFlags
 }
 
+// warnIfNotCurrent leaves a failed request to the caller's next one.
+func warnIfNotCurrent(ctx context.Context, client *api.Client) {
+	if status, err := client.GetStatus(ctx); err == nil && !status.Current {
+		fmt.Fprintf(os.Stderr, "the node is not current: this is the state of round %d, and later rounds may have changed it\n", status.Round)
+	}
+}
+
 func (c *rosterShowCommand) Run(ctx context.Context) error {
 	client, err := c.newClient()
 	if err != nil {
 		return err
 	}
+	warnIfNotCurrent(ctx, client)
 	network, err := client.GetNetwork(ctx)
 	if err != nil {
 		return err
@@ -135,6 +144,7 @@ func (c *rosterProposalsCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	warnIfNotCurrent(ctx, client)
 	proposals, err := client.ListProposals(ctx)
 	if err != nil {
 		return err

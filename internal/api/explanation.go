@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/node/explain"
 )
 
@@ -26,6 +27,10 @@ func (s *Server) getExplanation(w http.ResponseWriter, r *http.Request) error {
 	}
 	if memberCount := len(s.node.Config().Members); uint64(participant) >= uint64(memberCount) {
 		return newError(http.StatusNotFound, CodeNotFound, "participant is %d, expected 0 to %d", participant, memberCount-1)
+	}
+	// A node that is catching up would describe a finished round as open.
+	if err := s.node.CheckCurrent(); err != nil && round > s.node.GetDecidedRound() && s.node.Status().Phase == node.PhaseCatchingUp {
+		return err
 	}
 	report, err := s.node.Explain(r.Context(), round, participant)
 	if err != nil {

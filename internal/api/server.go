@@ -109,7 +109,7 @@ func (s *Server) serveAuthorized(w http.ResponseWriter, r *http.Request, handler
 	if err := e.switchPool(pool); err != nil {
 		return err
 	}
-	return handler(s, e, r)
+	return s.callWithCurrency(e, r, handler)
 }
 
 // isAuthorized accepts the token only in the Authorization header, which a page of another origin cannot set

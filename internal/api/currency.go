@@ -1,0 +1,26 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/jinhollow/jinhollow/internal/node"
+)
+
+// currentHeader says whether the node was current when the request arrived.
+const currentHeader = "Jinhollow-Current"
+
+// callWithCurrency calls handler, and marks an answer that may be out of date.
+func (s *Server) callWithCurrency(w http.ResponseWriter, r *http.Request, handler handlerFunc) error {
+	w.Header().Set(currentHeader, strconv.FormatBool(s.node.Status().IsCurrent))
+	err := handler(s, w, r)
+	if !errors.Is(err, node.ErrNotFound) {
+		return err
+	}
+	if currencyError := s.node.CheckCurrent(); currencyError != nil {
+		return fmt.Errorf("%w, as far as this node knows; %v", err, currencyError)
+	}
+	return err
+}
