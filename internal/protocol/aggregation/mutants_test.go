@@ -1,0 +1,48 @@
+package aggregation
+
+import (
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/mutant"
+)
+
+// Each entry is a name, a file, its original text and the replacement.
+var mutants = [][4]string{
+	{"certificate without a quorum", "certificate.go", "\tquorum := r.config.Quorum()", "\tquorum := r.config.Quorum() - 1"},
+	{"certificate before the decision", "certificate.go", " && m.decision != nil", ""},
+	{"signer counts twice", "certificate.go", "return other.Signer == note.Creator", "return false"},
+	{"signature without permission", "certificate.go", "isComputed && r.isSigning", "isComputed"},
+	{"second signature", "certificate.go", "len(r.ownStatements) == 0 || r.maySignAgain", "true"},
+	{"recovery of a live statement", "certificate.go", "signers.Count() < required", "signers.Count() < required-1"},
+	{"skip trusts every signer", "certificate.go", " + 1 + doubleSignerCount", " + 1"},
+	{"skip is not final", "certificate.go", "if r.isSkipped || slices.ContainsFunc(r.ownStatements, hasNoAggregate)", "if false"},
+	{"attestation of another table", "attestation.go", "c.acceptedDigest != acceptedDigest || ", ""},
+	{"one attestation is enough", "attestation.go", "MinDepth()) {\n\t\t\tcontinue", "MinDepth()) {\n\t\t\treturn c.root, true"},
+	{"attester keeps all claims", "attestation.go", "c.creators.Remove(creator)", ""},
+	{"attestation without permission", "round.go", "!r.isSigning || ", ""},
+	{"results survive a new table", "round.go", "digest != r.acceptedDigest", "r.acceptedDigest.IsZero()"},
+	{"own result overrides", "round.go", "range r.attested.Indexes.All()", "range (r.attested.Indexes &^ roots.Indexes).All()"},
+	{"no retry of a computation", "round.go", "now + timing.ModelRetryDelay", "now + 1e6*timing.ModelRetryDelay"},
+	{"attested stripes stay in demand", "round.go", "m.setDemand(r.indexes &^ roots.Indexes)", "m.setDemand(r.indexes)"},
+	{"no speculation", "round.go", "r != nil && r.table == nil", "false"},
+	{"no prefetch of results", "round.go", "m.prefetchResults(r.indexes", "m.prefetchResults(0 & r.indexes"},
+	{"sure stripes are not first", "round.go", "indexes = sure", ""},
+	{"step before the decision", "model.go", "case r.decision != nil:", "default:"},
+	{"wrong model is kept", "model.go", "ok && certified.ModelHash == computed.Hash", "ok && certified.Round == computed.Round"},
+	{"no prefetch of the aggregate", "model.go", "\t\tm.prefetchAggregate(next)", ""},
+	{"one announcer starts a prefetch", "model.go", "3*counts[root] > len(m.announcer.sources)", "true"},
+	{"unbounded prefetch", "model.go", "m.model.announcedParts == nil", "true"},
+	{"checkpoint download always restarts", "model.go", "isAdvanced && isStillServed", "isAdvanced && isStillServed && false"},
+	{"only neighbours are asked", "download.go", "\tif isSearching {", "\tif false {"},
+	{"overdue chunk is not repeated", "download.go", "append(overdue.Key.download.queue, overdue.Key.chunk)", "overdue.Key.download.queue[:]"},
+	{"retrieval shares the windows", "download.go", "\tif d.reason == reasonRetrieved {", "\tif false {"},
+	{"no release", "download.go", "m.ready.Releases = append(m.ready.Releases, d.blob)", ""},
+	{"any announced manifest", "download.go", "parts != nil && root == manifest.Root", "parts != nil && !root.IsZero()"},
+}
+
+func TestMutantsAreCaught(t *testing.T) {
+	for _, entry := range mutants {
+		m := mutant.Mutant{Name: entry[0], File: entry[1], Original: entry[2], Replacement: entry[3]}
+		m.Check(t, `--- FAIL: \w+`, "-skip", t.Name(), "-timeout", "1m", ".")
+	}
+}
