@@ -34,6 +34,8 @@ var errorMappings = []struct {
 	{node.ErrBanned, http.StatusConflict, CodeBanned},
 	{node.ErrNotCurrent, http.StatusServiceUnavailable, CodeNotCurrent},
 	{node.ErrPruned, http.StatusGone, CodePruned},
+	{node.ErrModelUnavailable, http.StatusServiceUnavailable, CodeUnavailable},
+	{node.ErrRecoveryRefused, http.StatusBadRequest, CodeBadRequest},
 	{node.ErrNotSigning, http.StatusServiceUnavailable, CodeUnavailable},
 	{node.ErrClosed, http.StatusServiceUnavailable, CodeUnavailable},
 	{context.Canceled, http.StatusServiceUnavailable, CodeUnavailable},

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/parallel"
@@ -46,7 +47,7 @@ func (s *Store) Execute(jobs *aggregation.Jobs) {
 	}
 	if job := jobs.Step; job != nil {
 		parts := s.listContents(job.Parts...)
-		s.startModelJob(func() (*model.State, error) { return s.stepModel(job.Round, parts) })
+		s.startModelJob(func() (*model.State, error) { return s.stepModel(job, parts) })
 	}
 	if job := jobs.Load; job != nil {
 		downloaded := s.listContents(job.Checkpoint)[0]
@@ -193,7 +194,8 @@ func (s *Store) startModelJob(compute func() (*model.State, error)) {
 }
 
 // stepModel returns once the aggregate is durable: a model signature promises that it survives the deletion of the payloads.
-func (s *Store) stepModel(round uint64, parts [][]byte) (*model.State, error) {
+func (s *Store) stepModel(job *aggregation.Step, parts [][]byte) (*model.State, error) {
+	round := job.Round
 	state := s.current.Take()
 	if state == nil {
 		return nil, fmt.Errorf("a failed load has discarded the model of round %d", round-1)
@@ -205,13 +207,26 @@ func (s *Store) stepModel(round uint64, parts [][]byte) (*model.State, error) {
 		removeError := s.removeFile(fileID{Checkpoint, round})
 		writeError = errors.Join(removeError, s.writeUntilDurable(fileID{Aggregate, round}, slices.Concat(parts...)))
 	})
-	err := applyAggregate(state, s.history.GetConfig(round), parts...)
+	err := s.applyRound(state, round, job.Table, parts...)
 	state.Hash() // It is cached, and so overlaps the write.
 	writer.Wait()
 	if err != nil {
 		return nil, fmt.Errorf("apply the aggregate of round %d: %w", round, err)
 	}
 	return state, writeError
+}
+
+// applyRound applies the aggregate of round to state. table may be nil if the round is certified.
+func (s *Store) applyRound(state *model.State, round uint64, table certificate.Table, segments ...[]byte) error {
+	config := s.history.GetConfig(round)
+	if table == nil && config.Settings.ProtocolVersion == 1 { // No later version's step depends on the table.
+		decision, err := s.options.Chain.Archive().GetDecision(round)
+		if err != nil {
+			return err
+		}
+		table = decision.Table
+	}
+	return applyAggregate(state, config, table, segments...)
 }
 
 // loadModel takes the checkpoint of job from downloaded if that is not nil, or else from memory or the disk.

@@ -1,6 +1,7 @@
 package modelstore
 
 import (
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/merkle"
 	"github.com/jinhollow/jinhollow/internal/model"
@@ -37,7 +38,7 @@ func getPartStripes(config *genesis.Config, index int) availability.StripeSet {
 }
 
 // applyAggregate advances state by the aggregate that is the concatenation of segments, each of which holds whole results.
-func applyAggregate(state *model.State, config *genesis.Config, segments ...[]byte) error {
+func applyAggregate(state *model.State, config *genesis.Config, table certificate.Table, segments ...[]byte) error {
 	rules := newRules(config)
 	var results [][]byte
 	for _, segment := range segments {
@@ -46,7 +47,7 @@ func applyAggregate(state *model.State, config *genesis.Config, segments ...[]by
 			results, segment = append(results, segment[:size]), segment[size:]
 		}
 	}
-	return state.Apply(results, model.NewStep(config, nil))
+	return state.Apply(results, model.NewStep(config, table))
 }
 
 // migrateState converts state to the format of config, which is all that a round without updates does.
@@ -59,7 +60,7 @@ func migrateState(state *model.State, config *genesis.Config) error {
 			return err
 		}
 	}
-	return applyAggregate(state, config, results...)
+	return applyAggregate(state, config, nil, results...)
 }
 
 func newRules(config *genesis.Config) model.Rules {

@@ -125,7 +125,7 @@ func (s *Store) replayRound(ctx context.Context, round uint64) (*model.State, er
 			return nil, err
 		}
 	}
-	return state, applyAggregate(state, s.history.GetConfig(round), data)
+	return state, s.applyRound(state, round, nil, data)
 }
 
 // restoreModel makes the newest certified model that the files give the current one.
@@ -158,7 +158,7 @@ func (s *Store) replayStoredRounds(state *model.State, round uint64) (*aggregati
 			break
 		}
 		round++
-		if err := applyAggregate(state, s.history.GetConfig(round), data); err != nil {
+		if err := s.applyRound(state, round, nil, data); err != nil {
 			return nil, fmt.Errorf("apply the aggregate of round %d: %w", round, err)
 		}
 		// A crash may have preceded the write of the checkpoint that joiners expect.

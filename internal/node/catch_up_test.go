@@ -10,10 +10,12 @@ import (
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
 func TestLabJoinsBeforeTheFirstCheckpoint(t *testing.T) {
@@ -42,7 +44,9 @@ func TestLabJoinsFromACheckpointAlthoughANeighborLies(t *testing.T) {
 				if lab.Index != 1 {
 					return
 				}
-				options.Hooks.Payload.AlterBlobChunk = func(_ payload.BlobID, chunk []byte) []byte { return corrupt(chunk) }
+				options.Hooks.WrapBlobServer = func(serve transport.CallHandler) transport.CallHandler {
+					return adversary.CorruptBlobs(serve, isLying.Load)
+				}
 				options.Hooks.AlterCertificates = func(batch []*nodepb.RoundCertificates) {
 					for _, entry := range batch {
 						entry.Decision, entry.Model = corrupt(entry.Decision), corrupt(entry.Model)
@@ -85,6 +89,7 @@ func TestCorruptModelFilesAreFetchedAgain(t *testing.T) {
 			w.Require(store.WriteFileAtomic(lab.Disk, "models/"+name, data))
 		}
 		lab.Start()
+		w.WaitForRound(6)
 		if !bytes.Equal(nodetest.Must(lab.ReadModel(6)), expected) {
 			t.Error("the node serves other weights after its files were corrupted")
 		}
@@ -95,18 +100,18 @@ func TestCorruptModelFilesAreFetchedAgain(t *testing.T) {
 func TestCheckpointLostInACrashOnAllNodesIsRebuiltForJoiners(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
-		for round := range uint64(node.CheckpointInterval + 1) {
+		for round := range uint64(aggregation.CheckpointInterval + 1) {
 			w.RunRound(round + 1)
 		}
 		for _, lab := range w.Labs {
 			lab.Stop()
-			w.Require(lab.Disk.RemoveAll(modelstore.FormatName(modelstore.Checkpoint, node.CheckpointInterval)))
+			w.Require(lab.Disk.RemoveAll(modelstore.FormatName(modelstore.Checkpoint, aggregation.CheckpointInterval)))
 		}
 		w.Labs[4].Disk = store.NewMemoryFS()
 		for _, lab := range w.Labs {
 			lab.Start()
 		}
-		w.WaitForRound(node.CheckpointInterval + 1)
+		w.WaitForRound(aggregation.CheckpointInterval + 1)
 	})
 }
 
@@ -125,13 +130,13 @@ func TestRetentionKeepsRecentAndPinnedModels(t *testing.T) {
 		}
 		for round := uint64(1); round <= lastRound; round++ {
 			actual, err := lab.ReadModel(round)
-			if round != 3 && round < 12 {
+			if round != 3 && round != 8 && round < 12 {
 				w.RequireErrorIs(err, node.ErrPruned)
 			} else if err != nil || !bytes.Equal(actual, weights[round]) {
 				t.Errorf("the model of round %d differs from what the node served then (error: %v)", round, err)
 			}
 		}
-		if checkpoints := nodetest.Must(nodetest.Must(modelstore.OpenFiles(lab.Disk)).List(modelstore.Checkpoint)); !slices.Equal(checkpoints, []uint64{0, 12, 16, 20}) {
+		if checkpoints := nodetest.Must(nodetest.Must(modelstore.OpenFiles(lab.Disk)).List(modelstore.Checkpoint)); !slices.Equal(checkpoints, []uint64{0, 8, 12, 16, 20}) {
 			t.Errorf("the checkpoints are those of rounds %v", checkpoints)
 		}
 		if walCount, payloadCount := len(nodetest.Must(lab.Disk.ReadDir(node.WALDirectory))), len(nodetest.Must(lab.Disk.ReadDir(node.PayloadDirectory))); walCount > 2 || payloadCount > 1 {

@@ -36,6 +36,9 @@ func (n *Node) Approve(ctx context.Context, digest signing.Hash) (certificate.Ch
 }
 
 func (n *Node) approveChange(ctx context.Context, change certificate.Change) (certificate.Change, error) {
+	if err := n.pinRollbackTarget(ctx, change.Amendment); err != nil {
+		return change, err
+	}
 	return callOnLoop(ctx, n, func() (certificate.Change, error) {
 		config := n.head.Config
 		switch {

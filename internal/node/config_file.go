@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/input"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
 )
 
 // DefaultAPIAddress is the HTTP API's listen address if the file sets none.
@@ -39,8 +40,8 @@ type ConfigFile struct {
 	APIKeyFile         string     `toml:"api_key_file,omitempty"`
 	LogLevel           slog.Level `toml:"log_level"`
 	// LogFormat is "text" (the default) or "json".
-	LogFormat string    `toml:"log_format,omitempty"`
-	Retention Retention `toml:"retention,omitempty"`
+	LogFormat string               `toml:"log_format,omitempty"`
+	Retention modelstore.Retention `toml:"retention,omitempty"`
 }
 
 // LoadConfigFile reads and validates the configuration file at path.

@@ -1,6 +1,10 @@
 package node
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/jinhollow/jinhollow/internal/modelstore"
+)
 
 // Errors of the query and publish methods. They are returned wrapped, with the
 // round and the cause in the message.
@@ -8,7 +12,11 @@ var (
 	// ErrNotFound: the round has no certified decision or model yet.
 	ErrNotFound = errors.New("not certified yet")
 	// ErrPruned: retention has deleted the model.
-	ErrPruned = errors.New("pruned")
+	ErrPruned = modelstore.ErrPruned
+	// ErrModelUnavailable: the model is certified, but the node is still fetching it or no peer has replaced a damaged file.
+	ErrModelUnavailable = modelstore.ErrUnavailable
+	// ErrRecoveryRefused: the round is not stalled in a way that the operator's command may safely end.
+	ErrRecoveryRefused = errors.New("recovery refused")
 	// ErrLate: the deadline of the round has passed.
 	ErrLate = errors.New("update is late")
 	// ErrRoundNotOpen: the round is later than the open round, or the node does

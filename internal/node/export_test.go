@@ -8,9 +8,8 @@ import (
 
 // The tests of whole networks are in package node_test, because nodetest imports this package.
 const (
-	CheckpointInterval = checkpointInterval
-	PayloadDirectory   = payloadDirectory
-	WALDirectory       = walDirectory
+	PayloadDirectory = payloadDirectory
+	WALDirectory     = walDirectory
 )
 
 var FormatWALName = formatWALName

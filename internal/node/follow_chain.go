@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/chain"
+	"github.com/jinhollow/jinhollow/internal/model"
 )
 
 // followChain processes the certificates that were added since the last call.
@@ -22,6 +23,7 @@ func (n *Node) followChain() {
 		}
 		n.handleDecision(decision)
 	}
+	n.aggregation.SetHead(n.now(), head.CertifiedRound, head.Decision)
 	n.catchUp.SetHead(n.now(), convertHead(head))
 	n.signer.Follow(n.now(), convertHead(head), n.catchUp.GetState())
 	if previous.FirstDamagedRound == 0 && head.FirstDamagedRound != 0 {
@@ -54,20 +56,14 @@ func (n *Node) handleDecision(decision certificate.Decision) {
 		}
 		n.recordDecidedRound(r)
 		n.logger.Info("round decided", "round", number, "accepted", len(decision.Table.Accepted()))
+		if r.config.AcceptsUpdates() && !model.MovesModel(r.config, decision.Table) {
+			n.logger.Warn("too few updates are accepted to move the model", "round", number,
+				"accepted", len(decision.Table.Accepted()), "required", model.GetMinUpdateCount(r.config))
+		}
 	}
 	n.signer.HandleDecision(n.head.GetConfig(number), decision)
 	n.catchUp.HandleDecision(n.now(), decision)
 	n.emit(event)
-}
-
-// watchChain returns a context that ends once isDone is true of the chain's head, or the node stops.
-func (n *Node) watchChain(isDone func(*chain.Head) bool) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(n.ctx)
-	n.goroutines.Go(func() {
-		defer cancel()
-		_, _ = n.waitForChain(ctx, isDone)
-	})
-	return ctx, cancel
 }
 
 // waitForChain returns the first head of which isDone is true.

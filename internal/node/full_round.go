@@ -12,12 +12,9 @@ import (
 
 // fullRoundState is the part of a round that only full nodes use.
 type fullRoundState struct {
-	// headers and attestations hold all that the DAG and gossip have delivered, in
-	// order. The counts say how many of them the data plane has been given.
-	headers               []certificate.Header
-	attestations          []gossip.Note
-	forwardedHeaders      int
-	forwardedAttestations int
+	// headers holds all that the DAG has delivered, in order. The data plane has been given the first forwardedHeaders.
+	headers          []certificate.Header
+	forwardedHeaders int
 
 	lastHeaderTime time.Time // of the last header before the deadline
 
@@ -27,12 +24,7 @@ type fullRoundState struct {
 	auditFlushTime time.Duration
 	hasCut         bool
 	// table is the locally decided or the certified table, or nil.
-	table         certificate.Table
-	isAggregating bool
-
-	hasSignedModel  bool
-	modelSignatures map[certificate.ModelStatement][]certificate.Signature
-	hasModelQuorum  bool
+	table certificate.Table
 }
 
 // advanceProtocol feeds a full node's round and handles its output. It returns the time of the round's next timer.
@@ -43,7 +35,6 @@ func (n *Node) advanceProtocol(r *round) time.Duration {
 	}
 	if r.isSigning {
 		n.pollDataPlane(r, now)
-		n.signModel(r)
 	}
 	if r.wal == nil {
 		return now
@@ -87,6 +78,13 @@ func (n *Node) handleReady(r *round, ready gossip.Ready) {
 	for _, note := range ready.Notes {
 		n.handleNote(r, note)
 	}
+	n.aggregation.AddNotes(now, r.number, ready.Notes)
+	if ready.ExpectedTable != nil {
+		n.aggregation.ExpectTable(now, r.number, *ready.ExpectedTable)
+	}
+	if ready.Decided != nil {
+		n.aggregation.Decide(now, *ready.Decided)
+	}
 	if ready.Deadline || ready.Cut {
 		n.passDeadline(r)
 	}
@@ -113,7 +111,6 @@ func (n *Node) handleReady(r *round, ready gossip.Ready) {
 			n.handleDiskFailure(err)
 		}
 	}
-	n.certifyModel(r)
 }
 
 func (n *Node) handleNote(r *round, note gossip.Note) {
@@ -123,46 +120,6 @@ func (n *Node) handleNote(r *round, note gossip.Note) {
 			r.timer.Start(n.now())
 			n.applyDeadline(r)
 			n.logger.Info("a quorum of full nodes is online", "round", r.number)
-		}
-	case gossip.NoteAttestation:
-		r.attestations = append(r.attestations, note)
-	case gossip.NoteModel:
-		statement := note.ModelStatement(r.config, r.number)
-		signatures := append(r.modelSignatures[statement], certificate.Signature{Signer: note.Creator, Signature: note.Signature})
-		r.modelSignatures[statement] = signatures
-		r.hasModelQuorum = r.hasModelQuorum || len(signatures) >= r.config.Quorum()
-	}
-}
-
-// signModel signs the model that the node computed, once its decision is certified and durable.
-func (n *Node) signModel(r *round) {
-	if !r.isSigning || r.hasSignedModel || n.computedModel.round != r.number || r.decision == nil {
-		return
-	}
-	r.hasSignedModel = true
-	statement := certificate.ModelStatement{
-		NetworkID: r.config.NetworkID, Round: r.number, DecisionDigest: r.decision.Statement.Digest(),
-		ModelHash: n.computedModel.hash, AggregateRoot: n.computedModel.aggregateRoot,
-	}
-	if hook := n.options.Hooks.AlterModelHash; hook != nil {
-		statement.ModelHash = hook(r.number, statement.ModelHash)
-	}
-	n.publishNote(r, gossip.NoteModel, gossip.EncodeModelNote(statement))
-}
-
-// certifyModel stores the model certificate once a quorum has signed one statement.
-func (n *Node) certifyModel(r *round) {
-	if !r.hasModelQuorum || r.decision == nil || n.diskFailure != nil {
-		return
-	}
-	r.hasModelQuorum = false
-	quorum := r.config.Quorum()
-	for statement, signatures := range r.modelSignatures {
-		if len(signatures) >= quorum && statement.DecisionDigest == r.decision.Statement.Digest() {
-			model := certificate.Model{Statement: statement, Certificate: certificate.Certificate{Signatures: signatures[:quorum]}}
-			if err := n.chain.AddTrustedModel(model); err != nil {
-				n.handleDiskFailure(err)
-			}
 		}
 	}
 }

@@ -6,20 +6,22 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
-	"github.com/jinhollow/jinhollow/signing"
+	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
 // Hooks are the entry points of test adversaries. Every field is optional.
 type Hooks struct {
 	// NewSigner replaces signer.New.
 	NewSigner func(time.Duration, signer.Options) signer.Machine
-	// AlterModelHash replaces the model hash that a full node signs.
-	AlterModelHash func(round uint64, hash signing.Hash) signing.Hash
+	// WrapPieces wraps the source of the pieces that the node aggregates, and WrapBlobServer its server of blobs.
+	WrapPieces     func(modelstore.Pieces) modelstore.Pieces
+	WrapBlobServer func(transport.CallHandler) transport.CallHandler
 	// NewProtocol replaces gossip.New in each round of a full node.
 	NewProtocol func(consensus.Options, gossip.Options) gossip.Protocol
 	// Payload is passed to the payload service.

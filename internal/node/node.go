@@ -2,8 +2,7 @@
 // service, the disk and the network, and moves them from round to round.
 //
 // One goroutine, the event loop (loop.go), owns the round in progress and every
-// decision to sign. A second, the model worker (model_worker.go), advances the
-// model. Both follow the certified chain, which any goroutine may extend with
+// decision to sign. It follows the certified chain, which any goroutine may extend with
 // verified certificates: nothing else moves the node to another round.
 package node
 
@@ -28,6 +27,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
 	"github.com/jinhollow/jinhollow/internal/node/proposals"
 	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
@@ -50,27 +50,21 @@ type Node struct {
 	done       chan struct{}
 	closeError error
 
-	host       *transport.Host
-	chain      *chain.Chain
-	modelFiles *modelstore.Files
-	model      modelstore.Current
-	blobs      blobCache
-	proposals  *proposals.Pool
-	addresses  *addressbook.Book
-	server     catchup.Server
+	host      *transport.Host
+	chain     *chain.Chain
+	models    *modelstore.Store
+	proposals *proposals.Pool
+	addresses *addressbook.Book
+	server    catchup.Server
 	// payloads is nil until the node's key is in the roster.
 	payloads         atomic.Pointer[payload.Service]
-	applied          atomic.Pointer[appliedConfig]
 	hasPayloadOutput atomic.Bool
 	snapshot         atomic.Pointer[snapshot]
 
-	tasks        chan func()
-	wakeups      chan struct{}
-	aggregations chan aggregation
-	publishSlot  *semaphore.Weighted
-	// rebuildSlots bounds the memory of models that are rebuilt from disk.
-	rebuildSlots chan struct{}
-	limiters     peerLimiters
+	tasks       chan func()
+	wakeups     chan struct{}
+	publishSlot *semaphore.Weighted
+	limiters    peerLimiters
 
 	loopState
 }
@@ -80,6 +74,8 @@ type loopState struct {
 	// head is the part of the chain that the loop has processed.
 	head     *chain.Head
 	identity identity
+	// appliedConfig is the configuration that the node's connections and role follow.
+	appliedConfig *genesis.Config
 	// configChangeTime is when head.Config last changed.
 	configChangeTime time.Duration
 	// finalizedRound is the last round whose certified model the node holds.
@@ -87,8 +83,7 @@ type loopState struct {
 	finalizedRound uint64
 	finalizedHash  signing.Hash
 	hasModel       bool
-	// computedModel is the result of the node's last aggregation. It outlives a dropped round.
-	computedModel computedModel
+	aggregation    *aggregation.Machine
 
 	// round is the open round, or nil. lingering is its predecessor, which still
 	// forwards gossip for neighbours that have not finished it.
@@ -115,21 +110,18 @@ type loopState struct {
 // Start restores the node from its data directory and joins the network.
 func Start(options Options) (*Node, error) {
 	n := &Node{
-		options:      options,
-		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		startTime:    time.Now(),
-		done:         make(chan struct{}),
-		tasks:        make(chan func(), maxQueuedTasks),
-		wakeups:      make(chan struct{}, 1),
-		aggregations: make(chan aggregation, 1),
-		publishSlot:  semaphore.NewWeighted(1),
-		rebuildSlots: make(chan struct{}, maxRebuiltModels),
+		options:     options,
+		logger:      cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		startTime:   time.Now(),
+		done:        make(chan struct{}),
+		tasks:       make(chan func(), maxQueuedTasks),
+		wakeups:     make(chan struct{}, 1),
+		publishSlot: semaphore.NewWeighted(1),
 	}
 	n.server.Store = catchUpStore{n}
 	n.peers = map[genesis.Participant]*peer{}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	worker, err := n.open()
-	if err != nil {
+	if err := n.open(); err != nil {
 		n.stop(err)
 		if n.host == nil && options.Listener != nil {
 			options.Listener.Close()
@@ -137,7 +129,6 @@ func Start(options Options) (*Node, error) {
 		return nil, errors.Join(err, n.releaseResources())
 	}
 	n.host.Start()
-	n.goroutines.Go(worker.run)
 	go func() {
 		n.runLoop()
 		n.closeError = n.releaseResources()
@@ -150,15 +141,14 @@ func Start(options Options) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) open() (*modelWorker, error) {
+func (n *Node) open() error {
 	if err := n.openStorage(); err != nil {
-		return nil, err
+		return err
 	}
-	worker, err := n.restoreModel()
-	if err != nil {
-		return nil, err
+	if err := n.openModels(nil); err != nil {
+		return err
 	}
-	return worker, n.openNetwork()
+	return n.openNetwork()
 }
 
 func (n *Node) openStorage() (err error) {
@@ -174,9 +164,6 @@ func (n *Node) openStorage() (err error) {
 	}
 	if n.chain, err = chain.Open(n.options.FS, n.options.Genesis); err != nil {
 		return fmt.Errorf("open the archive: %w", err)
-	}
-	if n.modelFiles, err = modelstore.OpenFiles(n.options.FS); err != nil {
-		return fmt.Errorf("open the model directory: %w", err)
 	}
 	n.head = n.chain.Head()
 	if n.proposals, err = proposals.Load(n.options.FS, n.head.Config); err != nil {
@@ -198,6 +185,7 @@ func (n *Node) openNetwork() (err error) {
 	}
 	n.host.SetDialing(false)
 	n.registerHandlers()
+	n.registerModelHandlers()
 	n.startCatchUp()
 	n.updateRole()
 	n.publishSnapshot()
@@ -216,7 +204,9 @@ func (n *Node) releaseResources() error {
 		errs = append(errs, n.host.Close())
 	}
 	n.goroutines.Wait()
-	n.blobs.close()
+	if n.models != nil {
+		n.models.Close()
+	}
 	n.closeAuditor()
 	n.closeSigner()
 	if n.chain != nil {

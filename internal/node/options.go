@@ -6,6 +6,7 @@ import (
 	"net"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/transport"
@@ -29,7 +30,7 @@ type Options struct {
 	// Logger receives structured logs. Nil discards them.
 	Logger *slog.Logger
 	// Retention bounds the models that the node keeps.
-	Retention Retention
+	Retention modelstore.Retention
 	// Recovery overrides the treatment of the data directory for this start.
 	Recovery signer.Recovery
 	// AdvertisedAddress, if it is set and differs from the address that peers
@@ -48,12 +49,4 @@ type Options struct {
 	Trace func(transport.Frame)
 	// Hooks alter the protocol behaviour in tests. The zero value is honest.
 	Hooks Hooks
-}
-
-// Retention bounds the models that a node keeps. Zero fields select defaults.
-// Tables, certificates and evidence are never deleted.
-type Retention struct {
-	// ModelRounds is the minimum number of most recent rounds whose model the
-	// node can reconstruct. The default is 8.
-	ModelRounds uint64 `toml:"model_rounds"`
 }

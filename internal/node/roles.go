@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"math/bits"
 	"time"
@@ -25,14 +24,6 @@ type identity struct {
 	isMember, isFull bool
 }
 
-// appliedConfig is the configuration that the node's connections and role follow.
-type appliedConfig struct {
-	config *genesis.Config
-	// ctx ends when another one is applied. A download then starts again with other sources.
-	ctx    context.Context
-	cancel context.CancelFunc
-}
-
 // updateRole applies the chain's configuration. Only the old roster is certain to hold
 // the model of its last round. Until the new one certifies a round, a node that lacks that
 // model alternates between the two, at doubling intervals so that any download can finish.
@@ -52,23 +43,8 @@ func (n *Node) updateRole() {
 			config = previous
 		}
 	}
-	if applied := n.applied.Load(); applied == nil || applied.config != config {
+	if n.appliedConfig != config {
 		n.applyConfig(config)
-	}
-}
-
-// retryOnConfigChange runs download until it succeeds, fails by itself or ctx ends.
-func retryOnConfigChange[T any](ctx context.Context, n *Node, download func(context.Context, *payload.Service) (T, error)) (T, error) {
-	for {
-		applied := n.applied.Load()
-		attempt, cancel := context.WithCancel(ctx)
-		stop := context.AfterFunc(applied.ctx, cancel)
-		result, err := download(attempt, n.payloads.Load())
-		stop()
-		cancel()
-		if err == nil || ctx.Err() != nil || n.applied.Load() == applied {
-			return result, err
-		}
 	}
 }
 
@@ -83,13 +59,7 @@ func (n *Node) getPeerConfig(config *genesis.Config) *genesis.Config {
 
 // applyConfig moves the connections and the node's role to config.
 func (n *Node) applyConfig(config *genesis.Config) {
-	defer func() {
-		applied := &appliedConfig{config: config}
-		applied.ctx, applied.cancel = context.WithCancel(n.ctx)
-		if previous := n.applied.Swap(applied); previous != nil {
-			previous.cancel()
-		}
-	}()
+	n.appliedConfig = config
 	participant, isMember := config.FindParticipant(n.options.Key.Public())
 	if !isMember {
 		participant = n.identity.participant
@@ -106,6 +76,9 @@ func (n *Node) applyConfig(config *genesis.Config) {
 	n.nextMaintenance = 0
 	n.logger.Info("role", "first_round", config.FirstRound, "member", isMember, "participant", participant, "full", n.identity.isFull)
 	service := n.payloads.Load()
+	if isMember || service != nil {
+		n.aggregation.SetPeerConfig(n.now(), config)
+	}
 	if service != nil {
 		service.SetConfig(config) // An added node downloads from the old roster without being in it.
 	}
@@ -120,7 +93,7 @@ func (n *Node) applyConfig(config *genesis.Config) {
 	}
 	n.payloads.Store(payload.NewService(payload.Options{
 		Host: n.host, FS: n.options.FS, Directory: payloadDirectory, Config: config, Self: participant,
-		OpenBlob: n.openBlob, Logger: n.logger, Hooks: n.options.Hooks.Payload,
+		Logger: n.logger, Hooks: n.options.Hooks.Payload,
 	}))
 	// The service learns its neighbours from notifications, so earlier links start again.
 	for _, neighbor := range n.host.Neighbors(transport.PurposePayload) {

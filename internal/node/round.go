@@ -112,7 +112,7 @@ func (n *Node) startProtocol(r *round, records [][]byte) error {
 	} else {
 		r.protocol = gossip.New(coreOptions, gossipOptions)
 	}
-	r.modelSignatures = map[certificate.ModelStatement][]certificate.Signature{}
+	n.aggregation.OpenRound(n.now(), r.config, r.number, coreOptions.Layout)
 	if err := r.protocol.Restore(records); err != nil {
 		return fmt.Errorf("restore round %d from the WAL: %w", r.number, err)
 	}
@@ -170,6 +170,7 @@ func (n *Node) detachRound(r *round) {
 	n.round = nil
 	r.cancel()
 	n.signer.CloseRound()
+	n.aggregation.CloseRound(n.now())
 	n.catchUp.CloseRound(n.now())
 }
 

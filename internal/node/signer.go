@@ -207,6 +207,7 @@ func (n *Node) startSigning(r *round) bool {
 	if r.isSigning, err = n.openDataPlane(r); err != nil {
 		n.handleDiskFailure(err)
 	}
+	n.aggregation.SetSigning(n.now(), r.number, r.isSigning)
 	if r.isSigning && r.protocol != nil && r.number == 1 {
 		n.publishNote(r, gossip.NoteOnline, nil)
 	}

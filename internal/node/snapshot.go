@@ -179,11 +179,7 @@ func (n *Node) explainStall(r *round) string {
 	case !r.timer.HasPassed():
 		return fmt.Sprintf("%d of %d full nodes are online, and the quorum is %d", r.onlineCount, total, quorum)
 	case r.decision != nil:
-		signatureCount := 0
-		for _, signatures := range r.modelSignatures {
-			signatureCount = max(signatureCount, len(signatures))
-		}
-		return fmt.Sprintf("%d of %d full nodes have signed the same model, and the quorum is %d", signatureCount, total, quorum)
+		return n.aggregation.Status().Explain(r.config)
 	}
 	status := r.protocol.Consensus().Status()
 	count, step := status.DeadlineCount, "passed the deadline"

@@ -183,3 +183,20 @@ func (m *Machine) Status() Status {
 	status.IsOutvoted = len(r.ownStatements) > 0 && !slices.Contains(status.Signers, r.self)
 	return status
 }
+
+// Explain describes why a decided round under config has no model certificate.
+func (s Status) Explain(config *genesis.Config) string {
+	text := fmt.Sprintf("%d of %d full nodes have signed the same model, and the quorum is %d",
+		len(s.Signers), len(config.FullNodes), config.Quorum())
+	switch {
+	case s.Rollback != nil:
+		text += fmt.Sprintf("; no peer has supplied the checkpoint of round %d for the rollback", s.Rollback.Round)
+	case s.LackingStripes != 0:
+		text += fmt.Sprintf("; no peer has supplied all accepted pieces of stripes %v", slices.Collect(s.LackingStripes.All()))
+	case s.IsOutvoted:
+		text += fmt.Sprintf("; %d have signed other models, this node among them", s.OtherSignerCount)
+	case s.OtherSignerCount > 0:
+		text += fmt.Sprintf("; %d have signed other models", s.OtherSignerCount)
+	}
+	return text
+}

@@ -53,6 +53,8 @@ type Fetch struct {
 type Step struct {
 	Round uint64
 	Parts []Blob
+	// Table is the decided table. It is nil if the round is certified.
+	Table certificate.Table
 }
 
 // Load makes Checkpoint, which may be of an earlier round, the durable model of Round. It fails if Checkpoint was not

@@ -71,7 +71,7 @@ func (m *Machine) advanceModel() {
 	case r.rollback != nil:
 		m.startLoad(next, *r.rollback)
 	case r.decision != nil:
-		m.startStep(r.parts)
+		m.startStep(r.parts, r.table)
 	}
 }
 
@@ -125,7 +125,7 @@ func (m *Machine) followCertifiedModel(round uint64) {
 	for _, part := range parts {
 		m.offerPart(part)
 	}
-	m.startStep(parts)
+	m.startStep(parts, nil)
 }
 
 // prefetchAggregate downloads at most one aggregate per round: the first that more than a third of the full neighbours
@@ -148,12 +148,12 @@ func (m *Machine) prefetchAggregate(round uint64) {
 }
 
 // startStep does nothing if parts is nil.
-func (m *Machine) startStep(parts []Blob) {
+func (m *Machine) startStep(parts []Blob, table certificate.Table) {
 	if parts == nil {
 		return
 	}
 	round := parts[0].Round
-	m.ready.Step = &Step{Round: round, Parts: parts}
+	m.ready.Step = &Step{Round: round, Parts: parts, Table: table}
 	m.startWork(round, modelProgress{retryAt: m.now + timing.ModelRetryDelay})
 	m.model.aggregateRoot = ComputeAggregateRoot(m.history.GetConfig(round), parts)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
@@ -17,6 +18,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
+	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -36,7 +38,26 @@ func (w *worker) installFullNodeAdversaries(hooks *node.Hooks) {
 		return w.newProtocol(options, gossipOptions)
 	}
 	if w.hasAdversary("wrong_model") {
-		hooks.AlterModelHash = w.alterModelHash
+		startAttack := func(round uint64) bool {
+			_, isActive := w.startAttack(round, "wrong_model")
+			return isActive
+		}
+		newProtocol := hooks.NewProtocol
+		hooks.NewProtocol = func(options consensus.Options, gossipOptions gossip.Options) gossip.Protocol {
+			return adversary.WrongModel{Protocol: newProtocol(options, gossipOptions), StartAttack: func() bool { return startAttack(options.Round) }}
+		}
+		hooks.WrapPieces = func(pieces modelstore.Pieces) modelstore.Pieces {
+			return adversary.WrongResults{Pieces: pieces, StartAttack: startAttack}
+		}
+	}
+	if w.hasAdversary("silent", "censor", "slow_serve", "lie_to_joiner") {
+		hooks.WrapBlobServer = func(serve transport.CallHandler) transport.CallHandler {
+			serve = adversary.DelayBlobs(serve, func(round uint64, peer genesis.Participant) time.Duration { return w.getServeDelay(round, peer, 0) })
+			return adversary.CorruptBlobs(serve, func() bool {
+				_, isActive := w.startAttack(w.getCurrentRound(), "lie_to_joiner")
+				return isActive
+			})
+		}
 	}
 	if w.hasAdversary("lie_to_joiner") {
 		hooks.AlterSyncReply, hooks.AlterCertificates = w.alterSyncReply, w.alterCertificates
@@ -117,16 +138,6 @@ func (w *worker) buildPayloadHooks() payload.Hooks {
 			return isActive
 		}
 	}
-	if w.hasAdversary("wrong_model") {
-		hooks.AlterStripeResult = func(round uint64, _ int, result []byte) []byte {
-			return w.corruptIfActive(round, "wrong_model", result)
-		}
-	}
-	if w.hasAdversary("lie_to_joiner") {
-		hooks.AlterBlobChunk = func(_ payload.BlobID, chunk []byte) []byte {
-			return w.corruptIfActive(w.getCurrentRound(), "lie_to_joiner", chunk)
-		}
-	}
 	return hooks
 }
 
@@ -145,10 +156,6 @@ func (w *worker) corruptIfActive(round uint64, kind string, data []byte) []byte 
 	corrupted := slices.Clone(data)
 	corrupted[len(corrupted)*3/4] ^= 1
 	return corrupted
-}
-
-func (w *worker) alterModelHash(round uint64, hash signing.Hash) signing.Hash {
-	return signing.Hash(w.corruptIfActive(round, "wrong_model", hash[:]))
 }
 
 // startCensoring reports whether this node censors participant in round, and records that it does.

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
+)
+
+// RecomputeModel makes a full node compute and sign the model of a stalled round again. See docs/recovery.md.
+func (n *Node) RecomputeModel(ctx context.Context, round uint64) error {
+	return n.recoverModel(ctx, round, "recompute", n.aggregation.Recompute)
+}
+
+// SkipModel makes a full node sign that a stalled round leaves the model unchanged. See docs/recovery.md.
+func (n *Node) SkipModel(ctx context.Context, round uint64) error {
+	return n.recoverModel(ctx, round, "skip", n.aggregation.Skip)
+}
+
+func (n *Node) recoverModel(ctx context.Context, round uint64, name string, command func(time.Duration, uint64) error) error {
+	_, err := callOnLoop(ctx, n, func() (struct{}, error) {
+		if err := command(n.now(), round); err != nil {
+			return struct{}{}, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
+		}
+		n.logger.Warn("the operator recovers a stalled round", "round", round, "command", name)
+		return struct{}{}, nil
+	})
+	return err
+}
+
+// findRollback returns the rollback of a valid amendment, or nil.
+func findRollback(config *genesis.Config, amendment string) *genesis.Rollback {
+	next, err := config.Amend([]byte(amendment), config.FirstRound+1)
+	if err != nil {
+		return nil
+	}
+	return next.Rollback
+}
+
+// pinRollbackTarget must succeed before the node approves amendment. A quorum of approvals then proves that more than f
+// honest nodes store the checkpoint, so a rollback cannot stall its round.
+func (n *Node) pinRollbackTarget(ctx context.Context, amendment string) error {
+	rollback := findRollback(n.Config(), amendment)
+	if rollback == nil || !n.Status().Full {
+		return nil
+	}
+	if rollback.Round > n.chain.Head().CertifiedRound {
+		return fmt.Errorf("%w: the rollback is to round %d, which has no certified model", ErrInvalidChange, rollback.Round)
+	}
+	certified, err := modelstore.History{Chain: n.chain}.GetModel(rollback.Round)
+	if err != nil {
+		return err
+	}
+	if certified.ModelHash != rollback.ModelHash {
+		return fmt.Errorf("%w: the rollback has model_hash %s, but round %d has %s",
+			ErrInvalidChange, rollback.ModelHash, rollback.Round, certified.ModelHash)
+	}
+	if err := n.models.FetchAndPin(ctx, rollback.Round); err != nil {
+		return fmt.Errorf("a node approves a rollback only if it stores the checkpoint: %w", err)
+	}
+	return nil
+}
+
+func (n *Node) hasApprovedRollback(round uint64) bool {
+	isOwn := func(approval certificate.Signature) bool { return approval.Signer == n.Status().Participant }
+	return slices.ContainsFunc(n.proposals.List(), func(change certificate.Change) bool {
+		rollback := findRollback(n.Config(), change.Amendment)
+		return rollback != nil && rollback.Round == round && slices.ContainsFunc(change.Approvals.Signatures, isOwn)
+	})
+}
