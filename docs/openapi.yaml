@@ -280,6 +280,7 @@ components:
         finalized_round: {$ref: "#/components/schemas/Count", description: The last round with a certified model.}
         model_hash: {$ref: "#/components/schemas/Hash"}
         seconds_to_deadline: {type: number, minimum: 0, description: The round period until round 1's timer starts.}
+        seconds_to_publish: {type: number, minimum: 0, description: When the trainer should have sent its update.}
         network_id: {$ref: "#/components/schemas/Hash"}
         participant: {type: [integer, "null"], description: Null while `membership` is `joining`.}
         full: {type: boolean}
@@ -290,6 +291,7 @@ components:
         stall_reason: {type: string}
         current: {type: boolean, description: False if the network may be beyond `round`. `stall_reason` says why.}
         banned_through_round: {type: integer, description: The last round of this lab's ban. Absent if it is not banned.}
+        upload_problem: {type: string, description: Present if the lab's update may be refused as unavailable.}
         conflict: {type: string, description: Present if a peer has shown a valid certificate of another history.}
         membership: {enum: [joining, member, removed]}
         recent_rounds:

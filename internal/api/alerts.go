@@ -38,6 +38,9 @@ func listAlerts(status Status, config *genesis.Config) []string {
 	} else if status.NotSigningReason != "" && status.NotSigningReason != status.StallReason {
 		addAlert("This node is not signing: %s.", status.NotSigningReason)
 	}
+	if status.UploadProblem != "" {
+		addAlert("This lab's update may be refused as unavailable: %s.", status.UploadProblem)
+	}
 	const resumeCommand = "`jinhollow roster propose --set state=running`"
 	if config.NeedsUpgrade() && config.Settings.State != genesis.Ended {
 		addAlert("The network accepts no updates until it votes for protocol version 2, with %s.", resumeCommand)

@@ -87,6 +87,7 @@ func (s *Server) convertStatus(status node.Status) Status {
 		FinalizedRound:     status.FinalizedRound,
 		ModelHash:          status.ModelHash.String(),
 		SecondsToDeadline:  status.TimeToDeadline.Seconds(),
+		SecondsToPublish:   max(status.TimeToDeadline-status.PublishLead, 0).Seconds(),
 		NetworkID:          s.node.Genesis().NetworkID.String(),
 		Full:               status.Full,
 		DecidedRound:       status.DecidedRound,
@@ -95,6 +96,7 @@ func (s *Server) convertStatus(status node.Status) Status {
 		NotSigningReason:   status.NotSigningReason,
 		StallReason:        status.StallReason,
 		BannedThroughRound: status.BannedThroughRound,
+		UploadProblem:      status.UploadProblem,
 		Conflict:           status.Conflict,
 	}
 }

@@ -56,6 +56,7 @@ type Status struct {
 	FinalizedRound     uint64               `json:"finalized_round"`
 	ModelHash          string               `json:"model_hash"`
 	SecondsToDeadline  float64              `json:"seconds_to_deadline"`
+	SecondsToPublish   float64              `json:"seconds_to_publish"`
 	NetworkID          string               `json:"network_id"`
 	Participant        *genesis.Participant `json:"participant"` // nil while Membership is node.Joining
 	Full               bool                 `json:"full"`
@@ -65,6 +66,7 @@ type Status struct {
 	NotSigningReason   string               `json:"not_signing_reason,omitempty"`
 	StallReason        string               `json:"stall_reason,omitempty"`
 	BannedThroughRound uint64               `json:"banned_through_round,omitempty"`
+	UploadProblem      string               `json:"upload_problem,omitempty"`
 	Conflict           string               `json:"conflict,omitempty"`
 
 	Membership   node.Membership `json:"membership"`

@@ -1,59 +1,116 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"time"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
-	"github.com/jinhollow/jinhollow/internal/payload"
-	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/chunkstore"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-const auditDirectory = "audit"
+const (
+	auditDirectory   = "audit"
+	payloadDirectory = "payloads"
+)
 
-// noAudit gives no verdict. It serves a round that opens again after a disk failure,
-// when its table is decided and its aggregate has replaced the base model.
-type noAudit struct{}
+func (n *Node) startDataPlane() {
+	n.chunks = chunkstore.New(chunkstore.Options{
+		FS: n.options.FS, Directory: payloadDirectory, Notify: n.wakeLoop,
+		SendChunks: func(ctx context.Context, peer genesis.Participant, message []byte) error {
+			return n.host.SendBulk(ctx, peer, machine.ChannelPayload, message)
+		},
+	})
+	n.dispersal = dispersal.New(newRandom())
+	if wrap := n.options.Hooks.WrapDispersal; wrap != nil {
+		n.dispersal = wrap(n.dispersal)
+	}
+}
 
-func (noAudit) AddHeader(certificate.Header) []audit.Verdict                        { return nil }
-func (noAudit) AddPiece(time.Time, certificate.Header, int, []byte) []audit.Verdict { return nil }
-func (noAudit) MarkUnavailable(certificate.Header) []audit.Verdict                  { return nil }
-func (noAudit) Poll(time.Time) []audit.Verdict                                      { return nil }
-func (noAudit) Flush() []audit.Verdict                                              { return nil }
+func (n *Node) registerPayloadHandlers() {
+	n.host.Handle(machine.ChannelPayload, func(peer genesis.Participant, message []byte) {
+		n.disconnectIfFaulty(peer, n.chunks.ReceiveChunks(peer, message))
+	})
+	n.host.Handle(machine.ChannelPayloadControl, func(peer genesis.Participant, message []byte) {
+		n.postTask(func() { n.disconnectIfFaulty(peer, n.dispersal.Receive(n.now(), peer, message)) })
+	})
+	n.host.HandleNeighbors(machine.PurposePayload, func(peer genesis.Participant, isUp bool) {
+		n.postTask(func() {
+			if isUp {
+				n.dispersal.AddPeer(n.now(), peer)
+				n.aggregation.AddPeer(n.now(), peer)
+			} else {
+				n.dispersal.RemovePeer(n.now(), peer)
+				n.aggregation.RemovePeer(n.now(), peer)
+			}
+		})
+	})
+}
 
 // openDataPlane starts the transfer, and on a full node the audit, of r's payloads.
-// It returns false if the node has already moved to the next model.
-func (n *Node) openDataPlane(r *round) (bool, error) {
-	options := payload.RoundOptions{Config: r.config, Round: r.number, Notify: n.notifyPayloadOutput}
-	if r.protocol != nil && n.computedModel.round == r.number {
-		options.Audit = noAudit{}
-	} else if r.protocol != nil {
-		base, release := n.model.Acquire(r.number - 1)
-		if base == nil {
-			return false, nil
+func (n *Node) openDataPlane(r *round) (err error) {
+	format := getUpdateFormat(r.config, r.number)
+	options := dispersal.RoundOptions{Config: r.config, Round: r.number, Self: n.identity.participant, Layout: r.layout, Geometry: format.Geometry}
+	var auditor chunkstore.Auditor
+	if creator, isFull := r.config.CreatorIndex(options.Self); isFull {
+		options.Consensus, options.HomeStripes = r.protocol.Consensus(), r.layout.HomeStripes(creator)
+		if r.layout.IsDrawn() {
+			options.HomeStripes = audit.ExtendHomeStripe(format.Layout, r.config.HomeStripe(options.Self)%r.layout.Count())
 		}
-		defer release()
-		if err := n.openAuditor(); err != nil {
-			return false, err
+		// A round that opens again after a disk failure may have replaced its base model. Its table is then decided.
+		if base, release := n.models.Acquire(r.number - 1); base != nil {
+			defer release()
+			if err := n.openAuditor(); err != nil {
+				return err
+			}
+			r.audit = n.auditor.OpenRound(audit.RoundOptions{
+				Config: r.config, Round: r.number, Base: base, BaseHash: r.baseModelHash, Seed: r.context.Seed, HomeStripes: options.HomeStripes,
+			})
+			auditor = r.audit
+			if wrap := n.options.Hooks.WrapAuditor; wrap != nil {
+				auditor = wrap(auditor)
+			}
 		}
-		layout := availability.NewLayout(r.config)
-		creator, _ := r.config.CreatorIndex(n.identity.participant)
-		r.audit = n.auditor.OpenRound(audit.RoundOptions{
-			Config: r.config, Round: r.number, Base: base, BaseHash: r.baseModelHash,
-			HomeStripes: layout.HeldStripes(creator, layout.MinDepth()),
-		})
-		options.Audit = newApprovalGate(r.audit, r.config, layout.HeldStripes(creator, layout.MinDepth()))
+	} else {
+		options.VerifyClosingProof = func(proof []byte) error { return dag.VerifyClosingProof(r.context, nil, proof) }
 	}
-	var err error
-	if r.payloads, err = n.payloads.Load().OpenRound(options); err != nil {
-		return false, fmt.Errorf("open the payloads of round %d: %w", r.number, err)
+	if r.chunks, err = n.chunks.OpenRound(format, auditor); err != nil {
+		return err
 	}
-	r.forwardedHeaders, r.forwardedAttestations = 0, 0
-	return true, nil
+	options.Stored = r.chunks.ListStored()
+	r.transfer = n.dispersal.OpenRound(n.now(), options)
+	for _, input := range machine.Take(&r.deferredInputs) {
+		input()
+	}
+	return nil
+}
+
+// closeDataPlane stops the payload transfer, and adds a decided round to the audit history.
+func (n *Node) closeDataPlane(r *round, isFinalized bool) error {
+	chunks, auditRound := r.chunks, r.audit
+	r.transfer, r.chunks, r.audit, r.isSigning = nil, nil, nil, false
+	if chunks == nil {
+		return nil
+	}
+	n.dispersal.CloseRound()
+	if err := chunks.Close(isFinalized); err != nil {
+		return err
+	}
+	if auditRound != nil && isFinalized {
+		if err := auditRound.Close(r.table); err != nil {
+			return fmt.Errorf("store the audit history of round %d: %w", r.number, err)
+		}
+	}
+	return nil
 }
 
 func (n *Node) openAuditor() (err error) {
@@ -73,60 +130,108 @@ func (n *Node) closeAuditor() {
 	}
 }
 
-// updateDataPlane passes on what consensus and gossip have delivered, and starts the aggregation once the table is decided.
-func (n *Node) updateDataPlane(r *round) {
-	if r.payloads == nil {
-		return
-	}
-	// A paused network endorses nothing, so it accepts nothing.
-	if r.forwardedHeaders < len(r.headers) && r.config.Settings.State == genesis.Running {
-		r.payloads.AddHeaders(r.headers[r.forwardedHeaders:])
-		r.forwardedHeaders = len(r.headers)
-	}
-	for _, note := range r.attestations[r.forwardedAttestations:] {
-		creator, _ := r.config.CreatorIndex(note.Creator)
-		r.payloads.AddAttestation(creator, note.Body)
-	}
-	r.forwardedAttestations = len(r.attestations)
-	if r.table != nil && !r.isAggregating {
-		r.isAggregating = true
-		request := aggregation{ctx: r.ctx, round: r.number, table: r.table, payloads: r.payloads}
-		n.submitAggregation(request)
-		// If the round was dropped before, the worker may have its aggregate while others still need the attestation.
-		n.goroutines.Go(func() { _, _ = request.payloads.Aggregate(request.ctx, request.table) })
+// updateTransfer runs input, which uses r.transfer, now or when the data plane opens.
+func (r *round) updateTransfer(input func()) {
+	if r.transfer == nil {
+		r.deferredInputs = append(r.deferredInputs, input)
+	} else {
+		input()
 	}
 }
 
-// pollDataPlane passes durable verdicts to consensus, and attestations to gossip.
-func (n *Node) pollDataPlane(r *round, now time.Duration) {
-	if r.auditFlushTime != 0 && now >= r.auditFlushTime {
-		r.auditFlushTime = 0
-		r.payloads.FlushAudit()
-	}
-	if !n.hasPayloadOutput.Swap(false) {
+// forwardToTransfer passes on what consensus and gossip have delivered.
+func (n *Node) forwardToTransfer(r *round, ready *gossip.Ready) {
+	headers, keys, notes := ready.FetchableHeaders, ready.Keys, ready.Notes
+	hasProgress := ready.Progressed != nil || ready.DeadlineQuorum || len(ready.TimelyHeaders)+len(ready.Evidence) > 0
+	if len(headers)+len(keys)+len(notes) == 0 && !hasProgress {
 		return
 	}
-	core := r.protocol.Consensus()
-	output := r.payloads.Poll(core)
-	if output.Err != nil {
-		n.handleDiskFailure(fmt.Errorf("store the payloads of round %d: %w", r.number, output.Err))
-		return
-	}
-	for _, verdict := range output.Verdicts {
-		if verdict.Refusal == nil {
-			core.Approve(now, verdict.Header)
-			core.Endorse(now, verdict.Header, verdict.Stripes)
-			continue
+	r.updateTransfer(func() {
+		r.transfer.AddHeaders(n.now(), headers)
+		for _, key := range keys {
+			id := update.ID{Participant: key.Participant, PayloadHash: key.PayloadHash}
+			r.transfer.AddKey(n.now(), dispersal.Key{ID: id, Reveal: update.Reveal(key.Reveal)})
 		}
-		n.logger.Debug("update refused", "round", r.number, "participant", verdict.Header.Participant, "refusal", verdict.Refusal)
-		core.Refuse(now, verdict.Header, verdict.Refusal.Encode())
+		for _, note := range notes {
+			if note.Kind == gossip.NoteProgress {
+				r.transfer.AddProgressNote(note.Creator, note.Body)
+			}
+		}
+		if hasProgress {
+			r.transfer.HandleConsensus(n.now())
+		}
+	})
+}
+
+func (n *Node) setDemand(r *round, demand aggregation.Demand) {
+	r.updateTransfer(func() { r.transfer.SetDemand(n.now(), demand.Table, demand.Stripes, demand.HasAttested) })
+}
+
+// takeChunkResults passes the chunk store's results to the transfer, and its verdicts to consensus.
+func (n *Node) takeChunkResults(r *round) {
+	now, results := n.now(), r.chunks.TakeResults()
+	if results.Err != nil {
+		n.handleDiskFailure(results.Err)
+		return
 	}
-	if output.Attestation != nil {
-		n.publishNote(r, gossip.NoteAttestation, output.Attestation)
+	for _, arrival := range results.Arrivals {
+		r.transfer.HandleChunk(now, arrival.Peer, arrival.Chunk, arrival.IsStored)
+	}
+	for _, job := range results.Audits {
+		r.transfer.HandleAudit(now, job.Header.Participant, job.Stripes)
+	}
+	for _, chunk := range results.Damaged {
+		n.logger.Warn("a stored chunk is damaged", "round", r.number, "participant", chunk.Participant, "chunk", chunk.Index)
+		r.transfer.HandleDamage(now, chunk)
+	}
+	for _, verdict := range results.Verdicts {
+		core := r.protocol.Consensus()
+		if core.Endorse(now, verdict.Header, verdict.Stripes); verdict.IsApproved {
+			core.Approve(now, verdict.Header)
+		}
+		if verdict.Refusal != nil {
+			n.logger.Debug("update refused", "round", r.number, "participant", verdict.Header.Participant, "refusal", verdict.Refusal)
+			core.Refuse(now, verdict.Header, verdict.Refusal.Encode())
+			r.transfer.AddRefusal(now, verdict.Header.Participant)
+		}
 	}
 }
 
-func (n *Node) notifyPayloadOutput() {
-	n.hasPayloadOutput.Store(true)
-	n.wakeLoop()
+// advanceDispersal executes the machine's output, and returns the time at which the event loop must run again.
+func (n *Node) advanceDispersal() time.Duration {
+	now := n.now()
+	n.dispersal.Tick(now)
+	ready, next := n.dispersal.Ready(), machine.At(n.nextMaintenance)
+	if r := n.round; r != nil && r.chunks != nil {
+		r.chunks.Execute(&ready.Jobs)
+		n.handleTransferOutput(r, &ready)
+	}
+	n.executeOutput(ready.Output, nil)
+	if len(ready.Reveals)+len(ready.ProgressNote)+len(ready.Unavailable) > 0 || ready.Complete != nil {
+		return now
+	}
+	next.Merge(n.dispersal.NextTick())
+	at, _ := next.Get()
+	return at
+}
+
+func (n *Node) handleTransferOutput(r *round, ready *dispersal.Ready) {
+	now := n.now()
+	for _, key := range ready.Reveals {
+		r.protocol.AddKey(now, key.Participant, key.Reveal[:])
+	}
+	if ready.ProgressNote != nil {
+		n.publishNote(r, gossip.NoteProgress, ready.ProgressNote)
+	}
+	for _, header := range ready.Unavailable {
+		r.protocol.Consensus().Refuse(now, header, audit.Refusal{Reason: audit.ReasonUnavailable}.Encode())
+		r.protocol.Consensus().SetWaiting(now, header.Participant, false)
+	}
+	if ready.Complete != nil {
+		n.aggregation.SetCompleteStripes(now, r.number, *ready.Complete)
+	}
+	if ready.Closed {
+		n.passDeadline(r)
+		r.timer.ObserveClosing(now - timing.New(r.config).HeaderSpread())
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/transport"
@@ -52,13 +51,8 @@ func (n *Node) ListAwaitedNodes(ctx context.Context) ([]genesis.Participant, err
 		if r.decision == nil {
 			return r.protocol.Consensus().ListAwaitedNodes(), nil
 		}
-		awaited := slices.Clone(r.config.FullNodes)
-		for _, signatures := range r.modelSignatures {
-			awaited = slices.DeleteFunc(awaited, func(participant genesis.Participant) bool {
-				return slices.ContainsFunc(signatures, func(signature certificate.Signature) bool { return signature.Signer == participant })
-			})
-		}
-		return awaited, nil
+		signers := n.aggregation.Status().Signers
+		return slices.DeleteFunc(slices.Clone(r.config.FullNodes), func(id genesis.Participant) bool { return slices.Contains(signers, id) }), nil
 	})
 }
 

@@ -12,17 +12,14 @@ import (
 
 // fullRoundState is the part of a round that only full nodes use.
 type fullRoundState struct {
-	// headers holds all that the DAG has delivered, in order. The data plane has been given the first forwardedHeaders.
-	headers          []certificate.Header
-	forwardedHeaders int
+	// headers holds all that the DAG has delivered, in order.
+	headers []certificate.Header
 
 	lastHeaderTime time.Time // of the last header before the deadline
 
 	hasSubmittedChange bool
 	onlineCount        int
-	// auditFlushTime, if not zero, is when the audit must stop waiting for earlier payloads.
-	auditFlushTime time.Duration
-	hasCut         bool
+	hasCut             bool
 	// table is the locally decided or the certified table, or nil.
 	table certificate.Table
 }
@@ -32,12 +29,6 @@ func (n *Node) advanceProtocol(r *round) time.Duration {
 	now := n.now()
 	if at, ok := r.protocol.NextTick(); ok && at <= now {
 		r.protocol.Tick(now)
-	}
-	if r.isSigning {
-		n.pollDataPlane(r, now)
-	}
-	if r.wal == nil {
-		return now
 	}
 	ready := r.protocol.Ready()
 	// Nothing that ready holds may leave the node before its records are durable.
@@ -59,9 +50,6 @@ func (n *Node) advanceProtocol(r *round) time.Duration {
 	next := n.nextMaintenance
 	if at, ok := r.protocol.NextTick(); ok {
 		next = min(next, at)
-	}
-	if r.isSigning && r.auditFlushTime != 0 {
-		next = min(next, r.auditFlushTime)
 	}
 	return next
 }
@@ -90,7 +78,6 @@ func (n *Node) handleReady(r *round, ready gossip.Ready) {
 	}
 	if ready.DeadlineQuorum {
 		r.timer.ObserveClosing(now - timing.New(r.config).HeaderSpread())
-		r.auditFlushTime = now + timing.New(r.config).AuditFlush()
 	}
 	if ready.Cut && !r.hasCut {
 		r.hasCut = true
@@ -102,10 +89,7 @@ func (n *Node) handleReady(r *round, ready gossip.Ready) {
 			n.catchUp.MarkDecidedLocally()
 		}
 	}
-	if len(ready.Forks) > 0 && r.payloads != nil {
-		r.payloads.ReopenUpdates()
-	}
-	n.updateDataPlane(r)
+	n.forwardToTransfer(r, &ready)
 	if ready.Decision != nil {
 		if err := n.chain.AddTrustedDecision(*ready.Decision); err != nil {
 			n.handleDiskFailure(err)

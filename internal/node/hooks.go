@@ -6,9 +6,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/chunkstore"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
-	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
@@ -24,8 +25,9 @@ type Hooks struct {
 	WrapBlobServer func(transport.CallHandler) transport.CallHandler
 	// NewProtocol replaces gossip.New in each round of a full node.
 	NewProtocol func(consensus.Options, gossip.Options) gossip.Protocol
-	// Payload is passed to the payload service.
-	Payload payload.Hooks
+	// WrapDispersal wraps the transfer of payloads, and WrapAuditor each round's audit.
+	WrapDispersal func(dispersal.Protocol) dispersal.Protocol
+	WrapAuditor   func(chunkstore.Auditor) chunkstore.Auditor
 	// AlterProgress, AlterCertificates and AlterSyncReply edit what the node
 	// tells peers about its state. They are called concurrently.
 	AlterProgress     func(*nodepb.Progress)

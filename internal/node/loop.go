@@ -55,7 +55,7 @@ func (n *Node) reconcile() time.Duration {
 			next = min(next, n.advanceRound(r))
 		}
 	}
-	next = min(next, n.advanceAggregation(), n.advanceCatchUp(), n.advanceSigner())
+	next = min(next, n.advanceAggregation(), n.advanceDispersal(), n.advanceCatchUp(), n.advanceSigner())
 	n.publishSnapshot()
 	return next
 }

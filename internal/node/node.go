@@ -23,12 +23,13 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/chain"
+	"github.com/jinhollow/jinhollow/internal/chunkstore"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
 	"github.com/jinhollow/jinhollow/internal/node/proposals"
-	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
@@ -56,10 +57,8 @@ type Node struct {
 	proposals *proposals.Pool
 	addresses *addressbook.Book
 	server    catchup.Server
-	// payloads is nil until the node's key is in the roster.
-	payloads         atomic.Pointer[payload.Service]
-	hasPayloadOutput atomic.Bool
-	snapshot         atomic.Pointer[snapshot]
+	chunks    *chunkstore.Store
+	snapshot  atomic.Pointer[snapshot]
 
 	tasks       chan func()
 	wakeups     chan struct{}
@@ -72,8 +71,9 @@ type Node struct {
 // loopState belongs to the event loop.
 type loopState struct {
 	// head is the part of the chain that the loop has processed.
-	head     *chain.Head
-	identity identity
+	head      *chain.Head
+	identity  identity
+	wasMember bool
 	// appliedConfig is the configuration that the node's connections and role follow.
 	appliedConfig *genesis.Config
 	// configChangeTime is when head.Config last changed.
@@ -84,6 +84,7 @@ type loopState struct {
 	finalizedHash  signing.Hash
 	hasModel       bool
 	aggregation    *aggregation.Machine
+	dispersal      dispersal.Protocol
 
 	// round is the open round, or nil. lingering is its predecessor, which still
 	// forwards gossip for neighbours that have not finished it.
@@ -145,7 +146,8 @@ func (n *Node) open() error {
 	if err := n.openStorage(); err != nil {
 		return err
 	}
-	if err := n.openModels(nil); err != nil {
+	n.startDataPlane()
+	if err := n.openModels(n.chunks); err != nil {
 		return err
 	}
 	return n.openNetwork()
@@ -186,6 +188,7 @@ func (n *Node) openNetwork() (err error) {
 	n.host.SetDialing(false)
 	n.registerHandlers()
 	n.registerModelHandlers()
+	n.registerPayloadHandlers()
 	n.startCatchUp()
 	n.updateRole()
 	n.publishSnapshot()
@@ -197,9 +200,6 @@ func (n *Node) openNetwork() (err error) {
 func (n *Node) releaseResources() error {
 	var errs []error
 	n.dropRounds()
-	if service := n.payloads.Load(); service != nil {
-		service.Close()
-	}
 	if n.host != nil {
 		errs = append(errs, n.host.Close())
 	}

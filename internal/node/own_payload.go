@@ -8,10 +8,12 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/chunkstore"
 	"github.com/jinhollow/jinhollow/internal/model"
-	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
-	"github.com/jinhollow/jinhollow/signing"
+	"github.com/jinhollow/jinhollow/internal/update"
 )
 
 // These are the steps of Publish that sign nothing. A caller with its own copy of the key can combine them.
@@ -19,27 +21,38 @@ import (
 // EncodeUpdate returns the pieces of the safetensors pseudo-gradient in body.
 func (n *Node) EncodeUpdate(round uint64, body io.Reader) ([][]byte, error) {
 	config := n.chain.Head().GetConfig(round)
-	pieces, err := model.EncodeUpdate(body, config.Model.Tensors, payload.GetCodecLayout(config))
+	pieces, err := model.EncodeUpdate(body, config.Model.Tensors, availability.GetCodecLayout(config))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
 	}
 	return pieces, nil
 }
 
+func getUpdateFormat(config *genesis.Config, round uint64) update.Format {
+	return update.Format{Geometry: update.NewGeometry(availability.GetCodecLayout(config)), NetworkID: config.NetworkID, Round: round}
+}
+
+// SealUpdate returns the payload of pieces.
+func (n *Node) SealUpdate(round uint64, pieces [][]byte) (*update.Payload, error) {
+	config := n.chain.Head().GetConfig(round)
+	self, _ := config.FindParticipant(n.options.Key.Public())
+	return getUpdateFormat(config, round).Seal(self, update.DeriveSealKey(n.options.Key, config.NetworkID, round), pieces)
+}
+
 // compareRetry returns an error unless pieces are the payload of existing.
 func (n *Node) compareRetry(existing certificate.Header, pieces [][]byte) error {
-	hash, err := payload.HashPayload(n.chain.Head().GetConfig(existing.Round), existing.Round, existing.Participant, pieces)
-	if err == nil && hash != existing.PayloadHash {
+	payload, err := n.SealUpdate(existing.Round, pieces)
+	if err == nil && payload.PayloadHash != existing.PayloadHash {
 		err = fmt.Errorf("%w: the update of round %d has payload hash %s", ErrAlreadyPublished, existing.Round, existing.PayloadHash)
 	}
 	return err
 }
 
-// StorePayload makes an own payload of the open round durable, and returns its hash.
-func (n *Node) StorePayload(ctx context.Context, round uint64, pieces [][]byte) (signing.Hash, error) {
-	payloads, err := callOnLoop(ctx, n, func() (*payload.Round, error) {
-		if r := n.round; r != nil && r.number == round && r.payloads != nil {
-			return r.payloads, nil
+// StorePayload makes an own payload of the open round durable.
+func (n *Node) StorePayload(ctx context.Context, round uint64, payload *update.Payload) error {
+	chunks, err := callOnLoop(ctx, n, func() (*chunkstore.Round, error) {
+		if r := n.round; r != nil && r.number == round && r.chunks != nil {
+			return r.chunks, nil
 		}
 		if round <= n.head.CertifiedRound {
 			return nil, newLateError(round)
@@ -47,24 +60,31 @@ func (n *Node) StorePayload(ctx context.Context, round uint64, pieces [][]byte) 
 		return nil, fmt.Errorf("%w in round %d", ErrNotSigning, round)
 	})
 	if err != nil {
-		return signing.Hash{}, err
+		return err
 	}
-	hash, err := payloads.StoreOwn(pieces)
-	if errors.Is(err, payload.ErrClosed) {
-		return hash, newLateError(round)
+	if err = chunks.StorePayload(payload); errors.Is(err, chunkstore.ErrClosed) {
+		return newLateError(round)
 	} else if err != nil {
-		return hash, fmt.Errorf("%w: %w", ErrNotSigning, err)
+		return fmt.Errorf("%w: %w", ErrNotSigning, err)
 	}
-	return hash, nil
+	return nil
 }
 
-// ReleasePayload distributes the stored payload of header. isSelected, if not nil, restricts its direct receivers.
-func (n *Node) ReleasePayload(header certificate.Header, isSelected func(genesis.Participant) bool) {
+// ReleasePayload distributes a stored payload, and its key once the round is closed.
+func (n *Node) ReleasePayload(round uint64, key dispersal.Key) {
 	n.postTask(func() {
-		if r := n.round; r != nil && r.number == header.Round && r.payloads != nil {
-			r.payloads.Release(header, isSelected)
+		if r := n.round; r != nil && r.number == round && r.transfer != nil {
+			r.transfer.Release(n.now(), key)
 		}
 	})
+}
+
+// releaseStoredPayload distributes the payload of an own header, if this or an earlier process stored it.
+func (n *Node) releaseStoredPayload(r *round, header certificate.Header) {
+	id := update.ID{Participant: header.Participant, PayloadHash: header.PayloadHash}
+	if key, isStored := r.chunks.FindKey(id, update.DeriveSealKey(n.options.Key, r.config.NetworkID, r.number)); isStored {
+		r.transfer.Release(n.now(), key)
+	}
 }
 
 // SendHeader submits any signed header, also of an earlier round, to the given full nodes, or else to the neighbours.

@@ -193,10 +193,14 @@ func (n *Node) storeReceipt(header certificate.Header) {
 
 // storeAndSign makes the payload durable, then the header, and only then sends either.
 func (n *Node) storeAndSign(ctx context.Context, number uint64, pieces [][]byte) (*certificate.Header, error) {
-	hash, err := n.StorePayload(ctx, number, pieces)
+	payload, err := n.SealUpdate(number, pieces)
 	if err != nil {
 		return nil, err
 	}
+	if err := n.StorePayload(ctx, number, payload); err != nil {
+		return nil, err
+	}
+	hash := payload.PayloadHash
 	// Once the task is queued it may sign, and the caller must then store the receipt.
 	return callOnLoop(context.WithoutCancel(ctx), n, func() (*certificate.Header, error) {
 		if err := n.checkOpenRound(number); err != nil && !needsDeadlineQuery(err) {
@@ -226,5 +230,5 @@ func (n *Node) releaseUpdate(r *round, header certificate.Header) {
 	if r.protocol == nil || r.permission < signer.PermitEvents {
 		n.catchUp.DeliverHeader(n.now(), header, n.Status().TimeToDeadline)
 	}
-	r.payloads.Release(header, nil)
+	n.releaseStoredPayload(r, header)
 }

@@ -13,9 +13,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
@@ -186,9 +184,9 @@ func TestOverrideResumesAfterTooManyLostDisks(t *testing.T) {
 
 // hasPayloadOf reports whether lab's chunk log of round holds the first piece of author's update.
 func hasPayloadOf(lab, author *nodetest.Lab, round uint64) bool {
-	pieces := nodetest.Must(model.EncodeUpdate(author.BuildUpdate(round, 0), nodetest.Tensors, payload.GetCodecLayout(lab.Config())))
+	payload := nodetest.Must(author.SealUpdate(round, nodetest.Must(author.EncodeUpdate(round, author.BuildUpdate(round, 0)))))
 	log, _ := store.ReadFile(lab.Disk, fmt.Sprintf("%s/%d", node.PayloadDirectory, round))
-	return bytes.Contains(log, pieces[0])
+	return bytes.Contains(log, payload.Frames[0])
 }
 
 func TestWALCutAnywhereNeverForksTheNode(t *testing.T) {

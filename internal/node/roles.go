@@ -1,12 +1,10 @@
 package node
 
 import (
-	"errors"
 	"math/bits"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )
@@ -14,8 +12,6 @@ import (
 // minHandoverInterval is the least time that a node gives one roster to supply
 // the last aggregate before a change.
 const minHandoverInterval = 10 * time.Second
-
-const payloadDirectory = "payloads"
 
 // identity is the role of the node's key in a configuration.
 type identity struct {
@@ -75,28 +71,12 @@ func (n *Node) applyConfig(config *genesis.Config) {
 	}
 	n.nextMaintenance = 0
 	n.logger.Info("role", "first_round", config.FirstRound, "member", isMember, "participant", participant, "full", n.identity.isFull)
-	service := n.payloads.Load()
-	if isMember || service != nil {
+	// An added node downloads from the old roster without being in it.
+	if n.wasMember = n.wasMember || isMember; n.wasMember {
 		n.aggregation.SetPeerConfig(n.now(), config)
+		n.dispersal.SetConfig(config, participant)
 	}
-	if service != nil {
-		service.SetConfig(config) // An added node downloads from the old roster without being in it.
-	}
-	if !isMember {
-		return
-	}
-	if address := n.options.AdvertisedAddress; address != "" {
+	if address := n.options.AdvertisedAddress; isMember && address != "" {
 		n.signAddress(address)
-	}
-	if service != nil {
-		return
-	}
-	n.payloads.Store(payload.NewService(payload.Options{
-		Host: n.host, FS: n.options.FS, Directory: payloadDirectory, Config: config, Self: participant,
-		Logger: n.logger, Hooks: n.options.Hooks.Payload,
-	}))
-	// The service learns its neighbours from notifications, so earlier links start again.
-	for _, neighbor := range n.host.Neighbors(transport.PurposePayload) {
-		n.host.Disconnect(neighbor, errors.New("the node has joined the roster"))
 	}
 }

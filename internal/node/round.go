@@ -8,9 +8,10 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
-	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/chunkstore"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
@@ -29,6 +30,8 @@ type round struct {
 	number        uint64
 	config        *genesis.Config
 	baseModelHash signing.Hash
+	context       certificate.RoundContext
+	layout        *availability.Layout
 	// ctx ends when the round is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -36,10 +39,12 @@ type round struct {
 	wal *wal
 	// protocol is nil on a light node.
 	protocol gossip.Protocol
-	// payloads and audit exist while the node signs. audit is nil on a light node.
-	payloads  *payload.Round
-	audit     *audit.Round
-	isSigning bool
+	// transfer, chunks and audit exist while the node signs. audit is nil on a light node.
+	transfer       *dispersal.Round
+	deferredInputs []func()
+	chunks         *chunkstore.Round
+	audit          *audit.Round
+	isSigning      bool
 	// permission is the signer's, as far as the round has acted on it.
 	permission signer.Permission
 
@@ -71,6 +76,8 @@ func (n *Node) updateRounds() {
 
 func (n *Node) openRound() error {
 	r := &round{number: n.head.CertifiedRound + 1, config: n.head.Config, baseModelHash: n.head.ModelHash}
+	r.context = n.head.RoundContext()
+	r.layout = availability.NewRoundLayout(r.context)
 	wal, contents, err := openWAL(n.options.FS, r.number)
 	if err != nil {
 		return fmt.Errorf("open the WAL of round %d: %w", r.number, err)
@@ -100,7 +107,7 @@ func (n *Node) openRound() error {
 
 func (n *Node) startProtocol(r *round, records [][]byte) error {
 	coreOptions := consensus.Options{
-		RoundContext: n.head.RoundContext(), Layout: availability.NewRoundLayout(n.head.RoundContext()),
+		RoundContext: n.head.RoundContext(), Layout: r.layout,
 		Self: n.identity.participant, Key: n.options.Key,
 		AdoptOwnEvents: n.signer.AdoptsOwnEvents(r.number),
 	}
@@ -149,13 +156,11 @@ func (n *Node) advanceRound(r *round) time.Duration {
 	if r == n.round {
 		n.updateSigning(r)
 	}
+	if r.chunks != nil {
+		n.takeChunkResults(r)
+	}
 	if r.protocol != nil && r.wal != nil {
 		return min(next, n.advanceProtocol(r))
-	}
-	if r.payloads != nil {
-		if err := r.payloads.Poll(nil).Err; err != nil {
-			n.handleDiskFailure(err)
-		}
 	}
 	if deadline, isRunning := r.timer.GetDeadline(); isRunning && !r.timer.HasPassed() {
 		if n.now() < deadline {
@@ -182,7 +187,7 @@ func (n *Node) finishRound(r *round) {
 		n.logger.Debug("gossip received", "round", r.number, "statistics", r.protocol.Statistics())
 	}
 	// The chunks may be the only copy until this node's aggregate is durable.
-	if err := r.closeDataPlane(n.finalizedRound >= r.number); err != nil {
+	if err := n.closeDataPlane(r, n.finalizedRound >= r.number); err != nil {
 		n.handleDiskFailure(err)
 	}
 	if r.protocol != nil && n.diskFailure == nil {
@@ -191,24 +196,6 @@ func (n *Node) finishRound(r *round) {
 	} else {
 		r.closeWAL()
 	}
-}
-
-// closeDataPlane stops the payload transfer, and adds a decided round to the audit history.
-func (r *round) closeDataPlane(isFinalized bool) error {
-	payloads, auditRound := r.payloads, r.audit
-	r.payloads, r.audit, r.isSigning = nil, nil, false
-	if payloads == nil {
-		return nil
-	}
-	if err := payloads.Close(isFinalized); err != nil {
-		return fmt.Errorf("close the payloads of round %d: %w", r.number, err)
-	}
-	if auditRound != nil && isFinalized {
-		if err := auditRound.Close(r.table); err != nil {
-			return fmt.Errorf("store the audit history of round %d: %w", r.number, err)
-		}
-	}
-	return nil
 }
 
 func (r *round) closeWAL() {
@@ -231,7 +218,7 @@ func (n *Node) dropRounds() {
 	n.dropLingeringRound()
 	if r := n.round; r != nil {
 		n.detachRound(r)
-		if err := r.closeDataPlane(false); err != nil {
+		if err := n.closeDataPlane(r, false); err != nil {
 			n.logger.Warn("close the round", "round", r.number, "error", err)
 		}
 		r.closeWAL()

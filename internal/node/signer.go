@@ -203,8 +203,8 @@ func (n *Node) updateSigning(r *round) {
 
 // startSigning opens the data plane, and reports whether that succeeded.
 func (n *Node) startSigning(r *round) bool {
-	var err error
-	if r.isSigning, err = n.openDataPlane(r); err != nil {
+	err := n.openDataPlane(r)
+	if r.isSigning = err == nil; err != nil {
 		n.handleDiskFailure(err)
 	}
 	n.aggregation.SetSigning(n.now(), r.number, r.isSigning)

@@ -77,6 +77,9 @@ func (n *Node) buildSnapshotValues() snapshotValues {
 	status.Phase, status.StallReason = n.getPhase()
 	n.describeSigning(&values)
 	n.describeCurrency(&values)
+	if r != nil && r.transfer != nil {
+		status.PublishLead, status.UploadProblem = r.transfer.GetPublishLead(), r.transfer.DescribeUploadProblem()
+	}
 	if r != nil && !r.timer.HasPassed() {
 		if values.deadline, values.isTimerRunning = r.timer.EstimateDeadline(); !values.isTimerRunning {
 			status.TimeToDeadline = r.config.Settings.Period()

@@ -40,6 +40,10 @@ type Status struct {
 	// TimeToDeadline is 0 once the deadline has passed. Until the timer of
 	// round 1 starts it is the round period.
 	TimeToDeadline time.Duration
+	// PublishLead is how long before the deadline the trainer should have sent its update.
+	PublishLead time.Duration
+	// UploadProblem, if not empty, says why the node's update may be refused as unavailable.
+	UploadProblem string
 	// Published reports whether the node has signed a header for Round.
 	Published bool
 	// NotSigningReason is empty if the node signs.

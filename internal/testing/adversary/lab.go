@@ -4,11 +4,12 @@ package adversary
 import (
 	"context"
 	"io"
-	"slices"
+	"sync"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -37,6 +38,21 @@ type Lab struct {
 	Plan func(round uint64, pieces [][]byte) []Publication
 	// Observer is told of each signed header.
 	Observer func(node.Event)
+
+	// variants maps a receiver to its dispersal.Key.
+	variants sync.Map
+}
+
+type receiver struct {
+	round uint64
+	peer  genesis.Participant
+}
+
+// FindVariant is Transfer.FindVariant.
+func (l *Lab) FindVariant(round uint64, peer genesis.Participant) (dispersal.Key, bool) {
+	value, _ := l.variants.Load(receiver{round, peer})
+	key, isFound := value.(dispersal.Key)
+	return key, isFound
 }
 
 // Publish implements api.Publisher. It returns the last header.
@@ -58,11 +74,14 @@ func (l *Lab) Publish(ctx context.Context, round uint64, body io.Reader) (header
 
 func (l *Lab) signAndRelease(ctx context.Context, round uint64, publication Publication) (certificate.Header, error) {
 	status := l.Node.Status()
-	hash, err := l.Node.StorePayload(ctx, round, publication.Pieces)
+	payload, err := l.Node.SealUpdate(round, publication.Pieces)
+	if err == nil {
+		err = l.Node.StorePayload(ctx, round, payload)
+	}
 	if err != nil {
 		return certificate.Header{}, err
 	}
-	header := certificate.Header{Participant: status.Participant, Round: round, BaseModelHash: status.ModelHash, PayloadHash: hash}
+	header := certificate.Header{Participant: status.Participant, Round: round, BaseModelHash: status.ModelHash, PayloadHash: payload.PayloadHash}
 	if publication.BaseModelHash != nil {
 		header.BaseModelHash = *publication.BaseModelHash
 	}
@@ -72,10 +91,10 @@ func (l *Lab) signAndRelease(ctx context.Context, round uint64, publication Publ
 	if publication.WithholdPayload {
 		return header, nil
 	}
-	var isReceiver func(genesis.Participant) bool
-	if publication.Peers != nil {
-		isReceiver = func(peer genesis.Participant) bool { return slices.Contains(publication.Peers, peer) }
+	key := dispersal.Key{ID: payload.ID, Reveal: payload.Reveal}
+	for _, peer := range publication.Peers {
+		l.variants.LoadOrStore(receiver{round, peer}, key)
 	}
-	l.Node.ReleasePayload(header, isReceiver)
+	l.Node.ReleasePayload(round, key)
 	return header, nil
 }

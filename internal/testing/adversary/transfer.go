@@ -47,15 +47,19 @@ type delayedSend struct {
 	dispersal.Send
 }
 
-// startAttack returns the node's adversary of kind in the open round, or nil, and reports that it acts.
-func (t *Transfer) startAttack(kind string) *scenario.Adversary {
-	for index := range t.Scenario.Adversaries {
-		if a := &t.Scenario.Adversaries[index]; a.Kind == kind && a.Nodes.Contains(int(t.options.Self)) && a.Rounds.ContainsRound(t.options.Round) {
-			t.ReportAttack(index, t.options.Round)
+// startAttack returns node's adversary of kind in round, or nil, and reports that it acts.
+func startAttack(s *scenario.Scenario, node int, round uint64, kind string, report func(index int, round uint64)) *scenario.Adversary {
+	for index := range s.Adversaries {
+		if a := &s.Adversaries[index]; a.Kind == kind && a.Nodes.Contains(node) && a.Rounds.ContainsRound(round) {
+			report(index, round)
 			return a
 		}
 	}
 	return nil
+}
+
+func (t *Transfer) startAttack(kind string) *scenario.Adversary {
+	return startAttack(t.Scenario, int(t.options.Self), t.options.Round, kind, t.ReportAttack)
 }
 
 // OpenRound implements dispersal.Protocol.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/internal/testing/reference"
@@ -96,7 +95,7 @@ func (r *testRun) addPublishes(round uint64, edits testEdits) (certificate.Table
 		if err != nil {
 			r.t.Fatal(err)
 		}
-		hash, err := payload.HashPayload(r.Config, round, genesis.Participant(node), pieces)
+		hash, err := hashPayload(r.scenario, r.Config, round, genesis.Participant(node), pieces)
 		if err != nil {
 			r.t.Fatal(err)
 		}

@@ -5,9 +5,11 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/internal/testing/reference"
+	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -61,10 +63,20 @@ func (h *History) collectInput(number uint64) (input reference.Round, isComplete
 			return input, false, nil
 		}
 		pieces := steps.publishes[index].Pieces
-		if hash, err := payload.HashPayload(config, number, decision.Participant, pieces); err != nil || hash != decision.PayloadHash {
+		if hash, err := hashPayload(h.scenario, config, number, decision.Participant, pieces); err != nil || hash != decision.PayloadHash {
 			return input, false, fmt.Errorf("the update that lab %d published is not the accepted payload %s", decision.Participant, decision.PayloadHash)
 		}
 		input.Updates = append(input.Updates, pieces)
 	}
 	return input, true, nil
+}
+
+// hashPayload returns the payload hash of the sealed pieces of a lab of the scenario.
+func hashPayload(s *scenario.Scenario, config *genesis.Config, round uint64, lab genesis.Participant, pieces [][]byte) (signing.Hash, error) {
+	format := update.Format{Geometry: update.NewGeometry(availability.GetCodecLayout(config)), NetworkID: config.NetworkID, Round: round}
+	payload, err := format.Seal(lab, update.DeriveSealKey(s.DeriveKey(int(lab)), config.NetworkID, round), pieces)
+	if err != nil {
+		return signing.Hash{}, err
+	}
+	return payload.PayloadHash, nil
 }

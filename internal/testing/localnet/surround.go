@@ -5,7 +5,8 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
@@ -20,7 +21,7 @@ func resolveSurroundedLabs(s *scenario.Scenario, config *genesis.Config) error {
 		}
 		lab := *adversary.Surround
 		var nodes []int
-		for _, neighbor := range payload.ListBaseNeighbors(config, genesis.Participant(lab)) {
+		for _, neighbor := range dispersal.ListBaseNeighbors(config, availability.NewLayout(config), genesis.Participant(lab)) {
 			nodes = append(nodes, int(neighbor))
 		}
 		if lab < s.FullNodes {

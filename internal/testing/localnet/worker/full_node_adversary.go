@@ -7,12 +7,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/chunkstore"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/payload"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
@@ -22,15 +20,15 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// defaultServeDelay is the delay of slow_serve in round periods: just under the
-// eighth of a period after which a payload is refused as unavailable.
-const defaultServeDelay = 0.1
-
 // inventedRound is the round that lie_to_joiner claims to have certified.
 const inventedRound = 1 << 40
 
 func (w *worker) installFullNodeAdversaries(hooks *node.Hooks) {
-	hooks.Payload = w.buildPayloadHooks()
+	if w.hasAdversary("censor", "endorse_all") {
+		hooks.WrapAuditor = func(auditor chunkstore.Auditor) chunkstore.Auditor {
+			return adversary.Auditor{Auditor: auditor, Scenario: w.scenario, Node: w.Node, ReportAttack: w.reportAttack}
+		}
+	}
 	hooks.NewProtocol = func(options consensus.Options, gossipOptions gossip.Options) gossip.Protocol {
 		if rate := w.scenario.Gossip.ForcedEventRate; rate > 0 {
 			return byzantine.ForceEvents(w.newProtocol(options, gossipOptions), rate)
@@ -52,7 +50,7 @@ func (w *worker) installFullNodeAdversaries(hooks *node.Hooks) {
 	}
 	if w.hasAdversary("silent", "censor", "slow_serve", "lie_to_joiner") {
 		hooks.WrapBlobServer = func(serve transport.CallHandler) transport.CallHandler {
-			serve = adversary.DelayBlobs(serve, func(round uint64, peer genesis.Participant) time.Duration { return w.getServeDelay(round, peer, 0) })
+			serve = adversary.DelayBlobs(serve, w.getServeDelay)
 			return adversary.CorruptBlobs(serve, func() bool {
 				_, isActive := w.startAttack(w.getCurrentRound(), "lie_to_joiner")
 				return isActive
@@ -123,24 +121,6 @@ func (w *worker) alterCertificates(batch []*nodepb.RoundCertificates) {
 	}
 }
 
-// buildPayloadHooks returns the data-plane behaviour of the full-node adversaries.
-func (w *worker) buildPayloadHooks() payload.Hooks {
-	var hooks payload.Hooks
-	if w.hasAdversary("silent", "censor", "slow_serve") {
-		hooks.DelayServe = w.getServeDelay
-	}
-	if w.hasAdversary("censor", "endorse_all") {
-		hooks.OverrideVerdict = w.overrideVerdict
-	}
-	if w.hasAdversary("endorse_all") {
-		hooks.EndorseUnseen = func(header certificate.Header) bool {
-			_, isActive := w.startAttack(header.Round, "endorse_all")
-			return isActive
-		}
-	}
-	return hooks
-}
-
 func (w *worker) getCurrentRound() uint64 {
 	if running := w.node.Load(); running != nil {
 		return running.Status().Round
@@ -168,21 +148,12 @@ func (w *worker) startCensoring(round uint64, participant genesis.Participant) b
 	return true
 }
 
-func (w *worker) getServeDelay(round uint64, requester genesis.Participant, _ int) time.Duration {
+func (w *worker) getServeDelay(round uint64, requester genesis.Participant) time.Duration {
 	if _, isSilent := w.findAdversary(round, "silent"); isSilent || w.startCensoring(round, requester) {
 		return -1
 	}
-	if adversary, isActive := w.startAttack(round, "slow_serve"); isActive {
-		return time.Duration(cmp.Or(adversary.Factor, defaultServeDelay) * float64(w.genesis.Settings.RoundPeriod))
+	if spec, isActive := w.startAttack(round, "slow_serve"); isActive {
+		return time.Duration(cmp.Or(spec.Factor, adversary.DefaultServeDelay) * float64(w.genesis.Settings.RoundPeriod))
 	}
 	return 0
-}
-
-func (w *worker) overrideVerdict(verdict payload.Verdict) (payload.Verdict, bool) {
-	if w.startCensoring(verdict.Header.Round, verdict.Header.Participant) {
-		// A refusal counts towards rejection, while silence delays the takeover.
-		return payload.Verdict{Header: verdict.Header, Refusal: &audit.Refusal{Reason: audit.ReasonUnavailable}}, w.Node%2 == 0
-	}
-	_, endorsesAll := w.findAdversary(verdict.Header.Round, "endorse_all")
-	return verdict, !endorsesAll || verdict.Refusal == nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
@@ -16,7 +17,7 @@ import (
 )
 
 // publisherKinds are the adversaries that sign their own headers.
-var publisherKinds = []string{"equivocate", "withhold", "late", "malformed", "stale_base"}
+var publisherKinds = []string{"equivocate", "late", "malformed", "stale_base"}
 
 // findAdversary returns the index of the scenario's adversary of kind that this node runs in round.
 func (w *worker) findAdversary(round uint64, kind string) (index int, isActive bool) {
@@ -54,6 +55,15 @@ func (w *worker) installAdversaries(options *node.Options) {
 	if w.hasAdversary(publisherKinds...) {
 		w.lab = &adversary.Lab{Key: w.key, IsHonest: w.isPublisherHonest, Plan: w.newPublicationPlan(), Observer: w.observeEvent}
 	}
+	if w.hasAdversary(adversary.TransferKinds...) {
+		options.Hooks.WrapDispersal = func(protocol dispersal.Protocol) dispersal.Protocol {
+			transfer := &adversary.Transfer{Protocol: protocol, Scenario: w.scenario, ReportAttack: w.reportAttack}
+			if w.lab != nil {
+				transfer.FindVariant = w.lab.FindVariant
+			}
+			return transfer
+		}
+	}
 	if w.hasAdversary("equivocate_after_accept") {
 		w.eventListeners = append(w.eventListeners, w.newLateEquivocator())
 	}
@@ -75,7 +85,6 @@ func (w *worker) newPublicationPlan() func(round uint64, pieces [][]byte) []adve
 	modelHashes.Store(uint64(0), w.genesis.Model.InitialHash)
 	return func(round uint64, pieces [][]byte) []adversary.Publication {
 		publication := adversary.Publication{Pieces: pieces}
-		_, publication.WithholdPayload = w.startAttack(round, "withhold")
 		if _, isActive := w.startAttack(round, "malformed"); isActive {
 			publication.Pieces = w.corruptPieces(pieces)
 		}

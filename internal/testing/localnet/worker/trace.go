@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/payload"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
@@ -58,7 +58,9 @@ func measureParts(frame transport.Frame) map[string]int {
 	case transport.ChannelNode:
 		candidates = []proto.Message{new(nodepb.Message)}
 	case transport.ChannelPayloadControl:
-		candidates = []proto.Message{new(payload.ControlMessage)}
+		if _, err := dispersal.DecodeMessage(frame.Data); err == nil {
+			return map[string]int{"message": len(frame.Data)}
+		}
 	case transport.ChannelExplain:
 		return map[string]int{"call": len(frame.Data)}
 	case transport.ChannelSync:

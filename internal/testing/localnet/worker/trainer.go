@@ -144,6 +144,11 @@ func (w *worker) waitForPublishTime(ctx context.Context, round uint64) bool {
 		// All nodes' deadlines pass within this margin, and the grace period is still running.
 		parallel.Sleep(roundContext, w.genesis.Settings.Period()/8+w.scenario.GetMaxRoundTrip())
 		w.reportAttack(lateIndex, round)
+	case schedule.IsAdvised:
+		// The advice is known once the data plane is open, and is at most half a period.
+		waitForDeadline(roundContext, running, w.genesis.Settings.Period()/2)
+		waitForDeadline(roundContext, running, running.Status().PublishLead)
+		parallel.Sleep(roundContext, schedule.Delay)
 	case schedule.BeforeDeadline != 0:
 		waitForDeadline(roundContext, running, schedule.BeforeDeadline)
 		parallel.Sleep(roundContext, schedule.Delay)
