@@ -24,6 +24,8 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"lesser session is kept", "registration.go", "id.compare(r.session.id) > 0", "false"},
 		{"unsigned session", "registration.go", " && other.isSignedBy(s.head.Config, s.role.Self)", ""},
 		{"registration ends at the quorum", "registration.go", "case s.startMode != ModeActive &&", "case"},
+		{"a quorum clears the uncertainty", "registration.go", "r.sameRoundCount == r.otherCount", "r.sameRoundCount == r.requiredCount"},
+		{"a copy clears the uncertainty", "registration.go", "record.LockID != s.options.LockID", "false"},
 		{"no renewal", "signer.go", "history != catchup.StateCurrent || ", ""},
 		{"every shutdown is clean", "signer.go", "s.record.Mode = s.startMode", "s.record.Mode = ModeStopped"},
 		{"new link gets no session", "signer.go", "{RecipientSessions: s.listSessions(peer)}", "{}"},

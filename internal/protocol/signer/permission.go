@@ -73,6 +73,7 @@ type Refusal struct {
 // GetRefusal returns why the node signs no new header in the first round without a model certificate.
 func (s *Signer) GetRefusal() Refusal {
 	record, round := &s.record, s.head.CertifiedRound+1
+	expectsAllReplies := s.registration.mayClearUncertainty && s.registration.countTime.IsSet()
 	switch {
 	case !s.role.IsMember:
 		return Refusal{RefusedForRound, "the key is not in the roster"}
@@ -88,7 +89,7 @@ func (s *Signer) GetRefusal() Refusal {
 		return Refusal{RefusedForRound, fmt.Sprintf("abstaining through round %d: %s", record.AbstainThrough, record.Cause)}
 	case s.isWALDeleted(round):
 		return Refusal{RefusedForRound, fmt.Sprintf("the archive lacks rounds before %d, in which this key has signed", s.rounds.lastWALRound)}
-	case round > s.rounds.authorizedThrough:
+	case round > s.rounds.authorizedThrough || round <= record.UncertainThrough && expectsAllReplies:
 		return Refusal{RefusedForNow, "waiting for a quorum of full nodes to confirm that no other process has signed with this key"}
 	case round <= record.UncertainThrough && (s.rounds.open.Number != round || s.rounds.open.OwnHeader == nil):
 		return Refusal{RefusedForRound, fmt.Sprintf("skipping round %d: the last process did not shut down, "+

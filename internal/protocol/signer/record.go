@@ -45,6 +45,8 @@ type Record struct {
 	UncertainThrough uint64 `json:"uncertain_through,omitempty"`
 	// Registered is the newest session whose registration has completed. The rounds above account for all earlier ones.
 	Registered SessionID `json:"registered,omitzero"`
+	// LockID is the Options.LockID of that session and of all later ones, or empty.
+	LockID string `json:"lock_id,omitempty"`
 	// Attempts are the later sessions that this directory has begun, oldest first.
 	Attempts []SessionID `json:"attempts,omitempty"`
 }

@@ -30,9 +30,17 @@ type registration struct {
 	hasCompleted       bool
 
 	query *fetch.Query[nodepb.SignerReply]
-	// voterCount is the number of other full nodes that claim to vote. It is evaluated at countTime.
-	voterCount int
-	countTime  machine.Deadline
+	tally
+	// countTime is when the first registration stops expecting further replies.
+	countTime machine.Deadline
+	// mayClearUncertainty says that the round is uncertain only because of a process that has provably ended.
+	mayClearUncertainty bool
+}
+
+// tally counts the replies to one query. otherCount is the number of other full nodes.
+type tally struct {
+	requiredCount, otherCount              int
+	replyCount, voterCount, sameRoundCount int
 }
 
 func (s *Signer) suspendRegistration() {
@@ -80,6 +88,9 @@ func (s *Signer) beginSession() {
 	if record.Mode != ModeRecovering {
 		record.Mode = ModeActive
 	}
+	if record.LockID != s.options.LockID {
+		record.LockID = ""
+	}
 	record.Participant, s.isRecordChanged = new(s.role.Self), true
 }
 
@@ -96,26 +107,38 @@ func (s *Signer) startRegistration() {
 		target = required
 	}
 	request := nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Session{Session: r.session.encode()}})
-	replyCount := 0
-	s.state, r.voterCount = stateRegistering, 0
+	s.state, r.tally = stateRegistering, tally{requiredCount: required, otherCount: otherCount}
 	r.query = s.queries.Start(&fetch.Query[nodepb.SignerReply]{
 		Peers: s.role.OrderPeers(), Required: target, BuildRequest: func() []byte { return request },
 		Accept: func(peer genesis.Participant, reply *nodepb.SignerReply) bool {
-			if !s.checkRegistrationReply(peer, reply.GetRegistration()) || !r.query.IsActive() {
-				return false
+			isCounted := s.checkRegistrationReply(peer, reply.GetRegistration()) && r.query.IsActive()
+			if isCounted {
+				s.countRegistrationReply(reply.Registration)
 			}
-			if reply.Registration.IsVoting {
-				r.voterCount++
-			}
-			if replyCount++; replyCount == required {
-				s.completeRegistration()
-			}
-			if r.countTime.IsSet() && r.voterCount+otherCount-replyCount < s.head.Config.Quorum() {
-				r.countTime.Arm(s.now)
-			}
-			return true
+			return isCounted
 		},
 	})
+}
+
+func (s *Signer) countRegistrationReply(reply *nodepb.RegistrationReply) {
+	r := &s.registration
+	r.replyCount++
+	if reply.IsVoting {
+		r.voterCount++
+	}
+	if reply.Progress.OpenRound > s.head.CertifiedRound {
+		r.sameRoundCount++
+	}
+	if r.replyCount == r.requiredCount {
+		s.completeRegistration()
+	}
+	// What the ended process may have signed and lost has reached nobody.
+	if r.mayClearUncertainty && r.sameRoundCount == r.otherCount {
+		s.record.UncertainThrough, s.isRecordChanged = 0, true
+	}
+	if maxVoterCount := r.voterCount + r.otherCount - r.replyCount; r.countTime.IsSet() && maxVoterCount < s.head.Config.Quorum() {
+		r.countTime.Arm(s.now)
+	}
 }
 
 // checkRegistrationReply reports whether reply, which may be nil, counts. It must come from a node that has a DAG in
@@ -133,10 +156,13 @@ func (s *Signer) completeRegistration() {
 		record.Mode, record.AbstainThrough = ModeActive, max(record.AbstainThrough, s.head.CertifiedRound+AbstentionRounds)
 		s.isRecordChanged = true
 	case !r.hasCompleted && s.startMode == ModeActive:
+		r.mayClearUncertainty = record.LockID != "" && record.UncertainThrough <= s.head.CertifiedRound &&
+			s.options.Recovery == RecoveryAutomatic
 		record.UncertainThrough = max(record.UncertainThrough, s.head.DecidedRound()+1)
 	}
 	if !r.hasCompleted {
 		record.Registered, record.Attempts = r.session.id, nil
+		record.LockID = s.options.LockID
 		r.hasCompleted, s.isRecordChanged = true, true
 		r.countTime = machine.At(s.now + timing.SlowCallAge)
 	}

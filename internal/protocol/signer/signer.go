@@ -71,6 +71,8 @@ type Options struct {
 	Record   *Record
 	Registry []byte
 	Recovery Recovery
+	// LockID, if not empty, identifies a lock that the process holds, and that no other can hold at the same time.
+	LockID string
 	// LastWALRound is the newest round that has a WAL, or 0.
 	LastWALRound uint64
 	// KeyCheckPeers are full nodes to which a running process with the key would be connected.

@@ -79,6 +79,29 @@ func TestPermissionsAfterAStart(t *testing.T) {
 	}
 }
 
+func TestCrashCostsNoRoundIfTheProcessHasEndedAndAllPeersAnswer(t *testing.T) {
+	for name, test := range map[string]struct {
+		lockIDs     []string
+		unreachable []genesis.Participant
+		expected    Permission
+	}{
+		"same lock":            {[]string{"a", "a", "a"}, nil, PermitHeader},
+		"one peer is missing":  {[]string{"a", "a"}, []genesis.Participant{1}, PermitNotes},
+		"other lock":           {[]string{"a", "b"}, nil, PermitNotes},
+		"the copy has crashed": {[]string{"a", "b", "b"}, nil, PermitNotes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 7, 4)
+			c.unreachable = test.unreachable
+			p := &process{disk: c.newRecord(ModeFirstStart)}
+			for _, lockID := range test.lockIDs {
+				p = c.startProcess(p.disk, func(options *Options) { options.LockID = lockID })
+			}
+			p.requirePermissions(test.expected)
+		})
+	}
+}
+
 func TestCrashAfterTheDecisionSkipsTheNextRound(t *testing.T) {
 	c := newCluster(t, 7, 4)
 	c.head.Decision = new(certificate.Decision)
