@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // MaxDocumentBytes bounds the input of CheckDocuments.
@@ -28,6 +29,8 @@ type Result struct {
 	Participant *genesis.Participant `json:"participant,omitempty"`
 	// ModelCertified is set for a round document that certifies its model hash.
 	ModelCertified bool `json:"model_certified,omitempty"`
+	// ModelHash is that hash, or nil.
+	ModelHash *signing.Hash `json:"model_hash,omitempty"`
 	// UnverifiedFields are the paths of the input's fields that no signature covers.
 	UnverifiedFields []string `json:"unverified_fields"`
 }
@@ -77,7 +80,10 @@ func checkDocument(genesisConfig *genesis.Config, data []byte) (Result, error) {
 	switch {
 	case fields["decisions"] != nil:
 		document, unverified, err := verifyAs[RoundDocument](genesisConfig, data, fields)
-		return Result{Kind: "round", Round: document.Round, ModelCertified: document.ModelHash != nil, UnverifiedFields: unverified}, err
+		return Result{
+			Kind: "round", Round: document.Round, ModelCertified: document.ModelHash != nil, ModelHash: document.ModelHash,
+			UnverifiedFields: unverified,
+		}, err
 	case fields["proof"] != nil:
 		document, unverified, err := verifyAs[OriginDocument](genesisConfig, data, fields)
 		return Result{Kind: "origin", Round: document.Round, Participant: &document.Participant, UnverifiedFields: unverified}, err

@@ -11,13 +11,17 @@ import (
 )
 
 func init() {
-	registerCommand("model", "Export or pin a node's model, or print its recipe.", &modelCommand{})
+	registerCommand("model", "Export, pin or roll back the model, or resume a round that is stalled without one.", &modelCommand{})
 }
 
 type modelCommand struct {
-	Export modelExportCommand `cmd:"" help:"Write certified weights as float32 safetensors."`
-	Pin    modelPinCommand    `cmd:"" help:"Keep a round's checkpoint for good, or list the pinned rounds."`
-	Recipe modelRecipeCommand `cmd:"" help:"Print the recipe to which the genesis file commits."`
+	Export    modelExportCommand    `cmd:"" help:"Write certified weights as float32 safetensors."`
+	Pin       modelPinCommand       `cmd:"" help:"Keep a round's checkpoint for good, or list the pinned rounds."`
+	Recipe    modelRecipeCommand    `cmd:"" help:"Print the recipe to which the genesis file commits."`
+	List      modelListCommand      `cmd:"" help:"List the rounds whose model this node keeps."`
+	Rollback  modelRollbackCommand  `cmd:"" help:"Propose or approve that the run returns to an earlier model. No decision or credit changes."`
+	Recompute modelRecomputeCommand `cmd:"" help:"Compute and sign the model of a round again, after too many full nodes signed wrong ones."`
+	Skip      modelSkipCommand      `cmd:"" help:"Sign that a round leaves the model unchanged, after its data was lost everywhere. This cannot be withdrawn."`
 }
 
 type modelExportCommand struct {

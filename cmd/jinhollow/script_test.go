@@ -10,15 +10,15 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
-
-	"github.com/jinhollow/jinhollow/internal/api"
 )
+
+// scriptTimeout bounds one waiting command of a script.
+const scriptTimeout = 90 * time.Second
 
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"jinhollow": main})
@@ -46,6 +46,10 @@ func TestScripts(t *testing.T) {
 			"capture":    captureOutput,
 			"download":   downloadDocument,
 			"replace":    replaceInFile,
+
+			"train-poisoned": trainOnPoisonedData,
+			"loss-exceeds":   compareLosses,
+			"download-chain": downloadChain,
 		},
 	})
 }
@@ -76,7 +80,7 @@ func checkExitCode(script *testscript.TestScript, _ bool, args []string) {
 // waitUntilOutputMatches implements "wait-until PATTERN COMMAND...".
 func waitUntilOutputMatches(script *testscript.TestScript, _ bool, args []string) {
 	pattern := regexp.MustCompile(args[0])
-	for deadline := time.Now().Add(90 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+	for deadline := time.Now().Add(scriptTimeout); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
 		if script.Exec(args[1], args[2:]...) == nil && pattern.MatchString(script.ReadFile("stdout")) {
 			return
 		}
@@ -120,8 +124,7 @@ func captureOutput(script *testscript.TestScript, _ bool, args []string) {
 
 // downloadDocument implements "download API_ADDRESS TOKEN_FILE PATH FILE".
 func downloadDocument(script *testscript.TestScript, _ bool, args []string) {
-	client, err := api.NewClient(api.ClientOptions{URL: "http://" + args[0], Token: strings.TrimSpace(script.ReadFile(args[1]))})
-	script.Check(err)
+	client := newScriptClient(script, args[0], args[1])
 	defer client.Close()
 	var document json.RawMessage
 	script.Check(client.GetJSON(context.Background(), args[2], &document))

@@ -12,12 +12,13 @@ import (
 )
 
 func init() {
-	registerCommand("verify", "Check a saved round, origin or evidence document offline.", &verifyCommand{})
+	registerCommand("verify", "Check a saved round, origin or evidence document, or a checkpoint, offline.", &verifyCommand{})
 }
 
 type verifyCommand struct {
-	Genesis  string   `required:"" placeholder:"FILE" help:"The network's genesis file."`
-	Document *os.File `arg:"" help:"A JSON document from the HTTP API, or a list of them; - reads standard input."`
+	Genesis    string   `required:"" placeholder:"FILE" help:"The network's genesis file."`
+	Document   *os.File `arg:"" help:"A JSON document from the HTTP API, or a list of them; - reads standard input."`
+	Checkpoint *os.File `placeholder:"FILE" help:"Also check that this file, from model export --checkpoint, is the model that the round document certifies."`
 	outputFlags
 }
 
@@ -25,6 +26,8 @@ type verifyOutput struct {
 	Valid     bool                 `json:"valid"`
 	Error     string               `json:"error,omitempty"`
 	Documents []certificate.Result `json:"documents,omitempty"`
+	// CheckpointRounds are the rounds whose certified model is the checkpoint.
+	CheckpointRounds []uint64 `json:"checkpoint_rounds,omitempty"`
 }
 
 func (c *verifyCommand) Run() error {
@@ -39,6 +42,10 @@ func (c *verifyCommand) Run() error {
 	results, err := certificate.CheckDocuments(config, data)
 	if errors.Is(err, certificate.ErrNotDocument) {
 		return inputErrorf("%s: %w", c.Document.Name(), err)
+	}
+	var checkpointRounds []uint64
+	if err == nil && c.Checkpoint != nil {
+		checkpointRounds, err = matchCheckpoint(config, results, c.Checkpoint)
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("invalid: %w", err), c.printResult(verifyOutput{Error: err.Error()}, ""))
@@ -58,5 +65,8 @@ func (c *verifyCommand) Run() error {
 			fmt.Fprintf(&text, "  not verified: %q\n", field)
 		}
 	}
-	return c.printResult(verifyOutput{Valid: true, Documents: results}, text.String())
+	for _, round := range checkpointRounds {
+		fmt.Fprintf(&text, "valid checkpoint: the certified model of round %d\n", round)
+	}
+	return c.printResult(verifyOutput{Valid: true, Documents: results, CheckpointRounds: checkpointRounds}, text.String())
 }

@@ -49,7 +49,11 @@ func WriteCheckpointFile(writer io.Writer, tensors []genesis.Tensor, state *Stat
 func ReadInitialState(reader io.Reader, version int, tensors []genesis.Tensor) ([]genesis.Tensor, *State, error) {
 	buffered := bufio.NewReader(reader)
 	if prefix, _ := buffered.Peek(checkpointFilePrefix); len(prefix) == checkpointFilePrefix && bytes.HasPrefix(prefix, []byte(checkpointFileMagic)) {
-		return readCheckpointFile(buffered, version)
+		tensors, state, err := ReadCheckpointFile(buffered, version)
+		if err == nil && version > state.version {
+			state.migrate()
+		}
+		return tensors, state, err
 	}
 	tensors, weights, err := ReadSafetensors(buffered, tensors)
 	if err != nil {
@@ -59,10 +63,14 @@ func ReadInitialState(reader io.Reader, version int, tensors []genesis.Tensor) (
 	return tensors, state, err
 }
 
-func readCheckpointFile(reader io.Reader, version int) ([]genesis.Tensor, *State, error) {
+// ReadCheckpointFile reads what WriteCheckpointFile wrote, under a protocol version up to version.
+func ReadCheckpointFile(reader io.Reader, version int) ([]genesis.Tensor, *State, error) {
 	var prefix [checkpointFilePrefix]byte
 	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
-		return nil, nil, err
+		return nil, nil, fmt.Errorf("read the start of the checkpoint file: %w", err)
+	}
+	if !bytes.HasPrefix(prefix[:], []byte(checkpointFileMagic)) {
+		return nil, nil, errors.New("not a checkpoint file, such as model export --checkpoint writes")
 	}
 	length := binary.LittleEndian.Uint32(prefix[len(checkpointFileMagic):])
 	encoded, err := io.ReadAll(io.LimitReader(reader, int64(min(length, maxCheckpointDescription))))
@@ -88,9 +96,6 @@ func readCheckpointFile(reader io.Reader, version int) ([]genesis.Tensor, *State
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("checkpoint file: %w", err)
-	}
-	if version > state.version {
-		state.migrate()
 	}
 	return description.Tensors, state, nil
 }

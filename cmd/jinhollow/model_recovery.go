@@ -1,0 +1,100 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+type modelListCommand struct {
+	clientFlags
+	outputFlags
+}
+
+func (c *modelListCommand) Run(ctx context.Context) error {
+	client, err := c.newClient()
+	if err != nil {
+		return err
+	}
+	var models api.Models
+	if err := client.GetJSON(ctx, "/v1/models", &models); err != nil {
+		return err
+	}
+	return c.printResult(models, fmt.Sprintf("rounds whose model this node keeps: %v\n", models.Rounds))
+}
+
+type modelRollbackCommand struct {
+	Round uint64 `arg:"" help:"The round to whose model the run returns. model list shows the choices."`
+	clientFlags
+	outputFlags
+}
+
+func (c *modelRollbackCommand) Run(ctx context.Context) error {
+	client, err := c.newClient()
+	if err != nil {
+		return err
+	}
+	hash, err := getModelHash(ctx, client, c.Round)
+	if err != nil {
+		return err
+	}
+	text, err := genesis.Amendment{Rollback: &genesis.Rollback{Round: c.Round, ModelHash: hash}}.Encode()
+	if err != nil {
+		return err
+	}
+	proposal, err := client.Propose(ctx, string(text))
+	if err != nil {
+		return err
+	}
+	return c.printResult(proposal, formatProposal(proposal))
+}
+
+func getModelHash(ctx context.Context, client *api.Client, round uint64) (signing.Hash, error) {
+	if round == 0 {
+		network, err := client.GetNetwork(ctx)
+		return network.Model.InitialHash, err
+	}
+	document, err := client.GetRound(ctx, round, 0)
+	if err != nil {
+		return signing.Hash{}, err
+	}
+	if document.ModelHash == nil {
+		return signing.Hash{}, fmt.Errorf("the model of round %d is not certified yet", round)
+	}
+	return *document.ModelHash, nil
+}
+
+// recoveryFlags are those of the commands that end the stall of a decided round.
+type recoveryFlags struct {
+	Round uint64 `arg:"" help:"The stalled round, as status shows it."`
+	clientFlags
+	outputFlags
+}
+
+func (f *recoveryFlags) startRecovery(ctx context.Context, action, message string) error {
+	client, err := f.newClient()
+	if err != nil {
+		return err
+	}
+	var result any
+	if err := client.SendJSON(ctx, http.MethodPost, fmt.Sprintf("/v1/models/%d/%s", f.Round, action), nil, &result); err != nil {
+		return err
+	}
+	return f.printResult(result, message)
+}
+
+type modelRecomputeCommand struct{ recoveryFlags }
+
+func (c *modelRecomputeCommand) Run(ctx context.Context) error {
+	return c.startRecovery(ctx, "recompute", fmt.Sprintf("the node computes the model of round %d again, and signs the result\n", c.Round))
+}
+
+type modelSkipCommand struct{ recoveryFlags }
+
+func (c *modelSkipCommand) Run(ctx context.Context) error {
+	return c.startRecovery(ctx, "skip", fmt.Sprintf("the node signs that round %d leaves the model unchanged\n", c.Round))
+}

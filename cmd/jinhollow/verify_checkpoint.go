@@ -1,0 +1,43 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
+)
+
+// matchCheckpoint returns the rounds, among the verified documents of results, whose certified model is the checkpoint in file.
+func matchCheckpoint(config *genesis.Config, results []certificate.Result, file *os.File) ([]uint64, error) {
+	tensors, state, err := model.ReadCheckpointFile(bufio.NewReader(file), genesis.ProtocolVersion)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	// The model hash covers the values, and the genesis file their names and shapes.
+	isSameTensor := func(a, b genesis.Tensor) bool {
+		return a.Name == b.Name && a.Kind == b.Kind && slices.Equal(a.Shape, b.Shape)
+	}
+	if !slices.EqualFunc(tensors, config.Model.Tensors, isSameTensor) {
+		return nil, fmt.Errorf("%s describes other tensors than the genesis file", file.Name())
+	}
+	var rounds []uint64
+	mismatch := errors.New("a checkpoint needs a round document with a model certificate")
+	for _, result := range results {
+		if result.ModelHash == nil {
+			continue
+		}
+		if *result.ModelHash == state.Hash() {
+			rounds = append(rounds, result.Round)
+		}
+		mismatch = fmt.Errorf("%s has model hash %s, but round %d certifies %s", file.Name(), state.Hash(), result.Round, *result.ModelHash)
+	}
+	if len(rounds) == 0 {
+		return nil, mismatch
+	}
+	return rounds, nil
+}
