@@ -1,0 +1,145 @@
+package node_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/adversary"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+func waitForStallReason(w *nodetest.Network, lab *nodetest.Lab, expected string) {
+	w.T.Helper()
+	w.WaitUntil(fmt.Sprintf("lab %d reports %q", lab.Index, expected), func() bool {
+		return strings.Contains(lab.Status().StallReason, expected)
+	})
+}
+
+func encodeRollback(round uint64, hash signing.Hash) string {
+	return string(nodetest.Must(genesis.Amendment{Rollback: &genesis.Rollback{Round: round, ModelHash: hash}}.Encode()))
+}
+
+// restartFromCheckpoints restarts every lab, the last with an empty disk, and waits until all hold the model of round.
+func restartFromCheckpoints(w *nodetest.Network, round uint64) {
+	w.T.Helper()
+	for _, lab := range w.Labs {
+		lab.Stop()
+	}
+	w.Labs[len(w.Labs)-1].Disk = store.NewMemoryFS()
+	for _, lab := range w.Labs {
+		lab.Start()
+	}
+	w.WaitForRound(round)
+}
+
+func TestOperatorsRecomputeAfterHalfOfTheNodesSignedAWrongModel(t *testing.T) {
+	options := nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.LongPeriod, Timeout: 20 * time.Minute}
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		var isRepaired atomic.Bool
+		startAttack := func(round uint64) bool { return round == 2 && !isRepaired.Load() }
+		for _, lab := range w.Labs {
+			lab.Start(func(options *node.Options) {
+				if lab.Index < 2 {
+					options.Hooks.WrapPieces = func(pieces modelstore.Pieces) modelstore.Pieces {
+						return adversary.WrongResults{Pieces: pieces, StartAttack: startAttack}
+					}
+				}
+			})
+		}
+		w.WaitUntilAllSign()
+		w.RunRound(1)
+		for _, lab := range w.Labs {
+			lab.MustPublish(2)
+		}
+		waitForStallReason(w, w.Labs[0], "2 have signed other models")
+
+		// A restart gives the right model, but the node must not contradict its signature without its operator.
+		isRepaired.Store(true)
+		w.Labs[0].Stop()
+		w.Labs[0].Start()
+		waitForStallReason(w, w.Labs[0], "2 have signed other models")
+		w.Require(w.Labs[0].RecomputeModel(w.Context, 2))
+		w.WaitForRound(2)
+		if record := nodetest.Must(w.Labs[1].GetRound(2)); record.Model.Statement.AggregateRoot.IsZero() {
+			t.Error("the round has lost its aggregate")
+		}
+		w.RunRound(3)
+		restartFromCheckpoints(w, 3)
+	})
+}
+
+func TestOperatorsSkipARoundWhosePiecesAreLostEverywhere(t *testing.T) {
+	runWithStripeCounts(t, func(t *testing.T, w *nodetest.Network) {
+		startWithPayloadDamage(t, w, w.Labs)
+		w.RequireErrorIs(w.Labs[0].SkipModel(w.Context, 1), node.ErrRecoveryRefused)
+		for _, lab := range w.Labs {
+			lab.MustPublish(1)
+		}
+		for _, lab := range w.Labs[:3] {
+			waitForStallReason(w, lab, "no peer has supplied all accepted pieces")
+			w.Require(lab.SkipModel(w.Context, 1))
+			time.Sleep(time.Second)
+		}
+		w.WaitForRound(1)
+		record := nodetest.Must(w.Labs[4].GetRound(1))
+		if len(record.Decision.Table.Accepted()) != 5 || record.Model.Statement.ModelHash != w.Config.Model.InitialHash {
+			t.Errorf("the round accepts %v and has model %s", record.Decision.Table.Accepted(), record.Model.Statement.ModelHash)
+		}
+		w.RunRound(2)
+		if !bytes.Equal(nodetest.Must(w.Labs[3].ReadModel(1)), nodetest.Must(w.Labs[3].ReadModel(0))) {
+			t.Error("the rebuilt model of the skipped round is not the initial one")
+		}
+		restartFromCheckpoints(w, 2)
+	})
+}
+
+func TestRollbackIsApprovedOnlyWithItsCheckpoint(t *testing.T) {
+	runWithStripeCounts(t, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		hashes := map[uint64]signing.Hash{}
+		for round := uint64(1); round <= 17; round++ {
+			w.RunRound(round)
+			hashes[round] = w.Labs[0].Status().ModelHash
+			if round == 3 {
+				w.Require(w.Labs[3].PinModel(w.Context, round))
+			}
+		}
+		for amendment, expected := range map[string]error{
+			encodeRollback(2, hashes[2]):  node.ErrModelUnavailable,
+			encodeRollback(3, hashes[2]):  node.ErrInvalidChange,
+			encodeRollback(18, hashes[2]): node.ErrInvalidChange,
+		} {
+			_, err := w.Labs[0].Propose(w.Context, amendment)
+			w.RequireErrorIs(err, expected)
+		}
+		if proposals := w.Labs[0].GetProposals(); len(proposals) > 0 {
+			t.Fatalf("the node has approved %q", proposals[0].Amendment)
+		}
+
+		// The approvers fetch the only copy, so its loss afterwards stalls nothing.
+		for _, lab := range w.Labs[:3] {
+			nodetest.Must(lab.Propose(w.Context, encodeRollback(3, hashes[3])))
+		}
+		w.Require(w.Labs[3].UnpinModel(3))
+		w.RequireErrorIs(w.Labs[0].UnpinModel(3), node.ErrInvalidChange)
+		time.Sleep(time.Minute)
+		w.RunRound(18)
+		if hash := w.Labs[4].Status().ModelHash; hash != hashes[3] {
+			t.Fatalf("the model after the rollback is %s, expected %s", hash, hashes[3])
+		}
+		w.RunRound(19)
+		if accepted := nodetest.Must(w.Labs[0].GetRound(19)).Decision.Table.Accepted(); len(accepted) != 5 {
+			t.Errorf("the round after the rollback accepts only %v", accepted)
+		}
+		restartFromCheckpoints(w, 19)
+	})
+}
