@@ -122,6 +122,36 @@ paths:
           description: A checkpoint file, which `genesis create --model` and `init --model` accept.
           content: {application/octet-stream: {}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/models:
+    get:
+      operationId: listModels
+      summary: The rounds whose model the node keeps.
+      responses:
+        "200":
+          description: The rounds, ascending.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rounds]
+                properties: {rounds: {type: array, items: {$ref: "#/components/schemas/Count"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/models/{round}/recompute:
+    post:
+      operationId: recomputeModel
+      summary: Compute and sign the model of a stalled round again. 400 unless that is safe.
+      parameters: [{$ref: "#/components/parameters/Round"}]
+      responses:
+        "202": {$ref: "#/components/responses/Recovery"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/models/{round}/skip:
+    post:
+      operationId: skipModel
+      summary: Sign that a stalled round leaves the model unchanged. 400 unless that is safe.
+      parameters: [{$ref: "#/components/parameters/Round"}]
+      responses:
+        "202": {$ref: "#/components/responses/Recovery"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pins:
     get:
       operationId: listPins
@@ -241,6 +271,14 @@ components:
     Proposal:
       description: The proposal with its approvals so far.
       content: {application/json: {schema: {$ref: "#/components/schemas/Proposal"}}}
+    Recovery:
+      description: The node has started.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [round]
+            properties: {round: {$ref: "#/components/schemas/Count"}}
     Pins:
       description: The pinned rounds, ascending.
       content:

@@ -103,19 +103,18 @@ func (s *Store) repairFile(id fileID) error {
 }
 
 // scrubNextFile checks one checkpoint or pin per call, in turn, so that damage is found while peers still have a copy.
-func (s *Store) scrubNextFile(round uint64) {
+// It goes from new to old, because the other direction would follow the new checkpoints forever.
+func (s *Store) scrubNextFile() {
 	if s.isFullNode() && !s.files.Exists(Checkpoint, 0) {
 		s.suspectFile(fileID{Checkpoint, 0})
 	}
 	rounds, _ := s.ListRounds(checkpointKinds...)
-	index, _ := slices.BinarySearch(rounds, s.nextScrubRound)
-	if index == len(rounds) || rounds[index] >= round {
-		index = 0
+	if len(rounds) == 0 {
+		return
 	}
-	if len(rounds) > 0 {
-		s.nextScrubRound = rounds[index] + 1
-		for _, kind := range checkpointKinds {
-			s.suspectFile(fileID{kind, rounds[index]})
-		}
+	index, _ := slices.BinarySearch(rounds, s.scrubbedRound)
+	s.scrubbedRound = rounds[(index+len(rounds)-1)%len(rounds)]
+	for _, kind := range checkpointKinds {
+		s.suspectFile(fileID{kind, s.scrubbedRound})
 	}
 }

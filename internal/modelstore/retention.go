@@ -47,7 +47,7 @@ func (s *Store) storeCheckpoint(round uint64, state *model.State) {
 	if err := s.pruneFiles(round, len(state.Checkpoint())); err != nil {
 		s.options.ReportDiskFailure(fmt.Errorf("prune models: %w", err))
 	}
-	s.scrubNextFile(round)
+	s.scrubNextFile()
 }
 
 // pruneFiles keeps the files of the recent rounds up to round, the initial model, pins, and on a full node older checkpoints.

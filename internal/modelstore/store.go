@@ -75,8 +75,8 @@ type Store struct {
 
 	rebuildSlots chan struct{}
 	suspectFiles chan fileID
-	// nextScrubRound belongs to the tasks of runInOrder.
-	nextScrubRound uint64
+	// scrubbedRound belongs to the tasks of runInOrder.
+	scrubbedRound uint64
 }
 
 // Open returns the Store of a data directory, and the newest certified model that its files give, or nil.

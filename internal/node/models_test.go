@@ -122,6 +122,7 @@ func TestDamagedPinsAndAggregatesAreFetchedAgain(t *testing.T) {
 				t.Fatal("a damaged pin that nobody reads is not repaired")
 			}
 			w.RunRound(round)
+			time.Sleep(5 * time.Second)
 		}
 	})
 }
@@ -133,8 +134,8 @@ func TestModelRequestOfACutOffNodeDoesNotBlock(t *testing.T) {
 		lab.Start()
 		ctx, cancel := context.WithTimeout(w.Context, time.Second)
 		defer cancel()
-		w.RequireErrorIs(lab.WriteModel(ctx, 0, io.Discard), node.ErrNotFound)
-		w.RequireErrorIs(lab.WriteCheckpoint(ctx, 0, io.Discard), node.ErrNotFound)
-		w.RequireErrorIs(lab.PinModel(ctx, 0), node.ErrNotFound)
+		w.RequireErrorIs(lab.WriteModel(ctx, 0, io.Discard), node.ErrModelUnavailable)
+		w.RequireErrorIs(lab.WriteCheckpoint(ctx, 0, io.Discard), node.ErrModelUnavailable)
+		w.RequireErrorIs(lab.PinModel(ctx, 0), node.ErrModelUnavailable)
 	})
 }

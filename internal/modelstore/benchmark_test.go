@@ -1,0 +1,89 @@
+package modelstore
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/chain"
+	"github.com/jinhollow/jinhollow/internal/chunkstore"
+	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+// The benchmarks time the two jobs between a round's table and its model signature at the target size, with files in TMPDIR.
+const (
+	targetLabCount       = 600
+	targetStripeCount    = 64
+	stripeParameterCount = 40_000_000 / targetStripeCount
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// newBenchmarkStore returns a Store with the sealed updates of job, and the initial weights.
+func newBenchmarkStore(b *testing.B, labCount, stripeCount int) (s *Store, job *aggregation.Computation, weights []float32) {
+	config := testnetwork.New(labCount, 4, func(file *genesis.File) {
+		file.Model.Tensors[0].Shape, file.Settings.Stripes = []int{stripeCount * stripeParameterCount}, stripeCount
+	}).Config
+	disk, layout, random := must(store.NewOSFS(b.TempDir())), availability.GetCodecLayout(config), rand.New(rand.NewPCG(1, 1))
+	weights = make([]float32, layout.ParameterCount())
+	for index := range weights {
+		weights[index] = float32(1e-3 * random.NormFloat64())
+	}
+	chunks := chunkstore.New(chunkstore.Options{FS: disk, Directory: "payloads", Notify: func() {}})
+	round := must(chunks.OpenRound(update.Format{Geometry: update.NewGeometry(layout), Round: 1}, nil))
+	job = &aggregation.Computation{Config: config, Round: 1, Indexes: availability.GetAllStripes(stripeCount)}
+	pieces := must(layout.Encode(weights))
+	for participant := range genesis.Participant(labCount) {
+		for stripe, piece := range pieces {
+			end := len(piece) - codec.TrailerBytes
+			pieces[stripe] = slices.Concat(piece[codec.GroupBytes:end], piece[:codec.GroupBytes], piece[end:])
+		}
+		sealed := must(round.Seal(participant, update.SealKey{1}, pieces))
+		must(sealed, round.StorePayload(sealed))
+		round.Execute(&dispersal.Jobs{Keys: []dispersal.Key{{ID: sealed.ID, Reveal: sealed.Reveal}}})
+		job.Table = append(job.Table, certificate.Value{Kind: certificate.Accept, PayloadHash: sealed.PayloadHash})
+	}
+	s, _, err := Open(Options{FS: disk, Chain: must(chain.Open(disk, config)), Pieces: chunks, Logger: slog.Default()})
+	b.Cleanup(must(s, err).Close)
+	return s, job, weights
+}
+
+// BenchmarkComputeSureStripes aggregates the 4 stripes that one of 600 full nodes holds.
+func BenchmarkComputeSureStripes(b *testing.B) {
+	s, job, _ := newBenchmarkStore(b, targetLabCount, 4)
+	b.SetBytes(int64(targetLabCount * availability.GetCodecLayout(job.Config).UpdateSize()))
+	for b.Loop() {
+		if parts := s.computeParts(b.Context(), job); len(parts) != 4 {
+			b.Fatalf("%d parts are computed, expected 4", len(parts))
+		}
+	}
+}
+
+// BenchmarkStepModel applies an aggregate, hashes the model and makes the aggregate durable.
+func BenchmarkStepModel(b *testing.B) {
+	s, job, weights := newBenchmarkStore(b, 4, targetStripeCount)
+	parts := make([][]byte, targetStripeCount)
+	for id, buffer := range s.computeParts(b.Context(), job) {
+		parts[id.Index], _ = buffer.GetContents()
+	}
+	// The copy has no untouched pages, whose faults only round 1 would pay.
+	s.current.Put(0, must(model.NewState(genesis.ProtocolVersion, job.Config.Model.Tensors, weights)).Clone())
+	for b.Loop() {
+		s.current.Put(0, must(s.stepModel(&aggregation.Step{Round: 1}, parts)))
+	}
+}
