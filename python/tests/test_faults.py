@@ -10,7 +10,7 @@ from contextlib import ExitStack
 import pytest
 import torch
 from localnet import Node
-from support import STEP_COUNT, TIMEOUT_SECONDS, StartNetwork, Trainer, create_model, run_labs
+from support import LONG_ROUND_SECONDS, STEP_COUNT, TIMEOUT_SECONDS, StartNetwork, Trainer, create_model, run_labs
 
 import jinhollow
 
@@ -101,14 +101,21 @@ def test_restarted_trainer_does_not_publish_again(start_network: StartNetwork) -
     assert run_with_fault(nodes, train_restarted) == ["accept"] * 3
 
 
-def test_trainer_continues_after_node_restart(start_network: StartNetwork) -> None:
-    nodes = start_network(create_model())
+@pytest.mark.parametrize(
+    ("stop_signal", "round_seconds", "expected"),
+    # A node that has crashed cannot tell whether its disk is the latest, so it abstains from the round in progress.
+    [(signal.SIGTERM, LONG_ROUND_SECONDS, "accept"), (signal.SIGKILL, SHORT_ROUND_SECONDS, "missing")],
+)
+def test_trainer_continues_after_node_restart(
+    start_network: StartNetwork, stop_signal: int, round_seconds: int, expected: str
+) -> None:
+    nodes = start_network(create_model(), round_seconds=round_seconds)
     with ExitStack() as stack:
 
         def train_across_restart(client: jinhollow.Client) -> None:
             trainer = Trainer(client, 0, overlap=True)
             trainer.run_steps(2 * STEP_COUNT - 1)
-            os.kill(nodes[0].pid, signal.SIGKILL)
+            os.kill(nodes[0].pid, stop_signal)
             # The update of round 2 falls due while the node is down.
             trainer.run_steps(1)
             time.sleep(1)
@@ -116,4 +123,4 @@ def test_trainer_continues_after_node_restart(start_network: StartNetwork) -> No
             stack.callback(process.terminate)
             trainer.run_rounds(1)
 
-        assert run_with_fault(nodes, train_across_restart) == ["accept"] * 3
+        assert run_with_fault(nodes, train_across_restart) == ["accept", expected, "accept"]

@@ -148,3 +148,16 @@ def test_swapping_and_copying_weights_keeps_progress(start_network: StartNetwork
         trainer.optimizer.zero_grad()
         trainer.optimizer.step()
         assert torch.equal(flatten_weights(trainer.model), flatten_weights(backup))
+
+
+def test_client_logs_round_that_did_not_move_model(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture
+) -> None:
+    client = start_network(create_model(), round_seconds=4)[0].create_client()
+    trainer = Trainer(client, 0)
+    with trainer.lab:
+        while not trainer.list_accepted_rounds():
+            trainer.run_steps(1)
+        trainer.lab.report_validation_loss(torch.tensor(2.5))
+    assert "did not move the model: it accepted 1 of the 3 updates required" in caplog.text
+    assert client.get_json("/v1/losses") == [{"round": trainer.lab.round - 1, "validation_loss": 2.5}]

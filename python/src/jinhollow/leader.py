@@ -126,13 +126,17 @@ class Leader:
     def load_tensor(self, key: str, tensor: torch.Tensor) -> None:
         """The Visitor of Action.LOAD."""
         assert self._round
-        keeps_steps = self._weights == _Weights.TRAINED and not self.binding.shared[key].is_buffer
-        if not keeps_steps or not supports_arithmetic(tensor):
+        if self._weights != _Weights.TRAINED or not supports_arithmetic(tensor):
             tensor.copy_(self._round.base[key])
             return
-        tensor.sub_(self.synchronizer.snapshot[key].to(tensor.device)).add_(self._round.base[key].to(tensor.device))
+        base, snapshot = self._round.base[key].to(tensor.device), self.synchronizer.snapshot[key].to(tensor.device)
+        if self.binding.shared[key].is_buffer:
+            # A buffer stays between two valid values, so that a running variance cannot become negative.
+            tensor.copy_((tensor - snapshot + base).clamp(tensor.minimum(base), tensor.maximum(base)))
+        else:
+            tensor.sub_(snapshot).add_(base)
         if not is_finite(tensor):
-            self.invalidate_weights(f"parameter {key!r} is not finite")
+            self.invalidate_weights(f"tensor {key!r} is not finite")
 
     def _is_update_due(self) -> bool:
         if not self._round or self._round.snapshot_taken.is_set() or self._round.was_published or self.is_closing:
