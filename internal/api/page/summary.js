@@ -21,7 +21,7 @@ function describeIdentity(overview) {
 }
 
 function renderOwnUpdates({ recent_rounds: rounds, participant }) {
-  const buttons = rounds.toReversed().map(({ round, reason = "accept" }) =>
+  const buttons = rounds.toReversed().map(({ number: round, reason = "accept" }) =>
     createElement("button", { "data-item": round, "data-round": round, "data-participant": participant },
       createSwatch(reason), `${round}: ${getOutcomeLabel(reason)}`));
   replaceContent(getElement("own-updates"), buttons.length > 0 ? buttons : [createNote("No round with this lab is decided yet.")]);
