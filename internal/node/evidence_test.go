@@ -50,7 +50,8 @@ func TestHeadersOnTwoSidesOfAPartitionBecomeEvidence(t *testing.T) {
 					cheater.MustPublish(2)
 				}
 				w.WaitForRound(1 + test.roundCount)
-				if outcome := getOutcome(w, 2, cheater); (outcome == certificate.Rejected) != test.isRejected || outcome == certificate.Missing {
+				outcome := getOutcome(w, 2, cheater)
+				if (outcome == certificate.Rejected) != test.isRejected || outcome == certificate.Missing {
 					t.Fatalf("the majority's outcome is %v", outcome)
 				}
 				time.Sleep(5 * time.Second)

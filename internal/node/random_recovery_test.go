@@ -29,7 +29,9 @@ const (
 	maxLostRounds  = 5
 )
 
-var recoveryKinds = []string{"shutdown", "crash", "backup", "snapshot", "empty", "initialized", "simultaneous clone", "later clone", "frozen"}
+var recoveryKinds = []string{
+	"shutdown", "crash", "backup", "snapshot", "empty", "initialized", "simultaneous clone", "later clone", "frozen",
+}
 
 // Each seed fails up to f full nodes and up to two light nodes, the first in a way that cycles through recoveryKinds.
 // They may be cut off, with other full nodes, before and after they return. No operator passes a flag.

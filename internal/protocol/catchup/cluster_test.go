@@ -25,7 +25,9 @@ type memoryStore struct {
 }
 
 func (s *memoryStore) GetHead() Head {
-	head := Head{CertifiedRound: uint64(len(s.models)), PreviousDigest: s.context.PreviousDigest, Config: s.context.Config, Bans: s.context.Bans}
+	head := Head{
+		CertifiedRound: uint64(len(s.models)), PreviousDigest: s.context.PreviousDigest, Config: s.context.Config, Bans: s.context.Bans,
+	}
 	if len(s.decisions) > len(s.models) {
 		head.Decision = &s.decisions[len(s.models)]
 	}
@@ -95,7 +97,9 @@ func newCluster(t *testing.T, fullNodeCount int) *cluster {
 }
 
 func (c *cluster) restartNode(n *testNode) {
-	n.Machine = New(c.now, Options{Key: c.Keys[n.id].Public(), Store: n.store, Head: n.store.GetHead(), Random: rand.New(rand.NewPCG(1, uint64(n.id)))})
+	n.Machine = New(c.now, Options{
+		Key: c.Keys[n.id].Public(), Store: n.store, Head: n.store.GetHead(), Random: rand.New(rand.NewPCG(1, uint64(n.id))),
+	})
 	n.OpenRound(c.now)
 }
 
@@ -114,7 +118,9 @@ func (c *cluster) certifyRound(nodes []*testNode, value certificate.Value) {
 	table[len(table)-1] = value
 	decision := nodes[0].store.context.NewDecision(table, "", signing.Hash{})
 	decision.Certificate = c.Certify(decision.Statement.Message())
-	model := certificate.Model{Statement: certificate.ModelStatement{Round: decision.Statement.Round, DecisionDigest: decision.Statement.Digest()}}
+	model := certificate.Model{Statement: certificate.ModelStatement{
+		Round: decision.Statement.Round, DecisionDigest: decision.Statement.Digest(),
+	}}
 	for _, n := range nodes {
 		n.store.decisions = append(n.store.decisions, decision)
 		_ = n.store.AddModel(model)

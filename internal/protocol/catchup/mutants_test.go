@@ -31,9 +31,10 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"stored headers are not compared", "server.go", "		s.compareWithStoredHeaders(input)\n", ""},
 		{"evidence is submitted once", "machine.go", "	m.submitPendingEvidence()\n", ""},
 		{"unbounded evidence", "evidence.go", " || m.awaitsPunishment(newest)", ""},
-		{"silence means an open round", "deadline_query.go", "m.answerDeadlineQuery(DeadlineUnknown)", "m.answerDeadlineQuery(DeadlineAhead)"},
+		{"silence means open", "deadline_query.go", "m.answerDeadlineQuery(DeadlineUnknown)", "m.answerDeadlineQuery(DeadlineAhead)"},
 		{"uplink may lag", "uplinks.go", "round >= m.head.CertifiedRound", "round >= 0"},
 	} {
-		mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}.Check(t, "--- FAIL: .*", "-skip", "Mutants", ".")
+		m := mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}
+		m.Check(t, "--- FAIL: .*", "-skip", "Mutants", ".")
 	}
 }

@@ -87,7 +87,8 @@ func (s Server) ReadRequest(peer genesis.Participant, data []byte) (*Input, erro
 	}
 	switch kind := request.Kind.(type) {
 	case *nodepb.Request_Certificates:
-		reply.Certificates = s.listCertificates(input, kind.Certificates.GetProgress(), int(min(kind.Certificates.GetMaxRounds(), maxBatchRounds)))
+		maxRounds := int(min(kind.Certificates.GetMaxRounds(), maxBatchRounds))
+		reply.Certificates = s.listCertificates(input, kind.Certificates.GetProgress(), maxRounds)
 	case *nodepb.Request_Headers:
 		return input, s.readHeaders(input, kind.Headers.GetHeaders())
 	case *nodepb.Request_Evidence:

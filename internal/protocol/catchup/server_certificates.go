@@ -114,7 +114,8 @@ func (s Server) readModel(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("model certificate: %w", err)
 	}
-	if head := s.Store.GetHead(); model.Statement.Round == head.DecidedRound() && model.Statement.DecisionDigest != head.getDecisionDigest() {
+	head := s.Store.GetHead()
+	if model.Statement.Round == head.DecidedRound() && model.Statement.DecisionDigest != head.getDecisionDigest() {
 		return nil // If the sender has another history, its decisions prove that.
 	}
 	return s.Store.AddModel(model)

@@ -12,11 +12,11 @@ import (
 
 func TestOversizedRepliesAreRefused(t *testing.T) {
 	c := newCluster(t, 4)
-	model := &nodepb.RoundCertificates{Model: certificate.Model{}.Append(nil)}
+	batch := []*nodepb.RoundCertificates{{Model: certificate.Model{}.Append(nil)}}
 	for name, data := range map[string][]byte{
 		"8 MB of empty entries": bytes.Repeat(nodepb.Encode(&nodepb.Reply{Certificates: []*nodepb.RoundCertificates{{}}}), 4_000_000),
 		"one empty entry":       nodepb.Encode(&nodepb.Reply{Certificates: []*nodepb.RoundCertificates{{}}}),
-		"too many rounds":       nodepb.Encode(&nodepb.Reply{Certificates: slices.Repeat([]*nodepb.RoundCertificates{model}, maxBatchRounds+1)}),
+		"too many rounds":       nodepb.Encode(&nodepb.Reply{Certificates: slices.Repeat(batch, maxBatchRounds+1)}),
 		"too many addresses":    nodepb.Encode(&nodepb.Reply{AddressRecords: make([][]byte, MaxAddressRecords+1)}),
 		"too many bytes":        nodepb.Encode(&nodepb.Reply{Evidence: [][]byte{make([]byte, MaxMessageBytes)}}),
 	} {
@@ -40,7 +40,8 @@ func TestFloodOfHeadersIsChargedAndBounded(t *testing.T) {
 		}
 	}
 	ready := n.Ready()
-	if len(ready.RoundHeaders) > maxVariants || len(ready.Evidence) != 1 || len(n.headers.pending[4]) > maxVariants || len(n.headers.rounds) > 1 {
+	keepsTooMuch := len(n.headers.pending[4]) > maxVariants || len(n.headers.rounds) > 1
+	if len(ready.RoundHeaders) > maxVariants || len(ready.Evidence) != 1 || keepsTooMuch {
 		t.Errorf("the output is %+v, and the node keeps %+v", ready, n.headers)
 	}
 }

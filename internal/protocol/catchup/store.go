@@ -46,7 +46,9 @@ type Head struct {
 
 // RoundContext returns the context of round CertifiedRound+1.
 func (h Head) RoundContext() certificate.RoundContext {
-	return certificate.RoundContext{Config: h.Config, Round: h.CertifiedRound + 1, PreviousDigest: h.PreviousDigest, Seed: h.Seed, Bans: h.Bans}
+	return certificate.RoundContext{
+		Config: h.Config, Round: h.CertifiedRound + 1, PreviousDigest: h.PreviousDigest, Seed: h.Seed, Bans: h.Bans,
+	}
 }
 
 // DecidedRound returns the last round with a decision certificate.

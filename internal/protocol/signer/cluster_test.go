@@ -162,7 +162,7 @@ func (p *process) requirePermissions(expected ...Permission) {
 			p.cluster.advanceRound(p)
 		}
 		if actual := p.GetPermission(); actual != permission {
-			p.cluster.t.Fatalf("the permission in round %d is %d, expected %d (%+v)", p.rounds.open.Number, actual, permission, p.GetRefusal())
+			p.cluster.t.Fatalf("round %d has permission %d, expected %d (%+v)", p.rounds.open.Number, actual, permission, p.GetRefusal())
 		}
 		if isRefused := p.GetRefusal().Kind != NotRefused; isRefused == (permission == PermitHeader) && p.GetOwnHeader() == nil {
 			p.cluster.t.Fatalf("permission %d comes with refusal %+v", permission, p.GetRefusal())

@@ -33,9 +33,10 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"registry is not saved", "registrar.go", "s.ready.Registry = data.Hash(data.Digest())", ""},
 		{"no standby", "round.go", "return round <= s.record.UncertainThrough &&", "return false &&"},
 		{"standby never ends", "round.go", "s.head.DecidedRound() < s.rounds.open.Number", "false"},
-		{"abstention ends beside another process", "own_messages.go", "round >= s.record.AbstainThrough", "round > s.record.AbstainThrough"},
+		{"abstention is not extended", "own_messages.go", "round >= s.record.AbstainThrough", "round > s.record.AbstainThrough"},
 		{"events at peers are ignored", "own_messages.go", "if s.lacksPeerEvent() {", "if false {"},
 	} {
-		mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}.Check(t, "--- FAIL: .*", "-skip", "Mutants", ".")
+		m := mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}
+		m.Check(t, "--- FAIL: .*", "-skip", "Mutants", ".")
 	}
 }

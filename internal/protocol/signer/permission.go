@@ -81,14 +81,15 @@ func (s *Signer) GetRefusal() Refusal {
 		return Refusal{RefusedForRound, "the node is stopping"}
 	case s.head.Bans.IsBanned(s.role.Self, round) && s.history == catchup.StateCurrent:
 		ban := s.head.Bans[s.role.Self]
-		return Refusal{RefusedAsBanned, fmt.Sprintf("the lab is banned through round %d, because round %d found that its key had signed twice; "+
-			"a vote can lift the ban", ban.LastRound, ban.PunishedRound)}
+		return Refusal{RefusedAsBanned, fmt.Sprintf("the lab is banned through round %d, because round %d found that "+
+			"its key had signed twice; a vote can lift the ban", ban.LastRound, ban.PunishedRound)}
 	case record.Mode == ModeRecovering:
 		return Refusal{RefusedForRound, record.Cause + "; waiting for a quorum of full nodes to report the certified round"}
 	case round <= record.AbstainThrough:
 		return Refusal{RefusedForRound, fmt.Sprintf("abstaining through round %d: %s", record.AbstainThrough, record.Cause)}
 	case s.isWALDeleted(round):
-		return Refusal{RefusedForRound, fmt.Sprintf("the archive lacks rounds before %d, in which this key has signed", s.rounds.lastWALRound)}
+		reason := fmt.Sprintf("the archive lacks rounds before %d, in which this key has signed", s.rounds.lastWALRound)
+		return Refusal{RefusedForRound, reason}
 	case round > s.rounds.authorizedThrough || round <= record.UncertainThrough && expectsAllReplies:
 		return Refusal{RefusedForNow, "waiting for a quorum of full nodes to confirm that no other process has signed with this key"}
 	case round <= record.UncertainThrough && (s.rounds.open.Number != round || s.rounds.open.OwnHeader == nil):

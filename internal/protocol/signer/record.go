@@ -72,7 +72,8 @@ func DecodeRecord(data []byte, networkID signing.Hash) (*Record, error) {
 		return nil, fmt.Errorf("this program does not support version %d with mode %.40q", record.Version, record.Mode)
 	}
 	if record.NetworkID != networkID {
-		return nil, fmt.Errorf("the data directory belongs to network %s, but the genesis file has network id %s", record.NetworkID, networkID)
+		return nil, fmt.Errorf("the data directory belongs to network %s, but the genesis file has network id %s",
+			record.NetworkID, networkID)
 	}
 	return record, nil
 }

@@ -184,8 +184,8 @@ func (s *Signer) checkOwnSessions(peer genesis.Participant, list [][]byte) {
 func (s *Signer) handleUnknownSession(peer genesis.Participant, id SessionID) {
 	r := &s.registration
 	if r.hasCompleted {
-		s.stop(fmt.Errorf("%w: it started after this one and has registered with participant %d; start this node again only if that one is gone",
-			ErrKeyInUse, peer))
+		s.stop(fmt.Errorf("%w: it started after this one and has registered with participant %d; "+
+			"start this node again only if that one is gone", ErrKeyInUse, peer))
 		return
 	}
 	r.greatestGeneration = max(r.greatestGeneration, id.Generation+maxAttempts)

@@ -245,7 +245,8 @@ func TestCertifiedOwnMessageWithoutAWALProvesAnOldDisk(t *testing.T) {
 
 func TestRoundWhoseWALIsDeletedIsNeverSigned(t *testing.T) {
 	c := newCluster(t, 4, 4)
-	c.startProcess(c.newRecord(ModeStopped), func(options *Options) { options.LastWALRound = 7 }).requirePermissions(PermitNothing, PermitHeader)
+	p := c.startProcess(c.newRecord(ModeStopped), func(options *Options) { options.LastWALRound = 7 })
+	p.requirePermissions(PermitNothing, PermitHeader)
 }
 
 func TestStandbyEndsWhenAStepLacksAQuorum(t *testing.T) {
