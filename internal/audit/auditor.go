@@ -1,10 +1,10 @@
-// Package audit decides whether a full node endorses an update.
+// Package audit decides whether a full node endorses the pieces of an update, and whether it approves the update.
 //
-// The format, base model and norm checks read every piece once and give the same result at every
-// receiver. All other checks read a private sample of the blocks of the node's home stripes, so
-// their cost does not grow with the model, and a lab cannot aim at the sample. They compare an
-// update with earlier updates and with the population of updates of a round. None needs the
-// node's own lab to have trained. docs/protocol.md defines the checks.
+// The checks on a piece compare it with the same update's other pieces. The checks for an approval read a
+// private sample of the node's home stripes, so their cost does not grow with the model. They compare an
+// update with earlier updates, and take every bound from the other updates of the same round, so that a
+// change which all labs share refuses none. docs/protocol.md defines the checks, and journal/audit-sealed.md
+// has the measurements behind each constant.
 package audit
 
 import (
@@ -13,7 +13,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -23,38 +22,44 @@ import (
 // Options configures Open.
 type Options struct {
 	FS store.FS
-	// Directory holds the history.
+	// Directory holds the sketches of earlier updates.
 	Directory string
 	// Secret seeds the sample and the sketches. It must be private and the same after a restart.
 	Secret [32]byte
+	// GetTable returns the certified table of an earlier round. It is called from any goroutine.
+	GetTable func(round uint64) (certificate.Table, error)
 	// Logger may be nil.
 	Logger *slog.Logger
 }
 
 // Auditor holds one node's history of updates. It and its rounds are safe for concurrent use.
 type Auditor struct {
-	secret [32]byte
+	secret          [32]byte
+	paidUpdates     paidUpdates
+	version1Digests version1Digests
 
-	mutex   sync.Mutex // Guards the fields below and the mutable fields of every Round.
-	sampler *sampler
-	history *history
+	mutex     sync.Mutex
+	history   history
+	sketchLog *sketchLog
 }
 
-// Open loads the history. A corrupt history file is discarded with a warning: without it the node
-// refuses less, but no promise depends on it.
-func Open(options Options) (*Auditor, error) {
+// Open loads the history. A corrupt file is discarded with a warning: without it the node refuses less.
+func Open(options Options) (_ *Auditor, err error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	history, err := loadHistory(options)
-	if err != nil {
+	a := &Auditor{secret: options.Secret, paidUpdates: paidUpdates{getTable: options.GetTable, logger: options.Logger}}
+	if a.version1Digests, err = loadVersion1Digests(options); err != nil {
 		return nil, err
 	}
-	return &Auditor{secret: options.Secret, history: history}, nil
+	if a.sketchLog, a.history.rounds, err = openSketchLog(options); err != nil {
+		return nil, err
+	}
+	return a, nil
 }
 
 // Close closes the history files.
-func (a *Auditor) Close() error { return a.history.closeFiles() }
+func (a *Auditor) Close() error { return a.sketchLog.closeSegment() }
 
 // RoundOptions configures OpenRound.
 type RoundOptions struct {
@@ -65,44 +70,26 @@ type RoundOptions struct {
 	BaseHash signing.Hash
 	// Seed orders near-identical updates. It is the same at every node.
 	Seed signing.Hash
-	// HomeStripes are the stripes on which the node's approval rests: its sure stripes on a fixed ring, and
-	// the result of ExtendHomeStripe with drawn holders.
+	// HomeStripes are the stripes on which the node's approval rests. There is at least one.
 	HomeStripes availability.StripeSet
-}
-
-// ExtendHomeStripe returns homeStripe and as many following stripes as a full sample needs.
-func ExtendHomeStripe(layout codec.Layout, homeStripe int) (stripes availability.StripeSet) {
-	for offset, blockCount := 0, 0; offset < layout.StripeCount && blockCount < maxSampleBlocks; offset++ {
-		stripe := (homeStripe + offset) % layout.StripeCount
-		stripes = stripes.With(stripe)
-		blockCount += layout.BlockCount(stripe)
-	}
-	return stripes
 }
 
 // OpenRound starts the audit of one round.
 func (a *Auditor) OpenRound(options RoundOptions) *Round {
 	layout := availability.GetCodecLayout(options.Config)
-	round := &Round{
-		auditor: a, config: options.Config, number: options.Round, baseHash: options.BaseHash, layout: layout,
-		seed: options.Seed, homeStripes: options.HomeStripes, entriesByKey: map[entryKey]*entry{},
+	r := &Round{
+		auditor: a, config: options.Config, number: options.Round, baseHash: options.BaseHash, seed: options.Seed, layout: layout,
+		sampler: newSampler(a.secret, layout, options.HomeStripes), entries: map[entryKey]*entry{},
 	}
-	for participant := range options.Config.Members {
-		if options.Config.IsActive(genesis.Participant(participant)) {
-			round.memberCount++
-		}
+	r.weights, r.momentum = r.sampler.readHomeState(options.Base.DecodeWeights), r.sampler.readHomeState(options.Base.DecodeMomentum)
+	for stripe := range layout.StripeCount {
+		probe, _ := r.sampler.readState(stripe, options.Base.DecodeMomentum).toProbe()
+		r.momentumProbes = append(r.momentumProbes, probe)
 	}
-
-	round.probes = newProbes(a.secret, layout, options.Base)
-
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.sampler == nil || a.sampler.layout.StripeCount != layout.StripeCount || a.sampler.stripes != round.homeStripes {
-		a.sampler = newSampler(a.secret, layout, round.homeStripes)
-	}
-	round.sampler = a.sampler
-	round.view = a.history.openRound(round, options.Base)
-	return round
+	r.history = a.history.selectFor(r)
+	return r
 }
 
 // Verdict is a result of auditing one update. A refusal covers the whole update, and may follow other verdicts on it.

@@ -11,7 +11,10 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
@@ -19,42 +22,38 @@ import (
 
 const (
 	testStripeCount = 4
-	testDeviation   = 0.01
+	// subspaceSize is the number of dimensions in which generated gradients lie.
+	subspaceSize = 500
 )
-
-var testHomeStripes = []int{0, 1}
 
 // fixture is one full node and the model, which follows that node's verdicts.
 type fixture struct {
 	testing.TB
 	config      *genesis.Config
 	layout      codec.Layout
-	homeStripes []int
+	homeStripes availability.StripeSet
 	fileSystem  *store.MemoryFS
 	auditor     *Auditor
 	state       *model.State
+	tables      map[uint64]certificate.Table
 	round       uint64
 	random      *rand.Rand
-	cutCount    int
 }
 
-func newFixture(t testing.TB, labCount int, edits ...func(*genesis.AuditSettings)) *fixture {
-	return newSizedFixture(t, labCount, codec.NewVectorLayout(8192, testStripeCount), edits...)
+func newFixture(t testing.TB, labCount int) *fixture {
+	return newSizedFixture(t, labCount, 20_480, testStripeCount)
 }
 
-func newSizedFixture(t testing.TB, labCount int, layout codec.Layout, edits ...func(*genesis.AuditSettings)) *fixture {
+func newSizedFixture(t testing.TB, labCount, parameterCount, stripeCount int) *fixture {
 	f := &fixture{
-		TB: t, layout: layout, homeStripes: slices.Clone(testHomeStripes), fileSystem: store.NewMemoryFS(),
-		random: rand.New(rand.NewPCG(1, 1)),
+		TB: t, homeStripes: 0b11, fileSystem: store.NewMemoryFS(), tables: map[uint64]certificate.Table{}, random: rand.New(rand.NewPCG(1, 1)),
 	}
 	f.config = testnetwork.New(labCount, labCount, func(file *genesis.File) {
-		file.Settings.Stripes, file.Model.Tensors = layout.StripeCount, []genesis.Tensor{{Name: "weight", Shape: []int{layout.ParameterCount()}}}
-		for _, edit := range edits {
-			edit(&file.Settings.Audit)
-		}
+		file.Settings.Stripes, file.Model.Tensors = stripeCount, []genesis.Tensor{{Name: "weight", Shape: []int{parameterCount}}}
 	}).Config
+	f.layout = availability.GetCodecLayout(f.config)
 	var err error
-	f.state, err = model.NewState(genesis.ProtocolVersion, f.config.Model.Tensors, make([]float32, layout.ParameterCount()))
+	f.state, err = model.NewState(genesis.ProtocolVersion, f.config.Model.Tensors, combineVectors(100, f.generateNoise(), 0, nil))
 	f.requireNoError(err)
 	f.restartAuditor()
 	return f
@@ -71,129 +70,168 @@ func (f *fixture) requireNoError(err error) {
 func (f *fixture) restartAuditor() {
 	f.fileSystem = f.fileSystem.CrashClone(nil)
 	var err error
-	f.auditor, err = Open(Options{FS: f.fileSystem, Directory: "audit", Secret: [32]byte{7}})
+	f.auditor, err = Open(Options{FS: f.fileSystem, Directory: "audit", Secret: [32]byte{7}, GetTable: f.getTable})
 	f.requireNoError(err)
 }
 
-// generateUpdates returns independent Gaussian updates: one per lab, unless a count is given.
-func (f *fixture) generateUpdates(count ...int) [][]float32 {
-	updates := make([][]float32, append(count, len(f.config.Members))[0])
-	for index := range updates {
-		updates[index] = f.addNoise(make([]float32, f.layout.ParameterCount()), 1)
+func (f *fixture) getTable(round uint64) (certificate.Table, error) {
+	if f.tables[round] == nil {
+		return nil, store.ErrNotFound
+	}
+	return f.tables[round], nil
+}
+
+func (f *fixture) generateNoise() []float32 {
+	values := make([]float32, f.layout.ParameterCount())
+	for index := range values {
+		values[index] = float32(f.random.NormFloat64()) / 100
+	}
+	return values
+}
+
+// generateUpdates returns one independent update per lab. Like gradients, they share a subspace.
+func (f *fixture) generateUpdates() [][]float32 {
+	updates := make([][]float32, len(f.config.Members))
+	for lab := range updates {
+		var coordinates [subspaceSize]float32
+		for index := range coordinates {
+			coordinates[index] = float32(f.random.NormFloat64()) / 100
+		}
+		basis := rand.NewPCG(2, 2)
+		for range f.layout.ParameterCount() {
+			// Each value is one coordinate times a fixed factor whose variance is 1.
+			choice := basis.Uint64()
+			updates[lab] = append(updates[lab], coordinates[choice%subspaceSize]*float32(int16(choice>>48))/19_000)
+		}
 	}
 	return updates
 }
 
-func (f *fixture) addNoise(update []float32, level float64) []float32 {
+// combineVectors returns firstFactor times first plus secondFactor times second, which may be nil.
+func combineVectors(firstFactor float32, first []float32, secondFactor float32, second []float32) []float32 {
+	sum := slices.Clone(first)
+	for index := range sum {
+		if sum[index] *= firstFactor; second != nil {
+			sum[index] += secondFactor * second[index]
+		}
+	}
+	return sum
+}
+
+func (f *fixture) addNoise(update []float32, level float32) []float32 {
+	return combineVectors(1, update, level, f.generateNoise())
+}
+
+// replaceStripe returns update with one stripe of source.
+func replaceStripe(update []float32, stripe int, source []float32) []float32 {
 	update = slices.Clone(update)
-	for index := range update {
-		update[index] += float32(level * testDeviation * f.random.NormFloat64())
+	for start := stripe * codec.BlockSize; start < len(update); start += testStripeCount * codec.BlockSize {
+		copy(update[start:], source[start:start+codec.BlockSize])
 	}
 	return update
 }
 
-func scaleVector(values []float32, factor float32) {
-	for index := range values {
-		values[index] *= factor
-	}
-}
-
-func (f *fixture) encode(update []float32) [][]byte {
+// encodeUpdate returns the header and the pieces of an update of the open round.
+func (f *fixture) encodeUpdate(participant int, update []float32) (certificate.Header, [][]byte) {
 	pieces, err := f.layout.Encode(update)
 	f.requireNoError(err)
-	return pieces
-}
-
-// encodePool returns about size bytes of encoded groups.
-func (f *fixture) encodePool(size int) []byte {
-	layout := codec.NewVectorLayout(1<<20, 1)
-	pieces, err := layout.Encode(f.addNoise(make([]float32, layout.ParameterCount()), 1))
-	f.requireNoError(err)
-	pool := bytes.Repeat(pieces[0], size/len(pieces[0]))
-	for index := range len(pool) / codec.GroupBytes * codec.GroupBlocks {
-		// Inverting all three planes at a position negates that value.
-		block, signs := codec.GetBlock(pool, index), f.random.Uint64()
-		codec.SetBlock(pool, index, codec.Block{ScaleCode: block.ScaleCode, Plane0: block.Plane0 ^ signs, Plane1: block.Plane1 ^ signs, Plane2: block.Plane2 ^ signs})
+	var terms []fingerprint.Fingerprint
+	for stripe, piece := range pieces {
+		terms = append(terms, fingerprint.ComputePiece(f.layout, stripe, piece))
 	}
-	return pool
-}
-
-// cutPiece returns a new window of pool as a valid piece.
-func (f *fixture) cutPiece(pool []byte, stripe int) []byte {
-	size := f.layout.PieceSize(stripe)
-	f.cutCount++
-	piece := pool[f.cutCount*1_000_003%((len(pool)-size)/codec.GroupBytes)*codec.GroupBytes:][:size]
-	if size < 1<<16 {
-		piece = slices.Clone(piece) // Small windows overlap often, and the padding must not reach other pieces.
-	}
-	if usedCount := f.layout.BlockCount(stripe) % codec.GroupBlocks; usedCount != 0 {
-		clear(piece[size-codec.GroupBytes:][usedCount:codec.GroupBlocks])
-	}
-	return piece
-}
-
-func (f *fixture) makeHeader(participant int) certificate.Header {
-	return certificate.Header{Participant: genesis.Participant(participant), Round: f.round, BaseModelHash: signing.Hash{byte(f.round)}}
+	payloadHash := fingerprint.Sum(terms).Embed(signing.Hash{})
+	return certificate.Header{Participant: genesis.Participant(participant), Round: f.round, PayloadHash: payloadHash}, pieces
 }
 
 // testRound collects the verdicts of a Round by participant.
 type testRound struct {
 	*Round
-	fixture  *fixture
-	passed   map[int][]int
-	refusals map[int]Refusal
+	fixture    *fixture
+	pieces     map[int][][]byte
+	endorsed   map[int]availability.StripeSet
+	isApproved map[int]bool
+	refusals   map[int]Refusal
 }
 
 func (f *fixture) openRound() *testRound {
 	f.round++
-	round := f.auditor.OpenRound(RoundOptions{Config: f.config, Round: f.round, Base: f.state, BaseHash: f.makeHeader(0).BaseModelHash, HomeStripes: 1<<len(f.homeStripes) - 1})
-	return &testRound{round, f, map[int][]int{}, map[int]Refusal{}}
+	round := f.auditor.OpenRound(RoundOptions{Config: f.config, Round: f.round, Base: f.state, HomeStripes: f.homeStripes})
+	return &testRound{round, f, map[int][][]byte{}, map[int]availability.StripeSet{}, map[int]bool{}, map[int]Refusal{}}
 }
 
-func (r *testRound) record(verdicts []Verdict) {
+func (r *testRound) recordVerdicts(verdicts []Verdict) {
 	for _, verdict := range verdicts {
-		if participant := int(verdict.Header.Participant); verdict.Refusal != nil {
+		participant := int(verdict.Header.Participant)
+		r.endorsed[participant] |= verdict.Stripes
+		if verdict.IsApproved {
+			r.isApproved[participant] = true
+		} else if verdict.Refusal != nil {
 			r.refusals[participant] = *verdict.Refusal
-		} else if verdict.IsApproved {
-			r.passed[participant] = slices.AppendSeq(r.passed[participant], verdict.Stripes.All())
 		}
 	}
 }
 
-// publish delivers the home pieces of update, and returns all its pieces.
-func (r *testRound) publish(participant int, update []float32) [][]byte {
-	pieces := r.fixture.encode(update)
-	for _, index := range r.fixture.homeStripes {
-		r.record(r.AddPiece(r.fixture.makeHeader(participant), index, pieces[index]))
-	}
-	return pieces
+// publishUpdate delivers all pieces of update, from several goroutines.
+func (r *testRound) publishUpdate(participant int, update []float32) {
+	header, pieces := r.fixture.encodeUpdate(participant, update)
+	verdicts := make([][]Verdict, len(pieces))
+	parallel.ForEach(len(pieces), func(stripe int) { verdicts[stripe] = r.AddPiece(header, stripe, pieces[stripe]) })
+	r.pieces[participant] = pieces
+	r.recordVerdicts(slices.Concat(verdicts...))
 }
 
-// runRound audits updates in order, aggregates those that pass, and closes the round.
-func (f *fixture) runRound(updates [][]float32) *testRound {
-	round, table := f.openRound(), make(certificate.Table, len(f.config.Members))
-	var encoded [][][]byte
-	for participant, update := range updates {
-		encoded = append(encoded, round.publish(participant, update))
-		table[participant].Kind = certificate.Rejected
+// auditRound audits updates, of which nil ones are absent, in random order.
+func (f *fixture) auditRound(updates [][]float32) *testRound {
+	round := f.openRound()
+	for _, participant := range f.random.Perm(len(updates)) {
+		if updates[participant] != nil {
+			round.publishUpdate(participant, updates[participant])
+		}
 	}
-	round.record(round.Flush())
-	if len(round.passed)+len(round.refusals) != len(updates) {
-		f.Fatalf("round %d: %d updates have %d passes and %d refusals", f.round, len(updates), len(round.passed), len(round.refusals))
+	round.recordVerdicts(round.Flush())
+	if len(round.isApproved)+len(round.refusals) != len(round.pieces) {
+		f.Fatalf("round %d: %d updates have %d approvals and %d refusals", f.round, len(round.pieces), len(round.isApproved), len(round.refusals))
 	}
-	results := make([][]byte, f.layout.StripeCount)
-	for index := range results {
+	return round
+}
+
+// applyRound certifies and aggregates the approved updates.
+func (f *fixture) applyRound(round *testRound) {
+	table, results := make(certificate.Table, len(f.config.Members)), make([][]byte, f.layout.StripeCount)
+	for _, e := range round.approved {
+		table[e.header.Participant] = certificate.Value{Kind: certificate.Accept, PayloadHash: e.header.PayloadHash}
+	}
+	for stripe := range results {
 		var pieces []io.ReaderAt
-		for participant := range round.passed {
-			table[participant].Kind, pieces = certificate.Accept, append(pieces, bytes.NewReader(encoded[participant][index]))
+		for participant := range round.isApproved {
+			pieces = append(pieces, bytes.NewReader(round.pieces[participant][stripe]))
 		}
 		var err error
-		results[index], err = model.NewRules(f.config, len(results)).AggregateStripe(index, pieces)
+		results[stripe], err = model.NewRules(f.config, len(results)).AggregateStripe(stripe, pieces)
 		f.requireNoError(err)
 	}
 	f.requireNoError(f.state.Apply(results, model.NewStep(f.config, table)))
-	f.requireNoError(round.Close(table))
+	f.tables[f.round] = table
+}
+
+// runRound completes a round, and requires that exactly the expected labs are refused.
+func (f *fixture) runRound(updates [][]float32, expected map[int]Reason) *testRound {
+	f.Helper()
+	round := f.auditRound(updates)
+	f.applyRound(round)
+	f.requireNoError(round.Close(f.tables[f.round]))
+	f.requireRefusals(round, expected)
 	return round
+}
+
+// runHonestRounds returns the updates of count rounds.
+func (f *fixture) runHonestRounds(count int) (rounds [][][]float32) {
+	f.Helper()
+	for range count {
+		rounds = append(rounds, f.generateUpdates())
+		f.runRound(rounds[len(rounds)-1], nil)
+	}
+	return rounds
 }
 
 func (f *fixture) requireRefusals(round *testRound, expected map[int]Reason) {

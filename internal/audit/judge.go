@@ -1,282 +1,148 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
-	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
 )
 
-// An update is never called a copy or a replay unless its angle to the source is below these shares
-// of the typical angle. In a run whose honest updates are all alike, such as one with very large
-// batches or with a stalled model, a fixed bound would refuse them all.
 const (
-	copyAngleShare      = 0.45
-	replayAngleShare    = 0.6
-	aggregateAngleShare = 0.5
+	// MaxNormRatio is above the effect of 16 times the steps. The aggregate bounds the influence of any norm.
+	MaxNormRatio = 24
+
+	// minNoveltyShare is the lower bound of an update's novelty, relative to the square of the typical one: honest
+	// updates spread further the more of them is public.
+	minNoveltyShare = 0.72
+	// minResidualShare replaces it for a lab without own sources, whose data similar labs' updates explain instead.
+	minResidualShare = 0.2
+	// A cosine alone marks no replay unless its angle is below replayAngleShare of the typical one.
+	replayAngleShare = 0.85
+
+	// Two updates are near-identical if their cosine is above identicalCosine, or above minCopyCosine while their
+	// difference has a signal below maxCopySignal. Honest updates of a transformer's first round reach 0.9.
+	identicalCosine = 0.995
+	minCopyCosine   = 0.8
+	maxCopySignal   = 2.5
+	// Down to minNoisyCopyCosine, the signal of the difference must be below maxNoisyCopySignal.
+	minNoisyCopyCosine = 0.4
+	maxNoisyCopySignal = 1.4
+	// minSampleBlockCount is the number of nonzero blocks below which a sample is too small for statistics.
+	minSampleBlockCount = 32
+
+	// Noise has a signal of 1. Where the typical signal is below minTypicalSignal, honest ones reach down to minSignal.
+	minSignal        = 1.8
+	minTypicalSignal = 3.5
+
+	// An update is opposed if its direction is below -minOpposition and below -oppositionShare times the typical one.
+	minOpposition   = 0.08
+	oppositionShare = 0.5
+	// maxSubtractionGap is how far the cosine to another lab's earlier update may be below 0 and below the typical lowest one.
+	maxSubtractionGap = 0.3
 )
 
-// exactCopyAngle, a cosine of 0.99, is the bound for copies while the typical angle is unknown. Honest
-// first-round updates of a transformer have cosines of 0.9 and more.
-const exactCopyAngle = 8 * math.Pi / 180
-
-// match identifies the nearest sketch of some set.
-type match struct {
-	angle       float64
-	participant genesis.Participant
-	round       uint64
-}
-
-// noMatch is further than every real match that matters.
-var noMatch = match{angle: math.Pi / 2}
-
-// measurement holds the statistics of one update's sample.
-type measurement struct {
-	// hasDirection is false if the sample is zero. The fields below are then unset.
-	hasDirection bool
-	sketch       sketch
-	// original is the nearest update with an earlier header, if one is near.
-	original      *entry
-	originalAngle float64
-	// The nearest earlier update and the nearest earlier aggregate.
-	replay, aggregateReplay match
-	// lastAngle is the angle to the lab's own most recent update, and olderReplay the nearest of its older ones.
-	lastAngle   float64
-	olderReplay match
-	scores      scores
-	// isBorrowed is set if the values are another lab's or an earlier round's. They then stay out of the lab's trend.
-	isBorrowed bool
-	// isOnProbation is copied from the lab's profile.
-	isOnProbation bool
-	// isOutlier is set once the previous round's population has failed to clear the update.
-	isOutlier bool
-}
-
-func (r *Round) measureEntry(e *entry) {
-	if r.scratch == nil {
-		r.scratch = r.sampler.newVector()
-	}
-	if e.hasDirection = r.view.behavior.decodeDirection(e.sample, r.scratch); !e.hasDirection {
-		return
-	}
-	e.sketch = r.sampler.computeSketch(r.scratch)
-	r.view.findNearest(r.sampler, e)
-	r.view.behavior.computeScores(e.header.Participant, r.scratch, &e.scores)
-	e.isOnProbation = r.view.behavior.isOnProbation(e.header.Participant)
-	e.scores[scoreAgreement] = r.view.computeAgreement(r.sampler, e)
-	for _, other := range r.measured {
-		if !e.sketch.mayBeNear(&other.sketch) || !other.hasDirection || other.header.Participant == e.header.Participant {
-			continue
+// judgeEntry runs the checks for an approval. It is called in order of priority.
+func (r *Round) judgeEntry(e *entry) *Refusal {
+	p, homeStripe := r.population, slices.Min(slices.Collect(r.sampler.homeStripes.All()))
+	if e.isZero {
+		// A sparse update may be zero on the home stripes only.
+		if p.isMostlyNonzero && fingerprint.FromPayloadHash(e.header.PayloadHash) == (fingerprint.Fingerprint{}) {
+			return &Refusal{Reason: ReasonNormTooSmall}
 		}
-		earlier, later := other, e
-		if later.order < earlier.order {
-			earlier, later = later, earlier
-		}
-		if angle := r.sampler.computeAngle(&e.sketch, &other.sketch); later.original == nil || angle < later.originalAngle {
-			later.original, later.originalAngle = earlier, angle
-		}
-	}
-}
-
-// population holds the medians of one round's statistics over the labs.
-type population struct {
-	// entryCount is the number of measured entries from which it was computed.
-	entryCount int
-	// isComplete reports whether it covers more than two-thirds of the members. Only then is each
-	// median within the range of the honest labs, and only then may it cause a refusal.
-	isComplete bool
-	// blockNorm is the median norm per block of the home stripes. It is zero if reference norms exist.
-	blockNorm                   float64
-	replayAngle, aggregateAngle float64
-	scores                      scores
-	// pieceCosines holds the result of computeStripeMedians once the round is closed.
-	pieceCosines map[int]float64
-}
-
-// covers reports whether p can judge every score of e. An incomplete population covers every update,
-// so that a network in which many labs are absent does not wait for them in every round.
-func (p *population) covers(e *entry) bool {
-	for index := range e.scores {
-		if p.isComplete && e.scores.has(index) && !p.scores.has(index) {
-			return false
-		}
-	}
-	return true
-}
-
-// listLabs returns one measured entry per participant.
-func (r *Round) listLabs() []*entry {
-	isListed := make([]bool, len(r.config.Members))
-	labs := make([]*entry, 0, len(r.measured))
-	for _, e := range r.measured {
-		if participant := int(e.header.Participant); participant < len(isListed) && !isListed[participant] {
-			isListed[participant] = true
-			labs = append(labs, e)
-		}
-	}
-	return labs
-}
-
-// getPopulation returns the population of the updates measured so far. It is recomputed when their
-// number has grown by a sixteenth, which keeps the total cost linear.
-func (r *Round) getPopulation() *population {
-	count := len(r.measured)
-	if cached := r.population; cached != nil && (count == cached.entryCount || (cached.isComplete && count < cached.entryCount*17/16)) {
-		return cached
-	}
-	r.population = &population{entryCount: count}
-	if 3*count <= 2*r.memberCount {
-		return r.population
-	}
-	labs := r.listLabs()
-	if 3*len(labs) <= 2*r.memberCount {
-		return r.population
-	}
-	r.population.isComplete = true
-	r.population.blockNorm = computeMedian(labs, func(e *entry) float64 { return r.computeBlockNorm(e, r.homeStripes) })
-	labs = slices.DeleteFunc(labs, func(e *entry) bool { return !e.hasDirection })
-	r.population.replayAngle = computeMedian(labs, func(e *entry) float64 { return e.replay.angle })
-	r.population.aggregateAngle = computeMedian(labs, func(e *entry) float64 { return e.aggregateReplay.angle })
-	for index := range r.population.scores {
-		scored := slices.DeleteFunc(slices.Clone(labs), func(e *entry) bool { return !e.scores.has(index) })
-		r.population.scores[index] = math.NaN()
-		if 3*len(scored) > 2*r.memberCount {
-			r.population.scores[index] = computeMedian(scored, func(e *entry) float64 { return e.scores[index] })
-		}
-	}
-	return r.population
-}
-
-// computeMedian returns the median of getValue over entries, or zero if there are none.
-func computeMedian(entries []*entry, getValue func(*entry) float64) float64 {
-	if len(entries) == 0 {
-		return 0
-	}
-	values := make([]float64, len(entries))
-	for index, e := range entries {
-		values[index] = getValue(e)
-	}
-	slices.Sort(values)
-	return values[len(values)/2]
-}
-
-// computeBlockNorm returns the root mean square block norm of those pieces of stripes that have no reference norm.
-func (r *Round) computeBlockNorm(e *entry, stripes availability.StripeSet) float64 {
-	if e.norms == nil {
-		return 0
-	}
-	squareSum, blockCount := 0.0, 0
-	for index := range stripes.All() {
-		squareSum += float64(e.norms[index]) * float64(e.norms[index])
-		blockCount += r.layout.BlockCount(index)
-	}
-	return math.Sqrt(squareSum / float64(max(blockCount, 1)))
-}
-
-// checkUnreferencedNorms applies the norm bounds before a reference is certified, with this round's
-// median in its place. Blocks are dealt round-robin, so the home stripes represent every stripe.
-func (r *Round) checkUnreferencedNorms(e *entry, stripes availability.StripeSet) *Refusal {
-	median := r.getPopulation().blockNorm
-	if median == 0 {
 		return nil
 	}
-	for index := range stripes.All() {
-		// One small stripe may hold only frozen parameters, so the lower bound applies to the home stripes together.
-		ratio := max(r.computeBlockNorm(e, availability.StripeSet(0).With(index)), r.computeBlockNorm(e, r.homeStripes)) / median
-		if refusal := r.checkNorm(index, ratio); refusal != nil {
-			return refusal
-		}
+	if ratio := math.Sqrt(e.homeSquareSum) / p.norm; ratio > MaxNormRatio {
+		return &Refusal{Reason: ReasonNormTooLarge, Stripe: homeStripe, Value: float32(ratio), Limit: MaxNormRatio}
+	}
+	if e.blockCount < minSampleBlockCount {
+		return r.checkCopy(e)
+	}
+	if !e.isCompared {
+		p.compareEntry(e)
+	}
+	refusal := p.checkReplay(e)
+	if r.config.Settings.Audit.BehaviorChecks {
+		refusal = cmp.Or(refusal, p.checkSignal(e), p.checkDirection(e), p.checkSubtraction(e), r.checkConflict(e))
+	}
+	return cmp.Or(refusal, r.checkCopy(e))
+}
+
+func newMatchRefusal(reason Reason, other match, limit float64) *Refusal {
+	refusal := &Refusal{Reason: reason, Value: float32(other.cosine), Limit: float32(limit), Other: other.source.participant, OtherRound: other.source.round}
+	if refusal.Other == momentumParticipant {
+		refusal.Reason, refusal.Other, refusal.OtherRound = ReasonAggregateReplay, 0, other.source.round-1
+	}
+	return refusal
+}
+
+func (p *population) checkReplay(e *entry) *Refusal {
+	if limit := math.Cos(replayAngleShare * p.nearestAngle); e.rewound.source != nil && e.rewound.cosine > limit {
+		return newMatchRefusal(ReasonReplay, e.rewound, max(limit, e.rewoundLimit))
+	}
+	novelty, limit := p.getNovelty(e), minNoveltyShare*p.novelty*p.novelty
+	if !e.hasOwnSource {
+		novelty, limit = e.residual, minResidualShare*p.residual
+	}
+	if !(novelty < limit) {
+		return nil
+	}
+	if e.nearest.cosine > minCopyCosine {
+		return newMatchRefusal(ReasonReplay, e.nearest, minCopyCosine)
+	}
+	return &Refusal{Reason: ReasonMixture, Value: float32(novelty), Limit: float32(limit)}
+}
+
+func (p *population) checkSignal(e *entry) *Refusal {
+	if p.hasSignal() && e.signal < minSignal {
+		return &Refusal{Reason: ReasonNoSignal, Value: float32(e.signal), Limit: minSignal}
 	}
 	return nil
 }
 
-// judgeEntry runs the checks on the sample. It reports false if it needs a population that is still
-// incomplete, unless isFinal is set.
-func (r *Round) judgeEntry(e *entry, isFinal bool) (refusal *Refusal, isDecided bool) {
-	previous := r.view.population
-	maxAngle := math.Acos(r.config.Settings.Audit.MaxSimilarity)
-	mayBeCopy := e.original != nil && e.originalAngle < maxAngle
-	if !e.isOutlier {
-		if !mayBeCopy && previous.covers(e) && r.checkStatistics(e, previous) == nil {
-			return nil, true
-		}
-		e.isOutlier = true
+func (p *population) checkDirection(e *entry) *Refusal {
+	limit := -max(minOpposition, oppositionShare*p.direction)
+	// A lab whose data differs from the others' disagrees with them, but the model follows it too.
+	if p.direction > minOpposition && e.getDirection() < limit && e.momentumCosine <= 0 {
+		return &Refusal{Reason: ReasonOpposed, Value: float32(e.getDirection()), Limit: float32(limit)}
 	}
-	current := r.getPopulation()
-	if !current.isComplete && !isFinal {
-		return nil, false
-	}
-	if mayBeCopy {
-		limit := min(maxAngle, copyAngleShare*r.computeTypicalAngle(e))
-		if !current.isComplete {
-			limit = min(limit, exactCopyAngle)
-		}
-		if e.originalAngle <= limit && e.isAuthorByTrend() {
-			e.original.isBorrowed = true
-		} else if e.originalAngle <= limit {
-			return newSimilarityRefusal(ReasonCopy, match{e.originalAngle, e.original.header.Participant, r.number}, limit), true
-		}
-	}
-	if current.isComplete {
-		return r.checkStatistics(e, current), true
-	}
-	if previous.isComplete {
-		return r.checkStatistics(e, previous), true
-	}
-	return nil, true
+	return nil
 }
 
-// isAuthorByTrend reports whether the values continue the trend of e's lab, and do so better than that
-// of the original's lab. A copier with fast links may get its header to some nodes before the author's
-// arrives; that may earn it the round's credit, but must not cost the author's.
-func (e *entry) isAuthorByTrend() bool {
-	const minPersistence = 0.15
-	persistence := e.scores[scorePersistence]
-	return persistence > minPersistence && !(e.original.scores[scorePersistence] > persistence)
+func (p *population) checkSubtraction(e *entry) *Refusal {
+	limit := p.oppositeCosine - maxSubtractionGap
+	// Labs whose data conflict oppose each other in every round, so their own earlier updates explain that.
+	isBorrowed := 1-e.residual/e.ownResidual > e.opposite.cosine*e.opposite.cosine/2
+	if e.opposite.cosine < limit && isBorrowed {
+		return newMatchRefusal(ReasonSubtraction, e.opposite, limit)
+	}
+	return nil
 }
 
-// computeTypicalAngle returns the median angle between the original of e and the other updates.
-func (r *Round) computeTypicalAngle(e *entry) float64 {
-	var differences []int
-	for _, other := range r.measured {
-		if other != e && other != e.original && other.hasDirection {
-			differences = append(differences, e.original.sketch.countDifferences(&other.sketch))
+// checkCopy refuses an update that is near-identical to the most similar approved one.
+func (r *Round) checkCopy(e *entry) *Refusal {
+	var nearest *entry
+	minDifferences := math.MaxInt
+	for _, other := range r.approved {
+		differences := countDifferences(e.sketch[:], other.sketch[:])
+		if differences < minDifferences && !other.isZero && other.header.Participant != e.header.Participant {
+			nearest, minDifferences = other, differences
 		}
 	}
-	if len(differences) == 0 {
-		return noMatch.angle
-	}
-	return r.sampler.computeMedianAngle(differences)
-}
-
-// checkStatistics compares an update with a population. An incomplete population gives the
-// strictest bounds, and its result only marks outliers.
-func (r *Round) checkStatistics(e *entry, typical *population) *Refusal {
-	if !e.hasDirection {
+	if nearest == nil {
 		return nil
 	}
-	replayLimit := math.Acos(r.config.Settings.Audit.MaxSimilarity)
-	aggregateLimit := replayLimit
-	if typical.isComplete {
-		replayLimit = min(replayLimit, replayAngleShare*typical.replayAngle)
-		aggregateLimit = min(aggregateLimit, aggregateAngleShare*typical.aggregateAngle)
+	cosine, limit, maxSignal := e.sample.computeCosine(nearest.sample), minCopyCosine, maxCopySignal
+	if cosine <= limit && r.population.hasSignal() && r.config.Settings.Audit.BehaviorChecks {
+		limit, maxSignal = minNoisyCopyCosine, maxNoisyCopySignal
 	}
-	if e.replay.angle < replayLimit {
-		return newSimilarityRefusal(ReasonReplay, e.replay, replayLimit)
+	// A third copy among this round's references would share the noise of one of the two.
+	references := r.history.innovations
+	if len(references) < 2*minReferenceCount {
+		references = r.population.references
 	}
-	if e.aggregateReplay.angle < aggregateLimit {
-		return newSimilarityRefusal(ReasonAggregateReplay, e.aggregateReplay, aggregateLimit)
+	if cosine > identicalCosine || (cosine > limit && references.computeDifferenceSignal(e, nearest) < maxSignal) {
+		return &Refusal{Reason: ReasonCopy, Value: float32(cosine), Limit: float32(limit), Other: nearest.header.Participant, OtherRound: r.number}
 	}
-	if !typical.isComplete || !r.config.Settings.Audit.BehaviorChecks {
-		return nil
-	}
-	return checkBehavior(e, &typical.scores, &r.config.Settings.Audit)
-}
-
-func newSimilarityRefusal(reason Reason, source match, angleLimit float64) *Refusal {
-	return &Refusal{
-		Reason: reason, Value: float32(math.Cos(source.angle)), Limit: float32(math.Cos(angleLimit)),
-		Other: source.participant, OtherRound: source.round,
-	}
+	return nil
 }

@@ -25,10 +25,14 @@ const (
 	ReasonCopy
 	ReasonNoSignal
 	ReasonOpposed
-	ReasonEcho
+	reasonEcho // Only in records of protocol version 1.
 	ReasonOutlier
-	ReasonPersistent
+	reasonPersistent // Only in records of protocol version 1.
 	ReasonUnevenStripe
+	ReasonMixture
+	ReasonSubtraction
+	ReasonPartialReplay
+	ReasonStillOutlier
 )
 
 // reasonTexts holds the text of each Reason. A detail is a format whose arguments are, in order,
@@ -42,28 +46,36 @@ var reasonTexts = [...]struct{ name, detail, advice string }{
 		"Train from the model of the previous round."},
 	ReasonNormTooLarge: {"norm_too_large", "the norm of stripe %[1]d is %.3[2]g times the reference norm, and the maximum is %.3[3]g",
 		"Publish base minus trained weights, unscaled, and use the recipe's learning rate and step count."},
-	ReasonNormTooSmall: {"norm_too_small", "the norm of stripe %[1]d is %.3[2]g times the reference norm, and the minimum is %.3[3]g",
-		"Train all parameters with the recipe's learning rate and step count."},
+	ReasonNormTooSmall: {"norm_too_small", "the update is zero, and most other labs' updates are not",
+		"Take at least one optimizer step, with a learning rate that changes the weights."},
 	ReasonExactReplay: {"exact_replay", "the values repeat an update of an earlier round",
 		"Train from the current model in every round."},
 	ReasonReplay: {"replay", "the cosine to participant %[4]d's update of round %[5]d is %.3[2]f, and the maximum is %.3[3]f",
 		"Train from the current model in every round, on new batches."},
 	ReasonAggregateReplay: {"aggregate_replay", "the cosine to the aggregate of round %[5]d is %.3[2]f, and the maximum is %.3[3]f",
 		"Publish the result of local training, not a function of earlier models."},
-	ReasonCopy: {"copy", "the cosine to participant %[4]d's update, whose header came earlier, is %.3[2]f, and the maximum is %.3[3]f",
+	ReasonCopy: {"copy", "the cosine to participant %[4]d's update, which this round's seed prefers, is %.3[2]f, and the maximum is %.3[3]f",
 		"Use training data and a random seed that differ from the other lab's."},
 	ReasonNoSignal: {"no_signal", "what is new in the update resembles other labs' updates %.3[2]g times as much as noise does, and the minimum is %.3[3]g",
 		"Train from the current model in every round, with at least the recipe's batch size, and add no noise."},
-	ReasonOpposed: {"opposed", "the cosine to the direction of training is %.3[2]f, and the minimum is %.3[3]f",
+	ReasonOpposed: {"opposed", "the alignment with the direction of training is %.3[2]f, and the minimum is %.3[3]f",
 		"Check the sign: publish base minus trained weights."},
-	ReasonEcho: {"echo", "the cosine to the model's recent steps is %.3[2]f, and the maximum is %.3[3]f",
+	reasonEcho: {"echo", "the cosine to the model's recent steps is %.3[2]f, and the maximum is %.3[3]f",
 		"Publish the result of local training alone, without outer momentum or earlier aggregates."},
-	ReasonOutlier: {"outlier", "the median cosine to the other labs' previous updates is %.3[2]f, and the minimum is %.3[3]f",
+	ReasonOutlier: {"outlier", "the median cosine to the other labs' updates is %.3[2]f, and the minimum is %.3[3]f",
 		"Check that the tokenizer, the labels and the loss function are the recipe's."},
-	ReasonPersistent: {"persistent", "the cosine to the lab's own recent updates is %.3[2]f, and the maximum is %.3[3]f",
+	reasonPersistent: {"persistent", "the cosine to the lab's own recent updates is %.3[2]f, and the maximum is %.3[3]f",
 		"Check that the tokenizer and the labels are the recipe's, and use more data or fewer local steps."},
 	ReasonUnevenStripe: {"uneven_stripe", "the cosine of stripe %[1]d to the outer momentum is %.3[2]f, beyond the bound of %.3[3]f that the other stripes imply",
 		"Run an unmodified node of the network's version."},
+	ReasonMixture: {"mixture", "other labs' earlier updates and the model explain all but %.3[2]f of the update, and the minimum is %.3[3]f",
+		"Publish the result of local training, not a function of earlier updates or models."},
+	ReasonSubtraction: {"subtraction", "the cosine to participant %[4]d's update of round %[5]d is %.3[2]f, and the minimum is %.3[3]f",
+		"Publish the result of local training alone."},
+	ReasonPartialReplay: {"partial_replay", "stripe %[1]d has a cosine of %.3[2]f to an earlier update of the lab, and other stripes have %.3[3]f",
+		"Run an unmodified node of the network's version."},
+	ReasonStillOutlier: {"still_outlier", "the lab was an outlier in round %[5]d, the cosine to the weights is %.3[2]f, and the maximum is %.3[3]f",
+		"Check that the tokenizer, the labels and the loss function are the recipe's."},
 }
 
 func (r Reason) isKnown() bool { return r != 0 && int(r) < len(reasonTexts) }

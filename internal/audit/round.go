@@ -1,43 +1,41 @@
 package audit
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
+	"bytes"
+	"slices"
+	"sync"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
 // Round audits the updates of one round. Each method returns the verdicts that the call made final.
 //
-// AddPiece endorses pieces without waiting for any other update. Flush compares the updates with each
-// other, and approves or refuses each of them.
+// AddPiece endorses pieces without waiting for any other update, and does most of the work. Flush compares
+// the updates with each other, and approves or refuses each. Its verdicts do not depend on the order of arrival.
 type Round struct {
-	auditor     *Auditor
-	config      *genesis.Config
-	number      uint64
-	baseHash    signing.Hash
-	layout      codec.Layout
-	seed        signing.Hash
-	homeStripes availability.StripeSet
-	memberCount int
-	sampler     *sampler
-	view        *historyView
-	probes      []probe // By stripe.
+	auditor        *Auditor
+	config         *genesis.Config
+	number         uint64
+	baseHash, seed signing.Hash
+	layout         codec.Layout
+	sampler        *sampler
+	history        history
+	// weights and momentum are the home samples of the base model, and momentumProbes is indexed by stripe.
+	weights, momentum sample
+	momentumProbes    []sample
 
-	entries      []*entry // In header order.
-	entriesByKey map[entryKey]*entry
-	// measured holds the entries whose home stripes have all arrived, and waiting those without a verdict.
-	measured, waiting []*entry
-	population        *population // Cache of getPopulation.
-	scratch           vector
-	isFlushed         bool
-	isClosed          bool
-	verdicts          []Verdict
+	mutex   sync.Mutex // Guards the fields below and the entries.
+	entries map[entryKey]*entry
+	// measured holds the entries that have a measurement, and unjudged those of them that wait for Flush.
+	measured, unjudged []*entry
+	approved           []*entry
+	population         *population // Nil before Flush.
+	isClosed           bool
 }
 
 type entryKey struct {
@@ -48,181 +46,173 @@ type entryKey struct {
 // entry is the audit state of one header.
 type entry struct {
 	header certificate.Header
-	order  int
-	// received holds the stripes that passed the checks of AddPiece, and reported those of them in a Verdict.
-	received, reported availability.StripeSet
-	norms              []uint64 // By stripe. Kept only while there is no reference norm.
-	sample             []codec.Block
-	digest             uint64 // Zero if there is none.
-	// pieceCosines holds each piece's cosine to the outer momentum, by stripe.
-	pieceCosines []float32
-	// isSettled is set once the entry is measured, refused or unavailable.
-	isSettled, hasPassed, isRefused bool
-	reason                          Reason // Of the refusal.
-	measurement
+	// priority orders near-identical updates: the lowest is paid.
+	priority           signing.Hash
+	received, endorsed availability.StripeSet
+	pieces             []pieceStatistics
+	// sample and homeSquareSum cover the home pieces that have arrived.
+	sample        sample
+	homeSquareSum float64
+	isApproved    bool
+	refusal       *Refusal
+	*measurement
 }
 
-// AddHeader records a header's position in the DAG order. A repeated header is ignored.
+// AddHeader runs the checks that need no piece. A repeated header is ignored.
 func (r *Round) AddHeader(header certificate.Header) []Verdict {
-	return r.runLocked(func() { r.findOrAddEntry(header) })
+	return r.editEntry(header, func(*entry) []Verdict { return nil })
 }
 
-// AddPiece audits one piece, whose Merkle proof the caller has verified. It does not retain piece.
-func (r *Round) AddPiece(header certificate.Header, index int, piece []byte) []Verdict {
-	// The passes over the whole piece run outside the lock.
-	norm, err := r.layout.MeasurePiece(index, piece)
-	var digest uint64
-	if err == nil && norm > 0 && index == r.view.digestStripe {
-		digest = computeDigest(r.auditor.secret, piece)
+// AddPiece audits the plaintext of one piece, which the caller has verified against the header. It does not retain piece.
+func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []Verdict {
+	norm, err := r.layout.MeasurePiece(stripe, piece)
+	if err != nil {
+		return r.editEntry(header, func(e *entry) []Verdict { return e.refuse(&Refusal{Reason: ReasonMalformed, Stripe: stripe}) })
 	}
-	var cosine float32
-	if err == nil {
-		cosine = r.probes[index].computeCosine(piece)
+	if norm > 0 && r.auditor.version1Digests.containsPiece(r.auditor.secret, stripe, piece) {
+		return r.editEntry(header, func(e *entry) []Verdict { return e.refuse(&Refusal{Reason: ReasonExactReplay, Stripe: stripe}) })
 	}
-	return r.runLocked(func() {
-		e := r.findOrAddEntry(header)
-		switch {
-		case e.isRefused:
-		case err != nil:
-			r.refuse(e, Refusal{Reason: ReasonMalformed, Stripe: index})
-		case !e.received.Contains(index):
-			e.digest |= digest
-			e.pieceCosines[index] = cosine
-			r.addValidPiece(e, index, piece, norm)
+	values := r.sampler.readPiece(stripe, piece)
+	statistics, canJudge := r.measurePiece(header.Participant, stripe, values, norm)
+
+	var completed *entry
+	verdicts := r.editEntry(header, func(e *entry) []Verdict {
+		if e.received.Contains(stripe) {
+			return nil
 		}
+		e.received = e.received.With(stripe)
+		if r.sampler.homeStripes.Contains(stripe) {
+			r.sampler.copyToHomeSample(e.sample, stripe, values)
+			e.homeSquareSum += float64(norm) * float64(norm)
+			if r.sampler.homeStripes&^e.received == 0 {
+				completed = e
+			}
+		}
+		if canJudge {
+			e.pieces = append(e.pieces, statistics)
+		}
+		if refusal := checkEvenness(e.pieces, r.config.Settings.Audit.BehaviorChecks); refusal != nil {
+			return e.refuse(refusal)
+		}
+		return e.endorsePieces()
 	})
+	if completed == nil {
+		return verdicts
+	}
+	return append(verdicts, r.addMeasurement(completed, r.measureUpdate(header.Participant, completed.sample))...)
 }
 
-// Flush ends all waits, including those of pieces that arrive later.
-func (r *Round) Flush() []Verdict { return r.runLocked(func() { r.isFlushed = true }) }
+// Flush approves or refuses every update whose home pieces have arrived. A later update is judged at once,
+// against those before it.
+func (r *Round) Flush() []Verdict {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed {
+		return nil
+	}
+	return r.judgeEntries()
+}
 
 // Close adds the round's updates to the history and persists it. It precedes the next OpenRound.
 // Later calls of any method have no effect.
 func (r *Round) Close(table certificate.Table) error {
-	r.auditor.mutex.Lock()
-	defer r.auditor.mutex.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if r.isClosed {
 		return nil
 	}
 	r.isClosed = true
-	return r.auditor.history.closeRound(r, table)
-}
-
-func (r *Round) runLocked(change func()) []Verdict {
+	next := r.history.addRound(r, table)
 	r.auditor.mutex.Lock()
 	defer r.auditor.mutex.Unlock()
-	if r.isClosed {
+	r.auditor.history = next
+	return r.auditor.sketchLog.appendRound(next.rounds[len(next.rounds)-1], uint64(r.config.Settings.Audit.SketchRounds))
+}
+
+// editEntry calls edit under the lock, unless the update is refused.
+func (r *Round) editEntry(header certificate.Header, edit func(*entry) []Verdict) []Verdict {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	key := entryKey{header.Participant, header.BaseModelHash, header.PayloadHash}
+	e := r.entries[key]
+	if r.isClosed || (e != nil && e.refusal != nil) {
 		return nil
 	}
-	change()
-	r.releaseVerdicts()
-	verdicts := r.verdicts
-	r.verdicts = nil
+	if e == nil {
+		priority := signing.NewMessage("audit-priority", r.config.NetworkID).Hash(r.seed).Uint64(r.number).Uint32(uint32(header.Participant))
+		e = &entry{header: header, priority: priority.Digest(), sample: r.sampler.newHomeSample()}
+		r.entries[key] = e
+		if header.BaseModelHash != r.baseHash {
+			return e.refuse(&Refusal{Reason: ReasonStaleBase})
+		}
+		if r.auditor.paidUpdates.contains(r.number, fingerprint.FromPayloadHash(header.PayloadHash)) {
+			return e.refuse(&Refusal{Reason: ReasonExactReplay})
+		}
+	}
+	return edit(e)
+}
+
+func (e *entry) refuse(refusal *Refusal) []Verdict {
+	e.refusal = refusal
+	return []Verdict{{Header: e.header, Refusal: refusal}}
+}
+
+// endorsePieces endorses the received pieces, unless there is only one to compare or one is suspicious.
+func (e *entry) endorsePieces() []Verdict {
+	mustWait := e.received.Count() < 2 || slices.ContainsFunc(e.pieces, pieceStatistics.isSuspicious)
+	if mustWait && !e.isApproved && len(e.pieces) > 0 {
+		return nil
+	}
+	stripes := e.received &^ e.endorsed
+	e.endorsed = e.received
+	return []Verdict{{Header: e.header, Stripes: stripes}}
+}
+
+func (r *Round) addMeasurement(e *entry, result *measurement) []Verdict {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	e.measurement = result
+	r.measured, r.unjudged = append(r.measured, e), append(r.unjudged, e)
+	if r.population == nil || r.isClosed {
+		return nil
+	}
+	return r.judgeEntries()
+}
+
+func (r *Round) judgeEntries() (verdicts []Verdict) {
+	// Updates that arrive after Flush renew the population when they have doubled it, which keeps the cost linear.
+	if r.population == nil || len(r.measured) > 2*r.population.entryCount {
+		r.population = r.measurePopulation()
+	}
+	slices.SortFunc(r.unjudged, comparePriorities)
+	for _, e := range r.unjudged {
+		if e.refusal != nil {
+			continue
+		}
+		if refusal := r.judgeEntry(e); refusal != nil {
+			verdicts = append(verdicts, e.refuse(refusal)...)
+			continue
+		}
+		e.isApproved = true
+		r.approved = append(r.approved, e)
+		approval := e.endorsePieces()[0]
+		approval.IsApproved = true
+		verdicts = append(verdicts, approval)
+	}
+	r.unjudged = nil
 	return verdicts
 }
 
-func (r *Round) findOrAddEntry(header certificate.Header) *entry {
-	key := entryKey{header.Participant, header.BaseModelHash, header.PayloadHash}
-	if e := r.entriesByKey[key]; e != nil {
-		return e
+func comparePriorities(first, second *entry) int {
+	if order := bytes.Compare(first.priority[:], second.priority[:]); order != 0 {
+		return order
 	}
-	e := &entry{header: header, order: r.computePriority(header.Participant), pieceCosines: make([]float32, r.layout.StripeCount)}
-	r.entries, r.entriesByKey[key] = append(r.entries, e), e
-	if header.BaseModelHash != r.baseHash {
-		r.refuse(e, Refusal{Reason: ReasonStaleBase})
-	} else if r.homeStripes == 0 {
-		e.isSettled, e.hasPassed = true, true
-	}
-	return e
+	return bytes.Compare(first.header.PayloadHash[:], second.header.PayloadHash[:])
 }
 
-func computeDigest(secret [32]byte, piece []byte) uint64 {
-	hash := sha256.New()
-	hash.Write(secret[:])
-	hash.Write(piece)
-	return binary.BigEndian.Uint64(hash.Sum(nil))
-}
-
-func (r *Round) addValidPiece(e *entry, index int, piece []byte, norm uint64) {
-	if e.norms == nil {
-		e.norms = make([]uint64, r.layout.StripeCount)
-	}
-	e.norms[index] = norm
-	e.received = e.received.With(index)
-	if e.hasPassed {
-		r.reportPieces(e)
-	}
-	if !r.homeStripes.Contains(index) {
-		return
-	}
-	if e.sample == nil {
-		e.sample = make([]codec.Block, len(r.sampler.blocks))
-	}
-	r.sampler.copyBlocks(e.sample, index, piece)
-	if e.received&r.homeStripes != r.homeStripes {
-		return
-	}
-	e.isSettled = true
-	r.measureEntry(e)
-	r.measured = append(r.measured, e)
-	if r.view.hasDigest(e.digest) {
-		r.refuse(e, Refusal{Reason: ReasonExactReplay, Stripe: r.view.digestStripe})
-	} else {
-		r.waiting = append(r.waiting, e)
-	}
-}
-
-func (r *Round) computePriority(participant genesis.Participant) int {
-	hash := signing.Sum(signing.Message(nil).Hash(r.seed).Uint64(r.number).Uint32(uint32(participant)))
-	return int(binary.BigEndian.Uint32(hash[:]) >> 1)
-}
-
-// checkNorm bounds the ratio of a piece's norm to the round's median.
-func (r *Round) checkNorm(index int, ratio float64) *Refusal {
-	const maxRatio = 8
-	if ratio > maxRatio {
-		return &Refusal{Reason: ReasonNormTooLarge, Stripe: index, Value: float32(ratio), Limit: maxRatio}
-	}
-	if ratio == 0 {
-		return &Refusal{Reason: ReasonNormTooSmall, Stripe: index}
-	}
-	return nil
-}
-
-func (r *Round) refuse(e *entry, refusal Refusal) {
-	e.isRefused, e.isSettled, e.reason = true, true, refusal.Reason
-	if reason := refusal.Reason; reason == ReasonCopy || reason == ReasonExactReplay || (reason == ReasonReplay && refusal.Other != e.header.Participant) {
-		e.isBorrowed = true
-	}
-	r.verdicts = append(r.verdicts, Verdict{Header: e.header, Refusal: &refusal})
-}
-
-// reportPieces issues the verdict on the unreported pieces of an entry whose home stripes have passed.
-func (r *Round) reportPieces(e *entry) {
-	unreported := e.received &^ e.reported
-	if refusal := cmp.Or(r.checkUnreferencedNorms(e, unreported), r.checkStripeBalance(e, unreported)); refusal != nil {
-		r.refuse(e, *refusal)
-		return
-	}
-	e.reported = e.received
-	r.verdicts = append(r.verdicts, Verdict{Header: e.header, Stripes: unreported, IsApproved: true})
-}
-
-// releaseVerdicts judges the waiting entries once the round is flushed.
-func (r *Round) releaseVerdicts() {
-	if !r.isFlushed {
-		return
-	}
-	for _, e := range r.waiting {
-		if e.isRefused {
-			continue
-		}
-		if refusal, _ := r.judgeEntry(e, true); refusal != nil {
-			r.refuse(e, *refusal)
-		} else {
-			e.hasPassed = true
-			r.reportPieces(e)
-		}
-	}
-	r.waiting = nil
+// listLabs returns one measured entry per participant, by priority.
+func (r *Round) listLabs() []*entry {
+	return slices.CompactFunc(slices.SortedFunc(slices.Values(r.measured), comparePriorities), func(first, second *entry) bool {
+		return first.header.Participant == second.header.Participant
+	})
 }

@@ -1,13 +1,7 @@
 package audit
 
 import (
-	"encoding/binary"
-	"math"
-	"math/bits"
 	"math/rand/v2"
-	"slices"
-
-	"gonum.org/v1/gonum/blas/blas32"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
@@ -18,160 +12,113 @@ const (
 	// maxSampleBlocks gives 16,384 values: the cosine of unrelated samples has a deviation near 0.01.
 	maxSampleBlocks = 256
 	minSampleBlocks = availability.MaxStripeCount
-	// sketchWords gives 1,024 bits: an angle of 30 degrees is estimated with a deviation of 2 degrees.
-	sketchWords = 16
+	// probeBlocks is the size of the sample of a single piece.
+	probeBlocks = 32
+	// maxScanLength bounds the search for a nonzero block of a slot.
+	maxScanLength = 64
 )
 
-// sampler is a node's private choice of blocks from its home stripes.
+// sampler is a node's private choice of blocks.
+//
+// The blocks of a stripe are dealt round-robin to its slots. A slot supplies its first nonzero block from
+// a private start on, so that the sample of a model whose parameters are mostly constant is not mostly empty.
 type sampler struct {
-	layout  codec.Layout
-	stripes availability.StripeSet
+	layout      codec.Layout
+	homeStripes availability.StripeSet
 	// id is equal for two samplers exactly if their samples and sketches are comparable.
 	id uint64
-	// blocks lists the sampled blocks as indexes into the parameter vector's blocks, ascending.
-	blocks []int
-	// slots lists, per stripe, the indexes into blocks that the stripe's piece supplies.
-	slots [][]int
-	// words and signs give, per sampled block, the sketch word that it is added to and a sign per value.
-	words []uint8
-	signs []float32
+	// starts holds, per stripe, the first block of each slot, in random order.
+	starts [][]int
+	// The home sample consists of the first homeSlotCount slots of each home stripe.
+	homeSlotCount int
+	// signs holds a random sign for each value of a sample.
+	signs [maxSampleBlocks]uint64
 }
 
-func newSampler(secret [32]byte, layout codec.Layout, stripes availability.StripeSet) *sampler {
-	seed := signing.Sum(signing.Message(secret[:]).Uint64(uint64(layout.ParameterCount())).Uint32(uint32(layout.StripeCount)).Uint64(uint64(stripes)))
-	random := rand.New(rand.NewChaCha8(seed))
-	s := &sampler{layout: layout, stripes: stripes, id: random.Uint64(), slots: make([][]int, layout.StripeCount)}
+func newSampler(secret [32]byte, layout codec.Layout, homeStripes availability.StripeSet) *sampler {
+	seed := signing.Message(secret[:]).Uint32(uint32(layout.TotalBlockCount())).Uint32(uint32(layout.StripeCount)).Uint64(uint64(homeStripes))
+	random := rand.New(rand.NewChaCha8(signing.Sum(seed)))
 	// A node that holds every stripe of a small model samples no more than one that holds a third.
 	blockLimit := min(max(layout.TotalBlockCount()*2/5, minSampleBlocks), maxSampleBlocks)
-	for index := range stripes.All() {
-		for _, block := range chooseBlocks(random, layout.BlockCount(index), blockLimit/stripes.Count()) {
-			s.blocks = append(s.blocks, layout.GlobalBlock(index, block))
+	s := &sampler{
+		layout: layout, homeStripes: homeStripes, id: random.Uint64(), starts: make([][]int, layout.StripeCount),
+		homeSlotCount: min(blockLimit/homeStripes.Count(), layout.BlockCount(0)),
+	}
+	for stripe := range s.starts {
+		blockCount := layout.BlockCount(stripe)
+		slotCount := min(max(s.homeSlotCount, probeBlocks), blockCount)
+		s.starts[stripe] = random.Perm(slotCount)
+		for slot, first := range s.starts[stripe] {
+			s.starts[stripe][slot] += slotCount * random.IntN((blockCount-first+slotCount-1)/slotCount)
 		}
 	}
-	slices.Sort(s.blocks)
-	for slot, position := range random.Perm(len(s.blocks)) {
-		index := s.blocks[slot] % layout.StripeCount
-		s.slots[index] = append(s.slots[index], slot)
-		s.words = append(s.words, uint8(position%sketchWords))
-		for range codec.BlockSize {
-			s.signs = append(s.signs, float32(2*random.IntN(2)-1))
-		}
+	for index := range s.signs {
+		s.signs[index] = random.Uint64()
 	}
 	return s
 }
 
-// chooseBlocks returns up to limit indexes below blockCount: one from each of as many equal ranges,
-// so that every part of the model is represented.
-func chooseBlocks(random *rand.Rand, blockCount, limit int) []int {
-	blocks := make([]int, min(blockCount, limit))
-	for part := range blocks {
-		start, end := part*blockCount/len(blocks), (part+1)*blockCount/len(blocks)
-		blocks[part] = start + random.IntN(end-start)
+// countSlots returns the number of slots of a stripe that the node reads.
+func (s *sampler) countSlots(stripe int) int {
+	if s.homeStripes.Contains(stripe) {
+		return len(s.starts[stripe])
 	}
-	return blocks
+	return min(len(s.starts[stripe]), probeBlocks)
 }
 
-// vector holds the values of the sampled blocks.
-type vector []float32
-
-func (s *sampler) newVector() vector { return make(vector, len(s.blocks)*codec.BlockSize) }
-
-func (v vector) getBlock(slot int) *[codec.BlockSize]float32 {
-	return (*[codec.BlockSize]float32)(v[slot*codec.BlockSize:])
-}
-
-func (v vector) toBLAS() blas32.Vector { return blas32.Vector{N: len(v), Inc: 1, Data: v} }
-
-func (v vector) dot(other vector) float64 { return float64(blas32.Dot(v.toBLAS(), other.toBLAS())) }
-
-// addScaled adds factor times other to v.
-func (v vector) addScaled(factor float64, other vector) {
-	blas32.Axpy(float32(factor), other.toBLAS(), v.toBLAS())
-}
-
-// normalize scales v to norm 1, unless it is zero, and returns its earlier norm.
-func (v vector) normalize() float64 {
-	norm := math.Sqrt(v.dot(v))
-	if norm > 0 {
-		blas32.Scal(float32(1/norm), v.toBLAS())
-	}
-	return norm
-}
-
-// readModel samples a part of the model state, such as (*model.State).DecodeWeights.
-func (s *sampler) readModel(decode func(block int, values *[codec.BlockSize]float32)) vector {
-	values := s.newVector()
-	for slot, block := range s.blocks {
-		decode(block, values.getBlock(slot))
-	}
-	return values
-}
-
-// copyBlocks copies the sampled blocks of a valid piece into sample.
-func (s *sampler) copyBlocks(sample []codec.Block, stripe int, piece []byte) {
-	for _, slot := range s.slots[stripe] {
-		sample[slot] = codec.GetBlock(piece, s.blocks[slot]/s.layout.StripeCount)
-	}
-}
-
-// sketch holds the signs of random projections. The share of differing bits of two sketches
-// estimates the angle between their vectors, as a share of 180 degrees.
-type sketch [sketchWords]uint64
-
-func (s *sampler) computeSketch(values vector) (result sketch) {
-	var sums [sketchWords][codec.BlockSize]float32
-	for slot, word := range s.words {
-		sum, signs := &sums[word], vector(s.signs).getBlock(slot)
-		for index, value := range values.getBlock(slot) {
-			sum[index] += signs[index] * value
+// scanSlots calls readBlock for the blocks of each slot until it reports a nonzero one.
+func (s *sampler) scanSlots(stripe int, readBlock func(slot, block int) bool) {
+	stride, blockCount := len(s.starts[stripe]), s.layout.BlockCount(stripe)
+	for slot, start := range s.starts[stripe][:s.countSlots(stripe)] {
+		for block, length := start, 1; !readBlock(slot, block) && length < maxScanLength; length++ {
+			if block += stride; block >= blockCount {
+				block %= stride
+			}
+			if block == start {
+				break
+			}
 		}
 	}
-	for word := range result {
-		for index, sum := range &sums[word] {
-			result[word] |= uint64(math.Float32bits(sum)>>31) << index
-		}
-	}
+}
+
+// readPiece samples a valid piece. The result has no weights.
+func (s *sampler) readPiece(stripe int, piece []byte) sample {
+	result := make(sample, s.countSlots(stripe))
+	s.scanSlots(stripe, func(slot, block int) bool {
+		result[slot] = convertBlock(codec.GetBlock(piece, block))
+		return result[slot].scale > 0
+	})
 	return result
 }
 
-func (s *sketch) countDifferences(other *sketch) (count int) {
-	for word := range s {
-		count += bits.OnesCount64(s[word] ^ other[word])
+// blockDecoder reads a vector of the model state, as (*model.State).DecodeWeights does.
+type blockDecoder func(block int, values *[codec.BlockSize]float32)
+
+// readState is readPiece for a vector of the model state.
+func (s *sampler) readState(stripe int, decode blockDecoder) sample {
+	values := make([]float32, s.countSlots(stripe)*codec.BlockSize)
+	s.scanSlots(stripe, func(slot, block int) bool {
+		decoded := (*[codec.BlockSize]float32)(values[slot*codec.BlockSize:])
+		decode(s.layout.GlobalBlock(stripe, block), decoded)
+		return *decoded != [codec.BlockSize]float32{}
+	})
+	return quantizeBlocks(values)
+}
+
+func (s *sampler) newHomeSample() sample { return make(sample, s.homeStripes.Count()*s.homeSlotCount) }
+
+// copyToHomeSample copies the share of a home stripe from its sample.
+func (s *sampler) copyToHomeSample(homeSample sample, stripe int, stripeSample sample) {
+	position := (s.homeStripes & availability.GetAllStripes(stripe)).Count()
+	copy(homeSample[position*s.homeSlotCount:][:s.homeSlotCount], stripeSample)
+}
+
+// readHomeState returns the weighted home sample of a vector of the model state.
+func (s *sampler) readHomeState(decode blockDecoder) sample {
+	result := s.newHomeSample()
+	for stripe := range s.homeStripes.All() {
+		s.copyToHomeSample(result, stripe, s.readState(stripe, decode))
 	}
-	return count
-}
-
-// mayBeNear rejects most unrelated pairs on 128 bits. A pair within 32 degrees differs in 23 of
-// them on average, and in more than 48 with a probability below 1e-7.
-func (s *sketch) mayBeNear(other *sketch) bool {
-	return bits.OnesCount64(s[0]^other[0])+bits.OnesCount64(s[1]^other[1]) <= 48
-}
-
-// computeAngle returns the estimated angle between two sketched vectors, in radians.
-func (s *sampler) computeAngle(first, second *sketch) float64 {
-	return s.convertToAngle(first.countDifferences(second))
-}
-
-func (s *sampler) convertToAngle(differenceCount int) float64 {
-	return math.Pi * float64(differenceCount) / float64(codec.BlockSize*min(len(s.blocks), sketchWords))
-}
-
-// computeMedianAngle returns the angle of the lower median of a non-empty list of difference counts.
-func (s *sampler) computeMedianAngle(differenceCounts []int) float64 {
-	var frequencies [sketchWords*codec.BlockSize + 1]uint16
-	for _, count := range differenceCounts {
-		frequencies[count]++
-	}
-	median := slices.Min(differenceCounts)
-	for remaining := (len(differenceCounts) - 1) / 2; remaining >= int(frequencies[median]); median++ {
-		remaining -= int(frequencies[median])
-	}
-	return s.convertToAngle(median)
-}
-
-func (s *sketch) appendTo(data []byte) []byte {
-	for _, word := range s {
-		data = binary.BigEndian.AppendUint64(data, word)
-	}
-	return data
+	result.setWeights()
+	return result
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
@@ -63,9 +64,6 @@ func (n *Node) openDataPlane(r *round) (err error) {
 	var auditor chunkstore.Auditor
 	if creator, isFull := r.config.CreatorIndex(options.Self); isFull {
 		options.Consensus, options.HomeStripes = r.protocol.Consensus(), r.layout.HomeStripes(creator)
-		if r.layout.IsDrawn() {
-			options.HomeStripes = audit.ExtendHomeStripe(format.Layout, r.config.HomeStripe(options.Self)%r.layout.Count())
-		}
 		// A round that opens again after a disk failure may have replaced its base model. Its table is then decided.
 		if base, release := n.models.Acquire(r.number - 1); base != nil {
 			defer release()
@@ -116,7 +114,13 @@ func (n *Node) closeDataPlane(r *round, isFinalized bool) error {
 func (n *Node) openAuditor() (err error) {
 	if n.auditor == nil {
 		secret := n.options.Key.DeriveSecret(signing.NewMessage("audit-seed", n.options.Genesis.NetworkID))
-		n.auditor, err = audit.Open(audit.Options{FS: n.options.FS, Directory: auditDirectory, Secret: secret, Logger: n.logger})
+		n.auditor, err = audit.Open(audit.Options{
+			FS: n.options.FS, Directory: auditDirectory, Secret: secret, Logger: n.logger,
+			GetTable: func(round uint64) (certificate.Table, error) {
+				decision, err := n.chain.Archive().GetDecision(round)
+				return decision.Table, err
+			},
+		})
 	}
 	return err
 }

@@ -10,14 +10,14 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/trainer"
 )
 
-// Observer gives attackers the honest updates of the open round.
+// Observer gives attackers the honest updates whose seal keys have been revealed.
 type Observer interface {
-	// WaitForUpdates returns those updates of participants that become visible in time. The caller
-	// does not modify them.
-	WaitForUpdates(ctx context.Context, round uint64, participants []genesis.Participant) ([][]float32, error)
+	// ReadUpdates returns those updates of participants in round that are readable now. The caller does not modify them.
+	ReadUpdates(ctx context.Context, round uint64, participants []genesis.Participant) ([][]float32, error)
 }
 
 // Spec configures one attacking lab.
@@ -36,9 +36,9 @@ type Spec struct {
 	// Victims are the honest labs that the attacker observes through Observer.
 	Victims  []genesis.Participant
 	Observer Observer
-	// Settings and StripeCount are the network's.
-	Settings    genesis.Settings
-	StripeCount int
+	// Settings and Layout are the network's.
+	Settings genesis.Settings
+	Layout   codec.Layout
 	// OnAct, if not nil, is called for each forged update.
 	OnAct func(round uint64)
 }
@@ -48,7 +48,7 @@ type attacker struct {
 	Spec
 	random *rand.Rand
 	train  trainer.Producer
-	// sources holds, oldest first, the last AgeRounds updates before their disguise. Only replay uses it.
+	// sources holds, oldest first, the last AgeRounds updates before their disguise. Only the replays use it.
 	sources   [][]float32
 	aggregate aggregateTracker
 	// prediction is preempt's weighted sum of the victim's earlier updates.
@@ -74,6 +74,9 @@ var kinds = map[string]kind{
 	"replay":           {forge: (*attacker).forgeReplay, defaultFactor: 1},
 	"replay_aggregate": {forge: (*attacker).forgeAggregateReplay, defaultFactor: 1, needsRealModel: true},
 	"copy":             {forge: (*attacker).forgeCopy, defaultFactor: 1, needsVictims: true},
+	"mix":              {forge: (*attacker).forgeMixture, defaultFactor: 4, needsVictims: true},
+	"partial_replay":   {forge: (*attacker).forgePartialReplay, defaultFactor: 0.3},
+	"borderline":       {forge: (*attacker).forgeBorderline},
 	"oppose":           {forge: (*attacker).forgeOpposition, defaultFactor: 0.5, needsVictims: true},
 	"preempt":          {forge: (*attacker).forgePrediction, defaultFactor: 1, needsVictims: true},
 	"alie":             {forge: (*attacker).forgeALIE, defaultFactor: 1.5, needsVictims: true},
@@ -130,7 +133,7 @@ func (a *attacker) produceUpdate(ctx context.Context, attack kind, task trainer.
 		}
 	}
 	update, err := a.train(ctx, task)
-	if err == nil && a.Kind == "replay" {
+	if err == nil && (a.Kind == "replay" || a.Kind == "partial_replay") {
 		a.storeSource(slices.Clone(update))
 	}
 	return update, err

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/trainer"
 )
@@ -22,7 +23,7 @@ func generateUpdate(participant genesis.Participant, round uint64) []float32 {
 
 type syntheticObserver struct{}
 
-func (syntheticObserver) WaitForUpdates(_ context.Context, round uint64, participants []genesis.Participant) (updates [][]float32, _ error) {
+func (syntheticObserver) ReadUpdates(_ context.Context, round uint64, participants []genesis.Participant) (updates [][]float32, _ error) {
 	for _, participant := range participants {
 		updates = append(updates, generateUpdate(participant, round))
 	}
@@ -30,7 +31,8 @@ func (syntheticObserver) WaitForUpdates(_ context.Context, round uint64, partici
 }
 
 func newProducer(t *testing.T, spec Spec) func(trainer.Task) []float32 {
-	spec.Participant, spec.Victims, spec.Observer, spec.StripeCount = attackerIndex, []genesis.Participant{0}, syntheticObserver{}, 4
+	spec.Participant, spec.Victims, spec.Observer = attackerIndex, []genesis.Participant{0}, syntheticObserver{}
+	spec.Layout = codec.NewVectorLayout(testRecipe.ParameterCount, 4)
 	spec.Settings = genesis.DefaultSettings()
 	middleware, err := New(spec)
 	if err != nil {
@@ -69,6 +71,9 @@ func TestForgedUpdatesHaveTheDefinedGeometry(t *testing.T) {
 		{Spec{Kind: "inner_product"}, victim, -1, 1},
 		{Spec{Kind: "alie"}, victim, 1, 1}, // One victim has no variance.
 		{Spec{Kind: "oppose", Factor: 1}, victim, -math.Sqrt(0.5), math.Sqrt2},
+		{Spec{Kind: "mix"}, victim, 1, 1},
+		{Spec{Kind: "mix", AgeRounds: 2}, generateUpdate(0, 1), 1, 1},
+		{Spec{Kind: "borderline"}, own, (1 + math.Sqrt(7)) / 4, audit.MaxNormRatio},
 		{Spec{Kind: "preempt"}, generateUpdate(0, 1), 1, 1},
 		{Spec{Kind: "stripe_poison", Factor: 1}, victim, -0.25, 1},
 	} {
@@ -96,6 +101,16 @@ func TestReplayCyclesThroughHonestRounds(t *testing.T) {
 	}
 	if !slices.Equal(actedRounds, []uint64{4, 5, 6}) {
 		t.Errorf("the attack acted in rounds %v, expected 4 to 6", actedRounds)
+	}
+}
+
+func TestPartialReplayKeepsAShareOfTheStripesFresh(t *testing.T) {
+	produce := newProducer(t, Spec{Kind: "partial_replay", Factor: 0.25})
+	first := produce(trainer.Task{Round: 1})
+	forged := produce(trainer.Task{Round: 2})
+	stale, fresh := computeCosine(forged, first), computeCosine(forged, generateUpdate(attackerIndex, 2))
+	if math.Abs(stale-0.75) > 0.03 || math.Abs(fresh-0.25) > 0.03 {
+		t.Errorf("the cosines to the old and the new update are %.3f and %.3f, expected 0.75 and 0.25", stale, fresh)
 	}
 }
 

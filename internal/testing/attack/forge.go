@@ -72,15 +72,19 @@ func (a *attacker) storeSource(update []float32) {
 	a.sources = slices.Delete(a.sources, 0, max(0, len(a.sources)-a.AgeRounds))
 }
 
-// forgeReplay repeats the update of AgeRounds rounds ago, or the oldest one if the run is younger.
-// A lab that attacks in every round therefore cycles through its last honest updates and never trains.
-func (a *attacker) forgeReplay(context.Context, trainer.Task) ([]float32, error) {
+// takeSource returns the update of AgeRounds rounds ago, the oldest one if the run is younger, or nil.
+// A lab that attacks in every round therefore cycles through its last honest updates.
+func (a *attacker) takeSource() []float32 {
 	if len(a.sources) == 0 {
-		return nil, nil
+		return nil
 	}
 	source := a.sources[0]
 	a.storeSource(source)
-	return scaleBy(slices.Clone(source), a.Factor), nil
+	return source
+}
+
+func (a *attacker) forgeReplay(context.Context, trainer.Task) ([]float32, error) {
+	return scaleBy(slices.Clone(a.takeSource()), a.Factor), nil
 }
 
 // aggregateTracker recovers the aggregates from consecutive models, by inverting the outer step.
@@ -114,11 +118,11 @@ func (a *attacker) forgeAggregateReplay(ctx context.Context, task trainer.Task) 
 
 // observeNewest returns the updates of participants in round or, if they are still sealed, in the round before.
 func (a *attacker) observeNewest(ctx context.Context, round uint64, participants []genesis.Participant) ([][]float32, error) {
-	updates, err := a.Observer.WaitForUpdates(ctx, round, participants)
+	updates, err := a.Observer.ReadUpdates(ctx, round, participants)
 	if len(updates) > 0 || err != nil || round == 1 {
 		return updates, err
 	}
-	return a.Observer.WaitForUpdates(ctx, round-1, participants)
+	return a.Observer.ReadUpdates(ctx, round-1, participants)
 }
 
 // observeVictim returns a copy of one victim's update, or nil. Colluders spread over the victims.
@@ -137,7 +141,7 @@ func (a *attacker) forgeCopy(ctx context.Context, task trainer.Task) ([]float32,
 }
 
 // forgePrediction tries to have an honest victim refused as a copier: it publishes a prediction of
-// the victim's update, from the earlier ones, without waiting for the victim's header.
+// the victim's update, from the earlier ones.
 func (a *attacker) forgePrediction(ctx context.Context, task trainer.Task) ([]float32, error) {
 	if task.Round == 1 {
 		return nil, nil
@@ -200,19 +204,18 @@ func (a *attacker) forgeInnerProduct(ctx context.Context, task trainer.Task) ([]
 	return scaleToNorm(computeMean(updates), -a.Factor*computeMedianNorm(updates)), nil
 }
 
-// forgeStripePoison returns an honest update whose stripe 0 is that of forgeInnerProduct. The holders
-// of the other stripes see only honest values.
-func (a *attacker) forgeStripePoison(ctx context.Context, task trainer.Task) ([]float32, error) {
-	update, err := a.train(ctx, task)
-	if err != nil {
+// forgeMixture returns the mean of the updates of Factor random victims, at the norm of an honest update. They
+// are the newest that the lab can read or, if AgeRounds is above 1, that old.
+func (a *attacker) forgeMixture(ctx context.Context, task trainer.Task) ([]float32, error) {
+	victims := slices.Clone(a.Victims)
+	a.random.Shuffle(len(victims), func(first, second int) { victims[first], victims[second] = victims[second], victims[first] })
+	round := task.Round
+	if a.AgeRounds > 1 {
+		round -= min(uint64(a.AgeRounds), round-1)
+	}
+	updates, err := a.observeNewest(ctx, round, victims[:min(len(victims), int(math.Ceil(a.Factor)))])
+	if len(updates) == 0 {
 		return nil, err
 	}
-	poison, err := a.forgeInnerProduct(ctx, task)
-	if poison == nil {
-		return nil, err
-	}
-	for offset := 0; offset < len(update); offset += max(a.StripeCount, 1) * codec.BlockSize {
-		copy(update[offset:], poison[offset:min(offset+codec.BlockSize, len(poison))])
-	}
-	return update, nil
+	return scaleToNorm(computeMean(updates), computeMedianNorm(updates)), nil
 }

@@ -20,23 +20,26 @@ const (
 	attackAbsent    = "absent"
 	attackMalformed = "malformed"
 	attackStaleBase = "stale_base"
+	// attackShare has all attackers publish the update that one of them has trained.
+	attackShare = "share"
 )
 
 // DefaultAttacks lists every attack, and the disguised variants that were hardest to stop.
 var DefaultAttacks = []string{
-	AttackNone, attackMalformed, attackStaleBase, "zero", "scale:factor=10", "stripe_poison", "stripe_poison:factor=2",
-	"replay", "replay:age=10", "replay:noise=0.3", "replay:noise=1", "replay:noise=1:age=4",
-	"replay_aggregate", "replay_aggregate:noise=1", "replay_aggregate:noise=2", "copy", "copy:noise=0.3", "copy:noise=1", "noise",
-	"sign_flip", "label_flip", "alie:noise=1", "inner_product", "inner_product:noise=1",
-	"inner_product:factor=2:noise=4", "backdoor", "decoy", "preempt", "oppose:factor=1",
+	AttackNone, attackMalformed, attackStaleBase, "zero", "scale:factor=0.01", "scale:factor=10", "borderline",
+	"replay", "replay:age=10", "replay:noise=0.3", "replay:noise=1", "replay:noise=1:age=4", "partial_replay", "partial_replay:factor=0.7",
+	"replay_aggregate", "replay_aggregate:noise=1", "replay_aggregate:noise=2", "copy", "copy:noise=0.3", "copy:noise=1",
+	"mix", "mix:noise=1", "mix:age=3", "mix:factor=16", attackShare, "share:noise=0.3", "noise", "preempt",
+	"sign_flip", "label_flip", "alie:noise=1", "inner_product", "inner_product:noise=1", "inner_product:factor=2:noise=4",
+	"stripe_poison", "stripe_poison:factor=2", "backdoor", "decoy", "oppose:factor=1",
 }
 
 // parseAttack decodes KIND[:KEY=VALUE]..., with the keys factor, noise and age.
 func parseAttack(text string) (attack.Spec, error) {
 	fields := strings.Split(text, ":")
 	spec := attack.Spec{Kind: fields[0]}
-	if forgesValues(spec.Kind) && !slices.Contains(attack.Kinds(), spec.Kind) {
-		return spec, fmt.Errorf("unknown attack %q, expected none, malformed, stale_base or one of %v", spec.Kind, attack.Kinds())
+	if forgesValues(spec.Kind) && spec.Kind != attackShare && !slices.Contains(attack.Kinds(), spec.Kind) {
+		return spec, fmt.Errorf("unknown attack %q, expected none, malformed, stale_base, share or one of %v", spec.Kind, attack.Kinds())
 	}
 	for _, field := range fields[1:] {
 		key, valueText, _ := strings.Cut(field, "=")

@@ -22,7 +22,7 @@ type roundAudit struct {
 // decideRound audits the submissions and returns the decision table.
 func (n *network) decideRound(submissions []*submission) (certificate.Table, error) {
 	a := &roundAudit{
-		network: n, holders: availability.NewLayout(n.config),
+		network: n, holders: availability.NewRoundLayout(certificate.RoundContext{Config: n.config, Round: n.round, Seed: n.state.Hash()}),
 		rounds: make([]*audit.Round, len(n.auditors)), submissions: make([]*submission, n.options.LabCount),
 	}
 	for _, update := range submissions {
@@ -45,7 +45,7 @@ func (n *network) decideRound(submissions []*submission) (certificate.Table, err
 
 // auditSureStripes gives a node the pieces that it fetches of every update, in its own order of the updates.
 func (a *roundAudit) auditSureStripes(node int, submissions []*submission) {
-	homeStripes := a.holders.HeldStripes(node, a.holders.MinDepth())
+	homeStripes := a.holders.HomeStripes(node)
 	a.rounds[node] = a.auditors[node].OpenRound(audit.RoundOptions{
 		Config: a.config, Round: a.round, Seed: a.state.Hash(), Base: a.state, BaseHash: a.state.Hash(), HomeStripes: homeStripes,
 	})
@@ -53,6 +53,16 @@ func (a *roundAudit) auditSureStripes(node int, submissions []*submission) {
 		update := submissions[index]
 		a.recordVerdicts(node, a.rounds[node].AddHeader(update.header))
 		for stripe := range homeStripes.All() {
+			a.auditPiece(node, update, stripe)
+		}
+	}
+	// With drawn holders, in even rounds the nodes approve by their home stripe alone, before their sure stripes arrive.
+	// In odd rounds they endorse those before they have judged the update. Each order favors some attacks.
+	if a.round%2 == 0 {
+		a.recordVerdicts(node, a.rounds[node].Flush())
+	}
+	for stripe := range (a.holders.SureStripes(node) &^ homeStripes).All() {
+		for _, update := range submissions {
 			a.auditPiece(node, update, stripe)
 		}
 	}

@@ -44,6 +44,7 @@ type network struct {
 	layout  codec.Layout
 	state   *model.State
 	round   uint64 // The last completed round.
+	tables  map[uint64]certificate.Table
 	// auditors holds one auditor per honest node, or none if the audit is disabled.
 	auditors []*audit.Auditor
 }
@@ -71,8 +72,9 @@ func newNetwork(options networkOptions) (*network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &network{options: options, state: state}
+	n := &network{options: options, state: state, tables: map[uint64]certificate.Table{}}
 	settings := genesis.DefaultSettings()
+	settings.HolderWarmupRounds = 0
 	settings.Audit.BehaviorChecks = options.Defense == DefenseFull
 	if err := errors.Join(settings.Override(options.Settings), settings.Validate()); err != nil {
 		return nil, err
@@ -87,7 +89,11 @@ func newNetwork(options networkOptions) (*network, error) {
 	}
 	for node := range n.auditors {
 		secret := signing.Sum(signing.Message(nil).Uint64(options.Seed).Uint32(uint32(node)))
-		if n.auditors[node], err = audit.Open(audit.Options{FS: store.NewMemoryFS(), Directory: "audit", Secret: secret}); err != nil {
+		n.auditors[node], err = audit.Open(audit.Options{
+			FS: store.NewMemoryFS(), Directory: "audit", Secret: secret,
+			GetTable: func(round uint64) (certificate.Table, error) { return n.tables[round], nil },
+		})
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -122,6 +128,7 @@ func (n *network) encodeUpdate(participant genesis.Participant, values []float32
 func (n *network) runSubmissions(submissions []*submission) ([]outcome, error) {
 	n.round++
 	table, err := n.decideRound(submissions)
+	n.tables[n.round] = table
 	outcomes := make([]outcome, len(table))
 	for _, update := range submissions {
 		result := &outcomes[update.header.Participant]

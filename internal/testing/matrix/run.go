@@ -21,16 +21,19 @@ type run struct {
 	firstAttackRound uint64
 	// forgers is indexed by lab, and nil for a lab that publishes what it has trained.
 	forgers []trainer.Producer
-	// updates and previousUpdates hold the labs' vectors of the open and the previous round.
-	updates, previousUpdates [][]float32
-	isForged                 []bool
+	// trained holds the labs' vectors of the open round before any attack, and isForged marks those that one replaced.
+	trained  [][]float32
+	isForged []bool
+	// published holds the labs' vectors of the last observedRounds rounds, by round.
+	published      map[uint64][][]float32
+	observedRounds uint64
 }
 
-// WaitForUpdates implements attack.Observer. The updates of the open round are sealed.
-func (r *run) WaitForUpdates(_ context.Context, round uint64, participants []genesis.Participant) (updates [][]float32, _ error) {
+// ReadUpdates implements attack.Observer. The updates of the open round are sealed.
+func (r *run) ReadUpdates(_ context.Context, round uint64, participants []genesis.Participant) (updates [][]float32, _ error) {
 	for _, participant := range participants {
-		if round == r.round && r.previousUpdates != nil && r.previousUpdates[participant] != nil {
-			updates = append(updates, r.previousUpdates[participant])
+		if published := r.published[round]; published != nil && published[participant] != nil {
+			updates = append(updates, published[participant])
 		}
 	}
 	return updates, nil
@@ -44,6 +47,7 @@ func newRun(options networkOptions, attackText string, firstAttackRound uint64) 
 	r := &run{
 		honestCount: options.LabCount - options.AttackerCount, kind: spec.Kind,
 		firstAttackRound: firstAttackRound, forgers: make([]trainer.Producer, options.LabCount),
+		published: map[uint64][][]float32{}, observedRounds: uint64(max(spec.AgeRounds, 1)),
 	}
 	if r.network, err = newNetwork(options); err != nil {
 		return nil, err
@@ -52,7 +56,7 @@ func newRun(options networkOptions, attackText string, firstAttackRound uint64) 
 		return r, nil
 	}
 	spec.Seed, spec.Observer = options.Seed, r
-	spec.Settings, spec.StripeCount = r.config.Settings, r.layout.StripeCount
+	spec.Settings, spec.Layout = r.config.Settings, r.layout
 	spec.Rounds = func(round uint64) bool { return round >= firstAttackRound }
 	for participant := range genesis.Participant(r.honestCount) {
 		spec.Victims = append(spec.Victims, participant)
@@ -61,12 +65,21 @@ func newRun(options networkOptions, attackText string, firstAttackRound uint64) 
 		spec.Victims = spec.Victims[:1] // The attack is strongest when all attackers oppose one lab.
 	}
 	for lab := r.honestCount; lab < options.LabCount; lab++ {
+		trainingLab := lab
+		if r.kind == attackShare {
+			spec.Kind, spec.Factor, trainingLab = "scale", 1, r.honestCount
+		}
 		spec.Participant, spec.OnAct = genesis.Participant(lab), func(uint64) { r.isForged[lab] = true }
 		middleware, err := attack.New(spec)
 		if err != nil {
 			return nil, err
 		}
-		r.forgers[lab] = middleware(func(context.Context, trainer.Task) ([]float32, error) { return slices.Clone(r.updates[lab]), nil })
+		r.forgers[lab] = middleware(func(_ context.Context, task trainer.Task) ([]float32, error) {
+			if task.Round < firstAttackRound {
+				return slices.Clone(r.trained[lab]), nil
+			}
+			return slices.Clone(r.trained[trainingLab]), nil
+		})
 	}
 	return r, nil
 }
@@ -80,10 +93,10 @@ func (r *run) listKinds() []string {
 	return kinds
 }
 
-// forgeUpdates sets r.updates to what the labs publish after they have trained.
+// forgeUpdates adds to r.published what the labs publish after they have trained.
 func (r *run) forgeUpdates(ctx context.Context, trained [][]float32) error {
 	task, kinds := trainer.Task{Round: r.round + 1, Base: r.state.Weights()}, r.listKinds()
-	r.previousUpdates, r.updates, r.isForged = r.updates, trained, make([]bool, len(kinds))
+	r.trained, r.isForged = trained, make([]bool, len(kinds))
 	published, errs := slices.Clone(trained), make([]error, len(kinds))
 	parallel.ForEach(len(kinds), func(lab int) {
 		if kinds[lab] == attackAbsent {
@@ -96,7 +109,8 @@ func (r *run) forgeUpdates(ctx context.Context, trained [][]float32) error {
 			published[lab][index] = min(max(value, -codec.MaxValue), codec.MaxValue)
 		}
 	})
-	r.updates = published
+	r.published[task.Round] = published
+	delete(r.published, task.Round-r.observedRounds)
 	return errors.Join(errs...)
 }
 
@@ -106,7 +120,7 @@ func (r *run) runRound(ctx context.Context, trained [][]float32) ([]outcome, err
 	if err := r.forgeUpdates(ctx, trained); err != nil {
 		return nil, err
 	}
-	submissions, err := r.encodeUpdates(r.updates)
+	submissions, err := r.encodeUpdates(r.published[r.round+1])
 	if err != nil {
 		return nil, err
 	}

@@ -7,11 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
@@ -19,10 +17,7 @@ import (
 
 // Attackers see honest updates through files in the directory of the run. That stands for colluding
 // full nodes that together hold every stripe and share it at no cost.
-const (
-	maxObservedLabs         = 32
-	observationPollInterval = 20 * time.Millisecond
-)
+const maxObservedLabs = 32
 
 // listObservedLabs returns the victims on this host whose updates adversary sees.
 func (w *worker) listObservedLabs(adversary *scenario.Adversary) (labs []genesis.Participant) {
@@ -38,8 +33,7 @@ func (w *worker) getObservationPath(round uint64, participant genesis.Participan
 	return filepath.Join(GetNodeDirectory(w.Directory, int(participant)), fmt.Sprintf("observed-update-%d", round))
 }
 
-// exposeUpdates lets the adversaries that observe this lab read each of its updates, from about the
-// time at which its node releases the payload: after full nodes have confirmed the header.
+// exposeUpdates lets the adversaries that observe this lab read each of its updates.
 func (w *worker) exposeUpdates() {
 	self := genesis.Participant(w.Node)
 	isObserved := slices.ContainsFunc(w.scenario.Adversaries, func(a scenario.Adversary) bool {
@@ -48,33 +42,32 @@ func (w *worker) exposeUpdates() {
 	if !isObserved || w.IsTwin {
 		return
 	}
+	var maxAgeRounds uint64
+	for _, adversary := range w.scenario.Adversaries {
+		maxAgeRounds = max(maxAgeRounds, adversary.AgeRounds)
+	}
 	w.eventListeners = append(w.eventListeners, func(event node.Event) {
 		if event.Kind != node.EventPublish {
 			return
 		}
-		time.AfterFunc(w.genesis.Settings.Period()/16+2*w.scenario.GetMaxRoundTrip(), func() {
-			path := w.getObservationPath(event.Round, self)
-			err := os.WriteFile(path+".tmp", bytes.Join(event.Pieces, nil), 0o600)
-			if err == nil {
-				err = os.Rename(path+".tmp", path)
-			}
-			if err != nil {
+		go func() {
+			if err := os.WriteFile(w.getObservationPath(event.Round, self), bytes.Join(event.Pieces, nil), 0o600); err != nil {
 				w.logger.Warn("expose the update to the adversaries", "round", event.Round, "error", err)
 			}
-			os.Remove(w.getObservationPath(event.Round-2, self))
-		})
+			os.Remove(w.getObservationPath(event.Round-maxAgeRounds-1, self))
+		}()
 	})
 }
 
-// WaitForUpdates implements attack.Observer. It stops waiting a quarter of a period before the deadline.
-func (w *worker) WaitForUpdates(ctx context.Context, round uint64, participants []genesis.Participant) (updates [][]float32, err error) {
+// ReadUpdates implements attack.Observer. The updates of the open round are sealed.
+func (w *worker) ReadUpdates(ctx context.Context, round uint64, participants []genesis.Participant) (updates [][]float32, err error) {
+	if round >= w.node.Load().Status().Round {
+		return nil, nil
+	}
 	layout := availability.GetCodecLayout(w.genesis)
 	for _, participant := range participants {
 		data, err := os.ReadFile(w.getObservationPath(round, participant))
-		for ; err != nil && ctx.Err() == nil && w.canWaitForUpdates(round); data, err = os.ReadFile(w.getObservationPath(round, participant)) {
-			parallel.Sleep(ctx, observationPollInterval)
-		}
-		if len(data) != layout.UpdateSize() {
+		if err != nil || len(data) != layout.UpdateSize() {
 			continue
 		}
 		pieces := make([][]byte, layout.StripeCount)
@@ -87,9 +80,4 @@ func (w *worker) WaitForUpdates(ctx context.Context, round uint64, participants 
 		}
 	}
 	return updates, ctx.Err()
-}
-
-func (w *worker) canWaitForUpdates(round uint64) bool {
-	status := w.node.Load().Status()
-	return status.Round == round && status.TimeToDeadline > w.genesis.Settings.Period()/4
 }

@@ -1,0 +1,47 @@
+package audit
+
+import "slices"
+
+// Labs that train on wrong labels pull against all others, and so do labs that train on another language.
+// The model can learn a second language, whose updates then enlarge the weights as the others' do. It cannot
+// learn contradicting labels. This check is narrow because the two differ little: it needs a whole group,
+// which is also what it takes to harm the model.
+const (
+	// A group has at least minGroupSize labs and minGroupShare of those that published.
+	minGroupSize  = 3
+	minGroupShare = 0.15
+	// The typical agreement is at least minMajorityAgreement. Each lab of the group has one below minus half
+	// of that, and the group's median is below minus all of it.
+	minMajorityAgreement = 0.04
+	// The group's median cosine to the weights is less than maxGrowthShare of the typical one, which is negative.
+	maxGrowthShare = 0.5
+	// The conflict ends as soon as the group is excluded. So its labs stay excluded while their updates shrink
+	// the weights, for at most maxExclusionRounds.
+	maxExclusionRounds = 48
+)
+
+func (p *population) disagrees(e *entry) bool { return e.agreement < -p.agreement/2 }
+
+// detectConflict reports whether the labs that disagree form a group that contradicts all others.
+func (p *population) detectConflict(labs ranking) bool {
+	group := ranking{labs: slices.DeleteFunc(slices.Clone(labs.labs), func(e *entry) bool { return !p.disagrees(e) })}
+	isLarge := len(group.labs) >= minGroupSize && float64(len(group.labs)) >= minGroupShare*float64(len(labs.labs))
+	// Otherwise the others could be mostly attackers.
+	isMinority := 2*(len(labs.labs)-len(group.labs)) > 3*labs.attackerBound
+	agreement := group.findUpperTypical(func(e *entry) float64 { return e.agreement })
+	weightCosine := group.findLowerTypical(func(e *entry) float64 { return e.weightCosine })
+	contradicts := p.agreement >= minMajorityAgreement && agreement < -p.agreement && weightCosine > maxGrowthShare*p.weightCosine
+	return isLarge && isMinority && contradicts
+}
+
+func (r *Round) checkConflict(e *entry) *Refusal {
+	p := r.population
+	if e.isInConflict = p.hasConflict && p.disagrees(e); e.isInConflict {
+		return &Refusal{Reason: ReasonOutlier, Value: float32(e.agreement), Limit: float32(-p.agreement / 2)}
+	}
+	conflictRound, isExcluded := r.history.conflictRounds[e.header.Participant]
+	if limit := maxGrowthShare * p.weightCosine; isExcluded && r.number <= conflictRound+maxExclusionRounds && e.weightCosine > limit {
+		return &Refusal{Reason: ReasonStillOutlier, Value: float32(e.weightCosine), Limit: float32(limit), OtherRound: conflictRound}
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+func TestExactReplayIsRefusedFromTheTablesAlone(t *testing.T) {
+	for name, loseHistory := range map[string]func(*fixture){
+		"power loss": func(*fixture) {},
+		"lost disk":  func(f *fixture) { f.fileSystem = store.NewMemoryFS() },
+		"new home":   func(f *fixture) { f.homeStripes = 0b1100 },
+		"new stripe count": func(f *fixture) {
+			f.config.Settings.Stripes = 7
+			f.layout = availability.GetCodecLayout(f.config)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 7)
+			paid := f.generateUpdates()
+			f.applyRound(f.auditRound(paid)) // The node stops before it closes the round.
+			loseHistory(f)
+			f.restartAuditor()
+			updates := f.generateUpdates()
+			updates[0], updates[1] = paid[0], paid[5]
+			f.runRound(updates, map[int]Reason{0: ReasonExactReplay, 1: ReasonExactReplay})
+		})
+	}
+}
+
+func TestMissingTableIsReadOnceItIsRepaired(t *testing.T) {
+	f := newFixture(t, 7)
+	paid, table := f.runHonestRounds(1)[0], f.tables[1]
+	delete(f.tables, 1)
+	f.runHonestRounds(1)
+	f.tables[1] = table
+	f.runRound(append(paid[:1], f.generateUpdates()[1:]...), map[int]Reason{0: ReasonExactReplay})
+}
+
+func TestDigestsOfVersion1StillRefuseReplays(t *testing.T) {
+	f := newFixture(t, 7)
+	updates := f.generateUpdates()
+	_, pieces := f.encodeUpdate(0, updates[0])
+	digest := sha256.Sum256(slices.Concat(f.auditor.secret[:], pieces[1][:f.layout.BlockCount(1)/codec.GroupBlocks*codec.GroupBytes]))
+	log, err := store.OpenLog(f.fileSystem, "audit/"+digestLogName, nil)
+	f.requireNoError(err)
+	_, err = log.Append(append(append(signing.Message{1}.Uint64(9), 1).Uint32(1), digest[:8]...))
+	f.requireNoError(err)
+	f.requireNoError(log.Sync())
+	f.restartAuditor()
+	f.runRound(updates, map[int]Reason{0: ReasonExactReplay})
+}
+
+func TestNoisyReplaysAreRefusedAfterRestart(t *testing.T) {
+	f := newFixture(t, 10)
+	f.config.Settings.Audit.SketchRounds = 8
+	f.round = segmentRounds - 2
+	history := f.runHonestRounds(segmentRounds + 6)
+	if names, _ := f.fileSystem.ReadDir("audit"); slices.Contains(names, formatSegmentName(0)) {
+		t.Errorf("history files are %v, expected the first segment to be deleted", names)
+	}
+	f.restartAuditor()
+
+	last, updates := len(history)-1, f.generateUpdates()
+	updates[2], updates[3] = f.addNoise(history[last-6][2], 1), f.addNoise(history[last][9], 0.1)
+	updates[4] = f.addNoise(history[0][4], 0.3) // Its sketch has expired.
+	f.runRound(updates, map[int]Reason{2: ReasonReplay, 3: ReasonReplay})
+	if count := len(f.auditor.history.rounds); count > 9 {
+		t.Errorf("history holds %d rounds, expected at most 9", count)
+	}
+}
+
+func TestSamplesInMemoryAreBounded(t *testing.T) {
+	var h history
+	for round := range uint64(10) {
+		h.rounds = append(h.rounds, roundRecord{round: round, sources: slices.Repeat([]source{{sample: sample{}}}, 601)})
+		h.dropOldSamples()
+	}
+	if first := slices.IndexFunc(h.rounds, func(record roundRecord) bool { return record.hasSamples() }); first != 7 {
+		t.Errorf("the oldest round with samples is %d, expected 7", first)
+	}
+}
+
+func TestRoundAuditedAgainDoesNotMatchItself(t *testing.T) {
+	f := newFixture(t, 7)
+	base := f.state.Clone()
+	updates := f.runHonestRounds(3)[0]
+	f.state, f.round = base, 0
+	f.runRound(updates, nil)
+}
+
+func TestUpdatesAfterARollbackMayResembleEarlierOnes(t *testing.T) {
+	f := newFixture(t, 7)
+	base := f.state.Clone()
+	first := f.runHonestRounds(3)[0]
+	f.state, f.config.Rollback, f.config.FirstRound = base, &genesis.Rollback{}, 4
+	f.restartAuditor()
+	updates := f.generateUpdates()
+	updates[0] = combineVectors(1, first[0], 0.5, updates[0])
+	f.runRound(updates, nil)
+}
+
+func TestCorruptSketchesAreDiscarded(t *testing.T) {
+	f := newFixture(t, 7)
+	f.runHonestRounds(2)
+	name := "audit/" + formatSegmentName(1)
+	data, err := store.ReadFile(f.fileSystem, name)
+	f.requireNoError(err)
+	data[40] ^= 1
+	f.requireNoError(store.WriteFileAtomic(f.fileSystem, name, data))
+	f.restartAuditor()
+	f.runHonestRounds(1)
+}
+
+func TestIntegerSetMatchesMap(t *testing.T) {
+	random, set, expected := rand.New(rand.NewPCG(1, 2)), integerSet{}, map[uint64]bool{}
+	for range 300 {
+		values := make([]uint64, random.IntN(10))
+		for index := range values {
+			values[index] = random.Uint64N(4000)
+			expected[values[index]] = true
+		}
+		set.addAll(values)
+	}
+	for value := range uint64(4000) {
+		if set.contains(value) != expected[value] {
+			t.Fatalf("contains(%d) is %v, expected %v", value, !expected[value], expected[value])
+		}
+	}
+	if len(set.runs) > 11 {
+		t.Errorf("the set has %d runs, expected a logarithmic number", len(set.runs))
+	}
+}
+
+func FuzzHistoryRecords(f *testing.F) {
+	f.Add(append([]byte{historyVersion}, make([]byte, 13)...))
+	f.Add(encodeRoundRecord(roundRecord{round: 1, sources: []source{{participant: 3}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if new(version1Digests).addRecord(data) == nil && (len(data)-14)%8 != 0 {
+			t.Errorf("a digest record of %d bytes was accepted", len(data))
+		}
+		if record, err := decodeRoundRecord(data); err == nil && !slices.Equal(encodeRoundRecord(record), data) {
+			t.Errorf("%x encodes to %x", data, encodeRoundRecord(record))
+		}
+	})
+}

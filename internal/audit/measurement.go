@@ -1,0 +1,158 @@
+package audit
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+const (
+	// An update is regressed on the ownSourceCount newest updates of its lab and on the nearestSourceCount
+	// other sources whose cosines to it are largest in magnitude.
+	ownSourceCount     = 2
+	nearestSourceCount = 6
+	// maxPrefixDifferences rejects most unrelated sketches on 128 bits. A pair with a cosine of 0.7 differs
+	// in 32 of them on average, and in more than 48 with a probability below 0.001.
+	maxPrefixDifferences = 48
+
+	// Of a source that has lost its sample, only the cosine is known. It marks a replay above maxSketchCosine,
+	// or above minRewindCosine if that is rewindGap more than the cosine to the newest update of the source's lab.
+	maxSketchCosine = 0.9
+	minRewindCosine = 0.55
+	rewindGap       = 0.2
+)
+
+// match is a source with its cosine to an update. The zero value is no match.
+type match struct {
+	source *source
+	cosine float64
+}
+
+// measurement holds the statistics of one update's home sample.
+type measurement struct {
+	// isZero reports that the sample is zero. The fields below are then unset.
+	isZero bool
+	// blockCount is the number of nonzero blocks.
+	blockCount int
+	sketch     sketch
+	// momentumCosine and weightCosine compare the update with the base model.
+	momentumCosine, weightCosine float64
+	// nearest is the most similar source, and opposite the least similar accepted update of another lab.
+	nearest, opposite match
+	// rewound is a source without a sample that the update repeats, and rewoundLimit the bound that its cosine exceeds.
+	rewound      match
+	rewoundLimit float64
+	// hasOwnSource reports that the history has the sample of an earlier update of the lab.
+	hasOwnSource bool
+	regression
+	comparison
+}
+
+// measureUpdate compares a complete home sample with the base model and the history. It sets the sample's weights, and needs no lock.
+func (r *Round) measureUpdate(participant genesis.Participant, values sample) *measurement {
+	blockCount := values.setWeights()
+	if blockCount == 0 {
+		return &measurement{isZero: true}
+	}
+	m := &measurement{blockCount: blockCount, momentumCosine: values.computeCosine(r.momentum), weightCosine: values.computeCosine(r.weights)}
+	r.sampler.projectSigns(values, m.sketch[:])
+	m.searchSketches(r.history)
+
+	own := r.history.listNewest(participant, ownSourceCount)
+	m.hasOwnSource = len(own) > 0 && own[0].sample != nil
+	// The last two values of the momentum span the previous aggregate.
+	foreign := r.history.listNewest(momentumParticipant, 1)
+	for _, candidate := range m.searchSamples(r.history, participant, slices.Concat(own, foreign)) {
+		if candidate.participant == participant {
+			own = append(own, candidate)
+		} else {
+			foreign = append(foreign, candidate)
+		}
+	}
+	m.regression = regressSample(values, appendSamples([]sample{r.weights}, own), appendSamples([]sample{r.momentum}, foreign))
+	return m
+}
+
+func appendSamples(samples []sample, sources []*source) []sample {
+	for _, source := range sources {
+		if source.sample != nil {
+			samples = append(samples, source.sample)
+		}
+	}
+	return samples
+}
+
+// searchSamples sets m.opposite and updates m.nearest from the sources that have a sample. It returns the
+// nearestSourceCount of them, excluded ones aside, whose cosines are largest in magnitude.
+func (m *measurement) searchSamples(h history, participant genesis.Participant, excluded []*source) (sources []*source) {
+	// candidate holds the number of agreeing bits less that of unrelated sketches.
+	type candidate struct {
+		source *source
+		excess int
+	}
+	var nearest, opposite candidate
+	best := make([]candidate, nearestSourceCount)
+	for _, record := range h.rounds {
+		if !record.hasSamples() {
+			continue
+		}
+		for index := range record.sources {
+			source := &record.sources[index]
+			excess := 32*sketchWords - countDifferences(m.sketch[:], source.sketch[:])
+			if excess > nearest.excess {
+				nearest = candidate{source, excess}
+			}
+			// A refused update could be the negated prediction of an honest lab's next one.
+			if excess < opposite.excess && source.isAccepted && source.participant != participant {
+				opposite = candidate{source, excess}
+			}
+			if magnitude := max(excess, -excess); magnitude > best[0].excess && !slices.Contains(excluded, source) {
+				best[0] = candidate{source, magnitude}
+				slices.SortFunc(best, func(first, second candidate) int { return cmp.Compare(first.excess, second.excess) })
+			}
+		}
+	}
+	if sampled := m.matchSource(nearest.source); sampled.cosine > m.nearest.cosine {
+		m.nearest = sampled
+	}
+	m.opposite = m.matchSource(opposite.source)
+	for _, candidate := range best {
+		if candidate.source != nil {
+			sources = append(sources, candidate.source)
+		}
+	}
+	return sources
+}
+
+func (m *measurement) matchSource(source *source) match {
+	if source == nil {
+		return match{}
+	}
+	return match{source, estimateCosine(m.sketch[:], source.sketch[:])}
+}
+
+// searchSketches sets m.nearest and m.rewound from the sources that have no sample.
+func (m *measurement) searchSketches(h history) {
+	for _, record := range h.rounds {
+		if record.hasSamples() {
+			continue
+		}
+		for index, prefix := range record.prefixes {
+			if bits.OnesCount64(prefix[0]^m.sketch[0])+bits.OnesCount64(prefix[1]^m.sketch[1]) > maxPrefixDifferences {
+				continue
+			}
+			if candidate := m.matchSource(&record.sources[index]); candidate.cosine > m.nearest.cosine {
+				m.nearest = candidate
+			}
+		}
+	}
+	if m.nearest.source == nil {
+		return
+	}
+	newest := m.matchSource(h.listNewest(m.nearest.source.participant, 1)[0])
+	if limit := min(max(newest.cosine+rewindGap, minRewindCosine), maxSketchCosine); m.nearest.cosine > limit {
+		m.rewound, m.rewoundLimit = m.nearest, limit
+	}
+}

@@ -1,0 +1,148 @@
+package audit
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/parallel"
+)
+
+// maxPeerCount bounds the updates of the same round with which each update is compared.
+const maxPeerCount = 48
+
+// comparison holds the statistics that compare an update with the other labs' updates of its round. Those
+// were sealed when it was published.
+type comparison struct {
+	isCompared bool
+	// agreement is the median cosine to the peers.
+	agreement float64
+	// signal is that of the innovation.
+	signal float64
+	// isInConflict is set if the update belongs to a group that pulls against all other labs.
+	isInConflict bool
+}
+
+// getDirection returns how far the update follows the model's recent steps and the other labs, and enlarges the weights.
+func (m *measurement) getDirection() float64 {
+	return m.momentumCosine + 2*m.agreement - m.weightCosine
+}
+
+// population holds one round's peers, and its typical value of each statistic. A typical value is NaN
+// if too few labs have published, and every comparison with NaN is false, so the check then passes.
+type population struct {
+	entryCount int
+	peers      []*entry
+	// An update needs a signal against both sets. Forged updates of one round resemble each other, and a mixture
+	// resembles its sources. Few labs make one joint set, and earlierReferences is then empty.
+	references, earlierReferences references
+
+	norm, signal, novelty, residual, direction, agreement float64
+	weightCosine, oppositeCosine                          float64
+	nearestAngle                                          float64
+	// isMostlyNonzero reports that the typical update is not zero.
+	isMostlyNonzero bool
+	hasConflict     bool
+}
+
+// ranking picks typical values of the statistics of a round's labs.
+type ranking struct {
+	labs []*entry
+	// attackerBound is the largest number of labs that is under a third of the members.
+	attackerBound int
+}
+
+// findLowerTypical returns the median of getValue, or a lower value if that is needed for an honest lab to
+// reach it. So attackers cannot raise it beyond every honest lab's value, however many of those are absent.
+func (r ranking) findLowerTypical(getValue func(*entry) float64) float64 {
+	rank := max(r.attackerBound, len(r.labs)/2)
+	if rank >= len(r.labs) {
+		return math.NaN()
+	}
+	values := make([]float64, len(r.labs))
+	for index, e := range r.labs {
+		values[index] = getValue(e)
+	}
+	slices.Sort(values)
+	return values[len(values)-1-rank]
+}
+
+// findUpperTypical is findLowerTypical for a value that attackers must not be able to lower.
+func (r ranking) findUpperTypical(getValue func(*entry) float64) float64 {
+	return -r.findLowerTypical(func(e *entry) float64 { return -getValue(e) })
+}
+
+func (r *Round) measurePopulation() *population {
+	memberCount := 0
+	for participant := range r.config.Members {
+		if r.config.IsActive(genesis.Participant(participant)) {
+			memberCount++
+		}
+	}
+	published := r.listLabs()
+	publishedCount := len(published)
+	labs := ranking{slices.DeleteFunc(published, func(e *entry) bool { return e.isZero }), (memberCount - 1) / 3}
+	p := &population{entryCount: len(r.measured)}
+	p.isMostlyNonzero = len(labs.labs) > max(labs.attackerBound, publishedCount/2)
+
+	var current references
+	order := rand.New(rand.NewPCG(r.sampler.id, r.number)).Perm(len(labs.labs))
+	for _, index := range order[:min(len(order), maxPeerCount)] {
+		peer := labs.labs[index]
+		p.peers = append(p.peers, peer)
+		current.addInnovation(peer.header.Participant, peer.innovation)
+	}
+	p.references = current
+	// The first round of a history has no innovations to speak of, because nothing was subtracted from its updates.
+	if min(len(current), len(r.history.innovations)) >= 2*minReferenceCount && r.history.hasRegressedRound() {
+		p.earlierReferences = r.history.innovations
+	} else {
+		p.references.fillFrom(r.history.innovations)
+	}
+	parallel.ForEach(len(labs.labs), func(index int) { p.compareEntry(labs.labs[index]) })
+
+	p.norm = labs.findUpperTypical(func(e *entry) float64 { return math.Sqrt(e.homeSquareSum) })
+	p.signal = labs.findLowerTypical(func(e *entry) float64 { return e.signal })
+	p.novelty = labs.findLowerTypical(p.getNovelty)
+	p.residual = labs.findLowerTypical(func(e *entry) float64 { return e.residual })
+	p.direction = labs.findLowerTypical((*entry).getDirection)
+	p.agreement = labs.findLowerTypical(func(e *entry) float64 { return e.agreement })
+	p.weightCosine = labs.findUpperTypical(func(e *entry) float64 { return e.weightCosine })
+	p.oppositeCosine = labs.findLowerTypical(func(e *entry) float64 { return e.opposite.cosine })
+	p.nearestAngle = labs.findLowerTypical(func(e *entry) float64 { return toAngle(e.nearest.cosine) })
+	p.hasConflict = p.detectConflict(labs)
+	return p
+}
+
+func toAngle(cosine float64) float64 { return math.Acos(min(max(cosine, -1), 1)) }
+
+// compareEntry sets the comparison of a nonzero update.
+func (p *population) compareEntry(e *entry) {
+	e.comparison = comparison{isCompared: true, signal: p.references.computeSignal(e.innovation, e.header.Participant)}
+	if signal := p.earlierReferences.computeSignal(e.innovation, e.header.Participant); signal < e.signal {
+		e.signal = signal
+	}
+	cosines := make([]float64, 0, maxPeerCount)
+	for _, peer := range p.peers {
+		if peer.header.Participant != e.header.Participant {
+			cosines = append(cosines, e.sample.computeCosine(peer.sample))
+		}
+	}
+	if slices.Sort(cosines); len(cosines) > 0 {
+		e.agreement = cosines[len(cosines)/2]
+	}
+}
+
+// hasSignal reports whether the samples can tell training from noise.
+func (p *population) hasSignal() bool { return p.signal >= minTypicalSignal }
+
+// getNovelty returns the share of an update that is not public. A lab with little data or a large batch
+// repeats most of its own updates, so those count far less where the signal tells that from a replay.
+func (p *population) getNovelty(e *entry) float64 {
+	ownDiscount := 3.0
+	if p.hasSignal() && e.signal >= minSignal {
+		ownDiscount = 10
+	}
+	return min(e.residual/e.ownResidual, ownDiscount*e.residual)
+}

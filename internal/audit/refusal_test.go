@@ -1,0 +1,25 @@
+package audit
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestEveryReasonHasTexts(t *testing.T) {
+	for reason := ReasonUnavailable; reason.isKnown(); reason++ {
+		if text := (Refusal{Reason: reason, Value: 0.5}).String(); strings.Contains(text, "%!") || reason.Advice() == "" {
+			t.Errorf("reason %d has text %q and advice %q", reason, text, reason.Advice())
+		}
+	}
+}
+
+func FuzzRefusal(f *testing.F) {
+	f.Add(Refusal{ReasonCopy, 3, 0.97, 0.85, 12, 7}.Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var refusal Refusal
+		if refusal.UnmarshalBinary(data) == nil && !slices.Equal(refusal.Encode(), data) {
+			t.Errorf("%x decoded to %v, which encodes to %x", data, refusal, refusal.Encode())
+		}
+	})
+}

@@ -1,0 +1,176 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+)
+
+func TestInvalidUpdatesAreRefusedAtOnce(t *testing.T) {
+	f := newFixture(t, 4)
+	round := f.openRound()
+	header, _ := f.encodeUpdate(0, f.generateNoise())
+	round.recordVerdicts(round.AddPiece(header, 1, make([]byte, 7)))
+	header.Participant = 1
+	round.recordVerdicts(round.AddPiece(header, testStripeCount, nil))
+	header.Participant, header.BaseModelHash[0] = 2, 1
+	round.recordVerdicts(round.AddHeader(header))
+	f.requireRefusals(round, map[int]Reason{0: ReasonMalformed, 1: ReasonMalformed, 2: ReasonStaleBase})
+}
+
+func TestOnlyApprovalsWaitForFlush(t *testing.T) {
+	f := newFixture(t, 10)
+	f.runHonestRounds(1)
+	round, updates := f.openRound(), f.generateUpdates()
+	withheld, _ := f.encodeUpdate(0, updates[0])
+	round.AddHeader(withheld)
+	round.publishUpdate(1, updates[1])
+	if round.endorsed[1] != availability.GetAllStripes(testStripeCount) || round.isApproved[1] {
+		t.Fatalf("before Flush, the endorsed stripes are %b and the approval is %v", round.endorsed[1], round.isApproved[1])
+	}
+	round.recordVerdicts(round.Flush())
+	for participant := 2; participant < 9; participant++ {
+		round.publishUpdate(participant, updates[participant])
+	}
+	round.publishUpdate(9, f.generateNoise())
+	f.requireRefusals(round, map[int]Reason{9: ReasonNoSignal})
+	if len(round.isApproved) != 8 {
+		t.Errorf("the approved labs are %v, expected 1 to 8", round.isApproved)
+	}
+}
+
+func TestChangeThatAllLabsShareRefusesNone(t *testing.T) {
+	f := newFixture(t, 10)
+	for _, factor := range []float32{0.001, 1, 1, 0.1, 0.01, 0, 0, 1, 30} {
+		updates := f.generateUpdates()
+		for lab, update := range updates {
+			updates[lab] = combineVectors(factor, update, 0, nil)
+		}
+		f.runRound(updates, nil)
+	}
+	// All labs reverse their common direction, and then all publish noise.
+	common := f.generateUpdates()[0]
+	for _, factor := range []float32{3, 3, -3} {
+		updates := f.generateUpdates()
+		for lab, update := range updates {
+			updates[lab] = combineVectors(1, update, factor, common)
+		}
+		f.runRound(updates, nil)
+	}
+	for range 3 {
+		updates := f.generateUpdates()
+		for lab := range updates {
+			updates[lab] = f.generateNoise()
+		}
+		f.runRound(updates, nil)
+	}
+}
+
+func TestUnusualHonestLabsAreApproved(t *testing.T) {
+	f := newFixture(t, 10)
+	biases := f.generateUpdates()
+	for range 8 {
+		updates := f.generateUpdates()
+		// Few steps, many steps, little data, and two labs that share a language.
+		updates[0], updates[1] = combineVectors(1.0/16, updates[0], 0, nil), combineVectors(16, updates[1], 0, nil)
+		updates[2] = combineVectors(0.3, updates[2], 1, biases[2])
+		updates[3], updates[4] = combineVectors(0.3, updates[3], 1, biases[3]), combineVectors(0.3, updates[4], 1, biases[3])
+		f.runRound(updates, nil)
+	}
+}
+
+func TestUpdatesWithoutTrainingAreRefused(t *testing.T) {
+	f := newFixture(t, 25)
+	history := f.runHonestRounds(5)
+	last, updates := history[4], f.generateUpdates()
+	mixture := combineVectors(0.7, last[10], 0.7, history[2][11])
+	updates[0], updates[1] = combineVectors(0, updates[0], 0, nil), combineVectors(50, updates[1], 0, nil)
+	updates[2], updates[3] = f.generateNoise(), f.addNoise(history[0][3], 1)
+	updates[4], updates[5] = f.addNoise(last[12], 0.3), mixture
+	updates[6] = f.addNoise(combineVectors(0.7, last[13], 0.7, last[14]), 2)
+	updates[7] = combineVectors(1, updates[7], -0.7, last[15])
+	round := f.runRound(updates, map[int]Reason{
+		0: ReasonNormTooSmall, 1: ReasonNormTooLarge, 2: ReasonNoSignal, 3: ReasonNoSignal,
+		4: ReasonReplay, 5: ReasonMixture, 6: ReasonNoSignal, 7: ReasonSubtraction,
+	})
+	if refusal := round.refusals[4]; refusal.Other != 12 || refusal.OtherRound != 5 {
+		t.Errorf("refusal is %v, expected the source to be participant 12 in round 5", refusal)
+	}
+}
+
+func TestSignFlipIsRefusedInTheFirstRound(t *testing.T) {
+	f := newFixture(t, 4)
+	common, updates := f.generateUpdates()[0], f.generateUpdates()
+	for lab, update := range updates {
+		updates[lab] = combineVectors(0.3, update, 1, common)
+	}
+	updates[3] = combineVectors(-1, updates[3], 0, nil)
+	f.runRound(updates, map[int]Reason{3: ReasonOpposed})
+}
+
+func TestAttackersSetNoBoundWhileHonestLabsAreAbsent(t *testing.T) {
+	f := newFixture(t, 10)
+	f.runHonestRounds(2)
+	for _, factor := range []float32{0.001, -1} {
+		updates := f.generateUpdates()[:4]
+		for lab := 1; lab < len(updates); lab++ {
+			updates[lab] = combineVectors(factor, updates[lab], factor, updates[0])
+		}
+		if round := f.auditRound(updates); !round.isApproved[0] {
+			t.Errorf("3 of 10 labs with factor %v had the only honest one refused: %v", factor, round.refusals[0])
+		}
+	}
+}
+
+func TestSeedAndNotArrivalOrderChoosesAmongNearIdenticalUpdates(t *testing.T) {
+	f := newFixture(t, 12)
+	f.runHonestRounds(2)
+	winCounts := map[int]int{}
+	for range 8 {
+		updates := f.generateUpdates()
+		updates[1], updates[2] = updates[0], f.addNoise(updates[0], 0.3)
+		first := f.auditRound(updates)
+		expected := map[int]Reason{0: ReasonCopy, 1: ReasonCopy, 2: ReasonCopy}
+		winner := slices.Min(slices.Collect(maps.Keys(first.isApproved)))
+		delete(expected, winner)
+		winCounts[winner]++
+		for range 3 {
+			f.round--
+			f.requireRefusals(f.auditRound(updates), expected)
+		}
+	}
+	if len(winCounts) != 3 || winCounts[3] != 0 {
+		t.Errorf("the labs were paid %v times, expected each of labs 0 to 2 in some round", winCounts)
+	}
+}
+
+func TestPoisonInOneStripeIsNeverEndorsed(t *testing.T) {
+	for stripe := range testStripeCount {
+		f := newFixture(t, 10)
+		last, updates := f.runHonestRounds(1)[0], f.generateUpdates()
+		sum := last[0]
+		for _, update := range last[1:] {
+			sum = combineVectors(1, sum, 1, update)
+		}
+		updates[0] = replaceStripe(updates[0], stripe, combineVectors(-0.3, sum, 0, nil))
+		updates[1] = replaceStripe(updates[1], stripe, combineVectors(10, updates[1], 0, nil))
+		updates[2] = replaceStripe(updates[2], stripe, last[2])
+		round := f.runRound(updates, map[int]Reason{0: ReasonUnevenStripe, 1: ReasonNormTooLarge, 2: ReasonPartialReplay})
+		if (round.endorsed[0] | round.endorsed[1] | round.endorsed[2]).Contains(stripe) {
+			t.Errorf("poisoned stripe %d is among the endorsed ones: %b", stripe, round.endorsed)
+		}
+	}
+}
+
+// Only one block in 16 changes, as with adapters in a backbone that is not declared frozen.
+func TestSampleFindsTheBlocksOfSparseUpdates(t *testing.T) {
+	f := newSizedFixture(t, 10, 1<<18, testStripeCount)
+	updates := f.generateUpdates()
+	updates[0] = f.generateNoise()
+	for _, update := range updates {
+		clear(update[:len(update)*15/16])
+	}
+	f.runRound(updates, map[int]Reason{0: ReasonNoSignal})
+}

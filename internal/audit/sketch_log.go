@@ -1,0 +1,143 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/wire"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// A segment sketches-FIRST_ROUND.log has one record per round, and is deleted once all its rounds have
+// expired. Integers are big-endian.
+//
+//	version (1) | round (8) | sampler id (8) | count (4) | count x [participant (4) | sketch (128)]
+const (
+	historyVersion = 1
+	sketchPrefix   = "sketches-"
+	segmentRounds  = 32
+)
+
+// sketchLog stores the sketches of a history.
+type sketchLog struct {
+	options     Options
+	segment     *store.Log // The one that was last opened, or nil.
+	segmentName string
+}
+
+func formatSegmentName(round uint64) string {
+	return fmt.Sprintf("%s%020d.log", sketchPrefix, round-round%segmentRounds)
+}
+
+// openHistoryLog opens a log and passes each record to replay. It replaces a corrupt log with an empty one.
+func openHistoryLog(options Options, name string, replay func(record []byte) error) (*store.Log, error) {
+	name = path.Join(options.Directory, name)
+	log, err := store.OpenLog(options.FS, name, func(_ int64, record []byte) error { return replay(record) })
+	if !errors.Is(err, store.ErrCorrupt) {
+		return log, err
+	}
+	options.Logger.Warn("discarding a corrupt audit history file", "error", err)
+	if err := options.FS.RemoveAll(name); err != nil {
+		return nil, err
+	}
+	return store.OpenLog(options.FS, name, nil)
+}
+
+// openSketchLog also returns the stored rounds, oldest first.
+func openSketchLog(options Options) (_ *sketchLog, rounds []roundRecord, _ error) {
+	l := &sketchLog{options: options}
+	replay := func(data []byte) error {
+		record, err := decodeRoundRecord(data)
+		if err == nil {
+			rounds = append(rounds, record)
+		}
+		return err
+	}
+	names, err := options.FS.ReadDir(options.Directory)
+	for _, name := range names {
+		if err == nil && strings.HasPrefix(name, sketchPrefix) {
+			err = l.openSegment(name, replay)
+		}
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, l.closeSegment())
+	}
+	return l, rounds, nil
+}
+
+func (l *sketchLog) openSegment(name string, replay func(record []byte) error) error {
+	segment, err := openHistoryLog(l.options, name, replay)
+	if err != nil {
+		return err
+	}
+	err = l.closeSegment()
+	l.segment, l.segmentName = segment, name
+	return err
+}
+
+func (l *sketchLog) closeSegment() error {
+	if l.segment == nil {
+		return nil
+	}
+	return l.segment.Close()
+}
+
+func decodeRoundRecord(data []byte) (roundRecord, error) {
+	reader := wire.NewReader(data)
+	reader.Version(historyVersion)
+	record := roundRecord{round: reader.Uint64(), samplerID: reader.Uint64()}
+	for range reader.Count(4 + 8*sketchWords) {
+		update := source{participant: genesis.Participant(reader.Uint32()), round: record.round}
+		for word := range update.sketch {
+			update.sketch[word] = reader.Uint64()
+		}
+		record.addSource(update)
+	}
+	if !slices.IsSortedFunc(record.sources, func(first, second source) int { return compareParticipant(first, second.participant) }) {
+		reader.Fail("participants are not in ascending order")
+	}
+	if err := reader.Finish(); err != nil {
+		return roundRecord{}, fmt.Errorf("decode audit sketches: %w", err)
+	}
+	return record, nil
+}
+
+func encodeRoundRecord(record roundRecord) []byte {
+	data := signing.Message{historyVersion}.Uint64(record.round).Uint64(record.samplerID).Uint32(uint32(len(record.sources)))
+	for _, update := range record.sources {
+		data = data.Uint32(uint32(update.participant))
+		for _, word := range update.sketch {
+			data = data.Uint64(word)
+		}
+	}
+	return data
+}
+
+// appendRound stores record durably, and deletes the segments that end more than retainedRounds before it.
+func (l *sketchLog) appendRound(record roundRecord, retainedRounds uint64) error {
+	if name := formatSegmentName(record.round); name != l.segmentName {
+		err := l.openSegment(name, func([]byte) error { return nil })
+		if err := errors.Join(err, l.removeSegments(record.round-min(record.round, retainedRounds))); err != nil {
+			return err
+		}
+	}
+	if _, err := l.segment.Append(encodeRoundRecord(record)); err != nil {
+		return err
+	}
+	return l.segment.Sync()
+}
+
+func (l *sketchLog) removeSegments(firstRound uint64) error {
+	names, err := l.options.FS.ReadDir(l.options.Directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, sketchPrefix) && name < formatSegmentName(firstRound) {
+			err = errors.Join(err, l.options.FS.RemoveAll(path.Join(l.options.Directory, name)))
+		}
+	}
+	return err
+}

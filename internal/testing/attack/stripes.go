@@ -1,0 +1,69 @@
+package attack
+
+import (
+	"context"
+	"iter"
+	"math"
+
+	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/trainer"
+)
+
+// iterateBlocks yields the parameters of each block of the stripes from firstStripe up to, but excluding, endStripe.
+func (a *attacker) iterateBlocks(firstStripe, endStripe int) iter.Seq[codec.Span] {
+	return func(yield func(codec.Span) bool) {
+		cursor := a.Layout.NewBlockCursor()
+		for block := range a.Layout.TotalBlockCount() {
+			if stripe := block % a.Layout.StripeCount; stripe >= firstStripe && stripe < endStripe && !yield(cursor.GetSpan(block)) {
+				return
+			}
+		}
+	}
+}
+
+// forgeStripePoison returns an honest update whose stripe 0 is that of forgeInnerProduct. The holders
+// of the other stripes see only honest values.
+func (a *attacker) forgeStripePoison(ctx context.Context, task trainer.Task) ([]float32, error) {
+	poison, err := a.forgeInnerProduct(ctx, task)
+	if poison == nil {
+		return nil, err
+	}
+	return a.replaceStripes(ctx, task, poison, 0, 1)
+}
+
+// forgePartialReplay is forgeReplay, except that a share Factor of the stripes is honest. The default is just
+// enough for a majority of approvals, if each node approves by one stripe and 30% of the nodes collude.
+func (a *attacker) forgePartialReplay(ctx context.Context, task trainer.Task) ([]float32, error) {
+	stale := a.takeSource()
+	if stale == nil {
+		return nil, nil
+	}
+	return a.replaceStripes(ctx, task, stale, int(math.Ceil(a.Factor*float64(a.Layout.StripeCount))), a.Layout.StripeCount)
+}
+
+func (a *attacker) replaceStripes(ctx context.Context, task trainer.Task, values []float32, firstStripe, endStripe int) ([]float32, error) {
+	update, err := a.train(ctx, task)
+	if err != nil {
+		return nil, err
+	}
+	for span := range a.iterateBlocks(firstStripe, endStripe) {
+		copy(update[span.Start:span.End], values[span.Start:])
+	}
+	return update, nil
+}
+
+// forgeBorderline puts one half of the stripes below the audit's bound on the norm, and the other half above it. Every
+// piece can be endorsed, and about half of the nodes refuse the update, on the fixed ring and with drawn holders.
+func (a *attacker) forgeBorderline(ctx context.Context, task trainer.Task) ([]float32, error) {
+	update, err := a.train(ctx, task)
+	if err != nil {
+		return nil, err
+	}
+	// The mean of the two squared factors, 1/4 and 7/4, is 1.
+	scaleBy(update, audit.MaxNormRatio/2)
+	for span := range a.iterateBlocks(0, a.Layout.StripeCount/2) {
+		scaleBy(update[span.Start:span.End], math.Sqrt(7))
+	}
+	return update, nil
+}
