@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/update"
 )
 
 // uploadTimeoutFactor times the upload time at the slowest supported uplink is how long a round waits for an early update.
@@ -13,7 +14,7 @@ const uploadTimeoutFactor = 3
 type delivery struct {
 	// progressAt is when the header, the key, a chunk or enough endorsements of a stripe last arrived.
 	headerAt, progressAt time.Duration
-	// starvedFor rises while the link has room for a missing chunk of the update, and falls otherwise. So the time
+	// starvedFor rises while isStarved is true, and falls otherwise. So the time
 	// for which the update waits behind others is never held against its lab. A pause of the process does not count either.
 	starvedFor  time.Duration
 	hasTimedOut bool
@@ -29,7 +30,7 @@ func (r *Round) checkDeliveries(now time.Duration) {
 	r.starvedChunks = 0
 	for index := range r.entries {
 		e, missing := &r.entries[index], r.missing[index]
-		if missing != 0 && r.hasRoomFor(genesis.Participant(index)) {
+		if r.isStarved(genesis.Participant(index)) {
 			e.starvedFor = min(e.starvedFor+interval, timeout)
 		} else {
 			e.starvedFor = max(e.starvedFor-interval, 0)
@@ -55,9 +56,16 @@ func (r *Round) checkDeliveries(now time.Duration) {
 	r.refuseUnavailable()
 }
 
-func (r *Round) hasRoomFor(participant genesis.Participant) bool {
-	best, _ := r.selectBest(participant, r.missing[participant])
-	return best < r.backlog
+// isStarved reports whether the link has room for a missing chunk of participant that no reliable holder offers.
+func (r *Round) isStarved(participant genesis.Participant) bool {
+	hasRoom := func(chunks update.ChunkSet) bool {
+		best := priorityNone
+		if chunks != 0 {
+			best, _ = r.selectBest(participant, chunks)
+		}
+		return best < r.backlog
+	}
+	return hasRoom(r.missing[participant]) && hasRoom(r.removeOffered(participant, r.missing[participant]))
 }
 
 // isMinority reports whether count labs can all be faulty or slow. If more fail, the fault is more likely this node's.

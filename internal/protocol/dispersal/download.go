@@ -92,7 +92,7 @@ func (r *Round) planDownloads(now time.Duration) {
 		case stateSealed:
 			needed = r.homeChunks | r.heldChunks | r.relayed[participant]
 		case stateRevealed:
-			needed = r.homeChunks | r.heldChunks | r.relayed[participant] | e.unendorsed
+			needed = r.homeChunks | r.heldChunks | r.relayed[participant] | e.substituted
 			r.submitPieces(e, needed)
 		case stateAccepted:
 			needed = demanded
@@ -104,10 +104,8 @@ func (r *Round) planDownloads(now time.Duration) {
 	}
 	if added := allMissing &^ r.interest; added != 0 {
 		r.interest |= added
-		for _, p := range r.peers {
-			if p.isFull {
-				p.outbox.Interest |= added
-			}
+		for _, p := range r.fullPeers {
+			p.outbox.Interest |= added
 		}
 	}
 }
@@ -159,15 +157,23 @@ func (r *Round) visitOffers(s *source, visit func(genesis.Participant, priority,
 		return
 	}
 	// A light node's uplink is slow, so it supplies further copies only if no full node can.
-	for index := 0; candidates != 0 && !p.isFull && index < len(r.peers); index++ {
-		if other := r.peers[index]; other.isFull && !other.asHolder.isUnreliable {
-			candidates &^= other.available[p.id]
-		}
+	if !p.isFull {
+		candidates = r.removeOffered(p.id, candidates)
 	}
 	if candidates != 0 {
 		best, chunks := r.selectBest(p.id, candidates)
 		visit(p.id, best, chunks)
 	}
+}
+
+// removeOffered returns those of participant's chunks that no reliable holder offers, other than participant itself.
+func (r *Round) removeOffered(participant genesis.Participant, chunks update.ChunkSet) update.ChunkSet {
+	for index := 0; chunks != 0 && index < len(r.fullPeers); index++ {
+		if p := r.fullPeers[index]; !p.asHolder.isUnreliable && p.id != participant {
+			chunks &^= p.available[participant]
+		}
+	}
+	return chunks
 }
 
 func (r *Round) findBestOffer(s *source) priority {

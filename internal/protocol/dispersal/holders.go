@@ -10,8 +10,12 @@ import (
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
-// progressNoteCount bounds a node's progress notes in one round.
-const progressNoteCount = 8
+const (
+	// progressNoteCount bounds a node's progress notes in one round.
+	progressNoteCount = 8
+	// maxDoublingCount takes half of the sure depth beyond the whole ring.
+	maxDoublingCount = 6
+)
 
 // holders decides for which stripes a full node is needed: those in which it ranks within the depth that is enough
 // without the lagging creators. A creator's progress is its number of pieces divided by its number of sure stripes. It
@@ -20,11 +24,14 @@ const progressNoteCount = 8
 // That only orders the downloads. A holder that evades it is replaced piece by piece: see readEndorsements.
 type holders struct {
 	sureChunks, heldChunks update.ChunkSet
+	// heldDepth is the largest of those depths.
+	heldDepth int
 	// sureCounts, noted and isLagging are indexed by creator. noted is the progress in its last note.
 	sureCounts, noted []int
 	isLagging         []bool
 	// samples holds the own progress. The first one is the reference.
-	samples []progressSample
+	samples       []progressSample
+	chunksByDepth map[int]update.ChunkSet
 }
 
 // progressSample counts the updates whose sure pieces were stored before closing, and those whose sure pieces are audited.
@@ -36,10 +43,10 @@ type progressSample struct {
 func (r *Round) initializeHolders() {
 	nodeCount := r.Layout.NodeCount()
 	r.holders = holders{
-		sureChunks: r.getChunks(r.Layout.SureStripes(r.creator)), samples: make([]progressSample, 1),
+		sureChunks: r.getChunks(r.Layout.SureStripes(r.creator)), samples: make([]progressSample, 1), chunksByDepth: map[int]update.ChunkSet{},
 		sureCounts: make([]int, nodeCount), noted: make([]int, nodeCount), isLagging: make([]bool, nodeCount),
 	}
-	r.heldChunks = r.sureChunks
+	r.heldChunks, r.heldDepth = r.sureChunks, r.Layout.SureDepth()
 	for stripe := range r.Layout.Count() {
 		for _, creator := range r.Layout.Order(stripe)[:r.Layout.SureDepth()] {
 			r.sureCounts[creator]++
@@ -69,7 +76,7 @@ func (r *Round) sampleProgress(now time.Duration) progressSample {
 		if r.sureChunks&^e.stored == 0 {
 			sample.storedCount++
 		}
-		if e.state == stateRevealed && e.endorsementsDue.IsSet() && timely.Has(index) {
+		if e.state == stateRevealed && r.sureChunks&^e.audited == 0 && timely.Has(index) {
 			sample.auditedCount++
 		}
 	}
@@ -109,32 +116,49 @@ func (r *Round) updateHeldStripes(now time.Duration) {
 	if !hasChanged {
 		return
 	}
-	r.heldChunks = r.sureChunks
+	r.heldChunks, r.heldDepth = r.sureChunks, r.Layout.SureDepth()
 	for stripe := range r.Layout.Count() {
 		depth, _ := r.Layout.FindSufficientDepth(stripe, func(creator int) bool { return !r.isLagging[creator] })
-		if r.Layout.Rank(stripe, r.creator) < depth {
+		if r.heldDepth = max(r.heldDepth, depth); r.Layout.Rank(stripe, r.creator) < depth {
 			r.heldChunks |= r.Geometry.GetPieceChunks(stripe)
 		}
 	}
 }
 
+// getReach returns the chunks for which the node may be needed when their holders are overdue by lateness. The depth beyond
+// heldDepth doubles with each HolderTimeout. That outruns the link, and keeps a short delay from causing a flood.
+func (r *Round) getReach(lateness time.Duration, maxDepth int) update.ChunkSet {
+	doublingCount := min(lateness/r.timing.HolderTimeout(), maxDoublingCount)
+	depth := min(r.heldDepth+(r.Layout.SureDepth()+1)/2<<doublingCount, maxDepth)
+	if _, isCached := r.chunksByDepth[depth]; !isCached {
+		r.chunksByDepth[depth] = r.getChunks(r.Layout.HeldStripes(r.creator, depth))
+	}
+	return r.chunksByDepth[depth]
+}
+
 // readEndorsements finds the pieces that still lack enough endorsements, one HolderTimeout after this node gave its own.
 func (r *Round) readEndorsements(now time.Duration) {
-	if !r.closedAt.IsDue(now - r.timing.HolderTimeout()) {
+	closedAt, isClosed := r.closedAt.Get()
+	timeout := r.timing.HolderTimeout()
+	if !isClosed || now < closedAt+timeout {
 		return
 	}
 	due := r.Consensus.Timely().Without(r.Consensus.Resolved())
 	for slot := range due.All() {
-		if e := &r.entries[slot]; e.state != stateRevealed || !e.endorsementsDue.IsDue(now) {
+		if e := &r.entries[slot]; e.state != stateRevealed || r.sureChunks&^e.audited != 0 || now < e.auditedAt+timeout {
 			due.Remove(slot)
 		}
 	}
 	for slot, unendorsed := range r.listUnendorsedChunks(due) {
 		e := &r.entries[slot]
-		if e.unendorsed&^unendorsed != 0 {
+		if e.unendorsed != unendorsed {
 			e.progressAt = now
 		}
-		e.unendorsed = unendorsed
+		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 {
+			// The first 2f+1 holders include enough correct ones. A chunk that no holder offers may need any node as a relay.
+			reach := r.getReach(now-max(closedAt, e.auditedAt)-timeout, 2*r.Config.FaultBound()+1)
+			e.substituted = unendorsed&reach | r.removeOffered(genesis.Participant(slot), unendorsed&^reach&^e.stored)
+		}
 	}
 }
 

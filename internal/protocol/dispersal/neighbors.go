@@ -14,13 +14,14 @@ import (
 )
 
 const (
-	// meshRadius is the number of near neighbours on each side of the ring. A long link needs many TCP streams to fill it.
-	// A flood has small payloads, whose cost is the number of messages.
-	meshRadius, floodMeshRadius = 8, 5
-	// Evenly spaced neighbours give a node this many holders of every stripe, as far as availability.MaxCoverCount allows.
-	// A full node needs more, because they bridge an arc of faulty nodes.
-	fullCoverDepth, lightCoverDepth = 4, 2
-	minLightNeighbors               = 4
+	// meshRadius is the number of near neighbours on each side of the ring. A long link needs many TCP streams to fill it,
+	// whereas the cost of a model below smallParameterCount is the number of messages.
+	meshRadius, smallMeshRadius = 12, 5
+	smallParameterCount         = 500_000
+	// Evenly spaced neighbours give a node coverDepth holders of every stripe, as far as availability.MaxCoverCount allows.
+	// A full node with a large model has more, because they carry all traffic across an arc of faulty nodes.
+	coverDepth, largeCoverDepth = 2, 4
+	minLightNeighbors           = 4
 	// homeNeighborCount is the number of further holders of its home stripe to which a node of a drawn ring links.
 	homeNeighborCount = 4
 	// maxTemporaryNeighbors bounds the neighbours beyond the base ones.
@@ -40,7 +41,7 @@ func ListBaseNeighbors(config *genesis.Config, layout *availability.Layout, self
 	if !isFull {
 		// Consecutive participants start at consecutive positions, which balances the full nodes' load.
 		seed := signing.NewMessage("upload-targets", config.NetworkID).Digest()
-		count := min(max((lightCoverDepth*nodeCount-1)/depth+1, minLightNeighbors), availability.MaxCoverCount)
+		count := min(max((coverDepth*nodeCount-1)/depth+1, minLightNeighbors), availability.MaxCoverCount)
 		for index := range count {
 			addPosition(int(binary.BigEndian.Uint16(seed[:])) + int(self) + (index*nodeCount+count/2)/count)
 		}
@@ -51,15 +52,16 @@ func ListBaseNeighbors(config *genesis.Config, layout *availability.Layout, self
 		addPosition(layout.Position(creator) + distance)
 		addPosition(layout.Position(creator) - distance)
 	}
-	count := min((fullCoverDepth*nodeCount-1)/depth+1, availability.MaxCoverCount)
+	radius, holderCount := meshRadius, largeCoverDepth
+	if config.Model.ParameterCount() < smallParameterCount {
+		radius, holderCount = smallMeshRadius, coverDepth
+	}
+	count := min((holderCount*nodeCount-1)/depth+1, availability.MaxCoverCount)
 	for index := 1; index <= count/2 && depth < nodeCount; index++ {
 		addDistance((index*nodeCount + count/2) / count)
 	}
 	// The holders of a stripe are an arc of the ring. Quadratic spacing gives it a small diameter with few common factors.
-	span, distance, radius := min(depth*7/10, nodeCount/2), 0, meshRadius
-	if layout.Count() == 1 {
-		radius = floodMeshRadius
-	}
+	span, distance := min(depth*7/10, nodeCount/2), 0
 	for index := range radius {
 		if distance = max(distance+1, 1+span*index*index/(radius*radius)); distance < max(depth, 2) {
 			addDistance(distance)

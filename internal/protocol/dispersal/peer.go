@@ -82,7 +82,9 @@ func (r *Round) addPeer(id genesis.Participant) {
 	}
 	p.link = &link{available: make([]update.ChunkSet, payloadCount), outbox: Message{IsHello: true, Interest: r.interest}}
 	p.asLab, p.asHolder = source{peer: p, requests: r.labRequests}, source{peer: p, requests: r.holderRequests}
-	r.peers = append(r.peers, p)
+	if r.peers = append(r.peers, p); p.isFull {
+		r.fullPeers = append(r.fullPeers, p)
+	}
 	r.sendOutbox(p)
 }
 
@@ -90,7 +92,8 @@ func (r *Round) removePeer(now time.Duration, id genesis.Participant) {
 	if p := r.findPeer(id); p != nil {
 		r.cancelRequests(p)
 		p.link = nil
-		r.peers = slices.DeleteFunc(r.peers, func(other *peer) bool { return other == p })
+		isRemoved := func(other *peer) bool { return other == p }
+		r.peers, r.fullPeers = slices.DeleteFunc(r.peers, isRemoved), slices.DeleteFunc(r.fullPeers, isRemoved)
 		r.scheduleStep(now)
 	}
 }

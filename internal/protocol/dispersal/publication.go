@@ -50,7 +50,7 @@ func (r *Round) isUploading() bool {
 // assignFirstCopies gives each unassigned chunk to the least loaded holder, or else to the neighbour that ranks best.
 func (r *Round) assignFirstCopies() {
 	unassigned := r.Geometry.AllChunks() &^ r.publication.acknowledged
-	for _, p := range r.peers {
+	for _, p := range r.fullPeers {
 		if !p.hasFailed {
 			unassigned &^= p.assigned
 		}
@@ -58,8 +58,8 @@ func (r *Round) assignFirstCopies() {
 	for index := range unassigned.All() {
 		var best *peer
 		var bestCost int
-		for _, p := range r.peers {
-			if creator, isFull := r.Config.CreatorIndex(p.id); isFull && p.isOpen && !p.hasFailed {
+		for _, p := range r.fullPeers {
+			if creator, _ := r.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed {
 				rank := max(r.Layout.Rank(index/r.Geometry.ChunksPerPiece, creator)+1, r.Layout.SureDepth())
 				if cost := rank*2*update.MaxChunkCount + p.assigned.Count(); best == nil || cost < bestCost {
 					best, bestCost = p, cost
@@ -90,12 +90,10 @@ func (r *Round) advancePublication(now time.Duration) {
 	}
 	var acknowledged, sent update.ChunkSet
 	receiverCount, doneCount := 0, 0
-	for _, p := range r.peers {
-		if p.isFull {
-			acknowledged |= *r.getAvailable(p, r.Self)
-		}
+	for _, p := range r.fullPeers {
+		acknowledged |= *r.getAvailable(p, r.Self)
 	}
-	for _, p := range r.peers {
+	for _, p := range r.fullPeers {
 		if p.assigned&^own.acknowledgedBefore != 0 && !p.hasFailed {
 			receiverCount, sent = receiverCount+1, sent|p.sentOwn
 			if p.assigned&^acknowledged == 0 {
@@ -115,7 +113,7 @@ func (r *Round) advancePublication(now time.Duration) {
 	}
 	isStalled := now >= own.activeAt+idleTimeout+r.getSlowestUploadTime((sent&^acknowledged).Count())
 	if !isComplete && (isStalled || own.attemptEnd.IsDue(now)) {
-		for _, p := range r.peers {
+		for _, p := range r.fullPeers {
 			p.hasFailed = p.assigned&^acknowledged != 0
 		}
 		own.attemptCount++
@@ -123,7 +121,7 @@ func (r *Round) advancePublication(now time.Duration) {
 		own.attemptEnd.Clear()
 	}
 	r.assignFirstCopies()
-	for _, p := range r.peers {
+	for _, p := range r.fullPeers {
 		if isComplete && now >= own.activeAt+idleTimeout {
 			r.offerChunks(p, acknowledged)
 		}

@@ -80,9 +80,10 @@ type entry struct {
 	stored update.ChunkSet
 	// submitted chunks are in an Audit job, and audited ones in a completed one.
 	submitted, audited update.ChunkSet
-	// unendorsed holds the pieces that lack enough endorsements, from endorsementsDue on.
-	unendorsed      update.ChunkSet
-	endorsementsDue machine.Deadline
+	// auditedAt is when the sure pieces were audited. unendorsed holds the pieces that lack enough endorsements
+	// one HolderTimeout later, and substituted those of them that this node fetches.
+	auditedAt               time.Duration
+	unendorsed, substituted update.ChunkSet
 	delivery
 }
 
@@ -100,8 +101,8 @@ type Round struct {
 	order []genesis.Participant
 	keys  map[update.ID]bool
 	// peers holds the connected ones of peersByID.
-	peers     []*peer
-	peersByID []*peer
+	peers, fullPeers []*peer
+	peersByID        []*peer
 	// announcements holds the chunks stored since the last step.
 	announcements ChunkList
 
@@ -203,9 +204,10 @@ func (r *Round) AddKey(now time.Duration, key Key) {
 // HandleAudit reports the stripes of an Audit job that the audit has seen.
 func (r *Round) HandleAudit(now time.Duration, participant genesis.Participant, stripes availability.StripeSet) {
 	e := &r.entries[participant]
-	if e.audited |= r.getChunks(stripes); r.sureChunks&^e.audited == 0 {
-		e.endorsementsDue.Arm(now + r.timing.HolderTimeout())
+	if r.sureChunks&^e.audited != 0 {
+		e.auditedAt = now
 	}
+	e.audited |= r.getChunks(stripes)
 	r.scheduleStep(now)
 }
 

@@ -79,7 +79,7 @@ func (r *Round) sendDeferredChunks(now time.Duration) {
 	}
 	for {
 		var best *peer
-		for _, p := range r.peers {
+		for _, p := range r.fullPeers {
 			if len(p.deferred) > 0 && (best == nil || getDebt(p) < getDebt(best)) {
 				best = p
 			}
