@@ -64,8 +64,8 @@ func TestErrorIsAtMostOneScale(t *testing.T) {
 }
 
 func TestSizeAtTarget(t *testing.T) {
-	if size := NewVectorLayout(40_000_000, 1).UpdateSize(); size != 15_625_002 {
-		t.Errorf("update size is %d, expected 15625002", size)
+	if size := NewVectorLayout(40_000_000, 1).UpdateSize(); size != 15_625_004 {
+		t.Errorf("update size is %d, expected 15625004", size)
 	}
 }
 
@@ -132,8 +132,10 @@ func TestRefusesValuesOutOfRange(t *testing.T) {
 func TestRefusesMalformedPieces(t *testing.T) {
 	layout := NewVectorLayout(130, 1)
 	padded := make([]byte, layout.PieceSize(0))
-	padded[3] = 1
-	for _, piece := range [][]byte{nil, make([]byte, GroupBytes+1), padded} {
+	understated := slices.Clone(padded)
+	padded[3], understated[0] = 1, 1
+	WriteTrailer(padded, 0)
+	for _, piece := range [][]byte{nil, make([]byte, GroupBytes+1), padded, understated} {
 		if layout.ValidatePiece(0, piece) == nil {
 			t.Errorf("piece %x is valid, expected an error", piece)
 		}
@@ -171,8 +173,7 @@ func TestTypicalNormIgnoresUntouchedBlocksAndOutliers(t *testing.T) {
 	}
 	values[50*BlockSize] = 1
 	pieces, _ := roundTrip(t, layout, values)
-	trailer := [TrailerBytes]byte(pieces[0][len(pieces[0])-TrailerBytes:])
-	if actual, expected := DecodeTrailer(trailer), GetBlock(pieces[0], 0).NormKey(); actual != expected {
+	if actual, expected := ReadTrailer(pieces[0]).TypicalNorm, GetBlock(pieces[0], 0).NormKey(); actual != expected {
 		t.Errorf("typical norm has key %d, expected %d", actual, expected)
 	}
 }

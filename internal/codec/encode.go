@@ -1,7 +1,6 @@
 package codec
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -176,7 +175,7 @@ func (e *Encoder) Finish() ([][]byte, error) {
 	}
 	typicalNorm := e.norms.findTypicalNorm()
 	for _, piece := range e.pieces {
-		binary.LittleEndian.PutUint16(piece[len(piece)-TrailerBytes:], uint16(typicalNorm))
+		WriteTrailer(piece, typicalNorm)
 	}
 	return e.pieces, nil
 }

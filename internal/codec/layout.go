@@ -30,8 +30,6 @@ const (
 	// GroupBytes is the encoded size of a group.
 	GroupBytes = GroupBlocks + 3*planeBytes
 	planeBytes = GroupBlocks * BlockSize / 8
-	// TrailerBytes is the size of the NormKey that ends a piece: the update's typical block norm.
-	TrailerBytes = 2
 	// RawBlockSize is the number of values in a block of an averaged tensor.
 	RawBlockSize = 6
 
@@ -141,9 +139,14 @@ func (l Layout) UpdateSize() int {
 	return size
 }
 
-// ValidatePiece checks the length of a piece, and that the blocks of averaged
-// tensors and the unused blocks of the last group have scale code 0.
+// ValidatePiece checks the length of a piece, that the blocks of averaged tensors and the unused
+// blocks of the last group have scale code 0, and that the trailer does not understate the norm.
 func (l Layout) ValidatePiece(stripe int, piece []byte) error {
+	_, err := l.MeasurePiece(stripe, piece)
+	return err
+}
+
+func (l Layout) validateBlocks(stripe int, piece []byte) error {
 	if stripe < 0 || stripe >= l.StripeCount {
 		return fmt.Errorf("stripe is %d, expected 0 to %d", stripe, l.StripeCount-1)
 	}

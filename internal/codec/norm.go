@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"fmt"
 	"math/big"
 	"math/bits"
 )
@@ -42,8 +43,12 @@ func sumSquaresPortable(groups []byte) (sum SquareSum) {
 
 // MeasurePiece validates a piece and returns its Euclidean norm in multiples of Unit.
 func (l Layout) MeasurePiece(stripe int, piece []byte) (norm uint64, err error) {
-	if err := l.ValidatePiece(stripe, piece); err != nil {
+	if err := l.validateBlocks(stripe, piece); err != nil {
 		return 0, err
 	}
-	return SumSquares(piece).Norm(), nil
+	norm = SumSquares(piece).Norm()
+	if declared, actual := ReadTrailer(piece).PieceNorm, computeNormKey(norm<<8); declared < actual {
+		return 0, fmt.Errorf("piece of stripe %d declares norm key %d, expected at least %d", stripe, declared, actual)
+	}
+	return norm, nil
 }

@@ -1,12 +1,11 @@
 package codec
 
 import (
-	"encoding/binary"
 	"math/big"
 	"math/bits"
 )
 
-// NormKey is 256 times a block's norm in multiples of Unit, rounded down to its bit length
+// NormKey is 256 times a norm in multiples of Unit, rounded down to its bit length
 // and the 7 bits after the leading one. Keys are ordered as the norms are.
 //
 //	| bit length (6 bits) | mantissa (7 bits) |
@@ -30,17 +29,12 @@ var LevelNorms = func() (table [512]uint16) {
 
 // NormKey returns the key of the block's norm.
 func (b Block) NormKey() NormKey {
-	norm := DecodeScale(b.ScaleCode) * uint64(LevelNorms[b.LevelSquareSum()>>3&511])
-	length := bits.Len64(norm)
-	return NormKey(length<<KeyMantissaBits) | NormKey(norm<<((65-length)&63)>>(64-KeyMantissaBits))
+	return computeNormKey(DecodeScale(b.ScaleCode) * uint64(LevelNorms[b.LevelSquareSum()>>3&511]))
 }
 
-// DecodeTrailer returns the typical block norm that a piece declares. Nobody verifies it.
-func DecodeTrailer(trailer [TrailerBytes]byte) NormKey {
-	if key := NormKey(binary.LittleEndian.Uint16(trailer[:])); key >= minNormKey {
-		return min(key, maxNormKey)
-	}
-	return 0
+func computeNormKey(norm uint64) NormKey {
+	length := bits.Len64(norm)
+	return NormKey(length<<KeyMantissaBits) | NormKey(norm<<((65-length)&63)>>(64-KeyMantissaBits))
 }
 
 // normHistogram counts the blocks of an update by NormKey.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -22,6 +23,13 @@ const (
 	// it is odd so that the pieces do not map to the same cache sets.
 	tileBytes     = 8 << 20
 	maxTileGroups = 127
+
+	// A piece may have about 1.2 times the reference norm, and any block 4 times the typical norm: Adam
+	// moves a rarely used embedding row or expert much further than a dense block (journal/aggregate.md).
+	pieceNormMargin   = 1 << codec.KeyMantissaBits / 4
+	typicalNormMargin = 2 << codec.KeyMantissaBits
+	// A norm key has 7 mantissa bits, and a scale code has 3.
+	keysPerScaleCode = 1 << (codec.KeyMantissaBits - 3)
 )
 
 // tileSlots bounds the tiles in memory over all concurrent AggregateStripe calls.
@@ -40,13 +48,15 @@ type stripeJob struct {
 	Rules
 	stripe int
 	pieces []io.ReaderAt
-	// typicalNorm is the reference value of the pieces' trailers.
-	typicalNorm codec.NormKey
-	result      []byte
+	// No block is clipped below minBound.
+	minBound codec.NormKey
+	// codeReductions holds the argument of reduceScales for each piece.
+	codeReductions []uint8
+	result         []byte
 }
 
 // AggregateStripe returns a stripe's result: the mean of the accepted updates'
-// pieces, after clipping each block to a norm that faulty labs cannot raise. It
+// pieces, after clipping each piece and each block to norms that faulty labs cannot raise. It
 // reads each piece's trailer, then the rest once, in tiles and on all cores. The
 // result depends on neither the order of pieces nor the number of cores. If
 // there are too few pieces to move the model, it reads none.
@@ -119,17 +129,34 @@ func (j *stripeJob) aggregateBlocks() ([]uint64, error) {
 }
 
 func (j *stripeJob) readTrailers() error {
-	keys := make([]codec.NormKey, len(j.pieces))
-	var trailer [codec.TrailerBytes]byte
-	for index := range keys {
-		if err := j.readPiece(index, trailer[:], j.Layout.PieceSize(j.stripe)-codec.TrailerBytes); err != nil {
+	typicalNorms, pieceNorms := make([]codec.NormKey, len(j.pieces)), make([]codec.NormKey, len(j.pieces))
+	encoded := make([]byte, codec.TrailerBytes)
+	for index := range j.pieces {
+		if err := j.readPiece(index, encoded, j.Layout.PieceSize(j.stripe)-len(encoded)); err != nil {
 			return err
 		}
-		keys[index] = codec.DecodeTrailer(trailer)
+		trailer := codec.ReadTrailer(encoded)
+		typicalNorms[index], pieceNorms[index] = trailer.TypicalNorm, trailer.PieceNorm
 	}
-	slices.Sort(keys)
-	j.typicalNorm = keys[j.getReferenceRank(len(keys))]
+	rank := j.getReferenceRank(len(j.pieces))
+	if typicalNorm := slices.Sorted(slices.Values(typicalNorms))[rank]; typicalNorm != 0 {
+		j.minBound = typicalNorm + typicalNormMargin
+	}
+	bound := int(slices.Sorted(slices.Values(pieceNorms))[rank]) + pieceNormMargin
+	for _, norm := range pieceNorms {
+		j.codeReductions = append(j.codeReductions, uint8(min(max(int(norm)-bound, 0)/keysPerScaleCode, math.MaxUint8)))
+	}
 	return nil
+}
+
+// reduceScales subtracts reduction from the scale codes of groups, which divides their values by about 2^(reduction/8).
+func reduceScales(groups []byte, reduction uint8) {
+	for start := 0; reduction > 0 && start < len(groups); start += codec.GroupBytes {
+		codes := (*[codec.GroupBlocks]byte)(groups[start:])
+		for lane, code := range codes {
+			codes[lane] = byte(max(int(code)-int(reduction), 0))
+		}
+	}
 }
 
 func (j *stripeJob) readPiece(index int, buffer []byte, offset int) error {
@@ -143,13 +170,15 @@ func (j *stripeJob) readPiece(index int, buffer []byte, offset int) error {
 // first block of a group, and leaves their masses in t.kernel.
 func (j *stripeJob) aggregateTile(t *tile, start, end int) error {
 	updateCount := len(j.pieces)
-	t.kernel.reset(updateCount, j.getReferenceRank(updateCount), j.typicalNorm)
+	t.kernel.reset(updateCount, j.getReferenceRank(updateCount), j.minBound)
 	stride := (end - start + codec.GroupBlocks - 1) / codec.GroupBlocks * codec.GroupBytes
 	t.data = resizeSlice(t.data, stride*updateCount)
 	for index := range updateCount {
-		if err := j.readPiece(index, t.data[index*stride:][:stride], start/codec.GroupBlocks*codec.GroupBytes); err != nil {
+		groups := t.data[index*stride:][:stride]
+		if err := j.readPiece(index, groups, start/codec.GroupBlocks*codec.GroupBytes); err != nil {
 			return err
 		}
+		reduceScales(groups, j.codeReductions[index])
 	}
 	cursor := j.Layout.NewBlockCursor()
 	for first := start; first < end; first += codec.GroupBlocks {

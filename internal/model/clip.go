@@ -25,7 +25,7 @@ type keyRow = [codec.GroupBlocks]codec.NormKey
 // groupKernel clips and sums one group over all updates.
 type groupKernel struct {
 	referenceRank int
-	typicalNorm   codec.NormKey
+	minBound      codec.NormKey
 
 	// One row per update and one column per block of the group.
 	keys     []keyRow
@@ -41,8 +41,8 @@ type groupKernel struct {
 // paddingRows is the spare capacity of keys and weights, for kernels that read up to 4 rows at a time.
 const paddingRows = 3
 
-func (k *groupKernel) reset(updateCount, referenceRank int, typicalNorm codec.NormKey) {
-	k.referenceRank, k.typicalNorm = referenceRank, typicalNorm
+func (k *groupKernel) reset(updateCount, referenceRank int, minBound codec.NormKey) {
+	k.referenceRank, k.minBound = referenceRank, minBound
 	k.keys = resizeSlice(k.keys, updateCount+paddingRows)[:updateCount]
 	k.inverses = resizeSlice(k.inverses, updateCount)
 	k.weights = resizeSlice(k.weights, updateCount+paddingRows)[:updateCount]
@@ -58,11 +58,11 @@ func (k *groupKernel) sumGroupPortable(data []byte, stride int) {
 	k.accumulateLevels(data, stride)
 }
 
-// setBounds sets the norm to which each block is clipped. The typical norm lets a block train that few labs
+// setBounds sets the norm to which each block is clipped. k.minBound lets a block train that few labs
 // touch. A bound above the largest norm would clip nothing, and only make the weights coarser.
 func (k *groupKernel) setBounds(referenceKeys, maxKeys keyRow) {
 	for lane, reference := range referenceKeys {
-		k.boundKeys[lane] = min(max(reference, k.typicalNorm), maxKeys[lane])
+		k.boundKeys[lane] = min(max(reference, k.minBound), maxKeys[lane])
 	}
 }
 

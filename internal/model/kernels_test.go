@@ -19,10 +19,10 @@ func TestSumGroupMatchesPortable(t *testing.T) {
 		for range updateCount {
 			data = append(data, generateRawUpdate(random, layout, lowCode, highCode)[0]...)
 		}
-		rank, typicalNorm := random.IntN(updateCount), codec.DecodeTrailer([2]byte(data[codec.GroupBytes:]))
-		actual.reset(updateCount, rank, typicalNorm)
+		rank, minBound := random.IntN(updateCount), codec.ReadTrailer(data).TypicalNorm
+		actual.reset(updateCount, rank, minBound)
 		actual.sumGroup(data, layout.PieceSize(0))
-		expected.reset(updateCount, rank, typicalNorm)
+		expected.reset(updateCount, rank, minBound)
 		expected.sumGroupPortable(data, layout.PieceSize(0))
 		if actual.boundKeys != expected.boundKeys || actual.sums != expected.sums || !slices.Equal(actual.masses, expected.masses) {
 			t.Fatalf("%d updates with codes %d to %d: kernels differ; bounds are %v and %v",

@@ -2,7 +2,6 @@ package model
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"io"
 	"math"
@@ -45,7 +44,7 @@ func generateRawUpdate(random *rand.Rand, layout codec.Layout, lowCode, highCode
 	}
 	cursor := layout.NewBlockCursor()
 	for stripe := range layout.StripeCount {
-		piece := make([]byte, layout.PieceSize(stripe)-codec.TrailerBytes)
+		piece := make([]byte, layout.PieceSize(stripe))
 		var block codec.Block
 		for index := range layout.BlockCount(stripe) {
 			block = codec.Block{Plane0: generatePlane(), Plane1: generatePlane(), Plane2: generatePlane()}
@@ -54,8 +53,9 @@ func generateRawUpdate(random *rand.Rand, layout codec.Layout, lowCode, highCode
 			}
 			codec.SetBlock(piece, index, block)
 		}
-		trailers := []uint16{0, uint16(block.NormKey()), uint16(block.NormKey()), uint16(random.Uint32()) >> random.IntN(6)}
-		pieces = append(pieces, binary.LittleEndian.AppendUint16(piece, trailers[random.IntN(len(trailers))]))
+		typicalNorms := []codec.NormKey{0, block.NormKey(), block.NormKey() / 2, codec.NormKey(random.Uint32()) >> random.IntN(6)}
+		codec.WriteTrailer(piece, typicalNorms[random.IntN(len(typicalNorms))])
+		pieces = append(pieces, piece)
 	}
 	return pieces
 }
@@ -155,7 +155,7 @@ func TestSumsDoNotOverflowAtMaxUpdateCount(t *testing.T) {
 // The expected hash is a constant, so the test also compares compilers: run it with GOARCH=386, and where
 // Go fuses multiplications and additions: with GOAMD64=v3 and -tags purego, or GOARCH=arm64 and -exec qemu-aarch64.
 func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
-	const expectedHash = "8226db74cc82c568277a71745b401af645205efbce258ec3b4bd9f834cfb5c4f"
+	const expectedHash = "194ab869958f99a1e9cad8ab2a515d602ccd47e0296d5d66da06ec1b198bbfde"
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	tensors := []genesis.Tensor{{Shape: []int{100}, Kind: genesis.Averaged}, {Shape: []int{9}, Kind: genesis.Frozen}, {Shape: []int{300_001}}}
 	layout, step := codec.NewLayout(tensors, 3), Step{ProtocolVersion: 2, Rate: 0.7, Momentum: 0.9, MemberCount: 7}

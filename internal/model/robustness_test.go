@@ -32,7 +32,7 @@ func TestFaultyLabsNeverSetTheStepSize(t *testing.T) {
 		vectors, maxHonestNorm := slices.Repeat([][]float32{poison}, (memberCount-1)/3), 0.0
 		for len(vectors) <= memberCount {
 			norm := computeStepNorm(t, memberCount, vectors...)
-			if expectsStep := len(vectors) >= 3 && 2*len(vectors) >= memberCount; (norm > 0) != expectsStep || norm > maxHonestNorm {
+			if expectsStep := len(vectors) >= 3 && 2*len(vectors) >= memberCount; (norm > 0) != expectsStep || norm > 1.2*maxHonestNorm {
 				t.Errorf("%d of %d members: step has norm %.3g and the largest honest update %.3g; expected a step: %v",
 					len(vectors), memberCount, norm, maxHonestNorm, expectsStep)
 			}
@@ -64,22 +64,17 @@ func TestBlocksThatFewLabsTouchTrainWithBoundedInfluence(t *testing.T) {
 	const labCount, change = 10, 7.0 / 8192
 	vectors := make([][]float32, labCount)
 	for lab := range vectors {
-		// The first k labs touch block k.
-		vectors[lab] = slices.Repeat([]float32{change}, (labCount+1)*codec.BlockSize)
+		// Up to labCount, the first k labs touch block k.
+		vectors[lab] = slices.Repeat([]float32{change}, 4000*codec.BlockSize)
 		clear(vectors[lab][:(lab+1)*codec.BlockSize])
 	}
-	copy(vectors[labCount-1], slices.Repeat([]float32{codec.MaxValue}, codec.BlockSize))
-	// Blocks that all labs touch give them about the same mass.
-	for lab := range vectors {
-		vectors[lab] = append(vectors[lab], slices.Repeat([]float32{change}, 20*codec.BlockSize)...)
-	}
+	copy(vectors[0], slices.Repeat([]float32{32 * change}, codec.BlockSize))
 	state := newVectorState(make([]float32, len(vectors[0])))
 	applyVectors(t, state, newPlainStep(labCount), vectors...)
 	weights := state.Weights()
-	for block := range labCount {
-		actual, expected := float64(weights[block*codec.BlockSize]/weights[len(weights)-1]), float64(max(block, 1))/labCount
-		if math.Abs(actual/expected-1) > 0.15 {
-			t.Errorf("block %d moves %.3f times as far as one that all labs touch, expected %.1f", block, actual, expected)
+	for block, expected := range []float64{0.4, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1} {
+		if actual := float64(weights[block*codec.BlockSize] / weights[len(weights)-1]); math.Abs(actual/expected-1) > 0.1 {
+			t.Errorf("block %d moves by %.3f times an honest lab's change, expected %.1f", block, actual, expected)
 		}
 	}
 }

@@ -99,6 +99,9 @@ func (m *Model) aggregateStripe(round Round, stripe int) []byte {
 	for _, update := range round.Updates {
 		pieces = append(pieces, update[stripe])
 	}
+	if round.movesModel() {
+		pieces = clipPieces(round, pieces)
+	}
 	result, masses := make([]byte, 16), make([]int64, len(pieces))
 	for number := stripe; number < len(m.blocks); number += round.StripeCount {
 		encoded := make([]byte, 33)
@@ -115,6 +118,24 @@ func (m *Model) aggregateStripe(round Round, stripe int) []byte {
 		binary.LittleEndian.PutUint32(result[8:], uint32(computeGain(round, masses)))
 	}
 	return result
+}
+
+func clipPieces(round Round, pieces [][]byte) (clipped [][]byte) {
+	var keys []int64
+	for _, piece := range pieces {
+		keys = append(keys, int64(binary.LittleEndian.Uint16(piece[len(piece)-2:])))
+	}
+	reference := findReference(round, keys)
+	for update, key := range keys {
+		piece, reduction := slices.Clone(pieces[update]), max(key-reference-32, 0)/16
+		for offset := range len(piece) - 4 {
+			if offset%200 < 8 {
+				piece[offset] = byte(max(int64(piece[offset])-reduction, 0))
+			}
+		}
+		clipped = append(clipped, piece)
+	}
+	return clipped
 }
 
 func computeGain(round Round, masses []int64) int64 {
@@ -168,9 +189,11 @@ func findBoundKey(round Round, pieces [][]byte, index int) int64 {
 	var keys, typicalKeys []int64
 	for _, piece := range pieces {
 		scale, _, root := decodeBlock(piece, index)
-		typicalKey := min(int64(binary.LittleEndian.Uint16(piece[len(piece)-2:])), 6399)
+		typicalKey := min(int64(binary.LittleEndian.Uint16(piece[len(piece)-4:])), 6399)
 		if typicalKey < 1920 {
 			typicalKey = 0
+		} else {
+			typicalKey += 256
 		}
 		keys, typicalKeys = append(keys, computeKey(scale*root)), append(typicalKeys, typicalKey)
 	}
