@@ -78,7 +78,9 @@ class GPT(nn.Module):
 
 def read_default_text() -> bytes:
     """Return the top-level modules of Python's standard library: about 4 MB of text that every machine has."""
-    return b"".join(path.read_bytes() for path in sorted(Path(os.__file__).parent.glob("*.py")))
+    paths = sorted(Path(os.__file__).parent.glob("*.py"))
+    # The _sysconfigdata modules contain the installation path, whose length would shift every shard and held-out range.
+    return b"".join(path.read_bytes() for path in paths if not path.name.startswith("_sysconfigdata"))
 
 
 class Corpus:
