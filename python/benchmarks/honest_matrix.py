@@ -90,6 +90,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--record", action="store_true", help="also store every update")
     parser.add_argument("--device", default="cpu")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="concurrent runs")
+    parser.add_argument("--threads", type=int, default=1, help="labs of one run that train concurrently")
     parser.add_argument(
         "--shard", nargs=2, type=int, metavar=("INDEX", "COUNT"), help="store only this share of the runs; no table"
     )
@@ -100,7 +101,7 @@ def main() -> None:
     options = parse_options()
     options.output_directory.mkdir(parents=True, exist_ok=True)
     rows = [
-        Run(case, lab_count, 0, rate, momentum, options.texts, options.device)
+        Run(case, lab_count, 0, rate, momentum, options.texts, options.device, options.threads)
         for case, lab_count, (rate, momentum) in itertools.product(options.cases, options.labs, options.outer)
     ]
     jobs = [(replace(row, seed=seed), method) for row in rows for seed in options.seeds for method in METHODS]

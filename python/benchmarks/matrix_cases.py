@@ -77,7 +77,7 @@ MATRIX_CASES = {
 LARGE_CASES = {
     "gpt_1m": Case(recipe=replace(SMALL_RECIPE, width=200, steps_per_round=8), round_count=30),
     "gpt_2m": Case(
-        recipe=Recipe(layer_count=3, width=256, context_length=128),
+        recipe=Recipe(layer_count=3, width=240, batch_size=4, steps_per_round=16),
         round_count=100,
         schedule=lambda rounds: min(1, rounds / 2),
     ),

@@ -1,6 +1,7 @@
 """The labs of one matrix run: their data, models and optimizers. Nothing here depends on Jinhollow."""
 
 import copy
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import torch
@@ -146,8 +147,11 @@ class CUDAGraphLab(Lab):
 class Labs:
     """All labs of a run. The seed fixes the initial weights and every batch."""
 
-    def __init__(self, case: Case, text_directory: Path, lab_count: int, seed: int, device: torch.device) -> None:
+    def __init__(
+        self, case: Case, text_directory: Path, lab_count: int, seed: int, device: torch.device, thread_count: int
+    ) -> None:
         self._case, self._device = case, device
+        self._pool = ThreadPoolExecutor(thread_count, initializer=torch.set_num_threads, initargs=(1,))
         paths = sorted(text_directory.glob("*.txt"))[: None if case.is_multilingual else 1]
         self._texts = [Text(path, case.recipe.context_length + 1) for path in paths]
         torch.manual_seed(seed)
@@ -169,11 +173,14 @@ class Labs:
         """Return the updates of the labs that are present, by lab index."""
         base = {name: tensor.to(self._device) for name, tensor in base.items()}
         torch.get_device_module(self._device).synchronize()
-        updates = {
-            index: lab.train_round(base, self._count_steps(index, round_number), flips_labels=index in label_flippers)
+        futures = {
+            index: self._pool.submit(
+                lab.train_round, base, self._count_steps(index, round_number), flips_labels=index in label_flippers
+            )
             for index, lab in enumerate(self._labs)
             if self._case.is_present(index, round_number)
         }
+        updates = {index: future.result() for index, future in futures.items()}
         torch.get_device_module(self._device).synchronize()
         return updates
 

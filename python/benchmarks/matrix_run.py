@@ -27,9 +27,17 @@ class Run:
     outer_momentum: float
     text_directory: Path
     device: str = "cpu"
+    thread_count: int = 1
 
     def create_labs(self) -> Labs:
-        return Labs(CASES[self.case], self.text_directory, self.lab_count, self.seed, torch.device(self.device))
+        return Labs(
+            CASES[self.case],
+            self.text_directory,
+            self.lab_count,
+            self.seed,
+            torch.device(self.device),
+            self.thread_count,
+        )
 
 
 @dataclass
