@@ -2,14 +2,11 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
-	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
-	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 )
 
 // dial is transport.Options.Dial.
@@ -37,10 +34,14 @@ func (n *Node) GetAddress(participant genesis.Participant) string {
 	return n.resolveAddress(participant, n.Config().Members[participant].Address)
 }
 
-func (n *Node) signAddress(address string) {
-	self := n.identity.participant
+func (n *Node) signAdvertisedAddress() {
+	config, address := n.Config(), n.options.AdvertisedAddress
+	self, isMember := config.FindParticipant(n.options.Key.Public())
+	if !isMember || address == "" {
+		return
+	}
 	previous, found := n.addresses.Find(self)
-	rosterAddress := n.head.Config.Members[self].Address
+	rosterAddress := config.Members[self].Address
 	if found && previous.Address == address || !found && rosterAddress == address {
 		return
 	}
@@ -48,35 +49,6 @@ func (n *Node) signAddress(address string) {
 	sequence := max(uint64(time.Now().UnixMilli()), previous.Sequence+1)
 	record := addressbook.Record{Participant: self, Sequence: sequence, RosterAddress: rosterAddress, Address: address}
 	n.addresses.Add(record.Sign(n.options.Genesis.NetworkID, n.options.Key))
-}
-
-// spreadAddresses stores and forwards the new records. Running it once per
-// maintenance interval bounds what a lab that keeps changing its address costs.
-func (n *Node) spreadAddresses() error {
-	records := n.addresses.TakeChanges()
-	if len(records) == 0 {
-		return nil
-	}
-	if err := n.addresses.Save(n.options.FS); err != nil {
-		err = fmt.Errorf("store the address records: %w", err)
-		n.handleDiskFailure(err)
-		return err
-	}
-	for _, record := range records {
-		n.logger.Debug("address changed", "participant", record.Participant, "address", record.Address)
-	}
-	for id := range n.peers {
-		n.sendAddresses(id, records)
-	}
-	return nil
-}
-
-func (n *Node) sendAddresses(id genesis.Participant, records []addressbook.Record) {
-	for len(records) > 0 {
-		count := min(len(records), catchup.MaxAddressRecords)
-		n.sendMessage(id, &nodepb.Message{AddressRecords: encodeAddressRecords(records[:count])})
-		records = records[count:]
-	}
 }
 
 func encodeAddressRecords(records []addressbook.Record) [][]byte {

@@ -13,9 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/store"
-	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
-	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
 func TestLabJoinsBeforeTheFirstCheckpoint(t *testing.T) {
@@ -44,14 +42,11 @@ func TestLabJoinsFromACheckpointAlthoughANeighborLies(t *testing.T) {
 				if lab.Index != 1 {
 					return
 				}
-				options.Hooks.WrapBlobServer = func(serve transport.CallHandler) transport.CallHandler {
-					return adversary.CorruptBlobs(serve, isLying.Load)
-				}
-				options.Hooks.AlterCertificates = func(batch []*nodepb.RoundCertificates) {
+				options.Factory = testFactory{corruptsBlobs: isLying.Load, alterCertificates: func(batch []*nodepb.RoundCertificates) {
 					for _, entry := range batch {
 						entry.Decision, entry.Model = corrupt(entry.Decision), corrupt(entry.Model)
 					}
-				}
+				}}
 			})
 		}
 		w.WaitUntilAllSign()

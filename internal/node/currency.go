@@ -12,12 +12,9 @@ import (
 // startupTime is how long after its start a connected node with a small model has caught up at the latest.
 const startupTime = 10 * time.Second
 
-func (n *Node) isCurrent(s *snapshot) bool { return s.status.IsCurrent && n.now() <= s.expiryTime }
-
 // WaitUntilCurrent blocks until Status().IsCurrent is true and Status().FinalizedRound is at least round.
 func (n *Node) WaitUntilCurrent(ctx context.Context, round uint64) error {
-	_, err := n.waitForSnapshot(ctx, func(s *snapshot) bool { return n.isCurrent(s) && s.status.FinalizedRound >= round })
-	return err
+	return n.waitForSnapshot(ctx, func(_ *snapshot, status Status) bool { return status.IsCurrent && status.FinalizedRound >= round })
 }
 
 // IsStarting reports whether the node has started so recently that it may be current in a moment.
@@ -29,10 +26,10 @@ func (n *Node) ConfirmCurrent(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.ConfirmationTimeout)
 	defer cancel()
 	requestTime := n.now()
-	n.postTask(func() { n.catchUp.Confirm(n.now()) })
-	_, err := n.waitForSnapshot(ctx, func(s *snapshot) bool {
-		confirmationTime, isSet := s.confirmationTime.Get()
-		return isSet && confirmationTime >= requestTime && n.isCurrent(s)
+	n.postTask(senderAPI, 0, func(l *loop) { l.replica.Confirm(n.now()) })
+	err := n.waitForSnapshot(ctx, func(s *snapshot, status Status) bool {
+		confirmationTime, isSet := s.ConfirmationTime.Get()
+		return isSet && confirmationTime >= requestTime && status.IsCurrent
 	})
 	if !errors.Is(err, context.DeadlineExceeded) {
 		return err

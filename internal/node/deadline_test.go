@@ -12,9 +12,9 @@ import (
 
 // reportFalseDeadline makes a full node claim, once it has a round's decision, that the next round has no time left.
 func reportFalseDeadline(options *node.Options) {
-	options.Hooks.AlterProgress = func(progress *nodepb.Progress) {
+	options.Factory = testFactory{alterProgress: func(progress *nodepb.Progress) {
 		progress.OpenRound, progress.DeadlineMilliseconds = progress.DecidedRound+1, new(uint32(0))
-	}
+	}}
 }
 
 func TestFalseDeadlineNeitherExcludesNorHurriesALab(t *testing.T) {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -43,16 +42,8 @@ func (n *Node) GetMembership() (Membership, *genesis.Participant) {
 // ListAwaitedNodes returns the full nodes without which the round in progress cannot take its next step. It returns
 // nil before the deadline, and on a light node, which sees only certificates.
 func (n *Node) ListAwaitedNodes(ctx context.Context) ([]genesis.Participant, error) {
-	return callOnLoop(ctx, n, func() ([]genesis.Participant, error) {
-		r := n.round
-		if r == nil || r.protocol == nil || !r.timer.HasPassed() || n.head.CertifiedRound >= r.number {
-			return nil, nil
-		}
-		if r.decision == nil {
-			return r.protocol.Consensus().ListAwaitedNodes(), nil
-		}
-		signers := n.aggregation.Status().Signers
-		return slices.DeleteFunc(slices.Clone(r.config.FullNodes), func(id genesis.Participant) bool { return slices.Contains(signers, id) }), nil
+	return callOnLoop(ctx, n, func(l *loop) ([]genesis.Participant, error) {
+		return l.replica.ListAwaitedNodes(), nil
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node/explain"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
@@ -29,11 +30,10 @@ const (
 
 // storeExplanations keeps what the DAG of a finished round says about each update. The records are
 // informational, so a failure to write them is only logged.
-func (n *Node) storeExplanations(r *round) {
-	records := explain.EncodeRound(r.protocol.Consensus().ExplainAll())
+func (n *Node) storeExplanations(round uint64, finished *consensus.Round) {
 	n.goroutines.Go(func() {
-		if err := explain.StoreRound(n.options.FS, r.number, records); err != nil {
-			n.logger.Warn("store the explanation records", "round", r.number, "error", err)
+		if err := explain.StoreRound(n.options.FS, round, explain.EncodeRound(finished.ExplainAll())); err != nil {
+			n.logger.Warn("store the explanation records", "round", round, "error", err)
 		}
 	})
 }
@@ -55,7 +55,7 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 	if err == nil {
 		input.Value = &decided.Decision.Table[participant]
 	}
-	if input.Record, err = n.findOwnExplanation(ctx, round, participant); err != nil {
+	if input.Record, err = n.findOwnExplanation(ctx, senderAPI, round, participant); err != nil {
 		return explain.Report{}, err
 	}
 	// A node that adopted the decision from a certificate may have seen none of the round's events.
@@ -68,10 +68,10 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 }
 
 // findOwnExplanation returns the record from a DAG in memory or from the disk, or nil.
-func (n *Node) findOwnExplanation(ctx context.Context, round uint64, participant genesis.Participant) (*explain.Record, error) {
-	record, err := callOnLoop(ctx, n, func() (*explain.Record, error) {
-		if r := n.findGossipRound(round); r != nil && r.config.IsActive(participant) {
-			return new(explain.NewRecord(r.protocol.Consensus().Explain(participant))), nil
+func (n *Node) findOwnExplanation(ctx context.Context, from sender, round uint64, participant genesis.Participant) (*explain.Record, error) {
+	record, err := callOnLoopFor(ctx, n, from, func(l *loop) (*explain.Record, error) {
+		if core := l.replica.FindConsensus(round); core != nil && core.Graph().Config.IsActive(participant) {
+			return new(explain.NewRecord(core.Explain(participant))), nil
 		}
 		return nil, nil
 	})
@@ -123,10 +123,10 @@ func (n *Node) serveExplanation(ctx context.Context, caller genesis.Participant,
 	round, participant := reader.Uint64(), genesis.Participant(reader.Uint32())
 	// A request may read a whole round's file, whose size grows with the square of the roster.
 	memberCount := len(n.Config().Members)
-	if err := errors.Join(reader.Finish(), n.limiters.wait(ctx, caller, memberCount*memberCount/8)); err != nil {
+	if err := errors.Join(reader.Finish(), n.limiters.wait(ctx, caller, max(memberCount*memberCount/8, catchup.SignatureCost))); err != nil {
 		return nil, err
 	}
-	record, err := n.findOwnExplanation(ctx, round, participant)
+	record, err := n.findOwnExplanation(ctx, sender(caller), round, participant)
 	if record == nil {
 		return nil, err
 	}

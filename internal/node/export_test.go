@@ -22,12 +22,13 @@ func must[T any](value T, err error) T {
 }
 
 func (n *Node) CountEvents() int {
-	return must(callOnLoop(context.Background(), n, func() (int, error) { return len(n.round.protocol.Consensus().Events()), nil }))
+	return must(callOnLoop(context.Background(), n, func(l *loop) (int, error) { return len(l.replica.FindConsensus(n.Status().Round).Events()), nil }))
 }
 
 func (n *Node) HasHeaderOf(participant genesis.Participant) bool {
-	return must(callOnLoop(context.Background(), n, func() (bool, error) {
-		return n.round != nil && len(n.round.protocol.Consensus().Graph().Headers(participant)) > 0, nil
+	return must(callOnLoop(context.Background(), n, func(l *loop) (bool, error) {
+		core := l.replica.FindConsensus(n.Status().Round)
+		return core != nil && len(core.Graph().Headers(participant)) > 0, nil
 	}))
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -60,13 +61,15 @@ func FuzzPeerInput(f *testing.F) {
 	f.Add(nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Session{Session: session}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		running.limiters.limiters.Clear()
-		_ = running.receiveMessage(1, data)
-		running.receiveSignerMessage(2, data)
-		_, _ = running.serveSignerCall(context.Background(), 3, data)
-		_, _ = running.serveSync(context.Background(), 4, data)
-		running.handleCatchUpResult(machine.CallResult{Peer: 1, Response: data})
-		running.handleSignerResult(machine.CallResult{Peer: 1, Response: data})
-		decidedRound, err := callOnLoop(context.Background(), running, func() (uint64, error) { return running.chain.Head().DecidedRound(), nil })
+		for _, channel := range replica.MessageChannels {
+			running.receiveMessage(1, channel, data)
+			running.limiters.limiters.Clear()
+		}
+		for index, channel := range replica.CallChannels {
+			_, _ = running.serveCall(context.Background(), genesis.Participant(3+index), channel, data)
+			running.receiveReply(machine.Call{Peer: 1, Channel: channel}, data, nil)
+		}
+		decidedRound, err := callOnLoop(context.Background(), running, func(l *loop) (uint64, error) { return running.chain.Head().DecidedRound(), nil })
 		if err != nil || decidedRound != 0 {
 			t.Fatalf("the node is at decided round %d (error: %v)", decidedRound, err)
 		}
@@ -79,7 +82,7 @@ func FuzzStoredFiles(f *testing.F) {
 	f.Add(certificate.Header{}.Append([]byte{recordOwnHeader}))
 	f.Add([]byte{recordProtocol, 0, 0, 0, 1, 7})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = new(walContents).addRecord(data)
+		_ = decodeWALRecord(new(replica.WALContents), data)
 		if record, err := signer.DecodeRecord(data, signing.Hash{}); err == nil && record.Mode == "" {
 			t.Fatal("a record without a mode is accepted")
 		}

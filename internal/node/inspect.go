@@ -5,10 +5,9 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )
@@ -72,50 +71,30 @@ type EventView struct {
 // GetRoundView returns the view of the open round or of one of the last
 // maxRoundViews rounds. It returns nil for any other round, and on a light node.
 func (n *Node) GetRoundView(ctx context.Context, number uint64) (*RoundView, error) {
-	return callOnLoop(ctx, n, func() (*RoundView, error) {
-		if r := n.findGossipRound(number); r != nil {
-			return n.buildRoundView(r), nil
+	return callOnLoop(ctx, n, func(l *loop) (*RoundView, error) {
+		if core := l.replica.FindConsensus(number); core != nil {
+			return buildRoundView(core), nil
 		}
-		if index := slices.IndexFunc(n.roundViews, func(view *RoundView) bool { return view.Round == number }); index >= 0 {
-			return n.roundViews[index], nil
+		if index := slices.IndexFunc(l.roundViews, func(view *RoundView) bool { return view.Round == number }); index >= 0 {
+			return l.roundViews[index], nil
 		}
 		return nil, nil
 	})
 }
 
-// recordDecidedRound keeps the view of r's DAG and sets its timeline's SyncStart:
-// the deadline if a missing lab made the round wait for it, and otherwise the
-// last header that the node received or published. A light node receives none.
-func (n *Node) recordDecidedRound(r *round) {
-	if r.protocol != nil {
-		n.roundViews = append(n.roundViews[max(len(n.roundViews)+1-maxRoundViews, 0):], n.buildRoundView(r))
-	}
-	index := slices.IndexFunc(n.timelines, func(timeline Timeline) bool { return timeline.Round == r.number })
-	if index < 0 {
-		return
-	}
-	timeline := &n.timelines[index]
-	timeline.SyncStart = slices.MaxFunc([]time.Time{timeline.Publish, r.lastHeaderTime}, time.Time.Compare)
-	for participant, value := range r.decision.Table {
-		if value.Kind == certificate.Missing && r.config.IsActive(genesis.Participant(participant)) {
-			timeline.SyncStart = timeline.Deadline
+func buildRoundView(core *consensus.Round) *RoundView {
+	graph := core.Graph()
+	config, creatorCount := graph.Config, len(graph.Config.FullNodes)
+	view := &RoundView{Round: graph.Round, CreatorCount: creatorCount, EventCount: len(graph.Events()), WitnessCounts: core.Status().WitnessCounts}
+	for participant := range genesis.Participant(len(config.Members)) {
+		if len(graph.Headers(participant)) > 0 {
+			view.Publishers = append(view.Publishers, participant)
 		}
 	}
-	n.areTimelinesChanged = true
-}
-
-func (n *Node) buildRoundView(r *round) *RoundView {
-	core, creatorCount := r.protocol.Consensus(), len(r.config.FullNodes)
-	graph := core.Graph()
-	view := &RoundView{Round: r.number, CreatorCount: creatorCount, EventCount: len(graph.Events()), WitnessCounts: core.Status().WitnessCounts}
-	for _, header := range r.headers {
-		view.Publishers = append(view.Publishers, header.Participant)
-	}
-	self, _ := r.config.CreatorIndex(n.identity.participant)
 	isSampled, sampleSize := make([]bool, creatorCount), min(creatorCount, maxSampledCreators)
 	for index := range sampleSize {
-		creator := (max(self, 0) + index*creatorCount/sampleSize) % creatorCount
-		isSampled[creator], view.Creators = true, append(view.Creators, r.config.FullNodes[creator])
+		creator := (core.Self() + index*creatorCount/sampleSize) % creatorCount
+		isSampled[creator], view.Creators = true, append(view.Creators, config.FullNodes[creator])
 	}
 	slices.Sort(view.Creators)
 	indexes := map[*dag.Event]int{}
@@ -124,7 +103,7 @@ func (n *Node) buildRoundView(r *round) *RoundView {
 			continue
 		}
 		parents := graph.Parents(event)
-		entry := EventView{Creator: r.config.FullNodes[event.Creator], Sequence: event.Sequence, Kind: classifyEvent(event), ParentCount: len(parents)}
+		entry := EventView{Creator: config.FullNodes[event.Creator], Sequence: event.Sequence, Kind: classifyEvent(event), ParentCount: len(parents)}
 		for _, parent := range parents {
 			if index, found := indexes[parent]; found {
 				entry.Parents = append(entry.Parents, index)

@@ -1,113 +1,100 @@
 package node
 
 import (
-	"context"
+	"errors"
 	"time"
 
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/store"
 )
 
-const (
-	// maxQueuedTasks bounds the input of the event loop. A full queue blocks the
-	// connection or the API request that adds to it.
-	maxQueuedTasks = 256
-	// maintenanceInterval is the period of the timers that need no precision.
-	maintenanceInterval = timing.MaintenanceInterval
-)
+// maxStepsPerBatch bounds the calls of Ready between two batches of tasks.
+const maxStepsPerBatch = 16
 
-// runLoop is the event loop. It runs a batch of tasks and then reconciles the
-// node's state once, so that the batch shares one fsync and one message per peer.
-func (n *Node) runLoop() {
-	timer := time.NewTimer(0)
+// loop is the state of the event loop. Only its goroutine holds it, and passes it to each task.
+type loop struct {
+	node    *Node
+	replica *replica.Replica
+	storage *storage
+	recorder
+	deadlineWaiters []chan<- catchup.DeadlineAnswer
+}
+
+func (l *loop) open() (err error) {
+	n := l.node
+	if n.options.Genesis == nil || n.options.Key == nil || n.options.FS == nil {
+		return errors.New("node options need Genesis, Key and FS")
+	}
+	if n.lock, err = n.options.FS.Lock(); err != nil {
+		return err
+	}
+	// The signer's record says whether the directory belongs to this network at all.
+	if l.storage.signerState, err = n.readSignerState(); err != nil {
+		return err
+	}
+	heldModel, err := n.openStores()
+	if err != nil {
+		return err
+	}
+	l.replica, err = replica.New(n.now(), replica.Options{
+		Key: n.options.Key, Storage: l.storage, History: modelstore.History{Chain: n.chain}, Model: heldModel, Random: newRandom(),
+		Recovery: n.options.Recovery, Bootstrap: n.options.Bootstrap, Factory: n.options.Factory, Logger: n.logger,
+		LockID: store.IdentifyLock(n.lock), UnavailableReason: audit.Refusal{Reason: audit.ReasonUnavailable}.Encode(),
+	})
+	if err != nil {
+		return err
+	}
+	return n.openNetwork()
+}
+
+// close requires that the node's context is cancelled.
+func (l *loop) close() (err error) {
+	n := l.node
+	if l.replica != nil {
+		l.recordEvents(l.replica.Close(n.now()))
+	}
+	if n.host != nil {
+		err = n.host.Close()
+	}
+	n.goroutines.Wait()
+	l.storage.closeAuditor()
+	return errors.Join(err, n.closeStores())
+}
+
+// run takes a batch of tasks and then advances the replica once, so that the batch shares one fsync and one message per peer.
+func (l *loop) run() {
+	n, timer := l.node, time.NewTimer(0)
 	defer timer.Stop()
 	for {
+		head := n.chain.Head()
+		timer.Reset(l.advance() - n.now())
 		select {
-		case <-n.ctx.Done():
-			return
-		case task := <-n.tasks:
-			task()
-			for range len(n.tasks) {
-				(<-n.tasks)()
-			}
+		case <-n.tasks.Pending():
+			n.tasks.RunBatch(func(run task) { run(l) })
 		case <-n.wakeups:
-		case <-n.head.Superseded():
+		case <-head.Superseded():
 		case <-timer.C:
-		}
-		timer.Reset(n.reconcile() - n.now())
-	}
-}
-
-// reconcile acts on all input so far and returns the time of the next timer.
-func (n *Node) reconcile() time.Duration {
-	n.followChain()
-	n.updateRole()
-	n.updateRounds()
-	next := n.nextMaintenance
-	if now := n.now(); now >= next {
-		n.nextMaintenance = now + maintenanceInterval
-		next = n.nextMaintenance
-		n.runMaintenance(now)
-	}
-	n.advanceCatchUp()
-	n.advanceSigner()
-	for _, r := range [...]*round{n.lingering, n.round} {
-		if r != nil {
-			next = min(next, n.advanceRound(r))
-		}
-	}
-	next = min(next, n.advanceAggregation(), n.advanceDispersal(), n.advanceCatchUp(), n.advanceSigner())
-	n.publishSnapshot()
-	return next
-}
-
-func (n *Node) runMaintenance(now time.Duration) {
-	n.maintainNeighbors(now)
-	n.retryDisk()
-	// Both report their errors as disk failures.
-	_, _ = n.spreadAddresses(), n.storeProposals()
-	n.sendChanges()
-}
-
-// wakeLoop makes the event loop reconcile. It never blocks.
-func (n *Node) wakeLoop() {
-	select {
-	case n.wakeups <- struct{}{}:
-	default:
-	}
-}
-
-// postTask queues task for the event loop, which must not call postTask itself. The task
-// is dropped if the node stops.
-func (n *Node) postTask(task func()) {
-	select {
-	case n.tasks <- task:
-	case <-n.ctx.Done():
-	}
-}
-
-// callOnLoop runs task on the event loop and returns its result. A task that
-// was queued runs even if ctx ends first.
-func callOnLoop[T any](ctx context.Context, n *Node, task func() (T, error)) (T, error) {
-	type result struct {
-		value T
-		err   error
-	}
-	var zero T
-	results := make(chan result, 1)
-	tasks := n.tasks
-	for {
-		select {
-		case tasks <- func() {
-			value, err := task()
-			results <- result{value, err}
-		}:
-			tasks = nil
-		case completed := <-results:
-			return completed.value, completed.err
-		case <-ctx.Done():
-			return zero, ctx.Err()
 		case <-n.ctx.Done():
-			return zero, ErrClosed
+		}
+		if n.ctx.Err() != nil {
+			return
 		}
 	}
+}
+
+// advance executes the replica's output, publishes its state, and returns the time of its next timer.
+func (l *loop) advance() (nextTick time.Duration) {
+	l.takeChunkResults()
+	for range maxStepsPerBatch {
+		now := l.node.now()
+		l.execute(l.replica.Ready(now))
+		if nextTick = l.replica.NextTick(); nextTick > now {
+			break
+		}
+	}
+	l.publishSnapshot()
+	return nextTick
 }

@@ -9,21 +9,24 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 )
 
 // RecomputeModel makes a full node compute and sign the model of a stalled round again. See docs/recovery.md.
 func (n *Node) RecomputeModel(ctx context.Context, round uint64) error {
-	return n.recoverModel(ctx, round, "recompute", n.aggregation.Recompute)
+	return n.recoverModel(ctx, round, "recompute", replica.ModelResults.Recompute)
 }
 
 // SkipModel makes a full node sign that a stalled round leaves the model unchanged. See docs/recovery.md.
 func (n *Node) SkipModel(ctx context.Context, round uint64) error {
-	return n.recoverModel(ctx, round, "skip", n.aggregation.Skip)
+	return n.recoverModel(ctx, round, "skip", replica.ModelResults.Skip)
 }
 
-func (n *Node) recoverModel(ctx context.Context, round uint64, name string, command func(time.Duration, uint64) error) error {
-	_, err := callOnLoop(ctx, n, func() (struct{}, error) {
-		if err := command(n.now(), round); err != nil {
+type modelCommand func(models replica.ModelResults, now time.Duration, round uint64) error
+
+func (n *Node) recoverModel(ctx context.Context, round uint64, name string, command modelCommand) error {
+	_, err := callOnLoop(ctx, n, func(l *loop) (struct{}, error) {
+		if err := command(l.replica.Models(), n.now(), round); err != nil {
 			return struct{}{}, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
 		}
 		n.logger.Warn("the operator recovers a stalled round", "round", round, "command", name)

@@ -9,10 +9,8 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/store"
-	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -49,9 +47,7 @@ func TestOperatorsRecomputeAfterHalfOfTheNodesSignedAWrongModel(t *testing.T) {
 		for _, lab := range w.Labs {
 			lab.Start(func(options *node.Options) {
 				if lab.Index < 2 {
-					options.Hooks.WrapPieces = func(pieces modelstore.Pieces) modelstore.Pieces {
-						return adversary.WrongResults{Pieces: pieces, StartAttack: startAttack}
-					}
+					options.Factory = testFactory{aggregatesWrongly: startAttack}
 				}
 			})
 		}

@@ -64,8 +64,8 @@ func (n *Node) checkFinalized(round uint64) error {
 	if round > n.chain.Head().CertifiedRound {
 		return fmt.Errorf("the model of round %d is %w", round, ErrNotFound)
 	}
-	if current := n.snapshot.Load(); !current.hasModel || current.status.FinalizedRound < round {
-		return fmt.Errorf("the model of round %d is %w: the node is still fetching it", round, ErrModelUnavailable)
+	if current := n.snapshot.Load(); !current.HasModel || current.GetStatus(n.now()).FinalizedRound < round {
+		return fmt.Errorf("the model of round %d is %w: the node is still fetching it", round, ErrNotFound)
 	}
 	return nil
 }

@@ -134,8 +134,8 @@ func TestModelRequestOfACutOffNodeDoesNotBlock(t *testing.T) {
 		lab.Start()
 		ctx, cancel := context.WithTimeout(w.Context, time.Second)
 		defer cancel()
-		w.RequireErrorIs(lab.WriteModel(ctx, 0, io.Discard), node.ErrModelUnavailable)
-		w.RequireErrorIs(lab.WriteCheckpoint(ctx, 0, io.Discard), node.ErrModelUnavailable)
-		w.RequireErrorIs(lab.PinModel(ctx, 0), node.ErrModelUnavailable)
+		w.RequireErrorIs(lab.WriteModel(ctx, 0, io.Discard), node.ErrNotFound)
+		w.RequireErrorIs(lab.WriteCheckpoint(ctx, 0, io.Discard), node.ErrNotFound)
+		w.RequireErrorIs(lab.PinModel(ctx, 0), node.ErrNotFound)
 	})
 }

@@ -4,33 +4,22 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
 // EventKind identifies a step of a round.
-type EventKind uint8
+type EventKind = replica.EventKind
 
-// The steps of a round. Catch-up reports only EventDecision and EventModel, and
-// no EventModel for rounds that a checkpoint skips.
+// The steps of package replica that an observer is told.
 const (
-	// EventOpen: the node holds the model of the previous round.
-	EventOpen EventKind = iota + 1
-	// EventPublish: an own header and its payload are durable.
-	EventPublish
-	// EventDeadline: the node's deadline has passed.
-	EventDeadline
-	// EventCut: a full node has emitted its layer-0 witness.
-	EventCut
-	// EventDecision: the decision certificate is durable.
-	EventDecision
-	// EventModel: the model certificate is durable and the node holds the model.
-	EventModel
+	EventOpen     = replica.EventOpen
+	EventPublish  = replica.EventPublish
+	EventDeadline = replica.EventDeadline
+	EventCut      = replica.EventCut
+	EventDecision = replica.EventDecision
+	EventModel    = replica.EventModel
 )
-
-// String returns the lowercase name of the step.
-func (k EventKind) String() string {
-	return [...]string{"unknown", "open", "publish", "deadline", "cut", "decision", "model"}[k]
-}
 
 // Event is the argument of Options.Observer.
 type Event struct {

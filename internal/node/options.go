@@ -47,6 +47,6 @@ type Options struct {
 	Observer func(Event)
 	// Trace, if set, is called concurrently for every frame on the wire.
 	Trace func(transport.Frame)
-	// Hooks alter the protocol behaviour in tests. The zero value is honest.
-	Hooks Hooks
+	// Factory defaults to DefaultFactory.
+	Factory Factory
 }

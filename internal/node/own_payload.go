@@ -12,7 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
-	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -28,15 +28,12 @@ func (n *Node) EncodeUpdate(round uint64, body io.Reader) ([][]byte, error) {
 	return pieces, nil
 }
 
-func getUpdateFormat(config *genesis.Config, round uint64) update.Format {
-	return update.Format{Geometry: update.NewGeometry(availability.GetCodecLayout(config)), NetworkID: config.NetworkID, Round: round}
-}
-
 // SealUpdate returns the payload of pieces.
 func (n *Node) SealUpdate(round uint64, pieces [][]byte) (*update.Payload, error) {
 	config := n.chain.Head().GetConfig(round)
 	self, _ := config.FindParticipant(n.options.Key.Public())
-	return getUpdateFormat(config, round).Seal(self, update.DeriveSealKey(n.options.Key, config.NetworkID, round), pieces)
+	format := update.Format{Geometry: update.NewGeometry(availability.GetCodecLayout(config)), NetworkID: config.NetworkID, Round: round}
+	return format.Seal(self, update.DeriveSealKey(n.options.Key, config.NetworkID, round), pieces)
 }
 
 // compareRetry returns an error unless pieces are the payload of existing.
@@ -50,12 +47,12 @@ func (n *Node) compareRetry(existing certificate.Header, pieces [][]byte) error 
 
 // StorePayload makes an own payload of the open round durable.
 func (n *Node) StorePayload(ctx context.Context, round uint64, payload *update.Payload) error {
-	chunks, err := callOnLoop(ctx, n, func() (*chunkstore.Round, error) {
-		if r := n.round; r != nil && r.number == round && r.chunks != nil {
-			return r.chunks, nil
+	chunks, err := callOnLoop(ctx, n, func(l *loop) (*chunkstore.Round, error) {
+		if l.replica.HasOpenPayloads(round) {
+			return l.storage.chunks, nil
 		}
-		if round <= n.head.CertifiedRound {
-			return nil, newLateError(round)
+		if round <= n.chain.Head().CertifiedRound {
+			return nil, replica.NewLateError(round)
 		}
 		return nil, fmt.Errorf("%w in round %d", ErrNotSigning, round)
 	})
@@ -63,7 +60,7 @@ func (n *Node) StorePayload(ctx context.Context, round uint64, payload *update.P
 		return err
 	}
 	if err = chunks.StorePayload(payload); errors.Is(err, chunkstore.ErrClosed) {
-		return newLateError(round)
+		return replica.NewLateError(round)
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotSigning, err)
 	}
@@ -72,30 +69,10 @@ func (n *Node) StorePayload(ctx context.Context, round uint64, payload *update.P
 
 // ReleasePayload distributes a stored payload, and its key once the round is closed.
 func (n *Node) ReleasePayload(round uint64, key dispersal.Key) {
-	n.postTask(func() {
-		if r := n.round; r != nil && r.number == round && r.transfer != nil {
-			r.transfer.Release(n.now(), key)
-		}
-	})
-}
-
-// releaseStoredPayload distributes the payload of an own header, if this or an earlier process stored it.
-func (n *Node) releaseStoredPayload(r *round, header certificate.Header) {
-	id := update.ID{Participant: header.Participant, PayloadHash: header.PayloadHash}
-	if key, isStored := r.chunks.FindKey(id, update.DeriveSealKey(n.options.Key, r.config.NetworkID, r.number)); isStored {
-		r.transfer.Release(n.now(), key)
-	}
+	n.postTask(senderAPI, 0, func(l *loop) { l.replica.ReleasePayload(n.now(), round, key) })
 }
 
 // SendHeader submits any signed header, also of an earlier round, to the given full nodes, or else to the neighbours.
 func (n *Node) SendHeader(header certificate.Header, fullNodes ...genesis.Participant) {
-	n.postTask(func() {
-		if len(fullNodes) > 0 {
-			n.catchUp.SendHeader(n.now(), header, fullNodes)
-			return
-		}
-		for id := range n.peers {
-			n.sendMessage(id, &nodepb.Message{Header: header.Append(nil)})
-		}
-	})
+	n.postTask(senderAPI, 0, func(l *loop) { l.replica.SendHeader(n.now(), header, fullNodes) })
 }

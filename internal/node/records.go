@@ -11,17 +11,24 @@ import (
 
 // WaitForDecision blocks until GetRound(round) succeeds.
 func (n *Node) WaitForDecision(ctx context.Context, round uint64) error {
-	_, err := n.waitForChain(ctx, func(head *chain.Head) bool { return head.DecidedRound() >= round })
-	return err
+	for head := n.chain.Head(); head.DecidedRound() < round; head = n.chain.Head() {
+		select {
+		case <-head.Superseded():
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-n.ctx.Done():
+			return ErrClosed
+		}
+	}
+	return nil
 }
 
 // WaitForModel blocks until Status().FinalizedRound is at least round and the node
 // has caught up, so that a trainer does not load each model that catch-up passes.
 func (n *Node) WaitForModel(ctx context.Context, round uint64) error {
-	_, err := n.waitForSnapshot(ctx, func(s *snapshot) bool {
-		return s.hasModel && s.status.FinalizedRound >= round && s.status.FinalizedRound+1 >= s.status.DecidedRound
+	return n.waitForSnapshot(ctx, func(s *snapshot, status Status) bool {
+		return s.HasModel && status.FinalizedRound >= round && status.FinalizedRound+1 >= status.DecidedRound
 	})
-	return err
 }
 
 // RoundRecord is the certified outcome of a round.
@@ -51,4 +58,11 @@ func (n *Node) GetRound(round uint64) (RoundRecord, error) {
 		return RoundRecord{}, fmt.Errorf("read round %d from the archive: %w", round, err)
 	}
 	return record, nil
+}
+
+func (n *Node) getDecision(head *chain.Head, round uint64) (certificate.Decision, error) {
+	if head.Decision != nil && round == head.DecidedRound() {
+		return *head.Decision, nil
+	}
+	return n.chain.Archive().GetDecision(round)
 }

@@ -257,9 +257,9 @@ func TestInventedRoundNeitherMovesNorBlocksANode(t *testing.T) {
 		for _, lab := range w.Labs[:6] {
 			lab.Start(func(options *node.Options) {
 				if lab.Index == 1 {
-					options.Hooks.AlterProgress = func(progress *nodepb.Progress) {
+					options.Factory = testFactory{alterProgress: func(progress *nodepb.Progress) {
 						progress.CertifiedRound, progress.DecidedRound = math.MaxUint64-1, math.MaxUint64
-					}
+					}}
 				}
 			})
 		}

@@ -129,7 +129,7 @@ func TestLightNodeReplacesDeadUplinks(t *testing.T) {
 			lab.Start()
 		}
 		light := w.Labs[10]
-		light.Start(func(options *node.Options) { options.Hooks.InitialNeighbors = []genesis.Participant{7, 8, 9} })
+		light.Start(testFactory{initialUplinks: []genesis.Participant{7, 8, 9}}.editOptions)
 		w.WaitForAccept(light)
 	})
 }

@@ -19,13 +19,13 @@ func TestPromotedNodesCatchUpFromTheOldRoster(t *testing.T) {
 		amendment := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}
 		for _, lab := range w.Labs {
 			lab.Start(func(options *node.Options) {
-				options.Hooks.AlterCertificates = func(batch []*nodepb.RoundCertificates) {
+				options.Factory = testFactory{alterCertificates: func(batch []*nodepb.RoundCertificates) {
 					for _, entry := range batch {
 						if isWithholding.Load() {
 							entry.Reset()
 						}
 					}
-				}
+				}}
 			})
 			if lab.Index >= 4 {
 				amendment.Promote = append(amendment.Promote, genesis.Promotion{Participant: genesis.Participant(lab.Index), Address: lab.Address})

@@ -3,60 +3,26 @@ package node
 import (
 	"time"
 
-	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/signing"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 )
 
-// Phase is the state of a node's current round.
-type Phase string
+// Status is a snapshot of a node's state, and Phase the state of its current round.
+type (
+	Status = replica.Status
+	Phase  = replica.Phase
+)
 
-// The phases of a round. A node that is not current is in PhaseCatchingUp, PhaseWaitingForQuorum or PhaseStalled.
+// The phases of package replica.
 const (
-	PhaseCatchingUp       Phase = "catching_up"
-	PhaseWaitingForQuorum Phase = "waiting_for_quorum"
-	PhaseOpen             Phase = "open"
-	PhaseDeciding         Phase = "deciding"
-	PhaseAggregating      Phase = "aggregating"
-	PhaseStalled          Phase = "stalled"
-	PhasePaused           Phase = "paused"
-	PhaseEnded            Phase = "ended"
+	PhaseCatchingUp       = replica.PhaseCatchingUp
+	PhaseWaitingForQuorum = replica.PhaseWaitingForQuorum
+	PhaseOpen             = replica.PhaseOpen
+	PhaseDeciding         = replica.PhaseDeciding
+	PhaseAggregating      = replica.PhaseAggregating
+	PhaseStalled          = replica.PhaseStalled
+	PhasePaused           = replica.PhasePaused
+	PhaseEnded            = replica.PhaseEnded
 )
-
-// Status is a snapshot of a node's state.
-type Status struct {
-	Participant genesis.Participant
-	Full        bool
-	// IsCurrent is false if the network may be beyond Round. StallReason then says why.
-	IsCurrent bool
-	// Round is the round in progress: FinalizedRound + 1.
-	Round uint64
-	Phase Phase
-	// DecidedRound is the last round with a durable decision certificate.
-	DecidedRound uint64
-	// FinalizedRound is the last round whose certified model the node holds, and
-	// ModelHash is the hash of that model.
-	FinalizedRound uint64
-	ModelHash      signing.Hash
-	// TimeToDeadline is 0 once the deadline has passed. Until the timer of
-	// round 1 starts it is the round period.
-	TimeToDeadline time.Duration
-	// PublishLead is how long before the deadline the trainer should have sent its update.
-	PublishLead time.Duration
-	// UploadProblem, if not empty, says why the node's update may be refused as unavailable.
-	UploadProblem string
-	// Published reports whether the node has signed a header for Round.
-	Published bool
-	// NotSigningReason is empty if the node signs.
-	NotSigningReason string
-	// BannedThroughRound is the last round of the lab's ban, or 0 if it is not banned in Round.
-	BannedThroughRound uint64
-	// Conflict, if not empty, describes a valid certificate that contradicts the node's history.
-	Conflict string
-	// StallReason is set in PhaseStalled and PhaseCatchingUp.
-	StallReason string
-	// NeighborCount is the number of connected peers.
-	NeighborCount int
-}
 
 // Traffic holds the cumulative bytes on the wire since the node started.
 type Traffic struct {
@@ -70,6 +36,7 @@ type Timeline struct {
 	Round                                         uint64
 	Open, Publish, Deadline, Cut, Decision, Model time.Time
 	EventCount                                    int
-	// SyncStart is when the sync began as this node saw it; see recordDecidedRound.
+	// SyncStart is when the sync began as this node saw it: the deadline if a missing lab made the round wait for it,
+	// and otherwise the last header that the node received or published. A light node receives none.
 	SyncStart time.Time
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
@@ -24,24 +26,18 @@ const (
 	recordOwnHeader = 2
 )
 
-// wal is the write-ahead log of one round. It holds everything that the node has
-// signed in the round, and every event on which those signatures depend.
+// wal implements replica.WAL.
 type wal struct {
 	log   *store.Log
 	batch signing.Message // Scratch space.
 }
 
-type walContents struct {
-	protocolRecords [][]byte
-	ownHeaders      []certificate.Header
-}
-
 // openWAL opens or creates the WAL of round and deletes those of earlier rounds
 // but one. The newest file therefore tells in which round the node last took part.
-func openWAL(fileSystem store.FS, round uint64) (*wal, walContents, error) {
-	var contents walContents
+func openWAL(fileSystem store.FS, round uint64) (replica.WAL, replica.WALContents, error) {
+	var contents replica.WALContents
 	log, err := store.OpenLog(fileSystem, formatWALName(round), func(_ int64, record []byte) error {
-		return contents.addRecord(record)
+		return decodeWALRecord(&contents, record)
 	})
 	if err != nil {
 		return nil, contents, err
@@ -58,12 +54,12 @@ func openWAL(fileSystem store.FS, round uint64) (*wal, walContents, error) {
 	return &wal{log: log}, contents, nil
 }
 
-func (c *walContents) addRecord(record []byte) error {
+func decodeWALRecord(contents *replica.WALContents, record []byte) error {
 	switch {
 	case len(record) > 0 && record[0] == recordProtocol:
 		reader := wire.NewReader(record[1:])
 		for reader.Remaining() > 0 && reader.Err() == nil {
-			c.protocolRecords = append(c.protocolRecords, reader.Bytes(reader.Count(1)))
+			contents.Records = append(contents.Records, reader.Bytes(reader.Count(1)))
 		}
 		if err := reader.Finish(); err != nil {
 			return fmt.Errorf("%w: protocol records: %w", store.ErrCorrupt, err)
@@ -73,7 +69,7 @@ func (c *walContents) addRecord(record []byte) error {
 		if err != nil {
 			return fmt.Errorf("%w: own header: %w", store.ErrCorrupt, err)
 		}
-		c.ownHeaders = append(c.ownHeaders, header)
+		contents.OwnHeader = cmp.Or(contents.OwnHeader, &header)
 	default:
 		return fmt.Errorf("%w: a WAL record of %d bytes has an unknown type", store.ErrCorrupt, len(record))
 	}
@@ -98,29 +94,21 @@ func listWALRounds(fileSystem store.FS) ([]uint64, error) {
 	return rounds, err
 }
 
-func (w *wal) appendProtocolRecords(records [][]byte, mustSync bool) error {
-	if len(records) > 0 {
-		w.batch = append(w.batch[:0], recordProtocol)
-		for _, record := range records {
-			w.batch = w.batch.Bytes(record)
-		}
-		if _, err := w.log.Append(w.batch); err != nil {
-			return err
-		}
+func (w *wal) AppendRecords(records [][]byte) error {
+	w.batch = append(w.batch[:0], recordProtocol)
+	for _, record := range records {
+		w.batch = w.batch.Bytes(record)
 	}
-	if mustSync {
-		return w.log.Sync()
-	}
-	return nil
+	_, err := w.log.Append(w.batch)
+	return err
 }
 
-// appendOwnHeader returns once header is durable.
-func (w *wal) appendOwnHeader(header certificate.Header) error {
-	if _, err := w.log.Append(header.Append([]byte{recordOwnHeader})); err != nil {
-		return err
-	}
-	return w.log.Sync()
+func (w *wal) AppendOwnHeader(header certificate.Header) error {
+	_, err := w.log.Append(header.Append([]byte{recordOwnHeader}))
+	return err
 }
 
-// close discards the error, because every record on which a sent message depends is already synced.
-func (w *wal) close() { _ = w.log.Close() }
+func (w *wal) Sync() error { return w.log.Sync() }
+
+// Close discards the error, because every record on which a sent message depends is already synced.
+func (w *wal) Close() { _ = w.log.Close() }

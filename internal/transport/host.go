@@ -39,7 +39,6 @@ type Host struct {
 	mutex           sync.Mutex
 	config          *genesis.Config
 	started, closed bool
-	isDialingPaused bool
 	peers           map[genesis.Participant]*peer // Created on first contact.
 	links           map[genesis.Participant]*link
 	requested       [purposeCount][]*peer
@@ -137,16 +136,6 @@ func (h *Host) Start() {
 			}
 		}
 	})
-	for _, p := range h.peers {
-		h.maintainLink(p)
-	}
-}
-
-// SetDialing pauses or resumes the dialing of requested neighbours. It affects neither calls nor inbound links.
-func (h *Host) SetDialing(isEnabled bool) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.isDialingPaused = !isEnabled
 	for _, p := range h.peers {
 		h.maintainLink(p)
 	}

@@ -20,6 +20,9 @@ func (r *Replica) followChain() {
 	r.catchUp.SetHead(r.now, head)
 	r.signer.Follow(r.now, head, r.catchUp.GetState())
 	r.aggregation.SetHead(r.now, head.CertifiedRound, head.Decision)
+	if previous.FirstDamagedRound == 0 && head.FirstDamagedRound != 0 {
+		r.logger.Warn("the archive is damaged; fetching its certificates again", "first_round", head.FirstDamagedRound)
+	}
 	if head.Config != previous.Config {
 		r.roster.changedAt = r.now
 		r.storage.SetConfig(head.Config)
@@ -36,7 +39,7 @@ func (r *Replica) handleDecision(decision certificate.Decision) {
 	event := Event{Kind: EventDecision, Round: decision.Statement.Round, Decision: &decision}
 	if round := r.round; round != nil && round.Round == event.Round {
 		r.applyDecision(decision)
-		event.Consensus = round.consensus
+		event.Consensus, event.LastHeaderAt = round.consensus, round.lastHeaderAt
 		r.logger.Info("round decided", "round", event.Round, "accepted", len(decision.Table.Accepted()))
 	}
 	r.signer.HandleDecision(r.storage.GetConfig(event.Round), decision)
@@ -47,9 +50,7 @@ func (r *Replica) handleDecision(decision certificate.Decision) {
 func (r *Replica) advanceCatchUp() {
 	r.tickIfDue(r.catchUp)
 	ready := r.catchUp.Ready()
-	if len(ready.Evidence) > 0 {
-		r.checkWrite("store evidence", ready.Evidence[0].Round, r.storage.AddEvidence(ready.Evidence))
-	}
+	r.storeEvidence(ready.Evidence)
 	r.addOutput(&ready.Output)
 	r.ready.FinishedHeaders, r.ready.Conflict, r.ready.DeadlineAnswer = ready.FinishedHeaders, ready.Conflict, ready.DeadlineAnswer
 	round := r.round
@@ -67,6 +68,17 @@ func (r *Replica) advanceCatchUp() {
 	}
 	for _, evidence := range ready.RoundEvidence {
 		r.logIgnoredInput("evidence", round.modifyConsensus().AddEvidence(r.now, evidence))
+	}
+}
+
+// storeEvidence archives list, and the evidence that a disk failure has delayed.
+func (r *Replica) storeEvidence(list []certificate.Evidence) {
+	r.unsavedEvidence = append(r.unsavedEvidence, list...)
+	for len(r.unsavedEvidence) > 0 && r.diskFailure == nil {
+		if evidence := r.unsavedEvidence[0]; r.checkWrite("store evidence", evidence.Round, r.storage.AddEvidence(evidence)) {
+			r.logger.Warn("equivocation", "participant", evidence.Participant, "round", evidence.Round)
+			r.unsavedEvidence = r.unsavedEvidence[1:]
+		}
 	}
 }
 

@@ -1,12 +1,15 @@
 package replica
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // HandleDiskFailure stops all signing. After a failed write or fsync the contents of the file are unknown, so the next
 // Ready drops the rounds as a crash would, and they are replayed once the disk works. The node must not abstain: a
 // round needs it back if more than f disks fill at once.
 func (r *Replica) HandleDiskFailure(err error) {
-	if r.diskFailure == nil {
+	if r.ready.DiskFailure = errors.Join(r.ready.DiskFailure, err); r.diskFailure == nil {
 		r.diskFailure, r.isChanged = err, true
 		r.logger.Error("disk failure; the node has stopped signing", "error", err)
 	}
@@ -22,7 +25,11 @@ func (r *Replica) checkWrite(operation string, round uint64, err error) bool {
 
 func (r *Replica) retryDisk() {
 	// updateRounds must first drop the rounds whose files may be damaged.
-	if r.diskFailure == nil || r.round != nil || r.storage.Reopen() != nil {
+	if r.diskFailure == nil || r.round != nil || r.draining != nil {
+		return
+	}
+	if err := r.storage.Reopen(); err != nil {
+		r.HandleDiskFailure(err)
 		return
 	}
 	r.diskFailure, r.isChanged = nil, true

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -42,6 +43,8 @@ type Event struct {
 	ModelHash signing.Hash
 	// Consensus, for reading only, is set for EventDecision and EventDrained if the node has a DAG of the round.
 	Consensus *consensus.Round
+	// LastHeaderAt is set for EventDecision: when a full node received its last header before the deadline.
+	LastHeaderAt machine.Deadline
 }
 
 func (r *Replica) emit(event Event) { r.ready.Events = append(r.ready.Events, event) }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
@@ -85,7 +84,7 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 	if len(ready.Headers)+len(ready.Notes) > 0 || ready.UnknownOwnEvent || ready.DeadlineQuorum || ready.Cut {
 		r.isChanged = true
 	}
-	if len(ready.Headers) > 0 && round.phase == PhaseOpen {
+	if len(ready.Headers) > 0 && round.state == stateOpen {
 		round.lastHeaderAt = machine.At(r.now)
 	}
 	r.signer.HandleRoundOutput(r.now, ready.Ready)
@@ -103,7 +102,7 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 	for _, note := range ready.Notes {
 		switch note.Kind {
 		case gossip.NoteOnline:
-			r.countOnlineNode(note.Creator)
+			r.countOnlineNode()
 		case gossip.NoteProgress:
 			r.updateTransfer(func(transfer *dispersal.Round) { transfer.AddProgressNote(note.Creator, note.Body) })
 		}
@@ -111,9 +110,9 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 }
 
 // countOnlineNode starts the timer of round 1 once a quorum signs it.
-func (r *Replica) countOnlineNode(creator genesis.Participant) {
+func (r *Replica) countOnlineNode() {
 	round := r.round
-	if round.onlineNodes = append(round.onlineNodes, creator); len(round.onlineNodes) == round.Config.Quorum() {
+	if round.onlineCount++; round.onlineCount == round.Config.Quorum() {
 		r.logger.Info("a quorum of full nodes is online", "round", round.Round)
 		r.timer.Start(r.now)
 		r.applyDeadline()
@@ -124,7 +123,7 @@ func (r *Replica) countOnlineNode(creator genesis.Participant) {
 func (r *Replica) followConsensus(ready *consensus.Ready) {
 	round := r.round
 	if ready.Deadline {
-		r.enterPhase(PhaseDeadline)
+		r.enterState(stateDeadline)
 	}
 	if ready.DeadlineQuorum {
 		r.observeClosing()
@@ -133,13 +132,13 @@ func (r *Replica) followConsensus(ready *consensus.Ready) {
 		r.updateTransfer(func(transfer *dispersal.Round) { transfer.HandleConsensus(r.now) })
 	}
 	if ready.Cut {
-		r.enterPhase(PhaseCut)
+		r.enterState(stateCut)
 	}
 	if ready.ExpectedTable != nil {
 		r.aggregation.ExpectTable(r.now, round.Round, *ready.ExpectedTable)
 		r.isChanged = true
 	}
-	if ready.Decided != nil {
+	if ready.Decided != nil && round.state < stateDecided {
 		r.catchUp.MarkDecidedLocally()
 		r.aggregation.Decide(r.now, *ready.Decided)
 		r.isChanged = true
@@ -171,5 +170,5 @@ func (r *Replica) maintainMesh() {
 
 // isOverdue reports whether the open round has waited too long for its next certificate.
 func (r *Replica) isOverdue() bool {
-	return r.round.phase > PhaseOpen && r.now-r.round.progressAt > timing.New(r.round.Config).OverdueDelay()
+	return r.round.state > stateOpen && r.now-r.round.progressAt > timing.New(r.round.Config).OverdueDelay()
 }

@@ -14,8 +14,7 @@ import (
 type Input struct {
 	Peer    genesis.Participant
 	Channel machine.Channel
-	// Cost is the work that the input causes, in the unit of catchup.Input.Cost. The driver limits each peer's cost per
-	// second. It is 0 on the channels whose machines do that themselves.
+	// Cost is the work that the Reader has done beyond GetBaseCost.
 	Cost int
 
 	data     []byte
@@ -23,11 +22,23 @@ type Input struct {
 }
 
 const (
-	// MaxCostPerSecond bounds the sum of Input.Cost for one peer. The burst is one second's worth.
+	// MaxCostPerSecond bounds the cost of one peer's inputs, in the unit of catchup.Input.Cost. The driver enforces it,
+	// with a burst of one second's worth. An input for which a peer is disconnected costs that much too.
 	MaxCostPerSecond = 8 << 20
 	// signerInputCost allows a peer 32 inputs a second whose signatures the replica itself checks.
 	signerInputCost = MaxCostPerSecond / 32
 )
+
+// GetBaseCost returns the least cost of a message or call. It is 0 on the channels whose machines limit each peer themselves.
+func GetBaseCost(channel machine.Channel, byteCount int) int {
+	switch channel {
+	case machine.ChannelNode, machine.ChannelSync:
+		return max(byteCount, catchup.SignatureCost)
+	case machine.ChannelSigner:
+		return max(byteCount, signerInputCost)
+	}
+	return 0
+}
 
 // The channels on which a replica receives.
 var (
@@ -62,17 +73,10 @@ func (r Reader) readInput(
 	verify func(catchup.Server, genesis.Participant, []byte) (*catchup.Input, error),
 ) (input Input, err error) {
 	input = Input{Peer: peer, Channel: channel}
-	switch channel {
-	case machine.ChannelNode, machine.ChannelSync:
-		// The work on an invalid input is unknown.
-		input.Cost = MaxCostPerSecond
-		if input.verified, err = verify(catchup.Server{Store: r.Store}, peer, data); err == nil {
-			input.Cost = max(len(data)+input.verified.Cost, catchup.SignatureCost)
-		}
-	case machine.ChannelSigner:
-		input.data, input.Cost = data, max(len(data), signerInputCost)
-	default:
+	if channel != machine.ChannelNode && channel != machine.ChannelSync {
 		input.data = data
+	} else if input.verified, err = verify(catchup.Server{Store: r.Store}, peer, data); err == nil {
+		input.Cost = input.verified.Cost
 	}
 	return input, err
 }

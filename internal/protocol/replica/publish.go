@@ -78,7 +78,7 @@ func (r *Replica) CheckPublication(now time.Duration, number uint64) error {
 // checkDeadline refuses only by a full node's own timer and by signed facts. A light node's timer is an estimate.
 func (r *Replica) checkDeadline() error {
 	deadline, isRunning := r.timer.GetDeadline()
-	hasPassed := r.round.phase > PhaseOpen || (isRunning && r.now >= deadline)
+	hasPassed := r.round.state > stateOpen || (isRunning && r.now >= deadline)
 	switch {
 	case r.timer.IsClosed() || (hasPassed && r.round.consensus != nil):
 		return NewLateError(r.round.Round)
@@ -112,9 +112,14 @@ func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key) (
 
 // ReleasePayload distributes a durable own payload, if the payloads of round number are open.
 func (r *Replica) ReleasePayload(now time.Duration, number uint64, key dispersal.Key) {
-	if round := r.round; round != nil && round.Round == number && round.transfer != nil {
-		round.transfer.Release(now, key)
+	if r.HasOpenPayloads(number) {
+		r.round.transfer.Release(now, key)
 	}
+}
+
+// HasOpenPayloads reports whether Storage.OpenPayloads was last called for round number, and ClosePayloads has not followed.
+func (r *Replica) HasOpenPayloads(number uint64) bool {
+	return r.round != nil && r.round.Round == number && r.round.transfer != nil
 }
 
 // SendHeader submits any signed header, also of an earlier round, to the given full nodes, or else to the neighbours.
@@ -130,22 +135,6 @@ func (r *Replica) SendHeader(now time.Duration, header certificate.Header, fullN
 
 // QueryDeadline asks full nodes whether the open round still takes headers. The result is Ready.DeadlineAnswer.
 func (r *Replica) QueryDeadline(now time.Duration) { r.catchUp.QueryDeadline(now) }
-
-// GetTimeToDeadline returns the trainer's estimate, which is 0 without an open round.
-func (r *Replica) GetTimeToDeadline(now time.Duration) time.Duration {
-	if r.now = now; r.round == nil {
-		return 0
-	}
-	return r.getTimeToDeadline()
-}
-
-// GetPublishLead returns how long before the deadline the trainer should have sent its update, or 0 if that is not known yet.
-func (r *Replica) GetPublishLead() time.Duration {
-	if r.round == nil || r.round.transfer == nil {
-		return 0
-	}
-	return r.round.transfer.GetPublishLead()
-}
 
 // GetDeadline returns the node's own deadline of the round that it opened last.
 func (r *Replica) GetDeadline() (at time.Duration, isRunning bool) { return r.timer.GetDeadline() }

@@ -116,7 +116,7 @@ func (r *Replica) handleRelayedRecords(input *catchup.Input, wasBehindConfig boo
 // submitApprovedChange gives the open round the approved proposal with the lowest digest, which the vote also prefers.
 func (r *Replica) submitApprovedChange() {
 	round := r.round
-	if round == nil || round.consensus == nil || round.phase >= PhaseDecided || round.hasSubmittedChange {
+	if round == nil || round.consensus == nil || round.state >= stateDecided || round.hasSubmittedChange {
 		return
 	}
 	for _, change := range r.storage.ListChanges() {

@@ -32,8 +32,10 @@ type Options struct {
 	// Model is the certified model that the executor of Ready.ModelJobs holds at the start, or nil.
 	Model *aggregation.Model
 	// Random must differ between processes, and be unpredictable for peers.
-	Random   *rand.Rand
+	Random *rand.Rand
+	// Recovery and LockID are those of signer.Options.
 	Recovery signer.Recovery
+	LockID   string
 	// Bootstrap, if set, is a verified configuration whose full nodes supply the certificates that lead to it.
 	Bootstrap *genesis.Config
 	// UnavailableReason is the encoded refusal of a payload that was not delivered.
@@ -48,6 +50,8 @@ type Options struct {
 type Ready struct {
 	// Stop, if not nil, is the cause with which the process must exit.
 	Stop error
+	// DiskFailure holds the Storage's errors since the previous Ready. The replica retries, unless the driver stops it.
+	DiskFailure error
 	// PeerConfig, if not nil, replaces the roster by which the transport dials and authenticates peers.
 	PeerConfig *genesis.Config
 	machine.Output
@@ -88,13 +92,14 @@ type Replica struct {
 	// model is the newest certified model that the node has held, or nil.
 	model  *aggregation.Model
 	roster roster
-	timer  Timer
+	timer  deadlineTimer
 	// round is the open round, or nil. draining is its predecessor while that still forwards gossip.
 	round, draining *round
 	links           links
 	diskFailure     error
-	// unsavedSigner is an output of the signer whose record could not be stored.
-	unsavedSigner *signer.Ready
+	// unsavedSigner and unsavedEvidence are output that waits for the end of a disk failure.
+	unsavedSigner   *signer.Ready
+	unsavedEvidence []certificate.Evidence
 }
 
 // New restores a Replica from options.Storage.
@@ -113,7 +118,10 @@ func New(now time.Duration, options Options) (*Replica, error) {
 	r.aggregation = factory.NewAggregation(aggregation.Options{History: options.History, Key: key, Model: r.model, Random: options.Random})
 	r.aggregation.SetHead(now, r.head.CertifiedRound, r.head.Decision)
 	r.updateRoster()
-	return r, r.restoreSigner()
+	if err := r.restoreSigner(); err != nil {
+		return nil, err
+	}
+	return r, nil
 }
 
 // Ready acts on the inputs so far and on the timers that are due, and returns the output.
@@ -159,7 +167,7 @@ func (r *Replica) NextTick() time.Duration {
 			next.Merge(round.nextGossipTick.Get())
 		}
 	}
-	if r.round != nil && r.round.phase == PhaseOpen {
+	if r.round != nil && r.round.state == stateOpen {
 		next.Merge(r.timer.GetDeadline())
 	}
 	at, _ := next.Get()
@@ -184,12 +192,15 @@ func (r *Replica) addOutput(output *machine.Output) {
 	r.ready.Disconnects = append(r.ready.Disconnects, output.Disconnects...)
 }
 
-// Close ends all signing, closes the rounds' files and records that the process has shut down.
-func (r *Replica) Close(now time.Duration) error {
+// Close ends all signing, closes the rounds' files, and returns the last events. Without the record that it stores, the
+// next process skips a round.
+func (r *Replica) Close(now time.Duration) []Event {
 	r.now = now
 	r.dropRounds()
-	if record := r.signer.Close(); record != nil && r.diskFailure == nil {
-		return r.storage.SaveSignerRecord(*record)
+	if record := r.signer.Close(); record != nil {
+		if err := r.storage.SaveSignerRecord(*record); err != nil {
+			r.logger.Warn("record the shutdown", "error", err)
+		}
 	}
-	return nil
+	return r.ready.Events
 }

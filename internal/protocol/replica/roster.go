@@ -14,6 +14,7 @@ import (
 type roster struct {
 	// Role.Self stays valid after the key has left the roster.
 	catchup.Role
+	hasBeenMember bool
 	// changedAt is when the chain's configuration last changed.
 	changedAt time.Duration
 	// mesh is nil unless the node is a full node.
@@ -72,11 +73,9 @@ func (r *Replica) applyRoster(config *genesis.Config) {
 		r.requestGossipNeighbors(nil)
 	}
 	r.catchUp.SetRole(r.now, config)
-	if role.IsMember {
-		r.dispersal.SetConfig(config, role.Self)
-	}
 	// An added node downloads from the old roster without being in it.
-	if role.IsMember || config != r.head.Config {
+	if r.roster.hasBeenMember = r.roster.hasBeenMember || role.IsMember; r.roster.hasBeenMember {
+		r.dispersal.SetConfig(config, role.Self)
 		r.aggregation.SetPeerConfig(r.now, config)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
@@ -16,7 +17,7 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// Phase is how far the node has come in a round. It only increases, and may skip values.
+// roundState is how far the node has come in a round. It only increases, and may skip values.
 //
 //	To         When
 //	Open       the node holds the previous round's certified model, and its key is in the roster
@@ -25,16 +26,15 @@ import (
 //	Decided    the decision certificate is durable
 //	Draining   the node holds the round's model, or the next round is certified; a full node forwards gossip for DrainTime
 //
-// A disk failure, or a lower permission from the signer, drops the round in any phase. It then opens again from its WAL.
-type Phase uint8
+// A disk failure, or a lower permission from the signer, drops the round in any state. It then opens again from its WAL.
+type roundState uint8
 
-// The phases of a round.
 const (
-	PhaseOpen Phase = iota
-	PhaseDeadline
-	PhaseCut
-	PhaseDecided
-	PhaseDraining
+	stateOpen roundState = iota
+	stateDeadline
+	stateCut
+	stateDecided
+	stateDraining
 )
 
 // round is the node's state in one round.
@@ -44,10 +44,12 @@ type round struct {
 	layout        *availability.Layout
 	wal           WAL
 
-	phase Phase
+	state roundState
 	// progressAt is when the deadline passed, the chain last grew, or draining began.
 	progressAt time.Duration
 	permission signer.Permission
+	// isLastAsMember says that the decision removes the key. Peers may then disconnect before they send the model certificate.
+	isLastAsMember bool
 	// transfer exists from signer.PermitNotes on. deferred holds its inputs until then.
 	transfer *dispersal.Round
 	deferred []func(*dispersal.Round)
@@ -58,8 +60,8 @@ type round struct {
 	// hasGossipInput says that gossip or consensus has had an input since the last Ready.
 	hasGossipInput bool
 	nextGossipTick machine.Deadline
-	// onlineNodes have announced that they sign round 1.
-	onlineNodes []genesis.Participant
+	// onlineCount full nodes have announced that they sign round 1.
+	onlineCount int
 	// lastHeaderAt is when the last header before the deadline arrived.
 	lastHeaderAt       machine.Deadline
 	hasSubmittedChange bool
@@ -132,7 +134,7 @@ func (r *Replica) applyDeadline() {
 	if !isRunning {
 		return
 	}
-	if r.round.phase == PhaseOpen {
+	if r.round.state == stateOpen {
 		r.catchUp.SetDeadline(r.now, deadline)
 	}
 	if r.round.consensus != nil {
@@ -140,32 +142,33 @@ func (r *Replica) applyDeadline() {
 	}
 }
 
-// enterPhase moves the open round forward to phase, unless it has reached it.
-func (r *Replica) enterPhase(phase Phase) {
+// enterState moves the open round forward to state, unless it has reached it.
+func (r *Replica) enterState(state roundState) {
 	round := r.round
-	if round.phase >= phase {
+	if round.state >= state {
 		return
 	}
-	if round.phase == PhaseOpen {
+	if round.state == stateOpen {
 		round.progressAt, r.isChanged = r.now, true
 		r.catchUp.SetDeadline(r.now, r.now)
 		r.emit(Event{Kind: EventDeadline, Round: round.Round})
 	}
-	if round.phase = phase; phase == PhaseCut {
+	if round.state = state; state == stateCut {
 		r.emit(Event{Kind: EventCut, Round: round.Round})
 	}
 }
 
 // observeClosing takes a quorum's signatures that the open round is closed.
 func (r *Replica) observeClosing() {
-	r.enterPhase(PhaseDeadline)
+	r.enterState(stateDeadline)
 	r.timer.ObserveClosing(r.now - timing.New(r.round.Config).HeaderSpread())
 }
 
 // applyDecision gives the open round its durable, certified decision.
 func (r *Replica) applyDecision(decision certificate.Decision) {
-	r.enterPhase(PhaseDecided)
+	r.enterState(stateDecided)
 	r.timer.ObserveDecision(r.now)
+	r.round.isLastAsMember = !catchup.FindRole(decision.NextConfig(r.round.Config), r.options.Key.Public()).IsMember
 	if round := r.round; round.consensus != nil && round.consensus.Decision() == nil {
 		if err := round.modifyConsensus().AdoptTrustedDecision(decision); err != nil {
 			panic(fmt.Sprintf("replica: consensus refuses the certified decision of round %d: %v", round.Round, err))
@@ -175,7 +178,7 @@ func (r *Replica) applyDecision(decision certificate.Decision) {
 
 func (r *Replica) advanceRounds() {
 	if deadline, isRunning := r.timer.GetDeadline(); r.round != nil && isRunning && r.now >= deadline {
-		r.enterPhase(PhaseDeadline)
+		r.enterState(stateDeadline)
 	}
 	for _, round := range [...]*round{r.draining, r.round} {
 		if round != nil && (round.hasGossipInput || round.nextGossipTick.IsDue(r.now)) {
@@ -199,7 +202,7 @@ func (r *Replica) finishRound() {
 	}
 	r.logger.Debug("gossip received", "round", round.Round, "statistics", round.gossip.Statistics())
 	// The last signatures then reach the neighbours without a request for the certificate.
-	round.phase, round.progressAt, r.draining = PhaseDraining, r.now, round
+	round.state, round.progressAt, r.draining = stateDraining, r.now, round
 	round.consensus.DisableSigning()
 }
 
@@ -214,7 +217,7 @@ func (r *Replica) closeRound(finalizedTable certificate.Table) {
 		r.dispersal.CloseRound()
 		r.checkWrite("close the payloads", round.Round, r.storage.ClosePayloads(finalizedTable))
 	}
-	if round.Config != r.roster.Config && r.roster.IsMember {
+	if round.Config != r.roster.Config {
 		r.dispersal.SetConfig(r.roster.Config, r.roster.Self)
 	}
 }

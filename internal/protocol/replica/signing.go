@@ -12,17 +12,18 @@ import (
 
 // restoreSigner repeats the checks of stored decisions that a crash may have interrupted.
 func (r *Replica) restoreSigner() error {
-	state, err := r.storage.LoadSigner()
-	if err != nil {
-		return err
-	}
+	state := r.storage.LoadSigner()
 	if state.Record != nil && state.Record.Participant != nil && r.roster.IsMember && *state.Record.Participant != r.roster.Self {
 		return fmt.Errorf("the data directory belongs to participant %d, but the key is that of participant %d",
 			*state.Record.Participant, r.roster.Self)
 	}
+	if r.options.Recovery == signer.RecoveryForceSigning {
+		r.logger.Warn("the operator has ended the abstention; the node may contradict its earlier signatures")
+	}
 	r.signer = r.options.Factory.NewSigner(r.now, signer.Options{
 		Key: r.options.Key, Head: r.head, Record: state.Record, Registry: state.Registry, LastWALRound: state.LastWALRound,
-		Recovery: r.options.Recovery, KeyCheckPeers: signer.ListKeyCheckPeers(r.roster.Role), Random: r.options.Random,
+		Recovery: r.options.Recovery, LockID: r.options.LockID,
+		KeyCheckPeers: signer.ListKeyCheckPeers(r.roster.Role), Random: r.options.Random,
 	})
 	for round := state.LastWALRound + 1; round <= r.head.DecidedRound(); round++ {
 		if decision, err := r.storage.GetDecision(round); err == nil {
@@ -95,7 +96,7 @@ func (r *Replica) releaseHeader(header certificate.Header) {
 
 // getTimeToDeadline returns the round period until the timer of round 1 starts.
 func (r *Replica) getTimeToDeadline() time.Duration {
-	if r.round.phase > PhaseOpen {
+	if r.round.state > stateOpen {
 		return 0
 	}
 	if deadline, isRunning := r.timer.EstimateDeadline(); isRunning {

@@ -17,9 +17,9 @@ type Storage interface {
 	// AddTrustedDecision and AddTrustedModel durably add a certificate whose signatures the replica has verified.
 	AddTrustedDecision(certificate.Decision) error
 	AddTrustedModel(certificate.Model) error
-	AddEvidence([]certificate.Evidence) error
+	AddEvidence(certificate.Evidence) error
 
-	LoadSigner() (SignerState, error)
+	LoadSigner() SignerState
 	SaveSignerRecord(signer.Record) error
 	// OpenWAL opens or creates the WAL of round, and deletes those of earlier rounds but one.
 	OpenWAL(round uint64) (WAL, WALContents, error)
@@ -68,16 +68,15 @@ type PayloadOptions struct {
 	certificate.RoundContext
 	Self          genesis.Participant
 	BaseModelHash signing.Hash
-	Layout        *availability.Layout
 	Geometry      *update.Geometry
+	// HomeStripes are the stripes that the audit of a full node needs for an approval.
+	HomeStripes availability.StripeSet
 	// OwnHeader is the header that the key has signed in the round, or nil.
 	OwnHeader *certificate.Header
 }
 
 // PayloadContents is the result of Storage.OpenPayloads.
 type PayloadContents struct {
-	// HomeStripes are the stripes that the audit needs for an approval.
-	HomeStripes availability.StripeSet
 	// Stored holds the chunks that an earlier process stored.
 	Stored map[update.ID]update.ChunkSet
 	// OwnReveal is set if the whole payload of PayloadOptions.OwnHeader is stored.

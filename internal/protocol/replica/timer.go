@@ -8,31 +8,30 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
-// Timer keeps the deadlines of consecutive rounds.
+// deadlineTimer keeps the deadlines of consecutive rounds.
 //
 // A round's deadline is one period after the previous round closed, and at least MinTrainingTime after it opened.
 // A node learns both moments from a quorum's signatures, late but never early. So its own deadline is an upper bound
 // of the network's, and is the only one that it acts on or reports. If it knows that it learned them on time, it has
 // a lower bound too. The neighbours' unsigned reports only choose the trainer's estimate between the two.
-type Timer struct {
+type deadlineTimer struct {
 	round    uint64
 	schedule timing.Schedule
 	openedAt time.Duration
 	// earliest and latest bound the network's deadline.
 	earliest, latest machine.Deadline
 	reported         machine.Deadline
-	passedAt         machine.Deadline
 	// closedAt is when the node learned that the round has closed, and earliestNext bounds the next deadline.
 	closedAt, earliestNext machine.Deadline
 }
 
 // OpenRound starts the timer of round, except that of round 1, which waits for Start. A round that opens again keeps its timer.
-func (t *Timer) OpenRound(now time.Duration, round uint64, schedule timing.Schedule) {
+func (t *deadlineTimer) OpenRound(now time.Duration, round uint64, schedule timing.Schedule) {
 	if round == t.round {
 		return
 	}
 	previous := *t
-	*t = Timer{round: round, schedule: schedule, openedAt: now}
+	*t = deadlineTimer{round: round, schedule: schedule, openedAt: now}
 	if closedAt, isClosed := previous.closedAt.Get(); isClosed && previous.round+1 == round {
 		t.latest = machine.At(max(closedAt+schedule.Period, now+schedule.MinTrainingTime()))
 		if previous.schedule.Period == schedule.Period {
@@ -44,13 +43,13 @@ func (t *Timer) OpenRound(now time.Duration, round uint64, schedule timing.Sched
 }
 
 // Start sets the deadline to one period from now, unless it is set.
-func (t *Timer) Start(now time.Duration) { t.latest.Arm(now + t.schedule.Period) }
+func (t *deadlineTimer) Start(now time.Duration) { t.latest.Arm(now + t.schedule.Period) }
 
 // GetDeadline returns the node's own deadline.
-func (t *Timer) GetDeadline() (at time.Duration, isRunning bool) { return t.latest.Get() }
+func (t *deadlineTimer) GetDeadline() (at time.Duration, isRunning bool) { return t.latest.Get() }
 
 // EstimateDeadline returns when the network will stop accepting updates. It informs only the trainer.
-func (t *Timer) EstimateDeadline() (at time.Duration, isRunning bool) {
+func (t *deadlineTimer) EstimateDeadline() (at time.Duration, isRunning bool) {
 	estimate := t.latest
 	if reported, isReported := t.reported.Get(); isReported {
 		earliest, _ := t.earliest.Get()
@@ -60,27 +59,14 @@ func (t *Timer) EstimateDeadline() (at time.Duration, isRunning bool) {
 }
 
 // SetReports replaces the deadlines that the neighbours report for the open round, unless there are none. It sorts deadlines.
-func (t *Timer) SetReports(deadlines []time.Duration) {
+func (t *deadlineTimer) SetReports(deadlines []time.Duration) {
 	if slices.Sort(deadlines); len(deadlines) > 0 {
 		t.reported = machine.At(deadlines[len(deadlines)/2])
 	}
 }
 
-// Pass records that the deadline has passed, and reports whether that is new.
-func (t *Timer) Pass(now time.Duration) bool {
-	isNew := !t.passedAt.IsSet()
-	t.passedAt.Arm(now)
-	return isNew
-}
-
-// HasPassed reports whether Pass has been called in the open round.
-func (t *Timer) HasPassed() bool { return t.passedAt.IsSet() }
-
-// GetPassTime returns the time of the first call of Pass.
-func (t *Timer) GetPassTime() (at time.Duration, hasPassed bool) { return t.passedAt.Get() }
-
 // ObserveClosing records the time at which the node learned that a quorum has passed its deadline.
-func (t *Timer) ObserveClosing(at time.Duration) {
+func (t *deadlineTimer) ObserveClosing(at time.Duration) {
 	if !t.closedAt.IsSet() && t.isOnTime(at, t.schedule.ClosingTolerance()) {
 		t.earliestNext = machine.At(at + t.schedule.Period)
 	}
@@ -88,7 +74,7 @@ func (t *Timer) ObserveClosing(at time.Duration) {
 }
 
 // ObserveDecision records the round's decision certificate, which proves that it has closed and precedes the next opening.
-func (t *Timer) ObserveDecision(now time.Duration) {
+func (t *deadlineTimer) ObserveDecision(now time.Duration) {
 	if t.isOnTime(now, t.schedule.Grace()+2*t.schedule.ClosingTolerance()) {
 		earliest, _ := t.earliestNext.Get()
 		t.earliestNext = machine.At(max(earliest, now+t.schedule.MinTrainingTime()))
@@ -97,7 +83,7 @@ func (t *Timer) ObserveDecision(now time.Duration) {
 }
 
 // isOnTime reports whether no outage of this node delayed the news of a step that follows the deadline by at most maxDelay.
-func (t *Timer) isOnTime(at, maxDelay time.Duration) bool {
+func (t *deadlineTimer) isOnTime(at, maxDelay time.Duration) bool {
 	if earliest, isSet := t.earliest.Get(); isSet && at <= earliest+maxDelay {
 		return true
 	}
@@ -106,4 +92,4 @@ func (t *Timer) isOnTime(at, maxDelay time.Duration) bool {
 }
 
 // IsClosed reports whether the node has a quorum's signatures that the round is closed.
-func (t *Timer) IsClosed() bool { return t.closedAt.IsSet() }
+func (t *deadlineTimer) IsClosed() bool { return t.closedAt.IsSet() }

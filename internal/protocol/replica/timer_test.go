@@ -21,7 +21,7 @@ func TestDeadlineAndEstimate(t *testing.T) {
 		"after an outage the neighbours advise":      {5, 1060, 1060, 1061, 1180, 0},
 		"catch-up gives only an upper bound":         {7, 1000, 1010, 1300, 1420, 0},
 	} {
-		var timer Timer
+		var timer deadlineTimer
 		timer.OpenRound(880*time.Second, 4, schedule)
 		if test.closing != 0 {
 			timer.ObserveClosing(test.closing * time.Second)
@@ -31,7 +31,7 @@ func TestDeadlineAndEstimate(t *testing.T) {
 		timer.SetReports(make([]time.Duration, 3))
 		deadline, _ := timer.GetDeadline()
 		estimate, _ := timer.EstimateDeadline()
-		if deadline != test.expectedDeadline*time.Second || estimate != test.expectedEstimate*time.Second || timer.HasPassed() {
+		if deadline != test.expectedDeadline*time.Second || estimate != test.expectedEstimate*time.Second {
 			t.Errorf("%s: deadline %v and estimate %v, expected %d and %d s", name, deadline, estimate, test.expectedDeadline, test.expectedEstimate)
 		}
 	}

@@ -29,14 +29,17 @@ func (r *Replica) openTransfer() bool {
 	options := dispersal.RoundOptions{
 		Config: round.Config, Round: round.Round, Self: r.roster.Self, Layout: round.layout, Geometry: r.options.Cache.GetGeometry(round.Config),
 	}
+	if round.consensus != nil {
+		options.HomeStripes = round.layout.HomeStripes(round.consensus.Self())
+	}
 	contents, err := r.storage.OpenPayloads(PayloadOptions{
 		RoundContext: round.RoundContext, Self: options.Self, BaseModelHash: round.baseModelHash,
-		Layout: round.layout, Geometry: options.Geometry, OwnHeader: ownHeader,
+		HomeStripes: options.HomeStripes, Geometry: options.Geometry, OwnHeader: ownHeader,
 	})
 	if !r.checkWrite("open the payloads", round.Round, err) {
 		return false
 	}
-	options.HomeStripes, options.Stored = contents.HomeStripes, contents.Stored
+	options.Stored = contents.Stored
 	if round.consensus != nil {
 		options.Consensus = round.consensus
 	} else {
@@ -110,19 +113,17 @@ func (r *Replica) HandleDamage(now time.Duration, chunk update.ChunkID) {
 	r.round.transfer.HandleDamage(now, chunk)
 }
 
-// HandleVerdicts gives consensus the audit's verdicts.
-func (r *Replica) HandleVerdicts(now time.Duration, verdicts []Verdict) {
-	for _, verdict := range verdicts {
-		core := r.round.modifyConsensus()
-		if verdict.Stripes != 0 {
-			core.Endorse(now, verdict.Header, verdict.Stripes)
-		}
-		if verdict.IsApproved {
-			core.Approve(now, verdict.Header)
-		}
-		if verdict.Refusal != nil {
-			core.Refuse(now, verdict.Header, verdict.Refusal)
-			r.round.transfer.AddRefusal(now, verdict.Header.Participant)
-		}
+// HandleVerdict gives consensus a verdict of the audit.
+func (r *Replica) HandleVerdict(now time.Duration, verdict Verdict) {
+	core := r.round.modifyConsensus()
+	if verdict.Stripes != 0 {
+		core.Endorse(now, verdict.Header, verdict.Stripes)
+	}
+	if verdict.IsApproved {
+		core.Approve(now, verdict.Header)
+	}
+	if verdict.Refusal != nil {
+		core.Refuse(now, verdict.Header, verdict.Refusal)
+		r.round.transfer.AddRefusal(now, verdict.Header.Participant)
 	}
 }

@@ -8,43 +8,46 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
-// Auditor is a chunkstore.Auditor that gives the verdicts of the scenario's censor and endorse_all on one node.
-type Auditor struct {
+// auditor is a chunkstore.Auditor that gives the verdicts of censor and endorse_all.
+type auditor struct {
 	chunkstore.Auditor
-	Scenario     *scenario.Scenario
-	Node         int
-	ReportAttack func(index int, round uint64)
+	factory *Factory
 }
 
-// AddHeader implements chunkstore.Auditor.
-func (a Auditor) AddHeader(header certificate.Header) []audit.Verdict {
-	if startAttack(a.Scenario, a.Node, header.Round, "endorse_all", a.ReportAttack) != nil {
-		return []audit.Verdict{{Header: header, Stripes: availability.GetAllStripes(availability.MaxStripeCount), IsApproved: true}}
-	}
-	return a.alterVerdicts(a.Auditor.AddHeader(header))
+func (a auditor) AddHeader(header certificate.Header) []audit.Verdict {
+	return a.alterVerdicts(append(a.Auditor.AddHeader(header), audit.Verdict{Header: header}))
 }
 
-// AddPiece implements chunkstore.Auditor.
-func (a Auditor) AddPiece(header certificate.Header, stripe int, piece []byte) []audit.Verdict {
+func (a auditor) AddPiece(header certificate.Header, stripe int, piece []byte) []audit.Verdict {
 	return a.alterVerdicts(a.Auditor.AddPiece(header, stripe, piece))
 }
 
-// Flush implements chunkstore.Auditor.
-func (a Auditor) Flush() []audit.Verdict { return a.alterVerdicts(a.Auditor.Flush()) }
+func (a auditor) Flush() []audit.Verdict { return a.alterVerdicts(a.Auditor.Flush()) }
 
-func (a Auditor) alterVerdicts(verdicts []audit.Verdict) (altered []audit.Verdict) {
+func (a auditor) alterVerdicts(verdicts []audit.Verdict) (altered []audit.Verdict) {
 	for _, verdict := range verdicts {
-		header := verdict.Header
-		censor := startAttack(a.Scenario, a.Node, header.Round, "censor", a.ReportAttack)
-		switch {
-		case censor != nil && a.Scenario.IsVictim(censor, int(header.Participant)):
-			// A refusal counts towards rejection, while silence looks like a slow holder.
-			if a.Node%2 == 0 {
-				altered = append(altered, audit.Verdict{Header: header, Refusal: &audit.Refusal{Reason: audit.ReasonUnavailable}})
-			}
-		case verdict.Refusal == nil || !a.Scenario.HasAdversary(a.Node, header.Round, "endorse_all"):
-			altered = append(altered, verdict)
-		}
+		altered = append(altered, a.factory.AlterVerdict(verdict))
 	}
 	return altered
+}
+
+// EndorseAll returns the verdict of a node that passes an update unseen.
+func EndorseAll(header certificate.Header) audit.Verdict {
+	return audit.Verdict{Header: header, Stripes: availability.GetAllStripes(availability.MaxStripeCount), IsApproved: true}
+}
+
+// AlterVerdict returns the verdict that the node gives instead of the audit's. Either may be empty.
+func (f *Factory) AlterVerdict(verdict audit.Verdict) audit.Verdict {
+	header := verdict.Header
+	if f.StartAttack(header.Round, scenario.AdversaryEndorseAll) != nil {
+		return EndorseAll(header)
+	}
+	if !f.censors(header.Round, header.Participant) {
+		return verdict
+	}
+	// A refusal counts towards rejection, while silence looks like a slow holder.
+	if verdict = (audit.Verdict{Header: header}); f.Node%2 == 0 {
+		verdict.Refusal = &audit.Refusal{Reason: audit.ReasonUnavailable}
+	}
+	return verdict
 }

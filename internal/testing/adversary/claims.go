@@ -8,34 +8,49 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
 // inventedRound is the round that lie_to_joiner claims to have certified.
 const inventedRound = 1 << 40
 
-// falseClaims is a replica.CatchUp that runs false_deadline and lie_to_joiner.
-type falseClaims struct {
-	replica.CatchUp
-	factory *Factory
+// Claim is what a node tells a peer about its history. Progress may be nil.
+type Claim struct {
+	Peer         genesis.Participant
+	IsReply      bool
+	Progress     *nodepb.Progress
+	Certificates []*nodepb.RoundCertificates
 }
 
-func (c falseClaims) Ready() catchup.Ready {
+// FalseClaims is a replica.CatchUp that edits each Claim with AlterClaim.
+type FalseClaims struct {
+	replica.CatchUp
+	AlterClaim func(Claim)
+}
+
+// Ready implements replica.CatchUp.
+func (c FalseClaims) Ready() catchup.Ready {
 	ready := c.CatchUp.Ready()
 	for index, outgoing := range ready.Messages {
 		if message := new(nodepb.Message); nodepb.Decode(outgoing.Data, message) == nil {
-			c.factory.alterProgress(message.Progress, true)
-			c.factory.alterCertificates(message.Certificates)
+			c.AlterClaim(Claim{Peer: outgoing.Peer, Progress: message.Progress, Certificates: message.Certificates})
 			ready.Messages[index].Data = nodepb.Encode(message)
 		}
 	}
 	return ready
 }
 
-func (c falseClaims) ServeCall(now time.Duration, input *catchup.Input) *nodepb.Reply {
+// ServeCall implements replica.CatchUp.
+func (c FalseClaims) ServeCall(now time.Duration, input *catchup.Input) *nodepb.Reply {
 	reply := c.CatchUp.ServeCall(now, input)
-	c.factory.alterProgress(reply.Progress, input.Peer%2 == 0)
-	c.factory.alterCertificates(reply.Certificates)
+	c.AlterClaim(Claim{Peer: input.Peer, IsReply: true, Progress: reply.Progress, Certificates: reply.Certificates})
 	return reply
+}
+
+// alterClaim runs false_deadline and lie_to_joiner.
+func (f *Factory) alterClaim(claim Claim) {
+	f.alterProgress(claim.Progress, !claim.IsReply || claim.Peer%2 == 0)
+	f.alterCertificates(claim.Certificates)
 }
 
 // falseRegistrar is a signer.Machine that hides a caller's own sessions and messages from it.
@@ -59,7 +74,7 @@ func (f *Factory) getCurrentRound() uint64 { return f.store.GetHead().CertifiedR
 
 // IsLyingToJoiners reports whether lie_to_joiner acts now. It is safe for concurrent use.
 func (f *Factory) IsLyingToJoiners() bool {
-	return f.StartAttack(f.getCurrentRound(), "lie_to_joiner") != nil
+	return f.StartAttack(f.getCurrentRound(), scenario.AdversaryLieToJoiner) != nil
 }
 
 // alterProgress makes false_deadline claim that the first undecided round has no time left, also before it opens.
@@ -68,7 +83,7 @@ func (f *Factory) alterProgress(progress *nodepb.Progress, inventsRound bool) {
 	if progress == nil {
 		return
 	}
-	if f.StartAttack(f.getCurrentRound(), "false_deadline") != nil {
+	if f.StartAttack(f.getCurrentRound(), scenario.AdversaryFalseDeadline) != nil {
 		progress.OpenRound, progress.DeadlineMilliseconds = progress.DecidedRound+1, new(uint32(0))
 	}
 	if f.IsLyingToJoiners() {

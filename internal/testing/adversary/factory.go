@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/chunkstore"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
@@ -15,18 +19,19 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
+	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// Factory is the replica.Factory of one node of a scenario, for localnet and the simulator alike. It wraps only the
+// Factory is the node.Factory of one node of a scenario, for localnet and the simulator alike. It wraps only the
 // machines that the node's adversaries change.
 type Factory struct {
-	replica.DefaultFactory
+	node.DefaultFactory
 	Scenario *scenario.Scenario
 	Node     int
 	// ReportAttack is called whenever the adversary with that index acts.
 	ReportAttack func(index int, round uint64)
-	// FindVariant is that of Transfer.
+	// FindVariant, if set, returns the stored payload that an equivocator gives to peer instead of the released one.
 	FindVariant func(round uint64, peer genesis.Participant) (dispersal.Key, bool)
 	// EditSpec, if set, changes the parameters of an adversary of package byzantine.
 	EditSpec func(*byzantine.Spec)
@@ -35,7 +40,7 @@ type Factory struct {
 }
 
 // SelfSigningKinds are the lab adversaries that sign headers without their node.
-var SelfSigningKinds = []string{"equivocate", "equivocate_after_accept", "withhold", "late", "malformed", "stale_base", "copy"}
+var SelfSigningKinds = []string{scenario.AdversaryEquivocate, scenario.AdversaryLate, scenario.AdversaryMalformed, scenario.AdversaryStaleBase}
 
 // HasKind reports whether the node runs an adversary of one of kinds in any round.
 func (f *Factory) HasKind(kinds ...string) bool {
@@ -66,10 +71,10 @@ func (f *Factory) StartAttack(round uint64, kind string) *scenario.Adversary {
 
 // NewSigner implements replica.Factory.
 func (f *Factory) NewSigner(now time.Duration, options signer.Options) signer.Machine {
-	if f.HasKind("twin") || f.HasKind(SelfSigningKinds...) {
+	if f.HasKind(scenario.AdversaryTwin) || f.HasKind(SelfSigningKinds...) {
 		return NewSharedKeySigner(now, options)
 	}
-	if f.HasKind("lie_to_joiner") {
+	if f.HasKind(scenario.AdversaryLieToJoiner) {
 		return falseRegistrar{signer.New(now, options), f}
 	}
 	return signer.New(now, options)
@@ -80,8 +85,8 @@ func (f *Factory) NewCatchUp(now time.Duration, options catchup.Options) replica
 	for _, neighbor := range f.Scenario.GetNodeSettings(f.Node).Neighbors {
 		options.InitialUplinks = append(options.InitialUplinks, genesis.Participant(neighbor))
 	}
-	if f.store = options.Store; f.HasKind("false_deadline", "lie_to_joiner") {
-		return falseClaims{catchup.New(now, options), f}
+	if f.store = options.Store; f.HasKind(scenario.AdversaryFalseDeadline, scenario.AdversaryLieToJoiner) {
+		return FalseClaims{catchup.New(now, options), f.alterClaim}
 	}
 	return catchup.New(now, options)
 }
@@ -91,7 +96,7 @@ func (f *Factory) NewDispersal(random *rand.Rand) dispersal.Protocol {
 	if !f.HasKind(TransferKinds...) {
 		return dispersal.New(random)
 	}
-	return &Transfer{Protocol: dispersal.New(random), Scenario: f.Scenario, ReportAttack: f.ReportAttack, FindVariant: f.FindVariant}
+	return &Transfer{Protocol: dispersal.New(random), factory: f}
 }
 
 // NewGossip implements replica.Factory.
@@ -105,8 +110,8 @@ func (f *Factory) NewGossip(consensusOptions consensus.Options, options gossip.O
 	if rate := f.Scenario.Gossip.ForcedEventRate; rate > 0 {
 		protocol = byzantine.ForceEvents(protocol, rate)
 	}
-	if f.HasKind("wrong_model") {
-		protocol = WrongModel{protocol, func() bool { return f.StartAttack(consensusOptions.Round, "wrong_model") != nil }}
+	if f.HasKind(scenario.AdversaryWrongModel) {
+		protocol = WrongModel{protocol, func() bool { return f.StartAttack(consensusOptions.Round, scenario.AdversaryWrongModel) != nil }}
 	}
 	return protocol
 }
@@ -133,14 +138,41 @@ func (f *Factory) findByzantineSpec(round uint64) (byzantine.Spec, bool) {
 	return byzantine.Spec{}, false
 }
 
-// GetServeDelay returns the time after which the node answers requester's call for a blob of round, or -1 for never.
+func (f *Factory) censors(round uint64, lab genesis.Participant) bool {
+	censor := f.StartAttack(round, scenario.AdversaryCensor)
+	return censor != nil && f.Scenario.IsVictim(censor, int(lab))
+}
+
+// NewAuditor implements node.Factory.
+func (f *Factory) NewAuditor(round *audit.Round) chunkstore.Auditor {
+	if !f.HasKind(scenario.AdversaryCensor, scenario.AdversaryEndorseAll) {
+		return round
+	}
+	return auditor{round, f}
+}
+
+// NewPieceSource implements node.Factory.
+func (f *Factory) NewPieceSource(chunks *chunkstore.Store) modelstore.Pieces {
+	if !f.HasKind(scenario.AdversaryWrongModel) {
+		return chunks
+	}
+	return WrongResults{chunks, func(round uint64) bool { return f.StartAttack(round, scenario.AdversaryWrongModel) != nil }}
+}
+
+// NewBlobServer implements node.Factory.
+func (f *Factory) NewBlobServer(models *modelstore.Store) transport.CallHandler {
+	if !f.HasKind(scenario.FullNodeAdversaryKinds...) {
+		return models.ServeChunk
+	}
+	return CorruptBlobs(DelayBlobs(models.ServeChunk, f.GetServeDelay), f.IsLyingToJoiners)
+}
+
+// GetServeDelay returns the time after which the node answers requester's request for a chunk of round, or -1 for never.
 func (f *Factory) GetServeDelay(round uint64, requester genesis.Participant) time.Duration {
-	censor := f.StartAttack(round, "censor")
-	isCensored := censor != nil && f.Scenario.IsVictim(censor, int(requester))
-	if isCensored || f.StartAttack(round, "silent") != nil || f.StartAttack(round, "fetch_only") != nil {
+	if f.censors(round, requester) || f.StartAttack(round, scenario.AdversarySilent) != nil || f.StartAttack(round, scenario.AdversaryFetchOnly) != nil {
 		return -1
 	}
-	if slow := f.StartAttack(round, "slow_serve"); slow != nil {
+	if slow := f.StartAttack(round, scenario.AdversarySlowServe); slow != nil {
 		return time.Duration(cmp.Or(slow.Factor, DefaultServeDelay) * float64(f.Scenario.Genesis.Period()))
 	}
 	return 0

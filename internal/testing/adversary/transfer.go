@@ -21,16 +21,12 @@ const (
 )
 
 // TransferKinds are the adversaries that Transfer implements, or of which it implements the serving of chunks.
-var TransferKinds = []string{"silent", "censor", "slow_serve", "fetch_only", "withhold", "withhold_key", "drip", "equivocate"}
+var TransferKinds = []string{scenario.AdversarySilent, scenario.AdversaryCensor, scenario.AdversarySlowServe, scenario.AdversaryFetchOnly, scenario.AdversaryWithhold, scenario.AdversaryWithholdKey, scenario.AdversaryDrip, scenario.AdversaryEquivocate}
 
 // Transfer is a dispersal.Protocol that runs the scenario's TransferKinds on one node.
 type Transfer struct {
 	dispersal.Protocol
-	Scenario *scenario.Scenario
-	// ReportAttack is called whenever the adversary with that index acts.
-	ReportAttack func(index int, round uint64)
-	// FindVariant, if set, returns the stored payload that an equivocator gives to peer instead of the released one.
-	FindVariant func(round uint64, peer genesis.Participant) (dispersal.Key, bool)
+	factory *Factory
 
 	now     time.Duration
 	options dispersal.RoundOptions
@@ -47,19 +43,8 @@ type delayedSend struct {
 	dispersal.Send
 }
 
-// startAttack returns node's adversary of kind in round, or nil, and reports that it acts.
-func startAttack(s *scenario.Scenario, node int, round uint64, kind string, report func(index int, round uint64)) *scenario.Adversary {
-	for index := range s.Adversaries {
-		if a := &s.Adversaries[index]; a.Kind == kind && a.Nodes.Contains(node) && a.Rounds.ContainsRound(round) {
-			report(index, round)
-			return a
-		}
-	}
-	return nil
-}
-
 func (t *Transfer) startAttack(kind string) *scenario.Adversary {
-	return startAttack(t.Scenario, int(t.options.Self), t.options.Round, kind, t.ReportAttack)
+	return t.factory.StartAttack(t.options.Round, kind)
 }
 
 // OpenRound implements dispersal.Protocol.
@@ -79,7 +64,7 @@ func (t *Transfer) CloseRound() {
 func (t *Transfer) Receive(now time.Duration, peer genesis.Participant, data []byte) error {
 	t.now = now
 	message, err := dispersal.DecodeMessage(data)
-	if err == nil && message.Round == t.options.Round && t.options.Config.IsFull(peer) && t.startAttack("fetch_only") != nil {
+	if err == nil && message.Round == t.options.Round && t.options.Config.IsFull(peer) && t.startAttack(scenario.AdversaryFetchOnly) != nil {
 		reply := dispersal.Message{Round: message.Round}
 		if message.IsHello || message.IsReply {
 			reply.Interest, t.requestCounts[peer] = t.options.Geometry.AllChunks(), 0
@@ -124,7 +109,7 @@ func (t *Transfer) Ready() dispersal.Ready {
 		ready.Sends = append(ready.Sends, t.delayed[0].Send)
 	}
 	ready.Reveals = slices.DeleteFunc(ready.Reveals, func(key dispersal.Key) bool {
-		return key.Participant == t.options.Self && t.startAttack("withhold_key") != nil
+		return key.Participant == t.options.Self && t.startAttack(scenario.AdversaryWithholdKey) != nil
 	})
 	for index := range ready.Messages {
 		t.alterReveal(&ready.Messages[index])
@@ -135,29 +120,24 @@ func (t *Transfer) Ready() dispersal.Ready {
 }
 
 func (t *Transfer) findVariant(peer genesis.Participant) (dispersal.Key, bool) {
-	if t.FindVariant == nil {
+	if t.factory.FindVariant == nil {
 		return dispersal.Key{}, false
 	}
-	return t.FindVariant(t.options.Round, peer)
+	return t.factory.FindVariant(t.options.Round, peer)
 }
 
 // delayChunk queues a chunk for the time at which the node sends it, if it ever does.
 func (t *Transfer) delayChunk(peer genesis.Participant, chunk update.ChunkID) {
-	at, schedule := t.now, timing.New(t.options.Config)
-	if censor := t.startAttack("censor"); censor != nil && t.Scenario.IsVictim(censor, int(peer)) {
+	delay := t.factory.GetServeDelay(t.options.Round, peer)
+	if delay < 0 {
 		return
 	}
-	if t.startAttack("silent") != nil || t.startAttack("fetch_only") != nil {
-		return
-	}
-	if slow := t.startAttack("slow_serve"); slow != nil {
-		at += time.Duration(cmp.Or(slow.Factor, DefaultServeDelay) * float64(schedule.Period))
-	}
+	at, schedule := t.now+delay, timing.New(t.options.Config)
 	if chunk.Participant == t.options.Self {
-		if t.startAttack("withhold") != nil {
+		if t.startAttack(scenario.AdversaryWithhold) != nil {
 			return
 		}
-		if drip := t.startAttack("drip"); drip != nil {
+		if drip := t.startAttack(scenario.AdversaryDrip); drip != nil {
 			if _, isScheduled := t.dripTimes[chunk.Index]; !isScheduled {
 				interval := cmp.Or(drip.Factor, 1) * float64(schedule.Grace()) / float64(t.options.Geometry.ChunkCount)
 				t.lastDripTime = max(t.lastDripTime, t.now) + time.Duration(interval)
@@ -182,7 +162,7 @@ func (t *Transfer) alterReveal(outgoing *machine.Message) {
 	if variant, isFound := t.findVariant(outgoing.Peer); isFound {
 		message.Reveal = variant.Reveal[:]
 	}
-	if t.startAttack("withhold_key") != nil {
+	if t.startAttack(scenario.AdversaryWithholdKey) != nil {
 		message.Reveal = nil
 	}
 	outgoing.Data = message.Encode()

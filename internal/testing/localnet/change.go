@@ -5,7 +5,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
 // isMember reports whether n is in the newest known roster. The caller holds the mutex.
@@ -29,7 +28,7 @@ func (l *launcher) proposeChanges(round uint64) {
 	if index >= len(l.Scenario.Changes) || l.Scenario.Changes[index].Round > round {
 		return
 	}
-	text, err := l.buildAmendment(&l.Scenario.Changes[index]).Encode()
+	text, err := l.Scenario.BuildAmendment(&l.Scenario.Changes[index], l.plan.Addresses).Encode()
 	l.failRun(err)
 	for _, n := range l.localNodes {
 		if !l.history.GetConfig(round).IsFull(genesis.Participant(n.index)) || l.Scenario.IsByzantine(n.index, round) {
@@ -45,27 +44,4 @@ func (l *launcher) proposeChanges(round uint64) {
 			}
 		})
 	}
-}
-
-func (l *launcher) buildAmendment(change *scenario.Change) genesis.Amendment {
-	listParticipants := func(set *scenario.Set) (participants []genesis.Participant) {
-		for _, index := range set.ListBelow(l.Scenario.Labs) {
-			participants = append(participants, genesis.Participant(index))
-		}
-		return participants
-	}
-	amendment := genesis.Amendment{Remove: listParticipants(change.Remove), Demote: listParticipants(change.Demote), Settings: change.Settings}
-	for _, participant := range listParticipants(change.Add) {
-		member := l.buildMember(int(participant))
-		if change.Promote != nil && change.Promote.Contains(int(participant)) {
-			member.Full, member.Address = true, l.plan.Addresses[participant]
-		}
-		amendment.Add = append(amendment.Add, member)
-	}
-	for _, participant := range listParticipants(change.Promote) {
-		if change.Add == nil || !change.Add.Contains(int(participant)) {
-			amendment.Promote = append(amendment.Promote, genesis.Promotion{Participant: participant, Address: l.plan.Addresses[participant]})
-		}
-	}
-	return amendment
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/worker"
@@ -63,14 +62,6 @@ func buildInitialModel(s *scenario.Scenario) (initial initialModel, err error) {
 		initial.recipe, err = input.ReadFile(s.Model.Recipe, genesis.MaxRecipeBytes)
 	}
 	return initial, err
-}
-
-func (l *launcher) buildMember(index int) genesis.Member {
-	member := genesis.Member{Name: fmt.Sprintf("lab-%d", index), PublicKey: worker.DeriveKey(l.Scenario, index).Public()}
-	if index < l.Scenario.FullNodes {
-		member.Full, member.Address = true, l.plan.Addresses[index]
-	}
-	return member
 }
 
 // buildPlan assigns nodes and ports.
@@ -118,18 +109,14 @@ func (l *launcher) writeFiles() error {
 	if err != nil {
 		return InputError{err}
 	}
-	file := genesis.File{Name: "localnet", Settings: l.Scenario.Genesis, Model: commitment}
-	for index := range l.Scenario.CountFounders() {
-		file.Members = append(file.Members, l.buildMember(index))
-	}
+	file := l.Scenario.BuildGenesisFile(commitment, l.plan.Addresses)
 	if l.genesisText, err = file.Encode(); err != nil {
 		return err
 	}
 	if l.genesis, err = genesis.Parse(l.genesisText); err != nil {
 		return InputError{err}
 	}
-	l.Scenario.ResolveHolderRanks(availability.NewLayout(l.genesis).Order(0))
-	if err := resolveSurroundedLabs(l.Scenario, l.genesis); err != nil {
+	if err := l.Scenario.ResolveNodes(l.genesis); err != nil {
 		return InputError{err}
 	}
 	if err := l.openRecord(); err != nil {
@@ -177,7 +164,7 @@ func (l *launcher) writeNodeFiles(n *localNode, safetensors []byte) (err error) 
 	if err := errors.Join(
 		os.MkdirAll(n.directory, 0o700),
 		os.RemoveAll(keyPath),
-		signing.WriteKeyFile(keyPath, worker.DeriveKey(l.Scenario, n.index)),
+		signing.WriteKeyFile(keyPath, l.Scenario.DeriveKey(n.index)),
 		os.WriteFile(filepath.Join(n.directory, config.APITokenFile), []byte(n.token), 0o600),
 		os.WriteFile(filepath.Join(n.directory, worker.ConfigFileName), configText, 0o600),
 	); err != nil {

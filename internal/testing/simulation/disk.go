@@ -22,6 +22,8 @@ type disk struct {
 	headers     map[uint64][]certificate.Header
 	signerState replica.SignerState
 	wals        map[uint64]*walFile
+	// lockID identifies this copy of the directory until the host restarts.
+	lockID string
 	// proposalFS holds the file of package proposals.
 	proposalFS *store.MemoryFS
 
@@ -47,6 +49,7 @@ func newDisk() *disk {
 
 func (d *disk) clone() *disk {
 	c := *d
+	c.lockID = ""
 	c.decisions, c.models, c.evidence = slices.Clone(d.decisions), slices.Clone(d.models), slices.Clone(d.evidence)
 	c.headers, c.checkpoints, c.aggregates = maps.Clone(d.headers), maps.Clone(d.checkpoints), maps.Clone(d.aggregates)
 	c.storedChunks, c.syncedChunks = maps.Clone(d.storedChunks), maps.Clone(d.syncedChunks)

@@ -17,6 +17,9 @@ const publishRetryInterval = 100 * time.Millisecond
 // publish gives the node a new update for the open round, as a trainer does. It retries until the node signs it,
 // the round ends, or the process does.
 func (n *node) publish(round uint64, quality quality, handleResult func(error)) {
+	if own := n.replica.GetOwnHeader(); own != nil && own.Round == round && n.storage.head.Decision != nil {
+		return
+	}
 	if n.storage.head.DecidedRound() >= round {
 		handleResult(replica.ErrLate)
 		return
@@ -36,9 +39,11 @@ func (n *node) publish(round uint64, quality quality, handleResult func(error)) 
 	})
 }
 
+func (n *node) getStatus() replica.Status { return n.replica.TakeSnapshot().GetStatus(n.Now()) }
+
 // runBeforeDeadline runs action once the node's deadline, which can move, is at most the result of getMargin away.
 func (n *node) runBeforeDeadline(getMargin func() time.Duration, action func()) {
-	if remaining := n.replica.GetTimeToDeadline(n.Now()) - getMargin(); remaining > 0 {
+	if remaining := n.getStatus().TimeToDeadline - getMargin(); remaining > 0 {
 		n.host.After(min(remaining, max(remaining/2, time.Second)), func() { n.runBeforeDeadline(getMargin, action) })
 	} else {
 		action()

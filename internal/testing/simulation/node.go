@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -76,7 +77,7 @@ func (n *node) start() {
 	n.replica, err = replica.New(n.Now(), replica.Options{
 		Key: n.key, Storage: n.storage, History: modelHistory{n.storage}, Model: n.models.current,
 		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), Factory: n.factory, Cache: &n.cache, Logger: n.newLogger().With("node", n.id),
-		UnavailableReason: audit.Refusal{Reason: audit.ReasonUnavailable}.Encode(),
+		LockID: n.getLockID(), UnavailableReason: audit.Refusal{Reason: audit.ReasonUnavailable}.Encode(),
 	})
 	if err != nil {
 		n.fail("node %d cannot start: %v", n.id, err)
@@ -84,6 +85,13 @@ func (n *node) start() {
 		return
 	}
 	n.host.Start(n, n.storage.head.Config)
+}
+
+func (n *node) getLockID() string {
+	if n.disk.lockID == "" {
+		n.disk.lockID = fmt.Sprint(n.random.Uint64())
+	}
+	return n.disk.lockID
 }
 
 // kill ends the process. The disk keeps its unsynced writes.
@@ -94,7 +102,7 @@ func (n *node) kill() {
 
 func (n *node) stop() {
 	if n.process != nil {
-		_ = n.replica.Close(n.Now()) // After a failed write the disk looks as after a crash.
+		n.replica.Close(n.Now())
 	}
 	n.kill()
 }
@@ -102,6 +110,7 @@ func (n *node) stop() {
 func (n *node) losePower() {
 	n.kill()
 	n.disk.dropUnsyncedWrites(n.random)
+	n.disk.lockID = ""
 }
 
 // HandleNeighbor implements simnet.Process.

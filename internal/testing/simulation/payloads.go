@@ -63,9 +63,8 @@ type roundChunk struct {
 // chunkExecutor executes the payload jobs of one round, and checks that the node has what each of them needs.
 type chunkExecutor struct {
 	*node
-	options     replica.PayloadOptions
-	homeStripes availability.StripeSet
-	updates     map[update.ID]*storedUpdate
+	options replica.PayloadOptions
+	updates map[update.ID]*storedUpdate
 	// unjudged holds the updates whose home pieces are audited, until the flush.
 	unjudged   []certificate.Header
 	hasFlushed bool
@@ -85,13 +84,10 @@ func (s *storage) OpenPayloads(options replica.PayloadOptions) (contents replica
 		d.chunkRound, d.storedChunks = options.Round, map[update.ID]update.ChunkSet{}
 	}
 	d.syncedChunks, contents.Stored = maps.Clone(d.storedChunks), maps.Clone(d.storedChunks)
-	if creator, isFull := options.Config.CreatorIndex(options.Self); isFull {
-		contents.HomeStripes = options.Layout.HomeStripes(creator)
-	}
 	if own := options.OwnHeader; own != nil && d.storedChunks[getPayloadID(*own)] == options.Geometry.AllChunks() {
 		contents.OwnReveal = &s.payloads[getPayloadID(*own)].Reveal
 	}
-	s.chunks = &chunkExecutor{node: s.node, options: options, homeStripes: contents.HomeStripes, updates: map[update.ID]*storedUpdate{}}
+	s.chunks = &chunkExecutor{node: s.node, options: options, updates: map[update.ID]*storedUpdate{}}
 	return contents, nil
 }
 
@@ -215,11 +211,11 @@ func (e *chunkExecutor) finishAudit(job dispersal.Audit) {
 	for stripe := range job.Stripes.All() {
 		e.disk.syncedChunks[id] |= e.options.Geometry.GetPieceChunks(stripe)
 	}
-	stored, audited, verdict := e.getUpdate(id), e.payloads[id], replica.Verdict{Header: job.Header, Stripes: job.Stripes}
+	stored, audited, verdict := e.getUpdate(id), e.payloads[id], audit.Verdict{Header: job.Header, Stripes: job.Stripes}
 	if job.Stripes != 0 && audited.quality == qualityMalformed {
-		verdict = replica.Verdict{Header: job.Header, Refusal: audit.Refusal{Reason: audit.ReasonMalformed}.Encode()}
+		verdict = audit.Verdict{Header: job.Header, Refusal: &audit.Refusal{Reason: audit.ReasonMalformed}}
 	}
-	if lacking := e.homeStripes &^ stored.audited; lacking != 0 && lacking&^verdict.Stripes == 0 {
+	if lacking := e.options.HomeStripes &^ stored.audited; lacking != 0 && lacking&^verdict.Stripes == 0 {
 		e.unjudged = append(e.unjudged, job.Header)
 	}
 	if stored.audited |= verdict.Stripes; !e.isByzantine && verdict.Stripes != 0 {
@@ -235,21 +231,21 @@ func (e *chunkExecutor) judgeUpdates() {
 		return
 	}
 	for _, header := range machine.Take(&e.unjudged) {
-		quality, verdict := e.payloads[getPayloadID(header)].quality, replica.Verdict{Header: header, IsApproved: true}
+		quality, verdict := e.payloads[getPayloadID(header)].quality, audit.Verdict{Header: header, IsApproved: true}
 		isRefuser := quality == qualityBorderline && signing.Sum(fmt.Append(header.PayloadHash[:], e.id))[0] < 112
 		if quality == qualityPoisoned || isRefuser {
-			verdict = replica.Verdict{Header: header, Refusal: audit.Refusal{Reason: audit.ReasonMalformed}.Encode()}
+			verdict = audit.Verdict{Header: header, Refusal: &audit.Refusal{Reason: audit.ReasonMalformed}}
 		}
 		e.reportVerdict(verdict)
 	}
 }
 
 // reportVerdict applies the adversaries endorse_all and censor.
-func (e *chunkExecutor) reportVerdict(verdict replica.Verdict) {
+func (e *chunkExecutor) reportVerdict(verdict audit.Verdict) {
 	if e.attacks != nil {
-		verdict = e.attacks.AlterVerdict(verdict, e.options.Layout.Stripes())
+		verdict = e.attacks.AlterVerdict(verdict)
 	} else if e.isByzantine {
-		verdict = adversary.EndorseAll(verdict.Header, e.options.Layout.Stripes())
+		verdict = adversary.EndorseAll(verdict.Header)
 	}
-	e.replica.HandleVerdicts(e.Now(), []replica.Verdict{verdict})
+	e.replica.HandleVerdict(e.Now(), verdict.Encode())
 }

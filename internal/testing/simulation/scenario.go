@@ -84,7 +84,7 @@ func (r *scenarioRun) newScenarioNode(index int) *node {
 		limitRepeats(spec, s.Genesis.Period())
 	}}
 	n.factory, n.isByzantine = n.attacks, s.IsByzantine(index, scenario.LastPossibleRound)
-	n.keepsWAL = n.attacks.HasKind("twin") || slices.ContainsFunc(s.Faults, func(fault scenario.Fault) bool {
+	n.keepsWAL = n.attacks.HasKind(scenario.AdversaryTwin) || slices.ContainsFunc(s.Faults, func(fault scenario.Fault) bool {
 		return fault.Nodes.Contains(index) && fault.Duration != nil && (fault.EndsProcess() || fault.Kind == scenario.FaultDiskFull)
 	})
 	return n

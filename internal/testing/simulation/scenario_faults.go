@@ -61,14 +61,14 @@ func (r *scenarioRun) handleRoundOpening(round uint64) {
 		}
 	}
 	for index, original := range r.nodes {
-		twin, hasTwin := r.twins[index], s.HasAdversary(index, round, "twin")
+		twin, hasTwin := r.twins[index], s.HasAdversary(index, round, scenario.AdversaryTwin)
 		if twin != nil && !hasTwin {
 			twin.kill()
 			delete(r.twins, index)
 		} else if twin == nil && hasTwin {
 			twin = r.newScenarioNode(index)
 			twin.disk, twin.host.IsBehindNAT, r.twins[index] = original.disk.clone(), true, twin
-			twin.attacks.StartAttack(round, "twin")
+			twin.attacks.StartAttack(round, scenario.AdversaryTwin)
 			twin.start()
 		}
 	}

@@ -18,7 +18,7 @@ func (r *scenarioRun) driveLab(n *node, event replica.Event) {
 	case event.Kind == replica.EventOpen && r.scenario.IncludesRound(round):
 		r.schedulePublish(n, round)
 	case event.Kind == replica.EventDecision && slices.Contains(event.Decision.Table.Accepted(), n.id):
-		if n.attacks.StartAttack(round, "equivocate_after_accept") != nil {
+		if n.attacks.StartAttack(round, scenario.AdversaryEquivocateAfterAccept) != nil {
 			r.publishWithoutNode(n, round)
 		}
 	}
@@ -29,12 +29,12 @@ func (r *scenarioRun) schedulePublish(n *node, round uint64) {
 	publishAfterDelay := func() { n.host.After(schedule.Delay, func() { r.publishUpdate(n, round) }) }
 	switch {
 	case schedule.Skip:
-	case n.attacks.StartAttack(round, "late") != nil:
+	case n.attacks.StartAttack(round, scenario.AdversaryLate) != nil:
 		n.runBeforeDeadline(func() time.Duration { return 0 }, func() {
 			n.host.After(s.GetLateDelay(), func() { r.publishWithoutNode(n, round) })
 		})
 	case schedule.IsAdvised:
-		n.runBeforeDeadline(n.replica.GetPublishLead, publishAfterDelay)
+		n.runBeforeDeadline(func() time.Duration { return n.getStatus().PublishLead }, publishAfterDelay)
 	case schedule.BeforeDeadline != 0:
 		n.runBeforeDeadline(func() time.Duration { return schedule.BeforeDeadline }, publishAfterDelay)
 	default:
@@ -43,7 +43,7 @@ func (r *scenarioRun) schedulePublish(n *node, round uint64) {
 }
 
 func (r *scenarioRun) publishUpdate(n *node, round uint64) {
-	if equivocator := n.attacks.StartAttack(round, "equivocate"); equivocator != nil {
+	if equivocator := n.attacks.StartAttack(round, scenario.AdversaryEquivocate); equivocator != nil {
 		for range equivocator.Shares {
 			r.publishWithoutNode(n, round)
 		}
@@ -59,14 +59,14 @@ func (r *scenarioRun) publishUpdate(n *node, round uint64) {
 // chooseQuality assumes that the audit detects every attack on an update's values. The attack matrix tests that.
 func (r *scenarioRun) chooseQuality(n *node, round uint64) quality {
 	for _, kind := range scenario.LabAdversaryKinds {
-		isDeliveryAttack := slices.Contains(adversary.TransferKinds, kind) || kind == "equivocate_after_accept"
+		isDeliveryAttack := slices.Contains(adversary.TransferKinds, kind) || kind == scenario.AdversaryEquivocateAfterAccept
 		if isDeliveryAttack || n.attacks.StartAttack(round, kind) == nil {
 			continue
 		}
 		switch kind {
 		case "borderline":
 			return qualityBorderline
-		case "malformed", "stale_base", "copy", "replay":
+		case scenario.AdversaryMalformed, scenario.AdversaryStaleBase, "copy", "replay":
 			return qualityMalformed
 		}
 		return qualityPoisoned

@@ -124,9 +124,9 @@ func (s *storage) AddTrustedModel(model certificate.Model) error {
 	return s.writeDurably(0, func() { s.disk.models = append(s.disk.models, model) })
 }
 
-func (s *storage) AddEvidence(list []certificate.Evidence) error {
+func (s *storage) AddEvidence(evidence certificate.Evidence) error {
 	return s.writeDurably(0, func() {
-		s.disk.evidence = append(s.disk.evidence, list...)
+		s.disk.evidence = append(s.disk.evidence, evidence)
 		slices.SortStableFunc(s.disk.evidence, func(a, b certificate.Evidence) int { return cmp.Compare(a.Round, b.Round) })
 	})
 }
@@ -151,7 +151,7 @@ func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords
 	return changes, nil, err
 }
 
-func (s *storage) LoadSigner() (replica.SignerState, error) { return s.disk.signerState, nil }
+func (s *storage) LoadSigner() replica.SignerState { return s.disk.signerState }
 
 func (s *storage) SaveSignerRecord(record signer.Record) error {
 	record.Attempts = slices.Clone(record.Attempts)

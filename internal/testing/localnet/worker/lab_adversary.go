@@ -9,70 +9,36 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// publisherKinds are the adversaries that sign their own headers.
-var publisherKinds = []string{"equivocate", "late", "malformed", "stale_base"}
-
 // findAdversary returns the index of the scenario's adversary of kind that this node runs in round.
 func (w *worker) findAdversary(round uint64, kind string) (index int, isActive bool) {
-	index = slices.IndexFunc(w.scenario.Adversaries, func(a scenario.Adversary) bool {
-		return a.Kind == kind && a.Nodes.Contains(w.Node) && a.Rounds.ContainsRound(round)
-	})
-	return index, index >= 0
+	return w.attacks.FindAttack(round, kind)
 }
 
-// startAttack is findAdversary for a caller that then acts: it reports the attack.
-func (w *worker) startAttack(round uint64, kind string) (*scenario.Adversary, bool) {
-	index, isActive := w.findAdversary(round, kind)
-	if !isActive {
-		return nil, false
-	}
-	w.reportAttack(index, round)
-	return &w.scenario.Adversaries[index], true
-}
-
-// hasAdversary reports whether this node runs an adversary of one of kinds in any round.
-func (w *worker) hasAdversary(kinds ...string) bool {
-	return slices.ContainsFunc(w.scenario.Adversaries, func(a scenario.Adversary) bool {
-		return a.Nodes.Contains(w.Node) && slices.Contains(kinds, a.Kind)
-	})
-}
-
-// installAdversaries sets the hooks of this node's adversaries. An honest node gets none.
+// installAdversaries gives the node the parts that its adversaries need.
 func (w *worker) installAdversaries(options *node.Options) {
-	for _, neighbor := range w.settings.Neighbors {
-		options.Hooks.InitialNeighbors = append(options.Hooks.InitialNeighbors, genesis.Participant(neighbor))
-	}
-	if w.hasAdversary(publisherKinds...) || w.hasAdversary("twin") {
-		options.Hooks.NewSigner = adversary.NewSharedKeySigner
-	}
-	if w.hasAdversary(publisherKinds...) {
+	w.attacks = &adversary.Factory{Scenario: w.scenario, Node: w.Node, ReportAttack: w.reportAttack}
+	options.Factory = w.attacks
+	if w.attacks.HasKind(adversary.SelfSigningKinds...) {
 		w.lab = &adversary.Lab{Key: w.key, IsHonest: w.isPublisherHonest, Plan: w.newPublicationPlan(), Observer: w.observeEvent}
+		w.attacks.FindVariant = w.lab.FindVariant
 	}
-	if w.hasAdversary(adversary.TransferKinds...) {
-		options.Hooks.WrapDispersal = func(protocol dispersal.Protocol) dispersal.Protocol {
-			transfer := &adversary.Transfer{Protocol: protocol, Scenario: w.scenario, ReportAttack: w.reportAttack}
-			if w.lab != nil {
-				transfer.FindVariant = w.lab.FindVariant
-			}
-			return transfer
-		}
-	}
-	if w.hasAdversary("equivocate_after_accept") {
+	if w.attacks.HasKind(scenario.AdversaryEquivocateAfterAccept) {
 		w.eventListeners = append(w.eventListeners, w.newLateEquivocator())
 	}
+	if w.IsTwin {
+		w.eventListeners = append(w.eventListeners, func(event node.Event) { w.attacks.StartAttack(event.Round, scenario.AdversaryTwin) })
+	}
 	w.exposeUpdates()
-	w.installFullNodeAdversaries(&options.Hooks)
 }
 
 func (w *worker) isPublisherHonest(round uint64) bool {
-	return !slices.ContainsFunc(publisherKinds, func(kind string) bool { return w.scenario.HasAdversary(w.Node, round, kind) })
+	return !slices.ContainsFunc(adversary.SelfSigningKinds, func(kind string) bool { return w.scenario.HasAdversary(w.Node, round, kind) })
 }
 
 func (w *worker) newPublicationPlan() func(round uint64, pieces [][]byte) []adversary.Publication {
@@ -85,17 +51,17 @@ func (w *worker) newPublicationPlan() func(round uint64, pieces [][]byte) []adve
 	modelHashes.Store(uint64(0), w.genesis.Model.InitialHash)
 	return func(round uint64, pieces [][]byte) []adversary.Publication {
 		publication := adversary.Publication{Pieces: pieces}
-		if _, isActive := w.startAttack(round, "malformed"); isActive {
+		if w.attacks.StartAttack(round, scenario.AdversaryMalformed) != nil {
 			publication.Pieces = w.corruptPieces(pieces)
 		}
-		if spec, isActive := w.startAttack(round, "stale_base"); isActive {
+		if spec := w.attacks.StartAttack(round, scenario.AdversaryStaleBase); spec != nil {
 			// Without an older model, the base is one that never existed.
 			publication.BaseModelHash = &signing.Hash{1}
 			if hash, isKnown := modelHashes.Load(round - 1 - spec.AgeRounds); isKnown {
 				publication.BaseModelHash = new(hash.(signing.Hash))
 			}
 		}
-		if spec, isActive := w.startAttack(round, "equivocate"); isActive {
+		if spec := w.attacks.StartAttack(round, scenario.AdversaryEquivocate); spec != nil {
 			return w.splitPublication(publication, round, spec.Shares)
 		}
 		return []adversary.Publication{publication}
@@ -161,7 +127,7 @@ func (w *worker) newLateEquivocator() func(node.Event) {
 		if !isPublished || event.Decision.Table[w.Node].Kind != certificate.Accept {
 			return
 		}
-		if _, isActive := w.startAttack(event.Round, "equivocate_after_accept"); isActive {
+		if w.attacks.StartAttack(event.Round, scenario.AdversaryEquivocateAfterAccept) != nil {
 			second := first.(certificate.Header)
 			second.PayloadHash = signing.Sum(second.PayloadHash[:])
 			second = second.Sign(w.genesis.NetworkID, w.key)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
-	"github.com/jinhollow/jinhollow/signing"
 )
 
 // Files in the directory of a run.
@@ -27,12 +26,6 @@ const (
 // GetNodeDirectory returns the directory of a node's key, token, configuration, log and data directory.
 func GetNodeDirectory(runDirectory string, node int) string {
 	return filepath.Join(runDirectory, fmt.Sprintf("node-%d", node))
-}
-
-// DeriveKey returns the key of a node. Keys follow from the scenario's seed, so
-// that all hosts build one genesis file without talking. They protect nothing.
-func DeriveKey(s *scenario.Scenario, node int) *signing.PrivateKey {
-	return signing.NewKeyFromSeed(signing.Sum(fmt.Appendf(nil, "jinhollow localnet key %d %d", s.Seed, node)))
 }
 
 // Plan is what the launcher tells all workers of its host, through PlanFileName.

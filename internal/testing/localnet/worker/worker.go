@@ -62,6 +62,7 @@ type worker struct {
 	usageMutex      sync.Mutex
 	reportedTraffic node.Traffic
 
+	attacks *adversary.Factory
 	// eventListeners are the adversaries' observers. They are constant once the node starts.
 	eventListeners []func(node.Event)
 	// lab, if not nil, publishes instead of the node.

@@ -11,40 +11,40 @@ import (
 	"github.com/jinhollow/jinhollow/internal/store"
 )
 
-// catchUpStore is the node's catchup.Store. The event loop must not call its Add methods.
-type catchUpStore struct{ node *Node }
+// sharedStore is the node's catchup.Store. It is safe for concurrent use.
+type sharedStore struct{ node *Node }
 
 func convertHead(head *chain.Head) catchup.Head {
 	return catchup.Head{
 		CertifiedRound: head.CertifiedRound, PreviousDigest: head.PreviousDigest, ModelHash: head.ModelHash,
-		Config: head.Config, Bans: head.Bans, Decision: head.Decision, FirstDamagedRound: head.FirstDamagedRound,
+		Config: head.Config, Seed: head.Seed, Bans: head.Bans, Decision: head.Decision, FirstDamagedRound: head.FirstDamagedRound,
 	}
 }
 
-func (s catchUpStore) GetHead() catchup.Head { return convertHead(s.node.chain.Head()) }
+func (s sharedStore) GetHead() catchup.Head { return convertHead(s.node.chain.Head()) }
 
-func (s catchUpStore) GetConfig(round uint64) *genesis.Config {
+func (s sharedStore) GetConfig(round uint64) *genesis.Config {
 	return s.node.chain.Head().GetConfig(round)
 }
 
-func (s catchUpStore) GetDecision(round uint64) (certificate.Decision, error) {
+func (s sharedStore) GetDecision(round uint64) (certificate.Decision, error) {
 	return s.node.getDecision(s.node.chain.Head(), round)
 }
 
-func (s catchUpStore) GetModel(round uint64) (certificate.Model, error) {
+func (s sharedStore) GetModel(round uint64) (certificate.Model, error) {
 	return s.node.chain.Archive().GetModel(round)
 }
 
-func (s catchUpStore) AddDecision(decision certificate.Decision) error {
+func (s sharedStore) AddDecision(decision certificate.Decision) error {
 	return s.filterDiskFailure(s.node.chain.AddDecision(decision))
 }
 
-func (s catchUpStore) AddModel(model certificate.Model) error {
+func (s sharedStore) AddModel(model certificate.Model) error {
 	return s.filterDiskFailure(s.node.chain.AddModel(model))
 }
 
 // filterDiskFailure reports a disk failure to the node instead of returning it, because the sender is not at fault.
-func (s catchUpStore) filterDiskFailure(err error) error {
+func (s sharedStore) filterDiskFailure(err error) error {
 	if err == nil || errors.Is(err, chain.ErrInvalid) {
 		return err
 	}
@@ -52,41 +52,41 @@ func (s catchUpStore) filterDiskFailure(err error) error {
 	return nil
 }
 
-func (s catchUpStore) ListEvidence() []certificate.Evidence {
+func (s sharedStore) ListEvidence() []certificate.Evidence {
 	return s.node.chain.Archive().ListEvidence()
 }
 
-func (s catchUpStore) ListHeaders(round uint64) []certificate.Header {
+func (s sharedStore) ListHeaders(round uint64) []certificate.Header {
 	return readHeaderFile(s.node.options.FS, headerDirectory, round)
 }
 
-func (s catchUpStore) GetRecipe() []byte {
+func (s sharedStore) GetRecipe() []byte {
 	recipe, _ := s.node.GetRecipe()
 	return recipe
 }
 
-func (s catchUpStore) AddRecipe(recipe []byte) error {
+func (s sharedStore) AddRecipe(recipe []byte) error {
 	if err := checkRecipe(s.node.options.Genesis, recipe); err != nil {
 		return err
 	}
 	// Concurrent replies would otherwise write one temporary file.
-	s.node.postTask(func() {
+	s.node.postResult(func(l *loop) {
 		if s.GetRecipe() != nil {
 			return
 		}
 		if err := store.WriteFileAtomic(s.node.options.FS, recipeFileName, recipe); err != nil {
-			s.node.handleDiskFailure(fmt.Errorf("store the recipe: %w", err))
+			l.replica.HandleDiskFailure(fmt.Errorf("store the recipe: %w", err))
 		}
 	})
 	return nil
 }
 
-func (s catchUpStore) ListAddressRecords() [][]byte {
+func (s sharedStore) ListAddressRecords() [][]byte {
 	return encodeAddressRecords(s.node.addresses.List())
 }
 
-func (s catchUpStore) AddAddressRecords(list [][]byte) error {
+func (s sharedStore) AddAddressRecords(list [][]byte) error {
 	return s.node.addresses.AddEncoded(list)
 }
 
-func (s catchUpStore) AddChanges(list [][]byte) error { return s.node.receiveChanges(list) }
+func (s sharedStore) AddChanges(list [][]byte) error { return s.node.proposals.AddEncoded(list) }

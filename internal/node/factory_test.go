@@ -1,0 +1,50 @@
+package node_test
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/chunkstore"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/testing/adversary"
+	"github.com/jinhollow/jinhollow/internal/transport"
+)
+
+// testFactory makes a node deviate in the ways that its fields describe. Each may be nil.
+type testFactory struct {
+	node.DefaultFactory
+	initialUplinks    []genesis.Participant
+	alterProgress     func(*nodepb.Progress)
+	alterCertificates func([]*nodepb.RoundCertificates)
+	aggregatesWrongly func(round uint64) bool
+	corruptsBlobs     func() bool
+}
+
+func (f testFactory) editOptions(options *node.Options) { options.Factory = f }
+
+func (f testFactory) NewCatchUp(now time.Duration, options catchup.Options) replica.CatchUp {
+	options.InitialUplinks = f.initialUplinks
+	return adversary.FalseClaims{CatchUp: catchup.New(now, options), AlterClaim: func(claim adversary.Claim) {
+		if f.alterProgress != nil && claim.Progress != nil {
+			f.alterProgress(claim.Progress)
+		}
+		if f.alterCertificates != nil {
+			f.alterCertificates(claim.Certificates)
+		}
+	}}
+}
+
+func (f testFactory) NewPieceSource(chunks *chunkstore.Store) modelstore.Pieces {
+	if f.aggregatesWrongly == nil {
+		return chunks
+	}
+	return adversary.WrongResults{Pieces: chunks, StartAttack: f.aggregatesWrongly}
+}
+
+func (f testFactory) NewBlobServer(models *modelstore.Store) transport.CallHandler {
+	return adversary.CorruptBlobs(models.ServeChunk, func() bool { return f.corruptsBlobs != nil && f.corruptsBlobs() })
+}

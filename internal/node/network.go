@@ -1,0 +1,118 @@
+package node
+
+import (
+	"context"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/transport"
+)
+
+func (n *Node) openNetwork() (err error) {
+	n.host, err = transport.NewHost(transport.Options{
+		Config: n.Config(), Key: n.options.Key, Listener: n.options.Listener, Dial: n.dial, Logger: n.logger, Trace: n.options.Trace,
+	})
+	if err != nil {
+		return err
+	}
+	for _, channel := range replica.MessageChannels {
+		n.host.Handle(channel, func(peer genesis.Participant, data []byte) { n.receiveMessage(peer, channel, data) })
+	}
+	for _, channel := range replica.CallChannels {
+		n.host.HandleCall(channel, func(ctx context.Context, peer genesis.Participant, request []byte) ([]byte, error) {
+			return n.serveCall(ctx, peer, channel, request)
+		})
+	}
+	for purpose := range machine.PurposeCount {
+		n.host.HandleNeighbors(purpose, func(peer genesis.Participant, isUp bool) {
+			n.postTask(sender(peer), 0, func(l *loop) { l.replica.HandleNeighbor(n.now(), peer, purpose, isUp) })
+		})
+	}
+	n.host.Handle(machine.ChannelPayload, func(peer genesis.Participant, message []byte) {
+		if err := n.chunks.ReceiveChunks(peer, message); err != nil {
+			n.rejectInput(peer, machine.ChannelPayload, err)
+		}
+	})
+	n.host.HandleCall(machine.ChannelBlob, n.options.Factory.NewBlobServer(n.models))
+	n.host.HandleCall(machine.ChannelExplain, n.serveExplanation)
+	return nil
+}
+
+func (n *Node) getReader() replica.Reader { return replica.Reader{Store: sharedStore{n}} }
+
+// receiveMessage runs on the connection's goroutine, so that signature checks and disk reads for one peer delay only that peer.
+func (n *Node) receiveMessage(peer genesis.Participant, channel machine.Channel, data []byte) {
+	if cost := replica.GetBaseCost(channel, len(data)); cost > 0 && n.limiters.wait(n.ctx, peer, cost) != nil {
+		return // The node is stopping.
+	}
+	input, err := n.getReader().ReadMessage(peer, channel, data)
+	if err != nil {
+		n.rejectInput(peer, channel, err)
+		return
+	}
+	n.limiters.charge(peer, input.Cost)
+	n.postTask(sender(peer), len(data), func(l *loop) { l.replica.Receive(n.now(), input) })
+}
+
+func (n *Node) serveCall(ctx context.Context, peer genesis.Participant, channel machine.Channel, request []byte) ([]byte, error) {
+	if err := n.limiters.wait(ctx, peer, replica.GetBaseCost(channel, len(request))); err != nil {
+		return nil, err
+	}
+	input, err := n.getReader().ReadRequest(peer, channel, request)
+	if err != nil {
+		n.limiters.charge(peer, invalidInputCost)
+		return nil, err
+	}
+	n.limiters.charge(peer, input.Cost)
+	return callOnLoopFor(ctx, n, sender(peer), func(l *loop) ([]byte, error) { return l.replica.ServeCall(n.now(), input) })
+}
+
+func (n *Node) receiveReply(call machine.Call, response []byte, err error) {
+	var reply replica.Input
+	if err == nil {
+		if reply, err = n.getReader().ReadReply(call, response); err != nil {
+			n.logger.Warn("invalid reply", "peer", call.Peer, "error", err)
+		}
+	}
+	n.postTask(sender(call.Peer), len(response), func(l *loop) { l.replica.HandleReply(n.now(), call, reply, err) })
+}
+
+func (n *Node) rejectInput(peer genesis.Participant, channel machine.Channel, cause error) {
+	n.logger.Warn("invalid message", "peer", peer, "channel", channel, "error", cause)
+	n.disconnectFaultyPeer(peer, cause)
+}
+
+func (n *Node) disconnectFaultyPeer(peer genesis.Participant, cause error) {
+	n.limiters.charge(peer, invalidInputCost)
+	n.host.Disconnect(peer, cause)
+}
+
+func (n *Node) sendOutput(output *machine.Output) {
+	for _, request := range output.Neighbors {
+		n.host.SetNeighbors(request.Purpose, request.Peers)
+	}
+	for _, message := range output.Messages {
+		n.host.Send(message.Peer, message.Channel, message.Data)
+	}
+	for _, call := range output.Calls {
+		n.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(n.ctx, call.Timeout)
+			defer cancel()
+			response, err := n.host.Call(ctx, call.Peer, call.Channel, call.Request)
+			n.receiveReply(call, response, err)
+		})
+	}
+	for _, disconnect := range output.Disconnects {
+		n.disconnectFaultyPeer(disconnect.Peer, disconnect.Cause)
+	}
+}
+
+// Traffic returns the byte counters.
+func (n *Node) Traffic() Traffic {
+	traffic := n.host.Traffic()
+	return Traffic{
+		PayloadReceived: traffic.PayloadBytesReceived(), ControlReceived: traffic.ControlBytesReceived(),
+		PayloadSent: traffic.PayloadBytesSent(), ControlSent: traffic.WireBytesSent - min(traffic.PayloadBytesSent(), traffic.WireBytesSent),
+	}
+}

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+)
+
+const maxTimelines = 256
+
+// recorder holds what the event loop remembers of the replica's events.
+type recorder struct {
+	timelines           []Timeline
+	areTimelinesChanged bool
+	roundViews          []*RoundView
+	// publishedPieces belong to the next EventPublish.
+	publishedPieces [][]byte
+}
+
+func (l *loop) recordEvents(events []replica.Event) {
+	n := l.node
+	for _, step := range events {
+		if step.Kind == replica.EventDrained {
+			n.storeExplanations(step.Round, step.Consensus)
+			continue
+		}
+		event := Event{Kind: step.Kind, Round: step.Round, Time: time.Now(), Header: step.Header, Decision: step.Decision, ModelHash: step.ModelHash}
+		if step.Kind == EventPublish {
+			event.Pieces = machine.Take(&l.publishedPieces)
+		}
+		if step.Consensus != nil {
+			event.EventCount = len(step.Consensus.Events())
+			l.roundViews = appendBounded(l.roundViews, buildRoundView(step.Consensus), maxRoundViews)
+		}
+		if n.options.Observer != nil {
+			n.options.Observer(event)
+		}
+		l.updateTimeline(event, step.LastHeaderAt)
+	}
+}
+
+func appendBounded[T any](list []T, value T, maxLength int) []T {
+	return append(list[max(len(list)+1-maxLength, 0):], value)
+}
+
+// updateTimeline ignores the rounds that the node has not opened.
+func (l *loop) updateTimeline(event Event, lastHeaderAt machine.Deadline) {
+	index := slices.IndexFunc(l.timelines, func(timeline Timeline) bool { return timeline.Round == event.Round })
+	if index < 0 && event.Kind != EventOpen {
+		return
+	}
+	if index < 0 {
+		l.timelines = appendBounded(l.timelines, Timeline{Round: event.Round}, maxTimelines)
+		index = len(l.timelines) - 1
+	}
+	timeline := &l.timelines[index]
+	*[...]*time.Time{
+		EventOpen: &timeline.Open, EventPublish: &timeline.Publish, EventDeadline: &timeline.Deadline,
+		EventCut: &timeline.Cut, EventDecision: &timeline.Decision, EventModel: &timeline.Model,
+	}[event.Kind] = event.Time
+	if l.areTimelinesChanged = true; event.Kind != EventDecision {
+		return
+	}
+	n, config, table := l.node, l.storage.GetConfig(event.Round), event.Decision.Table
+	timeline.EventCount, timeline.SyncStart = event.EventCount, timeline.Publish
+	if hasMissingLab(config, table) {
+		timeline.SyncStart = timeline.Deadline
+	} else if at, isSet := lastHeaderAt.Get(); isSet && n.startTime.Add(at).After(timeline.Publish) {
+		timeline.SyncStart = n.startTime.Add(at)
+	}
+	if config.AcceptsUpdates() && !model.MovesModel(config, table) {
+		n.logger.Warn("too few updates are accepted to move the model",
+			"round", event.Round, "accepted", len(table.Accepted()), "required", model.GetMinUpdateCount(config))
+	}
+}
+
+func hasMissingLab(config *genesis.Config, table certificate.Table) bool {
+	for participant, value := range table {
+		if value.Kind == certificate.Missing && config.IsActive(genesis.Participant(participant)) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/chunkstore"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/store"
+)
+
+// The disk counts as writable again once a file of this size can be synced.
+const (
+	diskProbeFileName = "disk-probe"
+	diskProbeBytes    = 1 << 20
+)
+
+// storage implements replica.Storage. It belongs to the event loop.
+type storage struct {
+	sharedStore
+	signerState replica.SignerState
+	// auditor is opened by the first round of a full node.
+	auditor *audit.Auditor
+	// chunks and auditRound are those of the open payloads, or nil.
+	chunks     *chunkstore.Round
+	auditRound *audit.Round
+}
+
+func (s *storage) AddTrustedDecision(decision certificate.Decision) error {
+	return s.node.chain.AddTrustedDecision(decision)
+}
+
+func (s *storage) AddTrustedModel(model certificate.Model) error {
+	return s.node.chain.AddTrustedModel(model)
+}
+
+func (s *storage) AddEvidence(evidence certificate.Evidence) error {
+	return s.node.chain.Archive().PutEvidence(evidence)
+}
+
+func (s *storage) LoadSigner() replica.SignerState { return s.signerState }
+
+func (s *storage) SaveSignerRecord(record signer.Record) error {
+	return writeSignerRecord(s.node.options.FS, record)
+}
+
+func (s *storage) OpenWAL(round uint64) (replica.WAL, replica.WALContents, error) {
+	return openWAL(s.node.options.FS, round)
+}
+
+func (s *storage) SetConfig(config *genesis.Config) {
+	s.node.proposals.SetConfig(config)
+	s.node.addresses.SetConfig(config)
+}
+
+func (s *storage) ListChanges() []certificate.Change { return s.node.proposals.List() }
+
+func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords [][]byte, err error) {
+	n := s.node
+	if changes = n.proposals.TakeNewApprovals(); len(changes) > 0 {
+		if err := n.proposals.Save(n.options.FS); err != nil {
+			return nil, nil, fmt.Errorf("store the proposals: %w", err)
+		}
+	}
+	records := n.addresses.TakeChanges()
+	if len(records) > 0 {
+		if err := n.addresses.Save(n.options.FS); err != nil {
+			return nil, nil, fmt.Errorf("store the address records: %w", err)
+		}
+	}
+	for _, record := range records {
+		n.logger.Debug("address changed", "participant", record.Participant, "address", record.Address)
+	}
+	return changes, encodeAddressRecords(records), nil
+}
+
+func (s *storage) Reopen() error {
+	s.closeAuditor()
+	fileSystem := s.node.options.FS
+	err := store.WriteFileAtomic(fileSystem, diskProbeFileName, make([]byte, diskProbeBytes))
+	if err = errors.Join(err, fileSystem.RemoveAll(diskProbeFileName), fileSystem.RemoveAll(diskProbeFileName+".tmp")); err != nil {
+		return err
+	}
+	return s.node.chain.Reopen()
+}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/chain"
+	"github.com/jinhollow/jinhollow/internal/chunkstore"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/node/addressbook"
+	"github.com/jinhollow/jinhollow/internal/node/proposals"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+)
+
+const payloadDirectory = "payloads"
+
+// stores are the parts of the data directory that are safe for concurrent use.
+type stores struct {
+	lock      io.Closer
+	chain     *chain.Chain
+	proposals *proposals.Pool
+	addresses *addressbook.Book
+	chunks    *chunkstore.Store
+	models    *modelstore.Store
+}
+
+// openStores returns the model that it has restored, or nil.
+func (n *Node) openStores() (heldModel *aggregation.Model, err error) {
+	fileSystem := n.options.FS
+	if n.chain, err = chain.Open(fileSystem, n.options.Genesis); err != nil {
+		return nil, fmt.Errorf("open the archive: %w", err)
+	}
+	if n.proposals, err = proposals.Load(fileSystem, n.Config()); err != nil {
+		return nil, fmt.Errorf("read the proposals: %w", err)
+	}
+	if n.addresses, err = addressbook.Load(fileSystem, n.Config()); err != nil {
+		return nil, fmt.Errorf("read the address records: %w", err)
+	}
+	n.chunks = chunkstore.New(chunkstore.Options{
+		FS: fileSystem, Directory: payloadDirectory, Notify: n.wakeLoop,
+		SendChunks: func(ctx context.Context, peer genesis.Participant, message []byte) error {
+			return n.host.SendBulk(ctx, peer, machine.ChannelPayload, message)
+		},
+	})
+	n.models, heldModel, err = modelstore.Open(modelstore.Options{
+		FS: fileSystem, Chain: n.chain, Key: n.options.Key.Public(), Retention: n.options.Retention, Logger: n.logger,
+		Pieces: n.options.Factory.NewPieceSource(n.chunks), ReportDiskFailure: n.reportDiskFailure,
+		Call: func(ctx context.Context, peer genesis.Participant, request []byte) ([]byte, error) {
+			return n.host.Call(ctx, peer, machine.ChannelBlob, request)
+		},
+		Post: func(input func(time.Duration, aggregation.JobHandler)) {
+			n.postResult(func(l *loop) { input(n.now(), l.replica.Models()) })
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the model directory: %w", err)
+	}
+	return heldModel, nil
+}
+
+func (s *stores) closeStores() (err error) {
+	if s.models != nil {
+		s.models.Close()
+	}
+	if s.chain != nil {
+		err = s.chain.Close()
+	}
+	if s.lock != nil {
+		err = errors.Join(err, s.lock.Close())
+	}
+	return err
+}

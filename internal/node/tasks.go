@@ -1,0 +1,60 @@
+package node
+
+import "context"
+
+// task runs on the event loop.
+type task func(*loop)
+
+// sender is a peer's participant number, or one of the constants below. The event loop shares its time equally among them.
+type sender int64
+
+const (
+	senderJobs sender = -1 - iota
+	senderAPI
+)
+
+// wakeLoop makes the event loop advance. It never blocks.
+func (n *Node) wakeLoop() {
+	select {
+	case n.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// postResult queues the result of a job. It never blocks.
+func (n *Node) postResult(run task) { n.tasks.PostUnbounded(senderJobs, run) }
+
+// postTask queues a task that holds byteCount bytes. It blocks while from's queue is full, and drops the task if the node stops.
+func (n *Node) postTask(from sender, byteCount int, run task) {
+	_ = n.tasks.Post(n.ctx, from, byteCount, run)
+}
+
+func (n *Node) reportDiskFailure(err error) {
+	n.postResult(func(l *loop) { l.replica.HandleDiskFailure(err) })
+}
+
+// callOnLoop is callOnLoopFor the API.
+func callOnLoop[T any](ctx context.Context, n *Node, run func(*loop) (T, error)) (T, error) {
+	return callOnLoopFor(ctx, n, senderAPI, run)
+}
+
+// callOnLoopFor calls run on the event loop and returns its result. A task that was queued runs even if ctx ends first.
+func callOnLoopFor[T any](ctx context.Context, n *Node, from sender, run func(*loop) (T, error)) (T, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(n.ctx, func() { cancel(ErrClosed) })()
+	var value, zero T
+	var err error
+	done := make(chan struct{})
+	// Post fails only when ctx has ended.
+	_ = n.tasks.Post(ctx, from, 0, func(l *loop) {
+		value, err = run(l)
+		close(done)
+	})
+	select {
+	case <-done:
+		return value, err
+	case <-ctx.Done():
+		return zero, context.Cause(ctx)
+	}
+}

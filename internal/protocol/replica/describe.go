@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+)
+
+// TakeSnapshot returns the state as of the last Ready.
+func (r *Replica) TakeSnapshot() Snapshot {
+	snapshot := Snapshot{HasModel: r.model != nil, status: Status{
+		Participant: r.roster.Self, Full: r.roster.IsFull, NeighborCount: len(r.links.neighbors),
+		Round: r.getFinalizedRound() + 1, DecidedRound: r.head.DecidedRound(), ModelHash: r.head.Config.Model.InitialHash,
+	}}
+	round, status := r.round, &snapshot.status
+	if r.model != nil {
+		status.FinalizedRound, status.ModelHash = r.model.Round, r.model.Hash
+	}
+	status.Phase, status.StallReason = r.getPhase()
+	r.describeSigning(&snapshot)
+	r.describeCurrency(&snapshot)
+	if round != nil && round.transfer != nil {
+		status.PublishLead, status.UploadProblem = round.transfer.GetPublishLead(), round.transfer.DescribeUploadProblem()
+	}
+	if round != nil && round.state == stateOpen {
+		status.TimeToDeadline = round.Config.Settings.Period()
+		snapshot.deadline.Merge(r.timer.EstimateDeadline())
+	}
+	return snapshot
+}
+
+func (r *Replica) describeSigning(snapshot *Snapshot) {
+	status, refusal := &snapshot.status, r.signer.GetRefusal()
+	status.Published = r.signer.GetOwnHeader() != nil
+	switch {
+	case r.diskFailure != nil:
+		status.NotSigningReason = status.StallReason
+	case status.Phase == PhaseEnded:
+	case refusal.Kind == signer.NotRefused:
+		snapshot.IsAboutToSign = r.round == nil || r.round.transfer == nil || r.head.CertifiedRound >= r.round.Round
+	default:
+		status.NotSigningReason, snapshot.IsAboutToSign = refusal.Reason, refusal.Kind == signer.RefusedForNow
+	}
+	if refusal.Kind == signer.RefusedAsBanned {
+		status.BannedThroughRound = r.head.Bans[r.roster.Self].LastRound
+	}
+}
+
+// describeCurrency replaces a phase that presents the round as the network's, if that is not confirmed.
+func (r *Replica) describeCurrency(snapshot *Snapshot) {
+	status := &snapshot.status
+	snapshot.expiryTime, snapshot.ConfirmationTime = r.catchUp.GetExpiryTime(), r.catchUp.GetConfirmationTime()
+	status.IsCurrent = r.model != nil && r.diskFailure == nil && r.catchUp.IsCurrent(r.model.Round)
+	if !status.IsCurrent && status.Phase != PhaseStalled && status.Phase != PhaseCatchingUp {
+		if status.Phase != PhaseWaitingForQuorum || !snapshot.IsAboutToSign {
+			status.Phase = PhaseCatchingUp
+		}
+		status.StallReason = r.catchUp.ExplainState()
+	}
+	if conflict := r.catchUp.GetConflict(); conflict != nil {
+		if status.Conflict = conflict.String(); status.StallReason != "" {
+			status.StallReason = status.Conflict + "; " + status.StallReason
+		}
+	}
+}
+
+func (r *Replica) getPhase() (phase Phase, stallReason string) {
+	round, head := r.round, &r.head
+	_, isTimerRunning := r.timer.EstimateDeadline()
+	switch {
+	case r.diskFailure != nil:
+		return PhaseStalled, "a disk operation failed: " + r.diskFailure.Error()
+	case !r.roster.IsMember:
+		return PhaseCatchingUp, fmt.Sprintf("the key is not in the roster of round %d; waiting for a roster change", head.CertifiedRound+1)
+	case r.model == nil:
+		return PhaseCatchingUp, "loading a certified checkpoint"
+	case round == nil && head.Config.Settings.State == genesis.Ended && r.model.Round == head.CertifiedRound:
+		return PhaseEnded, ""
+	case round == nil:
+		return PhaseCatchingUp, fmt.Sprintf("fetching the models of rounds %d to %d", r.model.Round+1, head.CertifiedRound)
+	case r.isOverdue():
+		return PhaseStalled, r.explainStall()
+	case round.state == stateDecided:
+		return PhaseAggregating, ""
+	case round.Config.Settings.State == genesis.Paused:
+		return PhasePaused, ""
+	case round.state > stateOpen:
+		return PhaseDeciding, ""
+	case !isTimerRunning:
+		return PhaseWaitingForQuorum, r.explainStall()
+	}
+	return PhaseOpen, ""
+}
+
+func (r *Replica) explainStall() string {
+	round := r.round
+	total, quorum := len(round.Config.FullNodes), round.Config.Quorum()
+	switch {
+	case round.isLastAsMember:
+		return fmt.Sprintf("the change of round %d takes this key out of the roster", round.Round)
+	case len(r.links.neighbors) == 0:
+		return "no full node is connected; check the network, the addresses in the roster, and that the lab was not removed"
+	case r.head.CertifiedRound >= round.Round:
+		return fmt.Sprintf("the model of round %d is certified, but no peer has supplied its aggregate", round.Round)
+	case round.consensus == nil && round.state == stateOpen:
+		return fmt.Sprintf("fewer than %d of %d full nodes are online", quorum, total)
+	case round.consensus == nil:
+		return fmt.Sprintf("no full node reports the certificates of round %d, which need %d of %d full nodes", round.Round, quorum, total)
+	case round.state == stateOpen:
+		return fmt.Sprintf("%d of %d full nodes are online, and the quorum is %d", round.onlineCount, total, quorum)
+	case round.state == stateDecided:
+		return r.aggregation.Status().Explain(round.Config)
+	}
+	status := round.consensus.Status()
+	count, step := findBlockingStep(status, quorum)
+	if count >= quorum {
+		return fmt.Sprintf("a quorum is active, but the round is still in phase %s; the network or this machine is overloaded", status.Phase)
+	}
+	return fmt.Sprintf("%d of %d full nodes are known to have %s, and the quorum is %d", count, total, step, quorum)
+}
+
+// findBlockingStep returns the step of the vote that needs a quorum next, and the number of nodes that have taken it.
+func findBlockingStep(status consensus.Status, quorum int) (count int, step string) {
+	count, step = status.DeadlineCount, "passed the deadline"
+	switch status.Phase {
+	case consensus.PhaseVoting:
+		for layer, witnessCount := range status.WitnessCounts {
+			if count, step = witnessCount, fmt.Sprintf("emitted a witness of layer %d", layer); count < quorum {
+				break
+			}
+		}
+	case consensus.PhaseDecided:
+		count, step = status.SignatureCount, "signed the table"
+	}
+	return count, step
+}
+
+// ListAwaitedNodes returns the full nodes without which the round in progress cannot take its next step. It returns
+// nil before the deadline, and on a light node, which sees only certificates.
+func (r *Replica) ListAwaitedNodes() []genesis.Participant {
+	round := r.round
+	if round == nil || round.consensus == nil || round.state == stateOpen || r.head.CertifiedRound >= round.Round {
+		return nil
+	}
+	if round.state < stateDecided {
+		return round.consensus.ListAwaitedNodes()
+	}
+	signers := r.aggregation.Status().Signers
+	return slices.DeleteFunc(slices.Clone(round.Config.FullNodes), func(id genesis.Participant) bool { return slices.Contains(signers, id) })
+}
+
+// Confirm asks a quorum whether the node's history is complete. The result is Snapshot.ConfirmationTime.
+func (r *Replica) Confirm(now time.Duration) { r.catchUp.Confirm(now) }
