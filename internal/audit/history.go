@@ -36,11 +36,11 @@ type roundRecord struct {
 	round, samplerID uint64
 	sources          []source
 	// prefixes holds the first words of each source's sketch, so that a search reads an eighth of the memory.
-	prefixes [][2]uint64
+	prefixes []sketchPrefix
 }
 
 func (r *roundRecord) addSource(update source) {
-	r.sources, r.prefixes = append(r.sources, update), append(r.prefixes, [2]uint64(update.sketch[:]))
+	r.sources, r.prefixes = append(r.sources, update), append(r.prefixes, sketchPrefix(update.sketch[:]))
 }
 
 func (r *roundRecord) hasSamples() bool { return len(r.sources) > 0 && r.sources[0].sample != nil }

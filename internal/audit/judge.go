@@ -124,7 +124,7 @@ func (r *Round) checkCopy(e *entry) *Refusal {
 	var nearest *entry
 	minDifferences := math.MaxInt
 	for _, other := range r.approved {
-		differences := countDifferences(e.sketch[:], other.sketch[:])
+		differences := e.sketch.countDifferences(&other.sketch)
 		if differences < minDifferences && !other.isZero && other.header.Participant != e.header.Participant {
 			nearest, minDifferences = other, differences
 		}

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -13,9 +12,6 @@ const (
 	// other sources whose cosines to it are largest in magnitude.
 	ownSourceCount     = 2
 	nearestSourceCount = 6
-	// maxPrefixDifferences rejects most unrelated sketches on 128 bits. A pair with a cosine of 0.7 differs
-	// in 32 of them on average, and in more than 48 with a probability below 0.001.
-	maxPrefixDifferences = 48
 
 	// Of a source that has lost its sample, only the cosine is known. It marks a replay above maxSketchCosine,
 	// or above minRewindCosine if that is rewindGap more than the cosine to the newest update of the source's lab.
@@ -100,7 +96,7 @@ func (m *measurement) searchSamples(h history, participant genesis.Participant, 
 		}
 		for index := range record.sources {
 			source := &record.sources[index]
-			excess := 32*sketchWords - countDifferences(m.sketch[:], source.sketch[:])
+			excess := 32*sketchWords - m.sketch.countDifferences(&source.sketch)
 			if excess > nearest.excess {
 				nearest = candidate{source, excess}
 			}
@@ -139,9 +135,9 @@ func (m *measurement) searchSketches(h history) {
 		if record.hasSamples() {
 			continue
 		}
-		for index, prefix := range record.prefixes {
-			if bits.OnesCount64(prefix[0]^m.sketch[0])+bits.OnesCount64(prefix[1]^m.sketch[1]) > maxPrefixDifferences {
-				continue
+		for index := 0; ; index++ {
+			if index = findNearPrefix(record.prefixes, index, sketchPrefix(m.sketch[:])); index == len(record.prefixes) {
+				break
 			}
 			if candidate := m.matchSource(&record.sources[index]); candidate.cosine > m.nearest.cosine {
 				m.nearest = candidate

@@ -21,6 +21,7 @@ type regression struct {
 	ownResidual, residual float64
 }
 
+var samplePool = sync.Pool{New: func() any { return new([maxSampleBlocks]sampledBlock) }}
 var residualPool = sync.Pool{New: func() any { return new([maxSampleBlocks * codec.BlockSize]float32) }}
 
 // regressSample fits a nonzero, weighted sample by least squares. Each block of a source is clipped by the same
@@ -29,7 +30,9 @@ func regressSample(values sample, own, foreign []sample) regression {
 	sources := slices.Concat(own, foreign)
 	clipped := make([]sample, len(sources))
 	for index, source := range sources {
-		clipped[index] = slices.Clone(source)
+		buffer := samplePool.Get().(*[maxSampleBlocks]sampledBlock)
+		defer samplePool.Put(buffer)
+		clipped[index] = append(buffer[:0], source...)
 		for slot, block := range values {
 			clipped[index][slot].weight = source[slot].scale * block.weight / max(block.scale, codec.Unit)
 		}

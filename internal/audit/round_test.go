@@ -126,11 +126,14 @@ func TestAttackersSetNoBoundWhileHonestLabsAreAbsent(t *testing.T) {
 
 func TestSeedAndNotArrivalOrderChoosesAmongNearIdenticalUpdates(t *testing.T) {
 	f := newFixture(t, 12)
-	f.runHonestRounds(2)
+	f.runHonestRounds(4)
 	winCounts := map[int]int{}
 	for range 8 {
 		updates := f.generateUpdates()
-		updates[1], updates[2] = updates[0], f.addNoise(updates[0], 0.3)
+		_, pieces := f.encodeUpdate(0, updates[0])
+		shared, err := f.layout.Decode(pieces)
+		f.requireNoError(err)
+		updates[1], updates[2] = updates[0], f.addNoise(shared, 0.3)
 		first := f.auditRound(updates)
 		expected := map[int]Reason{0: ReasonCopy, 1: ReasonCopy, 2: ReasonCopy}
 		winner := slices.Min(slices.Collect(maps.Keys(first.isApproved)))

@@ -53,7 +53,8 @@ func quantizeBlocks(values []float32) sample {
 // level is s0 + 2 s1 + 4 s2, so the product depends only on which planes differ.
 func multiplyLevels(first, second *sampledBlock) float32 {
 	countDifferences := func(plane uint64) int {
-		return bits.OnesCount64(plane^second.planes[0]) + 2*bits.OnesCount64(plane^second.planes[1]) + 4*bits.OnesCount64(plane^second.planes[2])
+		return bits.OnesCount64(plane^second.planes[0]) + 2*bits.OnesCount64(plane^second.planes[1]) +
+			4*bits.OnesCount64(plane^second.planes[2])
 	}
 	differences := countDifferences(first.planes[0]) + 2*countDifferences(first.planes[1]) + 4*countDifferences(first.planes[2])
 	return float32(codec.MaxLevelSquareSum - 2*differences)
@@ -85,11 +86,17 @@ func (s sample) setWeights() int {
 }
 
 // computeEnergy returns the block's share of the weighted sample's squared norm.
-func (b *sampledBlock) computeEnergy() float32 { return b.weight * b.weight * multiplyLevels(b, b) }
+func (b *sampledBlock) computeEnergy() float32 {
+	return b.weight * b.weight * float32(codec.Block{Plane0: b.planes[0], Plane1: b.planes[1], Plane2: b.planes[2]}.LevelSquareSum())
+}
 
 // computeCosine compares two weighted samples. It returns 0 if one is zero.
 func (s sample) computeCosine(other sample) float64 {
 	var sum float32
+	if pairCount := len(s) / 2; hasVectorKernels && pairCount > 0 {
+		sum = multiplySamplesAVX512(&s[0], &other[:len(s)][0], pairCount)
+		s, other = s[2*pairCount:], other[2*pairCount:]
+	}
 	for index := range s {
 		sum += s[index].weight * other[index].weight * multiplyLevels(&s[index], &other[index])
 	}
@@ -98,6 +105,10 @@ func (s sample) computeCosine(other sample) float64 {
 
 // addLevels adds factor times the block's levels to values.
 func (b *sampledBlock) addLevels(factor float32, values *[codec.BlockSize]float32) {
+	if hasVectorKernels {
+		addLevelsAVX512(b, factor, values)
+		return
+	}
 	table := [8]float32{-7 * factor, -5 * factor, -3 * factor, -factor, factor, 3 * factor, 5 * factor, 7 * factor}
 	const lowBits = 0x0101010101010101
 	for bit := range 8 {

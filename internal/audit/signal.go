@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/blas/blas32"
+
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 )
@@ -51,9 +53,7 @@ func (r references) computeSignal(values sample, excluded ...genesis.Participant
 		}
 		cosine := float32(values.computeCosine(reference.innovation))
 		squareSum += cosine * cosine
-		for slot, energy := range energies {
-			expectedSum += energy * reference.energies[slot]
-		}
+		expectedSum += blas32.Implementation().Sdot(len(energies), energies, 1, reference.energies, 1)
 		count++
 	}
 	if count < minReferenceCount {

@@ -42,3 +42,28 @@ func countDifferences(first, second []uint64) (count int) {
 func estimateCosine(first, second []uint64) float64 {
 	return math.Cos(math.Pi * float64(countDifferences(first, second)) / float64(64*len(first)))
 }
+
+func (s *sketch) countDifferences(other *sketch) int {
+	if hasVectorKernels {
+		return compareSketchesAVX512(s, other)
+	}
+	return countDifferences(s[:], other[:])
+}
+
+// sketchPrefix is the first 128 bits of a sketch.
+type sketchPrefix [2]uint64
+
+// maxPrefixDifferences rejects most unrelated sketches. A pair with a cosine of 0.7 differs in 32 bits
+// of a prefix on average, and in more than 48 with a probability below 0.001.
+const maxPrefixDifferences = 48
+
+// findNearPrefix returns the index of the first prefix from start on that is near target, or len(prefixes).
+func findNearPrefix(prefixes []sketchPrefix, start int, target sketchPrefix) int {
+	if groupCount := (len(prefixes) - start) / 4; hasVectorKernels && groupCount > 0 {
+		start += 4 * skipFarPrefixesAVX512(&prefixes[start], groupCount, &target, maxPrefixDifferences)
+	}
+	for start < len(prefixes) && countDifferences(target[:], prefixes[start][:]) > maxPrefixDifferences {
+		start++
+	}
+	return start
+}

@@ -19,7 +19,7 @@ import (
 //	version (1) | round (8) | sampler id (8) | count (4) | count x [participant (4) | sketch (128)]
 const (
 	historyVersion = 1
-	sketchPrefix   = "sketches-"
+	segmentPrefix  = "sketches-"
 	segmentRounds  = 32
 )
 
@@ -31,7 +31,7 @@ type sketchLog struct {
 }
 
 func formatSegmentName(round uint64) string {
-	return fmt.Sprintf("%s%020d.log", sketchPrefix, round-round%segmentRounds)
+	return fmt.Sprintf("%s%020d.log", segmentPrefix, round-round%segmentRounds)
 }
 
 // openHistoryLog opens a log and passes each record to replay. It replaces a corrupt log with an empty one.
@@ -60,7 +60,7 @@ func openSketchLog(options Options) (_ *sketchLog, rounds []roundRecord, _ error
 	}
 	names, err := options.FS.ReadDir(options.Directory)
 	for _, name := range names {
-		if err == nil && strings.HasPrefix(name, sketchPrefix) {
+		if err == nil && strings.HasPrefix(name, segmentPrefix) {
 			err = l.openSegment(name, replay)
 		}
 	}
@@ -135,7 +135,7 @@ func (l *sketchLog) appendRound(record roundRecord, retainedRounds uint64) error
 func (l *sketchLog) removeSegments(firstRound uint64) error {
 	names, err := l.options.FS.ReadDir(l.options.Directory)
 	for _, name := range names {
-		if strings.HasPrefix(name, sketchPrefix) && name < formatSegmentName(firstRound) {
+		if strings.HasPrefix(name, segmentPrefix) && name < formatSegmentName(firstRound) {
 			err = errors.Join(err, l.options.FS.RemoveAll(path.Join(l.options.Directory, name)))
 		}
 	}

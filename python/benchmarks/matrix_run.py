@@ -48,6 +48,9 @@ class Result:
     # By lab index.
     published_counts: Counter[int] = field(default_factory=Counter)
     accepted_counts: Counter[int] = field(default_factory=Counter)
+    # The updates that an attack replaced.
+    forged_count: int = 0
+    forged_accepted_count: int = 0
     # The refusals of honest updates by single nodes, by reason.
     refusal_counts: Counter[str] = field(default_factory=Counter)
 
@@ -96,6 +99,8 @@ def run_jinhollow(
         decided = network.run_round(updates)
         result.published_counts.update(updates.keys())
         result.accepted_counts.update(decided.accepted)
+        result.forged_count += len(decided.forged)
+        result.forged_accepted_count += len(decided.forged & decided.accepted)
         for index in decided.refusals.keys() - decided.forged:
             result.refusal_counts.update(decided.refusals[index])
         return decided.weights

@@ -1,0 +1,88 @@
+"""Run the attacks of `jinhollow attack-matrix` on a PyTorch model, and print a Markdown table.
+
+Each run is stored in the output directory and is not repeated, so an interrupted matrix resumes.
+"""
+
+import argparse
+import json
+import multiprocessing
+import os
+import statistics
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import torch
+from honest_matrix import parse_outer_step
+from matrix_cases import CASES
+from matrix_run import Result, Run, run_jinhollow
+
+BASELINE = "absent"
+COLUMNS = ["Attack", "Excess loss (range)", "Forged updates accepted, %", "Honest updates accepted"]
+
+
+def get_result_path(options: argparse.Namespace, attack: str, seed: int) -> Path:
+    name = f"{options.case}-{options.labs}-{options.audit}-{attack.replace(':', '_').replace('=', '_')}-{seed}.json"
+    return Path(options.output_directory, name)
+
+
+def store_result(options: argparse.Namespace, job: tuple[str, int]) -> None:
+    torch.set_num_threads(1)
+    attack, seed = job
+    rate, momentum = options.outer
+    run = Run(options.case, options.labs, seed, rate, momentum, options.texts)
+    result = run_jinhollow(
+        run, {}, attack=attack, attacker_share=options.attacker_share, censor=options.censor, audit=options.audit
+    )
+    get_result_path(options, attack, seed).write_text(json.dumps(vars(result)))
+
+
+def load_results(options: argparse.Namespace, attack: str) -> list[Result]:
+    return [Result(**json.loads(get_result_path(options, attack, seed).read_text())) for seed in options.seeds]
+
+
+def summarize_attack(options: argparse.Namespace, attack: str) -> list[str]:
+    results, baselines = load_results(options, attack), load_results(options, BASELINE)
+    excesses = [result.final_loss - other.final_loss for result, other in zip(results, baselines, strict=True)]
+    honest_count = options.labs - round(options.attacker_share * options.labs)
+    totals = Counter[str]()
+    for result in results:
+        totals["published"] += sum(count for lab, count in result.published_counts.items() if int(lab) < honest_count)
+        totals["accepted"] += sum(count for lab, count in result.accepted_counts.items() if int(lab) < honest_count)
+        totals.update(forged=result.forged_count, forged_accepted=result.forged_accepted_count)
+    return [
+        f"`{attack}`",
+        f"{statistics.mean(excesses):+.3f} ({min(excesses):+.3f} to {max(excesses):+.3f})",
+        f"{100 * totals['forged_accepted'] / max(totals['forged'], 1):.3g}",
+        f"{totals['accepted']} of {totals['published']}",
+    ]
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("attacks", nargs="+", metavar="KIND[:KEY=VALUE]")
+    parser.add_argument("--texts", type=Path, required=True, help="directory with one .txt file per language")
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--case", choices=CASES, default="gpt_1m")
+    parser.add_argument("--labs", type=int, default=20)
+    parser.add_argument("--attacker-share", type=float, default=0.3)
+    parser.add_argument("--censor", action="store_true", help="attackers endorse and approve only forged updates")
+    parser.add_argument("--seeds", nargs="+", type=int, default=[201, 202])
+    parser.add_argument("--outer", type=parse_outer_step, default=(1.0, 0.5), metavar="RATE,MOMENTUM")
+    parser.add_argument("--audit", choices=["off", "basic", "full"], default="full")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    jobs = [(attack, seed) for attack in dict.fromkeys([BASELINE, *options.attacks]) for seed in options.seeds]
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0)), multiprocessing.get_context("spawn")) as pool:
+        list(pool.map(partial(store_result, options), [j for j in jobs if not get_result_path(options, *j).exists()]))
+    for cells in [COLUMNS, ["---"] * len(COLUMNS), *(summarize_attack(options, attack) for attack in options.attacks)]:
+        print("|", " | ".join(cells), "|")
+
+
+if __name__ == "__main__":
+    main()
