@@ -20,7 +20,7 @@ spaced creators, with the edges among them and the totals of the whole graph. Ed
 Lab names are untrusted. The scripts create only text nodes, and the content security policy requires Trusted Types, so an
 `innerHTML` added later would throw. A name with a right-to-left override is isolated in `bdi`.
 
-There is no chart library and no build step: the five scripts are served as they are written.
+There is no chart library and no build step: the scripts are served as they are written.
 
 ## What the screenshots changed
 
@@ -29,3 +29,12 @@ inside their card. In a run of 600 labs, header events squeezed the witnesses in
 rejected labs showed the same generic reason; witnesses now get wider columns, and the table shows the signed refusals.
 The first version also fetched the selected lab's explanation inside every poll, which on a light node
 means a call to its peers every 2 s.
+
+## Keyboard
+
+A handler returned `false` for every key but Enter, which cancels the key. The test typed with `chromedp.SendKeys` and passed,
+because that sends the character as a separate event, which no handler can cancel. The tests now attach the character to the
+keydown event, and also drive Firefox through WebDriver BiDi.
+
+Each poll replaced whole sections, and with them the focused element. Sections are now updated in place, and the focus follows
+an item's key when rows move. A list is one tab stop, since 600 rows would otherwise stand between two controls.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -69,6 +70,16 @@ func TestStatusNamesMembershipAndPause(t *testing.T) {
 		waitForDocument(t, w.Labs[4], "/v1/status", `"phase":"removed"`, `"participant":4`, `"alerts":["A vote has removed this key`)
 		waitForDocument(t, w.Labs[0], "/v1/status", `"phase":"paused"`, "The labs have paused the run")
 		waitForDocument(t, w.Labs[0], "/v1/rounds/5/origins/0/explanation", "the run was paused", `"advice":""`)
+	})
+}
+
+func TestNetworkGivesAdvertisedAddress(t *testing.T) {
+	nodetest.Run(t, alertTestOptions, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.Labs[1].Stop()
+		w.Labs[1].Address = "moved.example:7000"
+		w.Labs[1].Start(func(options *node.Options) { options.AdvertisedAddress = w.Labs[1].Address })
+		waitForDocument(t, w.Labs[0], "/v1/network", `"addresses":{"1":"moved.example:7000"}`)
 	})
 }
 

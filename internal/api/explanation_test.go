@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/node/explain"
 )
 
@@ -50,5 +51,16 @@ func TestLightNodeExplainsItsRefusal(t *testing.T) {
 	page, err := client.GetLedgerPage(ctx, 1, 2)
 	if err != nil || len(page.Entries) != 10 || page.NextRound != nil || page.Entries[lightLab].Credit != 0 || page.Entries[5+lightLab].Credit != 1 {
 		t.Errorf("ledger page is %+v, error %v; expected 10 entries and credit for the light lab only in round 2", page, err)
+	}
+}
+
+func TestExplanationMentionsEvidenceThatCameAfterDecision(t *testing.T) {
+	evidence := make([]certificate.EvidenceDocument, 1)
+	evidence[0].Round, evidence[0].Participant = 7, 2
+	for kind, expected := range map[certificate.Kind]bool{certificate.Accept: true, certificate.Equivocation: false} {
+		report := explain.Report{Round: 7, DecisionEntry: certificate.NewDecisionEntry(2, certificate.Value{Kind: kind})}
+		if line := describeLateEvidence(report, evidence); strings.Contains(line, "conflicting messages") != expected {
+			t.Errorf("the line for %v is %q", kind, line)
+		}
 	}
 }

@@ -32,6 +32,8 @@ class Status:
     published: bool
     not_signing_reason: str = ""
     stall_reason: str = ""
+    current: bool = True
+    upload_problem: str = ""
     seconds_to_publish: float | None = None
     recent_rounds: Sequence[Any] = ()
 

@@ -147,7 +147,7 @@ class Synchronizer:
             if status.finalized_round >= open_round.number:
                 return False
             self._check_running(status)
-            if status.round == open_round.number:
+            if status.current and status.round == open_round.number:
                 seconds_to_publish = status.seconds_to_publish
                 if seconds_to_publish is None:  # A node of version 0.2.0 gives no advice.
                     seconds_to_publish = status.seconds_to_deadline - min(open_round.period_seconds / 8, 5)
@@ -213,7 +213,7 @@ class Synchronizer:
             raise RunEndedError(f"the run ended after round {status.finalized_round}")
         if status.phase == "removed":
             raise LabRemovedError(f"the labs voted to remove participant {status.participant} from the roster")
-        obstacle = status.stall_reason or status.not_signing_reason
+        obstacle = status.stall_reason or status.not_signing_reason or status.upload_problem
         if obstacle and obstacle != self._logged_obstacle:
             logger.info("round %d: the node reports: %s", status.round, obstacle)
         self._logged_obstacle = obstacle

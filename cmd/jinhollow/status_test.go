@@ -1,0 +1,21 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/api"
+)
+
+func TestStatusTextGivesOutcomesAndAlerts(t *testing.T) {
+	text := formatStatus(api.Status{
+		Round:        9,
+		RecentRounds: []api.RecentRound{{Round: 1}, {Round: 4}, {Round: 5}, {Round: 6, Reason: "rejected"}, {Round: 7, Reason: "rejected"}},
+		Alerts:       []string{"Waiting for these full nodes:\n#3"},
+	})
+	for _, expected := range []string{"none yet", "9 or later", "1 accepted, 4-5 accepted, 6-7 rejected", "nodes:\n    #3"} {
+		if !strings.Contains(text, expected) {
+			t.Errorf("the status lacks %q:\n%s", expected, text)
+		}
+	}
+}
