@@ -46,7 +46,7 @@ func newBenchmarkStore(b *testing.B, labCount, stripeCount int) (s *Store, job *
 	}
 	chunks := chunkstore.New(chunkstore.Options{FS: disk, Directory: "payloads", Notify: func() {}})
 	round := must(chunks.OpenRound(update.Format{Geometry: update.NewGeometry(layout), Round: 1}, nil))
-	job = &aggregation.Computation{Config: config, Round: 1, Indexes: availability.GetAllStripes(stripeCount)}
+	job = &aggregation.Computation{Config: config, Round: 1}
 	pieces := must(layout.Encode(weights))
 	for participant := range genesis.Participant(labCount) {
 		for stripe, piece := range pieces {
@@ -68,8 +68,8 @@ func BenchmarkComputeSureStripes(b *testing.B) {
 	s, job, _ := newBenchmarkStore(b, targetLabCount, 4)
 	b.SetBytes(int64(targetLabCount * availability.GetCodecLayout(job.Config).UpdateSize()))
 	for b.Loop() {
-		if parts := s.computeParts(b.Context(), job); len(parts) != 4 {
-			b.Fatalf("%d parts are computed, expected 4", len(parts))
+		for index := range uint8(4) {
+			must(s.computePart(job, aggregation.Blob{Index: index}))
 		}
 	}
 }
@@ -78,8 +78,8 @@ func BenchmarkComputeSureStripes(b *testing.B) {
 func BenchmarkStepModel(b *testing.B) {
 	s, job, weights := newBenchmarkStore(b, 4, targetStripeCount)
 	parts := make([][]byte, targetStripeCount)
-	for id, buffer := range s.computeParts(b.Context(), job) {
-		parts[id.Index], _ = buffer.GetContents()
+	for index := range parts {
+		parts[index], _ = must(s.computePart(job, aggregation.Blob{Index: uint8(index)})).GetContents()
 	}
 	// The copy has no untouched pages, whose faults only round 1 would pay.
 	s.current.Put(0, must(model.NewState(genesis.ProtocolVersion, job.Config.Model.Tensors, weights)).Clone())

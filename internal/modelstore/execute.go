@@ -112,42 +112,31 @@ func (s *Store) startComputation(job *aggregation.Computation) {
 	var ctx context.Context
 	ctx, s.cancelComputation = context.WithCancel(s.ctx)
 	s.goroutines.Go(func() {
-		parts := s.computeParts(ctx, job)
-		s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
-			var roots aggregation.Roots
-			for id, buffer := range parts {
-				s.setBuffer(id, buffer)
-				roots.Set(int(id.Index), id.Root)
+		for _, index := range job.Indexes {
+			if ctx.Err() != nil {
+				return
 			}
-			machine.HandleComputation(now, job, &roots)
-		})
+			part := aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(index), Round: job.Round}
+			buffer, err := s.computePart(job, part)
+			if err != nil {
+				s.options.Logger.Debug("aggregate a part", "round", job.Round, "error", err)
+			}
+			s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
+				if err == nil {
+					part.Root = buffer.Root
+					s.setBuffer(part, buffer)
+				}
+				machine.HandlePart(now, job, index, part.Root, err)
+			})
+		}
 	})
 }
 
-// computeParts omits the parts whose pieces cannot be read. The source of the pieces reports why, and replaces them.
-func (s *Store) computeParts(ctx context.Context, job *aggregation.Computation) map[aggregation.Blob]*blob.Buffer {
-	parts := map[aggregation.Blob]*blob.Buffer{}
-	for index := range job.Indexes.All() {
-		if ctx.Err() != nil {
-			break
-		}
-		data, err := s.computePart(job, index)
-		if err != nil {
-			s.options.Logger.Warn("aggregate a stripe", "round", job.Round, "error", err)
-			continue
-		}
-		id := aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(index), Round: job.Round}
-		buffer := blob.Wrap(GetLayout(job.Config, id), data)
-		id.Root = buffer.Root
-		parts[id] = buffer
-	}
-	return parts
-}
-
-func (s *Store) computePart(job *aggregation.Computation, index int) ([]byte, error) {
+// computePart fails if a piece cannot be read. The source of the pieces then replaces it, or reports a disk failure.
+func (s *Store) computePart(job *aggregation.Computation, part aggregation.Blob) (*blob.Buffer, error) {
 	var data []byte
 	rules := newRules(job.Config)
-	for stripe := range getPartStripes(job.Config, index).All() {
+	for stripe := range getPartStripes(job.Config, int(part.Index)).All() {
 		var pieces []io.ReaderAt
 		for _, participant := range job.Table.Accepted() {
 			piece, err := s.options.Pieces.OpenPiece(job.Round, participant, job.Table[participant].PayloadHash, stripe)
@@ -162,7 +151,7 @@ func (s *Store) computePart(job *aggregation.Computation, index int) ([]byte, er
 		}
 		data = append(data, result...)
 	}
-	return data, nil
+	return blob.Wrap(GetLayout(job.Config, part), data), nil
 }
 
 // runInOrder starts task after the earlier ones, so that only one at a time uses the model.

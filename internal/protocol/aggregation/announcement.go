@@ -20,10 +20,10 @@ const maxPromptMessages = 2*availability.MaxStripeCount + 1
 
 // announcement is the parts of its latest aggregate that a full node serves. A message adds to the earlier ones of its round:
 //
-//	round (8) | Roots
+//	round (8) | rootSet
 type announcement struct {
 	round uint64
-	Roots
+	rootSet
 	// aggregateRoot and parts cache the result of getAggregate.
 	aggregateRoot signing.Hash
 	parts         []Blob
@@ -32,7 +32,7 @@ type announcement struct {
 // startEdit prepares a for further roots of round.
 func (a *announcement) startEdit(round uint64) {
 	if a.round != round {
-		a.round, a.Indexes = round, 0
+		a.round, a.indexes = round, 0
 	}
 	a.parts = nil
 }
@@ -42,8 +42,8 @@ func (a *announcement) getAggregate(config *genesis.Config, round uint64) (signi
 	if a.round != round {
 		return signing.Hash{}, nil
 	}
-	if a.parts == nil && a.Indexes == availability.GetAllStripes(GetPartCount(config)) {
-		a.parts = ListParts(round, a.Values[:a.Indexes.Count()])
+	if a.parts == nil && a.indexes == availability.GetAllStripes(GetPartCount(config)) {
+		a.parts = ListParts(round, a.values[:a.indexes.Count()])
 		a.aggregateRoot = ComputeAggregateRoot(config, a.parts)
 	}
 	return a.aggregateRoot, a.parts
@@ -64,15 +64,15 @@ type source struct {
 	messageCount int
 }
 
-// announcer tells full neighbours of each part as the node gets it, and light neighbours of the whole aggregate.
+// announcer tells the neighbours of each part as the node gets it.
 type announcer struct {
 	neighbors []genesis.Participant
 	sources   []*source
 
 	own announcement
-	// unsent are the parts of own that are announced at nextSendAt, or once own is complete.
-	unsent     availability.StripeSet
-	nextSendAt time.Duration
+	// unsentToFull and unsentToLight are the parts of own that are announced at nextSendAt, or once own is complete.
+	unsentToFull, unsentToLight availability.StripeSet
+	nextSendAt                  time.Duration
 }
 
 // AddPeer reports a new neighbour of machine.PurposePayload.
@@ -81,8 +81,8 @@ func (m *Machine) AddPeer(now time.Duration, peer genesis.Participant) {
 	a := &m.announcer
 	a.neighbors = append(a.neighbors, peer)
 	m.classifyNeighbor(peer)
-	if a.own.Indexes != 0 && a.own.round > m.certifiedRound {
-		m.ready.Send(peer, machine.ChannelResult, a.own.encode(a.own.Indexes))
+	if a.own.indexes != 0 && a.own.round > m.certifiedRound {
+		m.ready.Send(peer, machine.ChannelResult, a.own.encode(a.own.indexes))
 	}
 }
 
@@ -119,7 +119,7 @@ func (m *Machine) Receive(now time.Duration, peer genesis.Participant, message [
 	s.startEdit(reader.Uint64())
 	s.read(reader)
 	if err := reader.Finish(); err != nil {
-		s.Indexes = 0
+		s.indexes = 0
 		return fmt.Errorf("announcement of results: %w", err)
 	}
 	s.messageCount++
@@ -134,31 +134,52 @@ func (m *Machine) offerPart(part Blob) {
 	a := &m.announcer
 	if m.isFull && part.Round >= a.own.round && !a.own.contains(part) {
 		a.own.startEdit(part.Round)
-		a.own.Set(int(part.Index), part.Root)
-		a.unsent = a.unsent.With(int(part.Index)) & a.own.Indexes
+		a.own.set(int(part.Index), part.Root)
+		a.unsentToFull = a.unsentToFull.With(int(part.Index)) & a.own.indexes
+		a.unsentToLight = a.unsentToLight.With(int(part.Index)) & a.own.indexes
 	}
 }
 
 // announceParts keeps the announced parts in memory until those of the next round replace them, and sends the new ones.
 func (m *Machine) announceParts() {
 	a := &m.announcer
-	for index := range a.own.Indexes.All() {
-		m.require(newPart(a.own.round, index, a.own.Values[index]), reasonAnnounced)
+	for index := range a.own.indexes.All() {
+		m.require(newPart(a.own.round, index, a.own.values[index]), reasonAnnounced)
 	}
-	if a.unsent == 0 {
+	toFull, toLight := a.unsentToFull, a.unsentToLight
+	if m.round != nil && m.round.computing&m.round.sureStripes != 0 {
+		toLight = 0 // Their requests would take the uplink from those of the full nodes, on which the certificate depends.
+	}
+	if toFull|toLight == 0 {
 		return
 	}
-	isComplete := a.own.Indexes.Count() == GetPartCount(m.history.GetConfig(a.own.round))
+	isComplete := a.own.indexes.Count() == GetPartCount(m.history.GetConfig(a.own.round))
 	if !isComplete && !m.checkOrArmTimer(a.nextSendAt) {
 		return
 	}
-	newParts, allParts := a.own.encode(a.unsent), a.own.encode(a.own.Indexes)
+	fullMessage, lightMessage := a.own.encode(toFull), a.own.encode(toLight)
 	for _, peer := range a.neighbors {
-		if m.peerConfig.IsFull(peer) {
-			m.ready.Send(peer, machine.ChannelResult, newParts)
-		} else if isComplete {
-			m.ready.Send(peer, machine.ChannelResult, allParts)
+		if isFull := m.peerConfig.IsFull(peer); isFull && toFull != 0 {
+			m.ready.Send(peer, machine.ChannelResult, fullMessage)
+		} else if !isFull && toLight != 0 {
+			m.ready.Send(peer, machine.ChannelResult, lightMessage)
 		}
 	}
-	a.unsent, a.nextSendAt = 0, m.now+timing.ResultAnnouncementInterval
+	a.unsentToFull, a.unsentToLight = 0, a.unsentToLight&^toLight
+	a.nextSendAt = m.now + timing.ResultAnnouncementInterval
+}
+
+// prefetchParts downloads the first root that a neighbour announces for each of indexes, before anything vouches for it, and
+// records it in prefetched. Faulty neighbours can therefore waste at most the bytes of one aggregate.
+func (m *Machine) prefetchParts(round uint64, indexes availability.StripeSet, prefetched *rootSet) {
+	for _, source := range m.announcer.sources {
+		if source.round == round {
+			for index := range (indexes & source.indexes &^ prefetched.indexes).All() {
+				prefetched.set(index, source.values[index])
+			}
+		}
+	}
+	for index := range (indexes & prefetched.indexes).All() {
+		m.require(newPart(round, index, prefetched.values[index]), reasonAnnounced)
+	}
 }

@@ -10,45 +10,45 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// Roots holds the Merkle roots of some parts of an aggregate. It is encoded as
+// rootSet holds the Merkle roots of some parts of an aggregate. It is encoded as
 //
 //	index set (8) | one root (32) per index, in ascending order
-type Roots struct {
-	Indexes availability.StripeSet
-	Values  [availability.MaxStripeCount]signing.Hash
+type rootSet struct {
+	indexes availability.StripeSet
+	values  [availability.MaxStripeCount]signing.Hash
 }
 
-// Set adds or replaces the root of a part.
-func (r *Roots) Set(index int, root signing.Hash) {
-	r.Indexes, r.Values[index] = r.Indexes.With(index), root
+// set adds or replaces the root of a part.
+func (r *rootSet) set(index int, root signing.Hash) {
+	r.indexes, r.values[index] = r.indexes.With(index), root
 }
 
-func (r *Roots) has(index int, root signing.Hash) bool {
-	return r.Indexes.Contains(index) && r.Values[index] == root
+func (r *rootSet) has(index int, root signing.Hash) bool {
+	return r.indexes.Contains(index) && r.values[index] == root
 }
 
 // appendSubset appends the encoding of the roots with the given indexes.
-func (r *Roots) appendSubset(data []byte, indexes availability.StripeSet) []byte {
+func (r *rootSet) appendSubset(data []byte, indexes availability.StripeSet) []byte {
 	data = binary.BigEndian.AppendUint64(data, uint64(indexes))
 	for index := range indexes.All() {
-		data = append(data, r.Values[index][:]...)
+		data = append(data, r.values[index][:]...)
 	}
 	return data
 }
 
 // read adds the roots that reader holds.
-func (r *Roots) read(reader *wire.Reader) {
+func (r *rootSet) read(reader *wire.Reader) {
 	indexes := availability.StripeSet(reader.Uint64())
-	r.Indexes |= indexes
+	r.indexes |= indexes
 	for index := range indexes.All() {
-		reader.Fill(r.Values[index][:])
+		reader.Fill(r.values[index][:])
 	}
 }
 
 // An attestation states the roots of the results that a full node computed from one set of accepted updates. It is the
 // body of a note, whose signature covers the network, the round and the creator:
 //
-//	version (1) | digest of the accepted updates (32) | Roots
+//	version (1) | digest of the accepted updates (32) | rootSet
 const attestationVersion = 2
 
 // claim is one root of one stripe, and the creators whose latest attestation of that stripe states it.
@@ -66,28 +66,28 @@ type tally struct {
 // add records an attestation and returns its stripes. It ignores one that is malformed or of another version.
 func (t *tally) add(creator int, body []byte) availability.StripeSet {
 	var acceptedDigest signing.Hash
-	var roots Roots
+	var roots rootSet
 	reader := wire.NewReader(body)
 	reader.Version(attestationVersion)
 	reader.Fill(acceptedDigest[:])
 	roots.read(reader)
-	if reader.Finish() != nil || roots.Indexes&^t.layout.Stripes() != 0 {
+	if reader.Finish() != nil || roots.indexes&^t.layout.Stripes() != 0 {
 		return 0
 	}
-	for stripe := range roots.Indexes.All() {
+	for stripe := range roots.indexes.All() {
 		t.claims[stripe] = slices.DeleteFunc(t.claims[stripe], func(c claim) bool {
 			wasAttester := c.creators.Has(creator)
 			c.creators.Remove(creator)
 			return wasAttester && c.creators.Count() == 0
 		})
-		creators := t.findAttesters(stripe, acceptedDigest, roots.Values[stripe])
+		creators := t.findAttesters(stripe, acceptedDigest, roots.values[stripe])
 		if creators == nil {
 			creators = lattice.NewBits(t.layout.NodeCount())
-			t.claims[stripe] = append(t.claims[stripe], claim{acceptedDigest, roots.Values[stripe], creators})
+			t.claims[stripe] = append(t.claims[stripe], claim{acceptedDigest, roots.values[stripe], creators})
 		}
 		creators.Add(creator)
 	}
-	return roots.Indexes
+	return roots.indexes
 }
 
 // findAttesters returns the creators of a claim, or nil.

@@ -334,12 +334,13 @@ func (n *testNode) executeJobs(jobs *Jobs) {
 }
 
 func (n *testNode) computeParts(job *Computation) {
-	var roots Roots
-	for index := range (job.Indexes &^ n.unreadable).All() {
-		roots.Set(index, signing.Sum(fmt.Append(nil, job.Round, index, job.Table.Accepted(), n.resultSalt)))
-		n.memory[newPart(job.Round, index, roots.Values[index])] = true
+	for _, index := range job.Indexes {
+		root, err := signing.Sum(fmt.Append(nil, job.Round, index, job.Table.Accepted(), n.resultSalt)), errNotStored
+		if !n.unreadable.Contains(index) {
+			n.memory[newPart(job.Round, index, root)], err = true, nil
+		}
+		n.HandlePart(n.cluster.now, job, index, root, err)
 	}
-	n.HandleComputation(n.cluster.now, job, &roots)
 }
 
 func (n *testNode) stepModel(job *Step) signing.Hash {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -30,13 +29,13 @@ type Jobs struct {
 	Retrievals  []Retrieval
 }
 
-// Computation aggregates the pieces that Table accepts into parts. Its result goes to Machine.HandleComputation.
+// Computation aggregates the pieces that Table accepts into parts. Each goes to Machine.HandlePart as soon as it is in memory.
 type Computation struct {
 	Config *genesis.Config
 	Round  uint64
 	Table  certificate.Table
-	// Indexes selects the parts.
-	Indexes availability.StripeSet
+	// Indexes lists the parts in the order in which to compute them.
+	Indexes []int
 }
 
 // Fetch calls Peer for one chunk of a blob and verifies it. Its result goes to Machine.HandleFetch.
@@ -73,7 +72,7 @@ type Retrieval struct {
 
 // JobHandler is the part of a Machine that the executor calls.
 type JobHandler interface {
-	HandleComputation(now time.Duration, job *Computation, roots *Roots)
+	HandlePart(now time.Duration, job *Computation, index int, root signing.Hash, err error)
 	HandleFetch(now time.Duration, job Fetch, roots []signing.Hash, err error)
 	HandleModel(now time.Duration, hash signing.Hash, err error)
 	Retrieve(now time.Duration, target Blob)

@@ -26,9 +26,9 @@ func getCorrectHash(t *testing.T, labCount, fullNodeCount, stripeCount int) sign
 func encodeFalseAnnouncement(round uint64, partCount int, variant byte) []byte {
 	a := announcement{round: round}
 	for index := range partCount {
-		a.Set(index, signing.Hash{variant, byte(index)})
+		a.set(index, signing.Hash{variant, byte(index)})
 	}
-	return a.encode(a.Indexes)
+	return a.encode(a.indexes)
 }
 
 func encodeFalseAttestation(stripeCount int, variant byte) []byte {
@@ -141,8 +141,12 @@ func TestSureStripesAreComputedFirst(t *testing.T) {
 	n.OpenRound(0, c.config, 1, c.layout)
 	n.ExpectTable(0, 1, c.newTable(7))
 	n.SetCompleteStripes(0, 1, c.layout.Stripes())
-	if indexes := n.Ready().Computation.Indexes; indexes != c.layout.SureStripes(0) {
-		t.Errorf("the first job has stripes %b, expected %b", indexes, c.layout.SureStripes(0))
+	var ranks []int
+	for _, stripe := range n.Ready().Computation.Indexes {
+		ranks = append(ranks, c.layout.Rank(stripe, 0))
+	}
+	if !slices.Equal(ranks, []int{0, 1, 2}) {
+		t.Errorf("the node has ranks %v in the stripes of its first job, expected [0 1 2]", ranks)
 	}
 }
 
@@ -224,23 +228,24 @@ func TestWrongModelIsReplacedByTheCertifiedOne(t *testing.T) {
 }
 
 func TestFalseAnnouncementsWasteAtMostOneAggregate(t *testing.T) {
-	for liarCount, allowedAggregates := range map[int]int{2: 0, 5: 1} {
+	for _, victimID := range []int{6, 7} {
 		c := newCluster(t, 8, 7, 4)
-		light := c.nodes[7]
+		victim := c.nodes[victimID]
+		c.cutRound(c.newTable(8), c.layout.Stripes())
 		for variant := range byte(20) {
-			for _, liar := range c.nodes[:liarCount] {
-				light.input(time.Duration(variant)*time.Second, func() {
-					requireError(t, light.Receive(c.now, liar.id, encodeFalseAnnouncement(1, 4, variant)), "")
+			for _, liar := range c.nodes[:2] {
+				victim.input(time.Duration(variant)*time.Second, func() {
+					requireError(t, victim.Receive(c.now, liar.id, encodeFalseAnnouncement(1, 4, variant)), "")
 				})
 			}
 		}
 		c.runFor(time.Minute)
 		requested := map[Blob]bool{}
-		for _, job := range light.fetches {
+		for _, job := range victim.fetches {
 			requested[job.Blob] = true
 		}
-		if len(requested) != 4*allowedAggregates {
-			t.Errorf("%d of 7 neighbours made the node request %d parts, expected %d", liarCount, len(requested), 4*allowedAggregates)
+		if len(requested) != 4 {
+			t.Errorf("node %d requested %d parts, expected 4", victim.id, len(requested))
 		}
 		c.runRound()
 		c.requireFinalized(1)

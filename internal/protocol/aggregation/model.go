@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -45,8 +46,8 @@ type modelProgress struct {
 	retryAt time.Duration
 	// onFailure is, in stateWorking, the state after a failure of the job.
 	onFailure *modelProgress
-	// announcedParts is the aggregate of the next round that a node downloads before it is certified.
-	announcedParts []Blob
+	// prefetched are the parts of the next round that a node without that round downloads before they are certified.
+	prefetched rootSet
 }
 
 func (m *Machine) advanceModel() {
@@ -65,7 +66,7 @@ func (m *Machine) advanceModel() {
 	case next <= m.certifiedRound:
 		m.followCertifiedModel(next)
 	case r == nil || r.number != next:
-		m.prefetchAggregate(next)
+		m.prefetchParts(next, availability.GetAllStripes(GetPartCount(m.history.GetConfig(next))), &model.prefetched)
 	case r.isSkipped:
 		m.startLoad(next, model.Model)
 	case r.rollback != nil:
@@ -126,25 +127,6 @@ func (m *Machine) followCertifiedModel(round uint64) {
 		m.offerPart(part)
 	}
 	m.startStep(parts, nil)
-}
-
-// prefetchAggregate downloads at most one aggregate per round: the first that more than a third of the full neighbours
-// announce. By then the full nodes have nearly finished their own downloads, with which this one would compete.
-func (m *Machine) prefetchAggregate(round uint64) {
-	if m.model.announcedParts == nil {
-		counts := map[signing.Hash]int{}
-		for _, source := range m.announcer.sources {
-			if root, parts := source.getAggregate(m.history.GetConfig(round), round); parts != nil {
-				counts[root]++
-				if 3*counts[root] > len(m.announcer.sources) {
-					m.model.announcedParts = parts
-				}
-			}
-		}
-	}
-	for _, part := range m.model.announcedParts {
-		m.require(part, reasonAnnounced)
-	}
 }
 
 // startStep does nothing if parts is nil.

@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -50,10 +51,12 @@ type round struct {
 type results struct {
 	acceptedDigest                 signing.Hash
 	complete                       availability.StripeSet
-	computed, attested, prefetched Roots
-	// computation is the running job, or nil. After a failure the next one starts at retryAt.
+	computed, attested, prefetched rootSet
+	// computation is the last job, which has yet to report the parts in computing. After a failure the next starts at retryAt.
 	computation *Computation
+	computing   availability.StripeSet
 	retryAt     time.Duration
+	hasAttested bool
 	// parts is the aggregate, while the node holds all of it.
 	parts []Blob
 }
@@ -171,13 +174,13 @@ func (r *round) refreshAttested(stripes availability.StripeSet) bool {
 	if r.table == nil || r.indexes.Count() == 1 {
 		return false
 	}
-	previous := r.attested.Indexes
+	previous := r.attested.indexes
 	for stripe := range (stripes &^ previous).All() {
 		if root, ok := r.tally.findAttestedRoot(stripe, r.acceptedDigest); ok {
-			r.attested.Set(stripe, root)
+			r.attested.set(stripe, root)
 		}
 	}
-	return r.attested.Indexes != previous
+	return r.attested.indexes != previous
 }
 
 // advanceResults obtains every part of the open round's aggregate, by computation or download, whichever is first.
@@ -190,29 +193,31 @@ func (m *Machine) advanceResults() {
 		m.setDemand(0)
 		return
 	}
-	m.attestResults()
+	if r.computing == 0 {
+		m.attestResults()
+	}
 	var held availability.StripeSet
 	roots := r.computed
-	for index := range r.attested.Indexes.All() {
-		roots.Set(index, r.attested.Values[index])
+	for index := range r.attested.indexes.All() {
+		roots.set(index, r.attested.values[index])
 	}
-	for index := range roots.Indexes.All() {
-		if part := newPart(r.number, index, roots.Values[index]); m.require(part, reasonAttested).isHeld() {
+	for index := range roots.indexes.All() {
+		if part := newPart(r.number, index, roots.values[index]); m.require(part, reasonAttested).isHeld() {
 			held = held.With(index)
 			m.offerPart(part)
 		}
 	}
 	r.parts = nil
 	if held == r.indexes {
-		r.parts = ListParts(r.number, roots.Values[:held.Count()])
+		r.parts = ListParts(r.number, roots.values[:held.Count()])
 	}
 	if r.number <= m.certifiedRound {
 		m.setDemand(0)
 		return
 	}
-	m.prefetchResults(r.indexes &^ (roots.Indexes | r.complete))
-	m.startComputation(r.complete &^ r.computed.Indexes &^ (held & r.attested.Indexes))
-	m.setDemand(r.indexes &^ roots.Indexes)
+	m.prefetchParts(r.number, r.indexes&^(roots.indexes|r.complete), &r.prefetched)
+	m.startComputation(r.complete &^ r.computed.indexes &^ (held & r.attested.indexes))
+	m.setDemand(r.indexes &^ roots.indexes)
 }
 
 func (m *Machine) setDemand(indexes availability.StripeSet) {
@@ -221,42 +226,42 @@ func (m *Machine) setDemand(indexes availability.StripeSet) {
 	if indexes == r.indexes {
 		demand.Stripes = r.layout.Stripes()
 	}
-	demand.HasAttested = r.computed.Indexes != 0 || demand.Stripes&r.sureStripes == 0
+	demand.HasAttested = r.hasAttested || demand.Stripes&r.sureStripes == 0
 	isSamePhase := demand.IsDecided == r.demand.IsDecided && demand.HasAttested == r.demand.HasAttested
 	if r.demand.Table == nil || !isSamePhase || demand.Stripes != r.demand.Stripes {
 		r.demand, m.ready.Demand = demand, new(demand)
 	}
 }
 
-// startComputation computes the stripes for which the node is sure to be needed before any others.
+// startComputation computes the stripes for which the node is sure to be needed before any others. It goes by rank, so
+// that the holders of a stripe compute it at different times, and the first can serve it while the others still work.
 func (m *Machine) startComputation(indexes availability.StripeSet) {
 	r := m.round
-	if indexes == 0 || r.computation != nil || !m.checkOrArmTimer(r.retryAt) {
+	if indexes == 0 || r.computing != 0 || !m.checkOrArmTimer(r.retryAt) {
 		return
 	}
 	if sure := indexes & r.sureStripes; sure != 0 {
 		indexes = sure
 	}
-	r.computation = &Computation{Config: r.config, Round: r.number, Table: r.table, Indexes: indexes}
+	order := slices.SortedStableFunc(indexes.All(), func(a, b int) int { return r.layout.Rank(a, r.creator) - r.layout.Rank(b, r.creator) })
+	r.computation, r.computing = &Computation{Config: r.config, Round: r.number, Table: r.table, Indexes: order}, indexes
 	m.ready.Computation = r.computation
 }
 
-// HandleComputation takes the roots of the parts that job has put in memory. A part that is absent, because a piece was
-// damaged or unreadable, is computed again later.
-func (m *Machine) HandleComputation(now time.Duration, job *Computation, roots *Roots) {
+// HandlePart takes the root of one part of job. After an error, as for a damaged piece, the part is computed again later.
+func (m *Machine) HandlePart(now time.Duration, job *Computation, index int, root signing.Hash, err error) {
 	m.markDirty(now)
-	for index := range roots.Indexes.All() {
-		m.addHeldBlob(newPart(job.Round, index, roots.Values[index]))
+	if err == nil {
+		m.addHeldBlob(newPart(job.Round, index, root))
 	}
 	r := m.round
 	if r == nil || r.computation != job {
 		return
 	}
-	r.computation = nil
-	for index := range roots.Indexes.All() {
-		r.computed.Set(index, roots.Values[index])
-	}
-	if roots.Indexes != job.Indexes {
+	r.computing &^= 1 << index
+	if err == nil {
+		r.computed.set(index, root)
+	} else {
 		r.retryAt = now + timing.ModelRetryDelay
 	}
 }
@@ -269,8 +274,8 @@ func (m *Machine) attestResults() {
 		return
 	}
 	var stripes availability.StripeSet
-	for stripe := range r.computed.Indexes.All() {
-		if creators := r.tally.findAttesters(stripe, r.acceptedDigest, r.computed.Values[stripe]); creators == nil || !creators.Has(r.creator) {
+	for stripe := range r.computed.indexes.All() {
+		if creators := r.tally.findAttesters(stripe, r.acceptedDigest, r.computed.values[stripe]); creators == nil || !creators.Has(r.creator) {
 			stripes = stripes.With(stripe)
 		}
 	}
@@ -279,21 +284,6 @@ func (m *Machine) attestResults() {
 	}
 	body := r.computed.appendSubset(append([]byte{attestationVersion}, r.acceptedDigest[:]...), stripes)
 	m.ready.Notes = append(m.ready.Notes, Note{Kind: gossip.NoteAttestation, Body: body})
+	r.hasAttested = true
 	r.refreshAttested(r.tally.add(r.creator, body))
-}
-
-// prefetchResults downloads the first result that a neighbour announces for each of stripes, while its attestations
-// spread. A faulty neighbour can therefore waste at most the bytes of one aggregate per table.
-func (m *Machine) prefetchResults(stripes availability.StripeSet) {
-	r := m.round
-	for _, source := range m.announcer.sources {
-		if source.round == r.number {
-			for stripe := range (stripes & source.Indexes &^ r.prefetched.Indexes).All() {
-				r.prefetched.Set(stripe, source.Values[stripe])
-			}
-		}
-	}
-	for stripe := range (stripes & r.prefetched.Indexes).All() {
-		m.require(newPart(r.number, stripe, r.prefetched.Values[stripe]), reasonAnnounced)
-	}
 }

@@ -10,8 +10,8 @@ const (
 
 	verifyBytesPerSecond    = 1e9 // TLS and SHA-256 of a chunk
 	auditBytesPerSecond     = 2e9 // decryption and sampling
-	aggregateBytesPerSecond = 1e9 // of pieces
-	stepParametersPerSecond = 40e6
+	aggregateBytesPerSecond = 8e8 // of pieces
+	stepParametersPerSecond = 110e6
 )
 
 func getWorkTime(amount int, amountPerSecond float64) time.Duration {

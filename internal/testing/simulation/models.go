@@ -126,29 +126,28 @@ func (e *modelExecutor) finalizeModel(model *aggregation.Model) {
 
 func (e *modelExecutor) computeParts(job *aggregation.Computation) {
 	var accepted signing.Message
-	roots, byteCount := new(aggregation.Roots), 0
+	byteCounts := make([]int, len(job.Indexes))
 	for _, participant := range job.Table.Accepted() {
 		id := update.ID{Participant: participant, PayloadHash: job.Table[participant].PayloadHash}
 		accepted = accepted.Hash(id.PayloadHash)
-		for stripe := range job.Indexes.All() {
-			byteCount += e.chunks.requirePiece(id, stripe)
+		for position, stripe := range job.Indexes {
+			byteCounts[position] += e.chunks.requirePiece(id, stripe)
 		}
 	}
 	if e.attacks != nil && e.attacks.StartAttack(job.Round, "wrong_model") != nil {
 		accepted = append(accepted, 0)
 	}
 	digest := accepted.Digest()
-	for index := range job.Indexes.All() {
-		roots.Set(index, signing.Sum(fmt.Append(digest[:], job.Round, index)))
-	}
-	e.host.After(e.computeOnAllCores(getWorkTime(byteCount, aggregateBytesPerSecond)), func() {
-		for index, part := range aggregation.ListParts(job.Round, roots.Values[:]) {
-			for chunk := 0; job.Indexes.Contains(index) && chunk < e.countChunks(part); chunk++ {
+	for position, index := range job.Indexes {
+		root := signing.Sum(fmt.Append(digest[:], job.Round, index))
+		part := aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(index), Round: job.Round, Root: root}
+		e.host.After(e.computeOnAllCores(getWorkTime(byteCounts[position], aggregateBytesPerSecond)), func() {
+			for chunk := range e.countChunks(part) {
 				e.allocateBlob(part).Add(chunk)
 			}
-		}
-		e.replica.Models().HandleComputation(e.Now(), job, roots)
-	})
+			e.replica.Models().HandlePart(e.Now(), job, index, root, nil)
+		})
+	}
 }
 
 func (e *modelExecutor) computeOnAllCores(work time.Duration) (delay time.Duration) {
