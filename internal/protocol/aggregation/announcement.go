@@ -70,9 +70,9 @@ type announcer struct {
 	sources   []*source
 
 	own announcement
-	// unsentToFull and unsentToLight are the parts of own that are announced at nextSendAt, or once own is complete.
-	unsentToFull, unsentToLight availability.StripeSet
-	nextSendAt                  time.Duration
+	// unsent are the parts of own that are announced at nextSendAt.
+	unsent     availability.StripeSet
+	nextSendAt time.Duration
 }
 
 // AddPeer reports a new neighbour of machine.PurposePayload.
@@ -135,8 +135,7 @@ func (m *Machine) offerPart(part Blob) {
 	if m.isFull && part.Round >= a.own.round && !a.own.contains(part) {
 		a.own.startEdit(part.Round)
 		a.own.set(int(part.Index), part.Root)
-		a.unsentToFull = a.unsentToFull.With(int(part.Index)) & a.own.indexes
-		a.unsentToLight = a.unsentToLight.With(int(part.Index)) & a.own.indexes
+		a.unsent = a.unsent.With(int(part.Index)) & a.own.indexes
 	}
 }
 
@@ -146,27 +145,14 @@ func (m *Machine) announceParts() {
 	for index := range a.own.indexes.All() {
 		m.require(newPart(a.own.round, index, a.own.values[index]), reasonAnnounced)
 	}
-	toFull, toLight := a.unsentToFull, a.unsentToLight
-	if m.round != nil && m.round.computing&m.round.sureStripes != 0 {
-		toLight = 0 // Their requests would take the uplink from those of the full nodes, on which the certificate depends.
-	}
-	if toFull|toLight == 0 {
+	if a.unsent == 0 || !m.checkOrArmTimer(a.nextSendAt) {
 		return
 	}
-	isComplete := a.own.indexes.Count() == GetPartCount(m.history.GetConfig(a.own.round))
-	if !isComplete && !m.checkOrArmTimer(a.nextSendAt) {
-		return
-	}
-	fullMessage, lightMessage := a.own.encode(toFull), a.own.encode(toLight)
+	message := a.own.encode(a.unsent)
 	for _, peer := range a.neighbors {
-		if isFull := m.peerConfig.IsFull(peer); isFull && toFull != 0 {
-			m.ready.Send(peer, machine.ChannelResult, fullMessage)
-		} else if !isFull && toLight != 0 {
-			m.ready.Send(peer, machine.ChannelResult, lightMessage)
-		}
+		m.ready.Send(peer, machine.ChannelResult, message)
 	}
-	a.unsentToFull, a.unsentToLight = 0, a.unsentToLight&^toLight
-	a.nextSendAt = m.now + timing.ResultAnnouncementInterval
+	a.unsent, a.nextSendAt = 0, m.now+timing.ResultAnnouncementInterval
 }
 
 // prefetchParts downloads the first root that a neighbour announces for each of indexes, before anything vouches for it, and
