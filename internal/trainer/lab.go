@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 )
@@ -15,6 +16,8 @@ type Task struct {
 	Base []float32
 	// EditBatch, if not nil, modifies each batch before the gradient step.
 	EditBatch func(batch []Example)
+	// PublishTime, if not zero, ends the local steps early. The first step always runs.
+	PublishTime time.Time
 }
 
 // Producer returns a pseudo-gradient (base minus trained weights), which the caller then owns.
@@ -70,8 +73,8 @@ func (l *Lab) Train(ctx context.Context, task Task) ([]float32, error) {
 	random := l.recipe.newGenerator(streamBatches, l.participant, task.Round)
 	weights, gradient := slices.Clone(task.Base), make([]float32, len(task.Base))
 	batch := make([]Example, l.recipe.BatchSize)
-	l.TrainingLoss = 0
-	for range l.recipe.StepCount {
+	lossSum, startTime := 0.0, time.Now()
+	for stepCount := 1; stepCount <= l.recipe.StepCount; stepCount++ {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
@@ -81,8 +84,13 @@ func (l *Lab) Train(ctx context.Context, task Task) ([]float32, error) {
 		if task.EditBatch != nil {
 			task.EditBatch(batch)
 		}
-		l.TrainingLoss += l.network.computeGradient(weights, batch, gradient) / float64(l.recipe.StepCount)
+		lossSum += l.network.computeGradient(weights, batch, gradient)
 		l.applyAdamStep(weights, gradient)
+		l.TrainingLoss = lossSum / float64(stepCount)
+		stepDuration := time.Since(startTime) / time.Duration(stepCount)
+		if !task.PublishTime.IsZero() && time.Until(task.PublishTime) < stepDuration {
+			break
+		}
 	}
 	for index, base := range task.Base {
 		weights[index] = base - weights[index]

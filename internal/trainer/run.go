@@ -51,6 +51,8 @@ type runner struct {
 	produce   Producer   // Nil if the synthetic update is streamed.
 	lab       *Lab       // Nil for the synthetic trainer.
 	evaluator *Evaluator // Nil unless the validation loss is reported.
+	// uploadDuration is that of the last successful publish request.
+	uploadDuration time.Duration
 }
 
 // Run publishes one update per round until ctx ends or Options.LastRound has passed, and then returns
@@ -120,6 +122,9 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 		if task.Base, err = r.downloadWeights(ctx, round-1); err != nil {
 			return err
 		}
+		if task.PublishTime, err = r.getPublishTime(ctx); err != nil {
+			return err
+		}
 	}
 	var update []float32
 	if r.produce != nil {
@@ -130,7 +135,10 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 	if r.Hooks.BeforePublish != nil && !r.Hooks.BeforePublish(ctx, round) {
 		return nil
 	}
-	err = r.publishUpdate(ctx, round, update)
+	startTime := time.Now()
+	if err = r.publishUpdate(ctx, round, update); err == nil {
+		r.uploadDuration = time.Since(startTime)
+	}
 	if r.Hooks.AfterPublish != nil {
 		r.Hooks.AfterPublish(round, err)
 	}
@@ -146,6 +154,15 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 		r.reportLosses(ctx, task)
 	}
 	return nil
+}
+
+// getPublishTime returns when the local steps must end, or zero if the node knows no future deadline.
+func (r *runner) getPublishTime(ctx context.Context) (time.Time, error) {
+	status, err := r.client.GetStatus(ctx)
+	if err != nil || status.SecondsToDeadline <= 0 {
+		return time.Time{}, err
+	}
+	return time.Now().Add(time.Duration(status.SecondsToPublish*float64(time.Second)) - 2*r.uploadDuration), nil
 }
 
 func (r *runner) downloadWeights(ctx context.Context, round uint64) ([]float32, error) {
