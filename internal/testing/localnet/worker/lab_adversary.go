@@ -78,7 +78,10 @@ func (w *worker) splitPublication(publication adversary.Publication, round uint6
 		variant := publication
 		variant.Pieces = editFirstPiece(publication.Pieces, func(piece []byte) {
 			block := codec.GetBlock(piece, 0)
+			// Negating values keeps the norm that the trailer declares.
 			block.Plane0 ^= uint64(index)
+			block.Plane1 ^= uint64(index)
+			block.Plane2 ^= uint64(index)
 			codec.SetBlock(piece, 0, block)
 		})
 		for range max(1, int(math.Round(share*float64(len(peers))))) {
