@@ -85,10 +85,15 @@ func (f *Factory) NewCatchUp(now time.Duration, options catchup.Options) replica
 	for _, neighbor := range f.Scenario.GetNodeSettings(f.Node).Neighbors {
 		options.InitialUplinks = append(options.InitialUplinks, genesis.Participant(neighbor))
 	}
-	if f.store = options.Store; f.HasKind(scenario.AdversaryFalseDeadline, scenario.AdversaryLieToJoiner) {
-		return FalseClaims{catchup.New(now, options), f.alterClaim}
+	f.store = options.Store
+	result := f.DefaultFactory.NewCatchUp(now, options)
+	if f.HasKind(scenario.AdversaryFalseDeadline, scenario.AdversaryLieToJoiner) {
+		result = FalseClaims{result, f.alterClaim}
 	}
-	return catchup.New(now, options)
+	if f.HasKind(scenario.AdversaryRepeatMessages) {
+		result = &repeater{CatchUp: result, factory: f}
+	}
+	return result
 }
 
 // NewDispersal implements replica.Factory.
