@@ -46,8 +46,9 @@ type download struct {
 	chunkCount, receivedCount int
 	received                  lattice.Bits
 	// queue holds the chunks to request, which may have been received meanwhile.
-	queue     []int
-	startedAt time.Duration
+	queue []int
+	// requestedAt is the time of the last request.
+	startedAt, requestedAt time.Duration
 	// parts is the contents of a held BlobManifest.
 	parts []Blob
 }
@@ -192,16 +193,41 @@ func (m *Machine) requestChunks(d *download) {
 		tracker = m.downloader.retrievalTracker
 	}
 	for ; len(d.queue) > 0 && !d.isHeld(); d.queue = d.queue[1:] {
-		id := chunkID{d, d.queue[0]}
-		if d.received.Has(id.chunk) || tracker.IsPending(id) {
+		chunk := d.queue[0]
+		if d.received.Has(chunk) || tracker.IsPending(chunkID{d, chunk}) {
 			continue
 		}
 		peer, ok := m.selectPeer(d, tracker)
 		if !ok {
 			return
 		}
-		tracker.Add(m.now, peer, id, int(min(d.size-int64(id.chunk)*ChunkBytes, ChunkBytes)))
-		m.ready.Fetches = append(m.ready.Fetches, Fetch{Peer: peer, Blob: d.blob, Chunk: id.chunk, download: d})
+		m.requestChunk(d, chunk, peer, tracker)
+	}
+	if !d.isHeld() && m.checkOrArmTimer(d.requestedAt+tracker.GetHedgeDelay()) {
+		m.hedgeRequests(d, tracker)
+	}
+}
+
+func (m *Machine) requestChunk(d *download, chunk int, peer genesis.Participant, tracker *fetch.Tracker[chunkID]) {
+	tracker.Add(m.now, peer, chunkID{d, chunk}, int(min(d.size-int64(chunk)*ChunkBytes, ChunkBytes)))
+	m.ready.Fetches = append(m.ready.Fetches, Fetch{Peer: peer, Blob: d.blob, Chunk: chunk, download: d})
+	d.requestedAt = m.now
+}
+
+// hedgeRequests repeats the pending requests of d to an idle announcer. Otherwise one slow neighbour would add a timeout to
+// every round (journal/overlapped-tail.md).
+func (m *Machine) hedgeRequests(d *download, tracker *fetch.Tracker[chunkID]) {
+	for _, s := range m.announcer.sources {
+		if !s.contains(d.blob) || tracker.GetPendingBytes(s.id) > 0 || tracker.GetCapacity(m.now, s.id) == 0 {
+			continue
+		}
+		for chunk := range d.chunkCount {
+			if !d.received.Has(chunk) && tracker.GetCapacity(m.now, s.id) > 0 {
+				m.requestChunk(d, chunk, s.id, tracker)
+			}
+		}
+		m.nextTick.Arm(m.now + tracker.GetHedgeDelay())
+		return
 	}
 }
 
@@ -215,11 +241,7 @@ func (m *Machine) selectPeer(d *download, tracker *fetch.Tracker[chunkID]) (best
 	}
 	sources := m.announcer.sources
 	isAnnounced := slices.ContainsFunc(sources, func(s *source) bool { return s.contains(d.blob) && !tracker.IsOverdue(s.id) })
-	searchDelay := timing.BlobSearchInterval
-	if isAnnounced {
-		searchDelay = timing.AnnouncedBlobSearchDelay
-	}
-	isSearching := d.reason != reasonAnnounced && (len(sources) == 0 || m.checkOrArmTimer(d.startedAt+searchDelay))
+	isSearching := d.reason != reasonAnnounced && (len(sources) == 0 || m.checkOrArmTimer(d.startedAt+timing.BlobSearchInterval))
 	isWidelyHeld := d.reason == reasonCertified || d.reason == reasonRetrieved
 	for _, s := range sources {
 		if s.contains(d.blob) || (isWidelyHeld && (!isAnnounced || isSearching)) {

@@ -293,10 +293,19 @@ func TestSilentNeighborsAreBypassed(t *testing.T) {
 		}
 		c.runRound()
 		c.requireFinalized(1)
-		if limit := 3*gossipDelay + timing.AnnouncedBlobSearchDelay; victim.finalizedAt > limit {
+		if limit := 3*gossipDelay + 2*timing.BlobSearchInterval; victim.finalizedAt > limit {
 			t.Errorf("node %d finalized at %v, expected at most %v", victim.id, victim.finalizedAt, limit)
 		}
 	}
+}
+
+func TestOneSilentAnnouncerCostsNoTimeout(t *testing.T) {
+	c := newCluster(t, 14, 13, 13)
+	c.nodes[5].isSilent = true
+	c.cutRound(c.newTable(14), 0)
+	c.decideRound(0, c.newTable(14), "")
+	c.runFor(timing.MinBlobTimeout)
+	c.requireFinalized(1)
 }
 
 func TestNodeCatchesUpFromAggregatesOrACheckpoint(t *testing.T) {

@@ -35,6 +35,7 @@ var mutants = [][4]string{
 	{"only neighbours are asked", "download.go", "\tif isSearching {", "\tif false {"},
 	{"overdue chunk is not repeated", "download.go", "append(overdue.Key.download.queue, overdue.Key.chunk)", "overdue.Key.download.queue[:]"},
 	{"retrieval shares the windows", "download.go", "\tif d.reason == reasonRetrieved {", "\tif false {"},
+	{"no hedged requests", "download.go", "\t\tm.hedgeRequests(d, tracker)", ""},
 	{"no release", "download.go", "m.ready.Releases = append(m.ready.Releases, d.blob)", ""},
 	{"any announced manifest", "download.go", "parts != nil && root == manifest.Root", "parts != nil && !root.IsZero()"},
 }

@@ -127,6 +127,9 @@ func (t *Tracker[K]) GetTimeout() time.Duration {
 	return max(t.options.MinTimeout, timeoutFactor*t.latency)
 }
 
+// GetHedgeDelay returns the age at which a request is later than most, so that it pays to repeat it to an idle peer.
+func (t *Tracker[K]) GetHedgeDelay() time.Duration { return t.GetTimeout() / 3 }
+
 // Add records a request to peer for an item of byteCount bytes.
 func (t *Tracker[K]) Add(now time.Duration, peer genesis.Participant, key K, byteCount int) {
 	w := t.windows[peer]

@@ -16,9 +16,8 @@ const (
 	MinBlobRetryDelay = 100 * time.Millisecond
 	MaxBlobRetryDelay = 2 * time.Second
 	// BlobSearchInterval is the age of a download from which full nodes other than neighbours are asked, and the time
-	// between choices of those. If a neighbour announces the blob, that age is AnnouncedBlobSearchDelay.
-	BlobSearchInterval       = time.Second
-	AnnouncedBlobSearchDelay = 4 * time.Second
+	// between choices of those.
+	BlobSearchInterval = time.Second
 	// RetrievalTimeout is the time without a chunk after which the download of an old checkpoint or aggregate fails.
 	RetrievalTimeout = 10 * time.Second
 	// ModelRetryDelay is the time after which a failed computation or load is repeated.

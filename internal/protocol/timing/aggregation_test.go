@@ -7,7 +7,6 @@ func TestBlobDownloadsTryEverySourceBeforeTheyFail(t *testing.T) {
 		return []inequality{
 			{"results are announced before their attestations arrive", ResultAnnouncementInterval, s.Dissemination()},
 			{"a window shrinks before a request is overdue", BlobQueueDelay, MinBlobTimeout},
-			{"an announcer is overdue before the search starts", MinBlobTimeout, AnnouncedBlobSearchDelay},
 			{"a retrieval repeats its requests", MaxBlobRetryDelay + 4*BlobSearchInterval, RetrievalTimeout},
 			{"a call outlasts a retrieval", RetrievalTimeout, BlobCallTimeout},
 		}
