@@ -81,9 +81,10 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 		auditor: a, config: options.Config, number: options.Round, baseHash: options.BaseHash, seed: options.Seed, layout: layout,
 		sampler: newSampler(a.secret, layout, options.HomeStripes), entries: map[entryKey]*entry{},
 	}
-	r.weights, r.momentum = r.sampler.readHomeState(options.Base.DecodeWeights), r.sampler.readHomeState(options.Base.DecodeMomentum)
+	r.weights, _ = r.sampler.readHomeState(options.Base.DecodeWeights)
+	r.momentum, r.momentumError = r.sampler.readHomeState(options.Base.DecodeMomentum)
 	for stripe := range layout.StripeCount {
-		probe, _ := r.sampler.readState(stripe, options.Base.DecodeMomentum).toProbe()
+		probe, _ := quantizeBlocks(r.sampler.readState(stripe, options.Base.DecodeMomentum)).toProbe()
 		r.momentumProbes = append(r.momentumProbes, probe)
 	}
 	a.mutex.Lock()

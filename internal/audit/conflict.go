@@ -10,8 +10,9 @@ const (
 	// A group has at least minGroupSize labs and minGroupShare of those that published.
 	minGroupSize  = 3
 	minGroupShare = 0.15
-	// The typical agreement is at least minMajorityAgreement. Each lab of the group has one below minus half
-	// of that, and the group's median is below minus all of it.
+	// The typical agreement is at least minMajorityAgreement. Each lab of the group has one below minus a third
+	// of that, and the group's median is below minus minConflictShare of it.
+	minConflictShare     = 0.7
 	minMajorityAgreement = 0.04
 	// The group's median cosine to the weights is less than maxGrowthShare of the typical one, which is negative.
 	maxGrowthShare = 0.5
@@ -20,7 +21,7 @@ const (
 	maxExclusionRounds = 48
 )
 
-func (p *population) disagrees(e *entry) bool { return e.agreement < -p.agreement/2 }
+func (p *population) disagrees(e *entry) bool { return e.agreement < -p.agreement/3 }
 
 // detectConflict reports whether the labs that disagree form a group that contradicts all others.
 func (p *population) detectConflict(labs ranking) bool {
@@ -30,14 +31,14 @@ func (p *population) detectConflict(labs ranking) bool {
 	isMinority := 2*(len(labs.labs)-len(group.labs)) > 3*labs.attackerBound
 	agreement := group.findUpperTypical(func(e *entry) float64 { return e.agreement })
 	weightCosine := group.findLowerTypical(func(e *entry) float64 { return e.weightCosine })
-	contradicts := p.agreement >= minMajorityAgreement && agreement < -p.agreement && weightCosine > maxGrowthShare*p.weightCosine
+	contradicts := p.agreement >= minMajorityAgreement && agreement < -minConflictShare*p.agreement && weightCosine > maxGrowthShare*p.weightCosine
 	return isLarge && isMinority && contradicts
 }
 
 func (r *Round) checkConflict(e *entry) *Refusal {
 	p := r.population
 	if e.isInConflict = p.hasConflict && p.disagrees(e); e.isInConflict {
-		return &Refusal{Reason: ReasonOutlier, Value: float32(e.agreement), Limit: float32(-p.agreement / 2)}
+		return &Refusal{Reason: ReasonOutlier, Value: float32(e.agreement), Limit: float32(-p.agreement / 3)}
 	}
 	conflictRound, isExcluded := r.history.conflictRounds[e.header.Participant]
 	if limit := maxGrowthShare * p.weightCosine; isExcluded && r.number <= conflictRound+maxExclusionRounds && e.weightCosine > limit {

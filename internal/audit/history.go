@@ -51,6 +51,8 @@ type history struct {
 	rounds []roundRecord // Oldest first.
 	// pieces holds the newest pieces that the node has audited, whichever stripes it held then.
 	pieces map[pieceKey][]pieceSketch
+	// momentum holds the last round's Round.momentum and Round.momentumError, or nothing.
+	momentum []sample
 	// innovations are those of the newest accepted updates.
 	innovations references
 	// conflictRounds holds the round in which a lab that has been excluded ever since was refused as an outlier.
@@ -69,7 +71,7 @@ func (h history) selectFor(r *Round) history {
 		return record.samplerID != r.sampler.id || record.round < firstRound || record.round >= r.number
 	}
 	if len(h.rounds) > 0 && isUnusable(h.rounds[len(h.rounds)-1]) {
-		h.pieces, h.innovations = nil, nil
+		h.pieces, h.innovations, h.momentum = nil, nil, nil
 	}
 	h.rounds = slices.DeleteFunc(slices.Clone(h.rounds), isUnusable)
 	return h
@@ -122,6 +124,7 @@ func (h history) addRound(r *Round, table certificate.Table) history {
 			next.conflictRounds[participant] = r.number
 		}
 	}
+	next.momentum = []sample{r.momentum, r.momentumError}
 	next.innovations.fillFrom(h.innovations)
 	momentum := source{participant: momentumParticipant, round: r.number, sample: r.momentum}
 	r.sampler.projectSigns(r.momentum, momentum.sketch[:])

@@ -84,7 +84,7 @@ func (p *population) checkReplay(e *entry) *Refusal {
 	if !e.hasOwnSource {
 		novelty, limit = e.residual, minResidualShare*p.residual
 	}
-	if !(novelty < limit) {
+	if !(novelty < limit && e.residual < p.residual) {
 		return nil
 	}
 	if e.nearest.cosine > minCopyCosine {

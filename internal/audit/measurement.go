@@ -40,7 +40,7 @@ type measurement struct {
 	// rewound is a source without a sample that the update repeats, and rewoundLimit the bound that its cosine exceeds.
 	rewound      match
 	rewoundLimit float64
-	// hasOwnSource reports that the history has the sample of an earlier update of the lab.
+	// hasOwnSource reports that the history has the sample of an update of the lab in its last round.
 	hasOwnSource bool
 	regression
 	comparison
@@ -57,17 +57,18 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 	m.searchSketches(r.history)
 
 	own := r.history.listNewest(participant, ownSourceCount)
-	m.hasOwnSource = len(own) > 0 && own[0].sample != nil
-	// The last two values of the momentum span the previous aggregate.
-	foreign := r.history.listNewest(momentumParticipant, 1)
-	for _, candidate := range m.searchSamples(r.history, participant, slices.Concat(own, foreign)) {
+	m.hasOwnSource = len(own) > 0 && own[0].sample != nil && own[0].round == r.history.rounds[len(r.history.rounds)-1].round
+	var foreign []*source
+	for _, candidate := range m.searchSamples(r.history, participant, slices.Concat(own, r.history.listNewest(momentumParticipant, 1))) {
 		if candidate.participant == participant {
 			own = append(own, candidate)
 		} else {
 			foreign = append(foreign, candidate)
 		}
 	}
-	m.regression = regressSample(values, appendSamples([]sample{r.weights}, own), appendSamples([]sample{r.momentum}, foreign))
+	// The last two values of the momentum span the previous aggregate.
+	momenta := append([]sample{r.momentum, r.momentumError}, r.history.momentum...)
+	m.regression = regressSample(values, appendSamples([]sample{r.weights}, own), appendSamples(momenta, foreign))
 	return m
 }
 

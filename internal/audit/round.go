@@ -28,6 +28,8 @@ type Round struct {
 	// weights and momentum are the home samples of the base model, and momentumProbes is indexed by stripe.
 	weights, momentum sample
 	momentumProbes    []sample
+	// momentumError is what rounding took from momentum. It has enough signal to pass a replayed aggregate.
+	momentumError sample
 
 	mutex   sync.Mutex // Guards the fields below and the entries.
 	entries map[entryKey]*entry

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
@@ -94,15 +95,15 @@ func (s *sampler) readPiece(stripe int, piece []byte) sample {
 // blockDecoder reads a vector of the model state, as (*model.State).DecodeWeights does.
 type blockDecoder func(block int, values *[codec.BlockSize]float32)
 
-// readState is readPiece for a vector of the model state.
-func (s *sampler) readState(stripe int, decode blockDecoder) sample {
+// readState returns the values of a stripe's slots in a vector of the model state.
+func (s *sampler) readState(stripe int, decode blockDecoder) []float32 {
 	values := make([]float32, s.countSlots(stripe)*codec.BlockSize)
 	s.scanSlots(stripe, func(slot, block int) bool {
 		decoded := (*[codec.BlockSize]float32)(values[slot*codec.BlockSize:])
 		decode(s.layout.GlobalBlock(stripe, block), decoded)
 		return *decoded != [codec.BlockSize]float32{}
 	})
-	return quantizeBlocks(values)
+	return values
 }
 
 func (s *sampler) newHomeSample() sample { return make(sample, s.homeStripes.Count()*s.homeSlotCount) }
@@ -113,12 +114,18 @@ func (s *sampler) copyToHomeSample(homeSample sample, stripe int, stripeSample s
 	copy(homeSample[position*s.homeSlotCount:][:s.homeSlotCount], stripeSample)
 }
 
-// readHomeState returns the weighted home sample of a vector of the model state.
-func (s *sampler) readHomeState(decode blockDecoder) sample {
-	result := s.newHomeSample()
+// readHomeState returns the weighted home sample of a vector of the model state, and the sample of its rounding error.
+func (s *sampler) readHomeState(decode blockDecoder) (rounded, roundingError sample) {
+	var values []float32
 	for stripe := range s.homeStripes.All() {
-		s.copyToHomeSample(result, stripe, s.readState(stripe, decode))
+		share := make([]float32, s.homeSlotCount*codec.BlockSize)
+		copy(share, s.readState(stripe, decode))
+		values = append(values, share...)
 	}
-	result.setWeights()
-	return result
+	rounded = quantizeBlocks(slices.Clone(values))
+	for slot := range rounded {
+		rounded[slot].addLevels(-rounded[slot].scale, (*[codec.BlockSize]float32)(values[slot*codec.BlockSize:]))
+	}
+	rounded.setWeights()
+	return rounded, quantizeBlocks(values)
 }
