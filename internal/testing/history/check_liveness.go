@@ -78,13 +78,13 @@ func (c *checker) checkIsolatedNodes(round *roundHistory) {
 }
 
 // checkLateUpdates checks that no update counts that was published
-// after the deadlines of all correct full nodes.
+// after all correct full nodes had marked their deadlines.
 func (c *checker) checkLateUpdates(round *roundHistory) {
 	config := c.GetConfig(round.number)
 	var lastDeadline Time
 	for node, steps := range round.nodes {
 		if config.IsFull(genesis.Participant(node)) && !c.scenario.IsByzantine(node, round.number) {
-			lastDeadline = max(lastDeadline, cmp.Or(steps.deadline, steps.cut, steps.decision))
+			lastDeadline = max(lastDeadline, cmp.Or(steps.mark, steps.deadline, steps.cut, steps.decision))
 		}
 	}
 	for _, decision := range c.listDecisions(round.number) {

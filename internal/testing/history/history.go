@@ -43,7 +43,7 @@ type roundHistory struct {
 
 // nodeRound holds the first time of each step of one node, and every distinct value that it reported.
 type nodeRound struct {
-	open, deadline, cut, decision, model Time
+	open, deadline, mark, cut, decision, model Time
 
 	publishes       []Entry
 	refusalCode     string
@@ -161,6 +161,8 @@ func (h *History) addStep(entry Entry) {
 		steps.refusalCode = entry.Error
 	case KindDeadline:
 		setFirstTime(&steps.deadline)
+	case KindMark:
+		setFirstTime(&steps.mark)
 	case KindCut:
 		setFirstTime(&steps.cut)
 	case KindDecision:
