@@ -1,54 +1,51 @@
 package simulation
 
 import (
-	"encoding/json"
-	"flag"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"strings"
 	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/mutant"
 )
 
-var runsMutants = flag.Bool("mutants", false, "build each mutant and require that TestSeeds finds a violation")
-
-// mutants are single edits that break the protocol. The compiler applies them as
-// an overlay, so the production code has no switch for them.
+// mutants are single edits, of a file under internal/protocol, for which TestSeeds must report a violation.
 var mutants = []struct{ name, file, original, replacement, violation string }{
-	{"quorum minus one", "../../protocol/voting/evaluator.go", "quorum: graph.Config.Quorum(),", "quorum: graph.Config.Quorum() - 1,", "agreement|validity"},
-	{"no rule 2", "../../protocol/voting/evaluator.go", "e.builder.OverlayAll(e.collectVotes(frontier, layer-1))", "", "agreement"},
-	{"no fsync before send", "../../protocol/consensus/round.go", "r.ready.MustSync || event.Creator == r.self", "false", "WAL lacks|evidence against honest"},
-	{"no endorsement check", "../../protocol/voting/evaluator.go", "e.ownView.Reject(unproven.Without(findAcceptable(e.layout, frontier, unproven)))", "", "validity"},
-	{"every header timely", "../../protocol/consensus/round.go", "if !r.hasMarked {\n\t\tr.markFetchable", "if true {\n\t\tr.markTimely", "late update"},
-	{"cut omits evidence", "../../protocol/consensus/emit.go", "kindWitness && r.isCarrier(slot)", "kindWitness && isHeader", "evidence against lab"},
+	{"quorum minus one", "voting/evaluator.go", "quorum: graph.Config.Quorum(),", "quorum: graph.Config.Quorum() - 1,", "agreement|validity"},
+	{"no rule 2", "voting/evaluator.go", "e.builder.OverlayAll(e.collectVotes(frontier, layer-1))", "", "agreement"},
+	{"no fsync before send", "consensus/round.go", "r.ready.MustSync || event.Creator == r.self", "false", "WAL lacks|evidence against honest"},
+	{"no endorsement check", "voting/evaluator.go", "e.ownView.Reject(unproven.Without(findAcceptable(e.layout, frontier, unproven)))", "", "validity"},
+	{"every header timely", "consensus/round.go", "if !r.hasMarked {\n\t\tr.markFetchable", "if true {\n\t\tr.markTimely", "late update"},
+	{"cut omits evidence", "consensus/emit.go", "kindWitness && r.isCarrier(slot)", "kindWitness && isHeader", "evidence against lab"},
+	{"replica skips the fsync", "replica/gossip.go", "if ready.MustSync {", "if false {", "WAL lacks|evidence against honest"},
+	{
+		"replica sends after a failed write", "replica/gossip.go",
+		"persistRecords(round.wal, &ready)) {", "persistRecords(round.wal, &ready)) && false {",
+		"WAL lacks|evidence against honest",
+	},
+	{
+		"replica keeps a round after a disk failure", "replica/round.go",
+		"if r.diskFailure != nil || (r.round", "if (r.round",
+		"liveness",
+	},
+	{
+		"replica ignores an abstention", "replica/signing.go",
+		"r.raisePermission(r.signer.GetPermission())", "r.raisePermission(r.signer.GetPermission())\nif r.round.consensus != nil { r.round.consensus.EnableSigning() }",
+		"evidence against honest",
+	},
+	{"replica drops the keys", "replica/gossip.go", "range ready.Keys {", "range ready.Keys[:0] {", "timely update"},
+	{
+		"signer trusts an empty disk", "signer/signer.go",
+		"Mode: ModeRecovering, Cause: \"the data directory was empty\"", "Mode: ModeFirstStart",
+		"signer|evidence against honest",
+	},
+	{"signer signs a second header", "signer/permission.go", " || open.OwnHeader != nil || ", " || ", "second header"},
+	{"a stripe is complete without its chunks", "dispersal/demand.go", "stored &= e.stored", "stored &= r.Geometry.AllChunks()", "data plane"},
+	{"an audit starts without its chunks", "dispersal/download.go", "needed & e.stored &^ e.submitted", "r.Geometry.AllChunks() &^ e.submitted", "data plane"},
+	{"catch-up serves no model certificate", "catchup/server_certificates.go", "if round <= head.CertifiedRound {", "if false {", "liveness"},
+	{"catch-up pushes no certificate", "catchup/machine.go", "m.pushCertificates(previous)\n\tm.neighborhood.isProgressChanged = true", "", "liveness"},
 }
 
 func TestMutantsAreCaught(t *testing.T) {
-	for _, mutant := range mutants {
-		t.Run(mutant.name, func(t *testing.T) {
-			path, _ := filepath.Abs(mutant.file)
-			source, err := os.ReadFile(path)
-			if err != nil || strings.Count(string(source), mutant.original) != 1 {
-				t.Fatalf("%s does not contain %q exactly once: %v", mutant.file, mutant.original, err)
-			}
-			if !*runsMutants {
-				t.Skip("the mutant applies; -mutants runs it")
-			}
-			directory := t.TempDir()
-			mutatedPath, overlayPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
-			overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: mutatedPath}})
-			for name, data := range map[string]string{mutatedPath: strings.Replace(string(source), mutant.original, mutant.replacement, 1), overlayPath: string(overlay)} {
-				if err := os.WriteFile(name, []byte(data), 0o600); err != nil {
-					t.Fatal(err)
-				}
-			}
-			output, _ := exec.Command("go", "test", "-overlay", overlayPath, "-timeout", "0", "-run", "TestSeeds", ".", "-seeds", "20000", "-max-failures", "1").CombinedOutput()
-			found := regexp.MustCompile("violation: .*(" + mutant.violation + ").*\n.*").Find(output)
-			if found == nil {
-				t.Fatalf("no violation matches %q:\n%s", mutant.violation, output)
-			}
-			t.Logf("%s", found)
-		})
+	for _, edit := range mutants {
+		m := mutant.Mutant{Name: edit.name, File: "../../protocol/" + edit.file, Original: edit.original, Replacement: edit.replacement}
+		m.Check(t, "violation: .*("+edit.violation+").*\n.*", "-timeout", "0", "-run", "TestSeeds", ".", "-seeds", "20000", "-max-failures", "1")
 	}
 }

@@ -71,6 +71,7 @@ const (
 	Blackhole                  // keeps those links open, but holds their messages
 	Pause
 	PowerLoss // drops unsynced WAL records
+	DiskError // fails every write
 	Stop      // for the rest of the run
 	Wipe      // a power loss that empties the disk; the node then only observes
 )
@@ -136,6 +137,7 @@ func NewPlan(seed uint64, fullNodeCount int) Plan {
 	}
 	plan.drawFaultyNodes(random, faultyNodes)
 	plan.drawTargetedAttack(rand.New(rand.NewPCG(seed, 3)))
+	plan.drawDiskError(rand.New(rand.NewPCG(seed, 4)))
 	return plan
 }
 
@@ -155,6 +157,18 @@ func (p *Plan) drawTargetedAttack(random *rand.Rand) {
 	for node, kind := range p.Byzantine {
 		p.Byzantine[node] = cmp.Or(replacement, kind)
 	}
+}
+
+// drawDiskError has its own source too.
+func (p *Plan) drawDiskError(random *rand.Rand) {
+	if p.HealAt == 0 || p.isLarge() || random.IntN(6) > 0 {
+		return
+	}
+	p.Faults = append(p.Faults, Fault{
+		Kind: DiskError, Nodes: random.Perm(p.FullNodeCount)[:1+random.IntN(p.FullNodeCount)],
+		Trigger: choose(random, AtTime, AtFirstCut, AtFirstTable, AtFirstDecision),
+		Start:   drawDuration(random, p.HealAt), Duration: drawDuration(random, 10*time.Second),
+	})
 }
 
 // resolveTargets returns the plan with TargetsRanks applied to the network of config.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -57,7 +58,7 @@ func Run(plan Plan, trace io.Writer) Result {
 	for index, key := range s.network.Keys {
 		n := s.newNode(key, simnet.HostOptions{Participant: genesis.Participant(index), RoundTrip: s.MaxLatency})
 		n.factory, n.isByzantine = planFactory{simulation: s, node: n}, s.Byzantine[index] != ""
-		n.keepsWAL = slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Kind.restartsNodes() && slices.Contains(fault.Nodes, index) })
+		n.keepsWAL = slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Kind.replaysWAL() && slices.Contains(fault.Nodes, index) })
 		s.nodes = append(s.nodes, n)
 		s.Schedule(drawDuration(s.random, 4*s.MaxLatency), n.start)
 	}
@@ -71,7 +72,7 @@ func Run(plan Plan, trace io.Writer) Result {
 	return s.result
 }
 
-func (k FaultKind) restartsNodes() bool { return k == PowerLoss || k == Wipe }
+func (k FaultKind) replaysWAL() bool { return k == PowerLoss || k == DiskError || k == Wipe }
 
 func (s *simulation) drawExtraDelay() time.Duration {
 	if s.Now() >= s.HealAt || s.random.Float64() >= s.DelayProbability {
@@ -104,6 +105,11 @@ func (s *simulation) injectFault(fault Fault) {
 	case Pause:
 		for _, host := range s.listHosts(fault.Nodes) {
 			s.Schedule(duration, host.Pause())
+		}
+	case DiskError:
+		for _, index := range fault.Nodes {
+			s.nodes[index].writeError = syscall.EIO
+			s.Schedule(duration, func() { s.nodes[index].writeError = nil })
 		}
 	default:
 		for _, index := range fault.Nodes {
