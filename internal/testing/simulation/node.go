@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -136,8 +138,8 @@ func (n *node) HandlePacket(peer genesis.Participant, packet simnet.Packet) {
 
 // ServeCall implements simnet.Process.
 func (n *node) ServeCall(peer genesis.Participant, request simnet.Packet, reply func(simnet.Packet, error)) {
-	if request.Channel == machine.ChannelBlob {
-		fetch, delay := request.Value.(aggregation.Fetch), time.Duration(0)
+	if fetch, isFetch := request.Value.(aggregation.Fetch); isFetch {
+		var delay time.Duration
 		if n.attacks != nil {
 			delay = n.attacks.GetServeDelay(fetch.Blob.Round, peer)
 		}
@@ -147,6 +149,10 @@ func (n *node) ServeCall(peer genesis.Participant, request simnet.Packet, reply 
 		return
 	}
 	var response simnet.Packet
+	if !slices.Contains(replica.CallChannels, request.Channel) {
+		reply(response, errors.ErrUnsupported)
+		return
+	}
 	input, err := replica.Reader{Store: n.storage}.ReadRequest(peer, request.Channel, request.Data)
 	if err == nil {
 		response.Data, err = n.replica.ServeCall(n.Now(), input)
