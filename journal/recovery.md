@@ -1,5 +1,7 @@
 # Recovery from old and empty disks
 
+This is the design of 0.2.0. [Sessions](sessions.md) have replaced its sync and its first-start rule.
+
 ## Problem
 
 An honest node that forgets what it signed signs something else: a second header gets its lab banned, and a second event

@@ -89,14 +89,22 @@ func (r *recoveryRun) execute(firstKind string) {
 	for _, v := range victims {
 		r.copyDisk(v)
 	}
-	heal := r.partitionSometimes(minority)
-	r.sleepUpTo([]time.Duration{recoveryPeriod / 2, 3 * recoveryPeriod}[r.random.IntN(2)])
+	// A snapshot is most dangerous in its own round, while only a cut-off node holds what the original has signed.
+	isWorstCase := firstKind == "snapshot" && r.random.IntN(2) == 0
+	choose := func(count int) int {
+		if isWorstCase {
+			return 0
+		}
+		return r.random.IntN(count)
+	}
+	heal := r.partitionIf(choose(3) < 2, minority)
+	r.sleepUpTo([]time.Duration{recoveryPeriod / 2, 3 * recoveryPeriod}[choose(2)])
 	for _, v := range victims {
 		r.failVictim(v)
 	}
-	r.sleepUpTo([]time.Duration{time.Second, 2 * recoveryPeriod}[r.random.IntN(2)])
+	r.sleepUpTo([]time.Duration{time.Second, 2 * recoveryPeriod}[choose(2)])
 	// The victims return on either side.
-	healAgain := r.partitionSometimes(minority[len(victims)*r.random.IntN(2):])
+	healAgain := r.partitionIf(choose(3) < 2, minority[len(victims)*(1-choose(2)):])
 	heal()
 	for _, v := range victims {
 		r.restartVictim(v)
@@ -135,8 +143,8 @@ func (r *recoveryRun) sleepUpTo(limit time.Duration) {
 	time.Sleep(time.Duration(r.random.Int64N(int64(limit))))
 }
 
-func (r *recoveryRun) partitionSometimes(side []*nodetest.Lab) (heal func()) {
-	if r.random.IntN(3) == 0 {
+func (r *recoveryRun) partitionIf(isPartitioned bool, side []*nodetest.Lab) (heal func()) {
+	if !isPartitioned {
 		return func() {}
 	}
 	return r.Partition(side...)

@@ -98,6 +98,7 @@ func (c *cluster) advanceRound(processes ...*process) {
 	*c.dag = fakeDAG{}
 	for _, peer := range c.peers {
 		peer.Follow(c.now, c.head, catchup.StateCurrent)
+		peer.rounds.open.Number++
 	}
 	for _, p := range processes {
 		p.followCluster()

@@ -39,8 +39,8 @@ type registration struct {
 
 // tally counts the replies to one query. otherCount is the number of other full nodes.
 type tally struct {
-	requiredCount, otherCount              int
-	replyCount, voterCount, sameRoundCount int
+	requiredCount, otherCount int
+	replyCount, voterCount    int
 }
 
 func (s *Signer) suspendRegistration() {
@@ -126,14 +126,11 @@ func (s *Signer) countRegistrationReply(reply *nodepb.RegistrationReply) {
 	if reply.IsVoting {
 		r.voterCount++
 	}
-	if reply.Progress.OpenRound > s.head.CertifiedRound {
-		r.sameRoundCount++
-	}
 	if r.replyCount == r.requiredCount {
 		s.completeRegistration()
 	}
 	// What the ended process may have signed and lost has reached nobody.
-	if r.mayClearUncertainty && r.sameRoundCount == r.otherCount {
+	if r.mayClearUncertainty && r.replyCount == r.otherCount {
 		s.record.UncertainThrough, s.isRecordChanged = 0, true
 	}
 	if maxVoterCount := r.voterCount + r.otherCount - r.replyCount; r.countTime.IsSet() && maxVoterCount < s.head.Config.Quorum() {
@@ -141,12 +138,12 @@ func (s *Signer) countRegistrationReply(reply *nodepb.RegistrationReply) {
 	}
 }
 
-// checkRegistrationReply reports whether reply, which may be nil, counts. It must come from a node that has a DAG in
-// which to find the key's messages, and claim no certificate that this node lacks.
+// checkRegistrationReply reports whether reply, which may be nil, counts. It must come from a node that has this
+// round's DAG, in which to find the key's messages, and claim no certificate that this node lacks.
 func (s *Signer) checkRegistrationReply(peer genesis.Participant, reply *nodepb.RegistrationReply) bool {
 	s.checkOwnSessions(peer, reply.GetCallerSessions())
 	s.checkOwnMessages(reply.GetCallerHeader(), reply.GetCallerEvent())
-	return reply.GetProgress().GetOpenRound() != 0 && !s.head.IsBehind(reply.GetProgress())
+	return reply.GetProgress().GetOpenRound() > s.head.CertifiedRound && !s.head.IsBehind(reply.GetProgress())
 }
 
 func (s *Signer) completeRegistration() {

@@ -114,6 +114,7 @@ func TestRegistrationNeedsAQuorumOfValidReplies(t *testing.T) {
 	for name, breakPeer := range map[string]func(c *cluster){
 		"unreachable":   func(c *cluster) { c.unreachable = append(c.unreachable, 1) },
 		"no open round": func(c *cluster) { c.peers[1].CloseRound() },
+		"behind":        func(c *cluster) { c.peers[1].rounds.open.Number-- },
 		"ahead":         func(c *cluster) { c.peers[1].head.CertifiedRound++ },
 	} {
 		t.Run(name, func(t *testing.T) {
