@@ -117,7 +117,8 @@ func (f *firefox) evaluate(expression string) (string, error) {
 }
 
 func (f *firefox) performActions(device string, actions ...jsonObject) {
-	f.sendCommand("input.performActions", jsonObject{"context": f.tabID, "actions": []jsonObject{{"type": device, "id": device, "actions": actions}}})
+	sources := []jsonObject{{"type": device, "id": device, "actions": actions}}
+	f.sendCommand("input.performActions", jsonObject{"context": f.tabID, "actions": sources})
 }
 
 func (f *firefox) pressKeys(keys string) {

@@ -47,7 +47,8 @@ func (s *Server) getLedger(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return err
 		}
-		page.Entries = append(page.Entries, ledger.ListEntries(record.Config, certificate.NewRoundDocument(record.Config, nil, record.Decision, nil))...)
+		document := certificate.NewRoundDocument(record.Config, nil, record.Decision, nil)
+		page.Entries = append(page.Entries, ledger.ListEntries(record.Config, document)...)
 	}
 	return writeJSON(w, page)
 }

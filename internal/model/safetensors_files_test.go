@@ -23,7 +23,8 @@ func writeShards(t *testing.T) {
 	first := buildFile(smallHeader, []float32{1, 2, 3})
 	for name, content := range map[string][]byte{
 		firstShard: first,
-		secondShard: buildFile(`{"c":{"dtype":"F32","shape":[1],"data_offsets":[0,4]},"empty":{"dtype":"F32","shape":[0,3],"data_offsets":[4,4]},`+
+		secondShard: buildFile(`{"c":{"dtype":"F32","shape":[1],"data_offsets":[0,4]},`+
+			`"empty":{"dtype":"F32","shape":[0,3],"data_offsets":[4,4]},`+
 			`"count":{"dtype":"I32","shape":[],"data_offsets":[4,8]},"mask":{"dtype":"F32","shape":[2],"data_offsets":[8,16]}}`,
 			[]float32{4, 0, 0, float32(math.Inf(-1))}),
 		"model.safetensors.index.json": fmt.Appendf(nil, `{"weight_map":{"a":%q,"c":%q}}`, firstShard, secondShard),
@@ -84,7 +85,8 @@ func TestReplaceWeightsKeepsUntrainedTensors(t *testing.T) {
 	defer template.Close()
 	var exported bytes.Buffer
 	expected := []float32{5, 6, 7, 8}
-	if err := WriteSafetensors(&exported, append(slices.Clone(smallTensors), genesis.Tensor{Name: "c", Shape: []int{1}}), expected); err != nil {
+	tensors := append(slices.Clone(smallTensors), genesis.Tensor{Name: "c", Shape: []int{1}})
+	if err := WriteSafetensors(&exported, tensors, expected); err != nil {
 		t.Fatal(err)
 	}
 	merged := openContent(must(template.ReplaceWeights(openContent(&exported))))

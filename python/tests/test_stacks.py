@@ -74,3 +74,17 @@ def test_stack_trains_through_nodes(start_network: StartNetwork, binary: Path, t
     assert not torch.equal(exported, initial)
     losses = {entry["round"]: entry["training_loss"] for entry in client.get_json("/v1/losses")}
     assert 6 > losses[1] > losses[2] > losses[3] > 2
+
+
+@pytest.mark.parametrize("stack", CHECKPOINT_PATTERNS)
+def test_callback_stops_trainer_when_run_ends(start_network: StartNetwork, tmp_path: Path, stack: str) -> None:
+    create_language_model().save_pretrained(tmp_path / "pretrained")
+    ending = '[[change]]\nround = 1\nsettings = {state = "ended"}'
+    node = start_network(tmp_path / "pretrained", round_seconds=2, extra_scenario=ending)[0]
+    arguments = [f"--model={tmp_path / 'pretrained'}", "--steps=1000000"]
+    with start_ranks(node, tmp_path, RANK_COUNT, run_script, stack, arguments) as wait_for_ranks:
+        rank_weights = wait_for_ranks()
+
+    client = node.create_client()
+    final = flatten_weights(client.get_weights(client.get_status().finalized_round))
+    assert all(torch.equal(weights, final) for weights in rank_weights)

@@ -132,14 +132,19 @@ export function renderTimeline({ timelines, status, round: selectedRound }) {
   rows.forEach(({ round, steps, phases }, index) => {
     const y = 2 + 19 * index;
     const details = Object.entries(steps).sort((a, b) => a[1] - b[1]).map(([step, seconds]) => `${step} at ${formatSeconds(seconds)}`);
-    const row = createSvg("g", { role: "button", "data-item": round, "data-round": round, class: round === selectedRound ? "selected" : "" },
+    const identity = { role: "button", "data-item": round, "data-round": round };
+    const row = createSvg("g", { ...identity, class: round === selectedRound ? "selected" : "" },
       createSvg("title", {}, [`Round ${round}`, ...details].join("\n")),
       createSvg("text", { x: 44, y: y + 11, "text-anchor": "end" }, round));
     for (const [className, start, end] of phases.filter(([, start, end]) => end > start)) {
-      row.append(createSvg("rect", { class: `mark ${className}`, x: scaleX(start), y, width: Math.max(scaleX(end) - scaleX(start), 1.5), height: 13 }));
+      const box = { x: scaleX(start), y, width: Math.max(scaleX(end) - scaleX(start), 1.5), height: 13 };
+      row.append(createSvg("rect", { class: `mark ${className}`, ...box }));
     }
-    if (steps.publish != null) row.append(createSvg("circle", { class: "mark event publish", cx: scaleX(steps.publish), cy: y + 6.5, r: 4.5 }));
+    if (steps.publish != null) {
+      row.append(createSvg("circle", { class: "mark event publish", cx: scaleX(steps.publish), cy: y + 6.5, r: 4.5 }));
+    }
     svg.append(row);
   });
-  replaceContent(container, [svg, createLegend({ open: "open", publish: "own publish", deciding: "deciding", aggregating: "aggregating" })]);
+  const labels = { open: "open", publish: "own publish", deciding: "deciding", aggregating: "aggregating" };
+  replaceContent(container, [svg, createLegend(labels)]);
 }

@@ -28,7 +28,8 @@ class Status:
     finalized_round: int
     model_hash: str
     seconds_to_deadline: float
-    participant: int
+    participant: int | None
+    """None until the node's key is in the roster."""
     published: bool
     not_signing_reason: str = ""
     stall_reason: str = ""

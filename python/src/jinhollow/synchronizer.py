@@ -187,8 +187,10 @@ class Synchronizer:
 
     def _record_result(self, open_round: OpenRound) -> None:
         status = self._retry(self._client.get_status)
+        if (participant := status.participant) is None:
+            return
         try:
-            decision = self._retry(lambda: self._client.get_origin(open_round.number, status.participant))
+            decision = self._retry(lambda: self._client.get_origin(open_round.number, participant))
         except ApiError as error:  # The node skipped the round, or the lab was not yet a member.
             logger.warning("round %d: no decision available: %s", open_round.number, error)
             return
@@ -199,7 +201,7 @@ class Synchronizer:
             logger.info("round %d: update accepted", result.round)
         else:
             logger.warning("round %d: update excluded (%s)", result.round, result.reason)
-            self.reporter.log_explanation(result.round, status.participant)
+            self.reporter.log_explanation(result.round, participant)
         for entry in status.recent_rounds:
             if entry["number"] == result.round and not entry["model_moved"]:
                 cause = "a rollback or a skipped aggregate discarded its updates"
