@@ -101,15 +101,9 @@ def test_restarted_trainer_does_not_publish_again(start_network: StartNetwork) -
     assert run_with_fault(nodes, train_restarted) == ["accept"] * 3
 
 
-@pytest.mark.parametrize(
-    ("stop_signal", "round_seconds", "expected"),
-    # A node that has crashed cannot tell whether its disk is the latest, so it may skip the round in progress.
-    [(signal.SIGTERM, LONG_ROUND_SECONDS, {"accept"}), (signal.SIGKILL, SHORT_ROUND_SECONDS, {"accept", "missing"})],
-)
-def test_trainer_continues_after_node_restart(
-    start_network: StartNetwork, stop_signal: int, round_seconds: int, expected: set[str]
-) -> None:
-    nodes = start_network(create_model(), round_seconds=round_seconds)
+@pytest.mark.parametrize("stop_signal", [signal.SIGKILL, signal.SIGTERM])
+def test_trainer_continues_after_node_restart(start_network: StartNetwork, stop_signal: int) -> None:
+    nodes = start_network(create_model())
     with ExitStack() as stack:
 
         def train_across_restart(client: jinhollow.Client) -> None:
@@ -123,6 +117,4 @@ def test_trainer_continues_after_node_restart(
             stack.callback(process.terminate)
             trainer.run_rounds(1)
 
-        before, during, after = run_with_fault(nodes, train_across_restart)
-        assert (before, after) == ("accept", "accept")
-        assert during in expected
+        assert run_with_fault(nodes, train_across_restart) == ["accept"] * 3
