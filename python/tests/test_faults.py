@@ -10,7 +10,7 @@ from contextlib import ExitStack
 import pytest
 import torch
 from localnet import Node
-from support import LONG_ROUND_SECONDS, STEP_COUNT, TIMEOUT_SECONDS, StartNetwork, Trainer, create_model, run_labs
+from support import STEP_COUNT, TIMEOUT_SECONDS, StartNetwork, Trainer, create_model, run_labs
 
 import jinhollow
 
