@@ -67,7 +67,41 @@ The plan was to rotate neighbours on lack of progress. But faulty neighbours can
 too rarely for a node to notice that its own are not seen. So one extra neighbour always rotates, four times per period. Faster rotation needs
 2 s without any new item; rotating on a merely slow round would add handshakes to an overloaded network.
 
-## Not built
+## Recovery after a network fault
 
-Trees minimize hops, not delay. Between three sites a path can cross the wide-area links three times where once would do. Advertising measured
-delays would fix that, but lets a faulty node attract every subscription by advertising zero.
+The duplicate count above never decayed. After a period of delays every node kept a repair timeout of 3.6 s, and 44% of the moved subscriptions went
+to silent nodes. At 271 full nodes and the default period there was no certificate within 60 s.
+
+Duplicates now count per neighbour, the median sets the timeout, and it halves every second. A few faulty neighbours can no longer raise it. A subscription moves to a base
+neighbour that has not failed a repair. The same plan then certified 11.3 s after the deadline, with a vote of 1.5 s; at 600 full nodes the vote took 2.9 s. That also includes the
+[shorter wait for leaders](stopped-leaders.md) and a cut that stops waiting.
+
+At 100 full nodes the longest vote of four seeds is 1.0 s, and 2.3 s without the decay. Without the preference for reliable neighbours and the link notes it is 0.5 s,
+so those two show no gain in this plan.
+
+## Budgets for a neighbour
+
+A validly signed note with a gap in its sequence was verified on every repeat, and one of four full nodes delayed a decision by 82 s that way. Dropping such notes
+fixes one of many cases: a 1 MiB message of empty fields decoded to 73 MB, a greeting of 10 bytes cost a pass over all streams, and a new link renewed the send budget.
+So all input is charged to one budget per neighbour and round, and refunded for each new item. A new message type is then bounded without a rule of its own.
+
+## Trees of least delay
+
+Trees of fewest hops cross between sites several times where once would do.
+
+| Option | Verdict |
+|---|---|
+| Choose near neighbours | Faulty nodes surround a victim by renting hosts beside it |
+| Neighbours advertise their delay to each creator | One faulty neighbour attracts every subscription by advertising zero |
+| **Each node signs the round trips of its base links, and a link counts with the greater claim** | The neighbours stay pseudo-random. About 50 kB per node and round at 600 |
+
+Simulated finality with free computation, at three sites 100, 180 and 250 ms apart (`go test ./internal/protocol/gossip -run '^$' -bench ThreeSites -benchtime 1x`):
+
+| Full nodes | Fewest hops | Least delay | Least delay, and f nodes claim no delay |
+|---|---|---|---|
+| 61 | 0.65 s | 0.36 s | 0.95 s |
+| 150 | 0.87 s | 0.44 s | 0.88 s |
+| 600 | 1.26 s | 0.59 s | 1.68 s |
+
+Three crossings of the longest link take 0.375 s. I expected false claims to cost little, since they need two faulty ends. But those links look like free
+crossings and attract most paths, so a full attack is up to 1.5 times slower than trees that ignore delay.

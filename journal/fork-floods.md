@@ -69,10 +69,33 @@ and 11.2 s under `fork_bomb`.
 - **Header events picked up carriers** in the moments before the first proof arrived. An event that only publishes its creator's
   header now has no other-parents.
 
+## A bomb that is timed to the cuts
+
+A node admits a bomb as first branches if it arrives before any proof, and its cut then commits everyone to it. Once `fork_bomb` pushed its
+branches with the carriers' cuts, the vote of 100 simulated full nodes took 23 to 24 s and the DAG grew from 700 to 4,600 events.
+
+1. **Quarantine.** Ordinary events that arrive faster than an honest creator emits them are gossiped, but not followed until a fork would be known.
+2. **Checksums in announcements.** Quarantine assumes that time exposes a fork. It did not: neighbours with different branches of equal height
+   exchange nothing, so a bomb could be planted slowly, all round long.
+3. **A fetch burst of two requests per known forker,** which is what an honest event can need after the quarantine.
+4. **Follow only what the quorum needs.** After 2 s of stall a carrier's neighbour followed the carrier, one witness before the honest cut that it was
+   fetching arrived. The limit on following now grows three times more slowly than the rate of fetching, and a witness drops what has become unnecessary.
+5. **No unrequested second branch.** A neighbour could push a whole bomb, newest event first, past the fetch budget.
+
+| 100 full nodes, the two seeds of four in which the bomb hits the cuts | Vote, s | Events |
+|---|---|---|
+| Before | 23.3, 24.1 | 4,600 |
+| All changes | 3.0, 3.1 | 950 |
+| Without the quarantine | 10.7, 14.7 | 4,600 |
+| Without the larger burst | 4.3, 5.4 | 1,050 |
+
+**Wrong guess:** doubling the cost limit with each own witness, to guarantee that honest nodes follow each other in the end. By the second wave it let whole bombs
+in, and one seed in 86,000 took 12.7 s. The limit now stays at the honest cost for three waves.
+
+**Rejected:** not following events with an empty body. It would defeat this adversary, and none that adds an empty verdict.
+
 ## What remains
 
-An honest node cannot refuse a bomb that arrives as first branches less than one proof delivery before it emits. An adversary
-that times its bombs to the honest cuts, or a network that delays the proofs by seconds, still makes every node fetch them all.
-With messages delayed by up to 1 s, 25 carriers among 150 full nodes raised the DAG from about 900 events to 4,000. The cost is
-linear in what the adversary signs and gets admitted, which is at most `32 + 4t` events per forker and honest node after t
-seconds. The 60 s bound is not proven against that adversary, and `fork_bomb` does not time its bombs.
+An honest event can descend from about four events of each forker that is still unknown. An adversary that shows every honest node other branches, at the moment of
+the cuts, can therefore still force about `4 f (n - f)` events on everyone. A network that delays the proofs for longer than the quarantine allows more. The 60 s bound
+is not proven against either. Only a reliable broadcast of each event would exclude them.

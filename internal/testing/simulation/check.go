@@ -83,6 +83,9 @@ func (s *simulation) checkEvent(n *node, event replica.Event) {
 // checkReady checks an honest node's output against the promises.
 func (s *simulation) checkReady(round *checkedGossip, ready *gossip.Ready) {
 	n, record := round.node, round.record
+	if s.trace != nil && (ready.MustSync || ready.DeadlineQuorum || ready.Cut || len(ready.Requests) > 0) {
+		s.newLogger().Debug("consensus", "node", n.id, "round", record.number, "status", round.Consensus().Status())
+	}
 	if ready.UnknownOwnEvent && !n.isWiped {
 		s.fail("node %d kept its disk, but its WAL lacks an event that it sent", n.id)
 	}

@@ -1,0 +1,45 @@
+# Closing a round
+
+**Problem.** A sealed update can be read once its key is out. No header that is made after that may count, and no honest header that was published
+in time may be lost.
+
+## Which headers are timely
+
+A header used to be timely at a node that saw it before its own deadline. When a quorum has marked its deadline, f honest nodes may not have, and
+their verdicts with the f faulty ones are a majority. So only f+1 deadline events make a header timely, of which at most f remain after the closing.
+
+That alone would lose a header that is published less than one dissemination before the deadline. The deadline event therefore follows the deadline by
+1.25 s at 600 full nodes. The wait is capped at 1/16 of the period, so that short periods stay short. It vanishes when every lab has published.
+
+## The proof for light nodes
+
+| Option | Size at 600 full nodes | Verdict |
+|---|---|---|
+| Ask three uplinks | | Fails for 1 lab in 27 |
+| A signed note from each full node | 27 kB, and 600 more signatures for every node | A faulty node signs the note at once and its deadline event after it has read the keys, without contradicting itself |
+| The deadline events whole | About 120 kB, and 17 MB if faulty nodes pad theirs | Unbounded |
+| **Deadline events with a two-level hash** | 41 kB | A faulty node must sign two deadline events |
+
+The second of those two events need not have a sibling of equal sequence, so it is not always evidence in the present format.
+
+## When verdicts leave
+
+Verdicts were batched for 3.75 to 15 s, in at most 64 events. The fetch rule needs them in about 1 s. They now leave after 1 s at 600 full nodes,
+or at once when the batch is complete. The limit is 96 events, and the last two thirds are spread over what remains of the grace period. A node that asks
+for a flush every 50 ms for 45 s still gets every endorsement out within 1 s.
+
+Recounting every changed stripe after every event took 35% of the simulator's CPU at true size. Endorsements are now counted only for
+updates that have their approvals, and for the stripe that the transfer asks about.
+
+## When the cut stops waiting
+
+f faulty cuts turn one honest cut into everyone's. So a node whose payload links are broken, and which gives up on every update, could end the round
+for all. Giving up and f+1 refusals therefore count only while at most half of the labs are unresolved.
+
+**Found by the simulator:** one node resolved every update with a forker's approvals and cut without giving its own. The others knew of the fork,
+lacked a majority, and waited 27 s for the grace period to end. A node now treats as resolved what a cut that it follows accepts, since its own cut inherits that anyway.
+
+## Tickets
+
+An event may carry only its creator's ticket. If it could carry any, each of 199 faulty chains could make every node verify 199 VRF proofs. Tickets
+take turns by size instead of passing a threshold: a threshold that 8 of 600 pass on average leaves 0.5% of the rounds without an honest one.
