@@ -34,7 +34,14 @@ updates that have their approvals, and for the stripe that the transfer asks abo
 ## When the cut stops waiting
 
 f faulty cuts turn one honest cut into everyone's. So a node whose payload links are broken, and which gives up on every update, could end the round
-for all. Giving up and f+1 refusals therefore count only while at most half of the labs are unresolved.
+for all. Refusals by f+1 nodes therefore count only while at most half of the labs are unresolved.
+
+**Wrong guess:** that a node may cut on its own timeout, since the others can still accept the update. With f nodes faulty they need nearly every honest approval, and
+a node that has cut gives none. In about 1 of 2,500 simulator seeds such a lone cut left the others waiting for the whole grace period. A timeout is now a signed refusal, and the cut waits
+for f+1 of those. That costs one dissemination in a round with a withholder.
+
+An update that a few nodes refuse while f are silent gets neither a majority nor f+1 refusals, and held the round for 45 s. It now counts as disputed once too few nodes can
+still approve it. A node that has been silent for 7 s is left out of that count only if a quorum has judged the update, so a slow upload never triggers it.
 
 **Found by the simulator:** one node resolved every update with a forker's approvals and cut without giving its own. The others knew of the fork,
 lacked a majority, and waited 27 s for the grace period to end. A node now treats as resolved what a cut that it follows accepts, since its own cut inherits that anyway.

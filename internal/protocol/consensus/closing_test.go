@@ -70,10 +70,12 @@ func TestHeaderAfterTheClosingIsNeverTimely(t *testing.T) {
 	}
 }
 
-func TestCutStopsWaitingForAnAbandonedOrDisputedUpdate(t *testing.T) {
-	for _, cause := range []string{"abandoned", "disputed"} {
+// Nodes 0 to 2 approve lab 6's update, and nodes 3 and 4 refuse it.
+func TestCutStopsWaitingForADisputedUpdate(t *testing.T) {
+	for _, cause := range []string{"third refusal", "third refusal and own timeout", "silent nodes"} {
 		c := newCluster(t, 7, 7, nil)
 		c.judge = func(node *testNode, header certificate.Header) {
+			node.SetWaiting(c.now, 6, cause == "third refusal")
 			if header.Participant != 6 || node.self < 3 {
 				node.accept(c.now, header, 1)
 			} else if node.self < 5 {
@@ -81,26 +83,42 @@ func TestCutStopsWaitingForAnAbandonedOrDisputedUpdate(t *testing.T) {
 			}
 		}
 		c.publish(7)
-		c.runUntil(10 * time.Second)
-		c.checkPhase(PhaseGrace)
-		if cause == "disputed" {
+		c.runUntil(3 * time.Second)
+		switch cause {
+		case "third refusal":
 			c.nodes[5].Refuse(c.now, c.newHeader(6, ""), nil)
 			c.runUntil(c.now + timing.New(c.Config).Feedback() - testStep)
-			c.checkPhase(PhaseGrace)
+		case "third refusal and own timeout":
+			c.nodes[5].Refuse(c.now, c.newHeader(6, ""), nil)
+		case "silent nodes":
+			c.runUntil(timing.SilenceTimeout + 3*testStep)
 		}
-		for _, node := range c.nodes[:3] {
-			node.SetWaiting(c.now, 6, cause != "abandoned")
-		}
-		checkKinds(t, c.runToDecision(time.Second).Table, "aaaaaar")
+		c.checkPhase(PhaseGrace)
+		checkKinds(t, c.runToDecision(12*testStep).Table, "aaaaaar")
 	}
 }
 
-func TestNodeThatAbandonsMostUpdatesDoesNotCut(t *testing.T) {
-	c := newCluster(t, 4, 4, nil)
-	c.judge = func(node *testNode, header certificate.Header) { node.SetWaiting(c.now, header.Participant, false) }
-	c.publish(4)
+func TestFaultyNodesAndOneHonestOneCannotDisputeMostUpdates(t *testing.T) {
+	c := newCluster(t, 7, 7, nil)
+	c.judge = func(node *testNode, header certificate.Header) {
+		if node.self <= c.Config.FaultBound() {
+			node.Refuse(c.now, header, nil)
+			node.SetWaiting(c.now, header.Participant, false)
+		}
+	}
+	c.publish(7)
 	c.runUntil(testPeriod)
 	c.checkPhase(PhaseGrace)
+}
+
+func TestPowerLossBeforeTheDeadlineEventsDoesNotRestartThePeriod(t *testing.T) {
+	c := newCluster(t, 5, 4, nil)
+	c.publish(4)
+	c.runUntil(testPeriod)
+	for index, node := range c.nodes {
+		c.restart(index, node.records[:node.syncedCount]).SetDeadline(2 * testPeriod)
+	}
+	checkKinds(t, c.runToDecision(time.Second).Table, "aaaam")
 }
 
 func TestAcceptNeedsApprovalsOfAMajority(t *testing.T) {

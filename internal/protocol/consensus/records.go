@@ -13,7 +13,7 @@ const (
 	recordHeader                     // a certificate.Header from outside the DAG
 	recordEvidence                   // a certificate.Evidence
 	recordChange                     // a certificate.Change
-	recordDeadline                   // the node marked its deadline
+	recordDeadline                   // the own deadline passed
 	recordCut                        // the node stopped endorsing
 	recordUnknownOwnEvent            // the disk is stale
 	recordDecision                   // a certified certificate.Decision

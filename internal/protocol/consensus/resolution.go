@@ -120,7 +120,7 @@ func (r *Round) refreshResolved() lattice.Bits {
 	r.hasNewVerdicts = false
 	creatorCount, candidates := len(r.followed), r.graph.Space.NewBits()
 	for index := range candidates {
-		r.disputed[index] = r.refusalCounts[index].AtLeast(r.config.FaultBound() + 1)
+		r.disputed[index] = r.refusalCounts[index].AtLeast(r.config.FaultBound()+1) | r.stuck[index]
 		r.resolved[index] |= r.refusalCounts[index].AtLeast((creatorCount + 1) / 2)
 		candidates[index] = r.approvalCounts[index].AtLeast(voting.GetApprovalThreshold(creatorCount)) &^ r.acceptable[index]
 		for stripe := 0; stripe < len(r.uncounted) && candidates[index] != 0; stripe++ {
@@ -169,7 +169,7 @@ func (r *Round) Excluded() lattice.Bits {
 	return excluded
 }
 
-// Disputed returns the updates that more than f creators refuse.
+// Disputed returns the updates that more than f creators refuse, or that too few can still approve.
 func (r *Round) Disputed() lattice.Bits {
 	r.Resolved()
 	return r.disputed

@@ -33,6 +33,8 @@ const (
 type schedule struct {
 	// timer is the argument of SetDeadline.
 	timer machine.Deadline
+	// hasRecordedDeadline says that a restart will mark the deadline at once.
+	hasRecordedDeadline bool
 	// hasMarked says that the own deadline event exists or is due. graceStart is valid from then on.
 	hasMarked  bool
 	graceStart time.Duration
@@ -50,6 +52,7 @@ type schedule struct {
 	timely, fetchable lattice.Bits
 	// abandoned holds the updates for which the data plane has stopped waiting.
 	abandoned lattice.Bits
+	stuckUpdates
 	// seenByCounts counts, for each header that is not timely, the deadline events that see it.
 	seenByCounts []int
 	// deadlineCount is the number of creators with a deadline event on their first branch.
@@ -60,6 +63,7 @@ func newSchedule(graph *dag.Graph) schedule {
 	space := graph.Space
 	return schedule{
 		timely: space.NewBits(), fetchable: space.NewBits(), abandoned: space.NewBits(),
+		stuckUpdates: stuckUpdates{stuck: space.NewBits(), activeAt: make([]time.Duration, len(graph.Config.FullNodes))},
 		seenByCounts: make([]int, len(graph.Config.Members)),
 	}
 }
@@ -99,7 +103,7 @@ func (r *Round) ClosingProof() []byte {
 }
 
 // SetWaiting says whether the cut should wait for participant's update, as it does at first.
-// An update for which it does not wait can still be accepted.
+// If not, the cut follows as soon as the update is disputed. The update can still be accepted.
 func (r *Round) SetWaiting(now time.Duration, participant genesis.Participant, isWaiting bool) {
 	r.beginInput(now)
 	switch {
@@ -144,7 +148,14 @@ func (r *Round) markDeadline() {
 	if at, isSet := r.timer.Get(); isSet && (at < r.graceStart || r.hasAllHeaders()) {
 		r.graceStart = at
 	}
-	r.appendRecord([]byte{recordDeadline})
+	r.recordDeadline()
+}
+
+func (r *Round) recordDeadline() {
+	if !r.hasRecordedDeadline {
+		r.hasRecordedDeadline, r.ready.MustSync = true, true
+		r.appendRecord([]byte{recordDeadline})
+	}
 }
 
 func (r *Round) markCut() {
@@ -160,6 +171,7 @@ func (r *Round) markCut() {
 // recordProgress takes a first-branch event. A round in which witnesses keep arriving
 // is slow and not stalled, but f creators together can claim only a third of the credit of each layer.
 func (r *Round) recordProgress(event *dag.Event) {
+	r.activeAt[event.Creator] = r.now
 	isDeadline := event.DeadlineEvent() == event
 	if isDeadline || event.IsWitness() {
 		r.progressAt += min(r.getStallDuration(), r.timing.ProgressCredit())
@@ -187,6 +199,9 @@ func (r *Round) countDeadlineEvent(event *dag.Event) {
 
 // checkTimers enters the phases that the time alone decides.
 func (r *Round) checkTimers() {
+	if !r.hasRecordedDeadline && r.checkOrArmAfter(r.timer, 0) {
+		r.recordDeadline()
+	}
 	if !r.hasMarked && r.checkOrArmAfter(r.timer, r.timing.HeaderSpread()) {
 		r.markDeadline()
 	}
@@ -208,6 +223,7 @@ func (r *Round) updateSchedule() {
 		}
 	}
 	r.checkTimers()
+	r.updateStuck()
 	if !r.hasCut && r.isCutDue() && (!r.refreshFollowed() || r.isCutDue()) {
 		r.markCut()
 	}
@@ -222,14 +238,14 @@ func (r *Round) isCutDue() bool {
 		return false
 	}
 	unresolved := r.timely.Without(r.refreshResolved())
-	awaited := unresolved.Without(r.abandoned)
-	// If most updates seem to fail, the fault is more likely this node's, and f faulty cuts would turn its cut into everyone's.
-	if !awaited.IsSubset(r.disputed) || 2*unresolved.Count() > r.graph.Eligible().Count() {
+	// A node that cut on its own timeout could no longer approve an update that the others still get. And
+	// f faulty nodes with one cut-off honest one can dispute every update, so most updates must be resolved.
+	if !unresolved.IsSubset(r.disputed) || 2*unresolved.Count() > r.graph.Eligible().Count() {
 		r.onlyDisputedSince.Clear()
 		return false
 	}
 	r.onlyDisputedSince.Arm(r.now)
-	if !awaited.IsEmpty() && !r.checkOrArmAfter(r.onlyDisputedSince, r.timing.Feedback()) {
+	if !unresolved.IsSubset(r.abandoned) && !r.checkOrArmAfter(r.onlyDisputedSince, r.timing.Feedback()) {
 		return false
 	}
 	// After a partition, the deadline events that make the other side's headers timely

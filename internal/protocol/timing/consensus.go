@@ -12,6 +12,8 @@ const (
 	StallStep = 500 * time.Millisecond
 	// FollowStallStep is that after which an own event may descend from twice as many of them.
 	FollowStallStep = 3 * StallStep
+	// SilenceTimeout is the time without an event, in a closed round, after which no cut waits for a creator's approval.
+	SilenceTimeout = 7 * time.Second
 	// layerCredit is the time by which one deadline event or witness of every creator shortens a stall.
 	layerCredit = 8 * time.Second
 	// minLeaderCount is the number of ranks that have a turn of their own in wave 0.

@@ -162,10 +162,12 @@ func (s *simulation) checkTable(n *node, record *roundRecord, table certificate.
 	for lab, value := range table {
 		id, kind := genesis.Participant(lab), s.Labs[lab]
 		isHonest := kind == Honest && s.nodes[lab].isHonest() && !s.nodes[lab].isStopped && !s.nodes[lab].isWiped && record.config.IsActive(id)
+		// A power loss can leave a header durable before its node reports it, so record.payloads may lack it.
+		accepted := s.payloads[update.ID{Participant: id, PayloadHash: value.PayloadHash}]
 		switch isAccepted := value.Kind == certificate.Accept; {
 		case (value.Kind == certificate.Banned) != (record.bans.IsBanned(id, record.number) && record.config.IsActive(id)):
 			s.fail("lab %d is %v in round %d, with ban %+v", lab, value.Kind, record.number, record.bans[id])
-		case isAccepted && (!slices.Contains(record.payloads[lab], value.PayloadHash) || s.payloads[update.ID{Participant: id, PayloadHash: value.PayloadHash}].honestStripes != allStripes):
+		case isAccepted && (accepted == nil || accepted.round != record.number || accepted.honestStripes != allStripes):
 			s.fail("validity: lab %d is accepted in round %d without an honest holder of every stripe", lab, record.number)
 		case isAccepted && (kind == Late || kind == AtCut):
 			s.fail("validity: the late update of lab %d is accepted in round %d", lab, record.number)
