@@ -73,7 +73,8 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 		return nil, err
 	}
 	hasAction := len(next.Unbanned) > 0 || next.Rollback != nil
-	if !hasAction && next.Settings == c.Settings && slices.Equal(next.Members, c.Members) {
+	// An omitted audit threshold of release 0.2.0 is zero here, but setting it to zero was a change there.
+	if !hasAction && amendment.Settings["audit"] == nil && next.Settings == c.Settings && slices.Equal(next.Members, c.Members) {
 		return nil, errors.New("the amendment changes nothing")
 	}
 	if err := next.buildIndexes(); err != nil {

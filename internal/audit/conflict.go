@@ -36,6 +36,9 @@ func (p *population) detectConflict(labs ranking) bool {
 }
 
 func (r *Round) checkConflict(e *entry) *Refusal {
+	if !r.config.Settings.Audit.ConflictCheck {
+		return nil
+	}
 	p := r.population
 	if e.isInConflict = p.hasConflict && p.disagrees(e); e.isInConflict {
 		return &Refusal{Reason: ReasonOutlier, Value: float32(e.agreement), Limit: float32(-p.agreement / 3)}

@@ -40,7 +40,9 @@ type Factory struct {
 }
 
 // SelfSigningKinds are the lab adversaries that sign headers without their node.
-var SelfSigningKinds = []string{scenario.AdversaryEquivocate, scenario.AdversaryLate, scenario.AdversaryMalformed, scenario.AdversaryStaleBase}
+var SelfSigningKinds = []string{
+	scenario.AdversaryEquivocate, scenario.AdversaryLate, scenario.AdversaryMalformed, scenario.AdversaryStaleBase, scenario.AdversaryCopy,
+}
 
 // HasKind reports whether the node runs an adversary of one of kinds in any round.
 func (f *Factory) HasKind(kinds ...string) bool {

@@ -10,6 +10,7 @@ const (
 	AdversaryLate                  = "late"
 	AdversaryMalformed             = "malformed"
 	AdversaryStaleBase             = "stale_base"
+	AdversaryCopy                  = "copy"
 	AdversarySilent                = "silent"
 	AdversaryEndorseAll            = "endorse_all"
 	AdversaryCensor                = "censor"

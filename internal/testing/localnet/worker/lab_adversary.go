@@ -54,6 +54,9 @@ func (w *worker) newPublicationPlan() func(round uint64, pieces [][]byte) []adve
 		if w.attacks.StartAttack(round, scenario.AdversaryMalformed) != nil {
 			publication.Pieces = w.corruptPieces(pieces)
 		}
+		if spec := w.attacks.StartAttack(round, scenario.AdversaryCopy); spec != nil {
+			publication.Pieces = w.copyCiphertext(round, spec, pieces)
+		}
 		if spec := w.attacks.StartAttack(round, scenario.AdversaryStaleBase); spec != nil {
 			// Without an older model, the base is one that never existed.
 			publication.BaseModelHash = &signing.Hash{1}

@@ -51,10 +51,12 @@ func (w *worker) exposeUpdates() {
 			return
 		}
 		go func() {
-			if err := os.WriteFile(w.getObservationPath(event.Round, self), bytes.Join(event.Pieces, nil), 0o600); err != nil {
-				w.logger.Warn("expose the update to the adversaries", "round", event.Round, "error", err)
+			for suffix, pieces := range map[string][][]byte{"": event.Pieces, ciphertextSuffix: w.applyKeyStream(event.Round, event.Pieces)} {
+				if err := os.WriteFile(w.getObservationPath(event.Round, self)+suffix, bytes.Join(pieces, nil), 0o600); err != nil {
+					w.logger.Warn("expose the update to the adversaries", "round", event.Round, "error", err)
+				}
+				os.Remove(w.getObservationPath(event.Round-maxAgeRounds-1, self) + suffix)
 			}
-			os.Remove(w.getObservationPath(event.Round-maxAgeRounds-1, self))
 		}()
 	})
 }
@@ -70,14 +72,20 @@ func (w *worker) ReadUpdates(ctx context.Context, round uint64, participants []g
 		if err != nil || len(data) != layout.UpdateSize() {
 			continue
 		}
-		pieces := make([][]byte, layout.StripeCount)
-		for index := range pieces {
-			pieces[index], data = data[:layout.PieceSize(index)], data[layout.PieceSize(index):]
-		}
 		// A victim may be an adversary whose update is malformed.
-		if update, err := layout.Decode(pieces); err == nil {
+		if update, err := layout.Decode(w.splitPieces(data)); err == nil {
 			updates = append(updates, update)
 		}
 	}
 	return updates, ctx.Err()
+}
+
+// splitPieces undoes the concatenation of an update's pieces.
+func (w *worker) splitPieces(data []byte) [][]byte {
+	layout := availability.GetCodecLayout(w.genesis)
+	pieces := make([][]byte, layout.StripeCount)
+	for stripe := range pieces {
+		pieces[stripe], data = data[:layout.PieceSize(stripe)], data[layout.PieceSize(stripe):]
+	}
+	return pieces
 }
