@@ -49,7 +49,7 @@ const (
 	// MaxGossipNeighbors bounds the full-node neighbours of PurposeGossip.
 	MaxGossipNeighbors = 24
 	// MaxPayloadNeighbors bounds the full-node neighbours of PurposePayload.
-	MaxPayloadNeighbors = 64
+	MaxPayloadNeighbors = 80
 	// MaxLightUplinks bounds a light node's neighbours of PurposeLight.
 	MaxLightUplinks = 16
 	// MaxLightClients bounds the light nodes that a full node serves, for each purpose.

@@ -6,7 +6,6 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
-	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -17,7 +16,7 @@ const unattestedTimeoutFactor = 4
 type demand struct {
 	// unattested holds the chunks of the stripes that lack enough attestations. Before attestationsDue only the held ones count.
 	unattested      update.ChunkSet
-	attestationsDue machine.Deadline
+	attestationsDue time.Duration
 	// complete is the last Ready.Complete for the table, or nil.
 	complete *availability.StripeSet
 }
@@ -26,10 +25,10 @@ type demand struct {
 // enough attestations. hasAttested says that the node has attested its own stripes, so that the others' attestations are due.
 func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, hasAttested bool) {
 	if r.demand == nil {
-		r.demand = &demand{attestationsDue: machine.At(now + unattestedTimeoutFactor*r.timing.HolderTimeout())}
+		r.demand = &demand{attestationsDue: now + unattestedTimeoutFactor*r.timing.HolderTimeout()}
 	}
 	if hasAttested {
-		r.demand.attestationsDue.Arm(now + r.timing.HolderTimeout())
+		r.demand.attestationsDue = min(r.demand.attestationsDue, now+r.timing.HolderTimeout())
 	}
 	r.demand.unattested, r.demand.complete = r.getChunks(unattested), nil
 	for index, value := range table {
@@ -42,6 +41,18 @@ func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested
 	}
 	r.reportCompleteStripes()
 	r.scheduleStep(now)
+}
+
+// getDemandedChunks returns the chunks that the node needs of every accepted update.
+func (r *Round) getDemandedChunks(now time.Duration) update.ChunkSet {
+	switch d := r.demand; {
+	case d == nil:
+		return 0
+	case now < d.attestationsDue:
+		return d.unattested & r.heldChunks
+	default:
+		return d.unattested & r.getReach(now-d.attestationsDue, r.Layout.NodeCount())
+	}
 }
 
 func (r *Round) reportCompleteStripes() {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxRelayedChunks bounds the first copies that a node takes in one round without holding their stripes.
-	maxRelayedChunks = 4 * update.MaxChunkCount
+	// A node takes first copies of stripes that it does not hold: up to one payload, and one more per labsPerRelayedPayload labs.
+	labsPerRelayedPayload = 200
 	// groupDuration is the time that the sure pieces of one group of updates take at the nominal link rate.
 	groupDuration = 18 * time.Second
 	// A priority is backlogged if it fills the windows of peers with more than 1/backlogDivisor of the speed of all peers.
@@ -23,6 +23,7 @@ const (
 
 // priority orders chunks; the lowest goes first. After the first two, each group of updates has one priority for the held
 // stripes, which are fetched update by update, and then one for each other stripe, in the order of the node's rank.
+// The first copies of a group precede the previous group.
 type priority int
 
 const (
@@ -37,8 +38,8 @@ const (
 // downloads is a full node's request scheduler. Its slices but queue are indexed by participant.
 type downloads struct {
 	holderRequests, labRequests *fetch.Tracker[chunkKey]
-	// missing chunks are needed and not stored. pending ones are requested and not overdue.
-	missing, pending []update.ChunkSet
+	// missing chunks are needed and not stored. pending ones are requested and not overdue. failed ones have been overdue or rejected.
+	missing, pending, failed []update.ChunkSet
 	// relayed chunks are first copies that the lab could give to no holder.
 	relayed         []update.ChunkSet
 	groupPriorities []priority
@@ -60,9 +61,10 @@ type downloads struct {
 func (r *Round) initializeDownloads() {
 	count := len(r.entries)
 	r.downloads = downloads{
-		holderRequests: r.newTracker(), labRequests: r.newTracker(), homeChunks: r.getChunks(r.HomeStripes), backlog: priorityNone,
+		holderRequests: r.newTracker(holderQueueTime), labRequests: r.newTracker(labQueueTime),
+		homeChunks: r.getChunks(r.HomeStripes), backlog: priorityNone,
 		missing: make([]update.ChunkSet, count), pending: make([]update.ChunkSet, count), relayed: make([]update.ChunkSet, count),
-		groupPriorities: make([]priority, count),
+		failed: make([]update.ChunkSet, count), groupPriorities: make([]priority, count),
 	}
 	r.interest = r.homeChunks | r.sureChunks
 	for stripe := range r.Layout.Count() {
@@ -78,12 +80,7 @@ func (r *Round) initializeDownloads() {
 
 // planDownloads applies the fetch rule to every update, and submits the needed pieces that are complete to the audit.
 func (r *Round) planDownloads(now time.Duration) {
-	var demanded, allMissing update.ChunkSet
-	if r.demand != nil {
-		if demanded = r.demand.unattested; !r.demand.attestationsDue.IsDue(now) {
-			demanded &= r.heldChunks
-		}
-	}
+	demanded, allMissing := r.getDemandedChunks(now), update.ChunkSet(0)
 	r.queue = r.queue[:0]
 	for _, participant := range r.order {
 		e := &r.entries[participant]
@@ -151,16 +148,13 @@ func (r *Round) visitOffers(s *source, visit func(genesis.Participant, priority,
 		}
 		return
 	}
-	candidates := r.missing[p.id] &^ r.pending[p.id] & *r.getAvailable(p, p.id)
-	if first := candidates & p.firstCopies; first != 0 {
-		visit(p.id, priorityFirstCopy, first)
-		return
-	}
-	// A light node's uplink is slow, so it supplies further copies only if no full node can.
-	if !p.isFull {
-		candidates = r.removeOffered(p.id, candidates)
-	}
-	if candidates != 0 {
+	// A lab supplies only what no holder can, because its uplink may be slow.
+	// A chunk that a holder has failed to deliver counts as a first copy, or each faulty holder could delay it in turn.
+	offered := r.missing[p.id] &^ r.pending[p.id] & *r.getAvailable(p, p.id)
+	candidates := r.removeOffered(p.id, offered)
+	if first := candidates&p.firstCopies | offered&r.failed[p.id]; first != 0 {
+		visit(p.id, max(r.groupPriorities[p.id]-prioritiesPerGroup-1, priorityFirstCopy), first)
+	} else if candidates != 0 {
 		best, chunks := r.selectBest(p.id, candidates)
 		visit(p.id, best, chunks)
 	}
@@ -169,7 +163,7 @@ func (r *Round) visitOffers(s *source, visit func(genesis.Participant, priority,
 // removeOffered returns those of participant's chunks that no reliable holder offers, other than participant itself.
 func (r *Round) removeOffered(participant genesis.Participant, chunks update.ChunkSet) update.ChunkSet {
 	for index := 0; chunks != 0 && index < len(r.fullPeers); index++ {
-		if p := r.fullPeers[index]; !p.asHolder.isUnreliable && p.id != participant {
+		if p := r.fullPeers[index]; p.asHolder.isReliable() && p.id != participant {
 			chunks &^= p.available[participant]
 		}
 	}
@@ -188,17 +182,23 @@ func (r *Round) findBestOffer(s *source) priority {
 // listSources returns the sources that offer a missing chunk, the fastest first, and the sum of all sources' speeds.
 func (r *Round) listSources(now time.Duration) (sources []*source, totalSpeed float64) {
 	addSource := func(s *source) {
+		s.updateSpeed(now - r.lastStep)
+		totalSpeed += s.speed
 		if s.best = r.findBestOffer(s); s.best != priorityNone && !s.requests.IsOverdue(s.peer.id) {
 			sources = append(sources, s)
 		}
 	}
 	for _, p := range r.peers {
-		if addSource(&p.asLab); p.isFull {
-			totalSpeed += p.asHolder.updateSpeed(now - r.lastStep)
+		if r.missing[p.id] != 0 {
+			addSource(&p.asLab)
+		}
+		if p.isFull {
 			addSource(&p.asHolder)
 		}
 	}
-	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(b.speed, a.speed) })
+	slices.SortStableFunc(sources, func(a, b *source) int {
+		return cmp.Or(cmp.Compare(b.speed, a.speed), cmp.Compare(a.requestedFor, b.requestedFor))
+	})
 	return sources, totalSpeed
 }
 
@@ -250,7 +250,7 @@ func (r *Round) fillWindow(now time.Duration, s *source, limit priority) (isBack
 // receiveFirstCopies also takes chunks of stripes that the node does not hold, so that a lab needs to reach only one full node.
 func (r *Round) receiveFirstCopies(p *peer, chunks update.ChunkSet) {
 	p.firstCopies |= chunks
-	if relayed := chunks &^ r.heldChunks &^ r.relayed[p.id]; r.relayedCount < maxRelayedChunks {
+	if relayed := chunks &^ r.heldChunks &^ r.relayed[p.id]; r.relayedCount < (r.labCount/labsPerRelayedPayload+1)*r.Geometry.ChunkCount {
 		r.relayedCount += relayed.Count()
 		r.relayed[p.id] |= relayed
 	}

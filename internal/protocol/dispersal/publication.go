@@ -8,6 +8,8 @@ import (
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
+const maxAttemptDoublings = 2
+
 // publication is the upload of the own payload. In each attempt the lab assigns every unacknowledged chunk to one
 // neighbour as a first copy. A light node offers further copies only of acknowledged chunks, and from the second attempt on.
 type publication struct {
@@ -16,6 +18,7 @@ type publication struct {
 	// acknowledged chunks are announced by a neighbour. acknowledgedBefore were so when the attempt began.
 	acknowledged, acknowledgedBefore update.ChunkSet
 	attemptCount                     int
+	wasComplete                      bool
 	// attemptAt is when the attempt began, and activeAt when a chunk was last requested or acknowledged.
 	attemptAt, activeAt time.Duration
 	// attemptEnd is set once half of the attempt's receivers are done.
@@ -102,16 +105,18 @@ func (r *Round) advancePublication(now time.Duration) {
 		}
 	}
 	isComplete, idleTimeout := acknowledged == r.Geometry.AllChunks(), r.timing.ChunkTimeout()/2
+	// If the receivers are merely overloaded, each attempt adds to their load.
+	attemptTimeout := idleTimeout << min(own.attemptCount, maxAttemptDoublings)
 	if acknowledged&^own.acknowledged != 0 {
-		if own.activeAt = now; isComplete && own.attemptCount == 0 {
-			r.machine.uploadTime = now - own.releasedAt
+		if own.activeAt = now; isComplete && !own.wasComplete {
+			own.wasComplete, r.machine.uploadTime = true, now-own.releasedAt
 		}
 	}
 	own.acknowledged = acknowledged
 	if 2*doneCount >= max(receiverCount, 1) {
-		own.attemptEnd.Arm(now + max(idleTimeout, (now-own.attemptAt)/2))
+		own.attemptEnd.Arm(now + max(attemptTimeout, (now-own.attemptAt)/2))
 	}
-	isStalled := now >= own.activeAt+idleTimeout+r.getSlowestUploadTime((sent&^acknowledged).Count())
+	isStalled := now >= own.activeAt+attemptTimeout+r.getSlowestUploadTime((sent&^acknowledged).Count())
 	if !isComplete && (isStalled || own.attemptEnd.IsDue(now)) {
 		for _, p := range r.fullPeers {
 			p.hasFailed = p.assigned&^acknowledged != 0

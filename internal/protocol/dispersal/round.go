@@ -278,12 +278,13 @@ func (r *Round) pollTimeouts(now time.Duration) {
 	}
 	r.advancePublication(now)
 	r.rotateNeighbors(now)
-	interval := r.timing.TransferPoll()
-	if len(r.queue) > 0 || r.isUploading() || (r.isFull() && (r.closedAt.IsSet() || r.demand != nil)) {
+	isPublishing := r.isUploading() || (r.publication != nil && now < r.publication.activeAt+r.timing.ChunkTimeout())
+	isAwaitingHolders := r.isFull() && (r.closedAt.IsSet() || r.demand != nil)
+	if len(r.queue) > 0 || isPublishing || isAwaitingHolders {
 		r.scheduleStep(now)
 	} else {
 		r.nextStep.Arm(now)
-		r.nextPoll.Arm(now + idlePollFactor*interval)
+		r.nextPoll.Arm(now + idlePollFactor*r.timing.TransferPoll())
 	}
 }
 

@@ -15,6 +15,10 @@ const (
 	// minWindowBytes batches small chunks, whose cost is the number of messages.
 	minWindowBytes = 16 << 10
 	maxWindowBytes = 16 << 20
+	// The requests to all holders, and to all labs, take at most this long at the nominal link rate. On a slow link
+	// the smallest windows alone would queue for longer than the timeout.
+	holderQueueTime, labQueueTime = 800 * time.Millisecond, 400 * time.Millisecond
+	minTotalWindows               = 8
 )
 
 type chunkKey struct {
@@ -26,9 +30,9 @@ type chunkKey struct {
 type source struct {
 	peer     *peer
 	requests *fetch.Tracker[chunkKey]
-	// isUnreliable says that it has left a request unanswered or overdue.
-	isUnreliable bool
-	// speed is deliveredCount per second of requestedFor, the time with pending requests.
+	// hasFailed says that it has left a request unanswered or overdue.
+	hasFailed bool
+	// speed is deliveredCount per second of requestedFor, the time with pending requests. That of a lab stays 0.
 	speed          float64
 	deliveredCount int
 	requestedFor   time.Duration
@@ -36,7 +40,7 @@ type source struct {
 	best priority
 }
 
-func (r *Round) newTracker() *fetch.Tracker[chunkKey] {
+func (r *Round) newTracker(queueTime time.Duration) *fetch.Tracker[chunkKey] {
 	windowBytes := max(r.Geometry.ChunkBytes, minWindowBytes)
 	if r.Layout.Count() == 1 {
 		windowBytes = max(windowBytes, update.TargetChunkBytes/2)
@@ -44,6 +48,7 @@ func (r *Round) newTracker() *fetch.Tracker[chunkKey] {
 	return fetch.NewTracker[chunkKey](fetch.Options{
 		MinWindowBytes: windowBytes, InitialWindowBytes: 2 * windowBytes,
 		MaxWindowBytes: max(2*windowBytes, min(maxWindowBytes, maxPendingChunks/2*r.Geometry.ChunkBytes)),
+		MaxTotalBytes:  max(int(queueTime/max(r.getLinkTime(windowBytes, 1), 1)), minTotalWindows) * windowBytes,
 		QueueDelay:     timing.ChunkQueueDelay, MinTimeout: r.timing.ChunkTimeout(),
 		Backoff: fetch.Backoff{Min: r.timing.TransferPoll(), Max: r.timing.ProgressTimeout()},
 	})
@@ -56,12 +61,15 @@ func (p *peer) getSource(participant genesis.Participant) *source {
 	return &p.asHolder
 }
 
-func (s *source) updateSpeed(elapsed time.Duration) float64 {
+func (s *source) isReliable() bool { return s.deliveredCount > 0 && !s.hasFailed }
+
+func (s *source) updateSpeed(elapsed time.Duration) {
 	if s.requests.GetPendingBytes(s.peer.id) > 0 {
 		s.requestedFor += elapsed
 	}
-	s.speed = float64(s.deliveredCount) / (s.requestedFor + timing.ChunkQueueDelay).Seconds()
-	return s.speed
+	if s == &s.peer.asHolder {
+		s.speed = float64(s.deliveredCount) / (s.requestedFor + timing.ChunkQueueDelay).Seconds()
+	}
 }
 
 func (r *Round) addRequest(now time.Duration, s *source, key chunkKey) {
@@ -97,9 +105,14 @@ func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk
 func (r *Round) failRequest(now time.Duration, p *peer, key chunkKey) {
 	if s := p.getSource(key.participant); s.requests.Fail(now, p.id, key) {
 		*r.getAvailable(p, key.participant) &^= 1 << key.index
-		s.isUnreliable = true
-		r.releaseRequest(key)
+		r.recordFailure(p, key)
 	}
+}
+
+func (r *Round) recordFailure(p *peer, key chunkKey) {
+	p.getSource(key.participant).hasFailed = true
+	r.failed[key.participant] |= 1 << key.index
+	r.releaseRequest(key)
 }
 
 func (r *Round) releaseRequest(key chunkKey) {
@@ -111,8 +124,7 @@ func (r *Round) releaseRequest(key chunkKey) {
 // expireRequests lets other peers supply the chunks that a slow or frozen peer owes.
 func (r *Round) expireRequests(now time.Duration) {
 	for _, request := range append(r.holderRequests.Expire(now), r.labRequests.Expire(now)...) {
-		r.findPeer(request.Peer).getSource(request.Key.participant).isUnreliable = true
-		r.releaseRequest(request.Key)
+		r.recordFailure(r.findPeer(request.Peer), request.Key)
 	}
 }
 

@@ -47,7 +47,7 @@ func (r *Round) DescribeUploadProblem() string {
 	case own == nil:
 		return ""
 	case own.attemptCount > 1 && own.acknowledged != r.Geometry.AllChunks():
-		return fmt.Sprintf("full nodes have stored only %d of the update's %d chunks; %s",
+		return fmt.Sprintf("full nodes have stored only %d of the update's %d chunks: either the audit refuses its header, or its uplink fails; %s",
 			own.acknowledged.Count(), r.Geometry.ChunkCount, connectivity())
 	case m.isIsolated():
 		return connectivity() + ", which must relay its update; check its outbound connections"

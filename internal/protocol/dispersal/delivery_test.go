@@ -1,0 +1,81 @@
+package dispersal
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWithheldKeyOrPayloadTimesOutAfterClosing(t *testing.T) {
+	for _, withholdsKey := range []bool{true, false} {
+		f, peer := newHolder(t)
+		f.addHeaders(lightLab)
+		if f.advance(time.Minute); withholdsKey {
+			f.closeRound()
+		} else {
+			f.closeRound(lightLab)
+		}
+		if f.advance(2900 * millisecond); f.isFlushed {
+			t.Fatal("the audit is flushed while the update may still come")
+		}
+		f.advance(400 * millisecond)
+		f.requireUnavailable(lightLab)
+		f.closeRound(lightLab)
+		f.announce(peer, allChunks, lightLab)
+		f.advance(time.Second, peer)
+		f.requireStored(lightLab, sureChunks)
+	}
+}
+
+func TestDrippingLabTimesOutAfterTheDeliveryTimeout(t *testing.T) {
+	f := newFixture(t, true, 100)
+	f.connect(lightLab)
+	f.closeRound(lightLab)
+	f.announce(lightLab, allChunks, lightLab)
+	for range 4 {
+		f.advance(1450 * millisecond)
+		f.deliver(lightLab, 1)
+	}
+	f.requireUnavailable()
+	f.advance(500 * millisecond)
+	f.requireUnavailable(lightLab)
+}
+
+func TestTimeBehindABacklogDoesNotCountAgainstAnUpdate(t *testing.T) {
+	f, peer := newHolder(t)
+	labs := f.listLightLabs(21)
+	f.closeRound(labs...)
+	f.announce(peer, allChunks, labs[:20]...)
+	for _, lab := range labs[:20] {
+		f.dag.resolved.Add(int(lab))
+	}
+	f.runBacklog(10*time.Second, peer, 1)
+	f.requireUnavailable()
+	f.advance(1500*millisecond, peer)
+	f.requireUnavailable(labs[20])
+}
+
+func TestTimeoutIsSignedOnlyWhenTheCutWaitsForNothingElse(t *testing.T) {
+	f, _ := newHolder(t)
+	f.closeRound(lightLab, lightLab+1)
+	f.storeChunks(allChunks, lightLab+1)
+	if f.advance(10 * time.Second); !f.isFlushed {
+		t.Fatal("the approvals wait for an update that has timed out")
+	}
+	f.requireUnavailable()
+	f.dag.disputed.Add(int(lightLab + 1))
+	f.HandleConsensus(f.now)
+	f.collectOutput()
+	f.requireUnavailable(lightLab)
+}
+
+func TestNodeThatLacksMostUpdatesWaitsForTheGracePeriod(t *testing.T) {
+	f, _ := newHolder(t)
+	f.closeRound(f.listLightLabs(labCount/2 + 1)...)
+	if f.advance(40 * time.Second); f.isFlushed {
+		t.Fatal("the audit is flushed early")
+	}
+	if f.advance(4 * time.Second); !f.isFlushed {
+		t.Fatal("the audit is not flushed before the grace period ends")
+	}
+	f.requireUnavailable()
+}

@@ -1,0 +1,285 @@
+package dispersal
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/update"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+const millisecond = time.Millisecond
+
+func isHello(message Message) bool { return message.IsHello }
+
+// newHolder returns the tested full node and a connected neighbour.
+func newHolder(t testing.TB) (*fixture, genesis.Participant) {
+	f := newFixture(t, true, 1000)
+	f.connect(f.getPeerAt(14))
+	return f, f.getPeerAt(14)
+}
+
+func TestFurtherPiecesAreFetchedInRankOrderOnlyWhileTheyLackEndorsements(t *testing.T) {
+	f, peer := newHolder(t)
+	f.addHeaders(lightLab)
+	f.announce(peer, allChunks, lightLab)
+	f.advance(10*time.Second, peer)
+	f.requireStored(lightLab, sureChunks)
+	f.dag.endorsedStripes = 1 << 8
+	f.closeRound(lightLab)
+	f.advance(1400*millisecond, peer)
+	f.requireStored(lightLab, sureChunks)
+	if f.advance(400 * millisecond); !slices.Equal(f.requests[peer], []chunkKey{{lightLab, 9}, {lightLab, 7}}) {
+		t.Fatalf("the requests are %v, expected stripes 9 and 7", f.requests[peer])
+	}
+	f.advance(time.Second, peer)
+	f.requireStored(lightLab, sureChunks|1<<9|1<<7)
+	// The node is not among the first 2f+1 holders of stripes 0 to 4.
+	f.advance(20*time.Second, peer)
+	f.requireStored(lightLab, 0xfee0)
+	f.requireUnavailable()
+}
+
+func TestAnyNodeRelaysAnUnendorsedPieceThatOnlyItsLabOffers(t *testing.T) {
+	f, _ := newHolder(t)
+	f.connect(lightLab)
+	f.announce(lightLab, allChunks, lightLab)
+	f.closeRound(lightLab)
+	f.advance(2*time.Second, lightLab)
+	f.requireStored(lightLab, allChunks)
+}
+
+func TestFirstCopiesOfOtherStripesAreRelayedUpToALimit(t *testing.T) {
+	f, _ := newHolder(t)
+	labs := f.listLightLabs(30)
+	f.connect(labs...)
+	f.addHeaders(labs...)
+	for _, lab := range labs {
+		f.receive(lab, Message{FirstCopies: allChunks, Announcements: listChunks(allChunks, lab)})
+	}
+	f.advance(time.Second, labs...)
+	f.requireStored(labs[0], allChunks)
+	f.requireStored(labs[29], sureChunks)
+}
+
+func TestLabSuppliesOnlyWhatNoHolderOffersOrDelivers(t *testing.T) {
+	f, peer := newHolder(t)
+	holders := []genesis.Participant{peer, f.getPeerAt(13), f.getPeerAt(12), f.getPeerAt(11), f.getPeerAt(10)}
+	f.connect(append(holders[1:], lightLab)...)
+	f.addHeaders(lightLab, lightLab+1)
+	for index, holder := range holders {
+		f.announce(holder, 0x8000>>index, lightLab+1)
+	}
+	f.advance(100*millisecond, holders...)
+	for _, holder := range holders {
+		f.announce(holder, 0x4000, lightLab)
+	}
+	f.announce(lightLab, allChunks, lightLab)
+	f.advance(time.Second, lightLab)
+	f.requireStored(lightLab, sureChunks&^0x4000)
+	f.advance(time.Second, lightLab)
+	f.requireStored(lightLab, sureChunks)
+}
+
+// runBacklog lets peer deliver count chunks every 100 ms.
+func (f *fixture) runBacklog(duration time.Duration, peer genesis.Participant, count int, servers ...genesis.Participant) {
+	for range duration / (100 * millisecond) {
+		f.advance(100*millisecond, servers...)
+		f.deliver(peer, count)
+	}
+}
+
+func TestBacklogDelaysLaterPrioritiesButNotFirstCopies(t *testing.T) {
+	for _, linkMbit := range []float64{1000, 20} {
+		f := newFixture(t, true, linkMbit)
+		busy, other, labs := f.getPeerAt(14), f.getPeerAt(13), f.listLightLabs(32)
+		first, last := labs[0], labs[31]
+		f.connect(busy, other, last)
+		f.closeRound(labs...)
+		f.storeChunks(sureChunks, first)
+		f.announce(busy, sureChunks, labs[22:31]...)
+		f.announce(other, 1<<9, first)
+		f.runBacklog(time.Second, busy, 1)
+		f.receive(last, Message{FirstCopies: 1, Announcements: listChunks(1, last)})
+		f.runBacklog(2*time.Second, busy, 1, other, last)
+		f.requireStored(last, 1)
+		// On the slow link the round has two groups, and the first is completed before the second.
+		if linkMbit == 20 {
+			f.requireStored(first, sureChunks|1<<9)
+		} else {
+			f.requireStored(first, sureChunks)
+		}
+	}
+}
+
+func TestSlowSourceDelaysNoLaterPriority(t *testing.T) {
+	f, fast := newHolder(t)
+	slow, labs := f.getPeerAt(13), f.listLightLabs(20)
+	f.connect(slow)
+	f.closeRound(labs...)
+	f.announce(fast, allChunks, labs[:10]...)
+	f.announce(slow, allChunks, labs[10:]...)
+	f.runBacklog(2500*millisecond, slow, 1, fast)
+	f.requireStored(labs[0], 0xff80)
+}
+
+func TestHomeStripeOfADrawnRingIsFetchedFirst(t *testing.T) {
+	f, peer := newHolder(t)
+	f.homeChunks = 1 << 3
+	labs := f.listLightLabs(2)
+	f.addHeaders(labs...)
+	f.announce(peer, allChunks, labs...)
+	if f.advance(100 * millisecond); !slices.Equal(f.requests[peer][:2], []chunkKey{{labs[0], 3}, {labs[1], 3}}) {
+		t.Errorf("the requests are %v, expected stripe 3 first", f.requests[peer])
+	}
+}
+
+func TestSourceThatDiesMidPayloadIsReplaced(t *testing.T) {
+	for _, failure := range []string{"freezes", "disconnects", "rejects"} {
+		f, dying := newHolder(t)
+		other, timeout := f.getPeerAt(13), 200*millisecond
+		f.addHeaders(lightLab)
+		f.announce(dying, allChunks, lightLab)
+		f.advance(100 * millisecond)
+		f.connect(other)
+		f.announce(other, allChunks, lightLab)
+		switch failure {
+		case "freezes":
+			timeout += f.timing.ChunkTimeout()
+		case "disconnects":
+			f.machine.RemovePeer(f.now, dying)
+		case "rejects":
+			f.receive(dying, Message{Rejections: listChunks(allChunks, lightLab)})
+		}
+		f.advance(timeout, other)
+		f.requireStored(lightLab, sureChunks)
+	}
+}
+
+func TestNeighborThatWithholdsItsOwnPayloadStillSuppliesOthers(t *testing.T) {
+	f, peer := newHolder(t)
+	f.addHeaders(peer, lightLab)
+	f.announce(peer, allChunks, peer)
+	f.advance(3 * time.Second)
+	delete(f.requests, peer)
+	f.announce(peer, allChunks, lightLab)
+	f.advance(time.Second, peer)
+	f.requireStored(lightLab, sureChunks)
+}
+
+func TestStripesOfALaggingHolderAreHeldUntilItCatchesUp(t *testing.T) {
+	for _, isClosed := range []bool{false, true} {
+		f, lagging := newHolder(t)
+		setProgress := func(peer genesis.Participant, progress int) {
+			if f.dag.pieceCounts[peer] = 0; isClosed {
+				// A censor's notes claim full progress.
+				f.dag.pieceCounts[peer], progress = progress*sureChunks.Count(), labCount
+			}
+			f.AddProgressNote(peer, binary.BigEndian.AppendUint16(nil, uint16(progress)))
+		}
+		labs := f.listLightLabs(30)
+		if f.addHeaders(labs...); isClosed {
+			f.closeRound(labs...)
+		}
+		f.storeChunks(sureChunks, labs...)
+		for position := range testedPosition {
+			setProgress(f.getPeerAt(position), 30)
+		}
+		for _, step := range []struct {
+			progress int
+			expected update.ChunkSet
+		}{{10, sureChunks | 1<<9}, {22, sureChunks | 1<<9}, {30, sureChunks}, {22, sureChunks}} {
+			setProgress(lagging, step.progress)
+			if f.advance(3 * time.Second); f.heldChunks != step.expected {
+				t.Fatalf("closed %t, progress %d: the node holds %#x, expected %#x", isClosed, step.progress, f.heldChunks, step.expected)
+			}
+		}
+		if (f.noteCount == 1) == isClosed {
+			t.Errorf("closed %t: the node has published %d progress notes", isClosed, f.noteCount)
+		}
+	}
+}
+
+func TestUnattestedStripesAreFetchedAfterTheOwnAttestation(t *testing.T) {
+	f, peer := newHolder(t)
+	f.closeRound(lightLab, lightLab+1)
+	table, unattested := buildTable(getPayloadID(lightLab)), availability.StripeSet(0x8201)
+	f.SetDemand(f.now, table, unattested, false)
+	f.announce(peer, allChunks, lightLab, lightLab+1)
+	f.advance(2*time.Second, peer)
+	f.requireStored(lightLab, 0x8000)
+	f.SetDemand(f.now, table, unattested, true)
+	f.advance(2*time.Second, peer)
+	f.requireStored(lightLab, 0x8200)
+	if f.advance(5*time.Second, peer); f.complete != unattested {
+		t.Errorf("the complete stripes are %#x, expected %#x", f.complete, unattested)
+	}
+	f.requireStored(lightLab+1, 0)
+}
+
+func TestAcceptedPayloadOfEquivocatorIsFetched(t *testing.T) {
+	f, peer := newHolder(t)
+	f.closeRound(lightLab)
+	f.storeChunks(sureChunks, lightLab)
+	accepted := update.ID{Participant: lightLab, PayloadHash: signing.Hash{2}}
+	f.SetDemand(f.now, buildTable(accepted), f.Layout.Stripes(), false)
+	f.storeChunks(sureChunks, lightLab)
+	f.advance(0)
+	clear(f.messages)
+	f.advance(500 * millisecond)
+	if f.requireStored(lightLab, 0); !slices.ContainsFunc(f.messages[peer], isHello) {
+		t.Fatal("the node does not ask for new announcements")
+	}
+	f.announce(peer, allChunks, lightLab)
+	f.advance(500*millisecond, peer)
+	if f.requireStored(lightLab, sureChunks); f.complete != 0 {
+		t.Fatalf("stripes %#x are complete without the accepted payload's key", f.complete)
+	}
+	f.AddKey(f.now, Key{ID: accepted})
+	if f.advance(100 * millisecond); f.complete != availability.StripeSet(sureChunks) {
+		t.Errorf("the complete stripes are %#x", f.complete)
+	}
+}
+
+func TestDamagedChunkIsFetchedAgain(t *testing.T) {
+	f, peer := newHolder(t)
+	f.closeRound(lightLab)
+	f.storeChunks(sureChunks, lightLab)
+	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), f.Layout.Stripes(), false)
+	f.HandleDamage(f.now, update.ChunkID{ID: getPayloadID(lightLab), Index: 15})
+	f.collectOutput()
+	clear(f.messages)
+	if f.advance(500 * millisecond); f.complete != 0x7c00 || !slices.ContainsFunc(f.messages[peer], isHello) {
+		t.Fatalf("the complete stripes are %#x after the damage, or no hello is sent", f.complete)
+	}
+	f.announce(peer, allChunks, lightLab)
+	if f.advance(500*millisecond, peer); f.complete != 0xfc00 {
+		t.Errorf("the complete stripes are %#x after the repair", f.complete)
+	}
+}
+
+func TestNeighborsThatDeliverNothingGetOnlySpareUploadCapacity(t *testing.T) {
+	// The link carries 51 chunks per second.
+	f := newFixture(t, true, 100)
+	generous, greedy, labs := f.getPeerAt(14), f.getPeerAt(13), f.listLightLabs(32)
+	f.connect(generous, greedy)
+	f.addHeaders(labs...)
+	f.announce(generous, sureChunks, labs...)
+	f.advance(2*time.Second, generous)
+	f.receive(greedy, Message{Requests: listChunks(sureChunks, labs...)})
+	for _, lab := range labs[:30] {
+		f.receive(generous, Message{Requests: listChunks(0xf800, lab)})
+		f.advance(100 * millisecond)
+	}
+	contendedCount := f.sentCounts[greedy]
+	if f.sentCounts[generous] != 150 || contendedCount < initialCredit+10 || contendedCount > initialCredit+20 {
+		t.Fatalf("in 3 s the generous neighbour got %d chunks of 150, and the greedy one %d", f.sentCounts[generous], contendedCount)
+	}
+	if f.advance(2 * time.Second); f.sentCounts[greedy] < contendedCount+70 {
+		t.Errorf("the greedy neighbour got %d chunks in 2 s of an idle link", f.sentCounts[greedy]-contendedCount)
+	}
+}

@@ -1,0 +1,262 @@
+package dispersal
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/update"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Each stripe is one chunk of 244 kB, and has 6 sure holders. The node at ring position p has rank p-s in stripe s.
+const (
+	labCount, fullNodeCount, stripeCount = 48, 16, 16
+	// testedPosition is that of the tested full node, whose sure stripes are 10 to 15.
+	testedPosition = 15
+
+	allChunks  update.ChunkSet = 0xffff
+	sureChunks update.ChunkSet = 0xfc00
+
+	lightLab   genesis.Participant = 40
+	validProof                     = "proof"
+)
+
+// fakeConsensus is a DAG whose contents the test sets.
+type fakeConsensus struct {
+	timely, resolved, disputed lattice.Bits
+	// endorsedStripes have enough endorsements for every update.
+	endorsedStripes availability.StripeSet
+	pieceCounts     [fullNodeCount]int
+	graceEnd        machine.Deadline
+}
+
+func (c *fakeConsensus) Timely() lattice.Bits                { return c.timely }
+func (c *fakeConsensus) Resolved() lattice.Bits              { return c.resolved }
+func (c *fakeConsensus) Disputed() lattice.Bits              { return c.disputed }
+func (c *fakeConsensus) CountEndorsedPieces(creator int) int { return c.pieceCounts[creator] }
+func (c *fakeConsensus) GraceEnd() (time.Duration, bool)     { return c.graceEnd.Get() }
+func (c *fakeConsensus) ClosingProof() []byte                { return []byte(validProof) }
+func (c *fakeConsensus) EnoughEndorsed(stripe int) lattice.Bits {
+	if c.endorsedStripes.Contains(stripe) {
+		return c.timely
+	}
+	return nil
+}
+
+// fixture is one machine. The test plays its neighbours, and audits complete at once.
+type fixture struct {
+	*Round
+	t   testing.TB
+	dag *fakeConsensus
+	now time.Duration
+
+	// These fields accumulate the output. requests holds those that the test has not answered.
+	requests               map[genesis.Participant][]chunkKey
+	messages               map[genesis.Participant][]Message
+	sentCounts             map[genesis.Participant]int
+	neighbors, unavailable []genesis.Participant
+	reveals                []Key
+	complete               availability.StripeSet
+	isFlushed              bool
+	noteCount              int
+}
+
+func newFixture(t testing.TB, isFull bool, linkMbit float64) *fixture {
+	config := testnetwork.New(labCount, fullNodeCount, func(file *genesis.File) {
+		file.Settings.Stripes, file.Settings.LinkMbit = stripeCount, linkMbit
+		file.Model.Tensors[0].Shape = []int{10_000_000}
+	}).Config
+	options := RoundOptions{
+		Config: config, Round: 1, Self: lightLab, Layout: availability.NewLayout(config),
+		Geometry: update.NewGeometry(availability.GetCodecLayout(config)),
+	}
+	f := &fixture{
+		t: t, dag: &fakeConsensus{timely: lattice.NewBits(labCount), resolved: lattice.NewBits(labCount), disputed: lattice.NewBits(labCount)},
+		requests: map[genesis.Participant][]chunkKey{}, messages: map[genesis.Participant][]Message{}, sentCounts: map[genesis.Participant]int{},
+	}
+	for creator := range f.dag.pieceCounts {
+		f.dag.pieceCounts[creator] = labCount * stripeCount
+	}
+	if isFull {
+		options.Self = genesis.Participant(options.Layout.CreatorAt(testedPosition))
+		options.Consensus, options.HomeStripes = f.dag, availability.StripeSet(sureChunks)
+	} else {
+		options.VerifyClosingProof = func(proof []byte) error {
+			if string(proof) != validProof {
+				return errors.New("invalid proof")
+			}
+			return nil
+		}
+	}
+	f.Round = New(rand.New(rand.NewPCG(1, 2))).OpenRound(0, options)
+	f.collectOutput()
+	return f
+}
+
+func (f *fixture) getPeerAt(position int) genesis.Participant {
+	return genesis.Participant(f.Layout.CreatorAt(position))
+}
+
+// listLightLabs returns count light labs in the round's order.
+func (f *fixture) listLightLabs(count int) []genesis.Participant {
+	return slices.DeleteFunc(slices.Clone(f.order), f.Config.IsFull)[:count]
+}
+
+func (f *fixture) collectOutput() {
+	ready := f.machine.Ready()
+	for _, outgoing := range ready.Messages {
+		message, err := DecodeMessage(outgoing.Data)
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		f.messages[outgoing.Peer] = append(f.messages[outgoing.Peer], message)
+		for participant, index := range message.Requests.All() {
+			f.requests[outgoing.Peer] = append(f.requests[outgoing.Peer], chunkKey{participant, index})
+		}
+	}
+	for _, request := range ready.Neighbors {
+		f.neighbors = request.Peers
+	}
+	for _, send := range ready.Sends {
+		f.sentCounts[send.Peer] += len(send.Chunks)
+	}
+	for _, job := range ready.Audits {
+		f.HandleAudit(f.now, job.Header.Participant, job.Stripes)
+	}
+	for _, header := range ready.Unavailable {
+		f.unavailable = append(f.unavailable, header.Participant)
+	}
+	if ready.Complete != nil {
+		f.complete = *ready.Complete
+	}
+	if ready.ProgressNote != nil {
+		f.noteCount++
+	}
+	f.reveals, f.isFlushed = append(f.reveals, ready.Reveals...), f.isFlushed || ready.FlushAudit
+}
+
+// advance lets duration pass, during which servers answer every request at once.
+func (f *fixture) advance(duration time.Duration, servers ...genesis.Participant) {
+	end := f.now + duration
+	for {
+		f.collectOutput()
+		for _, peer := range servers {
+			f.deliver(peer, len(f.requests[peer]))
+		}
+		at, ok := f.machine.NextTick()
+		if !ok || at > end {
+			f.now = end
+			return
+		}
+		f.now = max(f.now, at)
+		f.machine.Tick(f.now)
+	}
+}
+
+// deliver answers the oldest count requests to peer.
+func (f *fixture) deliver(peer genesis.Participant, count int) {
+	count = min(count, len(f.requests[peer]))
+	for _, key := range f.requests[peer][:count] {
+		f.HandleChunk(f.now, peer, update.ChunkID{ID: f.entries[key.participant].id, Index: key.index}, true)
+	}
+	f.requests[peer] = f.requests[peer][count:]
+}
+
+func (f *fixture) tryReceive(peer genesis.Participant, message Message) error {
+	message.Round = 1
+	return f.machine.Receive(f.now, peer, message.Encode())
+}
+
+func (f *fixture) receive(peer genesis.Participant, message Message) {
+	f.t.Helper()
+	if err := f.tryReceive(peer, message); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) connect(peers ...genesis.Participant) {
+	for _, peer := range peers {
+		f.machine.AddPeer(f.now, peer)
+		f.receive(peer, Message{IsReply: true, Interest: allChunks})
+	}
+}
+
+func listChunks(chunks update.ChunkSet, labs ...genesis.Participant) (list ChunkList) {
+	for _, lab := range labs {
+		list.Add(lab, chunks)
+	}
+	return list
+}
+
+func (f *fixture) announce(peer genesis.Participant, chunks update.ChunkSet, labs ...genesis.Participant) {
+	f.receive(peer, Message{Announcements: listChunks(chunks, labs...)})
+}
+
+func getPayloadID(lab genesis.Participant) update.ID {
+	return update.ID{Participant: lab, PayloadHash: signing.Hash{1, byte(lab)}}
+}
+
+func (f *fixture) addHeaders(labs ...genesis.Participant) {
+	for _, lab := range labs {
+		f.AddHeaders(f.now, []certificate.Header{{Participant: lab, Round: 1, PayloadHash: getPayloadID(lab).PayloadHash}})
+		f.dag.timely.Add(int(lab))
+	}
+}
+
+// closeRound adds the headers of labs, closes the round and reveals their keys.
+func (f *fixture) closeRound(labs ...genesis.Participant) {
+	f.addHeaders(labs...)
+	f.dag.graceEnd.Arm(f.now + f.timing.Grace())
+	f.HandleConsensus(f.now)
+	for _, lab := range labs {
+		f.AddKey(f.now, Key{ID: getPayloadID(lab)})
+	}
+}
+
+// storeChunks makes the node store chunks that it has not requested.
+func (f *fixture) storeChunks(chunks update.ChunkSet, labs ...genesis.Participant) {
+	for lab, index := range listChunks(chunks, labs...).All() {
+		f.HandleChunk(f.now, f.Self, update.ChunkID{ID: getPayloadID(lab), Index: index}, true)
+	}
+}
+
+func buildTable(accepted ...update.ID) certificate.Table {
+	table := make(certificate.Table, labCount)
+	for _, id := range accepted {
+		table[id.Participant] = certificate.Value{Kind: certificate.Accept, PayloadHash: id.PayloadHash}
+	}
+	return table
+}
+
+func (f *fixture) requireStored(lab genesis.Participant, expected update.ChunkSet) {
+	f.t.Helper()
+	if stored := f.entries[lab].stored; stored != expected {
+		f.t.Fatalf("at %v the node stores chunks %#x of lab %d, expected %#x", f.now, stored, lab, expected)
+	}
+}
+
+func (f *fixture) requireUnavailable(expected ...genesis.Participant) {
+	f.t.Helper()
+	if !slices.Equal(f.unavailable, expected) {
+		f.t.Fatalf("at %v the node has refused labs %v, expected %v", f.now, f.unavailable, expected)
+	}
+}
+
+// getOffer returns the chunks of the own payload that were announced to peer.
+func (f *fixture) getOffer(peer genesis.Participant) (offer update.ChunkSet) {
+	for _, message := range f.messages[peer] {
+		for _, index := range message.Announcements.All() {
+			offer |= 1 << index
+		}
+	}
+	return offer
+}

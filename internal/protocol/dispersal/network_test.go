@@ -1,0 +1,75 @@
+package dispersal_test
+
+import (
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/history"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
+	"github.com/jinhollow/jinhollow/internal/testing/simulation"
+)
+
+// baseScenario is scenarios/transfer with fewer labs. As there, the sure stripes take 25 s.
+const baseScenario = `
+labs = 60
+full_nodes = 15
+holder_order = true
+genesis = {round_period = "2m"}
+model = {parameters = 40_000_000, trainer = "synthetic"}
+[[link]]
+upload_mbit = 100
+download_mbit = 100
+round_trip = "150ms"
+[[link]]
+nodes = "15-"
+inbound = false
+[[publish]]
+before_deadline = "6s"
+`
+
+func simulateRounds(t *testing.T, roundCount uint64, suffix string) *history.Report {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(baseScenario+suffix), scenario.Overrides{Rounds: &roundCount})
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := simulation.RunScenario(t.Context(), s, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func formatAdversary(kind, nodes string) string {
+	return "[[adversary]]\nkind = '" + kind + "'\nnodes = '" + nodes + "'\n"
+}
+
+func TestFaultyHoldersCostNoHonestUpdate(t *testing.T) {
+	const early, publishedBytes = "[[publish]]\nbefore_deadline = '16s'\n", 60 * 15.6e6
+	for _, test := range []struct {
+		name, suffix string
+		// maxSeconds counts from the last publish to the decision. maxShare is that of the published bytes at the busiest node.
+		maxSeconds, maxShare float64
+	}{
+		{"no faults", "", 32, 0.43},
+		{"spread", "[[publish]]\nbefore_deadline = '0s'\nmedian = '24s'\nsigma = 0.42\nmax = '60s'\n", 7, 0.4},
+		{"freeze", "[[fault]]\nkind = 'pause'\nnodes = '0-3'\nround = 1\ntrigger = 'publish'\noffset = '1s'\nduration = '60s'\n", 50, 0.65},
+		{"censor", early + formatAdversary("censor", "0-3"), 60, 0.75},
+		{"censor half", early + formatAdversary("censor", "0-3") + "victims = '0-27'\n", 60, 0.75},
+		{"slow serve", early + formatAdversary("slow_serve", "0-3"), 60, 0.75},
+		{"fetch only", early + formatAdversary("fetch_only", "0-3"), 60, 0.75},
+		{"wrong results", early + formatAdversary("wrong_model", "0-3"), 32, 0.8},
+		{"cheating labs", formatAdversary("withhold", "40-44") + formatAdversary("withhold_key", "45-49") + formatAdversary("drip", "50-58"), 33, 0.45},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			report := simulateRounds(t, 1, test.suffix)
+			round := report.Rounds[0]
+			if len(report.Violations) > 0 || round.TimelyHonestCount < 41 || round.TimelyHonestAcceptedCount < round.TimelyHonestCount {
+				t.Errorf("%d of %d honest updates are accepted: %v", round.TimelyHonestAcceptedCount, round.TimelyHonestCount, report.Violations)
+			}
+			seconds, share := round.PublishToDecisionSeconds.Max, round.PayloadBytesReceived.Max/publishedBytes
+			if t.Logf("%.1f s, %.2f of the bytes", seconds, share); seconds > test.maxSeconds || share > test.maxShare {
+				t.Errorf("expected at most %v s and %v of the bytes", test.maxSeconds, test.maxShare)
+			}
+		})
+	}
+}

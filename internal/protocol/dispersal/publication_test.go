@@ -1,0 +1,157 @@
+package dispersal
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+// newLab returns a light node that has released its payload to its base neighbours.
+func newLab(t *testing.T) (*fixture, []genesis.Participant) {
+	f := newFixture(t, false, 1000)
+	f.connect(f.neighbors...)
+	f.Release(f.now, Key{ID: getPayloadID(lightLab), Reveal: update.Reveal{7}})
+	f.advance(100 * millisecond)
+	return f, f.neighbors
+}
+
+func TestLightNodeSendsOneCopyAndThenOffersMore(t *testing.T) {
+	f, peers := newLab(t)
+	var all update.ChunkSet
+	for _, peer := range peers {
+		offer := f.getOffer(peer)
+		if offer&all != 0 || offer.Count() > 4 || offer&^update.ChunkSet(f.Layout.SureStripes(int(peer))) != 0 {
+			t.Fatalf("the offer %#x to node %d overlaps %#x, is too large, or is outside its stripes", offer, peer, all)
+		}
+		all |= offer
+		f.receive(peer, Message{Requests: listChunks(allChunks, lightLab), Announcements: listChunks(offer, lightLab)})
+		if f.collectOutput(); f.sentCounts[peer] != offer.Count() {
+			t.Fatalf("node %d was sent %d chunks, expected %d", peer, f.sentCounts[peer], offer.Count())
+		}
+	}
+	if f.advance(2 * time.Second); all != allChunks || f.getOffer(peers[0]) != allChunks {
+		t.Fatalf("the first copies are %#x, and the later offer is %#x", all, f.getOffer(peers[0]))
+	}
+	if len(f.neighbors) != len(peers)+1 {
+		t.Fatalf("the lab requests %d neighbours, expected one more than %d to read back", len(f.neighbors), len(peers))
+	}
+	f.connect(f.neighbors[len(peers)])
+	if f.advance(500 * millisecond); f.getOffer(f.neighbors[len(peers)]) != allChunks || f.DescribeUploadProblem() != "" {
+		t.Errorf("the further neighbour has no offer, or the upload has the problem %q", f.DescribeUploadProblem())
+	}
+}
+
+func TestChunksOfASlowReceiverGoToAnother(t *testing.T) {
+	f, peers := newLab(t)
+	stranded := f.getOffer(peers[0])
+	for _, peer := range peers[1:] {
+		f.announce(peer, f.getOffer(peer), lightLab)
+	}
+	// Each request is progress, so only the comparison with the other receivers ends the attempt.
+	for _, index := range slices.Collect(stranded.All())[:2] {
+		f.advance(650 * millisecond)
+		f.receive(peers[0], Message{Requests: listChunks(1<<index, lightLab)})
+	}
+	for _, peer := range peers[1:] {
+		stranded &^= f.getOffer(peer)
+	}
+	if stranded != 0 {
+		t.Errorf("chunks %#x are offered only to the slow receiver", stranded)
+	}
+}
+
+func TestLabWithSilentNeighborsReachesEveryFullNodeAndSaysWhy(t *testing.T) {
+	f, _ := newLab(t)
+	requested := map[genesis.Participant]bool{}
+	for range 40 {
+		f.advance(200 * millisecond)
+		for _, peer := range f.neighbors {
+			requested[peer] = true
+		}
+	}
+	if problem := f.DescribeUploadProblem(); len(requested) != fullNodeCount || !strings.Contains(problem, "only 0 of the update's 16 chunks") {
+		t.Errorf("the lab has tried %d of %d full nodes, and reports %q", len(requested), fullNodeCount, problem)
+	}
+}
+
+func TestIsolatedLabKeepsTheFullNodeThatItReaches(t *testing.T) {
+	f := newFixture(t, false, 1000)
+	f.advance(3 * time.Second)
+	reachable := f.neighbors[len(f.neighbors)-1]
+	f.connect(reachable)
+	f.advance(time.Minute)
+	f.Round = f.machine.OpenRound(f.now, f.RoundOptions)
+	f.receive(reachable, Message{IsReply: true})
+	f.Release(f.now, Key{ID: getPayloadID(lightLab)})
+	f.advance(100 * millisecond)
+	if slices.Contains(f.machine.base, reachable) || !slices.Contains(f.neighbors, reachable) || f.getOffer(reachable) != allChunks {
+		t.Errorf("the lab requests %v, and offers %#x to node %d", f.neighbors, f.getOffer(reachable), reachable)
+	}
+}
+
+func TestStarvedNodeLooksForOtherNeighbors(t *testing.T) {
+	f := newFixture(t, true, 1000)
+	base := f.neighbors
+	f.connect(base...)
+	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), f.Layout.Stripes(), false)
+	if f.advance(1500 * millisecond); len(f.neighbors) <= len(base) {
+		t.Errorf("the node requests only its %d base neighbours", len(base))
+	}
+}
+
+func TestKeyIsRevealedOnlyAfterAValidClosingProof(t *testing.T) {
+	hasReveal := func(message Message) bool { return len(message.Reveal) > 0 }
+	f, peers := newLab(t)
+	if f.tryReceive(peers[0], Message{ClosingProof: []byte("forged")}) == nil {
+		t.Fatal("a forged proof is no error")
+	}
+	f.receive(peers[0], Message{ClosingProof: []byte(validProof)})
+	if f.advance(time.Hour); slices.ContainsFunc(f.messages[peers[1]], hasReveal) {
+		t.Fatal("the key is revealed, though the only proofs are from a neighbour that forged one")
+	}
+	f.receive(peers[1], Message{ClosingProof: []byte(validProof)})
+	f.machine.RemovePeer(f.now, peers[2])
+	f.collectOutput()
+	delete(f.messages, peers[2])
+	f.connect(peers[2])
+	f.collectOutput()
+	for _, peer := range peers {
+		if !slices.ContainsFunc(f.messages[peer], hasReveal) {
+			t.Errorf("node %d has no reveal", peer)
+		}
+	}
+}
+
+func TestFullNodeRevealsOnClosing(t *testing.T) {
+	f, _ := newHolder(t)
+	f.Release(f.now, Key{ID: getPayloadID(f.Self)})
+	if f.advance(time.Minute); len(f.reveals) != 0 {
+		t.Fatal("the key is revealed before closing")
+	}
+	f.closeRound()
+	if f.collectOutput(); len(f.reveals) != 1 {
+		t.Errorf("%d keys are revealed, expected 1", len(f.reveals))
+	}
+}
+
+func TestPublishLeadFollowsTheUplinkAndTheRoundsBytes(t *testing.T) {
+	f, peers := newLab(t)
+	if lead := f.GetPublishLead(); lead != 2*time.Second {
+		t.Errorf("the lead of a small round is %v, expected 2s", lead)
+	}
+	for index := range stripeCount {
+		f.announce(peers[0], 1<<index, lightLab)
+		f.advance(500 * millisecond)
+	}
+	if lead := f.GetPublishLead(); lead < 10*time.Second || lead > 11*time.Second {
+		t.Errorf("the lead after an upload of 7.7 s is %v, expected 10 to 11 s", lead)
+	}
+	// The 11 stripes of depth 2f+1 take 51.6 s.
+	if lead := newFixture(t, true, 20).GetPublishLead(); lead < 22*time.Second || lead > 25*time.Second {
+		t.Errorf("the lead on slow links is %v, expected 22 to 25 s", lead)
+	}
+}
