@@ -58,3 +58,13 @@
 	VPOR      Y11, Y2, Y2; \
 	VPSIGND   Y1, Y2, Y2;  \
 	VPSRLD    $3, Y1, Y1
+
+// REDUCE_MAXIMUM leaves the largest unsigned 32-bit lane of Y0 in AX. It clobbers Y0 and Y1.
+#define REDUCE_MAXIMUM \
+	VEXTRACTI128 $1, Y0, X1;    \
+	VPMAXUD      X1, X0, X0;    \
+	VPSHUFD      $0x4e, X0, X1; \
+	VPMAXUD      X1, X0, X0;    \
+	VPSHUFD      $0xb1, X0, X1; \
+	VPMAXUD      X1, X0, X0;    \
+	VMOVD        X0, AX

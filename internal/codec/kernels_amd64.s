@@ -61,14 +61,8 @@ loop:
 	SUBQ    $32, CX
 	JGE     loop
 
-	VEXTRACTI128 $1, Y0, X1
-	VPMAXUD      X1, X0, X0
-	VPSHUFD      $0x4e, X0, X1
-	VPMAXUD      X1, X0, X0
-	VPSHUFD      $0xb1, X0, X1
-	VPMAXUD      X1, X0, X0
-	VMOVD        X0, AX
-	MOVL         AX, ret+8(FP)
+	REDUCE_MAXIMUM
+	MOVL AX, ret+8(FP)
 	VZEROUPPER
 	RET
 

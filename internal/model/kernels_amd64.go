@@ -53,11 +53,33 @@ func stepBlock(weights, momenta *[blockBytes]byte, levels *[levelBytes]byte, uni
 	}
 }
 
+func findMaxSum(sums *[codec.BlockSize]int32) int32 {
+	if cpu.X86.HasAVX2 {
+		return findMaxSumAVX2(sums)
+	}
+	return findMaxSumPortable(sums)
+}
+
+func quantizeSums(levels *[levelBytes]byte, sums *[codec.BlockSize]int32, limits *[maxResultLevel]int32) {
+	if cpu.X86.HasAVX2 {
+		quantizeSumsAVX2(levels, sums, limits)
+	} else {
+		quantizeSumsPortable(levels, sums, limits)
+	}
+}
+
+//go:noescape
+func findMaxSumAVX2(sums *[codec.BlockSize]int32) int32
+
+//go:noescape
+func quantizeSumsAVX2(levels *[levelBytes]byte, sums *[codec.BlockSize]int32, limits *[maxResultLevel]int32)
+
 // The next three functions are the counterparts of the groupKernel methods of
 // the same names. count and quadCount, the number of 4-row sets, are positive.
 
 //go:noescape
-func computeKeysAVX2(groups *byte, stride, count int, table *[512]uint32, keys *keyRow, inverses *[codec.GroupBlocks]uint16, maxKeys *keyRow)
+func computeKeysAVX2(groups *byte, stride, count int, table *[512]uint32, keys *keyRow, inverses *[codec.GroupBlocks]uint16,
+	maxKeys *keyRow)
 
 //go:noescape
 func selectReferencesAVX2(keys *keyRow, quadCount, rank int, references *keyRow)

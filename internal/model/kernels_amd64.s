@@ -275,3 +275,65 @@ loop:
 	JNE       loop
 	VZEROUPPER
 	RET
+
+// func findMaxSumAVX2(sums *[64]int32) int32
+TEXT ·findMaxSumAVX2(SB), NOSPLIT, $0-12
+	MOVQ  sums+0(FP), SI
+	VPXOR Y0, Y0, Y0
+	MOVL  $224, CX
+
+loop:
+	VPABSD  (SI)(CX*1), Y1
+	VPMAXSD Y1, Y0, Y0
+	SUBQ    $32, CX
+	JGE     loop
+
+	REDUCE_MAXIMUM
+	MOVL AX, ret+8(FP)
+	VZEROUPPER
+	RET
+
+#define COUNT_LIMIT(limit, result) VPCMPGTD limit, Y3, Y4; VPSUBD Y4, result, result
+
+// COMPUTE_LEVELS leaves the levels of 8 sums in result. Y8 to Y14 hold the limits.
+#define COMPUTE_LEVELS(address, result) \
+	VPABSD  address, Y3;             \
+	VPXOR   result, result, result;  \
+	COUNT_LIMIT(Y8, result);         \
+	COUNT_LIMIT(Y9, result);         \
+	COUNT_LIMIT(Y10, result);        \
+	COUNT_LIMIT(Y11, result);        \
+	COUNT_LIMIT(Y12, result);        \
+	COUNT_LIMIT(Y13, result);        \
+	COUNT_LIMIT(Y14, result);        \
+	VPSIGND address, result, result; \
+	VPAND   Y15, result, result
+
+// func quantizeSumsAVX2(levels *[32]byte, sums *[64]int32, limits *[7]int32)
+TEXT ·quantizeSumsAVX2(SB), NOSPLIT, $0-24
+	MOVQ         levels+0(FP), DI
+	MOVQ         sums+8(FP), SI
+	MOVQ         limits+16(FP), DX
+	VPBROADCASTD (DX), Y8
+	VPBROADCASTD 4(DX), Y9
+	VPBROADCASTD 8(DX), Y10
+	VPBROADCASTD 12(DX), Y11
+	VPBROADCASTD 16(DX), Y12
+	VPBROADCASTD 20(DX), Y13
+	VPBROADCASTD 24(DX), Y14
+	BROADCAST(15, X15, Y15)
+	MOVL         $24, CX
+
+loop:
+	COMPUTE_LEVELS((SI)(CX*4), Y0)
+	COMPUTE_LEVELS(128(SI)(CX*4), Y1)
+	VPSLLD       $4, Y1, Y1
+	VPOR         Y1, Y0, Y0
+	VEXTRACTI128 $1, Y0, X1
+	VPACKUSDW    X1, X0, X0
+	VPACKUSWB    X0, X0, X0
+	VMOVQ        X0, (DI)(CX*1)
+	SUBQ         $8, CX
+	JGE          loop
+	VZEROUPPER
+	RET

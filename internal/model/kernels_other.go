@@ -2,8 +2,16 @@
 
 package model
 
+import "github.com/jinhollow/jinhollow/internal/codec"
+
 func (k *groupKernel) sumGroup(data []byte, stride int) { k.sumGroupPortable(data, stride) }
 
 func stepBlock(weights, momenta *[blockBytes]byte, levels *[levelBytes]byte, unit, rate, decay float32) {
 	stepBlockPortable(weights, momenta, levels, unit, rate, decay)
+}
+
+func findMaxSum(sums *[codec.BlockSize]int32) int32 { return findMaxSumPortable(sums) }
+
+func quantizeSums(levels *[levelBytes]byte, sums *[codec.BlockSize]int32, limits *[maxResultLevel]int32) {
+	quantizeSumsPortable(levels, sums, limits)
 }

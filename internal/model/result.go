@@ -77,10 +77,7 @@ func putFloat32(values []byte, index int, value float32) {
 // encodeResultBlock encodes the means sums[j] * 2^exponent / updateCount, which
 // are in multiples of codec.Unit, into a zeroed block.
 func encodeResultBlock(block *[resultBlockSize]byte, sums *[codec.BlockSize]int32, exponent, updateCount int) {
-	var maxSum int32
-	for _, sum := range sums {
-		maxSum = max(maxSum, sum, -sum)
-	}
+	maxSum := findMaxSum(sums)
 	if maxSum == 0 {
 		return
 	}
@@ -93,16 +90,31 @@ func encodeResultBlock(block *[resultBlockSize]byte, sums *[codec.BlockSize]int3
 	exponent -= int(code >> 3)
 	shift := max(exponent, 0) + 1
 	divisor := uint64(updateCount) * uint64(8+code&7) << max(-exponent, 0)
-	// The dividend is below 16*divisor and divisor is below 2^29, so a 64-bit
-	// reciprocal that is rounded up gives the exact quotient.
-	reciprocal := (1<<64-1)/(2*divisor) + 1
-	computeLevel := func(sum int32) byte {
-		sign := sum >> 31
-		level, _ := bits.Mul64(uint64((sum^sign)-sign)<<(shift&63)+divisor, reciprocal)
-		return byte((int32(level) ^ sign) - sign)
+	// The magnitude of a level is the number of limits that the magnitude of its sum exceeds.
+	var limits [maxResultLevel]int32
+	for level := range limits {
+		limits[level] = int32(min((uint64(2*level+1)*divisor-1)>>shift, math.MaxInt32))
 	}
-	for index := range levelBytes {
-		block[1+index] = computeLevel(sums[index])&15 | computeLevel(sums[index+levelBytes])<<4
+	quantizeSums((*[levelBytes]byte)(block[1:]), sums, &limits)
+}
+
+func findMaxSumPortable(sums *[codec.BlockSize]int32) (maxSum int32) {
+	for _, sum := range sums {
+		maxSum = max(maxSum, sum, -sum)
+	}
+	return maxSum
+}
+
+func quantizeSumsPortable(levels *[levelBytes]byte, sums *[codec.BlockSize]int32, limits *[maxResultLevel]int32) {
+	computeLevel := func(sum int32) byte {
+		sign, magnitude := sum>>31, max(sum, -sum)
+		level := (limits[3] - magnitude) >> 31 & 4
+		level += (limits[level+1] - magnitude) >> 31 & 2
+		level += (limits[level] - magnitude) >> 31 & 1
+		return byte((level ^ sign) - sign)
+	}
+	for index := range levels {
+		levels[index] = computeLevel(sums[index])&15 | computeLevel(sums[index+levelBytes])<<4
 	}
 }
 
