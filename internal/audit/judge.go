@@ -10,7 +10,7 @@ import (
 
 const (
 	// MaxNormRatio is above the effect of 16 times the steps. The aggregate bounds the influence of any norm.
-	MaxNormRatio = 24
+	MaxNormRatio = 32
 
 	// minNoveltyShare is the lower bound of an update's novelty, relative to the square of the typical one: honest
 	// updates spread further the more of them is public.
@@ -25,15 +25,20 @@ const (
 	identicalCosine = 0.995
 	minCopyCosine   = 0.8
 	maxCopySignal   = 2.5
+	// Rounding leaves part of a transformer's strong signal in the difference. So the bound is maxSharedSignal if the
+	// cosine of the innovations, which labs with the same kind of data do not share, is above minSharedCosine too.
+	minSharedCosine = 0.65
+	maxSharedSignal = 7
 	// Down to minNoisyCopyCosine, the signal of the difference must be below maxNoisyCopySignal.
 	minNoisyCopyCosine = 0.4
 	maxNoisyCopySignal = 1.4
 	// minSampleBlockCount is the number of nonzero blocks below which a sample is too small for statistics.
 	minSampleBlockCount = 32
 
-	// Noise has a signal of 1. Where the typical signal is below minTypicalSignal, honest ones reach down to minSignal.
-	minSignal        = 1.8
-	minTypicalSignal = 3.5
+	// Noise has a signal of 1. The check needs most labs above minTypicalSignal, and a third of the members above minUpperSignal.
+	minSignal        = 1.55
+	minTypicalSignal = 2.1
+	minUpperSignal   = 3.2
 
 	// An update is opposed if its direction is below -minOpposition and below -oppositionShare times the typical one.
 	minOpposition   = 0.08
@@ -94,7 +99,7 @@ func (p *population) checkReplay(e *entry) *Refusal {
 }
 
 func (p *population) checkSignal(e *entry) *Refusal {
-	if p.hasSignal() && e.signal < minSignal {
+	if p.hasSignal && e.signal < minSignal {
 		return &Refusal{Reason: ReasonNoSignal, Value: float32(e.signal), Limit: minSignal}
 	}
 	return nil
@@ -133,8 +138,10 @@ func (r *Round) checkCopy(e *entry) *Refusal {
 		return nil
 	}
 	cosine, limit, maxSignal := e.sample.computeCosine(nearest.sample), minCopyCosine, maxCopySignal
-	if cosine <= limit && r.population.hasSignal() && r.config.Settings.Audit.BehaviorChecks {
+	if cosine <= limit && r.population.hasSignal && r.config.Settings.Audit.BehaviorChecks {
 		limit, maxSignal = minNoisyCopyCosine, maxNoisyCopySignal
+	} else if e.hasOwnSource && e.innovation.computeCosine(nearest.innovation) > minSharedCosine {
+		maxSignal = maxSharedSignal
 	}
 	// A third copy among this round's references would share the noise of one of the two.
 	references := r.history.innovations

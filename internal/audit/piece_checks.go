@@ -17,8 +17,8 @@ const (
 	maxPieceNormRatio = 6
 	// The cosines of a piece may differ from their median over the update's pieces by minCosineGap, plus
 	// cosineGapNoise divided by the square root of the probe's block count.
-	minCosineGap   = 0.1
-	cosineGapNoise = 1.8
+	minCosineGap   = 0.3
+	cosineGapNoise = 1.2
 	// A piece whose cosine to an earlier piece of its lab exceeds staleRepetition is stale if another piece's is below freshRepetition.
 	staleRepetition = 0.93
 	freshRepetition = 0.6

@@ -38,12 +38,14 @@ type population struct {
 	// resembles its sources. Few labs make one joint set, and earlierReferences is then empty.
 	references, earlierReferences references
 
-	norm, signal, novelty, residual, direction, agreement float64
-	weightCosine, oppositeCosine                          float64
-	nearestAngle                                          float64
+	norm, novelty, residual, direction, agreement float64
+	weightCosine, oppositeCosine                  float64
+	nearestAngle                                  float64
 	// isMostlyNonzero reports that the typical update is not zero.
 	isMostlyNonzero bool
-	hasConflict     bool
+	// hasSignal reports that the samples can tell training from noise.
+	hasSignal   bool
+	hasConflict bool
 }
 
 // ranking picks typical values of the statistics of a round's labs.
@@ -56,7 +58,11 @@ type ranking struct {
 // findLowerTypical returns the median of getValue, or a lower value if that is needed for an honest lab to
 // reach it. So attackers cannot raise it beyond every honest lab's value, however many of those are absent.
 func (r ranking) findLowerTypical(getValue func(*entry) float64) float64 {
-	rank := max(r.attackerBound, len(r.labs)/2)
+	return r.findByRank(max(r.attackerBound, len(r.labs)/2), getValue)
+}
+
+// findByRank returns the value that rank labs exceed, or NaN.
+func (r ranking) findByRank(rank int, getValue func(*entry) float64) float64 {
 	if rank >= len(r.labs) {
 		return math.NaN()
 	}
@@ -86,24 +92,16 @@ func (r *Round) measurePopulation() *population {
 	p := &population{entryCount: len(r.measured)}
 	p.isMostlyNonzero = len(labs.labs) > max(labs.attackerBound, publishedCount/2)
 
-	var current references
 	order := rand.New(rand.NewPCG(r.sampler.id, r.number)).Perm(len(labs.labs))
 	for _, index := range order[:min(len(order), maxPeerCount)] {
-		peer := labs.labs[index]
-		p.peers = append(p.peers, peer)
-		current.addInnovation(peer.header.Participant, peer.innovation)
+		p.peers = append(p.peers, labs.labs[index])
 	}
-	p.references = current
-	// The first round of a history has no innovations to speak of, because nothing was subtracted from its updates.
-	if min(len(current), len(r.history.innovations)) >= 2*minReferenceCount && r.history.hasRegressedRound() {
-		p.earlierReferences = r.history.innovations
-	} else {
-		p.references.fillFrom(r.history.innovations)
-	}
+	p.chooseReferences(r.history)
 	parallel.ForEach(len(labs.labs), func(index int) { p.compareEntry(labs.labs[index]) })
 
 	p.norm = labs.findUpperTypical(func(e *entry) float64 { return math.Sqrt(e.homeSquareSum) })
-	p.signal = labs.findLowerTypical(func(e *entry) float64 { return e.signal })
+	getSignal := func(e *entry) float64 { return e.signal }
+	p.hasSignal = labs.findLowerTypical(getSignal) >= minTypicalSignal && labs.findByRank(labs.attackerBound, getSignal) >= minUpperSignal
 	p.novelty = labs.findLowerTypical(p.getNovelty)
 	p.residual = labs.findLowerTypical(func(e *entry) float64 { return e.residual })
 	p.direction = labs.findLowerTypical((*entry).getDirection)
@@ -113,6 +111,25 @@ func (r *Round) measurePopulation() *population {
 	p.nearestAngle = labs.findLowerTypical(func(e *entry) float64 { return toAngle(e.nearest.cosine) })
 	p.hasConflict = p.detectConflict(labs)
 	return p
+}
+
+func (p *population) chooseReferences(h history) {
+	for _, peer := range p.peers {
+		p.references.addInnovation(peer.header.Participant, peer.innovation)
+	}
+	// The innovations of a history's first round are whole updates, which the regression has removed.
+	if min(len(p.references), len(h.innovations)) < 2*minReferenceCount || !h.hasRegressedRound() {
+		p.references.fillFrom(h.innovations)
+		return
+	}
+	p.earlierReferences = h.innovations
+	// Noise among the references would dilute the signal of honest updates.
+	withSignal := slices.DeleteFunc(slices.Clone(p.references), func(peer reference) bool {
+		return p.earlierReferences.computeSignal(peer.innovation, peer.participant) < minSignal
+	})
+	if 2*len(withSignal) > len(p.references) {
+		p.references = withSignal
+	}
 }
 
 func toAngle(cosine float64) float64 { return math.Acos(min(max(cosine, -1), 1)) }
@@ -134,14 +151,11 @@ func (p *population) compareEntry(e *entry) {
 	}
 }
 
-// hasSignal reports whether the samples can tell training from noise.
-func (p *population) hasSignal() bool { return p.signal >= minTypicalSignal }
-
 // getNovelty returns the share of an update that is not public. A lab with little data or a large batch
 // repeats most of its own updates, so those count far less where the signal tells that from a replay.
 func (p *population) getNovelty(e *entry) float64 {
 	ownDiscount := 3.0
-	if p.hasSignal() && e.signal >= minSignal {
+	if p.hasSignal && e.signal >= minSignal {
 		ownDiscount = 10
 	}
 	return min(e.residual/e.ownResidual, ownDiscount*e.residual)
