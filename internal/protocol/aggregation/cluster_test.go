@@ -57,6 +57,8 @@ type testNode struct {
 	// isDown nodes take no input. isSilent ones never answer a call. A nonzero resultSalt makes computed results wrong.
 	isDown, isSilent bool
 	resultSalt       byte
+	// The downlink takes chunkTime per chunk, and is busy until downlinkFreeAt.
+	chunkTime, downlinkFreeAt time.Duration
 	// unreadable holds the stripes whose computation fails.
 	unreadable availability.StripeSet
 
@@ -365,7 +367,8 @@ func (n *testNode) fetchChunk(job Fetch) {
 		n.input(time.Minute, func() { n.HandleFetch(c.now, job, nil, errNotStored) })
 		return
 	}
-	n.input(2*messageDelay, func() {
+	n.downlinkFreeAt = max(n.downlinkFreeAt, c.now) + n.chunkTime
+	n.input(n.downlinkFreeAt-c.now+2*messageDelay, func() {
 		if !server.memory[job.Blob] && !server.stored[job.Blob] {
 			n.HandleFetch(c.now, job, nil, errNotStored)
 			return

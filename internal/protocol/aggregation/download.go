@@ -11,8 +11,13 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// extraPeerCount is the number of full nodes, besides the neighbours, that a slow download calls at one time.
-const extraPeerCount = 4
+const (
+	// extraPeerCount is the number of full nodes, besides the neighbours, that a slow download calls at one time.
+	extraPeerCount = 4
+	// maxExtraCalls bounds the unanswered calls that repeat a request or go to those nodes. A node cannot tell silent peers
+	// from a congested link, which unbounded repeats would congest further. It allows 160 Mbit/s at a round trip of 200 ms.
+	maxExtraCalls = 16
+)
 
 // The first window holds a sixteenth of a 20 MB aggregate, which is what each neighbour of a full node has to supply
 // among 600, so that takes one round trip. The largest is the transport's limit on concurrent calls.
@@ -45,6 +50,8 @@ type download struct {
 	size                      int64
 	chunkCount, receivedCount int
 	received                  lattice.Bits
+	// callCounts holds the number of unanswered calls for each chunk.
+	callCounts []int
 	// queue holds the chunks to request, which may have been received meanwhile.
 	queue []int
 	// requestedAt is the time of the last request.
@@ -60,11 +67,24 @@ type chunkID struct {
 	chunk    int
 }
 
+// flowControl limits the calls of a group of downloads.
+type flowControl struct {
+	*fetch.Tracker[chunkID]
+	// extraCalls count against maxExtraCalls until they are answered, or extraCallLifetime has passed since the last of
+	// them. That time is at least a timeout, and doubles whenever it passes.
+	extraCalls                         map[Fetch]bool
+	lastExtraCallAt, extraCallLifetime time.Duration
+}
+
+func newFlowControl() *flowControl {
+	return &flowControl{Tracker: fetch.NewTracker[chunkID](trackerOptions), extraCalls: map[Fetch]bool{}}
+}
+
 type downloader struct {
 	downloads map[Blob]*download
 	// order holds the values of downloads, oldest first.
-	order                     []*download
-	tracker, retrievalTracker *fetch.Tracker[chunkID]
+	order               []*download
+	flow, retrievalFlow *flowControl
 	// retrievedAt is when the last chunk of a retrieval arrived.
 	retrievedAt time.Duration
 
@@ -74,13 +94,13 @@ type downloader struct {
 }
 
 func newDownloader() downloader {
-	d := downloader{downloads: map[Blob]*download{}, retrievalTracker: fetch.NewTracker[chunkID](trackerOptions)}
+	d := downloader{downloads: map[Blob]*download{}, retrievalFlow: newFlowControl()}
 	d.resetWindows()
 	return d
 }
 
 // resetWindows runs between rounds, because a window that one burst has shrunk would slow the start of the next.
-func (d *downloader) resetWindows() { d.tracker = fetch.NewTracker[chunkID](trackerOptions) }
+func (d *downloader) resetWindows() { d.flow = newFlowControl() }
 
 // require keeps blob in memory until the next advance, and downloads it if necessary.
 func (m *Machine) require(blob Blob, reason reason) *download {
@@ -88,7 +108,7 @@ func (m *Machine) require(blob Blob, reason reason) *download {
 	if d == nil {
 		d = &download{blob: blob, size: m.history.GetBlobSize(blob), startedAt: m.now}
 		d.chunkCount = int((d.size + ChunkBytes - 1) / ChunkBytes)
-		d.received = lattice.NewBits(d.chunkCount)
+		d.received, d.callCounts = lattice.NewBits(d.chunkCount), make([]int, d.chunkCount)
 		for chunk := range d.chunkCount {
 			d.queue = append(d.queue, chunk)
 		}
@@ -145,14 +165,17 @@ func (m *Machine) requireManifest(manifest Blob, reason reason) []Blob {
 func (m *Machine) HandleFetch(now time.Duration, job Fetch, roots []signing.Hash, err error) {
 	m.markDirty(now)
 	state, d, id := &m.downloader, job.download, chunkID{job.download, job.Chunk}
+	d.callCounts[job.Chunk]--
+	delete(state.flow.extraCalls, job)
+	delete(state.retrievalFlow.extraCalls, job)
 	if err != nil {
-		state.tracker.Fail(now, job.Peer, id)
-		state.retrievalTracker.Fail(now, job.Peer, id)
+		state.flow.Fail(now, job.Peer, id)
+		state.retrievalFlow.Fail(now, job.Peer, id)
 		d.queue = append(d.queue, job.Chunk)
 		return
 	}
-	state.tracker.Complete(now, job.Peer, id)
-	if state.retrievalTracker.Complete(now, job.Peer, id) {
+	state.flow.Complete(now, job.Peer, id)
+	if state.retrievalFlow.Complete(now, job.Peer, id) {
 		state.retrievedAt = now
 	}
 	if !d.isHeld() && !d.received.Has(job.Chunk) {
@@ -165,9 +188,9 @@ func (m *Machine) HandleFetch(now time.Duration, job Fetch, roots []signing.Hash
 // advanceDownloads releases the blobs that this advance has not required, and requests chunks of the others.
 func (m *Machine) advanceDownloads() {
 	state := &m.downloader
-	trackers := [...]*fetch.Tracker[chunkID]{state.tracker, state.retrievalTracker}
-	for _, tracker := range trackers {
-		for _, overdue := range tracker.Expire(m.now) {
+	flows := [...]*flowControl{state.flow, state.retrievalFlow}
+	for _, flow := range flows {
+		for _, overdue := range flow.Expire(m.now) {
 			overdue.Key.download.queue = append(overdue.Key.download.queue, overdue.Key.chunk)
 		}
 	}
@@ -182,65 +205,80 @@ func (m *Machine) advanceDownloads() {
 		m.requestChunks(d)
 		d.reason = 0
 	}
-	for _, tracker := range trackers {
-		m.nextTick.Merge(tracker.NextTick(m.now))
+	for _, flow := range flows {
+		m.nextTick.Merge(flow.NextTick(m.now))
 	}
 }
 
 func (m *Machine) requestChunks(d *download) {
-	tracker := m.downloader.tracker
+	flow := m.downloader.flow
 	if d.reason == reasonRetrieved {
-		tracker = m.downloader.retrievalTracker
+		flow = m.downloader.retrievalFlow
 	}
 	for ; len(d.queue) > 0 && !d.isHeld(); d.queue = d.queue[1:] {
 		chunk := d.queue[0]
-		if d.received.Has(chunk) || tracker.IsPending(chunkID{d, chunk}) {
+		if d.received.Has(chunk) || flow.IsPending(chunkID{d, chunk}) {
 			continue
 		}
-		peer, ok := m.selectPeer(d, tracker)
-		if !ok {
+		peer, ok := m.selectPeer(d, flow)
+		if !ok || (d.callCounts[chunk] > 0 && !m.allowExtraCall(flow)) {
 			return
 		}
-		m.requestChunk(d, chunk, peer, tracker)
+		m.requestChunk(d, chunk, peer, flow)
 	}
-	if !d.isHeld() && m.checkOrArmTimer(d.requestedAt+tracker.GetHedgeDelay()) {
-		m.hedgeRequests(d, tracker)
+	if !d.isHeld() && m.checkOrArmTimer(d.requestedAt+flow.GetHedgeDelay()) {
+		m.hedgeRequests(d, flow)
 	}
 }
 
-func (m *Machine) requestChunk(d *download, chunk int, peer genesis.Participant, tracker *fetch.Tracker[chunkID]) {
-	tracker.Add(m.now, peer, chunkID{d, chunk}, int(min(d.size-int64(chunk)*ChunkBytes, ChunkBytes)))
-	m.ready.Fetches = append(m.ready.Fetches, Fetch{Peer: peer, Blob: d.blob, Chunk: chunk, download: d})
+func (m *Machine) requestChunk(d *download, chunk int, peer genesis.Participant, flow *flowControl) {
+	flow.Add(m.now, peer, chunkID{d, chunk}, int(min(d.size-int64(chunk)*ChunkBytes, ChunkBytes)))
+	job := Fetch{Peer: peer, Blob: d.blob, Chunk: chunk, download: d}
+	m.ready.Fetches = append(m.ready.Fetches, job)
+	if d.callCounts[chunk] > 0 || m.announcer.findSource(peer) < 0 {
+		flow.extraCalls[job], flow.lastExtraCallAt = true, m.now
+	}
+	d.callCounts[chunk]++
 	d.requestedAt = m.now
+}
+
+// allowExtraCall reports whether flow is below maxExtraCalls, after it has dropped the calls whose lifetime has passed.
+func (m *Machine) allowExtraCall(flow *flowControl) bool {
+	lifetime := max(flow.extraCallLifetime, flow.GetTimeout())
+	if len(flow.extraCalls) >= maxExtraCalls && m.checkOrArmTimer(flow.lastExtraCallAt+lifetime) {
+		clear(flow.extraCalls)
+		flow.extraCallLifetime = min(2*lifetime, timing.MaxExtraCallLifetime)
+	}
+	return len(flow.extraCalls) < maxExtraCalls
 }
 
 // hedgeRequests repeats the pending requests of d to an idle announcer. Otherwise one slow neighbour would add a timeout to
 // every round (journal/overlapped-tail.md).
-func (m *Machine) hedgeRequests(d *download, tracker *fetch.Tracker[chunkID]) {
+func (m *Machine) hedgeRequests(d *download, flow *flowControl) {
 	for _, s := range m.announcer.sources {
-		if !s.contains(d.blob) || tracker.GetPendingBytes(s.id) > 0 || tracker.GetCapacity(m.now, s.id) == 0 {
+		if !s.contains(d.blob) || flow.GetPendingBytes(s.id) > 0 || flow.GetCapacity(m.now, s.id) == 0 {
 			continue
 		}
 		for chunk := range d.chunkCount {
-			if !d.received.Has(chunk) && tracker.GetCapacity(m.now, s.id) > 0 {
-				m.requestChunk(d, chunk, s.id, tracker)
+			if !d.received.Has(chunk) && flow.GetCapacity(m.now, s.id) > 0 && m.allowExtraCall(flow) {
+				m.requestChunk(d, chunk, s.id, flow)
 			}
 		}
-		m.nextTick.Arm(m.now + tracker.GetHedgeDelay())
+		m.nextTick.Arm(m.now + flow.GetHedgeDelay())
 		return
 	}
 }
 
 // selectPeer returns the peer with the most room in its window, among those that may be asked for d.
-func (m *Machine) selectPeer(d *download, tracker *fetch.Tracker[chunkID]) (best genesis.Participant, ok bool) {
+func (m *Machine) selectPeer(d *download, flow *flowControl) (best genesis.Participant, ok bool) {
 	bestCapacity := 0
 	considerPeer := func(peer genesis.Participant) {
-		if capacity := tracker.GetCapacity(m.now, peer); capacity > bestCapacity {
+		if capacity := flow.GetCapacity(m.now, peer); capacity > bestCapacity {
 			best, bestCapacity = peer, capacity
 		}
 	}
 	sources := m.announcer.sources
-	isAnnounced := slices.ContainsFunc(sources, func(s *source) bool { return s.contains(d.blob) && !tracker.IsOverdue(s.id) })
+	isAnnounced := slices.ContainsFunc(sources, func(s *source) bool { return s.contains(d.blob) && !flow.IsOverdue(s.id) })
 	isSearching := d.reason != reasonAnnounced && (len(sources) == 0 || m.checkOrArmTimer(d.startedAt+timing.BlobSearchInterval))
 	isWidelyHeld := d.reason == reasonCertified || d.reason == reasonRetrieved
 	for _, s := range sources {
@@ -248,7 +286,7 @@ func (m *Machine) selectPeer(d *download, tracker *fetch.Tracker[chunkID]) (best
 			considerPeer(s.id)
 		}
 	}
-	if isSearching {
+	if isSearching && m.allowExtraCall(flow) {
 		for _, peer := range m.rotateExtraPeers() {
 			considerPeer(peer)
 		}
@@ -262,7 +300,7 @@ func (m *Machine) rotateExtraPeers() []genesis.Participant {
 	state := &m.downloader
 	if m.checkOrArmTimer(state.nextRotationAt) {
 		busy := slices.DeleteFunc(state.extraPeers, func(peer genesis.Participant) bool {
-			return state.tracker.GetPendingBytes(peer)+state.retrievalTracker.GetPendingBytes(peer) == 0
+			return state.flow.GetPendingBytes(peer)+state.retrievalFlow.GetPendingBytes(peer) == 0
 		})
 		if len(busy) == extraPeerCount {
 			busy = busy[1:]

@@ -308,6 +308,22 @@ func TestOneSilentAnnouncerCostsNoTimeout(t *testing.T) {
 	c.requireFinalized(1)
 }
 
+func TestRepeatedRequestsDoNotCongestASlowLink(t *testing.T) {
+	const stripeCount = 40
+	c := newCluster(t, 41, 40, stripeCount)
+	light := c.nodes[40]
+	light.chunkTime = 2 * time.Second
+	for _, n := range c.nodes[6:40] {
+		light.disconnect(n)
+	}
+	c.runRound()
+	c.runFor(time.Hour)
+	c.requireFinalized(1)
+	if limit := stripeCount * partChunks * 3 / 2; len(light.fetches) > limit {
+		t.Errorf("the node made %d calls, expected at most %d", len(light.fetches), limit)
+	}
+}
+
 func TestNodeCatchesUpFromAggregatesOrACheckpoint(t *testing.T) {
 	for lastRound, expectedSteps := range map[uint64]int{ServedRounds + 3: ServedRounds + 3, ServedRounds + 5: 1} {
 		c := newCluster(t, 5, 4, 4)

@@ -18,6 +18,8 @@ const (
 	// BlobSearchInterval is the age of a download from which full nodes other than neighbours are asked, and the time
 	// between choices of those.
 	BlobSearchInterval = time.Second
+	// MaxExtraCallLifetime bounds the doubling of the time for which unanswered repeated requests block further ones.
+	MaxExtraCallLifetime = 8 * time.Second
 	// RetrievalTimeout is the time without a chunk after which the download of an old checkpoint or aggregate fails.
 	RetrievalTimeout = 10 * time.Second
 	// ModelRetryDelay is the time after which a failed computation or load is repeated.
