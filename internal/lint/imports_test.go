@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/testing", "internal/lint"},
 	{"internal/api", "internal/trainer"},
 	{"internal/node"},
-	{"internal/payload", "internal/blob", "internal/chunkstore", "internal/chain", "internal/modelstore"},
+	{"internal/blob", "internal/chunkstore", "internal/chain", "internal/modelstore"},
 	{"internal/transport", "internal/audit"},
 	{"internal/store", "internal/model"},
 	{"internal/protocol"},

@@ -178,7 +178,7 @@ func (n *node) Flush() {
 			return
 		}
 	}
-	n.fail("node %d asks for %d ticks at one time", n.id, maxStepsPerInstant)
+	n.fail("liveness: node %d asks for %d ticks at one time", n.id, maxStepsPerInstant)
 }
 
 func (n *node) execute(ready *replica.Ready) {
