@@ -199,7 +199,7 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 		{"GET /v1/rounds/0", "", 404, "round 0 is the initial model"},
 		{"GET /v1/rounds/1?wait=30", "", 400, `wait is "30"`},
 		{"GET /v1/rounds/1/origins/first", "", 400, `participant is "first"`},
-		{"GET /v1/models/1", "", 404, "not certified"},
+		{"GET /v1/models/1", "", 404, "not available yet"},
 		{"GET /v1/status?round=next", "", 400, `round is "next"`},
 		{"GET /v2/status", "", 404, "no endpoint"},
 		{"PUT /v1/rounds/1/loss", `{"los": 1}`, 400, `unknown field "los"`},

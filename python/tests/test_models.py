@@ -95,7 +95,9 @@ class BigramModel(nn.Module):
 def test_buffers_and_frozen_parameters_are_not_trained_by_network(
     start_network: StartNetwork, tmp_path: Path, has_whole_state: bool
 ) -> None:
-    initial, models = BigramModel(), [BigramModel() for _ in range(4)]
+    # The labs share one frozen embedding, which is not the founder's.
+    initial, own = BigramModel(), BigramModel()
+    models = [copy.deepcopy(own) for _ in range(4)]
     safetensors.torch.save_file(initial.state_dict(), tmp_path / "state.safetensors")
     nodes = start_network(tmp_path / "state.safetensors" if has_whole_state else initial)
     # What the genesis file lists comes from the network, and the rest stays the lab's own.
