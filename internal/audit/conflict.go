@@ -1,6 +1,10 @@
 package audit
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
 
 // Labs that train on wrong labels pull against all others, and so do labs that train on another language.
 // The model can learn a second language, whose updates then enlarge the weights as the others' do. It cannot
@@ -19,9 +23,19 @@ const (
 	// The conflict ends as soon as the group is excluded. So its labs stay excluded while their updates shrink
 	// the weights, for at most maxExclusionRounds.
 	maxExclusionRounds = 48
+	// It takes minExclusionRounds for the model to recover that far.
+	minExclusionRounds = 3
+	// Labs that bring a new language to a running network conflict with it for up to newcomerRounds.
+	newcomerRounds = 24
 )
 
-func (p *population) disagrees(e *entry) bool { return e.agreement < -p.agreement/3 }
+func (p *population) disagrees(e *entry) bool { return e.agreement < -p.agreement/3 && !e.isNewcomer }
+
+// isNewcomer reports whether a lab has published in few rounds, and in less than half of those of the history.
+func (h history) isNewcomer(participant genesis.Participant) bool {
+	count := len(h.listNewest(participant, newcomerRounds))
+	return count < newcomerRounds && 2*count < len(h.rounds)
+}
 
 // detectConflict reports whether the labs that disagree form a group that contradicts all others.
 func (p *population) detectConflict(labs ranking) bool {
@@ -44,7 +58,8 @@ func (r *Round) checkConflict(e *entry) *Refusal {
 		return &Refusal{Reason: ReasonOutlier, Value: float32(e.agreement), Limit: float32(-p.agreement / 3)}
 	}
 	conflictRound, isExcluded := r.history.conflictRounds[e.header.Participant]
-	if limit := maxGrowthShare * p.weightCosine; isExcluded && r.number <= conflictRound+maxExclusionRounds && e.weightCosine > limit {
+	limit := maxGrowthShare * p.weightCosine
+	if age := r.number - conflictRound; isExcluded && age <= maxExclusionRounds && (age <= minExclusionRounds || e.weightCosine > limit) {
 		return &Refusal{Reason: ReasonStillOutlier, Value: float32(e.weightCosine), Limit: float32(limit), OtherRound: conflictRound}
 	}
 	return nil

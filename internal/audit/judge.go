@@ -29,9 +29,6 @@ const (
 	// cosine of the innovations, which labs with the same kind of data do not share, is above minSharedCosine too.
 	minSharedCosine = 0.65
 	maxSharedSignal = 7
-	// Down to minNoisyCopyCosine, the signal of the difference must be below maxNoisyCopySignal.
-	minNoisyCopyCosine = 0.4
-	maxNoisyCopySignal = 1.4
 	// minSampleBlockCount is the number of nonzero blocks below which a sample is too small for statistics.
 	minSampleBlockCount = 32
 
@@ -43,6 +40,9 @@ const (
 	// An update is opposed if its direction is below -minOpposition and below -oppositionShare times the typical one.
 	minOpposition   = 0.08
 	oppositionShare = 0.5
+	// Labs with different data overshoot in the second round, against a momentum that is only the first aggregate.
+	// So in the first two rounds of a history the check also needs a typical agreement of minEarlyAgreement.
+	minEarlyAgreement = 0.08
 	// maxSubtractionGap is how far the cosine to another lab's earlier update may be below 0 and below the typical lowest one.
 	maxSubtractionGap = 0.3
 )
@@ -108,7 +108,7 @@ func (p *population) checkSignal(e *entry) *Refusal {
 func (p *population) checkDirection(e *entry) *Refusal {
 	limit := -max(minOpposition, oppositionShare*p.direction)
 	// A lab whose data differs from the others' disagrees with them, but the model follows it too.
-	if p.direction > minOpposition && e.getDirection() < limit && e.momentumCosine <= 0 {
+	if p.hasDirection && e.getDirection() < limit && e.momentumCosine <= 0 {
 		return &Refusal{Reason: ReasonOpposed, Value: float32(e.getDirection()), Limit: float32(limit)}
 	}
 	return nil
@@ -137,10 +137,8 @@ func (r *Round) checkCopy(e *entry) *Refusal {
 	if nearest == nil {
 		return nil
 	}
-	cosine, limit, maxSignal := e.sample.computeCosine(nearest.sample), minCopyCosine, maxCopySignal
-	if cosine <= limit && r.population.hasSignal && r.config.Settings.Audit.BehaviorChecks {
-		limit, maxSignal = minNoisyCopyCosine, maxNoisyCopySignal
-	} else if e.hasOwnSource && e.innovation.computeCosine(nearest.innovation) > minSharedCosine {
+	cosine, maxSignal := e.sample.computeCosine(nearest.sample), maxCopySignal
+	if e.hasOwnSource && e.innovation.computeCosine(nearest.innovation) > minSharedCosine {
 		maxSignal = maxSharedSignal
 	}
 	// A third copy among this round's references would share the noise of one of the two.
@@ -148,8 +146,8 @@ func (r *Round) checkCopy(e *entry) *Refusal {
 	if len(references) < 2*minReferenceCount {
 		references = r.population.references
 	}
-	if cosine > identicalCosine || (cosine > limit && references.computeDifferenceSignal(e, nearest) < maxSignal) {
-		return &Refusal{Reason: ReasonCopy, Value: float32(cosine), Limit: float32(limit), Other: nearest.header.Participant, OtherRound: r.number}
+	if cosine > identicalCosine || (cosine > minCopyCosine && references.computeDifferenceSignal(e, nearest) < maxSignal) {
+		return &Refusal{Reason: ReasonCopy, Value: float32(cosine), Limit: minCopyCosine, Other: nearest.header.Participant, OtherRound: r.number}
 	}
 	return nil
 }

@@ -42,6 +42,7 @@ type measurement struct {
 	rewoundLimit float64
 	// hasOwnSource reports that the history has the sample of an update of the lab in its last round.
 	hasOwnSource bool
+	isNewcomer   bool
 	regression
 	comparison
 }
@@ -58,6 +59,7 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 
 	own := r.history.listNewest(participant, ownSourceCount)
 	m.hasOwnSource = len(own) > 0 && own[0].sample != nil && own[0].round == r.history.rounds[len(r.history.rounds)-1].round
+	m.isNewcomer = r.history.isNewcomer(participant)
 	var foreign []*source
 	for _, candidate := range m.searchSamples(r.history, participant, slices.Concat(own, r.history.listNewest(momentumParticipant, 1))) {
 		if candidate.participant == participant {

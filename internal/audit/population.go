@@ -44,8 +44,10 @@ type population struct {
 	// isMostlyNonzero reports that the typical update is not zero.
 	isMostlyNonzero bool
 	// hasSignal reports that the samples can tell training from noise.
-	hasSignal   bool
-	hasConflict bool
+	hasSignal bool
+	// hasDirection reports that training has a direction to oppose.
+	hasDirection bool
+	hasConflict  bool
 }
 
 // ranking picks typical values of the statistics of a round's labs.
@@ -109,6 +111,7 @@ func (r *Round) measurePopulation() *population {
 	p.weightCosine = labs.findUpperTypical(func(e *entry) float64 { return e.weightCosine })
 	p.oppositeCosine = labs.findLowerTypical(func(e *entry) float64 { return e.opposite.cosine })
 	p.nearestAngle = labs.findLowerTypical(func(e *entry) float64 { return toAngle(e.nearest.cosine) })
+	p.hasDirection = p.direction > minOpposition && (r.history.hasRegressedRound() || p.agreement >= minEarlyAgreement)
 	p.hasConflict = p.detectConflict(labs)
 	return p
 }
