@@ -179,7 +179,7 @@ func (r *Round) checkOrArmAfter(start machine.Deadline, delay time.Duration) boo
 func (r *Round) Ready() Ready {
 	if r.hasInput && r.decision == nil {
 		r.wakeup.Clear()
-		r.ready.Requests = r.buffer.Tick(r.now, r.getStallDuration())
+		r.ready.Requests = r.buffer.Tick(r.now, r.updateFetchStall())
 		r.ready.Dropped = r.buffer.TakeDropped()
 		for r.updateState(); r.mayEmit() && r.decision == nil && r.emitDueEvent(); {
 			r.updateState()

@@ -7,6 +7,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // Phase is how far a Round has come. A Round may skip phases.
@@ -47,6 +48,8 @@ type schedule struct {
 	hasCut bool
 	// progressAt is when the node last entered a phase or emitted a witness, plus a credit for the witnesses admitted since.
 	progressAt time.Duration
+	// longestVotingStall is the longest stall since the own cut.
+	longestVotingStall time.Duration
 
 	// timely holds the headers that f+1 deadline events see, and fetchable also those that the node knew before its own.
 	timely, fetchable lattice.Bits
@@ -120,6 +123,16 @@ func (r *Round) getStallDuration() time.Duration {
 		return 0
 	}
 	return max(0, r.now-r.progressAt)
+}
+
+// updateFetchStall returns the stall that sets the rate of fetching. The vote is short, so there the rate starts higher and never falls.
+func (r *Round) updateFetchStall() time.Duration {
+	const initialStepCount = 3
+	if !r.hasCut {
+		return r.getStallDuration()
+	}
+	r.longestVotingStall = max(r.longestVotingStall, r.getStallDuration())
+	return r.longestVotingStall + initialStepCount*timing.StallStep
 }
 
 // markFetchable ignores a slot that has evidence and no header.
