@@ -11,9 +11,9 @@ import (
 
 const (
 	// initialQueryWindow is the number of concurrent calls, and of failures per retry interval, that a query starts
-	// with. Each accepted reply adds one to both, so a network that is down or far ahead is not flooded with connections.
+	// with. Each accepted reply adds queryWindowGrowth to both, so a network that is down or far ahead is not flooded.
 	initialQueryWindow = 12
-	maxQueryWindow     = 64
+	queryWindowGrowth  = 4
 	// maxQueryCalls bounds the calls in flight, slow ones included.
 	maxQueryCalls = 256
 )
@@ -75,9 +75,9 @@ func (q *Query[R]) selectPeers(now time.Duration, next *machine.Deadline) (peers
 	for slowCount < len(q.inFlight) && now >= q.inFlight[slowCount].startTime+timing.SlowCallAge {
 		slowCount++
 	}
-	window := initialQueryWindow + q.acceptedCount
+	window := initialQueryWindow + queryWindowGrowth*q.acceptedCount
 	// Slow calls suggest that further ones will be slow, so each adds a spare call.
-	callLimit := min(slowCount+min(window, maxQueryWindow, q.Required-q.acceptedCount+slowCount), maxQueryCalls)
+	callLimit := min(slowCount+min(window, q.Required-q.acceptedCount+slowCount), maxQueryCalls)
 	for len(q.inFlight) < callLimit && len(q.failed) < min(window, q.Required+1) {
 		peer, found := q.Peers.Next(func(peer genesis.Participant) bool { return !q.called[peer] })
 		if !found {

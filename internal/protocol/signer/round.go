@@ -35,9 +35,9 @@ type roundState struct {
 	peerEvents  []certificate.EventClaim
 
 	// isNeeded says that the uncertain round may lack a quorum without this node's events. It is set at standbyEnd.
-	isNeeded   bool
-	standbyEnd machine.Deadline
-	hasCut     bool
+	isNeeded         bool
+	standbyEnd       machine.Deadline
+	isClosed, hasCut bool
 }
 
 // OpenRound takes the round after the head of the last call of Follow.
@@ -78,16 +78,20 @@ func (s *Signer) HandleRoundOutput(now time.Duration, output consensus.Ready) {
 	if output.UnknownOwnEvent {
 		s.handleUnknownMessage(r.open.Number, "an event or note")
 	}
-	if !output.Deadline && !output.DeadlineQuorum && !output.Cut {
+	r.isClosed = r.isClosed || output.DeadlineQuorum
+	r.hasCut = r.hasCut || output.Cut
+	isInGrace := r.isClosed && !r.hasCut
+	hasNewVerdicts := isInGrace && output.Progressed != nil
+	if !output.Deadline && !output.DeadlineQuorum && !output.Cut && !hasNewVerdicts {
 		return
 	}
-	// The deadline and the vote need a quorum of events. The grace period between them does not.
+	// The deadline and the vote need a quorum of events. The grace period between them needs verdicts, which wait for payloads.
 	s.Tick(now)
-	r.hasCut = r.hasCut || output.Cut
-	r.standbyEnd = machine.At(now + timing.New(s.head.Config).StandbyTimeout())
-	if output.DeadlineQuorum && !r.hasCut {
-		r.standbyEnd = machine.At(now + timing.New(s.head.Config).Grace())
+	timeout := timing.New(s.head.Config).StandbyTimeout()
+	if isInGrace {
+		timeout = timing.New(s.head.Config).StandbyVerdictTimeout()
 	}
+	r.standbyEnd = machine.At(now + timeout)
 }
 
 // updateStandby lets a full node vote in its uncertain round if the others may be too few.

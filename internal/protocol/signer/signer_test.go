@@ -9,8 +9,10 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -266,6 +268,19 @@ func TestStandbyEndsWhenAStepLacksAQuorum(t *testing.T) {
 		p.runFor(6 * time.Second)
 		p.requirePermissions(test.expected)
 	}
+}
+
+func TestStandbyEndsWhenVerdictsStop(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	p := c.startProcess(c.newRecord(ModeActive))
+	p.HandleRoundOutput(c.now, consensus.Ready{Deadline: true, DeadlineQuorum: true})
+	for range 4 {
+		p.runFor(5 * time.Second)
+		p.HandleRoundOutput(c.now, consensus.Ready{Progressed: lattice.Bits{1}})
+	}
+	p.requirePermissions(PermitNotes)
+	p.runFor(timing.SilenceTimeout)
+	p.requirePermissions(PermitEvents)
 }
 
 func TestForcedNodeVotesOnceItHasItsEvents(t *testing.T) {

@@ -57,7 +57,10 @@ func (s Schedule) SuspensionThreshold() time.Duration { return min(s.Period/2, 2
 // CertificateTimeout is the time without a new certificate after which a node is no longer current: 185 s.
 func (s Schedule) CertificateTimeout() time.Duration { return s.Period + s.OverdueDelay() }
 
-// StandbyTimeout is how long a step of the round may lack a quorum before a full node in standby votes: 5 s.
+// StandbyTimeout is how long a step of the round may lack a quorum before a full node in standby votes: 2.55 s.
 func (s Schedule) StandbyTimeout() time.Duration {
-	return max(s.Scale(5*time.Second), 3*s.Dissemination())
+	return max(s.Scale(2500*time.Millisecond), 3*s.Dissemination())
 }
+
+// StandbyVerdictTimeout is how long the grace period may lack a new verdict before a full node in standby votes: 6.4 s.
+func (s Schedule) StandbyVerdictTimeout() time.Duration { return s.StandbyTimeout() * 5 / 2 }
