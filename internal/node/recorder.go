@@ -29,7 +29,10 @@ func (l *loop) recordEvents(events []replica.Event) {
 			n.storeExplanations(step.Round, step.Consensus)
 			continue
 		}
-		event := Event{Kind: step.Kind, Round: step.Round, Time: time.Now(), Header: step.Header, Decision: step.Decision, ModelHash: step.ModelHash}
+		event := Event{
+			Kind: step.Kind, Round: step.Round, Time: time.Now(), TimeLeft: step.TimeLeft,
+			Header: step.Header, Decision: step.Decision, ModelHash: step.ModelHash,
+		}
 		if step.Kind == EventPublish {
 			event.Pieces = machine.Take(&l.publishedPieces)
 		}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
@@ -43,6 +45,8 @@ type Event struct {
 	Header    *certificate.Header
 	Decision  *certificate.Decision
 	ModelHash signing.Hash
+	// TimeLeft is set for an EventDeadline that precedes the expiry of the node's timer.
+	TimeLeft time.Duration
 	// Consensus, for reading only, is set for EventDecision and EventDrained if the node has a DAG of the round.
 	Consensus *consensus.Round
 	// LastHeaderAt is set for EventDecision: when a full node received its last header before the deadline.

@@ -151,7 +151,8 @@ func (r *Replica) enterState(state roundState) {
 	if round.state == stateOpen {
 		round.progressAt, r.isChanged = r.now, true
 		r.catchUp.SetDeadline(r.now, r.now)
-		r.emit(Event{Kind: EventDeadline, Round: round.Round})
+		deadline, _ := r.timer.GetDeadline()
+		r.emit(Event{Kind: EventDeadline, Round: round.Round, TimeLeft: max(deadline-r.now, 0)})
 	}
 	if round.state = state; state == stateCut {
 		r.emit(Event{Kind: EventCut, Round: round.Round})

@@ -142,6 +142,12 @@ func (r *testRun) addFault(start, end Time, nodes ...int) {
 	}
 }
 
+// closeEarly lets node 0 close round 2 at closingSeconds, before its timer expires at expirySeconds.
+func (r *testRun) closeEarly(closingSeconds, expirySeconds float64) {
+	closing := getTestTime(2, closingSeconds)
+	r.add(Entry{Time: closing, Kind: KindDeadline, Round: 2, TimeLeft: time.Duration(getTestTime(2, expirySeconds) - closing)})
+}
+
 func (r *testRun) addSecondPublish(node int, round uint64) {
 	r.add(Entry{Time: getTestTime(round, 8), Kind: KindPublish, Node: node, Round: round, PayloadHash: signing.Hash{1}},
 		Entry{Time: getTestTime(round, 8), Kind: KindAttack, Node: node, Round: round})

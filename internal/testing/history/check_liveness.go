@@ -23,7 +23,8 @@ const (
 // checkFinalityTime checks that every correct, connected node holds the decision within FinalityLimit.
 func (c *checker) checkFinalityTime(round *roundHistory) {
 	m := c.getMilestones(round)
-	if m.deadline == 0 {
+	deadline := getEarlierTime(m.expiry, m.cut)
+	if deadline == 0 {
 		return
 	}
 	config := c.GetConfig(round.number)
@@ -40,7 +41,7 @@ func (c *checker) checkFinalityTime(round *roundHistory) {
 		if heldTime == 0 {
 			heldTime = c.lastTime
 		}
-		if start := max(m.deadline, node.outages.findLastEnd(m.deadline, heldTime)); heldTime-start > Time(FinalityLimit) {
+		if start := max(deadline, node.outages.findLastEnd(deadline, heldTime)); heldTime-start > Time(FinalityLimit) {
 			slowNodes = append(slowNodes, index)
 		}
 	}
@@ -202,7 +203,7 @@ func (h *History) findTimelyUpdates(round *roundHistory) timelyUpdates {
 	updates := timelyUpdates{round: round.number}
 	m := h.getMilestones(round)
 	// A cut that comes before any timer could expire had every lab's header.
-	deadline := max(m.deadline, m.open.add(h.GetConfig(round.number).Settings.Period()/2))
+	deadline := max(m.expiry, m.open.add(h.GetConfig(round.number).Settings.Period()/2))
 	limit := deadline.add(-observationSlack - 3*h.scenario.GetMaxRoundTrip())
 	for _, decision := range h.listDecisions(round.number) {
 		node := int(decision.Participant)

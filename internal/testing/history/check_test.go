@@ -114,6 +114,14 @@ func TestCheckerJudgesHistories(t *testing.T) {
 		}},
 
 		"slow finality": {promise: 4, detail: "nodes 3 were connected and held no decision", damage: func(r *testRun) { r.delayNode(3, 71) }},
+		"finality within a minute of the timer": {damage: func(r *testRun) {
+			r.closeEarly(7, 9)
+			r.delayNode(3, 68)
+		}},
+		"slow finality after an early closing": {promise: 4, detail: "held no decision", damage: func(r *testRun) {
+			r.closeEarly(7, 9)
+			r.delayNode(3, 69.5)
+		}},
 		"slow finality after a partition": {promise: 4, detail: "held no decision", scenario: partitionScenario, damage: func(r *testRun) {
 			r.addFault(getTestTime(2, 5), getTestTime(2, 100), 3)
 			r.delayNode(3, 161)
@@ -132,11 +140,14 @@ func TestCheckerJudgesHistories(t *testing.T) {
 		}},
 
 		"honest update excluded": {detail: "23 of 24 timely honest updates", edits: excludeLab(certificate.Rejected)},
-		"idle adversary":         {detail: "adversary 1 (equivocate on nodes 5) never acted", scenario: equivocatorScenario},
-		"idle fault":             {detail: "fault 1 (partition on nodes 3) never acted", scenario: partitionScenario},
-		"idle change":            {detail: "0 of 1 changes", scenario: "[[change]]\nround = 2\nremove = '5'"},
-		"unmet expectation":      {detail: `lab 5 is "accept", expected "exclude"`, scenario: "[[expect]]\nnodes = '5'\noutcome = 'exclude'"},
-		"late lab is not told":   {detail: `lab 5 is "missing", expected "late"`, scenario: "[[expect]]\nnodes = '5'\nrounds = '2'\noutcome = 'late'", edits: excludeLab(certificate.Missing)},
+		"update excluded just before an early closing": {detail: "23 of 24 timely", edits: excludeLab(certificate.Rejected), damage: func(r *testRun) {
+			r.closeEarly(6.1, 9)
+		}},
+		"idle adversary":       {detail: "adversary 1 (equivocate on nodes 5) never acted", scenario: equivocatorScenario},
+		"idle fault":           {detail: "fault 1 (partition on nodes 3) never acted", scenario: partitionScenario},
+		"idle change":          {detail: "0 of 1 changes", scenario: "[[change]]\nround = 2\nremove = '5'"},
+		"unmet expectation":    {detail: `lab 5 is "accept", expected "exclude"`, scenario: "[[expect]]\nnodes = '5'\noutcome = 'exclude'"},
+		"late lab is not told": {detail: `lab 5 is "missing", expected "late"`, scenario: "[[expect]]\nnodes = '5'\nrounds = '2'\noutcome = 'late'", edits: excludeLab(certificate.Missing)},
 		"refused update accepted": {promise: 4, detail: "was told that it was late", damage: func(r *testRun) {
 			*r.findEntry(KindPublish, 5, 2) = Entry{Time: getTestTime(2, 11), Kind: KindRefusal, Node: 5, Round: 2, Error: "late"}
 		}},

@@ -110,6 +110,9 @@ type Entry struct {
 	Loss           float64      `json:"loss,omitempty"`
 	Pieces         [][]byte     `json:"pieces,omitempty"`
 
+	// TimeLeft is what remains on the node's timer at KindDeadline, if the round closes early.
+	TimeLeft time.Duration `json:"time_left,omitempty"`
+
 	Usage    *Usage                        `json:"usage,omitempty"`
 	Trace    []TraceRow                    `json:"trace,omitempty"`
 	Run      *Run                          `json:"run,omitempty"`

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -43,7 +44,7 @@ type roundHistory struct {
 
 // nodeRound holds the first time of each step of one node, and every distinct value that it reported.
 type nodeRound struct {
-	open, deadline, mark, cut, decision, model Time
+	open, deadline, expiry, mark, cut, decision, model Time
 
 	publishes       []Entry
 	refusalCode     string
@@ -161,6 +162,7 @@ func (h *History) addStep(entry Entry) {
 		steps.refusalCode = entry.Error
 	case KindDeadline:
 		setFirstTime(&steps.deadline)
+		steps.expiry = cmp.Or(steps.expiry, entry.Time.add(entry.TimeLeft))
 	case KindMark:
 		setFirstTime(&steps.mark)
 	case KindCut:
@@ -228,6 +230,8 @@ type milestones struct {
 	open, cut, decision, model Time
 	// deadline is that of the full nodes. A cut counts as a deadline.
 	deadline Time
+	// expiry is that of their timers, which is later if the round closes early, or else deadline.
+	expiry Time
 }
 
 func (h *History) getMilestones(round *roundHistory) milestones {
@@ -240,13 +244,16 @@ func (h *History) getMilestones(round *roundHistory) milestones {
 	m.deadline = m.cut
 	config := h.GetConfig(round.number)
 	for node, steps := range round.nodes {
-		if steps.deadline != 0 && (m.deadline == 0 || steps.deadline < m.deadline) &&
-			config.IsFull(genesis.Participant(node)) && !h.scenario.IsByzantine(node, round.number) {
-			m.deadline = steps.deadline
+		if steps.deadline != 0 && config.IsFull(genesis.Participant(node)) && !h.scenario.IsByzantine(node, round.number) {
+			m.deadline, m.expiry = getEarlierTime(m.deadline, steps.deadline), getEarlierTime(m.expiry, steps.expiry)
 		}
 	}
+	m.expiry = cmp.Or(m.expiry, m.deadline)
 	return m
 }
+
+// getEarlierTime ignores a time of 0.
+func getEarlierTime(a, b Time) Time { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // getOutcome returns "accept" or the reason of the exclusion.
 func getOutcome(entry certificate.DecisionEntry) string {

@@ -116,6 +116,8 @@ func (r *scenarioRun) recordEvent(n *node, event replica.Event) {
 	}
 	entry := history.Entry{Kind: history.Kind(event.Kind.String()), Node: int(n.id), Round: event.Round, ModelHash: event.ModelHash}
 	switch event.Kind {
+	case replica.EventDeadline:
+		entry.TimeLeft = event.TimeLeft
 	case replica.EventPublish:
 		entry.PayloadHash, entry.ByteCount = event.Header.PayloadHash, r.cache.GetGeometry(n.storage.GetConfig(event.Round)).Layout.UpdateSize()
 	case replica.EventDecision:

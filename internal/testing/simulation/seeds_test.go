@@ -22,7 +22,7 @@ var (
 	fullNodeCount = flag.Int("full-nodes", 0, "number of full nodes in TestSeeds; 0 draws 4 to 31")
 	attackKind    = flag.String("attack", "", "replace each seed's faults by one of targetedPlans, f Byzantine nodes of this kind, or none")
 	maxFailures   = flag.Int64("max-failures", 10, "number of failed seeds after which TestSeeds stops")
-	printsTrace   = flag.Bool("trace", false, "print the plan and the nodes' steps")
+	printsTrace   = flag.Bool("log", false, "print the plan and the nodes' steps")
 	printsResults = flag.Bool("results", false, "print the result of every seed")
 )
 
@@ -95,7 +95,7 @@ func TestSeeds(t *testing.T) {
 				}
 				if result.Violation != nil {
 					failureCount.Add(1)
-					t.Errorf("violation: %v\nreplay with -first-seed %d -seeds 1 -full-nodes %d -trace", result.Violation, seed, *fullNodeCount)
+					t.Errorf("violation: %v\nreplay with -first-seed %d -seeds 1 -full-nodes %d -log", result.Violation, seed, *fullNodeCount)
 				}
 				mutex.Lock()
 				results = append(results, result)

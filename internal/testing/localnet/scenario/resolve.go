@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // LastPossibleRound is above every round of a run.
@@ -140,6 +139,5 @@ func (s *Scenario) GetMaxRoundTrip() time.Duration {
 // GetLateDelay returns how long after its deadline the adversary late publishes. All nodes' deadlines pass within
 // this margin, and the grace period is still running.
 func (s *Scenario) GetLateDelay() time.Duration {
-	schedule := timing.Schedule{Period: s.Genesis.Period(), FullNodeCount: s.FullNodes}
-	return schedule.HeaderSpread() + schedule.Period/8 + s.GetMaxRoundTrip()
+	return s.Genesis.Period()/8 + s.GetMaxRoundTrip()
 }

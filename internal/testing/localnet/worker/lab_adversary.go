@@ -15,11 +15,6 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// findAdversary returns the index of the scenario's adversary of kind that this node runs in round.
-func (w *worker) findAdversary(round uint64, kind string) (index int, isActive bool) {
-	return w.attacks.FindAttack(round, kind)
-}
-
 // installAdversaries gives the node the parts that its adversaries need.
 func (w *worker) installAdversaries(options *node.Options) {
 	w.attacks = &adversary.Factory{Scenario: w.scenario, Node: w.Node, ReportAttack: w.reportAttack}

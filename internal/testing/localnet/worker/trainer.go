@@ -127,7 +127,7 @@ func (w *worker) waitForPublishTime(ctx context.Context, round uint64) bool {
 		// A trainer that outlives its node retries at once, before peers can tell the node what it has signed.
 		schedule.Delay = 0
 	}
-	lateIndex, isLate := w.findAdversary(round, "late")
+	lateIndex, isLate := w.attacks.FindAttack(round, scenario.AdversaryLate)
 	if !isLate && schedule == (scenario.PublishTime{}) {
 		return true
 	}
@@ -141,8 +141,7 @@ func (w *worker) waitForPublishTime(ctx context.Context, round uint64) bool {
 	switch {
 	case isLate:
 		waitForDeadline(roundContext, running, 0)
-		// All nodes' deadlines pass within this margin, and the grace period is still running.
-		parallel.Sleep(roundContext, w.genesis.Settings.Period()/8+w.scenario.GetMaxRoundTrip())
+		parallel.Sleep(roundContext, w.scenario.GetLateDelay())
 		w.reportAttack(lateIndex, round)
 	case schedule.IsAdvised:
 		// The advice is known once the data plane is open, and is at most half a period.

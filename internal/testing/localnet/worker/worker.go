@@ -223,6 +223,8 @@ func (w *worker) bindPorts(options *node.Options) (net.Listener, error) {
 func (w *worker) observeEvent(event node.Event) {
 	entry := history.Entry{Kind: history.Kind(event.Kind.String()), Round: event.Round, EventCount: event.EventCount, ModelHash: event.ModelHash}
 	switch event.Kind {
+	case node.EventDeadline:
+		entry.TimeLeft = event.TimeLeft
 	case node.EventPublish:
 		entry.PayloadHash = event.Header.PayloadHash
 		for _, piece := range event.Pieces {
