@@ -276,10 +276,10 @@ func TestNeighborsThatDeliverNothingGetOnlySpareUploadCapacity(t *testing.T) {
 		f.advance(100 * millisecond)
 	}
 	contendedCount := f.sentCounts[greedy]
-	if f.sentCounts[generous] != 150 || contendedCount < initialCredit+10 || contendedCount > initialCredit+20 {
+	if f.sentCounts[generous] != 150 || contendedCount < initialCredit+5 || contendedCount > initialCredit+15 {
 		t.Fatalf("in 3 s the generous neighbour got %d chunks of 150, and the greedy one %d", f.sentCounts[generous], contendedCount)
 	}
-	if f.advance(2 * time.Second); f.sentCounts[greedy] < contendedCount+70 {
+	if f.advance(2 * time.Second); f.sentCounts[greedy] < contendedCount+55 {
 		t.Errorf("the greedy neighbour got %d chunks in 2 s of an idle link", f.sentCounts[greedy]-contendedCount)
 	}
 }

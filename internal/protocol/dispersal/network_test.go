@@ -3,6 +3,8 @@ package dispersal_test
 import (
 	"testing"
 
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/internal/testing/simulation"
@@ -71,5 +73,22 @@ func TestFaultyHoldersCostNoHonestUpdate(t *testing.T) {
 				t.Errorf("expected at most %v s and %v of the bytes", test.maxSeconds, test.maxShare)
 			}
 		})
+	}
+}
+
+func TestOverloadedLinksAcceptSomeUpdatesOfEveryLab(t *testing.T) {
+	accepted := map[genesis.Participant]bool{}
+	for _, round := range simulateRounds(t, 8, "[[link]]\nnodes = '0-14'\ndownload_mbit = 16.3\n").Rounds {
+		if round.TimelyHonestAcceptedCount < 9 {
+			t.Errorf("round %d accepts %d of 60 updates, expected at least 15%%", round.Round, round.TimelyHonestAcceptedCount)
+		}
+		for _, decision := range round.Decisions {
+			if decision.Outcome == certificate.OutcomeAccept {
+				accepted[decision.Participant] = true
+			}
+		}
+	}
+	if len(accepted) != 60 {
+		t.Errorf("%d of 60 labs had an update accepted", len(accepted))
 	}
 }

@@ -151,7 +151,7 @@ func TestPublishLeadFollowsTheUplinkAndTheRoundsBytes(t *testing.T) {
 		t.Errorf("the lead after an upload of 7.7 s is %v, expected 10 to 11 s", lead)
 	}
 	// The 11 stripes of depth 2f+1 take 51.6 s.
-	if lead := newFixture(t, true, 20).GetPublishLead(); lead < 22*time.Second || lead > 25*time.Second {
-		t.Errorf("the lead on slow links is %v, expected 22 to 25 s", lead)
+	if lead := newFixture(t, true, 20).GetPublishLead(); lead < 27*time.Second || lead > 29*time.Second {
+		t.Errorf("the lead on slow links is %v, expected 27 to 29 s", lead)
 	}
 }

@@ -10,7 +10,7 @@ const (
 	// slowestUplinkShare is the slowest supported uplink of a lab, 20 Mbit/s, as a share of the nominal link rate of 1 Gbit/s.
 	slowestUplinkShare = 0.02
 	// reliableLinkShare is the share of the nominal link rate on which the publish advice counts.
-	reliableLinkShare = 0.8
+	reliableLinkShare = 0.75
 )
 
 func (r *Round) getSlowestUploadTime(chunkCount int) time.Duration {

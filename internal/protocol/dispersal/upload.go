@@ -13,8 +13,8 @@ const (
 	creditRatio   = 8
 	initialCredit = 32
 	// Peers in debt share what the others leave of usableShare of the nominal link rate, and at least minDebtorShare of it.
-	usableShare    = 0.8
-	minDebtorShare = 0.1
+	usableShare    = 0.65
+	minDebtorShare = 0.05
 	// uploadBurst is how far the sent bytes may run ahead of those rates.
 	uploadBurst = 2 * timing.BusyTransferBatch
 )
