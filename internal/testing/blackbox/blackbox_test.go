@@ -6,7 +6,10 @@
 package blackbox
 
 import (
+	"crypto/ed25519"
+	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -56,8 +59,27 @@ func newWorkload(t *testing.T) (*workload, string) {
 			os.RemoveAll(directory)
 		}
 	})
-	mustSucceed(t, os.WriteFile(filepath.Join(directory, "model.safetensors"), encodeSafetensors(newInitialModel().exportWeights()), 0o600))
+	mustSucceed(t, os.WriteFile(filepath.Join(directory, "model.safetensors"), encodeSafetensors(newInitialModel().weights), 0o600))
 	return &workload{t: t, seed: *seed, record: record{unreliableLabs: map[int]bool{}}}, directory
+}
+
+// readPrivateKeys reads the key files in directory and in its subdirectories.
+func readPrivateKeys(t *testing.T, directory string) map[string]ed25519.PrivateKey {
+	keys := map[string]ed25519.PrivateKey{}
+	for _, pattern := range []string{"*.key", "*/*.key"} {
+		paths, err := filepath.Glob(filepath.Join(directory, pattern))
+		mustSucceed(t, err)
+		for _, path := range paths {
+			text, err := os.ReadFile(path)
+			mustSucceed(t, err)
+			block, _ := pem.Decode(text)
+			parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+			mustSucceed(t, err)
+			key := parsed.(ed25519.PrivateKey)
+			keys[fmt.Sprintf("%x", key.Public())] = key
+		}
+	}
+	return keys
 }
 
 // verifyRecord fails the test on every violation, and on every check that misses its mutation.
@@ -66,6 +88,7 @@ func verifyRecord(t *testing.T, r record, directory string) *checker {
 	mustSucceed(t, err)
 	r.genesis, err = parseGenesis(text)
 	mustSucceed(t, err)
+	r.privateKeys = readPrivateKeys(t, directory)
 	c := checkRecord(r)
 	for check, messages := range c.violations {
 		t.Errorf("check %q has %d violations: %q", check, len(messages), messages[:min(len(messages), 3)])

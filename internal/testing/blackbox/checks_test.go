@@ -44,8 +44,8 @@ type finalRound struct {
 	reportTime time.Time
 	// accepted holds the updates in the record whose payload hash the table accepts.
 	accepted map[updateID]bool
-	// modelHash and weightsHash are recomputed. They are empty from the first unknown accepted payload on.
-	modelHash, weightsHash hexBytes
+	// These hashes are recomputed. They are empty from the first unknown accepted payload on.
+	modelHash, weightsHash, aggregateRoot hexBytes
 }
 
 type checker struct {
@@ -111,7 +111,7 @@ func (c *checker) buildRounds() {
 	model, current := newInitialModel(), c.genesis
 	addRound := func(round finalRound) {
 		if model != nil {
-			round.modelHash, round.weightsHash = model.computeHash(), hashFields(encodeFields(binary.LittleEndian, model.exportWeights()))
+			round.modelHash, round.weightsHash = model.computeHash(), hashFields(encodeFields(binary.LittleEndian, model.weights))
 		}
 		c.rounds = append(c.rounds, round)
 	}
@@ -126,16 +126,12 @@ func (c *checker) buildRounds() {
 		}
 		round := finalRound{config: current, reportTime: e.end, accepted: map[updateID]bool{}}
 		c.decodeBody(e, &round.roundDocument)
-		var updates [][]block
-		rejectedCount := 0
+		var updates []updateID
 		for _, entry := range round.Decisions {
-			if entry.Reason == "rejected" {
-				rejectedCount++
-			}
-			isKnown := entry.Reason != ""
+			isKnown, key := entry.Reason != "", c.privateKeys[current.Members[entry.Participant].PublicKey]
 			for id := (updateID{entry.Participant, e.round, 0}); !isKnown && id.variant < 2*oversizedVariant; id.variant++ {
-				if isKnown = sent[id] && current.computePayloadHash(id) == entry.PayloadHash; isKnown {
-					round.accepted[id], updates = true, append(updates, id.generateBlocks())
+				if isKnown = sent[id] && current.computePayloadHash(id, key) == entry.PayloadHash; isKnown {
+					round.accepted[id], updates = true, append(updates, id)
 				}
 			}
 			if !isKnown {
@@ -145,7 +141,9 @@ func (c *checker) buildRounds() {
 			}
 		}
 		if model != nil {
-			model.applyRound(updates, rejectedCount, len(round.Decisions), current.Settings.Stripes)
+			var results [][]byte
+			model, results = model.applyRound(updates, len(round.Decisions), current.Settings.Stripes)
+			round.aggregateRoot = current.computeAggregateRoot(e.round, results)
 		}
 		statement, next := c.encodeStatement(e.round, round.roundDocument, current)
 		round.digest, current = hashFields(statement), next
@@ -176,6 +174,9 @@ func (c *checker) checkDocuments() {
 				c.reportf("certificate", "lab %d, model of round %d: %v", e.lab, e.round, err)
 			}
 			c.checkModel(e.lab, e.round, document.ModelHash, "")
+			if round.aggregateRoot != "" && document.AggregateRoot != round.aggregateRoot {
+				c.reportf("model", "lab %d has aggregate root %v in round %d, expected %v", e.lab, document.AggregateRoot, e.round, round.aggregateRoot)
+			}
 		}
 	}
 }
@@ -282,17 +283,17 @@ func (c *checker) checkPunishments() {
 			provenRounds[evidence.Participant] = append(provenRounds[evidence.Participant], evidence.Round)
 		}
 	}
-	punishedRounds := map[int]int{}
+	bans := map[int]ban{}
 	for number, round := range c.rounds {
 		for _, entry := range round.Decisions {
-			punished := punishedRounds[entry.Participant]
-			if isBanned := punished > 0 && number <= punished+final.Settings.BanRounds; isBanned != (entry.Reason == "banned") {
+			punished := bans[entry.Participant].punishedRound
+			if isBanned := number <= bans[entry.Participant].lastRound; isBanned != (entry.Reason == "banned") {
 				c.reportf("ban", "lab %d, last punished in round %d, has reason %q in round %d", entry.Participant, punished, entry.Reason, number)
 			}
 			if entry.Reason != "equivocation" {
 				continue
 			}
-			punishedRounds[entry.Participant] = number
+			bans[entry.Participant] = bans[entry.Participant].escalate(number, final.Settings.BanRounds)
 			if !slices.ContainsFunc(provenRounds[entry.Participant], func(proven int) bool { return punished < proven && proven <= number }) {
 				c.reportf("evidence", "no node serves evidence for the punishment of lab %d in round %d", entry.Participant, number)
 			}

@@ -3,6 +3,7 @@ package blackbox
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -53,9 +54,11 @@ type isolation struct {
 
 // record is all that the checks see of a run.
 type record struct {
-	genesis    config
-	exchanges  []exchange
-	isolations []isolation
+	genesis config
+	// privateKeys is indexed by the public key in hex. The payload hashes depend on them.
+	privateKeys map[string]ed25519.PrivateKey
+	exchanges   []exchange
+	isolations  []isolation
 	// restorations holds the times at which a fault ended.
 	restorations []time.Time
 	// unreliableLabs may contradict themselves: adversaries, and labs whose old disk was not declared.

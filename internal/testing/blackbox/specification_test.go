@@ -1,6 +1,6 @@
 package blackbox
 
-// This file implements docs/protocol.md from its text, with none of the product's code.
+// The files *specification_test.go implement docs/protocol.md, with none of the product's code.
 
 import (
 	"crypto/ed25519"
@@ -8,10 +8,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"math"
-	"math/big"
 	"math/bits"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/pelletier/go-toml/v2"
@@ -19,6 +16,8 @@ import (
 
 // hexBytes holds raw bytes whose text form is hex.
 type hexBytes string
+
+var zeroHash = hexBytes(make([]byte, sha256.Size))
 
 func (h *hexBytes) UnmarshalText(text []byte) error {
 	data, err := hex.DecodeString(string(text))
@@ -57,6 +56,14 @@ func computeMerkleRoot(leaves [][]byte) hexBytes {
 	}
 	split := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
 	return hashFields("\x01", computeMerkleRoot(leaves[:split]), computeMerkleRoot(leaves[split:]))
+}
+
+func computeBlobRoot(context, blob []byte) hexBytes {
+	var leaves [][]byte
+	for chunk := range slices.Chunk(blob, 262144) {
+		leaves = append(leaves, encodeFields(binary.BigEndian, context, uint64(len(blob)), uint64(len(leaves)), chunk))
+	}
+	return computeMerkleRoot(leaves)
 }
 
 type member struct {
@@ -142,185 +149,14 @@ func (c config) verifyCertificate(message []byte, certificate signatureList) err
 	return nil
 }
 
-// updateID determines an update's values. The variants of one lab and round conflict.
-type updateID struct{ lab, round, variant int }
+// ban is a lab's latest punishment.
+type ban struct{ punishedRound, lastRound int }
 
-// oversizedVariant has 64 times the norm of the others, so that the audit rejects it.
-const oversizedVariant = 2
-
-type block struct {
-	code   int
-	levels [64]int64
-}
-
-func decodeScale(code int) int64 { return int64(min(code, 1)*(8+code%8)) << (code / 8) }
-
-func (b block) sumSquares() (sum int64) {
-	for _, level := range b.levels {
-		sum += level * level
+// escalate returns the ban that follows b after an equivocation in the table of round.
+func (b ban) escalate(round, maxLength int) ban {
+	length := b.lastRound - b.punishedRound
+	if round-b.lastRound > maxLength {
+		length = 0
 	}
-	return sum
-}
-
-// generateBlocks returns an update in its encoded form. Level 0 of each block is 7.
-func (id updateID) generateBlocks() []block {
-	random := rand.New(rand.NewPCG(uint64(id.lab<<8|id.variant), uint64(id.round)))
-	blocks := make([]block, *blockCount)
-	for index := range blocks {
-		blocks[index].code = 128 + random.IntN(8) + 48*(id.variant/oversizedVariant)
-		for offset := range 64 {
-			blocks[index].levels[offset] = 2*random.Int64N(8) - 7
-		}
-		blocks[index].levels[0] = 7
-	}
-	return blocks
-}
-
-// encodeBody returns the PUT body that the encoder turns into generateBlocks.
-func (id updateID) encodeBody() []byte {
-	var values []float32
-	for _, b := range id.generateBlocks() {
-		b.levels[0] = 8 // The encoder's scale is an eighth of the largest magnitude.
-		for _, level := range b.levels {
-			values = append(values, float32(level*decodeScale(b.code))/(1<<31))
-		}
-	}
-	return encodeSafetensors(values)
-}
-
-func encodeSafetensors(values []float32) []byte {
-	header := fmt.Sprintf(`{"weight":{"dtype":"F32","shape":[%d],"data_offsets":[0,%d]}}`, len(values), 4*len(values))
-	return encodeFields(binary.LittleEndian, uint64(len(header)), header, values)
-}
-
-func (c config) computePayloadHash(id updateID) hexBytes {
-	stripeCount := c.Settings.Stripes
-	pieces := make([][]byte, stripeCount)
-	for index, b := range id.generateBlocks() {
-		stripe, slot := index%stripeCount, index/stripeCount%8
-		if slot == 0 {
-			pieces[stripe] = append(pieces[stripe], make([]byte, 200)...)
-		}
-		group := pieces[stripe][len(pieces[stripe])-200:]
-		group[slot] = byte(b.code)
-		for offset, level := range b.levels {
-			for plane := range 3 {
-				group[8+64*plane+8*slot+offset/8] |= byte((level+7)/2>>plane&1) << (offset % 8)
-			}
-		}
-	}
-	chunkCount := min((len(pieces[0])+262143)/262144, 64/stripeCount)
-	var leaves [][]byte
-	for _, piece := range pieces {
-		for chunk := range slices.Chunk(piece, (len(pieces[0])+chunkCount-1)/chunkCount) {
-			leaves = append(leaves, c.encodeMessage("payload-chunk", uint64(id.round), uint32(id.lab), uint8(len(leaves)), chunk))
-		}
-	}
-	return computeMerkleRoot(leaves)
-}
-
-// modelState has the shift 0 in every block, and the default outer rate and momentum.
-type modelState struct {
-	weights, momenta      []int32
-	stripeCount, widening uint32
-	referenceNorms        [64]uint64
-}
-
-func newInitialModel() *modelState {
-	m := &modelState{momenta: make([]int32, 64**blockCount)}
-	for index := range m.momenta {
-		m.weights = append(m.weights, int32(index%201-100)<<14)
-	}
-	return m
-}
-
-func (m *modelState) exportWeights() (values []float32) {
-	for _, weight := range m.weights {
-		values = append(values, float32(weight)/(1<<24))
-	}
-	return values
-}
-
-func (m *modelState) computeHash() hexBytes {
-	checkpoint := encodeFields(binary.LittleEndian, "JHMS", uint32(1), uint64(len(m.weights)), m.stripeCount, m.widening,
-		[40]byte{}, m.referenceNorms, make([]byte, (*blockCount+63)/64*64), m.weights, m.momenta)
-	var leaves [][]byte
-	for chunk := range slices.Chunk(checkpoint, 262144) {
-		leaves = append(leaves, encodeFields(binary.BigEndian, "jinhollow/checkpoint/v1", uint64(len(checkpoint)), uint64(len(leaves)), chunk))
-	}
-	return computeMerkleRoot(leaves)
-}
-
-func findMedian(values []int64) int64 { return slices.Sorted(slices.Values(values))[(len(values)-1)/2] }
-
-// aggregateBlock returns the clipped mean of one block. It requires a median norm of more than 25 bits.
-func aggregateBlock(updates [][]block, index int) (result block) {
-	var roots, norms []int64
-	for _, update := range updates {
-		roots = append(roots, int64(math.Sqrt(float64(update[index].sumSquares()<<16))))
-		norms = append(norms, decodeScale(update[index].code)*roots[len(roots)-1])
-	}
-	median := findMedian(norms)
-	length := bits.Len64(uint64(median))
-	var sums [64]int64
-	var largest int64
-	for lab, update := range updates {
-		weight := min(decodeScale(update[index].code)>>(length-25), (median>>(length-8)+1)*(1<<25/roots[lab])>>8)
-		for offset, level := range update[index].levels {
-			sums[offset] += weight * level << (length - 25)
-		}
-	}
-	for _, sum := range sums {
-		largest = max(largest, sum, -sum)
-	}
-	count := int64(len(updates))
-	for 127*decodeScale(result.code)*count < largest {
-		result.code++
-	}
-	for offset, sum := range sums {
-		result.levels[offset] = int64(math.Round(float64(sum) / float64(decodeScale(result.code)*count)))
-	}
-	return result
-}
-
-func (m *modelState) applyRound(updates [][]block, rejectedCount, activeCount, stripeCount int) {
-	count := len(updates)
-	if count < 3 && rejectedCount <= count {
-		return
-	}
-	if m.stripeCount != uint32(stripeCount) {
-		m.stripeCount, m.widening, m.referenceNorms = uint32(stripeCount), 0, [64]uint64{}
-	}
-	isClamped := false
-	for stripe := 0; count >= 3 && stripe < stripeCount; stripe++ {
-		var norms []int64
-		for _, update := range updates {
-			sum := new(big.Int)
-			for index := stripe; index < len(update); index += stripeCount {
-				scale := decodeScale(update[index].code)
-				sum.Add(sum, new(big.Int).Mul(big.NewInt(scale*scale), big.NewInt(update[index].sumSquares())))
-			}
-			norms = append(norms, sum.Sqrt(sum).Int64())
-		}
-		median, previous := uint64(findMedian(norms)), m.referenceNorms[stripe]
-		if m.referenceNorms[stripe] = median; 3*count <= activeCount && previous != 0 {
-			m.referenceNorms[stripe] = min(max(median, (previous+1)/2), 2*previous)
-			isClamped = isClamped || m.referenceNorms[stripe] != median
-		}
-	}
-	if rejectedCount > count {
-		m.widening = min(m.widening+1, 32)
-	} else if !isClamped {
-		m.widening = 0
-	}
-	const rate, decay = 45875, 58982
-	for index := 0; count >= 3 && index < *blockCount; index++ {
-		result := aggregateBlock(updates, index)
-		for offset, level := range result.levels {
-			gradient := (level*decodeScale(result.code) + 8) >> 4
-			momentum := decay*int64(m.momenta[64*index+offset])/65536 + gradient
-			m.momenta[64*index+offset] = int32(momentum)
-			m.weights[64*index+offset] -= int32((rate*(decay*momentum/65536+gradient) + 1<<18) >> 19)
-		}
-	}
+	return ban{round, round + min(max(4, 8*length), maxLength)}
 }

@@ -1,0 +1,155 @@
+package blackbox
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// modelState is immutable. It takes outer steps with the default rate and momentum.
+type modelState struct{ weights, momenta []float32 }
+
+func newInitialModel() *modelState {
+	m := &modelState{momenta: make([]float32, 64**blockCount)}
+	for index := range m.momenta {
+		m.weights = append(m.weights, float32(index%201-100)/1024)
+	}
+	return m
+}
+
+func (m *modelState) computeHash() hexBytes {
+	checkpoint := encodeFields(binary.LittleEndian, "JHMS", uint32(2), uint64(len(m.weights)), [48]byte{}, m.weights, m.momenta)
+	return computeBlobRoot([]byte("jinhollow/checkpoint/v2"), checkpoint)
+}
+
+// aggregator holds the accepted pieces of one stripe.
+type aggregator struct {
+	pieces      []piece
+	activeCount int
+}
+
+func (a aggregator) getFaultBound() int { return (a.activeCount - 1) / 3 }
+
+func (a aggregator) getMinCount() int { return max(3, (a.activeCount+1)/2) }
+
+// findReference returns the reference and the largest of getValue over the indexes of the pieces.
+func (a aggregator) findReference(getValue func(index int) int64) (reference, largest int64) {
+	var values []int64
+	for index := range a.pieces {
+		values = append(values, getValue(index))
+	}
+	slices.Sort(values)
+	return values[len(values)-1-a.getFaultBound()], values[len(values)-1]
+}
+
+func (a aggregator) clipPieces() {
+	referenceKey, _ := a.findReference(func(index int) int64 { return a.pieces[index].key })
+	for _, p := range a.pieces {
+		for index := range p.blocks {
+			p.blocks[index].code = max(p.blocks[index].code-int(max(p.key-referenceKey-32, 0)/16), 0)
+		}
+	}
+}
+
+// aggregateBlock returns the clipped mean of one block, and adds each piece's weight to masses.
+// It requires a clipping norm of at least 25 bits.
+func (a aggregator) aggregateBlock(blockIndex int, floorKey int64, masses []int64) (result block) {
+	referenceKey, largestKey := a.findReference(func(index int) int64 { return a.pieces[index].blocks[blockIndex].computeKey() })
+	key := min(max(referenceKey, floorKey), largestKey)
+	shift := key/128 - 25
+	var sums [64]int64
+	for index, p := range a.pieces {
+		b := p.blocks[blockIndex]
+		weight := min(decodeScale(b.code)>>shift, (key%128+129)*(1<<25/b.computeRoot())>>8)
+		masses[index] += weight
+		for offset, level := range b.levels {
+			sums[offset] += weight * level << shift
+		}
+	}
+	count, largest := int64(len(a.pieces)), max(slices.Max(sums[:]), -slices.Min(sums[:]))
+	for 7*decodeScale(result.code)*count < largest {
+		result.code++
+	}
+	for offset, sum := range sums {
+		result.levels[offset] = int64(math.Round(float64(sum) / float64(decodeScale(result.code)*count)))
+	}
+	return result
+}
+
+// aggregateStripe returns a gain of 0 if the round does not move the model.
+func (a aggregator) aggregateStripe(stripeBlockCount int) (blocks []block, gain int64) {
+	blocks, count := make([]block, stripeBlockCount), len(a.pieces)
+	if count < a.getMinCount() {
+		return blocks, 0
+	}
+	a.clipPieces()
+	var floorKey, countSum int64
+	if typicalKey, _ := a.findReference(func(index int) int64 { return a.pieces[index].typicalKey }); typicalKey >= 1920 {
+		floorKey = min(typicalKey, 6399) + 256
+	}
+	masses := make([]int64, count)
+	for index := range blocks {
+		blocks[index] = a.aggregateBlock(index, floorKey, masses)
+	}
+	referenceMass, _ := a.findReference(func(index int) int64 { return masses[index] })
+	for _, mass := range masses {
+		countSum += min(1<<16, mass<<17/referenceMass)
+	}
+	return blocks, int64(count) << 32 / max(countSum, int64(max(count-a.getFaultBound(), a.getMinCount()))<<16)
+}
+
+func encodeResult(updateCount int, gain int64, blocks []block) []byte {
+	data := encodeFields(binary.LittleEndian, uint32(2), uint32(updateCount), uint32(gain), uint32(0))
+	for _, b := range blocks {
+		data = append(data, byte(b.code))
+		for offset := range 32 {
+			data = append(data, byte(b.levels[offset]&15|b.levels[offset+32]<<4))
+		}
+	}
+	return data
+}
+
+// stepParameter relies on explicit conversions, which prevent fused multiplications and additions.
+func stepParameter(weight, momentum *float32, gradient float32) {
+	const rate, decay float32 = 0.7, 0.9
+	if *momentum = float32(decay**momentum) + gradient; math.Abs(float64(*momentum)) < 0x1p-60 {
+		*momentum = 0
+	}
+	*weight -= float32(rate * (float32(decay**momentum) + gradient))
+}
+
+// applyRound returns the next model and the result of each stripe.
+func (m *modelState) applyRound(updates []updateID, activeCount, stripeCount int) (next *modelState, results [][]byte) {
+	next = &modelState{slices.Clone(m.weights), slices.Clone(m.momenta)}
+	piecesByStripe := make([][]piece, stripeCount)
+	for _, id := range updates {
+		for stripe, p := range id.generatePieces(stripeCount) {
+			piecesByStripe[stripe] = append(piecesByStripe[stripe], p)
+		}
+	}
+	for stripe, pieces := range piecesByStripe {
+		blocks, gain := aggregator{pieces, activeCount}.aggregateStripe((*blockCount - stripe + stripeCount - 1) / stripeCount)
+		if results = append(results, encodeResult(len(pieces), gain, blocks)); gain == 0 {
+			continue
+		}
+		for index, b := range blocks {
+			unit := float32(float64(decodeScale(b.code)*gain) / (1 << 47))
+			for offset, level := range b.levels {
+				parameter := 64*(index*stripeCount+stripe) + offset
+				stepParameter(&next.weights[parameter], &next.momenta[parameter], float32(float32(level)*unit))
+			}
+		}
+	}
+	return next, results
+}
+
+func (c config) computeAggregateRoot(round int, results [][]byte) hexBytes {
+	if len(results) == 1 {
+		return computeBlobRoot(c.encodeMessage("aggregate", uint64(round)), results[0])
+	}
+	var manifest []byte
+	for stripe, result := range results {
+		manifest = append(manifest, computeBlobRoot(c.encodeMessage("stripe-result", uint64(round), uint32(stripe)), result)...)
+	}
+	return computeBlobRoot(c.encodeMessage("aggregate-manifest", uint64(round)), manifest)
+}

@@ -1,0 +1,187 @@
+package blackbox
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/big"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+)
+
+// updateID determines an update's values. The variants of one lab and round conflict.
+type updateID struct{ lab, round, variant int }
+
+// oversizedVariant has 64 times the norm of the others, so that the audit rejects it.
+const oversizedVariant = 2
+
+type block struct {
+	code   int
+	levels [64]int64
+}
+
+func decodeScale(code int) int64 { return int64(min(code, 1)*(8+code%8)) << (code / 8) }
+
+func (b block) sumSquares() (sum int64) {
+	for _, level := range b.levels {
+		sum += level * level
+	}
+	return sum
+}
+
+// generateBlocks returns an update in its encoded form. Level 0 of each block is 7.
+func (id updateID) generateBlocks() []block {
+	random := rand.New(rand.NewPCG(uint64(id.lab<<8|id.variant), uint64(id.round)))
+	blocks := make([]block, *blockCount)
+	for index := range blocks {
+		blocks[index].code = 128 + random.IntN(8) + 48*(id.variant/oversizedVariant)
+		for offset := range 64 {
+			blocks[index].levels[offset] = 2*random.Int64N(8) - 7
+		}
+		blocks[index].levels[0] = 7
+	}
+	return blocks
+}
+
+// encodeBody returns the PUT body that the encoder turns into generateBlocks.
+func (id updateID) encodeBody() []byte {
+	var values []float32
+	for _, b := range id.generateBlocks() {
+		b.levels[0] = 8 // The encoder's scale is an eighth of the largest magnitude.
+		for _, level := range b.levels {
+			values = append(values, float32(level*decodeScale(b.code))/(1<<31))
+		}
+	}
+	return encodeSafetensors(values)
+}
+
+func encodeSafetensors(values []float32) []byte {
+	header := fmt.Sprintf(`{"weight":{"dtype":"F32","shape":[%d],"data_offsets":[0,%d]}}`, len(values), 4*len(values))
+	return encodeFields(binary.LittleEndian, uint64(len(header)), header, values)
+}
+
+func (b block) computeRoot() int64 { return int64(math.Sqrt(float64(b.sumSquares() << 16))) }
+
+func computeKey(value int64) int64 {
+	if value == 0 {
+		return 0
+	}
+	length := bits.Len64(uint64(value))
+	return int64(128*(length-1)) + value<<8>>length
+}
+
+func (b block) computeKey() int64 { return computeKey(decodeScale(b.code) * b.computeRoot()) }
+
+func (b block) encodePlanes() (planes [3]uint64) {
+	for offset, level := range b.levels {
+		for plane := range planes {
+			planes[plane] |= uint64((level+7)/2>>plane&1) << offset
+		}
+	}
+	return planes
+}
+
+type piece struct {
+	blocks          []block
+	typicalKey, key int64
+}
+
+// findTypicalKey returns the median block key, each weighted by the norm that it stands for.
+func findTypicalKey(blocks []block) int64 {
+	decodeKey := func(key int64) int64 { return (128 + key%128) << (key / 128) }
+	var keys []int64
+	var total, sum int64
+	for _, b := range blocks {
+		keys, total = append(keys, b.computeKey()), total+decodeKey(b.computeKey())
+	}
+	slices.Sort(keys)
+	return keys[slices.IndexFunc(keys, func(key int64) bool {
+		sum += decodeKey(key)
+		return 2*sum >= total
+	})]
+}
+
+func (id updateID) generatePieces(stripeCount int) []piece {
+	blocks, pieces := id.generateBlocks(), make([]piece, stripeCount)
+	typicalKey := findTypicalKey(blocks)
+	for stripe := range pieces {
+		p, sum := &pieces[stripe], new(big.Int)
+		for index := stripe; index < len(blocks); index += stripeCount {
+			scale := decodeScale(blocks[index].code)
+			sum.Add(sum, new(big.Int).Mul(big.NewInt(scale*scale), big.NewInt(blocks[index].sumSquares())))
+			p.blocks = append(p.blocks, blocks[index])
+		}
+		p.typicalKey, p.key = typicalKey, computeKey(256*sum.Sqrt(sum).Int64())
+	}
+	return pieces
+}
+
+func (p piece) encodePlaintext() []byte {
+	data := make([]byte, (len(p.blocks)+7)/8*200)
+	for index, b := range p.blocks {
+		group := data[index/8*200:]
+		group[index%8] = byte(b.code)
+		for plane, word := range b.encodePlanes() {
+			binary.LittleEndian.PutUint64(group[8+64*plane+index%8*8:], word)
+		}
+	}
+	return encodeFields(binary.LittleEndian, data, uint16(p.typicalKey), uint16(p.key))
+}
+
+func (p piece) computeFingerprintTerm(stripe, stripeCount int) (sum uint64) {
+	foldProduct := func(first, second uint64) uint64 {
+		high, low := bits.Mul64(first, second)
+		return high ^ low
+	}
+	for index, b := range p.blocks {
+		planes, position := b.encodePlanes(), uint64((index*stripeCount+stripe)<<8|b.code)
+		sum += foldProduct(
+			foldProduct(planes[0]^0xa0761d6478bd642f, planes[1]^0xe7037ed1a0b428db),
+			foldProduct(planes[2]^0x8ebc6af09c88c6e3, position^0x589965cc75374cc3))
+	}
+	return sum
+}
+
+// sumNode is a hash whose last 6 bytes are replaced by a sum of fingerprint terms.
+type sumNode struct {
+	hash hexBytes
+	sum  uint64
+}
+
+func newSumNode(sum uint64, fields ...any) sumNode {
+	return sumNode{hashFields(fields...)[:26] + hexBytes(binary.LittleEndian.AppendUint64(nil, sum)[:6]), sum}
+}
+
+// computePayloadHash seals the update with its lab's private key.
+func (c config) computePayloadHash(id updateID, key ed25519.PrivateKey) hexBytes {
+	encodeOriginMessage := func(domain string, fields ...any) []byte {
+		return c.encodeMessage(domain, append([]any{uint64(id.round), uint32(id.lab)}, fields...)...)
+	}
+	sealKey := hashFields(key.Seed(), c.encodeMessage("seal-key", uint64(id.round)))
+	blockCipher, _ := aes.NewCipher([]byte(hashFields(encodeOriginMessage("seal-cipher", sealKey))))
+	pieces := id.generatePieces(c.Settings.Stripes)
+	largestSize := len(pieces[0].encodePlaintext())
+	chunkCount := min((largestSize+262143)/262144, 64/len(pieces))
+	chunkSize := (largestSize + chunkCount - 1) / chunkCount
+	var nodes []sumNode
+	for stripe, p := range pieces {
+		data, term := p.encodePlaintext(), p.computeFingerprintTerm(stripe, len(pieces))
+		cipher.NewCTR(blockCipher, encodeFields(binary.BigEndian, uint64(stripe), uint64(0))).XORKeyStream(data, data)
+		for range chunkCount {
+			size := min(chunkSize, len(data))
+			nodes = append(nodes, newSumNode(term, "\x00", encodeOriginMessage("sealed-chunk", uint8(len(nodes)), data[:size])))
+			data, term = data[size:], 0
+		}
+	}
+	for bits.OnesCount(uint(len(nodes))) > 1 {
+		nodes = append(nodes, sumNode{hash: zeroHash})
+	}
+	for len(nodes) > 1 {
+		nodes = append(nodes[2:], newSumNode(nodes[0].sum+nodes[1].sum, "\x01", nodes[0].hash, nodes[1].hash))
+	}
+	return newSumNode(nodes[0].sum, encodeOriginMessage("payload", nodes[0].hash, hashFields(encodeOriginMessage("seal", sealKey)))).hash
+}
