@@ -25,8 +25,8 @@ The second of those two events need not have a sibling of equal sequence, so it 
 ## When verdicts leave
 
 Verdicts were batched for 3.75 to 15 s, in at most 64 events. The fetch rule needs them in about 1 s. They now leave after 1 s at 600 full nodes,
-or at once when the batch is complete. The limit is 96 events, and the last two thirds are spread over what remains of the grace period. A node that asks
-for a flush every 50 ms for 45 s still gets every endorsement out within 1 s.
+or at once when the batch is complete. The limit is 96 events, and the last two thirds are spread over what remains of the grace period. A node that has
+a new endorsement every 50 ms for 45 s still gets each one out within 1 s.
 
 Recounting every changed stripe after every event took 35% of the simulator's CPU at true size. Endorsements are now counted only for
 updates that have their approvals, and for the stripe that the transfer asks about.

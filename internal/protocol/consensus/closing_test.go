@@ -132,7 +132,7 @@ func TestAcceptNeedsApprovalsOfAMajority(t *testing.T) {
 	checkKinds(t, c.runToDecision(testPeriod+timing.FinalityBound).Table, "rrraaa")
 }
 
-// One node gets an endorsement in every step and asks for a flush, which would use up its events in seconds.
+// One node gets an endorsement in every step, and has fewer events than batches.
 func TestEndorsementsSpreadWithinASecondUntilTheGracePeriodEnds(t *testing.T) {
 	const labCount, stripeCount = 240, 4
 	c := newCluster(t, labCount+1, 4, nil, func(file *genesis.File) { file.Settings.Stripes = stripeCount })
@@ -141,7 +141,6 @@ func TestEndorsementsSpreadWithinASecondUntilTheGracePeriodEnds(t *testing.T) {
 	c.runUntil(testPeriod + time.Second)
 	for count := 0; c.nodes[0].Phase() == PhaseGrace; count++ {
 		c.nodes[0].Endorse(c.now, c.newHeader(count%labCount, ""), 1<<(count/labCount))
-		c.nodes[0].FlushVerdicts(c.now)
 		if c.step(); c.nodes[1].CountEndorsedPieces(0) < count-int(time.Second/testStep) {
 			t.Fatalf("at %v node 1 has %d of %d endorsements", c.now, c.nodes[1].CountEndorsedPieces(0), count)
 		}

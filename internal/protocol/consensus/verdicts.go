@@ -28,7 +28,6 @@ type ownVerdicts struct {
 	sureStripes, batchStripes availability.StripeSet
 	// batchStart is when the open batch got its first verdict that can resolve an update.
 	batchStart, lastBatch machine.Deadline
-	isFlushRequested      bool
 }
 
 func newOwnVerdicts(graph *dag.Graph, sureStripes availability.StripeSet) ownVerdicts {
@@ -81,12 +80,6 @@ func (r *Round) Refuse(now time.Duration, header certificate.Header, reason []by
 	}
 }
 
-// FlushVerdicts says that no further verdict is imminent, so the open batch need not wait for one.
-func (r *Round) FlushVerdicts(now time.Duration) {
-	r.beginInput(now)
-	r.verdicts.isFlushRequested = true
-}
-
 // beginVerdict reports whether the node can still give a verdict on header.
 func (r *Round) beginVerdict(now time.Duration, header certificate.Header) bool {
 	r.beginInput(now)
@@ -114,14 +107,13 @@ func (r *Round) areVerdictsDue() bool {
 	own := &r.verdicts
 	if own.unsent.IsEmpty() || r.getSendable().IsSubset(r.Resolved()) {
 		own.batchStart.Clear()
-		own.isFlushRequested = false
 		return false
 	}
 	own.batchStart.Arm(r.now)
 	if own.lastBatch.IsSet() && !r.checkOrArmAfter(own.lastBatch, r.timing.EventGap()) {
 		return false
 	}
-	if !own.isFlushRequested && !r.checkOrArmAfter(own.batchStart, r.timing.VerdictBatch()) && !r.isBatchComplete() {
+	if !r.checkOrArmAfter(own.batchStart, r.timing.VerdictBatch()) && !r.isBatchComplete() {
 		return false
 	}
 	// The remaining events are spread over the rest of the grace period, so that the last endorsements still have one.
@@ -158,7 +150,7 @@ func (r *Round) fillVerdicts(draft *dag.Draft) {
 	own.unsent.RemoveAll(sendable)
 	own.batchStart.Clear()
 	own.lastBatch = machine.At(r.now)
-	own.batchStripes, own.isFlushRequested = 0, false
+	own.batchStripes = 0
 	for stripe, endorsed := range own.endorsed {
 		participants := endorsed.Intersect(sendable)
 		if participants.RemoveAll(draft.SelfParent.Endorsed(stripe)); participants.IsEmpty() {

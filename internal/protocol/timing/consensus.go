@@ -37,7 +37,9 @@ func (s Schedule) ContestedWait() time.Duration { return min(s.Grace()/3, 5*time
 func (s Schedule) VerdictBatch() time.Duration { return s.Dissemination() + 150*time.Millisecond }
 
 // EventGap is the least time between a node's events with verdicts, and between those with headers: 283 ms.
-func (s Schedule) EventGap() time.Duration { return s.Dissemination() / 3 }
+func (s Schedule) EventGap() time.Duration {
+	return min(s.Dissemination()/3, s.addPerNode(0, 1200*time.Microsecond))
+}
 
 // MaxQuarantine bounds the time for which a node does not follow an event of a burst: 1.55 s. Gossip exposes a fork in it.
 func (s Schedule) MaxQuarantine() time.Duration { return 2*s.AnnounceInterval() + s.Dissemination() }
