@@ -13,11 +13,11 @@ import (
 const (
 	// A group has at least minGroupSize labs and minGroupShare of those that published.
 	minGroupSize  = 3
-	minGroupShare = 0.15
+	minGroupShare = 0.2
 	// The typical agreement is at least minMajorityAgreement. Each lab of the group has one below minus a third
 	// of that, and the group's median is below minus minConflictShare of it.
 	minConflictShare     = 0.7
-	minMajorityAgreement = 0.04
+	minMajorityAgreement = 0.08
 	// The group's median cosine to the weights is less than maxGrowthShare of the typical one, which is negative.
 	maxGrowthShare = 0.5
 	// The conflict ends as soon as the group is excluded. So its labs stay excluded while their updates shrink

@@ -29,6 +29,9 @@ const (
 	// cosine of the innovations, which labs with the same kind of data do not share, is above minSharedCosine too.
 	minSharedCosine = 0.65
 	maxSharedSignal = 7
+	// Down to minNoisyCopyCosine, the bound is maxNoisyCopySignal.
+	minNoisyCopyCosine = 0.4
+	maxNoisyCopySignal = 1.4
 	// minSampleBlockCount is the number of nonzero blocks below which a sample is too small for statistics.
 	minSampleBlockCount = 32
 
@@ -40,8 +43,10 @@ const (
 	// An update is opposed if its direction is below -minOpposition and below -oppositionShare times the typical one.
 	minOpposition   = 0.08
 	oppositionShare = 0.5
-	// Labs with different data overshoot in the second round, against a momentum that is only the first aggregate.
-	// So in the first two rounds of a history the check also needs a typical agreement of minEarlyAgreement.
+	// Where the typical agreement is below minAgreement, the labs' data differ so much that each opposes some. The first
+	// earlyRoundCount rounds of a history need minEarlyAgreement, because such labs overshoot after the first aggregate.
+	earlyRoundCount   = 4
+	minAgreement      = -0.015
 	minEarlyAgreement = 0.08
 	// maxSubtractionGap is how far the cosine to another lab's earlier update may be below 0 and below the typical lowest one.
 	maxSubtractionGap = 0.3
@@ -137,17 +142,27 @@ func (r *Round) checkCopy(e *entry) *Refusal {
 	if nearest == nil {
 		return nil
 	}
-	cosine, maxSignal := e.sample.computeCosine(nearest.sample), maxCopySignal
-	if e.hasOwnSource && e.innovation.computeCosine(nearest.innovation) > minSharedCosine {
-		maxSignal = maxSharedSignal
-	}
-	// A third copy among this round's references would share the noise of one of the two.
-	references := r.history.innovations
-	if len(references) < 2*minReferenceCount {
-		references = r.population.references
-	}
-	if cosine > identicalCosine || (cosine > minCopyCosine && references.computeDifferenceSignal(e, nearest) < maxSignal) {
-		return &Refusal{Reason: ReasonCopy, Value: float32(cosine), Limit: minCopyCosine, Other: nearest.header.Participant, OtherRound: r.number}
+	cosine := e.sample.computeCosine(nearest.sample)
+	if limit := r.findCopyLimit(e, nearest, cosine); cosine > limit {
+		other := match{&source{participant: nearest.header.Participant, round: r.number}, cosine}
+		return newMatchRefusal(ReasonCopy, other, limit)
 	}
 	return nil
+}
+
+// findCopyLimit returns the cosine above which two updates are near-identical. The less signal their difference has, the lower it is.
+func (r *Round) findCopyLimit(first, second *entry, cosine float64) float64 {
+	if cosine <= minNoisyCopyCosine || !r.history.hasRegressedRound() {
+		return identicalCosine
+	}
+	// A third copy among this round's references would share the noise of one of the two.
+	switch signal := r.history.innovations.computeDifferenceSignal(first, second); {
+	case signal < maxNoisyCopySignal && r.population.hasSignal && r.config.Settings.Audit.BehaviorChecks:
+		return minNoisyCopyCosine
+	case signal < maxCopySignal:
+		return minCopyCosine
+	case signal < maxSharedSignal && first.hasOwnSource && first.innovation.computeCosine(second.innovation) > minSharedCosine:
+		return minCopyCosine
+	}
+	return identicalCosine
 }

@@ -103,7 +103,10 @@ func (r *Round) measurePopulation() *population {
 
 	p.norm = labs.findUpperTypical(func(e *entry) float64 { return math.Sqrt(e.homeSquareSum) })
 	getSignal := func(e *entry) float64 { return e.signal }
-	p.hasSignal = labs.findLowerTypical(getSignal) >= minTypicalSignal && labs.findByRank(labs.attackerBound, getSignal) >= minUpperSignal
+	// A lab whose language no other has needs many references to find one that it resembles.
+	hasEnoughReferences := len(p.peers) >= 2*minReferenceCount || len(p.references) >= maxPeerCount*3/4
+	p.hasSignal = hasEnoughReferences &&
+		labs.findLowerTypical(getSignal) >= minTypicalSignal && labs.findByRank(labs.attackerBound, getSignal) >= minUpperSignal
 	p.novelty = labs.findLowerTypical(p.getNovelty)
 	p.residual = labs.findLowerTypical(func(e *entry) float64 { return e.residual })
 	p.direction = labs.findLowerTypical((*entry).getDirection)
@@ -111,7 +114,10 @@ func (r *Round) measurePopulation() *population {
 	p.weightCosine = labs.findUpperTypical(func(e *entry) float64 { return e.weightCosine })
 	p.oppositeCosine = labs.findLowerTypical(func(e *entry) float64 { return e.opposite.cosine })
 	p.nearestAngle = labs.findLowerTypical(func(e *entry) float64 { return toAngle(e.nearest.cosine) })
-	p.hasDirection = p.direction > minOpposition && (r.history.hasRegressedRound() || p.agreement >= minEarlyAgreement)
+	isCoherent := p.agreement >= minEarlyAgreement || (p.agreement >= minAgreement && r.history.hasRegressedRound())
+	// If more labs oppose the others than can be attackers, honest ones do.
+	isSplit := labs.findByRank(labs.attackerBound, func(e *entry) float64 { return -e.getDirection() }) > minOpposition
+	p.hasDirection = p.direction > minOpposition && isCoherent && !isSplit
 	p.hasConflict = p.detectConflict(labs)
 	return p
 }

@@ -22,7 +22,7 @@ func TestInvalidUpdatesAreRefusedAtOnce(t *testing.T) {
 
 func TestOnlyApprovalsWaitForFlush(t *testing.T) {
 	f := newFixture(t, 10)
-	f.runHonestRounds(1)
+	f.runHonestRounds(4)
 	round, updates := f.openRound(), f.generateUpdates()
 	withheld, _ := f.encodeUpdate(0, updates[0])
 	round.AddHeader(withheld)
@@ -169,7 +169,7 @@ func TestPoisonInOneStripeIsNeverEndorsed(t *testing.T) {
 
 // Only one block in 16 changes, as with adapters in a backbone that is not declared frozen.
 func TestSampleFindsTheBlocksOfSparseUpdates(t *testing.T) {
-	f := newSizedFixture(t, 10, 1<<18, testStripeCount)
+	f := newSizedFixture(t, 16, 1<<18, testStripeCount)
 	updates := f.generateUpdates()
 	updates[0] = f.generateNoise()
 	for _, update := range updates {

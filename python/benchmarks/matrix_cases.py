@@ -76,6 +76,9 @@ MATRIX_CASES = {
 # The cases that only run by name.
 LARGE_CASES = {
     "gpt_1m": Case(recipe=replace(SMALL_RECIPE, width=200, steps_per_round=8), round_count=30),
+    "gpt_1m_low_rate": Case(
+        recipe=replace(SMALL_RECIPE, width=200, steps_per_round=8, learning_rate=0.0003), round_count=30
+    ),
     "gpt_2m": Case(
         recipe=Recipe(layer_count=3, width=240, batch_size=4, steps_per_round=16),
         round_count=100,
