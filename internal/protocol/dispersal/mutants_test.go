@@ -1,0 +1,65 @@
+package dispersal
+
+import (
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/mutant"
+)
+
+// Each entry removes one rule: a name, a file, its original text and the replacement.
+var mutants = [][4]string{
+	{"no further pieces", "download.go", " | e.substituted", ""},
+	{"further pieces at once", "holders.go", "timeout := r.timing.HolderTimeout()", "timeout := time.Duration(0)"},
+	{"endorsed pieces are fetched", "holders.go", "participants.Without(r.Consensus.EnoughEndorsed(stripe))", "participants"},
+	{"no rank order", "download.go", " + priority(level)", " + priority(r.Layout.Count()-level)"},
+	{"unbounded reach", "holders.go", "min(lateness/r.timing.HolderTimeout(), maxDoublingCount)", "maxDoublingCount"},
+	{"reach never grows", "holders.go", "min(lateness/r.timing.HolderTimeout(), maxDoublingCount)", "0"},
+	{"no relay of unoffered pieces", "holders.go", "unendorsed&^reach&^e.stored", "0"},
+	{"no relay of first copies", "download.go", "r.relayed[p.id] |= relayed", ""},
+	{"unbounded relay", "download.go", "r.relayedCount += relayed.Count()", ""},
+	{"no backlog", "download.go", "backlogDivisor*busySpeed > totalSpeed", "busySpeed > 2*totalSpeed"},
+	{"any source is a backlog", "download.go", "backlogDivisor*busySpeed > totalSpeed", "busySpeed > 0*totalSpeed"},
+	{"one group", "download.go", "position*groupCount/", "0*position*groupCount/"},
+	{"first copies wait", "download.go", "max(r.groupPriorities[p.id]-prioritiesPerGroup-1, priorityFirstCopy)", "r.groupPriorities[p.id]+1"},
+	{"first copies ignore groups", "download.go", "max(r.groupPriorities[p.id]-prioritiesPerGroup-1, priorityFirstCopy)", "priorityFirstCopy"},
+	{"home stripe is not first", "download.go", "home != 0 && r.homeChunks != r.sureChunks", "false"},
+	{"labs supply everything", "download.go", "r.removeOffered(p.id, offered)", "offered"},
+	{"labs ignore failed holders", "download.go", " | offered&r.failed[p.id]", ""},
+	{"one window per peer", "peer.go", "requests: r.labRequests", "requests: r.holderRequests"},
+	{"no bound on all requests", "source.go", "minTotalWindows) * windowBytes", "minTotalWindows) * 0"},
+	{"requests never expire", "round.go", "r.expireRequests(now)", ""},
+	{"notes are ignored", "holders.go", "(storesTooFew || endorsesTooFew)", "(storesTooFew && false || endorsesTooFew)"},
+	{"notes are trusted", "holders.go", "(storesTooFew || endorsesTooFew)", "(storesTooFew || endorsesTooFew && false)"},
+	{"no hysteresis", "holders.go", "thirds = 3", "thirds = 2"},
+	{"no further stripes for attestations", "demand.go", "case now < d.attestationsDue:", "case true:"},
+	{"complete without the key", "demand.go", " && e.hasKey", ""},
+	{"no new announcements", "round.go", "r.repeatHellos(now)", ""},
+	{"no debt", "upload.go", "getDebt(best) >= 1 &&", "false &&"},
+	{"no floor for debtors", "upload.go", "min(r.usableBusyUntil, r.debtorsBusyUntil)", "r.usableBusyUntil"},
+	{"no spare capacity for debtors", "upload.go", "min(r.usableBusyUntil, r.debtorsBusyUntil)", "r.debtorsBusyUntil"},
+	{"no quota", "upload.go", "!isOffered || !isWithinQuota", "!isOffered || !isWithinQuota && false"},
+	{"no key timeout", "delivery.go", "e.state, e.hasTimedOut = stateKeyless, true", ""},
+	{"no progress timeout", "delivery.go", "(isStalled &&", "(isStalled && false &&"},
+	{"no delivery timeout", "delivery.go", "(isTooSlow &&", "(isTooSlow && false &&"},
+	{"a backlog counts as starvation", "delivery.go", "return best < r.backlog", "return best < priorityNone"},
+	{"offered chunks count as starvation", "delivery.go", " && hasRoom(r.removeOffered(participant, r.missing[participant]))", ""},
+	{"timeouts are signed at once", "delivery.go", "!e.hasTimedOut && !e.isRefused && !disputed", "false && !e.isRefused && !disputed"},
+	{"any number of updates times out", "delivery.go", "2*count <= r.labCount", "true"},
+	{"no last flush", "delivery.go", "now >= graceEnd-r.timing.ApprovalLead()", "false"},
+	{"slow receivers are kept", "publication.go", "isStalled || own.attemptEnd.IsDue(now)", "isStalled"},
+	{"silent receivers are kept", "publication.go", "isStalled || own", "isStalled && false || own"},
+	{"no further copies", "publication.go", "r.offerChunks(p, acknowledged)", ""},
+	{"reveal before closing", "publication.go", "if !r.closedAt.IsSet() {", "if false {"},
+	{"unlimited closing proofs", "publication.go", "p.hasSentProof = true", ""},
+	{"no read-back", "neighbors.go", "addedCount, own.nextReadBack = 1,", "addedCount, own.nextReadBack = 0,"},
+	{"starved nodes keep their neighbours", "neighbors.go", "isIsolated || r.starvedChunks != 0 ||", "isIsolated ||"},
+	{"the only path is dropped", "neighbors.go", "return !isOnlyPath &&", "return (true || isOnlyPath) &&"},
+	{"one order in every round", "round.go", "float64(round) * math.Phi", "0"},
+}
+
+func TestMutantsAreCaught(t *testing.T) {
+	for _, entry := range mutants {
+		m := mutant.Mutant{Name: entry[0], File: entry[1], Original: entry[2], Replacement: entry[3]}
+		m.Check(t, `--- FAIL: \w+`, "-skip", t.Name(), "-failfast", "-timeout", "5m", ".")
+	}
+}
