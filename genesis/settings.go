@@ -61,10 +61,7 @@ type Settings struct {
 	BanRounds uint64 `toml:"ban_rounds" json:"ban_rounds"`
 	// Stripes is the number of pieces of a payload: 1 is a flood, 0 chooses from the roster and model size.
 	Stripes int `toml:"stripes" json:"stripes"`
-	// HolderSampling replaces f+1 holders per stripe with a random sample. A full
-	// node then receives a small fraction of the bytes. It is off because it makes
-	// the equal-model promise probabilistic; turn it on with several hundred full
-	// nodes whose faults are independent of the holder order (journal/stripes.md).
+	// HolderSampling has no effect. The genesis files and amendments of protocol version 1 have the key.
 	HolderSampling bool `toml:"holder_sampling" json:"holder_sampling"`
 	// HolderSecurityBits bounds the probability per seed, as 2^-bits, that faulty nodes alone are enough
 	// for some stripe of a drawn ring. 0 keeps the fixed ring.
