@@ -107,6 +107,9 @@ func (p *population) checkSignal(e *entry) *Refusal {
 	if p.hasSignal && e.signal < minSignal {
 		return &Refusal{Reason: ReasonNoSignal, Value: float32(e.signal), Limit: minSignal}
 	}
+	if p.hasEarlierSignal && e.earlierSignal < minSignal {
+		return &Refusal{Reason: ReasonNoSignal, Value: float32(e.earlierSignal), Limit: minSignal}
+	}
 	return nil
 }
 

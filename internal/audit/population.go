@@ -18,8 +18,8 @@ type comparison struct {
 	isCompared bool
 	// agreement is the median cosine to the peers.
 	agreement float64
-	// signal is that of the innovation.
-	signal float64
+	// signal and earlierSignal are those of the innovation against the two sets of references.
+	signal, earlierSignal float64
 	// isInConflict is set if the update belongs to a group that pulls against all other labs.
 	isInConflict bool
 }
@@ -43,8 +43,8 @@ type population struct {
 	nearestAngle                                  float64
 	// isMostlyNonzero reports that the typical update is not zero.
 	isMostlyNonzero bool
-	// hasSignal reports that the samples can tell training from noise.
-	hasSignal bool
+	// hasSignal and hasEarlierSignal report that each set of references can tell training from noise.
+	hasSignal, hasEarlierSignal bool
 	// hasDirection reports that training has a direction to oppose.
 	hasDirection bool
 	hasConflict  bool
@@ -81,6 +81,11 @@ func (r ranking) findUpperTypical(getValue func(*entry) float64) float64 {
 	return -r.findLowerTypical(func(e *entry) float64 { return -getValue(e) })
 }
 
+// exceedsNoise reports whether the labs' signals can tell training from noise.
+func (r ranking) exceedsNoise(getSignal func(*entry) float64) bool {
+	return r.findLowerTypical(getSignal) >= minTypicalSignal && r.findByRank(r.attackerBound, getSignal) >= minUpperSignal
+}
+
 func (r *Round) measurePopulation() *population {
 	memberCount := 0
 	for participant := range r.config.Members {
@@ -102,11 +107,10 @@ func (r *Round) measurePopulation() *population {
 	parallel.ForEach(len(labs.labs), func(index int) { p.compareEntry(labs.labs[index]) })
 
 	p.norm = labs.findUpperTypical(func(e *entry) float64 { return math.Sqrt(e.homeSquareSum) })
-	getSignal := func(e *entry) float64 { return e.signal }
 	// A lab whose language no other has needs many references to find one that it resembles.
 	hasEnoughReferences := len(p.peers) >= 2*minReferenceCount || len(p.references) >= maxPeerCount*3/4
-	p.hasSignal = hasEnoughReferences &&
-		labs.findLowerTypical(getSignal) >= minTypicalSignal && labs.findByRank(labs.attackerBound, getSignal) >= minUpperSignal
+	p.hasSignal = hasEnoughReferences && labs.exceedsNoise(func(e *entry) float64 { return e.signal })
+	p.hasEarlierSignal = labs.exceedsNoise(func(e *entry) float64 { return e.earlierSignal })
 	p.novelty = labs.findLowerTypical(p.getNovelty)
 	p.residual = labs.findLowerTypical(func(e *entry) float64 { return e.residual })
 	p.direction = labs.findLowerTypical((*entry).getDirection)
@@ -146,9 +150,7 @@ func toAngle(cosine float64) float64 { return math.Acos(min(max(cosine, -1), 1))
 // compareEntry sets the comparison of a nonzero update.
 func (p *population) compareEntry(e *entry) {
 	e.comparison = comparison{isCompared: true, signal: p.references.computeSignal(e.innovation, e.header.Participant)}
-	if signal := p.earlierReferences.computeSignal(e.innovation, e.header.Participant); signal < e.signal {
-		e.signal = signal
-	}
+	e.earlierSignal = p.earlierReferences.computeSignal(e.innovation, e.header.Participant)
 	cosines := make([]float64, 0, maxPeerCount)
 	for _, peer := range p.peers {
 		if peer.header.Participant != e.header.Participant {
@@ -161,11 +163,11 @@ func (p *population) compareEntry(e *entry) {
 }
 
 // getNovelty returns the share of an update that is not public. A lab with little data or a large batch
-// repeats most of its own updates, so those count far less where the signal tells that from a replay.
+// repeats most of its own updates, so those count far less unless the rest is noise.
 func (p *population) getNovelty(e *entry) float64 {
-	ownDiscount := 3.0
-	if p.hasSignal && e.signal >= minSignal {
-		ownDiscount = 10
+	ownDiscount := 10.0
+	if e.signal < minSignal {
+		ownDiscount = 3
 	}
 	return min(e.residual/e.ownResidual, ownDiscount*e.residual)
 }

@@ -9,7 +9,10 @@ import (
 )
 
 var testOptions = Options{
-	Attacks:  []string{"sign_flip", "noise", "replay:noise=1", "replay_aggregate:noise=1", "copy", "preempt", "stripe_poison", "stale_base"},
+	Attacks: []string{
+		"sign_flip", "noise", "replay:noise=1", "replay_aggregate:noise=1", "copy", "preempt", "stripe_poison", "stale_base",
+		"mix", "partial_replay", "oppose:factor=1",
+	},
 	Defenses: []Defense{DefenseFull}, Data: []Data{DataNonIID}, Phases: []Phase{PhaseEarly}, Seeds: []uint64{7},
 	LabCount: 16, AttackerShare: 0.25, Censor: true, StripeCount: 6, ParameterCount: 15_000, LearningRate: 0.003, RoundCount: 12,
 }
