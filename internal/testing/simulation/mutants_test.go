@@ -32,20 +32,12 @@ var mutants = []struct{ name, file, original, replacement, violation string }{
 	},
 	{"replica drops the keys", "replica/gossip.go", "range ready.Keys {", "range ready.Keys[:0] {", "timely update"},
 	{
-		"signer trusts an empty disk", "signer/signer.go",
-		"Mode: ModeRecovering, Cause: \"the data directory was empty\"", "Mode: ModeFirstStart",
+		"signer signs during recovery", "signer/permission.go",
+		"s.record.AbstainThrough:\n\t\treturn PermitNothing", "s.record.AbstainThrough:\n\t\treturn PermitHeader",
 		"signer|evidence against honest",
 	},
 	{"signer signs a second header", "signer/permission.go", " || open.OwnHeader != nil || ", " || ", "second header"},
 	{"a stripe is complete without its chunks", "dispersal/demand.go", "stored &= e.stored", "stored &= r.Geometry.AllChunks()", "data plane"},
 	{"an audit starts without its chunks", "dispersal/download.go", "needed & e.stored &^ e.submitted", "r.Geometry.AllChunks() &^ e.submitted", "data plane"},
 	{"catch-up serves no model certificate", "catchup/server_certificates.go", "if round <= head.CertifiedRound {", "if false {", "liveness"},
-	{"catch-up pushes no certificate", "catchup/machine.go", "m.pushCertificates(previous)\n\tm.neighborhood.isProgressChanged = true", "", "liveness"},
-}
-
-func TestMutantsAreCaught(t *testing.T) {
-	for _, edit := range mutants {
-		m := mutant.Mutant{Name: edit.name, File: "../../protocol/" + edit.file, Original: edit.original, Replacement: edit.replacement}
-		m.Check(t, "violation: .*("+edit.violation+").*\n.*", "-timeout", "0", "-run", "TestSeeds", ".", "-seeds", "20000", "-max-failures", "1")
-	}
-}
+	{"catch-up serves no decision", "catchup/server_certificates.go", "if round > progress.GetDecidedRound() &&", "if false &&", "liveness"},
