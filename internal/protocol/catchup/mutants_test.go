@@ -20,6 +20,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"current without a neighbour", "currency.go", "len(m.neighborhood.sources) > 0", "true"},
 		{"current in a stall", "currency.go", `m.loseCurrency("the next certificate is overdue")`, ""},
 		{"current after a suspension", "machine.go", `m.loseCurrency("the process was suspended")`, ""},
+		{"no push or announcement", "machine.go", "m.pushCertificates(previous)\n\tm.neighborhood.isProgressChanged = true", ""},
 		{"one announcer", "certificates.go", "m.now-f.requestTime < timing.CertificateRequestTimeout", "true"},
 		{"one batch per poll", "certificates.go", "&& m.now < endTime", "&& false"},
 		{"no proof of a claimed conflict", "certificates.go", "case input.isForeign &&", "case false &&"},

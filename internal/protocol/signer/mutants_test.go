@@ -32,6 +32,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"neighbour gets no session", "registrar.go", "slices.Contains(s.neighbors, peer)", "false"},
 		{"registry is not saved", "registrar.go", "s.ready.Registry = data.Hash(data.Digest())", ""},
 		{"no standby", "round.go", "return round <= s.record.UncertainThrough &&", "return false &&"},
+		{"empty disk is trusted", "signer.go", "NetworkID, Mode: ModeRecovering,", "NetworkID, Mode: ModeFirstStart,"},
 		{"standby never ends", "round.go", "s.head.DecidedRound() < s.rounds.open.Number", "false"},
 		{"abstention is not extended", "own_messages.go", "round >= s.record.AbstainThrough", "round > s.record.AbstainThrough"},
 		{"events at peers are ignored", "own_messages.go", "if s.lacksPeerEvent() {", "if false {"},

@@ -41,3 +41,11 @@ var mutants = []struct{ name, file, original, replacement, violation string }{
 	{"an audit starts without its chunks", "dispersal/download.go", "needed & e.stored &^ e.submitted", "r.Geometry.AllChunks() &^ e.submitted", "data plane"},
 	{"catch-up serves no model certificate", "catchup/server_certificates.go", "if round <= head.CertifiedRound {", "if false {", "liveness"},
 	{"catch-up serves no decision", "catchup/server_certificates.go", "if round > progress.GetDecidedRound() &&", "if false &&", "liveness"},
+}
+
+func TestMutantsAreCaught(t *testing.T) {
+	for _, edit := range mutants {
+		m := mutant.Mutant{Name: edit.name, File: "../../protocol/" + edit.file, Original: edit.original, Replacement: edit.replacement}
+		m.Check(t, "violation: .*("+edit.violation+").*\n.*", "-timeout", "0", "-run", "TestSeeds", ".", "-seeds", "20000", "-max-failures", "1")
+	}
+}

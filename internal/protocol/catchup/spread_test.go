@@ -1,0 +1,24 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+)
+
+// Polling delivers the certificates too, but seconds later.
+func TestNewCertificatesReachNeighborsWithoutPolling(t *testing.T) {
+	c := newCluster(t, 4)
+	source, neighbor, light := c.nodes[0], c.nodes[1], c.nodes[4]
+	c.connectNodes(neighbor, source)
+	c.connectNodes(light, source)
+	c.runFor(time.Second)
+	for round := uint64(1); round <= 3; round++ {
+		c.certifyRound(c.nodes[:1], missing)
+		if c.executeReady(source, source.Ready()); light.head.CertifiedRound != round {
+			t.Errorf("the light node is at round %d after one message, expected %d", light.head.CertifiedRound, round)
+		}
+		if c.runFor(150 * time.Millisecond); neighbor.head.CertifiedRound != round {
+			t.Errorf("the full neighbour is at round %d after 150 ms, expected %d", neighbor.head.CertifiedRound, round)
+		}
+	}
+}
