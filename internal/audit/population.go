@@ -118,7 +118,7 @@ func (r *Round) measurePopulation() *population {
 	p.weightCosine = labs.findUpperTypical(func(e *entry) float64 { return e.weightCosine })
 	p.oppositeCosine = labs.findLowerTypical(func(e *entry) float64 { return e.opposite.cosine })
 	p.nearestAngle = labs.findLowerTypical(func(e *entry) float64 { return toAngle(e.nearest.cosine) })
-	isCoherent := p.agreement >= minEarlyAgreement || (p.agreement >= minAgreement && r.history.hasRegressedRound())
+	isCoherent := p.agreement >= minEarlyAgreement || (p.agreement >= minAgreement && len(r.history.rounds) >= earlyRoundCount)
 	// If more labs oppose the others than can be attackers, honest ones do.
 	isSplit := labs.findByRank(labs.attackerBound, func(e *entry) float64 { return -e.getDirection() }) > minOpposition
 	p.hasDirection = p.direction > minOpposition && isCoherent && !isSplit
