@@ -105,7 +105,13 @@ func hashChildren(left, right signing.Hash) signing.Hash {
 func (f Format) VerifyFrame(frame Frame) (chunkRoot signing.Hash, err error) {
 	id, node := frame.ID(), f.hashChunk(frame)
 	for level := range f.getProofLength() {
-		if sibling := signing.Hash(frame[proofOffset+level*hashBytes:]); id.Index>>level&1 == 0 {
+		sibling := signing.Hash(frame[proofOffset+level*hashBytes:])
+		// No holder audits the leaves beyond the last chunk, so they must add nothing to the fingerprint.
+		isPadding := (id.Index>>level^1)<<level >= f.ChunkCount
+		if isPadding && fingerprint.FromPayloadHash(sibling) != (fingerprint.Fingerprint{}) {
+			return node, fmt.Errorf("the padding after chunk %d of participant %d has a fingerprint term", id.Index, id.Participant)
+		}
+		if id.Index>>level&1 == 0 {
 			node = hashChildren(node, sibling)
 		} else {
 			node = hashChildren(sibling, node)

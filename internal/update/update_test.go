@@ -133,3 +133,16 @@ func FuzzFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestPaddingLeafCannotChangeTheFingerprint(t *testing.T) {
+	format := newFormat(2560, 3)
+	_, payload := sealRandomPieces(t, format, 3)
+	frame, padding := payload.Frames[2], fingerprint.Fingerprint{1}.Embed(signing.Hash{})
+	root := hashChildren(signing.Hash(frame[proofOffset+hashBytes:]), hashChildren(format.hashChunk(frame), padding))
+	hash := format.GetOrigin(3).hashPayload(root, frame.KeyCommitment())
+	copy(frame[proofOffset:], padding[:])
+	copy(frame[payloadHashOffset:], hash[:])
+	if _, err := format.VerifyFrame(frame); err == nil {
+		t.Error("a frame verifies although a leaf that no holder audits adds to the fingerprint")
+	}
+}
