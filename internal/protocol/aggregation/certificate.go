@@ -98,7 +98,7 @@ func (m *Machine) Skip(now time.Duration, number uint64) error {
 	if err != nil || r.isSkipped {
 		return err
 	}
-	r.isSkipped, r.maySignAgain = true, true
+	r.isSkipped, r.maySignAgain = true, !r.hasSignedSkip()
 	if m.model.state == stateComputed {
 		m.model = modelProgress{}
 	}
@@ -114,7 +114,7 @@ func (m *Machine) prepareRecovery(now time.Duration, number uint64, doubleSigner
 		return nil, fmt.Errorf("the model of round %d is already certified", number)
 	case r == nil || r.decision == nil || !r.isSigning:
 		return nil, fmt.Errorf("round %d is not a decided round in which this node signs as a full node", number)
-	case r.isSkipped || (r.rollback == nil && slices.ContainsFunc(r.ownStatements, hasNoAggregate)):
+	case r.isSkipped || r.hasSignedSkip():
 		return r, nil
 	case m.model.state == stateWorking:
 		return nil, fmt.Errorf("the node is computing the model of round %d; try again", m.model.Round)
@@ -129,6 +129,11 @@ func (m *Machine) prepareRecovery(now time.Duration, number uint64, doubleSigner
 		}
 	}
 	return r, nil
+}
+
+// hasSignedSkip is also true after a restart, unlike isSkipped.
+func (r *round) hasSignedSkip() bool {
+	return r.rollback == nil && slices.ContainsFunc(r.ownStatements, hasNoAggregate)
 }
 
 func hasNoAggregate(statement certificate.ModelStatement) bool {

@@ -514,3 +514,24 @@ func FuzzPeerInput(f *testing.F) {
 		c.requireFinalized(1)
 	})
 }
+
+func TestRepeatedSkipAfterARestartSignsNoAggregate(t *testing.T) {
+	c := newCluster(t, 4, 4, 1)
+	c.cutRound(c.newTable(4), 1)
+	c.decideRound(0, c.newTable(4), "")
+	n := c.nodes[0]
+	n.input(time.Second, func() { requireError(t, n.Skip(c.now, 1), "") })
+	c.runFor(time.Minute)
+	signed := gossip.Note{Kind: gossip.NoteModel, Creator: n.id, Body: n.notes[0].Body}
+	n.start(&Model{Hash: c.config.Model.InitialHash})
+	n.OpenRound(c.now, c.config, 1, c.layout)
+	n.AddNotes(c.now, 1, []gossip.Note{signed})
+	n.SetSigning(c.now, 1, true)
+	n.SetHead(c.now, 0, c.nodes[1].decision)
+	n.SetCompleteStripes(c.now, 1, 1)
+	n.input(jobDelay*3/2, func() { requireError(t, n.Skip(c.now, 1), "") })
+	c.runFor(time.Minute)
+	if n.stepCount != 1 || len(n.notes) > 0 {
+		t.Errorf("the node took %d steps and published %d notes", n.stepCount, len(n.notes))
+	}
+}
