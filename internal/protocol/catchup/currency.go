@@ -42,6 +42,8 @@ type currency struct {
 	check *confirmation
 	// confirmedRound is the last certified round at the latest confirmation.
 	confirmedRound uint64
+	// signedModelRound is the last round of which the node has signed a model.
+	signedModelRound uint64
 	// progressTime is when the history last grew or a quorum confirmed it.
 	progressTime  time.Duration
 	isolatedSince time.Duration
@@ -79,6 +81,10 @@ func (m *Machine) startConfirmation(required int, needsTimer bool, finish func()
 			}
 			if m.head.IsBehind(reply.progress) {
 				m.fetcher.isBehindQuery = true
+				return false
+			}
+			mayBeCertified := max(reply.progress.SignedModelRound, m.currency.signedModelRound) > m.head.CertifiedRound
+			if mayBeCertified && c == m.currency.requestedCheck {
 				return false
 			}
 			if needsTimer && reply.progress.DeadlineMilliseconds == nil {
@@ -220,6 +226,9 @@ func (m *Machine) startRequestedConfirmation(role Role) {
 		})
 	}
 }
+
+// MarkModelSigned says that the node has signed a model of the open round, which others may therefore hold as certified.
+func (m *Machine) MarkModelSigned() { m.currency.signedModelRound = m.round.number }
 
 // GetConfirmationTime returns a time such that the history has every round whose model was certified before it.
 func (m *Machine) GetConfirmationTime() machine.Deadline { return m.currency.quorumTime }

@@ -150,6 +150,10 @@ func (m *Machine) receiveHeaders(input *Input) (wereKnown bool) {
 		round := b.rounds[header.Round]
 		switch {
 		case round != nil && (round.table != nil || round.submitted != nil):
+			// A header that arrived before its round was verified with a key that may have been replaced since.
+			if config := m.options.Store.GetConfig(header.Round); config != input.headerConfig && header.Verify(config) != nil {
+				continue
+			}
 			if _, found := round.first[header.Participant]; found {
 				knownCount++
 			}

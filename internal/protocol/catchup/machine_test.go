@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -255,5 +257,43 @@ func TestUplinkThatWithholdsCertificatesIsReplaced(t *testing.T) {
 	c.certifyRound(c.nodes[1:10], missing)
 	if c.runFor(timing.UplinkTimeout + time.Second); slices.Contains(light.uplinks, 0) || !slices.Contains(light.uplinks, 3) {
 		t.Errorf("the uplinks are %v", light.uplinks)
+	}
+}
+
+func TestHeaderOfAReplacedKeyIsNoEvidence(t *testing.T) {
+	c := newCluster(t, 4)
+	n, newKey := c.nodes[0], testnetwork.NewKey(99)
+	submitHeader := func(payload byte) {
+		n.ServeCall(c.now, c.requireInput(Server{n.store}.ReadRequest(4, encodeHeaderSubmission(c.signHeader(2, payload)))))
+		c.runFor(time.Second)
+	}
+	submitHeader(1)
+	amendment := fmt.Sprintf("[[replace_key]]\nparticipant = 4\npublic_key = %q\n", newKey.Public())
+	n.side, c.Keys[4] = 1, newKey
+	n.store.decisions = append(n.store.decisions, n.store.context.NewDecision(make(certificate.Table, 5), amendment, signing.Hash{}))
+	_ = n.store.AddModel(certificate.Model{Statement: certificate.ModelStatement{Round: 1}})
+	c.followStore(n)
+	if submitHeader(2); len(n.store.evidence) > 0 {
+		t.Fatal("the headers of the old and the new key are archived as evidence")
+	}
+	if submitHeader(3); len(n.store.evidence) != 1 || n.store.evidence[0].Verify(n.head.Config) != nil {
+		t.Fatalf("two headers of the new key give evidence %+v", n.store.evidence)
+	}
+}
+
+func TestConfirmationWaitsForAModelThatMayBeCertified(t *testing.T) {
+	for _, signer := range []int{0, 1} {
+		c := newCluster(t, 4)
+		c.splitAt(3)
+		n := c.nodes[0]
+		c.nodes[signer].MarkModelSigned()
+		n.Confirm(c.now)
+		if c.runFor(time.Second); n.GetConfirmationTime().IsSet() {
+			t.Errorf("round 0 is confirmed as the last, although node %d has signed model 1", signer)
+		}
+		c.certifyRound(c.nodes, missing)
+		if c.runFor(time.Second); !n.GetConfirmationTime().IsSet() {
+			t.Error("round 1 is not confirmed")
+		}
 	}
 }

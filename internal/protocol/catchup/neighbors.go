@@ -72,6 +72,7 @@ func (m *Machine) buildProgress() *nodepb.Progress {
 	digest := m.head.getDecisionDigest()
 	progress := &nodepb.Progress{
 		DecidedRound: m.head.DecidedRound(), CertifiedRound: m.head.CertifiedRound, OpenRound: m.round.number, DecisionDigest: digest[:],
+		SignedModelRound: m.currency.signedModelRound,
 	}
 	if deadline, isSet := m.round.deadline.Get(); isSet {
 		progress.DeadlineMilliseconds = new(uint32(max(deadline-m.now, 0).Milliseconds()))

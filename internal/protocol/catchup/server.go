@@ -44,6 +44,8 @@ type Input struct {
 	conflict  *Conflict
 	headers   []certificate.Header
 	evidence  []certificate.Evidence
+	// headerConfig is the configuration under which headers were verified.
+	headerConfig *genesis.Config
 	// answer is the encoded Message that answers a message, and reply the partial answer to a call.
 	answer     []byte
 	reply      *nodepb.Reply
@@ -150,11 +152,13 @@ func (s Server) readHeaders(input *Input, list [][]byte) error {
 		if err != nil {
 			return fmt.Errorf("header: %w", err)
 		}
-		if len(input.headers) > 0 && header.Round != input.headers[0].Round {
+		if len(input.headers) == 0 {
+			input.headerConfig = s.Store.GetConfig(header.Round)
+		} else if header.Round != input.headers[0].Round {
 			return fmt.Errorf("the headers are of rounds %d and %d", input.headers[0].Round, header.Round)
 		}
 		// The key of a later header may have changed in a round that this node lacks.
-		if err := header.Verify(s.Store.GetConfig(header.Round)); err == nil {
+		if err := header.Verify(input.headerConfig); err == nil {
 			input.headers = append(input.headers, header)
 		} else if header.Round <= head.CertifiedRound+1 {
 			return err

@@ -35,8 +35,10 @@ type Progress struct {
 	DeadlineMilliseconds *uint32 `protobuf:"varint,4,opt,name=deadline_milliseconds,json=deadlineMilliseconds,proto3,oneof" json:"deadline_milliseconds,omitempty"`
 	// Of the decision of decided_round.
 	DecisionDigest []byte `protobuf:"bytes,5,opt,name=decision_digest,json=decisionDigest,proto3" json:"decision_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last round of which the sender has signed a model. Another node may already hold that certificate.
+	SignedModelRound uint64 `protobuf:"varint,6,opt,name=signed_model_round,json=signedModelRound,proto3" json:"signed_model_round,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -102,6 +104,13 @@ func (x *Progress) GetDecisionDigest() []byte {
 		return x.DecisionDigest
 	}
 	return nil
+}
+
+func (x *Progress) GetSignedModelRound() uint64 {
+	if x != nil {
+		return x.SignedModelRound
+	}
+	return 0
 }
 
 // RoundCertificates holds either or both certificates of one round.
@@ -962,8 +971,10 @@ type RegistrationReply struct {
 	IsVoting       bool     `protobuf:"varint,2,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
 	CallerSessions [][]byte `protobuf:"bytes,3,rep,name=caller_sessions,json=callerSessions,proto3" json:"caller_sessions,omitempty"`
 	// The caller's header and newest event claim in the callee's open round.
-	CallerHeader  []byte `protobuf:"bytes,4,opt,name=caller_header,json=callerHeader,proto3" json:"caller_header,omitempty"`
-	CallerEvent   []byte `protobuf:"bytes,5,opt,name=caller_event,json=callerEvent,proto3" json:"caller_event,omitempty"`
+	CallerHeader []byte `protobuf:"bytes,4,opt,name=caller_header,json=callerHeader,proto3" json:"caller_header,omitempty"`
+	CallerEvent  []byte `protobuf:"bytes,5,opt,name=caller_event,json=callerEvent,proto3" json:"caller_event,omitempty"`
+	// The callee's DAG has decided its open round, so it signs that model even without the decision certificate.
+	HasDecided    bool `protobuf:"varint,6,opt,name=has_decided,json=hasDecided,proto3" json:"has_decided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,19 +1044,27 @@ func (x *RegistrationReply) GetCallerEvent() []byte {
 	return nil
 }
 
+func (x *RegistrationReply) GetHasDecided() bool {
+	if x != nil {
+		return x.HasDecided
+	}
+	return false
+}
+
 var File_node_proto protoreflect.FileDescriptor
 
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\x11jinhollow.node.v2\"\xf4\x01\n" +
+	"node.proto\x12\x11jinhollow.node.v2\"\xa2\x02\n" +
 	"\bProgress\x12#\n" +
 	"\rdecided_round\x18\x01 \x01(\x04R\fdecidedRound\x12'\n" +
 	"\x0fcertified_round\x18\x02 \x01(\x04R\x0ecertifiedRound\x12\x1d\n" +
 	"\n" +
 	"open_round\x18\x03 \x01(\x04R\topenRound\x128\n" +
 	"\x15deadline_milliseconds\x18\x04 \x01(\rH\x00R\x14deadlineMilliseconds\x88\x01\x01\x12'\n" +
-	"\x0fdecision_digest\x18\x05 \x01(\fR\x0edecisionDigestB\x18\n" +
+	"\x0fdecision_digest\x18\x05 \x01(\fR\x0edecisionDigest\x12,\n" +
+	"\x12signed_model_round\x18\x06 \x01(\x04R\x10signedModelRoundB\x18\n" +
 	"\x16_deadline_milliseconds\"E\n" +
 	"\x11RoundCertificates\x12\x1a\n" +
 	"\bdecision\x18\x01 \x01(\fR\bdecision\x12\x14\n" +
@@ -1099,13 +1118,15 @@ const file_node_proto_rawDesc = "" +
 	"\rKeyCheckReply\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x01 \x01(\bR\tisPending\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xda\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xfb\x01\n" +
 	"\x11RegistrationReply\x127\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1b.jinhollow.node.v2.ProgressR\bprogress\x12\x1b\n" +
 	"\tis_voting\x18\x02 \x01(\bR\bisVoting\x12'\n" +
 	"\x0fcaller_sessions\x18\x03 \x03(\fR\x0ecallerSessions\x12#\n" +
 	"\rcaller_header\x18\x04 \x01(\fR\fcallerHeader\x12!\n" +
-	"\fcaller_event\x18\x05 \x01(\fR\vcallerEventB9Z7github.com/jinhollow/jinhollow/internal/protocol/nodepbb\x06proto3"
+	"\fcaller_event\x18\x05 \x01(\fR\vcallerEvent\x12\x1f\n" +
+	"\vhas_decided\x18\x06 \x01(\bR\n" +
+	"hasDecidedB9Z7github.com/jinhollow/jinhollow/internal/protocol/nodepbb\x06proto3"
 
 var (
 	file_node_proto_rawDescOnce sync.Once

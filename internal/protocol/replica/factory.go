@@ -40,6 +40,7 @@ type CatchUp interface {
 	AddRoundHeaders(now time.Duration, headers []certificate.Header)
 	AddEvidence(now time.Duration, list []certificate.Evidence)
 	MarkDecidedLocally()
+	MarkModelSigned()
 	DeliverHeader(now time.Duration, header certificate.Header, timeToDeadline time.Duration)
 	SendHeader(now time.Duration, header certificate.Header, peers []genesis.Participant)
 	QueryDeadline(now time.Duration)

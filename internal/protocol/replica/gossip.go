@@ -103,6 +103,10 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 		switch note.Kind {
 		case gossip.NoteOnline:
 			r.countOnlineNode()
+		case gossip.NoteModel:
+			if note.Creator == r.roster.Self {
+				r.catchUp.MarkModelSigned()
+			}
 		case gossip.NoteProgress:
 			r.updateTransfer(func(transfer *dispersal.Round) { transfer.AddProgressNote(note.Creator, note.Body) })
 		}

@@ -122,6 +122,7 @@ func (s *Signer) describeCaller(caller genesis.Participant) *nodepb.Registration
 	reply := &nodepb.RegistrationReply{
 		Progress:       &nodepb.Progress{DecidedRound: s.head.DecidedRound(), CertifiedRound: s.head.CertifiedRound},
 		IsVoting:       s.isVoting(),
+		HasDecided:     s.rounds.hasDecided,
 		CallerSessions: s.listSessions(caller),
 	}
 	if round.DAG == nil {

@@ -16,7 +16,7 @@ import (
 const (
 	// AbstentionRounds is the distance from the last certified round that a quorum reports to the last round in which
 	// the key may have signed: a signature in round r follows a quorum's signatures of model r-1, and an honest one of
-	// those signers replies and holds the decision of round r-1 and the model certificate of round r-2.
+	// those signers replies and holds the model certificate of round r-2.
 	AbstentionRounds = 2
 	// maxAttempts bounds Record.Attempts. A forgotten attempt looks like another process, which costs an abstention.
 	maxAttempts = 64
@@ -28,6 +28,8 @@ type registration struct {
 	// greatestGeneration bounds those of other directories, whose last attempts may have reached only a minority.
 	greatestGeneration uint64
 	hasCompleted       bool
+	// decidedRound is the last round that a replying node has decided, perhaps without a certificate.
+	decidedRound uint64
 
 	query *fetch.Query[nodepb.SignerReply]
 	tally
@@ -126,6 +128,9 @@ func (s *Signer) countRegistrationReply(reply *nodepb.RegistrationReply) {
 	if reply.IsVoting {
 		r.voterCount++
 	}
+	if reply.HasDecided {
+		r.decidedRound = s.head.CertifiedRound + 1
+	}
 	if r.replyCount == r.requiredCount {
 		s.completeRegistration()
 	}
@@ -155,7 +160,7 @@ func (s *Signer) completeRegistration() {
 	case !r.hasCompleted && s.startMode == ModeActive:
 		r.mayClearUncertainty = record.LockID != "" && record.UncertainThrough <= s.head.CertifiedRound &&
 			s.options.Recovery == RecoveryAutomatic
-		record.UncertainThrough = max(record.UncertainThrough, s.head.DecidedRound()+1)
+		record.UncertainThrough = max(record.UncertainThrough, s.head.DecidedRound()+1, r.decidedRound+1)
 	}
 	if !r.hasCompleted {
 		record.Registered, record.Attempts = r.session.id, nil

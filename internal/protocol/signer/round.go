@@ -35,9 +35,9 @@ type roundState struct {
 	peerEvents  []certificate.EventClaim
 
 	// isNeeded says that the uncertain round may lack a quorum without this node's events. It is set at standbyEnd.
-	isNeeded         bool
-	standbyEnd       machine.Deadline
-	isClosed, hasCut bool
+	isNeeded                     bool
+	standbyEnd                   machine.Deadline
+	isClosed, hasCut, hasDecided bool
 }
 
 // OpenRound takes the round after the head of the last call of Follow.
@@ -53,8 +53,9 @@ func (s *Signer) OpenRound(round Round) {
 
 // CloseRound says that the node has finished or dropped the open round.
 func (s *Signer) CloseRound() {
-	s.rounds.open, s.rounds.hasCut = Round{}, false
-	s.rounds.standbyEnd.Clear()
+	r := &s.rounds
+	r.open, r.isClosed, r.hasCut, r.hasDecided = Round{}, false, false, false
+	r.standbyEnd.Clear()
 }
 
 // extendAuthorization covers each round that begins while the node follows the network without interruption. Its
@@ -80,6 +81,7 @@ func (s *Signer) HandleRoundOutput(now time.Duration, output consensus.Ready) {
 	}
 	r.isClosed = r.isClosed || output.DeadlineQuorum
 	r.hasCut = r.hasCut || output.Cut
+	r.hasDecided = r.hasDecided || output.Decided != nil
 	isInGrace := r.isClosed && !r.hasCut
 	hasNewVerdicts := isInGrace && output.Progressed != nil
 	if !output.Deadline && !output.DeadlineQuorum && !output.Cut && !hasNewVerdicts {

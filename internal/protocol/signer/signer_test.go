@@ -314,3 +314,23 @@ func FuzzInput(f *testing.F) {
 		p.requirePermissions(PermitHeader)
 	})
 }
+
+// Peers sign a model before they hold the decision certificate, so the last process may have opened the next round.
+func TestCrashAfterAnUncertifiedDecisionSkipsTheNextRound(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	c.unreachable = []genesis.Participant{3}
+	c.peers[1].HandleRoundOutput(c.now, consensus.Ready{Decided: new(certificate.Decision)})
+	c.startProcess(c.newRecord(ModeActive)).requirePermissions(PermitEvents, PermitEvents, PermitHeader)
+}
+
+func TestStandbyTimeoutIgnoresTheClosingOfTheRoundBefore(t *testing.T) {
+	c := newCluster(t, 7, 4)
+	c.head.Decision = new(certificate.Decision)
+	p := c.startProcess(c.newRecord(ModeActive))
+	p.HandleRoundOutput(c.now, consensus.Ready{DeadlineQuorum: true})
+	c.head.Decision = nil
+	c.advanceRound(p)
+	p.HandleRoundOutput(c.now, consensus.Ready{Deadline: true})
+	p.runFor(timing.New(c.Config).StandbyTimeout() + 100*time.Millisecond)
+	p.requirePermissions(PermitEvents)
+}
