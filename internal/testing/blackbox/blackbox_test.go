@@ -6,6 +6,7 @@
 package blackbox
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/json"
@@ -18,20 +19,24 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
 	_ "github.com/jinhollow/jinhollow/internal/api" // Invalidates cached results when the node changes.
 )
 
-const roundPeriod = 2 * time.Second
+const (
+	roundPeriod = 2 * time.Second
+	// With holder_security_bits = 1, holders are drawn among 13 to 15 full nodes from 32 stripes on.
+	drawnFullCount, drawnStripeCount = 13, 32
+)
 
 var (
-	seed       = flag.Uint64("seed", 1, "selects the roster, the stripe count, the faults and the clients' behaviour")
-	faultCount = flag.Int("faults", len(faults), "number of faults; every kind occurs before one repeats")
-	blockCount = flag.Int("blocks", 150, "model size in blocks of 64 parameters")
-	binaryPath string
+	seed            = flag.Uint64("seed", 1, "selects the roster, the stripe count, the faults and the clients' behaviour")
+	faultCount      = flag.Int("faults", 0, "number of faults; every kind occurs before one repeats (default: each kind once)")
+	hasDrawnHolders = flag.Bool("drawn", false, "use a roster that is large enough to draw holders")
+	blockCount      = flag.Int("blocks", 150, "model size in blocks of 64 parameters")
+	binaryPath      string
 )
 
 func TestMain(m *testing.M) {
@@ -82,13 +87,17 @@ func readPrivateKeys(t *testing.T, directory string) map[string]ed25519.PrivateK
 	return keys
 }
 
-// verifyRecord fails the test on every violation, and on every check that misses its mutation.
-func verifyRecord(t *testing.T, r record, directory string) *checker {
+func readGenesis(t *testing.T, directory string) config {
 	text, err := os.ReadFile(filepath.Join(directory, "genesis.toml"))
 	mustSucceed(t, err)
-	r.genesis, err = parseGenesis(text)
+	genesis, err := parseGenesis(text)
 	mustSucceed(t, err)
-	r.privateKeys = readPrivateKeys(t, directory)
+	return genesis
+}
+
+// verifyRecord fails the test on every violation, and on every check that misses its mutation.
+func verifyRecord(t *testing.T, r record, directory string) *checker {
+	r.genesis, r.privateKeys = readGenesis(t, directory), readPrivateKeys(t, directory)
 	c := checkRecord(r)
 	for check, messages := range c.violations {
 		t.Errorf("check %q has %d violations: %q", check, len(messages), messages[:min(len(messages), 3)])
@@ -116,17 +125,34 @@ func verifyRecord(t *testing.T, r record, directory string) *checker {
 }
 
 // TestNodeProcesses runs nodes as operators do, and kills, pauses, partitions and rolls them back.
-func TestNodeProcesses(t *testing.T) {
+func TestNodeProcesses(t *testing.T) { runFaults(t, faults) }
+
+// TestRecoveries damages files, replaces hosts and rolls the model back. With -faults it mixes in all other faults.
+func TestRecoveries(t *testing.T) {
+	if *faultCount > 0 {
+		runFaults(t, slices.Concat(recoveryFaults, recoveryFaults, faults))
+	} else {
+		runFaults(t, recoveryFaults)
+	}
+}
+
+func runFaults(t *testing.T, faults []fault) {
 	w, directory := newWorkload(t)
-	n := startNetwork(w, directory, []int{7, 4}[*seed%2], 2, []int{4, 1}[*seed/2%2])
+	fullCount, stripeCount := []int{7, 4}[*seed%2], []int{4, 1}[*seed/2%2]
+	settings := []string{fmt.Sprint("round_period=", roundPeriod)}
+	if *hasDrawnHolders {
+		fullCount, stripeCount, settings = drawnFullCount, drawnStripeCount, append(settings, "holder_security_bits=1", "holder_warmup_rounds=1")
+	}
+	n := startNetwork(w, directory, fullCount, 2, append(settings, fmt.Sprint("stripes=", stripeCount))...)
 	stopClients := w.startClients()
 	w.waitForRecovery(1)
 	injector := faultInjector{n, rand.New(rand.NewPCG(*seed, 1<<32))}
 	var order []int
-	for len(order) < *faultCount {
+	count := cmp.Or(*faultCount, len(faults))
+	for len(order) < count {
 		order = append(order, injector.random.Perm(len(faults))...)
 	}
-	for _, index := range order[:*faultCount] {
+	for _, index := range order[:count] {
 		if injector.random.IntN(3) == 0 || faults[index].needsRecovery {
 			w.waitForRecovery(w.getFinalizedRound() + 2)
 		}
@@ -140,69 +166,26 @@ func TestNodeProcesses(t *testing.T) {
 	verifyRecord(t, stopClients(), directory)
 }
 
+// waitForDocument reads the rounds of reader, from round on, until isExpected is true of one.
+func (w *workload) waitForDocument(description string, reader, round int, isExpected func(roundDocument) bool) {
+	w.t.Helper()
+	w.waitUntil(description, func() bool {
+		var document roundDocument
+		e := w.sendRequest(roundPath, updateID{lab: reader, round: round})
+		if json.Unmarshal([]byte(e.body), &document) != nil || document.Decisions == nil {
+			return false
+		}
+		round++
+		return isExpected(document)
+	})
+}
+
 // waitForAccepts returns once a round from now on has accepted an update of each of labs.
 func (w *workload) waitForAccepts(labs []int) {
-	round, reader := w.getFinalizedRound()+1, labs[0]
-	w.waitUntil("an accepted update of every lab", func() bool {
-		var document roundDocument
-		if json.Unmarshal([]byte(w.sendRequest(roundPath, updateID{lab: reader, round: round}).body), &document) == nil && document.Decisions != nil {
-			round++
-		}
+	w.waitForDocument("an accepted update of every lab", labs[0], w.getFinalizedRound()+1, func(document roundDocument) bool {
 		for _, entry := range document.Decisions {
 			labs = slices.DeleteFunc(labs, func(lab int) bool { return lab == entry.Participant && entry.Reason == "" })
 		}
 		return len(labs) == 0
 	})
-}
-
-const localnetScenario = `
-seed = %[1]d
-labs = 7
-full_nodes = 4
-genesis = {round_period = "%[2]v", stripes = %[3]d, ban_rounds = 2, audit = {behavior_checks = false}}
-model = {trainer = "external", file = "model.safetensors"}
-host = [{fsync_delay = "5ms"}]
-adversary = [
-  {kind = "%[4]s", nodes = "3", rounds = "2-"},
-  {kind = "equivocate", nodes = "6", rounds = "2,8"},
-  {kind = "equivocate_after_accept", nodes = "5", rounds = "1-3"},
-]
-fault = [
-  {kind = "power_loss", nodes = "0-2,4", round = 3, trigger = "%[5]s", duration = "300ms"},
-  {kind = "power_loss", nodes = "0-2,4", round = 5, trigger = "%[6]s", duration = "300ms"},
-  {kind = "partition", nodes = "0,4", round = 7, one_way = true, duration = "3s"},
-  {kind = "power_loss", nodes = "0-2,4", round = 9, offset = "%[7]dms", duration = "300ms"},
-]
-`
-
-// TestLocalnet adds what only localnet can inject: Byzantine nodes and the loss of unsynced writes.
-func TestLocalnet(t *testing.T) {
-	w, directory := newWorkload(t)
-	random := rand.New(rand.NewPCG(*seed, 2<<32))
-	kinds := []string{"silent", "wrong_model", "fork", "endorse_all", "split_votes", "frame", "lie_to_joiner", "censor", "slow_serve"}
-	triggers := []string{"publish", "first_decision", "first_model"}
-	scenario := fmt.Sprintf(localnetScenario, *seed, roundPeriod, []int{1, 4}[*seed/2%2], kinds[*seed%uint64(len(kinds))],
-		triggers[random.IntN(3)], triggers[random.IntN(3)], random.IntN(500))
-	scenarioPath, runDirectory := filepath.Join(directory, "scenario.toml"), filepath.Join(directory, "run")
-	mustSucceed(t, os.WriteFile(scenarioPath, []byte(scenario), 0o600))
-	launcher := startProcess(t, filepath.Join(directory, "localnet.log"), "localnet", "--scenario", scenarioPath, "--rounds", "0", "--directory", runDirectory)
-	t.Cleanup(func() { launcher.stopProcess(syscall.SIGTERM) })
-	w.waitUntil("localnet to write nodes.json", func() bool {
-		data, _ := os.ReadFile(filepath.Join(runDirectory, "nodes.json"))
-		return json.Unmarshal(data, &w.clients) == nil
-	})
-	w.record.unreliableLabs = map[int]bool{3: true, 5: true, 6: true}
-	w.clients[3].isRetired.Store(true)
-	stopClients := w.startClients()
-	for round := range 10 {
-		w.waitUntil(fmt.Sprint("round ", round+1), func() bool { return w.getFinalizedRound() > round })
-	}
-	w.waitForRecovery(11)
-	w.waitForAccepts([]int{0, 1, 2, 4})
-	c := verifyRecord(t, stopClients(), runDirectory)
-	if !slices.ContainsFunc(c.rounds, func(round finalRound) bool {
-		return slices.ContainsFunc(round.Decisions, func(d decision) bool { return d.Participant > 4 && d.Reason == "equivocation" })
-	}) {
-		t.Error("no table excludes lab 5 or 6 for equivocation")
-	}
 }

@@ -40,11 +40,13 @@ type signedClaim struct {
 type finalRound struct {
 	roundDocument
 	config     config
+	change     amendment
 	digest     hexBytes
 	reportTime time.Time
 	// accepted holds the updates in the record whose payload hash the table accepts.
 	accepted map[updateID]bool
-	// These hashes are recomputed. They are empty from the first unknown accepted payload on.
+	// The model and these hashes are recomputed. They are empty from the first unknown accepted payload on.
+	model                                 *modelState
 	modelHash, weightsHash, aggregateRoot hexBytes
 }
 
@@ -68,6 +70,8 @@ func checkRecord(r record) *checker {
 	c.checkUpdates()
 	c.checkPunishments()
 	c.checkProgress()
+	c.checkSeeds()
+	c.checkCurrency()
 	return c
 }
 
@@ -110,7 +114,7 @@ func (c *checker) encodeStatement(round int, document roundDocument, current con
 func (c *checker) buildRounds() {
 	model, current := newInitialModel(), c.genesis
 	addRound := func(round finalRound) {
-		if model != nil {
+		if round.model = model; model != nil {
 			round.modelHash, round.weightsHash = model.computeHash(), hashFields(encodeFields(binary.LittleEndian, model.weights))
 		}
 		c.rounds = append(c.rounds, round)
@@ -140,7 +144,10 @@ func (c *checker) buildRounds() {
 				}
 			}
 		}
-		if model != nil {
+		round.change, _ = parseAmendment(round.Amendment) // encodeStatement reports the error.
+		if rollback := round.change.Rollback; rollback != nil {
+			model, round.aggregateRoot = c.rounds[rollback.Round].model, zeroHash
+		} else if model != nil {
 			var results [][]byte
 			model, results = model.applyRound(updates, len(round.Decisions), current.Settings.Stripes)
 			round.aggregateRoot = current.computeAggregateRoot(e.round, results)
@@ -213,7 +220,7 @@ func (c *checker) checkResponses() {
 			reportTimes[key] = e.end
 		case e.path == modelPath:
 			c.checkModel(e.lab, e.round, "", hexBytes(e.body))
-		case e.path == statusPath:
+		case e.path == statusPath || e.path == confirmedStatusPath:
 			var s status
 			if c.decodeBody(e, &s); strings.Trim(string(s.ModelHash), "\x00") != "" {
 				c.checkModel(e.lab, s.FinalizedRound, s.ModelHash, "")
@@ -276,7 +283,8 @@ func (c *checker) checkPunishments() {
 					messages[string(message)] = true
 				}
 			}
-			if len(messages) != 2 || !c.unreliableLabs[evidence.Participant] {
+			mayFork := len(evidence.Events) > 0 && slices.Contains(c.undeclaredCopies, evidence.Participant)
+			if len(messages) != 2 || !c.unreliableLabs[evidence.Participant] && !mayFork {
 				c.reportf("evidence", "lab %d serves evidence with %d distinct signed messages against lab %d in round %d",
 					e.lab, len(messages), evidence.Participant, evidence.Round)
 			}
@@ -298,6 +306,36 @@ func (c *checker) checkPunishments() {
 				c.reportf("evidence", "no node serves evidence for the punishment of lab %d in round %d", entry.Participant, number)
 			}
 		}
+		for _, participant := range round.change.Unban {
+			if _, isPunished := bans[participant]; isPunished {
+				bans[participant] = ban{number, number}
+			}
+		}
+		if number > 0 && round.BansDigest != final.computeBansDigest(bans) {
+			c.reportf("ban", "the bans digest of round %d is not that of %+v", number, bans)
+		}
+	}
+	for _, e := range c.selectExchanges(updatePath, http.StatusAccepted) {
+		isBanned := e.round < len(c.rounds) && slices.Contains(c.rounds[e.round].Decisions, decision{Participant: e.lab, Reason: "banned"})
+		if isBanned && !slices.Contains(c.selfSigningLabs, e.lab) {
+			c.reportf("ban", "update %+v of a banned lab got 202", e.updateID)
+		}
+	}
+}
+
+// checkSeeds checks that each next seed follows from a ticket that only nodes outside a quorum, or unreliable ones, beat.
+func (c *checker) checkSeeds() {
+	seed := c.genesis.networkID
+	for number := 1; number < len(c.rounds); number++ {
+		round := c.rounds[number]
+		outputs, fullCount := round.config.listTicketOutputs(number, seed, c.privateKeys)
+		rank := slices.IndexFunc(append(outputs, zeroHash), func(output hexBytes) bool {
+			return round.NextSeed == hashFields(round.config.encodeMessage("seed", uint64(number), seed, output))
+		})
+		if faultBound := (fullCount - 1) / 3; rank < 0 || rank > faultBound+min(faultBound, len(c.unreliableLabs)+len(c.undeclaredCopies)) {
+			c.reportf("seed", "the next seed of round %d follows from the ticket of rank %d among %d", number, rank, len(outputs))
+		}
+		seed = round.NextSeed
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,8 @@ import (
 
 type status struct {
 	Round            int
+	Phase            string
+	Current          bool
 	FinalizedRound   int      `json:"finalized_round"`
 	ModelHash        hexBytes `json:"model_hash"`
 	NotSigningReason string   `json:"not_signing_reason"`
@@ -25,11 +28,12 @@ type status struct {
 
 // Request paths. Each also identifies the kind of an exchange.
 const (
-	statusPath   = "/v1/status"
-	evidencePath = "/v1/evidence"
-	roundPath    = "/v1/rounds/%d"
-	modelPath    = "/v1/models/%d"
-	updatePath   = "/v1/rounds/%d/update"
+	statusPath          = "/v1/status"
+	confirmedStatusPath = "/v1/status?confirm=true"
+	evidencePath        = "/v1/evidence"
+	roundPath           = "/v1/rounds/%d"
+	modelPath           = "/v1/models/%d"
+	updatePath          = "/v1/rounds/%d/update"
 )
 
 // exchange is one request and its response.
@@ -61,13 +65,21 @@ type record struct {
 	isolations  []isolation
 	// restorations holds the times at which a fault ended.
 	restorations []time.Time
-	// unreliableLabs may contradict themselves: adversaries, and labs whose old disk was not declared.
-	unreliableLabs map[int]bool
+	resumptions  []resumption
+	// unreliableLabs are adversaries, which may contradict themselves. selfSigningLabs also bypass their node's refusals.
+	unreliableLabs  map[int]bool
+	selfSigningLabs []int
+	// undeclaredCopies lists the labs that started from a crashed node's old disk without --restored. They may fork their events.
+	undeclaredCopies []int
+}
+
+type endpoint struct {
+	APIURL   string `json:"api_url"`
+	APIToken string `json:"api_token"`
 }
 
 type client struct {
-	APIURL         string `json:"api_url"`
-	APIToken       string `json:"api_token"`
+	endpoint       atomic.Pointer[endpoint]
 	diskGeneration atomic.Int64
 	isRetired      atomic.Bool
 	lastStatus     atomic.Pointer[status]
@@ -82,20 +94,31 @@ type workload struct {
 	record  record
 }
 
+func (w *workload) addClient(target endpoint) {
+	c := new(client)
+	c.endpoint.Store(&target)
+	c.lastStatus.Store(new(status))
+	w.clients = append(w.clients, c)
+}
+
 var httpClient = &http.Client{Timeout: 15 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 8}}
 
 func (w *workload) sendRequest(path string, id updateID) exchange {
+	return w.sendRequestTo(w.clients[id.lab].endpoint.Load(), path, id)
+}
+
+func (w *workload) sendRequestTo(target *endpoint, path string, id updateID) exchange {
 	c, method, url := w.clients[id.lab], http.MethodGet, path
 	var body []byte
-	if path != statusPath && path != evidencePath {
+	if strings.Contains(path, "%d") {
 		url = fmt.Sprintf(path, id.round)
 	}
 	if path == updatePath {
 		method, body = http.MethodPut, id.encodeBody()
 	}
 	e := exchange{updateID: id, path: path, start: time.Now(), diskGeneration: int(c.diskGeneration.Load())}
-	request, _ := http.NewRequest(method, c.APIURL+url, bytes.NewReader(body))
-	request.Header.Set("Authorization", "Bearer "+c.APIToken)
+	request, _ := http.NewRequest(method, target.APIURL+url, bytes.NewReader(body))
+	request.Header.Set("Authorization", "Bearer "+target.APIToken)
 	if response, err := httpClient.Do(request); err == nil {
 		if body, err = io.ReadAll(response.Body); err == nil {
 			if e.statusCode = response.StatusCode; path == modelPath && e.statusCode == http.StatusOK {
@@ -188,14 +211,23 @@ func (w *workload) runReader(ctx context.Context, lab int) {
 	}
 }
 
+// runConfirmer requests confirmed statuses.
+func (w *workload) runConfirmer(ctx context.Context, lab int) {
+	for c := w.clients[lab]; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+		if !c.isRetired.Load() {
+			w.sendRequest(confirmedStatusPath, updateID{lab: lab})
+		}
+	}
+}
+
 // startClients returns a function that stops the clients and returns the record.
 func (w *workload) startClients() func() record {
 	ctx, cancel := context.WithCancel(w.t.Context())
 	var group sync.WaitGroup
-	for lab, c := range w.clients {
-		c.lastStatus.Store(new(status))
+	for lab := range w.clients {
 		group.Go(func() { w.runPublisher(ctx, lab) })
 		group.Go(func() { w.runReader(ctx, lab) })
+		group.Go(func() { w.runConfirmer(ctx, lab) })
 	}
 	w.t.Cleanup(group.Wait)
 	return func() record {

@@ -78,11 +78,17 @@ func (f faultInjector) killAll() {
 
 func (f faultInjector) pause() {
 	labs := f.shuffleLabs()[:1+f.random.IntN(3)]
-	for _, signal := range []os.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
-		f.sleepUpTo(2 * roundPeriod)
-		for _, lab := range labs {
-			mustSucceed(f.t, f.processes[lab].Signal(signal))
+	f.sleepUpTo(2 * roundPeriod)
+	for _, lab := range labs {
+		mustSucceed(f.t, f.processes[lab].Signal(syscall.SIGSTOP))
+	}
+	start := time.Now()
+	f.sleepUpTo(2 * roundPeriod)
+	for _, lab := range labs {
+		if time.Since(start) > roundPeriod {
+			f.record.resumptions = append(f.record.resumptions, resumption{lab, time.Now()})
 		}
+		mustSucceed(f.t, f.processes[lab].Signal(syscall.SIGCONT))
 	}
 }
 
@@ -124,7 +130,7 @@ func (f faultInjector) replaceDisk(isOld bool) {
 		if f.random.IntN(2) == 0 {
 			flags = []string{"--restored"}
 		} else {
-			f.record.unreliableLabs[lab] = true
+			f.record.undeclaredCopies = append(f.record.undeclaredCopies, lab)
 		}
 	} else {
 		mustSucceed(f.t, os.Mkdir(backup, 0o700))
@@ -156,22 +162,37 @@ func (f faultInjector) changeRoster() {
 		change, f.fullLabs = fmt.Sprint("--demote=", lab), slices.Delete(f.fullLabs, index, index+1)
 	}
 	f.t.Log(change)
-	output, err := f.runCommand("roster", "propose", "--json", change, fmt.Sprint("--set=stripes=", 1+f.random.IntN(5)), "-c", f.getPath(approvers[0], "node.toml"))
-	mustSucceed(f.t, err)
-	var proposal struct{ Digest string }
-	mustSucceed(f.t, json.Unmarshal(output, &proposal))
-	for _, approver := range approvers[1 : 2*len(approvers)/3+1] {
-		f.waitUntil("the proposal to reach an approver", func() bool {
-			_, err := f.runCommand("roster", "approve", proposal.Digest, "-c", f.getPath(approver, "node.toml"))
-			return err == nil
-		})
+	stripeCount := 1 + f.random.IntN(5)
+	if *hasDrawnHolders {
+		stripeCount += drawnStripeCount - 1
 	}
+	f.approveChange(approvers, change, fmt.Sprint("--set=stripes=", stripeCount))
 	f.clients[joiner].isRetired.Store(false)
 	f.clients[lab].isRetired.Store(isRemoved)
+	f.killDuringChange()
+}
+
+func (f faultInjector) killDuringChange() {
 	round := f.getFinalizedRound()
 	f.sleepUpTo(time.Second)
 	victim := f.shuffleLabs()[0]
 	f.processes[victim].stopProcess(syscall.SIGKILL)
 	f.startNode(victim)
 	f.waitForRecovery(round + 4)
+}
+
+func selectQuorum(fullLabs []int) []int { return fullLabs[:2*len(fullLabs)/3+1] }
+
+// approveChange has a quorum of fullLabs approve the change that flags describe.
+func (n *network) approveChange(fullLabs []int, flags ...string) {
+	output, err := n.runClientCommand(fullLabs[0], append([]string{"roster", "propose", "--json"}, flags...)...)
+	mustSucceed(n.t, err)
+	var proposal struct{ Digest string }
+	mustSucceed(n.t, json.Unmarshal(output, &proposal))
+	for _, approver := range selectQuorum(fullLabs)[1:] {
+		n.waitUntil("the proposal to reach an approver", func() bool {
+			_, err := n.runClientCommand(approver, "roster", "approve", proposal.Digest)
+			return err == nil
+		})
+	}
 }

@@ -69,6 +69,14 @@ func verifyMutations(t *testing.T, c *checker) {
 		{"evidence", addExchange(evidencePath, 0, 200, `[{"participant": 0, "round": 1, "headers": [{}, {}]}]`)},
 		{"evidence", replaceAccepts("equivocation")},
 		{"ban", replaceAccepts("banned")},
+		{"ban", editAll(func(e *exchange) { e.body = strings.ReplaceAll(e.body, `"bans_digest"`, `"other"`) })},
+		{"seed", editAll(func(e *exchange) { e.body = strings.ReplaceAll(e.body, `"next_seed"`, `"other"`) })},
+		{"stale answer", addExchange(confirmedStatusPath, 0, 200, `{"finalized_round": 1, "current": true}`)},
+		{"stale answer", addExchange(statusPath, 0, 200, `{"phase": "open", "current": false}`)},
+		{"stale answer", func(r *record) {
+			r.resumptions = []resumption{{report.lab, time.Now().Add(-time.Microsecond)}}
+			addExchange(statusPath, 0, 200, `{"finalized_round": 0, "current": true}`)(r)
+		}},
 		{"minority", func(r *record) { r.isolations = []isolation{{[]int{report.lab}, report.round - 1, time.Now()}} }},
 		{"liveness", editAll(func(e *exchange) { e.end = e.end.Add(time.Duration(e.round) * 2 * finalizationLimit) })},
 	} {

@@ -59,9 +59,15 @@ func (p *process) stopProcess(signal os.Signal) {
 type network struct {
 	*workload
 	directory string
-	addresses []string
-	processes []*process
-	fullLabs  []int
+	// host is a loopback address that no other socket has, so a port stays free while its node is down.
+	host string
+	// addresses holds those of the roster, and listenAddresses those to which the proxies connect.
+	addresses       []string
+	listenAddresses sync.Map
+	// nodeDirectories holds the directory of each lab's newest host.
+	nodeDirectories []string
+	processes       []*process
+	fullLabs        []int
 	// sideMask has the bits of the labs on one side of a partition.
 	sideMask atomic.Uint64
 	// isResetting makes a partition close connections instead of delaying their data.
@@ -69,7 +75,7 @@ type network struct {
 }
 
 func (n *network) getPath(lab int, name string) string {
-	return filepath.Join(n.directory, fmt.Sprint("lab-", lab), name)
+	return filepath.Join(n.nodeDirectories[lab], name)
 }
 
 func (n *network) runCommand(arguments ...string) ([]byte, error) {
@@ -82,30 +88,38 @@ func (n *network) runCommand(arguments ...string) ([]byte, error) {
 	return output, err
 }
 
+func (n *network) runClientCommand(lab int, arguments ...string) ([]byte, error) {
+	target := n.clients[lab].endpoint.Load()
+	return n.runCommand(append(arguments, "--api-url="+target.APIURL, "--api-token="+target.APIToken)...)
+}
+
 func (n *network) mustRunCommand(arguments ...string) {
 	_, err := n.runCommand(arguments...)
 	mustSucceed(n.t, err)
 }
 
-// startNetwork founds a network. Its last lab is a full node that is not in the roster yet.
-func startNetwork(w *workload, directory string, fullCount, lightCount, stripeCount int) *network {
+func (n *network) reservePort() net.Listener {
+	listener, err := net.Listen("tcp", n.host+":0")
+	mustSucceed(n.t, err)
+	n.t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+// startNetwork founds a network with the given KEY=VALUE settings. Its last lab is a full node that is not in the roster yet.
+func startNetwork(w *workload, directory string, fullCount, lightCount int, settings ...string) *network {
 	t, n := w.t, &network{workload: w, directory: directory}
-	// No other socket has this loopback address, so a port stays free while its node is down.
-	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 2+rand.IntN(250))
+	n.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 2+rand.IntN(250))
 	var reservations []net.Listener
-	reservePort := func() net.Listener {
-		listener, err := net.Listen("tcp", host+":0")
-		mustSucceed(t, err)
-		t.Cleanup(func() { listener.Close() })
-		return listener
-	}
 	joiner := fullCount + lightCount
-	genesisArguments := []string{"genesis", "create", "--model", "model.safetensors", "--set", "audit.behavior_checks=false", "--set", "ban_rounds=2",
-		"--set", fmt.Sprint("stripes=", stripeCount), "--set", fmt.Sprint("round_period=", roundPeriod)}
+	genesisArguments := []string{"genesis", "create", "--model", "model.safetensors", "--set=audit.behavior_checks=false", "--set=ban_rounds=2"}
+	for _, setting := range settings {
+		genesisArguments = append(genesisArguments, "--set="+setting)
+	}
 	for lab := range joiner + 1 {
-		reservations = append(reservations, reservePort(), reservePort())
+		reservations = append(reservations, n.reservePort(), n.reservePort())
 		n.addresses = append(n.addresses, reservations[2*lab].Addr().String())
-		w.clients = append(w.clients, &client{APIURL: "http://" + reservations[2*lab+1].Addr().String()})
+		n.listenAddresses.Store(lab, n.addresses[lab])
+		n.nodeDirectories = append(n.nodeDirectories, filepath.Join(directory, fmt.Sprint("lab-", lab)))
 		arguments := []string{"keygen", "--name", fmt.Sprint("lab", lab), "--key", fmt.Sprint(lab, ".key"), "--entry", fmt.Sprint(lab, ".toml")}
 		if lab < fullCount || lab == joiner {
 			arguments = append(arguments, "--address", n.addresses[lab])
@@ -119,8 +133,9 @@ func startNetwork(w *workload, directory string, fullCount, lightCount, stripeCo
 		n.mustRunCommand(arguments...)
 	}
 	n.mustRunCommand(genesisArguments...)
-	for lab, c := range w.clients {
-		arguments := []string{"init", n.getPath(lab, ""), "--key", fmt.Sprint(lab, ".key"), "--api-address", strings.TrimPrefix(c.APIURL, "http://")}
+	for lab := range n.addresses {
+		apiAddress := reservations[2*lab+1].Addr().String()
+		arguments := []string{"init", n.getPath(lab, ""), "--key", fmt.Sprint(lab, ".key"), "--api-address", apiAddress}
 		if lab == joiner {
 			arguments = append(arguments, "--joining")
 		} else if lab == 0 {
@@ -129,12 +144,12 @@ func startNetwork(w *workload, directory string, fullCount, lightCount, stripeCo
 		n.mustRunCommand(arguments...)
 		token, err := os.ReadFile(n.getPath(lab, "api.token"))
 		mustSucceed(t, err)
-		c.APIToken = strings.TrimSpace(string(token))
+		w.addClient(endpoint{"http://" + apiAddress, strings.TrimSpace(string(token))})
 		text, err := os.ReadFile(n.getPath(lab, "node.toml"))
 		mustSucceed(t, err)
 		text = append(text, "\n[peer_addresses]\n"...)
-		for peer := range w.clients {
-			listener := reservePort()
+		for peer := range n.addresses {
+			listener := n.reservePort()
 			go n.serveProxy(listener, lab, peer)
 			text = fmt.Appendf(text, "%d = %q\n", peer, listener.Addr())
 		}
@@ -158,6 +173,7 @@ func startNetwork(w *workload, directory string, fullCount, lightCount, stripeCo
 }
 
 func (n *network) startNode(lab int, flags ...string) {
+	n.record.resumptions = append(n.record.resumptions, resumption{lab, time.Now()})
 	n.processes[lab] = startProcess(n.t, n.getPath(lab, "node.log"), append([]string{"node", "-c", n.getPath(lab, "node.toml")}, flags...)...)
 }
 
@@ -182,7 +198,8 @@ func (n *network) serveProxy(listener net.Listener, from, to int) {
 	for inbound, err := listener.Accept(); err == nil; inbound, err = listener.Accept() {
 		go func() {
 			defer inbound.Close()
-			outbound, err := net.Dial("tcp", n.addresses[to])
+			address, _ := n.listenAddresses.Load(to)
+			outbound, err := net.Dial("tcp", address.(string))
 			if err != nil {
 				return
 			}

@@ -156,24 +156,34 @@ func newSumNode(sum uint64, fields ...any) sumNode {
 	return sumNode{hashFields(fields...)[:26] + hexBytes(binary.LittleEndian.AppendUint64(nil, sum)[:6]), sum}
 }
 
+func (c config) encodeOriginMessage(id updateID, domain string, fields ...any) []byte {
+	return c.encodeMessage(domain, append([]any{uint64(id.round), uint32(id.lab)}, fields...)...)
+}
+
+func (c config) deriveSealKey(round int, key ed25519.PrivateKey) hexBytes {
+	return hashFields(key.Seed(), c.encodeMessage("seal-key", uint64(round)))
+}
+
+func (c config) encryptPiece(id updateID, sealKey hexBytes, stripe int, p piece) []byte {
+	data := p.encodePlaintext()
+	blockCipher, _ := aes.NewCipher([]byte(hashFields(c.encodeOriginMessage(id, "seal-cipher", sealKey))))
+	cipher.NewCTR(blockCipher, encodeFields(binary.BigEndian, uint64(stripe), uint64(0))).XORKeyStream(data, data)
+	return data
+}
+
 // computePayloadHash seals the update with its lab's private key.
 func (c config) computePayloadHash(id updateID, key ed25519.PrivateKey) hexBytes {
-	encodeOriginMessage := func(domain string, fields ...any) []byte {
-		return c.encodeMessage(domain, append([]any{uint64(id.round), uint32(id.lab)}, fields...)...)
-	}
-	sealKey := hashFields(key.Seed(), c.encodeMessage("seal-key", uint64(id.round)))
-	blockCipher, _ := aes.NewCipher([]byte(hashFields(encodeOriginMessage("seal-cipher", sealKey))))
+	sealKey := c.deriveSealKey(id.round, key)
 	pieces := id.generatePieces(c.Settings.Stripes)
 	largestSize := len(pieces[0].encodePlaintext())
 	chunkCount := min((largestSize+262143)/262144, 64/len(pieces))
 	chunkSize := (largestSize + chunkCount - 1) / chunkCount
 	var nodes []sumNode
 	for stripe, p := range pieces {
-		data, term := p.encodePlaintext(), p.computeFingerprintTerm(stripe, len(pieces))
-		cipher.NewCTR(blockCipher, encodeFields(binary.BigEndian, uint64(stripe), uint64(0))).XORKeyStream(data, data)
+		data, term := c.encryptPiece(id, sealKey, stripe, p), p.computeFingerprintTerm(stripe, len(pieces))
 		for range chunkCount {
 			size := min(chunkSize, len(data))
-			nodes = append(nodes, newSumNode(term, "\x00", encodeOriginMessage("sealed-chunk", uint8(len(nodes)), data[:size])))
+			nodes = append(nodes, newSumNode(term, "\x00", c.encodeOriginMessage(id, "sealed-chunk", uint8(len(nodes)), data[:size])))
 			data, term = data[size:], 0
 		}
 	}
@@ -183,5 +193,6 @@ func (c config) computePayloadHash(id updateID, key ed25519.PrivateKey) hexBytes
 	for len(nodes) > 1 {
 		nodes = append(nodes[2:], newSumNode(nodes[0].sum+nodes[1].sum, "\x01", nodes[0].hash, nodes[1].hash))
 	}
-	return newSumNode(nodes[0].sum, encodeOriginMessage("payload", nodes[0].hash, hashFields(encodeOriginMessage("seal", sealKey)))).hash
+	commitment := hashFields(c.encodeOriginMessage(id, "seal", sealKey))
+	return newSumNode(nodes[0].sum, c.encodeOriginMessage(id, "payload", nodes[0].hash, commitment)).hash
 }

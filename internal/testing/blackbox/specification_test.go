@@ -8,9 +8,11 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"math/bits"
 	"slices"
 
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
 	"github.com/pelletier/go-toml/v2"
 )
 
@@ -69,14 +71,16 @@ func computeBlobRoot(context, blob []byte) hexBytes {
 type member struct {
 	PublicKey string `toml:"public_key"`
 	Full      bool
-	isRemoved bool
+	// firstTicketRound is 0 for a founder.
+	firstTicketRound int
 }
 
 type config struct {
 	Members  []member `toml:"member"`
 	Settings struct {
-		Stripes   int
-		BanRounds int `toml:"ban_rounds"`
+		Stripes      int
+		BanRounds    int `toml:"ban_rounds"`
+		WarmupRounds int `toml:"holder_warmup_rounds"`
 	}
 	networkID, digest hexBytes
 }
@@ -90,26 +94,35 @@ func (c config) encodeMessage(domain string, fields ...any) []byte {
 	return encodeFields(binary.BigEndian, append([]any{"jinhollow/" + domain + "\x00\x01", c.networkID}, fields...)...)
 }
 
+type amendment struct {
+	Remove, Demote, Unban []int
+	Promote               []struct{ Participant int }
+	Add                   []member
+	Rollback              *struct{ Round int }
+	Settings              struct{ Stripes *int }
+}
+
+func parseAmendment(text string) (a amendment, err error) {
+	err = toml.Unmarshal([]byte(text), &a)
+	return a, err
+}
+
 // applyAmendment returns the config that follows round, which agreed on text.
 func (c config) applyAmendment(round int, text string) (config, error) {
-	if text == "" {
-		return c, nil
-	}
-	var amendment struct {
-		Remove, Demote []int
-		Promote        []struct{ Participant int }
-		Add            []member
-		Settings       struct{ Stripes *int }
-	}
-	if err := toml.Unmarshal([]byte(text), &amendment); err != nil {
+	amendment, err := parseAmendment(text)
+	if text == "" || err != nil {
 		return c, err
+	}
+	firstTicketRound := round + 1 + c.Settings.WarmupRounds
+	for index := range amendment.Add {
+		amendment.Add[index].firstTicketRound = firstTicketRound
 	}
 	c.Members = slices.Concat(c.Members, amendment.Add)
 	for _, participant := range slices.Concat(amendment.Remove, amendment.Demote) {
-		c.Members[participant].Full, c.Members[participant].isRemoved = false, slices.Contains(amendment.Remove, participant)
+		c.Members[participant].Full = false
 	}
 	for _, promotion := range amendment.Promote {
-		c.Members[promotion.Participant].Full = true
+		c.Members[promotion.Participant].Full, c.Members[promotion.Participant].firstTicketRound = true, firstTicketRound
 	}
 	if stripes := amendment.Settings.Stripes; stripes != nil {
 		c.Settings.Stripes = *stripes
@@ -159,4 +172,27 @@ func (b ban) escalate(round, maxLength int) ban {
 		length = 0
 	}
 	return ban{round, round + min(max(4, 8*length), maxLength)}
+}
+
+func (c config) computeBansDigest(bans map[int]ban) hexBytes {
+	fields := []any{uint32(len(bans))}
+	for _, participant := range slices.Sorted(maps.Keys(bans)) {
+		fields = append(fields, uint32(participant), uint64(bans[participant].punishedRound), uint64(bans[participant].lastRound))
+	}
+	return hashFields(c.encodeMessage("bans", fields...))
+}
+
+// listTicketOutputs returns the outputs of all tickets of round in ascending order, and the number of full nodes.
+func (c config) listTicketOutputs(round int, seed hexBytes, keys map[string]ed25519.PrivateKey) (outputs []hexBytes, fullCount int) {
+	for _, member := range c.Members {
+		if !member.Full {
+			continue
+		}
+		if fullCount++; round >= member.firstTicketRound {
+			output, _ := ecvrf.ProofToHash(ecvrf.Prove([]byte(keys[member.PublicKey]), c.encodeMessage("ticket", uint64(round), seed)))
+			outputs = append(outputs, hexBytes(output[:32]))
+		}
+	}
+	slices.Sort(outputs)
+	return outputs, fullCount
 }
