@@ -1,7 +1,7 @@
 # Confirming on separate machines
 
 One machine hides real links, disks and power loss, and from 600 processes on it measures its own CPU. The runs of
-[Three sites](../docs/performance.md#three-sites) were made twice: at 1c0bb1a, and at ebc5e79 after a fix of the gossip tick.
+[Three sites](measurements-0.2.0.md#three-sites) were made twice: at 1c0bb1a, and at ebc5e79 after a fix of the gossip tick.
 
 | Finality p99 per round, s | 1c0bb1a | ebc5e79 |
 |---|---|---|
