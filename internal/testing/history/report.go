@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -31,6 +32,7 @@ type RoundReport struct {
 	ValidationLoss *float64     `json:"validation_loss"`
 	UpdateBytes    int          `json:"update_bytes"`
 	EventCount     int          `json:"event_count"`
+	IsRingDrawn    bool         `json:"ring_drawn"`
 
 	TimelyHonestCount         int  `json:"timely_honest_count"`
 	TimelyHonestAcceptedCount int  `json:"timely_honest_accepted_count"`
@@ -144,6 +146,7 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 	}
 
 	config := h.GetConfig(number)
+	report.IsRingDrawn = availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: number}).IsDrawn()
 	samples := sampleSet{}
 	for node, steps := range round.nodes {
 		if !h.scenario.IsHonest(node, number) {
