@@ -32,6 +32,9 @@ const (
 	// Down to minNoisyCopyCosine, the bound is maxNoisyCopySignal.
 	minNoisyCopyCosine = 0.4
 	maxNoisyCopySignal = 1.4
+	// Labs with the same kind of data may all differ by little more than noise, so the angle must also be below
+	// copyAngleShare of the typical one.
+	copyAngleShare = 0.75
 	// minSampleBlockCount is the number of nonzero blocks below which a sample is too small for statistics.
 	minSampleBlockCount = 32
 
@@ -155,7 +158,8 @@ func (r *Round) checkCopy(e *entry) *Refusal {
 
 // findCopyLimit returns the cosine above which two updates are near-identical. The less signal their difference has, the lower it is.
 func (r *Round) findCopyLimit(first, second *entry, cosine float64) float64 {
-	if cosine <= minNoisyCopyCosine || !r.history.hasRegressedRound() {
+	isUnusual := toAngle(cosine) < copyAngleShare*toAngle(r.population.agreement)
+	if cosine <= minNoisyCopyCosine || !isUnusual || !r.history.hasRegressedRound() {
 		return identicalCosine
 	}
 	// A third copy among this round's references would share the noise of one of the two.

@@ -81,6 +81,17 @@ func TestUnusualHonestLabsAreApproved(t *testing.T) {
 	}
 }
 
+func TestLabsThatAllDifferOnlyByNoiseAreNoCopies(t *testing.T) {
+	f := newFixture(t, 10)
+	for range 7 {
+		updates := f.generateUpdates()
+		for lab, common := range slices.Repeat(updates[:1], len(updates)) {
+			updates[lab] = f.addNoise(common, 0.3)
+		}
+		f.runRound(updates, nil)
+	}
+}
+
 func TestUpdatesWithoutTrainingAreRefused(t *testing.T) {
 	f := newFixture(t, 25)
 	history := f.runHonestRounds(5)

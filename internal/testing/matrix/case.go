@@ -31,7 +31,7 @@ var DefaultAttacks = []string{
 	"replay_aggregate", "replay_aggregate:noise=1", "replay_aggregate:noise=2", "copy", "copy:noise=0.3", "copy:noise=1",
 	"mix", "mix:noise=1", "mix:age=3", "mix:factor=16", attackShare, "share:noise=0.3", "noise", "preempt",
 	"sign_flip", "label_flip", "alie:noise=1", "inner_product", "inner_product:noise=1", "inner_product:factor=2:noise=4",
-	"stripe_poison", "stripe_poison:factor=2", "backdoor", "decoy", "oppose:factor=1",
+	"stripe_poison", "stripe_poison:factor=2", "backdoor", "decoy", "oppose:factor=1", "oppose:factor=0.6",
 }
 
 // parseAttack decodes KIND[:KEY=VALUE]..., with the keys factor, noise and age.
