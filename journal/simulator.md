@@ -3,7 +3,7 @@
 ## Problem
 
 Real processes reach a few schedules per minute, and none of them again. The promises have to hold on all.
-[The simulator](../docs/simulation.md) runs the production core under a seed.
+[The simulator](../docs/simulation.md) runs the production replica under a seed.
 
 ## Choices
 
@@ -12,7 +12,6 @@ Real processes reach a few schedules per minute, and none of them again. The pro
   else stands out.
 - **Adversaries wrap the production `gossip.Round`** and rewrite its output, so the same code runs in `localnet`.
 - **Mutants are compiler overlays.** A build tag or a variable would leave a switch in the production source.
-- **The node model is harsher than the node.** It signs at once after a restart, and drops a round at once on its certificate.
 - **Tables are compared when they are decided**, before any signature. Two different tables would otherwise show only as a
   missing certificate.
 
@@ -36,3 +35,13 @@ No seed broke agreement.
   network: 82 CPU-seconds and 4 GB for one uncontested round at 600. Seven such seeds in one process, with forks, exhausted the
   machine's memory. Large plans now have one short round, and often stopped nodes in place of Byzantine ones.
 - **Event floods took two thirds of the time** in 14% of the seeds. They are now drawn less often, with the short period.
+
+## The whole replica
+
+The simulator's own models of deadlines, takeover, catch-up and lost disks are gone ([why](replica.md)). A small seed went from 0.06 to
+0.26 CPU-seconds, with a flat profile: it now has light nodes, sessions, chunks and model certificates.
+
+- **The old model hid that a restart starts a node's timer anew.** Finality now counts from the
+  (f+1)-th honest timer, and at the latest from a period and 10 s after the opening or the healing.
+- **Two mutants survived 1,771 seeds, because a second mechanism masks each.** A signer that trusts an empty disk still learns of its earlier
+  session from its peers. Certificates that nobody pushes or announces still arrive by polling. The packages' own tests catch both.
