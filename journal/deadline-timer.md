@@ -20,7 +20,7 @@ never early, so its deadline is an upper bound, and it acts on no other. If it l
 only choose the trainer's estimate between the two, which are equal for a node that has stayed connected.
 
 So lying neighbours can shorten the training only in a round without a lower bound: round 1, or the first after an outage. They never make
-a node refuse an update. `TestFalseDeadlineNeitherExcludesNorHurriesALab` failed with the old timer.
+a node call an update late. `TestFalseDeadlineNeitherExcludesNorHurriesALab` failed with the old timer.
 
 With 3 of 10 full nodes running `false_deadline`, three runs accepted 44 of 44 updates. The sync time was 0.70 to 0.81 s, against 0.70 to
 0.78 s without them.
