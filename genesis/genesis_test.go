@@ -40,7 +40,7 @@ func TestParseNamesTheCause(t *testing.T) {
 		{"ban_rounds", "ban_round", `unknown key "settings.ban_round"`},
 		{"2m0s", "two minutes", "round_period"},
 		{"2m0s", "1ms", "round_period is 1ms"},
-		{"outer_rate = 0.7", "outer_rate = nan", "outer_rate is NaN"},
+		{"outer_rate = 1.0", "outer_rate = nan", "outer_rate is NaN"},
 		{"format_version = 1", "format_version = 2", "format_version is 2"},
 		{secondKey, firstKey, "members 0 and 1 have the same public key"},
 		{secondKey, "01" + strings.Repeat("00", 31), "small order"},

@@ -82,6 +82,7 @@ func DefaultSettings() Settings {
 	settings := getOmittedSettings()
 	settings.ProtocolVersion = ProtocolVersion
 	settings.HolderSecurityBits = 50
+	settings.OuterRate, settings.OuterMomentum = 1, 0.5 // journal/outer-step.md
 	return settings
 }
 

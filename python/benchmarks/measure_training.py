@@ -86,7 +86,7 @@ def measure_alone(options: argparse.Namespace) -> dict[str, Any]:
 def measure_diloco(options: argparse.Namespace) -> dict[str, Any]:
     shared = Worker(options, 0, 1)
     workers = [Worker(options, lab_index, options.labs) for lab_index in range(options.labs)]
-    outer_optimizer = torch.optim.SGD(shared.model.parameters(), lr=0.7, momentum=0.9, nesterov=True)
+    outer_optimizer = torch.optim.SGD(shared.model.parameters(), lr=1.0, momentum=0.5, nesterov=True)
     for _ in range(options.rounds):
         for worker in workers:
             worker.model.load_state_dict(shared.model.state_dict())

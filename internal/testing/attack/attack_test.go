@@ -116,6 +116,7 @@ func TestPartialReplayKeepsAShareOfTheStripesFresh(t *testing.T) {
 
 func TestAggregateReplayInvertsTheOuterStep(t *testing.T) {
 	produce := newProducer(t, Spec{Kind: "replay_aggregate"})
+	rate, decay := float32(genesis.DefaultSettings().OuterRate), float32(genesis.DefaultSettings().OuterMomentum)
 	weights, momentum := make([]float32, testRecipe.ParameterCount), make([]float32, testRecipe.ParameterCount)
 	for round := uint64(1); round <= 5; round++ {
 		forged := produce(trainer.Task{Round: round, Base: slices.Clone(weights)})
@@ -123,8 +124,8 @@ func TestAggregateReplayInvertsTheOuterStep(t *testing.T) {
 			t.Errorf("round %d: the cosine to the previous aggregate is %.4f", round, cosine)
 		}
 		for index, value := range generateUpdate(0, round) {
-			momentum[index] = 0.9*momentum[index] + value
-			weights[index] -= 0.7 * (value + 0.9*momentum[index])
+			momentum[index] = decay*momentum[index] + value
+			weights[index] -= rate * (value + decay*momentum[index])
 		}
 	}
 }
