@@ -84,13 +84,6 @@ LARGE_CASES = {
         round_count=100,
         schedule=lambda rounds: min(1, rounds / 2),
     ),
-    "gpt_40m": Case(
-        recipe=Recipe(
-            layer_count=12, width=528, head_count=11, context_length=256, batch_size=16, learning_rate=0.0003
-        ),
-        round_count=24,
-        schedule=lambda rounds: min(1, rounds / 2),
-    ),
 }
 
 CASES = MATRIX_CASES | LARGE_CASES

@@ -73,11 +73,9 @@ class Lab:
         sparse = [module.weight for module in model.modules() if isinstance(module, nn.Embedding) and module.sparse]
         self._dense = [value for value in model.parameters() if value.requires_grad and value not in set(sparse)]
         self._device = self._dense[0].device
-        # The rate is a tensor, so that a CUDA graph follows the schedule.
+        # The optimizers share this tensor, which follows the schedule.
         self._rate = torch.tensor(case.recipe.learning_rate, device=self._device)
-        self._optimizers: list[torch.optim.Optimizer] = [
-            torch.optim.AdamW(self._dense, self._rate, fused=True, capturable=self._rate.is_cuda)
-        ]
+        self._optimizers: list[torch.optim.Optimizer] = [torch.optim.AdamW(self._dense, self._rate, fused=True)]
         if sparse:
             self._optimizers.append(torch.optim.SparseAdam(sparse, self._rate))
 
@@ -119,31 +117,6 @@ class Lab:
         return {name: tensor.to(torch.float32, copy=True) for name, tensor in self._tensors.items()}
 
 
-class CUDAGraphLab(Lab):
-    """A lab that replays its step as a CUDA graph on its own stream, so that small models of many labs fill a GPU."""
-
-    def __init__(self, case: Case, model: nn.Module, shard: torch.Tensor, seed: int) -> None:
-        super().__init__(case, model, shard, seed)
-        self._stream = torch.cuda.Stream()
-        self._graph = torch.cuda.CUDAGraph()
-        self._graph_input: torch.Tensor | None = None
-
-    def train_round(self, base: Tensors, step_count: int, *, flips_labels: bool) -> Tensors:
-        """Queue the round. The caller synchronizes the device before and afterwards."""
-        with torch.cuda.stream(self._stream):
-            return super().train_round(base, step_count, flips_labels=flips_labels)
-
-    def _run_step(self, batch: torch.Tensor) -> None:
-        if self._graph_input is not None:
-            self._graph_input.copy_(batch)
-            self._graph.replay()
-            return
-        super()._run_step(batch)
-        self._graph_input = batch.clone()
-        with torch.cuda.graph(self._graph, stream=self._stream):
-            super()._run_step(self._graph_input)
-
-
 class Labs:
     """All labs of a run. The seed fixes the initial weights and every batch."""
 
@@ -160,9 +133,8 @@ class Labs:
             assert isinstance(model, Llama)
             Lab(case, model, self._texts[0].training_tokens, seed).run_steps(PRETRAINING_STEP_COUNT)
             model.add_adapters()
-        lab_type = CUDAGraphLab if device.type == "cuda" else Lab
         self._labs = [
-            lab_type(case, copy.deepcopy(model), shard, 1000 * seed + index)
+            Lab(case, copy.deepcopy(model), shard, 1000 * seed + index)
             for index, shard in enumerate(split_texts(self._texts, lab_count, case.data_ratio))
         ]
         self._step_counts = compute_geometric_shares(lab_count, case.step_ratio) * case.recipe.steps_per_round
@@ -172,7 +144,6 @@ class Labs:
     def train_round(self, round_number: int, base: Tensors, label_flippers: set[int]) -> dict[int, Tensors]:
         """Return the updates of the labs that are present, by lab index."""
         base = {name: tensor.to(self._device) for name, tensor in base.items()}
-        torch.get_device_module(self._device).synchronize()
         futures = {
             index: self._pool.submit(
                 lab.train_round, base, self._count_steps(index, round_number), flips_labels=index in label_flippers
@@ -180,9 +151,7 @@ class Labs:
             for index, lab in enumerate(self._labs)
             if self._case.is_present(index, round_number)
         }
-        updates = {index: future.result() for index, future in futures.items()}
-        torch.get_device_module(self._device).synchronize()
-        return updates
+        return {index: future.result() for index, future in futures.items()}
 
     def _count_steps(self, index: int, round_number: int) -> int:
         if round_number == 1 and self._case.max_first_round_steps:
