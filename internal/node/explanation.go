@@ -50,7 +50,8 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 		return explain.Report{}, err
 	}
 	if participant >= genesis.Participant(len(input.Config.Members)) {
-		return explain.Report{}, fmt.Errorf("participant %d is %w: round %d has participants 0 to %d", participant, ErrNotFound, round, len(input.Config.Members)-1)
+		return explain.Report{}, fmt.Errorf("participant %d is %w: round %d has participants 0 to %d",
+			participant, ErrNotFound, round, len(input.Config.Members)-1)
 	}
 	if err == nil {
 		input.Value = &decided.Decision.Table[participant]

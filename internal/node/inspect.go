@@ -31,7 +31,8 @@ type Neighbor struct {
 // ListNeighbors returns the connected peers in roster order.
 func (n *Node) ListNeighbors() []Neighbor {
 	neighbors := map[genesis.Participant]Neighbor{}
-	for purpose, name := range [...]string{transport.PurposeGossip: "gossip", transport.PurposePayload: "payload", transport.PurposeLight: "light"} {
+	names := [...]string{transport.PurposeGossip: "gossip", transport.PurposePayload: "payload", transport.PurposeLight: "light"}
+	for purpose, name := range names {
 		for _, id := range n.host.Neighbors(transport.Purpose(purpose)) {
 			traffic := n.host.PeerTraffic(id)
 			neighbors[id] = Neighbor{id, append(neighbors[id].Purposes, name), traffic.WireBytesSent, traffic.WireBytesReceived}
@@ -85,7 +86,9 @@ func (n *Node) GetRoundView(ctx context.Context, number uint64) (*RoundView, err
 func buildRoundView(core *consensus.Round) *RoundView {
 	graph := core.Graph()
 	config, creatorCount := graph.Config, len(graph.Config.FullNodes)
-	view := &RoundView{Round: graph.Round, CreatorCount: creatorCount, EventCount: len(graph.Events()), WitnessCounts: core.Status().WitnessCounts}
+	view := &RoundView{
+		Round: graph.Round, CreatorCount: creatorCount, EventCount: len(graph.Events()), WitnessCounts: core.Status().WitnessCounts,
+	}
 	for participant := range genesis.Participant(len(config.Members)) {
 		if len(graph.Headers(participant)) > 0 {
 			view.Publishers = append(view.Publishers, participant)
@@ -103,7 +106,9 @@ func buildRoundView(core *consensus.Round) *RoundView {
 			continue
 		}
 		parents := graph.Parents(event)
-		entry := EventView{Creator: config.FullNodes[event.Creator], Sequence: event.Sequence, Kind: classifyEvent(event), ParentCount: len(parents)}
+		entry := EventView{
+			Creator: config.FullNodes[event.Creator], Sequence: event.Sequence, Kind: classifyEvent(event), ParentCount: len(parents),
+		}
 		for _, parent := range parents {
 			if index, found := indexes[parent]; found {
 				entry.Parents = append(entry.Parents, index)

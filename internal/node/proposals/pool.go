@@ -177,16 +177,6 @@ func (p *Pool) TakeNewApprovals() []certificate.Change {
 	})
 }
 
-// FindApproved returns the proposal with a quorum of approvals and the lowest
-// digest. The vote also prefers that one if a round has several.
-func (p *Pool) FindApproved() (certificate.Change, bool) {
-	approved := p.selectChanges(func(known *proposal) bool { return len(known.signers) >= p.config.Quorum() })
-	if len(approved) == 0 {
-		return certificate.Change{}, false
-	}
-	return approved[0], true
-}
-
 func (p *Pool) selectChanges(isSelected func(*proposal) bool) []certificate.Change {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -40,14 +40,14 @@ func TestApprovalsMergeUpToAQuorum(t *testing.T) {
 			t.Errorf("adding approvals %v gives error %v", step.change.Approvals, err)
 		}
 	}
-	if _, found := pool.FindApproved(); found {
+	if pool.List()[0].Verify(network.Config) == nil {
 		t.Fatal("two approvals count as a quorum")
 	}
 	if err := errors.Join(pool.Add(buildChange(network, 1, 3)), pool.Save(disk)); err != nil {
 		t.Fatal(err)
 	}
 	loaded, _ := Load(disk.CrashClone(nil), network.Config)
-	if change, found := loaded.FindApproved(); !found || change.Verify(network.Config) != nil {
+	if change := loaded.List()[0]; change.Verify(network.Config) != nil {
 		t.Errorf("the approved change is %+v", change)
 	}
 }

@@ -176,7 +176,8 @@ func (f *Factory) NewBlobServer(models *modelstore.Store) transport.CallHandler 
 
 // GetServeDelay returns the time after which the node answers requester's request for a chunk of round, or -1 for never.
 func (f *Factory) GetServeDelay(round uint64, requester genesis.Participant) time.Duration {
-	if f.censors(round, requester) || f.StartAttack(round, scenario.AdversarySilent) != nil || f.StartAttack(round, scenario.AdversaryFetchOnly) != nil {
+	if f.censors(round, requester) || f.StartAttack(round, scenario.AdversarySilent) != nil ||
+		f.StartAttack(round, scenario.AdversaryFetchOnly) != nil {
 		return -1
 	}
 	if slow := f.StartAttack(round, scenario.AdversarySlowServe); slow != nil {

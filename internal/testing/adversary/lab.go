@@ -81,7 +81,9 @@ func (l *Lab) signAndRelease(ctx context.Context, round uint64, publication Publ
 	if err != nil {
 		return certificate.Header{}, err
 	}
-	header := certificate.Header{Participant: status.Participant, Round: round, BaseModelHash: status.ModelHash, PayloadHash: payload.PayloadHash}
+	header := certificate.Header{
+		Participant: status.Participant, Round: round, BaseModelHash: status.ModelHash, PayloadHash: payload.PayloadHash,
+	}
 	if publication.BaseModelHash != nil {
 		header.BaseModelHash = *publication.BaseModelHash
 	}

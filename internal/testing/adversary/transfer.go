@@ -21,7 +21,10 @@ const (
 )
 
 // TransferKinds are the adversaries that Transfer implements, or of which it implements the serving of chunks.
-var TransferKinds = []string{scenario.AdversarySilent, scenario.AdversaryCensor, scenario.AdversarySlowServe, scenario.AdversaryFetchOnly, scenario.AdversaryWithhold, scenario.AdversaryWithholdKey, scenario.AdversaryDrip, scenario.AdversaryEquivocate}
+var TransferKinds = []string{
+	scenario.AdversarySilent, scenario.AdversaryCensor, scenario.AdversarySlowServe, scenario.AdversaryFetchOnly,
+	scenario.AdversaryWithhold, scenario.AdversaryWithholdKey, scenario.AdversaryDrip, scenario.AdversaryEquivocate,
+}
 
 // Transfer is a dispersal.Protocol that runs the scenario's TransferKinds on one node.
 type Transfer struct {

@@ -117,7 +117,7 @@ func (s *simulation) checkReady(round *checkedGossip, ready *gossip.Ready) {
 func (s *simulation) recordDeadline(n *node, record *roundRecord) {
 	record.pastDeadline[n.id] = true
 	for _, id := range record.config.FullNodes {
-		if other := s.nodes[id]; record.hasLateUpdates || other.isHonest() && !other.isStopped && !other.isWiped && !record.pastDeadline[other.id] {
+		if other := s.nodes[id]; record.hasLateUpdates || other.isCorrect() && !record.pastDeadline[other.id] {
 			return
 		}
 	}
@@ -152,7 +152,8 @@ func (s *simulation) checkTable(n *node, record *roundRecord, table certificate.
 	if record.table != nil {
 		for lab := range table {
 			if table[lab] != record.table[lab] {
-				s.fail("agreement: node %d decides %v for lab %d in round %d, another node %v", n.id, table[lab].Kind, lab, record.number, record.table[lab].Kind)
+				s.fail("agreement: node %d decides %v for lab %d in round %d, another node %v",
+					n.id, table[lab].Kind, lab, record.number, record.table[lab].Kind)
 			}
 		}
 		return
@@ -161,7 +162,7 @@ func (s *simulation) checkTable(n *node, record *roundRecord, table certificate.
 	allStripes := availability.GetAllStripes(availability.GetStripeCount(record.config))
 	for lab, value := range table {
 		id, kind := genesis.Participant(lab), s.Labs[lab]
-		isHonest := kind == Honest && s.nodes[lab].isHonest() && !s.nodes[lab].isStopped && !s.nodes[lab].isWiped && record.config.IsActive(id)
+		isHonest := kind == Honest && s.nodes[lab].isCorrect() && record.config.IsActive(id)
 		// A power loss can leave a header durable before its node reports it, so record.payloads may lack it.
 		accepted := s.payloads[update.ID{Participant: id, PayloadHash: value.PayloadHash}]
 		switch isAccepted := value.Kind == certificate.Accept; {
@@ -238,7 +239,8 @@ func (s *simulation) checkProgress() bool {
 		for _, n := range s.nodes {
 			// Peers may disconnect a removed lab before it has the certificates.
 			isRemoved := record.decision != nil && !s.advanceContext(record.context, *record.decision).Config.IsActive(n.id)
-			if n.isByzantine || n.isStopped || isRemoved || !record.config.IsActive(n.id) || (n.process != nil && n.finalizedRound >= record.number) {
+			if n.isByzantine || n.isStopped || isRemoved || !record.config.IsActive(n.id) ||
+				(n.process != nil && n.finalizedRound >= record.number) {
 				continue
 			}
 			isFinished = false
@@ -253,3 +255,6 @@ func (s *simulation) checkProgress() bool {
 }
 
 func (n *node) isHonest() bool { return !n.isByzantine }
+
+// isCorrect reports whether the node does not count against the fault bound.
+func (n *node) isCorrect() bool { return !n.isByzantine && !n.isStopped && !n.isWiped }

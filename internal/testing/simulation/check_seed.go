@@ -40,7 +40,7 @@ func countBetterTickets(
 // then it beats those of a quorum.
 func (s *simulation) checkSeed(record *roundRecord) {
 	count, isFound := countBetterTickets(record.context, record.decision, s.network.Keys, func(id genesis.Participant) bool {
-		return s.nodes[id].isHonest() && !s.nodes[id].isStopped && !s.nodes[id].isWiped
+		return s.nodes[id].isCorrect()
 	})
 	limit := len(record.config.FullNodes) - record.config.Quorum()
 	if s.isSynchronous() {

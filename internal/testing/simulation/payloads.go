@@ -45,7 +45,9 @@ type payload struct {
 func (w *world) newPayload(round uint64, participant genesis.Participant, quality quality) *payload {
 	reveal := update.NewReveal(signing.Sum(fmt.Append(nil, len(w.payloads))), update.SealKey{})
 	hash := reveal.ComputePayloadHash(update.Origin{NetworkID: w.genesis.NetworkID, Round: round, Participant: participant})
-	added := &payload{Key: dispersal.Key{ID: update.ID{Participant: participant, PayloadHash: hash}, Reveal: reveal}, round: round, quality: quality}
+	added := &payload{
+		Key: dispersal.Key{ID: update.ID{Participant: participant, PayloadHash: hash}, Reveal: reveal}, round: round, quality: quality,
+	}
 	w.payloads[added.ID] = added
 	return added
 }

@@ -59,7 +59,8 @@ func RunScenario(ctx context.Context, s *scenario.Scenario, trace io.Writer) (*h
 	r.world, r.history = newWorld(s.Seed, config, trace), history.New(s, config)
 	r.handleEvent = r.recordEvent
 	allNodes := new(scenario.Set).ListBelow(s.Labs)
-	r.addEntry(history.Entry{Kind: history.KindRun, Run: &history.Run{Version: history.RecordVersion, NetworkID: config.NetworkID, Nodes: allNodes}})
+	run := &history.Run{Version: history.RecordVersion, NetworkID: config.NetworkID, Nodes: allNodes}
+	r.addEntry(history.Entry{Kind: history.KindRun, Run: run})
 	for index := range s.Labs {
 		r.nodes = append(r.nodes, r.newScenarioNode(index))
 	}

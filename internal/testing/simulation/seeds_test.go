@@ -91,7 +91,8 @@ func TestSeeds(t *testing.T) {
 				if *printsResults {
 					plan := drawPlan(seed)
 					kinds := slices.Compact(slices.Sorted(maps.Values(plan.Byzantine)))
-					fmt.Printf("seed %d: %.3f s, %d full nodes, Byzantine %v, %d faults, %+v\n", seed, time.Since(start).Seconds(), plan.FullNodeCount, kinds, len(plan.Faults), result)
+					fmt.Printf("seed %d: %.3f s, %d full nodes, Byzantine %v, %d faults, %+v\n",
+						seed, time.Since(start).Seconds(), plan.FullNodeCount, kinds, len(plan.Faults), result)
 				}
 				if result.Violation != nil {
 					failureCount.Add(1)

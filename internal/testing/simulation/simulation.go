@@ -58,7 +58,9 @@ func Run(plan Plan, trace io.Writer) Result {
 	for index, key := range s.network.Keys {
 		n := s.newNode(key, simnet.HostOptions{Participant: genesis.Participant(index), RoundTrip: s.MaxLatency})
 		n.factory, n.isByzantine = planFactory{simulation: s, node: n}, s.Byzantine[index] != ""
-		n.keepsWAL = slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Kind.replaysWAL() && slices.Contains(fault.Nodes, index) })
+		n.keepsWAL = slices.ContainsFunc(s.Faults, func(fault Fault) bool {
+			return fault.Kind.replaysWAL() && slices.Contains(fault.Nodes, index)
+		})
 		s.nodes = append(s.nodes, n)
 		s.Schedule(drawDuration(s.random, 4*s.MaxLatency), n.start)
 	}

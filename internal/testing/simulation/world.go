@@ -44,7 +44,8 @@ func newWorld(seed uint64, config *genesis.Config, trace io.Writer) *world {
 	return &world{
 		Network: simnet.New(seed), genesis: config, random: rand.New(rand.NewPCG(seed, 2)), trace: trace,
 		cache: replica.Cache{Signatures: dag.NewSignatureCache()}, payloads: map[update.ID]*payload{},
-		contexts: map[signing.Hash]certificate.RoundContext{}, validCertificates: map[signing.Hash]bool{}, blobSizes: map[aggregation.Blob]int64{},
+		contexts: map[signing.Hash]certificate.RoundContext{}, validCertificates: map[signing.Hash]bool{},
+		blobSizes: map[aggregation.Blob]int64{},
 	}
 }
 
