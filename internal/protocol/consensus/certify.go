@@ -48,7 +48,8 @@ func (r *Round) updateCertification() {
 		r.unverified = r.unverified[len(creators):]
 		checks := make([]dag.Check, len(creators))
 		for index, creator := range creators {
-			checks[index] = dag.Check{Signer: r.config.FullNodes[creator], Message: message, Signature: r.signatureStates[creator].signature}
+			signature := r.signatureStates[creator].signature
+			checks[index] = dag.Check{Signer: r.config.FullNodes[creator], Message: message, Signature: signature}
 		}
 		for index, isValid := range r.graph.VerifyAll(checks) {
 			if r.signatureStates[creators[index]].isValid = isValid; isValid {
@@ -62,7 +63,8 @@ func (r *Round) updateCertification() {
 	decision := *r.decided
 	for creator, state := range r.signatureStates {
 		if state.isValid {
-			decision.Certificate.Signatures = append(decision.Certificate.Signatures, certificate.Signature{Signer: r.config.FullNodes[creator], Signature: state.signature})
+			signature := certificate.Signature{Signer: r.config.FullNodes[creator], Signature: state.signature}
+			decision.Certificate.Signatures = append(decision.Certificate.Signatures, signature)
 		}
 	}
 	r.setDecision(decision)
@@ -85,7 +87,8 @@ func (r *Round) AdoptTrustedDecision(decision certificate.Decision) error {
 		return nil
 	}
 	if statement := decision.Statement; statement.Round != r.options.Round || statement.PreviousDigest != r.options.PreviousDigest {
-		return fmt.Errorf("the decision is of round %d after %s, expected round %d after %s", statement.Round, statement.PreviousDigest.Short(), r.options.Round, r.options.PreviousDigest.Short())
+		return fmt.Errorf("the decision is of round %d after %s, expected round %d after %s",
+			statement.Round, statement.PreviousDigest.Short(), r.options.Round, r.options.PreviousDigest.Short())
 	}
 	r.setDecision(decision)
 	return nil

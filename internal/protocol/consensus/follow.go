@@ -144,8 +144,12 @@ func (r *Round) followCostly() {
 				continue
 			}
 			// The chain's older events may be cheaper.
-			for next := r.followed[tip.Creator].Height() + 1; next < tip.Sequence && r.ancestry.Add(r.graph.Event(tip.Creator, next), maxCost); next++ {
-				r.followEvent(r.graph.Event(tip.Creator, next))
+			for next := r.followed[tip.Creator].Height() + 1; next < tip.Sequence; next++ {
+				event := r.graph.Event(tip.Creator, next)
+				if !r.ancestry.Add(event, maxCost) {
+					break
+				}
+				r.followEvent(event)
 			}
 		}
 		if !r.needsCostlierEvents(maxCost) {

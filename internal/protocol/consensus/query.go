@@ -166,7 +166,8 @@ func (r *Round) explainEndorsements(participant genesis.Participant, buffer []En
 		return Explanation{}
 	}
 	explanation := Explanation{
-		IsBanned: !r.graph.IsEligible(participant), Headers: slices.Clone(r.graph.Headers(participant)), IsTimely: r.timely.Has(int(participant)),
+		IsBanned: !r.graph.IsEligible(participant), Headers: slices.Clone(r.graph.Headers(participant)),
+		IsTimely:  r.timely.Has(int(participant)),
 		Shortfall: r.Shortfall(certificate.Header{Participant: participant}), Evidence: r.graph.Evidence(participant), Endorsers: buffer,
 		ApprovalCount: r.CountApprovals(participant),
 	}

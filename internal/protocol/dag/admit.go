@@ -23,6 +23,9 @@ type dependencies struct {
 	needsHashes bool
 }
 
+// needsFetch reports whether gossip alone cannot supply d.
+func (d dependencies) needsFetch() bool { return d.needsHashes || len(d.events) > 0 }
+
 // AddTrusted admits an envelope whose signatures need no check: an own event, or
 // one from the WAL. All its parents must be admitted.
 func (g *Graph) AddTrusted(envelope []byte) (*Event, error) {
@@ -56,7 +59,7 @@ func (g *Graph) admit(c *candidate) (*Event, dependencies, error) {
 	}
 	base := g.loadReferences(selfParent)
 	absent, err := g.resolveParents(c, base)
-	if err != nil || len(absent.positions) > 0 || len(absent.events) > 0 || absent.needsHashes {
+	if err != nil || len(absent.positions) > 0 || absent.needsFetch() {
 		return nil, absent, err
 	}
 	event := &Event{
@@ -118,7 +121,8 @@ func (g *Graph) resolveParents(c *candidate, base []reference) (absent dependenc
 	// This pass reads only dense arrays, so an event that arrives before its parents costs little.
 	for index := range positions {
 		parent := &positions[index]
-		if parent.sequence += g.getSequence(base[parent.creator]); parent.sequence > g.heights[parent.creator] && !g.IsForker(int(parent.creator)) {
+		parent.sequence += g.getSequence(base[parent.creator])
+		if parent.sequence > g.heights[parent.creator] && !g.IsForker(int(parent.creator)) {
 			absent.positions = append(absent.positions, *parent)
 		}
 	}
@@ -176,7 +180,8 @@ func (g *Graph) checkNovelty(c *candidate) error {
 	}
 	if c.Change != nil {
 		digest := c.Change.Digest(g.Config.NetworkID)
-		if value := g.view.Get(g.Space.ChangeSlot()); value.Level == lattice.Accept && bytes.Compare(digest[:], g.changes[value.Variant].digest[:]) >= 0 {
+		value := g.view.Get(g.Space.ChangeSlot())
+		if value.Level == lattice.Accept && bytes.Compare(digest[:], g.changes[value.Variant].digest[:]) >= 0 {
 			return fmt.Errorf("change %s adds nothing to the self-parent", digest.Short())
 		}
 	}

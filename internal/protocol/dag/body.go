@@ -108,7 +108,8 @@ func (g *Graph) decodeBody(data []byte) (Body, error) {
 			evidence := certificate.ReadEvidence(reader)
 			claimSlot(carried, evidence.Participant)
 			if !g.Bans.CountsEvidence(evidence, g.Round) {
-				reader.Fail("evidence of round %d against participant %d does not count in round %d", evidence.Round, evidence.Participant, g.Round)
+				reader.Fail("evidence of round %d against participant %d does not count in round %d",
+					evidence.Round, evidence.Participant, g.Round)
 			}
 			body.Evidence = append(body.Evidence, evidence)
 		case tag == tagEndorsement && len(body.Endorsements) < g.StripeCount:

@@ -269,7 +269,7 @@ func (b *Buffer) insert(c *candidate, source int) error {
 		if !g.IsForker(c.Creator) {
 			b.byPosition[c.getPosition()] = pending
 		}
-		if pending.absent.needsHashes || len(pending.absent.events) > 0 {
+		if pending.absent.needsFetch() {
 			b.requestScan()
 		}
 	}
@@ -382,7 +382,9 @@ func (b *Buffer) handleFork(creator int) {
 		if pending.Creator == creator {
 			delete(b.byPosition, pending.getPosition())
 		}
-		if positions := pending.absent.positions; pending.Creator == creator && pending.isDeferred || len(positions) > 0 && int(positions[0].creator) == creator {
+		positions := pending.absent.positions
+		waitsForForker := len(positions) > 0 && int(positions[0].creator) == creator
+		if waitsForForker || (pending.Creator == creator && pending.isDeferred) {
 			b.enqueue(pending)
 		}
 	}
@@ -408,7 +410,7 @@ func (b *Buffer) drainQueue() {
 			b.drop(pending)
 		} else if !isBlocked {
 			b.remove(pending)
-		} else if pending.absent.needsHashes || len(pending.absent.events) > 0 {
+		} else if pending.absent.needsFetch() {
 			b.requestScan()
 		}
 	}
@@ -419,7 +421,8 @@ func (b *Buffer) wakeWaiters(event *Event) {
 		delete(b.missing, event.ID)
 		for _, waiter := range missing.waiters {
 			waiter.updatedAt = b.now
-			if waiter.absent.events = slices.DeleteFunc(waiter.absent.events, func(id ID) bool { return id == event.ID }); len(waiter.absent.events) == 0 {
+			waiter.absent.events = slices.DeleteFunc(waiter.absent.events, func(id ID) bool { return id == event.ID })
+			if len(waiter.absent.events) == 0 {
 				b.enqueue(waiter)
 			}
 		}

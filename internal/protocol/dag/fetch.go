@@ -113,7 +113,7 @@ func (b *Buffer) refillTokens(stalledFor time.Duration) float64 {
 	blockedCount := 0
 	for _, pending := range b.order {
 		state := &b.creators[pending.Creator]
-		if (len(pending.absent.events) > 0 || pending.absent.needsHashes) && state.scanNumber != b.scanNumber && !b.graph.IsForker(pending.Creator) {
+		if pending.absent.needsFetch() && state.scanNumber != b.scanNumber && !b.graph.IsForker(pending.Creator) {
 			state.scanNumber = b.scanNumber
 			blockedCount++
 		}
@@ -204,7 +204,8 @@ func (b *Buffer) requestPosition(parent position, source int) {
 		for last < parent.sequence && last-first < maxRangeLength-1 && !b.hasEvent(creator, last+1) {
 			last++
 		}
-		b.requests.add(source, b.startAttempt(&state.retryState), requestItem{kind: requestRange, ID: ID{Creator: creator, Sequence: first}, count: int(last-first) + 1})
+		item := requestItem{kind: requestRange, ID: ID{Creator: creator, Sequence: first}, count: int(last-first) + 1}
+		b.requests.add(source, b.startAttempt(&state.retryState), item)
 	}
 }
 

@@ -132,7 +132,8 @@ func (g *Graph) registerHeader(header certificate.Header) lattice.Value {
 // Evidence that cannot punish its participant again has no effect on the table.
 func (g *Graph) AddEvidence(evidence certificate.Evidence) error {
 	if evidence.Round > g.Round || !g.Config.IsActive(evidence.Participant) {
-		return fmt.Errorf("evidence of round %d against participant %d does not apply to round %d", evidence.Round, evidence.Participant, g.Round)
+		return fmt.Errorf("evidence of round %d against participant %d does not apply to round %d",
+			evidence.Round, evidence.Participant, g.Round)
 	}
 	if _, isNewFork := g.findNewForker(evidence); !isNewFork && g.evidence[evidence.Participant] != nil {
 		return nil

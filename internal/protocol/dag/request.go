@@ -65,7 +65,8 @@ func (r *requestBuilder) add(source, attempt int, item requestItem) {
 		index, r.requests = len(r.requests), append(r.requests, Request{Source: source, Attempt: attempt})
 		r.open[[2]int{source, attempt}] = index
 	}
-	body := signing.Message(appendUint16(append(r.requests[index].Body, item.kind), item.Creator)).Uint32(item.Sequence).Uint8(uint8(item.count))
+	body := signing.Message(appendUint16(append(r.requests[index].Body, item.kind), item.Creator))
+	body = body.Uint32(item.Sequence).Uint8(uint8(item.count))
 	if item.kind != requestRange {
 		body = body.Hash(item.Hash)
 	}
@@ -97,7 +98,8 @@ func (g *Graph) Serve(request []byte) (reply []byte, cost int, err error) {
 		return nil, 0, fmt.Errorf("request has %d bytes, the limit is %d", len(request), MaxRequestBytes)
 	}
 	for reader := wire.NewReader(request); reader.Remaining() > 0; {
-		item := requestItem{kind: reader.Uint8(), ID: ID{Creator: readUint16(reader), Sequence: reader.Uint32()}, count: min(int(reader.Uint8()), maxRangeLength)}
+		item := requestItem{kind: reader.Uint8(), ID: ID{Creator: readUint16(reader), Sequence: reader.Uint32()}}
+		item.count = min(int(reader.Uint8()), maxRangeLength)
 		switch item.kind {
 		case requestRange:
 		case requestBranch, requestHashes:

@@ -76,7 +76,8 @@ func (g *Graph) verifyCandidates(candidates []*candidate) []bool {
 		for _, header := range c.Headers {
 			// The comparison includes the signature, so that validity does not depend on which copy came first.
 			if !slices.Contains(g.headers[header.Participant], header) {
-				checks, owners = append(checks, Check{header.Participant, header.Message(g.Config.NetworkID), header.Signature}), append(owners, index)
+				checks = append(checks, Check{header.Participant, header.Message(g.Config.NetworkID), header.Signature})
+				owners = append(owners, index)
 			}
 		}
 	}

@@ -101,7 +101,8 @@ func validateNote(kind NoteKind, sequence uint32, body []byte) error {
 // validateSignedNote checks everything but the signature's value.
 func (r *Round) validateSignedNote(signed *SignedNote) error {
 	if signed.Stream >= uint32(len(r.streams)) || len(signed.Signature) != len(signing.Signature{}) {
-		return fmt.Errorf("note names stream %d of %d and has a signature of %d bytes", signed.Stream, len(r.streams), len(signed.Signature))
+		return fmt.Errorf("note names stream %d of %d and has a signature of %d bytes",
+			signed.Stream, len(r.streams), len(signed.Signature))
 	}
 	return validateNote(NoteKind(int(signed.Stream)/r.creatorCount), signed.Sequence, signed.Body)
 }

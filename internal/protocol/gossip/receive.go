@@ -177,7 +177,8 @@ func (r *Round) receiveForkProofs(proofs [][]byte) error {
 		}
 		creator, ok := r.config.CreatorIndex(proof.Participant)
 		if !ok || proof.Round != r.number || len(proof.Events) == 0 {
-			return fmt.Errorf("evidence against participant %d in round %d is not a fork proof of this round", proof.Participant, proof.Round)
+			return fmt.Errorf("evidence against participant %d in round %d is not a fork proof of this round",
+				proof.Participant, proof.Round)
 		}
 		if !r.core.IsForker(creator) {
 			if err := r.core.AddEvidence(r.now, proof); err != nil {

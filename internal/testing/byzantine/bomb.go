@@ -78,7 +78,8 @@ func (r *round) buildBomb(forkers []genesis.Participant, depth int) dag.Frontier
 		previous := slices.Clone(tips)
 		for _, participant := range forkers {
 			creator, _ := r.options.Config.CreatorIndex(participant)
-			draft := dag.Draft{Creator: creator, SelfParent: previous[creator], Parents: r.graph.SelectParents(creator, previous[creator], previous)}
+			draft := dag.Draft{Creator: creator, SelfParent: previous[creator]}
+			draft.Parents = r.graph.SelectParents(creator, draft.SelfParent, previous)
 			if draft.SelfParent == nil {
 				draft.DecisionSignature = r.newNonce()
 			}

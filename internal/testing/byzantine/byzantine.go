@@ -139,7 +139,8 @@ func (r *round) Tick(now time.Duration) {
 
 func (r *round) Receive(now time.Duration, id genesis.Participant, message []byte) error {
 	r.now = now
-	if number, batch, err := gossip.DecodeBatch(message); err == nil && number == r.options.Round && batch.Greeting != gossip.Batch_GREETING_NONE {
+	number, batch, err := gossip.DecodeBatch(message)
+	if err == nil && number == r.options.Round && batch.Greeting != gossip.Batch_GREETING_NONE {
 		r.removePeer(id)
 		r.peers = append(r.peers, &peer{id: id})
 	}

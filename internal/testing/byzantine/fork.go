@@ -45,7 +45,8 @@ func (r *round) startFork(branchCount int) {
 	// Honest nodes stop following a forker as soon as they know, so each node forks at another stage.
 	stage := r.random.IntN(4)
 	f.isForkPoint = func(event *dag.Event) bool {
-		return stage == 0 || stage == 1 && event.EndorsingEventCount() > 0 || event.LayerCount() >= max(stage-1, 1) || event.HasSignedDecision()
+		forksAtVerdicts := stage == 1 && event.EndorsingEventCount() > 0
+		return stage == 0 || forksAtVerdicts || event.LayerCount() >= max(stage-1, 1) || event.HasSignedDecision()
 	}
 	f.editSibling = func(draft *dag.Draft) { draft.Endorsements = nil }
 }
@@ -72,7 +73,9 @@ func (r *round) startSplitVotes() {
 		self := r.options.Self
 		addsEvidence := r.graph.IsEligible(self) && r.graph.Evidence(self) == nil
 		if addsEvidence {
-			draft.Headers = slices.DeleteFunc(slices.Clone(draft.Headers), func(header certificate.Header) bool { return header.Participant == self })
+			draft.Headers = slices.DeleteFunc(slices.Clone(draft.Headers), func(header certificate.Header) bool {
+				return header.Participant == self
+			})
 			draft.Evidence = append(slices.Clip(draft.Evidence), certificate.NewHeaderEvidence(r.newHeader(), r.newHeader()))
 		}
 		if addsEvidence || draft.Ticket != nil {

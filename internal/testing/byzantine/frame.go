@@ -51,7 +51,8 @@ func (r *round) forge(event *dag.Event) *gossip.Batch {
 	case 2: // The real event with a false hint.
 		if parents := r.graph.Parents(event); len(parents) > 0 && envelope[6]|envelope[7] == 0 {
 			envelope[7] = 1
-			envelope = slices.Insert(envelope, 8, append(binary.BigEndian.AppendUint16(nil, uint16(parents[0].Creator)), r.newNonce()[:32]...)...)
+			hint := append(binary.BigEndian.AppendUint16(nil, uint16(parents[0].Creator)), r.newNonce()[:32]...)
+			envelope = slices.Insert(envelope, 8, hint...)
 		}
 		return &gossip.Batch{Events: [][]byte{envelope}}
 	case 3: // Evidence of two real events at different sequences, or of one event twice.
