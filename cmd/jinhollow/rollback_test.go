@@ -53,7 +53,9 @@ func trainOnPoisonedData(script *testscript.TestScript, _ bool, args []string) {
 	for participant := range genesis.Participant(len(args) / 2) {
 		client := newScriptClient(script, args[1+2*participant], args[2+2*participant])
 		defer client.Close()
-		options := trainer.Options{Recipe: readScriptRecipe(script), Participant: participant, LastRound: lastRound, Middleware: shiftTargets}
+		options := trainer.Options{
+			Recipe: readScriptRecipe(script), Participant: participant, LastRound: lastRound, Middleware: shiftTargets,
+		}
 		trainers.Go(func() error { return trainer.Run(ctx, client, options) })
 	}
 	script.Check(trainers.Wait())

@@ -42,7 +42,8 @@ func FuzzResponse(f *testing.F) {
 	f.Add(append(buildResponse(1), 0))
 	f.Add([]byte{255})
 	f.Fuzz(func(t *testing.T, response []byte) {
-		if err := NewBuffer(testSource.Layout, testSource.Root).AddChunk(1, response); (err == nil) != bytes.Equal(response, buildResponse(1)) {
+		err := NewBuffer(testSource.Layout, testSource.Root).AddChunk(1, response)
+		if (err == nil) != bytes.Equal(response, buildResponse(1)) {
 			t.Errorf("response %x gives error %v", response, err)
 		}
 	})

@@ -97,7 +97,7 @@ func (s *Store) rebuildModel(ctx context.Context, round uint64) (*model.State, e
 	if len(damaged) > 0 {
 		id = damaged[0]
 	} else if !isServed {
-		return nil, fmt.Errorf("the model of round %d is %w; `jinhollow model list` shows the rounds that this node keeps", round, ErrPruned)
+		return nil, fmt.Errorf("the model of round %d is %w; `jinhollow model list` shows the kept ones", round, ErrPruned)
 	}
 	data, err := s.retrieveFile(ctx, id)
 	if err != nil {

@@ -23,7 +23,7 @@ func TestOldCheckpointsCoverAWeekAtGrowingIntervals(t *testing.T) {
 			}
 			for index, older := range append([]uint64{0}, kept[:len(kept)-1]...) {
 				if age := round - kept[index]; age < weekRounds && round-older > 2*age {
-					t.Fatalf("round %d keeps %v: a rollback beyond round %d loses over twice the necessary rounds", round, kept, kept[index])
+					t.Fatalf("round %d keeps %v: the gap before round %d exceeds its age", round, kept, kept[index])
 				}
 			}
 			if len(kept) > 1 && round-kept[1] >= weekRounds {

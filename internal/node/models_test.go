@@ -72,8 +72,9 @@ func startWithPayloadDamage(t *testing.T, w *nodetest.Network, victims []*nodete
 func TestPayloadsDamagedAfterTheirEndorsementAreFetchedAgain(t *testing.T) {
 	t.Parallel()
 	var models [][]byte
+	options := nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}
 	for _, victimCount := range []int{0, 2} {
-		nodetest.RunSerially(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		nodetest.RunSerially(t, options, func(t *testing.T, w *nodetest.Network) {
 			startWithPayloadDamage(t, w, w.Labs[:victimCount])
 			w.RunRound(1)
 			models = append(models, nodetest.Must(w.Labs[0].ReadModel(1)))
@@ -124,6 +125,26 @@ func TestDamagedPinsAndAggregatesAreFetchedAgain(t *testing.T) {
 			w.RunRound(round)
 			time.Sleep(5 * time.Second)
 		}
+	})
+}
+
+func TestCheckpointDamagedWhileItIsServedIsRepaired(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		for _, lab := range w.Labs[:4] {
+			lab.Start()
+		}
+		w.WaitUntilAllSign()
+		founder, joiner, name := w.Labs[0], w.Labs[4], modelstore.FormatName(modelstore.Checkpoint, 0)
+		original := nodetest.Must(store.ReadFile(founder.Disk, name))
+		flipBits(t, founder.Disk, name, len(original))
+		heal := w.Partition(founder, joiner)
+		joiner.Start()
+		time.Sleep(5 * time.Second)
+		heal()
+		w.WaitUntilAllSign()
+		w.WaitUntil("the checkpoint is repaired", func() bool {
+			return bytes.Equal(nodetest.Must(store.ReadFile(founder.Disk, name)), original)
+		})
 	})
 }
 

@@ -126,7 +126,8 @@ func (c *cluster) runFor(duration time.Duration) {
 func (c *cluster) newTable(acceptedCount int) certificate.Table {
 	table := make(certificate.Table, len(c.nodes))
 	for participant := range acceptedCount {
-		table[participant] = certificate.Value{Kind: certificate.Accept, PayloadHash: signing.Hash{byte(participant), byte(len(c.certified))}}
+		hash := signing.Hash{byte(participant), byte(len(c.certified))}
+		table[participant] = certificate.Value{Kind: certificate.Accept, PayloadHash: hash}
 	}
 	return table
 }
@@ -204,7 +205,8 @@ func (n *testNode) start(model *Model) {
 	if model != nil {
 		n.modelHash, n.stored[model.getCheckpoint()] = model.Hash, true
 	}
-	n.Machine = New(Options{History: c, Key: c.config.Members[n.id].PublicKey, Model: model, Random: rand.New(rand.NewPCG(1, uint64(n.id)))})
+	random := rand.New(rand.NewPCG(1, uint64(n.id)))
+	n.Machine = New(Options{History: c, Key: c.config.Members[n.id].PublicKey, Model: model, Random: random})
 	n.SetPeerConfig(c.now, c.config)
 	n.SetHead(c.now, n.headRound, nil)
 	n.input(0, func() {})

@@ -15,15 +15,15 @@ const (
 	// extraPeerCount is the number of full nodes, besides the neighbours, that a slow download calls at one time.
 	extraPeerCount = 4
 	// maxExtraCalls bounds the unanswered calls that repeat a request or go to those nodes. A node cannot tell silent peers
-	// from a congested link, which unbounded repeats would congest further. It allows 160 Mbit/s at a round trip of 200 ms.
-	maxExtraCalls = 16
+	// from a congested link, which unbounded repeats would congest further. It allows 330 Mbit/s at a round trip of 200 ms.
+	maxExtraCalls = 32
 )
 
 // The first window holds a sixteenth of a 20 MB aggregate, which is what each neighbour of a full node has to supply
 // among 600, so that takes one round trip. The largest is the transport's limit on concurrent calls.
 var trackerOptions = fetch.Options{
 	MinWindowBytes: ChunkBytes, InitialWindowBytes: 6 * ChunkBytes, MaxWindowBytes: 16 * ChunkBytes,
-	QueueDelay: timing.BlobQueueDelay, MinTimeout: timing.MinBlobTimeout,
+	QueueDelay: timing.BlobQueueDelay, MinTimeout: timing.MinBlobTimeout, KeepsOverdue: true,
 	Backoff: fetch.Backoff{Min: timing.MinBlobRetryDelay, Max: timing.MaxBlobRetryDelay},
 }
 

@@ -4,7 +4,7 @@
 // downloads the other results (announcement.go, download.go), applies the aggregate (model.go) and signs the model
 // (certificate.go). Every other node downloads what the model certificate names. All of this starts before it is known
 // to be needed: results are computed for the expected table, and downloaded before they are certified. Nothing is
-// applied before then.
+// applied before the decision.
 //
 // The package is deterministic and sees no bytes of a model: package modelstore executes its Jobs.
 package aggregation

@@ -52,7 +52,8 @@ func TestModelIsCertifiedTogetherWithTheDecision(t *testing.T) {
 			if !n.isFull {
 				limit += messageDelay + jobDelay
 			}
-			if n.finalizedAt > limit || len(n.fetches) > stripeCount*partChunks || n.countNotes(gossip.NoteAttestation) > min(stripeCount-1, 1) {
+			hasExtraWork := len(n.fetches) > stripeCount*partChunks || n.countNotes(gossip.NoteAttestation) > min(stripeCount-1, 1)
+			if n.finalizedAt > limit || hasExtraWork {
 				t.Errorf("%d stripes: node %d finalized at %v (limit %v), with %d fetches and notes %v",
 					stripeCount, n.id, n.finalizedAt, limit, len(n.fetches), n.notes)
 			}
@@ -343,7 +344,8 @@ func TestNodeCatchesUpFromAggregatesOrACheckpoint(t *testing.T) {
 }
 
 func TestCheckpointDownloadRestartsOnlyNearItsStart(t *testing.T) {
-	for progressTime, expectedRound := range map[time.Duration]uint64{jobDelay: 2 * CheckpointInterval, 3 * messageDelay: CheckpointInterval} {
+	expectedRounds := map[time.Duration]uint64{jobDelay: 2 * CheckpointInterval, 3 * messageDelay: CheckpointInterval}
+	for progressTime, expectedRound := range expectedRounds {
 		c := newCluster(t, 5, 4, 4)
 		for range 2 * CheckpointInterval {
 			c.runRound()

@@ -34,7 +34,7 @@ var mutants = [][4]string{
 	{"checkpoint download always restarts", "model.go", "isAdvanced && isStillServed", "isAdvanced && isStillServed && false"},
 	{"only neighbours are asked", "download.go", "\tif isSearching &&", "\tif false &&"},
 	{"unbounded repeats", "download.go", "return len(flow.extraCalls) < maxExtraCalls", "return true"},
-	{"overdue chunk is not repeated", "download.go", "append(overdue.Key.download.queue, overdue.Key.chunk)", "overdue.Key.download.queue[:]"},
+	{"no retry of a chunk", "download.go", "append(overdue.Key.download.queue, overdue.Key.chunk)", "overdue.Key.download.queue[:]"},
 	{"retrieval shares the windows", "download.go", "\tif d.reason == reasonRetrieved {", "\tif false {"},
 	{"no hedged requests", "download.go", "\t\tm.hedgeRequests(d, flow)", ""},
 	{"no release", "download.go", "m.ready.Releases = append(m.ready.Releases, d.blob)", ""},

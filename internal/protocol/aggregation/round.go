@@ -275,7 +275,8 @@ func (m *Machine) attestResults() {
 	}
 	var stripes availability.StripeSet
 	for stripe := range r.computed.indexes.All() {
-		if creators := r.tally.findAttesters(stripe, r.acceptedDigest, r.computed.values[stripe]); creators == nil || !creators.Has(r.creator) {
+		creators := r.tally.findAttesters(stripe, r.acceptedDigest, r.computed.values[stripe])
+		if creators == nil || !creators.Has(r.creator) {
 			stripes = stripes.With(stripe)
 		}
 	}

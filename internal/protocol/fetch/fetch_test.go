@@ -93,6 +93,21 @@ func TestSilentPeerIsReplacedAndLaterAskedAgain(t *testing.T) {
 	}
 }
 
+func TestKeptOverdueRequestBlocksItsPeerUntilItEnds(t *testing.T) {
+	options := testOptions
+	options.KeepsOverdue = true
+	tracker := NewTracker[string](options)
+	tracker.Add(0, 1, "a", 10)
+	tracker.Expire(time.Minute)
+	tracker.Expire(time.Hour)
+	if _, hasTimer := tracker.NextTick(time.Hour); hasTimer || tracker.GetCapacity(time.Hour, 1) != 0 {
+		t.Error("the tracker has a timer, or the peer has capacity")
+	}
+	if !tracker.Complete(time.Hour, 1, "a") || tracker.GetCapacity(time.Hour, 1) == 0 {
+		t.Error("the answer does not release the peer")
+	}
+}
+
 func TestDeliveriesExtendATimeoutOnlyToItsLimit(t *testing.T) {
 	tracker := NewTracker[int](testOptions)
 	tracker.Add(0, 1, -1, 10)

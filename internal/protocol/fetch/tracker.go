@@ -29,6 +29,8 @@ type Options struct {
 	QueueDelay time.Duration
 	// MinTimeout is the timeout until latencies are known, and its lower bound afterwards.
 	MinTimeout time.Duration
+	// KeepsOverdue is for requests that always end, by an answer or an error. Expire then never forgets one.
+	KeepsOverdue bool
 	// Backoff delays the next request to a peer after Fail.
 	Backoff Backoff
 }
@@ -240,6 +242,9 @@ func (t *Tracker[K]) getOverdueTime(w *window[K]) time.Duration {
 }
 
 func (t *Tracker[K]) getAbandonTime(w *window[K]) time.Duration {
+	if t.options.KeepsOverdue {
+		return math.MaxInt64
+	}
 	return w.requests[0].sentAt + abandonTimeoutCount*t.GetTimeout()
 }
 
