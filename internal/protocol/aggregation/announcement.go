@@ -57,6 +57,20 @@ func (a *announcement) encode(indexes availability.StripeSet) []byte {
 	return a.appendSubset(binary.BigEndian.AppendUint64(nil, a.round), indexes)
 }
 
+func (a *announcement) add(message []byte) error {
+	reader := wire.NewReader(message)
+	a.startEdit(reader.Uint64())
+	a.read(reader)
+	if err := reader.Finish(); err != nil {
+		a.indexes = 0
+		return fmt.Errorf("announcement of results: %w", err)
+	}
+	return nil
+}
+
+// CheckAnnouncement returns an error unless message is a valid one of machine.ChannelResult.
+func CheckAnnouncement(message []byte) error { return new(announcement).add(message) }
+
 // source is a neighbour that is a full node.
 type source struct {
 	id genesis.Participant
@@ -115,12 +129,9 @@ func (m *Machine) Receive(now time.Duration, peer genesis.Participant, message [
 	if index < 0 {
 		return nil
 	}
-	s, reader := m.announcer.sources[index], wire.NewReader(message)
-	s.startEdit(reader.Uint64())
-	s.read(reader)
-	if err := reader.Finish(); err != nil {
-		s.indexes = 0
-		return fmt.Errorf("announcement of results: %w", err)
+	s := m.announcer.sources[index]
+	if err := s.add(message); err != nil {
+		return err
 	}
 	s.messageCount++
 	if s.messageCount <= maxPromptMessages {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
@@ -60,6 +61,10 @@ func measureParts(frame transport.Frame) map[string]int {
 	case transport.ChannelPayloadControl:
 		if _, err := dispersal.DecodeMessage(frame.Data); err == nil {
 			return map[string]int{"message": len(frame.Data)}
+		}
+	case machine.ChannelResult:
+		if aggregation.CheckAnnouncement(frame.Data) == nil {
+			return map[string]int{"announcement": len(frame.Data)}
 		}
 	case transport.ChannelExplain:
 		return map[string]int{"call": len(frame.Data)}
