@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -124,6 +125,28 @@ func TestEndorsedPiecesSurviveAPowerLoss(t *testing.T) {
 			t.Errorf("round 2 recovers the chunks %v of round 1", stored)
 		}
 	})
+}
+
+func TestFullDiskStopsVerdicts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, store.NewMemoryFS(), 1, 10_000)
+		f.require(f.receive(f.payload.Frames[0]))
+		f.disk.SetWriteError(syscall.ENOSPC)
+		f.require(f.receive(f.payload.Frames[1]))
+		f.disk.SetWriteError(nil)
+		if results := f.runAudit(); !errors.Is(results.Err, syscall.ENOSPC) || len(results.Verdicts) > 0 {
+			t.Errorf("the error is %v and the verdicts are %+v", results.Err, results.Verdicts)
+		}
+	})
+}
+
+func TestOpenRoundDeletesTheFilesOfEarlierRounds(t *testing.T) {
+	f := newFixture(t, store.NewMemoryFS(), 1, 10_000)
+	f.require(f.Close(false))
+	f.require(newFixture(t, f.disk, 3, 10_000).Close(false))
+	if names, err := f.disk.ReadDir("payloads"); !slices.Equal(names, []string{"3"}) {
+		t.Errorf("the directory holds %v, and the error is %v", names, err)
+	}
 }
 
 func TestDamagedChunkIsNeverUsedAndCanBeStoredAgain(t *testing.T) {

@@ -22,7 +22,30 @@ func TestWithheldKeyOrPayloadTimesOutAfterClosing(t *testing.T) {
 		f.closeRound(lightLab)
 		f.announce(peer, allChunks, lightLab)
 		f.advance(time.Second, peer)
-		f.requireStored(lightLab, sureChunks)
+		if audited := f.entries[lightLab].audited; audited != sureChunks {
+			t.Errorf("chunks %#x of the late update are audited, expected %#x", audited, sureChunks)
+		}
+	}
+}
+
+func TestUnendorsedStripeTimesOutUnlessAReliableHolderOffersIt(t *testing.T) {
+	for _, isOffered := range []bool{false, true} {
+		f, peer := newHolder(t)
+		f.closeRound(lightLab)
+		f.dag.endorsedStripes = f.Layout.Stripes()
+		f.announce(peer, sureChunks, lightLab)
+		f.advance(10*time.Second, peer)
+		f.dag.endorsedStripes &^= 0x03e0
+		if isOffered {
+			f.announce(peer, allChunks, lightLab)
+		}
+		for range 3 {
+			f.advance(1200 * millisecond)
+			f.deliver(peer, 1)
+		}
+		if (len(f.unavailable) == 0) != isOffered {
+			t.Errorf("offered %t: the node has refused labs %v", isOffered, f.unavailable)
+		}
 	}
 }
 

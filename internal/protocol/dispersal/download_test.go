@@ -85,6 +85,35 @@ func TestLabSuppliesOnlyWhatNoHolderOffersOrDelivers(t *testing.T) {
 	f.requireStored(lightLab, sureChunks)
 }
 
+func TestEachChunkIsRequestedOnceAndFromAHolder(t *testing.T) {
+	f, peer := newHolder(t)
+	f.connect(lightLab)
+	f.addHeaders(lightLab)
+	f.announce(peer, 0x8000, lightLab)
+	f.advance(100*millisecond, peer)
+	f.announce(peer, allChunks, lightLab)
+	f.announce(lightLab, allChunks, lightLab)
+	f.advance(500 * millisecond)
+	other := f.getPeerAt(13)
+	f.connect(other)
+	f.announce(other, allChunks, lightLab)
+	if f.advance(500 * millisecond); len(f.requests[lightLab]) > 0 || len(f.requests[peer])+len(f.requests[other]) != 5 {
+		t.Errorf("the requests for 5 chunks are %v", f.requests)
+	}
+}
+
+func TestFetchingResumesAfterEndorsementsAreRetracted(t *testing.T) {
+	f, peer := newHolder(t)
+	f.closeRound(lightLab)
+	f.dag.resolved.Add(int(lightLab))
+	f.announce(peer, allChunks, lightLab)
+	f.advance(10*time.Second, peer)
+	f.requireStored(lightLab, sureChunks)
+	f.dag.resolved.Remove(int(lightLab))
+	f.advance(time.Second, peer)
+	f.requireStored(lightLab, 0xffe0)
+}
+
 // runBacklog lets peer deliver count chunks every 100 ms.
 func (f *fixture) runBacklog(duration time.Duration, peer genesis.Participant, count int, servers ...genesis.Participant) {
 	for range duration / (100 * millisecond) {
@@ -234,8 +263,15 @@ func TestAcceptedPayloadOfEquivocatorIsFetched(t *testing.T) {
 	if f.requireStored(lightLab, 0); !slices.ContainsFunc(f.messages[peer], isHello) {
 		t.Fatal("the node does not ask for new announcements")
 	}
+	// The neighbour first has the other payload too, and announces the accepted one later.
 	f.announce(peer, allChunks, lightLab)
-	f.advance(500*millisecond, peer)
+	f.advance(100 * millisecond)
+	for _, key := range f.requests[peer] {
+		f.HandleChunk(f.now, peer, update.ChunkID{ID: getPayloadID(lightLab), Index: key.index}, true)
+	}
+	delete(f.requests, peer)
+	f.announce(peer, allChunks, lightLab)
+	f.advance(time.Second, peer)
 	if f.requireStored(lightLab, sureChunks); f.complete != 0 {
 		t.Fatalf("stripes %#x are complete without the accepted payload's key", f.complete)
 	}

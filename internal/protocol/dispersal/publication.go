@@ -46,8 +46,11 @@ func (r *Round) Release(now time.Duration, key Key) {
 	r.scheduleStep(now)
 }
 
+// MarkDecided ends the search for receivers of the own payload, which the node still serves.
+func (r *Round) MarkDecided() { r.isDecided = true }
+
 func (r *Round) isUploading() bool {
-	return r.publication != nil && r.publication.acknowledged != r.Geometry.AllChunks() && r.demand == nil
+	return r.publication != nil && r.publication.acknowledged != r.Geometry.AllChunks() && !r.isDecided
 }
 
 // assignFirstCopies gives each unassigned chunk to the least loaded holder, or else to the neighbour that ranks best.

@@ -76,6 +76,12 @@ func TestLabWithSilentNeighborsReachesEveryFullNodeAndSaysWhy(t *testing.T) {
 	if problem := f.DescribeUploadProblem(); len(requested) != fullNodeCount || !strings.Contains(problem, "only 0 of the update's 16 chunks") {
 		t.Errorf("the lab has tried %d of %d full nodes, and reports %q", len(requested), fullNodeCount, problem)
 	}
+	f.MarkDecided()
+	f.advance(3 * time.Second)
+	neighbors := f.neighbors
+	if f.advance(5 * time.Second); !slices.Equal(f.neighbors, neighbors) {
+		t.Error("the lab keeps replacing neighbours after the decision")
+	}
 }
 
 func TestIsolatedLabKeepsTheFullNodeThatItReaches(t *testing.T) {

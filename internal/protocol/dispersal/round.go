@@ -116,8 +116,8 @@ type Round struct {
 	demand      *demand
 	publication *publication
 	// starvedChunks holds the chunk indexes for which the neighbours are no source.
-	starvedChunks update.ChunkSet
-	hasFlushed    bool
+	starvedChunks         update.ChunkSet
+	hasFlushed, isDecided bool
 }
 
 func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {

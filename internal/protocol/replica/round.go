@@ -169,6 +169,7 @@ func (r *Replica) observeClosing() {
 func (r *Replica) applyDecision(decision certificate.Decision) {
 	r.enterState(stateDecided)
 	r.timer.ObserveDecision(r.now)
+	r.updateTransfer((*dispersal.Round).MarkDecided)
 	r.round.isLastAsMember = !catchup.FindRole(decision.NextConfig(r.round.Config), r.options.Key.Public()).IsMember
 	if round := r.round; round.consensus != nil && round.consensus.Decision() == nil {
 		if err := round.modifyConsensus().AdoptTrustedDecision(decision); err != nil {
