@@ -184,8 +184,9 @@ func (m *Machine) Status() Status {
 			status.Signers = append(status.Signers, signature.Signer)
 		}
 	}
-	status.OtherSignerCount = r.listSigners(func(certificate.ModelStatement) bool { return true }).Count() - len(status.Signers)
-	status.IsOutvoted = len(r.ownStatements) > 0 && !slices.Contains(status.Signers, r.self)
+	allSigners := r.listSigners(func(certificate.ModelStatement) bool { return true })
+	status.OtherSignerCount = allSigners.Count() - len(status.Signers)
+	status.IsOutvoted = allSigners.Has(int(r.self)) && !slices.Contains(status.Signers, r.self)
 	return status
 }
 

@@ -306,6 +306,12 @@ func TestOneSilentAnnouncerCostsNoTimeout(t *testing.T) {
 	c.cutRound(c.newTable(14), 0)
 	c.decideRound(0, c.newTable(14), "")
 	c.runFor(timing.MinBlobTimeout)
+	for _, n := range c.listFullNodes() {
+		if n.countNotes(gossip.NoteModel) != 1 {
+			t.Errorf("node %d has not signed the model before the first timeout", n.id)
+		}
+	}
+	c.runFor(gossipDelay)
 	c.requireFinalized(1)
 }
 
