@@ -52,7 +52,7 @@ func TestLabJoinsFromACheckpointAlthoughANeighborLies(t *testing.T) {
 		w.WaitUntilAllSign()
 		w.WaitForRound(21)
 		lab := w.Labs[4]
-		lab.Stop()
+		lab.Kill()
 		isLying.Store(true)
 		lab.Disk = store.NewMemoryFS()
 		lab.Start()
@@ -99,7 +99,7 @@ func TestCheckpointLostInACrashOnAllNodesIsRebuiltForJoiners(t *testing.T) {
 			w.RunRound(round + 1)
 		}
 		for _, lab := range w.Labs {
-			lab.Stop()
+			lab.Kill()
 			w.Require(lab.Disk.RemoveAll(modelstore.FormatName(modelstore.Checkpoint, aggregation.CheckpointInterval)))
 		}
 		w.Labs[4].Disk = store.NewMemoryFS()

@@ -57,7 +57,7 @@ func TestLabsAreVotedInAndOutWhileAFullNodeIsDown(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		w.WaitForRound(1)
-		w.Labs[3].Stop()
+		w.Labs[3].Kill()
 		joiner := w.AddLab()
 		joiner.IsTraining = true
 		joiner.Start()
@@ -70,7 +70,7 @@ func TestLabsAreVotedInAndOutWhileAFullNodeIsDown(t *testing.T) {
 		w.WaitForAccept(w.Labs[3])
 
 		config := applyAmendment(w, genesis.Amendment{Remove: []genesis.Participant{0}}, w.Labs[1:]...)
-		w.Labs[0].Stop()
+		w.Labs[0].Kill()
 		record := nodetest.Must(joiner.GetRound(w.WaitForAccept(joiner)))
 		if len(record.Transitions) != 2 || record.Config.IsActive(0) || record.Config.Digest != config.Digest {
 			t.Errorf("the round has %d transitions and config %s, expected 2 and %s", len(record.Transitions), record.Config.Digest, config.Digest)
@@ -90,11 +90,11 @@ func TestPromotionDemotionAndKeyReplacement(t *testing.T) {
 			Demote:     []genesis.Participant{3},
 			ReplaceKey: []genesis.KeyReplacement{{Participant: 5, PublicKey: newKey.Public()}},
 		}, w.Labs[:3]...)
-		rekeyed.Stop()
+		rekeyed.Kill()
 		rekeyed.Key = newKey
 		rekeyed.Start()
 		w.WaitUntil("the roles have changed", func() bool { return promoted.Status().Full && !demoted.Status().Full })
-		w.Labs[0].Stop() // The remaining quorum includes the promoted node.
+		w.Labs[0].Kill() // The remaining quorum includes the promoted node.
 		for _, lab := range w.Labs[3:] {
 			w.WaitForAccept(lab)
 		}
@@ -121,7 +121,7 @@ func TestPauseResumeAndEnd(t *testing.T) {
 		w.WaitForAccept(light)
 
 		lastRound := setState(genesis.Ended) - 1
-		light.Stop()
+		light.Kill()
 		light.Disk = store.NewMemoryFS()
 		light.Start()
 		for _, lab := range w.Labs {
@@ -162,13 +162,13 @@ func TestLabMovesWithASignedRecord(t *testing.T) {
 		w.StartAll()
 		w.WaitForRound(1)
 		moved, light := w.Labs[3], w.Labs[4]
-		moved.Stop()
+		moved.Kill()
 		moved.Address = nodetest.FormatAddress(50)
 		moved.Start(func(options *node.Options) { options.AdvertisedAddress = moved.Address })
 		w.WaitUntil("the record has spread", func() bool { return light.GetAddress(3) == moved.Address })
 		// An empty disk needs replies from three of the four full nodes, so it must reach the new address.
-		w.Labs[0].Stop()
-		light.Stop()
+		w.Labs[0].Kill()
+		light.Kill()
 		light.Disk = store.NewMemoryFS()
 		light.Start()
 		w.WaitForAccept(light)
@@ -191,7 +191,7 @@ func TestBootstrapReachesARosterWithoutAnyFounder(t *testing.T) {
 			w.WaitForAccept(lab)
 		}
 		for _, lab := range w.Labs[:4] {
-			lab.Stop()
+			lab.Kill()
 		}
 		late := w.Labs[8]
 		late.Start(func(options *node.Options) { options.Bootstrap = config })

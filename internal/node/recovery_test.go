@@ -88,12 +88,12 @@ func TestLostDiskAbstainsAndReturns(t *testing.T) {
 				w.StartAll()
 				lab := w.Labs[test.index]
 				w.WaitForAccept(lab)
-				lab.Stop()
+				lab.Kill()
 				old := lab.Disk.CrashClone(nil)
 				lab.Start()
 				w.WaitForAccept(lab)
 				w.WaitForAccept(lab)
-				lab.Stop()
+				lab.Kill()
 				// The lab may have signed in the round after the last certified one. In the next it must not.
 				w.WaitForRound(w.Labs[0].Status().Round + 1)
 				certifiedRound := w.Labs[0].Status().FinalizedRound
@@ -120,8 +120,8 @@ func TestDiskFromEarlierInTheOpenRoundIsDetected(t *testing.T) {
 				w.StartAll()
 				w.RunRound(1)
 				lab := w.Labs[index]
-				lab.Stop()
 				old := lab.Disk.CrashClone(nil)
+				lab.Stop()
 				lab.Start()
 				lab.MustPublish(2)
 				waitForHeaderAtFullNodes(w, lab, w.Labs[:3])
@@ -158,7 +158,7 @@ func TestOverrideResumesAfterTooManyLostDisks(t *testing.T) {
 			w.WaitUntil("a surviving node holds the payload", func() bool { return hasPayloadOf(w.Labs[0], lab, 2) })
 		}
 		for _, lab := range lost {
-			lab.Stop()
+			lab.Kill()
 			lab.Disk = store.NewMemoryFS()
 		}
 		for _, lab := range lost {
@@ -174,7 +174,7 @@ func TestOverrideResumesAfterTooManyLostDisks(t *testing.T) {
 			t.Fatalf("round %d was decided although two of four nodes abstain", decidedRound)
 		}
 		for _, lab := range lost {
-			lab.Stop()
+			lab.Kill()
 			lab.Start(func(options *node.Options) { options.Recovery = signer.RecoveryForceSigning })
 		}
 		w.WaitForRound(2)
@@ -195,7 +195,7 @@ func TestWALCutAnywhereNeverForksTheNode(t *testing.T) {
 		lab := w.Labs[3]
 		first := lab.MustPublish(1)
 		waitForHeaderAtFullNodes(w, lab, w.Labs[:3])
-		lab.Stop()
+		lab.Kill()
 		complete := lab.Disk
 		data, err := store.ReadFile(complete, node.FormatWALName(1))
 		w.Require(err)
@@ -207,7 +207,7 @@ func TestWALCutAnywhereNeverForksTheNode(t *testing.T) {
 			if header, err := lab.PublishVariant(1, 1); err == nil {
 				t.Fatalf("with %d of %d WAL bytes the node signed payload %s after payload %s", length, len(data), header.PayloadHash, first.PayloadHash)
 			}
-			lab.Stop()
+			lab.Kill()
 		}
 		lab.Disk = complete
 		lab.Start()

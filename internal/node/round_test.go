@@ -47,7 +47,7 @@ func TestPublishNeverSignsASecondHeader(t *testing.T) {
 		w.StartAll()
 		for _, lab := range w.Labs[3:] { // one full and one light node
 			first := lab.MustPublish(1)
-			lab.Stop()
+			lab.Kill()
 			lab.Start()
 			if retry := lab.MustPublish(1); retry != first {
 				t.Errorf("an identical retry returns header %+v, expected %+v", retry, first)
@@ -106,8 +106,8 @@ func TestStalledNetworkStopsGrowingAndResumes(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		w.WaitForRound(1)
-		w.Labs[2].Stop()
-		w.Labs[3].Stop()
+		w.Labs[2].Kill()
+		w.Labs[3].Kill()
 		lab := w.Labs[0]
 		w.WaitUntil("the node reports the stall", func() bool {
 			status := lab.Status()
@@ -161,7 +161,7 @@ func TestSecondHeaderAfterAnAcceptBansTheLabLater(t *testing.T) {
 			t.Error("the evidence reversed an accept")
 		}
 		// A light node, and a node that has lost its disk, fetch the evidence.
-		w.Labs[3].Stop()
+		w.Labs[3].Kill()
 		w.Labs[3].Disk = store.NewMemoryFS()
 		w.Labs[3].Start()
 		for _, lab := range []*nodetest.Lab{w.Labs[3], w.Labs[5]} {
@@ -179,7 +179,7 @@ func TestStartRefusesAForeignOrLockedDataDirectory(t *testing.T) {
 		lab := w.Labs[0]
 		_, err := node.Start(lab.BuildOptions())
 		w.RequireErrorIs(err, store.ErrLocked)
-		lab.Stop()
+		lab.Kill()
 
 		otherNetwork := *w.Config
 		otherNetwork.NetworkID[0] ^= 1
