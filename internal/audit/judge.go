@@ -20,21 +20,6 @@ const (
 	// A cosine alone marks no replay unless its angle is below replayAngleShare of the typical one.
 	replayAngleShare = 0.85
 
-	// Two updates are near-identical if their cosine is above identicalCosine, or above minCopyCosine while their
-	// difference has a signal below maxCopySignal. Honest updates of a transformer's first round reach 0.9.
-	identicalCosine = 0.995
-	minCopyCosine   = 0.8
-	maxCopySignal   = 2.5
-	// Rounding leaves part of a transformer's strong signal in the difference. So the bound is maxSharedSignal if the
-	// cosine of the innovations, which labs with the same kind of data do not share, is above minSharedCosine too.
-	minSharedCosine = 0.65
-	maxSharedSignal = 7
-	// Down to minNoisyCopyCosine, the bound is maxNoisyCopySignal.
-	minNoisyCopyCosine = 0.4
-	maxNoisyCopySignal = 1.4
-	// Labs with the same kind of data may all differ by little more than noise, so the angle must also be below
-	// copyAngleShare of the typical one.
-	copyAngleShare = 0.75
 	// minSampleBlockCount is the number of nonzero blocks below which a sample is too small for statistics.
 	minSampleBlockCount = 32
 
@@ -133,43 +118,4 @@ func (p *population) checkSubtraction(e *entry) *Refusal {
 		return newMatchRefusal(ReasonSubtraction, e.opposite, limit)
 	}
 	return nil
-}
-
-// checkCopy refuses an update that is near-identical to the most similar approved one.
-func (r *Round) checkCopy(e *entry) *Refusal {
-	var nearest *entry
-	minDifferences := math.MaxInt
-	for _, other := range r.approved {
-		differences := e.sketch.countDifferences(&other.sketch)
-		if differences < minDifferences && !other.isZero && other.header.Participant != e.header.Participant {
-			nearest, minDifferences = other, differences
-		}
-	}
-	if nearest == nil {
-		return nil
-	}
-	cosine := e.sample.computeCosine(nearest.sample)
-	if limit := r.findCopyLimit(e, nearest, cosine); cosine > limit {
-		other := match{&source{participant: nearest.header.Participant, round: r.number}, cosine}
-		return newMatchRefusal(ReasonCopy, other, limit)
-	}
-	return nil
-}
-
-// findCopyLimit returns the cosine above which two updates are near-identical. The less signal their difference has, the lower it is.
-func (r *Round) findCopyLimit(first, second *entry, cosine float64) float64 {
-	isUnusual := toAngle(cosine) < copyAngleShare*toAngle(r.population.agreement)
-	if cosine <= minNoisyCopyCosine || !isUnusual || !r.history.hasRegressedRound() {
-		return identicalCosine
-	}
-	// A third copy among this round's references would share the noise of one of the two.
-	switch signal := r.history.innovations.computeDifferenceSignal(first, second); {
-	case signal < maxNoisyCopySignal && r.population.hasSignal && r.config.Settings.Audit.BehaviorChecks:
-		return minNoisyCopyCosine
-	case signal < maxCopySignal:
-		return minCopyCosine
-	case signal < maxSharedSignal && first.hasOwnSource && first.innovation.computeCosine(second.innovation) > minSharedCosine:
-		return minCopyCosine
-	}
-	return identicalCosine
 }

@@ -14,6 +14,8 @@ import (
 func requireReplayRejected(w *nodetest.Network) {
 	w.T.Helper()
 	w.WaitUntilAllSign()
+	// The rounds right after a restart may be too short to publish in.
+	w.WaitForRound(w.Labs[0].Status().Round + 1)
 	round, replayer := w.Labs[0].Status().Round+1, w.Labs[len(w.Labs)-1]
 	w.WaitUntil("the replay is published", func() bool {
 		_, err := replayer.Publish(w.Context, round, replayer.BuildUpdate(1, 0))
