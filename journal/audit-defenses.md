@@ -1,5 +1,7 @@
 # Behavior checks
 
+This is the audit of release 0.2.0. [audit-sealed.md](audit-sealed.md) describes what replaced it.
+
 ## Problem
 
 Norm, replay and copy checks stop crude attacks. With only those (`--audit basic`), 12 of 40 labs on non-IID data were all paid, and cost:

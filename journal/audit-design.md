@@ -1,5 +1,7 @@
 # What the audit reads, and when it answers
 
+This is the audit of release 0.2.0. [audit-sealed.md](audit-sealed.md) describes what replaced it.
+
 ## Problem
 
 A full node receives a third of 600 updates of 40M parameters: 8 billion values per round. The budget is 5 CPU-seconds, and
