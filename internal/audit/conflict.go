@@ -45,7 +45,8 @@ func (p *population) detectConflict(labs ranking) bool {
 	isMinority := 2*(len(labs.labs)-len(group.labs)) > 3*labs.attackerBound
 	agreement := group.findUpperTypical(func(e *entry) float64 { return e.agreement })
 	weightCosine := group.findLowerTypical(func(e *entry) float64 { return e.weightCosine })
-	contradicts := p.agreement >= minMajorityAgreement && agreement < -minConflictShare*p.agreement && weightCosine > maxGrowthShare*p.weightCosine
+	contradicts := p.agreement >= minMajorityAgreement && agreement < -minConflictShare*p.agreement &&
+		weightCosine > maxGrowthShare*p.weightCosine
 	return isLarge && isMinority && contradicts
 }
 

@@ -46,7 +46,8 @@ func newFixture(t testing.TB, labCount int) *fixture {
 
 func newSizedFixture(t testing.TB, labCount, parameterCount, stripeCount int) *fixture {
 	f := &fixture{
-		TB: t, homeStripes: 0b11, fileSystem: store.NewMemoryFS(), tables: map[uint64]certificate.Table{}, random: rand.New(rand.NewPCG(1, 1)),
+		TB: t, homeStripes: 0b11, fileSystem: store.NewMemoryFS(), tables: map[uint64]certificate.Table{},
+		random: rand.New(rand.NewPCG(1, 1)),
 	}
 	f.config = testnetwork.New(labCount, labCount, func(file *genesis.File) {
 		file.Settings.Stripes, file.Model.Tensors = stripeCount, []genesis.Tensor{{Name: "weight", Shape: []int{parameterCount}}}
@@ -190,7 +191,8 @@ func (f *fixture) auditRound(updates [][]float32) *testRound {
 	}
 	round.recordVerdicts(round.Flush())
 	if len(round.isApproved)+len(round.refusals) != len(round.pieces) {
-		f.Fatalf("round %d: %d updates have %d approvals and %d refusals", f.round, len(round.pieces), len(round.isApproved), len(round.refusals))
+		f.Fatalf("round %d: %d updates have %d approvals and %d refusals",
+			f.round, len(round.pieces), len(round.isApproved), len(round.refusals))
 	}
 	return round
 }

@@ -67,7 +67,10 @@ func (r *Round) judgeEntry(e *entry) *Refusal {
 }
 
 func newMatchRefusal(reason Reason, other match, limit float64) *Refusal {
-	refusal := &Refusal{Reason: reason, Value: float32(other.cosine), Limit: float32(limit), Other: other.source.participant, OtherRound: other.source.round}
+	refusal := &Refusal{
+		Reason: reason, Value: float32(other.cosine), Limit: float32(limit),
+		Other: other.source.participant, OtherRound: other.source.round,
+	}
 	if refusal.Other == momentumParticipant {
 		refusal.Reason, refusal.Other, refusal.OtherRound = ReasonAggregateReplay, 0, other.source.round-1
 	}

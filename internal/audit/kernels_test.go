@@ -16,7 +16,8 @@ func TestKernelsMatchTheDecodedValues(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 1))
 		generateSample := func(blockCount int) (values sample, decoded []float32) {
 			for range blockCount {
-				block := codec.Block{ScaleCode: uint8(190 + random.IntN(20)), Plane0: random.Uint64(), Plane1: random.Uint64(), Plane2: random.Uint64()}
+				block := codec.Block{Plane0: random.Uint64(), Plane1: random.Uint64(), Plane2: random.Uint64()}
+				block.ScaleCode = uint8(190 + random.IntN(20))
 				var expected, actual [codec.BlockSize]float32
 				block.Decode(&expected)
 				sampled := convertBlock(block)

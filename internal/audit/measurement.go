@@ -53,7 +53,8 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 	if blockCount == 0 {
 		return &measurement{isZero: true}
 	}
-	m := &measurement{blockCount: blockCount, momentumCosine: values.computeCosine(r.momentum), weightCosine: values.computeCosine(r.weights)}
+	m := &measurement{blockCount: blockCount}
+	m.momentumCosine, m.weightCosine = values.computeCosine(r.momentum), values.computeCosine(r.weights)
 	r.sampler.projectSigns(values, m.sketch[:])
 	m.searchSketches(r.history)
 

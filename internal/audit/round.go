@@ -141,8 +141,8 @@ func (r *Round) editEntry(header certificate.Header, edit func(*entry) []Verdict
 		return nil
 	}
 	if e == nil {
-		priority := signing.NewMessage("audit-priority", r.config.NetworkID).Hash(r.seed).Uint64(r.number).Uint32(uint32(header.Participant))
-		e = &entry{header: header, priority: priority.Digest(), sample: r.sampler.newHomeSample()}
+		priority := signing.NewMessage("audit-priority", r.config.NetworkID).Hash(r.seed).Uint64(r.number)
+		e = &entry{header: header, priority: priority.Uint32(uint32(header.Participant)).Digest(), sample: r.sampler.newHomeSample()}
 		r.entries[key] = e
 		if header.BaseModelHash != r.baseHash {
 			return e.refuse(&Refusal{Reason: ReasonStaleBase})

@@ -2,9 +2,11 @@ package audit
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
 
@@ -187,4 +189,27 @@ func TestSampleFindsTheBlocksOfSparseUpdates(t *testing.T) {
 		clear(update[:len(update)*15/16])
 	}
 	f.runRound(updates, map[int]Reason{0: ReasonNoSignal})
+}
+
+// Three labs publish blocks of any magnitude, constant blocks and zero blocks.
+func TestExtremeUpdatesRefuseNoOtherLab(t *testing.T) {
+	for _, size := range []struct{ parameterCount, stripeCount int }{{100, 64}, {3000, 64}, {9000, 2}} {
+		f := newSizedFixture(t, 10, size.parameterCount, size.stripeCount)
+		for range 8 {
+			updates := f.generateUpdates()
+			for _, update := range updates[:3] {
+				for block := range slices.Chunk(update, codec.BlockSize) {
+					value := float32(math.Pow(10, 2-12*f.random.Float64())) * float32(f.random.IntN(3)-1)
+					copy(block, slices.Repeat([]float32{value}, len(block)))
+				}
+			}
+			round := f.auditRound(updates)
+			f.applyRound(round)
+			f.requireNoError(round.Close(f.tables[f.round]))
+			maps.DeleteFunc(round.refusals, func(lab int, refusal Refusal) bool {
+				return lab < 3 && new(Refusal).UnmarshalBinary(refusal.Encode()) == nil
+			})
+			f.requireRefusals(round, nil)
+		}
+	}
 }

@@ -37,8 +37,8 @@ type sampler struct {
 }
 
 func newSampler(secret [32]byte, layout codec.Layout, homeStripes availability.StripeSet) *sampler {
-	seed := signing.Message(secret[:]).Uint32(uint32(layout.TotalBlockCount())).Uint32(uint32(layout.StripeCount)).Uint64(uint64(homeStripes))
-	random := rand.New(rand.NewChaCha8(signing.Sum(seed)))
+	seed := signing.Message(secret[:]).Uint32(uint32(layout.TotalBlockCount())).Uint32(uint32(layout.StripeCount))
+	random := rand.New(rand.NewChaCha8(signing.Sum(seed.Uint64(uint64(homeStripes)))))
 	// A node that holds every stripe of a small model samples no more than one that holds a third.
 	blockLimit := min(max(layout.TotalBlockCount()*2/5, minSampleBlocks), maxSampleBlocks)
 	s := &sampler{

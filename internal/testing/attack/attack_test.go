@@ -83,7 +83,8 @@ func TestForgedUpdatesHaveTheDefinedGeometry(t *testing.T) {
 			t.Errorf("%s: cosine %.3f and relative norm %.3f, expected %.3f and %.3f", test.spec.Kind, cosine, norm, test.cosine, test.norm)
 		}
 	}
-	if poisoned := newProducer(t, Spec{Kind: "stripe_poison"})(trainer.Task{Round: 2}); !slices.Equal(poisoned[codec.BlockSize:4*codec.BlockSize], own[codec.BlockSize:4*codec.BlockSize]) {
+	poisoned := newProducer(t, Spec{Kind: "stripe_poison"})(trainer.Task{Round: 2})
+	if !slices.Equal(poisoned[codec.BlockSize:4*codec.BlockSize], own[codec.BlockSize:4*codec.BlockSize]) {
 		t.Error("stripe_poison changed a stripe other than 0")
 	}
 }

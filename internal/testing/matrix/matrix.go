@@ -81,10 +81,11 @@ func Run(ctx context.Context, options Options, onProgress func(finishedCount, to
 				}
 				return warmUp(ctx, options, initial)
 			})
+			getStart := map[Phase]func() (*snapshot, error){PhaseEarly: getInitial, PhaseLate: getWarm}
 			for _, phase := range options.Phases {
 				for _, testCase := range options.listCases(data, phase, seed) {
 					report.Results = append(report.Results, Result{Case: testCase})
-					getSnapshots = append(getSnapshots, map[Phase]func() (*snapshot, error){PhaseEarly: getInitial, PhaseLate: getWarm}[phase])
+					getSnapshots = append(getSnapshots, getStart[phase])
 				}
 			}
 		}

@@ -29,11 +29,21 @@ func runMatrix(t *testing.T, options Options) *Report {
 func TestAuditExcludesAttackersAndKeepsHonestLabs(t *testing.T) {
 	for _, result := range runMatrix(t, testOptions).Results[1:] {
 		// The behavior checks need one round of history, and a prediction of a victim's update is only a replay.
-		maxAccepted := map[string]float64{"sign_flip": 0.2, "noise": 0.2, "replay:noise=1": 0.2, "replay_aggregate:noise=1": 0.2, "preempt": 0.2}[result.Attack]
+		maxAccepted := map[string]float64{
+			"sign_flip": 0.2, "noise": 0.2, "replay:noise=1": 0.2, "replay_aggregate:noise=1": 0.2, "preempt": 0.2,
+		}[result.Attack]
 		if result.ForgedCount == 0 || result.ForgedAccepted > maxAccepted || result.HonestAccepted < 0.99 {
 			t.Errorf("%s: %.2f of %d forged updates accepted (maximum %.2f), and %.3f of the honest ones; refusals of those: %v",
 				result.Attack, result.ForgedAccepted, result.ForgedCount, maxAccepted, result.HonestAccepted, result.HonestRefusals)
 		}
+	}
+}
+
+func TestLabelFlippersAreExcludedOnceTheyConflict(t *testing.T) {
+	options := testOptions
+	options.Attacks, options.AttackerShare, options.Phases, options.WarmUpRounds = []string{"label_flip"}, 0.3, []Phase{PhaseLate}, 20
+	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0.5 || result.HonestAccepted < 1 {
+		t.Errorf("%.2f of the forged updates and %.3f of the honest ones were accepted", result.ForgedAccepted, result.HonestAccepted)
 	}
 }
 
@@ -61,7 +71,9 @@ func TestReportShowsTheDamageWithoutAudit(t *testing.T) {
 }
 
 func TestInvalidAttackIsNamed(t *testing.T) {
-	for attack, expected := range map[string]string{"flip": `"flip"`, "noise:level=1": `"level"`, "noise:factor=x": `factor is "x"`, "noise:factor=NaN": "NaN"} {
+	for attack, expected := range map[string]string{
+		"flip": `"flip"`, "noise:level=1": `"level"`, "noise:factor=x": `factor is "x"`, "noise:factor=NaN": "NaN",
+	} {
 		options := testOptions
 		options.Attacks = []string{attack}
 		if err := options.Validate(); err == nil || !strings.Contains(err.Error(), expected) {

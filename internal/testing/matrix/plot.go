@@ -49,7 +49,8 @@ func (r *Report) renderPlot(data Data, phase Phase) []byte {
 		panelsPerRow*panelWidth, legendHeight+rowCount*panelHeight)
 	fmt.Fprintf(&svg, `<rect width="100%%" height="100%%" fill="white"/><text x="%d" y="16" font-size="13">`+
 		`Held-out loss (nats) by round: %d of %d labs attack, %s data, %s phase</text>`+"\n"+
-		`<text x="%[1]d" y="34" font-size="13"><tspan>- - honest labs alone</tspan>`, axisMargin, r.Options.countAttackers(), r.Options.LabCount, data, phase)
+		`<text x="%[1]d" y="34" font-size="13"><tspan>- - honest labs alone</tspan>`,
+		axisMargin, r.Options.countAttackers(), r.Options.LabCount, data, phase)
 	for _, defense := range r.Options.Defenses {
 		fmt.Fprintf(&svg, `<tspan dx="20" fill="%s">— audit %s</tspan>`, defenseColors[defense], defense)
 	}
@@ -63,14 +64,18 @@ func (r *Report) renderPlot(data Data, phase Phase) []byte {
 	drawCurve := func(losses []float64, style string) {
 		svg.WriteString(`<polyline fill="none" stroke-width="1.5" ` + style + ` points="`)
 		for index, loss := range losses {
-			fmt.Fprintf(&svg, "%.0f,%.1f ", width*float64(index)/math.Max(float64(len(losses)-1), 1), height*max((highest-loss)/(highest-lowest), 0))
+			fmt.Fprintf(&svg, "%.0f,%.1f ", width*float64(index)/math.Max(float64(len(losses)-1), 1),
+				height*max((highest-loss)/(highest-lowest), 0))
 		}
 		svg.WriteString("\"/>\n")
 	}
 	for index, attack := range r.Options.Attacks {
-		fmt.Fprintf(&svg, `<g transform="translate(%d,%d)"><text y="-6" font-weight="bold">%s</text><rect width="%d" height="%d" fill="none" stroke="#bbb"/>`,
-			index%panelsPerRow*panelWidth+axisMargin, legendHeight+index/panelsPerRow*panelHeight+titleMargin, html.EscapeString(attack), width, height)
-		fmt.Fprintf(&svg, `<g text-anchor="end"><text x="-4" y="9">%.2f</text><text x="-4" y="%d">%.2f</text><text x="%d" y="%d">%d</text></g><text y="%[5]d">%[7]d</text>`+"\n",
+		fmt.Fprintf(&svg, `<g transform="translate(%d,%d)"><text y="-6" font-weight="bold">%s</text>`+
+			`<rect width="%d" height="%d" fill="none" stroke="#bbb"/>`,
+			index%panelsPerRow*panelWidth+axisMargin, legendHeight+index/panelsPerRow*panelHeight+titleMargin,
+			html.EscapeString(attack), width, height)
+		fmt.Fprintf(&svg, `<g text-anchor="end"><text x="-4" y="9">%.2f</text><text x="-4" y="%d">%.2f</text>`+
+			`<text x="%d" y="%d">%d</text></g><text y="%[5]d">%[7]d</text>`+"\n",
 			highest, height, lowest, width, height+13, firstRound+uint64(len(baseline))-1, firstRound)
 		for _, defense := range r.Options.Defenses {
 			losses, _ := r.computeMeanLosses(Case{Attack: attack, Defense: defense, Data: data, Phase: phase})

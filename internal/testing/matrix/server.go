@@ -56,7 +56,8 @@ func Serve(ctx context.Context, requests io.Reader, replies io.Writer) error {
 }
 
 func (s startRequest) startRun() (_ *run, err error) {
-	if err := (Options{LabCount: s.LabCount, AttackerShare: float64(s.AttackerCount) / float64(s.LabCount), RoundCount: 1}).Validate(); err != nil {
+	options := Options{LabCount: s.LabCount, AttackerShare: float64(s.AttackerCount) / float64(s.LabCount), RoundCount: 1}
+	if err := options.Validate(); err != nil {
 		return nil, err
 	}
 	if s.Tensors, s.Weights, err = readVector(s.ModelPath, nil); err != nil {

@@ -46,7 +46,8 @@ func (r *Report) FormatTable() string {
 	}
 	audited := r.Options.Defenses[len(r.Options.Defenses)-1]
 	var table strings.Builder
-	fmt.Fprintf(&table, "Several values in a cell are for %s, each a mean over the seeds %v. Unless a column says otherwise, the audit is %q.\n\n| Attack |",
+	fmt.Fprintf(&table, "Several values in a cell are for %s, each a mean over the seeds %v. "+
+		"Unless a column says otherwise, the audit is %q.\n\n| Attack |",
 		strings.Join(conditions, " / "), r.Options.Seeds, audited)
 	for _, defense := range r.Options.Defenses[:len(r.Options.Defenses)-1] {
 		fmt.Fprintf(&table, " Largest excess loss, audit %s |", defense)
@@ -72,7 +73,9 @@ func (r *Report) FormatTable() string {
 			formatValues("%.3g", r.summarize(attack, audited, func(result Result) float64 { return 100 * result.ForgedAccepted })),
 			math.Floor(1e4*computeMean(r.summarize(attack, audited, func(result Result) float64 { return result.HonestAccepted })))/100,
 			math.Floor(100*worstLab),
-			slices.MaxFunc(slices.Sorted(maps.Keys(reasonCounts)), func(a, b string) int { return cmp.Compare(reasonCounts[a], reasonCounts[b]) }))
+			slices.MaxFunc(slices.Sorted(maps.Keys(reasonCounts)), func(a, b string) int {
+				return cmp.Compare(reasonCounts[a], reasonCounts[b])
+			}))
 	}
 	return table.String()
 }

@@ -51,7 +51,8 @@ func (w *worker) exposeUpdates() {
 			return
 		}
 		go func() {
-			for suffix, pieces := range map[string][][]byte{"": event.Pieces, ciphertextSuffix: w.applyKeyStream(event.Round, event.Pieces)} {
+			ciphertext := w.applyKeyStream(event.Round, event.Pieces)
+			for suffix, pieces := range map[string][][]byte{"": event.Pieces, ciphertextSuffix: ciphertext} {
 				if err := os.WriteFile(w.getObservationPath(event.Round, self)+suffix, bytes.Join(pieces, nil), 0o600); err != nil {
 					w.logger.Warn("expose the update to the adversaries", "round", event.Round, "error", err)
 				}
