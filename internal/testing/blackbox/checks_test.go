@@ -149,7 +149,7 @@ func (c *checker) buildRounds() {
 			model, round.aggregateRoot = c.rounds[rollback.Round].model, zeroHash
 		} else if model != nil {
 			var results [][]byte
-			model, results = model.applyRound(updates, len(round.Decisions), current.Settings.Stripes)
+			model, results = model.applyRound(current, updates, len(round.Decisions))
 			round.aggregateRoot = current.computeAggregateRoot(e.round, results)
 		}
 		statement, next := c.encodeStatement(e.round, round.roundDocument, current)

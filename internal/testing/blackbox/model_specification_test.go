@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// modelState is immutable. It takes outer steps with the default rate and momentum.
+// modelState is immutable.
 type modelState struct{ weights, momenta []float32 }
 
 func newInitialModel() *modelState {
@@ -110,8 +110,8 @@ func encodeResult(updateCount int, gain int64, blocks []block) []byte {
 }
 
 // stepParameter relies on explicit conversions, which prevent fused multiplications and additions.
-func stepParameter(weight, momentum *float32, gradient float32) {
-	const rate, decay float32 = 0.7, 0.9
+func (c config) stepParameter(weight, momentum *float32, gradient float32) {
+	rate, decay := float32(c.Settings.Rate), float32(c.Settings.Momentum)
 	if *momentum = float32(decay**momentum) + gradient; math.Abs(float64(*momentum)) < 0x1p-60 {
 		*momentum = 0
 	}
@@ -119,7 +119,8 @@ func stepParameter(weight, momentum *float32, gradient float32) {
 }
 
 // applyRound returns the next model and the result of each stripe.
-func (m *modelState) applyRound(updates []updateID, activeCount, stripeCount int) (next *modelState, results [][]byte) {
+func (m *modelState) applyRound(c config, updates []updateID, activeCount int) (next *modelState, results [][]byte) {
+	stripeCount := c.Settings.Stripes
 	next = &modelState{slices.Clone(m.weights), slices.Clone(m.momenta)}
 	piecesByStripe := make([][]piece, stripeCount)
 	for _, id := range updates {
@@ -136,7 +137,7 @@ func (m *modelState) applyRound(updates []updateID, activeCount, stripeCount int
 			unit := float32(float64(decodeScale(b.code)*gain) / (1 << 47))
 			for offset, level := range b.levels {
 				parameter := 64*(index*stripeCount+stripe) + offset
-				stepParameter(&next.weights[parameter], &next.momenta[parameter], float32(float32(level)*unit))
+				c.stepParameter(&next.weights[parameter], &next.momenta[parameter], float32(float32(level)*unit))
 			}
 		}
 	}

@@ -21,6 +21,12 @@ func verifyMutations(t *testing.T, c *checker) {
 			}
 		}
 	}
+	// The first rounds suffice, and are quick to check again.
+	prefix, lastRound := c.record, min(report.round+4, len(c.rounds)-1)
+	prefix.exchanges = slices.DeleteFunc(slices.Clone(c.exchanges), func(e exchange) bool {
+		return e.start.After(c.rounds[lastRound].reportTime)
+	})
+	baseline := checkRecord(prefix).violations
 	addExchange := func(path string, variant, statusCode int, body string) func(*record) {
 		return func(r *record) {
 			e := report
@@ -80,10 +86,10 @@ func verifyMutations(t *testing.T, c *checker) {
 		{"minority", func(r *record) { r.isolations = []isolation{{[]int{report.lab}, report.round - 1, time.Now()}} }},
 		{"liveness", editAll(func(e *exchange) { e.end = e.end.Add(time.Duration(e.round) * 2 * finalizationLimit) })},
 	} {
-		mutated := c.record
-		mutated.exchanges = slices.Clone(c.exchanges)
+		mutated := prefix
+		mutated.exchanges = slices.Clone(prefix.exchanges)
 		mutation.apply(&mutated)
-		if len(checkRecord(mutated).violations[mutation.check]) == 0 {
+		if len(checkRecord(mutated).violations[mutation.check]) <= len(baseline[mutation.check]) {
 			t.Errorf("check %q passes a falsified record", mutation.check)
 		}
 	}

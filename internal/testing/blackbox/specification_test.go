@@ -79,8 +79,10 @@ type config struct {
 	Members  []member `toml:"member"`
 	Settings struct {
 		Stripes      int
-		BanRounds    int `toml:"ban_rounds"`
-		WarmupRounds int `toml:"holder_warmup_rounds"`
+		BanRounds    int     `toml:"ban_rounds"`
+		Rate         float64 `toml:"outer_rate"`
+		Momentum     float64 `toml:"outer_momentum"`
+		WarmupRounds int     `toml:"holder_warmup_rounds"`
 	}
 	networkID, digest hexBytes
 }
