@@ -62,7 +62,7 @@ type Settings struct {
 	// Stripes is the number of pieces of a payload: 1 is a flood, 0 chooses from the roster and model size.
 	Stripes int `toml:"stripes" json:"stripes"`
 	// HolderSampling has no effect. The genesis files and amendments of protocol version 1 have the key.
-	HolderSampling bool `toml:"holder_sampling" json:"holder_sampling"`
+	HolderSampling bool `toml:"holder_sampling,omitempty" json:"holder_sampling"`
 	// HolderSecurityBits bounds the probability per seed, as 2^-bits, that faulty nodes alone are enough
 	// for some stripe of a drawn ring. 0 keeps the fixed ring.
 	HolderSecurityBits int `toml:"holder_security_bits" json:"holder_security_bits"`
