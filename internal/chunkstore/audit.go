@@ -103,7 +103,8 @@ func (r *Round) auditPieces(job *dispersal.Audit) []audit.Verdict {
 		case err != nil:
 			job.Stripes &^= 1 << stripe
 		case fingerprint.ComputePiece(r.Layout, stripe, piece) != reader.getClaimedFingerprint():
-			verdicts = append(verdicts, audit.Verdict{Header: job.Header, Refusal: &audit.Refusal{Reason: audit.ReasonMalformed, Stripe: stripe}})
+			refusal := &audit.Refusal{Reason: audit.ReasonMalformed, Stripe: stripe}
+			verdicts = append(verdicts, audit.Verdict{Header: job.Header, Refusal: refusal})
 		default:
 			verdicts = append(verdicts, r.auditor.AddPiece(job.Header, stripe, piece)...)
 		}

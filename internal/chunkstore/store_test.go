@@ -221,7 +221,8 @@ func TestPieceWithAFalseFingerprintIsMalformed(t *testing.T) {
 
 func TestEveryValidModelAndStripeCountFitsAMessage(t *testing.T) {
 	for stripeCount := 1; stripeCount <= genesis.MaxStripes; stripeCount++ {
-		if size := roundPrefixBytes + newGeometry(genesis.MaxParameters, stripeCount).GetFrameSize(0); size > transport.MaxBulkMessageBytes {
+		size := roundPrefixBytes + newGeometry(genesis.MaxParameters, stripeCount).GetFrameSize(0)
+		if size > transport.MaxBulkMessageBytes {
 			t.Errorf("stripes = %d gives messages of %d bytes, limit is %d", stripeCount, size, transport.MaxBulkMessageBytes)
 		}
 	}

@@ -118,7 +118,8 @@ func (f Format) VerifyFrame(frame Frame) (chunkRoot signing.Hash, err error) {
 		}
 	}
 	if f.GetOrigin(id.Participant).hashPayload(node, frame.KeyCommitment()) != id.PayloadHash {
-		return node, fmt.Errorf("chunk %d of participant %d does not match payload hash %s", id.Index, id.Participant, id.PayloadHash.Short())
+		return node, fmt.Errorf("chunk %d of participant %d does not match payload hash %s",
+			id.Index, id.Participant, id.PayloadHash.Short())
 	}
 	return node, nil
 }

@@ -74,7 +74,8 @@ func TestDrawnThresholdsMeetTheSecurityBound(t *testing.T) {
 	logBinomial := func(n, k int) float64 { return combin.LogGeneralizedBinomial(float64(n), float64(k)) }
 	for depth := 1; depth <= nodeCount; depth++ {
 		for count := layout.Threshold(depth); count <= min(depth, faultBound); count++ {
-			probability += math.Exp(logBinomial(faultBound, count) + logBinomial(nodeCount-faultBound, depth-count) - logBinomial(nodeCount, depth))
+			logSampleCount := logBinomial(faultBound, count) + logBinomial(nodeCount-faultBound, depth-count)
+			probability += math.Exp(logSampleCount - logBinomial(nodeCount, depth))
 		}
 	}
 	if bits := -math.Log2(probability * float64(layout.Count())); bits < 50 || bits > 54 {

@@ -26,7 +26,8 @@ func (r *Round) checkDeliveries(now time.Duration) {
 	closedAt, isClosed := r.closedAt.Get()
 	graceEnd, _ := r.Consensus.GraceEnd()
 	interval, timeout, deliveryTimeout := r.timing.TransferPoll(), r.timing.ProgressTimeout(), r.timing.DeliveryTimeout()
-	lastDelivery, uploadTimeout := graceEnd-r.timing.Grace()+deliveryTimeout, uploadTimeoutFactor*r.getSlowestUploadTime(r.Geometry.ChunkCount)
+	earliestEnd, latestEnd := closedAt-r.timing.HeaderSpread()+deliveryTimeout, graceEnd-r.timing.Grace()+deliveryTimeout
+	uploadTimeout := uploadTimeoutFactor * r.getSlowestUploadTime(r.Geometry.ChunkCount)
 	r.starvedChunks = 0
 	for index := range r.entries {
 		e, missing := &r.entries[index], r.missing[index]
@@ -42,7 +43,7 @@ func (r *Round) checkDeliveries(now time.Duration) {
 				e.state, e.hasTimedOut = stateKeyless, true
 			}
 		case stateRevealed:
-			isTooSlow := isClosed && now >= max(min(e.headerAt+uploadTimeout, lastDelivery), closedAt+deliveryTimeout-r.timing.HeaderSpread())
+			isTooSlow := isClosed && now >= max(min(e.headerAt+uploadTimeout, latestEnd), earliestEnd)
 			e.hasTimedOut = missing != 0 && ((isStalled && e.starvedFor >= timeout/3) || (isTooSlow && e.starvedFor >= timeout))
 		}
 		isAwaited := e.state == stateAccepted || (e.state == stateRevealed && !e.hasTimedOut)

@@ -140,7 +140,8 @@ func (r *Round) visitOffers(s *source, visit func(genesis.Participant, priority,
 	p := s.peer
 	if s == &p.asHolder {
 		for _, participant := range r.queue {
-			if candidates := r.missing[participant] &^ r.pending[participant] & p.available[participant]; candidates != 0 && participant != p.id {
+			candidates := r.missing[participant] &^ r.pending[participant] & p.available[participant]
+			if candidates != 0 && participant != p.id {
 				if best, chunks := r.selectBest(participant, candidates); !visit(participant, best, chunks) {
 					return
 				}

@@ -80,8 +80,10 @@ func newFixture(t testing.TB, isFull bool, linkMbit float64) *fixture {
 		Geometry: update.NewGeometry(availability.GetCodecLayout(config)),
 	}
 	f := &fixture{
-		t: t, dag: &fakeConsensus{timely: lattice.NewBits(labCount), resolved: lattice.NewBits(labCount), disputed: lattice.NewBits(labCount)},
-		requests: map[genesis.Participant][]chunkKey{}, messages: map[genesis.Participant][]Message{}, sentCounts: map[genesis.Participant]int{},
+		t:        t,
+		dag:      &fakeConsensus{timely: lattice.NewBits(labCount), resolved: lattice.NewBits(labCount), disputed: lattice.NewBits(labCount)},
+		requests: map[genesis.Participant][]chunkKey{}, messages: map[genesis.Participant][]Message{},
+		sentCounts: map[genesis.Participant]int{},
 	}
 	for creator := range f.dag.pieceCounts {
 		f.dag.pieceCounts[creator] = labCount * stripeCount

@@ -43,8 +43,9 @@ type progressSample struct {
 func (r *Round) initializeHolders() {
 	nodeCount := r.Layout.NodeCount()
 	r.holders = holders{
-		sureChunks: r.getChunks(r.Layout.SureStripes(r.creator)), samples: make([]progressSample, 1), chunksByDepth: map[int]update.ChunkSet{},
-		sureCounts: make([]int, nodeCount), noted: make([]int, nodeCount), isLagging: make([]bool, nodeCount),
+		sureChunks: r.getChunks(r.Layout.SureStripes(r.creator)), samples: make([]progressSample, 1),
+		chunksByDepth: map[int]update.ChunkSet{},
+		sureCounts:    make([]int, nodeCount), noted: make([]int, nodeCount), isLagging: make([]bool, nodeCount),
 	}
 	r.heldChunks, r.heldDepth = r.sureChunks, r.Layout.SureDepth()
 	for stripe := range r.Layout.Count() {

@@ -47,6 +47,7 @@ func formatAdversary(kind, nodes string) string {
 
 func TestFaultyHoldersCostNoHonestUpdate(t *testing.T) {
 	const early, publishedBytes = "[[publish]]\nbefore_deadline = '16s'\n", 60 * 15.6e6
+	cheaters := formatAdversary("withhold", "40-44") + formatAdversary("withhold_key", "45-49") + formatAdversary("drip", "50-58")
 	for _, test := range []struct {
 		name, suffix string
 		// maxSeconds counts from the last publish to the decision. maxShare is that of the published bytes at the busiest node.
@@ -60,13 +61,14 @@ func TestFaultyHoldersCostNoHonestUpdate(t *testing.T) {
 		{"slow serve", early + formatAdversary("slow_serve", "0-3"), 60, 0.75},
 		{"fetch only", early + formatAdversary("fetch_only", "0-3"), 60, 0.75},
 		{"wrong results", early + formatAdversary("wrong_model", "0-3"), 32, 0.8},
-		{"cheating labs", formatAdversary("withhold", "40-44") + formatAdversary("withhold_key", "45-49") + formatAdversary("drip", "50-58"), 33, 0.45},
+		{"cheating labs", cheaters, 33, 0.45},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			report := simulateRounds(t, 1, test.suffix)
 			round := report.Rounds[0]
 			if len(report.Violations) > 0 || round.TimelyHonestCount < 41 || round.TimelyHonestAcceptedCount < round.TimelyHonestCount {
-				t.Errorf("%d of %d honest updates are accepted: %v", round.TimelyHonestAcceptedCount, round.TimelyHonestCount, report.Violations)
+				t.Errorf("%d of %d honest updates are accepted: %v",
+					round.TimelyHonestAcceptedCount, round.TimelyHonestCount, report.Violations)
 			}
 			seconds, share := round.PublishToDecisionSeconds.Max, round.PayloadBytesReceived.Max/publishedBytes
 			if t.Logf("%.1f s, %.2f of the bytes", seconds, share); seconds > test.maxSeconds || share > test.maxShare {

@@ -11,8 +11,8 @@ import (
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
-// maxHellos bounds a peer's hellos on one link in one round. Each costs a pass over all updates.
-const maxHellos = 16
+// maxGreetings bounds a peer's hellos and replies on one link in one round. Each costs a pass over all updates.
+const maxGreetings = 16
 
 // peer is one neighbour's state in one round.
 type peer struct {
@@ -33,7 +33,7 @@ type peer struct {
 type link struct {
 	// isOpen says that the peer is known to have the round open.
 	isOpen, hasSentReveal bool
-	helloCount            int
+	greetingCount         int
 	interest              update.ChunkSet
 	// available holds the chunks that the peer announced, by participant. If either end is a light node, its one
 	// element is for that node's payload.
@@ -115,20 +115,21 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 		return err
 	}
 	if message.IsHello {
-		if p.helloCount++; p.helloCount > maxHellos {
-			return fmt.Errorf("more than %d hellos in round %d", maxHellos, r.Round)
-		}
 		r.cancelRequests(p)
 		clear(p.available)
 		p.deferred = nil
 		p.outbox.IsReply, p.outbox.Interest = true, r.interest
 	}
-	if message.IsHello || message.IsReply {
+	isGreeting := message.IsHello || message.IsReply
+	if isGreeting {
+		if p.greetingCount++; p.greetingCount > maxGreetings {
+			return fmt.Errorf("more than %d hellos and replies in round %d", maxGreetings, r.Round)
+		}
 		p.isOpen, p.interest, p.activeAt = true, 0, now
-		p.outbox.FirstCopies = p.assigned
+		p.outbox.FirstCopies, p.outbox.Announcements = p.assigned, nil
 		r.sendClosing(p)
 	}
-	if added := message.Interest &^ p.interest; added != 0 || message.IsHello || message.IsReply {
+	if added := message.Interest &^ p.interest; added != 0 || isGreeting {
 		p.interest |= added
 		r.announceStored(p, added)
 	}
@@ -156,8 +157,11 @@ func (r *Round) validateMessage(p *peer, message *Message) error {
 	if (message.Interest|message.FirstCopies)&^r.Geometry.AllChunks() != 0 {
 		return fmt.Errorf("chunk set exceeds %d chunks", r.Geometry.ChunkCount)
 	}
-	if count := max(message.Requests.Count(), message.Rejections.Count()); count > maxPendingChunks || (count > 0 && !p.isFull && len(message.Requests) > 0) {
-		return fmt.Errorf("%d requests or rejections, expected at most %d, and no request from a light node", count, maxPendingChunks)
+	if count := max(message.Requests.Count(), message.Rejections.Count()); count > maxPendingChunks {
+		return fmt.Errorf("%d requests or rejections, expected at most %d", count, maxPendingChunks)
+	}
+	if !p.isFull && len(message.Requests) > 0 {
+		return errors.New("a light node requests chunks")
 	}
 	return nil
 }

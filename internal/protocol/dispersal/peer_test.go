@@ -34,11 +34,11 @@ func TestInvalidAndExcessiveMessagesAreErrors(t *testing.T) {
 			t.Errorf("a light node may send %+v", message)
 		}
 	}
-	for range maxHellos {
-		f.receive(peer, Message{IsHello: true})
+	for index := 1; index < maxGreetings; index++ {
+		f.receive(peer, Message{IsHello: index%2 == 0, IsReply: index%2 == 1})
 	}
-	if f.tryReceive(peer, Message{IsHello: true}) == nil {
-		t.Errorf("more than %d hellos are no error", maxHellos)
+	if f.tryReceive(peer, Message{IsReply: true}) == nil {
+		t.Errorf("more than %d hellos and replies are no error", maxGreetings)
 	}
 }
 
@@ -59,8 +59,8 @@ func TestRepeatedRequestsAreServedOnlyWithinAQuota(t *testing.T) {
 
 func FuzzPeerMessages(fuzzer *testing.F) {
 	valid := Message{
-		Round: 1, IsHello: true, Interest: 3, FirstCopies: 5, Announcements: listChunks(allChunks, lightLab), Requests: listChunks(3, lightLab),
-		Rejections: listChunks(1<<15, lightLab), ClosingProof: []byte(validProof), Reveal: make([]byte, 64),
+		Round: 1, IsHello: true, Interest: 3, FirstCopies: 5, Announcements: listChunks(allChunks, lightLab),
+		Requests: listChunks(3, lightLab), Rejections: listChunks(1<<15, lightLab), ClosingProof: []byte(validProof), Reveal: make([]byte, 64),
 	}
 	for _, message := range invalidMessages {
 		message.Round = 1
@@ -73,7 +73,9 @@ func FuzzPeerMessages(fuzzer *testing.F) {
 		lab, peers := newLab(t)
 		for _, data := range [][]byte{first, second} {
 			// An error is the expected outcome of most inputs, and a panic is the failure.
-			_, _, _ = holder.machine.Receive(holder.now, peer, data), holder.machine.Receive(holder.now, lightLab, data), lab.machine.Receive(lab.now, peers[0], data)
+			_ = holder.machine.Receive(holder.now, peer, data)
+			_ = holder.machine.Receive(holder.now, lightLab, data)
+			_ = lab.machine.Receive(lab.now, peers[0], data)
 			holder.advance(time.Second)
 			lab.advance(time.Second)
 		}
@@ -82,7 +84,9 @@ func FuzzPeerMessages(fuzzer *testing.F) {
 
 func TestBaseNeighborsAreBoundedAndHoldEveryStripe(t *testing.T) {
 	for _, nodeCount := range []int{4, 7, 45, 150, 600, 1000} {
-		config := testnetwork.New(nodeCount+10, nodeCount, func(file *genesis.File) { file.Model.Tensors[0].Shape = []int{40_000_000} }).Config
+		config := testnetwork.New(nodeCount+10, nodeCount, func(file *genesis.File) {
+			file.Model.Tensors[0].Shape = []int{40_000_000}
+		}).Config
 		drawn := availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: 100})
 		for _, layout := range []*availability.Layout{availability.NewLayout(config), drawn} {
 			links := make([][]genesis.Participant, len(config.Members))

@@ -73,7 +73,8 @@ func TestLabWithSilentNeighborsReachesEveryFullNodeAndSaysWhy(t *testing.T) {
 			requested[peer] = true
 		}
 	}
-	if problem := f.DescribeUploadProblem(); len(requested) != fullNodeCount || !strings.Contains(problem, "only 0 of the update's 16 chunks") {
+	problem := f.DescribeUploadProblem()
+	if len(requested) != fullNodeCount || !strings.Contains(problem, "only 0 of the update's 16 chunks") {
 		t.Errorf("the lab has tried %d of %d full nodes, and reports %q", len(requested), fullNodeCount, problem)
 	}
 	f.MarkDecided()

@@ -106,9 +106,9 @@ type Round struct {
 	// announcements holds the chunks stored since the last step.
 	announcements ChunkList
 
-	closedAt           machine.Deadline
-	nextStep, nextPoll machine.Deadline
-	lastStep           time.Duration
+	closedAt               machine.Deadline
+	nextStep, nextPoll     machine.Deadline
+	lastStep, transferLead time.Duration
 
 	holders
 	downloads
@@ -132,6 +132,7 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	}
 	r.creator, _ = r.Config.CreatorIndex(r.Self)
 	r.labCount = len(r.order)
+	r.transferLead = r.computeTransferLead()
 	if r.isFull() {
 		r.initializeHolders()
 		r.initializeDownloads()

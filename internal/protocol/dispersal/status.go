@@ -31,9 +31,12 @@ func (r *Round) GetPublishLead() time.Duration {
 		uploadTime = 0
 	}
 	uploadLead := cmp.Or(r.machine.uploadTime, uploadTime)*3/2 - r.timing.DeliveryTimeout()/2
+	return min(r.timing.PublishMargin()+max(uploadLead, r.transferLead, 0), r.timing.MaxPublishLead())
+}
+
+func (r *Round) computeTransferLead() time.Duration {
 	transferTime := time.Duration(float64(r.estimateTransferTime(r.Layout.FaultyDepth())) / reliableLinkShare)
-	transferLead := transferTime + r.timing.HolderTimeout() + r.timing.Feedback() - r.timing.Grace()
-	return min(r.timing.PublishMargin()+max(uploadLead, transferLead, 0), r.timing.MaxPublishLead())
+	return transferTime + r.timing.HolderTimeout() + r.timing.Feedback() - r.timing.Grace()
 }
 
 // DescribeUploadProblem returns why the node's update may be refused as unavailable, or "".
@@ -47,7 +50,7 @@ func (r *Round) DescribeUploadProblem() string {
 	case own == nil:
 		return ""
 	case own.attemptCount > 1 && own.acknowledged != r.Geometry.AllChunks():
-		return fmt.Sprintf("full nodes have stored only %d of the update's %d chunks: either the audit refuses its header, or its uplink fails; %s",
+		return fmt.Sprintf("full nodes have stored only %d of the update's %d chunks: its header is refused, or the uplink fails; %s",
 			own.acknowledged.Count(), r.Geometry.ChunkCount, connectivity())
 	case m.isIsolated():
 		return connectivity() + ", which must relay its update; check its outbound connections"

@@ -67,7 +67,8 @@ func (t *Transfer) CloseRound() {
 func (t *Transfer) Receive(now time.Duration, peer genesis.Participant, data []byte) error {
 	t.now = now
 	message, err := dispersal.DecodeMessage(data)
-	if err == nil && message.Round == t.options.Round && t.options.Config.IsFull(peer) && t.startAttack(scenario.AdversaryFetchOnly) != nil {
+	isFromHolder := err == nil && message.Round == t.options.Round && t.options.Config.IsFull(peer)
+	if isFromHolder && t.startAttack(scenario.AdversaryFetchOnly) != nil {
 		reply := dispersal.Message{Round: message.Round}
 		if message.IsHello || message.IsReply {
 			reply.Interest, t.requestCounts[peer] = t.options.Geometry.AllChunks(), 0
