@@ -65,3 +65,8 @@ neither fits behind the file-system interface that the crash tests use.
 - **`O_DIRECT`** avoids page-cache allocation, but aggregation would then read 3.1 GB from the disk on the critical path.
 - **Accumulating pieces as they arrive** would remove the last read. The clip needs the median over the accepted updates, which
   are known only after the decision.
+
+## Checking reads
+
+A bit that flipped on disk after the endorsement was aggregated and signed for. Verifying the Merkle proof again needs a whole chunk and SHA-256, while the aggregation reads 14 kB at a time.
+So the node keeps a CRC-32C per 2 KiB in memory, taken while the verified chunk was there: 6 MB for a round of 3.1 GB. The checksums defend against the disk, not against peers.

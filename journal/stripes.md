@@ -86,3 +86,7 @@ itself, since the last signers of a certificate could grind it. `homomorphic-com
 
 Stripes add the attestations and the exchange of results, about four one-way delays. At 1 Gbit/s that equals two thirds of about 64 MB, so smaller
 rounds flood. This threshold is derived, not measured.
+
+That threshold assumed 1 Gbit/s. On 10 Mbit/s links a round of 38 MB flooded, and took 2.5 times as long as with stripes. The loss is one-sided: stripes cost a fast link at most 0.4 s.
+Protocol version 2 therefore stripes from 1 MB on, with as many stripes as keep a piece above 2 kB. It does not read `link_mbit`, whose default would repeat the mistake.
+Takeover and sampling have since been replaced; see `fetch-rule.md`.

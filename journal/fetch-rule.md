@@ -1,0 +1,68 @@
+# The fetch rule
+
+**Problem.** Release 0.2.0 answered a slow or missing holder with ten timer heuristics in one object, outside the simulator. When 30% of 45 full
+nodes froze just after the labs had published, it accepted 74% of the honest updates. One slow node held most rounds for the whole grace period.
+
+Figures here are simulated at true size with 45 full nodes at three sites, one seed each, unless they say otherwise. Times count from the last
+publish. Those marked * come from an earlier harness that ended at the attestations, about 0.8 s before the model. `docs/performance.md` has the real runs.
+
+## The plan, and two departures from it
+
+The plan was one rule without any detection: fetch the sure stripes, and then, instead of idling, the unendorsed piece in whose stripe the node ranks best.
+A coarse model of it, without a neighbour graph or uplinks, ended 3 to 9 s above the lower bound. The rule is kept as the safety net, which nothing
+can evade. Two things were added, by reasoning before the first run:
+
+1. **Held stripes go update by update, and include those of lagging creators.** An approval needs all home pieces of an update, so a node that fetched
+   stripe by stripe could judge nothing until its last stripe. Before closing there are no endorsements, so some measure of a holder's progress was needed
+   anyway. The same measure after closing lets the next holders start before the first group ends. It counts pieces, not updates: a node that holds 20 stripes
+   completes updates at half the rate, and would otherwise make its successors step in too.
+2. **A piece counts as unendorsed only 1.5 s after the node's own verdict.** When labs publish early, all keys arrive at once and everything is unendorsed for
+   the seconds that the audit takes. With the delay such a round moves 33.5% of the published bytes.
+
+## What each change gained
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| A neighbour's own payload has its own window | A third of the labs drip* | 46.7 s | 26.9 s |
+| | A third withhold* | 37.9 s | 22.1 s |
+| The sure pieces of an update are audited together, so that they share a bitmap | Gossip per node, no faults* | 3.6 MB | 1.9 MB |
+| 12 near links per side instead of 8, with a bound on the ranks that step in | No faults* | 31.9 s, 3.77 GB | 28.9 s, 3.30 GB |
+| The same, with a credit ratio of 8 instead of 2 | f adjacent nodes only fetch* | 302 of 586 accepted | all |
+| Neighbours in debt share 65% and at least 5% of the link, not 80% and 10% | The cut in that case; the grace period ends at 66 s* | 64.0 s | 58.4 s |
+| All windows together are bounded, and first copies belong to their group | 60 labs on 16 Mbit/s links, a third of the need | 0 of 60 accepted | 13 |
+
+The first two changes were made together with the new credit ratio, and affect different cases. Neither change of the last row helped alone.
+
+## Wrong guesses
+
+- **The debt rule slows distant nodes.** Nodes 250 ms away reached 80% of their link rate, and whoever is behind has nothing to give. Raising the credit ratio from 2 to 8 gained
+  nothing (30.3 s, then 31.9 s*). More links did: a connection carries 2.5 MB per round trip. With them, turning the rule off gains 0.1 s.
+- **A lab's further copies should wait for the holders' backlog,** because they ignore the order of updates. That saved no update on overloaded links, and with f adjacent
+  censors it delayed the decision by about 4 s; with nodes that only fetch it lost 42 updates. It was reverted. The report had hidden that loss: a round that closed early
+  made every rejected update count as late.
+- **An update that is missing for 1 s on an idle link is withheld.** In a round without faults one node signed `unavailable` for two honest updates, which were on their way
+  through a slow neighbour. Chunks that a reliable holder offers no longer count. A timeout also stays unsigned until the cut waits for nothing else, because f faulty
+  refusals and one mistaken one make every node stop waiting.
+
+## Tried without enough gain
+
+| Variant, no faults* | Time | Cost |
+|---|---|---|
+| As built | 28.8 s | A light node sends 16 MB |
+| Queueing target of 100 ms or 350 ms, not 200 ms | 28.8 s; 29.1 and 29.5 s | |
+| Light nodes supply every neighbour | 28.3 s | A light node sends 46 MB, and up to 74 MB |
+
+The bytes take 25.1 s, the start 0.4 s, and five disseminations across three sites over 2 s. The last chunks spread in about one more second.
+
+## Not built
+
+- **A weighted fair queue at the sender.** A queue forms there only if the sender knows that its uplink is full. Writes complete into kernel buffers, and acknowledgements can be
+  sent early. So the debt rule uses the configured link rate. On links far below it, the rule does nothing, and neighbours get TCP's equal shares.
+- **Shortage reports and referrals,** by which a lab dialed a starving holder. Any neighbour of the lab now relays instead, which also serves a lab that cannot dial that holder.
+- **Windows that adapt to links far below `link_mbit`.** With 260 kB chunks on 16 Mbit/s links and `link_mbit = 100`, requests queue for longer than their timeout, and no update was accepted.
+  At 163 Mbit/s and the default of 1000, 22% were.
+
+## Size
+
+The rule did not make the code smaller. Package `payload` had 3,646 lines. `dispersal`, `chunkstore` and `update` have 3,240 with sealing, checksums, drawn rings and the publish advice,
+and `aggregation` and `fetch`, which also took over the node's model worker, have 2,180.
