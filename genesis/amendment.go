@@ -77,7 +77,7 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 	if !hasAction && amendment.Settings["audit"] == nil && next.Settings == c.Settings && slices.Equal(next.Members, c.Members) {
 		return nil, errors.New("the amendment changes nothing")
 	}
-	if err := next.buildIndexes(); err != nil {
+	if err := next.buildIndexes(c); err != nil {
 		return nil, err
 	}
 	var err error

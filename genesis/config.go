@@ -80,8 +80,16 @@ func (c *Config) FindParticipant(key signing.PublicKey) (Participant, bool) {
 	return participant, found
 }
 
-// buildIndexes validates Settings and Members, and fills the fields derived from them.
-func (c *Config) buildIndexes() error {
+func (c *Config) findOrCreateVerifier(key signing.PublicKey) (*signing.Verifier, error) {
+	if participant, found := c.FindParticipant(key); found {
+		return c.Verifier(participant), nil
+	}
+	return signing.NewVerifier(key)
+}
+
+// buildIndexes validates Settings and Members, and fills the fields derived from them. It shares the verifiers of
+// unchanged keys with previous, which is the zero Config before round 1.
+func (c *Config) buildIndexes(previous *Config) error {
 	if err := errors.Join(c.Settings.Validate(), checkRange("member count", len(c.Members), MinFullNodes, MaxMembers)); err != nil {
 		return err
 	}
@@ -93,7 +101,7 @@ func (c *Config) buildIndexes() error {
 		if member.Removed {
 			continue
 		}
-		verifier, err := signing.NewVerifier(member.PublicKey)
+		verifier, err := previous.findOrCreateVerifier(member.PublicKey)
 		if err := errors.Join(err, member.validateText()); err != nil {
 			return fmt.Errorf("member %d: %w", index, err)
 		}

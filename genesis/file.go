@@ -74,7 +74,7 @@ func Parse(text []byte) (*Config, error) {
 		NetworkID: networkID, Digest: networkID, FirstRound: 1,
 		Name: file.Name, Settings: file.Settings, Model: file.Model, Members: file.Members,
 	}
-	if err := config.buildIndexes(); err != nil {
+	if err := config.buildIndexes(&Config{}); err != nil {
 		return nil, err
 	}
 	// Running networks of version 1 were founded without these rules.
