@@ -29,6 +29,10 @@ type chunkFile struct {
 	// slotCount counts the allocated slots, and writeCount the completed writes.
 	slotCount, writeCount atomic.Int64
 
+	// allocationLock keeps Reserve from overwriting a slot that is being allocated.
+	allocationLock chan struct{}
+	reservedCount  int64
+
 	// syncLock guards the following fields. It is a channel, so that waiting for it lets virtual time pass in tests.
 	syncLock    chan struct{}
 	syncedCount int64
@@ -66,7 +70,10 @@ func (r *Round) openFile() error {
 	if err != nil {
 		return err
 	}
-	r.file = &chunkFile{File: file, slotBytes: r.FrameHeaderBytes() + r.ChunkBytes, syncLock: make(chan struct{}, 1)}
+	r.file = &chunkFile{
+		File: file, slotBytes: r.FrameHeaderBytes() + r.ChunkBytes,
+		allocationLock: make(chan struct{}, 1), syncLock: make(chan struct{}, 1),
+	}
 	if err = s.FS.SyncDirectory(s.Directory); err == nil && !isNew {
 		err = r.recoverChunks()
 	}
@@ -125,7 +132,9 @@ func (r *Round) recoverChunks() error {
 // storeFrames writes verified frames to consecutive slots. Small ones share one write.
 func (r *Round) storeFrames(frames []update.Frame, chunkRoots []signing.Hash) error {
 	slotBytes := r.file.slotBytes
+	r.file.allocationLock <- struct{}{}
 	offset := (r.file.slotCount.Add(int64(len(frames))) - int64(len(frames))) * int64(slotBytes)
+	<-r.file.allocationLock
 	data := []byte(frames[0])
 	if len(frames) > 1 {
 		buffer := getScratch(len(frames) * slotBytes)
@@ -166,7 +175,7 @@ func (r *Round) closeFile(isObsolete bool) error {
 	}
 	// The space that one round with many faults needed is given back.
 	size, err := r.file.Size()
-	if used := r.file.slotCount.Load() * int64(r.file.slotBytes); err == nil && size > used+used/4 {
+	if used := max(r.file.slotCount.Load(), r.file.reservedCount) * int64(r.file.slotBytes); err == nil && size > used+used/4 {
 		err = r.file.Truncate(used)
 	}
 	return errors.Join(err, r.file.Close(), s.FS.Rename(s.getFileName(r.Round), path.Join(s.Directory, spareFileName)))

@@ -4,6 +4,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/update"
@@ -29,6 +30,10 @@ func (s *storage) OpenPayloads(options replica.PayloadOptions) (contents replica
 		return contents, err
 	}
 	s.chunks, s.auditRound, contents.Stored = chunks, auditRound, chunks.ListStored()
+	if creator, isFull := options.Config.CreatorIndex(options.Self); isFull && options.Config.AcceptsUpdates() {
+		stripes := options.HomeStripes | availability.NewRoundLayout(options.RoundContext).SureStripes(creator)
+		chunks.Reserve(len(options.Config.Members) * stripes.Count() * options.Geometry.ChunksPerPiece)
+	}
 	if own := options.OwnHeader; own != nil {
 		id := update.ID{Participant: own.Participant, PayloadHash: own.PayloadHash}
 		if key, isStored := chunks.FindKey(id, update.DeriveSealKey(n.options.Key, networkID, options.Round)); isStored {

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 )
 
-// batchBytes is the amount of ciphertext that a socket accumulates per write system call.
+// batchBytes is the amount of ciphertext that a socket accumulates per system call.
 const batchBytes = 128 << 10
 
 var batchPool = sync.Pool{New: func() any {
@@ -15,11 +15,16 @@ var batchPool = sync.Pool{New: func() any {
 }}
 
 // socket sits below TLS. It counts wire bytes, and coalesces TLS records, for each of which crypto/tls would
-// otherwise make a system call.
+// otherwise make a system call, in both directions.
 type socket struct {
 	net.Conn
 	bytesRead, bytesWritten atomic.Uint64
 	counters                atomic.Pointer[trafficCounters] // Set once the peer is authenticated.
+
+	// The reader owns these. unread is the rest of readBatch.
+	readBatch      *[]byte
+	unread         []byte
+	hasReadBacklog bool
 
 	writeMutex sync.Mutex // The TLS reader also writes: alerts and key updates.
 	batch      *[]byte
@@ -31,8 +36,29 @@ func (s *socket) attachCounters(counters *trafficCounters) {
 	s.counters.Store(counters)
 }
 
+// Read takes a batch at once while the peer sends faster than TLS reads. Otherwise it waits without holding one.
 func (s *socket) Read(buffer []byte) (int, error) {
+	if s.readBatch == nil && !s.hasReadBacklog {
+		return s.readThrough(buffer)
+	}
+	var err error
+	if s.readBatch == nil {
+		var count int
+		s.readBatch = batchPool.Get().(*[]byte)
+		count, err = s.readThrough((*s.readBatch)[:batchBytes])
+		s.unread = (*s.readBatch)[:count]
+	}
+	count := copy(buffer, s.unread)
+	if s.unread = s.unread[count:]; len(s.unread) == 0 {
+		batchPool.Put(s.readBatch)
+		s.readBatch, s.unread = nil, nil
+	}
+	return count, err
+}
+
+func (s *socket) readThrough(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
+	s.hasReadBacklog = count == len(buffer) && count >= tlsRecordBytes/2
 	s.bytesRead.Add(uint64(count))
 	if counters := s.counters.Load(); counters != nil {
 		counters.wireReceived.Add(uint64(count))

@@ -1,0 +1,34 @@
+package chunkstore
+
+// reserveStepBytes bounds the time for which a reservation delays the first chunk.
+const reserveStepBytes = 1 << 20
+
+// Reserve extends the chunk file to about chunkCount slots in the background, until the first chunk is stored.
+// That moves the cost of allocating its pages and blocks from a node's first transfer into the idle time before it.
+func (r *Round) Reserve(chunkCount int) {
+	f := r.file
+	f.reservedCount = int64(chunkCount)
+	size, err := f.Size()
+	end := f.reservedCount*int64(f.slotBytes) - reserveStepBytes
+	if err != nil || size >= end {
+		return
+	}
+	r.users.Go(func() {
+		zeros := make([]byte, reserveStepBytes)
+		for size < end && r.ctx.Err() == nil && f.writeIfUnused(zeros, size) {
+			size += reserveStepBytes
+		}
+		r.reportFailure(f.syncWrites(f.writeCount.Add(1)))
+	})
+}
+
+// writeIfUnused reports whether it wrote data. An error is no disk failure, because the round may need less space.
+func (f *chunkFile) writeIfUnused(data []byte, offset int64) bool {
+	f.allocationLock <- struct{}{}
+	defer func() { <-f.allocationLock }()
+	if f.slotCount.Load() > 0 {
+		return false
+	}
+	_, err := f.WriteAt(data, offset)
+	return err == nil
+}
