@@ -120,12 +120,9 @@ func (f faultInjector) partition() {
 // replaceDisk restarts one node with an empty data directory or an earlier copy.
 func (f faultInjector) replaceDisk(isOld bool) {
 	lab := f.shuffleLabs()[0]
-	data, backup := f.getPath(lab, "data"), f.getPath(lab, "backup")
 	var flags []string
 	if isOld {
-		f.processes[lab].stopProcess(syscall.SIGKILL)
-		mustSucceed(f.t, os.CopyFS(backup, os.DirFS(data)))
-		f.startNode(lab)
+		f.backUpDisk(lab)
 		f.sleepUpTo(2 * roundPeriod)
 		if f.random.IntN(2) == 0 {
 			flags = []string{"--restored"}
@@ -133,8 +130,20 @@ func (f faultInjector) replaceDisk(isOld bool) {
 			f.record.undeclaredCopies = append(f.record.undeclaredCopies, lab)
 		}
 	} else {
-		mustSucceed(f.t, os.Mkdir(backup, 0o700))
+		mustSucceed(f.t, os.Mkdir(f.getPath(lab, "backup"), 0o700))
 	}
+	f.restoreDisk(lab, flags...)
+}
+
+// backUpDisk copies the data directory of a killed node, and restarts the node.
+func (f faultInjector) backUpDisk(lab int) {
+	f.processes[lab].stopProcess(syscall.SIGKILL)
+	mustSucceed(f.t, os.CopyFS(f.getPath(lab, "backup"), os.DirFS(f.getPath(lab, "data"))))
+	f.startNode(lab)
+}
+
+func (f faultInjector) restoreDisk(lab int, flags ...string) {
+	data, backup := f.getPath(lab, "data"), f.getPath(lab, "backup")
 	f.processes[lab].stopProcess(syscall.SIGKILL)
 	f.clients[lab].diskGeneration.Add(1)
 	mustSucceed(f.t, os.RemoveAll(data))

@@ -17,6 +17,7 @@ var recoveryFaults = []fault{
 	{"damaged files", faultInjector.damageFiles, true},
 	{"rollback", faultInjector.rollBackModel, true},
 	{"frozen host replaced", faultInjector.replaceFrozenHost, true},
+	{"snapshot behind a partition", faultInjector.restoreSnapshotInMinority, true},
 }
 
 // damageFiles corrupts, truncates or deletes half of a stopped node's certificate, model and payload files.
@@ -54,6 +55,22 @@ func (f faultInjector) damageFile(path string) error {
 		return os.Remove(path)
 	}
 	return os.WriteFile(path, data, 0o600)
+}
+
+// restoreSnapshotInMinority restarts a node from an undeclared copy of its disk. At first it reaches only one
+// other node, which has been cut off with it for a while.
+func (f faultInjector) restoreSnapshotInMinority() {
+	labs := f.shuffleLabs()
+	lab := labs[0]
+	f.backUpDisk(lab)
+	f.isResetting.Store(f.random.IntN(2) == 0)
+	f.sleepUpTo(roundPeriod)
+	f.sideMask.Store(1<<lab | 1<<labs[1])
+	f.sleepUpTo(3 * roundPeriod)
+	f.record.undeclaredCopies = append(f.record.undeclaredCopies, lab)
+	f.restoreDisk(lab)
+	f.sleepUpTo(2 * roundPeriod)
+	f.sideMask.Store(0)
 }
 
 // rollBackModel returns to one of the last models, and kills a node while that takes effect.
