@@ -234,7 +234,7 @@ func TestF9LaterHolderOverridesACensor(t *testing.T) {
 	c.runUntil(20 * time.Second)
 	successor := c.nodes[layout.Order(0)[layout.MinDepth()]]
 	shortfall := successor.Shortfall(victim)
-	if !shortfall.Contains(0) || successor.IsResolved(6) {
+	if !shortfall.Contains(0) || successor.Resolved().Has(6) {
 		t.Fatalf("shortfall is %b, expected stripe 0", shortfall)
 	}
 	successor.Endorse(c.now, victim, shortfall)

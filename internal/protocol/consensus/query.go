@@ -57,11 +57,6 @@ func (r *Round) Timely() lattice.Bits { return r.timely }
 // Layout returns Options.Layout.
 func (r *Round) Layout() *availability.Layout { return r.layout }
 
-// IsResolved reports whether participant is in Resolved.
-func (r *Round) IsResolved(participant genesis.Participant) bool {
-	return r.graph.IsEligible(participant) && r.Resolved().Has(int(participant))
-}
-
 // Shortfall returns the stripes of header's payload that lack enough endorsements.
 func (r *Round) Shortfall(header certificate.Header) availability.StripeSet {
 	var shortfall availability.StripeSet

@@ -22,8 +22,8 @@ type resolution struct {
 	hasNewVerdicts bool
 	// uncounted holds, by stripe, the updates with endorsements that enoughEndorsed does not reflect yet.
 	uncounted []lattice.Bits
-	// counter is nil if it is out of date.
-	counter *voting.EndorsementCounter
+	// isCounterLoaded says that Round.counter has the endorsements of followed.
+	isCounterLoaded bool
 
 	enoughEndorsed                 []lattice.Bits // by stripe
 	acceptable, disputed, resolved lattice.Bits
@@ -101,7 +101,7 @@ func (r *Round) countEndorsement(creator int, stripes availability.StripeSet, be
 	}
 	for index, word := range after {
 		if added := word &^ before.Word(index); added != 0 {
-			r.counter = nil
+			r.isCounterLoaded = false
 			for stripe := range stripes.All() {
 				r.uncounted[stripe][index] |= added
 			}
@@ -143,8 +143,9 @@ func (r *Round) refreshStripe(stripe int) lattice.Bits {
 	if uncounted.RemoveAll(endorsed); uncounted.IsEmpty() {
 		return endorsed
 	}
-	if r.counter == nil {
-		r.counter = voting.NewEndorsementCounter(r.layout, r.followed, r.followedView.AtLeast(lattice.Accept).Intersect(r.graph.Eligible()))
+	if !r.isCounterLoaded {
+		r.isCounterLoaded = true
+		r.counter.Load(r.followed, r.followedView.AtLeast(lattice.Accept).Intersect(r.graph.Eligible()))
 	}
 	uncounted.RemoveAll(r.counter.FindUnendorsed(stripe, uncounted))
 	endorsed.AddAll(uncounted)
@@ -162,13 +163,6 @@ func (r *Round) Resolved() lattice.Bits {
 	return r.refreshResolved()
 }
 
-// Excluded returns the resolved updates that the node's cut would not accept.
-func (r *Round) Excluded() lattice.Bits {
-	excluded := r.Resolved().Without(r.acceptable)
-	excluded.AddAll(r.graph.Known().AtLeast(lattice.Equivocation))
-	return excluded
-}
-
 // Disputed returns the updates that more than f creators refuse, or that too few can still approve.
 func (r *Round) Disputed() lattice.Bits {
 	r.Resolved()
@@ -179,12 +173,6 @@ func (r *Round) Disputed() lattice.Bits {
 func (r *Round) EnoughEndorsed(stripe int) lattice.Bits {
 	r.refreshFollowed()
 	return r.refreshStripe(stripe)
-}
-
-// EndorsedBy returns the updates whose piece of stripe creator endorses, or nil.
-func (r *Round) EndorsedBy(creator, stripe int) lattice.Bits {
-	r.refreshFollowed()
-	return r.followed[creator].Endorsed(stripe)
 }
 
 // CountEndorsedPieces returns the number of pairs of an update and a stripe that creator endorses.

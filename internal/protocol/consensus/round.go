@@ -91,6 +91,7 @@ type Round struct {
 	graph     *dag.Graph
 	buffer    *dag.Buffer
 	evaluator *voting.Evaluator
+	counter   *voting.EndorsementCounter
 	layout    *availability.Layout
 	author    Author
 	// isWithholdingEvents restricts the author to notes.
@@ -130,6 +131,7 @@ func NewWithAuthor(options Options, author Author) *Round {
 	r.graph = dag.NewGraph(parameters, (*observer)(r))
 	r.buffer = dag.NewBuffer(r.graph)
 	r.evaluator = voting.NewEvaluator(r.graph, layout)
+	r.counter = voting.NewEndorsementCounter(layout, r.graph.Space)
 	r.following = newFollowing(r.graph)
 	r.schedule = newSchedule(r.graph)
 	r.resolution = newResolution(r.graph)

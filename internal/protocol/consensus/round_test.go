@@ -79,7 +79,7 @@ func TestEveryStripeNeedsItsOwnEndorsements(t *testing.T) {
 	}
 	c.publish(7)
 	c.runUntil(time.Second)
-	if shortfall := c.nodes[0].Shortfall(c.newHeader(6, "")); shortfall != availability.StripeSet(1<<2) || !c.nodes[0].IsResolved(5) {
+	if shortfall := c.nodes[0].Shortfall(c.newHeader(6, "")); shortfall != availability.StripeSet(1<<2) || !c.nodes[0].Resolved().Has(5) {
 		t.Errorf("shortfall is %b, expected stripe 2 only, and lab 5 resolved", shortfall)
 	}
 	checkKinds(t, c.runToDecision(testPeriod+timing.MaxGrace+time.Second).Table, "aaaaaar")

@@ -174,6 +174,27 @@ func TestForgedBodyIsInvalidAlthoughItsContentIsKnown(t *testing.T) {
 	}
 }
 
+func TestSecondCopyOfAChangeIsVerifiedLikeTheFirst(t *testing.T) {
+	n, random := newTestNode(t), rand.New(rand.NewPCG(1, 1))
+	change := certificate.Change{ConfigDigest: network.Config.Digest, Amendment: "[settings]\nban_rounds = 3\n"}
+	message := change.Message(network.Config.NetworkID)
+	if change.Approvals = network.Certify(message); n.AddChange(change) != nil {
+		t.Fatal("a valid change was refused")
+	}
+	for range 200 {
+		// Participant 7 is a light node.
+		signers := append(random.Perm(8)[:3+random.IntN(3)], random.IntN(8))
+		change.Approvals.Signatures = nil
+		for _, signer := range signers {
+			signature := certificate.Signature{Signer: genesis.Participant(signer), Signature: network.Keys[signer].Sign(message)}
+			change.Approvals.Signatures = append(change.Approvals.Signatures, signature)
+		}
+		if actual, expected := n.verifyChange(change), change.Verify(network.Config); (actual == nil) != (expected == nil) {
+			t.Fatalf("signers %v have the error %v, expected %v", signers, actual, expected)
+		}
+	}
+}
+
 func TestParentsThatDoNotExistExpire(t *testing.T) {
 	source, receiver := newTestNode(t), newTestNode(t)
 	receiver.receiveEvents(0, source.createChain(1, 1, 1)[0])

@@ -179,6 +179,7 @@ func (g *Graph) registerChange(change certificate.Change) lattice.Value {
 	digest := change.Digest(g.Config.NetworkID)
 	variant := slices.IndexFunc(g.changes, func(known registeredChange) bool { return known.digest == digest })
 	if variant < 0 {
+		change.Approvals.Signatures = slices.Clone(change.Approvals.Signatures)
 		variant, g.changes = len(g.changes), append(g.changes, registeredChange{change, digest})
 	}
 	value := lattice.Value{Level: lattice.Accept, Variant: variant}

@@ -129,5 +129,32 @@ func (g *Graph) verifyTicket(ticket certificate.Ticket) error {
 }
 
 func (g *Graph) verifyChange(change certificate.Change) error {
-	return g.verifyOnce(change.Append([]byte{tagChange}), change.Verify)
+	return g.verifyOnce(change.Append([]byte{tagChange}), func(config *genesis.Config) error {
+		index := slices.IndexFunc(g.changes, func(known registeredChange) bool {
+			return known.ConfigDigest == change.ConfigDigest && known.Amendment == change.Amendment
+		})
+		if index < 0 {
+			return change.Verify(config)
+		}
+		return verifyOtherApprovals(config, change, g.changes[index].Approvals)
+	})
+}
+
+// verifyOtherApprovals has the result of change.Verify, given the approvals of a verified copy.
+// Each carrier of a change has another quorum of approvals, of which most are in that copy.
+func verifyOtherApprovals(config *genesis.Config, change certificate.Change, verified certificate.Certificate) error {
+	isVerified, signers := map[certificate.Signature]bool{}, map[genesis.Participant]bool{}
+	for _, signature := range verified.Signatures {
+		isVerified[signature] = true
+	}
+	var unverified certificate.Certificate
+	for _, signature := range change.Approvals.Signatures {
+		if signers[signature.Signer] = true; !isVerified[signature] {
+			unverified.Signatures = append(unverified.Signatures, signature)
+		}
+	}
+	if len(signers) < max(len(change.Approvals.Signatures), config.Quorum()) {
+		return change.Verify(config)
+	}
+	return unverified.VerifySignatures(config, change.Message(config.NetworkID))
 }

@@ -15,8 +15,8 @@ import (
 const (
 	// minJoinedPeers is the number of neighbours in the same round below which a node looks for more.
 	minJoinedPeers = 3
-	// The tick grows by lagFactor times the lag, so that a node that is short of CPU works in larger, cheaper batches.
-	lagFactor = 3
+	lagFactor      = 3
+	lagSmoothing   = 8
 )
 
 // Round gossips the events of one consensus.Round, and that round's notes.
@@ -50,7 +50,7 @@ type Round struct {
 	now                                time.Duration
 	started                            bool
 	lastProgress                       time.Duration
-	lag                                time.Duration // A decaying maximum of the time by which ticks are late.
+	lag                                time.Duration // A moving average of the time by which ticks are late.
 	repairTimeout, duplicatesDecayedAt time.Duration
 	deadlinePassed                     bool
 	nextFlush                          time.Duration // The earliest time of the next flush.
@@ -145,7 +145,7 @@ func (r *Round) advanceClock(now time.Duration) {
 func (r *Round) Tick(now time.Duration) {
 	r.advanceClock(now)
 	if at, _ := r.lagTimer.Get(); r.lagTimer.Expire(r.now) {
-		r.lag = max(min(r.now-at, r.timing.AnnounceInterval()), r.lag-r.lag/16)
+		r.lag += (min(r.now-at, r.timing.AnnounceInterval()) - r.lag) / lagSmoothing
 	}
 	r.runLinkTimers()
 	announceDue := r.announceTimer.Expire(r.now)
@@ -210,13 +210,19 @@ func (r *Round) Ready() Ready {
 	return machine.Take(&r.output)
 }
 
+// getOverloadDelay lengthens the tick of a node that is short of CPU, so that it works in larger, cheaper batches.
+// Each hop of the vote pays for that, so a lag of up to one tick, and a single late tick, count little.
+func (r *Round) getOverloadDelay() time.Duration {
+	return lagFactor * max(r.lag-r.timing.GossipTick(), 0)
+}
+
 func (r *Round) flush() {
 	r.updateRepairTimeout()
 	r.expireRepairs()
 	r.discardCompletedRepairs()
 	r.flushTimer.Clear()
 	r.lagTimer.Clear()
-	r.nextFlush = r.now + r.timing.GossipTick() + min(lagFactor*r.lag, r.timing.AnnounceInterval())
+	r.nextFlush = r.now + r.timing.GossipTick() + min(r.getOverloadDelay(), r.timing.AnnounceInterval())
 	for _, p := range r.peers {
 		r.flushPeer(p, r.announceDue)
 	}

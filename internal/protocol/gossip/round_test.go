@@ -424,24 +424,25 @@ func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
 	}
 }
 
-func TestLateTicksLengthenTheTick(t *testing.T) {
+func TestOnlySustainedLatenessLengthensTheTick(t *testing.T) {
 	n := newNetwork(t, 4)
-	measureInterval := func(lateness time.Duration) time.Duration {
-		node := n.newNode(0)
-		node.AddPeer(0, 1)
-		n.check(node.Receive(0, 1, EncodeBatch(1, &Batch{Greeting: Batch_GREETING_HELLO})))
-		node.Tick(lateness)
-		node.Ready()
-		node.AddPeer(lateness, 2)
-		at, _ := node.NextTick()
-		return at - lateness
-	}
-	expected := timing.New(n.Config)
-	for lateness, interval := range map[time.Duration]time.Duration{
-		0: expected.GossipTick(), 10 * time.Millisecond: expected.GossipTick() + 30*time.Millisecond, 5 * time.Second: expected.GossipTick() + expected.AnnounceInterval(),
+	tick, announce := timing.New(n.Config).GossipTick(), timing.New(n.Config).AnnounceInterval()
+	for _, test := range []struct {
+		lateness, expected time.Duration
+		count              int
+	}{
+		{0, tick, 100}, {8 * tick, tick, 1}, {8 * tick, 22 * tick, 100}, {5 * time.Second, tick + announce, 4},
 	} {
-		if actual := measureInterval(lateness); actual != interval {
-			t.Errorf("after a tick that is %v late the interval is %v, expected %v", lateness, actual, interval)
+		node, interval := n.newNode(0), time.Duration(0)
+		node.AddPeer(0, 1)
+		for range test.count {
+			n.check(node.Receive(node.now, 1, EncodeBatch(1, &Batch{Ping: 1})))
+			node.Tick(node.nextFlush + test.lateness)
+			node.Ready()
+			interval = node.nextFlush - node.now
+		}
+		if interval.Round(10*time.Microsecond) != test.expected {
+			t.Errorf("after %d ticks that are %v late the interval is %v, expected %v", test.count, test.lateness, interval, test.expected)
 		}
 	}
 }

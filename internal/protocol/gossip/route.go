@@ -129,7 +129,7 @@ func (r *Round) updateRepairTimeout() {
 	}
 	slices.Sort(scores)
 	base := r.timing.RepairTimeout()
-	extension := max(base*time.Duration(scores[len(scores)/2])/duplicatesPerStep, lagFactor*r.lag)
+	extension := max(base*time.Duration(scores[len(scores)/2])/duplicatesPerStep, r.getOverloadDelay())
 	r.repairTimeout = base + extension
 }
 

@@ -1,6 +1,8 @@
 package voting
 
 import (
+	"slices"
+
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
@@ -12,7 +14,7 @@ func GetApprovalThreshold(creatorCount int) int { return creatorCount/2 + 1 }
 
 // findAcceptable returns the slots of candidates for which frontier sees enough approvals, and enough
 // endorsements of every stripe.
-func findAcceptable(layout *availability.Layout, frontier dag.Frontier, candidates lattice.Bits) lattice.Bits {
+func findAcceptable(counter *EndorsementCounter, frontier dag.Frontier, candidates lattice.Bits) lattice.Bits {
 	acceptable := candidates.Clone()
 	for index, word := range candidates {
 		if word == 0 {
@@ -29,8 +31,8 @@ func findAcceptable(layout *availability.Layout, frontier dag.Frontier, candidat
 	if acceptable.IsEmpty() {
 		return acceptable
 	}
-	counter := NewEndorsementCounter(layout, frontier, acceptable)
-	for stripe := range layout.Count() {
+	counter.Load(frontier, acceptable.Clone())
+	for stripe := range counter.layout.Count() {
 		acceptable.RemoveAll(counter.FindUnendorsed(stripe, acceptable))
 	}
 	return acceptable
@@ -38,9 +40,10 @@ func findAcceptable(layout *availability.Layout, frontier dag.Frontier, candidat
 
 // EndorsementCounter applies a Layout's thresholds to the endorsements that one frontier sees.
 type EndorsementCounter struct {
-	layout   *availability.Layout
-	frontier dag.Frontier
-	holders  []holder // by creator
+	layout     *availability.Layout
+	frontier   dag.Frontier
+	candidates lattice.Bits
+	holders    []holder // by creator
 	// endorserCounts holds, by stripe, the number of creators that endorse any participant.
 	endorserCounts [genesis.MaxStripes]int
 	misses         *lattice.Tally
@@ -49,25 +52,46 @@ type EndorsementCounter struct {
 // holder has the stripes for which a creator endorses any participant, and those for which it endorses every candidate.
 type holder struct {
 	endorsed, complete availability.StripeSet
+	// source identifies the immutable result of Event.Endorsements from which they were computed.
+	source *dag.Endorsement
 }
 
-// NewEndorsementCounter returns a counter for subsets of candidates. It is valid until frontier changes.
-func NewEndorsementCounter(layout *availability.Layout, frontier dag.Frontier, candidates lattice.Bits) *EndorsementCounter {
-	c := &EndorsementCounter{layout: layout, frontier: frontier, holders: make([]holder, len(frontier))}
-	c.misses = lattice.NewTally(len(candidates))
+// NewEndorsementCounter returns a counter that needs Load.
+func NewEndorsementCounter(layout *availability.Layout, space *lattice.Space) *EndorsementCounter {
+	return &EndorsementCounter{layout: layout, holders: make([]holder, layout.NodeCount()), misses: lattice.NewTally(len(space.NewBits()))}
+}
+
+// Load prepares c for frontier and subsets of candidates, which must not change afterwards.
+// Successive frontiers mostly see the same verdicts, so it keeps the holders that are unchanged.
+func (c *EndorsementCounter) Load(frontier dag.Frontier, candidates lattice.Bits) {
+	if !slices.Equal(candidates, c.candidates) {
+		clear(c.holders)
+		clear(c.endorserCounts[:])
+	}
+	c.frontier, c.candidates = frontier, candidates
 	for creator, event := range frontier {
-		holder := &c.holders[creator]
-		for _, endorsement := range event.Endorsements() {
-			holder.endorsed |= endorsement.Stripes
+		endorsements, previous := event.Endorsements(), c.holders[creator]
+		current := holder{}
+		if len(endorsements) > 0 {
+			current.source = &endorsements[0]
+		}
+		if current.source == previous.source {
+			continue
+		}
+		for _, endorsement := range endorsements {
+			current.endorsed |= endorsement.Stripes
 			if candidates.IsSubset(endorsement.Participants) {
-				holder.complete |= endorsement.Stripes
+				current.complete |= endorsement.Stripes
 			}
 		}
-		for stripe := range holder.endorsed.All() {
+		for stripe := range (current.endorsed &^ previous.endorsed).All() {
 			c.endorserCounts[stripe]++
 		}
+		for stripe := range (previous.endorsed &^ current.endorsed).All() {
+			c.endorserCounts[stripe]--
+		}
+		c.holders[creator] = current
 	}
-	return c
 }
 
 // FindUnendorsed returns those of slots for which stripe has no depth k at which Threshold(k) of its first k holders endorse.

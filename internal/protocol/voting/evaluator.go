@@ -17,9 +17,9 @@ import (
 
 // Evaluator holds the votes of one Graph.
 type Evaluator struct {
-	graph  *dag.Graph
-	layout *availability.Layout
-	quorum int
+	graph   *dag.Graph
+	counter *EndorsementCounter
+	quorum  int
 	// votes is indexed by Event.Index. It holds the estimate of a witness of an
 	// even layer, and what a witness of an odd layer strongly sees.
 	votes   []*lattice.Vector
@@ -42,7 +42,7 @@ type wave struct {
 func NewEvaluator(graph *dag.Graph, layout *availability.Layout) *Evaluator {
 	space := graph.Space
 	e := &Evaluator{
-		graph: graph, layout: layout, quorum: graph.Config.Quorum(), ranks: map[int][]int{},
+		graph: graph, counter: NewEndorsementCounter(layout, space), quorum: graph.Config.Quorum(), ranks: map[int][]int{},
 		decided: space.NewBuilder(), builder: space.NewBuilder(), ownView: space.NewBuilder(),
 	}
 	for slot := range space.SeedSlot() + 1 {
@@ -102,7 +102,7 @@ func (e *Evaluator) computeCut(cut *dag.Event, frontier dag.Frontier) *lattice.V
 	unproven = unproven.Intersect(e.graph.Eligible())
 	e.ownView.Reset()
 	e.ownView.Join(cut.View)
-	e.ownView.Reject(unproven.Without(findAcceptable(e.layout, frontier, unproven)))
+	e.ownView.Reject(unproven.Without(findAcceptable(e.counter, frontier, unproven)))
 	e.builder.Join(e.ownView.Freeze())
 	return e.builder.Freeze()
 }

@@ -114,7 +114,7 @@ func (d *randomDAG) drawBody(draft dag.Draft, mayCut bool) dag.Body {
 		body.Headers = []certificate.Header{d.newHeader(slot, 0)}
 	}
 	if draft.SelfParent != nil && draft.SelfParent.LayerCount() == 0 {
-		endorsement := dag.Endorsement{Stripes: d.layout.Stripes() & availability.StripeSet(d.random.Uint64()|d.random.Uint64()), Participants: d.Space.NewBits()}
+		endorsement := dag.Endorsement{Stripes: d.counter.layout.Stripes() & availability.StripeSet(d.random.Uint64()|d.random.Uint64()), Participants: d.Space.NewBits()}
 		for slot := range draft.SelfParent.View.AtLeast(lattice.Accept).All() {
 			if slot < d.Space.ChangeSlot() && d.random.IntN(4) > 0 {
 				endorsement.Participants.Add(slot)
@@ -192,7 +192,7 @@ func TestEvaluatorMatchesNaiveRulesInEveryArrivalOrder(t *testing.T) {
 	voteCount, decisionCounts := 0, map[lattice.Level]int{}
 	for seed := range uint64(*dagCount) {
 		d := newRandomDAG(t, seed)
-		rules := naiveRules{config: d.Config, layout: d.layout, round: 1}
+		rules := naiveRules{config: d.Config, layout: d.counter.layout, round: 1}
 		for _, r := range []*replica{d.replica, d.replay(t), d.replay(t)} {
 			for _, slot := range d.slots {
 				for _, event := range r.Events() {

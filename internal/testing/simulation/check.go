@@ -37,6 +37,7 @@ type roundRecord struct {
 	hasLateUpdates bool
 
 	table     certificate.Table
+	statement certificate.DecisionStatement
 	decision  *certificate.Decision
 	modelHash signing.Hash
 }
@@ -105,6 +106,9 @@ func (s *simulation) checkReady(round *checkedGossip, ready *gossip.Ready) {
 	s.recordOwnWitnesses(round, ready)
 	if ready.Table != nil {
 		s.checkTable(n, record, *ready.Table)
+		if record.statement = cmp.Or(record.statement, ready.Decided.Statement); record.statement != ready.Decided.Statement {
+			s.fail("agreement: node %d decides another change or seed in round %d", n.id, record.number)
+		}
 		s.fireTrigger(AtFirstTable)
 	}
 	if ready.Decision != nil {

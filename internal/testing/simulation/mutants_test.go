@@ -11,7 +11,7 @@ var mutants = []struct{ name, file, original, replacement, violation string }{
 	{"quorum minus one", "voting/evaluator.go", "quorum: graph.Config.Quorum(),", "quorum: graph.Config.Quorum() - 1,", "agreement|validity"},
 	{"no rule 2", "voting/evaluator.go", "e.builder.OverlayAll(e.collectVotes(frontier, layer-1))", "", "agreement"},
 	{"no fsync before send", "consensus/round.go", "r.ready.MustSync || event.Creator == r.self", "false", "WAL lacks|evidence against honest"},
-	{"no endorsement check", "voting/evaluator.go", "e.ownView.Reject(unproven.Without(findAcceptable(e.layout, frontier, unproven)))", "", "validity"},
+	{"no endorsement check", "voting/evaluator.go", "e.ownView.Reject(unproven.Without(findAcceptable(e.counter, frontier, unproven)))", "", "validity"},
 	{"every header timely", "consensus/round.go", "if !r.hasMarked {\n\t\tr.markFetchable", "if true {\n\t\tr.markTimely", "late update"},
 	{"cut omits evidence", "consensus/emit.go", "kindWitness && r.isCarrier(slot)", "kindWitness && isHeader", "evidence against lab"},
 	{"replica skips the fsync", "replica/gossip.go", "if ready.MustSync {", "if false {", "WAL lacks|evidence against honest"},
