@@ -34,7 +34,7 @@ full_nodes = 5
 rounds = 0
 genesis = {round_period = "3s"}
 model = {trainer = "synthetic", parameters = 5000}
-adversary = [{kind = "equivocate", nodes = "5", rounds = "1"}, {kind = "fork", nodes = "4", rounds = "1"}]
+adversary = [{kind = "equivocate", nodes = "5", rounds = "1"}, {kind = "fork", nodes = "4"}]
 change = [{round = 2, remove = "6"}]
 """
 
@@ -44,8 +44,9 @@ def adversarial_run(binary: Path, tmp_path_factory: pytest.TempPathFactory) -> I
     directory = tmp_path_factory.mktemp("adversarial")
     with run_scenario(binary, directory, ADVERSARIAL_SCENARIO) as nodes:
         client, rounds = nodes[0].create_client(), []
-        while not rounds or "transitions" not in rounds[-1]:
-            assert len(rounds) < 20, "the roster change did not take effect"
+        # The other full nodes can decide a round before the forker has forked.
+        while not rounds or "transitions" not in rounds[-1] or len(client.get_evidence()) < 2:
+            assert len(rounds) < 20, "the roster change or the evidence against an adversary is missing"
             client.get_model(len(rounds) + 1, wait=TIMEOUT_SECONDS)
             rounds.append(client.get_round(len(rounds) + 1))
         origins = [
