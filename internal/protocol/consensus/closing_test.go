@@ -121,6 +121,23 @@ func TestPowerLossBeforeTheDeadlineEventsDoesNotRestartThePeriod(t *testing.T) {
 	checkKinds(t, c.runToDecision(time.Second).Table, "aaaam")
 }
 
+func TestNodesThatSignAfterTheirDeadlineMakeNoLateHeaderTimely(t *testing.T) {
+	c := newCluster(t, 6, 4, nil)
+	c.publish(4)
+	c.runUntil(time.Second)
+	c.nodes[3].SetDeadline(2 * testPeriod)
+	for _, node := range c.nodes[:3] {
+		node.DisableSigning()
+	}
+	c.runUntil(testPeriod + time.Second)
+	c.submit(3, c.newHeader(4, ""))
+	c.runUntil(c.now + time.Second)
+	for _, node := range c.nodes[:3] {
+		node.EnableSigning()
+	}
+	checkKinds(t, c.runToDecision(time.Second).Table, "aaaarm")
+}
+
 func TestAcceptNeedsApprovalsOfAMajority(t *testing.T) {
 	c := newCluster(t, 6, 6, nil)
 	c.judge = func(node *testNode, header certificate.Header) {

@@ -64,6 +64,7 @@ const (
 	kindSignature
 	kindWitness
 	kindDeadline
+	kindDelayedDeadline
 	kindVerdicts
 	kindCopy
 	kindTicket
@@ -76,6 +77,8 @@ func (r *Round) findDueEvent() eventKind {
 		return kindSignature
 	case r.decided != nil && !r.checkOrArm(r.decidedAt+2*r.timing.WaveTimeout(layer/2)):
 		return kindNone
+	case r.hasMarked && tip.DeadlineEvent() == nil && !r.getLateHeaders().IsEmpty():
+		return kindDelayedDeadline
 	case layer == 0 && r.hasCut || layer > 0 && r.isWitnessDue(layer):
 		return kindWitness
 	case r.hasMarked && tip.DeadlineEvent() == nil:
@@ -104,6 +107,9 @@ func (r *Round) emitDueEvent() bool {
 		return true
 	case r.refreshFollowed():
 		// The event may no longer be due.
+		return true
+	case kind == kindDelayedDeadline:
+		r.emit(r.buildDelayedDeadline())
 		return true
 	case tip.LayerCount() == 0:
 		r.fillBody(kind, &draft)

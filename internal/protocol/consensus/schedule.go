@@ -39,6 +39,8 @@ type schedule struct {
 	// hasMarked says that the own deadline event exists or is due. graceStart is valid from then on.
 	hasMarked  bool
 	graceStart time.Duration
+	// hasMarkedEarly says that the node had every header by then.
+	hasMarkedEarly bool
 	// closedAt is when a quorum of deadline events was seen. graceEnd is set with it.
 	closedAt, graceEnd machine.Deadline
 	closingProof       []byte
@@ -90,6 +92,12 @@ func (r *Round) Phase() Phase {
 
 // SetDeadline sets the time until which labs may publish. The own deadline event follows HeaderSpread later.
 func (r *Round) SetDeadline(at time.Duration) {
+	if r.hasMarkedEarly && !r.timer.IsSet() {
+		r.graceStart = at
+		if end, isSet := r.graceEnd.Get(); isSet {
+			r.graceEnd = machine.At(max(end, at+r.timing.Grace()))
+		}
+	}
 	r.timer = machine.At(at)
 	r.hasInput = true
 }
@@ -158,7 +166,8 @@ func (r *Round) markDeadline() {
 	r.progressAt = r.now
 	r.graceStart = r.now - r.timing.HeaderSpread()
 	// Labs that all publish early keep the time that they have gained.
-	if at, isSet := r.timer.Get(); isSet && (at < r.graceStart || r.hasAllHeaders()) {
+	r.hasMarkedEarly = r.hasAllHeaders() && !r.isRestoring
+	if at, isSet := r.timer.Get(); isSet && (at < r.graceStart || r.hasMarkedEarly) {
 		r.graceStart = at
 	}
 	r.recordDeadline()
@@ -186,7 +195,9 @@ func (r *Round) markCut() {
 func (r *Round) recordProgress(event *dag.Event) {
 	r.activeAt[event.Creator] = r.now
 	isDeadline := event.DeadlineEvent() == event
-	if isDeadline || event.IsWitness() {
+	// Faulty nodes can emit verdicts throughout the grace period, so they count only in its first half.
+	hasVerdicts := event.VerdictEventCount() > event.SelfParent.VerdictEventCount()
+	if isDeadline || event.IsWitness() || (hasVerdicts && !r.closedAt.IsDue(r.now-r.timing.Grace()/2)) {
 		r.progressAt += min(r.getStallDuration(), r.timing.ProgressCredit())
 	}
 	if isDeadline {
@@ -231,8 +242,8 @@ func (r *Round) updateSchedule() {
 		r.closedAt, r.ready.DeadlineQuorum = machine.At(r.now), true
 		r.graceEnd = machine.At(max(r.graceStart+r.timing.Grace(), r.now+r.timing.LateGrace()))
 		if !r.hasCut {
-			// Payloads may take this long, so the absence of witnesses is no stall.
-			r.progressAt = r.now + r.timing.Grace()/2
+			// The first verdicts may take this long.
+			r.progressAt = r.now + r.timing.ProgressTimeout()
 		}
 	}
 	r.checkTimers()

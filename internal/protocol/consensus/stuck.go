@@ -45,5 +45,26 @@ func (r *Round) updateStuck() {
 		}
 		r.stuck[index] = r.timely[index] & (^possible.AtLeast(threshold) | finished.AtLeast(r.config.Quorum())&^active.AtLeast(threshold))
 	}
+	if r.countWitnesses(0) > 0 {
+		for slot := range r.timely.Without(r.stuck, r.refreshResolved()).All() {
+			if !r.canBeEndorsed(slot) {
+				r.stuck.Add(slot)
+			}
+		}
+	}
 	r.hasNewVerdicts = true
+}
+
+// canBeEndorsed reports whether every stripe of an update has enough holders that endorse it or have not cut.
+func (r *Round) canBeEndorsed(slot int) bool {
+	for stripe := range r.layout.Count() {
+		_, isEnough := r.layout.FindSufficientDepth(stripe, func(creator int) bool {
+			event := r.released[creator]
+			return !r.graph.IsForker(creator) && (event.LayerCount() == 0 || event.Endorsed(stripe).Has(slot))
+		})
+		if !isEnough {
+			return false
+		}
+	}
+	return true
 }
