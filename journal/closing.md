@@ -46,6 +46,9 @@ still approve it. A node that has been silent for 7 s is left out of that count 
 **Found by the simulator:** one node resolved every update with a forker's approvals and cut without giving its own. The others knew of the fork,
 lacked a majority, and waited 27 s for the grace period to end. A node now treats as resolved what a cut that it follows accepts, since its own cut inherits that anyway.
 
+**Found in 8 of 100,000 seeds:** a late update was accepted. Restarted nodes could not sign when their deadline passed, and the deadline events that they signed
+later saw the late header. Such an event now descends only from events without a late header.
+
 ## Tickets
 
 An event may carry only its creator's ticket. If it could carry any, each of 199 faulty chains could make every node verify 199 VRF proofs. Tickets

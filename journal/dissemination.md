@@ -105,3 +105,8 @@ Simulated finality with free computation, at three sites 100, 180 and 250 ms apa
 
 Three crossings of the longest link take 0.375 s. I expected false claims to cost little, since they need two faulty ends. But those links look like free
 crossings and attract most paths, so a full attack is up to 1.5 times slower than trees that ignore delay.
+
+## Late ticks
+
+A busy node lengthens its tick to send larger batches. One late tick was enough for that, and slowed every later hop. Now only sustained lateness does.
+With 40 real nodes and a round trip of 100 ms, in three alternating runs, finality fell from 0.61-0.77 s to 0.45-0.63 s.

@@ -92,6 +92,9 @@ branches with the carriers' cuts, the vote of 100 simulated full nodes took 23 t
 **Wrong guess:** doubling the cost limit with each own witness, to guarantee that honest nodes follow each other in the end. By the second wave it let whole bombs
 in, and one seed in 86,000 took 12.7 s. The limit now stays at the honest cost for three waves.
 
+**Wrong guess:** counting no stall in the first half of the grace period. In 5 of 100,000 seeds a bomb kept honest verdicts out for all that time. A stall
+now starts 3 s after the closing, and admitted verdicts count as progress.
+
 **Rejected:** not following events with an empty body. It would defeat this adversary, and none that adds an empty verdict.
 
 ## What remains
