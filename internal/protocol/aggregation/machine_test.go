@@ -543,3 +543,25 @@ func TestRepeatedSkipAfterARestartSignsNoAggregate(t *testing.T) {
 		t.Errorf("the node took %d steps and published %d notes", n.stepCount, len(n.notes))
 	}
 }
+
+func TestRestartedAttesterDemandsThePiecesOfItsLostResults(t *testing.T) {
+	c := newCluster(t, 4, 4, 4)
+	c.cutRound(c.newTable(4), 0)
+	c.runFor(time.Second)
+	var attestations []gossip.Note
+	for _, n := range c.nodes {
+		n.isDown = true
+		for _, note := range n.notes {
+			attestations = append(attestations, gossip.Note{Kind: note.Kind, Creator: n.id, Body: note.Body})
+		}
+	}
+	n := c.nodes[0]
+	n.start(&Model{Hash: c.config.Model.InitialHash})
+	n.OpenRound(c.now, c.config, 1, c.layout)
+	n.AddNotes(c.now, 1, attestations)
+	n.ExpectTable(c.now, 1, c.newTable(4))
+	c.runFor(time.Second)
+	if expected := c.layout.SureStripes(0); n.demand.Stripes != expected {
+		t.Errorf("the node demands stripes %b, expected %b", n.demand.Stripes, expected)
+	}
+}

@@ -217,7 +217,19 @@ func (m *Machine) advanceResults() {
 	}
 	m.prefetchParts(r.number, r.indexes&^(roots.indexes|r.complete), &r.prefetched)
 	m.startComputation(r.complete &^ r.computed.indexes &^ (held & r.attested.indexes))
-	m.setDemand(r.indexes &^ roots.indexes)
+	m.setDemand(r.indexes&^roots.indexes | r.selectOwnAttested(r.attested.indexes&^held&^r.complete))
+}
+
+// selectOwnAttested returns those of stripes whose attested root this node has attested. A power loss can erase such a
+// part, and pieces of it, on all its attesters, so an attester that lacks the part cannot rely on a download.
+func (r *round) selectOwnAttested(stripes availability.StripeSet) (own availability.StripeSet) {
+	for stripe := range stripes.All() {
+		creators := r.tally.findAttesters(stripe, r.acceptedDigest, r.attested.values[stripe])
+		if creators != nil && creators.Has(r.creator) {
+			own = own.With(stripe)
+		}
+	}
+	return own
 }
 
 func (m *Machine) setDemand(indexes availability.StripeSet) {
