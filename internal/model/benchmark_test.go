@@ -71,8 +71,8 @@ func BenchmarkMeasureUpdate(b *testing.B) {
 
 func BenchmarkOuterStep(b *testing.B) {
 	layout, values := codec.NewVectorLayout(targetParameterCount, 30), generateTargetValues()
-	state, results := newVectorState(values), aggregateUpdates(Rules{layout, 2, 4}, slices.Repeat([][][]byte{must(layout.Encode(values))}, 3))
-	state = state.Clone() // The copy has no untouched pages, whose faults only round 1 would pay.
+	results := aggregateUpdates(Rules{layout, 2, 4}, slices.Repeat([][][]byte{must(layout.Encode(values))}, 3))
+	state := newVectorState(values).Clone() // The copy has no untouched pages, whose faults only round 1 would pay.
 	for b.Loop() {
 		if err := state.Apply(results, defaultStep); err != nil {
 			b.Fatal(err)

@@ -48,7 +48,8 @@ func WriteCheckpointFile(writer io.Writer, tensors []genesis.Tensor, state *Stat
 // For safetensors, tensors is as in ReadSafetensors. It returns the tensors that it used.
 func ReadInitialState(reader io.Reader, version int, tensors []genesis.Tensor) ([]genesis.Tensor, *State, error) {
 	buffered := bufio.NewReader(reader)
-	if prefix, _ := buffered.Peek(checkpointFilePrefix); len(prefix) == checkpointFilePrefix && bytes.HasPrefix(prefix, []byte(checkpointFileMagic)) {
+	prefix, _ := buffered.Peek(checkpointFilePrefix)
+	if len(prefix) == checkpointFilePrefix && bytes.HasPrefix(prefix, []byte(checkpointFileMagic)) {
 		tensors, state, err := ReadCheckpointFile(buffered, version)
 		if err == nil && version > state.version {
 			state.migrate()

@@ -25,7 +25,8 @@ func FuzzReadInitialState(f *testing.F) {
 	f.Add(append(bytes.Clone(file.Bytes()[:file.Len()-1]), 1))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, read, err := ReadInitialState(bytes.NewReader(data), 2, nil)
-		if err == nil && bytes.Contains(data, []byte(state.Hash().String())) && bytes.HasPrefix(data, []byte(checkpointFileMagic)) && read.Hash() != state.Hash() {
+		claimsHash := bytes.HasPrefix(data, []byte(checkpointFileMagic)) && bytes.Contains(data, []byte(state.Hash().String()))
+		if err == nil && claimsHash && read.Hash() != state.Hash() {
 			t.Fatal("an altered checkpoint file is accepted")
 		}
 	})

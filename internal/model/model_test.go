@@ -157,7 +157,9 @@ func TestSumsDoNotOverflowAtMaxUpdateCount(t *testing.T) {
 func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
 	const expectedHash = "194ab869958f99a1e9cad8ab2a515d602ccd47e0296d5d66da06ec1b198bbfde"
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	tensors := []genesis.Tensor{{Shape: []int{100}, Kind: genesis.Averaged}, {Shape: []int{9}, Kind: genesis.Frozen}, {Shape: []int{300_001}}}
+	tensors := []genesis.Tensor{
+		{Shape: []int{100}, Kind: genesis.Averaged}, {Shape: []int{9}, Kind: genesis.Frozen}, {Shape: []int{300_001}},
+	}
 	layout, step := codec.NewLayout(tensors, 3), Step{ProtocolVersion: 2, Rate: 0.7, Momentum: 0.9, MemberCount: 7}
 	for _, threadCount := range []int{1, 2, 7} {
 		runtime.GOMAXPROCS(threadCount)
@@ -177,7 +179,8 @@ func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
 			}
 		}
 		if state.Hash().String() != expectedHash || state.Hash() != expected.Hash() {
-			t.Errorf("%d threads: hash is %s, expected %s; the reference gives %x", threadCount, state.Hash(), expectedHash, expected.Hash())
+			t.Errorf("%d threads: hash is %s, expected %s; the reference gives %x",
+				threadCount, state.Hash(), expectedHash, expected.Hash())
 		}
 	}
 }

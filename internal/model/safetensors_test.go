@@ -31,7 +31,10 @@ func buildFile(header string, data any) []byte {
 }
 
 func TestEncodeUpdateAcceptsAnyTensorOrder(t *testing.T) {
-	tensors := []genesis.Tensor{{Name: "z", Shape: []int{3}}, {Name: "m", Shape: []int{257, 300}}, {Name: "s", Shape: []int{}}, {Name: "a", Shape: []int{70}}}
+	tensors := []genesis.Tensor{
+		{Name: "z", Shape: []int{3}}, {Name: "m", Shape: []int{257, 300}},
+		{Name: "s", Shape: []int{}}, {Name: "a", Shape: []int{70}},
+	}
 	layout := codec.NewVectorLayout(genesis.Model{Tensors: tensors}.ParameterCount(), 3)
 	values := generateValues(rand.New(rand.NewPCG(1, 1)), layout.ParameterCount(), 0.01)
 	var ownFile bytes.Buffer
@@ -95,19 +98,21 @@ func TestErrorsNameTheCause(t *testing.T) {
 		return buildFile(strings.NewReplacer(pairs...).Replace(smallHeader), valid)
 	}
 	for expected, file := range map[string][]byte{
-		`tensor "a" has shape [2 1], expected [1 2]`:               editHeader("[1,2]", "[2,1]"),
-		`tensor "b" of shape [] is missing`:                        editHeader(`"b"`, `"c"`),
-		`tensor "c" is not part of the model`:                      editHeader(`"b"`, `"c":{"dtype":"F32","shape":[1],"data_offsets":[12,16]},"b"`),
+		`tensor "a" has shape [2 1], expected [1 2]`: editHeader("[1,2]", "[2,1]"),
+		`tensor "b" of shape [] is missing`:          editHeader(`"b"`, `"c"`),
+		`tensor "c" is not part of the model`: editHeader(`"b"`,
+			`"c":{"dtype":"F32","shape":[1],"data_offsets":[12,16]},"b"`),
 		`tensor "a" has dtype I32, expected F32, F16, BF16 or F64`: editHeader("F32", "I32"),
 		`tensor "b" has data_offsets [4 8], expected [8 12]`:       editHeader("[8,12]", "[4,8]"),
 		`element 1 of tensor "a" is NaN`:                           buildFile(smallHeader, []float32{0, float32(math.NaN()), 0}),
 		`element 0 of tensor "b" is -Inf`:                          buildFile(smallHeader, []float32{0, 0, float32(math.Inf(-1))}),
-		`element 0 of tensor "b" is +Inf`:                          buildFile(strings.Replace(smallHeader, `"F32","shape":[],"data_offsets":[8,12]`, `"F16","shape":[],"data_offsets":[8,10]`, 1), []uint16{0, 0, 0, 0, 0x7c00}),
-		`input ends inside tensor "b"`:                             buildFile(smallHeader, valid[:2]),
-		`input continues after the last tensor`:                    buildFile(smallHeader, []float32{1, 2, 3, 4}),
-		`input ends inside the header length`:                      nil,
-		`expected at most 4194304; the input starts with "PK\`:     []byte("PK\x03\x04 a zip file"),
-		`header: invalid character`:                                buildFile("not JSON", valid),
+		`element 0 of tensor "b" is +Inf`: buildFile(strings.Replace(smallHeader, `"F32","shape":[],"data_offsets":[8,12]`,
+			`"F16","shape":[],"data_offsets":[8,10]`, 1), []uint16{0, 0, 0, 0, 0x7c00}),
+		`input ends inside tensor "b"`:                         buildFile(smallHeader, valid[:2]),
+		`input continues after the last tensor`:                buildFile(smallHeader, []float32{1, 2, 3, 4}),
+		`input ends inside the header length`:                  nil,
+		`expected at most 4194304; the input starts with "PK\`: []byte("PK\x03\x04 a zip file"),
+		`header: invalid character`:                            buildFile("not JSON", valid),
 	} {
 		_, updateError := EncodeUpdate(bytes.NewReader(file), smallTensors, smallLayout)
 		_, _, weightsError := ReadSafetensors(bytes.NewReader(file), smallTensors)

@@ -70,7 +70,8 @@ func TestMigrationKeepsWeightsAndMomentum(t *testing.T) {
 		t.Error("a step of version 1 applies to a migrated state, expected an error")
 	}
 	for version, expected := range map[int]signing.Hash{1: run.Rounds[len(run.Rounds)-1].Hash, 2: state.Hash()} {
-		if _, initial, err := ReadInitialState(bytes.NewReader(run.CheckpointFile), version, nil); err != nil || initial.Hash() != expected {
+		_, initial, err := ReadInitialState(bytes.NewReader(run.CheckpointFile), version, nil)
+		if err != nil || initial.Hash() != expected {
 			t.Errorf("the checkpoint file does not give model hash %s under version %d (error %v)", expected, version, err)
 		}
 	}

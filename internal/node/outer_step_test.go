@@ -55,7 +55,8 @@ func TestASharedChangeOfTheNormExcludesNobody(t *testing.T) {
 			round := uint64(1 + index)
 			acceptedCount := runScaledRound(w, round, scale, scale, scale, scale)
 			if step := measureStep(w, round); acceptedCount != 4 || step < float32(scale)/4 {
-				t.Errorf("%d updates of magnitude %v are accepted and change a weight by %v, expected 4 and about as much", acceptedCount, scale, step)
+				t.Errorf("%d updates of magnitude %v are accepted and change a weight by %v, expected 4 and about as much",
+					acceptedCount, scale, step)
 			}
 		}
 	})

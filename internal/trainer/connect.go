@@ -24,7 +24,8 @@ func WaitForNode(ctx context.Context, client *api.Client, logger *slog.Logger) (
 			return 0, nil, err
 		}
 		if attempt%int(statusTimeout/retryInterval) == 0 {
-			logger.Info("waiting for the node to open a round", "phase", status.Phase, "not_signing_reason", status.NotSigningReason, "error", err)
+			logger.Info("waiting for the node to open a round",
+				"phase", status.Phase, "not_signing_reason", status.NotSigningReason, "error", err)
 		}
 		if !parallel.Sleep(ctx, retryInterval) {
 			return 0, nil, ctx.Err()

@@ -37,7 +37,8 @@ func (m *multiplier) addProduct(leftForm, rightForm blas.Transpose, left, right,
 	for column := 0; column < sum.Cols; column += 64 {
 		mask := uint64(1)<<min(sum.Cols-column, 64) - 1
 		for row := range sum.Rows {
-			addRowProduct(&sum.Data[row*sum.Stride+column], &left.Data[row*rowStride], &right.Data[column], right.Rows, termStride, right.Stride, mask)
+			addRowProduct(&sum.Data[row*sum.Stride+column], &left.Data[row*rowStride], &right.Data[column],
+				right.Rows, termStride, right.Stride, mask)
 		}
 	}
 }

@@ -21,12 +21,14 @@ func TestAddProductMatchesGonum(t *testing.T) {
 	}
 	for columns := 1; columns <= 140; columns++ {
 		rows, terms, leftForm, rightForm := 1+random.IntN(5), 1+random.IntN(40), forms[random.IntN(2)], forms[random.IntN(2)]
-		left, right, sum := generateMatrix(leftForm, rows, terms), generateMatrix(rightForm, terms, columns), generateMatrix(blas.NoTrans, rows, columns)
+		left, right := generateMatrix(leftForm, rows, terms), generateMatrix(rightForm, terms, columns)
+		sum := generateMatrix(blas.NoTrans, rows, columns)
 		expected := viewMatrix(slices.Clone(sum.Data), rows, columns)
 		blas32.Gemm(leftForm, rightForm, 1, left, right, 1, expected)
 		new(multiplier).addProduct(leftForm, rightForm, left, right, sum)
 		if !slices.EqualFunc(sum.Data, expected.Data, func(a, b float32) bool { return math.Abs(float64(a-b)) < 1e-4 }) {
-			t.Fatalf("%d x %d x %d with forms %c and %c gave %v, expected %v", rows, terms, columns, leftForm, rightForm, sum.Data, expected.Data)
+			t.Fatalf("%d x %d x %d with forms %c and %c gave %v, expected %v",
+				rows, terms, columns, leftForm, rightForm, sum.Data, expected.Data)
 		}
 	}
 }
