@@ -1,5 +1,7 @@
 # The update format and the integer model
 
+This describes version 1. `aggregate.md` has the aggregate and the state that replaced it.
+
 ## Problem
 
 Every node must compute the same model hash from 600 updates of 40M parameters, on any CPU. Bytes on the wire decide the

@@ -57,5 +57,5 @@ never been written, and the time went to page faults. With touched memory it is 
 ## Checks
 
 Each kernel is compared with the portable code on random and extreme input, and the whole pipeline with
-`internal/model/reference`. One test holds a constant model hash. It passes with 1, 2 and 7 threads and shuffled updates, on
+`internal/testing/reference`. One test holds a constant model hash. It passes with 1, 2 and 7 threads and shuffled updates, on
 amd64 with and without assembly, on 386, and on arm64 under QEMU.
