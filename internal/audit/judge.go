@@ -17,7 +17,7 @@ const (
 	minNoveltyShare = 0.72
 	// minResidualShare replaces it for a lab without own sources, whose data similar labs' updates explain instead.
 	minResidualShare = 0.2
-	// A cosine alone marks no replay unless its angle is below replayAngleShare of the typical one.
+	// Where honest updates may repeat too, the angle of a replay must be below replayAngleShare of the typical one.
 	replayAngleShare = 0.85
 
 	// minSampleBlockCount is the number of nonzero blocks below which a sample is too small for statistics.
@@ -36,6 +36,9 @@ const (
 	earlyRoundCount   = 4
 	minAgreement      = -0.015
 	minEarlyAgreement = 0.08
+	// The bounds of isTargeted in checkDirection.
+	minTargetedGap       = 0.04
+	minTargetedAgreement = -0.04
 	// maxSubtractionGap is how far the cosine to another lab's earlier update may be below 0 and below the typical lowest one.
 	maxSubtractionGap = 0.3
 )
@@ -78,8 +81,12 @@ func newMatchRefusal(reason Reason, other match, limit float64) *Refusal {
 }
 
 func (p *population) checkReplay(e *entry) *Refusal {
-	if limit := math.Cos(replayAngleShare * p.nearestAngle); e.rewound.source != nil && e.rewound.cosine > limit {
-		return newMatchRefusal(ReasonReplay, e.rewound, max(limit, e.rewoundLimit))
+	rewoundLimit := e.rewoundLimit
+	if rewoundLimit == maxSketchCosine || !p.isRewindRare {
+		rewoundLimit = max(rewoundLimit, math.Cos(replayAngleShare*p.nearestAngle))
+	}
+	if e.rewound.source != nil && e.rewound.cosine > rewoundLimit {
+		return newMatchRefusal(ReasonReplay, e.rewound, rewoundLimit)
 	}
 	novelty, limit := p.getNovelty(e), minNoveltyShare*p.novelty*p.novelty
 	if !e.hasOwnSource {
@@ -106,8 +113,11 @@ func (p *population) checkSignal(e *entry) *Refusal {
 
 func (p *population) checkDirection(e *entry) *Refusal {
 	limit := -max(minOpposition, oppositionShare*p.direction)
+	// Labs that subtract one lab's updates from theirs turn the momentum against it. It then opposes their accepted
+	// updates, but not the other labs'.
+	isTargeted := e.opposite.cosine < p.oppositeCosine-minTargetedGap && e.agreement > minTargetedAgreement
 	// A lab whose data differs from the others' disagrees with them, but the model follows it too.
-	if p.hasDirection && e.getDirection() < limit && e.momentumCosine <= 0 {
+	if p.hasDirection && e.getDirection() < limit && e.momentumCosine <= 0 && !isTargeted {
 		return &Refusal{Reason: ReasonOpposed, Value: float32(e.getDirection()), Limit: float32(limit)}
 	}
 	return nil

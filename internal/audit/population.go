@@ -45,6 +45,8 @@ type population struct {
 	isMostlyNonzero bool
 	// hasSignal and hasEarlierSignal report that each set of references can tell training from noise.
 	hasSignal, hasEarlierSignal bool
+	// isRewindRare reports that no more labs repeat an old source than can be attackers.
+	isRewindRare bool
 	// hasDirection reports that training has a direction to oppose.
 	hasDirection bool
 	hasConflict  bool
@@ -118,6 +120,7 @@ func (r *Round) measurePopulation() *population {
 	p.weightCosine = labs.findUpperTypical(func(e *entry) float64 { return e.weightCosine })
 	p.oppositeCosine = labs.findLowerTypical(func(e *entry) float64 { return e.opposite.cosine })
 	p.nearestAngle = labs.findLowerTypical(func(e *entry) float64 { return toAngle(e.nearest.cosine) })
+	p.isRewindRare = labs.findByRank(labs.attackerBound, func(e *entry) float64 { return e.rewound.cosine }) == 0
 	isCoherent := p.agreement >= minEarlyAgreement || (p.agreement >= minAgreement && len(r.history.rounds) >= earlyRoundCount)
 	// If more labs oppose the others than can be attackers, honest ones do.
 	isSplit := labs.findByRank(labs.attackerBound, func(e *entry) float64 { return -e.getDirection() }) > minOpposition
