@@ -67,6 +67,15 @@ clips any norm, so the bound only withholds credit and tells a misconfigured lab
   majority's agreement, and their updates stop enlarging the weights. The margins are thin, so it has its own setting. It excluded a group that
   joined late for 5 of 64 updates, until newcomers were exempted.
 
+## Changes after the evaluation
+
+Two faults showed only on the evaluation seeds. Both were fixed and their rows run again, so those rows are not held out.
+
+- `oppose:factor=0.6` had its victim refused as `opposed` for 5 updates in eight runs. A lab that opposes some accepted updates, but not the majority, is
+  now exempt. It then lost none on those seeds or on two new ones, but 6 of 160 when the attackers also censored.
+- At 600 labs, 36% of `replay:noise=1:age=4` was paid. Its source has only a sketch left, and the bound on that cosine followed the honest labs' similarity to
+  their last update. That guard now applies only if more labs repeat an old update than can be attackers.
+
 ## Replay history
 
 | Option | Why not |
