@@ -139,8 +139,9 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	}
 	r.advanceCatchUp()
 	r.advanceSigner()
-	r.advanceDispersal()
+	// A new table must reach dispersal first, or the complete stripes of the previous one would count for it.
 	r.advanceAggregation()
+	r.advanceDispersal()
 	r.advanceRounds()
 	r.releaseNeighborRequests()
 

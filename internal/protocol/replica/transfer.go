@@ -86,6 +86,7 @@ func (r *Replica) advanceDispersal() {
 	}
 	if ready.Complete != nil {
 		r.aggregation.SetCompleteStripes(r.now, round.Round, *ready.Complete)
+		r.isChanged = true
 	}
 	if ready.Closed {
 		r.observeClosing()
