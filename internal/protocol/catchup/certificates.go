@@ -91,7 +91,7 @@ func (m *Machine) needsPoll() bool {
 	switch {
 	case m.head.Config.Settings.State == genesis.Ended:
 		return false
-	case !m.role.IsMember:
+	case !m.role.IsMember || m.head.Decision == nil && m.round.signatureTimeout.IsDue(m.now):
 		return true
 	case len(m.neighborhood.sources) == 0 || isChangePending || m.fetcher.isBehindQuery:
 		return idleTime >= timing.PollInterval

@@ -77,6 +77,8 @@ type Machine struct {
 type openRound struct {
 	number   uint64
 	deadline machine.Deadline
+	// signatureTimeout is when the certificate of a locally decided table is overdue.
+	signatureTimeout machine.Deadline
 	delivery
 	deadlineQuery
 }

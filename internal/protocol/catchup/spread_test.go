@@ -3,6 +3,8 @@ package catchup
 import (
 	"testing"
 	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // Polling delivers the certificates too, but seconds later.
@@ -20,5 +22,18 @@ func TestNewCertificatesReachNeighborsWithoutPolling(t *testing.T) {
 		if c.runFor(150 * time.Millisecond); neighbor.head.CertifiedRound != round {
 			t.Errorf("the full neighbour is at round %d after 150 ms, expected %d", neighbor.head.CertifiedRound, round)
 		}
+	}
+}
+
+// Node 3 stands for a demoted node, whose links the others refuse until they have its certificate.
+func TestDecidedNodePollsForTheCertificate(t *testing.T) {
+	c := newCluster(t, 4)
+	decided := c.nodes[0]
+	c.connectNodes(decided, c.nodes[1])
+	c.runFor(2 * time.Second)
+	c.certifyRound(c.nodes[3:4], missing)
+	decided.MarkDecidedLocally()
+	if c.runFor(timing.VotingBound); decided.head.CertifiedRound != 1 {
+		t.Errorf("the node is at round %d, expected 1", decided.head.CertifiedRound)
 	}
 }

@@ -23,6 +23,8 @@ const (
 	PollInterval = time.Second
 	// PullTimeout is when such a node turns to another source, so that a slow one cannot hold it.
 	PullTimeout = 3 * time.Second
+	// SignatureTimeout is how long a node that has decided a table waits for its certificate before it polls.
+	SignatureTimeout = 3 * time.Second
 	// MaxEvidenceRetry bounds the backoff between requests for missing evidence.
 	MaxEvidenceRetry = time.Minute
 	// UplinkTimeout is how long a light node's uplink may be silent or behind.
