@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/parallel"
 )
 
 // block is a range of the parameter vector.
@@ -62,9 +63,8 @@ func add(a, b float32) float32      { return float32(float64(a) + float64(b)) }
 
 // Apply advances the model by one round and returns each stripe's result.
 func (m *Model) Apply(round Round) (results [][]byte) {
-	for stripe := range round.StripeCount {
-		results = append(results, m.aggregateStripe(round, stripe))
-	}
+	results = make([][]byte, round.StripeCount)
+	parallel.ForEach(round.StripeCount, func(stripe int) { results[stripe] = m.aggregateStripe(round, stripe) })
 	if !round.movesModel() {
 		return results
 	}
