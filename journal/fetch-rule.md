@@ -52,6 +52,8 @@ The first two changes were made together with the new credit ratio, and affect d
 | Queueing target of 100 ms or 350 ms, not 200 ms | 28.8 s; 29.1 and 29.5 s | |
 | Light nodes supply every neighbour | 28.3 s | A light node sends 46 MB, and up to 74 MB |
 
+One group of updates instead of two gains 0.4 to 0.6 s. Two stayed, so that overloaded links still complete some updates. Preferring the least used source, and 14 mesh links, were within the noise.
+
 The bytes take 25.1 s, the start 0.4 s, and five disseminations across three sites over 2 s. The last chunks spread in about one more second.
 
 ## Not built
@@ -61,6 +63,22 @@ The bytes take 25.1 s, the start 0.4 s, and five disseminations across three sit
 - **Shortage reports and referrals,** by which a lab dialed a starving holder. Any neighbour of the lab now relays instead, which also serves a lab that cannot dial that holder.
 - **Windows that adapt to links far below `link_mbit`.** With 260 kB chunks on 16 Mbit/s links and `link_mbit = 100`, requests queue for longer than their timeout, and no update was accepted.
   At 163 Mbit/s and the default of 1000, 22% were.
+
+## Real runs against the targets
+
+| Case | Target | Full nodes | Light nodes, five per core |
+|---|---|---|---|
+| No faults | 28 s | **30.5 s** | **36.3 s** |
+| An ordinary day | 33 s | 30.0 s | 33.0 s |
+| 30% frozen | 50 s | 48.8 s | **51.5 s** |
+| Publishing spread over 60 s | 7 s | 6.1 s | **11.5 s** |
+
+The first target came from 0.2.0's 27 s at one site; 0.2.0 was not run at three. The simulator should be within 15% of the real time. For full nodes it is, except in
+`spread` (18% faster) and `sync/censor` (16%).
+
+The run of the ordinary day failed, and only its third round is usable. It started while the light nodes of the previous scenario still ran, and both had the same
+seed and genesis, hence the same keys and network id. The nodes detected two processes per key: 9 exited, and 83 abstained through round 2. Start a multi-host run only after the
+last one has ended on all hosts.
 
 ## Size
 

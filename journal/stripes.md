@@ -3,8 +3,6 @@
 **Problem.** A flood brings 600 updates of 15.6 MB to every full node: 9.4 GB, or 75 s at 1 Gbit/s. No tuning changes that. To
 keep promise 3 against any f faulty nodes, each byte needs f+1 holders, so a third of the bytes is the floor: 25 s.
 
-The comparison with a flood and with sampling is in `docs/performance.md`.
-
 ## One ring instead of one permutation per stripe
 
 With independent orders, a node's 10 stripes have 10 unrelated sets of holders. Each needs its own mesh of degree 16, which is far over the
@@ -89,4 +87,5 @@ rounds flood. This threshold is derived, not measured.
 
 That threshold assumed 1 Gbit/s. On 10 Mbit/s links a round of 38 MB flooded, and took 2.5 times as long as with stripes. The loss is one-sided: stripes cost a fast link at most 0.4 s.
 Protocol version 2 therefore stripes from 1 MB on, with as many stripes as keep a piece above 2 kB. It does not read `link_mbit`, whose default would repeat the mistake.
+Simulated, that round now has its model after 17.2 s, against 57.2 s with a flood.
 Takeover and sampling have since been replaced; see `fetch-rule.md`.
