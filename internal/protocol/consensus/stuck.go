@@ -26,8 +26,11 @@ func (r *Round) updateStuck() {
 	r.nextCheckAt = r.now + r.timing.Dissemination()
 	r.wakeup.Arm(r.nextCheckAt)
 	threshold := voting.GetApprovalThreshold(len(r.followed))
+	isSilent := func(creator int) bool { return r.now >= max(r.activeAt[creator], closedAt)+timing.SilenceTimeout }
+	// A quorum has judged each of these updates, and some correct node has not approved it.
+	controversial := make(lattice.Bits, len(r.stuck))
 	for index := range r.stuck {
-		var finished, possible, active lattice.Counter
+		var approvals, finished, possible, active lattice.Counter
 		for creator, event := range r.released {
 			approved := event.Approved().Word(index)
 			pending := ^(approved | event.Refused().Word(index))
@@ -36,31 +39,39 @@ func (r *Round) updateStuck() {
 			} else if event.LayerCount() > 0 {
 				pending = 0
 			}
+			approvals.Add(approved)
 			finished.Add(^pending)
 			possible.Add(approved | pending)
-			if creator != r.self && r.now >= max(r.activeAt[creator], closedAt)+timing.SilenceTimeout {
+			if creator != r.self && isSilent(creator) {
 				pending = 0
 			}
 			active.Add(approved | pending)
 		}
-		r.stuck[index] = r.timely[index] & (^possible.AtLeast(threshold) | finished.AtLeast(r.config.Quorum())&^active.AtLeast(threshold))
+		judged := finished.AtLeast(r.config.Quorum())
+		r.stuck[index] = r.timely[index] & (^possible.AtLeast(threshold) | judged&^active.AtLeast(threshold))
+		controversial[index] = judged &^ approvals.AtLeast(len(r.followed)-r.config.FaultBound())
 	}
-	if r.countWitnesses(0) > 0 {
-		for slot := range r.timely.Without(r.stuck, r.refreshResolved()).All() {
-			if !r.canBeEndorsed(slot) {
-				r.stuck.Add(slot)
-			}
+	hasWitness := r.countWitnesses(0) > 0
+	for slot := range r.timely.Without(r.stuck).All() {
+		if !hasWitness && !controversial.Has(slot) || r.refreshResolved().Has(slot) {
+			continue
+		}
+		isFinished := func(creator int) bool {
+			event := r.released[creator]
+			return event.LayerCount() > 0 || controversial.Has(slot) && (event.Refused().Has(slot) || isSilent(creator))
+		}
+		if !r.canBeEndorsed(slot, isFinished) {
+			r.stuck.Add(slot)
 		}
 	}
 	r.hasNewVerdicts = true
 }
 
-// canBeEndorsed reports whether every stripe of an update has enough holders that endorse it or have not cut.
-func (r *Round) canBeEndorsed(slot int) bool {
+// canBeEndorsed reports whether every stripe of an update has enough holders that endorse it or are not finished.
+func (r *Round) canBeEndorsed(slot int, isFinished func(creator int) bool) bool {
 	for stripe := range r.layout.Count() {
 		_, isEnough := r.layout.FindSufficientDepth(stripe, func(creator int) bool {
-			event := r.released[creator]
-			return !r.graph.IsForker(creator) && (event.LayerCount() == 0 || event.Endorsed(stripe).Has(slot))
+			return !r.graph.IsForker(creator) && (r.released[creator].Endorsed(stripe).Has(slot) || !isFinished(creator))
 		})
 		if !isEnough {
 			return false
