@@ -83,11 +83,19 @@ func (m *Machine) requestCertificates() {
 	m.ready.Send(selected.id, machine.ChannelNode, nodepb.Encode(&nodepb.Message{Progress: m.buildProgress(), RequestCertificates: true}))
 }
 
+// ExpectChange says that the DAG of the open round has decided an amendment. The only node with the
+// certificate may be one that the amendment demotes, and that is therefore no neighbour.
+func (m *Machine) ExpectChange(now time.Duration) {
+	m.advance(now)
+	m.round.isChangeExpected = true
+	m.fetcher.nextPoll = max(m.fetcher.nextPoll, now+timing.PollInterval)
+}
+
 // needsPoll reports whether the neighbours may be unable to supply the next certificate. After a roster change, nodes
 // refuse a link for a role that the node no longer has, and its remaining neighbours may be as far behind as it is.
 func (m *Machine) needsPoll() bool {
 	idleTime := m.now - m.fetcher.growthTime
-	isChangePending := m.head.Decision != nil && m.head.Decision.Amendment != ""
+	isChangePending := m.round.isChangeExpected || m.head.Decision != nil && m.head.Decision.Amendment != ""
 	switch {
 	case m.head.Config.Settings.State == genesis.Ended:
 		return false

@@ -81,6 +81,8 @@ type openRound struct {
 	signatureTimeout machine.Deadline
 	delivery
 	deadlineQuery
+	// isChangeExpected says that the DAG has decided an amendment.
+	isChangeExpected bool
 }
 
 // New returns a Machine whose role is that of Options.Head.

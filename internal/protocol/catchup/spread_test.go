@@ -37,3 +37,18 @@ func TestDecidedNodePollsForTheCertificate(t *testing.T) {
 		t.Errorf("the node is at round %d, expected 1", decided.head.CertifiedRound)
 	}
 }
+
+func TestNodeThatExpectsAChangePollsBeyondItsNeighbors(t *testing.T) {
+	c := newCluster(t, 4)
+	node := c.nodes[2]
+	c.connectNodes(node, c.nodes[3])
+	c.runFor(time.Second)
+	c.certifyRound(c.nodes[:2], missing)
+	if c.runFor(5 * time.Second); node.head.CertifiedRound != 0 {
+		t.Fatal("the node has the certificate without ExpectChange")
+	}
+	node.ExpectChange(c.now)
+	if c.runFor(5 * time.Second); node.head.CertifiedRound != 1 {
+		t.Errorf("the node is at round %d after 5 s, expected 1", node.head.CertifiedRound)
+	}
+}

@@ -98,6 +98,32 @@ func TestCutStopsWaitingForADisputedUpdate(t *testing.T) {
 	}
 }
 
+// Nodes 4 and 5 refuse lab 6's update, and only nodes 0 and 1 endorse it. The cut waits if all other nodes approve it.
+func TestCutStopsWaitingForSilentEndorsersOfAControversialUpdate(t *testing.T) {
+	for _, isControversial := range []bool{false, true} {
+		c := newCluster(t, 7, 7, nil)
+		c.judge = func(node *testNode, header certificate.Header) {
+			switch {
+			case header.Participant != 6 || node.self < 2:
+				node.accept(c.now, header, node.layout.Stripes())
+			case node.self == 4 || node.self == 5:
+				node.Refuse(c.now, header, nil)
+			case node.self < 4 || !isControversial:
+				node.Approve(c.now, header)
+			}
+		}
+		c.publish(7)
+		c.runUntil(timing.SilenceTimeout)
+		c.checkPhase(PhaseGrace)
+		if isControversial {
+			checkKinds(t, c.runToDecision(5*time.Second).Table, "aaaaaar")
+		} else {
+			c.runUntil(c.now + 5*time.Second)
+			c.checkPhase(PhaseGrace)
+		}
+	}
+}
+
 func TestFaultyNodesAndOneHonestOneCannotDisputeMostUpdates(t *testing.T) {
 	c := newCluster(t, 7, 7, nil)
 	c.judge = func(node *testNode, header certificate.Header) {

@@ -40,6 +40,7 @@ type CatchUp interface {
 	AddRoundHeaders(now time.Duration, headers []certificate.Header)
 	AddEvidence(now time.Duration, list []certificate.Evidence)
 	MarkDecidedLocally()
+	ExpectChange(now time.Duration)
 	MarkModelSigned()
 	DeliverHeader(now time.Duration, header certificate.Header, timeToDeadline time.Duration)
 	SendHeader(now time.Duration, header certificate.Header, peers []genesis.Participant)

@@ -145,6 +145,9 @@ func (r *Replica) followConsensus(ready *consensus.Ready) {
 	}
 	if ready.Decided != nil && round.state < stateDecided {
 		r.catchUp.MarkDecidedLocally()
+		if ready.Decided.Amendment != "" {
+			r.catchUp.ExpectChange(r.now)
+		}
 		r.aggregation.Decide(r.now, *ready.Decided)
 		r.isChanged = true
 	}

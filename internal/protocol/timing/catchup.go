@@ -40,7 +40,7 @@ const (
 // Signer.
 const (
 	// KeyCheckTimeout bounds a starting node's search for another process with its key.
-	KeyCheckTimeout = 3 * time.Second
+	KeyCheckTimeout = 2250 * time.Millisecond
 	// KeyProofTimeout bounds the wait for that process's signature, and for the last reply of the search.
 	KeyProofTimeout = time.Second
 	// RegistrySaveInterval spaces the writes of the registered sessions.
