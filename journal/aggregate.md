@@ -88,7 +88,15 @@ is now a copy.
 | Logarithms | An unchanged value does not survive the round trip, and `exp` is not the same on every CPU |
 | **Float32, 6 values per block, winsorized mean** | Exact, and within the honest range. It takes 11 times the bytes, so it suits only small tensors |
 
+## The held-out matrix
+
+Its first run met the loss target in all 40 rows, and missed the acceptance target in three: `languages`, `lora` and `lora_with_backbone`
+with 32 labs, at 99.2 to 99.4%, mostly by false `copy` verdicts. The audit had meanwhile been corrected on the tuning texts, and a second
+run met both. The `convergence` rows, which had passed, were not repeated.
+
 ## Kernels
 
 Clipping a piece subtracts from its scale codes, so the inner loops did not change. Rounding the result took 45% of the aggregation of
-16 updates; it is now seven vector comparisons per eight values instead of a multiplication each.
+16 updates; it is now seven vector comparisons per eight values instead of a multiplication each. Alternating with version 1 on one core
+of a busy Zen 5, the medians went from 145 to 79 ms for 16 updates and from 65 to 26 ms for the outer step. For 600 updates they were 2.56
+and 2.59 s over nine runs that ranged from 1.8 to 3.1 s, although the pass for the piece norms, 0.2 s, is gone.
