@@ -81,6 +81,7 @@ func (r *Round) initializeDownloads() {
 // planDownloads applies the fetch rule to every update, and submits the needed pieces that are complete to the audit.
 func (r *Round) planDownloads(now time.Duration) {
 	demanded, allMissing := r.getDemandedChunks(now), update.ChunkSet(0)
+	mostlyStored := r.selectMostlyStoredChunks()
 	r.queue = r.queue[:0]
 	for _, participant := range r.order {
 		e := &r.entries[participant]
@@ -91,8 +92,9 @@ func (r *Round) planDownloads(now time.Duration) {
 		case stateRevealed:
 			needed = r.homeChunks | r.heldChunks | r.relayed[participant] | e.substituted
 			r.submitPieces(e, needed)
+			needed |= mostlyStored
 		case stateAccepted:
-			needed = demanded
+			needed = demanded | mostlyStored&r.demand.unattested
 		}
 		if r.missing[participant] = needed &^ e.stored; r.missing[participant] != 0 {
 			r.queue = append(r.queue, participant)

@@ -44,6 +44,18 @@ func TestFurtherPiecesAreFetchedInRankOrderOnlyWhileTheyLackEndorsements(t *test
 	f.requireUnavailable()
 }
 
+func TestSubstituteOfMostUpdatesCompletesTheStripe(t *testing.T) {
+	f, peer := newHolder(t)
+	labs := f.listLightLabs(labCount/2 + 2)
+	f.dag.endorsedStripes = availability.StripeSet(allChunks)
+	f.closeRound(labs...)
+	f.storeChunks(1<<9, labs[1:]...)
+	f.storeChunks(1<<8, labs[2:]...)
+	f.announce(peer, allChunks, labs...)
+	f.advance(time.Second, peer)
+	f.requireStored(labs[0], sureChunks|1<<9)
+}
+
 func TestAnyNodeRelaysAnUnendorsedPieceThatOnlyItsLabOffers(t *testing.T) {
 	f, _ := newHolder(t)
 	f.connect(lightLab)

@@ -173,3 +173,18 @@ func (r *Round) listUnendorsedChunks(participants lattice.Bits) []update.ChunkSe
 	}
 	return unendorsed
 }
+
+// selectMostlyStoredChunks returns the chunks, other than held ones, that the node stores for more than half of the labs. It
+// fetches those of the other labs too, because a substitute that so many endorsements need is also needed to attest the stripe.
+func (r *Round) selectMostlyStoredChunks() (chunks update.ChunkSet) {
+	var counts [update.MaxChunkCount]int
+	for participant := range r.entries {
+		for index := range (r.entries[participant].stored &^ r.heldChunks &^ r.homeChunks).All() {
+			counts[index]++
+			if 2*counts[index] > r.labCount {
+				chunks |= 1 << index
+			}
+		}
+	}
+	return chunks
+}
