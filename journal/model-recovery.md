@@ -1,0 +1,35 @@
+# Rollbacks, and rounds that get no model
+
+## Problem
+
+In 0.2.0, one flipped bit in the stored payloads of two of four nodes stalled a round for good. So would an accepted piece that all its holders lose:
+the accept cannot be reversed, no round opens, and no amendment can pass. A poisoned run could only be founded anew, from a pin.
+
+Checksums on every read remove the first cause, but not its kind: faulty memory or a modified build has the same effect.
+
+## A second signature
+
+Any recovery lets a node sign twice, so the question was when two certificates become possible. The options were compared by reasoning, not measured.
+
+| Option | Flaw |
+|---|---|
+| Only a skip, for both failures | With signatures W1, W2, C, C among four, the two right nodes can never safely leave C. It also discards the round's training |
+| Only recomputing | Does not help if a piece is lost |
+| A vote on one target before any second signature | Safe against operators who disagree, but a split vote stalls the round for good, and further ballots are a second consensus protocol |
+| Automatic, after a timeout | A partition then splits the nodes between the skip and the right model |
+| **Two commands, each guarded by a count of the other signatures** | Operators who use both on one round can certify two models |
+
+Recomputing is safe because a node signs only what it computed. A skip is a different statement from a right one, so its guard counts f more signers.
+
+## Rollback
+
+The model of the round that agrees on the amendment is the target, so that no round trains on the poisoned model after the vote. The cost is that round's updates.
+
+A timeout after which nodes skip a rollback whose checkpoint is missing has the flaw of the fourth row. Instead an approval is a proof of storage, as an endorsement is.
+
+## Retention
+
+Keeping a checkpoint for 4 times the largest power of two that divides its round needs at most 19 old checkpoints for a week of 2-minute rounds: 6.1 GB. It depends only
+on round numbers, so a quorum has the same ones.
+
+The first scrub went from old to new, one file per new checkpoint. It caught up with the new ones and never returned to the pins. It now goes from new to old.
