@@ -301,18 +301,20 @@ func TestSilentNeighborsAreBypassed(t *testing.T) {
 }
 
 func TestOneSilentAnnouncerCostsNoTimeout(t *testing.T) {
-	c := newCluster(t, 14, 13, 13)
-	c.nodes[5].isSilent = true
-	c.cutRound(c.newTable(14), 0)
-	c.decideRound(0, c.newTable(14), "")
-	c.runFor(timing.MinBlobTimeout)
-	for _, n := range c.listFullNodes() {
-		if n.countNotes(gossip.NoteModel) != 1 {
-			t.Errorf("node %d has not signed the model before the first timeout", n.id)
+	for silentID := range 13 {
+		c := newCluster(t, 14, 13, 13)
+		c.nodes[silentID].isSilent = true
+		c.cutRound(c.newTable(14), 0)
+		c.decideRound(0, c.newTable(14), "")
+		c.runFor(timing.MinBlobTimeout)
+		for _, n := range c.listFullNodes() {
+			if n.countNotes(gossip.NoteModel) != 1 {
+				t.Errorf("node %d has not signed the model before the first timeout", n.id)
+			}
 		}
+		c.runFor(gossipDelay)
+		c.requireFinalized(1)
 	}
-	c.runFor(gossipDelay)
-	c.requireFinalized(1)
 }
 
 func TestRepeatedRequestsDoNotCongestASlowLink(t *testing.T) {
