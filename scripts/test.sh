@@ -13,6 +13,11 @@ go run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 go test ./...
 # The state machines have no goroutines, and the test packages run whole networks in real time.
 # With several threads, the race detector crashes under testing/synctest (golang/go#78156).
-go list ./internal/... | grep -Ev "/(protocol|testing)/" | xargs go test -race -cpu 1 -timeout 30m
+go list ./internal/... | grep -Ev "/(protocol|testing)/|/node$" | xargs go test -race -cpu 1
+# The node's tests take about 10 minutes on one thread, so each runs in its own process.
+node_tests=$PWD/.tools/node.test
+go test -race -c -o "$node_tests" ./internal/node
+(cd internal/node && "$node_tests" -test.list '^(Test|Fuzz)' |
+  xargs -P "$(nproc)" -I{} "$node_tests" -test.cpu 1 -test.timeout 20m -test.run '^{}$')
 go test -tags purego ./internal/codec ./internal/model
 python/test.sh
