@@ -100,3 +100,8 @@ Clipping a piece subtracts from its scale codes, so the inner loops did not chan
 16 updates; it is now seven vector comparisons per eight values instead of a multiplication each. Alternating with version 1 on one core
 of a busy Zen 5, the medians went from 145 to 79 ms for 16 updates and from 65 to 26 ms for the outer step. For 600 updates they were 2.56
 and 2.59 s over nine runs that ranged from 1.8 to 3.1 s, although the pass for the piece norms, 0.2 s, is gone.
+
+## Targets
+
+The targets for the worst case of the [honest matrix](../docs/training.md#honest-matrix) were 99.5% of the updates accepted, 97% for a single lab,
+and a loss at most 1% above DiLoCo. All three are met over the three seeds together. Single runs of `lora` with 6 labs accept 238 and 239 of 240.
