@@ -98,3 +98,10 @@ func TestTensorsDoNotDisturbEachOther(t *testing.T) {
 		t.Error("a tensor with small updates depends on the large updates of another")
 	}
 }
+
+func TestOneLabCannotSteer(t *testing.T) {
+	honest, poison := generateValues(rand.New(rand.NewPCG(5, 6)), 640, 1e-3), slices.Repeat([]float32{codec.MaxValue}, 640)
+	if ratio := computeStepNorm(t, 4, poison, honest, honest) / computeNorm(honest); ratio == 0 || ratio > 1.1 {
+		t.Errorf("step is %.2f times the honest norm, expected more than 0 and at most 1.1", ratio)
+	}
+}
