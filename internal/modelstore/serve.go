@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/merkle"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
@@ -42,11 +44,23 @@ type section struct {
 }
 
 // ServeChunk answers a call on the blob channel. It reads and hashes at most one chunk, besides indexing a file once.
-func (s *Store) ServeChunk(_ context.Context, _ genesis.Participant, request []byte) ([]byte, error) {
+func (s *Store) ServeChunk(_ context.Context, peer genesis.Participant, request []byte) ([]byte, error) {
 	id, chunkIndex, err := blob.DecodeRequest(request)
 	if err != nil {
 		return nil, err
 	}
+	head, chunk := s.history.Chain.Head(), chunkID{id, chunkIndex}
+	if !s.budgets.admit(time.Now(), head.CertifiedRound, peer, chunk) {
+		return nil, errOverBudget
+	}
+	response, err := s.readResponse(id, chunkIndex)
+	if err == nil {
+		s.budgets.charge(peer, chunk, len(response), model.CheckpointBlob(head.Config).Size)
+	}
+	return response, err
+}
+
+func (s *Store) readResponse(id aggregation.Blob, chunkIndex int) ([]byte, error) {
 	if buffer := s.getBuffer(id); buffer != nil {
 		if response, err := serveFromBuffer(buffer, chunkIndex); err == nil {
 			return response, nil

@@ -72,6 +72,7 @@ type Store struct {
 
 	servedMutex sync.Mutex
 	servedFiles map[fileID]*servedFile
+	budgets     budgets
 
 	rebuildSlots chan struct{}
 	suspectFiles chan fileID

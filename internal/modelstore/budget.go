@@ -1,0 +1,79 @@
+package modelstore
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+)
+
+// A peer's budget is measured in checkpoints. An aggregate has about a sixteenth of that size.
+const (
+	budgetCapacity = 4
+	budgetPerRound = 0.25
+	// budgetRefillTime adds one checkpoint, also while no round finishes.
+	budgetRefillTime = 10 * time.Minute
+	// minBudgetUnit stands for a smaller checkpoint, whose responses consist mostly of overhead.
+	minBudgetUnit = 16 << 20
+
+	// A peer gets one chunk at most maxRepeats times per repeatWindow, of the first maxTrackedChunks that it requests in it.
+	maxRepeats       = 3
+	repeatWindow     = 10 * time.Second
+	maxTrackedChunks = 256
+)
+
+var errOverBudget = errors.New("the caller has exceeded its budget for blobs")
+
+type chunkID struct {
+	blob  aggregation.Blob
+	index int
+}
+
+// budgets bounds the bytes that each peer downloads. It is safe for concurrent use.
+type budgets struct {
+	mutex sync.Mutex
+	peers map[genesis.Participant]*budget
+}
+
+type budget struct {
+	// usedCheckpoints was the peer's debt at updatedAt, in round.
+	usedCheckpoints float64
+	updatedAt       time.Time
+	round           uint64
+
+	windowStart  time.Time
+	repeatCounts map[chunkID]int
+}
+
+// admit reports whether peer may be sent chunk now, when certifiedRound is the node's last.
+func (b *budgets) admit(now time.Time, certifiedRound uint64, peer genesis.Participant, chunk chunkID) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.peers == nil {
+		b.peers = map[genesis.Participant]*budget{}
+	}
+	if b.peers[peer] == nil {
+		b.peers[peer] = new(budget)
+	}
+	own := b.peers[peer]
+	certifiedRound = max(certifiedRound, own.round)
+	refill := float64(certifiedRound-own.round)*budgetPerRound + now.Sub(own.updatedAt).Seconds()/budgetRefillTime.Seconds()
+	own.usedCheckpoints, own.updatedAt, own.round = max(own.usedCheckpoints-refill, 0), now, certifiedRound
+	if now.Sub(own.windowStart) >= repeatWindow {
+		own.windowStart, own.repeatCounts = now, map[chunkID]int{}
+	}
+	return own.usedCheckpoints < budgetCapacity && own.repeatCounts[chunk] < maxRepeats
+}
+
+// charge counts an admitted response of byteCount bytes.
+func (b *budgets) charge(peer genesis.Participant, chunk chunkID, byteCount int, checkpointBytes int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	own := b.peers[peer]
+	own.usedCheckpoints += float64(byteCount) / float64(max(checkpointBytes, minBudgetUnit))
+	if len(own.repeatCounts) < maxTrackedChunks || own.repeatCounts[chunk] > 0 {
+		own.repeatCounts[chunk]++
+	}
+}
