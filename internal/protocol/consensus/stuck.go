@@ -68,10 +68,13 @@ func (r *Round) updateStuck() {
 }
 
 // canBeEndorsed reports whether every stripe of an update has enough holders that endorse it or are not finished.
+// Only the first 2f+1 holders substitute for others, so no endorsement is expected of the rest.
 func (r *Round) canBeEndorsed(slot int, isFinished func(creator int) bool) bool {
+	depth := max(2*r.config.FaultBound()+1, r.layout.SureDepth())
 	for stripe := range r.layout.Count() {
 		_, isEnough := r.layout.FindSufficientDepth(stripe, func(creator int) bool {
-			return !r.graph.IsForker(creator) && (r.released[creator].Endorsed(stripe).Has(slot) || !isFinished(creator))
+			isExpected := r.layout.Rank(stripe, creator) < depth && !isFinished(creator)
+			return !r.graph.IsForker(creator) && (isExpected || r.released[creator].Endorsed(stripe).Has(slot))
 		})
 		if !isEnough {
 			return false
