@@ -17,7 +17,7 @@ const (
 	// or above minRewindCosine if that is rewindGap more than the cosine to the newest update of the source's lab.
 	maxSketchCosine = 0.9
 	minRewindCosine = 0.55
-	rewindGap       = 0.2
+	rewindGap       = 0.12
 )
 
 // match is a source with its cosine to an update. The zero value is no match.
