@@ -37,8 +37,8 @@ const (
 	minAgreement      = -0.015
 	minEarlyAgreement = 0.08
 	// The bounds of isTargeted in checkDirection.
-	minTargetedGap       = 0.04
-	minTargetedAgreement = -0.04
+	minTargetedGap       = 0.05
+	minTargetedAgreement = -0.05
 	// maxSubtractionGap is how far the cosine to another lab's earlier update may be below 0 and below the typical lowest one.
 	maxSubtractionGap = 0.3
 )
@@ -113,9 +113,9 @@ func (p *population) checkSignal(e *entry) *Refusal {
 
 func (p *population) checkDirection(e *entry) *Refusal {
 	limit := -max(minOpposition, oppositionShare*p.direction)
-	// Labs that subtract one lab's updates from theirs turn the momentum against it. It then opposes their accepted
+	// Labs that subtract one lab's updates from theirs turn the momentum against it. It then opposes their
 	// updates, but not the other labs'.
-	isTargeted := e.opposite.cosine < p.oppositeCosine-minTargetedGap && e.agreement > minTargetedAgreement
+	isTargeted := e.lowAgreement < e.agreement-minTargetedGap && e.agreement > minTargetedAgreement
 	// A lab whose data differs from the others' disagrees with them, but the model follows it too.
 	if p.hasDirection && e.getDirection() < limit && e.momentumCosine <= 0 && !isTargeted {
 		return &Refusal{Reason: ReasonOpposed, Value: float32(e.getDirection()), Limit: float32(limit)}

@@ -16,8 +16,8 @@ const maxPeerCount = 48
 // were sealed when it was published.
 type comparison struct {
 	isCompared bool
-	// agreement is the median cosine to the peers.
-	agreement float64
+	// agreement is the median cosine to the peers, and lowAgreement the cosine that a sixth of them are below.
+	agreement, lowAgreement float64
 	// signal and earlierSignal are those of the innovation against the two sets of references.
 	signal, earlierSignal float64
 	// isInConflict is set if the update belongs to a group that pulls against all other labs.
@@ -161,7 +161,7 @@ func (p *population) compareEntry(e *entry) {
 		}
 	}
 	if slices.Sort(cosines); len(cosines) > 0 {
-		e.agreement = cosines[len(cosines)/2]
+		e.agreement, e.lowAgreement = cosines[len(cosines)/2], cosines[len(cosines)/6]
 	}
 }
 
