@@ -71,10 +71,16 @@ clips any norm, so the bound only withholds credit and tells a misconfigured lab
 
 Two faults showed only on the evaluation seeds. Both were fixed and their rows run again, so those rows are not held out.
 
-- `oppose:factor=0.6` had its victim refused as `opposed` for 5 updates in eight runs. A lab that opposes some accepted updates, but not the majority, is
-  now exempt. It then lost none on those seeds or on two new ones, but 6 of 160 when the attackers also censored.
-- At 600 labs, 36% of `replay:noise=1:age=4` was paid. Its source has only a sketch left, and the bound on that cosine followed the honest labs' similarity to
-  their last update. That guard now applies only if more labs repeat an old update than can be attackers.
+- `oppose:factor=0.6` had its victim refused as `opposed` for 5 updates in eight runs. A lab that opposes some updates, but not the majority, is
+  now exempt. Read from the sketches of earlier rounds, that still cost the victim 6 of 160 updates when the attackers also censored. Read from this
+  round's exact cosines, it cost none of 640, half of them on new seeds.
+- At 600 labs, 36% of `replay:noise=1:age=4` was paid, because its source has only a sketch left. The first guess was the guard that follows the honest labs'
+  similarity; lifting it for a minority changed nothing. The replay's cosine is 0.69 to its source and 0.48 to its predecessor, and the check asked
+  for a gap of 0.2. With 0.12 as well, none was paid.
+
+Three attacks still cost over 0.03 nats. Refusing `scale:factor=10` would gain nothing: a factor of 1.5 costs the GPT the same (+0.068 against +0.067), and
+an outer rate of 1.1 without attackers cost it 0.13 on the tuning text. Late sign flips and `oppose:factor=0.6` overlap with honest labs in every statistic that was tried,
+once the exemptions for other languages apply.
 
 ## Replay history
 
