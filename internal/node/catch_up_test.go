@@ -56,6 +56,8 @@ func TestLabJoinsFromACheckpointAlthoughANeighborLies(t *testing.T) {
 		isLying.Store(true)
 		lab.Disk = store.NewMemoryFS()
 		lab.Start()
+		// The first accepted update may be one that the lab published before the crash.
+		w.WaitForAccept(lab)
 		w.WaitForAccept(lab)
 		_, err := lab.GetRound(1)
 		w.Require(err)
