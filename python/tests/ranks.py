@@ -3,7 +3,6 @@
 import multiprocessing
 import os
 import pickle
-import socket
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -34,15 +33,14 @@ def start_ranks(
     node: Node, directory: Path, rank_count: int, function: Callable[..., Any], *arguments: object
 ) -> Iterator[Callable[[], list[Any]]]:
     """Yield a function that waits for the result of each rank. Only rank 0 has the URL and the token of `node`."""
-    # Rank 0 can listen on the port of this socket, but the kernel assigns it to no other connection.
-    reservation = socket.socket()
-    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("127.0.0.1", 0))
-    shared = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(reservation.getsockname()[1])}
+    # As under torchrun, the parent serves the store, so no other socket can take its port.
+    store = torch.distributed.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
+    shared = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(store.port)}
+    shared |= {"TORCHELASTIC_USE_AGENT_STORE": "True", "TORCHELASTIC_RESTART_COUNT": "0"}
     shared |= {"WORLD_SIZE": str(rank_count), "LOCAL_WORLD_SIZE": str(rank_count)}
     shared["GLOO_SOCKET_IFNAME"] = "lo0" if sys.platform == "darwin" else "lo"
     environments = [shared | {"RANK": str(rank), "LOCAL_RANK": str(rank)} for rank in range(rank_count)]
     environments[0] |= {"JINHOLLOW_API_URL": node.api_url, "JINHOLLOW_API_TOKEN": node.api_token}
-    with reservation, _CONTEXT.Pool(rank_count) as pool:
+    with _CONTEXT.Pool(rank_count) as pool:
         results = [pool.apply_async(_run_rank, (entry, directory, function, arguments)) for entry in environments]
         yield lambda: [pickle.loads(result.get(TIMEOUT_SECONDS)) for result in results]
