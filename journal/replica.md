@@ -25,18 +25,28 @@ With 3 of 10 full nodes running `repeat_messages` on every channel, on links tha
 and 44 of 44 updates were accepted. The sync time still rose from 0.7 s to between 1.1 and 4.0 s. The flood is not the cause: the flooders
 are disconnected, and the round then waits for them as holders, as it does for `silent` nodes (3 s). RSS rose from 32 MB to between 56 and 66 MB.
 
-On links of 50 Mbit/s (`scenarios/sync/repeat-messages.toml`), all updates were accepted, and RSS rose from 230 MB to at most 292 MB:
+## Floods on slow links
 
-| Adversary on 4 of 13 full nodes | Sync time |
-|---|---|
-| None | 5.4 to 6.1 s |
-| `false_deadline` | 5.3 to 5.7 s |
-| `repeat_messages` | 13 to 78 s. The flooders saturate their own links and publish late, and a round waits for every lab until its deadline |
-| The same, with 1 Gbit/s for the flooders | 15.9 to 16.8 s |
-| The same, without their blob calls | 12.5 to 15.2 s |
+With 4 of 13 full nodes attacking on links of 50 Mbit/s, every honest update was accepted, and RSS rose from 230 MB to at most 292 MB.
+These are the sync times of `scenarios/sync/repeat-messages.toml`, whose labs publish early, and of `repeat-messages-at-deadline.toml`:
 
-A peer can keep fetching checkpoint chunks, and so take one connection's share of a node's upload. Refusing repeated chunks would not stop
-one that cycles through a checkpoint, and a byte budget would slow a joiner, so there is neither.
+| Case | Early | At the deadline |
+|---|---|---|
+| No adversary | 5.4 to 6.1 s | 8.1 to 8.6 s |
+| `false_deadline` | 5.3 to 5.7 s | |
+| `repeat_messages`, without a blob budget | 13 to 78 s | |
+| **With the budget** | 11.8 to 14.5 s | 10.7 to 16.3 s |
+| Also refusing links for 2 to 32 s after repeated violations | 12.1 to 12.8 s | 12.6 to 15.5 s |
+| Also allowing 1 MiB of useless gossip instead of 8 | 15.6 to 20.2 s | 9.5 to 12.0 s |
+| For comparison, `censor` | 9.0 to 10.7 s | |
+
+- **The main cause was blob calls.** Repeated checkpoint chunks took 47 of an honest node's 50 Mbit/s. A byte budget bounds a peer that cycles
+  through a checkpoint, and a limit on repeats stops one that does not much sooner. A joiner needs a quarter of the budget.
+- **The rest is link time.** An honest node receives 51 MB of payload instead of 33, mostly to replace the flooders as holders, and 29 MB of flood.
+- **Cutting flooders off was not adopted.** It delays their headers, and a round waits for every lab until its deadline. The smaller allowance is
+  untested at 600 full nodes.
+- **A flood is costly on a starved machine.** With six networks on four cores and almost no free memory, these scenarios took up to 33 s, and
+  `byzantine/repeat-messages.toml`, whose grace period is 3 s, rejected every update of two rounds.
 
 ## Tests in virtual time
 
