@@ -185,3 +185,16 @@ model 7.6 s and 21.7 s after the restart; the second figure includes waiting for
 
 **Wall clocks.** With the hosts' clocks set 30 s ahead, 30 s behind and unchanged in equal shares, three rounds that ran to their deadline accepted
 all 599 published updates, with one model hash.
+
+## Joining and long runs
+
+Unless it says otherwise, each row is one run of `jinhollow localnet --scenario scenarios/operations/NAME.toml` on a shared 32-core machine, with
+node data on tmpfs and `GOMAXPROCS` 1 or 2.
+
+| Scenario | Case | Result |
+|---|---|---|
+| `join-at-true-size` | 40M parameters, 4 full nodes of which one lies; a lab joins after round 503 over 100 Mbit/s and 200 ms | Current 39.4 s after its start (the link needs 35.4 s), with 422 MB of RSS. At 600 full nodes the certificates would add about 9 s (projected) |
+| `slow-join` | A checkpoint takes 3.2 rounds to download | Current after 5 rounds |
+| `mass-recovery` | 180 of 600 full nodes lose their disks at once; 10,000 parameters; 20 hosts at the three sites above | All 180 are current 3.7 s after their restart, and contribute again two rounds later. Finality p99 is 2.8 s in that round and 2.5 s in the next, against 3.0 s before |
+| `churn` | 1,000 rounds, 11 labs, 10,000 parameters; 82 restarts, crashes and lost disks; 3 roster changes | No violation. From the first 100 rounds to the last: RSS 28.1 to 29.5 MB, goroutines 60 to 61, sync p99 83 to 68 ms (medians) |
+| `long-run` | 3,000 rounds, 10 labs, no restart | From round 400 to 2,800: RSS 29.9 to 31.3 MB, goroutines 55 to 57. The archive grows by 1.4 kB per round, and the audit history by under 0.3 kB |
