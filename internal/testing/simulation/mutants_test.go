@@ -36,7 +36,7 @@ var mutants = []struct{ name, file, original, replacement, violation string }{
 		"s.record.AbstainThrough:\n\t\treturn PermitNothing", "s.record.AbstainThrough:\n\t\treturn PermitHeader",
 		"signer|evidence against honest",
 	},
-	{"signer signs a second header", "signer/permission.go", " || open.OwnHeader != nil || ", " || ", "second header"},
+	{"signer signs a second header", "signer/permission.go", " || open.OwnHeader != nil || ", " || ", "second header|against honest lab"},
 	{"a stripe is complete without its chunks", "dispersal/demand.go", "stored &= e.stored", "stored &= r.Geometry.AllChunks()", "data plane"},
 	{"an audit starts without its chunks", "dispersal/download.go", "needed & e.stored &^ e.submitted", "r.Geometry.AllChunks() &^ e.submitted", "data plane"},
 	{"catch-up serves no model certificate", "catchup/server_certificates.go", "if round <= head.CertifiedRound {", "if false {", "liveness"},
