@@ -110,14 +110,17 @@ func verifyRecord(t *testing.T, r record, directory string) *checker {
 	}
 	acknowledged, accepted := map[updateID]bool{}, map[updateID]bool{}
 	for _, e := range c.selectExchanges(updatePath) {
-		if responseCounts[e.statusCode]++; e.statusCode == http.StatusAccepted && e.variant < oversizedVariant && e.round < len(c.rounds) && !r.unreliableLabs[e.lab] {
+		responseCounts[e.statusCode]++
+		isValid := e.variant < oversizedVariant && !r.unreliableLabs[e.lab]
+		if e.statusCode == http.StatusAccepted && isValid && e.round < len(c.rounds) {
 			if acknowledged[e.updateID] = true; c.rounds[e.round].accepted[e.updateID] {
 				accepted[e.updateID] = true
 			}
 		}
 	}
 	t.Logf("%d of %d valid updates with status 202 are accepted, those of failing labs included", len(accepted), len(acknowledged))
-	t.Logf("seed %d: %d exchanges, %d rounds, entries by reason %v, PUTs by status %v", *seed, len(r.exchanges), len(c.rounds)-1, reasonCounts, responseCounts)
+	t.Logf("seed %d: %d exchanges, %d rounds, entries by reason %v, PUTs by status %v",
+		*seed, len(r.exchanges), len(c.rounds)-1, reasonCounts, responseCounts)
 	if !t.Failed() {
 		verifyMutations(t, c)
 	}
@@ -141,7 +144,8 @@ func runFaults(t *testing.T, faults []fault) {
 	fullCount, stripeCount := []int{7, 4}[*seed%2], []int{4, 1}[*seed/2%2]
 	settings := []string{fmt.Sprint("round_period=", roundPeriod)}
 	if *hasDrawnHolders {
-		fullCount, stripeCount, settings = drawnFullCount, drawnStripeCount, append(settings, "holder_security_bits=1", "holder_warmup_rounds=1")
+		fullCount, stripeCount = drawnFullCount, drawnStripeCount
+		settings = append(settings, "holder_security_bits=1", "holder_warmup_rounds=1")
 	}
 	n := startNetwork(w, directory, fullCount, 2, append(settings, fmt.Sprint("stripes=", stripeCount))...)
 	stopClients := w.startClients()

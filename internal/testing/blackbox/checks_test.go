@@ -140,7 +140,8 @@ func (c *checker) buildRounds() {
 			}
 			if !isKnown {
 				if model = nil; !c.unreliableLabs[entry.Participant] {
-					c.reportf("origin", "round %d accepts payload %v, which lab %d never sent", e.round, entry.PayloadHash, entry.Participant)
+					c.reportf("origin", "round %d accepts payload %v, which lab %d never sent",
+						e.round, entry.PayloadHash, entry.Participant)
 				}
 			}
 		}
@@ -182,7 +183,8 @@ func (c *checker) checkDocuments() {
 			}
 			c.checkModel(e.lab, e.round, document.ModelHash, "")
 			if round.aggregateRoot != "" && document.AggregateRoot != round.aggregateRoot {
-				c.reportf("model", "lab %d has aggregate root %v in round %d, expected %v", e.lab, document.AggregateRoot, e.round, round.aggregateRoot)
+				c.reportf("model", "lab %d has aggregate root %v in round %d, expected %v",
+					e.lab, document.AggregateRoot, e.round, round.aggregateRoot)
 			}
 		}
 	}
@@ -275,9 +277,11 @@ func (c *checker) checkPunishments() {
 		for _, evidence := range list {
 			messages := map[string]bool{}
 			for _, claim := range slices.Concat(evidence.Headers, evidence.Events) {
-				message := final.encodeMessage("header", uint32(evidence.Participant), uint64(evidence.Round), claim.BaseModelHash, claim.PayloadHash)
+				message := final.encodeMessage("header", uint32(evidence.Participant), uint64(evidence.Round),
+					claim.BaseModelHash, claim.PayloadHash)
 				if len(evidence.Events) > 0 {
-					message = final.encodeMessage("event", uint32(evidence.Participant), uint64(evidence.Round), evidence.Events[0].Sequence, claim.ContentHash)
+					message = final.encodeMessage("event", uint32(evidence.Participant), uint64(evidence.Round),
+						evidence.Events[0].Sequence, claim.ContentHash)
 				}
 				if final.isSignedBy(evidence.Participant, message, claim.Signature) {
 					messages[string(message)] = true
@@ -296,13 +300,15 @@ func (c *checker) checkPunishments() {
 		for _, entry := range round.Decisions {
 			punished := bans[entry.Participant].punishedRound
 			if isBanned := number <= bans[entry.Participant].lastRound; isBanned != (entry.Reason == "banned") {
-				c.reportf("ban", "lab %d, last punished in round %d, has reason %q in round %d", entry.Participant, punished, entry.Reason, number)
+				c.reportf("ban", "lab %d, last punished in round %d, has reason %q in round %d",
+					entry.Participant, punished, entry.Reason, number)
 			}
 			if entry.Reason != "equivocation" {
 				continue
 			}
 			bans[entry.Participant] = bans[entry.Participant].escalate(number, final.Settings.BanRounds)
-			if !slices.ContainsFunc(provenRounds[entry.Participant], func(proven int) bool { return punished < proven && proven <= number }) {
+			isCounted := func(proven int) bool { return punished < proven && proven <= number }
+			if !slices.ContainsFunc(provenRounds[entry.Participant], isCounted) {
 				c.reportf("evidence", "no node serves evidence for the punishment of lab %d in round %d", entry.Participant, number)
 			}
 		}

@@ -29,7 +29,8 @@ func (c *checker) checkCurrency() {
 			finalizationTimes = append(finalizationTimes, e.end)
 		}
 		if expected := findFinalizedRound(e.start); e.path == confirmedStatusPath && s.FinalizedRound < expected {
-			c.reportf("stale answer", "lab %d confirms round %d at %v, after round %d was finalized", e.lab, s.FinalizedRound, e.start, expected)
+			c.reportf("stale answer", "lab %d confirms round %d at %v, after round %d was finalized",
+				e.lab, s.FinalizedRound, e.start, expected)
 		}
 		if !s.Current && slices.Contains([]string{"open", "deciding", "aggregating", "paused"}, s.Phase) {
 			c.reportf("stale answer", "lab %d is not current in round %d, but has phase %q", e.lab, s.Round, s.Phase)

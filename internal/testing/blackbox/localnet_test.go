@@ -16,7 +16,8 @@ func startLocalnet(w *workload, directory, scenario string) string {
 	t := w.t
 	scenarioPath, runDirectory := filepath.Join(directory, "scenario.toml"), filepath.Join(directory, "run")
 	mustSucceed(t, os.WriteFile(scenarioPath, []byte(scenario), 0o600))
-	launcher := startProcess(t, filepath.Join(directory, "localnet.log"), "localnet", "--scenario", scenarioPath, "--rounds", "0", "--directory", runDirectory)
+	launcher := startProcess(t, filepath.Join(directory, "localnet.log"),
+		"localnet", "--scenario", scenarioPath, "--rounds", "0", "--directory", runDirectory)
 	t.Cleanup(func() { launcher.stopProcess(syscall.SIGTERM) })
 	var endpoints []endpoint
 	w.waitUntil("localnet to write nodes.json", func() bool {

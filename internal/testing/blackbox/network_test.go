@@ -111,7 +111,9 @@ func startNetwork(w *workload, directory string, fullCount, lightCount int, sett
 	n.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 2+rand.IntN(250))
 	var reservations []net.Listener
 	joiner := fullCount + lightCount
-	genesisArguments := []string{"genesis", "create", "--model", "model.safetensors", "--set=audit.behavior_checks=false", "--set=ban_rounds=2"}
+	genesisArguments := []string{
+		"genesis", "create", "--model", "model.safetensors", "--set=audit.behavior_checks=false", "--set=ban_rounds=2",
+	}
 	for _, setting := range settings {
 		genesisArguments = append(genesisArguments, "--set="+setting)
 	}
@@ -120,7 +122,9 @@ func startNetwork(w *workload, directory string, fullCount, lightCount int, sett
 		n.addresses = append(n.addresses, reservations[2*lab].Addr().String())
 		n.listenAddresses.Store(lab, n.addresses[lab])
 		n.nodeDirectories = append(n.nodeDirectories, filepath.Join(directory, fmt.Sprint("lab-", lab)))
-		arguments := []string{"keygen", "--name", fmt.Sprint("lab", lab), "--key", fmt.Sprint(lab, ".key"), "--entry", fmt.Sprint(lab, ".toml")}
+		arguments := []string{
+			"keygen", "--name", fmt.Sprint("lab", lab), "--key", fmt.Sprint(lab, ".key"), "--entry", fmt.Sprint(lab, ".toml"),
+		}
 		if lab < fullCount || lab == joiner {
 			arguments = append(arguments, "--address", n.addresses[lab])
 		}
@@ -174,7 +178,8 @@ func startNetwork(w *workload, directory string, fullCount, lightCount int, sett
 
 func (n *network) startNode(lab int, flags ...string) {
 	n.record.resumptions = append(n.record.resumptions, resumption{lab, time.Now()})
-	n.processes[lab] = startProcess(n.t, n.getPath(lab, "node.log"), append([]string{"node", "-c", n.getPath(lab, "node.toml")}, flags...)...)
+	n.processes[lab] = startProcess(n.t, n.getPath(lab, "node.log"),
+		append([]string{"node", "-c", n.getPath(lab, "node.toml")}, flags...)...)
 }
 
 // linkWriter passes data between two labs unless a partition separates them.

@@ -84,7 +84,9 @@ func (f faultInjector) rollBackModel() {
 		mustSucceed(f.t, err)
 	}
 	f.killDuringChange()
-	f.waitForDocument("the rollback", approvers[0], round+1, func(d roundDocument) bool { return strings.Contains(d.Amendment, "rollback") })
+	f.waitForDocument("the rollback", approvers[0], round+1, func(d roundDocument) bool {
+		return strings.Contains(d.Amendment, "rollback")
+	})
 }
 
 // replaceFrozenHost starts a replacement with an empty disk for a paused node. The old process then wakes, is sent

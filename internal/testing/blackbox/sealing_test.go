@@ -32,7 +32,9 @@ func TestUpdatesAreSealedUntilTheRoundCloses(t *testing.T) {
 	genesis, keys := readGenesis(t, directory), readPrivateKeys(t, directory)
 	publishUpdates := func(labs ...int) {
 		for _, lab := range labs {
-			w.waitUntil("status 202", func() bool { return w.sendRequest(updatePath, updateID{lab, 1, 0}).statusCode == http.StatusAccepted })
+			w.waitUntil("status 202", func() bool {
+				return w.sendRequest(updatePath, updateID{lab, 1, 0}).statusCode == http.StatusAccepted
+			})
 		}
 	}
 	sealKeys := map[int]hexBytes{}
