@@ -198,3 +198,10 @@ node data on tmpfs and `GOMAXPROCS` 1 or 2.
 | `mass-recovery` | 180 of 600 full nodes lose their disks at once; 10,000 parameters; 20 hosts at the three sites above | All 180 are current 3.7 s after their restart, and contribute again two rounds later. Finality p99 is 2.8 s in that round and 2.5 s in the next, against 3.0 s before |
 | `churn` | 1,000 rounds, 11 labs, 10,000 parameters; 82 restarts, crashes and lost disks; 3 roster changes | No violation. From the first 100 rounds to the last: RSS 28.1 to 29.5 MB, goroutines 60 to 61, sync p99 83 to 68 ms (medians) |
 | `long-run` | 3,000 rounds, 10 labs, no restart | From round 400 to 2,800: RSS 29.9 to 31.3 MB, goroutines 55 to 57. The archive grows by 1.4 kB per round, and the audit history by under 0.3 kB |
+
+## PyTorch client
+
+**40.5M parameters, training.** `blocking --size 40m --labs 6 --rounds 10 --steps 10 --batch-size 1 --held-out-count 32
+--round-seconds 900 --poisoner`. One lab sends -10 times its update and is rejected in all 10 rounds. All 50 honest
+updates are accepted. The weights from `model export` load in PyTorch, and their loss falls from 3.18 after round 1 to
+2.88. With 256 tokens per step, this run shows the path at true size, not a well-trained model.
