@@ -1,0 +1,20 @@
+# 2,000 rounds with drawn holders
+
+The target was no violation, no honest ban, no paid exact replay, and no growth of time or memory. [Performance](../docs/performance.md#long-runs-and-joining)
+has the figures. Two runs used commit 1e0a51d (seeds 71 and 72), and the fastest used b6a475c (seed 71). All three passed at the first attempt.
+
+A ring is drawn only where it saves a tenth of the bytes, which takes about 100 full nodes at the default of 50 security bits. For a round of about
+one second on 8 cores, the roster had to be much smaller:
+
+| Full nodes, with 16 stripes | 13 | 16 | 19, 20 | 21 | 25 | 31 | 40 |
+|---|---|---|---|---|---|---|---|
+| Most security bits at which the ring is drawn | none | 1 | 3 | 1 | 4 | 6 | 12 |
+
+The limit is not monotonic, so a roster change can silently return a network to the fixed ring. The scenario therefore alternates between 19 and 20 full
+nodes, and the report has `ring_drawn`. It is true from round 33 on, where a full node's payload traffic falls from 89 to 80 kB per round.
+
+Sync time, goroutines and open files do not grow. Two figures miss the target if it is read strictly, and neither was profiled:
+
+- **CPU per round** rises by 28 to 49% until about round 700, and by 3 to 4% after that.
+- **RSS** still rises by 1.5 to 2.1 kB per round after round 700. Fingerprints, the archive's index and the configs are kept for good, but the first two
+  explain only about 0.2 kB.
