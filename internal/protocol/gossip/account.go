@@ -13,7 +13,8 @@ const (
 	MaxSendBytesPerSecond = 4 << 20
 	// MaxResendBytesPerSecond bounds what it is sent beyond each item twice, whatever it requests.
 	MaxResendBytesPerSecond = 256 << 10
-	// MaxUselessBytesPerSecond and UselessBurstBytes bound the cost of its input that yields no new item.
+	// MaxUselessBytesPerSecond and UselessBurstBytes bound the cost of its input that yields no new item,
+	// beyond each item twice. An overloaded node requests that many duplicates from honest neighbours.
 	MaxUselessBytesPerSecond = 256 << 10
 	UselessBurstBytes        = 8 << 20
 )
@@ -48,9 +49,9 @@ func (b *bucket) getBalance(now time.Duration, ratePerSecond, burst int) int {
 // account holds the budgets of one other full node.
 type account struct {
 	sent, resent, useless bucket
-	// creditedBytes is the part of Round.itemBytes for which resent was refilled.
-	creditedBytes int
-	refusedUntil  time.Duration
+	// creditedBytes and excusedBytes are the parts of Round.itemBytes for which resent and useless were refilled.
+	creditedBytes, excusedBytes int
+	refusedUntil                time.Duration
 	// isLinkRefused says that the current link, if any, is not in Round.peers and should be closed.
 	isLinkRefused bool
 }
@@ -68,9 +69,11 @@ func (r *Round) getSendBudget(p *peer) int {
 
 // chargeInput adds cost, which is negative for a refund, to creator's useless input. It reports whether that is within the budget.
 func (r *Round) chargeInput(creator, cost int) bool {
-	useless := &r.accounts[creator].useless
-	balance := useless.getBalance(r.now, MaxUselessBytesPerSecond, UselessBurstBytes)
-	useless.spent = max(0, useless.spent+cost)
+	a := r.accounts[creator]
+	a.useless.spent = max(0, a.useless.spent-(r.itemBytes-a.excusedBytes))
+	a.excusedBytes = r.itemBytes
+	balance := a.useless.getBalance(r.now, MaxUselessBytesPerSecond, UselessBurstBytes+r.itemBytes)
+	a.useless.spent = max(0, a.useless.spent+cost)
 	return cost <= balance
 }
 

@@ -126,3 +126,31 @@ func TestNotesWaitUntilTheKeyMaySign(t *testing.T) {
 		t.Error("a node with a stale disk signed a note")
 	}
 }
+
+// An overloaded node requests items that are already in its own queue, so its honest neighbours send it duplicates.
+func TestDuplicatesOfABusyRoundStayWithinTheBudget(t *testing.T) {
+	const fullNodeCount = 48
+	n := newNetwork(t, fullNodeCount)
+	node := n.newNode(0)
+	node.AddPeer(0, 1)
+	node.AddPeer(0, 2)
+	for creator := 1; creator < fullNodeCount; creator++ {
+		sender := n.newNode(creator)
+		for index := range byte(64) {
+			if err := sender.PublishNote(NoteAttestation, bytes.Repeat([]byte{index}, 2000)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		sender.signNotes()
+		message := EncodeBatch(1, &Batch{Notes: sender.streams[int(NoteAttestation)*fullNodeCount+creator].notes})
+		for _, neighbor := range []genesis.Participant{1, 2, 2} {
+			if err := node.Receive(0, neighbor, message); err != nil {
+				t.Fatalf("notes of creator %d: %v", creator, err)
+			}
+			node.processInbox()
+		}
+	}
+	if 2*node.itemBytes <= UselessBurstBytes {
+		t.Errorf("the node admitted %d bytes, too few for their duplicates to exceed the burst", node.itemBytes)
+	}
+}
