@@ -5,14 +5,18 @@ second independent reader.
 
 ## Method
 
-`internal/blackbox` builds the binary and acts as every lab's client. It shares no code with the product or with localnet's
-history checker. Its certificates, payload hashes, aggregate, outer step and model hash were written from `docs/protocol.md`,
-and matched the nodes bit for bit in the first run. The bodies are chosen so that their encoding is exact.
+`internal/testing/blackbox` builds the binary and acts as every lab's client. It shares no code with the product or with localnet's
+history checker. Its certificates, bans, seeds, aggregate, outer step and model hash were written from `docs/protocol.md`, and matched
+the nodes bit for bit in the first run. The sealed payload hash was not specified yet, so it was written from reading `internal/update`;
+the later specification agrees with it. The bodies are chosen so that their encoding is exact.
 
 - `TestNodeProcesses` runs `keygen`, `genesis create`, `init`, `node` and `roster` for 4 or 7 full nodes, 2 light nodes and a
   joiner, with 1 to 5 stripes. All peer traffic passes through its own proxies. The faults are SIGKILL and SIGTERM, a kill of
   all nodes, SIGSTOP, partitions that hold or reset connections, empty disks, old disks with and without `--restored`, and
   roster changes with a kill during the change. Kills, pauses and partitions also overlap earlier recoveries.
+- `TestRecoveries` adds damaged certificate, model and payload files, rollbacks of the model, a frozen host that wakes after its
+  replacement, and an old disk behind a partition. With `-drawn` both tests have 13 full nodes, 32 stripes and drawn holders.
+- `TestBansEscalateUntilUnban` follows a persistent equivocator. `TestUpdatesAreSealedUntilTheRoundCloses` searches the peers' disks.
 - `TestLocalnet` adds power loss on all honest full nodes, a one-way partition, two equivocating labs and one of nine kinds of
   Byzantine full node.
 - Clients publish once, twice at the same time with different values, with 64 times the norm, or after the decision. They
@@ -24,16 +28,22 @@ and matched the nodes bit for bit in the first run. The bodies are chosen so tha
 | 1: never reversed | `finality` | All reports of a round, by any node at any time, are equal |
 | 1: durable before reported | `durability` | A node that kept its disk never answers 404 for a round that it has reported |
 | 2: one payload per lab and round | `origin`, `single update` | An accepted hash is that of a body that the lab sent. Only one body gets 202, across restarts and lost disks |
-| 2: equivocators are excluded, with evidence | `evidence`, `ban` | Equivocation is punished, has valid evidence and lasts `ban_rounds`. No honest lab is accused |
-| 3: one model, from accepted updates only | `model` | Every hash and every downloaded weight equals the recomputation from the accepted bodies |
+| 2: equivocators are excluded, with evidence | `evidence`, `ban` | Equivocation is punished with valid evidence. No honest lab is accused, except of forked events after an undeclared old disk |
+| Bans escalate, and a vote lifts them | `ban` | Every entry and bans digest equals the recomputation. A banned lab never gets 202 |
+| 3: one model, from accepted updates only | `model` | Every model hash, aggregate root and downloaded weight equals the recomputation from the accepted bodies, also with drawn holders |
+| A rollback restores weights and momentum | `model` | The same, from the earlier model on |
+| Holders are drawn from tickets | `seed` | Each next seed follows from an eligible ticket that at most f reliable ones beat |
+| Updates are sealed until the round closes | `origin`, the sealing test | The accepted hash is that of the ciphertext. Peers store it in the open round, and the key only afterwards |
+| No stale answer | `stale answer` | A confirmed status has every model that any node had reported. A started or woken node presents no finished round as open |
+| Damage is repaired | the run itself | The node serves every round again, and passes all checks |
 | 4: a minority stops | `minority` | A node without a quorum reports no round after the one in progress |
 | 4: 60 s | `liveness` | Measured from the deadline or the last restoration |
 | 4: late updates are refused | `late update` | No new body gets 202 once its node has reported the round |
 | API: an identical retry succeeds | `refusal`, `response` | An accepted body never gets `late` or `already_published`. No request gets 400 or 500 |
 | Recovery needs no operator | the run itself | No node exits. After the faults every lab signs, and has an update accepted |
 
-Each run also falsifies its own record in 17 ways, and fails unless the matching check notices. Six mutants of the product
-were run once, and all were caught:
+Each run also falsifies its own record in 22 ways, and fails unless the matching check notices. Nine mutants of the product
+were run once, the first six on 0.2.0, and all were caught:
 
 | Mutant | Result |
 |---|---|
@@ -43,12 +53,55 @@ were run once, and all were caught:
 | Bans end one round early | `ban` |
 | The aggregate omits one accepted update | `model` |
 | The WAL forgets own headers | Timeout: a node never signs again |
+| A full node reveals its key at once | The sealing test |
+| Bans grow by a factor of 7 | `ban` |
+| A node is always current | `stale answer` |
 
-Not covered: more than 10 full nodes, models above 192,000 parameters, several hosts, `holder_sampling`, the audit's behavior
+Not covered: more than 16 full nodes, models above 192,000 parameters, several hosts, `model skip` and `recompute`, the upgrade, the audit's behavior
 checks, key replacement, origin documents, and the 99% acceptance target, which is only counted. A seed fixes the faults but
 not the timing.
 
+## Findings in 0.3.0
+
+All came from reading `signer`, `catchup`, `replica`, `aggregation`, `consensus`, `voting`, `update`, `modelstore` and `chain`. Each test failed before its fix.
+
+| Finding | Fix | Test |
+|---|---|---|
+| A lab restored from a snapshot could sign a second header: its peers sign a model before they hold the decision certificate, which the bound assumed | Replies report an uncertified decision | `TestCrashAfterAnUncertifiedDecisionSkipsTheNextRound` |
+| A confirmed status could miss a model that one node held as certified | A reply does not count while its sender has signed a later model | `TestConfirmationWaitsForAModelThatMayBeCertified` |
+| An early header of a replaced key became invalid evidence against its lab, and hid later evidence | It is verified again under its round's config | `TestHeaderOfAReplacedKeyIsNoEvidence` |
+| `model skip`, repeated after a restart, let the node sign a second model | A signed skip allows no further signature | `TestRepeatedSkipAfterARestartSignsNoAggregate` |
+| The chunk tree's padding let a replay choose its fingerprint | The padding's sum must be 0 | `TestPaddingLeafCannotChangeTheFingerprint` |
+| A second round of standby waited 2.5 times too long for the closing | The state is reset | `TestStandbyTimeoutIgnoresTheClosingOfTheRoundBefore` |
+
+Left open, from reading only: [case 7](../docs/guarantees.md#when-an-honest-lab-can-sign-twice) of a second signature is documented, not prevented.
+An archived round that no peer has blocks the repair of later ones.
+
+## Tests that changed in 0.3.0
+
+From a comparison of the Go test functions, checkers, scenarios and Python fault tests with those of 0.2.0.
+
+| Change | Verdict |
+|---|---|
+| `scenarios/` | No file is edited. `sync/600-full-sampling` went with the option that it measured |
+| The node tests' `Stop` became a clean shutdown | **Weaker.** 14 tests crash their nodes again, and pass. 5 publish in the round of the restart, which a lab now skips after a power loss |
+| The history checker took a node's own mark as its deadline, after `byzantine/frame` failed | **Weaker.** It is now bounded by the specified delay of the mark, 1.25 s at 600 full nodes |
+| `TestOneLabCannotSteer` (1.1 times the honest norm) became a test of F labs (1.2) | **Weaker.** The original case is restored, and passes |
+| The tests of `internal/payload` went with it | 8 had no counterpart at first. Tests of a full disk, stale files, a withheld stripe, a late payload, retracted endorsements, an equivocator's payload and repeated chunks were added. Most now drive one state machine, not a cluster |
+| A block that one lab touches may move by 4 typical norms, not 1; a fetch burst has 2 more requests per forker; an uncontested round has 6 events, not 5 | They follow the specification |
+| Ban lengths in the history checker and in `TestHeadSurvivesPowerLoss` | As strict: exact lengths under the new rule |
+| Finality counts from the timer, not from an early closing | Later by the time that the closing gains; promise 4 names the deadline. Timeliness is stricter |
+| The simulator's checks, plans and mutants | Stricter: it bounds the vote, light nodes and models, and keeps all 6 mutants among more |
+| `TestF1`, `TestF3`, `TestF7`, `TestF8`, the fork bomb's carrier, the second process, the uplinks, the Python faults and fixtures | Rescripted, with the same assertions |
+| The node tests run in virtual time; localnet's `copy` adversary no longer sees the open round's plaintext | Less real concurrency, and a weaker attacker in the same scenarios. The second follows from sealing |
+| `TestLabJoinsFromACheckpointAlthoughANeighborLies` and `TestCorruptModelFilesAreFetchedAgain` wait once more; retention keeps one more checkpoint | As strict: the assertions remain, or are exact under the new default |
+| `TestOneSilentAnnouncerCostsNoTimeout` bounds every node's signature, for every silent node, instead of the certificate | Stricter |
+| The audit's unit tests were rewritten with it; two new node tests, of a replay and of damaged pins, got a further wait after failing | Not reviewed line by line |
+| `TestAuditExcludesAttackersAndKeepsHonestLabs` | The same limits, and three more attacks |
+
 ## Findings
+
+These and the following section are of 0.2.0.
 
 None broke safety. Four stalled the network for good. The runs found the first two, and an intermittent test failure the fourth. The others came from reading `node`,
 `consensus`, `voting`, `dag`, `payload`, `store` and `certificate`. Each has a test that failed before its fix.
@@ -91,7 +144,23 @@ ends its pause after 70 s, and `withhold_and_poison` names three victims. No sta
 ## Runs
 
 All ran on a shared 32-core machine, at load averages from 15 to 860, with node data on tmpfs. The command is
-`go test ./internal/blackbox -v -count=1 -seed S -faults F`. Faults are those of `TestNodeProcesses`.
+`go test ./internal/testing/blackbox -v -count=1 -seed S -faults F`. Faults are those of `TestNodeProcesses` and `TestRecoveries`.
+
+### 0.3.0
+
+| Check | Commit | Seeds | With `-drawn` | Tests run | Faults | Rounds | Exchanges | Violations |
+|---|---|---|---|---|---|---|---|---|
+| First, after the fixes above | `6fa4721` | 100-103 | 110-112 | 23 | 170 | 731 | 375,496 | 0 |
+| Recoveries and localnet | `b31f2a4`, before its rebase | 1, 200-223 | | 49 | 364 | 1,836 | 870,888 | 0 |
+| Five networks on 3 cores; 310-313 with `-blocks 3000` | `323d90f` | 310-313, 320-327 | 300-307 | 20 | 404 | 1,561 | 847,866 | 0 |
+| Before the last fix | `b501eb4` | 400-405 | 410-411 | 32 | 210 | 1,001 | 505,537 | 0 |
+| **Final** | `5155ca0` | 500, 503 | 510 | 11 | 75 | 349 | 184,820 | 0 |
+
+In the last two rows, 10,251 of 10,374 valid updates that got 202 were accepted (98.8%), those of labs that were then killed or cut off included.
+In the third row it was 97.0%. The losses were not attributed to causes, so these runs do not measure the 99% target.
+The first form of the `ban` check failed on localnet's `equivocate` adversary, which signs without its node. That lab is exempt from the rule about 202.
+
+### 0.2.0
 
 | Check | Commit | Seeds | Runs (nodes + localnet) | Faults | Rounds | Exchanges | Violations |
 |---|---|---|---|---|---|---|---|
