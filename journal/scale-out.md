@@ -3,7 +3,7 @@
 **Problem.** In 0.2.0 a full node received a third of all bytes however many there were, so 600 full nodes were no faster than 45.
 
 `docs/performance.md` has the method. Its real runs are of commit 323d90f. The simulated ordinary day at 600 is too; the other simulations at 600 are of
-d5f89ef, and those at 150 of 22a43c0.
+d5f89ef (`censor`: 77a38b6), and those at 150 of 22a43c0.
 
 ## Against the targets
 
