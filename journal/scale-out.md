@@ -69,3 +69,8 @@ These were judged by calculation or by a coarse model, and not built.
 | A quarter of the model every 30 s | It changes what a round is, and saved only 1 to 4% of the training steps |
 | 128 stripes | It gains 0 to 1.6 s, and stripe sets no longer fit one word |
 | Light nodes as holders | 39 holders on links of 100 Mbit/s need 29 s |
+
+## 600 full nodes on one machine
+
+On 30 cores, with tmpfs and `GOMAXPROCS=1`, the scenarios `600-equivocate`, `600-pause`, `600-partition`, `600-split-votes` and `600-fork` of `scenarios/agreement` pass at 5155ca0.
+`600-fork-bomb` was stopped after 4 minutes and `600-event-flood` after 2, both without a verdict. Release 0.2.0 needed 80 cores for its Byzantine runs.
