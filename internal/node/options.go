@@ -43,7 +43,7 @@ type Options struct {
 	// verified. The node contacts its full nodes until its own chain reaches it.
 	Bootstrap *genesis.Config
 	// Observer is called synchronously, possibly from several goroutines, and
-	// must not block.
+	// must not block. Status and WriteModel may not reflect the event yet.
 	Observer func(Event)
 	// Trace, if set, is called concurrently for every frame on the wire.
 	Trace func(transport.Frame)

@@ -123,21 +123,24 @@ func (l *launcher) probeEvidence(n *localNode) {
 }
 
 // probeLoss records the held-out loss of the model that n serves for round.
-func (l *launcher) probeLoss(n *localNode, round uint64) {
+func (l *launcher) probeLoss(n *localNode, round uint64) error {
 	if l.Scenario.Model.Trainer != scenario.TrainerBuiltin || !l.Placement.recordsDocuments() {
-		return
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, probeTimeout)
 	defer cancel()
-	body, err := n.client.GetModel(ctx, round, 0)
+	// A node reports KindModel before its event loop publishes the snapshot from which the API answers.
+	body, err := n.client.GetModel(ctx, round, probeTimeout)
 	if err != nil {
-		return
+		return err
 	}
 	_, weights, err := model.ReadSafetensors(body, l.initial.tensors)
-	if errors.Join(err, body.Close()) == nil {
-		loss := trainer.NewEvaluator(worker.BuildRecipe(l.Scenario)).ComputeLoss(weights)
-		l.runLocked(func() { l.addEntry(history.Entry{Kind: history.KindLoss, Round: round, Loss: loss}) })
+	if err := errors.Join(err, body.Close()); err != nil {
+		return err
 	}
+	loss := trainer.NewEvaluator(worker.BuildRecipe(l.Scenario)).ComputeLoss(weights)
+	l.runLocked(func() { l.addEntry(history.Entry{Kind: history.KindLoss, Round: round, Loss: loss}) })
+	return nil
 }
 
 // probeAllNodes reads every round and all evidence from every reachable correct node.

@@ -147,9 +147,12 @@ func (l *launcher) reportRound(round uint64) bool {
 		return false
 	}
 	l.probeRound(source, sourceProcess, round, true)
-	l.probeLoss(source, round)
+	err := l.probeLoss(source, round)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if err != nil {
+		l.printLine("no loss for round %d: read the model from node %d: %v", round, source.index, err)
+	}
 	l.printLine("%s", formatRound(l.history.BuildRoundReport(round), !l.Placement.isMultiHost()))
 	return true
 }
