@@ -14,6 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/ledger"
 )
 
@@ -159,12 +160,7 @@ func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.Entry, error],
 
 // readRoundDocuments verifies a file with one round document or a list of them, and returns them by round.
 func readRoundDocuments(genesisConfig *genesis.Config, path string) (map[uint64]certificate.RoundDocument, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, inputError{err}
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, certificate.MaxDocumentBytes+1))
+	data, err := input.ReadFile(path, certificate.MaxDocumentBytes)
 	if err != nil {
 		return nil, inputError{err}
 	}

@@ -105,6 +105,10 @@ func (r *roundLog) getIndex(s *segment, staleIndex *segmentIndex) (*segmentIndex
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// The previous holder of the mutex may have scanned s.
+	if index := s.index.Load(); index != nil && index != staleIndex {
+		return index, nil
+	}
 	index, err := r.scanSegment(s)
 	return index, errors.Join(err, s.closeLog())
 }
