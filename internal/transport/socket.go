@@ -6,8 +6,9 @@ import (
 	"sync/atomic"
 )
 
-// batchBytes is the amount of ciphertext that a socket accumulates per system call.
-const batchBytes = 128 << 10
+// batchBytes is the amount of ciphertext that a socket accumulates per system call. It holds a whole chunk, so that
+// the receiver wakes up once for it.
+const batchBytes = 272 << 10
 
 var batchPool = sync.Pool{New: func() any {
 	buffer := make([]byte, 0, batchBytes+tlsRecordBytes+tlsRecordOverhead)

@@ -18,9 +18,12 @@ const (
 	// minimumWindowBytes is the window of slow links, whose
 	// bandwidth-delay product is smaller.
 	minimumWindowBytes = 64 << 10
-	// segmentBytes is the largest unit that is scheduled as a whole. It holds
-	// three TLS records.
+	// segmentBytes is the unit of the output queue. It holds three TLS records.
 	segmentBytes = 3 * 17 << 10
+	// A burst is the segments of one Write that are scheduled as a whole: those that the
+	// links carry in burstDuration, and at least one. maxBurstSegments hold a chunk.
+	burstDuration    = 5 * time.Millisecond
+	maxBurstSegments = 6
 	// timerResolution is how far apart two writes may be due and still be sent
 	// in one system call.
 	timerResolution = time.Millisecond
@@ -41,11 +44,12 @@ type connection struct {
 	network *Network
 
 	// The fields up to window are constant once peerOnce has run.
-	peerOnce  sync.Once
-	peerError error
-	peer      int
-	roundTrip time.Duration
-	window    int
+	peerOnce   sync.Once
+	peerError  error
+	peer       int
+	roundTrip  time.Duration
+	burstBytes int
+	window     int
 
 	readMutex    sync.Mutex
 	readFlow     flow
@@ -84,12 +88,13 @@ func newConnection(network *Network, socket net.Conn) *connection {
 func (c *connection) setPeer(peer int) {
 	c.peer = peer
 	c.roundTrip = c.network.getRoundTrip(peer)
-	c.window = windowBytes
+	c.window, c.burstBytes = windowBytes, maxBurstSegments*segmentBytes
 	self, other := c.network.profiles[c.network.self], c.network.profiles[peer]
 	for _, megabits := range []float64{self.UploadMbit, other.DownloadMbit} {
 		if megabits > 0 {
 			bandwidthDelayProduct := int(megabits * 1e6 / 8 * max(c.roundTrip, 10*time.Millisecond).Seconds())
 			c.window = min(c.window, max(2*bandwidthDelayProduct, minimumWindowBytes))
+			c.burstBytes = min(c.burstBytes, max(int(megabits*1e6/8*burstDuration.Seconds()), segmentBytes))
 		}
 	}
 	// Loopback buffers grow to megabytes, which would hide a slow receiver's
@@ -160,17 +165,18 @@ func (c *connection) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	writtenCount := 0
-	for writtenCount < len(data) {
-		part := data[writtenCount:min(len(data), writtenCount+segmentBytes)]
+	for burst := range slices.Chunk(data, c.burstBytes) {
 		now := time.Now()
-		completionTime, wakeTime := c.network.upload.reserve(&c.writeFlow, now, len(part))
-		if err := c.enqueueSegment(part, completionTime.Add(c.roundTrip/2)); err != nil {
-			return writtenCount, err
+		completionTime, wakeTime := c.network.upload.reserve(&c.writeFlow, now, len(burst))
+		for part := range slices.Chunk(burst, segmentBytes) {
+			if err := c.enqueueSegment(part, completionTime.Add(c.roundTrip/2)); err != nil {
+				return writtenCount, err
+			}
+			writtenCount += len(part)
 		}
-		writtenCount += len(part)
 
 		// The window is a rate of one window per round trip, in bursts of a quarter.
-		windowDuration := c.roundTrip * time.Duration(len(part)) / time.Duration(c.window)
+		windowDuration := c.roundTrip * time.Duration(len(burst)) / time.Duration(c.window)
 		c.windowFreeTime = maxTime(c.windowFreeTime, now.Add(-c.roundTrip/4)).Add(windowDuration)
 		if c.windowFreeTime.Sub(now) > c.roundTrip/16 {
 			wakeTime = maxTime(wakeTime, c.windowFreeTime)
