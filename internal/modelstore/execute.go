@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime/debug"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -20,8 +20,8 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// largeModelBytes is the model size from which a round's garbage is returned to the system at once. The collector
-// would otherwise let the heap grow to twice the size of the model.
+// largeModelBytes is the model size from which a round's garbage is collected at once. The collector would otherwise
+// let the heap grow to twice the size of the model. The pages stay mapped, so that the next round takes no faults on them.
 const largeModelBytes = 64 << 20
 
 var errCheckpointNotStored = errors.New("the checkpoint is not stored")
@@ -149,7 +149,11 @@ func (s *Store) computePart(job *aggregation.Computation, part aggregation.Blob)
 		if err != nil {
 			return nil, err
 		}
-		data = append(data, result...)
+		if data == nil {
+			data = result
+		} else {
+			data = append(data, result...)
+		}
 	}
 	return blob.Wrap(GetLayout(job.Config, part), data), nil
 }
@@ -194,7 +198,7 @@ func (s *Store) stepModel(job *aggregation.Step, parts [][]byte) (*model.State, 
 	writer.Go(func() {
 		// A rollback or skip of the round that was not certified may have left its checkpoint.
 		removeError := s.removeFile(fileID{Checkpoint, round})
-		writeError = errors.Join(removeError, s.writeUntilDurable(fileID{Aggregate, round}, slices.Concat(parts...)))
+		writeError = errors.Join(removeError, s.writeUntilDurable(fileID{Aggregate, round}, parts...))
 	})
 	err := s.applyRound(state, round, job.Table, parts...)
 	state.Hash() // It is cached, and so overlaps the write.
@@ -249,15 +253,15 @@ func (s *Store) finalizeModel(round uint64) {
 			s.storeCheckpoint(round, state)
 		}
 		if len(state.Checkpoint()) >= largeModelBytes {
-			debug.FreeOSMemory()
+			runtime.GC()
 		}
 	})
 }
 
 // writeUntilDurable retries through a disk failure. It fails only if the Store is closed first.
-func (s *Store) writeUntilDurable(id fileID, data []byte) error {
+func (s *Store) writeUntilDurable(id fileID, segments ...[]byte) error {
 	for {
-		err := s.writeFile(id, data)
+		err := s.writeFile(id, segments...)
 		if err == nil {
 			return nil
 		}

@@ -80,11 +80,11 @@ func (f *Files) List(kind Kind) ([]uint64, error) {
 	return rounds, err
 }
 
-// Write durably stores a file.
-func (f *Files) Write(kind Kind, round uint64, data []byte) error {
+// Write durably stores the concatenation of segments.
+func (f *Files) Write(kind Kind, round uint64, segments ...[]byte) error {
 	f.writeSlots[kind] <- struct{}{}
 	defer func() { <-f.writeSlots[kind] }()
-	if err := store.WriteFileAtomic(f.fileSystem, FormatName(kind, round), data); err != nil {
+	if err := store.WriteFileAtomic(f.fileSystem, FormatName(kind, round), segments...); err != nil {
 		return fmt.Errorf("store %s of round %d: %w", kind, round, err)
 	}
 	return nil

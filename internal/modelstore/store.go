@@ -126,9 +126,9 @@ func (s *Store) isFullNode() bool {
 	return isMember && config.IsFull(self)
 }
 
-func (s *Store) writeFile(id fileID, data []byte) error {
+func (s *Store) writeFile(id fileID, segments ...[]byte) error {
 	defer s.closeServedFile(id)
-	return s.files.Write(id.kind, id.round, data)
+	return s.files.Write(id.kind, id.round, segments...)
 }
 
 func (s *Store) removeFile(id fileID) error {

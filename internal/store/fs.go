@@ -72,15 +72,19 @@ func ReadFile(fileSystem FS, name string) ([]byte, error) {
 }
 
 // WriteFileAtomic durably replaces a file: after a crash it has either its old
-// contents or data. The parent directory must exist. Calls for one name must
-// not overlap, because they share the temporary file name+".tmp".
-func WriteFileAtomic(fileSystem FS, name string, data []byte) error {
+// contents or the concatenation of segments. The parent directory must exist.
+// Calls for one name must not overlap, because they share the temporary file name+".tmp".
+func WriteFileAtomic(fileSystem FS, name string, segments ...[]byte) error {
 	temporaryName := name + ".tmp"
 	file, err := fileSystem.OpenFile(temporaryName, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, 0); err == nil {
+	writer := io.NewOffsetWriter(file, 0)
+	for index := 0; index < len(segments) && err == nil; index++ {
+		_, err = writer.Write(segments[index])
+	}
+	if err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
