@@ -19,6 +19,9 @@ import (
 // cached pages takes a tenth of the CPU time of extending a file (journal/payload-storage.md).
 const spareFileName = "spare"
 
+// A chunk file of which a round uses less than 80% shrinks by 1/shrinkDivisor.
+const shrinkDivisor = 16
+
 // chunkFile is a round's chunks, one update.Frame per fixed-size slot, in order of arrival.
 //
 // It has no checksum and no header. Recovery verifies every slot's proof, whose leaf covers the format version, the
@@ -129,7 +132,12 @@ func (r *Round) recoverChunks() error {
 	return err
 }
 
-// storeFrames writes verified frames to consecutive slots. Small ones share one write.
+// getBatchSize returns the number of frames that share one write or one message.
+func (f *chunkFile) getBatchSize() int {
+	return min(max(update.TargetChunkBytes/f.slotBytes, 1), maxFramesPerMessage)
+}
+
+// storeFrames writes verified frames to consecutive slots, with one write.
 func (r *Round) storeFrames(frames []update.Frame, chunkRoots []signing.Hash) error {
 	slotBytes := r.file.slotBytes
 	r.file.allocationLock <- struct{}{}
@@ -173,10 +181,11 @@ func (r *Round) closeFile(isObsolete bool) error {
 		}
 		return r.file.Close()
 	}
-	// The space that one round with many faults needed is given back.
+	// The space that one round with many faults needed is freed over several rounds, because with drawn holders the
+	// next one often needs it again.
 	size, err := r.file.Size()
 	if used := max(r.file.slotCount.Load(), r.file.reservedCount) * int64(r.file.slotBytes); err == nil && size > used+used/4 {
-		err = r.file.Truncate(used)
+		err = r.file.Truncate(size - size/shrinkDivisor)
 	}
 	return errors.Join(err, r.file.Close(), s.FS.Rename(s.getFileName(r.Round), path.Join(s.Directory, spareFileName)))
 }

@@ -14,10 +14,7 @@ import (
 // checksumBlockBytes is the part of a frame that one checksum covers. The aggregation reads about 14 kB at a time.
 const checksumBlockBytes = 2048
 
-var (
-	checksumTable = crc32.MakeTable(crc32.Castagnoli)
-	scratchPool   = sync.Pool{New: func() any { return new([]byte) }}
-)
+var scratchPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // getScratch returns size bytes with unspecified contents, to be put back into scratchPool.
 func getScratch(size int) *[]byte {
@@ -37,7 +34,7 @@ type storedChunk struct {
 func newStoredChunk(frame update.Frame, offset int64) *storedChunk {
 	chunk := &storedChunk{frame.ID(), offset, frame.Term(), make([]uint32, 0, len(frame)/checksumBlockBytes+1)}
 	for block := range slices.Chunk(frame, checksumBlockBytes) {
-		chunk.checksums = append(chunk.checksums, crc32.Checksum(block, checksumTable))
+		chunk.checksums = append(chunk.checksums, crc32.ChecksumIEEE(block))
 	}
 	return chunk
 }
@@ -77,7 +74,7 @@ func (r *Round) readBlocks(buffer []byte, chunk *storedChunk, firstBlock int) er
 	}
 	checksums := chunk.checksums[firstBlock:]
 	for block := range slices.Chunk(buffer, checksumBlockBytes) {
-		if crc32.Checksum(block, checksumTable) != checksums[0] {
+		if crc32.ChecksumIEEE(block) != checksums[0] {
 			return r.dropChunk(chunk.id, chunk)
 		}
 		checksums = checksums[1:]

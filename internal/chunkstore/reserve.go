@@ -1,7 +1,8 @@
 package chunkstore
 
-// reserveStepBytes bounds the time for which a reservation delays the first chunk.
-const reserveStepBytes = 1 << 20
+// reserveStepBytes bounds the time for which a reservation delays the first chunk. It also sets the size of the page
+// cache's folios, and ext4 visits every block of a folio for each write to it.
+const reserveStepBytes = 256 << 10
 
 // Reserve extends the chunk file to about chunkCount slots in the background, until the first chunk is stored.
 // That moves the cost of allocating its pages and blocks from a node's first transfer into the idle time before it.

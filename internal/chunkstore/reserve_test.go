@@ -31,3 +31,25 @@ func TestReservationNeverOverwritesAChunk(t *testing.T) {
 		})
 	}
 }
+
+func TestSpareFileShrinksOverSeveralRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := store.NewMemoryFS()
+		var sizes []int
+		for round := uint64(1); round <= 60; round++ {
+			f := newFixture(t, disk, round, 100_000)
+			if round == 1 {
+				f.Reserve(100)
+				synctest.Wait()
+			}
+			f.require(f.receive(f.payload.Frames...))
+			f.require(f.Close(true))
+			spare, err := store.ReadFile(disk, "payloads/"+spareFileName)
+			f.require(err)
+			sizes = append(sizes, len(spare))
+		}
+		if sizes[1] < sizes[0]*9/10 || sizes[len(sizes)-1] >= sizes[0]/20 {
+			t.Errorf("the sizes after each round are %v, expected the second above 90%% of the first and the last below 5%%", sizes)
+		}
+	})
+}

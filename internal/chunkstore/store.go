@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -216,12 +217,10 @@ func (r *Round) ListStored() map[update.ID]update.ChunkSet {
 // StorePayload makes an own payload durable.
 func (r *Round) StorePayload(sealed *update.Payload) error {
 	return r.runIfOpen(func() error {
-		roots := make([]signing.Hash, len(sealed.Frames))
-		for index := range roots {
-			roots[index] = sealed.Reveal.ChunkRoot()
-		}
-		if err := r.storeFrames(sealed.Frames, roots); err != nil {
-			return err
+		for frames := range slices.Chunk(sealed.Frames, r.file.getBatchSize()) {
+			if err := r.storeFrames(frames, slices.Repeat([]signing.Hash{sealed.Reveal.ChunkRoot()}, len(frames))); err != nil {
+				return err
+			}
 		}
 		return r.reportFailure(r.file.syncWrites(r.file.writeCount.Load()))
 	})

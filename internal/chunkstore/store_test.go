@@ -227,3 +227,14 @@ func TestEveryValidModelAndStripeCountFitsAMessage(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnPayloadSurvivesAPowerLoss(t *testing.T) {
+	// The frames of the small payload share one write, and those of the large one do not.
+	for _, parameterCount := range []int{10_000, 3_000_000} {
+		f := newFixture(t, store.NewMemoryFS(), 1, parameterCount)
+		f.require(f.StorePayload(f.payload))
+		if stored := newFixture(t, f.disk.CrashClone(nil), 1, parameterCount).ListStored()[f.payload.ID]; stored != f.AllChunks() {
+			t.Errorf("%d parameters: the stored chunks are %b, expected %b", parameterCount, stored, f.AllChunks())
+		}
+	}
+}

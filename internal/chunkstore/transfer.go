@@ -51,7 +51,7 @@ func (r *Round) takeUploads(peer genesis.Participant) []update.ChunkID {
 		delete(r.uploads, peer)
 		return nil
 	}
-	count := min(len(queue), max(update.TargetChunkBytes/r.file.slotBytes, 1), maxFramesPerMessage)
+	count := min(len(queue), r.file.getBatchSize())
 	r.uploads[peer] = queue[count:]
 	return queue[:count]
 }
