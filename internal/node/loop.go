@@ -69,11 +69,11 @@ func (l *loop) run() {
 	n, timer := l.node, time.NewTimer(0)
 	defer timer.Stop()
 	for {
-		head := n.chain.Head()
+		head, start := n.chain.Head(), n.now()
 		timer.Reset(l.advance() - n.now())
+		outputTime := n.now() - start
 		select {
 		case <-n.tasks.Pending():
-			n.tasks.RunBatch(func(run task) { run(l) })
 		case <-n.wakeups:
 		case <-head.Superseded():
 		case <-timer.C:
@@ -82,6 +82,8 @@ func (l *loop) run() {
 		if n.ctx.Err() != nil {
 			return
 		}
+		// Input precedes the timers, which would otherwise expire on what has arrived.
+		n.tasks.RunBatch(outputTime, func(run task) { run(l) })
 	}
 }
 

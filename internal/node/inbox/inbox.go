@@ -99,13 +99,15 @@ func (i *Inbox[Sender, T]) signalPending() {
 // Pending receives a value when RunBatch may have a task to run.
 func (i *Inbox[Sender, T]) Pending() <-chan struct{} { return i.pending }
 
-// RunBatch passes tasks to run, each sender's in order, until none is left or MaxBatchTime has passed.
-func (i *Inbox[Sender, T]) RunBatch(run func(T)) {
+// RunBatch passes tasks to run, each sender's in order, until none is left or the batch has taken
+// both MaxBatchTime and outputTime. outputTime is the time that the loop has worked since the previous batch, so
+// a loop that is short of CPU spends half of it on input, in ever larger batches.
+func (i *Inbox[Sender, T]) RunBatch(outputTime time.Duration, run func(T)) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	var batchTime time.Duration
 	for taskCount := 0; len(i.backlog) > 0; taskCount++ {
-		if batchTime >= MaxBatchTime || taskCount == maxBatchTasks {
+		if batchTime >= max(MaxBatchTime, outputTime) || taskCount == maxBatchTasks {
 			i.signalPending()
 			return
 		}

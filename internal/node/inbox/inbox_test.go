@@ -38,7 +38,7 @@ func TestFloodDelaysOtherSendersByOneTaskEach(t *testing.T) {
 		for ctx.Err() == nil {
 			<-tasks.Pending()
 			start := time.Now()
-			if tasks.RunBatch(func(task func()) { task() }); time.Since(start) > MaxBatchTime+floodTaskTime {
+			if tasks.RunBatch(0, func(task func()) { task() }); time.Since(start) > MaxBatchTime+floodTaskTime {
 				t.Fatalf("a batch takes %v", time.Since(start))
 			}
 		}
@@ -60,6 +60,21 @@ func TestFullQueueBlocksOnlyItsSender(t *testing.T) {
 				t.Errorf("post %d gives error %v", index, err)
 			}
 			cancel()
+		}
+	})
+}
+
+func TestBatchLastsAsLongAsTheLoopsOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tasks := New[int, time.Duration]()
+		for range 200 {
+			tasks.PostUnbounded(0, time.Millisecond)
+		}
+		for _, outputTime := range []time.Duration{0, 100 * time.Millisecond} {
+			start := time.Now()
+			if tasks.RunBatch(outputTime, time.Sleep); time.Since(start) != max(outputTime, MaxBatchTime) {
+				t.Errorf("a batch takes %v after output of %v", time.Since(start), outputTime)
+			}
 		}
 	})
 }

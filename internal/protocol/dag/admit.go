@@ -17,7 +17,7 @@ import (
 type dependencies struct {
 	// positions are absent first-branch events of creators that are not known to have forked.
 	positions []position
-	// events are absent events whose hash the candidate's signature covers.
+	// events are absent events whose hash the candidate's signature covers. They are valid until the next admission.
 	events []ID
 	// needsHashes says that the digest does not match the parents that this node would choose.
 	needsHashes bool
@@ -130,6 +130,7 @@ func (g *Graph) resolveParents(c *candidate, base []reference) (absent dependenc
 		return absent, nil
 	}
 	hints := c.hints
+	g.absentEvents = g.absentEvents[:0]
 	for index, parent := range positions {
 		creator, sequence := int(parent.creator), parent.sequence
 		var hash []byte
@@ -145,7 +146,7 @@ func (g *Graph) resolveParents(c *candidate, base []reference) (absent dependenc
 			if event := g.Find(id); event != nil {
 				g.parents = append(g.parents, event)
 			} else {
-				absent.events = append(absent.events, id)
+				g.absentEvents = append(g.absentEvents, id)
 			}
 		case sequence <= g.heights[creator]:
 			event := g.chains[creator][sequence-1]
@@ -158,7 +159,7 @@ func (g *Graph) resolveParents(c *candidate, base []reference) (absent dependenc
 	if c.parentHashes == nil && signing.Sum(g.parentHashes) != c.parentDigest {
 		return dependencies{needsHashes: true}, nil
 	}
-	return absent, nil
+	return dependencies{events: g.absentEvents}, nil
 }
 
 // checkNovelty requires every header, evidence, change and ticket in the body to raise
@@ -310,11 +311,15 @@ func (g *Graph) insertEvent(event *Event, c *candidate, base []reference) {
 	if !event.FirstBranch || event.SelfParent == nil {
 		references = slices.Clone(base)
 	}
+	g.ambiguousParents = g.ambiguousParents[:0]
 	for _, parent := range g.parents {
 		references[parent.Creator] = newReference(parent)
 		if g.forkerCount > 0 && g.isAmbiguous(parent) {
-			g.hints[event] = append(g.hints[event], parent)
+			g.ambiguousParents = append(g.ambiguousParents, parent)
 		}
+	}
+	if len(g.ambiguousParents) > 0 {
+		g.hints[event] = slices.Clone(g.ambiguousParents)
 	}
 	references[c.Creator] = newReference(event)
 	g.events = append(g.events, event)

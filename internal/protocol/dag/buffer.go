@@ -12,9 +12,6 @@ import (
 
 // Local admission limits. They may delay an event, but never decide its validity.
 const (
-	// A creator's events are admitted one per timing.EventInterval after a burst, unless
-	// f+1 creators are as far, or an event within its own allowance waits for them.
-	eventBurst = 32
 	// maxPendingBytes bounds one creator's buffered events beyond its next one.
 	maxPendingBytes = 256 << 10
 	pendingOverhead = 512
@@ -46,8 +43,11 @@ type DroppedEvent struct {
 // pendingEvent is a candidate with verified signatures that waits for admission.
 type pendingEvent struct {
 	*candidate
-	absent dependencies
-	source int
+	// absent has no events: awaited holds those, of which awaitedCount are not admitted yet.
+	absent       dependencies
+	awaited      []*missingEvent
+	awaitedCount int
+	source       int
 	// isDeferred says that the event is over its creator's allowance.
 	isDeferred, isRemoved, isQueued bool
 	hasRegisteredHeaders            bool
@@ -56,6 +56,8 @@ type pendingEvent struct {
 	hashRequest           retryState
 	scanState
 }
+
+func (p *pendingEvent) needsFetch() bool { return p.absent.needsHashes || p.awaitedCount > 0 }
 
 // Buffer verifies the events that peers send, holds them until their parents are
 // admitted, and requests what they lack. An event of a known forker is kept
@@ -76,19 +78,21 @@ type Buffer struct {
 	queue           []*pendingEvent
 	dropped         []DroppedEvent
 
-	// neededHeights is the highest sequence of each creator for which an event has waited.
-	neededHeights []uint32
-	// commonHeight is the height that more than f creators have reached.
-	commonHeight  uint32
-	creatorCounts []int // by sequence-1
 	admittedCount int
+	// isBehind says that envelopes wait in the Backlog for lack of CPU time. What pending events lack may be among them.
+	isBehind bool
 
+	allowance
 	fetcher
 }
 
 // missingEvent is an absent event that pending events name by hash.
 type missingEvent struct {
-	waiters []*pendingEvent
+	ID
+	// held is the event itself while it is pending.
+	held       *pendingEvent
+	isAdmitted bool
+	waiters    []*pendingEvent
 	retryState
 }
 
@@ -98,9 +102,10 @@ func NewBuffer(graph *Graph) *Buffer {
 	b := &Buffer{
 		graph: graph, byHash: map[signing.Hash]*pendingEvent{}, byPosition: map[position]*pendingEvent{},
 		pendingBytes: make([]int, creatorCount), positionWaiters: map[position][]*pendingEvent{}, missing: map[ID]*missingEvent{},
-		neededHeights: make([]uint32, creatorCount), heldHeights: make([]uint32, creatorCount), fetcher: newFetcher(creatorCount),
+		heldHeights: make([]uint32, creatorCount), fetcher: newFetcher(creatorCount),
+		allowance: allowance{neededHeights: make([]uint32, creatorCount)},
 	}
-	graph.onFork = b.handleFork
+	graph.buffer = b
 	return b
 }
 
@@ -111,11 +116,15 @@ func (b *Buffer) Len() int { return len(b.byHash) }
 
 // HeldHeight returns the length of creator's first branch, plus the pending events that continue it without a gap.
 func (b *Buffer) HeldHeight(creator int) uint32 {
-	height := max(b.heldHeights[creator], b.graph.heights[creator])
+	b.heldHeights[creator] = b.skipPending(creator, max(b.heldHeights[creator], b.graph.heights[creator]))
+	return b.heldHeights[creator]
+}
+
+// skipPending raises height by the pending events of creator that follow it without a gap.
+func (b *Buffer) skipPending(creator int, height uint32) uint32 {
 	for b.pendingBytes[creator] > 0 && b.hasEvent(creator, height+1) {
 		height++
 	}
-	b.heldHeights[creator] = height
 	return height
 }
 
@@ -185,7 +194,7 @@ func (in *intake) selectEnvelope(batchIndex int, envelope []byte) {
 	isAncestor := c.Hash == in.nextAncestor && in.ancestorBudget > 0
 	// A copy is a duplicate only if its signature is equal too: it must not hide behind a forged one.
 	isCopy := slices.ContainsFunc(in.candidates, func(other *candidate) bool { return other.ID == c.ID && other.signature == c.signature })
-	if isCopy || in.isKnown(c, in.batches[batchIndex].Source) || !(isRequested || isAncestor || in.hasRoom(c)) {
+	if isCopy || in.isKnown(c, in.batches[batchIndex].Source) || !(isRequested || isAncestor || in.hasRoom(c.ID)) {
 		in.receipts[batchIndex].Duplicate++
 		return
 	}
@@ -232,8 +241,8 @@ func (b *Buffer) isKnown(c *candidate, source int) bool {
 }
 
 // hasRoom reports whether an event that nothing names by hash is worth verifying.
-func (b *Buffer) hasRoom(c *candidate) bool {
-	return !b.graph.IsForker(c.Creator) && (c.Sequence <= b.graph.heights[c.Creator]+1 || b.pendingBytes[c.Creator] < maxPendingBytes)
+func (b *Buffer) hasRoom(id ID) bool {
+	return !b.graph.IsForker(id.Creator) && (id.Sequence <= b.graph.heights[id.Creator]+1 || b.pendingBytes[id.Creator] < maxPendingBytes)
 }
 
 func (g *Graph) registerFork(c *candidate, sibling certificate.EventClaim) {
@@ -251,11 +260,12 @@ func (b *Buffer) insert(c *candidate, source int) error {
 	}
 	// A new fork turns waits by position into waits by hash, which may name c.
 	b.drainQueue()
-	if missing := b.missing[c.ID]; missing != nil {
+	missing := b.missing[c.ID]
+	if missing != nil {
 		for _, waiter := range missing.waiters {
 			waiter.updatedAt = b.now
 		}
-	} else if !b.hasRoom(c) {
+	} else if !b.hasRoom(c.ID) {
 		return nil
 	}
 	pending := &pendingEvent{candidate: c, source: source, receivedAt: b.now, updatedAt: b.now}
@@ -266,10 +276,13 @@ func (b *Buffer) insert(c *candidate, source int) error {
 		}
 		b.byHash[c.Hash], b.order = pending, append(b.order, pending)
 		b.pendingBytes[c.Creator] += c.getPendingSize()
+		if missing != nil {
+			missing.held = pending
+		}
 		if !g.IsForker(c.Creator) {
 			b.byPosition[c.getPosition()] = pending
 		}
-		if pending.absent.needsFetch() {
+		if pending.needsFetch() {
 			b.requestScan()
 		}
 	}
@@ -292,6 +305,9 @@ func (b *Buffer) drop(pending *pendingEvent) {
 func (b *Buffer) remove(pending *pendingEvent) {
 	pending.isRemoved = true
 	delete(b.byHash, pending.Hash)
+	if missing := b.missing[pending.ID]; missing != nil {
+		missing.held = nil
+	}
 	if b.byPosition[pending.getPosition()] == pending {
 		delete(b.byPosition, pending.getPosition())
 	}
@@ -306,21 +322,15 @@ func (b *Buffer) remove(pending *pendingEvent) {
 	}
 }
 
-func (b *Buffer) isOverAllowance(c *candidate) bool {
-	allowance := eventBurst + max(b.commonHeight, uint32((b.now-b.startedAt)/timing.EventInterval))
-	return c.Sequence > max(allowance, b.neededHeights[c.Creator]) && !b.graph.IsForker(c.Creator)
-}
-
 // attemptAdmission admits pending, or registers it as a waiter and reports that it is blocked.
 func (b *Buffer) attemptAdmission(pending *pendingEvent) (isBlocked bool, err error) {
 	if pending.isDeferred = b.isOverAllowance(pending.candidate); pending.isDeferred {
 		return true, nil
 	}
-	// The earlier result still holds while one of its positions is absent.
-	if b.waitForPosition(pending) {
+	// The earlier result still holds while one of its dependencies is absent.
+	if pending.awaitedCount > 0 || b.waitForPosition(pending) {
 		return true, nil
 	}
-	previouslyMissing := pending.absent.events
 	var event *Event
 	if event, pending.absent, err = b.graph.admit(pending.candidate); event != nil || err != nil {
 		return false, err
@@ -332,15 +342,15 @@ func (b *Buffer) attemptAdmission(pending *pendingEvent) (isBlocked bool, err er
 		}
 	}
 	b.waitForPosition(pending)
-	for _, id := range pending.absent.events {
+	ids := machine.Take(&pending.absent.events)
+	pending.awaited, pending.awaitedCount = make([]*missingEvent, len(ids)), len(ids)
+	for index, id := range ids {
 		missing := b.missing[id]
 		if missing == nil {
-			missing = &missingEvent{}
+			missing = &missingEvent{ID: id, held: b.findPending(id)}
 			b.missing[id] = missing
 		}
-		if len(previouslyMissing) == 0 || !slices.Contains(missing.waiters, pending) {
-			missing.waiters = append(missing.waiters, pending)
-		}
+		missing.waiters, pending.awaited[index] = append(missing.waiters, pending), missing
 	}
 	return true, nil
 }
@@ -361,15 +371,6 @@ func (b *Buffer) enqueue(events ...*pendingEvent) {
 		if !pending.isQueued && !pending.isRemoved {
 			pending.isQueued, b.queue = true, append(b.queue, pending)
 		}
-	}
-}
-
-func (b *Buffer) releaseDeferred(creator int) {
-	if len(b.byPosition) == 0 {
-		return
-	}
-	if next := b.byPosition[position{int32(creator), b.graph.heights[creator] + 1}]; next != nil && next.isDeferred {
-		b.enqueue(next)
 	}
 }
 
@@ -410,7 +411,7 @@ func (b *Buffer) drainQueue() {
 			b.drop(pending)
 		} else if !isBlocked {
 			b.remove(pending)
-		} else if pending.absent.needsFetch() {
+		} else if pending.needsFetch() {
 			b.requestScan()
 		}
 	}
@@ -421,11 +422,11 @@ func (b *Buffer) wakeWaiters(event *Event) {
 		delete(b.missing, event.ID)
 		for _, waiter := range missing.waiters {
 			waiter.updatedAt = b.now
-			waiter.absent.events = slices.DeleteFunc(waiter.absent.events, func(id ID) bool { return id == event.ID })
-			if len(waiter.absent.events) == 0 {
+			if waiter.awaitedCount--; waiter.awaitedCount == 0 {
 				b.enqueue(waiter)
 			}
 		}
+		*missing = missingEvent{isAdmitted: true}
 	}
 	if !event.FirstBranch {
 		return
@@ -434,14 +435,5 @@ func (b *Buffer) wakeWaiters(event *Event) {
 		delete(b.positionWaiters, event.getPosition())
 		b.enqueue(waiters...)
 	}
-	if int(event.Sequence) > len(b.creatorCounts) {
-		b.creatorCounts = append(b.creatorCounts, 0)
-	}
-	if b.creatorCounts[event.Sequence-1]++; b.creatorCounts[event.Sequence-1] == b.graph.Config.FaultBound()+1 {
-		b.commonHeight = event.Sequence
-		for creator := range b.neededHeights {
-			b.releaseDeferred(creator)
-		}
-	}
-	b.releaseDeferred(event.Creator)
+	b.countHeight(event)
 }

@@ -2,9 +2,12 @@ package dag
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -65,4 +68,60 @@ func VerifyClosingProof(context certificate.RoundContext, cache *SignatureCache,
 		}
 	}
 	return nil
+}
+
+// queuedDeadlines holds the deadline events in a Backlog.
+type queuedDeadlines struct {
+	// unverified holds at most one envelope per creator.
+	unverified [][]byte
+	// signers holds the creators that are known to have signed a deadline event.
+	signers lattice.Bits
+}
+
+func newQueuedDeadlines(creatorCount int) queuedDeadlines {
+	return queuedDeadlines{unverified: make([][]byte, creatorCount), signers: lattice.NewBits(creatorCount)}
+}
+
+// consider keeps the newest envelope with the deadline flag, so that an early forgery does not hide the real event.
+func (d *queuedDeadlines) consider(creator int, envelope []byte) {
+	flagsOffset := contentOffset + int(binary.BigEndian.Uint16(envelope[positionSize:]))*hintSize
+	if flagsOffset < len(envelope) && envelope[flagsOffset]&flagDeadline != 0 && !d.signers.Has(creator) {
+		d.unverified[creator] = envelope
+	}
+}
+
+// forget releases an envelope that leaves the Backlog.
+func (d *queuedDeadlines) forget(creator int, envelope []byte) {
+	if kept := d.unverified[creator]; kept != nil && &kept[0] == &envelope[0] {
+		d.unverified[creator] = nil
+	}
+}
+
+// ProvesClosing reports whether a quorum of creators have signed deadline events that are admitted or queued.
+// That is what a closing proof shows. It verifies signatures only once they can complete the quorum.
+func (b *Backlog) ProvesClosing() bool {
+	g, d := b.graph, &b.deadlines
+	var creators []int
+	for creator, envelope := range d.unverified {
+		if g.Tip(creator).DeadlineEvent() != nil {
+			d.signers.Add(creator)
+		} else if envelope != nil {
+			creators = append(creators, creator)
+		}
+	}
+	if !g.isSealed || d.signers.Count()+len(creators) < g.Config.Quorum() {
+		return false
+	}
+	var checks []Check
+	for _, creator := range creators {
+		if c, err := g.parse(machine.Take(&d.unverified[creator])); err == nil {
+			checks = append(checks, g.newCheck(c))
+		}
+	}
+	for index, isValid := range g.VerifyAll(checks) {
+		if creator, _ := g.Config.CreatorIndex(checks[index].Signer); isValid {
+			d.signers.Add(creator)
+		}
+	}
+	return d.signers.Count() >= g.Config.Quorum()
 }

@@ -2,7 +2,6 @@ package dag
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -19,6 +18,8 @@ const (
 	baseFetchRate = 8
 	maxFetchRate  = 1000
 	fetchBurst    = 8
+	// The blocked creators share sharedBurstCount further bursts, each enough for one honest event.
+	sharedBurstCount = 2
 )
 
 type retryState struct {
@@ -55,7 +56,9 @@ type fetcher struct {
 	creators                            []creatorFetchState
 	scanNumber                          int
 	lastScanAt, nextScanAt, nextSweepAt time.Duration
-	requests                            requestBuilder
+	// overloadDebt is the coming time that counts as overloaded.
+	overloadDebt time.Duration
+	requests     requestBuilder
 }
 
 func newFetcher(creatorCount int) fetcher {
@@ -77,16 +80,18 @@ func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 	if b.Len() == 0 || now < b.nextScanAt {
 		return nil
 	}
+	elapsed := b.measureInterval(stalledFor)
+	b.shareAllowance(elapsed)
 	for creator := range b.creators {
 		b.releaseDeferred(creator)
 	}
 	b.drainQueue()
-	if now >= b.nextSweepAt {
+	if now >= b.nextSweepAt && !b.isBehind {
 		b.nextSweepAt = now + timing.PendingSweepInterval
 		b.dropExpiredEvents()
 	}
 	b.order = slices.DeleteFunc(b.order, func(pending *pendingEvent) bool { return pending.isRemoved })
-	burst := b.refillTokens(stalledFor)
+	burst := b.refillTokens(elapsed)
 	b.lastScanAt, b.nextScanAt = now, now+timing.PendingScanInterval
 	b.scanNumber++
 	for _, pending := range b.order {
@@ -108,27 +113,32 @@ func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 }
 
 // refillTokens credits every creator for the time since the last scan, and returns how many tokens each may have spent.
-func (b *Buffer) refillTokens(stalledFor time.Duration) float64 {
+func (b *Buffer) refillTokens(elapsed scanInterval) float64 {
 	b.scanNumber++
 	blockedCount := 0
 	for _, pending := range b.order {
 		state := &b.creators[pending.Creator]
-		if pending.absent.needsFetch() && state.scanNumber != b.scanNumber && !b.graph.IsForker(pending.Creator) {
+		if pending.needsFetch() && state.scanNumber != b.scanNumber && !b.graph.IsForker(pending.Creator) {
 			state.scanNumber = b.scanNumber
 			blockedCount++
 		}
 	}
-	rate := float64(maxFetchRate)
+	// An honest event may descend from a few events of each forker, which take up to two requests.
+	share, forkerBurst := 1/float64(max(blockedCount, 1)), float64(2*b.graph.forkerCount)
+	overloadedRate, rate := float64(maxFetchRate), float64(maxFetchRate)
 	if !b.graph.IncludesHonestCreator(blockedCount) {
-		rate = min(rate, baseFetchRate*math.Exp2(min(float64(stalledFor)/float64(timing.StallStep), 32)))
+		overloadedRate, rate = baseFetchRate, min(rate, baseFetchRate*elapsed.stallFactor)
+		forkerBurst *= min(sharedBurstCount*share, 1)
 	}
-	rate /= float64(max(blockedCount, 1))
+	refill := share * elapsed.integrateRate(overloadedRate, rate)
 	for index := range b.creators {
 		state := &b.creators[index]
-		state.spentTokens = max(0, state.spentTokens-rate*(b.now-b.lastScanAt).Seconds())
+		state.spentTokens = max(0, state.spentTokens-refill)
 	}
-	// An honest event may descend from a few events of each forker, which take up to two requests.
-	return max(float64(fetchBurst+2*b.graph.forkerCount), rate*timing.PendingScanInterval.Seconds())
+	if elapsed.overloaded > 0 {
+		rate = overloadedRate
+	}
+	return max(fetchBurst+forkerBurst, share*rate*timing.PendingScanInterval.Seconds())
 }
 
 // requestDependencies requests what pending and its pending ancestors on second
@@ -138,7 +148,7 @@ func (b *Buffer) requestDependencies(pending *pendingEvent, payer *creatorFetchS
 	if pending.scanNumber == b.scanNumber {
 		return true
 	}
-	if b.now-pending.receivedAt >= timing.ParentFetchDelay || b.graph.IsForker(pending.Creator) {
+	if !b.isBehind && (b.now-pending.receivedAt >= timing.ParentFetchDelay || b.graph.IsForker(pending.Creator)) {
 		for _, parent := range pending.absent.positions {
 			b.requestPosition(parent, pending.source)
 		}
@@ -156,12 +166,12 @@ func (b *Buffer) requestDependencies(pending *pendingEvent, payer *creatorFetchS
 	if pending.absent.needsHashes && !charge(&pending.hashRequest, requestHashes, pending.ID) {
 		return false
 	}
-	for _, id := range pending.absent.events {
-		if ancestor := b.findPending(id); ancestor != nil {
-			if !b.requestDependencies(ancestor, payer, burst) {
+	for _, missing := range pending.awaited {
+		if missing.held != nil {
+			if !b.requestDependencies(missing.held, payer, burst) {
 				return false
 			}
-		} else if missing := b.missing[id]; missing != nil && !charge(&missing.retryState, requestBranch, id) {
+		} else if !missing.isAdmitted && !charge(&missing.retryState, requestBranch, missing.ID) {
 			return false
 		}
 	}
@@ -214,7 +224,11 @@ func (b *Buffer) dropExpiredEvents() {
 	b.scanNumber++
 	var live []*pendingEvent
 	for _, pending := range b.order {
-		if !pending.isRemoved && !b.graph.IsForker(pending.Creator) && b.now-b.markAncestors(pending) < timing.PendingTimeout {
+		if pending.isRemoved || b.graph.IsForker(pending.Creator) {
+			continue
+		}
+		// Gossip would deliver a chain that waits for its allowance again, and it would be verified again.
+		if b.now-b.markAncestors(pending) < timing.PendingTimeout || b.findDeferred(pending.Creator) != nil {
 			live = append(live, pending)
 		}
 	}
@@ -242,9 +256,9 @@ func (b *Buffer) dropExpiredEvents() {
 func (b *Buffer) markAncestors(pending *pendingEvent) time.Duration {
 	if pending.scanNumber != b.scanNumber {
 		pending.scanState = scanState{b.scanNumber, pending.updatedAt}
-		for _, id := range pending.absent.events {
-			if ancestor := b.findPending(id); ancestor != nil {
-				pending.newestUpdate = max(pending.newestUpdate, b.markAncestors(ancestor))
+		for _, missing := range pending.awaited {
+			if missing.held != nil {
+				pending.newestUpdate = max(pending.newestUpdate, b.markAncestors(missing.held))
 			}
 		}
 	}

@@ -39,6 +39,7 @@ type Graph struct {
 	Space *lattice.Space
 
 	observer          Observer
+	buffer            *Buffer // nil until NewBuffer
 	eligible          lattice.Bits
 	maxEnvelopeBytes  int
 	maxOrdinaryEvents int
@@ -63,6 +64,8 @@ type Graph struct {
 	verified map[signing.Hash]struct{}
 
 	// Scratch space, reused across calls.
+	absentEvents      []ID
+	ambiguousParents  []*Event
 	hashInput         []byte
 	hashPrefixLength  int
 	parentHashes      []byte

@@ -21,8 +21,6 @@ type registry struct {
 	forkerCount   int
 	changes       []registeredChange // by variant
 	ticketOutputs []signing.Hash     // by variant
-	// onFork lets the Buffer re-evaluate the events that wait for a creator.
-	onFork func(creator int)
 }
 
 type registeredChange struct {
@@ -34,7 +32,6 @@ func newRegistry(config *genesis.Config, space *lattice.Space) registry {
 	return registry{
 		known: space.NewBuilder(), headers: make([][]certificate.Header, len(config.Members)),
 		evidence: make([]*certificate.Evidence, len(config.Members)), forkProofs: make([]*certificate.Evidence, len(config.FullNodes)),
-		onFork: func(int) {},
 	}
 }
 
@@ -155,7 +152,9 @@ func (g *Graph) registerEvidence(evidence certificate.Evidence) {
 		g.forkProofs[creator] = &evidence
 		g.forkerCount++
 		g.observer.OnFork(creator, evidence)
-		g.onFork(creator)
+		if g.buffer != nil {
+			g.buffer.handleFork(creator)
+		}
 	}
 	if g.evidence[evidence.Participant] == nil && g.Bans.CountsEvidence(evidence, g.Round) {
 		g.evidence[evidence.Participant] = &evidence

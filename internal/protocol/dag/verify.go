@@ -62,6 +62,12 @@ func (c *SignatureCache) VerifyAll(config *genesis.Config, checks []Check) []boo
 // VerifyAll is SignatureCache.VerifyAll with the Graph's cache and config.
 func (g *Graph) VerifyAll(checks []Check) []bool { return g.SignatureCache.VerifyAll(g.Config, checks) }
 
+// newCheck returns the Check of a candidate's own signature.
+func (g *Graph) newCheck(c *candidate) Check {
+	claim := g.newClaim(c.ID, c.envelope)
+	return Check{claim.Creator, claim.Message(g.Config.NetworkID), claim.Signature}
+}
+
 // verifyCandidates checks every signature that decides a candidate's validity, and returns each one's result.
 //
 // Every event's own signature is checked, although a signed descendant already
@@ -71,8 +77,7 @@ func (g *Graph) verifyCandidates(candidates []*candidate) []bool {
 	var checks []Check
 	var owners []int
 	for index, c := range candidates {
-		claim := g.newClaim(c.ID, c.envelope)
-		checks, owners = append(checks, Check{claim.Creator, claim.Message(g.Config.NetworkID), claim.Signature}), append(owners, index)
+		checks, owners = append(checks, g.newCheck(c)), append(owners, index)
 		for _, header := range c.Headers {
 			// The comparison includes the signature, so that validity does not depend on which copy came first.
 			if !slices.Contains(g.headers[header.Participant], header) {

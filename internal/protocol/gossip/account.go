@@ -17,6 +17,8 @@ const (
 	// beyond each item twice. An overloaded node requests that many duplicates from honest neighbours.
 	MaxUselessBytesPerSecond = 256 << 10
 	UselessBurstBytes        = 8 << 20
+	// MaxBacklogBytes bounds its unverified events that count as new, because they claim to continue a chain.
+	MaxBacklogBytes = 32 << 20
 )
 
 // The cost of input is its length, plus these amounts for work that does not depend on the length.
@@ -74,7 +76,7 @@ func (r *Round) chargeInput(creator, cost int) bool {
 	a.excusedBytes = r.itemBytes
 	balance := a.useless.getBalance(r.now, MaxUselessBytesPerSecond, UselessBurstBytes+r.itemBytes)
 	a.useless.spent = max(0, a.useless.spent+cost)
-	return cost <= balance
+	return cost <= balance+min(r.backlog.ContinuingBytes(creator), MaxBacklogBytes)
 }
 
 // refusePeer ends the gossip with creator until the given time.

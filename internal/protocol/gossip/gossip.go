@@ -14,6 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -64,6 +65,9 @@ type Ready struct {
 	Messages []Message
 	// Faulty lists the neighbours that sent an invalid item. The caller should disconnect them.
 	Faulty []genesis.Participant
+	// ClosedInBacklog is set at most once, before DeadlineQuorum: a quorum has signed deadline events, of which the node
+	// has not had the time to admit all. The own key may be revealed.
+	ClosedInBacklog bool
 }
 
 // Limits for each neighbour and round. account.go has the rates.
@@ -74,8 +78,10 @@ const (
 	MaxMessageFields = 2048
 	// MaxQueuedFetches bounds a neighbour's unanswered fetch requests; further ones are dropped.
 	MaxQueuedFetches = 256
-	// MaxInboxBytes is the amount of unverified input that is processed at once instead of on the next tick.
-	MaxInboxBytes = 256 << 10
+	// MaxNoteInboxBytes is the amount of unverified notes that is processed at once instead of on the next tick.
+	MaxNoteInboxBytes = 256 << 10
+	// MaxEventsPerTick bounds the envelopes, of all neighbours, that one Tick verifies.
+	MaxEventsPerTick = 2 * dag.VerificationBatchSize
 	// MaxRepairAttempts bounds the requests to one neighbour for an item that it announced but does not deliver.
 	MaxRepairAttempts = 3
 )

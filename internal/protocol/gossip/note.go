@@ -226,12 +226,14 @@ func (r *Round) receiveNote(p *peer, signed *SignedNote) error {
 	}
 	r.queuedNotes[queue] = signed.Sequence
 	r.noteInbox = append(r.noteInbox, receivedNote{p.creator, signed})
+	r.noteInboxBytes += len(signed.Body) + itemOverheadBytes
 	return nil
 }
 
 // verifyNotes checks the queued notes in signature batches. It reads no further note from the sender of an invalid one.
 func (r *Round) verifyNotes() {
 	clear(r.queuedNotes)
+	r.noteInboxBytes = 0
 	for notes := range slices.Chunk(machine.Take(&r.noteInbox), dag.VerificationBatchSize) {
 		notes = slices.DeleteFunc(notes, func(received receivedNote) bool {
 			return r.isFaulty(received.source) || received.signed.Sequence <= r.streams[received.signed.Stream].height

@@ -11,11 +11,10 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
-// Receive takes a message from a neighbour. Its items are verified on the next tick. After an error the caller
+// Receive takes a message from a neighbour. Its items are verified on later ticks. After an error the caller
 // must disconnect the neighbour. A message from a node that is not a neighbour, or for another round, is ignored.
 func (r *Round) Receive(now time.Duration, id genesis.Participant, message []byte) error {
 	r.advanceClock(now)
@@ -29,8 +28,8 @@ func (r *Round) Receive(now time.Duration, id genesis.Participant, message []byt
 	if at, isSet := r.flushTimer.Get(); isSet {
 		r.lagTimer.Arm(max(r.now, at))
 	}
-	if r.inboxBytes > MaxInboxBytes {
-		r.processInbox()
+	if r.noteInboxBytes > MaxNoteInboxBytes {
+		r.verifyNotes()
 	}
 	return nil
 }
@@ -51,7 +50,6 @@ func (r *Round) receiveMessage(creator int, message []byte) error {
 		return errOverBudget
 	}
 	if err == nil {
-		r.inboxBytes += len(message)
 		err = r.receiveBatch(p, batch)
 	}
 	if err != nil {
@@ -126,10 +124,9 @@ func (r *Round) receiveItems(p *peer, batch *Batch) error {
 		if !ok || creator >= r.creatorCount {
 			return fmt.Errorf("event envelope of %d bytes has no valid creator and sequence", len(envelope))
 		}
-		r.recordDelivery(p, creator, sequence)
-	}
-	if len(batch.Events) > 0 {
-		r.eventInbox = append(r.eventInbox, consensus.Batch{Source: p.creator, Envelopes: batch.Events})
+		if r.recordDelivery(p, creator, sequence); !r.backlog.Push(p.creator, envelope) {
+			r.applyReceipt(p.creator, consensus.Receipt{Duplicate: 1})
+		}
 	}
 	for _, signed := range batch.Notes {
 		if err := r.receiveNote(p, signed); err != nil {
@@ -146,7 +143,7 @@ func (r *Round) receiveItems(p *peer, batch *Batch) error {
 			return errors.New("a fetch reply is invalid")
 		}
 	}
-	if len(r.eventInbox)+len(r.noteInbox) > 0 {
+	if r.backlog.Len()+len(r.noteInbox) > 0 {
 		r.scheduleFlush()
 	}
 	return nil
@@ -191,16 +188,15 @@ func (r *Round) receiveForkProofs(proofs [][]byte) error {
 
 // processInbox verifies the input of all neighbours together, because signature batches are cheaper when larger.
 func (r *Round) processInbox() {
-	batches := slices.DeleteFunc(machine.Take(&r.eventInbox), func(batch consensus.Batch) bool { return r.isFaulty(batch.Source) })
-	if len(batches) > 0 {
+	r.backlog.Process(MaxEventsPerTick, func(batches []consensus.Batch) {
+		batches = slices.DeleteFunc(batches, func(batch consensus.Batch) bool { return r.isFaulty(batch.Source) })
 		for index, receipt := range r.core.AddBatches(r.now, batches) {
 			if source := batches[index].Source; !r.applyReceipt(source, receipt) {
 				r.reportFaulty(source)
 			}
 		}
-	}
+	})
 	r.verifyNotes()
-	r.inboxBytes = 0
 }
 
 // applyReceipt reports false if source sent an invalid event.

@@ -41,11 +41,13 @@ type Round struct {
 	// itemBytes is the size of all items that the Round has, as they are charged when sent.
 	itemBytes int
 
-	eventInbox []consensus.Batch
-	noteInbox  []receivedNote
+	backlog *dag.Backlog
+	// hasSeenClosing says that a quorum of deadline events is admitted or reported.
+	hasSeenClosing bool
+	noteInbox      []receivedNote
 	// queuedNotes holds the highest sequence in noteInbox.
-	queuedNotes map[queuedStream]uint32
-	inboxBytes  int
+	queuedNotes    map[queuedStream]uint32
+	noteInboxBytes int
 
 	now                                time.Duration
 	started                            bool
@@ -96,8 +98,8 @@ func Wrap(core *consensus.Round, options Options) *Round {
 	return &Round{
 		core: core, options: options, config: config, number: core.Graph().Round,
 		self: core.Self(), creatorCount: count, topology: options.Topology, timing: timing.New(config),
-		repairTimeout: timing.New(config).RepairTimeout(),
-		streams:       make([]stream, streamKindCount*count), routes: make([]route, count),
+		repairTimeout: timing.New(config).RepairTimeout(), backlog: dag.NewBacklog(core.Graph()),
+		streams: make([]stream, streamKindCount*count), routes: make([]route, count),
 		peersByCreator: make([]*peer, count), accounts: make([]*account, count), queuedNotes: map[queuedStream]uint32{},
 		keyTable: keyTable{keyIndexes: make([][]int32, memberCount), unmatchedKeys: make([][]unmatchedKey, memberCount)},
 	}
@@ -153,6 +155,9 @@ func (r *Round) Tick(now time.Duration) {
 	if r.flushTimer.Expire(r.now) || announceDue || repairDue {
 		r.processInbox()
 		r.flushDue, r.announceDue = true, r.announceDue || announceDue
+	} else if r.backlog.IsBehind() {
+		r.processInbox()
+		r.flushDue = r.flushDue || !r.backlog.IsBehind()
 	}
 	r.core.Tick(r.now)
 }
@@ -164,6 +169,8 @@ func (r *Round) NextTick() (at time.Duration, ok bool) {
 	next.Merge(r.reportTimer.Get())
 	next.Merge(r.rerouteTimer.Get())
 	next.Merge(r.core.NextTick())
+	// The tick is in the future, so that the caller takes its other input first.
+	next.Merge(r.now+1, r.backlog.IsBehind())
 	if len(r.repairs) > 0 {
 		next.Arm(r.getRepairTime())
 	}
@@ -175,6 +182,10 @@ func (r *Round) Ready() Ready {
 	coreReady := r.core.Ready()
 	r.appendEvents(coreReady.Events)
 	r.deadlinePassed = r.deadlinePassed || coreReady.Deadline || coreReady.Cut
+	r.hasSeenClosing = r.hasSeenClosing || coreReady.DeadlineQuorum
+	if r.backlog.IsBehind() && !r.hasSeenClosing && r.backlog.ProvesClosing() {
+		r.hasSeenClosing, r.output.ClosedInBacklog = true, true
+	}
 	for _, proof := range coreReady.Forks {
 		data := proof.Append(nil)
 		for _, p := range r.peers {
@@ -283,10 +294,10 @@ func (r *Round) countItem(size int) {
 	r.lastProgress = r.now
 }
 
-// getHeldHeight is the stream's height including the events that wait for their parents.
+// getHeldHeight is the stream's height including the events that wait for verification or for their parents.
 func (r *Round) getHeldHeight(stream int) uint32 {
 	if stream < r.creatorCount {
-		return r.core.HeldHeight(stream)
+		return r.backlog.ReceivedHeight(stream)
 	}
 	return r.streams[stream].height
 }

@@ -1,0 +1,138 @@
+package gossip
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+// slowNodeFixture has node 0, which ticks once per second, and the DAG of its neighbours 1 and 2.
+type slowNodeFixture struct {
+	*network
+	node   *testNode
+	source *dag.Graph
+}
+
+// newSlowNodeFixture returns a fixture in which every other node has signed 400 events.
+func newSlowNodeFixture(t *testing.T) slowNodeFixture {
+	n := newNetwork(t, 16)
+	f := slowNodeFixture{n, n.nodes[0], n.nodes[1].Consensus().Graph()}
+	for range 400 {
+		for creator := 1; creator < len(n.nodes); creator++ {
+			f.addEvent(creator, false)
+		}
+	}
+	for _, peer := range []genesis.Participant{1, 2} {
+		f.node.AddPeer(0, peer)
+		n.check(f.node.Receive(0, peer, EncodeBatch(1, &Batch{Greeting: Batch_GREETING_HELLO})))
+	}
+	f.tick()
+	return f
+}
+
+func (f slowNodeFixture) addEvent(creator int, isDeadline bool) []byte {
+	envelope := f.source.Sign(dag.Draft{Creator: creator, SelfParent: f.source.Tip(creator), Deadline: isDeadline}, f.Keys[creator])
+	_, err := f.source.AddTrusted(envelope)
+	f.check(err)
+	return envelope
+}
+
+func (f slowNodeFixture) listEnvelopes() (envelopes [][]byte) {
+	for _, event := range f.source.Events() {
+		envelopes = append(envelopes, f.source.Envelope(event))
+	}
+	return envelopes
+}
+
+func (f slowNodeFixture) deliver(peer genesis.Participant, envelopes ...[]byte) {
+	for chunk := range slices.Chunk(envelopes, 500) {
+		f.check(f.node.Receive(f.now, peer, EncodeBatch(1, &Batch{Events: chunk})))
+	}
+}
+
+func (f slowNodeFixture) announceAll(peer genesis.Participant) {
+	var heights heightList
+	for creator, height := range f.source.Heights() {
+		heights.add(creator, height)
+	}
+	f.check(f.node.Receive(f.now, peer, EncodeBatch(1, &Batch{Announcements: heights.pairs})))
+}
+
+func (f slowNodeFixture) tick() Ready {
+	f.now += time.Second
+	f.node.Tick(f.now)
+	return f.node.Ready()
+}
+
+func corruptSignature(envelope []byte) []byte {
+	forged := slices.Clone(envelope)
+	forged[8]++
+	return forged
+}
+
+func TestSlowNodeRequestsNothingThatItHasReceived(t *testing.T) {
+	f := newSlowNodeFixture(t)
+	// The first envelope waits for the last one for longer than timing.PendingTimeout.
+	waiter := f.source.Sign(dag.Draft{Creator: 1, SelfParent: f.source.Tip(1), Parents: []*dag.Event{f.source.Tip(15)}}, f.Keys[1])
+	f.announceAll(2)
+	f.deliver(2, waiter)
+	f.deliver(1, f.listEnvelopes()...)
+	for f.node.backlog.Len() > 0 {
+		if ready := f.tick(); len(ready.Events) > MaxEventsPerTick+1 || len(ready.Dropped) > 0 {
+			t.Fatalf("a tick admits %d events and drops %d", len(ready.Events), len(ready.Dropped))
+		}
+	}
+	statistics, heights := f.node.Statistics(), f.node.Consensus().Heights()
+	if statistics.RepairRequests+statistics.FetchRequests > 0 || heights[1] != 401 {
+		t.Errorf("statistics are %+v and heights %v, expected no request and all events", statistics, heights)
+	}
+}
+
+func TestForgedEventInTheBacklogIsRepaired(t *testing.T) {
+	f := newSlowNodeFixture(t)
+	f.deliver(1, corruptSignature(f.listEnvelopes()[0]))
+	f.check(f.node.Receive(f.now, 2, EncodeBatch(1, &Batch{Announcements: []uint32{1, 1}})))
+	if ready := f.tick(); len(ready.Faulty) != 1 || f.node.Statistics().RepairRequests != 1 {
+		t.Errorf("faulty neighbours are %v and statistics %+v, expected one of them and one repair", ready.Faulty, f.node.Statistics())
+	}
+}
+
+func TestSlowNodeSeesTheClosingInItsBacklog(t *testing.T) {
+	f := newSlowNodeFixture(t)
+	f.deliver(1, f.listEnvelopes()...)
+	for creator := 1; creator < f.Config.Quorum(); creator++ {
+		envelope := f.addEvent(creator, true)
+		f.deliver(1, envelope, envelope)
+	}
+	last := f.addEvent(f.Config.Quorum(), true)
+	if f.deliver(2, corruptSignature(last)); f.tick().ClosedInBacklog {
+		t.Fatal("a forged or repeated deadline event completes the quorum")
+	}
+	f.deliver(1, last)
+	if ready := f.tick(); !ready.ClosedInBacklog || ready.DeadlineQuorum {
+		t.Fatalf("ClosedInBacklog is %v and DeadlineQuorum %v, expected only the first", ready.ClosedInBacklog, ready.DeadlineQuorum)
+	}
+	if f.tick().ClosedInBacklog {
+		t.Error("the closing is reported twice")
+	}
+}
+
+func TestFloodIsNotVerifiedAgain(t *testing.T) {
+	f := newSlowNodeFixture(t)
+	for f.source.Heights()[1] < 700 {
+		f.addEvent(1, false)
+	}
+	f.deliver(1, slices.DeleteFunc(f.listEnvelopes(), func(envelope []byte) bool {
+		creator, _, _ := dag.PeekPosition(envelope)
+		return creator != 1
+	})...)
+	for end := f.now + 2*timing.PendingTimeout; f.now < end; {
+		if dropped := f.tick().Dropped; len(dropped) > 0 {
+			t.Fatalf("%d events that wait for the allowance are dropped at %v", len(dropped), f.now)
+		}
+	}
+}
