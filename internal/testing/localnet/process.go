@@ -64,7 +64,10 @@ type process struct {
 	isExitExpected bool
 	// cpuTime is the process's CPU time at its last Usage.
 	cpuTime time.Duration
-	exited  chan struct{}
+	// diskBytes is the size of the data directory, which is scanned again after nextDiskScan.
+	diskBytes    int64
+	nextDiskScan time.Time
+	exited       chan struct{}
 }
 
 func (n *localNode) getAPIURL() string { return "http://" + n.apiAddress }

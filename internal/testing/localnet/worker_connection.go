@@ -13,6 +13,10 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/worker"
 )
 
+// diskScanIntervalFactor is the least time between two scans of a data directory, in units of a scan's duration.
+// A scan of thousands of files can outlast a round, and the worker's next entries wait for it.
+const diskScanIntervalFactor = 50
+
 func (l *launcher) acceptWorkers() {
 	for {
 		connection, err := l.listener.Accept()
@@ -136,11 +140,20 @@ func (l *launcher) measureUsage(n *localNode, p *process, usage *history.Usage) 
 		return
 	}
 	usage.OpenFileCount = countOpenFiles(p.pid)
-	// Files that the node deletes meanwhile are skipped.
-	_ = filepath.Walk(n.getDataDirectory(), func(_ string, info os.FileInfo, err error) error {
+	if start := time.Now(); start.After(p.nextDiskScan) {
+		p.diskBytes = sumFileSizes(n.getDataDirectory())
+		p.nextDiskScan = start.Add(diskScanIntervalFactor * time.Since(start))
+	}
+	usage.DiskBytes = p.diskBytes
+}
+
+// sumFileSizes skips the files that are deleted meanwhile.
+func sumFileSizes(directory string) (byteCount int64) {
+	_ = filepath.Walk(directory, func(_ string, info os.FileInfo, err error) error {
 		if err == nil && !info.IsDir() {
-			usage.DiskBytes += info.Size()
+			byteCount += info.Size()
 		}
 		return nil
 	})
+	return byteCount
 }
