@@ -17,9 +17,17 @@ Any recovery lets a node sign twice, so the question was when two certificates b
 | Only recomputing | Does not help if a piece is lost |
 | A vote on one target before any second signature | Safe against operators who disagree, but a split vote stalls the round for good, and further ballots are a second consensus protocol |
 | Automatic, after a timeout | A partition then splits the nodes between the skip and the right model |
-| **Two commands, each guarded by a count of the other signatures** | Operators who use both on one round can certify two models |
+| Two commands, each guarded by a count of the other signatures | Operators who use both on one round can certify two models. This was built first |
+| The skip's guard counts only nodes that have signed the skip | If more than f nodes have signed models, none of them can go first, and the round stalls for good |
+| **The skip's guard counts only nodes that have promised not to recompute** | One more note |
 
 Recomputing is safe because a node signs only what it computed. A skip is a different statement from a right one, so its guard counts f more signers.
+
+The count alone failed as follows. Among four nodes with signatures C, W1, W2, W3, the first skips, since three have signed only others. The second recomputes C, the third skips, and
+a Byzantine fourth signs both. `TestNoSequenceOfCommandsCertifiesTwoModels` finds such sequences without the promise, and none in 500 with it.
+
+The price is one case: if all four have signed different models, a skip now needs all four operators. No safe rule does better, because the node that abstains could recompute
+any node's model, and one of those that promised could be Byzantine.
 
 ## Rollback
 

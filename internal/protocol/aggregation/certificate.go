@@ -3,7 +3,6 @@ package aggregation
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -21,7 +20,9 @@ type signatures struct {
 	// maySignAgain allows one more own statement. Only Recompute and Skip set it.
 	maySignAgain bool
 	// isSkipped is true once the node's model of the round is its base model. It never becomes false again.
-	isSkipped   bool
+	isSkipped bool
+	// skipNotices holds, by participant, the statement count of its skip notice, or 0.
+	skipNotices []int
 	isCertified bool
 }
 
@@ -49,7 +50,7 @@ func (m *Machine) advanceCertificate() {
 		return
 	}
 	isComputed := m.model.state == stateComputed && m.model.Round == r.number
-	if isComputed && r.isSigning && (len(r.ownStatements) == 0 || r.maySignAgain) {
+	if isComputed && r.isSigning && (len(r.ownStatements) == 0 || r.maySignAgain) && (!r.isSkipped || r.countMissingSkips() == 0) {
 		statement := certificate.ModelStatement{
 			NetworkID: r.config.NetworkID, Round: r.number, DecisionDigest: r.decision.Digest(),
 			ModelHash: m.model.Hash, AggregateRoot: m.model.aggregateRoot,
@@ -68,76 +69,6 @@ func (m *Machine) advanceCertificate() {
 			m.ready.Certificate.Certificate.Signatures = slices.Clone(model.Certificate.Signatures[:quorum])
 		}
 	}
-}
-
-// Recompute is an operator's command after more than f full nodes have signed wrong models. The node discards its results
-// and its model of the round, computes them again from verified data, and signs the outcome.
-func (m *Machine) Recompute(now time.Duration, number uint64) error {
-	r, err := m.prepareRecovery(now, number, 0)
-	if err != nil {
-		return err
-	}
-	if r.isSkipped || slices.ContainsFunc(r.ownStatements, hasNoAggregate) {
-		return fmt.Errorf("this node has signed a model of round %d without an aggregate, which is final", number)
-	}
-	if len(r.ownStatements) >= gossip.MaxModelNoteCount-1 {
-		return fmt.Errorf("this node has signed %d models of round %d, and can only skip it", len(r.ownStatements), number)
-	}
-	r.results = results{acceptedDigest: r.acceptedDigest, complete: r.complete}
-	r.refreshAttested(r.indexes)
-	r.maySignAgain = true
-	m.model = modelProgress{}
-	return nil
-}
-
-// Skip is an operator's command after an accepted piece, or the checkpoint of a rollback, is lost everywhere. The node
-// signs that the round leaves the model unchanged, and signs no other model of it afterwards.
-func (m *Machine) Skip(now time.Duration, number uint64) error {
-	// The node's earlier statement may be right, so faulty nodes must not be able to complete its certificate.
-	r, err := m.prepareRecovery(now, number, m.history.GetConfig(m.certifiedRound+1).FaultBound())
-	if err != nil || r.isSkipped {
-		return err
-	}
-	r.isSkipped, r.maySignAgain = true, !r.hasSignedSkip()
-	if m.model.state == stateComputed {
-		m.model = modelProgress{}
-	}
-	return nil
-}
-
-// prepareRecovery returns the round unless an own statement could still be certified, if doubleSignerCount of the full nodes
-// that have signed other statements signed it too.
-func (m *Machine) prepareRecovery(now time.Duration, number uint64, doubleSignerCount int) (*round, error) {
-	r := m.findRound(now, number)
-	switch {
-	case number <= m.certifiedRound:
-		return nil, fmt.Errorf("the model of round %d is already certified", number)
-	case r == nil || r.decision == nil || !r.isSigning:
-		return nil, fmt.Errorf("round %d is not a decided round in which this node signs as a full node", number)
-	case r.isSkipped || r.hasSignedSkip():
-		return r, nil
-	case m.model.state == stateWorking:
-		return nil, fmt.Errorf("the node is computing the model of round %d; try again", m.model.Round)
-	}
-	required := len(r.config.FullNodes) - r.config.Quorum() + 1 + doubleSignerCount
-	for _, own := range r.ownStatements {
-		signers := r.listSigners(func(statement certificate.ModelStatement) bool { return statement != own })
-		signers.RemoveAll(r.listSigners(func(statement certificate.ModelStatement) bool { return statement == own }))
-		if signers.Count() < required {
-			return nil, fmt.Errorf("this node has signed model %s, which may still be certified: %d full nodes have signed only "+
-				"other models, and %d are required", own.ModelHash.Short(), signers.Count(), required)
-		}
-	}
-	return r, nil
-}
-
-// hasSignedSkip is also true after a restart, unlike isSkipped.
-func (r *round) hasSignedSkip() bool {
-	return r.rollback == nil && slices.ContainsFunc(r.ownStatements, hasNoAggregate)
-}
-
-func hasNoAggregate(statement certificate.ModelStatement) bool {
-	return statement.AggregateRoot.IsZero()
 }
 
 // listSigners returns the participants that have signed any statement of which isSelected is true.
@@ -164,6 +95,8 @@ type Status struct {
 	OtherSignerCount int
 	// IsOutvoted is true if this node is one of those.
 	IsOutvoted bool
+	// MissingSkipCount more full nodes must skip the round before this node, whose operator has, signs the skip.
+	MissingSkipCount int
 }
 
 // Status returns the Status of the open round.
@@ -175,6 +108,9 @@ func (m *Machine) Status() Status {
 	status := Status{LackingStripes: r.demand.Stripes}
 	if m.model.state != stateComputed {
 		status.Rollback = r.rollback
+	}
+	if r.isSkipped && r.maySignAgain {
+		status.MissingSkipCount = r.countMissingSkips()
 	}
 	if len(r.models) > 0 {
 		leading := slices.MaxFunc(r.models, func(a, b *certificate.Model) int {
@@ -195,6 +131,8 @@ func (s Status) Explain(config *genesis.Config) string {
 	text := fmt.Sprintf("%d of %d full nodes have signed the same model, and the quorum is %d",
 		len(s.Signers), len(config.FullNodes), config.Quorum())
 	switch {
+	case s.MissingSkipCount > 0:
+		text += fmt.Sprintf("; this node signs the skip once %d more full nodes that have not signed its model skip too", s.MissingSkipCount)
 	case s.Rollback != nil:
 		text += fmt.Sprintf("; no peer has supplied the checkpoint of round %d for the rollback", s.Rollback.Round)
 	case s.LackingStripes != 0:

@@ -2,7 +2,7 @@
 //
 // A full node computes the results of the stripes that it holds and attests their roots (round.go, attestation.go),
 // downloads the other results (announcement.go, download.go), applies the aggregate (model.go) and signs the model
-// (certificate.go). Every other node downloads what the model certificate names. All of this starts before it is known
+// (certificate.go, recovery.go). Every other node downloads what the certificate names. All of this starts before it is known
 // to be needed: results are computed for the expected table, and downloaded before they are certified. Nothing is
 // applied before the decision.
 //

@@ -69,6 +69,7 @@ func (m *Machine) OpenRound(now time.Duration, config *genesis.Config, number ui
 	r.self, _ = config.FindParticipant(m.options.Key)
 	r.creator, _ = config.CreatorIndex(r.self)
 	r.sureStripes = layout.SureStripes(r.creator)
+	r.skipNotices = make([]int, len(config.Members))
 	m.round = r
 	if m.decision != nil {
 		m.Decide(now, *m.decision)
@@ -140,14 +141,14 @@ func (m *Machine) AddNotes(now time.Duration, number uint64, notes []gossip.Note
 		switch note.Kind {
 		case gossip.NoteAttestation:
 			creator, _ := r.config.CreatorIndex(note.Creator)
-			hasProgress = r.refreshAttested(r.tally.add(creator, note.Body))
+			hasProgress = !r.addSkipNotice(note) && r.refreshAttested(r.tally.add(creator, note.Body))
 			if note.Creator == r.self {
 				r.noteCount++
 			}
 		case gossip.NoteModel:
 			hasProgress = r.addSignature(note)
 		}
-		if hasProgress {
+		if hasProgress || r.isSkipped {
 			m.markDirty(now)
 		}
 	}

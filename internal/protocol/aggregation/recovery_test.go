@@ -1,0 +1,105 @@
+package aggregation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+)
+
+// newStalledCluster returns four full nodes, of which each has signed the model with its salt, and is then repaired.
+func newStalledCluster(t *testing.T, salts ...byte) *cluster {
+	c := newCluster(t, 4, 4, 1)
+	for id, salt := range salts {
+		c.nodes[id].resultSalt = salt
+	}
+	c.runRound()
+	for _, n := range c.nodes {
+		n.resultSalt = 0
+	}
+	return c
+}
+
+// runCommand calls Skip or Recompute for round 1, and lets the cluster settle.
+func (n *testNode) runCommand(command func(*Machine, time.Duration, uint64) error) (err error) {
+	n.input(0, func() { err = command(n.Machine, n.cluster.now, 1) })
+	n.cluster.runFor(time.Minute)
+	return err
+}
+
+// Node 3 is Byzantine: it takes part as a correct node does, and secretly signs every statement.
+func TestNoSequenceOfCommandsCertifiesTwoModels(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var salts []byte
+		for id := range 4 {
+			salts = append(salts, byte(min(random.IntN(4), 1)*(id+1)))
+		}
+		c := newStalledCluster(t, salts...)
+		for range 6 {
+			n := c.nodes[random.IntN(4)]
+			command := []func(time.Duration, uint64) error{n.Skip, n.Recompute}[random.IntN(2)]
+			n.input(time.Duration(random.IntN(8))*gossipDelay/2, func() { _ = command(c.now, 1) }) // A refusal is safe.
+		}
+		c.runFor(time.Minute)
+		certifiableCount := 0
+		for statement, count := range c.signers {
+			isPublic := slices.ContainsFunc(c.nodes[3].notes, func(note Note) bool {
+				return slices.Equal(note.Body, gossip.EncodeModelNote(statement))
+			})
+			if count >= c.config.Quorum() || (!isPublic && count+1 >= c.config.Quorum()) {
+				certifiableCount++
+			}
+		}
+		if certifiableCount > 1 {
+			t.Fatalf("seed %d: %d statements have a quorum", seed, certifiableCount)
+		}
+	}
+}
+
+func TestSkipAfterWrongSignaturesWaitsForTheOtherSkips(t *testing.T) {
+	c := newStalledCluster(t, 1, 2, 3, 4)
+	for index, n := range c.nodes {
+		if count := c.nodes[0].Status().MissingSkipCount; index > 0 && (count != 4-index || c.nodes[0].countNotes(gossip.NoteModel) != 1) {
+			t.Fatalf("after %d skips, node 0 waits for %d and has published %v", index, count, c.nodes[0].notes)
+		}
+		requireError(t, n.runCommand((*Machine).Skip), "")
+	}
+	if c.requireFinalized(1); !hasNoAggregate(c.certified[1]) {
+		t.Errorf("%+v is certified, expected the skip", c.certified[1])
+	}
+}
+
+func TestSkipNoticeCountsOnlyWithAllStatementsOfItsCreator(t *testing.T) {
+	c := newStalledCluster(t, 1, 2, 3, 4)
+	n := c.nodes[0]
+	requireError(t, n.runCommand((*Machine).Skip), "")
+	n.AddNotes(c.now, 1, []gossip.Note{
+		{Kind: gossip.NoteAttestation, Creator: 1, Body: []byte{skipNoticeTag, 1}},
+		{Kind: gossip.NoteAttestation, Creator: 2, Body: []byte{skipNoticeTag, 2}},
+	})
+	if count := n.Status().MissingSkipCount; count != 2 {
+		t.Errorf("the node waits for %d skips, expected 2", count)
+	}
+}
+
+func TestSkipNoticeIsFinalAfterARestart(t *testing.T) {
+	c := newStalledCluster(t, 1, 2, 3, 4)
+	n := c.nodes[0]
+	requireError(t, n.runCommand((*Machine).Skip), "")
+	var notes []gossip.Note
+	for _, creator := range c.nodes {
+		for _, note := range creator.notes {
+			notes = append(notes, gossip.Note{Kind: note.Kind, Creator: creator.id, Body: note.Body})
+		}
+	}
+	n.start(&Model{Hash: c.config.Model.InitialHash})
+	n.OpenRound(c.now, c.config, 1, c.layout)
+	n.AddNotes(c.now, 1, notes)
+	n.SetSigning(c.now, 1, true)
+	n.SetHead(c.now, 0, c.nodes[1].decision)
+	c.runFor(time.Minute)
+	requireError(t, n.runCommand((*Machine).Recompute), "final")
+}
