@@ -7,8 +7,9 @@ import (
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
-// uploadTimeoutFactor times the upload time at the slowest supported uplink is how long a round waits for an early update.
-const uploadTimeoutFactor = 3
+// A round waits for an early update for its upload time at the slowest supported uplink. It waits up to uploadTimeoutFactor
+// times as long while the update arrives at 1/minRateDivisor of that rate, because faulty receivers force a lab to resend.
+const uploadTimeoutFactor, minRateDivisor = 3, 4
 
 // delivery decides when a full node stops waiting for an update. The update can still be accepted.
 type delivery struct {
@@ -27,7 +28,6 @@ func (r *Round) checkDeliveries(now time.Duration) {
 	graceEnd, _ := r.Consensus.GraceEnd()
 	interval, timeout, deliveryTimeout := r.timing.TransferPoll(), r.timing.ProgressTimeout(), r.timing.DeliveryTimeout()
 	earliestEnd, latestEnd := closedAt-r.timing.HeaderSpread()+deliveryTimeout, graceEnd-r.timing.Grace()+deliveryTimeout
-	uploadTimeout := uploadTimeoutFactor * r.getSlowestUploadTime(r.Geometry.ChunkCount)
 	r.starvedChunks = 0
 	for index := range r.entries {
 		e, missing := &r.entries[index], r.missing[index]
@@ -43,7 +43,7 @@ func (r *Round) checkDeliveries(now time.Duration) {
 				e.state, e.hasTimedOut = stateKeyless, true
 			}
 		case stateRevealed:
-			isTooSlow := isClosed && now >= max(min(e.headerAt+uploadTimeout, latestEnd), earliestEnd)
+			isTooSlow := isClosed && now >= max(min(e.headerAt+r.getUploadTimeout(e.stored, missing), latestEnd), earliestEnd)
 			e.hasTimedOut = missing != 0 && ((isStalled && e.starvedFor >= timeout/3) || (isTooSlow && e.starvedFor >= timeout))
 		}
 		isAwaited := e.state == stateAccepted || (e.state == stateRevealed && !e.hasTimedOut)
@@ -55,6 +55,13 @@ func (r *Round) checkDeliveries(now time.Duration) {
 		r.flushAudit()
 	}
 	r.refuseUnavailable()
+}
+
+// getUploadTimeout returns the time from its header for which a round waits for an early update.
+func (r *Round) getUploadTimeout(stored, missing update.ChunkSet) time.Duration {
+	storedShare := float64(stored.Count()) / float64(max((stored|missing).Count(), 1))
+	factor := min(max(minRateDivisor*storedShare, 1), uploadTimeoutFactor)
+	return time.Duration(factor * float64(r.getSlowestUploadTime(r.Geometry.ChunkCount)))
 }
 
 // isStarved reports whether the link has room for a missing chunk of participant that no reliable holder offers.

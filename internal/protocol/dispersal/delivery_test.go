@@ -50,7 +50,7 @@ func TestUnendorsedStripeTimesOutUnlessAReliableHolderOffersIt(t *testing.T) {
 }
 
 func TestDrippingLabTimesOutAfterTheDeliveryTimeout(t *testing.T) {
-	f := newFixture(t, true, 100)
+	f := newFixture(t, true, 10)
 	f.connect(lightLab)
 	f.closeRound(lightLab)
 	f.announce(lightLab, allChunks, lightLab)

@@ -8,15 +8,12 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
 const (
 	// A node takes first copies of stripes that it does not hold: up to one payload, and one more per labsPerRelayedPayload labs.
 	labsPerRelayedPayload = 200
-	// groupDuration is the time that the sure pieces of one group of updates take at the nominal link rate.
-	groupDuration = 18 * time.Second
 	// A priority is backlogged if it fills the windows of peers with more than 1/backlogDivisor of the speed of all peers.
 	backlogDivisor = 3
 )
@@ -37,16 +34,16 @@ const (
 
 // downloads is a full node's request scheduler. Its slices but queue are indexed by participant.
 type downloads struct {
-	holderRequests, labRequests *fetch.Tracker[chunkKey]
+	holderRequests, labRequests *requestPool
 	// missing chunks are needed and not stored. pending ones are requested and not overdue. failed ones have been overdue or rejected.
 	missing, pending, failed []update.ChunkSet
 	// relayed chunks are first copies that the lab could give to no holder.
-	relayed         []update.ChunkSet
-	groupPriorities []priority
+	relayed []update.ChunkSet
 	// queue holds the participants with missing chunks, in the round's order.
 	queue []genesis.Participant
 	// backlog is the priority that used up the link in the last step, or priorityNone. Later ones were not requested.
 	backlog priority
+	meter   rateMeter
 
 	homeChunks update.ChunkSet
 	// bestStripe is the stripe in which the node ranks best. Its rank rises as the stripe index falls, cyclically.
@@ -61,20 +58,16 @@ type downloads struct {
 func (r *Round) initializeDownloads() {
 	count := len(r.entries)
 	r.downloads = downloads{
-		holderRequests: r.newTracker(holderQueueTime), labRequests: r.newTracker(labQueueTime),
+		holderRequests: r.newRequestPool(holderQueueTime), labRequests: r.newRequestPool(labQueueTime),
 		homeChunks: r.getChunks(r.HomeStripes), backlog: priorityNone,
 		missing: make([]update.ChunkSet, count), pending: make([]update.ChunkSet, count), relayed: make([]update.ChunkSet, count),
-		failed: make([]update.ChunkSet, count), groupPriorities: make([]priority, count),
+		failed: make([]update.ChunkSet, count),
 	}
 	r.interest = r.homeChunks | r.sureChunks
 	for stripe := range r.Layout.Count() {
 		if r.Layout.Rank(stripe, r.creator) <= r.Layout.Rank(r.bestStripe, r.creator) {
 			r.bestStripe = stripe
 		}
-	}
-	groupCount := int(r.estimateTransferTime(r.Layout.SureDepth())/groupDuration) + 1
-	for position, participant := range r.order {
-		r.groupPriorities[participant] = priorityFirstGroup + priority(position*groupCount/r.labCount*prioritiesPerGroup)
 	}
 }
 
@@ -208,6 +201,8 @@ func (r *Round) listSources(now time.Duration) (sources []*source, totalSpeed fl
 // requestChunks fills the windows in the order of priority. It stops at a backlogged priority, because requests
 // for later ones would take the link from it. Slow sources cannot cause that, however much they offer.
 func (r *Round) requestChunks(now time.Duration) {
+	r.updateFreeBytes(r.holderRequests)
+	r.updateFreeBytes(r.labRequests)
 	sources, totalSpeed := r.listSources(now)
 	busySpeed := 0.0
 	for r.backlog = priorityFirstCopy; r.backlog != priorityNone; {
@@ -231,7 +226,7 @@ func (r *Round) requestChunks(now time.Duration) {
 
 // fillWindow requests chunks up to the priority limit, and reports whether s offers more than its window takes.
 func (r *Round) fillWindow(now time.Duration, s *source, limit priority) (isBacklogged bool) {
-	capacity := s.requests.GetCapacity(now, s.peer.id)
+	capacity := min(s.requests.GetCapacity(now, s.peer.id), s.requests.freeBytes)
 	// Nodes start at different chunks, so that they have something to exchange.
 	rotation := r.creator * 7 % r.Geometry.ChunkCount
 	r.visitOffers(s, func(participant genesis.Participant, offered priority, chunks update.ChunkSet) bool {

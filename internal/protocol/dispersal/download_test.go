@@ -157,6 +157,21 @@ func TestBacklogDelaysLaterPrioritiesButNotFirstCopies(t *testing.T) {
 	}
 }
 
+func TestLinkRateIsMeasuredOnlyWhileMostUpdatesAreIncomplete(t *testing.T) {
+	f, peer := newHolder(t)
+	labs := f.listLightLabs(32)
+	f.addHeaders(labs[:labCount/2]...)
+	if f.advance(10 * time.Second); f.linkMbit != 1000 {
+		t.Fatalf("withheld updates lower the link rate to %v Mbit/s", f.linkMbit)
+	}
+	f.addHeaders(labs...)
+	f.announce(peer, allChunks, labs...)
+	// Ten chunks per second are 19.5 Mbit/s.
+	if f.runBacklog(3500*millisecond, peer, 1); f.linkMbit < 18 || f.linkMbit > 21 {
+		t.Errorf("the link rate is %v Mbit/s", f.linkMbit)
+	}
+}
+
 func TestSlowSourceDelaysNoLaterPriority(t *testing.T) {
 	f, fast := newHolder(t)
 	slow, labs := f.getPeerAt(13), f.listLightLabs(20)

@@ -78,7 +78,7 @@ type Protocol interface {
 	Ready() Ready
 }
 
-// Machine holds what outlives a round: the neighbours and the measured upload time. It is not safe for concurrent use.
+// Machine holds what outlives a round: the neighbours and the measurements of the link. It is not safe for concurrent use.
 type Machine struct {
 	random *rand.Rand
 	round  *Round
@@ -86,6 +86,8 @@ type Machine struct {
 	neighborSet
 	// uploadTime is the duration of the last complete upload of an own payload, or 0.
 	uploadTime time.Duration
+	// measuredMbit is the highest download rate that the open round has measured, or 0. The next round starts with it.
+	measuredMbit float64
 }
 
 // New returns a Machine without neighbours. random decides the order in which it tries further ones.

@@ -1,6 +1,8 @@
 package dispersal_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -29,8 +31,12 @@ before_deadline = "6s"
 `
 
 func simulateRounds(t *testing.T, roundCount uint64, suffix string) *history.Report {
+	return simulateScenario(t, roundCount, baseScenario+suffix)
+}
+
+func simulateScenario(t *testing.T, roundCount uint64, text string) *history.Report {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(baseScenario+suffix), scenario.Overrides{Rounds: &roundCount})
+	s, err := scenario.Parse([]byte(text), scenario.Overrides{Rounds: &roundCount})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -78,9 +84,24 @@ func TestFaultyHoldersCostNoHonestUpdate(t *testing.T) {
 	}
 }
 
+const overloadedLinks = "[[link]]\nnodes = '0-14'\ndownload_mbit = 16.3\n"
+
 func TestOverloadedLinksAcceptSomeUpdatesOfEveryLab(t *testing.T) {
+	requireUpdatesOfEveryLab(t, simulateRounds(t, 8, overloadedLinks))
+}
+
+func TestLinksFarBelowTheNominalRateAcceptSomeUpdatesOfEveryLab(t *testing.T) {
+	report := simulateScenario(t, 1+8, strings.Replace(baseScenario, "genesis = {", "genesis = {link_mbit = 100, ", 1)+overloadedLinks)
+	if count := report.Rounds[0].TimelyHonestAcceptedCount; count < 3 {
+		t.Errorf("round 1, which starts at the nominal rate, accepts %d of 60 updates, expected at least 5%%", count)
+	}
+	report.Rounds = report.Rounds[1:]
+	requireUpdatesOfEveryLab(t, report)
+}
+
+func requireUpdatesOfEveryLab(t *testing.T, report *history.Report) {
 	accepted := map[genesis.Participant]bool{}
-	for _, round := range simulateRounds(t, 8, "[[link]]\nnodes = '0-14'\ndownload_mbit = 16.3\n").Rounds {
+	for _, round := range report.Rounds {
 		if round.TimelyHonestAcceptedCount < 9 {
 			t.Errorf("round %d accepts %d of 60 updates, expected at least 15%%", round.Round, round.TimelyHonestAcceptedCount)
 		}
@@ -92,5 +113,42 @@ func TestOverloadedLinksAcceptSomeUpdatesOfEveryLab(t *testing.T) {
 	}
 	if len(accepted) != 60 {
 		t.Errorf("%d of 60 labs had an update accepted", len(accepted))
+	}
+}
+
+// All labs publish when the round opens, so it closes long before its deadline.
+func TestEarlyRoundWaitsForSlowLabsButNotForDrippingOnes(t *testing.T) {
+	const format = `
+labs = 20
+full_nodes = 13
+genesis = {round_period = "2m"}
+model = {parameters = %d, trainer = "synthetic"}
+[[link]]
+upload_mbit = %[2]d
+download_mbit = %[2]d
+round_trip = "100ms"
+`
+	drip, slowLabs := formatAdversary("drip", "0-3"), "[[link]]\nnodes = '16-19'\nupload_mbit = 20\n"
+	for _, test := range []struct {
+		name, text string
+		// Without adversaries and slow labs, the decisions take 3.2 and 1.8 s.
+		maxSeconds float64
+	}{
+		{"drip on slow links", fmt.Sprintf(format, 10_000_000, 100) + drip, 3.2 + 8},
+		{"drip at true size", fmt.Sprintf(format, 40_000_000, 1000) + drip, 1.8 + 8},
+		{"slow labs resend", fmt.Sprintf(format, 40_000_000, 1000) + slowLabs + formatAdversary("censor", "0-3"), 25},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			report := simulateScenario(t, 3, test.text)
+			if len(report.Violations) > 0 {
+				t.Error(report.Violations)
+			}
+			for _, round := range report.Rounds {
+				if seconds := round.PublishToDecisionSeconds.Max; seconds > test.maxSeconds || round.TimelyHonestAcceptedCount != 16 {
+					t.Errorf("round %d takes %.1f s and accepts %d honest updates, expected at most %v s and 16",
+						round.Round, seconds, round.TimelyHonestAcceptedCount, test.maxSeconds)
+				}
+			}
+		})
 	}
 }

@@ -99,7 +99,10 @@ type Round struct {
 	entries []entry // by participant
 	// order lists the participants in the order in which all nodes fetch their updates.
 	order []genesis.Participant
-	keys  map[update.ID]bool
+	// linkMbit is the link rate, and groupPriorities the priority of each participant's group at that rate.
+	linkMbit        float64
+	groupPriorities []priority
+	keys            map[update.ID]bool
 	// peers holds the connected ones of peersByID.
 	peers, fullPeers []*peer
 	peersByID        []*peer
@@ -132,6 +135,9 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	}
 	r.creator, _ = r.Config.CreatorIndex(r.Self)
 	r.labCount = len(r.order)
+	r.groupPriorities = make([]priority, memberCount)
+	r.applyLinkRate()
+	m.measuredMbit = 0
 	r.transferLead = r.computeTransferLead()
 	if r.isFull() {
 		r.initializeHolders()
@@ -270,6 +276,7 @@ func (r *Round) runTimers(now time.Duration) {
 func (r *Round) pollTimeouts(now time.Duration) {
 	if r.isFull() {
 		r.expireRequests(now)
+		r.measureLinkRate(now)
 		r.repeatHellos(now)
 		if r.demand == nil {
 			r.updateHeldStripes(now)

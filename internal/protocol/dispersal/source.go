@@ -15,7 +15,7 @@ const (
 	// minWindowBytes batches small chunks, whose cost is the number of messages.
 	minWindowBytes = 16 << 10
 	maxWindowBytes = 16 << 20
-	// The requests to all holders, and to all labs, take at most this long at the nominal link rate. On a slow link
+	// The requests to all holders, and to all labs, take at most this long at the link rate. On a slow link
 	// the smallest windows alone would queue for longer than the timeout.
 	holderQueueTime, labQueueTime = 800 * time.Millisecond, 400 * time.Millisecond
 	minTotalWindows               = 8
@@ -29,7 +29,7 @@ type chunkKey struct {
 // source is a peer as the supplier of its own payload, or of all others.
 type source struct {
 	peer     *peer
-	requests *fetch.Tracker[chunkKey]
+	requests *requestPool
 	// hasFailed says that it has left a request unanswered or overdue.
 	hasFailed bool
 	// speed is deliveredCount per second of requestedFor, the time with pending requests. That of a lab stays 0.
@@ -40,18 +40,33 @@ type source struct {
 	best priority
 }
 
-func (r *Round) newTracker(queueTime time.Duration) *fetch.Tracker[chunkKey] {
+// requestPool holds the requests to all holders, or to all labs.
+type requestPool struct {
+	*fetch.Tracker[chunkKey]
+	queueTime time.Duration
+	// freeBytes may still be requested in the current step.
+	minWindowBytes, freeBytes int
+}
+
+func (r *Round) newRequestPool(queueTime time.Duration) *requestPool {
 	windowBytes := max(r.Geometry.ChunkBytes, minWindowBytes)
 	if r.Layout.Count() == 1 {
 		windowBytes = max(windowBytes, update.TargetChunkBytes/2)
 	}
-	return fetch.NewTracker[chunkKey](fetch.Options{
+	return &requestPool{queueTime: queueTime, minWindowBytes: windowBytes, Tracker: fetch.NewTracker[chunkKey](fetch.Options{
 		MinWindowBytes: windowBytes, InitialWindowBytes: 2 * windowBytes,
 		MaxWindowBytes: max(2*windowBytes, min(maxWindowBytes, maxPendingChunks/2*r.Geometry.ChunkBytes)),
-		MaxTotalBytes:  max(int(queueTime/max(r.getLinkTime(windowBytes, 1), 1)), minTotalWindows) * windowBytes,
 		QueueDelay:     timing.ChunkQueueDelay, MinTimeout: r.timing.ChunkTimeout(),
 		Backoff: fetch.Backoff{Min: r.timing.TransferPoll(), Max: r.timing.ProgressTimeout()},
-	})
+	})}
+}
+
+func (r *Round) updateFreeBytes(pool *requestPool) {
+	windowCount := int(pool.queueTime / max(getTransferTime(pool.minWindowBytes, r.linkMbit), 1))
+	pool.freeBytes = max(windowCount, minTotalWindows) * pool.minWindowBytes
+	for _, p := range r.peers {
+		pool.freeBytes -= pool.GetPendingBytes(p.id)
+	}
 }
 
 func (p *peer) getSource(participant genesis.Participant) *source {
@@ -74,6 +89,7 @@ func (s *source) updateSpeed(elapsed time.Duration) {
 
 func (r *Round) addRequest(now time.Duration, s *source, key chunkKey) {
 	s.requests.Add(now, s.peer.id, key, r.Geometry.ChunkBytes)
+	s.requests.freeBytes -= r.Geometry.ChunkBytes
 	r.pending[key.participant] |= 1 << key.index
 	s.peer.outbox.Requests.Add(key.participant, 1<<key.index)
 }
@@ -84,6 +100,7 @@ func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk
 		return
 	}
 	e, key, p := &r.entries[chunk.Participant], chunkKey{chunk.Participant, chunk.Index}, r.findPeer(sender)
+	r.meter.chunkCount++
 	isExpected := isStored && e.id == chunk.ID
 	if isExpected && !e.stored.Contains(chunk.Index) {
 		e.stored, e.progressAt = e.stored|1<<chunk.Index, now

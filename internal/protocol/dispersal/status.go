@@ -7,20 +7,14 @@ import (
 )
 
 const (
-	// slowestUplinkShare is the slowest supported uplink of a lab, 20 Mbit/s, as a share of the nominal link rate of 1 Gbit/s.
-	slowestUplinkShare = 0.02
+	// The slowest supported uplink of a lab has slowestUplinkMbit, or slowestUplinkShare of the link rate if that is less.
+	slowestUplinkMbit, slowestUplinkShare = 20, 0.2
 	// reliableLinkShare is the share of the nominal link rate on which the publish advice counts.
 	reliableLinkShare = 0.75
 )
 
 func (r *Round) getSlowestUploadTime(chunkCount int) time.Duration {
-	return r.getLinkTime(chunkCount*r.Geometry.ChunkBytes, slowestUplinkShare)
-}
-
-// estimateTransferTime returns the time in which the first depth holders of each stripe receive all labs' updates, at the nominal rate.
-func (r *Round) estimateTransferTime(depth int) time.Duration {
-	stripeCount := (depth*r.Layout.Count()-1)/r.Layout.NodeCount() + 1
-	return r.getLinkTime(r.labCount*stripeCount*r.Geometry.ChunksPerPiece*r.Geometry.ChunkBytes, 1)
+	return getTransferTime(chunkCount*r.Geometry.ChunkBytes, min(slowestUplinkMbit, slowestUplinkShare*r.linkMbit))
 }
 
 // GetPublishLead returns how long before the deadline the trainer should have sent its update. That leaves time to
@@ -35,7 +29,7 @@ func (r *Round) GetPublishLead() time.Duration {
 }
 
 func (r *Round) computeTransferLead() time.Duration {
-	transferTime := time.Duration(float64(r.estimateTransferTime(r.Layout.FaultyDepth())) / reliableLinkShare)
+	transferTime := r.estimateTransferTime(r.Layout.FaultyDepth(), reliableLinkShare*r.Config.Settings.LinkMbit)
 	return transferTime + r.timing.HolderTimeout() + r.timing.Feedback() - r.timing.Grace()
 }
 

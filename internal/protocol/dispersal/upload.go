@@ -25,11 +25,6 @@ type uploads struct {
 	usableBusyUntil, debtorsBusyUntil time.Duration
 }
 
-// getLinkTime returns the time that byteCount bytes take at share of the nominal link rate.
-func (r *Round) getLinkTime(byteCount int, share float64) time.Duration {
-	return time.Duration(float64(byteCount) * 8 / (r.Config.Settings.LinkMbit * share) * float64(time.Microsecond))
-}
-
 // serveRequests sends the requested chunks at once, unless p is in debt. Each peer's chunks keep the order of its requests.
 func (r *Round) serveRequests(now time.Duration, p *peer, requests ChunkList) error {
 	var chunks []update.ChunkID
@@ -67,7 +62,7 @@ func (r *Round) sendChunks(now time.Duration, p *peer, chunks []update.ChunkID) 
 		return
 	}
 	p.sentCount, p.activeAt = p.sentCount+len(chunks), now
-	duration := r.getLinkTime(len(chunks)*r.Geometry.ChunkBytes, usableShare)
+	duration := getTransferTime(len(chunks)*r.Geometry.ChunkBytes, usableShare*r.Config.Settings.LinkMbit)
 	r.usableBusyUntil = min(max(r.usableBusyUntil, now), now+2*uploadBurst) + duration
 	r.ready.Sends = append(r.ready.Sends, Send{p.id, chunks})
 }
@@ -92,7 +87,8 @@ func (r *Round) sendDeferredChunks(now time.Duration) {
 			return
 		}
 		count := min(len(best.deferred), minWindowBytes/r.Geometry.ChunkBytes+1)
-		r.debtorsBusyUntil = min(max(r.debtorsBusyUntil, now), now+uploadBurst) + r.getLinkTime(count*r.Geometry.ChunkBytes, minDebtorShare)
+		duration := getTransferTime(count*r.Geometry.ChunkBytes, minDebtorShare*r.Config.Settings.LinkMbit)
+		r.debtorsBusyUntil = min(max(r.debtorsBusyUntil, now), now+uploadBurst) + duration
 		r.sendChunks(now, best, best.deferred[:count:count])
 		best.deferred = best.deferred[count:]
 	}

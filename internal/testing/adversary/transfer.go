@@ -52,7 +52,7 @@ func (t *Transfer) startAttack(kind string) *scenario.Adversary {
 
 // OpenRound implements dispersal.Protocol.
 func (t *Transfer) OpenRound(now time.Duration, options dispersal.RoundOptions) *dispersal.Round {
-	t.options, t.delayed = options, nil
+	t.options, t.delayed, t.lastDripTime = options, nil, 0
 	t.dripTimes, t.requestCounts = map[int]time.Duration{}, map[genesis.Participant]int{}
 	return t.Protocol.OpenRound(now, options)
 }
