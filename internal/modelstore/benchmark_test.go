@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -18,6 +19,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/internal/update"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // The benchmarks time the two jobs between a round's table and its model signature at the target size, with files in TMPDIR.
@@ -67,11 +69,22 @@ func newBenchmarkStore(b *testing.B, labCount, stripeCount int) (s *Store, job *
 func BenchmarkComputeSureStripes(b *testing.B) {
 	s, job, _ := newBenchmarkStore(b, targetLabCount, 4)
 	b.SetBytes(int64(targetLabCount * availability.GetCodecLayout(job.Config).UpdateSize()))
+	job.Indexes = []int{0, 1, 2, 3}
+	inputs := make(chan func(time.Duration, aggregation.JobHandler), len(job.Indexes))
+	s.options.Post = func(input func(time.Duration, aggregation.JobHandler)) { inputs <- input }
 	for b.Loop() {
-		for index := range uint8(4) {
-			must(s.computePart(job, aggregation.Blob{Index: index}))
+		s.startComputation(job)
+		for range job.Indexes {
+			(<-inputs)(0, partChecker{})
 		}
 	}
+}
+
+// partChecker panics if a part has failed.
+type partChecker struct{ aggregation.JobHandler }
+
+func (partChecker) HandlePart(_ time.Duration, _ *aggregation.Computation, _ int, root signing.Hash, err error) {
+	must(root, err)
 }
 
 // BenchmarkStepModel applies an aggregate, hashes the model and makes the aggregate durable.

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/model"
@@ -23,6 +25,9 @@ import (
 // largeModelBytes is the model size from which a round's garbage is collected at once. The collector would otherwise
 // let the heap grow to twice the size of the model. The pages stay mapped, so that the next round takes no faults on them.
 const largeModelBytes = 64 << 20
+
+// maxConcurrentParts lets the next part use the cores that the last tiles and the serial steps of one leave idle.
+const maxConcurrentParts = 2
 
 var errCheckpointNotStored = errors.New("the checkpoint is not stored")
 
@@ -112,23 +117,32 @@ func (s *Store) startComputation(job *aggregation.Computation) {
 	var ctx context.Context
 	ctx, s.cancelComputation = context.WithCancel(s.ctx)
 	s.goroutines.Go(func() {
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentParts)
 		for _, index := range job.Indexes {
-			if ctx.Err() != nil {
-				return
-			}
-			part := aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(index), Round: job.Round}
-			buffer, err := s.computePart(job, part)
-			if err != nil {
-				s.options.Logger.Debug("aggregate a part", "round", job.Round, "error", err)
-			}
-			s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
-				if err == nil {
-					part.Root = buffer.Root
-					s.setBuffer(part, buffer)
+			group.Go(func() error {
+				if ctx.Err() == nil {
+					s.computeAndPostPart(job, index)
 				}
-				machine.HandlePart(now, job, index, part.Root, err)
+				return nil
 			})
 		}
+		group.Wait()
+	})
+}
+
+func (s *Store) computeAndPostPart(job *aggregation.Computation, index int) {
+	part := aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(index), Round: job.Round}
+	buffer, err := s.computePart(job, part)
+	if err != nil {
+		s.options.Logger.Debug("aggregate a part", "round", job.Round, "error", err)
+	}
+	s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
+		if err == nil {
+			part.Root = buffer.Root
+			s.setBuffer(part, buffer)
+		}
+		machine.HandlePart(now, job, index, part.Root, err)
 	})
 }
 
