@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // Two neighbours that hold different branches of equal height would exchange no event of them, and the fork would stay
@@ -14,8 +15,8 @@ import (
 const checksumBytes = 2
 
 // computeChecksum takes a salt that only the ends of one link know, so that a forker cannot make its branches collide.
-func computeChecksum(event *dag.Event, salt uint64) uint16 {
-	high, low := bits.Mul64(binary.LittleEndian.Uint64(event.Hash[:])^salt, binary.LittleEndian.Uint64(event.Hash[8:])+salt)
+func computeChecksum(hash *signing.Hash, salt uint64) uint16 {
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(hash[:])^salt, binary.LittleEndian.Uint64(hash[8:])+salt)
 	return uint16((high ^ low) >> 32)
 }
 
@@ -29,7 +30,7 @@ type announcedEvent struct {
 func (r *Round) addAnnouncement(list *heightList, p *peer, stream int) {
 	height := r.streams[stream].height
 	if list.add(stream, height); stream < r.creatorCount {
-		list.checksums = binary.BigEndian.AppendUint16(list.checksums, computeChecksum(r.core.Event(stream, height), p.ownSalt))
+		list.checksums = binary.BigEndian.AppendUint16(list.checksums, computeChecksum(&r.core.Event(stream, height).Hash, p.ownSalt))
 	}
 }
 
@@ -57,7 +58,7 @@ func (r *Round) compareChecksum(p *peer, event *dag.Event) {
 		return
 	}
 	announced := p.announced[event.Creator]
-	if announced.sequence == event.Sequence && announced.checksum != computeChecksum(event, p.salt) && !r.isForked(event.Creator) {
+	if announced.sequence == event.Sequence && announced.checksum != computeChecksum(&event.Hash, p.salt) && !r.isForked(event.Creator) {
 		r.queueFetch(p, dag.BuildEventRequest(event.Creator, event.Sequence))
 	}
 }

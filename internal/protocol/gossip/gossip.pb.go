@@ -7,12 +7,11 @@
 package gossip
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -100,10 +99,12 @@ type Batch struct {
 	// A greeting has the salt of the sender's checksums on this link.
 	Salt uint64 `protobuf:"fixed64,12,opt,name=salt,proto3" json:"salt,omitempty"`
 	// A nonce that the receiver returns in pong, or 0.
-	Ping          uint64 `protobuf:"fixed64,13,opt,name=ping,proto3" json:"ping,omitempty"`
-	Pong          uint64 `protobuf:"fixed64,14,opt,name=pong,proto3" json:"pong,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ping uint64 `protobuf:"fixed64,13,opt,name=ping,proto3" json:"ping,omitempty"`
+	Pong uint64 `protobuf:"fixed64,14,opt,name=pong,proto3" json:"pong,omitempty"`
+	// Four bytes for each key that the sender holds and does not send at once: the participant number and a checksum.
+	KeyAnnouncements []byte `protobuf:"bytes,15,opt,name=key_announcements,json=keyAnnouncements,proto3" json:"key_announcements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -234,6 +235,13 @@ func (x *Batch) GetPong() uint64 {
 	return 0
 }
 
+func (x *Batch) GetKeyAnnouncements() []byte {
+	if x != nil {
+		return x.KeyAnnouncements
+	}
+	return nil
+}
+
 type SignedNote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -306,7 +314,7 @@ var File_gossip_proto protoreflect.FileDescriptor
 
 const file_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\fgossip.proto\x12\x10jinhollow.gossip\"\x9b\x04\n" +
+	"\fgossip.proto\x12\x10jinhollow.gossip\"\xc8\x04\n" +
 	"\x05Batch\x12<\n" +
 	"\bgreeting\x18\x01 \x01(\x0e2 .jinhollow.gossip.Batch.GreetingR\bgreeting\x12$\n" +
 	"\rannouncements\x18\x02 \x03(\rR\rannouncements\x12$\n" +
@@ -323,7 +331,8 @@ const file_gossip_proto_rawDesc = "" +
 	"\tchecksums\x18\v \x01(\fR\tchecksums\x12\x12\n" +
 	"\x04salt\x18\f \x01(\x06R\x04salt\x12\x12\n" +
 	"\x04ping\x18\r \x01(\x06R\x04ping\x12\x12\n" +
-	"\x04pong\x18\x0e \x01(\x06R\x04pong\"E\n" +
+	"\x04pong\x18\x0e \x01(\x06R\x04pong\x12+\n" +
+	"\x11key_announcements\x18\x0f \x01(\fR\x10keyAnnouncements\"E\n" +
 	"\bGreeting\x12\x11\n" +
 	"\rGREETING_NONE\x10\x00\x12\x12\n" +
 	"\x0eGREETING_HELLO\x10\x01\x12\x12\n" +

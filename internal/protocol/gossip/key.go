@@ -25,9 +25,6 @@ const (
 )
 
 // Key opens a sealed payload. The payload hash commits to it, so it needs no signature.
-//
-// Keys are flooded. They are small, every endorsement waits for them, and a light lab's key enters the
-// network at full nodes that the others do not know, so no creator's tree fits it.
 type Key struct {
 	Participant genesis.Participant
 	PayloadHash signing.Hash
@@ -140,30 +137,6 @@ func (r *Round) setTable(table certificate.Table) {
 	r.table = table
 	for participant := range table {
 		r.retryKeys(genesis.Participant(participant))
-	}
-}
-
-// forgetKeys discards what the Round knows about p's keys.
-func (r *Round) forgetKeys(p *peer) {
-	p.sentKeyCount = 0
-	clear(p.knownKeys)
-	for participant, held := range r.unmatchedKeys {
-		r.unmatchedKeys[participant] = slices.DeleteFunc(held, func(key unmatchedKey) bool { return key.source == p })
-	}
-}
-
-func (r *Round) writeKeys(out *outbox) {
-	p := out.peer
-	for ; p.sentKeyCount < len(r.keys); p.sentKeyCount++ {
-		if out.budget <= 0 {
-			r.scheduleFlush()
-			return
-		}
-		if key := r.keys[p.sentKeyCount]; !p.knownKeys.Has(p.sentKeyCount) {
-			data := binary.BigEndian.AppendUint16(make([]byte, 0, keyPrefixBytes+len(key.Reveal)), uint16(key.Participant))
-			batch := out.reserve(cap(data) + itemOverheadBytes)
-			batch.Keys = append(batch.Keys, append(data, key.Reveal...))
-		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // revealKey gives node the key of what network.publish publishes for lab and payload.
@@ -62,5 +63,28 @@ func TestKeyOfTheAcceptedHeaderReachesANodeThatKnowsAnother(t *testing.T) {
 	n.apply(4, func(node *testNode) { n.check(node.Consensus().AdoptDecision(*decision)) })
 	if !slices.ContainsFunc(n.nodes[4].keys, func(key Key) bool { return key.PayloadHash == decision.Table[0].PayloadHash }) {
 		t.Errorf("node 4 has the keys %v, and the table has %v", n.nodes[4].keys, decision.Table[0])
+	}
+}
+
+func TestKeysOfFullNodesCrossOneTree(t *testing.T) {
+	n := newNetwork(t, 40)
+	sentCount := 0
+	n.filter = func(_, _ int, message []byte) []byte {
+		return editBatch(t, message, func(batch *Batch) { sentCount += len(batch.Keys) })
+	}
+	n.connectAll()
+	n.publishAll(time.Second)
+	n.runUntil(5 * time.Second)
+	for index := range n.nodes {
+		n.revealKey(index, index, "")
+	}
+	n.runUntil(n.now + timing.New(n.Config).Dissemination())
+	for _, node := range n.nodes {
+		if len(node.keys) != len(n.nodes) {
+			t.Fatalf("node %d has %d keys after one dissemination", node.index, len(node.keys))
+		}
+	}
+	if n.runUntil(time.Minute); sentCount != len(n.nodes)*(len(n.nodes)-1) {
+		t.Errorf("%d keys are sent, expected each once to each other node", sentCount)
 	}
 }

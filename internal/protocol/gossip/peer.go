@@ -29,9 +29,7 @@ type peer struct {
 	announced     []announcedEvent // By creator.
 	// salt is that of its checksums, and ownSalt that of the checksums that it is sent.
 	salt, ownSalt uint64
-	// knownKeys holds the indexes of the keys that it sent. It needs none of the first sentKeyCount.
-	knownKeys    lattice.Bits
-	sentKeyCount int
+	keyLink
 
 	// Output for the next batch.
 	greeting             Batch_Greeting
@@ -67,7 +65,7 @@ func (r *Round) AddPeer(now time.Duration, id genesis.Participant) {
 		isBase: slices.Contains(r.topology.Neighbors(r.self), creator), probe: probe{nonce: binary.BigEndian.Uint64(salt[8:]) | 1},
 		claimed: make([]uint32, streamCount), sent: make([]uint32, streamCount),
 		announced: make([]announcedEvent, r.creatorCount), ownSalt: binary.BigEndian.Uint64(salt[:]),
-		subscriptions: lattice.NewBits(r.creatorCount), knownKeys: lattice.NewBits(maxKeysPerLab * len(r.config.Members)),
+		subscriptions: lattice.NewBits(r.creatorCount), keyLink: newKeyLink(len(r.config.Members)),
 		unsent: lattice.NewBits(streamCount), unannounced: lattice.NewBits(streamCount), unrequested: lattice.NewBits(streamCount),
 	}
 	r.updateDelays(p)

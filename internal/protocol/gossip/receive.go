@@ -81,6 +81,9 @@ func (r *Round) receiveBatch(p *peer, batch *Batch) error {
 	if err := r.receiveAnnouncements(p, batch); err != nil {
 		return err
 	}
+	if err := p.receiveKeyAnnouncements(batch.KeyAnnouncements); err != nil {
+		return err
+	}
 	if err := r.receiveSubscriptions(p, batch.Subscriptions); err != nil {
 		return err
 	}

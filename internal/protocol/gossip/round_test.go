@@ -271,6 +271,8 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 		"truncated event":   {Events: [][]byte{{1}}},
 		"note among events": {Notes: []*SignedNote{{Stream: 1, Sequence: 1, Signature: signature}}},
 		"short model note":  {Notes: []*SignedNote{{Stream: 9, Sequence: 1, Signature: signature}}},
+		"short key entry":   {KeyAnnouncements: []byte{0, 0, 0}},
+		"unknown key owner": {KeyAnnouncements: []byte{0, 4, 0, 0}},
 		"truncated proof":   {ForkProofs: [][]byte{{1}}},
 		"oversized message": {FetchRequests: [][]byte{make([]byte, MaxMessageBytes)}},
 	} {
