@@ -42,11 +42,11 @@ type Refusal struct {
 const (
 	tagHeader      = 1 + iota // certificate.Header
 	tagEvidence               // certificate.Evidence
-	tagEndorsement            // stripe set (8) | bitmap of participants
+	tagEndorsement            // stripe set (8) | set of participants
 	tagRefusal                // participant (2) | length (1) | reason
 	tagChange                 // certificate.Change
 	tagSignature              // signature (64)
-	tagApprovals              // bitmap of participants
+	tagApprovals              // set of participants
 	tagTicket                 // certificate.Ticket
 )
 
@@ -58,11 +58,12 @@ func (g *Graph) appendBody(data []byte, body Body) []byte {
 		data = evidence.Append(append(data, tagEvidence))
 	}
 	for _, endorsement := range body.Endorsements {
-		data = binary.BigEndian.AppendUint64(append(data, tagEndorsement), uint64(endorsement.Stripes))
-		data = endorsement.Participants.AppendBitmap(data, len(g.Config.Members))
+		form, participants := g.encodeParticipants(endorsement.Participants)
+		data = append(binary.BigEndian.AppendUint64(append(data, tagEndorsement|form), uint64(endorsement.Stripes)), participants...)
 	}
 	if body.Approvals != nil {
-		data = body.Approvals.AppendBitmap(append(data, tagApprovals), len(g.Config.Members))
+		form, participants := g.encodeParticipants(body.Approvals)
+		data = append(append(data, tagApprovals|form), participants...)
 	}
 	for _, refusal := range body.Refusals {
 		data = appendUint16(append(data, tagRefusal), int(refusal.Participant))
@@ -112,14 +113,14 @@ func (g *Graph) decodeBody(data []byte) (Body, error) {
 					evidence.Round, evidence.Participant, g.Round)
 			}
 			body.Evidence = append(body.Evidence, evidence)
-		case tag == tagEndorsement && len(body.Endorsements) < g.StripeCount:
-			endorsement := Endorsement{Stripes: availability.StripeSet(reader.Uint64()), Participants: g.readParticipants(reader)}
+		case tag&^formMask == tagEndorsement && len(body.Endorsements) < g.StripeCount:
+			endorsement := Endorsement{Stripes: availability.StripeSet(reader.Uint64()), Participants: g.readParticipants(reader, tag&formMask)}
 			if endorsement.Stripes>>g.StripeCount != 0 {
 				reader.Fail("stripes %#x of an endorsement are out of range", uint64(endorsement.Stripes))
 			}
 			body.Endorsements = append(body.Endorsements, endorsement)
-		case tag == tagApprovals && body.Approvals == nil:
-			body.Approvals = g.readParticipants(reader)
+		case tag&^formMask == tagApprovals && body.Approvals == nil:
+			body.Approvals = g.readParticipants(reader, tag&formMask)
 		case tag == tagRefusal:
 			refusal := Refusal{Participant: genesis.Participant(readUint16(reader))}
 			claimSlot(refused, refusal.Participant)
@@ -139,14 +140,6 @@ func (g *Graph) decodeBody(data []byte) (Body, error) {
 		}
 	}
 	return body, reader.Finish()
-}
-
-func (g *Graph) readParticipants(reader *wire.Reader) lattice.Bits {
-	participants, memberCount := g.Space.NewBits(), len(g.Config.Members)
-	if !participants.ParseBitmap(reader.Bytes((memberCount+7)/8), memberCount) || !participants.IsSubset(g.eligible) {
-		reader.Fail("a verdict names a participant that is banned or not in the roster")
-	}
-	return participants
 }
 
 // Body decodes event's body.

@@ -289,7 +289,14 @@ func (b *Buffer) insert(c *candidate, source int) error {
 	return err
 }
 
-func (c *candidate) getPendingSize() int { return len(c.envelope) + len(c.hints) + pendingOverhead }
+func (c *candidate) getPendingSize() int {
+	size := len(c.envelope) + len(c.hints) + pendingOverhead
+	// A decoded set can be much longer than its encoding.
+	for _, endorsement := range c.Endorsements {
+		size += 8 * len(endorsement.Participants)
+	}
+	return size
+}
 
 // TakeDropped returns the events that were dropped since the previous call.
 func (b *Buffer) TakeDropped() []DroppedEvent { return machine.Take(&b.dropped) }
