@@ -16,8 +16,7 @@ const invalidInputCost = replica.MaxCostPerSecond
 
 // peerLimiters enforces replica.MaxCostPerSecond. It is safe for concurrent use.
 type peerLimiters struct {
-	limiters  sync.Map // genesis.Participant to *rate.Limiter
-	penalties peerPenalties
+	limiters sync.Map // genesis.Participant to *rate.Limiter
 }
 
 func (l *peerLimiters) getLimiter(id genesis.Participant) *rate.Limiter {
@@ -30,9 +29,6 @@ func (l *peerLimiters) getLimiter(id genesis.Participant) *rate.Limiter {
 
 // wait blocks until id may send a request of the given cost.
 func (l *peerLimiters) wait(ctx context.Context, id genesis.Participant, cost int) error {
-	if err := l.penalties.wait(ctx, id); err != nil {
-		return err
-	}
 	return l.getLimiter(id).WaitN(ctx, min(cost, replica.MaxCostPerSecond))
 }
 

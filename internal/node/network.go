@@ -26,10 +26,6 @@ func (n *Node) openNetwork() (err error) {
 	}
 	for purpose := range machine.PurposeCount {
 		n.host.HandleNeighbors(purpose, func(peer genesis.Participant, isUp bool) {
-			// The link's reader waits too, so nothing of it is read.
-			if isUp && n.limiters.penalties.wait(n.ctx, peer) != nil {
-				return // The node is stopping.
-			}
 			n.postTask(sender(peer), 0, func(l *loop) { l.replica.HandleNeighbor(n.now(), peer, purpose, isUp) })
 		})
 	}
@@ -38,13 +34,7 @@ func (n *Node) openNetwork() (err error) {
 			n.rejectInput(peer, machine.ChannelPayload, err)
 		}
 	})
-	serveBlob := n.options.Factory.NewBlobServer(n.models)
-	n.host.HandleCall(machine.ChannelBlob, func(ctx context.Context, peer genesis.Participant, request []byte) ([]byte, error) {
-		if err := n.limiters.penalties.wait(ctx, peer); err != nil {
-			return nil, err
-		}
-		return serveBlob(ctx, peer, request)
-	})
+	n.host.HandleCall(machine.ChannelBlob, n.options.Factory.NewBlobServer(n.models))
 	n.host.HandleCall(machine.ChannelExplain, n.serveExplanation)
 	return nil
 }
@@ -95,7 +85,6 @@ func (n *Node) rejectInput(peer genesis.Participant, channel machine.Channel, ca
 
 func (n *Node) disconnectFaultyPeer(peer genesis.Participant, cause error) {
 	n.limiters.charge(peer, invalidInputCost)
-	n.limiters.penalties.impose(peer)
 	n.host.Disconnect(peer, cause)
 }
 

@@ -13,10 +13,9 @@ const (
 	MaxSendBytesPerSecond = 4 << 20
 	// MaxResendBytesPerSecond bounds what it is sent beyond each item twice, whatever it requests.
 	MaxResendBytesPerSecond = 256 << 10
-	// MaxUselessBytesPerSecond bounds the cost of its input that yields no new item, beyond each item twice.
-	// The burst is one message, and uselessBurstPerNode for each full node, whose fork can cause fetches, up to UselessBurstBytes.
+	// MaxUselessBytesPerSecond and UselessBurstBytes bound the cost of its input that yields no new item,
+	// beyond each item twice. An overloaded node requests that many duplicates from honest neighbours.
 	MaxUselessBytesPerSecond = 256 << 10
-	uselessBurstPerNode      = 32 << 10
 	UselessBurstBytes        = 8 << 20
 	// MaxBacklogBytes bounds its unverified events that count as new, because they claim to continue a chain.
 	MaxBacklogBytes = 32 << 20
@@ -75,8 +74,7 @@ func (r *Round) chargeInput(creator, cost int) bool {
 	a := r.accounts[creator]
 	a.useless.spent = max(0, a.useless.spent-(r.itemBytes-a.excusedBytes))
 	a.excusedBytes = r.itemBytes
-	burst := min(MaxMessageBytes+uselessBurstPerNode*r.creatorCount, UselessBurstBytes)
-	balance := a.useless.getBalance(r.now, MaxUselessBytesPerSecond, burst+r.itemBytes)
+	balance := a.useless.getBalance(r.now, MaxUselessBytesPerSecond, UselessBurstBytes+r.itemBytes)
 	a.useless.spent = max(0, a.useless.spent+cost)
 	return cost <= balance+min(r.backlog.ContinuingBytes(creator), MaxBacklogBytes)
 }

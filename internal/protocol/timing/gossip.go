@@ -16,9 +16,6 @@ const (
 	RoundTripUnit   = 20 * time.Millisecond
 	// OverloadPenalty is the time for which a neighbour that exceeded its budget of useless input is refused.
 	OverloadPenalty = 5 * time.Second
-	// A node ignores a peer that it has disconnected as faulty for MinPeerPenalty, doubled with each repetition up to MaxPeerPenalty.
-	MinPeerPenalty = time.Second
-	MaxPeerPenalty = 32 * time.Second
 )
 
 // The timers of events that wait for their parents.

@@ -14,8 +14,6 @@ func TestGossipRecoversWithinTheVotingBound(t *testing.T) {
 			{"an eclipsed node meets another within the finality bound", s.GossipRotation(), FinalityBound - VotingBound},
 			{"a pending event outlives three fetches", ParentFetchDelay + 3*s.FetchRetry(8), PendingTimeout},
 			{"a penalized neighbour returns during the vote", OverloadPenalty, VotingBound},
-			{"so does one that reconnects during its penalty", 2*OverloadPenalty + MinPeerPenalty, VotingBound},
-			{"an often penalized peer returns within the finality bound", MaxPeerPenalty, FinalityBound - VotingBound},
 		}
 	})
 }
