@@ -61,6 +61,8 @@ type claim struct {
 type tally struct {
 	layout *availability.Layout
 	claims [availability.MaxStripeCount][]claim
+	// contested holds the stripes that have had two roots for the same accepted updates.
+	contested availability.StripeSet
 }
 
 // add records an attestation and returns its stripes. It ignores one that is malformed or of another version.
@@ -82,6 +84,9 @@ func (t *tally) add(creator int, body []byte) availability.StripeSet {
 		})
 		creators := t.findAttesters(stripe, acceptedDigest, roots.values[stripe])
 		if creators == nil {
+			if slices.ContainsFunc(t.claims[stripe], func(c claim) bool { return c.acceptedDigest == acceptedDigest }) {
+				t.contested = t.contested.With(stripe)
+			}
 			creators = lattice.NewBits(t.layout.NodeCount())
 			t.claims[stripe] = append(t.claims[stripe], claim{acceptedDigest, roots.values[stripe], creators})
 		}

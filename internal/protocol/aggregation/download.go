@@ -85,8 +85,8 @@ type downloader struct {
 	// order holds the values of downloads, oldest first.
 	order               []*download
 	flow, retrievalFlow *flowControl
-	// retrievedAt is when the last chunk of a retrieval arrived.
-	retrievedAt time.Duration
+	// receivedAt is when the last chunk arrived, and retrievedAt when the last one of a retrieval did.
+	receivedAt, retrievedAt time.Duration
 
 	rotation       *fetch.Rotation
 	extraPeers     []genesis.Participant
@@ -174,6 +174,7 @@ func (m *Machine) HandleFetch(now time.Duration, job Fetch, roots []signing.Hash
 		d.queue = append(d.queue, job.Chunk)
 		return
 	}
+	state.receivedAt = now
 	state.flow.Complete(now, job.Peer, id)
 	if state.retrievalFlow.Complete(now, job.Peer, id) {
 		state.retrievedAt = now
@@ -226,7 +227,7 @@ func (m *Machine) requestChunks(d *download) {
 		}
 		m.requestChunk(d, chunk, peer, flow)
 	}
-	if !d.isHeld() && m.checkOrArmTimer(d.requestedAt+flow.GetHedgeDelay()) {
+	if !d.isHeld() && m.checkOrArmTimer(max(d.requestedAt+flow.GetHedgeDelay(), m.downloader.receivedAt+timing.BlobIdleDelay)) {
 		m.hedgeRequests(d, flow)
 	}
 }

@@ -110,6 +110,9 @@ func TestWrongAttestersLeaveTheirStripeInDemand(t *testing.T) {
 	if demand := c.nodes[order[faultBound+1]].demand; !demand.Stripes.Contains(0) || demand.Stripes.Contains(2) || !demand.HasAttested {
 		t.Fatalf("the next holder has demand %+v, expected stripe 0 and not the attested stripe 2", demand)
 	}
+	if contested := c.nodes[order[faultBound+1]].demand.Contested; !contested.Contains(0) || contested.Contains(2) {
+		t.Errorf("stripes %b are contested, expected stripe 0 and not stripe 2", contested)
+	}
 	for creator, n := range c.nodes {
 		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.HeldStripes(creator, 2*faultBound+1)) })
 	}
@@ -314,6 +317,17 @@ func TestOneSilentAnnouncerCostsNoTimeout(t *testing.T) {
 		}
 		c.runFor(gossipDelay)
 		c.requireFinalized(1)
+	}
+}
+
+func TestNoRequestIsRepeatedWhileChunksArrive(t *testing.T) {
+	const stripeCount = 13
+	c := newCluster(t, 14, 13, stripeCount)
+	light := c.nodes[13]
+	light.chunkTime = timing.BlobIdleDelay / 2
+	c.runRound()
+	if c.requireFinalized(1); len(light.fetches) != stripeCount*partChunks {
+		t.Errorf("the node made %d calls, expected %d", len(light.fetches), stripeCount*partChunks)
 	}
 }
 

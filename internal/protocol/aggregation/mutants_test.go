@@ -41,6 +41,8 @@ var mutants = [][4]string{
 	{"no retry of a chunk", "download.go", "append(overdue.Key.download.queue, overdue.Key.chunk)", "overdue.Key.download.queue[:]"},
 	{"retrieval shares the windows", "download.go", "\tif d.reason == reasonRetrieved {", "\tif false {"},
 	{"no hedged requests", "download.go", "\t\tm.hedgeRequests(d, flow)", ""},
+	{"hedges on a busy link", "download.go", "state.receivedAt = now", ""},
+	{"conflicts are not reported", "attestation.go", "t.contested = t.contested.With(stripe)", ""},
 	{"no release", "download.go", "m.ready.Releases = append(m.ready.Releases, d.blob)", ""},
 	{"any announced manifest", "download.go", "parts != nil && root == manifest.Root", "parts != nil && !root.IsZero()"},
 }

@@ -140,8 +140,7 @@ func (m *Machine) AddNotes(now time.Duration, number uint64, notes []gossip.Note
 		hasProgress := false
 		switch note.Kind {
 		case gossip.NoteAttestation:
-			creator, _ := r.config.CreatorIndex(note.Creator)
-			hasProgress = !r.addSkipNotice(note) && r.refreshAttested(r.tally.add(creator, note.Body))
+			hasProgress = !r.addSkipNotice(note) && r.addAttestation(note)
 			if note.Creator == r.self {
 				r.noteCount++
 			}
@@ -152,6 +151,13 @@ func (m *Machine) AddNotes(now time.Duration, number uint64, notes []gossip.Note
 			m.markDirty(now)
 		}
 	}
+}
+
+// addAttestation reports whether a stripe has become attested or contested.
+func (r *round) addAttestation(note gossip.Note) bool {
+	creator, _ := r.config.CreatorIndex(note.Creator)
+	contested := r.tally.contested
+	return r.refreshAttested(r.tally.add(creator, note.Body)) || r.tally.contested != contested
 }
 
 // setTable keeps the results if table accepts the same updates as its predecessor.
@@ -240,8 +246,9 @@ func (m *Machine) setDemand(indexes availability.StripeSet) {
 		demand.Stripes = r.layout.Stripes()
 	}
 	demand.HasAttested = r.hasAttested || demand.Stripes&r.sureStripes == 0
+	demand.Contested = demand.Stripes & r.tally.contested
 	isSamePhase := demand.IsDecided == r.demand.IsDecided && demand.HasAttested == r.demand.HasAttested
-	if r.demand.Table == nil || !isSamePhase || demand.Stripes != r.demand.Stripes {
+	if r.demand.Table == nil || !isSamePhase || demand.Stripes != r.demand.Stripes || demand.Contested != r.demand.Contested {
 		r.demand, m.ready.Demand = demand, new(demand)
 	}
 }

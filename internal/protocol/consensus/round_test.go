@@ -85,6 +85,22 @@ func TestEveryStripeNeedsItsOwnEndorsements(t *testing.T) {
 	checkKinds(t, c.runToDecision(testPeriod+timing.MaxGrace+time.Second).Table, "aaaaaar")
 }
 
+func TestFlushSendsAnIncompleteBatchOfVerdicts(t *testing.T) {
+	c := newCluster(t, 4, 4, nil)
+	c.judge = func(*testNode, certificate.Header) {}
+	c.publish(4)
+	c.runUntil(time.Second)
+	node := c.nodes[0]
+	node.accept(c.now, c.newHeader(1, ""), node.layout.Stripes())
+	if c.step(); node.getOwnTip().Approved().Has(1) {
+		t.Fatal("the batch is sent before its time")
+	}
+	node.FlushVerdicts(c.now)
+	if c.step(); !node.getOwnTip().Approved().Has(1) {
+		t.Error("the flushed batch is not sent")
+	}
+}
+
 func TestSmallestChangeIsDecided(t *testing.T) {
 	c := newCluster(t, 4, 4, nil)
 	var expected certificate.Change

@@ -80,6 +80,12 @@ func (r *Round) Refuse(now time.Duration, header certificate.Header, reason []by
 	}
 }
 
+// FlushVerdicts ends the open batch of verdicts.
+func (r *Round) FlushVerdicts(now time.Duration) {
+	r.beginInput(now)
+	r.verdicts.batchStart = machine.At(r.now - r.timing.VerdictBatch())
+}
+
 // beginVerdict reports whether the node can still give a verdict on header.
 func (r *Round) beginVerdict(now time.Duration, header certificate.Header) bool {
 	r.beginInput(now)

@@ -99,6 +99,20 @@ func (r *Round) flushAuditIfComplete() {
 	}
 }
 
+// flushVerdictsIfComplete ends the batch of verdicts whenever the held stripes have grown, and are audited for every awaited update.
+func (r *Round) flushVerdictsIfComplete() {
+	if !r.hasFlushed || r.heldChunks&^r.flushedChunks == 0 {
+		return
+	}
+	for slot := range r.Consensus.Timely().Without(r.Consensus.Resolved()).All() {
+		if e := &r.entries[slot]; e.state != stateExcluded && !e.hasTimedOut && r.heldChunks&^e.audited != 0 {
+			return
+		}
+	}
+	r.flushedChunks |= r.heldChunks
+	r.ready.FlushVerdicts = true
+}
+
 func (r *Round) flushAudit() {
 	if !r.hasFlushed {
 		r.hasFlushed, r.ready.FlushAudit = true, true

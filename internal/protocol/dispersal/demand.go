@@ -17,6 +17,11 @@ type demand struct {
 	// unattested holds the chunks of the stripes that lack enough attestations. Before attestationsDue only the held ones count.
 	unattested      update.ChunkSet
 	attestationsDue time.Duration
+	// contested holds those for which attestations conflict. They count from contestedAt on.
+	contested   update.ChunkSet
+	contestedAt time.Duration
+	// resumeAt is when a node that was far behind at its cut fetches again. Until then its link is free for the results.
+	resumeAt time.Duration
 	// complete is the last Ready.Complete for the table, or nil.
 	complete *availability.StripeSet
 }
@@ -26,6 +31,9 @@ type demand struct {
 func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, hasAttested bool) {
 	if r.demand == nil {
 		r.demand = &demand{attestationsDue: now + unattestedTimeoutFactor*r.timing.HolderTimeout()}
+		if r.countIncompleteUpdates(table) > r.getNoteStep() {
+			r.demand.resumeAt = now + r.timing.HolderTimeout()
+		}
 	}
 	if hasAttested {
 		r.demand.attestationsDue = min(r.demand.attestationsDue, now+r.timing.HolderTimeout())
@@ -43,16 +51,35 @@ func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested
 	r.scheduleStep(now)
 }
 
+// SetContested reports the stripes with conflicting attestations, for which further holders are certain to be needed.
+func (r *Round) SetContested(now time.Duration, stripes availability.StripeSet) {
+	if r.demand.contested == 0 {
+		r.demand.contestedAt = now
+	}
+	r.demand.contested = r.getChunks(stripes)
+}
+
+// countIncompleteUpdates returns the number of updates that table accepts, and of which the node lacks a sure piece.
+func (r *Round) countIncompleteUpdates(table certificate.Table) (count int) {
+	for _, participant := range table.Accepted() {
+		if r.sureChunks&^r.entries[participant].stored != 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // getDemandedChunks returns the chunks that the node needs of every accepted update.
 func (r *Round) getDemandedChunks(now time.Duration) update.ChunkSet {
-	switch d := r.demand; {
-	case d == nil:
+	d := r.demand
+	if d == nil {
 		return 0
-	case now < d.attestationsDue:
-		return d.unattested & r.heldChunks
-	default:
-		return d.unattested & r.getReach(now-d.attestationsDue, r.Layout.NodeCount())
 	}
+	chunks := r.heldChunks | d.contested&r.getReach(now-d.contestedAt, r.Layout.NodeCount())
+	if now >= d.attestationsDue {
+		chunks |= r.getReach(now-d.attestationsDue, r.Layout.NodeCount())
+	}
+	return chunks & d.unattested
 }
 
 func (r *Round) reportCompleteStripes() {

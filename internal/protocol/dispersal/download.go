@@ -87,7 +87,9 @@ func (r *Round) planDownloads(now time.Duration) {
 			r.submitPieces(e, needed)
 			needed |= mostlyStored
 		case stateAccepted:
-			needed = demanded | mostlyStored&r.demand.unattested
+			if now >= r.demand.resumeAt {
+				needed = demanded | mostlyStored&r.demand.unattested
+			}
 		}
 		if r.missing[participant] = needed &^ e.stored; r.missing[participant] != 0 {
 			r.queue = append(r.queue, participant)

@@ -277,6 +277,60 @@ func TestUnattestedStripesAreFetchedAfterTheOwnAttestation(t *testing.T) {
 	f.requireStored(lightLab+1, 0)
 }
 
+func TestContestedStripesAreFetchedAtOnce(t *testing.T) {
+	f, peer := newHolder(t)
+	f.closeRound(lightLab)
+	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), 0x03ff, false)
+	f.SetContested(f.now, 1<<9|1<<5)
+	f.announce(peer, allChunks, lightLab)
+	f.advance(time.Second, peer)
+	f.requireStored(lightLab, 1<<9)
+	f.advance(time.Second, peer)
+	f.requireStored(lightLab, 1<<9|1<<5)
+}
+
+func TestNodeThatIsFarBehindAtItsCutLeavesItsLinkToTheResults(t *testing.T) {
+	f, peer := newHolder(t)
+	labs := f.listLightLabs(labCount/progressNoteCount + 1)
+	var accepted []update.ID
+	for _, lab := range labs {
+		accepted = append(accepted, getPayloadID(lab))
+	}
+	f.closeRound(labs...)
+	f.SetDemand(f.now, buildTable(accepted...), f.Layout.Stripes(), false)
+	f.announce(peer, allChunks, labs...)
+	f.advance(1400*millisecond, peer)
+	f.requireStored(labs[0], 0)
+	f.advance(time.Second, peer)
+	f.requireStored(labs[0], sureChunks)
+}
+
+func TestSilentHolderLagsBeforeAnyUpdateIsComplete(t *testing.T) {
+	f, silent := newHolder(t)
+	labs := f.listLightLabs(30)
+	f.dag.pieceCounts[silent] = 0
+	f.addHeaders(labs...)
+	f.storeChunks(0xe000, labs...)
+	if f.advance(2 * time.Second); f.heldChunks != sureChunks|1<<9 {
+		t.Errorf("the node holds %#x, expected the sure stripes and stripe 9", f.heldChunks)
+	}
+}
+
+func TestLastHeldPieceEndsTheBatchOfVerdictsAndRestartsTheHolderTimeout(t *testing.T) {
+	f, peer := newHolder(t)
+	f.heldChunks |= 1 << 9
+	f.closeRound(lightLab)
+	f.announce(peer, allChunks&^(1<<9), lightLab)
+	if f.advance(time.Second, peer); f.verdictFlushCount != 0 {
+		t.Fatal("the batch ends although a held piece is missing")
+	}
+	f.announce(peer, 1<<9, lightLab)
+	if f.advance(1400*millisecond, peer); f.verdictFlushCount != 1 {
+		t.Errorf("the batch has ended %d times, expected once", f.verdictFlushCount)
+	}
+	f.requireStored(lightLab, sureChunks|1<<9)
+}
+
 func TestAcceptedPayloadOfEquivocatorIsFetched(t *testing.T) {
 	f, peer := newHolder(t)
 	f.closeRound(lightLab)

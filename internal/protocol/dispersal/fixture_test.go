@@ -60,14 +60,14 @@ type fixture struct {
 	now time.Duration
 
 	// These fields accumulate the output. requests holds those that the test has not answered.
-	requests               map[genesis.Participant][]chunkKey
-	messages               map[genesis.Participant][]Message
-	sentCounts             map[genesis.Participant]int
-	neighbors, unavailable []genesis.Participant
-	reveals                []Key
-	complete               availability.StripeSet
-	isFlushed              bool
-	noteCount              int
+	requests                     map[genesis.Participant][]chunkKey
+	messages                     map[genesis.Participant][]Message
+	sentCounts                   map[genesis.Participant]int
+	neighbors, unavailable       []genesis.Participant
+	reveals                      []Key
+	complete                     availability.StripeSet
+	isFlushed                    bool
+	noteCount, verdictFlushCount int
 }
 
 func newFixture(t testing.TB, isFull bool, linkMbit float64) *fixture {
@@ -139,6 +139,9 @@ func (f *fixture) collectOutput() {
 	}
 	if ready.Complete != nil {
 		f.complete = *ready.Complete
+	}
+	if ready.FlushVerdicts {
+		f.verdictFlushCount++
 	}
 	if ready.ProgressNote != nil {
 		f.noteCount++

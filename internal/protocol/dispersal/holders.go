@@ -19,7 +19,7 @@ const (
 
 // holders decides for which stripes a full node is needed: those in which it ranks within the depth that is enough
 // without the lagging creators. A creator's progress is its number of pieces divided by its number of sure stripes. It
-// lags once that is below two thirds of the updates that this node had one HolderTimeout earlier, until it has caught up.
+// lags once that is below two thirds of what this node had one HolderTimeout earlier, until it has caught up.
 //
 // That only orders the downloads. A holder that evades it is replaced piece by piece: see readEndorsements.
 type holders struct {
@@ -34,7 +34,7 @@ type holders struct {
 	chunksByDepth map[int]update.ChunkSet
 }
 
-// progressSample counts the updates whose sure pieces were stored before closing, and those whose sure pieces are audited.
+// progressSample counts the pieces per sure stripe that were stored before closing, and the updates whose sure pieces are audited.
 type progressSample struct {
 	at                        time.Duration
 	storedCount, auditedCount int
@@ -70,18 +70,17 @@ func (r *Round) getNoteStep() int { return (r.labCount-1)/progressNoteCount + 1 
 
 // sampleProgress returns the own progress of one HolderTimeout ago. Until endorsements can flow, it publishes notes instead.
 func (r *Round) sampleProgress(now time.Duration) progressSample {
-	sample, chunkCount, timely := progressSample{at: now}, 0, r.Consensus.Timely()
+	sample, sureCount, heldCount, timely := progressSample{at: now}, 0, 0, r.Consensus.Timely()
 	for index := range r.entries {
 		e := &r.entries[index]
-		chunkCount += (e.stored & r.heldChunks).Count()
-		if r.sureChunks&^e.stored == 0 {
-			sample.storedCount++
-		}
+		sureCount += (e.stored & r.sureChunks).Count()
+		heldCount += (e.stored & r.heldChunks).Count()
 		if e.state == stateRevealed && r.sureChunks&^e.audited == 0 && timely.Has(index) {
 			sample.auditedCount++
 		}
 	}
-	progress := min(chunkCount/r.sureChunks.Count(), r.labCount)
+	progress := min(heldCount/r.sureChunks.Count(), r.labCount)
+	sample.storedCount = sureCount / r.sureChunks.Count()
 	if r.closedAt.IsSet() {
 		sample.storedCount = r.samples[len(r.samples)-1].storedCount
 	} else if progress >= r.noted[r.creator]+r.getNoteStep() {

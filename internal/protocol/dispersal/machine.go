@@ -57,6 +57,8 @@ type Ready struct {
 	Reveals []Key
 	// ProgressNote, if not nil, is to be gossiped as a note.
 	ProgressNote []byte
+	// FlushVerdicts says that no further verdict is expected soon, so that the unsent ones should not wait.
+	FlushVerdicts bool
 	// Unavailable lists the updates to refuse, for which the cut must no longer wait.
 	Unavailable []certificate.Header
 	// Complete, if not nil, is the new set of stripes of which the node has every piece and key that SetDemand's table accepts.

@@ -80,7 +80,7 @@ type entry struct {
 	stored update.ChunkSet
 	// submitted chunks are in an Audit job, and audited ones in a completed one.
 	submitted, audited update.ChunkSet
-	// auditedAt is when the sure pieces were audited. unendorsed holds the pieces that lack enough endorsements
+	// auditedAt is when a held piece was last audited. unendorsed holds the pieces that lack enough endorsements
 	// one HolderTimeout later, and substituted those of them that this node fetches.
 	auditedAt               time.Duration
 	unendorsed, substituted update.ChunkSet
@@ -119,7 +119,9 @@ type Round struct {
 	demand      *demand
 	publication *publication
 	// starvedChunks holds the chunk indexes for which the neighbours are no source.
-	starvedChunks         update.ChunkSet
+	starvedChunks update.ChunkSet
+	// flushedChunks holds the held chunks at each Ready.FlushVerdicts so far.
+	flushedChunks         update.ChunkSet
 	hasFlushed, isDecided bool
 }
 
@@ -211,7 +213,7 @@ func (r *Round) AddKey(now time.Duration, key Key) {
 // HandleAudit reports the stripes of an Audit job that the audit has seen.
 func (r *Round) HandleAudit(now time.Duration, participant genesis.Participant, stripes availability.StripeSet) {
 	e := &r.entries[participant]
-	if r.sureChunks&^e.audited != 0 {
+	if r.getChunks(stripes)&r.heldChunks != 0 {
 		e.auditedAt = now
 	}
 	e.audited |= r.getChunks(stripes)
@@ -265,6 +267,8 @@ func (r *Round) runTimers(now time.Duration) {
 	if r.isFull() {
 		r.planDownloads(now)
 		r.requestChunks(now)
+		// This order leaves the audit one step for its approvals, which then share the event.
+		r.flushVerdictsIfComplete()
 		r.flushAuditIfComplete()
 		r.reportCompleteStripes()
 	}

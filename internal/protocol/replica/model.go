@@ -16,6 +16,7 @@ func (r *Replica) advanceAggregation() {
 	if demand := ready.Demand; demand != nil {
 		r.updateTransfer(func(transfer *dispersal.Round) {
 			transfer.SetDemand(r.now, demand.Table, demand.Stripes, demand.HasAttested)
+			transfer.SetContested(r.now, demand.Contested)
 		})
 	}
 	for _, note := range ready.Notes {

@@ -80,6 +80,9 @@ func (r *Replica) advanceDispersal() {
 	if ready.ProgressNote != nil {
 		r.publishNote(gossip.NoteProgress, ready.ProgressNote)
 	}
+	if ready.FlushVerdicts {
+		round.modifyConsensus().FlushVerdicts(r.now)
+	}
 	for _, header := range ready.Unavailable {
 		round.modifyConsensus().Refuse(r.now, header, r.options.UnavailableReason)
 		round.consensus.SetWaiting(r.now, header.Participant, false)

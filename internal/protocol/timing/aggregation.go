@@ -10,6 +10,8 @@ const (
 	BlobQueueDelay = 300 * time.Millisecond
 	// MinBlobTimeout is the least time after which a blob chunk is requested from a second peer.
 	MinBlobTimeout = time.Second
+	// BlobIdleDelay is the time without any blob chunk after which a late one is not just queued on the own link.
+	BlobIdleDelay = 50 * time.Millisecond
 	// BlobCallTimeout ends a call for a blob chunk.
 	BlobCallTimeout = time.Minute
 	// MinBlobRetryDelay and MaxBlobRetryDelay bound the time for which a peer that refused a blob chunk is not asked.
