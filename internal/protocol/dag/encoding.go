@@ -150,6 +150,9 @@ func (g *Graph) Claim(event *Event) certificate.EventClaim {
 	return g.newClaim(event.ID, event.envelope)
 }
 
+// EnvelopeSize returns the length of event's Envelope.
+func (g *Graph) EnvelopeSize(event *Event) int { return event.Size() + len(g.hints[event])*hintSize }
+
 // Envelope returns event's wire form. The caller must not modify it.
 func (g *Graph) Envelope(event *Event) []byte {
 	if g.forkerCount == 0 {
@@ -159,7 +162,7 @@ func (g *Graph) Envelope(event *Event) []byte {
 	if hints == nil {
 		return event.envelope
 	}
-	envelope := appendUint16(slices.Clone(event.envelope[:positionSize]), len(hints))
+	envelope := appendUint16(append(make([]byte, 0, g.EnvelopeSize(event)), event.envelope[:positionSize]...), len(hints))
 	for _, parent := range hints {
 		envelope = append(appendUint16(envelope, parent.Creator), parent.Hash[:]...)
 	}

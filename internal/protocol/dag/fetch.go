@@ -16,8 +16,10 @@ const (
 	// each timing.StallStep that the round is stalled, up to maxFetchRate. Honest creators mostly
 	// need the same events, so each pays for few of them.
 	baseFetchRate = 8
-	maxFetchRate  = 1000
-	fetchBurst    = 8
+	maxFetchRate  = 4000
+	// maxOverloadedFetchRate replaces maxFetchRate while the node is short of CPU.
+	maxOverloadedFetchRate = 1000
+	fetchBurst             = 8
 	// The blocked creators share sharedBurstCount further bursts, each enough for one honest event.
 	sharedBurstCount = 2
 )
@@ -41,6 +43,10 @@ type scanState struct {
 	scanNumber int
 	// newestUpdate is the latest updatedAt among the event and its pending ancestors on second branches.
 	newestUpdate time.Duration
+	// visitedScans holds the last scan in which each pass of an ancestorWalk has completed the event.
+	visitedScans [passCount]int
+	// hasMissingAncestor says that passBranches has found an event to fetch.
+	hasMissingAncestor bool
 }
 
 // creatorFetchState is the budget of a creator, and the last request for its first branch.
@@ -49,7 +55,6 @@ type creatorFetchState struct {
 	// requestedHeight is the first sequence of the last request.
 	requestedHeight uint32
 	retryState
-	scanNumber int
 }
 
 type fetcher struct {
@@ -66,7 +71,8 @@ func newFetcher(creatorCount int) fetcher {
 }
 
 func (b *Buffer) requestScan() {
-	b.nextScanAt = min(b.nextScanAt, max(b.now, b.lastScanAt+timing.MinPendingScanInterval))
+	interval := max(timing.MinPendingScanInterval, timing.ScanIntervalPerEvent*time.Duration(b.Len()))
+	b.nextScanAt = min(b.nextScanAt, max(b.now, b.lastScanAt+interval))
 }
 
 // NextTick returns when Tick is next due.
@@ -99,7 +105,7 @@ func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 			continue
 		}
 		if !pending.isDeferred {
-			b.requestDependencies(pending, &b.creators[pending.Creator], burst)
+			b.requestDependencies(pending, burst)
 		}
 		// An update stays timely although the event that carries it is blocked.
 		if !pending.hasRegisteredHeaders && now-pending.receivedAt >= timing.PendingScanInterval {
@@ -114,21 +120,16 @@ func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 
 // refillTokens credits every creator for the time since the last scan, and returns how many tokens each may have spent.
 func (b *Buffer) refillTokens(elapsed scanInterval) float64 {
-	b.scanNumber++
-	blockedCount := 0
-	for _, pending := range b.order {
-		state := &b.creators[pending.Creator]
-		if pending.needsFetch() && state.scanNumber != b.scanNumber && !b.graph.IsForker(pending.Creator) {
-			state.scanNumber = b.scanNumber
-			blockedCount++
-		}
-	}
+	blockedCount, waitingCount := b.countBlockedCreators()
 	// An honest event may descend from a few events of each forker, which take up to two requests.
 	share, forkerBurst := 1/float64(max(blockedCount, 1)), float64(2*b.graph.forkerCount)
-	overloadedRate, rate := float64(maxFetchRate), float64(maxFetchRate)
+	overloadedRate, rate := float64(maxOverloadedFetchRate), float64(maxFetchRate)
 	if !b.graph.IncludesHonestCreator(blockedCount) {
-		overloadedRate, rate = baseFetchRate, min(rate, baseFetchRate*elapsed.stallFactor)
+		overloadedRate = baseFetchRate
 		forkerBurst *= min(sharedBurstCount*share, 1)
+	}
+	if !b.graph.IncludesHonestCreator(blockedCount + waitingCount) {
+		rate = min(rate, baseFetchRate*elapsed.stallFactor)
 	}
 	refill := share * elapsed.integrateRate(overloadedRate, rate)
 	for index := range b.creators {
@@ -141,41 +142,100 @@ func (b *Buffer) refillTokens(elapsed scanInterval) float64 {
 	return max(fetchBurst+forkerBurst, share*rate*timing.PendingScanInterval.Seconds())
 }
 
-// requestDependencies requests what pending and its pending ancestors on second
-// branches lack. It returns false if payer runs out of tokens; the ancestry then
-// stays unvisited, so that another creator that needs it can pay.
-func (b *Buffer) requestDependencies(pending *pendingEvent, payer *creatorFetchState, burst float64) bool {
-	if pending.scanNumber == b.scanNumber {
-		return true
-	}
-	if !b.isBehind && (b.now-pending.receivedAt >= timing.ParentFetchDelay || b.graph.IsForker(pending.Creator)) {
-		for _, parent := range pending.absent.positions {
-			b.requestPosition(parent, pending.source)
-		}
-	}
-	charge := func(retry *retryState, kind byte, id ID) bool {
-		if retry.isDue(b.now) {
-			if payer.spentTokens+1 > burst {
-				return false
+// countBlockedCreators returns the number of creators, not known forkers, with an event that needs a fetch, and the
+// number of further ones with an event that descends from such an event.
+func (b *Buffer) countBlockedCreators() (blockedCount, waitingCount int) {
+	// blockedFrom holds, by creator, the sequence of such an event, or 0.
+	blockedFrom := make([]uint32, len(b.creators))
+	countCreators := func(isBlocked func(*pendingEvent) bool) (count int) {
+		for _, pending := range b.order {
+			if blockedFrom[pending.Creator] == 0 && !b.graph.IsForker(pending.Creator) && isBlocked(pending) {
+				blockedFrom[pending.Creator] = pending.Sequence
+				count++
 			}
-			payer.spentTokens++
-			b.requests.add(pending.source, b.startAttempt(retry), requestItem{kind, id, b.estimateBranchLength(id)})
 		}
+		return count
+	}
+	if blockedCount = countCreators((*pendingEvent).needsFetch); blockedCount == 0 {
+		return 0, 0
+	}
+	return blockedCount, countCreators(func(pending *pendingEvent) bool {
+		return slices.ContainsFunc(pending.absent.positions, func(parent position) bool {
+			return blockedFrom[parent.creator] != 0 && parent.sequence >= blockedFrom[parent.creator]
+		})
+	})
+}
+
+// requestDependencies requests what root and its pending ancestors on second branches lack, at the cost of root's creator.
+//
+// It follows all branches down to their start before it requests any other-parent of their events. Those mostly
+// lie on the same branches, which would then be fetched upwards, one new event per request and round trip.
+func (b *Buffer) requestDependencies(root *pendingEvent, burst float64) {
+	walk := ancestorWalk{Buffer: b, payer: &b.creators[root.Creator], burst: burst}
+	if walk.visit(root) && !root.hasMissingAncestor {
+		walk.pass = passAllParents
+		walk.visit(root)
+	}
+}
+
+const (
+	passBranches = iota
+	passAllParents
+	passCount
+)
+
+// ancestorWalk is one pass over the pending ancestors of an event.
+type ancestorWalk struct {
+	*Buffer
+	payer *creatorFetchState
+	burst float64
+	pass  int
+}
+
+// visit returns false if the payer runs out of tokens. The ancestry then stays unvisited, so that another creator
+// that needs it can pay.
+func (w *ancestorWalk) visit(pending *pendingEvent) bool {
+	if pending.visitedScans[w.pass] == w.scanNumber {
 		return true
 	}
-	if pending.absent.needsHashes && !charge(&pending.hashRequest, requestHashes, pending.ID) {
+	isOfForker := w.graph.IsForker(pending.Creator)
+	if !w.isBehind && (isOfForker || w.now-pending.receivedAt >= timing.ParentFetchDelay) {
+		for _, parent := range pending.absent.positions {
+			w.requestPosition(parent, pending.source)
+		}
+	}
+	if pending.absent.needsHashes && !w.requestItem(pending.source, &pending.hashRequest, requestHashes, pending.ID) {
 		return false
 	}
+	hasMissingAncestor := false
 	for _, missing := range pending.awaited {
-		if missing.held != nil {
-			if !b.requestDependencies(missing.held, payer, burst) {
+		switch {
+		case missing.held != nil:
+			if !w.visit(missing.held) {
 				return false
 			}
-		} else if !missing.isAdmitted && !charge(&missing.retryState, requestBranch, missing.ID) {
-			return false
+			hasMissingAncestor = hasMissingAncestor || missing.held.hasMissingAncestor
+		case !missing.isAdmitted && (w.pass == passAllParents || !isOfForker || missing.Creator == pending.Creator):
+			if !w.requestItem(pending.source, &missing.retryState, requestBranch, missing.ID) {
+				return false
+			}
+			hasMissingAncestor = w.pass == passBranches
 		}
 	}
-	pending.scanNumber = b.scanNumber
+	pending.visitedScans[w.pass], pending.hasMissingAncestor = w.scanNumber, hasMissingAncestor
+	return true
+}
+
+// requestItem makes a request if one is due, and reports false if the payer cannot afford it.
+func (w *ancestorWalk) requestItem(source int, retry *retryState, kind byte, id ID) bool {
+	if !retry.isDue(w.now) {
+		return true
+	}
+	if w.payer.spentTokens+1 > w.burst {
+		return false
+	}
+	w.payer.spentTokens++
+	w.requests.add(source, w.startAttempt(retry), requestItem{kind, id, w.estimateBranchLength(id)})
 	return true
 }
 
@@ -255,7 +315,7 @@ func (b *Buffer) dropExpiredEvents() {
 // markAncestors visits pending and the pending events that it names by hash, and returns their latest update.
 func (b *Buffer) markAncestors(pending *pendingEvent) time.Duration {
 	if pending.scanNumber != b.scanNumber {
-		pending.scanState = scanState{b.scanNumber, pending.updatedAt}
+		pending.scanNumber, pending.newestUpdate = b.scanNumber, pending.updatedAt
 		for _, missing := range pending.awaited {
 			if missing.held != nil {
 				pending.newestUpdate = max(pending.newestUpdate, b.markAncestors(missing.held))

@@ -124,7 +124,7 @@ func (g *Graph) serveItem(reply signing.Message, item requestItem) signing.Messa
 		return len(reply) == 0 || len(reply)+entryOverheadBytes+byteCount <= replyTargetBytes
 	}
 	appendEvent := func(event *Event) {
-		if event != nil && hasRoom(event.Size()+len(g.hints[event])*hintSize) {
+		if event != nil && hasRoom(g.EnvelopeSize(event)) {
 			reply = reply.Uint8(replyEvent).Bytes(g.Envelope(event))
 		}
 	}

@@ -265,11 +265,15 @@ func (r *Round) queueFetch(p *peer, request []byte) {
 // appendEvents adds the first-branch events that their streams lack.
 func (r *Round) appendEvents(events []*dag.Event) {
 	for _, event := range events {
+		size := r.core.Graph().EnvelopeSize(event)
 		if event.FirstBranch && event.Sequence == r.streams[event.Creator].height+1 {
-			r.extendStream(event.Creator, event.Size())
+			r.extendStream(event.Creator, size)
 			for _, p := range r.peers {
 				r.compareChecksum(p, event)
 			}
+		} else if !event.FirstBranch {
+			// Neighbours may have to fetch it, and that is no resending.
+			r.itemBytes += size + itemOverheadBytes
 		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 	// PendingScanInterval is the time between searches for what pending events lack. A new need shortens it to MinPendingScanInterval.
 	PendingScanInterval    = 250 * time.Millisecond
 	MinPendingScanInterval = 20 * time.Millisecond
+	// ScanIntervalPerEvent is the least interval for each pending event, so that scans take a bounded share of the time.
+	ScanIntervalPerEvent = 5 * time.Microsecond
 	// ParentFetchDelay is the time that gossip has to deliver a first-branch parent before it is fetched.
 	ParentFetchDelay = 1500 * time.Millisecond
 	// MaxFetchRetry bounds FetchRetry.
