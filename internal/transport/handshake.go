@@ -67,7 +67,7 @@ func newTLSConfig(key *signing.PrivateKey, networkID signing.Hash) (*tls.Config,
 
 // authenticate runs the TLS handshake. expected is the dialed peer, or nil for an inbound connection.
 func (h *Host) authenticate(ctx context.Context, raw net.Conn, expected *peer) (*connection, error) {
-	c := &connection{host: h, socket: &socket{Conn: raw}, wakeWriter: make(chan struct{}, 1)}
+	c := &connection{host: h, socket: &socket{Conn: WrapSocket(raw)}, wakeWriter: make(chan struct{}, 1)}
 	c.calls.issued, c.calls.served = map[uint16]chan frame{}, map[uint16]context.CancelFunc{}
 	config := h.tlsConfig.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {

@@ -6,12 +6,15 @@ import (
 	"sync/atomic"
 )
 
-// batchBytes is the amount of ciphertext that a socket accumulates per system call. It holds a whole chunk, so that
-// the receiver wakes up once for it.
-const batchBytes = 272 << 10
+const (
+	// writeBatchBytes is the amount of ciphertext that a socket accumulates per system call. It holds a whole chunk, so
+	// that the receiver wakes up once for it.
+	writeBatchBytes = 272 << 10
+	readBatchBytes  = 128 << 10
+)
 
 var batchPool = sync.Pool{New: func() any {
-	buffer := make([]byte, 0, batchBytes+tlsRecordBytes+tlsRecordOverhead)
+	buffer := make([]byte, 0, writeBatchBytes+tlsRecordBytes+tlsRecordOverhead)
 	return &buffer
 }}
 
@@ -46,7 +49,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.readBatch == nil {
 		var count int
 		s.readBatch = batchPool.Get().(*[]byte)
-		count, err = s.readThrough((*s.readBatch)[:batchBytes])
+		count, err = s.readThrough((*s.readBatch)[:readBatchBytes])
 		s.unread = (*s.readBatch)[:count]
 	}
 	count := copy(buffer, s.unread)
@@ -74,7 +77,7 @@ func (s *socket) Write(data []byte) (int, error) {
 		return s.writeThrough(data)
 	}
 	*s.batch = append(*s.batch, data...)
-	if len(*s.batch) < batchBytes {
+	if len(*s.batch) < writeBatchBytes {
 		return len(data), nil
 	}
 	_, err := s.writeThrough(*s.batch)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
 const (
@@ -18,12 +20,11 @@ const (
 	// minimumWindowBytes is the window of slow links, whose
 	// bandwidth-delay product is smaller.
 	minimumWindowBytes = 64 << 10
-	// segmentBytes is the unit of the output queue. It holds three TLS records.
-	segmentBytes = 3 * 17 << 10
-	// A burst is the segments of one Write that are scheduled as a whole: those that the
-	// links carry in burstDuration, and at least one. maxBurstSegments hold a chunk.
-	burstDuration    = 5 * time.Millisecond
-	maxBurstSegments = 6
+	// A segment is scheduled as a whole. It holds what the links carry in
+	// segmentDuration: at least three TLS records, and at most a chunk.
+	segmentDuration = 5 * time.Millisecond
+	minSegmentBytes = 3 * 17 << 10
+	maxSegmentBytes = 257 << 10
 	// timerResolution is how far apart two writes may be due and still be sent
 	// in one system call.
 	timerResolution = time.Millisecond
@@ -31,7 +32,8 @@ const (
 	lingerTimeout = 5 * time.Second
 )
 
-var segmentPool = sync.Pool{New: func() any { return new([segmentBytes]byte) }}
+// segmentPool serves slow links. Larger segments use the buffers of package transport.
+var segmentPool = sync.Pool{New: func() any { return new([minSegmentBytes]byte) }}
 
 // segment is queued output that reaches the socket at dueTime.
 type segment struct {
@@ -41,15 +43,17 @@ type segment struct {
 
 type connection struct {
 	net.Conn
+	// stream reads and writes Conn as a node does without emulation.
+	stream  io.ReadWriter
 	network *Network
 
 	// The fields up to window are constant once peerOnce has run.
-	peerOnce   sync.Once
-	peerError  error
-	peer       int
-	roundTrip  time.Duration
-	burstBytes int
-	window     int
+	peerOnce     sync.Once
+	peerError    error
+	peer         int
+	roundTrip    time.Duration
+	segmentBytes int
+	window       int
 
 	readMutex    sync.Mutex
 	readFlow     flow
@@ -77,6 +81,7 @@ type connection struct {
 func newConnection(network *Network, socket net.Conn) *connection {
 	return &connection{
 		Conn:          socket,
+		stream:        transport.WrapSocket(socket),
 		network:       network,
 		readDeadline:  deadline{changed: make(chan struct{}, 1)},
 		writeDeadline: deadline{changed: make(chan struct{}, 1)},
@@ -88,13 +93,13 @@ func newConnection(network *Network, socket net.Conn) *connection {
 func (c *connection) setPeer(peer int) {
 	c.peer = peer
 	c.roundTrip = c.network.getRoundTrip(peer)
-	c.window, c.burstBytes = windowBytes, maxBurstSegments*segmentBytes
+	c.window, c.segmentBytes = windowBytes, maxSegmentBytes
 	self, other := c.network.profiles[c.network.self], c.network.profiles[peer]
 	for _, megabits := range []float64{self.UploadMbit, other.DownloadMbit} {
 		if megabits > 0 {
 			bandwidthDelayProduct := int(megabits * 1e6 / 8 * max(c.roundTrip, 10*time.Millisecond).Seconds())
 			c.window = min(c.window, max(2*bandwidthDelayProduct, minimumWindowBytes))
-			c.burstBytes = min(c.burstBytes, max(int(megabits*1e6/8*burstDuration.Seconds()), segmentBytes))
+			c.segmentBytes = min(c.segmentBytes, max(int(megabits*1e6/8*segmentDuration.Seconds()), minSegmentBytes))
 		}
 	}
 	// Loopback buffers grow to megabytes, which would hide a slow receiver's
@@ -133,7 +138,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if len(c.heldInput) > 0 {
 		byteCount = copy(buffer, c.heldInput)
 		c.heldInput = c.heldInput[byteCount:]
-	} else if byteCount, readError = c.Conn.Read(buffer); os.IsTimeout(readError) {
+	} else if byteCount, readError = c.stream.Read(buffer); os.IsTimeout(readError) {
 		return byteCount, readError
 	}
 	if err := c.waitForDelivery(byteCount); err != nil {
@@ -165,18 +170,16 @@ func (c *connection) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	writtenCount := 0
-	for burst := range slices.Chunk(data, c.burstBytes) {
+	for part := range slices.Chunk(data, c.segmentBytes) {
 		now := time.Now()
-		completionTime, wakeTime := c.network.upload.reserve(&c.writeFlow, now, len(burst))
-		for part := range slices.Chunk(burst, segmentBytes) {
-			if err := c.enqueueSegment(part, completionTime.Add(c.roundTrip/2)); err != nil {
-				return writtenCount, err
-			}
-			writtenCount += len(part)
+		completionTime, wakeTime := c.network.upload.reserve(&c.writeFlow, now, len(part))
+		if err := c.enqueueSegment(part, completionTime.Add(c.roundTrip/2)); err != nil {
+			return writtenCount, err
 		}
+		writtenCount += len(part)
 
 		// The window is a rate of one window per round trip, in bursts of a quarter.
-		windowDuration := c.roundTrip * time.Duration(len(burst)) / time.Duration(c.window)
+		windowDuration := c.roundTrip * time.Duration(len(part)) / time.Duration(c.window)
 		c.windowFreeTime = maxTime(c.windowFreeTime, now.Add(-c.roundTrip/4)).Add(windowDuration)
 		if c.windowFreeTime.Sub(now) > c.roundTrip/16 {
 			wakeTime = maxTime(wakeTime, c.windowFreeTime)
@@ -208,14 +211,16 @@ func (c *connection) enqueueSegment(data []byte, dueTime time.Time) error {
 	c.queuedBytes += len(data)
 	if last := len(c.queue) - 1; last >= 0 {
 		tail := &c.queue[last]
-		if len(tail.data)+len(data) <= cap(tail.data) && dueTime.Sub(tail.dueTime) < timerResolution {
+		if len(tail.data)+len(data) <= max(cap(tail.data), minSegmentBytes/4) && dueTime.Sub(tail.dueTime) < timerResolution {
 			tail.data = append(tail.data, data...)
 			return nil
 		}
 	}
 	var storage []byte
-	if len(data) >= segmentBytes/4 {
-		storage = segmentPool.Get().(*[segmentBytes]byte)[:0]
+	if len(data) > minSegmentBytes {
+		storage = transport.NewBuffer(len(data))[:0]
+	} else if len(data) >= minSegmentBytes/4 {
+		storage = segmentPool.Get().(*[minSegmentBytes]byte)[:0]
 	}
 	c.queue = append(c.queue, segment{data: append(storage, data...), dueTime: dueTime})
 	if !c.isFlushing {
@@ -244,8 +249,10 @@ func (c *connection) flushQueue() {
 		c.flushError = err
 		for _, data := range dueData {
 			c.queuedBytes -= len(data)
-			if cap(data) == segmentBytes {
-				segmentPool.Put((*[segmentBytes]byte)(data[:segmentBytes]))
+			if cap(data) == minSegmentBytes {
+				segmentPool.Put((*[minSegmentBytes]byte)(data[:minSegmentBytes]))
+			} else {
+				transport.ReleaseBuffer(data)
 			}
 		}
 		notifyChannel(c.queueDrained)
@@ -264,7 +271,7 @@ func (c *connection) writeSegments(data net.Buffers) error {
 			return net.ErrClosed
 		}
 	}
-	_, err := data.WriteTo(c.Conn)
+	_, err := data.WriteTo(c.stream)
 	return err
 }
 
