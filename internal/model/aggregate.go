@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -24,12 +23,9 @@ const (
 	tileBytes     = 8 << 20
 	maxTileGroups = 127
 
-	// A piece may have about 1.2 times the reference norm, and any block 4 times the typical norm: Adam
-	// moves a rarely used embedding row or expert much further than a dense block (journal/aggregate.md).
-	pieceNormMargin   = 1 << codec.KeyMantissaBits / 4
+	// Any block may have 4 times the typical norm: Adam moves a rarely used embedding row or expert much
+	// further than a dense block (journal/aggregate.md).
 	typicalNormMargin = 2 << codec.KeyMantissaBits
-	// A norm key has 7 mantissa bits, and a scale code has 3.
-	keysPerScaleCode = 1 << (codec.KeyMantissaBits - 3)
 )
 
 // tileSlots bounds the tiles in memory over all concurrent AggregateStripe calls.
@@ -50,9 +46,8 @@ type stripeJob struct {
 	pieces []io.ReaderAt
 	// No block is clipped below minBound.
 	minBound codec.NormKey
-	// codeReductions holds the argument of reduceScales for each piece.
-	codeReductions []uint8
-	result         []byte
+	pieceClip
+	result []byte
 }
 
 // AggregateStripe returns a stripe's result: the mean of the accepted updates'
@@ -74,7 +69,7 @@ func (r Rules) AggregateStripe(stripe int, pieces []io.ReaderAt) ([]byte, error)
 		if err != nil {
 			return nil, fmt.Errorf("aggregate stripe %d: %w", stripe, err)
 		}
-		gain = r.computeGain(masses)
+		gain = job.limitGain(r.computeGain(masses))
 	}
 	putResultHeader(job.result, r.ProtocolVersion, len(pieces), gain)
 	return job.result, nil
@@ -142,21 +137,8 @@ func (j *stripeJob) readTrailers() error {
 	if typicalNorm := slices.Sorted(slices.Values(typicalNorms))[rank]; typicalNorm != 0 {
 		j.minBound = typicalNorm + typicalNormMargin
 	}
-	bound := int(slices.Sorted(slices.Values(pieceNorms))[rank]) + pieceNormMargin
-	for _, norm := range pieceNorms {
-		j.codeReductions = append(j.codeReductions, uint8(min(max(int(norm)-bound, 0)/keysPerScaleCode, math.MaxUint8)))
-	}
+	j.pieceClip = newPieceClip(pieceNorms, rank)
 	return nil
-}
-
-// reduceScales subtracts reduction from the scale codes of groups, which divides their values by about 2^(reduction/8).
-func reduceScales(groups []byte, reduction uint8) {
-	for start := 0; reduction > 0 && start < len(groups); start += codec.GroupBytes {
-		codes := (*[codec.GroupBlocks]byte)(groups[start:])
-		for lane, code := range codes {
-			codes[lane] = byte(max(int(code)-int(reduction), 0))
-		}
-	}
 }
 
 func (j *stripeJob) readPiece(index int, buffer []byte, offset int) error {

@@ -60,6 +60,43 @@ func TestTinyUpdatesDoNotDiluteTheStep(t *testing.T) {
 	}
 }
 
+func TestScaledUpdatesDoNotEnlargeTheStep(t *testing.T) {
+	computeScaledStep := func(factor float32) float64 {
+		random, vectors := rand.New(rand.NewPCG(6, 7)), [][]float32{}
+		common := generateValues(random, 6400, 1e-3)
+		for _, labFactor := range []float32{factor, factor, factor, 1, 1, 1, 1, 1, 1, 1} {
+			vector := generateValues(random, len(common), 3e-4)
+			for index, value := range common {
+				vector[index] = labFactor * (vector[index] + value)
+			}
+			vectors = append(vectors, vector)
+		}
+		return computeStepNorm(t, len(vectors), vectors...)
+	}
+	for _, factor := range []float32{1.1, 1.2, 1.3, 1.5, 2, 10, 1000} {
+		if ratio := computeScaledStep(factor) / computeScaledStep(1); ratio < 0.96 || ratio > 1.01 {
+			t.Errorf("factor %v: step is %.3f times the honest one, expected 0.96 to 1.01", factor, ratio)
+		}
+	}
+}
+
+func TestUpdateFarAboveTheBoundOutweighsNoHonestOne(t *testing.T) {
+	const blockCount, change = 100, 7.0 / 8192
+	// Each lab changes its own block, and all blocks after the fourth.
+	var vectors [][]float32
+	for lab, factor := range []float32{16, 1, 1, 1} {
+		vector := slices.Repeat([]float32{factor * change}, blockCount*codec.BlockSize)
+		clear(vector[:lab*codec.BlockSize])
+		clear(vector[(lab+1)*codec.BlockSize : 4*codec.BlockSize])
+		vectors = append(vectors, vector)
+	}
+	state := newVectorState(make([]float32, len(vectors[0])))
+	applyVectors(t, state, newPlainStep(len(vectors)), vectors...)
+	if ratio := state.Weights()[0] / state.Weights()[codec.BlockSize]; !(ratio > 0.85 && ratio <= 1) {
+		t.Errorf("the scaled update weighs %.3f times an honest one, expected 0.85 to 1", ratio)
+	}
+}
+
 func TestBlocksThatFewLabsTouchTrainWithBoundedInfluence(t *testing.T) {
 	const labCount, change = 10, 7.0 / 8192
 	vectors := make([][]float32, labCount)

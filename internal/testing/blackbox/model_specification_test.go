@@ -42,13 +42,22 @@ func (a aggregator) findReference(getValue func(index int) int64) (reference, la
 	return values[len(values)-1-a.getFaultBound()], values[len(values)-1]
 }
 
-func (a aggregator) clipPieces() {
+// clipPieces returns the sum of the clipped pieces' sizes, and its bound.
+func (a aggregator) clipPieces() (sizeSum, maxSizeSum int64) {
 	referenceKey, _ := a.findReference(func(index int) int64 { return a.pieces[index].key })
+	computeSize := func(key int64) int64 { return (128 + key%128) << 16 >> (8 + referenceKey/128 - key/128) }
+	var boundedSizes []int64
 	for _, p := range a.pieces {
+		excess := max(p.key-referenceKey-32, 0)
+		reduction, boundedSize := min(2*excess, excess+48)/16, computeSize(min(p.key, referenceKey))
 		for index := range p.blocks {
-			p.blocks[index].code = max(p.blocks[index].code-int(max(p.key-referenceKey-32, 0)/16), 0)
+			p.blocks[index].code = max(p.blocks[index].code-int(reduction), 0)
 		}
+		sizeSum += computeSize(max(p.key-16*reduction, 0))
+		maxSizeSum, boundedSizes = maxSizeSum+boundedSize, append(boundedSizes, boundedSize)
 	}
+	slices.Sort(boundedSizes)
+	return sizeSum, max(maxSizeSum, int64(len(boundedSizes))*boundedSizes[len(boundedSizes)/2])
 }
 
 // aggregateBlock returns the clipped mean of one block, and adds each piece's weight to masses.
@@ -82,7 +91,7 @@ func (a aggregator) aggregateStripe(stripeBlockCount int) (blocks []block, gain 
 	if count < a.getMinCount() {
 		return blocks, 0
 	}
-	a.clipPieces()
+	sizeSum, maxSizeSum := a.clipPieces()
 	var floorKey, countSum int64
 	if typicalKey, _ := a.findReference(func(index int) int64 { return a.pieces[index].typicalKey }); typicalKey >= 1920 {
 		floorKey = min(typicalKey, 6399) + 256
@@ -95,7 +104,8 @@ func (a aggregator) aggregateStripe(stripeBlockCount int) (blocks []block, gain 
 	for _, mass := range masses {
 		countSum += min(1<<16, mass<<17/referenceMass)
 	}
-	return blocks, int64(count) << 32 / max(countSum, int64(max(count-a.getFaultBound(), a.getMinCount()))<<16)
+	gain = int64(count) << 32 / max(countSum, int64(max(count-a.getFaultBound(), a.getMinCount()))<<16)
+	return blocks, gain * min(sizeSum, maxSizeSum) / sizeSum
 }
 
 func encodeResult(updateCount int, gain int64, blocks []block) []byte {

@@ -99,8 +99,9 @@ func (m *Model) aggregateStripe(round Round, stripe int) []byte {
 	for _, update := range round.Updates {
 		pieces = append(pieces, update[stripe])
 	}
+	var sizeSum, maxSizeSum int64
 	if round.movesModel() {
-		pieces = clipPieces(round, pieces)
+		pieces, sizeSum, maxSizeSum = clipPieces(round, pieces)
 	}
 	result, masses := make([]byte, 16), make([]int64, len(pieces))
 	for number := stripe; number < len(m.blocks); number += round.StripeCount {
@@ -115,19 +116,23 @@ func (m *Model) aggregateStripe(round Round, stripe int) []byte {
 	binary.LittleEndian.PutUint32(result, 2)
 	binary.LittleEndian.PutUint32(result[4:], uint32(len(pieces)))
 	if round.movesModel() {
-		binary.LittleEndian.PutUint32(result[8:], uint32(computeGain(round, masses)))
+		binary.LittleEndian.PutUint32(result[8:], uint32(computeGain(round, masses)*min(sizeSum, maxSizeSum)/sizeSum))
 	}
 	return result
 }
 
-func clipPieces(round Round, pieces [][]byte) (clipped [][]byte) {
+func clipPieces(round Round, pieces [][]byte) (clipped [][]byte, sizeSum, maxSizeSum int64) {
 	var keys []int64
 	for _, piece := range pieces {
 		keys = append(keys, int64(binary.LittleEndian.Uint16(piece[len(piece)-2:])))
 	}
 	reference := findReference(round, keys)
+	computeSize := func(key int64) int64 { return int64(math.Ldexp(float64(128+key%128), int(8+key/128-reference/128))) }
 	for update, key := range keys {
-		piece, reduction := slices.Clone(pieces[update]), max(key-reference-32, 0)/16
+		excess := max(key-reference-32, 0)
+		piece, reduction := slices.Clone(pieces[update]), (excess+min(excess, 48))/16
+		sizeSum += computeSize(max(key-16*reduction, 0))
+		maxSizeSum += computeSize(min(key, reference))
 		for offset := range len(piece) - 4 {
 			if offset%200 < 8 {
 				piece[offset] = byte(max(int64(piece[offset])-reduction, 0))
@@ -135,7 +140,8 @@ func clipPieces(round Round, pieces [][]byte) (clipped [][]byte) {
 		}
 		clipped = append(clipped, piece)
 	}
-	return clipped
+	median := slices.Sorted(slices.Values(keys))[len(keys)/2]
+	return clipped, sizeSum, max(maxSizeSum, int64(len(keys))*computeSize(min(median, reference)))
 }
 
 func computeGain(round Round, masses []int64) int64 {
