@@ -8,6 +8,7 @@
 package audit
 
 import (
+	"cmp"
 	"log/slog"
 	"sync"
 
@@ -28,15 +29,19 @@ type Options struct {
 	Secret [32]byte
 	// GetTable returns the certified table of an earlier round. It is called from any goroutine.
 	GetTable func(round uint64) (certificate.Table, error)
+	// MaxHistorySamples bounds the samples of earlier updates in memory, but the two newest rounds always keep
+	// theirs. 0 selects DefaultMaxHistorySamples.
+	MaxHistorySamples int
 	// Logger may be nil.
 	Logger *slog.Logger
 }
 
 // Auditor holds one node's history of updates. It and its rounds are safe for concurrent use.
 type Auditor struct {
-	secret          [32]byte
-	paidUpdates     paidUpdates
-	version1Digests version1Digests
+	secret            [32]byte
+	maxHistorySamples int
+	paidUpdates       paidUpdates
+	version1Digests   version1Digests
 
 	mutex     sync.Mutex
 	history   history
@@ -48,7 +53,10 @@ func Open(options Options) (_ *Auditor, err error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	a := &Auditor{secret: options.Secret, paidUpdates: paidUpdates{getTable: options.GetTable, logger: options.Logger}}
+	a := &Auditor{
+		secret: options.Secret, maxHistorySamples: cmp.Or(options.MaxHistorySamples, DefaultMaxHistorySamples),
+		paidUpdates: paidUpdates{getTable: options.GetTable, logger: options.Logger},
+	}
 	if a.version1Digests, err = loadVersion1Digests(options); err != nil {
 		return nil, err
 	}
@@ -84,8 +92,11 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 	r.weights, _ = r.sampler.readHomeState(options.Base.DecodeWeights)
 	r.momentum, r.momentumError = r.sampler.readHomeState(options.Base.DecodeMomentum)
 	for stripe := range layout.StripeCount {
-		probe, _ := quantizeBlocks(r.sampler.readState(stripe, options.Base.DecodeMomentum)).toProbe()
-		r.momentumProbes = append(r.momentumProbes, probe)
+		values := r.sampler.readState(stripe, options.Base.DecodeMomentum)
+		r.momentumProbes = append(r.momentumProbes, sync.OnceValue(func() sample {
+			probe, _ := quantizeBlocks(values).toProbe()
+			return probe
+		}))
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -108,6 +108,14 @@ func (f *fixture) generateUpdates() [][]float32 {
 	return updates
 }
 
+// generateGaussianUpdates returns one update per lab. They share no subspace, so they have no signal.
+func (f *fixture) generateGaussianUpdates() (updates [][]float32) {
+	for range f.config.Members {
+		updates = append(updates, f.generateNoise())
+	}
+	return updates
+}
+
 // combineVectors returns firstFactor times first plus secondFactor times second, which may be nil.
 func combineVectors(firstFactor float32, first []float32, secondFactor float32, second []float32) []float32 {
 	sum := slices.Clone(first)
@@ -115,6 +123,13 @@ func combineVectors(firstFactor float32, first []float32, secondFactor float32, 
 		if sum[index] *= firstFactor; second != nil {
 			sum[index] += secondFactor * second[index]
 		}
+	}
+	return sum
+}
+
+func sumVectors(vectors [][]float32) (sum []float32) {
+	for _, vector := range vectors {
+		sum = combineVectors(1, vector, 1, sum)
 	}
 	return sum
 }
@@ -227,10 +242,16 @@ func (f *fixture) runRound(updates [][]float32, expected map[int]Reason) *testRo
 }
 
 // runHonestRounds returns the updates of count rounds.
-func (f *fixture) runHonestRounds(count int) (rounds [][][]float32) {
+func (f *fixture) runHonestRounds(count int) [][][]float32 {
+	f.Helper()
+	return f.runRounds(count, f.generateUpdates)
+}
+
+// runRounds requires that no update of count rounds is refused, and returns the updates.
+func (f *fixture) runRounds(count int, generateUpdates func() [][]float32) (rounds [][][]float32) {
 	f.Helper()
 	for range count {
-		rounds = append(rounds, f.generateUpdates())
+		rounds = append(rounds, generateUpdates())
 		f.runRound(rounds[len(rounds)-1], nil)
 	}
 	return rounds

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// The two newest rounds keep their samples, and older ones as long as there are at most maxHistorySamples: 15 MB.
-	maxHistorySamples = 1850
+	// DefaultMaxHistorySamples takes 15 MB, and covers three rounds of 600 labs.
+	DefaultMaxHistorySamples = 1850
 	// momentumParticipant marks the outer momentum of a round's base model among its sources.
 	momentumParticipant = genesis.Participant(math.MaxUint32)
 )
@@ -130,11 +130,11 @@ func (h history) addRound(r *Round, table certificate.Table) history {
 	r.sampler.projectSigns(r.momentum, momentum.sketch[:])
 	record.addSource(momentum)
 	next.rounds = slices.Concat(h.rounds, []roundRecord{record})
-	next.dropOldSamples()
+	next.dropOldSamples(r.auditor.maxHistorySamples)
 	return next
 }
 
-func (h history) dropOldSamples() {
+func (h history) dropOldSamples(maxHistorySamples int) {
 	sampleCount := 0
 	for position := len(h.rounds) - 1; position >= 0; position-- {
 		record := &h.rounds[position]

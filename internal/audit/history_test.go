@@ -63,16 +63,20 @@ func TestNoisyReplaysAreRefusedAfterRestart(t *testing.T) {
 	f := newFixture(t, 10)
 	f.config.Settings.Audit.SketchRounds = 8
 	f.round = segmentRounds - 2
-	history := f.runHonestRounds(segmentRounds + 6)
-	if names, _ := f.fileSystem.ReadDir("audit"); slices.Contains(names, formatSegmentName(0)) {
-		t.Errorf("history files are %v, expected the first segment to be deleted", names)
+	history := f.runRounds(segmentRounds+6, f.generateGaussianUpdates)
+	if names, _ := f.fileSystem.ReadDir("audit"); len(names) != 3 || slices.Contains(names, formatSegmentName(0)) {
+		t.Errorf("history files are %v, expected the digests and the two segments after the first", names)
 	}
 	f.restartAuditor()
 
-	last, updates := len(history)-1, f.generateUpdates()
-	updates[2], updates[3] = f.addNoise(history[last-6][2], 1), f.addNoise(history[last][9], 0.1)
+	last, updates := len(history)-1, f.generateGaussianUpdates()
+	updates[2], updates[3] = f.addNoise(history[last-6][2], 1), f.addNoise(history[last][9], 0.3)
 	updates[4] = f.addNoise(history[0][4], 0.3) // Its sketch has expired.
-	f.runRound(updates, map[int]Reason{2: ReasonReplay, 3: ReasonReplay})
+	updates[0], updates[1] = history[0][0], history[0][5]
+	round := f.runRound(updates, map[int]Reason{0: ReasonExactReplay, 1: ReasonExactReplay, 2: ReasonReplay, 3: ReasonReplay})
+	if refusal := round.refusals[3]; refusal.Other != 9 || refusal.OtherRound != f.round-1 {
+		t.Errorf("refusal is %v, expected the source to be participant 9 in round %d", refusal, f.round-1)
+	}
 	if count := len(f.auditor.history.rounds); count > 9 {
 		t.Errorf("history holds %d rounds, expected at most 9", count)
 	}
@@ -82,7 +86,7 @@ func TestSamplesInMemoryAreBounded(t *testing.T) {
 	var h history
 	for round := range uint64(10) {
 		h.rounds = append(h.rounds, roundRecord{round: round, sources: slices.Repeat([]source{{sample: sample{}}}, 601)})
-		h.dropOldSamples()
+		h.dropOldSamples(DefaultMaxHistorySamples)
 	}
 	if first := slices.IndexFunc(h.rounds, func(record roundRecord) bool { return record.hasSamples() }); first != 7 {
 		t.Errorf("the oldest round with samples is %d, expected 7", first)
@@ -90,11 +94,16 @@ func TestSamplesInMemoryAreBounded(t *testing.T) {
 }
 
 func TestRoundAuditedAgainDoesNotMatchItself(t *testing.T) {
-	f := newFixture(t, 7)
-	base := f.state.Clone()
-	updates := f.runHonestRounds(3)[0]
-	f.state, f.round = base, 0
-	f.runRound(updates, nil)
+	for _, isRestarted := range []bool{false, true} {
+		f := newFixture(t, 7)
+		base := f.state.Clone()
+		updates := f.runHonestRounds(3)[0]
+		if isRestarted {
+			f.restartAuditor()
+		}
+		f.state, f.round = base, 0
+		f.runRound(updates, nil)
+	}
 }
 
 func TestUpdatesAfterARollbackMayResembleEarlierOnes(t *testing.T) {
@@ -110,14 +119,17 @@ func TestUpdatesAfterARollbackMayResembleEarlierOnes(t *testing.T) {
 
 func TestCorruptSketchesAreDiscarded(t *testing.T) {
 	f := newFixture(t, 7)
-	f.runHonestRounds(2)
+	f.round = segmentRounds - 3
+	history := f.runHonestRounds(3) // The last round is in the second segment.
 	name := "audit/" + formatSegmentName(1)
 	data, err := store.ReadFile(f.fileSystem, name)
 	f.requireNoError(err)
 	data[40] ^= 1
 	f.requireNoError(store.WriteFileAtomic(f.fileSystem, name, data))
 	f.restartAuditor()
-	f.runHonestRounds(1)
+	updates := f.generateUpdates()
+	updates[0], updates[1] = history[0][0], f.addNoise(history[2][1], 0.1)
+	f.runRound(updates, map[int]Reason{0: ReasonExactReplay, 1: ReasonReplay})
 }
 
 func TestIntegerSetMatchesMap(t *testing.T) {

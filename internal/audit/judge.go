@@ -36,11 +36,18 @@ const (
 	earlyRoundCount   = 4
 	minAgreement      = -0.015
 	minEarlyAgreement = 0.08
-	// The bounds of isTargeted in checkDirection.
+	// Near convergence an accepted sign flipper follows the momentum, which holds its own updates. It still shrinks the
+	// weights, with a cosine above maxShrinkage, while the typical update enlarges them, with one below -minGrowth.
+	maxShrinkage = 0.015
+	minGrowth    = 0.02
+	// Where the weights have stopped growing, some honest labs shrink them as much as the others enlarge them. So the
+	// mean cosine must reach minMeanGrowthShare of the typical one.
+	minMeanGrowthShare = 0.2
+	// The bounds of isTargeted.
 	minTargetedGap       = 0.05
 	minTargetedAgreement = -0.05
 	// maxSubtractionGap is how far the cosine to another lab's earlier update may be below 0 and below the typical lowest one.
-	maxSubtractionGap = 0.3
+	maxSubtractionGap = 0.2
 )
 
 // judgeEntry runs the checks for an approval. It is called in order of priority.
@@ -64,7 +71,7 @@ func (r *Round) judgeEntry(e *entry) *Refusal {
 	}
 	refusal := p.checkReplay(e)
 	if r.config.Settings.Audit.BehaviorChecks {
-		refusal = cmp.Or(refusal, p.checkSignal(e), p.checkDirection(e), p.checkSubtraction(e), r.checkConflict(e))
+		refusal = cmp.Or(refusal, p.checkSignal(e), p.checkDirection(e), p.checkGrowth(e), p.checkSubtraction(e), r.checkConflict(e))
 	}
 	return cmp.Or(refusal, r.checkCopy(e))
 }
@@ -113,12 +120,22 @@ func (p *population) checkSignal(e *entry) *Refusal {
 
 func (p *population) checkDirection(e *entry) *Refusal {
 	limit := -max(minOpposition, oppositionShare*p.direction)
-	// Labs that subtract one lab's updates from theirs turn the momentum against it. It then opposes their
-	// updates, but not the other labs'.
-	isTargeted := e.lowAgreement < e.agreement-minTargetedGap && e.agreement > minTargetedAgreement
 	// A lab whose data differs from the others' disagrees with them, but the model follows it too.
-	if p.hasDirection && e.getDirection() < limit && e.momentumCosine <= 0 && !isTargeted {
+	if p.hasDirection && e.getDirection() < limit && e.momentumCosine <= 0 && !e.isTargeted() {
 		return &Refusal{Reason: ReasonOpposed, Value: float32(e.getDirection()), Limit: float32(limit)}
+	}
+	return nil
+}
+
+// isTargeted reports whether an update opposes some labs' updates, but not the others'. Labs that subtract one lab's
+// updates from theirs turn the model against it in that way.
+func (c comparison) isTargeted() bool {
+	return c.lowAgreement < c.agreement-minTargetedGap && c.agreement > minTargetedAgreement
+}
+
+func (p *population) checkGrowth(e *entry) *Refusal {
+	if p.hasGrowth && e.weightCosine > maxShrinkage && e.agreement < 0 && !e.isNewcomer && !e.isTargeted() {
+		return &Refusal{Reason: ReasonOpposed, Value: float32(-e.weightCosine), Limit: -maxShrinkage}
 	}
 	return nil
 }

@@ -65,7 +65,7 @@ func (r *Round) measurePiece(participant genesis.Participant, stripe int, values
 	statistics := pieceStatistics{
 		stripe: uint8(stripe), blockCount: uint8(blockCount), repetition: float32(math.NaN()),
 		blockNorm: float32(float64(norm) / math.Sqrt(float64(r.layout.BlockCount(stripe)))),
-		direction: float32(probe.computeCosine(r.momentumProbes[stripe])),
+		direction: float32(probe.computeCosine(r.momentumProbes[stripe]())),
 	}
 	r.sampler.projectSigns(probe, statistics.sketch[:])
 	for _, earlier := range r.history.pieces[pieceKey{participant, statistics.stripe}] {

@@ -49,7 +49,9 @@ type population struct {
 	isRewindRare bool
 	// hasDirection reports that training has a direction to oppose.
 	hasDirection bool
-	hasConflict  bool
+	// hasGrowth reports that training enlarges the weights.
+	hasGrowth   bool
+	hasConflict bool
 }
 
 // ranking picks typical values of the statistics of a round's labs.
@@ -125,6 +127,12 @@ func (r *Round) measurePopulation() *population {
 	// If more labs oppose the others than can be attackers, honest ones do.
 	isSplit := labs.findByRank(labs.attackerBound, func(e *entry) float64 { return -e.getDirection() }) > minOpposition
 	p.hasDirection = p.direction > minOpposition && isCoherent && !isSplit
+	var weightCosineSum float64
+	for _, e := range labs.labs {
+		weightCosineSum += e.weightCosine
+	}
+	isGrowing := p.weightCosine < -minGrowth && weightCosineSum/float64(len(labs.labs)) < minMeanGrowthShare*p.weightCosine
+	p.hasGrowth = isGrowing && len(r.history.rounds) >= earlyRoundCount
 	p.hasConflict = p.detectConflict(labs)
 	return p
 }

@@ -25,9 +25,10 @@ type Round struct {
 	layout         codec.Layout
 	sampler        *sampler
 	history        history
-	// weights and momentum are the home samples of the base model, and momentumProbes is indexed by stripe.
+	// weights and momentum are the home samples of the base model.
 	weights, momentum sample
-	momentumProbes    []sample
+	// momentumProbes is indexed by stripe, and lazy because a drawn holder audits few stripes.
+	momentumProbes []func() sample
 	// momentumError is what rounding took from momentum. It has enough signal to pass a replayed aggregate.
 	momentumError sample
 

@@ -22,6 +22,66 @@ func TestInvalidUpdatesAreRefusedAtOnce(t *testing.T) {
 	f.requireRefusals(round, map[int]Reason{0: ReasonMalformed, 1: ReasonMalformed, 2: ReasonStaleBase})
 }
 
+func TestIndependentUpdatesPass(t *testing.T) { newFixture(t, 24).runHonestRounds(30) }
+
+func TestFirstRoundBoundsTheNorm(t *testing.T) {
+	f := newFixture(t, 10)
+	updates := f.generateGaussianUpdates()
+	for lab, factor := range []float32{38, 38, 38, 0, 0.25, 26} {
+		updates[lab] = combineVectors(factor, updates[lab], 0, nil)
+	}
+	round := f.runRound(updates, map[int]Reason{0: ReasonNormTooLarge, 1: ReasonNormTooLarge, 2: ReasonNormTooLarge, 3: ReasonNormTooSmall})
+	if refusal := round.refusals[1]; math.Abs(float64(refusal.Value)-38) > 3 || refusal.Limit != 32 {
+		t.Errorf("refusal is %v, expected a ratio near 38 and a limit of 32", refusal)
+	}
+}
+
+func TestAggregateReplayIsRefused(t *testing.T) {
+	f := newFixture(t, 10)
+	history, updates := f.runHonestRounds(2), f.generateUpdates()
+	updates[5], updates[6] = combineVectors(0.3, sumVectors(history[0]), 0, nil), combineVectors(0.3, sumVectors(history[1]), 0, nil)
+	// The newest aggregate is not one source, but a combination of two momenta.
+	f.runRound(updates, map[int]Reason{5: ReasonAggregateReplay, 6: ReasonMixture})
+}
+
+// The first updates of a transformer are much alike, and an opposed update must not make them look like copies.
+func TestSimilarHonestUpdatesAreNotCopies(t *testing.T) {
+	for publisherCount, expected := range map[int]map[int]Reason{2: nil, 4: {3: ReasonOpposed}} {
+		f := newFixture(t, 4)
+		shared, updates := f.generateUpdates()[0], [][]float32{}
+		for _, sign := range []float32{1, 1, 1, -1}[:publisherCount] {
+			updates = append(updates, combineVectors(sign, shared, 0.2, f.generateNoise()))
+		}
+		f.runRound(updates, expected)
+	}
+}
+
+func TestPieceAfterTheApprovalIsAudited(t *testing.T) {
+	const lateStripe = 3
+	f := newFixture(t, 10)
+	last, updates := f.runHonestRounds(1)[0], f.generateUpdates()
+	updates[1] = replaceStripe(updates[1], lateStripe, combineVectors(-0.3, sumVectors(last), 0, nil))
+	updates[2] = replaceStripe(updates[2], lateStripe, combineVectors(10, updates[2], 0, nil))
+	round := f.openRound()
+	deliverStripe := func(stripe int) {
+		for participant, update := range updates {
+			header, pieces := f.encodeUpdate(participant, update)
+			round.recordVerdicts(round.AddPiece(header, stripe, pieces[stripe]))
+		}
+	}
+	for stripe := range f.homeStripes.All() {
+		deliverStripe(stripe)
+	}
+	if round.recordVerdicts(round.Flush()); len(round.isApproved) != len(updates) {
+		t.Fatalf("refusals by the home stripes are %v, expected none", round.refusals)
+	}
+	deliverStripe(lateStripe)
+	f.requireRefusals(round, map[int]Reason{1: ReasonUnevenStripe, 2: ReasonNormTooLarge})
+	if !round.endorsed[0].Contains(lateStripe) || (round.endorsed[1] | round.endorsed[2]).Contains(lateStripe) {
+		t.Errorf("the endorsed stripes are %b, expected stripe %d for lab 0 and not for labs 1 and 2", round.endorsed, lateStripe)
+	}
+}
+
 func TestOnlyApprovalsWaitForFlush(t *testing.T) {
 	f := newFixture(t, 10)
 	f.runHonestRounds(4)
@@ -61,13 +121,7 @@ func TestChangeThatAllLabsShareRefusesNone(t *testing.T) {
 		}
 		f.runRound(updates, nil)
 	}
-	for range 3 {
-		updates := f.generateUpdates()
-		for lab := range updates {
-			updates[lab] = f.generateNoise()
-		}
-		f.runRound(updates, nil)
-	}
+	f.runRounds(3, f.generateGaussianUpdates)
 }
 
 func TestUnusualHonestLabsAreApproved(t *testing.T) {
@@ -123,6 +177,41 @@ func TestSignFlipIsRefusedInTheFirstRound(t *testing.T) {
 	f.runRound(updates, map[int]Reason{3: ReasonOpposed})
 }
 
+func TestUpdateThatShrinksGrowingWeights(t *testing.T) {
+	for name, test := range map[string]struct {
+		// An update adds factor times the weights to independent values of a hundredth of their norm.
+		majorityFactor, minorityFactor float32
+		expected                       map[int]Reason
+	}{
+		"sign flip":                {-0.0008, 0.0008, map[int]Reason{0: ReasonOpposed, 1: ReasonOpposed, 2: ReasonOpposed}},
+		"all labs shrink":          {0.0008, 0.0008, nil},
+		"minority balances growth": {-0.0004, 0.0009, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSizedFixture(t, 10, 1<<16, testStripeCount)
+			last, updates := f.runRounds(earlyRoundCount, f.generateGaussianUpdates)[earlyRoundCount-1], f.generateGaussianUpdates()
+			common := f.generateNoise()
+			for lab, update := range updates {
+				factor, sign := test.majorityFactor, float32(1)
+				if lab < 3 {
+					factor, sign = test.minorityFactor, -1
+				}
+				// Each lab follows the momentum, which holds its previous update.
+				update = combineVectors(1, combineVectors(1, update, 0.3, last[lab]), 0.1*sign, common)
+				updates[lab] = combineVectors(1, update, factor, f.state.Weights())
+			}
+			f.runRound(updates, test.expected)
+		})
+	}
+}
+
+func TestSubtractionOfHalfAnUpdateIsRefused(t *testing.T) {
+	f := newFixture(t, 25)
+	last, updates := f.runHonestRounds(5)[4], f.generateUpdates()
+	updates[0] = combineVectors(1, updates[0], -0.5, last[15])
+	f.runRound(updates, map[int]Reason{0: ReasonSubtraction})
+}
+
 func TestAttackersSetNoBoundWhileHonestLabsAreAbsent(t *testing.T) {
 	f := newFixture(t, 10)
 	f.runHonestRounds(2)
@@ -152,6 +241,11 @@ func TestSeedAndNotArrivalOrderChoosesAmongNearIdenticalUpdates(t *testing.T) {
 		winner := slices.Min(slices.Collect(maps.Keys(first.isApproved)))
 		delete(expected, winner)
 		winCounts[winner]++
+		for lab, refusal := range first.refusals {
+			if int(refusal.Other) != winner {
+				t.Errorf("refusal of lab %d is %v, expected a copy of participant %d", lab, refusal, winner)
+			}
+		}
 		for range 3 {
 			f.round--
 			f.requireRefusals(f.auditRound(updates), expected)
@@ -166,11 +260,7 @@ func TestPoisonInOneStripeIsNeverEndorsed(t *testing.T) {
 	for stripe := range testStripeCount {
 		f := newFixture(t, 10)
 		last, updates := f.runHonestRounds(1)[0], f.generateUpdates()
-		sum := last[0]
-		for _, update := range last[1:] {
-			sum = combineVectors(1, sum, 1, update)
-		}
-		updates[0] = replaceStripe(updates[0], stripe, combineVectors(-0.3, sum, 0, nil))
+		updates[0] = replaceStripe(updates[0], stripe, combineVectors(-0.3, sumVectors(last), 0, nil))
 		updates[1] = replaceStripe(updates[1], stripe, combineVectors(10, updates[1], 0, nil))
 		updates[2] = replaceStripe(updates[2], stripe, last[2])
 		round := f.runRound(updates, map[int]Reason{0: ReasonUnevenStripe, 1: ReasonNormTooLarge, 2: ReasonPartialReplay})
