@@ -57,7 +57,8 @@ func (s *snapshot) startRun(options Options, testCase Case, firstAttackRound uin
 	settings := map[string]any{"stripes": options.StripeCount}
 	attackRun, err := newRun(networkOptions{
 		Tensors: s.recipe.ListTensors(), Weights: s.recipe.BuildInitialWeights(), LabCount: options.LabCount, Seed: s.recipe.Seed,
-		AttackerCount: options.countAttackers(), Censor: options.Censor, Defense: testCase.Defense, Settings: settings,
+		FullNodeCount: options.FullNodeCount, AttackerCount: options.countAttackers(), Censor: options.Censor,
+		Defense: testCase.Defense, Settings: settings,
 	}, testCase.Attack, firstAttackRound)
 	if err != nil {
 		return nil, err

@@ -22,7 +22,7 @@ type roundAudit struct {
 // decideRound audits the submissions and returns the decision table.
 func (n *network) decideRound(submissions []*submission) (certificate.Table, error) {
 	a := &roundAudit{
-		network: n, holders: availability.NewRoundLayout(certificate.RoundContext{Config: n.config, Round: n.round, Seed: n.state.Hash()}),
+		network: n, holders: n.buildHolderLayout(),
 		rounds: make([]*audit.Round, len(n.auditors)), submissions: make([]*submission, n.options.LabCount),
 	}
 	for _, update := range submissions {
@@ -96,7 +96,7 @@ func (a *roundAudit) isAccepted(update *submission) bool {
 	}
 	attackersAgree, approvalCount := update.isForged || !a.options.Censor, 0
 	if attackersAgree {
-		approvalCount = a.options.AttackerCount
+		approvalCount = a.holders.NodeCount() - len(a.rounds)
 	}
 	for _, verdict := range update.verdicts {
 		if verdict.IsApproved {

@@ -21,6 +21,8 @@ type Options struct {
 	Seeds    []uint64  `json:"seeds"`
 
 	LabCount int `json:"labs"`
+	// FullNodeCount is the number of full nodes that audit the labs' updates. 0 selects LabCount.
+	FullNodeCount int `json:"full_nodes"`
 	// AttackerShare is the share of the labs that attack. They are also full nodes that endorse everything.
 	AttackerShare float64 `json:"attacker_share"`
 	// Censor has the attackers endorse only forged updates.
@@ -41,6 +43,8 @@ func (o Options) Validate() error {
 	switch {
 	case o.LabCount < genesis.MinFullNodes || o.LabCount > genesis.MaxMembers:
 		return fmt.Errorf("labs is %d, expected %d to %d", o.LabCount, genesis.MinFullNodes, genesis.MaxMembers)
+	case o.FullNodeCount != 0 && (o.FullNodeCount < o.LabCount || o.FullNodeCount > genesis.MaxMembers):
+		return fmt.Errorf("full nodes is %d, expected 0, or %d to %d", o.FullNodeCount, o.LabCount, genesis.MaxMembers)
 	case !(o.AttackerShare >= 0 && o.AttackerShare < 0.5):
 		return fmt.Errorf("attacker share is %v, expected at least 0 and less than 0.5", o.AttackerShare)
 	case o.StripeCount < 0 || o.StripeCount > genesis.MaxStripes:
@@ -91,8 +95,8 @@ func Run(ctx context.Context, options Options, onProgress func(finishedCount, to
 		}
 	}
 
-	// A run's memory grows with the square of the lab count, and a large run uses all cores by itself.
-	group.SetLimit(max(1, min(runtime.GOMAXPROCS(0), 200_000/(options.LabCount*options.LabCount))))
+	// A run's memory grows with labs times full nodes, and a large run uses all cores by itself.
+	group.SetLimit(max(1, min(runtime.GOMAXPROCS(0), 200_000/(options.LabCount*max(options.LabCount, options.FullNodeCount)))))
 	var mutex sync.Mutex
 	finishedCount := 0
 	for index := range report.Results {

@@ -47,6 +47,29 @@ func TestLabelFlippersAreExcludedOnceTheyConflict(t *testing.T) {
 	}
 }
 
+func TestFewLabsAreAuditedByDrawnHoldersOf600FullNodes(t *testing.T) {
+	options := testOptions
+	options.LabCount, options.FullNodeCount, options.StripeCount, options.ParameterCount = 4, 600, 0, 12_000
+	start, err := newSnapshot(options, DataIID, 7)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := start.startRun(options, Case{Attack: attackStaleBase, Defense: DefenseFull}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	outcomes, err := r.trainRound(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if holders := r.buildHolderLayout(); !holders.IsDrawn() || holders.NodeCount() != 600 {
+		t.Errorf("the ring has %d nodes and IsDrawn is %v, expected 600 and true", holders.NodeCount(), holders.IsDrawn())
+	}
+	if !outcomes[0].Accepted || outcomes[3].Accepted || outcomes[3].Refusals[attackStaleBase] != 450 {
+		t.Errorf("outcomes are %v, expected lab 0 to be accepted and lab 3 to be refused by 450 nodes", outcomes)
+	}
+}
+
 func TestReportShowsTheDamageWithoutAudit(t *testing.T) {
 	options := testOptions
 	options.Attacks, options.Defenses = []string{"inner_product"}, []Defense{DefenseOff, DefenseFull}

@@ -20,12 +20,18 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
+// minDrawnStripeCount is the smallest stripe count at which 600 full nodes draw their holders.
+const minDrawnStripeCount = 5
+
 // networkOptions configures newNetwork.
 type networkOptions struct {
 	Tensors []genesis.Tensor `json:"-"`
 	// Weights is the parameter vector of round 0.
 	Weights  []float32 `json:"-"`
 	LabCount int       `json:"labs"`
+	// FullNodeCount, if above LabCount, has a roster of that many full nodes audit the labs' updates. The same share of
+	// them is faulty as of the labs. The bounds of the audit and the aggregate still count LabCount members.
+	FullNodeCount int `json:"full_nodes"`
 	// Seed selects the holder orders and the nodes' private samples.
 	Seed uint64 `json:"seed"`
 	// Settings overrides the default genesis settings.
@@ -37,14 +43,15 @@ type networkOptions struct {
 	Defense Defense `json:"audit"`
 }
 
-// network is the product's codec, audit, accept rule, aggregate and outer step in one process. Every lab is a full node.
+// network is the product's codec, audit, accept rule, aggregate and outer step in one process.
 type network struct {
 	options networkOptions
-	config  *genesis.Config
-	layout  codec.Layout
-	state   *model.State
-	round   uint64 // The last completed round.
-	tables  map[uint64]certificate.Table
+	// config has the labs as its members, and holderConfig the full nodes.
+	config, holderConfig *genesis.Config
+	layout               codec.Layout
+	state                *model.State
+	round                uint64 // The last completed round.
+	tables               map[uint64]certificate.Table
 	// auditors holds one auditor per honest node, or none if the audit is disabled.
 	auditors []*audit.Auditor
 }
@@ -79,25 +86,40 @@ func newNetwork(options networkOptions) (*network, error) {
 	if err := errors.Join(settings.Override(options.Settings), settings.Validate()); err != nil {
 		return nil, err
 	}
-	n.config = testnetwork.New(options.LabCount, options.LabCount, func(file *genesis.File) {
-		file.Name = fmt.Sprint("matrix-", options.Seed)
-		file.Model.Tensors, file.Settings = options.Tensors, settings
-	}).Config
+	nodeCount := max(options.FullNodeCount, options.LabCount)
+	if nodeCount > options.LabCount && settings.Stripes == 0 {
+		settings.Stripes = max(availability.GetStripeCount(options.buildConfig(nodeCount, settings)), minDrawnStripeCount)
+	}
+	n.config, n.holderConfig = options.buildConfig(options.LabCount, settings), options.buildConfig(nodeCount, settings)
 	n.layout = availability.GetCodecLayout(n.config)
 	if options.Defense != DefenseOff {
-		n.auditors = make([]*audit.Auditor, options.LabCount-options.AttackerCount)
+		n.auditors = make([]*audit.Auditor, nodeCount-options.AttackerCount*nodeCount/options.LabCount)
 	}
 	for node := range n.auditors {
 		secret := signing.Sum(signing.Message(nil).Uint64(options.Seed).Uint32(uint32(node)))
 		n.auditors[node], err = audit.Open(audit.Options{
 			FS: store.NewMemoryFS(), Directory: "audit", Secret: secret,
 			GetTable: func(round uint64) (certificate.Table, error) { return n.tables[round], nil },
+			// Samples expire after as many rounds as if every full node published. A round has one more, of the momentum.
+			MaxHistorySamples: audit.DefaultMaxHistorySamples * (options.LabCount + 1) / (nodeCount + 1),
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
 	return n, nil
+}
+
+func (o networkOptions) buildConfig(memberCount int, settings genesis.Settings) *genesis.Config {
+	return testnetwork.New(memberCount, memberCount, func(file *genesis.File) {
+		file.Name = fmt.Sprint("matrix-", o.Seed)
+		file.Model.Tensors, file.Settings = o.Tensors, settings
+	}).Config
+}
+
+// buildHolderLayout returns the holders of round n.round.
+func (n *network) buildHolderLayout() *availability.Layout {
+	return availability.NewRoundLayout(certificate.RoundContext{Config: n.holderConfig, Round: n.round, Seed: n.state.Hash()})
 }
 
 func (n *network) encodeUpdates(updates [][]float32) ([]*submission, error) {

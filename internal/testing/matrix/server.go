@@ -56,7 +56,9 @@ func Serve(ctx context.Context, requests io.Reader, replies io.Writer) error {
 }
 
 func (s startRequest) startRun() (_ *run, err error) {
-	options := Options{LabCount: s.LabCount, AttackerShare: float64(s.AttackerCount) / float64(s.LabCount), RoundCount: 1}
+	options := Options{
+		LabCount: s.LabCount, FullNodeCount: s.FullNodeCount, AttackerShare: float64(s.AttackerCount) / float64(s.LabCount), RoundCount: 1,
+	}
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
