@@ -15,7 +15,7 @@ type resolution struct {
 	// judgeCounts counts the creators with an approval or a refusal.
 	judgeCounts []lattice.Counter
 
-	// pieceCounts holds the number of pieces that each creator endorses.
+	// pieceCounts holds CountEndorsedPieces of each creator.
 	pieceCounts []int
 
 	// hasNewVerdicts says that refreshResolved has work to do.
@@ -99,13 +99,15 @@ func (r *Round) countEndorsement(creator int, stripes availability.StripeSet, be
 	if stripes == 0 {
 		return
 	}
+	// Every creator fetches the home stripe of a drawn ring first, so that would hide a slow one.
+	stripeCount := (stripes &^ (r.layout.HomeStripes(creator) &^ r.layout.SureStripes(creator))).Count()
 	for index, word := range after {
 		if added := word &^ before.Word(index); added != 0 {
 			r.isCounterLoaded = false
 			for stripe := range stripes.All() {
 				r.uncounted[stripe][index] |= added
 			}
-			r.pieceCounts[creator] += stripes.Count() * bits.OnesCount64(added)
+			r.pieceCounts[creator] += stripeCount * bits.OnesCount64(added)
 			r.ready.Progressed[index] |= added
 		}
 	}
@@ -175,5 +177,5 @@ func (r *Round) EnoughEndorsed(stripe int) lattice.Bits {
 	return r.refreshStripe(stripe)
 }
 
-// CountEndorsedPieces returns the number of pairs of an update and a stripe that creator endorses.
+// CountEndorsedPieces returns the number of pairs of an update and a stripe that creator endorses, except for a home stripe that is not a sure one.
 func (r *Round) CountEndorsedPieces(creator int) int { return r.pieceCounts[creator] }

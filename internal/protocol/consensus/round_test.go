@@ -101,6 +101,30 @@ func TestFlushSendsAnIncompleteBatchOfVerdicts(t *testing.T) {
 	}
 }
 
+func TestHomeStripeOfADrawnRingIsNoProgress(t *testing.T) {
+	drawRing := func(options *Options) {
+		options.Round = 2
+		options.Layout = availability.NewRoundLayout(options.RoundContext)
+	}
+	c := newCluster(t, 31, 31, drawRing, func(file *genesis.File) {
+		file.Settings.Stripes, file.Settings.HolderSecurityBits, file.Settings.HolderWarmupRounds = 32, 1, 0
+	})
+	layout := c.nodes[0].layout
+	if !layout.IsDrawn() {
+		t.Fatal("the ring is not drawn")
+	}
+	c.judge = func(node *testNode, header certificate.Header) {
+		node.accept(c.now, header, layout.SureStripes(node.self)|layout.HomeStripes(node.self))
+	}
+	c.publish(31)
+	c.runUntil(time.Second)
+	for creator := range c.nodes {
+		if count, expected := c.nodes[0].CountEndorsedPieces(creator), 31*layout.SureStripes(creator).Count(); count != expected {
+			t.Errorf("creator %d has %d pieces, expected %d", creator, count, expected)
+		}
+	}
+}
+
 func TestSmallestChangeIsDecided(t *testing.T) {
 	c := newCluster(t, 4, 4, nil)
 	var expected certificate.Change

@@ -28,6 +28,9 @@ func (r *Round) checkDeliveries(now time.Duration) {
 	graceEnd, _ := r.Consensus.GraceEnd()
 	interval, timeout, deliveryTimeout := r.timing.TransferPoll(), r.timing.ProgressTimeout(), r.timing.DeliveryTimeout()
 	earliestEnd, latestEnd := closedAt-r.timing.HeaderSpread()+deliveryTimeout, graceEnd-r.timing.Grace()+deliveryTimeout
+	if count := r.Consensus.Resolved().Count(); count != r.resolvedCount {
+		r.resolvedCount, r.resolvedAt = count, now
+	}
 	r.starvedChunks = 0
 	for index := range r.entries {
 		e, missing := &r.entries[index], r.missing[index]
@@ -44,7 +47,9 @@ func (r *Round) checkDeliveries(now time.Duration) {
 			}
 		case stateRevealed:
 			isTooSlow := isClosed && now >= max(min(e.headerAt+r.getUploadTimeout(e.stored, missing), latestEnd), earliestEnd)
-			e.hasTimedOut = missing != 0 && ((isStalled && e.starvedFor >= timeout/3) || (isTooSlow && e.starvedFor >= timeout))
+			// While updates are being resolved, busier holders may still reach this one's other stripes.
+			isOverdue := missing&(r.heldChunks|r.homeChunks) != 0 || (missing != 0 && now >= r.resolvedAt+r.timing.HolderTimeout())
+			e.hasTimedOut = isOverdue && ((isStalled && e.starvedFor >= timeout/3) || (isTooSlow && e.starvedFor >= timeout))
 		}
 		isAwaited := e.state == stateAccepted || (e.state == stateRevealed && !e.hasTimedOut)
 		if isAwaited && min(e.starvedFor, now-e.progressAt) >= r.timing.ChunkTimeout()/2 {

@@ -49,6 +49,19 @@ func TestUnendorsedStripeTimesOutUnlessAReliableHolderOffersIt(t *testing.T) {
 	}
 }
 
+func TestUnendorsedStripeDoesNotTimeOutWhileOtherUpdatesAreResolved(t *testing.T) {
+	f, _ := newHolder(t)
+	f.closeRound(lightLab)
+	f.storeChunks(sureChunks, lightLab)
+	for lab := range 10 {
+		f.dag.resolved.Add(lab)
+		f.advance(time.Second)
+	}
+	f.requireUnavailable()
+	f.advance(time.Second)
+	f.requireUnavailable(lightLab)
+}
+
 func TestDrippingLabTimesOutAfterTheDeliveryTimeout(t *testing.T) {
 	f := newFixture(t, true, 10)
 	f.connect(lightLab)

@@ -172,6 +172,20 @@ func TestLinkRateIsMeasuredOnlyWhileMostUpdatesAreIncomplete(t *testing.T) {
 	}
 }
 
+func TestNextRoundStartsWithTheMeasuredRateUnlessItIsThatOfAnOutage(t *testing.T) {
+	for deliveredCount := range 2 {
+		f, peer := newHolder(t)
+		labs := f.listLightLabs(32)
+		f.addHeaders(labs...)
+		f.announce(peer, 0xf800, labs...)
+		f.runBacklog(14*time.Second, peer, deliveredCount)
+		first, second := f.machine.OpenRound(f.now, f.RoundOptions), f.machine.OpenRound(f.now, f.RoundOptions)
+		if (first.linkMbit < 21) != (deliveredCount > 0) || second.linkMbit != 1000 {
+			t.Errorf("%d chunks per 100 ms: the next rounds start with %v and %v Mbit/s", deliveredCount, first.linkMbit, second.linkMbit)
+		}
+	}
+}
+
 func TestSlowSourceDelaysNoLaterPriority(t *testing.T) {
 	f, fast := newHolder(t)
 	slow, labs := f.getPeerAt(13), f.listLightLabs(20)

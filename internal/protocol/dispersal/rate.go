@@ -9,6 +9,8 @@ import (
 const (
 	// The link rate is the nominal one, unless the highest measured download rate is below minNominalShare of that.
 	minNominalShare = 0.5
+	// The next round starts with a rate that rests on minSampleCount samples. Fewer may be those of an outage.
+	minSampleCount = 4
 	// groupDuration is the time that the sure pieces of one group of updates take at the link rate.
 	groupDuration = 18 * time.Second
 )
@@ -17,30 +19,35 @@ const (
 // At other times the labs limit the rate, and not the link.
 type rateMeter struct {
 	intervalStart machine.Deadline
-	chunkCount    int
+	// sampleCount counts the intervals in which chunks arrived.
+	chunkCount, sampleCount int
+	peakMbit                float64
 }
 
 func (r *Round) measureLinkRate(now time.Duration) {
-	start, isRunning := r.meter.intervalStart.Get()
+	meter := &r.meter
+	start, isRunning := meter.intervalStart.Get()
 	switch {
 	case r.isMinority(len(r.queue)):
-		r.meter = rateMeter{}
+		meter.intervalStart.Clear()
 	case !isRunning:
-		r.meter = rateMeter{intervalStart: machine.At(now)}
+		meter.intervalStart, meter.chunkCount = machine.At(now), 0
 	case now >= start+r.timing.ProgressTimeout():
 		// One more chunk keeps the rate positive.
-		mbit := float64((r.meter.chunkCount+1)*r.Geometry.ChunkBytes) * 8 / float64((now - start).Microseconds())
-		r.machine.measuredMbit = max(r.machine.measuredMbit, mbit)
-		r.meter = rateMeter{intervalStart: machine.At(now)}
-		r.applyLinkRate()
+		meter.peakMbit = max(meter.peakMbit, float64((meter.chunkCount+1)*r.Geometry.ChunkBytes)*8/float64((now-start).Microseconds()))
+		if meter.sampleCount += min(meter.chunkCount, 1); meter.sampleCount >= minSampleCount {
+			r.machine.measuredMbit = meter.peakMbit
+		}
+		meter.intervalStart, meter.chunkCount = machine.At(now), 0
+		r.applyLinkRate(meter.peakMbit)
 	}
 }
 
 // applyLinkRate adopts the measured rate, or else the nominal one, and cuts the order of the updates into groups.
-func (r *Round) applyLinkRate() {
+func (r *Round) applyLinkRate(measuredMbit float64) {
 	r.linkMbit = r.Config.Settings.LinkMbit
-	if measured := r.machine.measuredMbit; measured > 0 && measured < minNominalShare*r.linkMbit {
-		r.linkMbit = measured
+	if measuredMbit > 0 && measuredMbit < minNominalShare*r.linkMbit {
+		r.linkMbit = measuredMbit
 	}
 	groupCount := min(int(r.estimateTransferTime(r.Layout.SureDepth(), r.linkMbit)/groupDuration)+1, r.labCount)
 	for position, participant := range r.order {

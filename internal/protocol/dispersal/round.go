@@ -120,6 +120,9 @@ type Round struct {
 	publication *publication
 	// starvedChunks holds the chunk indexes for which the neighbours are no source.
 	starvedChunks update.ChunkSet
+	// resolvedAt is when the number of resolved updates became resolvedCount.
+	resolvedCount int
+	resolvedAt    time.Duration
 	// flushedChunks holds the held chunks at each Ready.FlushVerdicts so far.
 	flushedChunks         update.ChunkSet
 	hasFlushed, isDecided bool
@@ -138,8 +141,7 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	r.creator, _ = r.Config.CreatorIndex(r.Self)
 	r.labCount = len(r.order)
 	r.groupPriorities = make([]priority, memberCount)
-	r.applyLinkRate()
-	m.measuredMbit = 0
+	r.applyLinkRate(machine.Take(&m.measuredMbit))
 	r.transferLead = r.computeTransferLead()
 	if r.isFull() {
 		r.initializeHolders()
