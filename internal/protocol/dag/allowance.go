@@ -33,16 +33,15 @@ func (b *Buffer) isOverAllowance(c *candidate) bool {
 }
 
 // shareAllowance accounts for the time since the last scan.
-func (b *Buffer) shareAllowance(elapsed scanInterval) {
+func (b *Buffer) shareAllowance(elapsed, stalledFor time.Duration) {
 	leadingCount := 0
 	for _, height := range b.graph.heights {
 		if height >= eventBurst+b.commonHeight {
 			leadingCount++
 		}
 	}
-	share := maxLeadingCreators / float64(max(leadingCount, 1))
-	earned := time.Duration(elapsed.integrateRate(share, min(share*elapsed.stallFactor, maxCatchUpFactor)) * float64(time.Second))
-	b.withheldTime = max(b.withheldTime+elapsed.total-earned, 0)
+	share := min(b.getRateFactor(stalledFor)*maxLeadingCreators/float64(max(leadingCount, 1)), maxCatchUpFactor)
+	b.withheldTime = max(b.withheldTime+time.Duration((1-share)*float64(elapsed)), 0)
 }
 
 // countHeight takes each first-branch event.

@@ -9,6 +9,8 @@ type Ancestry struct {
 	// marks is indexed by Event.Index.
 	marks   []ancestryMark
 	visited []*Event
+	// exceededCosts holds the limits that events have exceeded since the set last changed.
+	exceededCosts map[*Event]int
 }
 
 type ancestryMark uint8
@@ -22,7 +24,9 @@ const (
 )
 
 // NewAncestry returns an empty Ancestry.
-func NewAncestry(graph *Graph) *Ancestry { return &Ancestry{graph: graph} }
+func NewAncestry(graph *Graph) *Ancestry {
+	return &Ancestry{graph: graph, exceededCosts: map[*Event]int{}}
+}
 
 // Reset makes the set the ancestors of ownTip, which may be nil, and which
 // descends from the ownTip of every earlier call.
@@ -40,8 +44,22 @@ func (a *Ancestry) Contains(event *Event) bool {
 	return event == nil || int(event.Index) < len(a.marks) && a.marks[event.Index] != markNone
 }
 
+// overloadCostShift is the number of doublings of a cost limit that an overloaded node ignores.
+const overloadCostShift = 14
+
 // Add adds event and its ancestors, unless more than maxCost of the new ones are known forkers' events.
-func (a *Ancestry) Add(event *Event, maxCost int) bool { return a.extend(event, maxCost, markFollowed) }
+//
+// Callers double maxCost while the round stalls. If the cause is overload, following a bomb makes every overloaded
+// node fetch it. So an overloaded node goes beyond one request per forker only overloadCostShift doublings later.
+func (a *Ancestry) Add(event *Event, maxCost int) bool {
+	if g := a.graph; g.buffer != nil && g.buffer.isOverloaded() {
+		maxCost = max(min(maxCost, fetchBurst+maxBranchLength*g.forkerCount), maxCost>>overloadCostShift)
+	}
+	if exceeded, isKnown := a.exceededCosts[event]; isKnown && maxCost <= exceeded {
+		return false
+	}
+	return a.extend(event, maxCost, markFollowed)
+}
 
 func (a *Ancestry) extend(event *Event, maxCost int, mark ancestryMark) bool {
 	g := a.graph
@@ -72,7 +90,9 @@ func (a *Ancestry) extend(event *Event, maxCost int, mark ancestryMark) bool {
 		}
 	}
 	if cost > maxCost {
-		mark = markNone
+		mark, a.exceededCosts[event] = markNone, maxCost
+	} else {
+		clear(a.exceededCosts)
 	}
 	for _, event := range a.visited {
 		a.marks[event.Index] = mark

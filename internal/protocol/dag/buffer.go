@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -271,9 +270,7 @@ func (b *Buffer) insert(c *candidate, source int) error {
 	pending := &pendingEvent{candidate: c, source: source, receivedAt: b.now, updatedAt: b.now}
 	isBlocked, err := b.attemptAdmission(pending)
 	if isBlocked {
-		if len(b.byHash) == 0 {
-			b.nextScanAt = b.now + timing.PendingScanInterval
-		}
+		b.startScans()
 		b.byHash[c.Hash], b.order = pending, append(b.order, pending)
 		b.pendingBytes[c.Creator] += c.getPendingSize()
 		if missing != nil {

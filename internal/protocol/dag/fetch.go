@@ -13,13 +13,10 @@ const (
 	// known to have forked, whose event needs them. The budget is a rate and never a
 	// cap, because an honest event's ancestors must stay fetchable. The rate starts at
 	// baseFetchRate per second, which the blocked creators share equally, and doubles with
-	// each timing.StallStep that the round is stalled, up to maxFetchRate. Honest creators mostly
+	// each timing.StallStep that the round is stalled, up to timing.MaxHeadroom. Honest creators mostly
 	// need the same events, so each pays for few of them.
 	baseFetchRate = 8
-	maxFetchRate  = 4000
-	// maxOverloadedFetchRate replaces maxFetchRate while the node is short of CPU.
-	maxOverloadedFetchRate = 1000
-	fetchBurst             = 8
+	fetchBurst    = 8
 	// The blocked creators share sharedBurstCount further bursts, each enough for one honest event.
 	sharedBurstCount = 2
 )
@@ -61,13 +58,21 @@ type fetcher struct {
 	creators                            []creatorFetchState
 	scanNumber                          int
 	lastScanAt, nextScanAt, nextSweepAt time.Duration
-	// overloadDebt is the coming time that counts as overloaded.
-	overloadDebt time.Duration
-	requests     requestBuilder
+	headroom                            time.Duration
+	overloadedUntil                     time.Duration
+	isMeasuringHeadroom                 bool
+	requests                            requestBuilder
 }
 
 func newFetcher(creatorCount int) fetcher {
-	return fetcher{creators: make([]creatorFetchState, creatorCount)}
+	return fetcher{creators: make([]creatorFetchState, creatorCount), headroom: timing.MaxHeadroom}
+}
+
+// startScans precedes whatever makes needsScans true.
+func (b *Buffer) startScans() {
+	if !b.needsScans() {
+		b.nextScanAt = b.now + timing.PendingScanInterval
+	}
 }
 
 func (b *Buffer) requestScan() {
@@ -76,18 +81,23 @@ func (b *Buffer) requestScan() {
 }
 
 // NextTick returns when Tick is next due.
-func (b *Buffer) NextTick() (time.Duration, bool) { return b.nextScanAt, b.Len() > 0 }
+func (b *Buffer) NextTick() (time.Duration, bool) { return b.nextScanAt, b.needsScans() }
 
 // Tick admits what has become admissible, drops expired events and returns the
 // requests that are due. stalledFor is how long the round has made no progress since its deadline.
 func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 	b.setTime(now)
 	b.drainQueue()
-	if b.Len() == 0 || now < b.nextScanAt {
+	if stalledFor > 0 && b.graph.forkerCount > 0 {
+		b.startScans()
+		b.isMeasuringHeadroom = true
+	}
+	if !b.needsScans() || now < b.nextScanAt {
 		return nil
 	}
-	elapsed := b.measureInterval(stalledFor)
-	b.shareAllowance(elapsed)
+	elapsed := now - max(b.lastScanAt, b.startedAt)
+	b.updateHeadroom(elapsed)
+	b.shareAllowance(elapsed, stalledFor)
 	for creator := range b.creators {
 		b.releaseDeferred(creator)
 	}
@@ -97,7 +107,7 @@ func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 		b.dropExpiredEvents()
 	}
 	b.order = slices.DeleteFunc(b.order, func(pending *pendingEvent) bool { return pending.isRemoved })
-	burst := b.refillTokens(elapsed)
+	burst := b.refillTokens(elapsed, stalledFor)
 	b.lastScanAt, b.nextScanAt = now, now+timing.PendingScanInterval
 	b.scanNumber++
 	for _, pending := range b.order {
@@ -119,27 +129,20 @@ func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 }
 
 // refillTokens credits every creator for the time since the last scan, and returns how many tokens each may have spent.
-func (b *Buffer) refillTokens(elapsed scanInterval) float64 {
+func (b *Buffer) refillTokens(elapsed, stalledFor time.Duration) float64 {
 	blockedCount, waitingCount := b.countBlockedCreators()
-	// An honest event may descend from a few events of each forker, which take up to two requests.
-	share, forkerBurst := 1/float64(max(blockedCount, 1)), float64(2*b.graph.forkerCount)
-	overloadedRate, rate := float64(maxOverloadedFetchRate), float64(maxFetchRate)
-	if !b.graph.IncludesHonestCreator(blockedCount) {
-		overloadedRate = baseFetchRate
-		forkerBurst *= min(sharedBurstCount*share, 1)
+	if b.graph.IncludesHonestCreator(blockedCount + waitingCount) {
+		stalledFor = timing.MaxHeadroom
 	}
-	if !b.graph.IncludesHonestCreator(blockedCount + waitingCount) {
-		rate = min(rate, baseFetchRate*elapsed.stallFactor)
-	}
-	refill := share * elapsed.integrateRate(overloadedRate, rate)
+	share := 1 / float64(max(blockedCount, 1))
+	rate := share * baseFetchRate * b.getRateFactor(stalledFor)
 	for index := range b.creators {
 		state := &b.creators[index]
-		state.spentTokens = max(0, state.spentTokens-refill)
+		state.spentTokens = max(0, state.spentTokens-rate*elapsed.Seconds())
 	}
-	if elapsed.overloaded > 0 {
-		rate = overloadedRate
-	}
-	return max(fetchBurst+forkerBurst, share*rate*timing.PendingScanInterval.Seconds())
+	// An honest event may descend from a few events of each forker, which take up to two requests.
+	forkerBurst := float64(2*b.graph.forkerCount) * min(sharedBurstCount*share, 1)
+	return max(fetchBurst+forkerBurst, rate*timing.PendingScanInterval.Seconds())
 }
 
 // countBlockedCreators returns the number of creators, not known forkers, with an event that needs a fetch, and the

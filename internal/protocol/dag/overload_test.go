@@ -1,6 +1,7 @@
 package dag
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,7 +43,7 @@ func (f *floodFixture) createBranch(creator, length, nonce int, parents []*Event
 
 // runScans runs the receiver's scans for duration, each late by lateness, and returns the number of events that it fetches.
 func (f *floodFixture) runScans(duration, lateness, stalledFor time.Duration) (fetchedCount int) {
-	for end := f.now + duration; f.now < end && f.receiver.Len() > 0; {
+	for end := f.now + duration; f.now < end && f.receiver.needsScans(); {
 		at, _ := f.receiver.NextTick()
 		f.now = at + lateness
 		for _, request := range f.receiver.Tick(f.now, stalledFor) {
@@ -60,13 +61,13 @@ func TestFloodersShareTheRateUntilAnIdleNodeStalls(t *testing.T) {
 		envelopes, _ := f.createBranch(creator, floodLength, 0, nil)
 		f.receiver.receive(0, envelopes...)
 	}
-	f.runScans(duration/2, 0, 0)
+	f.runScans(duration/2, 50*time.Millisecond, 0)
 	f.runScans(duration/2, 50*time.Millisecond, time.Minute)
 	expected := flooderCount*eventBurst + maxLeadingCreators*int(duration/timing.EventInterval)
 	if count := len(f.receiver.Events()); count != expected {
 		t.Errorf("%d events are admitted after %v, expected %d", count, f.now, expected)
 	}
-	f.runScans(timing.MaxOverloadMemory+time.Second, 0, time.Minute)
+	f.runScans(timing.MaxHeadroom, 0, time.Minute)
 	if height, expected := f.receiver.Heights()[0], eventBurst+uint32(f.now/timing.EventInterval); height != expected {
 		t.Errorf("height is %d after a stall, expected %d", height, expected)
 	}
@@ -88,10 +89,31 @@ func TestCarriersShareTheFetchBurstUntilAnIdleNodeStalls(t *testing.T) {
 		f.receiver.receive(0, envelopes...)
 	}
 	const maxRequestCount = carrierCount*fetchBurst + sharedBurstCount*2*forkerCount + baseFetchRate*int(duration/time.Second)
-	if count := f.runScans(duration, 50*time.Millisecond, time.Minute); count == 0 || count > maxRequestCount*maxBranchLength {
+	if count := f.runScans(duration, 500*time.Millisecond, time.Minute); count == 0 || count > maxRequestCount*maxBranchLength {
 		t.Errorf("an overloaded node fetches %d events, expected 1 to %d", count, maxRequestCount*maxBranchLength)
 	}
-	if f.runScans(duration, 0, time.Minute); f.receiver.Len() > 0 {
+	if f.runScans(timing.MaxHeadroom, 0, time.Minute); f.receiver.Len() > 0 {
 		t.Errorf("%d events are pending after a stall without overload", f.receiver.Len())
+	}
+}
+
+func TestOverloadedNodeFollowsABombLater(t *testing.T) {
+	const bombSize = 30
+	for _, test := range []struct {
+		lateness time.Duration
+		maxCost  int
+		expected bool
+	}{{0, bombSize, true}, {time.Second / 10, bombSize, false}, {time.Second / 10, bombSize << overloadCostShift, true}} {
+		f := newFloodFixture(t)
+		bomb, tip := f.createBranch(0, bombSize, 1, nil)
+		sibling, _ := f.createBranch(0, 1, 2, nil)
+		carrier, _ := f.createBranch(1, 1, 0, []*Event{tip})
+		f.receiver.receive(0, slices.Concat(bomb, carrier, sibling)...)
+		f.receiver.Tick(0, time.Second)
+		f.runScans(time.Second, test.lateness, time.Second)
+		ancestry := NewAncestry(f.receiver.Graph)
+		if ancestry.Add(f.receiver.Tip(1), bombSize-1) || ancestry.Add(f.receiver.Tip(1), test.maxCost) != test.expected {
+			t.Errorf("%+v: the carrier is followed at another limit", test)
+		}
 	}
 }

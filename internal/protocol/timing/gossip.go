@@ -32,9 +32,12 @@ const (
 	// PendingTimeout drops an event for which nothing arrives. Gossip offers it again if a neighbour admits it.
 	PendingTimeout       = 15 * time.Second
 	PendingSweepInterval = 2 * time.Second
-	// TimerTolerance is the lateness of a scan that is no sign of overload. A late scan counts for at most MaxOverloadMemory.
-	TimerTolerance    = 3 * time.Millisecond
-	MaxOverloadMemory = time.Second
+	// TimerTolerance is the lateness of a scan that is no sign of overload.
+	TimerTolerance = 3 * time.Millisecond
+	// MaxHeadroom is the longest stall that raises the rates of fetching and admission, 512 times.
+	MaxHeadroom = 9 * StallStep
+	// OverloadMemory is the time for which a node counts as overloaded after it has lost half of MaxHeadroom.
+	OverloadMemory = 5 * time.Second
 	// EventInterval is the time in which a creator earns the admission of one further event.
 	EventInterval = 250 * time.Millisecond
 )
