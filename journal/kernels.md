@@ -45,6 +45,21 @@ is the number of `pread` calls. 8 MB stays, because there is one tile per core.
 *A false alarm:* the outer step first measured slower on 8 cores (400 ms) than on one (220 ms). The benchmark's momentum had
 never been written, and the time went to page faults. With touched memory it is 21 ms.
 
+## Decryption and hashing
+
+A full node decrypts each piece twice, for the audit and for the aggregation, where `crypto/aes` took a quarter of the time. It uses one block per instruction, and allocates a
+stream per call. A VAES kernel on 256-bit registers decrypts 14 kB at 5.8 to 9.1 GB/s, against 2.7 to 3.0 (`BenchmarkCipher`). Inside the aggregation it gains only a factor of 2,
+because the tile does not fit the cache. It needs no AVX-512, and a test compares it with `crypto/aes`.
+
+| Hash of a 260 kB chunk | GB/s |
+|---|---|
+| SHA-256, with the SHA instructions | 1.0 to 1.3 |
+| BLAKE3, `github.com/zeebo/blake3` | 2.4 to 3.0 |
+| BLAKE3, `lukechampine.com/blake3`, in writes of 48 KiB so that it starts no goroutines | 3.6 to 5.1 |
+
+These figures are with AVX-512. BLAKE3 for the chunks of payloads and checkpoints halves the step from the last result to the model hash (97 to 49 ms on 4 threads), and saves 0.4 s per GB received.
+It is not adopted: it changes the model hash, and adds a second hash function to the assumptions.
+
 ## Not done
 
 - Mapping the payload file would save most of the 0.7 s of copying, but all disk access goes through an interface that

@@ -93,8 +93,28 @@ no stripe fell short: 14.8 s before, 14.2 s with a quarter and 14.9 s with half.
 The first guess was the download, since it sent 5% of the chunks twice and favoured the first announcers. Repeating only while no chunk arrives, and giving each
 neighbour an equal first window, cut the duplicates to 1% but delayed the median by 0.16 s, and neither moved the p99. Both were dropped.
 
+## The tail on real processes
+
+A trace of 4 full nodes at 1 Gbit/s and 2 light nodes, 100 ms apart, at true size on 6 cores, with BLAKE3 (`kernels.md`). The ranges cover two rounds.
+
+| Step | Full node | Light node |
+|---|---|---|
+| PUT: read and encode; seal; store | 116 to 145 ms; 4 to 6; 9 to 23 | 125 to 129 ms; 2 to 3; 10 to 11 |
+| From the decision to the last result | 0.21 to 0.22 s | 1.59 to 1.60 s, the limit of its link |
+| Outer step, model hash and durable aggregate | 0.10 s | 0.05 s; once 0.30 s, of which 0.2 waiting for the write |
+| From there to the finalized model | 0.03 to 0.05 s | 0 |
+
+No step waits needlessly, and light nodes finish 1.3 to 1.6 s after full nodes. A light node's round costs about 1 CPU-second, a third of it in the last step. So 30 of them on 8 cores
+delay each other by over 1 s, which fits the 2.5 s of the true-size run with 150 full nodes.
+
+That run had 5.3 s from the decision to the model. The simulator spreads the aggregation over 8 cores, but those runs had `GOMAXPROCS=2`, on VMs whose speeds differ by a factor of 2.
+`scale/150-ordinary-day` gives 0.7 s with 8 simulated cores, 1.6 s with 2 and 3.4 s with 1. That explains up to 3.4 s; the page faults of a first round and the other networks on the hosts were not measured.
+
+A part of 64 has 18 tiles, so its last ones left cores idle. Two parts at a time take 73 to 86 ms instead of 85 to 99 for 4 stripes on 6 cores.
+
 ## Not built
 
+- **Writing each result to the aggregate's file as it arrives** would hide about 0.05 s.
 - **Applying before the decision** needs a second copy of the model, 320 MB, to gain at most the 0.05 s of the step.
 - **Aggregating before the cut** would hide up to 0.5 s at 45 full nodes, but one cheating lab makes the work useless.
 - **Nodes at 400 Mbit/s** finish about 1.4 s after the others in the stand-in. Stopping their fetches at the cut gained 0.1 s.

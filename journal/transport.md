@@ -35,6 +35,22 @@ These were reasoned, not measured against each other.
 - **X25519 only.** The default hybrid key exchange adds over 2 KB per handshake. Nothing on the wire is secret from roster members, and
   everything that counts is signed.
 
+## Socket calls and the monitor thread
+
+`perf` showed 14% of a full node's CPU time in the Go runtime's monitor thread, which `pprof` does not sample. Package `net` announces each read and write as a call that may block.
+In an idle process that wakes the thread, which then polls every 20 µs. A non-blocking socket needs none of this, so on Linux the transport makes raw system calls through `syscall.RawConn`.
+
+One network of 19 full nodes at 120 Mbit/s ran both variants at once, each on about half of its nodes. Cells are milliseconds per node and round, at true size.
+
+| `GOMAXPROCS` | Monitor thread: `net`, raw | Whole process: `net`, raw |
+|---|---|---|
+| 4 | 364, 80 | 2,593, 2,322 |
+| 2 | 395, 106 | 2,736, 2,423 |
+
+The cost: that thread also preempts goroutines, and now sleeps until the next timer or file operation. The transport's sweep bounds this to 1 s, and aggregation, audit and the outer step start with a file operation.
+
+A timer slack of 1 ms halved the thread's time in one run, but only the process's parent can set it for that thread.
+
 ## Accepted weaknesses
 
 - TLS 1.3 sends the server's certificate before it sees the client's, so a stranger who knows the network id learns the node's public key,
