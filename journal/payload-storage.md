@@ -87,7 +87,7 @@ Commit 5e22797 also has changes to the protocol.
 | Results and the aggregate's file | 157 | 101 | 106 |
 | Model hash | 254 | 237 | 94 |
 
-Without the last three rows and the outer step, which do not grow with the labs, that is 10.7, 8.8 and 8.5 s per GB: still three times the roofline. The emulator's own code takes
+Without the last three rows and the outer step, which do not grow with the labs, that is 10.7, 8.8 and 8.4 s per GB: still three times the roofline. The emulator's own code takes
 about 4% of the process, and its timers an unknown part of the scheduler. One run on tmpfs gave 2,493 for 59d49de, so the file system does not matter.
 
 | Change | Gain by itself |
