@@ -48,7 +48,7 @@ func (r *Round) checkDeliveries(now time.Duration) {
 		case stateRevealed:
 			isTooSlow := isClosed && now >= max(min(e.headerAt+r.getUploadTimeout(e.stored, missing), latestEnd), earliestEnd)
 			// While updates are being resolved, busier holders may still reach this one's other stripes.
-			isOverdue := missing&(r.heldChunks|r.homeChunks) != 0 || (missing != 0 && now >= r.resolvedAt+r.timing.HolderTimeout())
+			isOverdue := missing&(r.heldChunks|r.homeChunks) != 0 || (missing != 0 && now >= r.resolvedAt+r.timing.Feedback())
 			e.hasTimedOut = isOverdue && ((isStalled && e.starvedFor >= timeout/3) || (isTooSlow && e.starvedFor >= timeout))
 		}
 		isAwaited := e.state == stateAccepted || (e.state == stateRevealed && !e.hasTimedOut)

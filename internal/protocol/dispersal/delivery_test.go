@@ -53,9 +53,9 @@ func TestUnendorsedStripeDoesNotTimeOutWhileOtherUpdatesAreResolved(t *testing.T
 	f, _ := newHolder(t)
 	f.closeRound(lightLab)
 	f.storeChunks(sureChunks, lightLab)
-	for lab := range 10 {
+	for lab := range 20 {
 		f.dag.resolved.Add(lab)
-		f.advance(time.Second)
+		f.advance(f.timing.Feedback() / 2)
 	}
 	f.requireUnavailable()
 	f.advance(time.Second)

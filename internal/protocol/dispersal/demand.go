@@ -31,7 +31,7 @@ type demand struct {
 func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, hasAttested bool) {
 	if r.demand == nil {
 		r.demand = &demand{attestationsDue: now + unattestedTimeoutFactor*r.timing.HolderTimeout()}
-		if r.countIncompleteUpdates(table) > r.getNoteStep() {
+		if r.countIncompleteUpdates(table) > r.labCount/4 {
 			r.demand.resumeAt = now + r.timing.HolderTimeout()
 		}
 	}

@@ -56,6 +56,18 @@ func TestSubstituteOfMostUpdatesCompletesTheStripe(t *testing.T) {
 	f.requireStored(labs[0], sureChunks|1<<9)
 }
 
+func TestSubstituteOfSomeUpdatesCompletesTheStripeAtItsCut(t *testing.T) {
+	f, peer := newHolder(t)
+	labs := f.listLightLabs(labCount/8 + 2)
+	f.closeRound(labs...)
+	f.storeChunks(1<<9, labs[1:]...)
+	f.storeChunks(1<<8, labs[2:]...)
+	f.SetDemand(f.now, buildTable(getPayloadID(labs[0])), f.Layout.Stripes(), false)
+	f.announce(peer, allChunks, labs...)
+	f.advance(time.Second, peer)
+	f.requireStored(labs[0], sureChunks|1<<9)
+}
+
 func TestAnyNodeRelaysAnUnendorsedPieceThatOnlyItsLabOffers(t *testing.T) {
 	f, _ := newHolder(t)
 	f.connect(lightLab)
@@ -305,7 +317,7 @@ func TestContestedStripesAreFetchedAtOnce(t *testing.T) {
 
 func TestNodeThatIsFarBehindAtItsCutLeavesItsLinkToTheResults(t *testing.T) {
 	f, peer := newHolder(t)
-	labs := f.listLightLabs(labCount/progressNoteCount + 1)
+	labs := f.listLightLabs(labCount/4 + 1)
 	var accepted []update.ID
 	for _, lab := range labs {
 		accepted = append(accepted, getPayloadID(lab))

@@ -175,12 +175,17 @@ func (r *Round) listUnendorsedChunks(participants lattice.Bits) []update.ChunkSe
 
 // selectMostlyStoredChunks returns the chunks, other than held ones, that the node stores for more than half of the labs. It
 // fetches those of the other labs too, because a substitute that so many endorsements need is also needed to attest the stripe.
+// After the cut an eighth of the labs suffices, because no endorsement competes for the link.
 func (r *Round) selectMostlyStoredChunks() (chunks update.ChunkSet) {
+	threshold := r.labCount / 2
+	if r.demand != nil {
+		threshold = r.labCount / 8
+	}
 	var counts [update.MaxChunkCount]int
 	for participant := range r.entries {
 		for index := range (r.entries[participant].stored &^ r.heldChunks &^ r.homeChunks).All() {
 			counts[index]++
-			if 2*counts[index] > r.labCount {
+			if counts[index] > threshold {
 				chunks |= 1 << index
 			}
 		}

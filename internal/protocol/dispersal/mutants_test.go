@@ -56,6 +56,7 @@ var mutants = [][4]string{
 	{"timeouts are signed at once", "delivery.go", "!e.hasTimedOut && !e.isRefused && !disputed", "false && !e.isRefused && !disputed"},
 	{"any number of updates times out", "delivery.go", "2*count <= r.labCount", "true"},
 	{"busy holders cause timeouts", "delivery.go", "r.resolvedCount, r.resolvedAt = count, now", ""},
+	{"substitutes wait at the cut", "holders.go", "threshold = r.labCount / 8", ""},
 	{"no last flush", "delivery.go", "now >= graceEnd-r.timing.ApprovalLead()", "false"},
 	{"slow receivers are kept", "publication.go", "isStalled || own.attemptEnd.IsDue(now)", "isStalled"},
 	{"silent receivers are kept", "publication.go", "isStalled || own", "isStalled && false || own"},
