@@ -58,7 +58,7 @@ because the tile does not fit the cache. It needs no AVX-512, and a test compare
 | BLAKE3, `lukechampine.com/blake3`, in writes of 48 KiB so that it starts no goroutines | 3.6 to 5.1 |
 
 These figures are with AVX-512. BLAKE3 for the chunks of payloads and checkpoints halves the step from the last result to the model hash (97 to 49 ms on 4 threads), and saves 0.4 s per GB received.
-Version 2 uses it there, at the cost of a second hash function among the assumptions. The trees and everything signed keep SHA-256.
+It is not adopted: it changes the model hash, and adds a second hash function to the assumptions.
 
 ## Not done
 

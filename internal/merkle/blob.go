@@ -19,8 +19,6 @@ type Blob struct {
 	Context   []byte
 	Size      int64
 	ChunkSize int
-	// HasDigestLeaves replaces the chunk in each leaf by its DigestChunk.
-	HasDigestLeaves bool
 }
 
 // ChunkCount returns the number of chunks.
@@ -36,9 +34,6 @@ func (b Blob) ChunkRange(index int) (start, end int64) {
 
 // HashChunk returns the leaf hash of a chunk.
 func (b Blob) HashChunk(index int, chunk []byte) signing.Hash {
-	if b.HasDigestLeaves {
-		chunk = DigestChunk(chunk)
-	}
 	position := binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(b.Size))
 	return HashLeaf(b.Context, binary.BigEndian.AppendUint64(position, uint64(index)), chunk)
 }

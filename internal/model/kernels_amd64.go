@@ -97,35 +97,3 @@ func accumulateCodesAVX2(plane0 *byte, stride, count int, weights *uint16, first
 
 //go:noescape
 func stepBlockAVX2(weights, momenta *[blockBytes]byte, levels *[levelBytes]byte, unit, rate, decay, minMomentum float32)
-
-// countVectorValues returns the length of the prefix of values that an AVX2 decoder fills.
-func countVectorValues(values []float32) int {
-	if !cpu.X86.HasAVX2 {
-		return 0
-	}
-	return len(values) &^ 7
-}
-
-func decodeFloat32(encoded []byte, values []float32) {
-	count := countVectorValues(values)
-	decodeFloat32Portable(encoded[4*count:], values[count:])
-	if count > 0 {
-		decodeFloat32AVX2(&encoded[0], &values[0], count)
-	}
-}
-
-func decodeBFloat16(encoded []byte, values []float32) {
-	count := countVectorValues(values)
-	decodeBFloat16Portable(encoded[2*count:], values[count:])
-	if count > 0 {
-		decodeBFloat16AVX2(&encoded[0], &values[0], count)
-	}
-}
-
-// The decoders require that count is a positive multiple of 8.
-
-//go:noescape
-func decodeFloat32AVX2(encoded *byte, values *float32, count int)
-
-//go:noescape
-func decodeBFloat16AVX2(encoded *byte, values *float32, count int)

@@ -337,36 +337,3 @@ loop:
 	JGE          loop
 	VZEROUPPER
 	RET
-
-// func decodeFloat32AVX2(encoded *byte, values *float32, count int)
-TEXT ·decodeFloat32AVX2(SB), NOSPLIT, $0-24
-	MOVQ encoded+0(FP), SI
-	MOVQ values+8(FP), DI
-	MOVQ count+16(FP), CX
-	XORL AX, AX
-
-loop:
-	VMOVDQU   (SI)(AX*4), Y0
-	VMOVDQU   Y0, (DI)(AX*4)
-	ADDQ      $8, AX
-	CMPQ      AX, CX
-	JB        loop
-	VZEROUPPER
-	RET
-
-// func decodeBFloat16AVX2(encoded *byte, values *float32, count int)
-TEXT ·decodeBFloat16AVX2(SB), NOSPLIT, $0-24
-	MOVQ encoded+0(FP), SI
-	MOVQ values+8(FP), DI
-	MOVQ count+16(FP), CX
-	XORL AX, AX
-
-loop:
-	VPMOVZXWD (SI)(AX*2), Y0
-	VPSLLD    $16, Y0, Y0
-	VMOVDQU   Y0, (DI)(AX*4)
-	ADDQ      $8, AX
-	CMPQ      AX, CX
-	JB        loop
-	VZEROUPPER
-	RET

@@ -15,7 +15,3 @@ func findMaxSum(sums *[codec.BlockSize]int32) int32 { return findMaxSumPortable(
 func quantizeSums(levels *[levelBytes]byte, sums *[codec.BlockSize]int32, limits *[maxResultLevel]int32) {
 	quantizeSumsPortable(levels, sums, limits)
 }
-
-func decodeFloat32(encoded []byte, values []float32) { decodeFloat32Portable(encoded, values) }
-
-func decodeBFloat16(encoded []byte, values []float32) { decodeBFloat16Portable(encoded, values) }

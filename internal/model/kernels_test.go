@@ -54,21 +54,3 @@ func TestStepBlockMatchesPortable(t *testing.T) {
 		}
 	}
 }
-
-func TestDecodersMatchPortable(t *testing.T) {
-	encoded := make([]byte, 4*40)
-	rand.NewChaCha8([32]byte{}).Read(encoded)
-	for name, decodePortable := range map[string]func([]byte, []float32){"F32": decodeFloat32Portable, "BF16": decodeBFloat16Portable} {
-		for count := range 40 {
-			// The values after count must stay zero.
-			var actual, expected [48]float32
-			dataTypes[name].decode(encoded, actual[:count])
-			decodePortable(encoded, expected[:count])
-			for index := range actual {
-				if math.Float32bits(actual[index]) != math.Float32bits(expected[index]) {
-					t.Fatalf("%s value %d of %d is %v, expected %v", name, index, count, actual[index], expected[index])
-				}
-			}
-		}
-	}
-}

@@ -155,7 +155,7 @@ func TestSumsDoNotOverflowAtMaxUpdateCount(t *testing.T) {
 // The expected hash is a constant, so the test also compares compilers: run it with GOARCH=386, and where
 // Go fuses multiplications and additions: with GOAMD64=v3 and -tags purego, or GOARCH=arm64 and -exec qemu-aarch64.
 func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
-	const expectedHash = "4bc92df570bf69350157dfe6c00e179666ece30ee2aa48e587061d858e1bddf6"
+	const expectedHash = "b1aac6c8d42d7183c174773040c4a035bd6939fc3eb9556890dbb631a48e88c6"
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	tensors := []genesis.Tensor{
 		{Shape: []int{100}, Kind: genesis.Averaged}, {Shape: []int{9}, Kind: genesis.Frozen}, {Shape: []int{300_001}},

@@ -28,7 +28,7 @@ func decodeFloat64(encoded []byte, values []float32) {
 	}
 }
 
-func decodeFloat32Portable(encoded []byte, values []float32) {
+func decodeFloat32(encoded []byte, values []float32) {
 	for index := range values {
 		values[index] = math.Float32frombits(binary.LittleEndian.Uint32(encoded[4*index : 4*index+4]))
 	}
@@ -40,7 +40,7 @@ func decodeFloat16(encoded []byte, values []float32) {
 	}
 }
 
-func decodeBFloat16Portable(encoded []byte, values []float32) {
+func decodeBFloat16(encoded []byte, values []float32) {
 	for index := range values {
 		values[index] = math.Float32frombits(uint32(binary.LittleEndian.Uint16(encoded[2*index:2*index+2])) << 16)
 	}

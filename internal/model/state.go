@@ -51,8 +51,7 @@ func newCheckpointBlob(version, parameterCount int) merkle.Blob {
 	if version == 1 {
 		size = getVersion1Offset(parameterCount, momentumSection+1)
 	}
-	context := fmt.Appendf(nil, "jinhollow/checkpoint/v%d", version)
-	return merkle.Blob{Context: context, Size: size, ChunkSize: CheckpointChunkSize, HasDigestLeaves: version > 1}
+	return merkle.Blob{Context: fmt.Appendf(nil, "jinhollow/checkpoint/v%d", version), Size: size, ChunkSize: CheckpointChunkSize}
 }
 
 // State is the weights and the outer momentum: 8 bytes per parameter. Apply modifies

@@ -93,7 +93,7 @@ func (f Format) GetOrigin(participant genesis.Participant) Origin {
 func (f Format) hashChunk(frame Frame) signing.Hash {
 	id := frame.ID()
 	prefix := f.GetOrigin(id.Participant).newMessage("sealed-chunk").Uint8(uint8(id.Index))
-	return frame.Term().Embed(merkle.HashLeaf(prefix, merkle.DigestChunk(frame[f.FrameHeaderBytes():])))
+	return frame.Term().Embed(merkle.HashLeaf(prefix, frame[f.FrameHeaderBytes():]))
 }
 
 func hashChildren(left, right signing.Hash) signing.Hash {

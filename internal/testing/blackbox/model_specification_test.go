@@ -19,7 +19,7 @@ func newInitialModel() *modelState {
 
 func (m *modelState) computeHash() hexBytes {
 	checkpoint := encodeFields(binary.LittleEndian, "JHMS", uint32(2), uint64(len(m.weights)), [48]byte{}, m.weights, m.momenta)
-	return computeBlobRoot([]byte(checkpointContext), checkpoint)
+	return computeBlobRoot([]byte("jinhollow/checkpoint/v2"), checkpoint)
 }
 
 // aggregator holds the accepted pieces of one stripe.

@@ -183,7 +183,7 @@ func (c config) computePayloadHash(id updateID, key ed25519.PrivateKey) hexBytes
 		data, term := c.encryptPiece(id, sealKey, stripe, p), p.computeFingerprintTerm(stripe, len(pieces))
 		for range chunkCount {
 			size := min(chunkSize, len(data))
-			nodes = append(nodes, newSumNode(term, "\x00", c.encodeOriginMessage(id, "sealed-chunk", uint8(len(nodes)), digestChunk(data[:size]))))
+			nodes = append(nodes, newSumNode(term, "\x00", c.encodeOriginMessage(id, "sealed-chunk", uint8(len(nodes)), data[:size])))
 			data, term = data[size:], 0
 		}
 	}

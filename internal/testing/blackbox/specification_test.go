@@ -14,7 +14,6 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
 	"github.com/pelletier/go-toml/v2"
-	"lukechampine.com/blake3"
 )
 
 // hexBytes holds raw bytes whose text form is hex.
@@ -61,19 +60,9 @@ func computeMerkleRoot(leaves [][]byte) hexBytes {
 	return hashFields("\x01", computeMerkleRoot(leaves[:split]), computeMerkleRoot(leaves[split:]))
 }
 
-func digestChunk(chunk []byte) []byte {
-	digest := blake3.Sum256(chunk)
-	return digest[:]
-}
-
-const checkpointContext = "jinhollow/checkpoint/v2"
-
 func computeBlobRoot(context, blob []byte) hexBytes {
 	var leaves [][]byte
 	for chunk := range slices.Chunk(blob, 262144) {
-		if string(context) == checkpointContext {
-			chunk = digestChunk(chunk)
-		}
 		leaves = append(leaves, encodeFields(binary.BigEndian, context, uint64(len(blob)), uint64(len(leaves)), chunk))
 	}
 	return computeMerkleRoot(leaves)

@@ -10,8 +10,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"lukechampine.com/blake3"
-
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 )
@@ -272,8 +270,7 @@ func (m *Model) Hash() [32]byte {
 	var leaves [][32]byte
 	for chunk := range slices.Chunk(data, 262144) {
 		prefix := binary.BigEndian.AppendUint64([]byte("\x00jinhollow/checkpoint/v2"), uint64(len(data)))
-		digest := blake3.Sum256(chunk)
-		leaves = append(leaves, sha256.Sum256(append(binary.BigEndian.AppendUint64(prefix, uint64(len(leaves))), digest[:]...)))
+		leaves = append(leaves, sha256.Sum256(append(binary.BigEndian.AppendUint64(prefix, uint64(len(leaves))), chunk...)))
 	}
 	return hashTree(leaves)
 }
