@@ -86,7 +86,7 @@ func (r *Round) readBlocks(buffer []byte, chunk *storedChunk, firstBlock int) er
 type pieceReader struct {
 	round  *Round
 	stripe int
-	cipher update.Cipher
+	cipher *update.Cipher
 	chunks []*storedChunk
 }
 

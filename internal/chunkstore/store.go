@@ -81,7 +81,7 @@ type payload struct {
 	isExpected bool
 	chunkRoot  signing.Hash
 	chunks     []*storedChunk // by index
-	cipher     update.Cipher
+	cipher     *update.Cipher
 }
 
 // Round is the chunks of one round.
