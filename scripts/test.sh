@@ -10,7 +10,10 @@ if [ -n "$unformatted" ]; then
 fi
 go vet ./...
 go run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
-go test ./...
+# These packages run networks in real time, with periods of seconds. The others would saturate the CPU beside them.
+real_time='/(cmd/jinhollow|api|trainer|localnet|blackbox|link|transport)$'
+go list ./... | grep -Ev "$real_time" | xargs go test
+go list ./... | grep -E "$real_time" | xargs go test -p "$((($(nproc) + 15) / 16))"
 # The state machines have no goroutines, and the test packages run whole networks in real time.
 # With several threads, the race detector crashes under testing/synctest (golang/go#78156).
 go list ./internal/... | grep -Ev "/(protocol|testing)/|/node$" | xargs go test -race -cpu 1
