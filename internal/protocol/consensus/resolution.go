@@ -177,5 +177,6 @@ func (r *Round) EnoughEndorsed(stripe int) lattice.Bits {
 	return r.refreshStripe(stripe)
 }
 
-// CountEndorsedPieces returns the number of pairs of an update and a stripe that creator endorses, except for a home stripe that is not a sure one.
+// CountEndorsedPieces returns the number of pairs of an update and a stripe that creator endorses.
+// It omits a home stripe that is not a sure one.
 func (r *Round) CountEndorsedPieces(creator int) int { return r.pieceCounts[creator] }

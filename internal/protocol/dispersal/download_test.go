@@ -58,6 +58,7 @@ func TestSubstituteOfMostUpdatesCompletesTheStripe(t *testing.T) {
 
 func TestSubstituteOfSomeUpdatesCompletesTheStripeAtItsCut(t *testing.T) {
 	f, peer := newHolder(t)
+	f.homeChunks = 1 << 3
 	labs := f.listLightLabs(labCount/8 + 2)
 	f.closeRound(labs...)
 	f.storeChunks(1<<9, labs[1:]...)

@@ -175,10 +175,10 @@ func (r *Round) listUnendorsedChunks(participants lattice.Bits) []update.ChunkSe
 
 // selectMostlyStoredChunks returns the chunks, other than held ones, that the node stores for more than half of the labs. It
 // fetches those of the other labs too, because a substitute that so many endorsements need is also needed to attest the stripe.
-// After the cut an eighth of the labs suffices, because no endorsement competes for the link.
+// From the cut on, an eighth of the labs suffices on a drawn ring, whose stripes are short enough to complete during the vote.
 func (r *Round) selectMostlyStoredChunks() (chunks update.ChunkSet) {
 	threshold := r.labCount / 2
-	if r.demand != nil {
+	if r.demand != nil && r.homeChunks != r.sureChunks {
 		threshold = r.labCount / 8
 	}
 	var counts [update.MaxChunkCount]int
