@@ -67,6 +67,31 @@ norm needs no check, since only its (F+1)-th largest value counts. Holders check
 **The gain.** Three of ten updates at a hundredth of the norm shrank the step to 0.70. Dividing each block by its own count of
 contributors would give one lab a whole step in a sparse block, so the count is per stripe.
 
+## Scaled updates
+
+With 30% of the labs scaled up, the reference is the largest honest norm, and the bound is 1.25 times that. The step grew by about 13%, and the GPT of 1M
+parameters, whose default step is already too large, lost 0.07 to 0.18 nats. The table gives the loss of `scale:factor=10` above the honest labs alone, with 10 labs
+on the tuning text. Three more honest labs give -0.03. The baseline of seed 1 is the earlier rule's, and that of seed 2 has the limit at the median.
+
+| Rule | Seed 1 | Seed 2 |
+|---|---|---|
+| Clip to the bound (commit 59d49de) | +0.086 | +0.140 |
+| The gain limits the mean piece norm to the reference | +0.018 | +0.095 |
+| It limits it to the median, but discounts only what exceeds the reference | -0.004 | +0.108 |
+| No such limit; a piece above the bound ends as far below it, down to 0.88 references | -0.097 | |
+| **The limit at the median, and that penalty down to 0.96 references** | -0.056 | +0.061 |
+
+The penalty alone scores best on this attack, but only moves the best factor to the bound itself. The limit applies at every factor, so both stay. The limit reads the
+declared piece norms and not the masses, which a lab can inflate by encoding with small levels. A lab that overstates its norm shrinks the step by at most a tenth, by arithmetic.
+
+On the evaluation text, with 20 labs and the new seed 204, a factor of 10 costs +0.026, `borderline` +0.040 and a factor of 1.3 **+0.063**. Before, on seed 201, they were
++0.067, +0.062 and, for a factor of 1.5, +0.068. So the worst factor gains nothing measurable, and misses the target of 0.03. The attackers still move the median
+to the honest labs' 71st percentile. One run varies by about 0.03.
+
+**The price** is a slightly smaller honest step: `uneven_steps` went from -1.04% to -0.60% against DiLoCo with 6 labs, and from -0.33% to +0.21% with 32.
+On seed 104, one lab of `routed_experts` with 32 labs lost 2 of 40 updates as `mixture` or `replay`, which misses the 97%; under the earlier rule it loses 1. Two more seeds, which make the three
+of the earlier matrix, lost none. No tighter block bound was tried again, so the attack on biases and norm weights is not addressed.
+
 ## A 4-bit aggregate
 
 The last row of the first table is the cost of 3-bit updates and the 4-bit aggregate together: 0.2 to 0.3%, within the noise of a run.

@@ -78,9 +78,47 @@ Two faults showed only on the evaluation seeds. Both were fixed and their rows r
   similarity; lifting it for a minority changed nothing. The replay's cosine is 0.69 to its source and 0.48 to its predecessor, and the check asked
   for a gap of 0.2. With 0.12 as well, none was paid.
 
-Three attacks still cost over 0.03 nats. Refusing `scale:factor=10` would gain nothing: a factor of 1.5 costs the GPT the same (+0.068 against +0.067), and
+At commit 59d49de, three attacks still cost over 0.03 nats. Refusing `scale:factor=10` would gain nothing: a factor of 1.5 costs the GPT the same (+0.068 against +0.067), and
 an outer rate of 1.1 without attackers cost it 0.13 on the tuning text. Late sign flips and `oppose:factor=0.6` overlap with honest labs in every statistic that was tried,
 once the exemptions for other languages apply.
+
+## Late sign flips and weak subtractions
+
+One node's statistics were recorded for three late attacks on the built-in model and for eleven honest cases with 6 labs, all on seed 1 and the tuning texts.
+The rules were compared on that record, of 12,000 honest updates.
+
+| Rule | Honest updates matched | Forged updates matched |
+|---|---|---|
+| Subtraction gap of 0.25 | 0 | `oppose:factor=0.6`: 41 to 80% |
+| **Subtraction gap of 0.2** | 0 | 78 to 96% |
+| Cosine to the weights above 0.015, with the typical one below -0.02 | 2 | `sign_flip`: 89 to 99%; noisy `inner_product`: 100% |
+| **The same with a negative agreement** | 1 | 86 to 89%; 99 to 100% |
+
+The second check also needs the mean cosine to be a fifth of the typical one. That guard comes from reasoning, not from a measured refusal: once weight decay
+balances growth, a minority that wants smaller weights looks like sign flippers. It was not part of the comparison, and is the probable reason why most flips are still paid.
+
+| Worst condition | Before, seeds 201 and 202 | After, seed 204 |
+|---|---|---|
+| `oppose:factor=0.6` | +0.034; 96% paid | +0.001; 1% |
+| The same on the GPT | +0.050; 65% | +0.009; 9% |
+| `inner_product:factor=2:noise=4` | +0.020; 100% | +0.001; 0% |
+| `sign_flip` | +0.047; 99% | +0.029; 73% |
+
+The seeds differ, and the last two rows overstate the gain: on seed 1 the earlier code already paid at most 1% of that `inner_product`, and lost 0.033 to the sign flip.
+An attacker moves to `oppose:factor=0.4`, which is paid and costs 0.013, or 0.026 on seed 2 with censors. Nothing was tried against `alie` and the noisy `mix` on the GPT.
+
+A harder tuning case, with lone languages among 10 labs, showed that the older direction check refuses such a lab in 7 to 10% of the rounds: once it is excluded,
+the momentum turns against it. The new check matched none of those updates at the recorded node. This is not fixed.
+
+## Both matrices at 600 full nodes
+
+A round of 600 labs and 420 auditors was estimated at over a core-minute, and the attack matrix has 1,558 rounds. Auditors with one home stripe cannot share their work, because
+each has its own secret. Fewer labs keep every auditor real, and take 4 core-seconds per round. The history of samples is cut to the three rounds of 600 labs,
+since that is where an earlier fault hid. The run does not show the effect of searching among 600 sources.
+
+The attack matrix does not hold in every row. Label flips (+0.116) and late sign flips (+0.043) cost the same on a fixed ring of 30, so the cause is the model of 340,000
+parameters and not the topology; commit 59d49de loses 0.121 to the same label flip. Late noise is paid in full with a sample of 83 blocks, and not at all with 256.
+The honest matrix misses one row: `lora`, forced into 5 stripes, accepts 636 of 640, and 637 with the earlier checks and aggregate.
 
 ## Replay history
 
