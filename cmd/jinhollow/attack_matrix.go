@@ -24,6 +24,7 @@ type attackMatrixCommand struct {
 	Phases          []matrix.Phase   `default:"early,late" enum:"early,late" help:"Attack from round 1, or after the warm-up."`
 	Seeds           []uint64         `default:"1" help:"Seeds; the table gives the mean over them."`
 	Labs            int              `default:"40" help:"Number of labs, all of them full nodes."`
+	FullNodes       int              `help:"Audit the labs' updates with the holders and approvals of this many full nodes (default: the labs)."`
 	AttackerShare   float64          `default:"0.3" help:"Share of the labs that attack and endorse everything."`
 	Censor          bool             `help:"Attackers endorse only forged updates."`
 	Stripes         int              `default:"30" help:"Stripe count; 30 is what a network of the target size selects."`
@@ -35,7 +36,7 @@ type attackMatrixCommand struct {
 
 func (c *attackMatrixCommand) Run(ctx context.Context) error {
 	options := matrix.Options{
-		Attacks: c.Attacks, Defenses: c.Audit, Data: c.Data, Phases: c.Phases, Seeds: c.Seeds, LabCount: c.Labs,
+		Attacks: c.Attacks, Defenses: c.Audit, Data: c.Data, Phases: c.Phases, Seeds: c.Seeds, LabCount: c.Labs, FullNodeCount: c.FullNodes,
 		AttackerShare: c.AttackerShare, Censor: c.Censor, StripeCount: c.Stripes, ParameterCount: c.Parameters,
 		LearningRate: c.LearningRate, RoundCount: c.Rounds, WarmUpRounds: c.WarmUpRounds,
 	}

@@ -7,7 +7,7 @@ import (
 
 // maxKernelElements keeps the right operand of the vector kernel in cache. Larger products use
 // gonum, which works in tiles and on all cores.
-const maxKernelElements = 1 << 17
+const maxKernelElements = 1 << 19
 
 // multiplier computes matrix products. The vector kernel makes a step of a small model 2.5 times
 // faster than gonum alone, and the attack matrix takes millions of such steps.

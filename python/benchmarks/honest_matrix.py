@@ -30,6 +30,8 @@ COLUMNS = ["Case", "Labs", "Outer step", "Accepted", "Worst lab", "DiLoCo", "Jin
 
 
 def get_result_path(options: argparse.Namespace, run: Run, method: str) -> Path:
+    if method == "jinhollow" and options.full_nodes:
+        method += f"-{options.full_nodes}"
     name = f"{run.case}-{run.lab_count}-{run.outer_rate}-{run.outer_momentum}-{run.seed}-{method}.json"
     return Path(options.output_directory, name)
 
@@ -42,7 +44,8 @@ def store_result(options: argparse.Namespace, job: tuple[Run, str]) -> Path:
         result = run_diloco(run)
     else:
         record_directory = path.with_suffix("") if options.record else None
-        result = run_jinhollow(run, tomllib.loads("\n".join(options.set)), record_directory, audit=options.audit)
+        settings = tomllib.loads("\n".join(options.set))
+        result = run_jinhollow(run, settings, record_directory, audit=options.audit, full_nodes=options.full_nodes)
     path.write_text(json.dumps(vars(result)))
     return path
 
@@ -83,6 +86,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(MATRIX_CASES))
     parser.add_argument("--labs", nargs="+", type=int, default=[6, 32])
+    parser.add_argument("--full-nodes", type=int, default=0, help="full nodes that audit (default: the labs)")
     parser.add_argument("--seeds", nargs="+", type=int, default=[101, 102, 103])
     parser.add_argument("--outer", nargs="+", type=parse_outer_step, default=[(1.0, 0.5)], metavar="RATE,MOMENTUM")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a genesis setting, as TOML")

@@ -28,7 +28,8 @@ class RoundResult:
 class Network(ExitStack):
     """Every lab is a full node. The attackers are the last labs, and forge the updates that they are given.
 
-    `attack` is one of `jinhollow attack-matrix`, or "absent" for the honest labs alone.
+    `attack` is one of `jinhollow attack-matrix`, or "absent" for the honest labs alone. If `full_nodes` is not 0, a
+    roster of that many full nodes audits the labs' updates.
     """
 
     def __init__(
@@ -36,6 +37,7 @@ class Network(ExitStack):
         initial_model: Path,
         *,
         labs: int,
+        full_nodes: int = 0,
         seed: int = 1,
         attack: str = "none",
         attacker_share: float = 0,
@@ -58,6 +60,7 @@ class Network(ExitStack):
             {
                 "model_path": str(self._model_path),
                 "labs": labs,
+                "full_nodes": full_nodes,
                 "seed": seed,
                 "attack": attack,
                 "attackers": labs - self.honest_count,
