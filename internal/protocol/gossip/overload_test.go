@@ -136,3 +136,17 @@ func TestFloodIsNotVerifiedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowNodeRepairsOnceItHasCaughtUp(t *testing.T) {
+	f := newSlowNodeFixture(t)
+	f.deliver(1, f.listEnvelopes()...)
+	f.addEvent(1, false)
+	for f.announceAll(2); f.node.backlog.Len() > 0; f.tick() {
+		if count := f.node.Statistics().RepairRequests; count > 0 {
+			t.Fatalf("%d repairs are requested with a backlog of %d events", count, f.node.backlog.Len())
+		}
+	}
+	if count := f.node.Statistics().RepairRequests; count != 1 {
+		t.Errorf("%d repairs are requested, expected 1", count)
+	}
+}

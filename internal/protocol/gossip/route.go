@@ -117,7 +117,7 @@ func (r *Round) getRepairTime() time.Duration {
 	return max(at, r.nextFlush)
 }
 
-// updateRepairTimeout lengthens the timeout under overload, which shows as a backlog, late ticks or duplicates: their
+// updateRepairTimeout lengthens the timeout under overload, which shows as late ticks or as duplicates: their
 // sender was slow and not broken. It takes the median over the neighbours, so that a few cannot slow the repairs down.
 func (r *Round) updateRepairTimeout() {
 	halvingCount := (r.now - r.duplicatesDecayedAt) / timing.DuplicateHalfLife
@@ -130,9 +130,6 @@ func (r *Round) updateRepairTimeout() {
 	slices.Sort(scores)
 	base := r.timing.RepairTimeout()
 	extension := max(base*time.Duration(scores[len(scores)/2])/duplicatesPerStep, r.getOverloadDelay())
-	if r.backlog.IsBehind() {
-		extension = (timing.MaxRepairScale - 1) * base
-	}
 	r.repairTimeout = base + extension
 }
 
@@ -184,7 +181,9 @@ func (r *Round) advanceRepair(pending *repair) bool {
 	} else if count := len(pending.requested); count > 0 && held < pending.target {
 		pending.requested[count-1].failureCount++
 	}
-	overdue := held < min(pending.target, highest) && (pending.stream >= r.creatorCount || r.backlog.HasRoom(pending.stream))
+	// A node that cannot verify the events that it has, or would not keep further ones, requests none.
+	canTakeMore := pending.stream >= r.creatorCount || !r.backlog.IsBehind() && r.backlog.HasRoom(pending.stream)
+	overdue := held < min(pending.target, highest) && canTakeMore
 	pending.target = highest
 	return !overdue || r.requestRepair(pending)
 }
