@@ -110,3 +110,47 @@ crossings and attract most paths, so a full attack is up to 1.5 times slower tha
 
 A busy node lengthens its tick to send larger batches. One late tick was enough for that, and slowed every later hop. Now only sustained lateness does.
 With 40 real nodes and a round trip of 100 ms, in three alternating runs, finality fell from 0.61-0.77 s to 0.45-0.63 s.
+
+## A node that is short of CPU
+
+On 240 saturated cores, 24 of 599 updates were lost, and one node received 4.5 times the median bytes (`scale-out.md`). That reproduces with 100 processes that
+emit 6 events per second, if four of them share a core with a busy loop. There were two causes.
+
+- Items waited in the node's input queue while the repair timers ran, so it requested them again from other neighbours.
+- A full node reveals its key once it has admitted a quorum of deadline events. The others wait 3 s for a key, and this node lagged by more.
+
+Receiving an event now only queues it. A tick verifies 256, and queued events count as held. A node that is behind requests no repair and no parent by position, and lets no pending
+event expire. The loop reads input for as long as its last output took. The backlog also shows the closing: a quorum of signed deadline events is all that a light node gets.
+
+One run of two rounds each, on tmpfs with `GOMAXPROCS=1`. A healthy node used 8% of a core, and received 5.5 to 5.9 MB in round 2.
+
+| Share of a core | Version | Updates lost, of the slow nodes' 8 | Most bytes received, MB |
+|---|---|---|---|
+| 2.5% | Before | 8 | 25.6 |
+| 2.5% | Backlog, with 8 times the repair timeout while behind | 0 | 6.8 |
+| 1.4% | The same | 8 | 18.0 |
+| 1.4% | And the key revealed from the backlog | 3, and one missing that was not timely | 17.8 |
+| 1.4% | And no repair while behind, and at most 5 ms of output between inputs | 2 | 6.3 |
+
+The 5 ms limit is not kept: in its only run a healthy lab did not publish in round 2, and the limit can expose a half-opened round in the node's snapshot.
+That it was the cause is not shown. At 1.4% one tick takes most of a second, so the others' timeouts of 3 s still expire.
+
+## Keys on the trees
+
+Flooding delivered each key 12.6 times. A full node's key now follows that node's tree, and the other neighbours get 4 bytes that say so. One that has not
+answered in kind gets the key after one announcement interval. In `scale/600-no-faults`, simulated, keys fell from 514 to 70 kB per node.
+
+## What did not help against `repeat_messages`
+
+With f flooders, `sync/repeat-messages` takes 11.8 s against 5.1 s, and `repeat-messages-at-deadline` 13.3 to 13.6 s against 8.1 s. The target is a factor of 2.
+The downlink is the limit: a node receives 51 MB of payloads instead of 32, because the flooders serve few, and 28 MB of their messages, at 6.25 MB/s.
+
+| Attempt, in seconds per round of one run | Early publishes | At the deadline |
+|---|---|---|
+| A burst of 1.4 MiB of useless input instead of 8, and a growing refusal | 18.0 to 19.9 | |
+| That burst, and a disconnected peer is ignored on every channel for 1 to 32 s (8f390e7) | 23.6 to 43.5 | 6.1, 7.1, with the growing refusal |
+| That burst, and it is ignored only as a source of chunks and results | 8.4 to 13.1 | |
+| The old burst, and a tenth of the budget for resending | 11.7 to 12.7 | |
+| The same, and no chunks to or from a wasteful peer | 11.2 to 13.4 | |
+
+None is kept. Refusing a flooder delays its own header, and a round with early publishes closes only when it has every header.

@@ -62,3 +62,9 @@ A signed event authenticates its self-ancestors by hash, so their own signatures
 fork is two validly signed events of one sequence. A forker that signs only sequence 2 of one branch and sequence 3 of the
 other gets both admitted, and no proof exists that another node or an offline checker would accept. The gain is also small:
 a creator's five events arrive at different times, so a batch seldom holds two of them.
+
+## Sets of participants as lists
+
+A verdict's bitmap takes 75 bytes among 600 labs, and many are nearly full or nearly empty. Those are now lists of one byte per exception.
+In `scale/600-no-faults`, simulated, a node's events fell from 2.88 to 2.09 MB. With the keys on the trees (`dissemination.md`), its control traffic fell
+from 4.60 to 3.36 MB at the median, and from 4.97 to 3.59 MB at the most. Sync time and finality stayed at 8.4 and 1.1 s.

@@ -102,3 +102,40 @@ now starts 3 s after the closing, and admitted verdicts count as progress.
 An honest event can descend from about four events of each forker that is still unknown. An adversary that shows every honest node other branches, at the moment of
 the cuts, can therefore still force about `4 f (n - f)` events on everyone. A network that delays the proofs for longer than the quarantine allows more. The 60 s bound
 is not proven against either. Only a reliable broadcast of each event would exclude them.
+
+## Floods on an overloaded network
+
+A stall raises the rate of fetching and the cost up to which events are followed. But overload stalls a round too, and the allowance of events grew with the time that it took.
+One run each of the `600-` scenarios at a smaller size, on tmpfs with `GOMAXPROCS=1`; finality is the p99 and CPU time the median, in the attacked round:
+
+| Scenario, nodes, cores | Before | After |
+|---|---|---|
+| `event-flood`, 300, 8 | Fails: 86 s, 4.1 CPU-s, 41,443 events, 4 updates lost | 8.5 s, 1.5 CPU-s, 9,477 events, with a first form of change 3 |
+| `fork-bomb`, 300, 8 | 20.9 s, 1.4 CPU-s | 8.8 s, 1.1 CPU-s, likewise |
+| `event-flood`, 420, 9 | | 12.1 s, 1.4 CPU-s; 10.8 s without the attack |
+| `fork-bomb`, 420, 9 | | 14.6 s, 1.1 CPU-s; 11.5 s without the attack |
+
+1. Creators that are a burst ahead share the admission rate of 8. Colluders can still cite each other's newest events, which exempts those.
+2. Blocked creators share two fetch bursts, instead of one each.
+3. A stall counts only up to the node's **headroom**, which late scans reduce.
+4. An overloaded node follows a bomb 14 doublings later.
+
+**Wrong guess:** that limiting the fetches is enough. Three runs of `fork-bomb` at 420 nodes got no decision, one to five cuts short of a quorum. A few nodes had fetched a whole bomb
+while the round waited for its deadline. With nothing pending they ran no scans, so they measured no overload, and were free to follow it. The run passed once scans went on in a round with a forker.
+
+Release 0.2.0 is still cheaper without a flood. With 150 nodes on 3 cores its first round takes 0.23 CPU-s per node, against 0.76 to 0.85 before these changes.
+
+## Bombs that honest nodes have followed
+
+In seed 192 at 271 full nodes, 197 nodes lose power during the vote. The DAG grew to 34,255 events, and the vote took 18.6 s, above the bound of 12.
+`BenchmarkBombCatchUp` in package `gossip` isolates what a returning node must do, with 45 bombs:
+
+| Version | Simulated seconds | Copies of each event |
+|---|---|---|
+| Before | Over 60 | 2.7 |
+| Branches are fetched downwards before any other-parent, and replies do not count as resent items | 19.0 | 1.01 |
+| Creators that wait for a blocked one count as evidence of an honest need | 15.7 | 1.00 |
+| About 4,000 requests per second instead of 1,000 | 7.2 | 1.01 |
+
+That seed spent 44% of its CPU time in scans, mostly on looking up each edge by hash. Edges are now pointers, and the interval between scans grows with the number of pending events.
+These figures do not show that the seed itself passes.
