@@ -129,7 +129,8 @@ One run of two rounds each, on tmpfs with `GOMAXPROCS=1`. A healthy node used 8%
 | 2.5% | Before | 8 | 25.6 |
 | 2.5% | Backlog, with 8 times the repair timeout while behind | 0 | 6.8 |
 | 1.4% | The same | 8 | 18.0 |
-| 1.4% | And the key revealed from the backlog | 3, and one missing that was not timely | 17.8 |
+| Under 2.5%: tests shared the core | Backlog, and no repair while behind | 5 | 7.8 |
+| 1.4% | Backlog, 8 times the timeout, and the key revealed from the backlog | 3, and one missing that was not timely | 17.8 |
 | 1.4% | And no repair while behind, and at most 5 ms of output between inputs | 2 | 6.3 |
 
 The 5 ms limit is not kept: in its only run a healthy lab did not publish in round 2, and the limit can expose a half-opened round in the node's snapshot.
