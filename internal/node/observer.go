@@ -16,7 +16,6 @@ const (
 	EventOpen     = replica.EventOpen
 	EventPublish  = replica.EventPublish
 	EventDeadline = replica.EventDeadline
-	EventMark     = replica.EventMark
 	EventCut      = replica.EventCut
 	EventDecision = replica.EventDecision
 	EventModel    = replica.EventModel

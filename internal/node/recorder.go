@@ -54,7 +54,7 @@ func appendBounded[T any](list []T, value T, maxLength int) []T {
 // updateTimeline ignores the rounds that the node has not opened.
 func (l *loop) updateTimeline(event Event, lastHeaderAt machine.Deadline) {
 	index := slices.IndexFunc(l.timelines, func(timeline Timeline) bool { return timeline.Round == event.Round })
-	if event.Kind == EventMark || (index < 0 && event.Kind != EventOpen) {
+	if index < 0 && event.Kind != EventOpen {
 		return
 	}
 	if index < 0 {

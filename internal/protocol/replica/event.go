@@ -20,8 +20,6 @@ const (
 	EventPublish
 	// EventDeadline: the node's deadline has passed.
 	EventDeadline
-	// EventMark: a full node has marked its deadline in the DAG, and so takes no further header.
-	EventMark
 	// EventCut: a full node has emitted its layer-0 witness.
 	EventCut
 	// EventDecision: the decision certificate is durable.
@@ -34,7 +32,7 @@ const (
 
 // String returns the lowercase name of the step.
 func (k EventKind) String() string {
-	return [...]string{"unknown", "open", "publish", "deadline", "mark", "cut", "decision", "model", "drained"}[k]
+	return [...]string{"unknown", "open", "publish", "deadline", "cut", "decision", "model", "drained"}[k]
 }
 
 // Event is a step that the node has taken.

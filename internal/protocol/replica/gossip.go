@@ -128,7 +128,6 @@ func (r *Replica) followConsensus(ready *consensus.Ready) {
 	round := r.round
 	if ready.Deadline {
 		r.enterState(stateDeadline)
-		r.emit(Event{Kind: EventMark, Round: round.Round})
 	}
 	if ready.DeadlineQuorum {
 		r.observeClosing()

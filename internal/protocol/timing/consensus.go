@@ -20,11 +20,10 @@ const (
 	minLeaderCount = 3
 )
 
-// HeaderSpread is the time from a node's deadline to its deadline event: 1.25 s. A header that is published
-// just before the deadline reaches f+1 full nodes in it.
-func (s Schedule) HeaderSpread() time.Duration {
-	return min(s.Dissemination()+400*time.Millisecond, s.Period/16)
-}
+// HeaderSpread is the time from a node's deadline to its deadline event: 200 ms. It lets a header that is published
+// just before the deadline spread. It is also the longest time after the last honest deadline at which a faulty lab
+// can publish an update that counts.
+func (s Schedule) HeaderSpread() time.Duration { return min(200*time.Millisecond, s.Period/16) }
 
 // LateGrace is the least time from a round's closing to the end of its grace period: 40 s. It applies
 // when a network fault has delayed the closing, and leaves that fault's recovery a part of FinalityBound.

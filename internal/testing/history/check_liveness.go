@@ -8,7 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
@@ -80,14 +79,13 @@ func (c *checker) checkIsolatedNodes(round *roundHistory) {
 }
 
 // checkLateUpdates checks that no update counts that was published
-// after all correct full nodes had marked their deadlines, or should have.
+// after the deadlines of all correct full nodes.
 func (c *checker) checkLateUpdates(round *roundHistory) {
 	config := c.GetConfig(round.number)
 	var lastDeadline Time
 	for node, steps := range round.nodes {
 		if config.IsFull(genesis.Participant(node)) && !c.scenario.IsByzantine(node, round.number) {
-			deadline := cmp.Or(steps.deadline, steps.cut, steps.decision)
-			lastDeadline = max(lastDeadline, min(cmp.Or(steps.mark, deadline), deadline.add(timing.New(config).HeaderSpread())))
+			lastDeadline = max(lastDeadline, cmp.Or(steps.deadline, steps.cut, steps.decision))
 		}
 	}
 	for _, decision := range c.listDecisions(round.number) {

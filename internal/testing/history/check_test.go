@@ -132,9 +132,8 @@ func TestCheckerJudgesHistories(t *testing.T) {
 		"late update accepted": {promise: 4, detail: "published 1.0s after the last deadline", damage: func(r *testRun) {
 			r.findEntry(KindPublish, 5, 2).Time = getTestTime(2, 11)
 		}},
-		"late update before a late mark": {promise: 4, detail: "after the last deadline", damage: func(r *testRun) {
-			r.findEntry(KindPublish, 5, 2).Time = getTestTime(2, 11)
-			r.add(Entry{Time: getTestTime(2, 11.5), Kind: KindMark, Round: 2})
+		"barely late update accepted": {promise: 4, detail: "published 0.3s after the last deadline", damage: func(r *testRun) {
+			r.findEntry(KindPublish, 5, 2).Time = getTestTime(2, 10.3)
 		}},
 		"unfinished round": {promise: 4, detail: "the round did not finish", damage: func(r *testRun) {
 			r.deleteEntries(func(entry Entry) bool { return entry.Round == 4 })

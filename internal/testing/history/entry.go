@@ -52,9 +52,7 @@ const (
 	// KindPublish has PayloadHash, ByteCount and, for the recomputation, Pieces.
 	KindPublish  Kind = "publish"
 	KindDeadline Kind = "deadline"
-	// KindMark: a full node has marked its deadline in the DAG, and so takes no further header.
-	KindMark Kind = "mark"
-	KindCut  Kind = "cut"
+	KindCut      Kind = "cut"
 	// KindDecision has DecisionDigest and EventCount.
 	KindDecision Kind = "decision"
 	// KindModel has ModelHash and Usage.

@@ -44,7 +44,7 @@ type roundHistory struct {
 
 // nodeRound holds the first time of each step of one node, and every distinct value that it reported.
 type nodeRound struct {
-	open, deadline, expiry, mark, cut, decision, model Time
+	open, deadline, expiry, cut, decision, model Time
 
 	publishes       []Entry
 	refusalCode     string
@@ -163,8 +163,6 @@ func (h *History) addStep(entry Entry) {
 	case KindDeadline:
 		setFirstTime(&steps.deadline)
 		steps.expiry = cmp.Or(steps.expiry, entry.Time.add(entry.TimeLeft))
-	case KindMark:
-		setFirstTime(&steps.mark)
 	case KindCut:
 		setFirstTime(&steps.cut)
 	case KindDecision:
