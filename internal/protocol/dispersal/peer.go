@@ -125,7 +125,11 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 		if p.greetingCount++; p.greetingCount > maxGreetings {
 			return fmt.Errorf("more than %d hellos and replies in round %d", maxGreetings, r.Round)
 		}
+		wasOpen := p.isOpen
 		p.isOpen, p.interest, p.activeAt = true, 0, now
+		if !wasOpen && r.isUploading() && slices.Contains(r.machine.base, p.id) {
+			r.reassignUnsentChunks()
+		}
 		p.outbox.FirstCopies, p.outbox.Announcements = p.assigned, nil
 		r.sendClosing(p)
 	}

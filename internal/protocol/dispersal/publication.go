@@ -80,6 +80,17 @@ func (r *Round) assignFirstCopies() {
 	}
 }
 
+// reassignUnsentChunks gives a base neighbour that has just opened the round its share. Otherwise the first one to open it
+// keeps all chunks, and an attempt with one receiver cannot tell a slow receiver from a slow uplink.
+func (r *Round) reassignUnsentChunks() {
+	for _, p := range r.fullPeers {
+		if !p.hasFailed {
+			p.assigned &= p.sentOwn
+		}
+	}
+	r.assignFirstCopies()
+}
+
 // offerChunks lets p request chunks from a light node. A full node offers all that it stores.
 func (r *Round) offerChunks(p *peer, chunks update.ChunkSet) {
 	if !r.isFull() {

@@ -64,6 +64,23 @@ func TestChunksOfASlowReceiverGoToAnother(t *testing.T) {
 	}
 }
 
+func TestNeighborsThatOpenTheRoundAfterTheReleaseGetTheirShare(t *testing.T) {
+	f := newFixture(t, false, 1000)
+	peers := f.neighbors
+	f.Release(f.now, Key{ID: getPayloadID(lightLab)})
+	for _, peer := range peers {
+		f.connect(peer)
+		f.advance(200 * millisecond)
+	}
+	var laterOffers update.ChunkSet
+	for _, peer := range peers[1:] {
+		laterOffers |= f.getOffer(peer)
+	}
+	if stranded := allChunks &^ laterOffers; stranded.Count() > 4 {
+		t.Errorf("chunks %#x are offered only to the first neighbour", stranded)
+	}
+}
+
 func TestLabWithSilentNeighborsReachesEveryFullNodeAndSaysWhy(t *testing.T) {
 	f, _ := newLab(t)
 	requested := map[genesis.Participant]bool{}
