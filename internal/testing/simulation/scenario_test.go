@@ -15,17 +15,24 @@ func TestShortScenariosPass(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			s, err := scenario.Load(path, scenario.Overrides{})
-			if err != nil {
-				t.Fatal(err)
-			}
-			report, err := RunScenario(t.Context(), s, nil)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if len(report.Violations) > 0 || uint64(len(report.Rounds)) != s.Rounds {
-				t.Errorf("%d of %d rounds, with violations %v", len(report.Rounds), s.Rounds, report.Violations)
+			checkScenario(t, path, scenario.Overrides{})
+			for seed := range uint64(20) {
+				checkScenario(t, path, scenario.Overrides{Seed: &seed})
 			}
 		})
+	}
+}
+
+func checkScenario(t *testing.T, path string, overrides scenario.Overrides) {
+	s, err := scenario.Load(path, overrides)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := RunScenario(t.Context(), s, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(report.Violations) > 0 || uint64(len(report.Rounds)) != s.Rounds {
+		t.Errorf("seed %d: %d of %d rounds, with violations %v", s.Seed, len(report.Rounds), s.Rounds, report.Violations)
 	}
 }
