@@ -17,9 +17,6 @@ func (r *Round) Graph() *dag.Graph { return r.graph }
 // Heights returns the length of each creator's first branch. The Round updates the result in place.
 func (r *Round) Heights() []uint32 { return r.graph.Heights() }
 
-// HeldHeight is creator's height, including the following events that wait for admission.
-func (r *Round) HeldHeight(creator int) uint32 { return r.buffer.HeldHeight(creator) }
-
 // Event returns the event at sequence on creator's first branch, or nil.
 func (r *Round) Event(creator int, sequence uint32) *dag.Event {
 	return r.graph.Event(creator, sequence)

@@ -159,11 +159,16 @@ func (r *Round) revealKey() {
 	if !r.closedAt.IsSet() {
 		return
 	}
-	if r.isFull() && r.publication != nil {
-		r.ready.Reveals = append(r.ready.Reveals, r.publication.key)
-	}
+	r.GossipOwnKey()
 	for _, p := range r.peers {
 		r.sendClosing(p)
+	}
+}
+
+// GossipOwnKey reveals the key of a full node's released payload. The caller has a quorum's signed deadline events.
+func (r *Round) GossipOwnKey() {
+	if r.isFull() && r.publication != nil {
+		r.ready.Reveals = append(r.ready.Reveals, r.publication.key)
 	}
 }
 

@@ -93,6 +93,10 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 	if headers := ready.FetchableHeaders; len(headers) > 0 {
 		r.updateTransfer(func(transfer *dispersal.Round) { transfer.AddHeaders(r.now, headers) })
 	}
+	if ready.ClosedInBacklog {
+		r.observeClosing()
+		r.updateTransfer((*dispersal.Round).GossipOwnKey)
+	}
 	for _, key := range ready.Keys {
 		id := update.ID{Participant: key.Participant, PayloadHash: key.PayloadHash}
 		r.updateTransfer(func(transfer *dispersal.Round) {
