@@ -16,10 +16,11 @@ const (
 )
 
 // rateMeter measures a full node's download rate over each ProgressTimeout in which most labs' updates are incomplete.
-// At other times the labs limit the rate, and not the link.
+// At other times the labs limit the rate, and not the link. A ChunkTimeout without any chunk is an outage, and restarts the interval.
 type rateMeter struct {
 	intervalStart machine.Deadline
-	// sampleCount counts the intervals in which chunks arrived.
+	lastChunkAt   time.Duration
+	// sampleCount counts the completed intervals.
 	chunkCount, sampleCount int
 	peakMbit                float64
 }
@@ -30,12 +31,11 @@ func (r *Round) measureLinkRate(now time.Duration) {
 	switch {
 	case r.isMinority(len(r.queue)):
 		meter.intervalStart.Clear()
-	case !isRunning:
+	case !isRunning || now >= meter.lastChunkAt+r.timing.ChunkTimeout():
 		meter.intervalStart, meter.chunkCount = machine.At(now), 0
 	case now >= start+r.timing.ProgressTimeout():
-		// One more chunk keeps the rate positive.
-		meter.peakMbit = max(meter.peakMbit, float64((meter.chunkCount+1)*r.Geometry.ChunkBytes)*8/float64((now-start).Microseconds()))
-		if meter.sampleCount += min(meter.chunkCount, 1); meter.sampleCount >= minSampleCount {
+		meter.peakMbit = max(meter.peakMbit, float64(meter.chunkCount*r.Geometry.ChunkBytes)*8/float64((now-start).Microseconds()))
+		if meter.sampleCount++; meter.sampleCount >= minSampleCount {
 			r.machine.measuredMbit = meter.peakMbit
 		}
 		meter.intervalStart, meter.chunkCount = machine.At(now), 0

@@ -1,0 +1,41 @@
+package dispersal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+// A low link rate has few windows and many groups, so faulty holders of the first groups could keep the measured rate low.
+func TestOutageLetsNoDrippingHolderDelayHonestUpdates(t *testing.T) {
+	for _, outage := range []time.Duration{0, 4 * time.Second} {
+		f, honestHolder := newHolder(t)
+		labs := f.listLightLabs(32)
+		faultyLabs, honestLabs := labs[:10], labs[10:]
+		f.addHeaders(labs...)
+		f.advance(500 * millisecond)
+		f.storeChunks(1<<15, honestLabs[0])
+		f.advance(outage)
+		var faultyHolders []genesis.Participant
+		for position := range f.Config.FaultBound() {
+			holder := f.getPeerAt(9 + position)
+			f.connect(holder)
+			f.announce(holder, allChunks, faultyLabs...)
+			faultyHolders = append(faultyHolders, holder)
+		}
+		f.announce(honestHolder, allChunks, honestLabs...)
+		for range 4 {
+			f.advance(1400*millisecond, honestHolder)
+			for _, holder := range faultyHolders {
+				f.deliver(holder, 2)
+			}
+		}
+		for _, lab := range honestLabs {
+			if stored := f.entries[lab].stored; stored != sureChunks {
+				t.Fatalf("outage of %v: the link rate is %.1f Mbit/s, and lab %d has chunks %#x stored, expected %#x",
+					outage, f.linkMbit, lab, stored, sureChunks)
+			}
+		}
+	}
+}
