@@ -61,8 +61,62 @@ The bytes take 25.1 s, the start 0.4 s, and five disseminations across three sit
 - **A weighted fair queue at the sender.** A queue forms there only if the sender knows that its uplink is full. Writes complete into kernel buffers, and acknowledgements can be
   sent early. So the debt rule uses the configured link rate. On links far below it, the rule does nothing, and neighbours get TCP's equal shares.
 - **Shortage reports and referrals,** by which a lab dialed a starving holder. Any neighbour of the lab now relays instead, which also serves a lab that cannot dial that holder.
-- **Windows that adapt to links far below `link_mbit`.** With 260 kB chunks on 16 Mbit/s links and `link_mbit = 100`, requests queue for longer than their timeout, and no update was accepted.
-  At 163 Mbit/s and the default of 1000, 22% were.
+
+## Links far below `link_mbit`
+
+Groups and windows followed the nominal rate. On slower links the round was one group, so every lab's first copies went first and no update was completed. A node now measures its rate.
+
+| 60 labs, full nodes at 16 Mbit/s | Accepted per round, before | After |
+|---|---|---|
+| 45 full nodes, `link_mbit = 100` | 1, 1, 1, 1 | 8, 7, 7, 7 |
+| 15 full nodes, `link_mbit = 100` | 2, 1, 1 | 9, 12, 10 |
+| 15 full nodes, `link_mbit = 1000` | 0, 0, 0 | 9, 12, 12 |
+
+With the right `link_mbit`, the old code accepted 7 and 11 to 12. These variants lost:
+
+- **Twice the measured rate,** to leave the windows room. Groups were too large, and one lab of 60 had no turn in 8 rounds.
+- **Intervals of 1.5 s, or from chunk to chunk.** Chunks that were requested together arrive together, and a first round accepted nothing.
+- **A holder timeout that grows with a chunk's transfer time** gained nothing.
+
+## Dripping
+
+With 4 of 13 full nodes dripping, a real round had taken 36 s. When all labs publish early, the round waited three upload times at 2% of `link_mbit`, which on 100 Mbit/s links is the whole
+grace period. The slowest supported uplink is now 20 Mbit/s. The adversary had hidden this: it kept its schedule, and so only withheld from its second round on.
+
+On real processes with 10M parameters and 100 Mbit/s (tmpfs, `GOMAXPROCS=1`, alternating runs), such a round took 46.0, 38.3 and 25.9 s before, and 6.8, 6.9 and 6.9 s after. Without dripping it takes 3 s.
+
+At true size three upload times are still 19 s. Honest labs at 20 Mbit/s need up to 17 s of them when f nodes are faulty: with two upload times, a round lost up to six honest updates more.
+So the wait ends early only for an update below a quarter of that rate. That takes `drip` from 20 s to 7 s, against 2 s without it. **A lab that uploads at 7 Mbit/s still holds an early round for 18 s.**
+It could hold it until the deadline by publishing later. With f slow servers among 13, the rule raised the losses of 20 Mbit/s labs from 11 to 17 of 288 updates. They were 19 before all these changes, and are 12 after.
+
+## The tail of an ordinary day
+
+A simulation of 600 full nodes takes 14 minutes and 17 GB. The stand-in has 200 labs, all of them full nodes, with the timers of 600 and 62 security bits, so that the depth is 39 too.
+
+| Change | Sync time | Other effect |
+|---|---|---|
+| None | 9.26 s | 1,047 MB and 2,048 events at the median node |
+| A: send the verdicts when the held stripes are complete | 9.03 s | |
+| B: refuse a withheld update before the others are resolved | 9.01 s | Dropped: one mistaken refusal would be enough to dispute an update |
+| C: count the holder timeout from the last held piece, not the sure ones | 9.58 s | 826 MB |
+| A, B and C | 8.57 s | 813 MB |
+| And E: a node that is far behind at its cut leaves its link to the results | 8.09 s | |
+| A to E, and no repeated request for a result while chunks arrive | 8.03 s | 26 instead of 34 MB of results at slow nodes |
+| A to E, and progress notes are compared with pieces, not whole updates | 7.80 s | |
+| All but B | 7.91 s | 805 MB, 1,938 events. A second seed went from 9.25 to 7.85 s |
+| With f wrong attesters: start at the first conflicting attestation | 18.3 to 16.9 s | Nothing, unless the ranks also widen from then on |
+
+The stand-in missed three things that the true sizes showed:
+
+- **At 600 the home stripe is a fifth of a node's bytes,** and counting it made slow nodes look fast. Without it the ordinary day went from 14.2 to 13.8 s.
+- **Nodes disagree on a holder near two-thirds of their speed.** Its stripe then lacks one whole holder. Completing at the cut every stripe of which an eighth is stored, with E limited to nodes
+  that lack a quarter, gave 12.9 s for 0.1 GB more. On the fixed ring of 45 that delayed the full nodes by 2 s, so it applies only to drawn rings.
+- **At 150 an honest update was refused** while its last stripe waited for the busiest holders. It was accepted, but in a second wave: 28.7 s instead of 26.1 s. Such a timeout now waits until no update is being resolved.
+
+At 600 the busiest holders are done 2 s before the cut, and the model follows the decision by 1.3 s. Both point to that one holder. Next: let a node that has measured a slow link say so, so that all replace it alike.
+
+Verdict batches of 1.85 s instead of 1 s saved 12% of the events and cost 1.25 s, because every timeout grows with them. One group instead of two at 45 full nodes still gains only 0.3 s.
+Simulating the real runs' 4 cores instead of 8 moved `spread` and `sync/censor` by under 1 s, so that is not why the real `sync/censor` is slower.
 
 ## Real runs against the targets
 
