@@ -113,6 +113,9 @@ The stand-in missed three things that the true sizes showed:
   that lack a quarter, gave 12.9 s for 0.1 GB more. On the fixed ring of 45 that delayed the full nodes by 2 s, so it applies only to drawn rings.
 - **At 150 an honest update was refused** while its last stripe waited for the busiest holders. It was accepted, but in a second wave: 28.7 s instead of 26.1 s. Such a timeout now waits until no update is being resolved.
 
+**Together these changes lose at 600: 12.9 s against 12.3 s before them, in one seed.** The stand-in's gain does not carry over. The likely cause is C, because the early
+substitutes that it removes had covered for that holder. We did not run 600 without it.
+
 At 600 the busiest holders are done 2 s before the cut, and the model follows the decision by 1.3 s. Both point to that one holder. Next: let a node that has measured a slow link say so, so that all replace it alike.
 
 Verdict batches of 1.85 s instead of 1 s saved 12% of the events and cost 1.25 s, because every timeout grows with them. One group instead of two at 45 full nodes still gains only 0.3 s.
