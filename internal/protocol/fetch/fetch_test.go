@@ -121,16 +121,3 @@ func TestDeliveriesExtendATimeoutOnlyToItsLimit(t *testing.T) {
 		t.Errorf("the withheld item expired at %v, expected %d s", now, maxTimeoutCount)
 	}
 }
-
-func TestTotalBytesBoundAllPeers(t *testing.T) {
-	options := testOptions
-	options.MaxTotalBytes = 250
-	tracker := NewTracker[int](options)
-	tracker.Add(0, 1, 5, 200)
-	if capacity := tracker.GetCapacity(0, 2); capacity != 50 {
-		t.Errorf("capacity is %d, expected 50", capacity)
-	}
-	if keys := tracker.RemovePeer(1); !slices.Equal(keys, []int{5}) || tracker.GetCapacity(0, 2) != 200 || !tracker.IsIdle() {
-		t.Errorf("RemovePeer returned %v and left capacity %d", keys, tracker.GetCapacity(0, 2))
-	}
-}

@@ -23,8 +23,6 @@ const (
 type Options struct {
 	// A peer's window starts at InitialWindowBytes and stays between MinWindowBytes and MaxWindowBytes. All are positive.
 	MinWindowBytes, InitialWindowBytes, MaxWindowBytes int
-	// MaxTotalBytes bounds the pending requests to all peers. Zero means no bound.
-	MaxTotalBytes int
 	// QueueDelay is the latency, beyond the least one of a peer, above which that peer's window shrinks.
 	QueueDelay time.Duration
 	// MinTimeout is the timeout until latencies are known, and its lower bound afterwards.
@@ -60,7 +58,6 @@ type Tracker[K comparable] struct {
 	// order holds the values of windows in insertion order, which keeps the output deterministic.
 	order         []*window[K]
 	pendingCounts map[K]int
-	pendingBytes  int
 
 	latency     time.Duration
 	sampleCount int
@@ -97,9 +94,6 @@ func (t *Tracker[K]) GetCapacity(now time.Duration, peer genesis.Participant) in
 			return 0
 		}
 		capacity = w.sizeBytes - w.pendingBytes
-	}
-	if t.options.MaxTotalBytes > 0 {
-		capacity = min(capacity, t.options.MaxTotalBytes-t.pendingBytes)
 	}
 	return max(capacity, 0)
 }
@@ -142,7 +136,6 @@ func (t *Tracker[K]) Add(now time.Duration, peer genesis.Participant, key K, byt
 	}
 	w.requests = append(w.requests, request[K]{key: key, byteCount: byteCount, sentAt: now})
 	w.pendingBytes += byteCount
-	t.pendingBytes += byteCount
 	t.pendingCounts[key]++
 }
 
@@ -271,7 +264,6 @@ func (t *Tracker[K]) removeRequest(peer genesis.Participant, key K) (w *window[K
 // releaseRequest takes a request of w out of the pending state.
 func (t *Tracker[K]) releaseRequest(w *window[K], released request[K]) {
 	w.pendingBytes -= released.byteCount
-	t.pendingBytes -= released.byteCount
 	t.pendingCounts[released.key]--
 	if t.pendingCounts[released.key] == 0 {
 		delete(t.pendingCounts, released.key)
