@@ -22,7 +22,7 @@ var mutants = [][4]string{
 	{"one group", "rate.go", "position*groupCount/", "0*position*groupCount/"},
 	{"the nominal rate is trusted", "round.go", "r.measureLinkRate(now)", ""},
 	{"the measured rate is forgotten", "round.go", "machine.Take(&m.measuredMbit)", "0"},
-	{"the rate of an outage is kept", "rate.go", " || now >= meter.lastChunkAt+r.timing.ChunkTimeout()", ""},
+	{"the rate of an outage is kept", "rate.go", " || now >= meter.lastInputAt+r.timing.ChunkTimeout()", ""},
 	{"an idle link is measured", "rate.go", "r.isMinority(len(r.queue))", "false"},
 	{"any upload rate is waited for", "delivery.go", "minRateDivisor*storedShare, 1)", "minRateDivisor*storedShare, 3)"},
 	{"no time for resending", "delivery.go", "uploadTimeoutFactor, minRateDivisor = 3,", "uploadTimeoutFactor, minRateDivisor = 1,"},

@@ -91,12 +91,12 @@ func TestOverloadedLinksAcceptSomeUpdatesOfEveryLab(t *testing.T) {
 }
 
 func TestLinksFarBelowTheNominalRateAcceptSomeUpdatesOfEveryLab(t *testing.T) {
-	report := simulateScenario(t, 1+8, strings.Replace(baseScenario, "genesis = {", "genesis = {link_mbit = 100, ", 1)+overloadedLinks)
-	if count := report.Rounds[0].TimelyHonestAcceptedCount; count < 3 {
-		t.Errorf("round 1, which starts at the nominal rate, accepts %d of 60 updates, expected at least 5%%", count)
+	for _, mbit := range []string{"100", "1000"} {
+		t.Run(mbit, func(t *testing.T) {
+			text := strings.Replace(baseScenario, "genesis = {", "genesis = {link_mbit = "+mbit+", ", 1)
+			requireUpdatesOfEveryLab(t, simulateScenario(t, 8, text+overloadedLinks))
+		})
 	}
-	report.Rounds = report.Rounds[1:]
-	requireUpdatesOfEveryLab(t, report)
 }
 
 func requireUpdatesOfEveryLab(t *testing.T, report *history.Report) {

@@ -114,6 +114,7 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	if err := r.validateMessage(p, message); err != nil {
 		return err
 	}
+	r.meter.lastInputAt = now
 	if message.IsHello {
 		r.cancelRequests(p)
 		clear(p.available)

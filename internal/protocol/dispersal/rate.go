@@ -16,10 +16,11 @@ const (
 )
 
 // rateMeter measures a full node's download rate over each ProgressTimeout in which most labs' updates are incomplete.
-// At other times the labs limit the rate, and not the link. A ChunkTimeout without any chunk is an outage, and restarts the interval.
+// At other times the labs limit the rate, and not the link. A ChunkTimeout without any chunk or message is an outage, and restarts
+// the interval. An overloaded link can take that long for a chunk, but still delivers messages.
 type rateMeter struct {
 	intervalStart machine.Deadline
-	lastChunkAt   time.Duration
+	lastInputAt   time.Duration
 	// sampleCount counts the completed intervals.
 	chunkCount, sampleCount int
 	peakMbit                float64
@@ -31,10 +32,11 @@ func (r *Round) measureLinkRate(now time.Duration) {
 	switch {
 	case r.isMinority(len(r.queue)):
 		meter.intervalStart.Clear()
-	case !isRunning || now >= meter.lastChunkAt+r.timing.ChunkTimeout():
+	case !isRunning || now >= meter.lastInputAt+r.timing.ChunkTimeout():
 		meter.intervalStart, meter.chunkCount = machine.At(now), 0
 	case now >= start+r.timing.ProgressTimeout():
-		meter.peakMbit = max(meter.peakMbit, float64(meter.chunkCount*r.Geometry.ChunkBytes)*8/float64((now-start).Microseconds()))
+		// One more chunk keeps the rate positive.
+		meter.peakMbit = max(meter.peakMbit, float64((meter.chunkCount+1)*r.Geometry.ChunkBytes)*8/float64((now-start).Microseconds()))
 		if meter.sampleCount++; meter.sampleCount >= minSampleCount {
 			r.machine.measuredMbit = meter.peakMbit
 		}

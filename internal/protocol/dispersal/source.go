@@ -100,7 +100,7 @@ func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk
 		return
 	}
 	e, key, p := &r.entries[chunk.Participant], chunkKey{chunk.Participant, chunk.Index}, r.findPeer(sender)
-	r.meter.chunkCount, r.meter.lastChunkAt = r.meter.chunkCount+1, now
+	r.meter.chunkCount, r.meter.lastInputAt = r.meter.chunkCount+1, now
 	isExpected := isStored && e.id == chunk.ID
 	if isExpected && !e.stored.Contains(chunk.Index) {
 		e.stored, e.progressAt = e.stored|1<<chunk.Index, now
