@@ -150,3 +150,21 @@ func TestSlowNodeRepairsOnceItHasCaughtUp(t *testing.T) {
 		t.Errorf("%d repairs are requested, expected 1", count)
 	}
 }
+
+func TestBurstsOfOneNeighborPreventNoRepair(t *testing.T) {
+	f := newSlowNodeFixture(t)
+	// Copies of an event that waits for its self-parent are queued, and then discarded without verification.
+	burst := slices.Repeat([][]byte{f.source.Envelope(f.source.Event(3, 2))}, MaxEventsPerTick+1)
+	f.check(f.node.Receive(f.now, 2, EncodeBatch(1, &Batch{Announcements: []uint32{4, 1}})))
+	schedule := timing.New(f.Config)
+	for end := f.now + 3*schedule.RepairTimeout(); f.now < end; {
+		f.deliver(1, burst...)
+		for f.now += schedule.GossipTick(); f.node.backlog.Len() > 0; f.now += 100 * time.Microsecond {
+			f.node.Tick(f.now)
+			f.node.Ready()
+		}
+	}
+	if f.node.Statistics().RepairRequests == 0 {
+		t.Error("the event that neighbour 2 announced is not requested within three repair timeouts")
+	}
+}

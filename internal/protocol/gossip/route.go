@@ -158,8 +158,12 @@ func (r *Round) discardCompletedRepairs() {
 }
 
 func (r *Round) expireRepairs() {
-	for len(r.repairs) > 0 && r.getRepairTime() <= r.now {
+	for len(r.repairs) > 0 && min(r.getRepairTime(), r.repairs[0].startedAt+r.repairTimeout) <= r.now {
 		pending := r.repairs[0]
+		// The repair stays due, so that a neighbour's bursts delay it only until the backlog is empty.
+		if r.backlog.IsBehind() && pending.stream < r.creatorCount && r.getHeldHeight(pending.stream) < pending.target {
+			return
+		}
 		r.repairs = r.repairs[1:]
 		if r.advanceRepair(pending) {
 			r.scheduleRepair(pending)
