@@ -11,8 +11,9 @@ import (
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
-// maxGreetings bounds a peer's hellos and replies on one link in one round. Each costs a pass over all updates.
-const maxGreetings = 16
+// Each hello and reply costs a pass over all updates. A link may carry maxGreetings of them. Beyond those, a peer earns two per
+// ChunkTimeout of the round, and saves up to maxSavedGreetings: a cut-off peer greets at that rate, and they arrive together.
+const maxGreetings, maxSavedGreetings = 16, 128
 
 // peer is one neighbour's state in one round.
 type peer struct {
@@ -26,6 +27,8 @@ type peer struct {
 	hasFailed bool
 	// hasSentProof bounds the closing proofs that it makes this node verify.
 	hasSentProof bool
+	// greetingsEarnedAt is the time at which it had earned its greetings beyond maxGreetings.
+	greetingsEarnedAt time.Duration
 	*link
 }
 
@@ -123,8 +126,8 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	}
 	isGreeting := message.IsHello || message.IsReply
 	if isGreeting {
-		if p.greetingCount++; p.greetingCount > maxGreetings {
-			return fmt.Errorf("more than %d hellos and replies in round %d", maxGreetings, r.Round)
+		if err := r.chargeGreeting(now, p); err != nil {
+			return err
 		}
 		wasOpen := p.isOpen
 		p.isOpen, p.interest, p.activeAt = true, 0, now
@@ -149,6 +152,18 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	}
 	r.scheduleStep(now)
 	return errors.Join(r.serveRequests(now, p, message.Requests), r.receiveClosing(now, p, message))
+}
+
+func (r *Round) chargeGreeting(now time.Duration, p *peer) error {
+	if p.greetingCount++; p.greetingCount <= maxGreetings {
+		return nil
+	}
+	interval := r.timing.ChunkTimeout() / 2
+	p.greetingsEarnedAt = max(p.greetingsEarnedAt, r.openedAt, now-maxSavedGreetings*interval) + interval
+	if p.greetingsEarnedAt > now {
+		return fmt.Errorf("more than %d hellos and replies beyond one per %v in round %d", maxGreetings, interval, r.Round)
+	}
+	return nil
 }
 
 func (r *Round) validateMessage(p *peer, message *Message) error {

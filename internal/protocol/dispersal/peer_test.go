@@ -42,6 +42,22 @@ func TestInvalidAndExcessiveMessagesAreErrors(t *testing.T) {
 	}
 }
 
+func TestGreetingsThatAPartitionDelayedAreNoFault(t *testing.T) {
+	f, peer := newHolder(t)
+	f.advance(20 * f.timing.ChunkTimeout())
+	for range 20 {
+		f.receive(peer, Message{IsHello: true})
+		f.receive(peer, Message{IsReply: true})
+	}
+	f.advance(10 * time.Minute)
+	for range maxSavedGreetings {
+		f.receive(peer, Message{IsReply: true})
+	}
+	if f.tryReceive(peer, Message{IsReply: true}) == nil {
+		t.Errorf("a link saves more than %d greetings", maxSavedGreetings)
+	}
+}
+
 func TestRepeatedRequestsAreServedOnlyWithinAQuota(t *testing.T) {
 	f, peer := newHolder(t)
 	f.addHeaders(lightLab)

@@ -109,6 +109,7 @@ type Round struct {
 	// announcements holds the chunks stored since the last step.
 	announcements ChunkList
 
+	openedAt               time.Duration
 	closedAt               machine.Deadline
 	nextStep, nextPoll     machine.Deadline
 	lastStep, transferLead time.Duration
@@ -131,7 +132,7 @@ type Round struct {
 func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	memberCount := len(options.Config.Members)
 	r := &Round{
-		RoundOptions: options, machine: m, ready: &m.ready, timing: timing.New(options.Config),
+		RoundOptions: options, machine: m, ready: &m.ready, timing: timing.New(options.Config), openedAt: now,
 		entries: make([]entry, memberCount), keys: map[update.ID]bool{}, peersByID: make([]*peer, memberCount),
 		order: listUpdateOrder(options.Config, options.Round), nextPoll: machine.At(now + timing.NeighborSetup), lastStep: now,
 	}
