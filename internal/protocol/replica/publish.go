@@ -69,8 +69,10 @@ func (r *Replica) CheckPublication(now time.Duration, number uint64) error {
 		return fmt.Errorf("%w: %s", ErrNotSigning, refusal.Reason)
 	case r.diskFailure != nil:
 		return fmt.Errorf("%w: a disk operation failed: %w", ErrNotSigning, r.diskFailure)
-	case r.round == nil || r.round.Round != number || r.round.permission < signer.PermitHeader:
+	case r.round == nil || r.round.Round != number:
 		return fmt.Errorf("%w: the node does not hold the base model of round %d yet", ErrRoundNotOpen, number)
+	case r.round.permission < signer.PermitHeader:
+		return fmt.Errorf("%w: the node may not sign in round %d yet", ErrNotSigning, number)
 	}
 	return r.checkDeadline()
 }
