@@ -343,7 +343,7 @@ func TestSilentHolderLagsBeforeAnyUpdateIsComplete(t *testing.T) {
 	}
 }
 
-func TestLastHeldPieceEndsTheBatchOfVerdictsAndRestartsTheHolderTimeout(t *testing.T) {
+func TestLastHeldPieceEndsTheBatchOfVerdicts(t *testing.T) {
 	f, peer := newHolder(t)
 	f.heldChunks |= 1 << 9
 	f.closeRound(lightLab)
@@ -355,7 +355,6 @@ func TestLastHeldPieceEndsTheBatchOfVerdictsAndRestartsTheHolderTimeout(t *testi
 	if f.advance(1400*millisecond, peer); f.verdictFlushCount != 1 {
 		t.Errorf("the batch has ended %d times, expected once", f.verdictFlushCount)
 	}
-	f.requireStored(lightLab, sureChunks|1<<9)
 }
 
 func TestAcceptedPayloadOfEquivocatorIsFetched(t *testing.T) {

@@ -40,7 +40,6 @@ var mutants = [][4]string{
 	{"no further stripes for attestations", "demand.go", "if now >= d.attestationsDue {", "if false {"},
 	{"contested stripes wait", "demand.go", "r.demand.contested = r.getChunks(stripes)", ""},
 	{"a slow node keeps fetching at its cut", "download.go", "now >= r.demand.resumeAt", "true"},
-	{"held pieces do not delay further ones", "round.go", "r.getChunks(stripes)&r.heldChunks", "r.getChunks(stripes)&r.sureChunks"},
 	{"the last verdicts wait", "round.go", "r.flushVerdictsIfComplete()", ""},
 	{"complete without the key", "demand.go", " && e.hasKey", ""},
 	{"no new announcements", "round.go", "r.repeatHellos(now)", ""},

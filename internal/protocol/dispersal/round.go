@@ -80,7 +80,7 @@ type entry struct {
 	stored update.ChunkSet
 	// submitted chunks are in an Audit job, and audited ones in a completed one.
 	submitted, audited update.ChunkSet
-	// auditedAt is when a held piece was last audited. unendorsed holds the pieces that lack enough endorsements
+	// auditedAt is when the sure pieces were audited. unendorsed holds the pieces that lack enough endorsements
 	// one HolderTimeout later, and substituted those of them that this node fetches.
 	auditedAt               time.Duration
 	unendorsed, substituted update.ChunkSet
@@ -216,7 +216,7 @@ func (r *Round) AddKey(now time.Duration, key Key) {
 // HandleAudit reports the stripes of an Audit job that the audit has seen.
 func (r *Round) HandleAudit(now time.Duration, participant genesis.Participant, stripes availability.StripeSet) {
 	e := &r.entries[participant]
-	if r.getChunks(stripes)&r.heldChunks != 0 {
+	if r.sureChunks&^e.audited != 0 {
 		e.auditedAt = now
 	}
 	e.audited |= r.getChunks(stripes)
