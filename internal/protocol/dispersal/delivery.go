@@ -11,6 +11,9 @@ import (
 // times as long while the update arrives at 1/minRateDivisor of that rate, because faulty receivers force a lab to resend.
 const uploadTimeoutFactor, minRateDivisor = 3, 4
 
+// busyHolderTimeoutFactor times ProgressTimeout is the longest wait for other holders of an update without progress.
+const busyHolderTimeoutFactor = 3
+
 // delivery decides when a full node stops waiting for an update. The update can still be accepted.
 type delivery struct {
 	// progressAt is when the header, the key, a chunk or enough endorsements of a stripe last arrived.
@@ -48,7 +51,9 @@ func (r *Round) checkDeliveries(now time.Duration) {
 		case stateRevealed:
 			isTooSlow := isClosed && now >= max(min(e.headerAt+r.getUploadTimeout(e.stored, missing), latestEnd), earliestEnd)
 			// While updates are being resolved, busier holders may still reach this one's other stripes.
-			isOverdue := missing&(r.heldChunks|r.homeChunks) != 0 || (missing != 0 && now >= r.resolvedAt+r.timing.Feedback())
+			// That wait is bounded, because faulty labs can have theirs resolved one by one.
+			holdersDueAt := min(r.resolvedAt+r.timing.Feedback(), max(e.progressAt, closedAt)+busyHolderTimeoutFactor*timeout)
+			isOverdue := missing&(r.heldChunks|r.homeChunks) != 0 || (missing != 0 && now >= holdersDueAt)
 			e.hasTimedOut = isOverdue && ((isStalled && e.starvedFor >= timeout/3) || (isTooSlow && e.starvedFor >= timeout))
 		}
 		isAwaited := e.state == stateAccepted || (e.state == stateRevealed && !e.hasTimedOut)

@@ -62,6 +62,17 @@ func TestUnendorsedStripeDoesNotTimeOutWhileOtherUpdatesAreResolved(t *testing.T
 	f.requireUnavailable(lightLab)
 }
 
+func TestUpdatesThatAreResolvedOneByOneCannotHoldTheRound(t *testing.T) {
+	f, _ := newHolder(t)
+	f.closeRound(lightLab)
+	f.storeChunks(sureChunks, lightLab)
+	for lab := range 20 {
+		f.dag.resolved.Add(lab)
+		f.advance(500 * millisecond)
+	}
+	f.requireUnavailable(lightLab)
+}
+
 func TestDrippingLabTimesOutAfterTheDeliveryTimeout(t *testing.T) {
 	f := newFixture(t, true, 10)
 	f.connect(lightLab)
