@@ -200,7 +200,7 @@ func TestLateHeaderIsNotEndorsed(t *testing.T) {
 	c := newCluster(t, 5, 4, nil)
 	c.publish(4)
 	c.runUntil(testPeriod - testStep)
-	c.now = testPeriod + 250*time.Millisecond
+	c.now = testPeriod + timing.New(c.Config).HeaderSpread()
 	for node := range c.nodes {
 		c.submit(node, c.newHeader(4, ""))
 	}

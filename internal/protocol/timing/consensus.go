@@ -20,10 +20,12 @@ const (
 	minLeaderCount = 3
 )
 
-// HeaderSpread is the time from a node's deadline to its deadline event: 200 ms. It lets a header that is published
+// HeaderSpread is the time from a node's deadline to its deadline event: 1.25 s. It lets a header that is published
 // just before the deadline spread. It is also the longest time after the last honest deadline at which a faulty lab
-// can publish an update that counts.
-func (s Schedule) HeaderSpread() time.Duration { return min(200*time.Millisecond, s.Period/16) }
+// can publish an update that counts, but 200 ms lost honest updates (journal/closing.md).
+func (s Schedule) HeaderSpread() time.Duration {
+	return min(s.Dissemination()+400*time.Millisecond, s.Period/16)
+}
 
 // LateGrace is the least time from a round's closing to the end of its grace period: 40 s. It applies
 // when a network fault has delayed the closing, and leaves that fault's recovery a part of FinalityBound.
