@@ -44,9 +44,7 @@ type Round struct {
 	backlog *dag.Backlog
 	// hasSeenClosing says that a quorum of deadline events is admitted or reported.
 	hasSeenClosing bool
-	// isVoting says that the node has cut.
-	isVoting  bool
-	noteInbox []receivedNote
+	noteInbox      []receivedNote
 	// queuedNotes holds the highest sequence in noteInbox.
 	queuedNotes    map[queuedStream]uint32
 	noteInboxBytes int
@@ -184,7 +182,6 @@ func (r *Round) Ready() Ready {
 	coreReady := r.core.Ready()
 	r.appendEvents(coreReady.Events)
 	r.deadlinePassed = r.deadlinePassed || coreReady.Deadline || coreReady.Cut
-	r.isVoting = r.isVoting || coreReady.Cut
 	r.hasSeenClosing = r.hasSeenClosing || coreReady.DeadlineQuorum
 	if r.backlog.IsBehind() && !r.hasSeenClosing && r.backlog.ProvesClosing() {
 		r.hasSeenClosing, r.output.ClosedInBacklog = true, true

@@ -129,12 +129,7 @@ func (r *Round) updateRepairTimeout() {
 	}
 	slices.Sort(scores)
 	base := r.timing.RepairTimeout()
-	score := scores[len(scores)/2]
-	// Without late ticks, duplicates stem from a delay of the network, and each layer of the vote would pay for it after it has ended.
-	if r.isVoting && r.getOverloadDelay() == 0 {
-		score = min(score, duplicatesPerStep)
-	}
-	extension := max(base*time.Duration(score)/duplicatesPerStep, r.getOverloadDelay())
+	extension := max(base*time.Duration(scores[len(scores)/2])/duplicatesPerStep, r.getOverloadDelay())
 	r.repairTimeout = base + extension
 }
 
