@@ -68,7 +68,7 @@ func TestUpdatesThatAreResolvedOneByOneCannotHoldTheRound(t *testing.T) {
 	f.storeChunks(sureChunks, lightLab)
 	for lab := range 20 {
 		f.dag.resolved.Add(lab)
-		f.advance(500 * millisecond)
+		f.advance(600 * millisecond)
 	}
 	f.requireUnavailable(lightLab)
 }
