@@ -55,6 +55,9 @@ func callOnLoopFor[T any](ctx context.Context, n *Node, from sender, run func(*l
 	case <-done:
 		return value, err
 	case <-ctx.Done():
-		return zero, context.Cause(ctx)
+		if n.ctx.Err() != nil {
+			return zero, ErrClosed
+		}
+		return zero, ctx.Err()
 	}
 }
