@@ -53,3 +53,20 @@ later saw the late header. Such an event now descends only from events without a
 
 An event may carry only its creator's ticket. If it could carry any, each of 199 faulty chains could make every node verify 199 VRF proofs. Tickets
 take turns by size instead of passing a threshold: a threshold that 8 of 600 pass on average leaves 0.5% of the rounds without an honest one.
+
+## A shorter delay of the deadline event
+
+A faulty lab can publish during the delay of 1.25 s, and the history checker had been relaxed to allow that. Its limit of 0.25 s is restored. We tried to meet it with a delay of 0.2 s.
+
+| Run with 0.2 s | Result |
+|---|---|
+| Simulated ordinary day, 150 and 600 full nodes | All 561 honest updates accepted; 25.3 s instead of 25.4, and 12.4 s |
+| `scenarios/faults` and `scenarios/byzantine` on real processes | All 34 pass |
+| **Scaled ordinary day, 600 real full nodes on 240 cores at three sites** (876450e, seed 54) | **469 of 561 accepted,** in 23.6 s. 36 labs finished their publish too late. 56 were told 202 and then rejected, and 6 of those count as timely |
+
+The rejected labs had published from 1.04 s before to 0.16 s after the deadline of the 201st node; the last accepted one 0.34 s before it. So a header needs 0.5 to 1.2 s on loaded hosts,
+which the simulator does not show, because its event loop takes no time. The delay is 1.25 s again. That run was not repeated with it; on 600 cores the same scenario had lost nothing.
+
+**The conflict is open.** A receiver cannot tell a late header from a slow one, so no delay meets both the 0.25 s and the acceptance of last-second updates on loaded hosts.
+No committed scenario has a faulty lab that aims at this interval. Next: refuse own publishes from one delay before the deadline, and mark the deadline on time. That moves the loss into a clear error,
+and changes what `before_deadline` means.

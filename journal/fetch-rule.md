@@ -141,3 +141,23 @@ last one has ended on all hosts.
 
 The rule did not make the code smaller. Package `payload` had 3,646 lines. `dispersal`, `chunkstore` and `update` have 3,240 with sealing, checksums, drawn rings and the publish advice,
 and `aggregation` and `fetch`, which also took over the node's model worker, have 2,180.
+
+## Other seeds of the short scenarios
+
+One real run of `short/freeze-at-peak` lost a light lab's update on a loaded machine. The simulator lost one in 20 of 300 seeds, although the file's own seed passed. The tests now run 20 further seeds of each file.
+
+| Change | `freeze-at-peak`, failed seeds | `ordinary-day` |
+|---|---|---|
+| None | 20 of 300 | 0 of 100 |
+| A slowest uplink of a fifth of the link rate, with the rate measurement | 0 of 1,000 | 15 of 100 |
+| And a lab waits until most neighbours have opened the round. Dropped: it delays an isolated lab | | 0 of 600 |
+| Instead, unsent chunks are assigned again when a neighbour opens the round | | 0 of 600 |
+
+A lab that published as the round opened had assigned all chunks to the first neighbour that answered, however slow that was.
+
+**Outage or overload.** A rate that was measured across an outage left so few windows that dripping holders could fill them. Discarding intervals with 1.5 s without a chunk fixed that, and left
+a link at a sixtieth of its nominal rate with 3 of 60 updates in its first round. Discarding sparse intervals left none, and lowering the rate in steps 8. Counting control messages as signs of a live link passes both tests.
+
+**Without change C** of the tail, the simulated ordinary day at 600 takes 12.2 s instead of 13.1 s, for 1.41 instead of 1.27 GB at the median. Both runs had a deadline delay of 0.2 s. C is removed.
+
+The scaled runs of `borderline`, `cut-off`, `censor` and `overload` in `docs/performance.md` are of 98c9377 with that delay and the reassignment.

@@ -74,6 +74,19 @@ All came from reading `signer`, `catchup`, `replica`, `aggregation`, `consensus`
 | The chunk tree's padding let a replay choose its fingerprint | The padding's sum must be 0 | `TestPaddingLeafCannotChangeTheFingerprint` |
 | A second round of standby waited 2.5 times too long for the closing | The state is reset | `TestStandbyTimeoutIgnoresTheClosingOfTheRoundBefore` |
 
+A second reader of the overload and rate changes, the simulator and the runs then found these:
+
+| Finding | Test |
+|---|---|
+| One neighbour's bursts of duplicates suppressed every repair | `TestBurstsOfOneNeighborPreventNoRepair` |
+| After an outage, dripping holders kept the measured link rate low | `TestOutageLetsNoDrippingHolderDelayHonestUpdates` |
+| Faulty labs that release their stripes one by one held a round | `TestUpdatesThatAreResolvedOneByOneCannotHoldTheRound` |
+| A light node's greetings, delayed by a partition, counted as a fault | `TestGreetingsThatAPartitionDelayedAreNoFault` |
+| A node that was about to sign answered `round_not_open`, which a trainer does not retry | Simulator seed 81886 at 876450e |
+| A replaced host that woke answered a publish with 500 | `TestCallOnStoppedNodeReturnsErrClosed` |
+
+That reader left open: one faulty node can mark every stripe as contested; after a restart, a node with a skip notice needs `model skip` again and does not say so; and no test covers the reveal of a key from the backlog end to end.
+
 Left open, from reading only: [case 7](../docs/guarantees.md#when-an-honest-lab-can-sign-twice) of a second signature is documented, not prevented.
 An archived round that no peer has blocks the repair of later ones.
 
@@ -85,7 +98,7 @@ From a comparison of the Go test functions, checkers, scenarios and Python fault
 |---|---|
 | `scenarios/` | No file is edited. `sync/600-full-sampling` went with the option that it measured |
 | The node tests' `Stop` became a clean shutdown | **Weaker.** 14 tests crash their nodes again, and pass. 5 publish in the round of the restart, which a lab now skips after a power loss |
-| The history checker took a node's own mark as its deadline, after `byzantine/frame` failed | **Weaker.** It is now bounded by the specified delay of the mark, 1.25 s at 600 full nodes |
+| The history checker took a node's own mark as its deadline, after `byzantine/frame` failed | **Weaker.** The original limit is restored. The system [can exceed it](closing.md#a-shorter-delay-of-the-deadline-event) |
 | `TestOneLabCannotSteer` (1.1 times the honest norm) became a test of F labs (1.2) | **Weaker.** The original case is restored, and passes |
 | The tests of `internal/payload` went with it | 8 had no counterpart at first. Tests of a full disk, stale files, a withheld stripe, a late payload, retracted endorsements, an equivocator's payload and repeated chunks were added. Most now drive one state machine, not a cluster |
 | A block that one lab touches may move by 4 typical norms, not 1; a fetch burst has 2 more requests per forker; an uncontested round has 6 events, not 5 | They follow the specification |
@@ -96,7 +109,12 @@ From a comparison of the Go test functions, checkers, scenarios and Python fault
 | The node tests run in virtual time; localnet's `copy` adversary no longer sees the open round's plaintext | Less real concurrency, and a weaker attacker in the same scenarios. The second follows from sealing |
 | `TestLabJoinsFromACheckpointAlthoughANeighborLies` and `TestCorruptModelFilesAreFetchedAgain` wait once more; retention keeps one more checkpoint | As strict: the assertions remain, or are exact under the new default |
 | `TestOneSilentAnnouncerCostsNoTimeout` bounds every node's signature, for every silent node, instead of the certificate | Stricter |
-| The audit's unit tests were rewritten with it; two new node tests, of a replay and of damaged pins, got a further wait after failing | Not reviewed line by line |
+| The audit's unit tests were rewritten with it | **Weaker.** The lost cases are restored. A replay with noise 0.3 after a restart is caught on Gaussian updates, and not on heavy-tailed ones |
+| Two new node tests, of a replay and of damaged pins, got a further wait after failing | **Slightly weaker, and left so.** The first round after a power loss is unchecked, and a repair has 5 s more per round |
+| `TestDrippingLabTimesOutAfterTheDeliveryTimeout` went from `link_mbit` 100 to 10 after failing | As strict: the same slowest uplink and assertions |
+| The new test of links far below `link_mbit` lost one case and its first round after failing | **Weaker.** Both are restored, and pass |
+| `scripts/test.sh` runs the real-time packages after the others, after three tests failed with 16 packages on 3 cores | The same tests under less load |
+| `routed_experts` at 32 labs kept 95% for one lab on seed 104, and was then pooled with two further seeds | Both figures are in `docs/training.md` |
 | `TestAuditExcludesAttackersAndKeepsHonestLabs` | The same limits, and three more attacks |
 
 ## Findings

@@ -74,3 +74,8 @@ It is not adopted: it changes the model hash, and adds a second hash function to
 Each kernel is compared with the portable code on random and extreme input, and the whole pipeline with
 `internal/testing/reference`. One test holds a constant model hash. It passes with 1, 2 and 7 threads and shuffled updates, on
 amd64 with and without assembly, on 386, and on arm64 under QEMU.
+
+## Kernels that were removed
+
+The VAES kernel (27e0150) saved 0.25 of 8.8 CPU-seconds per GB, too little for an AES implementation of our own. The figures for 5e22797 in `payload-storage.md` include it.
+BLAKE3 (b8aa3d5) and the AVX2 float decoders (a1fe3e6) gained 3% with 45 full nodes, within the noise.

@@ -44,7 +44,7 @@ until about 9 s in the simulator: 10% of dead or slow nodes raise the depth from
 They verify 8,000 events on about one core each; we did not show that this is the cause.
 
 At true size, two of 150 nodes spent 31% of their CPU time writing the chunk file, over half of that before the transfer. SHA-256, aggregation and audit took 6 to 7% each, and the
-event loop 10%. The model came 5.3 s after the decision, against 1.0 s in the simulator, for a reason that we did not find.
+event loop 10%. The model came 5.3 s after the decision, against 1.0 s in the simulator, which `overlapped-tail.md` explains in part.
 
 Next: reserve the file for the stripes that a node takes on beyond its sure ones; audit a piece when it arrives instead of reading it back; send fewer, smaller endorsement events;
 verify signatures off the event loop; and start on further stripes at the first conflicting attestation.
@@ -55,7 +55,10 @@ With 20 nodes on each VM of 8 cores, `wide-area/forced-rate --seed 924` lost 38 
 are already in its queue, and then refused its honest neighbours for the duplicates, 419 times on one VM. The receiver's budget now excuses each item twice, which is what a sender may resend.
 
 The same run with that fix refused no neighbour, **and still lost 24 updates**. So the refusals were not the whole cause: as many nodes never cut, and one received 410 MB of control
-traffic against a median of 91 MB. On 600 cores the scenario passes, also without the fix. Next: request no repairs while the own input queue is long.
+traffic against a median of 91 MB. On 600 cores the scenario passes, also without the fix.
+
+A node with a backlog now requests no repairs, and reveals its key once the queued events prove the closing (`dissemination.md`). At 876450e the same seed on 30 such VMs accepted 599 of 599, in one run.
+The busiest node received 182 MB of control traffic. The VMs were others, and their speeds differ. A node with under 2.5% of a core still loses its update in a local run.
 
 ## Rejected designs
 
@@ -73,4 +76,4 @@ These were judged by calculation or by a coarse model, and not built.
 ## 600 full nodes on one machine
 
 On 30 cores, with tmpfs and `GOMAXPROCS=1`, the scenarios `600-equivocate`, `600-pause`, `600-partition`, `600-split-votes` and `600-fork` of `scenarios/agreement` pass at 5155ca0.
-`600-fork-bomb` was stopped after 4 minutes and `600-event-flood` after 2, both without a verdict. Release 0.2.0 needed 80 cores for its Byzantine runs.
+`600-fork-bomb` was stopped after 4 minutes and `600-event-flood` after 2, both without a verdict. At 876450e both pass on 120 cores each, with 401 of 401 honest updates. Release 0.2.0 needed 80 cores for its Byzantine runs.
