@@ -172,9 +172,11 @@ All ran on a shared 32-core machine, at load averages from 15 to 860, with node 
 | Recoveries and localnet | `b31f2a4`, before its rebase | 1, 200-223 | | 49 | 364 | 1,836 | 870,888 | 0 |
 | Five networks on 3 cores; 310-313 with `-blocks 3000` | `323d90f` | 310-313, 320-327 | 300-307 | 20 | 404 | 1,561 | 847,866 | 0 |
 | Before the last fix | `b501eb4` | 400-405 | 410-411 | 32 | 210 | 1,001 | 505,537 | 0 |
-| **Final** | `5155ca0` | 500, 503 | 510 | 11 | 75 | 349 | 184,820 | 0 |
+| After it | `5155ca0` | 500, 503 | 510 | 11 | 75 | 349 | 184,820 | 0 |
+| After the overload and rate changes | `876450e` | 700-707 | 750-758 | 85 | 456 | 2,271 | 1,450,616 | 1: the answer 500 |
+| **Final** | `65fcf45`, `3854d4e` | 708-714 | 759-765 | 70 | 378 | 1,831 | 1,189,941 | 0 |
 
-In the last two rows, 10,251 of 10,374 valid updates that got 202 were accepted (98.8%), those of labs that were then killed or cut off included.
+In the last row, 16,426 of 16,661 valid updates that got 202 were accepted (98.6%). In the rows of `b501eb4` and `5155ca0`, 10,251 of 10,374 valid updates that got 202 were accepted (98.8%), those of labs that were then killed or cut off included.
 In the third row it was 97.0%. The losses were not attributed to causes, so these runs do not measure the 99% target.
 The first form of the `ban` check failed on localnet's `equivocate` adversary, which signs without its node. That lab is exempt from the rule about 202.
 

@@ -2,7 +2,7 @@
 
 **Problem.** In 0.2.0 a full node received a third of all bytes however many there were, so 600 full nodes were no faster than 45.
 
-`docs/performance.md` has the method. Its real runs are of commit 323d90f. The simulated ordinary day at 600 is too; the other simulations at 600 are of
+`docs/performance.md` has the method. Its real runs are of commit 323d90f. The ordinary day on one machine and the simulated one at 600 are of 65fcf45; the latter had taken 12.3 s at 59d49de, and its busiest node now receives 1.65 GB; the other simulations at 600 are of
 d5f89ef (`censor`: 77a38b6), and those at 150 of 22a43c0.
 
 ## Against the targets

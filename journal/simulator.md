@@ -45,3 +45,26 @@ The simulator's own models of deadlines, takeover, catch-up and lost disks are g
   (f+1)-th honest timer, and at the latest from a period and 10 s after the opening or the healing.
 - **Two mutants survived 1,771 seeds, because a second mechanism masks each.** A signer that trusts an empty disk still learns of its earlier
   session from its peers. Certificates that nobody pushes or announces still arrive by polling. The packages' own tests catch both.
+
+## Sweeps of the seeds
+
+Cells give the finished seeds, the violations, and the longest time to the decision from the deadline and from the first cut.
+
+| Code | Full nodes | Finished | Violations | From the deadline | From the first cut |
+|---|---|---|---|---|---|
+| fa82cbd to 59d49de | 4 to 31 | 100,000 | 0 | 58.3 s | 11.1 s |
+| | 271 | 200 | 1 | 18.6 s | 18.6 s |
+| | 600 | 30 | 0 | 20.1 s | 8.0 s |
+| 5e10726 and 876450e, with a deadline delay of 0.2 s | 4 to 31 | 100,000 | 3 | 48.1 s | 14.4 s |
+| | 271 | 180 | 1 | 17.8 s | 12.4 s |
+| | 600 | 21 | 0 | 15.1 s | 10.1 s |
+
+`docs/simulation.md` has the partial sweep of 65fcf45. No seed broke agreement or the 60 s bound.
+
+| Seed | Violation | State |
+|---|---|---|
+| 192 at 271 | A timed fork bomb: the vote took 18.6 s, and the run 43 minutes | Passes since branches are fetched before their other-parents (`fork-floods.md`) |
+| 47346 | An honest light node was taken for faulty | Fixed |
+| 81886 | An honest update was dropped on a wrong error code | Fixed |
+| 73 at 271 | The vote takes 12.3 to 12.5 s after a power loss | **Open.** Restarted nodes sign only after up to 6 s. From reading: each query to a quorum waits 1.5 s before it replaces stopped peers. Next: call spare peers at once |
+| 79422 | The vote took 14.4 s under a timed fork bomb, with pauses of 2 to 4 s per layer; 10.8 s at 59d49de | **Open.** It reproduces at 876450e; the longer deadline delay changes its timing. Caps of 3 and 2 on the repair timeout's factor gave 11.9 and 13.3 s, and were removed. Next: the stall before a costly witness is followed |
