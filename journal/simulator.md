@@ -66,5 +66,5 @@ Cells give the finished seeds, the violations, and the longest time to the decis
 | 192 at 271 | A timed fork bomb: the vote took 18.6 s, and the run 43 minutes | Passes since branches are fetched before their other-parents (`fork-floods.md`) |
 | 47346 | An honest light node was taken for faulty | Fixed |
 | 81886 | An honest update was dropped on a wrong error code | Fixed |
-| 73 at 271 | The vote takes 12.3 to 12.5 s after a power loss | **Open.** Restarted nodes sign only after up to 6 s. From reading: each query to a quorum waits 1.5 s before it replaces stopped peers. Next: call spare peers at once |
+| 73 at 271 | The vote takes 12.4 to 12.7 s after a power loss | **Open.** Restarted nodes sign only after up to 6 s. From reading: each query to a quorum waits 1.5 s before it replaces stopped peers. Next: call spare peers at once |
 | 79422 | The vote took 14.4 s under a timed fork bomb, with pauses of 2 to 4 s per layer; 10.8 s at 59d49de | **Open.** It reproduces at 876450e; the longer deadline delay changes its timing. Caps of 3 and 2 on the repair timeout's factor gave 11.9 and 13.3 s, and were removed. Next: the stall before a costly witness is followed |

@@ -11,7 +11,7 @@ import (
 // IdentifyLock returns an identifier that two results of FS.Lock share only if they exclude each other: they are of
 // one directory in one boot of one Linux host. It returns "" for any other lock.
 func IdentifyLock(lock io.Closer) string {
-	directory, isFile := lock.(*os.File)
+	directory, isFile := lock.(directoryLock)
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	var status syscall.Stat_t
 	if !isFile || err != nil || syscall.Fstat(int(directory.Fd()), &status) != nil {

@@ -76,7 +76,14 @@ func (o *OSFS) Lock() (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("lock %s: %w", o.root, err)
 	}
-	return directory, nil
+	return directoryLock{directory}, nil
+}
+
+type directoryLock struct{ *os.File }
+
+// Close unlocks explicitly, because a child process holds a copy of the descriptor between its fork and its exec.
+func (l directoryLock) Close() error {
+	return errors.Join(syscall.Flock(int(l.Fd()), syscall.LOCK_UN), l.File.Close())
 }
 
 // createDirectory creates directory and its parents, and syncs each new entry.
