@@ -25,7 +25,7 @@ type DecisionStatement struct {
 	NextSeed signing.Hash `json:"next_seed,omitzero"`
 }
 
-// Version returns the protocol version whose layout s has.
+// Version returns the version of the layout of s, which is the genesis.Settings.FormatVersion of its config.
 func (s DecisionStatement) Version() int {
 	if s.NextSeed.IsZero() {
 		return 1
@@ -60,8 +60,8 @@ func (s DecisionStatement) Verify(config *genesis.Config, certificate Certificat
 	if s.ConfigDigest != config.Digest || s.Round < config.FirstRound {
 		return fmt.Errorf("the statement of round %d names config %s, expected config %s, in force from round %d", s.Round, s.ConfigDigest, config.Digest, config.FirstRound)
 	}
-	if expected := config.Settings.ProtocolVersion; s.Version() != expected {
-		return fmt.Errorf("the statement of round %d has the fields of protocol version %d, expected %d", s.Round, s.Version(), expected)
+	if expected := config.Settings.FormatVersion(); s.Version() != expected {
+		return fmt.Errorf("the statement of round %d has the fields of format version %d, expected %d", s.Round, s.Version(), expected)
 	}
 	if err := certificate.Verify(config, s.Message()); err != nil {
 		return fmt.Errorf("decision certificate of round %d: %w", s.Round, err)

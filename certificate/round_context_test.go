@@ -66,7 +66,7 @@ func TestStatementVersionFollowsConfig(t *testing.T) {
 		other := decision
 		other.Statement.NextSeed = signing.Hash{0: byte(1 - index)}
 		other.Certificate = network.Certify(other.Statement.Message())
-		expectError(t, other.Verify(context.Config), "protocol version")
+		expectError(t, other.Verify(context.Config), "format version")
 
 		decision.Certificate = network.Certify(decision.Statement.Message())
 		decoded, err := certificate.Decode(decision.Append(nil), certificate.ReadDecision)

@@ -405,6 +405,8 @@ components:
               public_key: {$ref: "#/components/schemas/Hash"}
               address: {type: string}
               full: {type: boolean}
+              weight: {type: integer, description: The lab's declared compute. Absent means 1.}
+              capacity_mbit: {type: number, description: A full node's declared download rate. Absent means link_mbit.}
               removed: {type: boolean}
 
     Proposal:

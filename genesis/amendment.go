@@ -1,6 +1,7 @@
 package genesis
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -20,6 +21,7 @@ type Amendment struct {
 	Demote     []Participant    `toml:"demote,omitempty"`
 	Promote    []Promotion      `toml:"promote,omitempty"`
 	ReplaceKey []KeyReplacement `toml:"replace_key,omitempty"`
+	SetMember  []MemberEdit     `toml:"set_member,omitempty"`
 	// Add gives the new members the next unused participant numbers, in order.
 	Add []Member `toml:"add,omitempty"`
 	// Unban lifts the bans of these labs, and pardons their offences so far.
@@ -39,6 +41,12 @@ type Rollback struct {
 type Promotion struct {
 	Participant Participant `toml:"participant" required:"true"`
 	Address     string      `toml:"address"`
+}
+
+// MemberEdit replaces the resources that it declares.
+type MemberEdit struct {
+	Participant Participant `toml:"participant" required:"true"`
+	Resources
 }
 
 // KeyReplacement gives a member a new key.
@@ -69,12 +77,14 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 		Name:       c.Name, Settings: c.Settings, Model: c.Model, Members: slices.Clone(c.Members),
 		Unbanned: amendment.Unban, Rollback: amendment.Rollback,
 	}
-	if err := errors.Join(next.amendMembers(amendment), next.Settings.Override(amendment.Settings)); err != nil {
+	var named Settings
+	if err := cmp.Or(next.amendMembers(amendment), next.Settings.Override(amendment.Settings), named.Override(amendment.Settings)); err != nil {
 		return nil, err
 	}
 	hasAction := len(next.Unbanned) > 0 || next.Rollback != nil
 	// An omitted audit threshold of release 0.2.0 is zero here, but setting it to zero was a change there.
-	if !hasAction && amendment.Settings["audit"] == nil && next.Settings == c.Settings && slices.Equal(next.Members, c.Members) {
+	mayChangeThreshold := next.Settings.ProtocolVersion < 3 && amendment.Settings["audit"] != nil
+	if !hasAction && !mayChangeThreshold && next.Settings == c.Settings && slices.Equal(next.Members, c.Members) {
 		return nil, errors.New("the amendment changes nothing")
 	}
 	if err := next.buildIndexes(c); err != nil {
@@ -93,7 +103,7 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 	case hasAction:
 		err = errors.New("unban and rollback need protocol_version = 2")
 	}
-	if err != nil {
+	if err := cmp.Or(err, next.checkVersionedKeys(named)); err != nil {
 		return nil, err
 	}
 	next.inheritHolders(c)
@@ -132,6 +142,9 @@ func (c *Config) amendMembers(amendment Amendment) error {
 	}
 	for _, replacement := range amendment.ReplaceKey {
 		editMember(replacement.Participant, func(member *Member) { member.PublicKey = replacement.PublicKey })
+	}
+	for _, edit := range amendment.SetMember {
+		editMember(edit.Participant, func(member *Member) { member.override(edit.Resources) })
 	}
 	for _, participant := range amendment.Unban {
 		editMember(participant, func(*Member) {})

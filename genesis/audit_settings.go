@@ -8,8 +8,11 @@ type AuditSettings struct {
 	BehaviorChecks bool `toml:"behavior_checks" json:"behavior_checks"`
 	// ConflictCheck enables the one among them that excludes a group of labs whose data contradicts the others'.
 	ConflictCheck bool `toml:"conflict_check" json:"conflict_check"`
+	Version1Thresholds
+}
 
-	// These thresholds of release 0.2.0 have no effect. Its genesis files and certified amendments contain them.
+// Version1Thresholds have no effect. Texts of protocol versions 1 and 2 may have their keys.
+type Version1Thresholds struct {
 	MaxNormRatio      float64 `toml:"max_norm_ratio,omitempty" json:"-"`
 	MinNormRatio      float64 `toml:"min_norm_ratio,omitempty" json:"-"`
 	MaxSimilarity     float64 `toml:"max_similarity,omitempty" json:"-"`

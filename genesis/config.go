@@ -30,6 +30,7 @@ type Config struct {
 	holders          []holderState
 	firstTicketRound uint64
 
+	totalWeight    int
 	creatorIndexes []int
 	verifiers      []*signing.Verifier
 	participants   map[signing.PublicKey]Participant
@@ -102,18 +103,22 @@ func (c *Config) buildIndexes(previous *Config) error {
 			continue
 		}
 		verifier, err := previous.findOrCreateVerifier(member.PublicKey)
-		if err := errors.Join(err, member.validateText()); err != nil {
+		if err := errors.Join(err, member.validateText(), member.Resources.Validate()); err != nil {
 			return fmt.Errorf("member %d: %w", index, err)
 		}
 		if other, found := c.participants[member.PublicKey]; found {
 			return fmt.Errorf("members %d and %d have the same public key %s", other, index, member.PublicKey)
 		}
 		c.verifiers[index] = verifier
+		c.totalWeight += member.GetWeight()
 		c.participants[member.PublicKey] = Participant(index)
 		if member.Full {
 			c.creatorIndexes[index] = len(c.FullNodes)
 			c.FullNodes = append(c.FullNodes, Participant(index))
 		}
+	}
+	if c.totalWeight == 0 {
+		return errors.New("every member has weight 0, expected some that train")
 	}
 	return checkRange("full node count", len(c.FullNodes), MinFullNodes, MaxMembers)
 }

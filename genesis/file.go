@@ -83,6 +83,9 @@ func Parse(text []byte) (*Config, error) {
 			return nil, err
 		}
 	}
+	if err := config.checkVersionedKeys(file.Settings); err != nil {
+		return nil, err
+	}
 	config.inheritHolders(&Config{})
 	return config, nil
 }

@@ -32,7 +32,7 @@ func TestHomeStripesSurviveChanges(t *testing.T) {
 
 func TestHoldersAreDrawnAfterTheWarmup(t *testing.T) {
 	const replaceKey = "[[replace_key]]\nparticipant = %d\npublic_key = '%s'"
-	founded := testnetwork.New(4, 4).Config
+	founded := testnetwork.New(4, 4, func(file *genesis.File) { file.Settings.HolderWarmupRounds = 32 }).Config
 	fixed := mustAmend(t, founded, 50, "[settings]\nholder_security_bits = 0")
 	oneNewKey := mustAmend(t, founded, 10, replaceKey, 0, testnetwork.NewKey(20).Public())
 	for expectedRound, config := range map[uint64]*genesis.Config{

@@ -33,6 +33,7 @@ type Member struct {
 	// Address is the host:port at which a full node listens.
 	Address string `toml:"address,omitempty" json:"address,omitempty"`
 	Full    bool   `toml:"full" json:"full"`
+	Resources
 	// Removed is set by a roster change. A removed member can neither sign nor connect.
 	Removed bool `toml:"-" json:"removed,omitempty"`
 }
@@ -40,7 +41,7 @@ type Member struct {
 // Validate checks the entry without reference to a roster.
 func (m Member) Validate() error {
 	_, err := signing.NewVerifier(m.PublicKey)
-	if err := errors.Join(err, m.validateText()); err != nil || m.Address == "" {
+	if err := errors.Join(err, m.validateText(), m.Resources.Validate()); err != nil || m.Address == "" {
 		return err
 	}
 	return ValidateDialAddress(m.Address)

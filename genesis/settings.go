@@ -48,9 +48,6 @@ const (
 // MaxStripes bounds Settings.Stripes, so that a set of stripes fits a uint64.
 const MaxStripes = 64
 
-// ProtocolVersion is the version of the protocol under which this release trains.
-const ProtocolVersion = 2
-
 // Settings are the protocol parameters on which all nodes must agree.
 type Settings struct {
 	// ProtocolVersion selects the signed and hashed layouts. An amendment can raise it.
@@ -61,15 +58,21 @@ type Settings struct {
 	BanRounds uint64 `toml:"ban_rounds" json:"ban_rounds"`
 	// Stripes is the number of pieces of a payload: 1 is a flood, 0 chooses from the roster and model size.
 	Stripes int `toml:"stripes" json:"stripes"`
-	// HolderSampling has no effect. The genesis files and amendments of protocol version 1 have the key.
+	// HolderSampling has no effect. Texts of protocol versions 1 and 2 may have the key.
 	HolderSampling bool `toml:"holder_sampling,omitempty" json:"holder_sampling"`
 	// HolderSecurityBits bounds the probability per seed, as 2^-bits, that faulty nodes alone are enough
-	// for some stripe of a drawn ring. 0 keeps the fixed ring.
+	// for some stripe of a drawn ring. 0 keeps the fixed ring, as in a network that was founded under version 1. Drawing
+	// saves most of the bytes above about 100 full nodes, and assumes that an attacker cannot corrupt chosen nodes in time (journal/stripes.md).
 	HolderSecurityBits int `toml:"holder_security_bits" json:"holder_security_bits"`
 	// HolderWarmupRounds is the number of rounds before a ring is first drawn, and before a new key's tickets count.
 	HolderWarmupRounds uint64 `toml:"holder_warmup_rounds" json:"holder_warmup_rounds"`
 	// LinkMbit is the nominal link rate of a full node in Mbit/s, from which all nodes derive one transfer order.
 	LinkMbit float64 `toml:"link_mbit" json:"link_mbit"`
+	// UpdateBits is the number of bits per trained parameter of an update, without the scales.
+	UpdateBits int `toml:"update_bits" json:"update_bits"`
+	// ScaledStep lets a round with under half of the weight move the model, by a step that is scaled by its share. It is off
+	// by default, because faulty labs can be most of such a round. Turn it on if many labs are often absent (journal/weights.md).
+	ScaledStep bool `toml:"scaled_step" json:"scaled_step"`
 	// OuterRate and OuterMomentum parameterize the outer Nesterov step.
 	OuterRate     float64       `toml:"outer_rate" json:"outer_rate"`
 	OuterMomentum float64       `toml:"outer_momentum" json:"outer_momentum"`
@@ -81,7 +84,7 @@ type Settings struct {
 func DefaultSettings() Settings {
 	settings := getOmittedSettings()
 	settings.ProtocolVersion = ProtocolVersion
-	settings.HolderSecurityBits = 50
+	settings.HolderSecurityBits, settings.HolderWarmupRounds = 50, 48
 	settings.OuterRate, settings.OuterMomentum = 1, 0.5 // journal/outer-step.md
 	return settings
 }
@@ -92,6 +95,7 @@ func getOmittedSettings() Settings {
 		ProtocolVersion:    1,
 		HolderWarmupRounds: 32,
 		LinkMbit:           1000,
+		UpdateBits:         3,
 		RoundPeriod:        Duration(2 * time.Minute),
 		BanRounds:          720,
 		OuterRate:          0.7,
@@ -114,7 +118,8 @@ func (s Settings) Validate() error {
 		checkRange("protocol_version", s.ProtocolVersion, 1, ProtocolVersion),
 		checkRange("holder_security_bits", s.HolderSecurityBits, 0, 128),
 		checkRange("holder_warmup_rounds", s.HolderWarmupRounds, 0, 1<<32),
-		checkRange("link_mbit", s.LinkMbit, 0.1, 1e6),
+		checkRange("link_mbit", s.LinkMbit, minLinkMbit, maxLinkMbit),
+		checkRange("update_bits", s.UpdateBits, 1, 3),
 		checkRange("round_period", s.Period(), 100*time.Millisecond, 24*time.Hour),
 		checkRange("ban_rounds", s.BanRounds, 0, 1<<32),
 		checkRange("stripes", s.Stripes, 0, MaxStripes),

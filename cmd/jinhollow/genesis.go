@@ -22,13 +22,14 @@ type genesisCommand struct {
 }
 
 type genesisCreateCommand struct {
-	Entries []string          `arg:"" help:"The labs' public entry files, in participant order."`
-	Name    string            `default:"jinhollow" help:"The run's name (default: ${default})."`
-	Model   []string          `xor:"model" required:"" sep:"none" placeholder:"FILE" help:"The initial model: a safetensors file, a shard index, a Hugging Face directory or an exported checkpoint. Repeat it for shards."`
-	Builtin bool              `xor:"model" required:"" help:"Use the built-in model, and write model.safetensors and recipe.json beside the genesis file."`
-	Recipe  string            `placeholder:"FILE" help:"A file that describes what the labs train. With --builtin, JSON that overrides keys of the default recipe."`
-	Set     map[string]string `placeholder:"KEY=VALUE" help:"Override a setting, such as round_period=30s. Repeatable."`
-	Output  string            `short:"o" default:"genesis.toml" placeholder:"FILE" help:"File to create (default: ${default})."`
+	Entries []string                    `arg:"" help:"The labs' public entry files, in participant order."`
+	Name    string                      `default:"jinhollow" help:"The run's name (default: ${default})."`
+	Model   []string                    `xor:"model" required:"" sep:"none" placeholder:"FILE" help:"The initial model: a safetensors file, a shard index, a Hugging Face directory or an exported checkpoint. Repeat it for shards."`
+	Builtin bool                        `xor:"model" required:"" help:"Use the built-in model, and write model.safetensors and recipe.json beside the genesis file."`
+	Recipe  string                      `placeholder:"FILE" help:"A file that describes what the labs train. With --builtin, JSON that overrides keys of the default recipe."`
+	Weight  map[genesis.Participant]int `placeholder:"PARTICIPANT=WEIGHT" help:"A lab's compute, in place of the weight in its entry. Repeatable."`
+	Set     map[string]string           `placeholder:"KEY=VALUE" help:"Override a setting, such as round_period=30s. Repeatable."`
+	Output  string                      `short:"o" default:"genesis.toml" placeholder:"FILE" help:"File to create (default: ${default})."`
 	outputFlags
 }
 
@@ -41,12 +42,9 @@ type initialModel struct {
 
 func (c *genesisCreateCommand) Run() error {
 	file := genesis.File{Name: c.Name, Settings: genesis.DefaultSettings()}
-	for _, path := range c.Entries {
-		member, err := loadEntry(path)
-		if err != nil {
-			return err
-		}
-		file.Members = append(file.Members, member)
+	var err error
+	if file.Members, err = c.loadMembers(); err != nil {
+		return err
 	}
 	if err := file.Settings.Override(parseSettingValues(c.Set)); err != nil {
 		return inputErrorf("--set: %w", err)
@@ -75,6 +73,20 @@ func (c *genesisCreateCommand) Run() error {
 		}
 	}
 	return printGenesis(c.outputFlags, config)
+}
+
+func (c *genesisCreateCommand) loadMembers() ([]genesis.Member, error) {
+	members, err := loadEntries(c.Entries)
+	if err != nil {
+		return nil, err
+	}
+	for participant, weight := range c.Weight {
+		if int(participant) >= len(members) {
+			return nil, inputErrorf("--weight names participant %d, expected 0 to %d", participant, len(members)-1)
+		}
+		members[participant].Weight = &weight
+	}
+	return members, checkWeightsDeclared(nil, members)
 }
 
 func (c *genesisCreateCommand) loadInitialModel(version int) (initialModel, error) {
@@ -136,6 +148,7 @@ func (c *genesisShowCommand) Run() error {
 }
 
 func printGenesis(output outputFlags, config *genesis.Config) error {
+	warnAboutWeights(config)
 	var text strings.Builder
 	fmt.Fprintf(&text, "network id:   %s\nname:         %q\nround period: %s\nmodel:        %d parameters in %d tensors, hash %s\n",
 		config.NetworkID, config.Name, config.Settings.RoundPeriod, config.Model.ParameterCount(), len(config.Model.Tensors), config.Model.InitialHash)

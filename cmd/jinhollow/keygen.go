@@ -17,16 +17,19 @@ func init() {
 }
 
 type keygenCommand struct {
-	Name    string `required:"" help:"The lab's display name."`
-	Address string `placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. With it the lab is a full node, without it a light node."`
-	Key     string `default:"lab.key" placeholder:"FILE" help:"Private key file to create (default: ${default})."`
-	Entry   string `default:"lab.toml" placeholder:"FILE" help:"Public entry file to create (default: ${default})."`
+	Name         string  `required:"" help:"The lab's display name."`
+	Address      string  `placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. With it the lab is a full node, without it a light node."`
+	Weight       *int    `placeholder:"N" help:"The lab's compute, in a unit that all labs agree on, such as thousands of tokens per second. 0 only votes."`
+	CapacityMbit float64 `placeholder:"RATE" help:"The download rate that this full node sustains, in Mbit/s (default: the network's link_mbit)."`
+	Key          string  `default:"lab.key" placeholder:"FILE" help:"Private key file to create (default: ${default})."`
+	Entry        string  `default:"lab.toml" placeholder:"FILE" help:"Public entry file to create (default: ${default})."`
 	outputFlags
 }
 
 func (c *keygenCommand) Run() error {
 	key := signing.GenerateKey()
 	member := genesis.Member{Name: c.Name, PublicKey: key.Public(), Address: c.Address, Full: c.Address != ""}
+	member.Resources = genesis.Resources{Weight: c.Weight, CapacityMbit: c.CapacityMbit}
 	if err := member.Validate(); err != nil {
 		return inputError{err}
 	}
@@ -42,6 +45,17 @@ func (c *keygenCommand) Run() error {
 	}
 	return c.printResult(member, fmt.Sprintf("private key:  %s (keep it secret)\npublic entry: %s (send it to the other labs)\npublic key:   %s\n",
 		c.Key, c.Entry, member.PublicKey))
+}
+
+func loadEntries(paths []string) (members []genesis.Member, _ error) {
+	for _, path := range paths {
+		member, err := loadEntry(path)
+		if err != nil {
+			return nil, err
+		}
+		members = append(members, member)
+	}
+	return members, nil
 }
 
 // loadEntry reads a public entry file that keygen wrote.

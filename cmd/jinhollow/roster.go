@@ -58,7 +58,7 @@ func (c *rosterShowCommand) Run(ctx context.Context) error {
 func formatMembers(members []genesis.Member) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "participant\tname\trole\taddress\tpublic key")
+	fmt.Fprintln(table, "participant\tname\trole\taddress\tpublic key\tweight\tcapacity")
 	for participant, member := range members {
 		role := "light"
 		if member.Removed {
@@ -66,20 +66,26 @@ func formatMembers(members []genesis.Member) string {
 		} else if member.Full {
 			role = "full"
 		}
-		fmt.Fprintf(table, "%d\t%q\t%s\t%s\t%s\n", participant, member.Name, role, member.Address, member.PublicKey)
+		capacity := ""
+		if member.CapacityMbit != 0 {
+			capacity = fmt.Sprintf("%v Mbit/s", member.CapacityMbit)
+		}
+		fmt.Fprintf(table, "%d\t%q\t%s\t%s\t%s\t%d\t%s\n", participant, member.Name, role, member.Address, member.PublicKey, member.GetWeight(), capacity)
 	}
 	table.Flush()
 	return text.String()
 }
 
 type rosterProposeCommand struct {
-	Add        []string                       `placeholder:"ENTRY" sep:"none" help:"Add the lab of this public entry file. Repeatable."`
-	Remove     []genesis.Participant          `placeholder:"PARTICIPANT" help:"Remove a lab."`
-	Demote     []genesis.Participant          `placeholder:"PARTICIPANT" help:"Make a full node a light node."`
-	Promote    map[genesis.Participant]string `placeholder:"PARTICIPANT=HOST:PORT" help:"Make a light node a full node at this address."`
-	ReplaceKey map[genesis.Participant]string `placeholder:"PARTICIPANT=ENTRY" help:"Give a lab the key of this public entry file."`
-	Unban      []genesis.Participant          `placeholder:"PARTICIPANT" help:"Lift a lab's ban."`
-	Set        map[string]string              `placeholder:"KEY=VALUE" help:"Change a setting, such as round_period=3m, or state=paused, running or ended. Repeatable."`
+	Add          []string                        `placeholder:"ENTRY" sep:"none" help:"Add the lab of this public entry file. Repeatable."`
+	Remove       []genesis.Participant           `placeholder:"PARTICIPANT" help:"Remove a lab."`
+	Demote       []genesis.Participant           `placeholder:"PARTICIPANT" help:"Make a full node a light node."`
+	Promote      map[genesis.Participant]string  `placeholder:"PARTICIPANT=HOST:PORT" help:"Make a light node a full node at this address."`
+	ReplaceKey   map[genesis.Participant]string  `placeholder:"PARTICIPANT=ENTRY" help:"Give a lab the key of this public entry file."`
+	Weight       map[genesis.Participant]int     `placeholder:"PARTICIPANT=WEIGHT" help:"Change a lab's weight. Repeatable."`
+	CapacityMbit map[genesis.Participant]float64 `placeholder:"PARTICIPANT=RATE" help:"Change a full node's download rate in Mbit/s. Repeatable."`
+	Unban        []genesis.Participant           `placeholder:"PARTICIPANT" help:"Lift a lab's ban."`
+	Set          map[string]string               `placeholder:"KEY=VALUE" help:"Change a setting, such as round_period=3m, or state=paused, running or ended. Repeatable."`
 	clientFlags
 	outputFlags
 }
@@ -97,8 +103,11 @@ func (c *rosterProposeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := checkWeightsDeclared(network.Members, amendment.Add); err != nil {
+		return err
+	}
 	// This release trains only under its own protocol version, so any change includes the upgrade.
-	if network.Settings.ProtocolVersion == 1 {
+	if network.Settings.ProtocolVersion < genesis.ProtocolVersion {
 		amendment.Settings["protocol_version"] = genesis.ProtocolVersion
 	}
 	text, err := amendment.Encode()
@@ -114,12 +123,15 @@ func (c *rosterProposeCommand) Run(ctx context.Context) error {
 
 func (c *rosterProposeCommand) buildAmendment() (genesis.Amendment, error) {
 	amendment := genesis.Amendment{Remove: c.Remove, Demote: c.Demote, Unban: c.Unban, Settings: parseSettingValues(c.Set)}
-	for _, path := range c.Add {
-		member, err := loadEntry(path)
-		if err != nil {
-			return amendment, err
-		}
-		amendment.Add = append(amendment.Add, member)
+	var err error
+	if amendment.Add, err = loadEntries(c.Add); err != nil {
+		return amendment, err
+	}
+	for _, participant := range slices.Sorted(maps.Keys(c.Weight)) {
+		amendment.SetMember = append(amendment.SetMember, genesis.MemberEdit{Participant: participant, Resources: genesis.Resources{Weight: new(c.Weight[participant])}})
+	}
+	for _, participant := range slices.Sorted(maps.Keys(c.CapacityMbit)) {
+		amendment.SetMember = append(amendment.SetMember, genesis.MemberEdit{Participant: participant, Resources: genesis.Resources{CapacityMbit: c.CapacityMbit[participant]}})
 	}
 	for _, participant := range slices.Sorted(maps.Keys(c.Promote)) {
 		amendment.Promote = append(amendment.Promote, genesis.Promotion{Participant: participant, Address: c.Promote[participant]})

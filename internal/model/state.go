@@ -43,7 +43,7 @@ const (
 // CheckpointBlob returns the chunking of the checkpoint of a round that config
 // governs. Its Merkle root is the model hash. Round 0 has the first config.
 func CheckpointBlob(config *genesis.Config) merkle.Blob {
-	return newCheckpointBlob(config.Settings.ProtocolVersion, config.Model.ParameterCount())
+	return newCheckpointBlob(config.Settings.FormatVersion(), config.Model.ParameterCount())
 }
 
 func newCheckpointBlob(version, parameterCount int) merkle.Blob {
@@ -96,7 +96,7 @@ func NewState(version int, tensors []genesis.Tensor, weights []float32) (*State,
 	if version < 1 || version > genesis.ProtocolVersion {
 		return nil, fmt.Errorf("protocol_version is %d, expected 1 to %d", version, genesis.ProtocolVersion)
 	}
-	state := allocateState(version, layout)
+	state := allocateState(genesis.GetFormatVersion(version), layout)
 	if version == 1 {
 		return state, state.setVersion1Weights(weights)
 	}
@@ -115,7 +115,7 @@ func findNonFinite(values []float32) int {
 // LoadCheckpoint returns the State that a checkpoint of either version encodes, and takes
 // ownership of the slice. The caller compares Hash with a certified model hash.
 func LoadCheckpoint(checkpoint []byte, tensors []genesis.Tensor) (*State, error) {
-	layout, version := codec.NewLayout(tensors, 1), genesis.ProtocolVersion
+	layout, version := codec.NewLayout(tensors, 1), genesis.GetFormatVersion(genesis.ProtocolVersion)
 	count := layout.ParameterCount()
 	if bytes.HasPrefix(checkpoint, makeCheckpointPrefix(1, count)) {
 		version = 1

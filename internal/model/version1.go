@@ -101,7 +101,7 @@ func (s *State) migrate() {
 	if s.version != 1 {
 		return
 	}
-	migrated, count := allocateState(genesis.ProtocolVersion, s.layout), s.ParameterCount()
+	migrated, count := allocateState(genesis.GetFormatVersion(genesis.ProtocolVersion), s.layout), s.ParameterCount()
 	buffer := make([]float32, streamValues)
 	for _, vector := range []section{weightsSection, momentumSection} {
 		encoded := migrated.getSection(vector)

@@ -35,6 +35,11 @@ class Config:
     members: tuple[Member, ...]
     protocol_version: int
 
+    @property
+    def format_version(self) -> int:
+        """The version of the decision statement's layout. Protocol version 3 keeps that of version 2."""
+        return min(self.protocol_version, 2)
+
     def get_member(self, participant: Any) -> Member:
         """Return a member that is not removed."""
         is_valid = type(participant) is int and 0 <= participant < len(self.members)
@@ -125,7 +130,7 @@ def _parse_toml(text: bytes) -> dict[str, Any]:
 
 def _get_protocol_version(document: dict[str, Any], previous_version: int) -> int:
     version: int = document.get("settings", {}).get("protocol_version", previous_version)
-    require(version in range(previous_version, 3), f"protocol_version is {version!r}, expected {previous_version} to 2")
+    require(version in range(previous_version, 4), f"protocol_version is {version!r}, expected {previous_version} to 3")
     return version
 
 

@@ -52,12 +52,12 @@ def verify_document(genesis: Config, document: Any) -> str:
         check_keys(transition, "a transition", ["statement", "certificate"], ["amendment"])
         statement = transition["statement"]
         check_keys(statement, "a transition's statement", _list_statement_keys(config))
-        expected_version = config.protocol_version
+        expected_version = config.format_version
         _check_statement(config, statement, transition["certificate"])
         next_digest = bytes.fromhex(statement["next_config_digest"])
         config = config.apply_amendment(transition.get("amendment", ""), statement["round"], next_digest)
     if "decisions" in body or "proof" in body:
-        expected_version = config.protocol_version
+        expected_version = config.format_version
     require(format_version == expected_version, f"format_version is {format_version}, expected {expected_version}")
     if "decisions" in body:
         return _check_round(config, body)
@@ -67,14 +67,14 @@ def verify_document(genesis: Config, document: Any) -> str:
 
 
 def _list_statement_keys(config: Config) -> tuple[str, ...]:
-    return ("network_id", "round", *_STATEMENT_HASHES[config.protocol_version])
+    return ("network_id", "round", *_STATEMENT_HASHES[config.format_version])
 
 
 def _check_statement(config: Config, statement: Any, certificate: Any) -> bytes:
     """Return the decision digest."""
-    message = encode_prefix(_STATEMENT_DOMAINS[config.protocol_version], config.network_id)
+    message = encode_prefix(_STATEMENT_DOMAINS[config.format_version], config.network_id)
     message += encode_integer(statement["round"], "round", 8)
-    message += b"".join(decode_hex(statement[key], key) for key in _STATEMENT_HASHES[config.protocol_version])
+    message += b"".join(decode_hex(statement[key], key) for key in _STATEMENT_HASHES[config.format_version])
     require(statement["network_id"] == config.network_id.hex(), "network_id is not the genesis file's")
     require(statement["config_digest"] == config.digest.hex(), "config_digest is not the digest of the config")
     require(statement["round"] >= config.first_round, f"round is before the config's first round {config.first_round}")

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
@@ -43,6 +44,7 @@ type NodeSettings struct {
 	FsyncDelay   time.Duration
 	ClockOffset  time.Duration
 	Neighbors    []int
+	genesis.Resources
 }
 
 // GetNodeSettings resolves the link and host entries of node.
@@ -60,6 +62,7 @@ func (s *Scenario) GetNodeSettings(node int) NodeSettings {
 		if host.Nodes.Contains(node) {
 			overrideValue(&settings.FsyncDelay, (*time.Duration)(host.FsyncDelay))
 			overrideValue(&settings.ClockOffset, (*time.Duration)(host.ClockOffset))
+			settings.Weight, settings.CapacityMbit = cmp.Or(host.Weight, settings.Weight), cmp.Or(host.CapacityMbit, settings.CapacityMbit)
 			if host.Neighbors != nil {
 				settings.Neighbors = host.Neighbors.ListBelow(s.Labs)
 			}

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -20,6 +21,11 @@ func (s *Scenario) DeriveKey(node int) *signing.PrivateKey {
 
 func (s *Scenario) buildMember(node int, isFull bool, addresses []string) genesis.Member {
 	member := genesis.Member{Name: fmt.Sprintf("lab-%d", node), PublicKey: s.DeriveKey(node).Public()}
+	settings := s.GetNodeSettings(node)
+	member.Weight = settings.Weight
+	if s.IsEverFull(node) {
+		member.CapacityMbit = cmp.Or(settings.CapacityMbit, settings.DownloadMbit)
+	}
 	if isFull {
 		member.Full, member.Address = true, addresses[node]
 	}

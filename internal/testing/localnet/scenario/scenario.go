@@ -98,6 +98,8 @@ type Host struct {
 	ClockOffset *Duration `toml:"clock_offset"`
 	// Neighbors is a light node's first choice of full nodes.
 	Neighbors *Set `toml:"neighbors"`
+	// Resources are the node's roster entry. The capacity of a full node defaults to its download_mbit.
+	genesis.Resources
 }
 
 // Change is a roster or settings change that the full nodes approve when Round opens.
@@ -160,7 +162,7 @@ func Parse(text []byte, overrides Overrides) (*Scenario, error) {
 		Model:   Model{Parameters: defaultParameterCount, Trainer: TrainerBuiltin},
 		Data:    Data{DirichletAlpha: 1, SizeSigma: 0.5},
 	}
-	s.Genesis.RoundPeriod, s.Genesis.LinkMbit = 0, 0
+	s.Genesis.RoundPeriod, s.Genesis.LinkMbit, s.Genesis.UpdateBits = 0, 0, 3
 	if err := genesis.DecodeTOML(text, s); err != nil {
 		return nil, err
 	}

@@ -49,7 +49,7 @@ func (s *Scenario) Validate() error {
 	}
 	for index, entry := range s.Hosts {
 		addProblems("host", index, entry.Nodes.checkBelow("nodes", s.Labs), entry.Neighbors.checkBelow("neighbors", s.FullNodes),
-			checkRange("fsync_delay", entry.FsyncDelay, 0, maxDuration))
+			checkRange("fsync_delay", entry.FsyncDelay, 0, maxDuration), entry.Resources.Validate())
 	}
 	for index := range s.Adversaries {
 		addProblems("adversary", index, s.validateAdversary(&s.Adversaries[index])...)

@@ -1,0 +1,15 @@
+package genesis
+
+import "fmt"
+
+// ListWarnings describes what is valid in c, but weakens a guarantee.
+func (c *Config) ListWarnings() (warnings []string) {
+	for index, member := range c.Members {
+		if weight := c.Weight(Participant(index)); 3*weight >= c.totalWeight {
+			warnings = append(warnings, fmt.Sprintf(
+				"lab %d (%q) has %d of the total weight of %d. With a third or more it sets the size of each step alone, so the others must trust it",
+				index, member.Name, weight, c.totalWeight))
+		}
+	}
+	return warnings
+}
