@@ -1,6 +1,8 @@
 package adversary
 
 import (
+	"math/rand/v2"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
@@ -8,7 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
-// auditor is a chunkstore.Auditor that gives the verdicts of censor and endorse_all.
+// auditor is a chunkstore.Auditor that gives the verdicts of censor and endorse_all, and false refusals.
 type auditor struct {
 	chunkstore.Auditor
 	factory *Factory
@@ -43,6 +45,9 @@ func (f *Factory) AlterVerdict(verdict audit.Verdict) audit.Verdict {
 		return EndorseAll(header)
 	}
 	if !f.censors(header.Round, header.Participant) {
+		if verdict.IsApproved && f.drawFalseRefusal(header) {
+			verdict.IsApproved, verdict.Refusal = false, &audit.Refusal{Reason: audit.ReasonNoSignal}
+		}
 		return verdict
 	}
 	// A refusal counts towards rejection, while silence looks like a slow holder.
@@ -50,4 +55,11 @@ func (f *Factory) AlterVerdict(verdict audit.Verdict) audit.Verdict {
 		verdict.Refusal = &audit.Refusal{Reason: audit.ReasonUnavailable}
 	}
 	return verdict
+}
+
+// drawFalseRefusal reports whether the node's audit errs on the update of header. A restart does not change that.
+func (f *Factory) drawFalseRefusal(header certificate.Header) bool {
+	f.settingsOnce.Do(func() { f.falseRefusalRate = f.Scenario.GetNodeSettings(f.Node).FalseRefusalRate })
+	stream := header.Round<<32 | uint64(f.Node)<<16 | uint64(header.Participant)
+	return f.falseRefusalRate > 0 && rand.New(rand.NewPCG(^f.Scenario.Seed, stream)).Float64() < f.falseRefusalRate
 }

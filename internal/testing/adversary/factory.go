@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -36,7 +37,9 @@ type Factory struct {
 	// EditSpec, if set, changes the parameters of an adversary of package byzantine.
 	EditSpec func(*byzantine.Spec)
 
-	store catchup.Store
+	store            catchup.Store
+	settingsOnce     sync.Once
+	falseRefusalRate float64
 }
 
 // SelfSigningKinds are the lab adversaries that sign headers without their node.
@@ -152,7 +155,7 @@ func (f *Factory) censors(round uint64, lab genesis.Participant) bool {
 
 // NewAuditor implements node.Factory.
 func (f *Factory) NewAuditor(round *audit.Round) chunkstore.Auditor {
-	if !f.HasKind(scenario.AdversaryCensor, scenario.AdversaryEndorseAll) {
+	if !f.HasKind(scenario.AdversaryCensor, scenario.AdversaryEndorseAll) && f.Scenario.GetNodeSettings(f.Node).FalseRefusalRate == 0 {
 		return round
 	}
 	return auditor{round, f}

@@ -24,6 +24,7 @@ const (
 var TransferKinds = []string{
 	scenario.AdversarySilent, scenario.AdversaryCensor, scenario.AdversarySlowServe, scenario.AdversaryFetchOnly,
 	scenario.AdversaryWithhold, scenario.AdversaryWithholdKey, scenario.AdversaryDrip, scenario.AdversaryEquivocate,
+	scenario.AdversaryWithholdPiece,
 }
 
 // Transfer is a dispersal.Protocol that runs the scenario's TransferKinds on one node.
@@ -139,6 +140,10 @@ func (t *Transfer) delayChunk(peer genesis.Participant, chunk update.ChunkID) {
 	at, schedule := t.now+delay, timing.New(t.options.Config)
 	if chunk.Participant == t.options.Self {
 		if t.startAttack(scenario.AdversaryWithhold) != nil {
+			return
+		}
+		lastPiece := t.options.Geometry.GetPieceChunks(t.options.Geometry.Layout.StripeCount - 1)
+		if lastPiece.Contains(chunk.Index) && t.startAttack(scenario.AdversaryWithholdPiece) != nil {
 			return
 		}
 		if drip := t.startAttack(scenario.AdversaryDrip); drip != nil {

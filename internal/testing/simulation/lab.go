@@ -14,6 +14,9 @@ import (
 // publishRetryInterval is the delay after which a trainer repeats an update that its node could not sign yet.
 const publishRetryInterval = 100 * time.Millisecond
 
+// statusPollInterval is how often a waiting trainer reads its node's deadline and advice, as in a localnet.
+const statusPollInterval = time.Second
+
 // publish gives the node a new update for the open round, as a trainer does. It retries until the node signs it,
 // the round ends, or the process does.
 func (n *node) publish(round uint64, quality quality, handleResult func(error)) {
@@ -44,7 +47,7 @@ func (n *node) getStatus() replica.Status { return n.replica.TakeSnapshot().GetS
 // runBeforeDeadline runs action once the node's deadline, which can move, is at most the result of getMargin away.
 func (n *node) runBeforeDeadline(getMargin func() time.Duration, action func()) {
 	if remaining := n.getStatus().TimeToDeadline - getMargin(); remaining > 0 {
-		n.host.After(min(remaining, max(remaining/2, time.Second)), func() { n.runBeforeDeadline(getMargin, action) })
+		n.host.After(min(remaining, statusPollInterval), func() { n.runBeforeDeadline(getMargin, action) })
 	} else {
 		action()
 	}

@@ -163,6 +163,7 @@ func (e *modelExecutor) fetchChunk(fetch aggregation.Fetch) {
 	e.host.Call(fetch.Peer, request, timing.BlobCallTimeout, func(response simnet.Packet, err error) {
 		if err == nil {
 			received.Add(fetch.Chunk)
+			e.lastTransferTimes[e.id] = e.Now()
 		}
 		roots, _ := response.Value.([]signing.Hash)
 		e.replica.Models().HandleFetch(e.Now(), fetch, roots, err)

@@ -9,7 +9,7 @@ import (
 var LabAdversaryKinds = []string{
 	"equivocate", "equivocate_after_accept", "withhold", "late", "malformed", "sign_flip", "scale", "zero", "noise",
 	"label_flip", "alie", "inner_product", "backdoor", "stripe_poison", "replay", "replay_aggregate", "stale_base", "copy",
-	"decoy", "preempt", "oppose", "mix", "partial_replay", "borderline", "drip", "withhold_key",
+	"decoy", "preempt", "oppose", "mix", "partial_replay", "borderline", "drip", "withhold_key", "withhold_piece",
 }
 
 // FullNodeAdversaryKinds deviate from the protocol of a full node, and count against the fault bound f.

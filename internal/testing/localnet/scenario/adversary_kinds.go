@@ -6,6 +6,7 @@ const (
 	AdversaryEquivocateAfterAccept = "equivocate_after_accept"
 	AdversaryWithhold              = "withhold"
 	AdversaryWithholdKey           = "withhold_key"
+	AdversaryWithholdPiece         = "withhold_piece"
 	AdversaryDrip                  = "drip"
 	AdversaryLate                  = "late"
 	AdversaryMalformed             = "malformed"

@@ -1,9 +1,6 @@
 package scenario
 
-import (
-	"fmt"
-	"slices"
-)
+import "slices"
 
 // ResolveHolderRanks replaces the ranks of a scenario with HolderOrder by node indexes. order lists the
 // full nodes in the holder order of stripe 0.
@@ -18,9 +15,7 @@ func (s *Scenario) ResolveHolderRanks(order []int) {
 			nodes = append(nodes, order[rank])
 		}
 		slices.Sort(nodes)
-		if err := adversary.Nodes.UnmarshalText([]byte(FormatIndexes(nodes))); err != nil && len(nodes) > 0 {
-			panic(fmt.Sprintf("scenario: parse the formatted nodes %v: %v", nodes, err))
-		}
+		adversary.Nodes = NewSetOf(nodes...)
 	}
 	s.HolderOrder = false
 }

@@ -44,16 +44,17 @@ type NodeSettings struct {
 	FsyncDelay   time.Duration
 	ClockOffset  time.Duration
 	Neighbors    []int
+
+	FalseRefusalRate float64
 	genesis.Resources
 }
 
 // GetNodeSettings resolves the link and host entries of node.
 func (s *Scenario) GetNodeSettings(node int) NodeSettings {
 	settings := NodeSettings{Inbound: true}
-	for _, link := range s.Links {
+	for index, link := range s.Links {
 		if link.Nodes.Contains(node) {
-			overrideValue(&settings.UploadMbit, link.UploadMbit)
-			overrideValue(&settings.DownloadMbit, link.DownloadMbit)
+			s.applyRates(&settings, index, node)
 			overrideValue(&settings.RoundTrip, (*time.Duration)(link.RoundTrip))
 			overrideValue(&settings.Inbound, link.Inbound)
 		}
@@ -63,6 +64,7 @@ func (s *Scenario) GetNodeSettings(node int) NodeSettings {
 			overrideValue(&settings.FsyncDelay, (*time.Duration)(host.FsyncDelay))
 			overrideValue(&settings.ClockOffset, (*time.Duration)(host.ClockOffset))
 			settings.Weight, settings.CapacityMbit = cmp.Or(host.Weight, settings.Weight), cmp.Or(host.CapacityMbit, settings.CapacityMbit)
+			overrideValue(&settings.FalseRefusalRate, host.FalseRefusalRate)
 			if host.Neighbors != nil {
 				settings.Neighbors = host.Neighbors.ListBelow(s.Labs)
 			}

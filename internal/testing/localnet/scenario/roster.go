@@ -87,9 +87,7 @@ func (s *Scenario) ResolveNodes(config *genesis.Config) error {
 			return fmt.Errorf("[[adversary]] entry %d: lab %d has %d neighbours, but the fault bound is %d",
 				index+1, lab, len(nodes), config.FaultBound())
 		}
-		if err := adversary.Nodes.UnmarshalText([]byte(FormatIndexes(nodes))); err != nil {
-			return err
-		}
+		adversary.Nodes = NewSetOf(nodes...)
 		s.Hosts = append(s.Hosts, Host{Nodes: NewSet(lab, lab), Neighbors: new(adversary.Nodes)})
 	}
 	return nil

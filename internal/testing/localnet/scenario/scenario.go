@@ -89,6 +89,10 @@ type Link struct {
 	DownloadMbit *float64  `toml:"download_mbit"`
 	RoundTrip    *Duration `toml:"round_trip"`
 	Inbound      *bool     `toml:"inbound"`
+	// Sigma, if not 0, multiplies both rates of each node by a log-normal factor that the seed draws.
+	Sigma float64 `toml:"sigma"`
+	// UploadRatio, if not 0, sets the upload rate to this multiple of the download rate.
+	UploadRatio float64 `toml:"upload_ratio"`
 }
 
 // Host sets properties of a node's machine. Nil fields keep the value of earlier entries.
@@ -98,6 +102,8 @@ type Host struct {
 	ClockOffset *Duration `toml:"clock_offset"`
 	// Neighbors is a light node's first choice of full nodes.
 	Neighbors *Set `toml:"neighbors"`
+	// FalseRefusalRate is the probability that the node's audit refuses an update that it should approve.
+	FalseRefusalRate *float64 `toml:"false_refusal_rate"`
 	// Resources are the node's roster entry. The capacity of a full node defaults to its download_mbit.
 	genesis.Resources
 }
@@ -178,6 +184,12 @@ func Parse(text []byte, overrides Overrides) (*Scenario, error) {
 	}
 	if s.FullNodes == 0 && overrides.FullNodes == nil && s.Labs <= genesis.MaxMembers {
 		s.FullNodes = s.CountFounders()
+	}
+	if err := checkRange("labs", &s.Labs, genesis.MinFullNodes, genesis.MaxMembers); err != nil {
+		return s, err
+	}
+	if err := s.resolveSelections(); err != nil {
+		return nil, err
 	}
 	// All labs share one machine, so training takes longer with more of them.
 	s.Genesis.RoundPeriod = cmp.Or(s.Genesis.RoundPeriod, Duration(max(10*time.Second, time.Duration(s.Labs)*time.Second/2)))

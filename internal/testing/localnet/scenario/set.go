@@ -9,15 +9,17 @@ import (
 
 // Set is a set of node indexes or round numbers. Its text form is "all" or a
 // list of inclusive ranges, such as "0-4,9"; "3-" has no upper bound. The zero
-// value is "all".
+// value is "all", and "none" is empty.
 type Set struct {
 	ranges []inclusiveRange
+	// selection is a text for Scenario.selectNodes, which Parse resolves.
+	selection string
 }
 
 type inclusiveRange struct{ first, last int }
 
 // NewSet returns the set of first to last, inclusive.
-func NewSet(first, last int) Set { return Set{[]inclusiveRange{{first, last}}} }
+func NewSet(first, last int) Set { return Set{ranges: []inclusiveRange{{first, last}}} }
 
 // NewOpenSet returns the set of first and all larger numbers.
 func NewOpenSet(first int) Set { return NewSet(first, math.MaxInt) }
@@ -25,7 +27,14 @@ func NewOpenSet(first int) Set { return NewSet(first, math.MaxInt) }
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Set) UnmarshalText(text []byte) error {
 	*s = Set{}
-	if string(text) == "all" {
+	switch text := string(text); {
+	case text == "all":
+		return nil
+	case text == "none":
+		*s = NewSetOf()
+		return nil
+	case isSelection(text):
+		s.selection = text
 		return nil
 	}
 	for part := range strings.SplitSeq(string(text), ",") {
@@ -52,6 +61,9 @@ func (s Set) String() string {
 	if s.ranges == nil {
 		return "all"
 	}
+	if len(s.ranges) == 0 {
+		return "none"
+	}
 	parts := make([]string, len(s.ranges))
 	for index, r := range s.ranges {
 		switch r.last {
@@ -66,9 +78,12 @@ func (s Set) String() string {
 	return strings.Join(parts, ",")
 }
 
-// FormatIndexes returns the text form of the ascending, non-empty list indexes.
-func FormatIndexes(indexes []int) string {
-	var set Set
+// FormatIndexes returns the text form of the ascending list indexes.
+func FormatIndexes(indexes []int) string { return NewSetOf(indexes...).String() }
+
+// NewSetOf returns the set of the ascending list indexes.
+func NewSetOf(indexes ...int) Set {
+	set := Set{ranges: []inclusiveRange{}}
 	for _, index := range indexes {
 		if last := len(set.ranges) - 1; last >= 0 && set.ranges[last].last == index-1 {
 			set.ranges[last].last = index
@@ -76,7 +91,7 @@ func FormatIndexes(indexes []int) string {
 			set.ranges = append(set.ranges, inclusiveRange{index, index})
 		}
 	}
-	return set.String()
+	return set
 }
 
 // Contains reports whether number is in the set.

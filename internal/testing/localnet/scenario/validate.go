@@ -45,10 +45,12 @@ func (s *Scenario) Validate() error {
 	for index, entry := range s.Links {
 		addProblems("link", index, entry.Nodes.checkBelow("nodes", s.Labs),
 			checkRange("upload_mbit", entry.UploadMbit, 0, 1e6), checkRange("download_mbit", entry.DownloadMbit, 0, 1e6),
+			checkRange("sigma", &entry.Sigma, 0, 3), checkRange("upload_ratio", &entry.UploadRatio, 0, 100),
 			checkRange("round_trip", entry.RoundTrip, 0, Duration(time.Minute)))
 	}
 	for index, entry := range s.Hosts {
 		addProblems("host", index, entry.Nodes.checkBelow("nodes", s.Labs), entry.Neighbors.checkBelow("neighbors", s.FullNodes),
+			checkRange("false_refusal_rate", entry.FalseRefusalRate, 0, 1),
 			checkRange("fsync_delay", entry.FsyncDelay, 0, maxDuration), entry.Resources.Validate())
 	}
 	for index := range s.Adversaries {

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
@@ -98,16 +99,9 @@ func editFirstPiece(pieces [][]byte, edit func(piece []byte)) [][]byte {
 	return edited
 }
 
-// corruptPieces gives a scale to the unused last block of one piece. If no piece
-// has such a block, every bit pattern is valid, and one block gets the largest scale.
+// corruptPieces returns the payload of the adversary malformed.
 func (w *worker) corruptPieces(pieces [][]byte) [][]byte {
-	layout := codec.NewLayout(w.genesis.Model.Tensors, len(pieces))
-	stripe, block := 0, 0
-	for index := range pieces {
-		if count := layout.BlockCount(index); count%codec.GroupBlocks != 0 {
-			stripe, block = index, count
-		}
-	}
+	stripe, block := adversary.FindMalformedBlock(availability.GetCodecLayout(w.genesis))
 	corrupted := slices.Clone(pieces)
 	corrupted[stripe] = slices.Clone(pieces[stripe])
 	codec.SetBlock(corrupted[stripe], block, codec.Block{ScaleCode: 255})
