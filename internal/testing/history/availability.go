@@ -53,6 +53,8 @@ type nodeHistory struct {
 	activeFaults []*faultOccurrence
 	// abstainsThroughRound is the last round that the node may not sign after a lost disk.
 	abstainsThroughRound uint64
+	// recoveryRounds were open when the node joined, or started after anything but a clean stop.
+	recoveryRounds []uint64
 	// outages are the times in which the node was down or not connected to a quorum of correct nodes.
 	outages intervals
 	// isolations are the times in which no quorum at all could reach the node.
@@ -95,6 +97,9 @@ func (h *History) addProcessEntry(entry Entry) {
 		}
 	case KindStart:
 		h.endExternalFault(entry)
+		if (node.hasStarted || h.finalizedRound > 0) && (entry.IsRolledBack || !h.wasStoppedCleanly(entry.Node)) {
+			node.recoveryRounds = append(node.recoveryRounds, h.finalizedRound+1)
+		}
 		node.hasStarted, node.isUp, node.isSuspended = true, true, false
 		if entry.IsRolledBack {
 			// The network may certify one more round before the node asks.
@@ -130,6 +135,16 @@ func (h *History) addProcessEntry(entry Entry) {
 		}
 	}
 	h.updateAvailability(entry.Time)
+}
+
+// wasStoppedCleanly reports whether the last fault that ended the process of node was a clean stop.
+func (h *History) wasStoppedCleanly(node int) bool {
+	for _, fault := range slices.Backward(h.faults) {
+		if fault.kind != scenario.FaultPartition && fault.kind != scenario.FaultPause && slices.Contains(fault.nodes, node) {
+			return fault.kind == scenario.FaultStop
+		}
+	}
+	return false
 }
 
 func (h *History) findFault(entry Entry) *faultOccurrence {

@@ -145,18 +145,18 @@ func (c *checker) countFullNodes(nodes []int) int {
 // checkAcceptance checks that the network does not keep its promises by excluding honest labs.
 func (c *checker) checkAcceptance() {
 	timelyCount, lostCount := 0, 0
-	var firstLoss *timelyUpdates
+	var firstLoss *roundAccount
 	for number := uint64(1); number <= c.getLastRound(); number++ {
-		updates := c.findTimelyUpdates(c.getRound(number))
-		timelyCount += updates.count
-		lostCount += len(updates.excludedNodes)
-		if firstLoss == nil && updates.excludedNodes != nil {
-			firstLoss = &updates
+		account := c.accountForLabs(c.getRound(number))
+		timelyCount += account.countTimelyLabs()
+		lostCount += len(account.labs[LabLost])
+		if firstLoss == nil && lostCount > 0 {
+			firstLoss = &account
 		}
 	}
 	if 100*(timelyCount-lostCount) < minimumAcceptedPercent*timelyCount {
 		c.addViolation(PromiseNone, firstLoss.round, "%d of %d timely honest updates were accepted, expected %d%%; first excluded were labs %s",
-			timelyCount-lostCount, timelyCount, minimumAcceptedPercent, scenario.FormatIndexes(firstLoss.excludedNodes))
+			timelyCount-lostCount, timelyCount, minimumAcceptedPercent, scenario.FormatIndexes(firstLoss.labs[LabLost]))
 	}
 }
 
@@ -186,42 +186,6 @@ func (c *checker) checkAnyAcceptance() {
 	if updateCount > 0 && !isIdle {
 		c.addViolation(PromiseNone, 0, "0 of %d updates were accepted; if the labs were late, raise round_period", updateCount)
 	}
-}
-
-// timelyUpdates describes the honest updates of a round that had to be accepted.
-type timelyUpdates struct {
-	round         uint64
-	count         int
-	excludedNodes []int
-	lastPublish   Time
-}
-
-// findTimelyUpdates returns the updates of honest labs that were accepted, or
-// were published in time to reach a quorum: three round trips before the first
-// deadline, by a lab that stayed connected until the first cut.
-func (h *History) findTimelyUpdates(round *roundHistory) timelyUpdates {
-	updates := timelyUpdates{round: round.number}
-	m := h.getMilestones(round)
-	// A cut that comes before any timer could expire had every lab's header.
-	deadline := max(m.expiry, m.open.add(h.GetConfig(round.number).Settings.Period()/2))
-	limit := deadline.add(-observationSlack - 3*h.scenario.GetMaxRoundTrip())
-	for _, decision := range h.listDecisions(round.number) {
-		node := int(decision.Participant)
-		steps := round.nodes[node]
-		if steps == nil || len(steps.publishes) == 0 || !h.scenario.IsHonest(node, round.number) {
-			continue
-		}
-		publishTime := steps.publishes[0].Time
-		if decision.Outcome != certificate.OutcomeAccept {
-			if publishTime > limit || h.nodes[node].outages.overlaps(publishTime, max(publishTime, m.cut)) {
-				continue
-			}
-			updates.excludedNodes = append(updates.excludedNodes, node)
-		}
-		updates.count++
-		updates.lastPublish = max(updates.lastPublish, publishTime)
-	}
-	return updates
 }
 
 // measureRecovery returns the seconds from the end of fault until all its

@@ -49,6 +49,8 @@ const (
 // Entries about the steps of a round, from the node's observer.
 const (
 	KindOpen Kind = "open"
+	// KindTrained: the built-in trainer has its update, and waits for its publish time.
+	KindTrained Kind = "trained"
 	// KindPublish has PayloadHash, ByteCount and, for the recomputation, Pieces.
 	KindPublish  Kind = "publish"
 	KindDeadline Kind = "deadline"

@@ -44,7 +44,7 @@ type roundHistory struct {
 
 // nodeRound holds the first time of each step of one node, and every distinct value that it reported.
 type nodeRound struct {
-	open, deadline, expiry, cut, decision, model Time
+	open, trained, deadline, expiry, cut, decision, model Time
 
 	publishes       []Entry
 	refusalCode     string
@@ -154,6 +154,8 @@ func (h *History) addStep(entry Entry) {
 	switch entry.Kind {
 	case KindOpen:
 		setFirstTime(&steps.open)
+	case KindTrained:
+		setFirstTime(&steps.trained)
 	case KindPublish:
 		if !slices.ContainsFunc(steps.publishes, func(other Entry) bool { return other.PayloadHash == entry.PayloadHash }) {
 			steps.publishes = append(steps.publishes, entry)

@@ -34,12 +34,17 @@ type RoundReport struct {
 	EventCount     int          `json:"event_count"`
 	IsRingDrawn    bool         `json:"ring_drawn"`
 
-	TimelyHonestCount         int  `json:"timely_honest_count"`
-	TimelyHonestAcceptedCount int  `json:"timely_honest_accepted_count"`
-	WaitedForDeadline         bool `json:"waited_for_deadline"`
-	MeasuredNodeCount         int  `json:"measured_node_count"`
-	// DeadlineWaitSeconds is the time from the last timely publish to the start of SyncSeconds.
+	// HonestLabs has every honest lab of the round under one key, such as LabAccepted.
+	HonestLabs                map[string]scenario.Set `json:"honest_labs"`
+	HonestCount               int                     `json:"honest_count"`
+	TimelyHonestCount         int                     `json:"timely_honest_count"`
+	TimelyHonestAcceptedCount int                     `json:"timely_honest_accepted_count"`
+	WaitedForDeadline         bool                    `json:"waited_for_deadline"`
+	MeasuredNodeCount         int                     `json:"measured_node_count"`
+	// DeadlineWaitSeconds is the time from the last timely publish to the deadline, if WaitedForDeadline.
 	DeadlineWaitSeconds float64 `json:"deadline_wait_seconds"`
+	// DeadlineSeconds is the time from the first opening of the round to the first expiry of a timer.
+	DeadlineSeconds float64 `json:"deadline_seconds"`
 
 	SyncSeconds               Distribution `json:"sync_seconds"`
 	FullSyncSeconds           Distribution `json:"full_sync_seconds"`
@@ -48,6 +53,7 @@ type RoundReport struct {
 	PublishToDecisionSeconds  Distribution `json:"publish_to_decision_seconds"`
 	PublishToModelSeconds     Distribution `json:"publish_to_model_seconds"`
 	DeadlineToDecisionSeconds Distribution `json:"deadline_to_decision_seconds"`
+	DeadlineToModelSeconds    Distribution `json:"deadline_to_model_seconds"`
 	PayloadBytesReceived      Distribution `json:"payload_bytes_received"`
 	PayloadBytesSent          Distribution `json:"payload_bytes_sent"`
 	ControlBytesReceived      Distribution `json:"control_bytes_received"`
@@ -128,21 +134,27 @@ func (h *History) BuildReport(initialWeights []float32) *Report {
 func (h *History) BuildRoundReport(number uint64) RoundReport {
 	round := h.getRound(number)
 	m := h.getMilestones(round)
-	updates := h.findTimelyUpdates(round)
+	account := h.accountForLabs(round)
 	report := RoundReport{
 		Round: number, ValidationLoss: round.loss, Decisions: h.listDecisions(number),
-		TimelyHonestCount: updates.count, TimelyHonestAcceptedCount: updates.count - len(updates.excludedNodes),
+		TimelyHonestCount: account.countTimelyLabs(), TimelyHonestAcceptedCount: len(account.labs[LabAccepted]),
+		HonestLabs: map[string]scenario.Set{},
+	}
+	for result, labs := range account.labs {
+		report.HonestLabs[result] = scenario.NewSetOf(labs...)
+		report.HonestCount += len(labs)
+	}
+	if m.open != 0 && m.expiry != 0 {
+		report.DeadlineSeconds = m.expiry.secondsSince(m.open)
 	}
 	if round.document != nil && round.document.ModelHash != nil {
 		report.ModelHash = *round.document.ModelHash
 	}
 	// Nodes cut before the deadline only when every lab has a header.
 	report.WaitedForDeadline = slices.ContainsFunc(report.Decisions, func(entry certificate.DecisionEntry) bool { return entry.Reason == "missing" })
-	lastPublish := cmp.Or(updates.lastPublish, m.deadline)
-	syncStart := lastPublish
+	syncStart := cmp.Or(account.lastPublish, m.deadline)
 	if report.WaitedForDeadline {
-		syncStart = max(lastPublish, m.deadline)
-		report.DeadlineWaitSeconds = syncStart.secondsSince(lastPublish)
+		report.DeadlineWaitSeconds = max(0, m.deadline.secondsSince(syncStart))
 	}
 
 	config := h.GetConfig(number)
@@ -175,8 +187,9 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 		}
 		addDuration(&report.SyncSeconds, syncStart, heldTime)
 		addDuration(&report.FinalitySeconds, m.cut, decisionTime)
-		addDuration(&report.PublishToDecisionSeconds, lastPublish, decisionTime)
+		addDuration(&report.PublishToDecisionSeconds, syncStart, decisionTime)
 		addDuration(&report.DeadlineToDecisionSeconds, m.deadline, decisionTime)
+		addDuration(&report.DeadlineToModelSeconds, m.deadline, heldTime)
 		if len(steps.publishes) > 0 {
 			addDuration(&report.PublishToModelSeconds, steps.publishes[0].Time, heldTime)
 		}

@@ -208,6 +208,9 @@ func formatRound(report history.RoundReport, hasSyncTime bool) string {
 	if exclusions != nil {
 		fields = append(fields, "excluded "+strings.Join(exclusions, ", "))
 	}
+	if lostCount := report.TimelyHonestCount - report.TimelyHonestAcceptedCount; lostCount > 0 && hasSyncTime {
+		fields = append(fields, fmt.Sprintf("lost %d timely honest", lostCount))
+	}
 	return strings.Join(fields, "  ")
 }
 

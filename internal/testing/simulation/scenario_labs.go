@@ -16,6 +16,7 @@ import (
 func (r *scenarioRun) driveLab(n *node, event replica.Event) {
 	switch round := event.Round; {
 	case event.Kind == replica.EventOpen && r.scenario.IncludesRound(round):
+		r.addEntry(history.Entry{Kind: history.KindTrained, Node: int(n.id), Round: round})
 		r.schedulePublish(n, round)
 	case event.Kind == replica.EventDecision && slices.Contains(event.Decision.Table.Accepted(), n.id):
 		if n.attacks.StartAttack(round, scenario.AdversaryEquivocateAfterAccept) != nil {
@@ -66,7 +67,9 @@ func (r *scenarioRun) chooseQuality(n *node, round uint64) quality {
 		switch kind {
 		case "borderline":
 			return qualityBorderline
-		case scenario.AdversaryMalformed, scenario.AdversaryStaleBase, "copy", "replay":
+		case scenario.AdversaryMalformed:
+			return qualityMalformedPiece
+		case scenario.AdversaryStaleBase, "copy", "replay":
 			return qualityMalformed
 		}
 		return qualityPoisoned

@@ -123,6 +123,7 @@ func (w *worker) waitForPublishTime(ctx context.Context, round uint64) bool {
 	if schedule.Skip {
 		return false
 	}
+	w.reportEntry(history.Entry{Kind: history.KindTrained, Round: round})
 	if w.isRestart && time.Since(w.startTime) < retryWindow {
 		// A trainer that outlives its node retries at once, before peers can tell the node what it has signed.
 		schedule.Delay = 0
@@ -140,16 +141,14 @@ func (w *worker) waitForPublishTime(ctx context.Context, round uint64) bool {
 	}()
 	switch {
 	case isLate:
-		waitForDeadline(roundContext, running, 0)
+		waitForDeadline(roundContext, running, func(node.Status) time.Duration { return 0 })
 		parallel.Sleep(roundContext, w.scenario.GetLateDelay())
 		w.reportAttack(lateIndex, round)
 	case schedule.IsAdvised:
-		// The advice is known once the data plane is open, and is at most half a period.
-		waitForDeadline(roundContext, running, w.genesis.Settings.Period()/2)
-		waitForDeadline(roundContext, running, running.Status().PublishLead)
+		waitForDeadline(roundContext, running, func(status node.Status) time.Duration { return status.PublishLead })
 		parallel.Sleep(roundContext, schedule.Delay)
 	case schedule.BeforeDeadline != 0:
-		waitForDeadline(roundContext, running, schedule.BeforeDeadline)
+		waitForDeadline(roundContext, running, func(node.Status) time.Duration { return schedule.BeforeDeadline })
 		parallel.Sleep(roundContext, schedule.Delay)
 	default:
 		parallel.Sleep(roundContext, schedule.Delay-time.Since(getOpenTime(running, round)))
@@ -157,12 +156,12 @@ func (w *worker) waitForPublishTime(ctx context.Context, round uint64) bool {
 	return ctx.Err() == nil
 }
 
-// waitForDeadline blocks until the node's deadline is at most margin away.
-func waitForDeadline(ctx context.Context, running *node.Node, margin time.Duration) {
-	// The deadline moves: round 1's timer starts late, and peers can advance it.
+// waitForDeadline blocks until the node's deadline is at most the result of getMargin away.
+func waitForDeadline(ctx context.Context, running *node.Node, getMargin func(node.Status) time.Duration) {
+	// The deadline and the advice both move during a round.
 	for ctx.Err() == nil {
 		status := running.Status()
-		remaining := status.TimeToDeadline - margin
+		remaining := status.TimeToDeadline - getMargin(status)
 		if !slices.ContainsFunc(running.Timelines(), func(timeline node.Timeline) bool { return timeline.Round == status.Round && !timeline.Open.IsZero() }) {
 			// A starting node reports no deadline.
 			remaining = 100 * time.Millisecond
