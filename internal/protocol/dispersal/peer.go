@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -27,8 +28,8 @@ type peer struct {
 	hasFailed bool
 	// hasSentProof bounds the closing proofs that it makes this node verify.
 	hasSentProof bool
-	// greetingsEarnedAt is the time at which it had earned its greetings beyond maxGreetings.
-	greetingsEarnedAt time.Duration
+	// extraGreetings limits its greetings beyond maxGreetings.
+	extraGreetings resource.Bucket
 	*link
 }
 
@@ -78,6 +79,7 @@ func (r *Round) addPeer(id genesis.Participant) {
 	}
 	if r.peersByID[id] == nil {
 		r.peersByID[id] = &peer{id: id, isFull: r.Config.IsFull(id)}
+		r.peersByID[id].extraGreetings.Charge(r.openedAt, r.getGreetingLimit(), maxSavedGreetings)
 	}
 	p, payloadCount := r.peersByID[id], 1
 	if p.isFull && r.isFull() {
@@ -154,14 +156,13 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	return errors.Join(r.serveRequests(now, p, message.Requests), r.receiveClosing(now, p, message))
 }
 
+func (r *Round) getGreetingLimit() resource.Limit {
+	return resource.Every(r.timing.ChunkTimeout()/2, maxSavedGreetings)
+}
+
 func (r *Round) chargeGreeting(now time.Duration, p *peer) error {
-	if p.greetingCount++; p.greetingCount <= maxGreetings {
-		return nil
-	}
-	interval := r.timing.ChunkTimeout() / 2
-	p.greetingsEarnedAt = max(p.greetingsEarnedAt, r.openedAt, now-maxSavedGreetings*interval) + interval
-	if p.greetingsEarnedAt > now {
-		return fmt.Errorf("more than %d hellos and replies beyond one per %v in round %d", maxGreetings, interval, r.Round)
+	if p.greetingCount++; p.greetingCount > maxGreetings && !p.extraGreetings.Take(now, r.getGreetingLimit(), 1) {
+		return fmt.Errorf("more than %d hellos and replies beyond %.2f per second in round %d", maxGreetings, r.getGreetingLimit().Rate, r.Round)
 	}
 	return nil
 }

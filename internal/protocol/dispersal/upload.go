@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
@@ -19,10 +20,22 @@ const (
 	uploadBurst = 2 * timing.BusyTransferBatch
 )
 
-// uploads keeps peers that only fetch from taking the uplink. Each field is the time at which a link of
-// its share of the nominal rate would have sent the chunks so far: all of them, or those for peers in debt.
+// uploads keeps peers that only fetch from taking the uplink. A token is one chunk.
 type uploads struct {
-	usableBusyUntil, debtorsBusyUntil time.Duration
+	// allChunks is charged for every sent chunk, and debtorChunks for the deferred ones.
+	allChunks, debtorChunks resource.Bucket
+}
+
+// getUploadLimit returns share of the link rate.
+func (r *Round) getUploadLimit(share float64) resource.Limit {
+	rate := share * r.Config.Settings.LinkMbit * 1e6 / 8 / float64(r.Geometry.ChunkBytes)
+	return resource.Limit{Rate: rate, Burst: rate * uploadBurst.Seconds()}
+}
+
+// chargeChunks removes count tokens from bucket, after it has forgiven the debt beyond one burst.
+func chargeChunks(now time.Duration, bucket *resource.Bucket, limit resource.Limit, count int) {
+	bucket.Refund(max(-bucket.GetBalance(now, limit)-limit.Burst, 0))
+	bucket.Charge(now, limit, float64(count))
 }
 
 // serveRequests sends the requested chunks at once, unless p is in debt. Each peer's chunks keep the order of its requests.
@@ -62,8 +75,7 @@ func (r *Round) sendChunks(now time.Duration, p *peer, chunks []update.ChunkID) 
 		return
 	}
 	p.sentCount, p.activeAt = p.sentCount+len(chunks), now
-	duration := getTransferTime(len(chunks)*r.Geometry.ChunkBytes, usableShare*r.Config.Settings.LinkMbit)
-	r.usableBusyUntil = min(max(r.usableBusyUntil, now), now+2*uploadBurst) + duration
+	chargeChunks(now, &r.allChunks, r.getUploadLimit(usableShare), len(chunks))
 	r.ready.Sends = append(r.ready.Sends, Send{p.id, chunks})
 }
 
@@ -82,13 +94,15 @@ func (r *Round) sendDeferredChunks(now time.Duration) {
 		if best == nil {
 			return
 		}
-		if getDebt(best) >= 1 && min(r.usableBusyUntil, r.debtorsBusyUntil) > now+uploadBurst {
+		debtorLimit := r.getUploadLimit(minDebtorShare)
+		hasSpareCapacity := r.allChunks.GetBalance(now, r.getUploadLimit(usableShare)) >= 0
+		hasDebtorTokens := r.debtorChunks.GetBalance(now, debtorLimit) >= 0
+		if getDebt(best) >= 1 && !hasSpareCapacity && !hasDebtorTokens {
 			r.scheduleStep(now)
 			return
 		}
 		count := min(len(best.deferred), minWindowBytes/r.Geometry.ChunkBytes+1)
-		duration := getTransferTime(count*r.Geometry.ChunkBytes, minDebtorShare*r.Config.Settings.LinkMbit)
-		r.debtorsBusyUntil = min(max(r.debtorsBusyUntil, now), now+uploadBurst) + duration
+		chargeChunks(now, &r.debtorChunks, debtorLimit, count)
 		r.sendChunks(now, best, best.deferred[:count:count])
 		best.deferred = best.deferred[count:]
 	}
