@@ -7,8 +7,9 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 // connectionKind is the first byte that a dialer sends.
@@ -24,6 +25,11 @@ const (
 
 // queueOverheadBytes is charged for each queued frame, so that a byte limit also bounds the number of frames.
 const queueOverheadBytes = 64
+
+var (
+	frameLimit       = resource.Limit{Rate: MaxMessagesPerSecond, Burst: MaxMessagesPerSecond}
+	controlByteLimit = resource.Limit{Rate: MaxControlBytesPerSecond, Burst: MaxControlBytesPerSecond}
+)
 
 var plaintextPool = sync.Pool{New: func() any { return new([tlsRecordBytes]byte) }}
 
@@ -210,12 +216,10 @@ func (c *connection) writeBatch(frames []frame, totalBytes int) (err error) {
 
 func (c *connection) readFrames(dispatch func(frame) error) error {
 	maxBodyBytes := MaxBulkMessageBytes
-	frameLimiter := rate.NewLimiter(MaxMessagesPerSecond, MaxMessagesPerSecond)
-	var byteLimiter *rate.Limiter
 	if c.kind == kindControl {
 		maxBodyBytes = MaxMessageBytes
-		byteLimiter = rate.NewLimiter(MaxControlBytesPerSecond, MaxControlBytesPerSecond)
 	}
+	var frameBudget, byteBudget resource.Bucket
 	var header [frameHeaderBytes]byte
 	for {
 		f, err := readFrame(c.stream, &header, maxBodyBytes)
@@ -224,13 +228,19 @@ func (c *connection) readFrames(dispatch func(frame) error) error {
 		}
 		c.dispatching.Store(true)
 		c.recordFrame(f, false)
-		if err := frameLimiter.Wait(c.ctx); err != nil {
-			return err
+		now := c.host.getUptime()
+		delay := frameBudget.Charge(now, frameLimit, 1)
+		if c.kind == kindControl {
+			delay = max(delay, byteBudget.Charge(now, controlByteLimit, float64(len(f.body))))
 		}
-		if byteLimiter != nil {
-			if err := byteLimiter.WaitN(c.ctx, len(f.body)); err != nil {
-				return err
+		if delay > 0 {
+			select {
+			case <-time.After(delay):
+			case <-c.ctx.Done():
 			}
+		}
+		if c.ctx.Err() != nil {
+			return ErrClosed
 		}
 		if err := dispatch(f); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 const (
@@ -46,8 +47,8 @@ func (h *Host) recordDialResult(p *peer, err error) {
 		p.outage = dialOutage{startTime: time.Now()}
 	}
 	p.outage.DialFailure, p.outage.lastTime = DialFailure{p.id, p.address, err.Error()}, time.Now()
-	if !p.outage.isLogged && time.Since(p.outage.startTime) >= dialWarningDelay && time.Since(h.dialWarningTime) >= dialWarningDelay {
-		p.outage.isLogged, h.dialWarningTime = true, time.Now()
+	if !p.outage.isLogged && time.Since(p.outage.startTime) >= dialWarningDelay && h.dialWarnings.Take(h.getUptime(), resource.Every(dialWarningDelay, 1), 1) {
+		p.outage.isLogged = true
 		h.logger.Warn("a peer is unreachable", "peer", p.id, "address", p.address, "error", err)
 	}
 }

@@ -11,13 +11,11 @@ import (
 	"io"
 	"math/big"
 	"net"
-	"slices"
 	"syscall"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -45,7 +43,7 @@ func readHello(reader io.Reader) (connectionKind, purposeState, error) {
 }
 
 // newTLSConfig returns the settings common to both ends. The certificate only carries the roster key: there is no
-// certificate authority, name or expiry. The ALPN protocol binds the wire version and the network id.
+// certificate authority, name or expiry. The ALPN protocol binds the protocol version and the network id.
 func newTLSConfig(key *signing.PrivateKey, networkID signing.Hash) (*tls.Config, error) {
 	privateKey := key.Standard()
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
@@ -57,7 +55,7 @@ func newTLSConfig(key *signing.PrivateKey, networkID signing.Hash) (*tls.Config,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
-		NextProtos:                  []string{formatALPN(wireVersion, networkID), formatALPN(1, networkID)},
+		NextProtos:                  []string{formatALPN(genesis.ProtocolVersion, networkID)},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection compares the key with the roster.
 		SessionTicketsDisabled:      true,
@@ -71,7 +69,7 @@ func (h *Host) authenticate(ctx context.Context, raw net.Conn, expected *peer) (
 	c.calls.issued, c.calls.served = map[uint16]chan frame{}, map[uint16]context.CancelFunc{}
 	config := h.tlsConfig.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if !slices.Contains(config.NextProtos, state.NegotiatedProtocol) {
+		if state.NegotiatedProtocol != config.NextProtos[0] {
 			return fmt.Errorf("protocol %q differs from %q", state.NegotiatedProtocol, config.NextProtos[0])
 		}
 		key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
@@ -92,16 +90,16 @@ func (h *Host) authenticate(ctx context.Context, raw net.Conn, expected *peer) (
 		return err
 	}
 	if expected != nil {
-		config.NextProtos = config.NextProtos[:1]
 		c.stream = tls.Client(c.socket, config)
 	} else {
+		config.GetConfigForClient = h.logVersionMismatch
 		c.stream = tls.Server(c.socket, config)
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err := c.stream.HandshakeContext(ctx); err != nil {
 		raw.Close()
-		return nil, fmt.Errorf("TLS handshake: %w", err)
+		return nil, explainHandshakeError(err)
 	}
 	c.socket.attachCounters(&c.peer.counters)
 	c.ctx, c.cancel = context.WithCancelCause(c.peer.ctx)
@@ -206,9 +204,6 @@ func (h *Host) acceptConnection(ctx context.Context, raw net.Conn) error {
 	if c.kind, remote, err = c.receiveHello(ctx); err != nil {
 		return err
 	}
-	if c.stream.ConnectionState().NegotiatedProtocol != h.tlsConfig.NextProtos[0] {
-		return h.refuseOutdatedPeer(ctx, c)
-	}
 	if err = h.admitConnection(c, remote); err != nil {
 		c.close(err)
 	}
@@ -219,10 +214,7 @@ func (h *Host) admitConnection(c *connection, remote purposeState) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	p := c.peer
-	if p.connectionLimiter == nil {
-		p.connectionLimiter = rate.NewLimiter(MaxConnectionsPerSecond, 2*MaxConnectionsPerSecond)
-	}
-	if !p.connectionLimiter.Allow() {
+	if !p.connectionBudget.Take(h.getUptime(), resource.Limit{Rate: MaxConnectionsPerSecond, Burst: 2 * MaxConnectionsPerSecond}, 1) {
 		return fmt.Errorf("participant %d exceeds %d connections per second", p.id, MaxConnectionsPerSecond)
 	}
 	switch c.kind {

@@ -12,9 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -22,11 +21,11 @@ var errNotificationBacklog = errors.New("too many undelivered neighbor notificat
 
 // Host is a node's network endpoint. Register handlers, then call Start. All methods are safe for concurrent use.
 type Host struct {
-	upgradeNotices *rate.Limiter
-	options        Options
-	logger         *slog.Logger
-	publicKey      signing.PublicKey
-	tlsConfig      *tls.Config
+	startTime time.Time
+	options   Options
+	logger    *slog.Logger
+	publicKey signing.PublicKey
+	tlsConfig *tls.Config
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -44,7 +43,8 @@ type Host struct {
 	requested       [purposeCount][]*peer
 	removedTraffic  Traffic // Of peers that left the roster.
 	sweepCount      int
-	dialWarningTime time.Time
+	dialWarnings    resource.Bucket
+	versionWarnings resource.Bucket
 }
 
 // peer is the state kept for one roster key.
@@ -74,7 +74,7 @@ type peer struct {
 	awaitingHello               *connection // An outbound control connection whose hello is unanswered.
 	redialDelay                 time.Duration
 	nextGrantSweep              [purposeCount]int
-	connectionLimiter           *rate.Limiter
+	connectionBudget            resource.Bucket
 }
 
 // NewHost returns a host that neither accepts nor dials neighbours until Start.
@@ -87,18 +87,21 @@ func NewHost(options Options) (*Host, error) {
 		options.Dial = dialTCP
 	}
 	h := &Host{
-		upgradeNotices: rate.NewLimiter(rate.Every(upgradeNoticeInterval), 1),
-		options:        options,
-		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		publicKey:      options.Key.Public(),
-		tlsConfig:      tlsConfig,
-		config:         options.Config,
-		peers:          map[genesis.Participant]*peer{},
-		links:          map[genesis.Participant]*link{},
+		startTime: time.Now(),
+		options:   options,
+		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		publicKey: options.Key.Public(),
+		tlsConfig: tlsConfig,
+		config:    options.Config,
+		peers:     map[genesis.Participant]*peer{},
+		links:     map[genesis.Participant]*link{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	return h, nil
 }
+
+// getUptime is the clock of the token buckets.
+func (h *Host) getUptime() time.Duration { return time.Since(h.startTime) }
 
 // Handle sets the handler of the messages on channel, from Send and from SendBulk. Messages without one are dropped.
 func (h *Host) Handle(channel Channel, handler Handler) { h.handlers[channel].Store(&handler) }
