@@ -418,6 +418,7 @@ components:
         amendment: {type: string, description: Untrusted text.}
         approvers: {$ref: "#/components/schemas/Counts"}
         quorum: {$ref: "#/components/schemas/Count"}
+        warnings: {type: array, items: {type: string}, description: Guarantees that the resulting roster and settings weaken.}
 
     LedgerPage:
       type: object

@@ -196,5 +196,8 @@ func formatProposal(proposal api.Proposal) string {
 		quoted := fmt.Sprintf("%q", line)
 		fmt.Fprintf(&text, "  | %s\n", quoted[1:len(quoted)-1])
 	}
+	for _, warning := range proposal.Warnings {
+		fmt.Fprintln(&text, "warning:", warning)
+	}
 	return text.String()
 }

@@ -22,6 +22,8 @@ type Proposal struct {
 	Amendment string                `json:"amendment"`
 	Approvers []genesis.Participant `json:"approvers"`
 	Quorum    int                   `json:"quorum"`
+	// Warnings says which guarantees the resulting roster and settings weaken.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 type proposalRequest struct {
@@ -31,6 +33,9 @@ type proposalRequest struct {
 func (s *Server) describeChange(change certificate.Change) Proposal {
 	config := s.node.Config()
 	proposal := Proposal{Digest: change.Digest(config.NetworkID), Amendment: change.Amendment, Quorum: config.Quorum()}
+	if next, err := config.Amend([]byte(change.Amendment), config.FirstRound+1); err == nil {
+		proposal.Warnings = next.ListWarnings()
+	}
 	for _, approval := range change.Approvals.Signatures {
 		proposal.Approvers = append(proposal.Approvers, approval.Signer)
 	}
