@@ -29,6 +29,22 @@ a Byzantine fourth signs both. `TestNoSequenceOfCommandsCertifiesTwoModels` find
 The price is one case: if all four have signed different models, a skip now needs all four operators. No safe rule does better, because the node that abstains could recompute
 any node's model, and one of those that promised could be Byzantine.
 
+## A piece that returns during the skip
+
+In 0.3.0 a node without a statement signed the skip at once. If the piece returned after 200 to 398 of 600 operators had skipped, the others signed the model, neither
+statement could reach 401, and no command helped. With hundreds of operators that window lasts hours. The options were compared by reasoning.
+
+| Option | Flaw |
+|---|---|
+| A revocable request, and the skip on a quorum of them | A requester that signs the model when the piece returns has voted twice. The window shrinks to one dissemination, but stays open among correct nodes |
+| A further voted slot, `aggregate` or `skip` | The table is decided before anyone knows of the loss, so this is a second agreement, which every ordinary model signature would have to wait for |
+| **A request is a first vote: its node signs the model only once the requests cannot reach a quorum** | With nodes down, neither count may be reached. `model recompute` then withdraws a request |
+
+`TestRoundFinishesWheneverTheLostPieceReturnsAmongSkips` draws commands and arrivals closer together than the delay of gossip. It finishes in all 300 seeds. Its first assertion, that
+no node signs twice, was wrong: a node that has signed the model may follow a quorum's skip. It now asserts that f further signatures could not certify a second statement.
+
+Faulty nodes that request the skip and sign the model can still show each count to a part of the network. That needs a piece that no honest node has, which is beyond the fault bound.
+
 ## Rollback
 
 The model of the round that agrees on the amendment is the target, so that no round trains on the poisoned model after the vote. The cost is that round's updates.

@@ -96,5 +96,5 @@ func (c *modelRecomputeCommand) Run(ctx context.Context) error {
 type modelSkipCommand struct{ recoveryFlags }
 
 func (c *modelSkipCommand) Run(ctx context.Context) error {
-	return c.startRecovery(ctx, "skip", fmt.Sprintf("the node signs that round %d leaves the model unchanged\n", c.Round))
+	return c.startRecovery(ctx, "skip", fmt.Sprintf("the node requests that round %d leave the model unchanged; that takes the requests of more than two-thirds of the full nodes\n", c.Round))
 }

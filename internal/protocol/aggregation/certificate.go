@@ -17,13 +17,14 @@ type signatures struct {
 	models []*certificate.Model
 	// ownStatements includes those whose note gossip has not reported yet.
 	ownStatements []certificate.ModelStatement
-	// maySignAgain allows one more own statement. Only Recompute and Skip set it.
+	// maySignAgain allows one more own statement. Only Recompute and advanceSkip set it.
 	maySignAgain bool
 	// isSkipped is true once the node's model of the round is its base model. It never becomes false again.
 	isSkipped bool
-	// skipNotices holds, by participant, the statement count of its skip notice, or 0.
-	skipNotices []int
-	isCertified bool
+	// skipRequesters have published a skip notice. skipNotices holds, by participant, its statement count.
+	skipRequesters lattice.Bits
+	skipNotices    []int
+	isCertified    bool
 }
 
 // addSignature reports whether the note may allow progress.
@@ -49,12 +50,11 @@ func (m *Machine) advanceCertificate() {
 	if r.decision == nil || r.isCertified || r.number <= m.certifiedRound {
 		return
 	}
-	isComputed := m.model.state == stateComputed && m.model.Round == r.number
-	if isComputed && r.isSigning && (len(r.ownStatements) == 0 || r.maySignAgain) && (!r.isSkipped || r.countMissingSkips() == 0) {
-		statement := certificate.ModelStatement{
-			NetworkID: r.config.NetworkID, Round: r.number, DecisionDigest: r.decision.Digest(),
-			ModelHash: m.model.Hash, AggregateRoot: m.model.aggregateRoot,
-		}
+	statement := certificate.ModelStatement{
+		NetworkID: r.config.NetworkID, Round: r.number, DecisionDigest: r.decision.Digest(),
+		ModelHash: m.model.Hash, AggregateRoot: m.model.aggregateRoot,
+	}
+	if m.model.state == stateComputed && m.model.Round == r.number && r.isSigning && r.maySign(statement) {
 		r.maySignAgain = false
 		if !slices.Contains(r.ownStatements, statement) {
 			r.ownStatements = append(r.ownStatements, statement)
@@ -63,7 +63,7 @@ func (m *Machine) advanceCertificate() {
 	}
 	quorum := r.config.Quorum()
 	for _, model := range r.models {
-		if len(model.Certificate.Signatures) >= quorum && m.decision != nil && model.Statement.DecisionDigest == r.decision.Digest() {
+		if len(model.Certificate.Signatures) >= quorum && m.decision != nil && model.Statement.DecisionDigest == statement.DecisionDigest {
 			r.isCertified = true
 			m.ready.Certificate = &certificate.Model{Statement: model.Statement}
 			m.ready.Certificate.Certificate.Signatures = slices.Clone(model.Certificate.Signatures[:quorum])
@@ -111,6 +111,8 @@ func (m *Machine) Status() Status {
 	}
 	if r.isSkipped && r.maySignAgain {
 		status.MissingSkipCount = r.countMissingSkips()
+	} else if r.skipRequesters.Has(int(r.self)) && len(r.ownStatements) == 0 && !r.maySignAgain {
+		status.MissingSkipCount = r.config.Quorum() - r.skipRequesters.Count()
 	}
 	if len(r.models) > 0 {
 		leading := slices.MaxFunc(r.models, func(a, b *certificate.Model) int {

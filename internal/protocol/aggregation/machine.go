@@ -162,6 +162,7 @@ func (m *Machine) advance() {
 	m.nextTick.Clear()
 	if m.round != nil {
 		m.advanceResults()
+		m.advanceSkip()
 	}
 	m.advanceModel()
 	if m.round != nil {

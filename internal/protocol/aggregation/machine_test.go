@@ -477,24 +477,6 @@ func TestSkipResumesAfterAPieceIsLost(t *testing.T) {
 	c.requireFinalized(3)
 }
 
-func TestSkipIsFinalAlthoughThePieceReturns(t *testing.T) {
-	c := newCluster(t, 4, 4, 1)
-	c.cutRound(c.newTable(4), 1)
-	c.decideRound(0, c.newTable(4), "")
-	c.runFor(time.Minute)
-	skipper := c.nodes[0]
-	skipper.input(0, func() { requireError(t, skipper.Skip(c.now, 1), "") })
-	skipper.input(time.Second, func() { requireError(t, skipper.Recompute(c.now, 1), "final") })
-	for _, n := range c.nodes {
-		n.input(2*time.Second, func() { n.SetCompleteStripes(c.now, 1, 1) })
-	}
-	c.runFor(time.Minute)
-	c.requireFinalized(1)
-	if c.certified[1].AggregateRoot.IsZero() || skipper.countNotes(gossip.NoteModel) != 1 {
-		t.Errorf("%+v is certified, and the node that skipped signed %d models", c.certified[1], skipper.countNotes(gossip.NoteModel))
-	}
-}
-
 func TestRollbackNeedsOneCopyOfItsCheckpointOrASkip(t *testing.T) {
 	for _, hasCopy := range []bool{true, false} {
 		c := newCluster(t, 6, 4, 4)
@@ -544,9 +526,12 @@ func TestRepeatedSkipAfterARestartSignsNoAggregate(t *testing.T) {
 	c.cutRound(c.newTable(4), 1)
 	c.decideRound(0, c.newTable(4), "")
 	n := c.nodes[0]
-	n.input(time.Second, func() { requireError(t, n.Skip(c.now, 1), "") })
+	n.input(time.Second, func() {
+		requireError(t, n.Skip(c.now, 1), "")
+		n.AddNotes(c.now, 1, []gossip.Note{newSkipRequest(1), newSkipRequest(2)})
+	})
 	c.runFor(time.Minute)
-	signed := gossip.Note{Kind: gossip.NoteModel, Creator: n.id, Body: n.notes[0].Body}
+	signed := gossip.Note{Kind: gossip.NoteModel, Creator: n.id, Body: n.notes[1].Body}
 	n.start(&Model{Hash: c.config.Model.InitialHash})
 	n.OpenRound(c.now, c.config, 1, c.layout)
 	n.AddNotes(c.now, 1, []gossip.Note{signed})

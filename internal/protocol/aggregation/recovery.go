@@ -10,16 +10,17 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
-// A skip notice says that its creator has signed a number of model statements, and will sign no other but the skip.
-// It is the body of a gossip.NoteAttestation, and therefore durable:
+// A skip notice requests the skip, and says how many model statements its creator has signed. With a count above 0, the
+// creator will sign no other statement but the skip. It is the body of a gossip.NoteAttestation, and therefore durable:
 //
 //	skipNoticeTag (1) | statement count (1)
 const skipNoticeTag = 0x80
 
 // Recompute is an operator's command after more than f full nodes have signed wrong models. The node discards its results
-// and its model of the round, computes them again from verified data, and signs the outcome.
+// and its model of the round, computes them again from verified data, and signs the outcome. It no longer waits for
+// the outcome of its own request to skip.
 func (m *Machine) Recompute(now time.Duration, number uint64) error {
-	r, err := m.prepareRecovery(now, number, 0)
+	r, err := m.prepareRecovery(now, number, (*round).checkMayRecompute)
 	if err != nil {
 		return err
 	}
@@ -37,28 +38,50 @@ func (m *Machine) Recompute(now time.Duration, number uint64) error {
 }
 
 // Skip is an operator's command after an accepted piece, or the checkpoint of a rollback, is lost everywhere. The node
-// signs that the round leaves the model unchanged, and signs no other model of it afterwards. If it has signed a model
-// already, it publishes a skip notice, and signs once countMissingSkips is 0.
+// requests that the round leave the model unchanged. A node that has signed no model stays free to sign one if the data returns.
 func (m *Machine) Skip(now time.Duration, number uint64) error {
-	// The node's earlier statement may be right, so faulty nodes must not be able to complete its certificate.
-	r, err := m.prepareRecovery(now, number, m.history.GetConfig(m.certifiedRound+1).FaultBound())
-	if err != nil || r.isSkipped {
+	r, err := m.prepareRecovery(now, number, (*round).checkMaySkip)
+	if err != nil || r.isSkipped || r.hasSignedSkip() {
 		return err
 	}
-	r.isSkipped, r.maySignAgain = true, !r.hasSignedSkip()
-	if count := len(r.ownStatements); count > 0 && r.maySignAgain && r.skipNotices[r.self] == 0 {
-		r.skipNotices[r.self] = count
-		m.ready.Notes = append(m.ready.Notes, Note{Kind: gossip.NoteAttestation, Body: []byte{skipNoticeTag, byte(count)}})
+	notice := gossip.Note{Creator: r.self, Body: []byte{skipNoticeTag, byte(len(r.ownStatements))}}
+	if !r.skipRequesters.Has(int(r.self)) || r.skipNotices[r.self] < len(r.ownStatements) {
+		r.addSkipNotice(notice)
+		m.ready.Notes = append(m.ready.Notes, Note{Kind: gossip.NoteAttestation, Body: notice.Body})
 	}
-	if m.model.state == stateComputed {
-		m.model = modelProgress{}
-	}
+	r.maySignAgain = false
 	return nil
 }
 
-// prepareRecovery returns the round unless an own statement could still be certified, if doubleSignerCount of the full nodes
-// that have signed other statements signed it too.
-func (m *Machine) prepareRecovery(now time.Duration, number uint64, doubleSignerCount int) (*round, error) {
+// advanceSkip makes the base model the node's model of the round, after its own final notice or a quorum's requests.
+func (m *Machine) advanceSkip() {
+	r := m.round
+	isDue := r.skipNotices[r.self] > 0 || (len(r.ownStatements) == 0 && r.skipRequesters.Count() >= r.config.Quorum())
+	if !isDue || r.isSkipped || !r.isSigning || r.decision == nil || m.model.state == stateWorking {
+		return
+	}
+	r.isSkipped, r.maySignAgain = true, !r.hasSignedSkip()
+	if m.model.state == stateComputed {
+		m.model = modelProgress{}
+	}
+}
+
+// maySign reports whether the node may sign statement, which is that of its computed model.
+//
+// A node that has requested the skip waits until so many others have signed statement that the requests cannot reach a
+// quorum. Among correct nodes, exactly one of the two counts is reached, whenever the lost data returns.
+func (r *round) maySign(statement certificate.ModelStatement) bool {
+	switch {
+	case r.isSkipped:
+		return r.maySignAgain && r.countMissingSkips() == 0
+	case r.maySignAgain || len(r.ownStatements) > 0:
+		return r.maySignAgain
+	}
+	return !r.skipRequesters.Has(int(r.self)) || r.listSignersOf(statement).Without(r.skipRequesters).Count() >= r.getBlockingCount()
+}
+
+// prepareRecovery returns the round, unless check refuses one of the node's statements.
+func (m *Machine) prepareRecovery(now time.Duration, number uint64, check func(*round, certificate.ModelStatement) error) (*round, error) {
 	r := m.findRound(now, number)
 	switch {
 	case number <= m.certifiedRound:
@@ -70,14 +93,33 @@ func (m *Machine) prepareRecovery(now time.Duration, number uint64, doubleSigner
 	case m.model.state == stateWorking:
 		return nil, fmt.Errorf("the node is computing the model of round %d; try again", m.model.Round)
 	}
-	required := r.getBlockingCount() + doubleSignerCount
 	for _, own := range r.ownStatements {
-		if signers := r.listOtherSigners(own); signers.Count() < required {
-			return nil, fmt.Errorf("this node has signed model %s, which may still be certified: %d full nodes have signed only "+
-				"other models, and %d are required", own.ModelHash.Short(), signers.Count(), required)
+		if err := check(r, own); err != nil {
+			return nil, err
 		}
 	}
 	return r, nil
+}
+
+func (r *round) checkMayRecompute(own certificate.ModelStatement) error {
+	return r.checkOtherSigners(own, r.getBlockingCount())
+}
+
+// checkMaySkip counts f more signers than checkMayRecompute: own may be right, so faulty nodes must not be able to complete its certificate.
+func (r *round) checkMaySkip(own certificate.ModelStatement) error {
+	opponents := r.skipRequesters.Without(r.listSignersOf(own))
+	if opponents.Without(r.listOtherSigners(own)).Count()+r.listOtherSigners(own).Count() >= r.config.Quorum() {
+		return nil
+	}
+	return r.checkOtherSigners(own, r.getBlockingCount()+r.config.FaultBound())
+}
+
+func (r *round) checkOtherSigners(own certificate.ModelStatement, requiredCount int) error {
+	if count := r.listOtherSigners(own).Count(); count < requiredCount {
+		return fmt.Errorf("this node has signed model %s, which may still be certified: %d full nodes have signed only "+
+			"other models, and %d are required", own.ModelHash.Short(), count, requiredCount)
+	}
+	return nil
 }
 
 // hasSignedSkip is also true after a restart, unlike isSkipped.
@@ -93,7 +135,8 @@ func hasNoAggregate(statement certificate.ModelStatement) bool {
 func (r *round) addSkipNotice(note gossip.Note) bool {
 	isNotice := len(note.Body) == 2 && note.Body[0] == skipNoticeTag
 	if isNotice {
-		r.skipNotices[note.Creator] = int(note.Body[1])
+		r.skipRequesters.Add(int(note.Creator))
+		r.skipNotices[note.Creator] = max(r.skipNotices[note.Creator], int(note.Body[1]))
 	}
 	return isNotice
 }
@@ -126,5 +169,9 @@ func (r *round) getBlockingCount() int { return len(r.config.FullNodes) - r.conf
 // listOtherSigners returns the participants that have signed only other statements than own.
 func (r *round) listOtherSigners(own certificate.ModelStatement) lattice.Bits {
 	signers := r.listSigners(func(statement certificate.ModelStatement) bool { return statement != own })
-	return signers.Without(r.listSigners(func(statement certificate.ModelStatement) bool { return statement == own }))
+	return signers.Without(r.listSignersOf(own))
+}
+
+func (r *round) listSignersOf(selected certificate.ModelStatement) lattice.Bits {
+	return r.listSigners(func(statement certificate.ModelStatement) bool { return statement == selected })
 }

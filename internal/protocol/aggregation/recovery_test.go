@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 )
 
@@ -102,4 +103,105 @@ func TestSkipNoticeIsFinalAfterARestart(t *testing.T) {
 	n.SetHead(c.now, 0, c.nodes[1].decision)
 	c.runFor(time.Minute)
 	requireError(t, n.runCommand((*Machine).Recompute), "final")
+}
+
+func newSkipRequest(creator genesis.Participant) gossip.Note {
+	return gossip.Note{Kind: gossip.NoteAttestation, Creator: creator, Body: []byte{skipNoticeTag, 0}}
+}
+
+// newClusterWithoutPiece returns full nodes that have decided round 1, of which none has all accepted pieces.
+func newClusterWithoutPiece(t *testing.T, nodeCount int) *cluster {
+	c := newCluster(t, nodeCount, nodeCount, 1)
+	c.cutRound(c.newTable(nodeCount), 1)
+	c.decideRound(0, c.newTable(nodeCount), "")
+	c.runFor(time.Minute)
+	return c
+}
+
+// The commands and the piece reach each node at random times, which are closer than the delay of gossip.
+func TestRoundFinishesWheneverTheLostPieceReturnsAmongSkips(t *testing.T) {
+	skippedCount := 0
+	const seedCount = 300
+	for seed := range uint64(seedCount) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c := newClusterWithoutPiece(t, 4+random.IntN(6))
+		for _, n := range c.nodes[:random.IntN(len(c.nodes)+1)] {
+			n.input(time.Duration(random.IntN(12))*gossipDelay/2, func() { _ = n.Skip(c.now, 1) }) // A node that has signed refuses.
+		}
+		for _, n := range c.nodes {
+			n.input(time.Duration(random.IntN(24))*gossipDelay/2, func() { n.SetCompleteStripes(c.now, 1, 1) })
+		}
+		c.runFor(time.Minute)
+		if c.requireFinalized(1); hasNoAggregate(c.certified[1]) {
+			skippedCount++
+		}
+		for statement, count := range c.signers {
+			if statement != c.certified[1] && count+c.config.FaultBound() >= c.config.Quorum() {
+				t.Fatalf("seed %d: f more signatures would certify a second statement, which has %d", seed, count)
+			}
+		}
+	}
+	if skippedCount == 0 || skippedCount == seedCount {
+		t.Errorf("%d of %d rounds were skipped, expected both outcomes", skippedCount, seedCount)
+	}
+}
+
+func TestSkipIsFinalAfterAQuorumOfRequestsAlthoughThePieceReturns(t *testing.T) {
+	c := newClusterWithoutPiece(t, 4)
+	skipper := c.nodes[0]
+	skipper.input(0, func() {
+		requireError(t, skipper.Skip(c.now, 1), "")
+		skipper.AddNotes(c.now, 1, []gossip.Note{newSkipRequest(1), newSkipRequest(2)})
+	})
+	skipper.input(time.Second, func() { requireError(t, skipper.Recompute(c.now, 1), "final") })
+	for _, n := range c.nodes {
+		n.input(2*time.Second, func() { n.SetCompleteStripes(c.now, 1, 1) })
+	}
+	c.runFor(time.Minute)
+	c.requireFinalized(1)
+	if c.certified[1].AggregateRoot.IsZero() || skipper.countNotes(gossip.NoteModel) != 1 {
+		t.Errorf("%+v is certified, and the node that skipped signed %d models", c.certified[1], skipper.countNotes(gossip.NoteModel))
+	}
+}
+
+func TestRecomputeWithdrawsARequestThatAnAbsentNodeLeavesUndecided(t *testing.T) {
+	c := newClusterWithoutPiece(t, 4)
+	c.nodes[3].isDown = true
+	for _, n := range c.nodes[:2] {
+		requireError(t, n.runCommand((*Machine).Skip), "")
+	}
+	for _, n := range c.nodes[:3] {
+		n.input(0, func() { n.SetCompleteStripes(c.now, 1, 1) })
+	}
+	c.runFor(time.Minute)
+	if c.requireStall(1); c.nodes[0].Status().MissingSkipCount != 1 {
+		t.Errorf("status is %+v, expected one missing skip", c.nodes[0].Status())
+	}
+	for _, n := range c.nodes[:2] {
+		requireError(t, n.runCommand((*Machine).Recompute), "")
+	}
+	if c.requireFinalized(1); hasNoAggregate(c.certified[1]) {
+		t.Error("the skip is certified, expected the aggregate")
+	}
+}
+
+func TestSkipResumesAfterWrongSignaturesAndALostPiece(t *testing.T) {
+	c := newClusterWithoutPiece(t, 4)
+	for index, n := range c.nodes[2:] {
+		n.resultSalt = byte(index + 1)
+		n.input(0, func() { n.SetCompleteStripes(c.now, 1, 1) })
+	}
+	c.runFor(time.Minute)
+	for _, n := range c.nodes {
+		requireError(t, n.runCommand((*Machine).Skip), "")
+	}
+	if c.requireFinalized(1); !hasNoAggregate(c.certified[1]) {
+		t.Errorf("%+v is certified, expected the skip", c.certified[1])
+	}
+}
+
+func TestSkipNoticeIsFinalBeforeItIsPublished(t *testing.T) {
+	c := newStalledCluster(t, 1, 2, 3, 4)
+	requireError(t, c.nodes[0].Skip(c.now, 1), "")
+	requireError(t, c.nodes[0].Recompute(c.now, 1), "final")
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -69,7 +70,7 @@ func (m *Machine) OpenRound(now time.Duration, config *genesis.Config, number ui
 	r.self, _ = config.FindParticipant(m.options.Key)
 	r.creator, _ = config.CreatorIndex(r.self)
 	r.sureStripes = layout.SureStripes(r.creator)
-	r.skipNotices = make([]int, len(config.Members))
+	r.skipRequesters, r.skipNotices = lattice.NewBits(len(config.Members)), make([]int, len(config.Members))
 	m.round = r
 	if m.decision != nil {
 		m.Decide(now, *m.decision)
@@ -140,14 +141,14 @@ func (m *Machine) AddNotes(now time.Duration, number uint64, notes []gossip.Note
 		hasProgress := false
 		switch note.Kind {
 		case gossip.NoteAttestation:
-			hasProgress = !r.addSkipNotice(note) && r.addAttestation(note)
+			hasProgress = r.addSkipNotice(note) || r.addAttestation(note)
 			if note.Creator == r.self {
 				r.noteCount++
 			}
 		case gossip.NoteModel:
 			hasProgress = r.addSignature(note)
 		}
-		if hasProgress || r.isSkipped {
+		if hasProgress || r.skipRequesters.Has(int(r.self)) {
 			m.markDirty(now)
 		}
 	}
