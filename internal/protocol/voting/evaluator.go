@@ -102,9 +102,31 @@ func (e *Evaluator) computeCut(cut *dag.Event, frontier dag.Frontier) *lattice.V
 	unproven = unproven.Intersect(e.graph.Eligible())
 	e.ownView.Reset()
 	e.ownView.Join(cut.View)
-	e.ownView.Reject(unproven.Without(findAcceptable(e.counter, frontier, unproven)))
+	unaccepted := unproven.Without(findAcceptable(e.counter, frontier, unproven))
+	e.ownView.Reject(unaccepted)
+	// The WAL of an earlier version holds witnesses whose votes must not change.
+	if e.graph.Config.Settings.ProtocolVersion >= 3 {
+		for slot := range findLate(frontier, unaccepted.Without(e.builder.AtLeast(lattice.Rejected)), e.graph.Config.FaultBound()).All() {
+			e.ownView.Set(slot, lattice.Value{Level: lattice.Missing})
+		}
+	}
 	e.builder.Join(e.ownView.Freeze())
 	return e.builder.Freeze()
+}
+
+// findLate returns those of slots whose header is in the view of at most faultBound of the deadline events that frontier sees.
+func findLate(frontier dag.Frontier, slots lattice.Bits, faultBound int) lattice.Bits {
+	late := slots.Clone()
+	for index, word := range slots {
+		var counts lattice.Counter
+		for creator := 0; word != 0 && creator < len(frontier); creator++ {
+			if event := frontier[creator].DeadlineEvent(); event != nil {
+				counts.Add(event.View.AtLeast(lattice.Accept)[index] & word)
+			}
+		}
+		late[index] &^= counts.AtLeast(faultBound + 1)
+	}
+	return late
 }
 
 func (e *Evaluator) computeEstimate(witness *dag.Event, frontier dag.Frontier, layer int) *lattice.Vector {

@@ -75,6 +75,9 @@ func newRandomDAG(t *testing.T, seed uint64) *randomDAG {
 	d := &randomDAG{random: random, slots: []int{0, 1, 2, 3, labCount - 2, labCount - 1, labCount, labCount + 1}, byCreator: make([][]*dag.Event, creatorCount)}
 	d.network = testnetwork.New(labCount, creatorCount, func(file *genesis.File) {
 		file.Name, file.Settings.Stripes = fmt.Sprint(seed), 1+random.IntN(3)
+		if seed%5 == 0 {
+			file.Settings.ProtocolVersion = 2
+		}
 	})
 	d.replica = newReplica(d.network.Config, dag.NewSignatureCache())
 	for step := range 28 * creatorCount {
@@ -144,7 +147,8 @@ func (d *randomDAG) addRandomEvent(t *testing.T, mayCut bool) {
 	if draft.SelfParent.LayerCount() == 0 {
 		draft.Body = d.drawBody(draft, mayCut)
 	}
-	naive := &naiveEvent{creator: creator, layer: -1, body: draft.Body, votes: map[int]naiveValue{}}
+	draft.Deadline = !draft.Witness && draft.SelfParent.DeadlineEvent() == nil && d.random.IntN(3) == 0
+	naive := &naiveEvent{creator: creator, layer: -1, isDeadline: draft.Deadline, body: draft.Body, votes: map[int]naiveValue{}}
 	if draft.SelfParent != nil {
 		naive.selfParent = d.naive[draft.SelfParent.Index]
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
@@ -27,6 +28,7 @@ type naiveEvent struct {
 	selfParent *naiveEvent
 	parents    []*naiveEvent
 	layer      int // -1 unless a witness
+	isDeadline bool
 	body       dag.Body
 	votes      map[int]naiveValue
 }
@@ -112,6 +114,10 @@ func (r naiveRules) getOwnView(cut *naiveEvent, slot int) naiveValue {
 	if view.level != lattice.Accept || slot >= len(r.config.Members) {
 		return view
 	}
+	excluded := naiveValue{level: lattice.Rejected}
+	if r.config.Settings.ProtocolVersion >= 3 && r.countDeadlineEventsWithHeader(cut, slot) <= r.config.FaultBound() {
+		excluded.level = lattice.Missing
+	}
 	approvers := map[int]bool{}
 	for _, event := range cut.listSeen() {
 		if event.body.Approvals.Has(slot) {
@@ -119,7 +125,7 @@ func (r naiveRules) getOwnView(cut *naiveEvent, slot int) naiveValue {
 		}
 	}
 	if 2*len(approvers) <= len(r.config.FullNodes) {
-		return naiveValue{level: lattice.Rejected}
+		return excluded
 	}
 	for stripeIndex := range r.layout.Count() {
 		endorsers := map[int]bool{}
@@ -129,10 +135,29 @@ func (r naiveRules) getOwnView(cut *naiveEvent, slot int) naiveValue {
 			}
 		}
 		if _, isEnough := r.layout.FindSufficientDepth(stripeIndex, func(creator int) bool { return endorsers[creator] }); !isEnough {
-			return naiveValue{level: lattice.Rejected}
+			return excluded
 		}
 	}
 	return view
+}
+
+func (r naiveRules) countDeadlineEventsWithHeader(cut *naiveEvent, slot int) (count int) {
+	for _, event := range cut.getFrontier() {
+		var first *naiveEvent
+		for ; event != nil; event = event.selfParent {
+			if event.isDeadline || event.layer == 0 {
+				first = event
+			}
+		}
+		for ancestor := range first.collectAncestors(map[*naiveEvent]bool{}) {
+			hasHeader := slices.ContainsFunc(ancestor.body.Headers, func(header certificate.Header) bool { return int(header.Participant) == slot })
+			if hasHeader {
+				count++
+				break
+			}
+		}
+	}
+	return count
 }
 
 func (r naiveRules) joinCuts(witness *naiveEvent, slot int) naiveValue {
