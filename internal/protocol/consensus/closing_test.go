@@ -64,18 +64,17 @@ func TestHeaderAfterTheClosingIsNeverTimely(t *testing.T) {
 	c.submit(5, c.newHeader(7, ""))
 	c.submit(6, c.newHeader(7, ""))
 	c.isLinked = func(int, int) bool { return true }
-	checkKinds(t, c.runToDecision(timing.FinalityBound).Table, "raaaaaarm")
+	checkKinds(t, c.runToDecision(timing.FinalityBound).Table, "raaaaaamm")
 	if count := c.nodes[0].CountApprovals(7); count > 0 {
 		t.Errorf("the header has %d approvals, expected none", count)
 	}
 }
 
 // Nodes 0 to 2 approve lab 6's update, and nodes 3 and 4 refuse it.
-func TestCutStopsWaitingForADisputedUpdate(t *testing.T) {
-	for _, cause := range []string{"third refusal", "third refusal and own timeout", "silent nodes"} {
+func TestCutStopsWaitingForAnUpdateThatCannotBeApproved(t *testing.T) {
+	for _, cause := range []string{"half refuse", "third refusal and a silent node", "silent nodes"} {
 		c := newCluster(t, 7, 7, nil)
 		c.judge = func(node *testNode, header certificate.Header) {
-			node.SetWaiting(c.now, 6, cause == "third refusal")
 			if header.Participant != 6 || node.self < 3 {
 				node.accept(c.now, header, 1)
 			} else if node.self < 5 {
@@ -84,13 +83,12 @@ func TestCutStopsWaitingForADisputedUpdate(t *testing.T) {
 		}
 		c.publish(7)
 		c.runUntil(3 * time.Second)
-		switch cause {
-		case "third refusal":
+		if cause != "silent nodes" {
 			c.nodes[5].Refuse(c.now, c.newHeader(6, ""), nil)
-			c.runUntil(c.now + timing.New(c.Config).Feedback() - testStep)
-		case "third refusal and own timeout":
-			c.nodes[5].Refuse(c.now, c.newHeader(6, ""), nil)
-		case "silent nodes":
+		}
+		if cause == "half refuse" {
+			c.nodes[6].Refuse(c.now, c.newHeader(6, ""), nil)
+		} else {
 			c.runUntil(timing.SilenceTimeout + 3*testStep)
 		}
 		c.checkPhase(PhaseGrace)
@@ -129,7 +127,6 @@ func TestFaultyNodesAndOneHonestOneCannotDisputeMostUpdates(t *testing.T) {
 	c.judge = func(node *testNode, header certificate.Header) {
 		if node.self <= c.Config.FaultBound() {
 			node.Refuse(c.now, header, nil)
-			node.SetWaiting(c.now, header.Participant, false)
 		}
 	}
 	c.publish(7)
@@ -161,7 +158,7 @@ func TestNodesThatSignAfterTheirDeadlineMakeNoLateHeaderTimely(t *testing.T) {
 	for _, node := range c.nodes[:3] {
 		node.EnableSigning()
 	}
-	checkKinds(t, c.runToDecision(time.Second).Table, "aaaarm")
+	checkKinds(t, c.runToDecision(time.Second).Table, "aaaamm")
 }
 
 func TestAcceptNeedsApprovalsOfAMajority(t *testing.T) {

@@ -85,19 +85,24 @@ func TestEveryStripeNeedsItsOwnEndorsements(t *testing.T) {
 	checkKinds(t, c.runToDecision(testPeriod+timing.MaxGrace+time.Second).Table, "aaaaaar")
 }
 
-func TestFlushSendsAnIncompleteBatchOfVerdicts(t *testing.T) {
+func TestFlushOrFirstApprovalSendsAnIncompleteBatchOfVerdicts(t *testing.T) {
 	c := newCluster(t, 4, 4, nil)
 	c.judge = func(*testNode, certificate.Header) {}
 	c.publish(4)
 	c.runUntil(time.Second)
-	node := c.nodes[0]
-	node.accept(c.now, c.newHeader(1, ""), node.layout.Stripes())
-	if c.step(); node.getOwnTip().Approved().Has(1) {
-		t.Fatal("the batch is sent before its time")
-	}
-	node.FlushVerdicts(c.now)
-	if c.step(); !node.getOwnTip().Approved().Has(1) {
-		t.Error("the flushed batch is not sent")
+	for _, node := range c.nodes[:2] {
+		node.Endorse(c.now, c.newHeader(1, ""), node.layout.Stripes())
+		if c.step(); node.getOwnTip().Endorsed(0).Has(1) {
+			t.Fatal("the batch is sent before its time")
+		}
+		if node.self == 0 {
+			node.FlushVerdicts(c.now)
+		} else {
+			node.Approve(c.now, c.newHeader(1, ""))
+		}
+		if c.step(); !node.getOwnTip().Endorsed(0).Has(1) {
+			t.Errorf("node %d has not sent its batch", node.self)
+		}
 	}
 }
 
@@ -204,7 +209,7 @@ func TestLateHeaderIsNotEndorsed(t *testing.T) {
 	for node := range c.nodes {
 		c.submit(node, c.newHeader(4, ""))
 	}
-	checkKinds(t, c.runToDecision(time.Second).Table, "aaaar")
+	checkKinds(t, c.runToDecision(time.Second).Table, "aaaam")
 }
 
 func TestRestoreFromEveryPrefix(t *testing.T) {
