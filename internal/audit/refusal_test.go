@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 )
 
 func TestEveryReasonHasTexts(t *testing.T) {
@@ -11,6 +13,12 @@ func TestEveryReasonHasTexts(t *testing.T) {
 		if text := (Refusal{Reason: reason, Value: 0.5}).String(); strings.Contains(text, "%!") || reason.Advice() == "" {
 			t.Errorf("reason %d has text %q and advice %q", reason, text, reason.Advice())
 		}
+	}
+}
+
+func TestConsensusRecognizesTheMalformedReason(t *testing.T) {
+	if first := (Refusal{Reason: ReasonMalformed}).Encode()[0]; first != consensus.ReasonMalformed {
+		t.Errorf("the encoding starts with %d, expected %d", first, consensus.ReasonMalformed)
 	}
 }
 

@@ -1,7 +1,6 @@
 package aggregation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -264,7 +263,7 @@ func (m *Machine) startComputation(indexes availability.StripeSet) {
 	if sure := indexes & r.sureStripes; sure != 0 {
 		indexes = sure
 	}
-	order := slices.SortedStableFunc(indexes.All(), func(a, b int) int { return r.layout.Rank(a, r.creator) - r.layout.Rank(b, r.creator) })
+	order := r.layout.SortByRank(indexes, r.creator)
 	r.computation, r.computing = &Computation{Config: r.config, Round: r.number, Table: r.table, Indexes: order}, indexes
 	m.ready.Computation = r.computation
 }

@@ -133,6 +133,11 @@ func (l *Layout) Rank(stripe, creator int) int {
 	return (l.positions[creator] - l.startPosition(stripe) + l.NodeCount()) % l.NodeCount()
 }
 
+// SortByRank returns stripes in ascending order of creator's rank.
+func (l *Layout) SortByRank(stripes StripeSet, creator int) []int {
+	return slices.SortedStableFunc(stripes.All(), func(a, b int) int { return l.Rank(a, creator) - l.Rank(b, creator) })
+}
+
 // Threshold returns how many of a stripe's first depth holders must agree. The result is greater
 // than depth if that depth is not allowed. With one stripe, only depth n is allowed.
 func (l *Layout) Threshold(depth int) int { return l.thresholds[depth] }

@@ -173,13 +173,8 @@ func (r *Round) explainEndorsements(participant genesis.Participant, buffer []En
 
 func (r *Round) visitRefusals(visit func(refused genesis.Participant, refuser Refuser)) {
 	for creator, event := range r.followed {
-		for ; event.Refused() != nil; event = event.SelfParent {
-			if slices.Equal(event.Refused(), event.SelfParent.Refused()) {
-				continue
-			}
-			for _, refusal := range r.graph.Body(event).Refusals {
-				visit(refusal.Participant, Refuser{r.config.FullNodes[creator], slices.Clone(refusal.Reason)})
-			}
+		for refusal := range r.listRefusals(nil, event) {
+			visit(refusal.Participant, Refuser{r.config.FullNodes[creator], slices.Clone(refusal.Reason)})
 		}
 	}
 }

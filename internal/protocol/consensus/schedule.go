@@ -44,8 +44,6 @@ type schedule struct {
 	// closedAt is when a quorum of deadline events was seen. graceEnd is set with it.
 	closedAt, graceEnd machine.Deadline
 	closingProof       []byte
-	// onlyDisputedSince is when the cut began to wait for nothing but disputed updates.
-	onlyDisputedSince machine.Deadline
 	// hasCut says that the node endorses nothing more, and that its cut exists or is due.
 	hasCut bool
 	// progressAt is when the node last entered a phase or emitted a witness, plus a credit for the witnesses admitted since.
@@ -55,8 +53,6 @@ type schedule struct {
 
 	// timely holds the headers that f+1 deadline events see, and fetchable also those that the node knew before its own.
 	timely, fetchable lattice.Bits
-	// abandoned holds the updates for which the data plane has stopped waiting.
-	abandoned lattice.Bits
 	stuckUpdates
 	// seenByCounts counts, for each header that is not timely, the deadline events that see it.
 	seenByCounts []int
@@ -67,7 +63,7 @@ type schedule struct {
 func newSchedule(graph *dag.Graph) schedule {
 	space := graph.Space
 	return schedule{
-		timely: space.NewBits(), fetchable: space.NewBits(), abandoned: space.NewBits(),
+		timely: space.NewBits(), fetchable: space.NewBits(),
 		stuckUpdates: stuckUpdates{stuck: space.NewBits(), activeAt: make([]time.Duration, len(graph.Config.FullNodes))},
 		seenByCounts: make([]int, len(graph.Config.Members)),
 	}
@@ -111,19 +107,6 @@ func (r *Round) ClosingProof() []byte {
 		r.closingProof = r.graph.BuildClosingProof()
 	}
 	return r.closingProof
-}
-
-// SetWaiting says whether the cut should wait for participant's update, as it does at first.
-// If not, the cut follows as soon as the update is disputed. The update can still be accepted.
-func (r *Round) SetWaiting(now time.Duration, participant genesis.Participant, isWaiting bool) {
-	r.beginInput(now)
-	switch {
-	case !r.graph.IsEligible(participant):
-	case isWaiting:
-		r.abandoned.Remove(int(participant))
-	default:
-		r.abandoned.Add(int(participant))
-	}
 }
 
 func (r *Round) getStallDuration() time.Duration {
@@ -261,15 +244,7 @@ func (r *Round) isCutDue() bool {
 	if !r.closedAt.IsSet() {
 		return false
 	}
-	unresolved := r.timely.Without(r.refreshResolved())
-	// A node that cut on its own timeout could no longer approve an update that the others still get. And
-	// f faulty nodes with one cut-off honest one can dispute every update, so most updates must be resolved.
-	if !unresolved.IsSubset(r.disputed) || 2*unresolved.Count() > r.graph.Eligible().Count() {
-		r.onlyDisputedSince.Clear()
-		return false
-	}
-	r.onlyDisputedSince.Arm(r.now)
-	if !unresolved.IsSubset(r.abandoned) && !r.checkOrArmAfter(r.onlyDisputedSince, r.timing.Feedback()) {
+	if r.isAwaitingUpdate() {
 		return false
 	}
 	// After a partition, the deadline events that make the other side's headers timely

@@ -16,6 +16,16 @@ type stuckUpdates struct {
 	nextCheckAt time.Duration
 }
 
+// isAwaitingUpdate reports whether a timely update can still be accepted, or most are unresolved. Refusals from f+1 creators
+// and the own delivery timeout are no reason to stop waiting: an honest audit or timeout can be mistaken.
+func (r *Round) isAwaitingUpdate() bool {
+	unresolved := r.timely.Without(r.refreshResolved())
+	return !unresolved.IsSubset(r.stuck) || 2*unresolved.Count() > r.graph.Eligible().Count()
+}
+
+// Stuck returns the updates that too few creators can still approve or endorse. The caller must not modify or keep it.
+func (r *Round) Stuck() lattice.Bits { return r.stuck }
+
 // updateStuck counts a creator as a possible approver until it refuses, cuts or forks. Once a
 // quorum is past that point, it also omits the creators that have been silent for timing.SilenceTimeout.
 func (r *Round) updateStuck() {
@@ -64,17 +74,13 @@ func (r *Round) updateStuck() {
 			r.stuck.Add(slot)
 		}
 	}
-	r.hasNewVerdicts = true
 }
 
 // canBeEndorsed reports whether every stripe of an update has enough holders that endorse it or are not finished.
-// Only the first 2f+1 holders substitute for others, so no endorsement is expected of the rest.
 func (r *Round) canBeEndorsed(slot int, isFinished func(creator int) bool) bool {
-	depth := max(2*r.config.FaultBound()+1, r.layout.SureDepth())
 	for stripe := range r.layout.Count() {
 		_, isEnough := r.layout.FindSufficientDepth(stripe, func(creator int) bool {
-			isExpected := r.layout.Rank(stripe, creator) < depth && !isFinished(creator)
-			return !r.graph.IsForker(creator) && (isExpected || r.released[creator].Endorsed(stripe).Has(slot))
+			return !r.graph.IsForker(creator) && (!isFinished(creator) || r.released[creator].Endorsed(stripe).Has(slot))
 		})
 		if !isEnough {
 			return false

@@ -60,6 +60,10 @@ func (r *Round) Approve(now time.Duration, header certificate.Header) {
 		return
 	}
 	slot := int(header.Participant)
+	// The audit gives nearly all approvals together, and every update waits for them.
+	if r.verdicts.approved.IsEmpty() {
+		r.FlushVerdicts(now)
+	}
 	if r.verdicts.approved.Add(slot); !r.getOwnTip().Approved().Has(slot) {
 		r.verdicts.unsent.Add(slot)
 	}
@@ -135,7 +139,7 @@ func (r *Round) areVerdictsDue() bool {
 // or of one in the open batch.
 func (r *Round) isBatchComplete() bool {
 	own := &r.verdicts
-	awaited := r.timely.Without(r.refreshResolved(), r.abandoned, own.refused)
+	awaited := r.timely.Without(r.refreshResolved(), own.refused)
 	if !awaited.IsSubset(own.approved) {
 		return false
 	}

@@ -3,6 +3,8 @@ package dispersal
 import (
 	"testing"
 	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
 func TestWithheldKeyOrPayloadTimesOutAfterClosing(t *testing.T) {
@@ -109,7 +111,7 @@ func TestTimeoutIsSignedOnlyWhenTheCutWaitsForNothingElse(t *testing.T) {
 		t.Fatal("the approvals wait for an update that has timed out")
 	}
 	f.requireUnavailable()
-	f.dag.disputed.Add(int(lightLab + 1))
+	f.dag.stuck.Add(int(lightLab + 1))
 	f.HandleConsensus(f.now)
 	f.collectOutput()
 	f.requireUnavailable(lightLab)
@@ -123,6 +125,38 @@ func TestNodeThatLacksMostUpdatesWaitsForTheGracePeriod(t *testing.T) {
 	}
 	if f.advance(4 * time.Second); !f.isFlushed {
 		t.Fatal("the audit is not flushed before the grace period ends")
+	}
+	f.requireUnavailable()
+}
+
+func TestKeysAndChunksThatArriveInTurnDelayNoRefusal(t *testing.T) {
+	for _, withholdsKey := range []bool{true, false} {
+		f, _ := newHolder(t)
+		const awaitedLab = lightLab + 2
+		f.addHeaders(lightLab, lightLab+1)
+		if f.closeRound(awaitedLab); !withholdsKey {
+			f.closeRound(lightLab, lightLab+1)
+		}
+		f.storeChunks(allChunks, awaitedLab)
+		f.advance(20 * time.Second)
+		f.closeRound(lightLab)
+		f.storeChunks(allChunks, lightLab)
+		f.advance(300 * millisecond)
+		f.requireUnavailable()
+		f.dag.resolved.Add(int(awaitedLab))
+		f.advance(300 * millisecond)
+		f.requireUnavailable(lightLab + 1)
+	}
+}
+
+// The lab's upload takes 5.2 s, or 6 Mbit/s. For 3.4 s it sends only chunks that this node does not need.
+func TestRoundThatClosesEarlyWaitsForASlowUpload(t *testing.T) {
+	f, _ := newHolder(t)
+	f.closeRound(lightLab)
+	f.dag.graceEnd = machine.At(f.now + time.Minute + f.timing.Grace())
+	for index, gap := range []time.Duration{1400, 100, 100, 3400, 100, 100} {
+		f.advance(gap * millisecond)
+		f.storeChunks(1<<(10+index), lightLab)
 	}
 	f.requireUnavailable()
 }

@@ -32,19 +32,21 @@ const (
 
 // fakeConsensus is a DAG whose contents the test sets.
 type fakeConsensus struct {
-	timely, resolved, disputed lattice.Bits
+	timely, resolved, stuck lattice.Bits
 	// endorsedStripes have enough endorsements for every update.
 	endorsedStripes availability.StripeSet
 	pieceCounts     [fullNodeCount]int
+	refusalCount    int
 	graceEnd        machine.Deadline
 }
 
-func (c *fakeConsensus) Timely() lattice.Bits                { return c.timely }
-func (c *fakeConsensus) Resolved() lattice.Bits              { return c.resolved }
-func (c *fakeConsensus) Disputed() lattice.Bits              { return c.disputed }
-func (c *fakeConsensus) CountEndorsedPieces(creator int) int { return c.pieceCounts[creator] }
-func (c *fakeConsensus) GraceEnd() (time.Duration, bool)     { return c.graceEnd.Get() }
-func (c *fakeConsensus) ClosingProof() []byte                { return []byte(validProof) }
+func (c *fakeConsensus) Timely() lattice.Bits                  { return c.timely }
+func (c *fakeConsensus) Resolved() lattice.Bits                { return c.resolved }
+func (c *fakeConsensus) Stuck() lattice.Bits                   { return c.stuck }
+func (c *fakeConsensus) CountRefusals(genesis.Participant) int { return c.refusalCount }
+func (c *fakeConsensus) CountEndorsedPieces(creator int) int   { return c.pieceCounts[creator] }
+func (c *fakeConsensus) GraceEnd() (time.Duration, bool)       { return c.graceEnd.Get() }
+func (c *fakeConsensus) ClosingProof() []byte                  { return []byte(validProof) }
 func (c *fakeConsensus) EnoughEndorsed(stripe int) lattice.Bits {
 	if c.endorsedStripes.Contains(stripe) {
 		return c.timely
@@ -81,7 +83,7 @@ func newFixture(t testing.TB, isFull bool, linkMbit float64) *fixture {
 	}
 	f := &fixture{
 		t:        t,
-		dag:      &fakeConsensus{timely: lattice.NewBits(labCount), resolved: lattice.NewBits(labCount), disputed: lattice.NewBits(labCount)},
+		dag:      &fakeConsensus{timely: lattice.NewBits(labCount), resolved: lattice.NewBits(labCount), stuck: lattice.NewBits(labCount)},
 		requests: map[genesis.Participant][]chunkKey{}, messages: map[genesis.Participant][]Message{},
 		sentCounts: map[genesis.Participant]int{},
 	}

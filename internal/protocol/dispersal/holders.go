@@ -24,6 +24,8 @@ const (
 // That only orders the downloads. A holder that evades it is replaced piece by piece: see readEndorsements.
 type holders struct {
 	sureChunks, heldChunks update.ChunkSet
+	// chunksByRank holds the chunks of each stripe, in the order of the node's rank.
+	chunksByRank []update.ChunkSet
 	// heldDepth is the largest of those depths.
 	heldDepth int
 	// sureCounts, noted and isLagging are indexed by creator. noted is the progress in its last note.
@@ -48,7 +50,8 @@ func (r *Round) initializeHolders() {
 		sureCounts:    make([]int, nodeCount), noted: make([]int, nodeCount), isLagging: make([]bool, nodeCount),
 	}
 	r.heldChunks, r.heldDepth = r.sureChunks, r.Layout.SureDepth()
-	for stripe := range r.Layout.Count() {
+	for _, stripe := range r.Layout.SortByRank(r.Layout.Stripes(), r.creator) {
+		r.chunksByRank = append(r.chunksByRank, r.Geometry.GetPieceChunks(stripe))
 		for _, creator := range r.Layout.Order(stripe)[:r.Layout.SureDepth()] {
 			r.sureCounts[creator]++
 		}
@@ -155,8 +158,10 @@ func (r *Round) readEndorsements(now time.Duration) {
 			e.progressAt = now
 		}
 		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 {
-			// The first 2f+1 holders include enough correct ones. A chunk that no holder offers may need any node as a relay.
-			reach := r.getReach(now-max(closedAt, e.auditedAt)-timeout, 2*r.Config.FaultBound()+1)
+			// The first 2f+1 holders include enough correct ones, and two more make up for each that refuses by mistake.
+			// A chunk that no holder offers may need any node as a relay.
+			maxDepth := 2*(r.Config.FaultBound()+r.Consensus.CountRefusals(genesis.Participant(slot))) + 1
+			reach := r.getReach(now-max(closedAt, e.auditedAt)-timeout, maxDepth)
 			e.substituted = unendorsed&reach | r.removeOffered(genesis.Participant(slot), unendorsed&^reach&^e.stored)
 		}
 	}

@@ -26,7 +26,8 @@ const (
 type Consensus interface {
 	Timely() lattice.Bits
 	Resolved() lattice.Bits
-	Disputed() lattice.Bits
+	Stuck() lattice.Bits
+	CountRefusals(participant genesis.Participant) int
 	EnoughEndorsed(stripe int) lattice.Bits
 	CountEndorsedPieces(creator int) int
 	GraceEnd() (at time.Duration, isClosed bool)
@@ -205,7 +206,7 @@ func (r *Round) AddKey(now time.Duration, key Key) {
 	r.keys[key.ID] = true
 	r.ready.Keys = append(r.ready.Keys, key)
 	if e := &r.entries[key.Participant]; e.id == key.ID {
-		e.hasKey, e.progressAt = true, now
+		e.hasKey = true
 		if e.state == stateSealed || e.state == stateKeyless {
 			e.state, e.hasTimedOut = stateRevealed, false
 		}

@@ -85,7 +85,6 @@ func (r *Replica) advanceDispersal() {
 	}
 	for _, header := range ready.Unavailable {
 		round.modifyConsensus().Refuse(r.now, header, r.options.UnavailableReason)
-		round.consensus.SetWaiting(r.now, header.Participant, false)
 	}
 	if ready.Complete != nil {
 		r.aggregation.SetCompleteStripes(r.now, round.Round, *ready.Complete)

@@ -1,0 +1,75 @@
+package consensus
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+)
+
+// ReasonMalformed is the first byte of the reason of a refusal that follows from the payload's bytes alone.
+// No honest audit gives it by mistake, and no honest holder endorses that piece.
+const ReasonMalformed = 2
+
+// malformedRefusals holds the followed refusals with ReasonMalformed.
+type malformedRefusals struct {
+	malformedByCreator []lattice.Bits
+	malformedCounts    []lattice.Counter
+	// uncheckedMalformed holds the updates with such a refusal that findMalformed has not seen.
+	uncheckedMalformed lattice.Bits
+}
+
+func newMalformedRefusals(graph *dag.Graph) malformedRefusals {
+	return malformedRefusals{
+		malformedByCreator: make([]lattice.Bits, len(graph.Config.FullNodes)),
+		malformedCounts:    make([]lattice.Counter, len(graph.Eligible())), uncheckedMalformed: graph.Space.NewBits(),
+	}
+}
+
+// listRefusals yields the refusals that event's chain has added after previous, newest first.
+func (r *Round) listRefusals(previous, event *dag.Event) iter.Seq[dag.Refusal] {
+	return func(yield func(dag.Refusal) bool) {
+		for ; event.Height() > previous.Height() && event.Refused() != nil; event = event.SelfParent {
+			if slices.Equal(event.Refused(), event.SelfParent.Refused()) {
+				continue
+			}
+			for _, refusal := range r.graph.Body(event).Refusals {
+				if !yield(refusal) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (r *Round) countMalformedRefusals(previous, event *dag.Event) {
+	for refusal := range r.listRefusals(previous, event) {
+		slot, refused := int(refusal.Participant), &r.malformedByCreator[event.Creator]
+		if len(refusal.Reason) == 0 || refusal.Reason[0] != ReasonMalformed || refused.Has(slot) {
+			continue
+		}
+		if *refused == nil {
+			*refused = r.graph.Space.NewBits()
+		}
+		refused.Add(slot)
+		r.uncheckedMalformed.Add(slot)
+		r.malformedCounts[slot/64].Add(1 << (slot % 64))
+	}
+}
+
+// findMalformed returns the unchecked updates of one word that enough holders of some stripe, and so an honest node, find malformed.
+func (r *Round) findMalformed(index int) (malformed uint64) {
+	candidates := r.uncheckedMalformed[index] &^ r.resolved[index] & r.malformedCounts[index].AtLeast(r.layout.Threshold(r.layout.MinDepth()))
+	r.uncheckedMalformed[index] = 0
+	for stripe := 0; candidates != malformed && stripe < r.layout.Count(); stripe++ {
+		var counts lattice.Counter
+		for rank, creator := range r.layout.Order(stripe) {
+			if refused := r.malformedByCreator[creator].Word(index) & candidates; refused != 0 {
+				counts.Add(refused)
+				malformed |= counts.AtLeast(r.layout.Threshold(rank + 1))
+			}
+		}
+	}
+	return malformed
+}

@@ -1,0 +1,68 @@
+package dispersal
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+// planDownloads applies the fetch rule to every update, and submits the needed pieces that are complete to the audit.
+func (r *Round) planDownloads(now time.Duration) {
+	demanded, allMissing := r.getDemandedChunks(now), update.ChunkSet(0)
+	mostlyStored := r.selectMostlyStoredChunks()
+	r.queue = r.queue[:0]
+	for _, participant := range r.order {
+		e := &r.entries[participant]
+		var needed update.ChunkSet
+		switch e.state {
+		case stateSealed:
+			needed = r.homeChunks | r.heldChunks | r.relayed[participant]
+		case stateRevealed:
+			needed = r.homeChunks | r.heldChunks | r.relayed[participant] | e.substituted
+			r.submitPieces(e, needed)
+			needed |= mostlyStored
+		case stateAccepted:
+			if now >= r.demand.resumeAt {
+				needed = demanded | mostlyStored&r.demand.unattested
+			}
+		}
+		if r.missing[participant] = needed &^ e.stored; r.missing[participant] != 0 {
+			r.queue = append(r.queue, participant)
+			allMissing |= r.missing[participant]
+		}
+	}
+	if added := allMissing &^ r.interest; added != 0 {
+		r.interest |= added
+		for _, p := range r.fullPeers {
+			p.outbox.Interest |= added
+		}
+	}
+}
+
+// submitPieces audits the sure pieces together, so that their endorsements share one bitmap in an event.
+func (r *Round) submitPieces(e *entry, needed update.ChunkSet) {
+	if r.sureChunks&^e.stored != 0 {
+		needed &= r.homeChunks &^ r.sureChunks
+	}
+	if stripes := r.getWholeStripes(needed & e.stored &^ e.submitted); stripes != 0 {
+		e.submitted |= r.getChunks(stripes)
+		r.ready.Audits = append(r.ready.Audits, Audit{*e.header, stripes})
+	}
+}
+
+// selectBest returns the best priority among candidates, which are chunks of participant, and those that have it.
+func (r *Round) selectBest(participant genesis.Participant, candidates update.ChunkSet) (priority, update.ChunkSet) {
+	// On a fixed ring the home stripes are the sure ones.
+	if home := candidates & r.homeChunks; home != 0 && r.homeChunks != r.sureChunks {
+		return priorityHome, home
+	}
+	if held := candidates & r.heldChunks; held != 0 {
+		return r.groupPriorities[participant], held
+	}
+	level := 0
+	for candidates&r.chunksByRank[level] == 0 {
+		level++
+	}
+	return r.groupPriorities[participant] + 1 + priority(level), candidates & r.chunksByRank[level]
+}
