@@ -15,6 +15,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -59,11 +60,16 @@ func FuzzPeerInput(f *testing.F) {
 	f.Add(nodepb.Encode(&nodepb.SignerMessage{ChallengeNonce: nonce, Proof: &nodepb.KeyProof{}, RecipientSessions: [][]byte{session}}))
 	f.Add(nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_KeyCheckNonce{KeyCheckNonce: nonce}}))
 	f.Add(nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Session{Session: session}}))
+	resetBudgets := func() {
+		running.budgets.Lock()
+		defer running.budgets.Unlock()
+		running.budgets.Budgets = resource.Budgets{}
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		running.limiters.limiters.Clear()
+		resetBudgets()
 		for _, channel := range replica.MessageChannels {
 			running.receiveMessage(1, channel, data)
-			running.limiters.limiters.Clear()
+			resetBudgets()
 		}
 		for index, channel := range replica.CallChannels {
 			_, _ = running.serveCall(context.Background(), genesis.Participant(3+index), channel, data)

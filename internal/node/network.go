@@ -6,6 +6,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
@@ -26,7 +27,7 @@ func (n *Node) openNetwork() (err error) {
 	}
 	for purpose := range machine.PurposeCount {
 		n.host.HandleNeighbors(purpose, func(peer genesis.Participant, isUp bool) {
-			n.postTask(sender(peer), 0, func(l *loop) { l.replica.HandleNeighbor(n.now(), peer, purpose, isUp) })
+			n.postTask(resource.Sender(peer), 0, func(l *loop) { l.replica.HandleNeighbor(n.now(), peer, purpose, isUp) })
 		})
 	}
 	n.host.Handle(machine.ChannelPayload, func(peer genesis.Participant, message []byte) {
@@ -43,7 +44,7 @@ func (n *Node) getReader() replica.Reader { return replica.Reader{Store: sharedS
 
 // receiveMessage runs on the connection's goroutine, so that signature checks and disk reads for one peer delay only that peer.
 func (n *Node) receiveMessage(peer genesis.Participant, channel machine.Channel, data []byte) {
-	if cost := replica.GetBaseCost(channel, len(data)); cost > 0 && n.limiters.wait(n.ctx, peer, cost) != nil {
+	if n.waitForBudget(n.ctx, peer, replica.GetBaseCost(channel, len(data))) != nil {
 		return // The node is stopping.
 	}
 	input, err := n.getReader().ReadMessage(peer, channel, data)
@@ -51,21 +52,23 @@ func (n *Node) receiveMessage(peer genesis.Participant, channel machine.Channel,
 		n.rejectInput(peer, channel, err)
 		return
 	}
-	n.limiters.charge(peer, input.Cost)
-	n.postTask(sender(peer), len(data), func(l *loop) { l.replica.Receive(n.now(), input) })
+	if input.Cost > 0 {
+		n.chargePeer(peer, input.Cost)
+	}
+	n.postTask(resource.Sender(peer), len(data), func(l *loop) { l.replica.Receive(n.now(), input) })
 }
 
 func (n *Node) serveCall(ctx context.Context, peer genesis.Participant, channel machine.Channel, request []byte) ([]byte, error) {
-	if err := n.limiters.wait(ctx, peer, replica.GetBaseCost(channel, len(request))); err != nil {
+	if err := n.waitForBudget(ctx, peer, replica.GetBaseCost(channel, len(request))); err != nil {
 		return nil, err
 	}
 	input, err := n.getReader().ReadRequest(peer, channel, request)
 	if err != nil {
-		n.limiters.charge(peer, invalidInputCost)
+		n.chargePeer(peer, resource.InvalidInputCost)
 		return nil, err
 	}
-	n.limiters.charge(peer, input.Cost)
-	return callOnLoopFor(ctx, n, sender(peer), func(l *loop) ([]byte, error) { return l.replica.ServeCall(n.now(), input) })
+	n.chargePeer(peer, input.Cost)
+	return callOnLoopFor(ctx, n, resource.Sender(peer), func(l *loop) ([]byte, error) { return l.replica.ServeCall(n.now(), input) })
 }
 
 func (n *Node) receiveReply(call machine.Call, response []byte, err error) {
@@ -75,20 +78,19 @@ func (n *Node) receiveReply(call machine.Call, response []byte, err error) {
 			n.logger.Warn("invalid reply", "peer", call.Peer, "error", err)
 		}
 	}
-	n.postTask(sender(call.Peer), len(response), func(l *loop) { l.replica.HandleReply(n.now(), call, reply, err) })
+	n.postTask(resource.Sender(call.Peer), len(response), func(l *loop) { l.replica.HandleReply(n.now(), call, reply, err) })
 }
 
 func (n *Node) rejectInput(peer genesis.Participant, channel machine.Channel, cause error) {
 	n.logger.Warn("invalid message", "peer", peer, "channel", channel, "error", cause)
-	n.disconnectFaultyPeer(peer, cause)
-}
-
-func (n *Node) disconnectFaultyPeer(peer genesis.Participant, cause error) {
-	n.limiters.charge(peer, invalidInputCost)
+	n.chargePeer(peer, resource.InvalidInputCost)
 	n.host.Disconnect(peer, cause)
 }
 
 func (n *Node) sendOutput(output *machine.Output) {
+	n.budgets.Lock()
+	n.budgets.ApplyOutput(n.now(), output)
+	n.budgets.Unlock()
 	for _, request := range output.Neighbors {
 		n.host.SetNeighbors(request.Purpose, request.Peers)
 	}
@@ -104,7 +106,7 @@ func (n *Node) sendOutput(output *machine.Output) {
 		})
 	}
 	for _, disconnect := range output.Disconnects {
-		n.disconnectFaultyPeer(disconnect.Peer, disconnect.Cause)
+		n.host.Disconnect(disconnect.Peer, disconnect.Cause)
 	}
 }
 

@@ -36,8 +36,8 @@ type Node struct {
 
 	stores
 	host        *transport.Host
-	limiters    peerLimiters
-	tasks       *inbox.Inbox[sender, task]
+	budgets     sharedBudgets
+	tasks       *inbox.Inbox[task]
 	wakeups     chan struct{}
 	snapshot    atomic.Pointer[snapshot]
 	publishSlot *semaphore.Weighted
@@ -50,7 +50,7 @@ func Start(options Options) (*Node, error) {
 	}
 	n := &Node{
 		options: options, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), startTime: time.Now(), done: make(chan struct{}),
-		tasks: inbox.New[sender, task](), wakeups: make(chan struct{}, 1), publishSlot: semaphore.NewWeighted(1),
+		tasks: inbox.New[task](), wakeups: make(chan struct{}, 1), publishSlot: semaphore.NewWeighted(1),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	l := &loop{node: n, storage: &storage{sharedStore: sharedStore{n}}}

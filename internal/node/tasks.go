@@ -1,17 +1,17 @@
 package node
 
-import "context"
+import (
+	"context"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
+)
 
 // task runs on the event loop.
 type task func(*loop)
 
-// sender is a peer's participant number, or one of the constants below. The event loop shares its time equally among them.
-type sender int64
+type sender = resource.Sender
 
-const (
-	senderJobs sender = -1 - iota
-	senderAPI
-)
+const senderAPI = resource.SenderAPI
 
 // wakeLoop makes the event loop advance. It never blocks.
 func (n *Node) wakeLoop() {
@@ -22,10 +22,10 @@ func (n *Node) wakeLoop() {
 }
 
 // postResult queues the result of a job. It never blocks.
-func (n *Node) postResult(run task) { n.tasks.PostUnbounded(senderJobs, run) }
+func (n *Node) postResult(run task) { n.tasks.PostUnbounded(resource.SenderJobs, run) }
 
 // postTask queues a task that holds byteCount bytes. It blocks while from's queue is full, and drops the task if the node stops.
-func (n *Node) postTask(from sender, byteCount int, run task) {
+func (n *Node) postTask(from resource.Sender, byteCount int, run task) {
 	_ = n.tasks.Post(n.ctx, from, byteCount, run)
 }
 
@@ -35,11 +35,11 @@ func (n *Node) reportDiskFailure(err error) {
 
 // callOnLoop is callOnLoopFor the API.
 func callOnLoop[T any](ctx context.Context, n *Node, run func(*loop) (T, error)) (T, error) {
-	return callOnLoopFor(ctx, n, senderAPI, run)
+	return callOnLoopFor(ctx, n, resource.SenderAPI, run)
 }
 
 // callOnLoopFor calls run on the event loop and returns its result. A task that was queued runs even if ctx ends first.
-func callOnLoopFor[T any](ctx context.Context, n *Node, from sender, run func(*loop) (T, error)) (T, error) {
+func callOnLoopFor[T any](ctx context.Context, n *Node, from resource.Sender, run func(*loop) (T, error)) (T, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(n.ctx, func() { cancel(ErrClosed) })()

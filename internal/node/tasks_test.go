@@ -10,7 +10,7 @@ import (
 )
 
 func TestCallOnStoppedNodeReturnsErrClosed(t *testing.T) {
-	n := &Node{tasks: inbox.New[sender, task]()}
+	n := &Node{tasks: inbox.New[task]()}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.stop(signer.ErrKeyInUse)
 	// The command's errgroup cancels every request with the node's error as the cause.

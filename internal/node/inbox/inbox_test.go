@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 // Eight senders keep their queues full of tasks that take 50 ms each.
@@ -13,8 +15,8 @@ func TestFloodDelaysOtherSendersByOneTaskEach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		tasks := New[int, func()]()
-		for sender := range flooderCount {
+		tasks := New[func()]()
+		for sender := range resource.Sender(flooderCount) {
 			go func() {
 				for tasks.Post(ctx, sender, 0, func() { time.Sleep(floodTaskTime) }) == nil {
 				}
@@ -38,7 +40,7 @@ func TestFloodDelaysOtherSendersByOneTaskEach(t *testing.T) {
 		for ctx.Err() == nil {
 			<-tasks.Pending()
 			start := time.Now()
-			if tasks.RunBatch(0, func(task func()) { task() }); time.Since(start) > MaxBatchTime+floodTaskTime {
+			if tasks.RunBatch(0, func(task func()) { task() }); time.Since(start) > resource.MaxBatchTime+floodTaskTime {
 				t.Fatalf("a batch takes %v", time.Since(start))
 			}
 		}
@@ -50,9 +52,9 @@ func TestFloodDelaysOtherSendersByOneTaskEach(t *testing.T) {
 
 func TestFullQueueBlocksOnlyItsSender(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tasks := New[int, int]()
+		tasks := New[int]()
 		for index, expected := range []struct {
-			sender    int
+			sender    resource.Sender
 			isBlocked bool
 		}{{0, false}, {0, true}, {1, false}} {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -66,13 +68,13 @@ func TestFullQueueBlocksOnlyItsSender(t *testing.T) {
 
 func TestBatchLastsAsLongAsTheLoopsOutput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tasks := New[int, time.Duration]()
+		tasks := New[time.Duration]()
 		for range 200 {
 			tasks.PostUnbounded(0, time.Millisecond)
 		}
 		for _, outputTime := range []time.Duration{0, 100 * time.Millisecond} {
 			start := time.Now()
-			if tasks.RunBatch(outputTime, time.Sleep); time.Since(start) != max(outputTime, MaxBatchTime) {
+			if tasks.RunBatch(outputTime, time.Sleep); time.Since(start) != max(outputTime, resource.MaxBatchTime) {
 				t.Errorf("a batch takes %v after output of %v", time.Since(start), outputTime)
 			}
 		}

@@ -96,6 +96,9 @@ func (g *Graph) admit(c *candidate) (*Event, dependencies, error) {
 			return nil, absent, fmt.Errorf("a witness of layer %d sees no quorum of layer %d", layer, layer-1)
 		}
 	}
+	if g.SignatureCache != nil {
+		g.SignatureCache.Work.EventCount++
+	}
 	g.insertEvent(event, c, base)
 	g.observer.OnEvent(event, &c.Body, g.parents, frontier)
 	return event, absent, nil

@@ -12,6 +12,9 @@ import (
 // of one simulation verify each only once. It cannot make an invalid signature
 // pass. It is unbounded and not safe for concurrent use; a real node has none.
 type SignatureCache struct {
+	// Work counts what the nodes would have computed without the cache, so that the simulation can charge its CPU time.
+	Work struct{ SignatureCount, EventCount int }
+
 	valid map[signing.Signature]cachedSignature
 	// verified replaces Graph.verified.
 	verified map[signing.Hash]struct{}
@@ -41,6 +44,7 @@ func (c *SignatureCache) VerifyAll(config *genesis.Config, checks []Check) []boo
 	results := make([]bool, len(checks))
 	for index, check := range checks {
 		if c != nil {
+			c.Work.SignatureCount++
 			cached := c.valid[check.Signature]
 			results[index] = cached.key == config.Members[check.Signer].PublicKey && cached.message == string(check.Message)
 		}

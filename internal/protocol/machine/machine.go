@@ -57,11 +57,18 @@ type Disconnect struct {
 	Cause error
 }
 
+// Charge adds Cost to what Peer's input has cost. Beyond its resource.Budgets the driver delays reading from Peer.
+type Charge struct {
+	Peer genesis.Participant
+	Cost int
+}
+
 // Output is the network part of a machine's Ready. The driver executes the fields in order.
 type Output struct {
 	Neighbors   []NeighborRequest
 	Messages    []Message
 	Calls       []Call
+	Charges     []Charge
 	Disconnects []Disconnect
 }
 

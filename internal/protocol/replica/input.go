@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 // Input is a peer's message, call or reply after a Reader's work on it.
@@ -21,13 +22,8 @@ type Input struct {
 	verified *catchup.Input
 }
 
-const (
-	// MaxCostPerSecond bounds the cost of one peer's inputs, in the unit of catchup.Input.Cost. The driver enforces it,
-	// with a burst of one second's worth. An input for which a peer is disconnected costs that much too.
-	MaxCostPerSecond = 8 << 20
-	// signerInputCost allows a peer 32 inputs a second whose signatures the replica itself checks.
-	signerInputCost = MaxCostPerSecond / 32
-)
+// signerInputCost allows a peer 32 inputs a second whose signatures the replica itself checks.
+const signerInputCost = resource.MaxCostPerSecond / 32
 
 // GetBaseCost returns the least cost of a message or call. It is 0 on the channels whose machines limit each peer themselves.
 func GetBaseCost(channel machine.Channel, byteCount int) int {

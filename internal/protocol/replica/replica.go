@@ -190,6 +190,7 @@ func (r *Replica) addOutput(output *machine.Output) {
 	r.links.heldRequests = append(r.links.heldRequests, output.Neighbors...)
 	r.ready.Messages = append(r.ready.Messages, output.Messages...)
 	r.ready.Calls = append(r.ready.Calls, output.Calls...)
+	r.ready.Charges = append(r.ready.Charges, output.Charges...)
 	r.ready.Disconnects = append(r.ready.Disconnects, output.Disconnects...)
 }
 

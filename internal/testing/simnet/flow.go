@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
@@ -173,10 +174,10 @@ func (f *flow) receiveSegment(received segment) {
 func (f *flow) failPending() {
 	for f.blocked.getLength() > 0 {
 		if onAccepted := f.blocked.pop().onAccepted; onAccepted != nil {
-			f.from.queueInput(func() { onAccepted(transport.ErrClosed) })
+			f.from.queueInput(resource.SenderJobs, func() { onAccepted(transport.ErrClosed) })
 		}
 	}
 	for _, finish := range f.calls {
-		f.from.queueInput(func() { (*finish)(Packet{}, transport.ErrClosed) })
+		f.from.queueInput(resource.SenderJobs, func() { (*finish)(Packet{}, transport.ErrClosed) })
 	}
 }

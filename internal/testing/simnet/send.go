@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
@@ -39,16 +40,16 @@ func (h *Host) countSent(packet *Packet, maxBytes int) int {
 	return byteCount
 }
 
-func (h *Host) receive(channel machine.Channel, byteCount int, input func()) {
+func (h *Host) receive(peer genesis.Participant, channel machine.Channel, byteCount int, input func()) {
 	h.Traffic.Channels[channel].BytesReceived += uint64(byteCount)
 	h.Traffic.Channels[channel].MessagesReceived++
-	h.runInput(input)
+	h.runInput(resource.Sender(peer), input)
 }
 
 func (e *endpoint) buildDelivery(packet Packet, byteCount int) func() {
 	return func() {
 		receiver := e.remote.host
-		receiver.receive(packet.Channel, byteCount, func() { receiver.process.HandlePacket(e.host.Participant, packet) })
+		receiver.receive(e.host.Participant, packet.Channel, byteCount, func() { receiver.process.HandlePacket(e.host.Participant, packet) })
 	}
 }
 
@@ -56,8 +57,7 @@ func (e *endpoint) buildDelivery(packet Packet, byteCount int) func() {
 func (h *Host) Send(id genesis.Participant, packet Packet) bool {
 	e := h.findNeighbor(id)
 	if e != nil {
-		byteCount := h.countSent(&packet, transport.MaxMessageBytes)
-		e.control.sendControl(byteCount, e.buildDelivery(packet, byteCount))
+		e.sendMessage(controlMessage{packet, h.countSent(&packet, transport.MaxMessageBytes)})
 	}
 	return e != nil
 }
@@ -105,7 +105,7 @@ func (h *Host) Call(id genesis.Participant, request Packet, timeout time.Duratio
 
 func (e *endpoint) sendCallFrame(packet Packet, maxBytes int, input func()) {
 	byteCount, channel := e.host.countSent(&packet, maxBytes), packet.Channel
-	e.bulk.sendBulk(bulkMessage{segment: segment{byteCount, func() { e.remote.host.receive(channel, byteCount, input) }}})
+	e.bulk.sendBulk(bulkMessage{segment: segment{byteCount, func() { e.remote.host.receive(e.host.Participant, channel, byteCount, input) }}})
 }
 
 // findCallEndpoint returns the connection for a call, or else the time after which the dial fails.

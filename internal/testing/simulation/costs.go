@@ -1,8 +1,13 @@
 package simulation
 
-import "time"
+import (
+	"time"
 
-// The machine of every node, and the speed of one of its cores. The event loop takes no time, except for its fsyncs.
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+)
+
+// The machine of every node, and the speed of one of its cores.
 const (
 	coreCount          = 8
 	diskBytesPerSecond = 1e9
@@ -13,6 +18,33 @@ const (
 	aggregateBytesPerSecond = 8e8 // of pieces
 	stepParametersPerSecond = 110e6
 )
+
+// The CPU time of the event loop, from the profiles in journal/resource-layer.md.
+const (
+	inputTime        = 10 * time.Microsecond
+	inputTimePerByte = 4 * time.Nanosecond
+	readyTime        = 25 * time.Microsecond
+	sentMessageTime  = 3 * time.Microsecond
+	signatureTime    = 25 * time.Microsecond
+	eventTime        = 3 * time.Microsecond
+	eventTimePerNode = 60 * time.Nanosecond
+)
+
+// chargeInput charges the event loop for a message or call that it has processed.
+func (n *node) chargeInput(byteCount int) {
+	n.chargeWork(inputTime + time.Duration(byteCount)*inputTimePerByte)
+}
+
+func (n *node) chargeOutput(ready *replica.Ready) {
+	n.chargeWork(readyTime + time.Duration(len(ready.Messages))*sentMessageTime)
+}
+
+// chargeWork adds the signature checks and event admissions since the previous call to fixedTime.
+func (n *node) chargeWork(fixedTime time.Duration) {
+	work := machine.Take(&n.cache.Signatures.Work)
+	admissionTime := eventTime + time.Duration(len(n.genesis.FullNodes))*eventTimePerNode
+	n.host.ChargeLoop(fixedTime + time.Duration(work.SignatureCount)*signatureTime + time.Duration(work.EventCount)*admissionTime)
+}
 
 func getWorkTime(amount int, amountPerSecond float64) time.Duration {
 	return time.Duration(float64(amount) / amountPerSecond * float64(time.Second))

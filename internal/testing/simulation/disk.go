@@ -109,7 +109,7 @@ func (w *wal) Close() {}
 func (n *node) writeDurably(byteCount int, write func()) error {
 	if n.writeError == nil {
 		write()
-		n.syncTime += n.host.WriteDisk(byteCount)
+		n.host.BlockLoop(n.host.WriteDisk(byteCount))
 	}
 	return n.writeError
 }

@@ -12,14 +12,15 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/simnet"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// maxStepsPerInstant detects a replica whose NextTick never advances.
-const maxStepsPerInstant = 10_000
+// maxDueTicks detects a replica whose NextTick never advances.
+const maxDueTicks = 10_000
 
 // node is a host with a key and a disk. It does for a replica what package node does, without bytes.
 type node struct {
@@ -51,8 +52,8 @@ type process struct {
 	models  *modelExecutor
 	// chunks is nil unless the replica has opened the payloads of a round.
 	chunks *chunkExecutor
-	// syncTime is the time that the event loop has spent in fsync since its last output.
-	syncTime time.Duration
+	// dueTickCount is the number of consecutive results of NextTick that were not in the future.
+	dueTickCount int
 }
 
 // newNode returns a stopped node with an initialized disk. A founder has the initial model.
@@ -60,6 +61,7 @@ func (w *world) newNode(key *signing.PrivateKey, options simnet.HostOptions) *no
 	options.CoreCount, options.DiskBytesPerSecond = coreCount, diskBytesPerSecond
 	options.FsyncDelay += fsyncDelay
 	n := &node{world: w, id: options.Participant, key: key, host: w.AddHost(options), disk: newDisk()}
+	n.host.GetInputCost = replica.GetBaseCost
 	n.disk.signerState.Record = &signer.Record{NetworkID: w.genesis.NetworkID, Mode: signer.ModeFirstStart}
 	if w.genesis.IsActive(n.id) {
 		n.disk.checkpoints[0] = w.genesis.Model.InitialHash
@@ -128,9 +130,12 @@ func (n *node) HandlePacket(peer genesis.Participant, packet simnet.Packet) {
 		}
 		return
 	}
+	defer n.chargeInput(len(packet.Data))
 	if input, err := (replica.Reader{Store: n.storage}).ReadMessage(peer, packet.Channel, packet.Data); err == nil {
+		n.host.Budgets.Charge(n.Now(), peer, input.Cost)
 		n.replica.Receive(n.Now(), input)
 	} else {
+		n.host.Budgets.Charge(n.Now(), peer, resource.InvalidInputCost)
 		n.checkAccusation(peer, err)
 		n.host.Disconnect(peer)
 	}
@@ -148,37 +153,44 @@ func (n *node) ServeCall(peer genesis.Participant, request simnet.Packet, reply 
 		}
 		return
 	}
-	var response simnet.Packet
 	if !slices.Contains(replica.CallChannels, request.Channel) {
-		reply(response, errors.ErrUnsupported)
+		reply(simnet.Packet{}, errors.ErrUnsupported)
 		return
 	}
+	n.host.ThrottleCall(peer, replica.GetBaseCost(request.Channel, len(request.Data)),
+		func() { reply(n.serveRequest(peer, request)) },
+		func() { reply(simnet.Packet{}, errors.New("too many concurrent calls")) })
+}
+
+func (n *node) serveRequest(peer genesis.Participant, request simnet.Packet) (response simnet.Packet, err error) {
+	defer n.chargeInput(len(request.Data))
 	input, err := replica.Reader{Store: n.storage}.ReadRequest(peer, request.Channel, request.Data)
 	if err == nil {
+		n.host.Budgets.Charge(n.Now(), peer, input.Cost)
 		response.Data, err = n.replica.ServeCall(n.Now(), input)
+	} else {
+		n.host.Budgets.Charge(n.Now(), peer, resource.InvalidInputCost)
 	}
 	n.checkAccusation(peer, err)
-	reply(response, err)
+	return response, err
 }
 
 // Flush implements simnet.Process.
 func (n *node) Flush() {
-	running := n.process
-	for range maxStepsPerInstant {
-		ready := n.replica.Ready(n.Now())
-		if n.syncTime > 0 {
-			n.host.Block(machine.Take(&n.syncTime), func() { n.execute(ready) })
-			return
-		}
+	running, readyAt, ready := n.process, n.Now(), n.replica.Ready(n.Now())
+	n.chargeOutput(ready)
+	n.host.DeferOutput(func() {
 		if n.execute(ready); n.process != running {
 			return
 		}
-		if next := n.replica.NextTick(); next > n.Now() {
-			n.host.SetTimer(func() {}, next, true)
-			return
+		next := n.replica.NextTick()
+		if n.dueTickCount++; next > readyAt {
+			n.dueTickCount = 0
+		} else if n.dueTickCount == maxDueTicks {
+			n.fail("liveness: node %d asks for %d ticks without a delay", n.id, maxDueTicks)
 		}
-	}
-	n.fail("liveness: node %d asks for %d ticks at one time", n.id, maxStepsPerInstant)
+		n.host.SetTimer(func() {}, next, true)
+	})
 }
 
 func (n *node) execute(ready *replica.Ready) {
