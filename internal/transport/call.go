@@ -57,6 +57,9 @@ func (h *Host) Call(ctx context.Context, id genesis.Participant, channel Channel
 			return nil, err
 		}
 		response, err := c.issueCall(ctx, channel, request)
+		if len(response) >= largeResponseBytes && c.calls.dialed {
+			h.openSubflows(c)
+		}
 		// The sweep closes an idle connection only while it has no call, so the request was not sent.
 		if err == nil || context.Cause(c.ctx) != errIdle || ctx.Err() != nil {
 			return response, err

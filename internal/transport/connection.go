@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
+	"github.com/jinhollow/jinhollow/internal/transport/tcp"
 )
 
 // connectionKind is the first byte that a dialer sends.
@@ -41,6 +42,11 @@ type connection struct {
 	socket *socket
 	stream *tls.Conn
 	hello  []byte // The acceptor's hello, which the writer sends before the first frame.
+
+	// group is socket.Conn if the connection has subflows. extraSubflowCount excludes the first, and requires Host.mutex.
+	group             *tcp.Group
+	token             groupToken
+	extraSubflowCount int
 
 	// ctx is the connection's lifetime; its cause is the reason for closing.
 	ctx    context.Context

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/big"
 	"net"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
+	"github.com/jinhollow/jinhollow/internal/transport/tcp"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -63,10 +65,14 @@ func newTLSConfig(key *signing.PrivateKey, networkID signing.Hash) (*tls.Config,
 	}, nil
 }
 
-// authenticate runs the TLS handshake. expected is the dialed peer, or nil for an inbound connection.
-func (h *Host) authenticate(ctx context.Context, raw net.Conn, expected *peer) (*connection, error) {
-	c := &connection{host: h, socket: &socket{Conn: WrapSocket(raw)}, wakeWriter: make(chan struct{}, 1)}
+func (h *Host) newConnection(raw net.Conn) *connection {
+	c := &connection{host: h, socket: &socket{Conn: tcp.WrapSocket(raw)}, wakeWriter: make(chan struct{}, 1)}
 	c.calls.issued, c.calls.served = map[uint16]chan frame{}, map[uint16]context.CancelFunc{}
+	return c
+}
+
+// authenticate runs the TLS handshake. expected is the dialed peer, or nil for an inbound connection.
+func (h *Host) authenticate(ctx context.Context, c *connection, expected *peer) error {
 	config := h.tlsConfig.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if state.NegotiatedProtocol != config.NextProtos[0] {
@@ -98,13 +104,12 @@ func (h *Host) authenticate(ctx context.Context, raw net.Conn, expected *peer) (
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err := c.stream.HandshakeContext(ctx); err != nil {
-		raw.Close()
-		return nil, explainHandshakeError(err)
+		return explainHandshakeError(err)
 	}
 	c.socket.attachCounters(&c.peer.counters)
 	c.ctx, c.cancel = context.WithCancelCause(c.peer.ctx)
-	context.AfterFunc(c.ctx, func() { raw.Close() })
-	return c, nil
+	context.AfterFunc(c.ctx, func() { c.socket.Close() })
+	return nil
 }
 
 // dial returns an authenticated connection on which no hello has been sent.
@@ -120,7 +125,14 @@ func (h *Host) dial(ctx context.Context, p *peer, kind connectionKind) (*connect
 	var c *connection
 	raw, err := h.options.Dial(connectContext, p.id, address)
 	if err == nil {
-		c, err = h.authenticate(ctx, raw, p)
+		c = h.newConnection(raw)
+		c.kind = kind
+		if err = c.prepareDialedSocket(); err == nil {
+			err = h.authenticate(ctx, c, p)
+		}
+		if err != nil {
+			c.socket.Close()
+		}
 	}
 	if err != nil || kind == kindCall { // A link has succeeded only after its hello.
 		h.mutex.Lock()
@@ -130,7 +142,6 @@ func (h *Host) dial(ctx context.Context, p *peer, kind connectionKind) (*connect
 	if err != nil {
 		return nil, fmt.Errorf("dial participant %d at %s: %w", p.id, address, err)
 	}
-	c.kind = kind
 	return c, nil
 }
 
@@ -161,11 +172,16 @@ func (c *connection) exchangeHello(ctx context.Context, local purposeState) (pur
 	return remote, err
 }
 
+// getDescriptorShare returns a quarter of the file descriptors. Unauthenticated connections and subflows each get at
+// most that, so that the disk and the neighbours always have theirs.
+func getDescriptorShare() int {
+	var limit syscall.Rlimit
+	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return int(min(limit.Cur, math.MaxInt32) / 4)
+}
+
 func (h *Host) acceptConnections() {
-	// Strangers get at most a quarter of the file descriptors, so that the disk and the neighbours always have theirs.
-	var descriptorLimit syscall.Rlimit
-	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptorLimit)
-	pending := make([]func(), min(descriptorLimit.Cur/4, MaxPendingHandshakes))
+	pending := make([]func(), min(getDescriptorShare(), MaxPendingHandshakes))
 	for index := 0; ; index = (index + 1) % len(pending) {
 		raw, err := h.options.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) || err != nil && h.ctx.Err() != nil {
@@ -196,8 +212,17 @@ func (h *Host) acceptConnections() {
 }
 
 func (h *Host) acceptConnection(ctx context.Context, raw net.Conn) error {
-	c, err := h.authenticate(ctx, raw, nil)
+	c := h.newConnection(raw)
+	isJoin, err := c.readPreamble(ctx)
+	if err == nil && isJoin {
+		err = h.acceptSubflow(c.socket.Conn, c.token)
+	} else if err == nil {
+		err = h.authenticate(ctx, c, nil)
+	}
 	if err != nil {
+		c.socket.Close()
+	}
+	if err != nil || isJoin {
 		return err
 	}
 	var remote purposeState
@@ -217,6 +242,7 @@ func (h *Host) admitConnection(c *connection, remote purposeState) error {
 	if !p.connectionBudget.Take(h.getUptime(), resource.Limit{Rate: MaxConnectionsPerSecond, Burst: 2 * MaxConnectionsPerSecond}, 1) {
 		return fmt.Errorf("participant %d exceeds %d connections per second", p.id, MaxConnectionsPerSecond)
 	}
+	h.registerGroup(c)
 	switch c.kind {
 	case kindControl:
 		return h.acceptLink(c, remote)

@@ -35,16 +35,18 @@ type Host struct {
 	callHandlers     [ChannelCount]atomic.Pointer[CallHandler]
 	neighborHandlers [purposeCount]atomic.Pointer[NeighborHandler]
 
-	mutex           sync.Mutex
-	config          *genesis.Config
-	started, closed bool
-	peers           map[genesis.Participant]*peer // Created on first contact.
-	links           map[genesis.Participant]*link
-	requested       [purposeCount][]*peer
-	removedTraffic  Traffic // Of peers that left the roster.
-	sweepCount      int
-	dialWarnings    resource.Bucket
-	versionWarnings resource.Bucket
+	mutex             sync.Mutex
+	config            *genesis.Config
+	started, closed   bool
+	peers             map[genesis.Participant]*peer // Created on first contact.
+	links             map[genesis.Participant]*link
+	requested         [purposeCount][]*peer
+	groups            map[groupToken]*connection // The accepted connections that subflows may join.
+	extraSubflowCount int
+	removedTraffic    Traffic // Of peers that left the roster.
+	sweepCount        int
+	dialWarnings      resource.Bucket
+	versionWarnings   resource.Bucket
 }
 
 // peer is the state kept for one roster key.
@@ -94,6 +96,7 @@ func NewHost(options Options) (*Host, error) {
 		tlsConfig: tlsConfig,
 		config:    options.Config,
 		peers:     map[genesis.Participant]*peer{},
+		groups:    map[groupToken]*connection{},
 		links:     map[genesis.Participant]*link{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

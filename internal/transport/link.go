@@ -217,6 +217,7 @@ func (h *Host) dialBulkConnection(l *link) error {
 	if _, err := c.exchangeHello(l.control.ctx, purposeState{}); err != nil {
 		return err
 	}
+	h.openSubflows(c)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if err = h.installBulkConnection(l, c); err != nil {

@@ -25,7 +25,7 @@ type socket struct {
 	bytesRead, bytesWritten atomic.Uint64
 	counters                atomic.Pointer[trafficCounters] // Set once the peer is authenticated.
 
-	// The reader owns these. unread is the rest of readBatch.
+	// The reader owns these. unread is the rest of readBatch, or the first byte of an accepted socket.
 	readBatch      *[]byte
 	unread         []byte
 	hasReadBacklog bool
@@ -42,18 +42,18 @@ func (s *socket) attachCounters(counters *trafficCounters) {
 
 // Read takes a batch at once while the peer sends faster than TLS reads. Otherwise it waits without holding one.
 func (s *socket) Read(buffer []byte) (int, error) {
-	if s.readBatch == nil && !s.hasReadBacklog {
+	if len(s.unread) == 0 && !s.hasReadBacklog {
 		return s.readThrough(buffer)
 	}
 	var err error
-	if s.readBatch == nil {
+	if len(s.unread) == 0 {
 		var count int
 		s.readBatch = batchPool.Get().(*[]byte)
 		count, err = s.readThrough((*s.readBatch)[:readBatchBytes])
 		s.unread = (*s.readBatch)[:count]
 	}
 	count := copy(buffer, s.unread)
-	if s.unread = s.unread[count:]; len(s.unread) == 0 {
+	if s.unread = s.unread[count:]; len(s.unread) == 0 && s.readBatch != nil {
 		batchPool.Put(s.readBatch)
 		s.readBatch, s.unread = nil, nil
 	}

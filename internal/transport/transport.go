@@ -158,5 +158,8 @@ type Options struct {
 	// Trace, if not nil, is invoked concurrently for every frame sent or received.
 	Trace func(Frame)
 
-	sweepInterval time.Duration
+	// Tests override these defaults. A negative maxSubflows disables groups.
+	sweepInterval     time.Duration
+	congestionControl string
+	maxSubflows       int
 }

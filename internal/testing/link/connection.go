@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/transport"
+	"github.com/jinhollow/jinhollow/internal/transport/tcp"
 )
 
 const (
@@ -81,7 +82,7 @@ type connection struct {
 func newConnection(network *Network, socket net.Conn) *connection {
 	return &connection{
 		Conn:          socket,
-		stream:        transport.WrapSocket(socket),
+		stream:        tcp.WrapSocket(socket),
 		network:       network,
 		readDeadline:  deadline{changed: make(chan struct{}, 1)},
 		writeDeadline: deadline{changed: make(chan struct{}, 1)},

@@ -1,0 +1,195 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/transport/tcp"
+)
+
+// A dialer starts a TCP connection either with TLS, or with this preamble. The token is random, and the same for all
+// subflows of a group. TLS runs above the group, so a subflow needs no handshake of its own.
+//
+//	+--------------------------------------+------------+
+//	| preambleGroup or preambleJoin (1 B)  | token (16) |
+//	+--------------------------------------+------------+
+const (
+	preambleGroup = 1 // Segments follow.
+	preambleJoin  = 2 // The acceptor returns this byte if it adds the subflow. Then segments follow.
+)
+
+type groupToken [16]byte
+
+const (
+	// minGroupRoundTrip is the round trip from which a bulk or call connection is a group of subflows.
+	minGroupRoundTrip = 2 * time.Millisecond
+	// A node divides fullSubflowBudget among its full neighbours, and a full node lightSubflowBudget among its clients.
+	fullSubflowBudget  = 1024
+	lightSubflowBudget = 4096
+	maxLightSubflows   = 16
+	// typicalUplinkCount is the number of full nodes to which a light node keeps a bulk connection.
+	typicalUplinkCount = 4
+	// largeResponseBytes is the response size at which a call connection opens its subflows.
+	largeResponseBytes = 64 << 10
+)
+
+// getSubflowLimit returns the size of a group between this node and p. Both ends compute the same. It requires h.mutex.
+func (h *Host) getSubflowLimit(p *peer) int {
+	fullCount := len(h.config.FullNodes)
+	limit := min(fullSubflowBudget/min(max(fullCount-1, 1), MaxPayloadNeighbors), tcp.MaxSubflows)
+	if self, _ := h.config.FindParticipant(h.publicKey); !p.full || !h.config.IsFull(self) {
+		clientCount := (len(h.config.Members) - fullCount) * min(typicalUplinkCount, fullCount) / max(fullCount, 1)
+		limit = min(lightSubflowBudget/max(clientCount, 1), maxLightSubflows)
+	}
+	return min(limit, cmp.Or(h.options.maxSubflows, limit))
+}
+
+// requestCongestionControl selects BBR, whose rate does not fall with random loss. A socket keeps the host's default
+// if that is not allowed. Control connections keep it too: BBR drains to four packets every 10 s.
+func (h *Host) requestCongestionControl(socket net.Conn) {
+	_ = tcp.SetCongestionControl(socket, cmp.Or(h.options.congestionControl, "bbr"))
+}
+
+// prepareDialedSocket makes c a group if it is not a control connection and its path is long.
+func (c *connection) prepareDialedSocket() error {
+	if c.kind == kindControl {
+		return nil
+	}
+	c.host.requestCongestionControl(c.socket.Conn)
+	if state, ok := tcp.GetState(c.socket.Conn); !ok || state.MinRoundTrip < minGroupRoundTrip || c.host.options.maxSubflows < 0 {
+		return nil
+	}
+	rand.Read(c.token[:])
+	_, err := c.socket.Conn.Write(append([]byte{preambleGroup}, c.token[:]...))
+	c.startGroup()
+	return err
+}
+
+func (c *connection) startGroup() {
+	c.group = tcp.NewGroup(c.socket.Conn)
+	c.socket.Conn = c.group
+}
+
+// readPreamble consumes the preamble of an accepted socket, if it has one, and reports whether it joins a group.
+func (c *connection) readPreamble(ctx context.Context) (isJoin bool, err error) {
+	socket := c.socket.Conn
+	defer closeOnTimeout(ctx, socket)()
+	first := make([]byte, 1)
+	if _, err := io.ReadFull(socket, first); err != nil {
+		return false, err
+	}
+	if first[0] != preambleGroup && first[0] != preambleJoin {
+		c.socket.unread = first
+		c.socket.bytesRead.Add(1)
+		return false, nil
+	}
+	if _, err := io.ReadFull(socket, c.token[:]); err != nil {
+		return false, err
+	}
+	c.host.requestCongestionControl(socket)
+	if first[0] == preambleGroup {
+		c.startGroup()
+	}
+	return first[0] == preambleJoin, nil
+}
+
+// closeOnTimeout closes socket when ctx ends or handshakeTimeout has passed, unless stop is called before.
+func closeOnTimeout(ctx context.Context, socket net.Conn) (stop func()) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
+	return func() {
+		stopClosing()
+		cancel()
+	}
+}
+
+// registerGroup lets subflows join an accepted and authenticated connection. It requires h.mutex.
+func (h *Host) registerGroup(c *connection) {
+	if c.group == nil {
+		if c.kind != kindControl {
+			h.requestCongestionControl(c.socket.Conn)
+		}
+		return
+	}
+	if h.groups[c.token] == nil {
+		h.groups[c.token] = c
+		context.AfterFunc(c.ctx, func() {
+			h.mutex.Lock()
+			defer h.mutex.Unlock()
+			delete(h.groups, c.token)
+		})
+	}
+}
+
+// reserveSubflow counts one more subflow of c until c closes. It requires h.mutex.
+func (h *Host) reserveSubflow(c *connection) bool {
+	if c.extraSubflowCount+1 >= h.getSubflowLimit(c.peer) || h.extraSubflowCount >= getDescriptorShare() {
+		return false
+	}
+	h.extraSubflowCount++
+	c.extraSubflowCount++
+	context.AfterFunc(c.ctx, func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.extraSubflowCount--
+	})
+	return true
+}
+
+func (h *Host) acceptSubflow(socket net.Conn, token groupToken) error {
+	h.mutex.Lock()
+	c := h.groups[token]
+	isReserved := c != nil && h.reserveSubflow(c)
+	h.mutex.Unlock()
+	if !isReserved {
+		return errors.New("subflow with an unknown token, or beyond the limit")
+	}
+	if _, err := socket.Write([]byte{preambleJoin}); err != nil {
+		return err
+	}
+	return c.group.AddSubflow(socket)
+}
+
+// openSubflows dials the further subflows of a dialed group. The group works with those that succeed.
+func (h *Host) openSubflows(c *connection) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for c.group != nil && c.ctx.Err() == nil && h.reserveSubflow(c) {
+		address := c.peer.address
+		h.goroutines.Go(func() {
+			if err := h.dialSubflow(c, address); err != nil {
+				h.logger.Debug("subflow failed", "peer", c.peer.id, "error", err)
+			}
+		})
+	}
+}
+
+func (h *Host) dialSubflow(c *connection, address string) error {
+	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
+	defer cancel()
+	raw, err := h.options.Dial(ctx, c.peer.id, address)
+	if err != nil {
+		return err
+	}
+	socket := tcp.WrapSocket(raw)
+	h.requestCongestionControl(socket)
+	stop := closeOnTimeout(ctx, socket)
+	if _, err = socket.Write(append([]byte{preambleJoin}, c.token[:]...)); err == nil {
+		_, err = io.ReadFull(socket, make([]byte, 1))
+	}
+	stop()
+	if err == nil {
+		err = c.group.AddSubflow(socket)
+	}
+	if err != nil {
+		socket.Close()
+		return fmt.Errorf("join the group at %s: %w", address, err)
+	}
+	return nil
+}

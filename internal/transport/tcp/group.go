@@ -1,0 +1,158 @@
+// Package tcp fills long and lossy paths with the TCP of an unprivileged process.
+//
+// One CUBIC connection carries about 4 Mbit/s at 250 ms and 0.1% loss, any connection carries at most its send buffer
+// per round trip, and an idle one starts with ten packets. A [Group] multiplies all three limits by spreading one byte
+// stream over parallel connections, its subflows. One window over all subflows keeps the group from filling the
+// bottleneck's queue. See journal/lossy-paths.md.
+package tcp
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+)
+
+// MaxSubflows bounds the connections of a Group.
+const MaxSubflows = 64
+
+// Each subflow carries segments, whose sequence numbers count through the whole group. Integers are big-endian.
+//
+//	+-----------------------+-----------------+------+
+//	| sequence number (4 B) | body length (4) | body |
+//	+-----------------------+-----------------+------+
+const segmentHeaderBytes = 8
+
+// Group is one ordered byte stream over one or more subflows. The failure of any subflow closes it. One goroutine may
+// call Read while another calls Write. Deadlines apply to the first subflow only.
+//
+// It buffers nothing: a segment that arrives early waits in its socket, so TCP's flow control bounds the memory.
+type Group struct {
+	net.Conn // The first subflow.
+
+	mutex      sync.Mutex
+	subflows   []*subflow // Only appended to.
+	closeCause error
+	closed     chan struct{}
+
+	// arrivals has room for one segment per subflow. The other fields belong to Read.
+	arrivals     chan segment
+	early        map[uint32]segment
+	current      segment
+	readSequence uint32
+
+	sender
+}
+
+type subflow struct {
+	net.Conn
+	bodyRead chan struct{} // Read has consumed the body of the subflow's last segment.
+
+	// These belong to Write. hasState is false if the operating system reports none.
+	state             State
+	hasState, isEmpty bool
+}
+
+// segment is a received header. The unread part of its body is the next data of its subflow.
+type segment struct {
+	subflow               *subflow
+	sequence, unreadBytes uint32
+}
+
+// NewGroup returns a Group with one subflow, which is a result of WrapSocket.
+func NewGroup(first net.Conn) *Group {
+	g := &Group{Conn: first, closed: make(chan struct{}), arrivals: make(chan segment, MaxSubflows), early: map[uint32]segment{}}
+	g.AddSubflow(first)
+	return g
+}
+
+// AddSubflow takes over connection, unless the group is closed or has MaxSubflows.
+func (g *Group) AddSubflow(connection net.Conn) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.closeCause != nil {
+		return g.closeCause
+	}
+	if len(g.subflows) >= MaxSubflows {
+		return fmt.Errorf("the group already has %d subflows", len(g.subflows))
+	}
+	s := &subflow{Conn: connection, bodyRead: make(chan struct{}, 1)}
+	g.subflows = append(g.subflows, s)
+	go func() { g.closeWithCause(g.readHeaders(s)) }()
+	return nil
+}
+
+func (g *Group) getSubflows() []*subflow {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.subflows
+}
+
+// CountSubflows returns the number of subflows.
+func (g *Group) CountSubflows() int { return len(g.getSubflows()) }
+
+// Close closes all subflows.
+func (g *Group) Close() error {
+	g.closeWithCause(net.ErrClosed)
+	return nil
+}
+
+// closeWithCause returns the first cause.
+func (g *Group) closeWithCause(cause error) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.closeCause == nil {
+		g.closeCause = cause
+		close(g.closed)
+		for _, s := range g.subflows {
+			s.Close()
+		}
+	}
+	return g.closeCause
+}
+
+func (g *Group) readHeaders(s *subflow) error {
+	var header [segmentHeaderBytes]byte
+	for {
+		if _, err := io.ReadFull(s.Conn, header[:]); err != nil {
+			return err
+		}
+		arrival := segment{s, binary.BigEndian.Uint32(header[:]), binary.BigEndian.Uint32(header[4:])}
+		if arrival.unreadBytes == 0 {
+			return errors.New("segment with a body length of 0")
+		}
+		g.arrivals <- arrival
+		select {
+		case <-s.bodyRead:
+		case <-g.closed:
+			return net.ErrClosed
+		}
+	}
+}
+
+func (g *Group) Read(buffer []byte) (int, error) {
+	for g.current.unreadBytes == 0 {
+		if next, found := g.early[g.readSequence]; found {
+			delete(g.early, g.readSequence)
+			g.current = next
+			g.readSequence++
+			break
+		}
+		select {
+		case arrival := <-g.arrivals:
+			g.early[arrival.sequence] = arrival
+		case <-g.closed:
+			return 0, g.closeWithCause(net.ErrClosed)
+		}
+	}
+	count, err := g.current.subflow.Read(buffer[:min(uint64(len(buffer)), uint64(g.current.unreadBytes))])
+	if err != nil {
+		return count, g.closeWithCause(err)
+	}
+	if g.current.unreadBytes -= uint32(count); g.current.unreadBytes == 0 {
+		g.current.subflow.bodyRead <- struct{}{}
+	}
+	return count, nil
+}

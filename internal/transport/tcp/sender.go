@@ -1,0 +1,119 @@
+package tcp
+
+import (
+	"encoding/binary"
+	"net"
+	"time"
+)
+
+const (
+	// minSegmentBytes bounds the system calls per byte, unless less remains to be written.
+	minSegmentBytes = 8 << 10
+	// restartPackets is the congestion window to which Linux resets an idle connection. It reports the old one until then.
+	restartPackets = 10
+	// maxSubflowBytes keeps a subflow within the default send buffer of 4 MiB, so that writing to it does not block.
+	maxSubflowBytes = 2 << 20
+	// roundRobinBytes is the segment size if the operating system does not report the state of a socket.
+	roundRobinBytes = 32 << 10
+
+	// A sender that has no room polls the sockets pollsPerRoundTrip times per round trip, and queues enough for two polls.
+	pollsPerRoundTrip = 6
+	minPollInterval   = time.Millisecond
+)
+
+// sender is the state of Group.Write.
+type sender struct {
+	writeSequence uint32
+	header        [segmentHeaderBytes]byte
+	window        window
+}
+
+// Write gives each subflow only what it can send soon, because the receiver waits for the slowest segment.
+func (g *Group) Write(data []byte) (int, error) {
+	totalBytes := len(data)
+	for len(data) > 0 {
+		subflows := g.getSubflows()
+		sample := pollSubflows(subflows)
+		allowedBytes := min(g.window.update(time.Now(), sample, len(data)), len(data))
+		pollInterval := max(sample.minRoundTrip/pollsPerRoundTrip, minPollInterval)
+		remainingBytes := len(data)
+		// Data is queued behind a full congestion window only if no subflow can send it at once.
+		for _, allowsQueueing := range [...]bool{false, true} {
+			for offset := range subflows {
+				s := subflows[offset]
+				if !s.hasState {
+					s = subflows[int(g.writeSequence%uint32(len(subflows)))]
+				}
+				size := min(s.getRoom(2*pollInterval, allowsQueueing), allowedBytes)
+				if size <= 0 || size < min(len(data), minSegmentBytes) {
+					continue
+				}
+				if err := g.writeSegment(s, data[:size]); err != nil {
+					return totalBytes - len(data), g.closeWithCause(err)
+				}
+				data, allowedBytes = data[size:], allowedBytes-size
+			}
+			if len(data) < remainingBytes {
+				break
+			}
+		}
+		if len(data) == remainingBytes {
+			select {
+			case <-time.After(pollInterval):
+			case <-g.closed:
+				return totalBytes - len(data), g.closeWithCause(net.ErrClosed)
+			}
+		}
+	}
+	return totalBytes, nil
+}
+
+func (g *Group) writeSegment(s *subflow, body []byte) error {
+	binary.BigEndian.PutUint32(g.header[:], g.writeSequence)
+	binary.BigEndian.PutUint32(g.header[4:], uint32(len(body)))
+	g.writeSequence++
+	s.isEmpty = false
+	return writeVector(s.Conn, g.header[:], body)
+}
+
+// getRoom returns how many bytes the subflow takes. horizon is the time for which it should have data to send.
+func (s *subflow) getRoom(horizon time.Duration, allowsQueueing bool) int {
+	if !s.hasState {
+		return roundRobinBytes
+	}
+	state := s.state
+	room := min(state.CongestionWindow, maxSubflowBytes) - state.InFlightBytes
+	switch {
+	case s.isEmpty:
+		return max(minSegmentBytes, min(room, restartPackets*state.PacketBytes)-segmentHeaderBytes)
+	case allowsQueueing && state.InFlightBytes < maxSubflowBytes:
+		// TCP enlarges its congestion window only while data waits behind it.
+		room = max(minSegmentBytes, state.CongestionWindow/2)
+	}
+	pacedBytes := max(minSegmentBytes, state.PacingRate*horizon.Seconds())
+	return int(min(float64(room), pacedBytes)) - state.UnsentBytes
+}
+
+// pollSubflows refreshes the state of the subflows that have unacknowledged data, and summarizes it.
+func pollSubflows(subflows []*subflow) (sample pathSample) {
+	var weightedRoundTrips, totalWeight float64
+	for _, s := range subflows {
+		if previous := s.state; !s.isEmpty {
+			s.state, s.hasState = GetState(s.Conn)
+			s.isEmpty = s.hasState && s.state.InFlightBytes+s.state.UnsentBytes == 0
+			sample.sentPackets += int(s.state.SentPackets - previous.SentPackets)
+			sample.lostPackets += int(s.state.RetransmittedCount - previous.RetransmittedCount)
+			sample.outstandingBytes += s.state.InFlightBytes + s.state.UnsentBytes
+			weight := float64(previous.InFlightBytes)
+			weightedRoundTrips += weight * float64(s.state.RoundTrip)
+			totalWeight += weight
+		}
+		if sample.minRoundTrip == 0 || s.state.MinRoundTrip < sample.minRoundTrip {
+			sample.minRoundTrip = s.state.MinRoundTrip
+		}
+	}
+	if totalWeight > 0 {
+		sample.roundTrip = time.Duration(weightedRoundTrips / totalWeight)
+	}
+	return sample
+}

@@ -1,0 +1,97 @@
+package tcp
+
+import "time"
+
+const (
+	// targetQueueDelay is the queueing delay at which a window shrinks. Control messages wait in the same queue.
+	targetQueueDelay = 60 * time.Millisecond
+	// A window also shrinks if one round trip loses more than toleratedLossCount packets plus this share. Less counts as
+	// loss that is unrelated to congestion, as in BBRv2.
+	toleratedLossShare = 0.02
+	toleratedLossCount = 2
+	// maxDelayedRoundTrips is the number of consecutive reductions after which the queue must be other traffic's.
+	maxDelayedRoundTrips = 8
+
+	initialWindowBytes  = 256 << 10
+	minWindowBytes      = 2 * minSegmentBytes
+	windowIncreaseBytes = minSegmentBytes
+)
+
+// pathSample is one poll of all subflows. The packet counts are since the previous poll.
+type pathSample struct {
+	// roundTrip is 0 if no subflow had data in flight.
+	roundTrip, minRoundTrip  time.Duration
+	outstandingBytes         int
+	sentPackets, lostPackets int
+}
+
+// window bounds the unacknowledged bytes of all subflows together. It changes once per round trip:
+//
+//	Observation                               Window
+//	queueing delay above the target           shrinks to what the path carries at the target
+//	  for maxDelayedRoundTrips in a row       doubles again, and the present delay no longer counts as queueing
+//	high loss                                 shrinks by a quarter
+//	neither, and the window was full          doubles until its first reduction, then grows with the unused delay
+type window struct {
+	limitBytes   int
+	hasCongested bool
+	// foreignDelay is the part of the queueing delay that reducing the window did not remove.
+	foreignDelay time.Duration
+	delayedCount int
+	lastPollTime time.Time
+	interval     interval
+}
+
+// interval accumulates the samples of one round trip.
+type interval struct {
+	startTime                time.Time
+	peakBytes                int
+	wasFull                  bool
+	sentPackets, lostPackets int
+}
+
+// update returns how many more bytes may be sent. waitingBytes is what the caller has to send.
+func (w *window) update(now time.Time, sample pathSample, waitingBytes int) int {
+	if w.limitBytes == 0 {
+		w.limitBytes = initialWindowBytes
+	}
+	// After a pause the kernel's smoothed round trip is out of date, and so is the group's share of the path.
+	if pause := now.Sub(w.lastPollTime); pause > time.Second+2*sample.minRoundTrip {
+		w.interval, w.delayedCount, w.hasCongested = interval{startTime: now.Add(sample.minRoundTrip)}, 0, false
+	}
+	w.lastPollTime = now
+	w.interval.sentPackets += sample.sentPackets
+	w.interval.lostPackets += sample.lostPackets
+	if sample.roundTrip > 0 && now.Sub(w.interval.startTime) >= sample.roundTrip {
+		w.adjustLimit(sample)
+		w.interval = interval{startTime: now}
+	}
+	w.interval.peakBytes = max(w.interval.peakBytes, min(sample.outstandingBytes+waitingBytes, w.limitBytes))
+	w.interval.wasFull = w.interval.wasFull || sample.outstandingBytes+waitingBytes > w.limitBytes
+	if sample.outstandingBytes == 0 { // A packet may be larger than the window.
+		return w.limitBytes
+	}
+	return w.limitBytes - sample.outstandingBytes
+}
+
+func (w *window) adjustLimit(sample pathSample) {
+	w.foreignDelay = min(w.foreignDelay, max(0, sample.roundTrip-sample.minRoundTrip))
+	targetRatio := float64(sample.minRoundTrip+w.foreignDelay+targetQueueDelay) / float64(sample.roundTrip)
+	if w.delayedCount++; targetRatio >= 1 {
+		w.delayedCount = 0
+	}
+	limit, used := float64(w.limitBytes), float64(w.interval.peakBytes)
+	switch {
+	case w.delayedCount > maxDelayedRoundTrips:
+		w.foreignDelay, w.delayedCount, w.hasCongested = sample.roundTrip-sample.minRoundTrip, 0, false
+	case targetRatio < 1:
+		limit, w.hasCongested = max(used, limit/2)*min(max(targetRatio, 0.5), 0.9), true
+	case float64(w.interval.lostPackets) > toleratedLossCount+toleratedLossShare*float64(w.interval.sentPackets):
+		limit, w.hasCongested = max(used, limit/2)*0.75, true
+	case w.interval.wasFull && !w.hasCongested:
+		limit *= 2
+	case w.interval.wasFull:
+		limit = limit*min(1+(targetRatio-1)/2, 1.25) + windowIncreaseBytes
+	}
+	w.limitBytes = max(int(limit), minWindowBytes)
+}
