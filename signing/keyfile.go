@@ -5,10 +5,10 @@ import (
 	standard "crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"os"
 
+	"github.com/jinhollow/jinhollow/internal/durable"
 	"github.com/jinhollow/jinhollow/internal/input"
 )
 
@@ -19,11 +19,10 @@ func WriteKeyFile(path string, key *PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	if err := durable.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600); err != nil {
 		return fmt.Errorf("create key file: %w", err)
 	}
-	return errors.Join(pem.Encode(file, &pem.Block{Type: "PRIVATE KEY", Bytes: der}), file.Sync(), file.Close())
+	return nil
 }
 
 // ReadKeyFile loads a key written by WriteKeyFile. It refuses a file that other users can access.

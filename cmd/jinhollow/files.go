@@ -9,24 +9,19 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/internal/durable"
 	"github.com/jinhollow/jinhollow/internal/input"
 )
 
 const (
-	publicFileMode       = 0o644
-	privateFileMode      = 0o600
-	privateDirectoryMode = 0o700
+	publicFileMode  = 0o644
+	privateFileMode = 0o600
 )
 
 // createFile durably writes data to a new file. It never overwrites one.
 func createFile(path string, data []byte, mode os.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if err != nil {
+	if err := durable.CreateFile(path, data, mode); err != nil {
 		return inputError{err}
-	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
 	}
 	return nil
 }
@@ -56,5 +51,5 @@ func replaceFile(path string, source io.Reader) (int64, error) {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return 0, err
 	}
-	return byteCount, os.Rename(temporaryPath, path)
+	return byteCount, errors.Join(os.Rename(temporaryPath, path), durable.SyncDirectory(filepath.Dir(path)))
 }

@@ -65,9 +65,6 @@ func (c *initCommand) Run() error {
 			return inputErrorf("%s already exists. Run init once per key; after a lost disk, start the node without it", path)
 		}
 	}
-	if err := os.MkdirAll(c.Directory, privateDirectoryMode); err != nil {
-		return inputError{err}
-	}
 	dataDirectory := filepath.Join(c.Directory, config.DataDirectory)
 	if err := c.initDataDirectory(dataDirectory, genesisConfig); err != nil {
 		return errors.Join(err, os.RemoveAll(dataDirectory))
@@ -130,7 +127,7 @@ func (c *initCommand) initDataDirectory(directory string, genesisConfig *genesis
 	}
 	fileSystem, err := store.NewOSFS(directory)
 	if err != nil {
-		return err
+		return inputError{err}
 	}
 	if err := node.InitDataDirectory(fileSystem, genesisConfig, initialModel, recipe); err != nil {
 		return inputError{err}

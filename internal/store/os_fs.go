@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/jinhollow/jinhollow/internal/durable"
 )
 
 // OSFS is the operating system's file system below one directory. Files and
@@ -61,7 +63,7 @@ func (o *OSFS) ReadDir(name string) ([]string, error) {
 }
 
 // SyncDirectory implements FS.
-func (o *OSFS) SyncDirectory(name string) error { return syncDirectory(o.resolvePath(name)) }
+func (o *OSFS) SyncDirectory(name string) error { return durable.SyncDirectory(o.resolvePath(name)) }
 
 // Lock implements FS with flock(2) on the root directory.
 func (o *OSFS) Lock() (io.Closer, error) {
@@ -102,15 +104,7 @@ func createDirectory(directory string) error {
 	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDirectory(parent)
-}
-
-func syncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return durable.SyncDirectory(parent)
 }
 
 type osFile struct{ *os.File }
