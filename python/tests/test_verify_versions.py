@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from jinhollow_verify import InvalidDocumentError, parse_documents, parse_genesis, verify_document
+from jinhollow_verify.ed25519 import verify_signature
 
 STORED_NETWORK = Path(__file__).parents[2] / "cmd/jinhollow/testdata/network-0.2.0.tar.xz"
 
@@ -33,3 +34,13 @@ def test_documents_of_version_1_verify(name: str, expected: str) -> None:
 def test_key_that_nodes_read_differently_is_refused() -> None:
     with pytest.raises(ValueError, match="'Full' is not in lower case"):
         parse_genesis(read_stored_file("genesis.toml").replace(b"full = true", b"Full = true", 1))
+
+
+@pytest.mark.parametrize("public_key", ["01" + 62 * "0", 64 * "0", "ee" + 60 * "f" + "7f"])
+def test_signature_under_a_key_of_small_order_is_refused(public_key: str) -> None:
+    founded = parse_genesis(read_stored_file("genesis.toml"))
+    text = read_stored_file("genesis.toml").replace(founded.members[0].public_key.hex().encode(), public_key.encode())
+    forged = "01" + 126 * "0"  # R is the identity and s is 0.
+    assert verify_signature(bytes.fromhex(public_key), b"any message", bytes.fromhex(forged))
+    with pytest.raises(InvalidDocumentError, match="small order"):
+        parse_genesis(text).check_signature(0, b"any message", forged)

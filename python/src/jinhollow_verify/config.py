@@ -5,7 +5,7 @@ import tomllib
 from dataclasses import dataclass, replace
 from typing import Any
 
-from jinhollow_verify.ed25519 import verify_signature
+from jinhollow_verify.ed25519 import is_valid_public_key, verify_signature
 from jinhollow_verify.encoding import (
     InvalidDocumentError,
     check_keys,
@@ -49,6 +49,7 @@ class Config:
 
     def check_signature(self, participant: Any, message: bytes, signature: Any) -> None:
         public_key = self.get_member(participant).public_key
+        require(is_valid_public_key(public_key), f"the key of participant {participant} is invalid or has small order")
         is_valid = verify_signature(public_key, message, decode_hex(signature, "signature", 64))
         require(is_valid, f"the signature of participant {participant} is invalid")
 

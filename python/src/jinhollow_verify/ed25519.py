@@ -48,6 +48,18 @@ def multiply_point(scalar: int, point: Point) -> Point:
 BASE_POINT = decode_point(bytes([0x58] + 31 * [0x66]))
 
 
+def is_valid_public_key(public_key: bytes) -> bool:
+    """Return whether `public_key` is a canonical encoding of a point that does not have small order.
+
+    Under a key of small order, anyone can make a signature that ZIP-215 accepts.
+    """
+    try:
+        point = decode_point(public_key)
+    except ValueError:
+        return False
+    return point[1] < FIELD_PRIME and multiply_point(8, point)[0] != 0
+
+
 def verify_signature(public_key: bytes, message: bytes, signature: bytes) -> bool:
     """Return whether s < GROUP_ORDER and [8][s]B = [8]R + [8][k]A."""
     try:
