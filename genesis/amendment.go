@@ -114,7 +114,8 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 func (s *Settings) Override(values map[string]any) error {
 	text, err := toml.Marshal(values)
 	if err == nil {
-		err = DecodeTOML(text, s)
+		// The lines of text are not those that the user wrote.
+		err = decodeTOML(text, s, func(int) string { return "" })
 	}
 	if err != nil {
 		return fmt.Errorf("settings: %w", err)

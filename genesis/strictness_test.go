@@ -72,3 +72,14 @@ func TestFlawedRosterOfVersion1CanUpgrade(t *testing.T) {
 	})
 	expectAmendmentErrors(t, testnetwork.New(5, 4).Config, map[string]string{"[settings]\nprotocol_version = 1": "cannot go back"})
 }
+
+func TestErrorsNameTOMLTypesAndWholeCharacters(t *testing.T) {
+	expectAmendmentErrors(t, testnetwork.New(4, 4).Config, map[string]string{
+		"\n\nunban =\u00a0[1]":          "line 3: toml: unexpected character U+00A0",
+		"\n\n[settings]\nstripes = 1.5": `settings: key "stripes": the value has type float, expected an integer`,
+		"[settings]\nlink_mbit = 'x'":   "the value has type string, expected a number",
+		"[settings]\nscaled_step = 1":   "expected true or false",
+		"unban = 1":                     "the value has type integer, expected an array",
+		"unban = ['x']":                 "the value has type string, expected an integer",
+	})
+}

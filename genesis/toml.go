@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 )
@@ -24,23 +25,48 @@ func NormalizeText(text []byte) []byte {
 // DecodeTOML decodes text over the values already in target. Its error names
 // the line of a bad value and every unknown key.
 func DecodeTOML(text []byte, target any) error {
-	err := toml.NewDecoder(bytes.NewReader(NormalizeText(text))).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(target)
+	return decodeTOML(NormalizeText(text), target, func(line int) string { return fmt.Sprintf("line %d: ", line) })
+}
+
+func decodeTOML(text []byte, target any, formatLine func(line int) string) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(target)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		var keyErrors []error
 		for _, keyError := range unknown.Errors {
 			line, _ := keyError.Position()
-			keyErrors = append(keyErrors, fmt.Errorf("line %d: unknown key %q", line, strings.Join(keyError.Key(), ".")))
+			keyErrors = append(keyErrors, fmt.Errorf("%sunknown key %q", formatLine(line), strings.Join(keyError.Key(), ".")))
 		}
 		return errors.Join(keyErrors...)
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := invalid.Position()
 		if key := strings.Join(invalid.Key(), "."); key != "" {
-			return fmt.Errorf("line %d: key %q: %w", line, key, err)
+			return fmt.Errorf("%skey %q: %s", formatLine(line), key, describeDecodeError(text, invalid))
 		}
-		return fmt.Errorf("line %d: %w", line, err)
+		return fmt.Errorf("%s%s", formatLine(line), describeDecodeError(text, invalid))
 	}
 	return err
+}
+
+var (
+	typeMismatch = regexp.MustCompile(`cannot decode TOML (.+) into .*?(\[\]|map\[|int|float|string|bool|Participant|$)[^ ]*$`)
+	valueKinds   = map[string]string{
+		"[]": "an array", "map[": "a table", "int": "an integer", "Participant": "an integer", "float": "a number",
+		"string": "a string", "bool": "true or false", "": "another type",
+	}
+	// firstByte matches the decoder's description of the first byte of a multi-byte character.
+	firstByte = regexp.MustCompile(`U\+00[C-F][0-9A-F] '.'`)
+)
+
+// describeDecodeError replaces Go types by TOML's, and a character's first byte by the character.
+func describeDecodeError(text []byte, invalid *toml.DecodeError) string {
+	if match := typeMismatch.FindStringSubmatch(invalid.Error()); match != nil {
+		return fmt.Sprintf("the value has type %s, expected %s", match[1], valueKinds[match[2]])
+	}
+	line, column := invalid.Position()
+	lineText := bytes.Split(text, []byte("\n"))[line-1]
+	character, _ := utf8.DecodeRune(lineText[min(column-1, len(lineText)):])
+	return firstByte.ReplaceAllLiteralString(invalid.Error(), fmt.Sprintf("%#U", character))
 }
 
 // checkUnambiguous refuses text that DecodeTOML accepts for a T, but that a TOML 1.0
