@@ -91,7 +91,7 @@ paths:
         content: {application/octet-stream: {}}
       responses:
         "202":
-          description: The update is durable and its header is signed.
+          description: The update is durable, its header is signed, and it will be judged timely if the node stays connected.
           content:
             application/json:
               schema:
@@ -101,6 +101,7 @@ paths:
                 properties:
                   round: {$ref: "#/components/schemas/Count"}
                   payload_hash: {$ref: "#/components/schemas/Hash"}
+                  held_seconds: {type: number, minimum: 0, description: How long the node held the response after it had sent the update.}
         default: {$ref: "#/components/responses/Error"}
   /v1/models/{round}:
     get:
@@ -317,7 +318,7 @@ components:
         phase: {enum: [catching_up, waiting_for_quorum, open, deciding, aggregating, stalled, paused, ended, joining, removed]}
         finalized_round: {$ref: "#/components/schemas/Count", description: The last round with a certified model.}
         model_hash: {$ref: "#/components/schemas/Hash"}
-        seconds_to_deadline: {type: number, minimum: 0, description: The round period until round 1's timer starts.}
+        seconds_to_deadline: {type: number, minimum: 0, description: Until the full nodes stop taking headers. The round period until round 1's timer starts.}
         seconds_to_publish: {type: number, minimum: 0, description: When the trainer should have sent its update.}
         network_id: {$ref: "#/components/schemas/Hash"}
         participant: {type: [integer, "null"], description: Null while `membership` is `joining`.}

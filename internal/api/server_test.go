@@ -138,7 +138,7 @@ func TestRoundThroughClient(t *testing.T) {
 	requireCode(err, CodeRoundNotOpen)
 	first, err := publishUpdate(0, 1, 0)
 	requireNoError(t, err)
-	if retry, err := publishUpdate(0, 1, 0); err != nil || retry != first {
+	if retry, err := publishUpdate(0, 1, 0); err != nil || retry.Round != first.Round || retry.PayloadHash != first.PayloadHash {
 		t.Fatalf("identical retry returned %+v and %v, expected %+v", retry, err, first)
 	}
 	_, err = publishUpdate(0, 1, 100)

@@ -94,6 +94,8 @@ type Network struct {
 type PublishResult struct {
 	Round       uint64 `json:"round"`
 	PayloadHash string `json:"payload_hash"`
+	// HeldSeconds is the time for which the node held the response after it had signed and sent the update.
+	HeldSeconds float64 `json:"held_seconds"`
 }
 
 // LossReport is the body of PUT /v1/rounds/{r}/loss. It is informational: it stays on the lab's own node.

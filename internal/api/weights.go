@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/jinhollow/jinhollow/internal/model"
 )
@@ -43,7 +44,12 @@ func (s *Server) publishBody(r *http.Request, body *bufio.Reader) (PublishResult
 		return PublishResult{}, err
 	}
 	header, err := s.Publisher.Publish(r.Context(), round, body)
-	return PublishResult{Round: round, PayloadHash: header.PayloadHash.String()}, err
+	if err != nil {
+		return PublishResult{}, err
+	}
+	signedAt := time.Now()
+	err = s.node.ConfirmUpdate(r.Context(), round)
+	return PublishResult{Round: round, PayloadHash: header.PayloadHash.String(), HeldSeconds: time.Since(signedAt).Seconds()}, err
 }
 
 func (s *Server) getModel(w http.ResponseWriter, r *http.Request) error {

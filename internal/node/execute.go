@@ -7,7 +7,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
-	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/store"
 )
@@ -48,11 +47,6 @@ func (l *loop) execute(ready *replica.Ready) {
 	}
 	if ready.Conflict != nil {
 		n.storeConflict(ready.Conflict)
-	}
-	if ready.DeadlineAnswer != 0 {
-		for _, waiter := range machine.Take(&l.deadlineWaiters) {
-			waiter <- ready.DeadlineAnswer
-		}
 	}
 	l.recordEvents(ready.Events)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
-	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/store"
 )
@@ -20,7 +19,6 @@ type loop struct {
 	replica *replica.Replica
 	storage *storage
 	recorder
-	deadlineWaiters []chan<- catchup.DeadlineAnswer
 }
 
 func (l *loop) open() (err error) {

@@ -8,18 +8,38 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
-	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// publishWaitTimeout bounds the wait of Publish for a round that is about to open, or for the signer's registration.
-const publishWaitTimeout = 10 * time.Second
+const (
+	// publishWaitTimeout bounds the wait of Publish for a round that is about to open, or for the signer's registration.
+	publishWaitTimeout = 10 * time.Second
+	// maxHoldTime bounds ConfirmUpdate. With publishWaitTimeout it is below the Python client's timeout of 60 s.
+	maxHoldTime = 45 * time.Second
+)
+
+// ConfirmUpdate waits for the outcome of the update that Publish has signed in round number. It succeeds if the update is
+// timely, or will be if the node stays connected. It returns ErrLate if the certified table lacks the update, and
+// ErrUnconfirmed after maxHoldTime.
+func (n *Node) ConfirmUpdate(ctx context.Context, number uint64) error {
+	holdContext, cancel := context.WithTimeout(ctx, maxHoldTime)
+	defer cancel()
+	err := n.waitForSnapshot(holdContext, func(s *snapshot, status Status) bool {
+		return s.ConfirmedRound == number || status.DecidedRound >= number
+	})
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return fmt.Errorf("%w: round %d has no decision after %v; repeat the request with the same update", ErrUnconfirmed, number, maxHoldTime)
+	}
+	if err == nil && n.Status().DecidedRound >= number {
+		_, err = callOnLoop(ctx, n, func(l *loop) (bool, error) { return l.replica.GetPublicationOutcome(number) })
+	}
+	return err
+}
 
 // Publish encodes the safetensors pseudo-gradient in body, makes it durable and
 // signs its header. The node then delivers it in the background. An identical
-// retry returns the same payload hash, also in later rounds.
+// retry returns the same payload hash, also in later rounds. ConfirmUpdate says whether it is timely.
 func (n *Node) Publish(ctx context.Context, number uint64, body io.Reader) (certificate.Header, error) {
 	if err := n.waitForPublishableRound(ctx, number); err != nil {
 		return certificate.Header{}, err
@@ -65,44 +85,19 @@ func (n *Node) waitForPublishableRound(ctx context.Context, number uint64) error
 
 // checkPublication returns the header that the key has signed in round number, or why it cannot sign one, or neither.
 func (n *Node) checkPublication(ctx context.Context, number uint64) (*certificate.Header, error) {
-	answers := make(chan catchup.DeadlineAnswer, 1)
 	header, err := callOnLoop(ctx, n, func(l *loop) (*certificate.Header, error) {
 		if header := l.replica.GetOwnHeader(); header != nil && header.Round == number {
 			return header, nil
 		}
-		err := l.replica.CheckPublication(n.now(), number)
-		if replica.NeedsDeadlineQuery(err) {
-			l.deadlineWaiters = append(l.deadlineWaiters, answers)
-			l.replica.QueryDeadline(n.now())
-		}
-		return nil, err
+		return nil, l.replica.CheckPublication(n.now(), number)
 	})
 	if err == nil {
 		return header, nil
-	}
-	if replica.NeedsDeadlineQuery(err) {
-		return nil, n.waitForDeadlineAnswer(number, err, answers)
 	}
 	if header, readError := n.findEarlierHeader(number); header != nil || readError != nil {
 		return header, readError
 	}
 	return nil, err
-}
-
-// waitForDeadlineAnswer refuses for good only after the node's own deadline, because peers' answers are unsigned.
-func (n *Node) waitForDeadlineAnswer(number uint64, cause error, answers <-chan catchup.DeadlineAnswer) error {
-	select {
-	case <-n.ctx.Done():
-		return ErrClosed
-	case answer := <-answers:
-		if answer == catchup.DeadlineAhead {
-			return nil
-		}
-		if answer == catchup.DeadlinePassed && cause == replica.ErrPastOwnDeadline {
-			return replica.NewLateError(number)
-		}
-		return fmt.Errorf("%w: %v, and no full node confirms that round %d is open", ErrNotSigning, cause, number)
-	}
 }
 
 // findEarlierHeader returns the own header of a round that is not open, or nil. One that comes from the certified table

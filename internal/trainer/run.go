@@ -136,8 +136,9 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 		return nil
 	}
 	startTime := time.Now()
-	if err = r.publishUpdate(ctx, round, update); err == nil {
-		r.uploadDuration = time.Since(startTime)
+	result, err := r.publishUpdate(ctx, round, update)
+	if err == nil {
+		r.uploadDuration = time.Since(startTime) - time.Duration(result.HeldSeconds*float64(time.Second))
 	}
 	if r.Hooks.AfterPublish != nil {
 		r.Hooks.AfterPublish(round, err)
@@ -189,16 +190,14 @@ func (r connectionReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (r *runner) publishUpdate(ctx context.Context, round uint64, update []float32) error {
+func (r *runner) publishUpdate(ctx context.Context, round uint64, update []float32) (api.PublishResult, error) {
 	if r.produce == nil {
-		_, err := r.client.PublishUpdate(ctx, round, streamSyntheticUpdate(r.Recipe, r.Participant, round))
-		return err
+		return r.client.PublishUpdate(ctx, round, streamSyntheticUpdate(r.Recipe, r.Participant, round))
 	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() { writer.CloseWithError(model.WriteSafetensors(writer, r.Recipe.ListTensors(), update)) }()
-	_, err := r.client.PublishUpdate(ctx, round, reader)
-	return err
+	return r.client.PublishUpdate(ctx, round, reader)
 }
 
 // reportLosses feeds the status page. A failure is only logged.

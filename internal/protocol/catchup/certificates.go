@@ -101,6 +101,9 @@ func (m *Machine) needsPoll() bool {
 		return false
 	case !m.role.IsMember || m.head.Decision == nil && m.round.signatureTimeout.IsDue(m.now):
 		return true
+	case !m.role.IsFull && m.now-m.neighborhood.replyTime > timing.UplinkTimeout:
+		// The uplinks are frozen. maintainUplinks replaces them once they are behind the certificates that the poll supplies.
+		return true
 	case len(m.neighborhood.sources) == 0 || isChangePending || m.fetcher.isBehindQuery:
 		return idleTime >= timing.PollInterval
 	}

@@ -79,8 +79,9 @@ type testNode struct {
 	id    genesis.Participant
 	store *memoryStore
 	// side is equal at nodes that reach each other.
-	side    int
-	uplinks []genesis.Participant
+	side      int
+	uplinks   []genesis.Participant
+	callCount int
 	// dagHeaders and dagEvidence collect the output for the open round.
 	dagHeaders  []certificate.Header
 	dagEvidence []certificate.Evidence
@@ -165,6 +166,7 @@ func (c *cluster) executeReady(n *testNode, ready Ready) {
 			peer.Receive(c.now, input)
 		}
 	}
+	n.callCount += len(ready.Calls)
 	for _, call := range ready.Calls {
 		var input *Input
 		if peer := c.nodes[call.Peer]; peer.side == n.side {

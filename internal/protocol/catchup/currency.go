@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -37,6 +36,8 @@ const (
 type currency struct {
 	state          State
 	hasBeenCurrent bool
+	// wasInterrupted is set while the node is not current, and stays set until it has an open round without a clock query.
+	wasInterrupted bool
 	// cause says why the node last ceased to be current.
 	cause string
 	check *confirmation
@@ -74,7 +75,7 @@ func (m *Machine) startConfirmation(required int, needsTimer bool, finish func()
 	c := new(confirmation)
 	c.query = m.queries.Start(&query{
 		Peers: m.getHeadRole().OrderPeers(), Required: required, Finish: finish,
-		BuildRequest: func() []byte { return encodeCertificateRequest(nil, 0) },
+		BuildRequest: encodeProgressRequest,
 		Accept: func(_ genesis.Participant, reply *Input) bool {
 			if reply == nil || reply.progress == nil || reply.isForeign {
 				return false
@@ -161,12 +162,11 @@ func (m *Machine) updateCurrency() {
 
 func (m *Machine) startDueConfirmation(role Role) {
 	c := &m.currency
-	reportsTimer := func(s *source) bool { return s.progress != nil && s.progress.DeadlineMilliseconds != nil }
 	switch {
 	case c.check.isActive():
 	case c.state == StateConfirming:
 		m.confirmHistory(role, true)
-	case c.state == StateAwaitingQuorum && slices.ContainsFunc(m.neighborhood.sources, reportsTimer):
+	case c.state == StateAwaitingQuorum && (m.clock.earliestBound.IsSet() || m.clock.deadline.IsSet()):
 		c.check = m.startConfirmation(role.GetSampleSize(), true, func() {
 			c.progressTime = m.now
 			m.becomeCurrent()
@@ -239,7 +239,13 @@ func (m *Machine) GetState() State { return m.currency.state }
 // IsCurrent reports whether a node that holds the model of finalizedRound may present it as the latest. The model of
 // the newest round may still be on its way. The answer is valid until GetExpiryTime.
 func (m *Machine) IsCurrent(finalizedRound uint64) bool {
-	return m.currency.state == StateCurrent && finalizedRound >= m.currency.confirmedRound && finalizedRound+1 >= m.head.DecidedRound()
+	return m.currency.state == StateCurrent && !m.isDeadlineUnconfirmed() && finalizedRound >= m.currency.confirmedRound && finalizedRound+1 >= m.head.DecidedRound()
+}
+
+// isDeadlineUnconfirmed reports whether the node, after an interruption, still asks for the deadline of its round.
+// A query that started later does not count, because one false sample can cause it.
+func (m *Machine) isDeadlineUnconfirmed() bool {
+	return m.clock.query.IsActive() && m.currency.wasInterrupted
 }
 
 // GetExpiryTime returns the time after which a Machine that has had no input is no longer current.
@@ -251,6 +257,8 @@ func (m *Machine) GetExpiryTime() time.Duration {
 func (m *Machine) ExplainState() string {
 	c := &m.currency
 	switch {
+	case c.state == StateCurrent && m.isDeadlineUnconfirmed():
+		return fmt.Sprintf("waiting for a quorum of full nodes to report the deadline of round %d", m.head.CertifiedRound+1)
 	case c.state == StateCurrent:
 		return fmt.Sprintf("fetching the model of round %d", m.head.CertifiedRound)
 	case c.state == StateAwaitingQuorum:

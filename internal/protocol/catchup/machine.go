@@ -1,7 +1,8 @@
 // Package catchup keeps a node's certified history equal to the network's. It spreads and fetches certificates,
-// decides whether the node is current, delivers headers, and turns conflicting headers into evidence.
+// decides whether the node is current, keeps the deadline, delivers headers, and turns conflicting headers into evidence.
 //
 // A peer's claim about its progress has no effect but a request: only verified certificates extend the history.
+// Only the claims of f+1 full nodes lower the deadline.
 package catchup
 
 import (
@@ -39,10 +40,6 @@ type Ready struct {
 	RoundEvidence []certificate.Evidence
 	// FinishedHeaders holds the headers of each finished round, to be stored in the background for Store.ListHeaders.
 	FinishedHeaders [][]certificate.Header
-	// HasDeadlineReports says that the result of ListDeadlineReports has changed.
-	HasDeadlineReports bool
-	// DeadlineAnswer is the result of QueryDeadline.
-	DeadlineAnswer DeadlineAnswer
 	// Conflict is set once, for the first proof of another history.
 	Conflict *Conflict
 }
@@ -65,6 +62,7 @@ type Machine struct {
 	queries         fetch.Queries[Input]
 
 	round        openRound
+	clock        roundClock
 	neighborhood neighborhood
 	fetcher      certificateFetcher
 	currency     currency
@@ -75,12 +73,10 @@ type Machine struct {
 
 // openRound is the round in which the node takes part. number is 0 if there is none.
 type openRound struct {
-	number   uint64
-	deadline machine.Deadline
+	number uint64
 	// signatureTimeout is when the certificate of a locally decided table is overdue.
 	signatureTimeout machine.Deadline
 	delivery
-	deadlineQuery
 	// isChangeExpected says that the DAG has decided an amendment.
 	isChangeExpected bool
 }
@@ -92,6 +88,7 @@ func New(now time.Duration, options Options) *Machine {
 	m.currency.isolatedSince, m.currency.cause = now, "the node has started"
 	m.headers = headerBook{rounds: map[uint64]*roundHeaders{}, pending: map[genesis.Participant][]certificate.Header{}}
 	m.recipe.isMissing = m.head.Config.Model.RecipeBytes > 0 && options.Store.GetRecipe() == nil
+	m.resetClock()
 	m.loadEvidence()
 	m.SetRole(now, m.head.Config)
 	return m
@@ -132,6 +129,7 @@ func (m *Machine) Ready() Ready {
 		m.maintainUplinks()
 	}
 	m.updateCurrency()
+	m.updateClock()
 	m.requestCertificates()
 	m.pollCertificates()
 	m.repairArchive()
@@ -139,12 +137,10 @@ func (m *Machine) Ready() Ready {
 	m.fetchRecipe()
 	m.readBackHeader()
 	m.submitSuspectHeaders()
-	m.expireDeadlineQuery()
 	m.announceProgress()
 	m.wakeup = m.queries.IssueCalls(m.now, machine.ChannelSync, &m.ready.Output)
 	m.wakeup.Arm(m.nextMaintenance)
 	m.wakeup.Merge(m.round.readBackTime.Get())
-	m.wakeup.Merge(m.round.deadlineQuery.timeout.Get())
 	m.isChanged = false
 	return machine.Take(&m.ready)
 }
@@ -162,6 +158,9 @@ func (m *Machine) SetHead(now time.Duration, head Head) {
 			stale.Cancel()
 		}
 		m.fetcher.nextPoll, m.evidence.sources = now, nil
+	}
+	if head.CertifiedRound != previous.CertifiedRound {
+		m.resetClock()
 	}
 	m.fetcher.recordGrowth(now)
 	m.followHistory(previous)
@@ -184,19 +183,10 @@ func (m *Machine) OpenRound(now time.Duration) {
 	m.submitPendingEvidence()
 }
 
-// SetDeadline sets or advances the node's own deadline of the open round, which it reports to its peers.
-func (m *Machine) SetDeadline(now, deadline time.Duration) {
-	m.advance(now)
-	// The neighbours know when the announced deadline passes.
-	m.neighborhood.isProgressChanged = m.neighborhood.isProgressChanged || deadline > now
-	m.round.deadline.Arm(deadline)
-}
-
 // CloseRound says that the node has finished or dropped the open round, if there is one.
 func (m *Machine) CloseRound(now time.Duration) {
 	m.advance(now)
 	m.round.readBack.Cancel()
-	m.answerDeadlineQuery(DeadlinePassed)
 	m.closeHeaders()
 	m.round = openRound{}
 	m.neighborhood.isProgressChanged = true
@@ -216,7 +206,7 @@ func (m *Machine) Receive(now time.Duration, input *Input) {
 // ServeCall takes the result of Server.ReadRequest, and returns the reply.
 func (m *Machine) ServeCall(now time.Duration, input *Input) *nodepb.Reply {
 	m.advance(now)
-	input.reply.Progress, input.reply.HadHeaders = m.buildProgress(), m.receiveHeaders(input)
+	input.reply.Progress, input.reply.HadHeaders = m.buildTimedProgress(), m.receiveHeaders(input)
 	return input.reply
 }
 
@@ -225,6 +215,7 @@ func (m *Machine) HandleReply(now time.Duration, id machine.CallID, peer genesis
 	m.advance(now)
 	if input != nil {
 		m.checkHistory(input)
+		m.recordSample(input, m.queries.GetStartTime(id))
 	}
 	m.queries.HandleReply(now, id, peer, input)
 }

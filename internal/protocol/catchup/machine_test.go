@@ -50,11 +50,11 @@ func TestFoundersInAMinorityAreNotCurrent(t *testing.T) {
 	n, liar := c.nodes[0], c.nodes[1]
 	c.connectNodes(n, liar)
 	c.splitAt(maxSampleSize + 1)
-	liar.SetDeadline(0, time.Minute)
+	liar.SetDeadline(0, time.Minute, false)
 	c.runFor(10 * time.Second)
 	c.requireState(n, StateAwaitingQuorum)
 	for _, other := range c.nodes {
-		other.SetDeadline(c.now, time.Minute)
+		other.SetDeadline(c.now, time.Minute, false)
 	}
 	c.runFor(5 * time.Second)
 	c.requireState(n, StateCurrent)
@@ -201,28 +201,6 @@ func TestHeaderPassesSilentUplinksAndWaitsForItsRound(t *testing.T) {
 	c.runFor(time.Second)
 	if count := c.countNodes(func(n *testNode) bool { return len(n.dagHeaders) == 1 }); count < maxReadBackPeers {
 		t.Errorf("%d DAGs have the header", count)
-	}
-}
-
-func TestDeadlineQuery(t *testing.T) {
-	for expected, prepare := range map[DeadlineAnswer]func(n *testNode){
-		DeadlineAhead:   func(n *testNode) { n.SetDeadline(0, time.Duration(n.id)*time.Minute) },
-		DeadlinePassed:  func(n *testNode) { n.SetDeadline(0, 0) },
-		DeadlineUnknown: func(n *testNode) { n.side = 1 },
-	} {
-		c := newCluster(t, 4)
-		for _, n := range c.nodes[:4] {
-			prepare(n)
-		}
-		light, ready := c.nodes[4], Ready{}
-		for light.QueryDeadline(0); ready.DeadlineAnswer == 0 && c.now <= timing.DeadlineQueryTimeout; c.now += 100 * time.Millisecond {
-			light.Tick(c.now)
-			ready = light.Ready()
-			c.executeReady(light, ready)
-		}
-		if ready.DeadlineAnswer != expected {
-			t.Errorf("the answer is %d, expected %d", ready.DeadlineAnswer, expected)
-		}
 	}
 }
 

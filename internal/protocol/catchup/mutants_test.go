@@ -32,7 +32,17 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"stored headers are not compared", "server.go", "		s.compareWithStoredHeaders(input)\n", ""},
 		{"evidence is submitted once", "machine.go", "	m.submitPendingEvidence()\n", ""},
 		{"unbounded evidence", "evidence.go", " || m.awaitsPunishment(newest)", ""},
-		{"silence means open", "deadline_query.go", "m.answerDeadlineQuery(DeadlineUnknown)", "m.answerDeadlineQuery(DeadlineAhead)"},
+		{"f samples lower the deadline", "clock.go", "len(earlier) > faultBound {\n\t\tslices.Sort(earlier)\n\t\tc.deadline.Arm(earlier[faultBound])",
+			"len(earlier) >= faultBound {\n\t\tslices.Sort(earlier)\n\t\tc.deadline.Arm(earlier[faultBound-1])"},
+		{"sample of another round", "clock.go", "progress.GetOpenRound() != m.head.CertifiedRound+1", "progress == nil"},
+		{"no query after a start", "clock.go", " || c.isGuess &&", " || false &&"},
+		{"no query after an earlier sample", "clock.go", "return isContradicted ||", "return isContradicted && false ||"},
+		{"repeated queries", "clock.go", "else if c.query == nil &&", "else if !c.query.IsActive() &&"},
+		{"old sample confirms", "clock.go", "return s.isRecent(now) && ", "return "},
+		{"confirmation during a query", "clock.go", " && !c.query.IsActive() && !isQueryDue", " && !isQueryDue"},
+		{"current with a late deadline", "currency.go", " && !m.isDeadlineUnconfirmed()", ""},
+		{"a false sample ends currency", "currency.go", " && m.currency.wasInterrupted", ""},
+		{"frozen uplinks are trusted", "certificates.go", "case !m.role.IsFull && m.now-", "case false && m.now-"},
 		{"uplink may lag", "uplinks.go", "round >= m.head.CertifiedRound", "round >= 0"},
 	} {
 		m := mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}

@@ -16,13 +16,17 @@ type neighborhood struct {
 	// uplinks is nil unless the node is a light node.
 	uplinks           *uplinks
 	isProgressChanged bool
+	// replyTime is when a source last connected or answered a call for a sample.
+	replyTime time.Duration
 }
 
 type source struct {
 	id genesis.Participant
-	// progress is the peer's latest claim, or nil, and progressTime is when it arrived.
-	progress     *nodepb.Progress
-	progressTime time.Duration
+	// progress is the peer's latest announcement, or nil.
+	progress *nodepb.Progress
+	// sample is the last call for a sample of the deadline, which was sent at sampleTime.
+	sample     *query
+	sampleTime time.Duration
 	// hasTimedOut says that a request for the certificates that progress claims went unanswered.
 	hasTimedOut bool
 }
@@ -52,7 +56,7 @@ func (m *Machine) AddPeer(now time.Duration, peer genesis.Participant, purpose m
 	if n := &m.neighborhood; m.role.IsFull && purpose == machine.PurposeLight {
 		n.clients = append(n.clients, peer)
 	} else {
-		n.sources = append(n.sources, &source{id: peer})
+		n.sources, n.replyTime = append(n.sources, &source{id: peer}), m.now
 		m.sendOwnHeader(peer)
 	}
 	if m.role.IsFull {
@@ -70,14 +74,10 @@ func (m *Machine) RemovePeer(now time.Duration, peer genesis.Participant) {
 
 func (m *Machine) buildProgress() *nodepb.Progress {
 	digest := m.head.getDecisionDigest()
-	progress := &nodepb.Progress{
+	return &nodepb.Progress{
 		DecidedRound: m.head.DecidedRound(), CertifiedRound: m.head.CertifiedRound, OpenRound: m.round.number, DecisionDigest: digest[:],
 		SignedModelRound: m.currency.signedModelRound,
 	}
-	if deadline, isSet := m.round.deadline.Get(); isSet {
-		progress.DeadlineMilliseconds = new(uint32(max(deadline-m.now, 0).Milliseconds()))
-	}
-	return progress
 }
 
 // announceProgress tells a full node's neighbours of a change.
@@ -101,8 +101,11 @@ func (m *Machine) sendToClients(data []byte) {
 
 func (m *Machine) receiveProgress(input *Input) {
 	if s := m.neighborhood.findSource(input.Peer); s != nil && input.progress != nil {
-		s.progress, s.progressTime, s.hasTimedOut = input.progress, m.now, false
-		m.ready.HasDeadlineReports = true
+		s.progress, s.hasTimedOut = input.progress, false
+		// In round 1 the announcement may mean that the peer's timer has started.
+		if !m.role.IsFull && m.head.CertifiedRound == 0 && !m.clock.earliestBound.IsSet() {
+			m.sampleNeighbors(uplinkCount)
+		}
 	}
 }
 
@@ -112,15 +115,4 @@ func (m *Machine) GetCertifiedRound(peer genesis.Participant) (uint64, bool) {
 		return s.progress.CertifiedRound, true
 	}
 	return 0, false
-}
-
-// ListDeadlineReports returns the deadlines of the open round that neighbours claim, unsigned.
-func (m *Machine) ListDeadlineReports() (deadlines []time.Duration) {
-	for _, s := range m.neighborhood.sources {
-		if s.progress != nil && s.progress.OpenRound == m.round.number && s.progress.DeadlineMilliseconds != nil {
-			remaining := time.Duration(*s.progress.DeadlineMilliseconds) * time.Millisecond
-			deadlines = append(deadlines, s.progressTime+min(remaining, m.head.Config.Settings.Period()))
-		}
-	}
-	return deadlines
 }

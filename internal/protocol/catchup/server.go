@@ -51,6 +51,8 @@ type Input struct {
 	reply      *nodepb.Reply
 	hadHeaders bool
 	hasRecipe  bool
+	// isPromptSample says that the Machine has taken the reply for a sample of the deadline, within timing.SlowCallAge.
+	isPromptSample bool
 }
 
 // ReadMessage takes a neighbour's message, for Machine.Receive. An error means that peer is faulty.

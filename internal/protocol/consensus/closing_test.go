@@ -20,28 +20,47 @@ func (c *cluster) checkPhase(expected Phase) {
 	}
 }
 
+func (c *cluster) getGraceEnd() time.Duration {
+	return testPeriod - timing.New(c.Config).HeaderSpread() + timing.MaxGrace
+}
+
 func TestEarlyClosingKeepsTheWholeGracePeriod(t *testing.T) {
 	c := newCluster(t, 5, 4, nil)
 	c.judge = ignoreHeader
 	c.publish(5)
 	c.runUntil(time.Second)
-	if end, isClosed := c.nodes[0].GraceEnd(); !isClosed || end != testPeriod+timing.MaxGrace {
-		t.Fatalf("GraceEnd() = %v, %v, expected %v", end, isClosed, testPeriod+timing.MaxGrace)
+	if end, isClosed := c.nodes[0].GraceEnd(); !isClosed || end != c.getGraceEnd() {
+		t.Fatalf("GraceEnd() = %v, %v, expected %v", end, isClosed, c.getGraceEnd())
 	}
-	c.runUntil(testPeriod + timing.MaxGrace - time.Second)
+	c.runUntil(c.getGraceEnd() - time.Second)
 	for _, node := range c.nodes {
 		node.accept(c.now, c.newHeader(4, ""), 1)
 	}
 	checkKinds(t, c.runToDecision(2*time.Second).Table, "rrrra")
 }
 
-func TestHeaderJustBeforeTheDeadlineIsTimely(t *testing.T) {
+func TestHeaderOneHeaderSpreadBeforeTheDeadlineIsTimely(t *testing.T) {
 	c := newCluster(t, 9, 7, nil)
 	c.publish(7)
-	c.runUntil(testPeriod - testStep)
-	c.now = testPeriod - 1
+	c.runUntil(testPeriod - timing.New(c.Config).HeaderSpread())
 	c.submit(3, c.newHeader(7, ""))
 	checkKinds(t, c.runToDecision(2*time.Second).Table, "aaaaaaaam")
+}
+
+// A faulty lab gives its header to every full node at once, within one HeaderSpread after their deadline.
+func TestHeaderJustAfterTheDeadlineIsNeverTimely(t *testing.T) {
+	for _, lateness := range []time.Duration{1, 300 * time.Millisecond, 600 * time.Millisecond} {
+		c := newCluster(t, 9, 7, nil)
+		c.publish(7)
+		c.runUntil(testPeriod - testStep)
+		c.now = testPeriod + lateness
+		for index := range c.nodes {
+			c.submit(index, c.newHeader(7, ""))
+		}
+		if value := c.runToDecision(timing.FinalityBound).Table[7]; value.Kind == certificate.Accept {
+			t.Errorf("a header that is made %v after the deadline is accepted", lateness)
+		}
+	}
 }
 
 // Nodes 5 and 6 lag, and take a header that was made after the closing. Everybody would approve it.
@@ -185,7 +204,7 @@ func TestEndorsementsSpreadWithinASecondUntilTheGracePeriodEnds(t *testing.T) {
 			t.Fatalf("at %v node 1 has %d of %d endorsements", c.now, c.nodes[1].CountEndorsedPieces(0), count)
 		}
 	}
-	if c.now < testPeriod+timing.MaxGrace {
+	if c.now < c.getGraceEnd() {
 		t.Errorf("the grace period ended at %v", c.now)
 	}
 }

@@ -13,7 +13,7 @@ import (
 // Phase is how far a Round has come. A Round may skip phases.
 //
 //	To         When
-//	deadline   HeaderSpread after the timer; f+1 deadline events; or a header of every eligible lab
+//	deadline   the timer expires; f+1 deadline events; or a header of every eligible lab
 //	grace      a quorum of deadline events: the round is closed, and labs reveal their keys
 //	voting     the cut is due: see isCutDue
 //	decided    every slot is decided
@@ -34,8 +34,6 @@ const (
 type schedule struct {
 	// timer is the argument of SetDeadline.
 	timer machine.Deadline
-	// hasRecordedDeadline says that a restart will mark the deadline at once.
-	hasRecordedDeadline bool
 	// hasMarked says that the own deadline event exists or is due. graceStart is valid from then on.
 	hasMarked  bool
 	graceStart time.Duration
@@ -86,12 +84,12 @@ func (r *Round) Phase() Phase {
 	return PhaseOpen
 }
 
-// SetDeadline sets the time until which labs may publish. The own deadline event follows HeaderSpread later.
+// SetDeadline sets the time of the own deadline event.
 func (r *Round) SetDeadline(at time.Duration) {
 	if r.hasMarkedEarly && !r.timer.IsSet() {
-		r.graceStart = at
+		r.graceStart = at - r.timing.HeaderSpread()
 		if end, isSet := r.graceEnd.Get(); isSet {
-			r.graceEnd = machine.At(max(end, at+r.timing.Grace()))
+			r.graceEnd = machine.At(max(end, r.graceStart+r.timing.Grace()))
 		}
 	}
 	r.timer = machine.At(at)
@@ -147,20 +145,14 @@ func (r *Round) markDeadline() {
 	}
 	r.hasMarked, r.ready.Deadline = true, true
 	r.progressAt = r.now
-	r.graceStart = r.now - r.timing.HeaderSpread()
 	// Labs that all publish early keep the time that they have gained.
-	r.hasMarkedEarly = r.hasAllHeaders() && !r.isRestoring
-	if at, isSet := r.timer.Get(); isSet && (at < r.graceStart || r.hasMarkedEarly) {
-		r.graceStart = at
+	r.hasMarkedEarly = r.HasAllHeaders() && !r.isRestoring
+	deadline := r.now
+	if at, isSet := r.timer.Get(); isSet && (at < deadline || r.hasMarkedEarly) {
+		deadline = at
 	}
-	r.recordDeadline()
-}
-
-func (r *Round) recordDeadline() {
-	if !r.hasRecordedDeadline {
-		r.hasRecordedDeadline, r.ready.MustSync = true, true
-		r.appendRecord([]byte{recordDeadline})
-	}
+	r.graceStart, r.ready.MustSync = deadline-r.timing.HeaderSpread(), true
+	r.appendRecord([]byte{recordDeadline})
 }
 
 func (r *Round) markCut() {
@@ -206,10 +198,7 @@ func (r *Round) countDeadlineEvent(event *dag.Event) {
 
 // checkTimers enters the phases that the time alone decides.
 func (r *Round) checkTimers() {
-	if !r.hasRecordedDeadline && r.checkOrArmAfter(r.timer, 0) {
-		r.recordDeadline()
-	}
-	if !r.hasMarked && r.checkOrArmAfter(r.timer, r.timing.HeaderSpread()) {
+	if !r.hasMarked && r.checkOrArmAfter(r.timer, 0) {
 		r.markDeadline()
 	}
 	if !r.hasCut && r.checkOrArmAfter(r.graceEnd, 0) {
@@ -218,7 +207,7 @@ func (r *Round) checkTimers() {
 }
 
 func (r *Round) updateSchedule() {
-	if !r.hasMarked && r.hasAllHeaders() {
+	if !r.hasMarked && r.HasAllHeaders() {
 		r.markDeadline()
 	}
 	if r.deadlineCount >= r.config.Quorum() && r.hasTime && !r.closedAt.IsSet() {
@@ -252,8 +241,8 @@ func (r *Round) isCutDue() bool {
 	return !r.hasContestedHeader() || r.checkOrArmAfter(r.closedAt, r.timing.ContestedWait())
 }
 
-// hasAllHeaders reports whether there are eligible participants, and each has a known header or evidence against it.
-func (r *Round) hasAllHeaders() bool {
+// HasAllHeaders reports whether there are eligible participants, and each has a known header or evidence against it.
+func (r *Round) HasAllHeaders() bool {
 	eligible := r.graph.Eligible()
 	return !eligible.IsEmpty() && eligible.IsSubset(r.graph.Known().AtLeast(lattice.Accept))
 }

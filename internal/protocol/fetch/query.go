@@ -76,8 +76,8 @@ func (q *Query[R]) selectPeers(now time.Duration, next *machine.Deadline) (peers
 		slowCount++
 	}
 	window := initialQueryWindow + queryWindowGrowth*q.acceptedCount
-	// Slow calls suggest that further ones will be slow, so each adds a spare call.
-	callLimit := min(slowCount+min(window, q.Required-q.acceptedCount+slowCount), maxQueryCalls)
+	// A third of the peers may never answer, so Required/2 spare calls start at once. Each slow call adds another.
+	callLimit := min(slowCount+min(window, q.Required*3/2-q.acceptedCount+slowCount), maxQueryCalls)
 	for len(q.inFlight) < callLimit && len(q.failed) < min(window, q.Required+1) {
 		peer, found := q.Peers.Next(func(peer genesis.Participant) bool { return !q.called[peer] })
 		if !found {
@@ -115,8 +115,13 @@ func (q *Query[R]) handleReply(now time.Duration, peer genesis.Participant, repl
 // Queries runs the queries of one machine.
 type Queries[R any] struct {
 	active []*Query[R]
-	calls  map[machine.CallID]*Query[R]
+	calls  map[machine.CallID]issuedCall[R]
 	lastID machine.CallID
+}
+
+type issuedCall[R any] struct {
+	query     *Query[R]
+	startTime time.Duration
 }
 
 // Start adds query, whose Required must be positive, and returns it.
@@ -129,7 +134,7 @@ func (s *Queries[R]) Start(query *Query[R]) *Query[R] {
 // IssueCalls adds the calls that are due to output, and returns when it must be called again without a reply.
 func (s *Queries[R]) IssueCalls(now time.Duration, channel machine.Channel, output *machine.Output) (next machine.Deadline) {
 	if s.calls == nil {
-		s.calls = map[machine.CallID]*Query[R]{}
+		s.calls = map[machine.CallID]issuedCall[R]{}
 	}
 	s.active = slices.DeleteFunc(s.active, func(query *Query[R]) bool { return !query.isActive })
 	for _, query := range s.active {
@@ -139,7 +144,7 @@ func (s *Queries[R]) IssueCalls(now time.Duration, channel machine.Channel, outp
 				request = query.BuildRequest()
 			}
 			s.lastID++
-			s.calls[s.lastID] = query
+			s.calls[s.lastID] = issuedCall[R]{query, now}
 			call := machine.Call{ID: s.lastID, Peer: peer, Channel: channel, Request: request, Timeout: timing.CallTimeout}
 			output.Calls = append(output.Calls, call)
 		}
@@ -147,9 +152,12 @@ func (s *Queries[R]) IssueCalls(now time.Duration, channel machine.Channel, outp
 	return next
 }
 
+// GetStartTime returns when a call was issued. It is valid until HandleReply, also if the query has ended.
+func (s *Queries[R]) GetStartTime(id machine.CallID) time.Duration { return s.calls[id].startTime }
+
 // HandleReply takes the outcome of a call. reply is nil if the call failed.
 func (s *Queries[R]) HandleReply(now time.Duration, id machine.CallID, peer genesis.Participant, reply *R) {
-	query := s.calls[id]
+	query := s.calls[id].query
 	delete(s.calls, id)
 	if query.IsActive() {
 		query.handleReply(now, peer, reply)

@@ -18,9 +18,9 @@ func TestQueryTimeAndCalls(t *testing.T) {
 		maxTime      time.Duration
 		maxCallCount int
 	}{
-		"no fault":        {0, false, time.Second, 401},
-		"f refuse":        {199, false, 1500 * time.Millisecond, 600},
-		"f are frozen":    {199, true, 7 * time.Second, 600},
+		"no fault":        {0, false, time.Second, 600},
+		"f refuse":        {199, false, time.Second, 650},
+		"f are frozen":    {199, true, time.Second, 600},
 		"network is down": {600, false, limit, 300},
 	} {
 		peers := make([]genesis.Participant, 600)

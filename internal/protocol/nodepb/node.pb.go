@@ -31,7 +31,7 @@ type Progress struct {
 	CertifiedRound uint64                 `protobuf:"varint,2,opt,name=certified_round,json=certifiedRound,proto3" json:"certified_round,omitempty"`
 	// 0 if the sender has no open round.
 	OpenRound uint64 `protobuf:"varint,3,opt,name=open_round,json=openRound,proto3" json:"open_round,omitempty"`
-	// Milliseconds until the sender's own deadline of open_round, 0 after it. Absent until its timer starts.
+	// Milliseconds until the sender's own deadline of open_round, 0 after it. Only in a Reply, once its timer has started.
 	DeadlineMilliseconds *uint32 `protobuf:"varint,4,opt,name=deadline_milliseconds,json=deadlineMilliseconds,proto3,oneof" json:"deadline_milliseconds,omitempty"`
 	// Of the decision of decided_round.
 	DecisionDigest []byte `protobuf:"bytes,5,opt,name=decision_digest,json=decisionDigest,proto3" json:"decision_digest,omitempty"`

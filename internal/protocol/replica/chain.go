@@ -52,14 +52,12 @@ func (r *Replica) advanceCatchUp() {
 	ready := r.catchUp.Ready()
 	r.storeEvidence(ready.Evidence)
 	r.addOutput(&ready.Output)
-	r.ready.FinishedHeaders, r.ready.Conflict, r.ready.DeadlineAnswer = ready.FinishedHeaders, ready.Conflict, ready.DeadlineAnswer
+	r.ready.FinishedHeaders, r.ready.Conflict = ready.FinishedHeaders, ready.Conflict
 	round := r.round
 	if round == nil {
 		return
 	}
-	if ready.HasDeadlineReports {
-		r.timer.SetReports(r.catchUp.ListDeadlineReports())
-	}
+	r.followDeadline()
 	if round.consensus == nil {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // TakeSnapshot returns the state as of the last Ready.
@@ -25,10 +26,14 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	r.describeCurrency(&snapshot)
 	if round != nil && round.transfer != nil {
 		status.PublishLead, status.UploadProblem = round.transfer.GetPublishLead(), round.transfer.DescribeUploadProblem()
+		status.PublishLead += timing.New(round.Config).HeaderSpread()
+	}
+	if round != nil && round.isHeaderConfirmed {
+		snapshot.ConfirmedRound = round.Round
 	}
 	if round != nil && round.state == stateOpen {
 		status.TimeToDeadline = round.Config.Settings.Period()
-		snapshot.deadline.Merge(r.timer.EstimateDeadline())
+		snapshot.deadline = round.deadline
 	}
 	return snapshot
 }
@@ -70,7 +75,6 @@ func (r *Replica) describeCurrency(snapshot *Snapshot) {
 
 func (r *Replica) getPhase() (phase Phase, stallReason string) {
 	round, head := r.round, &r.head
-	_, isTimerRunning := r.timer.EstimateDeadline()
 	switch {
 	case r.diskFailure != nil:
 		return PhaseStalled, "a disk operation failed: " + r.diskFailure.Error()
@@ -90,7 +94,7 @@ func (r *Replica) getPhase() (phase Phase, stallReason string) {
 		return PhasePaused, ""
 	case round.state > stateOpen:
 		return PhaseDeciding, ""
-	case !isTimerRunning:
+	case !round.deadline.IsSet():
 		return PhaseWaitingForQuorum, r.explainStall()
 	}
 	return PhaseOpen, ""

@@ -36,7 +36,8 @@ type CatchUp interface {
 	HandleDecision(now time.Duration, decision certificate.Decision)
 	OpenRound(now time.Duration)
 	CloseRound(now time.Duration)
-	SetDeadline(now, deadline time.Duration)
+	SetDeadline(now, at time.Duration, isGuess bool)
+	MarkDeadlinePassed()
 	AddRoundHeaders(now time.Duration, headers []certificate.Header)
 	AddEvidence(now time.Duration, list []certificate.Evidence)
 	MarkDecidedLocally()
@@ -44,7 +45,7 @@ type CatchUp interface {
 	MarkModelSigned()
 	DeliverHeader(now time.Duration, header certificate.Header, timeToDeadline time.Duration)
 	SendHeader(now time.Duration, header certificate.Header, peers []genesis.Participant)
-	QueryDeadline(now time.Duration)
+	RequestSamples(now time.Duration)
 	Confirm(now time.Duration)
 
 	AddPeer(now time.Duration, peer genesis.Participant, purpose machine.Purpose)
@@ -60,7 +61,8 @@ type CatchUp interface {
 	GetConfirmationTime() machine.Deadline
 	GetConflict() *catchup.Conflict
 	GetCertifiedRound(peer genesis.Participant) (uint64, bool)
-	ListDeadlineReports() []time.Duration
+	GetDeadline() machine.Deadline
+	IsBeforeDeadline(now, margin time.Duration) bool
 }
 
 // Aggregation is what a replica needs of an aggregation.Machine.

@@ -120,10 +120,10 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 // countOnlineNode starts the timer of round 1 once a quorum signs it.
 func (r *Replica) countOnlineNode() {
 	round := r.round
-	if round.onlineCount++; round.onlineCount == round.Config.Quorum() {
+	if round.onlineCount++; round.onlineCount == round.Config.Quorum() && round.Round == 1 {
 		r.logger.Info("a quorum of full nodes is online", "round", round.Round)
-		r.timer.Start(r.now)
-		r.applyDeadline()
+		r.catchUp.SetDeadline(r.now, r.now+round.Config.Settings.Period(), false)
+		r.followDeadline()
 	}
 }
 

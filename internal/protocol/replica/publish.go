@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // The causes for which an update is refused. They are returned wrapped, with the round and the details in the message.
@@ -27,17 +28,6 @@ var (
 	// ErrBanned: the lab is banned in the round.
 	ErrBanned = errors.New("update refused")
 )
-
-// A node asks other full nodes, with QueryDeadline, before it refuses an update on one of these estimates.
-var (
-	ErrPastOwnDeadline      = errors.New("a light node's own deadline has passed")
-	ErrPastReportedDeadline = errors.New("the deadline that the neighbours report has passed")
-)
-
-// NeedsDeadlineQuery reports whether err, a result of CheckPublication, rests on an estimate.
-func NeedsDeadlineQuery(err error) bool {
-	return err == ErrPastOwnDeadline || err == ErrPastReportedDeadline
-}
 
 // NewLateError returns the ErrLate of round.
 func NewLateError(round uint64) error {
@@ -73,29 +63,17 @@ func (r *Replica) CheckPublication(now time.Duration, number uint64) error {
 		return fmt.Errorf("%w: the node does not hold the base model of round %d yet", ErrRoundNotOpen, number)
 	case r.round.permission < signer.PermitHeader:
 		return fmt.Errorf("%w: the node may not sign in round %d yet", ErrNotSigning, number)
-	}
-	return r.checkDeadline()
-}
-
-// checkDeadline refuses only by a full node's own timer and by signed facts. A light node's timer is an estimate.
-func (r *Replica) checkDeadline() error {
-	deadline, isRunning := r.timer.GetDeadline()
-	hasPassed := r.round.state > stateOpen || (isRunning && r.now >= deadline)
-	switch {
-	case r.timer.IsClosed() || (hasPassed && r.round.consensus != nil):
-		return NewLateError(r.round.Round)
-	case hasPassed:
-		return ErrPastOwnDeadline
-	case r.getTimeToDeadline() == 0:
-		return ErrPastReportedDeadline
+	case r.isClosed() || r.round.consensus != nil && r.getTimeToDeadline() == 0:
+		// A light node emits no deadline event, so its header can count after its own deadline.
+		return NewLateError(number)
 	}
 	return nil
 }
 
 // Publish signs the header of the own payload that key opens, which must be durable, and starts to deliver both.
-// It refuses on no estimate.
+// GetPublicationOutcome says whether it is timely.
 func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key) (certificate.Header, error) {
-	if err := r.CheckPublication(now, number); err != nil && !NeedsDeadlineQuery(err) {
+	if err := r.CheckPublication(now, number); err != nil {
 		return certificate.Header{}, err
 	}
 	header, isSigned := r.signer.SignHeader(key.PayloadHash)
@@ -109,7 +87,37 @@ func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key) (
 	r.emit(Event{Kind: EventPublish, Round: number, Header: &header})
 	r.releaseHeader(header)
 	r.ReleasePayload(now, number, key)
+	if r.confirmHeader(); !r.round.isHeaderConfirmed {
+		r.catchUp.RequestSamples(now)
+	}
 	return header, nil
+}
+
+// confirmHeader checks whether the own header, which has been sent, is timely or has enough time to spread.
+func (r *Replica) confirmHeader() {
+	round := r.round
+	if round == nil || round.isHeaderConfirmed || round.permission == signer.PermitNothing || r.signer.GetOwnHeader() == nil {
+		return
+	}
+	isTimely := round.consensus != nil && round.consensus.Timely().Has(int(r.roster.Self))
+	round.isHeaderConfirmed = isTimely || r.catchUp.IsBeforeDeadline(r.now, timing.New(round.Config).ConfirmationMargin())
+}
+
+// GetPublicationOutcome returns the answer to the trainer whose update of round number is signed: nil if the update is
+// timely, or will be if the node stays connected, and ErrLate if the certified table lacks it. isKnown is false until
+// either holds.
+func (r *Replica) GetPublicationOutcome(number uint64) (isKnown bool, err error) {
+	if number > r.head.DecidedRound() {
+		return r.round != nil && r.round.Round == number && r.round.isHeaderConfirmed, nil
+	}
+	decision, err := r.storage.GetDecision(number)
+	if err != nil {
+		return true, fmt.Errorf("read the decision of round %d: %w", number, err)
+	}
+	if self := int(r.roster.Self); self >= len(decision.Table) || decision.Table[self].Kind == certificate.Missing {
+		return true, NewLateError(number)
+	}
+	return true, nil
 }
 
 // ReleasePayload distributes a durable own payload, if the payloads of round number are open.
@@ -134,9 +142,3 @@ func (r *Replica) SendHeader(now time.Duration, header certificate.Header, fullN
 		r.ready.Send(receiver.id, machine.ChannelNode, nodepb.Encode(&nodepb.Message{Header: header.Append(nil)}))
 	}
 }
-
-// QueryDeadline asks full nodes whether the open round still takes headers. The result is Ready.DeadlineAnswer.
-func (r *Replica) QueryDeadline(now time.Duration) { r.catchUp.QueryDeadline(now) }
-
-// GetDeadline returns the node's own deadline of the round that it opened last.
-func (r *Replica) GetDeadline() (at time.Duration, isRunning bool) { return r.timer.GetDeadline() }

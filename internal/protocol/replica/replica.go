@@ -64,9 +64,7 @@ type Ready struct {
 	FinishedHeaders [][]certificate.Header
 	// Conflict is set once, for the first proof of another history.
 	Conflict *catchup.Conflict
-	// DeadlineAnswer, if not 0, is the result of QueryDeadline.
-	DeadlineAnswer catchup.DeadlineAnswer
-	Events         []Event
+	Events   []Event
 }
 
 // Replica lives as long as its process. It is not safe for concurrent use.
@@ -92,7 +90,9 @@ type Replica struct {
 	// model is the newest certified model that the node has held, or nil.
 	model  *aggregation.Model
 	roster roster
-	timer  deadlineTimer
+	// closing is that of the last round that the node has seen close, and lastDeadline the last value of round.deadline.
+	closing      closing
+	lastDeadline machine.Deadline
 	// round is the open round, or nil. draining is its predecessor while that still forwards gossip.
 	round, draining *round
 	links           links
@@ -143,6 +143,7 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	r.advanceAggregation()
 	r.advanceDispersal()
 	r.advanceRounds()
+	r.confirmHeader()
 	r.releaseNeighborRequests()
 
 	messages := r.returned.Messages
@@ -169,7 +170,7 @@ func (r *Replica) NextTick() time.Duration {
 		}
 	}
 	if r.round != nil && r.round.state == stateOpen {
-		next.Merge(r.timer.GetDeadline())
+		next.Merge(r.round.deadline.Get())
 	}
 	at, _ := next.Get()
 	return at

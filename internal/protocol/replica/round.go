@@ -45,6 +45,10 @@ type round struct {
 	wal           WAL
 
 	state roundState
+	// deadline is unset until the timer of round 1 starts.
+	deadline machine.Deadline
+	// isHeaderConfirmed says that the own header is timely, or will be if the node stays connected.
+	isHeaderConfirmed bool
 	// progressAt is when the deadline passed, the chain last grew, or draining began.
 	progressAt time.Duration
 	permission signer.Permission
@@ -117,29 +121,13 @@ func (r *Replica) openRound() {
 	}
 	r.signer.OpenRound(signerRound)
 	r.catchUp.OpenRound(r.now)
-	r.timer.OpenRound(r.now, round.Round, timing.New(round.Config))
-	r.timer.SetReports(r.catchUp.ListDeadlineReports())
-	r.applyDeadline()
+	r.startTimer()
 	r.logger.Info("round opened", "round", round.Round, "base_model", round.baseModelHash.Short())
 	r.emit(Event{Kind: EventOpen, Round: round.Round})
 	if r.head.Decision != nil {
 		r.applyDecision(*r.head.Decision)
 	}
 	r.submitApprovedChange()
-}
-
-// applyDeadline gives the own deadline to consensus and to the neighbours, if the timer runs.
-func (r *Replica) applyDeadline() {
-	deadline, isRunning := r.timer.GetDeadline()
-	if !isRunning {
-		return
-	}
-	if r.round.state == stateOpen {
-		r.catchUp.SetDeadline(r.now, deadline)
-	}
-	if r.round.consensus != nil {
-		r.round.modifyConsensus().SetDeadline(deadline)
-	}
 }
 
 // enterState moves the open round forward to state, unless it has reached it.
@@ -150,8 +138,11 @@ func (r *Replica) enterState(state roundState) {
 	}
 	if round.state == stateOpen {
 		round.progressAt, r.isChanged = r.now, true
-		r.catchUp.SetDeadline(r.now, r.now)
-		deadline, _ := r.timer.GetDeadline()
+		// With f false samples, "no time left" from a node that has all headers could end the round before the last one has spread.
+		if round.consensus == nil || !round.consensus.HasAllHeaders() {
+			r.catchUp.MarkDeadlinePassed()
+		}
+		deadline, _ := round.deadline.Get()
 		r.emit(Event{Kind: EventDeadline, Round: round.Round, TimeLeft: max(deadline-r.now, 0)})
 	}
 	if round.state = state; state == stateCut {
@@ -159,16 +150,10 @@ func (r *Replica) enterState(state roundState) {
 	}
 }
 
-// observeClosing takes a quorum's signatures that the open round is closed.
-func (r *Replica) observeClosing() {
-	r.enterState(stateDeadline)
-	r.timer.ObserveClosing(r.now - timing.New(r.round.Config).HeaderSpread())
-}
-
 // applyDecision gives the open round its durable, certified decision.
 func (r *Replica) applyDecision(decision certificate.Decision) {
 	r.enterState(stateDecided)
-	r.timer.ObserveDecision(r.now)
+	r.observeClosing()
 	r.updateTransfer((*dispersal.Round).MarkDecided)
 	r.round.isLastAsMember = !catchup.FindRole(decision.NextConfig(r.round.Config), r.options.Key.Public()).IsMember
 	if round := r.round; round.consensus != nil && round.consensus.Decision() == nil {
@@ -179,7 +164,7 @@ func (r *Replica) applyDecision(decision certificate.Decision) {
 }
 
 func (r *Replica) advanceRounds() {
-	if deadline, isRunning := r.timer.GetDeadline(); r.round != nil && isRunning && r.now >= deadline {
+	if r.round != nil && r.round.deadline.IsDue(r.now) {
 		r.enterState(stateDeadline)
 	}
 	for _, round := range [...]*round{r.draining, r.round} {

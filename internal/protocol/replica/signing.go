@@ -94,17 +94,6 @@ func (r *Replica) releaseHeader(header certificate.Header) {
 	}
 }
 
-// getTimeToDeadline returns the round period until the timer of round 1 starts.
-func (r *Replica) getTimeToDeadline() time.Duration {
-	if r.round.state > stateOpen {
-		return 0
-	}
-	if deadline, isRunning := r.timer.EstimateDeadline(); isRunning {
-		return max(deadline-r.now, 0)
-	}
-	return r.round.Config.Settings.Period()
-}
-
 // HandleRegistrySaved takes the result of storing Ready.Registry.
 func (r *Replica) HandleRegistrySaved(now time.Duration, err error) {
 	r.signer.HandleRegistrySaved(now, err)

@@ -19,7 +19,7 @@ const (
 	MaintenanceInterval = 500 * time.Millisecond
 	// CertificateRequestTimeout is when a request for certificates goes to the next neighbour.
 	CertificateRequestTimeout = time.Second
-	// PollInterval spaces the calls for certificates by a node that its neighbours do not serve.
+	// PollInterval spaces a node's samples of its neighbours' deadlines, and its calls for certificates that they do not supply.
 	PollInterval = time.Second
 	// PullTimeout is when such a node turns to another source, so that a slow one cannot hold it.
 	PullTimeout = 3 * time.Second
@@ -31,8 +31,8 @@ const (
 	UplinkTimeout = 2 * time.Second
 	// IsolationTimeout is how long a node stays current without a neighbour.
 	IsolationTimeout = 3 * time.Second
-	// DeadlineQueryTimeout bounds a light node's check of its deadline with random full nodes.
-	DeadlineQueryTimeout = 2 * time.Second
+	// MaxSampleAge is how long a peer's answer about its deadline can confirm that an update is timely.
+	MaxSampleAge = 2 * time.Second
 	// ConfirmationTimeout bounds a confirmation that a client has asked for.
 	ConfirmationTimeout = 20 * time.Second
 )
@@ -46,6 +46,9 @@ const (
 	// RegistrySaveInterval spaces the writes of the registered sessions.
 	RegistrySaveInterval = 250 * time.Millisecond
 )
+
+// ClockTolerance is by how much a sample may precede a node's deadline before the node asks all full nodes: 1.7 s.
+func (s Schedule) ClockTolerance() time.Duration { return min(2*s.Dissemination(), s.PublishMargin()) }
 
 // UplinkRotation is the interval at which a light node without a new certificate replaces an uplink: 30 s.
 func (s Schedule) UplinkRotation() time.Duration { return max(s.Period/4, UplinkTimeout) }

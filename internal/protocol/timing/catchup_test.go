@@ -6,7 +6,8 @@ func TestCatchUpAndSignerTimersAreOrdered(t *testing.T) {
 	checkInequalities(t, func(s Schedule) []inequality {
 		return []inequality{
 			{"a slow call is replaced before it fails", SlowCallAge, CallTimeout},
-			{"a deadline query outlasts one slow call", SlowCallAge, DeadlineQueryTimeout},
+			{"a prompt sample is recent on arrival", SlowCallAge, MaxSampleAge},
+			{"an uplink that answers is not taken for frozen", PollInterval + MaintenanceInterval, UplinkTimeout},
 			{"a confirmation outlasts one failed call", CallTimeout + MaxQueryRetry, ConfirmationTimeout},
 			{"dead uplinks are replaced before the node counts as isolated", UplinkTimeout + MaintenanceInterval, IsolationTimeout},
 			{"a key proof is polled within the key check", KeyProofTimeout + MaxQueryRetry, KeyCheckTimeout},

@@ -20,9 +20,8 @@ const (
 	minLeaderCount = 3
 )
 
-// HeaderSpread is the time from a node's deadline to its deadline event: 1.25 s. It lets a header that is published
-// just before the deadline spread. It is also the longest time after the last honest deadline at which a faulty lab
-// can publish an update that counts, but 200 ms lost honest updates (journal/closing.md).
+// HeaderSpread is the time that a header needs to reach the full nodes' deadline events on loaded hosts: 1.25 s. The
+// advice to trainers includes it, and the grace period starts that long before the deadline (journal/closing.md).
 func (s Schedule) HeaderSpread() time.Duration {
 	return min(s.Dissemination()+400*time.Millisecond, s.Period/16)
 }

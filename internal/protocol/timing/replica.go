@@ -15,8 +15,5 @@ func (s Schedule) FirstHandoverTurn() time.Duration { return max(s.Period, 10*ti
 // MinTrainingTime is the least time from a round's opening to its deadline: 60 s.
 func (s Schedule) MinTrainingTime() time.Duration { return s.Period / 2 }
 
-// ClosingTolerance is how long after its own deadline a connected node learns that the round has closed: 3.4 s.
-func (s Schedule) ClosingTolerance() time.Duration { return 4 * s.Dissemination() }
-
-// MinObservationTime is the time for which a node must have seen a round open to know that it has not joined after the closing: 30 s.
-func (s Schedule) MinObservationTime() time.Duration { return s.MinTrainingTime() / 2 }
+// ConfirmationMargin is the time before its deadline from which a node confirms an update only once it is timely: 2.95 s.
+func (s Schedule) ConfirmationMargin() time.Duration { return s.HeaderSpread() + s.ClockTolerance() }

@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"math"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -78,6 +79,7 @@ func (f *Factory) IsLyingToJoiners() bool {
 }
 
 // alterProgress makes false_deadline claim that the first undecided round has no time left, also before it opens.
+// In even rounds it tells odd callers instead that the whole period is left, to keep a late deadline late.
 // lie_to_joiner claims an invented round, or else none.
 func (f *Factory) alterProgress(progress *nodepb.Progress, inventsRound bool) {
 	if progress == nil {
@@ -85,6 +87,9 @@ func (f *Factory) alterProgress(progress *nodepb.Progress, inventsRound bool) {
 	}
 	if f.StartAttack(f.getCurrentRound(), scenario.AdversaryFalseDeadline) != nil {
 		progress.OpenRound, progress.DeadlineMilliseconds = progress.DecidedRound+1, new(uint32(0))
+		if progress.OpenRound%2 == 0 && !inventsRound {
+			*progress.DeadlineMilliseconds = math.MaxUint32
+		}
 	}
 	if f.IsLyingToJoiners() {
 		progress.CertifiedRound, progress.DecidedRound = 0, 0

@@ -1,0 +1,187 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+// roundClock holds the deadline of round Head.CertifiedRound+1, and lowers it to that of the other full nodes.
+//
+// A sample is a full node's reply to any call, with the time R that is left to its deadline. That deadline is between
+// sent+R and received+R. The own deadline only decreases, to the (f+1)-th smallest received+R. One of those samples is
+// honest and a delay only increases it, so no deadline precedes the earliest honest one. See journal/round-clock.md.
+type roundClock struct {
+	role     Role
+	deadline machine.Deadline
+	// hasNewSample says that an upper bound has decreased since updateClock.
+	hasNewSample bool
+	// upperBounds holds each full node's smallest received+R, by creator index, and earliestBound the smallest of all.
+	upperBounds   []machine.Deadline
+	earliestBound machine.Deadline
+	// recentSamples holds those of the last timing.MaxSampleAge, and possibly older ones.
+	recentSamples []sample
+	// promptPeers have given a sample within timing.SlowCallAge.
+	promptPeers map[genesis.Participant]bool
+	// hasPassed says that the node reports no time left, although deadline may be ahead.
+	hasPassed bool
+
+	// isGuess says that deadline does not derive from the previous round's closing, so that it needs a quorum's samples.
+	isGuess bool
+	// query asks all full nodes for samples. It starts at most once per round.
+	query *query
+	// nextSample is when the next neighbour is asked.
+	nextSample time.Duration
+}
+
+type sample struct{ sentAt, remaining time.Duration }
+
+func (s sample) isRecent(now time.Duration) bool { return now-s.sentAt < timing.MaxSampleAge }
+
+func (m *Machine) resetClock() {
+	m.clock.query.Cancel()
+	m.clock = roundClock{
+		role: FindRole(m.head.Config, m.options.Key), nextSample: m.now,
+		upperBounds: make([]machine.Deadline, len(m.head.Config.FullNodes)), promptPeers: map[genesis.Participant]bool{},
+	}
+}
+
+// SetDeadline lowers the deadline of the open round to at. isGuess says that the node has not seen the previous round close.
+func (m *Machine) SetDeadline(now, at time.Duration, isGuess bool) {
+	if m.advance(now); m.round.number > m.head.CertifiedRound {
+		c := &m.clock
+		// The announcement makes light nodes without a deadline ask for a sample.
+		m.neighborhood.isProgressChanged = m.neighborhood.isProgressChanged || !c.deadline.IsSet()
+		c.deadline.Arm(at)
+		c.isGuess = c.isGuess || isGuess
+	}
+}
+
+// MarkDeadlinePassed makes the node report that the open round has no time left.
+func (m *Machine) MarkDeadlinePassed() {
+	m.clock.hasPassed = m.clock.hasPassed || m.round.number > m.head.CertifiedRound
+}
+
+// GetDeadline returns the deadline of the open round. It is unset until the timer starts, and once the round is certified.
+func (m *Machine) GetDeadline() machine.Deadline {
+	if m.round.number <= m.head.CertifiedRound {
+		return machine.Deadline{}
+	}
+	return m.clock.deadline
+}
+
+// IsBeforeDeadline reports whether the own deadline and a recent sample confirm that the network's deadline is more than
+// margin away. It assumes that the node has sampled one honest neighbour in this round.
+func (m *Machine) IsBeforeDeadline(now, margin time.Duration) bool {
+	c := &m.clock
+	isConfirmed := slices.ContainsFunc(c.recentSamples, func(s sample) bool { return s.isRecent(now) && now+margin < s.sentAt+s.remaining })
+	isQueryDue := c.query == nil && m.needsClockQuery()
+	return isConfirmed && c.deadline.IsSet() && !c.deadline.IsDue(now+margin) && !c.hasPassed && !c.query.IsActive() && !isQueryDue
+}
+
+// buildTimedProgress returns the progress for a reply. Only there can the receiver bound the age of the time left.
+func (m *Machine) buildTimedProgress() *nodepb.Progress {
+	progress := m.buildProgress()
+	if deadline, isSet := m.GetDeadline().Get(); m.clock.hasPassed {
+		progress.DeadlineMilliseconds = new(uint32(0))
+	} else if isSet {
+		progress.DeadlineMilliseconds = new(uint32((max(deadline-m.now, 0) + time.Millisecond - 1).Milliseconds()))
+	}
+	return progress
+}
+
+// recordSample takes the reply to a call that was sent at sentAt.
+func (m *Machine) recordSample(reply *Input, sentAt time.Duration) {
+	c, progress := &m.clock, reply.progress
+	creator, isFull := m.head.Config.CreatorIndex(reply.Peer)
+	if !isFull || reply.isForeign || progress.GetOpenRound() != m.head.CertifiedRound+1 || progress.DeadlineMilliseconds == nil {
+		return
+	}
+	remaining := min(time.Duration(*progress.DeadlineMilliseconds)*time.Millisecond, m.head.Config.Settings.Period())
+	c.recentSamples = append(slices.DeleteFunc(c.recentSamples, func(s sample) bool { return !s.isRecent(m.now) }), sample{sentAt, remaining})
+	c.hasNewSample = c.hasNewSample || !c.upperBounds[creator].IsDue(m.now+remaining)
+	c.upperBounds[creator].Arm(m.now + remaining)
+	c.earliestBound.Arm(m.now + remaining)
+	if reply.isPromptSample = m.now-sentAt < timing.SlowCallAge; reply.isPromptSample {
+		c.promptPeers[reply.Peer] = true
+	}
+}
+
+// lowerDeadline applies the (f+1)-th smallest upper bound.
+func (c *roundClock) lowerDeadline(faultBound int) {
+	var earlier []time.Duration
+	for _, bound := range c.upperBounds {
+		if at, isSet := bound.Get(); isSet && !c.deadline.IsDue(at) {
+			earlier = append(earlier, at)
+		}
+	}
+	if len(earlier) > faultBound {
+		slices.Sort(earlier)
+		c.deadline.Arm(earlier[faultBound])
+	}
+}
+
+func (m *Machine) updateClock() {
+	c, role := &m.clock, m.clock.role
+	if machine.Take(&c.hasNewSample) {
+		c.lowerDeadline(role.Config.FaultBound())
+	}
+	isOver := c.hasPassed || c.deadline.IsDue(m.now) || m.head.Decision != nil
+	// A light node also needs to know whether its uplinks answer while it waits for the certificates.
+	if role.IsMember && role.Config.Settings.State != genesis.Ended && !(isOver && role.IsFull) && m.now >= c.nextSample {
+		c.nextSample = m.now + timing.PollInterval
+		m.sampleNeighbors(1)
+	}
+	// The confirmation of a starting node supplies samples.
+	isStarting := m.currency.state == StateConfirming && !m.currency.hasBeenCurrent
+	if isOver {
+		c.query.Cancel()
+	} else if c.query == nil && m.round.number > m.head.CertifiedRound && !isStarting && m.needsClockQuery() {
+		c.query = m.queries.Start(&query{
+			Peers: role.OrderPeers(), Required: role.GetQuorumSize(), BuildRequest: encodeProgressRequest,
+			Accept: func(_ genesis.Participant, reply *Input) bool { return reply != nil && reply.isPromptSample },
+		})
+	}
+	if m.currency.state != StateCurrent {
+		m.currency.wasInterrupted = true
+	} else if m.round.number > m.head.CertifiedRound && !c.query.IsActive() {
+		m.currency.wasInterrupted = false
+	}
+}
+
+// needsClockQuery reports whether the deadline may be late. A full node starts the timer of round 1 by itself.
+func (m *Machine) needsClockQuery() bool {
+	c := &m.clock
+	earliest, hasSample := c.earliestBound.Get()
+	if !c.deadline.IsSet() {
+		return hasSample && !c.role.IsFull
+	}
+	isContradicted := hasSample && !c.deadline.IsDue(earliest+m.getSchedule().ClockTolerance())
+	return isContradicted || c.isGuess && len(c.promptPeers) < c.role.GetQuorumSize()
+}
+
+// sampleNeighbors calls the count neighbours that were called least recently, of those without a call in flight.
+func (m *Machine) sampleNeighbors(count int) {
+	idle := slices.DeleteFunc(slices.Clone(m.neighborhood.sources), func(s *source) bool { return s.sample.IsActive() })
+	slices.SortStableFunc(idle, func(a, b *source) int { return cmp.Compare(a.sampleTime, b.sampleTime) })
+	for _, s := range idle[:min(count, len(idle))] {
+		s.sample, s.sampleTime = m.callOnce(s.id, encodeProgressRequest(), func(reply *Input) {
+			if reply != nil {
+				m.neighborhood.replyTime = m.now
+			}
+		}), m.now
+	}
+}
+
+// RequestSamples asks as many neighbours at once as a light node has, for IsBeforeDeadline.
+func (m *Machine) RequestSamples(now time.Duration) {
+	m.advance(now)
+	m.sampleNeighbors(uplinkCount)
+}
+
+func encodeProgressRequest() []byte { return encodeCertificateRequest(nil, 0) }

@@ -1,0 +1,155 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+const (
+	networkDeadline = time.Minute
+	lateDeadline    = 100 * time.Second
+)
+
+// newClockCluster returns 10 current full nodes in round 2 without a deadline, and the light node with uplinks 0 to 2.
+func newClockCluster(t *testing.T) (c *cluster, light *testNode) {
+	c = newCluster(t, 10)
+	c.certifyRound(c.nodes, missing)
+	light = c.nodes[10]
+	for _, uplink := range c.nodes[:3] {
+		c.connectNodes(light, uplink)
+	}
+	c.runFor(time.Second)
+	return c, light
+}
+
+// setDeadlines gives the first f full nodes firstDeadline, and the others networkDeadline.
+func (c *cluster) setDeadlines(firstDeadline time.Duration) {
+	for index, n := range c.nodes[:10] {
+		if index < c.Config.FaultBound() {
+			n.SetDeadline(c.now, firstDeadline, false)
+		} else {
+			n.SetDeadline(c.now, networkDeadline, false)
+		}
+	}
+}
+
+func TestDeadlineFollowsTheSamples(t *testing.T) {
+	for name, test := range map[string]struct {
+		uplinkDeadline, ownDeadline, expected time.Duration
+		isGuess                               bool
+	}{
+		"one earlier sample starts the query":       {networkDeadline, lateDeadline, networkDeadline, false},
+		"a start asks although the uplinks agree":   {lateDeadline, lateDeadline, networkDeadline, true},
+		"f nodes without time left move nothing":    {0, networkDeadline, networkDeadline, false},
+		"f nodes without time left cannot overrule": {0, lateDeadline, networkDeadline, false},
+		"later samples never raise the deadline":    {lateDeadline, 50 * time.Second, 50 * time.Second, true},
+	} {
+		c, light := newClockCluster(t)
+		c.setDeadlines(test.uplinkDeadline)
+		light.SetDeadline(c.now, test.ownDeadline, test.isGuess)
+		if c.runFor(2 * time.Second); light.GetDeadline() != machine.At(test.expected) {
+			t.Errorf("%s: the deadline is %v, expected %v", name, light.GetDeadline(), test.expected)
+		}
+	}
+}
+
+func TestFalseSamplesCauseOneQueryPerRound(t *testing.T) {
+	c, light := newClockCluster(t)
+	c.setDeadlines(0)
+	light.SetDeadline(c.now, networkDeadline, false)
+	light.callCount = 0
+	const sampleCount = 30
+	for range sampleCount * 20 {
+		if c.runFor(50 * time.Millisecond); !light.IsCurrent(1) {
+			t.Fatalf("the node is not current at %v: %s", c.now, light.ExplainState())
+		}
+	}
+	if limit := sampleCount + len(c.Config.FullNodes); light.callCount > limit {
+		t.Errorf("the node made %d calls, expected at most %d", light.callCount, limit)
+	}
+}
+
+func TestPushedTimeMovesNothing(t *testing.T) {
+	c, light := newClockCluster(t)
+	c.setDeadlines(networkDeadline)
+	light.SetDeadline(c.now, networkDeadline, false)
+	for _, n := range c.nodes[:10] {
+		c.connectNodes(light, n)
+		light.Receive(c.now, &Input{Peer: n.id, progress: &nodepb.Progress{OpenRound: 2, DeadlineMilliseconds: new(uint32(0))}})
+	}
+	if c.runFor(time.Second); light.GetDeadline() != machine.At(networkDeadline) {
+		t.Errorf("the deadline is %v, expected %v", light.GetDeadline(), networkDeadline)
+	}
+}
+
+func TestSamplesOfAnotherRoundMoveNothing(t *testing.T) {
+	c, light := newClockCluster(t)
+	c.setDeadlines(networkDeadline)
+	c.certifyRound(c.nodes[10:], missing)
+	light.SetDeadline(c.now, lateDeadline, true)
+	if c.runFor(2 * time.Second); light.GetDeadline() != machine.At(lateDeadline) {
+		t.Errorf("the deadline of round 3 is %v after samples of round 2, expected %v", light.GetDeadline(), lateDeadline)
+	}
+}
+
+func TestUpdateIsConfirmedOnlyWithARecentSampleAndNoOpenQuery(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare  func(c *cluster, light *testNode)
+		margin   time.Duration
+		expected bool
+	}{
+		"connected":             {func(*cluster, *testNode) {}, time.Second, true},
+		"within the margin":     {func(*cluster, *testNode) {}, networkDeadline - 3*time.Second, false},
+		"the own deadline only": {func(c *cluster, light *testNode) { light.SetDeadline(c.now, 6*time.Second, false) }, time.Second, false},
+		"cut off":               {func(_ *cluster, light *testNode) { light.side = 1 }, time.Second, false},
+		"a minority contradicts": {func(c *cluster, light *testNode) {
+			c.splitAt(3)
+			light.side = 0
+			c.nodes[0].MarkDeadlinePassed()
+		}, time.Second, false},
+	} {
+		c, light := newClockCluster(t)
+		c.setDeadlines(networkDeadline)
+		light.SetDeadline(c.now, networkDeadline, false)
+		c.runFor(time.Second)
+		test.prepare(c, light)
+		if c.runFor(timing.MaxSampleAge + 2*timing.PollInterval); light.IsBeforeDeadline(c.now, test.margin) != test.expected {
+			t.Errorf("%s: IsBeforeDeadline(%v, %v) = %v", name, c.now, test.margin, !test.expected)
+		}
+	}
+}
+
+func TestSuspendedNodeIsCurrentOnlyWithTheNetworksDeadline(t *testing.T) {
+	c := newCluster(t, 40)
+	c.certifyRound(c.nodes, missing)
+	n := c.nodes[0]
+	c.connectNodes(n, c.nodes[1])
+	c.runFor(time.Second)
+	n.SetDeadline(c.now, lateDeadline, false)
+	for _, other := range c.nodes[1:] {
+		other.SetDeadline(c.now, networkDeadline, false)
+	}
+	c.splitAt(maxSampleSize + 1)
+	c.now += 10 * time.Second
+	if c.runFor(5 * time.Second); n.GetState() != StateCurrent || n.IsCurrent(1) {
+		t.Fatalf("in state %d with the deadline %v, IsCurrent is %v", n.GetState(), n.GetDeadline(), n.IsCurrent(1))
+	}
+	c.heal()
+	if c.runFor(2 * time.Second); !n.IsCurrent(1) || n.GetDeadline() != machine.At(networkDeadline) {
+		t.Errorf("after the healing the deadline is %v: %s", n.GetDeadline(), n.ExplainState())
+	}
+}
+
+func TestLightNodeWithFrozenUplinksPollsForCertificates(t *testing.T) {
+	c, light := newClockCluster(t)
+	c.splitAt(3)
+	c.runFor(timing.UplinkTimeout + time.Second)
+	c.certifyRound(c.nodes[3:10], missing)
+	if c.runFor(2 * time.Second); light.head.CertifiedRound != 2 {
+		t.Errorf("the light node has round %d, expected 2", light.head.CertifiedRound)
+	}
+}
