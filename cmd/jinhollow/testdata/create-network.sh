@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Usage: create-network-0.2.0.sh BINARY OUTPUT.tar.xz
+# Usage: create-network.sh BINARY OUTPUT.tar.xz
 #
-# Runs a network with the binary of release 0.2.0, pauses it, and archives the node directories with
+# Runs a network with the binary of release 0.2.0 or 0.3.0, pauses it, and archives the node directories with
 # what the nodes reported. Labs 0 to 3 are founding full nodes. Lab 4 is banned, 5 is removed, 6 is a
-# light node and 7 an added full node. Lab 3 is killed before the pause.
+# light node and 7 an added full node. Lab 3 is killed before the pause. Release 0.3.0 also rolls back to round 8.
 set -euo pipefail
 binary=$(realpath "$1")
 output=$(realpath "$2")
@@ -51,11 +51,16 @@ download '/v1/models/11?wait=60s' >/dev/null
 run_command 0 model pin 8
 run_command 0 model export --round 8 -o expected/pinned.safetensors
 run_command 0 model export --round 8 --checkpoint -o expected/pinned.checkpoint
+if [[ $("$binary" model --help) == *rollback* ]]; then
+  for lab in 0 1 2 7; do run_command "$lab" model rollback 8; done
+  wait_until_matches '^0 pending' 0 roster proposals
+fi
 wait_until_matches '"published": true' 3 status --json
 kill -KILL "${node_ids[3]}"
 
 # The pause follows a trained round that has no checkpoint, so a start must apply stored aggregates.
-download '/v1/models/12?wait=60s' >/dev/null
+open_round=$(run_command 0 status --json | sed -n 's/.*"round": \([0-9]*\).*/\1/p' | head -n 1)
+download "/v1/models/$open_round?wait=60s" >/dev/null
 for lab in 0 1 2 7; do run_command "$lab" roster propose --set state=paused; done
 wait_until_matches 'state: paused' 0 roster show
 last_round=$(run_command 0 status --json | sed -n 's/.*"finalized_round": \([0-9]*\).*/\1/p')
