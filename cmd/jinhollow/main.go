@@ -66,11 +66,15 @@ func newSignalContext() (context.Context, error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, func() {
 		stop()
-		time.Sleep(shutdownTimeout)
-		fmt.Fprintf(os.Stderr, "jinhollow: the command did not stop within %s of the signal\n", shutdownTimeout)
-		os.Exit(exitFailure)
+		exitAfterShutdownTimeout()
 	})
 	return ctx, nil
+}
+
+func exitAfterShutdownTimeout() {
+	time.Sleep(shutdownTimeout)
+	fmt.Fprintf(os.Stderr, "jinhollow: the command did not stop within %s\n", shutdownTimeout)
+	os.Exit(exitFailure)
 }
 
 func runCommand(args []string) error {

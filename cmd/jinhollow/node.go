@@ -4,6 +4,7 @@ import (
 	"context"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,9 +22,12 @@ type nodeCommand struct {
 	Config       string `short:"c" env:"JINHOLLOW_CONFIG" default:"node.toml" placeholder:"FILE" help:"The node.toml that init wrote (default: ${default})."`
 	Restored     bool   `xor:"recovery" help:"The data directory comes from a backup: abstain from signing as after a lost disk."`
 	ForceSigning bool   `xor:"recovery" help:"End the abstention after a lost disk. Use it only if a third or more of the full nodes lost theirs: the node may contradict its earlier signatures."`
+
+	StopTimeout time.Duration `default:"3m" placeholder:"DURATION" help:"After SIGINT or SIGTERM, the longest time for which the node first delivers the update that it has acknowledged (default: ${default}). A second signal stops it at once."`
 }
 
-func (c *nodeCommand) Run(ctx context.Context) error {
+func (c *nodeCommand) Run() error {
+	firstSignal, secondSignal := newStopContexts()
 	signal.Ignore(syscall.SIGHUP) // A closed terminal or a log rotation must not stop the node.
 	config, err := node.LoadConfigFile(c.Config)
 	if err != nil {
@@ -60,6 +64,9 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	}
 	options.Logger.Info("API listening", "url", getLocalAPIURL(config))
 
+	// The API serves the trainer until the node has drained.
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return api.NewServer(running, token).Serve(ctx, apiListener) })
 	group.Go(func() error { return peers.followRoster(ctx, running) })
@@ -67,7 +74,11 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		select {
 		case <-running.Done():
 		case <-ctx.Done():
+		case <-firstSignal.Done():
+			running.Drain(secondSignal, c.StopTimeout)
+			go exitAfterShutdownTimeout()
 		}
+		cancel()
 		return running.Close()
 	})
 	return group.Wait()

@@ -41,6 +41,7 @@ type Node struct {
 	wakeups     chan struct{}
 	snapshot    atomic.Pointer[snapshot]
 	publishSlot *semaphore.Weighted
+	isDraining  atomic.Bool
 }
 
 // Start restores the node from its data directory and joins the network.

@@ -89,6 +89,9 @@ func (n *Node) checkPublication(ctx context.Context, number uint64) (*certificat
 		if header := l.replica.GetOwnHeader(); header != nil && header.Round == number {
 			return header, nil
 		}
+		if n.isDraining.Load() {
+			return nil, fmt.Errorf("%w: the node is stopping", ErrNotSigning)
+		}
 		return nil, l.replica.CheckPublication(n.now(), number)
 	})
 	if err == nil {

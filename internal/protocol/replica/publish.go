@@ -93,14 +93,14 @@ func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key) (
 	return header, nil
 }
 
-// confirmHeader checks whether the own header, which has been sent, is timely or has enough time to spread.
+// confirmHeader checks whether the own header, which has been sent, has enough time to spread. That the node's own DAG
+// finds it timely would not suffice: faulty nodes can hide their deadline events from the others.
 func (r *Replica) confirmHeader() {
 	round := r.round
 	if round == nil || round.isHeaderConfirmed || round.permission == signer.PermitNothing || r.signer.GetOwnHeader() == nil {
 		return
 	}
-	isTimely := round.consensus != nil && round.consensus.Timely().Has(int(r.roster.Self))
-	round.isHeaderConfirmed = isTimely || r.catchUp.IsBeforeDeadline(r.now, timing.New(round.Config).ConfirmationMargin())
+	round.isHeaderConfirmed = r.catchUp.IsBeforeDeadline(r.now, timing.New(round.Config).ConfirmationMargin())
 }
 
 // GetPublicationOutcome returns the answer to the trainer whose update of round number is signed: nil if the update is

@@ -15,5 +15,5 @@ func (s Schedule) FirstHandoverTurn() time.Duration { return max(s.Period, 10*ti
 // MinTrainingTime is the least time from a round's opening to its deadline: 60 s.
 func (s Schedule) MinTrainingTime() time.Duration { return s.Period / 2 }
 
-// ConfirmationMargin is the time before its deadline from which a node confirms an update only once it is timely: 2.95 s.
+// ConfirmationMargin is the time before its deadline from which a node confirms an update only by the certified table: 2.95 s.
 func (s Schedule) ConfirmationMargin() time.Duration { return s.HeaderSpread() + s.ClockTolerance() }

@@ -1,0 +1,25 @@
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+// newStopContexts returns a context that the first SIGINT or SIGTERM cancels, and one that the second cancels. A third
+// one terminates the process.
+func newStopContexts() (first, second context.Context) {
+	first, cancelFirst := context.WithCancel(context.Background())
+	second, cancelSecond := context.WithCancel(context.Background())
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() {
+		<-signals
+		cancelFirst()
+		<-signals
+		signal.Stop(signals)
+		cancelSecond()
+	}()
+	return first, second
+}

@@ -1,0 +1,94 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+)
+
+const drainTimeout = 3 * time.Minute
+
+func requireAccepted(t *testing.T, w *nodetest.Network, round uint64, lab *nodetest.Lab) {
+	t.Helper()
+	w.WaitForRound(round)
+	table := nodetest.Must(w.Labs[0].GetRound(round)).Decision.Table
+	if !slices.Contains(table.Accepted(), genesis.Participant(lab.Index)) {
+		t.Fatalf("round %d has %v for lab %d", round, table[lab.Index].Kind, lab.Index)
+	}
+}
+
+// Without Drain, the restart of 5 s would cover the closing and the wait for the key.
+func TestCleanRestartAfterTheAcknowledgementKeepsTheUpdate(t *testing.T) {
+	for name, test := range map[string]struct {
+		index                  int
+		period, beforeDeadline time.Duration
+		closesEarly            bool
+		maxDuration            time.Duration
+	}{
+		"full node at the deadline":  {3, 20 * time.Second, time.Second / 2, false, 5 * time.Second},
+		"light node at the deadline": {4, 20 * time.Second, time.Second / 2, false, 5 * time.Second},
+		"early closing":              {4, 2 * time.Minute, 100 * time.Second, true, 5 * time.Second},
+		"far deadline":               {4, 4 * time.Minute, 3 * time.Minute, false, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := nodetest.Options{Labs: 6, FullNodes: 4, Period: test.period, Timeout: 10 * time.Minute}
+			nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+				w.StartAll()
+				w.RunRound(1)
+				stopping := w.Labs[test.index]
+				for _, lab := range w.Labs[:5] {
+					lab.MustPublish(2)
+				}
+				w.Require(stopping.ConfirmUpdate(w.Context, 2))
+				time.Sleep(stopping.Status().TimeToDeadline - test.beforeDeadline)
+				if last := w.Labs[5]; test.closesEarly {
+					time.AfterFunc(time.Second/2, func() { _, _ = last.PublishVariant(2, 0) })
+				}
+				start := time.Now()
+				stopping.Drain(w.Context, drainTimeout)
+				if duration := time.Since(start); duration > test.maxDuration {
+					t.Errorf("Drain took %v, expected at most %v", duration, test.maxDuration)
+				}
+				stopping.Stop()
+				time.Sleep(5 * time.Second)
+				stopping.Start()
+				requireAccepted(t, w, 2, stopping)
+			})
+		})
+	}
+}
+
+func TestDrainRefusesUpdatesAndIsBounded(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 20 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		measureDrain := func(ctx context.Context, lab *nodetest.Lab) time.Duration {
+			start := time.Now()
+			lab.Drain(ctx, drainTimeout)
+			return time.Since(start)
+		}
+		w.Labs[0].MustPublish(1)
+		w.Labs[1].MustPublish(1)
+		if duration := measureDrain(w.Context, w.Labs[4]); duration > 0 {
+			t.Errorf("Drain took %v without an update", duration)
+		}
+		if _, err := w.Labs[4].PublishVariant(1, 0); !errors.Is(err, node.ErrNotSigning) {
+			t.Errorf("a draining node answers an update with %v, expected %v", err, node.ErrNotSigning)
+		}
+		secondSignal, cancel := context.WithTimeout(w.Context, time.Second)
+		defer cancel()
+		if duration := measureDrain(secondSignal, w.Labs[0]); duration != time.Second {
+			t.Errorf("Drain took %v with a context that ended after 1s", duration)
+		}
+		w.Labs[2].Stop()
+		w.Labs[3].Stop()
+		if duration := measureDrain(w.Context, w.Labs[1]); duration > 40*time.Second || w.Labs[1].Status().Phase != node.PhaseStalled {
+			t.Errorf("without a quorum Drain took %v, and ended in phase %s", duration, w.Labs[1].Status().Phase)
+		}
+	})
+}
