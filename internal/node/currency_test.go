@@ -57,10 +57,15 @@ func TestCutOffNodeRefusesAnUpdateOfADecidedRound(t *testing.T) {
 			heal := w.Partition(lab)
 			w.Require(w.Labs[0].WaitForDecision(w.Context, uint64(2+round)))
 			time.Sleep(8 * time.Second)
-			if _, err := lab.PublishVariant(uint64(2+round), 0); err == nil {
-				t.Errorf("the node takes an update of round %d", 2+round)
+			// A light node signs, and holds its answer until it has the table.
+			_, err := lab.PublishVariant(uint64(2+round), 0)
+			if err == nil {
+				time.AfterFunc(2*time.Second, heal)
+				err = lab.ConfirmUpdate(w.Context, uint64(2+round))
+			} else {
+				heal()
 			}
-			heal()
+			w.RequireErrorIs(err, node.ErrLate)
 		}
 	})
 }
