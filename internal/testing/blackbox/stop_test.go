@@ -1,0 +1,38 @@
+package blackbox
+
+import (
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// Labs 3 and 4 get SIGTERM after their 202, and are not started again. The round closes once the others have published.
+func TestFirstSignalDeliversTheUpdateAndSecondStopsAtOnce(t *testing.T) {
+	w, directory := newWorkload(t)
+	n := startNetwork(w, directory, 4, 2, "stripes=1", "round_period=1m")
+	publishUpdates := func(labs ...int) {
+		for _, lab := range labs {
+			w.waitUntil("status 202", func() bool {
+				return w.sendRequest(updatePath, updateID{lab, 1, 0}).statusCode == http.StatusAccepted
+			})
+		}
+	}
+	publishUpdates(3, 4, 5)
+	for _, p := range n.processes[3:6] {
+		p.isStopping.Store(true)
+		mustSucceed(t, p.Signal(syscall.SIGTERM))
+	}
+	time.Sleep(time.Second)
+	start := time.Now()
+	if n.processes[5].stopProcess(syscall.SIGINT); time.Since(start) > 20*time.Second {
+		t.Errorf("the node exited %v after the second signal", time.Since(start))
+	}
+	publishUpdates(0, 1, 2)
+	<-n.processes[3].exited
+	<-n.processes[4].exited
+	w.waitUntil("the model of round 1", func() bool { return w.getStatus(0).FinalizedRound >= 1 })
+	w.waitForDocument("round 1 with the updates of labs 3 and 4", 0, 1, func(document roundDocument) bool {
+		return document.Decisions[3].Reason == "" && document.Decisions[4].Reason == "" && document.Decisions[5].Reason != ""
+	})
+}
