@@ -38,6 +38,7 @@ type Factory struct {
 	EditSpec func(*byzantine.Spec)
 
 	store            catchup.Store
+	mutator          *mutator
 	settingsOnce     sync.Once
 	falseRefusalRate float64
 }
@@ -76,13 +77,19 @@ func (f *Factory) StartAttack(round uint64, kind string) *scenario.Adversary {
 
 // NewSigner implements replica.Factory.
 func (f *Factory) NewSigner(now time.Duration, options signer.Options) signer.Machine {
-	if f.HasKind(scenario.AdversaryTwin) || f.HasKind(SelfSigningKinds...) {
-		return NewSharedKeySigner(now, options)
+	var result signer.Machine
+	switch {
+	case f.HasKind(scenario.AdversaryTwin, scenario.AdversaryMutateMessages) || f.HasKind(SelfSigningKinds...):
+		result = NewSharedKeySigner(now, options)
+	case f.HasKind(scenario.AdversaryLieToJoiner):
+		result = falseRegistrar{signer.New(now, options), f}
+	default:
+		result = signer.New(now, options)
 	}
-	if f.HasKind(scenario.AdversaryLieToJoiner) {
-		return falseRegistrar{signer.New(now, options), f}
+	if m := f.getMutator(); m != nil {
+		result = mutatedSigner{result, m}
 	}
-	return signer.New(now, options)
+	return result
 }
 
 // NewCatchUp implements replica.Factory.
@@ -98,15 +105,22 @@ func (f *Factory) NewCatchUp(now time.Duration, options catchup.Options) replica
 	if f.HasKind(scenario.AdversaryRepeatMessages) {
 		result = &repeater{CatchUp: result, factory: f}
 	}
+	if m := f.getMutator(); m != nil {
+		result = mutatedCatchUp{result, m}
+	}
 	return result
 }
 
 // NewDispersal implements replica.Factory.
 func (f *Factory) NewDispersal(random *rand.Rand) dispersal.Protocol {
-	if !f.HasKind(TransferKinds...) {
-		return dispersal.New(random)
+	var result dispersal.Protocol = dispersal.New(random)
+	if f.HasKind(TransferKinds...) {
+		result = &Transfer{Protocol: result, factory: f}
 	}
-	return &Transfer{Protocol: dispersal.New(random), factory: f}
+	if m := f.getMutator(); m != nil {
+		result = mutatedDispersal{result, m}
+	}
+	return result
 }
 
 // NewGossip implements replica.Factory.
@@ -114,6 +128,8 @@ func (f *Factory) NewGossip(consensusOptions consensus.Options, options gossip.O
 	var protocol gossip.Protocol
 	if spec, isActive := f.findByzantineSpec(consensusOptions.Round); isActive {
 		protocol = byzantine.New(spec, consensusOptions, options)
+	} else if m := f.getMutator(); m != nil {
+		protocol = byzantine.NewEditor(m.alterDraft, consensusOptions, options)
 	} else {
 		protocol = gossip.New(consensusOptions, options)
 	}
@@ -122,6 +138,9 @@ func (f *Factory) NewGossip(consensusOptions consensus.Options, options gossip.O
 	}
 	if f.HasKind(scenario.AdversaryWrongModel) {
 		protocol = WrongModel{protocol, func() bool { return f.StartAttack(consensusOptions.Round, scenario.AdversaryWrongModel) != nil }}
+	}
+	if m := f.getMutator(); m != nil {
+		protocol = mutatedGossip{protocol, m}
 	}
 	return protocol
 }

@@ -15,7 +15,7 @@ var LabAdversaryKinds = []string{
 // FullNodeAdversaryKinds deviate from the protocol of a full node, and count against the fault bound f.
 var FullNodeAdversaryKinds = []string{
 	"silent", "endorse_all", "censor", "fork", "fork_bomb", "event_flood", "split_votes", "frame", "repeat_messages",
-	"wrong_model", "slow_serve", "fetch_only", "lie_to_joiner", "false_deadline", "twin",
+	"wrong_model", "slow_serve", "fetch_only", "lie_to_joiner", "false_deadline", "twin", "mutate_messages",
 }
 
 // Adversary makes Nodes misbehave in Rounds. Zero values select the kind's defaults.

@@ -21,5 +21,6 @@ const (
 	AdversaryLieToJoiner           = "lie_to_joiner"
 	AdversaryFalseDeadline         = "false_deadline"
 	AdversaryRepeatMessages        = "repeat_messages"
+	AdversaryMutateMessages        = "mutate_messages"
 	AdversaryTwin                  = "twin"
 )
