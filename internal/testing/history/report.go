@@ -45,6 +45,8 @@ type RoundReport struct {
 	DeadlineWaitSeconds float64 `json:"deadline_wait_seconds"`
 	// DeadlineSeconds is the time from the first opening of the round to the first expiry of a timer.
 	DeadlineSeconds float64 `json:"deadline_seconds"`
+	// DeadlineShiftSeconds is how much later the round closed than the period implies. It is negative for an early closing.
+	DeadlineShiftSeconds float64 `json:"deadline_shift_seconds"`
 
 	SyncSeconds               Distribution `json:"sync_seconds"`
 	FullSyncSeconds           Distribution `json:"full_sync_seconds"`
@@ -138,7 +140,7 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 	report := RoundReport{
 		Round: number, ValidationLoss: round.loss, Decisions: h.listDecisions(number),
 		TimelyHonestCount: account.countTimelyLabs(), TimelyHonestAcceptedCount: len(account.labs[LabAccepted]),
-		HonestLabs: map[string]scenario.Set{},
+		HonestLabs: map[string]scenario.Set{}, DeadlineShiftSeconds: h.measureDeadlineShift(round),
 	}
 	for result, labs := range account.labs {
 		report.HonestLabs[result] = scenario.NewSetOf(labs...)

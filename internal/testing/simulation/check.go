@@ -19,6 +19,9 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
+// maxStartTime bounds the time until the nodes are connected and the timer of round 1 starts.
+const maxStartTime = 10 * time.Second
+
 // roundRecord is what the checks know about one round, across all nodes.
 type roundRecord struct {
 	number               uint64
@@ -227,7 +230,6 @@ func checkBounds(finality, votingTime time.Duration) error {
 // is later. The deadline is when f+1 honest timers have expired, since that closes the round. A restart begins a
 // node's timer anew, and that of round 1 needs a quorum, so the deadline is at most a period after those.
 func (s *simulation) getFinalityStart(record *roundRecord) time.Duration {
-	const maxStartTime = 10 * time.Second
 	deadline := max(record.openedAt, s.HealAt) + maxStartTime + s.Period
 	if rank := record.config.FaultBound(); len(record.deadlines) > rank {
 		deadline = min(deadline, slices.Sorted(maps.Values(record.deadlines))[rank])

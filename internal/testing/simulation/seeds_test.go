@@ -3,28 +3,17 @@ package simulation
 import (
 	"flag"
 	"fmt"
+	"io"
 	"maps"
-	"os"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
 )
 
-var (
-	firstSeed     = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount     = flag.Uint64("seeds", 100, "number of seeds of TestSeeds")
-	fullNodeCount = flag.Int("full-nodes", 0, "number of full nodes in TestSeeds; 0 draws 4 to 31")
-	attackKind    = flag.String("attack", "", "replace each seed's faults by one of targetedPlans, f Byzantine nodes of this kind, or none")
-	maxFailures   = flag.Int64("max-failures", 10, "number of failed seeds after which TestSeeds stops")
-	printsTrace   = flag.Bool("log", false, "print the plan and the nodes' steps")
-	printsResults = flag.Bool("results", false, "print the result of every seed")
-)
+var attackKind = flag.String("attack", "", "replace each seed's faults by one of targetedPlans, f Byzantine nodes of this kind, or none")
 
 func drawPlan(seed uint64) Plan {
 	plan := NewPlan(seed, *fullNodeCount)
@@ -59,55 +48,23 @@ func TestEveryAttack(t *testing.T) {
 	}
 }
 
-func runSeed(seed uint64) (result Result) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			result.Violation = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
-		}
-	}()
-	plan := drawPlan(seed)
-	if !*printsTrace {
-		return Run(plan, nil)
-	}
-	fmt.Printf("%+v\n", plan)
-	return Run(plan, os.Stdout)
-}
-
 func TestSeeds(t *testing.T) {
-	var nextIndex, failureCount atomic.Int64
 	var mutex sync.Mutex
 	var results []Result
-	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for failureCount.Load() < *maxFailures {
-				index := uint64(nextIndex.Add(1) - 1)
-				if index >= *seedCount {
-					return
-				}
-				seed := *firstSeed + index
-				start := time.Now()
-				result := runSeed(seed)
-				if *printsResults {
-					plan := drawPlan(seed)
-					kinds := slices.Compact(slices.Sorted(maps.Values(plan.Byzantine)))
-					fmt.Printf("seed %d: %.3f s, %d full nodes, Byzantine %v, %d faults, %+v\n",
-						seed, time.Since(start).Seconds(), plan.FullNodeCount, kinds, len(plan.Faults), result)
-				}
-				if result.Violation != nil {
-					failureCount.Add(1)
-					t.Errorf("violation: %v\nreplay with -first-seed %d -seeds 1 -full-nodes %d -log", result.Violation, seed, *fullNodeCount)
-				}
-				mutex.Lock()
-				results = append(results, result)
-				mutex.Unlock()
-			}
-		})
+	runSeeds(t, func(seed uint64, trace io.Writer) (string, error) {
+		plan := drawPlan(seed)
+		if trace != nil {
+			fmt.Fprintf(trace, "%+v\n", plan)
+		}
+		result, kinds := Run(plan, trace), slices.Compact(slices.Sorted(maps.Values(plan.Byzantine)))
+		mutex.Lock()
+		defer mutex.Unlock()
+		results = append(results, result)
+		return fmt.Sprintf("%d full nodes, Byzantine %v, %d faults, %+v", plan.FullNodeCount, kinds, len(plan.Faults), result), result.Violation
+	})
+	if len(results) == 0 {
+		return
 	}
-	workers.Wait()
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	t.Logf("peak memory %.1f GB", float64(memory.Sys)/1e9)
 	var finality []time.Duration
 	var maxVotingTime time.Duration
 	layerCounts, changeCount := map[int]int{}, 0
@@ -118,8 +75,8 @@ func TestSeeds(t *testing.T) {
 	}
 	slices.Sort(finality)
 	count := len(finality)
-	t.Logf("%d seeds, %d failed; finality p50 %v, p99 %v, max %v; vote max %v; %d changes; seeds by layer count %v",
-		count, failureCount.Load(), finality[count/2], finality[count*99/100], finality[count-1], maxVotingTime, changeCount, layerCounts)
+	t.Logf("finality p50 %v, p99 %v, max %v; vote max %v; %d changes; seeds by layer count %v",
+		finality[count/2], finality[count*99/100], finality[count-1], maxVotingTime, changeCount, layerCounts)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

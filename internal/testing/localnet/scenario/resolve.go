@@ -45,6 +45,7 @@ type NodeSettings struct {
 	ClockOffset  time.Duration
 	Neighbors    []int
 
+	CPUSpeed         float64
 	FalseRefusalRate float64
 	genesis.Resources
 }
@@ -64,6 +65,7 @@ func (s *Scenario) GetNodeSettings(node int) NodeSettings {
 			overrideValue(&settings.FsyncDelay, (*time.Duration)(host.FsyncDelay))
 			overrideValue(&settings.ClockOffset, (*time.Duration)(host.ClockOffset))
 			settings.Weight, settings.CapacityMbit = cmp.Or(host.Weight, settings.Weight), cmp.Or(host.CapacityMbit, settings.CapacityMbit)
+			overrideValue(&settings.CPUSpeed, host.CPUSpeed)
 			overrideValue(&settings.FalseRefusalRate, host.FalseRefusalRate)
 			if host.Neighbors != nil {
 				settings.Neighbors = host.Neighbors.ListBelow(s.Labs)

@@ -102,6 +102,8 @@ type Host struct {
 	ClockOffset *Duration `toml:"clock_offset"`
 	// Neighbors is a light node's first choice of full nodes.
 	Neighbors *Set `toml:"neighbors"`
+	// CPUSpeed divides the time of all computation. Only the simulator applies it.
+	CPUSpeed *float64 `toml:"cpu_speed"`
 	// FalseRefusalRate is the probability that the node's audit refuses an update that it should approve.
 	FalseRefusalRate *float64 `toml:"false_refusal_rate"`
 	// Resources are the node's roster entry. The capacity of a full node defaults to its download_mbit.

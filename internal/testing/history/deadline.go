@@ -1,0 +1,38 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+// findQuorumTime returns when f+1 correct full nodes had taken a step, which makes all others follow, or 0.
+func (h *History) findQuorumTime(round *roundHistory, getStep func(*nodeRound) Time) Time {
+	config := h.GetConfig(round.number)
+	var times []Time
+	for node, steps := range round.nodes {
+		if time := getStep(steps); time != 0 && config.IsFull(genesis.Participant(node)) && !h.scenario.IsByzantine(node, round.number) {
+			times = append(times, time)
+		}
+	}
+	if slices.Sort(times); len(times) <= config.FaultBound() {
+		return 0
+	}
+	return times[config.FaultBound()]
+}
+
+// measureDeadlineShift returns the seconds by which the round closed after it was due: one period after the previous
+// closing, and at least half a period after its opening. It returns 0 if the history lacks one of these times.
+func (h *History) measureDeadlineShift(round *roundHistory) float64 {
+	getDeadline := func(steps *nodeRound) Time { return cmp.Or(steps.deadline, steps.cut) }
+	opening, closing := h.findQuorumTime(round, func(steps *nodeRound) Time { return steps.open }), h.findQuorumTime(round, getDeadline)
+	previous, period := opening, h.GetConfig(round.number).Settings.Period()
+	if earlier := h.rounds[round.number-1]; earlier != nil {
+		previous = h.findQuorumTime(earlier, getDeadline)
+	}
+	if opening == 0 || closing == 0 || previous == 0 {
+		return 0
+	}
+	return closing.secondsSince(max(previous.add(period), opening.add(period/2)))
+}

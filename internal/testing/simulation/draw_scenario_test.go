@@ -1,0 +1,228 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/testing/attack"
+	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
+)
+
+// drawnScenario is a random scenario within the assumptions of promise 4: at no time are more than f full nodes
+// Byzantine, down, cut off, recovering or slow. It is text, so jinhollow simulate and localnet can replay it.
+type drawnScenario struct {
+	// network is a scenario of its own, without adversaries and faults.
+	network, attacks, faults strings.Builder
+
+	random                  *rand.Rand
+	fullNodeCount, labCount int
+	roundCount              int
+	period                  time.Duration
+	// rateScale multiplies the rates of a true-size network.
+	rateScale float64
+	// spareNodes are the full nodes that may still fail, and honestLabs those that are no adversary, in random order.
+	spareNodes, honestLabs []int
+	// attackKinds are those of all adversaries.
+	attackKinds []string
+	// maxAddedTime, if not 0, bounds what the adversaries add to each round.
+	maxAddedTime time.Duration
+}
+
+func formatNodes(nodes []int) string {
+	return scenario.FormatIndexes(slices.Sorted(slices.Values(nodes)))
+}
+
+// drawScenario draws the scenario of seed. If fullNodeCount is 0 it draws that too, from 4 to 31.
+func drawScenario(seed uint64, fullNodeCount int) *drawnScenario {
+	random := rand.New(rand.NewPCG(seed, 5))
+	d := &drawnScenario{random: random, fullNodeCount: fullNodeCount, roundCount: choose(random, 3, 3, 3, 4), rateScale: 1}
+	isLoaded := random.IntN(10) == 0
+	if fullNodeCount == 0 {
+		if d.fullNodeCount = 4 + random.IntN(choose(random, 4, 4, 7, 7, 7, 10, 10, 28)); isLoaded {
+			d.fullNodeCount = 4 + random.IntN(7)
+		}
+	}
+	parameterCount := choose(random, 20_000, 20_000, 500_000)
+	d.labCount, d.period = d.fullNodeCount+random.IntN(6), choose(random, 40*time.Second, 2*time.Minute)
+	if isLoaded {
+		// The links shrink with the model, so an update takes as long as at true size, or twice as long.
+		parameterCount, d.period, d.rateScale = 4_000_000, 2*time.Minute, choose(random, 0.1, 0.05)
+		d.labCount += 15 + random.IntN(50)
+	}
+	d.spareNodes, d.honestLabs = random.Perm(d.fullNodeCount)[:(d.fullNodeCount-1)/3], random.Perm(d.labCount)
+	fmt.Fprintf(&d.network, "seed = %d\nlabs = %d\nfull_nodes = %d\nrounds = %d\n", seed, d.labCount, d.fullNodeCount, d.roundCount)
+	fmt.Fprintf(&d.network, "genesis = {round_period = '%v', stripes = %d, link_mbit = %v}\n",
+		d.period, min(choose(random, 0, 0, 4, 16), d.fullNodeCount), 1000*d.rateScale)
+	fmt.Fprintf(&d.network, "model = {parameters = %d, trainer = 'synthetic'}\n", parameterCount)
+	d.drawEvenLinks()
+	switch random.IntN(8) {
+	case 0:
+		d.drawOneAdversary()
+	case 1:
+		d.drawFaultyLabs((d.labCount - 1) / 3)
+		d.drawPublishTimes(false)
+		d.maxAddedTime = maxTimeAddedByLabs
+	default:
+		d.drawUnevenHosts(isLoaded)
+		d.drawFaultyNodes(choose(random, 0, random.IntN(len(d.spareNodes)+1), len(d.spareNodes)))
+		d.drawFaultyLabs(choose(random, 0, 0, 1, random.IntN((d.labCount+2)/3)))
+		d.drawPublishTimes(isLoaded)
+		choose(random, d.drawRollingRestart, d.drawOutages, d.drawOutages)()
+	}
+	return d
+}
+
+func (d *drawnScenario) getText() string {
+	return d.network.String() + d.attacks.String() + d.faults.String()
+}
+
+func (d *drawnScenario) addLink(nodes string, uploadMbit, downloadMbit float64, extraKeys string) {
+	fmt.Fprintf(&d.network, "[[link]]\nnodes = '%s'\nupload_mbit = %.4g\ndownload_mbit = %.4g\n%s",
+		nodes, uploadMbit*d.rateScale, downloadMbit*d.rateScale, extraKeys)
+}
+
+func (d *drawnScenario) drawEvenLinks() {
+	d.addLink("full", 1000, 1000, "")
+	d.addLink("light", choose(d.random, 20.0, 50, 100), 100, "inbound = false\n")
+	roundTrips := choose(d.random, [2]string{"4ms", "4ms"}, [2]string{"30ms", "100ms"}, [2]string{"100ms", "300ms"})
+	fmt.Fprintf(&d.network, "[[link]]\nround_trip = '%s'\n[[link]]\nnodes = '40%% of all'\nround_trip = '%s'\n", roundTrips[0], roundTrips[1])
+	d.network.WriteString("[[host]]\nfalse_refusal_rate = 0\n")
+}
+
+// takeSpareNodes returns count full nodes that then count against the fault bound.
+func (d *drawnScenario) takeSpareNodes(count int) (nodes []int) {
+	nodes, d.spareNodes = d.spareNodes[:count], d.spareNodes[count:]
+	return nodes
+}
+
+func (d *drawnScenario) drawUnevenHosts(isLoaded bool) {
+	random := d.random
+	if random.IntN(2) == 0 {
+		d.addLink("full", 1000, 1000, "sigma = 0.5\n[[link]]\nnodes = '20% of full'\nupload_ratio = 0.5\n")
+	}
+	if random.IntN(4) == 0 || isLoaded && random.IntN(3) > 0 {
+		d.addLink(formatNodes(d.takeSpareNodes(choose(random, 1, 1+random.IntN(len(d.spareNodes))))), choose(random, 40.0, 50, 100, 200), 1000, "")
+	}
+	if random.IntN(2) == 0 {
+		fmt.Fprintf(&d.network, "[[host]]\ncapacity_mbit = %v\n", 1000*d.rateScale)
+	}
+	for _, speed := range [...]float64{0.25, 4} {
+		fmt.Fprintf(&d.network, "[[host]]\nnodes = '%d%%#%v of all'\ncpu_speed = %v\n", choose(random, 0, 30), speed, speed)
+	}
+}
+
+func (d *drawnScenario) addAdversary(kind string, nodes []int) {
+	d.attackKinds = append(d.attackKinds, kind)
+	d.honestLabs = slices.DeleteFunc(d.honestLabs, func(lab int) bool { return slices.Contains(nodes, lab) })
+	fmt.Fprintf(&d.attacks, "[[adversary]]\nkind = '%s'\nnodes = '%s'\nrounds = '%s'\n%s",
+		kind, formatNodes(nodes), choose(d.random, "all", "2-"), choose(d.random, "", "victims = '30% of all'\n"))
+}
+
+func (d *drawnScenario) drawNodeKind() string {
+	kind := choose(d.random, slices.Concat(scenario.FullNodeAdversaryKinds, []string{scenario.AdversaryMutateMessages, scenario.AdversaryMutateMessages})...)
+	// A flood costs about 30 times as much to simulate.
+	if (kind == byzantine.EventFlood || kind == byzantine.RepeatMessages) && d.random.IntN(4) > 0 {
+		return d.drawNodeKind()
+	}
+	return kind
+}
+
+// drawLabKind takes two kinds for all attacks on the values, which the simulator does not tell apart.
+func (d *drawnScenario) drawLabKind() string {
+	kinds := slices.DeleteFunc(slices.Clone(scenario.LabAdversaryKinds), func(kind string) bool { return slices.Contains(attack.Kinds(), kind) })
+	return choose(d.random, append(kinds, "scale", "borderline")...)
+}
+
+// addAdversaries splits nodes among one to three kinds.
+func (d *drawnScenario) addAdversaries(nodes []int, drawKind func() string) {
+	if len(nodes) == 0 {
+		return
+	}
+	kindCount := choose(d.random, 1, 1, 2, 3)
+	for group := range slices.Chunk(slices.Clone(nodes), (len(nodes)+kindCount-1)/kindCount) {
+		d.addAdversary(drawKind(), group)
+	}
+}
+
+func (d *drawnScenario) drawFaultyNodes(count int) {
+	d.addAdversaries(d.takeSpareNodes(count), d.drawNodeKind)
+	// One node's audit errs, if a majority remains without it and the faulty nodes.
+	if config := d.fullNodeCount; 2*(config-(config-1)/3-1) > config && d.random.IntN(2) == 0 {
+		fmt.Fprintf(&d.network, "[[host]]\nnodes = '1 of full'\nfalse_refusal_rate = %v\n", choose(d.random, 0.2, 1))
+	}
+}
+
+func (d *drawnScenario) drawFaultyLabs(count int) {
+	d.addAdversaries(d.honestLabs[:count], d.drawLabKind)
+}
+
+func (d *drawnScenario) drawOneAdversary() {
+	if d.maxAddedTime = maxTimeAddedByOne; d.random.IntN(2) == 0 {
+		d.addAdversary(d.drawNodeKind(), d.takeSpareNodes(1))
+	} else {
+		d.drawFaultyLabs(1)
+	}
+	d.drawPublishTimes(false)
+}
+
+// drawPublishTimes follows drawFaultyLabs. On loaded links no lab ignores the advice.
+func (d *drawnScenario) drawPublishTimes(isLoaded bool) {
+	schedules := []string{"advised = true\n", "advised = true\n", fmt.Sprintf("median = '%v'\nsigma = 0.5\nmax = '%v'\n", d.period/8, d.period/3)}
+	if !isLoaded {
+		schedules = append(schedules, "before_deadline = '2s'\n")
+	}
+	for _, nodes := range choose(d.random, []string{"all"}, []string{"50% of all", "not 50% of all"}) {
+		fmt.Fprintf(&d.network, "[[publish]]\nnodes = '%s'\n%s", nodes, choose(d.random, schedules...))
+	}
+	// With an absent lab every round lasts until its deadline, whatever the adversaries publish.
+	if d.maxAddedTime != 0 || d.random.IntN(2) == 0 {
+		fmt.Fprintf(&d.network, "[[publish]]\nnodes = '%d'\nskip = true\n", d.honestLabs[0])
+	}
+}
+
+func (d *drawnScenario) addFault(kind string, nodes []int, round int, trigger string, offset, duration time.Duration, extraKeys string) {
+	fmt.Fprintf(&d.faults, "[[fault]]\nkind = '%s'\nnodes = '%s'\nround = %d\ntrigger = '%s'\noffset = '%v'\nduration = '%v'\n%s",
+		kind, formatNodes(nodes), round, trigger, offset.Round(time.Millisecond), duration.Round(time.Millisecond), extraKeys)
+}
+
+// drawRollingRestart stops the honest nodes in turn, as many at a time as the fault bound leaves.
+func (d *drawnScenario) drawRollingRestart() {
+	const startTime = 3 * time.Second
+	if len(d.spareNodes) == 0 {
+		return
+	}
+	round, offset := 1+d.random.IntN(2), startTime+drawDuration(d.random, d.period)
+	downtime, pause := drawDuration(d.random, 5*time.Second), startTime+drawDuration(d.random, choose(d.random, time.Second, 6*time.Second))
+	for group := range slices.Chunk(d.honestLabs, choose(d.random, 1, len(d.spareNodes))) {
+		if offset < 2*d.period {
+			d.addFault(scenario.FaultStop, group, round, scenario.TriggerOpen, offset, downtime, "")
+		}
+		offset += downtime + pause
+	}
+}
+
+// drawOutages lets the remaining spare nodes and any light nodes fail, in different rounds, at any phase.
+func (d *drawnScenario) drawOutages() {
+	random := d.random
+	for round := 1; round < d.roundCount; round++ {
+		nodes := slices.DeleteFunc(slices.Clone(d.honestLabs), func(lab int) bool {
+			return lab < d.fullNodeCount && !slices.Contains(d.spareNodes, lab) || lab >= d.fullNodeCount && random.IntN(3) > 0
+		})
+		if len(nodes) == 0 || random.IntN(2) == 0 {
+			continue
+		}
+		kind := choose(random, scenario.FaultPause, scenario.FaultPause, scenario.FaultPartition, scenario.FaultPartition, scenario.FaultKill, scenario.FaultPowerLoss)
+		extraKeys := map[string]string{
+			scenario.FaultPartition: choose(random, "", "", "one_way = true\n"), scenario.FaultKill: choose(random, "", "disk = 'empty'\n", "disk = 'old'\n"),
+		}[kind]
+		trigger, offset := scenario.TriggerOpen, choose(random, drawDuration(random, d.period), d.period-drawDuration(random, 10*time.Second))
+		if random.IntN(3) == 0 {
+			trigger, offset = choose(random, scenario.TriggerPublish, scenario.TriggerFirstDecision), drawDuration(random, time.Second)
+		}
+		d.addFault(kind, nodes, round, trigger, offset, choose(random, d.period/2, drawDuration(random, d.period)), extraKeys)
+	}
+}

@@ -1,0 +1,164 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/testing/history"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
+)
+
+// The limits that docs/guarantees.md gives for a network within the fault bound.
+const (
+	maxDeadlineShift = 2 * time.Second
+	// minSpareTime remains of timing.FinalityBound under one kind of adversary.
+	minSpareTime = 10 * time.Second
+	// These are added to the time from the deadline to the model by one faulty node or lab, and by a third of the labs.
+	maxTimeAddedByOne  = 400 * time.Second
+	maxTimeAddedByLabs = 1500 * time.Second
+)
+
+var runsScenarioSeeds = flag.Bool("scenario-seeds", false, "run TestScenarioSeeds")
+
+func TestScenarioSeeds(t *testing.T) {
+	if !*runsScenarioSeeds {
+		t.Skip("-scenario-seeds runs it")
+	}
+	var mutex sync.Mutex
+	var total seedFigures
+	runSeeds(t, func(seed uint64, trace io.Writer) (string, error) {
+		drawn := drawScenario(seed, *fullNodeCount)
+		if trace != nil {
+			fmt.Fprint(trace, drawn.getText())
+		}
+		figures, err := drawn.check(t.Context(), trace)
+		mutex.Lock()
+		defer mutex.Unlock()
+		total.add(figures)
+		return fmt.Sprintf("%d full nodes, %d labs, limit %v %v, %+v", drawn.fullNodeCount, drawn.labCount, drawn.maxAddedTime, drawn.attackKinds, figures), err
+	})
+	t.Logf("%+v", total)
+}
+
+// seedFigures holds the counts and the worst times of one or more runs.
+type seedFigures struct {
+	timelyCount, lostCount             int
+	finality, deadlineShift, addedTime time.Duration
+}
+
+func (f *seedFigures) add(other seedFigures) {
+	f.timelyCount, f.lostCount = f.timelyCount+other.timelyCount, f.lostCount+other.lostCount
+	f.finality, f.deadlineShift = max(f.finality, other.finality), max(f.deadlineShift, other.deadlineShift)
+	f.addedTime = max(f.addedTime, other.addedTime)
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond)
+}
+
+func simulateText(ctx context.Context, text string, trace io.Writer) (*history.Report, error) {
+	s, err := scenario.Parse([]byte(text), scenario.Overrides{})
+	if err != nil {
+		return nil, err
+	}
+	return RunScenario(ctx, s, trace)
+}
+
+// check runs the scenario, and returns an error for each broken promise.
+func (d *drawnScenario) check(ctx context.Context, trace io.Writer) (figures seedFigures, err error) {
+	report, err := simulateText(ctx, d.getText(), trace)
+	if err != nil {
+		return figures, err
+	}
+	var problems []error
+	for _, violation := range report.Violations {
+		// A drawn adversary or fault may find no occasion, and checkFairness is stricter about lost updates.
+		if !strings.HasSuffix(violation.Detail, "never acted") && !strings.Contains(violation.Detail, "timely honest updates were accepted") {
+			problems = append(problems, errors.New(violation.String()))
+		}
+	}
+	problems = append(problems, d.checkFairness(report)...)
+	for _, round := range report.Rounds {
+		problems = append(problems, d.checkTimes(round, &figures)...)
+	}
+	if d.maxAddedTime != 0 && problems == nil {
+		baseline, err := simulateText(ctx, d.network.String(), nil)
+		if err != nil {
+			return figures, err
+		}
+		for index, round := range baseline.Rounds {
+			figures.addedTime = max(figures.addedTime, convertSeconds(report.Rounds[index].DeadlineToModelSeconds.Max-round.DeadlineToModelSeconds.Max))
+		}
+		if figures.addedTime > d.maxAddedTime {
+			problems = append(problems, fmt.Errorf("delay: %v add %v to a round, the limit is %v", d.attackKinds, figures.addedTime, d.maxAddedTime))
+		}
+	}
+	return figures, errors.Join(problems...)
+}
+
+// checkFairness allows no lost update, so no victim either. On loaded links it allows a lab's first, because its
+// node's advice has then measured nothing.
+func (d *drawnScenario) checkFairness(report *history.Report) (problems []error) {
+	hasPublished := make([]bool, d.labCount)
+	for _, round := range report.Rounds {
+		listLabs := func(result string) []int {
+			labs, isPresent := round.HonestLabs[result]
+			if !isPresent {
+				return nil
+			}
+			return labs.ListBelow(d.labCount)
+		}
+		lost := slices.DeleteFunc(listLabs(history.LabLost), func(lab int) bool { return d.rateScale != 1 && !hasPublished[lab] })
+		if len(lost) > 0 {
+			problems = append(problems, fmt.Errorf("fairness: round %d loses the timely updates of honest labs %s", round.Round, formatNodes(lost)))
+		}
+		for _, lab := range slices.Concat(listLabs(history.LabAccepted), listLabs(history.LabLost)) {
+			hasPublished[lab] = true
+		}
+	}
+	return problems
+}
+
+func (d *drawnScenario) checkTimes(round history.RoundReport, figures *seedFigures) (problems []error) {
+	lostCount, shift := round.TimelyHonestCount-round.TimelyHonestAcceptedCount, convertSeconds(round.DeadlineShiftSeconds)
+	finality := convertSeconds(round.DeadlineToDecisionSeconds.Max)
+	if !round.WaitedForDeadline {
+		shift = max(shift, 0)
+	}
+	// The timer of round 1 starts once a quorum is connected.
+	if round.Round == 1 {
+		shift -= min(max(shift, 0), maxStartTime)
+	}
+	if shift.Abs() > maxDeadlineShift {
+		problems = append(problems, fmt.Errorf("deadline: that of round %d moves by %v, the limit is %v", round.Round, shift, maxDeadlineShift))
+	}
+	isSingleKind := len(slices.Compact(slices.Clone(d.attackKinds))) == 1 && d.faults.Len() == 0 && d.rateScale == 1
+	if isSingleKind && finality > timing.FinalityBound-minSpareTime {
+		problems = append(problems, fmt.Errorf("liveness: %v delay the decision of round %d by %v", d.attackKinds, round.Round, finality))
+	}
+	figures.add(seedFigures{timelyCount: round.TimelyHonestCount, lostCount: lostCount, finality: finality, deadlineShift: shift.Abs()})
+	return problems
+}
+
+func TestScenarioSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(5) {
+		var traces [2]strings.Builder
+		for index := range traces {
+			if _, err := simulateText(t.Context(), drawScenario(seed, 7).getText(), &traces[index]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if traces[0].String() != traces[1].String() {
+			t.Errorf("two runs of seed %d have different logs", seed)
+		}
+	}
+}
