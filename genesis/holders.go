@@ -1,6 +1,9 @@
 package genesis
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // holderState is what a Config remembers about a full node across changes.
 type holderState struct {
@@ -17,16 +20,44 @@ func (c *Config) HasTicket(participant Participant, round uint64) bool {
 	return c.Settings.usesTickets() && c.IsFull(participant) && round >= c.holders[participant].firstTicketRound
 }
 
-// CanDrawHolders reports whether nobody could have ground the seed of round: the warm-up is over,
-// and a quorum of the full nodes had a ticket in the round before.
+// CanDrawHolders reports whether nobody could have ground the seed of round: a quorum of the full nodes had a ticket
+// throughout the warm-up before it. Version 2 requires that only of the last round.
 func (c *Config) CanDrawHolders(round uint64) bool {
-	ticketCount := 0
+	if round < c.firstTicketRound+c.Settings.HolderWarmupRounds {
+		return false
+	}
+	ticketCount, firstRound := 0, round-1
+	if c.Settings.ProtocolVersion >= 3 {
+		firstRound = round - max(c.Settings.HolderWarmupRounds, 1)
+	}
 	for _, participant := range c.FullNodes {
-		if c.HasTicket(participant, round-1) {
+		if c.HasTicket(participant, firstRound) {
 			ticketCount++
 		}
 	}
-	return ticketCount >= c.Quorum() && round >= c.firstTicketRound+c.Settings.HolderWarmupRounds
+	return ticketCount >= c.Quorum()
+}
+
+// listHolderWarnings describes the settings and capacities that weaken the choice of holders or the audit.
+func (c *Config) listHolderWarnings() (warnings []string) {
+	// No smaller roster draws its holders with the default security.
+	const minDrawingNodeCount, minWarmupRounds = 80, 48
+	if rounds := c.Settings.HolderWarmupRounds; c.Settings.usesTickets() && len(c.FullNodes) >= minDrawingNodeCount && rounds < minWarmupRounds {
+		warnings = append(warnings, fmt.Sprintf(
+			"holder_warmup_rounds is %d. Below %d, the author of the genesis file or faulty nodes may foresee the drawn holders", rounds, minWarmupRounds))
+	}
+	slowCount := 0
+	for _, participant := range c.FullNodes {
+		if c.CapacityMbit(participant) < c.Settings.LinkMbit {
+			slowCount++
+		}
+	}
+	if 2*slowCount > len(c.FullNodes) {
+		warnings = append(warnings, fmt.Sprintf(
+			"%d of %d full nodes have a capacity below link_mbit = %v, and may audit a smaller part of each update. Set link_mbit to the median capacity",
+			slowCount, len(c.FullNodes), c.Settings.LinkMbit))
+	}
+	return warnings
 }
 
 func (s Settings) usesTickets() bool { return s.ProtocolVersion >= 2 && s.HolderSecurityBits > 0 }

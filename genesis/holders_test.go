@@ -2,6 +2,7 @@ package genesis_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -37,7 +38,7 @@ func TestHoldersAreDrawnAfterTheWarmup(t *testing.T) {
 	oneNewKey := mustAmend(t, founded, 10, replaceKey, 0, testnetwork.NewKey(20).Public())
 	for expectedRound, config := range map[uint64]*genesis.Config{
 		33:  oneNewKey,
-		43:  mustAmend(t, oneNewKey, 20, replaceKey, 1, testnetwork.NewKey(21).Public()),
+		74:  mustAmend(t, oneNewKey, 20, replaceKey, 1, testnetwork.NewKey(21).Public()),
 		132: mustAmend(t, fixed, 100, "[settings]\nholder_security_bits = 50"),
 	} {
 		if config.CanDrawHolders(expectedRound-1) || !config.CanDrawHolders(expectedRound) {
@@ -46,5 +47,21 @@ func TestHoldersAreDrawnAfterTheWarmup(t *testing.T) {
 	}
 	if fixed.CanDrawHolders(1000) || oneNewKey.HasTicket(0, 41) || !oneNewKey.HasTicket(0, 42) || !founded.HasTicket(0, 1) {
 		t.Error("expected no drawing without security bits, a founder's ticket in round 1, and a new key's from round 42")
+	}
+}
+
+func TestShortWarmupAndHighLinkRateCauseWarnings(t *testing.T) {
+	for expected, edit := range map[string]func(*genesis.File){
+		"":                     func(*genesis.File) {},
+		"holder_warmup_rounds": func(file *genesis.File) { file.Settings.HolderWarmupRounds = 0 },
+		"link_mbit": func(file *genesis.File) {
+			for index := range 51 {
+				file.Members[index].CapacityMbit = 300
+			}
+		},
+	} {
+		if text := strings.Join(testnetwork.New(100, 100, edit).Config.ListWarnings(), ""); !strings.Contains(text, expected) || (text == "") != (expected == "") {
+			t.Errorf("the warnings are %q, expected one about %q", text, expected)
+		}
 	}
 }

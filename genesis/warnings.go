@@ -11,5 +11,5 @@ func (c *Config) ListWarnings() (warnings []string) {
 				index, member.Name, weight, c.totalWeight))
 		}
 	}
-	return warnings
+	return append(warnings, c.listHolderWarnings()...)
 }
