@@ -51,18 +51,37 @@ func (r *rootSet) read(reader *wire.Reader) {
 //	version (1) | digest of the accepted updates (32) | rootSet
 const attestationVersion = 2
 
-// claim is one root of one stripe, and the creators whose latest attestation of that stripe states it.
+type claimKey struct{ acceptedDigest, root signing.Hash }
+
+// claim is one root of one stripe, and the count creators whose latest attestation of that stripe states it.
 type claim struct {
-	acceptedDigest, root signing.Hash
-	creators             lattice.Bits
+	claimKey
+	creators lattice.Bits
+	count    int
 }
 
-// tally holds the claims of each stripe, at most one per creator.
+// stripeClaims holds the claims of one stripe, at most one per creator. No operation on it scans the small claims.
+type stripeClaims struct {
+	byKey     map[claimKey]*claim
+	byCreator map[int]*claim
+	// large holds the claims with as many creators as the least threshold.
+	large []*claim
+}
+
+// tally holds the attestations of a round.
 type tally struct {
-	layout *availability.Layout
-	claims [availability.MaxStripeCount][]claim
-	// contested holds the stripes that have had two roots for the same accepted updates.
-	contested availability.StripeSet
+	layout  *availability.Layout
+	stripes []stripeClaims
+	// lastDigests holds the accepted digest of each creator's latest attestation.
+	lastDigests []signing.Hash
+}
+
+func newTally(layout *availability.Layout) tally {
+	t := tally{layout: layout, lastDigests: make([]signing.Hash, layout.NodeCount())}
+	for range layout.Count() {
+		t.stripes = append(t.stripes, stripeClaims{byKey: map[claimKey]*claim{}, byCreator: map[int]*claim{}})
+	}
+	return t
 }
 
 // add records an attestation and returns its stripes. It ignores one that is malformed or of another version.
@@ -76,39 +95,44 @@ func (t *tally) add(creator int, body []byte) availability.StripeSet {
 	if reader.Finish() != nil || roots.indexes&^t.layout.Stripes() != 0 {
 		return 0
 	}
+	t.lastDigests[creator] = acceptedDigest
+	minCount := t.layout.Threshold(t.layout.MinDepth())
 	for stripe := range roots.indexes.All() {
-		t.claims[stripe] = slices.DeleteFunc(t.claims[stripe], func(c claim) bool {
-			wasAttester := c.creators.Has(creator)
-			c.creators.Remove(creator)
-			return wasAttester && c.creators.Count() == 0
-		})
-		creators := t.findAttesters(stripe, acceptedDigest, roots.values[stripe])
-		if creators == nil {
-			if slices.ContainsFunc(t.claims[stripe], func(c claim) bool { return c.acceptedDigest == acceptedDigest }) {
-				t.contested = t.contested.With(stripe)
+		claims, key := &t.stripes[stripe], claimKey{acceptedDigest, roots.values[stripe]}
+		if previous := claims.byCreator[creator]; previous != nil {
+			previous.creators.Remove(creator)
+			if previous.count--; previous.count == minCount-1 {
+				claims.large = slices.DeleteFunc(claims.large, func(c *claim) bool { return c == previous })
 			}
-			creators = lattice.NewBits(t.layout.NodeCount())
-			t.claims[stripe] = append(t.claims[stripe], claim{acceptedDigest, roots.values[stripe], creators})
+			if previous.count == 0 {
+				delete(claims.byKey, previous.claimKey)
+			}
 		}
-		creators.Add(creator)
+		current := claims.byKey[key]
+		if current == nil {
+			current = &claim{claimKey: key, creators: lattice.NewBits(t.layout.NodeCount())}
+		}
+		claims.byKey[key], claims.byCreator[creator] = current, current
+		current.creators.Add(creator)
+		if current.count++; current.count == minCount {
+			claims.large = append(claims.large, current)
+		}
 	}
 	return roots.indexes
 }
 
 // findAttesters returns the creators of a claim, or nil.
 func (t *tally) findAttesters(stripe int, acceptedDigest, root signing.Hash) lattice.Bits {
-	for index := range t.claims[stripe] {
-		if c := &t.claims[stripe][index]; c.root == root && c.acceptedDigest == acceptedDigest {
-			return c.creators
-		}
+	if c := t.stripes[stripe].byKey[claimKey{acceptedDigest, root}]; c != nil {
+		return c.creators
 	}
 	return nil
 }
 
 // findAttestedRoot returns the root that enough holders of stripe computed from the updates with acceptedDigest.
 func (t *tally) findAttestedRoot(stripe int, acceptedDigest signing.Hash) (signing.Hash, bool) {
-	for _, c := range t.claims[stripe] {
-		if c.acceptedDigest != acceptedDigest || c.creators.Count() < t.layout.Threshold(t.layout.MinDepth()) {
+	for _, c := range t.stripes[stripe].large {
+		if c.acceptedDigest != acceptedDigest {
 			continue
 		}
 		if _, isEnough := t.layout.FindSufficientDepth(stripe, c.creators.Has); isEnough {
@@ -116,4 +140,52 @@ func (t *tally) findAttestedRoot(stripe int, acceptedDigest signing.Hash) (signi
 		}
 	}
 	return signing.Hash{}, false
+}
+
+// Attestations tells the payload transfer which holders of a round have failed. It implements dispersal.Attestations.
+type Attestations struct{ round *round }
+
+// Attesters returns the creators whose latest attestation is of the node's table.
+func (a Attestations) Attesters() lattice.Bits {
+	attesters := lattice.NewBits(a.round.layout.NodeCount())
+	for creator, digest := range a.round.tally.lastDigests {
+		if digest == a.round.acceptedDigest {
+			attesters.Add(creator)
+		}
+	}
+	return attesters
+}
+
+// ListDissenters returns, by stripe, the creators that contradict its most frequent root, or any attested or own root.
+func (a Attestations) ListDissenters() []lattice.Bits {
+	r := a.round
+	dissenters, refuted := make([]lattice.Bits, r.layout.Count()), lattice.NewBits(r.layout.NodeCount())
+	for stripe, claims := range r.tally.stripes {
+		dissenters[stripe] = lattice.NewBits(r.layout.NodeCount())
+		if len(claims.byKey) < 2 {
+			continue
+		}
+		var best *claim
+		for _, creator := range r.layout.Order(stripe) {
+			if c := claims.byCreator[creator]; c != nil && c.acceptedDigest == r.acceptedDigest {
+				if dissenters[stripe].Add(creator); best == nil || c.count > best.count {
+					best = c
+				}
+			}
+		}
+		known := &r.attested
+		if !known.indexes.Contains(stripe) {
+			known = &r.computed
+		}
+		if known.indexes.Contains(stripe) {
+			dissenters[stripe].RemoveAll(r.tally.findAttesters(stripe, r.acceptedDigest, known.values[stripe]))
+			refuted.AddAll(dissenters[stripe])
+		} else if best != nil {
+			dissenters[stripe].RemoveAll(best.creators)
+		}
+	}
+	for _, creators := range dissenters {
+		creators.AddAll(refuted)
+	}
+	return dissenters
 }

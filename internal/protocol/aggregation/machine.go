@@ -50,10 +50,8 @@ type Demand struct {
 	IsDecided bool
 	// Stripes are those that lack enough matching attestations, and whose result the node has not computed.
 	Stripes availability.StripeSet
-	// Contested are those of Stripes for which attestations of the same accepted updates conflict.
-	Contested availability.StripeSet
-	// HasAttested is true once the node has attested a result, or none of Stripes is one for which it is sure to be needed.
-	HasAttested bool
+	// Attestations stays current until the next Demand.
+	Attestations Attestations
 }
 
 // Note is an own note for gossip to sign and publish in the open round.

@@ -107,11 +107,11 @@ func TestWrongAttestersLeaveTheirStripeInDemand(t *testing.T) {
 	}
 	c.runRound()
 	c.requireStall(1)
-	if demand := c.nodes[order[faultBound+1]].demand; !demand.Stripes.Contains(0) || demand.Stripes.Contains(2) || !demand.HasAttested {
+	if demand := c.nodes[order[faultBound+1]].demand; !demand.Stripes.Contains(0) || demand.Stripes.Contains(2) {
 		t.Fatalf("the next holder has demand %+v, expected stripe 0 and not the attested stripe 2", demand)
 	}
-	if contested := c.nodes[order[faultBound+1]].demand.Contested; !contested.Contains(0) || contested.Contains(2) {
-		t.Errorf("stripes %b are contested, expected stripe 0 and not stripe 2", contested)
+	if dissenters := c.nodes[order[faultBound+1]].demand.Attestations.ListDissenters()[0]; dissenters.Count() != faultBound || !dissenters.Has(order[0]) {
+		t.Fatalf("the dissenters of stripe 0 are %b, expected its first %d holders", dissenters, faultBound)
 	}
 	for creator, n := range c.nodes {
 		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.HeldStripes(creator, 2*faultBound+1)) })
@@ -155,11 +155,11 @@ func TestSureStripesAreComputedFirst(t *testing.T) {
 }
 
 func TestTallyKeepsOneClaimPerCreatorAndStripe(t *testing.T) {
-	claims := tally{layout: newCluster(t, 4, 4, 4).layout}
+	claims := newTally(newCluster(t, 4, 4, 4).layout)
 	for variant := range byte(gossip.MaxAttestationCount) {
 		claims.add(2, encodeFalseAttestation(4, variant))
 	}
-	if count := len(claims.claims[3]); count != 1 {
+	if count := len(claims.stripes[3].byKey); count != 1 {
 		t.Errorf("one creator has %d claims", count)
 	}
 }

@@ -56,7 +56,6 @@ type results struct {
 	computation *Computation
 	computing   availability.StripeSet
 	retryAt     time.Duration
-	hasAttested bool
 	// parts is the aggregate, while the node holds all of it.
 	parts []Blob
 }
@@ -64,7 +63,7 @@ type results struct {
 // OpenRound starts a round on a full node of config, and replaces the open one.
 func (m *Machine) OpenRound(now time.Duration, config *genesis.Config, number uint64, layout *availability.Layout) {
 	m.markDirty(now)
-	r := &round{config: config, number: number, layout: layout, tally: tally{layout: layout}}
+	r := &round{config: config, number: number, layout: layout, tally: newTally(layout)}
 	r.indexes = availability.GetAllStripes(GetPartCount(config))
 	r.self, _ = config.FindParticipant(m.options.Key)
 	r.creator, _ = config.CreatorIndex(r.self)
@@ -153,11 +152,10 @@ func (m *Machine) AddNotes(now time.Duration, number uint64, notes []gossip.Note
 	}
 }
 
-// addAttestation reports whether a stripe has become attested or contested.
+// addAttestation reports whether a stripe has become attested.
 func (r *round) addAttestation(note gossip.Note) bool {
 	creator, _ := r.config.CreatorIndex(note.Creator)
-	contested := r.tally.contested
-	return r.refreshAttested(r.tally.add(creator, note.Body)) || r.tally.contested != contested
+	return r.refreshAttested(r.tally.add(creator, note.Body))
 }
 
 // setTable keeps the results if table accepts the same updates as its predecessor.
@@ -241,14 +239,11 @@ func (r *round) selectOwnAttested(stripes availability.StripeSet) (own availabil
 
 func (m *Machine) setDemand(indexes availability.StripeSet) {
 	r := m.round
-	demand := Demand{Round: r.number, Table: r.table, IsDecided: r.decision != nil, Stripes: indexes}
+	demand := Demand{Round: r.number, Table: r.table, IsDecided: r.decision != nil, Stripes: indexes, Attestations: Attestations{r}}
 	if indexes == r.indexes {
 		demand.Stripes = r.layout.Stripes()
 	}
-	demand.HasAttested = r.hasAttested || demand.Stripes&r.sureStripes == 0
-	demand.Contested = demand.Stripes & r.tally.contested
-	isSamePhase := demand.IsDecided == r.demand.IsDecided && demand.HasAttested == r.demand.HasAttested
-	if r.demand.Table == nil || !isSamePhase || demand.Stripes != r.demand.Stripes || demand.Contested != r.demand.Contested {
+	if r.demand.Table == nil || demand.IsDecided != r.demand.IsDecided || demand.Stripes != r.demand.Stripes {
 		r.demand, m.ready.Demand = demand, new(demand)
 	}
 }
@@ -305,6 +300,5 @@ func (m *Machine) attestResults() {
 	}
 	body := r.computed.appendSubset(append([]byte{attestationVersion}, r.acceptedDigest[:]...), stripes)
 	m.ready.Notes = append(m.ready.Notes, Note{Kind: gossip.NoteAttestation, Body: body})
-	r.hasAttested = true
 	r.refreshAttested(r.tally.add(r.creator, body))
 }

@@ -1,6 +1,9 @@
 package availability
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
@@ -51,30 +54,57 @@ func GetCodecLayout(config *genesis.Config) codec.Layout {
 }
 
 // drawingSavesBytes reports whether drawn holders, with a home stripe, receive a tenth less than those of the fixed ring.
+// It uses the bound of version 2 in every version, because the stripe count determines the aggregate root.
 func drawingSavesBytes(config *genesis.Config, stripeCount int) bool {
-	nodeCount := len(config.FullNodes)
-	drawnDepth := findMinDepth(getThresholds(thresholdKey{nodeCount, stripeCount, config.Settings.HolderSecurityBits}))
-	return 10*(drawnDepth*stripeCount+nodeCount) <= 9*(config.FaultBound()+1)*stripeCount
+	key := thresholdKey{nodeCount: len(config.FullNodes), stripeCount: stripeCount, securityBits: config.Settings.HolderSecurityBits, isVersion2: true}
+	return 10*(findMinDepth(getThresholds(key))*stripeCount+key.nodeCount) <= 9*(config.FaultBound()+1)*stripeCount
 }
 
 // NewLayout returns the fixed ring of config.
 func NewLayout(config *genesis.Config) *Layout {
-	return New(Parameters{Seed: config.NetworkID, NodeCount: len(config.FullNodes), StripeCount: GetStripeCount(config)})
+	layout := New(Parameters{Seed: config.NetworkID, NodeCount: len(config.FullNodes), StripeCount: GetStripeCount(config)})
+	capacities := listCapacities(config, config)
+	layout.capacities, layout.faultyLoad = capacities, float64(layout.countFaultyStripes())/slices.Min(capacities)
+	if config.Settings.ProtocolVersion >= 3 && layout.Count() > 1 && slices.Min(capacities) < slices.Max(capacities) {
+		layout.orderByCapacity(config.Settings.LinkMbit)
+	}
+	return layout
 }
 
-// NewRoundLayout returns the layout of one round: a ring drawn from its seed where that is safe and saves bytes, or the fixed ring.
+// isRingDrawn reports whether drawing the ring of round is safe and saves bytes.
+func isRingDrawn(round certificate.RoundContext) bool {
+	return round.Config.CanDrawHolders(round.Round) && drawingSavesBytes(round.Config, GetStripeCount(round.Config))
+}
+
+// NewRoundLayout returns the layout that one round has if no creator was missing in its Reference, and the config is unchanged since.
 func NewRoundLayout(round certificate.RoundContext) *Layout {
-	config, stripeCount := round.Config, GetStripeCount(round.Config)
-	if !config.CanDrawHolders(round.Round) || !drawingSavesBytes(config, stripeCount) {
+	return NewReferencedLayout(round, Reference{})
+}
+
+// NewReferencedLayout returns the layout of one round: a ring drawn from its seed, or the fixed ring.
+func NewReferencedLayout(round certificate.RoundContext, reference Reference) *Layout {
+	config := round.Config
+	if !isRingDrawn(round) {
 		return NewLayout(config)
 	}
 	// The key covers the participant, so that a roster change, which shifts creator indexes, does not redraw the ring.
 	ring := sortCreators(len(config.FullNodes), func(creator int) signing.Hash {
 		return signing.NewMessage("holder-ring", config.NetworkID).Hash(round.Seed).Uint32(uint32(config.FullNodes[creator])).Digest()
 	})
-	layout := newLayout(ring, stripeCount, config.Settings.HolderSecurityBits)
+	key := thresholdKey{
+		nodeCount: len(ring), stripeCount: GetStripeCount(config), securityBits: config.Settings.HolderSecurityBits,
+		isVersion2: config.Settings.ProtocolVersion == 2,
+	}
+	var exempt []int
+	minCapacity := config.Settings.LinkMbit
+	if !key.isVersion2 {
+		exempt, minCapacity = selectExempt(config, reference, key)
+	}
+	layout := newLayout(ring, exempt, key)
+	layout.isDrawn, layout.capacities = true, listCapacities(config, cmp.Or(reference.Config, config))
+	layout.faultyLoad = float64(layout.countFaultyStripes()) / minCapacity
 	for _, participant := range config.FullNodes {
-		layout.homeStripes = append(layout.homeStripes, config.HomeStripe(participant)%stripeCount)
+		layout.homeStripes = append(layout.homeStripes, StripeSet(0).With(config.HomeStripe(participant)%key.stripeCount))
 	}
 	return layout
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"gonum.org/v1/gonum/stat/combin"
-
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -48,7 +46,7 @@ func newRoundLayout(nodeCount, securityBits int, round uint64, seed byte) *Layou
 
 func TestRingIsDrawnOnlyWhereItIsSafeAndSavesBytes(t *testing.T) {
 	for _, test := range []struct{ nodeCount, securityBits, round, minDepth int }{
-		{600, 50, 100, 39}, {150, 50, 100, 31}, {600, 0, 100, 200}, {600, 50, 32, 200}, {45, 50, 100, 15}, {76, 50, 100, 26},
+		{600, 50, 100, 35}, {150, 50, 100, 28}, {600, 0, 100, 200}, {600, 50, 32, 200}, {45, 50, 100, 15}, {76, 50, 100, 26},
 	} {
 		layout := newRoundLayout(test.nodeCount, test.securityBits, uint64(test.round), 1)
 		isDrawn := test.minDepth <= (test.nodeCount-1)/3
@@ -67,18 +65,100 @@ func TestRingIsDrawnOnlyWhereItIsSafeAndSavesBytes(t *testing.T) {
 	}
 }
 
-// The check uses floating-point logarithms, independently of the exact integers of the implementation.
-func TestDrawnThresholdsMeetTheSecurityBound(t *testing.T) {
-	const nodeCount, faultBound = 600, 199
-	layout, probability := newRoundLayout(nodeCount, 50, 100, 1), 0.0
-	logBinomial := func(n, k int) float64 { return combin.LogGeneralizedBinomial(float64(n), float64(k)) }
-	for depth := 1; depth <= nodeCount; depth++ {
-		for count := layout.Threshold(depth); count <= min(depth, faultBound); count++ {
-			logSampleCount := logBinomial(faultBound, count) + logBinomial(nodeCount-faultBound, depth-count)
-			probability += math.Exp(logSampleCount - logBinomial(nodeCount, depth))
+func TestVersion2KeepsItsThresholdsAndIgnoresCapacities(t *testing.T) {
+	config := testnetwork.New(600, 600, func(file *genesis.File) {
+		file.Settings.ProtocolVersion, file.Model.Tensors[0].Shape = 2, []int{40_000_000}
+	}).Config
+	round := certificate.RoundContext{Config: config, Round: 100}
+	layout := NewReferencedLayout(round, Reference{Config: config, Table: buildTable(600, 30)})
+	if _, isNeeded := FindReferenceRound(round); isNeeded || layout.MinDepth() != 39 || layout.ExemptCount() != 0 || sumThresholds(layout) != 95634 {
+		t.Errorf("the least depth is %d, %d creators are exempt, and the thresholds sum to %d", layout.MinDepth(), layout.ExemptCount(), sumThresholds(layout))
+	}
+}
+
+func sumThresholds(layout *Layout) (sum int) {
+	for depth := range layout.NodeCount() + 1 {
+		sum += layout.Threshold(depth)
+	}
+	return sum
+}
+
+// computeFailureBits returns -log2 of the probability that the faulty nodes alone are enough for some stripe of one ring. It walks
+// the order with floats, independently of the tail sums of the implementation. All faulty nodes are among those that are not exempt.
+func computeFailureBits(layout *Layout) float64 {
+	nodeCount, faultBound := layout.NodeCount()-layout.ExemptCount(), (layout.NodeCount()-1)/3
+	// probabilities is indexed by the number of faulty holders so far, and omits the orders that have failed.
+	probabilities, failure := []float64{1}, 0.0
+	for depth := range nodeCount {
+		next := make([]float64, depth+2)
+		for faultyCount, probability := range probabilities {
+			share := min(float64(max(faultBound-faultyCount, 0))/float64(nodeCount-depth), 1)
+			next[faultyCount] += probability * (1 - share)
+			if faultyCount+1 >= layout.Threshold(depth+1) {
+				failure += probability * share
+			} else {
+				next[faultyCount+1] += probability * share
+			}
+		}
+		probabilities = next
+	}
+	return -math.Log2(failure * float64(layout.Count()))
+}
+
+// The figures are those of docs/guarantees.md. An attacker that schedules a round has at most n seeds, and each further
+// scheduled round in a row multiplies that by the number of faulty tickets that it can expose.
+func TestDrawnRingMeetsTheDocumentedBound(t *testing.T) {
+	for _, nodeCount := range []int{101, 150, 600, 1000} {
+		faultBound := (nodeCount - 1) / 3
+		branchBits := math.Log2(float64(faultBound*(faultBound+1)) / float64(nodeCount-faultBound+1))
+		for _, slowCount := range []int{0, nodeCount / 10, faultBound} {
+			layout := newDrawnLayout(nodeCount, slowCount, nil)
+			roundBits := computeFailureBits(layout) - math.Log2(float64(nodeCount))
+			t.Logf("n=%d exempt=%d depth=%d: 2^-%.1f per round, %.1f bits less per further round",
+				nodeCount, layout.ExemptCount(), layout.MinDepth(), roundBits, branchBits)
+			if roundBits < 41 || nodeCount >= 600 && roundBits > 44 || layout.ExemptCount() != slowCount || branchBits > 7.4 {
+				t.Error("expected at most 2^-41 per round, all slow creators exempt, and at most 7.4 bits less")
+			}
 		}
 	}
-	if bits := -math.Log2(probability * float64(layout.Count())); bits < 50 || bits > 54 {
-		t.Errorf("faulty nodes are enough for some stripe with probability 2^-%.1f, expected 2^-50 to 2^-54", bits)
+}
+
+// newDrawnLayout gives the last slowCount creators a tenth of the capacity of the others.
+func newDrawnLayout(nodeCount, slowCount int, table certificate.Table) *Layout {
+	config := testnetwork.New(nodeCount, nodeCount, func(file *genesis.File) {
+		file.Model.Tensors[0].Shape = []int{40_000_000}
+		for index := range slowCount {
+			file.Members[nodeCount-1-index].CapacityMbit = 100
+		}
+	}).Config
+	return NewReferencedLayout(certificate.RoundContext{Config: config, Round: 100}, Reference{Config: config, Table: table})
+}
+
+// buildTable returns a table in which the first missingCount labs are missing.
+func buildTable(labCount, missingCount int) certificate.Table {
+	table := slices.Repeat(certificate.Table{{Kind: certificate.Accept}}, labCount)
+	clear(table[:missingCount])
+	return table
+}
+
+func TestAbsentAndSlowCreatorsAreExempt(t *testing.T) {
+	for _, test := range []struct{ missingCount, slowCount, exemptCount, maxStripeCount int }{
+		{0, 0, 0, 4}, {30, 30, 60, 5}, {166, 0, 120, 6}, {600, 30, 30, 5}, {30, 300, 30, 5},
+	} {
+		layout, maxStripeCount := newDrawnLayout(600, test.slowCount, buildTable(600, test.missingCount)), 0
+		for creator := range 600 {
+			maxStripeCount = max(maxStripeCount, layout.SureStripes(creator).Count())
+		}
+		if layout.ExemptCount() != test.exemptCount || maxStripeCount != test.maxStripeCount {
+			t.Errorf("%+v: %d creators are exempt, and the busiest holds %d stripes", test, layout.ExemptCount(), maxStripeCount)
+		}
+		checkHonestNodesSuffice(t, layout)
+	}
+}
+
+func TestReferenceRoundPrecedesTheWarmup(t *testing.T) {
+	config := testnetwork.New(150, 150, func(file *genesis.File) { file.Model.Tensors[0].Shape = []int{40_000_000} }).Config
+	if number, isNeeded := FindReferenceRound(certificate.RoundContext{Config: config, Round: 100}); number != 52 || !isNeeded {
+		t.Errorf("FindReferenceRound returns %d, %t, expected round 52", number, isNeeded)
 	}
 }

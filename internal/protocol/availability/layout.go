@@ -1,15 +1,17 @@
 // Package availability assigns the stripes of an update to full nodes, and defines how many of a
 // stripe's holders must endorse a piece or attest a result. It is pure and deterministic.
 //
-// The full nodes form one pseudo-random ring. The holder order of stripe s starts at ring position
-// s*n/S and follows the ring. Every node is therefore an early holder of equally many stripes, and
+// The full nodes form one pseudo-random ring. With equal capacities the holder order of stripe s starts at ring
+// position s*n/S and follows the ring. Every node is therefore an early holder of equally many stripes, and
 // nodes that are close on the ring hold the same stripes, so the stripes' meshes share connections.
+// capacity.go changes the orders of a fixed ring, and exempt.go those of a drawn one.
 //
 // Full nodes are identified by creator index, 0 to n-1.
 package availability
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -29,12 +31,17 @@ type Parameters struct {
 
 // Layout is the immutable assignment of stripes to holders. It is safe for concurrent use.
 type Layout struct {
-	stripeCount int
-	ring        []int // creator at each ring position, stored twice so that each order is a subslice
-	positions   []int // ring position of each creator
-	thresholds  []int // indexed by depth, 0 to n
-	minDepth    int
-	homeStripes []int // by creator; nil on a fixed ring
+	ring, positions []int   // creator by ring position, and the inverse
+	orders, ranks   [][]int // by stripe: creator by rank, and the inverse
+	thresholds      []int   // indexed by depth, 0 to n
+	minDepth        int
+	// exemptCount creators are at the end of every order. It is 0 on a fixed ring.
+	exemptCount              int
+	homeStripes, sureStripes []StripeSet // by creator
+	isDrawn                  bool
+	// capacities are in Mbit/s, by creator. They are nil in the result of New.
+	capacities []float64
+	faultyLoad float64
 }
 
 // New returns the fixed ring for parameters. It panics if a count is out of range.
@@ -43,24 +50,52 @@ func New(parameters Parameters) *Layout {
 	ring := sortCreators(parameters.NodeCount, func(creator int) signing.Hash {
 		return signing.Sum(binary.BigEndian.AppendUint32(prefix, uint32(creator)))
 	})
-	return newLayout(ring, parameters.StripeCount, 0)
+	layout := newLayout(ring, nil, thresholdKey{nodeCount: len(ring), stripeCount: parameters.StripeCount})
+	layout.homeStripes = slices.Clone(layout.sureStripes)
+	return layout
 }
 
-func newLayout(ring []int, stripeCount, securityBits int) *Layout {
-	if len(ring) < 1 || stripeCount < 1 || stripeCount > MaxStripeCount {
-		panic(fmt.Sprintf("availability: invalid node count %d or stripe count %d", len(ring), stripeCount))
+// newLayout returns a Layout without home stripes. Its orders follow ring without the exempt creators, and end with those.
+func newLayout(ring, exempt []int, key thresholdKey) *Layout {
+	if len(ring) < 1 || key.stripeCount < 1 || key.stripeCount > MaxStripeCount {
+		panic(fmt.Sprintf("availability: invalid node count %d or stripe count %d", len(ring), key.stripeCount))
 	}
-	layout := &Layout{
-		stripeCount: stripeCount,
-		ring:        slices.Concat(ring, ring),
-		positions:   make([]int, len(ring)),
-		thresholds:  getThresholds(thresholdKey{len(ring), stripeCount, securityBits}),
-	}
-	for position, creator := range ring {
-		layout.positions[creator] = position
-	}
+	key.exemptCount = len(exempt)
+	layout := &Layout{ring: ring, positions: invertPermutation(ring), thresholds: getThresholds(key), exemptCount: len(exempt)}
 	layout.minDepth = findMinDepth(layout.thresholds)
+	var regular, last []int
+	for _, creator := range ring {
+		if slices.Contains(exempt, creator) {
+			last = append(last, creator)
+		} else {
+			regular = append(regular, creator)
+		}
+	}
+	orders := make([][]int, key.stripeCount)
+	for stripe := range orders {
+		start := stripe * len(regular) / len(orders)
+		orders[stripe] = slices.Concat(regular[start:], regular[:start], last)
+	}
+	layout.setOrders(orders)
 	return layout
+}
+
+func (l *Layout) setOrders(orders [][]int) {
+	l.orders, l.ranks, l.sureStripes = orders, nil, make([]StripeSet, len(l.ring))
+	for stripe, order := range orders {
+		l.ranks = append(l.ranks, invertPermutation(order))
+		for _, creator := range order[:l.SureDepth()] {
+			l.sureStripes[creator] = l.sureStripes[creator].With(stripe)
+		}
+	}
+}
+
+func invertPermutation(permutation []int) []int {
+	inverse := make([]int, len(permutation))
+	for index, value := range permutation {
+		inverse[value] = index
+	}
+	return inverse
 }
 
 // sortCreators returns the creators in ascending order of computeKey.
@@ -75,63 +110,87 @@ func sortCreators(nodeCount int, computeKey func(creator int) signing.Hash) []in
 }
 
 // IsDrawn reports whether the ring was drawn for one round.
-func (l *Layout) IsDrawn() bool { return l.homeStripes != nil }
+func (l *Layout) IsDrawn() bool { return l.isDrawn }
 
-// SureDepth returns the number of holders of each stripe while nothing fails. Every creator is among them for some stripe.
+// ExemptCount returns the number of creators that follow all others in every order of a drawn ring.
+func (l *Layout) ExemptCount() int { return l.exemptCount }
+
+// SureDepth returns the number of holders of each stripe while nothing fails.
 func (l *Layout) SureDepth() int {
-	return max(l.minDepth, (l.NodeCount()-1)/min(l.stripeCount, MaxCoverCount)+1)
+	return max(l.minDepth, (l.NodeCount()-l.exemptCount-1)/min(l.Count(), MaxCoverCount)+1)
 }
 
-// FaultyDepth returns the depth that is enough if f creators fail. On a fixed ring they may be adjacent. On a drawn
-// ring the result allows for 3/8 of a stripe's holders.
-func (l *Layout) FaultyDepth() int {
-	depth, faultBound := l.minDepth, (l.NodeCount()-1)/3
-	for depth-faultBound < l.thresholds[depth] && !(l.IsDrawn() && 5*depth >= 8*l.thresholds[depth]) {
-		depth++
-	}
-	return depth
-}
+// IsSureHolder reports whether creator is within SureDepth of some stripe. An exempt or very slow creator is not.
+func (l *Layout) IsSureHolder(creator int) bool { return l.sureStripes[creator] != 0 }
 
-// SureStripes returns the stripes that creator holds while nothing fails.
-func (l *Layout) SureStripes(creator int) StripeSet { return l.HeldStripes(creator, l.SureDepth()) }
+// SureStripes returns the stripes in which creator is within SureDepth, or its home stripes if there are none.
+func (l *Layout) SureStripes(creator int) StripeSet {
+	return cmp.Or(l.sureStripes[creator], l.homeStripes[creator])
+}
 
 // HomeStripes returns the stripes by which creator approves or refuses an update. There is at least one.
-func (l *Layout) HomeStripes(creator int) StripeSet {
-	if l.IsDrawn() {
-		return StripeSet(0).With(l.homeStripes[creator])
+func (l *Layout) HomeStripes(creator int) StripeSet { return l.homeStripes[creator] }
+
+// FindHolders returns the stripes of each creator that are needed without the failed ones, and the largest depth that takes.
+// A stripe for which too many have failed keeps its sure holders.
+func (l *Layout) FindHolders(hasFailed func(stripe, creator int) bool) (held []StripeSet, maxDepth int) {
+	held = slices.Clone(l.sureStripes)
+	for stripe, order := range l.orders {
+		depth, _ := l.FindSufficientDepth(stripe, func(creator int) bool { return !hasFailed(stripe, creator) })
+		maxDepth = max(maxDepth, depth, l.SureDepth())
+		for _, creator := range order[:depth] {
+			held[creator] = held[creator].With(stripe)
+		}
 	}
-	return l.SureStripes(creator)
+	return held, maxDepth
+}
+
+// ComputeLoad returns the largest number of stripes per Mbit/s of a creator's capacity.
+func (l *Layout) ComputeLoad(stripes []StripeSet) (load float64) {
+	for creator, capacity := range l.capacities {
+		load = max(load, float64(stripes[creator].Count())/capacity)
+	}
+	return load
+}
+
+// SureLoad returns the stripes per Mbit/s of capacity at the busiest holder while nothing fails.
+func (l *Layout) SureLoad() float64 { return l.ComputeLoad(l.sureStripes) }
+
+// FaultyLoad returns the stripes per Mbit/s of capacity at the busiest holder if f creators fail.
+func (l *Layout) FaultyLoad() float64 { return l.faultyLoad }
+
+// countFaultyStripes returns the stripes of each holder if f creators fail and the orders follow the ring. On a fixed ring those
+// may be adjacent. On a drawn ring the result allows for 9/8 of their expected share of a stripe's holders.
+func (l *Layout) countFaultyStripes() int {
+	depth, faultBound, regularCount := l.minDepth, (l.NodeCount()-1)/3, l.NodeCount()-l.exemptCount
+	for depth-faultBound < l.thresholds[depth] && !(l.isDrawn && 8*regularCount*(depth-l.thresholds[depth]) >= 9*faultBound*depth) {
+		depth++
+	}
+	return (depth*l.Count()-1)/regularCount + 1
 }
 
 // Count returns the number of stripes.
-func (l *Layout) Count() int { return l.stripeCount }
+func (l *Layout) Count() int { return len(l.orders) }
 
 // NodeCount returns the number of full nodes.
 func (l *Layout) NodeCount() int { return len(l.positions) }
 
 // Stripes returns the set of all stripes.
-func (l *Layout) Stripes() StripeSet { return GetAllStripes(l.stripeCount) }
+func (l *Layout) Stripes() StripeSet { return GetAllStripes(l.Count()) }
 
 // Position returns the ring position of creator.
 func (l *Layout) Position(creator int) int { return l.positions[creator] }
 
 // CreatorAt returns the creator at a ring position, which is reduced modulo the node count.
 func (l *Layout) CreatorAt(position int) int {
-	return l.ring[position%l.NodeCount()+l.NodeCount()]
+	return l.ring[(position%l.NodeCount()+l.NodeCount())%l.NodeCount()]
 }
-
-func (l *Layout) startPosition(stripe int) int { return stripe * l.NodeCount() / l.stripeCount }
 
 // Order returns all creators in the holder order of stripe. The caller must not modify the slice.
-func (l *Layout) Order(stripe int) []int {
-	start := l.startPosition(stripe)
-	return l.ring[start : start+l.NodeCount() : start+l.NodeCount()]
-}
+func (l *Layout) Order(stripe int) []int { return l.orders[stripe] }
 
 // Rank returns the index of creator in Order(stripe).
-func (l *Layout) Rank(stripe, creator int) int {
-	return (l.positions[creator] - l.startPosition(stripe) + l.NodeCount()) % l.NodeCount()
-}
+func (l *Layout) Rank(stripe, creator int) int { return l.ranks[stripe][creator] }
 
 // SortByRank returns stripes in ascending order of creator's rank.
 func (l *Layout) SortByRank(stripes StripeSet, creator int) []int {
@@ -148,7 +207,7 @@ func (l *Layout) MinDepth() int { return l.minDepth }
 // HeldStripes returns the stripes in whose order creator is among the first depth holders.
 func (l *Layout) HeldStripes(creator, depth int) StripeSet {
 	var held StripeSet
-	for stripe := range l.stripeCount {
+	for stripe := range l.Count() {
 		if l.Rank(stripe, creator) < depth {
 			held = held.With(stripe)
 		}

@@ -7,12 +7,22 @@ import (
 	"pgregory.net/rapid"
 )
 
-func drawLayout(t *rapid.T) *Layout {
+func drawEvenLayout(t *rapid.T) *Layout {
 	return New(Parameters{
 		Seed:        [32]byte{rapid.Byte().Draw(t, "seed")},
 		NodeCount:   rapid.IntRange(1, 200).Draw(t, "nodeCount"),
 		StripeCount: rapid.IntRange(1, MaxStripeCount).Draw(t, "stripeCount"),
 	})
+}
+
+// drawLayout returns a fixed ring with equal or with arbitrary capacities.
+func drawLayout(t *rapid.T) *Layout {
+	layout := drawEvenLayout(t)
+	if layout.Count() > 1 && rapid.Bool().Draw(t, "isUneven") {
+		layout.capacities = rapid.SliceOfN(rapid.Float64Range(0.001, 1e6), layout.NodeCount(), layout.NodeCount()).Draw(t, "capacities")
+		layout.orderByCapacity(1000)
+	}
+	return layout
 }
 
 func TestRankInvertsOrder(t *testing.T) {
@@ -30,7 +40,7 @@ func TestRankInvertsOrder(t *testing.T) {
 
 func TestLoadDiffersByAtMostOneStripe(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		layout := drawLayout(t)
+		layout := drawEvenLayout(t)
 		var loads []int
 		for creator := range layout.NodeCount() {
 			loads = append(loads, layout.HeldStripes(creator, layout.MinDepth()).Count())
@@ -56,6 +66,42 @@ func TestFaultyNodesNeitherSufficeNorBlock(t *testing.T) {
 			}
 		}
 	})
+}
+
+// checkHonestNodesSuffice lets the first f holders of each stripe fail.
+func checkHonestNodesSuffice(t *testing.T, layout *Layout) {
+	t.Helper()
+	faultBound := (layout.NodeCount() - 1) / 3
+	for stripe := range layout.Count() {
+		depth, isEnough := layout.FindSufficientDepth(stripe, func(creator int) bool { return layout.Rank(stripe, creator) >= faultBound })
+		if !isEnough || depth > 2*faultBound+1 {
+			t.Fatalf("stripe %d: honest nodes give depth %d, found %t", stripe, depth, isEnough)
+		}
+	}
+}
+
+func TestLoadFollowsCapacityAndOthersNeverReduceAnAudit(t *testing.T) {
+	capacities := slices.Repeat([]float64{200, 500, 1000, 2000, 3000}, 9)
+	newLayout := func(capacities []float64) *Layout {
+		layout := New(Parameters{NodeCount: len(capacities), StripeCount: 30})
+		layout.capacities = capacities
+		layout.orderByCapacity(1000)
+		return layout
+	}
+	layout := newLayout(capacities)
+	// 450 stripes over 60,300 Mbit/s are 7.5 per Gbit/s, but a node of 1,000 Mbit/s keeps its 10 home stripes. The ring's order gives 50.
+	if load := 1000 * layout.SureLoad(); load != 10 {
+		t.Errorf("the busiest holder has %v stripes per Gbit/s, expected 10", load)
+	}
+	for _, claimed := range []float64{0.01, 1e6} {
+		other := newLayout(slices.Concat(slices.Repeat([]float64{claimed}, 14), capacities[14:]))
+		for creator := 14; creator < len(capacities); creator++ {
+			home, expectedCount := layout.HomeStripes(creator), min(int(capacities[creator]/100), 10)
+			if home.Count() != expectedCount || home&^other.HomeStripes(creator) != 0 {
+				t.Errorf("creator %d has home stripes %#x, and %#x if f claim %v Mbit/s; expected %d", creator, home, other.HomeStripes(creator), claimed, expectedCount)
+			}
+		}
+	}
 }
 
 func TestFloodRequiresMajorityOfAllNodes(t *testing.T) {

@@ -5,8 +5,36 @@ import (
 	"sync"
 )
 
-// thresholdKey determines the thresholds. securityBits is 0 on a fixed ring.
-type thresholdKey struct{ nodeCount, stripeCount, securityBits int }
+// seedChoiceBits is the part of the security bits that pays for an attacker's choice among seeds.
+const seedChoiceBits = 10
+
+// thresholdKey determines the thresholds. securityBits and exemptCount are 0 on a fixed ring.
+type thresholdKey struct {
+	nodeCount, stripeCount, securityBits, exemptCount int
+	// isVersion2 selects the looser bound of protocol version 2.
+	isVersion2 bool
+}
+
+// getInverseProbability returns the inverse of the probability with which the first depth holders of one stripe may include at
+// most honestCount honest ones. Version 2 divides 2^-securityBits equally among all stripes and depths. Later versions
+// divide 2^(seedChoiceBits-securityBits) among 2n seeds and all stripes, and give the share 1/((j+1)(j+2)) to j honest holders.
+func (key thresholdKey) getInverseProbability(honestCount int) *big.Int {
+	if key.isVersion2 {
+		return new(big.Int).Lsh(big.NewInt(int64(key.stripeCount*2*((key.nodeCount-1)/3))), uint(key.securityBits))
+	}
+	inverse := big.NewInt(int64(2*key.nodeCount*key.stripeCount) * int64((honestCount+1)*(honestCount+2)))
+	return inverse.Lsh(inverse, uint(max(key.securityBits-seedChoiceBits, 0)))
+}
+
+// computeUnanimousDepth returns the least depth of a drawn ring, without the cost of the other thresholds.
+func computeUnanimousDepth(key thresholdKey) (depth int) {
+	faultyOrders, allOrders := key.getInverseProbability(0), big.NewInt(1)
+	for ; faultyOrders.Cmp(allOrders) > 0; depth++ {
+		faultyOrders.Mul(faultyOrders, big.NewInt(int64((key.nodeCount-1)/3-depth)))
+		allOrders.Mul(allOrders, big.NewInt(int64(key.nodeCount-key.exemptCount-depth)))
+	}
+	return depth
+}
 
 // thresholdCache maps a thresholdKey to its thresholds, which take tens of milliseconds and serve every round of a config.
 var thresholdCache sync.Map
@@ -30,11 +58,10 @@ func computeThresholds(key thresholdKey) []int {
 		}
 	}
 	if key.securityBits > 0 && key.stripeCount > 1 {
-		distribution := newHypergeometric(key.nodeCount, faultBound)
-		// The union bound divides 2^-securityBits equally among all stripes and depths.
-		inverseProbability := new(big.Int).Lsh(big.NewInt(int64(key.stripeCount*2*faultBound)), uint(key.securityBits))
+		// All f faulty nodes may be among those that are not exempt.
+		distribution := newHypergeometric(key.nodeCount-key.exemptCount, faultBound)
 		for depth := 1; depth <= 2*faultBound; depth++ {
-			thresholds[depth] = max(distribution.findTailBound(depth, inverseProbability), depth/2+1)
+			thresholds[depth] = max(distribution.findTailBound(depth, key.getInverseProbability), depth/2+1)
 		}
 	}
 	return thresholds
@@ -72,14 +99,14 @@ func computeBinomialRow(n int) []*big.Int {
 	return row
 }
 
-// findTailBound returns the smallest t such that a sample of sampleSize nodes, at most the honest
-// count, has t or more faulty nodes with probability at most 1/inverseProbability.
-func (h hypergeometric) findTailBound(sampleSize int, inverseProbability *big.Int) int {
-	limit := new(big.Int).Quo(h.all[sampleSize], inverseProbability)
+// findTailBound returns the smallest t such that a sample of sampleSize nodes has t or more faulty nodes with probability
+// at most 1/getInverseProbability(sampleSize-t).
+func (h hypergeometric) findTailBound(sampleSize int, getInverseProbability func(honestCount int) *big.Int) int {
 	var tail, term big.Int
 	for faultyCount := min(sampleSize, len(h.faulty)-1); ; faultyCount-- {
-		tail.Add(&tail, term.Mul(h.faulty[faultyCount], h.honest[sampleSize-faultyCount]))
-		if tail.Cmp(limit) > 0 {
+		honestCount := sampleSize - faultyCount
+		tail.Add(&tail, term.Mul(h.faulty[faultyCount], h.honest[honestCount]))
+		if term.Mul(&tail, getInverseProbability(honestCount)).Cmp(h.all[sampleSize]) > 0 {
 			return faultyCount + 1
 		}
 	}

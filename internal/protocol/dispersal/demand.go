@@ -6,39 +6,50 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
-// unattestedTimeoutFactor times HolderTimeout is how long a node that cannot attest its own stripes fetches no others.
+// unattestedTimeoutFactor times HolderTimeout is how long a node waits for a further attester while most holders have attested nothing.
 const unattestedTimeoutFactor = 4
 
-// demand is what the aggregation needs.
+// Attestations is what the full nodes have attested for the table of SetDemand.
+type Attestations interface {
+	// Attesters returns the creators that have attested any stripe.
+	Attesters() lattice.Bits
+	// ListDissenters returns, by stripe, the creators that cannot be expected to attest its right root. A set may be nil.
+	ListDissenters() []lattice.Bits
+}
+
+// demand is what the aggregation needs. As before the cut, a node is needed for the stripes in which it ranks within the depth
+// that is enough without the failed creators: dissenters, and those that lag or are overdue and have attested nothing.
 type demand struct {
-	// unattested holds the chunks of the stripes that lack enough attestations. Before attestationsDue only the held ones count.
-	unattested      update.ChunkSet
-	attestationsDue time.Duration
-	// contested holds those for which attestations conflict. They count from contestedAt on.
-	contested   update.ChunkSet
-	contestedAt time.Duration
+	attestations Attestations
+	// unattested holds the chunks of the stripes that lack enough attestations, and needed those for which the node is needed.
+	unattested, needed update.ChunkSet
+	// attesterCount sure holders have attested anything. That was last a minority, or grew while it was one, at attesterAt.
+	attesterCount int
+	attesterAt    time.Duration
+	// substituteLoad is the most stripes per Mbit/s that any creator has had to add.
+	substituteLoad float64
 	// resumeAt is when a node that was far behind at its cut fetches again. Until then its link is free for the results.
 	resumeAt time.Duration
 	// complete is the last Ready.Complete for the table, or nil.
 	complete *availability.StripeSet
 }
 
-// SetDemand ends the audit. From now on the node fetches only the pieces that table accepts, of the stripes that lack
-// enough attestations. hasAttested says that the node has attested its own stripes, so that the others' attestations are due.
-func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, hasAttested bool) {
+// SetDemand ends the audit. From now on the node fetches only the pieces that table accepts, of the stripes that lack enough attestations.
+func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, attestations Attestations) {
 	if r.demand == nil {
-		r.demand = &demand{attestationsDue: now + unattestedTimeoutFactor*r.timing.HolderTimeout()}
+		r.demand = &demand{attesterAt: now}
 		if r.countIncompleteUpdates(table) > r.labCount/4 {
 			r.demand.resumeAt = now + r.timing.HolderTimeout()
 		}
 	}
-	if hasAttested {
-		r.demand.attestationsDue = min(r.demand.attestationsDue, now+r.timing.HolderTimeout())
+	r.demand.attestations, r.demand.unattested, r.demand.complete = attestations, r.getChunks(unattested), nil
+	if r.demand.needed == 0 {
+		r.readAttestations(now)
 	}
-	r.demand.unattested, r.demand.complete = r.getChunks(unattested), nil
 	for index, value := range table {
 		state := stateExcluded
 		if value.Kind == certificate.Accept {
@@ -51,12 +62,42 @@ func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested
 	r.scheduleStep(now)
 }
 
-// SetContested reports the stripes with conflicting attestations, for which further holders are certain to be needed.
-func (r *Round) SetContested(now time.Duration, stripes availability.StripeSet) {
-	if r.demand.contested == 0 {
-		r.demand.contestedAt = now
+// readAttestations finds the stripes for which the node is needed.
+func (r *Round) readAttestations(now time.Duration) {
+	d, timeout := r.demand, r.timing.HolderTimeout()
+	if d.unattested == 0 {
+		return
 	}
-	r.demand.contested = r.getChunks(stripes)
+	attesters, dissenters := d.attestations.Attesters(), d.attestations.ListDissenters()
+	attesterCount, holderCount := 0, 0
+	for creator := range r.isLagging {
+		if r.Layout.IsSureHolder(creator) {
+			if holderCount++; attesters.Has(creator) {
+				attesterCount++
+			}
+		}
+	}
+	if attesterCount != d.attesterCount && 2*min(attesterCount, d.attesterCount) <= holderCount {
+		d.attesterAt = now
+	}
+	dueAt := d.attesterAt + timeout
+	if d.attesterCount = attesterCount; 2*attesterCount <= holderCount {
+		dueAt = d.attesterAt + unattestedTimeoutFactor*timeout
+	}
+	hasFailed := func(stripe, creator int) bool {
+		isSilent := !attesters.Has(creator) && (now >= dueAt || r.isLagging[creator])
+		return creator != r.creator && (isSilent || dissenters[stripe].Has(creator))
+	}
+	held, depth := r.Layout.FindHolders(hasFailed)
+	d.needed = r.heldChunks | r.getChunks(held[r.creator])
+	for creator := range held {
+		held[creator] &^= r.Layout.SureStripes(creator)
+	}
+	// A holder can attest some stripes and withhold others, so further ranks follow once the substitutes have had their time.
+	d.substituteLoad = max(d.substituteLoad, r.Layout.ComputeLoad(held))
+	if lateness := now - dueAt - r.estimateTransferTime(d.substituteLoad/reliableLinkShare); lateness >= 0 {
+		d.needed |= r.getReach(depth, lateness, r.Layout.NodeCount())
+	}
 }
 
 // countIncompleteUpdates returns the number of updates that table accepts, and of which the node lacks a sure piece.
@@ -67,19 +108,6 @@ func (r *Round) countIncompleteUpdates(table certificate.Table) (count int) {
 		}
 	}
 	return count
-}
-
-// getDemandedChunks returns the chunks that the node needs of every accepted update.
-func (r *Round) getDemandedChunks(now time.Duration) update.ChunkSet {
-	d := r.demand
-	if d == nil {
-		return 0
-	}
-	chunks := r.heldChunks | d.contested&r.getReach(now-d.contestedAt, r.Layout.NodeCount())
-	if now >= d.attestationsDue {
-		chunks |= r.getReach(now-d.attestationsDue, r.Layout.NodeCount())
-	}
-	return chunks & d.unattested
 }
 
 func (r *Round) reportCompleteStripes() {

@@ -56,19 +56,6 @@ func TestSubstituteOfMostUpdatesCompletesTheStripe(t *testing.T) {
 	f.requireStored(labs[0], sureChunks|1<<9)
 }
 
-func TestSubstituteOfSomeUpdatesCompletesTheStripeAtItsCut(t *testing.T) {
-	f, peer := newHolder(t)
-	f.homeChunks = 1 << 3
-	labs := f.listLightLabs(labCount/8 + 2)
-	f.closeRound(labs...)
-	f.storeChunks(1<<9, labs[1:]...)
-	f.storeChunks(1<<8, labs[2:]...)
-	f.SetDemand(f.now, buildTable(getPayloadID(labs[0])), f.Layout.Stripes(), false)
-	f.announce(peer, allChunks, labs...)
-	f.advance(time.Second, peer)
-	f.requireStored(labs[0], sureChunks|1<<9)
-}
-
 func TestAnyNodeRelaysAnUnendorsedPieceThatOnlyItsLabOffers(t *testing.T) {
 	f, _ := newHolder(t)
 	f.connect(lightLab)
@@ -211,7 +198,9 @@ func TestSlowSourceDelaysNoLaterPriority(t *testing.T) {
 }
 
 func TestHomeStripeOfADrawnRingIsFetchedFirst(t *testing.T) {
-	f, peer := newHolder(t)
+	f := newFixture(t, true, 1000, drawRing)
+	peer := f.getPeerAt(testedPosition - 1)
+	f.connect(peer)
 	f.homeChunks = 1 << 3
 	labs := f.listLightLabs(2)
 	f.addHeaders(labs...)
@@ -287,35 +276,6 @@ func TestStripesOfALaggingHolderAreHeldUntilItCatchesUp(t *testing.T) {
 	}
 }
 
-func TestUnattestedStripesAreFetchedAfterTheOwnAttestation(t *testing.T) {
-	f, peer := newHolder(t)
-	f.closeRound(lightLab, lightLab+1)
-	table, unattested := buildTable(getPayloadID(lightLab)), availability.StripeSet(0x8201)
-	f.SetDemand(f.now, table, unattested, false)
-	f.announce(peer, allChunks, lightLab, lightLab+1)
-	f.advance(2*time.Second, peer)
-	f.requireStored(lightLab, 0x8000)
-	f.SetDemand(f.now, table, unattested, true)
-	f.advance(2*time.Second, peer)
-	f.requireStored(lightLab, 0x8200)
-	if f.advance(5*time.Second, peer); f.complete != unattested {
-		t.Errorf("the complete stripes are %#x, expected %#x", f.complete, unattested)
-	}
-	f.requireStored(lightLab+1, 0)
-}
-
-func TestContestedStripesAreFetchedAtOnce(t *testing.T) {
-	f, peer := newHolder(t)
-	f.closeRound(lightLab)
-	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), 0x03ff, false)
-	f.SetContested(f.now, 1<<9|1<<5)
-	f.announce(peer, allChunks, lightLab)
-	f.advance(time.Second, peer)
-	f.requireStored(lightLab, 1<<9)
-	f.advance(time.Second, peer)
-	f.requireStored(lightLab, 1<<9|1<<5)
-}
-
 func TestNodeThatIsFarBehindAtItsCutLeavesItsLinkToTheResults(t *testing.T) {
 	f, peer := newHolder(t)
 	labs := f.listLightLabs(labCount/4 + 1)
@@ -324,7 +284,7 @@ func TestNodeThatIsFarBehindAtItsCutLeavesItsLinkToTheResults(t *testing.T) {
 		accepted = append(accepted, getPayloadID(lab))
 	}
 	f.closeRound(labs...)
-	f.SetDemand(f.now, buildTable(accepted...), f.Layout.Stripes(), false)
+	f.SetDemand(f.now, buildTable(accepted...), f.Layout.Stripes(), newFakeAttestations())
 	f.announce(peer, allChunks, labs...)
 	f.advance(1400*millisecond, peer)
 	f.requireStored(labs[0], 0)
@@ -362,7 +322,7 @@ func TestAcceptedPayloadOfEquivocatorIsFetched(t *testing.T) {
 	f.closeRound(lightLab)
 	f.storeChunks(sureChunks, lightLab)
 	accepted := update.ID{Participant: lightLab, PayloadHash: signing.Hash{2}}
-	f.SetDemand(f.now, buildTable(accepted), f.Layout.Stripes(), false)
+	f.SetDemand(f.now, buildTable(accepted), f.Layout.Stripes(), newFakeAttestations())
 	f.storeChunks(sureChunks, lightLab)
 	f.advance(0)
 	clear(f.messages)
@@ -392,7 +352,7 @@ func TestDamagedChunkIsFetchedAgain(t *testing.T) {
 	f, peer := newHolder(t)
 	f.closeRound(lightLab)
 	f.storeChunks(sureChunks, lightLab)
-	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), f.Layout.Stripes(), false)
+	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), f.Layout.Stripes(), newFakeAttestations())
 	f.HandleDamage(f.now, update.ChunkID{ID: getPayloadID(lightLab), Index: 15})
 	f.collectOutput()
 	clear(f.messages)

@@ -72,13 +72,16 @@ type fixture struct {
 	noteCount, verdictFlushCount int
 }
 
-func newFixture(t testing.TB, isFull bool, linkMbit float64) *fixture {
+func newFixture(t testing.TB, isFull bool, linkMbit float64, edits ...func(*genesis.File)) *fixture {
 	config := testnetwork.New(labCount, fullNodeCount, func(file *genesis.File) {
 		file.Settings.Stripes, file.Settings.LinkMbit = stripeCount, linkMbit
 		file.Model.Tensors[0].Shape = []int{10_000_000}
+		for _, edit := range edits {
+			edit(file)
+		}
 	}).Config
 	options := RoundOptions{
-		Config: config, Round: 1, Self: lightLab, Layout: availability.NewLayout(config),
+		Config: config, Round: 1, Self: lightLab, Layout: availability.NewRoundLayout(certificate.NewFirstRoundContext(config)),
 		Geometry: update.NewGeometry(availability.GetCodecLayout(config)),
 	}
 	f := &fixture{

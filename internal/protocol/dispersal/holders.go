@@ -2,6 +2,7 @@ package dispersal
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -19,7 +20,8 @@ const (
 
 // holders decides for which stripes a full node is needed: those in which it ranks within the depth that is enough
 // without the lagging creators. A creator's progress is its number of pieces divided by its number of sure stripes. It
-// lags once that is below two thirds of what this node had one HolderTimeout earlier, until it has caught up.
+// lags once that is below two thirds of what both this node and the median holder had one HolderTimeout earlier, until it
+// has caught up. So nobody lags while all are slow, or while this node is slow to read their reports.
 //
 // That only orders the downloads. A holder that evades it is replaced piece by piece: see readEndorsements.
 type holders struct {
@@ -28,33 +30,33 @@ type holders struct {
 	chunksByRank []update.ChunkSet
 	// heldDepth is the largest of those depths.
 	heldDepth int
-	// sureCounts, noted and isLagging are indexed by creator. noted is the progress in its last note.
-	sureCounts, noted []int
-	isLagging         []bool
-	// samples holds the own progress. The first one is the reference.
-	samples       []progressSample
-	chunksByDepth map[int]update.ChunkSet
+	// noted and isLagging are indexed by creator. noted is the progress in its last note.
+	noted     []int
+	isLagging []bool
+	// samples holds the recent progress. The first one is the reference.
+	samples []progressSample
+	// medianBehindAt is when the median holder was last catching up with this node's endorsements.
+	medianBehindAt time.Duration
+	chunksByDepth  map[int]update.ChunkSet
 }
 
-// progressSample counts the pieces per sure stripe that were stored before closing, and the updates whose sure pieces are audited.
+// progressSample counts the pieces per sure stripe that were stored before closing, and the updates whose sure pieces are
+// audited, at this node and as the median holder has reported them.
 type progressSample struct {
-	at                        time.Duration
-	storedCount, auditedCount int
+	at                                     time.Duration
+	storedCount, auditedCount              int
+	medianStoredCount, medianEndorsedCount int
 }
 
 func (r *Round) initializeHolders() {
 	nodeCount := r.Layout.NodeCount()
 	r.holders = holders{
 		sureChunks: r.getChunks(r.Layout.SureStripes(r.creator)), samples: make([]progressSample, 1),
-		chunksByDepth: map[int]update.ChunkSet{},
-		sureCounts:    make([]int, nodeCount), noted: make([]int, nodeCount), isLagging: make([]bool, nodeCount),
+		chunksByDepth: map[int]update.ChunkSet{}, noted: make([]int, nodeCount), isLagging: make([]bool, nodeCount),
 	}
 	r.heldChunks, r.heldDepth = r.sureChunks, r.Layout.SureDepth()
 	for _, stripe := range r.Layout.SortByRank(r.Layout.Stripes(), r.creator) {
 		r.chunksByRank = append(r.chunksByRank, r.Geometry.GetPieceChunks(stripe))
-		for _, creator := range r.Layout.Order(stripe)[:r.Layout.SureDepth()] {
-			r.sureCounts[creator]++
-		}
 	}
 }
 
@@ -71,7 +73,24 @@ func (r *Round) AddProgressNote(creator genesis.Participant, body []byte) {
 // getNoteStep returns the progress between two notes.
 func (r *Round) getNoteStep() int { return (r.labCount-1)/progressNoteCount + 1 }
 
-// sampleProgress returns the own progress of one HolderTimeout ago. Until endorsements can flow, it publishes notes instead.
+// countEndorsed returns the progress that creator's endorsements show.
+func (r *Round) countEndorsed(creator int) int {
+	return r.Consensus.CountEndorsedPieces(creator) / r.Layout.SureStripes(creator).Count()
+}
+
+// findMedian returns the median of getProgress over the sure holders.
+func (r *Round) findMedian(getProgress func(creator int) int) int {
+	values := make([]int, 0, len(r.noted))
+	for creator := range r.noted {
+		if r.Layout.IsSureHolder(creator) {
+			values = append(values, getProgress(creator))
+		}
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+// sampleProgress returns the progress of one HolderTimeout ago. Until endorsements can flow, it publishes notes instead.
 func (r *Round) sampleProgress(now time.Duration) progressSample {
 	sample, sureCount, heldCount, timely := progressSample{at: now}, 0, 0, r.Consensus.Timely()
 	for index := range r.entries {
@@ -90,6 +109,14 @@ func (r *Round) sampleProgress(now time.Duration) progressSample {
 		r.noted[r.creator] = progress
 		r.ready.ProgressNote = binary.BigEndian.AppendUint16(nil, uint16(progress))
 	}
+	sample.medianEndorsedCount = r.findMedian(r.countEndorsed)
+	sample.medianStoredCount = r.findMedian(func(creator int) int { return max(r.noted[creator], r.countEndorsed(creator)) })
+	// A median that has stopped does not count, because faulty labs can give their pieces to only some holders.
+	isMoving := sample.medianEndorsedCount > r.samples[len(r.samples)-1].medianEndorsedCount
+	isUnheard := sample.medianEndorsedCount == 0 && sample.auditedCount >= r.getNoteStep()
+	if isUnheard || isMoving && sample.medianEndorsedCount+r.getNoteStep() <= r.samples[0].auditedCount {
+		r.medianBehindAt = now
+	}
 	r.samples = append(r.samples, sample)
 	for r.samples[1].at+r.timing.HolderTimeout() <= now {
 		r.samples = r.samples[1:]
@@ -102,7 +129,8 @@ func (r *Round) updateHeldStripes(now time.Duration) {
 		return
 	}
 	reference, step, hasChanged := r.sampleProgress(now), r.getNoteStep(), false
-	if max(reference.storedCount, reference.auditedCount) < step {
+	storedCount, auditedCount := min(reference.storedCount, reference.medianStoredCount), min(reference.auditedCount, reference.medianEndorsedCount)
+	if max(storedCount, auditedCount) < step {
 		return
 	}
 	for creator, wasLagging := range r.isLagging {
@@ -110,40 +138,36 @@ func (r *Round) updateHeldStripes(now time.Duration) {
 		if wasLagging {
 			thirds = 3
 		}
-		endorsed := r.Consensus.CountEndorsedPieces(creator) / r.sureCounts[creator]
-		storesTooFew := 3*max(r.noted[creator]+step, endorsed) < thirds*reference.storedCount
-		endorsesTooFew := reference.auditedCount >= step && 3*endorsed < thirds*reference.auditedCount
+		endorsed := r.countEndorsed(creator)
+		storesTooFew := 3*max(r.noted[creator]+step, endorsed) < thirds*storedCount
+		endorsesTooFew := auditedCount >= step && 3*endorsed < thirds*auditedCount
 		r.isLagging[creator] = creator != r.creator && (storesTooFew || endorsesTooFew)
 		hasChanged = hasChanged || r.isLagging[creator] != wasLagging
 	}
-	if !hasChanged {
-		return
-	}
-	r.heldChunks, r.heldDepth = r.sureChunks, r.Layout.SureDepth()
-	for stripe := range r.Layout.Count() {
-		depth, _ := r.Layout.FindSufficientDepth(stripe, func(creator int) bool { return !r.isLagging[creator] })
-		if r.heldDepth = max(r.heldDepth, depth); r.Layout.Rank(stripe, r.creator) < depth {
-			r.heldChunks |= r.Geometry.GetPieceChunks(stripe)
-		}
+	if hasChanged {
+		held, depth := r.Layout.FindHolders(func(_, creator int) bool { return r.isLagging[creator] })
+		r.heldChunks, r.heldDepth = r.sureChunks|r.getChunks(held[r.creator]), depth
 	}
 }
 
 // getReach returns the chunks for which the node may be needed when their holders are overdue by lateness. The depth beyond
 // heldDepth doubles with each HolderTimeout. That outruns the link, and keeps a short delay from causing a flood.
-func (r *Round) getReach(lateness time.Duration, maxDepth int) update.ChunkSet {
+func (r *Round) getReach(heldDepth int, lateness time.Duration, maxDepth int) update.ChunkSet {
 	doublingCount := min(lateness/r.timing.HolderTimeout(), maxDoublingCount)
-	depth := min(r.heldDepth+(r.Layout.SureDepth()+1)/2<<doublingCount, maxDepth)
+	depth := min(heldDepth+(r.Layout.SureDepth()+1)/2<<doublingCount, maxDepth)
 	if _, isCached := r.chunksByDepth[depth]; !isCached {
 		r.chunksByDepth[depth] = r.getChunks(r.Layout.HeldStripes(r.creator, depth))
 	}
 	return r.chunksByDepth[depth]
 }
 
-// readEndorsements finds the pieces that still lack enough endorsements, one HolderTimeout after this node gave its own.
+// readEndorsements finds the pieces that still lack enough endorsements, one HolderTimeout after this node and the
+// median holder gave theirs.
 func (r *Round) readEndorsements(now time.Duration) {
 	closedAt, isClosed := r.closedAt.Get()
+	startAt := max(closedAt, r.medianBehindAt)
 	timeout := r.timing.HolderTimeout()
-	if !isClosed || now < closedAt+timeout {
+	if !isClosed || now < startAt+timeout {
 		return
 	}
 	due := r.Consensus.Timely().Without(r.Consensus.Resolved())
@@ -161,7 +185,7 @@ func (r *Round) readEndorsements(now time.Duration) {
 			// The first 2f+1 holders include enough correct ones, and two more make up for each that refuses by mistake.
 			// A chunk that no holder offers may need any node as a relay.
 			maxDepth := 2*(r.Config.FaultBound()+r.Consensus.CountRefusals(genesis.Participant(slot))) + 1
-			reach := r.getReach(now-max(closedAt, e.auditedAt)-timeout, maxDepth)
+			reach := r.getReach(r.heldDepth, now-max(startAt, e.auditedAt)-timeout, maxDepth)
 			e.substituted = unendorsed&reach | r.removeOffered(genesis.Participant(slot), unendorsed&^reach&^e.stored)
 		}
 	}
@@ -183,7 +207,7 @@ func (r *Round) listUnendorsedChunks(participants lattice.Bits) []update.ChunkSe
 // From the cut on, an eighth of the labs suffices on a drawn ring, whose stripes are short enough to complete during the vote.
 func (r *Round) selectMostlyStoredChunks() (chunks update.ChunkSet) {
 	threshold := r.labCount / 2
-	if r.demand != nil && r.homeChunks != r.sureChunks {
+	if r.demand != nil && r.Layout.IsDrawn() {
 		threshold = r.labCount / 8
 	}
 	var counts [update.MaxChunkCount]int

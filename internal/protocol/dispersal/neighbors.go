@@ -30,6 +30,28 @@ const (
 
 // ListBaseNeighbors returns the full nodes to which self links while nothing fails. They include a sure holder of every stripe.
 func ListBaseNeighbors(config *genesis.Config, layout *availability.Layout, self genesis.Participant) []genesis.Participant {
+	neighbors, holderCount := listRingNeighbors(config, layout, self), coverDepth
+	if coverDepth*layout.NodeCount() > layout.SureDepth()*availability.MaxCoverCount {
+		holderCount = 1
+	}
+	// An order need not be an arc of the ring, and an exempt neighbour holds nothing.
+	for stripe := range layout.Count() {
+		holders := layout.Order(stripe)[:layout.SureDepth()]
+		isKnown := func(creator int) bool {
+			return config.FullNodes[creator] == self || slices.Contains(neighbors, config.FullNodes[creator])
+		}
+		others := slices.DeleteFunc(slices.Clone(holders), isKnown)
+		for index := range holderCount - (len(holders) - len(others)) {
+			if index < len(others) {
+				neighbors = append(neighbors, config.FullNodes[others[(int(self)+index)%len(others)]])
+			}
+		}
+	}
+	return neighbors
+}
+
+// listRingNeighbors returns the neighbours that follow from the ring alone.
+func listRingNeighbors(config *genesis.Config, layout *availability.Layout, self genesis.Participant) []genesis.Participant {
 	var neighbors []genesis.Participant
 	addPosition := func(position int) {
 		if id := config.FullNodes[layout.CreatorAt(position)]; id != self && !slices.Contains(neighbors, id) {
@@ -67,7 +89,7 @@ func ListBaseNeighbors(config *genesis.Config, layout *availability.Layout, self
 			addDistance(distance)
 		}
 	}
-	for stripe := range (layout.HomeStripes(creator) &^ layout.SureStripes(creator)).All() {
+	for stripe := range (layout.HomeStripes(creator) &^ layout.HeldStripes(creator, depth)).All() {
 		for index := range homeNeighborCount {
 			addPosition(layout.Position(layout.Order(stripe)[(layout.Position(creator)+index*depth/homeNeighborCount)%depth]))
 		}

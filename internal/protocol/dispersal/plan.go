@@ -9,8 +9,7 @@ import (
 
 // planDownloads applies the fetch rule to every update, and submits the needed pieces that are complete to the audit.
 func (r *Round) planDownloads(now time.Duration) {
-	demanded, allMissing := r.getDemandedChunks(now), update.ChunkSet(0)
-	mostlyStored := r.selectMostlyStoredChunks()
+	mostlyStored, allMissing := r.selectMostlyStoredChunks(), update.ChunkSet(0)
 	r.queue = r.queue[:0]
 	for _, participant := range r.order {
 		e := &r.entries[participant]
@@ -24,7 +23,7 @@ func (r *Round) planDownloads(now time.Duration) {
 			needed |= mostlyStored
 		case stateAccepted:
 			if now >= r.demand.resumeAt {
-				needed = demanded | mostlyStored&r.demand.unattested
+				needed = (r.demand.needed | mostlyStored) & r.demand.unattested
 			}
 		}
 		if r.missing[participant] = needed &^ e.stored; r.missing[participant] != 0 {
@@ -40,10 +39,13 @@ func (r *Round) planDownloads(now time.Duration) {
 	}
 }
 
-// submitPieces audits the sure pieces together, so that their endorsements share one bitmap in an event.
+// submitPieces audits the sure pieces together, so that their endorsements share one bitmap in an event, and
+// so that on a fixed ring their checks precede the approval. The home piece of a drawn ring does not wait.
 func (r *Round) submitPieces(e *entry, needed update.ChunkSet) {
 	if r.sureChunks&^e.stored != 0 {
-		needed &= r.homeChunks &^ r.sureChunks
+		if needed &= r.homeChunks; !r.Layout.IsDrawn() {
+			return
+		}
 	}
 	if stripes := r.getWholeStripes(needed & e.stored &^ e.submitted); stripes != 0 {
 		e.submitted |= r.getChunks(stripes)
@@ -53,11 +55,10 @@ func (r *Round) submitPieces(e *entry, needed update.ChunkSet) {
 
 // selectBest returns the best priority among candidates, which are chunks of participant, and those that have it.
 func (r *Round) selectBest(participant genesis.Participant, candidates update.ChunkSet) (priority, update.ChunkSet) {
-	// On a fixed ring the home stripes are the sure ones.
-	if home := candidates & r.homeChunks; home != 0 && r.homeChunks != r.sureChunks {
+	if home := candidates & r.homeChunks; home != 0 && r.Layout.IsDrawn() {
 		return priorityHome, home
 	}
-	if held := candidates & r.heldChunks; held != 0 {
+	if held := candidates & (r.heldChunks | r.homeChunks); held != 0 {
 		return r.groupPriorities[participant], held
 	}
 	level := 0

@@ -121,7 +121,7 @@ func TestStarvedNodeLooksForOtherNeighbors(t *testing.T) {
 	f := newFixture(t, true, 1000)
 	base := f.neighbors
 	f.connect(base...)
-	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), f.Layout.Stripes(), false)
+	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), f.Layout.Stripes(), newFakeAttestations())
 	if f.advance(1500 * millisecond); len(f.neighbors) <= len(base) {
 		t.Errorf("the node requests only its %d base neighbours", len(base))
 	}

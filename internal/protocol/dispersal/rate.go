@@ -47,20 +47,21 @@ func (r *Round) measureLinkRate(now time.Duration) {
 
 // applyLinkRate adopts the measured rate, or else the nominal one, and cuts the order of the updates into groups.
 func (r *Round) applyLinkRate(measuredMbit float64) {
-	r.linkMbit = r.Config.Settings.LinkMbit
+	if r.linkMbit = r.Config.Settings.LinkMbit; r.isFull() {
+		r.linkMbit = r.Config.CapacityMbit(r.Self)
+	}
 	if measuredMbit > 0 && measuredMbit < minNominalShare*r.linkMbit {
 		r.linkMbit = measuredMbit
 	}
-	groupCount := min(int(r.estimateTransferTime(r.Layout.SureDepth(), r.linkMbit)/groupDuration)+1, r.labCount)
+	groupCount := min(int(r.estimateTransferTime(r.Layout.SureLoad()*r.Config.CapacityMbit(r.Self)/r.linkMbit)/groupDuration)+1, r.labCount)
 	for position, participant := range r.order {
 		r.groupPriorities[participant] = priorityFirstGroup + priority(position*groupCount/r.labCount*prioritiesPerGroup)
 	}
 }
 
-// estimateTransferTime returns the time in which the first depth holders of each stripe receive all labs' updates at mbit.
-func (r *Round) estimateTransferTime(depth int, mbit float64) time.Duration {
-	stripeCount := (depth*r.Layout.Count()-1)/r.Layout.NodeCount() + 1
-	return getTransferTime(r.labCount*stripeCount*r.Geometry.ChunksPerPiece*r.Geometry.ChunkBytes, mbit)
+// estimateTransferTime returns the time in which a holder with load stripes per Mbit/s receives all labs' updates.
+func (r *Round) estimateTransferTime(load float64) time.Duration {
+	return getTransferTime(r.labCount*r.Geometry.ChunksPerPiece*r.Geometry.ChunkBytes, 1/load)
 }
 
 func getTransferTime(byteCount int, mbit float64) time.Duration {

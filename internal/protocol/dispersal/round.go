@@ -289,6 +289,8 @@ func (r *Round) pollTimeouts(now time.Duration) {
 		if r.demand == nil {
 			r.updateHeldStripes(now)
 			r.readEndorsements(now)
+		} else {
+			r.readAttestations(now)
 		}
 		r.checkDeliveries(now)
 	}

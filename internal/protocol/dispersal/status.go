@@ -29,7 +29,7 @@ func (r *Round) GetPublishLead() time.Duration {
 }
 
 func (r *Round) computeTransferLead() time.Duration {
-	transferTime := r.estimateTransferTime(r.Layout.FaultyDepth(), reliableLinkShare*r.Config.Settings.LinkMbit)
+	transferTime := r.estimateTransferTime(r.Layout.FaultyLoad() / reliableLinkShare)
 	return transferTime + r.timing.HolderTimeout() + r.timing.Feedback() - r.timing.Grace()
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/update"
@@ -36,9 +37,19 @@ func (c *Cache) GetGeometry(config *genesis.Config) *update.Geometry {
 	return c.geometries.getOrCompute(config.Digest, func() *update.Geometry { return update.NewGeometry(availability.GetCodecLayout(config)) })
 }
 
-// GetLayout returns the holders of round.
-func (c *Cache) GetLayout(round certificate.RoundContext) *availability.Layout {
-	return c.layouts.getOrCompute(round.PreviousDigest, func() *availability.Layout { return availability.NewRoundLayout(round) })
+// GetLayout returns the holders of round. It fails while store lacks the decision that determines the exempt nodes.
+func (c *Cache) GetLayout(round certificate.RoundContext, store catchup.Store) (*availability.Layout, error) {
+	var reference availability.Reference
+	if number, isNeeded := availability.FindReferenceRound(round); isNeeded {
+		if reference.Config = store.GetConfig(max(number, 1)); number > 0 {
+			decision, err := store.GetDecision(number)
+			if err != nil {
+				return nil, err
+			}
+			reference.Table = decision.Table
+		}
+	}
+	return c.layouts.getOrCompute(round.PreviousDigest, func() *availability.Layout { return availability.NewReferencedLayout(round, reference) }), nil
 }
 
 type recentValues[K comparable, V any] struct {

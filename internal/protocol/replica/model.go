@@ -15,8 +15,7 @@ func (r *Replica) advanceAggregation() {
 	r.ready.ModelJobs = ready.Jobs
 	if demand := ready.Demand; demand != nil {
 		r.updateTransfer(func(transfer *dispersal.Round) {
-			transfer.SetDemand(r.now, demand.Table, demand.Stripes, demand.HasAttested)
-			transfer.SetContested(r.now, demand.Contested)
+			transfer.SetDemand(r.now, demand.Table, demand.Stripes, demand.Attestations)
 		})
 	}
 	for _, note := range ready.Notes {

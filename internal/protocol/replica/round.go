@@ -104,7 +104,11 @@ func (r *Replica) updateRounds() {
 
 func (r *Replica) openRound() {
 	round := &round{RoundContext: r.head.RoundContext(), baseModelHash: r.head.ModelHash}
-	round.layout = r.options.Cache.GetLayout(round.RoundContext)
+	layout, err := r.options.Cache.GetLayout(round.RoundContext, r.storage)
+	if err != nil {
+		return // The archive is damaged. Its repair changes the head, which repeats this call.
+	}
+	round.layout = layout
 	wal, contents, err := r.storage.OpenWAL(round.Round)
 	if !r.checkWrite("open the WAL", round.Round, err) {
 		return

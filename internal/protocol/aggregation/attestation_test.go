@@ -1,0 +1,74 @@
+package aggregation
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+func encodeAttestation(stripes availability.StripeSet, root signing.Hash) []byte {
+	var roots rootSet
+	for stripe := range stripes.All() {
+		roots.set(stripe, root)
+	}
+	return roots.appendSubset(signing.Message{attestationVersion}.Hash(signing.Hash{}), stripes)
+}
+
+// addAttestationFlood adds noteCount attestations of every stripe from each of 199 creators, all with different roots.
+func addAttestationFlood(counts *tally, noteCount int) {
+	for sequence := range noteCount {
+		for creator := range 199 {
+			for stripe := range counts.add(creator, encodeAttestation(counts.layout.Stripes(), signing.Hash{byte(creator), byte(sequence)})).All() {
+				counts.findAttestedRoot(stripe, signing.Hash{})
+			}
+		}
+	}
+}
+
+func BenchmarkAttestationFlood(b *testing.B) {
+	layout := availability.New(availability.Parameters{NodeCount: 600, StripeCount: 64})
+	for b.Loop() {
+		addAttestationFlood(new(newTally(layout)), 128)
+	}
+}
+
+func TestAttestationFloodLeavesNoClaimToScan(t *testing.T) {
+	counts := newTally(availability.New(availability.Parameters{NodeCount: 600, StripeCount: 64}))
+	addAttestationFlood(&counts, 3)
+	if claims := counts.stripes[0]; len(claims.large) != 0 || len(claims.byKey) != 199 {
+		t.Errorf("a note scans %d of %d claims, expected 0 of 199", len(claims.large), len(claims.byKey))
+	}
+}
+
+func TestOnlyTheLatestAttestationsOfTheFirstHoldersAreEnough(t *testing.T) {
+	layout := availability.New(availability.Parameters{NodeCount: 10, StripeCount: 5})
+	counts, order := newTally(layout), layout.Order(0)
+	for _, step := range []struct {
+		creators   []int
+		root       byte
+		isAttested bool
+	}{{order[6:], 1, false}, {order[:2], 1, true}, {order[:1], 2, false}, {order[1:4], 2, true}} {
+		for _, creator := range step.creators {
+			counts.add(creator, encodeAttestation(1, signing.Hash{step.root}))
+		}
+		if root, isAttested := counts.findAttestedRoot(0, signing.Hash{}); isAttested != step.isAttested || isAttested && root[0] != step.root {
+			t.Fatalf("after %+v the attested root is %v, %t", step, root, isAttested)
+		}
+	}
+}
+
+func TestOneWrongAttesterIsTheOnlyDissenter(t *testing.T) {
+	layout := availability.New(availability.Parameters{NodeCount: 100, StripeCount: 30})
+	r := &round{layout: layout, tally: newTally(layout)}
+	r.tally.add(0, encodeAttestation(layout.Stripes(), signing.Hash{1}))
+	for creator := 1; creator < layout.NodeCount(); creator++ {
+		r.tally.add(creator, encodeAttestation(layout.SureStripes(creator), signing.Hash{2}))
+	}
+	for stripe, dissenters := range (Attestations{r}).ListDissenters() {
+		if creators := slices.Collect(dissenters.All()); !slices.Equal(creators, []int{0}) {
+			t.Errorf("the dissenters of stripe %d are %v, expected creator 0", stripe, creators)
+		}
+	}
+}

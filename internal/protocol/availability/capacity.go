@@ -1,0 +1,71 @@
+package availability
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+// listCapacities returns the capacity in Mbit/s that source gives each creator of config.
+func listCapacities(config, source *genesis.Config) []float64 {
+	capacities := make([]float64, len(config.FullNodes))
+	for creator, participant := range config.FullNodes {
+		if capacities[creator] = source.Settings.LinkMbit; int(participant) < len(source.Members) {
+			capacities[creator] = source.CapacityMbit(participant)
+		}
+	}
+	return capacities
+}
+
+// orderByCapacity reduces the home stripes of a fixed ring's slow creators, and orders the holders so that each prefix
+// loads all creators in proportion to their capacities. Every float operation is rounded alone, so all CPUs agree.
+func (l *Layout) orderByCapacity(linkMbit float64) {
+	capacities := l.capacities
+	// A nominal rate far above most capacities would leave most nodes one home stripe, which is too little for the audit.
+	referenceMbit := min(linkMbit, 2*slices.Sorted(slices.Values(capacities))[(len(capacities)-1)/2])
+	type turn struct {
+		load    float64
+		creator int
+	}
+	var turns []turn
+	// remaining holds each creator's stripes whose order lacks it, by ring rank.
+	remaining := make([][]int, l.NodeCount())
+	for _, creator := range l.ring {
+		stripes, ringCount := l.SortByRank(l.Stripes(), creator), l.homeStripes[creator].Count()
+		homeCount := int(min(float64(ringCount), float64(ringCount)*capacities[creator]/referenceMbit))
+		l.homeStripes[creator], remaining[creator] = 0, stripes
+		for _, stripe := range stripes[:max(homeCount, 1)] {
+			l.homeStripes[creator] = l.homeStripes[creator].With(stripe)
+		}
+		if homeCount >= min(2, ringCount) {
+			remaining[creator] = stripes[homeCount:]
+		}
+		for index := range remaining[creator] {
+			turns = append(turns, turn{float64(max(homeCount, 1)+index+1) / capacities[creator], creator})
+		}
+	}
+	orders := make([][]int, l.Count())
+	for stripe, order := range l.orders {
+		orders[stripe] = slices.DeleteFunc(slices.Clone(order), func(creator int) bool { return slices.Contains(remaining[creator], stripe) })
+	}
+	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.load, b.load) })
+	for _, next := range turns {
+		shortest := slices.MinFunc(remaining[next.creator], func(a, b int) int { return len(orders[a]) - len(orders[b]) })
+		orders[shortest] = append(orders[shortest], next.creator)
+		remaining[next.creator] = slices.DeleteFunc(remaining[next.creator], func(stripe int) bool { return stripe == shortest })
+	}
+	l.setOrders(orders)
+	l.faultyLoad = l.computeLoadWithoutFastest()
+}
+
+// computeLoadWithoutFastest returns the stripes per Mbit/s of the busiest holder if the f largest capacities fail.
+func (l *Layout) computeLoadWithoutFastest() float64 {
+	byCapacity := slices.SortedStableFunc(slices.Values(l.ring), func(a, b int) int { return cmp.Compare(l.capacities[b], l.capacities[a]) })
+	indexes, faultBound := invertPermutation(byCapacity), (l.NodeCount()-1)/3
+	held, _ := l.FindHolders(func(_, creator int) bool { return indexes[creator] < faultBound })
+	for _, creator := range byCapacity[:faultBound] {
+		held[creator] = 0
+	}
+	return l.ComputeLoad(held)
+}

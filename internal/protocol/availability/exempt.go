@@ -1,0 +1,60 @@
+package availability
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+// At most 1/absentDivisor of the creators are exempt for absence. They hold nothing until the lag has passed, even if they return.
+const absentDivisor = 5
+
+// Reference is the earlier round that determines the exempt creators of a drawn ring. Nobody could know the ring's seed in it.
+// The zero value stands for the round's own config and no absence.
+type Reference struct {
+	Config *genesis.Config
+	// Table is nil if that round precedes round 1.
+	Table certificate.Table
+}
+
+// FindReferenceRound returns the number of round's Reference, which is 0 for the genesis config, or false if its layout needs none.
+func FindReferenceRound(round certificate.RoundContext) (uint64, bool) {
+	lag := max(round.Config.Settings.HolderWarmupRounds, 2)
+	return round.Round - min(lag, round.Round), round.Config.Settings.ProtocolVersion >= 3 && isRingDrawn(round)
+}
+
+// selectExempt returns at most f creators: those that were missing, and the slowest ones, as far as that shortens the transfer.
+// It also returns the least capacity of the others.
+func selectExempt(config *genesis.Config, reference Reference, key thresholdKey) (exempt []int, minCapacity float64) {
+	capacities := listCapacities(config, cmp.Or(reference.Config, config))
+	var present []int
+	for creator, participant := range config.FullNodes {
+		if int(participant) < len(reference.Table) && reference.Table[participant].Kind == certificate.Missing {
+			exempt = append(exempt, creator)
+		}
+	}
+	// More than f were missing for another reason than their nodes' absence, such as a pause.
+	if len(exempt) > config.FaultBound() {
+		exempt = nil
+	}
+	exempt = exempt[:min(len(exempt), key.nodeCount/absentDivisor)]
+	for creator := range capacities {
+		if !slices.Contains(exempt, creator) {
+			present = append(present, creator)
+		}
+	}
+	slices.SortStableFunc(present, func(a, b int) int { return cmp.Compare(capacities[a], capacities[b]) })
+	bestCount, bestLoad := 0, math.Inf(1)
+	for slowCount, slowest := range present[:config.FaultBound()-len(exempt)+1] {
+		key.exemptCount = len(exempt) + slowCount
+		// One of the stripes is the home stripe.
+		stripeCount := (computeUnanimousDepth(key)*key.stripeCount-1)/(key.nodeCount-key.exemptCount) + 2
+		if load := float64(stripeCount) / capacities[slowest]; load < bestLoad {
+			bestCount, bestLoad = slowCount, load
+		}
+	}
+	return append(exempt, present[:bestCount]...), capacities[present[bestCount]]
+}

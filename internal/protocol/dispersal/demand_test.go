@@ -1,0 +1,104 @@
+package dispersal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+)
+
+type fakeAttestations struct {
+	attesters  lattice.Bits
+	dissenters []lattice.Bits
+}
+
+func newFakeAttestations() fakeAttestations {
+	return fakeAttestations{attesters: lattice.NewBits(fullNodeCount), dissenters: make([]lattice.Bits, stripeCount)}
+}
+
+func (a fakeAttestations) Attesters() lattice.Bits        { return a.attesters }
+func (a fakeAttestations) ListDissenters() []lattice.Bits { return a.dissenters }
+
+func drawRing(file *genesis.File) {
+	file.Settings.HolderSecurityBits, file.Settings.HolderWarmupRounds = 1, 0
+}
+
+// attestAllBut makes every creator an attester but those at the given ring positions.
+func (f *fixture) attestAllBut(attestations fakeAttestations, positions ...int) {
+	for creator := range fullNodeCount {
+		attestations.attesters.Add(creator)
+	}
+	for _, position := range positions {
+		attestations.attesters.Remove(f.Layout.CreatorAt(position))
+	}
+}
+
+func TestOnlyTheNeededSubstitutesReplaceOverdueAttesters(t *testing.T) {
+	f, peer := newHolder(t)
+	f.closeRound(lightLab, lightLab+1)
+	attestations, unattested := newFakeAttestations(), availability.StripeSet(0x8301)
+	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), unattested, attestations)
+	f.announce(peer, allChunks, lightLab, lightLab+1)
+	f.advance(4*time.Second, peer)
+	f.requireStored(lightLab, 0x8000)
+	f.attestAllBut(attestations, 9)
+	f.advance(1400*millisecond, peer)
+	f.requireStored(lightLab, 0x8000)
+	f.advance(400*millisecond, peer)
+	f.requireStored(lightLab, 0x8200)
+	// The other holders have attested some stripe, and withhold these.
+	if f.advance(8*time.Second, peer); f.complete != unattested {
+		t.Errorf("the complete stripes are %#x, expected %#x", f.complete, unattested)
+	}
+	f.requireStored(lightLab+1, 0)
+}
+
+func TestDissentersAreReplacedAtOnce(t *testing.T) {
+	f, peer := newHolder(t)
+	f.closeRound(lightLab)
+	attestations, dissenters := newFakeAttestations(), lattice.NewBits(fullNodeCount)
+	dissenters.Add(f.Layout.CreatorAt(9))
+	attestations.dissenters[9], attestations.dissenters[8] = dissenters, dissenters
+	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), 0x03ff, attestations)
+	f.announce(peer, allChunks, lightLab)
+	f.advance(time.Second, peer)
+	f.requireStored(lightLab, 1<<9)
+}
+
+func TestSubstituteOfSomeUpdatesCompletesTheStripeAtItsCutOnADrawnRing(t *testing.T) {
+	f := newFixture(t, true, 1000, drawRing)
+	if !f.Layout.IsDrawn() {
+		t.Fatal("the ring is not drawn")
+	}
+	labs := f.listLightLabs(labCount/8 + 2)
+	f.closeRound(labs...)
+	f.homeChunks = f.sureChunks
+	f.storeChunks(1<<1, labs[1:]...)
+	f.storeChunks(1<<0, labs[2:]...)
+	f.SetDemand(f.now, buildTable(getPayloadID(labs[0])), f.Layout.Stripes(), newFakeAttestations())
+	if chunks := f.selectMostlyStoredChunks(); chunks != 1<<1 {
+		t.Errorf("the node completes chunks %#x, expected 0x2", chunks)
+	}
+}
+
+// The node has audited 30 updates, and no endorsement of any other node arrives for 10 s.
+func TestNodeFetchesNothingMoreWhileAllHoldersAreSlow(t *testing.T) {
+	f, peer := newHolder(t)
+	labs := f.listLightLabs(30)
+	clear(f.dag.pieceCounts[:])
+	f.closeRound(labs...)
+	f.storeChunks(sureChunks, labs...)
+	f.announce(peer, allChunks, labs...)
+	f.advance(10*time.Second, peer)
+	f.requireStored(labs[0], sureChunks)
+	for position := range fullNodeCount {
+		if position != 9 {
+			f.dag.pieceCounts[f.Layout.CreatorAt(position)] = labCount * stripeCount
+		}
+	}
+	f.dag.endorsedStripes = f.Layout.Stripes()
+	f.advance(3*time.Second, peer)
+	f.requireStored(labs[0], sureChunks|1<<9)
+}
