@@ -283,10 +283,14 @@ func (c *connection) checkTimeouts() {
 	if c.kind != kindControl && !hasBacklog {
 		c.writeProgress.idleSweeps = 0
 	}
+	expectsInput := c.kind == kindControl || c.group != nil && c.group.HasGap()
+	if !expectsInput {
+		c.readProgress.idleSweeps = 0
+	}
 	switch {
 	case hasBacklog && c.writeProgress.idleSweeps >= stallSweeps:
 		c.close(errors.New("write timeout"))
-	case c.kind == kindControl && c.readProgress.idleSweeps >= stallSweeps:
+	case c.readProgress.idleSweeps >= stallSweeps:
 		c.close(errors.New("read timeout"))
 	case c.kind == kindControl && !hasBacklog && c.writeProgress.idleSweeps >= keepaliveSweeps:
 		c.enqueue(frame{kind: frameKeepalive}, MaxControlQueueBytes)

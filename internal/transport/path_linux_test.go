@@ -137,6 +137,12 @@ func BenchmarkPath(b *testing.B) {
 				if test.neighborCount == 1 {
 					b.ReportMetric(s.measureTransfer(b, 2).Seconds(), "s/first-2-chunks")
 					b.ReportMetric(s.measureTransfer(b, 64).Seconds(), "s/update")
+					var totalTime time.Duration
+					for range 4 {
+						time.Sleep(2 * time.Second)
+						totalTime += s.measureTransfer(b, 64)
+					}
+					b.ReportMetric(totalTime.Seconds()/4, "s/later-update")
 					time.Sleep(2 * time.Second)
 					b.ReportMetric(s.measureTransfer(b, 2).Seconds(), "s/idle-2-chunks")
 				}

@@ -13,10 +13,15 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // MaxSubflows bounds the connections of a Group.
 const MaxSubflows = 64
+
+// minReceiveWindowBytes lets a subflow go on receiving while Read waits for another's retransmission. Linux sizes the
+// window by what the process reads, and starts at 64 KiB.
+const minReceiveWindowBytes = 512 << 10
 
 // Each subflow carries segments, whose sequence numbers count through the whole group. Integers are big-endian.
 //
@@ -42,6 +47,7 @@ type Group struct {
 	early        map[uint32]segment
 	current      segment
 	readSequence uint32
+	hasGap       atomic.Bool
 
 	sender
 }
@@ -78,6 +84,7 @@ func (g *Group) AddSubflow(connection net.Conn) error {
 	if len(g.subflows) >= MaxSubflows {
 		return fmt.Errorf("the group already has %d subflows", len(g.subflows))
 	}
+	enlargeReceiveBuffer(connection, minReceiveWindowBytes)
 	s := &subflow{Conn: connection, bodyRead: make(chan struct{}, 1)}
 	g.subflows = append(g.subflows, s)
 	go func() { g.closeWithCause(g.readHeaders(s)) }()
@@ -92,6 +99,9 @@ func (g *Group) getSubflows() []*subflow {
 
 // CountSubflows returns the number of subflows.
 func (g *Group) CountSubflows() int { return len(g.getSubflows()) }
+
+// HasGap reports whether a segment waits for an earlier one. If that lasts, a subflow is lost or the peer is faulty.
+func (g *Group) HasGap() bool { return g.hasGap.Load() }
 
 // Close closes all subflows.
 func (g *Group) Close() error {
@@ -138,8 +148,10 @@ func (g *Group) Read(buffer []byte) (int, error) {
 			delete(g.early, g.readSequence)
 			g.current = next
 			g.readSequence++
+			g.hasGap.Store(len(g.early) > 0)
 			break
 		}
+		g.hasGap.Store(len(g.early) > 0)
 		select {
 		case arrival := <-g.arrivals:
 			g.early[arrival.sequence] = arrival

@@ -146,3 +146,14 @@ func GetState(connection net.Conn) (State, bool) {
 		RetransmittedCount: info.Total_retrans,
 	}, info.Min_rtt > 0 && packetBytes > 0 // Kernels before 4.6 and some sandboxes do not fill these fields.
 }
+
+// enlargeReceiveBuffer raises the low-water mark for a moment, which makes the kernel enlarge the buffer. SO_RCVBUF
+// would end its autotuning, and a stock host limits that to 208 KiB.
+func enlargeReceiveBuffer(connection net.Conn, windowBytes int) {
+	if s, isRaw := connection.(*rawSocket); isRaw {
+		s.raw.Control(func(descriptor uintptr) {
+			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, windowBytes)
+			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+		})
+	}
+}

@@ -20,3 +20,5 @@ func writeVector(connection net.Conn, header, body []byte) error {
 	_, err := (&net.Buffers{header, body}).WriteTo(connection)
 	return err
 }
+
+func enlargeReceiveBuffer(net.Conn, int) {}
