@@ -110,7 +110,7 @@ func TestWrongAttestersLeaveTheirStripeInDemand(t *testing.T) {
 	if demand := c.nodes[order[faultBound+1]].demand; !demand.Stripes.Contains(0) || demand.Stripes.Contains(2) {
 		t.Fatalf("the next holder has demand %+v, expected stripe 0 and not the attested stripe 2", demand)
 	}
-	if dissenters := c.nodes[order[faultBound+1]].demand.Attestations.ListDissenters()[0]; dissenters.Count() != faultBound || !dissenters.Has(order[0]) {
+	if dissenters := c.nodes[order[faultBound]].demand.Attestations.ListDissenters()[0]; dissenters.Count() != faultBound || !dissenters.Has(order[0]) {
 		t.Fatalf("the dissenters of stripe 0 are %b, expected its first %d holders", dissenters, faultBound)
 	}
 	for creator, n := range c.nodes {
