@@ -257,7 +257,12 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer}
+    token:
+      type: http
+      scheme: bearer
+      description: >-
+        api-read.token permits GET, api.token also publishing updates and reporting losses, and api-vote.token
+        every request.
 
   parameters:
     Round: {name: round, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
@@ -298,7 +303,7 @@ components:
             required: [code, message]
             properties:
               code:
-                enum: [bad_request, invalid_update, unauthorized, not_found, method_not_allowed, late,
+                enum: [bad_request, invalid_update, unauthorized, forbidden, not_found, method_not_allowed, late,
                        already_published, round_not_open, banned, pruned, too_large, internal, unavailable, not_current]
               message: {type: string}
 

@@ -6,17 +6,14 @@ import (
 	"strings"
 
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/node"
 )
-
-const minTokenLength = 16
 
 // clientFlags is embedded in every command that calls a running node.
 type clientFlags struct {
 	Config   string `short:"c" env:"JINHOLLOW_CONFIG" placeholder:"FILE" help:"The node.toml that init wrote. It supplies the defaults of the --api flags."`
 	APIURL   string `name:"api-url" env:"JINHOLLOW_API_URL" placeholder:"URL" help:"URL of the node's API (default: http://127.0.0.1:7100)."`
-	APIToken string `name:"api-token" env:"JINHOLLOW_API_TOKEN" placeholder:"TOKEN" help:"Bearer token of the node's API."`
+	APIToken string `name:"api-token" env:"JINHOLLOW_API_TOKEN" placeholder:"TOKEN" help:"Bearer token of the node's API: api-read.token, api.token to train, or api-vote.token for everything."`
 	APICA    string `name:"api-ca" env:"JINHOLLOW_API_CA" placeholder:"FILE" help:"PEM certificate to trust for an https URL."`
 }
 
@@ -31,11 +28,16 @@ func (f clientFlags) newClient() (*api.Client, error) {
 		if defaults.Token, err = readToken(config.APITokenFile); err != nil {
 			return nil, err
 		}
+		// A user who may not read the file still reads and trains. The node's answer to a vote then names the file.
+		defaults.VoteToken, _ = readToken(config.APIVoteTokenFile)
 	}
 	options := api.ClientOptions{
 		URL:    cmp.Or(f.APIURL, defaults.URL),
 		Token:  cmp.Or(strings.TrimSpace(f.APIToken), defaults.Token),
 		CAFile: cmp.Or(f.APICA, defaults.CAFile),
+	}
+	if options.Token == defaults.Token {
+		options.VoteToken = defaults.VoteToken
 	}
 	if options.Token == "" {
 		return nil, inputErrorf("no API token: pass --config or --api-token, or set JINHOLLOW_CONFIG or JINHOLLOW_API_TOKEN")
@@ -57,16 +59,4 @@ func getLocalAPIURL(config *node.ConfigFile) string {
 		return "https://" + address
 	}
 	return "http://" + address
-}
-
-func readToken(path string) (string, error) {
-	content, err := input.ReadFile(path, input.MaxTextBytes)
-	if err != nil {
-		return "", inputErrorf("read api_token_file: %w", err)
-	}
-	token := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
-	if len(token) < minTokenLength || strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character > '~' }) {
-		return "", inputErrorf("api_token_file %s must hold at least %d printable ASCII characters without spaces", path, minTokenLength)
-	}
-	return token, nil
 }

@@ -18,6 +18,7 @@ func init() { registerCommand("genesis", "Create or inspect a genesis file.", &g
 
 type genesisCommand struct {
 	Create genesisCreateCommand `cmd:"" help:"Build a genesis file from the labs' public entries and an initial model."`
+	Recipe genesisRecipeCommand `cmd:"" help:"Print the recipe that commits to a Hugging Face directory's configuration, tokenizer and base model."`
 	Show   genesisShowCommand   `cmd:"" help:"Print a genesis file's network id, roster and model, for each lab to compare."`
 }
 
@@ -26,7 +27,7 @@ type genesisCreateCommand struct {
 	Name    string                      `default:"jinhollow" help:"The run's name (default: ${default})."`
 	Model   []string                    `xor:"model" required:"" sep:"none" placeholder:"FILE" help:"The initial model: a safetensors file, a shard index, a Hugging Face directory or an exported checkpoint. Repeat it for shards."`
 	Builtin bool                        `xor:"model" required:"" help:"Use the built-in model, and write model.safetensors and recipe.json beside the genesis file."`
-	Recipe  string                      `placeholder:"FILE" help:"A file that describes what the labs train. With --builtin, JSON that overrides keys of the default recipe."`
+	Recipe  string                      `placeholder:"FILE" help:"A file that describes what the labs train (default: genesis recipe of a Hugging Face directory). With --builtin, JSON that overrides keys of the default recipe."`
 	Weight  map[genesis.Participant]int `placeholder:"PARTICIPANT=WEIGHT" help:"A lab's compute, in place of the weight in its entry. Repeatable."`
 	Set     map[string]string           `placeholder:"KEY=VALUE" help:"Override a setting, such as round_period=30s. Repeatable."`
 	Output  string                      `short:"o" default:"genesis.toml" placeholder:"FILE" help:"File to create (default: ${default})."`
@@ -91,6 +92,9 @@ func (c *genesisCreateCommand) loadMembers() ([]genesis.Member, error) {
 
 func (c *genesisCreateCommand) loadInitialModel(version int) (initialModel, error) {
 	recipe, err := readRecipe(c.Recipe)
+	if c.Recipe == "" {
+		recipe, err = deriveRecipe(c.Model, "")
+	}
 	if err != nil {
 		return initialModel{}, err
 	}

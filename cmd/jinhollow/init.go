@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -27,13 +26,13 @@ func init() {
 }
 
 type initCommand struct {
-	Directory  string       `arg:"" help:"Directory for node.toml, genesis.toml, api.token and the data directory."`
+	Directory  string       `arg:"" help:"Directory for node.toml, genesis.toml, the API tokens and the data directory."`
 	Genesis    string       `default:"genesis.toml" placeholder:"FILE" help:"The genesis file (default: ${default})."`
 	Key        string       `default:"lab.key" placeholder:"FILE" help:"The lab's private key, which stays where it is (default: ${default})."`
 	NetworkID  signing.Hash `name:"network-id" placeholder:"HASH" help:"Fail unless the genesis file has this network id."`
 	Joining    bool         `help:"The key is not in the genesis file: a roster change adds it."`
 	Model      []string     `sep:"none" placeholder:"PATH" help:"The initial model, as for genesis create. One full node needs it; the others fetch it."`
-	Recipe     string       `placeholder:"FILE" help:"The recipe. At least one full node needs it; the others fetch it."`
+	Recipe     string       `placeholder:"FILE" help:"The recipe (default: that of a Hugging Face directory in --model). At least one full node needs it; the others fetch it."`
 	Listen     string       `placeholder:"HOST:PORT" help:"Address that accepts peers (default: the port of the lab's roster address)."`
 	APIAddress string       `name:"api-address" default:"127.0.0.1:7100" placeholder:"HOST:PORT" help:"Address of the HTTP API (default: ${default})."`
 	APITLSHost []string     `name:"api-tls-host" placeholder:"HOST" help:"Serve the API over TLS, with a self-signed certificate for these host names or IP addresses."`
@@ -97,7 +96,7 @@ func (c *initCommand) buildFiles() (*node.ConfigFile, map[string][]byte, error) 
 		GenesisFile: "genesis.toml", KeyFile: keyPath, DataDirectory: "data",
 		ListenAddress: c.Listen, APIAddress: c.APIAddress, APITokenFile: "api.token",
 	}
-	files := map[string][]byte{config.APITokenFile: []byte(rand.Text() + "\n")}
+	files := map[string][]byte{config.APITokenFile: generateToken(), node.DefaultReadTokenFile: generateToken(), node.DefaultVoteTokenFile: generateToken()}
 	if files[config.GenesisFile], err = input.ReadFile(c.Genesis, genesis.MaxFileBytes); err != nil {
 		return nil, nil, err
 	}
@@ -122,6 +121,9 @@ func (c *initCommand) initDataDirectory(directory string, genesisConfig *genesis
 		initialModel = files.NewReader()
 	}
 	recipe, err := readRecipe(c.Recipe)
+	if c.Recipe == "" {
+		recipe, err = deriveMatchingRecipe(c.Model, genesisConfig.Model)
+	}
 	if err != nil {
 		return err
 	}

@@ -48,6 +48,9 @@ func (c *modelExportCommand) Run(ctx context.Context) error {
 	}
 	writeOutput := replaceFile
 	if c.Template != "" {
+		if err := checkTemplate(ctx, client, c.Template); err != nil {
+			return err
+		}
 		c.Output, writeOutput = cmp.Or(c.Output, fmt.Sprintf("model-%d", *c.Round)), c.writeModelDirectory
 	}
 	var weights io.ReadCloser

@@ -40,7 +40,7 @@ func (c *nodeCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	token, err := readToken(config.APITokenFile)
+	tokens, err := loadTokens(config, options.Logger)
 	if err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (c *nodeCommand) Run() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return api.NewServer(running, token).Serve(ctx, apiListener) })
+	group.Go(func() error { return api.NewServer(running, tokens).Serve(ctx, apiListener) })
 	group.Go(func() error { return peers.followRoster(ctx, running) })
 	group.Go(func() error {
 		select {

@@ -17,7 +17,7 @@ import (
 func getDocument(t *testing.T, lab *nodetest.Lab, path string) string {
 	request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+testToken)
-	NewServer(lab.Node, testToken).ServeHTTP(response, request)
+	NewServer(lab.Node, Tokens{Vote: testToken}).ServeHTTP(response, request)
 	return response.Body.String()
 }
 

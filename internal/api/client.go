@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -19,9 +20,11 @@ import (
 
 // ClientOptions configures NewClient.
 type ClientOptions struct {
-	URL    string // For example "http://127.0.0.1:7100".
-	Token  string
-	CAFile string // PEM certificates to trust for an https URL; empty selects the system's.
+	URL   string // For example "http://127.0.0.1:7100".
+	Token string
+	// VoteToken, if set, replaces Token in the requests that need Tokens.Vote.
+	VoteToken string
+	CAFile    string // PEM certificates to trust for an https URL; empty selects the system's.
 }
 
 // Client calls one node's API. It is safe for concurrent use and does not retry. A response with a status of
@@ -29,6 +32,7 @@ type ClientOptions struct {
 type Client struct {
 	baseURL    string
 	token      string
+	voteToken  string
 	httpClient *http.Client
 }
 
@@ -53,6 +57,7 @@ func NewClient(options ClientOptions) (*Client, error) {
 	return &Client{
 		baseURL:    strings.TrimSuffix(options.URL, "/"),
 		token:      options.Token,
+		voteToken:  cmp.Or(options.VoteToken, options.Token),
 		httpClient: &http.Client{Transport: transport},
 	}, nil
 }
@@ -153,7 +158,11 @@ func (c *Client) Send(ctx context.Context, method, path string, body io.Reader) 
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+c.token)
+	token := c.token
+	if getRequiredScope(method, path) == scopeVote {
+		token = c.voteToken
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return nil, err

@@ -51,7 +51,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 	o.Status.RecentRounds = []RecentRound{{Round: 99, Outcome: "accept"}, {Round: 100, Outcome: "exclude", Reason: "rejected"}}
 
 	mux := http.NewServeMux()
-	mux.Handle("/", NewServer(nil, testToken))
+	mux.Handle("/", NewServer(nil, Tokens{Vote: testToken}))
 	mux.HandleFunc("/page/overview", f.serveOverview)
 	mux.HandleFunc("/v1/rounds/{round}/origins/{participant}/explanation", f.serveExplanation)
 	mux.HandleFunc("/v1/evidence", func(w http.ResponseWriter, _ *http.Request) { writeError(w, convertError(node.ErrClosed)) })

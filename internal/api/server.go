@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"errors"
 	"io"
 	"net"
@@ -29,7 +27,7 @@ type route struct {
 
 var routes []route
 
-// registerRoute adds an endpoint that requires the bearer token. pattern has the syntax of http.ServeMux. Call it
+// registerRoute adds an endpoint that requires the token that getRequiredScope selects. pattern has the syntax of http.ServeMux. Call it
 // from an init function, and describe a /v1 endpoint in docs/openapi.yaml.
 func registerRoute(pattern string, handler handlerFunc) {
 	routes = append(routes, route{pattern: pattern, handler: handler})
@@ -50,9 +48,9 @@ type Server struct {
 	// Publisher is the node. A wrapper may replace it before the first request.
 	Publisher Publisher
 
-	node      *node.Node
-	tokenHash [sha256.Size]byte
-	mux       *http.ServeMux
+	node   *node.Node
+	tokens tokenHashes
+	mux    *http.ServeMux
 
 	pools           slotPools
 	idleConnections idleConnections
@@ -62,28 +60,26 @@ type Server struct {
 	recentRounds recentRoundCache
 }
 
-// NewServer returns the API of n. It accepts requests that carry token, and none if token is empty.
-func NewServer(n *node.Node, token string) *Server {
+// NewServer returns the API of n. It accepts requests that carry one of tokens.
+func NewServer(n *node.Node, tokens Tokens) *Server {
 	s := &Server{
 		Publisher:    n,
 		node:         n,
-		tokenHash:    sha256.Sum256([]byte(token)),
+		tokens:       hashTokens(tokens),
 		mux:          http.NewServeMux(),
 		pools:        newSlotPools(),
 		stallTimeout: defaultStallTimeout,
 	}
 	for _, route := range routes {
 		pool := s.pools.selectPool(route.pattern)
+		method, target, _ := strings.Cut(route.pattern, " ")
+		required := getRequiredScope(method, target)
 		s.mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) {
 			var err error
-			switch {
-			case route.isPublic:
+			if route.isPublic {
 				err = route.handler(s, w, r)
-			case s.isAuthorized(r):
+			} else if err = s.tokens.checkScope(w, r, required); err == nil {
 				err = s.serveAuthorized(w, r, route.handler, pool)
-			default:
-				w.Header().Set("WWW-Authenticate", "Bearer")
-				err = newError(http.StatusUnauthorized, CodeUnauthorized, "the header Authorization: Bearer TOKEN is missing or has a wrong token")
 			}
 			if err != nil {
 				writeError(w, convertError(err))
@@ -110,14 +106,6 @@ func (s *Server) serveAuthorized(w http.ResponseWriter, r *http.Request, handler
 		return err
 	}
 	return s.callWithCurrency(e, r, handler)
-}
-
-// isAuthorized accepts the token only in the Authorization header, which a page of another origin cannot set
-// because the server approves no CORS preflight.
-func (s *Server) isAuthorized(r *http.Request) bool {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	tokenHash := sha256.Sum256([]byte(token))
-	return strings.EqualFold(scheme, "Bearer") && token != "" && subtle.ConstantTimeCompare(tokenHash[:], s.tokenHash[:]) == 1
 }
 
 // ServeHTTP implements http.Handler.

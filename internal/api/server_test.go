@@ -71,7 +71,7 @@ func startLabs(t *testing.T, labCount int, edits ...func(*genesis.File)) []testL
 		requireNoError(t, node.InitDataDirectory(fileSystem, network.Config, encodeTensors(t, testTensors, weights), []byte(testRecipe)))
 		running, err := node.Start(node.Options{Genesis: network.Config, Key: key, FS: fileSystem, Listener: listeners[index]})
 		requireNoError(t, err)
-		server, listener, served := NewServer(running, testToken), listenOnLoopback(t), make(chan error)
+		server, listener, served := NewServer(running, Tokens{Vote: testToken}), listenOnLoopback(t), make(chan error)
 		go func() { served <- server.Serve(t.Context(), listener) }()
 		client, err := NewClient(ClientOptions{URL: "http://" + listener.Addr().String(), Token: testToken})
 		requireNoError(t, err)
@@ -222,7 +222,7 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 }
 
 func TestStalledUploadsReleaseTheirSlots(t *testing.T) {
-	server := NewServer(startTestNetwork(t)[0].server.node, testToken)
+	server := NewServer(startTestNetwork(t)[0].server.node, Tokens{Vote: testToken})
 	server.stallTimeout = 10 * time.Millisecond
 	httpServer := httptest.NewServer(server)
 	defer httpServer.Close()
@@ -249,7 +249,7 @@ func TestEveryPrivateRouteRequiresToken(t *testing.T) {
 		{testToken, "Cookie", "token=" + testToken},
 		{"", "Authorization", "Bearer "},
 	} {
-		server := NewServer(nil, test.serverToken)
+		server := NewServer(nil, Tokens{Vote: test.serverToken})
 		for _, route := range routes {
 			method, target, _ := strings.Cut(route.pattern, " ")
 			if route.isPublic && method == http.MethodGet && !strings.HasPrefix(target, "/v1/") {
@@ -282,7 +282,7 @@ func TestCancelledWaitIsUnavailable(t *testing.T) {
 
 func TestHistoryMergesReportsIsBoundedAndSurvivesRestart(t *testing.T) {
 	running := startTestNetwork(t)[0].server.node
-	first, second := NewServer(running, testToken), NewServer(running, testToken)
+	first, second := NewServer(running, Tokens{Vote: testToken}), NewServer(running, Tokens{Vote: testToken})
 	for round := range uint64(2 * maxHistoryRounds) {
 		first.history.addEntry(historyEntry{RoundLoss{round + 1, LossReport{TrainingLoss: new(1.0)}}, roundTimes{SyncSeconds: new(3.0)}})
 		first.history.addEntry(historyEntry{RoundLoss: RoundLoss{round, LossReport{ValidationLoss: new(2.0)}}})

@@ -16,6 +16,7 @@ const (
 	CodeBadRequest       = "bad_request"        // 400
 	CodeInvalidUpdate    = "invalid_update"     // 400; the message names the tensor
 	CodeUnauthorized     = "unauthorized"       // 401
+	CodeForbidden        = "forbidden"          // 403; the token does not permit the request
 	CodeNotFound         = "not_found"          // 404; also for a round or model that is not certified yet
 	CodeMethodNotAllowed = "method_not_allowed" // 405
 	CodeLate             = "late"               // 409

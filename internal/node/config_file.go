@@ -18,6 +18,12 @@ import (
 // DefaultAPIAddress is the HTTP API's listen address if the file sets none.
 const DefaultAPIAddress = "127.0.0.1:7100"
 
+// The defaults of ConfigFile.APIReadTokenFile and ConfigFile.APIVoteTokenFile.
+const (
+	DefaultReadTokenFile = "api-read.token"
+	DefaultVoteTokenFile = "api-vote.token"
+)
+
 // ConfigFile is the content of a node's configuration file, node.toml. Relative
 // paths are resolved against the directory of the file.
 type ConfigFile struct {
@@ -34,7 +40,10 @@ type ConfigFile struct {
 	// BootstrapFile is a recent round document, whose roster names the full nodes to contact.
 	BootstrapFile string `toml:"bootstrap_file,omitempty"`
 	APIAddress    string `toml:"api_address"`
-	APITokenFile  string `toml:"api_token_file"`
+	// APITokenFile holds the trainer's token. The two others default to files beside node.toml.
+	APITokenFile     string `toml:"api_token_file"`
+	APIReadTokenFile string `toml:"api_read_token_file,omitempty"`
+	APIVoteTokenFile string `toml:"api_vote_token_file,omitempty"`
 	// APICertificateFile and APIKeyFile enable TLS on the HTTP API.
 	APICertificateFile string     `toml:"api_certificate_file,omitempty"`
 	APIKeyFile         string     `toml:"api_key_file,omitempty"`
@@ -58,7 +67,7 @@ func LoadConfigFile(path string) (*ConfigFile, error) {
 }
 
 func parseConfigFile(data []byte, directory string) (*ConfigFile, error) {
-	config := &ConfigFile{APIAddress: DefaultAPIAddress, LogFormat: "text"}
+	config := &ConfigFile{APIAddress: DefaultAPIAddress, APIReadTokenFile: DefaultReadTokenFile, APIVoteTokenFile: DefaultVoteTokenFile, LogFormat: "text"}
 	if err := genesis.DecodeTOML(data, config); err != nil {
 		return nil, err
 	}
@@ -71,6 +80,8 @@ func parseConfigFile(data []byte, directory string) (*ConfigFile, error) {
 		{"key_file", &config.KeyFile, true},
 		{"data_directory", &config.DataDirectory, true},
 		{"api_token_file", &config.APITokenFile, true},
+		{"api_read_token_file", &config.APIReadTokenFile, true},
+		{"api_vote_token_file", &config.APIVoteTokenFile, true},
 		{"bootstrap_file", &config.BootstrapFile, false},
 		{"api_certificate_file", &config.APICertificateFile, config.APIKeyFile != ""},
 		{"api_key_file", &config.APIKeyFile, config.APICertificateFile != ""},

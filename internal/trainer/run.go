@@ -110,7 +110,7 @@ func (r *runner) isInRange(round uint64) bool { return r.LastRound == 0 || round
 func isPermanent(err error) bool {
 	if apiError, isAPIError := errors.AsType[*api.Error](err); isAPIError {
 		status := apiError.HTTPStatus
-		return status == http.StatusBadRequest || status == http.StatusUnauthorized || status == http.StatusRequestEntityTooLarge
+		return status == http.StatusBadRequest || status == http.StatusUnauthorized || status == http.StatusForbidden || status == http.StatusRequestEntityTooLarge
 	}
 	return errors.Is(err, model.ErrInvalidSafetensors)
 }

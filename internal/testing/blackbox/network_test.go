@@ -90,7 +90,7 @@ func (n *network) runCommand(arguments ...string) ([]byte, error) {
 
 func (n *network) runClientCommand(lab int, arguments ...string) ([]byte, error) {
 	target := n.clients[lab].endpoint.Load()
-	return n.runCommand(append(arguments, "--api-url="+target.APIURL, "--api-token="+target.APIToken)...)
+	return n.runCommand(append(arguments, "--api-url="+target.APIURL, "--config="+n.getPath(lab, "node.toml"))...)
 }
 
 func (n *network) mustRunCommand(arguments ...string) {

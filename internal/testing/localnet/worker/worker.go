@@ -117,7 +117,7 @@ func Run(ctx context.Context, options Options) error {
 	w.startTime = time.Now()
 	w.reportEntry(history.Entry{Kind: history.KindStart, Round: running.Status().FinalizedRound})
 
-	server := api.NewServer(running, w.token)
+	server := api.NewServer(running, api.Tokens{Vote: w.token})
 	if w.lab != nil {
 		w.lab.Node, server.Publisher = running, w.lab
 	}

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/huggingface"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+type genesisRecipeCommand struct {
+	Directory string `arg:"" help:"A directory from save_pretrained."`
+	BaseModel string `placeholder:"DIRECTORY" help:"The base model of a PEFT adapter (default: the directory that its configuration names)."`
+}
+
+func (c *genesisRecipeCommand) Run() error {
+	recipe, err := deriveRecipe([]string{c.Directory}, c.BaseModel)
+	if err != nil {
+		return err
+	}
+	if recipe == nil {
+		return inputErrorf("%s is not a directory with config.json or adapter_config.json", c.Directory)
+	}
+	_, err = os.Stdout.Write(recipe)
+	return err
+}
+
+// deriveRecipe returns the recipe of the Hugging Face directory that modelPaths names, or nil for other paths.
+func deriveRecipe(modelPaths []string, baseDirectory string) ([]byte, error) {
+	if len(modelPaths) != 1 {
+		return nil, nil
+	}
+	commitment, err := huggingface.ReadCommitment(modelPaths[0], baseDirectory)
+	if err != nil {
+		return nil, inputError{err}
+	}
+	if commitment == nil {
+		return nil, nil
+	}
+	if commitment.AdapterConfig != nil && commitment.BaseModel == nil {
+		fmt.Fprintln(os.Stderr, "warning: the adapter's base model is not a local directory, so the recipe does not commit to it; see genesis recipe --base-model")
+	}
+	return commitment.EncodeRecipe()
+}
+
+// deriveMatchingRecipe is deriveRecipe for an existing network. It returns nil unless the result is the network's recipe.
+func deriveMatchingRecipe(modelPaths []string, description genesis.Model) ([]byte, error) {
+	if description.RecipeBytes == 0 {
+		return nil, nil
+	}
+	recipe, err := deriveRecipe(modelPaths, "")
+	if recipe != nil && signing.Sum(recipe) != description.RecipeHash {
+		fmt.Fprintf(os.Stderr, "warning: the network's recipe is not that of %s; the node fetches it from a full node that has it\n", modelPaths[0])
+		return nil, nil
+	}
+	return recipe, err
+}
+
+// checkTemplate refuses a Hugging Face directory that contradicts the network's recipe.
+func checkTemplate(ctx context.Context, client *api.Client, directory string) error {
+	recipe, err := client.GetRecipe(ctx)
+	if api.GetErrorCode(err) == api.CodeNotFound {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := huggingface.CheckDirectory(recipe, directory); err != nil {
+		return inputErrorf("--template: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package huggingface
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func createDirectory(t testing.TB, files map[string]string) string {
+	directory := t.TempDir()
+	for name, content := range files {
+		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return directory
+}
+
+func buildRecipe(t *testing.T, directory string) string {
+	commitment, err := ReadCommitment(directory, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	encoded, err := commitment.EncodeRecipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(encoded)
+}
+
+func TestRecipeCommitsToConfigurationAndTokenizer(t *testing.T) {
+	recipe := buildRecipe(t, createDirectory(t, map[string]string{"config.json": `{"theta": 1.0, "limit": Infinity}`, "vocab.txt": "a"}))
+	for _, test := range []struct{ config, vocabulary, expected string }{
+		{"\ufeff{\"limit\":Infinity,\r\n\"theta\":1.0, \"_name_or_path\": \"/other\"}", "a", "<nil>"},
+		{`{"theta": 2.0, "limit": Infinity}`, "a", `["config.json: theta"]`},
+		{`{"theta": 1.0}`, "b", `["config.json: limit" "vocab.txt"]`},
+		{`{} {}`, "a", "unexpected text"},
+	} {
+		directory := createDirectory(t, map[string]string{"config.json": test.config, "vocab.txt": test.vocabulary, "README.md": "text"})
+		if err := CheckDirectory([]byte(recipe), directory); !strings.Contains(fmt.Sprint(err), test.expected) {
+			t.Errorf("config %q: error is %v, expected %s", test.config, err, test.expected)
+		}
+	}
+}
+
+func TestAdapterRecipeCommitsToBaseModelButNotToItsPath(t *testing.T) {
+	buildAdapterRecipe := func(weights string) string {
+		base := createDirectory(t, map[string]string{"config.json": "{}", "model.safetensors": weights})
+		return buildRecipe(t, createDirectory(t, map[string]string{"adapter_config.json": fmt.Sprintf(`{"r": 8, %q: %q}`, baseModelKey, base)}))
+	}
+	if first := buildAdapterRecipe("first"); first != buildAdapterRecipe("first") || first == buildAdapterRecipe("second") {
+		t.Errorf("the recipe does not depend on exactly the base model's content:\n%s", first)
+	}
+}
+
+func FuzzDirectoryMatchesOwnRecipe(f *testing.F) {
+	f.Add(`{"a": [NaN, "NaN", 1e3], "b": {"c": null}}`)
+	f.Fuzz(func(t *testing.T, config string) {
+		directory := createDirectory(t, map[string]string{"config.json": config})
+		if commitment, _ := ReadCommitment(directory, ""); commitment != nil {
+			if err := CheckDirectory([]byte(buildRecipe(t, directory)), directory); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
