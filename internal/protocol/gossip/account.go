@@ -2,9 +2,10 @@ package gossip
 
 import (
 	"errors"
-	"math"
 	"slices"
-	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 // Limits on the work for one neighbour in one round. A new link does not renew them.
@@ -13,10 +14,12 @@ const (
 	MaxSendBytesPerSecond = 4 << 20
 	// MaxResendBytesPerSecond bounds what it is sent beyond each item twice, whatever it requests.
 	MaxResendBytesPerSecond = 256 << 10
-	// MaxUselessBytesPerSecond and UselessBurstBytes bound the cost of its input that yields no new item,
-	// beyond each item twice. An overloaded node requests that many duplicates from honest neighbours.
-	MaxUselessBytesPerSecond = 256 << 10
-	UselessBurstBytes        = 8 << 20
+	// RedundantBytesPerSecond and RedundantBurstBytes are free for its input that yields no new item, beyond each
+	// item twice. An overloaded node requests that many duplicates from honest neighbours.
+	RedundantBytesPerSecond = 64 << 10
+	RedundantBurstBytes     = 1 << 20
+	// excessCostFactor converts further redundant bytes into the cost of a machine.Charge, which allows 128 KiB/s.
+	excessCostFactor = 64
 	// MaxBacklogBytes bounds its unverified events that count as new, because they claim to continue a chain.
 	MaxBacklogBytes = 32 << 20
 )
@@ -29,71 +32,80 @@ const (
 	droppedEventFactor = 8
 )
 
-var (
-	errOverBudget = errors.New("its input exceeds the budget for duplicates and other messages without a new item")
-	errRefused    = errors.New("it is refused after invalid or excessive input")
-)
-
-// bucket is a token bucket that may go into debt. The zero value is full.
-type bucket struct {
-	spent      int
-	refilledAt time.Duration
-}
-
-// getBalance returns the available tokens, which is negative in debt.
-func (b *bucket) getBalance(now time.Duration, ratePerSecond, burst int) int {
-	if refill := int((now - b.refilledAt).Seconds() * float64(ratePerSecond)); refill > 0 {
-		b.spent, b.refilledAt = max(0, b.spent-refill), now
-	}
-	return burst - b.spent
-}
+var errRefused = errors.New("it is refused after invalid input")
 
 // account holds the budgets of one other full node.
 type account struct {
-	sent, resent, useless bucket
-	// creditedBytes and excusedBytes are the parts of Round.itemBytes for which resent and useless were refilled.
-	creditedBytes, excusedBytes int
-	refusedUntil                time.Duration
-	// isLinkRefused says that the current link, if any, is not in Round.peers and should be closed.
-	isLinkRefused bool
+	sent, resent, redundant resource.Bucket
+	// refundedItemBytes is the part of Round.itemBytes that resent and redundant have been refunded.
+	refundedItemBytes int
+	isFaulty          bool
+}
+
+var sendLimit = resource.Limit{Rate: MaxSendBytesPerSecond, Burst: MaxSendBytesPerSecond}
+
+func (r *Round) getResendLimit() resource.Limit {
+	return resource.Limit{Rate: MaxResendBytesPerSecond, Burst: float64(MaxSendBytesPerSecond + r.itemBytes)}
+}
+
+func (r *Round) getRedundantLimit() resource.Limit {
+	return resource.Limit{Rate: RedundantBytesPerSecond, Burst: float64(RedundantBurstBytes + r.itemBytes)}
+}
+
+// updateAccount refunds one copy of each new item to creator's account, and returns it.
+func (r *Round) updateAccount(creator int) *account {
+	a := r.accounts[creator]
+	a.resent.Refund(float64(r.itemBytes - a.refundedItemBytes))
+	a.redundant.Refund(float64(r.itemBytes - a.refundedItemBytes))
+	a.refundedItemBytes = r.itemBytes
+	return a
 }
 
 // getSendBudget returns the number of bytes that p may be sent now.
 func (r *Round) getSendBudget(p *peer) int {
-	a := p.account
-	a.resent.spent = max(0, a.resent.spent-(r.itemBytes-a.creditedBytes))
-	a.creditedBytes = r.itemBytes
-	return min(
-		a.sent.getBalance(r.now, MaxSendBytesPerSecond, MaxSendBytesPerSecond),
-		a.resent.getBalance(r.now, MaxResendBytesPerSecond, MaxSendBytesPerSecond+r.itemBytes),
-	)
+	a := r.updateAccount(p.creator)
+	return int(min(a.sent.GetBalance(r.now, sendLimit), a.resent.GetBalance(r.now, r.getResendLimit())))
 }
 
-// chargeInput adds cost, which is negative for a refund, to creator's useless input. It reports whether that is within the budget.
-func (r *Round) chargeInput(creator, cost int) bool {
-	a := r.accounts[creator]
-	a.useless.spent = max(0, a.useless.spent-(r.itemBytes-a.excusedBytes))
-	a.excusedBytes = r.itemBytes
-	balance := a.useless.getBalance(r.now, MaxUselessBytesPerSecond, UselessBurstBytes+r.itemBytes)
-	a.useless.spent = max(0, a.useless.spent+cost)
-	return cost <= balance+min(r.backlog.ContinuingBytes(creator), MaxBacklogBytes)
+func (r *Round) chargeOutput(p *peer, byteCount int) {
+	p.account.sent.Charge(r.now, sendLimit, float64(byteCount))
+	p.account.resent.Charge(r.now, r.getResendLimit(), float64(byteCount))
 }
 
-// refusePeer ends the gossip with creator until the given time.
-func (r *Round) refusePeer(creator int, until time.Duration) {
-	a := r.accounts[creator]
-	a.refusedUntil, a.isLinkRefused = max(a.refusedUntil, until), true
+// chargeInput counts cost as creator's redundant input, until refundInput.
+func (r *Round) chargeInput(creator, cost int) {
+	r.updateAccount(creator).redundant.Charge(r.now, r.getRedundantLimit(), float64(cost))
+}
+
+func (r *Round) refundInput(creator, byteCount int) {
+	r.accounts[creator].redundant.Refund(float64(byteCount))
+}
+
+// reportExcess passes creator's debt of redundant input on to the driver, which then reads from it more slowly. A
+// disconnection would also end the transfer of its payloads.
+func (r *Round) reportExcess(creator int) {
+	a := r.updateAccount(creator)
+	excess := -int(a.redundant.GetBalance(r.now, r.getRedundantLimit())) - min(r.backlog.ContinuingBytes(creator), MaxBacklogBytes)
+	if excess > 0 {
+		a.redundant.Refund(float64(excess))
+		r.output.Charges = append(r.output.Charges, machine.Charge{Peer: r.config.FullNodes[creator], Cost: excessCostFactor * excess})
+	}
+}
+
+// refusePeer ends the gossip with creator for the rest of the round.
+func (r *Round) refusePeer(creator int) {
+	r.accounts[creator].isFaulty = true
 	r.RemovePeer(r.now, r.config.FullNodes[creator])
 }
 
-const endOfRound = time.Duration(math.MaxInt64)
-
-// reportFaulty refuses the sender of an invalid item for the rest of the round.
+// reportFaulty refuses the sender of an invalid item.
 func (r *Round) reportFaulty(creator int) {
-	r.refusePeer(creator, endOfRound)
+	r.refusePeer(creator)
 	if id := r.config.FullNodes[creator]; !slices.Contains(r.output.Faulty, id) {
 		r.output.Faulty = append(r.output.Faulty, id)
 	}
 }
 
-func (r *Round) isFaulty(creator int) bool { return r.accounts[creator].refusedUntil == endOfRound }
+func (r *Round) isFaulty(creator int) bool {
+	return r.accounts[creator] != nil && r.accounts[creator].isFaulty
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -63,6 +64,8 @@ type Ready struct {
 	// Keys are the newly verified or restored keys. Their Records precede those of any later own event.
 	Keys     []Key
 	Messages []Message
+	// Charges holds the cost of redundant input beyond the free rate.
+	Charges []machine.Charge
 	// Faulty lists the neighbours that sent an invalid item. The caller should disconnect them.
 	Faulty []genesis.Participant
 	// ClosedInBacklog is set at most once, before DeadlineQuorum: a quorum has signed deadline events, of which the node

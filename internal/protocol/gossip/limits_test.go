@@ -10,7 +10,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -22,7 +22,7 @@ func measureAllocation(run func()) int {
 	return int(after.TotalAlloc - before.TotalAlloc)
 }
 
-func TestEveryKindOfUselessInputIsBounded(t *testing.T) {
+func TestEveryKindOfRedundantInputIsBounded(t *testing.T) {
 	n := newNetwork(t, 4)
 	n.publish(1, "")
 	n.publishNote(1, NoteAttestation, []byte{1})
@@ -47,18 +47,21 @@ func TestEveryKindOfUselessInputIsBounded(t *testing.T) {
 	} {
 		node, message := n.newNode(0), EncodeBatch(1, batch)
 		node.AddPeer(0, 1)
-		var err error
-		for acceptedBytes := 0; err == nil && acceptedBytes <= UselessBurstBytes; acceptedBytes += len(message) + messageCost {
-			err = node.Receive(0, 1, message)
+		// sendMessages returns the cost that the driver is told to charge for byteCount bytes of messages.
+		sendMessages := func(byteCount int) (cost int) {
+			for ; byteCount > 0; byteCount -= len(message) + messageCost {
+				n.check(node.Receive(0, 1, message))
+			}
+			for _, charge := range node.Ready().Charges {
+				cost += charge.Cost
+			}
+			return cost
 		}
-		if !errors.Is(err, errOverBudget) || len(node.noteInbox) > 0 || len(node.unmatchedKeys[2]) > maxKeysPerLab {
-			t.Fatalf("%s: error is %v, and %d notes await verification", name, err, len(node.noteInbox))
+		if cost := sendMessages(2 << 20); cost < 7*resource.MaxCostPerSecond || len(node.noteInbox) > 0 || len(node.unmatchedKeys[2]) > maxKeysPerLab {
+			t.Fatalf("%s: 2 MiB cost %d, and %d notes await verification", name, cost, len(node.noteInbox))
 		}
-		if node.AddPeer(time.Second, 1); !errors.Is(node.Receive(time.Second, 1, message), errRefused) {
+		if node.AddPeer(0, 1); sendMessages(1) == 0 {
 			t.Errorf("%s: a new link renews the budget", name)
-		}
-		if node.AddPeer(timing.OverloadPenalty, 1); node.Receive(timing.OverloadPenalty, 1, message) != nil {
-			t.Errorf("%s: the neighbour is still refused after its penalty", name)
 		}
 	}
 }
@@ -136,7 +139,7 @@ func TestDuplicatesOfABusyRoundStayWithinTheBudget(t *testing.T) {
 	node.AddPeer(0, 2)
 	for creator := 1; creator < fullNodeCount; creator++ {
 		sender := n.newNode(creator)
-		for index := range byte(64) {
+		for index := range byte(16) {
 			if err := sender.PublishNote(NoteAttestation, bytes.Repeat([]byte{index}, 2000)); err != nil {
 				t.Fatal(err)
 			}
@@ -150,7 +153,10 @@ func TestDuplicatesOfABusyRoundStayWithinTheBudget(t *testing.T) {
 			node.processInbox()
 		}
 	}
-	if 2*node.itemBytes <= UselessBurstBytes {
+	if charges := node.Ready().Charges; len(charges) > 0 {
+		t.Errorf("the neighbours are charged %v", charges)
+	}
+	if node.itemBytes <= RedundantBurstBytes {
 		t.Errorf("the node admitted %d bytes, too few for their duplicates to exceed the burst", node.itemBytes)
 	}
 }

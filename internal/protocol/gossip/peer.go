@@ -55,7 +55,7 @@ func (r *Round) AddPeer(now time.Duration, id genesis.Participant) {
 		r.accounts[creator] = new(account)
 	}
 	a := r.accounts[creator]
-	if a.isLinkRefused = r.now < a.refusedUntil; a.isLinkRefused {
+	if a.isFaulty {
 		return
 	}
 	streamCount := len(r.streams)

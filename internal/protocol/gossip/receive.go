@@ -11,7 +11,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // Receive takes a message from a neighbour. Its items are verified on later ticks. After an error the caller
@@ -37,7 +36,7 @@ func (r *Round) Receive(now time.Duration, id genesis.Participant, message []byt
 func (r *Round) receiveMessage(creator int, message []byte) error {
 	p := r.peersByCreator[creator]
 	if p == nil {
-		if a := r.accounts[creator]; a != nil && a.isLinkRefused {
+		if r.isFaulty(creator) {
 			return errRefused
 		}
 		return nil
@@ -45,15 +44,13 @@ func (r *Round) receiveMessage(creator int, message []byte) error {
 	r.statistics.MessagesReceived++
 	r.statistics.BytesReceived += len(message)
 	_, batch, err := DecodeBatch(message)
-	if err == nil && !r.chargeInput(creator, len(message)+getFixedCost(batch)) {
-		r.refusePeer(creator, r.now+timing.OverloadPenalty)
-		return errOverBudget
-	}
 	if err == nil {
+		r.chargeInput(creator, len(message)+getFixedCost(batch))
 		err = r.receiveBatch(p, batch)
+		r.reportExcess(creator)
 	}
 	if err != nil {
-		r.refusePeer(creator, endOfRound)
+		r.refusePeer(creator)
 	}
 	return err
 }
@@ -206,6 +203,6 @@ func (r *Round) processInbox() {
 func (r *Round) applyReceipt(source int, receipt consensus.Receipt) bool {
 	r.statistics.ItemsReceived += receipt.New + receipt.Duplicate
 	r.statistics.DuplicateItems += receipt.Duplicate
-	r.chargeInput(source, -receipt.NewBytes)
+	r.refundInput(source, receipt.NewBytes)
 	return receipt.Invalid == 0
 }

@@ -72,9 +72,10 @@ type Round struct {
 
 // stream is one creator's first-branch events, or its notes of one kind.
 type stream struct {
-	height uint32
-	notes  []*SignedNote // notes[i] has sequence i+1. Events stay in the consensus layer.
-	repair *repair
+	height    uint32
+	notes     []*SignedNote // notes[i] has sequence i+1. Events stay in the consensus layer.
+	noteBytes int
+	repair    *repair
 }
 
 // Statistics counts a round's inbound traffic.

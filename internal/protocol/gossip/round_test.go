@@ -244,7 +244,7 @@ func TestForkIsExposedBeforeAnyEventReferencesIt(t *testing.T) {
 func TestRepeatedRequestsAreRateLimited(t *testing.T) {
 	n := newNetwork(t, 4)
 	n.connectAll()
-	for index := range MaxAttestationCount {
+	for index := range MaxStreamBytes / MaxAttestationBytes {
 		n.publishNote(0, NoteAttestation, bytes.Repeat([]byte{byte(index)}, MaxAttestationBytes))
 	}
 	n.runUntil(time.Second)

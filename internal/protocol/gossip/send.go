@@ -55,8 +55,7 @@ func (o *outbox) reserve(byteCount int) *Batch {
 
 func (o *outbox) spend(byteCount int) {
 	o.budget -= byteCount
-	o.peer.account.sent.spent += byteCount
-	o.peer.account.resent.spent += byteCount
+	o.round.chargeOutput(o.peer, byteCount)
 }
 
 func (o *outbox) finishMessage() {

@@ -53,6 +53,7 @@ func (r *Replica) advanceGossip(round *round) {
 	for _, message := range ready.Messages {
 		r.ready.Send(message.Peer, machine.ChannelGossip, message.Data)
 	}
+	r.ready.Charges = append(r.ready.Charges, ready.Charges...)
 	for _, peer := range ready.Faulty {
 		r.ready.Disconnect(peer, fmt.Errorf("invalid event or note in round %d", round.Round))
 	}

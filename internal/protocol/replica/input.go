@@ -25,7 +25,10 @@ type Input struct {
 // signerInputCost allows a peer 32 inputs a second whose signatures the replica itself checks.
 const signerInputCost = resource.MaxCostPerSecond / 32
 
-// GetBaseCost returns the least cost of a message or call. It is 0 on the channels whose machines limit each peer themselves.
+// minMessageCost stands for the work on a message that does not depend on its length.
+const minMessageCost = 256
+
+// GetBaseCost returns the least cost of a message or call, in the unit of resource.Budgets.
 func GetBaseCost(channel machine.Channel, byteCount int) int {
 	switch channel {
 	case machine.ChannelNode, machine.ChannelSync:
@@ -33,7 +36,7 @@ func GetBaseCost(channel machine.Channel, byteCount int) int {
 	case machine.ChannelSigner:
 		return max(byteCount, signerInputCost)
 	}
-	return 0
+	return max(byteCount, minMessageCost)
 }
 
 // The channels on which a replica receives.

@@ -14,8 +14,6 @@ const (
 	// LinkReportDelay is the time from a round's opening until a node reports its round-trip times, in RoundTripUnit.
 	LinkReportDelay = 2 * time.Second
 	RoundTripUnit   = 20 * time.Millisecond
-	// OverloadPenalty is the time for which a neighbour that exceeded its budget of useless input is refused.
-	OverloadPenalty = 5 * time.Second
 )
 
 // The timers of events that wait for their parents.

@@ -13,7 +13,6 @@ func TestGossipRecoversWithinTheVotingBound(t *testing.T) {
 			{"a stall speeds up the rotation", StalledRotation, s.GossipRotation()},
 			{"an eclipsed node meets another within the finality bound", s.GossipRotation(), FinalityBound - VotingBound},
 			{"a pending event outlives three fetches", ParentFetchDelay + 3*s.FetchRetry(8), PendingTimeout},
-			{"a penalized neighbour returns during the vote", OverloadPenalty, VotingBound},
 		}
 	})
 }

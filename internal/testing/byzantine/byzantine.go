@@ -52,9 +52,6 @@ type Spec struct {
 	Branches int
 	// IsTimedToCuts keeps the forks of ForkBomb secret until the honest nodes cut.
 	IsTimedToCuts bool
-	// RepeatMessages sends RepeatCount items to each neighbour every RepeatInterval. The defaults exceed every rate limit.
-	RepeatCount    int
-	RepeatInterval time.Duration
 	// OnAct, if set, is called when the adversary first deviates in the round.
 	OnAct func()
 }

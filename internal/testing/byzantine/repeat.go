@@ -1,7 +1,6 @@
 package byzantine
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -10,35 +9,44 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// The defaults of RepeatMessages: messages with as many items as a receiver decodes, 16 times per second.
+// RepeatMessages sends messages with as many items as a receiver decodes, 16 times per second.
 const (
-	defaultRepeatCount    = gossip.MaxMessageFields - 8
-	defaultRepeatInterval = time.Second / 16
+	repeatCount    = gossip.MaxMessageFields - 8
+	repeatInterval = time.Second / 16
 )
 
 // startRepeatMessages sends only valid messages, because an invalid one ends the attack for the round.
 func (r *round) startRepeatMessages() {
 	var nextAt time.Duration
+	// messages holds the encoding of each kind, and eventCount the size of the DAG when the last one was built.
+	var messages [8][]byte
+	var eventCount int
 	r.act = func(ready *gossip.Ready) time.Duration {
 		if len(r.peers) == 0 || r.Consensus().Decision() != nil {
 			return 0
 		}
 		if r.now >= nextAt {
 			r.reportAction()
-			nextAt = r.now + cmp.Or(r.spec.RepeatInterval, defaultRepeatInterval)
-			r.broadcast(ready, r.buildRepetition(cmp.Or(r.spec.RepeatCount, defaultRepeatCount)))
+			nextAt = r.now + repeatInterval
+			kind := r.random.IntN(len(messages))
+			if messages[kind] == nil || kind == 0 && len(r.graph.Events()) > eventCount {
+				messages[kind], eventCount = gossip.EncodeBatch(r.options.Round, r.buildRepetition(kind)), len(r.graph.Events())
+			}
+			for _, p := range r.peers {
+				ready.Messages = append(ready.Messages, gossip.Message{Peer: p.id, Data: messages[kind]})
+			}
 		}
 		return nextAt
 	}
 }
 
-func (r *round) buildRepetition(count int) *gossip.Batch {
+func (r *round) buildRepetition(kind int) *gossip.Batch {
 	config := r.options.Config
 	repeat := func(item []byte) [][]byte {
-		return slices.Repeat([][]byte{item}, min(count, gossip.MaxMessageBytes/(len(item)+16)))
+		return slices.Repeat([][]byte{item}, min(repeatCount, gossip.MaxMessageBytes/(len(item)+16)))
 	}
 	events, proofs := r.graph.Events(), r.Consensus().ForkProofs()
-	switch kind := r.random.IntN(8); {
+	switch {
 	case kind == 0 && len(events) > 0:
 		return &gossip.Batch{Events: repeat(r.graph.Envelope(events[len(events)-1]))}
 	case kind == 1 && len(proofs) > 0:
@@ -59,7 +67,7 @@ func (r *round) buildRepetition(count int) *gossip.Batch {
 	message := signing.NewMessage("note", config.NetworkID).Uint64(r.options.Round).Uint32(uint32(r.options.Self))
 	signature := r.options.Key.Sign(message.Uint8(uint8(gossip.NoteAttestation)).Uint32(sequence).Bytes(nil))
 	stream := uint32(int(gossip.NoteAttestation)*len(config.FullNodes) + r.self)
-	return &gossip.Batch{Notes: slices.Repeat([]*gossip.SignedNote{{Stream: stream, Sequence: sequence, Signature: signature[:]}}, count)}
+	return &gossip.Batch{Notes: slices.Repeat([]*gossip.SignedNote{{Stream: stream, Sequence: sequence, Signature: signature[:]}}, repeatCount)}
 }
 
 func (r *round) findEligibleLab() int {

@@ -198,17 +198,11 @@ func (p Plan) resolveTargets(config *genesis.Config) Plan {
 	return p
 }
 
-// limitRepeats slows byzantine.RepeatMessages down. Computation is free in a simulation, so a high rate would show nothing.
-func limitRepeats(spec *byzantine.Spec, period time.Duration) {
-	spec.RepeatCount, spec.RepeatInterval = 4, period/16
-}
-
 // buildAdversary returns the Spec of the nodes of one Byzantine kind. keys is indexed by node.
 func (p *Plan) buildAdversary(kind string, keys []*signing.PrivateKey) byzantine.Spec {
 	spec := byzantine.Spec{
 		Kind: kind, Seed: p.Seed, Colluders: map[genesis.Participant]*signing.PrivateKey{}, IsTimedToCuts: p.IsBombTimed,
 	}
-	limitRepeats(&spec, p.Period)
 	for node, other := range p.Byzantine {
 		if other == kind {
 			spec.Colluders[genesis.Participant(node)] = keys[node]
