@@ -175,7 +175,7 @@ func (r *Round) countAwaitedLeaders(layer int) int {
 	}
 	count := 0
 	for creator, event := range r.followed {
-		if ranks[creator] < rank && !r.graph.IsForker(creator) && (event.LayerCount() >= layer-1 || r.costly.Has(creator)) {
+		if ranks[creator] < rank && !r.ancestry.IsExcluded(creator) && (event.LayerCount() >= layer-1 || r.costly.Has(creator)) {
 			count++
 		}
 	}

@@ -203,12 +203,13 @@ func TestF8LongSecondBranchStaysFetchable(t *testing.T) {
 	c.deliver(3, 1, c.signAs(3, dag.Draft{Creator: 3, Deadline: true}))
 	c.deliver(3, 2, c.nodes[3].getOwnTip())
 	c.isLinked = func(int, int) bool { return false }
-	c.runUntil(testPeriod - time.Second)
+	c.runUntil(testPeriod - 4*time.Second)
 	var tip *dag.Event
 	for range 480 {
 		tip = c.signAs(3, dag.Draft{Creator: 3, SelfParent: tip})
 		c.deliver(3, 0, tip)
 	}
+	c.runUntil(testPeriod - time.Second)
 	c.runUntil(c.now + timing.New(c.Config).MaxQuarantine())
 	c.deliver(3, 0, c.signAs(3, dag.Draft{Creator: 3, SelfParent: tip, Body: dag.Body{Headers: []certificate.Header{c.newHeader(3, "")}}}))
 	c.publish(3)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
@@ -34,11 +35,15 @@ type following struct {
 	followRetryAt time.Duration
 }
 
-func newFollowing(graph *dag.Graph) following {
-	creatorCount := len(graph.Config.FullNodes)
+func newFollowing(graph *dag.Graph, bannedForkers []genesis.Participant) following {
+	creatorCount, ancestry := len(graph.Config.FullNodes), dag.NewAncestry(graph)
+	for _, id := range bannedForkers {
+		creator, _ := graph.Config.CreatorIndex(id)
+		ancestry.BannedForkers.Add(creator)
+	}
 	return following{
 		followed: make(dag.Frontier, creatorCount), followedView: graph.Space.NewBuilder(),
-		quarantine: newQuarantine(creatorCount), ancestry: dag.NewAncestry(graph), costly: lattice.NewBits(creatorCount),
+		quarantine: newQuarantine(creatorCount), ancestry: ancestry, costly: lattice.NewBits(creatorCount),
 	}
 }
 
@@ -62,8 +67,8 @@ func (r *Round) considerEvent(event *dag.Event) {
 	switch creator := event.Creator; {
 	case creator == r.self:
 		r.followEvent(event)
-	case r.graph.IsForker(creator) || r.costly.Has(creator) || event.Sequence <= r.followed[creator].Height():
-	case r.graph.ForkerCount() == 0 || r.hasNewForker || r.ancestry.Add(event, r.getFollowCost()):
+	case r.ancestry.IsExcluded(creator) || r.costly.Has(creator) || event.Sequence <= r.followed[creator].Height():
+	case r.graph.ForkerCount() == 0 && r.ancestry.BannedForkers.IsEmpty() || r.hasNewForker || r.ancestry.Add(event, r.getFollowCost()):
 		r.followEvent(event)
 	default:
 		r.costly.Add(creator)
@@ -112,11 +117,22 @@ func (r *Round) rebuildFollowed() {
 	r.followedView.Reset()
 	r.ancestry.Reset(r.getOwnTip())
 	for creator, seen := range r.graph.Frontier(r.getOwnTip()) {
-		if r.followEvent(seen); creator != r.self && !r.graph.IsForker(creator) && seen.Height() < r.released[creator].Height() {
+		if r.followEvent(seen); creator != r.self && !r.ancestry.IsExcluded(creator) && seen.Height() < r.released[creator].Height() {
 			r.costly.Add(creator)
 		}
 	}
 	r.followCostly()
+}
+
+// followBannedForkers ends their exclusion for this round if the vote lacks a quorum without them. A ban can outlast
+// the fault, so they and the nodes that are down may be more than f.
+func (r *Round) followBannedForkers() {
+	layer := r.getOwnTip().LayerCount() - 1
+	if layer >= 0 && !r.ancestry.BannedForkers.IsEmpty() && r.countWitnesses(layer) < r.config.Quorum() &&
+		r.checkOrArmAfter(r.lastEvent, timing.BannedForkerWait) {
+		clear(r.ancestry.BannedForkers)
+		r.rebuildFollowed()
+	}
 }
 
 func (r *Round) retryCostly() {

@@ -17,6 +17,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/protocol/voting"
 	"github.com/jinhollow/jinhollow/signing"
@@ -34,6 +35,8 @@ type Options struct {
 	// lacks, instead of signing nothing more. It is an operator's override after a
 	// lost disk: the Round forks if it signs before it has all of those events.
 	AdoptOwnEvents bool
+	// BannedForkers are the full nodes that are banned for a fork. The Round follows them only if its vote stalls.
+	BannedForkers []genesis.Participant
 	// SignatureCache is optional.
 	SignatureCache *dag.SignatureCache
 }
@@ -84,6 +87,9 @@ type Ready struct {
 
 // Round is one full node's state in one round. It is not safe for concurrent use.
 type Round struct {
+	// Load is measured by gossip.
+	Load resource.Load
+
 	options   Options
 	config    *genesis.Config
 	self      int // creator index
@@ -132,7 +138,7 @@ func NewWithAuthor(options Options, author Author) *Round {
 	r.buffer = dag.NewBuffer(r.graph)
 	r.evaluator = voting.NewEvaluator(r.graph, layout)
 	r.counter = voting.NewEndorsementCounter(layout, r.graph.Space)
-	r.following = newFollowing(r.graph)
+	r.following = newFollowing(r.graph, options.BannedForkers)
 	r.schedule = newSchedule(r.graph)
 	r.resolution = newResolution(r.graph)
 	r.verdicts = newOwnVerdicts(r.graph, layout.HeldStripes(self, layout.MinDepth()))
@@ -199,6 +205,7 @@ func (r *Round) Ready() Ready {
 
 func (r *Round) updateState() {
 	r.releaseEvents()
+	r.followBannedForkers()
 	r.retryCostly()
 	r.updateSchedule()
 	r.updateCertification()

@@ -107,11 +107,13 @@ func (r *Round) ClosingProof() []byte {
 	return r.closingProof
 }
 
+// getStallDuration returns the time without progress. A stall raises the work that the node takes on, which would
+// prolong one that overload has caused. So it counts less with each timing.StallLag of lag.
 func (r *Round) getStallDuration() time.Duration {
 	if !r.hasMarked {
 		return 0
 	}
-	return max(0, r.now-r.progressAt)
+	return time.Duration(float64(max(0, r.now-r.progressAt)) * float64(timing.StallLag) / float64(timing.StallLag+r.Load.GetLag(r.now)))
 }
 
 // updateFetchStall returns the stall that sets the rate of fetching. The vote is short, so there the rate starts higher and never falls.

@@ -3,45 +3,92 @@ package dag
 import (
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
-// A creator's events are admitted one per timing.EventInterval after a burst, unless f+1 creators are as far, or an
-// event within its own allowance waits for them. That may delay an event, but never decides its validity.
+// A creator's events are admitted freely up to freeLead beyond the height that f+1 creators have. Each further event
+// costs a token of its creator, or of a creator whose event cites it. That may delay an event, but never decides its
+// validity (journal/resource-layer.md).
 const (
-	eventBurst = 32
-	// If more than maxLeadingCreators are a burst ahead of f+1 creators, they share the rate of that many.
-	maxLeadingCreators = 8
-	// maxCatchUpFactor bounds the multiple of the rate at which a stalled round admits what the sharing has withheld.
-	maxCatchUpFactor = 32
+	freeLead   = 16
+	eventBurst = 16
+	// sharedRateCount is the number of honest creators whose highest rate the leading creators share. The others share as much.
+	sharedRateCount = 8
 )
 
-// allowance holds what decides how many events of a creator are admitted.
-type allowance struct {
-	// neededHeights is the highest sequence of each creator for which an event has waited.
-	neededHeights []uint32
+// admissionLimit holds what decides how many events of a creator are admitted.
+type admissionLimit struct {
+	accounts []eventAccount // by creator
+	// leadingCount is the number of accounts with isLeading.
+	leadingCount int
 	// commonHeight is the height that more than f creators have reached.
 	commonHeight  uint32
 	creatorCounts []int // by sequence-1
-	// withheldTime is the part of the round in which creators earned no events.
-	withheldTime time.Duration
 }
 
+type eventAccount struct {
+	tokens resource.Bucket
+	// paidHeight is the highest sequence for which any creator has paid.
+	paidHeight uint32
+	// isLeading says that the creator has exceeded freeLead in this round.
+	isLeading bool
+}
+
+// isOverAllowance pays for c if its creator can.
 func (b *Buffer) isOverAllowance(c *candidate) bool {
-	limit := eventBurst + max(b.commonHeight, uint32((b.now-b.startedAt-b.withheldTime)/timing.EventInterval))
-	return c.Sequence > max(limit, b.neededHeights[c.Creator]) && !b.graph.IsForker(c.Creator)
+	if c.Sequence <= b.commonHeight+freeLead || b.graph.IsForker(c.Creator) {
+		return false
+	}
+	account := &b.accounts[c.Creator]
+	if !account.isLeading {
+		account.isLeading = true
+		b.leadingCount++
+	}
+	b.payForEvents(c.Creator, c.getPosition())
+	return c.Sequence > account.paidHeight
 }
 
-// shareAllowance accounts for the time since the last scan.
-func (b *Buffer) shareAllowance(elapsed, stalledFor time.Duration) {
-	leadingCount := 0
-	for _, height := range b.graph.heights {
-		if height >= eventBurst+b.commonHeight {
-			leadingCount++
+// payForParents pays for the absent parents of pending, as far as its creator can.
+func (b *Buffer) payForParents(pending *pendingEvent) {
+	for _, parent := range pending.absent.positions {
+		if b.payForEvents(pending.Creator, parent) {
+			b.releaseDeferred(int(parent.creator))
 		}
 	}
-	share := min(b.getRateFactor(stalledFor)*maxLeadingCreators/float64(max(leadingCount, 1)), maxCatchUpFactor)
-	b.withheldTime = max(b.withheldTime+time.Duration((1-share)*float64(elapsed)), 0)
+}
+
+// payForEvents takes one of payer's tokens for each unpaid event of a chain up to last. It reports whether it took any.
+func (b *Buffer) payForEvents(payer int, last position) (hasPaid bool) {
+	account := &b.accounts[last.creator]
+	height := max(account.paidHeight, b.commonHeight+freeLead, b.graph.heights[last.creator])
+	for ; height < last.sequence && b.accounts[payer].tokens.Take(b.now, b.getEventLimit(payer), 1); hasPaid = true {
+		height++
+		account.paidHeight = height
+	}
+	return hasPaid
+}
+
+func (b *Buffer) getEventLimit(payer int) resource.Limit {
+	sharerCount := len(b.accounts)
+	if b.accounts[payer].isLeading {
+		sharerCount = b.leadingCount
+	}
+	rate := min(1, sharedRateCount/float64(sharerCount)) / timing.New(b.graph.Config).EventGap().Seconds()
+	return buildStallLimit(rate, eventBurst, b.stalledFor)
+}
+
+// buildStallLimit returns the Limit of a bucket whose rate a stall raises, in case it holds back an honest event.
+func buildStallLimit(rate, burst float64, stalledFor time.Duration) resource.Limit {
+	// Linear interpolation between the powers of two gives the same result on every CPU.
+	stepCount, remainder := min(stalledFor, timing.MaxStall)/timing.StallStep, min(stalledFor, timing.MaxStall)%timing.StallStep
+	rate *= float64((timing.StallStep+remainder)<<stepCount) / float64(timing.StallStep)
+	return resource.Limit{Rate: rate, Burst: max(burst, rate*timing.PendingScanInterval.Seconds())}
+}
+
+// isLeading reports whether creator has been more than freeLead events ahead of f+1 creators.
+func (g *Graph) isLeading(creator int) bool {
+	return g.buffer != nil && g.buffer.accounts[creator].isLeading
 }
 
 // countHeight takes each first-branch event.
@@ -51,7 +98,7 @@ func (b *Buffer) countHeight(event *Event) {
 	}
 	if b.creatorCounts[event.Sequence-1]++; b.creatorCounts[event.Sequence-1] == b.graph.Config.FaultBound()+1 {
 		b.commonHeight = event.Sequence
-		for creator := range b.neededHeights {
+		for creator := range b.accounts {
 			b.releaseDeferred(creator)
 		}
 	}

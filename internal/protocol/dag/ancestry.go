@@ -1,11 +1,17 @@
 package dag
 
+import (
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+)
+
 // Ancestry is the set of events that a node's next event may descend from. It is
 // closed under parents. It measures what following one more event would cost:
 // every known forker's event that joins the set is one that the other nodes may
 // have to fetch before they can admit this node's events.
 type Ancestry struct {
 	graph *Graph
+	// BannedForkers holds the creators that are excluded for a fork in an earlier round. Call Reset after changing it.
+	BannedForkers lattice.Bits
 	// marks is indexed by Event.Index.
 	marks   []ancestryMark
 	visited []*Event
@@ -25,7 +31,7 @@ const (
 
 // NewAncestry returns an empty Ancestry.
 func NewAncestry(graph *Graph) *Ancestry {
-	return &Ancestry{graph: graph, exceededCosts: map[*Event]int{}}
+	return &Ancestry{graph: graph, BannedForkers: lattice.NewBits(len(graph.chains)), exceededCosts: map[*Event]int{}}
 }
 
 // Reset makes the set the ancestors of ownTip, which may be nil, and which
@@ -39,22 +45,18 @@ func (a *Ancestry) Reset(ownTip *Event) {
 	a.extend(ownTip, len(a.graph.events), markCommitted)
 }
 
+// IsExcluded reports whether the node avoids descending from creator's events.
+func (a *Ancestry) IsExcluded(creator int) bool {
+	return a.graph.IsForker(creator) || a.BannedForkers.Has(creator)
+}
+
 // Contains reports whether event, which may be nil, is in the set.
 func (a *Ancestry) Contains(event *Event) bool {
 	return event == nil || int(event.Index) < len(a.marks) && a.marks[event.Index] != markNone
 }
 
-// overloadCostShift is the number of doublings of a cost limit that an overloaded node ignores.
-const overloadCostShift = 14
-
-// Add adds event and its ancestors, unless more than maxCost of the new ones are known forkers' events.
-//
-// Callers double maxCost while the round stalls. If the cause is overload, following a bomb makes every overloaded
-// node fetch it. So an overloaded node goes beyond one request per forker only overloadCostShift doublings later.
+// Add adds event and its ancestors, unless more than maxCost of the new ones are events of excluded creators.
 func (a *Ancestry) Add(event *Event, maxCost int) bool {
-	if g := a.graph; g.buffer != nil && g.buffer.isOverloaded() {
-		maxCost = max(min(maxCost, fetchBurst+maxBranchLength*g.forkerCount), maxCost>>overloadCostShift)
-	}
 	if exceeded, isKnown := a.exceededCosts[event]; isKnown && maxCost <= exceeded {
 		return false
 	}
@@ -75,7 +77,7 @@ func (a *Ancestry) extend(event *Event, maxCost int, mark ancestryMark) bool {
 		unexpanded = append(unexpanded, newest)
 		for event := newest; !a.Contains(event); event = event.SelfParent {
 			a.marks[event.Index], a.visited = markVisited, append(a.visited, event)
-			if g.IsForker(event.Creator) {
+			if a.IsExcluded(event.Creator) {
 				cost++
 			}
 		}

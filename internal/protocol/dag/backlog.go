@@ -2,13 +2,21 @@ package dag
 
 import "slices"
 
-// Backlog holds the envelopes that have arrived and are not verified yet, in order of arrival. Queueing one costs far
-// less than admitting it. So a node that is short of CPU keeps reading its sockets, knows which events it need not
-// request, and sees a round close before it has admitted the deadline events.
+// Backlog holds the envelopes that have arrived and are not verified yet. Queueing one costs far less than admitting it.
+// So a node that is short of CPU keeps reading its sockets, knows which events it need not request, and sees a round
+// close before it has admitted the deadline events. It serves the creators round-robin, so that a burst delays
+// another creator's event by one envelope per creator of the burst.
 type Backlog struct {
-	graph   *Graph
-	buffer  *Buffer
-	entries []queuedEnvelope
+	graph  *Graph
+	buffer *Buffer
+	// turns holds at most one envelope per creator in each turn. turns[0] has the number firstTurn, and
+	// nextTurns holds, by creator, the number that follows the turn of its last envelope.
+	turns               [][]queuedEnvelope
+	firstTurn           int
+	nextTurns           []int
+	pushedCount, length int
+	// uninspected holds the envelopes for RegisterHeaders.
+	uninspected []queuedEnvelope
 	// heights holds the sequence up to which entries continue each creator's chain, or 0.
 	heights []uint32
 	// continuingBytes holds, by source, the length of the entries that continue a chain.
@@ -17,8 +25,8 @@ type Backlog struct {
 }
 
 type queuedEnvelope struct {
-	source   int
-	envelope []byte
+	source, arrivalIndex int
+	envelope             []byte
 	// continuesChain says that the envelope raised its creator's ReceivedHeight.
 	continuesChain bool
 }
@@ -27,12 +35,12 @@ type queuedEnvelope struct {
 func NewBacklog(graph *Graph) *Backlog {
 	return &Backlog{
 		graph: graph, buffer: graph.buffer, heights: make([]uint32, len(graph.chains)),
-		continuingBytes: map[int]int{}, deadlines: newQueuedDeadlines(len(graph.chains)),
+		nextTurns: make([]int, len(graph.chains)), continuingBytes: map[int]int{}, deadlines: newQueuedDeadlines(len(graph.chains)),
 	}
 }
 
 // Len returns the number of queued envelopes.
-func (b *Backlog) Len() int { return len(b.entries) }
+func (b *Backlog) Len() int { return b.length }
 
 // IsBehind reports whether the last Process has left envelopes.
 func (b *Backlog) IsBehind() bool { return b.buffer.isBehind }
@@ -56,19 +64,39 @@ func (b *Backlog) Push(source int, envelope []byte) bool {
 		return false
 	}
 	creator, sequence, _ := PeekPosition(envelope)
-	entry := queuedEnvelope{source, envelope, sequence == b.ReceivedHeight(creator)+1 && !b.graph.IsForker(creator)}
+	entry := queuedEnvelope{source, b.pushedCount, envelope, sequence == b.ReceivedHeight(creator)+1 && !b.graph.IsForker(creator)}
 	if entry.continuesChain {
 		b.heights[creator] = sequence
 		b.continuingBytes[source] += len(envelope)
 	}
-	b.entries = append(b.entries, entry)
+	turnIndex := max(b.nextTurns[creator]-b.firstTurn, 0)
+	if turnIndex == len(b.turns) {
+		b.turns = append(b.turns, nil)
+	}
+	b.turns[turnIndex], b.nextTurns[creator] = append(b.turns[turnIndex], entry), b.firstTurn+turnIndex+1
+	b.pushedCount, b.length, b.uninspected = b.pushedCount+1, b.length+1, append(b.uninspected, entry)
 	b.deadlines.consider(creator, envelope)
 	return true
 }
 
-// Process removes the oldest maxCount envelopes and passes them to add, which calls Buffer.Add or discards them.
+// takeEnvelopes removes the next maxCount envelopes, and returns them in order of arrival, which is mostly topological.
+func (b *Backlog) takeEnvelopes(maxCount int) []queuedEnvelope {
+	taken := make([]queuedEnvelope, 0, min(maxCount, b.length))
+	for len(taken) < cap(taken) {
+		turn := b.turns[0]
+		count := min(len(turn), cap(taken)-len(taken))
+		if taken, b.turns[0] = append(taken, turn[:count]...), turn[count:]; count == len(turn) {
+			b.turns[0], b.turns, b.firstTurn = nil, b.turns[1:], b.firstTurn+1
+		}
+	}
+	b.length -= len(taken)
+	slices.SortFunc(taken, func(first, second queuedEnvelope) int { return first.arrivalIndex - second.arrivalIndex })
+	return taken
+}
+
+// Process removes the next maxCount envelopes and passes them to add, which calls Buffer.Add or discards them.
 func (b *Backlog) Process(maxCount int, add func([]Batch)) {
-	taken := b.entries[:min(maxCount, len(b.entries))]
+	taken := b.takeEnvelopes(maxCount)
 	if len(taken) == 0 {
 		return
 	}
@@ -91,10 +119,8 @@ func (b *Backlog) Process(maxCount int, add func([]Batch)) {
 			b.heights[creator] = 0
 		}
 	}
-	clear(taken)
-	if b.buffer.isBehind = len(taken) < len(b.entries); b.buffer.isBehind {
-		b.entries = b.entries[len(taken):]
-	} else {
-		b.entries = taken[:0]
+	if b.buffer.isBehind = b.length > 0; !b.buffer.isBehind {
+		clear(b.uninspected)
+		b.uninspected = b.uninspected[:0]
 	}
 }

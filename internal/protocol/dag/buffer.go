@@ -49,7 +49,6 @@ type pendingEvent struct {
 	source       int
 	// isDeferred says that the event is over its creator's allowance.
 	isDeferred, isRemoved, isQueued bool
-	hasRegisteredHeaders            bool
 	// updatedAt is when the event, or one that it waits for, last arrived.
 	receivedAt, updatedAt time.Duration
 	hashRequest           retryState
@@ -62,9 +61,10 @@ func (p *pendingEvent) needsFetch() bool { return p.absent.needsHashes || p.awai
 // admitted, and requests what they lack. An event of a known forker is kept
 // only if another pending event names its hash.
 type Buffer struct {
-	graph          *Graph
-	now, startedAt time.Duration
-	hasStarted     bool
+	graph *Graph
+	now   time.Duration
+	// stalledFor is the last argument of Tick.
+	stalledFor time.Duration
 
 	byHash     map[signing.Hash]*pendingEvent
 	byPosition map[position]*pendingEvent // except the events of known forkers
@@ -81,7 +81,7 @@ type Buffer struct {
 	// isBehind says that envelopes wait in the Backlog for lack of CPU time. What pending events lack may be among them.
 	isBehind bool
 
-	allowance
+	admissionLimit
 	fetcher
 }
 
@@ -102,7 +102,7 @@ func NewBuffer(graph *Graph) *Buffer {
 		graph: graph, byHash: map[signing.Hash]*pendingEvent{}, byPosition: map[position]*pendingEvent{},
 		pendingBytes: make([]int, creatorCount), positionWaiters: map[position][]*pendingEvent{}, missing: map[ID]*missingEvent{},
 		heldHeights: make([]uint32, creatorCount), fetcher: newFetcher(creatorCount),
-		allowance: allowance{neededHeights: make([]uint32, creatorCount)},
+		admissionLimit: admissionLimit{accounts: make([]eventAccount, creatorCount)},
 	}
 	graph.buffer = b
 	return b
@@ -131,16 +131,10 @@ func (b *Buffer) hasEvent(creator int, sequence uint32) bool {
 	return b.graph.Event(creator, sequence) != nil || b.byPosition[position{int32(creator), sequence}] != nil
 }
 
-func (b *Buffer) setTime(now time.Duration) {
-	if b.now = now; !b.hasStarted {
-		b.hasStarted, b.startedAt = true, now
-	}
-}
-
 // Add verifies the batches together, admits what it can, and returns one Receipt per batch.
 // After an invalid envelope it verifies at most VerificationBatchSize further ones from that source.
 func (b *Buffer) Add(now time.Duration, batches []Batch) []Receipt {
-	b.setTime(now)
+	b.now = now
 	in := intake{Buffer: b, batches: batches, receipts: make([]Receipt, len(batches))}
 	for batchIndex, batch := range batches {
 		for _, envelope := range batch.Envelopes {
@@ -279,6 +273,10 @@ func (b *Buffer) insert(c *candidate, source int) error {
 		if !g.IsForker(c.Creator) {
 			b.byPosition[c.getPosition()] = pending
 		}
+		// An update stays timely although the event that carries it is blocked.
+		for _, header := range c.Headers {
+			g.registerLooseHeader(header)
+		}
 		if pending.needsFetch() {
 			b.requestScan()
 		}
@@ -339,12 +337,7 @@ func (b *Buffer) attemptAdmission(pending *pendingEvent) (isBlocked bool, err er
 	if event, pending.absent, err = b.graph.admit(pending.candidate); event != nil || err != nil {
 		return false, err
 	}
-	for _, parent := range pending.absent.positions {
-		if parent.sequence > b.neededHeights[parent.creator] {
-			b.neededHeights[parent.creator] = parent.sequence
-			b.releaseDeferred(int(parent.creator))
-		}
-	}
+	b.payForParents(pending)
 	b.waitForPosition(pending)
 	ids := machine.Take(&pending.absent.events)
 	pending.awaited, pending.awaitedCount = make([]*missingEvent, len(ids)), len(ids)

@@ -272,20 +272,6 @@ func TestSecondBranchCannotBePushed(t *testing.T) {
 	}
 }
 
-func TestEventFloodIsRateLimited(t *testing.T) {
-	source, receiver := newTestNode(t), newTestNode(t)
-	flood := source.createChain(0, 300, 1)
-	receiver.receiveEvents(0, flood...)
-	receiver.Tick(10*time.Second, 0)
-	if height := receiver.Heights()[0]; height != eventBurst+uint32(10*time.Second/timing.EventInterval) || receiver.HeldHeight(0) != 300 {
-		t.Fatalf("height is %d after 10 s, expected %d", height, eventBurst+uint32(10*time.Second/timing.EventInterval))
-	}
-	receiver.receiveEvents(10*time.Second, source.create(Draft{Creator: 1, Parents: flood[199:200]}))
-	if heights := receiver.Heights(); heights[0] != 200 || heights[1] != 1 {
-		t.Fatalf("heights are %v, expected the flood up to the event that another needs", heights)
-	}
-}
-
 func TestLateNodeCatchesUpWithBusyCreators(t *testing.T) {
 	source, receiver := newTestNode(t), newTestNode(t)
 	for creator := range network.Config.FaultBound() + 1 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -13,7 +14,7 @@ const (
 	// known to have forked, whose event needs them. The budget is a rate and never a
 	// cap, because an honest event's ancestors must stay fetchable. The rate starts at
 	// baseFetchRate per second, which the blocked creators share equally, and doubles with
-	// each timing.StallStep that the round is stalled, up to timing.MaxHeadroom. Honest creators mostly
+	// each timing.StallStep that the round is stalled, up to timing.MaxStall. Honest creators mostly
 	// need the same events, so each pays for few of them.
 	baseFetchRate = 8
 	fetchBurst    = 8
@@ -48,7 +49,7 @@ type scanState struct {
 
 // creatorFetchState is the budget of a creator, and the last request for its first branch.
 type creatorFetchState struct {
-	spentTokens float64
+	tokens resource.Bucket
 	// requestedHeight is the first sequence of the last request.
 	requestedHeight uint32
 	retryState
@@ -58,19 +59,16 @@ type fetcher struct {
 	creators                            []creatorFetchState
 	scanNumber                          int
 	lastScanAt, nextScanAt, nextSweepAt time.Duration
-	headroom                            time.Duration
-	overloadedUntil                     time.Duration
-	isMeasuringHeadroom                 bool
 	requests                            requestBuilder
 }
 
 func newFetcher(creatorCount int) fetcher {
-	return fetcher{creators: make([]creatorFetchState, creatorCount), headroom: timing.MaxHeadroom}
+	return fetcher{creators: make([]creatorFetchState, creatorCount)}
 }
 
-// startScans precedes whatever makes needsScans true.
+// startScans precedes the insertion of a pending event.
 func (b *Buffer) startScans() {
-	if !b.needsScans() {
+	if b.Len() == 0 {
 		b.nextScanAt = b.now + timing.PendingScanInterval
 	}
 }
@@ -81,23 +79,20 @@ func (b *Buffer) requestScan() {
 }
 
 // NextTick returns when Tick is next due.
-func (b *Buffer) NextTick() (time.Duration, bool) { return b.nextScanAt, b.needsScans() }
+func (b *Buffer) NextTick() (time.Duration, bool) { return b.nextScanAt, b.Len() > 0 }
 
 // Tick admits what has become admissible, drops expired events and returns the
 // requests that are due. stalledFor is how long the round has made no progress since its deadline.
 func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
-	b.setTime(now)
-	b.drainQueue()
-	if stalledFor > 0 && b.graph.forkerCount > 0 {
-		b.startScans()
-		b.isMeasuringHeadroom = true
-	}
-	if !b.needsScans() || now < b.nextScanAt {
+	b.now, b.stalledFor = now, stalledFor
+	if b.drainQueue(); b.Len() == 0 || now < b.nextScanAt {
 		return nil
 	}
-	elapsed := now - max(b.lastScanAt, b.startedAt)
-	b.updateHeadroom(elapsed)
-	b.shareAllowance(elapsed, stalledFor)
+	for _, pending := range b.order {
+		if !pending.isRemoved && !b.graph.IsForker(pending.Creator) {
+			b.payForParents(pending)
+		}
+	}
 	for creator := range b.creators {
 		b.releaseDeferred(creator)
 	}
@@ -107,42 +102,28 @@ func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 		b.dropExpiredEvents()
 	}
 	b.order = slices.DeleteFunc(b.order, func(pending *pendingEvent) bool { return pending.isRemoved })
-	burst := b.refillTokens(elapsed, stalledFor)
+	limit := b.getFetchLimit()
 	b.lastScanAt, b.nextScanAt = now, now+timing.PendingScanInterval
 	b.scanNumber++
 	for _, pending := range b.order {
-		if b.graph.IsForker(pending.Creator) {
-			continue
-		}
-		if !pending.isDeferred {
-			b.requestDependencies(pending, burst)
-		}
-		// An update stays timely although the event that carries it is blocked.
-		if !pending.hasRegisteredHeaders && now-pending.receivedAt >= timing.PendingScanInterval {
-			pending.hasRegisteredHeaders = true
-			for _, header := range pending.Headers {
-				b.graph.registerLooseHeader(header)
-			}
+		if !pending.isDeferred && !b.graph.IsForker(pending.Creator) {
+			b.requestDependencies(pending, limit)
 		}
 	}
 	return b.requests.takeRequests()
 }
 
-// refillTokens credits every creator for the time since the last scan, and returns how many tokens each may have spent.
-func (b *Buffer) refillTokens(elapsed, stalledFor time.Duration) float64 {
+// getFetchLimit returns the Limit of each creator's requests.
+func (b *Buffer) getFetchLimit() resource.Limit {
+	stalledFor := b.stalledFor
 	blockedCount, waitingCount := b.countBlockedCreators()
 	if b.graph.IncludesHonestCreator(blockedCount + waitingCount) {
-		stalledFor = timing.MaxHeadroom
+		stalledFor = timing.MaxStall
 	}
 	share := 1 / float64(max(blockedCount, 1))
-	rate := share * baseFetchRate * b.getRateFactor(stalledFor)
-	for index := range b.creators {
-		state := &b.creators[index]
-		state.spentTokens = max(0, state.spentTokens-rate*elapsed.Seconds())
-	}
 	// An honest event may descend from a few events of each forker, which take up to two requests.
-	forkerBurst := float64(2*b.graph.forkerCount) * min(sharedBurstCount*share, 1)
-	return max(fetchBurst+forkerBurst, rate*timing.PendingScanInterval.Seconds())
+	forkerBurst := float64(float64(2*b.graph.forkerCount) * min(sharedBurstCount*share, 1))
+	return buildStallLimit(share*baseFetchRate, fetchBurst+forkerBurst, stalledFor)
 }
 
 // countBlockedCreators returns the number of creators, not known forkers, with an event that needs a fetch, and the
@@ -173,8 +154,8 @@ func (b *Buffer) countBlockedCreators() (blockedCount, waitingCount int) {
 //
 // It follows all branches down to their start before it requests any other-parent of their events. Those mostly
 // lie on the same branches, which would then be fetched upwards, one new event per request and round trip.
-func (b *Buffer) requestDependencies(root *pendingEvent, burst float64) {
-	walk := ancestorWalk{Buffer: b, payer: &b.creators[root.Creator], burst: burst}
+func (b *Buffer) requestDependencies(root *pendingEvent, limit resource.Limit) {
+	walk := ancestorWalk{Buffer: b, payer: &b.creators[root.Creator], limit: limit}
 	if walk.visit(root) && !root.hasMissingAncestor {
 		walk.pass = passAllParents
 		walk.visit(root)
@@ -191,7 +172,7 @@ const (
 type ancestorWalk struct {
 	*Buffer
 	payer *creatorFetchState
-	burst float64
+	limit resource.Limit
 	pass  int
 }
 
@@ -234,10 +215,9 @@ func (w *ancestorWalk) requestItem(source int, retry *retryState, kind byte, id 
 	if !retry.isDue(w.now) {
 		return true
 	}
-	if w.payer.spentTokens+1 > w.burst {
+	if !w.payer.tokens.Take(w.now, w.limit, 1) {
 		return false
 	}
-	w.payer.spentTokens++
 	w.requests.add(source, w.startAttempt(retry), requestItem{kind, id, w.estimateBranchLength(id)})
 	return true
 }

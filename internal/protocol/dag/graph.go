@@ -247,8 +247,8 @@ func (g *Graph) SelectParents(creator int, selfParent *Event, target Frontier) [
 	return parents
 }
 
-// ReduceParents drops, from the oldest on, the other-parents that add nothing to
-// an event's view. Only a witness needs to see more than that.
+// ReduceParents drops the other-parents that add nothing to an event's view: first those of leading creators, which
+// other nodes may admit late, and then from the oldest on. Only a witness needs to see more than that.
 func (g *Graph) ReduceParents(selfParent *Event, parents []*Event) []*Event {
 	g.view.Reset()
 	if selfParent != nil {
@@ -256,9 +256,11 @@ func (g *Graph) ReduceParents(selfParent *Event, parents []*Event) []*Event {
 	}
 	slices.SortFunc(parents, func(first, second *Event) int { return cmp.Compare(second.Index, first.Index) })
 	var kept []*Event
-	for _, parent := range parents {
-		if g.view.Raise(parent.View) {
-			kept = append(kept, parent)
+	for _, isLeading := range [...]bool{false, true} {
+		for _, parent := range parents {
+			if g.isLeading(parent.Creator) == isLeading && g.view.Raise(parent.View) {
+				kept = append(kept, parent)
+			}
 		}
 	}
 	slices.SortFunc(kept, func(first, second *Event) int { return cmp.Compare(first.Creator, second.Creator) })

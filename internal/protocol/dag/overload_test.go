@@ -1,7 +1,6 @@
 package dag
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -41,11 +40,11 @@ func (f *floodFixture) createBranch(creator, length, nonce int, parents []*Event
 	return envelopes, draft.SelfParent
 }
 
-// runScans runs the receiver's scans for duration, each late by lateness, and returns the number of events that it fetches.
-func (f *floodFixture) runScans(duration, lateness, stalledFor time.Duration) (fetchedCount int) {
-	for end := f.now + duration; f.now < end && f.receiver.needsScans(); {
+// runScans runs the receiver's scans for duration, and returns the number of events that it fetches.
+func (f *floodFixture) runScans(duration, stalledFor time.Duration) (fetchedCount int) {
+	for end := f.now + duration; f.now < end && f.receiver.Len() > 0; {
 		at, _ := f.receiver.NextTick()
-		f.now = at + lateness
+		f.now = max(f.now, at)
 		for _, request := range f.receiver.Tick(f.now, stalledFor) {
 			reply, _, _ := f.source.Serve(request.Body)
 			fetchedCount += f.receiver.AddReply(f.now, 0, reply).New
@@ -54,28 +53,83 @@ func (f *floodFixture) runScans(duration, lateness, stalledFor time.Duration) (f
 	return fetchedCount
 }
 
-func TestFloodersShareTheRateUntilAnIdleNodeStalls(t *testing.T) {
-	const flooderCount, floodLength, duration = 32, 100, 10 * time.Second
-	f := newFloodFixture(t)
+// sendFlood gives the receiver a chain of each of the first flooderCount creators, and returns the tips.
+func (f *floodFixture) sendFlood(flooderCount, length int) (tips []*Event) {
 	for creator := range flooderCount {
-		envelopes, _ := f.createBranch(creator, floodLength, 0, nil)
-		f.receiver.receive(0, envelopes...)
+		envelopes, tip := f.createBranch(creator, length, 0, nil)
+		f.receiver.receive(f.now, envelopes...)
+		tips = append(tips, tip)
 	}
-	f.runScans(duration/2, 50*time.Millisecond, 0)
-	f.runScans(duration/2, 50*time.Millisecond, time.Minute)
-	expected := flooderCount*eventBurst + maxLeadingCreators*int(duration/timing.EventInterval)
-	if count := len(f.receiver.Events()); count != expected {
-		t.Errorf("%d events are admitted after %v, expected %d", count, f.now, expected)
+	return tips
+}
+
+// With 100 full nodes, 8 creators may emit 69 events per second.
+func TestFloodersShareOneRateUntilTheNodeStalls(t *testing.T) {
+	f := newFloodFixture(t)
+	// The time before a flood adds nothing to its burst.
+	f.now = 2 * time.Minute
+	f.sendFlood(32, 100)
+	if count := len(f.receiver.Events()); count != 32*32 {
+		t.Errorf("%d events are admitted at once, expected %d", count, 32*32)
 	}
-	f.runScans(timing.MaxHeadroom, 0, time.Minute)
-	if height, expected := f.receiver.Heights()[0], eventBurst+uint32(f.now/timing.EventInterval); height != expected {
-		t.Errorf("height is %d after a stall, expected %d", height, expected)
+	if f.runScans(10*time.Second, 0); len(f.receiver.Events()) != 32*(32+21) || f.receiver.HeldHeight(0) != 100 {
+		t.Errorf("%d events are admitted after 10 s, expected %d", len(f.receiver.Events()), 32*(32+21))
+	}
+	if f.runScans(time.Second, 3*time.Second); f.receiver.Len() > 0 {
+		t.Errorf("%d events are pending after a stall", f.receiver.Len())
 	}
 }
 
-func TestCarriersShareTheFetchBurstUntilAnIdleNodeStalls(t *testing.T) {
-	const forkerCount, carrierCount, depth, duration = 16, 16, 12, 2 * time.Second
+func TestCitedEventsAreChargedToTheCitingCreator(t *testing.T) {
 	f := newFloodFixture(t)
+	tips := f.sendFlood(1, 100)
+	// Each citation pays for 16 events, and the fifth completes the 68 that the flooder cannot afford.
+	for index, expected := range []uint32{48, 64, 80, 96, 100} {
+		envelopes, _ := f.createBranch(1+index, 1, 0, tips)
+		if f.receiver.receive(0, envelopes...); f.receiver.Heights()[0] != expected {
+			t.Fatalf("the height is %d after citation %d, expected %d", f.receiver.Heights()[0], index, expected)
+		}
+	}
+	if f.receiver.Len() > 0 {
+		t.Errorf("%d events are pending", f.receiver.Len())
+	}
+}
+
+func TestCitingCreatorKeepsPayingAtItsShare(t *testing.T) {
+	f := newFloodFixture(t)
+	envelopes, _ := f.createBranch(40, 1, 0, f.sendFlood(32, 100)[:1])
+	f.receiver.receive(0, envelopes...)
+	// In 10 s a flooder earns 21 tokens, and a creator that does not lead 6.
+	if f.runScans(10*time.Second, 0); f.receiver.Heights()[0] != 32+16+21+6 {
+		t.Errorf("the height is %d, expected %d", f.receiver.Heights()[0], 32+16+21+6)
+	}
+}
+
+func TestBlockedEventRegistersItsHeaderAtOnce(t *testing.T) {
+	f := newFloodFixture(t)
+	header := certificate.Header{Participant: 5, Round: 2}.Sign(f.Config.NetworkID, f.Keys[5])
+	draft := Draft{Creator: 5, Parents: f.sendFlood(1, 100), Body: Body{Headers: []certificate.Header{header}}}
+	if f.receiver.receive(0, f.source.Sign(draft, f.Keys[5])); f.receiver.Heights()[5] > 0 || len(f.receiver.Headers(5)) != 1 {
+		t.Errorf("the carrier's height is %d and its headers are %v, expected 0 and one", f.receiver.Heights()[5], f.receiver.Headers(5))
+	}
+}
+
+func TestReducedParentsAvoidALeadingCreator(t *testing.T) {
+	f := newFloodFixture(t)
+	header := certificate.Header{Participant: 5, Round: 2}.Sign(f.Config.NetworkID, f.Keys[5])
+	envelope := f.source.Sign(Draft{Creator: 5, Body: Body{Headers: []certificate.Header{header}}}, f.Keys[5])
+	carrier, _ := f.source.AddTrusted(envelope)
+	flood, _ := f.createBranch(0, 20, 0, []*Event{carrier})
+	f.receiver.receive(0, append([][]byte{envelope}, flood...)...)
+	if parents := f.receiver.ReduceParents(nil, []*Event{f.receiver.Tip(0), f.receiver.Tip(5)}); len(parents) != 1 || parents[0].Creator != 5 {
+		t.Errorf("the parents are %v, expected only the header's carrier", parents)
+	}
+}
+
+// sendCarriers gives the receiver fork proofs against 16 creators, and the events of carriers that each cite
+// another branch of every forker.
+func (f *floodFixture) sendCarriers(carrierCount, depth int) {
+	const forkerCount = 16
 	for index := range 2 * forkerCount {
 		envelopes, _ := f.createBranch(index/2, 1, 100+index, nil)
 		f.receiver.receive(0, envelopes...)
@@ -88,32 +142,25 @@ func TestCarriersShareTheFetchBurstUntilAnIdleNodeStalls(t *testing.T) {
 		envelopes, _ := f.createBranch(forkerCount+carrier, 1, 0, tips)
 		f.receiver.receive(0, envelopes...)
 	}
-	const maxRequestCount = carrierCount*fetchBurst + sharedBurstCount*2*forkerCount + baseFetchRate*int(duration/time.Second)
-	if count := f.runScans(duration, 500*time.Millisecond, time.Minute); count == 0 || count > maxRequestCount*maxBranchLength {
-		t.Errorf("an overloaded node fetches %d events, expected 1 to %d", count, maxRequestCount*maxBranchLength)
+}
+
+func TestCarriersShareTheFetchBurstUntilTheNodeStalls(t *testing.T) {
+	f := newFloodFixture(t)
+	f.sendCarriers(16, 12)
+	// The bursts of 16 carriers, two shared bursts and 2 s of the rate, with 4 events per request.
+	const maxEventCount = (16*8 + 2*32 + 2*8) * 4
+	if count := f.runScans(2*time.Second, 0); count == 0 || count > maxEventCount {
+		t.Errorf("the node fetches %d events, expected 1 to %d", count, maxEventCount)
 	}
-	if f.runScans(timing.MaxHeadroom, 0, time.Minute); f.receiver.Len() > 0 {
-		t.Errorf("%d events are pending after a stall without overload", f.receiver.Len())
+	if f.runScans(time.Second, timing.MaxStall); f.receiver.Len() > 0 {
+		t.Errorf("%d events are pending after a stall", f.receiver.Len())
 	}
 }
 
-func TestOverloadedNodeFollowsABombLater(t *testing.T) {
-	const bombSize = 30
-	for _, test := range []struct {
-		lateness time.Duration
-		maxCost  int
-		expected bool
-	}{{0, bombSize, true}, {time.Second / 10, bombSize, false}, {time.Second / 10, bombSize << overloadCostShift, true}} {
-		f := newFloodFixture(t)
-		bomb, tip := f.createBranch(0, bombSize, 1, nil)
-		sibling, _ := f.createBranch(0, 1, 2, nil)
-		carrier, _ := f.createBranch(1, 1, 0, []*Event{tip})
-		f.receiver.receive(0, slices.Concat(bomb, carrier, sibling)...)
-		f.receiver.Tick(0, time.Second)
-		f.runScans(time.Second, test.lateness, time.Second)
-		ancestry := NewAncestry(f.receiver.Graph)
-		if ancestry.Add(f.receiver.Tip(1), bombSize-1) || ancestry.Add(f.receiver.Tip(1), test.maxCost) != test.expected {
-			t.Errorf("%+v: the carrier is followed at another limit", test)
-		}
+func TestHonestEventThatCitesEveryForkerIsFetchedWithoutAStall(t *testing.T) {
+	f := newFloodFixture(t)
+	f.sendCarriers(1, 4)
+	if f.runScans(200*time.Millisecond, 0); f.receiver.Len() > 0 {
+		t.Errorf("%d events are pending after 200 ms", f.receiver.Len())
 	}
 }

@@ -153,7 +153,7 @@ func (b *Buffer) AddReply(now time.Duration, source int, reply []byte) Receipt {
 	if len(reply) == 0 || len(reply) > b.graph.MaxReplyBytes() {
 		return Receipt{Invalid: 1}
 	}
-	b.setTime(now)
+	b.now = now
 	batch := Batch{Source: source}
 	reader := wire.NewReader(reply)
 	for reader.Remaining() > 0 {

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -123,13 +125,8 @@ func TestSlowNodeSeesTheClosingInItsBacklog(t *testing.T) {
 
 func TestFloodIsNotVerifiedAgain(t *testing.T) {
 	f := newSlowNodeFixture(t)
-	for f.source.Heights()[1] < 700 {
-		f.addEvent(1, false)
-	}
-	f.deliver(1, slices.DeleteFunc(f.listEnvelopes(), func(envelope []byte) bool {
-		creator, _, _ := dag.PeekPosition(envelope)
-		return creator != 1
-	})...)
+	// Each tick admits one burst, so the chain waits for longer than timing.PendingTimeout.
+	f.deliver(1, f.listChain(1)...)
 	for end := f.now + 2*timing.PendingTimeout; f.now < end; {
 		if dropped := f.tick().Dropped; len(dropped) > 0 {
 			t.Fatalf("%d events that wait for the allowance are dropped at %v", len(dropped), f.now)
@@ -166,5 +163,46 @@ func TestBurstsOfOneNeighborPreventNoRepair(t *testing.T) {
 	}
 	if f.node.Statistics().RepairRequests == 0 {
 		t.Error("the event that neighbour 2 announced is not requested within three repair timeouts")
+	}
+}
+
+func TestBurstDelaysAnotherCreatorsEventByOneTurn(t *testing.T) {
+	f := newSlowNodeFixture(t)
+	for creator := 1; creator <= f.Config.FaultBound(); creator++ {
+		f.deliver(1, f.listChain(creator)...)
+	}
+	f.deliver(2, f.listChain(15)[0])
+	if f.tick(); f.node.Consensus().Heights()[15] != 1 {
+		t.Errorf("the event is not admitted in the first tick, with a backlog of %d", f.node.backlog.Len())
+	}
+}
+
+func (f slowNodeFixture) listChain(creator int) [][]byte {
+	return slices.DeleteFunc(f.listEnvelopes(), func(envelope []byte) bool {
+		other, _, _ := dag.PeekPosition(envelope)
+		return other != creator
+	})
+}
+
+func TestDeadlineEventCarriesTheHeaderOfAQueuedEvent(t *testing.T) {
+	f := newSlowNodeFixture(t)
+	header := certificate.Header{Participant: 15, Round: 1}.Sign(f.Config.NetworkID, f.Keys[15])
+	carry := func(header certificate.Header) []byte {
+		return f.source.Sign(dag.Draft{Creator: 15, SelfParent: f.source.Tip(15), Body: dag.Body{Headers: []certificate.Header{header}}}, f.Keys[15])
+	}
+	forged := header
+	forged.Signature[0]++
+	f.deliver(1, f.listEnvelopes()...)
+	f.deliver(2, carry(forged))
+	f.deliver(1, carry(header))
+	if faulty := f.tick().Faulty; !slices.Equal(faulty, []genesis.Participant{2}) {
+		t.Errorf("the faulty neighbours are %v, expected the sender of the forged header", faulty)
+	}
+	graph := f.node.Consensus().Graph()
+	for graph.Tip(0).DeadlineEvent() == nil {
+		f.tick()
+	}
+	if f.node.backlog.Len() == 0 || !graph.Tip(0).DeadlineEvent().View.AtLeast(lattice.Accept).Has(15) {
+		t.Errorf("the deadline event lacks the header, or the backlog of %d is empty", f.node.backlog.Len())
 	}
 }

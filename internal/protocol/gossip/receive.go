@@ -196,6 +196,11 @@ func (r *Round) processInbox() {
 			}
 		}
 	})
+	if r.backlog.IsBehind() {
+		for _, source := range r.backlog.RegisterHeaders() {
+			r.reportFaulty(source)
+		}
+	}
 	r.verifyNotes()
 }
 

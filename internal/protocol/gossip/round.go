@@ -16,7 +16,6 @@ const (
 	// minJoinedPeers is the number of neighbours in the same round below which a node looks for more.
 	minJoinedPeers = 3
 	lagFactor      = 3
-	lagSmoothing   = 8
 )
 
 // Round gossips the events of one consensus.Round, and that round's notes.
@@ -52,7 +51,6 @@ type Round struct {
 	now                                time.Duration
 	started                            bool
 	lastProgress                       time.Duration
-	lag                                time.Duration // A moving average of the time by which ticks are late.
 	repairTimeout, duplicatesDecayedAt time.Duration
 	deadlinePassed                     bool
 	nextFlush                          time.Duration // The earliest time of the next flush.
@@ -148,7 +146,7 @@ func (r *Round) advanceClock(now time.Duration) {
 func (r *Round) Tick(now time.Duration) {
 	r.advanceClock(now)
 	if at, _ := r.lagTimer.Get(); r.lagTimer.Expire(r.now) {
-		r.lag += (min(r.now-at, r.timing.AnnounceInterval()) - r.lag) / lagSmoothing
+		r.core.Load.Observe(r.now, min(r.now-at, r.timing.AnnounceInterval()))
 	}
 	r.runLinkTimers()
 	announceDue := r.announceTimer.Expire(r.now)
@@ -225,7 +223,7 @@ func (r *Round) Ready() Ready {
 // getOverloadDelay lengthens the tick of a node that is short of CPU, so that it works in larger, cheaper batches.
 // Each hop of the vote pays for that, so a lag of up to one tick, and a single late tick, count little.
 func (r *Round) getOverloadDelay() time.Duration {
-	return lagFactor * max(r.lag-r.timing.GossipTick(), 0)
+	return lagFactor * max(r.core.Load.GetLag(r.now)-r.timing.GossipTick(), 0)
 }
 
 func (r *Round) flush() {

@@ -26,8 +26,8 @@ func TestEachEventArrivesOnce(t *testing.T) {
 		if total := n.sumStatistics(); total.RepairRequests*100 > total.ItemsReceived || total.ItemsReceived < 3*count*(count-1) {
 			t.Errorf("%d nodes: %+v", count, total)
 		}
-		if index := slices.IndexFunc(n.nodes, func(node *testNode) bool { return node.lag != 0 }); index >= 0 {
-			t.Errorf("%d nodes: node %d measures a lag of %v although no tick is late", count, index, n.nodes[index].lag)
+		if index := slices.IndexFunc(n.nodes, func(node *testNode) bool { return node.core.Load.GetLag(node.now) != 0 }); index >= 0 {
+			t.Errorf("%d nodes: node %d measures a lag of %v although no tick is late", count, index, n.nodes[index].core.Load)
 		}
 		if len(n.queue) > 0 {
 			t.Errorf("%d nodes: %d actions remain after the round", count, len(n.queue))
@@ -391,7 +391,7 @@ func (node *testNode) addEmptyEvent() {
 func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
 	n := newNetwork(t, 16)
 	for index := range n.nodes {
-		for at := time.Duration(index) * time.Millisecond; at < time.Minute; at += timing.EventInterval {
+		for at := time.Duration(index) * time.Millisecond; at < time.Minute; at += 250 * time.Millisecond {
 			n.schedule(at, func() { n.apply(index, (*testNode).addEmptyEvent) })
 		}
 		n.nodes[index].Consensus().SetDeadline(time.Hour)

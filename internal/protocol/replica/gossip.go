@@ -18,6 +18,7 @@ func (r *Replica) startGossip(records [][]byte) error {
 	round.gossip = r.options.Factory.NewGossip(consensus.Options{
 		RoundContext: round.RoundContext, Layout: round.layout, Self: r.roster.Self, Key: r.options.Key,
 		AdoptOwnEvents: r.signer.AdoptsOwnEvents(round.Round), SignatureCache: r.options.Cache.Signatures,
+		BannedForkers: r.forkers.listBanned(round.RoundContext),
 	}, gossip.Options{
 		Topology: r.roster.mesh.Topology(),
 		VerifyKey: func(header certificate.Header, reveal []byte) bool {
@@ -59,6 +60,7 @@ func (r *Replica) advanceGossip(round *round) {
 	}
 	if evidence := slices.Concat(ready.Forks, ready.Evidence); len(evidence) > 0 {
 		r.catchUp.AddEvidence(r.now, evidence)
+		r.forkers.addEvidence(evidence)
 		r.isChanged = true
 	}
 	if round == r.round {

@@ -96,6 +96,7 @@ type Replica struct {
 	// round is the open round, or nil. draining is its predecessor while that still forwards gossip.
 	round, draining *round
 	links           links
+	forkers         forkers
 	diskFailure     error
 	// unsavedSigner and unsavedEvidence are output that waits for the end of a disk failure.
 	unsavedSigner   *signer.Ready
@@ -110,6 +111,8 @@ func New(now time.Duration, options Options) (*Replica, error) {
 		options: options, storage: options.Storage, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		now: now, head: options.Storage.GetHead(), model: options.Model, roster: roster{changedAt: now},
 	}
+	r.forkers = forkers{}
+	r.forkers.addEvidence(r.storage.ListEvidence())
 	factory, key := options.Factory, options.Key.Public()
 	r.catchUp = factory.NewCatchUp(now, catchup.Options{
 		Key: key, Store: r.storage, Head: r.head, Random: options.Random, Bootstrap: options.Bootstrap,

@@ -1,7 +1,7 @@
 // Package resource decides whose input a node processes next, and what each peer and creator may cost. The node and
 // the simulator run the same code.
 //
-// Every rate limit is a Bucket. Inputs wait in a Scheduler, which also yields the one overload signal.
+// Every rate limit is a Bucket. Inputs wait in a Scheduler, Budgets bounds each peer, and Load is the overload signal.
 package resource
 
 import (

@@ -10,8 +10,12 @@ const (
 	FollowRetryInterval = 100 * time.Millisecond
 	// StallStep is the length of a stall after which the rate of fetching forkers' events doubles.
 	StallStep = 500 * time.Millisecond
-	// FollowStallStep is that after which an own event may descend from twice as many of them.
+	// FollowStallStep is the stall duration that doubles the limit on forkers' events among a new own event's ancestors.
 	FollowStallStep = 3 * StallStep
+	// StallLag is the lag at which a stall counts half.
+	StallLag = 30 * time.Millisecond
+	// BannedForkerWait is the time for which a witness lacks its quorum before the node follows banned forkers.
+	BannedForkerWait = 3 * time.Second
 	// SilenceTimeout is the time without an event, in a closed round, after which no cut waits for a creator's approval.
 	SilenceTimeout = 7 * time.Second
 	// layerCredit is the time by which one deadline event or witness of every creator shortens a stall.

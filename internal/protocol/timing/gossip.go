@@ -11,6 +11,8 @@ const (
 	DuplicateHalfLife = time.Second
 	// MaxRepairScale bounds the factor by which overload lengthens RepairTimeout.
 	MaxRepairScale = 8
+	// OverloadMemory is the time after the last observed timer for which a node keeps its measure of overload.
+	OverloadMemory = 2 * time.Second
 	// LinkReportDelay is the time from a round's opening until a node reports its round-trip times, in RoundTripUnit.
 	LinkReportDelay = 2 * time.Second
 	RoundTripUnit   = 20 * time.Millisecond
@@ -30,14 +32,8 @@ const (
 	// PendingTimeout drops an event for which nothing arrives. Gossip offers it again if a neighbour admits it.
 	PendingTimeout       = 15 * time.Second
 	PendingSweepInterval = 2 * time.Second
-	// TimerTolerance is the lateness of a scan that is no sign of overload.
-	TimerTolerance = 3 * time.Millisecond
-	// MaxHeadroom is the longest stall that raises the rates of fetching and admission, 512 times.
-	MaxHeadroom = 9 * StallStep
-	// OverloadMemory is the time for which a node counts as overloaded after it has lost half of MaxHeadroom.
-	OverloadMemory = 5 * time.Second
-	// EventInterval is the time in which a creator earns the admission of one further event.
-	EventInterval = 250 * time.Millisecond
+	// MaxStall is the longest stall that raises the rates of fetching and admission, 512 times.
+	MaxStall = 9 * StallStep
 )
 
 // The following intervals grow with the number of full nodes, as does the work per layer.

@@ -34,8 +34,6 @@ type Factory struct {
 	ReportAttack func(index int, round uint64)
 	// FindVariant, if set, returns the stored payload that an equivocator gives to peer instead of the released one.
 	FindVariant func(round uint64, peer genesis.Participant) (dispersal.Key, bool)
-	// EditSpec, if set, changes the parameters of an adversary of package byzantine.
-	EditSpec func(*byzantine.Spec)
 
 	store            catchup.Store
 	mutator          *mutator
@@ -158,9 +156,6 @@ func (f *Factory) findByzantineSpec(round uint64) (byzantine.Spec, bool) {
 		}
 		for _, colluder := range f.Scenario.ListParticipants(&adversary.Nodes) {
 			spec.Colluders[colluder] = f.Scenario.DeriveKey(int(colluder))
-		}
-		if f.EditSpec != nil {
-			f.EditSpec(&spec)
 		}
 		return spec, true
 	}

@@ -1,0 +1,29 @@
+package resource
+
+import (
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+// lagSmoothing is the inverse weight of one observation.
+const lagSmoothing = 8
+
+// Load is the overload signal: a moving average of the time by which the node runs its timers late. It rises whether
+// the node's own work or another process takes the CPU. The zero value has no lag.
+type Load struct {
+	lag, observedAt time.Duration
+}
+
+// Observe records that a timer ran at now, lateness after it was due.
+func (l *Load) Observe(now, lateness time.Duration) {
+	l.lag, l.observedAt = l.lag+(lateness-l.lag)/lagSmoothing, now
+}
+
+// GetLag returns the average, or 0 if the node has observed no timer for timing.OverloadMemory.
+func (l *Load) GetLag(now time.Duration) time.Duration {
+	if now-l.observedAt > timing.OverloadMemory {
+		return 0
+	}
+	return l.lag
+}
