@@ -10,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/transport/tcp"
 )
 
@@ -39,14 +40,20 @@ const (
 	largeResponseBytes = 64 << 10
 )
 
+// GetSubflowLimit returns the size of a group between two full nodes, or else between a full and a light node.
+func GetSubflowLimit(config *genesis.Config, areBothFull bool) int {
+	fullCount := len(config.FullNodes)
+	if areBothFull {
+		return min(fullSubflowBudget/min(max(fullCount-1, 1), MaxPayloadNeighbors), tcp.MaxSubflows)
+	}
+	clientCount := (len(config.Members) - fullCount) * min(typicalUplinkCount, fullCount) / max(fullCount, 1)
+	return min(lightSubflowBudget/max(clientCount, 1), maxLightSubflows)
+}
+
 // getSubflowLimit returns the size of a group between this node and p. Both ends compute the same. It requires h.mutex.
 func (h *Host) getSubflowLimit(p *peer) int {
-	fullCount := len(h.config.FullNodes)
-	limit := min(fullSubflowBudget/min(max(fullCount-1, 1), MaxPayloadNeighbors), tcp.MaxSubflows)
-	if self, _ := h.config.FindParticipant(h.publicKey); !p.full || !h.config.IsFull(self) {
-		clientCount := (len(h.config.Members) - fullCount) * min(typicalUplinkCount, fullCount) / max(fullCount, 1)
-		limit = min(lightSubflowBudget/max(clientCount, 1), maxLightSubflows)
-	}
+	self, _ := h.config.FindParticipant(h.publicKey)
+	limit := GetSubflowLimit(h.config, p.full && h.config.IsFull(self))
 	return min(limit, cmp.Or(h.options.maxSubflows, limit))
 }
 

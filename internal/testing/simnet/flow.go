@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// A connection's window is twice its bandwidth-delay product within these bounds, as in package link.
+	// A bulk connection's window grows to twice its bandwidth-delay product, or to minWindowBytes.
 	minWindowBytes = 64 << 10
-	maxWindowBytes = 2_500_000
 	// segmentDuration bounds the time for which one connection occupies a port.
 	segmentDuration = 16 * time.Millisecond
 	minSegmentBytes = 4 << 10
+	maxSegmentBytes = 320 << 10
 	// controlTolerance is the backlog of a download port that is not worth a second event for a control message.
 	controlTolerance = time.Millisecond
 )
@@ -27,6 +27,7 @@ type flow struct {
 	lastArrival time.Duration
 	// held holds what arrived while the path was blocked.
 	held []func()
+	tcpState
 
 	// The other fields are those of a bulk connection.
 	readyAt                    machine.Deadline
@@ -83,7 +84,7 @@ func (f *flow) deliverIfOpen(deliver func()) {
 
 func (f *flow) sendControl(byteCount int, deliver func()) {
 	f.from.Traffic.WireBytesSent += uint64(byteCount)
-	f.propagate(f.from.upload.reserveControl(byteCount), func() {
+	f.propagate(f.delayControl(f.from.upload.reserveControl(byteCount), byteCount), func() {
 		n := f.from.network
 		f.to.Traffic.WireBytesReceived += uint64(byteCount)
 		if delay := f.to.download.reserveControl(byteCount) - controlTolerance - n.now; delay >= 0 {
@@ -101,7 +102,7 @@ func (e *endpoint) openBulkConnection() {
 	}
 	n := e.host.network
 	for _, f := range [...]*flow{&e.bulk, &e.remote.bulk} {
-		f.windowBytes, f.segmentBytes = maxWindowBytes, maxWindowBytes
+		f.windowBytes, f.segmentBytes = f.startBulkWindow(e.host.config), maxSegmentBytes
 		for _, bytesPerSecond := range [...]float64{f.from.upload.bytesPerSecond, f.to.download.bytesPerSecond} {
 			if bytesPerSecond > 0 {
 				bandwidthDelayProduct := int(bytesPerSecond * max(2*f.latency, 10*time.Millisecond).Seconds())
@@ -128,7 +129,8 @@ func (f *flow) transmit() {
 	isReady := f.readyAt.IsDue(f.from.network.now)
 	for f.sender.isOpen() {
 		switch {
-		case isReady && f.queued.getLength() > 0 && f.inFlightBytes < f.windowBytes:
+		case isReady && f.queued.getLength() > 0 && f.inFlightBytes < min(f.congestionWindow, f.windowBytes):
+			f.restartIfIdle(f.from.network.now)
 			next := f.queued.pop()
 			f.queuedBytes -= next.byteCount
 			f.inFlightBytes += next.byteCount
@@ -164,11 +166,10 @@ func (f *flow) receiveSegment(received segment) {
 	f.to.Traffic.WireBytesReceived += uint64(byteCount)
 	f.from.network.Schedule(f.latency, func() {
 		f.inFlightBytes -= byteCount
+		f.growWindow(byteCount)
 		f.transmit()
 	})
-	if received.deliver != nil {
-		f.deliverIfOpen(received.deliver)
-	}
+	f.deliverInOrder(byteCount, received.deliver)
 }
 
 func (f *flow) failPending() {

@@ -3,8 +3,8 @@
 //
 // Like the emulator of package link, it models each host's upload and download rate, shared fairly among bulk
 // connections and with priority for control messages, a window per connection, propagation delay and handshakes.
-// Like package transport, it has purposes, neighbour limits, redials and stall timeouts. Packet loss and slow start
-// are not modelled.
+// Like package transport, it has purposes, neighbour limits, redials and stall timeouts. tcp.go adds slow start and
+// packet loss.
 package simnet
 
 import (

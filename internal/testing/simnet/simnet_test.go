@@ -48,7 +48,7 @@ func startStar(options ...HostOptions) (*Network, []*recorder) {
 	network, config := New(1), testnetwork.New(max(len(options), 4), max(len(options), 4)).Config
 	var hosts []*recorder
 	for index, option := range options {
-		option.Participant, option.RoundTrip = genesis.Participant(index), roundTrip
+		option.Participant, option.RoundTrip = genesis.Participant(index), max(option.RoundTrip, roundTrip)
 		host := &recorder{Host: network.AddHost(option), isNeighbor: map[genesis.Participant]bool{}}
 		host.Start(host, config)
 		host.SetNeighbors(machine.PurposePayload, []genesis.Participant{0})
@@ -66,7 +66,7 @@ func TestTransferTakesTheTimeOfItsBottleneck(t *testing.T) {
 		isInbound       bool
 		expectedSeconds float64
 	}{
-		"window":          {HostOptions{UploadMbit: 1000}, HostOptions{DownloadMbit: 1000}, 1, false, 4},
+		"slow start":      {HostOptions{UploadMbit: 1000}, HostOptions{DownloadMbit: 1000}, 1, false, 1.25},
 		"shared upload":   {HostOptions{UploadMbit: 100}, HostOptions{DownloadMbit: 1000}, 4, false, 32},
 		"shared download": {HostOptions{DownloadMbit: 1000}, HostOptions{UploadMbit: 1000}, 10, true, 8},
 		"slow sender":     {HostOptions{DownloadMbit: 1000}, HostOptions{UploadMbit: 20}, 3, true, 40},
