@@ -100,6 +100,9 @@ func (f *Factory) NewCatchUp(now time.Duration, options catchup.Options) replica
 	if f.HasKind(scenario.AdversaryFalseDeadline, scenario.AdversaryLieToJoiner) {
 		result = FalseClaims{result, f.alterClaim}
 	}
+	if f.HasKind(SelfSigningKinds...) {
+		result = &headerSender{CatchUp: result, factory: f}
+	}
 	if f.HasKind(scenario.AdversaryRepeatMessages) {
 		result = &repeater{CatchUp: result, factory: f}
 	}

@@ -4,7 +4,6 @@ package adversary
 import (
 	"context"
 	"io"
-	"sync"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -12,9 +11,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/signing"
 )
-
-// maxHeaderReceivers bounds the full nodes that a Lab calls with one header.
-const maxHeaderReceivers = 8
 
 // Publication is one payload that a Lab stores, signs and releases.
 type Publication struct {
@@ -39,20 +35,7 @@ type Lab struct {
 	// Observer is told of each signed header.
 	Observer func(node.Event)
 
-	// variants maps a receiver to its dispersal.Key.
-	variants sync.Map
-}
-
-type receiver struct {
-	round uint64
-	peer  genesis.Participant
-}
-
-// FindVariant is Transfer.FindVariant.
-func (l *Lab) FindVariant(round uint64, peer genesis.Participant) (dispersal.Key, bool) {
-	value, _ := l.variants.Load(receiver{round, peer})
-	key, isFound := value.(dispersal.Key)
-	return key, isFound
+	Variants
 }
 
 // Publish implements api.Publisher. It returns the last header.
@@ -89,14 +72,10 @@ func (l *Lab) signAndRelease(ctx context.Context, round uint64, publication Publ
 	}
 	header = header.Sign(l.Node.Genesis().NetworkID, l.Key)
 	l.Observer(node.Event{Kind: node.EventPublish, Round: round, Header: &header, Pieces: publication.Pieces})
-	l.Node.SendHeader(header, publication.Peers[:min(len(publication.Peers), maxHeaderReceivers)]...)
 	if publication.WithholdPayload {
-		return header, nil
+		l.Node.SendHeader(header, publication.Peers...)
+	} else {
+		l.Release(l.Node, header, dispersal.Key{ID: payload.ID, Reveal: payload.Reveal}, publication.Peers)
 	}
-	key := dispersal.Key{ID: payload.ID, Reveal: payload.Reveal}
-	for _, peer := range publication.Peers {
-		l.variants.LoadOrStore(receiver{round, peer}, key)
-	}
-	l.Node.ReleasePayload(round, key)
 	return header, nil
 }

@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
@@ -20,7 +23,9 @@ func (r *scenarioRun) driveLab(n *node, event replica.Event) {
 		r.schedulePublish(n, round)
 	case event.Kind == replica.EventDecision && slices.Contains(event.Decision.Table.Accepted(), n.id):
 		if n.attacks.StartAttack(round, scenario.AdversaryEquivocateAfterAccept) != nil {
-			r.publishWithoutNode(n, round)
+			header := n.signWithoutNode(round, false)
+			r.recordEvent(n, replica.Event{Kind: replica.EventPublish, Round: round, Header: &header})
+			n.host.After(0, func() { n.SendHeader(header) })
 		}
 	}
 }
@@ -32,7 +37,7 @@ func (r *scenarioRun) schedulePublish(n *node, round uint64) {
 	case schedule.Skip:
 	case n.attacks.StartAttack(round, scenario.AdversaryLate) != nil:
 		n.runBeforeDeadline(func() time.Duration { return 0 }, func() {
-			n.host.After(s.GetLateDelay(), func() { r.publishWithoutNode(n, round) })
+			n.host.After(s.GetLateDelay(), func() { r.publishUpdate(n, round) })
 		})
 	case schedule.IsAdvised:
 		n.runBeforeDeadline(func() time.Duration { return n.getStatus().PublishLead }, publishAfterDelay)
@@ -44,10 +49,8 @@ func (r *scenarioRun) schedulePublish(n *node, round uint64) {
 }
 
 func (r *scenarioRun) publishUpdate(n *node, round uint64) {
-	if equivocator := n.attacks.StartAttack(round, scenario.AdversaryEquivocate); equivocator != nil {
-		for range equivocator.Shares {
-			r.publishWithoutNode(n, round)
-		}
+	if r.scenario.HasAdversary(int(n.id), round, adversary.SelfSigningKinds...) {
+		r.publishWithoutNode(n, round)
 		return
 	}
 	n.publish(round, r.chooseQuality(n, round), func(err error) {
@@ -60,7 +63,7 @@ func (r *scenarioRun) publishUpdate(n *node, round uint64) {
 // chooseQuality assumes that the audit detects every attack on an update's values. The attack matrix tests that.
 func (r *scenarioRun) chooseQuality(n *node, round uint64) quality {
 	for _, kind := range scenario.LabAdversaryKinds {
-		isDeliveryAttack := slices.Contains(adversary.TransferKinds, kind) || kind == scenario.AdversaryEquivocateAfterAccept
+		isDeliveryAttack := slices.Contains(adversary.TransferKinds, kind) || kind == scenario.AdversaryEquivocateAfterAccept || kind == scenario.AdversaryLate
 		if isDeliveryAttack || n.attacks.StartAttack(round, kind) == nil {
 			continue
 		}
@@ -77,9 +80,34 @@ func (r *scenarioRun) chooseQuality(n *node, round uint64) quality {
 	return qualityGood
 }
 
-// publishWithoutNode gives a random full node a further header of n's lab.
+// publishWithoutNode is adversary.Lab.Publish, without bytes.
 func (r *scenarioRun) publishWithoutNode(n *node, round uint64) {
-	header := n.signWithoutNode(round, true)
-	r.nodes[choose(r.random, n.storage.GetConfig(round).FullNodes...)].injectHeader(header)
-	r.recordEvent(n, replica.Event{Kind: replica.EventPublish, Round: round, Header: &header})
+	if !n.replica.HasOpenPayloads(round) {
+		return
+	}
+	groups := [][]genesis.Participant{nil}
+	if equivocator := n.attacks.StartAttack(round, scenario.AdversaryEquivocate); equivocator != nil {
+		groups = adversary.SplitFullNodes(n.storage.GetConfig(round), n.id, round, equivocator.Shares)
+	}
+	variants := new(adversary.Variants)
+	n.attacks.FindVariant = variants.FindVariant
+	for _, peers := range groups {
+		header := n.signWithoutNode(round, false)
+		own := r.payloads[getPayloadID(header)]
+		own.quality = r.chooseQuality(n, round)
+		n.chunks.storeOwn(own.ID, func() {
+			r.recordEvent(n, replica.Event{Kind: replica.EventPublish, Round: round, Header: &header})
+			variants.Release(n, header, own.Key, peers)
+		})
+	}
+}
+
+// SendHeader implements adversary.Releaser.
+func (n *node) SendHeader(header certificate.Header, fullNodes ...genesis.Participant) {
+	n.replica.SendHeader(n.Now(), header, fullNodes)
+}
+
+// ReleasePayload implements adversary.Releaser.
+func (n *node) ReleasePayload(round uint64, key dispersal.Key) {
+	n.replica.ReleasePayload(n.Now(), round, key)
 }

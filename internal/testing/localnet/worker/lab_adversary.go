@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"math"
 	"slices"
 	"sync"
 
@@ -69,12 +68,10 @@ func (w *worker) newPublicationPlan() func(round uint64, pieces [][]byte) []adve
 
 // splitPublication returns one valid variant of publication per share, each for that share of the full nodes.
 func (w *worker) splitPublication(publication adversary.Publication, round uint64, shares []float64) []adversary.Publication {
-	peers := slices.DeleteFunc(slices.Clone(w.node.Load().Config().FullNodes), func(peer genesis.Participant) bool { return int(peer) == w.Node })
 	var variants []adversary.Publication
-	// The split differs from lab to lab and from round to round. Shares that sum to more than 1 overlap.
-	nextIndex := w.Node + int(round)
-	for index, share := range shares {
+	for index, peers := range adversary.SplitFullNodes(w.node.Load().Config(), genesis.Participant(w.Node), round, shares) {
 		variant := publication
+		variant.Peers = peers
 		variant.Pieces = editFirstPiece(publication.Pieces, func(piece []byte) {
 			block := codec.GetBlock(piece, 0)
 			// Negating values keeps the norm that the trailer declares.
@@ -83,10 +80,6 @@ func (w *worker) splitPublication(publication adversary.Publication, round uint6
 			block.Plane2 ^= uint64(index)
 			codec.SetBlock(piece, 0, block)
 		})
-		for range max(1, int(math.Round(share*float64(len(peers))))) {
-			variant.Peers = append(variant.Peers, peers[nextIndex%len(peers)])
-			nextIndex++
-		}
 		variants = append(variants, variant)
 	}
 	return variants
