@@ -17,7 +17,7 @@ const (
 	minIdleTime = 200 * time.Millisecond
 	// A group starts with groupWindowBytes, and each of its subflows carries at most subflowWindowBytes per round trip.
 	groupWindowBytes   = 256 << 10
-	subflowWindowBytes = 512 << 10
+	subflowWindowBytes = 2 << 20
 	// lossyGrowthDivisor is fitted to TestUpdateTakesAsLongAsOverKernelTCP.
 	lossyGrowthDivisor = 3
 )
