@@ -84,7 +84,7 @@ func TestSubstituteOfSomeUpdatesCompletesTheStripeAtItsCutOnADrawnRing(t *testin
 }
 
 // The node has audited 30 updates, and no endorsement of any other node arrives for 10 s.
-func TestNodeFetchesNothingMoreWhileAllHoldersAreSlow(t *testing.T) {
+func TestNodeFetchesLittleMoreWhileAllHoldersAreSlow(t *testing.T) {
 	f, peer := newHolder(t)
 	labs := f.listLightLabs(30)
 	clear(f.dag.pieceCounts[:])
@@ -92,7 +92,13 @@ func TestNodeFetchesNothingMoreWhileAllHoldersAreSlow(t *testing.T) {
 	f.storeChunks(sureChunks, labs...)
 	f.announce(peer, allChunks, labs...)
 	f.advance(10*time.Second, peer)
-	f.requireStored(labs[0], sureChunks)
+	extraCount := 0
+	for _, lab := range labs {
+		extraCount += (f.entries[lab].stored &^ sureChunks).Count()
+	}
+	if f.heldChunks != sureChunks || extraCount > labCount/4+stripeCount {
+		t.Fatalf("the node holds %#x and has fetched %d further pieces, expected about a quarter of a stripe", f.heldChunks, extraCount)
+	}
 	for position := range fullNodeCount {
 		if position != 9 {
 			f.dag.pieceCounts[f.Layout.CreatorAt(position)] = labCount * stripeCount
@@ -100,5 +106,24 @@ func TestNodeFetchesNothingMoreWhileAllHoldersAreSlow(t *testing.T) {
 	}
 	f.dag.endorsedStripes = f.Layout.Stripes()
 	f.advance(3*time.Second, peer)
-	f.requireStored(labs[0], sureChunks|1<<9)
+	if f.heldChunks != sureChunks|1<<9 {
+		t.Errorf("the node holds %#x once only one holder is behind, expected stripe 9 too", f.heldChunks)
+	}
+}
+
+func TestHolderThatStopsLagsAlthoughItHasMostUpdates(t *testing.T) {
+	f, _ := newHolder(t)
+	labs := f.listLightLabs(30)
+	f.closeRound(labs...)
+	f.storeChunks(sureChunks, labs...)
+	for _, progress := range []int{23, 30} {
+		for position := range fullNodeCount {
+			if position != 9 || progress == 23 {
+				f.dag.pieceCounts[f.Layout.CreatorAt(position)] = 6 * progress
+			}
+		}
+		if f.advance(3 * time.Second); f.heldChunks.Contains(9) != (progress == 30) {
+			t.Fatalf("the node holds %#x while the other holders have endorsed %d updates", f.heldChunks, progress)
+		}
+	}
 }

@@ -14,14 +14,18 @@ import (
 const (
 	// progressNoteCount bounds a node's progress notes in one round.
 	progressNoteCount = 8
+	// The network is busy while the median holder endorses 1/busyDivisor of the updates per HolderTimeout. Until it is not, a node
+	// takes only 1/substitutionDivisor of a stripe for holders that do not lag, since they are probably just behind.
+	busyDivisor, substitutionDivisor = 32, 4
 	// maxDoublingCount takes half of the sure depth beyond the whole ring.
 	maxDoublingCount = 6
 )
 
 // holders decides for which stripes a full node is needed: those in which it ranks within the depth that is enough
 // without the lagging creators. A creator's progress is its number of pieces divided by its number of sure stripes. It
-// lags once that is below two thirds of what both this node and the median holder had one HolderTimeout earlier, until it
-// has caught up. So nobody lags while all are slow, or while this node is slow to read their reports.
+// lags once that is below two thirds of what both this node and the median holder had one HolderTimeout earlier, or once it
+// has not risen while the median has by a step, until it has caught up.
+// So nobody lags while all are slow, or while this node is slow to read their reports.
 //
 // That only orders the downloads. A holder that evades it is replaced piece by piece: see readEndorsements.
 type holders struct {
@@ -30,15 +34,19 @@ type holders struct {
 	chunksByRank []update.ChunkSet
 	// heldDepth is the largest of those depths.
 	heldDepth int
-	// noted and isLagging are indexed by creator. noted is the progress in its last note.
-	noted     []int
-	isLagging []bool
+	// noted, endorsedCounts and isLagging are indexed by creator. noted is the progress in its last note.
+	noted          []int
+	endorsedCounts []endorsedCount
+	isLagging      []bool
 	// samples holds the recent progress. The first one is the reference.
 	samples []progressSample
-	// medianBehindAt is when the median holder was last catching up with this node's endorsements.
-	medianBehindAt time.Duration
-	chunksByDepth  map[int]update.ChunkSet
+	// busyAt is when the network was last busy.
+	busyAt        time.Duration
+	chunksByDepth map[int]update.ChunkSet
 }
+
+// endorsedCount is a creator's progress by its endorsements, and the median holder's when that last rose.
+type endorsedCount struct{ own, median int }
 
 // progressSample counts the pieces per sure stripe that were stored before closing, and the updates whose sure pieces are
 // audited, at this node and as the median holder has reported them.
@@ -53,6 +61,7 @@ func (r *Round) initializeHolders() {
 	r.holders = holders{
 		sureChunks: r.getChunks(r.Layout.SureStripes(r.creator)), samples: make([]progressSample, 1),
 		chunksByDepth: map[int]update.ChunkSet{}, noted: make([]int, nodeCount), isLagging: make([]bool, nodeCount),
+		endorsedCounts: make([]endorsedCount, nodeCount),
 	}
 	r.heldChunks, r.heldDepth = r.sureChunks, r.Layout.SureDepth()
 	for _, stripe := range r.Layout.SortByRank(r.Layout.Stripes(), r.creator) {
@@ -111,11 +120,14 @@ func (r *Round) sampleProgress(now time.Duration) progressSample {
 	}
 	sample.medianEndorsedCount = r.findMedian(r.countEndorsed)
 	sample.medianStoredCount = r.findMedian(func(creator int) int { return max(r.noted[creator], r.countEndorsed(creator)) })
-	// A median that has stopped does not count, because faulty labs can give their pieces to only some holders.
-	isMoving := sample.medianEndorsedCount > r.samples[len(r.samples)-1].medianEndorsedCount
+	for creator, previous := range r.endorsedCounts {
+		if count := r.countEndorsed(creator); count != previous.own {
+			r.endorsedCounts[creator] = endorsedCount{count, sample.medianEndorsedCount}
+		}
+	}
 	isUnheard := sample.medianEndorsedCount == 0 && sample.auditedCount >= r.getNoteStep()
-	if isUnheard || isMoving && sample.medianEndorsedCount+r.getNoteStep() <= r.samples[0].auditedCount {
-		r.medianBehindAt = now
+	if isUnheard || sample.medianEndorsedCount-r.samples[0].medianEndorsedCount > r.labCount/busyDivisor {
+		r.busyAt = now
 	}
 	r.samples = append(r.samples, sample)
 	for r.samples[1].at+r.timing.HolderTimeout() <= now {
@@ -141,7 +153,8 @@ func (r *Round) updateHeldStripes(now time.Duration) {
 		endorsed := r.countEndorsed(creator)
 		storesTooFew := 3*max(r.noted[creator]+step, endorsed) < thirds*storedCount
 		endorsesTooFew := auditedCount >= step && 3*endorsed < thirds*auditedCount
-		r.isLagging[creator] = creator != r.creator && (storesTooFew || endorsesTooFew)
+		hasStopped := max(endorsed, r.endorsedCounts[creator].median)+step <= auditedCount
+		r.isLagging[creator] = creator != r.creator && (storesTooFew || endorsesTooFew || hasStopped)
 		hasChanged = hasChanged || r.isLagging[creator] != wasLagging
 	}
 	if hasChanged {
@@ -161,13 +174,11 @@ func (r *Round) getReach(heldDepth int, lateness time.Duration, maxDepth int) up
 	return r.chunksByDepth[depth]
 }
 
-// readEndorsements finds the pieces that still lack enough endorsements, one HolderTimeout after this node and the
-// median holder gave theirs.
+// readEndorsements finds the pieces that still lack enough endorsements, one HolderTimeout after this node gave its own.
 func (r *Round) readEndorsements(now time.Duration) {
 	closedAt, isClosed := r.closedAt.Get()
-	startAt := max(closedAt, r.medianBehindAt)
 	timeout := r.timing.HolderTimeout()
-	if !isClosed || now < startAt+timeout {
+	if !isClosed || now < closedAt+timeout {
 		return
 	}
 	due := r.Consensus.Timely().Without(r.Consensus.Resolved())
@@ -176,17 +187,24 @@ func (r *Round) readEndorsements(now time.Duration) {
 			due.Remove(slot)
 		}
 	}
+	budget := r.labCount * r.Geometry.ChunksPerPiece / substitutionDivisor
+	for index := range r.entries {
+		if index != int(r.Self) {
+			budget -= (r.entries[index].stored &^ (r.heldChunks | r.homeChunks | r.relayed[index])).Count()
+		}
+	}
 	for slot, unendorsed := range r.listUnendorsedChunks(due) {
 		e := &r.entries[slot]
 		if e.unendorsed != unendorsed {
 			e.progressAt = now
 		}
-		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 {
+		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || r.busyAt < now) {
 			// The first 2f+1 holders include enough correct ones, and two more make up for each that refuses by mistake.
 			// A chunk that no holder offers may need any node as a relay.
 			maxDepth := 2*(r.Config.FaultBound()+r.Consensus.CountRefusals(genesis.Participant(slot))) + 1
-			reach := r.getReach(r.heldDepth, now-max(startAt, e.auditedAt)-timeout, maxDepth)
+			reach := r.getReach(r.heldDepth, now-max(max(closedAt, e.auditedAt)+timeout, r.busyAt), maxDepth)
 			e.substituted = unendorsed&reach | r.removeOffered(genesis.Participant(slot), unendorsed&^reach&^e.stored)
+			budget -= (e.substituted &^ e.stored &^ r.heldChunks).Count()
 		}
 	}
 }
