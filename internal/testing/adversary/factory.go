@@ -44,6 +44,7 @@ type Factory struct {
 // SelfSigningKinds are the lab adversaries that sign headers without their node.
 var SelfSigningKinds = []string{
 	scenario.AdversaryEquivocate, scenario.AdversaryLate, scenario.AdversaryMalformed, scenario.AdversaryStaleBase, scenario.AdversaryCopy,
+	scenario.AdversaryStaggerKeys,
 }
 
 // HasKind reports whether the node runs an adversary of one of kinds in any round.
@@ -56,7 +57,7 @@ func (f *Factory) HasKind(kinds ...string) bool {
 // FindAttack returns the index of the adversary of kind that the node runs in round.
 func (f *Factory) FindAttack(round uint64, kind string) (index int, isActive bool) {
 	for index := range f.Scenario.Adversaries {
-		if a := &f.Scenario.Adversaries[index]; a.Kind == kind && a.Nodes.Contains(f.Node) && a.Rounds.ContainsRound(round) {
+		if a := &f.Scenario.Adversaries[index]; a.IncludesKind(kind) && a.Nodes.Contains(f.Node) && a.Rounds.ContainsRound(round) {
 			return index, true
 		}
 	}
@@ -129,6 +130,8 @@ func (f *Factory) NewGossip(consensusOptions consensus.Options, options gossip.O
 	var protocol gossip.Protocol
 	if spec, isActive := f.findByzantineSpec(consensusOptions.Round); isActive {
 		protocol = byzantine.New(spec, consensusOptions, options)
+	} else if _, isActive := f.FindAttack(consensusOptions.Round, scenario.AdversaryEarlyCut); isActive {
+		protocol = f.newEarlyCutter(consensusOptions, options)
 	} else if m := f.getMutator(); m != nil {
 		protocol = byzantine.NewEditor(m.alterDraft, consensusOptions, options)
 	} else {

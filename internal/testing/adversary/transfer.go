@@ -24,7 +24,7 @@ const (
 var TransferKinds = []string{
 	scenario.AdversarySilent, scenario.AdversaryCensor, scenario.AdversarySlowServe, scenario.AdversaryFetchOnly,
 	scenario.AdversaryWithhold, scenario.AdversaryWithholdKey, scenario.AdversaryDrip, scenario.AdversaryEquivocate,
-	scenario.AdversaryWithholdPiece,
+	scenario.AdversaryWithholdPiece, scenario.AdversaryStaggerKeys,
 }
 
 // Transfer is a dispersal.Protocol that runs the scenario's TransferKinds on one node.
@@ -40,6 +40,7 @@ type Transfer struct {
 	lastDripTime  time.Duration
 	requestCounts map[genesis.Participant]int
 	greedyOutput  machine.Output
+	reveals       delayedReveals
 }
 
 type delayedSend struct {
@@ -53,14 +54,14 @@ func (t *Transfer) startAttack(kind string) *scenario.Adversary {
 
 // OpenRound implements dispersal.Protocol.
 func (t *Transfer) OpenRound(now time.Duration, options dispersal.RoundOptions) *dispersal.Round {
-	t.options, t.delayed, t.lastDripTime = options, nil, 0
+	t.options, t.delayed, t.lastDripTime, t.reveals = options, nil, 0, delayedReveals{}
 	t.dripTimes, t.requestCounts = map[int]time.Duration{}, map[genesis.Participant]int{}
 	return t.Protocol.OpenRound(now, options)
 }
 
 // CloseRound implements dispersal.Protocol.
 func (t *Transfer) CloseRound() {
-	t.delayed = nil
+	t.delayed, t.reveals = nil, delayedReveals{}
 	t.Protocol.CloseRound()
 }
 
@@ -95,7 +96,7 @@ func (t *Transfer) Tick(now time.Duration) {
 
 // NextTick implements dispersal.Protocol.
 func (t *Transfer) NextTick() (at time.Duration, ok bool) {
-	var next machine.Deadline
+	next := t.reveals.revealAt
 	if next.Merge(t.Protocol.NextTick()); len(t.delayed) > 0 {
 		next.Arm(t.delayed[0].at)
 	}
@@ -116,6 +117,7 @@ func (t *Transfer) Ready() dispersal.Ready {
 	ready.Reveals = slices.DeleteFunc(ready.Reveals, func(key dispersal.Key) bool {
 		return key.Participant == t.options.Self && t.startAttack(scenario.AdversaryWithholdKey) != nil
 	})
+	t.staggerReveals(&ready)
 	for index := range ready.Messages {
 		t.alterReveal(&ready.Messages[index])
 	}

@@ -10,12 +10,13 @@ var LabAdversaryKinds = []string{
 	"equivocate", "equivocate_after_accept", "withhold", "late", "malformed", "sign_flip", "scale", "zero", "noise",
 	"label_flip", "alie", "inner_product", "backdoor", "stripe_poison", "replay", "replay_aggregate", "stale_base", "copy",
 	"decoy", "preempt", "oppose", "mix", "partial_replay", "borderline", "drip", "withhold_key", "withhold_piece",
+	"stagger_keys",
 }
 
 // FullNodeAdversaryKinds deviate from the protocol of a full node, and count against the fault bound f.
 var FullNodeAdversaryKinds = []string{
 	"silent", "endorse_all", "censor", "fork", "fork_bomb", "event_flood", "split_votes", "frame", "repeat_messages",
-	"wrong_model", "slow_serve", "fetch_only", "lie_to_joiner", "false_deadline", "twin", "mutate_messages",
+	"wrong_model", "slow_serve", "fetch_only", "lie_to_joiner", "false_deadline", "twin", "mutate_messages", "early_cut",
 }
 
 // Adversary makes Nodes misbehave in Rounds. Zero values select the kind's defaults.
@@ -38,6 +39,11 @@ func (a *Adversary) applyDefaults() {
 	if a.Kind == "equivocate" && len(a.Shares) == 0 {
 		a.Shares = []float64{0.5, 0.5}
 	}
+}
+
+// IncludesKind reports whether the adversary does what one of kind does.
+func (a *Adversary) IncludesKind(kind string) bool {
+	return a.Kind == kind || a.Kind == AdversaryStaggerKeys && kind == AdversaryMalformed
 }
 
 // IsFullNodeKind reports whether the adversary deviates from the protocol of a full node.

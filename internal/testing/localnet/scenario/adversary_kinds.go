@@ -7,6 +7,8 @@ const (
 	AdversaryWithhold              = "withhold"
 	AdversaryWithholdKey           = "withhold_key"
 	AdversaryWithholdPiece         = "withhold_piece"
+	AdversaryStaggerKeys           = "stagger_keys"
+	AdversaryEarlyCut              = "early_cut"
 	AdversaryDrip                  = "drip"
 	AdversaryLate                  = "late"
 	AdversaryMalformed             = "malformed"
