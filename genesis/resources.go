@@ -7,7 +7,7 @@ import (
 
 // Limits of a member's declared resources.
 const (
-	MaxWeight                = 65535
+	MaxWeight                = 1000
 	minLinkMbit, maxLinkMbit = 0.1, 1e6
 )
 

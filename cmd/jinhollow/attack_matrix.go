@@ -26,6 +26,9 @@ type attackMatrixCommand struct {
 	Labs            int              `default:"40" help:"Number of labs, all of them full nodes."`
 	FullNodes       int              `help:"Audit the labs' updates with the holders and approvals of this many full nodes (default: the labs)."`
 	AttackerShare   float64          `default:"0.3" help:"Share of the labs that attack and endorse everything."`
+	Weighted        bool             `help:"Give labs their step counts as weights, and the attackers just under a third of the weight."`
+	Overstatement   float64          `default:"1" help:"With --weighted, the factor by which the attackers overstate their compute."`
+	UpdateBits      int              `help:"The update_bits setting (default: that of a new network)."`
 	Censor          bool             `help:"Attackers endorse only forged updates."`
 	Stripes         int              `default:"30" help:"Stripe count; 30 is what a network of the target size selects."`
 	Parameters      int              `default:"20000" help:"Model size."`
@@ -38,6 +41,7 @@ func (c *attackMatrixCommand) Run(ctx context.Context) error {
 	options := matrix.Options{
 		Attacks: c.Attacks, Defenses: c.Audit, Data: c.Data, Phases: c.Phases, Seeds: c.Seeds, LabCount: c.Labs, FullNodeCount: c.FullNodes,
 		AttackerShare: c.AttackerShare, Censor: c.Censor, StripeCount: c.Stripes, ParameterCount: c.Parameters,
+		IsWeighted: c.Weighted, Overstatement: c.Overstatement, UpdateBits: c.UpdateBits,
 		LearningRate: c.LearningRate, RoundCount: c.Rounds, WarmUpRounds: c.WarmUpRounds,
 	}
 	if len(options.Attacks) == 0 {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
 
@@ -65,10 +64,10 @@ func BenchmarkRound600(b *testing.B) {
 // randomizeBlocks gives the values of some blocks random signs, which keeps the piece's norm.
 func (f *fixture) randomizeBlocks(piece []byte, indexes []int) {
 	for _, index := range indexes {
-		block, signs := codec.GetBlock(piece, index), f.random.Uint64()
+		block, signs := f.layout.GetBlock(piece, index), f.random.Uint64()
 		block.Plane0 ^= signs
 		block.Plane1 ^= signs
 		block.Plane2 ^= signs
-		codec.SetBlock(piece, index, block)
+		f.layout.SetBlock(piece, index, block)
 	}
 }

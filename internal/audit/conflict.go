@@ -11,7 +11,7 @@ import (
 // learn contradicting labels. This check is narrow because the two differ little: it needs a whole group,
 // which is also what it takes to harm the model.
 const (
-	// A group has at least minGroupSize labs and minGroupShare of those that published.
+	// A large group has at least the weight of minGroupSize average labs, and minGroupShare of the weight that published.
 	minGroupSize  = 3
 	minGroupShare = 0.2
 	// The typical agreement is at least minMajorityAgreement. Each lab of the group has one below minus a third
@@ -37,17 +37,25 @@ func (h history) isNewcomer(participant genesis.Participant) bool {
 	return count < newcomerRounds && 2*count < len(h.rounds)
 }
 
+func (r ranking) selectLabs(isSelected func(*entry) bool) ranking {
+	return ranking{labs: slices.DeleteFunc(slices.Clone(r.labs), func(e *entry) bool { return !isSelected(e) })}
+}
+
+func (r ranking) isLargeGroup(group ranking) bool {
+	groupWeight, totalWeight := sumWeights(group.labs), sumWeights(r.labs)
+	return groupWeight*len(r.labs) >= minGroupSize*totalWeight && float64(groupWeight) >= minGroupShare*float64(totalWeight)
+}
+
 // detectConflict reports whether the labs that disagree form a group that contradicts all others.
 func (p *population) detectConflict(labs ranking) bool {
-	group := ranking{labs: slices.DeleteFunc(slices.Clone(labs.labs), func(e *entry) bool { return !p.disagrees(e) })}
-	isLarge := len(group.labs) >= minGroupSize && float64(len(group.labs)) >= minGroupShare*float64(len(labs.labs))
+	group := labs.selectLabs(p.disagrees)
 	// Otherwise the others could be mostly attackers.
-	isMinority := 2*(len(labs.labs)-len(group.labs)) > 3*labs.attackerBound
+	isMinority := 2*(sumWeights(labs.labs)-sumWeights(group.labs)) > 3*labs.attackerBound
 	agreement := group.findUpperTypical(func(e *entry) float64 { return e.agreement })
 	weightCosine := group.findLowerTypical(func(e *entry) float64 { return e.weightCosine })
 	contradicts := p.agreement >= minMajorityAgreement && agreement < -minConflictShare*p.agreement &&
 		weightCosine > maxGrowthShare*p.weightCosine
-	return isLarge && isMinority && contradicts
+	return labs.isLargeGroup(group) && isMinority && contradicts
 }
 
 func (r *Round) checkConflict(e *entry) *Refusal {

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -44,13 +43,16 @@ func newFixture(t testing.TB, labCount int) *fixture {
 	return newSizedFixture(t, labCount, 20_480, testStripeCount)
 }
 
-func newSizedFixture(t testing.TB, labCount, parameterCount, stripeCount int) *fixture {
+func newSizedFixture(t testing.TB, labCount, parameterCount, stripeCount int, weights ...int) *fixture {
 	f := &fixture{
 		TB: t, homeStripes: 0b11, fileSystem: store.NewMemoryFS(), tables: map[uint64]certificate.Table{},
 		random: rand.New(rand.NewPCG(1, 1)),
 	}
 	f.config = testnetwork.New(labCount, labCount, func(file *genesis.File) {
 		file.Settings.Stripes, file.Model.Tensors = stripeCount, []genesis.Tensor{{Name: "weight", Shape: []int{parameterCount}}}
+		for lab := range weights {
+			file.Members[lab].Weight = &weights[lab]
+		}
 	}).Config
 	f.layout = availability.GetCodecLayout(f.config)
 	var err error
@@ -219,9 +221,9 @@ func (f *fixture) applyRound(round *testRound) {
 		table[e.header.Participant] = certificate.Value{Kind: certificate.Accept, PayloadHash: e.header.PayloadHash}
 	}
 	for stripe := range results {
-		var pieces []io.ReaderAt
+		var pieces []model.Piece
 		for participant := range round.isApproved {
-			pieces = append(pieces, bytes.NewReader(round.pieces[participant][stripe]))
+			pieces = append(pieces, model.Piece{Participant: genesis.Participant(participant), ReaderAt: bytes.NewReader(round.pieces[participant][stripe])})
 		}
 		var err error
 		results[stripe], err = model.NewRules(f.config, len(results)).AggregateStripe(stripe, pieces)

@@ -109,14 +109,15 @@ func (h history) addRound(r *Round, table certificate.Table) history {
 	slices.SortFunc(labs, func(first, second *entry) int {
 		return cmp.Compare(first.header.Participant, second.header.Participant)
 	})
+	var accepted []*entry
 	for _, e := range labs {
 		participant := e.header.Participant
 		isAccepted := int(participant) < len(table) && table[participant].Kind == certificate.Accept
 		if !e.isZero {
 			record.addSource(source{participant, r.number, e.sketch, e.sample, isAccepted})
 		}
-		if isAccepted && !e.isZero && len(next.innovations) < maxPeerCount {
-			next.innovations.addInnovation(participant, e.innovation)
+		if isAccepted && !e.isZero {
+			accepted = append(accepted, e)
 		}
 		if isAccepted {
 			delete(next.conflictRounds, participant)
@@ -124,8 +125,16 @@ func (h history) addRound(r *Round, table certificate.Table) history {
 			next.conflictRounds[participant] = r.number
 		}
 	}
+	peers, _ := r.drawPeers(accepted)
+	for _, e := range peers {
+		next.innovations.addInnovation(e.header.Participant, e.innovation)
+	}
 	next.momentum = []sample{r.momentum, r.momentumError}
-	next.innovations.fillFrom(h.innovations)
+	// The innovations of a history's first round are whole updates. The regression removes those from later
+	// updates, so as references they would only lower every signal.
+	if h.hasRegressedRound() {
+		next.innovations.fillFrom(h.innovations)
+	}
 	momentum := source{participant: momentumParticipant, round: r.number, sample: r.momentum}
 	r.sampler.projectSigns(r.momentum, momentum.sketch[:])
 	record.addSource(momentum)

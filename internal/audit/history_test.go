@@ -49,7 +49,7 @@ func TestDigestsOfVersion1StillRefuseReplays(t *testing.T) {
 	f := newFixture(t, 7)
 	updates := f.generateUpdates()
 	_, pieces := f.encodeUpdate(0, updates[0])
-	digest := sha256.Sum256(slices.Concat(f.auditor.secret[:], pieces[1][:f.layout.BlockCount(1)/codec.GroupBlocks*codec.GroupBytes]))
+	digest := sha256.Sum256(slices.Concat(f.auditor.secret[:], pieces[1][:f.layout.BlockCount(1)/codec.GroupBlocks*f.layout.GroupBytes()]))
 	log, err := store.OpenLog(f.fileSystem, "audit/"+digestLogName, nil)
 	f.requireNoError(err)
 	_, err = log.Append(append(append(signing.Message{1}.Uint64(9), 1).Uint32(1), digest[:8]...))

@@ -43,6 +43,9 @@ const (
 	// Where the weights have stopped growing, some honest labs shrink them as much as the others enlarge them. So the
 	// mean cosine must reach minMeanGrowthShare of the typical one.
 	minMeanGrowthShare = 0.2
+	// The bounds of hasRareData (journal/weights.md).
+	minRareDataCosine    = 0.45
+	minRareDataDirection = -0.3
 	// The bounds of isTargeted.
 	minTargetedGap       = 0.05
 	minTargetedAgreement = -0.05
@@ -71,7 +74,7 @@ func (r *Round) judgeEntry(e *entry) *Refusal {
 	}
 	refusal := p.checkReplay(e)
 	if r.config.Settings.Audit.BehaviorChecks {
-		refusal = cmp.Or(refusal, p.checkSignal(e), p.checkDirection(e), p.checkGrowth(e), p.checkSubtraction(e), r.checkConflict(e))
+		refusal = cmp.Or(refusal, p.checkSignal(e), p.checkOpposition(e), p.checkSubtraction(e), r.checkConflict(e))
 	}
 	return cmp.Or(refusal, r.checkCopy(e))
 }
@@ -116,6 +119,24 @@ func (p *population) checkSignal(e *entry) *Refusal {
 		return &Refusal{Reason: ReasonNoSignal, Value: float32(e.earlierSignal), Limit: minSignal}
 	}
 	return nil
+}
+
+// hasRareData reports whether an update looks like that of a lab that is alone with its language. The model learns little
+// of such a lab's data, so it repeats its last update, and it is nearly orthogonal to the others rather than their negation.
+func (m *measurement) hasRareData() bool {
+	return m.ownCosine > minRareDataCosine && m.getDirection() > minRareDataDirection
+}
+
+func (p *population) findOpposition(e *entry) *Refusal {
+	return cmp.Or(p.checkDirection(e), p.checkGrowth(e))
+}
+
+// checkOpposition exempts labs with rare data, unless enough of them oppose the others to harm the model.
+func (p *population) checkOpposition(e *entry) *Refusal {
+	if e.hasRareData() && !p.hasOpposedGroup {
+		return nil
+	}
+	return p.findOpposition(e)
 }
 
 func (p *population) checkDirection(e *entry) *Refusal {

@@ -43,6 +43,8 @@ type measurement struct {
 	// hasOwnSource reports that the history has the sample of an update of the lab in its last round.
 	hasOwnSource bool
 	isNewcomer   bool
+	// ownCosine is the cosine to the lab's newest update, or 0.
+	ownCosine float64
 	regression
 	comparison
 }
@@ -60,6 +62,9 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 
 	own := r.history.listNewest(participant, ownSourceCount)
 	m.hasOwnSource = len(own) > 0 && own[0].sample != nil && own[0].round == r.history.rounds[len(r.history.rounds)-1].round
+	if len(own) > 0 {
+		m.ownCosine = m.matchSource(own[0]).cosine
+	}
 	m.isNewcomer = r.history.isNewcomer(participant)
 	var foreign []*source
 	for _, candidate := range m.searchSamples(r.history, participant, slices.Concat(own, r.history.listNewest(momentumParticipant, 1))) {

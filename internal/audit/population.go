@@ -1,12 +1,14 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
 
-	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
 // maxPeerCount bounds the updates of the same round with which each update is compared.
@@ -16,7 +18,7 @@ const maxPeerCount = 48
 // were sealed when it was published.
 type comparison struct {
 	isCompared bool
-	// agreement is the median cosine to the peers, and lowAgreement the cosine that a sixth of them are below.
+	// agreement is the median cosine to the peers, and lowAgreement the cosine that a sixth of their weight is below.
 	agreement, lowAgreement float64
 	// signal and earlierSignal are those of the innovation against the two sets of references.
 	signal, earlierSignal float64
@@ -32,8 +34,9 @@ func (m *measurement) getDirection() float64 {
 // population holds one round's peers, and its typical value of each statistic. A typical value is NaN
 // if too few labs have published, and every comparison with NaN is false, so the check then passes.
 type population struct {
-	entryCount int
-	peers      []*entry
+	entryCount    int
+	peers         []*entry
+	minPeerWeight int
 	// An update needs a signal against both sets. Forged updates of one round resemble each other, and a mixture
 	// resembles its sources. Few labs make one joint set, and earlierReferences is then empty.
 	references, earlierReferences references
@@ -52,32 +55,44 @@ type population struct {
 	// hasGrowth reports that training enlarges the weights.
 	hasGrowth   bool
 	hasConflict bool
+	// hasOpposedGroup reports that the opposed updates which look like rare data are a large group.
+	hasOpposedGroup bool
 }
 
-// ranking picks typical values of the statistics of a round's labs.
+// ranking picks typical values of the statistics of a round's labs. It counts weight, not labs.
 type ranking struct {
 	labs []*entry
-	// attackerBound is the largest number of labs that is under a third of the members.
+	// attackerBound is the largest weight that is under a third of the roster's.
 	attackerBound int
 }
+
+func listWeights(labs []*entry) []int {
+	weights := make([]int, len(labs))
+	for index, e := range labs {
+		weights[index] = e.weight
+	}
+	return weights
+}
+
+func sumWeights(labs []*entry) int { return weighted.Sum(listWeights(labs)) }
 
 // findLowerTypical returns the median of getValue, or a lower value if that is needed for an honest lab to
 // reach it. So attackers cannot raise it beyond every honest lab's value, however many of those are absent.
 func (r ranking) findLowerTypical(getValue func(*entry) float64) float64 {
-	return r.findByRank(max(r.attackerBound, len(r.labs)/2), getValue)
+	return r.findByRank(max(r.attackerBound, sumWeights(r.labs)/2), getValue)
 }
 
-// findByRank returns the value that rank labs exceed, or NaN.
+// findByRank returns the largest value that labs with more weight than rank reach, or NaN.
 func (r ranking) findByRank(rank int, getValue func(*entry) float64) float64 {
-	if rank >= len(r.labs) {
+	totalWeight := sumWeights(r.labs)
+	if rank >= totalWeight {
 		return math.NaN()
 	}
 	values := make([]float64, len(r.labs))
 	for index, e := range r.labs {
 		values[index] = getValue(e)
 	}
-	slices.Sort(values)
-	return values[len(values)-1-rank]
+	return weighted.Sort(values, listWeights(r.labs)).Select(totalWeight - 1 - rank)
 }
 
 // findUpperTypical is findLowerTypical for a value that attackers must not be able to lower.
@@ -90,23 +105,28 @@ func (r ranking) exceedsNoise(getSignal func(*entry) float64) bool {
 	return r.findLowerTypical(getSignal) >= minTypicalSignal && r.findByRank(r.attackerBound, getSignal) >= minUpperSignal
 }
 
-func (r *Round) measurePopulation() *population {
-	memberCount := 0
-	for participant := range r.config.Members {
-		if r.config.IsActive(genesis.Participant(participant)) {
-			memberCount++
-		}
+// drawPeers returns up to maxPeerCount of labs in random order, by priority sampling (Duffield, Lund and Thorup): a
+// lab is drawn in proportion to its weight, and then stands for at least minWeight. So many light labs cannot fill the sample.
+func (r *Round) drawPeers(labs []*entry) (peers []*entry, minWeight int) {
+	random, priorities := rand.New(rand.NewPCG(r.sampler.id, r.number)), map[*entry]float64{}
+	for _, e := range labs {
+		priorities[e] = float64(e.weight) / (1 - random.Float64())
 	}
-	published := r.listLabs()
-	publishedCount := len(published)
-	labs := ranking{slices.DeleteFunc(published, func(e *entry) bool { return e.isZero }), (memberCount - 1) / 3}
-	p := &population{entryCount: len(r.measured)}
-	p.isMostlyNonzero = len(labs.labs) > max(labs.attackerBound, publishedCount/2)
+	peers = slices.SortedFunc(slices.Values(labs), func(first, second *entry) int { return cmp.Compare(priorities[second], priorities[first]) })
+	if len(peers) <= maxPeerCount {
+		return peers, 0
+	}
+	return peers[:maxPeerCount], int(priorities[peers[maxPeerCount]])
+}
 
-	order := rand.New(rand.NewPCG(r.sampler.id, r.number)).Perm(len(labs.labs))
-	for _, index := range order[:min(len(order), maxPeerCount)] {
-		p.peers = append(p.peers, labs.labs[index])
-	}
+func (r *Round) measurePopulation() *population {
+	published := r.listLabs()
+	publishedWeight := sumWeights(published)
+	labs := ranking{slices.DeleteFunc(published, func(e *entry) bool { return e.isZero }), model.GetMaxFaultyWeight(r.config.TotalWeight())}
+	p := &population{entryCount: len(r.measured)}
+	p.isMostlyNonzero = sumWeights(labs.labs) > max(labs.attackerBound, publishedWeight/2)
+
+	p.peers, p.minPeerWeight = r.drawPeers(labs.labs)
 	p.chooseReferences(r.history)
 	parallel.ForEach(len(labs.labs), func(index int) { p.compareEntry(labs.labs[index]) })
 
@@ -129,10 +149,11 @@ func (r *Round) measurePopulation() *population {
 	p.hasDirection = p.direction > minOpposition && isCoherent && !isSplit
 	var weightCosineSum float64
 	for _, e := range labs.labs {
-		weightCosineSum += e.weightCosine
+		weightCosineSum += float64(e.weight) * e.weightCosine
 	}
-	isGrowing := p.weightCosine < -minGrowth && weightCosineSum/float64(len(labs.labs)) < minMeanGrowthShare*p.weightCosine
+	isGrowing := p.weightCosine < -minGrowth && weightCosineSum/float64(sumWeights(labs.labs)) < minMeanGrowthShare*p.weightCosine
 	p.hasGrowth = isGrowing && len(r.history.rounds) >= earlyRoundCount
+	p.hasOpposedGroup = labs.isLargeGroup(labs.selectLabs(func(e *entry) bool { return e.hasRareData() && p.findOpposition(e) != nil }))
 	p.hasConflict = p.detectConflict(labs)
 	return p
 }
@@ -162,14 +183,14 @@ func toAngle(cosine float64) float64 { return math.Acos(min(max(cosine, -1), 1))
 func (p *population) compareEntry(e *entry) {
 	e.comparison = comparison{isCompared: true, signal: p.references.computeSignal(e.innovation, e.header.Participant)}
 	e.earlierSignal = p.earlierReferences.computeSignal(e.innovation, e.header.Participant)
-	cosines := make([]float64, 0, maxPeerCount)
+	cosines, weights := make([]float64, 0, maxPeerCount), make([]int, 0, maxPeerCount)
 	for _, peer := range p.peers {
 		if peer.header.Participant != e.header.Participant {
-			cosines = append(cosines, e.sample.computeCosine(peer.sample))
+			cosines, weights = append(cosines, e.sample.computeCosine(peer.sample)), append(weights, max(peer.weight, p.minPeerWeight))
 		}
 	}
-	if slices.Sort(cosines); len(cosines) > 0 {
-		e.agreement, e.lowAgreement = cosines[len(cosines)/2], cosines[len(cosines)/6]
+	if sorted, totalWeight := weighted.Sort(cosines, weights), weighted.Sum(weights); totalWeight > 0 {
+		e.agreement, e.lowAgreement = sorted.Select(totalWeight/2), sorted.Select(totalWeight/6)
 	}
 }
 

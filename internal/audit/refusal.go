@@ -61,7 +61,8 @@ var reasonTexts = [...]struct{ name, detail, advice string }{
 		"what is new in the update resembles other labs' updates %.3[2]g times as much as noise does, and the minimum is %.3[3]g",
 		"Train from the current model in every round, with at least the recipe's batch size, and add no noise."},
 	ReasonOpposed: {"opposed", "the alignment with the direction of training is %.3[2]f, and the minimum is %.3[3]f",
-		"Check the sign: publish base minus trained weights."},
+		"If this recurs in most rounds, check the sign: publish base minus trained weights. " +
+			"Otherwise the lab's data may differ from all others', and a vote can set audit.behavior_checks = false."},
 	reasonEcho: {"echo", "the cosine to the model's recent steps is %.3[2]f, and the maximum is %.3[3]f",
 		"Publish the result of local training alone, without outer momentum or earlier aggregates."},
 	ReasonOutlier: {"outlier", "the median cosine to the other labs' updates is %.3[2]f, and the minimum is %.3[3]f",

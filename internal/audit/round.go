@@ -49,6 +49,7 @@ type entryKey struct {
 // entry is the audit state of one header.
 type entry struct {
 	header certificate.Header
+	weight int
 	// priority orders near-identical updates: the lowest is paid.
 	priority           signing.Hash
 	received, endorsed availability.StripeSet
@@ -72,7 +73,7 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 	if err != nil {
 		return r.editEntry(header, func(e *entry) []Verdict { return e.refuse(&Refusal{Reason: ReasonMalformed, Stripe: stripe}) })
 	}
-	if norm > 0 && r.auditor.version1Digests.containsPiece(r.auditor.secret, stripe, piece) {
+	if norm > 0 && r.auditor.version1Digests.containsPiece(r.auditor.secret, stripe, piece[:len(piece)-r.layout.TrailerBytes()]) {
 		return r.editEntry(header, func(e *entry) []Verdict { return e.refuse(&Refusal{Reason: ReasonExactReplay, Stripe: stripe}) })
 	}
 	values := r.sampler.readPiece(stripe, piece)
@@ -144,7 +145,7 @@ func (r *Round) editEntry(header certificate.Header, edit func(*entry) []Verdict
 	if e == nil {
 		priority := signing.NewMessage("audit-priority", r.config.NetworkID).Hash(r.seed).Uint64(r.number)
 		e = &entry{header: header, priority: priority.Uint32(uint32(header.Participant)).Digest(), sample: r.sampler.newHomeSample()}
-		r.entries[key] = e
+		r.entries[key], e.weight = e, r.config.Weight(header.Participant)
 		if header.BaseModelHash != r.baseHash {
 			return e.refuse(&Refusal{Reason: ReasonStaleBase})
 		}

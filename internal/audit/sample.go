@@ -42,7 +42,7 @@ func quantizeBlocks(values []float32) sample {
 	// The values of a zero vector are now NaN, which is the only cause of an error.
 	if pieces, err := codec.NewVectorLayout(len(values), 1).Encode(values); err == nil {
 		for index := range result {
-			result[index] = convertBlock(codec.GetBlock(pieces[0], index))
+			result[index] = convertBlock(codec.MaxWidth.GetBlock(pieces[0], index))
 			result[index].scale *= largest
 		}
 	}

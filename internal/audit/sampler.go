@@ -86,7 +86,7 @@ func (s *sampler) scanSlots(stripe int, readBlock func(slot, block int) bool) {
 func (s *sampler) readPiece(stripe int, piece []byte) sample {
 	result := make(sample, s.countSlots(stripe))
 	s.scanSlots(stripe, func(slot, block int) bool {
-		result[slot] = convertBlock(codec.GetBlock(piece, block))
+		result[slot] = convertBlock(s.layout.GetBlock(piece, block))
 		return result[slot].scale > 0
 	})
 	return result

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/wire"
 )
 
@@ -46,13 +45,13 @@ func (d *version1Digests) addRecord(record []byte) error {
 	return nil
 }
 
-// containsPiece reports whether a valid piece repeats one of version 1, which had no trailer.
+// containsPiece reports whether a valid piece without its trailer repeats one of version 1, which had none.
 func (d *version1Digests) containsPiece(secret [32]byte, stripe int, piece []byte) bool {
 	if stripe != d.stripe || len(d.digests.runs) == 0 {
 		return false
 	}
 	hash := sha256.New()
 	hash.Write(secret[:])
-	hash.Write(piece[:len(piece)-codec.TrailerBytes])
+	hash.Write(piece)
 	return d.digests.contains(binary.BigEndian.Uint64(hash.Sum(nil)))
 }

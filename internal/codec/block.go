@@ -1,35 +1,14 @@
 package codec
 
 import (
-	"encoding/binary"
 	"math"
 	"math/bits"
 )
 
-// Block is 64 encoded values.
+// Block is 64 encoded values. Bit j of its planes forms a code c in [0, 7], and value j is the level 2c-7 times its scale.
 type Block struct {
 	ScaleCode              uint8
 	Plane0, Plane1, Plane2 uint64
-}
-
-// GetBlock returns the block at index of a piece.
-func GetBlock(piece []byte, index int) Block {
-	group, lane := (*[GroupBytes]byte)(piece[uint(index)/GroupBlocks*GroupBytes:]), uint(index)%GroupBlocks
-	return Block{
-		ScaleCode: group[lane],
-		Plane0:    binary.LittleEndian.Uint64(group[GroupBlocks+8*lane:]),
-		Plane1:    binary.LittleEndian.Uint64(group[GroupBlocks+planeBytes+8*lane:]),
-		Plane2:    binary.LittleEndian.Uint64(group[GroupBlocks+2*planeBytes+8*lane:]),
-	}
-}
-
-// SetBlock stores block at index of a piece.
-func SetBlock(piece []byte, index int, block Block) {
-	group, lane := (*[GroupBytes]byte)(piece[uint(index)/GroupBlocks*GroupBytes:]), uint(index)%GroupBlocks
-	group[lane] = block.ScaleCode
-	binary.LittleEndian.PutUint64(group[GroupBlocks+8*lane:], block.Plane0)
-	binary.LittleEndian.PutUint64(group[GroupBlocks+planeBytes+8*lane:], block.Plane1)
-	binary.LittleEndian.PutUint64(group[GroupBlocks+2*planeBytes+8*lane:], block.Plane2)
 }
 
 // DecodeScale returns a scale in multiples of Unit. A code has 5 exponent bits
@@ -52,17 +31,6 @@ func (b Block) Decode(values *[BlockSize]float32) {
 			codes >>= 8
 		}
 	}
-}
-
-// DecodeRaw returns the values of a block of an averaged tensor. Infinities and NaNs decode to zero.
-func (b Block) DecodeRaw() (values [RawBlockSize]float32) {
-	planes := [...]uint64{b.Plane0, b.Plane1, b.Plane2}
-	for index := range values {
-		if value := math.Float32frombits(uint32(planes[index/2] >> (index % 2 * 32))); IsFinite(value) {
-			values[index] = value
-		}
-	}
-	return values
 }
 
 // IsFinite reports whether value is neither an infinity nor NaN.

@@ -41,7 +41,7 @@ func TestErrorIsAtMostOneScale(t *testing.T) {
 		var squaredError, squaredInput, squaredOutput, squaredNorms float64
 		for index, value := range values {
 			block := index / BlockSize
-			scale := float64(DecodeScale(GetBlock(pieces[block%layout.StripeCount], block/layout.StripeCount).ScaleCode)) * Unit
+			scale := float64(DecodeScale(layout.GetBlock(pieces[block%layout.StripeCount], block/layout.StripeCount).ScaleCode)) * Unit
 			difference := float64(value) - float64(decoded[index])
 			if math.Abs(difference) > scale {
 				t.Fatalf("value %v decodes to %v with scale %v", value, decoded[index], scale)
@@ -64,8 +64,47 @@ func TestErrorIsAtMostOneScale(t *testing.T) {
 }
 
 func TestSizeAtTarget(t *testing.T) {
-	if size := NewVectorLayout(40_000_000, 1).UpdateSize(); size != 15_625_004 {
-		t.Errorf("update size is %d, expected 15625004", size)
+	config := &genesis.Config{Model: genesis.Model{Tensors: []genesis.Tensor{{Shape: []int{40_000_000}}}}}
+	for _, test := range []struct{ version, bits, expected int }{{2, 3, 15_625_004}, {3, 3, 15_625_008}, {3, 2, 10_625_008}, {3, 1, 5_625_008}} {
+		config.Settings = genesis.Settings{ProtocolVersion: test.version, UpdateBits: test.bits}
+		if size := NewConfigLayout(config, 1).UpdateSize(); size != test.expected {
+			t.Errorf("%+v: update size is %d", test, size)
+		}
+	}
+}
+
+func TestNarrowWidthsKeepTheSizeOfAStep(t *testing.T) {
+	random, layout := rand.New(rand.NewPCG(2, 1)), NewVectorLayout(1000*BlockSize, 3)
+	normal, heavyTailed := generateGaussian(random, layout.ParameterCount(), 1e-3), generateGaussian(random, layout.ParameterCount(), 1e-5)
+	for index := range heavyTailed {
+		heavyTailed[index] *= float32(random.ExpFloat64())
+	}
+	for _, test := range []struct {
+		width     Width
+		values    []float32
+		minCosine float64
+	}{{1, normal, 0.79}, {1, heavyTailed, 0.55}, {2, normal, 0.93}, {2, heavyTailed, 0.75}} {
+		layout.Width = test.width
+		_, decoded := roundTrip(t, layout, test.values)
+		var product, squaredInput, squaredOutput float64
+		for index, value := range test.values {
+			product += float64(value * decoded[index])
+			squaredInput += float64(value * value)
+			squaredOutput += float64(decoded[index] * decoded[index])
+		}
+		if gain, cosine := product/squaredInput, product/math.Sqrt(squaredInput*squaredOutput); math.Abs(gain-1) > 0.01 || cosine < test.minCosine {
+			t.Errorf("width %d: projection is %.3f and cosine %.3f, expected 1 and at least %v", test.width, gain, cosine, test.minCosine)
+		}
+	}
+}
+
+func TestAveragedTensorsAreExactAtEveryWidth(t *testing.T) {
+	tensors := []genesis.Tensor{{Shape: []int{100}, Kind: genesis.Averaged}, {Shape: []int{700}}, {Shape: []int{13}, Kind: genesis.Averaged}}
+	layout, values := NewLayout(tensors, 3), generateGaussian(rand.New(rand.NewPCG(2, 2)), 813, 1)
+	for layout.Width = 1; layout.Width <= MaxWidth; layout.Width++ {
+		if _, decoded := roundTrip(t, layout, values); !slices.Equal(decoded[:100], values[:100]) || !slices.Equal(decoded[800:], values[800:]) {
+			t.Errorf("width %d changes the values of averaged tensors", layout.Width)
+		}
 	}
 }
 
@@ -78,6 +117,7 @@ func TestRangesInAnyOrderGiveTheSamePieces(t *testing.T) {
 			tensors = append(tensors, genesis.Tensor{Shape: []int{1 + random.IntN(700)}, Kind: kinds[random.IntN(len(kinds))]})
 		}
 		layout := NewLayout(tensors, 1+random.IntN(20))
+		layout.Width = Width(1 + seed%3)
 		values := generateGaussian(random, layout.ParameterCount(), 0.1)
 		expected, _ := roundTrip(t, layout, values)
 		encoder, rangeSize := NewEncoder(layout), 1+random.IntN(200)
@@ -134,8 +174,8 @@ func TestRefusesMalformedPieces(t *testing.T) {
 	padded := make([]byte, layout.PieceSize(0))
 	understated := slices.Clone(padded)
 	padded[3], understated[0] = 1, 1
-	WriteTrailer(padded, 0)
-	for _, piece := range [][]byte{nil, make([]byte, GroupBytes+1), padded, understated} {
+	layout.WriteTrailer(0, padded, Trailer{})
+	for _, piece := range [][]byte{nil, make([]byte, layout.GroupBytes()+1), padded, understated} {
 		if layout.ValidatePiece(0, piece) == nil {
 			t.Errorf("piece %x is valid, expected an error", piece)
 		}
@@ -154,11 +194,11 @@ func TestEachTensorKindRoundTrips(t *testing.T) {
 	if expected := append([]float32{7, -3, 0, 0, 0}, averaged...); !slices.Equal(decoded, expected) || layout.TotalBlockCount() != 4 {
 		t.Errorf("%d blocks decode to %v, expected 4 blocks and %v", layout.TotalBlockCount(), decoded, expected)
 	}
-	SetBlock(pieces[1], 1, Block{Plane0: math.MaxUint64})
+	layout.SetBlock(pieces[1], 1, Block{Plane0: math.MaxUint64})
 	if decoded, err := layout.Decode(pieces); err != nil || decoded[11] != 0 {
 		t.Errorf("NaN in an averaged tensor decodes to %v (error %v), expected 0", decoded, err)
 	}
-	if SetBlock(pieces[1], 1, Block{ScaleCode: 1}); layout.ValidatePiece(1, pieces[1]) == nil {
+	if layout.SetBlock(pieces[1], 1, Block{ScaleCode: 1}); layout.ValidatePiece(1, pieces[1]) == nil {
 		t.Error("a scale in a block of an averaged tensor is valid, expected an error")
 	}
 }
@@ -173,21 +213,23 @@ func TestTypicalNormIgnoresUntouchedBlocksAndOutliers(t *testing.T) {
 	}
 	values[50*BlockSize] = 1
 	pieces, _ := roundTrip(t, layout, values)
-	if actual, expected := ReadTrailer(pieces[0]).TypicalNorm, GetBlock(pieces[0], 0).NormKey(); actual != expected {
+	if actual, expected := layout.ReadTrailer(pieces[0]).TypicalNorm, layout.GetBlock(pieces[0], 0).NormKey(); actual != expected {
 		t.Errorf("typical norm has key %d, expected %d", actual, expected)
 	}
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(slices.Repeat([]byte{0xff}, GroupBytes+TrailerBytes), uint16(511))
-	f.Fuzz(func(t *testing.T, piece []byte, lastIndex uint16) {
-		layout := NewVectorLayout(int(lastIndex)+1, 1)
+	f.Add(slices.Repeat([]byte{0xff}, MaxWidth.GroupBytes()+8), uint16(511), uint8(0), uint8(2))
+	f.Add(make([]byte, Width(1).GroupBytes()+2*16+8), uint16(63), uint8(7), uint8(0))
+	f.Fuzz(func(t *testing.T, piece []byte, lastIndex uint16, averagedCount, width uint8) {
+		layout := NewLayout([]genesis.Tensor{{Shape: []int{int(lastIndex) + 1}}, {Shape: []int{int(averagedCount)}, Kind: genesis.Averaged}}, 1)
+		layout.Width, layout.HasStepCount = Width(1+width%3), true
 		values, err := layout.Decode([][]byte{piece})
 		if err != nil {
 			return
 		}
 		norm, _ := layout.MeasurePiece(0, piece)
-		for _, value := range values {
+		for _, value := range values[:int(lastIndex)+1] {
 			if !(math.Abs(float64(value)) <= float64(norm)*Unit) {
 				t.Fatalf("value %v exceeds the norm %d", value, norm)
 			}

@@ -8,21 +8,29 @@ import "golang.org/x/sys/cpu"
 // below 2^50, from overflowing. It also bounds the time without preemption.
 const maxSumGroups = 1 << 10
 
-func sumSquares(groups []byte) (sum SquareSum) {
+func (w Width) sumSquares(groups []byte) (sum squareSum) {
 	if !cpu.X86.HasAVX2 {
-		return sumSquaresPortable(groups)
+		return w.sumSquaresPortable(groups)
 	}
-	for len(groups) >= GroupBytes {
-		groupCount := min(len(groups)/GroupBytes, maxSumGroups)
+	for len(groups) >= w.GroupBytes() {
+		groupCount := min(len(groups)/w.GroupBytes(), maxSumGroups)
 		var low, high [4]uint64
-		sumSquaresAVX2(&groups[0], groupCount, &low, &high)
+		sumSquaresAVX2(&groups[0], groupCount, w, &low, &high)
 		for lane := range low {
 			sum.addShifted(low[lane], 0)
 			sum.addShifted(high[lane], 32)
 		}
-		groups = groups[groupCount*GroupBytes:]
+		groups = groups[groupCount*w.GroupBytes():]
 	}
 	return sum
+}
+
+func sumProducts(values *[BlockSize]float32, threshold uint32, sums *laneSums) {
+	if cpu.X86.HasAVX2 {
+		sumProductsAVX2(values, threshold, sums)
+	} else {
+		sumProductsPortable(values, threshold, sums)
+	}
 }
 
 func findMaxMagnitude(values *[BlockSize]float32) uint32 {
@@ -44,7 +52,10 @@ func compareMagnitudes(values *[BlockSize]float32, thresholds *[4]uint32) (signs
 // sumSquaresAVX2 sums the squared values over the lanes of low + high<<32. groupCount is positive.
 //
 //go:noescape
-func sumSquaresAVX2(groups *byte, groupCount int, low, high *[4]uint64)
+func sumSquaresAVX2(groups *byte, groupCount int, width Width, low, high *[4]uint64)
+
+//go:noescape
+func sumProductsAVX2(values *[BlockSize]float32, threshold uint32, sums *laneSums)
 
 //go:noescape
 func findMaxMagnitudeAVX2(values *[BlockSize]float32) uint32

@@ -12,18 +12,22 @@
 	VPMULUDQ Y3, terms, Y5;     \
 	VPADDQ   Y5, sum, sum
 
-// func sumSquaresAVX2(groups *byte, groupCount int, low, high *[4]uint64)
-TEXT ·sumSquaresAVX2(SB), NOSPLIT, $0-32
+// func sumSquaresAVX2(groups *byte, groupCount int, width Width, low, high *[4]uint64)
+TEXT ·sumSquaresAVX2(SB), NOSPLIT, $0-40
 	MOVQ groups+0(FP), SI
 	MOVQ groupCount+8(FP), CX
+	MOVQ width+16(FP), BX
+	MOVQ BX, DX
+	SHLQ $6, DX
 	LOAD_GROUP_CONSTANTS
+	LOAD_MAX_SQUARE_SUM(BX)
 	BROADCAST(15, X6, Y6)
 	BROADCAST(1, X7, Y7)
 	VPXOR Y8, Y8, Y8
 	VPXOR Y9, Y9, Y9
 
 loop:
-	LEVEL_SQUARE_SUMS(SI)
+	LEVEL_SQUARE_SUMS(SI, BX)
 	DECODE_SCALES(SI)
 	VPMULLW  Y2, Y2, Y2
 	VPSLLD   $3, Y2, Y2
@@ -37,14 +41,44 @@ loop:
 	VPSRLQ   $32, Y1, Y3
 	ADD_PRODUCTS(Y2, Y8)
 	ADD_PRODUCTS(Y0, Y9)
-	ADDQ     $200, SI
+	LEAQ     8(SI)(DX*1), SI
 	DECQ     CX
 	JNZ      loop
 
-	MOVQ    low+16(FP), DI
+	MOVQ    low+24(FP), DI
 	VMOVDQU Y8, (DI)
-	MOVQ    high+24(FP), DI
+	MOVQ    high+32(FP), DI
 	VMOVDQU Y9, (DI)
+	VZEROUPPER
+	RET
+
+// func sumProductsAVX2(values *[64]float32, threshold uint32, sums *laneSums)
+TEXT ·sumProductsAVX2(SB), NOSPLIT, $0-24
+	MOVQ         values+0(FP), SI
+	MOVL         threshold+8(FP), AX
+	VMOVD        AX, X5
+	VPBROADCASTD X5, Y5
+	MOVQ         sums+16(FP), DI
+	BROADCAST(0x7fffffff, X4, Y4)
+	VPXOR        Y0, Y0, Y0
+	VPXOR        Y1, Y1, Y1
+	XORL         CX, CX
+
+loop:
+	VPAND    (SI)(CX*1), Y4, Y2
+	VMULPS   Y2, Y2, Y3
+	VADDPS   Y3, Y0, Y0
+	VPCMPGTD Y2, Y5, Y3
+	VPANDN   Y2, Y3, Y3 // the magnitudes from threshold on
+	VADDPS   Y3, Y3, Y3
+	VADDPS   Y3, Y2, Y2
+	VADDPS   Y2, Y1, Y1
+	ADDQ     $32, CX
+	CMPQ     CX, $256
+	JNE      loop
+
+	VMOVUPS Y0, (DI)
+	VMOVUPS Y1, 32(DI)
 	VZEROUPPER
 	RET
 

@@ -2,7 +2,11 @@
 
 package codec
 
-func sumSquares(groups []byte) SquareSum { return sumSquaresPortable(groups) }
+func (w Width) sumSquares(groups []byte) squareSum { return w.sumSquaresPortable(groups) }
+
+func sumProducts(values *[BlockSize]float32, threshold uint32, sums *laneSums) {
+	sumProductsPortable(values, threshold, sums)
+}
 
 func findMaxMagnitude(values *[BlockSize]float32) uint32 { return findMaxMagnitudePortable(values) }
 

@@ -9,15 +9,30 @@ import (
 
 func TestSumSquaresMatchesPortable(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
-	for _, groupCount := range []int{0, 1, 2, 77, 1024, 1025, 5000} {
-		groups := make([]byte, groupCount*GroupBytes)
-		source.Read(groups)
-		// Code 127 has the largest shift that the assembly adds to its low lanes.
-		largestLow := bytes.Repeat(append(bytes.Repeat([]byte{127}, GroupBlocks), make([]byte, 3*planeBytes)...), groupCount)
-		for _, input := range [][]byte{groups, largestLow, bytes.Repeat([]byte{255}, len(groups))} {
-			if actual, expected := SumSquares(input), sumSquaresPortable(input); actual != expected {
-				t.Errorf("%d groups: sum is %v, expected %v", groupCount, actual, expected)
+	for width := Width(1); width <= MaxWidth; width++ {
+		for _, groupCount := range []int{0, 1, 2, 77, 1024, 1025, 5000} {
+			groups := make([]byte, groupCount*width.GroupBytes())
+			source.Read(groups)
+			// Code 127 has the largest shift that the assembly adds to its low lanes.
+			largestLow := bytes.Repeat(append(bytes.Repeat([]byte{127}, GroupBlocks), make([]byte, width*planeBytes)...), groupCount)
+			for _, input := range [][]byte{groups, largestLow, bytes.Repeat([]byte{255}, len(groups))} {
+				if actual, expected := width.sumSquares(input), width.sumSquaresPortable(input); actual != expected {
+					t.Errorf("%d groups of width %d: sum is %v, expected %v", groupCount, width, actual, expected)
+				}
 			}
+		}
+	}
+}
+
+func TestSumProductsMatchesPortable(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 3))
+	for range 2000 {
+		values := (*[BlockSize]float32)(generateGaussian(random, BlockSize, math.Exp2(4-30*random.Float64())))
+		threshold := []uint32{math.Float32bits(values[0]) & magnitudeMask, unreachableMagnitude}[random.IntN(2)]
+		var actual, expected laneSums
+		sumProducts(values, threshold, &actual)
+		if sumProductsPortable(values, threshold, &expected); actual != expected {
+			t.Fatalf("values %v, threshold %x: sums are %v, expected %v", values, threshold, actual, expected)
 		}
 	}
 }

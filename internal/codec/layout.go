@@ -1,17 +1,17 @@
-// Package codec compresses a pseudo-gradient to 3.125 bits per parameter.
+// Package codec compresses a pseudo-gradient to 1.125, 2.125 or 3.125 bits per parameter.
 //
 // Each tensor is cut into blocks of 64 values, which are dealt round-robin to
 // stripes. An update is one piece per stripe. A piece is a sequence of groups
-// of 8 blocks, so that each bit plane of a group fills one 512-bit register,
-// and ends with a trailer:
+// of 8 blocks, so that each bit plane of a group fills one 512-bit register:
 //
-//	| 8 scale codes | 8 x u64 plane 0 | 8 x u64 plane 1 | 8 x u64 plane 2 |
-//	0               8                 72                136               200
+//	piece: | groups | extensions | trailer |
+//	group: | 8 scale codes | 8 x u64 plane 0 | ... | 8 x u64 plane Width-1 |
 //
-// Bit j of a block's three little-endian planes forms a code c in [0, 7], and
-// value j is the level 2c-7 times the block's scale. A block of an averaged
-// tensor has scale code 0, and its planes hold 6 uncompressed values. A frozen
-// tensor has no blocks. Every bit pattern decodes to a finite value.
+// Bit j of a block's little-endian planes forms a code c, and value j is the level
+// 2c-(2^Width-1) times the block's scale. A block of an averaged tensor has scale
+// code 0 and 6 uncompressed values: two in each plane, and the others in its
+// extension. So the blocks' indexes do not depend on the width. A frozen tensor
+// has no blocks. Every bit pattern decodes to a finite value.
 package codec
 
 import (
@@ -27,9 +27,7 @@ const (
 	BlockSize = 64
 	// GroupBlocks is the number of blocks in a group.
 	GroupBlocks = 8
-	// GroupBytes is the encoded size of a group.
-	GroupBytes = GroupBlocks + 3*planeBytes
-	planeBytes = GroupBlocks * BlockSize / 8
+	planeBytes  = GroupBlocks * BlockSize / 8
 	// RawBlockSize is the number of values in a block of an averaged tensor.
 	RawBlockSize = 6
 
@@ -37,7 +35,7 @@ const (
 	ScaleBits = 31
 	// Unit is the real value of 1 in a scale, a decoded integer or a norm.
 	Unit = 1.0 / (1 << ScaleBits)
-	// MaxValue is the largest magnitude that can be compressed.
+	// MaxValue is the largest magnitude that the encoder takes. No scale exceeds 15, so the widths 1 and 2 saturate at 15 and 45.
 	MaxValue = 100
 )
 
@@ -62,15 +60,27 @@ func (t *tensorBlocks) getBlockSpan(block int) Span {
 
 // Layout fixes the size and the contents of each piece. It is immutable.
 type Layout struct {
+	Width
+	// HasStepCount reports that a Trailer has that field.
+	HasStepCount bool
 	// StripeCount is positive.
 	StripeCount                int
-	tensors                    []tensorBlocks
+	tensors, averagedTensors   []tensorBlocks
 	parameterCount, blockCount int
 }
 
-// NewLayout returns the layout of the updates of a model. No block spans two tensors.
+// NewConfigLayout returns the layout of the updates of the rounds in which config is in force.
+func NewConfigLayout(config *genesis.Config, stripeCount int) Layout {
+	layout := NewLayout(config.Model.Tensors, stripeCount)
+	if config.Settings.ProtocolVersion >= 3 {
+		layout.Width, layout.HasStepCount = Width(config.Settings.UpdateBits), true
+	}
+	return layout
+}
+
+// NewLayout returns a layout of MaxWidth, without step counts. No block spans two tensors.
 func NewLayout(tensors []genesis.Tensor, stripeCount int) Layout {
-	layout := Layout{StripeCount: stripeCount, tensors: make([]tensorBlocks, len(tensors))}
+	layout := Layout{Width: MaxWidth, StripeCount: stripeCount, tensors: make([]tensorBlocks, len(tensors))}
 	for index, tensor := range tensors {
 		span := Span{tensor.Kind, layout.parameterCount, layout.parameterCount + tensor.ElementCount()}
 		firstBlock, blockSize := layout.blockCount, BlockSize
@@ -81,6 +91,9 @@ func NewLayout(tensors []genesis.Tensor, stripeCount int) Layout {
 			layout.blockCount += (tensor.ElementCount() + blockSize - 1) / blockSize
 		}
 		layout.tensors[index], layout.parameterCount = tensorBlocks{span, firstBlock, layout.blockCount, blockSize}, span.End
+		if tensor.Kind == genesis.Averaged {
+			layout.averagedTensors = append(layout.averagedTensors, layout.tensors[index])
+		}
 	}
 	return layout
 }
@@ -127,7 +140,21 @@ func (c *BlockCursor) GetSpan(block int) Span {
 
 // PieceSize returns the length in bytes of a stripe's piece.
 func (l Layout) PieceSize(stripe int) int {
-	return (l.BlockCount(stripe)+GroupBlocks-1)/GroupBlocks*GroupBytes + TrailerBytes
+	return l.LocateExtension(stripe, l.BlockCount(stripe)) + l.TrailerBytes()
+}
+
+func (l Layout) countGroupBytes(stripe int) int {
+	return (l.BlockCount(stripe) + GroupBlocks - 1) / GroupBlocks * l.GroupBytes()
+}
+
+// LocateExtension returns the offset in a stripe's piece that follows the extensions of the averaged blocks before index.
+func (l Layout) LocateExtension(stripe, index int) int {
+	offset := l.countGroupBytes(stripe)
+	for _, tensor := range l.averagedTensors {
+		first, end := l.countBlocksBefore(stripe, tensor.firstBlock), l.countBlocksBefore(stripe, tensor.endBlock)
+		offset += (min(end, index) - min(first, index)) * l.ExtensionBytes()
+	}
+	return offset
 }
 
 // UpdateSize returns the total length in bytes of an update's pieces.
@@ -154,16 +181,13 @@ func (l Layout) validateBlocks(stripe int, piece []byte) error {
 		return fmt.Errorf("piece of stripe %d has %d bytes, expected %d", stripe, len(piece), l.PieceSize(stripe))
 	}
 	if usedCount := l.BlockCount(stripe) % GroupBlocks; usedCount != 0 {
-		if slices.Max(piece[len(piece)-TrailerBytes-GroupBytes:][usedCount:GroupBlocks]) != 0 {
+		if slices.Max(piece[l.countGroupBytes(stripe)-l.GroupBytes():][usedCount:GroupBlocks]) != 0 {
 			return fmt.Errorf("piece of stripe %d has a nonzero scale in a padding block", stripe)
 		}
 	}
-	for _, tensor := range l.tensors {
-		if tensor.Kind != genesis.Averaged {
-			continue
-		}
+	for _, tensor := range l.averagedTensors {
 		for index := l.countBlocksBefore(stripe, tensor.firstBlock); index < l.countBlocksBefore(stripe, tensor.endBlock); index++ {
-			if GetBlock(piece, index).ScaleCode != 0 {
+			if l.GetBlock(piece, index).ScaleCode != 0 {
 				return fmt.Errorf("piece of stripe %d has a nonzero scale in block %d, which is of an averaged tensor", stripe, index)
 			}
 		}
@@ -183,12 +207,12 @@ func (l Layout) Decode(pieces [][]byte) ([]float32, error) {
 	}
 	values, cursor := make([]float32, l.parameterCount), l.NewBlockCursor()
 	var decoded [BlockSize]float32
-	for index := range l.blockCount {
-		block, span := GetBlock(pieces[index%l.StripeCount], index/l.StripeCount), cursor.GetSpan(index)
-		if span.Kind == genesis.Averaged {
-			*(*[RawBlockSize]float32)(decoded[:]) = block.DecodeRaw()
+	for block := range l.blockCount {
+		stripe, index, span := block%l.StripeCount, block/l.StripeCount, cursor.GetSpan(block)
+		if piece := pieces[stripe]; span.Kind == genesis.Averaged {
+			*(*[RawBlockSize]float32)(decoded[:]) = l.DecodeRaw(piece, index, piece[l.LocateExtension(stripe, index):])
 		} else {
-			block.Decode(&decoded)
+			l.GetBlock(piece, index).Decode(&decoded)
 		}
 		copy(values[span.Start:span.End], decoded[:])
 	}

@@ -6,34 +6,36 @@ import (
 	"math/bits"
 )
 
-// SquareSum is an exact 128-bit sum of squared values, in multiples of Unit².
-type SquareSum struct{ high, low uint64 }
+// squareSum is an exact 128-bit sum of squared values, in multiples of Unit².
+type squareSum struct{ high, low uint64 }
 
 // Add adds other to s.
-func (s *SquareSum) Add(other SquareSum) {
+func (s *squareSum) Add(other squareSum) {
 	var carry uint64
 	s.low, carry = bits.Add64(s.low, other.low, 0)
 	s.high += other.high + carry
 }
 
 // addShifted adds value<<shift to s, for shift below 64.
-func (s *SquareSum) addShifted(value uint64, shift uint) {
-	s.Add(SquareSum{high: value >> (64 - shift), low: value << shift})
+func (s *squareSum) addShifted(value uint64, shift uint) {
+	s.Add(squareSum{high: value >> (64 - shift), low: value << shift})
 }
 
 // Norm returns the square root of s, rounded down, in multiples of Unit.
-func (s SquareSum) Norm() uint64 {
+func (s squareSum) Norm() uint64 {
 	sum := new(big.Int).SetUint64(s.high)
 	sum.Lsh(sum, 64).Add(sum, new(big.Int).SetUint64(s.low))
 	return sum.Sqrt(sum).Uint64()
 }
 
-// SumSquares returns the sum of the squared values of whole groups.
-func SumSquares(groups []byte) SquareSum { return sumSquares(groups) }
+func (l Layout) computeNorm(stripe int, piece []byte) uint64 {
+	return l.sumSquares(piece[:l.countGroupBytes(stripe)]).Norm()
+}
 
-func sumSquaresPortable(groups []byte) (sum SquareSum) {
-	for index := range len(groups) / GroupBytes * GroupBlocks {
-		if block := GetBlock(groups, index); block.ScaleCode != 0 {
+// sumSquaresPortable returns the sum of the squared values of whole groups.
+func (w Width) sumSquaresPortable(groups []byte) (sum squareSum) {
+	for index := range len(groups) / w.GroupBytes() * GroupBlocks {
+		if block := w.GetBlock(groups, index); block.ScaleCode != 0 {
 			mantissa := uint64(8 + block.ScaleCode&7)
 			sum.addShifted(mantissa*mantissa*uint64(block.LevelSquareSum()), 2*uint(block.ScaleCode>>3))
 		}
@@ -46,8 +48,8 @@ func (l Layout) MeasurePiece(stripe int, piece []byte) (norm uint64, err error) 
 	if err := l.validateBlocks(stripe, piece); err != nil {
 		return 0, err
 	}
-	norm = SumSquares(piece).Norm()
-	if declared, actual := ReadTrailer(piece).PieceNorm, computeNormKey(norm<<8); declared < actual {
+	norm = l.computeNorm(stripe, piece)
+	if declared, actual := l.ReadTrailer(piece).PieceNorm, computeNormKey(norm<<8); declared < actual {
 		return 0, fmt.Errorf("piece of stripe %d declares norm key %d, expected at least %d", stripe, declared, actual)
 	}
 	return norm, nil

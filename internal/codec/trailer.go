@@ -2,32 +2,43 @@ package codec
 
 import "encoding/binary"
 
-// TrailerBytes is the encoded size of a Trailer.
-const TrailerBytes = 4
-
 // Trailer ends a piece. It lets the aggregate choose its bounds before it reads the blocks.
 //
-//	| typical norm u16 | piece norm u16 |
+//	| step count u32, if Layout.HasStepCount | typical norm u16 | piece norm u16 |
 type Trailer struct {
+	// StepCount is the number of optimizer steps that the lab reports, or 0. Nobody verifies it.
+	StepCount uint32
 	// TypicalNorm is the typical block norm of the whole update. Nobody verifies it.
 	TypicalNorm NormKey
 	// PieceNorm is at least the key of a valid piece's norm.
 	PieceNorm NormKey
 }
 
+// TrailerBytes returns the encoded size of a Trailer.
+func (l Layout) TrailerBytes() int {
+	if l.HasStepCount {
+		return 8
+	}
+	return 4
+}
+
 // ReadTrailer decodes the last TrailerBytes of piece.
-func ReadTrailer(piece []byte) Trailer {
-	encoded := piece[len(piece)-TrailerBytes:]
-	trailer := Trailer{PieceNorm: NormKey(binary.LittleEndian.Uint16(encoded[2:]))}
-	if key := NormKey(binary.LittleEndian.Uint16(encoded)); key >= minNormKey {
+func (l Layout) ReadTrailer(piece []byte) Trailer {
+	trailer := Trailer{PieceNorm: NormKey(binary.LittleEndian.Uint16(piece[len(piece)-2:]))}
+	if key := NormKey(binary.LittleEndian.Uint16(piece[len(piece)-4:])); key >= minNormKey {
 		trailer.TypicalNorm = min(key, maxNormKey)
+	}
+	if l.HasStepCount {
+		trailer.StepCount = binary.LittleEndian.Uint32(piece[len(piece)-8:])
 	}
 	return trailer
 }
 
-// WriteTrailer sets the trailer of a piece whose blocks are final.
-func WriteTrailer(piece []byte, typicalNorm NormKey) {
-	encoded := piece[len(piece)-TrailerBytes:]
-	binary.LittleEndian.PutUint16(encoded, uint16(typicalNorm))
-	binary.LittleEndian.PutUint16(encoded[2:], uint16(computeNormKey(SumSquares(piece).Norm()<<8)))
+// WriteTrailer sets the trailer of a piece whose blocks are final. It computes trailer.PieceNorm.
+func (l Layout) WriteTrailer(stripe int, piece []byte, trailer Trailer) {
+	if l.HasStepCount {
+		binary.LittleEndian.PutUint32(piece[len(piece)-8:], trailer.StepCount)
+	}
+	binary.LittleEndian.PutUint16(piece[len(piece)-4:], uint16(trailer.TypicalNorm))
+	binary.LittleEndian.PutUint16(piece[len(piece)-2:], uint16(computeNormKey(l.computeNorm(stripe, piece)<<8)))
 }

@@ -3,8 +3,8 @@
 // A payload hash ends with its update's fingerprint, so the certified decision tables list every
 // update that was ever paid, and a node needs no other history to refuse an exact replay.
 //
-// A fingerprint is a sum over blocks, so each holder verifies one term, and the stripe count does not
-// change it. It need not resist collisions: a lab that chooses its fingerprint can only match an
+// A fingerprint is a sum over blocks, so each holder verifies one term, and neither the stripe count
+// nor the width changes it. It need not resist collisions: a lab that chooses its fingerprint can only match an
 // earlier update and be refused, because it cannot predict the values of another lab's later update.
 package fingerprint
 
@@ -43,7 +43,7 @@ func ComputePiece(layout codec.Layout, stripe int, piece []byte) Fingerprint {
 	var sum uint64
 	for index := range layout.BlockCount(stripe) {
 		// The planes of a block with scale 0 do not affect its values.
-		if block := codec.GetBlock(piece, index); block.ScaleCode != 0 {
+		if block := layout.GetBlock(piece, index); block.ScaleCode != 0 {
 			position := uint64(layout.GlobalBlock(stripe, index))<<8 | uint64(block.ScaleCode)
 			sum += foldProduct(
 				foldProduct(block.Plane0^0xa0761d6478bd642f, block.Plane1^0xe7037ed1a0b428db),

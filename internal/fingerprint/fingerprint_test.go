@@ -44,6 +44,22 @@ func TestStripeCountDoesNotChangeTheFingerprint(t *testing.T) {
 	}
 }
 
+func TestWidthDoesNotChangeTheFingerprint(t *testing.T) {
+	values := generateValues(10_001)
+	wide := codec.NewVectorLayout(len(values), 1)
+	for narrow := wide; narrow.Width > 1; {
+		narrow.Width--
+		pieces, _ := narrow.Encode(values)
+		replayed := make([]byte, wide.PieceSize(0))
+		for index := range wide.BlockCount(0) {
+			wide.SetBlock(replayed, index, narrow.GetBlock(pieces[0], index))
+		}
+		if actual, expected := ComputePiece(wide, 0, replayed), ComputePiece(narrow, 0, pieces[0]); actual != expected || actual == (Fingerprint{}) {
+			t.Errorf("fingerprint is %x at width %d, and %x for the same values at width 3", expected, narrow.Width, actual)
+		}
+	}
+}
+
 func TestEveryBlockAndItsPositionChangeTheFingerprint(t *testing.T) {
 	const blockCount = 200
 	block := generateValues(codec.BlockSize)

@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/store", "internal/model"},
 	{"internal/protocol"},
 	{"internal/update", "internal/fingerprint", "internal/ledger", "internal/codec"},
-	{"certificate", "genesis", "signing", "internal/merkle", "internal/parallel", "internal/wire", "internal/input", "internal/durable"},
+	{"certificate", "genesis", "signing", "internal/merkle", "internal/parallel", "internal/weighted", "internal/wire", "internal/input", "internal/durable"},
 }
 
 func findLayer(path string) int {

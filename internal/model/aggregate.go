@@ -11,10 +11,11 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
 const (
-	// MaxUpdateCount is the largest number of updates whose weighted sums fit an int32.
+	// MaxUpdateCount is the largest number of updates whose sums of coefficient * level fit an int32.
 	MaxUpdateCount = 1 << 14
 
 	// A tile is the same range of groups from every piece. tileBytes bounds its
@@ -39,66 +40,90 @@ type tile struct {
 	kernel groupKernel
 }
 
-// stripeJob is one AggregateStripe call.
+// Piece is one stripe of an accepted update.
+type Piece struct {
+	Participant genesis.Participant
+	io.ReaderAt
+}
+
+// stripeJob is one AggregateStripe call. Its slices are indexed as pieces is.
 type stripeJob struct {
 	Rules
-	stripe int
-	pieces []io.ReaderAt
-	// No block is clipped below minBound.
-	minBound codec.NormKey
+	stripe                       int
+	pieces                       []Piece
+	weights                      []int
+	acceptedWeight, faultyWeight int
+	trailers                     []codec.Trailer
+	kernelInput
 	pieceClip
 	result []byte
 }
 
-// AggregateStripe returns a stripe's result: the mean of the accepted updates'
+// AggregateStripe returns a stripe's result: the weighted mean of the accepted updates'
 // pieces, after clipping each piece and each block to norms that faulty labs cannot raise. It
 // reads each piece's trailer, then the rest once, in tiles and on all cores. The
 // result depends on neither the order of pieces nor the number of cores. If
-// there are too few pieces to move the model, it reads none.
-func (r Rules) AggregateStripe(stripe int, pieces []io.ReaderAt) ([]byte, error) {
+// the pieces do not move the model, it reads none.
+func (r Rules) AggregateStripe(stripe int, pieces []Piece) ([]byte, error) {
 	if len(pieces) > MaxUpdateCount {
 		return nil, fmt.Errorf("aggregate of %d updates exceeds the limit of %d", len(pieces), MaxUpdateCount)
 	}
 	if r.ProtocolVersion == 1 && len(pieces) > 0 {
 		return nil, fmt.Errorf("aggregate has %d updates, expected none under protocol_version 1", len(pieces))
 	}
-	job := stripeJob{Rules: r, stripe: stripe, pieces: pieces, result: make([]byte, r.ResultSize(stripe))}
+	job := stripeJob{Rules: r, stripe: stripe, pieces: pieces, faultyWeight: r.Roster.getMaxFaultyWeight(), result: make([]byte, r.ResultSize(stripe))}
+	for _, piece := range pieces {
+		job.weights = append(job.weights, r.Roster[piece.Participant])
+	}
 	var gain uint32
-	if len(pieces) >= getMinUpdateCount(r.MemberCount) {
+	if job.acceptedWeight = weighted.Sum(job.weights); r.movesModel(len(pieces), job.acceptedWeight) {
 		masses, err := job.aggregateBlocks()
 		if err != nil {
 			return nil, fmt.Errorf("aggregate stripe %d: %w", stripe, err)
 		}
-		gain = job.limitGain(r.computeGain(masses))
+		gain = job.computeGain(masses)
+		job.putContributions()
 	}
 	putResultHeader(job.result, r.ProtocolVersion, len(pieces), gain)
 	return job.result, nil
 }
 
-// computeGain returns the factor that keeps nearly empty pieces from diluting the mean. A piece with less than half
-// of the reference mass counts as a fraction of an update, but no more labs are discounted than could be absent or faulty.
-func (r Rules) computeGain(masses []uint64) uint32 {
-	slices.Sort(masses)
-	reference := masses[r.getReferenceRank(len(masses))]
-	var effectiveCount uint64
-	for _, mass := range masses {
-		if 2*mass >= reference {
-			effectiveCount += unitGain
-		} else {
-			effectiveCount += 2 * unitGain * mass / reference
-		}
+// getReferenceRank returns the highest rank at which some honest lab's value is at least as large, whoever is absent.
+func (j *stripeJob) getReferenceRank() int { return j.acceptedWeight - 1 - j.faultyWeight }
+
+// computeGain returns the positive factor of the result's trained blocks.
+func (j *stripeJob) computeGain(masses []uint64) uint32 {
+	gain := j.limitGain(j.computeDilutionGain(masses))
+	gain = gain * uint64(j.divisor) << shareBits / j.shareSum
+	if !j.Roster.isFullStep(len(j.pieces), j.acceptedWeight) {
+		gain = gain * uint64(j.acceptedWeight) / uint64(weighted.Sum(j.Roster))
 	}
-	minCount := max(len(masses)-r.getMaxFaultyCount(), getMinUpdateCount(r.MemberCount))
-	return uint32(uint64(len(masses)) * unitGain * unitGain / max(effectiveCount, uint64(minCount)*unitGain))
+	return uint32(gain)
 }
 
-// aggregateBlocks fills the blocks of j.result, and returns each piece's mass: the sum of its blocks' weights.
+// computeDilutionGain returns the factor that keeps nearly empty pieces from diluting the mean. A piece with less than half
+// of the reference mass counts with a fraction of its weight, but no more weight is discounted than could be absent or faulty.
+func (j *stripeJob) computeDilutionGain(masses []uint64) uint64 {
+	reference := weighted.Sort(masses, j.weights).Select(j.getReferenceRank())
+	var effectiveWeight uint64
+	for index, mass := range masses {
+		if 2*mass >= reference {
+			effectiveWeight += uint64(j.weights[index]) * unitGain
+		} else {
+			effectiveWeight += uint64(j.weights[index]) * (2 * unitGain * mass / reference)
+		}
+	}
+	minWeight := min(max(j.acceptedWeight-j.faultyWeight, j.Roster.getFullStepWeight(), minFullStepUpdates), j.acceptedWeight)
+	return uint64(j.acceptedWeight) * unitGain * unitGain / max(effectiveWeight, uint64(minWeight)*unitGain)
+}
+
+// aggregateBlocks fills the blocks of j.result, and returns each piece's mass: the sum of its blocks' coefficients.
 func (j *stripeJob) aggregateBlocks() ([]uint64, error) {
 	if err := j.readTrailers(); err != nil {
 		return nil, err
 	}
 	blockCount := j.Layout.BlockCount(j.stripe)
-	tileBlocks := codec.GroupBlocks * min(tileBytes/codec.GroupBytes/len(j.pieces), maxTileGroups)
+	tileBlocks := codec.GroupBlocks * min(tileBytes/j.Layout.GroupBytes()/len(j.pieces), maxTileGroups)
 	var (
 		mutex      sync.Mutex
 		firstError error
@@ -124,20 +149,23 @@ func (j *stripeJob) aggregateBlocks() ([]uint64, error) {
 }
 
 func (j *stripeJob) readTrailers() error {
-	typicalNorms, pieceNorms := make([]codec.NormKey, len(j.pieces)), make([]codec.NormKey, len(j.pieces))
-	encoded := make([]byte, codec.TrailerBytes)
+	var typicalNorms, pieceNorms []codec.NormKey
+	encoded := make([]byte, j.Layout.TrailerBytes())
+	offset := j.Layout.PieceSize(j.stripe) - len(encoded)
 	for index := range j.pieces {
-		if err := j.readPiece(index, encoded, j.Layout.PieceSize(j.stripe)-len(encoded)); err != nil {
+		if err := j.readPiece(index, encoded, offset); err != nil {
 			return err
 		}
-		trailer := codec.ReadTrailer(encoded)
-		typicalNorms[index], pieceNorms[index] = trailer.TypicalNorm, trailer.PieceNorm
+		trailer := j.Layout.ReadTrailer(encoded)
+		j.trailers = append(j.trailers, trailer)
+		typicalNorms, pieceNorms = append(typicalNorms, trailer.TypicalNorm), append(pieceNorms, trailer.PieceNorm)
 	}
-	rank := j.getReferenceRank(len(j.pieces))
-	if typicalNorm := slices.Sorted(slices.Values(typicalNorms))[rank]; typicalNorm != 0 {
-		j.minBound = typicalNorm + typicalNormMargin
+	var minBound codec.NormKey
+	if typicalNorm := weighted.Sort(typicalNorms, j.weights).Select(j.getReferenceRank()); typicalNorm != 0 {
+		minBound = typicalNorm + typicalNormMargin
 	}
-	j.pieceClip = newPieceClip(pieceNorms, rank)
+	j.kernelInput = newKernelInput(j.Layout.Width, j.weights, j.getReferenceRank(), minBound)
+	j.pieceClip = newPieceClip(pieceNorms, j.weights, j.getReferenceRank())
 	return nil
 }
 
@@ -151,54 +179,42 @@ func (j *stripeJob) readPiece(index int, buffer []byte, offset int) error {
 // aggregateTile computes the result's blocks [start, end), where start is the
 // first block of a group, and leaves their masses in t.kernel.
 func (j *stripeJob) aggregateTile(t *tile, start, end int) error {
-	updateCount := len(j.pieces)
-	t.kernel.reset(updateCount, j.getReferenceRank(updateCount), j.minBound)
-	stride := (end - start + codec.GroupBlocks - 1) / codec.GroupBlocks * codec.GroupBytes
-	t.data = resizeSlice(t.data, stride*updateCount)
-	for index := range updateCount {
-		groups := t.data[index*stride:][:stride]
-		if err := j.readPiece(index, groups, start/codec.GroupBlocks*codec.GroupBytes); err != nil {
+	t.kernel.reset(&j.kernelInput)
+	// A row of the tile holds a piece's groups, and then the extensions of their averaged blocks.
+	groupBytes, extensionStart := j.Layout.GroupBytes(), j.Layout.LocateExtension(j.stripe, start)
+	extensionOffset := (end - start + codec.GroupBlocks - 1) / codec.GroupBlocks * groupBytes
+	stride := extensionOffset + j.Layout.LocateExtension(j.stripe, end) - extensionStart
+	t.data = resizeSlice(t.data, stride*len(j.pieces))
+	for index := range j.pieces {
+		row := t.data[index*stride:][:stride]
+		err := j.readPiece(index, row[:extensionOffset], start/codec.GroupBlocks*groupBytes)
+		if err == nil && stride > extensionOffset {
+			err = j.readPiece(index, row[extensionOffset:], extensionStart)
+		}
+		if err != nil {
 			return err
 		}
-		reduceScales(groups, j.codeReductions[index])
+		reduceScales(row[:extensionOffset], groupBytes, j.codeReductions[index])
 	}
 	cursor := j.Layout.NewBlockCursor()
 	for first := start; first < end; first += codec.GroupBlocks {
-		groups := t.data[(first-start)/codec.GroupBlocks*codec.GroupBytes:]
+		groups := t.data[(first-start)/codec.GroupBlocks*groupBytes:]
 		t.kernel.sumGroup(groups, stride)
 		for lane := range min(codec.GroupBlocks, end-first) {
 			block := getResultBlock(j.result, first+lane)
-			if cursor.GetSpan(j.Layout.GlobalBlock(j.stripe, first+lane)).Kind == genesis.Averaged {
-				encodeRawResultBlock(block, averageRawBlocks(groups, stride, lane, updateCount, j.getMaxFaultyCount()))
-			} else {
-				encodeResultBlock(block, &t.kernel.sums[lane], t.kernel.getExponent(lane), updateCount)
+			if cursor.GetSpan(j.Layout.GlobalBlock(j.stripe, first+lane)).Kind != genesis.Averaged {
+				encodeResultBlock(block, &t.kernel.sums[lane], t.kernel.getExponent(lane), j.divisor)
+				continue
 			}
+			rawBlocks := make([][codec.RawBlockSize]float32, len(j.pieces))
+			for index := range rawBlocks {
+				rawBlocks[index] = j.Layout.DecodeRaw(groups[index*stride:], lane, t.data[index*stride+extensionOffset:])
+			}
+			encodeRawResultBlock(block, j.averageRawBlocks(rawBlocks))
+			extensionOffset += j.Layout.ExtensionBytes()
 		}
 	}
 	return nil
-}
-
-// averageRawBlocks returns the winsorized means of one block of an averaged tensor. Each lies between zero
-// and some honest lab's change, so the new value lies between the old one and that lab's: a variance stays non-negative.
-func averageRawBlocks(groups []byte, stride, lane, updateCount, faultyCount int) (means [codec.RawBlockSize]float32) {
-	columns := make([]float32, codec.RawBlockSize*updateCount)
-	for update := range updateCount {
-		for position, value := range codec.GetBlock(groups[update*stride:], lane).DecodeRaw() {
-			columns[position*updateCount+update] = value
-		}
-	}
-	for position := range means {
-		// Sorting also fixes the order of the additions.
-		values := columns[position*updateCount:][:updateCount]
-		slices.Sort(values)
-		low, high := min(values[faultyCount], 0), max(values[updateCount-1-faultyCount], 0)
-		var sum float64
-		for _, value := range values {
-			sum += float64(min(max(value, low), high))
-		}
-		means[position] = float32(sum / float64(updateCount))
-	}
-	return means
 }
 
 // resizeSlice returns a slice of the given length with unspecified contents.

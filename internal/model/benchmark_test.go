@@ -27,25 +27,35 @@ func generateTargetValues() []float32 {
 // BenchmarkAggregateThird aggregates one of 3 stripes from a file in the page
 // cache, with a separate range of the file for each piece.
 func BenchmarkAggregateThird(b *testing.B) {
-	layout := codec.NewVectorLayout(targetParameterCount, 3)
+	runAtEachWidth(b, 3, benchmarkAggregate)
+}
+
+func runAtEachWidth(b *testing.B, stripeCount int, benchmark func(*testing.B, codec.Layout)) {
+	layout := codec.NewVectorLayout(targetParameterCount, stripeCount)
+	for layout.Width = 1; layout.Width <= codec.MaxWidth; layout.Width++ {
+		b.Run(fmt.Sprintf("bits=%d", layout.Width), func(b *testing.B) { benchmark(b, layout) })
+	}
+}
+
+func benchmarkAggregate(b *testing.B, layout codec.Layout) {
 	random, piece := rand.New(rand.NewPCG(2, 2)), must(layout.Encode(generateTargetValues()))[0]
 	for _, updateCount := range []int{16, 600} {
 		b.Run(fmt.Sprintf("updates=%d", updateCount), func(b *testing.B) {
 			file := must(os.Create(filepath.Join(b.TempDir(), "pieces")))
 			defer file.Close()
-			var pieces []io.ReaderAt
+			var pieces []Piece
 			for index := range updateCount {
-				rotation := random.IntN(len(piece)/codec.GroupBytes) * codec.GroupBytes
-				end := len(piece) - codec.TrailerBytes
+				rotation := random.IntN(len(piece)/layout.GroupBytes()) * layout.GroupBytes()
+				end := len(piece) - layout.TrailerBytes()
 				must(file.Write(slices.Concat(piece[rotation:end], piece[:rotation], piece[end:])))
-				pieces = append(pieces, io.NewSectionReader(file, int64(index*len(piece)), int64(len(piece))))
+				pieces = append(pieces, Piece{genesis.Participant(index), io.NewSectionReader(file, int64(index*len(piece)), int64(len(piece)))})
 			}
 			if err := file.Sync(); err != nil {
 				b.Fatal(err)
 			}
 			b.SetBytes(int64(updateCount * len(piece)))
 			for b.Loop() {
-				must(Rules{layout, 2, updateCount}.AggregateStripe(0, pieces))
+				must(newEqualRules(layout, 2, updateCount).AggregateStripe(0, pieces))
 			}
 		})
 	}
@@ -56,22 +66,25 @@ func BenchmarkEncodeUpdate(b *testing.B) {
 	if err := WriteSafetensors(&file, targetTensors, generateTargetValues()); err != nil {
 		b.Fatal(err)
 	}
-	for b.Loop() {
-		must(EncodeUpdate(bytes.NewReader(file.Bytes()), targetTensors, codec.NewVectorLayout(targetParameterCount, 30)))
-	}
+	runAtEachWidth(b, 30, func(b *testing.B, layout codec.Layout) {
+		for b.Loop() {
+			must(EncodeUpdate(bytes.NewReader(file.Bytes()), targetTensors, layout))
+		}
+	})
 }
 
 func BenchmarkMeasureUpdate(b *testing.B) {
-	layout := codec.NewVectorLayout(targetParameterCount, 1)
-	piece := must(layout.Encode(generateTargetValues()))[0]
-	for b.Loop() {
-		must(layout.MeasurePiece(0, piece))
-	}
+	runAtEachWidth(b, 1, func(b *testing.B, layout codec.Layout) {
+		piece := must(layout.Encode(generateTargetValues()))[0]
+		for b.Loop() {
+			must(layout.MeasurePiece(0, piece))
+		}
+	})
 }
 
 func BenchmarkOuterStep(b *testing.B) {
 	layout, values := codec.NewVectorLayout(targetParameterCount, 30), generateTargetValues()
-	results := aggregateUpdates(Rules{layout, 2, 4}, slices.Repeat([][][]byte{must(layout.Encode(values))}, 3))
+	results := aggregateUpdates(newEqualRules(layout, 2, 4), slices.Repeat([][][]byte{must(layout.Encode(values))}, 3))
 	state := newVectorState(values).Clone() // The copy has no untouched pages, whose faults only round 1 would pay.
 	for b.Loop() {
 		if err := state.Apply(results, defaultStep); err != nil {

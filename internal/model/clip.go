@@ -1,19 +1,30 @@
 package model
 
-import "github.com/jinhollow/jinhollow/internal/codec"
+import (
+	"math"
+	"slices"
 
-const (
-	// weightBits sets the unit of a weight, the clipped scale of a block:
-	// 2^(the bound's bit length - weightBits). A weight is at most 2^14.
-	weightBits   = 25
-	mantissaMask = 1<<codec.KeyMantissaBits - 1
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
 )
 
-// rootTable holds codec.LevelNorms in its low halves, and 2^weightBits divided by them in its high halves.
+const (
+	// coefficientBits sets the unit of a coefficient, the clipped scale of a block:
+	// 2^(the bound's bit length - coefficientBits). A coefficient is at most 2^14.
+	coefficientBits = 25
+	mantissaMask    = 1<<codec.KeyMantissaBits - 1
+	// A share is a lab's weight relative to the largest accepted one, in units of 2^-shareBits.
+	shareBits = 14
+)
+
+// The vector kernels multiply weights as int16.
+const _ = uint(math.MaxInt16 - genesis.MaxWeight)
+
+// rootTable holds codec.LevelNorms in its low halves, and 2^coefficientBits divided by them in its high halves.
 var rootTable = func() (table [len(codec.LevelNorms)]uint32) {
 	for index, root := range codec.LevelNorms {
 		if root != 0 {
-			table[index] = uint32(root) | (1<<weightBits/uint32(root))<<16
+			table[index] = uint32(root) | (1<<coefficientBits/uint32(root))<<16
 		}
 	}
 	return table
@@ -22,30 +33,57 @@ var rootTable = func() (table [len(codec.LevelNorms)]uint32) {
 // keyRow holds one key per block of a group.
 type keyRow = [codec.GroupBlocks]codec.NormKey
 
+// kernelInput is what the kernels need of all groups of a stripe. It is immutable.
+type kernelInput struct {
+	width codec.Width
+	// weights and shares are indexed by update. weights has paddingRows zeros beyond its length.
+	weights, shares []uint16
+	referenceRank   int
+	// No block is clipped below minBound.
+	minBound codec.NormKey
+	// The sums are divided by divisor, which is shareSum rounded up to whole shares. The gain corrects that rounding.
+	shareSum uint64
+	divisor  int
+}
+
+func newKernelInput(width codec.Width, weights []int, referenceRank int, minBound codec.NormKey) kernelInput {
+	input := kernelInput{
+		width: width, referenceRank: referenceRank, minBound: minBound,
+		weights: make([]uint16, len(weights), len(weights)+paddingRows), shares: make([]uint16, len(weights)),
+	}
+	maxWeight := slices.Max(weights)
+	for update, weight := range weights {
+		input.weights[update], input.shares[update] = uint16(weight), uint16((weight<<shareBits+maxWeight/2)/maxWeight)
+		input.shareSum += uint64(input.shares[update])
+	}
+	input.divisor = int((input.shareSum + 1<<shareBits - 1) >> shareBits)
+	return input
+}
+
 // groupKernel clips and sums one group over all updates.
 type groupKernel struct {
-	referenceRank int
-	minBound      codec.NormKey
+	*kernelInput
 
 	// One row per update and one column per block of the group.
-	keys     []keyRow
-	inverses [][codec.GroupBlocks]uint16 // high halves of rootTable
-	weights  [][codec.GroupBlocks]uint16
-	masses   [][codec.GroupBlocks]uint32 // sums of weights since reset
+	keys         []keyRow
+	inverses     [][codec.GroupBlocks]uint16 // high halves of rootTable
+	coefficients [][codec.GroupBlocks]uint16 // multiplied by the shares
+	masses       [][codec.GroupBlocks]uint32 // sums of the coefficients since reset, without the shares
 
 	boundKeys keyRow
-	// sums holds the sum over all updates of weight * level.
+	// sums holds the sum over all updates of coefficient * level.
 	sums [codec.GroupBlocks][codec.BlockSize]int32
 }
 
-// paddingRows is the spare capacity of keys and weights, for kernels that read up to 4 rows at a time.
+// paddingRows is the spare capacity of keys and coefficients, for kernels that read up to 4 rows at a time.
 const paddingRows = 3
 
-func (k *groupKernel) reset(updateCount, referenceRank int, minBound codec.NormKey) {
-	k.referenceRank, k.minBound = referenceRank, minBound
+func (k *groupKernel) reset(input *kernelInput) {
+	updateCount := len(input.weights)
+	k.kernelInput = input
 	k.keys = resizeSlice(k.keys, updateCount+paddingRows)[:updateCount]
 	k.inverses = resizeSlice(k.inverses, updateCount)
-	k.weights = resizeSlice(k.weights, updateCount+paddingRows)[:updateCount]
+	k.coefficients = resizeSlice(k.coefficients, updateCount+paddingRows)[:updateCount]
 	k.masses = resizeSlice(k.masses, updateCount)
 	clear(k.masses)
 }
@@ -54,12 +92,12 @@ func (k *groupKernel) reset(updateCount, referenceRank int, minBound codec.NormK
 func (k *groupKernel) sumGroupPortable(data []byte, stride int) {
 	maxKeys := k.computeKeys(data, stride)
 	k.setBounds(k.selectReferences(), maxKeys)
-	k.computeWeights(data, stride)
+	k.computeCoefficients(data, stride)
 	k.accumulateLevels(data, stride)
 }
 
 // setBounds sets the norm to which each block is clipped. k.minBound lets a block train that few labs
-// touch. A bound above the largest norm would clip nothing, and only make the weights coarser.
+// touch. A bound above the largest norm would clip nothing, and only make the coefficients coarser.
 func (k *groupKernel) setBounds(referenceKeys, maxKeys keyRow) {
 	for lane, reference := range referenceKeys {
 		k.boundKeys[lane] = min(max(reference, k.minBound), maxKeys[lane])
@@ -68,15 +106,15 @@ func (k *groupKernel) setBounds(referenceKeys, maxKeys keyRow) {
 
 // getExponent returns the binary logarithm of the unit of k.sums[lane], in multiples of codec.Unit.
 func (k *groupKernel) getExponent(lane int) int {
-	return int(k.boundKeys[lane]>>codec.KeyMantissaBits) - weightBits
+	return int(k.boundKeys[lane]>>codec.KeyMantissaBits) - coefficientBits
 }
 
 func (k *groupKernel) computeKeys(data []byte, stride int) (maxKeys keyRow) {
 	for update := range k.keys {
-		group := data[update*stride:][:codec.GroupBytes]
+		group := data[update*stride:]
 		keys, inverses := &k.keys[update], &k.inverses[update]
 		for lane := range codec.GroupBlocks {
-			block := codec.GetBlock(group, lane)
+			block := k.width.GetBlock(group, lane)
 			keys[lane], inverses[lane] = block.NormKey(), uint16(rootTable[block.LevelSquareSum()>>3&511]>>16)
 			maxKeys[lane] = max(maxKeys[lane], keys[lane])
 		}
@@ -84,25 +122,25 @@ func (k *groupKernel) computeKeys(data []byte, stride int) (maxKeys keyRow) {
 	return maxKeys
 }
 
-// selectReferences finds each column's key of k.referenceRank with two histograms:
+// selectReferences finds each column's key of k.referenceRank with two weighted histograms:
 // one of the keys' bit lengths, and one of the mantissas at that key's bit length.
 func (k *groupKernel) selectReferences() (references keyRow) {
-	var lengthCounts, mantissaCounts [codec.GroupBlocks][256]uint16
+	var lengthCounts, mantissaCounts [codec.GroupBlocks][256]uint32
 	for update := range k.keys {
 		for lane, key := range &k.keys[update] {
-			lengthCounts[lane][uint8(key>>codec.KeyMantissaBits)]++
+			lengthCounts[lane][uint8(key>>codec.KeyMantissaBits)] += uint32(k.weights[update])
 		}
 	}
-	var ranks [codec.GroupBlocks]uint16
+	var ranks [codec.GroupBlocks]uint32
 	for lane := range ranks {
-		var length uint16
-		length, ranks[lane] = findBucket(&lengthCounts[lane], uint16(k.referenceRank))
+		var length uint32
+		length, ranks[lane] = findBucket(&lengthCounts[lane], uint32(k.referenceRank))
 		references[lane] = codec.NormKey(length << codec.KeyMantissaBits)
 	}
 	for update := range k.keys {
 		for lane, key := range &k.keys[update] {
 			// Keys of any other bit length fall into buckets above 127.
-			mantissaCounts[lane][min(key-references[lane], 255)]++
+			mantissaCounts[lane][min(key-references[lane], 255)] += uint32(k.weights[update])
 		}
 	}
 	for lane, rank := range ranks {
@@ -113,14 +151,14 @@ func (k *groupKernel) selectReferences() (references keyRow) {
 }
 
 // findBucket returns the bucket that holds the element of a rank, and its rank in that bucket.
-func findBucket(counts *[256]uint16, rank uint16) (bucket, remainder uint16) {
+func findBucket(counts *[256]uint32, rank uint32) (bucket, remainder uint32) {
 	for ; rank >= counts[bucket]; bucket++ {
 		rank -= counts[bucket]
 	}
 	return bucket, rank
 }
 
-func (k *groupKernel) computeWeights(data []byte, stride int) {
+func (k *groupKernel) computeCoefficients(data []byte, stride int) {
 	// A bound is its key's mantissa, rounded up.
 	var bounds [codec.GroupBlocks]uint64
 	for lane, key := range k.boundKeys {
@@ -128,29 +166,30 @@ func (k *groupKernel) computeWeights(data []byte, stride int) {
 			bounds[lane] = uint64(key&mantissaMask) + 1<<codec.KeyMantissaBits + 1
 		}
 	}
-	for update := range k.weights {
-		codes, inverses, weights := (*[codec.GroupBlocks]byte)(data[update*stride:]), &k.inverses[update], &k.weights[update]
+	for update := range k.coefficients {
+		codes, inverses, coefficients := (*[codec.GroupBlocks]byte)(data[update*stride:]), &k.inverses[update], &k.coefficients[update]
 		for lane, key := range &k.boundKeys {
-			scale := codec.DecodeScale(codes[lane]) << weightBits >> (key >> codec.KeyMantissaBits & 63)
-			weights[lane] = uint16(min(scale, bounds[lane]*uint64(inverses[lane])>>8))
-			k.masses[update][lane] += uint32(weights[lane])
+			scale := codec.DecodeScale(codes[lane]) << coefficientBits >> (key >> codec.KeyMantissaBits & 63)
+			coefficient := uint32(min(scale, bounds[lane]*uint64(inverses[lane])>>8))
+			k.masses[update][lane] += coefficient
+			coefficients[lane] = uint16((coefficient*uint32(k.shares[update]) + 1<<(shareBits-1)) >> shareBits)
 		}
 	}
 }
 
 // accumulateLevels replaces the 64 multiplications per block by additions of
-// the weight to one bucket per byte of each plane. A bucket's total later goes
+// the coefficient to one bucket per byte of each plane. A bucket's total later goes
 // to each of the 8 positions whose bit is set in the bucket's index.
 func (k *groupKernel) accumulateLevels(data []byte, stride int) {
 	for lane := range k.sums {
 		var buckets [codec.BlockSize / 8][256]uint32
-		var totalWeight uint32
-		for update := range k.weights {
-			block, weight := codec.GetBlock(data[update*stride:], lane), uint32(k.weights[update][lane])
-			totalWeight += weight
-			addToBuckets(&buckets, block.Plane0, weight)
-			addToBuckets(&buckets, block.Plane1, 2*weight)
-			addToBuckets(&buckets, block.Plane2, 4*weight)
+		var totalCoefficient uint32
+		for update := range k.coefficients {
+			block, coefficient := k.width.GetBlock(data[update*stride:], lane), uint32(k.coefficients[update][lane])
+			totalCoefficient += coefficient
+			addToBuckets(&buckets, block.Plane0, coefficient)
+			addToBuckets(&buckets, block.Plane1, 2*coefficient)
+			addToBuckets(&buckets, block.Plane2, 4*coefficient)
 		}
 		for byteIndex := range buckets {
 			for bit := 7; bit >= 0; bit-- {
@@ -160,19 +199,19 @@ func (k *groupKernel) accumulateLevels(data []byte, stride int) {
 					codeSum += value
 					low[index] += value
 				}
-				k.sums[lane][8*byteIndex+bit] = int32(2*codeSum - 7*totalWeight)
+				k.sums[lane][8*byteIndex+bit] = int32(2*codeSum - 7*totalCoefficient)
 			}
 		}
 	}
 }
 
-func addToBuckets(buckets *[codec.BlockSize / 8][256]uint32, plane uint64, weight uint32) {
-	buckets[0][byte(plane)] += weight
-	buckets[1][byte(plane>>8)] += weight
-	buckets[2][byte(plane>>16)] += weight
-	buckets[3][byte(plane>>24)] += weight
-	buckets[4][byte(plane>>32)] += weight
-	buckets[5][byte(plane>>40)] += weight
-	buckets[6][byte(plane>>48)] += weight
-	buckets[7][byte(plane>>56)] += weight
+func addToBuckets(buckets *[codec.BlockSize / 8][256]uint32, plane uint64, coefficient uint32) {
+	buckets[0][byte(plane)] += coefficient
+	buckets[1][byte(plane>>8)] += coefficient
+	buckets[2][byte(plane>>16)] += coefficient
+	buckets[3][byte(plane>>24)] += coefficient
+	buckets[4][byte(plane>>32)] += coefficient
+	buckets[5][byte(plane>>40)] += coefficient
+	buckets[6][byte(plane>>48)] += coefficient
+	buckets[7][byte(plane>>56)] += coefficient
 }

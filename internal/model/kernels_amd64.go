@@ -3,8 +3,6 @@
 package model
 
 import (
-	"math"
-
 	"golang.org/x/sys/cpu"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
@@ -16,25 +14,21 @@ func (k *groupKernel) sumGroup(data []byte, stride int) {
 		return
 	}
 	count := len(k.keys)
-	groups := &data[:(count-1)*stride+codec.GroupBytes][0]
-	// The kernels read several rows at a time. Padding keys sort last, and padding weights are 0.
-	for row := count; row < count+paddingRows; row++ {
-		const last = math.MaxInt16
-		k.keys[:row+1][row] = keyRow{last, last, last, last, last, last, last, last}
-		k.weights[:row+1][row] = [codec.GroupBlocks]uint16{}
-	}
-	var totalWeights [codec.GroupBlocks]uint32
+	groups := &data[:(count-1)*stride+k.width.GroupBytes()][0]
+	// The kernels read several rows at a time. The weights and coefficients of padding rows are 0.
+	clear(k.coefficients[count : count+paddingRows])
+	var totalCoefficients [codec.GroupBlocks]uint32
 	var referenceKeys, maxKeys keyRow
-	computeKeysAVX2(groups, stride, count, &rootTable, &k.keys[0], &k.inverses[0], &maxKeys)
-	selectReferencesAVX2(&k.keys[0], (count+3)/4, k.referenceRank, &referenceKeys)
+	computeKeysAVX2(groups, stride, count, k.width, &rootTable, &k.keys[0], &k.inverses[0], &maxKeys)
+	selectReferencesAVX2(&k.keys[0], &k.weights[0], (count+3)/4, k.referenceRank, &referenceKeys)
 	k.setBounds(referenceKeys, maxKeys)
-	computeWeightsAVX2(groups, stride, count, &k.boundKeys, &k.inverses[0], &k.weights[0], &totalWeights, &k.masses[0])
+	computeCoefficientsAVX2(groups, stride, count, &k.boundKeys, &k.inverses[0], &k.coefficients[0], &totalCoefficients, &k.masses[0], &k.shares[0])
 	for firstLane := 0; firstLane < codec.GroupBlocks; firstLane += 4 {
 		for firstBit := range 4 {
 			var codeSums [2][4][8]uint32
-			accumulateCodesAVX2(&data[codec.GroupBlocks+8*firstLane], stride, count, &k.weights[0][firstLane], firstBit, &codeSums)
+			accumulateCodesAVX2(&data[codec.GroupBlocks+8*firstLane], stride, count, &k.coefficients[0][firstLane], firstBit, &codeSums, k.width)
 			for block := range 4 {
-				sums, offset := &k.sums[firstLane+block], 7*totalWeights[firstLane+block]
+				sums, offset := &k.sums[firstLane+block], uint32(k.width.MaxLevel())*totalCoefficients[firstLane+block]
 				for nibble := range 4 {
 					words, index := (*[4]uint32)(codeSums[block%2][nibble][block/2*4:]), (4*nibble+firstBit)&15
 					sums[index], sums[index+16] = int32(2*words[0]-offset), int32(2*words[1]-offset)
@@ -78,22 +72,24 @@ func quantizeSumsAVX2(levels *[levelBytes]byte, sums *[codec.BlockSize]int32, li
 // the same names. count and quadCount, the number of 4-row sets, are positive.
 
 //go:noescape
-func computeKeysAVX2(groups *byte, stride, count int, table *[512]uint32, keys *keyRow, inverses *[codec.GroupBlocks]uint16,
+func computeKeysAVX2(groups *byte, stride, count int, width codec.Width, table *[512]uint32, keys *keyRow, inverses *[codec.GroupBlocks]uint16,
 	maxKeys *keyRow)
 
+// selectReferencesAVX2 overwrites keys.
+//
 //go:noescape
-func selectReferencesAVX2(keys *keyRow, quadCount, rank int, references *keyRow)
+func selectReferencesAVX2(keys *keyRow, weights *uint16, quadCount, rank int, references *keyRow)
 
 //go:noescape
-func computeWeightsAVX2(groups *byte, stride, count int, bounds *keyRow, inverses, weights *[codec.GroupBlocks]uint16,
-	totals, masses *[codec.GroupBlocks]uint32)
+func computeCoefficientsAVX2(groups *byte, stride, count int, bounds *keyRow, inverses, coefficients *[codec.GroupBlocks]uint16,
+	totals, masses *[codec.GroupBlocks]uint32, shares *uint16)
 
-// accumulateCodesAVX2 sums weight * code over all updates, two per multiplication,
+// accumulateCodesAVX2 sums coefficient * code over all updates, two per multiplication,
 // for every fourth position of 4 blocks. The sum of position
 // 16*word + 4*nibble + firstBit goes to sums[block%2][nibble][block/2*4+word].
 //
 //go:noescape
-func accumulateCodesAVX2(plane0 *byte, stride, count int, weights *uint16, firstBit int, sums *[2][4][8]uint32)
+func accumulateCodesAVX2(plane0 *byte, stride, count int, coefficients *uint16, firstBit int, sums *[2][4][8]uint32, width codec.Width)
 
 //go:noescape
 func stepBlockAVX2(weights, momenta *[blockBytes]byte, levels *[levelBytes]byte, unit, rate, decay, minMomentum float32)

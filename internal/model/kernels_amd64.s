@@ -9,16 +9,18 @@
 	VPACKUSDW    X5, xName, X5; \
 	VMOVDQU      X5, address
 
-// func computeKeysAVX2(groups *byte, stride, count int, table *[512]uint32, keys *keyRow, inverses *[8]uint16, maxKeys *keyRow)
-TEXT ·computeKeysAVX2(SB), NOSPLIT, $0-56
+// func computeKeysAVX2(groups *byte, stride, count int, width Width, table *[512]uint32, keys *keyRow, inverses *[8]uint16, maxKeys *keyRow)
+TEXT ·computeKeysAVX2(SB), NOSPLIT, $0-64
 	MOVQ groups+0(FP), SI
 	MOVQ stride+8(FP), DX
 	MOVQ count+16(FP), CX
-	MOVQ table+24(FP), BX
-	MOVQ keys+32(FP), DI
-	MOVQ inverses+40(FP), R8
+	MOVQ width+24(FP), R10
+	MOVQ table+32(FP), BX
+	MOVQ keys+40(FP), DI
+	MOVQ inverses+48(FP), R8
 	LEAQ (DX)(DX*2), R9
 	LOAD_GROUP_CONSTANTS
+	LOAD_MAX_SQUARE_SUM(R10)
 	BROADCAST(126, X6, Y6)
 	VPXOR Y7, Y7, Y7
 
@@ -28,7 +30,7 @@ loop:
 	PREFETCHT0 64(SI)(R9*4)
 	PREFETCHT0 128(SI)(R9*4)
 	PREFETCHT0 199(SI)(R9*4)
-	LEVEL_SQUARE_SUMS(SI)
+	LEVEL_SQUARE_SUMS(SI, R10)
 	VPCMPEQD   Y3, Y3, Y3
 	VPXOR      Y4, Y4, Y4
 	VPGATHERDD Y3, (BX)(Y0*4), Y4
@@ -53,19 +55,34 @@ loop:
 	DECQ      CX
 	JNZ       loop
 
-	MOVQ maxKeys+48(FP), DI
+	MOVQ maxKeys+56(FP), DI
 	STORE_WORDS(X7, Y7, (DI))
 	VZEROUPPER
 	RET
 
 // The key is built from its top bit down, for all 8 columns at once: a bit
-// stays set if at most rank keys are below the candidate.
+// stays set if the keys below the candidate weigh at most rank.
 //
-// func selectReferencesAVX2(keys *keyRow, quadCount, rank int, references *keyRow)
-TEXT ·selectReferencesAVX2(SB), NOSPLIT, $0-32
-	MOVQ         rank+16(FP), AX
+// func selectReferencesAVX2(keys *keyRow, weights *uint16, quadCount, rank int, references *keyRow)
+TEXT ·selectReferencesAVX2(SB), NOSPLIT, $0-40
+	MOVQ keys+0(FP), SI
+	MOVQ quadCount+16(FP), CX
+	ADDQ CX, CX
+
+interleaveRows:
+	// Each 32-bit lane gets one column's keys of two rows.
+	VPMOVZXWD (SI), Y0
+	VPMOVZXWD 16(SI), Y1
+	VPSLLD    $16, Y1, Y1
+	VPOR      Y1, Y0, Y0
+	VMOVDQU   Y0, (SI)
+	ADDQ      $32, SI
+	DECQ      CX
+	JNZ       interleaveRows
+
+	MOVQ         rank+24(FP), AX
 	VMOVD        AX, X8
-	VPBROADCASTW X8, Y8
+	VPBROADCASTD X8, Y8
 	BROADCAST(1<<28|1<<12, X9, Y9)
 	VPXOR        Y0, Y0, Y0
 
@@ -74,40 +91,46 @@ nextBit:
 	VPXOR Y2, Y2, Y2
 	VPXOR Y3, Y3, Y3
 	MOVQ  keys+0(FP), SI
-	MOVQ  quadCount+8(FP), CX
+	MOVQ  weights+8(FP), BX
+	MOVQ  quadCount+16(FP), CX
 
 nextQuad:
-	VPCMPGTW (SI), Y1, Y4
-	VPCMPGTW 32(SI), Y1, Y5
-	VPSUBW   Y4, Y2, Y2
-	VPSUBW   Y5, Y3, Y3
-	ADDQ     $64, SI
-	DECQ     CX
-	JNZ      nextQuad
+	VPCMPGTW     (SI), Y1, Y4
+	VPCMPGTW     32(SI), Y1, Y5
+	VPBROADCASTD (BX), Y6
+	VPBROADCASTD 4(BX), Y7
+	VPMADDWD     Y6, Y4, Y4
+	VPMADDWD     Y7, Y5, Y5
+	VPSUBD       Y4, Y2, Y2
+	VPSUBD       Y5, Y3, Y3
+	ADDQ         $64, SI
+	ADDQ         $8, BX
+	DECQ         CX
+	JNZ          nextQuad
 
-	VPADDW     Y3, Y2, Y2
-	VPERM2I128 $1, Y2, Y2, Y3
-	VPADDW     Y3, Y2, Y2
-	VPCMPGTW   Y8, Y2, Y2
-	VPBLENDVB  Y2, Y0, Y1, Y0
-	VPSRLW     $1, Y9, Y9
-	VPTEST     Y9, Y9
-	JNZ        nextBit
+	VPADDD    Y3, Y2, Y2
+	VPCMPGTD  Y8, Y2, Y2
+	VPBLENDVB Y2, Y0, Y1, Y0
+	VPSRLW    $1, Y9, Y9
+	VPTEST    Y9, Y9
+	JNZ       nextBit
 
-	MOVQ    references+24(FP), DI
-	VMOVDQU X0, (DI)
+	MOVQ   references+32(FP), DI
+	VPSRLD $16, Y0, Y0
+	STORE_WORDS(X0, Y0, (DI))
 	VZEROUPPER
 	RET
 
-// func computeWeightsAVX2(groups *byte, stride, count int, bounds *keyRow, inverses, weights *[8]uint16, totals, masses *[8]uint32)
-TEXT ·computeWeightsAVX2(SB), NOSPLIT, $0-64
+// func computeCoefficientsAVX2(groups *byte, stride, count int, bounds *keyRow, inverses, coefficients *[8]uint16, totals, masses *[8]uint32, shares *uint16)
+TEXT ·computeCoefficientsAVX2(SB), NOSPLIT, $0-72
 	MOVQ      groups+0(FP), SI
 	MOVQ      stride+8(FP), DX
 	MOVQ      count+16(FP), CX
 	MOVQ      bounds+24(FP), BX
 	MOVQ      inverses+32(FP), R8
-	MOVQ      weights+40(FP), DI
+	MOVQ      coefficients+40(FP), DI
 	MOVQ      masses+56(FP), R9
+	MOVQ      shares+64(FP), R10
 	LOAD_GROUP_CONSTANTS
 	VPMOVZXWD (BX), Y8
 	BROADCAST(127, X0, Y0)
@@ -118,11 +141,12 @@ TEXT ·computeWeightsAVX2(SB), NOSPLIT, $0-64
 	VPSRLD    $7, Y8, Y8
 	BROADCAST(25-16, X0, Y0)
 	VPSUBD    Y0, Y8, Y8
+	BROADCAST(1<<13, X6, Y6)
 	VPXOR     Y7, Y7, Y7
 
 loop:
-	// The unclipped weight is (mantissa << 16) >> (length - 9 - exponent). A
-	// negative count becomes 0, which gives a value above every clipped weight.
+	// The unclipped coefficient is (mantissa << 16) >> (length - 9 - exponent). A
+	// negative count becomes 0, which gives a value above every clipped coefficient.
 	DECODE_SCALES(SI)
 	VPSLLD    $16, Y2, Y2
 	VPSUBD    Y1, Y8, Y1
@@ -132,10 +156,17 @@ loop:
 	VPMADDWD  Y9, Y3, Y3
 	VPSRLD    $8, Y3, Y3
 	VPMINUD   Y3, Y2, Y2
+	VPADDD    (R9), Y2, Y3
+	VMOVDQU   Y3, (R9)
+
+	// The high words of Y2 are 0, so each lane has one product.
+	VPBROADCASTW (R10), Y3
+	VPMADDWD  Y3, Y2, Y2
+	VPADDD    Y6, Y2, Y2
+	VPSRLD    $14, Y2, Y2
 	VPADDD    Y2, Y7, Y7
 	STORE_WORDS(X2, Y2, (DI))
-	VPADDD    (R9), Y2, Y2
-	VMOVDQU   Y2, (R9)
+	ADDQ      $2, R10
 	ADDQ      $32, R9
 	ADDQ      DX, SI
 	ADDQ      $16, R8
@@ -148,31 +179,24 @@ loop:
 	VZEROUPPER
 	RET
 
-// weightShuffles spreads the weight pairs of blocks 0 and 2, and of blocks 1 and 3, over the halves of a vector.
-DATA weightShuffles<>+0(SB)/8, $0x0302010003020100
-DATA weightShuffles<>+8(SB)/8, $0x0302010003020100
-DATA weightShuffles<>+16(SB)/8, $0x0b0a09080b0a0908
-DATA weightShuffles<>+24(SB)/8, $0x0b0a09080b0a0908
-DATA weightShuffles<>+32(SB)/8, $0x0706050407060504
-DATA weightShuffles<>+40(SB)/8, $0x0706050407060504
-DATA weightShuffles<>+48(SB)/8, $0x0f0e0d0c0f0e0d0c
-DATA weightShuffles<>+56(SB)/8, $0x0f0e0d0c0f0e0d0c
-GLOBL weightShuffles<>(SB), RODATA|NOPTR, $64
+// coefficientShuffles spreads the coefficient pairs of blocks 0 and 2, and of blocks 1 and 3, over the halves of a vector.
+DATA coefficientShuffles<>+0(SB)/8, $0x0302010003020100
+DATA coefficientShuffles<>+8(SB)/8, $0x0302010003020100
+DATA coefficientShuffles<>+16(SB)/8, $0x0b0a09080b0a0908
+DATA coefficientShuffles<>+24(SB)/8, $0x0b0a09080b0a0908
+DATA coefficientShuffles<>+32(SB)/8, $0x0706050407060504
+DATA coefficientShuffles<>+40(SB)/8, $0x0706050407060504
+DATA coefficientShuffles<>+48(SB)/8, $0x0f0e0d0c0f0e0d0c
+DATA coefficientShuffles<>+56(SB)/8, $0x0f0e0d0c0f0e0d0c
+GLOBL coefficientShuffles<>(SB), RODATA|NOPTR, $64
 
 #define LOAD_BITS(address, result) VMOVDQU address, result; VPSRLVD Y14, result, result; VPAND Y15, result, result
 
-// LOAD_CODES leaves every fourth 3-bit code of 4 blocks in the nibbles of result. It clobbers Y13.
-#define LOAD_CODES(plane0, result) \
-	LOAD_BITS(128(plane0), result); \
-	LOAD_BITS(64(plane0), Y13);     \
-	VPADDD result, result, result;  \
-	VPADDD Y13, result, result;     \
-	LOAD_BITS((plane0), Y13);       \
-	VPADDD result, result, result;  \
-	VPADDD Y13, result, result
+// ADD_PLANE adds bit number plane of the codes to result. It clobbers Y13, and keeps the flags.
+#define ADD_PLANE(plane, plane0, result) LOAD_BITS((64*plane)(plane0), Y13); VPSLLD $plane, Y13, Y13; VPOR Y13, result, result
 
-// ADD_NIBBLES adds weight * (word >> 4q) of both updates to sumQ. Y10 holds the
-// updates' interleaved words and Y12 their interleaved weights. The higher
+// ADD_NIBBLES adds coefficient * (word >> 4q) of both updates to sumQ. Y10 holds the
+// updates' interleaved words and Y12 their interleaved coefficients. The higher
 // nibbles are not masked: STORE_NIBBLES subtracts them, modulo 2^32.
 #define ADD_NIBBLES(shuffleOffset, sum0, sum1, sum2, sum3) \
 	VPSHUFB  shuffleOffset(R10), Y12, Y11; \
@@ -196,14 +220,15 @@ GLOBL weightShuffles<>(SB), RODATA|NOPTR, $64
 	STORE_NIBBLE(sum2, sum3, offset+64); \
 	VMOVDQU sum3, (offset+96)(DI)
 
-// func accumulateCodesAVX2(plane0 *byte, stride, count int, weights *uint16, firstBit int, sums *[2][4][8]uint32)
-TEXT ·accumulateCodesAVX2(SB), NOSPLIT, $0-48
+// func accumulateCodesAVX2(plane0 *byte, stride, count int, coefficients *uint16, firstBit int, sums *[2][4][8]uint32, width Width)
+TEXT ·accumulateCodesAVX2(SB), NOSPLIT, $0-56
 	MOVQ         plane0+0(FP), SI
 	MOVQ         stride+8(FP), DX
 	MOVQ         count+16(FP), CX
-	MOVQ         weights+24(FP), BX
+	MOVQ         coefficients+24(FP), BX
 	MOVQ         sums+40(FP), DI
-	LEAQ         weightShuffles<>(SB), R10
+	MOVQ         width+48(FP), R9
+	LEAQ         coefficientShuffles<>(SB), R10
 	VZEROALL
 	MOVQ         firstBit+32(FP), AX
 	VMOVD        AX, X14
@@ -211,12 +236,22 @@ TEXT ·accumulateCodesAVX2(SB), NOSPLIT, $0-48
 	BROADCAST(0x11111111, X15, Y15)
 
 loop:
-	// An odd last update is paired with itself, under the padding row's weight 0.
+	// An odd last update is paired with itself, under the padding row's coefficient 0.
 	LEAQ         (SI)(DX*1), R8
 	CMPQ         CX, $1
 	CMOVQEQ      SI, R8
-	LOAD_CODES(SI, Y8)
-	LOAD_CODES(R8, Y9)
+	LOAD_BITS((SI), Y8)
+	LOAD_BITS((R8), Y9)
+	CMPQ         R9, $2
+	JLT          multiply
+	ADD_PLANE(1, SI, Y8)
+	ADD_PLANE(1, R8, Y9)
+	JEQ          multiply
+	ADD_PLANE(2, SI, Y8)
+	ADD_PLANE(2, R8, Y9)
+
+multiply:
+	// Y8 and Y9 hold every fourth code of 4 blocks in their nibbles.
 	VPBROADCASTQ (BX), Y12
 	VPBROADCASTQ 16(BX), Y13
 	VPUNPCKLWD   Y13, Y12, Y12

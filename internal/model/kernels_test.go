@@ -6,7 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
 func TestSumGroupMatchesPortable(t *testing.T) {
@@ -15,14 +17,17 @@ func TestSumGroupMatchesPortable(t *testing.T) {
 	for range 3000 {
 		updateCount, lowCode := 1+random.IntN(1<<random.IntN(10)), max(0, random.IntN(300)-44)
 		highCode := min(255, lowCode+random.IntN(1<<random.IntN(9)))
+		layout.Width = codec.Width(1 + random.IntN(3))
 		var data []byte
+		var weights []int
 		for range updateCount {
 			data = append(data, generateRawUpdate(random, layout, lowCode, highCode)[0]...)
+			weights = append(weights, max(1, random.IntN(genesis.MaxWeight+1)>>random.IntN(12)))
 		}
-		rank, minBound := random.IntN(updateCount), codec.ReadTrailer(data).TypicalNorm
-		actual.reset(updateCount, rank, minBound)
+		input := newKernelInput(layout.Width, weights, random.IntN(weighted.Sum(weights)), layout.ReadTrailer(data).TypicalNorm)
+		actual.reset(&input)
 		actual.sumGroup(data, layout.PieceSize(0))
-		expected.reset(updateCount, rank, minBound)
+		expected.reset(&input)
 		expected.sumGroupPortable(data, layout.PieceSize(0))
 		if actual.boundKeys != expected.boundKeys || actual.sums != expected.sums || !slices.Equal(actual.masses, expected.masses) {
 			t.Fatalf("%d updates with codes %d to %d: kernels differ; bounds are %v and %v",

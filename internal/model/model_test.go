@@ -17,7 +17,13 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/reference"
 )
 
-var defaultStep = Step{ProtocolVersion: 2, Rate: 0.7, Momentum: 0.9, MemberCount: 4}
+var defaultStep = Step{ProtocolVersion: 2, Rate: 0.7, Momentum: 0.9, Roster: newEqualRoster(4)}
+
+func newEqualRoster(memberCount int) Roster { return slices.Repeat(Roster{1}, memberCount) }
+
+func newEqualRules(layout codec.Layout, version, memberCount int) Rules {
+	return Rules{Layout: layout, ProtocolVersion: version, Roster: newEqualRoster(memberCount)}
+}
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -45,16 +51,19 @@ func generateRawUpdate(random *rand.Rand, layout codec.Layout, lowCode, highCode
 	cursor := layout.NewBlockCursor()
 	for stripe := range layout.StripeCount {
 		piece := make([]byte, layout.PieceSize(stripe))
+		for index := range piece[layout.LocateExtension(stripe, 0):] {
+			piece[len(piece)-1-index] = byte(generatePlane())
+		}
 		var block codec.Block
 		for index := range layout.BlockCount(stripe) {
 			block = codec.Block{Plane0: generatePlane(), Plane1: generatePlane(), Plane2: generatePlane()}
 			if cursor.GetSpan(layout.GlobalBlock(stripe, index)).Kind == genesis.Trained {
 				block.ScaleCode = uint8(lowCode + random.IntN(highCode-lowCode+1))
 			}
-			codec.SetBlock(piece, index, block)
+			layout.SetBlock(piece, index, block)
 		}
 		typicalNorms := []codec.NormKey{0, block.NormKey(), block.NormKey() / 2, codec.NormKey(random.Uint32()) >> random.IntN(6)}
-		codec.WriteTrailer(piece, typicalNorms[random.IntN(len(typicalNorms))])
+		layout.WriteTrailer(stripe, piece, codec.Trailer{StepCount: random.Uint32(), TypicalNorm: typicalNorms[random.IntN(len(typicalNorms))]})
 		pieces = append(pieces, piece)
 	}
 	return pieces
@@ -72,15 +81,32 @@ func newVectorState(weights []float32) *State {
 	return must(NewState(2, []genesis.Tensor{{Shape: []int{len(weights)}}}, weights))
 }
 
+// aggregateUpdates takes updates by participant. Those of absent labs are nil.
 func aggregateUpdates(rules Rules, updates [][][]byte) (results [][]byte) {
 	for stripe := range rules.Layout.StripeCount {
-		var pieces []io.ReaderAt
-		for _, update := range updates {
-			pieces = append(pieces, bytes.NewReader(update[stripe]))
+		var pieces []Piece
+		for participant, update := range updates {
+			if update != nil {
+				pieces = append(pieces, Piece{genesis.Participant(participant), bytes.NewReader(update[stripe])})
+			}
 		}
+		rand.New(rand.NewPCG(uint64(stripe), 0)).Shuffle(len(pieces), func(i, j int) { pieces[i], pieces[j] = pieces[j], pieces[i] })
 		results = append(results, must(rules.AggregateStripe(stripe, pieces)))
 	}
 	return results
+}
+
+func newReferenceRound(rules Rules, step Step, updates [][][]byte) reference.Round {
+	round := reference.Round{StripeCount: rules.Layout.StripeCount, Weights: rules.Roster, Settings: genesis.Settings{
+		ProtocolVersion: rules.ProtocolVersion, UpdateBits: int(rules.Layout.Width), ScaledStep: rules.ScaledStep,
+		OuterRate: step.Rate, OuterMomentum: step.Momentum,
+	}}
+	for participant, pieces := range updates {
+		if pieces != nil {
+			round.Updates = append(round.Updates, reference.Update{Participant: participant, Pieces: pieces})
+		}
+	}
+	return round
 }
 
 func applyVectors(t *testing.T, state *State, step Step, vectors ...[]float32) {
@@ -89,7 +115,7 @@ func applyVectors(t *testing.T, state *State, step Step, vectors ...[]float32) {
 	for _, vector := range vectors {
 		updates = append(updates, must(state.layout.Encode(vector)))
 	}
-	if err := state.Apply(aggregateUpdates(Rules{state.layout, step.ProtocolVersion, step.MemberCount}, updates), step); err != nil {
+	if err := state.Apply(aggregateUpdates(Rules{Layout: state.layout, ProtocolVersion: step.ProtocolVersion, Roster: step.Roster}, updates), step); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -115,16 +141,22 @@ func TestMatchesReference(t *testing.T) {
 			}
 			lowCode := []int{0, 255, random.IntN(256), random.IntN(256)}[random.IntN(4)]
 			highCode := min(255, lowCode+[]int{0, 2, 20, 255}[random.IntN(4)])
-			updates := make([][][]byte, random.IntN([]int{5, 12, 70}[random.IntN(3)]))
-			for index := range updates {
-				updates[index] = generateRawUpdate(random, layout, lowCode, highCode)
+			rules := newEqualRules(layout, min(2+round, 3), 4+random.IntN([]int{3, 12, 90}[random.IntN(3)]))
+			if rules.ProtocolVersion == 3 {
+				rules.Layout.Width, rules.Layout.HasStepCount, rules.ScaledStep = codec.Width(1+random.IntN(3)), true, random.IntN(2) == 0
+				maxWeight := []int{1, 3, 20, genesis.MaxWeight}[random.IntN(4)]
+				for participant := range rules.Roster[1:] {
+					rules.Roster[participant] = random.IntN(maxWeight+1) >> random.IntN(2)
+				}
 			}
-			step := Step{ProtocolVersion: 2, Rate: 2 * random.Float64(), Momentum: 0.99 * random.Float64()}
-			step.MemberCount = max(4, len(updates)+random.IntN(len(updates)+3))
-			results := aggregateUpdates(Rules{layout, 2, step.MemberCount}, updates)
-			expectedResults := expected.Apply(reference.Round{
-				Updates: updates, StripeCount: layout.StripeCount, MemberCount: step.MemberCount, Rate: step.Rate, Momentum: step.Momentum,
-			})
+			updates, absentShare := make([][][]byte, len(rules.Roster)), 0.8*random.Float64()
+			for participant, weight := range rules.Roster {
+				if weight > 0 && random.Float64() > absentShare {
+					updates[participant] = generateRawUpdate(random, rules.Layout, lowCode, highCode)
+				}
+			}
+			step := Step{ProtocolVersion: rules.ProtocolVersion, Rate: 2 * random.Float64(), Momentum: 0.99 * random.Float64(), Roster: rules.Roster}
+			results, expectedResults := aggregateUpdates(rules, updates), expected.Apply(newReferenceRound(rules, step, updates))
 			if !slices.EqualFunc(results, expectedResults, bytes.Equal) {
 				t.Fatalf("seed %d, round %d: results differ from the reference", seed, round)
 			}
@@ -137,17 +169,19 @@ func TestMatchesReference(t *testing.T) {
 
 func TestSumsDoNotOverflowAtMaxUpdateCount(t *testing.T) {
 	tensors := []genesis.Tensor{{Shape: []int{8 * codec.BlockSize}}}
-	rules := Rules{codec.NewLayout(tensors, 1), 2, MaxUpdateCount}
+	rules := newEqualRules(codec.NewLayout(tensors, 1), 2, MaxUpdateCount)
 	piece := make([]byte, rules.Layout.PieceSize(0))
 	for lane, code := range []uint8{1, 7, 15, 119, 127, 248, 254, 255} {
-		// One level is 7 and the others are 1, which maximizes weight * level.
-		codec.SetBlock(piece, lane, codec.Block{ScaleCode: code, Plane0: 1, Plane1: 1, Plane2: math.MaxUint64})
+		// One level is 7 and the others are 1, which maximizes coefficient * level.
+		rules.Layout.SetBlock(piece, lane, codec.Block{ScaleCode: code, Plane0: 1, Plane1: 1, Plane2: math.MaxUint64})
 	}
-	round := reference.Round{Updates: slices.Repeat([][][]byte{{piece}}, MaxUpdateCount), StripeCount: 1, MemberCount: MaxUpdateCount}
-	if !bytes.Equal(aggregateUpdates(rules, round.Updates)[0], reference.New(tensors, make([]float32, 512)).Apply(round)[0]) {
+	rules.Roster = slices.Repeat(Roster{genesis.MaxWeight}, MaxUpdateCount)
+	updates := slices.Repeat([][][]byte{{piece}}, MaxUpdateCount)
+	round := newReferenceRound(rules, Step{}, updates)
+	if !bytes.Equal(aggregateUpdates(rules, updates)[0], reference.New(tensors, make([]float32, 512)).Apply(round)[0]) {
 		t.Error("result differs from the reference")
 	}
-	if _, err := rules.AggregateStripe(0, make([]io.ReaderAt, MaxUpdateCount+1)); err == nil {
+	if _, err := rules.AggregateStripe(0, make([]Piece, MaxUpdateCount+1)); err == nil {
 		t.Error("expected an error above MaxUpdateCount")
 	}
 }
@@ -160,7 +194,7 @@ func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
 	tensors := []genesis.Tensor{
 		{Shape: []int{100}, Kind: genesis.Averaged}, {Shape: []int{9}, Kind: genesis.Frozen}, {Shape: []int{300_001}},
 	}
-	layout, step := codec.NewLayout(tensors, 3), Step{ProtocolVersion: 2, Rate: 0.7, Momentum: 0.9, MemberCount: 7}
+	layout, step := codec.NewLayout(tensors, 3), Step{ProtocolVersion: 2, Rate: 0.7, Momentum: 0.9, Roster: newEqualRoster(7)}
 	for _, threadCount := range []int{1, 2, 7} {
 		runtime.GOMAXPROCS(threadCount)
 		random := rand.New(rand.NewPCG(1, 2))
@@ -171,10 +205,10 @@ func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
 			for index := range 6 {
 				updates = append(updates, must(layout.Encode(generateValues(random, layout.ParameterCount(), float32(index)/1024))))
 			}
-			expected.Apply(reference.Round{Updates: updates, StripeCount: 3, MemberCount: 7, Rate: 0.7, Momentum: 0.9})
+			expected.Apply(newReferenceRound(newEqualRules(layout, 2, 7), step, updates))
 			shuffler := rand.New(rand.NewPCG(uint64(threadCount), 0))
 			shuffler.Shuffle(len(updates), func(i, j int) { updates[i], updates[j] = updates[j], updates[i] })
-			if err := state.Apply(aggregateUpdates(Rules{layout, 2, 7}, updates), step); err != nil {
+			if err := state.Apply(aggregateUpdates(newEqualRules(layout, 2, 7), updates), step); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -218,7 +252,7 @@ func TestMomentumDecaysToZero(t *testing.T) {
 }
 
 func TestInvalidResultsLeaveStateUnchanged(t *testing.T) {
-	random, rules := rand.New(rand.NewPCG(9, 10)), Rules{codec.NewVectorLayout(500, 2), 2, 4}
+	random, rules := rand.New(rand.NewPCG(9, 10)), newEqualRules(codec.NewVectorLayout(500, 2), 2, 4)
 	state, update := newVectorState(generateValues(random, 500, 1)), generateRawUpdate(random, rules.Layout, 100, 120)
 	updates := slices.Repeat([][][]byte{update}, 4)
 	three, four := aggregateUpdates(rules, updates[:3]), aggregateUpdates(rules, updates)
@@ -236,7 +270,7 @@ func TestInvalidResultsLeaveStateUnchanged(t *testing.T) {
 	if !bytes.Equal(state.Checkpoint(), before.Checkpoint()) {
 		t.Error("a refused Apply changed the state")
 	}
-	if _, err := rules.AggregateStripe(0, slices.Repeat([]io.ReaderAt{bytes.NewReader(update[0][:100])}, 3)); !errors.Is(err, io.EOF) {
+	if _, err := rules.AggregateStripe(0, slices.Repeat([]Piece{{0, bytes.NewReader(update[0][:100])}}, 3)); !errors.Is(err, io.EOF) {
 		t.Errorf("error for a short piece is %v, expected io.EOF", err)
 	}
 }
@@ -271,10 +305,10 @@ func FuzzCheckpointAndResult(f *testing.F) {
 	tensors := []genesis.Tensor{{Shape: []int{70}}, {Shape: []int{8}, Kind: genesis.Averaged}}
 	layout, initial := codec.NewLayout(tensors, 1), must(NewState(2, tensors, make([]float32, 78)))
 	update := generateRawUpdate(rand.New(rand.NewPCG(13, 14)), layout, 0, 255)
-	f.Add(initial.Checkpoint(), aggregateUpdates(Rules{layout, 2, 4}, slices.Repeat([][][]byte{update}, 3))[0], 2)
-	f.Add(must(NewState(1, tensors, make([]float32, 78))).Checkpoint(), aggregateUpdates(Rules{layout, 1, 4}, nil)[0], 1)
+	f.Add(initial.Checkpoint(), aggregateUpdates(newEqualRules(layout, 2, 4), slices.Repeat([][][]byte{update}, 3))[0], 2)
+	f.Add(must(NewState(1, tensors, make([]float32, 78))).Checkpoint(), aggregateUpdates(newEqualRules(layout, 1, 4), nil)[0], 1)
 	f.Fuzz(func(t *testing.T, checkpoint, result []byte, version int) {
-		step := Step{ProtocolVersion: version, Rate: 2, Momentum: 0.99, MemberCount: 4}
+		step := Step{ProtocolVersion: version, Rate: 2, Momentum: 0.99, Roster: newEqualRoster(4)}
 		state, err := LoadCheckpoint(slices.Clone(checkpoint), tensors)
 		if err != nil || validateInitialState(state, state.Hash(), version) != nil || state.Apply([][]byte{result}, step) != nil {
 			return

@@ -2,14 +2,14 @@ package model
 
 import (
 	"math"
-	"slices"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
 const (
-	// A norm key has 7 mantissa bits, and a scale code has 3.
-	keysPerScaleCode = 1 << (codec.KeyMantissaBits - 3)
+	scaleCodesPerDoubling = 8
+	keysPerScaleCode      = 1 << codec.KeyMantissaBits / scaleCodesPerDoubling
 	// A piece may have about 1.2 times the reference norm.
 	pieceNormMargin = 2 * keysPerScaleCode
 	// A piece above that bound ends as far below it, by at most maxPenalty: just below the reference norm. Clipped
@@ -21,21 +21,21 @@ const (
 type pieceClip struct {
 	// codeReductions holds the argument of reduceScales for each piece.
 	codeReductions []uint8
-	// normSum is the sum of the clipped pieces' norms, and maxNormSum its bound. Both are in the unit of toRelativeNorm.
+	// normSum is the weighted sum of the clipped pieces' norms, and maxNormSum its bound. Both are in the unit of toRelativeNorm.
 	normSum, maxNormSum uint64
 }
 
-func newPieceClip(norms []codec.NormKey, referenceRank int) (c pieceClip) {
-	sorted := slices.Sorted(slices.Values(norms))
-	reference, median := int(sorted[referenceRank]), int(sorted[min(len(norms)/2, referenceRank)])
-	for _, norm := range norms {
+func newPieceClip(norms []codec.NormKey, weights []int, referenceRank int) (c pieceClip) {
+	sorted, acceptedWeight := weighted.Sort(norms, weights), weighted.Sum(weights)
+	reference, median := int(sorted.Select(referenceRank)), int(sorted.Select(min(acceptedWeight/2, referenceRank)))
+	for index, norm := range norms {
 		excess := max(int(norm)-reference-pieceNormMargin, 0)
 		reduction := (excess + min(excess, maxPenalty)) / keysPerScaleCode
 		c.codeReductions = append(c.codeReductions, uint8(min(reduction, math.MaxUint8)))
-		c.normSum += toRelativeNorm(max(int(norm)-reduction*keysPerScaleCode, 0), reference)
-		c.maxNormSum += toRelativeNorm(min(int(norm), reference), reference)
+		c.normSum += uint64(weights[index]) * toRelativeNorm(max(int(norm)-reduction*keysPerScaleCode, 0), reference)
+		c.maxNormSum += uint64(weights[index]) * toRelativeNorm(min(int(norm), reference), reference)
 	}
-	c.maxNormSum = max(c.maxNormSum, uint64(len(norms))*toRelativeNorm(median, reference))
+	c.maxNormSum = max(c.maxNormSum, uint64(acceptedWeight)*toRelativeNorm(median, reference))
 	return c
 }
 
@@ -46,13 +46,13 @@ func toRelativeNorm(key, reference int) uint64 {
 }
 
 // limitGain lets pieces above the reference norm weigh more than the others, but not raise the mean norm above the median.
-func (c pieceClip) limitGain(gain uint32) uint32 {
-	return uint32(uint64(gain) * min(c.maxNormSum, c.normSum) / c.normSum)
+func (c pieceClip) limitGain(gain uint64) uint64 {
+	return gain * min(c.maxNormSum, c.normSum) / c.normSum
 }
 
 // reduceScales subtracts reduction from the scale codes of groups, which divides their values by about 2^(reduction/8).
-func reduceScales(groups []byte, reduction uint8) {
-	for start := 0; reduction > 0 && start < len(groups); start += codec.GroupBytes {
+func reduceScales(groups []byte, groupBytes int, reduction uint8) {
+	for start := 0; reduction > 0 && start < len(groups); start += groupBytes {
 		codes := (*[codec.GroupBlocks]byte)(groups[start:])
 		for lane, code := range codes {
 			codes[lane] = byte(max(int(code)-int(reduction), 0))

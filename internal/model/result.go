@@ -11,9 +11,10 @@ import (
 
 // A stripe's result is the clipped mean of its pieces at 4.125 bits per
 // parameter. Numbers are little-endian. Byte j of a block's levels holds levels
-// j and j+32 as signed nibbles, the first in its low half. A value is level * scale * gain.
+// j and j+32 as signed nibbles, the first in its low half. A value is level * scale * gain,
+// and the gain is 0 exactly if the round does not move the model.
 //
-//	| version u32 | update count u32 | gain u32 | 4 zero bytes | blocks |
+//	| version u32 | update count u32 | gain u32 | 4 zero bytes | blocks | contributions |
 //	block of a trained tensor:   | scale code | 32 bytes of levels |
 //	block of an averaged tensor: | 0 | 6 x float32 | 8 zero bytes |
 const (
@@ -30,7 +31,7 @@ func (r Rules) ResultSize(stripe int) int {
 	if r.ProtocolVersion == 1 {
 		return getVersion1ResultSize(r.Layout, stripe)
 	}
-	return resultHeaderSize + r.Layout.BlockCount(stripe)*resultBlockSize
+	return resultHeaderSize + r.Layout.BlockCount(stripe)*resultBlockSize + r.countContributionBytes(stripe)
 }
 
 func putResultHeader(result []byte, version, updateCount int, gain uint32) {
@@ -74,26 +75,26 @@ func putFloat32(values []byte, index int, value float32) {
 	binary.LittleEndian.PutUint32(values[4*index:], math.Float32bits(value))
 }
 
-// encodeResultBlock encodes the means sums[j] * 2^exponent / updateCount, which
+// encodeResultBlock encodes the means sums[j] * 2^exponent / divisor, which
 // are in multiples of codec.Unit, into a zeroed block.
-func encodeResultBlock(block *[resultBlockSize]byte, sums *[codec.BlockSize]int32, exponent, updateCount int) {
+func encodeResultBlock(block *[resultBlockSize]byte, sums *[codec.BlockSize]int32, exponent, divisor int) {
 	maxSum := findMaxSum(sums)
 	if maxSum == 0 {
 		return
 	}
 	numerator := uint64(maxSum) << max(exponent, 0)
-	denominator := uint64(maxResultLevel*updateCount) << max(-exponent, 0)
+	denominator := uint64(maxResultLevel*divisor) << max(-exponent, 0)
 	code := findScaleCode((numerator + denominator - 1) / denominator)
 	block[0] = code
 
-	// level = sum * 2^exponent / (updateCount * scale), rounded half away from zero.
+	// level = sum * 2^exponent / (divisor * scale), rounded half away from zero.
 	exponent -= int(code >> 3)
 	shift := max(exponent, 0) + 1
-	divisor := uint64(updateCount) * uint64(8+code&7) << max(-exponent, 0)
+	levelDivisor := uint64(divisor) * uint64(8+code&7) << max(-exponent, 0)
 	// The magnitude of a level is the number of limits that the magnitude of its sum exceeds.
 	var limits [maxResultLevel]int32
 	for level := range limits {
-		limits[level] = int32(min((uint64(2*level+1)*divisor-1)>>shift, math.MaxInt32))
+		limits[level] = int32(min((uint64(2*level+1)*levelDivisor-1)>>shift, math.MaxInt32))
 	}
 	quantizeSums((*[levelBytes]byte)(block[1:]), sums, &limits)
 }

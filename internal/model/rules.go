@@ -1,48 +1,98 @@
 package model
 
 import (
+	"slices"
+
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/weighted"
 )
+
+// minFullStepUpdates keeps one of equal labs from supplying half of a step.
+const minFullStepUpdates = 3
+
+// Roster holds the weight of each member, by participant. That of a removed member is 0.
+type Roster []int
+
+// NewRoster returns the weights of config's members.
+func NewRoster(config *genesis.Config) Roster {
+	roster := make(Roster, len(config.Members))
+	for participant := range roster {
+		roster[participant] = config.Weight(genesis.Participant(participant))
+	}
+	return roster
+}
+
+// countLabs returns the number of members that train.
+func (r Roster) countLabs() (count int) {
+	for _, weight := range r {
+		count += min(weight, 1)
+	}
+	return count
+}
+
+// GetMaxFaultyWeight returns the largest weight that is below a third of totalWeight.
+func GetMaxFaultyWeight(totalWeight int) int { return (totalWeight - 1) / 3 }
+
+func (r Roster) getMaxFaultyWeight() int { return GetMaxFaultyWeight(weighted.Sum(r)) }
+
+// getFullStepWeight returns half of the weight, of which more than a third is honest.
+func (r Roster) getFullStepWeight() int { return (weighted.Sum(r) + 1) / 2 }
+
+// isFullStep reports whether updateCount accepted updates with a total of acceptedWeight move the model by a whole step.
+func (r Roster) isFullStep(updateCount, acceptedWeight int) bool {
+	return acceptedWeight >= r.getFullStepWeight() && updateCount >= min(minFullStepUpdates, r.countLabs())
+}
 
 // Rules holds what the aggregate takes from a config. It is immutable.
 type Rules struct {
 	Layout          codec.Layout
 	ProtocolVersion int
-	// MemberCount is the number of active members.
-	MemberCount int
+	Roster          Roster
+	// ScaledStep is genesis.Settings.ScaledStep.
+	ScaledStep bool
 }
 
 // NewRules returns the Rules of the rounds that config governs.
 func NewRules(config *genesis.Config, stripeCount int) Rules {
-	return Rules{codec.NewLayout(config.Model.Tensors, stripeCount), config.Settings.ProtocolVersion, countMembers(config)}
+	version := config.Settings.ProtocolVersion
+	return Rules{codec.NewConfigLayout(config, stripeCount), version, NewRoster(config), config.Settings.ScaledStep && version >= 3}
 }
 
-// GetMinUpdateCount returns the smallest number of accepted updates that moves the model.
-func GetMinUpdateCount(config *genesis.Config) int { return getMinUpdateCount(countMembers(config)) }
+// movesModel reports whether the updates take an outer step. Even a scaled one needs an honest lab, which bounds its size.
+func (r Rules) movesModel(updateCount, acceptedWeight int) bool {
+	return r.Roster.isFullStep(updateCount, acceptedWeight) || (r.ScaledStep && acceptedWeight > r.Roster.getMaxFaultyWeight())
+}
 
 // MovesModel reports whether the round that config governs and table decides takes an outer step.
 func MovesModel(config *genesis.Config, table certificate.Table) bool {
-	return countEntries(table, certificate.Accept) >= GetMinUpdateCount(config)
+	return NewRules(config, 1).movesModel(countEntries(table, certificate.Accept), SumAcceptedWeight(config, table))
 }
 
-// getMinUpdateCount returns half of the members, of which more than a third are honest, and at
-// least 3, so that no lab supplies half of a step.
-func getMinUpdateCount(memberCount int) int { return max(3, (memberCount+1)/2) }
+// SumAcceptedWeight returns the weight of the labs whose updates table accepts.
+func SumAcceptedWeight(config *genesis.Config, table certificate.Table) (weight int) {
+	for _, participant := range table.Accepted() {
+		weight += config.Weight(participant)
+	}
+	return weight
+}
 
-// getMaxFaultyCount returns the largest number of labs that is below a third of the members.
-func (r Rules) getMaxFaultyCount() int { return (r.MemberCount - 1) / 3 }
+// GetMinWeight returns the least weight of the accepted updates of a round that moves the model.
+func GetMinWeight(config *genesis.Config) int {
+	rules := NewRules(config, 1)
+	if rules.ScaledStep {
+		return rules.Roster.getMaxFaultyWeight() + 1
+	}
+	return rules.Roster.getFullStepWeight()
+}
 
-// getReferenceRank returns the highest index among updateCount ascending values at which some
-// honest lab's value is at least as large, whoever is absent.
-func (r Rules) getReferenceRank(updateCount int) int { return updateCount - 1 - r.getMaxFaultyCount() }
-
-func countMembers(config *genesis.Config) (count int) {
-	for participant := range config.Members {
-		if config.IsActive(genesis.Participant(participant)) {
-			count++
-		}
+// GetMinUpdateCount returns the smallest number of accepted updates that can move the model: those of the heaviest labs.
+func GetMinUpdateCount(config *genesis.Config) (count int) {
+	rules := NewRules(config, 1)
+	ascending := slices.Sorted(slices.Values(rules.Roster))
+	for weight := 0; !rules.movesModel(count, weight); count++ {
+		weight += ascending[len(ascending)-1-count]
 	}
 	return count
 }

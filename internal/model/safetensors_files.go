@@ -94,7 +94,7 @@ func (f *Files) addFile(file *os.File) error {
 		f.checkpoint = file
 		return nil
 	}
-	header, err := readHeader(file)
+	header, _, err := readHeader(file)
 	if err != nil {
 		return err
 	}
@@ -199,6 +199,6 @@ func mergeTensors(tensors map[string]fileTensor) io.Reader {
 		header[name], position = info, info.DataOffsets[1]
 		readers = append(readers, tensors[name].newReader())
 	}
-	readers[0] = bytes.NewReader(header.encode())
+	readers[0] = bytes.NewReader(header.encode(0))
 	return io.MultiReader(readers...)
 }

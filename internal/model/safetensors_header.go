@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/jinhollow/jinhollow/genesis"
 )
@@ -15,7 +16,9 @@ import (
 const (
 	metadataKey = "__metadata__"
 	// kindsKey is the metadata entry that maps tensor names to a genesis.TensorKind, as a JSON object.
-	kindsKey      = "jinhollow_kinds"
+	kindsKey = "jinhollow_kinds"
+	// stepsKey is the metadata entry of an update that holds its number of optimizer steps.
+	stepsKey      = "steps"
 	maxDimensions = 64
 	// maxStoredElements keeps the sizes of a header's tensors from overflowing.
 	maxStoredElements = 1 << 40
@@ -36,57 +39,56 @@ func (t tensorInfo) getByteCount() int64 { return t.DataOffsets[1] - t.DataOffse
 // isFloat reports whether the tensor holds at least one floating-point value.
 func (t tensorInfo) isFloat() bool { return dataTypes[t.DType].decode != nil && t.getByteCount() > 0 }
 
-// readHeader reads the length field and the header, and checks that the tensors' data is contiguous.
-func readHeader(reader io.Reader) (safetensorsHeader, error) {
+// readHeader returns the tensors and the metadata, and checks that the tensors' data is contiguous.
+func readHeader(reader io.Reader) (_ safetensorsHeader, metadata map[string]string, _ error) {
 	var lengthField [8]byte
 	if err := readPart(reader, lengthField[:], "the header length"); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	length := binary.LittleEndian.Uint64(lengthField[:])
 	if length > MaxSafetensorsHeaderSize {
-		return nil, newFormatError("header length is %d, expected at most %d; the input starts with %q",
+		return nil, nil, newFormatError("header length is %d, expected at most %d; the input starts with %q",
 			length, MaxSafetensorsHeaderSize, lengthField)
 	}
 	encoded := make([]byte, length)
 	if err := readPart(reader, encoded, "the header"); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	header, err := decodeHeader(encoded)
+	header, metadata, err := decodeHeader(encoded)
 	if err != nil {
-		return nil, newFormatError("header: %.300v", err)
+		return nil, nil, newFormatError("header: %.300v", err)
 	}
-	return header, header.validate()
+	return header, metadata, header.validate()
 }
 
-func decodeHeader(encoded []byte) (safetensorsHeader, error) {
+func decodeHeader(encoded []byte) (_ safetensorsHeader, metadata map[string]string, _ error) {
 	var entries map[string]json.RawMessage
 	if err := json.Unmarshal(encoded, &entries); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var metadata map[string]string
 	if entry, found := entries[metadataKey]; found {
 		if err := json.Unmarshal(entry, &metadata); err != nil {
-			return nil, fmt.Errorf("%s: %w", metadataKey, err)
+			return nil, nil, fmt.Errorf("%s: %w", metadataKey, err)
 		}
 		delete(entries, metadataKey)
 	}
 	var kinds map[string]genesis.TensorKind
 	if err := json.Unmarshal([]byte(cmp.Or(metadata[kindsKey], "{}")), &kinds); err != nil {
-		return nil, fmt.Errorf("%s: %w", kindsKey, err)
+		return nil, nil, fmt.Errorf("%s: %w", kindsKey, err)
 	}
 	header := safetensorsHeader{}
 	for name, entry := range entries {
 		var info tensorInfo
 		if err := json.Unmarshal(entry, &info); err != nil {
-			return nil, fmt.Errorf("tensor %.200q: %w", name, err)
+			return nil, nil, fmt.Errorf("tensor %.200q: %w", name, err)
 		}
 		if _, found := dataTypes[info.DType]; !found {
-			return nil, fmt.Errorf("tensor %.200q has the unknown dtype %.20q; convert it to F32", name, info.DType)
+			return nil, nil, fmt.Errorf("tensor %.200q has the unknown dtype %.20q; convert it to F32", name, info.DType)
 		}
 		info.kind = kinds[name]
 		header[name] = info
 	}
-	return header, nil
+	return header, metadata, nil
 }
 
 func (h safetensorsHeader) validate() error {
@@ -119,9 +121,12 @@ func (h safetensorsHeader) listNamesByOffset() []string {
 }
 
 // encode returns the length field and the header.
-func (h safetensorsHeader) encode() []byte {
+func (h safetensorsHeader) encode(stepCount int) []byte {
 	// Hugging Face loaders require the format key.
 	metadata := map[string]string{"format": "pt"}
+	if stepCount > 0 {
+		metadata[stepsKey] = strconv.Itoa(stepCount)
+	}
 	entries := map[string]any{metadataKey: metadata}
 	kinds := map[string]genesis.TensorKind{}
 	for _, name := range h.listNamesByOffset() {

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -35,13 +37,18 @@ func MaxSafetensorsSize(parameterCount int) int64 {
 
 // EncodeUpdate reads a pseudo-gradient as safetensors and returns its pieces.
 // It holds only the pieces in memory. The input has exactly the given tensors,
-// in any order, each with a floating-point dtype.
+// in any order, each with a floating-point dtype. Its metadata may have a step count.
 func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layout) ([][]byte, error) {
-	stored, err := readHeader(reader)
+	stored, metadata, err := readHeader(reader)
 	if err != nil {
 		return nil, err
 	}
+	stepCount, err := strconv.ParseUint(cmp.Or(metadata[stepsKey], "0"), 10, 32)
+	if err != nil {
+		return nil, newFormatError("metadata %q is %.40q, expected an integer from 0 to %d", stepsKey, metadata[stepsKey], uint32(math.MaxUint32))
+	}
 	encoder := codec.NewEncoder(layout)
+	encoder.StepCount = uint32(stepCount)
 	err = readValues(reader, stored, tensors, encoder.EncodeRange)
 	if valueError := (*codec.ValueError)(nil); errors.As(err, &valueError) {
 		return nil, newFormatError("%s is %v, expected a finite value from %d to %d",
@@ -57,7 +64,7 @@ func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layou
 // With nil tensors it takes the input's floating-point tensors, sorted by name. It returns
 // the tensors that it used.
 func ReadSafetensors(reader io.Reader, tensors []genesis.Tensor) ([]genesis.Tensor, []float32, error) {
-	stored, err := readHeader(reader)
+	stored, _, err := readHeader(reader)
 	if err != nil {
 		return nil, nil, err
 	}

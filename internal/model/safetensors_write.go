@@ -10,7 +10,7 @@ import (
 
 // makeHeader returns the length field and the header of a float32 safetensors
 // file whose data section is the parameter vector.
-func makeHeader(tensors []genesis.Tensor) []byte {
+func makeHeader(tensors []genesis.Tensor, stepCount int) []byte {
 	header := safetensorsHeader{}
 	var position int64
 	for _, tensor := range tensors {
@@ -18,15 +18,20 @@ func makeHeader(tensors []genesis.Tensor) []byte {
 		header[tensor.Name] = tensorInfo{DType: "F32", Shape: tensor.Shape, DataOffsets: [2]int64{position, end}, kind: tensor.Kind}
 		position = end
 	}
-	return header.encode()
+	return header.encode(stepCount)
 }
 
 // WriteSafetensors writes a parameter vector as float32 safetensors.
 func WriteSafetensors(writer io.Writer, tensors []genesis.Tensor, values []float32) error {
+	return WriteUpdate(writer, tensors, values, 0)
+}
+
+// WriteUpdate is WriteSafetensors for a pseudo-gradient of stepCount optimizer steps. A stepCount of 0 is omitted.
+func WriteUpdate(writer io.Writer, tensors []genesis.Tensor, values []float32, stepCount int) error {
 	if count := (genesis.Model{Tensors: tensors}).ParameterCount(); len(values) != count {
 		return fmt.Errorf("parameter vector has %d values, the tensors have %d", len(values), count)
 	}
-	if _, err := writer.Write(makeHeader(tensors)); err != nil {
+	if _, err := writer.Write(makeHeader(tensors, stepCount)); err != nil {
 		return err
 	}
 	encoded := make([]byte, 4*streamValues)
@@ -46,7 +51,7 @@ func ExportWeights(writer io.Writer, tensors []genesis.Tensor, state *State) err
 	if state.version == 1 {
 		return WriteSafetensors(writer, tensors, state.Weights())
 	}
-	if _, err := writer.Write(makeHeader(tensors)); err != nil {
+	if _, err := writer.Write(makeHeader(tensors, 0)); err != nil {
 		return err
 	}
 	// A writer may apply a timeout to each call.

@@ -20,8 +20,7 @@ type Step struct {
 	// ProtocolVersion, Rate and Momentum are genesis.Settings.ProtocolVersion, OuterRate and OuterMomentum.
 	ProtocolVersion int
 	Rate, Momentum  float64
-	// MemberCount is the number of active members.
-	MemberCount int
+	Roster          Roster
 	// RejectedCount is the number of the table's Rejected entries. Only version 1 uses it.
 	RejectedCount int
 }
@@ -30,12 +29,12 @@ type Step struct {
 func NewStep(config *genesis.Config, table certificate.Table) Step {
 	return Step{
 		ProtocolVersion: config.Settings.ProtocolVersion, Rate: config.Settings.OuterRate, Momentum: config.Settings.OuterMomentum,
-		MemberCount: countMembers(config), RejectedCount: countEntries(table, certificate.Rejected),
+		Roster: NewRoster(config), RejectedCount: countEntries(table, certificate.Rejected),
 	}
 }
 
 // Apply advances s by one round, in place and on all cores. results holds the
-// result of every stripe. A round with too few updates leaves the weights and the
+// result of every stripe. A round with a gain of 0 leaves the weights and the
 // momentum unchanged. A step of version 2 first migrates a state of version 1.
 // After an error s is unchanged.
 func (s *State) Apply(results [][]byte, step Step) error {
@@ -48,7 +47,7 @@ func (s *State) Apply(results [][]byte, step Step) error {
 		return nil
 	}
 	s.migrate()
-	if getUpdateCount(results[0]) < getMinUpdateCount(step.MemberCount) {
+	if getGain(results[0]) == 0 {
 		return nil
 	}
 	blockCount := s.layout.TotalBlockCount()
@@ -65,7 +64,7 @@ func (s *State) validateStep(results [][]byte, step Step) error {
 	if len(results) < 1 || len(results) > genesis.MaxStripes {
 		return fmt.Errorf("aggregate has %d stripes, expected 1 to %d", len(results), genesis.MaxStripes)
 	}
-	rules := Rules{Layout: s.layout, ProtocolVersion: step.ProtocolVersion}
+	rules := Rules{Layout: s.layout, ProtocolVersion: step.ProtocolVersion, Roster: step.Roster}
 	rules.Layout.StripeCount = len(results)
 	for stripe, result := range results {
 		if err := rules.ValidateResult(stripe, result); err != nil {

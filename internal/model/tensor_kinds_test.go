@@ -36,7 +36,7 @@ func TestFaultyLabsKeepAnAveragedValueInTheHonestRange(t *testing.T) {
 		memberCount, previous := 4+random.IntN(20), drawVariance()
 		poison := []float32{-math.MaxFloat32, math.MaxFloat32}[random.IntN(2)]
 		updates, largest := slices.Repeat([][]float32{{poison}}, (memberCount-1)/3), previous
-		for len(updates) < getMinUpdateCount(memberCount) {
+		for len(updates) < max(3, (memberCount+1)/2) {
 			variance := drawVariance()
 			updates, largest = append(updates, []float32{previous - variance}), max(largest, variance)
 		}

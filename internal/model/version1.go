@@ -28,8 +28,8 @@ const (
 
 	weightFractionBits   = 24
 	momentumFractionBits = 27
-	// coefficientBits is the number of fraction bits of the outer rate and momentum.
-	coefficientBits = 16
+	// factorBits is the number of fraction bits of the outer rate and momentum.
+	factorBits = 16
 	// An initial weight has at most initialBitLimit bits.
 	initialBitLimit = 28
 	maxShift        = 16
@@ -122,9 +122,9 @@ func (s *State) applyVersion1(results [][]byte, step Step) {
 	if getUpdateCount(results[0]) < version1MinUpdateCount {
 		return
 	}
-	const weightShift = coefficientBits + momentumFractionBits - weightFractionBits
-	rate := int64(math.Round(step.Rate * (1 << coefficientBits)))
-	decay := int64(math.Round(step.Momentum * (1 << coefficientBits)))
+	const weightShift = factorBits + momentumFractionBits - weightFractionBits
+	rate := int64(math.Round(step.Rate * (1 << factorBits)))
+	decay := int64(math.Round(step.Momentum * (1 << factorBits)))
 	shifts, weights, momenta := s.getVersion1Shifts(), s.getVersion1Section(weightsSection), s.getVersion1Section(momentumSection)
 	parallel.ForEach((len(shifts)+stepTileBlocks-1)/stepTileBlocks, func(tile int) {
 		for block := tile * stepTileBlocks; block < min((tile+1)*stepTileBlocks, len(shifts)); block++ {
@@ -133,8 +133,8 @@ func (s *State) applyVersion1(results [][]byte, step Step) {
 			for position, level := range mean[1:] {
 				index := block*codec.BlockSize + position
 				gradient := (int64(int8(level))*scale + 1<<(gradientShift-1)) >> gradientShift
-				momentum := saturateInt32(decay*getInt32(momenta, index)/(1<<coefficientBits) + gradient)
-				direction := saturateInt32(decay*momentum/(1<<coefficientBits) + gradient)
+				momentum := saturateInt32(decay*getInt32(momenta, index)/(1<<factorBits) + gradient)
+				direction := saturateInt32(decay*momentum/(1<<factorBits) + gradient)
 				putInt32(momenta, index, momentum)
 				putInt32(weights, index, saturateInt32(getInt32(weights, index)-(rate*direction+1<<(weightShift-1))>>weightShift))
 			}
@@ -157,7 +157,7 @@ func (s *State) advanceNormReference(results [][]byte, step Step) {
 	for stripe := 0; movesModel && stripe < len(results); stripe++ {
 		field, median := s.data[referenceNormsOffset+8*stripe:], binary.LittleEndian.Uint64(results[stripe][8:])
 		previous, next := binary.LittleEndian.Uint64(field), median
-		if previous != 0 && updateCount <= step.MemberCount/3 {
+		if previous != 0 && updateCount <= step.Roster.countLabs()/3 {
 			next = min(max(median, (previous+1)/2), 2*previous)
 		}
 		isClamped = isClamped || next != median

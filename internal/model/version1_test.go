@@ -20,7 +20,10 @@ type version1Run struct {
 	InitialWeights []float32
 	InitialHash    signing.Hash
 	Rounds         []struct {
-		Step    Step
+		Step struct {
+			Step
+			MemberCount int
+		}
 		Results [][]byte
 		Hash    signing.Hash
 	}
@@ -44,11 +47,11 @@ func TestVersion1AggregatesGiveTheRecordedHashes(t *testing.T) {
 		t.Fatalf("model 0 has hash %s, expected %s", state.Hash(), run.InitialHash)
 	}
 	for index, round := range run.Rounds {
-		round.Step.ProtocolVersion = 1
-		if err := state.Apply(round.Results, round.Step); err != nil || state.Hash() != round.Hash {
+		round.Step.ProtocolVersion, round.Step.Roster = 1, newEqualRoster(round.Step.MemberCount)
+		if err := state.Apply(round.Results, round.Step.Step); err != nil || state.Hash() != round.Hash {
 			t.Fatalf("model %d has hash %s (error %v), expected %s", index+1, state.Hash(), err, round.Hash)
 		}
-		rules := Rules{codec.NewLayout(run.Tensors, len(round.Results)), 1, round.Step.MemberCount}
+		rules := newEqualRules(codec.NewLayout(run.Tensors, len(round.Results)), 1, round.Step.MemberCount)
 		if getUpdateCount(round.Results[0]) == 0 && !slices.EqualFunc(aggregateUpdates(rules, nil), round.Results, bytes.Equal) {
 			t.Errorf("the empty aggregate of round %d differs from the recorded one", index+1)
 		}
@@ -58,7 +61,7 @@ func TestVersion1AggregatesGiveTheRecordedHashes(t *testing.T) {
 func TestMigrationKeepsWeightsAndMomentum(t *testing.T) {
 	run := loadVersion1Run(t)
 	state, layout := must(LoadCheckpoint(run.Checkpoint, run.Tensors)), codec.NewLayout(run.Tensors, 1)
-	if err := state.Apply(aggregateUpdates(Rules{layout, 2, 4}, nil), defaultStep); err != nil {
+	if err := state.Apply(aggregateUpdates(newEqualRules(layout, 2, 4), nil), defaultStep); err != nil {
 		t.Fatal(err)
 	}
 	momentum := make([]float32, len(run.Momentum))
@@ -66,7 +69,7 @@ func TestMigrationKeepsWeightsAndMomentum(t *testing.T) {
 	if state.version != 2 || !slices.Equal(state.Weights(), run.Weights) || !slices.Equal(momentum, run.Momentum) {
 		t.Errorf("state has version %d, expected 2 with the recorded weights and momentum", state.version)
 	}
-	if state.Apply(aggregateUpdates(Rules{layout, 1, 4}, nil), Step{ProtocolVersion: 1}) == nil {
+	if state.Apply(aggregateUpdates(newEqualRules(layout, 1, 4), nil), Step{ProtocolVersion: 1}) == nil {
 		t.Error("a step of version 1 applies to a migrated state, expected an error")
 	}
 	for version, expected := range map[int]signing.Hash{1: run.Rounds[len(run.Rounds)-1].Hash, 2: state.Hash()} {

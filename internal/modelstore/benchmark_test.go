@@ -11,7 +11,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/chain"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
-	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
@@ -52,8 +51,8 @@ func newBenchmarkStore(b *testing.B, labCount, stripeCount int) (s *Store, job *
 	pieces := must(layout.Encode(weights))
 	for participant := range genesis.Participant(labCount) {
 		for stripe, piece := range pieces {
-			end := len(piece) - codec.TrailerBytes
-			pieces[stripe] = slices.Concat(piece[codec.GroupBytes:end], piece[:codec.GroupBytes], piece[end:])
+			end := len(piece) - layout.TrailerBytes()
+			pieces[stripe] = slices.Concat(piece[layout.GroupBytes():end], piece[:layout.GroupBytes()], piece[end:])
 		}
 		sealed := must(round.Seal(participant, update.SealKey{1}, pieces))
 		must(sealed, round.StorePayload(sealed))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"runtime"
 	"slices"
 	"sync"
@@ -151,13 +150,13 @@ func (s *Store) computePart(job *aggregation.Computation, part aggregation.Blob)
 	var data []byte
 	rules := newRules(job.Config)
 	for stripe := range getPartStripes(job.Config, int(part.Index)).All() {
-		var pieces []io.ReaderAt
+		var pieces []model.Piece
 		for _, participant := range job.Table.Accepted() {
 			piece, err := s.options.Pieces.OpenPiece(job.Round, participant, job.Table[participant].PayloadHash, stripe)
 			if err != nil {
 				return nil, err
 			}
-			pieces = append(pieces, piece)
+			pieces = append(pieces, model.Piece{Participant: participant, ReaderAt: piece})
 		}
 		result, err := rules.AggregateStripe(stripe, pieces)
 		if err != nil {

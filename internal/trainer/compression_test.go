@@ -2,8 +2,8 @@ package trainer
 
 import (
 	"bytes"
-	"io"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -42,7 +42,7 @@ func TestCompactAggregateTrainsAsWellAsFloat(t *testing.T) {
 	const rate, decay = 1, 0.5
 	recipe := DefaultRecipe()
 	recipe.ParameterCount = 10_000
-	rules := model.Rules{Layout: codec.NewLayout(recipe.ListTensors(), 1), ProtocolVersion: 2, MemberCount: compressionLabCount}
+	rules := model.Rules{Layout: codec.NewLayout(recipe.ListTensors(), 1), ProtocolVersion: 2, Roster: slices.Repeat(model.Roster{1}, compressionLabCount)}
 	momentum := make([]float32, rules.Layout.ParameterCount())
 	expected := trainRounds(t, recipe, func(weights []float32, updates [][]float32) []float32 {
 		for index := range weights {
@@ -57,11 +57,12 @@ func TestCompactAggregateTrainsAsWellAsFloat(t *testing.T) {
 	})
 	state := must(model.NewState(2, recipe.ListTensors(), recipe.BuildInitialWeights()))
 	actual := trainRounds(t, recipe, func(_ []float32, updates [][]float32) []float32 {
-		var pieces []io.ReaderAt
-		for _, update := range updates {
-			pieces = append(pieces, bytes.NewReader(must(rules.Layout.Encode(update))[0]))
+		var pieces []model.Piece
+		for lab, update := range updates {
+			piece := bytes.NewReader(must(rules.Layout.Encode(update))[0])
+			pieces = append(pieces, model.Piece{Participant: genesis.Participant(lab), ReaderAt: piece})
 		}
-		step := model.Step{ProtocolVersion: 2, Rate: rate, Momentum: decay, MemberCount: compressionLabCount}
+		step := model.Step{ProtocolVersion: 2, Rate: rate, Momentum: decay, Roster: rules.Roster}
 		if err := state.Apply([][]byte{must(rules.AggregateStripe(0, pieces))}, step); err != nil {
 			t.Fatal(err)
 		}

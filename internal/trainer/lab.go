@@ -38,8 +38,9 @@ const (
 
 // Lab trains the built-in model on one participant's shard. Its AdamW state carries across rounds.
 type Lab struct {
-	// TrainingLoss is the mean batch loss of the last call of Train.
+	// TrainingLoss is the mean batch loss of the last call of Train, and StepCount its number of steps.
 	TrainingLoss float64
+	StepCount    int
 
 	recipe                    Recipe
 	participant               genesis.Participant
@@ -86,7 +87,7 @@ func (l *Lab) Train(ctx context.Context, task Task) ([]float32, error) {
 		}
 		lossSum += l.network.computeGradient(weights, batch, gradient)
 		l.applyAdamStep(weights, gradient)
-		l.TrainingLoss = lossSum / float64(stepCount)
+		l.TrainingLoss, l.StepCount = lossSum/float64(stepCount), stepCount
 		stepDuration := time.Since(startTime) / time.Duration(stepCount)
 		if !task.PublishTime.IsZero() && time.Until(task.PublishTime) < stepDuration {
 			break

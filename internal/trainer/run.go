@@ -194,9 +194,13 @@ func (r *runner) publishUpdate(ctx context.Context, round uint64, update []float
 	if r.produce == nil {
 		return r.client.PublishUpdate(ctx, round, streamSyntheticUpdate(r.Recipe, r.Participant, round))
 	}
+	var stepCount int
+	if r.lab != nil {
+		stepCount = r.lab.StepCount
+	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
-	go func() { writer.CloseWithError(model.WriteSafetensors(writer, r.Recipe.ListTensors(), update)) }()
+	go func() { writer.CloseWithError(model.WriteUpdate(writer, r.Recipe.ListTensors(), update, stepCount)) }()
 	return r.client.PublishUpdate(ctx, round, reader)
 }
 

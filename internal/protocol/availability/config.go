@@ -28,11 +28,12 @@ func GetStripeCount(config *genesis.Config) int {
 	if config.Settings.Stripes != 0 {
 		return config.Settings.Stripes
 	}
+	// The size is that of codec.MaxWidth, so that a vote on update_bits keeps the home stripes and with them the audit's history.
 	layout := codec.NewLayout(config.Model.Tensors, 1)
 	if config.Settings.ProtocolVersion == 1 {
 		layout = codec.NewVectorLayout(layout.ParameterCount(), 1)
 	}
-	updateBytes := layout.UpdateSize() - codec.TrailerBytes
+	updateBytes := layout.UpdateSize() - layout.TrailerBytes()
 	// Removed members count too, so that a roster near the limit does not switch back and forth.
 	roundBytes := int64(updateBytes) * int64(len(config.Members))
 	maxCount := min(updateBytes/minPieceBytes, MaxStripeCount)
@@ -50,7 +51,7 @@ func GetStripeCount(config *genesis.Config) int {
 
 // GetCodecLayout returns the layout of the updates of the rounds in which config is in force.
 func GetCodecLayout(config *genesis.Config) codec.Layout {
-	return codec.NewLayout(config.Model.Tensors, GetStripeCount(config))
+	return codec.NewConfigLayout(config, GetStripeCount(config))
 }
 
 // drawingSavesBytes reports whether drawn holders, with a home stripe, receive a tenth less than those of the fixed ring.

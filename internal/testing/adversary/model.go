@@ -52,8 +52,8 @@ type negatedPiece struct{ io.ReaderAt }
 
 func (p negatedPiece) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := p.ReaderAt.ReadAt(buffer, offset)
-	// A group starts with one scale code per block, and its bit planes follow.
-	for position := max(offset, codec.GroupBlocks); position < min(offset+int64(count), codec.GroupBytes); position++ {
+	// A group starts with one scale code per block, and at least one bit plane follows.
+	for position := max(offset, codec.GroupBlocks); position < min(offset+int64(count), int64(codec.Width(1).GroupBytes())); position++ {
 		buffer[position-offset] ^= 0xff
 	}
 	return count, err

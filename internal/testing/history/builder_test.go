@@ -83,8 +83,7 @@ func (r *testRun) add(entries ...Entry) { r.entries = append(r.entries, entries.
 
 func (r *testRun) addPublishes(round uint64, edits testEdits) (certificate.Table, reference.Round) {
 	layout := availability.GetCodecLayout(r.Config)
-	input := reference.Round{StripeCount: layout.StripeCount, MemberCount: testLabCount}
-	input.Rate, input.Momentum = r.Config.Settings.OuterRate, r.Config.Settings.OuterMomentum
+	input := reference.NewRound(r.Config, layout.StripeCount)
 	table := make(certificate.Table, testLabCount)
 	for node := range testLabCount {
 		random, update := rand.New(rand.NewPCG(round, uint64(node))), make([]float32, len(r.weights))
@@ -106,7 +105,7 @@ func (r *testRun) addPublishes(round uint64, edits testEdits) (certificate.Table
 			value = certificate.Value{Kind: certificate.Accept, PayloadHash: hash}
 		}
 		if table[node] = value; value.Kind == certificate.Accept {
-			input.Updates = append(input.Updates, pieces)
+			input.Updates = append(input.Updates, reference.Update{Participant: node, Pieces: pieces})
 		}
 	}
 	return table, input

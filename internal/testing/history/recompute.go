@@ -46,10 +46,7 @@ func (h *History) collectInput(number uint64) (input reference.Round, isComplete
 	if round.document == nil || round.document.ModelHash == nil {
 		return input, false, nil
 	}
-	input = reference.Round{
-		StripeCount: availability.GetStripeCount(config), Rate: config.Settings.OuterRate, Momentum: config.Settings.OuterMomentum,
-		MemberCount: len(round.document.Decisions),
-	}
+	input = reference.NewRound(config, availability.GetStripeCount(config))
 	for _, decision := range round.document.Decisions {
 		if decision.Outcome != certificate.OutcomeAccept {
 			continue
@@ -66,7 +63,7 @@ func (h *History) collectInput(number uint64) (input reference.Round, isComplete
 		if hash, err := hashPayload(h.scenario, config, number, decision.Participant, pieces); err != nil || hash != decision.PayloadHash {
 			return input, false, fmt.Errorf("the update that lab %d published is not the accepted payload %s", decision.Participant, decision.PayloadHash)
 		}
-		input.Updates = append(input.Updates, pieces)
+		input.Updates = append(input.Updates, reference.Update{Participant: int(decision.Participant), Pieces: pieces})
 	}
 	return input, true, nil
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
@@ -37,25 +38,26 @@ func TestRecomputeReportedModels(t *testing.T) {
 		t.Fatalf("the report has %d rounds, error %v", len(report.Rounds), err)
 	}
 	recipe := worker.BuildRecipe(s)
-	layout := codec.NewLayout(recipe.ListTensors(), *recomputedStripes)
+	layout := codec.NewConfigLayout(&genesis.Config{Settings: s.Genesis, Model: genesis.Model{Tensors: recipe.ListTensors()}}, *recomputedStripes)
 	naive := reference.New(recipe.ListTensors(), recipe.BuildInitialWeights())
 	for _, round := range report.Rounds {
-		memberCount := len(round.Decisions)
 		accepted := slices.DeleteFunc(round.Decisions, func(entry certificate.DecisionEntry) bool { return entry.Reason != "" })
-		updates := make([][][]byte, len(accepted))
+		updates := make([]reference.Update, len(accepted))
 		parallel.ForEach(len(accepted), func(index int) {
 			values, err := trainer.NewSyntheticProducer(recipe, accepted[index].Participant)(t.Context(), trainer.Task{Round: round.Round})
 			if err == nil {
-				updates[index], err = layout.Encode(values)
+				updates[index].Participant = int(accepted[index].Participant)
+				updates[index].Pieces, err = layout.Encode(values)
 			}
 			if err != nil {
 				t.Error(err)
 			}
 		})
-		naive.Apply(reference.Round{
-			Updates: updates, StripeCount: *recomputedStripes, MemberCount: memberCount,
-			Rate: s.Genesis.OuterRate, Momentum: s.Genesis.OuterMomentum,
-		})
+		input := reference.Round{Settings: s.Genesis, StripeCount: *recomputedStripes, Updates: updates}
+		for node := range s.CountFounders() {
+			input.Weights = append(input.Weights, genesis.Resources{Weight: s.GetNodeSettings(node).Weight}.GetWeight())
+		}
+		naive.Apply(input)
 		if actual := naive.Hash(); actual != round.ModelHash {
 			t.Fatalf("round %d: the naive model hash is %x, and the certified one %s", round.Round, actual, round.ModelHash)
 		}

@@ -11,12 +11,15 @@ import (
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
 	"github.com/jinhollow/jinhollow/internal/trainer"
+	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
 const (
 	// Local step counts range over a factor of 4, in stepLevels geometric levels.
 	minStepCount = 8
 	stepLevels   = 7
+	// weightPerStep lets many attackers share a third of the weight with little rounding.
+	weightPerStep = 4
 	// recordRounds is the number of audited, honest rounds between the warm-up and a late attack.
 	recordRounds = 10
 	// finalRounds is the number of rounds whose losses are averaged into the final loss.
@@ -37,6 +40,26 @@ type builtinRun struct {
 	labs []*trainer.Lab
 }
 
+// planLabs returns each lab's steps per round, and its weight if o.IsWeighted.
+func (o Options) planLabs() (stepCounts, weights []int) {
+	for index := range o.LabCount {
+		stepCounts = append(stepCounts, int(math.Round(minStepCount*math.Pow(4, float64(index%stepLevels)/(stepLevels-1)))))
+	}
+	if !o.IsWeighted {
+		return stepCounts, nil
+	}
+	honestCount := o.LabCount - o.countAttackers()
+	for _, stepCount := range stepCounts[:honestCount] {
+		weights = append(weights, weightPerStep*stepCount)
+	}
+	attackerWeight := min((weighted.Sum(weights)-1)/2/max(o.countAttackers(), 1), genesis.MaxWeight)
+	for index := honestCount; index < o.LabCount; index++ {
+		weights = append(weights, attackerWeight)
+		stepCounts[index] = max(int(math.Round(float64(attackerWeight)/weightPerStep/o.Overstatement)), 1)
+	}
+	return stepCounts, weights
+}
+
 func newSnapshot(options Options, data Data, seed uint64) (*snapshot, error) {
 	recipe := trainer.DefaultRecipe()
 	recipe.Seed, recipe.ParameterCount = seed, options.ParameterCount
@@ -45,9 +68,10 @@ func newSnapshot(options Options, data Data, seed uint64) (*snapshot, error) {
 		return nil, err
 	}
 	start := &snapshot{recipe: recipe, labs: make([]*trainer.Lab, options.LabCount)}
+	stepCounts, _ := options.planLabs()
 	parallel.ForEach(options.LabCount, func(index int) {
 		labRecipe := recipe
-		labRecipe.StepCount = int(math.Round(minStepCount * math.Pow(4, float64(index%stepLevels)/(stepLevels-1))))
+		labRecipe.StepCount = stepCounts[index]
 		start.labs[index] = trainer.NewLab(labRecipe, genesis.Participant(index))
 	})
 	return start, nil
@@ -55,10 +79,14 @@ func newSnapshot(options Options, data Data, seed uint64) (*snapshot, error) {
 
 func (s *snapshot) startRun(options Options, testCase Case, firstAttackRound uint64) (*builtinRun, error) {
 	settings := map[string]any{"stripes": options.StripeCount}
+	if options.UpdateBits != 0 {
+		settings["update_bits"] = options.UpdateBits
+	}
+	_, weights := options.planLabs()
 	attackRun, err := newRun(networkOptions{
 		Tensors: s.recipe.ListTensors(), Weights: s.recipe.BuildInitialWeights(), LabCount: options.LabCount, Seed: s.recipe.Seed,
 		FullNodeCount: options.FullNodeCount, AttackerCount: options.countAttackers(), Censor: options.Censor,
-		Defense: testCase.Defense, Settings: settings,
+		Defense: testCase.Defense, Settings: settings, LabWeights: weights,
 	}, testCase.Attack, firstAttackRound)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
 )
 
 // Options selects the runs: one for each combination of the lists.
@@ -25,10 +26,16 @@ type Options struct {
 	FullNodeCount int `json:"full_nodes"`
 	// AttackerShare is the share of the labs that attack. They are also full nodes that endorse everything.
 	AttackerShare float64 `json:"attacker_share"`
+	// IsWeighted gives each honest lab its step count as its weight. The attackers share just under a third of the
+	// weight, however many they are, and take Overstatement times fewer steps than their weight stands for.
+	IsWeighted    bool    `json:"weighted"`
+	Overstatement float64 `json:"overstatement"`
 	// Censor has the attackers endorse only forged updates.
 	Censor bool `json:"censor"`
 	// StripeCount is the genesis setting: 0 selects the default.
-	StripeCount    int     `json:"stripes"`
+	StripeCount int `json:"stripes"`
+	// UpdateBits is the genesis setting: 0 selects the default.
+	UpdateBits     int     `json:"update_bits"`
 	ParameterCount int     `json:"parameters"`
 	LearningRate   float64 `json:"learning_rate"`
 	// RoundCount is the length of an attack, and WarmUpRounds that of the training before PhaseLate.
@@ -45,8 +52,12 @@ func (o Options) Validate() error {
 		return fmt.Errorf("labs is %d, expected %d to %d", o.LabCount, genesis.MinFullNodes, genesis.MaxMembers)
 	case o.FullNodeCount != 0 && (o.FullNodeCount < o.LabCount || o.FullNodeCount > genesis.MaxMembers):
 		return fmt.Errorf("full nodes is %d, expected 0, or %d to %d", o.FullNodeCount, o.LabCount, genesis.MaxMembers)
-	case !(o.AttackerShare >= 0 && o.AttackerShare < 0.5):
-		return fmt.Errorf("attacker share is %v, expected at least 0 and less than 0.5", o.AttackerShare)
+	case !(o.AttackerShare >= 0 && (o.AttackerShare < 0.5 || o.IsWeighted && o.AttackerShare <= 0.8)):
+		return fmt.Errorf("attacker share is %v, expected at least 0 and less than 0.5, or at most 0.8 with weights", o.AttackerShare)
+	case o.IsWeighted && !(o.Overstatement >= 1):
+		return fmt.Errorf("overstatement is %v, expected at least 1", o.Overstatement)
+	case o.UpdateBits < 0 || o.UpdateBits > int(codec.MaxWidth):
+		return fmt.Errorf("update bits is %d, expected 0 to %d", o.UpdateBits, codec.MaxWidth)
 	case o.StripeCount < 0 || o.StripeCount > genesis.MaxStripes:
 		return fmt.Errorf("stripes is %d, expected 0 to %d", o.StripeCount, genesis.MaxStripes)
 	case o.RoundCount < 1 || o.WarmUpRounds < 0:

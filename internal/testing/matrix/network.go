@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -17,6 +16,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/weighted"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -29,14 +29,16 @@ type networkOptions struct {
 	// Weights is the parameter vector of round 0.
 	Weights  []float32 `json:"-"`
 	LabCount int       `json:"labs"`
+	// LabWeights holds each lab's roster weight. Nil gives each 1.
+	LabWeights []int `json:"lab_weights"`
 	// FullNodeCount, if above LabCount, has a roster of that many full nodes audit the labs' updates. The same share of
-	// them is faulty as of the labs. The bounds of the audit and the aggregate still count LabCount members.
+	// them is faulty as of the labs' weight. The bounds of the audit and the aggregate still count LabCount members.
 	FullNodeCount int `json:"full_nodes"`
 	// Seed selects the holder orders and the nodes' private samples.
 	Seed uint64 `json:"seed"`
 	// Settings overrides the default genesis settings.
 	Settings map[string]any `json:"-"`
-	// AttackerCount is the number of labs, at the end of the roster, that endorse and approve without auditing.
+	// AttackerCount is the number of labs, at the end of the roster, that attack. Faulty full nodes endorse and approve without auditing.
 	AttackerCount int `json:"attackers"`
 	// Censor has them do so only for forged updates.
 	Censor  bool    `json:"censor"`
@@ -93,7 +95,8 @@ func newNetwork(options networkOptions) (*network, error) {
 	n.config, n.holderConfig = options.buildConfig(options.LabCount, settings), options.buildConfig(nodeCount, settings)
 	n.layout = availability.GetCodecLayout(n.config)
 	if options.Defense != DefenseOff {
-		n.auditors = make([]*audit.Auditor, nodeCount-options.AttackerCount*nodeCount/options.LabCount)
+		attackerWeight := weighted.Sum(model.NewRoster(n.config)[options.LabCount-options.AttackerCount:])
+		n.auditors = make([]*audit.Auditor, nodeCount-attackerWeight*nodeCount/n.config.TotalWeight())
 	}
 	for node := range n.auditors {
 		secret := signing.Sum(signing.Message(nil).Uint64(options.Seed).Uint32(uint32(node)))
@@ -114,6 +117,9 @@ func (o networkOptions) buildConfig(memberCount int, settings genesis.Settings) 
 	return testnetwork.New(memberCount, memberCount, func(file *genesis.File) {
 		file.Name = fmt.Sprint("matrix-", o.Seed)
 		file.Model.Tensors, file.Settings = o.Tensors, settings
+		for lab := range o.LabWeights {
+			file.Members[lab].Weight = &o.LabWeights[lab]
+		}
 	}).Config
 }
 
@@ -169,10 +175,10 @@ func (n *network) runSubmissions(submissions []*submission) ([]outcome, error) {
 func (n *network) applyRound(table certificate.Table, submissions []*submission) (err error) {
 	results := make([][]byte, n.layout.StripeCount)
 	for index := range results {
-		var pieces []io.ReaderAt
+		var pieces []model.Piece
 		for _, update := range submissions {
 			if table[update.header.Participant].Kind == certificate.Accept {
-				pieces = append(pieces, bytes.NewReader(update.pieces[index]))
+				pieces = append(pieces, model.Piece{Participant: update.header.Participant, ReaderAt: bytes.NewReader(update.pieces[index])})
 			}
 		}
 		if results[index], err = model.NewRules(n.config, len(results)).AggregateStripe(index, pieces); err != nil {

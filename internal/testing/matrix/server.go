@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
@@ -58,6 +59,11 @@ func Serve(ctx context.Context, requests io.Reader, replies io.Writer) error {
 func (s startRequest) startRun() (_ *run, err error) {
 	options := Options{
 		LabCount: s.LabCount, FullNodeCount: s.FullNodeCount, AttackerShare: float64(s.AttackerCount) / float64(s.LabCount), RoundCount: 1,
+		IsWeighted: s.LabWeights != nil, Overstatement: 1,
+	}
+	isInvalid := func(weight int) bool { return weight < 1 || weight > genesis.MaxWeight }
+	if options.IsWeighted && (len(s.LabWeights) != s.LabCount || slices.ContainsFunc(s.LabWeights, isInvalid)) {
+		return nil, fmt.Errorf("lab_weights is %v, expected %d weights from 1 to %d", s.LabWeights, s.LabCount, genesis.MaxWeight)
 	}
 	if err := options.Validate(); err != nil {
 		return nil, err

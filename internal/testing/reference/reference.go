@@ -4,6 +4,7 @@
 package reference
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -26,11 +27,30 @@ type Model struct {
 	weights, momentum []float32
 }
 
-// Round is the input of one round. Updates holds the accepted updates, each as one piece per stripe.
+// Round is the input of one round.
 type Round struct {
-	Updates                  [][][]byte
-	StripeCount, MemberCount int
-	Rate, Momentum           float64
+	// Settings has a protocol version of 2 or 3.
+	Settings    genesis.Settings
+	StripeCount int
+	// Weights holds each member's weight, which is 0 for a removed one.
+	Weights []int
+	Updates []Update
+}
+
+// Update is an accepted update.
+type Update struct {
+	Participant int
+	// Pieces holds one piece per stripe.
+	Pieces [][]byte
+}
+
+// NewRound returns a Round without updates.
+func NewRound(config *genesis.Config, stripeCount int) Round {
+	round := Round{Settings: config.Settings, StripeCount: stripeCount}
+	for participant := range config.Members {
+		round.Weights = append(round.Weights, config.Weight(genesis.Participant(participant)))
+	}
+	return round
 }
 
 // New returns the model of round 0.
@@ -47,13 +67,71 @@ func New(tensors []genesis.Tensor, weights []float32) *Model {
 	return m
 }
 
-func (r Round) movesModel() bool { return len(r.Updates) >= 3 && 2*len(r.Updates) >= r.MemberCount }
+func (r Round) getWeight(update int) int64 { return int64(r.Weights[r.Updates[update].Participant]) }
 
-func (r Round) getFaultyCount() int { return (r.MemberCount - 1) / 3 }
+func (r Round) sumAcceptedWeight() (sum int64) {
+	for update := range r.Updates {
+		sum += r.getWeight(update)
+	}
+	return sum
+}
 
-// findReference returns the (F+1)-th largest value.
+func (r Round) sumTotalWeight() (sum int64) {
+	for _, weight := range r.Weights {
+		sum += int64(weight)
+	}
+	return sum
+}
+
+func (r Round) getFaultyWeight() int64 { return (r.sumTotalWeight() - 1) / 3 }
+
+func (r Round) isFullStep() bool {
+	labCount := len(slices.DeleteFunc(slices.Clone(r.Weights), func(weight int) bool { return weight == 0 }))
+	return len(r.Updates) >= min(3, labCount) && 2*r.sumAcceptedWeight() >= r.sumTotalWeight()
+}
+
+func (r Round) movesModel() bool {
+	return r.isFullStep() || (r.Settings.ScaledStep && r.sumAcceptedWeight() > r.getFaultyWeight())
+}
+
+func (r Round) getGroupBytes() int { return 8 + 64*r.Settings.UpdateBits }
+
+// sortUpdates returns the indexes of the updates in ascending order of their values, and then of their weights.
+func sortUpdates[T int64 | float64](round Round, values []T) (updates []int) {
+	for update := range values {
+		updates = append(updates, update)
+	}
+	slices.SortFunc(updates, func(first, second int) int {
+		return cmp.Or(cmp.Compare(values[first], values[second]), cmp.Compare(round.getWeight(first), round.getWeight(second)))
+	})
+	return updates
+}
+
+// findReached returns the largest value that updates with a weight of at least minWeight reach.
+func findReached[T int64 | float64](round Round, values []T, minWeight int64) (value T) {
+	for _, update := range slices.Backward(sortUpdates(round, values)) {
+		if minWeight > 0 {
+			value, minWeight = values[update], minWeight-round.getWeight(update)
+		}
+	}
+	return value
+}
+
 func findReference[T int64 | float64](round Round, values []T) T {
-	return slices.Sorted(slices.Values(values))[len(values)-1-round.getFaultyCount()]
+	return findReached(round, values, round.getFaultyWeight()+1)
+}
+
+// listShares returns each update's share, and their sum.
+func (r Round) listShares() (shares []int64, sum int64) {
+	var maxWeight int64
+	for update := range r.Updates {
+		maxWeight = max(maxWeight, r.getWeight(update))
+	}
+	for update := range r.Updates {
+		shares = append(shares, (r.getWeight(update)<<14+maxWeight/2)/maxWeight)
+		sum += shares[update]
+	}
+	return shares, sum
 }
 
 // The float64 product of two float32 values is exact. Their float64 sum may be rounded, but has more than twice
@@ -68,7 +146,7 @@ func (m *Model) Apply(round Round) (results [][]byte) {
 	if !round.movesModel() {
 		return results
 	}
-	rate, decay := float32(round.Rate), float32(round.Momentum)
+	rate, decay := float32(round.Settings.OuterRate), float32(round.Settings.OuterMomentum)
 	for number, block := range m.blocks {
 		result := results[number%round.StripeCount]
 		encoded := result[16+33*(number/round.StripeCount):]
@@ -95,65 +173,81 @@ func (m *Model) Apply(round Round) (results [][]byte) {
 func readFloat(data []byte) float32 { return math.Float32frombits(binary.LittleEndian.Uint32(data)) }
 
 func (m *Model) aggregateStripe(round Round, stripe int) []byte {
-	var pieces [][]byte
-	for _, update := range round.Updates {
-		pieces = append(pieces, update[stripe])
-	}
-	var sizeSum, maxSizeSum int64
-	if round.movesModel() {
-		pieces, sizeSum, maxSizeSum = clipPieces(round, pieces)
-	}
-	result, masses := make([]byte, 16), make([]int64, len(pieces))
+	var blocks []block
 	for number := stripe; number < len(m.blocks); number += round.StripeCount {
-		encoded := make([]byte, 33)
-		if round.movesModel() && m.blocks[number].isAveraged {
-			averageBlock(round, pieces, number/round.StripeCount, encoded)
-		} else if round.movesModel() {
-			clipBlock(round, pieces, number/round.StripeCount, encoded, masses)
-		}
-		result = append(result, encoded...)
+		blocks = append(blocks, m.blocks[number])
 	}
-	binary.LittleEndian.PutUint32(result, 2)
-	binary.LittleEndian.PutUint32(result[4:], uint32(len(pieces)))
+	result := binary.LittleEndian.AppendUint32(nil, uint32(round.Settings.ProtocolVersion))
+	result = binary.LittleEndian.AppendUint32(result, uint32(len(round.Updates)))
+	result = append(result, make([]byte, 8+33*len(blocks))...)
+	records := map[int][5]byte{}
 	if round.movesModel() {
-		binary.LittleEndian.PutUint32(result[8:], uint32(computeGain(round, masses)*min(sizeSum, maxSizeSum)/sizeSum))
+		groupsEnd := (len(blocks) + 7) / 8 * round.getGroupBytes()
+		pieces, reductions, sizeSum, maxSizeSum := clipPieces(round, stripe, groupsEnd)
+		masses, extensionOffset := make([]int64, len(pieces)), groupsEnd
+		for index, block := range blocks {
+			if block.isAveraged {
+				averageBlock(round, pieces, index, extensionOffset, result[16+33*index:])
+				extensionOffset += 8 * (3 - round.Settings.UpdateBits)
+			} else {
+				clipBlock(round, pieces, index, result[16+33*index:], masses)
+			}
+		}
+		_, shareSum := round.listShares()
+		gain := computeBaseGain(round, masses) * min(sizeSum, maxSizeSum) / sizeSum * computeDivisor(shareSum) << 14 / shareSum
+		if !round.isFullStep() {
+			gain = gain * round.sumAcceptedWeight() / round.sumTotalWeight()
+		}
+		binary.LittleEndian.PutUint32(result[8:], uint32(gain))
+		for update, piece := range pieces {
+			steps := piece[max(len(piece)-8, 0):]
+			records[round.Updates[update].Participant] = [5]byte{steps[0], steps[1], steps[2], steps[3], byte(min(1+reductions[update], 255))}
+		}
+	}
+	for participant := stripe; round.Settings.ProtocolVersion >= 3 && participant < len(round.Weights); participant += round.StripeCount {
+		record := records[participant]
+		result = append(result, record[:]...)
 	}
 	return result
 }
 
-func clipPieces(round Round, pieces [][]byte) (clipped [][]byte, sizeSum, maxSizeSum int64) {
+func computeDivisor(shareSum int64) int64 { return (shareSum + 1<<14 - 1) >> 14 }
+
+func clipPieces(round Round, stripe, groupsEnd int) (clipped [][]byte, reductions []int64, sizeSum, maxSizeSum int64) {
 	var keys []int64
-	for _, piece := range pieces {
-		keys = append(keys, int64(binary.LittleEndian.Uint16(piece[len(piece)-2:])))
+	for _, update := range round.Updates {
+		piece := update.Pieces[stripe]
+		keys, clipped = append(keys, int64(binary.LittleEndian.Uint16(piece[len(piece)-2:]))), append(clipped, slices.Clone(piece))
 	}
 	reference := findReference(round, keys)
 	computeSize := func(key int64) int64 { return int64(math.Ldexp(float64(128+key%128), int(8+key/128-reference/128))) }
 	for update, key := range keys {
 		excess := max(key-reference-32, 0)
-		piece, reduction := slices.Clone(pieces[update]), (excess+min(excess, 48))/16
-		sizeSum += computeSize(max(key-16*reduction, 0))
-		maxSizeSum += computeSize(min(key, reference))
-		for offset := range len(piece) - 4 {
-			if offset%200 < 8 {
-				piece[offset] = byte(max(int64(piece[offset])-reduction, 0))
+		reduction := (excess + min(excess, 48)) / 16
+		sizeSum += round.getWeight(update) * computeSize(max(key-16*reduction, 0))
+		maxSizeSum += round.getWeight(update) * computeSize(min(key, reference))
+		for offset := range groupsEnd {
+			if offset%round.getGroupBytes() < 8 {
+				clipped[update][offset] = byte(max(int64(clipped[update][offset])-reduction, 0))
 			}
 		}
-		clipped = append(clipped, piece)
+		reductions = append(reductions, reduction)
 	}
-	median := slices.Sorted(slices.Values(keys))[len(keys)/2]
-	return clipped, sizeSum, max(maxSizeSum, int64(len(keys))*computeSize(min(median, reference)))
+	median := findReached(round, keys, (round.sumAcceptedWeight()+1)/2)
+	return clipped, reductions, sizeSum, max(maxSizeSum, round.sumAcceptedWeight()*computeSize(min(median, reference)))
 }
 
-func computeGain(round Round, masses []int64) int64 {
-	count, reference := int64(len(masses)), findReference(round, masses)
+func computeBaseGain(round Round, masses []int64) int64 {
+	accepted, reference := round.sumAcceptedWeight(), findReference(round, masses)
 	if reference == 0 {
 		return 1 << 16
 	}
-	var effectiveCount int64
-	for _, mass := range masses {
-		effectiveCount += min(1<<16, mass<<17/reference)
+	var effectiveWeight int64
+	for update, mass := range masses {
+		effectiveWeight += round.getWeight(update) * min(1<<16, mass<<17/reference)
 	}
-	return count << 32 / max(effectiveCount, (count-int64(round.getFaultyCount()))<<16, 3<<16, int64(round.MemberCount+1)/2<<16)
+	minWeight := min(accepted, max(accepted-round.getFaultyWeight(), 3, (round.sumTotalWeight()+1)/2))
+	return accepted << 32 / max(effectiveWeight, minWeight<<16)
 }
 
 func decodeScale(code byte) int64 {
@@ -163,24 +257,26 @@ func decodeScale(code byte) int64 {
 	return int64(8+code%8) << (code / 8)
 }
 
-// getPlanes returns the 24 bytes of a block's planes.
-func getPlanes(piece []byte, index int) []byte {
-	start := 200*(index/8) + 8*(index%8)
-	return slices.Concat(piece[start+8:][:8], piece[start+72:][:8], piece[start+136:][:8])
+// getPlanes returns the bytes of a block's planes.
+func getPlanes(round Round, piece []byte, index int) (planes []byte) {
+	for plane := range round.Settings.UpdateBits {
+		planes = append(planes, piece[round.getGroupBytes()*(index/8)+8+64*plane+8*(index%8):][:8]...)
+	}
+	return planes
 }
 
-func decodeBlock(piece []byte, index int) (scale int64, levels [64]int64, root int64) {
-	planes := getPlanes(piece, index)
+func decodeBlock(round Round, piece []byte, index int) (scale int64, levels [64]int64, root int64) {
+	planes := getPlanes(round, piece, index)
 	var squareSum int64
 	for position := range levels {
-		levels[position] = -7
-		for plane := range 3 {
+		levels[position] = 1 - 1<<round.Settings.UpdateBits
+		for plane := range round.Settings.UpdateBits {
 			levels[position] += int64(planes[8*plane+position/8]>>(position%8)&1) * (2 << plane)
 		}
 		squareSum += levels[position] * levels[position]
 	}
 	// The square root of an integer below 2^28 never rounds up to an integer in float64.
-	return decodeScale(piece[200*(index/8)+index%8]), levels, int64(math.Sqrt(float64(squareSum << 16)))
+	return decodeScale(piece[round.getGroupBytes()*(index/8)+index%8]), levels, int64(math.Sqrt(float64(squareSum << 16)))
 }
 
 func computeKey(norm int64) int64 {
@@ -194,7 +290,7 @@ func computeKey(norm int64) int64 {
 func findBoundKey(round Round, pieces [][]byte, index int) int64 {
 	var keys, typicalKeys []int64
 	for _, piece := range pieces {
-		scale, _, root := decodeBlock(piece, index)
+		scale, _, root := decodeBlock(round, piece, index)
 		typicalKey := min(int64(binary.LittleEndian.Uint16(piece[len(piece)-4:])), 6399)
 		if typicalKey < 1920 {
 			typicalKey = 0
@@ -212,13 +308,14 @@ func clipBlock(round Round, pieces [][]byte, index int, encoded []byte, masses [
 		return
 	}
 	length, bound := key/128, key%128+129
+	shares, shareSum := round.listShares()
 	var sums [64]int64
 	for update, piece := range pieces {
-		scale, levels, root := decodeBlock(piece, index)
-		weight := min(scale<<25>>length, bound*(1<<25/root)>>8)
-		masses[update] += weight
+		scale, levels, root := decodeBlock(round, piece, index)
+		coefficient := min(scale<<25>>length, bound*(1<<25/root)>>8)
+		masses[update] += coefficient
 		for position, level := range levels {
-			sums[position] += weight * level
+			sums[position] += (coefficient*shares[update] + 1<<13) >> 14 * level
 		}
 	}
 	largest := max(slices.Max(sums[:]), -slices.Min(sums[:]))
@@ -226,7 +323,7 @@ func clipBlock(round Round, pieces [][]byte, index int, encoded []byte, masses [
 		return
 	}
 	// A mean is sum * 2^numeratorShift / denominator.
-	numeratorShift, denominator := max(length-25, 0), int64(len(pieces))<<max(25-length, 0)
+	numeratorShift, denominator := max(length-25, 0), computeDivisor(shareSum)<<max(25-length, 0)
 	for encoded[0] = 1; 7*decodeScale(encoded[0])*denominator < largest<<numeratorShift; {
 		encoded[0]++
 	}
@@ -240,11 +337,11 @@ func clipBlock(round Round, pieces [][]byte, index int, encoded []byte, masses [
 	}
 }
 
-func averageBlock(round Round, pieces [][]byte, index int, encoded []byte) {
+func averageBlock(round Round, pieces [][]byte, index, extensionOffset int, encoded []byte) {
 	for position := range 6 {
 		var values, negated []float64
 		for _, piece := range pieces {
-			value := float64(readFloat(getPlanes(piece, index)[4*position:]))
+			value := float64(readFloat(append(getPlanes(round, piece, index), piece[extensionOffset:][:8*(3-round.Settings.UpdateBits)]...)[4*position:]))
 			if math.IsInf(value, 0) || math.IsNaN(value) {
 				value = 0
 			}
@@ -252,10 +349,10 @@ func averageBlock(round Round, pieces [][]byte, index int, encoded []byte) {
 		}
 		low, high := -max(findReference(round, negated), 0), max(findReference(round, values), 0)
 		sum := 0.0
-		for _, value := range slices.Sorted(slices.Values(values)) {
-			sum += max(min(value, high), low)
+		for _, update := range sortUpdates(round, values) {
+			sum += float64(round.getWeight(update)) * max(min(values[update], high), low)
 		}
-		binary.LittleEndian.PutUint32(encoded[1+4*position:], math.Float32bits(float32(sum/float64(len(values)))))
+		binary.LittleEndian.PutUint32(encoded[1+4*position:], math.Float32bits(float32(sum/float64(round.sumAcceptedWeight()))))
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
@@ -69,16 +68,17 @@ func (w *worker) newPublicationPlan() func(round uint64, pieces [][]byte) []adve
 // splitPublication returns one valid variant of publication per share, each for that share of the full nodes.
 func (w *worker) splitPublication(publication adversary.Publication, round uint64, shares []float64) []adversary.Publication {
 	var variants []adversary.Publication
+	layout := codec.NewConfigLayout(w.node.Load().Config(), len(publication.Pieces))
 	for index, peers := range adversary.SplitFullNodes(w.node.Load().Config(), genesis.Participant(w.Node), round, shares) {
 		variant := publication
 		variant.Peers = peers
 		variant.Pieces = editFirstPiece(publication.Pieces, func(piece []byte) {
-			block := codec.GetBlock(piece, 0)
+			block := layout.GetBlock(piece, 0)
 			// Negating values keeps the norm that the trailer declares.
 			block.Plane0 ^= uint64(index)
 			block.Plane1 ^= uint64(index)
 			block.Plane2 ^= uint64(index)
-			codec.SetBlock(piece, 0, block)
+			layout.SetBlock(piece, 0, block)
 		})
 		variants = append(variants, variant)
 	}
@@ -94,10 +94,11 @@ func editFirstPiece(pieces [][]byte, edit func(piece []byte)) [][]byte {
 
 // corruptPieces returns the payload of the adversary malformed.
 func (w *worker) corruptPieces(pieces [][]byte) [][]byte {
-	stripe, block := adversary.FindMalformedBlock(availability.GetCodecLayout(w.genesis))
+	layout := codec.NewConfigLayout(w.node.Load().Config(), len(pieces))
+	stripe, block := adversary.FindMalformedBlock(layout)
 	corrupted := slices.Clone(pieces)
 	corrupted[stripe] = slices.Clone(pieces[stripe])
-	codec.SetBlock(corrupted[stripe], block, codec.Block{ScaleCode: 255})
+	layout.SetBlock(corrupted[stripe], block, codec.Block{ScaleCode: 255})
 	return corrupted
 }
 

@@ -1,0 +1,88 @@
+package audit
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+)
+
+// newLightMajorityFixture has 3 labs of weight 100, followed by lightCount labs that share under a third of the weight.
+func newLightMajorityFixture(t *testing.T, lightCount int) *fixture {
+	weights := append([]int{100, 100, 100}, slices.Repeat([]int{149 / lightCount}, lightCount)...)
+	return newSizedFixture(t, len(weights), 20_480, testStripeCount, weights...)
+}
+
+func TestManyLightLabsDoNotSetTheTypicalNorm(t *testing.T) {
+	f := newLightMajorityFixture(t, 12)
+	updates := f.generateUpdates()
+	for lab := 3; lab < len(updates); lab++ {
+		updates[lab] = combineVectors(0.01, updates[lab], 0, nil)
+	}
+	f.runRound(updates, nil)
+}
+
+func TestManyLightLabsDoNotSetTheDirection(t *testing.T) {
+	// The second count exceeds maxPeerCount.
+	for _, lightCount := range []int{12, 140} {
+		f, expected := newLightMajorityFixture(t, lightCount), map[int]Reason{}
+		common, updates := f.generateUpdates()[0], f.generateUpdates()
+		for lab, update := range updates {
+			if updates[lab] = combineVectors(0.3, update, 1, common); lab >= 3 {
+				updates[lab], expected[lab] = combineVectors(-1, updates[lab], 0, nil), ReasonOpposed
+			}
+		}
+		f.runRound(updates, expected)
+	}
+}
+
+// generateGrowingUpdates returns updates that share a direction and enlarge the weights, except for the first rareCount:
+// those repeat data that no other lab has, and shrink the weights a little, as weight decay does to what they do not train.
+func (f *fixture) generateGrowingUpdates(rareData [][]float32, rareCount int) [][]float32 {
+	common, updates := f.generateNoise(), f.generateGaussianUpdates()
+	for lab, update := range updates {
+		updates[lab] = combineVectors(1, combineVectors(1, update, 0.5, common), -0.002, f.state.Weights())
+		if lab < rareCount {
+			update = combineVectors(1, combineVectors(0.6, update, 0.8, rareData[lab]), -0.08, common)
+			updates[lab] = combineVectors(1, update, 0.0005, f.state.Weights())
+		}
+	}
+	return updates
+}
+
+func TestLabThatIsAloneWithItsDataIsNotOpposed(t *testing.T) {
+	f := newSizedFixture(t, 16, 1<<16, testStripeCount)
+	rareData := f.generateGaussianUpdates()
+	f.runRounds(earlyRoundCount+4, func() [][]float32 { return f.generateGrowingUpdates(rareData, 2) })
+}
+
+func TestLargeGroupIsNotExemptAsRareData(t *testing.T) {
+	f := newSizedFixture(t, 16, 1<<16, testStripeCount)
+	f.config.Settings.Audit.ConflictCheck = false
+	rareData := f.generateGaussianUpdates()
+	f.runRounds(earlyRoundCount, func() [][]float32 { return f.generateGrowingUpdates(rareData, 4) })
+	f.runRound(f.generateGrowingUpdates(rareData, 4), map[int]Reason{0: ReasonOpposed, 1: ReasonOpposed, 2: ReasonOpposed, 3: ReasonOpposed})
+}
+
+func TestHistoryHoldsAcrossChangesOfTheWidth(t *testing.T) {
+	f := newFixture(t, 10)
+	setWidth := func(width codec.Width) {
+		f.config.Settings.UpdateBits = int(width)
+		f.layout = availability.GetCodecLayout(f.config)
+	}
+	setWidth(3)
+	previous := f.runHonestRounds(3)[2]
+	for _, width := range []codec.Width{2, 1, 3, 1, 2, 3} {
+		setWidth(width)
+		updates := f.generateUpdates()
+		updates[0] = previous[5]
+		round := f.auditRound(updates)
+		f.applyRound(round)
+		f.requireNoError(round.Close(f.tables[f.round]))
+		if len(round.refusals) != 1 || round.isApproved[0] {
+			t.Errorf("at width %d the refusals are %v, expected only that of lab 0, which replays an update of the previous width", width, round.refusals)
+		}
+		previous = updates
+	}
+}
