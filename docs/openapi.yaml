@@ -201,6 +201,35 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Proposal"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rounds/{round}/contributions:
+    get:
+      operationId: getContributions
+      summary: The updates that a finalized round applied, from its stored aggregate. 410 once that is deleted.
+      parameters: [{$ref: "#/components/parameters/Round"}]
+      responses:
+        "200":
+          description: One element of `labs` per accepted update, and none if the round did not move the model.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [round, labs]
+                properties:
+                  round: {$ref: "#/components/schemas/Count"}
+                  labs:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [participant, name, weight, steps, clip_factor]
+                      properties:
+                        participant: {$ref: "#/components/schemas/Count"}
+                        name: {type: string}
+                        weight: {$ref: "#/components/schemas/Count"}
+                        steps: {$ref: "#/components/schemas/Count", description: "What the lab reported in its update's metadata, or 0."}
+                        clip_factor: {type: number, description: The share of the update's norm that clipping kept.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/rounds/{round}/loss:
     put:
       operationId: reportLoss

@@ -22,6 +22,7 @@ func init() {
 type rosterCommand struct {
 	Show      rosterShowCommand      `cmd:"" help:"Print the roster in force."`
 	Propose   rosterProposeCommand   `cmd:"" help:"Propose a change, with this full node's approval."`
+	Weights   rosterWeightsCommand   `cmd:"" help:"Derive weights from the steps that the labs report, and optionally propose them."`
 	Proposals rosterProposalsCommand `cmd:"" help:"List the pending proposals."`
 	Approve   rosterApproveCommand   `cmd:"" help:"Approve a pending proposal. An approval cannot be withdrawn."`
 }

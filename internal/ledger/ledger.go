@@ -1,4 +1,4 @@
-// Package ledger derives each lab's credit from certified decisions: 1 for an accepted update, else 0.
+// Package ledger derives each lab's credit from certified decisions: its weight for an accepted update, else 0.
 package ledger
 
 import (
@@ -24,7 +24,7 @@ func ListEntries(config *genesis.Config, document certificate.RoundDocument) []E
 		member := config.Members[decision.Participant]
 		entries[index] = Entry{Round: document.Round, DecisionEntry: decision, Name: member.Name, PublicKey: member.PublicKey}
 		if value, err := decision.Value(); err == nil && value.Kind == certificate.Accept {
-			entries[index].Credit = 1
+			entries[index].Credit = uint64(config.Weight(decision.Participant))
 		}
 	}
 	return entries

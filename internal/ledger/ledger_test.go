@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -27,8 +28,8 @@ func iterateRows(entries []Entry, finalError error) iter.Seq2[Entry, error] {
 	}
 }
 
-func TestOnlyAcceptedUpdatesEarnCredit(t *testing.T) {
-	config, totals := testnetwork.New(4, 4).Config, Totals{}
+func TestOnlyAcceptedUpdatesEarnTheirWeight(t *testing.T) {
+	config, totals := testnetwork.New(4, 4, func(file *genesis.File) { file.Members[0].Weight = new(8) }).Config, Totals{}
 	accept := certificate.Value{Kind: certificate.Accept, PayloadHash: signing.Hash{1}}
 	var entries []Entry
 	for _, table := range []certificate.Table{
@@ -40,8 +41,8 @@ func TestOnlyAcceptedUpdatesEarnCredit(t *testing.T) {
 	for _, entry := range entries {
 		totals.Add(entry)
 	}
-	if credits := []uint64{totals[0].Credit, totals[1].Credit, totals[2].Credit, totals[3].Credit, totals[3].RoundCount}; !slices.Equal(credits, []uint64{2, 1, 0, 0, 2}) {
-		t.Errorf("credits and round count are %v, expected [2 1 0 0 2]", credits)
+	if credits := []uint64{totals[0].Credit, totals[1].Credit, totals[2].Credit, totals[3].Credit, totals[3].RoundCount}; !slices.Equal(credits, []uint64{16, 1, 0, 0, 2}) {
+		t.Errorf("credits and round count are %v, expected [16 1 0 0 2]", credits)
 	}
 	for _, rows := range [][]Entry{entries, nil} {
 		var encoded bytes.Buffer

@@ -21,6 +21,9 @@ import (
 // EncodeUpdate returns the pieces of the safetensors pseudo-gradient in body.
 func (n *Node) EncodeUpdate(round uint64, body io.Reader) ([][]byte, error) {
 	config := n.chain.Head().GetConfig(round)
+	if self, _ := config.FindParticipant(n.options.Key.Public()); config.Weight(self) == 0 {
+		return nil, fmt.Errorf("%w: this member has weight 0 in round %d, so it only votes; a vote can give it a weight", ErrInvalidUpdate, round)
+	}
 	pieces, err := model.EncodeUpdate(body, config.Model.Tensors, availability.GetCodecLayout(config))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)

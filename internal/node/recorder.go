@@ -78,13 +78,14 @@ func (l *loop) updateTimeline(event Event, lastHeaderAt machine.Deadline) {
 	}
 	if config.AcceptsUpdates() && !model.MovesModel(config, table) {
 		n.logger.Warn("too few updates are accepted to move the model",
-			"round", event.Round, "accepted", len(table.Accepted()), "required", model.GetMinUpdateCount(config))
+			"round", event.Round, "accepted", len(table.Accepted()), "required", model.GetMinUpdateCount(config),
+			"accepted_weight", model.SumAcceptedWeight(config, table), "required_weight", model.GetMinWeight(config))
 	}
 }
 
 func hasMissingLab(config *genesis.Config, table certificate.Table) bool {
 	for participant, value := range table {
-		if value.Kind == certificate.Missing && config.IsActive(genesis.Participant(participant)) {
+		if value.Kind == certificate.Missing && config.Weight(genesis.Participant(participant)) > 0 {
 			return true
 		}
 	}

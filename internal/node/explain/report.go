@@ -107,7 +107,7 @@ func describeOutcome(input Input) (outcome, advice string) {
 	}
 	switch input.Value.Kind {
 	case certificate.Accept:
-		return "accepted, with 1 credit", ""
+		return fmt.Sprintf("accepted, with %d credit", input.Config.Weight(input.Participant)), ""
 	case certificate.Missing:
 		return "excluded as missing: no header reached the full nodes in time", publishEarlier
 	case certificate.Equivocation:

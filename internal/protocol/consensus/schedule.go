@@ -243,10 +243,15 @@ func (r *Round) isCutDue() bool {
 	return !r.hasContestedHeader() || r.checkOrArmAfter(r.closedAt, r.timing.ContestedWait())
 }
 
-// HasAllHeaders reports whether there are eligible participants, and each has a known header or evidence against it.
+// HasAllHeaders reports whether some eligible participant, and each one that has weight, has a known header or evidence against it.
 func (r *Round) HasAllHeaders() bool {
-	eligible := r.graph.Eligible()
-	return !eligible.IsEmpty() && eligible.IsSubset(r.graph.Known().AtLeast(lattice.Accept))
+	known := r.graph.Known().AtLeast(lattice.Accept)
+	for slot := range r.graph.Eligible().Without(known).All() {
+		if r.config.Weight(genesis.Participant(slot)) > 0 {
+			return false
+		}
+	}
+	return !r.graph.Eligible().Intersect(known).IsEmpty()
 }
 
 // hasContestedHeader reports whether an unresolved header that some deadline event sees can still become timely.

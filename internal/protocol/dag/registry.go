@@ -78,6 +78,9 @@ func (g *Graph) checkHeaderRound(header certificate.Header) error {
 	if state := g.Config.Settings.State; state != genesis.Running {
 		return fmt.Errorf("round %d takes no header: the network is %s", g.Round, state)
 	}
+	if g.Config.Weight(header.Participant) == 0 {
+		return fmt.Errorf("round %d takes no header of participant %d, which has no weight", g.Round, header.Participant)
+	}
 	return nil
 }
 

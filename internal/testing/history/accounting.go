@@ -77,8 +77,10 @@ func (h *History) classifyExclusion(round uint64, index int, steps *nodeRound, l
 	schedule, isExternal := h.scenario.GetPublishTime(index, round), h.scenario.Model.Trainer == scenario.TrainerExternal
 	followsNode := schedule.IsAdvised && schedule.Delay == 0 || schedule.BeforeDeadline-schedule.Delay >= h.getSpreadTime()
 	isScheduledFromOpening := !schedule.IsAdvised && schedule.BeforeDeadline == 0
+	weight := h.scenario.GetNodeSettings(index).Weight
+	isVoter := weight != nil && *weight == 0
 	switch {
-	case !isPublished && steps.refusalCode == "" && (schedule.Skip || isExternal || !h.GetConfig(round).AcceptsUpdates()):
+	case !isPublished && steps.refusalCode == "" && (schedule.Skip || isExternal || !h.GetConfig(round).AcceptsUpdates() || isVoter):
 		return LabAbsent
 	case node.outages.overlaps(limit.add(-reconnectionAllowance), max(limit, firstCut)):
 		return LabDisconnected

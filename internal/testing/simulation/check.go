@@ -169,7 +169,7 @@ func (s *simulation) checkTable(n *node, record *roundRecord, table certificate.
 	allStripes := availability.GetAllStripes(availability.GetStripeCount(record.config))
 	for lab, value := range table {
 		id, kind := genesis.Participant(lab), s.Labs[lab]
-		isHonest := kind == Honest && s.nodes[lab].isCorrect() && record.config.IsActive(id)
+		isHonest := kind == Honest && s.nodes[lab].isCorrect() && record.config.Weight(id) > 0
 		// A power loss can leave a header durable before its node reports it, so record.payloads may lack it.
 		accepted := s.payloads[update.ID{Participant: id, PayloadHash: value.PayloadHash}]
 		switch isAccepted := value.Kind == certificate.Accept; {

@@ -20,6 +20,9 @@ const statusPollInterval = time.Second
 // publish gives the node a new update for the open round, as a trainer does. It retries until the node signs it,
 // the round ends, or the process does.
 func (n *node) publish(round uint64, quality quality, handleResult func(error)) {
+	if n.storage.head.Config.Weight(n.id) == 0 {
+		return
+	}
 	if own := n.replica.GetOwnHeader(); own != nil && own.Round == round && n.storage.head.Decision != nil {
 		return
 	}

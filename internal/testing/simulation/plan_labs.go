@@ -64,7 +64,7 @@ func (s *simulation) drawFullNode(record *roundRecord) *node {
 // publishWithoutNode gives a new header of lab to copyCount random full nodes. Only an equivocator signs a second one.
 func (s *simulation) publishWithoutNode(record *roundRecord, lab, copyCount int) {
 	id, kind := genesis.Participant(lab), s.Labs[lab]
-	if !record.config.IsActive(id) || record.bans.IsBanned(id, record.number) || (record.payloads[lab] != nil && kind != Equivocator) {
+	if record.config.Weight(id) == 0 || record.bans.IsBanned(id, record.number) || (record.payloads[lab] != nil && kind != Equivocator) {
 		return
 	}
 	header := s.nodes[lab].signWithoutNode(record.number, kind != Withholder)

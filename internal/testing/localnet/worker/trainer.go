@@ -47,7 +47,7 @@ func CheckScenario(s *scenario.Scenario) error {
 
 // runTrainer publishes the lab's updates through the node's HTTP API.
 func (w *worker) runTrainer(ctx context.Context, apiURL string) error {
-	if w.scenario.Model.Trainer == scenario.TrainerExternal {
+	if w.scenario.Model.Trainer == scenario.TrainerExternal || (genesis.Resources{Weight: w.scenario.GetNodeSettings(w.Node).Weight}).GetWeight() == 0 {
 		return nil
 	}
 	client, err := api.NewClient(api.ClientOptions{URL: apiURL, Token: w.token})

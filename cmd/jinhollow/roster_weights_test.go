@@ -1,0 +1,34 @@
+package main
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/model"
+)
+
+func TestAdvisedWeightsFollowTheMedianSteps(t *testing.T) {
+	members := make([]genesis.Member, 9)
+	members[6].Weight, members[7].Weight, members[8].Removed = new(3), new(0), true
+	var contributions []api.LabContribution
+	for participant, steps := range [][]uint32{{128, 2, 130}, {16, 900, 16}, {16}, {0, 0, 8}, {1 << 31}, {1}, {0}, {16}, {16}} {
+		for _, stepCount := range steps {
+			contributions = append(contributions, api.LabContribution{
+				Contribution: model.Contribution{Participant: genesis.Participant(participant), StepCount: stepCount, ClipFactor: 1},
+			})
+		}
+	}
+	rows, err := adviseWeights(members, contributions)
+	var actual []int
+	for _, row := range rows {
+		actual = append(actual, row.ProposedWeight)
+	}
+	if expected := []int{80, 10, 10, 5, genesis.MaxWeight, 1, 30}; err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("weights are %v (error %v), expected %v", actual, err, expected)
+	}
+	if _, err := adviseWeights(members, nil); err == nil {
+		t.Error("expected an error without step counts")
+	}
+}
