@@ -1,6 +1,7 @@
 """The cases of the honest matrix."""
 
 import math
+import statistics
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
@@ -16,6 +17,26 @@ from matrix_models import (
 from torch import nn
 
 SMALL_RECIPE = Recipe(context_length=32, steps_per_round=16)
+RECIPE_1M = replace(SMALL_RECIPE, width=200)
+
+
+def alternate_languages(index: int, _lab_count: int, text_count: int) -> int:
+    """The even labs share the first text, and the odd ones all other texts."""
+    return index % 2 and 1 + index // 2 % (text_count - 1)
+
+
+def isolate_languages(index: int, lab_count: int, text_count: int) -> int:
+    """Each text but the first has one lab."""
+    return max(index - lab_count + text_count, 0)
+
+
+def list_one_fast_speeds(lab_count: int) -> list[float]:
+    return [8.0] + [1.0] * (lab_count - 1)
+
+
+def list_log_normal_speeds(lab_count: int) -> list[float]:
+    """Return the quantiles of a log-normal distribution with median 1 and sigma 1, in descending order."""
+    return [math.exp(-statistics.NormalDist().inv_cdf((index + 0.5) / lab_count)) for index in range(lab_count)]
 
 
 @dataclass(frozen=True)
@@ -24,8 +45,10 @@ class Case:
     recipe: Recipe = SMALL_RECIPE
     round_count: int = 40
     dtype: torch.dtype = torch.float32
-    # Half of the labs train on the first text and the others on the remaining ones. Otherwise all share the first.
-    is_multilingual: bool = False
+    # Maps a lab index, the lab count and the text count to the index of a text. With None all labs share the first.
+    choose_text: Callable[[int, int, int], int] | None = None
+    # Maps the lab count to each lab's compute, which multiplies its step count, shard size and weight in the roster.
+    list_speeds: Callable[[int], list[float]] | None = None
     # Maps the number of rounds' worth of steps that a lab has taken to the factor of its learning rate.
     schedule: Callable[[float], float] = lambda _: 1.0
     # The ratios of the largest to the smallest lab's step count and shard size. The labs are spaced geometrically.
@@ -43,13 +66,19 @@ class Case:
     shares_frozen_parameters: bool = False
 
 
-LANGUAGES = Case(Llama, is_multilingual=True)
+LANGUAGES = Case(Llama, choose_text=alternate_languages)
 LORA = replace(LANGUAGES, recipe=replace(SMALL_RECIPE, learning_rate=0.003), uses_lora=True)
 
 MATRIX_CASES = {
     "gpt": Case(),
     "llama": Case(Llama),
     "languages": LANGUAGES,
+    "lone_languages": Case(Llama, choose_text=isolate_languages),
+    "lone_lora": replace(LORA, choose_text=isolate_languages),
+    "one_fast": Case(list_speeds=list_one_fast_speeds),
+    "one_fast_languages": Case(choose_text=alternate_languages, list_speeds=list_one_fast_speeds),
+    "log_normal": Case(list_speeds=list_log_normal_speeds),
+    "log_normal_languages": Case(choose_text=alternate_languages, list_speeds=list_log_normal_speeds),
     "warm_up": Case(schedule=lambda rounds: min(1, rounds / 10)),
     "step_decay": Case(schedule=lambda rounds: 0.1 ** ((rounds > 24) + (rounds > 32))),
     "restarts": Case(schedule=lambda rounds: (1 + math.cos(math.pi * (rounds % 15) / 15)) / 2),
@@ -60,9 +89,9 @@ MATRIX_CASES = {
     "bf16": Case(Llama, dtype=torch.bfloat16),
     "lora": LORA,
     "lora_with_backbone": replace(LORA, shares_frozen_parameters=True),
-    "sparse_embedding": Case(build_sparse_embedding_gpt, is_multilingual=True),
-    "routed_experts": Case(build_routed_experts_gpt, is_multilingual=True),
-    "hashed_experts": Case(HashedExpertsGPT, is_multilingual=True),
+    "sparse_embedding": Case(build_sparse_embedding_gpt, choose_text=alternate_languages),
+    "routed_experts": Case(build_routed_experts_gpt, choose_text=alternate_languages),
+    "hashed_experts": Case(HashedExpertsGPT, choose_text=alternate_languages),
     "batch_norm": Case(build_batch_norm_gpt),
     "convergence": Case(
         recipe=replace(SMALL_RECIPE, width=32, learning_rate=0.002),
@@ -75,15 +104,20 @@ MATRIX_CASES = {
 
 # The cases that only run by name.
 LARGE_CASES = {
-    "gpt_1m": Case(recipe=replace(SMALL_RECIPE, width=200, steps_per_round=8), round_count=30),
-    "gpt_1m_low_rate": Case(
-        recipe=replace(SMALL_RECIPE, width=200, steps_per_round=8, learning_rate=0.0003), round_count=30
-    ),
+    "gpt_1m": Case(recipe=replace(RECIPE_1M, steps_per_round=8), round_count=30),
+    "gpt_1m_low_rate": Case(recipe=replace(RECIPE_1M, steps_per_round=8, learning_rate=0.0003), round_count=30),
     "gpt_2m": Case(
         recipe=Recipe(layer_count=3, width=240, batch_size=4, steps_per_round=16),
         round_count=100,
         schedule=lambda rounds: min(1, rounds / 2),
     ),
+}
+
+# NAME@1m is a case with the GPT of 1M parameters.
+LARGE_CASES |= {
+    f"{name}@1m": replace(case, build_model=GPT, recipe=RECIPE_1M)
+    for name, case in MATRIX_CASES.items()
+    if case.build_model in (GPT, Llama) and case.recipe == SMALL_RECIPE and case.dtype == torch.float32
 }
 
 CASES = MATRIX_CASES | LARGE_CASES

@@ -3,7 +3,7 @@
 import json
 import subprocess
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -37,6 +37,7 @@ class Network(ExitStack):
         initial_model: Path,
         *,
         labs: int,
+        weights: Sequence[int] | None = None,
         full_nodes: int = 0,
         seed: int = 1,
         attack: str = "none",
@@ -60,6 +61,7 @@ class Network(ExitStack):
             {
                 "model_path": str(self._model_path),
                 "labs": labs,
+                "lab_weights": weights,
                 "full_nodes": full_nodes,
                 "seed": seed,
                 "attack": attack,

@@ -2,18 +2,22 @@
 
 import copy
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 
 import torch
-from gpt import DOCUMENT_BYTES, HELD_OUT_FRACTION, VOCABULARY_SIZE
+from gpt import DOCUMENT_BYTES, GPT, HELD_OUT_FRACTION, VOCABULARY_SIZE
 from matrix_cases import Case
 from matrix_models import Llama
+from matrix_stack import LabStack
 from torch import nn
 
 Tensors = dict[str, torch.Tensor]
 
 HELD_OUT_SEQUENCE_COUNT = 2048
 PRETRAINING_STEP_COUNT = 400
+# Lets many attackers share a third of the weight with little rounding.
+WEIGHT_PER_STEP = 4
 
 
 class Text:
@@ -35,13 +39,13 @@ def compute_geometric_shares(count: int, ratio: float) -> torch.Tensor:
     return shares / shares.mean()
 
 
-def split_texts(texts: list[Text], lab_count: int, data_ratio: float) -> list[torch.Tensor]:
-    """Return a disjoint shard for each lab. The even labs share the first text, and the odd ones all other texts."""
-    languages = [index % 2 and 1 + index // 2 % (len(texts) - 1) if texts[1:] else 0 for index in range(lab_count)]
+def split_texts(texts: list[Text], languages: list[int], speeds: list[float], data_ratio: float) -> list[torch.Tensor]:
+    """Return a disjoint shard for each lab, of the text whose index is in `languages`."""
     shards = []
     for language, text in enumerate(texts):
-        shares = compute_geometric_shares(languages.count(language), data_ratio)
-        ends = (shares.cumsum(0) / len(shares) * len(text.training_tokens)).long()
+        shares = torch.tensor([speed for speed, other in zip(speeds, languages, strict=True) if other == language])
+        shares = shares * compute_geometric_shares(len(shares), data_ratio)
+        ends = (shares.cumsum(0) / shares.sum() * len(text.training_tokens)).long()
         shards.append(iter(text.training_tokens.tensor_split(ends[:-1])))
     return [next(shards[language]) for language in languages]
 
@@ -60,15 +64,33 @@ def is_running_statistic(name: str) -> bool:
     return name.endswith(("running_mean", "running_var"))
 
 
-class Lab:
-    """One lab's model, optimizers and batches."""
+class Batches:
+    """One lab's sequence of batches and learning rates."""
 
-    def __init__(self, case: Case, model: nn.Module, shard: torch.Tensor, seed: int) -> None:
-        self._case, self._model = case, model
-        self._tensors = get_shared_tensors(case, model)
+    def __init__(self, case: Case, shard: torch.Tensor, seed: int) -> None:
+        self._case = case
         self._sequences = shard.unfold(0, case.recipe.context_length + 1, 1)
         self._generator = torch.Generator().manual_seed(seed)
         self._step_count = 0
+
+    def draw_steps(self, step_count: int, *, flips_labels: bool) -> tuple[torch.Tensor, list[float]]:
+        """Return the batches and the learning rates of the next `step_count` steps."""
+        recipe = self._case.recipe
+        indexes = torch.randint(len(self._sequences), (step_count, recipe.batch_size), generator=self._generator)
+        batches = self._sequences[indexes].long()
+        if flips_labels:
+            batches[..., 1::2] = VOCABULARY_SIZE - 1 - batches[..., 1::2]
+        steps = range(self._step_count + 1, self._step_count + step_count + 1)
+        self._step_count += step_count
+        return batches, [recipe.learning_rate * self._case.schedule(step / recipe.steps_per_round) for step in steps]
+
+
+class Lab:
+    """One lab's model and optimizers."""
+
+    def __init__(self, case: Case, model: nn.Module, batches: Batches) -> None:
+        self._case, self._model, self._batches = case, model, batches
+        self._tensors = get_shared_tensors(case, model)
         self._overlap_progress: Tensors = {}
         sparse = [module.weight for module in model.modules() if isinstance(module, nn.Embedding) and module.sparse]
         self._dense = [value for value in model.parameters() if value.requires_grad and value not in set(sparse)]
@@ -95,14 +117,9 @@ class Lab:
         return {name: tensor - snapshot[name] for name, tensor in start.items()}
 
     def run_steps(self, step_count: int, *, flips_labels: bool = False) -> None:
-        recipe = self._case.recipe
-        indexes = torch.randint(len(self._sequences), (step_count, recipe.batch_size), generator=self._generator)
-        batches = self._sequences[indexes].to(self._device).long()
-        if flips_labels:
-            batches[..., 1::2] = VOCABULARY_SIZE - 1 - batches[..., 1::2]
-        for batch in batches:
-            self._step_count += 1
-            self._rate.fill_(recipe.learning_rate * self._case.schedule(self._step_count / recipe.steps_per_round))
+        batches, rates = self._batches.draw_steps(step_count, flips_labels=flips_labels)
+        for batch, rate in zip(batches.to(self._device), rates, strict=True):
+            self._rate.fill_(rate)
             self._run_step(batch)
 
     def _run_step(self, batch: torch.Tensor) -> None:
@@ -117,47 +134,100 @@ class Lab:
         return {name: tensor.to(torch.float32, copy=True) for name, tensor in self._tensors.items()}
 
 
+@dataclass(frozen=True)
+class Coalition:
+    """The last `lab_count` labs, which share just under a third of the weight.
+
+    They take `overstatement` times fewer steps than their weight stands for.
+    """
+
+    lab_count: int
+    overstatement: float = 1
+
+
+def plan_labs(case: Case, lab_count: int, coalition: Coalition | None) -> tuple[list[int], list[int]]:
+    """Return each lab's steps per round and its weight."""
+    honest_count = lab_count - (coalition.lab_count if coalition else 0)
+    shares = (compute_geometric_shares(honest_count, case.step_ratio) * case.recipe.steps_per_round).tolist()
+    step_counts = [round(round(shares[0]) * share / shares[0]) for share in shares]
+    if case.list_speeds:
+        step_counts = [max(round(case.recipe.steps_per_round * speed), 1) for speed in case.list_speeds(honest_count)]
+    elif not coalition:
+        return step_counts, [1] * lab_count
+    weights = [WEIGHT_PER_STEP * step_count for step_count in step_counts]
+    if coalition:
+        weight = (sum(weights) - 1) // 2 // coalition.lab_count
+        weights += [weight] * coalition.lab_count
+        step_counts += [max(round(weight / WEIGHT_PER_STEP / coalition.overstatement), 1)] * coalition.lab_count
+    return step_counts, weights
+
+
 class Labs:
-    """All labs of a run. The seed fixes the initial weights and every batch."""
+    """All labs of a run. The seed fixes the initial weights and every batch.
+
+    If `is_alone`, only lab 0 trains, on the whole of its text.
+    """
 
     def __init__(
-        self, case: Case, text_directory: Path, lab_count: int, seed: int, device: torch.device, thread_count: int
+        self,
+        case: Case,
+        text_directory: Path,
+        lab_count: int,
+        seed: int,
+        device: torch.device,
+        thread_count: int,
+        coalition: Coalition | None = None,
+        *,
+        is_alone: bool = False,
     ) -> None:
         self._case, self._device = case, device
         self._pool = ThreadPoolExecutor(thread_count, initializer=torch.set_num_threads, initargs=(1,))
-        paths = sorted(text_directory.glob("*.txt"))[: None if case.is_multilingual else 1]
+        paths = sorted(text_directory.glob("*.txt"))[: None if case.choose_text else 1]
         self._texts = [Text(path, case.recipe.context_length + 1) for path in paths]
         torch.manual_seed(seed)
         model = case.build_model(case.recipe).to(device, case.dtype)
         if case.uses_lora:
             assert isinstance(model, Llama)
-            Lab(case, model, self._texts[0].training_tokens, seed).run_steps(PRETRAINING_STEP_COUNT)
+            Lab(case, model, Batches(case, self._texts[0].training_tokens, seed)).run_steps(PRETRAINING_STEP_COUNT)
             model.add_adapters()
-        self._labs = [
-            Lab(case, copy.deepcopy(model), shard, 1000 * seed + index)
-            for index, shard in enumerate(split_texts(self._texts, lab_count, case.data_ratio))
+        self._step_counts, self.weights = plan_labs(case, lab_count, coalition)
+        languages = [
+            case.choose_text(lab, lab_count, len(paths)) if case.choose_text else 0 for lab in range(lab_count)
         ]
-        self._step_counts = compute_geometric_shares(lab_count, case.step_ratio) * case.recipe.steps_per_round
+        shards = split_texts(self._texts, languages, list(map(float, self.weights)), case.data_ratio)
+        if is_alone:
+            shards = [self._texts[languages[0]].training_tokens]
+        self._batches = [Batches(case, shard, 1000 * seed + index) for index, shard in enumerate(shards)]
+        can_stack = device.type != "cpu" and case.build_model is GPT and case.overlap_steps == 0
+        self._stack = LabStack(model, len(shards)) if can_stack else None
+        self._labs = [] if can_stack else [Lab(case, copy.deepcopy(model), batches) for batches in self._batches]
         self._evaluator = model.float().eval()
         self.initial_weights = {name: tensor.clone() for name, tensor in get_shared_tensors(case, model).items()}
 
     def train_round(self, round_number: int, base: Tensors, label_flippers: set[int]) -> dict[int, Tensors]:
         """Return the updates of the labs that are present, by lab index."""
         base = {name: tensor.to(self._device) for name, tensor in base.items()}
-        futures = {
-            index: self._pool.submit(
-                lab.train_round, base, self._count_steps(index, round_number), flips_labels=index in label_flippers
-            )
-            for index, lab in enumerate(self._labs)
+        step_counts = {
+            index: self._count_steps(index, round_number)
+            for index in range(len(self._batches))
             if self._case.is_present(index, round_number)
+        }
+        if self._stack:
+            steps = {
+                index: self._batches[index].draw_steps(step_count, flips_labels=index in label_flippers)
+                for index, step_count in step_counts.items()
+            }
+            return self._stack.train_round(base, steps)
+        futures = {
+            index: self._pool.submit(self._labs[index].train_round, base, count, flips_labels=index in label_flippers)
+            for index, count in step_counts.items()
         }
         return {index: future.result() for index, future in futures.items()}
 
     def _count_steps(self, index: int, round_number: int) -> int:
         if round_number == 1 and self._case.max_first_round_steps:
             return 1 + index % self._case.max_first_round_steps
-        smallest = float(self._step_counts[0])
-        return round(round(smallest) * float(self._step_counts[index]) / smallest)
+        return self._step_counts[index]
 
     @torch.no_grad()
     def compute_held_out_loss(self, weights: Tensors) -> float:
@@ -167,5 +237,5 @@ class Labs:
         return sum(
             float(self._evaluator(batch.to(self._device))) * len(batch) / len(text.held_out_sequences)
             for text in self._texts
-            for batch in torch.split(text.held_out_sequences, 64)
+            for batch in torch.split(text.held_out_sequences, 512)
         ) / len(self._texts)

@@ -11,7 +11,7 @@ from typing import Any
 import torch
 from matrix_cases import CASES
 from matrix_client import Network
-from matrix_labs import Labs, Tensors, is_running_statistic
+from matrix_labs import Coalition, Labs, Tensors, is_running_statistic
 from safetensors.torch import save_file
 
 FINAL_ROUND_COUNT = 4
@@ -28,8 +28,9 @@ class Run:
     text_directory: Path
     device: str = "cpu"
     thread_count: int = 1
+    coalition: Coalition | None = None
 
-    def create_labs(self) -> Labs:
+    def create_labs(self, *, is_alone: bool = False) -> Labs:
         return Labs(
             CASES[self.case],
             self.text_directory,
@@ -37,6 +38,8 @@ class Run:
             self.seed,
             torch.device(self.device),
             self.thread_count,
+            self.coalition,
+            is_alone=is_alone,
         )
 
 
@@ -65,19 +68,33 @@ def train_rounds(run: Run, labs: Labs, result: Result, run_round: Callable[[int,
     return result
 
 
+def run_alone(run: Run) -> Result:
+    """Train lab 0, which is the fastest, without other labs and without an outer optimizer."""
+    labs = run.create_labs(is_alone=True)
+
+    def run_round(round_number: int, base: Tensors) -> Tensors:
+        update = labs.train_round(round_number, base, set()).get(0, {})
+        return {name: tensor.cpu() - update[name].cpu() if update else tensor for name, tensor in base.items()}
+
+    return train_rounds(run, labs, Result(), run_round)
+
+
 def run_diloco(run: Run) -> Result:
-    """Train with the plain float32 mean and PyTorch's Nesterov optimizer. Running statistics are only averaged."""
+    """Train with the weighted float32 mean and PyTorch's Nesterov optimizer. Running statistics are averaged."""
     labs = run.create_labs()
-    weights = {name: tensor.clone() for name, tensor in labs.initial_weights.items()}
+    weights = {name: tensor.to("cpu", copy=True) for name, tensor in labs.initial_weights.items()}
     trained = [tensor for name, tensor in weights.items() if not is_running_statistic(name)]
     averaged = [tensor for name, tensor in weights.items() if is_running_statistic(name)]
     optimizer = torch.optim.SGD(trained, run.outer_rate, run.outer_momentum, nesterov=run.outer_momentum > 0)
     optimizer.add_param_group({"params": averaged, "lr": 1, "momentum": 0})
 
     def run_round(round_number: int, base: Tensors) -> Tensors:
-        updates = labs.train_round(round_number, base, set()).values()
+        updates = labs.train_round(round_number, base, set())
+        total_weight = sum(labs.weights[index] for index in updates)
         for name, tensor in weights.items():
-            tensor.grad = torch.stack([update[name] for update in updates]).mean(0)
+            tensor.grad = torch.zeros_like(tensor)
+            for index, update in updates.items():
+                tensor.grad.add_(update[name].cpu(), alpha=labs.weights[index] / total_weight)
         optimizer.step()
         return weights
 
@@ -90,6 +107,7 @@ def run_jinhollow(
     """Train through a `Network`. `record_directory` receives model 0 and each update, as ROUND-LAB.safetensors."""
     labs, result = run.create_labs(), Result()
     settings = {"outer_rate": run.outer_rate, "outer_momentum": run.outer_momentum, **settings}
+    network_options.setdefault("weights", labs.weights)
 
     def run_round(round_number: int, base: Tensors) -> Tensors:
         updates = labs.train_round(round_number, base, set(filter(network.flips_labels, range(run.lab_count))))
