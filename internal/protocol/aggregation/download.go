@@ -257,7 +257,7 @@ func (m *Machine) allowExtraCall(flow *flowControl) bool {
 // every round (journal/overlapped-tail.md).
 func (m *Machine) hedgeRequests(d *download, flow *flowControl) {
 	for _, s := range m.announcer.sources {
-		if !s.contains(d.blob) || flow.GetPendingBytes(s.id) > 0 || flow.GetCapacity(m.now, s.id) == 0 {
+		if !s.contains(d.blob) || m.isSlow(s.id) || flow.GetPendingBytes(s.id) > 0 || flow.GetCapacity(m.now, s.id) == 0 {
 			continue
 		}
 		for chunk := range d.chunkCount {
@@ -279,10 +279,13 @@ func (m *Machine) selectPeer(d *download, flow *flowControl) (best genesis.Parti
 		}
 	}
 	sources := m.announcer.sources
-	isAnnounced := slices.ContainsFunc(sources, func(s *source) bool { return s.contains(d.blob) && !flow.IsOverdue(s.id) })
+	isAnnounced := slices.ContainsFunc(sources, func(s *source) bool { return s.contains(d.blob) && !flow.IsOverdue(s.id) && !m.isSlow(s.id) })
 	isSearching := d.reason != reasonAnnounced && (len(sources) == 0 || m.checkOrArmTimer(d.startedAt+timing.BlobSearchInterval))
 	isWidelyHeld := d.reason == reasonCertified || d.reason == reasonRetrieved
 	for _, s := range sources {
+		if m.isSlow(s.id) && (isAnnounced || !isSearching) {
+			continue
+		}
 		if s.contains(d.blob) || (isWidelyHeld && (!isAnnounced || isSearching)) {
 			considerPeer(s.id)
 		}
@@ -293,6 +296,10 @@ func (m *Machine) selectPeer(d *download, flow *flowControl) (best genesis.Parti
 		}
 	}
 	return best, bestCapacity > 0
+}
+
+func (m *Machine) isSlow(peer genesis.Participant) bool {
+	return m.options.IsSlowPeer != nil && m.options.IsSlowPeer(peer)
 }
 
 // rotateExtraPeers replaces, at intervals, the extra peers that are not delivering. If all are, it replaces the oldest,

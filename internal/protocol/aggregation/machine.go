@@ -40,6 +40,8 @@ type Options struct {
 	// Model is the certified model that the executor holds at the start, or nil.
 	Model  *Model
 	Random *rand.Rand
+	// IsSlowPeer, which may be nil, reports the full nodes that are asked for a blob only if no other can be.
+	IsSlowPeer func(genesis.Participant) bool
 }
 
 // Demand says which pieces a full node should fetch once it has a table.

@@ -37,6 +37,8 @@ type downloads struct {
 	holderRequests, labRequests *requestPool
 	// missing chunks are needed and not stored. pending ones are requested and not overdue. failed ones have been overdue or rejected.
 	missing, pending, failed []update.ChunkSet
+	// hedged chunks were released for a second request before they were overdue.
+	hedged []update.ChunkSet
 	// relayed chunks are first copies that the lab could give to no holder.
 	relayed []update.ChunkSet
 	// queue holds the participants with missing chunks, in the round's order.
@@ -59,7 +61,7 @@ func (r *Round) initializeDownloads() {
 		holderRequests: r.newRequestPool(holderQueueTime), labRequests: r.newRequestPool(labQueueTime),
 		homeChunks: r.getChunks(r.HomeStripes), backlog: priorityNone,
 		missing: make([]update.ChunkSet, count), pending: make([]update.ChunkSet, count), relayed: make([]update.ChunkSet, count),
-		failed: make([]update.ChunkSet, count),
+		failed: make([]update.ChunkSet, count), hedged: make([]update.ChunkSet, count),
 	}
 	r.interest = r.homeChunks | r.sureChunks
 }
@@ -70,6 +72,10 @@ func (r *Round) visitOffers(s *source, visit func(genesis.Participant, priority,
 	if s == &p.asHolder {
 		for _, participant := range r.queue {
 			candidates := r.missing[participant] &^ r.pending[participant] & p.available[participant]
+			// A slow holder's uplink is left to the chunks that have no other source.
+			if s.isBottleneck || s.hasFailed {
+				candidates = r.removeOffered(participant, candidates)
+			}
 			if candidates != 0 && participant != p.id {
 				if best, chunks := r.selectBest(participant, candidates); !visit(participant, best, chunks) {
 					return
@@ -88,16 +94,6 @@ func (r *Round) visitOffers(s *source, visit func(genesis.Participant, priority,
 		best, chunks := r.selectBest(p.id, candidates)
 		visit(p.id, best, chunks)
 	}
-}
-
-// removeOffered returns those of participant's chunks that no reliable holder offers, other than participant itself.
-func (r *Round) removeOffered(participant genesis.Participant, chunks update.ChunkSet) update.ChunkSet {
-	for index := 0; chunks != 0 && index < len(r.fullPeers); index++ {
-		if p := r.fullPeers[index]; p.asHolder.isReliable() && p.id != participant {
-			chunks &^= p.available[participant]
-		}
-	}
-	return chunks
 }
 
 func (r *Round) findBestOffer(s *source) priority {

@@ -49,7 +49,7 @@ type Jobs struct {
 	FlushAudit bool
 }
 
-// Ready is a Machine's output. All but Output concerns the open round.
+// Ready is a Machine's output. All but Output and Measurements concerns the open round.
 type Ready struct {
 	machine.Output
 	Jobs
@@ -63,6 +63,8 @@ type Ready struct {
 	Unavailable []certificate.Header
 	// Complete, if not nil, is the new set of stripes of which the node has every piece and key that SetDemand's table accepts.
 	Complete *availability.StripeSet
+	// Measurements, if not nil, replaces the stored record for SetMeasurements.
+	Measurements []byte
 	// Closed says that a light node has verified a proof that the round is closed.
 	Closed bool
 }
@@ -70,6 +72,8 @@ type Ready struct {
 // Protocol is the part of Machine that a node drives. Test networks wrap it in Byzantine implementations.
 type Protocol interface {
 	SetConfig(config *genesis.Config, self genesis.Participant)
+	SetMeasurements(Measurements)
+	IsSlowPeer(peer genesis.Participant) bool
 	OpenRound(now time.Duration, options RoundOptions) *Round
 	CloseRound()
 	AddPeer(now time.Duration, peer genesis.Participant)
@@ -86,14 +90,22 @@ type Machine struct {
 	round  *Round
 	ready  Ready
 	neighborSet
-	// uploadTime is the duration of the last complete upload of an own payload, or 0.
-	uploadTime time.Duration
+	// saved is the last Ready.Measurements.
+	measurements, saved Measurements
+	// ownTransferTime is the TransferTime that this process has measured as a full node, and reports to its neighbours.
+	ownTransferTime time.Duration
+	// wasUploadIncomplete says that the last round with an own payload was decided before that was acknowledged.
+	wasUploadIncomplete bool
 	// measuredMbit is the highest download rate that the open round has measured, or 0. The next round starts with it.
 	measuredMbit float64
+	// avoidedUntil holds the first round in which a poor receiver gets first copies again.
+	avoidedUntil map[genesis.Participant]uint64
 }
 
 // New returns a Machine without neighbours. random decides the order in which it tries further ones.
-func New(random *rand.Rand) *Machine { return &Machine{random: random} }
+func New(random *rand.Rand) *Machine {
+	return &Machine{random: random, avoidedUntil: map[genesis.Participant]uint64{}}
+}
 
 // SetConfig chooses the neighbours, from which the node downloads models, until it opens a round.
 func (m *Machine) SetConfig(config *genesis.Config, self genesis.Participant) {
@@ -107,6 +119,9 @@ func (m *Machine) OpenRound(now time.Duration, options RoundOptions) *Round {
 	m.CloseRound()
 	m.setBaseNeighbors(options.Config, options.Layout, options.Self)
 	m.round = newRound(now, m, options)
+	if m.round.isFull() && m.ownTransferTime > 0 {
+		m.round.transferTimes = []time.Duration{m.ownTransferTime}
+	}
 	for _, id := range m.connected {
 		m.round.addPeer(id)
 	}
@@ -115,7 +130,10 @@ func (m *Machine) OpenRound(now time.Duration, options RoundOptions) *Round {
 
 // CloseRound discards the open round, if any, and its pending output. The caller must not use that Round afterwards.
 func (m *Machine) CloseRound() {
-	m.round, m.ready = nil, Ready{Output: m.ready.Output}
+	if m.round != nil {
+		m.round.avoidPoorReceivers()
+	}
+	m.round, m.ready = nil, Ready{Output: m.ready.Output, Measurements: m.ready.Measurements}
 }
 
 // AddPeer reports a new neighbour of machine.PurposePayload.

@@ -34,7 +34,7 @@ func (l ChunkList) All() iter.Seq2[genesis.Participant, int] {
 }
 
 // Message is the only message of machine.ChannelPayloadControl. It is encoded as u64(Round), then u16 flags with one bit
-// for each other field that is not zero, from the least significant, then those fields: a set as u64, the others as bytes().
+// for each other field that is not zero, from the least significant, then those fields: a set or a number as u64, the others as bytes().
 type Message struct {
 	Round uint64
 	// IsHello says that the sender has no state about the receiver, which discards its own and sends IsReply.
@@ -43,20 +43,22 @@ type Message struct {
 	Interest update.ChunkSet
 	// FirstCopies are chunks of the sender's own payload that no full node has yet.
 	FirstCopies update.ChunkSet
+	// TransferMilliseconds, in a hello or reply, is the Measurements.TransferTime that the sender has measured itself.
+	TransferMilliseconds uint64
 	// Announcements can be requested from the sender. Rejections were requested and are not available.
 	Announcements, Requests, Rejections ChunkList
 	// ClosingProof goes from a full node to a light node, which answers with its Reveal.
 	ClosingProof, Reveal []byte
 }
 
-func (m *Message) getFields() ([2]*bool, [2]*update.ChunkSet, [5]*[]byte) {
-	return [...]*bool{&m.IsHello, &m.IsReply}, [...]*update.ChunkSet{&m.Interest, &m.FirstCopies},
+func (m *Message) getFields() ([2]*bool, [3]*uint64, [5]*[]byte) {
+	return [...]*bool{&m.IsHello, &m.IsReply}, [...]*uint64{(*uint64)(&m.Interest), (*uint64)(&m.FirstCopies), &m.TransferMilliseconds},
 		[...]*[]byte{(*[]byte)(&m.Announcements), (*[]byte)(&m.Requests), (*[]byte)(&m.Rejections), &m.ClosingProof, &m.Reveal}
 }
 
 // Encode returns the message's wire form, or nil if it has nothing but a round.
 func (m *Message) Encode() []byte {
-	booleans, sets, strings := m.getFields()
+	booleans, integers, strings := m.getFields()
 	flags, nextFlag, size := uint16(0), uint16(1), 8+2
 	addField := func(isPresent bool, fieldSize int) {
 		if isPresent {
@@ -67,8 +69,8 @@ func (m *Message) Encode() []byte {
 	for _, value := range booleans {
 		addField(*value, 0)
 	}
-	for _, set := range sets {
-		addField(*set != 0, 8)
+	for _, value := range integers {
+		addField(*value != 0, 8)
 	}
 	for _, value := range strings {
 		addField(len(*value) > 0, 4+len(*value))
@@ -77,9 +79,9 @@ func (m *Message) Encode() []byte {
 		return nil
 	}
 	data := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(make([]byte, 0, size), m.Round), flags)
-	for _, set := range sets {
-		if *set != 0 {
-			data = binary.BigEndian.AppendUint64(data, uint64(*set))
+	for _, value := range integers {
+		if *value != 0 {
+			data = binary.BigEndian.AppendUint64(data, *value)
 		}
 	}
 	for _, value := range strings {
@@ -99,13 +101,13 @@ func DecodeMessage(data []byte) (Message, error) {
 		isPresent, flags = flags&1 != 0, flags>>1
 		return isPresent
 	}
-	booleans, sets, strings := message.getFields()
+	booleans, integers, strings := message.getFields()
 	for _, value := range booleans {
 		*value = takeFlag()
 	}
-	for _, set := range sets {
+	for _, value := range integers {
 		if takeFlag() {
-			*set = update.ChunkSet(reader.Uint64())
+			*value = reader.Uint64()
 		}
 	}
 	for _, value := range strings {

@@ -26,6 +26,10 @@ type peer struct {
 	sentOwn update.ChunkSet
 	// hasFailed says that it left first copies of the own payload unacknowledged.
 	hasFailed bool
+	// isPoorReceiver is the result of markPoorReceivers.
+	isPoorReceiver bool
+	// transferTime is the one that it has reported.
+	transferTime time.Duration
 	// hasSentProof bounds the closing proofs that it makes this node verify.
 	hasSentProof bool
 	// extraGreetings limits its greetings beyond maxGreetings.
@@ -43,7 +47,7 @@ type link struct {
 	// element is for that node's payload.
 	available []update.ChunkSet
 	// firstCopies are the FirstCopies of the peer, and assigned those that it was sent. offered holds the chunks of the own
-	// payload that it may request from a light node.
+	// payload that it may request.
 	firstCopies, assigned, offered update.ChunkSet
 	// A slow upload of the peer's own payload does not hold up the requests for what it relays.
 	asLab, asHolder source
@@ -137,6 +141,7 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 			r.reassignUnsentChunks()
 		}
 		p.outbox.FirstCopies, p.outbox.Announcements = p.assigned, nil
+		r.receiveTransferTime(p, message.TransferMilliseconds)
 		r.sendClosing(p)
 	}
 	if added := message.Interest &^ p.interest; added != 0 || isGreeting {
@@ -195,7 +200,11 @@ func (r *Round) announceStored(p *peer, indexes update.ChunkSet) {
 	}
 	p.outbox.Announcements.Add(p.id, r.entries[p.id].stored)
 	for index := 0; p.isFull && index < len(r.entries); index++ {
-		p.outbox.Announcements.Add(genesis.Participant(index), r.entries[index].stored&indexes)
+		chunks := r.entries[index].stored & indexes
+		if index == int(r.Self) && r.publication != nil {
+			chunks = p.offered & (indexes | p.assigned)
+		}
+		p.outbox.Announcements.Add(genesis.Participant(index), chunks)
 	}
 }
 
@@ -221,7 +230,9 @@ func (r *Round) sendMessages() {
 }
 
 func (r *Round) sendOutbox(p *peer) {
-	p.outbox.Round = r.Round
+	if p.outbox.Round = r.Round; p.outbox.IsHello || p.outbox.IsReply {
+		p.outbox.TransferMilliseconds = uint64(r.machine.ownTransferTime.Milliseconds())
+	}
 	if data := p.outbox.Encode(); data != nil {
 		r.ready.Send(p.id, machine.ChannelPayloadControl, data)
 		p.outbox = Message{Announcements: p.outbox.Announcements[:0], Requests: p.outbox.Requests[:0]}

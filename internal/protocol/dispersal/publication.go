@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 const maxAttemptDoublings = 2
 
 // publication is the upload of the own payload. In each attempt the lab assigns every unacknowledged chunk to one
-// neighbour as a first copy. A light node offers further copies only of acknowledged chunks, and from the second attempt on.
+// neighbour as a first copy. It offers further copies only of acknowledged chunks, and from the second attempt on.
 type publication struct {
 	key        Key
 	releasedAt time.Duration
@@ -25,6 +26,9 @@ type publication struct {
 	attemptEnd machine.Deadline
 	// nextReadBack is when the lab connects to one more full node, in case all its neighbours only pretend to store.
 	nextReadBack time.Duration
+	meter        uploadMeter
+	// expectedMbit is the rate of the previous upload.
+	expectedMbit float64
 }
 
 // Release distributes the own payload, which is stored, and reveals its key once the round is closed.
@@ -35,11 +39,11 @@ func (r *Round) Release(now time.Duration, key Key) {
 		return
 	}
 	r.selectPayload(key.ID)
-	r.announcements.Add(r.Self, r.Geometry.AllChunks()&^e.stored)
 	e.stored = r.Geometry.AllChunks()
 	// Holders request nothing before the header has reached them.
 	r.publication = &publication{
 		key: key, releasedAt: now, attemptAt: now, activeAt: now + r.timing.Feedback(), nextReadBack: now + r.timing.ChunkTimeout(),
+		expectedMbit: cmp.Or(r.machine.measurements.UplinkMbit, r.linkMbit),
 	}
 	r.assignFirstCopies()
 	r.revealKey()
@@ -47,56 +51,25 @@ func (r *Round) Release(now time.Duration, key Key) {
 }
 
 // MarkDecided ends the search for receivers of the own payload, which the node still serves.
-func (r *Round) MarkDecided() { r.isDecided = true }
+func (r *Round) MarkDecided() {
+	if own := r.publication; own != nil {
+		r.machine.wasUploadIncomplete = !own.wasComplete
+	}
+	r.isDecided = true
+	r.saveMeasurements()
+}
 
 func (r *Round) isUploading() bool {
 	return r.publication != nil && r.publication.acknowledged != r.Geometry.AllChunks() && !r.isDecided
 }
 
-// assignFirstCopies gives each unassigned chunk to the least loaded holder, or else to the neighbour that ranks best.
-func (r *Round) assignFirstCopies() {
-	unassigned := r.Geometry.AllChunks() &^ r.publication.acknowledged
-	for _, p := range r.fullPeers {
-		if !p.hasFailed {
-			unassigned &^= p.assigned
-		}
-	}
-	for index := range unassigned.All() {
-		var best *peer
-		var bestCost int
-		for _, p := range r.fullPeers {
-			if creator, _ := r.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed {
-				rank := max(r.Layout.Rank(index/r.Geometry.ChunksPerPiece, creator)+1, r.Layout.SureDepth())
-				if cost := rank*2*update.MaxChunkCount + p.assigned.Count(); best == nil || cost < bestCost {
-					best, bestCost = p, cost
-				}
-			}
-		}
-		if best != nil {
-			best.assigned |= 1 << index
-			best.outbox.FirstCopies |= 1 << index
-			r.offerChunks(best, 1<<index)
-		}
-	}
-}
-
-// reassignUnsentChunks gives a base neighbour that has just opened the round its share. Otherwise the first one to open it
-// keeps all chunks, and an attempt with one receiver cannot tell a slow receiver from a slow uplink.
-func (r *Round) reassignUnsentChunks() {
-	for _, p := range r.fullPeers {
-		if !p.hasFailed {
-			p.assigned &= p.sentOwn
-		}
-	}
-	r.assignFirstCopies()
-}
-
-// offerChunks lets p request chunks from a light node. A full node offers all that it stores.
+// offerChunks lets p request chunks of the own payload. A full node's neighbours have said which ones they need.
 func (r *Round) offerChunks(p *peer, chunks update.ChunkSet) {
-	if !r.isFull() {
-		p.outbox.Announcements.Add(r.Self, chunks&^p.offered)
-		p.offered |= chunks
+	added := chunks &^ p.offered
+	if p.offered |= chunks; r.isFull() {
+		added &= (p.interest | p.assigned) &^ p.available[r.Self]
 	}
+	p.outbox.Announcements.Add(r.Self, added)
 }
 
 // advancePublication ends an attempt when the upload stalls, or when most receivers are done and the rest take much longer.
@@ -122,15 +95,21 @@ func (r *Round) advancePublication(now time.Duration) {
 	// If the receivers are merely overloaded, each attempt adds to their load.
 	attemptTimeout := idleTimeout << min(own.attemptCount, maxAttemptDoublings)
 	if acknowledged&^own.acknowledged != 0 {
-		if own.activeAt = now; isComplete && !own.wasComplete {
-			own.wasComplete, r.machine.uploadTime = true, now-own.releasedAt
-		}
+		own.activeAt = now
 	}
 	own.acknowledged = acknowledged
+	r.measureUpload(now)
+	// Until then the own uplink may be the cause of resent chunks.
+	if own.wasComplete = own.wasComplete || isComplete; own.wasComplete {
+		r.markPoorReceivers()
+	}
 	if 2*doneCount >= max(receiverCount, 1) {
 		own.attemptEnd.Arm(now + max(attemptTimeout, (now-own.attemptAt)/2))
 	}
-	isStalled := now >= own.activeAt+attemptTimeout+r.getSlowestUploadTime((sent&^acknowledged).Count())
+	// Chunks that are still queued on a slow uplink are not sent again.
+	queuedCount := (sent &^ acknowledged).Count()
+	queueTime := max(r.getSlowestUploadTime(queuedCount), getTransferTime(queuedCount*r.Geometry.ChunkBytes, own.expectedMbit))
+	isStalled := now >= own.activeAt+attemptTimeout+queueTime
 	if !isComplete && (isStalled || own.attemptEnd.IsDue(now)) {
 		for _, p := range r.fullPeers {
 			p.hasFailed = p.assigned&^acknowledged != 0

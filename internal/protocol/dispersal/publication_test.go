@@ -167,10 +167,7 @@ func TestPublishLeadFollowsTheUplinkAndTheRoundsBytes(t *testing.T) {
 	if lead := f.GetPublishLead(); lead != 2*time.Second {
 		t.Errorf("the lead of a small round is %v, expected 2s", lead)
 	}
-	for index := range stripeCount {
-		f.announce(peers[0], 1<<index, lightLab)
-		f.advance(500 * millisecond)
-	}
+	f.runUpload(peers, stripeCount, 480*millisecond)
 	if lead := f.GetPublishLead(); lead < 10*time.Second || lead > 11*time.Second {
 		t.Errorf("the lead after an upload of 7.7 s is %v, expected 10 to 11 s", lead)
 	}

@@ -120,6 +120,9 @@ type Round struct {
 	uploads
 	demand      *demand
 	publication *publication
+	// transferTimes holds the reports of receiveTransferTime, and the own one.
+	transferTimes []time.Duration
+	transferMeter transferMeter
 	// starvedChunks holds the chunk indexes for which the neighbours are no source.
 	starvedChunks update.ChunkSet
 	// resolvedAt is when the number of resolved updates became resolvedCount.
@@ -285,6 +288,7 @@ func (r *Round) pollTimeouts(now time.Duration) {
 	if r.isFull() {
 		r.expireRequests(now)
 		r.measureLinkRate(now)
+		r.measureTransfer(now)
 		r.repeatHellos(now)
 		if r.demand == nil {
 			r.updateHeldStripes(now)

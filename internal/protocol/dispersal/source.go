@@ -12,9 +12,9 @@ import (
 const (
 	// maxPendingChunks bounds the chunks requested from one peer.
 	maxPendingChunks = 4096
-	// minWindowBytes batches small chunks, whose cost is the number of messages.
-	minWindowBytes = 16 << 10
-	maxWindowBytes = 16 << 20
+	// A batch of small chunks, whose cost is the number of messages, has up to maxBatchBytes and takes up to maxBatchTime
+	// at the link rate. So the least window scales with the links, as the chunks do.
+	maxBatchBytes, maxBatchTime = 16 << 10, 2 * time.Millisecond
 	// The requests to all holders, and to all labs, take at most this long at the link rate. On a slow link
 	// the smallest windows alone would queue for longer than the timeout.
 	holderQueueTime, labQueueTime = 800 * time.Millisecond, 400 * time.Millisecond
@@ -30,8 +30,10 @@ type chunkKey struct {
 type source struct {
 	peer     *peer
 	requests *requestPool
-	// hasFailed says that it has left a request unanswered or overdue.
+	// hasFailed says that it has left a request unanswered or overdue, and has delivered none in time since.
 	hasFailed bool
+	// isBottleneck is the result of markBottlenecks.
+	isBottleneck bool
 	// speed is deliveredCount per second of requestedFor, the time with pending requests. That of a lab stays 0.
 	speed          float64
 	deliveredCount int
@@ -48,25 +50,28 @@ type requestPool struct {
 	minWindowBytes, freeBytes int
 }
 
+// getBatchCount returns the least number of chunks that are requested or sent together.
+func (r *Round) getBatchCount() int {
+	count := int(maxBatchTime / max(getTransferTime(r.Geometry.ChunkBytes, r.Config.Settings.LinkMbit), 1))
+	return max(min(count, maxBatchBytes/r.Geometry.ChunkBytes), 1)
+}
+
 func (r *Round) newRequestPool(queueTime time.Duration) *requestPool {
-	windowBytes := max(r.Geometry.ChunkBytes, minWindowBytes)
+	windowBytes := r.getBatchCount() * r.Geometry.ChunkBytes
 	if r.Layout.Count() == 1 {
 		windowBytes = max(windowBytes, update.TargetChunkBytes/2)
 	}
 	return &requestPool{queueTime: queueTime, minWindowBytes: windowBytes, Tracker: fetch.NewTracker[chunkKey](fetch.Options{
 		MinWindowBytes: windowBytes, InitialWindowBytes: 2 * windowBytes,
-		MaxWindowBytes: max(2*windowBytes, min(maxWindowBytes, maxPendingChunks/2*r.Geometry.ChunkBytes)),
-		QueueDelay:     timing.ChunkQueueDelay, MinTimeout: r.timing.ChunkTimeout(),
+		MaxWindowBytes: max(2*windowBytes, maxPendingChunks/2*r.Geometry.ChunkBytes),
+		QueueDelay:     timing.ChunkQueueDelay, MinTimeout: r.timing.ChunkTimeout(), ToleratesCommonDelay: true,
 		Backoff: fetch.Backoff{Min: r.timing.TransferPoll(), Max: r.timing.ProgressTimeout()},
 	})}
 }
 
 func (r *Round) updateFreeBytes(pool *requestPool) {
 	windowCount := int(pool.queueTime / max(getTransferTime(pool.minWindowBytes, r.linkMbit), 1))
-	pool.freeBytes = max(windowCount, minTotalWindows) * pool.minWindowBytes
-	for _, p := range r.peers {
-		pool.freeBytes -= pool.GetPendingBytes(p.id)
-	}
+	pool.freeBytes = max(windowCount, minTotalWindows)*pool.minWindowBytes - pool.GetTotalPendingBytes()
 }
 
 func (p *peer) getSource(participant genesis.Participant) *source {
@@ -75,8 +80,6 @@ func (p *peer) getSource(participant genesis.Participant) *source {
 	}
 	return &p.asHolder
 }
-
-func (s *source) isReliable() bool { return s.deliveredCount > 0 && !s.hasFailed }
 
 func (s *source) updateSpeed(elapsed time.Duration) {
 	if s.requests.GetPendingBytes(s.peer.id) > 0 {
@@ -111,7 +114,8 @@ func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk
 	}
 	if s := p.getSource(chunk.Participant); !isExpected {
 		r.failRequest(now, p, key)
-	} else if s.requests.Complete(now, sender, key) {
+	} else if wasOverdue := s.requests.IsOverdue(sender); s.requests.Complete(now, sender, key) {
+		s.hasFailed = s.hasFailed && wasOverdue
 		s.deliveredCount++
 		p.deliveredCount, p.activeAt = p.deliveredCount+1, now
 		r.releaseRequest(key)
@@ -128,8 +132,10 @@ func (r *Round) failRequest(now time.Duration, p *peer, key chunkKey) {
 
 func (r *Round) recordFailure(p *peer, key chunkKey) {
 	p.getSource(key.participant).hasFailed = true
-	r.failed[key.participant] |= 1 << key.index
 	r.releaseRequest(key)
+	// The lab is asked at the first failure, also if a second holder owes the chunk.
+	r.pending[key.participant] &^= 1 << key.index &^ r.failed[key.participant]
+	r.failed[key.participant] |= 1 << key.index
 }
 
 func (r *Round) releaseRequest(key chunkKey) {
@@ -143,6 +149,8 @@ func (r *Round) expireRequests(now time.Duration) {
 	for _, request := range append(r.holderRequests.Expire(now), r.labRequests.Expire(now)...) {
 		r.recordFailure(r.findPeer(request.Peer), request.Key)
 	}
+	r.markBottlenecks()
+	r.hedgeRequests(now)
 }
 
 func (r *Round) cancelRequests(p *peer) {

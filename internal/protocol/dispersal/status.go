@@ -1,31 +1,15 @@
 package dispersal
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 )
 
-const (
-	// The slowest supported uplink of a lab has slowestUplinkMbit, or slowestUplinkShare of the link rate if that is less.
-	slowestUplinkMbit, slowestUplinkShare = 20, 0.2
-	// reliableLinkShare is the share of the nominal link rate on which the publish advice counts.
-	reliableLinkShare = 0.75
-)
+// The slowest supported uplink of a lab has slowestUplinkMbit, or slowestUplinkShare of the link rate if that is less.
+const slowestUplinkMbit, slowestUplinkShare = 20, 0.2
 
 func (r *Round) getSlowestUploadTime(chunkCount int) time.Duration {
 	return getTransferTime(chunkCount*r.Geometry.ChunkBytes, min(slowestUplinkMbit, slowestUplinkShare*r.linkMbit))
-}
-
-// GetPublishLead returns how long before the deadline the trainer should have sent its update. That leaves time to
-// upload half of it again, and for all updates to reach enough holders within the grace period if f holders are faulty.
-func (r *Round) GetPublishLead() time.Duration {
-	uploadTime := r.getSlowestUploadTime(r.Geometry.ChunkCount)
-	if r.isFull() {
-		uploadTime = 0
-	}
-	uploadLead := cmp.Or(r.machine.uploadTime, uploadTime)*3/2 - r.timing.DeliveryTimeout()/2
-	return min(r.timing.PublishMargin()+max(uploadLead, r.transferLead, 0), r.timing.MaxPublishLead())
 }
 
 func (r *Round) computeTransferLead() time.Duration {
@@ -40,14 +24,28 @@ func (r *Round) DescribeUploadProblem() string {
 		return fmt.Sprintf("the node reaches %d of its %d assigned full nodes and %d others",
 			m.countConnected(m.base), len(m.base), m.countConnected(m.temporary))
 	}
+	uploadTime := getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, max(m.measurements.UplinkMbit, minUplinkMbit))
+	isIncomplete := own != nil && own.attemptCount > 1 && own.acknowledged != r.Geometry.AllChunks()
+	// Without any acknowledgement, the cause may as well be the header.
+	isUplinkSlow := m.measurements.UplinkMbit > 0 && (own == nil || own.acknowledged != 0) &&
+		uploadTime > r.getSlowestUploadTime(r.Geometry.ChunkCount)+r.timing.ChunkTimeout()
+	maxLead := r.timing.MaxPublishLead()
 	switch {
-	case own == nil:
-		return ""
-	case own.attemptCount > 1 && own.acknowledged != r.Geometry.AllChunks():
+	case isUplinkSlow && (r.isUploading() || m.wasUploadIncomplete || uploadTime > maxLead):
+		advice := "publish no later than seconds_to_publish advises"
+		if uploadTime > maxLead {
+			advice = fmt.Sprintf("that exceeds the longest publish lead of %v, so the lab needs a faster uplink", maxLead)
+		}
+		return fmt.Sprintf("the uplink delivers only %.3g Mbit/s, so an update takes %v; %s",
+			m.measurements.UplinkMbit, uploadTime.Round(time.Second/10), advice)
+	case isIncomplete:
 		return fmt.Sprintf("full nodes have stored only %d of the update's %d chunks: its header is refused, or the uplink fails; %s",
 			own.acknowledged.Count(), r.Geometry.ChunkCount, connectivity())
-	case m.isIsolated():
+	case own != nil && m.isIsolated():
 		return connectivity() + ", which must relay its update; check its outbound connections"
+	case m.measurements.TransferTime > maxLead+r.timing.Grace():
+		return fmt.Sprintf("the full nodes' links need %v for a round's updates, but at most %v are available; "+
+			"the network needs faster links or a longer round_period", m.measurements.TransferTime.Round(time.Second), maxLead+r.timing.Grace())
 	}
 	return ""
 }

@@ -55,6 +55,7 @@ func (r *Round) serveRequests(now time.Duration, p *peer, requests ChunkList) er
 		case participant == r.Self && r.publication != nil && !p.sentOwn.Contains(index):
 			p.sentOwn |= 1 << index
 			r.publication.activeAt = now
+			r.publication.meter.busySince.Arm(now)
 			chunks = append(chunks, chunk)
 		case p.sentCount+len(chunks) < creditRatio*p.deliveredCount+initialCredit && len(p.deferred) == 0:
 			chunks = append(chunks, chunk)
@@ -101,7 +102,7 @@ func (r *Round) sendDeferredChunks(now time.Duration) {
 			r.scheduleStep(now)
 			return
 		}
-		count := min(len(best.deferred), minWindowBytes/r.Geometry.ChunkBytes+1)
+		count := min(len(best.deferred), r.getBatchCount())
 		chargeChunks(now, &r.debtorChunks, debtorLimit, count)
 		r.sendChunks(now, best, best.deferred[:count:count])
 		best.deferred = best.deferred[count:]

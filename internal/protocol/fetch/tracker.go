@@ -17,6 +17,8 @@ const (
 	maxTimeoutCount = 3
 	// An overdue request is forgotten after abandonTimeoutCount timeouts, so that its peer can be asked again.
 	abandonTimeoutCount = 8
+	// minCommonPeerCount late peers are needed for a delay to count as common.
+	minCommonPeerCount = 3
 )
 
 // Options configures a Tracker.
@@ -29,6 +31,9 @@ type Options struct {
 	MinTimeout time.Duration
 	// KeepsOverdue is for requests that always end, by an answer or an error. Expire then never forgets one.
 	KeepsOverdue bool
+	// ToleratesCommonDelay raises the timeout while most peers are late. The cause is then this node's link or CPU, or
+	// connections in slow start, and a second request would only add load.
+	ToleratesCommonDelay bool
 	// Backoff delays the next request to a peer after Fail.
 	Backoff Backoff
 }
@@ -61,6 +66,8 @@ type Tracker[K comparable] struct {
 
 	latency     time.Duration
 	sampleCount int
+	// commonAge is the time for which two thirds of the peers had owed an item at the last Expire.
+	commonAge time.Duration
 }
 
 type window[K comparable] struct {
@@ -106,6 +113,24 @@ func (t *Tracker[K]) GetPendingBytes(peer genesis.Participant) int {
 	return 0
 }
 
+// GetTotalPendingBytes returns the size of all pending requests.
+func (t *Tracker[K]) GetTotalPendingBytes() (byteCount int) {
+	for _, w := range t.order {
+		byteCount += w.pendingBytes
+	}
+	return byteCount
+}
+
+// ListPending returns the pending requests that were sent before sentBefore.
+func (t *Tracker[K]) ListPending(sentBefore time.Duration) (requests []Request[K]) {
+	for _, w := range t.order {
+		for index := w.overdueCount; index < len(w.requests) && w.requests[index].sentAt < sentBefore; index++ {
+			requests = append(requests, Request[K]{Peer: w.peer, Key: w.requests[index].key})
+		}
+	}
+	return requests
+}
+
 // IsPending reports whether key has a request that is not overdue.
 func (t *Tracker[K]) IsPending(key K) bool { return t.pendingCounts[key] > 0 }
 
@@ -120,7 +145,23 @@ func (t *Tracker[K]) IsOverdue(peer genesis.Participant) bool {
 
 // GetTimeout returns the current timeout.
 func (t *Tracker[K]) GetTimeout() time.Duration {
-	return max(t.options.MinTimeout, timeoutFactor*t.latency)
+	timeout := max(t.options.MinTimeout, timeoutFactor*t.latency)
+	return min(max(timeout, 2*t.commonAge), maxTimeoutCount*timeout)
+}
+
+func (t *Tracker[K]) computeCommonAge(now time.Duration) time.Duration {
+	var ages []time.Duration
+	for _, w := range t.order {
+		if len(w.requests) > 0 {
+			ages = append(ages, now-w.requests[0].sentAt)
+		}
+	}
+	count := max((2*len(t.order)+2)/3, minCommonPeerCount)
+	if len(ages) < count {
+		return 0
+	}
+	slices.Sort(ages)
+	return ages[len(ages)-count]
 }
 
 // GetHedgeDelay returns the age at which a request is later than most, so that it pays to repeat it to an idle peer.
@@ -149,7 +190,10 @@ func (t *Tracker[K]) Complete(now time.Duration, peer genesis.Participant, key K
 	w.minLatency, w.deliveredAt = min(w.minLatency, latency), now
 	w.backoff.Reset()
 	wasWindowUsed := 2*(w.pendingBytes+completed.byteCount) >= w.sizeBytes
-	if latency > w.minLatency+t.options.QueueDelay {
+	if latency > t.options.MinTimeout && 2*t.commonAge > t.options.MinTimeout {
+		// minLatency may itself include the common delay.
+		w.sizeBytes = t.options.MinWindowBytes
+	} else if latency > w.minLatency+t.options.QueueDelay {
 		w.sizeBytes = max(w.sizeBytes-completed.byteCount/2, t.options.MinWindowBytes)
 	} else if wasWindowUsed {
 		w.sizeBytes = min(w.sizeBytes+completed.byteCount, t.options.MaxWindowBytes)
@@ -195,6 +239,9 @@ func (t *Tracker[K]) RemovePeer(peer genesis.Participant) []K {
 // Expire returns the requests that have become overdue. They continue, while another peer may be asked as well.
 func (t *Tracker[K]) Expire(now time.Duration) []Request[K] {
 	var expired []Request[K]
+	if t.options.ToleratesCommonDelay {
+		t.commonAge = t.computeCommonAge(now)
+	}
 	for _, w := range t.order {
 		for w.overdueCount > 0 && now >= t.getAbandonTime(w) {
 			w.requests = w.requests[1:]

@@ -118,7 +118,10 @@ func New(now time.Duration, options Options) (*Replica, error) {
 		Key: key, Store: r.storage, Head: r.head, Random: options.Random, Bootstrap: options.Bootstrap,
 	})
 	r.dispersal = factory.NewDispersal(options.Random)
-	r.aggregation = factory.NewAggregation(aggregation.Options{History: options.History, Key: key, Model: r.model, Random: options.Random})
+	r.restoreMeasurements()
+	r.aggregation = factory.NewAggregation(aggregation.Options{
+		History: options.History, Key: key, Model: r.model, Random: options.Random, IsSlowPeer: r.dispersal.IsSlowPeer,
+	})
 	r.aggregation.SetHead(now, r.head.CertifiedRound, r.head.Decision)
 	r.updateRoster()
 	if err := r.restoreSigner(); err != nil {

@@ -21,6 +21,9 @@ type Storage interface {
 
 	LoadSigner() SignerState
 	SaveSignerRecord(signer.Record) error
+	// LoadMeasurements returns the data of the last SaveMeasurements, or nil. An error from either is no disk failure.
+	LoadMeasurements() ([]byte, error)
+	SaveMeasurements(data []byte) error
 	// OpenWAL opens or creates the WAL of round, and deletes those of earlier rounds but one.
 	OpenWAL(round uint64) (WAL, WALContents, error)
 

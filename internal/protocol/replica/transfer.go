@@ -73,6 +73,7 @@ func (r *Replica) advanceDispersal() {
 	ready := r.dispersal.Ready()
 	r.addOutput(&ready.Output)
 	r.ready.PayloadJobs = ready.Jobs
+	r.saveMeasurements(ready.Measurements)
 	round := r.round
 	for _, key := range ready.Reveals {
 		r.AddReveal(r.now, key)

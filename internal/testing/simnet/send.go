@@ -100,7 +100,14 @@ func (h *Host) Call(id genesis.Participant, request Packet, timeout time.Duratio
 		response.Channel = request.Channel
 		e.remote.sendCallFrame(response, transport.MaxBulkMessageBytes, func() { finish(response, err) })
 	}
-	e.sendCallFrame(request, transport.MaxRequestBytes, func() { e.remote.host.process.ServeCall(h.Participant, request, reply) })
+	serve := func() { e.remote.host.process.ServeCall(h.Participant, request, reply) }
+	if e == h.findNeighbor(id) {
+		byteCount := h.countSent(&request, transport.MaxRequestBytes)
+		e.openBulkConnection()
+		e.control.sendControl(byteCount, func() { e.remote.host.receive(h.Participant, request.Channel, byteCount, serve) })
+		return
+	}
+	e.sendCallFrame(request, transport.MaxRequestBytes, serve)
 }
 
 func (e *endpoint) sendCallFrame(packet Packet, maxBytes int, input func()) {

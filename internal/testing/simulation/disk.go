@@ -16,12 +16,13 @@ import (
 
 // disk is what survives a restart. Only WALs and chunks have unsynced writes.
 type disk struct {
-	decisions   []certificate.Decision
-	models      []certificate.Model
-	evidence    []certificate.Evidence
-	headers     map[uint64][]certificate.Header
-	signerState replica.SignerState
-	wals        map[uint64]*walFile
+	decisions    []certificate.Decision
+	models       []certificate.Model
+	evidence     []certificate.Evidence
+	headers      map[uint64][]certificate.Header
+	signerState  replica.SignerState
+	measurements []byte
+	wals         map[uint64]*walFile
 	// lockID identifies this copy of the directory until the host restarts.
 	lockID string
 	// proposalFS holds the file of package proposals.

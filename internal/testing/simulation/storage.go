@@ -151,6 +151,12 @@ func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords
 	return changes, nil, err
 }
 
+func (s *storage) LoadMeasurements() ([]byte, error) { return s.disk.measurements, nil }
+
+func (s *storage) SaveMeasurements(data []byte) error {
+	return s.writeDurably(0, func() { s.disk.measurements = data })
+}
+
 func (s *storage) LoadSigner() replica.SignerState { return s.disk.signerState }
 
 func (s *storage) SaveSignerRecord(record signer.Record) error {

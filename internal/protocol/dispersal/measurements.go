@@ -1,0 +1,145 @@
+package dispersal
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+)
+
+const (
+	measurementsVersion = 1
+	// These bounds keep the arithmetic on measured, reported and stored values within range.
+	minUplinkMbit   = 1e-3
+	maxTransferTime = 24 * time.Hour
+	// The transfer counts as done once all but 1/stragglerDivisor of the timely updates have enough endorsements.
+	stragglerDivisor = 10
+	// maxExtrapolation bounds the transfer time of a round that ran out of time, as a multiple of the observed one.
+	maxExtrapolation = 3
+)
+
+// Measurements is what the publish advice rests on. It outlives a process. A field is 0 until it is measured.
+type Measurements struct {
+	// UplinkMbit is the rate at which the last upload of an own payload was acknowledged, whether or not it was completed.
+	UplinkMbit float64 `json:"uplink_mbit"`
+	// TransferTime is the time in which the network brings a round's updates to enough holders.
+	TransferTime time.Duration `json:"transfer_nanoseconds"`
+}
+
+type storedMeasurements struct {
+	Version int `json:"version"`
+	Measurements
+}
+
+// Encode returns the stored form.
+func (m Measurements) Encode() []byte {
+	data, err := json.Marshal(storedMeasurements{measurementsVersion, m})
+	if err != nil {
+		panic(fmt.Sprintf("dispersal: encode %+v: %v", m, err))
+	}
+	return data
+}
+
+// DecodeMeasurements is the inverse of Measurements.Encode. Empty data gives the zero value.
+func DecodeMeasurements(data []byte) (Measurements, error) {
+	if len(data) == 0 {
+		return Measurements{}, nil
+	}
+	var stored storedMeasurements
+	if err := json.Unmarshal(data, &stored); err != nil {
+		return Measurements{}, err
+	}
+	isValidRate := stored.UplinkMbit == 0 || stored.UplinkMbit >= minUplinkMbit
+	if stored.Version != measurementsVersion || !isValidRate || stored.TransferTime < 0 || stored.TransferTime > maxTransferTime {
+		return Measurements{}, fmt.Errorf("invalid values %+v, or a version other than %d", stored, measurementsVersion)
+	}
+	return stored.Measurements, nil
+}
+
+// SetMeasurements restores the last Ready.Measurements of an earlier process.
+func (m *Machine) SetMeasurements(measurements Measurements) {
+	m.measurements, m.saved = measurements, measurements
+}
+
+// uploadMeter measures the own upload over the time in which sent chunks are unacknowledged. At other times the
+// receivers limit the rate, and not the uplink.
+type uploadMeter struct {
+	busySince machine.Deadline
+	busyFor   time.Duration
+}
+
+func (r *Round) measureUpload(now time.Duration) {
+	own, sentCount, acknowledgedCount := r.publication, 0, 0
+	since, isBusy := own.meter.busySince.Get()
+	if !isBusy || own.wasComplete || r.isDecided {
+		return
+	}
+	for _, p := range r.fullPeers {
+		sentCount += p.sentOwn.Count()
+		acknowledgedCount += (p.sentOwn & *r.getAvailable(p, r.Self)).Count()
+	}
+	own.meter.busyFor, own.meter.busySince = own.meter.busyFor+now-since, machine.At(now)
+	if sentCount == acknowledgedCount {
+		own.meter.busySince.Clear()
+	}
+	// The first acknowledgements take a round trip, which says nothing about the rate.
+	if own.meter.busyFor >= r.timing.ChunkTimeout()/2 || own.acknowledged == r.Geometry.AllChunks() {
+		bitCount := float64(max(acknowledgedCount, own.acknowledged.Count(), 1) * r.Geometry.ChunkBytes * 8)
+		r.machine.measurements.UplinkMbit = max(bitCount/float64(own.meter.busyFor.Microseconds()+1), minUplinkMbit)
+	}
+}
+
+// transferMeter measures the network's transfer on a full node, from the median header until most updates have enough
+// endorsements for every stripe. So no single lab or holder determines it.
+type transferMeter struct {
+	// endorsedAt is when the number of such updates became endorsedCount.
+	endorsedCount int
+	endorsedAt    time.Duration
+	isDone        bool
+}
+
+func (r *Round) measureTransfer(now time.Duration) {
+	meter := &r.transferMeter
+	closedAt, isClosed := r.closedAt.Get()
+	if !isClosed || meter.isDone {
+		return
+	}
+	endorsed := r.Consensus.Timely()
+	timelyCount := endorsed.Count()
+	for stripe := 0; stripe < r.Layout.Count() && !endorsed.IsEmpty(); stripe++ {
+		endorsed = endorsed.Without(endorsed.Without(r.Consensus.EnoughEndorsed(stripe)))
+	}
+	if count := endorsed.Count(); count > meter.endorsedCount {
+		meter.endorsedCount, meter.endorsedAt = count, now
+	}
+	graceEnd, _ := r.Consensus.GraceEnd()
+	isComplete := stragglerDivisor*(timelyCount-meter.endorsedCount) < timelyCount
+	hasRunOutOfTime := !isComplete && now >= graceEnd-r.timing.Feedback()
+	if meter.isDone = isComplete || hasRunOutOfTime || r.demand != nil; !meter.isDone {
+		return
+	}
+	// If the endorsements follow the keys at once, the transfer ended at an unknown earlier time.
+	var sample time.Duration
+	if hasRunOutOfTime {
+		factor := min(float64(timelyCount)/float64(max(meter.endorsedCount, 1)), maxExtrapolation)
+		sample = time.Duration(factor * float64(now-r.getMedianHeaderTime(closedAt)))
+	} else if meter.endorsedAt > closedAt+r.timing.ProgressTimeout() {
+		sample = meter.endorsedAt - r.getMedianHeaderTime(closedAt)
+	}
+	r.machine.ownTransferTime = min(max(sample, r.machine.measurements.TransferTime*7/8, time.Millisecond), maxTransferTime)
+	r.machine.measurements.TransferTime = r.machine.ownTransferTime
+}
+
+// getMedianHeaderTime returns when the median header arrived, or latest if that is earlier.
+func (r *Round) getMedianHeaderTime(latest time.Duration) time.Duration {
+	times := []time.Duration{latest}
+	for index := range r.entries {
+		if e := &r.entries[index]; e.header != nil {
+			times = append(times, min(e.headerAt, latest))
+		}
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
+}

@@ -1,0 +1,93 @@
+package dispersal
+
+import (
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+// A lab avoids a poor receiver for minAvoidedRounds to twice that. The random span keeps labs from trying it again together.
+const minAvoidedRounds = 8
+
+// assignFirstCopies gives each unassigned chunk to the least loaded holder, or else to the neighbour that ranks best.
+// An avoided holder ranks behind the other holders.
+func (r *Round) assignFirstCopies() {
+	unassigned := r.Geometry.AllChunks() &^ r.publication.acknowledged
+	for _, p := range r.fullPeers {
+		if !p.hasFailed {
+			unassigned &^= p.assigned
+		}
+	}
+	for index := range unassigned.All() {
+		var best *peer
+		var bestCost int
+		for _, p := range r.fullPeers {
+			if creator, _ := r.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed {
+				rank := max(r.Layout.Rank(index/r.Geometry.ChunksPerPiece, creator)+1, r.Layout.SureDepth())
+				cost := rank*4*update.MaxChunkCount + p.assigned.Count()
+				if r.Round < r.machine.avoidedUntil[p.id] {
+					cost += 2 * update.MaxChunkCount
+				}
+				if best == nil || cost < bestCost {
+					best, bestCost = p, cost
+				}
+			}
+		}
+		if best != nil {
+			best.assigned |= 1 << index
+			best.outbox.FirstCopies |= 1 << index
+			r.offerChunks(best, 1<<index)
+		}
+	}
+}
+
+// reassignUnsentChunks gives a base neighbour that has just opened the round its share. Otherwise the first one to open it
+// keeps all chunks, and an attempt with one receiver cannot tell a slow receiver from a slow uplink.
+func (r *Round) reassignUnsentChunks() {
+	for _, p := range r.fullPeers {
+		if !p.hasFailed {
+			p.assigned &= p.sentOwn
+		}
+	}
+	r.assignFirstCopies()
+}
+
+// markPoorReceivers finds the receivers of whose first copies the lab sent at least half to another node as well, and twice
+// the share of the median receiver. They download or forward too slowly, for whatever reason.
+func (r *Round) markPoorReceivers() {
+	var sent, resent update.ChunkSet
+	for _, p := range r.fullPeers {
+		sent, resent = sent|p.sentOwn, resent|sent&p.sentOwn
+	}
+	getShare := func(p *peer) float64 {
+		return float64((p.assigned & (resent | sent&^p.sentOwn)).Count()) / float64(p.assigned.Count())
+	}
+	var shares []float64
+	for _, p := range r.fullPeers {
+		if p.assigned != 0 {
+			shares = append(shares, getShare(p))
+		}
+	}
+	slices.Sort(shares)
+	for _, p := range r.fullPeers {
+		p.isPoorReceiver = p.assigned != 0 && getShare(p) >= max(0.5, 2*shares[(len(shares)-1)/2])
+	}
+}
+
+func (r *Round) avoidPoorReceivers() {
+	for _, p := range r.fullPeers {
+		if p.isPoorReceiver {
+			r.machine.avoidedUntil[p.id] = r.Round + minAvoidedRounds + r.machine.random.Uint64N(minAvoidedRounds)
+		}
+	}
+}
+
+// IsSlowPeer reports whether a full node has recently delayed the own payload, or now delays the node's downloads.
+func (m *Machine) IsSlowPeer(id genesis.Participant) bool {
+	if m.round == nil {
+		return false
+	}
+	p := m.round.findPeer(id)
+	return m.round.Round < m.avoidedUntil[id] || (p != nil && (p.isPoorReceiver || p.asHolder.hasFailed))
+}

@@ -1,0 +1,80 @@
+package dispersal
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+const (
+	// A holder is a bottleneck if the mean holder is bottleneckFactor times as fast, and the chunks that no faster holder
+	// offers take it bottleneckFactor times as long as all offered chunks take all holders.
+	bottleneckFactor = 2
+	// The link is underused while the pending requests take less than maxHedgeBacklog at the link rate.
+	maxHedgeBacklog = 150 * time.Millisecond
+)
+
+// isReliable reports whether the chunks that s offers need no other source.
+func (s *source) isReliable() bool { return s.deliveredCount > 0 && !s.hasFailed && !s.isBottleneck }
+
+// removeOffered returns those of participant's chunks that no reliable holder offers, other than participant itself.
+func (r *Round) removeOffered(participant genesis.Participant, chunks update.ChunkSet) update.ChunkSet {
+	for index := 0; chunks != 0 && index < len(r.fullPeers); index++ {
+		if p := r.fullPeers[index]; p.asHolder.isReliable() && p.id != participant {
+			chunks &^= p.available[participant]
+		}
+	}
+	return chunks
+}
+
+// markBottlenecks finds the holders that would delay the transfer if they stayed the only sources of their chunks.
+// The comparison is between sources, so a slow downlink or CPU of this node marks none.
+func (r *Round) markBottlenecks() {
+	var holders []*source
+	totalSpeed := 0.0
+	for _, p := range r.fullPeers {
+		if p.asHolder.isBottleneck = false; p.asHolder.isReliable() {
+			holders, totalSpeed = append(holders, &p.asHolder), totalSpeed+p.asHolder.speed
+		}
+	}
+	slices.SortStableFunc(holders, func(a, b *source) int { return cmp.Compare(b.speed, a.speed) })
+	// Each chunk counts for the fastest holder that offers it.
+	counts, totalCount := make([]int, len(holders)), 0
+	for _, participant := range r.queue {
+		chunks := r.missing[participant]
+		for index := 0; chunks != 0 && index < len(holders); index++ {
+			if p := holders[index].peer; p.id != participant {
+				count := (chunks & p.available[participant]).Count()
+				counts[index], totalCount = counts[index]+count, totalCount+count
+				chunks &^= p.available[participant]
+			}
+		}
+	}
+	maxSeconds := max(bottleneckFactor*float64(totalCount)/totalSpeed, r.timing.ChunkTimeout().Seconds()/2)
+	for index, s := range holders {
+		isSlow := bottleneckFactor*s.speed*float64(len(holders)) < totalSpeed
+		s.isBottleneck = isSlow && float64(counts[index]) > s.speed*maxSeconds
+	}
+}
+
+// hedgeRequests lets a late chunk be requested once from another reliable holder, while that displaces no other request.
+func (r *Round) hedgeRequests(now time.Duration) {
+	if getTransferTime(r.holderRequests.GetTotalPendingBytes()+r.labRequests.GetTotalPendingBytes(), r.linkMbit) > maxHedgeBacklog {
+		return
+	}
+	sentBefore := now - r.holderRequests.GetHedgeDelay()
+	for _, request := range append(r.holderRequests.ListPending(sentBefore), r.labRequests.ListPending(sentBefore)...) {
+		participant, chunk := request.Key.participant, update.ChunkSet(1)<<request.Key.index
+		isAlternative := func(p *peer) bool {
+			return p.id != participant && p.available[participant]&chunk != 0 && p.asHolder.isReliable() && r.holderRequests.GetPendingBytes(p.id) == 0
+		}
+		if r.hedged[participant]&chunk == 0 && slices.ContainsFunc(r.fullPeers, isAlternative) {
+			*r.getAvailable(r.findPeer(request.Peer), participant) &^= chunk
+			r.hedged[participant] |= chunk
+			r.pending[participant] &^= chunk
+		}
+	}
+}
