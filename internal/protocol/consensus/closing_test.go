@@ -231,33 +231,40 @@ func TestCutOfTheLargestRosterCarriesEverythingInSeveralEvents(t *testing.T) {
 	}
 }
 
-func FuzzClosingProof(f *testing.F) {
-	c := newCluster(f, 4, 4, nil)
-	if c.step(); c.nodes[0].ClosingProof() != nil {
-		f.Fatal("an open round has a closing proof")
-	}
-	c.publish(4)
-	c.runToDecision(time.Second)
-	context, proof := c.nodes[0].options.RoundContext, c.nodes[0].ClosingProof()
-	nextRound := context
-	nextRound.Round++
-	if err := dag.VerifyClosingProof(context, nil, proof); err != nil || dag.VerifyClosingProof(nextRound, nil, proof) == nil {
-		f.Fatalf("the proof is valid in the next round, or invalid in its own: %v", err)
-	}
-	entrySize := len(proof) / c.Config.Quorum()
-	f.Add(proof[entrySize:])
-	f.Add(slices.Repeat(proof[:entrySize], c.Config.Quorum()))
-	// The first event of creator 0 is validly signed, but not a deadline event.
-	ordinary := c.nodes[0].graph.Claim(c.nodes[0].Event(0, 1))
-	f.Add(slices.Concat([]byte{0, 0, 0, 0, 0, 1}, ordinary.ContentHash[:], ordinary.Signature[:], proof[entrySize:]))
-	for index := 0; index < len(proof); index += 5 {
-		damaged := slices.Clone(proof)
-		damaged[index] ^= 1
-		f.Add(damaged)
-	}
-	f.Fuzz(func(t *testing.T, other []byte) {
-		if dag.VerifyClosingProof(context, nil, other) == nil && !slices.Equal(other, proof) {
-			t.Error("a damaged proof is valid")
+// Half of the nodes are cut off for a minute, at each step of the grace period. The verdicts follow 13 s after that.
+func TestGracePeriodOutlastsTheLossOfTheQuorum(t *testing.T) {
+	for _, outageStart := range []time.Duration{time.Second, 10 * time.Second, 19 * time.Second} {
+		c := newCluster(t, 5, 4, nil)
+		c.judge = ignoreHeader
+		c.publish(4)
+		c.runUntil(testPeriod + outageStart)
+		c.isLinked = func(from, to int) bool { return from/2 == to/2 }
+		c.runUntil(c.now + time.Minute)
+		c.isLinked = func(int, int) bool { return true }
+		healedAt := c.now
+		c.runUntil(healedAt + 13*time.Second)
+		for _, node := range c.nodes {
+			for lab := range 3 {
+				node.accept(c.now, c.newHeader(lab, ""), node.layout.Stripes())
+			}
 		}
-	})
+		checkKinds(t, c.runToDecision(healedAt+30*time.Second-c.now).Table, "aaarm")
+	}
+}
+
+// Node 3 is faulty. It sends nothing after its deadline event, or else all of its markers at once.
+func TestFaultyNodeNeitherShortensNorBlocksTheGracePeriod(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		c := newCluster(t, 5, 4, nil)
+		c.judge = ignoreHeader
+		c.publish(4)
+		c.runUntil(testPeriod + time.Second)
+		for faulty, count := c.nodes[3], 0; !isSilent && count < markerCount; count++ {
+			faulty.emit(dag.Draft{Creator: 3, SelfParent: faulty.getOwnTip()})
+		}
+		c.isLinked = func(from, _ int) bool { return from < 3 || !isSilent }
+		c.runUntil(c.getGraceEnd() - time.Second)
+		c.checkPhase(PhaseGrace)
+		checkKinds(t, c.runToDecision(2*time.Second, c.nodes[:3]...).Table, "rrrrm")
+	}
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
-// reservedEventCount keeps room, under dag.MaxOrdinaryEvents, for the ticket, the deadline event, the decision
-// signature, and the items that do not fit into the deadline event and the cut.
-const reservedEventCount = 3 + 2*(genesis.MaxMembers/dag.MaxCarriedItems)
+// reservedEventCount keeps room, under dag.MaxOrdinaryEvents, for the ticket, the deadline event, the markers, the
+// decision signature, and the items that do not fit into the deadline event and the cut.
+const reservedEventCount = 3 + markerCount + 2*(genesis.MaxMembers/dag.MaxCarriedItems)
 
 // CarrierCount is the number of nodes that carry a given proof of forked events in one round,
 // or that copy a given header from an unfollowed event before their deadline.
@@ -65,6 +65,7 @@ const (
 	kindWitness
 	kindDeadline
 	kindDelayedDeadline
+	kindMarker
 	kindVerdicts
 	kindCopy
 	kindTicket
@@ -83,6 +84,8 @@ func (r *Round) findDueEvent() eventKind {
 		return kindWitness
 	case r.hasMarked && tip.DeadlineEvent() == nil:
 		return kindDeadline
+	case r.isMarkerDue():
+		return kindMarker
 	case layer == 0 && r.areVerdictsDue():
 		return kindVerdicts
 	case layer == 0 && r.isCopyDue():
@@ -103,6 +106,9 @@ func (r *Round) emitDueEvent() bool {
 	case kind == kindSignature:
 		// A signature needs no other-parent, and without one no receiver waits for anything.
 		draft.DecisionSignature = new(r.author.Sign(r.decided.Statement.Message()))
+		r.emit(draft)
+		return true
+	case kind == kindMarker:
 		r.emit(draft)
 		return true
 	case r.refreshFollowed():

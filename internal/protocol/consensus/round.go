@@ -323,5 +323,6 @@ func (o *observer) OnEvent(event *dag.Event, body *dag.Body, parents []*dag.Even
 	r.quarantineEvent(event, parents)
 	if event.FirstBranch {
 		r.recordProgress(event)
+		r.countGraceSteps(event, body)
 	}
 }

@@ -34,14 +34,13 @@ const (
 type schedule struct {
 	// timer is the argument of SetDeadline.
 	timer machine.Deadline
-	// hasMarked says that the own deadline event exists or is due. graceStart is valid from then on.
-	hasMarked  bool
-	graceStart time.Duration
+	// hasMarked says that the own deadline event exists or is due.
+	hasMarked bool
 	// hasMarkedEarly says that the node had every header by then.
 	hasMarkedEarly bool
-	// closedAt is when a quorum of deadline events was seen. graceEnd is set with it.
-	closedAt, graceEnd machine.Deadline
-	closingProof       []byte
+	// closedAt is when a quorum of deadline events was seen.
+	closedAt machine.Deadline
+	gracePeriod
 	// hasCut says that the node endorses nothing more, and that its cut exists or is due.
 	hasCut bool
 	// progressAt is when the node last entered a phase or emitted a witness, plus a credit for the witnesses admitted since.
@@ -63,6 +62,7 @@ func newSchedule(graph *dag.Graph) schedule {
 	return schedule{
 		timely: space.NewBits(), fetchable: space.NewBits(),
 		stuckUpdates: stuckUpdates{stuck: space.NewBits(), activeAt: make([]time.Duration, len(graph.Config.FullNodes))},
+		gracePeriod:  gracePeriod{endedSteps: make([]int, len(graph.Config.FullNodes))},
 		seenByCounts: make([]int, len(graph.Config.Members)),
 	}
 }
@@ -88,23 +88,9 @@ func (r *Round) Phase() Phase {
 func (r *Round) SetDeadline(at time.Duration) {
 	if r.hasMarkedEarly && !r.timer.IsSet() {
 		r.graceStart = at - r.timing.HeaderSpread()
-		if end, isSet := r.graceEnd.Get(); isSet {
-			r.graceEnd = machine.At(max(end, r.graceStart+r.timing.Grace()))
-		}
 	}
 	r.timer = machine.At(at)
 	r.hasInput = true
-}
-
-// GraceEnd returns the latest time of the own cut, once the round is closed.
-func (r *Round) GraceEnd() (at time.Duration, isClosed bool) { return r.graceEnd.Get() }
-
-// ClosingProof returns the input of dag.VerifyClosingProof, or nil before the round is closed. The caller must not modify it.
-func (r *Round) ClosingProof() []byte {
-	if r.closingProof == nil && r.closedAt.IsSet() {
-		r.closingProof = r.graph.BuildClosingProof()
-	}
-	return r.closingProof
 }
 
 // getStallDuration returns the time without progress. A stall raises the work that the node takes on, which would
@@ -203,7 +189,7 @@ func (r *Round) checkTimers() {
 	if !r.hasMarked && r.checkOrArmAfter(r.timer, 0) {
 		r.markDeadline()
 	}
-	if !r.hasCut && r.checkOrArmAfter(r.graceEnd, 0) {
+	if !r.hasCut && r.isGraceOver() {
 		r.markCut()
 	}
 }
@@ -214,11 +200,13 @@ func (r *Round) updateSchedule() {
 	}
 	if r.deadlineCount >= r.config.Quorum() && r.hasTime && !r.closedAt.IsSet() {
 		r.closedAt, r.ready.DeadlineQuorum = machine.At(r.now), true
-		r.graceEnd = machine.At(max(r.graceStart+r.timing.Grace(), r.now+r.timing.LateGrace()))
 		if !r.hasCut {
 			// The first verdicts may take this long.
 			r.progressAt = r.now + r.timing.ProgressTimeout()
 		}
+	}
+	if r.closedAt.IsSet() {
+		r.advanceGraceStep()
 	}
 	r.checkTimers()
 	r.updateStuck()

@@ -128,7 +128,7 @@ func (r *Round) areVerdictsDue() bool {
 	}
 	// The remaining events are spread over the rest of the grace period, so that the last endorsements still have one.
 	horizon := r.timing.Grace()
-	if end, isSet := r.graceEnd.Get(); isSet {
+	if end, isSet := r.GraceEnd(); isSet {
 		horizon = min(horizon, end-r.now)
 	}
 	budget := min(r.countSpareEvents(), dag.MaxEndorsingEvents-r.getOwnTip().EndorsingEventCount())

@@ -3,9 +3,8 @@ package dag
 import "slices"
 
 // Backlog holds the envelopes that have arrived and are not verified yet. Queueing one costs far less than admitting it.
-// So a node that is short of CPU keeps reading its sockets, knows which events it need not request, and sees a round
-// close before it has admitted the deadline events. It serves the creators round-robin, so that a burst delays
-// another creator's event by one envelope per creator of the burst.
+// So a node that is short of CPU keeps reading its sockets, and knows which events it need not request.
+// It serves the creators round-robin, so that a burst delays another creator's event by one envelope per creator of the burst.
 type Backlog struct {
 	graph  *Graph
 	buffer *Buffer
@@ -21,7 +20,6 @@ type Backlog struct {
 	heights []uint32
 	// continuingBytes holds, by source, the length of the entries that continue a chain.
 	continuingBytes map[int]int
-	deadlines       queuedDeadlines
 }
 
 type queuedEnvelope struct {
@@ -35,7 +33,7 @@ type queuedEnvelope struct {
 func NewBacklog(graph *Graph) *Backlog {
 	return &Backlog{
 		graph: graph, buffer: graph.buffer, heights: make([]uint32, len(graph.chains)),
-		nextTurns: make([]int, len(graph.chains)), continuingBytes: map[int]int{}, deadlines: newQueuedDeadlines(len(graph.chains)),
+		nextTurns: make([]int, len(graph.chains)), continuingBytes: map[int]int{},
 	}
 }
 
@@ -75,7 +73,6 @@ func (b *Backlog) Push(source int, envelope []byte) bool {
 	}
 	b.turns[turnIndex], b.nextTurns[creator] = append(b.turns[turnIndex], entry), b.firstTurn+turnIndex+1
 	b.pushedCount, b.length, b.uninspected = b.pushedCount+1, b.length+1, append(b.uninspected, entry)
-	b.deadlines.consider(creator, envelope)
 	return true
 }
 
@@ -110,7 +107,7 @@ func (b *Backlog) Process(maxCount int, add func([]Batch)) {
 	add(batches)
 	for _, entry := range taken {
 		creator, sequence, _ := PeekPosition(entry.envelope)
-		if b.deadlines.forget(creator, entry.envelope); !entry.continuesChain {
+		if !entry.continuesChain {
 			continue
 		}
 		b.continuingBytes[entry.source] -= len(entry.envelope)

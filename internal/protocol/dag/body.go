@@ -26,6 +26,12 @@ type Body struct {
 	DecisionSignature *signing.Signature
 }
 
+// IsEmpty reports whether the body has no item.
+func (b *Body) IsEmpty() bool {
+	itemCount := len(b.Headers) + len(b.Evidence) + len(b.Endorsements) + len(b.Refusals)
+	return itemCount == 0 && b.Approvals == nil && b.Change == nil && b.Ticket == nil && b.DecisionSignature == nil
+}
+
 // Endorsement endorses the given stripes of the headers that its event sees for Participants.
 type Endorsement struct {
 	Stripes      availability.StripeSet

@@ -128,7 +128,7 @@ func (g *Graph) parse(envelope []byte) (*candidate, error) {
 // hashEvent returns the hash of an envelope without hints.
 func (g *Graph) hashEvent(envelope []byte) signing.Hash {
 	if g.isSealed && envelope[contentOffset]&flagDeadline != 0 {
-		return hashDeadlineEvent(g.RoundContext, g.hashContent(envelope))
+		return signing.NewMessage("deadline-event", g.Config.NetworkID).Hash(g.PreviousDigest).Hash(g.hashContent(envelope)).Digest()
 	}
 	return g.hashContent(envelope)
 }

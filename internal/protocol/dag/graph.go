@@ -43,7 +43,7 @@ type Graph struct {
 	eligible          lattice.Bits
 	maxEnvelopeBytes  int
 	maxOrdinaryEvents int
-	// isSealed says that deadline events can be quoted in a closing proof.
+	// isSealed says that deadline events have a flag and their own hash domain.
 	isSealed bool
 
 	events  []*Event

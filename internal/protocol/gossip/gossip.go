@@ -68,9 +68,6 @@ type Ready struct {
 	Charges []machine.Charge
 	// Faulty lists the neighbours that sent an invalid item. The caller should disconnect them.
 	Faulty []genesis.Participant
-	// ClosedInBacklog is set at most once, before DeadlineQuorum: a quorum has signed deadline events, of which the node
-	// has not had the time to admit all. The own key may be revealed.
-	ClosedInBacklog bool
 }
 
 // Limits for each neighbour and round. account.go has the rates.

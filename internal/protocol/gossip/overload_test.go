@@ -103,23 +103,14 @@ func TestForgedEventInTheBacklogIsRepaired(t *testing.T) {
 	}
 }
 
-func TestSlowNodeSeesTheClosingInItsBacklog(t *testing.T) {
+func TestClosedNoteOvertakesTheBacklog(t *testing.T) {
 	f := newSlowNodeFixture(t)
 	f.deliver(1, f.listEnvelopes()...)
-	for creator := 1; creator < f.Config.Quorum(); creator++ {
-		envelope := f.addEvent(creator, true)
-		f.deliver(1, envelope, envelope)
-	}
-	last := f.addEvent(f.Config.Quorum(), true)
-	if f.deliver(2, corruptSignature(last)); f.tick().ClosedInBacklog {
-		t.Fatal("a forged or repeated deadline event completes the quorum")
-	}
-	f.deliver(1, last)
-	if ready := f.tick(); !ready.ClosedInBacklog || ready.DeadlineQuorum {
-		t.Fatalf("ClosedInBacklog is %v and DeadlineQuorum %v, expected only the first", ready.ClosedInBacklog, ready.DeadlineQuorum)
-	}
-	if f.tick().ClosedInBacklog {
-		t.Error("the closing is reported twice")
+	signature := f.Keys[1].Sign(buildNoteMessage(f.Config, 1, Note{Kind: NoteClosed, Creator: 1}, 1))
+	note := &SignedNote{Stream: uint32(int(NoteClosed)*len(f.Config.FullNodes) + 1), Sequence: 1, Signature: signature[:]}
+	f.check(f.node.Receive(f.now, 1, EncodeBatch(1, &Batch{Notes: []*SignedNote{note}})))
+	if ready := f.tick(); len(ready.Notes) != 1 || !f.node.backlog.IsBehind() {
+		t.Errorf("one tick gives the notes %v, and leaves %d events queued", ready.Notes, f.node.backlog.Len())
 	}
 }
 

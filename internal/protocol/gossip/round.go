@@ -40,10 +40,8 @@ type Round struct {
 	// itemBytes is the size of all items that the Round has, as they are charged when sent.
 	itemBytes int
 
-	backlog *dag.Backlog
-	// hasSeenClosing says that a quorum of deadline events is admitted or reported.
-	hasSeenClosing bool
-	noteInbox      []receivedNote
+	backlog   *dag.Backlog
+	noteInbox []receivedNote
 	// queuedNotes holds the highest sequence in noteInbox.
 	queuedNotes    map[queuedStream]uint32
 	noteInboxBytes int
@@ -181,10 +179,6 @@ func (r *Round) Ready() Ready {
 	coreReady := r.core.Ready()
 	r.appendEvents(coreReady.Events)
 	r.deadlinePassed = r.deadlinePassed || coreReady.Deadline || coreReady.Cut
-	r.hasSeenClosing = r.hasSeenClosing || coreReady.DeadlineQuorum
-	if r.backlog.IsBehind() && !r.hasSeenClosing && r.backlog.ProvesClosing() {
-		r.hasSeenClosing, r.output.ClosedInBacklog = true, true
-	}
 	for _, proof := range coreReady.Forks {
 		data := proof.Append(nil)
 		for _, p := range r.peers {

@@ -96,10 +96,6 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 	if headers := ready.FetchableHeaders; len(headers) > 0 {
 		r.updateTransfer(func(transfer *dispersal.Round) { transfer.AddHeaders(r.now, headers) })
 	}
-	if ready.ClosedInBacklog {
-		r.observeClosing()
-		r.updateTransfer((*dispersal.Round).GossipOwnKey)
-	}
 	for _, key := range ready.Keys {
 		id := update.ID{Participant: key.Participant, PayloadHash: key.PayloadHash}
 		r.updateTransfer(func(transfer *dispersal.Round) {
@@ -114,6 +110,8 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 			if note.Creator == r.roster.Self {
 				r.catchUp.MarkModelSigned()
 			}
+		case gossip.NoteClosed:
+			r.addClosedNote(note)
 		case gossip.NoteProgress:
 			r.updateTransfer(func(transfer *dispersal.Round) { transfer.AddProgressNote(note.Creator, note.Body) })
 		}
@@ -138,6 +136,7 @@ func (r *Replica) followConsensus(ready *consensus.Ready) {
 	}
 	if ready.DeadlineQuorum {
 		r.observeClosing()
+		r.announceClosing()
 	}
 	if ready.DeadlineQuorum || ready.Progressed != nil || len(ready.TimelyHeaders)+len(ready.Evidence) > 0 {
 		r.updateTransfer(func(transfer *dispersal.Round) { transfer.HandleConsensus(r.now) })

@@ -64,6 +64,8 @@ type round struct {
 	// hasGossipInput says that gossip or consensus has had an input since the last Ready.
 	hasGossipInput bool
 	nextGossipTick machine.Deadline
+	// closingProof holds the NoteClosed of the first f+1 creators.
+	closingProof gossip.ClosingProof
 	// onlineCount full nodes have announced that they sign round 1.
 	onlineCount int
 	// lastHeaderAt is when the last header before the deadline arrived.

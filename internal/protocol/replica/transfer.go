@@ -6,7 +6,6 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
-	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
@@ -41,10 +40,10 @@ func (r *Replica) openTransfer() bool {
 	}
 	options.Stored = contents.Stored
 	if round.consensus != nil {
-		options.Consensus = round.consensus
+		options.Consensus = transferView{round.consensus, round}
 	} else {
 		options.VerifyClosingProof = func(proof []byte) error {
-			return dag.VerifyClosingProof(round.RoundContext, r.options.Cache.Signatures, proof)
+			return gossip.ClosingProof(proof).Verify(round.RoundContext, r.options.Cache.Signatures)
 		}
 	}
 	round.transfer = r.dispersal.OpenRound(r.now, options)

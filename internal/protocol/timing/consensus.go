@@ -6,6 +6,8 @@ import (
 )
 
 const (
+	// GraceStepCount is the number of steps of the grace period. One outage can take the quorum from one of them.
+	GraceStepCount = 3
 	// FollowRetryInterval is the time between attempts to follow events that descend from many events of forkers.
 	FollowRetryInterval = 100 * time.Millisecond
 	// StallStep is the length of a stall after which the rate of fetching forkers' events doubles.
@@ -30,9 +32,9 @@ func (s Schedule) HeaderSpread() time.Duration {
 	return min(s.Dissemination()+400*time.Millisecond, s.Period/16)
 }
 
-// LateGrace is the least time from a round's closing to the end of its grace period: 40 s. It applies
-// when a network fault has delayed the closing, and leaves that fault's recovery a part of FinalityBound.
-func (s Schedule) LateGrace() time.Duration { return s.Scale(40 * time.Second) }
+// MinGraceStep is the least time from when a quorum has ended a step of the grace period to the end of the next: 13.3 s.
+// It applies after a network fault, and leaves that fault's recovery a part of FinalityBound.
+func (s Schedule) MinGraceStep() time.Duration { return s.Scale(40*time.Second) / GraceStepCount }
 
 // ContestedWait is the time from the closing for which a cut waits for a header that can still become timely: 5 s.
 func (s Schedule) ContestedWait() time.Duration { return min(s.Grace()/3, 5*time.Second) }

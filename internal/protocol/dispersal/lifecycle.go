@@ -1,0 +1,14 @@
+package dispersal
+
+// IsUploading reports whether the own payload is released, and the full nodes have not acknowledged all of it.
+func (r *Round) IsUploading() bool { return r.isUploading() }
+
+// HandleClosingProof says that Consensus.ClosingProof has become available.
+func (r *Round) HandleClosingProof() {
+	r.GossipOwnKey()
+	for _, p := range r.peers {
+		if !p.isFull {
+			r.sendClosing(p)
+		}
+	}
+}
