@@ -74,8 +74,8 @@ func TestF2NothingIsEndorsedAfterTheCut(t *testing.T) {
 	c := newCluster(t, 4, 4, nil)
 	c.judge = func(*testNode, certificate.Header) {}
 	c.publish(4)
-	c.runUntil(testPeriod + time.Second)
-	// The nodes are paused through the grace period, and get their verdicts as they resume.
+	c.runUntil(testPeriod + timing.MaxGrace*3/4)
+	// The nodes are paused through the last step of the grace period, and get their verdicts as they resume.
 	c.now += timing.MaxGrace
 	for _, node := range c.nodes {
 		node.accept(c.now, c.newHeader(0, ""), 1)
