@@ -1,0 +1,158 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/testing/history"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
+)
+
+var minPublishCount = flag.Int("publishes", 1000, "least number of publishes of TestConfirmedUpdatesAreTimely")
+
+const (
+	confirmationRoundCount = 4
+	confirmationPeriod     = 30 * time.Second
+	// Each lab publishes at a uniform time from publishWindow before its node's deadline to a fifth of that after it.
+	publishWindow       = 4 * time.Second
+	outcomePollInterval = 50 * time.Millisecond
+)
+
+// drawConfirmationScenario splits f between one kind of Byzantine node and nodes that fail in every round, with light labs.
+func drawConfirmationScenario(seed uint64) string {
+	random := rand.New(rand.NewPCG(seed, 3))
+	fullCount := choose(random, 4, 7, 10, 13, 19, 31)
+	labCount, faultBound := fullCount+25, (fullCount-1)/3
+	byzantineCount := random.IntN(faultBound + 1)
+	var text strings.Builder
+	fmt.Fprintf(&text, "seed = %d\nlabs = %d\nfull_nodes = %d\nrounds = %d\n", seed, labCount, fullCount, confirmationRoundCount)
+	fmt.Fprintf(&text, "[genesis]\nround_period = %q\n[model]\nparameters = 100000\ntrainer = \"synthetic\"\n", confirmationPeriod)
+	text.WriteString("[[publish]]\nskip = true\n[[link]]\nround_trip = \"30ms\"\n[[link]]\nnodes = \"light\"\ninbound = false\n")
+	fmt.Fprintf(&text, "[[link]]\nnodes = \"%d%% of all\"\nround_trip = \"%dms\"\n", 10+random.IntN(91), 100+random.IntN(201))
+	if byzantineCount > 0 {
+		kind := choose(random, scenario.AdversaryFalseDeadline, scenario.AdversaryFalseDeadline, scenario.AdversaryCensor, scenario.AdversarySilent)
+		fmt.Fprintf(&text, "[[adversary]]\nkind = %q\nnodes = \"0-%d\"\n", kind, byzantineCount-1)
+	}
+	for round := 1; round < confirmationRoundCount; round++ {
+		kind := choose(random, scenario.FaultStop, scenario.FaultKill, scenario.FaultPause, scenario.FaultPartition)
+		offset, duration := drawDuration(random, confirmationPeriod), time.Second+drawDuration(random, confirmationPeriod)
+		failing := []string{fmt.Sprintf("5#%d of light", round)}
+		if byzantineCount < faultBound {
+			failing = append(failing, fmt.Sprintf("%d-%d", byzantineCount, faultBound-1))
+		}
+		for _, nodes := range failing {
+			fmt.Fprintf(&text, "[[fault]]\nkind = %q\nnodes = %q\nround = %d\noffset = %q\nduration = %q\n", kind, nodes, round, offset, duration)
+		}
+	}
+	return text.String()
+}
+
+// answerCounts counts the API's answers to all publishes.
+type answerCounts struct {
+	total, confirmedEarly, confirmedByTable, late, disconnected atomic.Int64
+}
+
+func checkConfirmations(ctx context.Context, seed uint64, counts *answerCounts, trace io.Writer) error {
+	s, err := scenario.Parse([]byte(drawConfirmationScenario(seed)), scenario.Overrides{})
+	if err != nil {
+		return err
+	}
+	r, err := newScenarioRun(s, trace)
+	if err != nil {
+		return err
+	}
+	type confirmation struct {
+		lab   int
+		round uint64
+		at    time.Duration
+	}
+	var confirmed []confirmation
+	firstOpenings, firstDecisions := map[uint64]time.Duration{}, map[uint64]time.Duration{}
+	var pollOutcome func(n *node, round uint64)
+	pollOutcome = func(n *node, round uint64) {
+		switch isKnown, err := n.replica.GetPublicationOutcome(round); {
+		case !isKnown:
+			n.host.After(outcomePollInterval, func() { pollOutcome(n, round) })
+		case err != nil:
+			counts.late.Add(1)
+		case n.storage.head.DecidedRound() >= round:
+			counts.confirmedByTable.Add(1)
+		default:
+			confirmed = append(confirmed, confirmation{int(n.id), round, n.Now()})
+		}
+	}
+	r.handleEvent = func(n *node, event replica.Event) {
+		if r.recordEvent(n, event); event.Kind == replica.EventDecision {
+			firstDecisions[event.Round] = cmp.Or(firstDecisions[event.Round], n.Now())
+		}
+		if event.Kind != replica.EventOpen || n.isByzantine || !s.IncludesRound(event.Round) {
+			return
+		}
+		firstOpenings[event.Round] = cmp.Or(firstOpenings[event.Round], n.Now()+1)
+		delay := drawDuration(r.random, publishWindow*6/5)
+		publish := func() {
+			counts.total.Add(1)
+			n.publish(event.Round, qualityGood, func(err error) {
+				if err == nil {
+					pollOutcome(n, event.Round)
+				} else {
+					counts.late.Add(1)
+				}
+			})
+		}
+		n.runBeforeDeadline(func() time.Duration { return publishWindow }, func() { n.host.After(delay, publish) })
+	}
+	report := r.run(ctx)
+	if r.violation != nil || len(report.Rounds) != confirmationRoundCount {
+		return fmt.Errorf("%d of %d rounds have finished: %v", len(report.Rounds), confirmationRoundCount, report.Violations)
+	}
+	for _, violation := range report.Violations {
+		if violation.Promise != history.PromiseNone {
+			return fmt.Errorf("%v", violation)
+		}
+	}
+	for _, update := range confirmed {
+		disconnectsLab := func(fault scenario.Fault) bool {
+			start := firstOpenings[fault.Round] + time.Duration(fault.Offset)
+			return fault.Nodes.Contains(update.lab) && start < firstDecisions[update.round] && start+time.Duration(*fault.Duration) > update.at
+		}
+		switch {
+		case report.Rounds[update.round-1].Decisions[update.lab].Reason != "missing":
+			counts.confirmedEarly.Add(1)
+		case slices.ContainsFunc(s.Faults, disconnectsLab):
+			counts.disconnected.Add(1)
+		default:
+			return fmt.Errorf("lab %d got 202 in round %d and stayed connected, but is missing", update.lab, update.round)
+		}
+	}
+	return nil
+}
+
+// No connected lab whose node has answered 202 is judged late.
+func TestConfirmedUpdatesAreTimely(t *testing.T) {
+	// A seed has at least 100 publishes.
+	defer func(count uint64) { *seedCount = count }(*seedCount)
+	*seedCount = uint64(max(*minPublishCount/100, 1))
+	var counts answerCounts
+	runSeeds(t, func(seed uint64, trace io.Writer) (string, error) {
+		if trace != nil {
+			fmt.Fprint(trace, drawConfirmationScenario(seed))
+		}
+		return "", checkConfirmations(t.Context(), seed, &counts, trace)
+	})
+	t.Logf("%d publishes: 202 before the decision %d, and %d more whose lab then failed; 202 by the table %d; late %d", counts.total.Load(),
+		counts.confirmedEarly.Load(), counts.disconnected.Load(), counts.confirmedByTable.Load(), counts.late.Load())
+	if total := counts.total.Load(); total < int64(*minPublishCount) || counts.confirmedEarly.Load() < total/4 || counts.late.Load() < total/10 {
+		t.Errorf("expected %d publishes, a quarter confirmed before the decision and a tenth late", *minPublishCount)
+	}
+}
