@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,9 @@ const (
 	maxErrorBytes = 512
 	// maxServedCalls leaves room for cancelled calls whose handlers have not returned yet.
 	maxServedCalls = 2 * MaxConcurrentCalls
-	// maxCallQueueBytes bounds a bulk backlog to which cancellations and refusals are added without blocking.
+	// maxControlResponseBytes is the largest response to a neighbour that uses the control connection.
+	maxControlResponseBytes = 4 << 10
+	// maxCallQueueBytes bounds a backlog to which cancellations and refusals are added without blocking.
 	maxCallQueueBytes = BulkQueueBytes + 2*MaxBulkMessageBytes
 )
 
@@ -29,8 +32,9 @@ type callTable struct {
 	dialed     bool
 }
 
-// Call sends request to the peer's CallHandler for channel and waits for the response or for ctx to end. It uses the
-// bulk connection of a neighbour, and a short-lived connection for any other peer, which must then have an address.
+// Call sends request to the peer's CallHandler for channel and waits for the response or for ctx to end. With a
+// neighbour only a large response uses the bulk connection, so that nothing else waits behind payloads. Any other
+// peer must have an address, and gets a short-lived connection.
 // request must not be modified afterwards.
 func (h *Host) Call(ctx context.Context, id genesis.Participant, channel Channel, request []byte) ([]byte, error) {
 	if len(request) > MaxRequestBytes {
@@ -129,7 +133,7 @@ func (c *connection) issueCall(ctx context.Context, channel Channel, request []b
 		delete(table.issued, callID)
 	}()
 
-	if err := c.enqueueBlocking(ctx, frame{frameRequest, channel, callID, request}); err != nil {
+	if err := c.sendCallFrame(ctx, frame{frameRequest, channel, callID, request}); err != nil {
 		return nil, err
 	}
 	select {
@@ -139,11 +143,22 @@ func (c *connection) issueCall(ctx context.Context, channel Channel, request []b
 		}
 		return f.body, nil
 	case <-ctx.Done():
-		c.enqueue(frame{kind: frameCancel, callID: callID}, maxCallQueueBytes)
+		cmp.Or(c.control, c).enqueue(frame{kind: frameCancel, callID: callID}, maxCallQueueBytes)
 		return nil, ctx.Err()
 	case <-c.ctx.Done():
 		return nil, c.closeError()
 	}
+}
+
+// sendCallFrame queues a request or a response of a call on c.
+func (c *connection) sendCallFrame(ctx context.Context, f frame) error {
+	if c.control == nil || f.kind == frameResponse && len(f.body) > maxControlResponseBytes {
+		return c.enqueueBlocking(ctx, f)
+	}
+	if !c.control.enqueue(f, MaxControlQueueBytes) {
+		return c.control.closeError()
+	}
+	return nil
 }
 
 // dispatchCall handles a frame of a call.
@@ -155,7 +170,7 @@ func (c *connection) dispatchCall(f frame) error {
 	switch f.kind {
 	case frameRequest:
 		if table.served[f.callID] != nil || len(table.served) >= maxServedCalls {
-			c.enqueue(frame{frameError, f.channel, f.callID, []byte("too many concurrent calls")}, maxCallQueueBytes)
+			cmp.Or(c.control, c).enqueue(frame{frameError, f.channel, f.callID, []byte("too many concurrent calls")}, maxCallQueueBytes)
 			return nil
 		}
 		ctx, cancel := context.WithCancel(c.ctx)
@@ -195,7 +210,7 @@ func (c *connection) serveCall(ctx context.Context, request frame) {
 		text := err.Error()
 		response.kind, response.body = frameError, []byte(text[:min(len(text), maxErrorBytes)])
 	}
-	_ = c.enqueueBlocking(ctx, response) // It fails only if the caller no longer waits.
+	_ = c.sendCallFrame(ctx, response) // It fails only if the caller no longer waits.
 	c.calls.mutex.Lock()
 	defer c.calls.mutex.Unlock()
 	delete(c.calls.served, request.callID)

@@ -59,6 +59,7 @@ type connection struct {
 	wakeWriter  chan struct{}
 
 	calls       callTable
+	control     *connection // Of a bulk connection: its link's, which carries the small frames of its calls.
 	dispatching atomic.Bool // The reader is in a handler or throttled, so the peer's silence proves nothing.
 
 	// Owned by Host.checkTimeouts.

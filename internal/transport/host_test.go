@@ -307,6 +307,18 @@ func TestBlockedBulkConnectionDoesNotBlockControl(t *testing.T) {
 	}
 	first.Send(1, ChannelGossip, nil)
 	<-received
+
+	// A request, and a small response, in the direction of the full connection.
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	first.HandleCall(ChannelSync, echoRequest)
+	second.HandleCall(ChannelBlob, echoRequest)
+	if _, err := first.Call(ctx, 1, ChannelBlob, make([]byte, 2*maxControlResponseBytes)); err != nil {
+		t.Errorf("call from the end with a backlog: %v", err)
+	}
+	if _, err := second.Call(ctx, 0, ChannelSync, []byte("time")); err != nil {
+		t.Errorf("call to the end with a backlog: %v", err)
+	}
 }
 
 func TestFullControlQueueClosesTheLink(t *testing.T) {

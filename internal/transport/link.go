@@ -164,6 +164,18 @@ func (h *Host) dispatchControl(l *link, f frame) error {
 			h.deliverMessage(p, f)
 		}
 	case frameKeepalive:
+	case frameRequest, frameResponse, frameError, frameCancel:
+		h.mutex.Lock()
+		isRequested := l.bulkRequested
+		h.mutex.Unlock()
+		if !isRequested {
+			return fmt.Errorf("frame kind %d on a link without a bulk connection", f.kind)
+		}
+		select { // The frame may have overtaken the hello of the bulk connection.
+		case <-l.bulkReady:
+			return l.bulk.dispatchCall(f)
+		case <-l.control.ctx.Done():
+		}
 	case framePurposes, frameOpenBulk:
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
@@ -231,7 +243,7 @@ func (h *Host) installBulkConnection(l *link, c *connection) error {
 	if l == nil || l.bulk != nil || l.control.ctx.Err() != nil {
 		return errors.New("bulk connection without a link that lacks one")
 	}
-	l.bulk, l.bulkRequested = c, true
+	l.bulk, l.bulkRequested, c.control = c, true, l.control
 	close(l.bulkReady)
 	context.AfterFunc(l.control.ctx, func() { c.close(context.Cause(l.control.ctx)) })
 	context.AfterFunc(c.ctx, func() { l.control.close(fmt.Errorf("bulk connection: %w", context.Cause(c.ctx))) })

@@ -57,9 +57,12 @@ func (h *Host) getSubflowLimit(p *peer) int {
 	return min(limit, cmp.Or(h.options.maxSubflows, limit))
 }
 
-// requestCongestionControl selects BBR, whose rate does not fall with random loss. A socket keeps the host's default
+// configureBulkSocket selects BBR, whose rate does not fall with random loss. A socket keeps the host's default
 // if that is not allowed. Control connections keep it too: BBR drains to four packets every 10 s.
-func (h *Host) requestCongestionControl(socket net.Conn) {
+func (h *Host) configureBulkSocket(socket net.Conn) {
+	if emulated, isEmulated := socket.(interface{ MarkBulk() }); isEmulated {
+		emulated.MarkBulk()
+	}
 	_ = tcp.SetCongestionControl(socket, cmp.Or(h.options.congestionControl, "bbr"))
 }
 
@@ -68,7 +71,7 @@ func (c *connection) prepareDialedSocket() error {
 	if c.kind == kindControl {
 		return nil
 	}
-	c.host.requestCongestionControl(c.socket.Conn)
+	c.host.configureBulkSocket(c.socket.Conn)
 	if state, ok := tcp.GetState(c.socket.Conn); !ok || state.MinRoundTrip < minGroupRoundTrip || c.host.options.maxSubflows < 0 {
 		return nil
 	}
@@ -99,7 +102,7 @@ func (c *connection) readPreamble(ctx context.Context) (isJoin bool, err error) 
 	if _, err := io.ReadFull(socket, c.token[:]); err != nil {
 		return false, err
 	}
-	c.host.requestCongestionControl(socket)
+	c.host.configureBulkSocket(socket)
 	if first[0] == preambleGroup {
 		c.startGroup()
 	}
@@ -120,7 +123,7 @@ func closeOnTimeout(ctx context.Context, socket net.Conn) (stop func()) {
 func (h *Host) registerGroup(c *connection) {
 	if c.group == nil {
 		if c.kind != kindControl {
-			h.requestCongestionControl(c.socket.Conn)
+			h.configureBulkSocket(c.socket.Conn)
 		}
 		return
 	}
@@ -185,7 +188,7 @@ func (h *Host) dialSubflow(c *connection, address string) error {
 		return err
 	}
 	socket := tcp.WrapSocket(raw)
-	h.requestCongestionControl(socket)
+	h.configureBulkSocket(socket)
 	stop := closeOnTimeout(ctx, socket)
 	if _, err = socket.Write(append([]byte{preambleJoin}, c.token[:]...)); err == nil {
 		_, err = io.ReadFull(socket, make([]byte, 1))
