@@ -20,7 +20,7 @@ func readCPUSeconds() float64 {
 // for 16 streams of TLS-sized writes over real sockets.
 func BenchmarkLoopback(b *testing.B) {
 	const streamCount, streamBytes = 16, 16 << 20
-	for name, profile := range map[string]*Profile{"plain": nil, "uncapped": {}, "1Gbit-100ms": {1000, 1000, 100 * time.Millisecond}} {
+	for name, profile := range map[string]*Profile{"plain": nil, "uncapped": {}, "1Gbit-100ms": {UploadMbit: 1000, DownloadMbit: 1000, RoundTrip: 100 * time.Millisecond}} {
 		b.Run(name, func(b *testing.B) {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			if err != nil {

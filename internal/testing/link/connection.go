@@ -4,10 +4,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/transport"
@@ -15,12 +18,16 @@ import (
 )
 
 const (
-	// windowBytes bounds the bytes in flight per connection: 200 Mbit/s at a
-	// round trip of 100 ms, as measured for one Linux TCP stream.
-	windowBytes = 2_500_000
+	// windowBytes bounds the bytes in flight per connection, as in a group of 16 subflows of package tcp.
+	windowBytes = 32 << 20
+	// A lost packet of packetBytes delays its segment, and so all later ones, by retransmissionRoundTrips.
+	packetBytes              = 1448
+	retransmissionRoundTrips = 1.5
 	// minimumWindowBytes is the window of slow links, whose
 	// bandwidth-delay product is smaller.
 	minimumWindowBytes = 64 << 10
+	// maxSocketBufferBytes bounds the send buffer of the real socket.
+	maxSocketBufferBytes = 640 << 10
 	// A segment is scheduled as a whole. It holds what the links carry in
 	// segmentDuration: at least three TLS records, and at most a chunk.
 	segmentDuration = 5 * time.Millisecond
@@ -47,12 +54,14 @@ type connection struct {
 	// stream reads and writes Conn as a node does without emulation.
 	stream  io.ReadWriter
 	network *Network
+	isBulk  atomic.Bool
 
 	// The fields up to window are constant once peerOnce has run.
 	peerOnce     sync.Once
 	peerError    error
 	peer         int
 	roundTrip    time.Duration
+	lossRate     float64
 	segmentBytes int
 	window       int
 
@@ -96,6 +105,7 @@ func (c *connection) setPeer(peer int) {
 	c.roundTrip = c.network.getRoundTrip(peer)
 	c.window, c.segmentBytes = windowBytes, maxSegmentBytes
 	self, other := c.network.profiles[c.network.self], c.network.profiles[peer]
+	c.lossRate = max(self.LossPercent, other.LossPercent) / 100
 	for _, megabits := range []float64{self.UploadMbit, other.DownloadMbit} {
 		if megabits > 0 {
 			bandwidthDelayProduct := int(megabits * 1e6 / 8 * max(c.roundTrip, 10*time.Millisecond).Seconds())
@@ -106,8 +116,8 @@ func (c *connection) setPeer(peer int) {
 	// Loopback buffers grow to megabytes, which would hide a slow receiver's
 	// back-pressure from the sender. Failure only makes the emulation less exact.
 	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP && self.DownloadMbit+other.DownloadMbit > 0 {
-		_ = socket.SetWriteBuffer(max(c.window/4, minimumWindowBytes))
-		_ = socket.SetReadBuffer(max(c.window/2, 2*minimumWindowBytes))
+		_ = socket.SetWriteBuffer(max(min(c.window/4, maxSocketBufferBytes), minimumWindowBytes))
+		_ = socket.SetReadBuffer(2 * max(min(c.window/4, maxSocketBufferBytes), minimumWindowBytes))
 	}
 }
 
@@ -160,7 +170,7 @@ func (c *connection) waitForDelivery(byteCount int) error {
 		return nil
 	}
 	now := time.Now()
-	_, wakeTime := c.network.download.reserve(&c.readFlow, now, byteCount)
+	_, wakeTime := c.network.download.reserve(&c.readFlow, now, byteCount, c.isBulk.Load())
 	return c.sleepFor(&c.readDeadline, wakeTime.Sub(now))
 }
 
@@ -173,8 +183,8 @@ func (c *connection) Write(data []byte) (int, error) {
 	writtenCount := 0
 	for part := range slices.Chunk(data, c.segmentBytes) {
 		now := time.Now()
-		completionTime, wakeTime := c.network.upload.reserve(&c.writeFlow, now, len(part))
-		if err := c.enqueueSegment(part, completionTime.Add(c.roundTrip/2)); err != nil {
+		completionTime, wakeTime := c.network.upload.reserve(&c.writeFlow, now, len(part), c.isBulk.Load())
+		if err := c.enqueueSegment(part, completionTime.Add(c.drawDelay(len(part)))); err != nil {
 			return writtenCount, err
 		}
 		writtenCount += len(part)
@@ -190,6 +200,17 @@ func (c *connection) Write(data []byte) (int, error) {
 		}
 	}
 	return writtenCount, nil
+}
+
+// MarkBulk takes the connection's priority away. Package transport calls it for all but control connections.
+func (c *connection) MarkBulk() { c.isBulk.Store(true) }
+
+// drawDelay returns the one-way delay of a segment, with the retransmission of any packet that it loses.
+func (c *connection) drawDelay(byteCount int) time.Duration {
+	if c.lossRate > 0 && rand.Float64() >= math.Pow(1-c.lossRate, math.Ceil(float64(byteCount)/packetBytes)) {
+		return time.Duration((0.5 + retransmissionRoundTrips) * float64(c.roundTrip))
+	}
+	return c.roundTrip / 2
 }
 
 // enqueueSegment copies data into the output queue. It blocks while a window is queued.

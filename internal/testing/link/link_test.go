@@ -54,6 +54,7 @@ func measureTransfer(t *testing.T, output, input net.Conn, byteCount int) time.D
 
 func TestTransferDuration(t *testing.T) {
 	const roundTrip = 100 * time.Millisecond
+	gigabit := Profile{UploadMbit: 1000, DownloadMbit: 1000, RoundTrip: roundTrip}
 	for name, test := range map[string]struct {
 		sender, receiver Profile
 		streamCount      int
@@ -63,8 +64,9 @@ func TestTransferDuration(t *testing.T) {
 		"larger round trip applies": {Profile{RoundTrip: roundTrip}, Profile{RoundTrip: 3 * roundTrip}, 1, 100, 150 * time.Millisecond},
 		"upload cap is shared":      {Profile{UploadMbit: 20}, Profile{}, 8, 1_000_000, 3200 * time.Millisecond},
 		"download cap is shared":    {Profile{}, Profile{DownloadMbit: 100}, 8, 5_000_000, 3200 * time.Millisecond},
-		"window limits one stream":  {Profile{1000, 1000, roundTrip}, Profile{1000, 1000, roundTrip}, 1, 50_000_000, 2 * time.Second},
-		"many streams fill a link":  {Profile{1000, 1000, roundTrip}, Profile{1000, 1000, roundTrip}, 16, 16_000_000, 2100 * time.Millisecond},
+		"window limits one stream":  {Profile{RoundTrip: 20 * roundTrip}, Profile{}, 1, 8 * windowBytes, 16 * time.Second},
+		"one stream fills a link":   {gigabit, gigabit, 1, 250_000_000, 2050 * time.Millisecond},
+		"many streams fill a link":  {gigabit, gigabit, 16, 16_000_000, 2100 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -103,6 +105,48 @@ func TestSmallWriteOvertakesBulkTransfers(t *testing.T) {
 			}
 		}
 		streams.Wait()
+	})
+}
+
+// At 1/64 of the size a chunk has 4 kB, while control messages keep their size and rate.
+func TestControlKeepsPriorityOnScaledLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		profile := Profile{UploadMbit: 1000.0 / 64, DownloadMbit: 1000.0 / 64, RoundTrip: 100 * time.Millisecond}
+		sender, receiver := newNetworkPair(profile, profile)
+		var streams sync.WaitGroup
+		for range 256 {
+			output, input := connectPipe(t, sender, receiver)
+			output.(*connection).MarkBulk()
+			input.(*connection).MarkBulk()
+			streams.Go(func() {
+				for range 10 {
+					measureTransfer(t, output, input, 4000)
+				}
+			})
+		}
+		output, input := connectPipe(t, sender, receiver)
+		time.Sleep(time.Second)
+		for range 20 {
+			if latency := measureTransfer(t, output, input, 20_000); latency > 80*time.Millisecond {
+				t.Errorf("latency is %v on a saturated link, expected 50ms and twice the message's own 10ms", latency)
+			}
+		}
+		streams.Wait()
+	})
+}
+
+func TestLossDelaysMessagesByARetransmission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, receiver := newNetworkPair(Profile{RoundTrip: 100 * time.Millisecond}, Profile{LossPercent: 10})
+		output, input := connectPipe(t, sender, receiver)
+		counts := map[time.Duration]int{}
+		for range 2000 {
+			counts[measureTransfer(t, output, input, 2*packetBytes)]++
+		}
+		// One of two packets is lost with probability 0.19. The bounds are 7 standard deviations away.
+		if lost := counts[200*time.Millisecond]; lost < 257 || lost > 503 || lost+counts[50*time.Millisecond] != 2000 {
+			t.Errorf("latency counts = %v, expected about 380 of 200ms and the rest of 50ms", counts)
+		}
 	})
 }
 

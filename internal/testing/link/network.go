@@ -1,10 +1,11 @@
 // Package link emulates wide-area links around real TCP sockets: propagation
-// delay, upload and download caps shared by a node's connections, a TCP-like
-// window per connection, and partitions.
+// delay, upload and download caps shared by a node's connections, a
+// window per connection, packet loss, and partitions.
 //
 // The sender applies the upload cap, the window and the delay; the receiver
 // applies the download cap. The two share no clock, so they may run on
-// different hosts. Packet loss and slow start are not emulated.
+// different hosts. Loss delays data but does not lower the rate, as with BBR.
+// Slow start is not emulated.
 package link
 
 import (
@@ -23,6 +24,8 @@ type Profile struct {
 	DownloadMbit float64
 	// RoundTrip is the node's round-trip time; a pair uses the larger one.
 	RoundTrip time.Duration
+	// LossPercent is the share of packets that are lost in each direction; a pair uses the larger one.
+	LossPercent float64
 }
 
 // Partition cuts the local node off from every node that is not in Side.

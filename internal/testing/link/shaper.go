@@ -12,10 +12,11 @@ const (
 	// quantumDuration is the link time that a backlogged connection uses before
 	// it yields to the other connections.
 	quantumDuration = 8 * time.Millisecond
-	// sparseBurstBytes and sparseRateDivisor define a sparse flow: at most
+	// sparseBurstBytes and sparseRateDivisor define a sparse flow: not bulk, at most
 	// sparseBurstBytes at once, and 1/sparseRateDivisor of the link on average.
+	// Size alone cannot tell control from bulk, since a scaled run shrinks only the chunks and the link.
 	sparseBurstBytes  = 32 << 10
-	sparseRateDivisor = 8
+	sparseRateDivisor = 2
 )
 
 // shaper is one direction of a node's access link, shared by all connections.
@@ -51,7 +52,7 @@ func newShaper(megabitsPerSecond float64) *shaper {
 // reserve charges byteCount bytes to the link. It returns when their transfer
 // completes, and the time until which the caller must sleep before it reserves
 // again (not after now while the flow's quantum lasts).
-func (s *shaper) reserve(f *flow, now time.Time, byteCount int) (completionTime, wakeTime time.Time) {
+func (s *shaper) reserve(f *flow, now time.Time, byteCount int, isBulk bool) (completionTime, wakeTime time.Time) {
 	if s == nil {
 		return now, now
 	}
@@ -60,7 +61,7 @@ func (s *shaper) reserve(f *flow, now time.Time, byteCount int) (completionTime,
 	if idle := now.Sub(f.refillTime); idle > 0 {
 		f.sparseCredit = min(sparseBurstBytes, f.sparseCredit+idle.Seconds()*s.bytesPerSecond/sparseRateDivisor)
 	}
-	isSparse := size <= f.sparseCredit
+	isSparse := !isBulk && size <= f.sparseCredit
 
 	s.mutex.Lock()
 	s.freeTime = maxTime(s.freeTime, now.Add(-idleCredit)).Add(duration)

@@ -40,6 +40,7 @@ type NodeSettings struct {
 	UploadMbit   float64
 	DownloadMbit float64
 	RoundTrip    time.Duration
+	LossPercent  float64
 	Inbound      bool
 	FsyncDelay   time.Duration
 	ClockOffset  time.Duration
@@ -57,6 +58,7 @@ func (s *Scenario) GetNodeSettings(node int) NodeSettings {
 		if link.Nodes.Contains(node) {
 			s.applyRates(&settings, index, node)
 			overrideValue(&settings.RoundTrip, (*time.Duration)(link.RoundTrip))
+			overrideValue(&settings.LossPercent, link.LossPercent)
 			overrideValue(&settings.Inbound, link.Inbound)
 		}
 	}

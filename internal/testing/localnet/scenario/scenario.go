@@ -88,6 +88,7 @@ type Link struct {
 	UploadMbit   *float64  `toml:"upload_mbit"`
 	DownloadMbit *float64  `toml:"download_mbit"`
 	RoundTrip    *Duration `toml:"round_trip"`
+	LossPercent  *float64  `toml:"loss_percent"`
 	Inbound      *bool     `toml:"inbound"`
 	// Sigma, if not 0, multiplies both rates of each node by a log-normal factor that the seed draws.
 	Sigma float64 `toml:"sigma"`

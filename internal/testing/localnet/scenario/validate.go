@@ -46,6 +46,7 @@ func (s *Scenario) Validate() error {
 		addProblems("link", index, entry.Nodes.checkBelow("nodes", s.Labs),
 			checkRange("upload_mbit", entry.UploadMbit, 0, 1e6), checkRange("download_mbit", entry.DownloadMbit, 0, 1e6),
 			checkRange("sigma", &entry.Sigma, 0, 3), checkRange("upload_ratio", &entry.UploadRatio, 0, 100),
+			checkRange("loss_percent", entry.LossPercent, 0, 10),
 			checkRange("round_trip", entry.RoundTrip, 0, Duration(time.Minute)))
 	}
 	for index, entry := range s.Hosts {

@@ -206,6 +206,7 @@ func (w *worker) bindPorts(options *node.Options) (net.Listener, error) {
 	for index := range profiles {
 		settings := w.scenario.GetNodeSettings(index)
 		profiles[index] = link.Profile{UploadMbit: settings.UploadMbit, DownloadMbit: settings.DownloadMbit, RoundTrip: settings.RoundTrip}
+		profiles[index].LossPercent = settings.LossPercent
 	}
 	w.network = link.NewNetwork(w.Node, profiles, w.plan.Addresses)
 	if w.scenario.NeedsLinkEmulation() {
