@@ -94,6 +94,16 @@ func (c *Config) buildIndexes(previous *Config) error {
 	if err := errors.Join(c.Settings.Validate(), checkRange("member count", len(c.Members), MinFullNodes, MaxMembers)); err != nil {
 		return err
 	}
+	if err := c.indexMembers(previous); err != nil {
+		return err
+	}
+	if c.totalWeight == 0 {
+		return errors.New("every member has weight 0, expected some that train")
+	}
+	return checkRange("full node count", len(c.FullNodes), MinFullNodes, MaxMembers)
+}
+
+func (c *Config) indexMembers(previous *Config) error {
 	c.creatorIndexes = make([]int, len(c.Members))
 	c.verifiers = make([]*signing.Verifier, len(c.Members))
 	c.participants = make(map[signing.PublicKey]Participant, len(c.Members))
@@ -117,8 +127,5 @@ func (c *Config) buildIndexes(previous *Config) error {
 			c.FullNodes = append(c.FullNodes, Participant(index))
 		}
 	}
-	if c.totalWeight == 0 {
-		return errors.New("every member has weight 0, expected some that train")
-	}
-	return checkRange("full node count", len(c.FullNodes), MinFullNodes, MaxMembers)
+	return nil
 }

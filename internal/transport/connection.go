@@ -20,6 +20,9 @@ const (
 	kindControl connectionKind = iota
 	kindBulk
 	kindCall // Carries only calls, between nodes that are not neighbours.
+	kindDownloadTest
+	kindUploadTest
+	kindPing // Ends after the hellos.
 
 	connectionKindCount
 )

@@ -249,6 +249,9 @@ func (h *Host) admitConnection(c *connection, remote purposeState) error {
 	case kindBulk:
 		c.hello = encodeHello(c.kind, purposeState{})
 		return h.installBulkConnection(p.link, c)
+	case kindDownloadTest, kindUploadTest, kindPing:
+		h.serveRateTest(c)
+		return nil
 	default:
 		c.hello = encodeHello(c.kind, purposeState{})
 		return h.installCallConnection(&p.inboundCalls, c)

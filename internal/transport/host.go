@@ -45,6 +45,7 @@ type Host struct {
 	extraSubflowCount int
 	removedTraffic    Traffic // Of peers that left the roster.
 	sweepCount        int
+	rateTestBudget    resource.Bucket
 	dialWarnings      resource.Bucket
 	versionWarnings   resource.Bucket
 }
@@ -76,6 +77,7 @@ type peer struct {
 	awaitingHello               *connection // An outbound control connection whose hello is unanswered.
 	redialDelay                 time.Duration
 	nextGrantSweep              [purposeCount]int
+	rateTestBudget              resource.Bucket
 	connectionBudget            resource.Bucket
 }
 

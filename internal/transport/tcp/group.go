@@ -97,8 +97,14 @@ func (g *Group) getSubflows() []*subflow {
 	return g.subflows
 }
 
-// CountSubflows returns the number of subflows.
-func (g *Group) CountSubflows() int { return len(g.getSubflows()) }
+// ListStates returns the result of GetState for each subflow.
+func (g *Group) ListStates() (states []State) {
+	for _, s := range g.getSubflows() {
+		state, _ := GetState(s.Conn)
+		states = append(states, state)
+	}
+	return states
+}
 
 // HasGap reports whether a segment waits for an earlier one. If that lasts, a subflow is lost or the peer is faulty.
 func (g *Group) HasGap() bool { return g.hasGap.Load() }
