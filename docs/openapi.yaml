@@ -349,7 +349,7 @@ components:
                  decided_round, published, neighbor_count, membership, recent_rounds, alerts]
       properties:
         round: {$ref: "#/components/schemas/Count"}
-        phase: {enum: [catching_up, waiting_for_quorum, open, deciding, aggregating, stalled, paused, ended, joining, removed]}
+        phase: {enum: [catching_up, waiting_for_quorum, open, deciding, aggregating, stalled, paused, ended, joining, removed, replaced]}
         finalized_round: {$ref: "#/components/schemas/Count", description: The last round with a certified model.}
         model_hash: {$ref: "#/components/schemas/Hash"}
         seconds_to_deadline: {type: number, minimum: 0, description: Until the full nodes stop taking headers. The round period until round 1's timer starts.}
@@ -366,10 +366,10 @@ components:
         banned_through_round: {type: integer, description: The last round of this lab's ban. Absent if it is not banned.}
         upload_problem: {type: string, description: Present if the lab's update may be refused as unavailable.}
         conflict: {type: string, description: Present if a peer has shown a valid certificate of another history.}
-        membership: {enum: [joining, member, removed]}
+        membership: {enum: [joining, member, removed, replaced], description: "`replaced`: the lab remains, with another key."}
         recent_rounds:
           type: array
-          description: This lab's decisions in the last 10 rounds, oldest first, without paused rounds.
+          description: This lab's decisions in the last 10 rounds in which it could publish, oldest first.
           items:
             type: object
             additionalProperties: false
@@ -381,6 +381,37 @@ components:
               accepted_count: {$ref: "#/components/schemas/Count", description: The accepted updates of all labs.}
               required_count: {$ref: "#/components/schemas/Count", description: The number that moves the model.}
               model_moved: {type: boolean, description: Also false after a rollback or a skipped aggregate.}
+              unmoved_reason: {type: string, description: Why `model_moved` is false.}
+              undone: {type: boolean, description: Present if a rollback has removed the round from the model.}
+        version: {type: string, description: The node's release.}
+        protocol_version: {type: integer, description: That of the node's program and of every connected peer.}
+        other_versions:
+          type: array
+          description: Up to 32 hosts that have dialed with another protocol version within the last minute. Not authenticated.
+          items:
+            type: object
+            additionalProperties: false
+            required: [host, protocol_version]
+            properties:
+              host: {type: string}
+              protocol_version: {type: integer}
+        weight: {$ref: "#/components/schemas/Count", description: This lab's weight in the roster.}
+        total_weight: {$ref: "#/components/schemas/Count"}
+        last_rollback:
+          type: object
+          additionalProperties: false
+          required: [agreed_round, target_round]
+          properties:
+            agreed_round: {$ref: "#/components/schemas/Count", description: It ended with the model of `target_round`.}
+            target_round: {$ref: "#/components/schemas/Count"}
+        proposals:
+          type: object
+          additionalProperties: false
+          required: [pending_count, unanswered_count, agreed_count]
+          properties:
+            pending_count: {$ref: "#/components/schemas/Count"}
+            unanswered_count: {$ref: "#/components/schemas/Count", description: Those that lack a quorum and this full node's approval.}
+            agreed_count: {$ref: "#/components/schemas/Count", description: Those that have a quorum and wait for the end of a round.}
         waiting_for:
           $ref: "#/components/schemas/Counts"
           description: The full nodes that a stalled round lacks, or else those that the stalled node cannot reach.
@@ -472,6 +503,19 @@ components:
               public_key: {$ref: "#/components/schemas/Hash"}
               credit: {$ref: "#/components/schemas/Count"}
         last_round: {$ref: "#/components/schemas/Count"}
+        rounds:
+          type: array
+          description: What became of the accepted updates of each round in `entries`.
+          items:
+            type: object
+            additionalProperties: false
+            required: [round, model_moved, undone, paused]
+            properties:
+              round: {$ref: "#/components/schemas/Count"}
+              time: {type: string, description: When this node saw the decision (RFC 3339). Not certified. Absent if it was not running.}
+              model_moved: {type: boolean}
+              undone: {type: boolean, description: Whether a rollback has removed the round from the model.}
+              paused: {type: boolean}
         next_round: {type: [integer, "null"], description: The next page's first_round. Null on the last page.}
 
     Explanation:

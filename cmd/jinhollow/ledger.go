@@ -29,7 +29,8 @@ type ledgerExportCommand struct {
 	Genesis    string   `placeholder:"FILE" help:"Verify the documents against this genesis file and compute the ledger offline."`
 	FirstRound uint64   `default:"1" placeholder:"ROUND" help:"First round to include (default: 1)."`
 	LastRound  uint64   `placeholder:"ROUND" help:"Last round to include (default: the last decided round)."`
-	Totals     bool     `help:"Write one row per lab, summed over the rounds."`
+	Totals     bool     `xor:"rows" help:"Write one row per lab, summed over the rounds."`
+	Details    bool     `xor:"rows" help:"Add when this node saw each round, and whether it moved the model, was undone by a rollback, or was paused."`
 	Output     string   `short:"o" placeholder:"FILE" help:"File to write (default: standard output)."`
 	JSON       bool     `name:"json" help:"Write JSON instead of CSV."`
 	clientFlags
@@ -46,15 +47,20 @@ func (c *ledgerExportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !c.Totals {
+	if c.Details {
 		return writeLedger(c, entries)
+	}
+	if !c.Totals {
+		return writeLedger(c, func(yield func(ledger.Entry, error) bool) {
+			entries(func(entry ledger.DetailedEntry, err error) bool { return yield(entry.Entry, err) })
+		})
 	}
 	totals := ledger.Totals{}
 	for entry, err := range entries {
 		if err != nil {
 			return err
 		}
-		totals.Add(entry)
+		totals.Add(entry.Entry)
 	}
 	return writeLedger(c, func(yield func(ledger.Total, error) bool) {
 		for _, participant := range slices.Sorted(maps.Keys(totals)) {
@@ -80,7 +86,7 @@ func writeLedger[T ledger.Row](c *ledgerExportCommand, rows iter.Seq2[T, error])
 	return err
 }
 
-func (c *ledgerExportCommand) openEntries(ctx context.Context) (iter.Seq2[ledger.Entry, error], error) {
+func (c *ledgerExportCommand) openEntries(ctx context.Context) (iter.Seq2[ledger.DetailedEntry, error], error) {
 	if c.Genesis != "" {
 		return c.verifyDocuments()
 	}
@@ -93,17 +99,21 @@ func (c *ledgerExportCommand) openEntries(ctx context.Context) (iter.Seq2[ledger
 			return nil, fmt.Errorf("find the last decided round, the default of --last-round: %w", err)
 		}
 	}
-	return func(yield func(ledger.Entry, error) bool) {
+	return func(yield func(ledger.DetailedEntry, error) bool) {
 		for page := (api.LedgerPage{NextRound: &c.FirstRound, LastRound: c.LastRound}); page.NextRound != nil; {
 			if page, err = client.GetLedgerPage(ctx, *page.NextRound, page.LastRound); err == nil && page.LastRound < c.LastRound {
 				err = fmt.Errorf("--last-round is %d, but the node has decided only %d rounds", c.LastRound, page.LastRound)
 			}
 			if err != nil {
-				yield(ledger.Entry{}, err)
+				yield(ledger.DetailedEntry{}, err)
 				return
 			}
+			effects := map[uint64]ledger.Effect{}
+			for _, round := range page.Rounds {
+				effects[round.Round] = round.Effect
+			}
 			for _, entry := range page.Entries {
-				if !yield(entry, nil) {
+				if !yield(ledger.DetailedEntry{Entry: entry, Effect: effects[entry.Round]}, nil) {
 					return
 				}
 			}
@@ -113,20 +123,27 @@ func (c *ledgerExportCommand) openEntries(ctx context.Context) (iter.Seq2[ledger
 
 // verifyDocuments requires a valid document for every round of the range. It reads each file twice,
 // so that memory does not grow with the number of rounds.
-func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.Entry, error], error) {
+func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.DetailedEntry, error], error) {
 	genesisConfig, err := genesis.Load(c.Genesis)
 	if err != nil {
 		return nil, inputError{err}
 	}
 	paths := map[uint64]string{}
+	var transitions []certificate.Transition // the longest chain
 	for _, path := range c.Documents {
 		documents, err := readRoundDocuments(genesisConfig, path)
 		if err != nil {
 			return nil, err
 		}
-		for round := range documents {
-			paths[round] = path
+		for round, document := range documents {
+			if paths[round] = path; len(document.Transitions) > len(transitions) {
+				transitions = document.Transitions
+			}
 		}
+	}
+	rollbacks, err := listRollbacks(genesisConfig, transitions)
+	if err != nil {
+		return nil, err
 	}
 	lastRound := c.LastRound
 	if lastRound == 0 {
@@ -137,7 +154,7 @@ func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.Entry, error],
 			return nil, inputErrorf("no document covers round %d; add it, or set --first-round and --last-round", round)
 		}
 	}
-	return func(yield func(ledger.Entry, error) bool) {
+	return func(yield func(ledger.DetailedEntry, error) bool) {
 		var documents map[uint64]certificate.RoundDocument
 		for round := max(c.FirstRound, 1); round <= lastRound; round++ {
 			var err error
@@ -146,16 +163,29 @@ func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.Entry, error],
 			}
 			config, followError := certificate.FollowTransitions(genesisConfig, documents[round].Transitions)
 			if err = errors.Join(err, followError); err != nil {
-				yield(ledger.Entry{}, err)
+				yield(ledger.DetailedEntry{}, err)
 				return
 			}
+			effect := ledger.NewEffect(config, documents[round], rollbacks)
 			for _, entry := range ledger.ListEntries(config, documents[round]) {
-				if !yield(entry, nil) {
+				if !yield(ledger.DetailedEntry{Entry: entry, Effect: effect}, nil) {
 					return
 				}
 			}
 		}
 	}, nil
+}
+
+func listRollbacks(config *genesis.Config, transitions []certificate.Transition) (ledger.Rollbacks, error) {
+	configs := map[uint64]*genesis.Config{} // by last round
+	for transition := range slices.Chunk(transitions, 1) {
+		next, err := certificate.FollowTransitions(config, transition)
+		if err != nil {
+			return nil, err
+		}
+		configs[next.FirstRound-1], config = config, next
+	}
+	return ledger.ListRollbacks(config, func(round uint64) *genesis.Config { return configs[round] }), nil
 }
 
 // readRoundDocuments verifies a file with one round document or a list of them, and returns them by round.

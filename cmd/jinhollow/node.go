@@ -68,7 +68,9 @@ func (c *nodeCommand) Run() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return api.NewServer(running, tokens).Serve(ctx, apiListener) })
+	server := api.NewServer(running, tokens)
+	server.Version = version
+	group.Go(func() error { return server.Serve(ctx, apiListener) })
 	group.Go(func() error { return peers.followRoster(ctx, running) })
 	group.Go(func() error {
 		select {

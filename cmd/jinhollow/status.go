@@ -42,6 +42,10 @@ func formatStatus(status api.Status) string {
 	}
 	addRow("network id", status.NetworkID)
 	addRow("participant", describeParticipant(status))
+	addRow("version", strings.TrimSpace(fmt.Sprintf("%s (protocol %d)", status.Version, status.ProtocolVersion)))
+	if status.Membership == node.Member {
+		addRow("weight", fmt.Sprintf("%d of %d", status.Weight, status.TotalWeight))
+	}
 	if status.Current {
 		addRow("round", status.Round)
 	} else {
@@ -55,6 +59,12 @@ func formatStatus(status api.Status) string {
 	addRow("recent rounds", formatRecentRounds(status.RecentRounds))
 	addRow("finalized round", status.FinalizedRound)
 	addRow("model hash", status.ModelHash)
+	if rollback := status.LastRollback; rollback != nil {
+		addRow("last rollback", fmt.Sprintf("in round %d, to round %d", rollback.AgreedRound, rollback.TargetRound))
+	}
+	if status.Proposals.PendingCount > 0 {
+		addRow("proposals", fmt.Sprintf("%d pending", status.Proposals.PendingCount))
+	}
 	addRow("neighbors", status.NeighborCount)
 	for _, alert := range status.Alerts {
 		fmt.Fprintf(&text, "\n! %s\n", strings.ReplaceAll(alert, "\n", "\n    "))
@@ -69,10 +79,22 @@ func describeParticipant(status api.Status) string {
 		return "none yet"
 	case status.Membership == node.Removed:
 		role = "removed"
+	case status.Membership == node.Replaced:
+		role = "key replaced"
 	case status.Full:
 		role = "full node"
 	}
 	return fmt.Sprintf("%d (%s)", *status.Participant, role)
+}
+
+func describeOutcome(round api.RecentRound) string {
+	switch {
+	case round.Reason == "" && round.Undone:
+		return "accepted but undone"
+	case round.Reason == "" && round.UnmovedReason != "":
+		return "accepted but not applied"
+	}
+	return cmp.Or(round.Reason, "accepted")
 }
 
 // formatRecentRounds joins consecutive rounds with the same outcome, as in "3-9 accepted, 10 missing".
@@ -80,10 +102,10 @@ func formatRecentRounds(rounds []api.RecentRound) string {
 	var ranges []string
 	start := 0
 	for index, round := range rounds {
-		if next := index + 1; next < len(rounds) && rounds[next].Round == round.Round+1 && rounds[next].Reason == round.Reason {
+		if next := index + 1; next < len(rounds) && rounds[next].Round == round.Round+1 && describeOutcome(rounds[next]) == describeOutcome(round) {
 			continue
 		}
-		text := fmt.Sprintf("%d %s", round.Round, cmp.Or(round.Reason, "accepted"))
+		text := fmt.Sprintf("%d %s", round.Round, describeOutcome(round))
 		if start < index {
 			text = fmt.Sprintf("%d-%s", rounds[start].Round, text)
 		}

@@ -3,9 +3,11 @@ package api
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
 // maxNamedPeers bounds the peers that one alert names. Status.WaitingFor and Status.DialErrors are complete.
@@ -18,7 +20,14 @@ func listAlerts(status Status, config *genesis.Config) []string {
 	if status.Conflict != "" {
 		addAlert("The network has conflicting histories: %s.", status.Conflict)
 	}
+	if len(status.OtherVersions) > 0 {
+		addAlert("This node runs protocol version %d. Of two labs, the one with the lower version must upgrade its node:%s",
+			status.ProtocolVersion, describeVersions(status))
+	}
 	switch {
+	case status.Membership == node.Replaced:
+		addAlert("A vote has replaced this key. Set key_file to the new key, and restart the node.")
+		return alerts
 	case status.Membership == node.Removed:
 		addAlert("A vote has removed this key from the roster. The node receives no further rounds.")
 		return alerts
@@ -43,11 +52,26 @@ func listAlerts(status Status, config *genesis.Config) []string {
 	}
 	const resumeCommand = "`jinhollow roster propose --set state=running`"
 	if config.NeedsUpgrade() && config.Settings.State != genesis.Ended {
-		addAlert("The network accepts no updates until it votes for protocol version 2, with %s.", resumeCommand)
+		addAlert("The network accepts no updates until it votes for protocol version %d, with %s.", genesis.ProtocolVersion, resumeCommand)
 	} else if config.Settings.State == genesis.Paused {
 		addAlert("The labs have paused the run, so it accepts no updates. They resume it with %s.", resumeCommand)
 	}
+	if count := status.Proposals.UnansweredCount; count > 0 {
+		addAlert("Proposals that wait for this full node's vote: %d. `jinhollow roster proposals` lists them.", count)
+	}
+	if status.Proposals.AgreedCount > 0 {
+		addAlert("A proposal has a quorum. It takes effect when a round ends; the next deadline is in %s.",
+			time.Duration(status.SecondsToDeadline)*time.Second)
+	}
 	return append(alerts, listOutcomeAlerts(status)...)
+}
+
+func describeVersions(status Status) string {
+	var text strings.Builder
+	for _, peer := range status.OtherVersions[:min(len(status.OtherVersions), maxNamedPeers)] {
+		fmt.Fprintf(&text, "\nA peer at %s runs protocol version %d", peer.Host, peer.ProtocolVersion)
+	}
+	return text.String()
 }
 
 func describeAwaitedNodes(status Status, config *genesis.Config) string {
@@ -60,15 +84,33 @@ func describeAwaitedNodes(status Status, config *genesis.Config) string {
 		fmt.Fprintf(&text, "\n#%d %q", participant, config.Members[participant].Name)
 		for _, failure := range status.DialErrors {
 			if failure.Participant == participant {
-				fmt.Fprintf(&text, " is unreachable at %s: %s", failure.Address, failure.Error)
+				text.WriteString(describeDialFailure(failure))
 			}
 		}
 	}
 	return text.String()
 }
 
+func describeDialFailure(failure transport.DialFailure) string {
+	// crypto/tls does not export the type of an alert.
+	if strings.Contains(failure.Error, "remote error: tls: bad certificate") {
+		return fmt.Sprintf(" is running at %s and refuses this node's key, which a vote may have removed or replaced", failure.Address)
+	}
+	return fmt.Sprintf(" is unreachable at %s: %s", failure.Address, failure.Error)
+}
+
 func listOutcomeAlerts(status Status) (alerts []string) {
 	rounds := status.RecentRounds
+	// The alert lasts until the labs have trained a round on the restored model.
+	if rollback := status.LastRollback; rollback != nil {
+		lastRound := status.DecidedRound
+		if len(rounds) > 0 {
+			lastRound = rounds[len(rounds)-1].Round
+		}
+		if lastRound <= rollback.AgreedRound {
+			return []string{fmt.Sprintf("Round %d rolled the model back to round %d.", rollback.AgreedRound, rollback.TargetRound)}
+		}
+	}
 	if len(rounds) == 0 {
 		return nil
 	}
@@ -84,11 +126,7 @@ func listOutcomeAlerts(status Status) (alerts []string) {
 			last.Reason, last.Round, excludedCount, len(rounds), last.Round, *status.Participant))
 	}
 	if !last.ModelMoved {
-		cause := "a rollback or a skipped aggregate discarded its updates"
-		if last.AcceptedCount < last.RequiredCount {
-			cause = fmt.Sprintf("it accepted %d of the %d updates required", last.AcceptedCount, last.RequiredCount)
-		}
-		alerts = append(alerts, fmt.Sprintf("Round %d did not move the model: %s.", last.Round, cause))
+		alerts = append(alerts, fmt.Sprintf("Round %d did not move the model: %s.", last.Round, last.UnmovedReason))
 	}
 	return alerts
 }

@@ -9,12 +9,16 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node"
 )
 
-// currentHeader says whether the node was current when the request arrived.
+// currentHeader says whether the node was current when the request arrived. With a status it repeats Status.Current.
 const currentHeader = "Jinhollow-Current"
+
+func setCurrentHeader(w http.ResponseWriter, isCurrent bool) {
+	w.Header().Set(currentHeader, strconv.FormatBool(isCurrent))
+}
 
 // callWithCurrency calls handler, and marks an answer that may be out of date.
 func (s *Server) callWithCurrency(w http.ResponseWriter, r *http.Request, handler handlerFunc) error {
-	w.Header().Set(currentHeader, strconv.FormatBool(s.node.Status().IsCurrent))
+	setCurrentHeader(w, s.node.Status().IsCurrent)
 	err := handler(s, w, r)
 	if !errors.Is(err, node.ErrNotFound) {
 		return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -41,6 +42,9 @@ func (s *Server) getExplanation(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	report.Summary += describeLateEvidence(report, evidence)
+	if record, err := s.node.GetRound(round); err == nil && report.Outcome == certificate.Accept.String() {
+		report.Summary = strings.TrimSpace(report.Summary + "\n" + describeEffect(record, s.node.ListRollbacks()))
+	}
 	return writeJSON(w, report)
 }
 

@@ -85,6 +85,7 @@ func (s *Server) persistHistory(ctx context.Context) {
 	for isRunning := true; isRunning; {
 		parallel.Sleep(ctx, historySaveInterval)
 		isRunning = ctx.Err() == nil
+		s.saveDecisionTimes()
 		if encoded, err := json.Marshal(historyFile{historyVersion, s.collectHistory()}); err == nil {
 			_ = store.WriteFileAtomic(s.node.FS(), historyFileName, encoded) // The node reports a failing disk.
 		}

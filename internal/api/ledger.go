@@ -18,10 +18,18 @@ func init() { registerRoute("GET /v1/ledger", (*Server).getLedger) }
 // LedgerPage is the response of GET /v1/ledger.
 type LedgerPage struct {
 	Entries []ledger.Entry `json:"entries"`
+	// Rounds has one element for each round in Entries.
+	Rounds []LedgerRound `json:"rounds"`
 	// LastRound is the end of the requested range, or the last decided round if that is earlier.
 	LastRound uint64 `json:"last_round"`
 	// NextRound is the first_round of the next page. It is nil on the last page.
 	NextRound *uint64 `json:"next_round"`
+}
+
+// LedgerRound says what became of one round's accepted updates.
+type LedgerRound struct {
+	Round uint64 `json:"round"`
+	ledger.Effect
 }
 
 func (s *Server) getLedger(w http.ResponseWriter, r *http.Request) error {
@@ -37,7 +45,8 @@ func (s *Server) getLedger(w http.ResponseWriter, r *http.Request) error {
 	if isOpenRange := lastRound == 0 || lastRound > decidedRound; isOpenRange && currencyError != nil {
 		return currencyError
 	}
-	page := LedgerPage{Entries: []ledger.Entry{}, LastRound: min(cmp.Or(lastRound, decidedRound), decidedRound)}
+	page := LedgerPage{Entries: []ledger.Entry{}, Rounds: []LedgerRound{}, LastRound: min(cmp.Or(lastRound, decidedRound), decidedRound)}
+	rollbacks, readTime := s.node.ListRollbacks(), s.newDecisionTimeReader()
 	for round = max(round, 1); round <= page.LastRound; round++ {
 		if len(page.Entries) >= maxLedgerEntries {
 			page.NextRound = &round
@@ -47,7 +56,10 @@ func (s *Server) getLedger(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return err
 		}
-		document := certificate.NewRoundDocument(record.Config, nil, record.Decision, nil)
+		document := certificate.NewRoundDocument(record.Config, nil, record.Decision, record.Model)
+		effect := ledger.NewEffect(record.Config, document, rollbacks)
+		effect.Time = readTime(round)
+		page.Rounds = append(page.Rounds, LedgerRound{round, effect})
 		page.Entries = append(page.Entries, ledger.ListEntries(record.Config, document)...)
 	}
 	return writeJSON(w, page)

@@ -3,8 +3,6 @@ package api
 import (
 	"strings"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 // The limits of the server. docs/api.md lists them.
@@ -52,14 +50,14 @@ type slotPools struct {
 }
 
 func newSlotPools() slotPools {
-	requests := newSlotPool(maxRequests, rate.Inf)
+	requests := newSlotPool(maxRequests, 0)
 	requests.getStallTime, requests.maxStallTime = (*exchange).getIdleTime, maxContendedIdleTime
 	return slotPools{
 		requests:      requests,
-		uploads:       newSlotPool(maxConcurrentUploads, rate.Inf),
-		currentModels: newSlotPool(4, rate.Inf),
-		earlierModels: newSlotPool(2, rate.Inf),
-		documents:     newSlotPool(4, rate.Inf),
+		uploads:       newSlotPool(maxConcurrentUploads, 0),
+		currentModels: newSlotPool(4, 0),
+		earlierModels: newSlotPool(2, 0),
+		documents:     newSlotPool(4, 0),
 		explanations:  newSlotPool(4, 100),
 		overviews:     newSlotPool(2, 20),
 		proposals:     newSlotPool(2, 20),

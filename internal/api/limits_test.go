@@ -11,8 +11,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 // openStalledConnections sends request on each of count connections, and returns the number that are still open.
@@ -63,7 +61,7 @@ func TestStalledClientsNeitherDelayUpdateNorExhaustDescriptors(t *testing.T) {
 
 func TestPoolAbortsDrippingHolderForNewestWaiter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := newSlotPool(2, rate.Inf)
+		pool := newSlotPool(2, 0)
 		// startUpload transfers byteCount bytes every 100 ms once it has a slot.
 		startUpload := func(byteCount int) *exchange {
 			e, _ := newExchange(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), "PUT", "/", nil), time.Minute)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -58,6 +59,7 @@ func (s *Server) collectMetrics(m metricWriter, status Status) {
 	for _, phase := range []node.Phase{
 		node.PhaseCatchingUp, node.PhaseWaitingForQuorum, node.PhaseOpen, node.PhaseDeciding,
 		node.PhaseAggregating, node.PhaseStalled, node.PhasePaused, node.PhaseEnded, node.Phase(node.Joining), node.Phase(node.Removed),
+		node.Phase(node.Replaced),
 	} {
 		m.writeFlag("phase", "1 for the node's current phase.", status.Phase == string(phase), "phase", string(phase))
 	}
@@ -65,6 +67,10 @@ func (s *Server) collectMetrics(m metricWriter, status Status) {
 	m.writeFlag("current", "0 while the network may be beyond the node's round.", status.Current)
 	m.writeFlag("banned", "1 if this lab is banned in the round in progress.", status.BannedThroughRound != 0)
 	m.writeFlag("conflict", "1 if the node has seen a valid certificate of another history.", status.Conflict != "")
+	m.writeGauge("build_info", "1, with the node's versions.", 1, "version", status.Version, "protocol_version", strconv.Itoa(status.ProtocolVersion))
+	m.writeGauge("other_version_peers", "Hosts that have recently dialed with another protocol version.", float64(len(status.OtherVersions)))
+	m.writeGauge("pending_proposals", "Proposals that have not taken effect.", float64(status.Proposals.PendingCount))
+	m.writeGauge("weight", "This lab's weight in the roster.", float64(status.Weight))
 	m.writeGauge("alerts", "Alerts in GET /v1/status.", float64(len(status.Alerts)))
 	m.writeGauge("unreachable_peers", "Peers that the node has recently failed to dial.", float64(len(status.DialErrors)))
 	if rounds := status.RecentRounds; len(rounds) > 0 {

@@ -34,13 +34,16 @@ type overview struct {
 	Round       uint64                      `json:"round"`
 	Decisions   []certificate.DecisionEntry `json:"decisions"` // of Round; null until it is decided
 	IsPaused    bool                        `json:"is_paused"` // in Round
-	Graph       *node.RoundView             `json:"graph"`
+	// Effect is a sentence if the updates of Round are not in the latest model.
+	Effect string          `json:"effect,omitempty"`
+	Graph  *node.RoundView `json:"graph"`
 }
 
 type memberSummary struct {
 	Name    string `json:"name"`
 	Full    bool   `json:"full,omitempty"`
 	Removed bool   `json:"removed,omitempty"`
+	Weight  int    `json:"weight"`
 }
 
 // timelineEntry gives the steps that the node observed, in seconds since the round opened.
@@ -71,7 +74,7 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 		History: s.collectHistory(), Neighbors: s.node.ListNeighbors(), Traffic: trafficSummary(s.node.Traffic()),
 	}
 	for _, member := range config.Members {
-		result.Members = append(result.Members, memberSummary{member.Name, member.Full, member.Removed})
+		result.Members = append(result.Members, memberSummary{member.Name, member.Full, member.Removed, member.GetWeight()})
 	}
 	for _, timeline := range s.node.Timelines() {
 		result.Timelines = append(result.Timelines, summarizeTimeline(timeline))
@@ -92,6 +95,7 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 	}
 	if record, err := s.node.GetRound(result.Round); err == nil {
 		result.Decisions, result.IsPaused = listDecisions(record), record.Config.Settings.State == genesis.Paused
+		result.Effect = describeEffect(record, s.node.ListRollbacks())
 	} else if !errors.Is(err, node.ErrNotFound) && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrLost) {
 		return err
 	}
@@ -100,6 +104,7 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 	if result.Graph, err = s.node.GetRoundView(ctx, result.Round); err != nil && ctx.Err() == nil {
 		return err
 	}
+	setCurrentHeader(w, result.Status.Current)
 	return writeJSON(w, result)
 }
 

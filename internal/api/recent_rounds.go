@@ -2,12 +2,15 @@ package api
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/ledger"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
 )
@@ -25,6 +28,10 @@ type RecentRound struct {
 	RequiredCount int `json:"required_count"`
 	// ModelMoved is also false if a rollback or a skipped aggregate has discarded the updates.
 	ModelMoved bool `json:"model_moved"`
+	// UnmovedReason says why ModelMoved is false.
+	UnmovedReason string `json:"unmoved_reason,omitempty"`
+	// Undone is true if a rollback has removed the round from the model.
+	Undone bool `json:"undone,omitempty"`
 }
 
 // recentRoundCache reads the archive only when the node has advanced, and on its own goroutine, so that a status
@@ -62,21 +69,56 @@ func (c *recentRoundCache) listRounds(ctx context.Context, n *node.Node, status 
 
 // loadRecentRounds omits a round in which the lab could not publish, and one that the archive has to fetch again.
 func loadRecentRounds(n *node.Node, lastRound uint64) []RecentRound {
-	rounds := []RecentRound{}
+	rounds, rollbacks := []RecentRound{}, n.ListRollbacks()
 	_, participant := n.GetMembership()
-	for round := lastRound - min(lastRound, maxRecentRounds) + 1; round <= lastRound && participant != nil; round++ {
+	for round, readCount := lastRound, 0; round > 0 && participant != nil && len(rounds) < maxRecentRounds && readCount < 4*maxRecentRounds; round-- {
 		record, err := n.GetRound(round)
-		if err != nil || !record.Config.IsActive(*participant) || record.Config.Settings.State != genesis.Running {
+		if readCount++; err != nil {
+			continue
+		}
+		if !record.Config.IsActive(*participant) || record.Config.Weight(*participant) == 0 || record.Config.Settings.State != genesis.Running {
+			round = max(record.Config.FirstRound, 1)
 			continue
 		}
 		table := record.Decision.Table
-		entry := certificate.NewDecisionEntry(*participant, table[*participant])
-		isDiscarded := record.Model != nil && record.Model.Statement.AggregateRoot.IsZero()
+		entry, reason := certificate.NewDecisionEntry(*participant, table[*participant]), explainUnmovedModel(record)
 		rounds = append(rounds, RecentRound{
 			Round: round, Outcome: entry.Outcome, Reason: entry.Reason,
 			AcceptedCount: len(table.Accepted()), RequiredCount: model.GetMinUpdateCount(record.Config),
-			ModelMoved: model.MovesModel(record.Config, table) && !isDiscarded,
+			ModelMoved: reason == "", UnmovedReason: reason, Undone: rollbacks.FindUndoing(round) != nil,
 		})
 	}
+	slices.Reverse(rounds)
 	return rounds
+}
+
+// explainUnmovedModel returns why the updates of a round did not move the model, or "" if they did.
+func explainUnmovedModel(record node.RoundRecord) string {
+	config, table := record.Config, record.Decision.Table
+	acceptedCount, requiredCount := len(table.Accepted()), model.GetMinUpdateCount(config)
+	switch next := record.Decision.NextConfig(config); {
+	case next != config && next.Rollback != nil:
+		return fmt.Sprintf("it rolled the model back to round %d", next.Rollback.Round)
+	case config.Settings.State == genesis.Paused:
+		return "the run was paused"
+	case !model.MovesModel(config, table) && acceptedCount < requiredCount:
+		return fmt.Sprintf("it accepted %d of the %d updates required", acceptedCount, requiredCount)
+	case !model.MovesModel(config, table):
+		return fmt.Sprintf("its %d accepted updates have too little of the labs' weight", acceptedCount)
+	case record.Model != nil && record.Model.Statement.AggregateRoot.IsZero():
+		return "the full nodes skipped its aggregate"
+	}
+	return ""
+}
+
+// describeEffect returns a sentence about a round whose updates are not in the latest model, or "".
+func describeEffect(record node.RoundRecord, rollbacks ledger.Rollbacks) string {
+	round := record.Decision.Statement.Round
+	if reason := explainUnmovedModel(record); reason != "" {
+		return fmt.Sprintf("The updates of round %d did not move the model: %s.", round, reason)
+	}
+	if rollback := rollbacks.FindUndoing(round); rollback != nil {
+		return fmt.Sprintf("Round %d is undone: round %d rolled the model back to round %d.", round, rollback.AgreedRound, rollback.TargetRound)
+	}
+	return ""
 }

@@ -47,6 +47,8 @@ type Publisher interface {
 type Server struct {
 	// Publisher is the node. A wrapper may replace it before the first request.
 	Publisher Publisher
+	// Version is the release that the status reports. It may be set before the first request.
+	Version string
 
 	node   *node.Node
 	tokens tokenHashes

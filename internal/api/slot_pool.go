@@ -2,11 +2,13 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 // preemptionInterval is how often a waiter looks for a holder that it may abort.
@@ -19,11 +21,14 @@ type slotPool struct {
 	// A holder may be aborted once getStallTime exceeds maxStallTime.
 	getStallTime func(*exchange) time.Duration
 	maxStallTime time.Duration
-	limiter      *rate.Limiter
+	// requestRate is per second, and 0 for no limit.
+	requestRate float64
+	startTime   time.Time
 
-	mutex   sync.Mutex
-	holders []*exchange
-	waiters []slotWaiter // ascending by readyTime
+	mutex    sync.Mutex
+	requests resource.Bucket
+	holders  []*exchange
+	waiters  []slotWaiter // ascending by readyTime
 }
 
 type slotWaiter struct {
@@ -31,10 +36,10 @@ type slotWaiter struct {
 	granted chan struct{}
 }
 
-func newSlotPool(capacity int, requestRate rate.Limit) *slotPool {
+func newSlotPool(capacity int, requestRate float64) *slotPool {
 	return &slotPool{
 		capacity: capacity, getStallTime: (*exchange).getStallTime, maxStallTime: maxContendedStallTime,
-		limiter: rate.NewLimiter(requestRate, requestBurst),
+		requestRate: requestRate, startTime: time.Now(),
 	}
 }
 
@@ -48,12 +53,28 @@ func (p *slotPool) acquire(e *exchange) error {
 	p.mutex.Unlock()
 	err := p.waitForGrant(waiter)
 	if err == nil {
-		err = p.limiter.Wait(e.ctx)
+		err = p.waitForRate(e.ctx)
 	}
 	if err != nil {
 		p.release(e)
 	}
 	return err
+}
+
+// waitForRate blocks until requestRate permits one more request, or ctx ends.
+func (p *slotPool) waitForRate(ctx context.Context) error {
+	if p.requestRate == 0 {
+		return ctx.Err()
+	}
+	p.mutex.Lock()
+	delay := p.requests.Charge(time.Since(p.startTime), resource.Limit{Rate: p.requestRate, Burst: requestBurst}, 1)
+	p.mutex.Unlock()
+	if parallel.Sleep(ctx, delay); ctx.Err() != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.requests.Refund(1)
+	}
+	return ctx.Err()
 }
 
 func (p *slotPool) waitForGrant(waiter slotWaiter) error {

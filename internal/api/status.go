@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
 )
@@ -25,7 +27,9 @@ func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
 	if err := s.waitForStatus(r); err != nil {
 		return err
 	}
-	return writeJSON(w, s.buildStatus(r.Context()))
+	status := s.buildStatus(r.Context())
+	setCurrentHeader(w, status.Current)
+	return writeJSON(w, status)
 }
 
 func (s *Server) waitForStatus(r *http.Request) error {
@@ -62,21 +66,52 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 	status := s.convertStatus(nodeStatus)
 	status.RecentRounds, status.DialErrors = s.recentRounds.listRounds(ctx, s.node, nodeStatus), s.node.ListDialFailures()
 	status.Membership, status.Participant = s.node.GetMembership()
-	if status.Membership != node.Member {
-		status.Phase, status.StallReason = string(status.Membership), ""
+	config := s.node.Config()
+	status.Version, status.ProtocolVersion, status.OtherVersions = s.Version, genesis.ProtocolVersion, s.node.ListOtherVersions()
+	status.TotalWeight, status.Proposals = config.TotalWeight(), s.countProposals(status)
+	if rollbacks := s.node.ListRollbacks(); len(rollbacks) > 0 {
+		status.LastRollback = &rollbacks[len(rollbacks)-1]
 	}
-	if status.Phase == string(node.PhaseStalled) && s.pools.explanations.limiter.Wait(ctx) == nil {
+	if status.Membership != node.Member {
+		status.Phase, status.StallReason = string(status.Membership), membershipReasons[status.Membership]
+		status.Alerts = listAlerts(status, config)
+		return status
+	}
+	status.Weight = config.Weight(*status.Participant)
+	if status.Phase == string(node.PhaseStalled) && s.pools.explanations.waitForRate(ctx) == nil {
 		status.WaitingFor, _ = s.node.ListAwaitedNodes(ctx)
 	}
 	if status.StallReason != "" && status.WaitingFor == nil {
 		for _, failure := range status.DialErrors {
-			if s.node.Config().Members[failure.Participant].Full {
+			if config.Members[failure.Participant].Full {
 				status.WaitingFor = append(status.WaitingFor, failure.Participant)
 			}
 		}
 	}
-	status.Alerts = listAlerts(status, s.node.Config())
+	status.Alerts = listAlerts(status, config)
 	return status
+}
+
+var membershipReasons = map[node.Membership]string{
+	node.Joining:  "the key is not in the roster yet",
+	node.Removed:  "a vote has removed the key from the roster",
+	node.Replaced: "a vote has replaced the key; restart the node with the new key_file",
+}
+
+func (s *Server) countProposals(status Status) (counts ProposalCounts) {
+	quorum := s.node.Config().Quorum()
+	isOwn := func(approval certificate.Signature) bool {
+		return status.Participant != nil && approval.Signer == *status.Participant
+	}
+	for _, change := range s.node.GetProposals() {
+		counts.PendingCount++
+		if approvals := change.Approvals.Signatures; len(approvals) >= quorum {
+			counts.AgreedCount++
+		} else if status.Full && !slices.ContainsFunc(approvals, isOwn) {
+			counts.UnansweredCount++
+		}
+	}
+	return counts
 }
 
 func (s *Server) convertStatus(status node.Status) Status {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/ledger"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
@@ -75,8 +76,26 @@ type Status struct {
 	// WaitingFor lists the full nodes that a stalled round lacks, or else those that the stalled node cannot reach.
 	WaitingFor []genesis.Participant   `json:"waiting_for,omitempty"`
 	DialErrors []transport.DialFailure `json:"dial_errors,omitempty"`
+	// OtherVersions lists the hosts that have recently dialed with another protocol version than ProtocolVersion.
+	OtherVersions   []transport.PeerVersion `json:"other_versions,omitempty"`
+	Version         string                  `json:"version,omitempty"`
+	ProtocolVersion int                     `json:"protocol_version"`
+	// Weight is this lab's in the roster, and 0 unless it is a member.
+	Weight       int              `json:"weight"`
+	TotalWeight  int              `json:"total_weight"`
+	LastRollback *ledger.Rollback `json:"last_rollback,omitempty"`
+	Proposals    ProposalCounts   `json:"proposals"`
 	// Alerts states in sentences which of the above needs an operator's attention.
 	Alerts []string `json:"alerts"`
+}
+
+// ProposalCounts counts the proposals that have not taken effect.
+type ProposalCounts struct {
+	PendingCount int `json:"pending_count"`
+	// UnansweredCount counts those that lack a quorum and this full node's approval.
+	UnansweredCount int `json:"unanswered_count"`
+	// AgreedCount counts those that have a quorum, and wait for the end of a round.
+	AgreedCount int `json:"agreed_count"`
 }
 
 // Network is the response of GET /v1/network: the configuration of the open round.

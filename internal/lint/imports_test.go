@@ -24,10 +24,10 @@ var layers = [][]string{
 	{"internal/api", "internal/trainer"},
 	{"internal/node"},
 	{"internal/blob", "internal/chunkstore", "internal/chain", "internal/modelstore"},
-	{"internal/transport", "internal/audit"},
+	{"internal/transport", "internal/audit", "internal/ledger"},
 	{"internal/store", "internal/model"},
 	{"internal/protocol"},
-	{"internal/update", "internal/fingerprint", "internal/ledger", "internal/codec"},
+	{"internal/update", "internal/fingerprint", "internal/codec"},
 	{"certificate", "genesis", "signing", "internal/merkle", "internal/parallel", "internal/weighted", "internal/wire", "internal/input", "internal/durable"},
 }
 

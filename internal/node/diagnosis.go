@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/ledger"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )
@@ -11,12 +13,14 @@ import (
 // Membership is the relation of a node's key to the roster.
 type Membership string
 
-// A key is Removed from the decision on that removes or replaces it, since peers may disconnect before the node has
+// A key is Removed or Replaced from the decision on that changes it, since peers may disconnect before the node has
 // that round's model.
 const (
 	Joining Membership = "joining"
 	Member  Membership = "member"
 	Removed Membership = "removed"
+	// Replaced means that the lab remains a member, with another key.
+	Replaced Membership = "replaced"
 )
 
 // GetMembership also returns the participant that the key is or was, which is nil while it is Joining.
@@ -30,6 +34,9 @@ func (n *Node) GetMembership() (Membership, *genesis.Participant) {
 			}
 			if _, remains := latest.FindParticipant(key); remains {
 				return Member, &participant
+			}
+			if latest.IsActive(participant) {
+				return Replaced, &participant
 			}
 			return Removed, &participant
 		}
@@ -49,6 +56,24 @@ func (n *Node) ListAwaitedNodes(ctx context.Context) ([]genesis.Participant, err
 
 // ListDialFailures returns the peers that the node has recently failed to reach.
 func (n *Node) ListDialFailures() []transport.DialFailure { return n.host.ListDialFailures() }
+
+// ListOtherVersions returns the recent dialers of this network that run another protocol version.
+func (n *Node) ListOtherVersions() []transport.PeerVersion { return n.host.ListOtherVersions() }
+
+// ListRollbacks returns the rollbacks that have taken effect.
+func (n *Node) ListRollbacks() ledger.Rollbacks {
+	head := n.chain.Head()
+	return ledger.ListRollbacks(head.Config, head.GetConfig)
+}
+
+// getBan returns the latest ban of participant that the decided rounds imply.
+func (n *Node) getBan(participant genesis.Participant) certificate.Ban {
+	head := n.chain.Head()
+	if head.Decision != nil {
+		return head.RoundContext().Advance(*head.Decision).Bans[participant]
+	}
+	return head.RoundContext().Bans[participant]
+}
 
 // FS returns the data directory.
 func (n *Node) FS() store.FS { return n.options.FS }

@@ -54,7 +54,7 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 			participant, ErrNotFound, round, len(input.Config.Members)-1)
 	}
 	if err == nil {
-		input.Value = &decided.Decision.Table[participant]
+		input.Value, input.Ban = &decided.Decision.Table[participant], n.getBan(participant)
 	}
 	if input.Record, err = n.findOwnExplanation(ctx, senderAPI, round, participant); err != nil {
 		return explain.Report{}, err

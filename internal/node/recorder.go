@@ -76,6 +76,10 @@ func (l *loop) updateTimeline(event Event, lastHeaderAt machine.Deadline) {
 	} else if at, isSet := lastHeaderAt.Get(); isSet && n.startTime.Add(at).After(timeline.Publish) {
 		timeline.SyncStart = n.startTime.Add(at)
 	}
+	// A node that resumes a round after a restart, or adopts it while catching up, has not seen the sync begin.
+	if !config.AcceptsUpdates() || timeline.Publish.IsZero() && (index == 0 || timeline.Cut.IsZero() && timeline.Deadline.IsZero()) {
+		timeline.SyncStart = time.Time{}
+	}
 	if config.AcceptsUpdates() && !model.MovesModel(config, table) {
 		n.logger.Warn("too few updates are accepted to move the model",
 			"round", event.Round, "accepted", len(table.Accepted()), "required", model.GetMinUpdateCount(config),

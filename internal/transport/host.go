@@ -47,6 +47,7 @@ type Host struct {
 	sweepCount        int
 	rateTestBudget    resource.Bucket
 	dialWarnings      resource.Bucket
+	otherVersions     map[string]versionSighting // by the dialer's host
 	versionWarnings   resource.Bucket
 }
 

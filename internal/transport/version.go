@@ -3,6 +3,9 @@ package transport
 import (
 	"crypto/tls"
 	"fmt"
+	"maps"
+	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,7 +15,10 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-const alpnPrefix = "jinhollow/"
+const (
+	alpnPrefix       = "jinhollow/"
+	maxOtherVersions = 32
+)
 
 var versionWarningLimit = resource.Every(10*time.Second, 1)
 
@@ -33,11 +39,48 @@ func (h *Host) logVersionMismatch(hello *tls.ClientHelloInfo) (*tls.Config, erro
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.recordOtherVersion(hello.Conn.RemoteAddr(), version)
 	if h.versionWarnings.Take(h.getUptime(), versionWarningLimit, 1) {
 		h.logger.Warn("a peer runs another protocol version; the lab with the lower one must upgrade its node",
 			"address", hello.Conn.RemoteAddr(), "peer_version", version, "version", genesis.ProtocolVersion)
 	}
 	return nil, nil
+}
+
+// PeerVersion is the protocol version that a dialer has named. It is not authenticated.
+type PeerVersion struct {
+	Host            string `json:"host"`
+	ProtocolVersion int    `json:"protocol_version"`
+}
+
+type versionSighting struct {
+	version int
+	time    time.Time
+}
+
+// recordOtherVersion requires h.mutex.
+func (h *Host) recordOtherVersion(address net.Addr, version int) {
+	if h.otherVersions == nil {
+		h.otherVersions = map[string]versionSighting{}
+	}
+	maps.DeleteFunc(h.otherVersions, func(_ string, seen versionSighting) bool { return time.Since(seen.time) >= dialFailureLifetime })
+	host, _, _ := net.SplitHostPort(address.String())
+	if _, isKnown := h.otherVersions[host]; isKnown || len(h.otherVersions) < maxOtherVersions {
+		h.otherVersions[host] = versionSighting{version, time.Now()}
+	}
+}
+
+// ListOtherVersions returns the hosts that have recently dialed this network with another protocol version. Every
+// connected peer runs genesis.ProtocolVersion.
+func (h *Host) ListOtherVersions() (versions []PeerVersion) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, host := range slices.Sorted(maps.Keys(h.otherVersions)) {
+		if seen := h.otherVersions[host]; time.Since(seen.time) < dialFailureLifetime {
+			versions = append(versions, PeerVersion{host, seen.version})
+		}
+	}
+	return versions
 }
 
 // explainHandshakeError names the causes of the alert that an acceptor sends if the ALPN protocols differ.

@@ -5,11 +5,12 @@ import { createElement, createLegend, createName, createSwatch, getElement, getN
 // In the order of the table.
 const OUTCOMES = {
   equivocation: { label: "equivocation", reason: "Signed two conflicting messages" },
-  rejected: { label: "rejected", reason: "Too few endorsements before the cut" },
+  rejected: { label: "rejected", reason: "A stripe had too few endorsements" },
   banned: { label: "banned", reason: "Equivocated in an earlier round" },
   missing: { label: "missing", reason: "No update arrived in time" },
   pending: { label: "undecided", reason: "No header seen" },
   unknown: { label: "undecided", reason: "A light node sees other labs only in the decision" },
+  voter: { label: "only voting", reason: "The member has weight 0" },
   received: { label: "published", reason: "Header seen; not decided yet" },
   accept: { label: "accepted", reason: "" },
 };
@@ -19,9 +20,10 @@ export const getOutcomeLabel = (outcome) => OUTCOMES[outcome].label;
 export function listLabs(overview) {
   if (overview.decisions) {
     const describeReason = (reason) => (reason === "missing" && overview.is_paused ? "The run was paused" : OUTCOMES[reason].reason);
-    return overview.decisions.map(({ participant, reason, payload_hash: hash }) => ({
-      participant, outcome: reason ?? "accept", reason: reason ? describeReason(reason) : `Payload ${hash.slice(0, 16)}`,
-    }));
+    return overview.decisions.map(({ participant, reason, payload_hash: hash }) => {
+      const outcome = reason === "missing" && overview.members[participant].weight === 0 ? "voter" : reason ?? "accept";
+      return { participant, outcome, reason: reason ? describeReason(outcome) : `Payload ${hash.slice(0, 16)}` };
+    });
   }
   if (overview.round !== overview.status.round) return [];
   const publishers = new Set(overview.graph?.publishers ?? (overview.status.published ? [overview.status.participant] : []));
@@ -42,6 +44,8 @@ export function renderLabs(overview, selectedLab, refusals) {
     .map((outcome) => [outcome, labs.filter((lab) => lab.outcome === outcome)])
     .filter(([, group]) => group.length > 0);
 
+  getElement("effect").textContent = overview.effect ?? "";
+  getElement("effect").hidden = !overview.effect;
   const counts = groups.toReversed().map(([outcome, group]) => [outcome, `${group.length} ${OUTCOMES[outcome].label}`]);
   replaceContent(getElement("outcomes"), [...createLegend(Object.fromEntries(counts)).children]);
 

@@ -14,17 +14,26 @@ function describeDeadline({ phase, seconds_to_deadline: seconds }) {
 }
 
 function describeIdentity(overview) {
-  const { membership, full, participant } = overview.status;
+  const { membership, full, participant, weight, total_weight: totalWeight } = overview.status;
   if (membership === "joining") return ["not in the roster yet"];
-  const role = membership === "removed" ? "removed lab" : `${full ? "full" : "light"} node`;
-  return [`${role} #${participant}, `, createName(getName(overview, participant))];
+  const role = { removed: "removed lab", replaced: "former key of lab" }[membership] ?? `${full ? "full" : "light"} node`;
+  const weightText = membership === "member" ? `, weight ${weight} of ${totalWeight}` : "";
+  return [`${role} #${participant}, `, createName(getName(overview, participant)), weightText];
 }
 
-function renderOwnUpdates({ recent_rounds: rounds, participant }) {
-  const buttons = rounds.toReversed().map(({ number: round, reason = "accept" }) =>
-    createElement("button", { "data-item": round, "data-round": round, "data-participant": participant },
-      createSwatch(reason), `${round}: ${getOutcomeLabel(reason)}`));
-  replaceContent(getElement("own-updates"), buttons.length > 0 ? buttons : [createNote("No round with this lab is decided yet.")]);
+function describeOwnRound({ reason, undone: isUndone, unmoved_reason: unmovedReason }) {
+  if (reason || !(isUndone || unmovedReason)) return [reason ?? "accept", getOutcomeLabel(reason ?? "accept")];
+  return ["unapplied", isUndone ? "undone" : "not applied"];
+}
+
+function renderOwnUpdates({ recent_rounds: rounds, participant, membership, weight }) {
+  const buttons = rounds.toReversed().map((entry) => {
+    const [className, label] = describeOwnRound(entry);
+    const identity = { "data-item": entry.number, "data-round": entry.number, "data-participant": participant };
+    return createElement("button", identity, createSwatch(className), `${entry.number}: ${label}`);
+  });
+  const note = membership === "member" && weight === 0 ? "This member only votes." : "No round with this lab is decided yet.";
+  replaceContent(getElement("own-updates"), buttons.length > 0 ? buttons : [createNote(note)]);
 }
 
 export function renderSummary(overview) {
@@ -41,11 +50,18 @@ export function renderSummary(overview) {
     [measure.title]: syncSeconds == null ? "–" : formatSeconds(syncSeconds),
     [`Model after round ${status.finalized_round}`]: status.model_hash.slice(0, 12),
   };
-  replaceContent(getElement("summary"), Object.entries(values).map(([label, value]) =>
+  const { last_rollback: rollback, proposals } = status;
+  if (rollback) values[`Rollback in round ${rollback.agreed_round}`] = `to round ${rollback.target_round}`;
+  if (proposals.pending_count > 0) values["Pending proposals"] = proposals.pending_count;
+  // Peers tell a key that is not in the roster nothing about the network.
+  const isJoining = status.membership === "joining";
+  document.querySelector("main").classList.toggle("joining", isJoining);
+  replaceContent(getElement("summary"), Object.entries(isJoining ? { Phase: values.Phase } : values).map(([label, value]) =>
     createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value))));
   replaceContent(getElement("identity"), [
     createName(overview.network_name), " · ", ...describeIdentity(overview), ` · network ${status.network_id.slice(0, 12)}`,
+    ` · ${status.version ? `version ${status.version}, ` : ""}protocol ${status.protocol_version}`,
   ]);
-  document.title = `${status.alerts.length > 0 ? "(!) " : ""}Round ${status.round}, ${values.Phase} · Jinhollow`;
+  document.title = `${status.alerts.length > 0 ? "(!) " : ""}${isJoining ? "" : `Round ${status.round}, `}${values.Phase} · Jinhollow`;
   renderOwnUpdates(status);
 }

@@ -29,8 +29,8 @@ func TestReportOfRejectedUpdate(t *testing.T) {
 		Config: testnetwork.New(10, 10).Config, Round: 3, Participant: 7,
 		Value: &certificate.Value{Kind: certificate.Rejected}, Record: new(NewRecord(makeExplanation())), Source: 4,
 	})
-	const expected = `Round 3, participant 7 ("lab-7"): excluded as rejected: too few full nodes endorsed it.
-Endorsed by 3 of 10 full nodes (0-1,9).
+	const expected = `Round 3, participant 7 ("lab-7"): excluded as rejected: at least one of its stripes had too few endorsements.
+Endorsed, at least in part, by 3 of 10 full nodes (0-1,9).
 Stripes without enough endorsements (0,2-3).
 Refused as norm_too_large by 3 (3-4,6): the norm of stripe 2 is 50 times the reference norm, and the maximum is 5.
 Refused as unknown by 1 (2): the refusal could not be decoded.

@@ -47,6 +47,8 @@ type Input struct {
 	Participant genesis.Participant
 	// Value is the certified decision, or nil.
 	Value *certificate.Value
+	// Ban is the participant's latest, which may be later than Round.
+	Ban certificate.Ban
 	// Record, which may be nil, came from the full node Source.
 	Record *Record
 	Source genesis.Participant
@@ -66,10 +68,12 @@ func BuildReport(input Input) Report {
 	lines := []string{fmt.Sprintf("Round %d, participant %d (%q): %s.", input.Round, input.Participant, report.Name, outcome)}
 	if record := input.Record; record != nil {
 		report.Source, report.Timely, report.Endorsers = &input.Source, record.IsTimely, append(report.Endorsers, record.Endorsers...)
+		isShort := record.HasHeader && record.Shortfall != 0 && (input.Value == nil || input.Value.Kind == certificate.Rejected)
 		if record.HasHeader {
-			lines = append(lines, fmt.Sprintf("Endorsed by %d of %d full nodes%s.", len(record.Endorsers), report.FullNodeCount, formatSet(record.Endorsers)))
+			extent := map[bool]string{true: ", at least in part,"}[isShort]
+			lines = append(lines, fmt.Sprintf("Endorsed%s by %d of %d full nodes%s.", extent, len(record.Endorsers), report.FullNodeCount, formatSet(record.Endorsers)))
 		}
-		if record.HasHeader && record.Shortfall != 0 && (input.Value == nil || input.Value.Kind == certificate.Rejected) {
+		if isShort {
 			report.ShortStripes = slices.Collect(record.Shortfall.All())
 			lines = append(lines, "Stripes without enough endorsements"+formatSet(report.ShortStripes)+".")
 		}
@@ -94,10 +98,13 @@ func BuildReport(input Input) Report {
 func describeOutcome(input Input) (outcome, advice string) {
 	const publishEarlier = "Publish before the round's deadline, and keep the node connected until the round is decided."
 	const useOneNode = "Run exactly one node with the lab's key, and never copy its data directory. GET /v1/evidence has the proof."
+	const tooFewEndorsements = "excluded as rejected: at least one of its stripes had too few endorsements"
 	record := input.Record
 	switch {
 	case !input.Config.IsActive(input.Participant):
 		return "the lab had been removed from the roster", ""
+	case input.Config.Weight(input.Participant) == 0 && (input.Value == nil || input.Value.Kind == certificate.Missing):
+		return "the member has weight 0, so it only votes", ""
 	case input.Config.Settings.State == genesis.Paused && (input.Value == nil || input.Value.Kind == certificate.Missing):
 		return "the run was paused, so it accepted no updates", ""
 	case input.Value == nil && record != nil && !record.HasHeader:
@@ -111,19 +118,28 @@ func describeOutcome(input Input) (outcome, advice string) {
 	case certificate.Missing:
 		return "excluded as missing: no header reached the full nodes in time", publishEarlier
 	case certificate.Equivocation:
-		return fmt.Sprintf("excluded for equivocation: its key signed two conflicting messages, which bans it for %d rounds", input.Config.Settings.BanRounds), useOneNode
+		return "excluded for equivocation: its key signed two conflicting messages" + describeBan(input), useOneNode
 	case certificate.Banned:
-		return "excluded as banned, for an earlier equivocation", "Wait until the ban ends. " + useOneNode
+		return "excluded as banned, for an earlier equivocation" + describeBan(input), "Wait until the ban ends. " + useOneNode
 	}
 	switch {
 	case record == nil:
-		return "excluded as rejected: too few full nodes endorsed it", ""
+		return tooFewEndorsements, ""
 	case !record.IsTimely:
 		return "excluded as rejected: its header came after the deadline", publishEarlier
 	case len(record.Refusals) > 0 && record.Refusals[0].Median.Reason.Advice() != "":
-		return "excluded as rejected: too few full nodes endorsed it", record.Refusals[0].Median.Reason.Advice()
+		return tooFewEndorsements, record.Refusals[0].Median.Reason.Advice()
 	}
-	return "excluded as rejected: too few full nodes endorsed it before the grace period ended", publishEarlier
+	return tooFewEndorsements + " when the grace period ended; later ones do not count", publishEarlier
+}
+
+// describeBan returns "" if a later ban or a vote has replaced the one of input.Round.
+func describeBan(input Input) string {
+	ban := input.Ban
+	if input.Round < ban.PunishedRound || input.Round > ban.LastRound || ban.LastRound == ban.PunishedRound {
+		return ""
+	}
+	return fmt.Sprintf(", which bans it for %d rounds, through round %d", ban.LastRound-ban.PunishedRound, ban.LastRound)
 }
 
 // formatSet returns ascending values as " (0-4,9)", or "" if there are none.
