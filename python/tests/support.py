@@ -65,11 +65,12 @@ class Trainer:
         *,
         steps_per_round: int | None = STEP_COUNT,
         overlap: bool = False,
+        **options: Any,
     ) -> None:
         self.model = create_model() if model is None else model
         self.optimizer = optimizer or create_optimizer(self.model)
         self.lab = jinhollow.Lab(
-            self.model, self.optimizer, client=client, steps_per_round=steps_per_round, overlap=overlap
+            self.model, self.optimizer, client=client, steps_per_round=steps_per_round, overlap=overlap, **options
         )
         self._compute_loss = compute_loss
         self._generator = torch.Generator().manual_seed(seed)

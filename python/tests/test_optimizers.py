@@ -18,7 +18,7 @@ def test_subclass_counts_each_step_once_also_after_exception() -> None:
     torch.optim.SGD(model.parameters())  # The first instance of a class adds the hooks to its step.
     optimizer = DerivedOptimizer(model.parameters())
     torch.optim.lr_scheduler.ConstantLR(optimizer)
-    Optimizers(model, optimizer).register_hooks(lambda: None, lambda: steps.append(1))
+    Optimizers(model, optimizer).register_hooks(lambda: None, steps.append)
     optimizer.step()
     with contextlib.suppress(ZeroDivisionError):
         optimizer.step(lambda: 1 / 0)

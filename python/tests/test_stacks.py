@@ -32,7 +32,9 @@ def test_stack_needs_at_most_five_lines(stack: str) -> None:
     lines = (SCRIPT_DIRECTORY / f"with_{stack}.py").read_text().splitlines()
     plain_lines = [line for line in lines if not line.endswith("# Jinhollow")]
     assert 0 < len(lines) - len(plain_lines) <= 5
-    assert not {"jinhollow", "lab", "LabCallback"} & set(compile("\n".join(plain_lines), stack, "exec").co_names)
+    assert not {"jinhollow", "lab", "LabCallback", "get_shard"} & set(
+        compile("\n".join(plain_lines), stack, "exec").co_names
+    )
 
 
 @pytest.mark.parametrize("stack", STACKS)

@@ -1,3 +1,4 @@
+import contextlib
 import copy
 import pickle
 import threading
@@ -140,7 +141,8 @@ def test_loaded_checkpoint_is_not_published(start_network: StartNetwork, load_st
 
 def test_swapping_and_copying_weights_keeps_progress(start_network: StartNetwork) -> None:
     trainer = Trainer(start_network(create_model())[0].create_client(), 0)
-    with trainer.lab:
+    with contextlib.ExitStack() as stack:
+        stack.callback(trainer.lab.abort)
         trainer.run_steps(2)
         backup = pickle.loads(pickle.dumps(copy.deepcopy(trainer.model)))
         trainer.model.load_state_dict(create_model().state_dict())

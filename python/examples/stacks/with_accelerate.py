@@ -13,6 +13,7 @@ sequences = load_sequences(arguments.text).to(accelerator.device)
 model = AutoModelForCausalLM.from_pretrained(arguments.model).train()
 model, optimizer = accelerator.prepare(model, torch.optim.AdamW(model.parameters(), lr=LEARNING_RATE))
 lab = jinhollow.Lab(model, optimizer, steps_per_round=arguments.steps_per_round)  # Jinhollow
+sequences = lab.shard.select_items(sequences)  # Jinhollow
 for _ in range(2 * arguments.steps):
     with accelerator.accumulate(model):
         batch = sample_batch(sequences)

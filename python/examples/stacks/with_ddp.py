@@ -17,6 +17,7 @@ model = torch.nn.parallel.DistributedDataParallel(
 )
 optimizer = torch.optim.AdamW(model.parameters(), lr=LEARNING_RATE)
 lab = jinhollow.Lab(model, optimizer, steps_per_round=arguments.steps_per_round)  # Jinhollow
+sequences = lab.shard.select_items(sequences)  # Jinhollow
 for _ in range(arguments.steps):
     batch = sample_batch(sequences)
     loss = model(batch, labels=batch).loss

@@ -15,6 +15,7 @@ for module in [*model.model.layers, model]:
     fully_shard(module)
 optimizer = torch.optim.AdamW(model.parameters(), lr=LEARNING_RATE)
 lab = jinhollow.Lab(model, optimizer, steps_per_round=arguments.steps_per_round)  # Jinhollow
+sequences = lab.shard.select_items(sequences)  # Jinhollow
 for _ in range(arguments.steps):
     batch = sample_batch(sequences)
     loss = model(batch, labels=batch).loss

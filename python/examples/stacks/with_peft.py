@@ -11,6 +11,7 @@ sequences = load_sequences(arguments.text)
 model = AutoPeftModelForCausalLM.from_pretrained(arguments.model, is_trainable=True).train()
 optimizer = torch.optim.AdamW(model.parameters(), lr=LEARNING_RATE)
 lab = jinhollow.Lab(model, optimizer, steps_per_round=arguments.steps_per_round)  # Jinhollow
+sequences = lab.shard.select_items(sequences)  # Jinhollow
 for _ in range(arguments.steps):
     batch = sample_batch(sequences)
     loss = model(batch, labels=batch).loss

@@ -3,6 +3,7 @@
 from jinhollow.client import Client, Status
 from jinhollow.errors import ApiError, LabRemovedError, ModelMismatchError, RunEndedError, UnsupportedError
 from jinhollow.lab import Lab, Timings
+from jinhollow.shard import Shard, get_shard
 from jinhollow.synchronizer import RoundResult
 from jinhollow.weights import load_model, save_model
 
@@ -15,9 +16,11 @@ __all__ = [
     "ModelMismatchError",
     "RoundResult",
     "RunEndedError",
+    "Shard",
     "Status",
     "Timings",
     "UnsupportedError",
+    "get_shard",
     "load_model",
     "save_model",
 ]

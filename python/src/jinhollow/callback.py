@@ -3,11 +3,13 @@
 from collections.abc import Sequence
 from typing import Any
 
+import torch
 from torch import nn
 from torch.optim import Optimizer
 
 from jinhollow.errors import RunEndedError
 from jinhollow.lab import Lab
+from jinhollow.leader import Leader
 from jinhollow.reporter import logger
 
 
@@ -20,9 +22,24 @@ class CallbackLab(Lab):
         """Report a mean loss that the framework computed for the last update."""
         self._report_loss(self.published_round, training_loss=loss)
 
-    def _count_step(self) -> None:
+    def report_evaluation(self, loss: torch.Tensor | float) -> None:
+        """Report the framework's validation loss if it is that of a certified model, and not of local weights."""
+        if self.has_certified_weights:
+            self.report_validation_loss(loss)
+
+    def restore_certified_weights(self) -> None:
+        """After close(), undo the framework's own changes of the weights, such as loading its best checkpoint."""
+        if not self.has_certified_weights:
+            return
+        self._replicas.reshard()
+        if self._call_leader(Leader.find_changed_tensor):
+            logger.warning("the weights were overwritten at the end of training; restoring the certified weights")
+        self._write_tensors(Leader.load_tensor)
+        self._receive_action()
+
+    def _end_step(self, step_count: int | None) -> None:
         try:
-            super()._count_step()
+            super()._end_step(step_count)
         except RunEndedError as error:
             logger.info("%s", error)
             self.has_run_ended = True

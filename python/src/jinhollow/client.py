@@ -17,6 +17,7 @@ from jinhollow.tensors import Tensors
 
 DEFAULT_URL = "http://127.0.0.1:7100"
 _SOCKET_TIMEOUT_SECONDS = 60.0
+_MAX_HELD_SECONDS = 45.0
 
 
 @dataclass(frozen=True)
@@ -35,7 +36,7 @@ class Status:
     stall_reason: str = ""
     current: bool = True
     upload_problem: str = ""
-    seconds_to_publish: float | None = None
+    seconds_to_publish: float = 0
     recent_rounds: Sequence[Any] = ()
 
 
@@ -56,6 +57,8 @@ class Client:
         self._token = (token or os.environ.get("JINHOLLOW_API_TOKEN", "")).strip()
         if not self._token:
             raise ValueError("no API token: pass token or set JINHOLLOW_API_TOKEN to the content of api.token")
+        self.held_seconds: dict[int, float] = {}
+        """By round, how long the node held its answer to publish_update, as it does near the deadline."""
         self._tensor_reader = TensorReader()
         context = ssl.create_default_context(cafile=ca_file or os.environ.get("JINHOLLOW_API_CA") or None)
         # The empty ProxyHandler keeps the token away from a proxy named in http_proxy.
@@ -101,9 +104,15 @@ class Client:
         with self._open("GET", f"/v1/models/{round_number}?wait={wait:f}s", None, wait) as response:
             return self._tensor_reader.read_tensors(response)
 
+    def get_contributions(self, round_number: int) -> Any:
+        """Return the weight, the step count and the clip factor of each update in a finalized round's aggregate."""
+        return self.get_json(f"/v1/rounds/{round_number}/contributions")["labs"]
+
     def publish_update(self, round_number: int, update: bytes | bytearray) -> str:
         """Publish base minus trained weights as safetensors, and return the payload hash. A retry is idempotent."""
-        return str(json.loads(self._send("PUT", f"/v1/rounds/{round_number}/update", update))["payload_hash"])
+        result = json.loads(self._send("PUT", f"/v1/rounds/{round_number}/update", update, _MAX_HELD_SECONDS))
+        self.held_seconds[round_number] = result.get("held_seconds", 0)
+        return str(result["payload_hash"])
 
     def report_loss(
         self, round_number: int, *, training_loss: float | None = None, validation_loss: float | None = None

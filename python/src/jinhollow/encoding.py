@@ -18,6 +18,8 @@ import torch
 from jinhollow.tensors import Tensors
 
 _LENGTH_BYTES = 8
+_MAX_STEP_COUNT = 2**32 - 1
+_STEPS_KEY = b'"steps":'
 
 
 class TensorReader:
@@ -40,9 +42,16 @@ class TensorReader:
 def allocate_file(shapes: Mapping[str, Sequence[int]]) -> tuple[bytearray, Tensors]:
     """Return a file of zeros, and tensors through which its values can be written."""
     zeros = {name: torch.zeros(shape, dtype=torch.float32, device="cpu") for name, shape in shapes.items()}
-    stream = io.BytesIO(safetensors.torch.save(zeros))
+    stream = io.BytesIO(safetensors.torch.save(zeros, {"steps": str(_MAX_STEP_COUNT)}))
     header, encoded = _read_header(stream), bytearray(stream.getvalue())
+    write_step_count(encoded, 0)
     return encoded, _view_tensors(header, memoryview(encoded)[stream.tell() :])
+
+
+def write_step_count(encoded: bytearray, step_count: int) -> None:
+    """Set the metadata entry "steps" of a file from allocate_file. JSON whitespace keeps the header's length."""
+    start, width = encoded.index(_STEPS_KEY) + len(_STEPS_KEY), len(f'"{_MAX_STEP_COUNT}"')
+    encoded[start : start + width] = f'"{min(step_count, _MAX_STEP_COUNT)}"'.ljust(width).encode()
 
 
 def _fill_buffer(stream: io.BufferedIOBase, buffer: memoryview) -> memoryview:

@@ -27,4 +27,4 @@ class RunEndedError(Exception):
 
 
 class LabRemovedError(Exception):
-    """The labs voted to remove this lab from the roster, so no further update of it counts."""
+    """The labs voted to remove this lab from the roster, or to give it weight 0, so no further update of it counts."""

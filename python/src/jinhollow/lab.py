@@ -1,23 +1,27 @@
 """Connects a training loop to a node through a hook on the optimizer's step."""
 
+import os
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from types import TracebackType
-from typing import NoReturn, Self
+from typing import Self, TypeVar
 
 import torch
 from torch import nn
 from torch.utils.hooks import RemovableHandle
 
-from jinhollow import errors
 from jinhollow.client import Client
-from jinhollow.leader import Action, Leader
+from jinhollow.leader import Action, Leader, Schedule
 from jinhollow.optimizers import Optimizers
-from jinhollow.overwrite import OverwriteDetector
+from jinhollow.recipe import check_recipe
 from jinhollow.replicas import Replicas
 from jinhollow.reporter import enable_default_logging, logger
+from jinhollow.shard import Shard
 from jinhollow.synchronizer import RoundResult
+
+_Result = TypeVar("_Result")
 
 
 @dataclass
@@ -29,7 +33,7 @@ class Timings:
     wait_seconds: float = 0
     """Waiting for the next certified model, including the upload and the download."""
     load_seconds: float = 0
-    """Copying the next model into the parameters, and checking the optimizer's state."""
+    """Copying the next model into the parameters, evaluating it, and checking the optimizer's state."""
 
 
 class Lab:
@@ -47,13 +51,19 @@ class Lab:
         overlap: Keep training while a round synchronizes, and rebase that progress onto the next model. False blocks
             until the next model arrives. None selects the mode with the lower measured loss (journal/overlap.md):
             overlap gains steps when training runs until the deadline, but with `steps_per_round` only makes them stale.
+        evaluate: Called as evaluate(model, round) on every rank while `model` holds the certified weights of that
+            round, in evaluation mode and without gradients. The node shows the result as their validation loss.
+        close_timeout: The seconds for which close() waits for the next certified model. With None it waits without a
+            limit, except for 15 seconds for an update of its own whose deadline is over 150 seconds away.
         recipe: If given, the content of the recipe that this trainer implements. It must be the network's.
+        model_directory: The Hugging Face directory with the tokenizer, if `model` was not loaded from it.
         client: The node's API. The default is configured by environment variables; see Client.
         process_group: The ranks that form this lab. The default is the group of DistributedDataParallel, or all ranks.
 
     Raises:
-        ModelMismatchError: A tensor's name or shape differs from the network's model.
-        UnsupportedError: The model or the optimizer cannot be synchronized.
+        ModelMismatchError: The module differs from the network's model, or the optimizer trains other tensors than the
+            network does. A step raises it too.
+        UnsupportedError: The model or the optimizer cannot be synchronized. A step raises it too.
     """
 
     def __init__(
@@ -63,19 +73,29 @@ class Lab:
         *,
         steps_per_round: int | None = None,
         overlap: bool | None = None,
+        evaluate: Callable[[nn.Module, int], torch.Tensor | float | None] | None = None,
+        close_timeout: float | None = None,
         recipe: bytes | None = None,
+        model_directory: str | os.PathLike[str] | None = None,
         client: Client | None = None,
         process_group: "torch.distributed.ProcessGroup | None" = None,
     ) -> None:
         if steps_per_round is not None and steps_per_round < 1:
             raise ValueError(f"steps_per_round is {steps_per_round}, expected at least 1 or None")
-        if overlap is None:
-            overlap = steps_per_round is None
+        if close_timeout is not None and not close_timeout >= 0:
+            raise ValueError(f"close_timeout is {close_timeout}, expected a non-negative number of seconds or None")
         enable_default_logging()
         self.round = 0
         """The round whose base model was loaded last."""
         self.published_round = 0
         """The last round for which a step took an update, or 0."""
+        self.shard = Shard(0, 1)
+        """This lab's index among the members that train in `round`, and their number."""
+        self.has_certified_weights = False
+        """Whether the model holds the certified weights of round `round - 1`, without local steps."""
+        self._model = model
+        self._evaluate = evaluate
+        self._evaluated_round = 0
         self._replicas = Replicas(model, process_group)
         self._optimizers = Optimizers(model, optimizer)
         self._timings: dict[int, Timings] = {}
@@ -83,21 +103,24 @@ class Lab:
         self._loss_count = 0
         self._hooks: list[RemovableHandle] = []
         self._leader: Leader | None = None
-        self._keys: list[str] = []
-        error = None
-        if self._replicas.is_leader:
-            try:
-                self._leader = Leader(model, client or Client(), steps_per_round, overlap, recipe)
-                self._keys = list(self._leader.binding.shared)
-            except Exception as leader_error:  # noqa: BLE001 - _raise_on_all_ranks raises it.
-                error = leader_error
-        has_failed, self._keys = self._replicas.broadcast_object((error is not None, self._keys))
-        if has_failed:
-            self._raise_on_all_ranks(error)
-        self._synchronize()
-        self._detector = OverwriteDetector(self._leader.binding.shared if self._leader else {})
-        self._hooks += self._detector.register_hooks()
-        self._hooks += self._optimizers.register_hooks(self._check_weights, self._count_step)
+        self._leader_error: Exception | None = None
+        self._is_step_running = False
+
+        def create_leader() -> list[str]:
+            node = client or Client()
+            schedule = Schedule(steps_per_round, steps_per_round is None if overlap is None else overlap, close_timeout)
+            check_recipe(node, model, recipe, model_directory)
+            self._leader = Leader(model, self._optimizers, node, schedule)
+            return list(self._leader.binding.shared)
+
+        try:
+            self._keys = self._replicas.control.call_on_leader(create_leader)
+            self._synchronize()
+        except BaseException:
+            self.abort()
+            raise
+        self._hooks += self._leader.monitor.register_hooks() if self._leader else []
+        self._hooks += self._optimizers.register_hooks(self._begin_step, self._end_step)
 
     @property
     def results(self) -> list[RoundResult]:
@@ -115,17 +138,29 @@ class Lab:
         self._loss_count += 1
 
     def report_validation_loss(self, loss: torch.Tensor | float) -> None:
-        """Show `loss` on the node's status page as the held-out loss of the last certified model."""
+        """Show `loss` as the held-out loss of the last certified model. It must not be that of local weights."""
         self._report_loss(self.round - 1, validation_loss=float(loss))
 
+    def run_step(self, step: Callable[[], object]) -> None:
+        """Call `step` and count it as one optimizer step. It is for a step that runs no hooks, as in a CUDA graph."""
+        self._begin_step()
+        self._is_step_running = True
+        try:
+            step()
+        finally:
+            self._is_step_running = False
+        self._end_step(1)
+
     def close(self) -> None:
-        """Wait for the round of the last published update, and leave the certified weights in the model."""
+        """Publish the last steps, wait for their round, and leave the newest certified weights in the model.
+
+        If no certified model has any work of this Lab's lifetime, the model keeps its own weights, with a warning.
+        """
         if not self._hooks:
             return
-        if self._leader:
-            self._leader.is_closing = True
         try:
-            self._check_weights()
+            self._replicas.reshard()
+            self._call_leader(Leader.begin_close)
             self._synchronize()
         finally:
             self.abort()
@@ -148,14 +183,18 @@ class Lab:
         else:
             self.abort()
 
-    def _check_weights(self) -> None:
-        if self._detector.detect_overwrite() and self._leader:
-            self._leader.invalidate_weights("the weights were overwritten, as by loading a checkpoint")
+    def _begin_step(self) -> None:
+        if not self._is_step_running:
+            self._replicas.check_even_inputs()
+            self._call_leader(Leader.begin_step)
 
-    def _count_step(self) -> None:
-        if self._leader:
-            self._leader.count_step()
-        self._synchronize()
+    def _end_step(self, step_count: int | None) -> None:
+        if self._is_step_running:
+            return
+        self.has_certified_weights = False
+        self._call_leader(Leader.end_step, step_count)
+        if step_count is not None:
+            self._synchronize()
 
     def _synchronize(self) -> None:
         action = Action.WAIT
@@ -173,42 +212,66 @@ class Lab:
                 timings.load_seconds += time.monotonic() - action_time
 
     def _receive_action(self) -> Action:
-        action, error = Action.FAIL, None
-        if self._leader:
-            try:
-                action = self._leader.choose_action()
-            except Exception as leader_error:  # noqa: BLE001 - _raise_on_all_ranks raises it.
-                error = leader_error
-            self.round = self._leader.round_number
-        action_value, self.round = self._replicas.broadcast_integers([action, self.round])
+        action = self._call_leader(Leader.choose_action)
+        message = [Action.FAIL, 0, 0, 0, 0, 0]
+        if (leader := self._leader) and action is not None:
+            message = [action, leader.round_number, leader.published_round, leader.has_certified_weights, *leader.shard]
+        action_value, *state = self._replicas.control.broadcast_integers(message)
         if action_value == Action.FAIL:
-            self._raise_on_all_ranks(error)
+            error, self._leader_error = self._leader_error, None
+            self._replicas.control.raise_on_all_ranks(error)
+        self.round, self.published_round = state[:2]
+        self.has_certified_weights, self.shard = bool(state[2]), Shard(*state[3:])
         return Action(action_value)
 
+    def _call_leader(self, method: Callable[..., _Result], *arguments: object) -> _Result | None:
+        """Call a method of Leader on rank 0. The ranks stay in step, and _receive_action raises a failure on all."""
+        if self._leader and self._leader_error is None:
+            try:
+                return method(self._leader, *arguments)
+            except Exception as error:  # noqa: BLE001
+                self._leader_error = error
+        return None
+
     def _publish_update(self) -> None:
-        self._replicas.read_tensors(self._keys, self._leader.copy_to_snapshot if self._leader else None)
-        if self._leader:
-            self._leader.publish_snapshot()
-        self.published_round = self.round
-        if self._loss_count:
+        self._replicas.read_tensors(self._keys, partial(self._call_leader, Leader.copy_to_snapshot))
+        if self._call_leader(Leader.publish_snapshot) and self._loss_count:
             self._report_loss(self.round, training_loss=float(self._loss_sum) / self._loss_count)
         self._loss_sum, self._loss_count = 0.0, 0
 
     def _load_model(self) -> None:
-        self._replicas.write_tensors(self._keys, self._leader.load_tensor if self._leader else None)
+        with self._optimizers.translate_weight_copies():
+            self._write_tensors(Leader.load_tensor)
+            if self._evaluate and self.round > self._evaluated_round:
+                self._evaluated_round = self.round
+                self._write_tensors(Leader.swap_in_certified_tensor)
+                try:
+                    self._evaluate_model(self._evaluate)
+                finally:
+                    self._write_tensors(Leader.swap_out_certified_tensor)
+        self._call_leader(Leader.end_load)
         if reset_count := self._optimizers.reset_nonfinite_state():
             message = "round %d: reset the optimizer's state of %d parameters, because it was not finite"
             logger.warning(message, self.round, reset_count)
 
+    def _write_tensors(self, visit: Callable[[Leader, str, torch.Tensor], None]) -> None:
+        self._replicas.write_tensors(self._keys, partial(self._call_leader, visit))
+
+    def _evaluate_model(self, evaluate: Callable[[nn.Module, int], torch.Tensor | float | None]) -> None:
+        modes = {module: module.training for module in self._model.modules()}
+        try:
+            with torch.no_grad():
+                loss = evaluate(self._model.eval(), self.round - 1)
+            if loss is not None:
+                self.report_validation_loss(loss)
+        except Exception as error:
+            if not self._leader:
+                raise
+            self._leader_error = self._leader_error or error
+        finally:
+            for module, is_training in modes.items():
+                module.training = is_training
+
     def _report_loss(self, round_number: int, **losses: float) -> None:
         if self._leader:
             self._leader.synchronizer.reporter.report_loss(round_number, **losses)
-
-    def _raise_on_all_ranks(self, error: Exception | None) -> NoReturn:
-        """Raise `error` on rank 0, and its equivalent on the other ranks, which pass None."""
-        is_picklable = type(error).__module__ == errors.__name__
-        received = self._replicas.broadcast_object(error if error and is_picklable else RuntimeError(repr(error)))
-        if error:
-            raise error
-        received.add_note("Raised because the jinhollow.Lab of rank 0 failed.")
-        raise received

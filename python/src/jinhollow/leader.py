@@ -1,21 +1,39 @@
 """Decides, in the training thread of rank 0, when a Lab publishes, waits and loads."""
 
 import enum
-import hashlib
+import math
 import time
+from dataclasses import dataclass
 
 import torch
 from torch import nn
 
 from jinhollow.client import Client
-from jinhollow.errors import ApiError, LabRemovedError, RunEndedError
+from jinhollow.errors import ApiError, LabRemovedError, ModelMismatchError, RunEndedError, UnsupportedError
+from jinhollow.monitor import WeightMonitor, is_plain
+from jinhollow.optimizers import Optimizers
 from jinhollow.reporter import logger
+from jinhollow.shard import Shard
 from jinhollow.synchronizer import OpenRound, Synchronizer
-from jinhollow.tensors import compute_checksums, find_unique_references, is_finite, supports_arithmetic
+from jinhollow.tensors import Tensors, compute_checksums, find_unique_references, is_finite, supports_arithmetic
 from jinhollow.weights import TRAINED, ModelBinding
 
 # The leader waits in slices of this length, so that no collective operation of another rank times out.
 _WAIT_SECONDS = 1.0
+# By default close() waits for the round of its own update if the deadline is this near. Otherwise it waits only for
+# labs whose jobs end at the same time, and does not hold the GPUs for the rest of a long period.
+_NEAR_DEADLINE_SECONDS = 150.0
+_SHORT_CLOSE_SECONDS = 15.0
+_COMPARED_ELEMENTS = 256
+
+
+@dataclass(frozen=True)
+class Schedule:
+    """The arguments of Lab that decide when it publishes and waits."""
+
+    steps_per_round: int | None
+    overlap: bool
+    close_timeout: float | None
 
 
 class Action(enum.IntEnum):
@@ -39,57 +57,90 @@ class _Weights(enum.Enum):
     """Values from which no update may be computed. They are replaced as soon as possible."""
 
 
+class _State(enum.Enum):
+    TRAINING = enum.auto()
+    CLOSING = enum.auto()
+    """close() has yet to publish the last steps."""
+    DRAINING = enum.auto()
+    """close() has nothing more to publish."""
+    CLOSED = enum.auto()
+
+
 class Leader:
     """The part of a Lab that exists only on rank 0."""
 
-    def __init__(
-        self, model: nn.Module, client: Client, steps_per_round: int | None, overlap: bool, recipe: bytes | None
-    ) -> None:
-        network_model = client.get_network()["model"]
-        if recipe is not None and (recipe_hash := hashlib.sha256(recipe).hexdigest()) != network_model["recipe_hash"]:
-            raise ValueError(f"recipe has SHA-256 {recipe_hash}, expected the network's {network_model['recipe_hash']}")
-        shapes = {tensor["name"]: tensor["shape"] for tensor in network_model["tensors"]}
-        kinds = {tensor["name"]: tensor.get("kind", TRAINED) for tensor in network_model["tensors"]}
-        self.binding = ModelBinding(model, shapes, kinds)
-        if self.binding.constants:
-            self._load_constants(client)
+    def __init__(self, model: nn.Module, optimizers: Optimizers, client: Client, schedule: Schedule) -> None:
+        tensors = client.get_network()["model"]["tensors"]
+        shapes = {tensor["name"]: tensor["shape"] for tensor in tensors}
+        self.binding = ModelBinding(model, shapes, {tensor["name"]: tensor.get("kind", TRAINED) for tensor in tensors})
+        if self.binding.constants or self.binding.tied_names:
+            self._apply_initial_model(client)
         self._local_buffers = {
             key: (reference, compute_checksums([reference.tensor]))
             for key, reference in find_unique_references(model).items()
             if reference.is_persistent_float_buffer and key not in self.binding.shared
         }
-        self._steps_per_round = steps_per_round
-        self._overlap = overlap
+        self._optimizers = optimizers
+        self._schedule = schedule
+        self._state = _State.TRAINING
         self._round: OpenRound | None = None
         self._weights = _Weights.INVALID
-        self._step_count = 0  # The steps that the next update contains.
-        self._has_new_step = False
-        self._step_time = self._snapshot_time = time.monotonic()
+        self._origin: Tensors | None = None  # During a load, the weights since which local progress is kept.
+        self._step_count = 0  # since the last snapshot
+        self._has_new_step = False  # since the last CONTINUE or load
+        self._has_step_since_load = False
+        self._has_model_moved = False
+        self._step_time = self._snapshot_time = self._close_time = time.monotonic()
         self._step_seconds = self._max_step_seconds = 0.0
         self._final_error: Exception | None = None
-        self.is_closing = False
+        self.published_round = 0
+        self.monitor = WeightMonitor(self.binding.shared)
         self.synchronizer = Synchronizer(client, self.binding)
 
     @property
     def round_number(self) -> int:
         return self._round.number if self._round else 0
 
-    def count_step(self) -> None:
-        self._step_count += 1
-        self._has_new_step = True
+    @property
+    def shard(self) -> Shard:
+        return self._round.shard if self._round else Shard(0, 1)
+
+    @property
+    def has_certified_weights(self) -> bool:
+        return self._weights == _Weights.CERTIFIED
+
+    def begin_step(self) -> None:
+        self.monitor.begin_step()
+        self._check_overwrite(must_read=False)
+
+    def end_step(self, step_count: int | None) -> None:
+        """Record a step. Optimizers.register_hooks describes `step_count`."""
+        if self.monitor.end_step() and not self._optimizers.are_builtin:
+            self._weights = _Weights.INVALID
+            raise UnsupportedError(
+                "the optimizer's step replaced the certified weights with its own copy; an optimizer with master "
+                "weights must keep them in optimizer.state, as one floating-point tensor per parameter"
+            )
         if self._weights == _Weights.CERTIFIED:
             self._weights = _Weights.TRAINED
-        self._step_seconds = time.monotonic() - self._step_time
-        self._max_step_seconds = max(self._step_seconds, 0.99 * self._max_step_seconds)
+        self._has_new_step = self._has_step_since_load = self.synchronizer.has_new_step = True
+        if step_count is not None:
+            self._step_count += step_count
+            self._step_seconds = time.monotonic() - self._step_time
+            self._max_step_seconds = max(self._step_seconds, 0.99 * self._max_step_seconds)
 
-    def invalidate_weights(self, cause: str) -> None:
-        if self._weights != _Weights.INVALID:
-            logger.warning("round %d: %s; continuing from the certified weights", self.round_number, cause)
-        self._weights, self._step_count = _Weights.INVALID, 0
+    def begin_close(self) -> None:
+        self.monitor.begin_step()
+        self._check_overwrite(must_read=True)
+        # A loop that ends at the step that loads a round has asked for no work in that round.
+        self._state = _State.CLOSING if self._has_step_since_load else _State.DRAINING
+        self._close_time = time.monotonic()
 
     def choose_action(self) -> Action:
         """Return what to do next, after blocking for at most _WAIT_SECONDS."""
-        if self._final_error and not self.is_closing:
+        if self._state != _State.TRAINING:
+            return self._choose_closing_action()
+        if self._final_error:
             error, self._final_error = self._final_error, None
             raise error
         must_wait = self._must_wait()
@@ -97,17 +148,18 @@ class Leader:
             return self._start_load(_Weights.CERTIFIED)
         if self._has_new_step and self._is_update_due():
             return Action.PUBLISH
-        if must_wait or self._has_new_step or self.is_closing:
+        if must_wait or self._has_new_step:
             try:
                 next_round = self.synchronizer.wait_for_round(self.round_number, _WAIT_SECONDS if must_wait else 0)
             except (RunEndedError, LabRemovedError) as error:
-                return self._finish_run(error)
+                if not self._round:
+                    raise
+                self._final_error, self._has_model_moved, self._step_count = error, True, 0
+                return self._start_load(_Weights.CERTIFIED)
             if next_round:
                 return self._enter_round(next_round)
         if must_wait:
             return Action.WAIT
-        if self.is_closing and self._weights != _Weights.CERTIFIED:
-            return self._start_load(_Weights.CERTIFIED)
         self._has_new_step, self._step_time = False, time.monotonic()
         return Action.CONTINUE
 
@@ -115,33 +167,92 @@ class Leader:
         """The Visitor of Action.PUBLISH. Call publish_snapshot after the last tensor."""
         self.synchronizer.snapshot[key].copy_(tensor)
 
-    def publish_snapshot(self) -> None:
+    def publish_snapshot(self) -> bool:
+        """Check the snapshot's provenance, and report whether it is being published."""
         assert self._round
+        self.binding.check_module(self._optimizers.list_trained_parameters())
+        self._check_overwrite(must_read=True)
+        if self._weights == _Weights.INVALID:
+            return False
         logger.debug("round %d: publishing %d steps", self._round.number, self._step_count)
-        self._step_count = 0
-        self._snapshot_time = time.monotonic()
+        self._round.step_count, self._step_count = self._step_count, 0
+        self._snapshot_time, self.published_round = time.monotonic(), self._round.number
+        if self._state == _State.CLOSING:
+            self._state = _State.DRAINING
         self._round.snapshot_taken.set()
         self._warn_of_local_buffers()
+        return True
 
     def load_tensor(self, key: str, tensor: torch.Tensor) -> None:
-        """The Visitor of Action.LOAD."""
+        """The Visitor of Action.LOAD. Call end_load after the last tensor."""
         assert self._round
         if self._weights != _Weights.TRAINED or not supports_arithmetic(tensor):
             tensor.copy_(self._round.base[key])
             return
-        base, snapshot = self._round.base[key].to(tensor.device), self.synchronizer.snapshot[key].to(tensor.device)
-        if self.binding.shared[key].is_buffer:
-            # A buffer stays between two valid values, so that a running variance cannot become negative.
-            tensor.copy_((tensor - snapshot + base).clamp(tensor.minimum(base), tensor.maximum(base)))
-        else:
-            tensor.sub_(snapshot).add_(base)
+        if self._origin is not None:
+            base, origin = self._round.base[key].to(tensor.device), self._origin[key].to(tensor.device)
+            if self.binding.shared[key].is_buffer:
+                # A buffer stays between two valid values, so that a running variance cannot become negative.
+                tensor.copy_((tensor - origin + base).clamp(tensor.minimum(base), tensor.maximum(base)))
+            else:
+                tensor.sub_(origin).add_(base)
         if not is_finite(tensor):
-            self.invalidate_weights(f"tensor {key!r} is not finite")
+            self._invalidate_weights(f"tensor {key!r} is not finite")
+
+    def swap_in_certified_tensor(self, key: str, tensor: torch.Tensor) -> None:
+        """A Visitor for the first load of a round, when the snapshot's memory is free to keep the local weights."""
+        assert self._round
+        if self._weights != _Weights.CERTIFIED:
+            self.synchronizer.snapshot[key].copy_(tensor)
+            tensor.copy_(self._round.base[key])
+
+    def swap_out_certified_tensor(self, key: str, tensor: torch.Tensor) -> None:
+        assert self._round
+        tensor.copy_((self._round.base if self.has_certified_weights else self.synchronizer.snapshot)[key])
+
+    def end_load(self) -> None:
+        """Check that the optimizer trains the network's tensors, and that they hold the loaded values."""
+        self._origin = None
+        self.monitor.record_load()
+        if self._state != _State.TRAINING:
+            return
+        self.binding.check_module(self._optimizers.list_trained_parameters())
+        if self.has_certified_weights and (key := self.find_changed_tensor()):
+            raise ModelMismatchError(f"tensor {key!r} did not keep its loaded values; it shares memory with another")
+
+    def find_changed_tensor(self) -> str | None:
+        """Return the key of a shared tensor whose sampled values differ from the certified ones."""
+        assert self._round
+        for key, reference in self.binding.shared.items():
+            if is_plain(reference.tensor):
+                expected, actual = (
+                    tensor.detach().flatten()[-_COMPARED_ELEMENTS:].cpu()
+                    for tensor in (self._round.base[key], reference.tensor)
+                )
+                if not torch.equal(actual, expected.to(actual.dtype)):
+                    return key
+        return None
+
+    def _check_overwrite(self, *, must_read: bool) -> None:
+        if self.monitor.detect_overwrite(must_read=must_read):
+            self._invalidate_weights("the weights were overwritten, as by loading a checkpoint")
+
+    def _invalidate_weights(self, cause: str) -> None:
+        if self._weights != _Weights.INVALID:
+            logger.warning("round %d: %s; continuing from the certified weights", self.round_number, cause)
+        self._weights, self._step_count = _Weights.INVALID, 0
+
+    def _has_update(self) -> bool:
+        """Report whether the round has its update, from this Lab or an earlier one."""
+        return self._round is not None and (self._round.snapshot_taken.is_set() or self._round.was_published)
+
+    def _has_unpublished_steps(self) -> bool:
+        return self._weights == _Weights.TRAINED and self._step_count > 0
 
     def _is_update_due(self) -> bool:
-        if not self._round or self._round.snapshot_taken.is_set() or self._round.was_published or self.is_closing:
+        if not self._round or self._round.is_paused or self._has_update() or not self._has_unpublished_steps():
             return False
-        if self._steps_per_round and self._step_count >= self._steps_per_round:
+        if self._schedule.steps_per_round and self._step_count >= self._schedule.steps_per_round:
             return True
         # The decaying maximum allows for a periodic slow step, such as one with an evaluation. It is capped, because
         # after one long pause the following rounds would otherwise publish at their first step.
@@ -149,48 +260,110 @@ class Leader:
         return time.monotonic() + next_step_seconds >= self._round.publish_time
 
     def _must_wait(self) -> bool:
-        if not self._round or self._round.was_published:
+        if not self._round:
             return True
-        if not self._round.snapshot_taken.is_set():
+        if self._round.is_paused:
+            # The step that loaded the round returns, so that a loop that has reached its end can close.
+            return self._has_new_step
+        if not self._has_update():
             return False
-        if self.is_closing or not self._overlap or self._weights == _Weights.INVALID:
+        if not self._schedule.overlap or self._weights == _Weights.INVALID:
             return True
         # Steps on a stale model are bounded, so that a stalled network does not produce an oversized update.
-        if self._steps_per_round and 2 * self._step_count >= self._steps_per_round - 1:
+        if self._schedule.steps_per_round and 2 * self._step_count >= self._schedule.steps_per_round - 1:
             return True
         return time.monotonic() - self._snapshot_time >= self._round.period_seconds
 
-    def _enter_round(self, next_round: OpenRound) -> Action:
-        previous, self._round = self._round, next_round
-        # Steps that missed their round are dropped, since two rounds of steps would fail the norm audit. So are steps
-        # that continue a refused update, which would carry a divergence into every later round.
-        continues_update = previous and previous.snapshot_taken.is_set() and not previous.was_refused
-        if continues_update and self._step_count and self._weights == _Weights.TRAINED and not self.is_closing:
-            return self._start_load(_Weights.TRAINED)
-        self._step_count = 0
+    def _choose_closing_action(self) -> Action:
+        assert self._round
+        if self._state == _State.CLOSED:
+            return Action.CONTINUE
+        must_wait = time.monotonic() < self._get_close_deadline()
+        try:
+            next_round = self.synchronizer.wait_for_round(self.round_number, _WAIT_SECONDS if must_wait else 0)
+        except (RunEndedError, LabRemovedError):
+            self._state = _State.CLOSED
+            return self._start_load(_Weights.CERTIFIED)
+        if next_round:
+            return self._enter_round(next_round)
+        if must_wait:
+            return Action.WAIT
+        is_round_open = not self._round.is_paused and not self._has_update()
+        if self._state == _State.CLOSING and is_round_open and self._has_unpublished_steps():
+            return Action.PUBLISH
+        return self._finish_close()
+
+    def _get_close_deadline(self) -> float:
+        """Return the time until which close() waits for the next round."""
+        assert self._round
+        is_uploading = self._round.snapshot_taken.is_set()
+        if not is_uploading and not (self._round.was_published and self._has_unpublished_steps()):
+            return -math.inf
+        start_time = self._close_time
+        if is_uploading:  # The upload has one period, in case the node is unreachable.
+            start_time = max(start_time, min(self._round.upload_end_time, start_time + self._round.period_seconds))
+        if self._schedule.close_timeout is not None:
+            return start_time + self._schedule.close_timeout
+        is_from_step = is_uploading and self._snapshot_time < self._close_time
+        if is_from_step:
+            return math.inf
+        if self._round.publish_time - self._close_time <= _NEAR_DEADLINE_SECONDS:
+            return start_time + 2 * _NEAR_DEADLINE_SECONDS
+        return start_time + _SHORT_CLOSE_SECONDS
+
+    def _finish_close(self) -> Action:
+        assert self._round
+        self._state, number = _State.CLOSED, self._round.number
+        if self._round.snapshot_taken.is_set():
+            is_sent = self._round.upload_end_time < math.inf
+            outcome = "`jinhollow model export` writes its model later" if is_sent else "the node has not taken it"
+            logger.warning("round %d: closing before the round of the last update has ended; %s", number, outcome)
+        if self._has_unpublished_steps():
+            logger.warning("round %d: closing with %d steps that are not published", number, self._step_count)
+        if self._weights == _Weights.TRAINED and not self._has_model_moved:
+            logger.warning(
+                "round %d: the certified model has not moved since training began, "
+                "so the module keeps this lab's own weights, which are not certified",
+                number,
+            )
+            return Action.CONTINUE
         return self._start_load(_Weights.CERTIFIED)
 
-    def _finish_run(self, error: Exception) -> Action:
-        """Load the last certified model. The next choose_action raises `error`, unless the Lab is closing."""
-        if not self._round:
-            raise error
-        if self.is_closing and self._weights == _Weights.CERTIFIED:
-            return Action.CONTINUE
-        self._final_error = error
+    def _enter_round(self, next_round: OpenRound) -> Action:
+        previous, self._round, self._has_step_since_load = self._round, next_round, False
+        if next_round.is_paused:
+            logger.warning("round %d: the labs have paused the run; training waits until it resumes", next_round.number)
+        if previous is None:
+            self._snapshot_time = time.monotonic()
+            return self._start_load(_Weights.CERTIFIED)
+        self._has_model_moved |= next_round.base is not previous.base
+        # Weights that continue a refused update would carry a divergence into every later round.
+        if self._weights == _Weights.TRAINED and not previous.was_refused:
+            if next_round.base is previous.base:
+                # The next update is again the base minus the weights, so it replaces the one that had no effect.
+                return self._start_load(_Weights.TRAINED)
+            # Steps that missed their round are dropped, since they are relative to an earlier model.
+            if self._step_count and (previous.snapshot_taken.is_set() or previous.was_published):
+                self._origin = previous.base if previous.was_published else self.synchronizer.snapshot
+                return self._start_load(_Weights.TRAINED)
+        if self._has_unpublished_steps():
+            logger.warning("round %d: dropping %d steps that are not in its model", previous.number, self._step_count)
+        self._step_count = 0
         return self._start_load(_Weights.CERTIFIED)
 
     def _start_load(self, result: _Weights) -> Action:
         self._weights, self._has_new_step = result, False
         return Action.LOAD
 
-    def _load_constants(self, client: Client) -> None:
+    def _apply_initial_model(self, client: Client) -> None:
         try:
             weights = client.get_weights(0, wait=60)
         except ApiError as error:
             if error.code not in ("not_found", "pruned"):
                 raise
-            logger.warning("the module keeps its own buffers, because the initial model is unavailable: %s", error)
+            logger.warning("the module keeps its buffers and ties, because the initial model is unavailable: %s", error)
             return
+        self.binding.check_ties(weights)
         for key, value in self.binding.convert_weights(weights, self.binding.constants).items():
             self.binding.constants[key].tensor.detach().copy_(value)
 

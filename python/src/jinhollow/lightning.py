@@ -4,6 +4,7 @@ from typing import Any
 
 import torch
 from lightning.pytorch import Callback, LightningModule, Trainer
+from lightning.pytorch.callbacks import Checkpoint
 
 from jinhollow.callback import BaseCallback
 
@@ -12,11 +13,15 @@ class LabCallback(BaseCallback, Callback):
     """Makes Trainer.fit() this lab's part of a federated run. It takes the keyword arguments of jinhollow.Lab.
 
     Resuming from a checkpoint restores the optimizer and the loop. The weights are always the network's. A logged
-    "val_loss" is reported as the held-out loss.
+    "val_loss" is reported only while the model holds certified weights; pass `evaluate` to evaluate every certified
+    model.
     """
 
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._open_lab(pl_module, trainer.optimizers)
+        # This callback closes after those that replace the weights at the end, as weight averaging does.
+        holder: Any = trainer
+        holder.callbacks = sorted(holder.callbacks, key=lambda other: (isinstance(other, Checkpoint), other is self))
 
     def on_before_backward(self, trainer: Trainer, pl_module: LightningModule, loss: torch.Tensor) -> None:
         assert self.lab
@@ -28,7 +33,7 @@ class LabCallback(BaseCallback, Callback):
 
     def on_validation_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         if self.lab and "val_loss" in trainer.callback_metrics:
-            self.lab.report_validation_loss(trainer.callback_metrics["val_loss"])
+            self.lab.report_evaluation(trainer.callback_metrics["val_loss"])
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         assert self.lab

@@ -7,6 +7,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from math import prod
 from types import EllipsisType
+from typing import Any
 
 import torch
 from torch import nn
@@ -74,15 +75,30 @@ def _find_sources(root: nn.Module, shapes: Shapes, keys: Mapping[int, str]) -> d
     aliases = {name: parameter for name, parameter in root.named_parameters() if id(parameter) in keys} | tensors
     if (peft := sys.modules.get("peft")) and (adapters := getattr(root, "peft_config", None)):
         adapter_name = root.active_adapter if isinstance(root, peft.PeftModel) else next(iter(adapters))
-        aliases |= peft.get_peft_model_state_dict(root, tensors, adapter_name, save_embedding_layers=False)
+        aliases |= _list_adapter_aliases(peft, root, tensors, adapter_name)
     sources = {
-        name: Source(list(aliases[name].shape), [Part(keys[id(aliases[name])])]) for name in shapes if name in aliases
+        name: Source(list(aliases[name].shape), [Part(keys[id(aliases[name])])])
+        for name in shapes
+        if id(aliases.get(name)) in keys
     }
     if len(sources) < len(shapes):
         matched_keys = {source.parts[0].key for source in sources.values()}
         remaining = {name: tensor for name, tensor in tensors.items() if keys[id(tensor)] not in matched_keys}
         sources = dict(_trace_conversion(root, remaining, shapes, keys)) | sources
     return sources
+
+
+def _list_adapter_aliases(peft: Any, root: Any, tensors: Tensors, adapter_name: str) -> Tensors:
+    """Return `tensors` under the names that a PEFT model's save_pretrained can give them."""
+    aliases: Tensors = peft.get_peft_model_state_dict(root, tensors, adapter_name, save_embedding_layers=False)
+    # Resized embeddings are saved with all their copies, under their names without the adapter's.
+    aliases = {name.replace(f".{adapter_name}.", "."): tensor for name, tensor in tensors.items()} | aliases
+    if "prompt_embeddings" in aliases:
+        # The file holds the prompt encoder's output. That is a parameter only if the encoder is a plain table.
+        parameters = list(root.prompt_encoder[adapter_name].parameters())
+        if len(parameters) == 1:
+            aliases["prompt_embeddings"] = parameters[0]
+    return aliases
 
 
 def _trace_conversion(

@@ -1,7 +1,9 @@
-"""Observes the steps of an optimizer, and repairs its state after a divergence."""
+"""Observes the steps of optimizers, and keeps their state consistent with loaded weights."""
 
 import inspect
-from collections.abc import Callable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import torch
@@ -10,7 +12,13 @@ from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
 from jinhollow.errors import UnsupportedError
-from jinhollow.tensors import is_finite
+from jinhollow.reporter import logger
+from jinhollow.tensors import get_local_shard, is_finite, supports_arithmetic
+
+# An optimizer's steps are counted once it has taken this many without a step of a later one. The value exceeds the five
+# critic steps of a GAN, between which a load could invalidate a retained autograd graph.
+_IDLE_STEP_COUNT = 8
+_COMPARED_ELEMENTS = 1024
 
 
 class Optimizers:
@@ -20,41 +28,128 @@ class Optimizers:
         self._optimizers = list(
             map(_unwrap_optimizer, optimizers if isinstance(optimizers, Sequence) else [optimizers])
         )
-        groups = [group for optimizer in self._optimizers for group in optimizer.param_groups]
-        if {id(parameter) for group in groups for parameter in group["params"]}.isdisjoint(map(id, model.parameters())):
+        self._step_counts = [0] * len(self._optimizers)  # since the last step of a later optimizer
+        if set(map(id, self._list_parameters())).isdisjoint(map(id, model.parameters())):
             raise UnsupportedError(
                 "the optimizer updates no parameter of the model: create it after fully_shard; "
                 "an optimizer with its own master weights is not supported"
             )
 
-    def register_hooks(self, before_step: Callable[[], None], after_step: Callable[[], None]) -> list[RemovableHandle]:
-        """Call `before_step` before the first optimizer's step, and `after_step` exactly once after the last one's."""
+    @property
+    def are_builtin(self) -> bool:
+        """Whether all are PyTorch's, which step from the parameters, although L-BFGS can return to earlier values."""
+        return all(type(optimizer).__module__.startswith("torch.optim.") for optimizer in self._optimizers)
+
+    def list_trained_parameters(self) -> list[torch.Tensor]:
+        return [tensor for tensor in self._list_parameters() if tensor.requires_grad or tensor.grad is not None]
+
+    def register_hooks(
+        self, before_step: Callable[[], None], after_step: Callable[[int | None], None]
+    ) -> list[RemovableHandle]:
+        """Call `before_step` and `after_step` exactly once around each step of each optimizer.
+
+        `after_step` gets None if a later optimizer's step completes the iteration, and otherwise the number of steps to
+        count, which is 0 if GradScaler has skipped the step.
+        """
+
+        def call_before_step(optimizer: Optimizer, *_: object) -> None:
+            if _is_capturing():
+                logger.warning("a CUDA graph is capturing optimizer.step(); replay it with lab.run_step(graph.replay)")
+            elif not _is_nested_step(optimizer):
+                before_step()
 
         def call_after_step(optimizer: Optimizer, *_: object) -> None:
-            if not _is_nested_step(optimizer):
-                after_step()
+            if not _is_capturing() and not _is_nested_step(optimizer):
+                after_step(self._count_step(optimizer))
 
         return [
-            self._optimizers[0].register_step_pre_hook(torch.compiler.disable(lambda *_: before_step())),
-            self._optimizers[-1].register_step_post_hook(torch.compiler.disable(call_after_step)),
+            handle
+            for optimizer in self._optimizers
+            for handle in (
+                optimizer.register_step_pre_hook(torch.compiler.disable(call_before_step)),
+                optimizer.register_step_post_hook(torch.compiler.disable(call_after_step)),
+            )
         ]
+
+    @contextmanager
+    def translate_weight_copies(self) -> Iterator[None]:
+        """Move the weights in the optimizers' state, such as master weights, as the block moves the parameters."""
+        with torch.no_grad():
+            pairs = [pair for optimizer in self._list_local_optimizers() for pair in _find_weight_copies(optimizer)]
+            for parameter, copy in pairs:
+                # Without finite values there is no offset to keep.
+                copy.sub_(get_local_shard(parameter).to(copy.device).reshape(copy.shape)).nan_to_num_(0, 0, 0)
+        try:
+            yield
+        finally:
+            with torch.no_grad():
+                for parameter, copy in pairs:
+                    copy.add_(get_local_shard(parameter).to(copy.device).reshape(copy.shape))
 
     def reset_nonfinite_state(self) -> int:
         """Reset the state of each parameter for which it holds NaN or infinity, and return their number."""
         reset_count = 0
-        for outer in self._optimizers:
-            optimizer = getattr(outer, "optim", outer)  # ZeroRedundancyOptimizer keeps this rank's state there.
+        for optimizer in self._list_local_optimizers():
+            # Adagrad's constructor creates the state, not its first step. A CUDA graph holds the state's addresses.
+            keeps_tensors = isinstance(optimizer, torch.optim.Adagrad) or optimizer.defaults.get("capturable")
             for state in optimizer.state.values():
                 tensors = list(filter(torch.is_tensor, state.values())) if isinstance(state, dict) else []
                 if all(map(is_finite, tensors)):
                     continue
                 reset_count += 1
-                if isinstance(optimizer, torch.optim.Adagrad):  # Its constructor creates the state, not its first step.
+                if keeps_tensors:
                     for tensor in tensors:
                         tensor.zero_()
                 else:
                     state.clear()
         return reset_count
+
+    def _count_step(self, optimizer: Optimizer) -> int | None:
+        index = self._optimizers.index(optimizer)
+        self._step_counts[: index + 1] = [0] * index + [self._step_counts[index] + 1]
+        step_count = 1
+        if optimizer is not self._optimizers[-1]:
+            if self._step_counts[index] < _IDLE_STEP_COUNT:
+                return None
+            if self._step_counts[index] == _IDLE_STEP_COUNT:
+                step_count = _IDLE_STEP_COUNT
+        # GradScaler calls a fused optimizer also after an overflow, with this attribute.
+        return 0 if getattr(optimizer, "found_inf", None) else step_count
+
+    def _list_parameters(self) -> list[torch.Tensor]:
+        groups = [group for optimizer in self._optimizers for group in optimizer.param_groups]
+        return [parameter for group in groups for parameter in group["params"]]
+
+    def _list_local_optimizers(self) -> list[Optimizer]:
+        # ZeroRedundancyOptimizer keeps this rank's state in its attribute optim.
+        return [getattr(optimizer, "optim", optimizer) for optimizer in self._optimizers]
+
+
+def _find_weight_copies(optimizer: Optimizer) -> list[tuple[torch.Tensor, torch.Tensor]]:
+    """Return each parameter with each of its state tensors that holds weights, and not moments or steps.
+
+    A state key holds weights if, over all parameters, its values differ from them by less than half of their norm.
+    """
+    candidates = []
+    distances: defaultdict[str, float] = defaultdict(float)
+    norms: defaultdict[str, float] = defaultdict(float)
+    for parameter, state in optimizer.state.items():
+        if not torch.is_tensor(parameter) or not isinstance(state, dict):
+            continue
+        shard = get_local_shard(parameter)
+        for key, value in state.items():
+            copy = get_local_shard(value) if torch.is_tensor(value) and key != "step" else None
+            if copy is None or copy.numel() != shard.numel() or not all(map(supports_arithmetic, (copy, shard))):
+                continue
+            weights, values = (tensor.flatten()[:_COMPARED_ELEMENTS].float() for tensor in (shard, copy))
+            distances[key] += float((values.to(weights.device) - weights).square().nansum())
+            norms[key] += float(weights.square().nansum())
+            candidates.append((key, parameter, copy))
+    return [
+        (parameter, copy)
+        for key, parameter, copy in candidates
+        if distances[key] < norms[key] / 4 and copy.data_ptr() != get_local_shard(parameter).data_ptr()
+    ]
 
 
 def _unwrap_optimizer(optimizer: Any) -> Optimizer:
@@ -66,6 +161,10 @@ def _unwrap_optimizer(optimizer: Any) -> Optimizer:
     raise UnsupportedError(
         f"optimizer is a {type(optimizer).__name__}, expected a torch.optim.Optimizer with step hooks"
     )
+
+
+def _is_capturing() -> bool:
+    return torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()
 
 
 def _is_nested_step(optimizer: Optimizer) -> bool:

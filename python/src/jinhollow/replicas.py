@@ -1,16 +1,16 @@
 """Lets rank 0 read and write a model that is replicated (DDP) or sharded (FSDP2) over several processes."""
 
 from collections.abc import Callable, Iterable
-from typing import Any, TypeVar
+from typing import Any
 
 import torch
 from torch import distributed, nn
 from torch.nn.parallel import DistributedDataParallel
 
+from jinhollow.control import ControlGroup, find_default_group
 from jinhollow.errors import UnsupportedError
 from jinhollow.tensors import find_unique_references, is_sharded
 
-_Value = TypeVar("_Value")
 Visitor = Callable[[str, torch.Tensor], object]
 """Receives the key and the whole value of a tensor, on rank 0 only."""
 
@@ -32,58 +32,40 @@ def _check_model(model: nn.Module) -> None:
             raise UnsupportedError(f"parameter {name!r} has no memory yet; materialize the model first")
 
 
-def _find_process_group(model: nn.Module) -> "distributed.ProcessGroup | None":
-    for module in model.modules():
-        if isinstance(module, DistributedDataParallel):
-            group: distributed.ProcessGroup = module.process_group
-            return group
-    return distributed.group.WORLD if distributed.is_available() else None
-
-
 class Replicas:
-    """The processes that train one lab's model. All of them call each method together. A single one sends nothing."""
+    """The processes that train one lab's model. All of them call each method together."""
 
     def __init__(self, model: nn.Module, process_group: "distributed.ProcessGroup | None") -> None:
         _check_model(model)
         self._sharded_modules: list[Any] = [module for module in model.modules() if hasattr(module, "reshard")]
-        self._reshard()
+        self._ddp_modules = [module for module in model.modules() if isinstance(module, DistributedDataParallel)]
+        self.reshard()
         self.references = find_unique_references(model)
-        group = process_group or _find_process_group(model)
+        group = process_group or (self._ddp_modules[0].process_group if self._ddp_modules else find_default_group())
         self._group = group if group is not None and group.size() > 1 else None
-        self.is_leader = True
-        if self._group is not None:
-            ranks = distributed.get_process_group_ranks(self._group)
-            self._leader_rank = ranks[0]
-            self.is_leader = distributed.get_rank() == self._leader_rank
-            # A message on the model's NCCL group would make the host wait for the GPU after every step.
-            self._control_group = distributed.new_group(ranks, backend="gloo", use_local_synchronization=True)
+        self._leader_rank = 0 if self._group is None else distributed.get_global_rank(self._group, 0)
+        self.control = ControlGroup(self._group)
 
-    def broadcast_integers(self, values: list[int]) -> list[int]:
-        """Return the leader's `values`, which have the same length on every rank."""
-        if self._group is None:
-            return values
-        message = torch.tensor(values, dtype=torch.int64, device="cpu")
-        distributed.broadcast(message, self._leader_rank, self._control_group)
-        return message.tolist()
-
-    def broadcast_object(self, value: _Value) -> _Value:
-        """Return the leader's `value`."""
-        message = [value]
-        if self._group is not None:
-            distributed.broadcast_object_list(message, self._leader_rank, self._control_group, torch.device("cpu"))
-        return message[0]
+    def check_even_inputs(self) -> None:
+        """Raise UnsupportedError within join(), where a rank without inputs would leave the others waiting."""
+        for config in (module._join_config for module in self._ddp_modules):
+            if self._group is not None and config.enable and not config.throw_on_early_termination:
+                raise UnsupportedError(
+                    "DistributedDataParallel.join() lets ranks take different numbers of steps; "
+                    "pass throw_on_early_termination=True, or give every rank the same number of batches"
+                )
 
     @torch.no_grad()
     def read_tensors(self, keys: Iterable[str], visit: Visitor | None) -> None:
         """Pass the tensors `keys` to `visit`. A sharded one is gathered for the duration of that call."""
-        self._reshard()
+        self.reshard()
         for key in keys:
             self._visit_tensor(key, visit)
 
     @torch.no_grad()
     def write_tensors(self, keys: Iterable[str], visit: Visitor | None) -> None:
         """Like read_tensors, but `visit` modifies the value in place, and every rank receives the result."""
-        self._reshard()
+        self.reshard()
         for key in keys:
             tensor: Any = self.references[key].tensor
             value = self._visit_tensor(key, visit)
@@ -102,7 +84,7 @@ class Replicas:
             visit(key, value)
         return value
 
-    def _reshard(self) -> None:
-        # After an evaluation FSDP2 keeps gathered copies of parameters, which would outlive a write to the shards.
+    def reshard(self) -> None:
+        """Drop the gathered copies that FSDP2 keeps after an evaluation, which would outlive a write to the shards."""
         for module in self._sharded_modules:
             module.reshard()

@@ -15,6 +15,7 @@ logger = logging.getLogger("jinhollow")
 
 REQUEST_ERRORS = (ApiError, OSError, http.client.HTTPException)
 _MAX_QUEUED_REQUESTS = 64
+_MIN_CLIP_FACTOR = 0.8
 
 
 def enable_default_logging() -> None:
@@ -44,13 +45,32 @@ class Reporter:
         """Log why an update was excluded. The node may have to ask its peers."""
         self._submit(lambda: logger.warning("%s", self._client.get_explanation(round_number, participant)["summary"]))
 
+    def log_clipping(self, round_number: int, participant: int) -> None:
+        """Warn if the aggregate has kept only a part of an accepted update."""
+
+        def log_clip_factor() -> None:
+            for entry in self._client.get_contributions(round_number):
+                if entry["participant"] == participant and entry["clip_factor"] < _MIN_CLIP_FACTOR:
+                    logger.warning(
+                        "round %d: the update was clipped to %.0f%% of its norm; if this lab has more compute than "
+                        "its weight of %d says, run `jinhollow roster weights`",
+                        round_number,
+                        100 * entry["clip_factor"],
+                        entry["weight"],
+                    )
+
+        self._submit(log_clip_factor)
+
     def stop(self, timeout: float) -> None:
         """Stop the thread after the queued requests, and wait up to `timeout` seconds for that."""
         self._requests.put(None)
         self._thread.join(timeout)
 
     def _submit(self, request: Callable[[], None]) -> None:
-        if self._requests.qsize() < _MAX_QUEUED_REQUESTS:
+        if not self._thread.is_alive():  # A framework may evaluate and log after its Lab has closed.
+            with contextlib.suppress(*REQUEST_ERRORS):
+                request()
+        elif self._requests.qsize() < _MAX_QUEUED_REQUESTS:
             self._requests.put(request)
 
     def _run(self) -> None:

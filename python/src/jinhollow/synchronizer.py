@@ -2,16 +2,22 @@
 
 import atexit
 import http
+import logging
 import math
 import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import TypeVar
+from functools import partial
+from typing import Any, TypeVar
+
+import torch
 
 from jinhollow.client import Client, Status
+from jinhollow.encoding import write_step_count
 from jinhollow.errors import ApiError, LabRemovedError, RunEndedError
 from jinhollow.reporter import REQUEST_ERRORS, Reporter, logger
+from jinhollow.shard import Shard, compute_shard
 from jinhollow.tensors import Tensors
 from jinhollow.weights import ModelBinding
 
@@ -32,6 +38,8 @@ class RoundResult:
     accepted: bool
     reason: str | None
     """None if accepted; otherwise "missing", "rejected", "equivocation" or "banned"."""
+    model_moved: bool = field(default=True, compare=False)
+    """False if the round had too few updates, or a rollback or a skipped aggregate discarded them."""
 
 
 @dataclass
@@ -40,7 +48,9 @@ class OpenRound:
 
     number: int
     base: Tensors
-    """The certified weights of the previous round. Never modified."""
+    """The certified weights of the previous round. Never modified. Rounds with equal weights share this object."""
+    shard: Shard
+    is_paused: bool
     period_seconds: float
     was_published: bool
     """Whether the node already had an update for the round, from an earlier trainer process."""
@@ -49,6 +59,15 @@ class OpenRound:
     publish_time: float = math.inf
     """The time.monotonic() by which the snapshot must be taken to meet the deadline."""
     snapshot_taken: threading.Event = field(default_factory=threading.Event)
+    step_count: int = 0
+    """The steps since the previous snapshot. It is set before `snapshot_taken`."""
+    upload_end_time: float = math.inf
+    """The time.monotonic() at which the node took or refused the update."""
+
+
+def _is_paused(status: Status, network: Any) -> bool:
+    # The phase also covers a network that has yet to vote for the node's protocol version.
+    return status.phase == "paused" or network["settings"]["state"] == "paused"
 
 
 class Synchronizer:
@@ -61,6 +80,8 @@ class Synchronizer:
     def __init__(self, client: Client, binding: ModelBinding) -> None:
         self.snapshot = binding.allocate_snapshot()
         self.results: list[RoundResult] = []
+        self.has_new_step = False
+        """Set by the training thread at each step, and cleared by this one at the end of each round."""
         self.reporter = Reporter(client)
         self._client = client
         self._binding = binding
@@ -101,15 +122,17 @@ class Synchronizer:
 
     def _run(self) -> None:
         try:
-            open_round = self._fetch_round(finalized_round=0)
+            open_round = self._fetch_round(None)
             while True:
                 with self._changed:
                     self._latest_round = open_round
                     self._changed.notify_all()
                 if self._wait_for_snapshot(open_round):
                     self._publish_snapshot(open_round)
-                next_round = self._fetch_round(open_round.number)
-                self._record_result(open_round)
+                next_round = self._fetch_round(open_round)
+                if not open_round.is_paused:
+                    self._record_result(open_round)
+                    self._warn_of_idle_round(open_round)
                 open_round = next_round
         except _StoppedError:
             pass
@@ -118,15 +141,25 @@ class Synchronizer:
                 self._error = error
                 self._changed.notify_all()
 
-    def _fetch_round(self, finalized_round: int) -> OpenRound:
-        """Wait until the model of `finalized_round` or a later one is certified, and download the newest."""
+    def _fetch_round(self, previous: OpenRound | None) -> OpenRound:
+        """Wait until the model of `previous` or a later one is certified, and download the newest.
+
+        Of a pause, only the first round is returned.
+        """
+        finalized_round = previous.number if previous else 0
         while True:
-            status = self._retry(lambda: self._client.get_status(finalized_round + 1, _POLL_SECONDS))
-            if status.finalized_round >= finalized_round and (open_round := self._download_base(status)):
-                return open_round
+            status = self._retry(partial(self._client.get_status, finalized_round + 1, _POLL_SECONDS))
+            if status.finalized_round >= finalized_round:
+                network = self._retry(self._client.get_network)
+                if previous and previous.is_paused and _is_paused(status, network):
+                    finalized_round = status.finalized_round + 1
+                elif open_round := self._download_base(status, network):
+                    if previous and all(map(torch.equal, previous.base.values(), open_round.base.values())):
+                        open_round.base = previous.base
+                    return open_round
             self._check_running(status)
 
-    def _download_base(self, status: Status) -> OpenRound | None:
+    def _download_base(self, status: Status, network: Any) -> OpenRound | None:
         start_time = time.monotonic()
         try:
             weights = self._retry(lambda: self._client.get_weights(status.finalized_round, _POLL_SECONDS))
@@ -137,8 +170,14 @@ class Synchronizer:
         base = self._binding.convert_weights(weights, self._binding.shared)
         # Until an upload has been timed, it is assumed to take as long as a download.
         self._upload_seconds = self._upload_seconds or time.monotonic() - start_time
-        period_seconds = self._retry(self._client.get_network)["round_period_seconds"]
-        return OpenRound(status.finalized_round + 1, base, period_seconds, status.published)
+        return OpenRound(
+            number=status.finalized_round + 1,
+            base=base,
+            shard=compute_shard(network["members"], status.participant),
+            is_paused=_is_paused(status, network),
+            period_seconds=network["round_period_seconds"],
+            was_published=status.published,
+        )
 
     def _wait_for_snapshot(self, open_round: OpenRound) -> bool:
         """Keep `publish_time` current until the snapshot is taken. Return False if the round ends first."""
@@ -147,17 +186,18 @@ class Synchronizer:
             if status.finalized_round >= open_round.number:
                 return False
             self._check_running(status)
-            if status.current and status.round == open_round.number:
-                seconds_to_publish = status.seconds_to_publish
-                if seconds_to_publish is None:  # A node of version 0.2.0 gives no advice.
-                    seconds_to_publish = status.seconds_to_deadline - min(open_round.period_seconds / 8, 5)
-                open_round.publish_time = time.monotonic() + seconds_to_publish - 2 * self._upload_seconds
+            self._update_publish_time(open_round, status)
             if open_round.snapshot_taken.wait(_POLL_SECONDS):
                 return True
+
+    def _update_publish_time(self, open_round: OpenRound, status: Status) -> None:
+        if status.current and status.round == open_round.number:
+            open_round.publish_time = time.monotonic() + status.seconds_to_publish - 2 * self._upload_seconds
 
     def _publish_snapshot(self, open_round: OpenRound) -> None:
         start_time = time.monotonic()
         self._binding.compute_update(open_round.base, self.snapshot, self._update)
+        write_step_count(self._encoded_update, open_round.step_count)
         encode_seconds = time.monotonic() - start_time
 
         def upload_update() -> bool:
@@ -169,9 +209,11 @@ class Synchronizer:
             self._check_running(status)
             if status.not_signing_reason or status.round < open_round.number:
                 return False
+            self._update_publish_time(open_round, status)
             upload_start_time = time.monotonic()
             self._client.publish_update(open_round.number, self._encoded_update)
-            self._upload_seconds = encode_seconds + time.monotonic() - upload_start_time
+            held_seconds = self._client.held_seconds.pop(open_round.number, 0)
+            self._upload_seconds = encode_seconds + time.monotonic() - upload_start_time - held_seconds
             return True
 
         try:
@@ -181,33 +223,47 @@ class Synchronizer:
         except ApiError as error:
             # A diverged round (NaN, or a value out of range) is lost, and the next one starts from certified weights.
             open_round.was_refused = error.code == "invalid_update"
+            if error.code == "late":  # The refusal does not say how long the upload took.
+                doubled_seconds = min(2 * self._upload_seconds, open_round.period_seconds / 8)
+                self._upload_seconds = max(self._upload_seconds, doubled_seconds)
             if error.status != http.HTTPStatus.CONFLICT and not open_round.was_refused:
                 raise
             logger.warning("round %d: update not published: %s", open_round.number, error)
+        open_round.upload_end_time = time.monotonic()
+
+    def _warn_of_idle_round(self, open_round: OpenRound) -> None:
+        has_step, self.has_new_step = self.has_new_step, False
+        if not has_step and not open_round.snapshot_taken.is_set() and not open_round.was_published:
+            logger.warning(
+                "round %d passed without a step of the optimizer that was given to Lab; if training is running, "
+                "pass every optimizer, and replay a CUDA graph with lab.run_step(graph.replay)",
+                open_round.number,
+            )
 
     def _record_result(self, open_round: OpenRound) -> None:
         status = self._retry(self._client.get_status)
         if (participant := status.participant) is None:
             return
+        recent = next((entry for entry in status.recent_rounds if entry["number"] == open_round.number), None)
         try:
             decision = self._retry(lambda: self._client.get_origin(open_round.number, participant))
         except ApiError as error:  # The node skipped the round, or the lab was not yet a member.
-            logger.warning("round %d: no decision available: %s", open_round.number, error)
+            logger.log(
+                logging.WARNING if recent else logging.DEBUG, "round %d has no decision: %s", open_round.number, error
+            )
             return
-        result = RoundResult(open_round.number, decision["outcome"] == "accept", decision.get("reason"))
+        model_moved = recent is None or recent["model_moved"]
+        result = RoundResult(open_round.number, decision["outcome"] == "accept", decision.get("reason"), model_moved)
         self.results.append(result)
         open_round.was_refused |= result.reason == "rejected"
         if result.accepted:
             logger.info("round %d: update accepted", result.round)
+            self.reporter.log_clipping(result.round, participant)
         else:
             logger.warning("round %d: update excluded (%s)", result.round, result.reason)
             self.reporter.log_explanation(result.round, participant)
-        for entry in status.recent_rounds:
-            if entry["number"] == result.round and not entry["model_moved"]:
-                cause = "a rollback or a skipped aggregate discarded its updates"
-                if entry["accepted_count"] < entry["required_count"]:
-                    cause = f"it accepted {entry['accepted_count']} of the {entry['required_count']} updates required"
-                logger.warning("round %d did not move the model: %s", result.round, cause)
+        if recent and not model_moved:
+            logger.warning("round %d did not move the model: %s", result.round, recent.get("unmoved_reason", "unknown"))
 
     def _check_running(self, status: Status) -> None:
         """Raise if no further round opens for this lab, and log each new cause of a delay."""

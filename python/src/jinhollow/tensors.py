@@ -65,7 +65,7 @@ def is_sharded(tensor: torch.Tensor) -> bool:
 
 def get_local_shard(tensor: torch.Tensor) -> torch.Tensor:
     """Return the part of `tensor` that this rank holds."""
-    return tensor.to_local() if is_sharded(tensor) else tensor  # type: ignore[attr-defined]
+    return getattr(tensor, "_local_tensor", tensor)
 
 
 def supports_arithmetic(tensor: torch.Tensor) -> bool:

@@ -2,13 +2,15 @@
 
 import json
 import os
-from collections.abc import Collection, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
 
 import safetensors.torch
 import torch
 from torch import nn
 
 from jinhollow.encoding import allocate_file
+from jinhollow.errors import ModelMismatchError
 from jinhollow.names import Shapes, match_names
 from jinhollow.replicas import check_unsharded
 from jinhollow.tensors import References, Tensors, find_unique_references, is_finite
@@ -64,11 +66,12 @@ def load_model(model: nn.Module, path: str | os.PathLike[str]) -> None:
 class ModelBinding:
     """The tensors of a module that the network's model lists.
 
-    A network tensor has a name, and a module tensor a key: its name in find_unique_references. The methods do not read
-    the module, so any thread may call them.
+    A network tensor has a name, and a module tensor a key: its name in find_unique_references. Only check_module reads
+    the module, so any thread may call the other methods.
     """
 
     def __init__(self, model: nn.Module, shapes: Shapes, kinds: Mapping[str, str] | None = None) -> None:
+        self._model = model
         self._sources = match_names(model, shapes)
         references = find_unique_references(model)
         self.shared: References = {}
@@ -76,14 +79,47 @@ class ModelBinding:
         self.constants: References = {}
         """The buffers that the network takes for parameters. They are loaded once and published as zero, because the
         outer optimizer extrapolates, which can make a running variance negative."""
+        self._frozen_keys: set[str] = set()
+        names: defaultdict[str, list[str]] = defaultdict(list)
         for name, source in self._sources.items():
+            kind = (kinds or {}).get(name, TRAINED)
             for part in source.parts:
-                is_constant = references[part.key].is_buffer and (kinds or {}).get(name, TRAINED) == TRAINED
+                is_constant = references[part.key].is_buffer and kind == TRAINED
                 (self.constants if is_constant else self.shared)[part.key] = references[part.key]
+                if kind == FROZEN:
+                    self._frozen_keys.add(part.key)
+                if part.indexes is None:
+                    names[part.key].append(name)
+        self.tied_names = [tied for tied in names.values() if len(tied) > 1]
+        """The groups of network tensors that are one tensor in the module."""
         tensors = {key: reference.tensor for key, reference in (self.shared | self.constants).items()}
         self._shapes = {key: tensor.shape for key, tensor in tensors.items()}
         self._dtypes = {key: tensor.dtype for key, tensor in tensors.items()}
         self._is_cuda = any(tensor.is_cuda for tensor in tensors.values())
+
+    def check_module(self, trained_parameters: Iterable[torch.Tensor]) -> None:
+        """Raise ModelMismatchError unless the module still has the shared tensors, and only they are trained."""
+        references = find_unique_references(self._model)
+        for key, reference in self.shared.items():
+            if references.get(key) != reference or reference.tensor.shape != self._shapes[key]:
+                raise ModelMismatchError(f"tensor {key!r} was removed, replaced, tied or resized after Lab was created")
+        keys = {id(reference.tensor): key for key, reference in references.items()}
+        for parameter in trained_parameters:
+            if id(parameter) not in keys:
+                raise ModelMismatchError(
+                    f"the optimizer trains a tensor of shape {list(parameter.shape)} that is not in the module; create "
+                    "the optimizer after replacing parameters, and give local ones an optimizer that Lab does not get"
+                )
+            if (key := keys[id(parameter)]) not in self.shared or key in self._frozen_keys:
+                state = "freezes" if key in self.shared else "does not have"
+                raise ModelMismatchError(f"the optimizer trains tensor {key!r}, which the network {state}")
+
+    def check_ties(self, initial_weights: Tensors) -> None:
+        """Raise ModelMismatchError if the module ties tensors that differ in the network's initial model."""
+        for first, *others in self.tied_names:
+            for name in others:
+                if not torch.equal(initial_weights[first], initial_weights[name]):
+                    raise ModelMismatchError(f"the module ties {first!r} and {name!r}, which differ in the network")
 
     def convert_weights(self, weights: Tensors, keys: Collection[str]) -> Tensors:
         """Return the module tensors `keys` in their dtypes, so that an update against them has no rounding error."""

@@ -1,0 +1,85 @@
+"""Small messages from rank 0 to the other ranks of a lab."""
+
+import pickle
+from collections import Counter
+from collections.abc import Callable
+from typing import Any, NoReturn, TypeVar
+
+import torch
+from torch import distributed
+
+from jinhollow import errors
+
+_Value = TypeVar("_Value")
+_created_counts: Counter[tuple[int, ...]] = Counter()  # by the ranks of the group
+
+
+def find_default_group() -> "distributed.ProcessGroup | None":
+    return distributed.group.WORLD if distributed.is_available() else None
+
+
+class ControlGroup:
+    """All ranks of `group` construct it and call each method together. A single rank sends nothing.
+
+    It has its own Gloo connections, because a message on an NCCL group would make the host wait for the GPU. It does
+    not use new_group, which needs either all ranks of the job, or ranks that have created equally many groups.
+    """
+
+    def __init__(self, group: "distributed.ProcessGroup | None") -> None:
+        self.is_leader = group is None or group.rank() == 0
+        self._backend: Any = None
+        if group is not None and group.size() > 1:
+            ranks = tuple(distributed.get_process_group_ranks(group))
+            _created_counts[ranks] += 1
+            group_store = distributed.distributed_c10d._get_process_group_store(group)
+            store = torch._C._distributed_c10d.PrefixStore(f"jinhollow/{_created_counts[ranks]}", group_store)
+            timeout = distributed.default_pg_timeout
+            self._backend = distributed.ProcessGroupGloo(store, group.rank(), group.size(), timeout)
+
+    def broadcast_integers(self, values: list[int]) -> list[int]:
+        """Return the leader's `values`, which have the same length on every rank."""
+        if self._backend is None:
+            return values
+        return self._broadcast(torch.tensor(values, dtype=torch.int64, device="cpu")).tolist()
+
+    def broadcast_object(self, value: _Value) -> _Value:
+        """Return the leader's `value`."""
+        if self._backend is None:
+            return value
+        encoded = bytearray(pickle.dumps(value))
+        (byte_count,) = self.broadcast_integers([len(encoded)])
+        if not self.is_leader:
+            encoded = bytearray(byte_count)
+        self._broadcast(torch.frombuffer(encoded, dtype=torch.uint8))
+        received: _Value = pickle.loads(encoded)
+        return received
+
+    def call_on_leader(self, function: Callable[[], _Value]) -> _Value:
+        """Call `function` on rank 0, and return its result or raise its exception on every rank."""
+        result: Any = None
+        error = None
+        if self.is_leader:
+            try:
+                result = function()
+            except Exception as leader_error:  # noqa: BLE001 - raise_on_all_ranks raises it.
+                error = leader_error
+        has_failed, received = self.broadcast_object((error is not None, result))
+        if has_failed:
+            self.raise_on_all_ranks(error)
+        value: _Value = received
+        return value
+
+    def raise_on_all_ranks(self, error: Exception | None) -> NoReturn:
+        """Raise `error` on rank 0, and its equivalent on the other ranks, which pass None."""
+        is_picklable = type(error).__module__ == errors.__name__
+        received = self.broadcast_object(error if error and is_picklable else RuntimeError(repr(error)))
+        if error:
+            raise error
+        received.add_note("Raised because the jinhollow.Lab of rank 0 failed.")
+        raise received
+
+    def _broadcast(self, message: torch.Tensor) -> torch.Tensor:
+        options = distributed.BroadcastOptions()
+        options.rootRank = options.rootTensor = 0
+        self._backend.broadcast([message], options).wait()
+        return message

@@ -1,0 +1,133 @@
+"""Checks that the parameters change only through optimizer steps that start from the loaded values."""
+
+import time
+from collections.abc import Iterable
+from typing import Self
+
+import torch
+from torch import nn
+from torch.utils.hooks import RemovableHandle
+
+from jinhollow.tensors import References, get_local_shard, supports_arithmetic
+
+_SAMPLE_ELEMENTS = 256
+# Reading a result from a GPU blocks the host, so it happens at most this often between two publications.
+_READ_INTERVAL_SECONDS = 1.0
+
+
+def is_plain(tensor: torch.Tensor) -> bool:
+    """Report whether `tensor` stores its floating-point values directly, unlike a quantized or an offloaded one."""
+    return type(tensor) in (torch.Tensor, nn.Parameter) and supports_arithmetic(tensor) and not tensor.is_meta
+
+
+class Sampler:
+    """Copies a fixed sample of each tensor, with one kernel per device and dtype."""
+
+    def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
+        self._tensors = list(tensors)
+        self._addresses: list[int] = []
+        self._views: dict[tuple[torch.device, torch.dtype], list[torch.Tensor]] = {}
+
+    @torch.no_grad()
+    def read_sample(self) -> torch.Tensor:
+        """Return the sample as a float32 vector, with zero for a value that is not finite."""
+        shards = [shard for shard in map(get_local_shard, self._tensors) if is_plain(shard)]
+        if (addresses := [shard.data_ptr() for shard in shards]) != self._addresses:
+            self._addresses, self._views = addresses, {}
+            for shard in shards:
+                count = min(shard.numel(), _SAMPLE_ELEMENTS)
+                offset = int(shard.storage_offset()) + (shard.numel() - count) // 2
+                view = shard.detach().as_strided([count], [1], offset)
+                self._views.setdefault((shard.device, shard.dtype), []).append(view)
+        parts = [torch.cat(views).float() for views in self._views.values()] or [torch.zeros(1, device="cpu")]
+        return torch.cat([part.to(parts[0].device) for part in parts]).nan_to_num_(0, 0, 0)
+
+
+class WeightMonitor:
+    """Samples the parameters around every step and every load. journal/client-invariant.md derives the thresholds.
+
+    The parameters count as overwritten if they change between two steps, and either the change precedes the first step,
+    or load_state_dict took part in it, or it covers as many elements as a step and is much larger than the steps and
+    the changes that the loop makes regularly. Clamping, pruning, and a swap that is undone therefore do not count.
+    """
+
+    def __init__(self, references: References) -> None:
+        self._references = [reference for reference in references.values() if not reference.is_buffer]
+        self.refresh_tensors()
+        self._sample = self._sampler.read_sample()
+        zero = self._sample.new_zeros(())
+        self._step_norm = self._step_element_count = self._regular_norm = zero
+        self._is_overwritten = zero.bool()
+        self._before_load: torch.Tensor | None = None
+        self._has_step = False
+        self._forbids_change = True
+        self._allows_change = False
+        self._read_time = 0.0
+
+    def register_hooks(self) -> list[RemovableHandle]:
+        owners = {reference.owner for reference in self._references}
+        return [owner.register_load_state_dict_pre_hook(self._forbid_change) for owner in owners]
+
+    def refresh_tensors(self) -> None:
+        self._sampler = Sampler(reference.tensor for reference in self._references)
+
+    def begin_step(self) -> None:
+        """Record the change since the last step or load. It does not wait for a GPU."""
+        change = self._read_change()
+        norm = change.norm()
+        if self._forbids_change:
+            is_overwritten, self._read_time = norm > 0, 0.0
+        else:
+            is_widespread = change.count_nonzero() >= 0.9 * self._step_element_count
+            is_large = norm > torch.maximum(3 * self._step_norm, 2 * self._regular_norm)
+            is_overwritten = is_widespread & is_large & (not self._allows_change)
+        self._is_overwritten = self._is_overwritten | is_overwritten
+        self._regular_norm = torch.maximum(0.99 * self._regular_norm, norm * ~is_overwritten)
+        self._forbids_change = self._allows_change = False
+
+    def end_step(self) -> bool:
+        """Record a step, and report whether it returned to the values from before the preceding load."""
+        loaded, before_load, self._before_load = self._sample, self._before_load, None
+        change = self._read_change()
+        has_undone_load = False
+        if before_load is not None and before_load.shape == loaded.shape:
+            step_norm = self._step_norm if self._has_step else 0.025 * loaded.norm()
+            step_norm = torch.maximum(step_norm, (self._sample - before_load).norm())
+            has_undone_load = bool((loaded - before_load).norm() > 4 * step_norm)
+        self._has_step = True
+        self._step_norm = torch.maximum(0.9 * self._step_norm, change.norm())
+        self._step_element_count = torch.maximum(0.9 * self._step_element_count, change.count_nonzero())
+        return has_undone_load
+
+    def record_load(self) -> None:
+        """Accept the present values. The last sample must be from before the load."""
+        if self._before_load is None:
+            self._before_load = self._sample
+        self.refresh_tensors()
+        self._sample = self._sampler.read_sample()
+
+    def detect_overwrite(self, *, must_read: bool) -> bool:
+        """Report each overwrite once. Without `must_read`, the report for a GPU may be late by a second."""
+        if not (must_read or self._sample.is_cpu or time.monotonic() >= self._read_time):
+            return False
+        self._read_time = time.monotonic() + _READ_INTERVAL_SECONDS
+        if not self._is_overwritten:
+            return False
+        # If the change repeats right after the weights were restored, it is part of the training loop.
+        self._is_overwritten, self._allows_change = torch.zeros_like(self._is_overwritten), True
+        return True
+
+    def _read_change(self) -> torch.Tensor:
+        previous, self._sample = self._sample, self._sampler.read_sample()
+        if previous.device != self._sample.device:  # The model was moved.
+            for name, value in vars(self).items():
+                if isinstance(value, torch.Tensor):
+                    setattr(self, name, value.to(self._sample.device))
+        return self._sample - previous.to(self._sample.device)
+
+    def _forbid_change(self, *_: object) -> None:
+        self._forbids_change = True
+
+    def __reduce__(self) -> tuple[type[Self], tuple[References]]:
+        # A pickled or copied module takes its hooks along. They must not refer to the original's parameters.
+        return type(self), ({},)
