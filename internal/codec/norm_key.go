@@ -43,7 +43,7 @@ type normHistogram [maxNormKey + 1]uint32
 // findTypicalNorm returns the median block norm, with each block weighted by its norm. Blocks
 // that are zero or change only by weight decay then have no effect, however many there are.
 func (h *normHistogram) findTypicalNorm() NormKey {
-	// A block weighs less than 2^35, so the sum over 2^24 blocks fits.
+	// A block weighs less than 2^35, so the sum over 2^28 blocks fits.
 	computeWeight := func(key NormKey) uint64 {
 		mantissa := uint64(1<<KeyMantissaBits + key%(1<<KeyMantissaBits))
 		return uint64(h[key]) * (mantissa << (key >> KeyMantissaBits) >> 22)
