@@ -18,16 +18,17 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 # A test keeps these lists equal to those of package scenario. Of the attacks on an update's values, which the attack
 # matrix covers, they have one that every node refuses and one that half of the nodes refuse.
 NODE_KINDS = """
-    censor endorse_all event_flood false_deadline fetch_only fork fork_bomb frame lie_to_joiner mutate_messages
-    repeat_messages silent slow_serve split_votes twin wrong_model
+    censor early_cut endorse_all event_flood false_deadline fetch_only fork fork_bomb frame lie_to_joiner
+    mutate_messages repeat_messages silent slow_serve split_votes twin wrong_model
 """.split()
 LAB_KINDS = """
-    borderline drip equivocate equivocate_after_accept late malformed scale stale_base withhold withhold_key
-    withhold_piece
+    borderline drip equivocate equivocate_after_accept late malformed scale stagger_keys stale_base withhold
+    withhold_key withhold_piece
 """.split()
 # Each mix has two kinds of full node, which share f nodes, and two kinds of lab.
 MIXES = [
     (["censor", "wrong_model"], ["malformed", "drip"]),
+    (["slow_serve", "early_cut"], ["drip", "stagger_keys"]),
     (["fork_bomb", "repeat_messages"], ["equivocate", "withhold_key"]),
     (["mutate_messages", "false_deadline"], ["late", "withhold_piece"]),
     (["silent", "split_votes"], ["borderline", "withhold"]),

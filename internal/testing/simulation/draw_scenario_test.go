@@ -53,19 +53,29 @@ func drawScenario(seed uint64, fullNodeCount int) *drawnScenario {
 		parameterCount, d.period, d.rateScale = 4_000_000, 2*time.Minute, choose(random, 0.1, 0.05)
 		d.labCount += 15 + random.IntN(50)
 	}
+	// With 1 bit, even a small roster has drawn holders. That is safe only with at most one Byzantine node.
+	const oneAdversary, faultyLabs = 0, 1
+	class, securityBits := random.IntN(6), 0
+	if class == faultyLabs && !isLoaded {
+		d.labCount += random.IntN(30)
+	}
+	if class <= faultyLabs {
+		securityBits = random.IntN(2)
+	}
 	d.spareNodes, d.honestLabs = random.Perm(d.fullNodeCount)[:(d.fullNodeCount-1)/3], random.Perm(d.labCount)
 	fmt.Fprintf(&d.network, "seed = %d\nlabs = %d\nfull_nodes = %d\nrounds = %d\n", seed, d.labCount, d.fullNodeCount, d.roundCount)
-	fmt.Fprintf(&d.network, "genesis = {round_period = '%v', stripes = %d, link_mbit = %v}\n",
-		d.period, min(choose(random, 0, 0, 4, 16), d.fullNodeCount), 1000*d.rateScale)
+	fmt.Fprintf(&d.network, "genesis = {round_period = '%v', stripes = %d, link_mbit = %v, holder_security_bits = %d, holder_warmup_rounds = 0}\n",
+		d.period, min(choose(random, 0, 0, 4, 16), d.fullNodeCount), 1000*d.rateScale, securityBits)
 	fmt.Fprintf(&d.network, "model = {parameters = %d, trainer = 'synthetic'}\n", parameterCount)
 	d.drawEvenLinks()
-	switch random.IntN(8) {
-	case 0:
+	switch class {
+	case oneAdversary:
 		d.drawOneAdversary()
-	case 1:
+		d.drawPublishTimes(isLoaded)
+	case faultyLabs:
 		d.drawFaultyLabs((d.labCount - 1) / 3)
-		d.drawPublishTimes(false)
 		d.maxAddedTime = maxTimeAddedByLabs
+		d.drawPublishTimes(isLoaded)
 	default:
 		d.drawUnevenHosts(isLoaded)
 		d.drawFaultyNodes(choose(random, 0, random.IntN(len(d.spareNodes)+1), len(d.spareNodes)))
@@ -166,7 +176,9 @@ func (d *drawnScenario) drawOneAdversary() {
 	} else {
 		d.drawFaultyLabs(1)
 	}
-	d.drawPublishTimes(false)
+	if slices.Contains(evidentKinds, d.attackKinds[0]) {
+		d.maxAddedTime = maxTimeAddedByEvidentFault
+	}
 }
 
 // drawPublishTimes follows drawFaultyLabs. On loaded links no lab ignores the advice.

@@ -22,10 +22,18 @@ const (
 	maxDeadlineShift = 2 * time.Second
 	// minSpareTime remains of timing.FinalityBound under one kind of adversary.
 	minSpareTime = 10 * time.Second
-	// These are added to the time from the deadline to the model by one faulty node or lab, and by a third of the labs.
-	maxTimeAddedByOne  = 400 * time.Second
-	maxTimeAddedByLabs = 1500 * time.Second
+	// These are added to the time from the deadline to the model, on links that are not loaded: by one of evidentKinds,
+	// by any other single node or lab, and by a third of the labs.
+	maxTimeAddedByEvidentFault = 1500 * time.Millisecond
+	maxTimeAddedByOne          = 8 * time.Second
+	maxTimeAddedByLabs         = 12 * time.Second
 )
+
+// evidentKinds are the adversaries that honest nodes need no timeout to recognize or to ignore.
+var evidentKinds = []string{
+	scenario.AdversaryMalformed, scenario.AdversaryStaleBase, scenario.AdversaryLate, scenario.AdversaryEquivocateAfterAccept, "scale",
+	scenario.AdversaryWrongModel, scenario.AdversaryEndorseAll, scenario.AdversaryFalseDeadline, scenario.AdversaryLieToJoiner,
+}
 
 var runsScenarioSeeds = flag.Bool("scenario-seeds", false, "run TestScenarioSeeds")
 
@@ -90,7 +98,7 @@ func (d *drawnScenario) check(ctx context.Context, trace io.Writer) (figures see
 	for _, round := range report.Rounds {
 		problems = append(problems, d.checkTimes(round, &figures)...)
 	}
-	if d.maxAddedTime != 0 && problems == nil {
+	if d.maxAddedTime != 0 && d.rateScale == 1 && problems == nil {
 		baseline, err := simulateText(ctx, d.network.String(), nil)
 		if err != nil {
 			return figures, err

@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/mutant"
+)
+
+// revertedFixes bring back faults that a release has had. Each is an edit of files under internal/protocol, for
+// which TestScenarioSeeds must report a violation within 2,000 seeds.
+var revertedFixes = []struct {
+	name, violation string
+	// fullNodeCount is "0" if the fault exists at the sizes that a seed draws.
+	fullNodeCount string
+	edits         [][3]string
+}{
+	{"a model note's signature omits its sequence", "abstention", "0", [][3]string{{
+		"gossip/note.go", ".Uint32(signed.Sequence).Bytes(signed.Body)", ".Uint32(map[bool]uint32{true: signed.Sequence}[note.Kind != NoteModel]).Bytes(signed.Body)",
+	}}},
+	{"f+1 refusals end the wait for an update", "fairness", "0", [][3]string{
+		{"consensus/stuck.go", "type stuckUpdates struct {", "type stuckUpdates struct {\nonlyDisputedSince machine.Deadline"},
+		{"consensus/stuck.go", "import (", "import (\n\"github.com/jinhollow/jinhollow/internal/protocol/machine\""},
+		{"consensus/stuck.go", "return !unresolved.IsSubset(r.stuck) || 2*unresolved.Count() > r.graph.Eligible().Count()", `
+			disputed := r.stuck.Clone()
+			for index := range disputed {
+				disputed[index] |= r.refusalCounts[index].AtLeast(r.config.FaultBound() + 1)
+			}
+			if !unresolved.IsSubset(disputed) || 2*unresolved.Count() > r.graph.Eligible().Count() {
+				r.onlyDisputedSince.Clear()
+				return true
+			}
+			r.onlyDisputedSince.Arm(r.now)
+			return !unresolved.IsSubset(r.stuck) && !r.checkOrArmAfter(r.onlyDisputedSince, r.timing.Feedback())`},
+	}},
+	{"a burst of events is admitted before a later header", "fairness|delay", "0", [][3]string{
+		{"dag/allowance.go", "return c.Sequence > account.paidHeight", "return false"},
+		{"dag/backlog.go", "max(b.nextTurns[creator]-b.firstTurn, 0)", "len(b.turns)"},
+		{"dag/queued_headers.go", "g.registerLooseHeader(headers[index])", ""},
+	}},
+	{"a late key delays the refusal of other updates", "delay", "0", [][3]string{
+		{"dispersal/delivery.go", "e.hasEverTimedOut = e.hasEverTimedOut || e.hasTimedOut", "e.hasEverTimedOut = e.hasTimedOut"},
+	}},
+	{"a malformed piece waits for a timeout", "delay", "0", [][3]string{{"consensus/resolution.go", " | r.findMalformed(index)", ""}}},
+	{"a restart begins a new timer", "deadline|fairness", "0", [][3]string{
+		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && !c.isGuess {"},
+	}},
+	{"a node that sees a closing late keeps a late deadline", "fairness", "0", [][3]string{
+		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && c.isGuess {"},
+	}},
+}
+
+func TestMutantsOfFixesAreCaught(t *testing.T) {
+	for _, fix := range revertedFixes {
+		var edits []mutant.Edit
+		for _, edit := range fix.edits {
+			edits = append(edits, mutant.Edit{File: "../../protocol/" + edit[0], Original: edit[1], Replacement: edit[2]})
+		}
+		m := mutant.Mutant{Name: fix.name, File: edits[0].File, Original: edits[0].Original, Replacement: edits[0].Replacement, FurtherEdits: edits[1:]}
+		m.Check(t, "(?s)violation: .*("+fix.violation+"): .*?replay[^\n]*",
+			"-timeout", "0", "-run", "TestScenarioSeeds$", ".", "-scenario-seeds", "-seeds", "2000", "-full-nodes", fix.fullNodeCount, "-max-failures", "1")
+	}
+}
