@@ -14,8 +14,8 @@ const (
 	maxErrorBytes = 512
 	// maxServedCalls leaves room for cancelled calls whose handlers have not returned yet.
 	maxServedCalls = 2 * MaxConcurrentCalls
-	// maxControlResponseBytes is the largest response to a neighbour that uses the control connection.
-	maxControlResponseBytes = 4 << 10
+	// MaxControlResponseBytes is the largest response to a neighbour that uses the control connection.
+	MaxControlResponseBytes = 4 << 10
 	// maxCallQueueBytes bounds a backlog to which cancellations and refusals are added without blocking.
 	maxCallQueueBytes = BulkQueueBytes + 2*MaxBulkMessageBytes
 )
@@ -152,7 +152,7 @@ func (c *connection) issueCall(ctx context.Context, channel Channel, request []b
 
 // sendCallFrame queues a request or a response of a call on c.
 func (c *connection) sendCallFrame(ctx context.Context, f frame) error {
-	if c.control == nil || f.kind == frameResponse && len(f.body) > maxControlResponseBytes {
+	if c.control == nil || f.kind == frameResponse && len(f.body) > MaxControlResponseBytes {
 		return c.enqueueBlocking(ctx, f)
 	}
 	if !c.control.enqueue(f, MaxControlQueueBytes) {

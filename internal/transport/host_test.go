@@ -313,7 +313,7 @@ func TestBlockedBulkConnectionDoesNotBlockControl(t *testing.T) {
 	defer cancel()
 	first.HandleCall(ChannelSync, echoRequest)
 	second.HandleCall(ChannelBlob, echoRequest)
-	if _, err := first.Call(ctx, 1, ChannelBlob, make([]byte, 2*maxControlResponseBytes)); err != nil {
+	if _, err := first.Call(ctx, 1, ChannelBlob, make([]byte, 2*MaxControlResponseBytes)); err != nil {
 		t.Errorf("call from the end with a backlog: %v", err)
 	}
 	if _, err := second.Call(ctx, 0, ChannelSync, []byte("time")); err != nil {

@@ -166,7 +166,7 @@ func (f *flow) receiveSegment(received segment) {
 	f.to.Traffic.WireBytesReceived += uint64(byteCount)
 	f.from.network.Schedule(f.latency, func() {
 		f.inFlightBytes -= byteCount
-		f.growWindow(byteCount)
+		f.congestionWindow = min(f.congestionWindow+byteCount, f.windowBytes)
 		f.transmit()
 	})
 	f.deliverInOrder(byteCount, received.deliver)

@@ -93,26 +93,29 @@ func (h *Host) Call(id genesis.Participant, request Packet, timeout time.Duratio
 		return
 	}
 	e.bulk.calls = append(e.bulk.calls, &finish)
+	isNeighbor := e == h.findNeighbor(id)
 	reply := func(response Packet, err error) {
 		if err != nil {
 			response, err = Packet{}, &transport.RemoteError{Peer: id, Message: err.Error()}
 		}
 		response.Channel = request.Channel
-		e.remote.sendCallFrame(response, transport.MaxBulkMessageBytes, func() { finish(response, err) })
+		isSmall := len(response.Data)+response.ValueBytes <= transport.MaxControlResponseBytes
+		e.remote.sendCallFrame(response, transport.MaxBulkMessageBytes, isNeighbor && isSmall, func() { finish(response, err) })
 	}
-	serve := func() { e.remote.host.process.ServeCall(h.Participant, request, reply) }
-	if e == h.findNeighbor(id) {
-		byteCount := h.countSent(&request, transport.MaxRequestBytes)
+	if isNeighbor {
 		e.openBulkConnection()
-		e.control.sendControl(byteCount, func() { e.remote.host.receive(h.Participant, request.Channel, byteCount, serve) })
-		return
 	}
-	e.sendCallFrame(request, transport.MaxRequestBytes, serve)
+	e.sendCallFrame(request, transport.MaxRequestBytes, isNeighbor, func() { e.remote.host.process.ServeCall(h.Participant, request, reply) })
 }
 
-func (e *endpoint) sendCallFrame(packet Packet, maxBytes int, input func()) {
+func (e *endpoint) sendCallFrame(packet Packet, maxBytes int, usesControl bool, input func()) {
 	byteCount, channel := e.host.countSent(&packet, maxBytes), packet.Channel
-	e.bulk.sendBulk(bulkMessage{segment: segment{byteCount, func() { e.remote.host.receive(e.host.Participant, channel, byteCount, input) }}})
+	deliver := func() { e.remote.host.receive(e.host.Participant, channel, byteCount, input) }
+	if !usesControl {
+		e.bulk.sendBulk(bulkMessage{segment: segment{byteCount, deliver}})
+	} else if e.isOpen() {
+		e.control.sendControl(byteCount, deliver)
+	}
 }
 
 // findCallEndpoint returns the connection for a call, or else the time after which the dial fails.

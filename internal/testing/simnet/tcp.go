@@ -18,8 +18,6 @@ const (
 	// A group starts with groupWindowBytes, and each of its subflows carries at most subflowWindowBytes per round trip.
 	groupWindowBytes   = 256 << 10
 	subflowWindowBytes = 2 << 20
-	// lossyGrowthDivisor is fitted to TestUpdateTakesAsLongAsOverKernelTCP.
-	lossyGrowthDivisor = 3
 )
 
 // tcpState is the congestion control of a flow.
@@ -71,14 +69,6 @@ func (f *flow) startBulkWindow(config *genesis.Config) (maxBytes int) {
 		f.congestionWindow = subflowCount * subflowWindowBytes
 	}
 	return subflowCount * subflowWindowBytes
-}
-
-// growWindow takes an acknowledgement of a bulk flow. Under loss, CUBIC ends the slow start of ever more subflows.
-func (f *flow) growWindow(byteCount int) {
-	if f.from.LacksBBR && f.getLossRate() > 0 {
-		byteCount /= lossyGrowthDivisor
-	}
-	f.congestionWindow = min(f.congestionWindow+byteCount, f.windowBytes)
 }
 
 // restartIfIdle is called before the flow sends at the time at.

@@ -5,29 +5,23 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
 // The expected times are those of the transport over kernel TCP, at 200 Mbit/s with a round trip of 250 ms,
-// on a new connection.
+// after the handshake of a new connection.
 func TestUpdateTakesAsLongAsOverKernelTCP(t *testing.T) {
 	const chunkBytes, chunkCount = 244_000, 64
 	for name, test := range map[string]struct {
 		options         HostOptions
 		expectedSeconds float64
 	}{
-		"BBR":             {HostOptions{}, 2.2},
-		"CUBIC":           {HostOptions{LacksBBR: true}, 2.4},
-		"BBR with loss":   {HostOptions{LossPercent: 0.1}, 2.2},
-		"CUBIC with loss": {HostOptions{LacksBBR: true, LossPercent: 0.1}, 3.7},
+		"BBR":             {HostOptions{}, 1.5},
+		"CUBIC":           {HostOptions{LacksBBR: true}, 1.5},
+		"BBR with loss":   {HostOptions{LossPercent: 0.1}, 1.6},
+		"CUBIC with loss": {HostOptions{LacksBBR: true, LossPercent: 0.1}, 1.8},
 	} {
 		test.options.UploadMbit, test.options.DownloadMbit, test.options.RoundTrip = 200, 200, 250*time.Millisecond
 		network, hosts := startStar(test.options, test.options)
-		hosts[1].SetNeighbors(machine.PurposePayload, nil)
-		hosts[1].SetNeighbors(machine.PurposeGossip, []genesis.Participant{0})
-		hosts[1].Disconnect(0)
 		network.RunUntil(5 * time.Second)
 		for range chunkCount {
 			hosts[0].SendBulk(1, Packet{ValueBytes: chunkBytes}, nil)

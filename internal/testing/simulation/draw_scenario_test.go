@@ -120,6 +120,7 @@ func (d *drawnScenario) drawUnevenHosts(isLoaded bool) {
 	if random.IntN(2) == 0 {
 		fmt.Fprintf(&d.network, "[[host]]\ncapacity_mbit = %v\n", 1000*d.rateScale)
 	}
+	fmt.Fprintf(&d.network, "[[link]]\nloss_percent = %v\nbbr = %t\n", choose(random, 0, 0, 0.1, 1), random.IntN(2) == 0)
 	for _, speed := range [...]float64{0.25, 4} {
 		fmt.Fprintf(&d.network, "[[host]]\nnodes = '%d%%#%v of all'\ncpu_speed = %v\n", choose(random, 0, 30), speed, speed)
 	}

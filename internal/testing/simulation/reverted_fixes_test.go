@@ -15,7 +15,8 @@ var revertedFixes = []struct {
 	edits         [][3]string
 }{
 	{"a model note's signature omits its sequence", "abstention", "0", [][3]string{{
-		"gossip/note.go", ".Uint32(signed.Sequence).Bytes(signed.Body)", ".Uint32(map[bool]uint32{true: signed.Sequence}[note.Kind != NoteModel]).Bytes(signed.Body)",
+		"gossip/note.go", "return buildNoteMessage(r.config, r.number, note, signed.Sequence)",
+		"return buildNoteMessage(r.config, r.number, note, map[bool]uint32{true: signed.Sequence}[note.Kind != NoteModel])",
 	}}},
 	{"f+1 refusals end the wait for an update", "fairness", "0", [][3]string{
 		{"consensus/stuck.go", "type stuckUpdates struct {", "type stuckUpdates struct {\nonlyDisputedSince machine.Deadline"},

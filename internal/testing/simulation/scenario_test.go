@@ -1,9 +1,13 @@
 package simulation
 
 import (
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/internal/testing/attack"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
@@ -20,6 +24,46 @@ func TestShortScenariosPass(t *testing.T) {
 				checkScenario(t, path, scenario.Overrides{Seed: &seed})
 			}
 		})
+	}
+}
+
+// Lab 10 gives the first of its two headers of round 2 to node 2 alone, which is cut off until the run ends.
+func TestEquivocatorIsPunishedAlthoughItsReceiverIsCutOff(t *testing.T) {
+	report, err := simulateText(t.Context(), `
+		labs = 11
+		full_nodes = 10
+		rounds = 5
+		adversary = [{kind = "equivocate", nodes = "10", rounds = "2", shares = [0.1, 0.9]}]
+		fault = [{kind = "partition", nodes = "2", round = 1, trigger = "first_decision"}]
+		expect = [{nodes = "10", rounds = "5", outcome = "banned"}]`, nil)
+	if err != nil || len(report.Violations) > 0 {
+		t.Errorf("got the error %v and the report %+v, expected no violation", err, report)
+	}
+}
+
+// The round decides in time, and its aggregate then needs over 5 minutes to reach the light node.
+func TestSlowRoundIsNoStall(t *testing.T) {
+	report, err := simulateText(t.Context(), `
+		labs = 5
+		full_nodes = 4
+		rounds = 1
+		genesis = {round_period = "2m"}
+		model = {parameters = 40_000_000}
+		link = [{nodes = "light", download_mbit = 0.6}]`, nil)
+	if err != nil || len(report.Violations) > 0 || report.Rounds[0].LightSyncSeconds.Max < 300 {
+		t.Errorf("got the error %v and the report %+v, expected no violation and a sync time over 300 s", err, report)
+	}
+}
+
+func TestAdversaryScriptHasEveryKind(t *testing.T) {
+	script, err := os.ReadFile("../../../scripts/run-adversaries.py")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, kind := range slices.Concat(scenario.FullNodeAdversaryKinds, scenario.LabAdversaryKinds) {
+		if !slices.Contains(attack.Kinds(), kind) && !slices.Contains(strings.Fields(string(script)), kind) {
+			t.Errorf("the script does not run the adversary %s", kind)
+		}
 	}
 }
 

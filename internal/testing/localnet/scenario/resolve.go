@@ -42,6 +42,7 @@ type NodeSettings struct {
 	RoundTrip    time.Duration
 	LossPercent  float64
 	Inbound      bool
+	BBR          bool
 	FsyncDelay   time.Duration
 	ClockOffset  time.Duration
 	Neighbors    []int
@@ -53,12 +54,13 @@ type NodeSettings struct {
 
 // GetNodeSettings resolves the link and host entries of node.
 func (s *Scenario) GetNodeSettings(node int) NodeSettings {
-	settings := NodeSettings{Inbound: true}
+	settings := NodeSettings{Inbound: true, BBR: true}
 	for index, link := range s.Links {
 		if link.Nodes.Contains(node) {
 			s.applyRates(&settings, index, node)
 			overrideValue(&settings.RoundTrip, (*time.Duration)(link.RoundTrip))
 			overrideValue(&settings.LossPercent, link.LossPercent)
+			overrideValue(&settings.BBR, link.BBR)
 			overrideValue(&settings.Inbound, link.Inbound)
 		}
 	}

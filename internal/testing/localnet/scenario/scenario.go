@@ -90,6 +90,8 @@ type Link struct {
 	RoundTrip    *Duration `toml:"round_trip"`
 	LossPercent  *float64  `toml:"loss_percent"`
 	Inbound      *bool     `toml:"inbound"`
+	// BBR says whether the host lets the node choose that congestion control. Only the simulator applies it.
+	BBR *bool `toml:"bbr"`
 	// Sigma, if not 0, multiplies both rates of each node by a log-normal factor that the seed draws.
 	Sigma float64 `toml:"sigma"`
 	// UploadRatio, if not 0, sets the upload rate to this multiple of the download rate.
