@@ -147,6 +147,11 @@ func (m *Machine) Tick(now time.Duration) {
 // NextTick returns the time of the next timer, as of the last Ready.
 func (m *Machine) NextTick() (at time.Duration, ok bool) { return m.nextTick.Get() }
 
+// HasReady reports whether Ready has work or output without a Tick.
+func (m *Machine) HasReady() bool {
+	return m.isDirty && m.peerConfig != nil || machine.IsPending(&m.ready)
+}
+
 // Ready acts on the inputs so far, and returns and clears the output.
 func (m *Machine) Ready() Ready {
 	if m.isDirty && m.peerConfig != nil {

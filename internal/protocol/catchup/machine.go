@@ -119,6 +119,9 @@ func (m *Machine) Tick(now time.Duration) { m.advance(now) }
 // NextTick returns when Tick and Ready are next due. It is valid after Ready.
 func (m *Machine) NextTick() (time.Duration, bool) { return m.wakeup.Get() }
 
+// HasReady reports whether Ready has work or output without a Tick.
+func (m *Machine) HasReady() bool { return m.isChanged }
+
 // Ready returns and clears the output.
 func (m *Machine) Ready() Ready {
 	if !m.isChanged {

@@ -183,6 +183,9 @@ func (r *Round) checkOrArmAfter(start machine.Deadline, delay time.Duration) boo
 	return isSet && r.checkOrArm(at+delay)
 }
 
+// HasReady reports whether Ready has work or output without a Tick.
+func (r *Round) HasReady() bool { return r.hasInput || machine.IsPending(&r.ready) }
+
 // Ready creates the own events that are due and returns everything new.
 func (r *Round) Ready() Ready {
 	if r.hasInput && r.decision == nil {

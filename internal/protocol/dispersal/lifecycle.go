@@ -1,5 +1,7 @@
 package dispersal
 
+import "github.com/jinhollow/jinhollow/internal/protocol/machine"
+
 // IsUploading reports whether the own payload is released, and the full nodes have not acknowledged all of it.
 func (r *Round) IsUploading() bool { return r.isUploading() }
 
@@ -12,3 +14,6 @@ func (r *Round) HandleClosingProof() {
 		}
 	}
 }
+
+// HasReady reports whether Ready has output.
+func (m *Machine) HasReady() bool { return machine.IsPending(&m.ready) }

@@ -81,6 +81,7 @@ type Protocol interface {
 	Receive(now time.Duration, peer genesis.Participant, data []byte) error
 	Tick(now time.Duration)
 	NextTick() (at time.Duration, ok bool)
+	HasReady() bool
 	Ready() Ready
 }
 

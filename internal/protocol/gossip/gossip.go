@@ -32,6 +32,7 @@ type Protocol interface {
 	AddKey(now time.Duration, participant genesis.Participant, reveal []byte)
 	Tick(now time.Duration)
 	NextTick() (at time.Duration, ok bool)
+	HasReady() bool
 	Ready() Ready
 	IsStalled(now time.Duration) bool
 	Statistics() Statistics

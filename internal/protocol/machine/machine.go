@@ -3,13 +3,14 @@
 //
 // A machine's inputs are methods that take now, a monotonic time since an arbitrary origin. After any number of
 // inputs the driver calls Ready, which returns and clears the output. The driver persists what Ready says, and only
-// then executes its Output. NextTick says when the machine needs Tick.
+// then executes its Output. HasReady says whether Ready is due at once, and NextTick when the machine needs Tick.
 //
 // Slow work is a typed job in the machine's own Ready, and its result is another input. Jobs complete in any order,
 // and not at all after a crash. Payload bytes move only in jobs: a machine sees their identities and sizes.
 package machine
 
 import (
+	"reflect"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -86,6 +87,9 @@ func (o *Output) RequestNeighbors(purpose Purpose, peers []genesis.Participant) 
 func (o *Output) Disconnect(peer genesis.Participant, cause error) {
 	o.Disconnects = append(o.Disconnects, Disconnect{Peer: peer, Cause: cause})
 }
+
+// IsPending reports whether Take would return anything but the zero value.
+func IsPending[T any](pending *T) bool { return !reflect.ValueOf(pending).Elem().IsZero() }
 
 // Take returns *pending and resets it to the zero value, as every Ready method does.
 func Take[T any](pending *T) T {

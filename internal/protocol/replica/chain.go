@@ -1,13 +1,23 @@
 package replica
 
-import "github.com/jinhollow/jinhollow/certificate"
+import (
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+)
+
+func hasGrown(previous, head catchup.Head) bool {
+	return head.CertifiedRound != previous.CertifiedRound || head.DecidedRound() != previous.DecidedRound()
+}
+
+func (r *Replica) isBehindStorage(stored catchup.Head) bool {
+	return hasGrown(r.head, stored) || stored.FirstDamagedRound != r.head.FirstDamagedRound
+}
 
 // followChain gives the machines the certificates that were stored since the last call. Nothing else moves the node
 // to another round.
 func (r *Replica) followChain() {
 	previous, head := r.head, r.storage.GetHead()
-	hasGrown := head.CertifiedRound != previous.CertifiedRound || head.DecidedRound() != previous.DecidedRound()
-	if !hasGrown && head.FirstDamagedRound == previous.FirstDamagedRound {
+	if !r.isBehindStorage(head) {
 		return
 	}
 	r.head = head
@@ -29,7 +39,7 @@ func (r *Replica) followChain() {
 		r.logger.Info("configuration changed", "first_round", head.Config.FirstRound, "config", head.Config.Digest.Short(),
 			"full_nodes", len(head.Config.FullNodes), "state", head.Config.Settings.State)
 	}
-	if r.round != nil && hasGrown {
+	if r.round != nil && hasGrown(previous, head) {
 		r.round.progressAt = r.now
 	}
 }
@@ -62,10 +72,10 @@ func (r *Replica) advanceCatchUp() {
 		return
 	}
 	for _, header := range ready.RoundHeaders {
-		r.logIgnoredInput("header", round.modifyConsensus().AddHeader(r.now, header))
+		r.logIgnoredInput("header", round.consensus.AddHeader(r.now, header))
 	}
 	for _, evidence := range ready.RoundEvidence {
-		r.logIgnoredInput("evidence", round.modifyConsensus().AddEvidence(r.now, evidence))
+		r.logIgnoredInput("evidence", round.consensus.AddEvidence(r.now, evidence))
 	}
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
-	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 )
 
@@ -36,6 +35,6 @@ func (r *Replica) addClosedNote(note gossip.Note) {
 	}
 	if round.closingProof = round.closingProof.Append(note); round.closingProof.IsComplete(round.Config) {
 		r.observeClosing()
-		r.updateTransfer((*dispersal.Round).HandleClosingProof)
+		r.updateTransfer(transfer.HandleClosingProof)
 	}
 }

@@ -10,7 +10,7 @@ import (
 // round needs it back if more than f disks fill at once.
 func (r *Replica) HandleDiskFailure(err error) {
 	if r.ready.DiskFailure = errors.Join(r.ready.DiskFailure, err); r.diskFailure == nil {
-		r.diskFailure, r.isChanged = err, true
+		r.diskFailure = err
 		r.logger.Error("disk failure; the node has stopped signing", "error", err)
 	}
 }
@@ -32,6 +32,6 @@ func (r *Replica) retryDisk() {
 		r.HandleDiskFailure(err)
 		return
 	}
-	r.diskFailure, r.isChanged = nil, true
+	r.diskFailure = nil
 	r.logger.Info("the disk accepts writes again")
 }

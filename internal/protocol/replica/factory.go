@@ -29,7 +29,7 @@ type Factory interface {
 
 // CatchUp is what a replica needs of a catchup.Machine.
 type CatchUp interface {
-	ticker
+	stateMachine
 	Ready() catchup.Ready
 	SetRole(now time.Duration, config *genesis.Config)
 	SetHead(now time.Duration, head catchup.Head)
@@ -67,7 +67,7 @@ type CatchUp interface {
 
 // Aggregation is what a replica needs of an aggregation.Machine.
 type Aggregation interface {
-	ticker
+	stateMachine
 	ModelResults
 	Ready() aggregation.Ready
 	Status() aggregation.Status

@@ -25,7 +25,7 @@ func (r *Replica) startGossip(records [][]byte) error {
 			return update.VerifyReveal(round.Config.NetworkID, header, reveal)
 		},
 	})
-	round.consensus = round.modifyConsensus()
+	round.consensus = round.gossip.Consensus()
 	if err := round.gossip.Restore(records); err != nil {
 		return err
 	}
@@ -40,14 +40,11 @@ func (r *Replica) startGossip(records [][]byte) error {
 
 func (r *Replica) advanceGossip(round *round) {
 	// The next Ready drops the round, and nothing that it has signed meanwhile may leave.
-	if r.diskFailure != nil || (round == r.round && r.signer.GetPermission() < round.permission) {
-		r.isChanged = true
+	if r.mustDropRounds() {
 		return
 	}
 	r.tickIfDue(round.gossip)
 	ready := round.gossip.Ready()
-	round.hasGossipInput, round.nextGossipTick = false, machine.Deadline{}
-	round.nextGossipTick.Merge(round.gossip.NextTick())
 	if !r.checkWrite("write the WAL", round.Round, persistRecords(round.wal, &ready)) {
 		return
 	}
@@ -61,7 +58,6 @@ func (r *Replica) advanceGossip(round *round) {
 	if evidence := slices.Concat(ready.Forks, ready.Evidence); len(evidence) > 0 {
 		r.catchUp.AddEvidence(r.now, evidence)
 		r.forkers.addEvidence(evidence)
-		r.isChanged = true
 	}
 	if round == r.round {
 		r.distributeItems(&ready)
@@ -84,9 +80,6 @@ func persistRecords(wal WAL, ready *gossip.Ready) error {
 // distributeItems gives the other machines the headers, keys and notes of the open round.
 func (r *Replica) distributeItems(ready *gossip.Ready) {
 	round := r.round
-	if len(ready.Headers)+len(ready.Notes) > 0 || ready.UnknownOwnEvent || ready.DeadlineQuorum || ready.Cut {
-		r.isChanged = true
-	}
 	if len(ready.Headers) > 0 && round.state == stateOpen {
 		round.lastHeaderAt = machine.At(r.now)
 	}
@@ -94,11 +87,11 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 	r.catchUp.AddRoundHeaders(r.now, ready.Headers)
 	r.aggregation.AddNotes(r.now, round.Round, ready.Notes)
 	if headers := ready.FetchableHeaders; len(headers) > 0 {
-		r.updateTransfer(func(transfer *dispersal.Round) { transfer.AddHeaders(r.now, headers) })
+		r.updateTransfer(func(transfer transfer) { transfer.AddHeaders(r.now, headers) })
 	}
 	for _, key := range ready.Keys {
 		id := update.ID{Participant: key.Participant, PayloadHash: key.PayloadHash}
-		r.updateTransfer(func(transfer *dispersal.Round) {
+		r.updateTransfer(func(transfer transfer) {
 			transfer.AddKey(r.now, dispersal.Key{ID: id, Reveal: update.Reveal(key.Reveal)})
 		})
 	}
@@ -113,7 +106,7 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 		case gossip.NoteClosed:
 			r.addClosedNote(note)
 		case gossip.NoteProgress:
-			r.updateTransfer(func(transfer *dispersal.Round) { transfer.AddProgressNote(note.Creator, note.Body) })
+			r.updateTransfer(func(transfer transfer) { transfer.AddProgressNote(note.Creator, note.Body) })
 		}
 	}
 }
@@ -139,14 +132,13 @@ func (r *Replica) followConsensus(ready *consensus.Ready) {
 		r.announceClosing()
 	}
 	if ready.DeadlineQuorum || ready.Progressed != nil || len(ready.TimelyHeaders)+len(ready.Evidence) > 0 {
-		r.updateTransfer(func(transfer *dispersal.Round) { transfer.HandleConsensus(r.now) })
+		r.updateTransfer(func(transfer transfer) { transfer.HandleConsensus(r.now) })
 	}
 	if ready.Cut {
 		r.enterState(stateCut)
 	}
 	if ready.ExpectedTable != nil {
 		r.aggregation.ExpectTable(r.now, round.Round, *ready.ExpectedTable)
-		r.isChanged = true
 	}
 	if ready.Decided != nil && round.state < stateDecided {
 		r.catchUp.MarkDecidedLocally()
@@ -154,16 +146,14 @@ func (r *Replica) followConsensus(ready *consensus.Ready) {
 			r.catchUp.ExpectChange(r.now)
 		}
 		r.aggregation.Decide(r.now, *ready.Decided)
-		r.isChanged = true
 	}
 	if ready.Decision != nil {
 		r.checkWrite("store the decision", round.Round, r.storage.AddTrustedDecision(*ready.Decision))
-		r.isChanged = true
 	}
 }
 
 func (r *Replica) publishNote(kind gossip.NoteKind, body []byte) {
-	if err := r.round.modifyGossip().PublishNote(kind, body); err != nil {
+	if err := r.round.gossip.PublishNote(kind, body); err != nil {
 		r.logger.Error("publish a note", "round", r.round.Round, "kind", kind, "error", err)
 	}
 }

@@ -94,7 +94,7 @@ func (r *Replica) routeMessage(input Input) error {
 	case machine.ChannelGossip:
 		number, _ := gossip.PeekRound(input.data)
 		if round := r.findGossipRound(number); round != nil {
-			return round.modifyGossip().Receive(r.now, input.Peer, input.data)
+			return round.gossip.Receive(r.now, input.Peer, input.data)
 		}
 	case machine.ChannelNode:
 		r.followChain()

@@ -67,7 +67,7 @@ func (r *Replica) HandleNeighbor(now time.Duration, peer genesis.Participant, pu
 func (r *Replica) addNeighbor(added *neighbor) {
 	r.links.neighbors = append(r.links.neighbors, added)
 	if round := r.round; round != nil && round.gossip != nil && added.purpose == machine.PurposeGossip {
-		round.modifyGossip().AddPeer(r.now, added.id)
+		round.gossip.AddPeer(r.now, added.id)
 	}
 	r.catchUp.AddPeer(r.now, added.id, added.purpose)
 	r.signer.AddPeer(r.now, added.id)
@@ -81,7 +81,7 @@ func (r *Replica) removeNeighbor(removed *neighbor) {
 	r.links.neighbors = slices.DeleteFunc(r.links.neighbors, func(other *neighbor) bool { return other == removed })
 	for _, round := range [...]*round{r.round, r.draining} {
 		if round != nil && round.gossip != nil && removed.purpose == machine.PurposeGossip {
-			round.modifyGossip().RemovePeer(r.now, removed.id)
+			round.gossip.RemovePeer(r.now, removed.id)
 		}
 	}
 	r.catchUp.RemovePeer(r.now, removed.id)

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
-	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 )
 
 // Models returns the receiver of the results of Ready.ModelJobs.
@@ -14,7 +13,7 @@ func (r *Replica) advanceAggregation() {
 	r.addOutput(&ready.Output)
 	r.ready.ModelJobs = ready.Jobs
 	if demand := ready.Demand; demand != nil {
-		r.updateTransfer(func(transfer *dispersal.Round) {
+		r.updateTransfer(func(transfer transfer) {
 			transfer.SetDemand(r.now, demand.Table, demand.Stripes, demand.Attestations)
 		})
 	}
@@ -23,7 +22,6 @@ func (r *Replica) advanceAggregation() {
 	}
 	if certified := ready.Certificate; certified != nil {
 		r.checkWrite("store the model certificate", certified.Statement.Round, r.storage.AddTrustedModel(*certified))
-		r.isChanged = true
 	}
 	if wrong := ready.WrongModel; wrong != nil {
 		r.logger.Error("another model is certified; loading a checkpoint", "round", wrong.Round, "computed_hash", wrong.Hash)
@@ -38,7 +36,7 @@ func (r *Replica) finalizeModel(model *aggregation.Model) {
 	if r.model != nil && model.Round <= r.model.Round {
 		return
 	}
-	r.model, r.isChanged = model, true
+	r.model = model
 	if model.Round > 0 {
 		r.logger.Info("round finalized", "round", model.Round, "model_hash", model.Hash.Short())
 		r.emit(Event{Kind: EventModel, Round: model.Round, ModelHash: model.Hash})

@@ -122,7 +122,7 @@ func (r *Replica) submitApprovedChange() {
 	for _, change := range r.storage.ListChanges() {
 		if quorum := round.Config.Quorum(); len(change.Approvals.Signatures) >= quorum && change.ConfigDigest == round.Config.Digest {
 			round.hasSubmittedChange, change.Approvals.Signatures = true, change.Approvals.Signatures[:quorum]
-			r.logIgnoredInput("change", round.modifyConsensus().AddChange(r.now, change))
+			r.logIgnoredInput("change", round.consensus.AddChange(r.now, change))
 			return
 		}
 	}

@@ -78,9 +78,7 @@ type Replica struct {
 	dispersal   dispersal.Protocol
 	aggregation Aggregation
 
-	now time.Duration
-	// isChanged says that a machine has had an input since its last Ready.
-	isChanged       bool
+	now             time.Duration
 	nextMaintenance time.Duration
 	// ready collects the output, and returned is the last result of Ready.
 	ready, returned Ready
@@ -136,7 +134,6 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	r.followChain()
 	r.updateRoster()
 	r.updateRounds()
-	r.isChanged = false
 	if now >= r.nextMaintenance {
 		r.nextMaintenance = now + timing.MaintenanceInterval
 		r.retryDisk()
@@ -156,41 +153,6 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	clear(messages)
 	r.returned, r.ready = r.ready, Ready{Output: machine.Output{Messages: messages[:0]}}
 	return &r.returned
-}
-
-// NextTick returns when Ready is next due without another input. It is valid after Ready.
-func (r *Replica) NextTick() time.Duration {
-	if r.isChanged {
-		return r.now
-	}
-	next := machine.At(r.nextMaintenance)
-	for _, timed := range [...]ticker{r.catchUp, r.dispersal, r.aggregation} {
-		next.Merge(timed.NextTick())
-	}
-	if r.unsavedSigner == nil {
-		next.Merge(r.signer.NextTick())
-	}
-	for _, round := range [...]*round{r.round, r.draining} {
-		if round != nil {
-			next.Merge(round.nextGossipTick.Get())
-		}
-	}
-	if r.round != nil && r.round.state == stateOpen {
-		next.Merge(r.round.deadline.Get())
-	}
-	at, _ := next.Get()
-	return at
-}
-
-type ticker interface {
-	Tick(now time.Duration)
-	NextTick() (at time.Duration, isSet bool)
-}
-
-func (r *Replica) tickIfDue(timed ticker) {
-	if at, isSet := timed.NextTick(); isSet && at <= r.now {
-		timed.Tick(r.now)
-	}
 }
 
 func (r *Replica) addOutput(output *machine.Output) {

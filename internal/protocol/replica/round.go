@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
-	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
@@ -55,15 +53,12 @@ type round struct {
 	// isLastAsMember says that the decision removes the key. Peers may then disconnect before they send the model certificate.
 	isLastAsMember bool
 	// transfer exists from signer.PermitNotes on. deferred holds its inputs until then.
-	transfer *dispersal.Round
-	deferred []func(*dispersal.Round)
+	transfer transfer
+	deferred []func(transfer)
 
 	// The other fields are those of a full node. consensus is that of gossip.
 	gossip    gossip.Protocol
 	consensus *consensus.Round
-	// hasGossipInput says that gossip or consensus has had an input since the last Ready.
-	hasGossipInput bool
-	nextGossipTick machine.Deadline
 	// closingProof holds the NoteClosed of the first f+1 creators.
 	closingProof gossip.ClosingProof
 	// onlineCount full nodes have announced that they sign round 1.
@@ -72,13 +67,6 @@ type round struct {
 	lastHeaderAt       machine.Deadline
 	hasSubmittedChange bool
 }
-
-func (r *round) modifyGossip() gossip.Protocol {
-	r.hasGossipInput = true
-	return r.gossip
-}
-
-func (r *round) modifyConsensus() *consensus.Round { return r.modifyGossip().Consensus() }
 
 func (r *Replica) getFinalizedRound() uint64 {
 	if r.model == nil {
@@ -92,14 +80,13 @@ func (r *Replica) updateRounds() {
 	if r.draining != nil && r.now >= r.draining.progressAt+timing.DrainTime {
 		r.dropDrainingRound()
 	}
-	if round := r.round; round != nil && (r.getFinalizedRound() >= round.Round || r.head.CertifiedRound > round.Round) {
+	if r.isRoundFinished() {
 		r.finishRound()
 	}
-	if r.diskFailure != nil || (r.round != nil && r.signer.GetPermission() < r.round.permission) {
+	if r.mustDropRounds() {
 		r.dropRounds()
 	}
-	hasBaseModel := r.model != nil && r.model.Round == r.head.CertifiedRound
-	if r.round == nil && r.diskFailure == nil && hasBaseModel && r.roster.IsMember && r.head.Config.Settings.State != genesis.Ended {
+	if r.canOpenRound() {
 		r.openRound()
 	}
 }
@@ -143,7 +130,7 @@ func (r *Replica) enterState(state roundState) {
 		return
 	}
 	if round.state == stateOpen {
-		round.progressAt, r.isChanged = r.now, true
+		round.progressAt = r.now
 		// With f false samples, "no time left" from a node that has all headers could end the round before the last one has spread.
 		if round.consensus == nil || !round.consensus.HasAllHeaders() {
 			r.catchUp.MarkDeadlinePassed()
@@ -160,10 +147,10 @@ func (r *Replica) enterState(state roundState) {
 func (r *Replica) applyDecision(decision certificate.Decision) {
 	r.enterState(stateDecided)
 	r.observeClosing()
-	r.updateTransfer((*dispersal.Round).MarkDecided)
+	r.updateTransfer(transfer.MarkDecided)
 	r.round.isLastAsMember = !catchup.FindRole(decision.NextConfig(r.round.Config), r.options.Key.Public()).IsMember
 	if round := r.round; round.consensus != nil && round.consensus.Decision() == nil {
-		if err := round.modifyConsensus().AdoptTrustedDecision(decision); err != nil {
+		if err := round.consensus.AdoptTrustedDecision(decision); err != nil {
 			panic(fmt.Sprintf("replica: consensus refuses the certified decision of round %d: %v", round.Round, err))
 		}
 	}
@@ -174,7 +161,7 @@ func (r *Replica) advanceRounds() {
 		r.enterState(stateDeadline)
 	}
 	for _, round := range [...]*round{r.draining, r.round} {
-		if round != nil && (round.hasGossipInput || round.nextGossipTick.IsDue(r.now)) {
+		if round != nil && round.gossip != nil {
 			r.advanceGossip(round)
 		}
 	}

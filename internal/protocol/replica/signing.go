@@ -41,7 +41,7 @@ func (r *Replica) advanceSigner() {
 	}
 	var ready signer.Ready
 	if unsaved := machine.Take(&r.unsavedSigner); unsaved != nil {
-		ready, r.isChanged = *unsaved, true
+		ready = *unsaved
 	} else {
 		r.tickIfDue(r.signer)
 		ready = r.signer.Ready()
@@ -55,7 +55,7 @@ func (r *Replica) advanceSigner() {
 	r.addOutput(&ready.Output)
 	r.ready.Registry, r.ready.Stop = ready.Registry, ready.Stop
 	r.links.mayDial = r.links.mayDial || ready.MayDialNeighbors
-	if r.round != nil && r.diskFailure == nil && r.head.CertifiedRound < r.round.Round {
+	if r.canRaisePermission() {
 		r.raisePermission(r.signer.GetPermission())
 	}
 }
@@ -64,19 +64,19 @@ func (r *Replica) advanceSigner() {
 func (r *Replica) raisePermission(permission signer.Permission) {
 	round := r.round
 	previous := round.permission
-	if permission <= previous || (previous == signer.PermitNothing && !r.openTransfer()) {
+	if previous == signer.PermitNothing && !r.openTransfer() {
 		return
 	}
-	round.permission, r.isChanged = permission, true
+	round.permission = permission
 	if round.consensus != nil && previous < signer.PermitNotes {
 		r.aggregation.SetSigning(r.now, round.Round, true)
-		round.modifyConsensus().EnableNotes()
+		round.consensus.EnableNotes()
 		if round.Round == 1 {
 			r.publishNote(gossip.NoteOnline, nil)
 		}
 	}
 	if round.consensus != nil && permission >= signer.PermitEvents {
-		round.modifyConsensus().EnableSigning()
+		round.consensus.EnableSigning()
 	}
 	if header := r.signer.GetOwnHeader(); header != nil && previous == signer.PermitNothing {
 		r.releaseHeader(*header)
@@ -87,7 +87,7 @@ func (r *Replica) raisePermission(permission signer.Permission) {
 func (r *Replica) releaseHeader(header certificate.Header) {
 	round := r.round
 	if round.consensus != nil {
-		r.logIgnoredInput("own header", round.modifyConsensus().AddHeader(r.now, header))
+		r.logIgnoredInput("own header", round.consensus.AddHeader(r.now, header))
 	}
 	if round.consensus == nil || round.permission < signer.PermitEvents {
 		r.catchUp.DeliverHeader(r.now, header, r.getTimeToDeadline())

@@ -30,7 +30,7 @@ func (r *Replica) followDeadline() {
 	round, deadline := r.round, r.catchUp.GetDeadline()
 	if at, isSet := deadline.Get(); isSet && deadline != round.deadline {
 		if round.deadline, r.lastDeadline = deadline, deadline; round.consensus != nil {
-			round.modifyConsensus().SetDeadline(at)
+			round.consensus.SetDeadline(at)
 		}
 	}
 }

@@ -22,6 +22,25 @@ type Verdict struct {
 	Refusal []byte
 }
 
+// transfer is what a replica needs of a dispersal.Round.
+type transfer interface {
+	GetPublishLead() time.Duration
+	SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, attestations dispersal.Attestations)
+	AddProgressNote(creator genesis.Participant, body []byte)
+	IsUploading() bool
+	HandleClosingProof()
+	Release(now time.Duration, key dispersal.Key)
+	MarkDecided()
+	AddHeaders(now time.Duration, headers []certificate.Header)
+	AddKey(now time.Duration, key dispersal.Key)
+	HandleAudit(now time.Duration, participant genesis.Participant, stripes availability.StripeSet)
+	AddRefusal(now time.Duration, participant genesis.Participant)
+	HandleDamage(now time.Duration, chunk update.ChunkID)
+	HandleConsensus(now time.Duration)
+	HandleChunk(now time.Duration, sender genesis.Participant, chunk update.ChunkID, isStored bool)
+	DescribeUploadProblem() string
+}
+
 // openTransfer starts the data plane of the open round. It returns false after a disk failure.
 func (r *Replica) openTransfer() bool {
 	round, ownHeader := r.round, r.signer.GetOwnHeader()
@@ -58,12 +77,11 @@ func (r *Replica) openTransfer() bool {
 }
 
 // updateTransfer gives the data plane of the open round an input, now or when it starts.
-func (r *Replica) updateTransfer(input func(*dispersal.Round)) {
+func (r *Replica) updateTransfer(input func(transfer)) {
 	if round := r.round; round.transfer == nil {
 		round.deferred = append(round.deferred, input)
 	} else {
 		input(round.transfer)
-		r.isChanged = true
 	}
 }
 
@@ -81,14 +99,13 @@ func (r *Replica) advanceDispersal() {
 		r.publishNote(gossip.NoteProgress, ready.ProgressNote)
 	}
 	if ready.FlushVerdicts {
-		round.modifyConsensus().FlushVerdicts(r.now)
+		round.consensus.FlushVerdicts(r.now)
 	}
 	for _, header := range ready.Unavailable {
-		round.modifyConsensus().Refuse(r.now, header, r.options.UnavailableReason)
+		round.consensus.Refuse(r.now, header, r.options.UnavailableReason)
 	}
 	if ready.Complete != nil {
 		r.aggregation.SetCompleteStripes(r.now, round.Round, *ready.Complete)
-		r.isChanged = true
 	}
 	if ready.Closed {
 		r.observeClosing()
@@ -97,7 +114,7 @@ func (r *Replica) advanceDispersal() {
 
 // AddReveal gives the open round of a full node a key that comes from its lab.
 func (r *Replica) AddReveal(now time.Duration, key dispersal.Key) {
-	r.round.modifyGossip().AddKey(now, key.Participant, key.Reveal[:])
+	r.round.gossip.AddKey(now, key.Participant, key.Reveal[:])
 }
 
 // HandleChunk reports a chunk that a neighbour sent. isStored is false if its payload was not expected.
@@ -118,7 +135,7 @@ func (r *Replica) HandleDamage(now time.Duration, chunk update.ChunkID) {
 
 // HandleVerdict gives consensus a verdict of the audit.
 func (r *Replica) HandleVerdict(now time.Duration, verdict Verdict) {
-	core := r.round.modifyConsensus()
+	core := r.round.consensus
 	if verdict.Stripes != 0 {
 		core.Endorse(now, verdict.Header, verdict.Stripes)
 	}

@@ -114,6 +114,7 @@ type Machine interface {
 	HandleRegistrySaved(now time.Duration, err error)
 	Tick(now time.Duration)
 	NextTick() (time.Duration, bool)
+	HasReady() bool
 	Ready() Ready
 	Close() *Record
 }
@@ -193,9 +194,12 @@ func (s *Signer) Tick(now time.Duration) { s.now, s.isChanged = max(s.now, now),
 // NextTick returns when Tick and Ready are next due. It is valid after Ready.
 func (s *Signer) NextTick() (time.Duration, bool) { return s.wakeup.Get() }
 
+// HasReady reports whether Ready has work or output without a Tick.
+func (s *Signer) HasReady() bool { return s.isChanged || s.isRecordChanged }
+
 // Ready returns and clears the output.
 func (s *Signer) Ready() Ready {
-	if !s.isChanged && !s.isRecordChanged {
+	if !s.HasReady() {
 		return Ready{}
 	}
 	s.updateKeyCheck()
