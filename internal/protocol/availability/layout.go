@@ -39,7 +39,7 @@ type Layout struct {
 	exemptCount              int
 	homeStripes, sureStripes []StripeSet // by creator
 	isDrawn                  bool
-	// capacities are in Mbit/s, by creator. They are nil in the result of New.
+	// capacities are in Mbit/s, by creator. They are 1 in the result of New.
 	capacities []float64
 	faultyLoad float64
 }
@@ -51,7 +51,7 @@ func New(parameters Parameters) *Layout {
 		return signing.Sum(binary.BigEndian.AppendUint32(prefix, uint32(creator)))
 	})
 	layout := newLayout(ring, nil, thresholdKey{nodeCount: len(ring), stripeCount: parameters.StripeCount})
-	layout.homeStripes = slices.Clone(layout.sureStripes)
+	layout.homeStripes, layout.capacities = slices.Clone(layout.sureStripes), slices.Repeat([]float64{1}, len(ring))
 	return layout
 }
 
@@ -130,20 +130,6 @@ func (l *Layout) SureStripes(creator int) StripeSet {
 
 // HomeStripes returns the stripes by which creator approves or refuses an update. There is at least one.
 func (l *Layout) HomeStripes(creator int) StripeSet { return l.homeStripes[creator] }
-
-// FindHolders returns the stripes of each creator that are needed without the failed ones, and the largest depth that takes.
-// A stripe for which too many have failed keeps its sure holders.
-func (l *Layout) FindHolders(hasFailed func(stripe, creator int) bool) (held []StripeSet, maxDepth int) {
-	held = slices.Clone(l.sureStripes)
-	for stripe, order := range l.orders {
-		depth, _ := l.FindSufficientDepth(stripe, func(creator int) bool { return !hasFailed(stripe, creator) })
-		maxDepth = max(maxDepth, depth, l.SureDepth())
-		for _, creator := range order[:depth] {
-			held[creator] = held[creator].With(stripe)
-		}
-	}
-	return held, maxDepth
-}
 
 // ComputeLoad returns the largest number of stripes per Mbit/s of a creator's capacity.
 func (l *Layout) ComputeLoad(stripes []StripeSet) (load float64) {
