@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/voting"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -32,6 +33,8 @@ type holders struct {
 	sureChunks, heldChunks update.ChunkSet
 	// chunksByRank holds the chunks of each stripe, in the order of the node's rank.
 	chunksByRank []update.ChunkSet
+	// isHomeDeferred says that a majority, which suffices for the approvals, has fewer stripes to fetch than this node.
+	isHomeDeferred bool
 	// heldDepth is the largest of those depths.
 	heldDepth int
 	// noted, endorsedCounts and isLagging are indexed by creator. noted is the progress in its last note.
@@ -63,7 +66,7 @@ func (r *Round) initializeHolders() {
 		chunksByDepth: map[int]update.ChunkSet{}, noted: make([]int, nodeCount), isLagging: make([]bool, nodeCount),
 		endorsedCounts: make([]endorsedCount, nodeCount),
 	}
-	r.heldChunks, r.heldDepth = r.sureChunks, r.Layout.SureDepth()
+	r.planHeldStripes()
 	for _, stripe := range r.Layout.SortByRank(r.Layout.Stripes(), r.creator) {
 		r.chunksByRank = append(r.chunksByRank, r.Geometry.GetPieceChunks(stripe))
 	}
@@ -158,9 +161,21 @@ func (r *Round) updateHeldStripes(now time.Duration) {
 		hasChanged = hasChanged || r.isLagging[creator] != wasLagging
 	}
 	if hasChanged {
-		held, depth := r.Layout.FindHolders(func(_, creator int) bool { return r.isLagging[creator] })
-		r.heldChunks, r.heldDepth = r.sureChunks|r.getChunks(held[r.creator]), depth
+		r.planHeldStripes()
 	}
+}
+
+func (r *Round) planHeldStripes() {
+	held, depth := r.Layout.FindHolders(func(_, creator int) bool { return r.isLagging[creator] })
+	r.heldChunks, r.heldDepth = r.sureChunks|r.getChunks(held[r.creator]), depth
+	countStripes := func(creator int) int { return (held[creator] | r.Layout.HomeStripes(creator)).Count() }
+	lessBusyCount := 0
+	for creator, isLagging := range r.isLagging {
+		if !isLagging && countStripes(creator) < countStripes(r.creator) {
+			lessBusyCount++
+		}
+	}
+	r.isHomeDeferred = r.Layout.IsDrawn() && lessBusyCount >= voting.GetApprovalThreshold(len(held))
 }
 
 // getReach returns the chunks for which the node may be needed when their holders are overdue by lateness. The depth beyond

@@ -29,7 +29,7 @@ var mutants = [][4]string{
 	{"progress delays other refusals", "delivery.go", "e.hasEverTimedOut || e.hasTimedOut", "e.hasTimedOut"},
 	{"first copies wait", "download.go", "-prioritiesPerGroup-1", "+1"},
 	{"first copies ignore groups", "download.go", "r.groupPriorities[p.id]-prioritiesPerGroup-1", "0"},
-	{"home stripe is not first", "plan.go", "home != 0 && r.Layout.IsDrawn()", "false"},
+	{"home stripe is not first", "plan.go", "home != 0 && r.Layout.IsDrawn() && !r.isHomeDeferred", "false"},
 	{"labs supply everything", "download.go", "r.removeOffered(p.id, offered)", "offered"},
 	{"labs ignore failed holders", "download.go", " | offered&r.failed[p.id]", ""},
 	{"one window per peer", "peer.go", "requests: r.labRequests", "requests: r.holderRequests"},

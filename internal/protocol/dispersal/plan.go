@@ -25,6 +25,11 @@ func (r *Round) planDownloads(now time.Duration) {
 			if now >= r.demand.resumeAt {
 				needed = (r.demand.needed | mostlyStored) & r.demand.unattested
 			}
+			// The audit's history needs the home pieces, although the approvals are over.
+			if r.isHomeDeferred && e.header != nil && e.hasKey {
+				needed |= r.homeChunks
+				r.submitPieces(e, r.homeChunks)
+			}
 		}
 		if r.missing[participant] = needed &^ e.stored; r.missing[participant] != 0 {
 			r.queue = append(r.queue, participant)
@@ -55,11 +60,16 @@ func (r *Round) submitPieces(e *entry, needed update.ChunkSet) {
 
 // selectBest returns the best priority among candidates, which are chunks of participant, and those that have it.
 func (r *Round) selectBest(participant genesis.Participant, candidates update.ChunkSet) (priority, update.ChunkSet) {
-	if home := candidates & r.homeChunks; home != 0 && r.Layout.IsDrawn() {
+	home, held := candidates&r.homeChunks, candidates&r.heldChunks
+	switch {
+	case home != 0 && r.Layout.IsDrawn() && !r.isHomeDeferred:
 		return priorityHome, home
-	}
-	if held := candidates & (r.heldChunks | r.homeChunks); held != 0 {
+	case held == 0 && home != 0 && r.isHomeDeferred:
+		return r.groupPriorities[participant] + 1, home
+	case r.isHomeDeferred && held != 0:
 		return r.groupPriorities[participant], held
+	case home|held != 0:
+		return r.groupPriorities[participant], home | held
 	}
 	level := 0
 	for candidates&r.chunksByRank[level] == 0 {
