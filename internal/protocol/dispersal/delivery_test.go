@@ -151,7 +151,7 @@ func TestKeysAndChunksThatArriveInTurnDelayNoRefusal(t *testing.T) {
 
 // The lab's upload takes 5.2 s, or 6 Mbit/s. For 3.4 s it sends only chunks that this node does not need.
 func TestRoundThatClosesEarlyWaitsForASlowUpload(t *testing.T) {
-	f, _ := newHolder(t)
+	f := newFixture(t, true, 80)
 	f.closeRound(lightLab)
 	f.dag.graceEnd = machine.At(f.now + time.Minute + f.timing.Grace())
 	for index, gap := range []time.Duration{1400, 100, 100, 3400, 100, 100} {

@@ -127,3 +127,31 @@ func TestHolderThatStopsLagsAlthoughItHasMostUpdates(t *testing.T) {
 		}
 	}
 }
+
+func TestBusiestHolderFetchesItsHomeStripeLastAndAfterItsCut(t *testing.T) {
+	f := newFixture(t, true, 1000, drawRing)
+	peer, lab := f.getPeerAt(testedPosition-1), lightLab
+	f.connect(peer)
+	f.homeChunks = 1 << 3
+	if f.isHomeDeferred {
+		t.Fatal("the node defers its home stripe although all nodes hold equally many")
+	}
+	// Without one of its predecessors on the ring, the node is among the few that take over two stripes.
+	for position := 0; !f.isHomeDeferred; position++ {
+		if position == testedPosition {
+			t.Fatal("no lagging holder makes the node defer its home stripe")
+		}
+		clear(f.isLagging)
+		f.isLagging[f.Layout.CreatorAt(position)] = true
+		f.planHeldStripes()
+	}
+	if _, chunks := f.selectBest(lab, f.homeChunks|f.heldChunks); chunks != f.heldChunks {
+		t.Errorf("the node first requests chunks %#x, expected %#x", chunks, f.heldChunks)
+	}
+	f.closeRound(lab)
+	f.SetDemand(f.now, buildTable(getPayloadID(lab)), 0, newFakeAttestations())
+	f.announce(peer, allChunks, lab)
+	if f.advance(time.Second, peer); f.entries[lab].audited != f.homeChunks {
+		t.Errorf("chunks %#x are audited after the cut, expected %#x", f.entries[lab].audited, f.homeChunks)
+	}
+}

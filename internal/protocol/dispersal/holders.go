@@ -210,7 +210,7 @@ func (r *Round) readEndorsements(now time.Duration) {
 	}
 	for slot, unendorsed := range r.listUnendorsedChunks(due) {
 		e := &r.entries[slot]
-		if e.unendorsed != unendorsed {
+		if e.unendorsed&^unendorsed != 0 {
 			e.progressAt = now
 		}
 		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || r.busyAt < now) {

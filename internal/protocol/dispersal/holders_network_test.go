@@ -43,16 +43,17 @@ func TestEarlyCutsAndOneMistakenAuditExcludeNoVictim(t *testing.T) {
 	requireAllAccepted(t, simulateScenario(t, 1, drawnScenario+formatAdversary("early_cut", "0-12")+mistakenAudit))
 }
 
-// Without an adversary the sync time is 3.1 s. A withheld piece costs ProgressTimeout and two disseminations.
+// A withheld piece costs ProgressTimeout and two disseminations.
 func TestCheatingLabsDelayADrawnRoundLittle(t *testing.T) {
+	baseline := requireAllAccepted(t, simulateScenario(t, 1, drawnScenario)).SyncSeconds.P99
 	for _, test := range []struct {
-		kind, labs string
-		maxSeconds float64
-	}{{"stagger_keys", "30-49", 3.1 + 4}, {"malformed", "45", 3.1 + 1.5}, {"withhold_piece", "45", 3.1 + 5}, {"wrong_model", "5", 3.1 + 1.5}} {
+		kind, labs   string
+		addedSeconds float64
+	}{{"stagger_keys", "30-49", 4}, {"malformed", "45", 1.5}, {"withhold_piece", "45", 5}, {"wrong_model", "5", 1.5}} {
 		t.Run(test.kind, func(t *testing.T) {
 			round := requireAllAccepted(t, simulateScenario(t, 1, drawnScenario+formatAdversary(test.kind, test.labs)))
-			if round.SyncSeconds.P99 > test.maxSeconds {
-				t.Errorf("the sync time is %.1f s, expected at most %v s", round.SyncSeconds.P99, test.maxSeconds)
+			if round.SyncSeconds.P99 > baseline+test.addedSeconds {
+				t.Errorf("the sync time is %.1f s, expected at most %.1f + %v s", round.SyncSeconds.P99, baseline, test.addedSeconds)
 			}
 		})
 	}
