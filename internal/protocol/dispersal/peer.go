@@ -202,6 +202,9 @@ func (r *Round) announceStored(p *peer, indexes update.ChunkSet) {
 	for index := 0; p.isFull && index < len(r.entries); index++ {
 		chunks := r.entries[index].stored & indexes
 		if index == int(r.Self) && r.publication != nil {
+			if r.publication.offersAll || r.publication.wasComplete {
+				p.offered |= indexes
+			}
 			chunks = p.offered & (indexes | p.assigned)
 		}
 		p.outbox.Announcements.Add(genesis.Participant(index), chunks)

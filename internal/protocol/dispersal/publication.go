@@ -27,6 +27,8 @@ type publication struct {
 	// nextReadBack is when the lab connects to one more full node, in case all its neighbours only pretend to store.
 	nextReadBack time.Duration
 	meter        uploadMeter
+	// offersAll saves a hop for a full node, until its uplink turns out to be too slow for several copies.
+	offersAll bool
 	// expectedMbit is the rate of the previous upload.
 	expectedMbit float64
 }
@@ -45,7 +47,10 @@ func (r *Round) Release(now time.Duration, key Key) {
 		key: key, releasedAt: now, attemptAt: now, activeAt: now + r.timing.Feedback(), nextReadBack: now + r.timing.ChunkTimeout(),
 		expectedMbit: cmp.Or(r.machine.measurements.UplinkMbit, r.linkMbit),
 	}
+	uploadTime := getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, r.publication.expectedMbit)
+	r.publication.offersAll = r.isFull() && uploadTime < 2*r.timing.ChunkTimeout()
 	r.assignFirstCopies()
+	r.offerFurtherCopies(now)
 	r.revealKey()
 	r.scheduleStep(now)
 }
@@ -65,11 +70,11 @@ func (r *Round) isUploading() bool {
 
 // offerChunks lets p request chunks of the own payload. A full node's neighbours have said which ones they need.
 func (r *Round) offerChunks(p *peer, chunks update.ChunkSet) {
-	added := chunks &^ p.offered
-	if p.offered |= chunks; r.isFull() {
-		added &= (p.interest | p.assigned) &^ p.available[r.Self]
+	if r.isFull() {
+		chunks &= p.interest | p.assigned
 	}
-	p.outbox.Announcements.Add(r.Self, added)
+	p.outbox.Announcements.Add(r.Self, chunks&^p.offered&^*r.getAvailable(p, r.Self))
+	p.offered |= chunks
 }
 
 // advancePublication ends an attempt when the upload stalls, or when most receivers are done and the rest take much longer.
@@ -119,11 +124,24 @@ func (r *Round) advancePublication(now time.Duration) {
 		own.attemptEnd.Clear()
 	}
 	r.assignFirstCopies()
-	for _, p := range r.fullPeers {
-		if isComplete && now >= own.activeAt+idleTimeout {
-			r.offerChunks(p, acknowledged)
+	r.offerFurtherCopies(now)
+}
+
+// offerFurtherCopies lets all neighbours request the chunks that no longer compete with first copies for the uplink.
+func (r *Round) offerFurtherCopies(now time.Duration) {
+	own, chunks := r.publication, r.publication.acknowledgedBefore
+	isComplete := own.acknowledged == r.Geometry.AllChunks()
+	if own.offersAll && !isComplete && own.meter.busyFor >= r.timing.ChunkTimeout() {
+		own.offersAll = false
+		for _, p := range r.fullPeers {
+			p.offered = p.assigned | p.sentOwn
 		}
-		r.offerChunks(p, own.acknowledgedBefore)
+	}
+	if own.offersAll || r.isDecided || (isComplete && now >= own.activeAt+r.timing.ChunkTimeout()/2) {
+		chunks = r.Geometry.AllChunks()
+	}
+	for _, p := range r.fullPeers {
+		r.offerChunks(p, chunks)
 	}
 }
 

@@ -56,6 +56,9 @@ func (r *Round) reassignUnsentChunks() {
 // markPoorReceivers finds the receivers of whose first copies the lab sent at least half to another node as well, and twice
 // the share of the median receiver. They download or forward too slowly, for whatever reason.
 func (r *Round) markPoorReceivers() {
+	if r.publication.offersAll {
+		return
+	}
 	var sent, resent update.ChunkSet
 	for _, p := range r.fullPeers {
 		sent, resent = sent|p.sentOwn, resent|sent&p.sentOwn

@@ -43,7 +43,7 @@ func (r *Round) serveRequests(now time.Duration, p *peer, requests ChunkList) er
 	var chunks []update.ChunkID
 	for participant, index := range requests.All() {
 		e := &r.entries[participant]
-		isOffered := e.stored.Contains(index) && (r.isFull() || p.offered.Contains(index))
+		isOffered := e.stored.Contains(index) && (p.offered.Contains(index) || r.isFull() && (participant != r.Self || !r.isUploading()))
 		// An honest peer fetches a chunk a second time only after it has lost it.
 		isWithinQuota := p.sentCount+len(chunks) < 2*len(p.available)*r.Geometry.ChunkCount
 		chunk := update.ChunkID{ID: e.id, Index: index}
