@@ -21,7 +21,7 @@ const (
 var layers = [][]string{
 	{"cmd"},
 	{"internal/testing", "internal/lint"},
-	{"internal/api", "internal/trainer"},
+	{"internal/api", "internal/trainer", "internal/huggingface"},
 	{"internal/node"},
 	{"internal/blob", "internal/chunkstore", "internal/chain", "internal/modelstore"},
 	{"internal/transport", "internal/audit", "internal/ledger"},
