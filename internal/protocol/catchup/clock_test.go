@@ -73,6 +73,17 @@ func TestFalseSamplesCauseOneQueryPerRound(t *testing.T) {
 	}
 }
 
+func TestFalseSampleLeavesANodeCurrentWithoutAQuorum(t *testing.T) {
+	c, light := newClockCluster(t)
+	c.setDeadlines(0)
+	light.SetDeadline(c.now, networkDeadline, false)
+	c.splitAt(3)
+	light.side = 0
+	if c.runFor(5 * time.Second); !light.clock.query.IsActive() || !light.IsCurrent(1) {
+		t.Errorf("the query is active: %v; %s", light.clock.query.IsActive(), light.ExplainState())
+	}
+}
+
 func TestPushedTimeMovesNothing(t *testing.T) {
 	c, light := newClockCluster(t)
 	c.setDeadlines(networkDeadline)
