@@ -287,6 +287,10 @@ func (r *recoveryRun) newTrainer(lab *nodetest.Lab, p *process, random *rand.Ran
 		}
 		decidedRound := r.reference.Status().DecidedRound
 		_, err := p.Publish(r.ctx, round, lab.BuildUpdate(round, uint64(random.Uint32())))
+		if err == nil && round <= decidedRound {
+			// A cut-off light node signs, and holds its answer.
+			err = p.ConfirmUpdate(r.ctx, round)
+		}
 		if err == nil && round <= decidedRound || errors.Is(err, node.ErrInvalidUpdate) {
 			r.T.Errorf("lab %d answers an update of round %d with error %v after round %d was decided", lab.Index, round, err, decidedRound)
 		}
