@@ -61,6 +61,10 @@ func (r *Round) advanceGraceStep() {
 	for r.graceStep == 0 || r.graceStep <= markerCount && r.endedCounts[r.graceStep] >= r.config.Quorum() {
 		r.graceStep, r.stepStart = r.graceStep+1, r.now
 	}
+	// GraceEnd moves with the time while a step is overdue.
+	if !r.hasCut && r.graceStep <= markerCount && r.checkOrArm(r.getStepEnd(r.graceStep)) {
+		r.wakeup.Arm(r.now + r.timing.Feedback())
+	}
 }
 
 // isMarkerDue reports whether the next own marker is due: by the timer, or because an honest node has emitted it.

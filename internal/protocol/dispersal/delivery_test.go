@@ -149,6 +149,18 @@ func TestKeysAndChunksThatArriveInTurnDelayNoRefusal(t *testing.T) {
 	}
 }
 
+func TestTimeoutsStartAgainWhileTheGracePeriodGrows(t *testing.T) {
+	f := newFixture(t, true, 80)
+	f.closeRound(lightLab)
+	for range 20 {
+		f.dag.graceEnd = machine.At(f.now + f.timing.Grace())
+		f.advance(time.Second)
+	}
+	f.requireUnavailable()
+	f.advance(2 * f.timing.DeliveryTimeout())
+	f.requireUnavailable(lightLab)
+}
+
 // The lab's upload takes 5.2 s, or 6 Mbit/s. For 3.4 s it sends only chunks that this node does not need.
 func TestRoundThatClosesEarlyWaitsForASlowUpload(t *testing.T) {
 	f := newFixture(t, true, 80)

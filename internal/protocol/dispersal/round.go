@@ -125,6 +125,9 @@ type Round struct {
 	transferMeter transferMeter
 	// starvedChunks holds the chunk indexes for which the neighbours are no source.
 	starvedChunks update.ChunkSet
+	// graceEnd is the last result of Consensus.GraceEnd, and quorumMissedAt is when it last grew.
+	graceEnd       machine.Deadline
+	quorumMissedAt time.Duration
 	// resolvedAt is when the number of resolved updates became resolvedCount.
 	resolvedCount int
 	resolvedAt    time.Duration
