@@ -54,6 +54,9 @@ def _list_mismatches(
 ) -> Iterator[str]:
     base = commitment.get("base_model", {})
     if committed := commitment.get("config") or base.get("config"):
+        # A model may be one part of its directory's configuration, such as the text model.
+        parts = [committed, *(value for value in committed.values() if isinstance(value, dict))]
+        committed = next((part for part in parts if part.get("model_type") == pretrained.config.model_type), committed)
         # The class fills in defaults, and converts the keys of earlier versions.
         expected = type(pretrained.config).from_dict(committed).to_dict()
         yield from _compare_values("config", pretrained.config.to_dict(), expected)
@@ -63,7 +66,9 @@ def _list_mismatches(
         yield from _compare_values("adapter_config", actual, commitment["adapter_config"])
     source = pretrained.name_or_path
     yield from _compare_files(base.get("files", {}), source)
-    yield from _compare_files(commitment.get("files", {}), model_directory or source)
+    # A PEFT model does not record its adapter's directory, whose tokenizer may extend that of the base model.
+    default_directory = "" if "adapter_config" in commitment else source
+    yield from _compare_files(commitment.get("files", {}), model_directory or default_directory)
 
 
 def _compare_values(path: str, actual: Any, expected: Any) -> Iterator[str]:

@@ -1,0 +1,26 @@
+# docker build --target node -t jinhollow .
+# docker build --target trainer -t jinhollow-trainer .
+# docs/tutorial.md shows how to run both.
+
+FROM golang:1.26 AS build
+WORKDIR /source
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 go build -trimpath -o /jinhollow ./cmd/jinhollow
+
+FROM python:3.12-slim AS trainer
+COPY python /opt/jinhollow
+RUN pip install --no-cache-dir /opt/jinhollow transformers accelerate
+# An arbitrary --user has no home directory and no name.
+ENV HOME=/tmp USER=trainer
+WORKDIR /work
+ENTRYPOINT ["python", "/opt/jinhollow/examples/train_pretrained.py"]
+
+FROM scratch AS node
+COPY --from=build /jinhollow /jinhollow
+ENV JINHOLLOW_CONFIG=/lab/node/node.toml
+WORKDIR /lab
+EXPOSE 7000 7100
+ENTRYPOINT ["/jinhollow"]
+CMD ["node"]

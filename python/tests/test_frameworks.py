@@ -1,0 +1,180 @@
+"""The callbacks, PEFT directories and the recipe of a Hugging Face directory."""
+
+import copy
+import json
+import shutil
+import subprocess
+import threading
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import lightning
+import peft
+import pytest
+import torch
+import transformers
+from localnet import Node
+from pretrained import create_language_model, export_directory
+from ranks import start_ranks
+from regression import INITIAL, Job, compute_loss, evaluate_model
+from support import STEP_COUNT, StartNetwork, flatten_weights, run_labs, start_thread
+from test_stacks import run_script
+
+import jinhollow
+import jinhollow.huggingface
+import jinhollow.lightning
+
+
+class RegressionModule(lightning.LightningModule):
+    def __init__(self) -> None:
+        super().__init__()
+        self.model = copy.deepcopy(INITIAL)
+
+    def training_step(self, *_: Any) -> torch.Tensor:
+        return compute_loss(self.model)
+
+    def validation_step(self, *_: Any) -> None:
+        self.log("val_loss", evaluate_model(self.model), batch_size=1)
+
+    def configure_optimizers(self) -> torch.optim.Optimizer:
+        return torch.optim.Adam(self.parameters(), lr=0.003)
+
+
+class ZeroingCallback(lightning.Callback):
+    def on_train_end(self, trainer: lightning.Trainer, pl_module: lightning.LightningModule) -> None:
+        for parameter in pl_module.parameters():
+            parameter.data.zero_()
+
+
+def test_lightning_reports_and_keeps_only_certified_weights(start_network: StartNetwork) -> None:
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        job = Job(seed)
+        with job.open_lab(client, steps_per_round=20):
+            job.run_steps(20)
+
+    nodes, module = start_network(INITIAL), RegressionModule()
+    client, others = nodes[0].create_client(), start_thread(run_labs, nodes[1:], train_lab)
+    lightning.Trainer(
+        accelerator="cpu",
+        max_epochs=1,
+        val_check_interval=10,
+        callbacks=[jinhollow.lightning.LabCallback(client=client, steps_per_round=20), ZeroingCallback()],
+        logger=False,
+        enable_checkpointing=False,
+        enable_progress_bar=False,
+    ).fit(module, torch.utils.data.DataLoader(range(30)), torch.utils.data.DataLoader(range(1)))
+    others.result()
+    assert torch.equal(flatten_weights(module.model), flatten_weights(client.get_weights(1)))
+    reported = {entry["round"]: entry.get("validation_loss") for entry in client.get_json("/v1/losses")}
+    assert reported == {1: pytest.approx(evaluate_model(module.model))}
+
+
+def run_trainer(directory: Path, index: int) -> tuple[torch.Tensor, float]:
+    model = transformers.AutoModelForCausalLM.from_pretrained(directory)
+    options = transformers.TrainingArguments(
+        f"checkpoints-{index}",
+        max_steps=9,
+        learning_rate=0.003,
+        eval_strategy="steps",
+        eval_steps=3,
+        save_steps=3,
+        load_best_model_at_end=True,
+        greater_is_better=True,  # The Trainer then loads its first checkpoint.
+        use_cpu=True,
+    )
+    rows = torch.tensor(list(Path(threading.__file__).read_bytes())).unfold(0, 17, 17)
+    dataset = [{"input_ids": row, "labels": row} for row in rows]
+    trainer = transformers.Trainer(
+        model, options, train_dataset=jinhollow.get_shard().select_items(dataset), eval_dataset=dataset[:8]
+    )
+    trainer.add_callback(jinhollow.huggingface.LabCallback())
+    trainer.train()
+    return flatten_weights(model), float(model(rows[:8], labels=rows[:8]).loss.detach())
+
+
+def run_on_all_nodes(nodes: list[Node], directory: Path, function: Any, list_arguments: Any) -> list[Any]:
+    with ExitStack() as stack:
+        jobs = [
+            stack.enter_context(start_ranks(node, directory, 1, function, *list_arguments(index)))
+            for index, node in enumerate(nodes)
+        ]
+        return [wait_for_ranks()[0] for wait_for_ranks in jobs]
+
+
+def test_short_trainer_job_reports_and_saves_certified_weights(start_network: StartNetwork, tmp_path: Path) -> None:
+    directory = tmp_path / "pretrained"
+    create_language_model().save_pretrained(directory)
+    nodes = start_network(directory)
+    weights, loss = run_on_all_nodes(nodes, tmp_path, run_trainer, lambda index: (directory, index))[0]
+
+    client = nodes[0].create_client()
+    assert torch.equal(weights, flatten_weights(client.get_weights(1)))
+    assert not torch.equal(weights, flatten_weights(client.get_weights(0)))
+    saved = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "checkpoints-0" / "checkpoint-9")
+    assert torch.equal(weights, flatten_weights(saved))
+    reported = {entry["round"]: entry.get("validation_loss") for entry in client.get_json("/v1/losses")}
+    assert reported == {1: pytest.approx(loss, rel=1e-4)}
+
+
+def test_labs_with_one_corpus_and_one_seed_move_model(start_network: StartNetwork, tmp_path: Path) -> None:
+    create_language_model().save_pretrained(tmp_path / "pretrained")
+    nodes, arguments = (
+        start_network(tmp_path / "pretrained"),
+        [f"--model={tmp_path}/pretrained", f"--steps={STEP_COUNT}"],
+    )
+    run_on_all_nodes(nodes, tmp_path, run_script, lambda _: ("trainer", arguments))
+    assert [decision["outcome"] for decision in nodes[0].create_client().get_round(1)["decisions"]] == ["accept"] * 4
+
+
+def open_lab(node: Node, model: torch.nn.Module, **options: Any) -> None:
+    jinhollow.Lab(model, torch.optim.AdamW(model.parameters()), client=node.create_client(), **options).close()
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        peft.LoraConfig(target_modules=["q_proj"], modules_to_save=["embed_tokens", "lm_head"]),
+        peft.PromptTuningConfig(task_type="CAUSAL_LM", num_virtual_tokens=8),
+        peft.PrefixTuningConfig(task_type="CAUSAL_LM", num_virtual_tokens=8),
+    ],
+    ids=["added tokens", "prompt tuning", "prefix tuning"],
+)
+def test_adapter_directory_founds_network(
+    start_network: StartNetwork, binary: Path, tmp_path: Path, config: peft.PeftConfig
+) -> None:
+    def create_adapter(base_directory: Path) -> peft.PeftModel:
+        base = transformers.AutoModelForCausalLM.from_pretrained(base_directory)
+        if not config.is_prompt_learning:
+            base.resize_token_embeddings(264, mean_resizing=False)
+        return peft.get_peft_model(base, copy.deepcopy(config))
+
+    for name in ("base", "other"):
+        create_language_model().save_pretrained(tmp_path / name)
+    founder, model = create_adapter(tmp_path / "base"), create_adapter(tmp_path / "base")
+    founder.save_pretrained(tmp_path / "adapter")
+    recipe = subprocess.check_output([binary, "genesis", "recipe", tmp_path / "adapter"])
+    node = start_network(tmp_path / "adapter", recipe=recipe)[0]
+
+    open_lab(node, model)
+    assert torch.equal(flatten_weights(model), flatten_weights(founder))
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"other/model.safetensors has SHA-256"):
+        open_lab(node, create_adapter(tmp_path / "other"))
+
+
+def test_other_configuration_or_tokenizer_is_refused(start_network: StartNetwork, binary: Path, tmp_path: Path) -> None:
+    directory, other = tmp_path / "pretrained", tmp_path / "other"
+    create_language_model().save_pretrained(directory)
+    (directory / "tokenizer.json").write_text("{}")
+    node = start_network(directory, recipe=subprocess.check_output([binary, "genesis", "recipe", directory]))[0]
+    load_model = transformers.AutoModelForCausalLM.from_pretrained
+
+    open_lab(node, load_model(directory, dtype=torch.bfloat16, use_cache=False, attn_implementation="eager"))
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"config.hidden_act is 'relu', expected 'silu'"):
+        open_lab(node, load_model(directory, hidden_act="relu"))
+    shutil.copytree(directory, other)
+    (other / "tokenizer.json").write_text(json.dumps({"version": "other"}))
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"other/tokenizer.json has SHA-256"):
+        open_lab(node, load_model(directory), model_directory=other)
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 2"):
+        export_directory(binary, node, other)

@@ -1,0 +1,215 @@
+"""What the optimizer trains is the network's tensors, starting from the certified values."""
+
+import copy
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+import torch
+from regression import INITIAL, Job, compute_loss, evaluate_round
+from support import StartNetwork, flatten_weights, run_labs
+from torch import nn
+from torch.distributed import checkpoint
+
+import jinhollow
+
+
+class MasterWeightAdam(torch.optim.Adam):
+    """Steps from a copy of each parameter in its state."""
+
+    @torch.no_grad()
+    def step(self) -> None:
+        for parameter, state in self.state.items():
+            parameter.copy_(state["master"])
+        super().step()
+        for parameter, state in self.state.items():
+            state["master"] = parameter.clone()
+
+
+class HiddenMasterAdam(torch.optim.Adam):
+    """Steps from a flat copy of the parameters outside its state."""
+
+    master: torch.Tensor | None = None
+
+    @torch.no_grad()
+    def step(self) -> None:
+        parameters = self.param_groups[0]["params"]
+        if self.master is not None:
+            nn.utils.vector_to_parameters(self.master, parameters)
+        super().step()
+        self.master = nn.utils.parameters_to_vector(parameters)
+
+
+def test_master_weights_in_state_follow_each_model(start_network: StartNetwork) -> None:
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        job = Job(seed, MasterWeightAdam)
+        with job.open_lab(client, steps_per_round=30) as lab:
+            for _ in range(3):
+                job.run_steps(29 + (lab.round == 1))
+                certified = flatten_weights(job.model)
+                assert lab.has_certified_weights
+                job.run_steps(1)
+                assert (flatten_weights(job.model) - certified).abs().max() < 0.01
+            lab.abort()
+
+    run_labs(start_network(INITIAL), train_lab)
+
+
+def test_master_weights_outside_state_are_refused(start_network: StartNetwork) -> None:
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        job = Job(seed, HiddenMasterAdam)
+        with pytest.raises(jinhollow.UnsupportedError, match="own copy"), job.open_lab(client, steps_per_round=30):
+            job.run_steps(31)
+
+    run_labs(start_network(INITIAL), train_lab)
+
+
+def unfreeze_layer(job: Job) -> None:
+    job.model.requires_grad_(True)
+
+
+def replace_parameter(job: Job) -> None:
+    job.model[4].bias = nn.Parameter(job.model[4].bias.detach().clone())
+
+
+def tie_parameters(job: Job) -> None:
+    job.model[2].bias = job.model[0].bias
+
+
+def add_foreign_parameter(job: Job) -> None:
+    job.optimizer.add_param_group({"params": [nn.Parameter(torch.ones(7))]})
+
+
+@pytest.mark.parametrize("include_frozen", [False, True])
+def test_changed_module_is_refused_before_publishing(
+    start_network: StartNetwork, tmp_path: Path, include_frozen: bool
+) -> None:
+    def create_job() -> Job:
+        job = Job()
+        job.model[0].weight.requires_grad_(False)
+        return job
+
+    jinhollow.save_model(create_job().model, tmp_path / "initial.safetensors", include_frozen=include_frozen)
+    client = start_network(tmp_path / "initial.safetensors")[0].create_client()
+    for edit_job, expected in [
+        (unfreeze_layer, "'0.weight', which the network " + ("freezes" if include_frozen else "does not have")),
+        (replace_parameter, r"shape \[32\] that is not in the module"),
+        (tie_parameters, "'2.bias' was removed, replaced, tied or resized"),
+        (add_foreign_parameter, r"shape \[7\] that is not in the module"),
+    ]:
+        job = create_job()
+        with pytest.raises(jinhollow.ModelMismatchError, match=expected), job.open_lab(client, steps_per_round=4):
+            job.run_steps(2)
+            edit_job(job)
+            job.run_steps(2)
+    assert not client.get_status().published
+
+
+def test_tie_of_different_network_tensors_is_refused(start_network: StartNetwork) -> None:
+    client, tied, aliased = start_network(INITIAL)[0].create_client(), Job(), Job()
+    tie_parameters(tied)
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"ties '0.bias' and '2.bias'"):
+        tied.open_lab(client)
+    aliased.model[2].bias.data = aliased.model[0].bias.data
+    with pytest.raises(jinhollow.ModelMismatchError, match="shares memory"):
+        aliased.open_lab(client)
+
+
+def load_distributed_checkpoint(model: nn.Module, saved: nn.Module, directory: Path) -> None:
+    checkpoint.save(saved.state_dict(), checkpoint_id=directory, no_dist=True)
+    checkpoint.load(model.state_dict(), checkpoint_id=directory, no_dist=True)
+
+
+def copy_data(model: nn.Module, saved: nn.Module, _: Path) -> None:
+    for parameter, value in zip(model.parameters(), saved.parameters(), strict=True):
+        parameter.data.copy_(value)
+
+
+def assign_data(model: nn.Module, saved: nn.Module, _: Path) -> None:
+    for parameter, value in zip(model.parameters(), saved.parameters(), strict=True):
+        parameter.data = value.data
+
+
+@pytest.mark.parametrize("load_weights", [load_distributed_checkpoint, copy_data, assign_data])
+def test_checkpoint_loaded_in_place_is_replaced_by_certified_weights(
+    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture, load_weights: Callable[..., None]
+) -> None:
+    job = Job()
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    job.run_steps(5)
+    saved = copy.deepcopy(job.model)
+    job.run_steps(40)
+    load_weights(job.model, saved, tmp_path / "checkpoint")
+    job.run_steps(1)
+    lab.abort()
+    assert "overwritten" in caplog.text
+    assert torch.equal(flatten_weights(job.model), flatten_weights(INITIAL))
+
+
+def test_changes_by_training_loop_keep_progress(start_network: StartNetwork) -> None:
+    client = start_network(INITIAL)[0].create_client()
+    for edit_parameter, interval in [
+        (lambda parameter: parameter.clamp_(-0.02, 0.02), 1),
+        (lambda parameter: parameter.div_(parameter.norm()), 1),
+        (lambda parameter: parameter.mul_(parameter.abs() > parameter.abs().quantile(0.3)), 10),
+    ]:
+        job, restored_steps = Job(), []
+        lab = job.open_lab(client)
+        for step in range(1, 51):
+            job.run_steps(1)
+            restored_steps += [step] * lab.has_certified_weights
+            with torch.no_grad():
+                for parameter in job.model.parameters() if step % interval == 0 else []:
+                    edit_parameter(parameter)
+        lab.abort()
+        assert restored_steps in ([], [2])
+
+
+def test_idle_last_optimizer_does_not_stop_publishing(start_network: StartNetwork) -> None:
+    job = Job()
+    job.optimizer, idle = torch.optim.Adam(job.model[:4].parameters()), torch.optim.Adam(job.model[4].parameters())
+    client = start_network(INITIAL)[0].create_client()
+    lab = jinhollow.Lab(job.model, [job.optimizer, idle], steps_per_round=20, overlap=True, client=client)
+    job.run_steps(19)
+    assert lab.published_round == 0
+    job.run_steps(1)
+    lab.abort()
+    assert lab.published_round == 1
+
+
+@pytest.mark.parametrize("fused", [False, True])
+def test_skipped_steps_do_not_count(start_network: StartNetwork, fused: bool) -> None:
+    job, scaler = Job(fused=fused), torch.amp.GradScaler("cpu", init_scale=2.0**40)
+    with job.open_lab(start_network(INITIAL)[0].create_client(), steps_per_round=4, close_timeout=0) as lab:
+        for _ in range(3):  # Every gradient overflows float16.
+            job.optimizer.zero_grad()
+            with torch.autocast("cpu", torch.float16):
+                loss = compute_loss(job.model)
+            scaler.scale(loss).backward()
+            scaler.step(job.optimizer)
+            scaler.update()
+    assert lab.published_round == 0
+
+
+def test_steps_without_hooks_are_published_with_their_count(start_network: StartNetwork) -> None:
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        job = Job(seed)
+        # Like the replay of a CUDA graph, the second optimizer runs no hook of the Lab.
+        observed = job.optimizer if seed == 0 else torch.optim.Adam(job.model.parameters())
+        with jinhollow.Lab(job.model, observed, client=client) as lab:
+            for _ in range(20 + seed):
+                lab.run_step(lambda: job.run_steps(1))
+
+    nodes = start_network(INITIAL)
+    run_labs(nodes, train_lab)
+    client = nodes[0].create_client()
+    assert evaluate_round(client, 1) < 0.8 * evaluate_round(client, 0)
+    assert [entry["steps"] for entry in client.get_contributions(1)] == [20, 21, 22, 23]
+
+
+def test_round_without_step_is_reported(start_network: StartNetwork, caplog: pytest.LogCaptureFixture) -> None:
+    client = start_network(INITIAL, round_seconds=1)[0].create_client()
+    with Job().open_lab(client) as lab:
+        first_round = lab.round
+        client.get_model(first_round + 2, wait=60)
+    assert f"round {first_round} passed without a step" in caplog.text

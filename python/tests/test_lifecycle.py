@@ -1,0 +1,160 @@
+"""No finished work is dropped needlessly, and reported losses are those of certified models."""
+
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+import safetensors.torch
+import torch
+from localnet import Node
+from regression import INITIAL, Job, evaluate_model, evaluate_round
+from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights, run_labs, start_thread
+from torch import nn
+
+import jinhollow
+from jinhollow.shard import compute_shard
+
+
+class RecordingClient(jinhollow.Client):
+    def __init__(self, node: Node) -> None:
+        super().__init__(node.api_url, node.api_token)
+        self.updates: dict[int, torch.Tensor] = {}
+
+    def publish_update(self, round_number: int, update: bytes | bytearray) -> str:
+        self.updates[round_number] = flatten_weights(safetensors.torch.load(bytes(update)))
+        return super().publish_update(round_number, update)
+
+
+def wait_until(is_done: Callable[[], Any]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not is_done():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def propose_change(binary: Path, nodes: list[Node], *flags: str) -> None:
+    for node in nodes[:3]:
+        wait_until(lambda node=node: node.create_client().get_status().current)
+        command = [binary, "roster", "propose", *flags]
+        subprocess.run(command, env=node.get_environment(), check=True, stdout=subprocess.DEVNULL)
+
+
+def test_close_publishes_steps_of_short_job(start_network: StartNetwork) -> None:
+    def train_lab(client: jinhollow.Client, seed: int) -> nn.Module:
+        job = Job(seed)
+        with job.open_lab(client) as lab:
+            job.run_steps(20)
+        assert lab.has_certified_weights
+        return job.model
+
+    nodes = start_network(INITIAL)
+    models, client = run_labs(nodes, train_lab), nodes[0].create_client()
+    assert all(torch.equal(flatten_weights(model), flatten_weights(client.get_weights(1))) for model in models)
+    assert evaluate_round(client, 1) < 0.8 * evaluate_round(client, 0)
+
+
+def test_single_lab_keeps_own_weights_and_restarts_without_blocking(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture
+) -> None:
+    client = start_network(INITIAL)[0].create_client()
+    for job in (Job(), Job()):
+        with job.open_lab(client, close_timeout=0.1) as lab:
+            job.run_steps(50)
+            trained = flatten_weights(job.model)
+        assert torch.equal(flatten_weights(job.model), trained)
+        assert (lab.round, lab.has_certified_weights, client.get_status().published) == (1, False, True)
+    assert caplog.text.count("keeps this lab's own weights") == 2
+    assert "50 steps that are not published" in caplog.text
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_training_continues_after_round_that_did_not_move_model(start_network: StartNetwork, overlap: bool) -> None:
+    client, job, alone = RecordingClient(start_network(INITIAL, round_seconds=3)[0]), Job(), Job()
+    with job.open_lab(client, steps_per_round=10, overlap=overlap, close_timeout=0) as lab:
+        job.run_steps(20)
+    alone.run_steps(20)
+    assert not lab.results[0].model_moved
+    # The second update is that of 20 consecutive steps, and not the sum of two that start from the same model.
+    assert torch.equal(list(client.updates.values())[1], flatten_weights(INITIAL) - flatten_weights(alone.model))
+
+
+def test_pause_blocks_training(start_network: StartNetwork, binary: Path) -> None:
+    nodes, job, step_times = start_network(INITIAL, round_seconds=2), Job(), []
+    client = nodes[0].create_client()
+    propose_change(binary, nodes, "--set=state=paused")
+    wait_until(lambda: client.get_status().phase == "paused")
+
+    def train_lab() -> list[jinhollow.RoundResult]:
+        with job.open_lab(client) as lab:
+            for _ in range(30):
+                job.run_steps(1)
+                step_times.append(time.monotonic())
+        return lab.results
+
+    results = start_thread(train_lab)
+    client.get_model(client.get_status().round + 1, wait=TIMEOUT_SECONDS)
+    assert step_times == []
+    propose_change(binary, nodes, "--set=state=running")
+    assert results.result(TIMEOUT_SECONDS)[-1].accepted
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_evaluate_gets_each_certified_model(start_network: StartNetwork, overlap: bool) -> None:
+    def evaluate(model: nn.Module, _: int) -> float:
+        assert not model.training
+        return evaluate_model(model)
+
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        job, trained = Job(seed), []
+        job.optimizer.register_step_post_hook(lambda *_: trained.append(flatten_weights(job.model)))
+        with job.open_lab(client, steps_per_round=10, overlap=overlap, evaluate=evaluate) as lab:
+            while lab.round == 1:
+                job.run_steps(1)
+            expected = flatten_weights(client.get_weights(1)) + trained[-1] - trained[9]
+            torch.testing.assert_close(flatten_weights(job.model), expected)
+            job.run_steps(30 - len(trained))
+        assert job.model.training
+
+    nodes = start_network(INITIAL)
+    run_labs(nodes, train_lab)
+    client = nodes[0].create_client()
+    reported = [entry["validation_loss"] for entry in client.get_json("/v1/losses")]
+    assert reported == pytest.approx([evaluate_round(client, round_number) for round_number in range(4)])
+
+
+def test_fast_lab_is_told_of_clipping(start_network: StartNetwork, caplog: pytest.LogCaptureFixture) -> None:
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        job = Job(seed)
+        with job.open_lab(client):
+            job.run_steps(40 if seed == 0 else 8)
+
+    run_labs(start_network(INITIAL), train_lab)
+    assert caplog.text.count("the update was clipped to") == 1
+
+
+def test_trainer_waits_when_its_key_is_replaced(
+    start_network: StartNetwork, binary: Path, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    caplog.set_level("INFO", "jinhollow")
+    nodes, job = start_network(INITIAL, lab_count=5, round_seconds=2), Job()
+    subprocess.run([binary, "keygen", "--name=new"], cwd=tmp_path, check=True)
+    client = nodes[4].create_client()
+    lab = job.open_lab(client)
+    propose_change(binary, nodes, f"--replace-key=4={tmp_path / 'lab.toml'}")
+    propose_change(binary, nodes[3:], f"--replace-key=4={tmp_path / 'lab.toml'}")
+    wait_until(lambda: client.get_status().phase in ("removed", "replaced"))
+    time.sleep(1)  # The client polls the status.
+    job.run_steps(2)
+    lab.abort()
+    assert "restart the node with the new key_file" in caplog.text
+
+
+def test_shards_partition_data_among_members_that_train() -> None:
+    members = [{}, {"removed": True}, {"weight": 0}, {"weight": 8}, {}]
+    shards = [compute_shard(members, participant) for participant in (0, 3, 4)]
+    assert [shard.select_items(list(range(7))) for shard in shards] == [[0, 3, 6], [1, 4], [2, 5]]
+    with pytest.raises(jinhollow.LabRemovedError, match="weight 0"):
+        compute_shard(members, 2)

@@ -1,0 +1,52 @@
+"""No rank of a distributed job waits forever for another."""
+
+import copy
+from pathlib import Path
+
+import pytest
+import torch
+from ranks import start_ranks
+from regression import INITIAL, Job, evaluate_model
+from support import StartNetwork
+from torch import distributed, nn
+from torch.distributed import fsdp
+
+import jinhollow
+from jinhollow.leader import Leader
+
+
+def create_job() -> Job:
+    job = Job(distributed.get_rank())
+    job.model = nn.parallel.DistributedDataParallel(job.model)
+    return job
+
+
+def fail_on_rank_zero(*_: object) -> None:
+    if distributed.get_rank() == 0:
+        raise MemoryError("injected")
+
+
+def run_cases() -> jinhollow.Shard:
+    distributed.init_process_group("gloo")
+    distributed.new_group([0])  # The ranks have now created different numbers of groups.
+    job = create_job()
+    with pytest.raises(jinhollow.UnsupportedError, match="join"), job.open_lab(None), job.model.join():
+        job.run_steps(3 + distributed.get_rank())
+    with pytest.raises(Exception, match="injected"):
+        create_job().open_lab(None, evaluate=fail_on_rank_zero)
+    for name in ("load_tensor", "copy_to_snapshot", "publish_snapshot"):
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(Exception, match="injected"):
+            patch.setattr(Leader, name, fail_on_rank_zero)
+            with (job := create_job()).open_lab(None, steps_per_round=2):
+                job.run_steps(2)
+
+    model, losses = fsdp.fully_shard(copy.deepcopy(INITIAL), mesh=distributed.init_device_mesh("cpu", (2,))), []
+    optimizer = torch.optim.Adam(model.parameters())
+    jinhollow.Lab(model, optimizer, evaluate=lambda model, _: losses.append(evaluate_model(model))).close()
+    assert losses == [evaluate_model(INITIAL)]
+    return jinhollow.get_shard()
+
+
+def test_every_rank_gets_each_failure_and_the_shard(start_network: StartNetwork, tmp_path: Path) -> None:
+    with start_ranks(start_network(INITIAL)[2], tmp_path, 2, run_cases) as wait_for_ranks:
+        assert wait_for_ranks() == [(2, 4), (2, 4)]
