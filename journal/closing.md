@@ -18,9 +18,13 @@ That alone would lose a header that is published less than one dissemination bef
 | Ask three uplinks | | Fails for 1 lab in 27 |
 | A signed note from each full node | 27 kB, and 600 more signatures for every node | A faulty node signs the note at once and its deadline event after it has read the keys, without contradicting itself |
 | The deadline events whole | About 120 kB, and 17 MB if faulty nodes pad theirs | Unbounded |
-| **Deadline events with a two-level hash** | 41 kB | A faulty node must sign two deadline events |
+| Deadline events with a two-level hash (0.3.0) | 41 kB | A faulty node quotes a deadline event that is in no chain, and signs its real one over a copy. The two have different sequences, so they are no evidence |
+| The same, revealing one dissemination after the proof | 41 kB | Prevents that only on a timely network |
+| The same, with any two deadline claims as evidence | 41 kB | Only deters, and light nodes would have to return each proof |
+| **Notes of f+1 nodes that have admitted the quorum** | 14 kB | One signer is honest and has checked the chains, so a second deadline event is a fork. It costs one more hop for light nodes' keys |
 
-The second of those two events need not have a sibling of equal sequence, so it is not always evidence in the present format.
+The notes also replace the search for a quorum of deadline events in an overloaded node's backlog, which had the same flaw. With 60 labs and 15 full nodes at round trips of 150 ms,
+six simulated seeds took 30.15 s to the decision with the notes, and 30.04 s without.
 
 ## When verdicts leave
 
@@ -67,6 +71,8 @@ A faulty lab can publish during the delay of 1.25 s, and the history checker had
 The rejected labs had published from 1.04 s before to 0.16 s after the deadline of the 201st node; the last accepted one 0.34 s before it. So a header needs 0.5 to 1.2 s on loaded hosts,
 which the simulator does not show, because its event loop takes no time. The delay is 1.25 s again. That run was not repeated with it; on 600 cores the same scenario had lost nothing.
 
-**The conflict is open.** A receiver cannot tell a late header from a slow one, so no delay meets both the 0.25 s and the acceptance of last-second updates on loaded hosts.
+**The conflict.** A receiver cannot tell a late header from a slow one, so no delay meets both the 0.25 s and the acceptance of last-second updates on loaded hosts.
 No committed scenario has a faulty lab that aims at this interval. Next: refuse own publishes from one delay before the deadline, and mark the deadline on time. That moves the loss into a clear error,
 and changes what `before_deadline` means.
+
+**Resolved** by [the round clock](round-clock.md): the deadline is the deadline event, the advice ends 1.25 s before it, and a later publish gets its answer from the table.

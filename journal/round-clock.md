@@ -1,0 +1,79 @@
+# The round clock and the held answer
+
+## Problem
+
+Nodes have no common clock. In 0.3.0 a node acted on its own timer, and advised its trainer by the median of its neighbours' pushed reports.
+
+| Case | Result in 0.3.0 | Cause |
+|---|---|---|
+| 10 full nodes restart in turn | The decision after 87 s, with 10 of 15 updates | Each restart began a timer of one period |
+| A site is cut off for 60 s | Its light labs lose the next round too | It learned of the closing late, and its uplinks agreed on the late deadline |
+| A lab publishes with "2 s left" | 202, and then a loss | The 202 was a guess, and a pushed report ages in socket buffers |
+| A faulty lab publishes 1 s after the deadline | Accepted | The deadline event followed the deadline by 1.25 s |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The median of unsigned reports sets the timer (0.2.0) | Faulty neighbours stop an honest trainer early |
+| Reports only choose the advice between two own bounds (0.3.0) | The table above |
+| A wall-clock time in certificates | A lab's training time would depend on its clock, and agreeing on a time costs a wave |
+| Store the deadline | It means nothing after a reboot, unless the wall clock is trusted |
+| **The (f+1)-th smallest answer to timed calls** | Never early, and late by one reply's delay. `docs/protocol.md` has the rule |
+
+## Results
+
+Simulated, `scenarios/clock`, seed 1. Each cell has the slowest decision after the deadline, and the accepted updates of the worst round that should accept all.
+
+| Scenario | Before | After |
+|---|---|---|
+| `rolling-restart` | 87.6 s; 10 of 15 | 4.0 s; 15 |
+| `rolling-restart-fast`, 45 full nodes | 10.1 s; 50 of 59 | 1.8 s; 59 |
+| `site-outage` | 16 of 19 | 19 |
+| `partition-at-each-phase` | 20 of 25 | 25 |
+| `frozen-uplinks` | 28.6 s | 7.2 s |
+
+`pause-at-each-phase` passed before too. On real processes, `rolling-restart` accepted all 15 updates in each of its three rounds.
+
+## Choices within the rule
+
+**A node that has all headers keeps reporting its timer.** If it reported "no time left" after an early deadline event, f false samples and that one would end the
+round at a node that lacks the last header. This is by argument; no run showed it.
+
+**The tolerance is 2 D, not D.** A query costs a TLS handshake with every full node, and with round trips of 300 ms one hop more or less is about D at 4 to 45 nodes.
+The tolerance stays below the advice's margin, so an undetected lateness costs no advised update.
+
+**A node's own view of timeliness does not release the 202.** The first version answered as soon as f+1 deadline events saw the header. Faulty nodes can hide theirs from
+the others, so that the table says `missing`. Waiting for the table is exact, and removed a case.
+
+**What each condition of the immediate 202 gains,** with 20 seeds of `TestConfirmedUpdatesAreTimely` (2,680 publishes within 4 s of the deadline):
+
+| Variant | Seeds in which a connected lab got 202 and was `missing` | 202 to a lab that was or became disconnected, and `missing` |
+|---|---|---|
+| No margin | 12 | |
+| A margin of S alone | 0 | 4 |
+| S plus the tolerance, by the own deadline alone | 0 | 18 |
+
+The tolerance in the margin showed no gain at this size. It stays because a node can be late by that much without knowing. With 100 seeds, the full rule answered 14,224 publishes
+without a false 202.
+
+**Held time is not upload time.** Trainers publish earlier by twice their last request's duration. One held response would have cost the next round up to 90 s of
+training, so the response has `held_seconds`.
+
+**Frozen uplinks are polled around, not replaced.** Replacing an uplink whose sample takes 2 s would drop working links of a lab whose upload fills its queue. The poll
+brings the certificate, and the existing rule then replaces the uplinks that are behind.
+
+## Spare calls
+
+A query called exactly as many peers as it needed, and replaced a silent one after 1.5 s. With half as many calls again, a quorum of 600 with f silent takes under 1 s at round trips of 100 ms.
+That alone brought seed 73 at 271 full nodes, in the simulator of 0.3.0, from 12.7 to 11.4 s between the first cut and the decision. Without faults a quorum's query makes 584 calls instead of 401.
+
+## What still rests on a peer's word
+
+One reply to a registration that claims to have decided the round costs a lab that has just crashed one more round. Requiring f+1 claims would be unsafe, because only one honest
+node among the replies may have decided.
+
+## Stopping
+
+A clean stop of 5 s across the closing lost the update, because only the lab has the key. Waiting for the reveal alone would stop a full node in the middle of the aggregation, when its
+stripes need substitutes, so `Drain` waits for the model. With a deadline beyond the timeout it stops after the upload instead: a stop at the timeout could fall on the closing.
