@@ -30,8 +30,8 @@ func (n *Node) Drain(ctx context.Context, timeout time.Duration) {
 	n.logger.Info("delivering the update before stopping; a second signal stops at once", "round", initial.Round, "timeout", timeout,
 		"time_to_deadline", initial.TimeToDeadline.Round(time.Second))
 	err := n.waitForSnapshot(ctx, func(s *snapshot, status Status) bool {
-		isHopeless := status.Phase == PhaseStalled || status.NeighborCount == 0 && !status.IsCurrent
-		return status.Round != initial.Round || isHopeless || !waitsForModel && status.Phase == PhaseOpen && !s.IsUploading
+		cannotDeliver := status.Phase == PhaseStalled || status.NeighborCount == 0 && !status.IsCurrent
+		return status.Round != initial.Round || cannotDeliver || !waitsForModel && status.Phase == PhaseOpen && !s.IsUploading
 	})
 	if status := n.Status(); status.DecidedRound < initial.Round {
 		n.logger.Warn("stopping before the round is decided; the update counts only if the node runs when the round closes",

@@ -186,7 +186,7 @@ func (m *Machine) checkHistory(input *Input) {
 	case f.conflict != nil:
 	case input.conflict != nil:
 		f.conflict, m.ready.Conflict = input.conflict, input.conflict
-		m.loseCurrency("a peer has another history")
+		m.markStale("a peer has another history")
 	case input.isForeign && !f.comparison.IsActive() && m.now >= f.nextComparison:
 		f.nextComparison = m.now + timing.PollInterval
 		f.comparison = m.callOnce(input.Peer, encodeRangeRequest(input.progress.DecidedRound, 1), nil)

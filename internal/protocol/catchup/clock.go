@@ -31,8 +31,8 @@ type roundClock struct {
 	// hasPassed says that the node reports no time left, although deadline may be ahead.
 	hasPassed bool
 
-	// isGuess says that deadline does not derive from the previous round's closing, so that it needs a quorum's samples.
-	isGuess bool
+	// needsSamples says that deadline does not derive from the previous round's closing, so that it needs a quorum's samples.
+	needsSamples bool
 	// query asks all full nodes for samples. It starts at most once per round.
 	query *query
 	// nextSample is when the next neighbour is asked.
@@ -51,14 +51,14 @@ func (m *Machine) resetClock() {
 	}
 }
 
-// SetDeadline lowers the deadline of the open round to at. isGuess says that the node has not seen the previous round close.
-func (m *Machine) SetDeadline(now, at time.Duration, isGuess bool) {
+// SetDeadline lowers the deadline of the open round to at. needsSamples says that the node has not seen the previous round close.
+func (m *Machine) SetDeadline(now, at time.Duration, needsSamples bool) {
 	if m.advance(now); m.round.number > m.head.CertifiedRound {
 		c := &m.clock
 		// The announcement makes light nodes without a deadline ask for a sample.
 		m.neighborhood.isProgressChanged = m.neighborhood.isProgressChanged || !c.deadline.IsSet()
 		c.deadline.Arm(at)
-		c.isGuess = c.isGuess || isGuess
+		c.needsSamples = c.needsSamples || needsSamples
 	}
 }
 
@@ -138,7 +138,7 @@ func (m *Machine) updateClock() {
 		m.sampleNeighbors(1)
 	}
 	// The confirmation of a starting node supplies samples.
-	isStarting := m.currency.state == StateConfirming && !m.currency.hasBeenCurrent
+	isStarting := m.freshness.state == StateConfirming && !m.freshness.hasBeenCurrent
 	if isOver {
 		c.query.Cancel()
 	} else if c.query == nil && m.round.number > m.head.CertifiedRound && !isStarting && m.needsClockQuery() {
@@ -147,10 +147,10 @@ func (m *Machine) updateClock() {
 			Accept: func(_ genesis.Participant, reply *Input) bool { return reply != nil && reply.isPromptSample },
 		})
 	}
-	if m.currency.state != StateCurrent {
-		m.currency.wasInterrupted = true
+	if m.freshness.state != StateCurrent {
+		m.freshness.wasInterrupted = true
 	} else if m.round.number > m.head.CertifiedRound && !c.query.IsActive() {
-		m.currency.wasInterrupted = false
+		m.freshness.wasInterrupted = false
 	}
 }
 
@@ -162,7 +162,7 @@ func (m *Machine) needsClockQuery() bool {
 		return hasSample && !c.role.IsFull
 	}
 	isContradicted := hasSample && !c.deadline.IsDue(earliest+m.getSchedule().ClockTolerance())
-	return isContradicted || c.isGuess && len(c.promptPeers) < c.role.GetQuorumSize()
+	return isContradicted || c.needsSamples && len(c.promptPeers) < c.role.GetQuorumSize()
 }
 
 // sampleNeighbors calls the count neighbours that were called least recently, of those without a call in flight.

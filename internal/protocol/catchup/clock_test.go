@@ -40,7 +40,7 @@ func (c *cluster) setDeadlines(firstDeadline time.Duration) {
 func TestDeadlineFollowsTheSamples(t *testing.T) {
 	for name, test := range map[string]struct {
 		uplinkDeadline, ownDeadline, expected time.Duration
-		isGuess                               bool
+		needsSamples                          bool
 	}{
 		"one earlier sample starts the query":       {networkDeadline, lateDeadline, networkDeadline, false},
 		"a start asks although the uplinks agree":   {lateDeadline, lateDeadline, networkDeadline, true},
@@ -50,7 +50,7 @@ func TestDeadlineFollowsTheSamples(t *testing.T) {
 	} {
 		c, light := newClockCluster(t)
 		c.setDeadlines(test.uplinkDeadline)
-		light.SetDeadline(c.now, test.ownDeadline, test.isGuess)
+		light.SetDeadline(c.now, test.ownDeadline, test.needsSamples)
 		if c.runFor(2 * time.Second); light.GetDeadline() != machine.At(test.expected) {
 			t.Errorf("%s: the deadline is %v, expected %v", name, light.GetDeadline(), test.expected)
 		}

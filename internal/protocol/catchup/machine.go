@@ -65,7 +65,7 @@ type Machine struct {
 	clock        roundClock
 	neighborhood neighborhood
 	fetcher      certificateFetcher
-	currency     currency
+	freshness    freshness
 	headers      headerBook
 	evidence     evidenceBook
 	recipe       recipeFetcher
@@ -85,7 +85,7 @@ type openRound struct {
 func New(now time.Duration, options Options) *Machine {
 	m := &Machine{options: options, head: options.Head, now: now, nextMaintenance: now}
 	m.fetcher.growthTime = now
-	m.currency.isolatedSince, m.currency.cause = now, "the node has started"
+	m.freshness.isolatedSince, m.freshness.cause = now, "the node has started"
 	m.headers = headerBook{rounds: map[uint64]*roundHeaders{}, pending: map[genesis.Participant][]certificate.Header{}}
 	m.recipe.isMissing = m.head.Config.Model.RecipeBytes > 0 && options.Store.GetRecipe() == nil
 	m.resetClock()
@@ -99,7 +99,7 @@ func (m *Machine) advance(now time.Duration) {
 	lateness := now - max(m.now, m.nextMaintenance)
 	m.now, m.isChanged = max(m.now, now), true
 	if lateness > m.getSchedule().SuspensionThreshold() {
-		m.loseCurrency("the process was suspended")
+		m.markStale("the process was suspended")
 	}
 }
 
@@ -131,7 +131,7 @@ func (m *Machine) Ready() Ready {
 		m.nextMaintenance = m.now + timing.MaintenanceInterval
 		m.maintainUplinks()
 	}
-	m.updateCurrency()
+	m.updateFreshness()
 	m.updateClock()
 	m.requestCertificates()
 	m.pollCertificates()

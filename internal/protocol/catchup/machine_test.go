@@ -136,7 +136,7 @@ func TestConflictNeedsAValidCertificate(t *testing.T) {
 		if _, err := (Server{n.store}).ReadMessage(1, nodepb.Encode(message)); err == nil {
 			t.Error("a decision without a quorum is accepted")
 		}
-		if c.runFor(3 * time.Second); n.GetConflict() == nil || n.currency.hasBeenCurrent || n.head.DecidedRound() != 2 {
+		if c.runFor(3 * time.Second); n.GetConflict() == nil || n.freshness.hasBeenCurrent || n.head.DecidedRound() != 2 {
 			t.Errorf("fork of %d rounds: the conflict is %v in state %d", forkLength, n.GetConflict(), n.GetState())
 		}
 	}

@@ -76,7 +76,7 @@ func (m *Machine) buildProgress() *nodepb.Progress {
 	digest := m.head.getDecisionDigest()
 	return &nodepb.Progress{
 		DecidedRound: m.head.DecidedRound(), CertifiedRound: m.head.CertifiedRound, OpenRound: m.round.number, DecisionDigest: digest[:],
-		SignedModelRound: m.currency.signedModelRound,
+		SignedModelRound: m.freshness.signedModelRound,
 	}
 }
 

@@ -23,7 +23,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	}
 	status.Phase, status.StallReason = r.getPhase()
 	r.describeSigning(&snapshot)
-	r.describeCurrency(&snapshot)
+	r.describeFreshness(&snapshot)
 	if round != nil && round.transfer != nil {
 		status.PublishLead, status.UploadProblem = round.transfer.GetPublishLead(), round.transfer.DescribeUploadProblem()
 		status.PublishLead += timing.New(round.Config).HeaderSpread()
@@ -56,8 +56,8 @@ func (r *Replica) describeSigning(snapshot *Snapshot) {
 	}
 }
 
-// describeCurrency replaces a phase that presents the round as the network's, if that is not confirmed.
-func (r *Replica) describeCurrency(snapshot *Snapshot) {
+// describeFreshness replaces a phase that presents the round as the network's, if that is not confirmed.
+func (r *Replica) describeFreshness(snapshot *Snapshot) {
 	status := &snapshot.status
 	snapshot.expiryTime, snapshot.ConfirmationTime = r.catchUp.GetExpiryTime(), r.catchUp.GetConfirmationTime()
 	status.IsCurrent = r.model != nil && r.diskFailure == nil && r.catchUp.IsCurrent(r.model.Round)

@@ -36,7 +36,7 @@ type CatchUp interface {
 	HandleDecision(now time.Duration, decision certificate.Decision)
 	OpenRound(now time.Duration)
 	CloseRound(now time.Duration)
-	SetDeadline(now, at time.Duration, isGuess bool)
+	SetDeadline(now, at time.Duration, needsSamples bool)
 	MarkDeadlinePassed()
 	AddRoundHeaders(now time.Duration, headers []certificate.Header)
 	AddEvidence(now time.Duration, list []certificate.Evidence)

@@ -43,10 +43,10 @@ var revertedFixes = []struct {
 	}},
 	{"a malformed piece waits for a timeout", "delay", "0", [][3]string{{"consensus/resolution.go", " | r.findMalformed(index)", ""}}},
 	{"a restart begins a new timer", "deadline|fairness", "0", [][3]string{
-		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && !c.isGuess {"},
+		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && !c.needsSamples {"},
 	}},
 	{"a node that sees a closing late keeps a late deadline", "fairness", "0", [][3]string{
-		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && c.isGuess {"},
+		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && c.needsSamples {"},
 	}},
 }
 

@@ -33,7 +33,7 @@ const (
 	StateCurrent
 )
 
-type currency struct {
+type freshness struct {
 	state          State
 	hasBeenCurrent bool
 	// wasInterrupted is set while the node is not current, and stays set until it has an open round without a clock query.
@@ -84,8 +84,8 @@ func (m *Machine) startConfirmation(required int, needsTimer bool, finish func()
 				m.fetcher.isBehindQuery = true
 				return false
 			}
-			mayBeCertified := max(reply.progress.SignedModelRound, m.currency.signedModelRound) > m.head.CertifiedRound
-			if mayBeCertified && c == m.currency.requestedCheck {
+			mayBeCertified := max(reply.progress.SignedModelRound, m.freshness.signedModelRound) > m.head.CertifiedRound
+			if mayBeCertified && c == m.freshness.requestedCheck {
 				return false
 			}
 			if needsTimer && reply.progress.DeadlineMilliseconds == nil {
@@ -98,8 +98,8 @@ func (m *Machine) startConfirmation(required int, needsTimer bool, finish func()
 	return c
 }
 
-func (m *Machine) loseCurrency(cause string) {
-	c := &m.currency
+func (m *Machine) markStale(cause string) {
+	c := &m.freshness
 	if c.state != StateConfirming {
 		c.state, c.cause = StateConfirming, cause
 	}
@@ -108,14 +108,14 @@ func (m *Machine) loseCurrency(cause string) {
 
 // followHistory runs after the history has grown from previous.
 func (m *Machine) followHistory(previous Head) {
-	c := &m.currency
+	c := &m.freshness
 	c.progressTime = m.now
 	isNewConfig := m.head.Config != previous.Config
 	switch {
 	case m.head.DecidedRound() > previous.CertifiedRound+1:
-		m.loseCurrency("the node has missed a round")
+		m.markStale("the node has missed a round")
 	case c.state == StateAwaitingQuorum || c.state == StateOverdue:
-		m.loseCurrency(c.cause)
+		m.markStale(c.cause)
 	case isNewConfig || previous.DecidedRound() == 0:
 		c.check.cancel()
 	}
@@ -130,11 +130,11 @@ func (m *Machine) followHistory(previous Head) {
 }
 
 func (m *Machine) isCertificateOverdue() bool {
-	return m.now-m.currency.progressTime > m.getSchedule().CertificateTimeout()
+	return m.now-m.freshness.progressTime > m.getSchedule().CertificateTimeout()
 }
 
-func (m *Machine) updateCurrency() {
-	c := &m.currency
+func (m *Machine) updateFreshness() {
+	c := &m.freshness
 	if len(m.neighborhood.sources) > 0 {
 		c.isolatedSince = m.now
 	}
@@ -147,21 +147,21 @@ func (m *Machine) updateCurrency() {
 	switch {
 	case c.state != StateCurrent:
 	case m.now-c.isolatedSince > timing.IsolationTimeout:
-		m.loseCurrency("no full node is connected")
+		m.markStale("no full node is connected")
 	case m.isCertificateOverdue():
-		m.loseCurrency("the next certificate is overdue")
+		m.markStale("the next certificate is overdue")
 	}
 	// Peers refuse a key outside their roster, and the roster before a bootstrap configuration is obsolete.
 	if role := m.getHeadRole(); role.IsMember && role.Config == m.head.Config {
 		m.startDueConfirmation(role)
 		m.startRequestedConfirmation(role)
 	} else {
-		m.loseCurrency("the key is not in the roster")
+		m.markStale("the key is not in the roster")
 	}
 }
 
 func (m *Machine) startDueConfirmation(role Role) {
-	c := &m.currency
+	c := &m.freshness
 	switch {
 	case c.check.isActive():
 	case c.state == StateConfirming:
@@ -176,7 +176,7 @@ func (m *Machine) startDueConfirmation(role Role) {
 
 // confirmHistory repeats a slow confirmation if mayRepeat is set, because its first replies may be out of date.
 func (m *Machine) confirmHistory(role Role, mayRepeat bool) {
-	c, startTime := &m.currency, m.now
+	c, startTime := &m.freshness, m.now
 	required := role.GetQuorumSize()
 	if c.hasBeenCurrent || m.head.DecidedRound() == 0 {
 		required = role.GetSampleSize()
@@ -199,7 +199,7 @@ func (m *Machine) confirmHistory(role Role, mayRepeat bool) {
 }
 
 func (m *Machine) becomeCurrent() {
-	c := &m.currency
+	c := &m.freshness
 	c.state, c.hasBeenCurrent = StateCurrent, true
 	c.confirmedRound, c.isolatedSince = m.head.CertifiedRound, m.now
 	c.check.cancel()
@@ -210,11 +210,11 @@ func (m *Machine) becomeCurrent() {
 // GetConfirmationTime returns now or a later time.
 func (m *Machine) Confirm(now time.Duration) {
 	m.advance(now)
-	m.currency.requested = machine.At(m.now)
+	m.freshness.requested = machine.At(m.now)
 }
 
 func (m *Machine) startRequestedConfirmation(role Role) {
-	c, startTime := &m.currency, m.now
+	c, startTime := &m.freshness, m.now
 	if c.requested.Expire(m.now - timing.ConfirmationTimeout) {
 		c.requestedCheck.cancel()
 	}
@@ -228,24 +228,24 @@ func (m *Machine) startRequestedConfirmation(role Role) {
 }
 
 // MarkModelSigned says that the node has signed a model of the open round, which others may therefore hold as certified.
-func (m *Machine) MarkModelSigned() { m.currency.signedModelRound = m.round.number }
+func (m *Machine) MarkModelSigned() { m.freshness.signedModelRound = m.round.number }
 
 // GetConfirmationTime returns a time such that the history has every round whose model was certified before it.
-func (m *Machine) GetConfirmationTime() machine.Deadline { return m.currency.quorumTime }
+func (m *Machine) GetConfirmationTime() machine.Deadline { return m.freshness.quorumTime }
 
 // GetState returns the state. It is valid after Ready.
-func (m *Machine) GetState() State { return m.currency.state }
+func (m *Machine) GetState() State { return m.freshness.state }
 
 // IsCurrent reports whether a node that holds the model of finalizedRound may present it as the latest. The model of
 // the newest round may still be on its way. The answer is valid until GetExpiryTime.
 func (m *Machine) IsCurrent(finalizedRound uint64) bool {
-	return m.currency.state == StateCurrent && !m.isDeadlineUnconfirmed() && finalizedRound >= m.currency.confirmedRound && finalizedRound+1 >= m.head.DecidedRound()
+	return m.freshness.state == StateCurrent && !m.isDeadlineUnconfirmed() && finalizedRound >= m.freshness.confirmedRound && finalizedRound+1 >= m.head.DecidedRound()
 }
 
 // isDeadlineUnconfirmed reports whether the node, after an interruption, still asks for the deadline of its round.
 // A query that started later does not count, because one false sample can cause it.
 func (m *Machine) isDeadlineUnconfirmed() bool {
-	return m.clock.query.IsActive() && m.currency.wasInterrupted
+	return m.clock.query.IsActive() && m.freshness.wasInterrupted
 }
 
 // GetExpiryTime returns the time after which a Machine that has had no input is no longer current.
@@ -255,7 +255,7 @@ func (m *Machine) GetExpiryTime() time.Duration {
 
 // ExplainState says why IsCurrent is false.
 func (m *Machine) ExplainState() string {
-	c := &m.currency
+	c := &m.freshness
 	switch {
 	case c.state == StateCurrent && m.isDeadlineUnconfirmed():
 		return fmt.Sprintf("waiting for a quorum of full nodes to report the deadline of round %d", m.head.CertifiedRound+1)
