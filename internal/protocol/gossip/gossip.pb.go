@@ -103,8 +103,10 @@ type Batch struct {
 	Pong uint64 `protobuf:"fixed64,14,opt,name=pong,proto3" json:"pong,omitempty"`
 	// Four bytes for each key that the sender holds and does not send at once: the participant number and a checksum.
 	KeyAnnouncements []byte `protobuf:"bytes,15,opt,name=key_announcements,json=keyAnnouncements,proto3" json:"key_announcements,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Two bytes for each participant whose announced keys the receiver must send.
+	KeyRequests   []byte `protobuf:"bytes,16,opt,name=key_requests,json=keyRequests,proto3" json:"key_requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -242,6 +244,13 @@ func (x *Batch) GetKeyAnnouncements() []byte {
 	return nil
 }
 
+func (x *Batch) GetKeyRequests() []byte {
+	if x != nil {
+		return x.KeyRequests
+	}
+	return nil
+}
+
 type SignedNote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -314,7 +323,7 @@ var File_gossip_proto protoreflect.FileDescriptor
 
 const file_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\fgossip.proto\x12\x10jinhollow.gossip\"\xc8\x04\n" +
+	"\fgossip.proto\x12\x10jinhollow.gossip\"\xeb\x04\n" +
 	"\x05Batch\x12<\n" +
 	"\bgreeting\x18\x01 \x01(\x0e2 .jinhollow.gossip.Batch.GreetingR\bgreeting\x12$\n" +
 	"\rannouncements\x18\x02 \x03(\rR\rannouncements\x12$\n" +
@@ -332,7 +341,8 @@ const file_gossip_proto_rawDesc = "" +
 	"\x04salt\x18\f \x01(\x06R\x04salt\x12\x12\n" +
 	"\x04ping\x18\r \x01(\x06R\x04ping\x12\x12\n" +
 	"\x04pong\x18\x0e \x01(\x06R\x04pong\x12+\n" +
-	"\x11key_announcements\x18\x0f \x01(\fR\x10keyAnnouncements\"E\n" +
+	"\x11key_announcements\x18\x0f \x01(\fR\x10keyAnnouncements\x12!\n" +
+	"\fkey_requests\x18\x10 \x01(\fR\vkeyRequests\"E\n" +
 	"\bGreeting\x12\x11\n" +
 	"\rGREETING_NONE\x10\x00\x12\x12\n" +
 	"\x0eGREETING_HELLO\x10\x01\x12\x12\n" +

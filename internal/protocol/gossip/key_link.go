@@ -9,30 +9,29 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
-// A full node's key travels down that node's tree. The other neighbours get an announcement at once, and the key after
-// one announcement interval unless they have announced it too. A light lab's key enters the network at full nodes that
-// the others do not know, so no tree fits it, and it is flooded.
+// A full node's key travels down that node's tree. The other neighbours get an announcement at once, and request the
+// key if it is still missing after the repair timeout. A light lab's key enters the network at full nodes that the
+// others do not know, so no tree fits it, and it is flooded.
 
 const keyAnnouncementBytes = keyPrefixBytes + checksumBytes
 
 // keyLink is what a Round knows about the keys of one neighbour. Indexes are those of keyTable.keys.
 type keyLink struct {
-	// knownKeys holds the indexes of the keys that it sent.
-	knownKeys lattice.Bits
-	// announcedKeys holds, by participant, 1 plus the checksum of the last key that it announced, or 0.
-	announcedKeys []uint32
-	// The first offeredKeyCount keys are sent, known to it, or in deferredKeys.
+	// knownKeys holds the indexes of the keys that it sent or announced, and requestedKeys those that it waits for.
+	knownKeys, requestedKeys lattice.Bits
+	// The first offeredKeyCount keys are sent, announced or known to it.
 	offeredKeyCount int
-	deferredKeys    []deferredKey
+	// missingKeys holds its announcements of keys that this node lacked, oldest first.
+	missingKeys []announcedKey
 }
 
-type deferredKey struct {
-	index  int
-	sendAt time.Duration
+type announcedKey struct {
+	participant, checksum uint16
+	receivedAt            time.Duration
 }
 
 func newKeyLink(memberCount int) keyLink {
-	return keyLink{knownKeys: lattice.NewBits(maxKeysPerLab * memberCount), announcedKeys: make([]uint32, memberCount)}
+	return keyLink{knownKeys: lattice.NewBits(maxKeysPerLab * memberCount), requestedKeys: lattice.NewBits(maxKeysPerLab * memberCount)}
 }
 
 // forgetKeys discards what the Round knows about p's keys.
@@ -43,52 +42,88 @@ func (r *Round) forgetKeys(p *peer) {
 	}
 }
 
-func (l *keyLink) receiveKeyAnnouncements(data []byte) error {
+func (r *Round) receiveKeyAnnouncements(p *peer, data []byte) error {
 	for entry := range slices.Chunk(data, keyAnnouncementBytes) {
-		if len(entry) < keyAnnouncementBytes || int(binary.BigEndian.Uint16(entry)) >= len(l.announcedKeys) {
+		if len(entry) < keyAnnouncementBytes || int(binary.BigEndian.Uint16(entry)) >= len(r.keyIndexes) {
 			return fmt.Errorf("key announcement %x is truncated or names no participant", entry)
 		}
-		l.announcedKeys[binary.BigEndian.Uint16(entry)] = 1 + uint32(binary.BigEndian.Uint16(entry[keyPrefixBytes:]))
+		key := announcedKey{binary.BigEndian.Uint16(entry), binary.BigEndian.Uint16(entry[keyPrefixBytes:]), r.now}
+		if !r.matchAnnouncedKey(p, key) && len(p.missingKeys) < maxKeysPerLab*len(r.keyIndexes) {
+			p.missingKeys = append(p.missingKeys, key)
+			r.announceTimer.Arm(r.now + r.repairTimeout)
+		}
 	}
 	return nil
 }
 
-func (r *Round) holdsKey(p *peer, index int) bool {
-	key := &r.keys[index]
-	return p.knownKeys.Has(index) || p.announcedKeys[key.Participant] == 1+uint32(computeChecksum(&key.PayloadHash, p.salt))
+// matchAnnouncedKey reports whether this node has a key that p announced, and if so adds it to p.knownKeys.
+func (r *Round) matchAnnouncedKey(p *peer, key announcedKey) bool {
+	for _, index := range r.keyIndexes[key.participant] {
+		if computeChecksum(&r.keys[index].PayloadHash, p.salt) == key.checksum {
+			p.knownKeys.Add(int(index))
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Round) receiveKeyRequests(p *peer, data []byte) error {
+	for entry := range slices.Chunk(data, keyPrefixBytes) {
+		if len(entry) < keyPrefixBytes || int(binary.BigEndian.Uint16(entry)) >= len(r.keyIndexes) {
+			return fmt.Errorf("key request %x is truncated or names no participant", entry)
+		}
+		for _, index := range r.keyIndexes[binary.BigEndian.Uint16(entry)] {
+			p.requestedKeys.Add(int(index))
+			r.scheduleFlush()
+		}
+	}
+	return nil
 }
 
 func (r *Round) writeKeys(out *outbox) {
 	p := out.peer
 	for ; p.offeredKeyCount < len(r.keys) && out.budget > 0; p.offeredKeyCount++ {
-		index, key := p.offeredKeyCount, &r.keys[p.offeredKeyCount]
-		if creator, isFull := r.config.CreatorIndex(key.Participant); !isFull || p.subscriptions.Has(creator) && !r.holdsKey(p, index) {
-			r.writeKey(out, index)
-		} else if !p.knownKeys.Has(index) {
+		key := &r.keys[p.offeredKeyCount]
+		switch creator, isFull := r.config.CreatorIndex(key.Participant); {
+		case p.knownKeys.Has(p.offeredKeyCount):
+		case !isFull || p.subscriptions.Has(creator):
+			writeKey(out, key)
+		default:
 			batch := out.reserve(keyAnnouncementBytes)
 			entry := uint32(key.Participant)<<16 | uint32(computeChecksum(&key.PayloadHash, p.ownSalt))
 			batch.KeyAnnouncements = binary.BigEndian.AppendUint32(batch.KeyAnnouncements, entry)
-			p.deferredKeys = append(p.deferredKeys, deferredKey{index, r.now + r.timing.AnnounceInterval()})
 		}
 	}
-	for ; len(p.deferredKeys) > 0 && out.budget > 0; p.deferredKeys = p.deferredKeys[1:] {
-		next := p.deferredKeys[0]
-		if next.sendAt > r.now && !r.holdsKey(p, next.index) {
-			r.announceTimer.Arm(max(next.sendAt, r.nextFlush))
+	for index := range p.requestedKeys.All() {
+		if out.budget > 0 {
+			p.requestedKeys.Remove(index)
+			writeKey(out, &r.keys[index])
+		}
+	}
+	if p.offeredKeyCount < len(r.keys) || !p.requestedKeys.IsEmpty() {
+		r.scheduleFlush()
+	}
+	r.writeKeyRequests(out)
+}
+
+// writeKeyRequests requests an overdue key from every neighbour that announced it, so that faulty ones delay it only once.
+func (r *Round) writeKeyRequests(out *outbox) {
+	for p := out.peer; len(p.missingKeys) > 0; p.missingKeys = p.missingKeys[1:] {
+		key := p.missingKeys[0]
+		if r.matchAnnouncedKey(p, key) {
+			continue
+		}
+		if dueAt := key.receivedAt + r.repairTimeout; dueAt > r.now {
+			r.announceTimer.Arm(max(dueAt, r.nextFlush))
 			return
 		}
-		r.writeKey(out, next.index)
-	}
-	if p.offeredKeyCount < len(r.keys) || len(p.deferredKeys) > 0 {
-		r.scheduleFlush()
+		batch := out.reserve(keyPrefixBytes)
+		batch.KeyRequests = binary.BigEndian.AppendUint16(batch.KeyRequests, key.participant)
 	}
 }
 
-// writeKey sends a key, unless the neighbour holds it.
-func (r *Round) writeKey(out *outbox, index int) {
-	if key := r.keys[index]; !r.holdsKey(out.peer, index) {
-		data := binary.BigEndian.AppendUint16(make([]byte, 0, keyPrefixBytes+len(key.Reveal)), uint16(key.Participant))
-		batch := out.reserve(cap(data) + itemOverheadBytes)
-		batch.Keys = append(batch.Keys, append(data, key.Reveal...))
-	}
+func writeKey(out *outbox, key *Key) {
+	data := binary.BigEndian.AppendUint16(make([]byte, 0, keyPrefixBytes+len(key.Reveal)), uint16(key.Participant))
+	batch := out.reserve(cap(data) + itemOverheadBytes)
+	batch.Keys = append(batch.Keys, append(data, key.Reveal...))
 }

@@ -88,3 +88,22 @@ func TestKeysOfFullNodesCrossOneTree(t *testing.T) {
 		t.Errorf("%d keys are sent, expected each once to each other node", sentCount)
 	}
 }
+
+// The hops take longer than an announcement interval, as those of overloaded nodes do.
+func TestSlowTreesCauseFewCopiesOfAKey(t *testing.T) {
+	n := newNetwork(t, 40)
+	n.delay = 2 * timing.New(n.Config).AnnounceInterval()
+	sentCount := 0
+	n.filter = func(_, _ int, message []byte) []byte {
+		return editBatch(t, message, func(batch *Batch) { sentCount += len(batch.Keys) })
+	}
+	n.connectAll()
+	n.publishAll(time.Second)
+	n.runUntil(5 * time.Second)
+	for index := range n.nodes {
+		n.revealKey(index, index, "")
+	}
+	if n.runUntil(time.Minute); sentCount > 2*len(n.nodes)*(len(n.nodes)-1) {
+		t.Errorf("%d keys are sent, expected each at most twice to each other node", sentCount)
+	}
+}

@@ -33,17 +33,19 @@ func TestEveryKindOfRedundantInputIsBounded(t *testing.T) {
 	twin.Consensus().AddEvents(0, 0, [][]byte{envelope})
 	repeat := func(item []byte) [][]byte { return slices.Repeat([][]byte{item}, 1000) }
 	for name, batch := range map[string]*Batch{
-		"empty messages":   {},
-		"greetings":        {Greeting: Batch_GREETING_HELLO},
-		"announcements":    {Announcements: []uint32{2, 9}},
-		"subscriptions":    {Subscriptions: []byte{15}},
-		"requests":         {Requests: []uint32{0, 0}},
-		"events":           {Events: repeat(envelope)},
-		"notes with a gap": {Notes: slices.Repeat(sender.streams[int(NoteAttestation)*4+1].notes[1:], 1000)},
-		"keys":             {Keys: repeat([]byte{0, 2, 9})},
-		"fork proofs":      {ForkProofs: repeat(twin.Consensus().ForkProofs()[0].Append(nil))},
-		"fetch requests":   {FetchRequests: repeat(nil)},
-		"fetch replies":    {FetchReplies: repeat(signing.Message{2}.Hash(signing.Hash{}).Bytes(nil))},
+		"empty messages":    {},
+		"greetings":         {Greeting: Batch_GREETING_HELLO},
+		"announcements":     {Announcements: []uint32{2, 9}},
+		"subscriptions":     {Subscriptions: []byte{15}},
+		"requests":          {Requests: []uint32{0, 0}},
+		"events":            {Events: repeat(envelope)},
+		"notes with a gap":  {Notes: slices.Repeat(sender.streams[int(NoteAttestation)*4+1].notes[1:], 1000)},
+		"keys":              {Keys: repeat([]byte{0, 2, 9})},
+		"key announcements": {KeyAnnouncements: bytes.Repeat([]byte{0, 2, 9, 9}, 1000)},
+		"key requests":      {KeyRequests: bytes.Repeat([]byte{0, 2}, 1000)},
+		"fork proofs":       {ForkProofs: repeat(twin.Consensus().ForkProofs()[0].Append(nil))},
+		"fetch requests":    {FetchRequests: repeat(nil)},
+		"fetch replies":     {FetchReplies: repeat(signing.Message{2}.Hash(signing.Hash{}).Bytes(nil))},
 	} {
 		node, message := n.newNode(0), EncodeBatch(1, batch)
 		node.AddPeer(0, 1)
@@ -57,7 +59,7 @@ func TestEveryKindOfRedundantInputIsBounded(t *testing.T) {
 			}
 			return cost
 		}
-		if cost := sendMessages(2 << 20); cost < 7*resource.MaxCostPerSecond || len(node.noteInbox) > 0 || len(node.unmatchedKeys[2]) > maxKeysPerLab {
+		if cost := sendMessages(2 << 20); cost < 7*resource.MaxCostPerSecond || len(node.noteInbox) > 0 || len(node.peers[0].missingKeys) > 8 || len(node.unmatchedKeys[2]) > maxKeysPerLab {
 			t.Fatalf("%s: 2 MiB cost %d, and %d notes await verification", name, cost, len(node.noteInbox))
 		}
 		if node.AddPeer(0, 1); sendMessages(1) == 0 {

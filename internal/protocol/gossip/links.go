@@ -10,12 +10,18 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
-// In each round every full node signs the round-trip times to its base neighbours, and all derive the trees of least delay
+// Every full node signs the round-trip times to its base neighbours, and all derive the trees of least delay
 // from those notes. A link counts with the greater of its ends' claims, so a faulty node cannot shorten a link to
 // an honest one. Delay never chooses the neighbours themselves, so being near does not help faulty nodes to surround a node.
 
 // linkDown is the claim for a neighbour that has not answered. Other claims count timing.RoundTripUnit.
 const linkDown = math.MaxUint8
+
+// A node repeats its claims if one has changed by more than claimTolerance, and every claimRefreshRounds for the nodes that have restarted.
+const (
+	claimTolerance     = 1
+	claimRefreshRounds = 8
+)
 
 // linkTimers are due when the node reports its links, and when it applies the others' reports.
 type linkTimers struct {
@@ -70,7 +76,10 @@ func (r *Round) runLinkTimers() {
 			}
 			claims = append(claims, byte(claim))
 		}
-		r.unsignedNotes = append(r.unsignedNotes, Note{Kind: noteLinks, Body: claims})
+		isSimilar := func(first, second byte) bool { return max(first, second)-min(first, second) <= claimTolerance }
+		if (r.number+uint64(r.self))%claimRefreshRounds == 0 || !slices.EqualFunc(claims, r.topology.claims[r.self], isSimilar) {
+			r.unsignedNotes = append(r.unsignedNotes, Note{Kind: noteLinks, Body: claims})
+		}
 	}
 	// A change of trees delays the items in flight, so after the deadline it waits for the next round.
 	if r.rerouteTimer.Expire(r.now) && !r.deadlinePassed {

@@ -56,3 +56,22 @@ func BenchmarkThreeSites(b *testing.B) {
 		}
 	}
 }
+
+func TestUnchangedLinksAreNotReportedAgain(t *testing.T) {
+	n := newNetwork(t, 16)
+	for _, expected := range []int{16, 16 / claimRefreshRounds} {
+		n.connectAll()
+		n.runUntil(n.now + 4*time.Second)
+		count := 0
+		for _, s := range n.nodes[0].streams[int(noteLinks)*16:][:16] {
+			count += len(s.notes)
+		}
+		if count != expected {
+			t.Errorf("%d nodes report their links, expected %d", count, expected)
+		}
+		for index, previous := range n.nodes {
+			n.nodes[index] = n.newNode(index)
+			n.nodes[index].topology = previous.topology
+		}
+	}
+}

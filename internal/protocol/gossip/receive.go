@@ -78,7 +78,7 @@ func (r *Round) receiveBatch(p *peer, batch *Batch) error {
 	if err := r.receiveAnnouncements(p, batch); err != nil {
 		return err
 	}
-	if err := p.receiveKeyAnnouncements(batch.KeyAnnouncements); err != nil {
+	if err := errors.Join(r.receiveKeyAnnouncements(p, batch.KeyAnnouncements), r.receiveKeyRequests(p, batch.KeyRequests)); err != nil {
 		return err
 	}
 	if err := r.receiveSubscriptions(p, batch.Subscriptions); err != nil {

@@ -265,16 +265,18 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 	n.connect(0, 1)
 	signature := make([]byte, len(signing.Signature{}))
 	for name, batch := range map[string]*Batch{
-		"odd height list":   {Announcements: []uint32{1}},
-		"unknown stream":    {Requests: []uint32{15, 1, math.MaxUint32, 1}},
-		"short bitmap":      {Subscriptions: []byte{1, 2}},
-		"truncated event":   {Events: [][]byte{{1}}},
-		"note among events": {Notes: []*SignedNote{{Stream: 1, Sequence: 1, Signature: signature}}},
-		"short model note":  {Notes: []*SignedNote{{Stream: 9, Sequence: 1, Signature: signature}}},
-		"short key entry":   {KeyAnnouncements: []byte{0, 0, 0}},
-		"unknown key owner": {KeyAnnouncements: []byte{0, 4, 0, 0}},
-		"truncated proof":   {ForkProofs: [][]byte{{1}}},
-		"oversized message": {FetchRequests: [][]byte{make([]byte, MaxMessageBytes)}},
+		"odd height list":     {Announcements: []uint32{1}},
+		"unknown stream":      {Requests: []uint32{15, 1, math.MaxUint32, 1}},
+		"short bitmap":        {Subscriptions: []byte{1, 2}},
+		"truncated event":     {Events: [][]byte{{1}}},
+		"note among events":   {Notes: []*SignedNote{{Stream: 1, Sequence: 1, Signature: signature}}},
+		"short model note":    {Notes: []*SignedNote{{Stream: 9, Sequence: 1, Signature: signature}}},
+		"short key entry":     {KeyAnnouncements: []byte{0, 0, 0}},
+		"unknown key owner":   {KeyAnnouncements: []byte{0, 4, 0, 0}},
+		"short key request":   {KeyRequests: []byte{0}},
+		"unknown key request": {KeyRequests: []byte{0, 4}},
+		"truncated proof":     {ForkProofs: [][]byte{{1}}},
+		"oversized message":   {FetchRequests: [][]byte{make([]byte, MaxMessageBytes)}},
 	} {
 		node := n.newNode(0)
 		if node.AddPeer(0, 1); node.Receive(0, 1, EncodeBatch(1, batch)) == nil {
