@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
@@ -13,6 +14,8 @@ type busyRound struct {
 	gossip.Protocol
 	interval       time.Duration
 	now, nextEvent time.Duration
+	// isBurst emits no event until a quarter of the labs have published, and then all at once.
+	isBurst bool
 }
 
 // ForceEvents makes protocol emit rate further events per second, until only those that the round needs remain valid.
@@ -25,7 +28,8 @@ func (r *busyRound) mayEmit() bool {
 	const reservedEventCount = dag.MaxEndorsingEvents + 32
 	core := r.Consensus()
 	hasRoom := int(core.Heights()[core.Self()]) < dag.MaxOrdinaryEvents(core.Graph().Config)-reservedEventCount
-	return hasRoom && core.Author().MaySign() && core.Decision() == nil
+	isWaiting := r.isBurst && 4*core.Graph().Known().AtLeast(lattice.Accept).Count() < core.Graph().Eligible().Count()
+	return hasRoom && !isWaiting && core.Author().MaySign() && core.Decision() == nil
 }
 
 func (r *busyRound) Tick(now time.Duration) {
@@ -41,7 +45,7 @@ func (r *busyRound) NextTick() (time.Duration, bool) {
 }
 
 func (r *busyRound) Ready() gossip.Ready {
-	if r.now >= r.nextEvent && r.mayEmit() {
+	for (r.now >= r.nextEvent || r.isBurst) && r.mayEmit() {
 		r.nextEvent = r.now + r.interval
 		core := r.Consensus()
 		graph, self := core.Graph(), core.Self()

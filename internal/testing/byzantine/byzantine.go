@@ -23,7 +23,8 @@ const (
 	Fork = "fork"
 	// ForkBomb hides a large ancestry of colluders' second branches behind a creator that does not fork.
 	ForkBomb = "fork_bomb"
-	// EventFlood emits all the events that the validity limit allows, at once.
+	// EventFlood emits all the events that the validity limit allows. In every other round it saves them for one
+	// burst while the labs publish.
 	EventFlood = "event_flood"
 	// SplitVotes withholds its ticket, or reveals it with evidence while the honest nodes cut. It lets its witnesses see
 	// arbitrary quorums, delays them per neighbour, and forks when it is well ranked.
@@ -101,7 +102,7 @@ func New(spec Spec, options consensus.Options, gossipOptions gossip.Options) gos
 		r.startForkBomb()
 	case EventFlood:
 		r.editDraft = func(*dag.Draft) { r.reportAction() }
-		return ForceEvents(r, floodRate)
+		return &busyRound{Protocol: r, interval: time.Second / floodRate, isBurst: (spec.Seed+options.Round)%2 == 1}
 	case SplitVotes:
 		r.startSplitVotes()
 	case Frame:

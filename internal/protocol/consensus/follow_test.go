@@ -1,0 +1,65 @@
+package consensus
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+// Creator 5 is banned for a fork. It signs a new branch, which creator 6 cites, and no node has a proof of this round.
+func TestBannedForkerAndItsCarrierAreNotFollowed(t *testing.T) {
+	c := newCluster(t, 7, 7, func(options *Options) { options.BannedForkers = []genesis.Participant{5} })
+	c.nodes[6].DisableSigning()
+	c.isLinked = func(from, _ int) bool { return from < 5 }
+	var tip *dag.Event
+	for range 30 {
+		tip = c.signAs(6, dag.Draft{Creator: 5, SelfParent: tip})
+		c.deliver(6, 0, tip)
+	}
+	c.deliver(6, 0, c.signAs(6, dag.Draft{Creator: 6, Parents: []*dag.Event{tip}}))
+	c.publish(5)
+	c.runToDecision(2*testPeriod, c.nodes[:5]...)
+	node := c.nodes[0]
+	if frontier := node.graph.Frontier(node.getOwnTip()); node.graph.Tip(6) == nil || frontier[5] != nil || frontier[6] != nil {
+		t.Errorf("node 0 sees heights %d and %d of the forker and the carrier, expected none", frontier[5].Height(), frontier[6].Height())
+	}
+}
+
+func TestVoteThatNeedsABannedForkerFinishes(t *testing.T) {
+	c := newCluster(t, 4, 4, func(options *Options) { options.BannedForkers = []genesis.Participant{2} })
+	c.nodes[3].DisableSigning()
+	c.publish(4)
+	for !c.nodes[0].hasCut && c.now < 2*testPeriod {
+		c.step()
+	}
+	c.runToDecision(timing.VotingBound, c.nodes[:3]...)
+}
+
+// Headers arrive one by one, far faster than the node may emit events for the whole round.
+func TestOwnEventsStayWithinTheValidityLimit(t *testing.T) {
+	const labCount, period = 400, 10 * time.Second
+	c := newCluster(t, labCount, 4, nil, func(file *genesis.File) { file.Settings.RoundPeriod = genesis.Duration(period) })
+	c.judge = func(*testNode, certificate.Header) {}
+	node, limit := c.nodes[0], dag.MaxOrdinaryEvents(c.Config)
+	node.SetDeadline(period)
+	var longestDelay time.Duration
+	for lab := range labCount - 1 {
+		c.now = time.Duration(lab) * period / labCount
+		c.submit(0, c.newHeader(lab, fmt.Sprint(lab)))
+		node.Ready()
+		lastAt, _ := node.lastEvent.Get()
+		longestDelay = max(longestDelay, c.now-lastAt)
+	}
+	if height := int(node.Heights()[0]); height > limit-dag.MaxEndorsingEvents || longestDelay > period/10 {
+		t.Errorf("the node has %d of %d events, and emitted none for %v", height, limit, longestDelay)
+	}
+	node.Tick(period)
+	if node.Ready(); node.getOwnTip().DeadlineEvent() == nil || !node.getUnseen().IsEmpty() {
+		t.Error("the deadline event is absent or lacks a header")
+	}
+}

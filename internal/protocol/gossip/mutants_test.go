@@ -1,0 +1,34 @@
+package gossip
+
+import (
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/mutant"
+)
+
+func TestMutantsAreCaught(t *testing.T) {
+	for _, edit := range [][4]string{
+		{"a note is not signed over its sequence", "note.go", ".Uint32(signed.Sequence).Bytes", ".Bytes"},
+		{"a note is not signed over its kind", "note.go", "Uint8(uint8(note.Kind)).Uint32", "Uint32"},
+		{"a model statement's signature is not checked", "note.go", "slices.Contains(results[:checkCount], false)", "!results[0]"},
+		{"an old model note is not reported", "note.go", "r.output.Notes, r.unsignedNotes = append(r.output.Notes, note), ", "r.unsignedNotes = "},
+		{"an old model note is signed at each restart", "note.go", "old.Signature == note.Signature &&", "false &&"},
+		{"a stream has no byte limit", "note.go", "s.noteBytes+len(signed.Body) <= MaxStreamBytes", "true"},
+		{"an unknown own note is ignored", "note.go", "r.core.ReportUnknownOwnMessage()", ""},
+		{"a durable note is not synced", "note.go", "signed)), true", "signed)), false"},
+		{"redundant input is free", "receive.go", "r.reportExcess(creator)", ""},
+		{"duplicates of new items are charged", "account.go", "a.redundant.Refund(float64(r.itemBytes - a.refundedItemBytes))", ""},
+		{"resending is free", "account.go", "p.account.resent.Charge(r.now, r.getResendLimit(), float64(byteCount))", ""},
+		{"a new link forgives invalid input", "account.go", "r.accounts[creator].isFaulty = true", ""},
+		{"lag does not lengthen the tick", "round.go", "lagFactor * max(", "0 * max("},
+		{"a node that is behind repairs", "route.go", "if r.backlog.IsBehind() && pending.stream", "if false && pending.stream"},
+		{"a key is never requested", "key_link.go", "\tr.writeKeyRequests(out)\n", ""},
+		{"a key is requested at once", "key_link.go", "dueAt > r.now {", "false {"},
+		{"announced keys are unbounded", "key_link.go", " && len(p.missingKeys) < maxKeysPerLab*len(r.keyIndexes)", ""},
+		{"checksums are not compared", "checksum.go", "announced.sequence == event.Sequence &&", "false &&"},
+		{"unchanged links are reported", "links.go", "%claimRefreshRounds == 0", "%1 == 0"},
+	} {
+		m := mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}
+		m.Check(t, "--- FAIL: .*", "-failfast", "-skip", "Mutants", ".")
+	}
+}
