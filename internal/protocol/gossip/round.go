@@ -15,7 +15,10 @@ import (
 const (
 	// minJoinedPeers is the number of neighbours in the same round below which a node looks for more.
 	minJoinedPeers = 3
-	lagFactor      = 3
+	// announcedPeerCount is the number of neighbours, in turn, that get a message only for its announcements in one
+	// interval. A node that lacks an item still hears of it from about that many.
+	announcedPeerCount = 4
+	lagFactor          = 3
 )
 
 // Round gossips the events of one consensus.Round, and that round's notes.
@@ -57,6 +60,7 @@ type Round struct {
 	// Ready and PublishNote arm it without knowing the time, so it may be far in the past.
 	lagTimer              machine.Deadline
 	flushDue, announceDue bool
+	announceCount         int
 
 	output        Ready
 	records       [][]byte
@@ -227,8 +231,14 @@ func (r *Round) flush() {
 	r.flushTimer.Clear()
 	r.lagTimer.Clear()
 	r.nextFlush = r.now + r.timing.GossipTick() + min(r.getOverloadDelay(), r.timing.AnnounceInterval())
-	for _, p := range r.peers {
-		r.flushPeer(p, r.announceDue)
+	turnCount := (len(r.peers) + announcedPeerCount - 1) / announcedPeerCount
+	if r.announceDue {
+		r.announceCount++
+	}
+	for index, p := range r.peers {
+		if r.flushPeer(p, r.announceDue && (index+r.announceCount)%turnCount == 0); r.announceDue && !p.unannounced.IsEmpty() && p.joined {
+			r.announceTimer.Arm(r.now + r.timing.AnnounceInterval())
+		}
 	}
 	r.flushDue, r.announceDue = false, false
 }
