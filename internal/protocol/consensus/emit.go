@@ -119,11 +119,6 @@ func (r *Round) emitDueEvent() bool {
 		return true
 	case tip.LayerCount() == 0:
 		r.fillBody(kind, &draft)
-	case r.hasExceededCost:
-		// Cheaper events may have made the costly ones unnecessary.
-		if r.rebuildFollowed(); r.countWitnesses(tip.LayerCount()-1) < r.config.Quorum() {
-			return true
-		}
 	}
 	if kind != kindTicket {
 		r.lastEvent = machine.At(r.now)
@@ -150,7 +145,7 @@ func (r *Round) selectParents(kind eventKind, draft *dag.Draft) []*dag.Event {
 func (r *Round) emit(draft dag.Draft) {
 	if draft.Witness {
 		r.layerStart.Clear()
-		r.unsettledCount, r.progressAt = 0, r.now
+		r.unsettledCount = 0
 	}
 	r.author.AddEvent(r.graph, draft)
 }

@@ -28,8 +28,6 @@ type following struct {
 	ancestry *dag.Ancestry
 	// hasNewForker says that followed may include too much. It is recomputed only before it is used.
 	hasNewForker bool
-	// hasExceededCost says that followed has events that cost more than the limit, because too few others had arrived.
-	hasExceededCost bool
 	// costly holds the creators, not known forkers, whose newest event is not followed.
 	costly        lattice.Bits
 	followRetryAt time.Duration
@@ -105,13 +103,7 @@ func (r *Round) refreshFollowed() bool {
 	if !r.hasNewForker {
 		return false
 	}
-	r.rebuildFollowed()
-	return true
-}
-
-func (r *Round) rebuildFollowed() {
 	r.hasNewForker, r.layerCounts, r.resolution = false, nil, newResolution(r.graph)
-	r.hasExceededCost = false
 	clear(r.followed)
 	clear(r.costly)
 	r.followedView.Reset()
@@ -122,6 +114,7 @@ func (r *Round) rebuildFollowed() {
 		}
 	}
 	r.followCostly()
+	return true
 }
 
 // followBannedForkers ends their exclusion for this round if the vote lacks a quorum without them. A ban can outlast
@@ -131,7 +124,8 @@ func (r *Round) followBannedForkers() {
 	if layer >= 0 && !r.ancestry.BannedForkers.IsEmpty() && r.countWitnesses(layer) < r.config.Quorum() &&
 		r.checkOrArmAfter(r.lastEvent, timing.BannedForkerWait) {
 		clear(r.ancestry.BannedForkers)
-		r.rebuildFollowed()
+		r.hasNewForker = true
+		r.refreshFollowed()
 	}
 }
 
@@ -171,7 +165,6 @@ func (r *Round) followCostly() {
 		if !r.needsCostlierEvents(maxCost) {
 			return
 		}
-		r.hasExceededCost = true
 	}
 }
 

@@ -63,3 +63,22 @@ func TestOwnEventsStayWithinTheValidityLimit(t *testing.T) {
 		t.Error("the deadline event is absent or lacks a header")
 	}
 }
+
+func TestStallExcludesProgressAndOverload(t *testing.T) {
+	c := newCluster(t, 7, 7, nil)
+	c.nodes[6].DisableSigning()
+	node := c.nodes[0]
+	node.Tick(testPeriod)
+	c.now = testPeriod + 4*time.Second
+	c.deliver(6, 0, c.signAs(6, dag.Draft{Creator: 5, Deadline: true}))
+	expected := 4*time.Second - 8*time.Second/7
+	if stall := node.getStallDuration(); stall != expected {
+		t.Errorf("the stall is %v after one deadline event, expected %v", stall, expected)
+	}
+	for range 100 {
+		node.Load.Observe(c.now, 3*timing.StallLag)
+	}
+	if stall := node.getStallDuration(); (stall - expected/4).Abs() > time.Millisecond {
+		t.Errorf("the stall of an overloaded node is %v, expected %v", stall, expected/4)
+	}
+}

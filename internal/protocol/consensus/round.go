@@ -190,7 +190,7 @@ func (r *Round) HasReady() bool { return r.hasInput || machine.IsPending(&r.read
 func (r *Round) Ready() Ready {
 	if r.hasInput && r.decision == nil {
 		r.wakeup.Clear()
-		r.ready.Requests = r.buffer.Tick(r.now, r.updateFetchStall())
+		r.ready.Requests = r.buffer.Tick(r.now, r.getStallDuration())
 		r.ready.Dropped = r.buffer.TakeDropped()
 		for r.updateState(); r.mayEmit() && r.decision == nil && r.emitDueEvent(); {
 			r.updateState()

@@ -43,10 +43,8 @@ type schedule struct {
 	gracePeriod
 	// hasCut says that the node endorses nothing more, and that its cut exists or is due.
 	hasCut bool
-	// progressAt is when the node last entered a phase or emitted a witness, plus a credit for the witnesses admitted since.
+	// progressAt is when the node marked its deadline, plus a credit for the progress since, or else when it cut.
 	progressAt time.Duration
-	// longestVotingStall is the longest stall since the own cut.
-	longestVotingStall time.Duration
 
 	// timely holds the headers that f+1 deadline events see, and fetchable also those that the node knew before its own.
 	timely, fetchable lattice.Bits
@@ -102,16 +100,6 @@ func (r *Round) getStallDuration() time.Duration {
 	return time.Duration(float64(max(0, r.now-r.progressAt)) * float64(timing.StallLag) / float64(timing.StallLag+r.Load.GetLag(r.now)))
 }
 
-// updateFetchStall returns the stall that sets the rate of fetching. The vote is short, so there the rate starts higher and never falls.
-func (r *Round) updateFetchStall() time.Duration {
-	const initialStepCount = 3
-	if !r.hasCut {
-		return r.getStallDuration()
-	}
-	r.longestVotingStall = max(r.longestVotingStall, r.getStallDuration())
-	return r.longestVotingStall + initialStepCount*timing.StallStep
-}
-
 // markFetchable ignores a slot that has evidence and no header.
 func (r *Round) markFetchable(slot int) {
 	if headers := r.graph.Headers(genesis.Participant(slot)); len(headers) > 0 && !r.fetchable.Has(slot) {
@@ -153,14 +141,14 @@ func (r *Round) markCut() {
 	r.appendRecord([]byte{recordCut})
 }
 
-// recordProgress takes a first-branch event. A round in which witnesses keep arriving
-// is slow and not stalled, but f creators together can claim only a third of the credit of each layer.
+// recordProgress takes a first-branch event. Until the own cut, a round in which deadline events, verdicts and cuts keep
+// arriving is slow and not stalled. f creators together can claim only a third of the credit of each step.
 func (r *Round) recordProgress(event *dag.Event) {
 	r.activeAt[event.Creator] = r.now
 	isDeadline := event.DeadlineEvent() == event
 	// Faulty nodes can emit verdicts throughout the grace period, so they count only in its first half.
 	hasVerdicts := event.VerdictEventCount() > event.SelfParent.VerdictEventCount()
-	if isDeadline || event.IsWitness() || (hasVerdicts && !r.closedAt.IsDue(r.now-r.timing.Grace()/2)) {
+	if !r.hasCut && (isDeadline || event.IsWitness() || hasVerdicts && !r.closedAt.IsDue(r.now-r.timing.Grace()/2)) {
 		r.progressAt += min(r.getStallDuration(), r.timing.ProgressCredit())
 	}
 	if isDeadline {
@@ -200,10 +188,6 @@ func (r *Round) updateSchedule() {
 	}
 	if r.deadlineCount >= r.config.Quorum() && r.hasTime && !r.closedAt.IsSet() {
 		r.closedAt, r.ready.DeadlineQuorum = machine.At(r.now), true
-		if !r.hasCut {
-			// The first verdicts may take this long.
-			r.progressAt = r.now + r.timing.ProgressTimeout()
-		}
 	}
 	if r.closedAt.IsSet() {
 		r.advanceGraceStep()

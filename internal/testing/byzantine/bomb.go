@@ -39,6 +39,11 @@ func (r *round) startForkBomb() {
 
 func (r *round) startCarrier(forkers []genesis.Participant) {
 	depth := min(max(cmp.Or(r.spec.Branches, 1024)/len(forkers), 2), dag.MaxOrdinaryEvents(r.options.Config))
+	// A receiver admits this many events of a creator at once, so a deeper bomb may arrive only after the vote.
+	const admittedDepth = 32
+	if r.spec.IsTimedToCuts && r.spec.Seed%4 < 2 {
+		depth = min(depth, admittedDepth)
+	}
 	// Approvals precede the honest cuts by about one dissemination.
 	startsWithApprovals := (r.spec.Seed+r.options.Round)%2 == 0
 	var unsent []*dag.Event

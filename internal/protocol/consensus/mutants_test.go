@@ -1,0 +1,22 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/mutant"
+)
+
+func TestMutantsAreCaught(t *testing.T) {
+	for _, edit := range [][4]string{
+		{"progress does not shorten a stall", "schedule.go", "r.progressAt += min(r.getStallDuration(), r.timing.ProgressCredit())", ""},
+		{"overload counts as a stall", "schedule.go", "timing.StallLag+r.Load.GetLag(r.now)", "timing.StallLag"},
+		{"events are not paced", "emit.go", "if 3*budget <= 2*fullBudget {", "if false {"},
+		{"no quarantine", "quarantine.go", " && !r.isRestoring {", " && false {"},
+		{"a banned forker is followed", "follow.go", "ancestry.BannedForkers.Add(creator)", "_ = creator"},
+		{"a banned forker is never followed", "follow.go", "clear(r.ancestry.BannedForkers)", "return"},
+		{"a fork retracts nothing", "follow.go", "\tif !r.hasNewForker {", "\tif true {"},
+	} {
+		m := mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}
+		m.Check(t, "--- FAIL: .*", "-failfast", "-skip", "Mutants", ".")
+	}
+}
