@@ -62,7 +62,7 @@ func (r *Round) auditBatch(batch []auditJob) {
 		}
 	}
 	syncError := make(chan error)
-	go func() { syncError <- r.file.syncWrites(writeCount) }()
+	go func() { syncError <- r.syncWrites(writeCount) }()
 	verdicts := make([][]audit.Verdict, len(batch))
 	parallel.ForEach(len(batch), func(index int) {
 		if !batch[index].isFlush {

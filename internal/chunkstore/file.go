@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -32,8 +33,9 @@ type chunkFile struct {
 	// slotCount counts the allocated slots, and writeCount the completed writes.
 	slotCount, writeCount atomic.Int64
 
-	// allocationLock keeps Reserve from overwriting a slot that is being allocated.
+	// allocationLock keeps Reserve from overwriting a slot that is being allocated, and guards unwrittenSlots.
 	allocationLock chan struct{}
+	unwrittenSlots []int64 // The first slot of each write that has not succeeded, in ascending order.
 	reservedCount  int64
 
 	// syncLock guards the following fields. It is a channel, so that waiting for it lets virtual time pass in tests.
@@ -43,12 +45,21 @@ type chunkFile struct {
 }
 
 // syncWrites makes the first writeCount writes durable. A failure is permanent, because the kernel may have dropped the pages.
-func (f *chunkFile) syncWrites(writeCount int64) error {
+func (r *Round) syncWrites(writeCount int64) error {
+	f := r.file
 	f.syncLock <- struct{}{}
 	defer func() { <-f.syncLock }()
 	if f.syncError == nil && f.syncedCount < writeCount {
 		f.syncedCount = f.writeCount.Load()
-		f.syncError = f.Sync()
+		f.allocationLock <- struct{}{}
+		writtenSlotCount := f.slotCount.Load()
+		if len(f.unwrittenSlots) > 0 {
+			writtenSlotCount = f.unwrittenSlots[0]
+		}
+		<-f.allocationLock
+		if f.syncError = f.Sync(); f.syncError == nil {
+			f.syncError = r.writeWatermark(writtenSlotCount)
+		}
 	}
 	return f.syncError
 }
@@ -66,6 +77,9 @@ func (r *Round) openFile() error {
 	file, err := s.FS.OpenFile(name, os.O_RDWR)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if isNew {
+		if err := s.FS.RemoveAll(s.getWatermarkName()); err != nil {
+			return err
+		}
 		if err = s.FS.Rename(path.Join(s.Directory, spareFileName), name); err == nil || errors.Is(err, fs.ErrNotExist) {
 			file, err = s.FS.OpenFile(name, os.O_RDWR|os.O_CREATE)
 		}
@@ -105,7 +119,10 @@ func (r *Round) recoverChunks() error {
 	slotBytes := int64(r.file.slotBytes)
 	// The earlier process may not have synced its writes.
 	r.file.writeCount.Add(1)
-	parallel.ForEach(int((size+slotBytes-1)/slotBytes), func(slot int) {
+	slotCount := (size + slotBytes - 1) / slotBytes
+	watermark := r.readWatermark(slotCount)
+	r.file.slotCount.Store(watermark) // No slot below it may be written again.
+	parallel.ForEach(int(slotCount), func(slot int) {
 		buffer, offset := getScratch(r.file.slotBytes), int64(slot)*slotBytes
 		defer scratchPool.Put(buffer)
 		count, diskError := r.file.ReadAt(*buffer, offset)
@@ -114,8 +131,7 @@ func (r *Round) recoverChunks() error {
 		if frameError == nil {
 			root, frameError = r.VerifyFrame(frame)
 		}
-		if frameError == nil && r.store.unsyncedRound.Load() == r.Round {
-			// A failed fsync marks the pages clean, so the next one would skip them.
+		if frameError == nil && int64(slot) >= watermark {
 			_, diskError = r.file.WriteAt(frame, offset)
 		}
 		if frameError == nil {
@@ -141,8 +157,10 @@ func (f *chunkFile) getBatchSize() int {
 func (r *Round) storeFrames(frames []update.Frame, chunkRoots []signing.Hash) error {
 	slotBytes := r.file.slotBytes
 	r.file.allocationLock <- struct{}{}
-	offset := (r.file.slotCount.Add(int64(len(frames))) - int64(len(frames))) * int64(slotBytes)
+	firstSlot := r.file.slotCount.Add(int64(len(frames))) - int64(len(frames))
+	r.file.unwrittenSlots = append(r.file.unwrittenSlots, firstSlot)
 	<-r.file.allocationLock
+	offset := firstSlot * int64(slotBytes)
 	data := []byte(frames[0])
 	if len(frames) > 1 {
 		buffer := getScratch(len(frames) * slotBytes)
@@ -156,6 +174,9 @@ func (r *Round) storeFrames(frames []update.Frame, chunkRoots []signing.Hash) er
 	if _, err := r.file.WriteAt(data, offset); err != nil {
 		return r.reportFailure(err)
 	}
+	r.file.allocationLock <- struct{}{}
+	r.file.unwrittenSlots = slices.DeleteFunc(r.file.unwrittenSlots, func(slot int64) bool { return slot == firstSlot })
+	<-r.file.allocationLock
 	r.file.writeCount.Add(1)
 	for index, frame := range frames {
 		r.indexFrame(frame, chunkRoots[index], offset+int64(index*slotBytes))
@@ -176,9 +197,6 @@ func (r *Round) indexFrame(frame update.Frame, chunkRoot signing.Hash, offset in
 func (r *Round) closeFile(isObsolete bool) error {
 	s := r.store
 	if !isObsolete {
-		if r.file.syncError != nil {
-			s.unsyncedRound.Store(r.Round)
-		}
 		return r.file.Close()
 	}
 	// The space that one round with many faults needed is freed over several rounds, because with drawn holders the

@@ -6,8 +6,14 @@ const reserveStepBytes = 256 << 10
 
 // Reserve extends the chunk file to about chunkCount slots in the background, until the first chunk is stored.
 // That moves the cost of allocating its pages and blocks from a node's first transfer into the idle time before it.
+//
+// Nothing relies on the space: a chunk counts only once it is synced. A copy-on-write file system would allocate it
+// again, so there Reserve does nothing.
 func (r *Round) Reserve(chunkCount int) {
 	f := r.file
+	if file, isKnown := f.File.(interface{ IsCopyOnWrite() bool }); isKnown && file.IsCopyOnWrite() {
+		return
+	}
 	f.reservedCount = int64(chunkCount)
 	size, err := f.Size()
 	end := f.reservedCount*int64(f.slotBytes) - reserveStepBytes
@@ -19,7 +25,7 @@ func (r *Round) Reserve(chunkCount int) {
 		for size < end && r.ctx.Err() == nil && f.writeIfUnused(zeros, size) {
 			size += reserveStepBytes
 		}
-		r.reportFailure(f.syncWrites(f.writeCount.Add(1)))
+		r.reportFailure(r.syncWrites(f.writeCount.Add(1)))
 	})
 }
 

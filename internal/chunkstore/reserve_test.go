@@ -32,6 +32,22 @@ func TestReservationNeverOverwritesAChunk(t *testing.T) {
 	}
 }
 
+type copyOnWriteFile struct{ store.File }
+
+func (copyOnWriteFile) IsCopyOnWrite() bool { return true }
+
+func TestReservationWritesNothingOnACopyOnWriteFileSystem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, store.NewMemoryFS(), 1, 3_000_000)
+		f.file.File = copyOnWriteFile{f.file.File}
+		f.Reserve(40)
+		synctest.Wait()
+		if size, _ := f.file.Size(); size != 0 {
+			t.Errorf("the chunk file has %d bytes, expected 0", size)
+		}
+	})
+}
+
 func TestSpareFileShrinksOverSeveralRounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := store.NewMemoryFS()

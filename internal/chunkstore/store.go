@@ -39,7 +39,7 @@ type Auditor interface {
 // Options configures a Store.
 type Options struct {
 	FS store.FS
-	// Directory holds one chunk file per round, and nothing else.
+	// Directory holds one chunk file per round and the watermark file, and nothing else.
 	Directory string
 	// SendChunks sends a message of the payload channel, and blocks while the peer's connection is full.
 	SendChunks func(ctx context.Context, peer genesis.Participant, message []byte) error
@@ -51,8 +51,6 @@ type Options struct {
 type Store struct {
 	Options
 	round atomic.Pointer[Round]
-	// unsyncedRound is the last round whose file was closed after a failed fsync.
-	unsyncedRound atomic.Uint64
 }
 
 // New returns a Store without a round.
@@ -222,7 +220,7 @@ func (r *Round) StorePayload(sealed *update.Payload) error {
 				return err
 			}
 		}
-		return r.reportFailure(r.file.syncWrites(r.file.writeCount.Load()))
+		return r.reportFailure(r.syncWrites(r.file.writeCount.Load()))
 	})
 }
 

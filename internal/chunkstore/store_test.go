@@ -127,6 +127,34 @@ func TestEndorsedPiecesSurviveAPowerLoss(t *testing.T) {
 	})
 }
 
+func TestRestartAfterAFailedSyncEndorsesOnlyDurablePieces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, store.NewMemoryFS(), 1, 3_000_000)
+		half := len(f.payload.Frames) / 2
+		f.require(f.receive(f.payload.Frames[:half]...))
+		f.runAudit()
+		f.require(f.receive(f.payload.Frames[half:]...))
+		f.disk.SetWriteError(syscall.EIO)
+		if results := f.runAudit(); !errors.Is(results.Err, syscall.EIO) {
+			t.Fatalf("the error is %v, expected EIO", results.Err)
+		}
+		f.disk.SetWriteError(nil)
+		restarted := newFixture(t, f.disk, 1, 3_000_000)
+		if results := restarted.runAudit(); len(results.Verdicts) != stripeCount {
+			t.Fatalf("the verdicts are %+v, expected %d endorsements", results.Verdicts, stripeCount)
+		}
+		crashed := newFixture(t, f.disk.CrashClone(nil), 1, 3_000_000)
+		for stripe, expected := range f.pieces {
+			if actual, err := crashed.readPiece(stripe, 0, len(expected)); !bytes.Equal(actual, expected) {
+				t.Errorf("the endorsed piece %d differs after a power loss, error %v", stripe, err)
+			}
+		}
+		if watermark := restarted.readWatermark(1000); watermark != int64(len(f.payload.Frames)) {
+			t.Errorf("the watermark is %d, expected %d, so that the next restart writes no slot again", watermark, len(f.payload.Frames))
+		}
+	})
+}
+
 func TestFullDiskStopsVerdicts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, store.NewMemoryFS(), 1, 10_000)

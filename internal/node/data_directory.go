@@ -16,6 +16,7 @@ import (
 // A data directory holds:
 //
 //	links.json   the measured rates behind the publish advice (measurements.go)
+//	lock         empty; locked by the running node (package store)
 //	signer.json  whether the directory holds all that the key has signed (signer.go)
 //	sessions     the newest processes of the other labs' keys (package signer)
 //	published/   the own headers of recent rounds (headers.go)

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 )
@@ -21,4 +24,19 @@ func TestCloseReleasesALockWhoseDescriptorIsInherited(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+// Of another NFS client's locks, this host sees only the one on a regular file.
+func TestLockOnTheFileAloneExcludes(t *testing.T) {
+	fileSystem := &OSFS{root: t.TempDir()}
+	remote := must(os.Create(filepath.Join(fileSystem.root, "lock")))
+	if err := syscall.Flock(int(remote.Fd()), syscall.LOCK_EX); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := fileSystem.Lock(); !errors.Is(err, ErrLocked) {
+		t.Fatalf("error = %v, expected ErrLocked", err)
+	}
+	syscall.Flock(int(remote.Fd()), syscall.LOCK_UN)
+	remote.Close()
+	must(fileSystem.Lock()).Close()
 }

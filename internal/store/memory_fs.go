@@ -26,7 +26,11 @@ type MemoryFS struct {
 	locked       bool
 }
 
-type inode struct{ data, durableData []byte }
+type inode struct {
+	data, durableData []byte
+	// droppedSectors were dirty during a failed sync. They stay readable, and no later sync persists them.
+	droppedSectors map[int]bool
+}
 
 // NewMemoryFS returns an empty file system.
 func NewMemoryFS() *MemoryFS {
@@ -38,7 +42,8 @@ func NewMemoryFS() *MemoryFS {
 }
 
 // SetWriteError makes every later write, truncation and sync fail with err.
-// A nil err restores normal operation.
+// A nil err restores normal operation. As on Linux, what a failed sync should
+// have persisted stays readable, but becomes durable only if it is written again.
 func (m *MemoryFS) SetWriteError(err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -66,7 +71,7 @@ func (m *MemoryFS) CrashClone(random *rand.Rand) *MemoryFS {
 		}
 		data := slices.Clone(node.durableData)
 		for offset := 0; offset < len(node.data); offset += sectorSize {
-			if survives() {
+			if survives() && !node.droppedSectors[offset/sectorSize] {
 				end := min(offset+sectorSize, len(node.data))
 				data = resizeBytes(data, max(len(data), end))
 				copy(data[offset:], node.data[offset:end])
@@ -228,6 +233,9 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	err = f.runLocked(true, func() {
 		f.node.data = resizeBytes(f.node.data, max(len(f.node.data), int(offset)+len(data)))
 		count = copy(f.node.data[offset:], data)
+		maps.DeleteFunc(f.node.droppedSectors, func(sector int, _ bool) bool {
+			return sector >= int(offset)/sectorSize && sector*sectorSize < int(offset)+count
+		})
 	})
 	return count, err
 }
@@ -242,7 +250,37 @@ func (f *memoryFile) Truncate(size int64) error {
 }
 
 func (f *memoryFile) Sync() error {
-	return f.runLocked(true, func() { f.node.durableData = append(f.node.durableData[:0], f.node.data...) })
+	err := f.runLocked(true, func() {
+		node := f.node
+		if len(node.droppedSectors) == 0 {
+			node.durableData = append(node.durableData[:0], node.data...)
+			return
+		}
+		node.durableData = resizeBytes(node.durableData, len(node.data))
+		for offset := 0; offset < len(node.data); offset += sectorSize {
+			if !node.droppedSectors[offset/sectorSize] {
+				copy(node.durableData[offset:], getSector(node.data, offset))
+			}
+		}
+	})
+	if err != nil && f.writable {
+		f.runLocked(false, f.node.dropDirtySectors)
+	}
+	return err
+}
+
+func (n *inode) dropDirtySectors() {
+	n.droppedSectors = map[int]bool{}
+	for offset := 0; offset < len(n.data); offset += sectorSize {
+		if !slices.Equal(getSector(n.data, offset), getSector(n.durableData, offset)) {
+			n.droppedSectors[offset/sectorSize] = true
+		}
+	}
+}
+
+// getSector returns the part of the sector at offset that data holds.
+func getSector(data []byte, offset int) []byte {
+	return data[min(offset, len(data)):min(offset+sectorSize, len(data))]
 }
 
 func (f *memoryFile) Close() error { return f.runLocked(false, func() { f.closed = true }) }

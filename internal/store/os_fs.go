@@ -65,28 +65,49 @@ func (o *OSFS) ReadDir(name string) ([]string, error) {
 // SyncDirectory implements FS.
 func (o *OSFS) SyncDirectory(name string) error { return durable.SyncDirectory(o.resolvePath(name)) }
 
-// Lock implements FS with flock(2) on the root directory.
+// lockFileName is an empty file in the root.
+const lockFileName = "lock"
+
+// Lock implements FS with flock(2) on the root directory and on a file in it. The first survives the deletion of the
+// file. NFS and SMB send only the second to the server, so only that excludes a process on another host.
 func (o *OSFS) Lock() (io.Closer, error) {
-	directory, err := os.Open(o.root)
+	directory, err := lockPath(o.root, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		directory.Close()
+	file, err := lockPath(o.resolvePath(lockFileName), os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return nil, errors.Join(err, unlockFile(directory))
+	}
+	return directoryLock{directory, file}, nil
+}
+
+func lockPath(name string, flag int) (*os.File, error) {
+	file, err := os.OpenFile(name, flag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		file.Close()
 		if errors.Is(err, syscall.EWOULDBLOCK) {
 			err = ErrLocked
 		}
-		return nil, fmt.Errorf("lock %s: %w", o.root, err)
+		return nil, fmt.Errorf("lock %s: %w", name, err)
 	}
-	return directoryLock{directory}, nil
+	return file, nil
 }
 
-type directoryLock struct{ *os.File }
-
-// Close unlocks explicitly, because a child process holds a copy of the descriptor between its fork and its exec.
-func (l directoryLock) Close() error {
-	return errors.Join(syscall.Flock(int(l.Fd()), syscall.LOCK_UN), l.File.Close())
+// unlockFile unlocks explicitly, because a child process holds a copy of the descriptor between its fork and its exec.
+func unlockFile(file *os.File) error {
+	return errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
 }
+
+type directoryLock struct {
+	*os.File // The directory.
+	lockFile *os.File
+}
+
+func (l directoryLock) Close() error { return errors.Join(unlockFile(l.lockFile), unlockFile(l.File)) }
 
 // createDirectory creates directory and its parents, and syncs each new entry.
 func createDirectory(directory string) error {
