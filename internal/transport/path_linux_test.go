@@ -1,18 +1,25 @@
 package transport
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
 	"flag"
 	"fmt"
 	"net"
+	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/testing/netpath"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/transport/tcp"
 )
 
 var pathDuration = flag.Duration("path-duration", 12*time.Second, "how long BenchmarkPath saturates each path")
@@ -153,4 +160,109 @@ func BenchmarkPath(b *testing.B) {
 			})
 		}
 	}
+}
+
+// The limits below are on the network's behaviour, and several times what a group needs. One CUBIC connection misses them.
+
+func TestBulkConnectionFillsALossyPathWithoutBBR(t *testing.T) {
+	t.Parallel()
+	conditions := netpath.Conditions{RoundTrip: 100 * time.Millisecond, Mbit: 40, LossPercent: 1, QueueDelay: 100 * time.Millisecond}
+	s := newStar(t, conditions, 1, useTCP("cubic", 0))
+	if mbit, _ := s.measureSaturation(t, 4*time.Second); mbit < 10 {
+		t.Errorf("the rate is %.1f Mbit/s, expected most of 40; one connection carries 1.5", mbit)
+	}
+}
+
+func TestControlStaysPromptBehindBulkInALongQueue(t *testing.T) {
+	t.Parallel()
+	conditions := netpath.Conditions{RoundTrip: 20 * time.Millisecond, Mbit: 20, QueueDelay: 5 * time.Second}
+	s := newStar(t, conditions, 2, useTCP("reno", 0))
+	if _, roundTrips := s.measureSaturation(t, 5*time.Second); len(roundTrips) < 20 {
+		t.Errorf("the control round trips in 5 s are %v, expected about 50 of 80 ms", roundTrips)
+	}
+}
+
+func TestIdleConnectionDeliversTwoChunksInAFewRoundTrips(t *testing.T) {
+	t.Parallel()
+	conditions := netpath.Conditions{RoundTrip: 500 * time.Millisecond, Mbit: 100, QueueDelay: 100 * time.Millisecond}
+	s := newStar(t, conditions, 1, useTCP("cubic", 0))
+	if duration := s.measureTransfer(t, 2); duration > 4*conditions.RoundTrip {
+		t.Errorf("two chunks took %v, expected 2 round trips of %v; one connection needs 5.5", duration, conditions.RoundTrip)
+	}
+}
+
+func TestSubflowsRequestBBRAndAreLimited(t *testing.T) {
+	t.Parallel()
+	var sockets []net.Conn
+	var mutex sync.Mutex
+	s := newStar(t, netpath.Conditions{RoundTrip: 10 * time.Millisecond, Mbit: 100, QueueDelay: time.Second}, 1, func(path *netpath.Path, index int, options *Options) {
+		options.maxSubflows = []int{8, 3, 0, 0}[index] // The acceptor refuses five.
+		options.Dial = func(ctx context.Context, _ genesis.Participant, address string) (net.Conn, error) {
+			socket, err := path.Dial(ctx, address)
+			if err == nil {
+				tcp.SetCongestionControl(tcp.WrapSocket(socket), "reno")
+				mutex.Lock()
+				defer mutex.Unlock()
+				sockets = append(sockets, socket)
+			}
+			return socket, err
+		}
+	})
+	bulk, err := s.hosts[0].getBulkConnection(t.Context(), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	countAlgorithms := func() map[string]int {
+		mutex.Lock()
+		defer mutex.Unlock()
+		counts := map[string]int{}
+		for _, socket := range sockets {
+			name := "closed"
+			raw, _ := socket.(*net.TCPConn).SyscallConn()
+			raw.Control(func(descriptor uintptr) {
+				name, _ = unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			})
+			counts[name]++
+		}
+		return counts
+	}
+	waitUntil(t, "five subflows are refused", func() bool { return countAlgorithms()["closed"] == 5 && len(bulk.group.ListStates()) == 3 })
+	s.measureTransfer(t, 4)
+	available, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_available_congestion_control")
+	if counts := countAlgorithms(); bytes.Contains(available, []byte("bbr")) && (counts["bbr"] != 3 || counts["reno"] != 1) {
+		t.Errorf("the sockets use %v, expected BBR on 3 subflows and the default on the control connection", counts)
+	}
+}
+
+// A gap in a group's sequence must end the link, which would otherwise stay up and carry no payload.
+func TestLostSubflowClosesTheLink(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	host := c.startHost(0, func(options *Options) { options.sweepInterval = time.Hour })
+	control := dialRaw(t, c)
+	socket, err := net.Dial("tcp", c.Config.Members[0].Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	socket.Write(append([]byte{preambleGroup}, make([]byte, len(groupToken{}))...))
+	group := tcp.NewGroup(socket)
+	defer group.Close()
+	config, _ := newTLSConfig(c.Keys[1], c.Config.NetworkID)
+	bulk := tls.Client(group, config)
+	bulk.Write(encodeHello(kindBulk, purposeState{}))
+	if _, _, err := readHello(bulk); err != nil {
+		t.Fatal(err)
+	}
+	sweep := func() bool {
+		control.Write(frame{kind: frameKeepalive}.appendHeader(nil))
+		time.Sleep(2 * time.Millisecond)
+		host.checkTimeouts()
+		return len(host.Neighbors(PurposeGossip)) == 0
+	}
+	for range 2 * stallSweeps {
+		if sweep() {
+			t.Fatal("an idle group closed the link")
+		}
+	}
+	socket.Write([]byte{0, 0, 0, 99, 0, 0, 0, 1, 0})
+	waitUntil(t, "the link is down", sweep)
 }

@@ -34,8 +34,6 @@ const (
 	fullSubflowBudget  = 1024
 	lightSubflowBudget = 4096
 	maxLightSubflows   = 16
-	// typicalUplinkCount is the number of full nodes to which a light node keeps a bulk connection.
-	typicalUplinkCount = 4
 	// largeResponseBytes is the response size at which a call connection opens its subflows.
 	largeResponseBytes = 64 << 10
 )
@@ -46,7 +44,7 @@ func GetSubflowLimit(config *genesis.Config, areBothFull bool) int {
 	if areBothFull {
 		return min(fullSubflowBudget/min(max(fullCount-1, 1), MaxPayloadNeighbors), tcp.MaxSubflows)
 	}
-	clientCount := (len(config.Members) - fullCount) * min(typicalUplinkCount, fullCount) / max(fullCount, 1)
+	clientCount := (len(config.Members) - fullCount) * min(MaxLightUplinks, fullCount) / max(fullCount, 1)
 	return min(lightSubflowBudget/max(clientCount, 1), maxLightSubflows)
 }
 

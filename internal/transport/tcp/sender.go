@@ -29,43 +29,64 @@ type sender struct {
 }
 
 // Write gives each subflow only what it can send soon, because the receiver waits for the slowest segment.
-func (g *Group) Write(data []byte) (int, error) {
-	totalBytes := len(data)
-	for len(data) > 0 {
-		subflows := g.getSubflows()
+func (g *Group) Write(data []byte) (writtenCount int, err error) {
+	for writtenCount < len(data) && err == nil {
+		subflows, rest := g.getSubflows(), data[writtenCount:]
 		sample := pollSubflows(subflows)
-		allowedBytes := min(g.window.update(time.Now(), sample, len(data)), len(data))
+		allowedBytes := g.window.update(time.Now(), sample, len(rest))
 		pollInterval := max(sample.minRoundTrip/pollsPerRoundTrip, minPollInterval)
-		remainingBytes := len(data)
+		subflows = g.chooseSubflows(subflows)
 		// Data is queued behind a full congestion window only if no subflow can send it at once.
-		for _, allowsQueueing := range [...]bool{false, true} {
-			for offset := range subflows {
-				s := subflows[offset]
-				if !s.hasState {
-					s = subflows[int(g.writeSequence%uint32(len(subflows)))]
-				}
-				size := min(s.getRoom(2*pollInterval, allowsQueueing), allowedBytes)
-				if size <= 0 || size < min(len(data), minSegmentBytes) {
-					continue
-				}
-				if err := g.writeSegment(s, data[:size]); err != nil {
-					return totalBytes - len(data), g.closeWithCause(err)
-				}
-				data, allowedBytes = data[size:], allowedBytes-size
-			}
-			if len(data) < remainingBytes {
-				break
-			}
+		var count int
+		if count, err = g.fillSubflows(subflows, rest, allowedBytes, 2*pollInterval, false); count == 0 && err == nil {
+			count, err = g.fillSubflows(subflows, rest, allowedBytes, 2*pollInterval, true)
 		}
-		if len(data) == remainingBytes {
+		if writtenCount += count; count == 0 && err == nil {
 			select {
 			case <-time.After(pollInterval):
 			case <-g.closed:
-				return totalBytes - len(data), g.closeWithCause(net.ErrClosed)
+				err = net.ErrClosed
 			}
 		}
 	}
-	return totalBytes, nil
+	if err != nil {
+		err = g.closeWithCause(err)
+	}
+	return writtenCount, err
+}
+
+// chooseSubflows returns the fewest subflows that carry the window in one round trip. More would each run at a low
+// rate, which costs system calls and makes BBR pace a segment over many round trips.
+func (g *Group) chooseSubflows(subflows []*subflow) []*subflow {
+	if !subflows[0].hasState {
+		return subflows[g.writeSequence%uint32(len(subflows)):][:1]
+	}
+	missingBytes := 1.5 * float64(g.window.limitBytes) // The margin is for subflows that are recovering from a loss.
+	for index, s := range subflows {
+		missingBytes -= min(float64(min(s.state.CongestionWindow, maxSubflowBytes)), s.state.PacingRate*s.state.RoundTrip.Seconds())
+		if missingBytes <= 0 {
+			return subflows[:index+1]
+		}
+	}
+	return subflows
+}
+
+// fillSubflows writes at most one segment to each subflow, and at most allowedBytes of data in all.
+func (g *Group) fillSubflows(subflows []*subflow, data []byte, allowedBytes int, horizon time.Duration, allowsQueueing bool) (writtenCount int, _ error) {
+	for _, s := range subflows {
+		rest, wasEmpty := data[writtenCount:], s.isEmpty
+		size := min(s.getRoom(horizon, allowsQueueing), allowedBytes-writtenCount, len(rest))
+		if size <= 0 || size < min(len(rest), minSegmentBytes) {
+			continue
+		}
+		if err := g.writeSegment(s, rest[:size]); err != nil {
+			return writtenCount, err
+		}
+		if writtenCount += size; wasEmpty { // The next poll shows whether the subflow has kept its congestion window.
+			break
+		}
+	}
+	return writtenCount, nil
 }
 
 func (g *Group) writeSegment(s *subflow, body []byte) error {

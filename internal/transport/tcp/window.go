@@ -4,16 +4,17 @@ import "time"
 
 const (
 	// targetQueueDelay is the queueing delay at which a window shrinks. Control messages wait in the same queue.
-	targetQueueDelay = 60 * time.Millisecond
+	targetQueueDelay = 50 * time.Millisecond
 	// A window also shrinks if one round trip loses more than toleratedLossCount packets plus this share. Less counts as
 	// loss that is unrelated to congestion, as in BBRv2.
 	toleratedLossShare = 0.02
 	toleratedLossCount = 2
-	// maxDelayedRoundTrips is the number of consecutive reductions after which the queue must be other traffic's.
-	maxDelayedRoundTrips = 8
+	// maxDelayReductions is the number of consecutive reductions after which the queue must be other traffic's.
+	maxDelayReductions = 6
 
 	initialWindowBytes  = 256 << 10
 	minWindowBytes      = 2 * minSegmentBytes
+	maxWindowGrowth     = 0.2
 	windowIncreaseBytes = minSegmentBytes
 )
 
@@ -29,7 +30,7 @@ type pathSample struct {
 //
 //	Observation                               Window
 //	queueing delay above the target           shrinks to what the path carries at the target
-//	  for maxDelayedRoundTrips in a row       doubles again, and the present delay no longer counts as queueing
+//	  maxDelayReductions times in a row     doubles again, and the present delay no longer counts as queueing
 //	high loss                                 shrinks by a quarter
 //	neither, and the window was full          doubles until its first reduction, then grows with the unused delay
 type window struct {
@@ -60,11 +61,17 @@ func (w *window) update(now time.Time, sample pathSample, waitingBytes int) int 
 		w.interval, w.delayedCount, w.hasCongested = interval{startTime: now.Add(sample.minRoundTrip)}, 0, false
 	}
 	w.lastPollTime = now
-	w.interval.sentPackets += sample.sentPackets
-	w.interval.lostPackets += sample.lostPackets
+	if now.After(w.interval.startTime) {
+		w.interval.sentPackets += sample.sentPackets
+		w.interval.lostPackets += sample.lostPackets
+	}
 	if sample.roundTrip > 0 && now.Sub(w.interval.startTime) >= sample.roundTrip {
+		previousBytes := w.limitBytes
 		w.adjustLimit(sample)
 		w.interval = interval{startTime: now}
+		if w.limitBytes < previousBytes { // The next round trip still shows the delay and the loss of the larger window.
+			w.interval.startTime = now.Add(sample.roundTrip)
+		}
 	}
 	w.interval.peakBytes = max(w.interval.peakBytes, min(sample.outstandingBytes+waitingBytes, w.limitBytes))
 	w.interval.wasFull = w.interval.wasFull || sample.outstandingBytes+waitingBytes > w.limitBytes
@@ -82,7 +89,7 @@ func (w *window) adjustLimit(sample pathSample) {
 	}
 	limit, used := float64(w.limitBytes), float64(w.interval.peakBytes)
 	switch {
-	case w.delayedCount > maxDelayedRoundTrips:
+	case w.delayedCount > maxDelayReductions:
 		w.foreignDelay, w.delayedCount, w.hasCongested = sample.roundTrip-sample.minRoundTrip, 0, false
 	case targetRatio < 1:
 		limit, w.hasCongested = max(used, limit/2)*min(max(targetRatio, 0.5), 0.9), true
@@ -91,7 +98,8 @@ func (w *window) adjustLimit(sample pathSample) {
 	case w.interval.wasFull && !w.hasCongested:
 		limit *= 2
 	case w.interval.wasFull:
-		limit = limit*min(1+(targetRatio-1)/2, 1.25) + windowIncreaseBytes
+		unusedShare := min((targetRatio-1)*float64(sample.roundTrip)/float64(targetQueueDelay), 1)
+		limit += limit*maxWindowGrowth*unusedShare + windowIncreaseBytes
 	}
 	w.limitBytes = max(int(limit), minWindowBytes)
 }
