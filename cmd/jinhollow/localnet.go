@@ -23,11 +23,12 @@ type scenarioFlags struct {
 	FullNodes *int              `placeholder:"N" help:"Number of labs that run a full node."`
 	Rounds    *uint64           `placeholder:"N" help:"Number of rounds; 0 runs until interrupted."`
 	Seed      *uint64           `placeholder:"N" help:"Seed of keys, data and delays."`
+	Scale     *int              `placeholder:"N" help:"Divide the parameter count and all link rates by N."`
 	Setting   map[string]string `placeholder:"KEY=VALUE" help:"Override a genesis setting, such as round_period=30s. Repeatable."`
 }
 
 func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
-	overrides := scenario.Overrides{Labs: f.Labs, FullNodes: f.FullNodes, Rounds: f.Rounds, Seed: f.Seed, Settings: parseSettingValues(f.Setting)}
+	overrides := scenario.Overrides{Labs: f.Labs, FullNodes: f.FullNodes, Rounds: f.Rounds, Seed: f.Seed, Scale: f.Scale, Settings: parseSettingValues(f.Setting)}
 	if f.Scenario == "" {
 		return scenario.NewDefault(overrides)
 	}

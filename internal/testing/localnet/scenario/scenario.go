@@ -139,6 +139,8 @@ type Overrides struct {
 	FullNodes *int
 	Rounds    *uint64
 	Seed      *uint64
+	// Scale divides the parameter count and all rates.
+	Scale *int
 	// Settings holds keys of the [genesis] table.
 	Settings map[string]any
 }
@@ -199,6 +201,9 @@ func Parse(text []byte, overrides Overrides) (*Scenario, error) {
 	// All labs share one machine, so training takes longer with more of them.
 	s.Genesis.RoundPeriod = cmp.Or(s.Genesis.RoundPeriod, Duration(max(10*time.Second, time.Duration(s.Labs)*time.Second/2)))
 	s.Genesis.LinkMbit = cmp.Or(s.Genesis.LinkMbit, s.getMedianLinkMbit(), genesis.DefaultSettings().LinkMbit)
+	if err := s.scaleDown(*cmp.Or(overrides.Scale, new(1))); err != nil {
+		return nil, err
+	}
 	for index := range s.Adversaries {
 		s.Adversaries[index].applyDefaults()
 	}
