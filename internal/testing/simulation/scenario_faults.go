@@ -103,7 +103,7 @@ func (r *scenarioRun) startFault(key faultKey, targets []int) {
 			end()
 		}
 		r.pendingFaultCount--
-		r.lastProgressAt = r.Now()
+		r.lastProgressAt, r.finishedAt = r.Now(), r.Now()
 	})
 }
 
