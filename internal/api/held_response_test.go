@@ -1,0 +1,30 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+func TestUpdateJustBeforeTheDeadlineIsAnsweredByTheTable(t *testing.T) {
+	t.Parallel()
+	labs := startLabs(t, 5, func(file *genesis.File) { file.Settings.RoundPeriod = genesis.Duration(4 * time.Second) })
+	light := labs[4].server.node
+	time.Sleep(light.Status().TimeToDeadline - timing.New(light.Config()).ConfirmationMargin()*9/10)
+	result, err := labs[4].client.PublishUpdate(t.Context(), 1, encodeTensors(t, testTensors, generateUpdate(1)))
+	if err != nil && GetErrorCode(err) != CodeLate {
+		t.Fatal(err)
+	}
+	if err == nil && (light.Status().DecidedRound == 0 || result.HeldSeconds == 0) {
+		t.Fatalf("the answer %+v precedes the decision", result)
+	}
+	requireNoError(t, light.WaitForDecision(t.Context(), 1))
+	record, readError := light.GetRound(1)
+	requireNoError(t, readError)
+	if kind := record.Decision.Table[4].Kind; (kind == certificate.Missing) != (err != nil) {
+		t.Errorf("the answer is %v, and the table has %v", err, kind)
+	}
+}
