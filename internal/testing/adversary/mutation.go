@@ -89,6 +89,10 @@ func mutateBytes(random *rand.Rand, data []byte) []byte {
 // mutateFields returns a copy of fields in which one, at any depth, is changed, missing, repeated or new.
 func mutateFields(random *rand.Rand, fields []field) []field {
 	mutated, index := slices.Clone(fields), random.IntN(len(fields))
+	// A second draw favours integers, whose change seldom makes a message unreadable.
+	if fields[index].wireType != protowire.VarintType {
+		index = random.IntN(len(fields))
+	}
 	target := &mutated[index]
 	switch random.IntN(16) {
 	case 0:

@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"cmp"
+	"hash/crc32"
 	"math/bits"
 	"math/rand/v2"
 	"reflect"
@@ -19,11 +20,9 @@ import (
 const (
 	// maxSampleBytes keeps a mutated copy within the limit of a call's request.
 	maxSampleBytes = 16 << 10
-	// samplesPerType is how many messages of a type and round are used for certain. The k-th later one has a chance of about 1/k.
-	samplesPerType = 4
-	// mutatedTypeShare is the inverse of the share of types that a node mutates in one round. An invalid message costs the link,
-	// so a node that mutated every type would seldom be connected.
-	mutatedTypeShare = 4
+	// replayCount and mutationCount are how many distinct messages of a type and round are used for certain. The k-th
+	// later one has a chance of about 1/k.
+	replayCount, mutationCount = 2, 16
 	// firstMutatedCallID is above those of every machine and of repeat_messages, which therefore ignore the results.
 	firstMutatedCallID = 1 << 63
 )
@@ -36,7 +35,14 @@ type mutator struct {
 	now     time.Duration
 	round   uint64
 	peers   []genesis.Participant
-	types   map[messageType]*typeState
+	// types holds each channel's message types in the order of their first appearance, and samples the checksums of this round's.
+	types   [machine.ChannelCount][]messageType
+	samples map[messageType]map[uint32]bool
+	// mutatedTypes holds the index of the one type that the node mutates on each link and channel in this round. An
+	// invalid message ends the link, so more would leave the types of the end of a round untried.
+	mutatedTypes map[linkChannel]int
+	// mutatesSigned is set in the rounds in which the node also mutates its replies, events and notes.
+	mutatesSigned bool
 	// queue is ordered by time.
 	queue     []queuedSample
 	callCount machine.CallID
@@ -50,9 +56,14 @@ type messageType struct {
 	sizeClass int
 }
 
-type typeState struct {
-	count     int
-	isMutated bool
+// getSizeClass has four classes for each power of two.
+func getSizeClass(data []byte) int {
+	return bits.Len64(uint64(len(data)*len(data)) * uint64(len(data)*len(data)))
+}
+
+type linkChannel struct {
+	peer    genesis.Participant
+	channel machine.Channel
 }
 
 // sample is a message or request. peer is its sender or its receiver.
@@ -76,7 +87,8 @@ func (f *Factory) getMutator() *mutator {
 
 func (m *mutator) isActive() bool {
 	if round := m.factory.getCurrentRound(); round != m.round {
-		m.round, m.types = round, map[messageType]*typeState{}
+		m.round, m.mutatesSigned = round, m.random.IntN(4) == 0
+		m.samples, m.mutatedTypes = map[messageType]map[uint32]bool{}, map[linkChannel]int{}
 	}
 	return m.factory.StartAttack(m.round, scenario.AdversaryMutateMessages) != nil
 }
@@ -86,55 +98,77 @@ func (m *mutator) drawChance(inverse int) bool { return m.random.IntN(inverse) =
 
 // observe samples a message as a whole and each of its fields alone.
 func (m *mutator) observe(observed sample) {
-	if len(observed.Data) > maxSampleBytes || !m.isActive() {
+	if len(observed.Data) > maxSampleBytes {
 		return
 	}
-	prefix, fields := splitMessage(observed.Data)
-	wholeType := messageType{channel: observed.Channel, isCall: observed.isCall, sizeClass: bits.Len(uint(len(observed.Data)))}
-	if state := m.countSample(wholeType); state != nil {
-		m.resend(observed, state.isMutated)
+	isActive, whole := m.isActive(), observed.Data
+	prefix, fields := splitMessage(whole)
+	wholeType := messageType{channel: observed.Channel, isCall: observed.isCall}
+	if fields == nil {
+		wholeType.sizeClass = getSizeClass(whole)
+	}
+	if count := m.countSample(wholeType, whole); isActive && count > 0 {
+		m.sendMutations(observed, wholeType, count)
 	}
 	for _, single := range fields {
-		fieldType := messageType{observed.Channel, observed.isCall, single.number, bits.Len(uint(len(single.value)))}
-		if state := m.countSample(fieldType); state != nil {
-			observed.Data = appendFields(prefix, single)
-			m.resend(observed, state.isMutated)
+		fieldType := messageType{observed.Channel, observed.isCall, single.number, getSizeClass(single.value)}
+		if count := m.countSample(fieldType, single.value); isActive && count > 0 {
+			m.sendMutations(sample{machine.Message{Channel: observed.Channel, Data: appendFields(prefix, single)}, observed.isCall}, fieldType, count)
+			m.replay(observed, count)
+		}
+	}
+	if isActive && fields == nil {
+		m.replay(observed, len(m.samples[wholeType]))
+	}
+}
+
+// countSample returns the number of distinct samples of a type in this round, or 0 if data is not new.
+func (m *mutator) countSample(key messageType, data []byte) int {
+	if m.samples[key] == nil {
+		if m.samples[key] = map[uint32]bool{}; !slices.Contains(m.types[key.channel], key) {
+			m.types[key.channel] = append(m.types[key.channel], key)
+		}
+	}
+	checksum := crc32.ChecksumIEEE(data)
+	if m.samples[key][checksum] {
+		return 0
+	}
+	m.samples[key][checksum] = true
+	return len(m.samples[key])
+}
+
+// sendMutations gives a mutation of the count-th sample of a type to each neighbour on whose link that type is mutated.
+func (m *mutator) sendMutations(s sample, key messageType, count int) {
+	if m.random.IntN(count) >= mutationCount {
+		return
+	}
+	types, original := m.types[key.channel], s.Data
+	for _, s.Peer = range m.peers {
+		link := linkChannel{s.Peer, key.channel}
+		if _, isDrawn := m.mutatedTypes[link]; !isDrawn {
+			// The margin leaves a chance for a type that has not appeared yet.
+			m.mutatedTypes[link] = m.random.IntN(len(types) + 2)
+		}
+		if index := m.mutatedTypes[link]; index < len(types) && types[index] == key {
+			s.Data = mutateMessage(m.random, original)
+			m.enqueue(s, m.drawDelay())
 		}
 	}
 }
 
-// countSample returns nil if the sample is to be left out.
-func (m *mutator) countSample(key messageType) *typeState {
-	state := m.types[key]
-	if state == nil {
-		state = &typeState{isMutated: m.random.IntN(mutatedTypeShare) == 0}
-		m.types[key] = state
+// replay reflects the count-th sample of a type to its peer, or sends it to any one neighbour.
+func (m *mutator) replay(s sample, count int) {
+	if m.random.IntN(count) >= replayCount {
+		return
 	}
-	if state.count++; m.random.IntN(state.count) >= samplesPerType {
-		return nil
+	if m.random.IntN(2) == 0 && len(m.peers) > 0 {
+		s.Peer = m.peers[m.random.IntN(len(m.peers))]
 	}
-	return state
-}
-
-// resend reflects a sample to its peer, or sends it to any one neighbour or to all.
-func (m *mutator) resend(s sample, isMutated bool) {
-	if isMutated {
-		s.Data = mutateMessage(m.random, s.Data)
-	}
-	receivers, delay := []genesis.Participant{s.Peer}, m.drawDelay()
-	switch choice := m.random.IntN(4); {
-	case choice == 0:
-		receivers = m.peers
-	case choice == 1 && len(m.peers) > 0:
-		receivers[0] = m.peers[m.random.IntN(len(m.peers))]
-	}
-	for _, s.Peer = range receivers {
-		m.enqueue(s, delay)
-	}
+	m.enqueue(s, m.drawDelay())
 }
 
 func (m *mutator) drawDelay() time.Duration {
-	limits := [...]time.Duration{0, 0, time.Second, 2 * m.factory.Scenario.Genesis.Period()}
+	limits := [...]time.Duration{0, 0, 0, time.Second, 2 * m.factory.Scenario.Genesis.Period()}
 	return time.Duration(m.random.Int64N(int64(limits[m.random.IntN(len(limits))]) + 1))
 }
 
@@ -168,7 +202,7 @@ func (m *mutator) alterOutput(output *machine.Output) {
 
 // alterSigned returns data, or a mutation of it, for a reply or for what the node is about to sign.
 func (m *mutator) alterSigned(data []byte) []byte {
-	if m.drawChance(3) {
+	if m.drawChance(3) && m.mutatesSigned {
 		return mutateMessage(m.random, data)
 	}
 	return data
@@ -176,7 +210,7 @@ func (m *mutator) alterSigned(data []byte) []byte {
 
 // alterDraft changes the body of an event before the node signs it.
 func (m *mutator) alterDraft(draft *dag.Draft) {
-	if m.drawChance(2) {
+	if m.drawChance(2) && m.mutatesSigned {
 		// The node's own graph trusts its ticket, and panics on an invalid proof.
 		ticket := machine.Take(&draft.Ticket)
 		mutateValue(m.random, reflect.ValueOf(&draft.Body).Elem())
