@@ -22,8 +22,8 @@ type drawnScenario struct {
 	fullNodeCount, labCount int
 	roundCount              int
 	period                  time.Duration
-	// rateScale multiplies the rates of a true-size network.
-	rateScale float64
+	// isLoaded is set if updates have their true size, so that the links limit a round.
+	isLoaded bool
 	// spareNodes are the full nodes that may still fail, and honestLabs those that are no adversary, in random order.
 	spareNodes, honestLabs []int
 	// attackKinds are those of all adversaries.
@@ -39,24 +39,22 @@ func formatNodes(nodes []int) string {
 // drawScenario draws the scenario of seed. If fullNodeCount is 0 it draws that too, from 4 to 31.
 func drawScenario(seed uint64, fullNodeCount int) *drawnScenario {
 	random := rand.New(rand.NewPCG(seed, 5))
-	d := &drawnScenario{random: random, fullNodeCount: fullNodeCount, roundCount: choose(random, 3, 3, 3, 4), rateScale: 1}
-	isLoaded := random.IntN(10) == 0
+	d := &drawnScenario{random: random, fullNodeCount: fullNodeCount, roundCount: choose(random, 3, 3, 3, 4), isLoaded: random.IntN(16) == 0}
 	if fullNodeCount == 0 {
-		if d.fullNodeCount = 4 + random.IntN(choose(random, 4, 4, 7, 7, 7, 10, 10, 28)); isLoaded {
+		if d.fullNodeCount = 4 + random.IntN(choose(random, 4, 4, 7, 7, 7, 10, 10, 28)); d.isLoaded {
 			d.fullNodeCount = 4 + random.IntN(7)
 		}
 	}
 	parameterCount := choose(random, 20_000, 20_000, 500_000)
 	d.labCount, d.period = d.fullNodeCount+random.IntN(6), choose(random, 40*time.Second, 2*time.Minute)
-	if isLoaded {
-		// The links shrink with the model, so an update takes as long as at true size, or twice as long.
-		parameterCount, d.period, d.rateScale = 4_000_000, 2*time.Minute, choose(random, 0.1, 0.05)
-		d.labCount += 15 + random.IntN(50)
+	if d.isLoaded {
+		parameterCount, d.period = 40_000_000, 2*time.Minute
+		d.labCount += 15 + random.IntN(40)
 	}
 	// With 1 bit, even a small roster has drawn holders. That is safe only with at most one Byzantine node.
 	const oneAdversary, faultyLabs = 0, 1
 	class, securityBits := random.IntN(6), 0
-	if class == faultyLabs && !isLoaded {
+	if class == faultyLabs && !d.isLoaded {
 		d.labCount += random.IntN(30)
 	}
 	if class <= faultyLabs {
@@ -64,23 +62,23 @@ func drawScenario(seed uint64, fullNodeCount int) *drawnScenario {
 	}
 	d.spareNodes, d.honestLabs = random.Perm(d.fullNodeCount)[:(d.fullNodeCount-1)/3], random.Perm(d.labCount)
 	fmt.Fprintf(&d.network, "seed = %d\nlabs = %d\nfull_nodes = %d\nrounds = %d\n", seed, d.labCount, d.fullNodeCount, d.roundCount)
-	fmt.Fprintf(&d.network, "genesis = {round_period = '%v', stripes = %d, link_mbit = %v, holder_security_bits = %d, holder_warmup_rounds = 0}\n",
-		d.period, min(choose(random, 0, 0, 4, 16), d.fullNodeCount), 1000*d.rateScale, securityBits)
+	fmt.Fprintf(&d.network, "genesis = {round_period = '%v', stripes = %d, holder_security_bits = %d, holder_warmup_rounds = 0}\n",
+		d.period, min(choose(random, 0, 4, 16, 16), d.fullNodeCount), securityBits)
 	fmt.Fprintf(&d.network, "model = {parameters = %d, trainer = 'synthetic'}\n", parameterCount)
 	d.drawEvenLinks()
 	switch class {
 	case oneAdversary:
 		d.drawOneAdversary()
-		d.drawPublishTimes(isLoaded)
+		d.drawPublishTimes()
 	case faultyLabs:
-		d.drawFaultyLabs((d.labCount - 1) / 3)
+		choose(random, d.drawFaultyLabs, d.drawDelayingLabs)((d.labCount - 1) / 3)
 		d.maxAddedTime = maxTimeAddedByLabs
-		d.drawPublishTimes(isLoaded)
+		d.drawPublishTimes()
 	default:
-		d.drawUnevenHosts(isLoaded)
+		d.drawUnevenHosts()
 		d.drawFaultyNodes(choose(random, 0, random.IntN(len(d.spareNodes)+1), len(d.spareNodes)))
 		d.drawFaultyLabs(choose(random, 0, 0, 1, random.IntN((d.labCount+2)/3)))
-		d.drawPublishTimes(isLoaded)
+		d.drawPublishTimes()
 		choose(random, d.drawRollingRestart, d.drawOutages, d.drawOutages)()
 	}
 	return d
@@ -92,7 +90,7 @@ func (d *drawnScenario) getText() string {
 
 func (d *drawnScenario) addLink(nodes string, uploadMbit, downloadMbit float64, extraKeys string) {
 	fmt.Fprintf(&d.network, "[[link]]\nnodes = '%s'\nupload_mbit = %.4g\ndownload_mbit = %.4g\n%s",
-		nodes, uploadMbit*d.rateScale, downloadMbit*d.rateScale, extraKeys)
+		nodes, uploadMbit, downloadMbit, extraKeys)
 }
 
 func (d *drawnScenario) drawEvenLinks() {
@@ -109,16 +107,19 @@ func (d *drawnScenario) takeSpareNodes(count int) (nodes []int) {
 	return nodes
 }
 
-func (d *drawnScenario) drawUnevenHosts(isLoaded bool) {
+func (d *drawnScenario) drawUnevenHosts() {
 	random := d.random
 	if random.IntN(2) == 0 {
 		d.addLink("full", 1000, 1000, "sigma = 0.5\n[[link]]\nnodes = '20% of full'\nupload_ratio = 0.5\n")
 	}
-	if random.IntN(4) == 0 || isLoaded && random.IntN(3) > 0 {
-		d.addLink(formatNodes(d.takeSpareNodes(choose(random, 1, 1+random.IntN(len(d.spareNodes))))), choose(random, 40.0, 50, 100, 200), 1000, "")
+	if random.IntN(4) == 0 || d.isLoaded && random.IntN(3) > 0 {
+		d.addLink(formatNodes(d.takeSpareNodes(choose(random, 1, 1+random.IntN(len(d.spareNodes))))), choose(random, 20.0, 50, 100, 200), 1000, "")
+	}
+	if random.IntN(3) == 0 {
+		d.addLink("20% of light", choose(random, 5.0, 10), 50, "")
 	}
 	if random.IntN(2) == 0 {
-		fmt.Fprintf(&d.network, "[[host]]\ncapacity_mbit = %v\n", 1000*d.rateScale)
+		d.network.WriteString("[[host]]\ncapacity_mbit = 1000\n")
 	}
 	fmt.Fprintf(&d.network, "[[link]]\nloss_percent = %v\nbbr = %t\n", choose(random, 0, 0, 0.1, 1), random.IntN(2) == 0)
 	for _, speed := range [...]float64{0.25, 4} {
@@ -171,6 +172,15 @@ func (d *drawnScenario) drawFaultyLabs(count int) {
 	d.addAdversaries(d.honestLabs[:count], d.drawLabKind)
 }
 
+// drawDelayingLabs lets each of count labs delay its delivery in two ways at once.
+func (d *drawnScenario) drawDelayingLabs(count int) {
+	kinds := []string{scenario.AdversaryDrip, scenario.AdversaryWithholdPiece, scenario.AdversaryStaggerKeys, scenario.AdversaryEquivocate}
+	labs := slices.Clone(d.honestLabs[:count])
+	for _, index := range d.random.Perm(len(kinds))[:2] {
+		d.addAdversary(kinds[index], labs)
+	}
+}
+
 func (d *drawnScenario) drawOneAdversary() {
 	if d.maxAddedTime = maxTimeAddedByOne; d.random.IntN(2) == 0 {
 		d.addAdversary(d.drawNodeKind(), d.takeSpareNodes(1))
@@ -183,9 +193,9 @@ func (d *drawnScenario) drawOneAdversary() {
 }
 
 // drawPublishTimes follows drawFaultyLabs. On loaded links no lab ignores the advice.
-func (d *drawnScenario) drawPublishTimes(isLoaded bool) {
+func (d *drawnScenario) drawPublishTimes() {
 	schedules := []string{"advised = true\n", "advised = true\n", fmt.Sprintf("median = '%v'\nsigma = 0.5\nmax = '%v'\n", d.period/8, d.period/3)}
-	if !isLoaded {
+	if !d.isLoaded {
 		schedules = append(schedules, "before_deadline = '2s'\n")
 	}
 	for _, nodes := range choose(d.random, []string{"all"}, []string{"50% of all", "not 50% of all"}) {

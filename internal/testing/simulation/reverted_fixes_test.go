@@ -12,13 +12,15 @@ var revertedFixes = []struct {
 	name, violation string
 	// fullNodeCount is "0" if the fault exists at the sizes that a seed draws.
 	fullNodeCount string
-	edits         [][3]string
+	// containing saves the time of the seeds that lack the fault's cause.
+	containing string
+	edits      [][3]string
 }{
-	{"a model note's signature omits its sequence", "abstention", "0", [][3]string{{
+	{"a model note's signature omits its sequence", "abstention", "0", "mutate_messages", [][3]string{{
 		"gossip/note.go", "return buildNoteMessage(r.config, r.number, note, signed.Sequence)",
 		"return buildNoteMessage(r.config, r.number, note, map[bool]uint32{true: signed.Sequence}[note.Kind != NoteModel])",
 	}}},
-	{"f+1 refusals end the wait for an update", "fairness", "0", [][3]string{
+	{"f+1 refusals end the wait for an update", "fairness", "0", "early_cut", [][3]string{
 		{"consensus/stuck.go", "type stuckUpdates struct {", "type stuckUpdates struct {\nonlyDisputedSince machine.Deadline"},
 		{"consensus/stuck.go", "import (", "import (\n\"github.com/jinhollow/jinhollow/internal/protocol/machine\""},
 		{"consensus/stuck.go", "return !unresolved.IsSubset(r.stuck) || 2*unresolved.Count() > r.graph.Eligible().Count()", `
@@ -33,20 +35,20 @@ var revertedFixes = []struct {
 			r.onlyDisputedSince.Arm(r.now)
 			return !unresolved.IsSubset(r.stuck) && !r.checkOrArmAfter(r.onlyDisputedSince, r.timing.Feedback())`},
 	}},
-	{"a burst of events is admitted before a later header", "fairness|delay", "0", [][3]string{
+	{"a burst of events is admitted before a later header", "fairness|delay", "0", "event_flood", [][3]string{
 		{"dag/allowance.go", "return c.Sequence > account.paidHeight", "return false"},
 		{"dag/backlog.go", "max(b.nextTurns[creator]-b.firstTurn, 0)", "len(b.turns)"},
 		{"dag/queued_headers.go", "g.registerLooseHeader(headers[index])", ""},
 	}},
-	{"a late key delays the refusal of other updates", "delay", "0", [][3]string{
+	{"a late key delays the refusal of other updates", "delay", "16", "stagger_keys", [][3]string{
 		{"dispersal/delivery.go", "e.hasEverTimedOut = e.hasEverTimedOut || e.hasTimedOut", "e.hasEverTimedOut = e.hasTimedOut"},
 	}},
-	{"a malformed piece waits for a timeout", "delay", "0", [][3]string{{"consensus/resolution.go", " | r.findMalformed(index)", ""}}},
-	{"a restart begins a new timer", "deadline|fairness", "0", [][3]string{
+	{"a malformed piece waits for a timeout", "delay", "0", "malformed", [][3]string{{"consensus/resolution.go", " | r.findMalformed(index)", ""}}},
+	{"a restart begins a new timer", "deadline|fairness", "0", "'stop'", [][3]string{
 		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && !c.needsSamples {"},
 	}},
-	{"a node that sees a closing late keeps a late deadline", "fairness", "0", [][3]string{
-		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && c.needsSamples {"},
+	{"a node that sees a closing late keeps a late deadline", "fairness", "0", "'(pause|partition)'", [][3]string{
+		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && (c.needsSamples || !c.deadline.IsSet()) {"},
 	}},
 }
 
@@ -58,6 +60,6 @@ func TestMutantsOfFixesAreCaught(t *testing.T) {
 		}
 		m := mutant.Mutant{Name: fix.name, File: edits[0].File, Original: edits[0].Original, Replacement: edits[0].Replacement, FurtherEdits: edits[1:]}
 		m.Check(t, "(?s)violation: .*("+fix.violation+"): .*?replay[^\n]*",
-			"-timeout", "0", "-run", "TestScenarioSeeds$", ".", "-scenario-seeds", "-seeds", "2000", "-full-nodes", fix.fullNodeCount, "-max-failures", "1")
+			"-timeout", "0", "-run", "TestScenarioSeeds$", ".", "-scenario-seeds", "-seeds", "2000", "-full-nodes", fix.fullNodeCount, "-containing", fix.containing, "-max-failures", "1")
 	}
 }

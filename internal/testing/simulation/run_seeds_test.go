@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -22,6 +23,8 @@ var (
 	printsResults = flag.Bool("results", false, "print the result of every seed")
 )
 
+var errSkipped = errors.New("the seed is not selected")
+
 // seedRunner runs one seed and returns a summary, and its violation if it has one. trace may be nil.
 type seedRunner func(seed uint64, trace io.Writer) (summary string, violation error)
 
@@ -38,6 +41,9 @@ func runSeeds(t *testing.T, run seedRunner) {
 				}
 				seed, start := *firstSeed+index, time.Now()
 				summary, violation := runWithRecovery(run, seed)
+				if violation == errSkipped {
+					continue
+				}
 				if runCount.Add(1); *printsResults {
 					fmt.Printf("seed %d: %.3f s, %s\n", seed, time.Since(start).Seconds(), summary)
 				}

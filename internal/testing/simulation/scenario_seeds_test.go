@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -24,9 +25,9 @@ const (
 	minSpareTime = 10 * time.Second
 	// These are added to the time from the deadline to the model, on links that are not loaded: by one of evidentKinds,
 	// by any other single node or lab, and by a third of the labs.
-	maxTimeAddedByEvidentFault = 1500 * time.Millisecond
+	maxTimeAddedByEvidentFault = time.Second
 	maxTimeAddedByOne          = 8 * time.Second
-	maxTimeAddedByLabs         = 12 * time.Second
+	maxTimeAddedByLabs         = 15 * time.Second
 )
 
 // evidentKinds are the adversaries that honest nodes need no timeout to recognize or to ignore.
@@ -35,16 +36,23 @@ var evidentKinds = []string{
 	scenario.AdversaryWrongModel, scenario.AdversaryEndorseAll, scenario.AdversaryFalseDeadline, scenario.AdversaryLieToJoiner,
 }
 
-var runsScenarioSeeds = flag.Bool("scenario-seeds", false, "run TestScenarioSeeds")
+var (
+	runsScenarioSeeds = flag.Bool("scenario-seeds", false, "run TestScenarioSeeds")
+	scenarioPattern   = flag.String("containing", "", "skip the seeds of TestScenarioSeeds whose scenario does not match this regular expression")
+)
 
 func TestScenarioSeeds(t *testing.T) {
 	if !*runsScenarioSeeds {
 		t.Skip("-scenario-seeds runs it")
 	}
+	pattern := regexp.MustCompile(*scenarioPattern)
 	var mutex sync.Mutex
 	var total seedFigures
 	runSeeds(t, func(seed uint64, trace io.Writer) (string, error) {
 		drawn := drawScenario(seed, *fullNodeCount)
+		if !pattern.MatchString(drawn.getText()) {
+			return "", errSkipped
+		}
 		if trace != nil {
 			fmt.Fprint(trace, drawn.getText())
 		}
@@ -52,7 +60,7 @@ func TestScenarioSeeds(t *testing.T) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		total.add(figures)
-		return fmt.Sprintf("%d full nodes, %d labs, limit %v %v, %+v", drawn.fullNodeCount, drawn.labCount, drawn.maxAddedTime, drawn.attackKinds, figures), err
+		return fmt.Sprintf("%d full nodes, %d labs, loaded %t, %v, %+v", drawn.fullNodeCount, drawn.labCount, drawn.isLoaded, drawn.attackKinds, figures), err
 	})
 	t.Logf("%+v", total)
 }
@@ -98,7 +106,7 @@ func (d *drawnScenario) check(ctx context.Context, trace io.Writer) (figures see
 	for _, round := range report.Rounds {
 		problems = append(problems, d.checkTimes(round, &figures)...)
 	}
-	if d.maxAddedTime != 0 && d.rateScale == 1 && problems == nil {
+	if d.maxAddedTime != 0 && !d.isLoaded && problems == nil {
 		baseline, err := simulateText(ctx, d.network.String(), nil)
 		if err != nil {
 			return figures, err
@@ -125,7 +133,7 @@ func (d *drawnScenario) checkFairness(report *history.Report) (problems []error)
 			}
 			return labs.ListBelow(d.labCount)
 		}
-		lost := slices.DeleteFunc(listLabs(history.LabLost), func(lab int) bool { return d.rateScale != 1 && !hasPublished[lab] })
+		lost := slices.DeleteFunc(listLabs(history.LabLost), func(lab int) bool { return d.isLoaded && !hasPublished[lab] })
 		if len(lost) > 0 {
 			problems = append(problems, fmt.Errorf("fairness: round %d loses the timely updates of honest labs %s", round.Round, formatNodes(lost)))
 		}
@@ -149,7 +157,7 @@ func (d *drawnScenario) checkTimes(round history.RoundReport, figures *seedFigur
 	if shift.Abs() > maxDeadlineShift {
 		problems = append(problems, fmt.Errorf("deadline: that of round %d moves by %v, the limit is %v", round.Round, shift, maxDeadlineShift))
 	}
-	isSingleKind := len(slices.Compact(slices.Clone(d.attackKinds))) == 1 && d.faults.Len() == 0 && d.rateScale == 1
+	isSingleKind := len(slices.Compact(slices.Clone(d.attackKinds))) == 1 && d.faults.Len() == 0 && !d.isLoaded
 	if isSingleKind && finality > timing.FinalityBound-minSpareTime {
 		problems = append(problems, fmt.Errorf("liveness: %v delay the decision of round %d by %v", d.attackKinds, round.Round, finality))
 	}
