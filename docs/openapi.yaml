@@ -364,7 +364,7 @@ components:
         stall_reason: {type: string}
         current: {type: boolean, description: False if the network may be beyond `round`. `stall_reason` says why.}
         banned_through_round: {type: integer, description: The last round of this lab's ban. Absent if it is not banned.}
-        upload_problem: {type: string, description: Present if the lab's update may be refused as unavailable.}
+        upload_problem: {type: string, description: Present if the lab's update may be refused as unavailable. It gives the measured rate or time if the lab's uplink or the full nodes' links are the cause.}
         conflict: {type: string, description: Present if a peer has shown a valid certificate of another history.}
         membership: {enum: [joining, member, removed, replaced], description: "`replaced`: the lab remains, with another key."}
         recent_rounds:

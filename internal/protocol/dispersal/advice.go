@@ -23,11 +23,9 @@ func (r *Round) computeLead(measurements Measurements) time.Duration {
 }
 
 func (r *Round) computeUploadLead(measurements Measurements) time.Duration {
-	var uploadTime time.Duration
+	uploadTime := r.getSlowestUploadTime(r.Geometry.ChunkCount)
 	if measurements.UplinkMbit > 0 {
 		uploadTime = getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, measurements.UplinkMbit)
-	} else if !r.isFull() {
-		uploadTime = r.getSlowestUploadTime(r.Geometry.ChunkCount)
 	}
 	return uploadTime*3/2 - r.timing.DeliveryTimeout()/2
 }

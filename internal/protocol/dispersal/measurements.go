@@ -68,20 +68,25 @@ func (m *Machine) SetMeasurements(measurements Measurements) {
 type uploadMeter struct {
 	busySince machine.Deadline
 	busyFor   time.Duration
+	// isCongested says that the upload has been busy for a ChunkTimeout, and that most receivers are still waiting.
+	isCongested bool
 }
 
 func (r *Round) measureUpload(now time.Duration) {
-	own, sentCount, acknowledgedCount := r.publication, 0, 0
+	own, acknowledgedCount, receiverCount, waitingCount := r.publication, 0, 0, 0
 	since, isBusy := own.meter.busySince.Get()
-	if !isBusy || own.wasComplete || r.isDecided {
+	if own.meter.isCongested = false; !isBusy || own.wasComplete || r.isDecided {
 		return
 	}
 	for _, p := range r.fullPeers {
-		sentCount += p.sentOwn.Count()
-		acknowledgedCount += (p.sentOwn & *r.getAvailable(p, r.Self)).Count()
+		acknowledged := p.sentOwn & *r.getAvailable(p, r.Self)
+		acknowledgedCount += acknowledged.Count()
+		receiverCount += min(p.sentOwn.Count(), 1)
+		waitingCount += min((p.sentOwn &^ acknowledged).Count(), 1)
 	}
 	own.meter.busyFor, own.meter.busySince = own.meter.busyFor+now-since, machine.At(now)
-	if sentCount == acknowledgedCount {
+	own.meter.isCongested = own.meter.busyFor >= r.timing.ChunkTimeout() && 2*waitingCount > receiverCount
+	if waitingCount == 0 {
 		own.meter.busySince.Clear()
 	}
 	// The first acknowledgements take a round trip, which says nothing about the rate.

@@ -8,13 +8,12 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
-// Each hello and reply costs a pass over all updates. A link may carry maxGreetings of them. Beyond those, a peer earns two per
-// ChunkTimeout of the round, and saves up to maxSavedGreetings: a cut-off peer greets at that rate, and they arrive together.
-const maxGreetings, maxSavedGreetings = 16, 128
+// A full node's hello or reply costs a pass over all updates and their announcements, and a light node's a closing proof.
+// The driver stops reading from a peer that sends too many.
+const greetingCost = 256 << 10
 
 // peer is one neighbour's state in one round.
 type peer struct {
@@ -32,8 +31,6 @@ type peer struct {
 	transferTime time.Duration
 	// hasSentProof bounds the closing proofs that it makes this node verify.
 	hasSentProof bool
-	// extraGreetings limits its greetings beyond maxGreetings.
-	extraGreetings resource.Bucket
 	*link
 }
 
@@ -41,7 +38,6 @@ type peer struct {
 type link struct {
 	// isOpen says that the peer is known to have the round open.
 	isOpen, hasSentReveal bool
-	greetingCount         int
 	interest              update.ChunkSet
 	// available holds the chunks that the peer announced, by participant. If either end is a light node, its one
 	// element is for that node's payload.
@@ -55,7 +51,9 @@ type link struct {
 	deferred []update.ChunkID
 	// activeAt is when the link opened or a chunk last moved.
 	activeAt time.Duration
-	outbox   Message
+	// heardAt is when its last message arrived.
+	heardAt time.Duration
+	outbox  Message
 }
 
 // findPeer returns a connected peer, or nil.
@@ -83,7 +81,6 @@ func (r *Round) addPeer(id genesis.Participant) {
 	}
 	if r.peersByID[id] == nil {
 		r.peersByID[id] = &peer{id: id, isFull: r.Config.IsFull(id)}
-		r.peersByID[id].extraGreetings.Charge(r.openedAt, r.getGreetingLimit(), maxSavedGreetings)
 	}
 	p, payloadCount := r.peersByID[id], 1
 	if p.isFull && r.isFull() {
@@ -123,18 +120,18 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	if err := r.validateMessage(p, message); err != nil {
 		return err
 	}
-	r.meter.lastInputAt = now
+	r.meter.lastInputAt, p.heardAt = now, now
+	isGreeting := message.IsHello || message.IsReply
+	if isGreeting {
+		r.ready.Charges = append(r.ready.Charges, machine.Charge{Peer: p.id, Cost: greetingCost})
+	}
 	if message.IsHello {
 		r.cancelRequests(p)
 		clear(p.available)
 		p.deferred = nil
 		p.outbox.IsReply, p.outbox.Interest = true, r.interest
 	}
-	isGreeting := message.IsHello || message.IsReply
 	if isGreeting {
-		if err := r.chargeGreeting(now, p); err != nil {
-			return err
-		}
 		wasOpen := p.isOpen
 		p.isOpen, p.interest, p.activeAt = true, 0, now
 		if !wasOpen && r.isUploading() && slices.Contains(r.machine.base, p.id) {
@@ -159,17 +156,6 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	}
 	r.scheduleStep(now)
 	return errors.Join(r.serveRequests(now, p, message.Requests), r.receiveClosing(now, p, message))
-}
-
-func (r *Round) getGreetingLimit() resource.Limit {
-	return resource.Every(r.timing.ChunkTimeout()/2, maxSavedGreetings)
-}
-
-func (r *Round) chargeGreeting(now time.Duration, p *peer) error {
-	if p.greetingCount++; p.greetingCount > maxGreetings && !p.extraGreetings.Take(now, r.getGreetingLimit(), 1) {
-		return fmt.Errorf("more than %d hellos and replies beyond %.2f per second in round %d", maxGreetings, r.getGreetingLimit().Rate, r.Round)
-	}
-	return nil
 }
 
 func (r *Round) validateMessage(p *peer, message *Message) error {

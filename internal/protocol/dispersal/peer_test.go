@@ -34,27 +34,18 @@ func TestInvalidAndExcessiveMessagesAreErrors(t *testing.T) {
 			t.Errorf("a light node may send %+v", message)
 		}
 	}
-	for index := 1; index < maxGreetings; index++ {
-		f.receive(peer, Message{IsHello: index%2 == 0, IsReply: index%2 == 1})
-	}
-	if f.tryReceive(peer, Message{IsReply: true}) == nil {
-		t.Errorf("more than %d hellos and replies are no error", maxGreetings)
-	}
 }
 
-func TestGreetingsThatAPartitionDelayedAreNoFault(t *testing.T) {
+func TestEachGreetingIsChargedToItsSender(t *testing.T) {
 	f, peer := newHolder(t)
-	f.advance(20 * f.timing.ChunkTimeout())
-	for range 20 {
+	f.collectOutput()
+	for range 200 {
 		f.receive(peer, Message{IsHello: true})
 		f.receive(peer, Message{IsReply: true})
 	}
-	f.advance(10 * time.Minute)
-	for range maxSavedGreetings {
-		f.receive(peer, Message{IsReply: true})
-	}
-	if f.tryReceive(peer, Message{IsReply: true}) == nil {
-		t.Errorf("a link saves more than %d greetings", maxSavedGreetings)
+	charges := f.machine.Ready().Charges
+	if len(charges) != 400 || charges[0].Peer != peer || charges[0].Cost < labCount*stripeCount*chunkEntryBytes {
+		t.Errorf("400 greetings give %d charges, or one is less than the announcements that it causes", len(charges))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 const (
@@ -11,6 +12,8 @@ const (
 	minNominalShare = 0.5
 	// The next round starts with a rate that rests on minSampleCount samples. Fewer may be those of an outage.
 	minSampleCount = 4
+	// The link is saturated while the last recentPollCount polls have used saturatedShare of its rate.
+	recentPollCount, saturatedShare = 3, 0.85
 	// groupDuration is the time that the sure pieces of one group of updates take at the link rate.
 	groupDuration = 18 * time.Second
 )
@@ -24,6 +27,8 @@ type rateMeter struct {
 	// sampleCount counts the completed intervals.
 	chunkCount, sampleCount int
 	peakMbit                float64
+	// recentChunks is the number of received chunks, each of which decays with the time constant recentPollCount.
+	recentChunks float64
 }
 
 func (r *Round) measureLinkRate(now time.Duration) {
@@ -43,6 +48,18 @@ func (r *Round) measureLinkRate(now time.Duration) {
 		meter.intervalStart, meter.chunkCount = machine.At(now), 0
 		r.applyLinkRate(meter.peakMbit)
 	}
+}
+
+// updateLossDelay takes a delay for packet loss rather than for a queue, unless the own link is saturated or slower than declared.
+func (r *Round) updateLossDelay() {
+	r.meter.recentChunks *= 1 - 1.0/recentPollCount
+	busyTime := getTransferTime(int(r.meter.recentChunks*float64(r.Geometry.ChunkBytes)), saturatedShare*r.linkMbit)
+	delay := timing.MaxLossDelay
+	if busyTime >= (recentPollCount-1)*r.timing.TransferPoll() || r.linkMbit < r.Config.CapacityMbit(r.Self) {
+		delay = 0
+	}
+	r.holderRequests.SetMaxLossDelay(delay)
+	r.labRequests.SetMaxLossDelay(delay)
 }
 
 // applyLinkRate adopts the measured rate, or else the nominal one, and cuts the order of the updates into groups.

@@ -11,7 +11,7 @@ import (
 const minAvoidedRounds = 8
 
 // assignFirstCopies gives each unassigned chunk to the least loaded holder, or else to the neighbour that ranks best.
-// An avoided holder ranks behind the other holders.
+// An avoided holder ranks behind the other holders. After a failed attempt, a neighbour that may be frozen ranks last.
 func (r *Round) assignFirstCopies() {
 	unassigned := r.Geometry.AllChunks() &^ r.publication.acknowledged
 	for _, p := range r.fullPeers {
@@ -28,6 +28,9 @@ func (r *Round) assignFirstCopies() {
 				cost := rank*4*update.MaxChunkCount + p.assigned.Count()
 				if r.Round < r.machine.avoidedUntil[p.id] {
 					cost += 2 * update.MaxChunkCount
+				}
+				if r.publication.attemptCount > 0 && p.heardAt < r.publication.releasedAt {
+					cost += r.Layout.NodeCount() * 4 * update.MaxChunkCount
 				}
 				if best == nil || cost < bestCost {
 					best, bestCost = p, cost

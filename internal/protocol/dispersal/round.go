@@ -163,7 +163,7 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 func listUpdateOrder(config *genesis.Config, round uint64) []genesis.Participant {
 	var order []genesis.Participant
 	for _, index := range rand.New(rand.NewChaCha8(config.NetworkID)).Perm(len(config.Members)) {
-		if config.IsActive(genesis.Participant(index)) {
+		if config.Weight(genesis.Participant(index)) > 0 {
 			order = append(order, genesis.Participant(index))
 		}
 	}

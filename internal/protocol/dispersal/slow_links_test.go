@@ -2,6 +2,7 @@ package dispersal_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/testing/history"
@@ -53,12 +54,33 @@ func TestSlowLabLosesAtMostItsFirstRoundAlsoAcrossARestart(t *testing.T) {
 	}
 }
 
-// The full nodes have a sixteenth of the nominal rate, and a round's transfer takes about 70 s.
+// The full nodes have 8 Mbit/s and declare 250.
 func TestAdviceFollowsTheMeasuredTransferOfTheNetwork(t *testing.T) {
-	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 15\ndownload_mbit = 15\n[[host]]\ncapacity_mbit = 250\n"
-	report := simulateScenario(t, 3, fmt.Sprintf(advisedScenario, 48, 4)+suffix)
-	if count := report.Rounds[0].TimelyHonestAcceptedCount; count == 48 {
+	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 8\ndownload_mbit = 8\n[[host]]\ncapacity_mbit = 250\n"
+	report := simulateScenario(t, 3, fmt.Sprintf(advisedScenario, 40, 10)+suffix)
+	if count := report.Rounds[0].TimelyHonestAcceptedCount; count == 40 {
 		t.Error("round 1 accepts all updates, so the advice need not adapt")
 	}
-	requireAcceptedWithin(t, report.Rounds[1:], 48, 150)
+	requireAcceptedWithin(t, report.Rounds[1:], 40, 150)
+}
+
+func TestFullNodeWithTheSlowestSupportedUplinkCountsFromItsFirstRound(t *testing.T) {
+	text := strings.NewReplacer("10_000_000", "40_000_000", "= 250", "= 1000", "= 25\n", "= 100\n").Replace(advisedScenario)
+	report := simulateScenario(t, 1, fmt.Sprintf(text, 40, 4)+"[[link]]\nnodes = '3'\nupload_mbit = 20\n")
+	requireAcceptedWithin(t, report.Rounds, 40, 20)
+}
+
+func TestPacketLossDoesNotShrinkTheWindows(t *testing.T) {
+	const text = `
+labs = 60
+full_nodes = 10
+genesis = {round_period = "2m"}
+model = {parameters = 40_000_000, trainer = "synthetic"}
+[[link]]
+upload_mbit = 1000
+download_mbit = 1000
+round_trip = "200ms"
+loss_percent = 0.1
+`
+	requireAcceptedWithin(t, simulateScenario(t, 1, text).Rounds, 60, 9)
 }

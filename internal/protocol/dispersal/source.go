@@ -61,10 +61,12 @@ func (r *Round) newRequestPool(queueTime time.Duration) *requestPool {
 	if r.Layout.Count() == 1 {
 		windowBytes = max(windowBytes, update.TargetChunkBytes/2)
 	}
+	// With few labs, doubling a small window would take most of the transfer.
+	initialCount := max(int(queueTime/max(getTransferTime(windowBytes, r.linkMbit), 1))/(2*max(r.labCount, 1)), 2)
+	maxWindowBytes := max(2*windowBytes, maxPendingChunks/2*r.Geometry.ChunkBytes)
 	return &requestPool{queueTime: queueTime, minWindowBytes: windowBytes, Tracker: fetch.NewTracker[chunkKey](fetch.Options{
-		MinWindowBytes: windowBytes, InitialWindowBytes: 2 * windowBytes,
-		MaxWindowBytes: max(2*windowBytes, maxPendingChunks/2*r.Geometry.ChunkBytes),
-		QueueDelay:     timing.ChunkQueueDelay, MinTimeout: r.timing.ChunkTimeout(), ToleratesCommonDelay: true,
+		MinWindowBytes: windowBytes, InitialWindowBytes: min(initialCount*windowBytes, maxWindowBytes), MaxWindowBytes: maxWindowBytes,
+		QueueDelay: timing.ChunkQueueDelay, MinTimeout: r.timing.ChunkTimeout(), ToleratesCommonDelay: true,
 		Backoff: fetch.Backoff{Min: r.timing.TransferPoll(), Max: r.timing.ProgressTimeout()},
 	})}
 }
@@ -103,7 +105,7 @@ func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk
 		return
 	}
 	e, key, p := &r.entries[chunk.Participant], chunkKey{chunk.Participant, chunk.Index}, r.findPeer(sender)
-	r.meter.chunkCount, r.meter.lastInputAt = r.meter.chunkCount+1, now
+	r.meter.chunkCount, r.meter.recentChunks, r.meter.lastInputAt = r.meter.chunkCount+1, r.meter.recentChunks+1, now
 	isExpected := isStored && e.id == chunk.ID
 	if isExpected && !e.stored.Contains(chunk.Index) {
 		e.stored, e.progressAt = e.stored|1<<chunk.Index, now
@@ -149,6 +151,7 @@ func (r *Round) expireRequests(now time.Duration) {
 	for _, request := range append(r.holderRequests.Expire(now), r.labRequests.Expire(now)...) {
 		r.recordFailure(r.findPeer(request.Peer), request.Key)
 	}
+	r.updateLossDelay()
 	r.markBottlenecks()
 	r.hedgeRequests(now)
 }

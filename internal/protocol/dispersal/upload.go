@@ -57,7 +57,7 @@ func (r *Round) serveRequests(now time.Duration, p *peer, requests ChunkList) er
 			r.publication.activeAt = now
 			r.publication.meter.busySince.Arm(now)
 			chunks = append(chunks, chunk)
-		case p.sentCount+len(chunks) < creditRatio*p.deliveredCount+initialCredit && len(p.deferred) == 0:
+		case p.sentCount+len(chunks) < creditRatio*p.deliveredCount+initialCredit && len(p.deferred) == 0 && !r.isUplinkCongested():
 			chunks = append(chunks, chunk)
 		default:
 			p.deferred = append(p.deferred, chunk)
@@ -69,6 +69,12 @@ func (r *Round) serveRequests(now time.Duration, p *peer, requests ChunkList) er
 	}
 	r.sendChunks(now, p, chunks)
 	return nil
+}
+
+// isUplinkCongested reports whether the own payload needs the whole uplink. Nobody else can supply it.
+// If the node's downlink is about as slow, the receivers' downlinks probably are the limit.
+func (r *Round) isUplinkCongested() bool {
+	return r.publication != nil && r.publication.meter.isCongested && r.machine.measurements.UplinkMbit < slowestUplinkShare*r.linkMbit
 }
 
 func (r *Round) sendChunks(now time.Duration, p *peer, chunks []update.ChunkID) {
@@ -85,7 +91,7 @@ func (r *Round) sendDeferredChunks(now time.Duration) {
 	getDebt := func(p *peer) float64 {
 		return float64(p.sentCount) / float64(creditRatio*p.deliveredCount+initialCredit)
 	}
-	for {
+	for !r.isUplinkCongested() {
 		var best *peer
 		for _, p := range r.fullPeers {
 			if len(p.deferred) > 0 && (best == nil || getDebt(p) < getDebt(best)) {

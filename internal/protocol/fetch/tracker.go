@@ -17,6 +17,8 @@ const (
 	maxTimeoutCount = 3
 	// An overdue request is forgotten after abandonTimeoutCount timeouts, so that its peer can be asked again.
 	abandonTimeoutCount = 8
+	// A lost packet delays the items behind it by up to lossRoundTrips, which is no sign of a queue.
+	lossRoundTrips = 2
 	// minCommonPeerCount late peers are needed for a delay to count as common.
 	minCommonPeerCount = 3
 )
@@ -67,7 +69,7 @@ type Tracker[K comparable] struct {
 	latency     time.Duration
 	sampleCount int
 	// commonAge is the time for which two thirds of the peers had owed an item at the last Expire.
-	commonAge time.Duration
+	commonAge, maxLossDelay time.Duration
 }
 
 type window[K comparable] struct {
@@ -92,6 +94,9 @@ type request[K comparable] struct {
 func NewTracker[K comparable](options Options) *Tracker[K] {
 	return &Tracker[K]{options: options, windows: map[genesis.Participant]*window[K]{}, pendingCounts: map[K]int{}}
 }
+
+// SetMaxLossDelay lets Options.QueueDelay rise to delay on long paths, so that packet loss does not shrink the windows.
+func (t *Tracker[K]) SetMaxLossDelay(delay time.Duration) { t.maxLossDelay = delay }
 
 // GetCapacity returns the bytes that may be requested from peer. While it is positive, a request of any size is allowed.
 func (t *Tracker[K]) GetCapacity(now time.Duration, peer genesis.Participant) int {
@@ -193,7 +198,7 @@ func (t *Tracker[K]) Complete(now time.Duration, peer genesis.Participant, key K
 	if latency > t.options.MinTimeout && 2*t.commonAge > t.options.MinTimeout {
 		// minLatency may itself include the common delay.
 		w.sizeBytes = t.options.MinWindowBytes
-	} else if latency > w.minLatency+t.options.QueueDelay {
+	} else if latency > w.minLatency+max(t.options.QueueDelay, min(lossRoundTrips*w.minLatency, t.maxLossDelay)) {
 		w.sizeBytes = max(w.sizeBytes-completed.byteCount/2, t.options.MinWindowBytes)
 	} else if wasWindowUsed {
 		w.sizeBytes = min(w.sizeBytes+completed.byteCount, t.options.MaxWindowBytes)
