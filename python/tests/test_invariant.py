@@ -64,6 +64,18 @@ def test_master_weights_outside_state_are_refused(start_network: StartNetwork) -
     run_labs(start_network(INITIAL), train_lab)
 
 
+def test_master_weights_of_second_optimizer_are_refused(start_network: StartNetwork) -> None:
+    job = Job()
+    job.optimizer = torch.optim.Adam(job.model[:4].parameters())
+    second = HiddenMasterAdam(job.model[4].parameters())
+    second.master = torch.ones(64 * 32 + 32)
+    nn.utils.vector_to_parameters(second.master.clone(), job.model[4].parameters())
+    client = start_network(INITIAL)[0].create_client()
+    with pytest.raises(jinhollow.UnsupportedError), jinhollow.Lab(job.model, [job.optimizer, second], client=client):
+        job.run_steps(1)
+        second.step()
+
+
 def unfreeze_layer(job: Job) -> None:
     job.model.requires_grad_(True)
 

@@ -115,7 +115,7 @@ class Leader:
 
     def end_step(self, step_count: int | None) -> None:
         """Record a step. Optimizers.register_hooks describes `step_count`."""
-        if self.monitor.end_step() and not self._optimizers.are_builtin:
+        if self.monitor.end_step(is_last=step_count is not None) and not self._optimizers.are_builtin:
             self._weights = _Weights.INVALID
             raise UnsupportedError(
                 "the optimizer's step replaced the certified weights with its own copy; an optimizer with master "

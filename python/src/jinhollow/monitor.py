@@ -24,14 +24,14 @@ class Sampler:
     """Copies a fixed sample of each tensor, with one kernel per device and dtype."""
 
     def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
-        self._tensors = list(tensors)
+        self._tensors = [tensor for tensor in tensors if is_plain(get_local_shard(tensor))]
         self._addresses: list[int] = []
         self._views: dict[tuple[torch.device, torch.dtype], list[torch.Tensor]] = {}
 
     @torch.no_grad()
     def read_sample(self) -> torch.Tensor:
         """Return the sample as a float32 vector, with zero for a value that is not finite."""
-        shards = [shard for shard in map(get_local_shard, self._tensors) if is_plain(shard)]
+        shards = list(map(get_local_shard, self._tensors))
         if (addresses := [shard.data_ptr() for shard in shards]) != self._addresses:
             self._addresses, self._views = addresses, {}
             for shard in shards:
@@ -85,15 +85,21 @@ class WeightMonitor:
         self._regular_norm = torch.maximum(0.99 * self._regular_norm, norm * ~is_overwritten)
         self._forbids_change = self._allows_change = False
 
-    def end_step(self) -> bool:
-        """Record a step, and report whether it returned to the values from before the preceding load."""
-        loaded, before_load, self._before_load = self._sample, self._before_load, None
+    def end_step(self, *, is_last: bool) -> bool:
+        """Record a step, and report whether it returned to the values from before the preceding load.
+
+        `is_last` is false if a later optimizer's step completes the iteration.
+        """
+        loaded, before_load = self._sample, self._before_load
+        if is_last:
+            self._before_load = None
         change = self._read_change()
         has_undone_load = False
         if before_load is not None and before_load.shape == loaded.shape:
             step_norm = self._step_norm if self._has_step else 0.025 * loaded.norm()
-            step_norm = torch.maximum(step_norm, (self._sample - before_load).norm())
-            has_undone_load = bool((loaded - before_load).norm() > 4 * step_norm)
+            is_changed = change != 0
+            step_norm = torch.maximum(step_norm, ((self._sample - before_load) * is_changed).norm())
+            has_undone_load = bool(((loaded - before_load) * is_changed).norm() > 4 * step_norm)
         self._has_step = True
         self._step_norm = torch.maximum(0.9 * self._step_norm, change.norm())
         self._step_element_count = torch.maximum(0.9 * self._step_element_count, change.count_nonzero())
