@@ -382,6 +382,7 @@ components:
               required_count: {$ref: "#/components/schemas/Count", description: The number that moves the model.}
               model_moved: {type: boolean, description: Also false after a rollback or a skipped aggregate.}
               unmoved_reason: {type: string, description: Why `model_moved` is false.}
+              clip_factor: {type: number, description: The share of the norm that the aggregate kept. Only for the last finalized round.}
               undone: {type: boolean, description: Present if a rollback has removed the round from the model.}
         version: {type: string, description: The node's release.}
         protocol_version: {type: integer, description: That of the node's program and of every connected peer.}

@@ -13,6 +13,9 @@ import (
 // maxNamedPeers bounds the peers that one alert names. Status.WaitingFor and Status.DialErrors are complete.
 const maxNamedPeers = 10
 
+// minClipFactor is the share of its norm below which a clipped update causes an alert.
+const minClipFactor = 0.8
+
 // listAlerts returns what needs an operator's attention, most urgent first.
 func listAlerts(status Status, config *genesis.Config) []string {
 	alerts := []string{}
@@ -124,6 +127,12 @@ func listOutcomeAlerts(status Status) (alerts []string) {
 		alerts = append(alerts, fmt.Sprintf(
 			"This lab was excluded as %s in round %d, and did not count in %d of the last %d rounds. `jinhollow explain %d %d` says why.",
 			last.Reason, last.Round, excludedCount, len(rounds), last.Round, *status.Participant))
+	}
+	for _, round := range rounds {
+		if round.ClipFactor > 0 && round.ClipFactor < minClipFactor {
+			alerts = append(alerts, fmt.Sprintf("Round %d clipped this lab's update to %.0f%% of its norm. If the lab has more compute than its weight says, "+
+				"`jinhollow roster weights` proposes new weights.", round.Round, 100*round.ClipFactor))
+		}
 	}
 	if !last.ModelMoved {
 		alerts = append(alerts, fmt.Sprintf("Round %d did not move the model: %s.", last.Round, last.UnmovedReason))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/store"
 )
@@ -22,18 +23,19 @@ func init() {
 
 // overview is all that the status page shows. It is private to the page, so it is not under /v1.
 type overview struct {
-	Status      Status                      `json:"status"`
-	NetworkName string                      `json:"network_name"`
-	Period      float64                     `json:"round_period_seconds"`
-	Members     []memberSummary             `json:"members"`
-	Timelines   []timelineEntry             `json:"timelines"`
-	History     []historyEntry              `json:"history"`
-	Neighbors   []node.Neighbor             `json:"neighbors"`
-	Traffic     trafficSummary              `json:"traffic"`
-	Evidence    []evidenceEntry             `json:"evidence"`
-	Round       uint64                      `json:"round"`
-	Decisions   []certificate.DecisionEntry `json:"decisions"` // of Round; null until it is decided
-	IsPaused    bool                        `json:"is_paused"` // in Round
+	Status        Status                      `json:"status"`
+	NetworkName   string                      `json:"network_name"`
+	Period        float64                     `json:"round_period_seconds"`
+	Members       []memberSummary             `json:"members"`
+	Timelines     []timelineEntry             `json:"timelines"`
+	History       []historyEntry              `json:"history"`
+	Neighbors     []node.Neighbor             `json:"neighbors"`
+	Traffic       trafficSummary              `json:"traffic"`
+	Evidence      []evidenceEntry             `json:"evidence"`
+	Round         uint64                      `json:"round"`
+	Decisions     []certificate.DecisionEntry `json:"decisions"`               // of Round; null until it is decided
+	IsPaused      bool                        `json:"is_paused"`               // in Round
+	Contributions []model.Contribution        `json:"contributions,omitempty"` // of Round, while the node keeps its aggregate
 	// Effect is a sentence if the updates of Round are not in the latest model.
 	Effect string          `json:"effect,omitempty"`
 	Graph  *node.RoundView `json:"graph"`
@@ -95,6 +97,7 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 	}
 	if record, err := s.node.GetRound(result.Round); err == nil {
 		result.Decisions, result.IsPaused = listDecisions(record), record.Config.Settings.State == genesis.Paused
+		result.Contributions, _ = s.node.ListContributions(result.Round)
 		result.Effect = describeEffect(record, s.node.ListRollbacks())
 	} else if !errors.Is(err, node.ErrNotFound) && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrLost) {
 		return err

@@ -118,6 +118,16 @@ func recordBan(r stateRecorder) {
 	r.recordState("exclusion", r.Labs[1], 1, "This lab was excluded as missing in round 1")
 }
 
+func recordClipping(r stateRecorder) {
+	r.StartAll()
+	r.WaitUntilAllSign()
+	for index, lab := range r.Labs {
+		scale := map[bool]float64{true: 0.03, false: 0.01}[index == 0]
+		nodetest.Must(lab.Publish(r.Context, 1, nodetest.EncodeVector(nodetest.BuildVector(1, uint64(index), scale))))
+	}
+	r.recordState("clipping", r.Labs[0], 1, "Round 1 clipped this lab's update to", "#lab-rows", "Weight 1, clipped to")
+}
+
 func recordOutage(r stateRecorder) {
 	r.StartAll()
 	r.RunRound(1)
@@ -232,6 +242,7 @@ func TestPageShowsEveryAlertOfRealNodes(t *testing.T) {
 		{"rollback while running", recordRollbackWhileRunning, 5, genesis.ProtocolVersion},
 		{"rollback while paused", recordRollbackWhilePaused, 5, genesis.ProtocolVersion},
 		{"ban", recordBan, 5, genesis.ProtocolVersion},
+		{"clipping", recordClipping, 5, genesis.ProtocolVersion},
 		{"outage", recordOutage, 4, genesis.ProtocolVersion},
 		{"restart", recordRestart, 4, genesis.ProtocolVersion},
 		{"membership", recordMembershipChanges, 7, genesis.ProtocolVersion},

@@ -32,6 +32,8 @@ type RecentRound struct {
 	UnmovedReason string `json:"unmoved_reason,omitempty"`
 	// Undone is true if a rollback has removed the round from the model.
 	Undone bool `json:"undone,omitempty"`
+	// ClipFactor is the share of the update's norm that the aggregate kept. Only the last finalized round has it.
+	ClipFactor float64 `json:"clip_factor,omitempty"`
 }
 
 // recentRoundCache reads the archive only when the node has advanced, and on its own goroutine, so that a status
@@ -53,7 +55,7 @@ func (c *recentRoundCache) listRounds(ctx context.Context, n *node.Node, status 
 	}
 	for !isCurrent(c.latest.Load()) && ctx.Err() == nil {
 		loaded := c.loads.DoChan("", func() (any, error) {
-			c.latest.Store(&recentRoundList{status.DecidedRound, status.FinalizedRound, loadRecentRounds(n, status.DecidedRound)})
+			c.latest.Store(&recentRoundList{status.DecidedRound, status.FinalizedRound, loadRecentRounds(n, status)})
 			return nil, nil
 		})
 		select {
@@ -68,10 +70,10 @@ func (c *recentRoundCache) listRounds(ctx context.Context, n *node.Node, status 
 }
 
 // loadRecentRounds omits a round in which the lab could not publish, and one that the archive has to fetch again.
-func loadRecentRounds(n *node.Node, lastRound uint64) []RecentRound {
+func loadRecentRounds(n *node.Node, status node.Status) []RecentRound {
 	rounds, rollbacks := []RecentRound{}, n.ListRollbacks()
 	_, participant := n.GetMembership()
-	for round, readCount := lastRound, 0; round > 0 && participant != nil && len(rounds) < maxRecentRounds && readCount < 4*maxRecentRounds; round-- {
+	for round, readCount := status.DecidedRound, 0; round > 0 && participant != nil && len(rounds) < maxRecentRounds && readCount < 4*maxRecentRounds; round-- {
 		record, err := n.GetRound(round)
 		if readCount++; err != nil {
 			continue
@@ -87,6 +89,14 @@ func loadRecentRounds(n *node.Node, lastRound uint64) []RecentRound {
 			AcceptedCount: len(table.Accepted()), RequiredCount: model.GetMinUpdateCount(record.Config),
 			ModelMoved: reason == "", UnmovedReason: reason, Undone: rollbacks.FindUndoing(round) != nil,
 		})
+		if round == status.FinalizedRound {
+			contributions, _ := n.ListContributions(round) // A node that has loaded a checkpoint lacks the aggregate.
+			for _, contribution := range contributions {
+				if contribution.Participant == *participant {
+					rounds[len(rounds)-1].ClipFactor = contribution.ClipFactor
+				}
+			}
+		}
 	}
 	slices.Reverse(rounds)
 	return rounds
@@ -103,8 +113,10 @@ func explainUnmovedModel(record node.RoundRecord) string {
 		return "the run was paused"
 	case !model.MovesModel(config, table) && acceptedCount < requiredCount:
 		return fmt.Sprintf("it accepted %d of the %d updates required", acceptedCount, requiredCount)
+	case !model.MovesModel(config, table) && model.SumAcceptedWeight(config, table) >= model.GetMinWeight(config):
+		return fmt.Sprintf("its %d accepted updates are too few", acceptedCount)
 	case !model.MovesModel(config, table):
-		return fmt.Sprintf("its %d accepted updates have too little of the labs' weight", acceptedCount)
+		return fmt.Sprintf("its %d accepted updates have a weight of %d, and %d is required", acceptedCount, model.SumAcceptedWeight(config, table), model.GetMinWeight(config))
 	case record.Model != nil && record.Model.Statement.AggregateRoot.IsZero():
 		return "the full nodes skipped its aggregate"
 	}

@@ -61,7 +61,7 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 	}
 	// A node that adopted the decision from a certificate may have seen none of the round's events.
 	if input.Record == nil || (input.Value != nil && input.Record.CountVerdicts() == 0 && input.Value.Kind != certificate.Missing) {
-		if source, record := n.fetchExplanation(ctx, round, participant); record != nil {
+		if source, record := n.fetchExplanation(ctx, round, participant); record != nil && (input.Record == nil || record.CountVerdicts() > 0 || !input.Record.HasHeader) {
 			input.Source, input.Record = source, record
 		}
 	}

@@ -17,12 +17,18 @@ const OUTCOMES = {
 
 export const getOutcomeLabel = (outcome) => OUTCOMES[outcome].label;
 
+function describeContribution({ weight, steps, clip_factor: clipFactor }) {
+  const percentage = Math.round(100 * clipFactor);
+  return `Weight ${weight}${steps ? `, ${steps} steps` : ""}${percentage < 100 ? `, clipped to ${percentage}%` : ""}`;
+}
+
 export function listLabs(overview) {
   if (overview.decisions) {
     const describeReason = (reason) => (reason === "missing" && overview.is_paused ? "The run was paused" : OUTCOMES[reason].reason);
+    const contributions = new Map(overview.contributions?.map((entry) => [entry.participant, describeContribution(entry)]));
     return overview.decisions.map(({ participant, reason, payload_hash: hash }) => {
       const outcome = reason === "missing" && overview.members[participant].weight === 0 ? "voter" : reason ?? "accept";
-      return { participant, outcome, reason: reason ? describeReason(outcome) : `Payload ${hash.slice(0, 16)}` };
+      return { participant, outcome, reason: reason ? describeReason(outcome) : contributions.get(participant) ?? `Payload ${hash.slice(0, 16)}` };
     });
   }
   if (overview.round !== overview.status.round) return [];

@@ -70,7 +70,7 @@ func BuildReport(input Input) Report {
 		report.Source, report.Timely, report.Endorsers = &input.Source, record.IsTimely, append(report.Endorsers, record.Endorsers...)
 		isShort := record.HasHeader && record.Shortfall != 0 && (input.Value == nil || input.Value.Kind == certificate.Rejected)
 		if record.HasHeader {
-			extent := map[bool]string{true: ", at least in part,"}[isShort]
+			extent := map[bool]string{true: ", at least in part,"}[isShort && len(record.Endorsers) > 0]
 			lines = append(lines, fmt.Sprintf("Endorsed%s by %d of %d full nodes%s.", extent, len(record.Endorsers), report.FullNodeCount, formatSet(record.Endorsers)))
 		}
 		if isShort {
