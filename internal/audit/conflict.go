@@ -20,6 +20,10 @@ const (
 	minMajorityAgreement = 0.08
 	// The group's median cosine to the weights is less than maxGrowthShare of the typical one, which is negative.
 	maxGrowthShare = 0.5
+	// The model follows a group with nearly a third of the weight, whose updates then enlarge the weights too. Such a group
+	// has a median agreement below -minStrongConflict. A minority language reaches that only with far more growth (journal/weights.md).
+	minStrongConflict    = 0.12
+	maxStrongGrowthShare = 1.2
 	// The conflict ends as soon as the group is excluded. So its labs stay excluded while their updates shrink
 	// the weights, for at most maxExclusionRounds.
 	maxExclusionRounds = 48
@@ -53,8 +57,10 @@ func (p *population) detectConflict(labs ranking) bool {
 	isMinority := 2*(sumWeights(labs.labs)-sumWeights(group.labs)) > 3*labs.attackerBound
 	agreement := group.findUpperTypical(func(e *entry) float64 { return e.agreement })
 	weightCosine := group.findLowerTypical(func(e *entry) float64 { return e.weightCosine })
-	contradicts := p.agreement >= minMajorityAgreement && agreement < -minConflictShare*p.agreement &&
-		weightCosine > maxGrowthShare*p.weightCosine
+	isUnlearned := p.agreement >= minMajorityAgreement && weightCosine > maxGrowthShare*p.weightCosine
+	isStrong := p.agreement > 0 && agreement < -minStrongConflict &&
+		p.weightCosine < -minGrowth && weightCosine > maxStrongGrowthShare*p.weightCosine
+	contradicts := agreement < -minConflictShare*p.agreement && (isUnlearned || isStrong)
 	return labs.isLargeGroup(group) && isMinority && contradicts
 }
 

@@ -43,6 +43,9 @@ const (
 	// Where the weights have stopped growing, some honest labs shrink them as much as the others enlarge them. So the
 	// mean cosine must reach minMeanGrowthShare of the typical one.
 	minMeanGrowthShare = 0.2
+	// With uneven data, most late sign flips look targeted or agree a little. No honest labs mirror the growth as a large group.
+	minMirrorShare     = 0.5
+	maxMirrorAgreement = 0.02
 	// The bounds of hasRareData (journal/weights.md).
 	minRareDataCosine    = 0.45
 	minRareDataDirection = -0.3
@@ -154,8 +157,14 @@ func (c comparison) isTargeted() bool {
 	return c.lowAgreement < c.agreement-minTargetedGap && c.agreement > minTargetedAgreement
 }
 
+// mirrorsGrowth reports whether an update shrinks the weights about as much as the typical one enlarges them.
+func (p *population) mirrorsGrowth(e *entry) bool {
+	return e.weightCosine > max(maxShrinkage, -minMirrorShare*p.weightCosine) && e.agreement < maxMirrorAgreement
+}
+
 func (p *population) checkGrowth(e *entry) *Refusal {
-	if p.hasGrowth && e.weightCosine > maxShrinkage && e.agreement < 0 && !e.isNewcomer && !e.isTargeted() {
+	isFlipped := e.weightCosine > maxShrinkage && e.agreement < 0 && !e.isTargeted()
+	if p.hasGrowth && !e.isNewcomer && (isFlipped || p.hasMirroringGroup && p.mirrorsGrowth(e)) {
 		return &Refusal{Reason: ReasonOpposed, Value: float32(-e.weightCosine), Limit: -maxShrinkage}
 	}
 	return nil

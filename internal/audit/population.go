@@ -55,6 +55,8 @@ type population struct {
 	// hasGrowth reports that training enlarges the weights.
 	hasGrowth   bool
 	hasConflict bool
+	// hasMirroringGroup reports that the updates that mirror the growth are a large group.
+	hasMirroringGroup bool
 	// hasOpposedGroup reports that the opposed updates which look like rare data are a large group.
 	hasOpposedGroup bool
 }
@@ -153,6 +155,7 @@ func (r *Round) measurePopulation() *population {
 	}
 	isGrowing := p.weightCosine < -minGrowth && weightCosineSum/float64(sumWeights(labs.labs)) < minMeanGrowthShare*p.weightCosine
 	p.hasGrowth = isGrowing && len(r.history.rounds) >= earlyRoundCount
+	p.hasMirroringGroup = labs.isLargeGroup(labs.selectLabs(p.mirrorsGrowth))
 	p.hasOpposedGroup = labs.isLargeGroup(labs.selectLabs(func(e *entry) bool { return e.hasRareData() && p.findOpposition(e) != nil }))
 	p.hasConflict = p.detectConflict(labs)
 	return p

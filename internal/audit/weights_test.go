@@ -65,6 +65,20 @@ func TestLargeGroupIsNotExemptAsRareData(t *testing.T) {
 	f.runRound(f.generateGrowingUpdates(rareData, 4), map[int]Reason{0: ReasonOpposed, 1: ReasonOpposed, 2: ReasonOpposed, 3: ReasonOpposed})
 }
 
+func TestOnlyALargeGroupThatMirrorsTheGrowthIsNotTakenAsTargeted(t *testing.T) {
+	for minorityCount, expected := range map[int]map[int]Reason{2: nil, 3: {0: ReasonOpposed, 1: ReasonOpposed, 2: ReasonOpposed}} {
+		f := newSizedFixture(t, 10, 1<<16, testStripeCount)
+		f.runRounds(earlyRoundCount, f.generateGaussianUpdates)
+		updates := f.generateGaussianUpdates()
+		for lab, update := range updates {
+			if updates[lab] = combineVectors(1, update, -0.0008, f.state.Weights()); lab < minorityCount {
+				updates[lab] = combineVectors(1, combineVectors(1, update, -0.12, sumVectors(updates[8:])), 0.0008, f.state.Weights())
+			}
+		}
+		f.runRound(updates, expected)
+	}
+}
+
 func TestHistoryHoldsAcrossChangesOfTheWidth(t *testing.T) {
 	f := newFixture(t, 10)
 	setWidth := func(width codec.Width) {

@@ -61,6 +61,11 @@ func NewLab(recipe Recipe, participant genesis.Participant) *Lab {
 	}
 }
 
+// AddShard adds the shard of participant to the lab's data.
+func (l *Lab) AddShard(participant genesis.Participant) {
+	l.shard = slices.Concat(l.shard, generateShard(l.recipe, participant))
+}
+
 // Clone returns an independent Lab in the same state.
 func (l *Lab) Clone() *Lab {
 	clone := *l

@@ -1,6 +1,7 @@
 """Run the attacks of `jinhollow attack-matrix` on a PyTorch model, and print a Markdown table.
 
-Each run is stored in the output directory and is not repeated, so an interrupted matrix resumes.
+Each run is stored in the output directory and is not repeated, so an interrupted matrix resumes. Use one
+directory for each choice of the attackers and the settings.
 """
 
 import argparse
@@ -8,6 +9,7 @@ import json
 import multiprocessing
 import os
 import statistics
+import tomllib
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -16,6 +18,7 @@ from pathlib import Path
 import torch
 from honest_matrix import parse_outer_step
 from matrix_cases import CASES
+from matrix_labs import Coalition
 from matrix_run import Result, Run, run_jinhollow
 
 BASELINE = "absent"
@@ -31,9 +34,12 @@ def store_result(options: argparse.Namespace, job: tuple[str, int]) -> None:
     torch.set_num_threads(1)
     attack, seed = job
     rate, momentum = options.outer
-    run = Run(options.case, options.labs, seed, rate, momentum, options.texts)
+    attacker_count = round(options.attacker_share * options.labs)
+    coalition = Coalition(attacker_count, options.overstatement) if options.weighted else None
+    run = Run(options.case, options.labs, seed, rate, momentum, options.texts, options.device, coalition=coalition)
+    settings = tomllib.loads("\n".join(options.set))
     result = run_jinhollow(
-        run, {}, attack=attack, attacker_share=options.attacker_share, censor=options.censor, audit=options.audit
+        run, settings, attack=attack, attacker_share=options.attacker_share, censor=options.censor, audit=options.audit
     )
     get_result_path(options, attack, seed).write_text(json.dumps(vars(result)))
 
@@ -67,6 +73,10 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--case", choices=CASES, default="gpt_1m")
     parser.add_argument("--labs", type=int, default=20)
     parser.add_argument("--attacker-share", type=float, default=0.3)
+    parser.add_argument("--weighted", action="store_true", help="the attackers share just under a third of the weight")
+    parser.add_argument("--overstatement", type=float, default=1, help="with --weighted: their weight per compute")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a genesis setting, as TOML")
+    parser.add_argument("--device", default="cpu")
     parser.add_argument("--censor", action="store_true", help="attackers endorse and approve only forged updates")
     parser.add_argument("--seeds", nargs="+", type=int, default=[201, 202])
     parser.add_argument("--outer", type=parse_outer_step, default=(1.0, 0.5), metavar="RATE,MOMENTUM")

@@ -20,13 +20,28 @@ from pathlib import Path
 
 import torch
 from matrix_cases import CASES, MATRIX_CASES
-from matrix_run import Result, Run, run_diloco, run_jinhollow
+from matrix_run import Result, Run, run_alone, run_diloco, run_jinhollow
 
 MIN_ACCEPTED_SHARE = 0.995
 MIN_LAB_ACCEPTED_SHARE = 0.97
 MAX_EXCESS_LOSS = 0.01
-METHODS = ["jinhollow", "diloco"]
-COLUMNS = ["Case", "Labs", "Outer step", "Accepted", "Worst lab", "DiLoCo", "Jinhollow", "Excess (range)", "Targets"]
+MAX_NATS_ABOVE_ALONE = 0.02
+COLUMNS = [
+    "Case",
+    "Labs",
+    "Outer step",
+    "Accepted",
+    "Worst lab",
+    "DiLoCo",
+    "Jinhollow",
+    "Excess (range)",
+    "Fastest alone",
+    "Targets",
+]
+
+
+def list_methods(run: Run) -> list[str]:
+    return ["jinhollow", "diloco", *(["alone"] if CASES[run.case].list_speeds else [])]
 
 
 def get_result_path(options: argparse.Namespace, run: Run, method: str) -> Path:
@@ -42,6 +57,8 @@ def store_result(options: argparse.Namespace, job: tuple[Run, str]) -> Path:
     path = get_result_path(options, run, method)
     if method == "diloco":
         result = run_diloco(run)
+    elif method == "alone":
+        result = run_alone(run)
     else:
         record_directory = path.with_suffix("") if options.record else None
         settings = tomllib.loads("\n".join(options.set))
@@ -53,8 +70,9 @@ def store_result(options: argparse.Namespace, job: tuple[Run, str]) -> Path:
 def summarize_runs(options: argparse.Namespace, row: Run) -> tuple[list[object], bool]:
     """Return the table cells of `row` over all seeds, and whether it meets the targets."""
     runs = [replace(row, seed=seed) for seed in options.seeds]
-    results, baselines = (
-        [Result(**json.loads(get_result_path(options, run, method).read_text())) for run in runs] for method in METHODS
+    results, baselines, *alone = (
+        [Result(**json.loads(get_result_path(options, run, method).read_text())) for run in runs]
+        for method in list_methods(row)
     )
     published = sum((Counter(result.published_counts) for result in results), Counter[int]())
     accepted = sum((Counter(result.accepted_counts) for result in results), Counter[int]())
@@ -62,6 +80,8 @@ def summarize_runs(options: argparse.Namespace, row: Run) -> tuple[list[object],
     excesses = [result.final_loss / other.final_loss - 1 for result, other in zip(results, baselines, strict=True)]
     is_accepted = accepted.total() >= MIN_ACCEPTED_SHARE * published.total() and worst_share >= MIN_LAB_ACCEPTED_SHARE
     meets_targets = is_accepted and statistics.mean(excesses) <= MAX_EXCESS_LOSS
+    loss, *alone_loss = (statistics.mean(result.final_loss for result in group) for group in [results, *alone])
+    meets_targets &= all(loss <= other + MAX_NATS_ABOVE_ALONE for other in alone_loss)
     return [
         f"`{row.case}`",
         row.lab_count,
@@ -69,8 +89,9 @@ def summarize_runs(options: argparse.Namespace, row: Run) -> tuple[list[object],
         f"{accepted.total()} of {published.total()}",
         f"{worst_share:.1%}",
         f"{statistics.mean(result.final_loss for result in baselines):.3f}",
-        f"{statistics.mean(result.final_loss for result in results):.3f}",
+        f"{loss:.3f}",
         f"{statistics.mean(excesses):+.2%} ({min(excesses):+.2%} to {max(excesses):+.2%})",
+        "".join(f"{other:.3f}" for other in alone_loss),
         "met" if meets_targets else "**missed**",
     ], meets_targets
 
@@ -108,7 +129,7 @@ def main() -> None:
         Run(case, lab_count, 0, rate, momentum, options.texts, options.device, options.threads)
         for case, lab_count, (rate, momentum) in itertools.product(options.cases, options.labs, options.outer)
     ]
-    jobs = [(replace(row, seed=seed), method) for row in rows for seed in options.seeds for method in METHODS]
+    jobs = [(replace(row, seed=seed), method) for row in rows for seed in options.seeds for method in list_methods(row)]
     jobs.sort(key=lambda job: -job[0].lab_count * CASES[job[0].case].round_count)
     shard_index, shard_count = options.shard or (0, 1)
     jobs = [job for job in jobs[shard_index::shard_count] if not get_result_path(options, *job).exists()]

@@ -30,6 +30,11 @@ def isolate_languages(index: int, lab_count: int, text_count: int) -> int:
     return max(index - lab_count + text_count, 0)
 
 
+def choose_minority_language(index: int, lab_count: int, text_count: int) -> int:
+    """Just under a third of the labs share the last text, and all others the first."""
+    return (text_count - 1) * (index >= lab_count - (lab_count - 1) // 3)
+
+
 def list_one_fast_speeds(lab_count: int) -> list[float]:
     return [8.0] + [1.0] * (lab_count - 1)
 
@@ -75,6 +80,8 @@ MATRIX_CASES = {
     "languages": LANGUAGES,
     "lone_languages": Case(Llama, choose_text=isolate_languages),
     "lone_lora": replace(LORA, choose_text=isolate_languages),
+    "minority_language": Case(Llama, choose_text=choose_minority_language),
+    "minority_lora": replace(LORA, choose_text=choose_minority_language),
     "one_fast": Case(list_speeds=list_one_fast_speeds),
     "one_fast_languages": Case(choose_text=alternate_languages, list_speeds=list_one_fast_speeds),
     "log_normal": Case(list_speeds=list_log_normal_speeds),

@@ -197,6 +197,7 @@ class Labs:
         shards = split_texts(self._texts, languages, list(map(float, self.weights)), case.data_ratio)
         if is_alone:
             shards = [self._texts[languages[0]].training_tokens]
+        self._texts = [text for language, text in enumerate(self._texts) if language in languages]
         self._batches = [Batches(case, shard, 1000 * seed + index) for index, shard in enumerate(shards)]
         can_stack = device.type != "cpu" and case.build_model is GPT and case.overlap_steps == 0
         self._stack = LabStack(model, len(shards)) if can_stack else None

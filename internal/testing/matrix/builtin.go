@@ -17,6 +17,7 @@ import (
 const (
 	// Local step counts range over a factor of 4, in stepLevels geometric levels.
 	minStepCount = 8
+	maxStepCount = 4 * minStepCount
 	stepLevels   = 7
 	// weightPerStep lets many attackers share a third of the weight with little rounding.
 	weightPerStep = 4
@@ -73,6 +74,10 @@ func newSnapshot(options Options, data Data, seed uint64) (*snapshot, error) {
 		labRecipe := recipe
 		labRecipe.StepCount = stepCounts[index]
 		start.labs[index] = trainer.NewLab(labRecipe, genesis.Participant(index))
+		// An attacker with the compute of several average labs also has their data. Otherwise it would harm the model by overfitting alone.
+		for extra := 1; stepCounts[index] > maxStepCount && extra < stepCounts[index]*options.LabCount/weighted.Sum(stepCounts); extra++ {
+			start.labs[index].AddShard(genesis.Participant(index + extra*options.LabCount))
+		}
 	})
 	return start, nil
 }

@@ -47,6 +47,14 @@ func TestLabelFlippersAreExcludedOnceTheyConflict(t *testing.T) {
 	}
 }
 
+func TestLabelFlippersWithAThirdOfTheWeightAreExcludedOnceTheyConflict(t *testing.T) {
+	options := testOptions
+	options.Attacks, options.Censor, options.IsWeighted, options.Overstatement, options.RoundCount = []string{"label_flip"}, false, true, 1, 26
+	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0.7 || result.HonestAccepted < 1 {
+		t.Errorf("%.2f of the forged updates and %.3f of the honest ones were accepted", result.ForgedAccepted, result.HonestAccepted)
+	}
+}
+
 func TestFewLabsAreAuditedByDrawnHoldersOf600FullNodes(t *testing.T) {
 	options := testOptions
 	options.LabCount, options.FullNodeCount, options.StripeCount, options.ParameterCount = 4, 600, 0, 12_000
