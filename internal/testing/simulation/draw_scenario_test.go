@@ -20,7 +20,7 @@ type drawnScenario struct {
 
 	random                  *rand.Rand
 	fullNodeCount, labCount int
-	roundCount              int
+	roundCount, byzantineCount int
 	period                  time.Duration
 	// isLoaded is set if updates have their true size, so that the links limit a round.
 	isLoaded bool
@@ -52,10 +52,13 @@ func drawScenario(seed uint64, fullNodeCount int) *drawnScenario {
 		d.labCount += 15 + random.IntN(40)
 	}
 	// With 1 bit, even a small roster has drawn holders. That is safe only with at most one Byzantine node.
-	const oneAdversary, faultyLabs = 0, 1
+	const oneAdversary, faultyLabs, flood = 0, 1, 6
 	class, securityBits := random.IntN(6), 0
+	if seed%64 == 0 && !d.isLoaded {
+		class = flood
+	}
 	if class == faultyLabs && !d.isLoaded {
-		d.labCount += random.IntN(30)
+		d.labCount += random.IntN(40)
 	}
 	if class <= faultyLabs {
 		securityBits = random.IntN(2)
@@ -74,6 +77,8 @@ func drawScenario(seed uint64, fullNodeCount int) *drawnScenario {
 		choose(random, d.drawFaultyLabs, d.drawDelayingLabs)((d.labCount - 1) / 3)
 		d.maxAddedTime = maxTimeAddedByLabs
 		d.drawPublishTimes()
+	case flood:
+		d.drawFloodAtDeadline()
 	default:
 		d.drawUnevenHosts()
 		d.drawFaultyNodes(choose(random, 0, random.IntN(len(d.spareNodes)+1), len(d.spareNodes)))
@@ -134,8 +139,9 @@ func (d *drawnScenario) addAdversary(kind string, nodes []int) {
 		kind, formatNodes(nodes), choose(d.random, "all", "2-"), choose(d.random, "", "victims = '30% of all'\n"))
 }
 
+// drawNodeKind favours mutate_messages, of which each run tries only a few mutations.
 func (d *drawnScenario) drawNodeKind() string {
-	kind := choose(d.random, slices.Concat(scenario.FullNodeAdversaryKinds, []string{scenario.AdversaryMutateMessages, scenario.AdversaryMutateMessages})...)
+	kind := choose(d.random, slices.Concat(scenario.FullNodeAdversaryKinds, slices.Repeat([]string{scenario.AdversaryMutateMessages}, 4))...)
 	// A flood costs about 30 times as much to simulate.
 	if (kind == byzantine.EventFlood || kind == byzantine.RepeatMessages) && d.random.IntN(4) > 0 {
 		return d.drawNodeKind()
@@ -161,15 +167,21 @@ func (d *drawnScenario) addAdversaries(nodes []int, drawKind func() string) {
 }
 
 func (d *drawnScenario) drawFaultyNodes(count int) {
+	d.byzantineCount = count
 	d.addAdversaries(d.takeSpareNodes(count), d.drawNodeKind)
 	// One node's audit errs, if a majority remains without it and the faulty nodes.
-	if config := d.fullNodeCount; 2*(config-(config-1)/3-1) > config && d.random.IntN(2) == 0 {
+	if 2*(d.fullNodeCount-(d.fullNodeCount-1)/3-1) > d.fullNodeCount && d.random.IntN(2) == 0 {
 		fmt.Fprintf(&d.network, "[[host]]\nnodes = '1 of full'\nfalse_refusal_rate = %v\n", choose(d.random, 0.2, 1))
 	}
 }
 
 func (d *drawnScenario) drawFaultyLabs(count int) {
-	d.addAdversaries(d.honestLabs[:count], d.drawLabKind)
+	labs := slices.Clone(d.honestLabs[:count])
+	// A full node that endorses its lab's piece and withholds it is one more Byzantine holder of that update.
+	if d.byzantineCount == (d.fullNodeCount-1)/3 {
+		labs = slices.DeleteFunc(labs, func(lab int) bool { return lab < d.fullNodeCount })
+	}
+	d.addAdversaries(labs, d.drawLabKind)
 }
 
 // drawDelayingLabs lets each of count labs delay its delivery in two ways at once.
@@ -178,6 +190,16 @@ func (d *drawnScenario) drawDelayingLabs(count int) {
 	labs := slices.Clone(d.honestLabs[:count])
 	for _, index := range d.random.Perm(len(kinds))[:2] {
 		d.addAdversary(kinds[index], labs)
+	}
+}
+
+// drawFloodAtDeadline lets f nodes flood while the labs publish. From 25 full nodes on the cores are so slow that a
+// flood takes them as long as one of 600 full nodes takes a real core. Below that the protocol's own work would.
+func (d *drawnScenario) drawFloodAtDeadline() {
+	d.addAdversary(choose(d.random, byzantine.EventFlood, byzantine.RepeatMessages), d.takeSpareNodes(len(d.spareNodes)))
+	d.network.WriteString("[[publish]]\nbefore_deadline = '2s'\n[[publish]]\nnodes = '50% of all'\nbefore_deadline = '2.5s'\n")
+	if d.fullNodeCount >= 25 {
+		d.network.WriteString("[[host]]\ncpu_speed = 0.06\n")
 	}
 }
 

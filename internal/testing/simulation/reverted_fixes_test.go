@@ -35,12 +35,12 @@ var revertedFixes = []struct {
 			r.onlyDisputedSince.Arm(r.now)
 			return !unresolved.IsSubset(r.stuck) && !r.checkOrArmAfter(r.onlyDisputedSince, r.timing.Feedback())`},
 	}},
-	{"a burst of events is admitted before a later header", "fairness|delay", "0", "event_flood", [][3]string{
+	{"a burst of events is admitted before a later header", "fairness", "31", "(?s)cpu_speed = 0.06.*event_flood", [][3]string{
 		{"dag/allowance.go", "return c.Sequence > account.paidHeight", "return false"},
 		{"dag/backlog.go", "max(b.nextTurns[creator]-b.firstTurn, 0)", "len(b.turns)"},
 		{"dag/queued_headers.go", "g.registerLooseHeader(headers[index])", ""},
 	}},
-	{"a late key delays the refusal of other updates", "delay", "16", "stagger_keys", [][3]string{
+	{"a late key delays the refusal of other updates", "delay", "16", "(?s)stagger_keys.*withhold_piece|withhold_piece.*stagger_keys", [][3]string{
 		{"dispersal/delivery.go", "e.hasEverTimedOut = e.hasEverTimedOut || e.hasTimedOut", "e.hasEverTimedOut = e.hasTimedOut"},
 	}},
 	{"a malformed piece waits for a timeout", "delay", "0", "malformed", [][3]string{{"consensus/resolution.go", " | r.findMalformed(index)", ""}}},
@@ -49,6 +49,10 @@ var revertedFixes = []struct {
 	}},
 	{"a node that sees a closing late keeps a late deadline", "fairness", "0", "'(pause|partition)'", [][3]string{
 		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && (c.needsSamples || !c.deadline.IsSet()) {"},
+	}},
+	{"holders wait for the first copies behind a slow uplink", "fairness", "0", "(?s)40000000.*upload_mbit = (20|50)\ndownload_mbit = 1000", [][3]string{
+		{"dispersal/source.go", "\tr.markBottlenecks()\n\tr.hedgeRequests(now)\n", ""},
+		{"dispersal/publication.go", "\t\tr.markPoorReceivers()\n", ""},
 	}},
 }
 

@@ -33,7 +33,7 @@ const (
 // evidentKinds are the adversaries that honest nodes need no timeout to recognize or to ignore.
 var evidentKinds = []string{
 	scenario.AdversaryMalformed, scenario.AdversaryStaleBase, scenario.AdversaryLate, scenario.AdversaryEquivocateAfterAccept, "scale",
-	scenario.AdversaryWrongModel, scenario.AdversaryEndorseAll, scenario.AdversaryFalseDeadline, scenario.AdversaryLieToJoiner,
+	scenario.AdversaryEndorseAll, scenario.AdversaryFalseDeadline, scenario.AdversaryLieToJoiner,
 }
 
 var (
