@@ -18,10 +18,10 @@ type drawnScenario struct {
 	// network is a scenario of its own, without adversaries and faults.
 	network, attacks, faults strings.Builder
 
-	random                  *rand.Rand
-	fullNodeCount, labCount int
+	random                     *rand.Rand
+	fullNodeCount, labCount    int
 	roundCount, byzantineCount int
-	period                  time.Duration
+	period                     time.Duration
 	// isLoaded is set if updates have their true size, so that the links limit a round.
 	isLoaded bool
 	// spareNodes are the full nodes that may still fail, and honestLabs those that are no adversary, in random order.
@@ -126,7 +126,12 @@ func (d *drawnScenario) drawUnevenHosts() {
 	if random.IntN(2) == 0 {
 		d.network.WriteString("[[host]]\ncapacity_mbit = 1000\n")
 	}
-	fmt.Fprintf(&d.network, "[[link]]\nloss_percent = %v\nbbr = %t\n", choose(random, 0, 0, 0.1, 1), random.IntN(2) == 0)
+	lossPercent, hasBBR := choose(random, 0, 0, 0.1, 1), random.IntN(2) == 0
+	// At 1% and 300 ms, CUBIC leaves 33 Mbit/s between two full nodes, which cannot carry a true-size round.
+	if d.isLoaded && !hasBBR {
+		lossPercent = min(lossPercent, 0.1)
+	}
+	fmt.Fprintf(&d.network, "[[link]]\nloss_percent = %v\nbbr = %t\n", lossPercent, hasBBR)
 	for _, speed := range [...]float64{0.25, 4} {
 		fmt.Fprintf(&d.network, "[[host]]\nnodes = '%d%%#%v of all'\ncpu_speed = %v\n", choose(random, 0, 30), speed, speed)
 	}
