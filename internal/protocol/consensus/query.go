@@ -89,6 +89,12 @@ func (r *Round) CountRefusals(participant genesis.Participant) int {
 	return r.refusalCounts[participant/64].Get(int(participant % 64))
 }
 
+// HasDeclined reports whether creator has refused participant's update without endorsing its piece of stripe.
+func (r *Round) HasDeclined(creator int, participant genesis.Participant, stripe int) bool {
+	event := r.followed[creator]
+	return event.Refused().Has(int(participant)) && !event.Endorsed(stripe).Has(int(participant))
+}
+
 // CountApprovals returns the number of creators that approve participant's update.
 func (r *Round) CountApprovals(participant genesis.Participant) int {
 	if !r.graph.IsEligible(participant) {

@@ -155,3 +155,12 @@ func TestBusiestHolderFetchesItsHomeStripeLastAndAfterItsCut(t *testing.T) {
 		t.Errorf("chunks %#x are audited after the cut, expected %#x", f.entries[lab].audited, f.homeChunks)
 	}
 }
+
+func TestHolderThatRefusesAnUpdateIsReplacedAtOnce(t *testing.T) {
+	f, peer := newHolder(t)
+	f.closeRound(lightLab)
+	f.dag.refusers = []int{f.Layout.CreatorAt(9)}
+	f.announce(peer, allChunks, lightLab)
+	f.advance(600*millisecond, peer)
+	f.requireStored(lightLab, sureChunks|1<<9)
+}

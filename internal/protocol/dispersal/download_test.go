@@ -306,6 +306,7 @@ func TestSilentHolderLagsBeforeAnyUpdateIsComplete(t *testing.T) {
 func TestLastHeldPieceEndsTheBatchOfVerdicts(t *testing.T) {
 	f, peer := newHolder(t)
 	f.heldChunks |= 1 << 9
+	f.dag.endorsedStripes = f.Layout.Stripes()
 	f.closeRound(lightLab)
 	f.announce(peer, allChunks&^(1<<9), lightLab)
 	if f.advance(time.Second, peer); f.verdictFlushCount != 0 {

@@ -36,17 +36,21 @@ type fakeConsensus struct {
 	// endorsedStripes have enough endorsements for every update.
 	endorsedStripes availability.StripeSet
 	pieceCounts     [fullNodeCount]int
-	refusalCount    int
-	graceEnd        machine.Deadline
+	// refusers refuse every update, and endorse none.
+	refusers []int
+	graceEnd machine.Deadline
 }
 
 func (c *fakeConsensus) Timely() lattice.Bits                  { return c.timely }
 func (c *fakeConsensus) Resolved() lattice.Bits                { return c.resolved }
 func (c *fakeConsensus) Stuck() lattice.Bits                   { return c.stuck }
-func (c *fakeConsensus) CountRefusals(genesis.Participant) int { return c.refusalCount }
-func (c *fakeConsensus) CountEndorsedPieces(creator int) int   { return c.pieceCounts[creator] }
-func (c *fakeConsensus) GraceEnd() (time.Duration, bool)       { return c.graceEnd.Get() }
-func (c *fakeConsensus) ClosingProof() []byte                  { return []byte(validProof) }
+func (c *fakeConsensus) CountRefusals(genesis.Participant) int { return len(c.refusers) }
+func (c *fakeConsensus) HasDeclined(creator int, _ genesis.Participant, _ int) bool {
+	return slices.Contains(c.refusers, creator)
+}
+func (c *fakeConsensus) CountEndorsedPieces(creator int) int { return c.pieceCounts[creator] }
+func (c *fakeConsensus) GraceEnd() (time.Duration, bool)     { return c.graceEnd.Get() }
+func (c *fakeConsensus) ClosingProof() []byte                { return []byte(validProof) }
 func (c *fakeConsensus) EnoughEndorsed(stripe int) lattice.Bits {
 	if c.endorsedStripes.Contains(stripe) {
 		return c.timely

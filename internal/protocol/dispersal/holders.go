@@ -35,6 +35,8 @@ type holders struct {
 	chunksByRank []update.ChunkSet
 	// isHomeDeferred says that a majority, which suffices for the approvals, has fewer stripes to fetch than this node.
 	isHomeDeferred bool
+	// hasHeldPieces says that the held pieces of all awaited updates have been audited at some time.
+	hasHeldPieces bool
 	// heldDepth is the largest of those depths.
 	heldDepth int
 	// noted, endorsedCounts and isLagging are indexed by creator. noted is the progress in its last note.
@@ -189,6 +191,32 @@ func (r *Round) getReach(heldDepth int, lateness time.Duration, maxDepth int) up
 	return r.chunksByDepth[depth]
 }
 
+// readRefusals replaces at once the holders that have refused an update and will not endorse it. A sixth of all honest
+// updates have one mistaken refusal. An update with more than half a stripe's holders against it waits for readEndorsements.
+func (r *Round) readRefusals() {
+	for slot := range r.Consensus.Timely().Without(r.Consensus.Resolved()).All() {
+		e, participant := &r.entries[slot], genesis.Participant(slot)
+		e.declined = 0
+		if count := r.Consensus.CountRefusals(participant); count == 0 || count > (r.Layout.SureDepth()+1)/2 {
+			continue
+		}
+		for stripe := range r.getWholeStripes(r.getReach(r.heldDepth, 0, r.Layout.NodeCount()) &^ r.heldChunks).All() {
+			hasDeclined := false
+			depth, _ := r.Layout.FindSufficientDepth(stripe, func(creator int) bool {
+				if r.isLagging[creator] {
+					return false
+				}
+				declines := r.Consensus.HasDeclined(creator, participant, stripe)
+				hasDeclined = hasDeclined || declines
+				return !declines
+			})
+			if hasDeclined && r.Layout.Rank(stripe, r.creator) < depth {
+				e.declined |= r.Geometry.GetPieceChunks(stripe)
+			}
+		}
+	}
+}
+
 // readEndorsements finds the pieces that still lack enough endorsements, one HolderTimeout after this node gave its own.
 func (r *Round) readEndorsements(now time.Duration) {
 	closedAt, isClosed := r.closedAt.Get()
@@ -205,7 +233,7 @@ func (r *Round) readEndorsements(now time.Duration) {
 	budget := r.labCount * r.Geometry.ChunksPerPiece / substitutionDivisor
 	for index := range r.entries {
 		if index != int(r.Self) {
-			budget -= (r.entries[index].stored &^ (r.heldChunks | r.homeChunks | r.relayed[index])).Count()
+			budget -= (r.entries[index].stored &^ (r.heldChunks | r.homeChunks | r.relayed[index] | r.entries[index].declined)).Count()
 		}
 	}
 	for slot, unendorsed := range r.listUnendorsedChunks(due) {

@@ -40,6 +40,7 @@ var mutants = [][4]string{
 	{"a frozen holder does not lag", "holders.go", "|| hasStopped)", "|| hasStopped && false)"},
 	{"overload causes substitution", "holders.go", "r.busyAt = now", ""},
 	{"overload makes all holders lag", "holders.go", "min(reference.auditedCount, reference.medianEndorsedCount)", "reference.auditedCount"},
+	{"refusing holders are awaited", "round.go", "r.readRefusals()", ""},
 	{"no hysteresis", "holders.go", "thirds = 3", "thirds = 2"},
 	{"no further stripes for attestations", "demand.go", "lateness >= 0 {", "false {"},
 	{"contested stripes wait", "demand.go", " || dissenters[stripe].Has(creator)", " || dissenters == nil"},

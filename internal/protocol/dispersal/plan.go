@@ -10,16 +10,21 @@ import (
 // planDownloads applies the fetch rule to every update, and submits the needed pieces that are complete to the audit.
 func (r *Round) planDownloads(now time.Duration) {
 	mostlyStored, allMissing := r.selectMostlyStoredChunks(), update.ChunkSet(0)
+	// Requests for a deferred home stripe would queue ahead of the last held pieces, for which the whole round waits.
+	home := r.homeChunks
+	if r.isHomeDeferred && r.closedAt.IsSet() && !r.hasHeldPieces {
+		home = 0
+	}
 	r.queue = r.queue[:0]
 	for _, participant := range r.order {
 		e := &r.entries[participant]
 		var needed update.ChunkSet
 		switch e.state {
 		case stateSealed:
-			needed = r.homeChunks | r.heldChunks | r.relayed[participant]
+			needed = home | r.heldChunks | r.relayed[participant]
 		case stateRevealed:
-			needed = r.homeChunks | r.heldChunks | r.relayed[participant] | e.substituted
-			r.submitPieces(e, needed)
+			needed = home | r.heldChunks | r.relayed[participant] | e.substituted | e.declined
+			r.submitPieces(e, needed|r.homeChunks)
 			needed |= mostlyStored
 		case stateAccepted:
 			if now >= r.demand.resumeAt {
@@ -60,7 +65,7 @@ func (r *Round) submitPieces(e *entry, needed update.ChunkSet) {
 
 // selectBest returns the best priority among candidates, which are chunks of participant, and those that have it.
 func (r *Round) selectBest(participant genesis.Participant, candidates update.ChunkSet) (priority, update.ChunkSet) {
-	home, held := candidates&r.homeChunks, candidates&r.heldChunks
+	home, held := candidates&r.homeChunks, candidates&(r.heldChunks|r.entries[participant].declined)
 	switch {
 	case home != 0 && r.Layout.IsDrawn() && !r.isHomeDeferred:
 		return priorityHome, home

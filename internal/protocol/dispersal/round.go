@@ -28,6 +28,7 @@ type Consensus interface {
 	Resolved() lattice.Bits
 	Stuck() lattice.Bits
 	CountRefusals(participant genesis.Participant) int
+	HasDeclined(creator int, participant genesis.Participant, stripe int) bool
 	EnoughEndorsed(stripe int) lattice.Bits
 	CountEndorsedPieces(creator int) int
 	GraceEnd() (at time.Duration, isClosed bool)
@@ -85,6 +86,8 @@ type entry struct {
 	// one HolderTimeout later, and substituted those of them that this node fetches.
 	auditedAt               time.Duration
 	unendorsed, substituted update.ChunkSet
+	// declined holds the pieces for which the node is needed because other holders have refused the update.
+	declined update.ChunkSet
 	delivery
 }
 
@@ -131,8 +134,8 @@ type Round struct {
 	// resolvedAt is when the number of resolved updates became resolvedCount.
 	resolvedCount int
 	resolvedAt    time.Duration
-	// flushedChunks holds the held chunks at each Ready.FlushVerdicts so far.
-	flushedChunks         update.ChunkSet
+	// hasUnflushedAudits says that a piece was audited since the last Ready.FlushVerdicts.
+	hasUnflushedAudits    bool
 	hasFlushed, isDecided bool
 }
 
@@ -227,6 +230,7 @@ func (r *Round) HandleAudit(now time.Duration, participant genesis.Participant, 
 		e.auditedAt = now
 	}
 	e.audited |= r.getChunks(stripes)
+	r.hasUnflushedAudits = r.hasUnflushedAudits || r.getChunks(stripes)&(r.heldChunks|e.declined|e.substituted) != 0
 	r.scheduleStep(now)
 }
 
@@ -295,6 +299,7 @@ func (r *Round) pollTimeouts(now time.Duration) {
 		r.repeatHellos(now)
 		if r.demand == nil {
 			r.updateHeldStripes(now)
+			r.readRefusals()
 			r.readEndorsements(now)
 		} else {
 			r.readAttestations(now)
