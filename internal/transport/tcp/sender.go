@@ -16,9 +16,10 @@ const (
 	// roundRobinBytes is the segment size if the operating system does not report the state of a socket.
 	roundRobinBytes = 32 << 10
 
-	// A sender that has no room polls the sockets pollsPerRoundTrip times per round trip, and queues enough for two polls.
-	pollsPerRoundTrip = 6
-	minPollInterval   = time.Millisecond
+	// A sender that has no room polls the sockets once per bytesPerPoll of its window, and queues enough for two polls.
+	bytesPerPoll                               = 64 << 10
+	minPollsPerRoundTrip, maxPollsPerRoundTrip = 3, 6
+	minPollInterval                            = time.Millisecond
 )
 
 // sender is the state of Group.Write.
@@ -34,14 +35,16 @@ func (g *Group) Write(data []byte) (writtenCount int, err error) {
 		subflows, rest := g.getSubflows(), data[writtenCount:]
 		sample := pollSubflows(subflows)
 		allowedBytes := g.window.update(time.Now(), sample, len(rest))
-		pollInterval := max(sample.minRoundTrip/pollsPerRoundTrip, minPollInterval)
+		pollCount := min(max(g.window.limitBytes/bytesPerPoll, minPollsPerRoundTrip), maxPollsPerRoundTrip)
+		pollInterval := max(sample.minRoundTrip/time.Duration(pollCount), minPollInterval)
 		subflows = g.chooseSubflows(subflows)
 		// Data is queued behind a full congestion window only if no subflow can send it at once.
 		var count int
 		if count, err = g.fillSubflows(subflows, rest, allowedBytes, 2*pollInterval, false); count == 0 && err == nil {
 			count, err = g.fillSubflows(subflows, rest, allowedBytes, 2*pollInterval, true)
 		}
-		if writtenCount += count; count == 0 && err == nil {
+		writtenCount += count
+		if isFull := count == 0 || count < len(rest) && allowedBytes-count < minSegmentBytes; isFull && err == nil {
 			select {
 			case <-time.After(pollInterval):
 			case <-g.closed:
