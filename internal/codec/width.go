@@ -29,15 +29,34 @@ func (w Width) locateBlock(groups []byte, index int) (scaleCode *byte, planes []
 
 // GetBlock returns the block at index of a piece.
 func (w Width) GetBlock(piece []byte, index int) Block {
-	scaleCode, planes := w.locateBlock(piece, index)
-	first, last := binary.LittleEndian.Uint64(planes), binary.LittleEndian.Uint64(planes[(w-1)*planeBytes:])
-	switch w {
-	case 1:
-		return Block{*scaleCode, ^last, ^last, last}
-	case 2:
-		return Block{*scaleCode, first, ^last, last}
+	var group Group
+	w.LoadGroup(&group, piece, int(uint(index)/GroupBlocks))
+	return group.GetBlock(index)
+}
+
+// Group is a view of one group of a piece, for loops over all blocks.
+type Group struct {
+	scaleCodes            *[GroupBlocks]byte
+	first, middle, last   *[planeBytes]byte
+	firstMask, middleMask uint64 // A plane that the width lacks is the complement of the last one.
+}
+
+// LoadGroup sets group to the group at groupIndex of a piece.
+func (w Width) LoadGroup(group *Group, piece []byte, groupIndex int) {
+	data := piece[groupIndex*w.GroupBytes():]
+	group.scaleCodes, group.first = (*[GroupBlocks]byte)(data), (*[planeBytes]byte)(data[GroupBlocks:])
+	group.middle = (*[planeBytes]byte)(data[GroupBlocks+min(w-1, 1)*planeBytes:])
+	group.last = (*[planeBytes]byte)(data[GroupBlocks+(w-1)*planeBytes:])
+	group.firstMask, group.middleMask = uint64(int64(w-2)>>63), uint64(int64(w-MaxWidth)>>63)
+}
+
+// GetBlock returns the block whose index in the piece is index. It is small enough to be inlined.
+func (g *Group) GetBlock(index int) Block {
+	lane := uint(index) % GroupBlocks
+	return Block{
+		g.scaleCodes[lane], binary.LittleEndian.Uint64(g.first[8*lane:]) ^ g.firstMask,
+		binary.LittleEndian.Uint64(g.middle[8*lane:]) ^ g.middleMask, binary.LittleEndian.Uint64(g.last[8*lane:]),
 	}
-	return Block{*scaleCode, first, binary.LittleEndian.Uint64(planes[planeBytes:]), last}
 }
 
 // SetBlock stores block at index of a piece. A level beyond MaxLevel keeps only its sign.

@@ -41,14 +41,19 @@ func foldProduct(first, second uint64) uint64 {
 // ComputePiece returns the term of a plaintext piece, whose length is layout.PieceSize(stripe).
 func ComputePiece(layout codec.Layout, stripe int, piece []byte) Fingerprint {
 	var sum uint64
+	var group codec.Group
+	position, stride := uint64(layout.GlobalBlock(stripe, 0))<<8, uint64(layout.GlobalBlock(0, 1))<<8
 	for index := range layout.BlockCount(stripe) {
+		if uint(index)%codec.GroupBlocks == 0 {
+			layout.LoadGroup(&group, piece, index/codec.GroupBlocks)
+		}
 		// The planes of a block with scale 0 do not affect its values.
-		if block := layout.GetBlock(piece, index); block.ScaleCode != 0 {
-			position := uint64(layout.GlobalBlock(stripe, index))<<8 | uint64(block.ScaleCode)
+		if block := group.GetBlock(index); block.ScaleCode != 0 {
 			sum += foldProduct(
 				foldProduct(block.Plane0^0xa0761d6478bd642f, block.Plane1^0xe7037ed1a0b428db),
-				foldProduct(block.Plane2^0x8ebc6af09c88c6e3, position^0x589965cc75374cc3))
+				foldProduct(block.Plane2^0x8ebc6af09c88c6e3, (position|uint64(block.ScaleCode))^0x589965cc75374cc3))
 		}
+		position += stride
 	}
 	return truncateSum(sum)
 }
