@@ -172,3 +172,26 @@ func TestRoundThatClosesEarlyWaitsForASlowUpload(t *testing.T) {
 	}
 	f.requireUnavailable()
 }
+
+func TestUpdateDoesNotTimeOutWhileAnUntriedHolderOffersIt(t *testing.T) {
+	f, peer := newHolder(t)
+	f.closeRound(lightLab)
+	f.advance(2500 * millisecond)
+	f.announce(peer, allChunks, lightLab)
+	f.advance(time.Second)
+	f.requireUnavailable()
+	f.advance(2 * time.Second)
+	f.requireUnavailable(lightLab)
+}
+
+func TestUpdateThatMoreThanFNodesRefuseDelaysNoOtherRefusal(t *testing.T) {
+	f, _ := newHolder(t)
+	f.closeRound(lightLab, lightLab+1)
+	f.storeChunks(allChunks, lightLab+1)
+	f.dag.refusers = make([]int, f.Config.FaultBound())
+	f.advance(10 * time.Second)
+	f.requireUnavailable()
+	f.dag.refusers = append(f.dag.refusers, 0)
+	f.advance(300 * millisecond)
+	f.requireUnavailable(lightLab)
+}
