@@ -13,7 +13,7 @@ import (
 
 const (
 	// A node takes first copies of stripes that it does not hold: up to one payload, and one more per labsPerRelayedPayload labs.
-	labsPerRelayedPayload = 200
+	labsPerRelayedPayload = 100
 	// A priority is backlogged if it fills the windows of peers with more than 1/backlogDivisor of the speed of all peers.
 	backlogDivisor = 3
 )

@@ -96,6 +96,18 @@ func (r *Round) measureUpload(now time.Duration) {
 	}
 }
 
+// finishUploadMeasurement lowers a light node's rate by the chunks that holders had to request again, for which the advice must leave
+// time too. Each neighbour can add at most one payload.
+func (r *Round) finishUploadMeasurement() {
+	own, m, sentCount := r.publication, r.machine, 0
+	for _, p := range r.fullPeers {
+		sentCount += p.sentOwn.Count()
+	}
+	if m.wasUploadIncomplete = !own.wasComplete; own.wasComplete && m.measurements.UplinkMbit > 0 && !r.isFull() && sentCount > r.Geometry.ChunkCount {
+		m.measurements.UplinkMbit = max(m.measurements.UplinkMbit*float64(r.Geometry.ChunkCount)/float64(sentCount), minUplinkMbit)
+	}
+}
+
 // transferMeter measures the network's transfer on a full node, from the median header until most updates have enough
 // endorsements for every stripe. So no single lab or holder determines it.
 type transferMeter struct {

@@ -57,8 +57,8 @@ func (r *Round) Release(now time.Duration, key Key) {
 
 // MarkDecided ends the search for receivers of the own payload, which the node still serves.
 func (r *Round) MarkDecided() {
-	if own := r.publication; own != nil {
-		r.machine.wasUploadIncomplete = !own.wasComplete
+	if r.publication != nil && !r.isDecided {
+		r.finishUploadMeasurement()
 	}
 	r.isDecided = true
 	r.saveMeasurements()

@@ -11,9 +11,10 @@ import (
 const minAvoidedRounds = 8
 
 // assignFirstCopies gives each unassigned chunk to the least loaded holder, or else to the neighbour that ranks best.
-// An avoided holder ranks behind the other holders. After a failed attempt, a neighbour that may be frozen ranks last.
+// An avoided neighbour ranks last, and so, after a failed attempt, does one that may be frozen.
 func (r *Round) assignFirstCopies() {
-	unassigned := r.Geometry.AllChunks() &^ r.publication.acknowledged
+	own := r.publication
+	unassigned := r.Geometry.AllChunks() &^ own.acknowledged
 	for _, p := range r.fullPeers {
 		if !p.hasFailed {
 			unassigned &^= p.assigned
@@ -25,14 +26,10 @@ func (r *Round) assignFirstCopies() {
 		for _, p := range r.fullPeers {
 			if creator, _ := r.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed {
 				rank := max(r.Layout.Rank(index/r.Geometry.ChunksPerPiece, creator)+1, r.Layout.SureDepth())
-				cost := rank*4*update.MaxChunkCount + p.assigned.Count()
-				if r.Round < r.machine.avoidedUntil[p.id] {
-					cost += 2 * update.MaxChunkCount
+				if r.Round < r.machine.avoidedUntil[p.id] || (own.attemptCount > 0 && p.heardAt < own.releasedAt) {
+					rank += r.Layout.NodeCount()
 				}
-				if r.publication.attemptCount > 0 && p.heardAt < r.publication.releasedAt {
-					cost += r.Layout.NodeCount() * 4 * update.MaxChunkCount
-				}
-				if best == nil || cost < bestCost {
+				if cost := rank*2*update.MaxChunkCount + p.assigned.Count(); best == nil || cost < bestCost {
 					best, bestCost = p, cost
 				}
 			}
@@ -77,7 +74,8 @@ func (r *Round) markPoorReceivers() {
 	}
 	slices.Sort(shares)
 	for _, p := range r.fullPeers {
-		p.isPoorReceiver = p.assigned != 0 && getShare(p) >= max(0.5, 2*shares[(len(shares)-1)/2])
+		// A mark stays, because faulty neighbours can raise the other shares later.
+		p.isPoorReceiver = p.isPoorReceiver || (p.assigned != 0 && getShare(p) >= max(0.5, 2*shares[(len(shares)-1)/2]))
 	}
 }
 

@@ -84,3 +84,9 @@ loss_percent = 0.1
 `
 	requireAcceptedWithin(t, simulateScenario(t, 1, text).Rounds, 60, 9)
 }
+
+func TestSlowestSupportedLabsLoseNoUpdateToSlowServers(t *testing.T) {
+	text := strings.NewReplacer("10_000_000", "40_000_000", "= 250", "= 1000", "= 25\n", "= 20\n").Replace(advisedScenario)
+	report := simulateScenario(t, 3, fmt.Sprintf(text, 45, 13)+formatAdversary("slow_serve", "0-3"))
+	requireAcceptedWithin(t, report.Rounds, 41, 30)
+}
