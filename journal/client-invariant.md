@@ -42,6 +42,8 @@ must exceed 4 times both the recent steps and the remaining distance. PyTorch's 
 Loss above a run without faults, for seven labs of which every other round does not move the model: dropping the work +0.193, adding the old update to the
 next +1.67, continuing from the own weights +0.030. If the model moved without the update, dropping is best (+0.025, against +0.036). So the client compares
 the new base with the old one, and keeps its weights if they are equal. That one test covers too few labs, a skipped aggregate and a pause.
+Consecutive updates then resemble each other, which the audit might take for replays. In one run with three of seven labs present for 30 rounds, all 90 were accepted, and
+the first round with all labs lowered the loss from 5.53 to 2.52 with 10 steps of the newcomers.
 
 `close()` publishes the last steps. Waiting for their round without a limit would hold the GPUs for up to a period, and a single trial lab for nothing, so it waits
 for a near deadline and otherwise for 15 s. For the same reason a restarted trainer with overlap no longer blocks in a round that has its update. If the model
