@@ -1,5 +1,6 @@
 """No finished work is dropped needlessly, and reported losses are those of certified models."""
 
+import json
 import subprocess
 import time
 from collections.abc import Callable
@@ -76,7 +77,7 @@ def test_training_continues_after_round_that_did_not_move_model(start_network: S
     with job.open_lab(client, steps_per_round=10, overlap=overlap, close_timeout=0) as lab:
         job.run_steps(20)
     alone.run_steps(20)
-    assert not lab.results[0].model_moved
+    assert (lab.results[0].accepted, lab.results[0].model_moved) == (True, False)
     # The second update is that of 20 consecutive steps, and not the sum of two that start from the same model.
     assert torch.equal(list(client.updates.values())[1], flatten_weights(INITIAL) - flatten_weights(alone.model))
 
@@ -123,6 +124,31 @@ def test_evaluate_gets_each_certified_model(start_network: StartNetwork, overlap
     client = nodes[0].create_client()
     reported = [entry["validation_loss"] for entry in client.get_json("/v1/losses")]
     assert reported == pytest.approx([evaluate_round(client, round_number) for round_number in range(4)])
+
+
+class HeldClient(jinhollow.Client):
+    """Gets the answers that a node gives near the deadline: first none in time, and then one that it has held."""
+
+    has_timed_out = False
+
+    def _send(self, method: str, path: str, *arguments: Any, **options: Any) -> bytes:
+        response = super()._send(method, path, *arguments, **options)
+        if not path.endswith("/update"):
+            return response
+        if not self.has_timed_out:
+            self.has_timed_out = True
+            raise jinhollow.ApiError(503, "unavailable", "the outcome is not known yet")
+        time.sleep(3)
+        return json.dumps(json.loads(response) | {"held_seconds": 3}).encode()
+
+
+def test_held_answer_is_repeated_and_does_not_count_as_upload_time(start_network: StartNetwork) -> None:
+    node, job = start_network(INITIAL)[0], Job()
+    with job.open_lab(HeldClient(node.api_url, node.api_token), close_timeout=0) as lab:
+        job.run_steps(5)
+    synchronizer = lab._leader.synchronizer
+    assert synchronizer.wait_for_round(0, 0).upload_end_time < time.monotonic()
+    assert synchronizer._upload_seconds < 3
 
 
 def test_fast_lab_is_told_of_clipping(start_network: StartNetwork, caplog: pytest.LogCaptureFixture) -> None:

@@ -26,6 +26,16 @@ def test_subclass_counts_each_step_once_also_after_exception() -> None:
     assert len(steps) == 2
 
 
+def test_captured_step_is_not_counted(monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture) -> None:
+    model, calls = nn.Linear(2, 2), []
+    optimizer = torch.optim.SGD(model.parameters())
+    Optimizers(model, optimizer).register_hooks(lambda: calls.append(None), calls.append)
+    monkeypatch.setattr("jinhollow.optimizers._is_capturing", lambda: True)
+    optimizer.step()
+    assert calls == []
+    assert "lab.run_step(graph.replay)" in caplog.text
+
+
 @pytest.mark.parametrize("optimizer_class", [torch.optim.AdamW, torch.optim.Adagrad, torch.optim.Adafactor])
 def test_only_nonfinite_state_is_reset(optimizer_class: type[torch.optim.Optimizer]) -> None:
     model = nn.Linear(2, 2)
