@@ -102,15 +102,18 @@ func (j *stripeJob) computeGain(masses []uint64) uint32 {
 }
 
 // computeDilutionGain returns the factor that keeps nearly empty pieces from diluting the mean. A piece with less than half
-// of the reference mass counts with a fraction of its weight, but no more weight is discounted than could be absent or faulty.
+// of its expected mass counts with a fraction of its weight, but no more weight is discounted than could be absent or faulty.
 func (j *stripeJob) computeDilutionGain(masses []uint64) uint64 {
 	reference := weighted.Sort(masses, j.weights).Select(j.getReferenceRank())
+	referenceWeight := weighted.Sort(j.weights, j.weights).Select(j.getReferenceRank())
 	var effectiveWeight uint64
 	for index, mass := range masses {
-		if 2*mass >= reference {
+		// A lab with less compute is expected to change the model less.
+		expected := reference * uint64(min(j.weights[index], referenceWeight)) / uint64(referenceWeight)
+		if 2*mass >= expected {
 			effectiveWeight += uint64(j.weights[index]) * unitGain
 		} else {
-			effectiveWeight += uint64(j.weights[index]) * (2 * unitGain * mass / reference)
+			effectiveWeight += uint64(j.weights[index]) * (2 * unitGain * mass / expected)
 		}
 	}
 	minWeight := min(max(j.acceptedWeight-j.faultyWeight, j.Roster.getFullStepWeight(), minFullStepUpdates), j.acceptedWeight)

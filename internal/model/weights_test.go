@@ -72,7 +72,7 @@ func generateLabVectors(deviations ...float32) (vectors [][]float32) {
 }
 
 func TestFastLabCountsByItsWeight(t *testing.T) {
-	vectors := generateLabVectors(3e-3, 1.6e-3, 1.6e-3, 1.6e-3, 1.6e-3)
+	vectors := generateLabVectors(3e-3, 1e-3, 1e-3, 1e-3, 1e-3)
 	config := newWeightedConfig([]int{8, 1, 1, 1, 1}, false)
 	_, step := runWeightedRound(t, config, vectors...)
 	mean := make([]float32, len(step))

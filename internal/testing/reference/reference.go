@@ -239,12 +239,17 @@ func clipPieces(round Round, stripe, groupsEnd int) (clipped [][]byte, reduction
 
 func computeBaseGain(round Round, masses []int64) int64 {
 	accepted, reference := round.sumAcceptedWeight(), findReference(round, masses)
-	if reference == 0 {
-		return 1 << 16
+	var weights []int64
+	for update := range masses {
+		weights = append(weights, round.getWeight(update))
 	}
-	var effectiveWeight int64
+	referenceWeight, effectiveWeight := findReference(round, weights), int64(0)
 	for update, mass := range masses {
-		effectiveWeight += round.getWeight(update) * min(1<<16, mass<<17/reference)
+		count := int64(1 << 16)
+		if expected := reference * min(weights[update], referenceWeight) / referenceWeight; expected > 0 {
+			count = min(count, mass<<17/expected)
+		}
+		effectiveWeight += weights[update] * count
 	}
 	minWeight := min(accepted, max(accepted-round.getFaultyWeight(), 3, (round.sumTotalWeight()+1)/2))
 	return accepted << 32 / max(effectiveWeight, minWeight<<16)
