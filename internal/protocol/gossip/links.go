@@ -17,7 +17,8 @@ import (
 // linkDown is the claim for a neighbour that has not answered. Other claims count timing.RoundTripUnit.
 const linkDown = math.MaxUint8
 
-// A node repeats its claims if one has changed by more than claimTolerance, and every claimRefreshRounds for the nodes that have restarted.
+// A node repeats its claims every claimRefreshRounds, and as soon as one has fallen by more than claimTolerance. A rise
+// waits for that turn, because load causes most of them.
 const (
 	claimTolerance     = 1
 	claimRefreshRounds = 8
@@ -76,8 +77,8 @@ func (r *Round) runLinkTimers() {
 			}
 			claims = append(claims, byte(claim))
 		}
-		isSimilar := func(first, second byte) bool { return max(first, second)-min(first, second) <= claimTolerance }
-		if (r.number+uint64(r.self))%claimRefreshRounds == 0 || !slices.EqualFunc(claims, r.topology.claims[r.self], isSimilar) {
+		isNoShorter := func(claim, previous byte) bool { return int(claim)+claimTolerance >= int(previous) }
+		if (r.number+uint64(r.self))%claimRefreshRounds == 0 || !slices.EqualFunc(claims, r.topology.claims[r.self], isNoShorter) {
 			r.unsignedNotes = append(r.unsignedNotes, Note{Kind: noteLinks, Body: claims})
 		}
 	}
