@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 // A peer's budget is measured in checkpoints. An aggregate has about a sixteenth of that size.
@@ -24,6 +25,8 @@ const (
 	maxTrackedChunks = 256
 )
 
+var budgetLimit = resource.Every(budgetRefillTime, budgetCapacity)
+
 var errOverBudget = errors.New("the caller has exceeded its budget for blobs")
 
 type chunkID struct {
@@ -38,10 +41,11 @@ type budgets struct {
 }
 
 type budget struct {
-	// usedCheckpoints was the peer's debt at updatedAt, in round.
-	usedCheckpoints float64
-	updatedAt       time.Time
-	round           uint64
+	checkpoints resource.Bucket
+	// age is the time from createdAt to the last request, and round the last one for which checkpoints was refunded.
+	createdAt time.Time
+	age       time.Duration
+	round     uint64
 
 	windowStart  time.Time
 	repeatCounts map[chunkID]int
@@ -55,16 +59,16 @@ func (b *budgets) admit(now time.Time, certifiedRound uint64, peer genesis.Parti
 		b.peers = map[genesis.Participant]*budget{}
 	}
 	if b.peers[peer] == nil {
-		b.peers[peer] = new(budget)
+		b.peers[peer] = &budget{createdAt: now}
 	}
 	own := b.peers[peer]
 	certifiedRound = max(certifiedRound, own.round)
-	refill := float64(certifiedRound-own.round)*budgetPerRound + now.Sub(own.updatedAt).Seconds()/budgetRefillTime.Seconds()
-	own.usedCheckpoints, own.updatedAt, own.round = max(own.usedCheckpoints-refill, 0), now, certifiedRound
+	own.checkpoints.Refund(float64(certifiedRound-own.round) * budgetPerRound)
+	own.age, own.round = now.Sub(own.createdAt), certifiedRound
 	if now.Sub(own.windowStart) >= repeatWindow {
 		own.windowStart, own.repeatCounts = now, map[chunkID]int{}
 	}
-	return own.usedCheckpoints < budgetCapacity && own.repeatCounts[chunk] < maxRepeats
+	return own.checkpoints.GetBalance(own.age, budgetLimit) > 0 && own.repeatCounts[chunk] < maxRepeats
 }
 
 // charge counts an admitted response of byteCount bytes.
@@ -72,7 +76,7 @@ func (b *budgets) charge(peer genesis.Participant, chunk chunkID, byteCount int,
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	own := b.peers[peer]
-	own.usedCheckpoints += float64(byteCount) / float64(max(checkpointBytes, minBudgetUnit))
+	own.checkpoints.Charge(own.age, budgetLimit, float64(byteCount)/float64(max(checkpointBytes, minBudgetUnit)))
 	if len(own.repeatCounts) < maxTrackedChunks || own.repeatCounts[chunk] > 0 {
 		own.repeatCounts[chunk]++
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -26,7 +27,7 @@ func (n *Node) ConfirmCurrent(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.ConfirmationTimeout)
 	defer cancel()
 	requestTime := n.now()
-	n.postTask(senderAPI, 0, func(l *loop) { l.replica.Confirm(n.now()) })
+	n.postTask(resource.SenderAPI, 0, func(l *loop) { l.replica.Confirm(n.now()) })
 	err := n.waitForSnapshot(ctx, func(s *snapshot, status Status) bool {
 		confirmationTime, isSet := s.ConfirmationTime.Get()
 		return isSet && confirmationTime >= requestTime && status.IsCurrent

@@ -13,6 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node/explain"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
@@ -56,7 +57,7 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 	if err == nil {
 		input.Value, input.Ban = &decided.Decision.Table[participant], n.getBan(participant)
 	}
-	if input.Record, err = n.findOwnExplanation(ctx, senderAPI, round, participant); err != nil {
+	if input.Record, err = n.findOwnExplanation(ctx, resource.SenderAPI, round, participant); err != nil {
 		return explain.Report{}, err
 	}
 	// A node that adopted the decision from a certificate may have seen none of the round's events.
@@ -69,7 +70,7 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 }
 
 // findOwnExplanation returns the record from a DAG in memory or from the disk, or nil.
-func (n *Node) findOwnExplanation(ctx context.Context, from sender, round uint64, participant genesis.Participant) (*explain.Record, error) {
+func (n *Node) findOwnExplanation(ctx context.Context, from resource.Sender, round uint64, participant genesis.Participant) (*explain.Record, error) {
 	record, err := callOnLoopFor(ctx, n, from, func(l *loop) (*explain.Record, error) {
 		if core := l.replica.FindConsensus(round); core != nil && core.Graph().Config.IsActive(participant) {
 			return new(explain.NewRecord(core.Explain(participant))), nil
@@ -127,7 +128,7 @@ func (n *Node) serveExplanation(ctx context.Context, caller genesis.Participant,
 	if err := errors.Join(reader.Finish(), n.waitForBudget(ctx, caller, max(memberCount*memberCount/8, catchup.SignatureCost))); err != nil {
 		return nil, err
 	}
-	record, err := n.findOwnExplanation(ctx, sender(caller), round, participant)
+	record, err := n.findOwnExplanation(ctx, resource.Sender(caller), round, participant)
 	if record == nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -72,10 +73,10 @@ func (n *Node) StorePayload(ctx context.Context, round uint64, payload *update.P
 
 // ReleasePayload distributes a stored payload, and its key once the round is closed.
 func (n *Node) ReleasePayload(round uint64, key dispersal.Key) {
-	n.postTask(senderAPI, 0, func(l *loop) { l.replica.ReleasePayload(n.now(), round, key) })
+	n.postTask(resource.SenderAPI, 0, func(l *loop) { l.replica.ReleasePayload(n.now(), round, key) })
 }
 
 // SendHeader submits any signed header, also of an earlier round, to the given full nodes, or else to the neighbours.
 func (n *Node) SendHeader(header certificate.Header, fullNodes ...genesis.Participant) {
-	n.postTask(senderAPI, 0, func(l *loop) { l.replica.SendHeader(n.now(), header, fullNodes) })
+	n.postTask(resource.SenderAPI, 0, func(l *loop) { l.replica.SendHeader(n.now(), header, fullNodes) })
 }

@@ -9,10 +9,6 @@ import (
 // task runs on the event loop.
 type task func(*loop)
 
-type sender = resource.Sender
-
-const senderAPI = resource.SenderAPI
-
 // wakeLoop makes the event loop advance. It never blocks.
 func (n *Node) wakeLoop() {
 	select {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 // quarantineDepth is the number of events that pass at once: two ordinary ones, a deadline event and a cut.
@@ -19,14 +20,14 @@ type quarantine struct {
 	released dag.Frontier
 	// releaseTimes is indexed by Event.Index. No event is released before its parents.
 	releaseTimes []time.Duration
-	// nextSlots holds, by creator, the time from which its next ordinary event is released at once.
-	nextSlots   []time.Duration
-	held        []*dag.Event // in order of admission
-	nextRelease machine.Deadline
+	// releaseTokens limits each creator's ordinary events.
+	releaseTokens []resource.Bucket
+	held          []*dag.Event // in order of admission
+	nextRelease   machine.Deadline
 }
 
 func newQuarantine(creatorCount int) quarantine {
-	return quarantine{released: make(dag.Frontier, creatorCount), nextSlots: make([]time.Duration, creatorCount)}
+	return quarantine{released: make(dag.Frontier, creatorCount), releaseTokens: make([]resource.Bucket, creatorCount)}
 }
 
 // quarantineEvent takes every admitted event with its other-parents.
@@ -34,9 +35,10 @@ func (r *Round) quarantineEvent(event *dag.Event, parents []*dag.Event) {
 	var releaseAt time.Duration
 	if event.FirstBranch && !event.IsWitness() && event.DeadlineEvent() != event && !r.isRestoring {
 		// Honest events are two intervals apart, and two of them may arrive together.
-		interval := r.timing.EventGap() / 2
-		releaseAt = min(max(r.nextSlots[event.Creator], r.now-interval), r.now+r.timing.MaxQuarantine())
-		r.nextSlots[event.Creator] = releaseAt + interval
+		tokens, limit := &r.releaseTokens[event.Creator], resource.Every(r.timing.EventGap()/2, 2)
+		if releaseAt = r.now + r.timing.MaxQuarantine(); tokens.GetDelay(r.now, limit, 1) < r.timing.MaxQuarantine() {
+			releaseAt = r.now + tokens.Charge(r.now, limit, 1)
+		}
 	}
 	if len(r.held) > 0 {
 		for _, parent := range parents {
