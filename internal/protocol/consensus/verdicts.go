@@ -87,7 +87,7 @@ func (r *Round) Refuse(now time.Duration, header certificate.Header, reason []by
 // FlushVerdicts ends the open batch of verdicts.
 func (r *Round) FlushVerdicts(now time.Duration) {
 	r.beginInput(now)
-	r.verdicts.batchStart = machine.At(r.now - r.timing.VerdictBatch())
+	r.verdicts.batchStart = machine.At(r.now - r.timing.VerdictBatch() - r.timing.MaxOverloadDelay())
 }
 
 // beginVerdict reports whether the node can still give a verdict on header.
@@ -120,10 +120,11 @@ func (r *Round) areVerdictsDue() bool {
 		return false
 	}
 	own.batchStart.Arm(r.now)
-	if own.lastBatch.IsSet() && !r.checkOrArmAfter(own.lastBatch, r.timing.EventGap()) {
+	overloadDelay := r.timing.OverloadDelay(r.Load.GetLag(r.now))
+	if own.lastBatch.IsSet() && !r.checkOrArmAfter(own.lastBatch, r.timing.EventGap()+overloadDelay) {
 		return false
 	}
-	if !r.checkOrArmAfter(own.batchStart, r.timing.VerdictBatch()) && !r.isBatchComplete() {
+	if !r.checkOrArmAfter(own.batchStart, r.timing.VerdictBatch()+overloadDelay) && !r.isBatchComplete() {
 		return false
 	}
 	// The remaining events are spread over the rest of the grace period, so that the last endorsements still have one.

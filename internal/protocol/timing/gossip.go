@@ -52,6 +52,20 @@ func (s Schedule) AnnounceInterval() time.Duration {
 // RepairTimeout is the time for which an announced item may be missing before it is requested: 448 ms.
 func (s Schedule) RepairTimeout() time.Duration { return s.AnnounceInterval() + 100*time.Millisecond }
 
+// OverloadTick is GossipTick at a resource.Load of lag. A node that is short of CPU works in larger, cheaper batches.
+// Each hop of the vote pays for that, so a lag of up to one tick does not count.
+func (s Schedule) OverloadTick(lag time.Duration) time.Duration {
+	return s.GossipTick() + min(3*max(lag-s.GossipTick(), 0), s.AnnounceInterval())
+}
+
+// OverloadDelay is what a lag adds to the waits for a dissemination: the repair timeout, and the batches of verdicts.
+func (s Schedule) OverloadDelay(lag time.Duration) time.Duration {
+	return min(12*max(lag-s.GossipTick(), 0), s.MaxOverloadDelay())
+}
+
+// MaxOverloadDelay bounds OverloadDelay: 2.6 s.
+func (s Schedule) MaxOverloadDelay() time.Duration { return 3 * s.Dissemination() }
+
 // RerouteDelay is the time for which a node collects changed link reports before it recomputes its trees: 1.7 s.
 func (s Schedule) RerouteDelay() time.Duration { return 2 * s.Dissemination() }
 
