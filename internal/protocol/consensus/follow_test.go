@@ -82,3 +82,20 @@ func TestStallExcludesProgressAndOverload(t *testing.T) {
 		t.Errorf("the stall of an overloaded node is %v, expected %v", stall, expected/4)
 	}
 }
+
+func TestOverloadedNodeCollectsVerdictsForLonger(t *testing.T) {
+	for lag, expected := range map[time.Duration]bool{0: true, 100 * time.Millisecond: false} {
+		c := newCluster(t, 4, 4, nil)
+		c.judge = func(*testNode, certificate.Header) {}
+		c.publish(4)
+		c.runUntil(time.Second)
+		node := c.nodes[0]
+		for range 100 {
+			node.Load.Observe(c.now, lag)
+		}
+		node.Endorse(c.now, c.newHeader(1, ""), node.layout.Stripes())
+		if c.runUntil(c.now + 2*node.timing.VerdictBatch()); (node.getOwnTip().VerdictEventCount() > 0) != expected {
+			t.Errorf("at a lag of %v the node has %d events with verdicts", lag, node.getOwnTip().VerdictEventCount())
+		}
+	}
+}

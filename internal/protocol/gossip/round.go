@@ -18,7 +18,6 @@ const (
 	// announcedPeerCount is the number of neighbours, in turn, that get a message only for its announcements in one
 	// interval. A node that lacks an item still hears of it from about that many.
 	announcedPeerCount = 4
-	lagFactor          = 3
 )
 
 // Round gossips the events of one consensus.Round, and that round's notes.
@@ -218,19 +217,13 @@ func (r *Round) Ready() Ready {
 	return machine.Take(&r.output)
 }
 
-// getOverloadDelay lengthens the tick of a node that is short of CPU, so that it works in larger, cheaper batches.
-// Each hop of the vote pays for that, so a lag of up to one tick, and a single late tick, count little.
-func (r *Round) getOverloadDelay() time.Duration {
-	return lagFactor * max(r.core.Load.GetLag(r.now)-r.timing.GossipTick(), 0)
-}
-
 func (r *Round) flush() {
 	r.updateRepairTimeout()
 	r.expireRepairs()
 	r.discardCompletedRepairs()
 	r.flushTimer.Clear()
 	r.lagTimer.Clear()
-	r.nextFlush = r.now + r.timing.GossipTick() + min(r.getOverloadDelay(), r.timing.AnnounceInterval())
+	r.nextFlush = r.now + r.timing.OverloadTick(r.core.Load.GetLag(r.now))
 	turnCount := (len(r.peers) + announcedPeerCount - 1) / announcedPeerCount
 	if r.announceDue {
 		r.announceCount++

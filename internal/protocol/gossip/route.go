@@ -117,7 +117,7 @@ func (r *Round) getRepairTime() time.Duration {
 	return max(at, r.nextFlush)
 }
 
-// updateRepairTimeout lengthens the timeout under overload, which shows as late ticks or as duplicates: their
+// updateRepairTimeout lengthens the timeout by the own lag, or by the delay of the network, which duplicates show: their
 // sender was slow and not broken. It takes the median over the neighbours, so that a few cannot slow the repairs down.
 func (r *Round) updateRepairTimeout() {
 	halvingCount := (r.now - r.duplicatesDecayedAt) / timing.DuplicateHalfLife
@@ -129,7 +129,7 @@ func (r *Round) updateRepairTimeout() {
 	}
 	slices.Sort(scores)
 	base := r.timing.RepairTimeout()
-	extension := max(base*time.Duration(scores[len(scores)/2])/duplicatesPerStep, r.getOverloadDelay())
+	extension := max(base*time.Duration(scores[len(scores)/2])/duplicatesPerStep, r.timing.OverloadDelay(r.core.Load.GetLag(r.now)))
 	r.repairTimeout = base + extension
 }
 

@@ -9,7 +9,7 @@ const (
 	StalledRotation = time.Second
 	// DuplicateHalfLife is the time in which a needless repair loses half of its effect on the repair timeout.
 	DuplicateHalfLife = time.Second
-	// MaxRepairScale bounds the factor by which overload lengthens RepairTimeout.
+	// MaxRepairScale bounds the factor by which duplicates lengthen RepairTimeout.
 	MaxRepairScale = 8
 	// OverloadMemory is the time after the last observed timer for which a node keeps its measure of overload.
 	OverloadMemory = 2 * time.Second
