@@ -132,6 +132,7 @@ func BenchmarkPath(b *testing.B) {
 		{"250ms-loss", netpath.Conditions{RoundTrip: 250 * millisecond, Mbit: 200, LossPercent: 0.1, QueueDelay: 100 * millisecond}, 1},
 		{"100ms-loss", netpath.Conditions{RoundTrip: 100 * millisecond, Mbit: 200, LossPercent: 0.1, QueueDelay: 100 * millisecond}, 1},
 		{"100ms-high-loss", netpath.Conditions{RoundTrip: 100 * millisecond, Mbit: 200, LossPercent: 1, QueueDelay: 100 * millisecond}, 1},
+		{"10-gbit", netpath.Conditions{RoundTrip: 100 * millisecond, Mbit: 10000, QueueDelay: 100 * millisecond, MTU: 32000}, 1},
 		{"long-queue", netpath.Conditions{RoundTrip: 100 * millisecond, Mbit: 20, QueueDelay: 2000 * millisecond}, 4},
 		{"44-long-queue", netpath.Conditions{RoundTrip: 100 * millisecond, Mbit: 200, QueueDelay: 1000 * millisecond}, 44},
 		{"44-short-queue", netpath.Conditions{RoundTrip: 100 * millisecond, Mbit: 200, QueueDelay: 10 * millisecond}, 44},

@@ -6,6 +6,7 @@
 package netpath
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -28,7 +29,7 @@ const (
 	// maxListenerPort is below the ephemeral ports, so that the destination port gives a packet's direction.
 	maxListenerPort = 32767
 
-	maxPacketBytes     = 1500
+	defaultMTU         = 1500
 	deviceName         = "path0"
 	deviceQueuePackets = 16 << 10
 	// maxQueuedPackets exceeds what any tested path holds.
@@ -42,6 +43,8 @@ type Conditions struct {
 	LossPercent float64
 	// QueueDelay is the length of the bottleneck's queue. Packets beyond it are dropped.
 	QueueDelay time.Duration
+	// MTU defaults to 1500, at which one core forwards about 500 Mbit/s.
+	MTU int
 }
 
 // Path is an emulated packet path.
@@ -59,6 +62,7 @@ type packet struct {
 
 // New returns a Path. It needs CAP_SYS_ADMIN and /dev/net/tun.
 func New(conditions Conditions) (*Path, error) {
+	conditions.MTU = cmp.Or(conditions.MTU, defaultMTU)
 	p := &Path{conditions: conditions}
 	if err := runOnDisposableThread(p.createNamespace); err != nil {
 		p.Close()
@@ -106,6 +110,8 @@ func (p *Path) createNamespace() (err error) {
 	err = errors.Join(err, unix.IoctlIfreq(socket, unix.SIOCSIFDSTADDR, request))
 	request.SetUint32(deviceQueuePackets)
 	err = errors.Join(err, unix.IoctlIfreq(socket, unix.SIOCSIFTXQLEN, request))
+	request.SetUint32(uint32(p.conditions.MTU))
+	err = errors.Join(err, unix.IoctlIfreq(socket, unix.SIOCSIFMTU, request))
 	request.SetUint16(unix.IFF_UP)
 	return errors.Join(err, unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, request))
 }
@@ -158,7 +164,7 @@ func (p *Path) readPackets() {
 		p.goroutines.Go(func() { p.writePackets(packets) })
 	}
 	random := rand.New(rand.NewPCG(1, 1))
-	buffer := make([]byte, maxPacketBytes)
+	buffer := make([]byte, p.conditions.MTU)
 	for {
 		size, err := p.device.Read(buffer)
 		if err != nil {
