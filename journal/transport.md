@@ -14,8 +14,8 @@ Two pinned processes on loopback, mutual Ed25519 certificates, Go 1.26, AMD EPYC
 | RSS per idle connection | 14 to 17 KB | 57 to 59 KB |
 | Handshake CPU per end | 0.8 to 1.1 ms | 2.5 to 2.9 ms |
 
-QUIC's independent streams would have spared a second connection, but it costs 2 to 3 times the CPU per byte. Lossy links,
-where QUIC may win, were not tested.
+QUIC's independent streams would have spared a second connection, but it costs 2 to 3 times the CPU per byte. It lost on lossy links
+too ([lossy paths](lossy-paths.md)).
 
 ## Decisions
 
@@ -23,6 +23,7 @@ These were reasoned, not measured against each other.
 
 - **Two connections, not one with priorities.** Priority in user space cannot overtake what already sits in the kernel's send
   buffer: 4 MB is 1.6 s at 20 Mbit/s. A second connection costs one handshake and is opened only for payload neighbours and calls.
+- **Calls use the control connection,** except for responses above 4 KiB. On the bulk connection a request of 50 bytes waited behind all the chunks that the caller owed that peer.
 - **A full control queue closes the link; it never drops a message.** Gossip can then assume that what it sent has arrived, and
   needs no acknowledgements or retransmission. The hello after reconnecting repairs the state.
 - **Symmetric topologies need no inbound slots.** With a plain inbound limit, 199 faulty nodes can fill the slots of all 401 honest

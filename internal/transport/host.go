@@ -73,6 +73,7 @@ type peer struct {
 	requested                   purposeSet
 	link                        *link
 	inboundCalls, outboundCalls *connection
+	inboundTest                 *connection // The last rate test or ping, which the next one closes.
 	outage                      dialOutage
 	dialing                     bool
 	awaitingHello               *connection // An outbound control connection whose hello is unanswered.

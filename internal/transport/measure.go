@@ -120,6 +120,10 @@ func (t *RateTest) Close() (state PathState, err error) {
 
 // serveRateTest requires h.mutex.
 func (h *Host) serveRateTest(c *connection) {
+	if previous := c.peer.inboundTest; previous != nil {
+		previous.close(errors.New("replaced by a new connection"))
+	}
+	c.peer.inboundTest = c
 	now, answer := h.getUptime(), byte(testRefused)
 	if c.kind != kindPing && h.rateTestBudget.GetDelay(now, hostRateTestLimit, 1) == 0 && c.peer.rateTestBudget.Take(now, peerRateTestLimit, 1) {
 		h.rateTestBudget.Charge(now, hostRateTestLimit, 1)

@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net"
 	"time"
@@ -132,8 +133,8 @@ func pollSubflows(subflows []*subflow) (sample pathSample) {
 			weightedRoundTrips += weight * float64(s.state.RoundTrip)
 			totalWeight += weight
 		}
-		if sample.minRoundTrip == 0 || s.state.MinRoundTrip < sample.minRoundTrip {
-			sample.minRoundTrip = s.state.MinRoundTrip
+		if least := s.state.MinRoundTrip; least > 0 { // It is 0 until the first acknowledgement.
+			sample.minRoundTrip = min(cmp.Or(sample.minRoundTrip, least), least)
 		}
 	}
 	if totalWeight > 0 {
