@@ -54,7 +54,9 @@ func listAlerts(status Status, config *genesis.Config) []string {
 		addAlert("This lab's update may be refused as unavailable: %s.", status.UploadProblem)
 	}
 	const resumeCommand = "`jinhollow roster propose --set state=running`"
-	if config.NeedsUpgrade() && config.Settings.State != genesis.Ended {
+	if config.NeedsUpgrade() && config.Settings.State == genesis.Running && !status.Current {
+		addAlert("The network has not paused for the upgrade, as far as this node knows. If the other labs still train, start the previous release on this directory.")
+	} else if config.NeedsUpgrade() && config.Settings.State != genesis.Ended {
 		addAlert("The network accepts no updates until it votes for protocol version %d, with %s.", genesis.ProtocolVersion, resumeCommand)
 	} else if config.Settings.State == genesis.Paused {
 		addAlert("The labs have paused the run, so it accepts no updates. They resume it with %s.", resumeCommand)
