@@ -68,3 +68,52 @@ Cells give the finished seeds, the violations, and the longest time to the decis
 | 81886 | An honest update was dropped on a wrong error code | Fixed |
 | 73 at 271 | The vote takes 12.4 to 12.7 s after a power loss | **Open.** Restarted nodes sign only after up to 6 s. From reading: each query to a quorum waits 1.5 s before it replaces stopped peers. Next: call spare peers at once |
 | 79422 | The vote took 14.4 s under a timed fork bomb, with pauses of 2 to 4 s per layer; 10.8 s at 59d49de | **Open.** It reproduces at 876450e; the longer deadline delay changes its timing. Caps of 3 and 2 on the repair timeout's factor gave 11.9 and 13.3 s, and were removed. Next: the stall before a costly witness is followed |
+
+## Scenario seeds
+
+100,000 fault plans missed every fault that an outside review of 0.3.0 found. They run equal nodes on unlimited links for one or two rounds,
+check fairness only without network faults, and have their own, smaller set of adversaries.
+
+| Option | Result |
+|---|---|
+| Add links, restarts and adversaries to the plans | Not built. It changes what each seed number means, and needs a third copy of the fault and adversary wiring |
+| **Draw a scenario file** | It reuses the adversaries, faults and checker of `localnet`, a new kind is drawn as soon as it is listed, and a failure is a file that both tools replay. 0.7 CPU-seconds per seed, against 0.17 |
+
+Whether a seed can find a fault was not obvious. Each fix was reverted, and the draw was changed until the seeds noticed:
+
+| Reverted fix | First attempt | What it needed |
+|---|---|---|
+| Restart, late closing, f+1 refusals, slow uplink | Found | |
+| Malformed piece | Missed: it adds 1.2 to 1.5 s on a fixed ring, and the limit was 1.5 s | A limit of 1 s for faults that need no timeout; with the fix they add under 0.5 s. Drawn rings at small sizes, where it adds 4.7 s |
+| Late keys | Missed: `stagger_keys` alone costs 3.8 s with or without it, because the malformed piece now resolves the update | The same labs also withhold that piece: 23.6 s against 11 to 14 s |
+| Event burst | Missed at 61 full nodes and a quarter of a core, at 50 CPU-seconds per run | 31 full nodes at 6% of a core lose 8 updates without the fix and none with it. With 10 to 16 nodes at 1 to 2% the fixed code loses updates too, so that is no model of 600 |
+| Unsigned sequence | Missed in 24 runs of three mutators | See below |
+
+**Wrong guess: more mutations find more.** A neighbour refuses a node for the rest of the round after one invalid message. The first mutator sent
+single fields of every message, an announcement without its checksums is invalid, and so no link survived until the model notes: none of 480 node-rounds
+delivered a note with a changed sequence. Mutating a 24th of the types delivered 3. One type per link and round delivers 14, and 2 of 142 seeds then find
+the fault. The margin is thin. A mutation that is harmful only for one round trip, in one field, remains a rare draw.
+
+**Wrong guess: a loaded network can be scaled down.** With a tenth of the model and of the links, seeds failed that pass at true size: the slowest
+supported uplink of 20 Mbit/s does not scale, so every lab was ten times below it. Loaded seeds now have the true size.
+
+**A lab adversary on a full node is not free.** With f nodes that endorse everything, a full node that endorses its own update and withholds a piece
+makes f+1, and the round cannot aggregate. The seeds now count it.
+
+## The TCP model
+
+The times of one 15.6 MB transfer on a new connection, at 200 Mbit/s and 250 ms:
+
+| | BBR | CUBIC | BBR, 0.1% loss | CUBIC, 0.1% loss |
+|---|---|---|---|---|
+| Kernel TCP | 1.5 s | 1.5 s | 1.6 s | 1.8 s |
+| Model | 1.55 s | 1.55 s | 1.83 s | 1.85 s |
+
+Nothing is fitted. An earlier transport took 3.7 s in the last case, which needed a divisor of 3 in the window's growth; it went with that transport.
+A model per packet would cost 170 events for each chunk, where this one costs 3 to 30. Paths without a rate stay ideal, so the fault plans are as before.
+
+## Cost of the simulator
+
+The profile is flat. Of a small seed, the replicas' own code takes 70%. Across all code, allocation and collection take about 25%, signature checks 7%
+(those of events are already shared), and the event heap 3%. At true size the largest function has 6%. A ballast of 192 MB saves 15% by collecting less often. Skipping the
+remaining signature checks would need a hook in package `signing` for at most 7%, and was not built.

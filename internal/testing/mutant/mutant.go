@@ -75,8 +75,8 @@ func writeOverlay(t *testing.T, texts map[string]string) string {
 }
 
 // Check requires that the mutant applies. With the flag -mutants, it also requires that the output of go test with
-// arguments matches failurePattern.
-func (m Mutant) Check(t *testing.T, failurePattern string, arguments ...string) {
+// arguments matches failurePattern, and returns the match.
+func (m Mutant) Check(t *testing.T, failurePattern string, arguments ...string) (match string) {
 	t.Run(m.Name, func(t *testing.T) {
 		texts, err := m.applyEdits()
 		if err != nil {
@@ -90,6 +90,8 @@ func (m Mutant) Check(t *testing.T, failurePattern string, arguments ...string) 
 		if found == nil {
 			t.Fatalf("no output matches %q:\n%s", failurePattern, output)
 		}
-		t.Logf("%s", found)
+		match = string(found)
+		t.Log(match)
 	})
+	return match
 }

@@ -141,10 +141,8 @@ func checkConfirmations(ctx context.Context, seed uint64, counts *answerCounts, 
 // No connected lab whose node has answered 202 is judged late.
 func TestConfirmedUpdatesAreTimely(t *testing.T) {
 	// A seed has at least 100 publishes.
-	defer func(count uint64) { *seedCount = count }(*seedCount)
-	*seedCount = uint64(max(*minPublishCount/100, 1))
 	var counts answerCounts
-	runSeeds(t, func(seed uint64, trace io.Writer) (string, error) {
+	runSeeds(t, uint64(max(*minPublishCount/100, 1)), func(seed uint64, trace io.Writer) (string, error) {
 		if trace != nil {
 			fmt.Fprint(trace, drawConfirmationScenario(seed))
 		}

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/testing/mutant"
@@ -63,7 +65,22 @@ func TestMutantsOfFixesAreCaught(t *testing.T) {
 			edits = append(edits, mutant.Edit{File: "../../protocol/" + edit[0], Original: edit[1], Replacement: edit[2]})
 		}
 		m := mutant.Mutant{Name: fix.name, File: edits[0].File, Original: edits[0].Original, Replacement: edits[0].Replacement, FurtherEdits: edits[1:]}
-		m.Check(t, "(?s)violation: .*("+fix.violation+"): .*?replay[^\n]*",
-			"-timeout", "0", "-run", "TestScenarioSeeds$", ".", "-scenario-seeds", "-seeds", "2000", "-full-nodes", fix.fullNodeCount, "-containing", fix.containing, "-max-failures", "1")
+		match := m.Check(t, "violation: (.*\n)*?.*("+fix.violation+"): (.*\n)+? *replay with .*", "-timeout", "0", "-run", "TestScenarioSeeds$", ".",
+			"-seeds", "2000", "-full-nodes", fix.fullNodeCount, "-containing", fix.containing, "-max-failures", "1")
+		if match != "" {
+			requireSeedPasses(t, match[strings.LastIndex(match, "replay with"):])
+		}
+	}
+}
+
+// requireSeedPasses shows that a seed has failed because of the mutant.
+func requireSeedPasses(t *testing.T, replayLine string) {
+	var seed uint64
+	var nodeCount int
+	if _, err := fmt.Sscanf(replayLine, "replay with -first-seed %d -seeds 1 -full-nodes %d", &seed, &nodeCount); err != nil {
+		t.Fatalf("parse %q: %v", replayLine, err)
+	}
+	if _, err := drawScenario(seed, nodeCount).check(t.Context(), nil); err != nil {
+		t.Errorf("seed %d also fails without the mutant: %v", seed, err)
 	}
 }

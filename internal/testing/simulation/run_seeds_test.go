@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 
 var (
 	firstSeed     = flag.Uint64("first-seed", 1, "first seed of TestSeeds and TestScenarioSeeds")
-	seedCount     = flag.Uint64("seeds", 100, "number of seeds")
+	seedCount     = flag.Uint64("seeds", 0, "number of seeds; 0 selects the test's own")
 	fullNodeCount = flag.Int("full-nodes", 0, "number of full nodes of each seed; 0 draws 4 to 31")
 	maxFailures   = flag.Int64("max-failures", 10, "number of failed seeds after which a test stops")
 	printsTrace   = flag.Bool("log", false, "print what each seed draws, and the nodes' steps")
@@ -29,14 +30,14 @@ var errSkipped = errors.New("the seed is not selected")
 type seedRunner func(seed uint64, trace io.Writer) (summary string, violation error)
 
 // runSeeds runs the seeds that the flags select, on all cores.
-func runSeeds(t *testing.T, run seedRunner) {
+func runSeeds(t *testing.T, defaultCount uint64, run seedRunner) {
 	var nextIndex, runCount, failureCount atomic.Int64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for failureCount.Load() < *maxFailures {
 				index := uint64(nextIndex.Add(1) - 1)
-				if index >= *seedCount {
+				if index >= cmp.Or(*seedCount, defaultCount) {
 					return
 				}
 				seed, start := *firstSeed+index, time.Now()

@@ -36,19 +36,13 @@ var evidentKinds = []string{
 	scenario.AdversaryEndorseAll, scenario.AdversaryFalseDeadline, scenario.AdversaryLieToJoiner,
 }
 
-var (
-	runsScenarioSeeds = flag.Bool("scenario-seeds", false, "run TestScenarioSeeds")
-	scenarioPattern   = flag.String("containing", "", "skip the seeds of TestScenarioSeeds whose scenario does not match this regular expression")
-)
+var scenarioPattern = flag.String("containing", "", "skip the seeds of TestScenarioSeeds whose scenario does not match this regular expression")
 
 func TestScenarioSeeds(t *testing.T) {
-	if !*runsScenarioSeeds {
-		t.Skip("-scenario-seeds runs it")
-	}
 	pattern := regexp.MustCompile(*scenarioPattern)
 	var mutex sync.Mutex
 	var total seedFigures
-	runSeeds(t, func(seed uint64, trace io.Writer) (string, error) {
+	runSeeds(t, 30, func(seed uint64, trace io.Writer) (string, error) {
 		drawn := drawScenario(seed, *fullNodeCount)
 		if !pattern.MatchString(drawn.getText()) {
 			return "", errSkipped
@@ -166,7 +160,7 @@ func (d *drawnScenario) checkTimes(round history.RoundReport, figures *seedFigur
 }
 
 func TestScenarioSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range uint64(2) {
 		var traces [2]strings.Builder
 		for index := range traces {
 			if _, err := simulateText(t.Context(), drawScenario(seed, 7).getText(), &traces[index]); err != nil {

@@ -51,7 +51,7 @@ func TestEveryAttack(t *testing.T) {
 func TestSeeds(t *testing.T) {
 	var mutex sync.Mutex
 	var results []Result
-	runSeeds(t, func(seed uint64, trace io.Writer) (string, error) {
+	runSeeds(t, 100, func(seed uint64, trace io.Writer) (string, error) {
 		plan := drawPlan(seed)
 		if trace != nil {
 			fmt.Fprintf(trace, "%+v\n", plan)
