@@ -84,3 +84,14 @@ func TestDecidedRoundFetchesAStripeFromTheLabs(t *testing.T) {
 		t.Errorf("the sync time is %.1f s, expected at most 60 s", round.SyncSeconds.P99)
 	}
 }
+
+// Round 3 is the first whose reference round has a table.
+func TestLongOfflineNodesAreExempt(t *testing.T) {
+	const offline = "[[fault]]\nkind = 'kill'\nnodes = '0-7'\nround = 1\noffset = '20s'\n"
+	report := simulateScenario(t, 3, drawnScenario+offline)
+	exempt, sudden := requireAllAccepted(t, report).PayloadBytesReceived.Max, report.Rounds[1].PayloadBytesReceived.Max
+	if exempt > 0.85*sudden {
+		t.Errorf("the busiest node receives %.0f bytes, expected at most 85%% of the %.0f of the round before", exempt, sudden)
+	}
+	t.Log(exempt, sudden)
+}

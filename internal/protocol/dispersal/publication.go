@@ -140,6 +140,10 @@ func (r *Round) offerFurtherCopies(now time.Duration) {
 	if own.offersAll || r.isDecided || (isComplete && now >= own.activeAt+r.timing.ChunkTimeout()/2) {
 		chunks = r.Geometry.AllChunks()
 	}
+	// Faulty receivers could otherwise take the last chunks in turn, one attempt each.
+	if unacknowledged := r.Geometry.AllChunks() &^ own.acknowledged; own.attemptCount > 0 && 8*unacknowledged.Count() <= r.Geometry.ChunkCount {
+		chunks |= unacknowledged
+	}
 	for _, p := range r.fullPeers {
 		r.offerChunks(p, chunks)
 	}

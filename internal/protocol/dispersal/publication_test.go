@@ -176,3 +176,17 @@ func TestPublishLeadFollowsTheUplinkAndTheRoundsBytes(t *testing.T) {
 		t.Errorf("the lead on slow links is %v, expected 27 to 29 s", lead)
 	}
 }
+
+func TestLastChunksAreOfferedToAllNeighborsAfterAFailedAttempt(t *testing.T) {
+	f, peers := newLab(t)
+	stranded := f.getOffer(peers[0]) & -f.getOffer(peers[0])
+	for _, peer := range peers {
+		f.announce(peer, f.getOffer(peer)&^stranded, lightLab)
+	}
+	f.advance(1400 * millisecond)
+	for _, peer := range peers {
+		if f.getOffer(peer)&stranded == 0 {
+			t.Errorf("node %d is not offered chunk %#x", peer, stranded)
+		}
+	}
+}
