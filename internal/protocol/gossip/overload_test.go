@@ -116,6 +116,7 @@ func TestClosedNoteOvertakesTheBacklog(t *testing.T) {
 
 func TestFloodIsNotVerifiedAgain(t *testing.T) {
 	f := newSlowNodeFixture(t)
+	f.node.Consensus().SetDeadline(time.Hour)
 	// Each tick admits one burst, so the chain waits for longer than timing.PendingTimeout.
 	f.deliver(1, f.listChain(1)...)
 	for end := f.now + 2*timing.PendingTimeout; f.now < end; {
