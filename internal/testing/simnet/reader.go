@@ -1,6 +1,8 @@
 package simnet
 
 import (
+	"time"
+
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/transport"
@@ -9,11 +11,15 @@ import (
 // maxUnreadBytes stands for the socket buffers of a control connection and the receiver's queue for that peer.
 const maxUnreadBytes = 3 << 20
 
+// maxPortBacklog is the control traffic at an upload port beyond which its connections take turns.
+const maxPortBacklog = 500 * time.Millisecond
+
 // controlQueue is the flow control of the control messages that one endpoint sends.
 type controlQueue struct {
 	// unsent holds the messages that wait in the sender's transport, because unreadBytes has reached maxUnreadBytes.
 	unsent                   fifo[controlMessage]
 	unsentBytes, unreadBytes int
+	isWaitingForPort         bool
 	// received holds the messages that have arrived and wait for the sender's budget. The first is being read.
 	received fifo[controlMessage]
 	// frames enforces the transport's limit on the message rate.
@@ -35,7 +41,7 @@ func (e *endpoint) sendMessage(message controlMessage) {
 }
 
 func (e *endpoint) transmitMessages() {
-	for e.unsent.getLength() > 0 && e.unreadBytes < maxUnreadBytes && e.isOpen() {
+	for e.unsent.getLength() > 0 && e.unreadBytes < maxUnreadBytes && !e.isWaitingForPort && e.isOpen() {
 		message := e.unsent.pop()
 		e.unsentBytes -= message.byteCount
 		e.unreadBytes += message.byteCount
@@ -44,6 +50,13 @@ func (e *endpoint) transmitMessages() {
 				e.readMessages()
 			}
 		})
+		if backlog := e.host.upload.controlFreeAt - e.host.network.now; backlog > maxPortBacklog {
+			e.isWaitingForPort = true
+			e.host.network.Schedule(backlog, func() {
+				e.isWaitingForPort = false
+				e.transmitMessages()
+			})
+		}
 	}
 }
 
