@@ -112,13 +112,13 @@ func TestAnnouncedKeyIsRequestedAfterTheRepairTimeout(t *testing.T) {
 	n := newNetwork(t, 4)
 	node, timeout := n.newGreetedNode(), timing.New(n.Config).RepairTimeout()
 	n.check(node.Receive(0, 1, EncodeBatch(1, &Batch{KeyAnnouncements: []byte{0, 2, 9, 9}})))
-	for _, now := range []time.Duration{timeout / 2, timeout} {
+	for _, now := range []time.Duration{0, timeout - 1, timeout + timing.New(n.Config).GossipTick()} {
 		node.Tick(now)
 		var requests []byte
 		for _, message := range node.Ready().Messages {
 			editBatch(t, message.Data, func(batch *Batch) { requests = append(requests, batch.KeyRequests...) })
 		}
-		if slices.Equal(requests, []byte{0, 2}) != (now == timeout) {
+		if slices.Equal(requests, []byte{0, 2}) != (now > timeout) {
 			t.Errorf("the key requests at %v are %v, with a timeout of %v", now, requests, timeout)
 		}
 	}
