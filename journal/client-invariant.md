@@ -26,7 +26,7 @@ weights looks the same. A local parameter needs an optimizer of its own, which c
 | `load_state_dict` hooks (0.3.0) | Misses every load in place |
 | `Tensor._version` | Misses `.data`, fires on clamping, and does not have the earlier values. Not built |
 | A checksum of every tensor at every step | Reads the whole model twice per step, and waits for the GPU. Not built |
-| 256 contiguous values per tensor, in one `torch.cat`, compared on the device | Chosen. The hook costs 0.2 to 0.4 ms per step on a CPU, against 0.01 to 0.02 ms |
+| 256 contiguous values per tensor, in one `torch.cat`, compared on the device | Chosen. The hook costs 0.2 to 0.3 ms per step on a CPU, against 0.01 to 0.02 ms |
 
 Loops change weights on purpose, so a change is an overwrite only if it covers 90% as many values as a step, and exceeds both 3 steps and twice the
 loop's regular changes. After a restore the next change is accepted, so a projection at every step costs one step, once. These factors are by reasoning and

@@ -193,7 +193,7 @@ def test_idle_last_optimizer_does_not_stop_publishing(start_network: StartNetwor
 def test_skipped_steps_do_not_count(start_network: StartNetwork, fused: bool) -> None:
     job, scaler = Job(fused=fused), torch.amp.GradScaler("cpu", init_scale=2.0**40)
     with job.open_lab(start_network(INITIAL)[0].create_client(), steps_per_round=4, close_timeout=0) as lab:
-        for _ in range(3):  # Every gradient overflows float16.
+        for _ in range(4):  # Every gradient overflows float16.
             job.optimizer.zero_grad()
             with torch.autocast("cpu", torch.float16):
                 loss = compute_loss(job.model)

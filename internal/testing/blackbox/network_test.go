@@ -90,7 +90,11 @@ func (n *network) runCommand(arguments ...string) ([]byte, error) {
 
 func (n *network) runClientCommand(lab int, arguments ...string) ([]byte, error) {
 	target := n.clients[lab].endpoint.Load()
-	return n.runCommand(append(arguments, "--api-url="+target.APIURL, "--config="+n.getPath(lab, "node.toml"))...)
+	// The one token of a localnet node votes. Otherwise the command finds the voting token through node.toml.
+	if n.nodeDirectories != nil {
+		arguments = append(arguments, "--config="+n.getPath(lab, "node.toml"))
+	}
+	return n.runCommand(append(arguments, "--api-url="+target.APIURL, "--api-token="+target.APIToken)...)
 }
 
 func (n *network) mustRunCommand(arguments ...string) {
