@@ -57,6 +57,9 @@ the others, so that the table says `missing`. Waiting for the table is exact, an
 The tolerance in the margin showed no gain at this size. It stays because a node can be late by that much without knowing. With 100 seeds, the full rule answered 14,224 publishes
 without a false 202.
 
+**Scenarios keep their distance to the deadline event.** At first `before_deadline` counted to the new deadline. That moved the last publishes of the ordinary day from 1.75 to 0.5 s
+before the event, which shortens the sync time without any gain, and two of 600 labs were refused as late in round 1. The key now includes the time that a header needs to spread.
+
 **Held time is not upload time.** Trainers publish earlier by twice their last request's duration. One held response would have cost the next round up to 90 s of
 training, so the response has `held_seconds`.
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // LastPossibleRound is above every round of a run.
@@ -122,6 +123,9 @@ func (s *Scenario) GetPublishTime(node int, round uint64) PublishTime {
 			overrideValue(&result.IsAdvised, entry.Advised)
 			overrideValue(&result.BeforeDeadline, (*time.Duration)(entry.BeforeDeadline))
 		}
+	}
+	if result.BeforeDeadline != 0 {
+		result.BeforeDeadline += timing.Schedule{Period: s.Genesis.Period(), FullNodeCount: s.FullNodes}.HeaderSpread()
 	}
 	random := rand.New(rand.NewPCG(s.Seed, round<<32|uint64(node)))
 	result.Delay = time.Duration(min(float64(median)*math.Exp(sigma*random.NormFloat64()), float64(maximum)))
