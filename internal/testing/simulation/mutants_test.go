@@ -22,7 +22,7 @@ var mutants = []struct{ name, file, original, replacement, violation string }{
 	},
 	{
 		"replica keeps a round after a disk failure", "replica/round.go",
-		"if r.diskFailure != nil || (r.round", "if (r.round",
+		"if r.mustDropRounds() {", "if r.mustDropRounds() && r.diskFailure == nil {",
 		"liveness",
 	},
 	{
