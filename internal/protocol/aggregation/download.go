@@ -17,6 +17,9 @@ const (
 	// maxExtraCalls bounds the unanswered calls that repeat a request or go to those nodes. A node cannot tell silent peers
 	// from a congested link, which unbounded repeats would congest further. It allows 330 Mbit/s at a round trip of 200 ms.
 	maxExtraCalls = 32
+	// lightWindowBytes is a light node's first window. All light nodes start together, so a larger one queues for over a
+	// second at the slowest full nodes.
+	lightWindowBytes = 3 * ChunkBytes
 )
 
 // The first window holds a sixteenth of a 20 MB aggregate, which is what each neighbour of a full node has to supply
@@ -76,13 +79,17 @@ type flowControl struct {
 	lastExtraCallAt, extraCallLifetime time.Duration
 }
 
-func newFlowControl() *flowControl {
-	return &flowControl{Tracker: fetch.NewTracker[chunkID](trackerOptions), extraCalls: map[Fetch]bool{}}
+func newFlowControl(isFull bool) *flowControl {
+	options := trackerOptions
+	if !isFull {
+		options.InitialWindowBytes = lightWindowBytes
+	}
+	return &flowControl{Tracker: fetch.NewTracker[chunkID](options), extraCalls: map[Fetch]bool{}}
 }
 
 type downloader struct {
 	downloads map[Blob]*download
-	// order holds the values of downloads, oldest first.
+	// order holds the values of downloads, by the time of their start or last failure.
 	order               []*download
 	flow, retrievalFlow *flowControl
 	// receivedAt is when the last chunk arrived, and retrievedAt when the last one of a retrieval did.
@@ -94,13 +101,11 @@ type downloader struct {
 }
 
 func newDownloader() downloader {
-	d := downloader{downloads: map[Blob]*download{}, retrievalFlow: newFlowControl()}
-	d.resetWindows()
-	return d
+	return downloader{downloads: map[Blob]*download{}, flow: newFlowControl(true), retrievalFlow: newFlowControl(true)}
 }
 
 // resetWindows runs between rounds, because a window that one burst has shrunk would slow the start of the next.
-func (d *downloader) resetWindows() { d.flow = newFlowControl() }
+func (m *Machine) resetWindows() { m.downloader.flow = newFlowControl(m.isFull) }
 
 // require keeps blob in memory until the next advance, and downloads it if necessary.
 func (m *Machine) require(blob Blob, reason reason) *download {
@@ -172,6 +177,10 @@ func (m *Machine) HandleFetch(now time.Duration, job Fetch, roots []signing.Hash
 		state.flow.Fail(now, job.Peer, id)
 		state.retrievalFlow.Fail(now, job.Peer, id)
 		d.queue = append(d.queue, job.Chunk)
+		// A blob that nobody serves must not take the windows from the others.
+		if index := slices.Index(state.order, d); index >= 0 {
+			state.order = append(slices.Delete(state.order, index, index+1), d)
+		}
 		return
 	}
 	state.receivedAt = now

@@ -129,7 +129,10 @@ func (m *Machine) SetHead(now time.Duration, certifiedRound uint64, decision *ce
 func (m *Machine) SetPeerConfig(now time.Duration, config *genesis.Config) {
 	m.markDirty(now)
 	self, isMember := config.FindParticipant(m.options.Key)
-	m.peerConfig, m.isFull = config, isMember && config.IsFull(self)
+	isFirstConfig := m.peerConfig == nil
+	if m.peerConfig, m.isFull = config, isMember && config.IsFull(self); isFirstConfig {
+		m.resetWindows()
+	}
 	others := slices.DeleteFunc(slices.Clone(config.FullNodes), func(peer genesis.Participant) bool { return isMember && peer == self })
 	m.downloader.rotation, m.downloader.extraPeers = fetch.NewRotation(others, m.options.Random), nil
 	for _, peer := range slices.Clone(m.announcer.neighbors) {

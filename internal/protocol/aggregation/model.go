@@ -80,7 +80,7 @@ func (m *Machine) finalizeModel() {
 	computed := m.model.Model
 	if certified, ok := m.readStatement(computed.Round); ok && certified.ModelHash == computed.Hash {
 		m.model, m.ready.Finalized = modelProgress{state: stateHolding, Model: computed}, &computed
-		m.downloader.resetWindows()
+		m.resetWindows()
 	} else if ok {
 		m.model, m.ready.WrongModel = modelProgress{retryAt: m.now + timing.ModelRetryDelay}, &computed
 	}

@@ -51,9 +51,9 @@ type link struct {
 	deferred []update.ChunkID
 	// activeAt is when the link opened or a chunk last moved.
 	activeAt time.Duration
-	// heardAt is when its last message arrived.
-	heardAt time.Duration
-	outbox  Message
+	// heardAt is when its last message arrived, and sentAt the step of the last message to it.
+	heardAt, sentAt time.Duration
+	outbox          Message
 }
 
 // findPeer returns a connected peer, or nil.
@@ -213,9 +213,18 @@ func (r *Round) sendMessages() {
 				p.outbox.Announcements.Add(participant, 1<<index&p.interest&^p.available[participant])
 			}
 		}
-		r.sendOutbox(p)
+		if !r.mayDelayOutbox(p) {
+			r.sendOutbox(p)
+		}
 	}
 	r.announcements = r.announcements[:0]
+}
+
+// mayDelayOutbox reports whether p's outbox has only announcements, which can wait for the next request while the node has a backlog.
+func (r *Round) mayDelayOutbox(p *peer) bool {
+	m := &p.outbox
+	hasOnlyAnnouncements := !m.IsHello && !m.IsReply && m.Interest|m.FirstCopies == 0 && len(m.Requests)+len(m.Rejections) == 0
+	return hasOnlyAnnouncements && len(r.queue) >= backlogUpdateCount && r.backlog != priorityNone && r.lastStep < p.sentAt+r.timing.TransferPoll()
 }
 
 func (r *Round) sendOutbox(p *peer) {
@@ -224,6 +233,7 @@ func (r *Round) sendOutbox(p *peer) {
 	}
 	if data := p.outbox.Encode(); data != nil {
 		r.ready.Send(p.id, machine.ChannelPayloadControl, data)
+		p.sentAt = r.lastStep
 		p.outbox = Message{Announcements: p.outbox.Announcements[:0], Requests: p.outbox.Requests[:0]}
 	}
 }
