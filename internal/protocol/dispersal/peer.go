@@ -23,8 +23,8 @@ type peer struct {
 	sentCount, deliveredCount int
 	// sentOwn holds the chunks of the own payload that it was sent.
 	sentOwn update.ChunkSet
-	// hasFailed says that it left first copies of the own payload unacknowledged.
-	hasFailed bool
+	// hasFailed says that it left first copies of the own payload unacknowledged in the last attempt, and hasEverFailed in any.
+	hasFailed, hasEverFailed bool
 	// isPoorReceiver is the result of markPoorReceivers.
 	isPoorReceiver bool
 	// transferTime is the one that it has reported.

@@ -97,8 +97,11 @@ func (r *Round) advancePublication(now time.Duration) {
 		}
 	}
 	isComplete, idleTimeout := acknowledged == r.Geometry.AllChunks(), r.timing.ChunkTimeout()/2
-	// If the receivers are merely overloaded, each attempt adds to their load.
-	attemptTimeout := idleTimeout << min(own.attemptCount, maxAttemptDoublings)
+	// If the receivers are merely overloaded, each attempt adds to their load, unless it is for a few chunks.
+	attemptTimeout := idleTimeout
+	if 4*own.acknowledgedBefore.Count() < 3*r.Geometry.ChunkCount {
+		attemptTimeout <<= min(own.attemptCount, maxAttemptDoublings)
+	}
 	if acknowledged&^own.acknowledged != 0 {
 		own.activeAt = now
 	}
@@ -118,6 +121,7 @@ func (r *Round) advancePublication(now time.Duration) {
 	if !isComplete && (isStalled || own.attemptEnd.IsDue(now)) {
 		for _, p := range r.fullPeers {
 			p.hasFailed = p.assigned&^acknowledged != 0
+			p.hasEverFailed = p.hasEverFailed || p.hasFailed
 		}
 		own.attemptCount++
 		own.attemptAt, own.activeAt, own.acknowledgedBefore = now, now, acknowledged

@@ -11,7 +11,7 @@ import (
 const minAvoidedRounds = 8
 
 // assignFirstCopies gives each unassigned chunk to the least loaded holder, or else to the neighbour that ranks best.
-// An avoided neighbour ranks last, and so, after a failed attempt, does one that may be frozen.
+// Neighbours that are avoided or have failed rank last, and so, after a failed attempt, do those that may be frozen.
 func (r *Round) assignFirstCopies() {
 	own := r.publication
 	unassigned := r.Geometry.AllChunks() &^ own.acknowledged
@@ -26,7 +26,7 @@ func (r *Round) assignFirstCopies() {
 		for _, p := range r.fullPeers {
 			if creator, _ := r.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed {
 				rank := max(r.Layout.Rank(index/r.Geometry.ChunksPerPiece, creator)+1, r.Layout.SureDepth())
-				if r.Round < r.machine.avoidedUntil[p.id] || (own.attemptCount > 0 && p.heardAt < own.releasedAt) {
+				if r.Round < r.machine.avoidedUntil[p.id] || p.hasEverFailed || (own.attemptCount > 0 && p.heardAt < own.releasedAt) {
 					rank += r.Layout.NodeCount()
 				}
 				if cost := rank*2*update.MaxChunkCount + p.assigned.Count(); best == nil || cost < bestCost {
