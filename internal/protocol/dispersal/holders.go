@@ -131,7 +131,9 @@ func (r *Round) sampleProgress(now time.Duration) progressSample {
 		}
 	}
 	isUnheard := sample.medianEndorsedCount == 0 && sample.auditedCount >= r.getNoteStep()
-	if isUnheard || sample.medianEndorsedCount-r.samples[0].medianEndorsedCount > r.labCount/busyDivisor {
+	// Substitution for the last updates also raises the median, and must not delay further substitutes.
+	isNearlyDone := r.samples[0].medianEndorsedCount >= timely.Count() && substitutionDivisor*timely.Without(r.Consensus.Resolved()).Count() <= r.labCount
+	if isUnheard || (!isNearlyDone && sample.medianEndorsedCount-r.samples[0].medianEndorsedCount > r.labCount/busyDivisor) {
 		r.busyAt = now
 	}
 	r.samples = append(r.samples, sample)
