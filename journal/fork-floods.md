@@ -1,5 +1,7 @@
 # Fork floods
 
+The admission limit, the stall and the overload rules have changed since: see `resource-layer.md` and `control-plane-cost.md`.
+
 ## Problem
 
 An event is admitted after all its ancestors. If an honest event descends from a forker's branch, every node must fetch that

@@ -1,0 +1,91 @@
+# One resource layer
+
+**Problem.** Release 0.3.0 had eight rate limiters and six reactions to overload, on four signals. Each was added after a real run. The simulator's event
+loop took no time and had no rate limits, so it could neither find a flood nor show that a rule was unnecessary. A review then measured that f nodes can occupy
+the event loop for 3 to 5 s with valid events, across the deadline.
+
+## What there is now
+
+| Part | Replaces |
+|---|---|
+| `Bucket` | The limiters of the node, gossip, the DAG's admission and fetches, the quarantine, blobs, dispersal and the transport |
+| `Budgets` | The node's per-peer limiter, and the disconnection of peers with redundant input |
+| `Scheduler` | The inbox's fair queue, which the simulator now runs too |
+| `Load` | The headroom with its idle scans and its 14 doublings, and gossip's own average of lateness |
+
+Two inputs remain beside `Load`. The backlog's `IsBehind` is the state of a queue. Duplicates lengthen the repair timeout, and measure the network, not the node.
+I removed them on trial. On saturated cores nothing changed, but with messages delayed by up to 4 s (61 nodes, four seeds) a node received 780 to 920 kB instead of
+660 to 690, and finality rose by 0.15 s. So they stay.
+
+## CPU time in the simulator
+
+100 merged profiles of 150 real processes, four rounds, release 0.3.0:
+
+| Per node and round | Measured | Charged |
+|---|---|---|
+| About 1,900 signatures | 44 ms | 25 µs each |
+| Admission of 1,194 events | 14 ms | 3 µs + 60 ns per full node |
+| About 1,800 inputs and their output | 60 ms | 10 µs + 4 ns per byte per input; 25 µs per `Ready`; 3 µs per message sent |
+
+The split of the last row and the cost per byte are estimates. TLS, system calls and the collector run on other goroutines and are not charged. They are another 60% of the process,
+so a host with one core needs `cpu_speed = 0.4`. Signatures outside the DAG's batches, such as those of certificates, are not charged either.
+
+**Wrong guess:** that a window per connection bounds the simulated control traffic. The bytes of a closed connection stayed in the sender's port, so a flooder that reconnects built
+a backlog of minutes, and `sync/repeat-messages` took 116 s whatever the receivers did. Five settings of the throttle with the same result gave that away.
+
+## Events
+
+| Option | Verdict |
+|---|---|
+| An allowance that grows with time, and cited events are exempt (0.3.0) | 490 events per creator at once, or 792 with one citation: 157,000 at 600 full nodes |
+| A bucket of 32 at 4 per second | Rejected on paper. A node that opens the round later or is cut off stays behind a flooder for good, and so behind every honest witness that cites it |
+| That, and the rate of 8 creators shared by all that lead | An honest node with many light labs would get 0.16 events per second beside f flooders |
+| **16 free beyond the common height, a bucket of 16, rates in units of the honest event gap, and the citing creator pays** | 32 per creator at once, 6,400 at 600 full nodes, then 56 per second in all. The honest creators' 16 tokens each pay for a late node's deficit |
+
+The backlog is served round-robin, but each tick's share is sorted by arrival again, because that order is topological and avoids pending events.
+
+**Notes** got a limit in bytes instead of a rate. A rate needs notes to be held unverified or requested again, and their count is already capped. 32 KiB per stream takes
+the attestations of f nodes from 53 to 6.5 MB at 600 full nodes. Their 25,000 signatures, 0.6 s, remain possible once per round, in slices that the scheduler charges to the senders.
+
+## Which rules against fork bombs gain anything
+
+Random plans in which all f nodes run `fork_bomb`, four in five timed to the cuts, with the plan's network faults. Each row removes one rule. Cells are the mean and the longest
+time from the first cut to the certificate, in seconds.
+
+| Removed | 16 to 25 nodes, 120 seeds | 40 to 49 nodes, 32 seeds | The same at 1/50 of the CPU speed | Kept |
+|---|---|---|---|---|
+| Nothing | 0.68, 5.8 | 1.19, 7.5 | 1.10, 2.5 | |
+| The vote's higher and never falling fetch rate | 0.69, 5.8 | 1.22, 7.9 | | No |
+| That, and the stall's restart and credit in each layer | 0.71, 6.6 | 1.13, 6.8 | 1.07, 2.7 | No |
+| No stall in the first 3 s after the closing | 0.65, 5.8 | 1.09, 6.2 | | No |
+| The rebuild after costly events | 0.68, 5.7 | 1.18, 7.5 | | No |
+| All credit for progress | 0.72, 4.4 | 1.31, 6.5 | 1.53, 6.3 | Until the cut |
+| The quarantine | 0.83, 5.9 | 1.25, 7.3 | | Yes |
+| Lag shortens a stall | | | 1.11, 2.6 | Yes |
+
+The last rule gains nothing in the simulator. With 100 real processes on two cores it took finality from 10.0 to 8.6 s in one pair of runs, and `fork-floods.md` has a
+failure at 420 processes without such a rule. At 100 simulated nodes without network faults the timed bomb no longer enters the DAG (713 events, a vote of 1.0 s), also at a depth that the admission limit lets through.
+
+**Banned forkers** are not followed, so a bomb cannot be repeated during the ban. A ban alone is not enough to exclude a creator: a lab can sign two headers while its node is
+honest. And the exclusion must end if the vote needs the creator, because a ban is counted in rounds and can outlast the fault.
+
+## `repeat_messages`
+
+4 of 13 full nodes flood, on links of 50 Mbit/s. The sync times are in seconds, and the first figure is the round without the attack.
+
+| Scenario | Simulated | Real, on two shared cores |
+|---|---|---|
+| `repeat-messages-at-deadline` | 7.9; 14.7 to 16.3 | 9.2; 13.3, 16.3 |
+| `repeat-messages`, whose labs publish early | 4.7; 11.5 to 18.5 | 6.9; 16.0, 28.6 |
+
+Every honest update was accepted. The second row misses the factor of 2. Reading slowly does not keep the flooder's chunks: its announcements wait behind its own flood, and its uplink is full.
+So it is a holder that does not serve and a lab that uploads slowly, and the round waits for its update. Four `silent` nodes cost 10 s in the first scenario.
+
+| Free burst, cost per further byte | Simulated rounds of the second scenario |
+|---|---|
+| **1 MiB, 64** | 11.5, 13.6, 18.5, 13.3, 15.7 |
+| 1 MiB, 512 | 11.8, 18.4, 12.3, 23.0, 12.2 |
+| 1 MiB, 8 | 13.7, 16.4, 16.2, 19.4, 16.7 |
+| 8 MiB, 32 | 15.6, 18.5, 18.2, 17.3, 16.7 |
+
+What is left to try is in dispersal: not waiting for the update of a peer that is over its budget, and not requesting from it.
