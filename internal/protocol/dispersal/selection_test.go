@@ -1,0 +1,126 @@
+package dispersal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
+
+func (f *fixture) countRequests() (count int) {
+	for _, keys := range f.requests {
+		count += len(keys)
+	}
+	return count
+}
+
+// The slow holder delivers every request in time, so none becomes overdue.
+func TestLabSuppliesWhatASlowHolderWouldDelay(t *testing.T) {
+	f, fast := newHolder(t)
+	slow, otherFast, labs := f.getPeerAt(13), f.getPeerAt(12), f.listLightLabs(30)
+	last := labs[29]
+	f.connect(slow, otherFast, last)
+	f.addHeaders(labs...)
+	f.announce(fast, allChunks, labs[:5]...)
+	f.announce(otherFast, allChunks, labs[5:10]...)
+	f.announce(slow, allChunks, labs[10:]...)
+	f.runBacklog(200*millisecond, slow, 1, fast, otherFast)
+	f.announce(last, allChunks, last)
+	f.runBacklog(time.Second, slow, 1, fast, otherFast, last)
+	f.requireStored(last, sureChunks)
+}
+
+func TestLateRequestIsRepeatedToAnIdleHolderOnAnIdleLink(t *testing.T) {
+	f, idle := newHolder(t)
+	late := f.getPeerAt(13)
+	f.connect(late)
+	f.addHeaders(lightLab, lightLab+1)
+	f.announce(idle, allChunks, lightLab+1)
+	f.announce(late, 0x8000, lightLab)
+	f.advance(200*millisecond, idle)
+	f.announce(idle, 0x8000, lightLab)
+	f.advance(700*millisecond, idle)
+	f.requireStored(lightLab, 0x8000)
+}
+
+func TestNoChunkIsRequestedTwiceWhileAllHoldersAreLate(t *testing.T) {
+	f, first := newHolder(t)
+	holders := []genesis.Participant{first, f.getPeerAt(13), f.getPeerAt(12), f.getPeerAt(11)}
+	f.connect(append(holders[1:], lightLab)...)
+	f.addHeaders(lightLab)
+	for index, holder := range holders {
+		f.announce(holder, 0x8000>>index, lightLab)
+	}
+	f.advance(100 * millisecond)
+	f.announce(lightLab, 0xf000, lightLab)
+	if f.advance(4 * time.Second); f.countRequests() != len(holders) {
+		t.Fatalf("the requests for 4 chunks are %v", f.requests)
+	}
+	f.advance(time.Second, lightLab)
+	f.requireStored(lightLab, 0xf000)
+}
+
+func TestLeastWindowScalesWithTheChunks(t *testing.T) {
+	for _, scale := range []int{1, 64} {
+		f := newFixture(t, true, 1000/float64(scale))
+		f.Geometry = &update.Geometry{ChunkBytes: f.Geometry.ChunkBytes / scale}
+		if count := f.getBatchCount(); count != 1 {
+			t.Errorf("at a scale of 1/%d the least window has %d chunks, expected 1", scale, count)
+		}
+	}
+}
+
+func TestAnnouncementsAreBatchedDuringABacklog(t *testing.T) {
+	f, source := newHolder(t)
+	listener, labs := f.getPeerAt(13), f.listLightLabs(32)
+	f.connect(listener)
+	f.addHeaders(append(labs, source, listener, f.getPeerAt(12), f.getPeerAt(11))...)
+	f.announce(source, allChunks, labs...)
+	f.advance(100 * millisecond)
+	clear(f.messages)
+	for range 20 {
+		f.deliver(source, 1)
+		f.advance(50 * millisecond)
+	}
+	if count := len(f.messages[listener]); count < 4 || count > 6 {
+		t.Errorf("20 chunks in 1 s are announced in %d messages, expected 4 to 6", count)
+	}
+}
+
+func TestLabAvoidsAReceiverWhoseFirstCopiesItHadToSendAgain(t *testing.T) {
+	f, peers := newLab(t)
+	poor, firstCopies := peers[0], f.getOffer(peers[0])
+	f.runUpload(peers, stripeCount, 10*millisecond)
+	f.advance(time.Second)
+	f.receive(peers[1], Message{Requests: listChunks(firstCopies, lightLab)})
+	f.advance(time.Second)
+	f.Round = f.machine.OpenRound(f.now, f.RoundOptions)
+	f.collectOutput()
+	clear(f.messages)
+	for _, peer := range peers {
+		f.receive(peer, Message{IsReply: true})
+	}
+	f.Release(f.now, Key{ID: getPayloadID(lightLab)})
+	f.advance(100 * millisecond)
+	if f.getOffer(poor) != 0 || !f.machine.IsSlowPeer(poor) || f.machine.IsSlowPeer(peers[1]) {
+		t.Errorf("the poor receiver is offered %#x, or it is not the only slow peer", f.getOffer(poor))
+	}
+}
+
+func TestSlowOwnUploadPrecedesForwarding(t *testing.T) {
+	f, peer := newHolder(t)
+	f.addHeaders(lightLab)
+	f.storeChunks(sureChunks, lightLab)
+	f.Release(f.now, Key{ID: getPayloadID(f.Self)})
+	f.receive(peer, Message{Requests: listChunks(allChunks, f.Self)})
+	f.advance(2 * time.Second)
+	f.receive(peer, Message{Requests: listChunks(sureChunks, lightLab)})
+	if f.advance(500 * millisecond); f.sentCounts[peer] != stripeCount {
+		t.Fatalf("%d chunks are sent while the own %d are unacknowledged", f.sentCounts[peer], stripeCount)
+	}
+	f.announce(peer, allChunks, f.Self)
+	if f.advance(500 * millisecond); f.sentCounts[peer] != stripeCount+sureChunks.Count() {
+		t.Errorf("%d chunks are sent after the acknowledgement, expected %d", f.sentCounts[peer], stripeCount+sureChunks.Count())
+	}
+}

@@ -1,0 +1,58 @@
+# Choosing sources by delivered rate
+
+**Problem.** One honest full node with a fast downlink and a slow uplink cost up to 55% of all updates. Labs gave it first copies, it acknowledged
+them at once, and the other holders waited for its uplink instead of asking the labs. It delivered often enough never to be overdue.
+
+Figures are simulated at true size, one seed each, unless they say otherwise. The simulator gained slow start and CPU time during this work,
+so compare only within a row. Times count from the last publish.
+
+## Options
+
+| Option | Why it was or was not built |
+|---|---|
+| A node measures its own uplink and declines first copies | Writes end in kernel buffers, so only its receivers know its rate. It would also not cover nodes that serve slowly on purpose |
+| A node takes first copies only as fast as it forwards them | A healthy node with busy receivers has the same backlog of unforwarded chunks. It would need rarest-first requests, which undo the order of updates |
+| Receivers vote a sender slow | A new message and a quorum rule, for what each lab can see by itself |
+| **Each holder finds bottlenecks; each lab remembers whose first copies it had to send again** | Built. It needs no message, and the cause does not matter |
+
+## What each change gained
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Bottlenecks, poor receivers and hedging together | 10 full nodes, one with 100 Mbit/s up, 600 labs | 329 accepted, decision after 74 s | 600, 49 s |
+| | 19 full nodes | 493, 74 s | 600, 33 s |
+| Calls on the control connection; the aggregate is not requested from poor receivers | 4 full nodes, one with 50 Mbit/s up; the slowest model | 24.7 s | 8.0 s |
+| A bottleneck must also be half as fast as the mean | 10 equal nodes. The backlog alone marked healthy holders, and nodes relayed their chunks | 57.5 s, 4.59 GB | 55.4 s, 4.31 GB; 55.1 s before all changes |
+| A full node sends one copy of its payload | 40 full nodes on a drawn ring; decision | 2.8 s | **3.6 s** |
+| It offers all copies until its upload has taken 1.5 s | The same | 3.6 s | 2.8 s |
+| An unmeasured full node assumes 20 Mbit/s; a slow own upload precedes forwarding | f of 4, 10 or 19 slow, 150 labs, first rounds of 9 runs | 10 updates lost | 3 with the first, then 0 |
+| The timeout rises while two thirds of the sources are late | 60 labs on links at a sixtieth of the nominal rate | 9 accepted | **7** |
+| And a window that only this kept from a timeout falls to its minimum | The same | 7 | 11 to 13 |
+| A delay of two least latencies counts as loss, not as a queue | 19 full nodes, 200 ms, 0.1% loss; 9.9 s without loss | 15.5 s | 11.1 s |
+| | The overloaded links above | 14, 13 accepted | **10, 11** |
+| Only up to 450 ms, and while the own link is under 85% used | Both | | 11.6 s; 13 |
+| The first window grows as the labs become fewer | 4 labs, 175 ms; with 0.1% loss | 1.9 s; 3.1 s | 1.4 s; 2.4 s |
+| A poor receiver ranks behind relays, and its mark stays for the round | 20 Mbit/s labs, 4 slow servers of 13, as advised | 6 of 369 lost | 1 of 492 |
+| And the advice counts resent chunks | The same | | 0 of 492 |
+| Announcements wait up to 200 ms during a backlog | Messages of one of 19 and of 100 full nodes, in the same time | 4,012; 1,603 | 3,299; 1,295 |
+| A light node's first blob window has 3 chunks, not 6 | The ordinary day's links; the slowest 1% after the decision | 3.6, 3.1 s | 2.6 s |
+| The least window scales with the link | 150 labs and one slow uplink, at 1/64 against true size | 15 s against 53 s | 15.2 s against 13.4 s |
+
+## What failed
+
+- **Voiding a poor receiver's acknowledgements,** so that the lab resends its other chunks unasked, lost 9 of 615 updates. Faulty neighbours request chunks again too,
+  which marked good receivers, and the marks flapped.
+- **A first window of 16 chunks for everyone** took 19 full nodes from 10.1 to 11.6 s: it fills the link with whatever is offered first.
+- **A blob queue delay of 100 ms** gained 0.3 s in one round and lost it in the next. Hedging after half the delay gained as much as the smaller window, and nothing on top of it.
+- **A receiver's failure was forgotten** once another had acknowledged its chunks. Two faulty receivers then took the last chunk in turn.
+- **A wrong guess:** that a scaled run needs the true number of chunks. With the least window scaled, it is within 15% without a change of the payload's format.
+
+## The roofline
+
+| Case | Limit | Measured |
+|---|---|---|
+| `sync/ordinary-day`, the payloads | 15 copies of 8.8 GB over 41.8 Gbit/s: 25.3 s | The links are about 95% full from 2 s after the first publish. The rest is the busiest holders' bytes |
+| The same, the aggregate | 600 copies of 20.6 MB: 2.35 s | The uplinks are full throughout, and the slowest 1% follow the decision by 2.6 s |
+| `links/400m-10-gbit` | 31.3 GB per node: 25 s | All accepted. 30 s from the first publish to the cut, 84% of the link rate, with a disk of 4 GB/s. With the simulator's 1 GB/s, 39 s |
+
+With 10 full nodes the aggregate alone takes 10 s, because light nodes serve nothing.
