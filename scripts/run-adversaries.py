@@ -17,6 +17,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parent.parent
 # A test keeps these lists equal to those of package scenario. Of the attacks on an update's values, which the attack
 # matrix covers, they have one that every node refuses and one that half of the nodes refuse.
+# ruff: noqa: SIM905
 NODE_KINDS = """
     censor early_cut endorse_all event_flood false_deadline fetch_only fork fork_bomb frame lie_to_joiner
     mutate_messages repeat_messages silent slow_serve split_votes twin wrong_model
@@ -62,7 +63,7 @@ def run_case(arguments: argparse.Namespace, name: str, adversaries: list[tuple[s
     for kind, nodes in adversaries:
         text += f'\n[[adversary]]\nkind = "{kind}"\nnodes = "{nodes}"\nrounds = "{last_round}"\n'
         # A lone adversary attacks every honest lab.
-        if kind in NODE_KINDS and len(adversaries) > 1 or kind == "early_cut":
+        if (kind in NODE_KINDS and len(adversaries) > 1) or kind == "early_cut":
             text += f'victims = "{VICTIMS}"\n'
     scenario_path, report_path = arguments.output / f"{name}.toml", arguments.output / f"{name}.json"
     scenario_path.write_text(text)
@@ -98,7 +99,9 @@ def check_case(name: str, report: dict | None, baseline: dict | None, max_added_
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Further flags, such as --full-nodes, go to jinhollow.")
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog="Further flags, such as --full-nodes, go to jinhollow."
+    )
     parser.add_argument("output", type=Path, help="the output directory")
     parser.add_argument(
         "--command",

@@ -30,7 +30,8 @@ func parseFields(data []byte) (fields []field) {
 		if length < 0 || number > maxFieldNumber || wireType == protowire.StartGroupType {
 			return nil
 		}
-		value := data[1+int(number)/16 : length]
+		_, _, tagLength := protowire.ConsumeTag(data)
+		value := data[tagLength:length]
 		if wireType == protowire.BytesType {
 			value, _ = protowire.ConsumeBytes(value)
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 var attackKind = flag.String("attack", "", "replace each seed's faults by one of targetedPlans, f Byzantine nodes of this kind, or none")
@@ -84,5 +85,13 @@ func TestSeedReplaysExactly(t *testing.T) {
 		if first, second := Run(NewPlan(seed, 0), nil), Run(NewPlan(seed, 0), nil); first != second {
 			t.Errorf("seed %d gives %+v, then %+v", seed, first, second)
 		}
+	}
+}
+
+// The journal names these seeds, so a new draw needs a random source of its own.
+func TestSeedsKeepTheirPlans(t *testing.T) {
+	const expected = "5a6eaa5bf704"
+	if digest := signing.Sum(fmt.Appendf(nil, "%+v %+v", NewPlan(73, 271), NewPlan(79422, 0))); digest.Short() != expected {
+		t.Errorf("the plans of seeds 73 and 79422 have the digest %s, expected %s", digest.Short(), expected)
 	}
 }
