@@ -40,5 +40,12 @@ round from every API. That reading waits until the end so that it cannot disturb
 
 - A reader gets one quantum before it pays for it, so a transfer over k connections can end up to k × 8 ms early.
 - Bytes in the delay queue die with their process. On a real network they would still arrive.
-- No loss and no slow start: a new or idle connection is faster than a real one.
+- No slow start, and loss only delays: a new or idle connection is faster than a real one.
+- Socket buffers hold at least 192 KiB per connection at any scale.
 - A node's reported CPU time and RSS include the emulation.
+
+## Priority by kind
+
+A flow was sparse by its size alone. A scaled chunk has 4 to 15 kB, so it counted as sparse too, and control messages, which do not shrink, exceeded an eighth of a scaled link.
+With 40 real nodes finality was 1.5 to 2.0 s, against 0.7 to 0.8 s in the simulator. The transport now marks its bulk connections, which never have priority, and any other may use half of the link.
+A real link without fair queueing gives no priority: there the transport keeps the queue near 50 ms ([lossy paths](lossy-paths.md)).
