@@ -120,6 +120,29 @@ an eighth of the target's bytes. Cells are round 2 of three alternating runs, in
 
 So the CPU time is back at that of 0.2.0, which projects to about 30 s with 600 labs, and the target is missed. With 90 labs on one shared ext4 disk, 59d49de did not finish two rounds in 170 s.
 
+### Protocol version 3
+
+The target is 24 CPU-seconds per round, and it is missed. 13 full nodes at 150 Mbit/s and 37 light nodes, pieces of the true 244 kB, tmpfs, `GOMAXPROCS=2`, all on three busy cores.
+In rounds 2 to 4 of three alternating runs, the median full node used 1.15 to 1.28 s with 0.3.0 and 1.13 to 1.24 s now, for 79 to 92 and 79 to 83 MB. So a round of 45 full nodes still costs about 34 s.
+
+| Work that grows with the bytes, in CPU-seconds per GB received, from one profile | Measured | Roofline |
+|---|---|---|
+| Socket calls, with the emulator's | 1.5 | 0.25 |
+| TLS, both directions | 1.0 | 0.74 |
+| SHA-256 of chunks | 0.95 | 0.85 |
+| Chunk file: one write, three reads, four checksums | 1.9 | 0.4 |
+| AES-CTR, twice | 0.7 | 0.11 |
+| Fingerprint, audit checks and aggregation kernels | 1.6 | 0.4 |
+
+The event loop and the scheduler add 2.7 s per GB in so small a network. Reaching the target takes 3 s per GB, and no one item has that.
+
+| Change | Gain by itself |
+|---|---|
+| The fingerprint reads a piece by groups. A variable width had kept the block's accessor from being inlined | 2.0 to 4.2 GB/s: 0.27 s per GB, which undoes a regression |
+| Fewer polls of a group's sockets ([lossy paths](lossy-paths.md)) | About 1 s per GB on real paths with low rates per peer; none under the emulator |
+
+Together, sending chunks outside TLS (about 1.3 s per GB), mapping the chunk file (0.7) and the removed BLAKE3 and VAES kernels (0.65) would come close. Each has the drawback that is listed below or in `kernels.md`.
+
 ## Not built
 
 - **Mapping the chunk file** reads and checks a GB in 0.05 to 0.08 s instead of 0.12, and would save up to a quarter of the aggregation. Its pages would count as RSS.

@@ -14,6 +14,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // MaxSubflows bounds the connections of a Group.
@@ -70,6 +71,7 @@ type segment struct {
 // NewGroup returns a Group with one subflow, which is a result of WrapSocket.
 func NewGroup(first net.Conn) *Group {
 	g := &Group{Conn: first, closed: make(chan struct{}), arrivals: make(chan segment, MaxSubflows), early: map[uint32]segment{}}
+	g.startTime = time.Now()
 	g.AddSubflow(first)
 	return g
 }

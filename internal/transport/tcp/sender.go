@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"net"
 	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	// roundRobinBytes is the segment size if the operating system does not report the state of a socket.
 	roundRobinBytes = 32 << 10
 
+	// pacingGain is the number of windows that a sender may write per round trip.
+	pacingGain = 1.25
 	// A sender that has no room polls the sockets once per bytesPerPoll of its window, and queues enough for two polls.
 	bytesPerPoll                               = 64 << 10
 	minPollsPerRoundTrip, maxPollsPerRoundTrip = 3, 6
@@ -28,6 +32,10 @@ type sender struct {
 	writeSequence uint32
 	header        [segmentHeaderBytes]byte
 	window        window
+	// pacing spreads a large window over the round trip. CUBIC sends at once, and a burst beyond the bottleneck's queue
+	// loses whole flights of subflows, which then wait for their retransmission timeout.
+	pacing    resource.Bucket
+	startTime time.Time
 }
 
 // Write gives each subflow only what it can send soon, because the receiver waits for the slowest segment.
@@ -35,9 +43,15 @@ func (g *Group) Write(data []byte) (writtenCount int, err error) {
 	for writtenCount < len(data) && err == nil {
 		subflows, rest := g.getSubflows(), data[writtenCount:]
 		sample := pollSubflows(subflows)
-		allowedBytes := g.window.update(time.Now(), sample, len(rest))
+		now := time.Now()
+		allowedBytes := g.window.update(now, sample, len(rest))
 		pollCount := min(max(g.window.limitBytes/bytesPerPoll, minPollsPerRoundTrip), maxPollsPerRoundTrip)
 		pollInterval := max(sample.minRoundTrip/time.Duration(pollCount), minPollInterval)
+		pacingLimit := resource.Limit{Burst: max(initialWindowBytes, pacingGain*float64(g.window.limitBytes/pollCount))}
+		pacingLimit.Rate = pacingLimit.Burst / pollInterval.Seconds()
+		if sample.minRoundTrip > 0 {
+			allowedBytes = min(allowedBytes, int(g.pacing.GetBalance(now.Sub(g.startTime), pacingLimit)))
+		}
 		subflows = g.chooseSubflows(subflows)
 		// Data is queued behind a full congestion window only if no subflow can send it at once.
 		var count int
@@ -45,6 +59,7 @@ func (g *Group) Write(data []byte) (writtenCount int, err error) {
 			count, err = g.fillSubflows(subflows, rest, allowedBytes, 2*pollInterval, true)
 		}
 		writtenCount += count
+		g.pacing.Charge(now.Sub(g.startTime), pacingLimit, float64(count))
 		if isFull := count == 0 || count < len(rest) && allowedBytes-count < minSegmentBytes; isFull && err == nil {
 			select {
 			case <-time.After(pollInterval):
