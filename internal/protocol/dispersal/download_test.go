@@ -38,8 +38,8 @@ func TestFurtherPiecesAreFetchedInRankOrderOnlyWhileTheyLackEndorsements(t *test
 	}
 	f.advance(time.Second, peer)
 	f.requireStored(lightLab, sureChunks|1<<9|1<<7)
-	// The node is not among the first 2f+1 holders of stripes 0 to 4.
-	f.advance(20*time.Second, peer)
+	// The node is not among the first 2f+1 holders of stripes 0 to 4, which counts in the first half of the grace period.
+	f.advance(f.timing.Grace()/2-f.now-millisecond, peer)
 	f.requireStored(lightLab, 0xfee0)
 	f.requireUnavailable()
 }

@@ -238,15 +238,21 @@ func (r *Round) readEndorsements(now time.Duration) {
 			budget -= (r.entries[index].stored &^ (r.heldChunks | r.homeChunks | r.relayed[index] | r.entries[index].declined)).Count()
 		}
 	}
+	// More than f holders may be slow without lagging. Late in the grace period, a node with an idle link therefore takes any piece.
+	graceEnd, _ := r.Consensus.GraceEnd()
+	isUrgent := r.hasHeldPieces && now >= graceEnd-r.timing.Grace()/2
 	for slot, unendorsed := range r.listUnendorsedChunks(due) {
 		e := &r.entries[slot]
 		if e.unendorsed&^unendorsed != 0 {
 			e.progressAt = now
 		}
-		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || r.busyAt < now) {
+		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || r.busyAt < now || isUrgent) {
 			// The first 2f+1 holders include enough correct ones, and two more make up for each that refuses by mistake.
 			// A chunk that no holder offers may need any node as a relay.
 			maxDepth := 2*(r.Config.FaultBound()+r.Consensus.CountRefusals(genesis.Participant(slot))) + 1
+			if isUrgent {
+				maxDepth = r.Layout.NodeCount()
+			}
 			reach := r.getReach(r.heldDepth, now-max(max(closedAt, e.auditedAt)+timeout, r.busyAt), maxDepth)
 			e.substituted = unendorsed&reach | r.removeOffered(genesis.Participant(slot), unendorsed&^reach&^e.stored)
 			budget -= (e.substituted &^ e.stored &^ r.heldChunks).Count()
