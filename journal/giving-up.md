@@ -20,6 +20,8 @@
 The price: an update that 102 to 299 honest nodes refuse waits for undecided nodes until they have been silent for 7 s, or until the grace period ends
 if faulty nodes keep emitting events. That was possible before with 102 to 199 refusals.
 
+Silence was a second way to the same loss: a substitute has nothing to say until the substitution reaches its rank. It now counts only while nobody endorses that update.
+
 A mistaken refusal also takes a holder from its stripes, so substitution now reaches two ranks beyond 2f+1 per refusal.
 
 **Wrong guess:** that nothing else used the rule. A lab's own node never times out on its update, and refused nothing while that was unresolved. With

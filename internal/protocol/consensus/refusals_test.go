@@ -71,3 +71,24 @@ func TestLateHeaderIsMissingAndCostsNoWave(t *testing.T) {
 		t.Errorf("the vote has %d layers, expected 2", layerCount)
 	}
 }
+
+// Faulty nodes 5 and 6, and honest node 4, refuse lab 0's update. Substitutes 2 and 3 have approved it, and endorse it after 6 and 12 s.
+func TestCutWaitsForSilentSubstitutesWhileEndorsementsArrive(t *testing.T) {
+	c := newCluster(t, 7, 7, nil)
+	c.judge = func(node *testNode, header certificate.Header) {
+		switch {
+		case header.Participant != 0 || node.self < 2:
+			node.accept(c.now, header, node.layout.Stripes())
+		case node.self < 4:
+			node.Approve(c.now, header)
+		default:
+			node.Refuse(c.now, header, nil)
+		}
+	}
+	c.publish(7)
+	for _, node := range c.nodes[2:4] {
+		c.runUntil(c.now + 6*time.Second)
+		node.Endorse(c.now, c.newHeader(0, ""), node.layout.Stripes())
+	}
+	checkKinds(t, c.runToDecision(timing.FinalityBound).Table, "aaaaaaa")
+}

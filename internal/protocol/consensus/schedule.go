@@ -59,7 +59,7 @@ func newSchedule(graph *dag.Graph) schedule {
 	space := graph.Space
 	return schedule{
 		timely: space.NewBits(), fetchable: space.NewBits(),
-		stuckUpdates: stuckUpdates{stuck: space.NewBits(), activeAt: make([]time.Duration, len(graph.Config.FullNodes))},
+		stuckUpdates: stuckUpdates{stuck: space.NewBits(), endorsedAt: map[int]time.Duration{}, activeAt: make([]time.Duration, len(graph.Config.FullNodes))},
 		gracePeriod:  gracePeriod{endedSteps: make([]int, len(graph.Config.FullNodes))},
 		seenByCounts: make([]int, len(graph.Config.Members)),
 	}

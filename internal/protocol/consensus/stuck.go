@@ -14,6 +14,8 @@ type stuckUpdates struct {
 	// activeAt holds the time at which each creator's newest event was admitted.
 	activeAt    []time.Duration
 	nextCheckAt time.Duration
+	// endorsedAt holds, by participant, the first check after its update's last new endorsement.
+	endorsedAt map[int]time.Duration
 }
 
 // isAwaitingUpdate reports whether a timely update can still be accepted, or most are unresolved. Refusals from f+1 creators
@@ -61,14 +63,20 @@ func (r *Round) updateStuck() {
 		r.stuck[index] = r.timely[index] & (^possible.AtLeast(threshold) | judged&^active.AtLeast(threshold))
 		controversial[index] = judged &^ approvals.AtLeast(len(r.followed)-r.config.FaultBound())
 	}
+	for slot := range r.newlyEndorsed.Without(r.refreshResolved()).All() {
+		r.endorsedAt[slot] = r.now
+	}
+	clear(r.newlyEndorsed)
 	hasWitness := r.countWitnesses(0) > 0
 	for slot := range r.timely.Without(r.stuck).All() {
 		if !hasWitness && !controversial.Has(slot) || r.refreshResolved().Has(slot) {
 			continue
 		}
+		// A substitute is silent until the substitution reaches its rank.
+		isSubstituting := r.now < r.endorsedAt[slot]+timing.SilenceTimeout
 		isFinished := func(creator int) bool {
 			event := r.released[creator]
-			return event.LayerCount() > 0 || controversial.Has(slot) && (event.Refused().Has(slot) || isSilent(creator))
+			return event.LayerCount() > 0 || controversial.Has(slot) && (event.Refused().Has(slot) || isSilent(creator) && !isSubstituting)
 		}
 		if !r.canBeEndorsed(slot, isFinished) {
 			r.stuck.Add(slot)
