@@ -14,4 +14,4 @@ These were reasoned, not measured.
 
 **Reserving space.** Zeros reserve nothing on ZFS, btrfs or bcachefs, where every write gets new blocks. No promise rests on the reservation, which only saves CPU time, so it is skipped there.
 
-**The lock.** NFS keeps an `flock` on a directory local to the client. The node now also locks a regular file. Neither this nor the detection of the file system was run on a real mount.
+**The lock.** NFS keeps an `flock` on a directory local to the client. The node now also locks a regular file. That was not run on a real NFS mount, and the detection of copy-on-write only on btrfs and ext4.
