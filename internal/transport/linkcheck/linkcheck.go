@@ -16,7 +16,11 @@ import (
 // MaxDuration bounds Options.Duration. The rest of a peer's limit is for the time in which the other peers connect.
 const MaxDuration = transport.MaxRateTestDuration * 6 / 10
 
-const retryInterval = time.Second
+const (
+	retryInterval = time.Second
+	// minSampleMegabits extends a short Duration, up to MaxDuration, in which a stalled peer transferred almost nothing.
+	minSampleMegabits = 4
+)
 
 // Options configures Measure.
 type Options struct {
@@ -128,8 +132,12 @@ func measureDirection(ctx context.Context, host *transport.Host, peers []Peer, d
 	}
 	sleepFor(ctx, duration/2)
 	startTime, before := time.Now(), countMegabits(host, peers, isUpload)
-	sleepFor(ctx, duration/2)
-	after, seconds := countMegabits(host, peers, isUpload), time.Since(startTime).Seconds()
+	after, seconds := before, 0.0
+	for elapsed := duration; elapsed <= MaxDuration && after[len(peers)]-before[len(peers)] < minSampleMegabits && ctx.Err() == nil; {
+		sleepFor(ctx, duration/2)
+		after, seconds = countMegabits(host, peers, isUpload), time.Since(startTime).Seconds()
+		elapsed = duration + time.Since(startTime)
+	}
 	for index, test := range tests {
 		if test != nil {
 			peers[index].finishTest(test, (after[index]-before[index])/seconds, isUpload)
