@@ -41,7 +41,7 @@ func TestEquivocatorIsPunishedAlthoughItsReceiverIsCutOff(t *testing.T) {
 	}
 }
 
-// The round decides in time, and its aggregate then needs over 5 minutes to reach the light node.
+// The round decides in time, and its aggregate then takes longer to the light node than the 210 s after which an idle run ends.
 func TestSlowRoundIsNoStall(t *testing.T) {
 	report, err := simulateText(t.Context(), `
 		labs = 5
@@ -50,8 +50,8 @@ func TestSlowRoundIsNoStall(t *testing.T) {
 		genesis = {round_period = "2m"}
 		model = {parameters = 40_000_000}
 		link = [{nodes = "light", download_mbit = 0.6}]`, nil)
-	if err != nil || len(report.Violations) > 0 || report.Rounds[0].LightSyncSeconds.Max < 300 {
-		t.Errorf("got the error %v and the report %+v, expected no violation and a sync time over 300 s", err, report)
+	if err != nil || len(report.Violations) > 0 || report.Rounds[0].LightSyncSeconds.Max < 210 {
+		t.Errorf("got the error %v and the report %+v, expected no violation and a sync time over 210 s", err, report)
 	}
 }
 
