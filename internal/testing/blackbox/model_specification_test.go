@@ -47,9 +47,10 @@ func (a aggregator) clipPieces() (sizeSum, maxSizeSum int64) {
 	referenceKey, _ := a.findReference(func(index int) int64 { return a.pieces[index].key })
 	computeSize := func(key int64) int64 { return (128 + key%128) << 16 >> (8 + referenceKey/128 - key/128) }
 	var boundedSizes []int64
-	for _, p := range a.pieces {
+	for pieceIndex, p := range a.pieces {
 		excess := max(p.key-referenceKey-32, 0)
 		reduction, boundedSize := min(2*excess, excess+48)/16, computeSize(min(p.key, referenceKey))
+		a.pieces[pieceIndex].reduction = reduction
 		for index := range p.blocks {
 			p.blocks[index].code = max(p.blocks[index].code-int(reduction), 0)
 		}
@@ -109,7 +110,7 @@ func (a aggregator) aggregateStripe(stripeBlockCount int) (blocks []block, gain 
 }
 
 func encodeResult(updateCount int, gain int64, blocks []block) []byte {
-	data := encodeFields(binary.LittleEndian, uint32(2), uint32(updateCount), uint32(gain), uint32(0))
+	data := encodeFields(binary.LittleEndian, uint32(3), uint32(updateCount), uint32(gain), uint32(0))
 	for _, b := range blocks {
 		data = append(data, byte(b.code))
 		for offset := range 32 {
@@ -140,7 +141,15 @@ func (m *modelState) applyRound(c config, updates []updateID, activeCount int) (
 	}
 	for stripe, pieces := range piecesByStripe {
 		blocks, gain := aggregator{pieces, activeCount}.aggregateStripe((*blockCount - stripe + stripeCount - 1) / stripeCount)
-		if results = append(results, encodeResult(len(pieces), gain, blocks)); gain == 0 {
+		result := encodeResult(len(pieces), gain, blocks)
+		for lab := stripe; lab < len(c.Members); lab += stripeCount {
+			var contribution [5]byte
+			if index := slices.IndexFunc(updates, func(id updateID) bool { return id.lab == lab }); index >= 0 && gain != 0 {
+				contribution[4] = byte(min(1+pieces[index].reduction, 255))
+			}
+			result = append(result, contribution[:]...)
+		}
+		if results = append(results, result); gain == 0 {
 			continue
 		}
 		for index, b := range blocks {

@@ -88,6 +88,8 @@ func (b block) encodePlanes() (planes [3]uint64) {
 type piece struct {
 	blocks          []block
 	typicalKey, key int64
+	// reduction is set by the aggregate.
+	reduction int64
 }
 
 // findTypicalKey returns the median block key, each weighted by the norm that it stands for.
@@ -120,6 +122,7 @@ func (id updateID) generatePieces(stripeCount int) []piece {
 	return pieces
 }
 
+// encodePlaintext has a step count of 0, as encodeBody reports none.
 func (p piece) encodePlaintext() []byte {
 	data := make([]byte, (len(p.blocks)+7)/8*200)
 	for index, b := range p.blocks {
@@ -129,7 +132,7 @@ func (p piece) encodePlaintext() []byte {
 			binary.LittleEndian.PutUint64(group[8+64*plane+index%8*8:], word)
 		}
 	}
-	return encodeFields(binary.LittleEndian, data, uint16(p.typicalKey), uint16(p.key))
+	return encodeFields(binary.LittleEndian, data, uint32(0), uint16(p.typicalKey), uint16(p.key))
 }
 
 func (p piece) computeFingerprintTerm(stripe, stripeCount int) (sum uint64) {
