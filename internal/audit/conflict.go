@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"math"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -35,6 +36,13 @@ const (
 
 func (p *population) disagrees(e *entry) bool { return e.agreement < -p.agreement/3 && !e.isNewcomer }
 
+// agreesWithDissenters is false of labs that each have another language, and true of those with the same wrong labels.
+func (p *population) agreesWithDissenters(e *entry) bool {
+	dissenters := ranking{labs: p.peers}.selectLabs(func(peer *entry) bool { return peer != e && p.disagrees(peer) })
+	// The median is NaN for a lab that disagrees alone.
+	return !(dissenters.findUpperTypical(func(peer *entry) float64 { return e.sample.computeCosine(peer.sample) }) < p.agreement/3)
+}
+
 // isNewcomer reports whether a lab has published in few rounds, and in less than half of those of the history.
 func (h history) isNewcomer(participant genesis.Participant) bool {
 	count := len(h.listNewest(participant, newcomerRounds))
@@ -50,9 +58,9 @@ func (r ranking) isLargeGroup(group ranking) bool {
 	return groupWeight*len(r.labs) >= minGroupSize*totalWeight && float64(groupWeight) >= minGroupShare*float64(totalWeight)
 }
 
-// detectConflict reports whether the labs that disagree form a group that contradicts all others.
-func (p *population) detectConflict(labs ranking) bool {
-	group := labs.selectLabs(p.disagrees)
+// findConflictLimit returns the agreement below which labs belong to a group that contradicts all others, or NaN without such a group.
+func (p *population) findConflictLimit(labs ranking) float64 {
+	group := labs.selectLabs(func(e *entry) bool { return p.disagrees(e) && p.agreesWithDissenters(e) })
 	// Otherwise the others could be mostly attackers.
 	isMinority := 2*(sumWeights(labs.labs)-sumWeights(group.labs)) > 3*labs.attackerBound
 	agreement := group.findUpperTypical(func(e *entry) float64 { return e.agreement })
@@ -60,8 +68,14 @@ func (p *population) detectConflict(labs ranking) bool {
 	isUnlearned := p.agreement >= minMajorityAgreement && weightCosine > maxGrowthShare*p.weightCosine
 	isStrong := p.agreement > 0 && agreement < -minStrongConflict &&
 		p.weightCosine < -minGrowth && weightCosine > maxStrongGrowthShare*p.weightCosine
-	contradicts := agreement < -minConflictShare*p.agreement && (isUnlearned || isStrong)
-	return labs.isLargeGroup(group) && isMinority && contradicts
+	switch contradicts := labs.isLargeGroup(group) && isMinority && agreement < -minConflictShare*p.agreement; {
+	case contradicts && isUnlearned:
+		return -p.agreement / 3
+	case contradicts && isStrong:
+		// The typical agreement may be near 0 here, where some honest labs disagree a little.
+		return -max(p.agreement/3, minStrongConflict/2)
+	}
+	return math.NaN()
 }
 
 func (r *Round) checkConflict(e *entry) *Refusal {
@@ -69,8 +83,8 @@ func (r *Round) checkConflict(e *entry) *Refusal {
 		return nil
 	}
 	p := r.population
-	if e.isInConflict = p.hasConflict && p.disagrees(e); e.isInConflict {
-		return &Refusal{Reason: ReasonOutlier, Value: float32(e.agreement), Limit: float32(-p.agreement / 3)}
+	if e.isInConflict = e.agreement < p.conflictLimit && !e.isNewcomer; e.isInConflict {
+		return &Refusal{Reason: ReasonOutlier, Value: float32(e.agreement), Limit: float32(p.conflictLimit)}
 	}
 	conflictRound, isExcluded := r.history.conflictRounds[e.header.Participant]
 	limit := maxGrowthShare * p.weightCosine

@@ -57,6 +57,8 @@ type history struct {
 	innovations references
 	// conflictRounds holds the round in which a lab that has been excluded ever since was refused as an outlier.
 	conflictRounds map[genesis.Participant]uint64
+	// commonDataLabs holds the labs that have shown common data.
+	commonDataLabs map[genesis.Participant]bool
 }
 
 // selectFor returns the part of the history that applies to a round.
@@ -94,7 +96,8 @@ func (h history) listNewest(participant genesis.Participant, count int) (sources
 
 // addRound returns the history after r. It has refused updates too, because their values are public from now on.
 func (h history) addRound(r *Round, table certificate.Table) history {
-	next := history{pieces: map[pieceKey][]pieceSketch{}, conflictRounds: map[genesis.Participant]uint64{}}
+	next := history{pieces: map[pieceKey][]pieceSketch{}, conflictRounds: map[genesis.Participant]uint64{}, commonDataLabs: map[genesis.Participant]bool{}}
+	maps.Copy(next.commonDataLabs, h.commonDataLabs)
 	maps.Copy(next.pieces, h.pieces)
 	maps.Copy(next.conflictRounds, h.conflictRounds)
 	for _, e := range r.entries {
@@ -116,6 +119,9 @@ func (h history) addRound(r *Round, table certificate.Table) history {
 		if !e.isZero {
 			record.addSource(source{participant, r.number, e.sketch, e.sample, isAccepted})
 		}
+		if e.hasShownCommonData {
+			next.commonDataLabs[participant] = true
+		}
 		if isAccepted && !e.isZero {
 			accepted = append(accepted, e)
 		}
@@ -125,10 +131,7 @@ func (h history) addRound(r *Round, table certificate.Table) history {
 			next.conflictRounds[participant] = r.number
 		}
 	}
-	peers, _ := r.drawPeers(accepted)
-	for _, e := range peers {
-		next.innovations.addInnovation(e.header.Participant, e.innovation)
-	}
+	next.innovations = r.newReferences(r.drawPeers(accepted))
 	next.momentum = []sample{r.momentum, r.momentumError}
 	// The innovations of a history's first round are whole updates. The regression removes those from later
 	// updates, so as references they would only lower every signal.

@@ -46,9 +46,6 @@ const (
 	// With uneven data, most late sign flips look targeted or agree a little. No honest labs mirror the growth as a large group.
 	minMirrorShare     = 0.5
 	maxMirrorAgreement = 0.02
-	// The bounds of hasRareData (journal/weights.md).
-	minRareDataCosine    = 0.45
-	minRareDataDirection = -0.3
 	// The bounds of isTargeted.
 	minTargetedGap       = 0.05
 	minTargetedAgreement = -0.05
@@ -75,6 +72,7 @@ func (r *Round) judgeEntry(e *entry) *Refusal {
 	if !e.isCompared {
 		p.compareEntry(e)
 	}
+	e.hasShownCommonData = e.hasShownCommonData || p.showsCommonData(e)
 	refusal := p.checkReplay(e)
 	if r.config.Settings.Audit.BehaviorChecks {
 		refusal = cmp.Or(refusal, p.checkSignal(e), p.checkOpposition(e), p.checkSubtraction(e), r.checkConflict(e))
@@ -115,6 +113,13 @@ func (p *population) checkReplay(e *entry) *Refusal {
 }
 
 func (p *population) checkSignal(e *entry) *Refusal {
+	if !p.needsSignal(e) {
+		return nil
+	}
+	return p.findMissingSignal(e)
+}
+
+func (p *population) findMissingSignal(e *entry) *Refusal {
 	if p.hasSignal && e.signal < minSignal {
 		return &Refusal{Reason: ReasonNoSignal, Value: float32(e.signal), Limit: minSignal}
 	}
@@ -124,17 +129,10 @@ func (p *population) checkSignal(e *entry) *Refusal {
 	return nil
 }
 
-// hasRareData reports whether an update looks like that of a lab that is alone with its language. The model learns little
-// of such a lab's data, so it repeats its last update, and it is nearly orthogonal to the others rather than their negation.
-func (m *measurement) hasRareData() bool {
-	return m.ownCosine > minRareDataCosine && m.getDirection() > minRareDataDirection
-}
-
 func (p *population) findOpposition(e *entry) *Refusal {
 	return cmp.Or(p.checkDirection(e), p.checkGrowth(e))
 }
 
-// checkOpposition exempts labs with rare data, unless enough of them oppose the others to harm the model.
 func (p *population) checkOpposition(e *entry) *Refusal {
 	if e.hasRareData() && !p.hasOpposedGroup {
 		return nil

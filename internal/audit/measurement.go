@@ -45,6 +45,8 @@ type measurement struct {
 	isNewcomer   bool
 	// ownCosine is the cosine to the lab's newest update, or 0.
 	ownCosine float64
+	// hasShownCommonData reports that this or an earlier update of the lab has agreed with the others.
+	hasShownCommonData bool
 	regression
 	comparison
 }
@@ -65,6 +67,7 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 	if len(own) > 0 {
 		m.ownCosine = m.matchSource(own[0]).cosine
 	}
+	m.hasShownCommonData = r.history.commonDataLabs[participant]
 	m.isNewcomer = r.history.isNewcomer(participant)
 	var foreign []*source
 	for _, candidate := range m.searchSamples(r.history, participant, slices.Concat(own, r.history.listNewest(momentumParticipant, 1))) {

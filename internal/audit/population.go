@@ -53,12 +53,15 @@ type population struct {
 	// hasDirection reports that training has a direction to oppose.
 	hasDirection bool
 	// hasGrowth reports that training enlarges the weights.
-	hasGrowth   bool
-	hasConflict bool
+	hasGrowth bool
+	// conflictLimit is the agreement below which an update belongs to a group that contradicts all others, or NaN.
+	conflictLimit float64
 	// hasMirroringGroup reports that the updates that mirror the growth are a large group.
 	hasMirroringGroup bool
 	// hasOpposedGroup reports that the opposed updates which look like rare data are a large group.
 	hasOpposedGroup bool
+	// hasNoisyGroup reports that the updates without a signal are a large group.
+	hasNoisyGroup bool
 }
 
 // ranking picks typical values of the statistics of a round's labs. It counts weight, not labs.
@@ -129,6 +132,7 @@ func (r *Round) measurePopulation() *population {
 	p.isMostlyNonzero = sumWeights(labs.labs) > max(labs.attackerBound, publishedWeight/2)
 
 	p.peers, p.minPeerWeight = r.drawPeers(labs.labs)
+	p.references = r.newReferences(p.peers, p.minPeerWeight)
 	p.chooseReferences(r.history)
 	parallel.ForEach(len(labs.labs), func(index int) { p.compareEntry(labs.labs[index]) })
 
@@ -156,15 +160,12 @@ func (r *Round) measurePopulation() *population {
 	isGrowing := p.weightCosine < -minGrowth && weightCosineSum/float64(sumWeights(labs.labs)) < minMeanGrowthShare*p.weightCosine
 	p.hasGrowth = isGrowing && len(r.history.rounds) >= earlyRoundCount
 	p.hasMirroringGroup = labs.isLargeGroup(labs.selectLabs(p.mirrorsGrowth))
-	p.hasOpposedGroup = labs.isLargeGroup(labs.selectLabs(func(e *entry) bool { return e.hasRareData() && p.findOpposition(e) != nil }))
-	p.hasConflict = p.detectConflict(labs)
+	p.detectLargeGroups(labs)
+	p.conflictLimit = p.findConflictLimit(labs)
 	return p
 }
 
 func (p *population) chooseReferences(h history) {
-	for _, peer := range p.peers {
-		p.references.addInnovation(peer.header.Participant, peer.innovation)
-	}
 	// The innovations of a history's first round are whole updates, which the regression has removed.
 	if min(len(p.references), len(h.innovations)) < 2*minReferenceCount || !h.hasRegressedRound() {
 		p.references.fillFrom(h.innovations)
@@ -175,7 +176,7 @@ func (p *population) chooseReferences(h history) {
 	withSignal := slices.DeleteFunc(slices.Clone(p.references), func(peer reference) bool {
 		return p.earlierReferences.computeSignal(peer.innovation, peer.participant) < minSignal
 	})
-	if 2*len(withSignal) > len(p.references) {
+	if 2*withSignal.sumWeights() > p.references.sumWeights() {
 		p.references = withSignal
 	}
 }
@@ -201,7 +202,7 @@ func (p *population) compareEntry(e *entry) {
 // repeats most of its own updates, so those count far less unless the rest is noise.
 func (p *population) getNovelty(e *entry) float64 {
 	ownDiscount := 10.0
-	if e.signal < minSignal {
+	if e.signal < minSignal && p.needsSignal(e) {
 		ownDiscount = 3
 	}
 	return min(e.residual/e.ownResidual, ownDiscount*e.residual)

@@ -17,6 +17,7 @@ const minReferenceCount = 8
 type reference struct {
 	participant genesis.Participant
 	innovation  sample
+	weight      float32
 	// energies holds each block's share of the innovation's squared norm.
 	energies []float32
 }
@@ -24,8 +25,22 @@ type reference struct {
 // references are the innovations against which a round measures signals.
 type references []reference
 
-func (r *references) addInnovation(participant genesis.Participant, innovation sample) {
-	*r = append(*r, reference{participant, innovation, innovation.computeEnergies()})
+// newReferences takes the result of drawPeers. No lab counts for more than one of 2*minReferenceCount, because a
+// signal that rests on a few cosines is noisy.
+func (r *Round) newReferences(peers []*entry, minWeight int) (result references) {
+	maxWeight := float32(r.config.TotalWeight()) / (2 * minReferenceCount)
+	for _, e := range peers {
+		weight := min(float32(max(e.weight, minWeight)), maxWeight)
+		result = append(result, reference{e.header.Participant, e.innovation, weight, e.innovation.computeEnergies()})
+	}
+	return result
+}
+
+func (r references) sumWeights() (sum float32) {
+	for _, reference := range r {
+		sum += reference.weight
+	}
+	return sum
 }
 
 // fillFrom adds the first references of earlier, up to a total of maxPeerCount.
@@ -41,7 +56,7 @@ func (s sample) computeEnergies() []float32 {
 	return energies
 }
 
-// computeSignal returns the mean squared cosine between a weighted sample and the references of all but the
+// computeSignal returns the weighted mean squared cosine between a weighted sample and the references of all but the
 // excluded labs, as a multiple of its expected value for noise with the same block norms, or NaN.
 // Gradients of one model share a subspace of few dimensions, so it is well above 1 for training on any data.
 func (r references) computeSignal(values sample, excluded ...genesis.Participant) float64 {
@@ -52,8 +67,8 @@ func (r references) computeSignal(values sample, excluded ...genesis.Participant
 			continue
 		}
 		cosine := float32(values.computeCosine(reference.innovation))
-		squareSum += cosine * cosine
-		expectedSum += blas32.Implementation().Sdot(len(energies), energies, 1, reference.energies, 1)
+		squareSum += reference.weight * cosine * cosine
+		expectedSum += reference.weight * blas32.Implementation().Sdot(len(energies), energies, 1, reference.energies, 1)
 		count++
 	}
 	if count < minReferenceCount {

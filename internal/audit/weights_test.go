@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -76,6 +77,55 @@ func TestOnlyALargeGroupThatMirrorsTheGrowthIsNotTakenAsTargeted(t *testing.T) {
 			}
 		}
 		f.runRound(updates, expected)
+	}
+}
+
+// generateSharedUpdates returns updates with a signal and a common direction.
+func (f *fixture) generateSharedUpdates() [][]float32 {
+	common, updates := f.generateUpdates()[0], f.generateUpdates()
+	for lab, update := range updates {
+		updates[lab] = combineVectors(1, update, 0.6, common)
+	}
+	return updates
+}
+
+func TestOnlyALabThatNeverHadCommonDataNeedsNoSignal(t *testing.T) {
+	f := newFixture(t, 20)
+	rareData := f.generateGaussianUpdates()
+	generateRound := func(rareCount int) [][]float32 {
+		updates := f.generateSharedUpdates()
+		for lab := range rareCount {
+			updates[lab] = f.addNoise(rareData[lab], 0.45)
+		}
+		return updates
+	}
+	// A lab's first update cannot repeat an earlier one.
+	f.runRound(generateRound(1), map[int]Reason{0: ReasonNoSignal})
+	f.runRounds(5, func() [][]float32 { return generateRound(1) })
+	for range 3 {
+		round := f.auditRound(generateRound(2))
+		f.applyRound(round)
+		f.requireNoError(round.Close(f.tables[f.round]))
+		if len(round.refusals) != 1 || round.isApproved[1] {
+			t.Errorf("refusals are %v, expected only that of lab 1, which has had common data", round.refusals)
+		}
+	}
+}
+
+func TestOnlyDissentersThatAgreeWithEachOtherAreAConflict(t *testing.T) {
+	for dataCount, expectsConflict := range map[int]bool{3: false, 1: true} {
+		f := newSizedFixture(t, 10, 1<<16, testStripeCount)
+		common, data, updates := f.generateNoise(), f.generateGaussianUpdates(), f.generateGaussianUpdates()
+		// The third kind of data conflicts with the other two, as a language does with two programming languages.
+		data[2] = combineVectors(-0.55, sumVectors(data[:2]), 0.6, data[2])
+		for lab, update := range updates {
+			if updates[lab] = combineVectors(1, combineVectors(1, update, 0.5, common), -0.0005, f.state.Weights()); lab < 3 {
+				updates[lab] = combineVectors(1, combineVectors(1, update, -0.5, common), 0.7, data[lab%dataCount])
+			}
+		}
+		if limit := f.auditRound(updates).population.conflictLimit; math.IsNaN(limit) == expectsConflict {
+			t.Errorf("with %d kinds of data among the 3 dissenters, the conflict limit is %v", dataCount, limit)
+		}
 	}
 }
 

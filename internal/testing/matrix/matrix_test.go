@@ -55,6 +55,15 @@ func TestLabelFlippersWithAThirdOfTheWeightAreExcludedOnceTheyConflict(t *testin
 	}
 }
 
+func TestManyLightAttackersDoNotDiluteTheSignalOfHonestLabs(t *testing.T) {
+	options := testOptions
+	options.Attacks, options.Data, options.Censor, options.IsWeighted, options.Overstatement = []string{"replay_aggregate"}, []Data{DataIID}, false, true, 1
+	options.LabCount, options.AttackerShare, options.Phases, options.WarmUpRounds, options.RoundCount = 40, 0.8, []Phase{PhaseLate}, 30, 4
+	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0 || result.HonestAccepted < 1 {
+		t.Errorf("%.2f of the forged updates and %.3f of the honest ones were accepted: %v", result.ForgedAccepted, result.HonestAccepted, result.HonestRefusals)
+	}
+}
+
 func TestFewLabsAreAuditedByDrawnHoldersOf600FullNodes(t *testing.T) {
 	options := testOptions
 	options.LabCount, options.FullNodeCount, options.StripeCount, options.ParameterCount = 4, 600, 0, 12_000
