@@ -15,16 +15,23 @@ type sharedBudgets struct {
 	resource.Budgets
 }
 
-// chargePeer counts work for peer, and returns the time until its next input may be processed.
+// chargePeer counts work for peer, and returns the time until its next message may be processed.
 func (n *Node) chargePeer(peer genesis.Participant, cost int) time.Duration {
 	n.budgets.Lock()
 	defer n.budgets.Unlock()
 	return n.budgets.Charge(n.now(), peer, cost)
 }
 
-// waitForBudget charges cost to peer, and blocks until its input may be processed.
-func (n *Node) waitForBudget(ctx context.Context, peer genesis.Participant, cost int) error {
-	if delay := n.chargePeer(peer, cost); delay > 0 {
+// chargeCall is chargePeer for the calls of peer.
+func (n *Node) chargeCall(peer genesis.Participant, cost int) time.Duration {
+	n.budgets.Lock()
+	defer n.budgets.Unlock()
+	return n.budgets.ChargeCall(n.now(), peer, cost)
+}
+
+// waitForBudget blocks for a result of chargePeer or chargeCall.
+func waitForBudget(ctx context.Context, delay time.Duration) error {
+	if delay > 0 {
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():

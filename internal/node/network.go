@@ -44,7 +44,7 @@ func (n *Node) getReader() replica.Reader { return replica.Reader{Store: sharedS
 
 // receiveMessage runs on the connection's goroutine, so that signature checks and disk reads for one peer delay only that peer.
 func (n *Node) receiveMessage(peer genesis.Participant, channel machine.Channel, data []byte) {
-	if n.waitForBudget(n.ctx, peer, replica.GetBaseCost(channel, len(data))) != nil {
+	if waitForBudget(n.ctx, n.chargePeer(peer, replica.GetBaseCost(channel, len(data)))) != nil {
 		return // The node is stopping.
 	}
 	input, err := n.getReader().ReadMessage(peer, channel, data)
@@ -59,15 +59,15 @@ func (n *Node) receiveMessage(peer genesis.Participant, channel machine.Channel,
 }
 
 func (n *Node) serveCall(ctx context.Context, peer genesis.Participant, channel machine.Channel, request []byte) ([]byte, error) {
-	if err := n.waitForBudget(ctx, peer, replica.GetBaseCost(channel, len(request))); err != nil {
+	if err := waitForBudget(ctx, n.chargeCall(peer, replica.GetBaseCost(channel, len(request)))); err != nil {
 		return nil, err
 	}
 	input, err := n.getReader().ReadRequest(peer, channel, request)
 	if err != nil {
-		n.chargePeer(peer, resource.InvalidInputCost)
+		n.chargeCall(peer, resource.InvalidInputCost)
 		return nil, err
 	}
-	n.chargePeer(peer, input.Cost)
+	n.chargeCall(peer, input.Cost)
 	return callOnLoopFor(ctx, n, resource.Sender(peer), func(l *loop) ([]byte, error) { return l.replica.ServeCall(n.now(), input) })
 }
 

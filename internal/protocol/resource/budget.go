@@ -10,7 +10,7 @@ import (
 
 // The unit of cost is the work of receiving one byte.
 const (
-	// MaxCostPerSecond bounds the cost of one peer's input, with a burst of one second.
+	// MaxCostPerSecond bounds the cost of one peer's messages, and separately that of its calls, with a burst of one second.
 	MaxCostPerSecond = 8 << 20
 	// InvalidInputCost allows a peer one invalid input per second, also across reconnections.
 	InvalidInputCost = MaxCostPerSecond
@@ -24,12 +24,18 @@ var (
 	reservedLimit = Limit{Rate: 64 << 10, Burst: 2 << 20}
 )
 
-// Budgets bounds the cost of the peers' input. A driver reads no control message and serves no call of a peer until
-// the delay that Charge returns has passed. The zero value is ready for use.
+// Budgets bounds the cost of the peers' input. A driver reads no control message of a peer until the delay that Charge
+// returns has passed, and serves no call until that of ChargeCall has. The zero value is ready for use.
 type Budgets struct {
-	peers     map[genesis.Participant]*peerBudget
+	peers     map[budgetKey]*peerBudget
 	shared    Bucket
 	requested [machine.PurposeCount][]genesis.Participant
+}
+
+// budgetKey keeps calls apart from messages. Many calls wait at once, and their debt would delay each later message.
+type budgetKey struct {
+	peer   genesis.Participant
+	isCall bool
 }
 
 type peerBudget struct {
@@ -37,20 +43,29 @@ type peerBudget struct {
 	suspendedUntil  time.Duration
 }
 
-// Charge adds cost, which may be 0, to the input of peer. It returns the time until that input may be processed.
+// Charge adds cost, which may be 0, to the messages of peer. It returns the time until the next one may be processed.
 func (b *Budgets) Charge(now time.Duration, peer genesis.Participant, cost int) time.Duration {
-	budget := b.peers[peer]
+	return b.chargeBudget(now, budgetKey{peer, false}, cost)
+}
+
+// ChargeCall is Charge for the calls of peer.
+func (b *Budgets) ChargeCall(now time.Duration, peer genesis.Participant, cost int) time.Duration {
+	return b.chargeBudget(now, budgetKey{peer, true}, cost)
+}
+
+func (b *Budgets) chargeBudget(now time.Duration, key budgetKey, cost int) time.Duration {
+	budget := b.peers[key]
 	if budget == nil {
 		if b.peers == nil {
-			b.peers = map[genesis.Participant]*peerBudget{}
+			b.peers = map[budgetKey]*peerBudget{}
 		}
 		budget = new(peerBudget)
-		b.peers[peer] = budget
+		b.peers[key] = budget
 	}
 	if tokens := float64(cost); cost > 0 {
 		delay := budget.total.Charge(now, peerLimit, tokens)
 		switch {
-		case b.isRequested(peer):
+		case b.isRequested(key.peer):
 		case budget.reserved.GetDelay(now, reservedLimit, tokens) <= b.shared.GetDelay(now, sharedLimit, tokens):
 			delay = max(delay, budget.reserved.Charge(now, reservedLimit, tokens))
 		default:

@@ -14,6 +14,9 @@ func TestCostDelaysOnlyItsSender(t *testing.T) {
 	if delay := budgets.Charge(0, 2, 1); delay > 0 {
 		t.Errorf("another peer waits for %v", delay)
 	}
+	if budgets.ChargeCall(0, 2, 5*MaxCostPerSecond) == 0 || budgets.Charge(0, 2, 1) > 0 {
+		t.Error("a peer's costly call does not wait, or delays its messages")
+	}
 	if delay := budgets.Charge(time.Second, 1, 0); delay != 3*time.Second {
 		t.Errorf("the sender waits for %v, expected 3s", delay)
 	}

@@ -103,7 +103,7 @@ func (h *Host) ThrottleCall(caller genesis.Participant, cost int, serve, refuse 
 		refuse()
 		return
 	}
-	delay := h.Budgets.Charge(h.network.now, caller, cost)
+	delay := h.Budgets.ChargeCall(h.network.now, caller, cost)
 	if delay == 0 {
 		serve()
 		return

@@ -166,10 +166,10 @@ func (n *node) serveRequest(peer genesis.Participant, request simnet.Packet) (re
 	defer n.chargeInput(len(request.Data))
 	input, err := replica.Reader{Store: n.storage}.ReadRequest(peer, request.Channel, request.Data)
 	if err == nil {
-		n.host.Budgets.Charge(n.Now(), peer, input.Cost)
+		n.host.Budgets.ChargeCall(n.Now(), peer, input.Cost)
 		response.Data, err = n.replica.ServeCall(n.Now(), input)
 	} else {
-		n.host.Budgets.Charge(n.Now(), peer, resource.InvalidInputCost)
+		n.host.Budgets.ChargeCall(n.Now(), peer, resource.InvalidInputCost)
 	}
 	n.checkAccusation(peer, err)
 	return response, err
