@@ -73,15 +73,26 @@ honest. And the exclusion must end if the vote needs the creator, because a ban 
 
 4 of 13 full nodes flood, on links of 50 Mbit/s. The sync times are in seconds, and the first figure is the round without the attack.
 
-| Scenario | Simulated | Real, on two shared cores |
+| Scenario | Simulated | Real, on two cores |
 |---|---|---|
 | `repeat-messages-at-deadline` | 7.9; 14.7 to 16.3 | 9.2; 13.3, 16.3 |
-| `repeat-messages`, whose labs publish early | 4.7; 11.5 to 18.5 | 6.9; 16.0, 28.6 |
+| `repeat-messages`, whose labs publish early | 4.7; 11.5 to 18.5 | 5.0; 11.6, 26.7, 27.2 |
+| The same with 0.3.0 | | 6.2; 11.4, 11.5, 14.4 |
 
-Every honest update was accepted. The second row misses the factor of 2. Reading slowly does not keep the flooder's chunks: its announcements wait behind its own flood, and its uplink is full.
-So it is a holder that does not serve and a lab that uploads slowly, and the round waits for its update. Four `silent` nodes cost 10 s in the first scenario.
+Every honest update was accepted, the peak memory rose from 162 to at most 255 MB, and a node received half as much flood as in 0.3.0. But the second row misses the factor of 2,
+and is **slower than 0.3.0**. The time goes into waiting for the flooders' own headers: the round closes up to 20 s after the last honest publish, and is decided 4 to 9 s later.
 
-| Free burst, cost per further byte | Simulated rounds of the second scenario |
+**Wrong guess:** that reading slowly keeps a flooder's header and chunks. They wait behind its own flood, on its own full uplink. The disconnections of 0.3.0 emptied those queues and paused the flood,
+which helped the flooder's lab. Any faulty lab can hold an early round until its deadline by publishing late, so the first row is the one that measures the defence. Four `silent` nodes cost 10 s there.
+
+| Real rounds of the second scenario | Sync times |
+|---|---|
+| One budget for calls and messages, so that each message waited for the debt of 32 calls | 12.0, 20.3, 37.7 |
+| **Separate budgets** | 11.6, 26.7, 27.2 |
+| And a further byte costs 16 instead of 64; costs 4 | 11.1, 20.0, 19.7; 10.6, 21.2, 22.6 |
+| And a throttled peer is disconnected once the round is decided | 11.2, 26.2, 19.2 |
+
+| Free burst, cost per further byte | Simulated rounds of the second scenario, with one budget |
 |---|---|
 | **1 MiB, 64** | 11.5, 13.6, 18.5, 13.3, 15.7 |
 | 1 MiB, 512 | 11.8, 18.4, 12.3, 23.0, 12.2 |

@@ -47,7 +47,7 @@ type pendingEvent struct {
 	awaited      []*missingEvent
 	awaitedCount int
 	source       int
-	// isDeferred says that the event is over its creator's allowance.
+	// isDeferred says that the event is over its creator's admission limit.
 	isDeferred, isRemoved, isQueued bool
 	// updatedAt is when the event, or one that it waits for, last arrived.
 	receivedAt, updatedAt time.Duration
@@ -326,7 +326,7 @@ func (b *Buffer) remove(pending *pendingEvent) {
 
 // attemptAdmission admits pending, or registers it as a waiter and reports that it is blocked.
 func (b *Buffer) attemptAdmission(pending *pendingEvent) (isBlocked bool, err error) {
-	if pending.isDeferred = b.isOverAllowance(pending.candidate); pending.isDeferred {
+	if pending.isDeferred = b.isOverAdmissionLimit(pending.candidate); pending.isDeferred {
 		return true, nil
 	}
 	// The earlier result still holds while one of its dependencies is absent.

@@ -270,7 +270,7 @@ func (b *Buffer) dropExpiredEvents() {
 		if pending.isRemoved || b.graph.IsForker(pending.Creator) {
 			continue
 		}
-		// Gossip would deliver a chain that waits for its allowance again, and it would be verified again.
+		// Gossip would deliver a chain that waits for its admission limit again, and it would be verified again.
 		if b.now-b.markAncestors(pending) < timing.PendingTimeout || b.findDeferred(pending.Creator) != nil {
 			live = append(live, pending)
 		}

@@ -8,13 +8,13 @@ import (
 
 func TestMutantsAreCaught(t *testing.T) {
 	for _, edit := range [][4]string{
-		{"no admission limit", "allowance.go", "return c.Sequence > account.paidHeight", "return false"},
-		{"flooders share no rate", "allowance.go", "sharerCount = b.leadingCount", "sharerCount = 1"},
-		{"citing creators share no rate", "allowance.go", "sharerCount := len(b.accounts)", "sharerCount := 1"},
-		{"citations are free", "allowance.go", "b.accounts[payer].tokens.Take(b.now, b.getEventLimit(payer), 1);", "(payer != int(last.creator) || b.accounts[payer].tokens.Take(b.now, b.getEventLimit(payer), 1));"},
+		{"no admission limit", "admission_limit.go", "return c.Sequence > account.paidHeight", "return false"},
+		{"flooders share no rate", "admission_limit.go", "sharerCount = b.leadingCount", "sharerCount = 1"},
+		{"citing creators share no rate", "admission_limit.go", "sharerCount := len(b.accounts)", "sharerCount := 1"},
+		{"citations are free", "admission_limit.go", "b.accounts[payer].tokens.Take(b.now, b.getEventLimit(payer), 1);", "(payer != int(last.creator) || b.accounts[payer].tokens.Take(b.now, b.getEventLimit(payer), 1));"},
 		{"a citation pays nothing at first", "buffer.go", "\tb.payForParents(pending)\n", ""},
 		{"a citation pays only once", "fetch.go", "b.payForParents(pending)", ""},
-		{"no common height", "allowance.go", "b.commonHeight = event.Sequence", ""},
+		{"no common height", "admission_limit.go", "b.commonHeight = event.Sequence", ""},
 		{"a stall raises no rate", "fetch.go", "b.now, b.stalledFor = now, stalledFor", "b.now = now"},
 		{"no shared fetch burst", "fetch.go", "sharedBurstCount = 2", "sharedBurstCount = 0"},
 		{"each carrier has the whole burst", "fetch.go", "min(sharedBurstCount*share, 1)", "1"},

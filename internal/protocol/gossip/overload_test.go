@@ -121,7 +121,7 @@ func TestFloodIsNotVerifiedAgain(t *testing.T) {
 	f.deliver(1, f.listChain(1)...)
 	for end := f.now + 2*timing.PendingTimeout; f.now < end; {
 		if dropped := f.tick().Dropped; len(dropped) > 0 {
-			t.Fatalf("%d events that wait for the allowance are dropped at %v", len(dropped), f.now)
+			t.Fatalf("%d events that wait for the admission limit are dropped at %v", len(dropped), f.now)
 		}
 	}
 }

@@ -38,7 +38,7 @@ var revertedFixes = []struct {
 			return !unresolved.IsSubset(r.stuck) && !r.checkOrArmAfter(r.onlyDisputedSince, r.timing.Feedback())`},
 	}},
 	{"a burst of events is admitted before a later header", "fairness", "31", "(?s)cpu_speed = 0.06.*event_flood", [][3]string{
-		{"dag/allowance.go", "return c.Sequence > account.paidHeight", "return false"},
+		{"dag/admission_limit.go", "return c.Sequence > account.paidHeight", "return false"},
 		{"dag/backlog.go", "max(b.nextTurns[creator]-b.firstTurn, 0)", "len(b.turns)"},
 		{"dag/queued_headers.go", "g.registerLooseHeader(headers[index])", ""},
 	}},

@@ -35,8 +35,8 @@ type eventAccount struct {
 	isLeading bool
 }
 
-// isOverAllowance pays for c if its creator can.
-func (b *Buffer) isOverAllowance(c *candidate) bool {
+// isOverAdmissionLimit pays for c if its creator can.
+func (b *Buffer) isOverAdmissionLimit(c *candidate) bool {
 	if c.Sequence <= b.commonHeight+freeLead || b.graph.IsForker(c.Creator) {
 		return false
 	}
@@ -105,7 +105,7 @@ func (b *Buffer) countHeight(event *Event) {
 	b.releaseDeferred(event.Creator)
 }
 
-// findDeferred returns creator's next event if it is pending and was over the allowance, or nil.
+// findDeferred returns creator's next event if it is pending and was over the admission limit, or nil.
 func (b *Buffer) findDeferred(creator int) *pendingEvent {
 	if b.pendingBytes[creator] == 0 {
 		return nil
