@@ -68,13 +68,14 @@ func (m *Machine) SetMeasurements(measurements Measurements) {
 type uploadMeter struct {
 	busySince machine.Deadline
 	busyFor   time.Duration
-	// isCongested says that the upload has been busy for a ChunkTimeout, and that most receivers are still waiting.
+	// isCongested says that the upload has been busy for a ChunkTimeout, with most receivers waiting, and has been busy since.
 	isCongested bool
 }
 
 func (r *Round) measureUpload(now time.Duration) {
 	own, acknowledgedCount, receiverCount, waitingCount := r.publication, 0, 0, 0
 	since, isBusy := own.meter.busySince.Get()
+	wasCongested := own.meter.isCongested
 	if own.meter.isCongested = false; !isBusy || own.wasComplete || r.isDecided {
 		return
 	}
@@ -85,7 +86,7 @@ func (r *Round) measureUpload(now time.Duration) {
 		waitingCount += min((p.sentOwn &^ acknowledged).Count(), 1)
 	}
 	own.meter.busyFor, own.meter.busySince = own.meter.busyFor+now-since, machine.At(now)
-	own.meter.isCongested = own.meter.busyFor >= r.timing.ChunkTimeout() && 2*waitingCount > receiverCount
+	own.meter.isCongested = own.meter.busyFor >= r.timing.ChunkTimeout() && (2*waitingCount > receiverCount || wasCongested && waitingCount > 0)
 	if waitingCount == 0 {
 		own.meter.busySince.Clear()
 	}

@@ -45,7 +45,7 @@ type Message struct {
 	FirstCopies update.ChunkSet
 	// TransferMilliseconds, in a hello or reply, is the Measurements.TransferTime that the sender has measured itself.
 	TransferMilliseconds uint64
-	// Announcements can be requested from the sender. Rejections were requested and are not available.
+	// Announcements can be requested from the sender. Rejections were requested and are not available, unless the message announces them again.
 	Announcements, Requests, Rejections ChunkList
 	// ClosingProof goes from a full node to a light node, which answers with its Reveal.
 	ClosingProof, Reveal []byte

@@ -145,14 +145,14 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 		p.interest |= added
 		r.announceStored(p, added)
 	}
-	for participant, index := range message.Announcements.All() {
-		*r.getAvailable(p, participant) |= 1 << index
-	}
 	if r.isFull() {
 		r.receiveFirstCopies(p, message.FirstCopies)
 		for participant, index := range message.Rejections.All() {
 			r.failRequest(now, p, chunkKey{participant, index})
 		}
+	}
+	for participant, index := range message.Announcements.All() {
+		*r.getAvailable(p, participant) |= 1 << index
 	}
 	r.scheduleStep(now)
 	return errors.Join(r.serveRequests(now, p, message.Requests), r.receiveClosing(now, p, message))

@@ -106,7 +106,10 @@ func (r *Round) advancePublication(now time.Duration) {
 		own.activeAt = now
 	}
 	own.acknowledged = acknowledged
-	r.measureUpload(now)
+	wasCongested := r.isUplinkCongested()
+	if r.measureUpload(now); wasCongested && !r.isUplinkCongested() {
+		r.returnDeferredRequests()
+	}
 	// Until then the own uplink may be the cause of resent chunks.
 	if own.wasComplete = own.wasComplete || isComplete; own.wasComplete {
 		r.markPoorReceivers()
@@ -140,6 +143,9 @@ func (r *Round) offerFurtherCopies(now time.Duration) {
 		for _, p := range r.fullPeers {
 			p.offered = p.assigned | p.sentOwn
 		}
+	}
+	if r.isUplinkCongested() {
+		chunks = 0
 	}
 	if own.offersAll || r.isDecided || (isComplete && now >= own.activeAt+r.timing.ChunkTimeout()/2) {
 		chunks = r.Geometry.AllChunks()

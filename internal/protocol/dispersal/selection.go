@@ -41,22 +41,30 @@ func (r *Round) markBottlenecks() {
 		}
 	}
 	slices.SortStableFunc(holders, func(a, b *source) int { return cmp.Compare(b.speed, a.speed) })
-	// Each chunk counts for the fastest holder that offers it.
-	counts, totalCount := make([]int, len(holders)), 0
-	for _, participant := range r.queue {
-		chunks := r.missing[participant]
-		for index := 0; chunks != 0 && index < len(holders); index++ {
-			if p := holders[index].peer; p.id != participant {
-				count := (chunks & p.available[participant]).Count()
-				counts[index], totalCount = counts[index]+count, totalCount+count
-				chunks &^= p.available[participant]
-			}
-		}
+	unserved, offeredCount := make([]update.ChunkSet, len(r.queue)), 0
+	for position, participant := range r.queue {
+		unserved[position] = r.missing[participant] &^ r.removeOffered(participant, r.missing[participant])
+		offeredCount += unserved[position].Count()
 	}
-	maxSeconds := max(bottleneckFactor*float64(totalCount)/totalSpeed, r.timing.ChunkTimeout().Seconds()/2)
-	for index, s := range holders {
-		isSlow := bottleneckFactor*s.speed*float64(len(holders)) < totalSpeed
-		s.isBottleneck = isSlow && float64(counts[index]) > s.speed*maxSeconds
+	maxSeconds := max(bottleneckFactor*float64(offeredCount)/totalSpeed, r.timing.ChunkTimeout().Seconds())
+	// Each chunk counts for the fastest holder that offers it and is no bottleneck.
+	for _, s := range holders {
+		getOffer := func(position int) update.ChunkSet {
+			if participant := r.queue[position]; participant != s.peer.id {
+				return unserved[position] & s.peer.available[participant]
+			}
+			return 0
+		}
+		if bottleneckFactor*s.speed*float64(len(holders)) < totalSpeed {
+			count := 0
+			for position := range unserved {
+				count += getOffer(position).Count()
+			}
+			s.isBottleneck = float64(count) > s.speed*maxSeconds
+		}
+		for position := 0; position < len(unserved) && !s.isBottleneck; position++ {
+			unserved[position] &^= getOffer(position)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -15,17 +16,20 @@ func (f *fixture) countRequests() (count int) {
 	return count
 }
 
-// The slow holder delivers every request in time, so none becomes overdue.
+// No request becomes overdue. Both slow holders offer the same chunks.
 func TestLabSuppliesWhatASlowHolderWouldDelay(t *testing.T) {
 	f, fast := newHolder(t)
 	slow, otherFast, labs := f.getPeerAt(13), f.getPeerAt(12), f.listLightLabs(30)
 	last := labs[29]
-	f.connect(slow, otherFast, last)
+	slower := f.getPeerAt(11)
+	f.connect(slow, slower, otherFast, last)
 	f.addHeaders(labs...)
 	f.announce(fast, allChunks, labs[:5]...)
 	f.announce(otherFast, allChunks, labs[5:10]...)
 	f.announce(slow, allChunks, labs[10:]...)
+	f.announce(slower, allChunks, labs[10:]...)
 	f.runBacklog(200*millisecond, slow, 1, fast, otherFast)
+	f.deliver(slower, 1)
 	f.announce(last, allChunks, last)
 	f.runBacklog(time.Second, slow, 1, fast, otherFast, last)
 	f.requireStored(last, sureChunks)
@@ -120,7 +124,13 @@ func TestSlowOwnUploadPrecedesForwarding(t *testing.T) {
 		t.Fatalf("%d chunks are sent while the own %d are unacknowledged", f.sentCounts[peer], stripeCount)
 	}
 	f.announce(peer, allChunks, f.Self)
-	if f.advance(500 * millisecond); f.sentCounts[peer] != stripeCount+sureChunks.Count() {
-		t.Errorf("%d chunks are sent after the acknowledgement, expected %d", f.sentCounts[peer], stripeCount+sureChunks.Count())
+	f.advance(500 * millisecond)
+	last := f.messages[peer][len(f.messages[peer])-1]
+	if f.sentCounts[peer] != stripeCount || last.Rejections.Count() != sureChunks.Count() || !slices.Equal(last.Announcements, last.Rejections) {
+		t.Fatalf("after the acknowledgement the message is %+v, expected the requests rejected and announced again", last)
+	}
+	f.receive(peer, Message{Requests: last.Rejections})
+	if f.collectOutput(); f.sentCounts[peer] != stripeCount+sureChunks.Count() {
+		t.Errorf("%d chunks are sent, expected %d", f.sentCounts[peer], stripeCount+sureChunks.Count())
 	}
 }

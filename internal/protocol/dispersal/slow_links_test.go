@@ -54,9 +54,9 @@ func TestSlowLabLosesAtMostItsFirstRoundAlsoAcrossARestart(t *testing.T) {
 	}
 }
 
-// The full nodes have 8 Mbit/s and declare 250.
+// The full nodes take first copies at once, so no lab's upload shows that they forward at only 5 Mbit/s.
 func TestAdviceFollowsTheMeasuredTransferOfTheNetwork(t *testing.T) {
-	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 8\ndownload_mbit = 8\n[[host]]\ncapacity_mbit = 250\n"
+	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 5\n"
 	report := simulateScenario(t, 3, fmt.Sprintf(advisedScenario, 40, 10)+suffix)
 	if count := report.Rounds[0].TimelyHonestAcceptedCount; count == 40 {
 		t.Error("round 1 accepts all updates, so the advice need not adapt")

@@ -31,6 +31,9 @@ func (r *Round) DescribeUploadProblem() string {
 		uploadTime > r.getSlowestUploadTime(r.Geometry.ChunkCount)+r.timing.ChunkTimeout()
 	maxLead := r.timing.MaxPublishLead()
 	switch {
+	case m.measurements.TransferTime > maxLead+r.timing.Grace():
+		return fmt.Sprintf("the full nodes' links need %v for a round's updates, but at most %v are available; "+
+			"the network needs faster links or a longer round_period", m.measurements.TransferTime.Round(time.Second), maxLead+r.timing.Grace())
 	case isUplinkSlow && (r.isUploading() || m.wasUploadIncomplete || uploadTime > maxLead):
 		advice := "publish no later than seconds_to_publish advises"
 		if uploadTime > maxLead {
@@ -43,9 +46,6 @@ func (r *Round) DescribeUploadProblem() string {
 			own.acknowledged.Count(), r.Geometry.ChunkCount, connectivity())
 	case own != nil && m.isIsolated():
 		return connectivity() + ", which must relay its update; check its outbound connections"
-	case m.measurements.TransferTime > maxLead+r.timing.Grace():
-		return fmt.Sprintf("the full nodes' links need %v for a round's updates, but at most %v are available; "+
-			"the network needs faster links or a longer round_period", m.measurements.TransferTime.Round(time.Second), maxLead+r.timing.Grace())
 	}
 	return ""
 }

@@ -74,7 +74,20 @@ func (r *Round) serveRequests(now time.Duration, p *peer, requests ChunkList) er
 // isUplinkCongested reports whether the own payload needs the whole uplink. Nobody else can supply it.
 // If the node's downlink is about as slow, the receivers' downlinks probably are the limit.
 func (r *Round) isUplinkCongested() bool {
-	return r.publication != nil && r.publication.meter.isCongested && r.machine.measurements.UplinkMbit < slowestUplinkShare*r.linkMbit
+	return r.publication != nil && r.publication.meter.isCongested &&
+		r.machine.measurements.UplinkMbit < min(2*slowestUplinkMbit, slowestUplinkShare*r.linkMbit)
+}
+
+// returnDeferredRequests rejects the deferred requests and announces their chunks again. Most have found another source.
+func (r *Round) returnDeferredRequests() {
+	for _, p := range r.fullPeers {
+		count := min(len(p.deferred), maxPendingChunks-p.outbox.Rejections.Count())
+		for _, chunk := range p.deferred[:count] {
+			p.outbox.Rejections.Add(chunk.Participant, 1<<chunk.Index)
+			p.outbox.Announcements.Add(chunk.Participant, 1<<chunk.Index)
+		}
+		p.deferred = p.deferred[count:]
+	}
 }
 
 func (r *Round) sendChunks(now time.Duration, p *peer, chunks []update.ChunkID) {
