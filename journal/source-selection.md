@@ -34,6 +34,9 @@ so compare only within a row. Times count from the last publish.
 | The first window grows as the labs become fewer | 4 labs, 175 ms; with 0.1% loss | 1.9 s; 3.1 s | 1.4 s; 2.4 s |
 | A poor receiver ranks behind relays, and its mark stays for the round | 20 Mbit/s labs, 4 slow servers of 13, as advised | 6 of 369 lost | 1 of 492 |
 | And the advice counts resent chunks | The same | | 0 of 492 |
+| A slow upload is awaited while other updates are being resolved | The same, first rounds of 5 seeds, once a late update no longer delayed the refusal of others | 8 of 205 lost | 0 |
+| Slower holders of a bottleneck's chunks are bottlenecks too | f of 10 slow, the worst of 20 seeds | 49.4 s | 12.6 s |
+| The own upload keeps the uplink until it is complete, and deferred requests are returned | f of 19 slow, 150 labs; first rounds of the 6 seeds that were rerun | 7 lost | 0 |
 | Announcements wait up to 200 ms during a backlog | Messages of one of 19 and of 100 full nodes, in the same time | 4,012; 1,603 | 3,299; 1,295 |
 | A light node's first blob window has 3 chunks, not 6 | The ordinary day's links; the slowest 1% after the decision | 3.6, 3.1 s | 2.6 s |
 | The least window scales with the link | 150 labs and one slow uplink, at 1/64 against true size | 15 s against 53 s | 15.2 s against 13.4 s |
@@ -43,6 +46,7 @@ so compare only within a row. Times count from the last publish.
 - **Voiding a poor receiver's acknowledgements,** so that the lab resends its other chunks unasked, lost 9 of 615 updates. Faulty neighbours request chunks again too,
   which marked good receivers, and the marks flapped.
 - **A first window of 16 chunks for everyone** took 19 full nodes from 10.1 to 11.6 s: it fills the link with whatever is offered first.
+- **Keeping the uplink for the own payload below a fifth of the link rate** also caught healthy nodes under packet loss: 12.2 s instead of 7.5 s. The limit is 40 Mbit/s.
 - **A blob queue delay of 100 ms** gained 0.3 s in one round and lost it in the next. Hedging after half the delay gained as much as the smaller window, and nothing on top of it.
 - **A receiver's failure was forgotten** once another had acknowledged its chunks. Two faulty receivers then took the last chunk in turn.
 - **A wrong guess:** that a scaled run needs the true number of chunks. With the least window scaled, it is within 15% without a change of the payload's format.

@@ -90,3 +90,10 @@ func TestSlowestSupportedLabsLoseNoUpdateToSlowServers(t *testing.T) {
 	report := simulateScenario(t, 3, fmt.Sprintf(text, 45, 13)+formatAdversary("slow_serve", "0-3"))
 	requireAcceptedWithin(t, report.Rounds, 41, 30)
 }
+
+// With this seed, labs still resend 6 s after the deadline.
+func TestRoundWaitsWhileManyLabsResend(t *testing.T) {
+	text := strings.NewReplacer("10_000_000", "40_000_000", "= 250", "= 1000", "= 25\n", "= 20\n").Replace(advisedScenario)
+	report := simulateScenario(t, 1, "seed = 5"+fmt.Sprintf(text, 45, 13)+formatAdversary("slow_serve", "0-3"))
+	requireAcceptedWithin(t, report.Rounds, 41, 30)
+}
