@@ -17,8 +17,8 @@ import (
 // linkDown is the claim for a neighbour that has not answered. Other claims count timing.RoundTripUnit.
 const linkDown = math.MaxUint8
 
-// A node repeats its claims every claimRefreshRounds, and as soon as one has fallen by more than claimTolerance. A rise
-// waits for that turn, because load causes most of them.
+// A node repeats its claims every claimRefreshRounds, and as soon as a link is lost or a claim has fallen by more than
+// claimTolerance. Any other rise waits for that turn, because load causes most of them.
 const (
 	claimTolerance     = 1
 	claimRefreshRounds = 8
@@ -70,7 +70,9 @@ func (r *Round) receiveProbe(p *peer, batch *Batch) {
 func (r *Round) runLinkTimers() {
 	if r.reportTimer.Expire(r.now) {
 		var claims []byte
+		hasLostLink := false
 		for _, creator := range r.topology.Neighbors(r.self) {
+			hasLostLink = hasLostLink || r.peersByCreator[creator] == nil && r.topology.getClaim(r.self, creator) != linkDown
 			claim := time.Duration(linkDown)
 			if p := r.peersByCreator[creator]; p != nil && p.isAnswered && p.failureCount == 0 {
 				claim = min(claim, r.topology.roundTrips[creator]/timing.RoundTripUnit)
@@ -78,7 +80,7 @@ func (r *Round) runLinkTimers() {
 			claims = append(claims, byte(claim))
 		}
 		isNoShorter := func(claim, previous byte) bool { return int(claim)+claimTolerance >= int(previous) }
-		if (r.number+uint64(r.self))%claimRefreshRounds == 0 || !slices.EqualFunc(claims, r.topology.claims[r.self], isNoShorter) {
+		if (r.number+uint64(r.self))%claimRefreshRounds == 0 || hasLostLink || !slices.EqualFunc(claims, r.topology.claims[r.self], isNoShorter) {
 			r.unsignedNotes = append(r.unsignedNotes, Note{Kind: noteLinks, Body: claims})
 		}
 	}

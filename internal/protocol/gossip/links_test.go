@@ -57,10 +57,13 @@ func BenchmarkThreeSites(b *testing.B) {
 	}
 }
 
-func TestUnchangedLinksAreNotReportedAgain(t *testing.T) {
+func TestOnlyChangedLinksAreReportedAgain(t *testing.T) {
 	n := newNetwork(t, 16)
-	for _, expected := range []int{16, 16 / claimRefreshRounds} {
-		n.connectAll()
+	// Nodes 7 and 15 have their turn in round 1. The third time, node 1 loses a link.
+	for index, expected := range []int{16, 2, 3} {
+		if n.connectAll(); index == 2 {
+			n.nodes[1].RemovePeer(n.now, n.nodes[1].peers[0].id)
+		}
 		n.runUntil(n.now + 4*time.Second)
 		count := 0
 		for _, s := range n.nodes[0].streams[int(noteLinks)*16:][:16] {
