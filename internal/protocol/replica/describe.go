@@ -85,6 +85,8 @@ func (r *Replica) getPhase() (phase Phase, stallReason string) {
 		return PhaseCatchingUp, "loading a certified checkpoint"
 	case round == nil && head.Config.Settings.State == genesis.Ended && r.model.Round == head.CertifiedRound:
 		return PhaseEnded, ""
+	case round == nil && r.layoutError != nil:
+		return PhaseCatchingUp, "repairing the archive, whose earlier decision determines the holders: " + r.layoutError.Error()
 	case round == nil:
 		return PhaseCatchingUp, fmt.Sprintf("fetching the models of rounds %d to %d", r.model.Round+1, head.CertifiedRound)
 	case r.isOverdue():

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -39,21 +40,31 @@ type fixture struct {
 
 	storedHead catchup.Head
 	writeError error
+	// repairedDecision, if set, is the decision of every earlier round.
+	repairedDecision *certificate.Decision
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, Network: testnetwork.New(5, 4), permission: signer.PermitHeader}
-	f.storedHead = catchup.Head{Config: f.Config, PreviousDigest: certificate.NewFirstRoundContext(f.Config).PreviousDigest}
+	f := startFixture(t, testnetwork.New(5, 4), 0)
+	f.round.transfer, f.log = loggedTransfer{f.round.transfer, f}, nil
+	return f
+}
+
+// startFixture runs full node 0 with the model of certifiedRound, and with an archive that has no decision.
+func startFixture(t *testing.T, network testnetwork.Network, certifiedRound uint64) *fixture {
+	f := &fixture{t: t, Network: network, permission: signer.PermitHeader}
+	f.storedHead = catchup.Head{
+		Config: f.Config, CertifiedRound: certifiedRound, PreviousDigest: certificate.NewFirstRoundContext(f.Config).PreviousDigest,
+	}
 	var err error
 	f.Replica, err = New(0, Options{
-		Key: f.Keys[0], Storage: fakeStorage{f: f}, History: fakeHistory{f}, Model: new(aggregation.Model),
+		Key: f.Keys[0], Storage: fakeStorage{f: f}, History: fakeHistory{f}, Model: &aggregation.Model{Round: certifiedRound},
 		Random: rand.New(rand.NewPCG(1, 2)), Factory: scriptedFactory{f: f},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	f.run()
-	f.round.transfer, f.log = loggedTransfer{f.round.transfer, f}, nil
 	return f
 }
 
@@ -123,7 +134,7 @@ func (s fakeStorage) AddTrustedDecision(decision certificate.Decision) error {
 }
 
 func (s fakeStorage) GetDecision(uint64) (certificate.Decision, error) {
-	if decision := s.f.storedHead.Decision; decision != nil {
+	if decision := cmp.Or(s.f.storedHead.Decision, s.f.repairedDecision); decision != nil {
 		return *decision, nil
 	}
 	return certificate.Decision{}, errors.New("no decision")

@@ -71,7 +71,7 @@ func (r *Replica) mustDropRounds() bool {
 
 func (r *Replica) canOpenRound() bool {
 	hasBaseModel := r.model != nil && r.model.Round == r.head.CertifiedRound
-	return r.round == nil && r.diskFailure == nil && hasBaseModel && r.roster.IsMember && r.head.Config.Settings.State != genesis.Ended
+	return r.round == nil && r.diskFailure == nil && r.layoutError == nil && hasBaseModel && r.roster.IsMember && r.head.Config.Settings.State != genesis.Ended
 }
 
 func (r *Replica) canRaisePermission() bool {

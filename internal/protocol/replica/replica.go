@@ -96,6 +96,8 @@ type Replica struct {
 	links           links
 	forkers         forkers
 	diskFailure     error
+	// layoutError is why the archive could not supply the holders of the next round. The next maintenance tries again.
+	layoutError error
 	// unsavedSigner and unsavedEvidence are output that waits for the end of a disk failure.
 	unsavedSigner   *signer.Ready
 	unsavedEvidence []certificate.Evidence
@@ -135,7 +137,7 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	r.updateRoster()
 	r.updateRounds()
 	if now >= r.nextMaintenance {
-		r.nextMaintenance = now + timing.MaintenanceInterval
+		r.nextMaintenance, r.layoutError = now+timing.MaintenanceInterval, nil
 		r.retryDisk()
 		r.maintainMesh()
 		r.relayRecords()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -40,6 +42,36 @@ func TestGossipOutputLeavesOnlyAfterItsWrite(t *testing.T) {
 	f.expect("close the WAL")
 	f.now, f.writeError = f.now+timing.MaintenanceInterval, nil
 	f.expect("gossip.PublishNote 1 []", "event open 1")
+}
+
+// The holders of round 3 depend on the table of round 1. Fixture.run fails if the replica does not wait.
+func TestRoundOpensOnceItsReferenceDecisionIsRepaired(t *testing.T) {
+	f := startFixture(t, testnetwork.New(40, 40, func(file *genesis.File) {
+		file.Settings.Stripes, file.Settings.HolderSecurityBits, file.Settings.HolderWarmupRounds = 32, 1, 0
+	}), 2)
+	if phase, reason := f.getPhase(); phase != PhaseCatchingUp || !strings.Contains(reason, "no decision") {
+		t.Errorf("the phase is %s because of %q, expected the archive's error", phase, reason)
+	}
+	f.now, f.repairedDecision = f.now+timing.MaintenanceInterval, new(certificate.Decision)
+	f.expect("event open 3")
+}
+
+func TestInitialDeadline(t *testing.T) {
+	const second = time.Second
+	schedule, previous := timing.Schedule{Period: 120 * second, FullNodeCount: 4}, closing{round: 4, at: 1000 * second}
+	for name, test := range map[string]struct {
+		round          uint64
+		open, expected time.Duration
+		needsSamples   bool
+	}{
+		"a fast sync keeps the period":       {5, 1020 * second, 1120 * second, false},
+		"a late model leaves half a period":  {5, 1500 * second, 1560 * second, false},
+		"catch-up gives only an upper bound": {7, 1300 * second, 1420 * second, true},
+	} {
+		if at, needsSamples := previous.getDeadline(test.open, test.round, schedule); at != test.expected || needsSamples != test.needsSamples {
+			t.Errorf("%s: got %v and %v, expected %v and %v", name, at, needsSamples, test.expected, test.needsSamples)
+		}
+	}
 }
 
 func TestExpectedTableReachesTheTransferInOneInstant(t *testing.T) {

@@ -94,8 +94,8 @@ func (r *Replica) updateRounds() {
 func (r *Replica) openRound() {
 	round := &round{RoundContext: r.head.RoundContext(), baseModelHash: r.head.ModelHash}
 	layout, err := r.options.Cache.GetLayout(round.RoundContext, r.storage)
-	if err != nil {
-		return // The archive is damaged. Its repair changes the head, which repeats this call.
+	if r.layoutError = err; err != nil {
+		return
 	}
 	round.layout = layout
 	wal, contents, err := r.storage.OpenWAL(round.Round)

@@ -12,15 +12,20 @@ type closing struct {
 	at    time.Duration
 }
 
+// getDeadline returns the initial deadline of a round that opens at now. needsSamples says that it does not derive from c.
+func (c closing) getDeadline(now time.Duration, round uint64, schedule timing.Schedule) (at time.Duration, needsSamples bool) {
+	if c.round+1 != round {
+		return now + schedule.Period, true
+	}
+	return max(c.at+schedule.Period, now+schedule.MinTrainingTime()), false
+}
+
 // startTimer gives the round that has just opened its initial deadline, which is an upper bound of the network's.
 // Round 1 waits for a quorum's online notes. A round that opens again keeps its earlier deadline.
 func (r *Replica) startTimer() {
-	switch number, schedule := r.round.Round, timing.New(r.round.Config); {
-	case number == 1:
-	case r.closing.round == number-1:
-		r.catchUp.SetDeadline(r.now, max(r.closing.at+schedule.Period, r.now+schedule.MinTrainingTime()), false)
-	default:
-		r.catchUp.SetDeadline(r.now, r.now+schedule.Period, true)
+	if number := r.round.Round; number > 1 {
+		at, needsSamples := r.closing.getDeadline(r.now, number, timing.New(r.round.Config))
+		r.catchUp.SetDeadline(r.now, at, needsSamples)
 	}
 	r.followDeadline()
 }
