@@ -268,3 +268,28 @@ func TestFaultyNodeNeitherShortensNorBlocksTheGracePeriod(t *testing.T) {
 		checkKinds(t, c.runToDecision(2*time.Second, c.nodes[:3]...).Table, "rrrrm")
 	}
 }
+
+// Nodes 0 to 2 approve both updates and nodes 3 and 4 refuse them. The audit of nodes 5 and 6 takes 20 s.
+func TestCutWaitsForMostUpdatesAlthoughMostMembersOnlyVote(t *testing.T) {
+	c := newCluster(t, 9, 7, nil, func(file *genesis.File) {
+		for index := range 7 {
+			file.Members[index].Weight = new(0)
+		}
+	})
+	c.judge = func(node *testNode, header certificate.Header) {
+		if node.self < 3 {
+			node.accept(c.now, header, node.layout.Stripes())
+		} else if node.self < 5 {
+			node.Refuse(c.now, header, nil)
+		}
+	}
+	headers := []certificate.Header{c.newHeader(7, ""), c.newHeader(8, "")}
+	for _, header := range headers {
+		c.submit(0, header)
+	}
+	c.runUntil(20 * time.Second)
+	for _, header := range headers {
+		c.nodes[5].accept(c.now, header, c.nodes[5].layout.Stripes())
+	}
+	checkKinds(t, c.runToDecision(2*time.Second).Table, "mmmmmmmaa")
+}

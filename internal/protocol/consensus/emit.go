@@ -147,6 +147,7 @@ func (r *Round) emit(draft dag.Draft) {
 		r.layerStart.Clear()
 		r.unsettledCount = 0
 	}
+	r.buffer.PayForOwnEvent(r.now, r.self)
 	r.author.AddEvent(r.graph, draft)
 }
 
@@ -225,10 +226,12 @@ func (r *Round) isCopyDueAt(slot int) bool {
 }
 
 func (r *Round) isCopyDue() bool {
-	for slot := range r.getUnseen().All() {
+	unseen := r.getUnseen()
+	for slot := range unseen.All() {
 		if r.isCopyDueAt(slot) {
+			isAffordable := unseen.Has(int(r.options.Self)) || r.checkOrArm(r.now+r.buffer.GetOwnEventDelay(r.now, r.self))
 			// Only verdicts may use the last dag.MaxEndorsingEvents events of the budget.
-			return r.isPaced(r.lastEvent, r.countSpareEvents()-dag.MaxEndorsingEvents, dag.MaxOrdinaryEvents(r.config), r.timing.Period)
+			return isAffordable && r.isPaced(r.lastEvent, r.countSpareEvents()-dag.MaxEndorsingEvents, dag.MaxOrdinaryEvents(r.config), r.timing.Period)
 		}
 	}
 	return false

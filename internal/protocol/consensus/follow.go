@@ -117,12 +117,22 @@ func (r *Round) refreshFollowed() bool {
 	return true
 }
 
-// followBannedForkers ends their exclusion for this round if the vote lacks a quorum without them. A ban can outlast
-// the fault, so they and the nodes that are down may be more than f.
+// followBannedForkers ends their exclusion for this round if the closing or the vote lacks a quorum without them. A ban
+// can outlast the fault, so they and the nodes that are down may be more than f.
 func (r *Round) followBannedForkers() {
-	layer := r.getOwnTip().LayerCount() - 1
-	if layer >= 0 && !r.ancestry.BannedForkers.IsEmpty() && r.countWitnesses(layer) < r.config.Quorum() &&
-		r.checkOrArmAfter(r.lastEvent, timing.BannedForkerWait) {
+	if r.ancestry.BannedForkers.IsEmpty() {
+		return
+	}
+	waitStart, count := r.closedAt, r.deadlineCount
+	for creator := range r.ancestry.BannedForkers.All() {
+		if r.graph.Tip(creator).DeadlineEvent() != nil {
+			count--
+		}
+	}
+	if layer := r.getOwnTip().LayerCount() - 1; layer >= 0 {
+		waitStart, count = r.lastEvent, r.countWitnesses(layer)
+	}
+	if count < r.config.Quorum() && r.checkOrArmAfter(waitStart, timing.BannedForkerWait) {
 		clear(r.ancestry.BannedForkers)
 		r.hasNewForker = true
 		r.refreshFollowed()

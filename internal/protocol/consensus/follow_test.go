@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -38,6 +39,52 @@ func TestVoteThatNeedsABannedForkerFinishes(t *testing.T) {
 		c.step()
 	}
 	c.runToDecision(timing.VotingBound, c.nodes[:3]...)
+}
+
+// Creators 4 to 6 are correct again but still banned, and 7 to 9 are down. A majority of approvals needs the former.
+func TestUpdatesThatNeedTheApprovalsOfBannedForkersAreAccepted(t *testing.T) {
+	c := newCluster(t, 10, 10, func(options *Options) { options.BannedForkers = []genesis.Participant{4, 5, 6} })
+	for _, node := range c.nodes[7:] {
+		node.DisableSigning()
+	}
+	c.publish(4)
+	c.runUntil(testPeriod)
+	checkKinds(t, c.runToDecision(timing.FinalityBound, c.nodes[:7]...).Table, "aaaammmmmm")
+	if elapsed := c.now - testPeriod; elapsed > 2*timing.BannedForkerWait {
+		t.Errorf("the decision follows the deadline by %v", elapsed)
+	}
+}
+
+// Faulty labs give node 0 their headers one by one, while f-1 faulty creators lead and so take most of the shared rate.
+func TestFaultyLabsCannotDelayTheHeaderOfAFullNode(t *testing.T) {
+	const labCount, fullNodeCount, source = 400, 100, 99
+	c := newCluster(t, labCount, fullNodeCount, nil)
+	victim, receiver := c.nodes[0], c.nodes[1]
+	for creator := 2; creator <= c.Config.FaultBound(); creator++ {
+		var tip *dag.Event
+		for range 20 {
+			tip = c.signAs(source, dag.Draft{Creator: creator, SelfParent: tip, Parents: []*dag.Event{}})
+			c.deliver(source, 0, tip)
+			c.deliver(source, 1, tip)
+		}
+	}
+	var sentHeight uint32
+	submitAndRun := func(lab int) {
+		c.now += victim.timing.EventGap()
+		c.submit(0, c.newHeader(lab, ""))
+		for victim.Ready(); sentHeight < victim.Heights()[0]; sentHeight++ {
+			c.deliver(0, 1, victim.graph.Event(0, sentHeight+1))
+		}
+		receiver.Tick(c.now)
+		receiver.Ready()
+	}
+	for lab := fullNodeCount; lab < labCount; lab++ {
+		submitAndRun(lab)
+	}
+	submitAndRun(0)
+	if tip := receiver.graph.Tip(0); !tip.View.AtLeast(lattice.Accept).Has(0) || !tip.View.AtLeast(lattice.Accept).Has(labCount-1) {
+		t.Errorf("the receiver has admitted %d of %d events, which lack the last two headers", tip.Height(), sentHeight)
+	}
 }
 
 // Headers arrive one by one, far faster than the node may emit events for the whole round.

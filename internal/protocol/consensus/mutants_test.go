@@ -14,6 +14,8 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"events are not paced", "emit.go", "if 3*budget <= 2*fullBudget {", "if false {"},
 		{"no quarantine", "quarantine.go", " && !r.isRestoring {", " && false {"},
 		{"a banned forker is followed", "follow.go", "ancestry.BannedForkers.Add(creator)", "_ = creator"},
+		{"banned forkers are followed only in the vote", "follow.go", "\t\t\tcount--\n", ""},
+		{"copies ignore the admission limit", "emit.go", "\tr.buffer.PayForOwnEvent(r.now, r.self)\n", ""},
 		{"a banned forker is never followed", "follow.go", "clear(r.ancestry.BannedForkers)", "return"},
 		{"a fork retracts nothing", "follow.go", "\tif !r.hasNewForker {", "\tif true {"},
 	} {

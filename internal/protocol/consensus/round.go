@@ -35,7 +35,7 @@ type Options struct {
 	// lacks, instead of signing nothing more. It is an operator's override after a
 	// lost disk: the Round forks if it signs before it has all of those events.
 	AdoptOwnEvents bool
-	// BannedForkers are the full nodes that are banned for a fork. The Round follows them only if its vote stalls.
+	// BannedForkers are the full nodes that are banned for a fork. The Round follows them only if it lacks a quorum without them.
 	BannedForkers []genesis.Participant
 	// SignatureCache is optional.
 	SignatureCache *dag.SignatureCache

@@ -46,6 +46,8 @@ type schedule struct {
 	// progressAt is when the node marked its deadline, plus a credit for the progress since, or else when it cut.
 	progressAt time.Duration
 
+	// trainers holds the eligible participants that have weight. No other one can have a header.
+	trainers lattice.Bits
 	// timely holds the headers that f+1 deadline events see, and fetchable also those that the node knew before its own.
 	timely, fetchable lattice.Bits
 	stuckUpdates
@@ -56,9 +58,14 @@ type schedule struct {
 }
 
 func newSchedule(graph *dag.Graph) schedule {
-	space := graph.Space
+	space, trainers := graph.Space, graph.Space.NewBits()
+	for slot := range graph.Eligible().All() {
+		if graph.Config.Weight(genesis.Participant(slot)) > 0 {
+			trainers.Add(slot)
+		}
+	}
 	return schedule{
-		timely: space.NewBits(), fetchable: space.NewBits(),
+		trainers: trainers, timely: space.NewBits(), fetchable: space.NewBits(),
 		stuckUpdates: stuckUpdates{stuck: space.NewBits(), endorsedAt: map[int]time.Duration{}, activeAt: make([]time.Duration, len(graph.Config.FullNodes))},
 		gracePeriod:  gracePeriod{endedSteps: make([]int, len(graph.Config.FullNodes))},
 		seenByCounts: make([]int, len(graph.Config.Members)),
@@ -215,15 +222,9 @@ func (r *Round) isCutDue() bool {
 	return !r.hasContestedHeader() || r.checkOrArmAfter(r.closedAt, r.timing.ContestedWait())
 }
 
-// HasAllHeaders reports whether some eligible participant, and each one that has weight, has a known header or evidence against it.
+// HasAllHeaders reports whether there are eligible participants with weight, and each has a known header or evidence against it.
 func (r *Round) HasAllHeaders() bool {
-	known := r.graph.Known().AtLeast(lattice.Accept)
-	for slot := range r.graph.Eligible().Without(known).All() {
-		if r.config.Weight(genesis.Participant(slot)) > 0 {
-			return false
-		}
-	}
-	return !r.graph.Eligible().Intersect(known).IsEmpty()
+	return !r.trainers.IsEmpty() && r.trainers.IsSubset(r.graph.Known().AtLeast(lattice.Accept))
 }
 
 // hasContestedHeader reports whether an unresolved header that some deadline event sees can still become timely.

@@ -22,7 +22,7 @@ type stuckUpdates struct {
 // and the own delivery timeout are no reason to stop waiting: an honest audit or timeout can be mistaken.
 func (r *Round) isAwaitingUpdate() bool {
 	unresolved := r.timely.Without(r.refreshResolved())
-	return !unresolved.IsSubset(r.stuck) || 2*unresolved.Count() > r.graph.Eligible().Count()
+	return !unresolved.IsSubset(r.stuck) || 2*unresolved.Count() > r.trainers.Count()
 }
 
 // Stuck returns the updates that too few creators can still approve or endorse. The caller must not modify or keep it.

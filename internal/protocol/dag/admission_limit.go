@@ -35,18 +35,34 @@ type eventAccount struct {
 	isLeading bool
 }
 
-// isOverAdmissionLimit pays for c if its creator can.
-func (b *Buffer) isOverAdmissionLimit(c *candidate) bool {
-	if c.Sequence <= b.commonHeight+freeLead || b.graph.IsForker(c.Creator) {
+// isOverAdmissionLimit pays for the event at p if its creator can.
+func (b *Buffer) isOverAdmissionLimit(p position) bool {
+	creator := int(p.creator)
+	if p.sequence <= b.commonHeight+freeLead || b.graph.IsForker(creator) {
 		return false
 	}
-	account := &b.accounts[c.Creator]
+	account := &b.accounts[creator]
 	if !account.isLeading {
 		account.isLeading = true
 		b.leadingCount++
 	}
-	b.payForEvents(c.Creator, c.getPosition())
-	return c.Sequence > account.paidHeight
+	b.payForEvents(creator, p)
+	return p.sequence > account.paidHeight
+}
+
+// PayForOwnEvent charges the next event of self, the node's own creator index, as the other nodes will.
+func (b *Buffer) PayForOwnEvent(now time.Duration, self int) {
+	b.now = now
+	b.isOverAdmissionLimit(position{int32(self), b.graph.heights[self] + 1})
+}
+
+// GetOwnEventDelay returns the time until an event of self leaves half of its burst for the own header and the deadline
+// event. Faulty labs could otherwise make the node emit a chain that holds those up at every receiver.
+func (b *Buffer) GetOwnEventDelay(now time.Duration, self int) time.Duration {
+	if b.graph.heights[self] < b.commonHeight+freeLead {
+		return 0
+	}
+	return b.accounts[self].tokens.GetDelay(now, b.getEventLimit(self), eventBurst/2)
 }
 
 // payForParents pays for the absent parents of pending, as far as its creator can.

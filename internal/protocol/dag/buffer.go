@@ -326,7 +326,7 @@ func (b *Buffer) remove(pending *pendingEvent) {
 
 // attemptAdmission admits pending, or registers it as a waiter and reports that it is blocked.
 func (b *Buffer) attemptAdmission(pending *pendingEvent) (isBlocked bool, err error) {
-	if pending.isDeferred = b.isOverAdmissionLimit(pending.candidate); pending.isDeferred {
+	if pending.isDeferred = b.isOverAdmissionLimit(pending.getPosition()); pending.isDeferred {
 		return true, nil
 	}
 	// The earlier result still holds while one of its dependencies is absent.

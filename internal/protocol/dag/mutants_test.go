@@ -8,7 +8,7 @@ import (
 
 func TestMutantsAreCaught(t *testing.T) {
 	for _, edit := range [][4]string{
-		{"no admission limit", "admission_limit.go", "return c.Sequence > account.paidHeight", "return false"},
+		{"no admission limit", "admission_limit.go", "return p.sequence > account.paidHeight", "return false"},
 		{"flooders share no rate", "admission_limit.go", "sharerCount = b.leadingCount", "sharerCount = 1"},
 		{"citing creators share no rate", "admission_limit.go", "sharerCount := len(b.accounts)", "sharerCount := 1"},
 		{"citations are free", "admission_limit.go", "b.accounts[payer].tokens.Take(b.now, b.getEventLimit(payer), 1);", "(payer != int(last.creator) || b.accounts[payer].tokens.Take(b.now, b.getEventLimit(payer), 1));"},

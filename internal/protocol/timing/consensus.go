@@ -16,7 +16,7 @@ const (
 	FollowStallStep = 3 * StallStep
 	// StallLag is the lag at which a stall counts half.
 	StallLag = 30 * time.Millisecond
-	// BannedForkerWait is the time for which a witness lacks its quorum before the node follows banned forkers.
+	// BannedForkerWait is the time for which the closing or a witness lacks its quorum before the node follows banned forkers.
 	BannedForkerWait = 3 * time.Second
 	// SilenceTimeout is the time without an event, in a closed round, after which no cut waits for a creator's approval.
 	SilenceTimeout = 7 * time.Second
