@@ -116,13 +116,25 @@ func TestClosedNoteOvertakesTheBacklog(t *testing.T) {
 
 func TestFloodIsNotVerifiedAgain(t *testing.T) {
 	f := newSlowNodeFixture(t)
+	for f.source.Heights()[1] < 700 {
+		f.addEvent(1, false)
+	}
 	f.node.Consensus().SetDeadline(time.Hour)
 	// Each tick admits one burst, so the chain waits for longer than timing.PendingTimeout.
 	f.deliver(1, f.listChain(1)...)
-	for end := f.now + 2*timing.PendingTimeout; f.now < end; {
-		if dropped := f.tick().Dropped; len(dropped) > 0 {
+	// The chain exceeds the limit of pending bytes. The events beyond that gap may expire once those before it are admitted.
+	start := f.now
+	for height := uint32(0); ; height = f.node.Consensus().Heights()[1] {
+		dropped := f.tick().Dropped
+		if f.node.Consensus().Heights()[1] == height {
+			break
+		}
+		if len(dropped) > 0 && f.node.getHeldHeight(1) > f.node.Consensus().Heights()[1] {
 			t.Fatalf("%d events that wait for the admission limit are dropped at %v", len(dropped), f.now)
 		}
+	}
+	if height := f.node.Consensus().Heights()[1]; height < 400 || f.now-start < 3*timing.PendingTimeout/2 {
+		t.Errorf("%d events are admitted in %v, expected at least 400 and a wait beyond the timeout", height, f.now-start)
 	}
 }
 

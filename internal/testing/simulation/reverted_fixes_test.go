@@ -25,12 +25,12 @@ var revertedFixes = []struct {
 	{"f+1 refusals end the wait for an update", "fairness", "0", "early_cut", [][3]string{
 		{"consensus/stuck.go", "type stuckUpdates struct {", "type stuckUpdates struct {\nonlyDisputedSince machine.Deadline"},
 		{"consensus/stuck.go", "import (", "import (\n\"github.com/jinhollow/jinhollow/internal/protocol/machine\""},
-		{"consensus/stuck.go", "return !unresolved.IsSubset(r.stuck) || 2*unresolved.Count() > r.graph.Eligible().Count()", `
+		{"consensus/stuck.go", "return !unresolved.IsSubset(r.stuck) || 2*unresolved.Count() > r.trainers.Count()", `
 			disputed := r.stuck.Clone()
 			for index := range disputed {
 				disputed[index] |= r.refusalCounts[index].AtLeast(r.config.FaultBound() + 1)
 			}
-			if !unresolved.IsSubset(disputed) || 2*unresolved.Count() > r.graph.Eligible().Count() {
+			if !unresolved.IsSubset(disputed) || 2*unresolved.Count() > r.trainers.Count() {
 				r.onlyDisputedSince.Clear()
 				return true
 			}
@@ -38,7 +38,7 @@ var revertedFixes = []struct {
 			return !unresolved.IsSubset(r.stuck) && !r.checkOrArmAfter(r.onlyDisputedSince, r.timing.Feedback())`},
 	}},
 	{"a burst of events is admitted before a later header", "fairness", "31", "(?s)cpu_speed = 0.06.*event_flood", [][3]string{
-		{"dag/admission_limit.go", "return c.Sequence > account.paidHeight", "return false"},
+		{"dag/admission_limit.go", "return p.sequence > account.paidHeight", "return false"},
 		{"dag/backlog.go", "max(b.nextTurns[creator]-b.firstTurn, 0)", "len(b.turns)"},
 		{"dag/queued_headers.go", "g.registerLooseHeader(headers[index])", ""},
 	}},

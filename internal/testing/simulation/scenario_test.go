@@ -72,11 +72,13 @@ func checkScenario(t *testing.T, path string, overrides scenario.Overrides) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	report, err := RunScenario(t.Context(), s, nil)
+	run, err := newScenarioRun(s, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(report.Violations) > 0 || uint64(len(report.Rounds)) != s.Rounds {
+	// These scenarios have no link that excuses a late model.
+	run.transferTimeout = 0
+	if report := run.run(t.Context()); len(report.Violations) > 0 || uint64(len(report.Rounds)) != s.Rounds {
 		t.Errorf("seed %d: %d of %d rounds, with violations %v", s.Seed, len(report.Rounds), s.Rounds, report.Violations)
 	}
 }
