@@ -156,6 +156,20 @@ func TestAbsentAndSlowCreatorsAreExempt(t *testing.T) {
 	}
 }
 
+// A full node of weight 0 is missing in every table, also while it runs.
+func TestCreatorsWithoutWeightAreNotExemptForAbsence(t *testing.T) {
+	config := testnetwork.New(150, 150, func(file *genesis.File) {
+		file.Model.Tensors[0].Shape = []int{40_000_000}
+		for index := range 20 {
+			file.Members[index].Weight = new(0)
+		}
+	}).Config
+	layout := NewReferencedLayout(certificate.RoundContext{Config: config, Round: 100}, Reference{Config: config, Table: buildTable(150, 23)})
+	if layout.ExemptCount() != 3 {
+		t.Errorf("%d creators are exempt, expected the 3 absent ones", layout.ExemptCount())
+	}
+}
+
 func TestReferenceRoundPrecedesTheWarmup(t *testing.T) {
 	config := testnetwork.New(150, 150, func(file *genesis.File) { file.Model.Tensors[0].Shape = []int{40_000_000} }).Config
 	if number, isNeeded := FindReferenceRound(certificate.RoundContext{Config: config, Round: 100}); number != 52 || !isNeeded {

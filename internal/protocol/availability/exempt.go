@@ -29,10 +29,11 @@ func FindReferenceRound(round certificate.RoundContext) (uint64, bool) {
 // selectExempt returns at most f creators: those that were missing, and the slowest ones, as far as that shortens the transfer.
 // It also returns the least capacity of the others.
 func selectExempt(config *genesis.Config, reference Reference, key thresholdKey) (exempt []int, minCapacity float64) {
-	capacities := listCapacities(config, cmp.Or(reference.Config, config))
+	earlier := cmp.Or(reference.Config, config)
+	capacities := listCapacities(config, earlier)
 	var present []int
 	for creator, participant := range config.FullNodes {
-		if int(participant) < len(reference.Table) && reference.Table[participant].Kind == certificate.Missing {
+		if int(participant) < len(reference.Table) && reference.Table[participant].Kind == certificate.Missing && earlier.Weight(participant) > 0 {
 			exempt = append(exempt, creator)
 		}
 	}
