@@ -195,3 +195,12 @@ func TestUpdateThatMoreThanFNodesRefuseDelaysNoOtherRefusal(t *testing.T) {
 	f.advance(300 * millisecond)
 	f.requireUnavailable(lightLab)
 }
+
+func TestStepOfTheGracePeriodRestartsNoTimeout(t *testing.T) {
+	f, _ := newHolder(t)
+	f.closeRound(lightLab)
+	f.advance(2 * time.Second)
+	f.dag.graceEnd = machine.At(f.timing.Grace() + f.timing.Dissemination())
+	f.advance(1400 * millisecond)
+	f.requireUnavailable(lightLab)
+}

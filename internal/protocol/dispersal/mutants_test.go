@@ -68,7 +68,7 @@ var mutants = [][4]string{
 	{"offered chunks count as starvation", "delivery.go", " && hasRoom(r.removeOffered(participant, r.missing[participant]))", ""},
 	{"timeouts are signed at once", "delivery.go", "!e.hasEverTimedOut && e.state", "false && e.state"},
 	{"any number of updates times out", "delivery.go", "2*count <= r.labCount", "true"},
-	{"timeouts run without a quorum", "delivery.go", "r.graceEnd.IsDue(graceEnd - 1)", "false"},
+	{"timeouts run without a quorum", "delivery.go", "r.graceEnd.IsDue(graceEnd - r.timing.Feedback())", "false"},
 	{"busy holders cause timeouts", "delivery.go", "r.resolvedCount, r.resolvedAt = count, now", ""},
 	{"substitutes wait at the cut", "holders.go", "threshold = r.labCount / 8", ""},
 	{"no last flush", "delivery.go", "now >= graceEnd-r.timing.ApprovalLead()", "false"},

@@ -128,7 +128,7 @@ type Round struct {
 	transferMeter transferMeter
 	// starvedChunks holds the chunk indexes for which the neighbours are no source.
 	starvedChunks update.ChunkSet
-	// graceEnd is the last result of Consensus.GraceEnd, and quorumMissedAt is when it last grew.
+	// graceEnd is the result of Consensus.GraceEnd at the closing or the last restart of the timeouts, which count from quorumMissedAt.
 	graceEnd       machine.Deadline
 	quorumMissedAt time.Duration
 	// resolvedAt is when the number of resolved updates became resolvedCount.
