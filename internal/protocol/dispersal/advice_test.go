@@ -1,11 +1,14 @@
 package dispersal
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/update"
 )
 
 // runUpload lets peers request their first copies, and acknowledge count of them, one per interval.
@@ -75,4 +78,86 @@ func FuzzStoredMeasurements(fuzzer *testing.F) {
 			t.Errorf("%+v gives a lead of %v", measurements, lead)
 		}
 	})
+}
+
+// openNextRound decides the round and opens another with the same number, in which the neighbours are still connected.
+func (f *fixture) openNextRound() {
+	f.MarkDecided()
+	f.collectOutput()
+	clear(f.messages)
+	f.dag.graceEnd.Clear()
+	f.Round = f.machine.OpenRound(f.now, f.RoundOptions)
+}
+
+// The uplink is fast, but most base neighbours request every offered chunk and acknowledge none.
+func TestSilentReceiversDelayAnUploadByABoundedTimeInEveryRound(t *testing.T) {
+	for _, honestCount := range []int{0, 2} {
+		f := newFixture(t, false, 1000)
+		faulty := f.neighbors[:len(f.neighbors)-honestCount]
+		var durations []time.Duration
+		for range 12 {
+			f.Release(f.now, Key{ID: getPayloadID(lightLab)})
+			start, requested := f.now, map[genesis.Participant]update.ChunkSet{}
+			for ; f.IsUploading() && f.now < start+f.timing.Period; f.advance(200 * millisecond) {
+				for _, peer := range slices.Clone(f.machine.connected) {
+					if !slices.Contains(f.neighbors, peer) {
+						f.machine.RemovePeer(f.now, peer)
+					}
+				}
+				for _, peer := range f.neighbors {
+					if f.findPeer(peer) == nil {
+						f.machine.AddPeer(f.now, peer)
+					}
+					if !f.findPeer(peer).isOpen {
+						f.receive(peer, Message{IsReply: true})
+					}
+					message := Message{Interest: allChunks, Requests: listChunks(f.getOffer(peer)&^requested[peer], lightLab)}
+					if !slices.Contains(faulty, peer) {
+						message.Announcements = listChunks(requested[peer], lightLab)
+					}
+					f.receive(peer, message)
+					requested[peer] = f.getOffer(peer)
+				}
+			}
+			durations = append(durations, f.now-start)
+			f.openNextRound()
+		}
+		if limit := durations[0] + f.timing.MaxAcknowledgementGap(); slices.Max(durations) > limit {
+			t.Errorf("with %d honest base neighbours the uploads take %v, expected at most %v", honestCount, durations, limit)
+		}
+	}
+}
+
+func TestReportedTransferTimesAreNotRelayed(t *testing.T) {
+	f := newFixture(t, true, 1000)
+	for _, peer := range f.neighbors[:minReportCount] {
+		f.machine.AddPeer(f.now, peer)
+		f.receive(peer, Message{IsReply: true, TransferMilliseconds: 1<<64 - 1})
+	}
+	f.dag.endorsedStripes = f.Layout.Stripes()
+	f.closeRound(lightLab)
+	f.advance(time.Second)
+	f.openNextRound()
+	f.advance(time.Second)
+	hello := f.messages[f.neighbors[0]][0]
+	if lead := f.GetPublishLead(); hello.TransferMilliseconds != 1 || lead != f.timing.PublishMargin() {
+		t.Errorf("after an instant transfer the node reports %d ms and advises a lead of %v", hello.TransferMilliseconds, lead)
+	}
+}
+
+// A quarter of the updates are refused and never endorsed, and one stays unresolved for the whole grace period.
+func TestRefusedUpdatesDoNotCountAsASlowTransfer(t *testing.T) {
+	f := newFixture(t, true, 1000)
+	labs := f.listLightLabs(20)
+	f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.Stripes(), lattice.NewBits(labCount)
+	for index, lab := range labs[1:] {
+		if f.dag.resolved.Add(int(lab)); index < 5 {
+			f.dag.unendorsed.Add(int(lab))
+		}
+	}
+	f.closeRound(labs...)
+	f.storeChunks(allChunks, labs...)
+	if f.advance(f.timing.Grace()); f.GetPublishLead() != f.timing.PublishMargin() {
+		t.Errorf("the lead is %v, expected %v", f.GetPublishLead(), f.timing.PublishMargin())
+	}
 }

@@ -33,8 +33,9 @@ const (
 // fakeConsensus is a DAG whose contents the test sets.
 type fakeConsensus struct {
 	timely, resolved, stuck lattice.Bits
-	// endorsedStripes have enough endorsements for every update.
+	// endorsedStripes have enough endorsements for every update but those in unendorsed.
 	endorsedStripes availability.StripeSet
+	unendorsed      lattice.Bits
 	pieceCounts     [fullNodeCount]int
 	// refusers refuse every update, and endorse none.
 	refusers []int
@@ -53,7 +54,7 @@ func (c *fakeConsensus) GraceEnd() (time.Duration, bool)     { return c.graceEnd
 func (c *fakeConsensus) ClosingProof() []byte                { return []byte(validProof) }
 func (c *fakeConsensus) EnoughEndorsed(stripe int) lattice.Bits {
 	if c.endorsedStripes.Contains(stripe) {
-		return c.timely
+		return c.timely.Without(c.unendorsed)
 	}
 	return nil
 }

@@ -94,7 +94,8 @@ type Machine struct {
 	// saved is the last Ready.Measurements.
 	measurements, saved Measurements
 	// ownTransferTime is the TransferTime that this process has measured as a full node, and reports to its neighbours.
-	ownTransferTime time.Duration
+	// restoredTransferTime is that of SetMeasurements.
+	ownTransferTime, restoredTransferTime time.Duration
 	// wasUploadIncomplete says that the last round with an own payload was decided before that was acknowledged.
 	wasUploadIncomplete bool
 	// measuredMbit is the highest download rate that the open round has measured, or 0. The next round starts with it.

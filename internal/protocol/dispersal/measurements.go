@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -60,7 +61,7 @@ func DecodeMeasurements(data []byte) (Measurements, error) {
 
 // SetMeasurements restores the last Ready.Measurements of an earlier process.
 func (m *Machine) SetMeasurements(measurements Measurements) {
-	m.measurements, m.saved = measurements, measurements
+	m.measurements, m.saved, m.restoredTransferTime = measurements, measurements, measurements.TransferTime
 }
 
 // uploadMeter measures the own upload over the time in which sent chunks are unacknowledged. At other times the
@@ -134,7 +135,9 @@ func (r *Round) measureTransfer(now time.Duration) {
 	}
 	graceEnd, _ := r.Consensus.GraceEnd()
 	isComplete := stragglerDivisor*(timelyCount-meter.endorsedCount) < timelyCount
-	hasRunOutOfTime := !isComplete && now >= graceEnd-r.timing.Feedback()
+	// A refused update is resolved without endorsements, and is not a slow one.
+	pendingCount := r.Consensus.Timely().Without(endorsed).Without(r.Consensus.Resolved()).Count()
+	hasRunOutOfTime := stragglerDivisor*pendingCount >= timelyCount && now >= graceEnd-r.timing.Feedback()
 	if meter.isDone = isComplete || hasRunOutOfTime || r.demand != nil; !meter.isDone {
 		return
 	}
@@ -146,7 +149,9 @@ func (r *Round) measureTransfer(now time.Duration) {
 	} else if meter.endorsedAt > closedAt+r.timing.ProgressTimeout() {
 		sample = meter.endorsedAt - r.getMedianHeaderTime(closedAt)
 	}
-	r.machine.ownTransferTime = min(max(sample, r.machine.measurements.TransferTime*7/8, time.Millisecond), maxTransferTime)
+	// The value decays from the node's own, so that no neighbour's report is passed on.
+	previous := cmp.Or(r.machine.ownTransferTime, min(r.machine.restoredTransferTime, r.timing.MaxPublishLead()+r.timing.Grace()))
+	r.machine.ownTransferTime = min(max(sample, previous*7/8, time.Millisecond), maxTransferTime)
 	r.machine.measurements.TransferTime = r.machine.ownTransferTime
 }
 

@@ -117,10 +117,11 @@ func (r *Round) advancePublication(now time.Duration) {
 	if 2*doneCount >= max(receiverCount, 1) {
 		own.attemptEnd.Arm(now + max(attemptTimeout, (now-own.attemptAt)/2))
 	}
-	// Chunks that are still queued on a slow uplink are not sent again.
+	// Chunks that are still queued on a slow uplink are not sent again. That wait is bounded, because silent receivers
+	// lower the measured rate by the time for which the lab waits for them.
 	queuedCount := (sent &^ acknowledged).Count()
-	queueTime := max(r.getSlowestUploadTime(queuedCount), getTransferTime(queuedCount*r.Geometry.ChunkBytes, own.expectedMbit))
-	isStalled := now >= own.activeAt+attemptTimeout+queueTime
+	queueTime := min(getTransferTime(queuedCount*r.Geometry.ChunkBytes, own.expectedMbit), r.timing.MaxAcknowledgementGap())
+	isStalled := now >= own.activeAt+attemptTimeout+max(queueTime, r.getSlowestUploadTime(queuedCount))
 	if !isComplete && (isStalled || own.attemptEnd.IsDue(now)) {
 		for _, p := range r.fullPeers {
 			p.hasFailed = p.assigned&^acknowledged != 0

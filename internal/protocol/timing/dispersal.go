@@ -37,6 +37,9 @@ func (s Schedule) ProgressTimeout() time.Duration {
 // DeliveryTimeout is the time from the deadline, or a later closing, for which a round waits for a slow upload: 6 s.
 func (s Schedule) DeliveryTimeout() time.Duration { return min(2*s.ProgressTimeout(), s.Grace()*3/4) }
 
+// MaxAcknowledgementGap bounds the time for which a slow uplink explains that no receiver acknowledges a chunk: 12 s.
+func (s Schedule) MaxAcknowledgementGap() time.Duration { return 2 * s.DeliveryTimeout() }
+
 // ApprovalLead is the time before the end of the grace period at which approvals stop waiting for incomplete updates: 3.85 s.
 func (s Schedule) ApprovalLead() time.Duration { return s.Feedback() + s.Scale(2*time.Second) }
 
