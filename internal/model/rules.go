@@ -62,6 +62,9 @@ func NewRules(config *genesis.Config, stripeCount int) Rules {
 
 // movesModel reports whether the updates take an outer step. Even a scaled one needs an honest lab, which bounds its size.
 func (r Rules) movesModel(updateCount, acceptedWeight int) bool {
+	if r.ProtocolVersion == 1 {
+		return updateCount >= version1MinUpdateCount
+	}
 	return r.Roster.isFullStep(updateCount, acceptedWeight) || (r.ScaledStep && acceptedWeight > r.Roster.getMaxFaultyWeight())
 }
 
@@ -81,6 +84,9 @@ func SumAcceptedWeight(config *genesis.Config, table certificate.Table) (weight 
 // GetMinWeight returns the least weight of the accepted updates of a round that moves the model.
 func GetMinWeight(config *genesis.Config) int {
 	rules := NewRules(config, 1)
+	if rules.ProtocolVersion == 1 {
+		return version1MinUpdateCount
+	}
 	if rules.ScaledStep {
 		return rules.Roster.getMaxFaultyWeight() + 1
 	}

@@ -8,8 +8,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -77,5 +79,19 @@ func TestMigrationKeepsWeightsAndMomentum(t *testing.T) {
 		if err != nil || initial.Hash() != expected {
 			t.Errorf("the checkpoint file does not give model hash %s under version %d (error %v)", expected, version, err)
 		}
+	}
+}
+
+func TestThreeUpdatesMoveAModelOfVersion1(t *testing.T) {
+	config := testnetwork.New(10, 4, func(file *genesis.File) { file.Settings.ProtocolVersion = 1 }).Config
+	table := make(certificate.Table, 10)
+	for count := range 5 {
+		if movesModel := MovesModel(config, table); movesModel != (count >= 3) {
+			t.Errorf("MovesModel is %t with %d accepted updates", movesModel, count)
+		}
+		table[count].Kind = certificate.Accept
+	}
+	if count, weight := GetMinUpdateCount(config), GetMinWeight(config); count != 3 || weight != 3 {
+		t.Errorf("the least update count is %d and the least weight %d, expected 3", count, weight)
 	}
 }
