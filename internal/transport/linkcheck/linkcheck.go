@@ -31,7 +31,7 @@ type Options struct {
 	PeerCount int
 	// Duration is the length of the transfer in each direction. Its first half is not counted.
 	Duration time.Duration
-	// Wait is how long to retry while fewer than PeerCount members answer.
+	// Wait is how long to retry while fewer than PeerCount members answer, or none could be measured.
 	Wait time.Duration
 }
 
@@ -63,15 +63,21 @@ type Peer struct {
 
 // Measure downloads from a random choice of the members that have an address, and then uploads to them.
 func Measure(ctx context.Context, host *transport.Host, options Options) (*Report, error) {
-	report := &Report{Peers: choosePeers(ctx, host, options), Host: inspectHost()}
-	report.DownloadMbit = measureDirection(ctx, host, report.Peers, options.Duration, false)
-	report.UploadMbit = measureDirection(ctx, host, report.Peers, options.Duration, true)
-	report.addAdvice(options.Roster.IsFull(options.Self))
-	return report, ctx.Err()
+	for deadline := time.Now().Add(options.Wait); ; sleepFor(ctx, retryInterval) {
+		report := &Report{Peers: choosePeers(ctx, host, options, deadline), Host: inspectHost()}
+		report.DownloadMbit = measureDirection(ctx, host, report.Peers, options.Duration, false)
+		report.UploadMbit = measureDirection(ctx, host, report.Peers, options.Duration, true)
+		report.addAdvice(options.Roster.IsFull(options.Self))
+		// A member that has answered may stop before its test.
+		isAnyMeasured := slices.ContainsFunc(report.Peers, func(peer Peer) bool { return peer.Error == "" })
+		if isAnyMeasured || len(report.Peers) == 0 || !time.Now().Before(deadline) || ctx.Err() != nil {
+			return report, ctx.Err()
+		}
+	}
 }
 
 // choosePeers returns up to PeerCount members that answer, and those that it tried in vain, in roster order.
-func choosePeers(ctx context.Context, host *transport.Host, options Options) []Peer {
+func choosePeers(ctx context.Context, host *transport.Host, options Options, deadline time.Time) []Peer {
 	var untried, failed, chosen []Peer
 	for index, member := range options.Roster.Members {
 		if id := genesis.Participant(index); id != options.Self && options.Roster.IsActive(id) && member.Address != "" {
@@ -79,7 +85,7 @@ func choosePeers(ctx context.Context, host *transport.Host, options Options) []P
 		}
 	}
 	rand.Shuffle(len(untried), func(i, j int) { untried[i], untried[j] = untried[j], untried[i] })
-	for deadline := time.Now().Add(options.Wait); len(chosen) < options.PeerCount && ctx.Err() == nil; {
+	for len(chosen) < options.PeerCount && ctx.Err() == nil {
 		if len(untried) == 0 {
 			if len(failed) == 0 || time.Now().After(deadline) {
 				break
