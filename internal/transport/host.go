@@ -35,20 +35,20 @@ type Host struct {
 	callHandlers     [ChannelCount]atomic.Pointer[CallHandler]
 	neighborHandlers [purposeCount]atomic.Pointer[NeighborHandler]
 
-	mutex             sync.Mutex
-	config            *genesis.Config
-	started, closed   bool
-	peers             map[genesis.Participant]*peer // Created on first contact.
-	links             map[genesis.Participant]*link
-	requested         [purposeCount][]*peer
-	groups            map[groupToken]*connection // The accepted connections that subflows may join.
-	extraSubflowCount int
-	removedTraffic    Traffic // Of peers that left the roster.
-	sweepCount        int
-	rateTestBudget    resource.Bucket
-	dialWarnings      resource.Bucket
-	otherVersions     map[string]versionSighting // by the dialer's host
-	versionWarnings   resource.Bucket
+	mutex           sync.Mutex
+	config          *genesis.Config
+	started, closed bool
+	peers           map[genesis.Participant]*peer // Created on first contact.
+	links           map[genesis.Participant]*link
+	requested       [purposeCount][]*peer
+	groups          map[groupToken]*connection // The accepted connections that subflows may join.
+	subflowCounts   [subflowClassCount]int     // They exclude the first subflow of each connection.
+	removedTraffic  Traffic                    // Of peers that left the roster.
+	sweepCount      int
+	rateTestBudget  resource.Bucket
+	dialWarnings    resource.Bucket
+	otherVersions   map[string]versionSighting // by the dialer's host
+	versionWarnings resource.Bucket
 }
 
 // peer is the state kept for one roster key.

@@ -34,6 +34,8 @@ const (
 	fullSubflowBudget  = 1024
 	lightSubflowBudget = 4096
 	maxLightSubflows   = 16
+	// callerSubflowBudget is for all accepted call connections and rate tests, which any member may open.
+	callerSubflowBudget = 512
 	// largeResponseBytes is the response size at which a call connection opens its subflows.
 	largeResponseBytes = 64 << 10
 )
@@ -135,17 +137,45 @@ func (h *Host) registerGroup(c *connection) {
 	}
 }
 
+// subflowClass is a set of connections with a common limit on subflows, so that it cannot take those of the others.
+type subflowClass int
+
+const (
+	// classChosen holds the bulk connections to full nodes, and the dialed connections.
+	classChosen subflowClass = iota
+	classLightClient
+	classCaller
+
+	subflowClassCount
+)
+
+// classifySubflows returns the class of c, and the limit of that class. It requires h.mutex.
+func classifySubflows(c *connection, isDialed bool, descriptorShare int) (class subflowClass, limit int) {
+	switch {
+	case c.kind == kindControl || c.kind == kindPing:
+		return classCaller, 0
+	case isDialed || c.kind == kindBulk && c.peer.full:
+		return classChosen, descriptorShare
+	case c.kind == kindBulk:
+		return classLightClient, min(lightSubflowBudget, descriptorShare*3/4)
+	}
+	return classCaller, min(callerSubflowBudget, descriptorShare/8)
+}
+
 // reserveSubflow counts one more subflow of c until c closes. It requires h.mutex.
-func (h *Host) reserveSubflow(c *connection) bool {
-	if c.extraSubflowCount+1 >= h.getSubflowLimit(c.peer) || h.extraSubflowCount >= getDescriptorShare() {
+func (h *Host) reserveSubflow(c *connection, isDialed bool) bool {
+	descriptorShare := getDescriptorShare()
+	class, classLimit := classifySubflows(c, isDialed, descriptorShare)
+	totalCount := h.subflowCounts[classChosen] + h.subflowCounts[classLightClient] + h.subflowCounts[classCaller]
+	if c.extraSubflowCount+1 >= h.getSubflowLimit(c.peer) || h.subflowCounts[class] >= classLimit || totalCount >= descriptorShare {
 		return false
 	}
-	h.extraSubflowCount++
+	h.subflowCounts[class]++
 	c.extraSubflowCount++
 	context.AfterFunc(c.ctx, func() {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		h.extraSubflowCount--
+		h.subflowCounts[class]--
 	})
 	return true
 }
@@ -153,7 +183,7 @@ func (h *Host) reserveSubflow(c *connection) bool {
 func (h *Host) acceptSubflow(socket net.Conn, token groupToken) error {
 	h.mutex.Lock()
 	c := h.groups[token]
-	isReserved := c != nil && h.reserveSubflow(c)
+	isReserved := c != nil && h.reserveSubflow(c, false)
 	h.mutex.Unlock()
 	if !isReserved {
 		return errors.New("subflow with an unknown token, or beyond the limit")
@@ -168,7 +198,7 @@ func (h *Host) acceptSubflow(socket net.Conn, token groupToken) error {
 func (h *Host) openSubflows(c *connection) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for c.group != nil && c.ctx.Err() == nil && h.reserveSubflow(c) {
+	for c.group != nil && c.ctx.Err() == nil && h.reserveSubflow(c, true) {
 		address := c.peer.address
 		h.goroutines.Go(func() {
 			if err := h.dialSubflow(c, address); err != nil {

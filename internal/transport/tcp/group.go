@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
 // MaxSubflows bounds the connections of a Group.
@@ -23,6 +25,12 @@ const MaxSubflows = 64
 // minReceiveWindowBytes lets a subflow go on receiving while Read waits for another's retransmission. Linux sizes the
 // window by what the process reads, and starts at 64 KiB.
 const minReceiveWindowBytes = 512 << 10
+
+// A segment costs two system calls and two goroutine switches, whatever its size. A sender makes at most one below
+// smallSegmentBytes per Write, and Read delays those beyond smallSegmentLimit.
+const smallSegmentBytes = 1 << 10
+
+var smallSegmentLimit = resource.Limit{Rate: 5000, Burst: 5000}
 
 // Each subflow carries segments, whose sequence numbers count through the whole group. Integers are big-endian.
 //
@@ -44,11 +52,12 @@ type Group struct {
 	closed     chan struct{}
 
 	// arrivals has room for one segment per subflow. The other fields belong to Read.
-	arrivals     chan segment
-	early        map[uint32]segment
-	current      segment
-	readSequence uint32
-	hasGap       atomic.Bool
+	arrivals      chan segment
+	early         map[uint32]segment
+	current       segment
+	readSequence  uint32
+	hasGap        atomic.Bool
+	smallSegments resource.Bucket
 
 	sender
 }
@@ -86,7 +95,13 @@ func (g *Group) AddSubflow(connection net.Conn) error {
 	if len(g.subflows) >= MaxSubflows {
 		return fmt.Errorf("the group already has %d subflows", len(g.subflows))
 	}
-	enlargeReceiveBuffer(connection, minReceiveWindowBytes)
+	// A single subflow never waits for another, and its peer may be unauthenticated.
+	if len(g.subflows) == 1 {
+		enlargeReceiveBuffer(g.Conn, minReceiveWindowBytes)
+	}
+	if len(g.subflows) >= 1 {
+		enlargeReceiveBuffer(connection, minReceiveWindowBytes)
+	}
 	s := &subflow{Conn: connection, bodyRead: make(chan struct{}, 1)}
 	g.subflows = append(g.subflows, s)
 	go func() { g.closeWithCause(g.readHeaders(s)) }()
@@ -157,6 +172,9 @@ func (g *Group) Read(buffer []byte) (int, error) {
 			g.current = next
 			g.readSequence++
 			g.hasGap.Store(len(g.early) > 0)
+			if next.unreadBytes < smallSegmentBytes {
+				time.Sleep(g.smallSegments.Charge(time.Since(g.startTime), smallSegmentLimit, 1))
+			}
 			break
 		}
 		g.hasGap.Store(len(g.early) > 0)

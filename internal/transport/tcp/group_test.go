@@ -120,3 +120,22 @@ func FuzzGroupRead(f *testing.F) {
 		})
 	})
 }
+
+func TestSmallSegmentsAreThrottled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for bodyBytes, expected := range map[int]time.Duration{1: 2 * time.Second, smallSegmentBytes: 0} {
+			var input []byte
+			for sequence := range uint32(3 * smallSegmentLimit.Rate) {
+				input = append(input, encodeSegment(sequence, string(make([]byte, bodyBytes)))...)
+			}
+			group, _ := feedGroup(t, input)
+			start := time.Now()
+			if _, err := io.CopyN(io.Discard, group, int64(3*smallSegmentLimit.Rate)*int64(bodyBytes)); err != nil {
+				t.Fatal(err)
+			}
+			if elapsed := time.Since(start).Round(time.Second / 10); elapsed != expected {
+				t.Errorf("segments of %d bytes take %v, expected %v", bodyBytes, elapsed, expected)
+			}
+		}
+	})
+}
