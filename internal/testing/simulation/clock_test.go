@@ -4,6 +4,7 @@ import (
 	"flag"
 	"math"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 
 var clockSeedCount = flag.Uint64("clock-seeds", 1, "number of seeds of each scenario of TestClockScenarios")
 
-// maxDecisionDelay bounds the time from the deadline to the decision in frozen-uplinks.toml, in which the keys of the frozen labs time out.
+// maxDecisionDelay bounds the time from the deadline to the decision in frozen-*.toml, in which the keys of the frozen labs time out.
 const maxDecisionDelay = 12 * time.Second
 
 // Restarts and outages within the fault bound cost no connected lab its update, and move no deadline.
@@ -41,7 +42,7 @@ func TestClockScenarios(t *testing.T) {
 			if maxShift >= maxDeadlineShift.Seconds() {
 				t.Errorf("a deadline moves by %.2f s, the limit is %v", maxShift, maxDeadlineShift)
 			}
-			if filepath.Base(path) == "frozen-uplinks.toml" && maxDelay > maxDecisionDelay.Seconds() {
+			if strings.HasPrefix(filepath.Base(path), "frozen-") && maxDelay > maxDecisionDelay.Seconds() {
 				t.Errorf("a decision takes %.1f s, the limit is %v", maxDelay, maxDecisionDelay)
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
@@ -74,8 +75,8 @@ func drawScenario(seed uint64, fullNodeCount int) *drawnScenario {
 		d.drawOneAdversary()
 		d.drawPublishTimes()
 	case faultyLabs:
-		choose(random, d.drawFaultyLabs, d.drawDelayingLabs)((d.labCount - 1) / 3)
 		d.maxAddedTime = maxTimeAddedByLabs
+		choose(random, d.drawFaultyLabs, d.drawDelayingLabs)((d.labCount - 1) / 3)
 		d.drawPublishTimes()
 	case flood:
 		d.drawFloodAtDeadline()
@@ -181,18 +182,30 @@ func (d *drawnScenario) drawFaultyNodes(count int) {
 }
 
 func (d *drawnScenario) drawFaultyLabs(count int) {
-	labs := slices.Clone(d.honestLabs[:count])
+	labs, drawKind := d.honestLabs[:count], d.drawLabKind
 	// A full node that endorses its lab's piece and withholds it is one more Byzantine holder of that update.
-	if d.byzantineCount == (d.fullNodeCount-1)/3 {
-		labs = slices.DeleteFunc(labs, func(lab int) bool { return lab < d.fullNodeCount })
+	if isFull := func(lab int) bool { return lab < d.fullNodeCount }; d.byzantineCount == (d.fullNodeCount-1)/3 {
+		fullLabs := slices.DeleteFunc(slices.Clone(labs), func(lab int) bool { return !isFull(lab) })
+		d.addAdversaries(slices.DeleteFunc(slices.Clone(labs), isFull), drawKind)
+		labs, drawKind = fullLabs, d.drawServingLabKind
 	}
-	d.addAdversaries(labs, d.drawLabKind)
+	d.addAdversaries(labs, drawKind)
+}
+
+// drawServingLabKind returns a kind of lab that withholds nothing.
+func (d *drawnScenario) drawServingLabKind() string {
+	for {
+		if kind := d.drawLabKind(); !slices.Contains(adversary.TransferKinds, kind) {
+			return kind
+		}
+	}
 }
 
 // drawDelayingLabs lets each of count labs delay its delivery in two ways at once.
 func (d *drawnScenario) drawDelayingLabs(count int) {
 	kinds := []string{scenario.AdversaryDrip, scenario.AdversaryWithholdPiece, scenario.AdversaryStaggerKeys, scenario.AdversaryEquivocate}
 	labs := slices.Clone(d.honestLabs[:count])
+	d.maxAddedTime = maxTimeAddedByCombinedDelays
 	for _, index := range d.random.Perm(len(kinds))[:2] {
 		d.addAdversary(kinds[index], labs)
 	}
@@ -216,6 +229,8 @@ func (d *drawnScenario) drawOneAdversary() {
 	}
 	if slices.Contains(evidentKinds, d.attackKinds[0]) {
 		d.maxAddedTime = maxTimeAddedByEvidentFault
+	} else if d.attackKinds[0] == scenario.AdversaryWrongModel {
+		d.maxAddedTime = maxTimeAddedByWrongModel
 	}
 }
 

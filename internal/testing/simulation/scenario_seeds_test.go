@@ -24,10 +24,12 @@ const (
 	// minSpareTime remains of timing.FinalityBound under one kind of adversary.
 	minSpareTime = 10 * time.Second
 	// These are added to the time from the deadline to the model, on links that are not loaded: by one of evidentKinds,
-	// by any other single node or lab, and by a third of the labs.
-	maxTimeAddedByEvidentFault = time.Second
-	maxTimeAddedByOne          = 8 * time.Second
-	maxTimeAddedByLabs         = 15 * time.Second
+	// by wrong_model, by any other single node or lab, by a third of the labs, and by those if each delays in two ways.
+	maxTimeAddedByEvidentFault   = time.Second
+	maxTimeAddedByWrongModel     = 1500 * time.Millisecond
+	maxTimeAddedByOne            = 8 * time.Second
+	maxTimeAddedByLabs           = 12 * time.Second
+	maxTimeAddedByCombinedDelays = 15 * time.Second
 )
 
 // evidentKinds are the adversaries that honest nodes need no timeout to recognize or to ignore.
@@ -160,7 +162,7 @@ func (d *drawnScenario) checkTimes(round history.RoundReport, figures *seedFigur
 }
 
 func TestScenarioSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range uint64(5) {
 		var traces [2]strings.Builder
 		for index := range traces {
 			if _, err := simulateText(t.Context(), drawScenario(seed, 7).getText(), &traces[index]); err != nil {
