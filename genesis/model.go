@@ -9,7 +9,15 @@ import (
 )
 
 // MaxParameters bounds the size of a model.
-const MaxParameters = 1 << 30
+const MaxParameters = 1 << 33
+
+// CheckParameterCount returns an error that names the limit if count is above it.
+func CheckParameterCount(count int64) error {
+	if count > MaxParameters {
+		return fmt.Errorf("the model has %d parameters, and a network carries at most %d; train a smaller model, or adapters", count, int64(MaxParameters))
+	}
+	return nil
+}
 
 // TensorKind says how a round advances a tensor.
 type TensorKind string
@@ -81,14 +89,14 @@ func (m Model) Validate() error {
 		elementCount := int64(1)
 		for _, dimension := range tensor.Shape {
 			if dimension < 1 || int64(dimension) > MaxParameters/elementCount {
-				return fmt.Errorf("tensor %q has shape %v, expected 1 to %d elements", tensor.Name, tensor.Shape, MaxParameters)
+				return fmt.Errorf("tensor %q has shape %v, expected 1 to %d elements", tensor.Name, tensor.Shape, int64(MaxParameters))
 			}
 			elementCount *= int64(dimension)
 		}
 		parameterCount += elementCount
 	}
 	return errors.Join(
-		checkRange("parameter count", parameterCount, 1, MaxParameters),
+		CheckParameterCount(parameterCount),
 		checkRange("recipe_bytes", m.RecipeBytes, 0, MaxRecipeBytes),
 	)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"math"
 	"slices"
 	"syscall"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -248,10 +250,22 @@ func TestPieceWithAFalseFingerprintIsMalformed(t *testing.T) {
 }
 
 func TestEveryValidModelAndStripeCountFitsAMessage(t *testing.T) {
-	for stripeCount := 1; stripeCount <= genesis.MaxStripes; stripeCount++ {
-		size := roundPrefixBytes + newGeometry(genesis.MaxParameters, stripeCount).GetFrameSize(0)
-		if size > transport.MaxBulkMessageBytes {
-			t.Errorf("stripes = %d gives messages of %d bytes, limit is %d", stripeCount, size, transport.MaxBulkMessageBytes)
+	for _, kind := range []genesis.TensorKind{genesis.Trained, genesis.Averaged} {
+		for _, parameterCount := range []int{1 << 20, 1 << 30, genesis.MaxParameters} {
+			tensors := []genesis.Tensor{{Shape: []int{parameterCount}, Kind: kind}}
+			limit := transport.GetMaxBulkBytes(genesis.Model{Tensors: tensors})
+			if limit > math.MaxInt32 || (kind == genesis.Trained && parameterCount <= 1<<30 && limit != transport.MaxBulkMessageBytes) {
+				t.Errorf("the limit for %v is %d bytes", tensors, limit)
+			}
+			for stripeCount := 1; stripeCount <= genesis.MaxStripes; stripeCount++ {
+				for width := codec.Width(1); width <= codec.MaxWidth; width++ {
+					layout := codec.NewLayout(tensors, stripeCount)
+					layout.Width, layout.HasStepCount = width, true
+					if size := roundPrefixBytes + update.NewGeometry(layout).GetFrameSize(0); size > limit {
+						t.Errorf("%v, stripes = %d and update_bits = %d give messages of %d bytes, limit is %d", tensors, stripeCount, width, size, limit)
+					}
+				}
+			}
 		}
 	}
 }

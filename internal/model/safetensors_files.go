@@ -9,6 +9,8 @@ import (
 	"math"
 	"os"
 	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
 // Files is a model on disk: one or more safetensors shards, or one checkpoint file.
@@ -85,7 +87,13 @@ func (f *Files) addPaths(paths []string) error {
 			return fmt.Errorf("the shard index lists tensor %.200q, which is in no shard", name)
 		}
 	}
-	return checkShardCount(shardPaths)
+	var parameterCount int64
+	for _, tensor := range f.tensors {
+		if tensor.isFloat() {
+			parameterCount += 8 * tensor.getByteCount() / int64(dataTypes[tensor.DType].bitCount)
+		}
+	}
+	return errors.Join(checkShardCount(shardPaths), genesis.CheckParameterCount(parameterCount))
 }
 
 func (f *Files) addFile(file *os.File) error {

@@ -226,8 +226,11 @@ func (c *connection) writeBatch(frames []frame, totalBytes int) (err error) {
 
 func (c *connection) readFrames(dispatch func(frame) error) error {
 	maxBodyBytes := MaxBulkMessageBytes
-	if c.kind == kindControl {
+	switch c.kind {
+	case kindControl:
 		maxBodyBytes = MaxMessageBytes
+	case kindBulk:
+		maxBodyBytes = c.host.maxBulkBytes
 	}
 	var frameBudget, byteBudget resource.Bucket
 	var header [frameHeaderBytes]byte

@@ -26,6 +26,8 @@ type Host struct {
 	logger    *slog.Logger
 	publicKey signing.PublicKey
 	tlsConfig *tls.Config
+	// maxBulkBytes is constant, because no vote changes the model.
+	maxBulkBytes int
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -103,6 +105,7 @@ func NewHost(options Options) (*Host, error) {
 		groups:    map[groupToken]*connection{},
 		links:     map[genesis.Participant]*link{},
 	}
+	h.maxBulkBytes = GetMaxBulkBytes(options.Config.Model)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	return h, nil
 }
@@ -229,7 +232,7 @@ func (h *Host) Send(id genesis.Participant, channel Channel, message []byte) boo
 // SendBulk queues a message on a neighbour's bulk connection. It blocks while the backlog is at least BulkQueueBytes.
 // message must not be modified afterwards; it may be shared between peers.
 func (h *Host) SendBulk(ctx context.Context, id genesis.Participant, channel Channel, message []byte) error {
-	if len(message) > MaxBulkMessageBytes {
+	if len(message) > h.maxBulkBytes {
 		return fmt.Errorf("%w: bulk message of %d bytes", ErrTooLarge, len(message))
 	}
 	c, err := h.getBulkConnection(ctx, id)

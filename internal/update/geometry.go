@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/bits"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 )
 
@@ -83,4 +84,16 @@ func (g *Geometry) FrameHeaderBytes() int { return proofOffset + g.getProofLengt
 func (g *Geometry) GetFrameSize(index int) int {
 	_, start, end := g.LocateChunk(index)
 	return g.FrameHeaderBytes() + end - start
+}
+
+// GetMaxFrameSize returns a bound on the frames of a model, whichever stripe count and width the labs vote for.
+func GetMaxFrameSize(tensors []genesis.Tensor) int {
+	size := 0
+	for stripeCount := 1; stripeCount <= genesis.MaxStripes; stripeCount++ {
+		layout := codec.NewLayout(tensors, stripeCount)
+		layout.HasStepCount = true
+		geometry := NewGeometry(layout)
+		size = max(size, geometry.FrameHeaderBytes()+geometry.ChunkBytes)
+	}
+	return size
 }
