@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -54,6 +57,9 @@ func (c *nodeCommand) Run() error {
 		return err
 	}
 	options.Listener = peers
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(modelstore.GetGCPercent(options.Genesis))
+	}
 	running, err := node.Start(options)
 	if err != nil {
 		return err

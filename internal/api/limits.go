@@ -41,7 +41,7 @@ type slotPools struct {
 	requests *slotPool
 	// uploads bounds the memory of updates being encoded.
 	uploads *slotPool
-	// currentModels and earlierModels bound the models that are kept in memory or rebuilt for a client.
+	// currentModels and earlierModels bound the CPU time and disk reads of model downloads.
 	currentModels, earlierModels *slotPool
 	// documents bounds reads of the archive, and the memory and CPU of JSON responses.
 	documents *slotPool

@@ -6,8 +6,11 @@
 package blob
 
 import (
+	"bytes"
 	"encoding/binary"
+	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jinhollow/jinhollow/internal/merkle"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
@@ -42,16 +45,25 @@ func NewResponse(layout merkle.Blob, tree *merkle.Tree, chunkIndex int) (respons
 	return response, response[len(prefix):]
 }
 
-// Buffer is a blob in memory, which never changes once it is complete. It is safe for concurrent use.
+// Storage holds the bytes of a Buffer. No call overlaps a write.
+type Storage interface {
+	io.ReaderAt
+	io.WriterAt
+}
+
+// Buffer is a blob, which never changes once it is complete. It is safe for concurrent use.
 type Buffer struct {
 	Layout merkle.Blob
 	Root   signing.Hash
+	// Storage replaces the memory if it is set before the first AddChunk.
+	Storage Storage
 
+	// tree is set when the blob is complete. Readers do not take mutex, which a write to Storage may hold for long.
+	tree         atomic.Pointer[merkle.Tree]
 	mutex        sync.Mutex
 	data         []byte
 	leaves       []signing.Hash
 	missingCount int
-	tree         *merkle.Tree
 }
 
 // NewBuffer returns an empty Buffer for the blob with the given root.
@@ -62,7 +74,9 @@ func NewBuffer(layout merkle.Blob, root signing.Hash) *Buffer {
 // Wrap returns the complete Buffer of data, which it keeps.
 func Wrap(layout merkle.Blob, data []byte) *Buffer {
 	tree := layout.BuildTree(data)
-	return &Buffer{Layout: layout, Root: tree.Root(), data: data, tree: tree}
+	buffer := &Buffer{Layout: layout, Root: tree.Root(), data: data}
+	buffer.tree.Store(tree)
+	return buffer
 }
 
 // AddChunk verifies the response to a request for a chunk, and copies the chunk.
@@ -83,27 +97,38 @@ func (b *Buffer) AddChunk(chunkIndex int, response []byte) error {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.tree != nil || !b.leaves[chunkIndex].IsZero() {
+	if b.tree.Load() != nil || !b.leaves[chunkIndex].IsZero() {
 		return nil
 	}
-	if b.data == nil {
-		b.data = make([]byte, b.Layout.Size)
+	if b.Storage == nil {
+		if b.data == nil {
+			b.data = make([]byte, b.Layout.Size)
+		}
+		copy(b.data[start:], chunk)
+	} else if _, err := b.Storage.WriteAt(chunk, start); err != nil {
+		return err
 	}
-	copy(b.data[start:], chunk)
 	b.leaves[chunkIndex] = leaf
 	b.missingCount--
 	if b.missingCount == 0 {
-		b.tree = merkle.NewTree(b.leaves)
+		b.tree.Store(merkle.NewTree(b.leaves))
 	}
 	return nil
 }
 
 // GetContents returns the blob, which the caller must not modify, and its tree. Both are nil while a chunk is missing.
+// The blob is also nil if it is in Storage.
 func (b *Buffer) GetContents() ([]byte, *merkle.Tree) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.tree == nil {
-		return nil, nil
+	if tree := b.tree.Load(); tree != nil {
+		return b.data, tree
 	}
-	return b.data, b.tree
+	return nil, nil
+}
+
+// ReadAt implements io.ReaderAt for a complete blob.
+func (b *Buffer) ReadAt(buffer []byte, offset int64) (int, error) {
+	if b.Storage != nil {
+		return b.Storage.ReadAt(buffer, offset)
+	}
+	return bytes.NewReader(b.data).ReadAt(buffer, offset)
 }

@@ -29,9 +29,9 @@ type checkpointDescription struct {
 	Tensors   []genesis.Tensor `json:"tensors"`
 }
 
-// WriteCheckpointFile writes state, whose parameter vector consists of tensors.
-func WriteCheckpointFile(writer io.Writer, tensors []genesis.Tensor, state *State) error {
-	description, err := json.Marshal(checkpointDescription{ModelHash: state.Hash(), Tensors: tensors})
+// WriteCheckpointFile writes checkpoint, the encoding of a State whose parameter vector consists of tensors.
+func WriteCheckpointFile(writer io.Writer, tensors []genesis.Tensor, modelHash signing.Hash, checkpoint io.Reader) error {
+	description, err := json.Marshal(checkpointDescription{ModelHash: modelHash, Tensors: tensors})
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func WriteCheckpointFile(writer io.Writer, tensors []genesis.Tensor, state *Stat
 	if _, err := writer.Write(append(prefix, description...)); err != nil {
 		return err
 	}
-	_, err = writer.Write(state.Checkpoint())
+	_, err = io.CopyBuffer(writer, checkpoint, make([]byte, CheckpointChunkSize))
 	return err
 }
 
@@ -54,6 +54,14 @@ func ReadInitialState(reader io.Reader, version int, tensors []genesis.Tensor) (
 		if err == nil && version > state.version {
 			state.migrate()
 		}
+		return tensors, state, err
+	}
+	if version > 1 && version <= genesis.ProtocolVersion {
+		var state *State
+		tensors, err := readParameters(buffered, tensors, func(tensors []genesis.Tensor) func(int, []float32) {
+			state = allocateState(genesis.GetFormatVersion(version), codec.NewLayout(tensors, 1))
+			return state.setWeights
+		})
 		return tensors, state, err
 	}
 	tensors, weights, err := ReadSafetensors(buffered, tensors)

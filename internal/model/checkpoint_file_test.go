@@ -12,7 +12,7 @@ func FuzzReadInitialState(f *testing.F) {
 	state, err := NewState(2, tensors, []float32{1, 2, 3})
 	var file bytes.Buffer
 	if err == nil {
-		err = WriteCheckpointFile(&file, tensors, state)
+		err = WriteCheckpointFile(&file, tensors, state.Hash(), bytes.NewReader(state.Checkpoint()))
 	}
 	if err != nil {
 		f.Fatal(err)

@@ -63,28 +63,33 @@ func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layou
 // ReadSafetensors reads a parameter vector, as EncodeUpdate reads its input.
 // With nil tensors it takes the input's floating-point tensors, sorted by name. It returns
 // the tensors that it used.
-func ReadSafetensors(reader io.Reader, tensors []genesis.Tensor) ([]genesis.Tensor, []float32, error) {
+func ReadSafetensors(reader io.Reader, tensors []genesis.Tensor) (_ []genesis.Tensor, weights []float32, err error) {
+	tensors, err = readParameters(reader, tensors, func(tensors []genesis.Tensor) func(int, []float32) {
+		weights = make([]float32, genesis.Model{Tensors: tensors}.ParameterCount())
+		return func(offset int, values []float32) { copy(weights[offset:], values) }
+	})
+	return tensors, weights, err
+}
+
+// readParameters is ReadSafetensors into the memory of the function that allocate returns.
+func readParameters(reader io.Reader, tensors []genesis.Tensor,
+	allocate func([]genesis.Tensor) (store func(offset int, values []float32)),
+) ([]genesis.Tensor, error) {
 	stored, _, err := readHeader(reader)
+	if err == nil && tensors == nil {
+		tensors, err = listTensors(stored)
+	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if tensors == nil {
-		if tensors, err = listTensors(stored); err != nil {
-			return nil, nil, err
-		}
-	}
-	weights := make([]float32, genesis.Model{Tensors: tensors}.ParameterCount())
-	err = readValues(reader, stored, tensors, func(offset int, values []float32) error {
+	store := allocate(tensors)
+	return tensors, readValues(reader, stored, tensors, func(offset int, values []float32) error {
 		if index := findNonFinite(values); index >= 0 {
 			return newFormatError("%s is %v, expected a finite value", describeElement(tensors, offset+index), values[index])
 		}
-		copy(weights[offset:], values)
+		store(offset, values)
 		return nil
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	return tensors, weights, nil
 }
 
 func listTensors(stored safetensorsHeader) ([]genesis.Tensor, error) {

@@ -79,7 +79,7 @@ func TestExportWeightsRoundTrips(t *testing.T) {
 	for version := 1; version <= genesis.ProtocolVersion; version++ {
 		state := must(NewState(version, tensors, weights))
 		var file bytes.Buffer
-		if err := ExportWeights(&file, tensors, state); err != nil {
+		if err := ExportWeights(&file, tensors, bytes.NewReader(state.Checkpoint())); err != nil {
 			t.Fatal(err)
 		}
 		_, exported, err := ReadSafetensors(&file, tensors)

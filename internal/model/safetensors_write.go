@@ -1,6 +1,7 @@
 package model
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"slices"
@@ -46,19 +47,26 @@ func WriteUpdate(writer io.Writer, tensors []genesis.Tensor, values []float32, s
 	return nil
 }
 
-// ExportWeights writes the weights of state as float32 safetensors.
-func ExportWeights(writer io.Writer, tensors []genesis.Tensor, state *State) error {
-	if state.version == 1 {
+// ExportWeights writes the weights in checkpoint, the encoding of a State, as float32 safetensors.
+func ExportWeights(writer io.Writer, tensors []genesis.Tensor, checkpoint io.Reader) error {
+	header, count := make([]byte, checkpointHeaderSize), genesis.Model{Tensors: tensors}.ParameterCount()
+	if _, err := io.ReadFull(checkpoint, header); err != nil {
+		return err
+	}
+	if bytes.HasPrefix(header, makeCheckpointPrefix(1, count)) {
+		data, err := io.ReadAll(io.MultiReader(bytes.NewReader(header), checkpoint))
+		if err != nil {
+			return err
+		}
+		state, err := LoadCheckpoint(data, tensors)
+		if err != nil {
+			return err
+		}
 		return WriteSafetensors(writer, tensors, state.Weights())
 	}
 	if _, err := writer.Write(makeHeader(tensors, 0)); err != nil {
 		return err
 	}
-	// A writer may apply a timeout to each call.
-	for chunk := range slices.Chunk(state.getSection(weightsSection), 4*streamValues) {
-		if _, err := writer.Write(chunk); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := io.CopyBuffer(writer, io.LimitReader(checkpoint, 4*int64(count)), make([]byte, CheckpointChunkSize))
+	return err
 }

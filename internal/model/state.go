@@ -100,11 +100,16 @@ func NewState(version int, tensors []genesis.Tensor, weights []float32) (*State,
 	if version == 1 {
 		return state, state.setVersion1Weights(weights)
 	}
-	encoded := state.getSection(weightsSection)
+	state.setWeights(0, weights)
+	return state, nil
+}
+
+// setWeights sets the weights from parameter start on. It requires version 2.
+func (s *State) setWeights(start int, weights []float32) {
+	encoded := s.getSection(weightsSection)[4*start:]
 	for index, weight := range weights {
 		putFloat32(encoded, index, weight)
 	}
-	return state, nil
 }
 
 // findNonFinite returns the index of the first infinity or NaN, or -1.

@@ -85,22 +85,26 @@ func (s *State) stepBlocks(results [][]byte, start, end int, rate, decay float32
 	allWeights, allMomenta, cursor := s.getSection(weightsSection), s.getSection(momentumSection), s.layout.NewBlockCursor()
 	for block := start; block < end; block++ {
 		result, span := results[block%len(results)], cursor.GetSpan(block)
-		mean := getResultBlock(result, block/len(results))
 		weights, momenta := allWeights[4*span.Start:4*span.End], allMomenta[4*span.Start:4*span.End]
-		levels, unit := (*[levelBytes]byte)(mean[1:]), float32(int64(codec.DecodeScale(mean[0])))*codec.Unit*getGain(result)
-		switch {
-		case span.Kind == genesis.Averaged:
-			subtractMeans(weights, mean[1:])
-		case len(weights) == blockBytes:
-			stepBlock((*[blockBytes]byte)(weights), (*[blockBytes]byte)(momenta), levels, unit, rate, decay)
-		default:
-			var paddedWeights, paddedMomenta [blockBytes]byte
-			copy(paddedWeights[:], weights)
-			copy(paddedMomenta[:], momenta)
-			stepBlock(&paddedWeights, &paddedMomenta, levels, unit, rate, decay)
-			copy(weights, paddedWeights[:])
-			copy(momenta, paddedMomenta[:])
-		}
+		applyMean(span.Kind, weights, momenta, getResultBlock(result, block/len(results)), getGain(result), rate, decay)
+	}
+}
+
+// applyMean applies the outer step to the values of one block.
+func applyMean(kind genesis.TensorKind, weights, momenta []byte, mean *[resultBlockSize]byte, gain, rate, decay float32) {
+	levels, unit := (*[levelBytes]byte)(mean[1:]), float32(int64(codec.DecodeScale(mean[0])))*codec.Unit*gain
+	switch {
+	case kind == genesis.Averaged:
+		subtractMeans(weights, mean[1:])
+	case len(weights) == blockBytes:
+		stepBlock((*[blockBytes]byte)(weights), (*[blockBytes]byte)(momenta), levels, unit, rate, decay)
+	default:
+		var paddedWeights, paddedMomenta [blockBytes]byte
+		copy(paddedWeights[:], weights)
+		copy(paddedMomenta[:], momenta)
+		stepBlock(&paddedWeights, &paddedMomenta, levels, unit, rate, decay)
+		copy(weights, paddedWeights[:])
+		copy(momenta, paddedMomenta[:])
 	}
 }
 

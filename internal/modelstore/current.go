@@ -7,67 +7,43 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// Current is the one model that a node holds in memory. It has one writer and
-// any number of readers. The writer advances it in place, and copies it only if
-// a reader is active, so a slow reader never delays a round. The zero value
-// holds no model.
+// Current is the one model that a node holds in memory. It has one writer, which advances it in place, and any number
+// of readers. The zero value holds no model.
 type Current struct {
-	mutex   sync.Mutex
-	version *version
+	mutex sync.RWMutex
+	state *model.State
+	round uint64
 }
 
-type version struct {
-	state       *model.State
-	round       uint64
-	readerCount int
-}
-
-// Acquire returns the model after round, or nil if another one is held. The
-// state does not change until release is called.
+// Acquire returns the model after round, or nil if another one is held. The writer waits until release is called, so
+// the caller must not wait for anything before that.
 func (c *Current) Acquire(round uint64) (state *model.State, release func()) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	held := c.version
-	if held == nil || held.round != round {
+	c.mutex.RLock()
+	if c.state == nil || c.round != round {
+		c.mutex.RUnlock()
 		return nil, nil
 	}
-	held.readerCount++
-	return held.state, func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		held.readerCount--
-	}
+	return c.state, c.mutex.RUnlock
 }
 
-// HasHash reports whether a model with the given hash is held. Only the writer calls it.
+// HasHash reports whether a model with the given hash is held.
 func (c *Current) HasHash(hash signing.Hash) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.version != nil && c.version.state.Hash() == hash
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.state != nil && c.state.Hash() == hash
 }
 
 // Take removes the model and returns it for modification, or nil if none is held.
-func (c *Current) Take() *model.State {
+func (c *Current) Take() (state *model.State) {
 	c.mutex.Lock()
-	held := c.version
-	c.version = nil
-	isShared := held != nil && held.readerCount > 0
-	c.mutex.Unlock()
-	switch {
-	case held == nil:
-		return nil
-	case isShared:
-		return held.state.Clone()
-	}
-	return held.state
+	defer c.mutex.Unlock()
+	state, c.state = c.state, nil
+	return state
 }
 
 // Put makes state the model after round. A nil state releases the memory.
 func (c *Current) Put(round uint64, state *model.State) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.version = nil
-	if state != nil {
-		c.version = &version{state: state, round: round}
-	}
+	c.state, c.round = state, round
 }

@@ -17,13 +17,10 @@ import (
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
 )
-
-// largeModelBytes is the model size from which a round's garbage is collected at once. The collector would otherwise
-// let the heap grow to twice the size of the model. The pages stay mapped, so that the next round takes no faults on them.
-const largeModelBytes = 64 << 20
 
 // maxConcurrentParts lets the next part use the cores that the last tiles and the serial steps of one leave idle.
 const maxConcurrentParts = 2
@@ -44,34 +41,44 @@ func (s *Store) Execute(jobs *aggregation.Jobs) {
 	for _, job := range jobs.Fetches {
 		buffer := s.getBuffer(job.Blob)
 		if buffer == nil {
-			buffer = blob.NewBuffer(s.history.getLayout(job.Blob), job.Blob.Root)
+			buffer = s.startDownload(job.Blob)
 			s.setBuffer(job.Blob, buffer)
 		}
-		s.goroutines.Go(func() { s.fetchChunk(job, buffer) })
+		buffer.users.Add(1)
+		s.goroutines.Go(func() {
+			defer buffer.users.Done()
+			s.fetchChunk(job, buffer.Buffer)
+		})
 	}
 	if job := jobs.Step; job != nil {
 		parts := s.listContents(job.Parts...)
 		s.startModelJob(func() (*model.State, error) { return s.stepModel(job, parts) })
 	}
 	if job := jobs.Load; job != nil {
-		downloaded := s.listContents(job.Checkpoint)[0]
-		s.startModelJob(func() (*model.State, error) { return s.loadModel(job, downloaded) })
+		downloaded, release := s.useBlobs(job.Checkpoint)
+		s.startModelJob(func() (*model.State, error) {
+			defer release()
+			return s.loadModel(job, downloaded)
+		})
 	}
 	for _, outcome := range jobs.Retrievals {
-		s.finishRetrieval(outcome.Target, s.listContents(outcome.Blobs...))
+		s.finishRetrieval(outcome.Target, outcome.Blobs)
 	}
 }
 
-func (s *Store) getBuffer(id aggregation.Blob) *blob.Buffer {
+func (s *Store) getBuffer(id aggregation.Blob) *heldBlob {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.buffers[id]
 }
 
 // setBuffer deletes the buffer of id if buffer is nil.
-func (s *Store) setBuffer(id aggregation.Blob, buffer *blob.Buffer) {
+func (s *Store) setBuffer(id aggregation.Blob, buffer *heldBlob) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if replaced := s.buffers[id]; replaced != nil && replaced.file != nil {
+		s.goroutines.Go(replaced.close)
+	}
 	if buffer == nil {
 		delete(s.buffers, id)
 	} else {
@@ -90,12 +97,29 @@ func (s *Store) listContents(ids ...aggregation.Blob) [][]byte {
 	return contents
 }
 
+// useBlobs returns those of ids that are complete. They stay readable until release is called.
+func (s *Store) useBlobs(ids ...aggregation.Blob) (blobs []*heldBlob, release func()) {
+	for _, id := range ids {
+		if held := s.getBuffer(id); held != nil {
+			if _, tree := held.GetContents(); tree != nil {
+				held.users.Add(1)
+				blobs = append(blobs, held)
+			}
+		}
+	}
+	return blobs, func() {
+		for _, held := range blobs {
+			held.users.Done()
+		}
+	}
+}
+
 func (s *Store) fetchChunk(job aggregation.Fetch, buffer *blob.Buffer) {
 	ctx, cancel := context.WithTimeout(s.ctx, timing.BlobCallTimeout)
 	defer cancel()
 	response, err := s.options.Call(ctx, job.Peer, blob.EncodeRequest(job.Blob, job.Chunk))
 	if err == nil {
-		if err = buffer.AddChunk(job.Chunk, response); err != nil {
+		if err = buffer.AddChunk(job.Chunk, response); err != nil && !errors.Is(err, errDownloadNotStored) {
 			s.options.Logger.Warn("invalid blob chunk", "peer", job.Peer, "error", err)
 		}
 		transport.ReleaseBuffer(response)
@@ -139,7 +163,7 @@ func (s *Store) computeAndPostPart(job *aggregation.Computation, index int) {
 	s.options.Post(func(now time.Duration, machine aggregation.JobHandler) {
 		if err == nil {
 			part.Root = buffer.Root
-			s.setBuffer(part, buffer)
+			s.setBuffer(part, &heldBlob{Buffer: buffer})
 		}
 		machine.HandlePart(now, job, index, part.Root, err)
 	})
@@ -235,19 +259,23 @@ func (s *Store) applyRound(state *model.State, round uint64, table certificate.T
 	return applyAggregate(state, config, table, segments...)
 }
 
-// loadModel takes the checkpoint of job from downloaded if that is not nil, or else from memory or the disk.
-func (s *Store) loadModel(job *aggregation.Load, downloaded []byte) (state *model.State, err error) {
+// loadModel takes the checkpoint of job from memory, or else from downloaded if that has it, or else from the disk.
+func (s *Store) loadModel(job *aggregation.Load, downloaded []*heldBlob) (state *model.State, err error) {
 	source := job.Checkpoint
-	if downloaded != nil {
-		s.current.Put(0, nil)
-		if state, err = s.decodeCheckpoint(slices.Clone(downloaded)); err != nil {
-			return nil, err
-		}
-	} else if s.current.HasHash(source.Root) {
+	stored := &storedModel{store: s, mustRepair: true}
+	defer stored.close()
+	if s.current.HasHash(source.Root) {
 		state = s.current.Take()
-	} else if state, _ = s.readCheckpoint(source); state == nil {
+	} else if len(downloaded) > 0 {
+		state, err = s.replaceModel(downloaded[0], source)
+	} else if file, _ := stored.openFirst(source.Round, checkpointKinds...); file != nil {
+		state, err = s.replaceModel(file, source)
+	} else {
 		s.options.Logger.Info("fetching a checkpoint", "round", source.Round)
-		return nil, errCheckpointNotStored
+		err = errCheckpointNotStored
+	}
+	if err != nil {
+		return nil, err
 	}
 	if job.Round != source.Round {
 		if err := migrateState(state, s.history.GetConfig(job.Round)); err != nil {
@@ -274,7 +302,7 @@ func (s *Store) finalizeModel(round uint64) {
 // writeUntilDurable retries through a disk failure. It fails only if the Store is closed first.
 func (s *Store) writeUntilDurable(id fileID, segments ...[]byte) error {
 	for {
-		err := s.writeFile(id, segments...)
+		err := s.writeFile(id, store.ConcatReader(segments...))
 		if err == nil {
 			return nil
 		}

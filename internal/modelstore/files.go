@@ -3,6 +3,7 @@ package modelstore
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -82,9 +83,14 @@ func (f *Files) List(kind Kind) ([]uint64, error) {
 
 // Write durably stores the concatenation of segments.
 func (f *Files) Write(kind Kind, round uint64, segments ...[]byte) error {
+	return f.Copy(kind, round, store.ConcatReader(segments...))
+}
+
+// Copy durably stores contents.
+func (f *Files) Copy(kind Kind, round uint64, contents io.Reader) error {
 	f.writeSlots[kind] <- struct{}{}
 	defer func() { <-f.writeSlots[kind] }()
-	if err := store.WriteFileAtomic(f.fileSystem, FormatName(kind, round), segments...); err != nil {
+	if err := store.CopyFileAtomic(f.fileSystem, FormatName(kind, round), contents); err != nil {
 		return fmt.Errorf("store %s of round %d: %w", kind, round, err)
 	}
 	return nil

@@ -29,6 +29,14 @@ func GetLayout(config *genesis.Config, id aggregation.Blob) merkle.Blob {
 	return layout
 }
 
+// GetAggregateSize returns the bytes of an aggregate under config.
+func GetAggregateSize(config *genesis.Config) (size int64) {
+	for index := range aggregation.GetPartCount(config) {
+		size += GetLayout(config, aggregation.Blob{Kind: aggregation.BlobPart, Index: uint8(index)}).Size
+	}
+	return size
+}
+
 // getPartStripes returns the stripes whose results form one part of an aggregate.
 func getPartStripes(config *genesis.Config, index int) availability.StripeSet {
 	if aggregation.GetPartCount(config) == 1 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 
@@ -19,43 +20,25 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 )
 
-// UseModel calls use, which must not modify it, with the certified model after round. It rebuilds an earlier model than the
-// current one from the files, and fetches those that are damaged or missing.
-func (s *Store) UseModel(ctx context.Context, round uint64, use func(*model.State) error) error {
-	if state, release := s.current.Acquire(round); state != nil {
-		defer release()
-		return use(state)
-	}
-	select {
-	case s.rebuildSlots <- struct{}{}:
-		defer func() { <-s.rebuildSlots }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	state, err := s.rebuildModel(ctx, round)
-	if err == nil {
-		err = s.checkModelHash(state, round)
-	}
-	if err != nil {
-		return err
-	}
-	return use(state)
-}
-
 // Pin durably stores the checkpoint of round and exempts it from retention.
 func (s *Store) Pin(ctx context.Context, round uint64) error {
 	return s.storeModel(ctx, fileID{Pinned, round})
 }
 
 func (s *Store) storeModel(ctx context.Context, id fileID) error {
-	return s.UseModel(ctx, id.round, func(state *model.State) error { return s.writeFile(id, state.Checkpoint()) })
+	reader, err := s.OpenModel(ctx, id.round)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return s.writeFile(id, reader)
 }
 
 // FetchAndPin is Pin that also asks the peers for a checkpoint that this node has pruned or never had.
 func (s *Store) FetchAndPin(ctx context.Context, round uint64) error {
 	err := s.Pin(ctx, round)
 	if errors.Is(err, ErrPruned) {
-		_, err = s.retrieveFile(ctx, fileID{Pinned, round})
+		err = s.retrieveFile(ctx, fileID{Pinned, round})
 	}
 	return err
 }
@@ -77,57 +60,6 @@ func (s *Store) ListRounds(kinds ...Kind) ([]uint64, error) {
 	return slices.Compact(all), nil
 }
 
-// rebuildModel returns the model after round from its checkpoint, from the previous model and an aggregate, or from peers.
-func (s *Store) rebuildModel(ctx context.Context, round uint64) (*model.State, error) {
-	checkpoint, err := s.getCertifiedBlob(fileID{Checkpoint, round})
-	if err != nil {
-		return nil, err
-	}
-	state, damaged := s.readCheckpoint(checkpoint)
-	isServed := round == 0 || round >= aggregation.GetOldestServedCheckpoint(s.options.Chain.Head().CertifiedRound)
-	switch {
-	case state != nil:
-		return state, nil
-	case s.files.Exists(Aggregate, round) || (isServed && round%aggregation.CheckpointInterval != 0):
-		if state, err = s.replayRound(ctx, round); !errors.Is(err, ErrPruned) {
-			return state, err
-		}
-	}
-	id := fileID{Checkpoint, round}
-	if len(damaged) > 0 {
-		id = damaged[0]
-	} else if !isServed {
-		return nil, fmt.Errorf("the model of round %d is %w; `jinhollow model list` shows the kept ones", round, ErrPruned)
-	}
-	data, err := s.retrieveFile(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	return s.decodeCheckpoint(data)
-}
-
-// replayRound applies the aggregate of round to the previous model. It returns ErrPruned if the round has no aggregate.
-func (s *Store) replayRound(ctx context.Context, round uint64) (*model.State, error) {
-	aggregate, err := s.getCertifiedBlob(fileID{Aggregate, round})
-	if err != nil {
-		return nil, err
-	}
-	if aggregate.Root.IsZero() {
-		return nil, ErrPruned
-	}
-	state, err := s.rebuildModel(ctx, round-1)
-	if err != nil {
-		return nil, err
-	}
-	data := s.readAggregate(aggregate)
-	if data == nil {
-		if data, err = s.retrieveFile(ctx, fileID{Aggregate, round}); err != nil {
-			return nil, err
-		}
-	}
-	return state, s.applyRound(state, round, nil, data)
-}
-
 // restoreModel makes the newest certified model that the files give the current one.
 func (s *Store) restoreModel() (*aggregation.Model, error) {
 	rounds, err := s.ListRounds(checkpointKinds...)
@@ -139,7 +71,7 @@ func (s *Store) restoreModel() (*aggregation.Model, error) {
 		if err != nil {
 			continue
 		}
-		if state, _ := s.readCheckpoint(checkpoint); state != nil {
+		if state := s.readCheckpoint(checkpoint); state != nil {
 			return s.replayStoredRounds(state, round)
 		}
 	}
@@ -163,7 +95,7 @@ func (s *Store) replayStoredRounds(state *model.State, round uint64) (*aggregati
 		}
 		// A crash may have preceded the write of the checkpoint that joiners expect.
 		if round%s.getCheckpointInterval() == 0 {
-			if err := s.writeFile(fileID{Checkpoint, round}, state.Checkpoint()); err != nil {
+			if err := s.writeFile(fileID{Checkpoint, round}, bytes.NewReader(state.Checkpoint())); err != nil {
 				s.options.Logger.Warn("restore a checkpoint", "error", err)
 			}
 		}
@@ -192,24 +124,45 @@ func (s *Store) getCertifiedBlob(id fileID) (aggregation.Blob, error) {
 	return aggregation.Blob{Kind: aggregation.BlobCheckpoint, Round: id.round, Root: statement.ModelHash}, err
 }
 
-// readCheckpoint returns the first stored copy of checkpoint that has its root, or nil, and the damaged copies before it.
-func (s *Store) readCheckpoint(checkpoint aggregation.Blob) (state *model.State, damaged []fileID) {
-	for _, kind := range checkpointKinds {
-		data, err := s.files.Read(kind, checkpoint.Round)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if state, err := s.decodeCheckpoint(data); err == nil && state.Hash() == checkpoint.Root {
-			return state, damaged
-		}
-		damaged = append(damaged, fileID{kind, checkpoint.Round})
-		s.suspectFile(fileID{kind, checkpoint.Round})
-	}
-	return nil, damaged
+// isCertified reports whether contents is what id should hold.
+func (s *Store) isCertified(id fileID, contents io.ReaderAt) bool {
+	certified, err := s.getCertifiedBlob(id)
+	return err == nil && !certified.Root.IsZero() && s.indexFile(id, contents).root == certified.Root
 }
 
-func (s *Store) decodeCheckpoint(data []byte) (*model.State, error) {
-	return model.LoadCheckpoint(data, s.history.GetConfig(0).Model.Tensors)
+// readCheckpoint returns the first stored copy of checkpoint that has its root, or nil. It discards the current model.
+func (s *Store) readCheckpoint(checkpoint aggregation.Blob) *model.State {
+	stored := &storedModel{store: s}
+	defer stored.close()
+	for _, kind := range checkpointKinds {
+		if file, _ := stored.openFirst(checkpoint.Round, kind); file != nil {
+			if state, err := s.replaceModel(file, checkpoint); err == nil {
+				return state
+			}
+			s.suspectFile(fileID{kind, checkpoint.Round})
+		}
+	}
+	return nil
+}
+
+// replaceModel discards the current model, and returns the one in contents if that is checkpoint.
+func (s *Store) replaceModel(contents io.ReaderAt, checkpoint aggregation.Blob) (*model.State, error) {
+	s.discardModel()
+	state, err := s.readState(contents, checkpoint.Round)
+	if err == nil && state.Hash() != checkpoint.Root {
+		return nil, fmt.Errorf("the checkpoint of round %d reads back with hash %s, expected %s", checkpoint.Round, state.Hash(), checkpoint.Root)
+	}
+	return state, err
+}
+
+// readState reads the checkpoint of round into memory.
+func (s *Store) readState(contents io.ReaderAt, round uint64) (*model.State, error) {
+	config := s.history.GetConfig(round)
+	data := make([]byte, model.CheckpointBlob(config).Size)
+	if count, err := contents.ReadAt(data, 0); count < len(data) {
+		return nil, fmt.Errorf("read the checkpoint of round %d: %w", round, err)
+	}
+	return model.LoadCheckpoint(data, config.Model.Tensors)
 }
 
 // readAggregate returns the stored aggregate with the round and root of manifest, or nil.

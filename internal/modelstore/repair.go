@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"time"
@@ -11,49 +12,61 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 )
 
-// retrieval is a download for which any number of goroutines wait. contents is set, or empty, when done is closed.
+// retrieval is a download for which any number of goroutines wait. errors has an entry for each file that one of them
+// needs, and is final when done is closed.
 type retrieval struct {
-	done     chan struct{}
-	contents [][]byte
+	done   chan struct{}
+	errors map[fileID]error
 }
 
-// retrieveFile downloads the certified contents of id, stores them and returns them.
-func (s *Store) retrieveFile(ctx context.Context, id fileID) ([]byte, error) {
+// retrieveFile downloads the certified contents of id and stores them.
+func (s *Store) retrieveFile(ctx context.Context, id fileID) error {
 	target, err := s.getCertifiedBlob(id)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	s.mutex.Lock()
 	pending, isStarted := s.retrievals[target]
 	if !isStarted {
-		pending = &retrieval{done: make(chan struct{})}
+		pending = &retrieval{done: make(chan struct{}), errors: map[fileID]error{}}
 		s.retrievals[target] = pending
 	}
+	pending.errors[id] = fmt.Errorf("%s is %w: it is damaged or missing here, and no peer supplied it", id, ErrUnavailable)
 	s.mutex.Unlock()
 	if !isStarted {
 		s.options.Post(func(now time.Duration, machine aggregation.JobHandler) { machine.Retrieve(now, target) })
 	}
 	select {
 	case <-pending.done:
+		return pending.errors[id]
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	case <-s.ctx.Done():
-		return nil, s.ctx.Err()
+		return s.ctx.Err()
 	}
-	if len(pending.contents) == 0 {
-		return nil, fmt.Errorf("%s is %w: it is damaged or missing here, and no peer supplied it", id, ErrUnavailable)
-	}
-	data := slices.Concat(pending.contents...)
-	return data, s.writeFile(id, data)
 }
 
-func (s *Store) finishRetrieval(target aggregation.Blob, contents [][]byte) {
+// finishRetrieval stores the concatenation of ids, which is empty if the download has failed.
+func (s *Store) finishRetrieval(target aggregation.Blob, ids []aggregation.Blob) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	pending := s.retrievals[target]
 	delete(s.retrievals, target)
-	pending.contents = contents
-	close(pending.done)
+	s.mutex.Unlock()
+	blobs, release := s.useBlobs(ids...)
+	s.goroutines.Go(func() {
+		defer close(pending.done)
+		defer release()
+		if len(ids) == 0 || len(blobs) < len(ids) {
+			return
+		}
+		for id := range pending.errors {
+			var readers []io.Reader
+			for _, held := range blobs {
+				readers = append(readers, held.newReader())
+			}
+			pending.errors[id] = s.writeFile(id, io.MultiReader(readers...))
+		}
+	})
 }
 
 // suspectFile queues id for repairFiles. If the queue is full, the next use or scrub of id does.
@@ -90,7 +103,7 @@ func (s *Store) repairFile(id fileID) error {
 	}
 	if err == nil {
 		defer file.Close()
-		if s.indexFile(id, file).root == certified.Root {
+		if s.indexFile(id, file).root == certified.Root || s.ctx.Err() != nil {
 			return nil
 		}
 		s.options.Logger.Warn("a model file is damaged; replacing it", "file", id)
@@ -98,8 +111,7 @@ func (s *Store) repairFile(id fileID) error {
 	if id.kind != Aggregate {
 		return s.storeModel(s.ctx, id)
 	}
-	_, err = s.retrieveFile(s.ctx, id)
-	return err
+	return s.retrieveFile(s.ctx, id)
 }
 
 // scrubNextFile checks one checkpoint or pin per call, in turn, so that damage is found while peers still have a copy.

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 )
@@ -21,14 +23,25 @@ const (
 	maxRelativeAge = 4
 	// defaultCheckpointGigabytes holds a week of checkpoints of 40M parameters at a period of 2 minutes.
 	defaultCheckpointGigabytes = 8
+	// minDefaultCheckpoints is the least number of older checkpoints that the default keeps of a larger model.
+	minDefaultCheckpoints = 6
 )
 
 // Retention bounds the models that a node keeps. Tables, certificates and evidence are never deleted.
 type Retention struct {
 	// ModelRounds is the least number of recent rounds whose model the node can rebuild. Zero selects the default of 8.
 	ModelRounds uint64 `toml:"model_rounds"`
-	// CheckpointGigabytes bounds the older checkpoints that a full node keeps for rollbacks. Nil selects the default of 8.
+	// CheckpointGigabytes bounds the older checkpoints that a full node keeps for rollbacks. Nil selects 8, or the size of
+	// six checkpoints if that is more.
 	CheckpointGigabytes *uint32 `toml:"checkpoint_gigabytes,omitempty"`
+}
+
+// getMaxOldCount returns the number of older checkpoints that a full node may keep.
+func (r Retention) getMaxOldCount(checkpointBytes int) int {
+	if r.CheckpointGigabytes == nil {
+		return max(defaultCheckpointGigabytes*1e9/checkpointBytes, minDefaultCheckpoints)
+	}
+	return int(*r.CheckpointGigabytes) * 1e9 / checkpointBytes
 }
 
 func (s *Store) getCheckpointInterval() uint64 {
@@ -62,7 +75,7 @@ func (s *Store) pruneFiles(round uint64, checkpointBytes int) error {
 	recentCount, maxOldCount := cmp.Or(retention.ModelRounds, aggregation.ServedRounds), 0
 	if s.isFullNode() {
 		recentCount = max(recentCount, aggregation.ServedRounds)
-		maxOldCount = int(*cmp.Or(retention.CheckpointGigabytes, new(uint32(defaultCheckpointGigabytes)))) * 1e9 / checkpointBytes
+		maxOldCount = retention.getMaxOldCount(checkpointBytes)
 	}
 	var base uint64
 	for _, checkpoint := range checkpoints {
@@ -102,4 +115,17 @@ func thinCheckpoints(checkpoints []uint64, round, horizon uint64, maxCount int) 
 	}
 	slices.SortStableFunc(kept, func(a, b uint64) int { return cmp.Compare(getRelativeAge(a), getRelativeAge(b)) })
 	return kept[:min(len(kept), maxCount)]
+}
+
+// EstimateDiskBytes bounds the size of the model directory with the default Retention and no pins.
+func EstimateDiskBytes(config *genesis.Config, isFull bool) int64 {
+	checkpointBytes, interval, oldCount := model.CheckpointBlob(config).Size, int64(lightCheckpointInterval), 0
+	if isFull {
+		// thinCheckpoints keeps two checkpoints for each doubling of the age.
+		doublingCount := bits.Len64(uint64(rollbackHorizon / config.Settings.Period() / aggregation.CheckpointInterval))
+		interval, oldCount = aggregation.CheckpointInterval, min(Retention{}.getMaxOldCount(int(checkpointBytes)), 2*doublingCount)
+	}
+	// A new checkpoint is durable before the oldest recent one is deleted. Round 0 adds another.
+	recentRounds := aggregation.ServedRounds + interval
+	return (recentRounds/interval+2+int64(oldCount))*checkpointBytes + recentRounds*GetAggregateSize(config)
 }

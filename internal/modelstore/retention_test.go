@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 )
 
@@ -28,6 +29,20 @@ func TestOldCheckpointsCoverAWeekAtGrowingIntervals(t *testing.T) {
 			}
 			if len(kept) > 1 && round-kept[1] >= weekRounds {
 				t.Fatalf("round %d keeps %v, of which two are older than a week", round, kept)
+			}
+		}
+	}
+}
+
+func TestDefaultRetentionOfTheLargestModelReachesFarBack(t *testing.T) {
+	maxCount := Retention{}.getMaxOldCount(8 * genesis.MaxParameters)
+	for _, weekRounds := range []uint64{7 * 24, 7 * 24 * 6} {
+		var kept []uint64
+		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointInterval {
+			kept = thinCheckpoints(append(kept, round-12), round, weekRounds, maxCount)
+			slices.Sort(kept)
+			if len(kept) == 0 || 4*(round-kept[0]) < min(round, weekRounds) {
+				t.Fatalf("round %d keeps %v, expected one that is a quarter of a week of %d rounds old", round, kept, weekRounds)
 			}
 		}
 	}

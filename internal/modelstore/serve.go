@@ -61,8 +61,8 @@ func (s *Store) ServeChunk(_ context.Context, peer genesis.Participant, request 
 }
 
 func (s *Store) readResponse(id aggregation.Blob, chunkIndex int) ([]byte, error) {
-	if buffer := s.getBuffer(id); buffer != nil {
-		if response, err := serveFromBuffer(buffer, chunkIndex); err == nil {
+	if held := s.getBuffer(id); held != nil {
+		if response, err := serveFromBuffer(held.Buffer, chunkIndex); err == nil {
 			return response, nil
 		}
 	}
@@ -80,7 +80,7 @@ func (s *Store) readResponse(id aggregation.Blob, chunkIndex int) ([]byte, error
 
 func serveFromBuffer(buffer *blob.Buffer, chunkIndex int) ([]byte, error) {
 	data, tree := buffer.GetContents()
-	if tree == nil || chunkIndex >= buffer.Layout.ChunkCount() {
+	if data == nil || chunkIndex >= buffer.Layout.ChunkCount() {
 		return nil, errBlobNotFound
 	}
 	response, chunk := blob.NewResponse(buffer.Layout, tree, chunkIndex)
@@ -141,7 +141,7 @@ func (s *Store) closeServedFile(id fileID) {
 	}
 }
 
-// indexFile hashes the contents of id, one chunk at a time.
+// indexFile hashes the contents of id, one chunk per core at a time.
 func (s *Store) indexFile(id fileID, contents io.ReaderAt) fileIndex {
 	config := s.history.GetConfig(id.round)
 	blobs := []aggregation.Blob{{Kind: aggregation.BlobCheckpoint, Round: id.round}}
@@ -150,22 +150,17 @@ func (s *Store) indexFile(id fileID, contents io.ReaderAt) fileIndex {
 	}
 	var index fileIndex
 	var offset int64
-	buffer := make([]byte, aggregation.ChunkBytes)
 	for blobIndex := range blobs {
 		next := section{offset: offset, layout: GetLayout(config, blobs[blobIndex])}
-		leaves := make([]signing.Hash, next.layout.ChunkCount())
-		for chunkIndex := range leaves {
-			var err error
-			if leaves[chunkIndex], err = next.readChunk(contents, chunkIndex, buffer); err != nil {
-				return fileIndex{}
-			}
+		var err error
+		if next.tree, err = next.buildTree(s.ctx, contents); err != nil {
+			return fileIndex{}
 		}
-		next.tree = merkle.NewTree(leaves)
 		blobs[blobIndex].Root = next.tree.Root()
 		index.sections = append(index.sections, next)
 		offset += next.layout.Size
 	}
-	if count, _ := contents.ReadAt(buffer[:1], offset); count > 0 {
+	if count, _ := contents.ReadAt(make([]byte, 1), offset); count > 0 {
 		return fileIndex{}
 	}
 	index.root = aggregation.ComputeAggregateRoot(config, blobs)

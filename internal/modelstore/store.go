@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/chain"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
@@ -21,12 +20,8 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-const (
-	// maxRebuiltModels bounds the earlier models that are in memory at one time.
-	maxRebuiltModels = 2
-	// maxQueuedChecks bounds the files that wait for repairFiles.
-	maxQueuedChecks = 64
-)
+// maxQueuedChecks bounds the files that wait for repairFiles.
+const maxQueuedChecks = 64
 
 // Pieces reads the plaintext of the open round's updates. A read fails if the stored bytes are damaged.
 type Pieces interface {
@@ -67,14 +62,13 @@ type Store struct {
 	lastTask chan struct{}
 
 	mutex      sync.Mutex
-	buffers    map[aggregation.Blob]*blob.Buffer
+	buffers    map[aggregation.Blob]*heldBlob
 	retrievals map[aggregation.Blob]*retrieval
 
 	servedMutex sync.Mutex
 	servedFiles map[fileID]*servedFile
 	budgets     budgets
 
-	rebuildSlots chan struct{}
 	suspectFiles chan fileID
 	// scrubbedRound belongs to the tasks of runInOrder.
 	scrubbedRound uint64
@@ -90,18 +84,17 @@ func Open(options Options) (*Store, *aggregation.Model, error) {
 		options: options, history: History{options.Chain}, files: files,
 		cancelComputation: func() {},
 		lastTask:          make(chan struct{}),
-		buffers:           map[aggregation.Blob]*blob.Buffer{},
+		buffers:           map[aggregation.Blob]*heldBlob{},
 		servedFiles:       map[fileID]*servedFile{},
 		retrievals:        map[aggregation.Blob]*retrieval{},
-		rebuildSlots:      make(chan struct{}, maxRebuiltModels),
 		suspectFiles:      make(chan fileID, maxQueuedChecks),
 	}
 	close(s.lastTask)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
 	held, err := s.restoreModel()
 	if err != nil {
 		return nil, nil, err
 	}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.goroutines.Go(s.repairFiles)
 	return s, held, nil
 }
@@ -113,9 +106,12 @@ func (s *Store) Close() {
 	for id := range s.servedFiles {
 		s.closeServedFile(id)
 	}
+	for _, held := range s.buffers {
+		held.close()
+	}
 }
 
-// Acquire returns the current model if it is that of round, or else nil. It does not change until release is called.
+// Acquire returns the current model if it is that of round, or else nil. The next round waits until release is called.
 func (s *Store) Acquire(round uint64) (state *model.State, release func()) {
 	return s.current.Acquire(round)
 }
@@ -126,9 +122,9 @@ func (s *Store) isFullNode() bool {
 	return isMember && config.IsFull(self)
 }
 
-func (s *Store) writeFile(id fileID, segments ...[]byte) error {
+func (s *Store) writeFile(id fileID, contents io.Reader) error {
 	defer s.closeServedFile(id)
-	return s.files.Write(id.kind, id.round, segments...)
+	return s.files.Copy(id.kind, id.round, contents)
 }
 
 func (s *Store) removeFile(id fileID) error {

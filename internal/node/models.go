@@ -11,24 +11,31 @@ import (
 )
 
 // WriteModel writes the weights after round to w as float32 safetensors. It returns ErrNotFound, ErrPruned or
-// ErrModelUnavailable before it writes anything.
+// ErrModelUnavailable before it writes anything, unless a file proves damaged later.
 func (n *Node) WriteModel(ctx context.Context, round uint64, w io.Writer) error {
-	if err := n.checkFinalized(round); err != nil {
+	checkpoint, err := n.openModel(ctx, round)
+	if err != nil {
 		return err
 	}
-	return n.models.UseModel(ctx, round, func(state *model.State) error {
-		return model.ExportWeights(w, n.options.Genesis.Model.Tensors, state)
-	})
+	defer checkpoint.Close()
+	return model.ExportWeights(w, n.options.Genesis.Model.Tensors, checkpoint)
 }
 
 // WriteCheckpoint is WriteModel for a checkpoint file, which has the optimizer state and can found a new run.
 func (n *Node) WriteCheckpoint(ctx context.Context, round uint64, w io.Writer) error {
-	if err := n.checkFinalized(round); err != nil {
+	checkpoint, err := n.openModel(ctx, round)
+	if err != nil {
 		return err
 	}
-	return n.models.UseModel(ctx, round, func(state *model.State) error {
-		return model.WriteCheckpointFile(w, n.options.Genesis.Model.Tensors, state)
-	})
+	defer checkpoint.Close()
+	return model.WriteCheckpointFile(w, n.options.Genesis.Model.Tensors, checkpoint.Hash(), checkpoint)
+}
+
+func (n *Node) openModel(ctx context.Context, round uint64) (*modelstore.Reader, error) {
+	if err := n.checkFinalized(round); err != nil {
+		return nil, err
+	}
+	return n.models.OpenModel(ctx, round)
 }
 
 // PinModel durably stores the checkpoint of round and exempts it from retention. Its errors are those of WriteModel.

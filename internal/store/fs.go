@@ -3,6 +3,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -75,16 +76,29 @@ func ReadFile(fileSystem FS, name string) ([]byte, error) {
 // contents or the concatenation of segments. The parent directory must exist.
 // Calls for one name must not overlap, because they share the temporary file name+".tmp".
 func WriteFileAtomic(fileSystem FS, name string, segments ...[]byte) error {
+	return CopyFileAtomic(fileSystem, name, ConcatReader(segments...))
+}
+
+// ConcatReader returns the concatenation of segments. io.Copy writes each with one call.
+func ConcatReader(segments ...[]byte) io.Reader {
+	readers := make([]io.Reader, len(segments))
+	for index, segment := range segments {
+		readers[index] = bytes.NewReader(segment)
+	}
+	if len(readers) == 1 {
+		return readers[0] // A MultiReader allocates a buffer.
+	}
+	return io.MultiReader(readers...)
+}
+
+// CopyFileAtomic is WriteFileAtomic for a stream. After an error of contents the file is unchanged.
+func CopyFileAtomic(fileSystem FS, name string, contents io.Reader) error {
 	temporaryName := name + ".tmp"
 	file, err := fileSystem.OpenFile(temporaryName, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
-	writer := io.NewOffsetWriter(file, 0)
-	for index := 0; index < len(segments) && err == nil; index++ {
-		_, err = writer.Write(segments[index])
-	}
-	if err == nil {
+	if _, err = io.Copy(io.NewOffsetWriter(file, 0), contents); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
