@@ -158,5 +158,10 @@ func printGenesis(output outputFlags, config *genesis.Config) error {
 		config.NetworkID, config.Name, config.Settings.RoundPeriod, config.Model.ParameterCount(), len(config.Model.Tensors), config.Model.InitialHash)
 	fmt.Fprintf(&text, "recipe:       %d bytes, SHA-256 %s\nquorum:       %d of %d full nodes\n\n",
 		config.Model.RecipeBytes, config.Model.RecipeHash, config.Quorum(), len(config.FullNodes))
+	needs := estimateSizing(config)
+	fmt.Fprintln(&text, needs)
+	if needs.minPeriod > 2*config.Settings.Period() { // The transfer is too long even if no node fails.
+		fmt.Fprintf(os.Stderr, "warning: round_period is %s, and updates may be late below %s\n", config.Settings.RoundPeriod, needs.minPeriod)
+	}
 	return output.printResult(api.DescribeNetwork(config), text.String()+formatMembers(config.Members))
 }

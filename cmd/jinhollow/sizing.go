@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+)
+
+// journal/large-models.md has the measurements behind these.
+const (
+	nodeBytesPerParameter    = 10
+	nodeBaseBytes            = 300e6
+	trainerBytesPerParameter = 8
+	// processingTimePerParameter covers the upload to the node, the aggregation, the step and the download from the node.
+	processingTimePerParameter = 40 * time.Nanosecond
+	linkUtilization            = 0.75
+	// maxSyncShare is the share of a period that remains after the earliest time at which a trainer is told to publish.
+	maxSyncShare = 0.5
+)
+
+// sizing is what a network needs while a third of its full nodes fail.
+type sizing struct {
+	nodeMemoryBytes, trainerMemoryBytes float64
+	fullDiskBytes, lightDiskBytes       float64
+	// roundBytes is what the busiest full node receives per round. It sends about as much.
+	roundBytes float64
+	// linkMbit suffices for the configured period, and minPeriod for the declared capacities.
+	linkMbit  float64
+	minPeriod time.Duration
+}
+
+func estimateSizing(config *genesis.Config) sizing {
+	parameterCount := float64(config.Model.ParameterCount())
+	layout := availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: 1})
+	updateBytes := float64(availability.GetCodecLayout(config).UpdateSize())
+	stripeBytes := updateBytes / float64(layout.Count()) * float64(len(config.Members))
+	aggregateBytes := float64(modelstore.GetAggregateSize(config))
+	minCapacity, maxCapacity := math.Inf(1), 0.0
+	for _, participant := range config.FullNodes {
+		minCapacity, maxCapacity = min(minCapacity, config.CapacityMbit(participant)), max(maxCapacity, config.CapacityMbit(participant))
+	}
+	payloadBytes := stripeBytes * min(layout.FaultyLoad()*maxCapacity, float64(layout.Count()))
+	transferSeconds := (stripeBytes*layout.FaultyLoad() + aggregateBytes/minCapacity) * 8 / 1e6 / linkUtilization
+	processingSeconds := parameterCount * processingTimePerParameter.Seconds()
+	availableSeconds := maxSyncShare*config.Settings.Period().Seconds() - processingSeconds
+	return sizing{
+		nodeMemoryBytes: nodeBaseBytes + nodeBytesPerParameter*parameterCount, trainerMemoryBytes: trainerBytesPerParameter * parameterCount,
+		fullDiskBytes:  float64(modelstore.EstimateDiskBytes(config, true)) + payloadBytes + updateBytes,
+		lightDiskBytes: float64(modelstore.EstimateDiskBytes(config, false)) + updateBytes,
+		roundBytes:     payloadBytes + aggregateBytes,
+		linkMbit:       (payloadBytes + aggregateBytes) * 8 / 1e6 / linkUtilization / max(availableSeconds, 0),
+		minPeriod:      time.Duration(math.Ceil((transferSeconds+processingSeconds)/maxSyncShare)) * time.Second,
+	}
+}
+
+func (s sizing) String() string {
+	formatBytes := func(count float64) string { return fmt.Sprintf("%.1f GB", math.Ceil(count/1e8)/10) }
+	link := fmt.Sprintf("%.0f Mbit/s each way per full node at this period", math.Ceil(s.linkMbit))
+	if math.IsInf(s.linkMbit, 1) {
+		link = "no rate suffices at this period"
+	}
+	return fmt.Sprintf("needs memory: %s per node; a float32 trainer adds %s of host memory\n", formatBytes(s.nodeMemoryBytes), formatBytes(s.trainerMemoryBytes)) +
+		fmt.Sprintf("needs disk:   %s per full node and %s per light node, with the default retention\n", formatBytes(s.fullDiskBytes), formatBytes(s.lightDiskBytes)) +
+		fmt.Sprintf("needs link:   %s, for up to %s per round\n", link, formatBytes(s.roundBytes)) +
+		fmt.Sprintf("needs period: at least %s at the declared capacities, which allows for a third of the full nodes failing\n", s.minPeriod)
+}
