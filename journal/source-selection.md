@@ -37,6 +37,7 @@ so compare only within a row. Times count from the last publish.
 | A slow upload is awaited while other updates are being resolved | The same, first rounds of 5 seeds, once a late update no longer delayed the refusal of others | 8 of 205 lost | 0 |
 | Slower holders of a bottleneck's chunks are bottlenecks too | f of 10 slow, the worst of 20 seeds | 49.4 s | 12.6 s |
 | The own upload keeps the uplink until it is complete, and deferred requests are returned | f of 19 slow, 150 labs; first rounds of the 6 seeds that were rerun | 7 lost | 0 |
+| A debtor that delivers gets 2/n of the link, not 5% | One of 10 full nodes with 50 Mbit/s up, 600 labs; 43.9 s without it. It had lagged, and was replaced | 56.9 s | 50.4 s |
 | Announcements wait up to 200 ms during a backlog | Messages of one of 19 and of 100 full nodes, in the same time | 4,012; 1,603 | 3,299; 1,295 |
 | A light node's first blob window has 3 chunks, not 6 | The ordinary day's links; the slowest 1% after the decision | 3.6, 3.1 s | 2.6 s |
 | The least window scales with the link | 150 labs and one slow uplink, at 1/64 against true size | 15 s against 53 s | 15.2 s against 13.4 s |
@@ -50,6 +51,10 @@ so compare only within a row. Times count from the last publish.
 - **A blob queue delay of 100 ms** gained 0.3 s in one round and lost it in the next. Hedging after half the delay gained as much as the smaller window, and nothing on top of it.
 - **A receiver's failure was forgotten** once another had acknowledged its chunks. Two faulty receivers then took the last chunk in turn.
 - **A wrong guess:** that a scaled run needs the true number of chunks. With the least window scaled, it is within 15% without a change of the payload's format.
+
+**Still lost:** with f of 45 full nodes slow and only 150 labs, those with 20 Mbit/s lose their own update in their first round, and in no later one.
+Thirty connections share such an uplink, so a resent chunk takes longer than the progress timeout of 3 s. Pausing the forwarding earlier or for longer, and a lead of
+5 s more, changed nothing.
 
 ## The roofline
 

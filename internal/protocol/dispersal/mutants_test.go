@@ -60,6 +60,7 @@ var mutants = [][4]string{
 	{"reports are relayed", "measurements.go", "cmp.Or(r.machine.ownTransferTime,", "cmp.Or(r.machine.measurements.TransferTime,"},
 	{"refused updates count as slow", "measurements.go", ".Without(r.Consensus.Resolved()).Count()", ".Count()"},
 	{"one report moves the advice", "advice.go", "minReportCount = 3", "minReportCount = 1"},
+	{"slow holders get the least share", "upload.go", "best.deliveredCount > 0", "false"},
 	{"no debt", "upload.go", "getDebt(best) >= 1 &&", "false &&"},
 	{"no floor for debtors", "upload.go", "!hasDebtorTokens", "(true || hasDebtorTokens)"},
 	{"no spare capacity for debtors", "upload.go", "!hasSpareCapacity", "(true || hasSpareCapacity)"},

@@ -134,3 +134,23 @@ func TestSlowOwnUploadPrecedesForwarding(t *testing.T) {
 		t.Errorf("%d chunks are sent, expected %d", f.sentCounts[peer], stripeCount+sureChunks.Count())
 	}
 }
+
+func TestDebtorThatDeliversGetsTheShareOfTwoNodes(t *testing.T) {
+	// The link carries 51 chunks per second, of which 5% are 2.6 and 2/16 are 6.4.
+	f := newFixture(t, true, 100)
+	generous, slow, labs := f.getPeerAt(14), f.getPeerAt(13), f.listLightLabs(32)
+	f.connect(generous, slow)
+	f.addHeaders(labs...)
+	f.announce(slow, 0x8000, labs[0])
+	f.advance(100*millisecond, slow)
+	f.announce(generous, sureChunks, labs...)
+	f.advance(2*time.Second, generous)
+	f.receive(slow, Message{Requests: listChunks(sureChunks, labs...)})
+	for _, lab := range labs[:30] {
+		f.receive(generous, Message{Requests: listChunks(0xf800, lab)})
+		f.advance(100 * millisecond)
+	}
+	if count := f.sentCounts[slow] - initialCredit - creditRatio; count < 16 || count > 24 {
+		t.Errorf("in 3 s the debtor got %d chunks beyond its credit, expected 16 to 24", count)
+	}
+}

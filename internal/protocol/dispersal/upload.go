@@ -115,6 +115,10 @@ func (r *Round) sendDeferredChunks(now time.Duration) {
 			return
 		}
 		debtorLimit := r.getUploadLimit(minDebtorShare)
+		// A holder with a slow uplink is always in debt. In a small network it needs more than that from each neighbour.
+		if best.deliveredCount > 0 {
+			debtorLimit = r.getUploadLimit(max(minDebtorShare, 2/float64(r.Layout.NodeCount())))
+		}
 		hasSpareCapacity := r.allChunks.GetBalance(now, r.getUploadLimit(usableShare)) >= 0
 		hasDebtorTokens := r.debtorChunks.GetBalance(now, debtorLimit) >= 0
 		if getDebt(best) >= 1 && !hasSpareCapacity && !hasDebtorTokens {
