@@ -20,7 +20,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"duplicates of new items are charged", "account.go", "a.redundant.Refund(float64(r.itemBytes - a.refundedItemBytes))", ""},
 		{"resending is free", "account.go", "p.account.resent.Charge(r.now, r.getResendLimit(), float64(byteCount))", ""},
 		{"a new link forgives invalid input", "account.go", "r.accounts[creator].isFaulty = true", ""},
-		{"lag does not lengthen the tick", "round.go", "r.timing.OverloadTick(r.core.Load.GetLag(r.now))", "r.timing.GossipTick()"},
+		{"lag does not lengthen the tick", "round.go", "r.timing.OverloadTick(r.core.Load.GetLag(r.now))", "0"},
 		{"a node that is behind repairs", "route.go", "if r.backlog.IsBehind() && pending.stream", "if false && pending.stream"},
 		{"a key is never requested", "key_link.go", "\tr.writeKeyRequests(out)\n", ""},
 		{"a key is requested at once", "key_link.go", "dueAt > r.now {", "false {"},

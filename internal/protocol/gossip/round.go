@@ -217,13 +217,20 @@ func (r *Round) Ready() Ready {
 	return machine.Take(&r.output)
 }
 
+func (r *Round) getBaseTick() time.Duration {
+	if phase := r.core.Phase(); phase == consensus.PhaseVoting || phase == consensus.PhaseDecided {
+		return r.timing.VoteTick()
+	}
+	return r.timing.GossipTick()
+}
+
 func (r *Round) flush() {
 	r.updateRepairTimeout()
 	r.expireRepairs()
 	r.discardCompletedRepairs()
 	r.flushTimer.Clear()
 	r.lagTimer.Clear()
-	r.nextFlush = r.now + r.timing.OverloadTick(r.core.Load.GetLag(r.now))
+	r.nextFlush = r.now + r.getBaseTick() + r.timing.OverloadTick(r.core.Load.GetLag(r.now))
 	turnCount := (len(r.peers) + announcedPeerCount - 1) / announcedPeerCount
 	if r.announceDue {
 		r.announceCount++

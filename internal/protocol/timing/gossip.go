@@ -52,10 +52,13 @@ func (s Schedule) AnnounceInterval() time.Duration {
 // RepairTimeout is the time for which an announced item may be missing before it is requested: 448 ms.
 func (s Schedule) RepairTimeout() time.Duration { return s.AnnounceInterval() + 100*time.Millisecond }
 
-// OverloadTick is GossipTick at a resource.Load of lag. A node that is short of CPU works in larger, cheaper batches.
+// VoteTick replaces GossipTick from the own cut to the certificate, which is about ten hops in sequence: 5 ms.
+func (s Schedule) VoteTick() time.Duration { return max(s.GossipTick()/4, 2*time.Millisecond) }
+
+// OverloadTick is what a resource.Load of lag adds to the tick. A node that is short of CPU works in larger, cheaper batches.
 // Each hop of the vote pays for that, so a lag of up to one tick does not count.
 func (s Schedule) OverloadTick(lag time.Duration) time.Duration {
-	return s.GossipTick() + min(3*max(lag-s.GossipTick(), 0), s.AnnounceInterval())
+	return min(3*max(lag-s.GossipTick(), 0), s.AnnounceInterval())
 }
 
 // OverloadDelay is what a lag adds to the waits for a dissemination: the repair timeout, and the batches of verdicts.
