@@ -44,3 +44,16 @@ Protocol version 3 also adds work: a closed note per creator, a second signature
 
 So the bytes fell by a sixth and the time did not. **Wrong guess:** that events are what a saturated network waits for. A quarter fewer events saved a tenth of the CPU time.
 The next steps are the audit's fixed cost per update, the 600 messages per round that announce and request chunks, and closed notes from only half of the creators.
+
+## Finality
+
+With 600 full nodes on separate machines and round trips of 100 to 250 ms, the certificate followed the cuts by 1.6 to 1.8 s, also in an empty round. One dissemination to a quorum took 0.42 s
+there, so three take 1.3 s before any CPU time or fsync. Evaluating the cuts adds 85 ms per node.
+
+| Change | Gain by itself |
+|---|---|
+| A quarter of the tick from the cut to the certificate | Simulated: 0.92 to 0.83 s with 600 nodes at three sites and free computation; 0.92 to 0.86 s with 300 nodes and CPU time charged. No change on saturated cores |
+| A lost link is reported at once, not in the node's turn | Not measured. That run had 43 nodes down, and trees still led through them |
+
+Release 0.3.0 has 0.77 s in the first of those simulations. The announcements are not the cause of the difference, and I did not find it. To go below three disseminations of three hops needs
+about 28 neighbours, or forwarding a witness before its parents have arrived.
