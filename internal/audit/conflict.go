@@ -22,9 +22,12 @@ const (
 	// The group's median cosine to the weights is less than maxGrowthShare of the typical one, which is negative.
 	maxGrowthShare = 0.5
 	// The model follows a group with nearly a third of the weight, whose updates then enlarge the weights too. Such a group
-	// has a median agreement below -minStrongConflict. A minority language reaches that only with far more growth (journal/weights.md).
+	// has a median agreement below -minStrongConflict. A minority language under LoRA reaches that with far more growth.
 	minStrongConflict    = 0.12
 	maxStrongGrowthShare = 1.2
+	// On larger transformers, minority languages meet all those bounds at times, with a median signal above maxConflictSignal,
+	// or twice that while the majority still agrees. Label flippers there do too, but cost no loss (journal/weights.md).
+	maxConflictSignal = 10
 	// The conflict ends as soon as the group is excluded. So its labs stay excluded while their updates shrink
 	// the weights, for at most maxExclusionRounds.
 	maxExclusionRounds = 48
@@ -68,7 +71,9 @@ func (p *population) findConflictLimit(labs ranking) float64 {
 	isUnlearned := p.agreement >= minMajorityAgreement && weightCosine > maxGrowthShare*p.weightCosine
 	isStrong := p.agreement > 0 && agreement < -minStrongConflict &&
 		p.weightCosine < -minGrowth && weightCosine > maxStrongGrowthShare*p.weightCosine
-	switch contradicts := labs.isLargeGroup(group) && isMinority && agreement < -minConflictShare*p.agreement; {
+	signal := group.findLowerTypical(func(e *entry) float64 { return e.signal })
+	isLanguage := signal >= 2*maxConflictSignal || (signal >= maxConflictSignal && p.agreement < minMajorityAgreement)
+	switch contradicts := labs.isLargeGroup(group) && isMinority && !isLanguage && agreement < -minConflictShare*p.agreement; {
 	case contradicts && isUnlearned:
 		return -p.agreement / 3
 	case contradicts && isStrong:

@@ -96,7 +96,9 @@ func (h history) listNewest(participant genesis.Participant, count int) (sources
 
 // addRound returns the history after r. It has refused updates too, because their values are public from now on.
 func (h history) addRound(r *Round, table certificate.Table) history {
-	next := history{pieces: map[pieceKey][]pieceSketch{}, conflictRounds: map[genesis.Participant]uint64{}, commonDataLabs: map[genesis.Participant]bool{}}
+	next := history{
+		pieces: map[pieceKey][]pieceSketch{}, conflictRounds: map[genesis.Participant]uint64{}, commonDataLabs: map[genesis.Participant]bool{},
+	}
 	maps.Copy(next.commonDataLabs, h.commonDataLabs)
 	maps.Copy(next.pieces, h.pieces)
 	maps.Copy(next.conflictRounds, h.conflictRounds)

@@ -45,7 +45,7 @@ type measurement struct {
 	isNewcomer   bool
 	// ownCosine is the cosine to the lab's newest update, or 0.
 	ownCosine float64
-	// hasShownCommonData reports that this or an earlier update of the lab has agreed with the others.
+	// hasShownCommonData reports that this or an earlier update of the lab has met showsCommonData.
 	hasShownCommonData bool
 	regression
 	comparison

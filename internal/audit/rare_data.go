@@ -6,8 +6,10 @@ package audit
 const (
 	minRareDataCosine    = 0.45
 	minRareDataDirection = -0.3
-	// A lab has common data once its agreement has reached commonDataShare of a typical one of minMajorityAgreement.
-	commonDataShare = 0.7
+	// A lab has common data once its agreement has reached commonDataShare of a typical one of minMajorityAgreement,
+	// or the cosine to its previous update has been below maxCommonDataCosine.
+	commonDataShare     = 0.7
+	maxCommonDataCosine = 0.2
 )
 
 func (m *measurement) hasRareData() bool {
@@ -15,7 +17,8 @@ func (m *measurement) hasRareData() bool {
 }
 
 func (p *population) showsCommonData(e *entry) bool {
-	return p.agreement >= minMajorityAgreement && e.agreement > commonDataShare*p.agreement
+	agrees := p.agreement >= minMajorityAgreement && e.agreement > commonDataShare*p.agreement
+	return agrees || (e.hasOwnSource && e.ownCosine < maxCommonDataCosine)
 }
 
 // needsSignal is false of a lab with rare data. A lab that replays an update of common data has shown that data before.

@@ -112,19 +112,38 @@ func TestOnlyALabThatNeverHadCommonDataNeedsNoSignal(t *testing.T) {
 	}
 }
 
+func TestNoisyReplayOfOneLabIsRefusedWhereNoLabsAgree(t *testing.T) {
+	f := newFixture(t, 20)
+	source := f.runHonestRounds(4)[3][0]
+	for range 3 {
+		updates := f.generateUpdates()
+		updates[0] = f.addNoise(source, 0.6)
+		round := f.auditRound(updates)
+		f.applyRound(round)
+		f.requireNoError(round.Close(f.tables[f.round]))
+		if round.isApproved[0] {
+			t.Errorf("round %d approves a replay with noise", f.round)
+		}
+	}
+}
+
 func TestOnlyDissentersThatAgreeWithEachOtherAreAConflict(t *testing.T) {
-	for dataCount, expectsConflict := range map[int]bool{3: false, 1: true} {
-		f := newSizedFixture(t, 10, 1<<16, testStripeCount)
+	// With 8 labs there are too few references for a signal. With 10, the dissenters have the strong one of a language.
+	for _, test := range []struct {
+		labCount, dataCount int
+		expectsConflict     bool
+	}{{8, 3, false}, {8, 1, true}, {10, 1, false}} {
+		f := newSizedFixture(t, test.labCount, 1<<16, testStripeCount)
 		common, data, updates := f.generateNoise(), f.generateGaussianUpdates(), f.generateGaussianUpdates()
 		// The third kind of data conflicts with the other two, as a language does with two programming languages.
 		data[2] = combineVectors(-0.55, sumVectors(data[:2]), 0.6, data[2])
 		for lab, update := range updates {
 			if updates[lab] = combineVectors(1, combineVectors(1, update, 0.5, common), -0.0005, f.state.Weights()); lab < 3 {
-				updates[lab] = combineVectors(1, combineVectors(1, update, -0.5, common), 0.7, data[lab%dataCount])
+				updates[lab] = combineVectors(1, combineVectors(1, update, -0.5, common), 0.7, data[lab%test.dataCount])
 			}
 		}
-		if limit := f.auditRound(updates).population.conflictLimit; math.IsNaN(limit) == expectsConflict {
-			t.Errorf("with %d kinds of data among the 3 dissenters, the conflict limit is %v", dataCount, limit)
+		if limit := f.auditRound(updates).population.conflictLimit; math.IsNaN(limit) == test.expectsConflict {
+			t.Errorf("%+v: the conflict limit is %v", test, limit)
 		}
 	}
 }
