@@ -117,3 +117,11 @@ A model per packet would cost 170 events for each chunk, where this one costs 3 
 The profile is flat. Of a small seed, the replicas' own code takes 70%. Across all code, allocation and collection take about 25%, signature checks 7%
 (those of events are already shared), and the event heap 3%. At true size the largest function has 6%. A ballast of 192 MB saves 15% by collecting less often. Skipping the
 remaining signature checks would need a hook in package `signing` for at most 7%, and was not built.
+
+## What the scenario seeds and the adversary runs found
+
+| Finding | How | Cause |
+|---|---|---|
+| 199 equivocators among 600 labs cost 197 of 401 honest updates | `third-equivocate` at 45 full nodes | Holders went on fetching updates that had evidence against them. A neighbour's chunk of the other payload counted as that neighbour's failure, which halved its window and began a backoff. Now evidence ends the fetching, and such a chunk costs nothing: 401 accepted, in 21 s instead of 50. The simulator had placed an equivocator's chunks into the receivers, so it never showed |
+| An honest update was lost behind two slow servers | A scenario seed | The lab's second copy and one chunk timeout took longer than the progress timeout |
+| 11 dripping labs of 35 held a round for 24 s | A scenario seed | An update without a timeout delayed the refusal of the others |

@@ -67,6 +67,7 @@ func TestFaultyHoldersCostNoHonestUpdate(t *testing.T) {
 		{"slow serve", early + formatAdversary("slow_serve", "0-3"), 60, 0.75},
 		{"fetch only", early + formatAdversary("fetch_only", "0-3"), 60, 0.75},
 		{"wrong results", early + formatAdversary("wrong_model", "0-3"), 32, 0.8},
+		{"equivocating labs", formatAdversary("equivocate", "41-59"), 27, 0.35},
 		{"cheating labs", cheaters, 33, 0.45},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -126,7 +126,12 @@ func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk
 
 // failRequest handles a rejection, or a chunk of another payload of the same participant.
 func (r *Round) failRequest(now time.Duration, p *peer, key chunkKey) {
-	if s := p.getSource(key.participant); s.requests.Fail(now, p.id, key) {
+	s := p.getSource(key.participant)
+	// An honest holder may have the other payload of an equivocator, and nothing more of it is requested.
+	if r.entries[key.participant].state == stateExcluded {
+		s.requests.Cancel(p.id, key)
+		r.releaseRequest(key)
+	} else if s.requests.Fail(now, p.id, key) {
 		*r.getAvailable(p, key.participant) &^= 1 << key.index
 		r.recordFailure(p, key)
 	}

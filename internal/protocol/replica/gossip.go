@@ -89,6 +89,11 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 	if headers := ready.FetchableHeaders; len(headers) > 0 {
 		r.updateTransfer(func(transfer transfer) { transfer.AddHeaders(r.now, headers) })
 	}
+	for _, evidence := range ready.Evidence {
+		if len(evidence.Headers) > 0 && evidence.Round == round.Round {
+			r.updateTransfer(func(transfer transfer) { transfer.AddRefusal(r.now, evidence.Participant) })
+		}
+	}
 	for _, key := range ready.Keys {
 		id := update.ID{Participant: key.Participant, PayloadHash: key.PayloadHash}
 		r.updateTransfer(func(transfer transfer) {
