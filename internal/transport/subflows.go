@@ -34,6 +34,8 @@ const (
 	fullSubflowBudget  = 1024
 	lightSubflowBudget = 4096
 	maxLightSubflows   = 16
+	// maxBudgetShareCount is above the number of full neighbours while no node is exempt.
+	maxBudgetShareCount = 80
 	// callerSubflowBudget is for all accepted call connections and rate tests, which any member may open.
 	callerSubflowBudget = 512
 	// largeResponseBytes is the response size at which a call connection opens its subflows.
@@ -44,7 +46,7 @@ const (
 func GetSubflowLimit(config *genesis.Config, areBothFull bool) int {
 	fullCount := len(config.FullNodes)
 	if areBothFull {
-		return min(fullSubflowBudget/min(max(fullCount-1, 1), MaxPayloadNeighbors), tcp.MaxSubflows)
+		return min(fullSubflowBudget/min(max(fullCount-1, 1), maxBudgetShareCount), tcp.MaxSubflows)
 	}
 	clientCount := (len(config.Members) - fullCount) * min(MaxLightUplinks, fullCount) / max(fullCount, 1)
 	return min(lightSubflowBudget/max(clientCount, 1), maxLightSubflows)

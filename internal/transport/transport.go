@@ -49,8 +49,8 @@ const (
 const (
 	// MaxGossipNeighbors bounds the full-node neighbours of PurposeGossip.
 	MaxGossipNeighbors = 24
-	// MaxPayloadNeighbors bounds the full-node neighbours of PurposePayload.
-	MaxPayloadNeighbors = 80
+	// MaxPayloadNeighbors bounds the full-node neighbours of PurposePayload. With f exempt nodes, about 92 are needed.
+	MaxPayloadNeighbors = 112
 	// MaxLightUplinks bounds a light node's neighbours of PurposeLight.
 	MaxLightUplinks = 16
 	// MaxLightClients bounds the light nodes that a full node serves, for each purpose.
