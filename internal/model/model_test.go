@@ -306,6 +306,7 @@ func FuzzCheckpointAndResult(f *testing.F) {
 	layout, initial := codec.NewLayout(tensors, 1), must(NewState(2, tensors, make([]float32, 78)))
 	update := generateRawUpdate(rand.New(rand.NewPCG(13, 14)), layout, 0, 255)
 	f.Add(initial.Checkpoint(), aggregateUpdates(newEqualRules(layout, 2, 4), slices.Repeat([][][]byte{update}, 3))[0], 2)
+	f.Add(initial.Checkpoint(), aggregateUpdates(newEqualRules(layout, 3, 4), slices.Repeat([][][]byte{update}, 3))[0], 3)
 	f.Add(must(NewState(1, tensors, make([]float32, 78))).Checkpoint(), aggregateUpdates(newEqualRules(layout, 1, 4), nil)[0], 1)
 	f.Fuzz(func(t *testing.T, checkpoint, result []byte, version int) {
 		step := Step{ProtocolVersion: version, Rate: 2, Momentum: 0.99, Roster: newEqualRoster(4)}

@@ -78,9 +78,11 @@ func TestSubstituteOfSomeUpdatesCompletesTheStripeAtItsCutOnADrawnRing(t *testin
 	f.storeChunks(1<<1, labs[1:]...)
 	f.storeChunks(1<<0, labs[2:]...)
 	f.SetDemand(f.now, buildTable(getPayloadID(labs[0])), f.Layout.Stripes(), newFakeAttestations())
-	if chunks := f.selectMostlyStoredChunks(); chunks != 1<<1 {
-		t.Errorf("the node completes chunks %#x, expected 0x2", chunks)
-	}
+	peer := f.getPeerAt(testedPosition - 1)
+	f.connect(peer)
+	f.announce(peer, allChunks, labs...)
+	f.advance(time.Second, peer)
+	f.requireStored(labs[0], f.sureChunks|1<<1)
 }
 
 // The node has audited 30 updates, and no endorsement of any other node arrives for 10 s.

@@ -75,6 +75,7 @@ var mutants = [][4]string{
 	{"timeouts run without a quorum", "delivery.go", "r.graceEnd.IsDue(graceEnd - r.timing.Feedback())", "false"},
 	{"busy holders cause timeouts", "delivery.go", "r.resolvedCount, r.resolvedAt = count, now", ""},
 	{"substitutes wait at the cut", "holders.go", "threshold = r.labCount / 8", ""},
+	{"substitutes fetch nothing more at the cut", "plan.go", "(r.demand.needed | mostlyStored)", "r.demand.needed"},
 	{"no last flush", "delivery.go", "now >= graceEnd-r.timing.ApprovalLead()", "false"},
 	{"slow receivers are kept", "publication.go", "isStalled || own.attemptEnd.IsDue(now)", "isStalled"},
 	{"silent receivers are kept", "publication.go", "isStalled || own", "isStalled && false || own"},
