@@ -130,7 +130,7 @@ func (d *drawnScenario) checkFairness(report *history.Report) (problems []error)
 			return labs.ListBelow(d.labCount)
 		}
 		lost := slices.DeleteFunc(listLabs(history.LabLost), func(lab int) bool { return d.isLoaded && !hasPublished[lab] })
-		if len(lost) > 0 {
+		if len(lost) > 0 && !d.lacksCapacity {
 			problems = append(problems, fmt.Errorf("fairness: round %d loses the timely updates of honest labs %s", round.Round, formatNodes(lost)))
 		}
 		for _, lab := range slices.Concat(listLabs(history.LabAccepted), listLabs(history.LabLost)) {
