@@ -90,6 +90,60 @@ That reader left open: one faulty node can mark every stripe as contested; after
 Left open, from reading only: [case 7](../docs/guarantees.md#when-an-honest-lab-can-sign-twice) of a second signature is documented, not prevented.
 An archived round that no peer has blocks the repair of later ones.
 
+## Review of the control plane of protocol version 3
+
+Model-reviewed, by an author who wrote none of it: the changes since 0.3.0 to `catchup`, `replica`, `signer`, `consensus`, `voting`, `dag`, `gossip`, `resource`,
+`timing`, `node`, `genesis`, `certificate` and the model's recovery. None breaks promises 1 to 3. Each test failed before its fix.
+
+| Finding | Fix | Test |
+|---|---|---|
+| Banned forkers were followed only after the cut. With 3 of 10 banned but correct again, and 3 down, every update was rejected | They are also followed if the closing lacks a quorum without them | `TestUpdatesThatNeedTheApprovalsOfBannedForkersAreAccepted` |
+| Faulty labs that give one full node their headers one by one made it lead. Beside f-1 leading creators, a receiver had admitted 101 of its 207 events when its own header came | A node keeps its copies within the admission limit, with 8 tokens in reserve | `TestFaultyLabsCannotDelayTheHeaderOfAFullNode` |
+| Members of weight 0 counted in "most updates are unresolved", so a network of mostly voters cut early and rejected all updates | Only labs with weight count | `TestCutWaitsForMostUpdatesAlthoughMostMembersOnlyVote` |
+| A full node of weight 0 is always `missing`, and so was exempt from a drawn ring as absent | Only labs with weight count | `TestCreatorsWithoutWeightAreNotExemptForAbsence` |
+| With the reference decision of a drawn ring damaged, the replica was ready for ever, and its status blamed a model | It retries at each maintenance, and names the cause | `TestRoundOpensOnceItsReferenceDecisionIsRepaired` |
+
+Five processes of 0.3.0 were killed at 13 moments between the last publish and the model, without a pause, and restarted with the new binary. All 13 rounds finished,
+without evidence. The list of the cases in which a lab can sign twice was derived again from `signer`, and is unchanged.
+
+Left open, from reading only:
+
+- Faulty nodes can close a round at the earliest honest deadline. If models arrive over half a period after the closing, honest deadlines differ, and a 202 just before that moment is wrong.
+  Holding every answer from one period after the closing would be exact, but would hold nearly all answers of a slow network.
+- One false sample makes a node call all full nodes, so f faulty nodes can cause an all-to-all query in every round, at a moment of their choice.
+- A quorum's replies to that query correct a full node's deadline only if it counts against f itself. The spare calls' replies then do, slightly later.
+
+### Tests that changed with it
+
+| Change | Verdict |
+|---|---|
+| c8c8e2e: `TestDeadlineQuery` went with its mechanism; the last timely header is one `HeaderSpread` before the deadline | As strict: the same distance to the deadline event, and a header after it is now refused |
+| c8c8e2e: `TestDeadlineAndEstimate` was deleted | **Weaker.** Nothing checked the initial deadline's formula. `TestInitialDeadline` restores its cases |
+| c8c8e2e: a quorum's query may make 600 and 650 calls, not 401 and 600 | Weaker in calls, and stricter in time (1 s, not 7). That is the [chosen trade-off](round-clock.md#spare-calls) |
+| d3d887f, ab43fa0: cut-off nodes are followed through `ConfirmUpdate` | Stricter, and as strict: the API's answer is checked, and the first now requires `late` |
+| 82f1abe: `FuzzClosingProof` moved; the grace period ends `HeaderSpread` earlier; notes replace the search in the backlog | As strict, for the new proof |
+| e0e8e11: `TestF2` pauses through the last step only | As strict: the assertion is the same, and a longer pause no longer ends the grace period |
+| 39fc63c: no cut after f+1 refusals; a late header is `missing` | As strict: the old test required the defect, and the time limits are the same |
+| e1edded: a run goes on for 60 s after its last fault | As strict: the checker's limit is unchanged |
+| 1878131: `before_deadline` includes `HeaderSpread` | It restores the earlier workload |
+| 7e9f507: every honest lab is accounted for | Stricter: whatever was lost before still is |
+| fb9eea7, and `link`'s window case | They follow the new transport model, with exact times |
+| 020bc9e, 224c37a: tokens; the retry compares round and hash | As strict. `held_seconds` differs between retries |
+| 39c3398: ticks without lateness in a new test | As strict: a late tick lengthens the timeout by design |
+| c16a842: `TestFloodIsNotVerifiedAgain` has no stall, and had gone from 700 to 400 events | **Weaker.** The 700 are restored, and the wait must now outlast the timeout. Events beyond the pending limit's gap may expire |
+| fa54b29: a skip needs a quorum of requests | As strict: finality is checked after the quorum, and 300 races were added |
+| 44e46e7: no seed draws 1% loss with CUBIC at true size | **Weaker.** They are drawn again and must keep the promises, but **may lose updates**: 3 of 10 such seeds do, 1, 1 and 97 after their labs' first. The system is not fixed |
+| Unreported: a run with arriving chunks may last 15 minutes without a model | **Weaker.** The short scenarios have the period plus 90 s again |
+| Unreported, 467e401 and 0499f49: a third of the labs may add 15 s, not 12; `wrong_model` 8 s, not 1.5; no lab attack runs on a full node beside f Byzantine ones | **Weaker.** Both limits are restored, with 15 s only for the new combined delays, and so are the attacks that withhold nothing. Seeds 1 to 400 pass |
+| Unreported, 7a3ce4a and efaca18: `frozen-uplinks` got another fault time and one round; 2 seeds replay, not 5 | **Weaker.** The original is back as `frozen-before-deadline`, and so are the 5. They pass |
+| Unreported: `TestF8` delivers its 480 events 3 s earlier | As strict: the admission limit needs that time, and without it the table is the same but the branch is never followed |
+| Unreported: `TestEventFloodIsRateLimited`, `TestOverloadedNodeFollowsABombLater` and `TestCostDelaysOnlyItsSender` were replaced or moved | As strict or stricter: a citation is no longer free. The second's rule is now that lag shortens a stall |
+| Unreported: redundant input is charged instead of disconnecting; two tests publish fewer notes | As strict: the rates are lower, and the notes fill the new limit of a stream |
+| Unreported: the naive voting rule, the simulator's mutants and the blackbox specification | They follow version 3. The naive rule also covers version 2 |
+| Unreported, 7e27baa: the slow round must take 210 s, not 300 | As strict: that is the limit which it must outlast |
+
+No scenario file of 0.3.0 was edited.
+
 ## Tests that changed in 0.3.0
 
 From a comparison of the Go test functions, checkers, scenarios and Python fault tests with those of 0.2.0.

@@ -44,6 +44,9 @@ a backlog of minutes, and `sync/repeat-messages` took 116 s whatever the receive
 
 The backlog is served round-robin, but each tick's share is sorted by arrival again, because that order is topological and avoids pending events.
 
+An honest node must also stay within that limit, because faulty labs decide how many events with headers it needs. It charges its own events to itself, and
+copies headers only while it has half of its burst ([the finding](independent-check.md#review-of-the-control-plane-of-protocol-version-3)).
+
 **Notes** got a limit in bytes instead of a rate. A rate needs notes to be held unverified or requested again, and their count is already capped. 32 KiB per stream takes
 the attestations of f nodes from 53 to 6.5 MB at 600 full nodes. Their 25,000 signatures, 0.6 s, remain possible once per round, in slices that the scheduler charges to the senders.
 
