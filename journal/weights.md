@@ -1,0 +1,93 @@
+# Weights for unequal labs
+
+## Problem
+
+Five labs took 128, 16, 16, 16 and 16 steps per round through real nodes. The network ended at 1.956 nats, and the fast lab alone at 1.684. Its norm was three times
+the others', so the aggregate clipped it to 35%, and all five earned the same. With the weights 8, 1, 1, 1, 1 the same run ends at 1.660.
+
+## A better default without weights: none found
+
+A floating-point model of the aggregate trained a Llama of 127,000 parameters with those five labs, without the audit (seeds 1 and 2). The attacker is one slow
+lab that publishes the negated mean at the largest norm that is not clipped.
+
+| Rule | Honest | One attacker of five |
+|---|---|---|
+| Version 2 | 1.72, 1.73 | 1.81, 1.82 |
+| No penalty and no limit on the gain | 1.67, 1.70 | |
+| That, and a piece bound of 2 references | 1.64, 1.64 | 46, 55 |
+| That, and a bound of 4 | 1.61, 1.62 | 1,226, 1,498 |
+| A bound of 4 with the limit on the gain, so only the direction changes | 1.61, 1.62 | 200, 217 |
+| Outer rate 1.4; momentum 0.7 | 1.86, 2.00; 1.71, 1.77 | |
+| Plain mean | 1.60, 1.62 | |
+| **Weights** | 1.61, 1.60 | |
+
+*Wrong guess:* that a fast lab could keep its share of the direction if the size of the step stayed bounded. It is the share that an attacker needs. A large
+honest update and a scaled one differ only in who sent it, and the roster is the only place that says so. So the default stays, and the network instead
+tells a clipped lab, and proposes weights.
+
+## Arithmetic
+
+The kernels multiply 16-bit coefficients. Each is now scaled by its lab's weight relative to the largest accepted one, and rounded to the nearest integer. Equal weights
+therefore give the bytes of version 2, whose constant hash is still tested. A coefficient is about 4,000, so a ratio of 10,000 would round light labs to zero: that is why
+a weight is at most 1,000. Dividing by the exact sum of the shares overflowed 64 bits on paper, so the divisor is a whole number and the gain carries the remainder.
+
+The reference key is still found bit by bit, but the comparison masks are multiplied by the weights, two rows at a time. `update-bits.md` has the timings.
+
+**The gain was wrong at first.** It discounts pieces below half of the reference mass as nearly empty, and slow labs are that small by right. The step grew by about an eighth.
+The expected mass is now proportional to the weight, up to the reference weight.
+
+| One fast lab of five, 2 bits, tuning text | Before | After | Weighted float32 mean |
+|---|---|---|---|
+| 119,000 parameters | 1.621 | 1.602 | 1.591 |
+| 1M parameters | 1.672 | 1.587 | 1.580 |
+
+The small model nearly hid it. The floating-point study that chose the design had the same gain, and showed a tie.
+
+**The outer step is too large for a network that is mostly one lab.** At 1M parameters even the plain weighted mean ends 0.03 above that lab alone on the tuning text.
+A rate of 0.7 gives 1.509 against 1.587, and gains 0.05 on three new seeds too. With 16 log-normal labs it loses 0.02 to 0.09, so the default stays.
+
+**A scaled step needs over a third of the weight.** Below that no honest lab bounds its size, and one faulty lab could destroy the model while the others are offline.
+
+**Step counts travel in the sealed payload,** and come back in the aggregate with each lab's clipping. A field in the header would need a new signed format, and tables do not keep
+headers. This way every node that applies a round has the figures, light ones too, for 5 bytes per member.
+
+**A member with weight 0 stays eligible, and only its header is invalid.** Treating it as banned was the smaller change, but evidence against it would never have been punished.
+
+## The audit
+
+Thresholds were chosen on the tuning texts and seeds 1 and 2. The first held-out matrix (seeds 301 to 303 and 401 to 403) then showed the faults marked \*. Their cases
+ran again on seeds 304, 305, 402 and 404, which showed the faults marked \*\*. Those fixes were checked only on the same seeds, so they are not held out. A large group has a fifth of the weight.
+
+| Fault | Change | Before | After |
+|---|---|---|---|
+| A lone language is `opposed` | A lab that repeats its last update, and is not a mirror image, is exempt unless a large group is | 8 of 40 lost among 16 labs | 0 |
+| \* It has no signal, or is a `replay` | The same exemption, for a lab that has never agreed with the others | 11 of 40 among 32 labs; 6 or 7 of 40 with LoRA | 0; 0 |
+| \* Three lone languages among ten are `outlier`s | The group must agree within itself | 69 of 400 at 1M parameters | 0 |
+| \* 24 light attackers dilute the signal of 16 honest labs | References count weight, up to a sixteenth each | 35 of 102,400 | 3 |
+| Rounds 3 and 4 give false `no_signal` | First-round updates leave the references | 2 of 144 | At most 1 |
+| Label flips with 33% of the weight pass | A second form of conflict, below -0.12 | +0.10 to +0.24 nats | +0.02 to +0.05 |
+| \* That form caught an honest lab beside the attackers | It refuses only below -0.06 | 4 of 30 | 0 on a new seed |
+| \*\* It also caught lone and minority languages at 1M parameters | No conflict with a median signal above 10, or 20 while the majority agrees | 33 of 800 | 0 |
+| \*\* A heavy lab's late noisy replay passed as rare data | A lab that once did not repeat itself has common data | +0.072 | -0.001 |
+| Late sign flips pass as targeted | Not if a large group mirrors the growth | +0.025 (30% of equal labs), +0.068, +0.083 | +0.010, +0.033, 0.000 |
+
+Honest lone labs had a cosine of 0.57 to 0.90 to their previous update, and sign flippers on shared data 0.20 to 0.49. A lab that flips the sign of a language that only it has
+is not detected, before or after.
+
+*Wrong guesses:*
+
+- That unweighted references would do, because a weighted signal can rest on a few cosines. The cap is the compromise.
+- That the second form of conflict was safe, because no honest group reached it on the small models. At 1M parameters three did. The signal separates them in every recorded run,
+  but its bound of 10 lies between 8.3 and 11.4, and rests on two models. `conflict_check` remains the audit's weakest rule.
+- That 30% stood for "under a third". With 13 of 40 equal labs, the earlier conflict check lost 0.168 to label flips, against 0.012 with 12.
+- That few large attackers were much stronger: every attack cost 0.1. So did no attack, since they took 108 steps on one small shard. They now have data in proportion
+  to their compute. A weight should likewise not exceed what a lab's data is worth.
+
+## What is not fixed
+
+- **Label flips on the built-in model of 340,000 parameters** cost 0.128. The flippers' agreement is -0.07 against a typical 0.05, and their cosine to the weights -0.01. Four honest labs
+  on Chinese have -0.05 against 0.06, and -0.04. No bound was tried between those.
+- **A scale of 1.3** costs the GPT of 1M parameters 0.076 on three seeds, where the same labs cost 0.014 without it. The attackers move the median norm by a few percent, and that model's step is
+  already too large. A limit at a lower quantile would let attackers shrink the step instead, and hurt unequal labs without weights; it was not run.
+- **A language with a few percent of the weight** is learned worse than under a plain mean, although all its updates count: 3.26 against 2.95, as the mean over four texts with
+  three lone labs among 32. A block bound 16 times as wide changed nothing, which leaves the clipping of its larger pieces.
