@@ -136,9 +136,9 @@ Left open, from reading only:
 | Unreported: a run with arriving chunks may last 15 minutes without a model | **Weaker.** The short scenarios have the period plus 90 s again |
 | Unreported, 467e401 and 0499f49: a third of the labs may add 15 s, not 12; `wrong_model` 8 s, not 1.5; no lab attack runs on a full node beside f Byzantine ones | **Weaker.** Both limits are restored, with 15 s only for the new combined delays, and so are the attacks that withhold nothing. Seeds 1 to 400 pass |
 | Unreported, 7a3ce4a and efaca18: `frozen-uplinks` got another fault time and one round; 2 seeds replay, not 5 | **Weaker.** The original is back as `frozen-before-deadline`, and so are the 5. They pass |
-| Unreported: `TestF8` delivers its 480 events 3 s earlier | As strict: the admission limit needs that time, and without it the table is the same but the branch is never followed |
-| Unreported: `TestEventFloodIsRateLimited`, `TestOverloadedNodeFollowsABombLater` and `TestCostDelaysOnlyItsSender` were replaced or moved | As strict or stricter: a citation is no longer free. The second's rule is now that lag shortens a stall |
-| Unreported: redundant input is charged instead of disconnecting; two tests publish fewer notes | As strict: the rates are lower, and the notes fill the new limit of a stream |
+| 60ff622: `TestF8` delivers its 480 events 3 s earlier | As strict: the admission limit needs that time, and without it the table is the same but the branch is never followed |
+| 60ff622: `TestEventFloodIsRateLimited`, `TestOverloadedNodeFollowsABombLater` and `TestCostDelaysOnlyItsSender` were replaced or moved | As strict or stricter: a citation is no longer free. The second's rule is now that lag shortens a stall |
+| 8c67ff1: redundant input is charged instead of disconnecting; two tests publish fewer notes; the replayed model note became a change of every byte | As strict or stricter: the rates are lower, and the notes fill the new limit of a stream |
 | Unreported: the naive voting rule, the simulator's mutants and the blackbox specification | They follow version 3. The naive rule also covers version 2 |
 | Unreported, 7e27baa: the slow round must take 210 s, not 300 | As strict: that is the limit which it must outlast |
 
