@@ -12,7 +12,10 @@ import statistics
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import asdict, replace
+from http.client import HTTPResponse
 from pathlib import Path
 from threading import Barrier
 from typing import Any
@@ -23,6 +26,7 @@ from gpt import GPT, Corpus, Recipe, read_default_text
 from localnet import Node, build_binary, run_localnet
 
 import jinhollow
+from jinhollow.client import Body
 
 RECIPES = {
     "small": Recipe(),
@@ -34,21 +38,22 @@ POISON_FACTOR = -10
 class TimedClient(jinhollow.Client):
     max_upload_seconds = max_download_seconds = 0.0
 
-    def publish_update(self, round_number: int, update: bytes | bytearray) -> str:
+    def publish_update(self, round_number: int, update: Body) -> str:
         start_time = time.monotonic()
         payload_hash = super().publish_update(round_number, update)
         self.max_upload_seconds = max(self.max_upload_seconds, time.monotonic() - start_time)
         return payload_hash
 
-    def get_weights(self, round_number: int, wait: float = 0) -> dict[str, torch.Tensor]:
+    @contextmanager
+    def open_model(self, round_number: int, wait: float = 0) -> Iterator[HTTPResponse]:
         start_time = time.monotonic()
-        weights = super().get_weights(round_number, wait)
+        with super().open_model(round_number, wait) as response:
+            yield response
         self.max_download_seconds = max(self.max_download_seconds, time.monotonic() - start_time)
-        return weights
 
 
 class PoisoningClient(TimedClient):
-    def publish_update(self, round_number: int, update: bytes | bytearray) -> str:
+    def publish_update(self, round_number: int, update: Body) -> str:
         poisoned = {name: POISON_FACTOR * tensor for name, tensor in safetensors.torch.load(bytes(update)).items()}
         return super().publish_update(round_number, safetensors.torch.save(poisoned))
 

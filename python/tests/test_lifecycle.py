@@ -16,6 +16,7 @@ from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights, run_labs, st
 from torch import nn
 
 import jinhollow
+from jinhollow.client import Body
 from jinhollow.shard import compute_shard
 
 
@@ -24,7 +25,7 @@ class RecordingClient(jinhollow.Client):
         super().__init__(node.api_url, node.api_token)
         self.updates: dict[int, torch.Tensor] = {}
 
-    def publish_update(self, round_number: int, update: bytes | bytearray) -> str:
+    def publish_update(self, round_number: int, update: Body) -> str:
         self.updates[round_number] = flatten_weights(safetensors.torch.load(bytes(update)))
         return super().publish_update(round_number, update)
 

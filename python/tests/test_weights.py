@@ -13,33 +13,17 @@ from torch import nn
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 import jinhollow
-from jinhollow.encoding import TensorReader
+from jinhollow.encoding import read_tensors
 from jinhollow.weights import ModelBinding
 
 
 def encode_update(binding: ModelBinding, base: dict[str, torch.Tensor], snapshot: dict[str, torch.Tensor]) -> bytes:
-    encoded, update = binding.allocate_update()
-    binding.compute_update(base, snapshot, update)
-    return bytes(encoded)
-
-
-def test_download_buffer_is_reused_only_after_its_tensors_are_freed() -> None:
-    reader = TensorReader()
-
-    def read_tensor(value: float) -> torch.Tensor:
-        return reader.read_tensors(io.BytesIO(safetensors.torch.save({"weight": torch.full([9], value)})))["weight"][1:]
-
-    first, second = read_tensor(1.0), read_tensor(2.0)
-    second_address = second.data_ptr()
-    del second
-    assert read_tensor(3.0).data_ptr() == second_address
-    assert first.tolist() == [1.0] * 8
+    return bytes(binding.encode_update(base, snapshot, 0))
 
 
 def test_truncated_download_is_connection_error() -> None:
     weights = {"scalar": torch.tensor(2.0), "matrix": torch.randn(3, 5)}
     encoded = safetensors.torch.save(weights, {"format": "pt"})
-    read_tensors = TensorReader().read_tensors
     torch.testing.assert_close(read_tensors(io.BytesIO(encoded)), weights, rtol=0, atol=0)
     for length in range(len(encoded)):
         with pytest.raises(http.client.IncompleteRead):

@@ -6,18 +6,19 @@ import ssl
 import urllib.error
 import urllib.request
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, fields
 from http.client import HTTPResponse
-from typing import Any
+from typing import Any, cast
 
-from jinhollow.encoding import TensorReader
+from jinhollow.encoding import EncodedUpdate, read_tensors
 from jinhollow.errors import ApiError
 from jinhollow.tensors import Tensors
 
 DEFAULT_URL = "http://127.0.0.1:7100"
 _SOCKET_TIMEOUT_SECONDS = 60.0
 _MAX_HELD_SECONDS = 45.0
+Body = bytes | bytearray | EncodedUpdate
 
 
 @dataclass(frozen=True)
@@ -59,7 +60,6 @@ class Client:
             raise ValueError("no API token: pass token or set JINHOLLOW_API_TOKEN to the content of api.token")
         self.held_seconds: dict[int, float] = {}
         """By round, how long the node held its answer to publish_update, as it does near the deadline."""
-        self._tensor_reader = TensorReader()
         context = ssl.create_default_context(cafile=ca_file or os.environ.get("JINHOLLOW_API_CA") or None)
         # The empty ProxyHandler keeps the token away from a proxy named in http_proxy.
         self._opener = urllib.request.build_opener(
@@ -101,14 +101,18 @@ class Client:
 
     def get_weights(self, round_number: int, wait: float = 0) -> Tensors:
         """Return the weights after round `round_number` as float32 tensors."""
-        with self._open("GET", f"/v1/models/{round_number}?wait={wait:f}s", None, wait) as response:
-            return self._tensor_reader.read_tensors(response)
+        with self.open_model(round_number, wait) as response:
+            return read_tensors(response)
+
+    def open_model(self, round_number: int, wait: float = 0) -> AbstractContextManager[HTTPResponse]:
+        """Return the result of get_model as a stream."""
+        return self._open("GET", f"/v1/models/{round_number}?wait={wait:f}s", None, wait)
 
     def get_contributions(self, round_number: int) -> Any:
         """Return the weight, the step count and the clip factor of each update in a finalized round's aggregate."""
         return self.get_json(f"/v1/rounds/{round_number}/contributions")["labs"]
 
-    def publish_update(self, round_number: int, update: bytes | bytearray) -> str:
+    def publish_update(self, round_number: int, update: Body) -> str:
         """Publish base minus trained weights as safetensors, and return the payload hash. A retry is idempotent."""
         result = json.loads(self._send("PUT", f"/v1/rounds/{round_number}/update", update, _MAX_HELD_SECONDS))
         self.held_seconds[round_number] = result.get("held_seconds", 0)
@@ -125,13 +129,15 @@ class Client:
         """Return the decoded response of GET `path`."""
         return json.loads(self._send("GET", path, wait=wait))
 
-    def _send(self, method: str, path: str, body: bytes | bytearray | None = None, wait: float = 0) -> bytes:
+    def _send(self, method: str, path: str, body: Body | None = None, wait: float = 0) -> bytes:
         with self._open(method, path, body, wait) as response:
             return response.read()
 
     @contextmanager
-    def _open(self, method: str, path: str, body: bytes | bytearray | None, wait: float) -> Iterator[HTTPResponse]:
-        request = urllib.request.Request(self.url + path, body, method=method)
+    def _open(self, method: str, path: str, body: Body | None, wait: float) -> Iterator[HTTPResponse]:
+        request = urllib.request.Request(self.url + path, cast(Any, body), method=method)
+        if body is not None:
+            request.add_unredirected_header("Content-Length", str(len(body)))
         request.add_unredirected_header("Authorization", f"Bearer {self._token}")
         try:
             with self._opener.open(request, timeout=_SOCKET_TIMEOUT_SECONDS + wait) as response:

@@ -6,69 +6,91 @@ training thread (journal/pytorch-client.md).
 
 import io
 import json
-import weakref
-from collections.abc import Mapping, Sequence
+import math
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from http.client import IncompleteRead
 from typing import Any
 
-import numpy as np
-import safetensors.torch
 import torch
 
 from jinhollow.tensors import Tensors
 
+SLICE_ELEMENTS = 1 << 18
+"""The number of values that are transferred at a time."""
 _LENGTH_BYTES = 8
+_VALUE_BYTES = 4
 _MAX_STEP_COUNT = 2**32 - 1
-_STEPS_KEY = b'"steps":'
 
 
-class TensorReader:
-    """Reads each file into one allocation, which it reuses once all tensors of that file have been freed."""
+class EncodedUpdate:
+    """A file whose values are computed as it is iterated. Each iteration gives the same bytes.
 
-    def __init__(self) -> None:
-        self._free_buffers: dict[int, np.ndarray] = {}  # by size
+    `iterate_values(name)` yields consecutive slices of a flattened tensor, each valid until the next.
+    """
 
-    def read_tensors(self, stream: io.BufferedIOBase) -> Tensors:
-        header = _read_header(stream)
-        byte_count = max(entry["data_offsets"][1] for entry in header.values())
-        buffer = self._free_buffers.pop(byte_count, None)
-        if buffer is None:
-            buffer = np.empty(byte_count, np.uint8)
-        view = buffer.view()  # Every tensor keeps it alive.
-        weakref.finalize(view, self._free_buffers.__setitem__, byte_count, buffer)
-        return _view_tensors(header, _fill_buffer(stream, view.data))
+    def __init__(
+        self,
+        shapes: Mapping[str, Sequence[int]],
+        step_count: int,
+        iterate_values: Callable[[str], Iterator[torch.Tensor]],
+    ) -> None:
+        header: dict[str, Any] = {"__metadata__": {"steps": str(min(step_count, _MAX_STEP_COUNT))}}
+        self._data_length = 0
+        for name, shape in shapes.items():
+            end = self._data_length + _VALUE_BYTES * math.prod(shape)
+            header[name] = {"dtype": "F32", "shape": list(shape), "data_offsets": [self._data_length, end]}
+            self._data_length = end
+        encoded = json.dumps(header).encode()
+        encoded += b" " * (-len(encoded) % _LENGTH_BYTES)
+        self._prefix = len(encoded).to_bytes(_LENGTH_BYTES, "little") + encoded
+        self._names, self._iterate_values = list(shapes), iterate_values
+
+    def __len__(self) -> int:
+        return len(self._prefix) + self._data_length
+
+    def __iter__(self) -> Iterator[memoryview]:
+        yield memoryview(self._prefix)
+        for name in self._names:
+            yield from map(_view_bytes, self._iterate_values(name))
+
+    def __bytes__(self) -> bytes:
+        return b"".join(map(bytes, self))
 
 
-def allocate_file(shapes: Mapping[str, Sequence[int]]) -> tuple[bytearray, Tensors]:
-    """Return a file of zeros, and tensors through which its values can be written."""
-    zeros = {name: torch.zeros(shape, dtype=torch.float32, device="cpu") for name, shape in shapes.items()}
-    stream = io.BytesIO(safetensors.torch.save(zeros, {"steps": str(_MAX_STEP_COUNT)}))
-    header, encoded = _read_header(stream), bytearray(stream.getvalue())
-    write_step_count(encoded, 0)
-    return encoded, _view_tensors(header, memoryview(encoded)[stream.tell() :])
+def allocate_slice(dtype: torch.dtype = torch.float32) -> torch.Tensor:
+    """Return a buffer to reuse. With one for each slice, glibc's heap grows by a third of the file."""
+    return torch.empty(SLICE_ELEMENTS, dtype=dtype, device="cpu")
 
 
-def write_step_count(encoded: bytearray, step_count: int) -> None:
-    """Set the metadata entry "steps" of a file from allocate_file. JSON whitespace keeps the header's length."""
-    start, width = encoded.index(_STEPS_KEY) + len(_STEPS_KEY), len(f'"{_MAX_STEP_COUNT}"')
-    encoded[start : start + width] = f'"{min(step_count, _MAX_STEP_COUNT)}"'.ljust(width).encode()
+def read_tensors(stream: io.BufferedIOBase) -> Tensors:
+    """Read a whole file."""
+    return {name: read_values(stream, shape) for name, shape in read_shapes(stream).items()}
+
+
+def read_shapes(stream: io.BufferedIOBase) -> dict[str, list[int]]:
+    """Read the header of a file, and return the tensors in the order of their values."""
+    length = int.from_bytes(_fill_buffer(stream, memoryview(bytearray(_LENGTH_BYTES))), "little")
+    header: dict[str, Any] = json.loads(bytes(_fill_buffer(stream, memoryview(bytearray(length)))))
+    header.pop("__metadata__", None)
+    return {name: header[name]["shape"] for name in sorted(header, key=lambda name: header[name]["data_offsets"])}
+
+
+def read_values(stream: io.BufferedIOBase, shape: Sequence[int]) -> torch.Tensor:
+    """Read the next values of a file."""
+    return fill_values(stream, torch.empty(shape, dtype=torch.float32, device="cpu"))
+
+
+def fill_values(stream: io.BufferedIOBase, values: torch.Tensor) -> torch.Tensor:
+    """Read the next values of a file into a contiguous float32 tensor, and return it."""
+    _fill_buffer(stream, _view_bytes(values))
+    return values
+
+
+def _view_bytes(values: torch.Tensor) -> memoryview:
+    return values.view(-1).numpy().data.cast("B")
 
 
 def _fill_buffer(stream: io.BufferedIOBase, buffer: memoryview) -> memoryview:
     if missing_count := len(buffer) - stream.readinto(buffer):
         raise IncompleteRead(b"", missing_count)
     return buffer
-
-
-def _read_header(stream: io.BufferedIOBase) -> dict[str, Any]:
-    length = int.from_bytes(_fill_buffer(stream, memoryview(bytearray(_LENGTH_BYTES))), "little")
-    header: dict[str, Any] = json.loads(bytes(_fill_buffer(stream, memoryview(bytearray(length)))))
-    header.pop("__metadata__", None)
-    return header
-
-
-def _view_tensors(header: Mapping[str, Any], data: memoryview) -> Tensors:
-    return {
-        name: torch.frombuffer(data[slice(*entry["data_offsets"])], dtype=torch.float32).view(entry["shape"])
-        for name, entry in header.items()
-    }

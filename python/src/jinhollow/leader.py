@@ -92,6 +92,7 @@ class Leader:
         self._has_model_moved = False
         self._step_time = self._snapshot_time = self._close_time = time.monotonic()
         self._step_seconds = self._max_step_seconds = 0.0
+        self._stale_base_time = math.inf  # when close() first found the base given to the next download
         self._final_error: Exception | None = None
         self.published_round = 0
         self.monitor = WeightMonitor(self.binding.shared)
@@ -155,7 +156,7 @@ class Leader:
                 if not self._round:
                     raise
                 self._final_error, self._has_model_moved, self._step_count = error, True, 0
-                return self._start_load(_Weights.CERTIFIED)
+                return self._start_final_load()
             if next_round:
                 return self._enter_round(next_round)
         if must_wait:
@@ -279,11 +280,15 @@ class Leader:
         if self._state == _State.CLOSED:
             return Action.CONTINUE
         must_wait = time.monotonic() < self._get_close_deadline()
+        if not must_wait and self._round.snapshot_taken.is_set() and not self._round.retain_base():
+            # The next model is arriving, unless the node has failed.
+            self._stale_base_time = min(self._stale_base_time, time.monotonic())
+            must_wait = time.monotonic() < max(self._stale_base_time, self._round.overwrite_time) + _SHORT_CLOSE_SECONDS
         try:
             next_round = self.synchronizer.wait_for_round(self.round_number, _WAIT_SECONDS if must_wait else 0)
         except (RunEndedError, LabRemovedError):
             self._state = _State.CLOSED
-            return self._start_load(_Weights.CERTIFIED)
+            return self._start_final_load()
         if next_round:
             return self._enter_round(next_round)
         if must_wait:
@@ -327,7 +332,18 @@ class Leader:
                 number,
             )
             return Action.CONTINUE
-        return self._start_load(_Weights.CERTIFIED)
+        return self._start_final_load()
+
+    def _start_final_load(self) -> Action:
+        assert self._round
+        if self._round.retain_base():
+            return self._start_load(_Weights.CERTIFIED)
+        logger.warning(
+            "round %d: the download of its model was interrupted, so the module keeps this lab's own weights, "
+            "which are not certified; `jinhollow model export` writes the certified ones",
+            self._round.number,
+        )
+        return Action.WAIT
 
     def _enter_round(self, next_round: OpenRound) -> Action:
         previous, self._round, self._has_step_since_load = self._round, next_round, False

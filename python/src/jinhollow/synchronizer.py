@@ -14,7 +14,6 @@ from typing import Any, TypeVar
 import torch
 
 from jinhollow.client import Client, Status
-from jinhollow.encoding import write_step_count
 from jinhollow.errors import ApiError, LabRemovedError, RunEndedError
 from jinhollow.reporter import REQUEST_ERRORS, Reporter, logger
 from jinhollow.shard import Shard, compute_shard
@@ -23,6 +22,9 @@ from jinhollow.weights import ModelBinding
 
 _POLL_SECONDS = 0.5
 _STOP_TIMEOUT_SECONDS = 5.0
+# A base of this size is overwritten by the next one. A smaller one stays, so that a node that fails during the download
+# never leaves close() without certified weights.
+_LARGE_BASE_BYTES = 128 << 20
 _Result = TypeVar("_Result")
 
 
@@ -48,7 +50,10 @@ class OpenRound:
 
     number: int
     base: Tensors
-    """The certified weights of the previous round. Never modified. Rounds with equal weights share this object."""
+    """The certified weights of the previous round. Rounds with equal weights share this object.
+
+    Once the snapshot is taken, the training thread reads it only after retain_base.
+    """
     shard: Shard
     is_paused: bool
     period_seconds: float
@@ -63,6 +68,18 @@ class OpenRound:
     """The steps since the previous snapshot. It is set before `snapshot_taken`."""
     upload_end_time: float = math.inf
     """The time.monotonic() at which the node took or refused the update."""
+    overwrite_time: float = -math.inf
+    """The time.monotonic() at which the download of the next model last changed `base`."""
+    _base_claims: dict[str, bool] = field(default_factory=dict)
+
+    def retain_base(self) -> bool:
+        """Keep `base` as it is, and return False if the download of the next model has taken its memory."""
+        return self._base_claims.setdefault("is_retained", True)  # setdefault is atomic.
+
+    def recycle_base(self) -> bool:
+        """Report whether the download of the next model may overwrite `base`."""
+        is_large = sum(tensor.nbytes for tensor in self.base.values()) >= _LARGE_BASE_BYTES
+        return is_large and self.snapshot_taken.is_set() and not self._base_claims.setdefault("is_retained", False)
 
 
 def _is_paused(status: Status, network: Any) -> bool:
@@ -85,7 +102,6 @@ class Synchronizer:
         self.reporter = Reporter(client)
         self._client = client
         self._binding = binding
-        self._encoded_update, self._update = binding.allocate_update()
         self._upload_seconds = 0.0
         self._logged_obstacle = ""
         self._latest_round: OpenRound | None = None
@@ -153,21 +169,32 @@ class Synchronizer:
                 network = self._retry(self._client.get_network)
                 if previous and previous.is_paused and _is_paused(status, network):
                     finalized_round = status.finalized_round + 1
-                elif open_round := self._download_base(status, network):
-                    if previous and all(map(torch.equal, previous.base.values(), open_round.base.values())):
-                        open_round.base = previous.base
+                elif open_round := self._download_base(status, network, previous):
                     return open_round
             self._check_running(status)
 
-    def _download_base(self, status: Status, network: Any) -> OpenRound | None:
+    def _read_base(self, round_number: int, previous: OpenRound | None) -> Tensors:
+        """Return the weights after `round_number`: the object `previous.base` if they are equal to it."""
+        with self._client.open_model(round_number, _POLL_SECONDS) as stream:
+            if previous and previous.recycle_base():
+
+                def record_change() -> None:
+                    previous.overwrite_time = time.monotonic()
+
+                self._binding.read_base(stream, previous.base, record_change)
+                return previous.base if previous.overwrite_time == -math.inf else dict(previous.base)
+            base = self._binding.allocate_base()
+            self._binding.read_base(stream, base, lambda: None)
+        return previous.base if previous and all(map(torch.equal, previous.base.values(), base.values())) else base
+
+    def _download_base(self, status: Status, network: Any, previous: OpenRound | None) -> OpenRound | None:
         start_time = time.monotonic()
         try:
-            weights = self._retry(lambda: self._client.get_weights(status.finalized_round, _POLL_SECONDS))
+            base = self._retry(lambda: self._read_base(status.finalized_round, previous))
         except ApiError as error:
             if error.code in ("not_found", "pruned"):  # The node is catching up.
                 return None
             raise
-        base = self._binding.convert_weights(weights, self._binding.shared)
         # Until an upload has been timed, it is assumed to take as long as a download.
         self._upload_seconds = self._upload_seconds or time.monotonic() - start_time
         return OpenRound(
@@ -195,10 +222,7 @@ class Synchronizer:
             open_round.publish_time = time.monotonic() + status.seconds_to_publish - 2 * self._upload_seconds
 
     def _publish_snapshot(self, open_round: OpenRound) -> None:
-        start_time = time.monotonic()
-        self._binding.compute_update(open_round.base, self.snapshot, self._update)
-        write_step_count(self._encoded_update, open_round.step_count)
-        encode_seconds = time.monotonic() - start_time
+        update = self._binding.encode_update(open_round.base, self.snapshot, open_round.step_count)
 
         def upload_update() -> bool:
             # The status is cheaper than an upload that the node refuses, which may go on for several rounds.
@@ -211,9 +235,9 @@ class Synchronizer:
                 return False
             self._update_publish_time(open_round, status)
             upload_start_time = time.monotonic()
-            self._client.publish_update(open_round.number, self._encoded_update)
+            self._client.publish_update(open_round.number, update)
             held_seconds = self._client.held_seconds.pop(open_round.number, 0)
-            self._upload_seconds = encode_seconds + time.monotonic() - upload_start_time - held_seconds
+            self._upload_seconds = time.monotonic() - upload_start_time - held_seconds
             return True
 
         try:

@@ -1,15 +1,16 @@
 """Converts between the tensors of a module and those of a network's model."""
 
+import io
 import json
 import os
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 
 import safetensors.torch
 import torch
 from torch import nn
 
-from jinhollow.encoding import allocate_file
+from jinhollow.encoding import SLICE_ELEMENTS, EncodedUpdate, allocate_slice, fill_values, read_shapes, read_values
 from jinhollow.errors import ModelMismatchError
 from jinhollow.names import Shapes, match_names
 from jinhollow.replicas import check_unsharded
@@ -135,6 +136,10 @@ class ModelBinding:
                 converted[part.key].view(-1)[part.indexes] = values
         return converted
 
+    def allocate_base(self) -> Tensors:
+        """Return host memory for read_base."""
+        return {key: torch.empty(self._shapes[key], dtype=self._dtypes[key], device="cpu") for key in self.shared}
+
     def allocate_snapshot(self) -> Tensors:
         """Return host memory for a copy of the shared tensors."""
         return {
@@ -142,17 +147,43 @@ class ModelBinding:
             for key in self.shared
         }
 
-    def allocate_update(self) -> tuple[bytearray, Tensors]:
-        """Return an update of zeros as safetensors, and as tensors that share its memory."""
-        return allocate_file({name: source.shape for name, source in self._sources.items()})
+    def read_base(self, stream: io.BufferedIOBase, base: Tensors, on_change: Callable[[], None]) -> None:
+        """Set `base` to convert_weights of a float32 file, and call `on_change` for each slice that differs."""
+        received, converted = allocate_slice(), {dtype: allocate_slice(dtype) for dtype in set(self._dtypes.values())}
+        for name, shape in read_shapes(stream).items():
+            if key := self._find_equal_key(name):
+                for target in base[key].view(-1).split(SLICE_ELEMENTS):
+                    values = converted[target.dtype][: len(target)].copy_(fill_values(stream, received[: len(target)]))
+                    if not torch.equal(values, target):
+                        on_change()
+                        target.copy_(values)
+                continue
+            weights = read_values(stream, shape)
+            for part in (part for part in self._sources[name].parts if part.key in self.shared):
+                target = base[part.key].view(-1)
+                if not torch.equal(values := weights[part.selection].to(target.dtype), target[part.indexes]):
+                    on_change()
+                    target[part.indexes] = values
 
-    def compute_update(self, base: Tensors, snapshot: Tensors, update: Tensors) -> None:
-        """Write `base` minus `snapshot` to the tensors of allocate_update."""
-        for name, source in self._sources.items():
-            for part in (part for part in source.parts if part.key in self.shared):
-                before, after = base[part.key], snapshot[part.key]
-                if part.indexes is None:
-                    torch.sub(before.float(), after.float(), out=update[name])
-                else:
-                    before, after = before.view(-1)[part.indexes], after.view(-1)[part.indexes]
-                    update[name][part.selection] = before.float() - after.float()
+    def encode_update(self, base: Tensors, snapshot: Tensors, step_count: int) -> EncodedUpdate:
+        """Return `base` minus `snapshot`, which must not change while the result is in use."""
+        minuend, subtrahend = allocate_slice(), allocate_slice()
+
+        def iterate_values(name: str) -> Iterator[torch.Tensor]:
+            if key := self._find_equal_key(name):
+                slices = (tensors[key].reshape(-1).split(SLICE_ELEMENTS) for tensors in (base, snapshot))
+                for before, after in zip(*slices, strict=True):
+                    yield minuend[: len(before)].copy_(before).sub_(subtrahend[: len(after)].copy_(after))
+                return
+            update = torch.zeros(self._sources[name].shape, dtype=torch.float32, device="cpu")
+            for part in (part for part in self._sources[name].parts if part.key in self.shared):
+                before, after = base[part.key].view(-1)[part.indexes], snapshot[part.key].view(-1)[part.indexes]
+                update[part.selection] = before.float() - after.float()
+            yield from update.view(-1).split(SLICE_ELEMENTS)
+
+        return EncodedUpdate({name: source.shape for name, source in self._sources.items()}, step_count, iterate_values)
+
+    def _find_equal_key(self, name: str) -> str | None:
+        """Return the key of the shared tensor that is the network's tensor `name` as a whole."""
+        parts = self._sources[name].parts
+        return next((part.key for part in parts if part.indexes is None and part.key in self.shared), None)
