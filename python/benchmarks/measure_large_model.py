@@ -2,7 +2,8 @@
 
 Lab 0 trains in float32 on tiny batches. The other labs publish its update with noise, through the API. A node is killed
 and restarted after round 1, and another one serves several exports at once during round 3. The script fails unless all
-updates are accepted and all exports of a round are equal. The nodes share the file of the initial model.
+updates are accepted and all exports of a round are equal. Nodes 0 to 2 share the file of the initial model, and node 3
+fetches it.
 """
 
 import argparse
@@ -99,7 +100,7 @@ class Network:
             flags += [f"--listen=127.0.0.1:{self.base_port + lab}"] + ["--model=model.safetensors"] * (lab == 0)
             self.run_command("init", f"node{lab}", *flags)
         Path("model.safetensors").unlink()
-        for lab in range(1, LAB_COUNT):
+        for lab in (1, 2):
             Path(f"node{lab}/data/models").mkdir()
             Path(f"node{lab}/data/models/checkpoint-0").hardlink_to("node0/data/models/checkpoint-0")
 
@@ -236,7 +237,7 @@ def run_benchmark(network: Network, size: str) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--size", choices=SIZES, default="40m", help="needs 56 bytes of memory per parameter")
+    parser.add_argument("--size", choices=SIZES, default="40m", help="needs 56 bytes of memory and 32 of disk per parameter")
     parser.add_argument("--base-port", type=int, default=27400, help="the first of 8 ports on loopback")
     options = parser.parse_args()
     with ExitStack() as stack:
