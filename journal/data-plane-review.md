@@ -43,7 +43,7 @@ Tests that only follow a renamed function or a new signature, and tests that onl
 | `FuzzCheckpointAndResult` | No seed of version 3 | **Incomplete.** Seed added |
 | `TestTransferDuration`, and the window of package link | 32 MiB instead of 2.5 MB | Justified by the subflows, and the window is still tested. It is generous for control connections and for groups of 12, so `localnet` figures do not compare with those of 0.3.0 |
 | Priority in package link | By kind; a sparse flow may use half of the link instead of an eighth | Justified: bulk flows can no longer pass as sparse. Loss does not lower the emulated rate, which only the tests on kernel TCP cover |
-| The blackbox specification of pieces and results | Step count and contributions | As strict, and it follows the document. Only `TestMatchesReference` has step counts other than 0 |
+| The blackbox specification of pieces and results | Step count and contributions | As strict, and it follows the document. Its step counts are all 0; package model tests others |
 | `TestMatchesReference`, package reference | Weights, widths, scaled steps; version 2 in the first round | Stricter. The recorded hashes of versions 1 and 2 are unchanged |
 | `TestSumsDoNotOverflowAtMaxUpdateCount`, the kernel tests | Largest weights, all widths | Stricter |
 | `FuzzDecode` | The norm bounds only trained values | As strict: it had no averaged tensor before |
@@ -54,7 +54,7 @@ Tests that only follow a renamed function or a new signature, and tests that onl
 | `TestWrongAttestersLeaveTheirStripeInDemand` | Dissenters instead of contested stripes | As strict: it names the creators |
 | `TestUnattestedStripesAreFetchedAfterTheOwnAttestation`, `TestContestedStripesAreFetchedAtOnce` | Replaced in `demand_test.go` | As strict, and they also require that unneeded substitutes fetch nothing |
 | `TestFurtherPiecesAreFetchedInRankOrderOnlyWhileTheyLackEndorsements` | The limit of 2f+1 holds for half of the grace period | Justified by the new rule, whose other half has a test |
-| The limit on greetings | A charge instead of an error | Justified: the error punished honest peers after a partition. A neighbour gets 32 per second instead of 1.3, within its common budget |
+| The limit on greetings | A charge instead of an error | Justified: the common budget replaces the separate limit. A neighbour gets 32 per second instead of 1.3, and each is charged more than its answer's size |
 | `TestPublishLeadFollowsTheUplinkAndTheRoundsBytes` | Chunks are requested first; 480 ms instead of 500 ms | As strict: the same duration and bounds |
 | The mutants of dispersal and aggregation | Follow the new code | Each removed rule has a successor |
 | `TestRoundThroughClient` | A retry compares the round and the hash | As strict: the new field `held_seconds` differs by design |
