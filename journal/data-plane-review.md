@@ -15,9 +15,9 @@ Each test failed before its fix. No finding makes two nodes certify different de
 | Exempt nodes make their neighbours add links | Up to 92 links, with a limit of 80 | The limit is 112 | `TestLinksStayWithinTheLimitWhileFNodesAreExempt` |
 | Any member could attach subflows to four connections, from the budget of the neighbours | 11 callers held 693 sockets; a ping held 63 | A limit per class | `TestCallersTakeABoundedNumberOfSubflowsAndNoneFromNeighbors` |
 | An unauthenticated group got the large receive buffer | 1 MiB for each of 1,024 connections | It grows with the second subflow | `TestReceiveBuffersGrowOnlyWithASecondSubflow` |
-| Segments of one byte had no limit, and each costs two system calls | | 5,000 small segments per second | `TestSmallSegmentsAreThrottled` |
+| Segments of one byte had no limit, and each costs two system calls | 2.4 MB/s took one core, for sender and receiver together | 5,000 small segments per second | `TestSmallSegmentsAreThrottled` |
 | `model_moved` applied the rule of version 2 to rounds of version 1 | False with 3 or 4 of 10 updates | The rule of version 1 | `TestThreeUpdatesMoveAModelOfVersion1` |
-| `measure-links` ended if its only peer stopped between the ping and the test | `measure_links.txtar` failed in 1 of 25 runs | It keeps waiting and answering | `TestMeasureWaitsForAPeerThatLeavesAfterItsPing` |
+| `measure-links` ended if its only peer stopped between the ping and the test | `measure_links.txtar` failed in 1 of 25 runs | It keeps waiting and answering. 120 of 120 pass | `TestMeasureWaitsForAPeerThatLeavesAfterItsPing` |
 
 Another reader found the same two further defects at the same time: members of weight 0 counted as absent, and a node without the reference round's table never went idle.
 
@@ -31,6 +31,7 @@ Only a bound holds against both. The first version of the test never closed a co
 - Three false reports of the transfer time set the advice to its maximum for a round in which no honest neighbour has measured yet.
 - Members can saturate a full node's uplink with rate tests for 640 s in all, and then for 10 s per 5 minutes.
 - The exemption for rare data can pay a repeated update with fresh noise, while such labs have under a fifth of the weight. That was read, not measured.
+- An export of the current model that pauses for longer than `model_rounds` fails, because it opens the files only once a round has overtaken it.
 - The share of the uplink for neighbours in debt follows `link_mbit`, and not the node's declared capacity.
 
 ## Changed tests
@@ -56,6 +57,9 @@ Tests that only follow a renamed function or a new signature, and tests that onl
 | `TestFurtherPiecesAreFetchedInRankOrderOnlyWhileTheyLackEndorsements` | The limit of 2f+1 holds for half of the grace period | Justified by the new rule, whose other half has a test |
 | The limit on greetings | A charge instead of an error | Justified: the common budget replaces the separate limit. A neighbour gets 32 per second instead of 1.3, and each is charged more than its answer's size |
 | `TestPublishLeadFollowsTheUplinkAndTheRoundsBytes` | Chunks are requested first; 480 ms instead of 500 ms | As strict: the same duration and bounds |
+| `TestWriterCopiesOnlyWhileAReaderIsActive` | Deleted with the copy | Justified. `TestExportsHoldNoCopyOfTheModel` requires that a round overtakes an export, and that the export stays right |
+| `TestEveryValidModelAndStripeCountFitsAMessage` | The limit follows the model | Stricter: all widths, averaged tensors, and the old limit up to 2^30 parameters |
+| `TestAdviceFollowsTheMeasuredTransferOfTheNetwork`, new since 0.3.0 | Slow uplinks instead of slow links | Justified: it isolates the network's part. The earlier workload still passes |
 | The mutants of dispersal and aggregation | Follow the new code | Each removed rule has a successor |
 | `TestRoundThroughClient` | A retry compares the round and the hash | As strict: the new field `held_seconds` differs by design |
 | `test_swapping_and_copying_weights_keeps_progress` | Ends with `abort` | As strict: `close` now publishes, and the assertion is unchanged |
