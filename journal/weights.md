@@ -56,7 +56,7 @@ headers. This way every node that applies a round has the figures, light ones to
 ## The audit
 
 Thresholds were chosen on the tuning texts and seeds 1 and 2. The first held-out matrix (seeds 301 to 303 and 401 to 403) then showed the faults marked \*. Their cases
-ran again on seeds 304, 305, 402 and 404, which showed the faults marked \*\*. Those fixes were checked only on the same seeds, so they are not held out. A large group has a fifth of the weight.
+ran again on seeds 304, 305, 402 and 404, which showed the faults marked \*\*. Those fixes were checked on the same seeds and one more run, so they are not held out. A large group has a fifth of the weight.
 
 | Fault | Change | Before | After |
 |---|---|---|---|
@@ -67,7 +67,7 @@ ran again on seeds 304, 305, 402 and 404, which showed the faults marked \*\*. T
 | Rounds 3 and 4 give false `no_signal` | First-round updates leave the references | 2 of 144 | At most 1 |
 | Label flips with 33% of the weight pass | A second form of conflict, below -0.12 | +0.10 to +0.24 nats | +0.02 to +0.05 |
 | \* That form caught an honest lab beside the attackers | It refuses only below -0.06 | 4 of 30 | 0 on a new seed |
-| \*\* It also caught lone and minority languages at 1M parameters | No conflict with a median signal above 10, or 20 while the majority agrees | 33 of 800 | 0 |
+| \*\* It also caught lone and minority languages at 1M parameters | No conflict with a median signal above 10, or 20 while the majority agrees | 33 of 800 | 0, and 0 of 400 on seed 306 |
 | \*\* A heavy lab's late noisy replay passed as rare data | A lab that once did not repeat itself has common data | +0.072 | -0.001 |
 | Late sign flips pass as targeted | Not if a large group mirrors the growth | +0.025 (30% of equal labs), +0.068, +0.083 | +0.010, +0.033, 0.000 |
 
