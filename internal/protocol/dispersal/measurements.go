@@ -71,6 +71,8 @@ type uploadMeter struct {
 	busyFor   time.Duration
 	// isCongested says that the upload has been busy for a ChunkTimeout, with most receivers waiting, and has been busy since.
 	isCongested bool
+	// isResumed says that an earlier process began the upload. Its chunks are acknowledged at once, so no rate is measured.
+	isResumed bool
 }
 
 func (r *Round) measureUpload(now time.Duration) {
@@ -92,7 +94,7 @@ func (r *Round) measureUpload(now time.Duration) {
 		own.meter.busySince.Clear()
 	}
 	// The first acknowledgements take a round trip, which says nothing about the rate.
-	if own.meter.busyFor >= r.timing.ChunkTimeout()/2 || own.acknowledged == r.Geometry.AllChunks() {
+	if !own.meter.isResumed && (own.meter.busyFor >= r.timing.ChunkTimeout()/2 || own.acknowledged == r.Geometry.AllChunks()) {
 		bitCount := float64(max(acknowledgedCount, own.acknowledged.Count(), 1) * r.Geometry.ChunkBytes * 8)
 		r.machine.measurements.UplinkMbit = max(bitCount/float64(own.meter.busyFor.Microseconds()+1), minUplinkMbit)
 	}

@@ -41,10 +41,11 @@ func (r *Round) Release(now time.Duration, key Key) {
 		return
 	}
 	r.selectPayload(key.ID)
+	meter := uploadMeter{isResumed: e.stored == r.Geometry.AllChunks()}
 	e.stored = r.Geometry.AllChunks()
 	// Holders request nothing before the header has reached them.
 	r.publication = &publication{
-		key: key, releasedAt: now, attemptAt: now, activeAt: now + r.timing.Feedback(), nextReadBack: now + r.timing.ChunkTimeout(),
+		key: key, meter: meter, releasedAt: now, attemptAt: now, activeAt: now + r.timing.Feedback(), nextReadBack: now + r.timing.ChunkTimeout(),
 		expectedMbit: cmp.Or(r.machine.measurements.UplinkMbit, r.linkMbit),
 	}
 	uploadTime := getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, r.publication.expectedMbit)
