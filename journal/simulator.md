@@ -66,8 +66,8 @@ Cells give the finished seeds, the violations, and the longest time to the decis
 | 192 at 271 | A timed fork bomb: the vote took 18.6 s, and the run 43 minutes | Passes since branches are fetched before their other-parents (`fork-floods.md`) |
 | 47346 | An honest light node was taken for faulty | Fixed |
 | 81886 | An honest update was dropped on a wrong error code | Fixed |
-| 73 at 271 | The vote takes 12.4 to 12.7 s after a power loss | **Open.** Restarted nodes sign only after up to 6 s. From reading: each query to a quorum waits 1.5 s before it replaces stopped peers. Next: call spare peers at once |
-| 79422 | The vote took 14.4 s under a timed fork bomb, with pauses of 2 to 4 s per layer; 10.8 s at 59d49de | **Open.** It reproduces at 876450e; the longer deadline delay changes its timing. Caps of 3 and 2 on the repair timeout's factor gave 11.9 and 13.3 s, and were removed. Next: the stall before a costly witness is followed |
+| 73 at 271 | The vote takes 12.4 to 12.7 s after a power loss | Passes, in 7.2 s. Each query to a quorum waited 1.5 s before it replaced stopped peers (`round-clock.md`) |
+| 79422 | The vote took 14.4 s under a timed fork bomb, with pauses of 2 to 4 s per layer; 10.8 s at 59d49de | Passes, in 9.6 s. It reproduces at 876450e; the longer deadline delay changes its timing. Caps of 3 and 2 on the repair timeout's factor gave 11.9 and 13.3 s, and were removed. |
 
 ## Scenario seeds
 
@@ -125,3 +125,4 @@ remaining signature checks would need a hook in package `signing` for at most 7%
 | 199 equivocators among 600 labs cost 197 of 401 honest updates | `third-equivocate` at 45 full nodes | Holders went on fetching updates that had evidence against them. A neighbour's chunk of the other payload counted as that neighbour's failure, which halved its window and began a backoff. Now evidence ends the fetching, and such a chunk costs nothing: 401 accepted, in 21 s instead of 50. The simulator had placed an equivocator's chunks into the receivers, so it never showed |
 | An honest update was lost behind two slow servers | A scenario seed | The lab's second copy and one chunk timeout took longer than the progress timeout |
 | 11 dripping labs of 35 held a round for 24 s | A scenario seed | An update without a timeout delayed the refusal of the others |
+| A slow lab lost the round after a restart | 2 of 5,000 scenario seeds | The resumed upload was acknowledged at once, so its advice assumed a fast uplink. Counting only the chunks that the new process sent fixed one seed; a resumed upload now measures nothing |
