@@ -26,7 +26,18 @@ The rate counts acknowledged chunks over the time in which some were outstanding
 A full node used to assume an instant upload, and one with 20 Mbit/s lost its first round. Waiting longer for it would let any dripping lab hold every round.
 So it now assumes 20 Mbit/s until it has measured its uplink. **That makes the advice of a small network 6 s earlier in a full node's first round.**
 
+## Results
+
+A quarter of the labs and of the full nodes' rates keeps the transfer time, and makes sweeps affordable. No capacity is declared.
+
+| Case, from the second round on | Accepted |
+|---|---|
+| `links/mixed` at that scale, 10 full nodes, 20 seeds, two rounds each | 5,999 of 6,000 |
+| The same with 45 full nodes, 6 seeds, one round each | All |
+| `links/mixed-500` at that scale, 9 seeds, one round each | All. First rounds lose up to 35% |
+| Both at true size with 45 full nodes, one seed | All |
+| Real processes at 1/8, a lab with 7 Mbit/s | Both rounds |
+
 ## Limit
 
-The lead is at most half a period, so a transfer has at most 105 s. One draw of `links/mixed` with 10 full nodes has a median of 530 Mbit/s and needs 114 s.
-It accepts 480 of 600, and the status gives both times.
+The lead is at most half a period, so a transfer has at most 105 s. Beyond that the status gives both times.

@@ -56,12 +56,23 @@ so compare only within a row. Times count from the last publish.
 Thirty connections share such an uplink, so a resent chunk takes longer than the progress timeout of 3 s. Pausing the forwarding earlier or for longer, and a lead of
 5 s more, changed nothing.
 
+## Results
+
+| Case | Accepted | Sync time |
+|---|---|---|
+| `links/slow-uplinks` with 150 labs; 4, 10 and 19 full nodes; 20 seeds of two rounds each | All | |
+| The same with 45 full nodes; 4 seeds | 583 of 600 in first rounds, then all | |
+| The same with 600 labs; one round | All | 45.8 s |
+| One of 10, 19 and 45 full nodes with 100 Mbit/s up; 600 labs | All | 49.4, 41.5 and 31.2 s, against 43.9, 38.0 and 30.2 s |
+| Real processes: `links/one-slow-uplink-scaled` | All; 48 and 53 of 100 before | 16.2 and 12.2 s; 55 s before |
+| Real processes at 1/32: one of 10 full nodes with 150 Mbit/s up; 100 labs | All | 9.0 and 9.5 s, against 8.7 and 8.6 s |
+
 ## The roofline
 
 | Case | Limit | Measured |
 |---|---|---|
 | `sync/ordinary-day`, the payloads | 15 copies of 8.8 GB over 41.8 Gbit/s: 25.3 s | The links are about 95% full from 2 s after the first publish. The rest is the busiest holders' bytes |
 | The same, the aggregate | 600 copies of 20.6 MB: 2.35 s | The uplinks are full throughout, and the slowest 1% follow the decision by 2.6 s |
-| `links/400m-10-gbit` | 31.3 GB per node: 25 s | All accepted. 30 s from the first publish to the cut, 84% of the link rate, with a disk of 4 GB/s. With the simulator's 1 GB/s, 39 s |
+| `links/400m-10-gbit` | 31.3 GB per node: 25 s | All accepted. 30 s from the first publish to the cut, 84% of the link rate, with a disk of 4 GB/s. With the simulator's 1 GB/s, about 37 s |
 
 With 10 full nodes the aggregate alone takes 10 s, because light nodes serve nothing.
