@@ -25,7 +25,7 @@ Silence was a second way to the same loss: a substitute has nothing to say until
 A mistaken refusal also takes a holder from its stripes, so substitution now reaches two ranks beyond 2f+1 per refusal.
 
 **Wrong guess:** that nothing else used the rule. A lab's own node never times out on its update, and refused nothing while that was unresolved. With
-4 of 7 full nodes' labs dripping, a random seed took 24 s instead of 5.5 s. f+1 refusals now let a node refuse *other* updates, which cannot harm the refused one.
+4 of 7 full nodes' labs dripping, a random seed took 24 s instead of 5.5 s. f+1 refusals now let a node refuse *other* updates, which cannot harm the refused one. Its own update never delays them: with 3 of 4, a seed took 45 s.
 
 ## Timeouts
 
@@ -36,6 +36,7 @@ chunks, and whatever else a lab can deliver in turn. 20 staggered labs add 0.7 s
 |---|---|
 | Wait for every upload for 5 U in a round that closes early | A dripping lab held it for 32 s instead of 9 s. The rate test stayed |
 | Each node's stored share as the only measure of the rate | It is a sample of 20 chunks. Of four dripping labs one always seemed fast at most nodes: 15 s |
+| The same for the refusal itself | Refusals add up over a long upload, so random seeds lost 5 Mbit/s labs in rounds that closed early. The share now counts the chunks of all neighbours. An update that has mostly arrived gets one more U, which a faulty lab can use too: it can then hold a round until 12 s after the deadline |
 | Time out while a request waits at a slow server | Lost an honest update in a random seed, 0.2 s before the request would have moved. An untried offer now suspends the timeout |
 | Count a chunk as progress only if its update was starving | Not built. It would shorten the wait for a withheld piece to 1 s, but also that for an honest lab's resend |
 

@@ -11,17 +11,18 @@ Times are the p99 sync time in seconds. Simulated figures are one seed each, at 
 
 | Simulated | 0.3.0 | Now | Target |
 |---|---|---|---|
-| Ordinary day at 600, long offline | | **8.2**, 0.93 GB | 8, 1.0 GB |
+| Ordinary day at 600, long offline | | **8.35**, 0.94 GB | 8, 1.0 GB |
 | `600-ordinary-day` | 17.3 with a real malformed piece | **10.6** | 9 |
-| `150-ordinary-day` | 26.0 | **22.6** | 22 |
+| `150-ordinary-day` | 26.0 | **22.8** | 22 |
 | `sync/ordinary-day`, round 1 | 29.4 | 28.1 | 29 |
 | Mixed links, publish to model: 10, 45, 150 full nodes | 70 to 86; 54; 37 | **48.2**, 31.5, 34.0 | 47, 35, 35 |
 | At half those rates, as advised: 10, 45 | 25 and 50% accepted at the last second | 77 and **92**; **62** and **69**; all accepted | 80, 55 |
 | 14 of 45 freeze after the keys are out | 50 | **32.0**; 28.1 on full nodes | 30 |
 | That on mixed links | 68% accepted | All, 55.8 | 99% |
+| `600-freeze` | 17.5 | **19.5** | 15 |
 | `150-wrong-results` | 45.8 | 44.4 | |
 
-The runs at 600 and 150 had their updates in round 1. At 600, two labs published too late there. The first row was given the table of its reference round;
+The runs at 600 and 150 had their updates in round 1. In all but the first and third rows, and in the tables below, labs published 1.25 s closer to the deadline than in 0.3.0, and two of 600 were late. The first row was given the table of its reference round;
 `scale/600-steady-day` plays that round too.
 
 | Real processes on 32 cores, 150 labs, period 60 s, three alternating runs | 5a2b924 | Now |
@@ -62,6 +63,14 @@ for the slowest of 540 holders. The limit on substitution cost 1.1 s at 600, bec
 With sudden failures the busiest node holds seven stripes, and has fetched most of its home stripe before it learns that. Its link is full until 7.6.
 Seven stripes alone would give about 9.6 s, so 9 s needs fewer bytes or a shorter vote, which takes 1.7 s.
 
+## Real processes at 600
+
+On 75 VMs at 1/16 of the size, with a period of 54 s, the long-offline day took 10.3 s with 1.17 GB, and the sudden one 12.6 s. The simulator takes 8.7 s at that scale and period.
+The vote takes 1.7 s in both, and the cut comes 1.5 s later on real nodes. About 160 of them fetched half a stripe or more beyond their share, which is what replacing two or three
+slow holders costs. That points to the slowest of 540 hosts, for which unanimity waits, but no run had a timeline to show it. With 64 real nodes on one machine the cut was no later than simulated.
+
+That comparison also showed that every step of the grace period restarted the delivery timeouts. One withholder then held a round of 24 s until its grace period ended.
+
 ## Options
 
 | Option | Verdict |
@@ -75,11 +84,13 @@ Seven stripes alone would give about 9.6 s, so 9 s needs fewer bytes or a shorte
 | A quarter of the home stripe | It needs 256 chunks. Deferring the whole stripe on the busiest nodes gains as much, and leaves the audit as it is |
 | Two fetch phases with a predicted table | Not built. The approvals now come with the last endorsements, so nothing is left to predict from |
 | Refuse withholders before the others are resolved | It gains 0.3 s, and takes the slack from a lab whose first receivers are faulty |
-| Hold the depth that tolerates one absent holder | Not built. It costs 11% more bytes and the deferral. Without it a silent attester costs a holder timeout and a stripe: 5.0 s at 45 |
+| Less busy nodes add a reserve stripe, so that one holder may fail | No gain with two slow holders of 64: 12.7 s against 12.8 s over six simulated rounds. The reserve is complete only when the slow holders are. So a silent attester still costs a holder timeout and a stripe: 5.0 s at 45 |
 
 ## Other findings
 
 A decided round whose holders and home nodes of one stripe are cut off completes from the labs, in 27 s with 40 full nodes (`TestDecidedRoundFetchesAStripeFromTheLabs`).
 It needs every accepted lab to be reachable.
+
+With the new thresholds, the drawn matrix accepts no `stripe_poison` or `partial_replay`, and 15 / 14% of `partial_replay:factor=0.7`, against 22 / 14%. On equal capacities the fixed ring is unchanged.
 
 Attestations are indexed by root and creator. A flood of 128 from each of 199 nodes took 21 to 30 s of the event loop, and takes 1.7 s (`BenchmarkAttestationFlood`).

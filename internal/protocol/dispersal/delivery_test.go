@@ -161,15 +161,19 @@ func TestTimeoutsStartAgainWhileTheGracePeriodGrows(t *testing.T) {
 	f.requireUnavailable(lightLab)
 }
 
-// The lab's upload takes 5.2 s, or 6 Mbit/s. For 3.4 s it sends only chunks that this node does not need.
+// The lab uploads at a quarter of the slowest supported rate, and sends the node's own chunks last.
 func TestRoundThatClosesEarlyWaitsForASlowUpload(t *testing.T) {
 	f := newFixture(t, true, 80)
+	peer := f.getPeerAt(0)
+	f.connect(peer)
 	f.closeRound(lightLab)
 	f.dag.graceEnd = machine.At(f.now + time.Minute + f.timing.Grace())
-	for index, gap := range []time.Duration{1400, 100, 100, 3400, 100, 100} {
-		f.advance(gap * millisecond)
-		f.storeChunks(1<<(10+index), lightLab)
+	for index := range stripeCount {
+		f.advance(4*f.getSlowestUploadTime(1), peer)
+		f.announce(peer, 1<<index, lightLab)
 	}
+	f.advance(time.Second, peer)
+	f.requireStored(lightLab, sureChunks)
 	f.requireUnavailable()
 }
 
@@ -202,5 +206,13 @@ func TestStepOfTheGracePeriodRestartsNoTimeout(t *testing.T) {
 	f.advance(2 * time.Second)
 	f.dag.graceEnd = machine.At(f.timing.Grace() + f.timing.Dissemination())
 	f.advance(1400 * millisecond)
+	f.requireUnavailable(lightLab)
+}
+
+func TestOwnUpdateDelaysNoRefusal(t *testing.T) {
+	f, _ := newHolder(t)
+	f.closeRound(lightLab, f.Self)
+	f.storeChunks(allChunks, f.Self)
+	f.advance(4 * time.Second)
 	f.requireUnavailable(lightLab)
 }

@@ -25,7 +25,7 @@ var mutants = [][4]string{
 	{"the rate of an outage is kept", "rate.go", " || now >= meter.lastInputAt+r.timing.ChunkTimeout()", ""},
 	{"an idle link is measured", "rate.go", "r.isMinority(len(r.queue))", "false"},
 	{"any upload rate is waited for", "delivery.go", "minRateDivisor*share, 1)", "minRateDivisor*share, 5)"},
-	{"no time for slow uploads", "delivery.go", "progressAt+maxGapFactor*uploadTime", "0"},
+	{"no time for slow uploads", "delivery.go", "max(progressAt, e.uploadedAt)+uploadTime", "0"},
 	{"progress delays other refusals", "delivery.go", "e.hasEverTimedOut || e.hasTimedOut", "e.hasTimedOut"},
 	{"first copies wait", "download.go", "-prioritiesPerGroup-1", "+1"},
 	{"first copies ignore groups", "download.go", "r.groupPriorities[p.id]-prioritiesPerGroup-1", "0"},

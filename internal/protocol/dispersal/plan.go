@@ -41,7 +41,12 @@ func (r *Round) planDownloads(now time.Duration) {
 			allMissing |= r.missing[participant]
 		}
 	}
-	if added := allMissing &^ r.interest; added != 0 {
+	r.addInterest(allMissing)
+}
+
+// addInterest makes the neighbours announce chunks.
+func (r *Round) addInterest(chunks update.ChunkSet) {
+	if added := chunks &^ r.interest; added != 0 {
 		r.interest |= added
 		for _, p := range r.fullPeers {
 			p.outbox.Interest |= added
