@@ -22,16 +22,18 @@ Each test failed before its fix. No finding makes two nodes certify different de
 Another reader found the same two further defects at the same time: members of weight 0 counted as absent, and a node without the reference round's table never went idle.
 
 **Options for the first defect.** Ignoring a round with silent receivers does not help, because receivers that acknowledge slowly look exactly like a slow uplink.
-Only a bound holds against both. The first version of the test never closed a connection, so the lab ran out of temporary neighbours, and the fix seemed to fail.
+Only a bound holds against both. No scenario adversary requests chunks without acknowledging them, so only the unit test shows this defect. The first version of the test never closed a connection, so the lab ran out of temporary neighbours, and the fix seemed to fail.
 
 ## Left as it is
 
 - A light node whose receivers are mostly faulty needs 14 s for an upload instead of 3 s, and is advised to publish earlier.
+- **A light node whose neighbours all store its update and forward nothing still loses rounds.** It finds an honest neighbour anew in each round, and must send everything twice.
+  Simulated at true size with 25 Mbit/s, 22 full nodes and the advised time, 14 of its 24 updates count in three seeds, and none with 0.3.0. Keeping that neighbour for the next round should fix it.
 - The neighbours of exempt nodes are chosen on the whole ring. With mixed capacities a light node among 600 full nodes has up to 51 links instead of 32.
 - Three false reports of the transfer time set the advice to its maximum for a round in which no honest neighbour has measured yet.
 - Members can saturate a full node's uplink with rate tests for 640 s in all, and then for 10 s per 5 minutes.
 - The exemption for rare data can pay a repeated update with fresh noise, while such labs have under a fifth of the weight. That was read, not measured.
-- An export of the current model that pauses for longer than `model_rounds` fails, because it opens the files only once a round has overtaken it.
+- An export of the current model that pauses for longer than `model_rounds` can fail, because it opens the files only once a round has overtaken it.
 - The share of the uplink for neighbours in debt follows `link_mbit`, and not the node's declared capacity.
 
 ## Changed tests
