@@ -31,6 +31,8 @@ so compare only within a row. Times count from the last publish.
 | A delay of two least latencies counts as loss, not as a queue | 19 full nodes, 200 ms, 0.1% loss; 9.9 s without loss | 15.5 s | 11.1 s |
 | | The overloaded links above | 14, 13 accepted | **10, 11** |
 | Only up to 450 ms, and while the own link is under 85% used | Both | | 11.6 s; 13 |
+| Also when the measured rate is below the declared one. Loss had lowered it, which lowered it further | 6 full nodes, 300 ms, 1% loss, three rounds | 17, 25, 35 of 40 | All, in 42 to 51 s |
+| Up to 600 ms. With 700 ms or more, uplinks of 5 Mbit/s queued too much and lost updates | The same | 42 to 51 s | 18 to 22 s |
 | The first window grows as the labs become fewer | 4 labs, 175 ms; with 0.1% loss | 1.9 s; 3.1 s | 1.4 s; 2.4 s |
 | A poor receiver ranks behind relays, and its mark stays for the round | 20 Mbit/s labs, 4 slow servers of 13, as advised | 6 of 369 lost | 1 of 492 |
 | And the advice counts resent chunks | The same | | 0 of 492 |

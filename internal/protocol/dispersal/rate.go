@@ -50,12 +50,12 @@ func (r *Round) measureLinkRate(now time.Duration) {
 	}
 }
 
-// updateLossDelay takes a delay for packet loss rather than for a queue, unless the own link is saturated or slower than declared.
+// updateLossDelay takes a delay for packet loss rather than for a queue, unless the own link is saturated.
 func (r *Round) updateLossDelay() {
 	r.meter.recentChunks *= 1 - 1.0/recentPollCount
 	busyTime := getTransferTime(int(r.meter.recentChunks*float64(r.Geometry.ChunkBytes)), saturatedShare*r.linkMbit)
 	delay := timing.MaxLossDelay
-	if busyTime >= (recentPollCount-1)*r.timing.TransferPoll() || r.linkMbit < r.Config.CapacityMbit(r.Self) {
+	if busyTime >= (recentPollCount-1)*r.timing.TransferPoll() {
 		delay = 0
 	}
 	r.holderRequests.SetMaxLossDelay(delay)

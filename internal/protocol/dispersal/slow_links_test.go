@@ -97,3 +97,26 @@ func TestRoundWaitsWhileManyLabsResend(t *testing.T) {
 	report := simulateScenario(t, 1, "seed = 5"+fmt.Sprintf(text, 45, 13)+formatAdversary("slow_serve", "0-3"))
 	requireAcceptedWithin(t, report.Rounds, 41, 30)
 }
+
+// Loss lowers the measured link rate. That must not make the windows treat loss as a queue, which lowers it further.
+func TestHeavyPacketLossCostsNoUpdate(t *testing.T) {
+	const text = `
+labs = 40
+full_nodes = 6
+genesis = {round_period = "2m", stripes = 6}
+model = {parameters = 40_000_000, trainer = "synthetic"}
+[[publish]]
+advised = true
+[[link]]
+upload_mbit = 1000
+download_mbit = 1000
+round_trip = "300ms"
+loss_percent = 1
+[[link]]
+nodes = "light"
+upload_mbit = 20
+download_mbit = 100
+inbound = false
+`
+	requireAcceptedWithin(t, simulateScenario(t, 3, text).Rounds, 40, 45)
+}

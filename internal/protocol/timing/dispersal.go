@@ -7,8 +7,8 @@ const (
 	BusyTransferBatch = 50 * time.Millisecond
 	// ChunkQueueDelay is the queueing delay at which the request window for a neighbour stops growing.
 	ChunkQueueDelay = 200 * time.Millisecond
-	// MaxLossDelay is the time for which the retransmission of a packet holds up the chunks behind it on a long path.
-	MaxLossDelay = 450 * time.Millisecond
+	// MaxLossDelay is the time for which the retransmission of a packet holds up the chunks behind it: two round trips of 300 ms.
+	MaxLossDelay = 600 * time.Millisecond
 	// NeighborSetup bounds the time in which a new neighbour connects and answers: 8 round trips of 300 ms.
 	NeighborSetup = 2400 * time.Millisecond
 )
