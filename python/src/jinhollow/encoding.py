@@ -58,7 +58,7 @@ class EncodedUpdate:
 
 
 def allocate_slice(dtype: torch.dtype = torch.float32) -> torch.Tensor:
-    """Return a buffer to reuse. With one for each slice, glibc's heap grows by a third of the file."""
+    """Return a buffer for one slice of a tensor."""
     return torch.empty(SLICE_ELEMENTS, dtype=dtype, device="cpu")
 
 
