@@ -40,7 +40,7 @@ chunks, and whatever else a lab can deliver in turn. 20 staggered labs add 0.7 s
 | Time out while a request waits at a slow server | Lost an honest update in a random seed, 0.2 s before the request would have moved. An untried offer now suspends the timeout |
 | Count a chunk as progress only if its update was starving | Not built. It would shorten the wait for a withheld piece to 1 s, but also that for an honest lab's resend |
 
-**What remains.** A withheld piece costs the progress timeout and two disseminations, 3.6 s with 40 full nodes. A node cannot tell it from a resend any sooner.
+**What remains.** A withheld piece costs the progress timeout and two disseminations, 3.6 s with 40 full nodes on a drawn ring, and 5.3 s with 45 on the fixed one. Its holders endorse none of their other pieces of that update, and substitutes count the arrival of those as progress. Counting only chunks that are new to the network would save about 2 s.
 
 ## Malformed pieces
 
