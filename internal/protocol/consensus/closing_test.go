@@ -115,6 +115,25 @@ func TestCutStopsWaitingForAnUpdateThatCannotBeApproved(t *testing.T) {
 	}
 }
 
+// Nodes 0 to 2 approve lab 6's update, and nodes 3 and 4 refuse it. Nodes 5 and 6 never judge it, but emit two events a second.
+func TestEventsWithoutVerdictsDoNotProlongTheWaitForAnApproval(t *testing.T) {
+	c := newCluster(t, 7, 7, nil)
+	c.judge = func(node *testNode, header certificate.Header) {
+		if header.Participant != 6 || node.self < 3 {
+			node.accept(c.now, header, 1)
+		} else if node.self < 5 {
+			node.Refuse(c.now, header, nil)
+		}
+	}
+	c.publish(7)
+	for c.runUntil(time.Second); c.now < timing.SilenceTimeout+4*time.Second; c.runUntil(c.now + time.Second/2) {
+		for _, faulty := range c.nodes[5:] {
+			faulty.emit(dag.Draft{Creator: faulty.self, SelfParent: faulty.getOwnTip()})
+		}
+	}
+	checkKinds(t, c.runToDecision(testStep, c.nodes[:5]...).Table, "aaaaaar")
+}
+
 // Nodes 4 and 5 refuse lab 6's update, and only nodes 0 and 1 endorse it. The cut waits if all other nodes approve it.
 func TestCutStopsWaitingForSilentEndorsersOfAControversialUpdate(t *testing.T) {
 	for _, isControversial := range []bool{false, true} {

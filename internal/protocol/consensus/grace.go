@@ -53,6 +53,7 @@ func (r *Round) countGraceSteps(event *dag.Event, body *dag.Body) {
 	for *ended < target {
 		*ended++
 		r.endedCounts[*ended]++
+		r.activeAt[event.Creator] = r.now
 	}
 }
 

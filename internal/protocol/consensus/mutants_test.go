@@ -8,6 +8,7 @@ import (
 
 func TestMutantsAreCaught(t *testing.T) {
 	for _, edit := range [][4]string{
+		{"any event ends a silence", "schedule.go", "if isDeadline || hasVerdicts {", "if true {"},
 		{"progress does not shorten a stall", "schedule.go", "r.progressAt += min(r.getStallDuration(), r.timing.ProgressCredit())", ""},
 		{"overload counts as a stall", "schedule.go", "timing.StallLag+r.Load.GetLag(r.now)", "timing.StallLag"},
 		{"overload does not lengthen a batch", "verdicts.go", "VerdictBatch()+overloadDelay", "VerdictBatch()"},

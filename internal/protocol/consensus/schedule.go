@@ -151,10 +151,12 @@ func (r *Round) markCut() {
 // recordProgress takes a first-branch event. Until the own cut, a round in which deadline events, verdicts and cuts keep
 // arriving is slow and not stalled. f creators together can claim only a third of the credit of each step.
 func (r *Round) recordProgress(event *dag.Event) {
-	r.activeAt[event.Creator] = r.now
 	isDeadline := event.DeadlineEvent() == event
 	// Faulty nodes can emit verdicts throughout the grace period, so they count only in its first half.
 	hasVerdicts := event.VerdictEventCount() > event.SelfParent.VerdictEventCount()
+	if isDeadline || hasVerdicts {
+		r.activeAt[event.Creator] = r.now
+	}
 	if !r.hasCut && (isDeadline || event.IsWitness() || hasVerdicts && !r.closedAt.IsDue(r.now-r.timing.Grace()/2)) {
 		r.progressAt += min(r.getStallDuration(), r.timing.ProgressCredit())
 	}

@@ -11,7 +11,8 @@ import (
 // stuckUpdates finds the updates that too few creators refuse to end the wait, and too few can still approve.
 type stuckUpdates struct {
 	stuck lattice.Bits
-	// activeAt holds the time at which each creator's newest event was admitted.
+	// activeAt holds the time at which each creator's newest verdicts, or its end of a grace step, were admitted.
+	// Other events do not count: a faulty creator can emit them throughout the grace period.
 	activeAt    []time.Duration
 	nextCheckAt time.Duration
 	// endorsedAt holds, by participant, the first check after its update's last new endorsement.

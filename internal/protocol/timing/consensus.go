@@ -18,7 +18,7 @@ const (
 	StallLag = 30 * time.Millisecond
 	// BannedForkerWait is the time for which the closing or a witness lacks its quorum before the node follows banned forkers.
 	BannedForkerWait = 3 * time.Second
-	// SilenceTimeout is the time without an event, in a closed round, after which no cut waits for a creator's approval.
+	// SilenceTimeout is the time without a verdict or marker, in a closed round, after which no cut waits for a creator's approval.
 	SilenceTimeout = 7 * time.Second
 	// layerCredit is the time by which one deadline event or witness of every creator shortens a stall.
 	layerCredit = 8 * time.Second
