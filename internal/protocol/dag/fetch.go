@@ -155,7 +155,7 @@ func (b *Buffer) countBlockedCreators() (blockedCount, waitingCount int) {
 // It follows all branches down to their start before it requests any other-parent of their events. Those mostly
 // lie on the same branches, which would then be fetched upwards, one new event per request and round trip.
 func (b *Buffer) requestDependencies(root *pendingEvent, limit resource.Limit) {
-	walk := ancestorWalk{Buffer: b, payer: &b.creators[root.Creator], limit: limit}
+	walk := ancestorWalk{Buffer: b, root: root.ID, payer: &b.creators[root.Creator], limit: limit}
 	if walk.visit(root) && !root.hasMissingAncestor {
 		walk.pass = passAllParents
 		walk.visit(root)
@@ -171,6 +171,7 @@ const (
 // ancestorWalk is one pass over the pending ancestors of an event.
 type ancestorWalk struct {
 	*Buffer
+	root  ID
 	payer *creatorFetchState
 	limit resource.Limit
 	pass  int
@@ -185,7 +186,7 @@ func (w *ancestorWalk) visit(pending *pendingEvent) bool {
 	isOfForker := w.graph.IsForker(pending.Creator)
 	if !w.isBehind && (isOfForker || w.now-pending.receivedAt >= timing.ParentFetchDelay) {
 		for _, parent := range pending.absent.positions {
-			w.requestPosition(parent, pending.source)
+			w.requestPosition(parent, pending.source, w.root)
 		}
 	}
 	if pending.absent.needsHashes && !w.requestItem(pending.source, &pending.hashRequest, requestHashes, pending.ID) {
@@ -218,14 +219,15 @@ func (w *ancestorWalk) requestItem(source int, retry *retryState, kind byte, id 
 	if !w.payer.tokens.Take(w.now, w.limit, 1) {
 		return false
 	}
-	w.requests.add(source, w.startAttempt(retry), requestItem{kind, id, w.estimateBranchLength(id)})
+	w.requests.add(Route{source, w.startAttempt(retry), w.root}, requestItem{kind, id, w.estimateBranchLength(id)})
 	return true
 }
 
 // estimateBranchLength returns how many events up to id are worth requesting: those from the known fork on.
+// A proof need not be at the earliest fork, so it says nothing about an absent event below it.
 func (b *Buffer) estimateBranchLength(id ID) int {
-	if proof := b.graph.ForkProof(id.Creator); proof != nil {
-		return min(max(int(id.Sequence)-int(proof.Events[0].Sequence)+1, 1), maxBranchLength)
+	if proof := b.graph.ForkProof(id.Creator); proof != nil && id.Sequence >= proof.Events[0].Sequence {
+		return min(int(id.Sequence-proof.Events[0].Sequence)+1, maxBranchLength)
 	}
 	return maxBranchLength
 }
@@ -238,7 +240,7 @@ func (b *Buffer) findPending(id ID) *pendingEvent {
 }
 
 // requestPosition requests the first gap in a creator's first branch up to parent.
-func (b *Buffer) requestPosition(parent position, source int) {
+func (b *Buffer) requestPosition(parent position, source int, root ID) {
 	creator := int(parent.creator)
 	first := b.graph.heights[creator] + 1
 	if first > parent.sequence || b.graph.IsForker(creator) {
@@ -258,7 +260,7 @@ func (b *Buffer) requestPosition(parent position, source int) {
 			last++
 		}
 		item := requestItem{kind: requestRange, ID: ID{Creator: creator, Sequence: first}, count: int(last-first) + 1}
-		b.requests.add(source, b.startAttempt(&state.retryState), item)
+		b.requests.add(Route{source, b.startAttempt(&state.retryState), root}, item)
 	}
 }
 

@@ -55,7 +55,7 @@ func FuzzRequestAndReply(f *testing.F) {
 	event, _ := source.AddTrusted(envelope)
 	var requests requestBuilder
 	for _, kind := range []byte{requestRange, requestBranch, requestHashes} {
-		requests.add(0, 0, requestItem{kind, event.ID, 3})
+		requests.add(Route{}, requestItem{kind, event.ID, 3})
 	}
 	request := requests.takeRequests()[0].Body
 	reply, _, _ := source.Serve(request)

@@ -12,11 +12,18 @@ import (
 
 // Request asks a peer for what pending events lack. The peer answers with Graph.Serve.
 type Request struct {
+	Route
+	Body []byte
+}
+
+// Route is what decides the peer that gets a Request.
+type Route struct {
 	// Source is the peer that sent the pending event. It should get the request if
 	// Attempt is 0, and other neighbours should take turns otherwise.
 	Source  int
 	Attempt int
-	Body    []byte
+	// Descendant is a pending event that needs the items. A peer that has admitted it has them all.
+	Descendant ID
 }
 
 // A request is a sequence of items, and a reply a sequence of entries:
@@ -53,17 +60,17 @@ type requestItem struct {
 // requestBuilder groups items by destination.
 type requestBuilder struct {
 	requests []Request
-	open     map[[2]int]int // index into requests by source and attempt
+	open     map[Route]int // index into requests
 }
 
-func (r *requestBuilder) add(source, attempt int, item requestItem) {
+func (r *requestBuilder) add(route Route, item requestItem) {
 	if r.open == nil {
-		r.open = map[[2]int]int{}
+		r.open = map[Route]int{}
 	}
-	index, isOpen := r.open[[2]int{source, attempt}]
+	index, isOpen := r.open[route]
 	if !isOpen || len(r.requests[index].Body)+maxItemSize > MaxRequestBytes {
-		index, r.requests = len(r.requests), append(r.requests, Request{Source: source, Attempt: attempt})
-		r.open[[2]int{source, attempt}] = index
+		index, r.requests = len(r.requests), append(r.requests, Request{Route: route})
+		r.open[route] = index
 	}
 	body := signing.Message(appendUint16(append(r.requests[index].Body, item.kind), item.Creator))
 	body = body.Uint32(item.Sequence).Uint8(uint8(item.count))
@@ -82,7 +89,7 @@ func (r *requestBuilder) takeRequests() []Request {
 // BuildEventRequest returns the Request.Body for one event of the peer's first branch of creator.
 func BuildEventRequest(creator int, sequence uint32) []byte {
 	var builder requestBuilder
-	builder.add(0, 0, requestItem{kind: requestRange, ID: ID{Creator: creator, Sequence: sequence}, count: 1})
+	builder.add(Route{}, requestItem{kind: requestRange, ID: ID{Creator: creator, Sequence: sequence}, count: 1})
 	return builder.requests[0].Body
 }
 

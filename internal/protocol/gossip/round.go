@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -243,17 +244,33 @@ func (r *Round) flush() {
 	r.flushDue, r.announceDue = false, false
 }
 
-// routeFetch sends a first attempt to the neighbour that caused it, and later attempts to each neighbour in turn.
+// routeFetch sends a first attempt to the neighbour that caused it. Later ones go in turn to the neighbours that claim
+// the descendant. Every third one goes to any neighbour, because those claims may all be false.
 func (r *Round) routeFetch(request consensus.Request) {
-	var target *peer
-	if request.Attempt == 0 && request.Source >= 0 && request.Source < r.creatorCount {
-		target = r.peersByCreator[request.Source]
+	const attemptsPerCycle = 3
+	var joined, claimants []*peer
+	for _, p := range r.peers {
+		if !p.joined {
+			continue
+		}
+		if request.Attempt == 0 && p.creator == request.Source {
+			r.queueFetch(p, request.Body)
+			return
+		}
+		if joined = append(joined, p); p.claimed[request.Descendant.Creator] >= request.Descendant.Sequence {
+			claimants = append(claimants, p)
+		}
 	}
-	for offset := 0; (target == nil || !target.joined) && offset < len(r.peers); offset++ {
-		target = r.peers[(max(request.Source, 0)+request.Attempt+offset)%len(r.peers)]
+	cycle := request.Attempt / attemptsPerCycle
+	candidates, turn := claimants, request.Attempt-cycle
+	if len(claimants) == 0 {
+		candidates, turn = joined, request.Attempt
+	} else if cycle > 0 && request.Attempt%attemptsPerCycle == 0 {
+		candidates, turn = joined, cycle
 	}
-	if target != nil {
-		r.queueFetch(target, request.Body)
+	if len(candidates) > 0 {
+		sourceIndex := slices.IndexFunc(candidates, func(p *peer) bool { return p.creator == request.Source })
+		r.queueFetch(candidates[(max(sourceIndex, 0)+turn)%len(candidates)], request.Body)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
 )
 
-// targetedPlans are the worst cases that are known for the time of the vote, at the default period.
+// targetedPlans are the worst cases that are known for the time of the vote.
 var targetedPlans = map[string]func(seed uint64, nodeCount int) Plan{
 	// The f best-ranked nodes are down, and a header at the first cut forces a second wave.
 	"best_ranked_down": func(seed uint64, nodeCount int) Plan {
@@ -37,6 +37,13 @@ var targetedPlans = map[string]func(seed uint64, nodeCount int) Plan{
 		plan.Period, plan.IsBombTimed = 2*time.Minute, true
 		return plan
 	},
+	// Delays of up to 15 s hide the forks until the vote, so the honest cuts descend from different bombs.
+	"delayed_fork_bomb": func(seed uint64, nodeCount int) Plan {
+		plan := newAttackPlan(seed, nodeCount, byzantine.ForkBomb)
+		plan.Period, plan.MaxLatency, plan.IsBombTimed = 20*time.Second, 150*time.Millisecond, true
+		plan.HealAt, plan.MaxExtraDelay, plan.DelayProbability = time.Duration(45+seed%13)*time.Second, 15*time.Second, 0.05
+		return plan
+	},
 }
 
 func TestTargetedPlans(t *testing.T) {
@@ -48,6 +55,15 @@ func TestTargetedPlans(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Each seed took over 15 s when retries ignored the neighbours' claims (journal/fork-floods.md).
+func TestBombsThatHonestCutsDescendFromAreFetchedWithinTheVotingBound(t *testing.T) {
+	for _, seed := range []uint64{40, 169} {
+		if result := Run(targetedPlans["delayed_fork_bomb"](seed, 19), nil); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
 	}
 }
 
