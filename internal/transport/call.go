@@ -150,9 +150,11 @@ func (c *connection) issueCall(ctx context.Context, channel Channel, request []b
 	}
 }
 
-// sendCallFrame queues a request or a response of a call on c.
+// sendCallFrame queues a request or a response of a call on c. A small frame takes the link's control connection instead,
+// unless that has the much longer queue, as when the peer throttles it.
 func (c *connection) sendCallFrame(ctx context.Context, f frame) error {
-	if c.control == nil || f.kind == frameResponse && len(f.body) > MaxControlResponseBytes {
+	isLarge := f.kind == frameResponse && len(f.body) > MaxControlResponseBytes
+	if c.control == nil || isLarge || c.control.getQueuedBytes() > c.getQueuedBytes()+BulkQueueBytes {
 		return c.enqueueBlocking(ctx, f)
 	}
 	if !c.control.enqueue(f, MaxControlQueueBytes) {

@@ -136,6 +136,12 @@ func (c *connection) enqueueBlocking(ctx context.Context, f frame) error {
 	return c.closeError()
 }
 
+func (c *connection) getQueuedBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queuedBytes
+}
+
 // appendFrame requires c.mutex.
 func (c *connection) appendFrame(f frame) {
 	c.queue = append(c.queue, f)

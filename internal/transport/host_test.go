@@ -321,6 +321,29 @@ func TestBlockedBulkConnectionDoesNotBlockControl(t *testing.T) {
 	}
 }
 
+func TestCallDoesNotWaitBehindAThrottledControlConnection(t *testing.T) {
+	first, second := connectPair(t, PurposePayload)
+	release := make(chan struct{})
+	defer close(release)
+	second.Handle(ChannelGossip, func(genesis.Participant, []byte) { <-release })
+	second.HandleCall(ChannelBlob, echoRequest)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	bulk, err := first.getBulkConnection(ctx, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The sockets' buffers fill first, and then the queue stops draining.
+	for message := make([]byte, MaxMessageBytes); bulk.control.getQueuedBytes() < MaxControlQueueBytes/2; time.Sleep(20 * time.Millisecond) {
+		if !first.Send(1, ChannelGossip, message) {
+			t.Fatal("the link is closed")
+		}
+	}
+	if _, err := first.Call(ctx, 1, ChannelBlob, []byte("chunk")); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestFullControlQueueClosesTheLink(t *testing.T) {
 	first, second := connectPair(t, PurposeGossip)
 	release := make(chan struct{})
