@@ -62,6 +62,9 @@ Tests that only follow a renamed function or a new signature, and tests that onl
 | `TestWriterCopiesOnlyWhileAReaderIsActive` | Deleted with the copy | Justified. `TestExportsHoldNoCopyOfTheModel` requires that a round overtakes an export, and that the export stays right |
 | `TestEveryValidModelAndStripeCountFitsAMessage` | The limit follows the model | Stricter: all widths, averaged tensors, and the old limit up to 2^30 parameters |
 | `TestAdviceFollowsTheMeasuredTransferOfTheNetwork`, new since 0.3.0 | Slow uplinks instead of slow links | Justified: it isolates the network's part. The earlier workload still passes |
+| `TestHomeStripeOfADrawnRingIsFetchedFirst`, `TestLastHeldPieceEndsTheBatchOfVerdicts` | A ring that is really drawn; all stripes are endorsed | As strict: the assertions are unchanged |
+| `TestRoundThatClosesEarlyWaitsForASlowUpload`, new since 0.3.0 | A neighbour announces the chunks that this node does not need | Justified by the new rule. The gap that it tolerates without any announcement fell from 2 U to U |
+| `test_download_buffer_is_reused_only_after_its_tensors_are_freed` | Deleted with that buffer | Justified. `test_interrupted_download_never_loads_a_mixed_base` covers its successor |
 | The mutants of dispersal and aggregation | Follow the new code | Each removed rule has a successor |
 | `TestRoundThroughClient` | A retry compares the round and the hash | As strict: the new field `held_seconds` differs by design |
 | `test_swapping_and_copying_weights_keeps_progress` | Ends with `abort` | As strict: `close` now publishes, and the assertion is unchanged |
