@@ -26,7 +26,9 @@ func (r *Round) assignFirstCopies() {
 		for _, p := range r.fullPeers {
 			if creator, _ := r.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed {
 				rank := max(r.Layout.Rank(index/r.Geometry.ChunksPerPiece, creator)+1, r.Layout.SureDepth())
-				if r.Round < r.machine.avoidedUntil[p.id] || p.hasEverFailed || (own.attemptCount > 0 && p.heardAt < own.releasedAt) {
+				// A relay may have declined the first attempt.
+				isAvoided := own.attemptCount == 0 && r.Round < r.machine.avoidedUntil[p.id]
+				if isAvoided || p.hasEverFailed || (own.attemptCount > 0 && p.heardAt < own.releasedAt) {
 					rank += r.Layout.NodeCount()
 				}
 				if cost := rank*2*update.MaxChunkCount + p.assigned.Count(); best == nil || cost < bestCost {
