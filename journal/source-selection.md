@@ -50,6 +50,7 @@ so compare only within a row. Times count from the last publish.
   which marked good receivers, and the marks flapped.
 - **A first window of 16 chunks for everyone** took 19 full nodes from 10.1 to 11.6 s: it fills the link with whatever is offered first.
 - **Keeping the uplink for the own payload below a fifth of the link rate** also caught healthy nodes under packet loss: 12.2 s instead of 7.5 s. The limit is 40 Mbit/s.
+- **Seven relayed payloads in small networks, not one,** added load where all uplinks are slow, and lost 3 of 40 updates.
 - **A blob queue delay of 100 ms** gained 0.3 s in one round and lost it in the next. Hedging after half the delay gained as much as the smaller window, and nothing on top of it.
 - **A receiver's failure was forgotten** once another had acknowledged its chunks. Two faulty receivers then took the last chunk in turn.
 - **A wrong guess:** that a scaled run needs the true number of chunks. With the least window scaled, it is within 15% without a change of the payload's format.
