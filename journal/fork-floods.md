@@ -141,3 +141,29 @@ In seed 192 at 271 full nodes, 197 nodes lose power during the vote. The DAG gre
 
 That seed spent 44% of its CPU time in scans, mostly on looking up each edge by hash. Edges are now pointers, and the interval between scans grows with the number of pending events.
 These figures do not show that the seed itself passes.
+
+## Three seeds in 100,000 beyond 12 s
+
+| Seed | Cause | Vote before, s | After |
+|---|---|---|---|
+| 52520, 79422 | Delays hid the forks until the vote, and the bombs were fetched slowly. The fetch rate was not the limit. Traced in 52520 only | 12.1, 14.0 | 7.4, 5.9 |
+| 36266 | A few nodes had cut. The others waited for the approvals of five faulty creators, whose events without verdicts kept ending the silence | 14.6 | 7.6 |
+
+1. **Retries went to arbitrary neighbours**, of which few hold a second branch: one request was sent to eight in sequence. Two of three retries now go to those that announce the waiting event.
+2. **A branch below the known proof came one event per round trip**, because the proof was taken for the earliest fork.
+3. **Only verdicts and the ends of grace steps count as activity.**
+
+`delayed_fork_bomb` concentrates the first kind. These are the votes of 200 seeds of 16, 19 and 22 full nodes, in seconds. The gains of changes 1 and 2 were not separated.
+
+| Version | Mean | p90 | Longest | Above 12 |
+|---|---|---|---|---|
+| Before | 5.4 | 9.0 | 17.2 | 9 |
+| Change 3, and almost no backoff between retries (42 seeds) | 4.9 | 8.4 | 12.5 | 1 |
+| **Changes 1 to 3** | 4.2 | 6.5 | 8.1 | 0 |
+| Those, and almost no backoff | 4.0 | 6.3 | 8.2 | 0 |
+
+**Wrong guess:** the backoff. Without it seed 52520 passed, at 11.9 s, and a parent that does not exist cost 61 requests. It stays.
+
+**What remains.** The parent hashes of a forker's chain are requested one event per round trip. And faulty creators can still withhold their verdict on an update that the honest nodes
+disagree about, let one honest node cut, and then emit some other verdict every 7 s. The others then wait until the grace period ends. The 60 s bound covers that, and the 12 s do not.
+Ending the wait 7 s after any cut would let one faulty node reject an update whose honest approvers are slow.

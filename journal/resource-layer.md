@@ -102,4 +102,22 @@ which helped the flooder's lab. Any faulty lab can hold an early round until its
 | 1 MiB, 8 | 13.7, 16.4, 16.2, 19.4, 16.7 |
 | 8 MiB, 32 | 15.6, 18.5, 18.2, 17.3, 16.7 |
 
-What is left to try is in dispersal: not waiting for the update of a peer that is over its budget, and not requesting from it.
+**Wrong guess:** that the throttle alone delays those headers. From the second attacked round on, the flooders also *published* 9 to 15 s after node 0. They had finalized the previous round
+8 to 14 s late, because the requests of a call had moved to the control connection, behind up to 8 MiB of their own flood. A request now takes the bulk connection if that has the much shorter queue,
+and they finalize 1 to 4 s late (once 7 s). That is not enough. One run per row, on four cores; most shared them with a second run or with builds:
+
+| Version | Without the attack | Attacked rounds |
+|---|---|---|
+| 0.3.0, cores not shared | 5.4 | 11.7, 12.6, 12.3 |
+| Before | 4.8 | 12.7, 21.6, 17.5 |
+| The disconnections of 0.3.0 instead of the throttle | 7.2 | 12.8, 23.6, 20.9, 27.3 |
+| A disconnection after every 4 MiB instead | 7.3 | 13.1, 24.1, 26.7, 21.9 |
+| A throttled peer is disconnected at the certificate | 6.7 | 15.5, 18.3, 21.0 |
+| **Calls avoid a long control queue**; the same with cores not shared | 5.9; 5.3 | 13.7, 19.8, 16.5; 13.8, 17.5, 21.1 |
+| That, and the disconnection at the certificate | 6.4 | 12.0, 16.1, 18.4 |
+| That, and the disconnections of 0.3.0 instead of the throttle | 5.9 | 12.0, 16.6, 21.2 |
+
+So the scenario is **still slower than 0.3.0**, and returning to that release's disconnections does not restore its times. 14 to 17 s pass from the flooders' publishes to the decision, against 10 s in 0.3.0, and
+several of their updates are rejected, which 0.3.0 all accepted. That points to the transfer of their payloads, and was not traced.
+
+**Rejected:** not waiting for the header of a peer that is over its budget. One mistaken honest node and f faulty ones would close the round on an honest lab, and a faulty lab can publish late anyway.
