@@ -161,3 +161,15 @@ func TestRefusedUpdatesDoNotCountAsASlowTransfer(t *testing.T) {
 		t.Errorf("the lead is %v, expected %v", f.GetPublishLead(), f.timing.PublishMargin())
 	}
 }
+
+func TestOneIncompleteUpdateDoesNotCountAsASlowTransfer(t *testing.T) {
+	f := newFixture(t, true, 1000)
+	labs := f.listLightLabs(5)
+	f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.Stripes(), lattice.NewBits(labCount)
+	f.dag.unendorsed.Add(int(labs[0]))
+	f.closeRound(labs...)
+	f.storeChunks(allChunks, labs[1:]...)
+	if f.advance(f.timing.Grace()); f.GetPublishLead() != f.timing.PublishMargin() {
+		t.Errorf("the lead is %v, expected %v", f.GetPublishLead(), f.timing.PublishMargin())
+	}
+}

@@ -137,9 +137,9 @@ func (r *Round) measureTransfer(now time.Duration) {
 	}
 	graceEnd, _ := r.Consensus.GraceEnd()
 	isComplete := stragglerDivisor*(timelyCount-meter.endorsedCount) < timelyCount
-	// A refused update is resolved without endorsements, and is not a slow one.
+	// A refused update is resolved without endorsements, and is not a slow one. A single pending one says more about its lab than about the links.
 	pendingCount := r.Consensus.Timely().Without(endorsed).Without(r.Consensus.Resolved()).Count()
-	hasRunOutOfTime := stragglerDivisor*pendingCount >= timelyCount && now >= graceEnd-r.timing.Feedback()
+	hasRunOutOfTime := pendingCount > 1 && stragglerDivisor*pendingCount >= timelyCount && now >= graceEnd-r.timing.Feedback()
 	if meter.isDone = isComplete || hasRunOutOfTime || r.demand != nil; !meter.isDone {
 		return
 	}
