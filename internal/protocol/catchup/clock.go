@@ -58,7 +58,8 @@ func (m *Machine) SetDeadline(now, at time.Duration, needsSamples bool) {
 		// The announcement makes light nodes without a deadline ask for a sample.
 		m.neighborhood.isProgressChanged = m.neighborhood.isProgressChanged || !c.deadline.IsSet()
 		c.deadline.Arm(at)
-		c.needsSamples = c.needsSamples || needsSamples
+		// A node that has not been current with time left in the previous round may have learned of its closing late.
+		c.needsSamples = c.needsSamples || needsSamples || m.freshness.wasInterrupted && m.round.number > 1
 	}
 }
 
@@ -149,7 +150,7 @@ func (m *Machine) updateClock() {
 	}
 	if m.freshness.state != StateCurrent {
 		m.freshness.wasInterrupted = true
-	} else if m.round.number > m.head.CertifiedRound && !c.query.IsActive() {
+	} else if m.round.number > m.head.CertifiedRound && !c.query.IsActive() && !isOver {
 		m.freshness.wasInterrupted = false
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
@@ -162,5 +163,24 @@ func TestLightNodeWithFrozenUplinksPollsForCertificates(t *testing.T) {
 	c.certifyRound(c.nodes[3:10], missing)
 	if c.runFor(2 * time.Second); light.head.CertifiedRound != 2 {
 		t.Errorf("the light node has round %d, expected 2", light.head.CertifiedRound)
+	}
+}
+
+// The node takes the time of its return for that of the closing, so its next deadline is late by the difference.
+func TestNodeThatReturnsAfterTheClosingConfirmsItsNextDeadline(t *testing.T) {
+	c, light := newClockCluster(t)
+	light.SetDeadline(c.now, c.now, false)
+	light.markStale("the test has paused the node")
+	c.runFor(time.Second)
+	c.certifyRound(c.nodes[:10], missing)
+	c.setDeadlines(networkDeadline)
+	// As in the replica, the round opens and gets its deadline in one step.
+	light.store.decisions = c.nodes[0].store.decisions
+	_ = light.store.AddModel(certificate.Model{Statement: certificate.ModelStatement{Round: 2}})
+	light.SetHead(c.now, light.store.GetHead())
+	light.OpenRound(c.now)
+	light.SetDeadline(c.now, lateDeadline, false)
+	if ready := light.Ready(); light.IsCurrent(2) || len(ready.Calls) < c.Config.Quorum() {
+		t.Errorf("IsCurrent is %t with %d calls, expected false with a quorum of calls", light.IsCurrent(2), len(ready.Calls))
 	}
 }

@@ -36,7 +36,7 @@ const (
 type freshness struct {
 	state          State
 	hasBeenCurrent bool
-	// wasInterrupted is set while the node is not current, and stays set until it has an open round without a clock query.
+	// wasInterrupted is set while the node is not current, and stays set until it has time left in an open round and no clock query.
 	wasInterrupted bool
 	// cause says why the node last ceased to be current.
 	cause string
