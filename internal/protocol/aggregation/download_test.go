@@ -1,0 +1,43 @@
+package aggregation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+// The lifetimes of the first three groups of maxExtraCalls calls are 1, 2 and 4 times MinBlobTimeout.
+func TestUnansweredExtraCallsAreBounded(t *testing.T) {
+	c := newCluster(t, 40, 40, 4)
+	n := c.nodes[0]
+	for _, other := range c.nodes[1:] {
+		other.isSilent = true
+		n.disconnect(other)
+	}
+	n.input(0, func() { n.Retrieve(c.now, Blob{Kind: BlobCheckpoint, Round: 1}) })
+	c.runFor(7*timing.MinBlobTimeout - time.Millisecond)
+	if callCount := len(n.fetches); callCount <= maxExtraCalls || callCount > 3*maxExtraCalls {
+		t.Errorf("the node made %d calls, expected more than %d and at most %d", callCount, maxExtraCalls, 3*maxExtraCalls)
+	}
+}
+
+// A light node downloads the whole aggregate, from the peers that refuse its retrieval.
+func TestRefusedRetrievalDoesNotDelayALightNode(t *testing.T) {
+	measureRoundTime := func(hasRetrieval bool) time.Duration {
+		c := newCluster(t, 5, 4, 4)
+		light := c.nodes[4]
+		c.runRound()
+		if hasRetrieval {
+			light.input(0, func() { light.Retrieve(c.now, Blob{Kind: BlobCheckpoint, Round: 1}) })
+		}
+		c.runFor(timing.RetrievalTimeout / 2)
+		start := c.now
+		c.runRound()
+		c.requireFinalized(2)
+		return light.finalizedAt - start
+	}
+	if elapsed, baseline := measureRoundTime(true), measureRoundTime(false); elapsed > baseline {
+		t.Errorf("the round took %v, and %v without the retrieval", elapsed, baseline)
+	}
+}
