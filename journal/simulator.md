@@ -86,6 +86,7 @@ Whether a seed can find a fault was not obvious. Each fix was reverted, and the 
 | Restart, late closing, f+1 refusals, slow uplink | Found | |
 | Malformed piece | Missed: it adds 1.2 to 1.5 s on a fixed ring, and the limit was 1.5 s | A limit of 1 s for faults that need no timeout; with the fix they add under 0.5 s. Drawn rings at small sizes, where it adds 4.7 s |
 | Late keys | Missed: `stagger_keys` alone costs 3.8 s with or without it, because the malformed piece now resolves the update | The same labs also withhold that piece: 23.6 s against 11 to 14 s |
+| Late keys, after later delivery rules | Missed again: forgetting the timeout is not enough | The key must also count as progress, as in 0.3.0, and a disputed or own update must delay refusals, which 0.3.0 did only for the own one. Seed 221 then adds 20.9 s, against 6.1 s. It adds 6.9 to 8.9 s with any two of the three edits |
 | Event burst | Missed at 61 full nodes and a quarter of a core, at 50 CPU-seconds per run | 31 full nodes at 6% of a core lose 8 updates without the fix and none with it. With 10 to 16 nodes at 1 to 2% the fixed code loses updates too, so that is no model of 600 |
 | Unsigned sequence | Missed in 24 runs of three mutators | See below |
 

@@ -43,7 +43,10 @@ var revertedFixes = []struct {
 		{"dag/queued_headers.go", "g.registerLooseHeader(headers[index])", ""},
 	}},
 	{"a late key delays the refusal of other updates", "delay", "16", "(?s)stagger_keys.*withhold_piece|withhold_piece.*stagger_keys", [][3]string{
-		{"dispersal/delivery.go", "e.hasEverTimedOut = e.hasEverTimedOut || e.hasTimedOut", "e.hasEverTimedOut = e.hasTimedOut"},
+		// Three rules each end this delay: a timeout is remembered, a key is no progress, and a disputed or own update delays no refusal.
+		{"dispersal/delivery.go", "e.hasEverTimedOut || e.hasTimedOut || isLate", "e.hasTimedOut || isLate && false"},
+		{"dispersal/round.go", "e.hasKey = true\n\t\tif e.state == stateSealed", "e.hasKey, e.progressAt = true, now\n\t\tif e.state == stateSealed"},
+		{"dispersal/delivery.go", " && !isDisputed {", " && (true || isDisputed) {"},
 	}},
 	{"a malformed piece waits for a timeout", "delay", "0", "malformed", [][3]string{{"consensus/resolution.go", " | r.findMalformed(index)", ""}}},
 	{"a restart begins a new timer", "deadline|fairness", "0", "'stop'", [][3]string{
