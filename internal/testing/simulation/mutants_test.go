@@ -27,7 +27,7 @@ var mutants = []struct{ name, file, original, replacement, violation string }{
 	},
 	{
 		"replica ignores an abstention", "replica/signing.go",
-		"r.raisePermission(r.signer.GetPermission())", "r.raisePermission(r.signer.GetPermission())\nif r.round.consensus != nil { r.round.consensus.EnableSigning() }",
+		"if r.canRaisePermission() {", "if r.round != nil && r.round.consensus != nil { r.round.consensus.EnableSigning() }\nif r.canRaisePermission() {",
 		"evidence against honest",
 	},
 	{"replica drops the keys", "replica/gossip.go", "range ready.Keys {", "range ready.Keys[:0] {", "timely update"},
