@@ -24,3 +24,14 @@ A first version of its test compared evidence documents byte for byte, and faile
 Checking the whole archive at each start would read 1.6 GB after a month, so a background scan does it. A start checks only that the last decision confirms the stored
 transitions and bans. Dropping a damaged segment would lose 128 rounds that may exist nowhere else. The log's markers let a scan resume after a damaged record
 instead: a flipped bit at any offset of the test's segment loses at most one round.
+
+## Version 3
+
+Version 3 is raised in the same way. Decision statements and checkpoints keep the layouts of version 2, so only the config says which rules a round had. A second fixture is a network
+that 0.3.0 ran, with two roster changes, a ban, a pin and a rollback.
+
+An early upgrade from 0.2.0 could not be undone, because 0.3.0 rewrote the signer's record at its start. That record is now unchanged, and a node signs nothing before a quorum of the
+new version has answered it. With the real 0.3.0 binary, two of five full nodes ran the new one for 14 s, one of them after a SIGKILL, and went back: no update was lost. When all five then
+upgraded without a pause, the open round's four updates were rejected, and training resumed after the vote. That check is manual, because it needs the old binary.
+
+The decided ticket is still in no document. With it a reader could recompute `next_seed`, but not tell that the ticket was the smallest, and a quorum's signatures already cover the seed.

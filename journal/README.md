@@ -1,0 +1,68 @@
+# Journal
+
+One entry per design decision, with the options that lost. An entry describes the code of its time; [docs](../docs) describes the present.
+
+| Entry | Subject |
+|---|---|
+| [aggregate](aggregate.md) | The aggregate and the state of version 2 |
+| [agreement-cost](agreement-cost.md) | The cost of agreement at 600 full nodes |
+| [api-limits](api-limits.md) | Limits of the HTTP API |
+| [api-tokens](api-tokens.md) | Three API tokens |
+| [audit-defenses](audit-defenses.md) | Behavior checks |
+| [audit-design](audit-design.md) | What the audit reads, and when it answers |
+| [audit-sealed](audit-sealed.md) | The audit for sealed updates and real training |
+| [baseline](baseline.md) | The baseline: v0.1.0 |
+| [catch-up](catch-up.md) | Catch-up and retention |
+| [client-invariant](client-invariant.md) | The client checks what the optimizer trains |
+| [closing](closing.md) | Closing a round |
+| [codec](codec.md) | The update format and the integer model |
+| [control-plane-cost](control-plane-cost.md) | The cost of the control plane |
+| [currency](currency.md) | Knowing that a node is current |
+| [data-plane-review](data-plane-review.md) | Review of the data plane of protocol version 3 |
+| [dissemination](dissemination.md) | Disseminating events |
+| [event-format](event-format.md) | The event format |
+| [failed-fsync](failed-fsync.md) | Chunks after a failed fsync |
+| [fault-testing](fault-testing.md) | Testing faults on real processes |
+| [fetch-rule](fetch-rule.md) | The fetch rule |
+| [fork-floods](fork-floods.md) | Fork floods |
+| [giving-up](giving-up.md) | When a node stops waiting for an update |
+| [grace-steps](grace-steps.md) | A grace period that needs a quorum |
+| [homomorphic-commitment](homomorphic-commitment.md) | Can a homomorphic commitment replace replicated aggregation? |
+| [independent-check](independent-check.md) | Independent check |
+| [kernels](kernels.md) | Aggregation kernels |
+| [large-models](large-models.md) | Models of billions of parameters |
+| [link-emulation](link-emulation.md) | Emulating links inside the node's process |
+| [load-by-capacity](load-by-capacity.md) | Load by capacity, and the ordinary day |
+| [log-format](log-format.md) | Telling a torn log tail from corruption |
+| [long-run](long-run.md) | 2,000 rounds with drawn holders |
+| [lossy-paths](lossy-paths.md) | Long and lossy paths |
+| [measurements-0.2.0](measurements-0.2.0.md) | Measurements of 0.2.0 |
+| [measurements-0.3.0](measurements-0.3.0.md) | Measurements of release 0.3.0 |
+| [model-recovery](model-recovery.md) | Rollbacks, and rounds that get no model |
+| [ordinary-day](ordinary-day.md) | The ordinary day on separate machines |
+| [outer-step](outer-step.md) | The defaults of the outer step |
+| [overlap](overlap.md) | Overlapping training with synchronization |
+| [overlapped-tail](overlapped-tail.md) | From the cut to the model |
+| [payload-storage](payload-storage.md) | Payload storage |
+| [payload-transfer](payload-transfer.md) | Payload transfer |
+| [publish-advice](publish-advice.md) | The publish advice |
+| [pytorch-client](pytorch-client.md) | The PyTorch client |
+| [recovery](recovery.md) | Recovery from old and empty disks |
+| [replica](replica.md) | One replica for the node and the simulator |
+| [resource-layer](resource-layer.md) | One resource layer |
+| [round-clock](round-clock.md) | The round clock and the held answer |
+| [scale-out](scale-out.md) | Scaling out to 600 full nodes |
+| [sealed-updates](sealed-updates.md) | Sealed updates |
+| [sessions](sessions.md) | Sessions: one signer per key and round |
+| [simulator](simulator.md) | The simulator |
+| [source-selection](source-selection.md) | Choosing sources by delivered rate |
+| [status-page](status-page.md) | The status page |
+| [stopped-leaders](stopped-leaders.md) | Stopped leaders |
+| [stripes](stripes.md) | Stripes |
+| [timing](timing.md) | One schedule for all timers |
+| [transport](transport.md) | Transport |
+| [update-bits](update-bits.md) | Updates of 1, 2 or 3 bits |
+| [upgrade](upgrade.md) | One new protocol version |
+| [voting-rule](voting-rule.md) | The voting rule |
+| [weights](weights.md) | Weights for unequal labs |
+| [wide-area](wide-area.md) | Confirming on separate machines |
