@@ -100,6 +100,8 @@ func (m *Machine) advance(now time.Duration) {
 	m.now, m.isChanged = max(m.now, now), true
 	if lateness > m.getSchedule().SuspensionThreshold() {
 		m.markStale("the process was suspended")
+		// Its replies may be from before the suspension. startRequestedConfirmation repeats it.
+		m.freshness.requestedCheck.cancel()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -273,5 +274,25 @@ func TestConfirmationWaitsForAModelThatMayBeCertified(t *testing.T) {
 		if c.runFor(time.Second); !n.GetConfirmationTime().IsSet() {
 			t.Error("round 1 is not confirmed")
 		}
+	}
+}
+
+func TestRepliesToAClientsConfirmationDoNotOutlastASuspension(t *testing.T) {
+	c := newCluster(t, 4)
+	c.runFor(time.Second)
+	n := c.nodes[0]
+	n.Confirm(c.now)
+	replies := map[machine.CallID]*Input{}
+	calls := n.Ready().Calls
+	for _, call := range calls {
+		peer := c.nodes[call.Peer]
+		reply := peer.ServeCall(c.now, c.requireInput(Server{peer.store}.ReadRequest(n.id, call.Request)))
+		replies[call.ID] = c.requireInput(Server{n.store}.ReadReply(peer.id, nodepb.Encode(reply)))
+	}
+	for _, call := range calls {
+		n.HandleReply(c.now+time.Minute, call.ID, call.Peer, replies[call.ID])
+	}
+	if len(calls) < c.Config.Quorum()-1 || n.IsCurrent(0) {
+		t.Errorf("IsCurrent is %t after %d replies from before the suspension", n.IsCurrent(0), len(calls))
 	}
 }
