@@ -22,7 +22,7 @@ three slow holders, but no timeline confirms that. The late update was published
 
 ## Adversaries at 600 full nodes
 
-Simulated with CPU time, at "gossip: report a lost link at once", against 6.8 s without any. Such a run takes 5 to over 16 minutes and 12 GB, and only 40 of the 64 cases of
+Simulated with CPU time, at "gossip: report a lost link at once", against 6.8 s without any. Such a run takes 5 to over 16 minutes and 12 GB, and only 39 of the 64 cases of
 `scripts/run-adversaries.py` had finished when the machines were released. None of those lost an honest update.
 
 | Case | Added seconds; the goal for one node or lab is 1.5 |
