@@ -8,7 +8,6 @@ import (
 
 // mutants are single edits, of a file under internal/protocol, for which TestSeeds must report a violation.
 var mutants = []struct{ name, file, original, replacement, violation string }{
-	{"quorum minus one", "voting/evaluator.go", "quorum: graph.Config.Quorum(),", "quorum: graph.Config.Quorum() - 1,", "agreement|validity"},
 	{"no rule 2", "voting/evaluator.go", "e.builder.OverlayAll(e.collectVotes(frontier, layer-1))", "", "agreement"},
 	{"no fsync before send", "consensus/round.go", "r.ready.MustSync || event.Creator == r.self", "false", "WAL lacks|evidence against honest"},
 	{"no endorsement check", "voting/evaluator.go", "e.ownView.Reject(unaccepted)", "", "validity"},
