@@ -237,7 +237,9 @@ def run_benchmark(network: Network, size: str) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--size", choices=SIZES, default="40m", help="needs 56 bytes of memory and 32 of disk per parameter")
+    parser.add_argument(
+        "--size", choices=SIZES, default="40m", help="needs 56 bytes of memory and 32 of disk per parameter"
+    )
     parser.add_argument("--base-port", type=int, default=27400, help="the first of 8 ports on loopback")
     options = parser.parse_args()
     with ExitStack() as stack:
