@@ -61,6 +61,53 @@ Not covered: more than 16 full nodes, models above 192,000 parameters, several h
 checks, key replacement, origin documents, and the 99% acceptance target, which is only counted. A seed fixes the faults but
 not the timing.
 
+## Check of protocol version 3
+
+A separate client and checker in Python, not kept in the repository, whose author wrote none of the product and none of the fixes. They were written from the docs.
+
+The client founds 4, 7 or 10 full nodes and 3 light ones with the real commands, with weights from 0 to 8, capacities from 50 to 10,000 Mbit/s, 65,536 parameters and periods
+of 6 to 24 s. Most runs have round trips of 100 to 300 ms, through a proxy. Labs publish early, twice at once, at the advice, or from 3.2 s before to 0.2 s after the deadline,
+and repeat and contradict their updates. Up to f full nodes and one light node at a time are stopped, killed or paused, often at the deadline, and return with kept, old
+or empty disks. Other runs restart all nodes in turn, or only pause them. Three votes per run change weights, to and from 0, and `update_bits`.
+
+| Promise | Requirement |
+|---|---|
+| A 202 is timely | A lab that stays up after its 202 is neither `missing` nor `rejected`. One that returns 2 s before the deadline is accepted |
+| A clean stop delivers | With the default timeout, an update with a 202 before the exit is accepted |
+| Restarts move no deadline | Successive deadlines, and each current node's advice, are within 2 s |
+| A lab counts again | A lab that runs for the last 5 s and follows the advice is accepted, except in the rounds that `recovery.md` exempts |
+| Tokens | Each of 14 requests gets 401, 403 or neither, as its token's scope says |
+| Weights | Weight 0 never gets 202. Credit, status and contributions give the certified weight. All ledger exports are equal |
+| No stale answer | A confirmed status has every reported round. Another current answer has those from 3 s before, and from before the node's start |
+| Promises 1 to 4 | One decision and one model hash in all answers; no 404 for a reported round; one body with 202; no ban or evidence; a decision within 60 s. Checkpoints hash to the model hash. A regression of each step on all sent bodies gives the accepted labs' weight shares and 0 for the rest |
+| Documents | Every distinct round and origin document passes the Go and the Python checker |
+
+27 falsifications of one record were each caught by the matching check.
+
+| Commit | Seeds | Faults | Rounds | Exchanges | Updates with 202 | Late advice | Stale answers | Other violations |
+|---|---|---|---|---|---|---|---|---|
+| `bd9893a`; seed 9 on `f238291` | 1-9 | 284 | 160 | 201,508 | 1,209 | 14 | 0 | 0 |
+| `8b8e993` | 101-109 | 638 | 267 | 321,737 | 1,944 | 11 | 2 | 0 |
+| `8b8e993`, pauses during a confirmation | 120-124 | 133 | 73 | 52,316 | | 0 | 15 | 0 |
+| **Final,** `1337c49` | 101-109, 123-124 | 644 | 295 | 339,798 | 2,136 | 16 | 2 | 0 |
+
+Seeds 123 and 124 gave 13 of the 15 stale answers before their fix, and none after it. A seed does not fix the timing. In the final rolling restarts no deadline moved by over 0.3 s.
+
+| Finding | State |
+|---|---|
+| A node that started between a closing and its model took that moment for the closing. Its first status of the next round was current, with a deadline 2 to 4 s late | Fixed: `TestNodeThatReturnsAfterTheClosingConfirmsItsNextDeadline` |
+| Replies to a client's confirmation from before a pause made the woken node current for 0.3 s, a round behind | Fixed: `TestRepliesToAClientsConfirmationDoNotOutlastASuspension` |
+| A light node that abstains gets no closing proof, and takes the decision for the closing. Its first advice of the next round is late by the difference, up to 4 s here, also once it signs again. That explains 14 of the final 16 cases. A light node that starts into a round that has closed early, or pauses for 2 s at the closing, is late in the same way | **Open.** The next sample corrects it, usually within 0.3 s. A trainer that reads the advice only once can lose that round; the PyTorch client keeps reading. No 202 was wrong |
+| A node that has caught up to the round that it confirmed is current while it fetches the next model. One said so for 0.4 s, 3 s after that model was certified, with the phase `catching_up` | **Open.** `IsCurrent` allows the newest model to be in transit. Confirmed answers were never stale |
+
+The checker was corrected twice after false alarms, and the same records were checked again; nobody else reviewed that. Weight 0 answers 400, which `api.md` had not said. And three
+updates were lost by labs that were down at the closing, whose only 202 answered a retry after their return; the outage now counts from the first attempt.
+
+Not covered: Byzantine nodes, partitions, power loss, drawn holders, true-size updates, limited links and the upgrade. The aggregate is compared within about 0.01 of a share, not bit for bit.
+
+A second reading of `f84e091`, `9497660`, `15c6690`, `b5712c7` and `c228fb0` left three remarks. `TestFloodIsNotVerifiedAgain` lets events beyond the limit of pending bytes expire, where 0.3.0
+allowed no drop. Seeds that draw 1% loss with CUBIC at true size are exempt from the check for lost updates. Among up to 10 timely updates, one that stays pending leaves that round's transfer time unmeasured.
+
 ## Findings in 0.3.0
 
 All came from reading `signer`, `catchup`, `replica`, `aggregation`, `consensus`, `voting`, `update`, `modelstore` and `chain`. Each test failed before its fix.
