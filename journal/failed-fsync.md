@@ -1,7 +1,7 @@
 # Chunks after a failed fsync
 
 **Problem.** When an fsync fails, Linux keeps the pages readable and marks them clean. A restarted node verified such chunks from the cache, synced without an error, and endorsed
-pieces that a power loss would destroy. 0.3.0 wrote them again only if the same process reopened the round. `MemoryFS` now loses such sectors too, which reproduced it.
+pieces that a power loss would destroy. 0.3.0 wrote them again only if the same process reopened the round. `memoryfs.FS` now loses such sectors too, which reproduced it.
 
 | Option | Why not |
 |---|---|

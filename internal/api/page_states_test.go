@@ -16,7 +16,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
@@ -135,7 +135,7 @@ func recordOutage(r stateRecorder) {
 	r.Labs[3].Stop()
 	r.recordState("stall", r.Labs[0], 0, "is not advancing")
 	r.recordState("awaited nodes", r.Labs[0], 0, "is unreachable at")
-	r.Labs[1].Disk = store.NewMemoryFS()
+	r.Labs[1].Disk = memoryfs.New()
 	r.Labs[1].Start()
 	r.recordState("catching up", r.Labs[1], 0, "This node is catching up", "#summary", "or later")
 	r.Labs[3].Start()

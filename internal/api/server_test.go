@@ -17,7 +17,8 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
+	"github.com/jinhollow/jinhollow/internal/testing/testmodel"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
@@ -52,8 +53,7 @@ func startTestNetwork(t *testing.T, edits ...func(*genesis.File)) []testLab {
 func startLabs(t *testing.T, labCount int, edits ...func(*genesis.File)) []testLab {
 	t.Helper()
 	weights := make([]float32, testTensors[0].ElementCount())
-	commitment, err := model.BuildGenesisModel(testTensors, weights, []byte(testRecipe))
-	requireNoError(t, err)
+	commitment := testmodel.Build(testTensors, weights, []byte(testRecipe))
 	var listeners []net.Listener
 	network := testnetwork.New(labCount, 4, func(file *genesis.File) {
 		file.Model = commitment
@@ -67,7 +67,7 @@ func startLabs(t *testing.T, labCount int, edits ...func(*genesis.File)) []testL
 	})
 	var labs []testLab
 	for index, key := range network.Keys {
-		fileSystem := store.NewMemoryFS()
+		fileSystem := memoryfs.New()
 		requireNoError(t, node.InitDataDirectory(fileSystem, network.Config, encodeTensors(t, testTensors, weights), []byte(testRecipe)))
 		running, err := node.Start(node.Options{Genesis: network.Config, Key: key, FS: fileSystem, Listener: listeners[index]})
 		requireNoError(t, err)

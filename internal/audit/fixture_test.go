@@ -15,6 +15,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -31,7 +32,7 @@ type fixture struct {
 	config      *genesis.Config
 	layout      codec.Layout
 	homeStripes availability.StripeSet
-	fileSystem  *store.MemoryFS
+	fileSystem  *memoryfs.FS
 	auditor     *Auditor
 	state       *model.State
 	tables      map[uint64]certificate.Table
@@ -45,7 +46,7 @@ func newFixture(t testing.TB, labCount int) *fixture {
 
 func newSizedFixture(t testing.TB, labCount, parameterCount, stripeCount int, weights ...int) *fixture {
 	f := &fixture{
-		TB: t, homeStripes: 0b11, fileSystem: store.NewMemoryFS(), tables: map[uint64]certificate.Table{},
+		TB: t, homeStripes: 0b11, fileSystem: memoryfs.New(), tables: map[uint64]certificate.Table{},
 		random: rand.New(rand.NewPCG(1, 1)),
 	}
 	f.config = testnetwork.New(labCount, labCount, func(file *genesis.File) {

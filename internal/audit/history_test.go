@@ -10,13 +10,14 @@ import (
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
 func TestExactReplayIsRefusedFromTheTablesAlone(t *testing.T) {
 	for name, loseHistory := range map[string]func(*fixture){
 		"power loss": func(*fixture) {},
-		"lost disk":  func(f *fixture) { f.fileSystem = store.NewMemoryFS() },
+		"lost disk":  func(f *fixture) { f.fileSystem = memoryfs.New() },
 		"new home":   func(f *fixture) { f.homeStripes = 0b1100 },
 		"new stripe count": func(f *fixture) {
 			f.config.Settings.Stripes = 7

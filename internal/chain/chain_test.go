@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -32,7 +33,7 @@ func mustOpen(t *testing.T, disk store.FS, network testnetwork.Network) *Chain {
 }
 
 func TestHeadSurvivesPowerLoss(t *testing.T) {
-	network, disk := testnetwork.New(5, 4), store.NewMemoryFS()
+	network, disk := testnetwork.New(5, 4), memoryfs.New()
 	c := mustOpen(t, disk, network)
 	requireSameAfterCrash := func() {
 		t.Helper()
@@ -70,7 +71,7 @@ func TestHeadSurvivesPowerLoss(t *testing.T) {
 }
 
 func TestOnlyTheNextValidDurableCertificateMovesTheHead(t *testing.T) {
-	network, disk := testnetwork.New(4, 4), store.NewMemoryFS()
+	network, disk := testnetwork.New(4, 4), memoryfs.New()
 	c := mustOpen(t, disk, network)
 	first := c.Head()
 	table := make(certificate.Table, 4)

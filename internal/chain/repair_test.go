@@ -12,13 +12,14 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 const archivedRoundCount = 260
 
-func buildArchive(t *testing.T, network testnetwork.Network) (*Chain, *store.MemoryFS) {
-	disk := store.NewMemoryFS()
+func buildArchive(t *testing.T, network testnetwork.Network) (*Chain, *memoryfs.FS) {
+	disk := memoryfs.New()
 	c := mustOpen(t, disk, network)
 	for round := 1; round <= archivedRoundCount; round++ {
 		table, amendment := make(certificate.Table, 4), ""

@@ -6,12 +6,13 @@ import (
 	"testing/synctest"
 
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 )
 
 func TestReservationNeverOverwritesAChunk(t *testing.T) {
 	for _, isIdle := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			f := newFixture(t, store.NewMemoryFS(), 1, 3_000_000)
+			f := newFixture(t, memoryfs.New(), 1, 3_000_000)
 			if !isIdle {
 				f.require(f.receive(f.payload.Frames[0]))
 			}
@@ -38,7 +39,7 @@ func (copyOnWriteFile) IsCopyOnWrite() bool { return true }
 
 func TestReservationWritesNothingOnACopyOnWriteFileSystem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, store.NewMemoryFS(), 1, 3_000_000)
+		f := newFixture(t, memoryfs.New(), 1, 3_000_000)
 		f.file.File = copyOnWriteFile{f.file.File}
 		f.Reserve(40)
 		synctest.Wait()
@@ -50,7 +51,7 @@ func TestReservationWritesNothingOnACopyOnWriteFileSystem(t *testing.T) {
 
 func TestSpareFileShrinksOverSeveralRounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk := store.NewMemoryFS()
+		disk := memoryfs.New()
 		var sizes []int
 		for round := uint64(1); round <= 60; round++ {
 			f := newFixture(t, disk, round, 100_000)

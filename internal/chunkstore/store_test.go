@@ -19,7 +19,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/internal/update"
@@ -39,7 +39,7 @@ func (endorser) AddPiece(header certificate.Header, stripe int, _ []byte) []audi
 type fixture struct {
 	*Round
 	t       testing.TB
-	disk    *store.MemoryFS
+	disk    *memoryfs.FS
 	pieces  [][]byte
 	payload *update.Payload
 	sent    [][]byte
@@ -59,7 +59,7 @@ func (f *fixture) require(err error) {
 }
 
 // newFixture opens a round that expects one payload and has its key.
-func newFixture(t testing.TB, disk *store.MemoryFS, round uint64, parameterCount int) *fixture {
+func newFixture(t testing.TB, disk *memoryfs.FS, round uint64, parameterCount int) *fixture {
 	f, format := &fixture{t: t, disk: disk}, update.Format{Geometry: newGeometry(parameterCount, stripeCount), Round: round}
 	random := rand.NewChaCha8([32]byte{})
 	for stripe := range stripeCount {
@@ -102,7 +102,7 @@ func (f *fixture) readPiece(stripe, start, end int) ([]byte, error) {
 
 func TestEndorsedPiecesSurviveAPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, store.NewMemoryFS(), 1, 3_000_000)
+		f := newFixture(t, memoryfs.New(), 1, 3_000_000)
 		f.require(f.receive(f.payload.Frames...))
 		if results := f.runAudit(); len(results.Verdicts) != stripeCount || results.Verdicts[0].Refusal != nil {
 			t.Fatalf("the verdicts are %+v, expected %d endorsements", results.Verdicts, stripeCount)
@@ -131,7 +131,7 @@ func TestEndorsedPiecesSurviveAPowerLoss(t *testing.T) {
 
 func TestRestartAfterAFailedSyncEndorsesOnlyDurablePieces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, store.NewMemoryFS(), 1, 3_000_000)
+		f := newFixture(t, memoryfs.New(), 1, 3_000_000)
 		half := len(f.payload.Frames) / 2
 		f.require(f.receive(f.payload.Frames[:half]...))
 		f.runAudit()
@@ -159,7 +159,7 @@ func TestRestartAfterAFailedSyncEndorsesOnlyDurablePieces(t *testing.T) {
 
 func TestFullDiskStopsVerdicts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, store.NewMemoryFS(), 1, 10_000)
+		f := newFixture(t, memoryfs.New(), 1, 10_000)
 		f.require(f.receive(f.payload.Frames[0]))
 		f.disk.SetWriteError(syscall.ENOSPC)
 		f.require(f.receive(f.payload.Frames[1]))
@@ -171,7 +171,7 @@ func TestFullDiskStopsVerdicts(t *testing.T) {
 }
 
 func TestOpenRoundDeletesTheFilesOfEarlierRounds(t *testing.T) {
-	f := newFixture(t, store.NewMemoryFS(), 1, 10_000)
+	f := newFixture(t, memoryfs.New(), 1, 10_000)
 	f.require(f.Close(false))
 	f.require(newFixture(t, f.disk, 3, 10_000).Close(false))
 	if names, err := f.disk.ReadDir("payloads"); !slices.Equal(names, []string{"3"}) {
@@ -197,7 +197,7 @@ func TestDamagedChunkIsNeverUsedAndCanBeStoredAgain(t *testing.T) {
 	}
 	for name, use := range uses {
 		synctest.Test(t, func(t *testing.T) {
-			f := newFixture(t, store.NewMemoryFS(), 1, 100_000)
+			f := newFixture(t, memoryfs.New(), 1, 100_000)
 			f.require(f.receive(f.payload.Frames...))
 			file, err := f.disk.OpenFile("payloads/1", os.O_RDWR)
 			f.require(err)
@@ -216,7 +216,7 @@ func TestDamagedChunkIsNeverUsedAndCanBeStoredAgain(t *testing.T) {
 }
 
 func TestOnlyValidChunksOfExpectedPayloadsAreWritten(t *testing.T) {
-	f := newFixture(t, store.NewMemoryFS(), 1, 10_000)
+	f := newFixture(t, memoryfs.New(), 1, 10_000)
 	other, err := f.Seal(3, update.SealKey{2}, f.pieces)
 	f.require(err)
 	f.require(f.receive(other.Frames[0]))
@@ -238,7 +238,7 @@ func TestOnlyValidChunksOfExpectedPayloadsAreWritten(t *testing.T) {
 
 func TestPieceWithAFalseFingerprintIsMalformed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, store.NewMemoryFS(), 1, 10_000)
+		f := newFixture(t, memoryfs.New(), 1, 10_000)
 		f.require(f.receive(f.payload.Frames...))
 		// Another key gives a plaintext that does not have the claimed fingerprint.
 		f.Execute(&dispersal.Jobs{Keys: []dispersal.Key{{ID: f.payload.ID}}})
@@ -273,7 +273,7 @@ func TestEveryValidModelAndStripeCountFitsAMessage(t *testing.T) {
 func TestOwnPayloadSurvivesAPowerLoss(t *testing.T) {
 	// The frames of the small payload share one write, and those of the large one do not.
 	for _, parameterCount := range []int{10_000, 3_000_000} {
-		f := newFixture(t, store.NewMemoryFS(), 1, parameterCount)
+		f := newFixture(t, memoryfs.New(), 1, parameterCount)
 		f.require(f.StorePayload(f.payload))
 		if stored := newFixture(t, f.disk.CrashClone(nil), 1, parameterCount).ListStored()[f.payload.ID]; stored != f.AllChunks() {
 			t.Errorf("%d parameters: the stored chunks are %b, expected %b", parameterCount, stored, f.AllChunks())

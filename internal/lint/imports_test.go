@@ -3,9 +3,12 @@ package lint
 
 import (
 	"go/build"
+	"go/parser"
+	"go/token"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -52,6 +55,34 @@ func TestImportsPointDown(t *testing.T) {
 		for _, imported := range source.Imports {
 			if local, isLocal := strings.CutPrefix(imported, modulePath); isLocal && findLayer(local) < findLayer(path) {
 				t.Errorf("package %s imports %s from a higher layer", path, local)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// testCommandFiles are those of the commands that run test networks. No other file of the binary may use test code.
+var testCommandFiles = regexp.MustCompile(`^cmd/jinhollow/(attack_matrix|localnet|localnet_merge|localnet_worker|matrix_server|report|simulate)\.go$`)
+
+func TestOnlyTestCommandsImportTestCode(t *testing.T) {
+	err := fs.WalkDir(os.DirFS(repositoryRoot), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && path != "." && (path == "internal/testing" || strings.HasPrefix(entry.Name(), ".")) {
+			return fs.SkipDir
+		}
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") || testCommandFiles.MatchString(path) {
+			return err
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), filepath.Join(repositoryRoot, path), nil, parser.ImportsOnly)
+		if err != nil {
+			return err
+		}
+		for _, spec := range file.Imports {
+			imported := strings.TrimPrefix(strings.Trim(spec.Path.Value, `"`), modulePath)
+			if strings.HasPrefix(imported+"/", "internal/testing/") || strings.HasPrefix(imported+"/", "testing/") {
+				t.Errorf("%s imports %s", path, imported)
 			}
 		}
 		return nil

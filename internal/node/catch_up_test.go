@@ -13,6 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -54,7 +55,7 @@ func TestLabJoinsFromACheckpointAlthoughANeighborLies(t *testing.T) {
 		lab := w.Labs[4]
 		lab.Kill()
 		isLying.Store(true)
-		lab.Disk = store.NewMemoryFS()
+		lab.Disk = memoryfs.New()
 		lab.Start()
 		// The first accepted update may be one that the lab published before the crash.
 		w.WaitForAccept(lab)
@@ -104,7 +105,7 @@ func TestCheckpointLostInACrashOnAllNodesIsRebuiltForJoiners(t *testing.T) {
 			lab.Kill()
 			w.Require(lab.Disk.RemoveAll(modelstore.FormatName(modelstore.Checkpoint, aggregation.CheckpointInterval)))
 		}
-		w.Labs[4].Disk = store.NewMemoryFS()
+		w.Labs[4].Disk = memoryfs.New()
 		for _, lab := range w.Labs {
 			lab.Start()
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
@@ -122,7 +122,7 @@ func TestPauseResumeAndEnd(t *testing.T) {
 
 		lastRound := setState(genesis.Ended) - 1
 		light.Kill()
-		light.Disk = store.NewMemoryFS()
+		light.Disk = memoryfs.New()
 		light.Start()
 		for _, lab := range w.Labs {
 			w.WaitUntil("the run has ended", func() bool { return lab.Status().Phase == node.PhaseEnded })
@@ -169,7 +169,7 @@ func TestLabMovesWithASignedRecord(t *testing.T) {
 		// An empty disk needs replies from three of the four full nodes, so it must reach the new address.
 		w.Labs[0].Kill()
 		light.Kill()
-		light.Disk = store.NewMemoryFS()
+		light.Disk = memoryfs.New()
 		light.Start()
 		w.WaitForAccept(light)
 	})

@@ -17,7 +17,8 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
+	"github.com/jinhollow/jinhollow/internal/testing/testmodel"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -27,10 +28,10 @@ import (
 func FuzzPeerInput(f *testing.F) {
 	weights := make([]float32, 64*64)
 	network := testnetwork.New(5, 4, func(file *genesis.File) {
-		file.Model = must(model.BuildGenesisModel(file.Model.Tensors, weights, nil))
+		file.Model = testmodel.Build(file.Model.Tensors, weights, nil)
 	})
 	config, key := network.Config, network.Keys[1]
-	disk := store.NewMemoryFS()
+	disk := memoryfs.New()
 	var file bytes.Buffer
 	if err := errors.Join(model.WriteSafetensors(&file, config.Model.Tensors, weights), InitDataDirectory(disk, config, &file, nil)); err != nil {
 		f.Fatal(err)

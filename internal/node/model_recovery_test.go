@@ -10,7 +10,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -32,7 +32,7 @@ func restartFromCheckpoints(w *nodetest.Network, round uint64) {
 	for _, lab := range w.Labs {
 		lab.Stop()
 	}
-	w.Labs[len(w.Labs)-1].Disk = store.NewMemoryFS()
+	w.Labs[len(w.Labs)-1].Disk = memoryfs.New()
 	for _, lab := range w.Labs {
 		lab.Start()
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -151,7 +152,7 @@ func TestCheckpointDamagedWhileItIsServedIsRepaired(t *testing.T) {
 func TestModelRequestOfACutOffNodeDoesNotBlock(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
 		lab := w.Labs[1]
-		lab.Disk = store.NewMemoryFS()
+		lab.Disk = memoryfs.New()
 		lab.Start()
 		ctx, cancel := context.WithTimeout(w.Context, time.Second)
 		defer cancel()

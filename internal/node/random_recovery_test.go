@@ -17,8 +17,8 @@ import (
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
-	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/link"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -76,7 +76,7 @@ type process struct {
 type victim struct {
 	kind      string
 	lab, twin *nodetest.Lab
-	oldDisk   *store.MemoryFS
+	oldDisk   *memoryfs.FS
 }
 
 func (r *recoveryRun) execute(firstKind string) {
@@ -176,14 +176,14 @@ func (r *recoveryRun) restartVictim(v *victim) {
 	case "backup", "snapshot":
 		v.lab.Disk = v.oldDisk
 	case "empty":
-		v.lab.Disk = store.NewMemoryFS()
+		v.lab.Disk = memoryfs.New()
 	case "initialized":
 		v.lab.Disk = v.twin.Disk
 	case "simultaneous clone", "later clone":
 		v.twin.Disk, v.twin.Address = v.lab.Disk.CrashClone(nil), nodetest.FormatAddress(100+v.lab.Index)
 		r.startProcess(v.twin)
 	case "frozen":
-		v.twin.Disk = []*store.MemoryFS{store.NewMemoryFS(), v.oldDisk}[r.random.IntN(2)]
+		v.twin.Disk = []*memoryfs.FS{memoryfs.New(), v.oldDisk}[r.random.IntN(2)]
 		r.startProcess(v.twin)
 	}
 	if v.lab.Node == nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -59,13 +60,13 @@ func TestPowerLossOnAllNodesKeepsEveryDecision(t *testing.T) {
 func TestLostDiskAbstainsAndReturns(t *testing.T) {
 	type testCase struct {
 		index   int
-		prepare func(w *nodetest.Network, lab *nodetest.Lab, old *store.MemoryFS) signer.Recovery
+		prepare func(w *nodetest.Network, lab *nodetest.Lab, old *memoryfs.FS) signer.Recovery
 	}
-	useEmptyDisk := func(_ *nodetest.Network, lab *nodetest.Lab, _ *store.MemoryFS) signer.Recovery {
-		lab.Disk = store.NewMemoryFS()
+	useEmptyDisk := func(_ *nodetest.Network, lab *nodetest.Lab, _ *memoryfs.FS) signer.Recovery {
+		lab.Disk = memoryfs.New()
 		return signer.RecoveryAutomatic
 	}
-	useOldDisk := func(_ *nodetest.Network, lab *nodetest.Lab, old *store.MemoryFS) signer.Recovery {
+	useOldDisk := func(_ *nodetest.Network, lab *nodetest.Lab, old *memoryfs.FS) signer.Recovery {
 		lab.Disk = old
 		return signer.RecoveryAutomatic
 	}
@@ -74,11 +75,11 @@ func TestLostDiskAbstainsAndReturns(t *testing.T) {
 		"empty disk of a light node": {4, useEmptyDisk},
 		"old disk of a full node":    {3, useOldDisk},
 		"old disk of a light node":   {4, useOldDisk},
-		"declared restore": {3, func(*nodetest.Network, *nodetest.Lab, *store.MemoryFS) signer.Recovery {
+		"declared restore": {3, func(*nodetest.Network, *nodetest.Lab, *memoryfs.FS) signer.Recovery {
 			return signer.RecoveryRestored
 		}},
-		"repeated init": {3, func(w *nodetest.Network, lab *nodetest.Lab, _ *store.MemoryFS) signer.Recovery {
-			lab.Disk = store.NewMemoryFS()
+		"repeated init": {3, func(w *nodetest.Network, lab *nodetest.Lab, _ *memoryfs.FS) signer.Recovery {
+			lab.Disk = memoryfs.New()
 			w.Require(node.InitDataDirectory(lab.Disk, w.Config, nil, nil))
 			return signer.RecoveryAutomatic
 		}},
@@ -159,7 +160,7 @@ func TestOverrideResumesAfterTooManyLostDisks(t *testing.T) {
 		}
 		for _, lab := range lost {
 			lab.Kill()
-			lab.Disk = store.NewMemoryFS()
+			lab.Disk = memoryfs.New()
 		}
 		for _, lab := range lost {
 			lab.Start()
@@ -266,7 +267,7 @@ func TestInventedRoundNeitherMovesNorBlocksANode(t *testing.T) {
 		w.WaitUntilAllSign()
 		w.WaitForRound(2)
 		lab := w.Labs[6]
-		lab.Disk = store.NewMemoryFS()
+		lab.Disk = memoryfs.New()
 		lab.Start()
 		w.WaitForAccept(lab)
 	})

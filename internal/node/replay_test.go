@@ -6,7 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -37,7 +37,7 @@ func requireReplayRejected(w *nodetest.Network) {
 
 func TestReplayIsRejectedAfterAllNodesLosePowerBetweenDecisionAndModel(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
-		disks := make([]*store.MemoryFS, len(w.Labs))
+		disks := make([]*memoryfs.FS, len(w.Labs))
 		for _, lab := range w.Labs {
 			lab.IsTraining = false
 			lab.Start(func(options *node.Options) {
@@ -67,7 +67,7 @@ func TestReplayIsRejectedAfterEveryNodeHasLostItsDisk(t *testing.T) {
 		w.RunRound(1)
 		for _, lab := range w.Labs[:4] {
 			lab.Stop()
-			lab.Disk = store.NewMemoryFS()
+			lab.Disk = memoryfs.New()
 			lab.Start()
 			w.WaitUntilAllSign()
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -162,7 +163,7 @@ func TestSecondHeaderAfterAnAcceptBansTheLabLater(t *testing.T) {
 		}
 		// A light node, and a node that has lost its disk, fetch the evidence.
 		w.Labs[3].Kill()
-		w.Labs[3].Disk = store.NewMemoryFS()
+		w.Labs[3].Disk = memoryfs.New()
 		w.Labs[3].Start()
 		for _, lab := range []*nodetest.Lab{w.Labs[3], w.Labs[5]} {
 			w.WaitUntil("the evidence is fetched", func() bool { evidence, _ := lab.ListEvidence(); return len(evidence) == 1 })
@@ -196,7 +197,7 @@ func TestStartRefusesAForeignOrLockedDataDirectory(t *testing.T) {
 		if err := node.InitDataDirectory(lab.Disk, w.Config, nil, nil); err == nil {
 			t.Error("InitDataDirectory accepts a directory that is in use")
 		}
-		if err := node.InitDataDirectory(store.NewMemoryFS(), w.Config, nodetest.EncodeVector(nodetest.BuildVector(1, 0, 1)), nil); err == nil || !strings.Contains(err.Error(), "initial_hash") {
+		if err := node.InitDataDirectory(memoryfs.New(), w.Config, nodetest.EncodeVector(nodetest.BuildVector(1, 0, 1)), nil); err == nil || !strings.Contains(err.Error(), "initial_hash") {
 			t.Errorf("the error for a wrong initial model is %v", err)
 		}
 	})

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -34,7 +34,7 @@ func TestFrozenHostThatWakesYieldsToItsReplacement(t *testing.T) {
 		w.WaitForAccept(lab)
 		replacement := lab.Clone()
 		lab.Freeze()
-		replacement.Disk = store.NewMemoryFS()
+		replacement.Disk = memoryfs.New()
 		replacement.Start()
 		w.WaitForAccept(replacement)
 		w.Labs[1].Stop() // Rounds now last until their deadline.
@@ -67,7 +67,7 @@ func TestInitializedDisksInAMinoritySignNothing(t *testing.T) {
 			options := nodetest.Options{Labs: fullNodeCount + 1, FullNodes: fullNodeCount, Period: nodetest.LongPeriod}
 			nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
 				minority := append([]*nodetest.Lab{w.Labs[fullNodeCount]}, w.Labs[:w.Config.FaultBound()]...)
-				images := map[*nodetest.Lab]*store.MemoryFS{}
+				images := map[*nodetest.Lab]*memoryfs.FS{}
 				for _, lab := range minority {
 					images[lab] = lab.Disk.CrashClone(nil)
 				}

@@ -10,7 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -87,7 +87,7 @@ func TestVotesChangeTheWidthWithoutLosingAnUpdate(t *testing.T) {
 		}
 		// A lab that has lost its disk replays the aggregates of all widths.
 		w.Labs[4].Kill()
-		w.Labs[4].Disk = store.NewMemoryFS()
+		w.Labs[4].Disk = memoryfs.New()
 		w.Labs[4].Start()
 		w.WaitForRound(w.Labs[0].Status().FinalizedRound)
 	})

@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"bytes"
@@ -10,6 +10,8 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	. "github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 )
 
 func makeDecision(round uint64, amendment string) certificate.Decision {
@@ -21,7 +23,7 @@ func makeDecision(round uint64, amendment string) certificate.Decision {
 }
 
 func TestArchiveSurvivesPowerLoss(t *testing.T) {
-	fileSystem := NewMemoryFS()
+	fileSystem := memoryfs.New()
 	archive := must(OpenArchive(fileSystem))
 	rounds := []uint64{900, 1, 127, 128, 5000, 400, 2}
 	for _, round := range rounds {
@@ -59,7 +61,7 @@ func TestArchiveSurvivesPowerLoss(t *testing.T) {
 }
 
 func TestArchiveNeverReplacesADecision(t *testing.T) {
-	archive, decision := must(OpenArchive(NewMemoryFS())), makeDecision(1, "")
+	archive, decision := must(OpenArchive(memoryfs.New())), makeDecision(1, "")
 	requireNoError(archive.PutDecision(decision))
 	decision.Certificate.Signatures = []certificate.Signature{{Signer: 2}}
 	requireNoError(archive.PutDecision(decision))
@@ -73,7 +75,7 @@ func TestArchiveNeverReplacesADecision(t *testing.T) {
 }
 
 func TestArchiveDoesNotReportAFailedWrite(t *testing.T) {
-	fileSystem := NewMemoryFS()
+	fileSystem := memoryfs.New()
 	archive := must(OpenArchive(fileSystem))
 	requireNoError(archive.PutDecision(makeDecision(1, "")))
 	fileSystem.SetWriteError(syscall.ENOSPC)
@@ -102,10 +104,10 @@ func (s stalledFS) OpenFile(name string, flag int) (File, error) {
 }
 
 func TestReadersOfOldRoundsDoNotDelayTheNextDecision(t *testing.T) {
-	fileSystem := &stalledFS{FS: NewMemoryFS(), resume: make(chan struct{})}
+	fileSystem := &stalledFS{FS: memoryfs.New(), resume: make(chan struct{})}
 	archive := must(OpenArchive(fileSystem))
 	for round := range uint64(8) {
-		requireNoError(archive.PutDecision(makeDecision(1+round*segmentRounds, "")))
+		requireNoError(archive.PutDecision(makeDecision(1+round*SegmentRounds, "")))
 	}
 	fileSystem.name = "archive/decisions/000000000000.log"
 	go archive.GetDecision(1)
@@ -123,7 +125,7 @@ func TestReadersOfOldRoundsDoNotDelayTheNextDecision(t *testing.T) {
 
 func TestSalvageKeepsAllButTheDamagedRecord(t *testing.T) {
 	const name, roundCount = "archive/decisions/000000000000.log", 4
-	fileSystem := NewMemoryFS()
+	fileSystem := memoryfs.New()
 	archive := must(OpenArchive(fileSystem))
 	for round := range uint64(roundCount) {
 		requireNoError(archive.PutDecision(makeDecision(round+1, "")))
@@ -148,12 +150,12 @@ func TestSalvageKeepsAllButTheDamagedRecord(t *testing.T) {
 }
 
 func FuzzSalvageLog(f *testing.F) {
-	fileSystem := NewMemoryFS()
-	must(appendDurably(must(OpenLog(fileSystem, "log", nil)), []byte("record")))
+	fileSystem := memoryfs.New()
+	must(AppendDurably(must(OpenLog(fileSystem, "log", nil)), []byte("record")))
 	f.Add(must(ReadFile(fileSystem, "log")))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, record := range listIntactRecords(data) {
-			if !bytes.Contains(data, append(makeFrameHeader(uint32(len(record)), record), record...)) {
+		for _, record := range ListIntactRecords(data) {
+			if !bytes.Contains(data, append(MakeFrameHeader(uint32(len(record)), record), record...)) {
 				t.Fatalf("record %x has no valid frame", record)
 			}
 		}

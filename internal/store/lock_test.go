@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"errors"
@@ -6,10 +6,13 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	. "github.com/jinhollow/jinhollow/internal/store"
 )
 
 func TestCloseReleasesALockWhoseDescriptorIsInherited(t *testing.T) {
-	fileSystem := &OSFS{root: t.TempDir()}
+	directory := t.TempDir()
+	fileSystem := must(NewOSFS(directory))
 	for range 2 {
 		lock, err := fileSystem.Lock()
 		if err != nil {
@@ -28,8 +31,9 @@ func TestCloseReleasesALockWhoseDescriptorIsInherited(t *testing.T) {
 
 // Of another NFS client's locks, this host sees only the one on a regular file.
 func TestLockOnTheFileAloneExcludes(t *testing.T) {
-	fileSystem := &OSFS{root: t.TempDir()}
-	remote := must(os.Create(filepath.Join(fileSystem.root, "lock")))
+	directory := t.TempDir()
+	fileSystem := must(NewOSFS(directory))
+	remote := must(os.Create(filepath.Join(directory, "lock")))
 	if err := syscall.Flock(int(remote.Fd()), syscall.LOCK_EX); err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"bytes"
@@ -10,6 +10,9 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	. "github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 )
 
 const testLogName = "wal/1.log"
@@ -34,7 +37,7 @@ func openAndReplay(fileSystem FS) (log *Log, records [][]byte, err error) {
 }
 
 func newFSWithLog(contents []byte) FS {
-	fileSystem := NewMemoryFS()
+	fileSystem := memoryfs.New()
 	requireNoError(fileSystem.MkdirAll("wal"))
 	requireNoError(WriteFileAtomic(fileSystem, testLogName, contents))
 	return fileSystem
@@ -42,7 +45,7 @@ func newFSWithLog(contents []byte) FS {
 
 // buildSyncedLog returns a log file, its records and the offset of each record's end.
 func buildSyncedLog() (contents []byte, records [][]byte, ends []int) {
-	fileSystem := NewMemoryFS()
+	fileSystem := memoryfs.New()
 	log := must(OpenLog(fileSystem, testLogName, nil))
 	for index, size := range []int{5, 0, 300, 1, 64, 17} {
 		records = append(records, bytes.Repeat([]byte{byte(index)}, size))
@@ -83,9 +86,9 @@ func TestLogDetectsCorruptionAtEverySyncedOffset(t *testing.T) {
 }
 
 func TestLogFindsMarkerAcrossScanWindows(t *testing.T) {
-	for size := scanBufferSize - 40; size < scanBufferSize+10; size++ {
-		fileSystem := NewMemoryFS()
-		offset := must(appendDurably(must(OpenLog(fileSystem, testLogName, nil)), make([]byte, size)))
+	for size := ScanBufferSize - 40; size < ScanBufferSize+10; size++ {
+		fileSystem := memoryfs.New()
+		offset := must(AppendDurably(must(OpenLog(fileSystem, testLogName, nil)), make([]byte, size)))
 		contents := must(ReadFile(fileSystem, testLogName))
 		contents[offset] = 1
 		if _, _, err := openAndReplay(newFSWithLog(contents)); !errors.Is(err, ErrCorrupt) {
@@ -98,7 +101,7 @@ func TestLogKeepsSyncedRecordsThroughPowerLoss(t *testing.T) {
 	// Records contain another log's markers, as data from a peer may.
 	foreignLog, _, _ := buildSyncedLog()
 	for seed := range uint64(200) {
-		random, fileSystem := rand.New(rand.NewPCG(seed, 0)), NewMemoryFS()
+		random, fileSystem := rand.New(rand.NewPCG(seed, 0)), memoryfs.New()
 		var appended [][]byte
 		syncedCount := 0
 		for range 5 {
@@ -121,13 +124,13 @@ func TestLogKeepsSyncedRecordsThroughPowerLoss(t *testing.T) {
 }
 
 func TestLogConcurrentCommitsAreDurableAndReadable(t *testing.T) {
-	fileSystem := NewMemoryFS()
+	fileSystem := memoryfs.New()
 	log := must(OpenLog(fileSystem, testLogName, nil))
 	var group sync.WaitGroup
 	for writer := range 16 {
 		group.Go(func() {
-			head, tail := []byte{byte(writer)}, bytes.Repeat([]byte{9}, writer*scanBufferSize/8)
-			offset, expected := must(appendDurably(log, head, tail, head)), slices.Concat(head, tail, head)
+			head, tail := []byte{byte(writer)}, bytes.Repeat([]byte{9}, writer*ScanBufferSize/8)
+			offset, expected := must(AppendDurably(log, head, tail, head)), slices.Concat(head, tail, head)
 			recovered := must(OpenLog(fileSystem.CrashClone(nil), testLogName, nil))
 			if actual, err := recovered.ReadRecord(offset); err != nil || !bytes.Equal(actual, expected) {
 				t.Errorf("record of writer %d is lost after Sync (error %v)", writer, err)
@@ -138,7 +141,7 @@ func TestLogConcurrentCommitsAreDurableAndReadable(t *testing.T) {
 }
 
 func TestLogErrorIsPermanent(t *testing.T) {
-	fileSystem := NewMemoryFS()
+	fileSystem := memoryfs.New()
 	log := must(OpenLog(fileSystem, testLogName, nil))
 	must(log.Append([]byte("record")))
 	fileSystem.SetWriteError(syscall.ENOSPC)
@@ -153,9 +156,9 @@ func TestLogErrorIsPermanent(t *testing.T) {
 }
 
 func TestOpenLogWritesOnlyIfRecordsAreUnsynced(t *testing.T) {
-	fileSystem := NewMemoryFS()
+	fileSystem := memoryfs.New()
 	log := must(OpenLog(fileSystem, testLogName, nil))
-	must(appendDurably(log, []byte("synced")))
+	must(AppendDurably(log, []byte("synced")))
 	fileSystem.SetWriteError(syscall.ENOSPC)
 	if _, records, err := openAndReplay(fileSystem); err != nil || len(records) != 1 {
 		t.Errorf("replayed %d records on a full disk with error %v, expected 1", len(records), err)
@@ -169,7 +172,7 @@ func TestOpenLogWritesOnlyIfRecordsAreUnsynced(t *testing.T) {
 }
 
 func TestFileSystemContract(t *testing.T) {
-	for name, fileSystem := range map[string]FS{"memory": NewMemoryFS(), "os": must(NewOSFS(t.TempDir() + "/new/data"))} {
+	for name, fileSystem := range map[string]FS{"memory": memoryfs.New(), "os": must(NewOSFS(t.TempDir() + "/new/data"))} {
 		t.Run(name, func(t *testing.T) {
 			requireNoError(fileSystem.MkdirAll("a/b"))
 			requireNoError(WriteFileAtomic(fileSystem, "a/file", []byte("old contents")))
@@ -195,7 +198,7 @@ func TestFileSystemContract(t *testing.T) {
 }
 
 func TestWriteFileAtomicKeepsOldContentsOnFailure(t *testing.T) {
-	fileSystem := NewMemoryFS()
+	fileSystem := memoryfs.New()
 	requireNoError(WriteFileAtomic(fileSystem, "file", []byte("old")))
 	fileSystem.SetWriteError(syscall.ENOSPC)
 	if err := WriteFileAtomic(fileSystem, "file", []byte("new")); !errors.Is(err, syscall.ENOSPC) {

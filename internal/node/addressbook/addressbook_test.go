@@ -5,12 +5,12 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 func TestNewestValidRecordCounts(t *testing.T) {
-	network, disk := testnetwork.New(4, 4), store.NewMemoryFS()
+	network, disk := testnetwork.New(4, 4), memoryfs.New()
 	config := network.Config
 	book, _ := Load(disk, config)
 	build := func(sequence uint64, address string, signer int) Record {

@@ -9,7 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
@@ -53,7 +53,7 @@ func TestEveryExclusionHasAdvice(t *testing.T) {
 }
 
 func TestRecordsAreKeptForRetainedRounds(t *testing.T) {
-	fileSystem := store.NewMemoryFS()
+	fileSystem := memoryfs.New()
 	data := EncodeRound(func(yield func(genesis.Participant, consensus.Explanation) bool) {
 		_ = yield(0, consensus.Explanation{}) && yield(1, makeExplanation())
 	})

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
@@ -21,7 +21,7 @@ func buildChange(network testnetwork.Network, banRounds int, signers ...genesis.
 }
 
 func TestApprovalsMergeUpToAQuorum(t *testing.T) {
-	network, disk := testnetwork.New(5, 4), store.NewMemoryFS()
+	network, disk := testnetwork.New(5, 4), memoryfs.New()
 	pool, _ := Load(disk, network.Config)
 	forged := buildChange(network, 1, 0, 2)
 	forged.Approvals.Signatures[1].Signature[0] ^= 1
@@ -54,7 +54,7 @@ func TestApprovalsMergeUpToAQuorum(t *testing.T) {
 
 func TestOneSignerCannotFillThePool(t *testing.T) {
 	network := testnetwork.New(4, 4)
-	pool, _ := Load(store.NewMemoryFS(), network.Config)
+	pool, _ := Load(memoryfs.New(), network.Config)
 	for index := range MaxPerSponsor {
 		if err := pool.Add(buildChange(network, index, 0)); err != nil {
 			t.Fatal(err)

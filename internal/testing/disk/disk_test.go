@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 )
 
 var fileNames = []string{"a", "b", "sub/a", "sub/b"}
@@ -37,7 +38,7 @@ func TestPowerLossMatchesInMemoryModel(t *testing.T) {
 			}
 		}
 		reopenMirror()
-		model := store.NewMemoryFS()
+		model := memoryfs.New()
 		applyToBoth := func(operation func(store.FS) error) {
 			if actual, expected := operation(mirror), operation(model); (actual == nil) != (expected == nil) {
 				r.Fatalf("operation returned %v, expected %v", actual, expected)
@@ -99,7 +100,7 @@ func TestPowerLossMatchesInMemoryModel(t *testing.T) {
 }
 
 func TestFullDiskRefusesWritesAndKeepsData(t *testing.T) {
-	fileSystem := NewFS(store.NewMemoryFS(), 0)
+	fileSystem := NewFS(memoryfs.New(), 0)
 	if err := store.WriteFileAtomic(fileSystem, "a", []byte("old")); err != nil {
 		t.Fatal(err)
 	}

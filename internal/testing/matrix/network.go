@@ -14,7 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/internal/weighted"
 	"github.com/jinhollow/jinhollow/signing"
@@ -101,7 +101,7 @@ func newNetwork(options networkOptions) (*network, error) {
 	for node := range n.auditors {
 		secret := signing.Sum(signing.Message(nil).Uint64(options.Seed).Uint32(uint32(node)))
 		n.auditors[node], err = audit.Open(audit.Options{
-			FS: store.NewMemoryFS(), Directory: "audit", Secret: secret,
+			FS: memoryfs.New(), Directory: "audit", Secret: secret,
 			GetTable: func(round uint64) (certificate.Table, error) { return n.tables[round], nil },
 			// Samples expire after as many rounds as if every full node published. A round has one more, of the momentum.
 			MaxHistorySamples: audit.DefaultMaxHistorySamples * (options.LabCount + 1) / (nodeCount + 1),

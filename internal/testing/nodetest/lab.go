@@ -13,9 +13,9 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/link"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -26,7 +26,7 @@ type Lab struct {
 	Key        *signing.PrivateKey
 	// Address is served by the host that was started with it last.
 	Address string
-	Disk    *store.MemoryFS
+	Disk    *memoryfs.FS
 	// DiskFault fails one chosen operation on Disk.
 	DiskFault disk.Countdown
 	// IsTraining makes the lab publish in every round.

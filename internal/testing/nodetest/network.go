@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/link"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
+	"github.com/jinhollow/jinhollow/internal/testing/testmodel"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -87,7 +87,7 @@ func RunSerially(t *testing.T, options Options, test func(t *testing.T, network 
 		}
 		defer network.close()
 		network.Config = testnetwork.New(options.Labs, options.FullNodes, func(file *genesis.File) {
-			file.Model = Must(model.BuildGenesisModel(Tensors, BuildVector(0, 0, 1), []byte(Recipe)))
+			file.Model = testmodel.Build(Tensors, BuildVector(0, 0, 1), []byte(Recipe))
 			file.Settings.RoundPeriod = genesis.Duration(options.Period)
 			if options.EditGenesis != nil {
 				options.EditGenesis(file)
@@ -117,7 +117,7 @@ func (n *Network) close() {
 // AddLab initializes the next lab, which need not be in the roster. Only lab 0 is given the initial model and the recipe.
 func (n *Network) AddLab() *Lab {
 	index := len(n.Labs)
-	lab := n.addHost(&Lab{Index: index, Key: testnetwork.NewKey(index), Address: FormatAddress(index), Disk: store.NewMemoryFS()})
+	lab := n.addHost(&Lab{Index: index, Key: testnetwork.NewKey(index), Address: FormatAddress(index), Disk: memoryfs.New()})
 	if index == 0 {
 		n.Require(node.InitDataDirectory(lab.Disk, n.Config, EncodeVector(BuildVector(0, 0, 1)), []byte(Recipe)))
 	} else {

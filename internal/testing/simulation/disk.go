@@ -9,7 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
-	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -26,7 +26,7 @@ type disk struct {
 	// lockID identifies this copy of the directory until the host restarts.
 	lockID string
 	// proposalFS holds the file of package proposals.
-	proposalFS *store.MemoryFS
+	proposalFS *memoryfs.FS
 
 	// storedChunks and syncedChunks are those of chunkRound.
 	chunkRound                 uint64
@@ -43,7 +43,7 @@ type walFile struct {
 
 func newDisk() *disk {
 	return &disk{
-		headers: map[uint64][]certificate.Header{}, wals: map[uint64]*walFile{}, proposalFS: store.NewMemoryFS(),
+		headers: map[uint64][]certificate.Header{}, wals: map[uint64]*walFile{}, proposalFS: memoryfs.New(),
 		checkpoints: map[uint64]signing.Hash{}, aggregates: map[uint64][]aggregation.Blob{},
 	}
 }

@@ -1,4 +1,5 @@
-package store
+// Package memoryfs is a file system for tests and the simulator.
+package memoryfs
 
 import (
 	"io"
@@ -10,14 +11,16 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/jinhollow/jinhollow/internal/store"
 )
 
 // sectorSize is the unit in which CrashClone keeps or drops unsynced data.
 const sectorSize = 512
 
-// MemoryFS is an in-memory FS that tracks what has been synced, so that tests
+// FS is an in-memory store.FS that tracks what has been synced, so that tests
 // can simulate power loss and write errors.
-type MemoryFS struct {
+type FS struct {
 	mutex        sync.Mutex
 	directories  map[string]bool
 	files        map[string]*inode
@@ -32,9 +35,9 @@ type inode struct {
 	droppedSectors map[int]bool
 }
 
-// NewMemoryFS returns an empty file system.
-func NewMemoryFS() *MemoryFS {
-	return &MemoryFS{
+// New returns an empty file system.
+func New() *FS {
+	return &FS{
 		directories:  map[string]bool{".": true},
 		files:        map[string]*inode{},
 		durableFiles: map[string]*inode{},
@@ -44,7 +47,7 @@ func NewMemoryFS() *MemoryFS {
 // SetWriteError makes every later write, truncation and sync fail with err.
 // A nil err restores normal operation. As on Linux, what a failed sync should
 // have persisted stays readable, but becomes durable only if it is written again.
-func (m *MemoryFS) SetWriteError(err error) {
+func (m *FS) SetWriteError(err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.writeError = err
@@ -53,11 +56,11 @@ func (m *MemoryFS) SetWriteError(err error) {
 // CrashClone returns the file system as it could be after a power loss. With
 // a nil random source only synced data survives. Otherwise each unsynced
 // directory entry and each unsynced sector survives with probability 1/2.
-func (m *MemoryFS) CrashClone(random *rand.Rand) *MemoryFS {
+func (m *FS) CrashClone(random *rand.Rand) *FS {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	survives := func() bool { return random != nil && random.IntN(2) == 0 }
-	clone := NewMemoryFS()
+	clone := New()
 	clone.directories = maps.Clone(m.directories)
 	names := maps.Clone(m.durableFiles)
 	maps.Copy(names, m.files)
@@ -83,8 +86,8 @@ func (m *MemoryFS) CrashClone(random *rand.Rand) *MemoryFS {
 	return clone
 }
 
-// OpenFile implements FS.
-func (m *MemoryFS) OpenFile(name string, flag int) (File, error) {
+// OpenFile implements store.FS.
+func (m *FS) OpenFile(name string, flag int) (store.File, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	name = path.Clean(name)
@@ -103,8 +106,8 @@ func (m *MemoryFS) OpenFile(name string, flag int) (File, error) {
 	return &memoryFile{fileSystem: m, node: node, writable: flag&(os.O_RDWR|os.O_WRONLY) != 0}, nil
 }
 
-// Rename implements FS.
-func (m *MemoryFS) Rename(oldName, newName string) error {
+// Rename implements store.FS.
+func (m *FS) Rename(oldName, newName string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	oldName, newName = path.Clean(oldName), path.Clean(newName)
@@ -117,8 +120,8 @@ func (m *MemoryFS) Rename(oldName, newName string) error {
 	return nil
 }
 
-// RemoveAll implements FS. The removal of a directory is durable at once.
-func (m *MemoryFS) RemoveAll(name string) error {
+// RemoveAll implements store.FS. The removal of a directory is durable at once.
+func (m *FS) RemoveAll(name string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	name = path.Clean(name)
@@ -131,8 +134,8 @@ func (m *MemoryFS) RemoveAll(name string) error {
 	return nil
 }
 
-// MkdirAll implements FS.
-func (m *MemoryFS) MkdirAll(name string) error {
+// MkdirAll implements store.FS.
+func (m *FS) MkdirAll(name string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for name = path.Clean(name); !m.directories[name]; name = path.Dir(name) {
@@ -141,8 +144,8 @@ func (m *MemoryFS) MkdirAll(name string) error {
 	return nil
 }
 
-// ReadDir implements FS.
-func (m *MemoryFS) ReadDir(name string) ([]string, error) {
+// ReadDir implements store.FS.
+func (m *FS) ReadDir(name string) ([]string, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	name = path.Clean(name)
@@ -159,8 +162,8 @@ func (m *MemoryFS) ReadDir(name string) ([]string, error) {
 	return names, nil
 }
 
-// SyncDirectory implements FS.
-func (m *MemoryFS) SyncDirectory(name string) error {
+// SyncDirectory implements store.FS.
+func (m *FS) SyncDirectory(name string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	name = path.Clean(name)
@@ -179,18 +182,18 @@ func (m *MemoryFS) SyncDirectory(name string) error {
 	return nil
 }
 
-// Lock implements FS.
-func (m *MemoryFS) Lock() (io.Closer, error) {
+// Lock implements store.FS.
+func (m *FS) Lock() (io.Closer, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.locked {
-		return nil, ErrLocked
+		return nil, store.ErrLocked
 	}
 	m.locked = true
 	return memoryLock{m}, nil
 }
 
-type memoryLock struct{ fileSystem *MemoryFS }
+type memoryLock struct{ fileSystem *FS }
 
 func (l memoryLock) Close() error {
 	l.fileSystem.mutex.Lock()
@@ -200,7 +203,7 @@ func (l memoryLock) Close() error {
 }
 
 type memoryFile struct {
-	fileSystem       *MemoryFS
+	fileSystem       *FS
 	node             *inode
 	writable, closed bool
 }

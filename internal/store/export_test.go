@@ -1,0 +1,13 @@
+package store
+
+// The tests that use memoryfs are in package store_test, because memoryfs imports this package.
+const (
+	SegmentRounds  = segmentRounds
+	ScanBufferSize = scanBufferSize
+)
+
+var (
+	AppendDurably     = appendDurably
+	ListIntactRecords = listIntactRecords
+	MakeFrameHeader   = makeFrameHeader
+)
