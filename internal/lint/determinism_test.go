@@ -4,6 +4,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"io/fs"
 	"path/filepath"
 	"regexp"
@@ -16,6 +17,8 @@ var (
 	// nondeterministicFunction matches the clock, timers and the global source of math/rand/v2.
 	nondeterministicFunction = regexp.MustCompile(
 		`^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|rand\.(N|Int\w*|Uint\w*|\w*Float\d+|Perm|Shuffle))$`)
+	// defaultTuning matches what would ignore the parameters that a seed draws.
+	defaultTuning = regexp.MustCompile(`^timing\.(New|Defaults)$`)
 )
 
 // The simulator replays a failure from its seed only if everything under internal/protocol is deterministic.
@@ -32,6 +35,9 @@ func TestProtocolIsDeterministic(t *testing.T) {
 		for node := range ast.Preorder(file) {
 			if isNondeterministic(node) {
 				t.Errorf("%s: goroutine, clock, I/O or global randomness in a deterministic package", files.Position(node.Pos()))
+			}
+			if selector, isSelector := node.(*ast.SelectorExpr); isSelector && defaultTuning.MatchString(types.ExprString(selector)) {
+				t.Errorf("%s: default tuning instead of the replica's timing.Parameters", files.Position(node.Pos()))
 			}
 		}
 		return nil

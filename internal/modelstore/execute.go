@@ -115,7 +115,7 @@ func (s *Store) useBlobs(ids ...aggregation.Blob) (blobs []*heldBlob, release fu
 }
 
 func (s *Store) fetchChunk(job aggregation.Fetch, buffer *blob.Buffer) {
-	ctx, cancel := context.WithTimeout(s.ctx, timing.BlobCallTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, timing.Defaults.BlobCallTimeout)
 	defer cancel()
 	response, err := s.options.Call(ctx, job.Peer, blob.EncodeRequest(job.Blob, job.Chunk))
 	if err == nil {
@@ -307,7 +307,7 @@ func (s *Store) writeUntilDurable(id fileID, segments ...[]byte) error {
 			return nil
 		}
 		s.options.ReportDiskFailure(err)
-		if !parallel.Sleep(s.ctx, timing.ModelWriteRetryDelay) {
+		if !parallel.Sleep(s.ctx, timing.Defaults.PollInterval) {
 			return err
 		}
 	}

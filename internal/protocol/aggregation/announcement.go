@@ -9,7 +9,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -163,7 +162,7 @@ func (m *Machine) announceParts() {
 	for _, peer := range a.neighbors {
 		m.ready.Send(peer, machine.ChannelResult, message)
 	}
-	a.unsent, a.nextSendAt = 0, m.now+timing.ResultAnnouncementInterval
+	a.unsent, a.nextSendAt = 0, m.now+m.timing.BatchDelay
 }
 
 // prefetchParts downloads the first root that a neighbour announces for each of indexes, before anything vouches for it, and

@@ -7,7 +7,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -21,14 +20,6 @@ const (
 	// second at the slowest full nodes.
 	lightWindowBytes = 3 * ChunkBytes
 )
-
-// The first window holds a sixteenth of a 20 MB aggregate, which is what each neighbour of a full node has to supply
-// among 600, so that takes one round trip. The largest is the transport's limit on concurrent calls.
-var trackerOptions = fetch.Options{
-	MinWindowBytes: ChunkBytes, InitialWindowBytes: 6 * ChunkBytes, MaxWindowBytes: 16 * ChunkBytes,
-	QueueDelay: timing.BlobQueueDelay, MinTimeout: timing.MinBlobTimeout, KeepsOverdue: true,
-	Backoff: fetch.Backoff{Min: timing.MinBlobRetryDelay, Max: timing.MaxBlobRetryDelay},
-}
 
 // reason is why a blob is needed, and decides who is asked for it.
 type reason uint8
@@ -79,8 +70,14 @@ type flowControl struct {
 	lastExtraCallAt, extraCallLifetime time.Duration
 }
 
-func newFlowControl(isFull bool) *flowControl {
-	options := trackerOptions
+func (m *Machine) newFlowControl(isFull bool) *flowControl {
+	// The first window holds a sixteenth of a 20 MB aggregate, which is what each neighbour of a full node has to supply
+	// among 600, so that takes one round trip. The largest is the transport's limit on concurrent calls.
+	options := fetch.Options{
+		MinWindowBytes: ChunkBytes, InitialWindowBytes: 6 * ChunkBytes, MaxWindowBytes: 16 * ChunkBytes,
+		QueueDelay: m.timing.BlobQueueDelay, MinTimeout: m.timing.RequestTimeout, KeepsOverdue: true,
+		Backoff: fetch.Backoff{Min: m.timing.MinRetryDelay, Max: m.timing.MaxBlobRetryDelay},
+	}
 	if !isFull {
 		options.InitialWindowBytes = lightWindowBytes
 	}
@@ -100,12 +97,12 @@ type downloader struct {
 	nextRotationAt time.Duration
 }
 
-func newDownloader() downloader {
-	return downloader{downloads: map[Blob]*download{}, flow: newFlowControl(true), retrievalFlow: newFlowControl(true)}
+func (m *Machine) newDownloader() downloader {
+	return downloader{downloads: map[Blob]*download{}, flow: m.newFlowControl(true), retrievalFlow: m.newFlowControl(true)}
 }
 
 // resetWindows runs between rounds, because a window that one burst has shrunk would slow the start of the next.
-func (m *Machine) resetWindows() { m.downloader.flow = newFlowControl(m.isFull) }
+func (m *Machine) resetWindows() { m.downloader.flow = m.newFlowControl(m.isFull) }
 
 // require keeps blob in memory until the next advance, and downloads it if necessary.
 func (m *Machine) require(blob Blob, reason reason) *download {
@@ -236,7 +233,7 @@ func (m *Machine) requestChunks(d *download) {
 		}
 		m.requestChunk(d, chunk, peer, flow)
 	}
-	if !d.isHeld() && m.checkOrArmTimer(max(d.requestedAt+flow.GetHedgeDelay(), m.downloader.receivedAt+timing.BlobIdleDelay)) {
+	if !d.isHeld() && m.checkOrArmTimer(max(d.requestedAt+flow.GetHedgeDelay(), m.downloader.receivedAt+m.timing.BatchDelay)) {
 		m.hedgeRequests(d, flow)
 	}
 }
@@ -257,7 +254,7 @@ func (m *Machine) allowExtraCall(flow *flowControl) bool {
 	lifetime := max(flow.extraCallLifetime, flow.GetTimeout())
 	if len(flow.extraCalls) >= maxExtraCalls && m.checkOrArmTimer(flow.lastExtraCallAt+lifetime) {
 		clear(flow.extraCalls)
-		flow.extraCallLifetime = min(2*lifetime, timing.MaxExtraCallLifetime)
+		flow.extraCallLifetime = min(2*lifetime, m.timing.MaxExtraCallLifetime)
 	}
 	return len(flow.extraCalls) < maxExtraCalls
 }
@@ -289,7 +286,7 @@ func (m *Machine) selectPeer(d *download, flow *flowControl) (best genesis.Parti
 	}
 	sources := m.announcer.sources
 	isAnnounced := slices.ContainsFunc(sources, func(s *source) bool { return s.contains(d.blob) && !flow.IsOverdue(s.id) && !m.isSlow(s.id) })
-	isSearching := d.reason != reasonAnnounced && (len(sources) == 0 || m.checkOrArmTimer(d.startedAt+timing.BlobSearchInterval))
+	isSearching := d.reason != reasonAnnounced && (len(sources) == 0 || m.checkOrArmTimer(d.startedAt+m.timing.PollInterval))
 	isWidelyHeld := d.reason == reasonCertified || d.reason == reasonRetrieved
 	for _, s := range sources {
 		if m.isSlow(s.id) && (isAnnounced || !isSearching) {
@@ -324,7 +321,7 @@ func (m *Machine) rotateExtraPeers() []genesis.Participant {
 		}
 		isOther := func(peer genesis.Participant) bool { return m.announcer.findSource(peer) < 0 }
 		state.extraPeers = state.rotation.Fill(busy, extraPeerCount, isOther)
-		state.nextRotationAt = m.now + timing.BlobSearchInterval
+		state.nextRotationAt = m.now + m.timing.PollInterval
 		m.nextTick.Arm(state.nextRotationAt)
 	}
 	return state.extraPeers

@@ -16,7 +16,7 @@ func TestUnansweredExtraCallsAreBounded(t *testing.T) {
 		n.disconnect(other)
 	}
 	n.input(0, func() { n.Retrieve(c.now, Blob{Kind: BlobCheckpoint, Round: 1}) })
-	c.runFor(7*timing.MinBlobTimeout - time.Millisecond)
+	c.runFor(7*timing.Defaults.RequestTimeout - time.Millisecond)
 	if callCount := len(n.fetches); callCount <= maxExtraCalls || callCount > 3*maxExtraCalls {
 		t.Errorf("the node made %d calls, expected more than %d and at most %d", callCount, maxExtraCalls, 3*maxExtraCalls)
 	}
@@ -31,7 +31,7 @@ func TestRefusedRetrievalDoesNotDelayALightNode(t *testing.T) {
 		if hasRetrieval {
 			light.input(0, func() { light.Retrieve(c.now, Blob{Kind: BlobCheckpoint, Round: 1}) })
 		}
-		c.runFor(timing.RetrievalTimeout / 2)
+		c.runFor(timing.Defaults.CallTimeout / 2)
 		start := c.now
 		c.runRound()
 		c.requireFinalized(2)

@@ -20,6 +20,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -42,6 +43,8 @@ type Options struct {
 	Random *rand.Rand
 	// IsSlowPeer, which may be nil, reports the full nodes that are asked for a blob only if no other can be.
 	IsSlowPeer func(genesis.Participant) bool
+	// Tuning is optional.
+	Tuning *timing.Parameters
 }
 
 // Demand says which pieces a full node should fetch once it has a table.
@@ -79,6 +82,7 @@ type Ready struct {
 type Machine struct {
 	options Options
 	history History
+	timing  *timing.Parameters
 
 	now time.Duration
 	// isDirty is true if an input may allow progress. Ready then runs advance.
@@ -105,7 +109,8 @@ type Machine struct {
 
 // New returns a Machine that does nothing before SetPeerConfig.
 func New(options Options) *Machine {
-	m := &Machine{options: options, history: options.History, downloader: newDownloader()}
+	m := &Machine{options: options, history: options.History, timing: options.Tuning.Resolve()}
+	m.downloader = m.newDownloader()
 	if options.Model != nil {
 		m.model = modelProgress{state: stateHolding, Model: *options.Model}
 		m.certifiedRound = options.Model.Round

@@ -186,7 +186,7 @@ func TestFailedComputationIsRepeated(t *testing.T) {
 	c.runRound()
 	c.requireStall(1)
 	c.nodes[0].unreadable = 0
-	c.runFor(timing.ModelRetryDelay + 3*gossipDelay)
+	c.runFor(timing.Defaults.ScanInterval + 3*gossipDelay)
 	c.requireFinalized(1)
 }
 
@@ -297,7 +297,7 @@ func TestSilentNeighborsAreBypassed(t *testing.T) {
 		}
 		c.runRound()
 		c.requireFinalized(1)
-		if limit := 3*gossipDelay + 2*timing.BlobSearchInterval; victim.finalizedAt > limit {
+		if limit := 3*gossipDelay + 2*timing.Defaults.PollInterval; victim.finalizedAt > limit {
 			t.Errorf("node %d finalized at %v, expected at most %v", victim.id, victim.finalizedAt, limit)
 		}
 	}
@@ -309,7 +309,7 @@ func TestOneSilentAnnouncerCostsNoTimeout(t *testing.T) {
 		c.nodes[silentID].isSilent = true
 		c.cutRound(c.newTable(14), 0)
 		c.decideRound(0, c.newTable(14), "")
-		c.runFor(timing.MinBlobTimeout)
+		c.runFor(timing.Defaults.RequestTimeout)
 		for _, n := range c.listFullNodes() {
 			if n.countNotes(gossip.NoteModel) != 1 {
 				t.Errorf("node %d has not signed the model before the first timeout", n.id)
@@ -324,7 +324,7 @@ func TestNoRequestIsRepeatedWhileChunksArrive(t *testing.T) {
 	const stripeCount = 13
 	c := newCluster(t, 14, 13, stripeCount)
 	light := c.nodes[13]
-	light.chunkTime = timing.BlobIdleDelay / 2
+	light.chunkTime = timing.Defaults.BatchDelay / 2
 	c.runRound()
 	if c.requireFinalized(1); len(light.fetches) != stripeCount*partChunks {
 		t.Errorf("the node made %d calls, expected %d", len(light.fetches), stripeCount*partChunks)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -82,7 +81,7 @@ func (m *Machine) finalizeModel() {
 		m.model, m.ready.Finalized = modelProgress{state: stateHolding, Model: computed}, &computed
 		m.resetWindows()
 	} else if ok {
-		m.model, m.ready.WrongModel = modelProgress{retryAt: m.now + timing.ModelRetryDelay}, &computed
+		m.model, m.ready.WrongModel = modelProgress{retryAt: m.now + m.timing.ScanInterval}, &computed
 	}
 }
 
@@ -90,7 +89,7 @@ func (m *Machine) finalizeModel() {
 func (m *Machine) readStatement(round uint64) (certificate.ModelStatement, bool) {
 	statement, err := m.history.GetModel(round)
 	if err != nil {
-		m.nextTick.Arm(m.now + timing.ModelRetryDelay)
+		m.nextTick.Arm(m.now + m.timing.ScanInterval)
 	}
 	return statement, err == nil
 }
@@ -136,7 +135,7 @@ func (m *Machine) startStep(parts []Blob, table certificate.Table) {
 	}
 	round := parts[0].Round
 	m.ready.Step = &Step{Round: round, Parts: parts, Table: table}
-	m.startWork(round, modelProgress{retryAt: m.now + timing.ModelRetryDelay})
+	m.startWork(round, modelProgress{retryAt: m.now + m.timing.ScanInterval})
 	m.model.aggregateRoot = ComputeAggregateRoot(m.history.GetConfig(round), parts)
 }
 
@@ -148,7 +147,7 @@ func (m *Machine) startLoad(round uint64, source Model) {
 		if !m.require(checkpoint, reasonCertified).isHeld() {
 			return
 		}
-		onFailure.retryAt = m.now + timing.ModelRetryDelay
+		onFailure.retryAt = m.now + m.timing.ScanInterval
 	}
 	if m.checkOrArmTimer(m.model.retryAt) {
 		m.ready.Load = &Load{Round: round, Checkpoint: checkpoint}

@@ -28,7 +28,7 @@ var mutants = [][4]string{
 	{"attestation without permission", "round.go", "!r.isSigning || ", ""},
 	{"results survive a new table", "round.go", "digest != r.acceptedDigest", "r.acceptedDigest.IsZero()"},
 	{"own result overrides", "round.go", "range r.attested.indexes.All()", "range (r.attested.indexes &^ roots.indexes).All()"},
-	{"no retry of a computation", "round.go", "now + timing.ModelRetryDelay", "now + 1e6*timing.ModelRetryDelay"},
+	{"no retry of a computation", "round.go", "now + m.timing.ScanInterval", "now + 1e6*m.timing.ScanInterval"},
 	{"attested stripes stay in demand", "round.go", "m.setDemand(r.indexes&^roots.indexes |", "m.setDemand(r.indexes |"},
 	{"no speculation", "round.go", "r != nil && r.table == nil", "false"},
 	{"no prefetch of results", "round.go", "m.prefetchParts(r.number, ", "m.prefetchParts(r.number, 0&"},

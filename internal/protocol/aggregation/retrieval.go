@@ -3,8 +3,6 @@ package aggregation
 import (
 	"slices"
 	"time"
-
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 type retrieval struct {
@@ -27,7 +25,7 @@ func (m *Machine) advanceRetrievals() {
 		} else if m.require(r.target, reasonRetrieved).isHeld() {
 			blobs = []Blob{r.target}
 		}
-		isDone := blobs != nil || m.checkOrArmTimer(max(r.startedAt, m.downloader.retrievedAt)+timing.RetrievalTimeout)
+		isDone := blobs != nil || m.checkOrArmTimer(max(r.startedAt, m.downloader.retrievedAt)+m.timing.CallTimeout)
 		if isDone {
 			m.ready.Retrievals = append(m.ready.Retrievals, Retrieval{Target: r.target, Blobs: blobs})
 			m.nextTick.Arm(m.now) // The next advance releases the blobs.

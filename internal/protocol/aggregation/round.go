@@ -8,7 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -277,7 +276,7 @@ func (m *Machine) HandlePart(now time.Duration, job *Computation, index int, roo
 	if err == nil {
 		r.computed.set(index, root)
 	} else {
-		r.retryAt = now + timing.ModelRetryDelay
+		r.retryAt = now + m.timing.ScanInterval
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // maxPushedRounds bounds the certificates that a light client is sent unasked.
@@ -53,7 +52,7 @@ func encodeRangeRequest(firstRound uint64, maxRounds uint32) []byte {
 func (m *Machine) requestCertificates() {
 	f := &m.fetcher
 	if f.asked != nil {
-		if m.now-f.requestTime < timing.CertificateRequestTimeout {
+		if m.now-f.requestTime < m.timing.RequestTimeout {
 			return
 		}
 		f.asked.hasTimedOut, f.asked = true, nil
@@ -73,7 +72,7 @@ func (m *Machine) requestCertificates() {
 	case len(untried) > 0:
 		selected = untried[m.options.Random.IntN(len(untried))]
 		f.asked = selected
-	case len(timedOut) > 0 && m.now-f.requestTime >= 2*timing.CertificateRequestTimeout:
+	case len(timedOut) > 0 && m.now-f.requestTime >= 2*m.timing.RequestTimeout:
 		// This request does not delay one to a neighbour that announces in the meantime.
 		selected = timedOut[m.options.Random.IntN(len(timedOut))]
 	default:
@@ -88,7 +87,7 @@ func (m *Machine) requestCertificates() {
 func (m *Machine) ExpectChange(now time.Duration) {
 	m.advance(now)
 	m.round.isChangeExpected = true
-	m.fetcher.nextPoll = max(m.fetcher.nextPoll, now+timing.PollInterval)
+	m.fetcher.nextPoll = max(m.fetcher.nextPoll, now+m.timing.PollInterval)
 }
 
 // needsPoll reports whether the neighbours may be unable to supply the next certificate. After a roster change, nodes
@@ -101,11 +100,11 @@ func (m *Machine) needsPoll() bool {
 		return false
 	case !m.role.IsMember || m.head.Decision == nil && m.round.signatureTimeout.IsDue(m.now):
 		return true
-	case !m.role.IsFull && m.now-m.neighborhood.replyTime > timing.UplinkTimeout:
+	case !m.role.IsFull && m.now-m.neighborhood.replyTime > m.timing.IdleTimeout:
 		// The uplinks are frozen. maintainUplinks replaces them once they are behind the certificates that the poll supplies.
 		return true
 	case len(m.neighborhood.sources) == 0 || isChangePending || m.fetcher.isBehindQuery:
-		return idleTime >= timing.PollInterval
+		return idleTime >= m.timing.PollInterval
 	}
 	return idleTime >= m.getSchedule().CertificateTimeout()
 }
@@ -125,14 +124,14 @@ func (m *Machine) pollCertificates() {
 			if len(m.neighborhood.sources) == 0 {
 				m.callOnce(peer, nodepb.Encode(&nodepb.Request{Kind: &nodepb.Request_Addresses{Addresses: new(nodepb.Empty)}}), nil)
 			}
-			m.pullCertificates(reply, m.now+timing.PullTimeout)
+			m.pullCertificates(reply, m.now+m.timing.FallbackTimeout)
 			return true
 		},
 	})
 }
 
 func (m *Machine) buildPollRequest() []byte {
-	m.fetcher.nextPoll, m.fetcher.hasGrownSincePoll = m.now+timing.PollInterval, false
+	m.fetcher.nextPoll, m.fetcher.hasGrownSincePoll = m.now+m.timing.PollInterval, false
 	return encodeCertificateRequest(m.buildProgress(), maxBatchRounds)
 }
 
@@ -188,7 +187,7 @@ func (m *Machine) checkHistory(input *Input) {
 		f.conflict, m.ready.Conflict = input.conflict, input.conflict
 		m.markStale("a peer has another history")
 	case input.isForeign && !f.comparison.IsActive() && m.now >= f.nextComparison:
-		f.nextComparison = m.now + timing.PollInterval
+		f.nextComparison = m.now + m.timing.PollInterval
 		f.comparison = m.callOnce(input.Peer, encodeRangeRequest(input.progress.DecidedRound, 1), nil)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // roundClock holds the deadline of round Head.CertifiedRound+1, and lowers it to that of the other full nodes.
@@ -24,9 +23,9 @@ type roundClock struct {
 	// upperBounds holds each full node's smallest received+R, by creator index, and earliestBound the smallest of all.
 	upperBounds   []machine.Deadline
 	earliestBound machine.Deadline
-	// recentSamples holds those of the last timing.MaxSampleAge, and possibly older ones.
+	// recentSamples holds those of the last MaxSampleAge, and possibly older ones.
 	recentSamples []sample
-	// promptPeers have given a sample within timing.SlowCallAge.
+	// promptPeers have given a sample within SlowCallAge.
 	promptPeers map[genesis.Participant]bool
 	// hasPassed says that the node reports no time left, although deadline may be ahead.
 	hasPassed bool
@@ -41,7 +40,7 @@ type roundClock struct {
 
 type sample struct{ sentAt, remaining time.Duration }
 
-func (s sample) isRecent(now time.Duration) bool { return now-s.sentAt < timing.MaxSampleAge }
+func (s sample) isRecent(now, maxAge time.Duration) bool { return now-s.sentAt < maxAge }
 
 func (m *Machine) resetClock() {
 	m.clock.query.Cancel()
@@ -80,7 +79,9 @@ func (m *Machine) GetDeadline() machine.Deadline {
 // margin away. It assumes that the node has sampled one honest neighbour in this round.
 func (m *Machine) IsBeforeDeadline(now, margin time.Duration) bool {
 	c := &m.clock
-	isConfirmed := slices.ContainsFunc(c.recentSamples, func(s sample) bool { return s.isRecent(now) && now+margin < s.sentAt+s.remaining })
+	isConfirmed := slices.ContainsFunc(c.recentSamples, func(s sample) bool {
+		return s.isRecent(now, m.timing.MaxSampleAge) && now+margin < s.sentAt+s.remaining
+	})
 	isQueryDue := c.query == nil && m.needsClockQuery()
 	return isConfirmed && c.deadline.IsSet() && !c.deadline.IsDue(now+margin) && !c.hasPassed && !c.query.IsActive() && !isQueryDue
 }
@@ -104,11 +105,11 @@ func (m *Machine) recordSample(reply *Input, sentAt time.Duration) {
 		return
 	}
 	remaining := min(time.Duration(*progress.DeadlineMilliseconds)*time.Millisecond, m.head.Config.Settings.Period())
-	c.recentSamples = append(slices.DeleteFunc(c.recentSamples, func(s sample) bool { return !s.isRecent(m.now) }), sample{sentAt, remaining})
+	c.recentSamples = append(slices.DeleteFunc(c.recentSamples, func(s sample) bool { return !s.isRecent(m.now, m.timing.MaxSampleAge) }), sample{sentAt, remaining})
 	c.hasNewSample = c.hasNewSample || !c.upperBounds[creator].IsDue(m.now+remaining)
 	c.upperBounds[creator].Arm(m.now + remaining)
 	c.earliestBound.Arm(m.now + remaining)
-	if reply.isPromptSample = m.now-sentAt < timing.SlowCallAge; reply.isPromptSample {
+	if reply.isPromptSample = m.now-sentAt < m.timing.SlowCallAge; reply.isPromptSample {
 		c.promptPeers[reply.Peer] = true
 	}
 }
@@ -135,7 +136,7 @@ func (m *Machine) updateClock() {
 	isOver := c.hasPassed || c.deadline.IsDue(m.now) || m.head.Decision != nil
 	// A light node also needs to know whether its uplinks answer while it waits for the certificates.
 	if role.IsMember && role.Config.Settings.State != genesis.Ended && !(isOver && role.IsFull) && m.now >= c.nextSample {
-		c.nextSample = m.now + timing.PollInterval
+		c.nextSample = m.now + m.timing.PollInterval
 		m.sampleNeighbors(1)
 	}
 	// The confirmation of a starting node supplies samples.

@@ -129,7 +129,7 @@ func TestUpdateIsConfirmedOnlyWithARecentSampleAndNoOpenQuery(t *testing.T) {
 		light.SetDeadline(c.now, networkDeadline, false)
 		c.runFor(time.Second)
 		test.prepare(c, light)
-		if c.runFor(timing.MaxSampleAge + 2*timing.PollInterval); light.IsBeforeDeadline(c.now, test.margin) != test.expected {
+		if c.runFor(timing.Defaults.MaxSampleAge + 2*timing.Defaults.PollInterval); light.IsBeforeDeadline(c.now, test.margin) != test.expected {
 			t.Errorf("%s: IsBeforeDeadline(%v, %v) = %v", name, c.now, test.margin, !test.expected)
 		}
 	}
@@ -159,7 +159,7 @@ func TestSuspendedNodeIsCurrentOnlyWithTheNetworksDeadline(t *testing.T) {
 func TestLightNodeWithFrozenUplinksPollsForCertificates(t *testing.T) {
 	c, light := newClockCluster(t)
 	c.splitAt(3)
-	c.runFor(timing.UplinkTimeout + time.Second)
+	c.runFor(timing.Defaults.IdleTimeout + time.Second)
 	c.certifyRound(c.nodes[3:10], missing)
 	if c.runFor(2 * time.Second); light.head.CertifiedRound != 2 {
 		t.Errorf("the light node has round %d, expected 2", light.head.CertifiedRound)

@@ -9,7 +9,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 type evidenceBook struct {
@@ -27,7 +26,7 @@ type evidenceBook struct {
 func (m *Machine) loadEvidence() {
 	b := &m.evidence
 	b.newest, b.missing = map[genesis.Participant]certificate.Evidence{}, map[genesis.Participant]bool{}
-	b.backoff = fetch.Backoff{Min: timing.MaintenanceInterval, Max: timing.MaxEvidenceRetry}
+	b.backoff = fetch.Backoff{Min: m.timing.MaintenanceInterval, Max: m.timing.MaxEvidenceRetry}
 	for _, evidence := range m.options.Store.ListEvidence() {
 		b.newest[evidence.Participant] = evidence
 	}

@@ -146,7 +146,7 @@ func (m *Machine) updateFreshness() {
 	}
 	switch {
 	case c.state != StateCurrent:
-	case m.now-c.isolatedSince > timing.IsolationTimeout:
+	case m.now-c.isolatedSince > m.timing.FallbackTimeout:
 		m.markStale("no full node is connected")
 	case m.isCertificateOverdue():
 		m.markStale("the next certificate is overdue")

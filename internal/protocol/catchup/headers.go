@@ -8,7 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -127,7 +126,7 @@ func (m *Machine) AddRoundHeaders(now time.Duration, headers []certificate.Heade
 // MarkDecidedLocally says that the DAG of the open round has decided its table.
 func (m *Machine) MarkDecidedLocally() {
 	m.headers.getOrAddRound(m.round.number).isDecidedLocally = true
-	m.round.signatureTimeout.Arm(m.now + timing.SignatureTimeout)
+	m.round.signatureTimeout.Arm(m.now + m.timing.FallbackTimeout)
 }
 
 func (m *Machine) recordHeader(round *roundHeaders, header certificate.Header) {

@@ -28,6 +28,8 @@ type Options struct {
 	Bootstrap *genesis.Config
 	// InitialUplinks, if set, replaces a light node's home uplinks as its first choice.
 	InitialUplinks []genesis.Participant
+	// Tuning is optional.
+	Tuning *timing.Parameters
 }
 
 // Ready is a Machine's output.
@@ -49,6 +51,7 @@ type query = fetch.Query[Input]
 // Machine lives as long as the process. It is not safe for concurrent use.
 type Machine struct {
 	options Options
+	timing  *timing.Parameters
 	head    Head
 	// role is the one that the node's links follow. During a roster handover it can be that of the previous configuration.
 	role Role
@@ -83,8 +86,8 @@ type openRound struct {
 
 // New returns a Machine whose role is that of Options.Head.
 func New(now time.Duration, options Options) *Machine {
-	m := &Machine{options: options, head: options.Head, now: now, nextMaintenance: now}
-	m.fetcher.growthTime = now
+	m := &Machine{options: options, timing: options.Tuning.Resolve(), head: options.Head, now: now, nextMaintenance: now}
+	m.queries.Timing, m.fetcher.growthTime = m.timing, now
 	m.freshness.isolatedSince, m.freshness.cause = now, "the node has started"
 	m.headers = headerBook{rounds: map[uint64]*roundHeaders{}, pending: map[genesis.Participant][]certificate.Header{}}
 	m.recipe.isMissing = m.head.Config.Model.RecipeBytes > 0 && options.Store.GetRecipe() == nil
@@ -105,7 +108,7 @@ func (m *Machine) advance(now time.Duration) {
 	}
 }
 
-func (m *Machine) getSchedule() timing.Schedule { return timing.New(m.head.Config) }
+func (m *Machine) getSchedule() timing.Schedule { return m.timing.GetSchedule(m.head.Config) }
 
 // getHeadRole returns the role in the newest known configuration, whose full nodes the queries ask.
 func (m *Machine) getHeadRole() Role {
@@ -130,7 +133,7 @@ func (m *Machine) Ready() Ready {
 		return Ready{}
 	}
 	if m.now >= m.nextMaintenance {
-		m.nextMaintenance = m.now + timing.MaintenanceInterval
+		m.nextMaintenance = m.now + m.timing.MaintenanceInterval
 		m.maintainUplinks()
 	}
 	m.updateFreshness()

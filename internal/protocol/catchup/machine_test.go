@@ -63,9 +63,12 @@ func TestFoundersInAMinorityAreNotCurrent(t *testing.T) {
 
 func TestRunningNodeCeasesToBeCurrent(t *testing.T) {
 	for name, interrupt := range map[string]func(c *cluster, n *testNode){
-		"suspended":    func(c *cluster, n *testNode) { n.Tick(n.GetExpiryTime() + 1) },
-		"no neighbour": func(c *cluster, n *testNode) { n.RemovePeer(c.now, 1); c.runFor(timing.IsolationTimeout + time.Second) },
-		"overdue":      func(c *cluster, n *testNode) { c.runFor(n.getSchedule().CertificateTimeout()) },
+		"suspended": func(c *cluster, n *testNode) { n.Tick(n.GetExpiryTime() + 1) },
+		"no neighbour": func(c *cluster, n *testNode) {
+			n.RemovePeer(c.now, 1)
+			c.runFor(timing.Defaults.FallbackTimeout + time.Second)
+		},
+		"overdue": func(c *cluster, n *testNode) { c.runFor(n.getSchedule().CertificateTimeout()) },
 		"missed round": func(c *cluster, n *testNode) {
 			c.certifyRound(c.nodes[1:], missing)
 			c.certifyRound(c.nodes[1:], missing)
@@ -234,7 +237,7 @@ func TestUplinkThatWithholdsCertificatesIsReplaced(t *testing.T) {
 	c.runFor(time.Second)
 	c.splitAt(1)
 	c.certifyRound(c.nodes[1:10], missing)
-	if c.runFor(timing.UplinkTimeout + time.Second); slices.Contains(light.uplinks, 0) || !slices.Contains(light.uplinks, 3) {
+	if c.runFor(timing.Defaults.IdleTimeout + time.Second); slices.Contains(light.uplinks, 0) || !slices.Contains(light.uplinks, 3) {
 		t.Errorf("the uplinks are %v", light.uplinks)
 	}
 }

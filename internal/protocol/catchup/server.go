@@ -51,7 +51,7 @@ type Input struct {
 	reply      *nodepb.Reply
 	hadHeaders bool
 	hasRecipe  bool
-	// isPromptSample says that the Machine has taken the reply for a sample of the deadline, within timing.SlowCallAge.
+	// isPromptSample says that the Machine has taken the reply for a sample of the deadline, within SlowCallAge.
 	isPromptSample bool
 }
 

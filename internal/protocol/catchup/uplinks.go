@@ -8,7 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // uplinkCount is the number of full nodes that relay a light node's header and push certificates to it.
@@ -50,7 +49,7 @@ func (m *Machine) maintainUplinks() {
 		if round, found := m.GetCertifiedRound(peer); found && round >= m.head.CertifiedRound {
 			u.lastSeen[peer] = m.now
 		}
-		return m.now-u.lastSeen[peer] >= timing.UplinkTimeout
+		return m.now-u.lastSeen[peer] >= m.timing.IdleTimeout
 	})
 	if len(kept) == uplinkCount {
 		if m.now-max(m.fetcher.growthTime, u.rotationTime) < m.getSchedule().UplinkRotation() {

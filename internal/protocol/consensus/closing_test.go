@@ -108,7 +108,7 @@ func TestCutStopsWaitingForAnUpdateThatCannotBeApproved(t *testing.T) {
 		if cause == "half refuse" {
 			c.nodes[6].Refuse(c.now, c.newHeader(6, ""), nil)
 		} else {
-			c.runUntil(timing.SilenceTimeout + 3*testStep)
+			c.runUntil(timing.Defaults.SilenceTimeout + 3*testStep)
 		}
 		c.checkPhase(PhaseGrace)
 		checkKinds(t, c.runToDecision(12*testStep).Table, "aaaaaar")
@@ -126,7 +126,7 @@ func TestEventsWithoutVerdictsDoNotProlongTheWaitForAnApproval(t *testing.T) {
 		}
 	}
 	c.publish(7)
-	for c.runUntil(time.Second); c.now < timing.SilenceTimeout+4*time.Second; c.runUntil(c.now + time.Second/2) {
+	for c.runUntil(time.Second); c.now < timing.Defaults.SilenceTimeout+4*time.Second; c.runUntil(c.now + time.Second/2) {
 		for _, faulty := range c.nodes[5:] {
 			faulty.emit(dag.Draft{Creator: faulty.self, SelfParent: faulty.getOwnTip()})
 		}
@@ -149,7 +149,7 @@ func TestCutStopsWaitingForSilentEndorsersOfAControversialUpdate(t *testing.T) {
 			}
 		}
 		c.publish(7)
-		c.runUntil(timing.SilenceTimeout)
+		c.runUntil(timing.Defaults.SilenceTimeout)
 		c.checkPhase(PhaseGrace)
 		if isControversial {
 			checkKinds(t, c.runToDecision(5*time.Second).Table, "aaaaaar")

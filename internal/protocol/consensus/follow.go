@@ -8,7 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // baseFollowCost is the number of known forkers' events that following one event
@@ -132,7 +131,7 @@ func (r *Round) followBannedForkers() {
 	if layer := r.getOwnTip().LayerCount() - 1; layer >= 0 {
 		waitStart, count = r.lastEvent, r.countWitnesses(layer)
 	}
-	if count < r.config.Quorum() && r.checkOrArmAfter(waitStart, timing.BannedForkerWait) {
+	if count < r.config.Quorum() && r.checkOrArmAfter(waitStart, r.timing.FallbackTimeout) {
 		clear(r.ancestry.BannedForkers)
 		r.hasNewForker = true
 		r.refreshFollowed()
@@ -150,7 +149,7 @@ func (r *Round) retryCostly() {
 
 // followCostly follows the cheapest events first, and doubles the cost limit only while the round needs more of them.
 func (r *Round) followCostly() {
-	r.followRetryAt = r.now + timing.FollowRetryInterval
+	r.followRetryAt = r.now + r.timing.MinRetryDelay
 	for maxCost := r.getFollowCost(); ; maxCost *= 2 {
 		var tips []*dag.Event
 		for creator := range r.costly.All() {
@@ -188,5 +187,5 @@ func (r *Round) needsCostlierEvents(maxCost int) bool {
 	}
 	// Every node must fetch what this one follows, so the limit grows more slowly than the rate of fetching.
 	stalledFor, honestCost := r.getStallDuration(), max(r.getFollowCost(), r.getHonestCost())
-	return stalledFor >= timing.StallStep && 2*maxCost <= honestCost<<min(stalledFor/timing.FollowStallStep, 20)
+	return stalledFor >= r.timing.StallStep && 2*maxCost <= honestCost<<min(stalledFor/r.timing.FollowStallStep(), 20)
 }

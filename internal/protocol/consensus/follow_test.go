@@ -50,7 +50,7 @@ func TestUpdatesThatNeedTheApprovalsOfBannedForkersAreAccepted(t *testing.T) {
 	c.publish(4)
 	c.runUntil(testPeriod)
 	checkKinds(t, c.runToDecision(timing.FinalityBound, c.nodes[:7]...).Table, "aaaammmmmm")
-	if elapsed := c.now - testPeriod; elapsed > 2*timing.BannedForkerWait {
+	if elapsed := c.now - testPeriod; elapsed > 2*timing.Defaults.FallbackTimeout {
 		t.Errorf("the decision follows the deadline by %v", elapsed)
 	}
 }
@@ -123,7 +123,7 @@ func TestStallExcludesProgressAndOverload(t *testing.T) {
 		t.Errorf("the stall is %v after one deadline event, expected %v", stall, expected)
 	}
 	for range 100 {
-		node.Load.Observe(c.now, 3*timing.StallLag)
+		node.Load.Observe(c.now, 3*timing.Defaults.StallLag)
 	}
 	if stall := node.getStallDuration(); (stall - expected/4).Abs() > time.Millisecond {
 		t.Errorf("the stall of an overloaded node is %v, expected %v", stall, expected/4)

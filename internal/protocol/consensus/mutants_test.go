@@ -10,7 +10,7 @@ func TestMutantsAreCaught(t *testing.T) {
 	for _, edit := range [][4]string{
 		{"any event ends a silence", "schedule.go", "if isDeadline || hasVerdicts {", "if true {"},
 		{"progress does not shorten a stall", "schedule.go", "r.progressAt += min(r.getStallDuration(), r.timing.ProgressCredit())", ""},
-		{"overload counts as a stall", "schedule.go", "timing.StallLag+r.Load.GetLag(r.now)", "timing.StallLag"},
+		{"overload counts as a stall", "schedule.go", "r.timing.StallLag+r.Load.GetLag(r.now)", "r.timing.StallLag"},
 		{"overload does not lengthen a batch", "verdicts.go", "VerdictBatch()+overloadDelay", "VerdictBatch()"},
 		{"events are not paced", "emit.go", "if 3*budget <= 2*fullBudget {", "if false {"},
 		{"no quarantine", "quarantine.go", " && !r.isRestoring {", " && false {"},

@@ -37,6 +37,8 @@ type Options struct {
 	AdoptOwnEvents bool
 	// BannedForkers are the full nodes that are banned for a fork. The Round follows them only if it lacks a quorum without them.
 	BannedForkers []genesis.Participant
+	// Tuning is optional.
+	Tuning *timing.Parameters
 	// SignatureCache is optional.
 	SignatureCache *dag.SignatureCache
 }
@@ -132,8 +134,9 @@ func NewWithAuthor(options Options, author Author) *Round {
 	if !isFull {
 		panic(fmt.Sprintf("participant %d is not a full node in round %d", options.Self, options.Round))
 	}
-	r := &Round{options: options, config: config, self: self, timing: timing.New(config), layout: layout, author: author, hasInput: true}
+	r := &Round{options: options, config: config, self: self, timing: options.Tuning.GetSchedule(config), layout: layout, author: author, hasInput: true}
 	parameters := dag.Parameters{RoundContext: options.RoundContext, StripeCount: layout.Count(), SignatureCache: options.SignatureCache}
+	parameters.Tuning, r.Load.Memory = options.Tuning, r.timing.IdleTimeout
 	r.graph = dag.NewGraph(parameters, (*observer)(r))
 	r.buffer = dag.NewBuffer(r.graph)
 	r.evaluator = voting.NewEvaluator(r.graph, layout)

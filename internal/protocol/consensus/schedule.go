@@ -7,7 +7,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // Phase is how far a Round has come. A Round may skip phases.
@@ -99,12 +98,12 @@ func (r *Round) SetDeadline(at time.Duration) {
 }
 
 // getStallDuration returns the time without progress. A stall raises the work that the node takes on, which would
-// prolong one that overload has caused. So it counts less with each timing.StallLag of lag.
+// prolong one that overload has caused. So it counts less with each StallLag of lag.
 func (r *Round) getStallDuration() time.Duration {
 	if !r.hasMarked {
 		return 0
 	}
-	return time.Duration(float64(max(0, r.now-r.progressAt)) * float64(timing.StallLag) / float64(timing.StallLag+r.Load.GetLag(r.now)))
+	return time.Duration(float64(max(0, r.now-r.progressAt)) * float64(r.timing.StallLag) / float64(r.timing.StallLag+r.Load.GetLag(r.now)))
 }
 
 // markFetchable ignores a slot that has evidence and no header.

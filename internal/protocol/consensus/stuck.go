@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/protocol/voting"
 )
 
@@ -30,7 +29,7 @@ func (r *Round) isAwaitingUpdate() bool {
 func (r *Round) Stuck() lattice.Bits { return r.stuck }
 
 // updateStuck counts a creator as a possible approver until it refuses, cuts or forks. Once a
-// quorum is past that point, it also omits the creators that have been silent for timing.SilenceTimeout.
+// quorum is past that point, it also omits the creators that have been silent for SilenceTimeout.
 func (r *Round) updateStuck() {
 	closedAt, isClosed := r.closedAt.Get()
 	if !isClosed || r.hasCut || !r.checkOrArm(max(r.nextCheckAt, closedAt+r.timing.Feedback())) {
@@ -39,7 +38,7 @@ func (r *Round) updateStuck() {
 	r.nextCheckAt = r.now + r.timing.Dissemination()
 	r.wakeup.Arm(r.nextCheckAt)
 	threshold := voting.GetApprovalThreshold(len(r.followed))
-	isSilent := func(creator int) bool { return r.now >= max(r.activeAt[creator], closedAt)+timing.SilenceTimeout }
+	isSilent := func(creator int) bool { return r.now >= max(r.activeAt[creator], closedAt)+r.timing.SilenceTimeout }
 	// A quorum has judged each of these updates, and some correct node has not approved it.
 	controversial := make(lattice.Bits, len(r.stuck))
 	for index := range r.stuck {
@@ -74,7 +73,7 @@ func (r *Round) updateStuck() {
 			continue
 		}
 		// A substitute is silent until the substitution reaches its rank.
-		isSubstituting := r.now < r.endorsedAt[slot]+timing.SilenceTimeout
+		isSubstituting := r.now < r.endorsedAt[slot]+r.timing.SilenceTimeout
 		isFinished := func(creator int) bool {
 			event := r.released[creator]
 			return event.LayerCount() > 0 || controversial.Has(slot) && (event.Refused().Has(slot) || isSilent(creator) && !isSubstituting)

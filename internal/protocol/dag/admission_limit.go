@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // A creator's events are admitted freely up to freeLead beyond the height that f+1 creators have. Each further event
@@ -90,16 +89,16 @@ func (b *Buffer) getEventLimit(payer int) resource.Limit {
 	if b.accounts[payer].isLeading {
 		sharerCount = b.leadingCount
 	}
-	rate := min(1, sharedRateCount/float64(sharerCount)) / timing.New(b.graph.Config).EventGap().Seconds()
-	return buildStallLimit(rate, eventBurst, b.stalledFor)
+	rate := min(1, sharedRateCount/float64(sharerCount)) / b.timing.EventGap().Seconds()
+	return b.buildStallLimit(rate, eventBurst, b.stalledFor)
 }
 
 // buildStallLimit returns the Limit of a bucket whose rate a stall raises, in case it holds back an honest event.
-func buildStallLimit(rate, burst float64, stalledFor time.Duration) resource.Limit {
+func (b *Buffer) buildStallLimit(rate, burst float64, stalledFor time.Duration) resource.Limit {
 	// Linear interpolation between the powers of two gives the same result on every CPU.
-	stepCount, remainder := min(stalledFor, timing.MaxStall)/timing.StallStep, min(stalledFor, timing.MaxStall)%timing.StallStep
-	rate *= float64((timing.StallStep+remainder)<<stepCount) / float64(timing.StallStep)
-	return resource.Limit{Rate: rate, Burst: max(burst, rate*timing.PendingScanInterval.Seconds())}
+	stepCount, remainder := min(stalledFor, b.timing.MaxStall())/b.timing.StallStep, min(stalledFor, b.timing.MaxStall())%b.timing.StallStep
+	rate *= float64((b.timing.StallStep+remainder)<<stepCount) / float64(b.timing.StallStep)
+	return resource.Limit{Rate: rate, Burst: max(burst, rate*b.timing.ScanInterval.Seconds())}
 }
 
 // isLeading reports whether creator has been more than freeLead events ahead of f+1 creators.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -61,8 +62,9 @@ func (p *pendingEvent) needsFetch() bool { return p.absent.needsHashes || p.awai
 // admitted, and requests what they lack. An event of a known forker is kept
 // only if another pending event names its hash.
 type Buffer struct {
-	graph *Graph
-	now   time.Duration
+	graph  *Graph
+	timing timing.Schedule
+	now    time.Duration
 	// stalledFor is the last argument of Tick.
 	stalledFor time.Duration
 
@@ -102,7 +104,7 @@ func NewBuffer(graph *Graph) *Buffer {
 		graph: graph, byHash: map[signing.Hash]*pendingEvent{}, byPosition: map[position]*pendingEvent{},
 		pendingBytes: make([]int, creatorCount), positionWaiters: map[position][]*pendingEvent{}, missing: map[ID]*missingEvent{},
 		heldHeights: make([]uint32, creatorCount), fetcher: newFetcher(creatorCount),
-		admissionLimit: admissionLimit{accounts: make([]eventAccount, creatorCount)},
+		admissionLimit: admissionLimit{accounts: make([]eventAccount, creatorCount)}, timing: graph.Tuning.GetSchedule(graph.Config),
 	}
 	graph.buffer = b
 	return b

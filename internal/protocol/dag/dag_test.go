@@ -68,7 +68,7 @@ func (n testNode) receiveEvents(now time.Duration, events ...*Event) {
 
 // fetch lets source answer the node's requests from start to end, and returns their number.
 func (n testNode) fetch(source testNode, start, end time.Duration, isStalled bool) (requestCount int) {
-	for now := start; now < end; now += timing.MinPendingScanInterval {
+	for now := start; now < end; now += timing.Defaults.MinScanInterval {
 		stalledFor := time.Duration(0)
 		if isStalled {
 			stalledFor = now - start
@@ -200,7 +200,7 @@ func TestParentsThatDoNotExistExpire(t *testing.T) {
 	receiver.receiveEvents(0, source.createChain(1, 1, 1)[0])
 	receiver.receiveEvents(0, source.create(Draft{Creator: 2, Parents: source.createChain(0, 3, 1)[2:]}))
 	receiver.receive(0, source.Envelope(source.create(Draft{Creator: 3, Parents: source.createChain(1, 1, 2)})))
-	end := timing.PendingTimeout + timing.PendingSweepInterval + time.Second
+	end := timing.Defaults.PendingTimeout + timing.Defaults.IdleTimeout + time.Second
 	if count := receiver.fetch(newTestNode(t), 0, end, true); count == 0 || count > 20 {
 		t.Errorf("the receiver sent %d requests, expected 1 to 20", count)
 	}

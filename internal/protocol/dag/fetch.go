@@ -14,7 +14,7 @@ const (
 	// known to have forked, whose event needs them. The budget is a rate and never a
 	// cap, because an honest event's ancestors must stay fetchable. The rate starts at
 	// baseFetchRate per second, which the blocked creators share equally, and doubles with
-	// each timing.StallStep that the round is stalled, up to timing.MaxStall. Honest creators mostly
+	// each StallStep that the round is stalled, up to MaxStall. Honest creators mostly
 	// need the same events, so each pays for few of them.
 	baseFetchRate = 8
 	fetchBurst    = 8
@@ -31,7 +31,7 @@ func (r *retryState) isDue(now time.Duration) bool { return r.attempt == 0 || no
 
 // startAttempt returns the number of earlier attempts.
 func (b *Buffer) startAttempt(retry *retryState) int {
-	retry.retryAt = b.now + timing.New(b.graph.Config).FetchRetry(retry.attempt)
+	retry.retryAt = b.now + b.timing.FetchRetry(retry.attempt)
 	retry.attempt++
 	return retry.attempt - 1
 }
@@ -69,12 +69,12 @@ func newFetcher(creatorCount int) fetcher {
 // startScans precedes the insertion of a pending event.
 func (b *Buffer) startScans() {
 	if b.Len() == 0 {
-		b.nextScanAt = b.now + timing.PendingScanInterval
+		b.nextScanAt = b.now + b.timing.ScanInterval
 	}
 }
 
 func (b *Buffer) requestScan() {
-	interval := max(timing.MinPendingScanInterval, timing.ScanIntervalPerEvent*time.Duration(b.Len()))
+	interval := max(b.timing.MinScanInterval, timing.ScanIntervalPerEvent*time.Duration(b.Len()))
 	b.nextScanAt = min(b.nextScanAt, max(b.now, b.lastScanAt+interval))
 }
 
@@ -98,12 +98,12 @@ func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 	}
 	b.drainQueue()
 	if now >= b.nextSweepAt && !b.isBehind {
-		b.nextSweepAt = now + timing.PendingSweepInterval
+		b.nextSweepAt = now + b.timing.IdleTimeout
 		b.dropExpiredEvents()
 	}
 	b.order = slices.DeleteFunc(b.order, func(pending *pendingEvent) bool { return pending.isRemoved })
 	limit := b.getFetchLimit()
-	b.lastScanAt, b.nextScanAt = now, now+timing.PendingScanInterval
+	b.lastScanAt, b.nextScanAt = now, now+b.timing.ScanInterval
 	b.scanNumber++
 	for _, pending := range b.order {
 		if !pending.isDeferred && !b.graph.IsForker(pending.Creator) {
@@ -118,12 +118,12 @@ func (b *Buffer) getFetchLimit() resource.Limit {
 	stalledFor := b.stalledFor
 	blockedCount, waitingCount := b.countBlockedCreators()
 	if b.graph.IncludesHonestCreator(blockedCount + waitingCount) {
-		stalledFor = timing.MaxStall
+		stalledFor = b.timing.MaxStall()
 	}
 	share := 1 / float64(max(blockedCount, 1))
 	// An honest event may descend from a few events of each forker, which take up to two requests.
 	forkerBurst := float64(float64(2*b.graph.forkerCount) * min(sharedBurstCount*share, 1))
-	return buildStallLimit(share*baseFetchRate, fetchBurst+forkerBurst, stalledFor)
+	return b.buildStallLimit(share*baseFetchRate, fetchBurst+forkerBurst, stalledFor)
 }
 
 // countBlockedCreators returns the number of creators, not known forkers, with an event that needs a fetch, and the
@@ -184,7 +184,7 @@ func (w *ancestorWalk) visit(pending *pendingEvent) bool {
 		return true
 	}
 	isOfForker := w.graph.IsForker(pending.Creator)
-	if !w.isBehind && (isOfForker || w.now-pending.receivedAt >= timing.ParentFetchDelay) {
+	if !w.isBehind && (isOfForker || w.now-pending.receivedAt >= w.timing.ParentFetchDelay) {
 		for _, parent := range pending.absent.positions {
 			w.requestPosition(parent, pending.source, w.root)
 		}
@@ -247,7 +247,7 @@ func (b *Buffer) requestPosition(parent position, source int, root ID) {
 		return
 	}
 	// A held event that stays blocked may be a decoy on another branch than the parent's.
-	if held := b.byPosition[position{parent.creator, first}]; held != nil && b.now-held.receivedAt < 2*timing.ParentFetchDelay {
+	if held := b.byPosition[position{parent.creator, first}]; held != nil && b.now-held.receivedAt < 2*b.timing.ParentFetchDelay {
 		return
 	}
 	state := &b.creators[creator]
@@ -273,7 +273,7 @@ func (b *Buffer) dropExpiredEvents() {
 			continue
 		}
 		// Gossip would deliver a chain that waits for its admission limit again, and it would be verified again.
-		if b.now-b.markAncestors(pending) < timing.PendingTimeout || b.findDeferred(pending.Creator) != nil {
+		if b.now-b.markAncestors(pending) < b.timing.PendingTimeout || b.findDeferred(pending.Creator) != nil {
 			live = append(live, pending)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -15,6 +16,8 @@ import (
 type Parameters struct {
 	certificate.RoundContext
 	StripeCount int
+	// Tuning is optional.
+	Tuning *timing.Parameters
 	// SignatureCache is optional.
 	SignatureCache *SignatureCache
 }

@@ -152,7 +152,7 @@ func TestCarriersShareTheFetchBurstUntilTheNodeStalls(t *testing.T) {
 	if count := f.runScans(2*time.Second, 0); count == 0 || count > maxEventCount {
 		t.Errorf("the node fetches %d events, expected 1 to %d", count, maxEventCount)
 	}
-	if f.runScans(time.Second, timing.MaxStall); f.receiver.Len() > 0 {
+	if f.runScans(time.Second, timing.Defaults.MaxStall()); f.receiver.Len() > 0 {
 		t.Errorf("%d events are pending after a stall", f.receiver.Len())
 	}
 }

@@ -108,7 +108,7 @@ func (r *Round) findBestOffer(s *source) priority {
 // listSources returns the sources that offer a missing chunk, the fastest first, and the sum of all sources' speeds.
 func (r *Round) listSources(now time.Duration) (sources []*source, totalSpeed float64) {
 	addSource := func(s *source) {
-		s.updateSpeed(now - r.lastStep)
+		s.updateSpeed(now-r.lastStep, r.timing.ChunkQueueDelay)
 		totalSpeed += s.speed
 		if s.best = r.findBestOffer(s); s.best != priorityNone && !s.requests.IsOverdue(s.peer.id) {
 			sources = append(sources, s)

@@ -9,7 +9,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -150,7 +149,7 @@ func (r *Round) rotateNeighbors(now time.Duration) {
 	isIdle := func(id genesis.Participant) bool {
 		p := r.findPeer(id)
 		if p == nil || !p.isOpen {
-			return now >= m.requestedAt[id]+min(timing.NeighborSetup, 2*r.timing.ChunkTimeout())
+			return now >= m.requestedAt[id]+min(r.timing.NeighborSetup(), 2*r.timing.ChunkTimeout())
 		}
 		isOnlyPath := isIsolated && !p.hasFailed && 2*m.countConnected(m.temporary) <= maxTemporaryNeighbors
 		return !isOnlyPath && now >= p.activeAt+r.timing.ChunkTimeout()

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 const (
@@ -54,7 +53,7 @@ func (r *Round) measureLinkRate(now time.Duration) {
 func (r *Round) updateLossDelay() {
 	r.meter.recentChunks *= 1 - 1.0/recentPollCount
 	busyTime := getTransferTime(int(r.meter.recentChunks*float64(r.Geometry.ChunkBytes)), saturatedShare*r.linkMbit)
-	delay := timing.MaxLossDelay
+	delay := r.timing.MaxLossDelay()
 	if busyTime >= (recentPollCount-1)*r.timing.TransferPoll() {
 		delay = 0
 	}

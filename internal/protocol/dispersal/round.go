@@ -42,6 +42,8 @@ type RoundOptions struct {
 	Self     genesis.Participant
 	Layout   *availability.Layout
 	Geometry *update.Geometry
+	// Tuning is optional.
+	Tuning *timing.Parameters
 	// HomeStripes are the stripes that the audit needs for an approval.
 	HomeStripes availability.StripeSet
 	// Stored holds the chunks that an earlier process stored. The Round keeps and modifies it. It may be nil.
@@ -142,9 +144,9 @@ type Round struct {
 func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	memberCount := len(options.Config.Members)
 	r := &Round{
-		RoundOptions: options, machine: m, ready: &m.ready, timing: timing.New(options.Config), openedAt: now,
+		RoundOptions: options, machine: m, ready: &m.ready, timing: options.Tuning.GetSchedule(options.Config), openedAt: now,
 		entries: make([]entry, memberCount), keys: map[update.ID]bool{}, peersByID: make([]*peer, memberCount),
-		order: listUpdateOrder(options.Config, options.Round), nextPoll: machine.At(now + timing.NeighborSetup), lastStep: now,
+		order: listUpdateOrder(options.Config, options.Round), nextPoll: machine.At(now + options.Tuning.Resolve().NeighborSetup()), lastStep: now,
 	}
 	if r.Stored == nil {
 		r.Stored = map[update.ID]update.ChunkSet{}
@@ -265,7 +267,7 @@ func (r *Round) HandleConsensus(now time.Duration) {
 func (r *Round) scheduleStep(now time.Duration) {
 	interval := r.timing.TransferBatch()
 	if len(r.queue) >= backlogUpdateCount {
-		interval = timing.BusyTransferBatch
+		interval = r.timing.BatchDelay
 	}
 	r.nextStep.Arm(max(now, r.lastStep+interval))
 	r.nextPoll.Arm(now + r.timing.TransferPoll())

@@ -5,7 +5,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -66,7 +65,7 @@ func (r *Round) newRequestPool(queueTime time.Duration) *requestPool {
 	maxWindowBytes := max(2*windowBytes, maxPendingChunks/2*r.Geometry.ChunkBytes)
 	return &requestPool{queueTime: queueTime, minWindowBytes: windowBytes, Tracker: fetch.NewTracker[chunkKey](fetch.Options{
 		MinWindowBytes: windowBytes, InitialWindowBytes: min(initialCount*windowBytes, maxWindowBytes), MaxWindowBytes: maxWindowBytes,
-		QueueDelay: timing.ChunkQueueDelay, MinTimeout: r.timing.ChunkTimeout(), ToleratesCommonDelay: true,
+		QueueDelay: r.timing.ChunkQueueDelay, MinTimeout: r.timing.ChunkTimeout(), ToleratesCommonDelay: true,
 		Backoff: fetch.Backoff{Min: r.timing.TransferPoll(), Max: r.timing.ProgressTimeout()},
 	})}
 }
@@ -83,12 +82,12 @@ func (p *peer) getSource(participant genesis.Participant) *source {
 	return &p.asHolder
 }
 
-func (s *source) updateSpeed(elapsed time.Duration) {
+func (s *source) updateSpeed(elapsed, queueDelay time.Duration) {
 	if s.requests.GetPendingBytes(s.peer.id) > 0 {
 		s.requestedFor += elapsed
 	}
 	if s == &s.peer.asHolder {
-		s.speed = float64(s.deliveredCount) / (s.requestedFor + timing.ChunkQueueDelay).Seconds()
+		s.speed = float64(s.deliveredCount) / (s.requestedFor + queueDelay).Seconds()
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -16,8 +15,6 @@ const (
 	// Peers in debt share what the others leave of usableShare of the nominal link rate, and at least minDebtorShare of it.
 	usableShare    = 0.65
 	minDebtorShare = 0.05
-	// uploadBurst is how far the sent bytes may run ahead of those rates.
-	uploadBurst = 2 * timing.BusyTransferBatch
 )
 
 // uploads keeps peers that only fetch from taking the uplink. A token is one chunk.
@@ -26,10 +23,10 @@ type uploads struct {
 	allChunks, debtorChunks resource.Bucket
 }
 
-// getUploadLimit returns share of the link rate.
+// getUploadLimit returns share of the link rate, with a burst of two batches.
 func (r *Round) getUploadLimit(share float64) resource.Limit {
 	rate := share * r.Config.Settings.LinkMbit * 1e6 / 8 / float64(r.Geometry.ChunkBytes)
-	return resource.Limit{Rate: rate, Burst: rate * uploadBurst.Seconds()}
+	return resource.Limit{Rate: rate, Burst: rate * (2 * r.timing.BatchDelay).Seconds()}
 }
 
 // chargeChunks removes count tokens from bucket, after it has forgiven the debt beyond one burst.

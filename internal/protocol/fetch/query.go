@@ -30,6 +30,7 @@ type Query[R any] struct {
 	// Finish, if set, is called once Required replies count.
 	Finish func()
 
+	timing   *timing.Parameters
 	isActive bool
 	// called holds the peers whose call is in flight, was accepted, or has failed in this retry interval.
 	called        map[genesis.Participant]bool
@@ -58,7 +59,7 @@ func (q *Query[R]) Cancel() {
 // RetrySoon resets the backoff of q, which may be nil.
 func (q *Query[R]) RetrySoon(now time.Duration) {
 	if q.IsActive() && q.retry.IsSet() {
-		q.retryInterval = timing.MinQueryRetry
+		q.retryInterval = q.timing.MinRetryDelay
 		q.retry.Arm(now + q.retryInterval)
 	}
 }
@@ -72,7 +73,7 @@ func (q *Query[R]) selectPeers(now time.Duration, next *machine.Deadline) (peers
 		q.failed = nil
 	}
 	slowCount := 0
-	for slowCount < len(q.inFlight) && now >= q.inFlight[slowCount].startTime+timing.SlowCallAge {
+	for slowCount < len(q.inFlight) && now >= q.inFlight[slowCount].startTime+q.timing.SlowCallAge {
 		slowCount++
 	}
 	window := initialQueryWindow + queryWindowGrowth*q.acceptedCount
@@ -88,7 +89,7 @@ func (q *Query[R]) selectPeers(now time.Duration, next *machine.Deadline) (peers
 		peers = append(peers, peer)
 	}
 	if slowCount < len(q.inFlight) {
-		next.Arm(q.inFlight[slowCount].startTime + timing.SlowCallAge)
+		next.Arm(q.inFlight[slowCount].startTime + q.timing.SlowCallAge)
 	}
 	next.Merge(q.retry.Get())
 	return peers
@@ -99,7 +100,7 @@ func (q *Query[R]) handleReply(now time.Duration, peer genesis.Participant, repl
 	if !q.Accept(peer, reply) {
 		q.failed = append(q.failed, peer)
 		if !q.retry.IsSet() {
-			q.retryInterval = min(max(2*q.retryInterval, timing.MinQueryRetry), timing.MaxQueryRetry)
+			q.retryInterval = min(max(2*q.retryInterval, q.timing.MinRetryDelay), q.timing.MaxRetryDelay)
 			q.retry.Arm(now + q.retryInterval)
 		}
 		return
@@ -114,6 +115,9 @@ func (q *Query[R]) handleReply(now time.Duration, peer genesis.Participant, repl
 
 // Queries runs the queries of one machine.
 type Queries[R any] struct {
+	// Timing is optional.
+	Timing *timing.Parameters
+
 	active []*Query[R]
 	calls  map[machine.CallID]issuedCall[R]
 	lastID machine.CallID
@@ -126,7 +130,7 @@ type issuedCall[R any] struct {
 
 // Start adds query, whose Required must be positive, and returns it.
 func (s *Queries[R]) Start(query *Query[R]) *Query[R] {
-	query.isActive, query.called = true, map[genesis.Participant]bool{}
+	query.timing, query.isActive, query.called = s.Timing.Resolve(), true, map[genesis.Participant]bool{}
 	s.active = append(s.active, query)
 	return query
 }
@@ -145,7 +149,7 @@ func (s *Queries[R]) IssueCalls(now time.Duration, channel machine.Channel, outp
 			}
 			s.lastID++
 			s.calls[s.lastID] = issuedCall[R]{query, now}
-			call := machine.Call{ID: s.lastID, Peer: peer, Channel: channel, Request: request, Timeout: timing.CallTimeout}
+			call := machine.Call{ID: s.lastID, Peer: peer, Channel: channel, Request: request, Timeout: query.timing.CallTimeout}
 			output.Calls = append(output.Calls, call)
 		}
 	}

@@ -18,7 +18,7 @@ const stalledExtraCount = 4
 // while the node is stalled.
 type Mesh struct {
 	topology *Topology
-	interval time.Duration
+	timing   timing.Schedule
 
 	base     []genesis.Participant
 	rotation *fetch.Rotation       // Through the other full nodes.
@@ -28,14 +28,9 @@ type Mesh struct {
 	lastRotation time.Duration
 }
 
-// NewMesh returns the Mesh of self, which must be a full node of config.
-func NewMesh(config *genesis.Config, self genesis.Participant) *Mesh {
-	return NewMeshWithTopology(config, self, NewTopology(config))
-}
-
-// NewMeshWithTopology is NewMesh for callers that share one Topology between many nodes.
-func NewMeshWithTopology(config *genesis.Config, self genesis.Participant, topology *Topology) *Mesh {
-	m := &Mesh{topology: topology.copyGraph(), interval: timing.New(config).GossipRotation()}
+// NewMesh returns the Mesh of self, which must be a full node of config. Many nodes may share topology.
+func NewMesh(config *genesis.Config, self genesis.Participant, topology *Topology, tuning *timing.Parameters) *Mesh {
+	m := &Mesh{topology: topology.copyGraph(), timing: tuning.GetSchedule(config)}
 	creator, _ := config.CreatorIndex(self)
 	neighbors := topology.Neighbors(creator)
 	var candidates []genesis.Participant
@@ -56,9 +51,9 @@ func (m *Mesh) Topology() *Topology { return m.topology }
 // Select returns the neighbours to request, and whether they differ from the previous result. Call it at least once
 // a second, with the result of Round.IsStalled.
 func (m *Mesh) Select(now time.Duration, stalled bool) (peers []genesis.Participant, changed bool) {
-	interval, extraCount := m.interval, 1
+	interval, extraCount := m.timing.GossipRotation(), 1
 	if stalled {
-		interval, extraCount = timing.StalledRotation, stalledExtraCount
+		interval, extraCount = m.timing.PollInterval, stalledExtraCount
 	}
 	if !m.started || now-m.lastRotation >= interval {
 		previous := m.extra

@@ -31,8 +31,8 @@ func TestTopologyIsSymmetricBoundedAndShallow(t *testing.T) {
 func TestMeshRotatesThroughTheWholeRoster(t *testing.T) {
 	const fullNodeCount, self = 60, 7
 	config := testnetwork.New(80, fullNodeCount).Config
-	for stalled, interval := range map[bool]time.Duration{true: timing.StalledRotation, false: timing.New(config).GossipRotation()} {
-		mesh, selected := NewMesh(config, self), map[genesis.Participant]bool{}
+	for stalled, interval := range map[bool]time.Duration{true: timing.Defaults.PollInterval, false: timing.New(config).GossipRotation()} {
+		mesh, selected := NewMesh(config, self, NewTopology(config), nil), map[genesis.Participant]bool{}
 		var previous []genesis.Participant
 		for now := time.Duration(0); now < fullNodeCount*interval; now += 500 * time.Millisecond {
 			peers, changed := mesh.Select(now, stalled)

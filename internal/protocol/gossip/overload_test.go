@@ -78,7 +78,7 @@ func corruptSignature(envelope []byte) []byte {
 
 func TestSlowNodeRequestsNothingThatItHasReceived(t *testing.T) {
 	f := newSlowNodeFixture(t)
-	// The first envelope waits for the last one for longer than timing.PendingTimeout.
+	// The first envelope waits for the last one for longer than PendingTimeout.
 	waiter := f.source.Sign(dag.Draft{Creator: 1, SelfParent: f.source.Tip(1), Parents: []*dag.Event{f.source.Tip(15)}}, f.Keys[1])
 	f.announceAll(2)
 	f.deliver(2, waiter)
@@ -120,7 +120,7 @@ func TestFloodIsNotVerifiedAgain(t *testing.T) {
 		f.addEvent(1, false)
 	}
 	f.node.Consensus().SetDeadline(time.Hour)
-	// Each tick admits one burst, so the chain waits for longer than timing.PendingTimeout.
+	// Each tick admits one burst, so the chain waits for longer than PendingTimeout.
 	f.deliver(1, f.listChain(1)...)
 	// The chain exceeds the limit of pending bytes. The events beyond that gap may expire once those before it are admitted.
 	start := f.now
@@ -133,7 +133,7 @@ func TestFloodIsNotVerifiedAgain(t *testing.T) {
 			t.Fatalf("%d events that wait for the admission limit are dropped at %v", len(dropped), f.now)
 		}
 	}
-	if height := f.node.Consensus().Heights()[1]; height < 400 || f.now-start < 3*timing.PendingTimeout/2 {
+	if height := f.node.Consensus().Heights()[1]; height < 400 || f.now-start < 3*timing.Defaults.PendingTimeout/2 {
 		t.Errorf("%d events are admitted in %v, expected at least 400 and a wait beyond the timeout", height, f.now-start)
 	}
 }

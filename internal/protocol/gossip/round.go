@@ -95,11 +95,11 @@ func Wrap(core *consensus.Round, options Options) *Round {
 	if options.Topology == nil {
 		options.Topology = NewTopology(config)
 	}
-	count, memberCount := len(config.FullNodes), len(config.Members)
+	count, memberCount, schedule := len(config.FullNodes), len(config.Members), core.Graph().Tuning.GetSchedule(config)
 	return &Round{
 		core: core, options: options, config: config, number: core.Graph().Round,
-		self: core.Self(), creatorCount: count, topology: options.Topology, timing: timing.New(config),
-		repairTimeout: timing.New(config).RepairTimeout(), backlog: dag.NewBacklog(core.Graph()),
+		self: core.Self(), creatorCount: count, topology: options.Topology, timing: schedule,
+		repairTimeout: schedule.RepairTimeout(), backlog: dag.NewBacklog(core.Graph()),
 		streams: make([]stream, streamKindCount*count), routes: make([]route, count),
 		peersByCreator: make([]*peer, count), accounts: make([]*account, count), queuedNotes: map[queuedStream]uint32{},
 		keyTable: keyTable{keyIndexes: make([][]int32, memberCount), unmatchedKeys: make([][]unmatchedKey, memberCount)},
@@ -140,7 +140,7 @@ func (r *Round) advanceClock(now time.Duration) {
 	r.now = max(r.now, now)
 	if !r.started {
 		r.started, r.lastProgress = true, now
-		r.reportTimer.Merge(now+timing.LinkReportDelay, !r.topology.isComplete())
+		r.reportTimer.Merge(now+r.timing.LinkReportDelay, !r.topology.isComplete())
 	}
 }
 
@@ -334,7 +334,7 @@ func (r *Round) isClosed(stream int) bool {
 	return r.isForked(stream) || stream < r.creatorCount && r.core.Decision() != nil
 }
 
-// IsStalled reports whether other neighbours might help: no item has arrived for timing.GossipStall although the deadline
+// IsStalled reports whether other neighbours might help: no item has arrived for IdleTimeout although the deadline
 // has passed without a decision, or although few neighbours are in this round.
 func (r *Round) IsStalled(now time.Duration) bool {
 	joinedCount := 0
@@ -345,5 +345,5 @@ func (r *Round) IsStalled(now time.Duration) bool {
 	}
 	expectsItems := r.deadlinePassed && r.core.Decision() == nil || joinedCount < minJoinedPeers
 	r.advanceClock(now)
-	return expectsItems && now-r.lastProgress >= timing.GossipStall
+	return expectsItems && now-r.lastProgress >= r.timing.IdleTimeout
 }

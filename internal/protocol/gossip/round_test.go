@@ -301,13 +301,13 @@ func TestStallDetection(t *testing.T) {
 		}
 	}
 	isolated := n.newNode(4)
-	if isolated.IsStalled(0) || !isolated.IsStalled(timing.GossipStall) {
-		t.Error("a node without neighbors must be stalled after timing.GossipStall")
+	if isolated.IsStalled(0) || !isolated.IsStalled(timing.Defaults.IdleTimeout) {
+		t.Error("a node without neighbors must be stalled after timing.Defaults.IdleTimeout")
 	}
 	if n.runUntil(testDeadline - time.Second); n.nodes[0].IsStalled(n.now) {
 		t.Error("stalled before the deadline")
 	}
-	if n.runUntil(testDeadline + 2*timing.GossipStall); !n.nodes[0].IsStalled(n.now) {
+	if n.runUntil(testDeadline + 2*timing.Defaults.IdleTimeout); !n.nodes[0].IsStalled(n.now) {
 		t.Error("not stalled without a quorum")
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // TakeSnapshot returns the state as of the last Ready.
@@ -26,7 +25,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	r.describeFreshness(&snapshot)
 	if round != nil && round.transfer != nil {
 		status.PublishLead, status.UploadProblem = round.transfer.GetPublishLead(), round.transfer.DescribeUploadProblem()
-		status.PublishLead += timing.New(round.Config).HeaderSpread()
+		status.PublishLead += r.timing.GetSchedule(round.Config).HeaderSpread()
 		snapshot.IsUploading = round.transfer.IsUploading()
 	}
 	if round != nil && round.isHeaderConfirmed {

@@ -9,7 +9,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -18,7 +17,7 @@ func (r *Replica) startGossip(records [][]byte) error {
 	round.gossip = r.options.Factory.NewGossip(consensus.Options{
 		RoundContext: round.RoundContext, Layout: round.layout, Self: r.roster.Self, Key: r.options.Key,
 		AdoptOwnEvents: r.signer.AdoptsOwnEvents(round.Round), SignatureCache: r.options.Cache.Signatures,
-		BannedForkers: r.forkers.listBanned(round.RoundContext),
+		BannedForkers: r.forkers.listBanned(round.RoundContext), Tuning: r.timing,
 	}, gossip.Options{
 		Topology: r.roster.mesh.Topology(),
 		VerifyKey: func(header certificate.Header, reveal []byte) bool {
@@ -178,5 +177,5 @@ func (r *Replica) maintainMesh() {
 
 // isOverdue reports whether the open round has waited too long for its next certificate.
 func (r *Replica) isOverdue() bool {
-	return r.round.state > stateOpen && r.now-r.round.progressAt > timing.New(r.round.Config).OverdueDelay()
+	return r.round.state > stateOpen && r.now-r.round.progressAt > r.timing.GetSchedule(r.round.Config).OverdueDelay()
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // The causes for which an update is refused. They are returned wrapped, with the round and the details in the message.
@@ -100,7 +99,7 @@ func (r *Replica) confirmHeader() {
 	if round == nil || round.isHeaderConfirmed || round.permission == signer.PermitNothing || r.signer.GetOwnHeader() == nil {
 		return
 	}
-	round.isHeaderConfirmed = r.catchUp.IsBeforeDeadline(r.now, timing.New(round.Config).ConfirmationMargin())
+	round.isHeaderConfirmed = r.catchUp.IsBeforeDeadline(r.now, r.timing.GetSchedule(round.Config).ConfirmationMargin())
 }
 
 // GetPublicationOutcome returns the answer to the trainer whose update of round number is signed: nil if the update is

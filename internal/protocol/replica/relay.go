@@ -9,7 +9,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -50,7 +49,7 @@ func (r *Replica) SaveRecords(now time.Duration) error {
 	for _, change := range changes {
 		r.logger.Info("proposal", "digest", change.Digest(r.head.Config.NetworkID).Short(),
 			"approvals", len(change.Approvals.Signatures), "quorum", r.head.Config.Quorum())
-		r.nextMaintenance = min(r.nextMaintenance, now+timing.ProposalRelayDelay)
+		r.nextMaintenance = min(r.nextMaintenance, now+r.timing.BatchDelay)
 	}
 	r.submitApprovedChange()
 	return nil
@@ -101,7 +100,7 @@ func (r *Replica) isBehindConfig(peer genesis.Participant) bool {
 
 func (r *Replica) handleRelayedRecords(input *catchup.Input, wasBehindConfig bool) {
 	if input.HasChanges {
-		r.nextMaintenance = min(r.nextMaintenance, r.now+timing.ProposalRelayDelay)
+		r.nextMaintenance = min(r.nextMaintenance, r.now+r.timing.BatchDelay)
 	}
 	if !wasBehindConfig || r.isBehindConfig(input.Peer) {
 		return

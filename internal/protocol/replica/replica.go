@@ -40,6 +40,8 @@ type Options struct {
 	Bootstrap *genesis.Config
 	// UnavailableReason is the encoded refusal of a payload that was not delivered.
 	UnavailableReason []byte
+	// Tuning is optional.
+	Tuning *timing.Parameters
 	// Factory defaults to DefaultFactory, Cache to a new one, and Logger to discarding.
 	Factory Factory
 	Cache   *Cache
@@ -72,6 +74,7 @@ type Replica struct {
 	options Options
 	storage Storage
 	logger  *slog.Logger
+	timing  *timing.Parameters
 
 	catchUp     CatchUp
 	signer      signer.Machine
@@ -109,18 +112,18 @@ func New(now time.Duration, options Options) (*Replica, error) {
 	options.Cache = cmp.Or(options.Cache, new(Cache))
 	r := &Replica{
 		options: options, storage: options.Storage, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		now: now, head: options.Storage.GetHead(), model: options.Model, roster: roster{changedAt: now},
+		now: now, head: options.Storage.GetHead(), model: options.Model, roster: roster{changedAt: now}, timing: options.Tuning.Resolve(),
 	}
 	r.forkers = forkers{}
 	r.forkers.addEvidence(r.storage.ListEvidence())
 	factory, key := options.Factory, options.Key.Public()
 	r.catchUp = factory.NewCatchUp(now, catchup.Options{
-		Key: key, Store: r.storage, Head: r.head, Random: options.Random, Bootstrap: options.Bootstrap,
+		Key: key, Store: r.storage, Head: r.head, Random: options.Random, Bootstrap: options.Bootstrap, Tuning: r.timing,
 	})
 	r.dispersal = factory.NewDispersal(options.Random)
 	r.restoreMeasurements()
 	r.aggregation = factory.NewAggregation(aggregation.Options{
-		History: options.History, Key: key, Model: r.model, Random: options.Random, IsSlowPeer: r.dispersal.IsSlowPeer,
+		History: options.History, Key: key, Model: r.model, Random: options.Random, IsSlowPeer: r.dispersal.IsSlowPeer, Tuning: r.timing,
 	})
 	r.aggregation.SetHead(now, r.head.CertifiedRound, r.head.Decision)
 	r.updateRoster()
@@ -137,7 +140,7 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	r.updateRoster()
 	r.updateRounds()
 	if now >= r.nextMaintenance {
-		r.nextMaintenance, r.layoutError = now+timing.MaintenanceInterval, nil
+		r.nextMaintenance, r.layoutError = now+r.timing.MaintenanceInterval, nil
 		r.retryDisk()
 		r.maintainMesh()
 		r.relayRecords()

@@ -40,7 +40,7 @@ func TestGossipOutputLeavesOnlyAfterItsWrite(t *testing.T) {
 	f := newFixture(t)
 	f.gossipOutput.Messages, f.gossipOutput.MustSync, f.writeError = signedEvent, true, syscall.EIO
 	f.expect("close the WAL")
-	f.now, f.writeError = f.now+timing.MaintenanceInterval, nil
+	f.now, f.writeError = f.now+timing.Defaults.MaintenanceInterval, nil
 	f.expect("gossip.PublishNote 1 []", "event open 1")
 }
 
@@ -52,13 +52,13 @@ func TestRoundOpensOnceItsReferenceDecisionIsRepaired(t *testing.T) {
 	if phase, reason := f.getPhase(); phase != PhaseCatchingUp || !strings.Contains(reason, "no decision") {
 		t.Errorf("the phase is %s because of %q, expected the archive's error", phase, reason)
 	}
-	f.now, f.repairedDecision = f.now+timing.MaintenanceInterval, new(certificate.Decision)
+	f.now, f.repairedDecision = f.now+timing.Defaults.MaintenanceInterval, new(certificate.Decision)
 	f.expect("event open 3")
 }
 
 func TestInitialDeadline(t *testing.T) {
 	const second = time.Second
-	schedule, previous := timing.Schedule{Period: 120 * second, FullNodeCount: 4}, closing{round: 4, at: 1000 * second}
+	schedule, previous := timing.Schedule{Parameters: &timing.Defaults, Period: 120 * second, FullNodeCount: 4}, closing{round: 4, at: 1000 * second}
 	for name, test := range map[string]struct {
 		round          uint64
 		open, expected time.Duration

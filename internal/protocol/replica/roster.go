@@ -7,7 +7,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // roster is the configuration that the node's links and role follow. During a handover it can precede the chain's.
@@ -44,7 +43,7 @@ func (r *Replica) chooseRoster() *genesis.Config {
 	}
 	previous, key := r.storage.GetConfig(current.FirstRound-1), r.options.Key.Public()
 	oldRole, newRole := catchup.FindRole(previous, key), catchup.FindRole(current, key)
-	turn := bits.Len64(uint64((r.now - r.roster.changedAt) / timing.New(previous).FirstHandoverTurn()))
+	turn := bits.Len64(uint64((r.now - r.roster.changedAt) / r.timing.GetSchedule(previous).FirstHandoverTurn()))
 	usesPrevious := newRole.IsFull && turn%2 == 1
 	if oldRole.IsMember && r.model != nil {
 		usesPrevious = turn == 0 || (newRole.IsMember && turn%2 == 0)
@@ -68,7 +67,7 @@ func (r *Replica) applyRoster(config *genesis.Config) {
 		r.ready.PeerConfig = bootstrap
 	}
 	if role.IsFull {
-		r.roster.mesh = gossip.NewMeshWithTopology(config, role.Self, r.options.Cache.GetTopology(config))
+		r.roster.mesh = gossip.NewMesh(config, role.Self, r.options.Cache.GetTopology(config), r.timing)
 	} else {
 		r.requestGossipNeighbors(nil)
 	}

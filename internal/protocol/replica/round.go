@@ -11,7 +11,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -77,7 +76,7 @@ func (r *Replica) getFinalizedRound() uint64 {
 
 // updateRounds is the only place where a round opens, finishes or is dropped while the replica runs.
 func (r *Replica) updateRounds() {
-	if r.draining != nil && r.now >= r.draining.progressAt+timing.DrainTime {
+	if r.draining != nil && r.now >= r.draining.progressAt+r.timing.DrainTime {
 		r.dropDrainingRound()
 	}
 	if r.isRoundFinished() {

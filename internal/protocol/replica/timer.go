@@ -24,7 +24,7 @@ func (c closing) getDeadline(now time.Duration, round uint64, schedule timing.Sc
 // Round 1 waits for a quorum's online notes. A round that opens again keeps its earlier deadline.
 func (r *Replica) startTimer() {
 	if number := r.round.Round; number > 1 {
-		at, needsSamples := r.closing.getDeadline(r.now, number, timing.New(r.round.Config))
+		at, needsSamples := r.closing.getDeadline(r.now, number, r.timing.GetSchedule(r.round.Config))
 		r.catchUp.SetDeadline(r.now, at, needsSamples)
 	}
 	r.followDeadline()

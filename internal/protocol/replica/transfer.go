@@ -46,6 +46,7 @@ func (r *Replica) openTransfer() bool {
 	round, ownHeader := r.round, r.signer.GetOwnHeader()
 	options := dispersal.RoundOptions{
 		Config: round.Config, Round: round.Round, Self: r.roster.Self, Layout: round.layout, Geometry: r.options.Cache.GetGeometry(round.Config),
+		Tuning: r.timing,
 	}
 	if round.consensus != nil {
 		options.HomeStripes = round.layout.HomeStripes(round.consensus.Self())

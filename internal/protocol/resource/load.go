@@ -2,8 +2,6 @@ package resource
 
 import (
 	"time"
-
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // lagSmoothing is the inverse weight of one observation.
@@ -12,6 +10,9 @@ const lagSmoothing = 8
 // Load is the overload signal: a moving average of the time by which the node runs its timers late. It rises whether
 // the node's own work or another process takes the CPU. The zero value has no lag.
 type Load struct {
+	// Memory is the time after the last observation for which the average holds.
+	Memory time.Duration
+
 	lag, observedAt time.Duration
 }
 
@@ -20,9 +21,9 @@ func (l *Load) Observe(now, lateness time.Duration) {
 	l.lag, l.observedAt = l.lag+(lateness-l.lag)/lagSmoothing, now
 }
 
-// GetLag returns the average, or 0 if the node has observed no timer for timing.OverloadMemory.
+// GetLag returns the average, or 0 if the node has observed no timer for Memory.
 func (l *Load) GetLag(now time.Duration) time.Duration {
-	if now-l.observedAt > timing.OverloadMemory {
+	if now-l.observedAt > l.Memory {
 		return 0
 	}
 	return l.lag

@@ -10,7 +10,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -57,7 +56,7 @@ func (s *Signer) startKeyCheck() {
 		c.nonce = c.nonce.Uint64(s.options.Random.Uint64())
 	}
 	request := nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_KeyCheckNonce{KeyCheckNonce: c.nonce}})
-	c.timeout = machine.At(s.now + timing.KeyCheckTimeout)
+	c.timeout = machine.At(s.now + s.timing.KeyCheckTimeout)
 	c.query = s.queries.Start(&fetch.Query[nodepb.SignerReply]{
 		Peers: fetch.NewRotation(s.options.KeyCheckPeers, nil), Required: remainingCount, BuildRequest: func() []byte { return request },
 		Accept: func(peer genesis.Participant, reply *nodepb.SignerReply) bool {
@@ -66,7 +65,7 @@ func (s *Signer) startKeyCheck() {
 			}
 			// The last reply gets less time, so that one frozen peer does not delay every start.
 			if remainingCount--; remainingCount == 1 {
-				c.timeout.Arm(s.now + timing.KeyProofTimeout)
+				c.timeout.Arm(s.now + s.timing.RequestTimeout)
 			}
 			s.checkKeyProof(peer, reply.GetKeyCheck().GetSignature())
 			return true

@@ -10,7 +10,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -60,7 +59,7 @@ func newRegistrar(data []byte) registrar {
 func (s *Signer) saveRegistry() {
 	r := &s.registrar
 	if r.isUnsaved && !r.isSaving {
-		r.saveTime.Arm(s.now + timing.RegistrySaveInterval)
+		r.saveTime.Arm(s.now + s.timing.ScanInterval)
 	}
 	if !r.saveTime.Expire(s.now) {
 		return
@@ -145,7 +144,7 @@ func (s *Signer) serveKeyCheck(caller genesis.Participant, nonce []byte) *nodepb
 		c = &challenge{nonce: nonce}
 		s.registrar.challenges[caller] = c
 		if slices.Contains(s.neighbors, caller) {
-			c.endTime = s.now + timing.KeyProofTimeout
+			c.endTime = s.now + s.timing.RequestTimeout
 			s.sendMessage(caller, &nodepb.SignerMessage{ChallengeNonce: nonce})
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 const (
@@ -166,7 +165,7 @@ func (s *Signer) completeRegistration() {
 		record.Registered, record.Attempts = r.session.id, nil
 		record.LockID = s.options.LockID
 		r.hasCompleted, s.isRecordChanged = true, true
-		r.countTime = machine.At(s.now + timing.SlowCallAge)
+		r.countTime = machine.At(s.now + s.timing.SlowCallAge)
 	}
 	s.state = stateRegistered
 	s.extendAuthorization()

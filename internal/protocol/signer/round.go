@@ -8,7 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -89,9 +88,9 @@ func (s *Signer) HandleRoundOutput(now time.Duration, output consensus.Ready) {
 	}
 	// The deadline and the vote need a quorum of events. The grace period between them needs verdicts, which wait for payloads.
 	s.Tick(now)
-	timeout := timing.New(s.head.Config).StandbyTimeout()
+	timeout := s.timing.GetSchedule(s.head.Config).StandbyTimeout()
 	if isInGrace {
-		timeout = timing.New(s.head.Config).StandbyVerdictTimeout()
+		timeout = s.timing.GetSchedule(s.head.Config).StandbyVerdictTimeout()
 	}
 	r.standbyEnd = machine.At(now + timeout)
 }

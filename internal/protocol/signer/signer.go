@@ -19,6 +19,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -79,6 +80,8 @@ type Options struct {
 	KeyCheckPeers []genesis.Participant
 	// Random must differ between processes, and be unpredictable for peers.
 	Random *rand.Rand
+	// Tuning is optional.
+	Tuning *timing.Parameters
 }
 
 // Ready is a Signer's output. Until its Record is durable, the driver must not execute the rest, nor act on a Permission.
@@ -122,6 +125,7 @@ type Machine interface {
 // Signer lives as long as the process. It is not safe for concurrent use.
 type Signer struct {
 	options Options
+	timing  *timing.Parameters
 	head    catchup.Head
 	history catchup.State
 	role    catchup.Role
@@ -152,6 +156,8 @@ var _ Machine = (*Signer)(nil)
 // New returns a Signer. Its first inputs are the stored decisions after Options.LastWALRound, for HandleDecision.
 func New(now time.Duration, options Options) *Signer {
 	s := &Signer{options: options, wakeup: machine.At(now), head: options.Head, registrar: newRegistrar(options.Registry)}
+	s.timing = options.Tuning.Resolve()
+	s.queries.Timing = s.timing
 	s.record = Record{NetworkID: s.head.Config.NetworkID, Mode: ModeRecovering, Cause: "the data directory was empty"}
 	if options.Record != nil {
 		s.record = *options.Record

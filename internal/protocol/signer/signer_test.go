@@ -279,7 +279,7 @@ func TestStandbyEndsWhenVerdictsStop(t *testing.T) {
 		p.HandleRoundOutput(c.now, consensus.Ready{Progressed: lattice.Bits{1}})
 	}
 	p.requirePermissions(PermitNotes)
-	p.runFor(timing.SilenceTimeout)
+	p.runFor(timing.Defaults.SilenceTimeout)
 	p.requirePermissions(PermitEvents)
 }
 

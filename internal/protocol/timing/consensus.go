@@ -8,23 +8,17 @@ import (
 const (
 	// GraceStepCount is the number of steps of the grace period. One outage can take the quorum from one of them.
 	GraceStepCount = 3
-	// FollowRetryInterval is the time between attempts to follow events that descend from many events of forkers.
-	FollowRetryInterval = 100 * time.Millisecond
-	// StallStep is the length of a stall after which the rate of fetching forkers' events doubles.
-	StallStep = 500 * time.Millisecond
-	// FollowStallStep is the stall duration that doubles the limit on forkers' events among a new own event's ancestors.
-	FollowStallStep = 3 * StallStep
-	// StallLag is the lag at which a stall counts half.
-	StallLag = 30 * time.Millisecond
-	// BannedForkerWait is the time for which the closing or a witness lacks its quorum before the node follows banned forkers.
-	BannedForkerWait = 3 * time.Second
-	// SilenceTimeout is the time without a verdict or marker, in a closed round, after which no cut waits for a creator's approval.
-	SilenceTimeout = 7 * time.Second
 	// layerCredit is the time by which one deadline event or witness of every creator shortens a stall.
 	layerCredit = 8 * time.Second
 	// minLeaderCount is the number of ranks that have a turn of their own in wave 0.
 	minLeaderCount = 3
 )
+
+// MaxStall is the longest stall that raises the rates of fetching and admission, 512 times: 4.5 s.
+func (p *Parameters) MaxStall() time.Duration { return 9 * p.StallStep }
+
+// FollowStallStep is the stall duration that doubles the limit on forkers' events among a new own event's ancestors: 1.5 s.
+func (p *Parameters) FollowStallStep() time.Duration { return 3 * p.StallStep }
 
 // HeaderSpread is the time that a header needs to reach the full nodes' deadline events on loaded hosts: 1.25 s. The
 // advice to trainers includes it, and the grace period starts that long before the deadline (journal/closing.md).

@@ -15,7 +15,7 @@ func TestConsensusFitsTheGracePeriod(t *testing.T) {
 			{"a complete batch leaves early", s.EventGap(), s.VerdictBatch()},
 			{"the deadline event precedes the earliest next deadline", s.HeaderSpread(), s.Period / 2},
 			{"stopped leaders cost a constant", s.EstimateDelay(0, s.FullNodeCount/3), 4 * s.Dissemination()},
-			{"a node that waits for a slow upload is not silent", s.DeliveryTimeout(), SilenceTimeout + 3*s.Feedback()},
+			{"a node that waits for a slow upload is not silent", s.DeliveryTimeout(), s.SilenceTimeout + 3*s.Feedback()},
 			{"timeouts grow", s.WaveTimeout(0), s.WaveTimeout(1)},
 		}
 	})

@@ -2,20 +2,15 @@ package timing
 
 import "time"
 
-const (
-	// BusyTransferBatch is the time for which a node with a backlog collects chunk announcements and requests.
-	BusyTransferBatch = 50 * time.Millisecond
-	// ChunkQueueDelay is the queueing delay at which the request window for a neighbour stops growing.
-	ChunkQueueDelay = 200 * time.Millisecond
-	// MaxLossDelay is the time for which the retransmission of a packet holds up the chunks behind it: two round trips of 300 ms.
-	MaxLossDelay = 600 * time.Millisecond
-	// NeighborSetup bounds the time in which a new neighbour connects and answers: 8 round trips of 300 ms.
-	NeighborSetup = 2400 * time.Millisecond
-)
+// MaxLossDelay is the time for which the retransmission of a packet holds up the chunks behind it: 600 ms.
+func (p *Parameters) MaxLossDelay() time.Duration { return 2 * p.MaxRoundTrip }
+
+// NeighborSetup bounds the time in which a new neighbour connects and answers: 2.4 s.
+func (p *Parameters) NeighborSetup() time.Duration { return 8 * p.MaxRoundTrip }
 
 // TransferBatch is the time for which a node without a backlog collects chunk announcements and requests: 50 ms.
 func (s Schedule) TransferBatch() time.Duration {
-	return min(s.addPerNode(2*time.Millisecond, 250*time.Microsecond), BusyTransferBatch)
+	return min(s.addPerNode(2*time.Millisecond, 250*time.Microsecond), s.BatchDelay)
 }
 
 // TransferPoll is the resolution of the following timeouts: 200 ms.

@@ -3,37 +3,12 @@ package timing
 import "time"
 
 const (
-	// GossipStall is the time without a new item after which a round that expects one looks for other neighbours.
-	GossipStall = 2 * time.Second
-	// StalledRotation is the time between new gossip neighbours of a stalled node.
-	StalledRotation = time.Second
-	// DuplicateHalfLife is the time in which a needless repair loses half of its effect on the repair timeout.
-	DuplicateHalfLife = time.Second
 	// MaxRepairScale bounds the factor by which duplicates lengthen RepairTimeout.
 	MaxRepairScale = 8
-	// OverloadMemory is the time after the last observed timer for which a node keeps its measure of overload.
-	OverloadMemory = 2 * time.Second
-	// LinkReportDelay is the time from a round's opening until a node reports its round-trip times, in RoundTripUnit.
-	LinkReportDelay = 2 * time.Second
-	RoundTripUnit   = 20 * time.Millisecond
-)
-
-// The timers of events that wait for their parents.
-const (
-	// PendingScanInterval is the time between searches for what pending events lack. A new need shortens it to MinPendingScanInterval.
-	PendingScanInterval    = 250 * time.Millisecond
-	MinPendingScanInterval = 20 * time.Millisecond
+	// RoundTripUnit is the unit in which a node reports its round-trip times.
+	RoundTripUnit = 20 * time.Millisecond
 	// ScanIntervalPerEvent is the least interval for each pending event, so that scans take a bounded share of the time.
 	ScanIntervalPerEvent = 5 * time.Microsecond
-	// ParentFetchDelay is the time that gossip has to deliver a first-branch parent before it is fetched.
-	ParentFetchDelay = 1500 * time.Millisecond
-	// MaxFetchRetry bounds FetchRetry.
-	MaxFetchRetry = 4 * time.Second
-	// PendingTimeout drops an event for which nothing arrives. Gossip offers it again if a neighbour admits it.
-	PendingTimeout       = 15 * time.Second
-	PendingSweepInterval = 2 * time.Second
-	// MaxStall is the longest stall that raises the rates of fetching and admission, 512 times.
-	MaxStall = 9 * StallStep
 )
 
 // The following intervals grow with the number of full nodes, as does the work per layer.
@@ -78,5 +53,5 @@ func (s Schedule) GossipRotation() time.Duration { return max(s.Scale(30*time.Se
 // FetchRetry is the time after which a request for parents is repeated: 2.2 s after attempt 0.
 // A neighbour's queues grow with the number of full nodes, and a premature retry adds to them.
 func (s Schedule) FetchRetry(attempt int) time.Duration {
-	return min(s.addPerNode(400*time.Millisecond, 3*time.Millisecond)<<min(attempt, 8), MaxFetchRetry)
+	return min(s.addPerNode(400*time.Millisecond, 3*time.Millisecond)<<min(attempt, 8), s.MaxFetchRetry)
 }

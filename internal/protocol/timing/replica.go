@@ -2,13 +2,6 @@ package timing
 
 import "time"
 
-const (
-	// DrainTime is how long a finished round still forwards gossip.
-	DrainTime = 2 * time.Second
-	// ProposalRelayDelay batches the approvals of a proposal.
-	ProposalRelayDelay = 50 * time.Millisecond
-)
-
 // FirstHandoverTurn is the least time that a node gives one roster to supply the last aggregate before a change: 120 s.
 func (s Schedule) FirstHandoverTurn() time.Duration { return max(s.Period, 10*time.Second) }
 

@@ -1,5 +1,5 @@
-// Package timing owns every duration of the protocol. Each state machine has one file of Schedule methods
-// and constants here, and one property test of the inequalities on which it relies.
+// Package timing owns every duration of the protocol. Parameters holds the tunable ones. Each state machine has one
+// file of Schedule methods here, and one property test of the inequalities on which it relies.
 //
 // Only the time between deadlines derives from the round period. Everything that follows a deadline derives
 // from the grace period, which is bounded, or from the time that gossip needs. Values in comments are those
@@ -25,14 +25,18 @@ const (
 
 // Schedule computes the durations of one config.
 type Schedule struct {
+	*Parameters
 	// Period is the time between deadlines.
 	Period        time.Duration
 	FullNodeCount int
 }
 
-// New returns the Schedule of the rounds in which config is in force.
-func New(config *genesis.Config) Schedule {
-	return Schedule{Period: config.Settings.Period(), FullNodeCount: len(config.FullNodes)}
+// New returns the Schedule of config under Defaults, for code outside a replica.
+func New(config *genesis.Config) Schedule { return Defaults.GetSchedule(config) }
+
+// GetSchedule returns the Schedule of the rounds in which config is in force. p may be nil.
+func (p *Parameters) GetSchedule(config *genesis.Config) Schedule {
+	return Schedule{Parameters: p.Resolve(), Period: config.Settings.Period(), FullNodeCount: len(config.FullNodes)}
 }
 
 // addPerNode returns base plus increment for each full node.

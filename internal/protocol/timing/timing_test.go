@@ -26,7 +26,7 @@ func checkInequalities(t *testing.T, list func(s Schedule) []inequality) {
 	for _, fullNodeCount := range []int{4, 7, 13, 45, 150, 271, 600, 1000, genesis.MaxMembers} {
 		for step := range stepCount + 1 {
 			factor := math.Pow(float64(maxPeriod/minPeriod), float64(step)/stepCount)
-			s := Schedule{Period: time.Duration(factor * float64(minPeriod)), FullNodeCount: fullNodeCount}
+			s := Schedule{Parameters: &Defaults, Period: time.Duration(factor * float64(minPeriod)), FullNodeCount: fullNodeCount}
 			for _, entry := range list(s) {
 				if entry.shorter >= entry.longer {
 					t.Fatalf("%+v: %s: %v is not less than %v", s, entry.name, entry.shorter, entry.longer)
@@ -48,7 +48,7 @@ func TestRoundFitsTheFinalityBound(t *testing.T) {
 }
 
 func TestDefaultSchedule(t *testing.T) {
-	s := Schedule{Period: genesis.DefaultSettings().Period(), FullNodeCount: 600}
+	s := Schedule{Parameters: &Defaults, Period: genesis.DefaultSettings().Period(), FullNodeCount: 600}
 	if s.Grace() != 45*time.Second || s.Scale(3*time.Second) != 3*time.Second {
 		t.Errorf("Grace() = %v and Scale(3s) = %v, expected 45s and 3s", s.Grace(), s.Scale(3*time.Second))
 	}

@@ -160,7 +160,7 @@ func (e *modelExecutor) computeOnAllCores(work time.Duration) (delay time.Durati
 func (e *modelExecutor) fetchChunk(fetch aggregation.Fetch) {
 	received := e.allocateBlob(fetch.Blob)
 	request := simnet.Packet{Channel: machine.ChannelBlob, Value: fetch, ValueBytes: blobFrameBytes}
-	e.host.Call(fetch.Peer, request, timing.BlobCallTimeout, func(response simnet.Packet, err error) {
+	e.host.Call(fetch.Peer, request, timing.Defaults.BlobCallTimeout, func(response simnet.Packet, err error) {
 		if err == nil {
 			received.Add(fetch.Chunk)
 			e.lastTransferTimes[e.id] = e.Now()

@@ -125,7 +125,7 @@ func (s *Scenario) GetPublishTime(node int, round uint64) PublishTime {
 		}
 	}
 	if result.BeforeDeadline != 0 {
-		result.BeforeDeadline += timing.Schedule{Period: s.Genesis.Period(), FullNodeCount: s.FullNodes}.HeaderSpread()
+		result.BeforeDeadline += timing.Schedule{Parameters: &timing.Defaults, Period: s.Genesis.Period(), FullNodeCount: s.FullNodes}.HeaderSpread()
 	}
 	random := rand.New(rand.NewPCG(s.Seed, round<<32|uint64(node)))
 	result.Delay = time.Duration(min(float64(median)*math.Exp(sigma*random.NormFloat64()), float64(maximum)))

@@ -1,0 +1,123 @@
+package timing
+
+import "time"
+
+// Parameters is the tuning of one node. It is local policy: nodes whose values differ still decide alike, and no value
+// affects a format or the validity of a message. A node runs with Defaults, and simulator seeds vary them.
+//
+// An option of type *Parameters may be nil, which selects Defaults. The value is shared, and is never modified.
+type Parameters struct {
+	// BatchDelay is the time for which a node collects announcements, requests or approvals for one message.
+	BatchDelay time.Duration
+	// ScanInterval is the time between passes over waiting work: pending events, failed model jobs and unsaved sessions.
+	ScanInterval time.Duration
+	// MaintenanceInterval is the period of the timers that need no precision.
+	MaintenanceInterval time.Duration
+	// PollInterval is the time between attempts that turn to further peers: for deadline samples, certificates and blobs,
+	// and for the gossip neighbours of a stalled node.
+	PollInterval time.Duration
+	// MinRetryDelay and MaxRetryDelay bound the doubling delay after a failed call.
+	MinRetryDelay, MaxRetryDelay time.Duration
+	// RequestTimeout is the least time after which a request for certificates, a blob chunk or a key proof is overdue.
+	RequestTimeout time.Duration
+	// SlowCallAge is the age at which a query no longer expects a call's reply, and calls another node.
+	SlowCallAge time.Duration
+	// CallTimeout bounds one call of a query, including its connection, and the time without a chunk of an old blob.
+	CallTimeout time.Duration
+	// IdleTimeout is the time without expected input after which a node replaces an uplink, or adds gossip neighbours.
+	IdleTimeout time.Duration
+	// FallbackTimeout is the time for which a node lacks something before it takes the slow path: it polls for the
+	// certificate of a decided table, leaves a slow source of certificates, follows banned forkers to reach a quorum,
+	// or without a neighbour stops being current.
+	FallbackTimeout time.Duration
+
+	// BlobQueueDelay is the queueing delay above which the request window for blob chunks shrinks.
+	BlobQueueDelay time.Duration
+	// BlobCallTimeout ends a call for a blob chunk.
+	BlobCallTimeout time.Duration
+	// MaxBlobRetryDelay bounds the time for which a peer that refused a blob chunk is not asked.
+	MaxBlobRetryDelay time.Duration
+	// MaxExtraCallLifetime bounds the doubling of the time for which unanswered repeated requests block further ones.
+	MaxExtraCallLifetime time.Duration
+
+	// MaxEvidenceRetry bounds the backoff between requests for missing evidence.
+	MaxEvidenceRetry time.Duration
+	// MaxSampleAge is how long a peer's answer about its deadline can confirm that an update is timely.
+	MaxSampleAge time.Duration
+	// KeyCheckTimeout bounds a starting node's search for another process with its key.
+	KeyCheckTimeout time.Duration
+	// DrainTime is how long a finished round still forwards gossip.
+	DrainTime time.Duration
+
+	// StallStep is the length of a stall after which the rate of fetching forkers' events doubles.
+	StallStep time.Duration
+	// StallLag is the lag at which a stall counts half.
+	StallLag time.Duration
+	// SilenceTimeout is the time without a verdict or marker, in a closed round, after which no cut waits for a creator's approval.
+	SilenceTimeout time.Duration
+
+	// ChunkQueueDelay is the queueing delay at which the request window for a neighbour stops growing.
+	ChunkQueueDelay time.Duration
+	// MaxRoundTrip is the longest round trip for which the timeouts of payload transfers allow.
+	MaxRoundTrip time.Duration
+
+	// DuplicateHalfLife is the time in which a needless repair loses half of its effect on the repair timeout.
+	DuplicateHalfLife time.Duration
+	// LinkReportDelay is the time from a round's opening until a node reports its round-trip times.
+	LinkReportDelay time.Duration
+	// MinScanInterval replaces ScanInterval when a pending event has a new need.
+	MinScanInterval time.Duration
+	// ParentFetchDelay is the time that gossip has to deliver a first-branch parent before it is fetched.
+	ParentFetchDelay time.Duration
+	// MaxFetchRetry bounds FetchRetry.
+	MaxFetchRetry time.Duration
+	// PendingTimeout drops an event for which nothing arrives. Gossip offers it again if a neighbour admits it.
+	PendingTimeout time.Duration
+}
+
+// Defaults holds the values with which a node runs.
+var Defaults = Parameters{
+	BatchDelay:          50 * time.Millisecond,
+	ScanInterval:        250 * time.Millisecond,
+	MaintenanceInterval: 500 * time.Millisecond,
+	PollInterval:        time.Second,
+	MinRetryDelay:       100 * time.Millisecond,
+	MaxRetryDelay:       time.Second,
+	RequestTimeout:      time.Second,
+	SlowCallAge:         1500 * time.Millisecond,
+	CallTimeout:         10 * time.Second,
+	IdleTimeout:         2 * time.Second,
+	FallbackTimeout:     3 * time.Second,
+
+	BlobQueueDelay:       300 * time.Millisecond,
+	BlobCallTimeout:      time.Minute,
+	MaxBlobRetryDelay:    2 * time.Second,
+	MaxExtraCallLifetime: 8 * time.Second,
+
+	MaxEvidenceRetry: time.Minute,
+	MaxSampleAge:     2 * time.Second,
+	KeyCheckTimeout:  2250 * time.Millisecond,
+	DrainTime:        2 * time.Second,
+
+	StallStep:      500 * time.Millisecond,
+	StallLag:       30 * time.Millisecond,
+	SilenceTimeout: 7 * time.Second,
+
+	ChunkQueueDelay: 200 * time.Millisecond,
+	MaxRoundTrip:    300 * time.Millisecond,
+
+	DuplicateHalfLife: time.Second,
+	LinkReportDelay:   2 * time.Second,
+	MinScanInterval:   20 * time.Millisecond,
+	ParentFetchDelay:  1500 * time.Millisecond,
+	MaxFetchRetry:     4 * time.Second,
+	PendingTimeout:    15 * time.Second,
+}
+
+// Resolve returns p, or Defaults if p is nil.
+func (p *Parameters) Resolve() *Parameters {
+	if p == nil {
+		return &Defaults
+	}
+	return p
+}
