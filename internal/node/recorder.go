@@ -43,7 +43,9 @@ func (l *loop) recordEvents(events []replica.Event) {
 		if n.options.Observer != nil {
 			n.options.Observer(event)
 		}
-		l.updateTimeline(event, step.LastHeaderAt)
+		if step.Kind <= EventModel {
+			l.updateTimeline(event, step.LastHeaderAt)
+		}
 	}
 }
 

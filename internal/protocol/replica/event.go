@@ -28,11 +28,27 @@ const (
 	EventModel
 	// EventDrained: a full node has stopped forwarding the gossip of a finished round.
 	EventDrained
+
+	// The following kinds serve only measurements, and may be absent or repeated.
+
+	// EventClosing: the node knows that a quorum has passed its deadline.
+	EventClosing
+	// EventApprovals: a full node's audit has the home pieces of all awaited updates, and judges them.
+	EventApprovals
+	// EventEndorsements: a full node has audited its held pieces of all awaited updates.
+	EventEndorsements
+	// EventAttestation: a full node has attested results.
+	EventAttestation
+	// EventStep: the node has the table and all results, and starts the outer step.
+	EventStep
 )
 
 // String returns the lowercase name of the step.
 func (k EventKind) String() string {
-	return [...]string{"unknown", "open", "publish", "deadline", "cut", "decision", "model", "drained"}[k]
+	return [...]string{
+		"unknown", "open", "publish", "deadline", "cut", "decision", "model", "drained",
+		"closing", "approvals", "endorsements", "attestation", "step",
+	}[k]
 }
 
 // Event is a step that the node has taken.

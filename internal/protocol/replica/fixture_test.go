@@ -85,7 +85,9 @@ func (f *fixture) run() {
 			}
 		}
 		for _, event := range ready.Events {
-			f.addLine("event %s %d", event.Kind, event.Round)
+			if event.Kind <= EventDrained {
+				f.addLine("event %s %d", event.Kind, event.Round)
+			}
 		}
 	}
 }

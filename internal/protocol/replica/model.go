@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 )
 
 // Models returns the receiver of the results of Ready.ModelJobs.
@@ -18,7 +19,12 @@ func (r *Replica) advanceAggregation() {
 		})
 	}
 	for _, note := range ready.Notes {
-		r.publishNote(note.Kind, note.Body)
+		if r.publishNote(note.Kind, note.Body); note.Kind == gossip.NoteAttestation {
+			r.emit(Event{Kind: EventAttestation, Round: r.round.Round})
+		}
+	}
+	if ready.Step != nil {
+		r.emit(Event{Kind: EventStep, Round: ready.Step.Round})
 	}
 	if certified := ready.Certificate; certified != nil {
 		r.checkWrite("store the model certificate", certified.Statement.Round, r.storage.AddTrustedModel(*certified))

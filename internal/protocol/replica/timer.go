@@ -44,6 +44,7 @@ func (r *Replica) followDeadline() {
 func (r *Replica) observeClosing() {
 	if r.enterState(stateDeadline); !r.isClosed() {
 		r.closing = closing{round: r.round.Round, at: r.now}
+		r.emit(Event{Kind: EventClosing, Round: r.round.Round})
 	}
 }
 

@@ -99,7 +99,11 @@ func (r *Replica) advanceDispersal() {
 	if ready.ProgressNote != nil {
 		r.publishNote(gossip.NoteProgress, ready.ProgressNote)
 	}
+	if ready.FlushAudit {
+		r.emit(Event{Kind: EventApprovals, Round: round.Round})
+	}
 	if ready.FlushVerdicts {
+		r.emit(Event{Kind: EventEndorsements, Round: round.Round})
 		round.consensus.FlushVerdicts(r.now)
 	}
 	for _, header := range ready.Unavailable {

@@ -59,6 +59,13 @@ const (
 	KindDecision Kind = "decision"
 	// KindModel has ModelHash and Usage.
 	KindModel Kind = "model"
+
+	// These serve only RoundReport.Timeline. See the replica.EventKind of the same name.
+	KindClosing      Kind = "closing"
+	KindApprovals    Kind = "approvals"
+	KindEndorsements Kind = "endorsements"
+	KindAttestation  Kind = "attestation"
+	KindStep         Kind = "step"
 )
 
 // Entries about what a node's HTTP API answered.

@@ -46,6 +46,9 @@ type roundHistory struct {
 type nodeRound struct {
 	open, trained, deadline, expiry, cut, decision, model Time
 
+	// stepTimes holds the time of each kind in timelineKinds.
+	stepTimes map[Kind]Time
+
 	publishes       []Entry
 	refusalCode     string
 	decisionDigests []signing.Hash
@@ -146,6 +149,7 @@ func (h *History) addStep(entry Entry) {
 		steps = &nodeRound{}
 		round.nodes[entry.Node] = steps
 	}
+	steps.addStepTime(entry)
 	setFirstTime := func(target *Time) {
 		if *target == 0 {
 			*target = entry.Time

@@ -68,6 +68,7 @@ type RoundReport struct {
 	OpenFileCount             Distribution `json:"open_file_count"`
 	DiskBytes                 Distribution `json:"disk_bytes"`
 
+	Timeline  []TimelineRow               `json:"timeline"`
 	Decisions []certificate.DecisionEntry `json:"decisions"`
 }
 
@@ -162,6 +163,7 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 	config := h.GetConfig(number)
 	report.IsRingDrawn = availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: number}).IsDrawn()
 	samples := sampleSet{}
+	var measured []*nodeRound
 	for node, steps := range round.nodes {
 		if !h.scenario.IsHonest(node, number) {
 			continue
@@ -197,6 +199,7 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 		}
 		isFull := config.IsFull(genesis.Participant(node))
 		if isFull {
+			measured = append(measured, steps)
 			addDuration(&report.FullSyncSeconds, syncStart, heldTime)
 		} else {
 			addDuration(&report.LightSyncSeconds, syncStart, heldTime)
@@ -205,6 +208,7 @@ func (h *History) BuildRoundReport(number uint64) RoundReport {
 			samples.addUsage(&report, steps.usage, isFull)
 		}
 	}
+	report.Timeline = buildTimeline(measured, syncStart)
 	samples.fillDistributions()
 	return report
 }
