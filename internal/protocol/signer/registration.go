@@ -1,8 +1,10 @@
 package signer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -27,6 +29,8 @@ type registration struct {
 	// greatestGeneration bounds those of other directories, whose last attempts may have reached only a minority.
 	greatestGeneration uint64
 	hasCompleted       bool
+	// lateReplyEnd is SlowCallAge after the process has first completed a registration, or 0 before that.
+	lateReplyEnd time.Duration
 	// decidedRound is the last round that a replying node has decided, perhaps without a certificate.
 	decidedRound uint64
 
@@ -166,6 +170,7 @@ func (s *Signer) completeRegistration() {
 		record.LockID = s.options.LockID
 		r.hasCompleted, s.isRecordChanged = true, true
 		r.countTime = machine.At(s.now + s.timing.SlowCallAge)
+		r.lateReplyEnd = cmp.Or(r.lateReplyEnd, s.now+s.timing.SlowCallAge)
 	}
 	s.state = stateRegistered
 	s.extendAuthorization()
@@ -184,6 +189,12 @@ func (s *Signer) checkOwnSessions(peer genesis.Participant, list [][]byte) {
 
 func (s *Signer) handleUnknownSession(peer genesis.Participant, id SessionID) {
 	r := &s.registration
+	// A process that ended during its registration leaves its session at a minority, which may answer after the quorum.
+	// Registering again is as safe as a restart. It happens once, so that one of two running processes still stops.
+	if r.hasCompleted && s.now < r.lateReplyEnd {
+		r.hasCompleted, r.lateReplyEnd = false, s.now
+		r.countTime.Clear()
+	}
 	if r.hasCompleted {
 		s.stop(fmt.Errorf("%w: it started after this one and has registered with participant %d; "+
 			"start this node again only if that one is gone", ErrKeyInUse, peer))

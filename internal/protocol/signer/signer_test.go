@@ -192,6 +192,39 @@ func TestEarlierProcessStops(t *testing.T) {
 	}
 }
 
+func TestLateReplyWithAGreaterSessionRepeatsTheRegistrationOnce(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	backup := c.startProcess(c.newRecord(ModeFirstStart)).disk
+	registerAtLastPeer := func(generation uint64) {
+		id := SessionID{Generation: generation}
+		entry := session{id: id, signature: c.Keys[0].Sign(id.buildMessage(c.Config.NetworkID))}
+		if err := c.peers[3].registerSession(0, entry.encode()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	registerAtLastPeer(10)
+	c.unreachable = []genesis.Participant{3}
+	p := &process{Signer: New(c.now, Options{Key: c.Keys[0], Head: c.head, Record: backup, Random: c.random}), cluster: c}
+	p.Follow(c.now, c.head, catchup.StateCurrent)
+	p.OpenRound(Round{Number: 5, DAG: &p.dag})
+	p.runFor(200 * time.Millisecond)
+	if !p.registration.hasCompleted {
+		t.Fatal("the registration with peers 1 and 2 has not completed")
+	}
+	c.unreachable = nil
+	c.peers[3].AddPeer(c.now, 0)
+	p.receiveFrom(3)
+	p.runFor(200 * time.Millisecond)
+	if p.err != nil || p.disk.Registered.Generation <= 10 || p.disk.AbstainThrough != 4+AbstentionRounds {
+		t.Fatalf("the error is %v and the record %+v, expected a greater session and an abstention", p.err, p.disk)
+	}
+	registerAtLastPeer(1000)
+	p.receiveFrom(3)
+	if p.runFor(200 * time.Millisecond); !errors.Is(p.err, ErrKeyInUse) {
+		t.Fatalf("after a second greater session the error is %v", p.err)
+	}
+}
+
 func TestNodeRegistersForARoundThatHasStalledWithoutIt(t *testing.T) {
 	c := newCluster(t, 40, 4)
 	p := c.startProcess(c.newRecord(ModeFirstStart))
