@@ -39,8 +39,9 @@ func finalizeMixedRound(t *testing.T, labs []testLab) uint64 {
 		}
 		for index, participant := range []genesis.Participant{4, 4, 5} {
 			header := certificate.Header{Participant: participant, Round: status.Round, BaseModelHash: status.ModelHash, PayloadHash: signing.Hash{byte(1 + index)}}
-			first.SendHeader(header.Sign(first.Genesis().NetworkID, testnetwork.NewKey(int(participant))))
+			labs[0].headers.Add(header.Sign(first.Genesis().NetworkID, testnetwork.NewKey(int(participant))))
 		}
+		first.WakeLoop()
 		_, err := labs[0].client.WaitForStatus(ctx, status.Round+1, testTimeout)
 		requireNoError(t, err)
 		record, err := first.GetRound(status.Round)

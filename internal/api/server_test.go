@@ -17,6 +17,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testmodel"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -32,8 +33,9 @@ var testTensors = []genesis.Tensor{{Name: "weight", Shape: []int{64, 64}}}
 
 // testLab is a running node with its API.
 type testLab struct {
-	server *Server
-	client *Client
+	server  *Server
+	client  *Client
+	headers *adversary.HeaderQueue
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -67,9 +69,11 @@ func startLabs(t *testing.T, labCount int, edits ...func(*genesis.File)) []testL
 	})
 	var labs []testLab
 	for index, key := range network.Keys {
-		fileSystem := memoryfs.New()
+		fileSystem, headers := memoryfs.New(), new(adversary.HeaderQueue)
 		requireNoError(t, node.InitDataDirectory(fileSystem, network.Config, encodeTensors(t, testTensors, weights), []byte(testRecipe)))
-		running, err := node.Start(node.Options{Genesis: network.Config, Key: key, FS: fileSystem, Listener: listeners[index]})
+		running, err := node.Start(node.Options{
+			Genesis: network.Config, Key: key, FS: fileSystem, Listener: listeners[index], Factory: headers.WrapFactory(nil),
+		})
 		requireNoError(t, err)
 		server, listener, served := NewServer(running, Tokens{Vote: testToken}), listenOnLoopback(t), make(chan error)
 		go func() { served <- server.Serve(t.Context(), listener) }()
@@ -80,7 +84,7 @@ func startLabs(t *testing.T, labCount int, edits ...func(*genesis.File)) []testL
 			requireNoError(t, <-served)
 			requireNoError(t, running.Close())
 		})
-		labs = append(labs, testLab{server, client})
+		labs = append(labs, testLab{server, client, headers})
 	}
 	deadline := time.Now().Add(testTimeout)
 	for _, lab := range labs {

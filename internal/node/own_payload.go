@@ -7,7 +7,6 @@ import (
 	"io"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
@@ -74,9 +73,4 @@ func (n *Node) StorePayload(ctx context.Context, round uint64, payload *update.P
 // ReleasePayload distributes a stored payload, and its key once the round is closed.
 func (n *Node) ReleasePayload(round uint64, key dispersal.Key) {
 	n.postTask(resource.SenderAPI, 0, func(l *loop) { l.replica.ReleasePayload(n.now(), round, key) })
-}
-
-// SendHeader submits any signed header, also of an earlier round, to the given full nodes, or else to the neighbours.
-func (n *Node) SendHeader(header certificate.Header, fullNodes ...genesis.Participant) {
-	n.postTask(resource.SenderAPI, 0, func(l *loop) { l.replica.SendHeader(n.now(), header, fullNodes) })
 }

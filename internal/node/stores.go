@@ -42,7 +42,7 @@ func (n *Node) openStores() (heldModel *aggregation.Model, err error) {
 		return nil, fmt.Errorf("read the address records: %w", err)
 	}
 	n.chunks = chunkstore.New(chunkstore.Options{
-		FS: fileSystem, Directory: payloadDirectory, Notify: n.wakeLoop,
+		FS: fileSystem, Directory: payloadDirectory, Notify: n.WakeLoop,
 		SendChunks: func(ctx context.Context, peer genesis.Participant, message []byte) error {
 			return n.host.SendBulk(ctx, peer, machine.ChannelPayload, message)
 		},

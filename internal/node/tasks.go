@@ -9,8 +9,8 @@ import (
 // task runs on the event loop.
 type task func(*loop)
 
-// wakeLoop makes the event loop advance. It never blocks.
-func (n *Node) wakeLoop() {
+// WakeLoop makes the event loop advance. It never blocks.
+func (n *Node) WakeLoop() {
 	select {
 	case n.wakeups <- struct{}{}:
 	default:

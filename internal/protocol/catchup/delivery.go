@@ -30,14 +30,6 @@ func (m *Machine) DeliverHeader(now time.Duration, header certificate.Header, ti
 	m.round.readBackTime = machine.At(now + min(m.getSchedule().HeaderReadBack(), timeToDeadline/4))
 }
 
-// SendHeader submits any signed header, also of an earlier round, to each of peers once.
-func (m *Machine) SendHeader(now time.Duration, header certificate.Header, peers []genesis.Participant) {
-	m.advance(now)
-	for _, peer := range peers {
-		m.callOnce(peer, encodeHeaderSubmission(header), nil)
-	}
-}
-
 func (m *Machine) isRoundDecided() bool { return m.head.DecidedRound() >= m.round.number }
 
 func (m *Machine) sendOwnHeader(peer genesis.Participant) {

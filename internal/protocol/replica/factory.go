@@ -44,7 +44,6 @@ type CatchUp interface {
 	ExpectChange(now time.Duration)
 	MarkModelSigned()
 	DeliverHeader(now time.Duration, header certificate.Header, timeToDeadline time.Duration)
-	SendHeader(now time.Duration, header certificate.Header, peers []genesis.Participant)
 	RequestSamples(now time.Duration)
 	Confirm(now time.Duration)
 

@@ -9,8 +9,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
-	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 )
 
@@ -129,15 +127,4 @@ func (r *Replica) ReleasePayload(now time.Duration, number uint64, key dispersal
 // HasOpenPayloads reports whether Storage.OpenPayloads was last called for round number, and ClosePayloads has not followed.
 func (r *Replica) HasOpenPayloads(number uint64) bool {
 	return r.round != nil && r.round.Round == number && r.round.transfer != nil
-}
-
-// SendHeader submits any signed header, also of an earlier round, to the given full nodes, or else to the neighbours.
-func (r *Replica) SendHeader(now time.Duration, header certificate.Header, fullNodes []genesis.Participant) {
-	if len(fullNodes) > 0 {
-		r.catchUp.SendHeader(now, header, fullNodes)
-		return
-	}
-	for _, receiver := range r.links.neighbors {
-		r.ready.Send(receiver.id, machine.ChannelNode, nodepb.Encode(&nodepb.Message{Header: header.Append(nil)}))
-	}
 }

@@ -34,6 +34,8 @@ type Factory struct {
 	ReportAttack func(index int, round uint64)
 	// FindVariant, if set, returns the stored payload that an equivocator gives to peer instead of the released one.
 	FindVariant func(round uint64, peer genesis.Participant) (dispersal.Key, bool)
+	// Headers are sent by a node whose lab signs without it.
+	Headers HeaderQueue
 
 	store            catchup.Store
 	mutator          *mutator
@@ -101,8 +103,10 @@ func (f *Factory) NewCatchUp(now time.Duration, options catchup.Options) replica
 	if f.HasKind(scenario.AdversaryFalseDeadline, scenario.AdversaryLieToJoiner) {
 		result = FalseClaims{result, f.alterClaim}
 	}
-	if f.HasKind(SelfSigningKinds...) {
-		result = &headerSender{CatchUp: result, factory: f}
+	if f.HasKind(SelfSigningKinds...) || f.HasKind(scenario.AdversaryEquivocateAfterAccept) {
+		result = f.Headers.wrapCatchUp(result, f.store, func(peer genesis.Participant) bool {
+			return f.Scenario.IsByzantine(int(peer), scenario.LastPossibleRound)
+		})
 	}
 	if f.HasKind(scenario.AdversaryRepeatMessages) {
 		result = &repeater{CatchUp: result, factory: f}

@@ -28,6 +28,8 @@ type Publication struct {
 type Lab struct {
 	Node *node.Node
 	Key  *signing.PrivateKey
+	// Headers is the queue whose headers Node sends.
+	Headers *HeaderQueue
 	// IsHonest selects the rounds in which the node publishes.
 	IsHonest func(round uint64) bool
 	// Plan returns what to publish instead of pieces.
@@ -73,9 +75,18 @@ func (l *Lab) signAndRelease(ctx context.Context, round uint64, publication Publ
 	header = header.Sign(l.Node.Genesis().NetworkID, l.Key)
 	l.Observer(node.Event{Kind: node.EventPublish, Round: round, Header: &header, Pieces: publication.Pieces})
 	if publication.WithholdPayload {
-		l.Node.SendHeader(header, publication.Peers...)
+		l.SendHeader(header, publication.Peers...)
 	} else {
-		l.Release(l.Node, header, dispersal.Key{ID: payload.ID, Reveal: payload.Reveal}, publication.Peers)
+		l.Release(l, header, dispersal.Key{ID: payload.ID, Reveal: payload.Reveal}, publication.Peers)
 	}
 	return header, nil
 }
+
+// SendHeader implements Releaser.
+func (l *Lab) SendHeader(header certificate.Header, fullNodes ...genesis.Participant) {
+	l.Headers.Add(header, fullNodes...)
+	l.Node.WakeLoop()
+}
+
+// ReleasePayload implements Releaser.
+func (l *Lab) ReleasePayload(round uint64, key dispersal.Key) { l.Node.ReleasePayload(round, key) }

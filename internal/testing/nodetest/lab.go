@@ -12,7 +12,9 @@ import (
 	"syscall"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/link"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
@@ -31,6 +33,8 @@ type Lab struct {
 	DiskFault disk.Countdown
 	// IsTraining makes the lab publish in every round.
 	IsTraining bool
+	// Headers holds those of SendHeader.
+	Headers adversary.HeaderQueue
 
 	network   *Network
 	hostIndex int
@@ -78,6 +82,7 @@ func (l *Lab) Start(edits ...func(*node.Options)) {
 	for _, edit := range edits {
 		edit(&options)
 	}
+	options.Factory = l.Headers.WrapFactory(options.Factory)
 	n.mutex.Lock()
 	n.listeners[l.Address] = l.listener
 	n.mutex.Unlock()
@@ -168,4 +173,10 @@ func (l *Lab) MustPublish(round uint64) (header certificate.Header) {
 		return err == nil
 	})
 	return header
+}
+
+// SendHeader submits any signed header, also of an earlier round, to the given full nodes, or else to the neighbours.
+func (l *Lab) SendHeader(header certificate.Header, fullNodes ...genesis.Participant) {
+	l.Headers.Add(header, fullNodes...)
+	l.WakeLoop()
 }

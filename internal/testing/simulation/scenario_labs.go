@@ -104,7 +104,7 @@ func (r *scenarioRun) publishWithoutNode(n *node, round uint64) {
 
 // SendHeader implements adversary.Releaser.
 func (n *node) SendHeader(header certificate.Header, fullNodes ...genesis.Participant) {
-	n.replica.SendHeader(n.Now(), header, fullNodes)
+	n.attacks.Headers.Add(header, fullNodes...)
 }
 
 // ReleasePayload implements adversary.Releaser.

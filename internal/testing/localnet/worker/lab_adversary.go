@@ -19,7 +19,9 @@ func (w *worker) installAdversaries(options *node.Options) {
 	w.attacks = &adversary.Factory{Scenario: w.scenario, Node: w.Node, ReportAttack: w.reportAttack}
 	options.Factory = w.attacks
 	if w.attacks.HasKind(adversary.SelfSigningKinds...) {
-		w.lab = &adversary.Lab{Key: w.key, IsHonest: w.isPublisherHonest, Plan: w.newPublicationPlan(), Observer: w.observeEvent}
+		w.lab = &adversary.Lab{
+			Key: w.key, Headers: &w.attacks.Headers, IsHonest: w.isPublisherHonest, Plan: w.newPublicationPlan(), Observer: w.observeEvent,
+		}
 		w.attacks.FindVariant = w.lab.FindVariant
 	}
 	if w.attacks.HasKind(scenario.AdversaryEquivocateAfterAccept) {
@@ -121,7 +123,8 @@ func (w *worker) newLateEquivocator() func(node.Event) {
 			second.PayloadHash = signing.Sum(second.PayloadHash[:])
 			second = second.Sign(w.genesis.NetworkID, w.key)
 			w.reportEntry(history.Entry{Kind: history.KindPublish, Round: event.Round, PayloadHash: second.PayloadHash})
-			go w.node.Load().SendHeader(second)
+			w.attacks.Headers.Add(second)
+			w.node.Load().WakeLoop()
 		}
 	}
 }
