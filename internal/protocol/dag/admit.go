@@ -36,7 +36,7 @@ func (g *Graph) AddTrusted(envelope []byte) (*Event, error) {
 	if event := g.Find(c.ID); event != nil {
 		return event, nil
 	}
-	event, _, err := g.admit(c)
+	event, _, err := g.admit(c, nil)
 	if event == nil && err == nil {
 		err = fmt.Errorf("event %d of creator %d has an unknown parent", c.Sequence, c.Creator)
 	}
@@ -45,8 +45,8 @@ func (g *Graph) AddTrusted(envelope []byte) (*Event, error) {
 
 // admit adds a candidate with verified signatures to the Graph. It returns
 // exactly one of: the event, what the candidate lacks, or why it is invalid.
-// Validity is a function of the event's hash alone.
-func (g *Graph) admit(c *candidate) (*Event, dependencies, error) {
+// Validity is a function of the event's hash alone. parentHashes is the verified preimage of c.parentDigest, or nil.
+func (g *Graph) admit(c *candidate, parentHashes []byte) (*Event, dependencies, error) {
 	var selfParent *Event
 	if c.Sequence > 1 {
 		id := ID{c.Creator, c.Sequence - 1, c.selfParentHash}
@@ -58,7 +58,7 @@ func (g *Graph) admit(c *candidate) (*Event, dependencies, error) {
 		}
 	}
 	base := g.loadReferences(selfParent)
-	absent, err := g.resolveParents(c, base)
+	absent, err := g.resolveParents(c, parentHashes, base)
 	if err != nil || len(absent.positions) > 0 || absent.needsFetch() {
 		return nil, absent, err
 	}
@@ -105,7 +105,7 @@ func (g *Graph) admit(c *candidate) (*Event, dependencies, error) {
 }
 
 // resolveParents sets g.parents to the candidate's other-parents, or returns what is absent.
-func (g *Graph) resolveParents(c *candidate, base []reference) (absent dependencies, err error) {
+func (g *Graph) resolveParents(c *candidate, parentHashes []byte, base []reference) (absent dependencies, err error) {
 	g.parents, g.parentHashes = g.parents[:0], g.parentHashes[:0]
 	if c.flags&flagParents == 0 {
 		return absent, nil
@@ -118,8 +118,8 @@ func (g *Graph) resolveParents(c *candidate, base []reference) (absent dependenc
 	if c.parents.bitmap[c.Creator/8]>>(c.Creator%8)&1 != 0 {
 		return absent, errors.New("an other-parent has the event's own creator")
 	}
-	if c.parentHashes != nil && len(c.parentHashes) != len(positions)*sha256.Size {
-		return absent, fmt.Errorf("the digest covers %d bytes, but the bitmap names %d parents", len(c.parentHashes), len(positions))
+	if parentHashes != nil && len(parentHashes) != len(positions)*sha256.Size {
+		return absent, fmt.Errorf("the digest covers %d bytes, but the bitmap names %d parents", len(parentHashes), len(positions))
 	}
 	// This pass reads only dense arrays, so an event that arrives before its parents costs little.
 	for index := range positions {
@@ -137,8 +137,8 @@ func (g *Graph) resolveParents(c *candidate, base []reference) (absent dependenc
 	for index, parent := range positions {
 		creator, sequence := int(parent.creator), parent.sequence
 		var hash []byte
-		if c.parentHashes != nil {
-			hash = c.parentHashes[index*sha256.Size:][:sha256.Size]
+		if parentHashes != nil {
+			hash = parentHashes[index*sha256.Size:][:sha256.Size]
 		} else if len(hints) > 0 && int(binary.BigEndian.Uint16(hints)) == creator {
 			hash, hints = hints[2:hintSize], hints[hintSize:]
 		}
@@ -159,7 +159,7 @@ func (g *Graph) resolveParents(c *candidate, base []reference) (absent dependenc
 		}
 	}
 	// Unless the digest matches, a hint may be false, and nothing is fetched by its hash.
-	if c.parentHashes == nil && signing.Sum(g.parentHashes) != c.parentDigest {
+	if parentHashes == nil && signing.Sum(g.parentHashes) != c.parentDigest {
 		return dependencies{needsHashes: true}, nil
 	}
 	return dependencies{events: g.absentEvents}, nil
@@ -318,11 +318,11 @@ func (g *Graph) insertEvent(event *Event, c *candidate, base []reference) {
 	for _, parent := range g.parents {
 		references[parent.Creator] = newReference(parent)
 		if g.forkerCount > 0 && g.isAmbiguous(parent) {
-			g.ambiguousParents = append(g.ambiguousParents, parent)
+			g.ambiguousParents = append(g.ambiguousParents, parent.Index)
 		}
 	}
 	if len(g.ambiguousParents) > 0 {
-		g.hints[event] = slices.Clone(g.ambiguousParents)
+		event.hintedParents = slices.Clone(g.ambiguousParents)
 	}
 	references[c.Creator] = newReference(event)
 	g.events = append(g.events, event)

@@ -43,6 +43,8 @@ type DroppedEvent struct {
 // pendingEvent is a candidate with verified signatures that waits for admission.
 type pendingEvent struct {
 	*candidate
+	// parentHashes, once set, is the verified preimage of parentDigest.
+	parentHashes []byte
 	// absent has no events: awaited holds those, of which awaitedCount are not admitted yet.
 	absent       dependencies
 	awaited      []*missingEvent
@@ -336,7 +338,7 @@ func (b *Buffer) attemptAdmission(pending *pendingEvent) (isBlocked bool, err er
 		return true, nil
 	}
 	var event *Event
-	if event, pending.absent, err = b.graph.admit(pending.candidate); event != nil || err != nil {
+	if event, pending.absent, err = b.graph.admit(pending.candidate, pending.parentHashes); event != nil || err != nil {
 		return false, err
 	}
 	b.payForParents(pending)

@@ -51,7 +51,7 @@ type content struct {
 	body           []byte
 }
 
-// candidate is a parsed event that is not yet admitted.
+// candidate is a parsed envelope. It is immutable.
 type candidate struct {
 	ID
 	content
@@ -59,8 +59,6 @@ type candidate struct {
 	signature signing.Signature
 	envelope  []byte // without hints
 	hints     []byte
-	// parentHashes, once set, is the verified preimage of parentDigest.
-	parentHashes []byte
 }
 
 func readUint16(reader *wire.Reader) int {
@@ -96,6 +94,17 @@ func (g *Graph) getContent(event *Event) content {
 
 // parse decodes and hashes an envelope. It checks no signature. The result does not alias envelope.
 func (g *Graph) parse(envelope []byte) (*candidate, error) {
+	if c := g.sharedCandidates[string(envelope)]; c != nil {
+		return c, nil
+	}
+	c, err := g.decodeEnvelope(envelope)
+	if err == nil && g.sharedCandidates != nil {
+		g.sharedCandidates[string(envelope)] = c
+	}
+	return c, err
+}
+
+func (g *Graph) decodeEnvelope(envelope []byte) (*candidate, error) {
 	if len(envelope) > g.maxEnvelopeBytes {
 		return nil, fmt.Errorf("envelope has %d bytes, the limit is %d", len(envelope), g.maxEnvelopeBytes)
 	}
@@ -151,19 +160,19 @@ func (g *Graph) Claim(event *Event) certificate.EventClaim {
 }
 
 // EnvelopeSize returns the length of event's Envelope.
-func (g *Graph) EnvelopeSize(event *Event) int { return event.Size() + len(g.hints[event])*hintSize }
+func (g *Graph) EnvelopeSize(event *Event) int {
+	return event.Size() + len(event.hintedParents)*hintSize
+}
 
 // Envelope returns event's wire form. The caller must not modify it.
 func (g *Graph) Envelope(event *Event) []byte {
-	if g.forkerCount == 0 {
-		return event.envelope
-	}
-	hints := g.hints[event]
+	hints := event.hintedParents
 	if hints == nil {
 		return event.envelope
 	}
 	envelope := appendUint16(append(make([]byte, 0, g.EnvelopeSize(event)), event.envelope[:positionSize]...), len(hints))
-	for _, parent := range hints {
+	for _, index := range hints {
+		parent := g.events[index]
 		envelope = append(appendUint16(envelope, parent.Creator), parent.Hash[:]...)
 	}
 	return append(envelope, event.envelope[prefixSize:]...)

@@ -31,6 +31,8 @@ type Event struct {
 
 	chain    *chainState
 	envelope []byte // without hints
+	// hintedParents holds the Index of each other-parent that was ambiguous at admission, which includes all on second branches.
+	hintedParents []int32
 }
 
 // chainState accumulates an event and its self-ancestors. An event that changes

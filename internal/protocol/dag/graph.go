@@ -54,9 +54,6 @@ type Graph struct {
 	heights []uint32
 	// secondBranches holds every event that is not in chains.
 	secondBranches map[signing.Hash]*Event
-	// hints holds the other-parents that were ambiguous when their child
-	// was admitted. They include every other-parent on a second branch.
-	hints map[*Event][]*Event
 	// tipReferences holds the frontier of each first branch's newest event. Other
 	// frontiers are rebuilt from the encodings on demand, and some kept in referenceCache.
 	tipReferences  [][]reference
@@ -65,10 +62,12 @@ type Graph struct {
 	registry
 	// verified holds the digests of the evidence, changes and tickets that passed verification.
 	verified map[signing.Hash]struct{}
+	// sharedCandidates maps envelopes to the results of parse. It is nil without a SignatureCache.
+	sharedCandidates map[string]*candidate
 
 	// Scratch space, reused across calls.
 	absentEvents      []ID
-	ambiguousParents  []*Event
+	ambiguousParents  []int32
 	hashInput         []byte
 	hashPrefixLength  int
 	parentHashes      []byte
@@ -88,12 +87,12 @@ func NewGraph(parameters Parameters, observer Observer) *Graph {
 		Parameters: parameters, observer: observer, isSealed: config.Settings.ProtocolVersion >= 2 && config.Settings.State == genesis.Running,
 		maxEnvelopeBytes: MaxEnvelopeBytes(config), maxOrdinaryEvents: MaxOrdinaryEvents(config),
 		chains: make([][]*Event, creatorCount), heights: make([]uint32, creatorCount),
-		secondBranches: map[signing.Hash]*Event{}, hints: map[*Event][]*Event{}, verified: map[signing.Hash]struct{}{},
+		secondBranches: map[signing.Hash]*Event{}, verified: map[signing.Hash]struct{}{},
 		tipReferences: make([][]reference, creatorCount), referenceCache: map[*Event][]reference{},
 		frontier: make(Frontier, creatorCount), noReferences: make([]reference, creatorCount),
 	}
 	if g.SignatureCache != nil {
-		g.verified = g.SignatureCache.verified
+		g.verified, g.sharedCandidates = g.SignatureCache.verified, g.SignatureCache.getCandidates(parameters.RoundContext)
 	}
 	g.Space = lattice.NewSpace(len(config.Members), g.prefersVariant)
 	g.registry = newRegistry(config, g.Space)
@@ -193,8 +192,8 @@ func (g *Graph) loadReferences(event *Event) []reference {
 		for _, parent := range g.replayedPositions {
 			references[parent.creator] = reference(g.getSequence(references[parent.creator]) + parent.sequence)
 		}
-		for _, parent := range g.hints[ancestor] {
-			references[parent.Creator] = newReference(parent)
+		for _, index := range ancestor.hintedParents {
+			references[g.events[index].Creator] = newReference(g.events[index])
 		}
 	}
 	references[event.Creator] = newReference(event)

@@ -29,7 +29,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"a flooder is preferred as a parent", "graph.go", "[...]bool{false, true}", "[...]bool{true, false}"},
 		{"a chain has no length limit", "admit.go", "!isWitness && int(c.Sequence)", "false && int(c.Sequence)"},
 		{"a witness needs no quorum", "admit.go", "layer > 0 && frontier.CountWitnesses", "false && frontier.CountWitnesses"},
-		{"hints are trusted", "admit.go", "c.parentHashes == nil && signing.Sum(g.parentHashes) != c.parentDigest", "false"},
+		{"hints are trusted", "admit.go", "parentHashes == nil && signing.Sum(g.parentHashes) != c.parentDigest", "false"},
 	} {
 		m := mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}
 		m.Check(t, "--- FAIL: .*", "-failfast", "-skip", "Mutants", ".", "../gossip")

@@ -9,7 +9,7 @@ import (
 )
 
 // SignatureCache remembers signatures that were found valid, so that the nodes
-// of one simulation verify each only once. It cannot make an invalid signature
+// of one simulation verify, and parse, each only once. It cannot make an invalid signature
 // pass. It is unbounded and not safe for concurrent use; a real node has none.
 type SignatureCache struct {
 	// Work counts what the nodes would have computed without the cache, so that the simulation can charge its CPU time.
@@ -18,6 +18,8 @@ type SignatureCache struct {
 	valid map[signing.Signature]cachedSignature
 	// verified replaces Graph.verified.
 	verified map[signing.Hash]struct{}
+	// candidates holds Graph.sharedCandidates by the previous decision digest, which determines the round's Parameters.
+	candidates map[signing.Hash]map[string]*candidate
 }
 
 type cachedSignature struct {
@@ -27,7 +29,16 @@ type cachedSignature struct {
 
 // NewSignatureCache returns an empty cache.
 func NewSignatureCache() *SignatureCache {
-	return &SignatureCache{valid: map[signing.Signature]cachedSignature{}, verified: map[signing.Hash]struct{}{}}
+	return &SignatureCache{
+		valid: map[signing.Signature]cachedSignature{}, verified: map[signing.Hash]struct{}{}, candidates: map[signing.Hash]map[string]*candidate{},
+	}
+}
+
+func (c *SignatureCache) getCandidates(round certificate.RoundContext) map[string]*candidate {
+	if c.candidates[round.PreviousDigest] == nil {
+		c.candidates[round.PreviousDigest] = map[string]*candidate{}
+	}
+	return c.candidates[round.PreviousDigest]
 }
 
 // Check is one signature to verify. Signer is an active participant.

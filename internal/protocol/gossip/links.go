@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"container/heap"
 	"math"
 	"slices"
 	"time"
@@ -95,7 +94,7 @@ func (r *Round) runLinkTimers() {
 
 func (r *Round) applyLinkNote(creator int, claims []byte) {
 	if len(claims) == len(r.topology.Neighbors(creator)) && !slices.Equal(claims, r.topology.claims[creator]) {
-		r.topology.claims[creator] = claims
+		r.topology.setClaims(creator, claims)
 		r.rerouteTimer.Arm(r.now + r.timing.RerouteDelay())
 	}
 }
@@ -107,49 +106,37 @@ func (r *Round) updateDelays(p *peer) {
 	}
 }
 
-func (t *Topology) getClaim(creator, neighbor int) uint32 {
+// getClaim returns what creator claims of its link to neighbor, or 0 without its link note.
+func (t *Topology) getClaim(creator, neighbor int) byte {
 	if t.claims[creator] == nil {
 		return 0
 	}
-	return uint32(t.claims[creator][slices.Index(t.adjacency[creator], neighbor)])
+	return t.claims[creator][slices.Index(t.adjacency[creator], neighbor)]
 }
 
-// computeDelays returns the least delay from self through neighbor to each creator.
-func (t *Topology) computeDelays(self, neighbor int, hopDelay uint32) []uint32 {
-	getDelay := func(first, second int) uint32 {
-		return hopDelay + max(t.getClaim(first, second), t.getClaim(second, first))
+// setClaims takes one claim for each base neighbour of creator.
+func (t *Topology) setClaims(creator int, claims []byte) {
+	t.claims[creator] = claims
+	for index, neighbor := range t.adjacency[creator] {
+		delay := max(claims[index], t.getClaim(neighbor, creator))
+		t.linkDelays[creator][index], t.linkDelays[neighbor][slices.Index(t.adjacency[neighbor], creator)] = delay, delay
 	}
-	delays := slices.Repeat([]uint32{math.MaxUint32}, len(t.adjacency))
-	delays[neighbor] = getDelay(self, neighbor)
-	for queue := (&pathQueue{{neighbor, delays[neighbor]}}); queue.Len() > 0; {
-		nearest := heap.Pop(queue).(path)
-		for _, next := range t.adjacency[nearest.end] {
-			if nearest.delay+hopDelay >= delays[next] {
-				continue
-			}
-			if delay := nearest.delay + getDelay(nearest.end, next); delay < delays[next] {
-				delays[next] = delay
-				heap.Push(queue, path{next, delay})
+}
+
+// computeDelays returns the least delay from self through neighbor to each creator, by the Bellman-Ford algorithm with a queue.
+func (t *Topology) computeDelays(self, neighbor int, hopDelay uint32) []uint32 {
+	delays, isQueued := slices.Repeat([]uint32{math.MaxUint32}, len(t.adjacency)), make([]bool, len(t.adjacency))
+	delays[neighbor] = hopDelay + uint32(t.linkDelays[self][slices.Index(t.adjacency[self], neighbor)])
+	for queue := append(make([]int, 0, 2*len(delays)), neighbor); len(queue) > 0; queue = queue[1:] {
+		creator := queue[0]
+		isQueued[creator] = false
+		for index, next := range t.adjacency[creator] {
+			if delay := delays[creator] + hopDelay + uint32(t.linkDelays[creator][index]); delay < delays[next] {
+				if delays[next] = delay; !isQueued[next] {
+					isQueued[next], queue = true, append(queue, next)
+				}
 			}
 		}
 	}
 	return delays
-}
-
-type path struct {
-	end   int
-	delay uint32
-}
-
-// pathQueue is a heap.Interface with the least delay first.
-type pathQueue []path
-
-func (q pathQueue) Len() int           { return len(q) }
-func (q pathQueue) Less(i, j int) bool { return q[i].delay < q[j].delay }
-func (q pathQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
-func (q *pathQueue) Push(value any)    { *q = append(*q, value.(path)) }
-func (q *pathQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
 }

@@ -21,6 +21,8 @@ type Topology struct {
 	adjacency [][]int // By creator index.
 	// claims holds the body of each creator's newest link note, or nil.
 	claims [][]byte
+	// linkDelays holds the greater of the two ends' claims, in the order of adjacency.
+	linkDelays [][baseDegree]byte
 	// roundTrips holds this node's measurements, by creator index.
 	roundTrips map[int]time.Duration
 }
@@ -71,5 +73,6 @@ func (t *Topology) isComplete() bool { return len(t.adjacency) <= baseDegree+1 }
 
 // copyGraph returns a Topology that shares t's graph and knows no delays.
 func (t *Topology) copyGraph() *Topology {
-	return &Topology{adjacency: t.adjacency, claims: make([][]byte, len(t.adjacency)), roundTrips: map[int]time.Duration{}}
+	count := len(t.adjacency)
+	return &Topology{adjacency: t.adjacency, claims: make([][]byte, count), linkDelays: make([][baseDegree]byte, count), roundTrips: map[int]time.Duration{}}
 }
