@@ -86,6 +86,13 @@ func (w *wal) AppendRecords(records [][]byte) error {
 	if !w.node.keepsWAL {
 		return w.node.writeError
 	}
+	for index, record := range records {
+		if shared := w.node.walRecords[string(record)]; shared != nil {
+			records[index] = shared
+		} else {
+			w.node.walRecords[string(record)] = record
+		}
+	}
 	return w.appendContents(replica.WALContents{Records: records})
 }
 
