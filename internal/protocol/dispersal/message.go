@@ -45,14 +45,17 @@ type Message struct {
 	FirstCopies update.ChunkSet
 	// TransferMilliseconds, in a hello or reply, is the Measurements.TransferTime that the sender has measured itself.
 	TransferMilliseconds uint64
+	// ReceivedCount accompanies Requests. It is the number of chunks that the sender has received from the receiver since it last said so.
+	ReceivedCount uint64
 	// Announcements can be requested from the sender. Rejections were requested and are not available, unless the message announces them again.
 	Announcements, Requests, Rejections ChunkList
 	// ClosingProof goes from a full node to a light node, which answers with its Reveal.
 	ClosingProof, Reveal []byte
 }
 
-func (m *Message) getFields() ([2]*bool, [3]*uint64, [5]*[]byte) {
-	return [...]*bool{&m.IsHello, &m.IsReply}, [...]*uint64{(*uint64)(&m.Interest), (*uint64)(&m.FirstCopies), &m.TransferMilliseconds},
+func (m *Message) getFields() ([2]*bool, [4]*uint64, [5]*[]byte) {
+	return [...]*bool{&m.IsHello, &m.IsReply},
+		[...]*uint64{(*uint64)(&m.Interest), (*uint64)(&m.FirstCopies), &m.TransferMilliseconds, &m.ReceivedCount},
 		[...]*[]byte{(*[]byte)(&m.Announcements), (*[]byte)(&m.Requests), (*[]byte)(&m.Rejections), &m.ClosingProof, &m.Reveal}
 }
 

@@ -54,6 +54,7 @@ var mutants = [][4]string{
 	{"loss shrinks the windows", "source.go", "r.updateLossDelay()", ""},
 	{"poor receivers are forgotten", "machine.go", "m.round.avoidPoorReceivers()", ""},
 	{"forwarding delays the own upload", "upload.go", "r.publication != nil && r.publication.meter.isCongested", "false"},
+	{"a fast uplink pauses its forwarding", "publication.go", "r.measureForwarding(now)", ""},
 	{"announcements are not batched", "peer.go", "!r.mayDelayOutbox(p)", "true"},
 	{"the transfer is not measured", "round.go", "r.measureTransfer(now)", ""},
 	{"silent receivers lengthen the next attempt", "publication.go", ", r.timing.MaxAcknowledgementGap())", ")"},

@@ -21,6 +21,8 @@ type peer struct {
 	isFull bool
 	// sentCount and deliveredCount count the chunks sent to the peer, and the requested ones that it delivered.
 	sentCount, deliveredCount int
+	// reportedCount is the part of deliveredCount that it was told. confirmedCount is what it has reported during the own upload.
+	reportedCount, confirmedCount int
 	// sentOwn holds the chunks of the own payload that it was sent.
 	sentOwn update.ChunkSet
 	// hasFailed says that it left first copies of the own payload unacknowledged in the last attempt, and hasEverFailed in any.
@@ -145,6 +147,9 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 		p.interest |= added
 		r.announceStored(p, added)
 	}
+	if r.isUploading() {
+		p.confirmedCount += int(min(message.ReceivedCount, uint64(p.sentCount-p.confirmedCount)))
+	}
 	if r.isFull() {
 		r.receiveFirstCopies(p, message.FirstCopies)
 		for participant, index := range message.Rejections.All() {
@@ -230,6 +235,9 @@ func (r *Round) mayDelayOutbox(p *peer) bool {
 func (r *Round) sendOutbox(p *peer) {
 	if p.outbox.Round = r.Round; p.outbox.IsHello || p.outbox.IsReply {
 		p.outbox.TransferMilliseconds = uint64(r.machine.ownTransferTime.Milliseconds())
+	}
+	if len(p.outbox.Requests) > 0 {
+		p.outbox.ReceivedCount, p.reportedCount = uint64(p.deliveredCount-p.reportedCount), p.deliveredCount
 	}
 	if data := p.outbox.Encode(); data != nil {
 		r.ready.Send(p.id, machine.ChannelPayloadControl, data)

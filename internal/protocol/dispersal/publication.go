@@ -108,6 +108,7 @@ func (r *Round) advancePublication(now time.Duration) {
 	}
 	own.acknowledged = acknowledged
 	wasCongested := r.isUplinkCongested()
+	r.measureForwarding(now)
 	if r.measureUpload(now); wasCongested && !r.isUplinkCongested() {
 		r.returnDeferredRequests()
 	}

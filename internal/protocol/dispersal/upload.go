@@ -2,6 +2,7 @@ package dispersal
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
@@ -21,6 +22,8 @@ const (
 type uploads struct {
 	// allChunks is charged for every sent chunk, and debtorChunks for the deferred ones.
 	allChunks, debtorChunks resource.Bucket
+	// isUplinkFast says that the neighbours have confirmed chunks at minNominalShare of the link rate during the own upload.
+	isUplinkFast bool
 }
 
 // getUploadLimit returns share of the link rate, with a burst of two batches.
@@ -71,8 +74,24 @@ func (r *Round) serveRequests(now time.Duration, p *peer, requests ChunkList) er
 // isUplinkCongested reports whether the own payload needs the whole uplink. Nobody else can supply it.
 // If the node's downlink is about as slow, the receivers' downlinks probably are the limit.
 func (r *Round) isUplinkCongested() bool {
-	return r.publication != nil && r.publication.meter.isCongested &&
+	return r.publication != nil && r.publication.meter.isCongested && !r.isUplinkFast &&
 		r.machine.measurements.UplinkMbit < min(2*slowestUplinkMbit, slowestUplinkShare*r.linkMbit)
+}
+
+// measureForwarding sets isUplinkFast. Missing acknowledgements of the own chunks are then not due to the uplink, and a
+// pause would only cost the network a holder. The median keeps a minority of the neighbours from deciding that.
+func (r *Round) measureForwarding(now time.Duration) {
+	elapsed := now - r.publication.releasedAt
+	if r.isUplinkFast || !r.isUploading() || len(r.fullPeers) == 0 || elapsed < r.timing.ChunkTimeout()/2 {
+		return
+	}
+	counts := make([]int, len(r.fullPeers))
+	for index, p := range r.fullPeers {
+		counts[index] = p.confirmedCount
+	}
+	slices.Sort(counts)
+	byteCount := counts[(len(counts)-1)/2] * len(counts) * r.Geometry.ChunkBytes
+	r.isUplinkFast = getTransferTime(byteCount, minNominalShare*r.linkMbit) > elapsed
 }
 
 // returnDeferredRequests rejects the deferred requests and announces their chunks again. Most have found another source.
