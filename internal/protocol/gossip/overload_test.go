@@ -120,21 +120,18 @@ func TestFloodIsNotVerifiedAgain(t *testing.T) {
 		f.addEvent(1, false)
 	}
 	f.node.Consensus().SetDeadline(time.Hour)
-	// Each tick admits one burst, so the chain waits for longer than PendingTimeout.
-	f.deliver(1, f.listChain(1)...)
-	// The chain exceeds the limit of pending bytes. The events beyond that gap may expire once those before it are admitted.
-	start := f.now
-	for height := uint32(0); ; height = f.node.Consensus().Heights()[1] {
-		dropped := f.tick().Dropped
-		if f.node.Consensus().Heights()[1] == height {
-			break
-		}
-		if len(dropped) > 0 && f.node.getHeldHeight(1) > f.node.Consensus().Heights()[1] {
+	// The chain exceeds the limit of pending bytes. Each tick admits one burst, and the neighbour sends what then has room.
+	chain, start := f.listChain(1), f.now
+	f.deliver(1, chain...)
+	for f.node.Consensus().Heights()[1] < 700 && f.now < start+5*timing.Defaults.PendingTimeout {
+		if dropped := f.tick().Dropped; len(dropped) > 0 {
 			t.Fatalf("%d events that wait for the admission limit are dropped at %v", len(dropped), f.now)
 		}
+		received := int(f.node.backlog.ReceivedHeight(1))
+		f.deliver(1, chain[received:min(received+32, len(chain))]...)
 	}
-	if height := f.node.Consensus().Heights()[1]; height < 400 || f.now-start < 3*timing.Defaults.PendingTimeout/2 {
-		t.Errorf("%d events are admitted in %v, expected at least 400 and a wait beyond the timeout", height, f.now-start)
+	if height := f.node.Consensus().Heights()[1]; height < 700 || f.now-start < 2*timing.Defaults.PendingTimeout {
+		t.Errorf("%d events are admitted in %v, expected 700 and a wait of at least twice the pending timeout", height, f.now-start)
 	}
 }
 
