@@ -47,4 +47,10 @@ func TestMutantsAreCaught(t *testing.T) {
 		m := mutant.Mutant{Name: edit.name, File: "../../protocol/" + edit.file, Original: edit.original, Replacement: edit.replacement}
 		m.Check(t, "violation: .*("+edit.violation+").*\n.*", "-timeout", "0", "-run", "TestSeeds", ".", "-seeds", "20000", "-max-failures", "1")
 	}
+	// Random plans rarely split the cuts evenly.
+	m := mutant.Mutant{
+		Name: "quorum minus one", File: "../../protocol/voting/evaluator.go",
+		Original: "quorum: graph.Config.Quorum(),", Replacement: "quorum: graph.Config.Quorum() - 1,",
+	}
+	m.Check(t, "violation: .*agreement.*", "-run", "TestSeeds$", ".", "-attack", "split_cuts", "-full-nodes", "4", "-seeds", "400", "-max-failures", "8")
 }

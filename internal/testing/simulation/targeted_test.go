@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
 )
 
-// targetedPlans are the worst cases that are known for the time of the vote.
+// targetedPlans are the worst cases that are known for the time of the vote, and for agreement.
 var targetedPlans = map[string]func(seed uint64, nodeCount int) Plan{
 	// The f best-ranked nodes are down, and a header at the first cut forces a second wave.
 	"best_ranked_down": func(seed uint64, nodeCount int) Plan {
@@ -44,6 +45,13 @@ var targetedPlans = map[string]func(seed uint64, nodeCount int) Plan{
 		plan.HealAt, plan.MaxExtraDelay, plan.DelayProbability = time.Duration(45+seed%13)*time.Second, 15*time.Second, 0.05
 		return plan
 	},
+	// Delays last through the vote, so the cuts differ in their evidence and each node sees another quorum of them.
+	"split_cuts": func(seed uint64, nodeCount int) Plan {
+		plan := newAttackPlan(seed, nodeCount, "none")
+		plan.HealAt, plan.MaxExtraDelay, plan.DelayProbability = 3*plan.Period, 15*time.Second, 0.3
+		plan.Labs = append(plan.Labs, slices.Repeat([]LabKind{Equivocator}, 16)...)
+		return plan
+	},
 }
 
 func TestTargetedPlans(t *testing.T) {
@@ -62,6 +70,14 @@ func TestTargetedPlans(t *testing.T) {
 func TestBombsThatHonestCutsDescendFromAreFetchedWithinTheVotingBound(t *testing.T) {
 	for _, seed := range []uint64{40, 169} {
 		if result := Run(targetedPlans["delayed_fork_bomb"](seed, 19), nil); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
+func TestNodesAgreeAlthoughTheirCutsDiffer(t *testing.T) {
+	for seed := range uint64(40) {
+		if result := Run(targetedPlans["split_cuts"](seed, 4), nil); result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
 	}
