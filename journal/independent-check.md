@@ -105,8 +105,28 @@ updates were lost by labs that were down at the closing, whose only 202 answered
 
 Not covered: Byzantine nodes, partitions, power loss, drawn holders, true-size updates, limited links and the upgrade. The aggregate is compared within about 0.01 of a share, not bit for bit.
 
-A second reading of `f84e091`, `9497660`, `15c6690`, `b5712c7` and `c228fb0` left three remarks. `TestFloodIsNotVerifiedAgain` lets events beyond the limit of pending bytes expire, where 0.3.0
-allowed no drop. Seeds that draw 1% loss with CUBIC at true size are exempt from the check for lost updates. Among up to 10 timely updates, one that stays pending leaves that round's transfer time unmeasured.
+A second reading of `f84e091`, `9497660`, `15c6690`, `b5712c7` and `c228fb0` left three remarks. `TestFloodIsNotVerifiedAgain` let events beyond the limit of pending bytes expire, which is
+[restored](#tests-of-defects-that-had-never-been-seen-to-fail). Seeds that draw 1% loss with CUBIC at true size are exempt from the check for lost updates. Among up to 10 timely updates, one that stays pending leaves that round's transfer time unmeasured.
+
+## Tests of defects that had never been seen to fail
+
+Model-run, by an author who wrote neither the fixes nor their tests.
+
+| Defect of 0.3.0 | Test | Result |
+|---|---|---|
+| Deadline events that are in no chain prove a closing | `TestClosingProofNeedsTheClosedNoteOfAnHonestNode`, `TestOnlyTheOwnDAGMakesANodeSignTheClosedNote` | The proof has another format, so they cannot be ported. Both scripts of the attack fail on 0.3.0, and three new mutants fail these tests: f signers, a repeated signer, and a note before the closing |
+| A decided round stalls while one stripe's holders are cut off | `TestDecidedRoundFetchesAStripeFromTheLabs` | **It passes on 0.3.0,** which already fetched from the labs. Only the docs were changed. It fails with a new mutant whose labs serve nothing after the decision. If the holders' own updates are accepted too, the round still waits for them, as `docs/guarantees.md` says |
+| A clean stop loses an acknowledged update | `TestFirstSignalDeliversTheUpdateAndSecondStopsAtOnce`, `TestCleanRestartAfterTheAcknowledgementKeepsTheUpdate` | The first fails on 0.3.0. Three of the second's four cases fail if `Drain` returns at once |
+| Labs that follow the advice and are refused as late are not counted | `TestReportAccountsForEveryHonestLab` | Five cases fail if only a publish makes a lab timely |
+| The simulator gives up on slow rounds | `TestSlowRoundIsNoStall` | Fails on 0.3.0, with a false violation of promise 4 |
+| Simulated labs sleep through a corrected deadline | `TestClockScenarios` | Three scenarios lose 6 to 42 updates if a lab sleeps half of the remaining time again |
+| An equivocator's header reaches only cut-off nodes | `TestEquivocatorIsPunishedAlthoughItsReceiverIsCutOff` | Fails on 0.3.0 |
+
+| Test that was weaker than in 0.3.0 | Now |
+|---|---|
+| `TestFloodIsNotVerifiedAgain` allowed drops once the waiting chain was admitted | Restored. Those events lay beyond a gap that the fixture never repaired. It does now, no drop is allowed, and all 700 events must be admitted over at least two pending timeouts |
+| `TestQueryTimeAndCalls` allows 600 and 650 calls, not 401 and 600 | Left. Spare calls at once are the design, and the time limit fell from 7 to 1 s. The limit for a network that is down is unchanged |
+| No fault plan found the evaluator's quorum minus one | Restored. The plan `split_cuts` has 16 equivocators and delays through the vote, and breaks agreement within 150 seeds. On 0.3.0, 400 random seeds do not find the mutant |
 
 ## Findings in 0.3.0
 

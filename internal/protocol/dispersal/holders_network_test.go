@@ -30,6 +30,9 @@ before_deadline = "4s"
 // requireAllAccepted returns the last round of report.
 func requireAllAccepted(t *testing.T, report *history.Report) history.RoundReport {
 	t.Helper()
+	if len(report.Rounds) == 0 {
+		t.Fatalf("no round has finished: %v", report.Violations)
+	}
 	round := report.Rounds[len(report.Rounds)-1]
 	t.Logf("sync time %.1f s, drawn %t", round.SyncSeconds.P99, round.IsRingDrawn)
 	if len(report.Violations) > 0 || round.TimelyHonestCount == 0 || round.TimelyHonestAcceptedCount < round.TimelyHonestCount {

@@ -62,6 +62,7 @@ var mutants = [][4]string{
 	{"refused updates count as slow", "measurements.go", ".Without(r.Consensus.Resolved()).Count()", ".Count()"},
 	{"one report moves the advice", "advice.go", "minReportCount = 3", "minReportCount = 1"},
 	{"slow holders get the least share", "upload.go", "best.deliveredCount > 0", "false"},
+	{"a lab serves nothing after the decision", "upload.go", "isOffered := ", "isOffered := !(r.isDecided && participant == r.Self) && "},
 	{"no debt", "upload.go", "getDebt(best) >= 1 &&", "false &&"},
 	{"no floor for debtors", "upload.go", "!hasDebtorTokens", "(true || hasDebtorTokens)"},
 	{"no spare capacity for debtors", "upload.go", "!hasSpareCapacity", "(true || hasSpareCapacity)"},

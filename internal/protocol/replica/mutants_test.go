@@ -13,6 +13,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"dispersal before aggregation", "replica.go", "r.advanceAggregation()\n\tr.advanceDispersal()", "r.advanceDispersal()\n\tr.advanceAggregation()"},
 		{"closed notes are dropped", "gossip.go", "r.addClosedNote(note)", ""},
 		{"no closed note", "gossip.go", "r.announceClosing()", ""},
+		{"closed note before the closing", "gossip.go", "\tif ready.DeadlineQuorum {\n", "\tif ready.DeadlineQuorum || ready.Deadline {\n"},
 		{"incomplete closing proof", "closing.go", "if !v.round.closingProof.IsComplete(v.round.Config) {", "if false {"},
 		{"progress notes are dropped", "gossip.go", "transfer.AddProgressNote(note.Creator, note.Body)", ""},
 		{"expected table is dropped", "gossip.go", "r.aggregation.ExpectTable(r.now, round.Round, *ready.ExpectedTable)", ""},
