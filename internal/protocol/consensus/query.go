@@ -180,7 +180,10 @@ func (r *Round) explainEndorsements(participant genesis.Participant, buffer []En
 func (r *Round) visitRefusals(visit func(refused genesis.Participant, refuser Refuser)) {
 	for creator, event := range r.followed {
 		for refusal := range r.listRefusals(nil, event) {
-			visit(refusal.Participant, Refuser{r.config.FullNodes[creator], slices.Clone(refusal.Reason)})
+			// An empty reason only ends the wait for a stuck update.
+			if len(refusal.Reason) > 0 {
+				visit(refusal.Participant, Refuser{r.config.FullNodes[creator], slices.Clone(refusal.Reason)})
+			}
 		}
 	}
 }

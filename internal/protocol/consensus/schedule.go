@@ -65,7 +65,9 @@ func newSchedule(graph *dag.Graph) schedule {
 	}
 	return schedule{
 		trainers: trainers, timely: space.NewBits(), fetchable: space.NewBits(),
-		stuckUpdates: stuckUpdates{stuck: space.NewBits(), endorsedAt: map[int]time.Duration{}, activeAt: make([]time.Duration, len(graph.Config.FullNodes))},
+		stuckUpdates: stuckUpdates{
+			stuck: space.NewBits(), abandoned: space.NewBits(), endorsedAt: map[int]time.Duration{}, activeAt: make([]time.Duration, len(graph.Config.FullNodes)),
+		},
 		gracePeriod:  gracePeriod{endedSteps: make([]int, len(graph.Config.FullNodes))},
 		seenByCounts: make([]int, len(graph.Config.Members)),
 	}

@@ -3,13 +3,18 @@ package consensus
 import (
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/voting"
 )
 
-// stuckUpdates finds the updates that too few creators refuse to end the wait, and too few can still approve.
+// stuckUpdates finds the updates that cannot become acceptable although half of the creators have not refused them.
+//
+// A node refuses a stuck update, and waits for it until it is abandoned. Only the latter follows from the DAG alone. A cut on
+// the own timeout would leave the other nodes, which may not have timed out, waiting for the rest of the grace period.
 type stuckUpdates struct {
-	stuck lattice.Bits
+	// stuck includes abandoned, which holds the updates that half of the creators have refused, cut without, or forked.
+	stuck, abandoned lattice.Bits
 	// activeAt holds the time at which each creator's newest verdicts, or its end of a grace step, were admitted.
 	// Other events do not count: a faulty creator can emit them throughout the grace period.
 	activeAt    []time.Duration
@@ -18,12 +23,14 @@ type stuckUpdates struct {
 	endorsedAt map[int]time.Duration
 }
 
-// isAwaitingUpdate reports whether a timely update can still be accepted, or most are unresolved. Refusals from f+1 creators
-// and the own delivery timeout are no reason to stop waiting: an honest audit or timeout can be mistaken.
+// isAwaitingUpdate reports whether a timely update is neither resolved nor abandoned, or most are unresolved. Refusals from
+// f+1 creators and the own timeouts are no reason to stop waiting: an honest audit or timeout can be mistaken.
 func (r *Round) isAwaitingUpdate() bool {
 	unresolved := r.timely.Without(r.refreshResolved())
-	return !unresolved.IsSubset(r.stuck) || 2*unresolved.Count() > r.trainers.Count()
+	return !unresolved.IsSubset(r.abandoned) || r.isMajority(unresolved)
 }
+
+func (r *Round) isMajority(updates lattice.Bits) bool { return 2*updates.Count() > r.trainers.Count() }
 
 // Stuck returns the updates that too few creators can still approve or endorse. The caller must not modify or keep it.
 func (r *Round) Stuck() lattice.Bits { return r.stuck }
@@ -42,25 +49,27 @@ func (r *Round) updateStuck() {
 	// A quorum has judged each of these updates, and some correct node has not approved it.
 	controversial := make(lattice.Bits, len(r.stuck))
 	for index := range r.stuck {
-		var approvals, finished, possible, active lattice.Counter
+		var approvals, finished, abandoning, active lattice.Counter
 		for creator, event := range r.released {
 			approved := event.Approved().Word(index)
-			pending := ^(approved | event.Refused().Word(index))
+			awaited := ^event.Refused().Word(index)
 			if r.graph.IsForker(creator) {
-				approved, pending = 0, 0
+				approved, awaited = 0, 0
 			} else if event.LayerCount() > 0 {
-				pending = 0
+				awaited = 0
 			}
+			pending := awaited &^ approved
 			approvals.Add(approved)
 			finished.Add(^pending)
-			possible.Add(approved | pending)
+			abandoning.Add(^awaited)
 			if creator != r.self && isSilent(creator) {
 				pending = 0
 			}
 			active.Add(approved | pending)
 		}
 		judged := finished.AtLeast(r.config.Quorum())
-		r.stuck[index] = r.timely[index] & (^possible.AtLeast(threshold) | judged&^active.AtLeast(threshold))
+		r.abandoned[index] = r.timely[index] & abandoning.AtLeast(len(r.followed)-threshold+1)
+		r.stuck[index] = r.abandoned[index] | r.timely[index]&judged&^active.AtLeast(threshold)
 		controversial[index] = judged &^ approvals.AtLeast(len(r.followed)-r.config.FaultBound())
 	}
 	for slot := range r.newlyEndorsed.Without(r.refreshResolved()).All() {
@@ -81,6 +90,19 @@ func (r *Round) updateStuck() {
 		if !r.canBeEndorsed(slot, isFinished) {
 			r.stuck.Add(slot)
 		}
+	}
+	r.refuseStuck()
+}
+
+// refuseStuck signs refusals with an empty reason, once no other update is unresolved.
+func (r *Round) refuseStuck() {
+	unresolved := r.timely.Without(r.refreshResolved())
+	if !unresolved.IsSubset(r.stuck) || r.isMajority(unresolved) {
+		return
+	}
+	for slot := range unresolved.Without(r.verdicts.refused).All() {
+		r.Refuse(r.now, r.graph.Headers(genesis.Participant(slot))[0], nil)
+		r.FlushVerdicts(r.now)
 	}
 }
 

@@ -33,9 +33,11 @@ const (
 	Frame = "frame"
 	// RepeatMessages takes part honestly, and floods its neighbours with valid messages that hold nothing new.
 	RepeatMessages = "repeat_messages"
+	// WithholdVerdicts approves and refuses no update, but keeps emitting verdict events. Only fault plans use it, so Kinds omits it.
+	WithholdVerdicts = "withhold_verdicts"
 )
 
-// Kinds returns the kinds that New implements.
+// Kinds returns the kinds that a scenario can name.
 func Kinds() []string {
 	return []string{Silent, Fork, ForkBomb, EventFlood, SplitVotes, Frame, RepeatMessages}
 }
@@ -86,7 +88,7 @@ type peer struct {
 	sendAt    time.Duration
 }
 
-// New returns one round of a faulty full node. It panics on a kind that Kinds lacks.
+// New returns one round of a faulty full node. It panics on an unknown kind.
 func New(spec Spec, options consensus.Options, gossipOptions gossip.Options) gossip.Protocol {
 	r := &round{spec: spec, random: rand.New(rand.NewPCG(spec.Seed, options.Round<<32|uint64(options.Self)))}
 	r.self, _ = options.Config.CreatorIndex(options.Self)
@@ -109,6 +111,8 @@ func New(spec Spec, options consensus.Options, gossipOptions gossip.Options) gos
 		r.startFrame()
 	case RepeatMessages:
 		r.startRepeatMessages()
+	case WithholdVerdicts:
+		r.startWithholdVerdicts()
 	default:
 		panic(fmt.Sprintf("unknown Byzantine kind %q", spec.Kind))
 	}

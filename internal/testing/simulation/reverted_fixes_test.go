@@ -25,8 +25,8 @@ var revertedFixes = []struct {
 	{"f+1 refusals end the wait for an update", "fairness", "0", "early_cut", [][3]string{
 		{"consensus/stuck.go", "type stuckUpdates struct {", "type stuckUpdates struct {\nonlyDisputedSince machine.Deadline"},
 		{"consensus/stuck.go", "import (", "import (\n\"github.com/jinhollow/jinhollow/internal/protocol/machine\""},
-		{"consensus/stuck.go", "return !unresolved.IsSubset(r.stuck) || 2*unresolved.Count() > r.trainers.Count()", `
-			disputed := r.stuck.Clone()
+		{"consensus/stuck.go", "return !unresolved.IsSubset(r.abandoned) || r.isMajority(unresolved)", `
+			disputed := r.abandoned.Clone()
 			for index := range disputed {
 				disputed[index] |= r.refusalCounts[index].AtLeast(r.config.FaultBound() + 1)
 			}
@@ -35,7 +35,7 @@ var revertedFixes = []struct {
 				return true
 			}
 			r.onlyDisputedSince.Arm(r.now)
-			return !unresolved.IsSubset(r.stuck) && !r.checkOrArmAfter(r.onlyDisputedSince, r.timing.Feedback())`},
+			return !unresolved.IsSubset(r.abandoned) && !r.checkOrArmAfter(r.onlyDisputedSince, r.timing.Feedback())`},
 	}},
 	{"a burst of events is admitted before a later header", "fairness", "31", "(?s)cpu_speed = 0.06.*event_flood", [][3]string{
 		{"dag/admission_limit.go", "return p.sequence > account.paidHeight", "return false"},

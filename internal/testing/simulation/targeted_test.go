@@ -33,6 +33,15 @@ var targetedPlans = map[string]func(seed uint64, nodeCount int) Plan{
 		plan.Faults = []Fault{stop}
 		return plan
 	},
+	// The honest nodes disagree about three updates, on which f nodes withhold their verdicts while they emit others. One
+	// honest node is cut off for longer than the silence timeout, so only it finds them silent.
+	"lone_silence_timeout": func(seed uint64, nodeCount int) Plan {
+		plan := newAttackPlan(seed, nodeCount, byzantine.WithholdVerdicts)
+		plan.Period, plan.HealAt = 2*time.Minute, 2*time.Minute+15*time.Second
+		plan.Labs = append(plan.Labs, Absent, Controversial, Controversial, Controversial)
+		plan.Faults = []Fault{{Kind: Blackhole, Nodes: []int{nodeCount - 1}, Start: plan.Period + 4*time.Second, Duration: 11 * time.Second}}
+		return plan
+	},
 	"timed_fork_bomb": func(seed uint64, nodeCount int) Plan {
 		plan := newAttackPlan(seed, nodeCount, byzantine.ForkBomb)
 		plan.Period, plan.IsBombTimed = 2*time.Minute, true
@@ -55,7 +64,7 @@ var targetedPlans = map[string]func(seed uint64, nodeCount int) Plan{
 }
 
 func TestTargetedPlans(t *testing.T) {
-	for name, nodeCount := range map[string]int{"best_ranked_down": 100, "delays_until_deadline": 61, "timed_fork_bomb": 43} {
+	for name, nodeCount := range map[string]int{"best_ranked_down": 100, "delays_until_deadline": 61, "timed_fork_bomb": 43, "lone_silence_timeout": 16} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(2) {
 				if result := Run(targetedPlans[name](seed, nodeCount), nil); result.Violation != nil {
