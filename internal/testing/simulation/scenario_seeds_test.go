@@ -91,17 +91,7 @@ func (d *drawnScenario) check(ctx context.Context, trace io.Writer) (figures see
 	if err != nil {
 		return figures, err
 	}
-	var problems []error
-	for _, violation := range report.Violations {
-		// A drawn adversary or fault may find no occasion, and checkFairness is stricter about lost updates.
-		if !strings.HasSuffix(violation.Detail, "never acted") && !strings.Contains(violation.Detail, "timely honest updates were accepted") {
-			problems = append(problems, errors.New(violation.String()))
-		}
-	}
-	problems = append(problems, d.checkFairness(report)...)
-	for _, round := range report.Rounds {
-		problems = append(problems, d.checkTimes(round, &figures)...)
-	}
+	problems := d.checkReport(report, &figures)
 	if d.maxAddedTime != 0 && !d.isLoaded && problems == nil {
 		baseline, err := simulateText(ctx, d.network.String(), nil)
 		if err != nil {
@@ -115,6 +105,20 @@ func (d *drawnScenario) check(ctx context.Context, trace io.Writer) (figures see
 		}
 	}
 	return figures, errors.Join(problems...)
+}
+
+func (d *drawnScenario) checkReport(report *history.Report, figures *seedFigures) (problems []error) {
+	for _, violation := range report.Violations {
+		// A drawn adversary or fault may find no occasion, and checkFairness is stricter about lost updates.
+		if !strings.HasSuffix(violation.Detail, "never acted") && !strings.Contains(violation.Detail, "timely honest updates were accepted") {
+			problems = append(problems, errors.New(violation.String()))
+		}
+	}
+	problems = append(problems, d.checkFairness(report)...)
+	for _, round := range report.Rounds {
+		problems = append(problems, d.checkTimes(round, figures)...)
+	}
+	return problems
 }
 
 // checkFairness allows no lost update, so no victim either. On loaded links it allows a lab's first, because its

@@ -16,13 +16,13 @@ import (
 
 var attackKind = flag.String("attack", "", "replace each seed's faults by one of targetedPlans, f Byzantine nodes of this kind, or none")
 
-func drawPlan(seed uint64) Plan {
-	plan := NewPlan(seed, *fullNodeCount)
-	if *attackKind != "" {
-		if build := targetedPlans[*attackKind]; build != nil {
+func drawPlan(seed uint64, fullNodeCount int, attack string) Plan {
+	plan := NewPlan(seed, fullNodeCount)
+	if attack != "" {
+		if build := targetedPlans[attack]; build != nil {
 			return build(seed, plan.FullNodeCount)
 		}
-		return newAttackPlan(seed, plan.FullNodeCount, *attackKind)
+		return newAttackPlan(seed, plan.FullNodeCount, attack)
 	}
 	return plan
 }
@@ -53,7 +53,7 @@ func TestSeeds(t *testing.T) {
 	var mutex sync.Mutex
 	var results []Result
 	runSeeds(t, 100, func(seed uint64, trace io.Writer) (string, error) {
-		plan := drawPlan(seed)
+		plan := drawPlan(seed, *fullNodeCount, *attackKind)
 		if trace != nil {
 			fmt.Fprintf(trace, "%+v\n", plan)
 		}
