@@ -4,6 +4,7 @@ One entry per design decision, with the options that lost. An entry describes th
 
 | Entry | Subject |
 |---|---|
+| [ablation](ablation.md) | What each heuristic gains |
 | [aggregate](aggregate.md) | The aggregate and the state of version 2 |
 | [agreement-cost](agreement-cost.md) | The cost of agreement at 600 full nodes |
 | [api-limits](api-limits.md) | Limits of the HTTP API |

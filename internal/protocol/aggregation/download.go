@@ -13,9 +13,6 @@ import (
 const (
 	// extraPeerCount is the number of full nodes, besides the neighbours, that a slow download calls at one time.
 	extraPeerCount = 4
-	// maxExtraCalls bounds the unanswered calls that repeat a request or go to those nodes. A node cannot tell silent peers
-	// from a congested link, which unbounded repeats would congest further. It allows 330 Mbit/s at a round trip of 200 ms.
-	maxExtraCalls = 32
 	// lightWindowBytes is a light node's first window. All light nodes start together, so a larger one queues for over a
 	// second at the slowest full nodes.
 	lightWindowBytes = 3 * ChunkBytes
@@ -64,7 +61,7 @@ type chunkID struct {
 // flowControl limits the calls of a group of downloads.
 type flowControl struct {
 	*fetch.Tracker[chunkID]
-	// extraCalls count against maxExtraCalls until they are answered, or extraCallLifetime has passed since the last of
+	// extraCalls count against ExtraCallCount until they are answered, or extraCallLifetime has passed since the last of
 	// them. That time is at least a timeout, and doubles whenever it passes.
 	extraCalls                         map[Fetch]bool
 	lastExtraCallAt, extraCallLifetime time.Duration
@@ -249,14 +246,14 @@ func (m *Machine) requestChunk(d *download, chunk int, peer genesis.Participant,
 	d.requestedAt = m.now
 }
 
-// allowExtraCall reports whether flow is below maxExtraCalls, after it has dropped the calls whose lifetime has passed.
+// allowExtraCall reports whether flow is below ExtraCallCount, after it has dropped the calls whose lifetime has passed.
 func (m *Machine) allowExtraCall(flow *flowControl) bool {
 	lifetime := max(flow.extraCallLifetime, flow.GetTimeout())
-	if len(flow.extraCalls) >= maxExtraCalls && m.checkOrArmTimer(flow.lastExtraCallAt+lifetime) {
+	if len(flow.extraCalls) >= m.timing.ExtraCallCount && m.checkOrArmTimer(flow.lastExtraCallAt+lifetime) {
 		clear(flow.extraCalls)
 		flow.extraCallLifetime = min(2*lifetime, m.timing.MaxExtraCallLifetime)
 	}
-	return len(flow.extraCalls) < maxExtraCalls
+	return len(flow.extraCalls) < m.timing.ExtraCallCount
 }
 
 // hedgeRequests repeats the pending requests of d to an idle announcer. Otherwise one slow neighbour would add a timeout to

@@ -7,7 +7,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
-// The lifetimes of the first three groups of maxExtraCalls calls are 1, 2 and 4 times MinBlobTimeout.
+// The lifetimes of the first three groups of ExtraCallCount calls are 1, 2 and 4 times MinBlobTimeout.
 func TestUnansweredExtraCallsAreBounded(t *testing.T) {
 	c := newCluster(t, 40, 40, 4)
 	n := c.nodes[0]
@@ -17,8 +17,8 @@ func TestUnansweredExtraCallsAreBounded(t *testing.T) {
 	}
 	n.input(0, func() { n.Retrieve(c.now, Blob{Kind: BlobCheckpoint, Round: 1}) })
 	c.runFor(7*timing.Defaults.RequestTimeout - time.Millisecond)
-	if callCount := len(n.fetches); callCount <= maxExtraCalls || callCount > 3*maxExtraCalls {
-		t.Errorf("the node made %d calls, expected more than %d and at most %d", callCount, maxExtraCalls, 3*maxExtraCalls)
+	if callCount := len(n.fetches); callCount <= timing.Defaults.ExtraCallCount || callCount > 3*timing.Defaults.ExtraCallCount {
+		t.Errorf("the node made %d calls, expected more than %d and at most %d", callCount, timing.Defaults.ExtraCallCount, 3*timing.Defaults.ExtraCallCount)
 	}
 }
 

@@ -39,7 +39,7 @@ var mutants = [][4]string{
 	{"unbounded prefetch", "announcement.go", " &^ prefetched.indexes", ""},
 	{"checkpoint download always restarts", "model.go", "isAdvanced && isStillServed", "isAdvanced && isStillServed && false"},
 	{"only neighbours are asked", "download.go", "\tif isSearching &&", "\tif false &&"},
-	{"unbounded repeats", "download.go", "return len(flow.extraCalls) < maxExtraCalls", "return true"},
+	{"unbounded repeats", "download.go", "return len(flow.extraCalls) < m.timing.ExtraCallCount", "return true"},
 	{"no retry of a chunk", "download.go", "append(overdue.Key.download.queue, overdue.Key.chunk)", "overdue.Key.download.queue[:]"},
 	{"retrieval shares the windows", "download.go", "\tif d.reason == reasonRetrieved {", "\tif false {"},
 	{"no hedged requests", "download.go", "\t\tm.hedgeRequests(d, flow)", ""},

@@ -10,12 +10,8 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// Local admission limits. They may delay an event, but never decide its validity.
-const (
-	// maxPendingBytes bounds one creator's buffered events beyond its next one.
-	maxPendingBytes = 256 << 10
-	pendingOverhead = 512
-)
+// pendingOverhead is what a pending event adds to its length, against the limit PendingBytes.
+const pendingOverhead = 512
 
 // VerificationBatchSize is the number of events or notes whose signatures are verified together.
 const VerificationBatchSize = 128
@@ -239,7 +235,7 @@ func (b *Buffer) isKnown(c *candidate, source int) bool {
 
 // hasRoom reports whether an event that nothing names by hash is worth verifying.
 func (b *Buffer) hasRoom(id ID) bool {
-	return !b.graph.IsForker(id.Creator) && (id.Sequence <= b.graph.heights[id.Creator]+1 || b.pendingBytes[id.Creator] < maxPendingBytes)
+	return !b.graph.IsForker(id.Creator) && (id.Sequence <= b.graph.heights[id.Creator]+1 || b.pendingBytes[id.Creator] < b.timing.PendingBytes)
 }
 
 func (g *Graph) registerFork(c *candidate, sibling certificate.EventClaim) {

@@ -10,10 +10,8 @@ import (
 )
 
 const (
-	// initialQueryWindow is the number of concurrent calls, and of failures per retry interval, that a query starts
-	// with. Each accepted reply adds queryWindowGrowth to both, so a network that is down or far ahead is not flooded.
-	initialQueryWindow = 12
-	queryWindowGrowth  = 4
+	// Each accepted reply adds queryWindowGrowth to the QueryWindow, so a network that is down or far ahead is not flooded.
+	queryWindowGrowth = 4
 	// maxQueryCalls bounds the calls in flight, slow ones included.
 	maxQueryCalls = 256
 )
@@ -76,7 +74,7 @@ func (q *Query[R]) selectPeers(now time.Duration, next *machine.Deadline) (peers
 	for slowCount < len(q.inFlight) && now >= q.inFlight[slowCount].startTime+q.timing.SlowCallAge {
 		slowCount++
 	}
-	window := initialQueryWindow + queryWindowGrowth*q.acceptedCount
+	window := q.timing.QueryWindow + queryWindowGrowth*q.acceptedCount
 	// A third of the peers may never answer, so Required/2 spare calls start at once. Each slow call adds another.
 	callLimit := min(slowCount+min(window, q.Required*3/2-q.acceptedCount+slowCount), maxQueryCalls)
 	for len(q.inFlight) < callLimit && len(q.failed) < min(window, q.Required+1) {

@@ -14,7 +14,6 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
-	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -77,12 +76,4 @@ const (
 	MaxMessageBytes = 1 << 20
 	// MaxMessageFields bounds the number of items in a message, and so its decoded size.
 	MaxMessageFields = 2048
-	// MaxQueuedFetches bounds a neighbour's unanswered fetch requests; further ones are dropped.
-	MaxQueuedFetches = 256
-	// MaxNoteInboxBytes is the amount of unverified notes that is processed at once instead of on the next tick.
-	MaxNoteInboxBytes = 256 << 10
-	// MaxEventsPerTick bounds the envelopes, of all neighbours, that one Tick verifies.
-	MaxEventsPerTick = 2 * dag.VerificationBatchSize
-	// MaxRepairAttempts bounds the requests to one neighbour for an item that it announced but does not deliver.
-	MaxRepairAttempts = 3
 )

@@ -84,7 +84,7 @@ func TestSlowNodeRequestsNothingThatItHasReceived(t *testing.T) {
 	f.deliver(2, waiter)
 	f.deliver(1, f.listEnvelopes()...)
 	for f.node.backlog.Len() > 0 {
-		if ready := f.tick(); len(ready.Events) > MaxEventsPerTick+1 || len(ready.Dropped) > 0 {
+		if ready := f.tick(); len(ready.Events) > timing.Defaults.EventsPerTick+1 || len(ready.Dropped) > 0 {
 			t.Fatalf("a tick admits %d events and drops %d", len(ready.Events), len(ready.Dropped))
 		}
 	}
@@ -152,7 +152,7 @@ func TestSlowNodeRepairsOnceItHasCaughtUp(t *testing.T) {
 func TestBurstsOfOneNeighborPreventNoRepair(t *testing.T) {
 	f := newSlowNodeFixture(t)
 	// Copies of an event that waits for its self-parent are queued, and then discarded without verification.
-	burst := slices.Repeat([][]byte{f.source.Envelope(f.source.Event(3, 2))}, MaxEventsPerTick+1)
+	burst := slices.Repeat([][]byte{f.source.Envelope(f.source.Event(3, 2))}, timing.Defaults.EventsPerTick+1)
 	f.check(f.node.Receive(f.now, 2, EncodeBatch(1, &Batch{Announcements: []uint32{4, 1}})))
 	schedule := timing.New(f.Config)
 	for end := f.now + 3*schedule.RepairTimeout(); f.now < end; {

@@ -27,7 +27,7 @@ func (r *Round) Receive(now time.Duration, id genesis.Participant, message []byt
 	if at, isSet := r.flushTimer.Get(); isSet {
 		r.lagTimer.Arm(max(r.now, at))
 	}
-	if r.noteInboxBytes > MaxNoteInboxBytes {
+	if r.noteInboxBytes > r.timing.NoteInboxBytes {
 		r.verifyNotes()
 	}
 	return nil
@@ -95,7 +95,7 @@ func (r *Round) receiveBatch(p *peer, batch *Batch) error {
 		if slices.ContainsFunc(batch.FetchRequests, func(request []byte) bool { return len(request) > dag.MaxRequestBytes }) {
 			return fmt.Errorf("a fetch request exceeds %d bytes", dag.MaxRequestBytes)
 		}
-		room := MaxQueuedFetches - len(p.unansweredFetches)
+		room := r.timing.QueuedFetchCount - len(p.unansweredFetches)
 		p.unansweredFetches = append(p.unansweredFetches, batch.FetchRequests[:min(room, len(batch.FetchRequests))]...)
 		r.scheduleFlush()
 	}
@@ -188,7 +188,7 @@ func (r *Round) receiveForkProofs(proofs [][]byte) error {
 
 // processInbox verifies the input of all neighbours together, because signature batches are cheaper when larger.
 func (r *Round) processInbox() {
-	r.backlog.Process(MaxEventsPerTick, func(batches []consensus.Batch) {
+	r.backlog.Process(r.timing.EventsPerTick, func(batches []consensus.Batch) {
 		batches = slices.DeleteFunc(batches, func(batch consensus.Batch) bool { return r.isFaulty(batch.Source) })
 		for index, receipt := range r.core.AddBatches(r.now, batches) {
 			if source := batches[index].Source; !r.applyReceipt(source, receipt) {

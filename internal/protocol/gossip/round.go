@@ -275,7 +275,7 @@ func (r *Round) routeFetch(request consensus.Request) {
 }
 
 func (r *Round) queueFetch(p *peer, request []byte) {
-	if p.joined && len(p.fetchRequests) < MaxQueuedFetches {
+	if p.joined && len(p.fetchRequests) < r.timing.QueuedFetchCount {
 		p.fetchRequests = append(p.fetchRequests, request)
 		r.statistics.FetchRequests++
 		r.scheduleFlush()

@@ -423,7 +423,7 @@ func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
 	}
 	n.connect(0, 1)
 	n.runUntil(n.now + time.Second)
-	if len(late.Consensus().Events()) < len(source.Events()) || sentCount <= maxWindowEvents {
+	if len(late.Consensus().Events()) < len(source.Events()) || sentCount <= timing.Defaults.SendWindowEvents {
 		t.Errorf("%d events are admitted and %d sent", len(late.Consensus().Events()), sentCount)
 	}
 }

@@ -193,11 +193,11 @@ func (r *Round) advanceRepair(pending *repair) bool {
 }
 
 // requestRepair asks the least often asked, then most reliable, neighbour that claims a missing item. It reports
-// false if each was asked MaxRepairAttempts times; a new announcement then starts a new repair.
+// false if each was asked RepairAttemptCount times; a new announcement then starts a new repair.
 func (r *Round) requestRepair(pending *repair) bool {
 	held := r.getHeldHeight(pending.stream)
 	var best *peer
-	bestAttempts := MaxRepairAttempts
+	bestAttempts := r.timing.RepairAttemptCount
 	for offset := range r.peers {
 		p := r.peers[(offset+pending.stream)%len(r.peers)]
 		if p.claimed[pending.stream] <= held {

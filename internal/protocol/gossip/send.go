@@ -10,12 +10,9 @@ import (
 )
 
 const (
-	// targetMessageBytes is the amount of items after which a message is complete.
-	targetMessageBytes = 128 << 10
 	// itemOverheadBytes bounds the protobuf framing of an item, and a note's fields other than its body.
 	itemOverheadBytes = 96
-	// One tick considers about maxWindowEvents events for a neighbour, and at least minStreamWindow of each stream.
-	maxWindowEvents = 2048
+	// minStreamWindow is the least number of events of each stream that one tick considers for a neighbour.
 	minStreamWindow = 4
 )
 
@@ -42,7 +39,7 @@ type outbox struct {
 
 // reserve returns the batch to which the caller adds byteCount bytes.
 func (o *outbox) reserve(byteCount int) *Batch {
-	if o.itemBytes > 0 && o.itemBytes+byteCount > targetMessageBytes {
+	if o.itemBytes > 0 && o.itemBytes+byteCount > o.round.timing.GossipMessageBytes {
 		o.finishMessage()
 	}
 	if o.batch == nil {
@@ -133,7 +130,7 @@ func (r *Round) writeItems(out *outbox) {
 	events := r.unsentEvents[:0]
 	// A long backlog is sent in windows, so that a tick's work does not depend on it. Events from
 	// firstOmitted on must wait, because they may descend from one beyond its stream's window.
-	window := uint32(max(minStreamWindow, maxWindowEvents/max(p.unsent.Count(), 1)))
+	window := uint32(max(minStreamWindow, r.timing.SendWindowEvents/max(p.unsent.Count(), 1)))
 	firstOmitted := int32(math.MaxInt32)
 	for stream := range p.unsent.All() {
 		s := &r.streams[stream]

@@ -15,10 +15,10 @@ func (s Schedule) ClockTolerance() time.Duration { return min(2*s.Dissemination(
 func (s Schedule) UplinkRotation() time.Duration { return max(s.Period/4, s.IdleTimeout) }
 
 // HeaderReadBack is the time that a header gets to spread before its lab reads it back: 2 s.
-func (s Schedule) HeaderReadBack() time.Duration { return min(s.Period/16, 2*time.Second) }
+func (s Schedule) HeaderReadBack() time.Duration { return min(s.Period/16, s.IdleTimeout) }
 
 // SuspensionThreshold is the lateness of a tick, or the age of a reply, beyond which the network may have moved on: 2 s.
-func (s Schedule) SuspensionThreshold() time.Duration { return min(s.Period/2, 2*time.Second) }
+func (s Schedule) SuspensionThreshold() time.Duration { return min(s.Period/2, s.MaxSampleAge) }
 
 // CertificateTimeout is the time without a new certificate after which a node is no longer current: 185 s.
 func (s Schedule) CertificateTimeout() time.Duration { return s.Period + s.OverdueDelay() }

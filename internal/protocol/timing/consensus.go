@@ -34,7 +34,7 @@ func (s Schedule) MinGraceStep() time.Duration { return s.Scale(40*time.Second) 
 func (s Schedule) ContestedWait() time.Duration { return min(s.Grace()/3, 5*time.Second) }
 
 // VerdictBatch is the time for which a node collects verdicts for one event: 1 s.
-func (s Schedule) VerdictBatch() time.Duration { return s.Dissemination() + 150*time.Millisecond }
+func (s Schedule) VerdictBatch() time.Duration { return s.Dissemination() + 3*s.BatchDelay }
 
 // EventGap is the least time between a node's events with verdicts, and between those with headers: 283 ms.
 func (s Schedule) EventGap() time.Duration {

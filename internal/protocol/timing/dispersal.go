@@ -14,19 +14,19 @@ func (s Schedule) TransferBatch() time.Duration {
 }
 
 // TransferPoll is the resolution of the following timeouts: 200 ms.
-func (s Schedule) TransferPoll() time.Duration { return min(s.Grace()/40, 200*time.Millisecond) }
+func (s Schedule) TransferPoll() time.Duration { return min(s.Grace()/40, 4*s.BatchDelay) }
 
 // ChunkTimeout is the least time after which a chunk is requested from another neighbour: 1.5 s.
-func (s Schedule) ChunkTimeout() time.Duration { return min(s.Grace()/6, 1500*time.Millisecond) }
+func (s Schedule) ChunkTimeout() time.Duration { return min(s.Grace()/6, s.SlowCallAge) }
 
 // HolderTimeout is the time from a node's own verdict or attestation until it expects those of the other holders: 1.85 s.
 func (s Schedule) HolderTimeout() time.Duration {
-	return max(s.Feedback(), s.Scale(1500*time.Millisecond))
+	return max(s.Feedback(), s.Scale(s.SlowCallAge))
 }
 
 // ProgressTimeout is the time for which a closed round waits for a key, or for any progress of an incomplete update: 3 s.
 func (s Schedule) ProgressTimeout() time.Duration {
-	return max(min(s.Grace()*2/3, 3*time.Second), s.HolderTimeout()+s.Dissemination())
+	return max(min(s.Grace()*2/3, s.FallbackTimeout), s.HolderTimeout()+s.Dissemination())
 }
 
 // DeliveryTimeout is the time from the deadline, or a later closing, for which a round waits for a slow upload: 6 s.

@@ -25,7 +25,7 @@ func (s Schedule) AnnounceInterval() time.Duration {
 }
 
 // RepairTimeout is the time for which an announced item may be missing before it is requested: 448 ms.
-func (s Schedule) RepairTimeout() time.Duration { return s.AnnounceInterval() + 100*time.Millisecond }
+func (s Schedule) RepairTimeout() time.Duration { return s.AnnounceInterval() + s.MinRetryDelay }
 
 // VoteTick replaces GossipTick from the own cut to the certificate, which is about ten hops in sequence: 5 ms.
 func (s Schedule) VoteTick() time.Duration { return max(s.GossipTick()/4, 2*time.Millisecond) }
@@ -48,7 +48,7 @@ func (s Schedule) MaxOverloadDelay() time.Duration { return 3 * s.Dissemination(
 func (s Schedule) RerouteDelay() time.Duration { return 2 * s.Dissemination() }
 
 // GossipRotation is the time between new gossip neighbours of a node that is not stalled: 30 s.
-func (s Schedule) GossipRotation() time.Duration { return max(s.Scale(30*time.Second), 2*time.Second) }
+func (s Schedule) GossipRotation() time.Duration { return max(s.Scale(30*time.Second), s.IdleTimeout) }
 
 // FetchRetry is the time after which a request for parents is repeated: 2.2 s after attempt 0.
 // A neighbour's queues grow with the number of full nodes, and a premature retry adds to them.

@@ -7,6 +7,8 @@ import "time"
 //
 // An option of type *Parameters may be nil, which selects Defaults. The value is shared, and is never modified.
 type Parameters struct {
+	// BaseDissemination is the part of Dissemination that does not depend on the number of full nodes.
+	BaseDissemination time.Duration
 	// BatchDelay is the time for which a node collects announcements, requests or approvals for one message.
 	BatchDelay time.Duration
 	// ScanInterval is the time between passes over waiting work: pending events, failed model jobs and unsaved sessions.
@@ -20,7 +22,8 @@ type Parameters struct {
 	MinRetryDelay, MaxRetryDelay time.Duration
 	// RequestTimeout is the least time after which a request for certificates, a blob chunk or a key proof is overdue.
 	RequestTimeout time.Duration
-	// SlowCallAge is the age at which a query no longer expects a call's reply, and calls another node.
+	// SlowCallAge is the age at which a query no longer expects a call's reply, and calls another node. It is also the
+	// least timeout of a payload chunk.
 	SlowCallAge time.Duration
 	// CallTimeout bounds one call of a query, including its connection, and the time without a chunk of an old blob.
 	CallTimeout time.Duration
@@ -28,7 +31,7 @@ type Parameters struct {
 	IdleTimeout time.Duration
 	// FallbackTimeout is the time for which a node lacks something before it takes the slow path: it polls for the
 	// certificate of a decided table, leaves a slow source of certificates, follows banned forkers to reach a quorum,
-	// or without a neighbour stops being current.
+	// gives up an update without progress, or without a neighbour stops being current.
 	FallbackTimeout time.Duration
 
 	// BlobQueueDelay is the queueing delay above which the request window for blob chunks shrinks.
@@ -73,10 +76,31 @@ type Parameters struct {
 	MaxFetchRetry time.Duration
 	// PendingTimeout drops an event for which nothing arrives. Gossip offers it again if a neighbour admits it.
 	PendingTimeout time.Duration
+
+	// EventsPerTick bounds the envelopes, of all neighbours, that one gossip tick verifies.
+	EventsPerTick int
+	// SendWindowEvents is about the number of events that one gossip tick considers for a neighbour.
+	SendWindowEvents int
+	// GossipMessageBytes is the amount of items after which a gossip message is complete.
+	GossipMessageBytes int
+	// NoteInboxBytes is the amount of unverified notes that is processed at once instead of on the next tick.
+	NoteInboxBytes int
+	// QueuedFetchCount bounds a neighbour's unanswered fetch requests; further ones are dropped.
+	QueuedFetchCount int
+	// RepairAttemptCount bounds the requests to one neighbour for an item that it announced but does not deliver.
+	RepairAttemptCount int
+	// PendingBytes bounds one creator's buffered events beyond its next one.
+	PendingBytes int
+	// QueryWindow is the number of concurrent calls, and of failures per retry interval, that a query starts with.
+	QueryWindow int
+	// ExtraCallCount bounds the unanswered calls for blob chunks that repeat a request or go to other nodes than neighbours.
+	// A node cannot tell silent peers from a congested link. It allows 330 Mbit/s at a round trip of 200 ms.
+	ExtraCallCount int
 }
 
 // Defaults holds the values with which a node runs.
 var Defaults = Parameters{
+	BaseDissemination:   250 * time.Millisecond,
 	BatchDelay:          50 * time.Millisecond,
 	ScanInterval:        250 * time.Millisecond,
 	MaintenanceInterval: 500 * time.Millisecond,
@@ -112,6 +136,16 @@ var Defaults = Parameters{
 	ParentFetchDelay:  1500 * time.Millisecond,
 	MaxFetchRetry:     4 * time.Second,
 	PendingTimeout:    15 * time.Second,
+
+	EventsPerTick:      256,
+	SendWindowEvents:   2048,
+	GossipMessageBytes: 128 << 10,
+	NoteInboxBytes:     256 << 10,
+	QueuedFetchCount:   256,
+	RepairAttemptCount: 3,
+	PendingBytes:       256 << 10,
+	QueryWindow:        12,
+	ExtraCallCount:     32,
 }
 
 // Resolve returns p, or Defaults if p is nil.

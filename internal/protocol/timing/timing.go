@@ -1,5 +1,5 @@
-// Package timing owns every duration of the protocol. Parameters holds the tunable ones. Each state machine has one
-// file of Schedule methods here, and one property test of the inequalities on which it relies.
+// Package timing owns every duration of the protocol, and the other tuning. Parameters holds the values, and each state
+// machine has one file of Schedule methods that derive from them. Package tuning lists the inequalities on which they rely.
 //
 // Only the time between deadlines derives from the round period. Everything that follows a deadline derives
 // from the grace period, which is bounded, or from the time that gossip needs. Values in comments are those
@@ -46,7 +46,7 @@ func (s Schedule) addPerNode(base, increment time.Duration) time.Duration {
 
 // Dissemination estimates the time in which gossip takes an item to every full node: 850 ms.
 func (s Schedule) Dissemination() time.Duration {
-	return s.addPerNode(250*time.Millisecond, time.Millisecond)
+	return s.addPerNode(s.BaseDissemination, time.Millisecond)
 }
 
 // Grace is the longest time from a round's deadline to its cut: 45 s.

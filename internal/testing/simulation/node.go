@@ -81,6 +81,7 @@ func (n *node) start() {
 	n.replica, err = replica.New(n.Now(), replica.Options{
 		Key: n.key, Storage: n.storage, History: modelHistory{n.storage}, Model: n.models.current,
 		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), Factory: n.factory, Cache: &n.cache, Logger: n.newLogger().With("node", n.id),
+		Tuning: n.tunings[n.id],
 		LockID: n.getLockID(), UnavailableReason: audit.Refusal{Reason: audit.ReasonUnavailable}.Encode(),
 	})
 	if err != nil {

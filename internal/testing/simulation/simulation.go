@@ -45,7 +45,9 @@ type simulation struct {
 }
 
 // Run executes plan. trace, if not nil, receives the nodes' logs.
-func Run(plan Plan, trace io.Writer) Result {
+func Run(plan Plan, trace io.Writer) Result { return newSimulation(plan, trace).run() }
+
+func newSimulation(plan Plan, trace io.Writer) *simulation {
 	s := &simulation{network: testnetwork.New(len(plan.Labs), plan.FullNodeCount, func(file *genesis.File) {
 		file.Name, file.Model = fmt.Sprint("seed ", plan.Seed), buildModel(file.Model.ParameterCount())
 		file.Settings.RoundPeriod, file.Settings.Stripes = genesis.Duration(plan.Period), plan.StripeCount
@@ -69,6 +71,10 @@ func Run(plan Plan, trace io.Writer) Result {
 			s.Schedule(fault.Start, func() { s.injectFault(fault) })
 		}
 	}
+	return s
+}
+
+func (s *simulation) run() Result {
 	s.runUntil(250*time.Millisecond, s.checkProgress)
 	s.result.Violation = s.violation
 	return s.result
