@@ -40,7 +40,9 @@ const MaxMessageBytes = 1 << 10
 //	registering,
 //	registered    The history is no longer current, or an own message or a
 //	              lesser session is unknown                                     catchingUp
-//	any           A greater session appears after the first registration        stopped
+//	any           A greater session appears within SlowCallAge of the first
+//	              registration, once                                            catchingUp, with a greater one
+//	any           A greater session appears later                               stopped
 type state uint8
 
 const (
