@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/node/wal"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -137,7 +138,7 @@ func TestRetentionKeepsRecentAndPinnedModels(t *testing.T) {
 		if checkpoints := nodetest.Must(nodetest.Must(modelstore.OpenFiles(lab.Disk)).List(modelstore.Checkpoint)); !slices.Equal(checkpoints, []uint64{0, 8, 12, 16, 20}) {
 			t.Errorf("the checkpoints are those of rounds %v", checkpoints)
 		}
-		if walCount, payloadCount := len(nodetest.Must(lab.Disk.ReadDir(node.WALDirectory))), len(nodetest.Must(lab.Disk.ReadDir(node.PayloadDirectory))); walCount > 2 || payloadCount > 1 {
+		if walCount, payloadCount := len(nodetest.Must(lab.Disk.ReadDir(wal.Directory))), len(nodetest.Must(lab.Disk.ReadDir(node.PayloadDirectory))); walCount > 2 || payloadCount > 1 {
 			t.Errorf("the node keeps %d WALs and %d payload logs", walCount, payloadCount)
 		}
 

@@ -9,6 +9,8 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
+	"github.com/jinhollow/jinhollow/internal/node/wal"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
 )
@@ -25,7 +27,7 @@ import (
 //	addresses    signed address records (package addressbook)
 //	proposals    pending changes and their approvals (package proposals)
 //	archive/     certificates, transitions and evidence, never pruned (package chain)
-//	wal/         the events and own headers of the last two rounds (wal.go)
+//	wal/         the events and own headers of the last two rounds (package wal)
 //	payloads/    the pieces of the open round (package payload)
 //	models/      checkpoints and aggregates (package modelstore)
 //	audit/       sketches and digests of earlier updates (package audit)
@@ -44,7 +46,7 @@ func InitDataDirectory(fileSystem store.FS, config *genesis.Config, initialModel
 	if err != nil {
 		return err
 	}
-	if slices.Contains(names, signerFileName) || slices.Contains(names, walDirectory) {
+	if slices.Contains(names, signerfiles.RecordName) || slices.Contains(names, wal.Directory) {
 		return errors.New("the data directory is already initialized")
 	}
 	if recipe != nil {
@@ -60,7 +62,7 @@ func InitDataDirectory(fileSystem store.FS, config *genesis.Config, initialModel
 			return fmt.Errorf("initial model: %w", err)
 		}
 	}
-	return writeSignerRecord(fileSystem, signer.Record{NetworkID: config.NetworkID, Mode: signer.ModeFirstStart})
+	return signerfiles.WriteRecord(fileSystem, signer.Record{NetworkID: config.NetworkID, Mode: signer.ModeFirstStart})
 }
 
 func importInitialModel(fileSystem store.FS, config *genesis.Config, reader io.Reader) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -34,7 +35,7 @@ func (l *loop) execute(ready *replica.Ready) {
 	n.models.Execute(&ready.ModelJobs)
 	if registry := ready.Registry; registry != nil {
 		n.goroutines.Go(func() {
-			err := store.WriteFileAtomic(n.options.FS, registryFileName, registry)
+			err := signerfiles.WriteRegistry(n.options.FS, registry)
 			n.postResult(func(l *loop) { l.replica.HandleRegistrySaved(n.now(), err) })
 		})
 	}

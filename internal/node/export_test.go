@@ -7,12 +7,7 @@ import (
 )
 
 // The tests of whole networks are in package node_test, because nodetest imports this package.
-const (
-	PayloadDirectory = payloadDirectory
-	WALDirectory     = walDirectory
-)
-
-var FormatWALName = formatWALName
+const PayloadDirectory = payloadDirectory
 
 func must[T any](value T, err error) T {
 	if err != nil {

@@ -86,10 +86,7 @@ func FuzzPeerInput(f *testing.F) {
 func FuzzStoredFiles(f *testing.F) {
 	f.Add([]byte(minimalConfigFile))
 	f.Add([]byte(`{"version": 1, "mode": "active", "participant": 2}`))
-	f.Add(certificate.Header{}.Append([]byte{recordOwnHeader}))
-	f.Add([]byte{recordProtocol, 0, 0, 0, 1, 7})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = decodeWALRecord(new(replica.WALContents), data)
 		if record, err := signer.DecodeRecord(data, signing.Hash{}); err == nil && record.Mode == "" {
 			t.Fatal("a record without a mode is accepted")
 		}

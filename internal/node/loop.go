@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/store"
 )
@@ -30,7 +31,7 @@ func (l *loop) open() (err error) {
 		return err
 	}
 	// The signer's record says whether the directory belongs to this network at all.
-	if l.storage.signerState, err = n.readSignerState(); err != nil {
+	if l.storage.signerState, err = signerfiles.ReadState(n.options.FS, n.options.Genesis.NetworkID, n.logger); err != nil {
 		return err
 	}
 	heldModel, err := n.openStores()

@@ -14,6 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/node/wal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
@@ -198,12 +199,12 @@ func TestWALCutAnywhereNeverForksTheNode(t *testing.T) {
 		waitForHeaderAtFullNodes(w, lab, w.Labs[:3])
 		lab.Kill()
 		complete := lab.Disk
-		data, err := store.ReadFile(complete, node.FormatWALName(1))
+		data, err := store.ReadFile(complete, wal.FormatName(1))
 		w.Require(err)
 		// Package store tests every offset. These check what the node makes of a shorter log.
 		for length := 0; length < len(data); length += max(len(data)/12, 1) {
 			lab.Disk = complete.CrashClone(nil)
-			w.Require(store.WriteFileAtomic(lab.Disk, node.FormatWALName(1), data[:length]))
+			w.Require(store.WriteFileAtomic(lab.Disk, wal.FormatName(1), data[:length]))
 			lab.Start()
 			if header, err := lab.PublishVariant(1, 1); err == nil {
 				t.Fatalf("with %d of %d WAL bytes the node signed payload %s after payload %s", length, len(data), header.PayloadHash, first.PayloadHash)

@@ -8,6 +8,8 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
+	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
+	"github.com/jinhollow/jinhollow/internal/node/wal"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -45,11 +47,11 @@ func (s *storage) AddEvidence(evidence certificate.Evidence) error {
 func (s *storage) LoadSigner() replica.SignerState { return s.signerState }
 
 func (s *storage) SaveSignerRecord(record signer.Record) error {
-	return writeSignerRecord(s.node.options.FS, record)
+	return signerfiles.WriteRecord(s.node.options.FS, record)
 }
 
 func (s *storage) OpenWAL(round uint64) (replica.WAL, replica.WALContents, error) {
-	return openWAL(s.node.options.FS, round)
+	return wal.Open(s.node.options.FS, round)
 }
 
 func (s *storage) SetConfig(config *genesis.Config) {

@@ -31,6 +31,8 @@ type FS struct {
 
 type inode struct {
 	data, durableData []byte
+	// isShared says that durableData may be a prefix of data in the same array, so that an append and its sync copy nothing.
+	isShared bool
 	// droppedSectors were dirty during a failed sync. They stay readable, and no later sync persists them.
 	droppedSectors map[int]bool
 }
@@ -53,13 +55,22 @@ func (m *FS) SetWriteError(err error) {
 	m.writeError = err
 }
 
+// Clone returns a copy in which every write so far is durable.
+func (m *FS) Clone() *FS {
+	return m.cloneWith(func() bool { return true })
+}
+
 // CrashClone returns the file system as it could be after a power loss. With
 // a nil random source only synced data survives. Otherwise each unsynced
 // directory entry and each unsynced sector survives with probability 1/2.
 func (m *FS) CrashClone(random *rand.Rand) *FS {
+	return m.cloneWith(func() bool { return random != nil && random.IntN(2) == 0 })
+}
+
+// cloneWith asks survives about each directory entry and each sector.
+func (m *FS) cloneWith(survives func() bool) *FS {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	survives := func() bool { return random != nil && random.IntN(2) == 0 }
 	clone := New()
 	clone.directories = maps.Clone(m.directories)
 	names := maps.Clone(m.durableFiles)
@@ -80,7 +91,7 @@ func (m *FS) CrashClone(random *rand.Rand) *FS {
 				copy(data[offset:], node.data[offset:end])
 			}
 		}
-		clone.files[name] = &inode{data: data, durableData: slices.Clone(data)}
+		clone.files[name] = &inode{data: data, durableData: data, isShared: true}
 	}
 	clone.durableFiles = maps.Clone(clone.files)
 	return clone
@@ -234,6 +245,7 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) 
 
 func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	err = f.runLocked(true, func() {
+		f.node.prepareChange(int(offset))
 		f.node.data = resizeBytes(f.node.data, max(len(f.node.data), int(offset)+len(data)))
 		count = copy(f.node.data[offset:], data)
 		maps.DeleteFunc(f.node.droppedSectors, func(sector int, _ bool) bool {
@@ -249,16 +261,20 @@ func (f *memoryFile) Size() (size int64, err error) {
 }
 
 func (f *memoryFile) Truncate(size int64) error {
-	return f.runLocked(true, func() { f.node.data = resizeBytes(f.node.data, int(size)) })
+	return f.runLocked(true, func() {
+		f.node.prepareChange(int(size))
+		f.node.data = resizeBytes(f.node.data, int(size))
+	})
 }
 
 func (f *memoryFile) Sync() error {
 	err := f.runLocked(true, func() {
 		node := f.node
 		if len(node.droppedSectors) == 0 {
-			node.durableData = append(node.durableData[:0], node.data...)
+			node.durableData, node.isShared = node.data, true
 			return
 		}
+		node.prepareChange(-1)
 		node.durableData = resizeBytes(node.durableData, len(node.data))
 		for offset := 0; offset < len(node.data); offset += sectorSize {
 			if !node.droppedSectors[offset/sectorSize] {
@@ -270,6 +286,13 @@ func (f *memoryFile) Sync() error {
 		f.runLocked(false, f.node.dropDirtySectors)
 	}
 	return err
+}
+
+// prepareChange separates durableData from data, unless it ends at or before offset.
+func (n *inode) prepareChange(offset int) {
+	if n.isShared && offset < len(n.durableData) {
+		n.durableData, n.isShared = slices.Clone(n.durableData), false
+	}
 }
 
 func (n *inode) dropDirtySectors() {

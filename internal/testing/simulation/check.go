@@ -250,7 +250,7 @@ func (s *simulation) checkProgress() bool {
 				continue
 			}
 			isFinished = false
-			if delay > timing.FinalityBound && uint64(len(n.disk.decisions)) < record.number {
+			if delay > timing.FinalityBound && n.disk.decidedRound < record.number {
 				s.fail("liveness: node %d has no certificate of round %d", n.id, record.number)
 			} else if delay > 2*timing.FinalityBound {
 				s.fail("liveness: node %d has no model of round %d", n.id, record.number)

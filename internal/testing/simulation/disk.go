@@ -1,9 +1,10 @@
 package simulation
 
 import (
+	"encoding/binary"
+	"fmt"
 	"maps"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
@@ -14,20 +15,18 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// disk is what survives a restart. Only WALs and chunks have unsynced writes.
+// disk is what survives a restart.
 type disk struct {
-	decisions    []certificate.Decision
-	models       []certificate.Model
-	evidence     []certificate.Evidence
-	headers      map[uint64][]certificate.Header
-	signerState  replica.SignerState
-	measurements []byte
-	wals         map[uint64]*walFile
+	// files holds the archive, the WALs, the signer's files and the proposals, which the node's own code reads and writes.
+	files *memoryfs.FS
+	// decidedRound is that of the archive's last decision, for checks of a node that is down.
+	decidedRound uint64
 	// lockID identifies this copy of the directory until the host restarts.
 	lockID string
-	// proposalFS holds the file of package proposals.
-	proposalFS *memoryfs.FS
 
+	// The other fields are models of files. Only chunks have unsynced writes.
+	headers      map[uint64][]certificate.Header
+	measurements []byte
 	// storedChunks and syncedChunks are those of chunkRound.
 	chunkRound                 uint64
 	storedChunks, syncedChunks map[update.ID]update.ChunkSet
@@ -35,89 +34,106 @@ type disk struct {
 	aggregates                 map[uint64][]aggregation.Blob
 }
 
-// walFile holds appends, of which the first syncedCount are durable.
-type walFile struct {
-	appends     []replica.WALContents
-	syncedCount int
-}
-
 func newDisk() *disk {
 	return &disk{
-		headers: map[uint64][]certificate.Header{}, wals: map[uint64]*walFile{}, proposalFS: memoryfs.New(),
+		files: memoryfs.New(), headers: map[uint64][]certificate.Header{},
 		checkpoints: map[uint64]signing.Hash{}, aggregates: map[uint64][]aggregation.Blob{},
 	}
 }
 
 func (d *disk) clone() *disk {
 	c := *d
-	c.lockID = ""
-	c.decisions, c.models, c.evidence = slices.Clone(d.decisions), slices.Clone(d.models), slices.Clone(d.evidence)
+	c.files, c.lockID = d.files.Clone(), ""
 	c.headers, c.checkpoints, c.aggregates = maps.Clone(d.headers), maps.Clone(d.checkpoints), maps.Clone(d.aggregates)
 	c.storedChunks, c.syncedChunks = maps.Clone(d.storedChunks), maps.Clone(d.syncedChunks)
-	c.wals, c.proposalFS = map[uint64]*walFile{}, d.proposalFS.CrashClone(nil)
-	for round, file := range d.wals {
-		c.wals[round] = &walFile{slices.Clone(file.appends), file.syncedCount}
-	}
 	return &c
 }
 
-// dropUnsyncedWrites keeps, in half of the cases, a random prefix of each WAL's unsynced appends.
-func (d *disk) dropUnsyncedWrites(random *rand.Rand) {
-	for _, round := range slices.Sorted(maps.Keys(d.wals)) {
-		file := d.wals[round]
-		file.syncedCount += random.IntN(len(file.appends)-file.syncedCount+1) * random.IntN(2)
-		file.appends = file.appends[:file.syncedCount]
+// dropUnsyncedWrites keeps none, a random half, or all of the files' unsynced sectors.
+func (d *disk) dropUnsyncedWrites(seed uint64) {
+	switch seed % 3 {
+	case 0:
+		d.files = d.files.CrashClone(nil)
+	case 1:
+		d.files = d.files.CrashClone(rand.New(rand.NewPCG(seed, 0)))
+	default:
+		d.files = d.files.Clone()
 	}
 	d.storedChunks = maps.Clone(d.syncedChunks)
 }
 
-// wal implements replica.WAL.
-type wal struct {
+// recordTable holds one copy of each record that any node has written to a WAL. The WALs store indexes into it,
+// because under a fork bomb the nodes' own copies would be half of the heap.
+type recordTable struct {
+	records [][]byte
+	indexes map[string]uint32
+}
+
+func (t *recordTable) listReferences(records [][]byte) (references [][]byte) {
+	for _, record := range records {
+		index, isKnown := t.indexes[string(record)]
+		if !isKnown {
+			index = uint32(len(t.records))
+			t.records, t.indexes[string(record)] = append(t.records, record), index
+		}
+		references = append(references, binary.BigEndian.AppendUint32(nil, index))
+	}
+	return references
+}
+
+// resolveReferences replaces each result of listReferences by its record.
+func (t *recordTable) resolveReferences(references [][]byte) {
+	for index, reference := range references {
+		references[index] = t.records[binary.BigEndian.Uint32(reference)]
+	}
+}
+
+// timedWAL adds the disk's faults and delays to a WAL.
+type timedWAL struct {
+	replica.WAL
 	node *node
-	file *walFile
 	// unsyncedBytes have been appended since the last Sync.
 	unsyncedBytes int
 }
 
-func (w *wal) AppendRecords(records [][]byte) error {
+func (w *timedWAL) AppendRecords(records [][]byte) error {
 	for _, record := range records {
 		w.unsyncedBytes += len(record)
 	}
 	if !w.node.keepsWAL {
 		return w.node.writeError
 	}
-	for index, record := range records {
-		if shared := w.node.walRecords[string(record)]; shared != nil {
-			records[index] = shared
-		} else {
-			w.node.walRecords[string(record)] = record
-		}
-	}
-	return w.appendContents(replica.WALContents{Records: records})
+	return w.node.write(func() error { return w.WAL.AppendRecords(w.node.walRecords.listReferences(records)) })
 }
 
-func (w *wal) AppendOwnHeader(header certificate.Header) error {
-	return w.appendContents(replica.WALContents{OwnHeader: &header})
+func (w *timedWAL) AppendOwnHeader(header certificate.Header) error {
+	return w.node.write(func() error { return w.WAL.AppendOwnHeader(header) })
 }
 
-func (w *wal) appendContents(contents replica.WALContents) error {
-	if w.node.writeError == nil {
-		w.file.appends = append(w.file.appends, contents)
-	}
-	return w.node.writeError
+func (w *timedWAL) Sync() error {
+	return w.node.writeDurably(machine.Take(&w.unsyncedBytes), w.WAL.Sync)
 }
 
-func (w *wal) Sync() error {
-	return w.node.writeDurably(machine.Take(&w.unsyncedBytes), func() { w.file.syncedCount = len(w.file.appends) })
+// write runs operation on files that fail with n.writeError. They fail at no other time, so a process can always start.
+func (n *node) write(operation func() error) error {
+	n.disk.files.SetWriteError(n.writeError)
+	defer n.disk.files.SetWriteError(nil)
+	return operation()
 }
 
-func (w *wal) Close() {}
-
-// writeDurably calls write unless the disk fails, and makes the event loop wait for an fsync of byteCount bytes.
-func (n *node) writeDurably(byteCount int, write func()) error {
-	if n.writeError == nil {
-		write()
+// writeDurably is write, after which the event loop waits for one fsync of byteCount bytes.
+func (n *node) writeDurably(byteCount int, operation func() error) error {
+	err := n.write(operation)
+	if err == nil {
 		n.host.BlockLoop(n.host.WriteDisk(byteCount))
 	}
-	return n.writeError
+	return err
+}
+
+// mustRead returns value. A simulated disk never fails a read, and no crash may damage what it has synced.
+func mustRead[T any](value T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("simulation: read a node's disk: %v", err))
+	}
+	return value
 }

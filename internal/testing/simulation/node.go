@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
@@ -62,7 +63,9 @@ func (w *world) newNode(key *signing.PrivateKey, options simnet.HostOptions) *no
 	options.FsyncDelay += fsyncDelay
 	n := &node{world: w, id: options.Participant, key: key, host: w.AddHost(options), disk: newDisk()}
 	n.host.GetInputCost = replica.GetBaseCost
-	n.disk.signerState.Record = &signer.Record{NetworkID: w.genesis.NetworkID, Mode: signer.ModeFirstStart}
+	if err := signerfiles.WriteRecord(n.disk.files, signer.Record{NetworkID: w.genesis.NetworkID, Mode: signer.ModeFirstStart}); err != nil {
+		w.fail("node %d cannot initialize its disk: %v", n.id, err)
+	}
 	if w.genesis.IsActive(n.id) {
 		n.disk.checkpoints[0] = w.genesis.Model.InitialHash
 	}
@@ -114,7 +117,7 @@ func (n *node) stop() {
 
 func (n *node) losePower() {
 	n.kill()
-	n.disk.dropUnsyncedWrites(n.random)
+	n.disk.dropUnsyncedWrites(n.random.Uint64())
 	n.disk.lockID = ""
 }
 
@@ -218,10 +221,7 @@ func (n *node) execute(ready *replica.Ready) {
 	n.models.execute(&ready.ModelJobs)
 	if registry := ready.Registry; registry != nil {
 		n.host.After(n.host.WriteDisk(len(registry)), func() {
-			if n.writeError == nil {
-				n.disk.signerState.Registry = registry
-			}
-			n.replica.HandleRegistrySaved(n.Now(), n.writeError)
+			n.replica.HandleRegistrySaved(n.Now(), n.write(func() error { return signerfiles.WriteRegistry(n.disk.files, registry) }))
 		})
 	}
 	for _, headers := range ready.FinishedHeaders {

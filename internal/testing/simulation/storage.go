@@ -1,55 +1,59 @@
 package simulation
 
 import (
-	"cmp"
-	"fmt"
-	"io/fs"
-	"maps"
-	"slices"
+	"errors"
+	"log/slog"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node/proposals"
+	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
+	"github.com/jinhollow/jinhollow/internal/node/wal"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // storage implements replica.Storage on a disk.
 type storage struct {
 	*node
-	head catchup.Head
+	archive *store.Archive
+	head    catchup.Head
 	// contexts holds those of the rounds from 1 to head.CertifiedRound+1.
 	contexts  []certificate.RoundContext
 	proposals *proposals.Pool
 }
 
 func openStorage(n *node) *storage {
-	s := &storage{node: n, contexts: []certificate.RoundContext{certificate.NewFirstRoundContext(n.genesis)}}
-	s.updateHead()
-	var err error
-	if s.proposals, err = proposals.Load(n.disk.proposalFS, s.head.Config); err != nil {
-		panic(fmt.Sprintf("simulation: node %d cannot read its proposals: %v", n.id, err))
+	s := &storage{node: n, archive: mustRead(store.OpenArchive(n.disk.files))}
+	s.appendRound(certificate.NewFirstRoundContext(n.genesis), n.genesis.Model.InitialHash)
+	for round := uint64(1); round <= s.archive.LastDecisionRound(); round++ {
+		s.setDecision(mustRead(s.archive.GetDecision(round)))
+		if round <= s.archive.LastModelRound() {
+			s.setModel(mustRead(s.archive.GetModel(round)))
+		}
 	}
+	s.proposals = mustRead(proposals.Load(n.disk.files, s.head.Config))
 	return s
 }
 
-func (s *storage) updateHead() {
-	certifiedCount := len(s.disk.models)
-	for index := len(s.contexts) - 1; index < certifiedCount; index++ {
-		s.contexts = append(s.contexts, s.advanceContext(s.contexts[index], s.disk.decisions[index]))
-	}
-	next := s.contexts[certifiedCount]
+// appendRound moves the head to the start of next.
+func (s *storage) appendRound(next certificate.RoundContext, baseModelHash signing.Hash) {
+	s.contexts = append(s.contexts, next)
 	s.head = catchup.Head{
-		CertifiedRound: next.Round - 1, PreviousDigest: next.PreviousDigest, ModelHash: s.genesis.Model.InitialHash,
+		CertifiedRound: next.Round - 1, PreviousDigest: next.PreviousDigest, ModelHash: baseModelHash,
 		Config: next.Config, Seed: next.Seed, Bans: next.Bans,
 	}
-	if certifiedCount > 0 {
-		s.head.ModelHash = s.disk.models[certifiedCount-1].Statement.ModelHash
-	}
-	if len(s.disk.decisions) > certifiedCount {
-		s.head.Decision = &s.disk.decisions[certifiedCount]
-	}
+}
+
+func (s *storage) setDecision(decision certificate.Decision) {
+	s.head.Decision, s.disk.decidedRound = &decision, decision.Statement.Round
+}
+
+func (s *storage) setModel(model certificate.Model) {
+	s.appendRound(s.advanceContext(s.contexts[s.head.CertifiedRound], *s.head.Decision), model.Statement.ModelHash)
 }
 
 func (s *storage) GetHead() catchup.Head { return s.head }
@@ -58,19 +62,10 @@ func (s *storage) GetConfig(round uint64) *genesis.Config {
 	return s.contexts[min(max(round, 1), uint64(len(s.contexts)))-1].Config
 }
 
-func getOfRound[T any](values []T, round uint64) (value T, err error) {
-	if round == 0 || round > uint64(len(values)) {
-		return value, fs.ErrNotExist
-	}
-	return values[round-1], nil
-}
-
 func (s *storage) GetDecision(round uint64) (certificate.Decision, error) {
-	return getOfRound(s.disk.decisions, round)
+	return s.archive.GetDecision(round)
 }
-func (s *storage) GetModel(round uint64) (certificate.Model, error) {
-	return getOfRound(s.disk.models, round)
-}
+func (s *storage) GetModel(round uint64) (certificate.Model, error) { return s.archive.GetModel(round) }
 
 func (s *storage) needsDecision(round uint64) bool {
 	return s.head.Decision == nil && round == s.head.CertifiedRound+1
@@ -112,26 +107,29 @@ func (s *storage) AddTrustedDecision(decision certificate.Decision) error {
 	if !s.needsDecision(decision.Statement.Round) {
 		return nil
 	}
-	defer s.updateHead()
-	return s.writeDurably(0, func() { s.disk.decisions = append(s.disk.decisions, decision) })
+	err := s.writeDurably(0, func() error { return s.archive.PutDecision(decision) })
+	if err == nil {
+		s.setDecision(decision)
+	}
+	return err
 }
 
 func (s *storage) AddTrustedModel(model certificate.Model) error {
 	if !s.needsModel(model.Statement.Round) {
 		return nil
 	}
-	defer s.updateHead()
-	return s.writeDurably(0, func() { s.disk.models = append(s.disk.models, model) })
+	err := s.writeDurably(0, func() error { return s.archive.PutModel(model) })
+	if err == nil {
+		s.setModel(model)
+	}
+	return err
 }
 
 func (s *storage) AddEvidence(evidence certificate.Evidence) error {
-	return s.writeDurably(0, func() {
-		s.disk.evidence = append(s.disk.evidence, evidence)
-		slices.SortStableFunc(s.disk.evidence, func(a, b certificate.Evidence) int { return cmp.Compare(a.Round, b.Round) })
-	})
+	return s.writeDurably(0, func() error { return s.archive.PutEvidence(evidence) })
 }
 
-func (s *storage) ListEvidence() []certificate.Evidence          { return s.disk.evidence }
+func (s *storage) ListEvidence() []certificate.Evidence          { return s.archive.ListEvidence() }
 func (s *storage) ListHeaders(round uint64) []certificate.Header { return s.disk.headers[round] }
 
 // No simulated network has a recipe, and no node changes its address.
@@ -146,7 +144,7 @@ func (s *storage) SetConfig(config *genesis.Config)  { s.proposals.SetConfig(con
 
 func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords [][]byte, err error) {
 	if changes = s.proposals.TakeNewApprovals(); len(changes) > 0 {
-		err = s.proposals.Save(s.disk.proposalFS)
+		err = s.proposals.Save(s.disk.files)
 	}
 	return changes, nil, err
 }
@@ -154,27 +152,39 @@ func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords
 func (s *storage) LoadMeasurements() ([]byte, error) { return s.disk.measurements, nil }
 
 func (s *storage) SaveMeasurements(data []byte) error {
-	return s.writeDurably(0, func() { s.disk.measurements = data })
+	return s.writeDurably(0, func() error {
+		if s.writeError == nil {
+			s.disk.measurements = data
+		}
+		return s.writeError
+	})
 }
 
-func (s *storage) LoadSigner() replica.SignerState { return s.disk.signerState }
+func (s *storage) LoadSigner() replica.SignerState {
+	return mustRead(signerfiles.ReadState(s.disk.files, s.genesis.NetworkID, slog.Default()))
+}
 
 func (s *storage) SaveSignerRecord(record signer.Record) error {
-	record.Attempts = slices.Clone(record.Attempts)
-	return s.writeDurably(0, func() { s.disk.signerState.Record = &record })
+	return s.writeDurably(0, func() error { return signerfiles.WriteRecord(s.disk.files, record) })
 }
 
 func (s *storage) OpenWAL(round uint64) (_ replica.WAL, contents replica.WALContents, err error) {
-	wals := s.disk.wals
-	if err := s.writeDurably(0, func() { wals[round] = cmp.Or(wals[round], new(walFile)) }); err != nil {
-		return nil, contents, err
+	timed := &timedWAL{node: s.node}
+	err = s.writeDurably(0, func() (err error) {
+		timed.WAL, contents, err = wal.Open(s.disk.files, round)
+		return err
+	})
+	if errors.Is(err, store.ErrCorrupt) {
+		s.fail("node %d cannot replay its WAL: %v", s.id, err)
 	}
-	maps.DeleteFunc(wals, func(earlier uint64, _ *walFile) bool { return earlier+1 < round })
-	s.disk.signerState.LastWALRound = max(s.disk.signerState.LastWALRound, round)
-	for _, appended := range wals[round].appends {
-		contents.Records, contents.OwnHeader = append(contents.Records, appended.Records...), cmp.Or(contents.OwnHeader, appended.OwnHeader)
-	}
-	return &wal{node: s.node, file: wals[round]}, contents, nil
+	s.walRecords.resolveReferences(contents.Records)
+	return timed, contents, err
 }
 
-func (s *storage) Reopen() error { return s.writeError }
+// Reopen replaces the archive, which refuses all writes after one has failed.
+func (s *storage) Reopen() error {
+	if s.writeError == nil {
+		s.archive = mustRead(store.OpenArchive(s.disk.files))
+	}
+	return s.writeError
+}

@@ -1,4 +1,5 @@
-package node
+// Package wal stores the write-ahead log of each round. The node and the simulator both use it.
+package wal
 
 import (
 	"cmp"
@@ -15,7 +16,8 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-const walDirectory = "wal"
+// Directory holds one file per round.
+const Directory = "wal"
 
 // A round's write-ahead log is a store.Log. The first byte of a record is its type.
 const (
@@ -26,35 +28,35 @@ const (
 	recordOwnHeader = 2
 )
 
-// wal implements replica.WAL.
-type wal struct {
+// writer implements replica.WAL.
+type writer struct {
 	log   *store.Log
 	batch signing.Message // Scratch space.
 }
 
-// openWAL opens or creates the WAL of round and deletes those of earlier rounds
+// Open opens or creates the WAL of round and deletes those of earlier rounds
 // but one. The newest file therefore tells in which round the node last took part.
-func openWAL(fileSystem store.FS, round uint64) (replica.WAL, replica.WALContents, error) {
+func Open(fileSystem store.FS, round uint64) (replica.WAL, replica.WALContents, error) {
 	var contents replica.WALContents
-	log, err := store.OpenLog(fileSystem, formatWALName(round), func(_ int64, record []byte) error {
-		return decodeWALRecord(&contents, record)
+	log, err := store.OpenLog(fileSystem, FormatName(round), func(_ int64, record []byte) error {
+		return decodeRecord(&contents, record)
 	})
 	if err != nil {
 		return nil, contents, err
 	}
-	rounds, err := listWALRounds(fileSystem)
+	rounds, err := ListRounds(fileSystem)
 	for _, earlier := range rounds {
 		if earlier+1 < round {
-			err = errors.Join(err, fileSystem.RemoveAll(formatWALName(earlier)))
+			err = errors.Join(err, fileSystem.RemoveAll(FormatName(earlier)))
 		}
 	}
 	if err != nil {
 		return nil, contents, errors.Join(err, log.Close())
 	}
-	return &wal{log: log}, contents, nil
+	return &writer{log: log}, contents, nil
 }
 
-func decodeWALRecord(contents *replica.WALContents, record []byte) error {
+func decodeRecord(contents *replica.WALContents, record []byte) error {
 	switch {
 	case len(record) > 0 && record[0] == recordProtocol:
 		reader := wire.NewReader(record[1:])
@@ -76,11 +78,12 @@ func decodeWALRecord(contents *replica.WALContents, record []byte) error {
 	return nil
 }
 
-func formatWALName(round uint64) string { return fmt.Sprintf("%s/%d", walDirectory, round) }
+// FormatName returns the name of round's file.
+func FormatName(round uint64) string { return fmt.Sprintf("%s/%d", Directory, round) }
 
-// listWALRounds returns the rounds that have a WAL, in ascending order.
-func listWALRounds(fileSystem store.FS) ([]uint64, error) {
-	names, err := fileSystem.ReadDir(walDirectory)
+// ListRounds returns the rounds that have a WAL, in ascending order.
+func ListRounds(fileSystem store.FS) ([]uint64, error) {
+	names, err := fileSystem.ReadDir(Directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -94,7 +97,7 @@ func listWALRounds(fileSystem store.FS) ([]uint64, error) {
 	return rounds, err
 }
 
-func (w *wal) AppendRecords(records [][]byte) error {
+func (w *writer) AppendRecords(records [][]byte) error {
 	w.batch = append(w.batch[:0], recordProtocol)
 	for _, record := range records {
 		w.batch = w.batch.Bytes(record)
@@ -103,12 +106,12 @@ func (w *wal) AppendRecords(records [][]byte) error {
 	return err
 }
 
-func (w *wal) AppendOwnHeader(header certificate.Header) error {
+func (w *writer) AppendOwnHeader(header certificate.Header) error {
 	_, err := w.log.Append(header.Append([]byte{recordOwnHeader}))
 	return err
 }
 
-func (w *wal) Sync() error { return w.log.Sync() }
+func (w *writer) Sync() error { return w.log.Sync() }
 
 // Close discards the error, because every record on which a sent message depends is already synced.
-func (w *wal) Close() { _ = w.log.Close() }
+func (w *writer) Close() { _ = w.log.Close() }
