@@ -50,7 +50,7 @@ func (m *Machine) resetClock() {
 	}
 }
 
-// SetDeadline lowers the deadline of the open round to at. needsSamples says that the node has not seen the previous round close.
+// SetDeadline lowers the deadline of the open round to at. needsSamples says that at may be late.
 func (m *Machine) SetDeadline(now, at time.Duration, needsSamples bool) {
 	if m.advance(now); m.round.number > m.head.CertifiedRound {
 		c := &m.clock
@@ -58,7 +58,8 @@ func (m *Machine) SetDeadline(now, at time.Duration, needsSamples bool) {
 		m.neighborhood.isProgressChanged = m.neighborhood.isProgressChanged || !c.deadline.IsSet()
 		c.deadline.Arm(at)
 		// A node that has not been current with time left in the previous round may have learned of its closing late.
-		c.needsSamples = c.needsSamples || needsSamples || m.freshness.wasInterrupted && m.round.number > 1
+		m.freshness.wasInterrupted = m.freshness.wasInterrupted || needsSamples
+		c.needsSamples = c.needsSamples || m.freshness.wasInterrupted && m.round.number > 1
 	}
 }
 

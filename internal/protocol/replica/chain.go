@@ -27,6 +27,9 @@ func (r *Replica) followChain() {
 			r.handleDecision(decision)
 		}
 	}
+	if head.CertifiedRound != previous.CertifiedRound {
+		r.closing.certifiedAt, r.closing.mayBeLate = r.now, r.closing.mayBeLate || r.hasJustResumed()
+	}
 	r.catchUp.SetHead(r.now, head)
 	r.signer.Follow(r.now, head, r.catchUp.GetState())
 	r.aggregation.SetHead(r.now, head.CertifiedRound, head.Decision)

@@ -59,7 +59,7 @@ func (r *Replica) describeSigning(snapshot *Snapshot) {
 func (r *Replica) describeFreshness(snapshot *Snapshot) {
 	status := &snapshot.status
 	snapshot.expiryTime, snapshot.ConfirmationTime = r.catchUp.GetExpiryTime(), r.catchUp.GetConfirmationTime()
-	status.IsCurrent = r.model != nil && r.diskFailure == nil && r.catchUp.IsCurrent(r.model.Round)
+	status.IsCurrent = r.model != nil && r.diskFailure == nil && status.Phase != PhaseCatchingUp && r.catchUp.IsCurrent(r.model.Round)
 	if !status.IsCurrent && status.Phase != PhaseStalled && status.Phase != PhaseCatchingUp {
 		if status.Phase != PhaseWaitingForQuorum || !snapshot.IsAboutToSign {
 			status.Phase = PhaseCatchingUp

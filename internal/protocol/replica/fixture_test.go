@@ -30,8 +30,11 @@ type fixture struct {
 	testnetwork.Network
 	t   *testing.T
 	log []string
+	// calls have no reply yet.
+	calls []machine.Call
 
 	permission signer.Permission
+	ownHeader  *certificate.Header
 	// onSignerReady, if set, runs once in the signer's next Ready.
 	onSignerReady     func()
 	gossipOutput      gossip.Ready
@@ -79,6 +82,7 @@ func (f *fixture) run() {
 			f.t.Fatal("the replica is still ready after 20 calls")
 		}
 		ready := f.Ready(f.now)
+		f.calls = append(f.calls, ready.Calls...)
 		for _, message := range ready.Messages {
 			if message.Channel == machine.ChannelGossip {
 				f.addLine("send %s", message.Data)
@@ -115,6 +119,8 @@ func (s fakeStorage) GetHead() catchup.Head               { return s.f.storedHea
 func (s fakeStorage) GetConfig(uint64) *genesis.Config    { return s.f.Config }
 func (fakeStorage) ListEvidence() []certificate.Evidence  { return nil }
 func (fakeStorage) ListChanges() []certificate.Change     { return nil }
+func (fakeStorage) ListAddressRecords() [][]byte          { return nil }
+func (fakeStorage) AddAddressRecords([][]byte) error      { return nil }
 func (fakeStorage) LoadSigner() SignerState               { return SignerState{} }
 func (fakeStorage) SaveSignerRecord(signer.Record) error  { return nil }
 func (fakeStorage) LoadMeasurements() ([]byte, error)     { return nil, nil }
@@ -184,6 +190,8 @@ type scriptedSigner struct {
 }
 
 func (s scriptedSigner) GetPermission() signer.Permission { return s.f.permission }
+
+func (s scriptedSigner) GetOwnHeader() *certificate.Header { return s.f.ownHeader }
 
 func (s scriptedSigner) Ready() signer.Ready {
 	if action := machine.Take(&s.f.onSignerReady); action != nil {

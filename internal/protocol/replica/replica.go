@@ -94,6 +94,8 @@ type Replica struct {
 	// closing is that of the last round that the node has seen close, and lastDeadline the last value of round.deadline.
 	closing      closing
 	lastDeadline machine.Deadline
+	// lastInputAt is when a peer's last message, call or reply arrived.
+	lastInputAt machine.Deadline
 	// round is the open round, or nil. draining is its predecessor while that still forwards gossip.
 	round, draining *round
 	links           links

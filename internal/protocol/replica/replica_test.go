@@ -65,9 +65,10 @@ func TestInitialDeadline(t *testing.T) {
 		needsSamples   bool
 	}{
 		"a fast sync keeps the period":       {5, 1020 * second, 1120 * second, false},
-		"a late model leaves half a period":  {5, 1500 * second, 1560 * second, false},
+		"a late model leaves half a period":  {5, 1510 * second, 1560 * second, false},
 		"catch-up gives only an upper bound": {7, 1300 * second, 1420 * second, true},
 	} {
+		previous.certifiedAt = test.open - 10*second
 		if at, needsSamples := previous.getDeadline(test.open, test.round, schedule); at != test.expected || needsSamples != test.needsSamples {
 			t.Errorf("%s: got %v and %v, expected %v and %v", name, at, needsSamples, test.expected, test.needsSamples)
 		}

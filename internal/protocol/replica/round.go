@@ -44,6 +44,8 @@ type round struct {
 	state roundState
 	// deadline is unset until the timer of round 1 starts.
 	deadline machine.Deadline
+	// resumedAt is when the node last began to receive after it may have missed the closing.
+	resumedAt machine.Deadline
 	// isHeaderConfirmed says that the own header is timely, or will be if the node stays connected.
 	isHeaderConfirmed bool
 	// progressAt is when the deadline passed, the chain last grew, or draining began.

@@ -5,7 +5,7 @@ import "time"
 // FirstHandoverTurn is the least time that a node gives one roster to supply the last aggregate before a change: 120 s.
 func (s Schedule) FirstHandoverTurn() time.Duration { return max(s.Period, 10*time.Second) }
 
-// MinTrainingTime is the least time from a round's opening to its deadline: 60 s.
+// MinTrainingTime is the least time from a model certificate to the next round's deadline: 60 s.
 func (s Schedule) MinTrainingTime() time.Duration { return s.Period / 2 }
 
 // ConfirmationMargin is the time before its deadline from which a node confirms an update only by the certified table: 2.95 s.

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// runUntil runs the replica in steps of 100 ms. Every peer answers a call at once, in the replica's round and with peerDeadline.
+func (f *fixture) runUntil(end, peerDeadline time.Duration) {
+	for ; f.now < end; f.now += 100 * time.Millisecond {
+		f.run()
+		for _, call := range machine.Take(&f.calls) {
+			if call.Channel == machine.ChannelSync {
+				progress := &nodepb.Progress{OpenRound: f.head.CertifiedRound + 1, DeadlineMilliseconds: new(uint32((peerDeadline - f.now).Milliseconds()))}
+				reply, err := Reader{f.storage}.ReadReply(call, nodepb.Encode(&nodepb.Reply{Progress: progress}))
+				f.HandleReply(f.now, call, reply, err)
+			}
+		}
+	}
+}
+
+// newConnectedFixture returns a node with neighbours that has closed and decided round 1, at 10 and 11 s.
+func newConnectedFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	for peer := range genesis.Participant(3) {
+		f.HandleNeighbor(f.now, peer+1, machine.PurposeGossip, true)
+	}
+	f.runUntil(10*time.Second, 10*time.Second)
+	f.gossipOutput.DeadlineQuorum = true
+	f.runUntil(11*time.Second, 11*time.Second)
+	f.gossipOutput.Decision = new(f.round.NewDecision(make(certificate.Table, 5), "", signing.Hash{}))
+	f.run()
+	return f
+}
+
+func (f *fixture) certifyRound(round uint64) {
+	f.storedHead.CertifiedRound, f.storedHead.Decision = round, nil
+	f.repairedDecision = &certificate.Decision{Statement: certificate.DecisionStatement{Round: round}, Table: make(certificate.Table, 5)}
+}
+
+// The signers of the model certificate open round 2 with it, and close that round half a period later. The node gets the
+// model 30 s after them, and hears only from faulty nodes and from others that are as late.
+func TestLateModelConfirmsNoUpdateAfterTheDeadlineOfItsSigners(t *testing.T) {
+	for publishLead, expected := range map[time.Duration]bool{10 * time.Second: true, time.Second: false, -10 * time.Second: false} {
+		f := newConnectedFixture(t)
+		period := f.Config.Settings.Period()
+		f.runUntil(period, period)
+		signersDeadline, lateDeadline := f.now+period/2, f.now+period/2+30*time.Second
+		f.certifyRound(1)
+		f.runUntil(f.now+30*time.Second, lateDeadline)
+		f.aggregationOutput.Finalized = &aggregation.Model{Round: 1}
+		f.runUntil(signersDeadline-publishLead, lateDeadline)
+		f.ownHeader = new(f.signHeader(0))
+		f.run()
+		if isKnown, err := f.GetPublicationOutcome(2); isKnown != expected || err != nil {
+			t.Errorf("%v before the signers' deadline the outcome is %v, %v, expected %v", publishLead, isKnown, err, expected)
+		}
+	}
+}
+
+func TestNodeThatFetchesTheModelOfARoundThatItNeverOpenedIsNotCurrent(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.certifyRound(1)
+	f.runUntil(12*time.Second, time.Minute)
+	if status := f.TakeSnapshot().GetStatus(f.now); !status.IsCurrent || status.Phase != PhaseAggregating {
+		t.Fatalf("while the model of its round is in transit the status is %+v", status)
+	}
+	f.certifyRound(2)
+	f.aggregationOutput.Finalized = &aggregation.Model{Round: 1}
+	f.runUntil(13*time.Second, time.Minute)
+	if status := f.TakeSnapshot().GetStatus(f.now); status.IsCurrent || status.Phase != PhaseCatchingUp {
+		t.Errorf("with the model of round 1 and the certificate of round 2 the status is %+v", status)
+	}
+}
