@@ -189,7 +189,7 @@ func (h *Host) acceptConnections() {
 		}
 		if err != nil { // For example, the file descriptor limit.
 			h.logger.Warn("accept failed", "error", err)
-			time.Sleep(minRedialDelay)
+			time.Sleep(RedialBackoff.Min)
 			continue
 		}
 		if pending[index] != nil {

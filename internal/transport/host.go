@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -79,7 +80,7 @@ type peer struct {
 	outage                      dialOutage
 	dialing                     bool
 	awaitingHello               *connection // An outbound control connection whose hello is unanswered.
-	redialDelay                 time.Duration
+	redial                      fetch.Backoff
 	nextGrantSweep              [purposeCount]int
 	rateTestBudget              resource.Bucket
 	connectionBudget            resource.Bucket
@@ -208,7 +209,8 @@ func (h *Host) findPeer(id genesis.Participant) (*peer, error) {
 		return nil, fmt.Errorf("participant %d is this node", id)
 	}
 	p := &peer{
-		id: id, key: member.PublicKey, address: member.Address, full: h.config.IsFull(id),
+		redial: RedialBackoff,
+		id:     id, key: member.PublicKey, address: member.Address, full: h.config.IsFull(id),
 		callSlots: make(chan struct{}, MaxConcurrentCalls), callDialSlot: make(chan struct{}, 1), deliverySlot: make(chan struct{}, 1),
 	}
 	p.ctx, p.cancel = context.WithCancel(h.ctx)
@@ -299,7 +301,8 @@ func (h *Host) sweepLink(l *link) {
 		h.announceState(l)
 	}
 	if l.active != 0 {
-		l.unusedSweeps, l.control.peer.redialDelay = 0, 0
+		l.unusedSweeps = 0
+		l.control.peer.redial.Reset()
 	} else if l.unusedSweeps++; l.unusedSweeps >= unusedSweeps {
 		l.control.close(errors.New("no active purpose"))
 	}

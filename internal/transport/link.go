@@ -44,8 +44,8 @@ func (h *Host) redial(p *peer) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for h.needsDial(p) {
-		delay := p.redialDelay
-		p.redialDelay = min(max(2*delay, minRedialDelay), maxRedialDelay)
+		delay := p.redial.GetDelay()
+		p.redial.DoubleDelay()
 		h.mutex.Unlock()
 		select {
 		case <-time.After(delay/2 + rand.N(delay/2+1)):

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
@@ -99,9 +100,10 @@ const (
 	defaultSweepInterval = time.Second
 	connectTimeout       = 5 * time.Second
 	handshakeTimeout     = 15 * time.Second
-	minRedialDelay       = 100 * time.Millisecond
-	maxRedialDelay       = 2 * time.Second
 )
+
+// RedialBackoff is the delay between the attempts to dial a requested peer, of which a random part is waited.
+var RedialBackoff = fetch.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 
 var (
 	// ErrClosed reports that the host or the connection is closed.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
@@ -24,14 +25,13 @@ const (
 
 type retryState struct {
 	attempt int
-	retryAt time.Duration
+	fetch.Backoff
 }
-
-func (r *retryState) isDue(now time.Duration) bool { return r.attempt == 0 || now >= r.retryAt }
 
 // startAttempt returns the number of earlier attempts.
 func (b *Buffer) startAttempt(retry *retryState) int {
-	retry.retryAt = b.now + b.timing.FetchRetry(retry.attempt)
+	retry.Min, retry.Max = b.timing.MinFetchRetry(), b.timing.MaxFetchRetry
+	retry.Fail(b.now)
 	retry.attempt++
 	return retry.attempt - 1
 }
@@ -213,7 +213,7 @@ func (w *ancestorWalk) visit(pending *pendingEvent) bool {
 
 // requestItem makes a request if one is due, and reports false if the payer cannot afford it.
 func (w *ancestorWalk) requestItem(source int, retry *retryState, kind byte, id ID) bool {
-	if !retry.isDue(w.now) {
+	if !retry.IsReady(w.now) {
 		return true
 	}
 	if !w.payer.tokens.Take(w.now, w.limit, 1) {
@@ -254,7 +254,7 @@ func (b *Buffer) requestPosition(parent position, source int, root ID) {
 	if state.requestedHeight != first {
 		state.requestedHeight, state.retryState = first, retryState{}
 	}
-	if state.isDue(b.now) {
+	if state.IsReady(b.now) {
 		last := first
 		for last < parent.sequence && last-first < maxRangeLength-1 && !b.hasEvent(creator, last+1) {
 			last++

@@ -36,7 +36,7 @@ type Query[R any] struct {
 	failed        []genesis.Participant
 	acceptedCount int
 	retry         machine.Deadline
-	retryInterval time.Duration
+	backoff       Backoff
 }
 
 type queryCall struct {
@@ -57,8 +57,8 @@ func (q *Query[R]) Cancel() {
 // RetrySoon resets the backoff of q, which may be nil.
 func (q *Query[R]) RetrySoon(now time.Duration) {
 	if q.IsActive() && q.retry.IsSet() {
-		q.retryInterval = q.timing.MinRetryDelay
-		q.retry.Arm(now + q.retryInterval)
+		q.backoff.Reset()
+		q.retry.Arm(now + q.backoff.DoubleDelay())
 	}
 }
 
@@ -98,8 +98,7 @@ func (q *Query[R]) handleReply(now time.Duration, peer genesis.Participant, repl
 	if !q.Accept(peer, reply) {
 		q.failed = append(q.failed, peer)
 		if !q.retry.IsSet() {
-			q.retryInterval = min(max(2*q.retryInterval, q.timing.MinRetryDelay), q.timing.MaxRetryDelay)
-			q.retry.Arm(now + q.retryInterval)
+			q.retry.Arm(now + q.backoff.DoubleDelay())
 		}
 		return
 	}
@@ -129,6 +128,7 @@ type issuedCall[R any] struct {
 // Start adds query, whose Required must be positive, and returns it.
 func (s *Queries[R]) Start(query *Query[R]) *Query[R] {
 	query.timing, query.isActive, query.called = s.Timing.Resolve(), true, map[genesis.Participant]bool{}
+	query.backoff = Backoff{Min: query.timing.MinRetryDelay, Max: query.timing.MaxRetryDelay}
 	s.active = append(s.active, query)
 	return query
 }

@@ -50,8 +50,8 @@ func (s Schedule) RerouteDelay() time.Duration { return 2 * s.Dissemination() }
 // GossipRotation is the time between new gossip neighbours of a node that is not stalled: 30 s.
 func (s Schedule) GossipRotation() time.Duration { return max(s.Scale(30*time.Second), s.IdleTimeout) }
 
-// FetchRetry is the time after which a request for parents is repeated: 2.2 s after attempt 0.
+// MinFetchRetry is the time after which a request for parents is first repeated: 2.2 s.
 // A neighbour's queues grow with the number of full nodes, and a premature retry adds to them.
-func (s Schedule) FetchRetry(attempt int) time.Duration {
-	return min(s.addPerNode(400*time.Millisecond, 3*time.Millisecond)<<min(attempt, 8), s.MaxFetchRetry)
+func (s Schedule) MinFetchRetry() time.Duration {
+	return s.addPerNode(400*time.Millisecond, 3*time.Millisecond)
 }

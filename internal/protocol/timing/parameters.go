@@ -72,7 +72,7 @@ type Parameters struct {
 	MinScanInterval time.Duration
 	// ParentFetchDelay is the time that gossip has to deliver a first-branch parent before it is fetched.
 	ParentFetchDelay time.Duration
-	// MaxFetchRetry bounds FetchRetry.
+	// MaxFetchRetry bounds the doubling delay between requests for a parent.
 	MaxFetchRetry time.Duration
 	// PendingTimeout drops an event for which nothing arrives. Gossip offers it again if a neighbour admits it.
 	PendingTimeout time.Duration

@@ -53,7 +53,7 @@ func listInequalities(s timing.Schedule) []inequality {
 		{"a stalled node finds neighbours during the vote", s.IdleTimeout + 4*s.PollInterval, timing.VotingBound},
 		{"a stall speeds up the rotation", s.PollInterval, s.GossipRotation()},
 		{"an eclipsed node meets another within the finality bound", s.GossipRotation(), timing.FinalityBound - timing.VotingBound},
-		{"a pending event outlives three fetches", s.ParentFetchDelay + 3*s.FetchRetry(8), s.PendingTimeout},
+		{"a pending event outlives three fetches", s.ParentFetchDelay + 3*s.MaxFetchRetry, s.PendingTimeout},
 		// Dispersal
 		{"timeouts have a resolution of several polls", 4 * s.TransferPoll(), s.ChunkTimeout()},
 		{"a batch does not time out", 2 * s.BatchDelay, s.ChunkTimeout()},
