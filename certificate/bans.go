@@ -56,7 +56,7 @@ func (c RoundContext) computeNextBans(table Table, nextConfig *genesis.Config) B
 	for index, value := range table {
 		switch participant := genesis.Participant(index); {
 		case value.Kind != Equivocation:
-		case settings.ProtocolVersion == 1:
+		case !settings.Has(genesis.RuleEscalatingBans):
 			next[participant] = Ban{PunishedRound: c.Round, LastRound: c.Round + settings.BanRounds}
 		default:
 			next[participant] = next[participant].escalate(c.Round, settings.BanRounds)

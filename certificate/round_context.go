@@ -36,7 +36,7 @@ func (c RoundContext) NewDecision(table Table, amendment string, ticketOutput si
 		ConfigDigest:     c.Config.Digest,
 		NextConfigDigest: nextConfig.Digest,
 	}
-	if c.Config.Settings.ProtocolVersion >= 2 {
+	if c.Config.Settings.Has(genesis.RuleSeed) {
 		statement.NextSeed = signing.NewMessage("seed", networkID).Uint64(c.Round).Hash(c.Seed).Hash(ticketOutput).Digest()
 	}
 	return Decision{Statement: statement, Table: table, Amendment: amendment}

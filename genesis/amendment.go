@@ -83,7 +83,7 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 	}
 	hasAction := len(next.Unbanned) > 0 || next.Rollback != nil
 	// An omitted audit threshold of release 0.2.0 is zero here, but setting it to zero was a change there.
-	mayChangeThreshold := next.Settings.ProtocolVersion < 3 && amendment.Settings["audit"] != nil
+	mayChangeThreshold := !next.Settings.Has(RuleWeights) && amendment.Settings["audit"] != nil
 	if !hasAction && !mayChangeThreshold && next.Settings == c.Settings && slices.Equal(next.Members, c.Members) {
 		return nil, errors.New("the amendment changes nothing")
 	}
@@ -94,7 +94,7 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 	switch version := next.Settings.ProtocolVersion; {
 	case version < c.Settings.ProtocolVersion:
 		err = fmt.Errorf("protocol_version cannot go back from %d to %d", c.Settings.ProtocolVersion, version)
-	case version >= 2: // Certified amendments of version 1 were agreed without these rules.
+	case next.Settings.Has(RuleStrictText): // Certified amendments of version 1 were agreed without these rules.
 		err = errors.Join(
 			checkUnambiguous[Amendment](text),
 			checkShape("settings", amendment.Settings, reflect.TypeFor[Settings]()),

@@ -78,7 +78,7 @@ func Parse(text []byte) (*Config, error) {
 		return nil, err
 	}
 	// Running networks of version 1 were founded without these rules.
-	if config.Settings.ProtocolVersion >= 2 {
+	if config.Settings.Has(RuleStrictText) {
 		if err := errors.Join(checkUnambiguous[File](text), checkNewMembers(nil, config.Members)); err != nil {
 			return nil, err
 		}

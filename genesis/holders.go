@@ -27,7 +27,7 @@ func (c *Config) CanDrawHolders(round uint64) bool {
 		return false
 	}
 	ticketCount, firstRound := 0, round-1
-	if c.Settings.ProtocolVersion >= 3 {
+	if c.Settings.Has(RuleCapacities) {
 		firstRound = round - max(c.Settings.HolderWarmupRounds, 1)
 	}
 	for _, participant := range c.FullNodes {
@@ -60,7 +60,7 @@ func (c *Config) listHolderWarnings() (warnings []string) {
 	return warnings
 }
 
-func (s Settings) usesTickets() bool { return s.ProtocolVersion >= 2 && s.HolderSecurityBits > 0 }
+func (s Settings) usesTickets() bool { return s.Has(RuleSeed) && s.HolderSecurityBits > 0 }
 
 // inheritHolders derives the holder states from those of previous, which is the zero Config before round 1.
 func (c *Config) inheritHolders(previous *Config) {

@@ -8,6 +8,42 @@ import (
 // ProtocolVersion is the version of the protocol under which this release trains.
 const ProtocolVersion = 3
 
+// Rule is a change of the protocol. Its value is the first protocol version that has it.
+type Rule int
+
+// These are all differences between the protocol versions. A node trains only under ProtocolVersion. It keeps the code
+// for earlier versions to read stored rounds, and to finalize the empty rounds in which a network votes for its upgrade.
+const (
+	// RuleStrictText refuses ambiguous TOML, names and addresses, and adds unban and rollback.
+	RuleStrictText Rule = 2
+	// RuleSeed adds a seed to the decision statement. It determines the ranks and the drawn holders.
+	RuleSeed Rule = 2
+	// RuleEscalatingBans makes a first ban short. Before it, every ban lasts ban_rounds.
+	RuleEscalatingBans Rule = 2
+	// RuleSealing encrypts payloads until the round closes.
+	RuleSealing Rule = 2
+	// RuleStripeResults derives the stripes from the tensors, and makes each stripe's result one part of the aggregate.
+	RuleStripeResults Rule = 2
+	// RuleClippedMean replaces the aggregate, the outer step and the checkpoint. Its first step migrates the model's state.
+	RuleClippedMean Rule = 2
+
+	// RuleWeights adds weight and capacity_mbit to the roster, scaled_step, and the contributions that end a result.
+	// It refuses the settings that have had no effect since version 2.
+	RuleWeights Rule = 3
+	// RuleUpdateBits adds update_bits, and the step count of an update.
+	RuleUpdateBits Rule = 3
+	// RuleCapacities orders the fixed ring by capacity. A drawn ring gets exempt nodes, a tighter bound and earlier tickets.
+	RuleCapacities Rule = 3
+	// RuleLateIsMissing makes a vote count an unaccepted header as missing if at most f deadline events have it.
+	RuleLateIsMissing Rule = 3
+)
+
+// AppliesTo reports whether protocolVersion has r.
+func (r Rule) AppliesTo(protocolVersion int) bool { return protocolVersion >= int(r) }
+
+// Has reports whether the protocol version of s has rule.
+func (s Settings) Has(rule Rule) bool { return rule.AppliesTo(s.ProtocolVersion) }
+
 // FormatVersion returns the version of the layouts of decision statements, results and checkpoints.
 // Protocol version 3 keeps those of version 2.
 func (s Settings) FormatVersion() int { return GetFormatVersion(s.ProtocolVersion) }
@@ -17,7 +53,7 @@ func GetFormatVersion(protocolVersion int) int { return min(protocolVersion, 2) 
 
 // checkVersionedKeys refuses the keys that c's protocol version lacks. named holds the settings that the text of c names.
 func (c *Config) checkVersionedKeys(named Settings) error {
-	if c.Settings.ProtocolVersion < 3 {
+	if !c.Settings.Has(RuleWeights) {
 		if slices.ContainsFunc(c.Members, func(member Member) bool { return member.Resources != Resources{} }) {
 			return errors.New("weight and capacity_mbit need protocol_version = 3")
 		}

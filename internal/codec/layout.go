@@ -72,7 +72,7 @@ type Layout struct {
 // NewConfigLayout returns the layout of the updates of the rounds in which config is in force.
 func NewConfigLayout(config *genesis.Config, stripeCount int) Layout {
 	layout := NewLayout(config.Model.Tensors, stripeCount)
-	if config.Settings.ProtocolVersion >= 3 {
+	if config.Settings.Has(genesis.RuleUpdateBits) {
 		layout.Width, layout.HasStepCount = Width(config.Settings.UpdateBits), true
 	}
 	return layout

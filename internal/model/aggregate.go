@@ -68,7 +68,7 @@ func (r Rules) AggregateStripe(stripe int, pieces []Piece) ([]byte, error) {
 	if len(pieces) > MaxUpdateCount {
 		return nil, fmt.Errorf("aggregate of %d updates exceeds the limit of %d", len(pieces), MaxUpdateCount)
 	}
-	if r.ProtocolVersion == 1 && len(pieces) > 0 {
+	if !genesis.RuleClippedMean.AppliesTo(r.ProtocolVersion) && len(pieces) > 0 {
 		return nil, fmt.Errorf("aggregate has %d updates, expected none under protocol_version 1", len(pieces))
 	}
 	job := stripeJob{Rules: r, stripe: stripe, pieces: pieces, faultyWeight: r.Roster.getMaxFaultyWeight(), result: make([]byte, r.ResultSize(stripe))}

@@ -27,7 +27,7 @@ type Contribution struct {
 
 // countContributionBytes returns the size of the records that end a stripe's result.
 func (r Rules) countContributionBytes(stripe int) int {
-	if r.ProtocolVersion < 3 {
+	if !genesis.RuleWeights.AppliesTo(r.ProtocolVersion) {
 		return 0
 	}
 	return (len(r.Roster) + r.Layout.StripeCount - 1 - stripe) / r.Layout.StripeCount * contributionSize
@@ -48,7 +48,7 @@ func (j *stripeJob) putContributions() {
 // participant. A round that did not move the model has none, nor has one before protocol version 3.
 func (r Rules) ReadContributions(aggregate io.ReaderAt) ([]Contribution, error) {
 	contributions, records := []Contribution{}, make([][]byte, r.Layout.StripeCount)
-	if r.ProtocolVersion < 3 {
+	if !genesis.RuleWeights.AppliesTo(r.ProtocolVersion) {
 		return contributions, nil
 	}
 	var resultEnd int64

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 )
 
@@ -28,7 +29,7 @@ const (
 
 // ResultSize returns the length in bytes of a stripe's result.
 func (r Rules) ResultSize(stripe int) int {
-	if r.ProtocolVersion == 1 {
+	if !genesis.RuleClippedMean.AppliesTo(r.ProtocolVersion) {
 		return getVersion1ResultSize(r.Layout, stripe)
 	}
 	return resultHeaderSize + r.Layout.BlockCount(stripe)*resultBlockSize + r.countContributionBytes(stripe)

@@ -56,13 +56,13 @@ type Rules struct {
 
 // NewRules returns the Rules of the rounds that config governs.
 func NewRules(config *genesis.Config, stripeCount int) Rules {
-	version := config.Settings.ProtocolVersion
-	return Rules{codec.NewConfigLayout(config, stripeCount), version, NewRoster(config), config.Settings.ScaledStep && version >= 3}
+	settings := config.Settings
+	return Rules{codec.NewConfigLayout(config, stripeCount), settings.ProtocolVersion, NewRoster(config), settings.ScaledStep && settings.Has(genesis.RuleWeights)}
 }
 
 // movesModel reports whether the updates take an outer step. Even a scaled one needs an honest lab, which bounds its size.
 func (r Rules) movesModel(updateCount, acceptedWeight int) bool {
-	if r.ProtocolVersion == 1 {
+	if !genesis.RuleClippedMean.AppliesTo(r.ProtocolVersion) {
 		return updateCount >= version1MinUpdateCount
 	}
 	return r.Roster.isFullStep(updateCount, acceptedWeight) || (r.ScaledStep && acceptedWeight > r.Roster.getMaxFaultyWeight())
@@ -84,7 +84,7 @@ func SumAcceptedWeight(config *genesis.Config, table certificate.Table) (weight 
 // GetMinWeight returns the least weight of the accepted updates of a round that moves the model.
 func GetMinWeight(config *genesis.Config) int {
 	rules := NewRules(config, 1)
-	if rules.ProtocolVersion == 1 {
+	if !config.Settings.Has(genesis.RuleClippedMean) {
 		return version1MinUpdateCount
 	}
 	if rules.ScaledStep {

@@ -42,7 +42,7 @@ func (s *State) Apply(results [][]byte, step Step) error {
 		return err
 	}
 	s.invalidateTree()
-	if step.ProtocolVersion == 1 {
+	if !genesis.RuleClippedMean.AppliesTo(step.ProtocolVersion) {
 		s.applyVersion1(results, step)
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/parallel"
@@ -249,7 +250,7 @@ func (s *Store) stepModel(job *aggregation.Step, parts [][]byte) (*model.State, 
 // applyRound applies the aggregate of round to state. table may be nil if the round is certified.
 func (s *Store) applyRound(state *model.State, round uint64, table certificate.Table, segments ...[]byte) error {
 	config := s.history.GetConfig(round)
-	if table == nil && config.Settings.ProtocolVersion == 1 { // No later version's step depends on the table.
+	if table == nil && !config.Settings.Has(genesis.RuleClippedMean) { // No later version's step depends on the table.
 		decision, err := s.options.Chain.Archive().GetDecision(round)
 		if err != nil {
 			return err

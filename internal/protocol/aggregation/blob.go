@@ -40,7 +40,7 @@ type Blob struct {
 // GetPartCount returns the number of parts of an aggregate under config. Each stripe's result is one part, except in
 // protocol version 1, where their concatenation is the only one.
 func GetPartCount(config *genesis.Config) int {
-	if config.Settings.ProtocolVersion == 1 {
+	if !config.Settings.Has(genesis.RuleStripeResults) {
 		return 1
 	}
 	return availability.GetStripeCount(config)

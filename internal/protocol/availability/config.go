@@ -30,7 +30,7 @@ func GetStripeCount(config *genesis.Config) int {
 	}
 	// The size is that of codec.MaxWidth, so that a vote on update_bits keeps the home stripes and with them the audit's history.
 	layout := codec.NewLayout(config.Model.Tensors, 1)
-	if config.Settings.ProtocolVersion == 1 {
+	if !config.Settings.Has(genesis.RuleStripeResults) {
 		layout = codec.NewVectorLayout(layout.ParameterCount(), 1)
 	}
 	updateBytes := layout.UpdateSize() - layout.TrailerBytes()
@@ -38,9 +38,9 @@ func GetStripeCount(config *genesis.Config) int {
 	roundBytes := int64(updateBytes) * int64(len(config.Members))
 	maxCount := min(updateBytes/minPieceBytes, MaxStripeCount)
 	switch {
-	case config.Settings.ProtocolVersion == 1 && maxCount >= fixedStripeCount && roundBytes >= version1MinStripedRoundBytes:
+	case !config.Settings.Has(genesis.RuleStripeResults) && maxCount >= fixedStripeCount && roundBytes >= version1MinStripedRoundBytes:
 		return fixedStripeCount
-	case config.Settings.ProtocolVersion == 1 || maxCount < 3 || roundBytes < minStripedRoundBytes:
+	case !config.Settings.Has(genesis.RuleStripeResults) || maxCount < 3 || roundBytes < minStripedRoundBytes:
 		return 1
 	case drawingSavesBytes(config, maxCount):
 		return maxCount
@@ -66,7 +66,7 @@ func NewLayout(config *genesis.Config) *Layout {
 	layout := New(Parameters{Seed: config.NetworkID, NodeCount: len(config.FullNodes), StripeCount: GetStripeCount(config)})
 	capacities := listCapacities(config, config)
 	layout.capacities, layout.faultyLoad = capacities, float64(layout.countFaultyStripes())/slices.Min(capacities)
-	if config.Settings.ProtocolVersion >= 3 && layout.Count() > 1 && slices.Min(capacities) < slices.Max(capacities) {
+	if config.Settings.Has(genesis.RuleCapacities) && layout.Count() > 1 && slices.Min(capacities) < slices.Max(capacities) {
 		layout.orderByCapacity(config.Settings.LinkMbit)
 	}
 	return layout
@@ -94,7 +94,7 @@ func NewReferencedLayout(round certificate.RoundContext, reference Reference) *L
 	})
 	key := thresholdKey{
 		nodeCount: len(ring), stripeCount: GetStripeCount(config), securityBits: config.Settings.HolderSecurityBits,
-		isVersion2: config.Settings.ProtocolVersion == 2,
+		isVersion2: !config.Settings.Has(genesis.RuleCapacities),
 	}
 	var exempt []int
 	minCapacity := config.Settings.LinkMbit

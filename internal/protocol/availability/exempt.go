@@ -23,7 +23,7 @@ type Reference struct {
 // FindReferenceRound returns the number of round's Reference, which is 0 for the genesis config, or false if its layout needs none.
 func FindReferenceRound(round certificate.RoundContext) (uint64, bool) {
 	lag := max(round.Config.Settings.HolderWarmupRounds, 2)
-	return round.Round - min(lag, round.Round), round.Config.Settings.ProtocolVersion >= 3 && isRingDrawn(round)
+	return round.Round - min(lag, round.Round), round.Config.Settings.Has(genesis.RuleCapacities) && isRingDrawn(round)
 }
 
 // selectExempt returns at most f creators: those that were missing, and the slowest ones, as far as that shortens the transfer.

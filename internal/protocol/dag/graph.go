@@ -84,7 +84,7 @@ func NewGraph(parameters Parameters, observer Observer) *Graph {
 	config := parameters.Config
 	creatorCount := len(config.FullNodes)
 	g := &Graph{
-		Parameters: parameters, observer: observer, isSealed: config.Settings.ProtocolVersion >= 2 && config.Settings.State == genesis.Running,
+		Parameters: parameters, observer: observer, isSealed: config.Settings.Has(genesis.RuleSealing) && config.Settings.State == genesis.Running,
 		maxEnvelopeBytes: MaxEnvelopeBytes(config), maxOrdinaryEvents: MaxOrdinaryEvents(config),
 		chains: make([][]*Event, creatorCount), heights: make([]uint32, creatorCount),
 		secondBranches: map[signing.Hash]*Event{}, verified: map[signing.Hash]struct{}{},

@@ -105,7 +105,7 @@ func (e *Evaluator) computeCut(cut *dag.Event, frontier dag.Frontier) *lattice.V
 	unaccepted := unproven.Without(findAcceptable(e.counter, frontier, unproven))
 	e.ownView.Reject(unaccepted)
 	// The WAL of an earlier version holds witnesses whose votes must not change.
-	if e.graph.Config.Settings.ProtocolVersion >= 3 {
+	if e.graph.Config.Settings.Has(genesis.RuleLateIsMissing) {
 		for slot := range findLate(frontier, unaccepted.Without(e.builder.AtLeast(lattice.Rejected)), e.graph.Config.FaultBound()).All() {
 			e.ownView.Set(slot, lattice.Value{Level: lattice.Missing})
 		}
@@ -166,7 +166,7 @@ func ComputeRanks(context certificate.RoundContext, waveIndex int) []int {
 	config := context.Config
 	// The previous digest covers this round's seed, so nobody knows the ranks more than a round ahead.
 	prefix := signing.NewMessage("rank-v2", config.NetworkID).Hash(context.PreviousDigest)
-	if config.Settings.ProtocolVersion < 2 {
+	if !config.Settings.Has(genesis.RuleSeed) {
 		prefix = signing.NewMessage("rank", config.NetworkID)
 	}
 	keys, order := make([]signing.Hash, len(config.FullNodes)), make([]int, len(config.FullNodes))
