@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -16,9 +17,8 @@ const maxPushedRounds = 2
 type certificateFetcher struct {
 	// growthTime is when the history last grew.
 	growthTime time.Duration
-	// asked, if not nil, is the neighbour that was asked at requestTime and has not delivered.
-	asked       *source
-	requestTime time.Duration
+	// requests has at most one pending request. An overdue one ends with its peer's next message.
+	requests *fetch.Tracker[struct{}]
 
 	poll     *query
 	nextPoll time.Duration
@@ -35,8 +35,10 @@ type certificateFetcher struct {
 }
 
 func (f *certificateFetcher) recordGrowth(now time.Duration) {
-	f.growthTime, f.asked = now, nil
-	f.hasGrownSincePoll, f.isBehindQuery = true, false
+	f.growthTime, f.hasGrownSincePoll, f.isBehindQuery = now, true, false
+	for _, request := range f.requests.ListPending(now + 1) {
+		f.requests.RemovePeer(request.Peer)
+	}
 }
 
 func encodeCertificateRequest(progress *nodepb.Progress, maxRounds uint32) []byte {
@@ -50,35 +52,15 @@ func encodeRangeRequest(firstRound uint64, maxRounds uint32) []byte {
 
 // requestCertificates asks one random neighbour that claims to be ahead.
 func (m *Machine) requestCertificates() {
-	f := &m.fetcher
-	if f.asked != nil {
-		if m.now-f.requestTime < m.timing.RequestTimeout {
-			return
-		}
-		f.asked.hasTimedOut, f.asked = true, nil
-	}
-	var untried, timedOut []*source
-	for _, s := range m.neighborhood.sources {
-		switch {
-		case !m.head.IsBehind(s.progress):
-		case s.hasTimedOut:
-			timedOut = append(timedOut, s)
-		default:
-			untried = append(untried, s)
-		}
-	}
-	var selected *source
-	switch {
-	case len(untried) > 0:
-		selected = untried[m.options.Random.IntN(len(untried))]
-		f.asked = selected
-	case len(timedOut) > 0 && m.now-f.requestTime >= 2*m.timing.RequestTimeout:
-		// This request does not delay one to a neighbour that announces in the meantime.
-		selected = timedOut[m.options.Random.IntN(len(timedOut))]
-	default:
+	requests := m.fetcher.requests
+	requests.Expire(m.now)
+	isUnsuitable := func(s *source) bool { return !m.head.IsBehind(s.progress) || requests.IsOverdue(s.id) }
+	candidates := slices.DeleteFunc(slices.Clone(m.neighborhood.sources), isUnsuitable)
+	if len(candidates) == 0 || !requests.IsIdle() {
 		return
 	}
-	f.requestTime = m.now
+	selected := candidates[m.options.Random.IntN(len(candidates))]
+	requests.Add(m.now, selected.id, struct{}{}, 0)
 	m.ready.Send(selected.id, machine.ChannelNode, nodepb.Encode(&nodepb.Message{Progress: m.buildProgress(), RequestCertificates: true}))
 }
 

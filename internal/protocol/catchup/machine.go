@@ -88,6 +88,7 @@ type openRound struct {
 func New(now time.Duration, options Options) *Machine {
 	m := &Machine{options: options, timing: options.Tuning.Resolve(), head: options.Head, now: now, nextMaintenance: now}
 	m.queries.Timing, m.fetcher.growthTime = m.timing, now
+	m.fetcher.requests = fetch.NewTracker[struct{}](fetch.Options{MinTimeout: m.timing.RequestTimeout})
 	m.freshness.isolatedSince, m.freshness.cause = now, "the node has started"
 	m.headers = headerBook{rounds: map[uint64]*roundHeaders{}, pending: map[genesis.Participant][]certificate.Header{}}
 	m.recipe.isMissing = m.head.Config.Model.RecipeBytes > 0 && options.Store.GetRecipe() == nil
@@ -227,6 +228,3 @@ func (m *Machine) HandleReply(now time.Duration, id machine.CallID, peer genesis
 	}
 	m.queries.HandleReply(now, id, peer, input)
 }
-
-// GetGrowthTime returns when the history last grew.
-func (m *Machine) GetGrowthTime() time.Duration { return m.fetcher.growthTime }

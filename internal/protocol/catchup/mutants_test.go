@@ -21,7 +21,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"current in a stall", "freshness.go", `m.markStale("the next certificate is overdue")`, ""},
 		{"current after a suspension", "machine.go", `m.markStale("the process was suspended")`, ""},
 		{"no push or announcement", "machine.go", "m.pushCertificates(previous)\n\tm.neighborhood.isProgressChanged = true", ""},
-		{"one announcer", "certificates.go", "m.now-f.requestTime < m.timing.RequestTimeout", "true"},
+		{"one announcer", "certificates.go", "\trequests.Expire(m.now)\n", ""},
 		{"one batch per poll", "certificates.go", "&& m.now < endTime", "&& false"},
 		{"no proof of a claimed conflict", "certificates.go", "case input.isForeign &&", "case false &&"},
 		{"unverified conflict", "server_certificates.go", "statement.Round)); err != nil", "statement.Round)); false"},

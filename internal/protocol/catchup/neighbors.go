@@ -27,8 +27,6 @@ type source struct {
 	// sample is the last call for a sample of the deadline, which was sent at sampleTime.
 	sample     *query
 	sampleTime time.Duration
-	// hasTimedOut says that a request for the certificates that progress claims went unanswered.
-	hasTimedOut bool
 }
 
 func (n *neighborhood) findSource(id genesis.Participant) *source {
@@ -100,8 +98,11 @@ func (m *Machine) sendToClients(data []byte) {
 }
 
 func (m *Machine) receiveProgress(input *Input) {
+	if m.fetcher.requests.IsOverdue(input.Peer) {
+		m.fetcher.requests.RemovePeer(input.Peer)
+	}
 	if s := m.neighborhood.findSource(input.Peer); s != nil && input.progress != nil {
-		s.progress, s.hasTimedOut = input.progress, false
+		s.progress = input.progress
 		// In round 1 the announcement may mean that the peer's timer has started.
 		if !m.role.IsFull && m.head.CertifiedRound == 0 && !m.clock.earliestBound.IsSet() {
 			m.sampleNeighbors(uplinkCount)

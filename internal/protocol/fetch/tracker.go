@@ -25,7 +25,7 @@ const (
 
 // Options configures a Tracker.
 type Options struct {
-	// A peer's window starts at InitialWindowBytes and stays between MinWindowBytes and MaxWindowBytes. All are positive.
+	// A peer's window starts at InitialWindowBytes and stays between MinWindowBytes and MaxWindowBytes. GetCapacity needs them.
 	MinWindowBytes, InitialWindowBytes, MaxWindowBytes int
 	// QueueDelay is the latency, beyond the least one of a peer, above which that peer's window shrinks.
 	QueueDelay time.Duration
