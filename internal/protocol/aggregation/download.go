@@ -72,8 +72,8 @@ func (m *Machine) newFlowControl(isFull bool) *flowControl {
 	// among 600, so that takes one round trip. The largest is the transport's limit on concurrent calls.
 	options := fetch.Options{
 		MinWindowBytes: ChunkBytes, InitialWindowBytes: 6 * ChunkBytes, MaxWindowBytes: 16 * ChunkBytes,
-		QueueDelay: m.timing.BlobQueueDelay, MinTimeout: m.timing.RequestTimeout, KeepsOverdue: true,
-		Backoff: fetch.Backoff{Min: m.timing.MinRetryDelay, Max: m.timing.MaxBlobRetryDelay},
+		QueueDelay: m.timing.MaxRoundTrip, MinTimeout: m.timing.RequestTimeout, KeepsOverdue: true,
+		Backoff: fetch.Backoff{Min: m.timing.MinRetryDelay, Max: m.timing.PollInterval},
 	}
 	if !isFull {
 		options.InitialWindowBytes = lightWindowBytes

@@ -26,7 +26,7 @@ type evidenceBook struct {
 func (m *Machine) loadEvidence() {
 	b := &m.evidence
 	b.newest, b.missing = map[genesis.Participant]certificate.Evidence{}, map[genesis.Participant]bool{}
-	b.backoff = fetch.Backoff{Min: m.timing.MaintenanceInterval, Max: m.timing.MaxEvidenceRetry}
+	b.backoff = fetch.Backoff{Min: m.timing.MaintenanceInterval, Max: m.timing.CallTimeout}
 	for _, evidence := range m.options.Store.ListEvidence() {
 		b.newest[evidence.Participant] = evidence
 	}

@@ -184,7 +184,7 @@ func (w *ancestorWalk) visit(pending *pendingEvent) bool {
 		return true
 	}
 	isOfForker := w.graph.IsForker(pending.Creator)
-	if !w.isBehind && (isOfForker || w.now-pending.receivedAt >= w.timing.ParentFetchDelay) {
+	if !w.isBehind && (isOfForker || w.now-pending.receivedAt >= w.timing.SlowCallAge) {
 		for _, parent := range pending.absent.positions {
 			w.requestPosition(parent, pending.source, w.root)
 		}
@@ -247,7 +247,7 @@ func (b *Buffer) requestPosition(parent position, source int, root ID) {
 		return
 	}
 	// A held event that stays blocked may be a decoy on another branch than the parent's.
-	if held := b.byPosition[position{parent.creator, first}]; held != nil && b.now-held.receivedAt < 2*b.timing.ParentFetchDelay {
+	if held := b.byPosition[position{parent.creator, first}]; held != nil && b.now-held.receivedAt < 2*b.timing.SlowCallAge {
 		return
 	}
 	state := &b.creators[creator]

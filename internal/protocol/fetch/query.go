@@ -128,7 +128,7 @@ type issuedCall[R any] struct {
 // Start adds query, whose Required must be positive, and returns it.
 func (s *Queries[R]) Start(query *Query[R]) *Query[R] {
 	query.timing, query.isActive, query.called = s.Timing.Resolve(), true, map[genesis.Participant]bool{}
-	query.backoff = Backoff{Min: query.timing.MinRetryDelay, Max: query.timing.MaxRetryDelay}
+	query.backoff = Backoff{Min: query.timing.MinRetryDelay, Max: query.timing.PollInterval}
 	s.active = append(s.active, query)
 	return query
 }

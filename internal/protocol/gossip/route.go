@@ -112,7 +112,7 @@ func (r *Round) scheduleRepair(pending *repair) {
 func (r *Round) getRepairTime() time.Duration {
 	at := r.repairs[0].startedAt + r.repairTimeout
 	if r.repairTimeout > r.timing.RepairTimeout() {
-		at = min(at, r.duplicatesDecayedAt+r.timing.DuplicateHalfLife)
+		at = min(at, r.duplicatesDecayedAt+r.timing.PollInterval)
 	}
 	return max(at, r.nextFlush)
 }
@@ -120,8 +120,8 @@ func (r *Round) getRepairTime() time.Duration {
 // updateRepairTimeout lengthens the timeout by the own lag, or by the delay of the network, which duplicates show: their
 // sender was slow and not broken. It takes the median over the neighbours, so that a few cannot slow the repairs down.
 func (r *Round) updateRepairTimeout() {
-	halvingCount := (r.now - r.duplicatesDecayedAt) / r.timing.DuplicateHalfLife
-	r.duplicatesDecayedAt += halvingCount * r.timing.DuplicateHalfLife
+	halvingCount := (r.now - r.duplicatesDecayedAt) / r.timing.PollInterval
+	r.duplicatesDecayedAt += halvingCount * r.timing.PollInterval
 	scores := make([]int, 1, 64)
 	for _, p := range r.peers {
 		p.duplicateScore >>= halvingCount

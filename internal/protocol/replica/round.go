@@ -21,7 +21,7 @@ import (
 //	Deadline   its own timer expires, its DAG marks the deadline, or it learns that the round has closed
 //	Cut        a full node has emitted its cut
 //	Decided    the decision certificate is durable
-//	Draining   the node holds the round's model, or the next round is certified; a full node forwards gossip for DrainTime
+//	Draining   the node holds the round's model, or the next round is certified; a full node forwards gossip for IdleTimeout
 //
 // A disk failure, or a lower permission from the signer, drops the round in any state. It then opens again from its WAL.
 type roundState uint8
@@ -78,7 +78,7 @@ func (r *Replica) getFinalizedRound() uint64 {
 
 // updateRounds is the only place where a round opens, finishes or is dropped while the replica runs.
 func (r *Replica) updateRounds() {
-	if r.draining != nil && r.now >= r.draining.progressAt+r.timing.DrainTime {
+	if r.draining != nil && r.now >= r.draining.progressAt+r.timing.IdleTimeout {
 		r.dropDrainingRound()
 	}
 	if r.isRoundFinished() {

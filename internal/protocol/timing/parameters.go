@@ -16,41 +16,34 @@ type Parameters struct {
 	// MaintenanceInterval is the period of the timers that need no precision.
 	MaintenanceInterval time.Duration
 	// PollInterval is the time between attempts that turn to further peers: for deadline samples, certificates and blobs,
-	// and for the gossip neighbours of a stalled node.
+	// and for the gossip neighbours of a stalled node. It is also the half-life of a duplicate's effect on the repair timeout.
 	PollInterval time.Duration
-	// MinRetryDelay and MaxRetryDelay bound the doubling delay after a failed call.
-	MinRetryDelay, MaxRetryDelay time.Duration
+	// MinRetryDelay is the delay after a failed call. It doubles up to PollInterval.
+	MinRetryDelay time.Duration
 	// RequestTimeout is the least time after which a request for certificates, a blob chunk or a key proof is overdue.
 	RequestTimeout time.Duration
-	// SlowCallAge is the age at which a query no longer expects a call's reply, and calls another node. It is also the
-	// least timeout of a payload chunk.
+	// SlowCallAge is the age at which a call, a request for a payload chunk or the gossip of a missing parent is late,
+	// so that the node asks another peer.
 	SlowCallAge time.Duration
-	// CallTimeout bounds one call of a query, including its connection, and the time without a chunk of an old blob.
+	// CallTimeout bounds one call of a query, the time without a chunk of an old blob, and the delay between requests for evidence.
 	CallTimeout time.Duration
-	// IdleTimeout is the time without expected input after which a node replaces an uplink, or adds gossip neighbours.
+	// IdleTimeout is the time after which expected input counts as absent: a node replaces an uplink, adds gossip neighbours,
+	// reports its links, forgets its lag, or stops forwarding the gossip of a finished round.
 	IdleTimeout time.Duration
 	// FallbackTimeout is the time for which a node lacks something before it takes the slow path: it polls for the
 	// certificate of a decided table, leaves a slow source of certificates, follows banned forkers to reach a quorum,
 	// gives up an update without progress, or without a neighbour stops being current.
 	FallbackTimeout time.Duration
 
-	// BlobQueueDelay is the queueing delay above which the request window for blob chunks shrinks.
-	BlobQueueDelay time.Duration
 	// BlobCallTimeout ends a call for a blob chunk.
 	BlobCallTimeout time.Duration
-	// MaxBlobRetryDelay bounds the time for which a peer that refused a blob chunk is not asked.
-	MaxBlobRetryDelay time.Duration
 	// MaxExtraCallLifetime bounds the doubling of the time for which unanswered repeated requests block further ones.
 	MaxExtraCallLifetime time.Duration
 
-	// MaxEvidenceRetry bounds the backoff between requests for missing evidence.
-	MaxEvidenceRetry time.Duration
 	// MaxSampleAge is how long a peer's answer about its deadline can confirm that an update is timely.
 	MaxSampleAge time.Duration
 	// KeyCheckTimeout bounds a starting node's search for another process with its key.
 	KeyCheckTimeout time.Duration
-	// DrainTime is how long a finished round still forwards gossip.
-	DrainTime time.Duration
 
 	// StallStep is the length of a stall after which the rate of fetching forkers' events doubles.
 	StallStep time.Duration
@@ -61,17 +54,11 @@ type Parameters struct {
 
 	// ChunkQueueDelay is the queueing delay at which the request window for a neighbour stops growing.
 	ChunkQueueDelay time.Duration
-	// MaxRoundTrip is the longest round trip for which the timeouts of payload transfers allow.
+	// MaxRoundTrip is the longest round trip for which transfers allow. A longer queue shrinks the window for blob chunks.
 	MaxRoundTrip time.Duration
 
-	// DuplicateHalfLife is the time in which a needless repair loses half of its effect on the repair timeout.
-	DuplicateHalfLife time.Duration
-	// LinkReportDelay is the time from a round's opening until a node reports its round-trip times.
-	LinkReportDelay time.Duration
 	// MinScanInterval replaces ScanInterval when a pending event has a new need.
 	MinScanInterval time.Duration
-	// ParentFetchDelay is the time that gossip has to deliver a first-branch parent before it is fetched.
-	ParentFetchDelay time.Duration
 	// MaxFetchRetry bounds the doubling delay between requests for a parent.
 	MaxFetchRetry time.Duration
 	// PendingTimeout drops an event for which nothing arrives. Gossip offers it again if a neighbour admits it.
@@ -106,22 +93,17 @@ var Defaults = Parameters{
 	MaintenanceInterval: 500 * time.Millisecond,
 	PollInterval:        time.Second,
 	MinRetryDelay:       100 * time.Millisecond,
-	MaxRetryDelay:       time.Second,
 	RequestTimeout:      time.Second,
 	SlowCallAge:         1500 * time.Millisecond,
 	CallTimeout:         10 * time.Second,
 	IdleTimeout:         2 * time.Second,
 	FallbackTimeout:     3 * time.Second,
 
-	BlobQueueDelay:       300 * time.Millisecond,
 	BlobCallTimeout:      time.Minute,
-	MaxBlobRetryDelay:    2 * time.Second,
 	MaxExtraCallLifetime: 8 * time.Second,
 
-	MaxEvidenceRetry: time.Minute,
-	MaxSampleAge:     2 * time.Second,
-	KeyCheckTimeout:  2250 * time.Millisecond,
-	DrainTime:        2 * time.Second,
+	MaxSampleAge:    2 * time.Second,
+	KeyCheckTimeout: 2250 * time.Millisecond,
 
 	StallStep:      500 * time.Millisecond,
 	StallLag:       30 * time.Millisecond,
@@ -130,12 +112,9 @@ var Defaults = Parameters{
 	ChunkQueueDelay: 200 * time.Millisecond,
 	MaxRoundTrip:    300 * time.Millisecond,
 
-	DuplicateHalfLife: time.Second,
-	LinkReportDelay:   2 * time.Second,
-	MinScanInterval:   20 * time.Millisecond,
-	ParentFetchDelay:  1500 * time.Millisecond,
-	MaxFetchRetry:     4 * time.Second,
-	PendingTimeout:    15 * time.Second,
+	MinScanInterval: 20 * time.Millisecond,
+	MaxFetchRetry:   4 * time.Second,
+	PendingTimeout:  15 * time.Second,
 
 	EventsPerTick:      256,
 	SendWindowEvents:   2048,
