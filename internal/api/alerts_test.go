@@ -55,6 +55,14 @@ func TestStatusNamesExclusionsAndAwaitedNodes(t *testing.T) {
 	})
 }
 
+func TestAlertCountsAwaitedNodesBeyondTheNamedOnes(t *testing.T) {
+	options := nodetest.Options{Labs: maxNamedPeers + 3, FullNodes: maxNamedPeers + 3, Period: 10 * time.Second}
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		w.Labs[0].Start()
+		waitForDocument(t, w.Labs[0], "/v1/status", `\n#10 `, `\nand 2 more, which`)
+	})
+}
+
 func TestStatusNamesMembershipAndPause(t *testing.T) {
 	nodetest.Run(t, alertTestOptions, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()

@@ -221,7 +221,9 @@ func recordUploadProblem(r stateRecorder) {
 }
 
 func recordUpgrade(r stateRecorder) {
-	for _, lab := range r.Labs[:4] {
+	r.Labs[0].Start()
+	r.recordState("early upgrade", r.Labs[0], 0, "The network has not paused for the upgrade")
+	for _, lab := range r.Labs[1:4] {
 		lab.Start()
 	}
 	r.recordState("upgrade vote", r.Labs[0], 0, fmt.Sprint("until it votes for protocol version ", genesis.ProtocolVersion))
