@@ -36,7 +36,9 @@ def store_result(options: argparse.Namespace, job: tuple[str, int]) -> None:
     rate, momentum = options.outer
     attacker_count = round(options.attacker_share * options.labs)
     coalition = Coalition(attacker_count, options.overstatement) if options.weighted else None
-    run = Run(options.case, options.labs, seed, rate, momentum, options.texts, options.device, coalition=coalition)
+    run = Run(
+        options.case, options.labs, seed, rate, momentum, options.texts, options.device, 1, options.autocast, coalition
+    )
     settings = tomllib.loads("\n".join(options.set))
     result = run_jinhollow(
         run, settings, attack=attack, attacker_share=options.attacker_share, censor=options.censor, audit=options.audit
@@ -77,6 +79,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--overstatement", type=float, default=1, help="with --weighted: their weight per compute")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a genesis setting, as TOML")
     parser.add_argument("--device", default="cpu")
+    parser.add_argument("--autocast", action="store_true", help="bfloat16 on the CPU; faster with AVX-512 BF16")
     parser.add_argument("--censor", action="store_true", help="attackers endorse and approve only forged updates")
     parser.add_argument("--seeds", nargs="+", type=int, default=[201, 202])
     parser.add_argument("--outer", type=parse_outer_step, default=(1.0, 0.5), metavar="RATE,MOMENTUM")

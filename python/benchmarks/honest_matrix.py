@@ -114,6 +114,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--audit", choices=["off", "full"], default="full")
     parser.add_argument("--record", action="store_true", help="also store every update")
     parser.add_argument("--device", default="cpu")
+    parser.add_argument("--autocast", action="store_true", help="bfloat16 on the CPU; faster with AVX-512 BF16")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="concurrent runs")
     parser.add_argument("--threads", type=int, default=1, help="labs of one run that train concurrently")
     parser.add_argument(
@@ -126,7 +127,7 @@ def main() -> None:
     options = parse_options()
     options.output_directory.mkdir(parents=True, exist_ok=True)
     rows = [
-        Run(case, lab_count, 0, rate, momentum, options.texts, options.device, options.threads)
+        Run(case, lab_count, 0, rate, momentum, options.texts, options.device, options.threads, options.autocast)
         for case, lab_count, (rate, momentum) in itertools.product(options.cases, options.labs, options.outer)
     ]
     jobs = [(replace(row, seed=seed), method) for row in rows for seed in options.seeds for method in list_methods(row)]

@@ -50,6 +50,8 @@ class Case:
     recipe: Recipe = SMALL_RECIPE
     round_count: int = 40
     dtype: torch.dtype = torch.float32
+    # The forward pass on a CPU runs under bfloat16 autocast, as that of the GPT does on a GPU.
+    uses_autocast: bool = False
     # Maps a lab index, the lab count and the text count to the index of a text. With None all labs share the first.
     choose_text: Callable[[int, int, int], int] | None = None
     # Maps the lab count to each lab's compute, which multiplies its step count, shard size and weight in the roster.

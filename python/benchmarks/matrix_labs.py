@@ -1,6 +1,7 @@
 """The labs of one matrix run: their data, models and optimizers. Nothing here depends on Jinhollow."""
 
 import copy
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -64,6 +65,11 @@ def is_running_statistic(name: str) -> bool:
     return name.endswith(("running_mean", "running_var"))
 
 
+def compute_loss(case: Case, model: Callable[[torch.Tensor], torch.Tensor], batch: torch.Tensor) -> torch.Tensor:
+    with torch.autocast("cpu", torch.bfloat16, enabled=case.uses_autocast):
+        return model(batch)
+
+
 class Batches:
     """One lab's sequence of batches and learning rates."""
 
@@ -125,7 +131,7 @@ class Lab:
     def _run_step(self, batch: torch.Tensor) -> None:
         for optimizer in self._optimizers:
             optimizer.zero_grad()
-        self._model(batch).backward()
+        compute_loss(self._case, self._model, batch).backward()
         nn.utils.clip_grad_norm_(self._dense, 1.0, foreach=True)
         for optimizer in self._optimizers:
             optimizer.step()
@@ -236,7 +242,9 @@ class Labs:
         for name, tensor in get_shared_tensors(self._case, self._evaluator).items():
             tensor.copy_(weights[name])
         return sum(
-            float(self._evaluator(batch.to(self._device))) * len(batch) / len(text.held_out_sequences)
+            float(compute_loss(self._case, self._evaluator, batch.to(self._device)))
+            * len(batch)
+            / len(text.held_out_sequences)
             for text in self._texts
             for batch in torch.split(text.held_out_sequences, 512)
         ) / len(self._texts)

@@ -4,7 +4,7 @@ import statistics
 import tempfile
 from collections import Counter
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -28,11 +28,12 @@ class Run:
     text_directory: Path
     device: str = "cpu"
     thread_count: int = 1
+    uses_autocast: bool = False
     coalition: Coalition | None = None
 
     def create_labs(self, *, is_alone: bool = False) -> Labs:
         return Labs(
-            CASES[self.case],
+            replace(CASES[self.case], uses_autocast=self.uses_autocast),
             self.text_directory,
             self.lab_count,
             self.seed,
