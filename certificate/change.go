@@ -36,7 +36,7 @@ func (c Change) VerifyProposal(config *genesis.Config) error {
 	if err := c.Approvals.VerifySignatures(config, c.Message(config.NetworkID)); err != nil {
 		return fmt.Errorf("approvals: %w", err)
 	}
-	_, err := config.Amend([]byte(c.Amendment), config.FirstRound+1)
+	_, err := config.Preview(c.Amendment)
 	return err
 }
 

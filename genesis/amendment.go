@@ -61,6 +61,11 @@ func (a Amendment) Encode() ([]byte, error) {
 	return NormalizeText(text), err
 }
 
+// Preview returns the Config that a proposed amendment would give. Its FirstRound and Digest are placeholders.
+func (c *Config) Preview(amendment string) (*Config, error) {
+	return c.Amend([]byte(amendment), c.FirstRound+1)
+}
+
 // Amend returns the Config that the Amendment in text makes of c, in force from firstRound.
 func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 	if err := checkRange("amendment size in bytes", len(text), 1, MaxAmendmentBytes); err != nil {

@@ -33,7 +33,7 @@ type proposalRequest struct {
 func (s *Server) describeChange(change certificate.Change) Proposal {
 	config := s.node.Config()
 	proposal := Proposal{Digest: change.Digest(config.NetworkID), Amendment: change.Amendment, Quorum: config.Quorum()}
-	if next, err := config.Amend([]byte(change.Amendment), config.FirstRound+1); err == nil {
+	if next, err := config.Preview(change.Amendment); err == nil {
 		proposal.Warnings = next.ListWarnings()
 	}
 	for _, approval := range change.Approvals.Signatures {

@@ -37,7 +37,7 @@ func (n *Node) recoverModel(ctx context.Context, round uint64, name string, comm
 
 // findRollback returns the rollback of a valid amendment, or nil.
 func findRollback(config *genesis.Config, amendment string) *genesis.Rollback {
-	next, err := config.Amend([]byte(amendment), config.FirstRound+1)
+	next, err := config.Preview(amendment)
 	if err != nil {
 		return nil
 	}

@@ -108,7 +108,8 @@ func (r *round) checkMayRecompute(own certificate.ModelStatement) error {
 // checkMaySkip counts f more signers than checkMayRecompute: own may be right, so faulty nodes must not be able to complete its certificate.
 func (r *round) checkMaySkip(own certificate.ModelStatement) error {
 	opponents := r.skipRequesters.Without(r.listSignersOf(own))
-	if opponents.Without(r.listOtherSigners(own)).Count()+r.listOtherSigners(own).Count() >= r.config.Quorum() {
+	opponents.AddAll(r.listOtherSigners(own))
+	if opponents.Count() >= r.config.Quorum() {
 		return nil
 	}
 	return r.checkOtherSigners(own, r.getBlockingCount()+r.config.FaultBound())
