@@ -4,7 +4,6 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
-	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/update"
@@ -31,7 +30,7 @@ func (s *storage) OpenPayloads(options replica.PayloadOptions) (contents replica
 	}
 	s.chunks, s.auditRound, contents.Stored = chunks, auditRound, chunks.ListStored()
 	if creator, isFull := options.Config.CreatorIndex(options.Self); isFull && options.Config.AcceptsUpdates() {
-		stripes := options.HomeStripes | availability.NewRoundLayout(options.RoundContext).SureStripes(creator)
+		stripes := options.HomeStripes | options.Layout.SureStripes(creator)
 		chunks.Reserve(len(options.Config.Members) * stripes.Count() * options.Geometry.ChunksPerPiece)
 	}
 	if own := options.OwnHeader; own != nil {

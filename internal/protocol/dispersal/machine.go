@@ -71,18 +71,13 @@ type Ready struct {
 
 // Protocol is the part of Machine that a node drives. Test networks wrap it in Byzantine implementations.
 type Protocol interface {
+	machine.Machine[Ready]
+	machine.Receiver
 	SetConfig(config *genesis.Config, self genesis.Participant)
 	SetMeasurements(Measurements)
 	IsSlowPeer(peer genesis.Participant) bool
 	OpenRound(now time.Duration, options RoundOptions) *Round
 	CloseRound()
-	AddPeer(now time.Duration, peer genesis.Participant)
-	RemovePeer(now time.Duration, peer genesis.Participant)
-	Receive(now time.Duration, peer genesis.Participant, data []byte) error
-	Tick(now time.Duration)
-	NextTick() (at time.Duration, ok bool)
-	HasReady() bool
-	Ready() Ready
 }
 
 // Machine holds what outlives a round: the neighbours and the measurements of the link. It is not safe for concurrent use.

@@ -22,17 +22,12 @@ import (
 
 // Protocol is the part of Round that a node drives. Test networks substitute Byzantine implementations.
 type Protocol interface {
+	machine.Machine[Ready]
+	machine.Receiver
 	Consensus() *consensus.Round
 	Restore(records [][]byte) error
-	AddPeer(now time.Duration, peer genesis.Participant)
-	RemovePeer(now time.Duration, peer genesis.Participant)
-	Receive(now time.Duration, peer genesis.Participant, message []byte) error
 	PublishNote(kind NoteKind, body []byte) error
 	AddKey(now time.Duration, participant genesis.Participant, reveal []byte)
-	Tick(now time.Duration)
-	NextTick() (at time.Duration, ok bool)
-	HasReady() bool
-	Ready() Ready
 	IsStalled(now time.Duration) bool
 	Statistics() Statistics
 }

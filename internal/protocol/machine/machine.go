@@ -16,6 +16,38 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
+// Scheduled is the part of a Machine that says when its driver must run it.
+type Scheduled interface {
+	Tick(now time.Duration)
+	// HasReady reports whether Ready has work or output without a Tick.
+	HasReady() bool
+	// NextTick is valid if HasReady is false.
+	NextTick() (at time.Duration, isSet bool)
+}
+
+// Machine is a state machine with the output type R.
+type Machine[R any] interface {
+	Scheduled
+	// Ready acts on the inputs so far, and returns and clears the output.
+	Ready() R
+}
+
+// Receiver is a machine that exchanges messages with neighbours on a Channel of its own.
+type Receiver interface {
+	AddPeer(now time.Duration, peer genesis.Participant)
+	RemovePeer(now time.Duration, peer genesis.Participant)
+	// Receive returns an error if peer is faulty.
+	Receive(now time.Duration, peer genesis.Participant, data []byte) error
+}
+
+// Advance gives m a Tick if one is due, and returns its output.
+func Advance[R any](m Machine[R], now time.Duration) R {
+	if at, isSet := m.NextTick(); isSet && at <= now {
+		m.Tick(now)
+	}
+	return m.Ready()
+}
+
 // Message is a control message for a neighbour. Between the link's up and down notifications, messages arrive in
 // order and without loss. A message for any other peer is dropped. Data may be shared and is never modified.
 type Message struct {

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
 func hasGrown(previous, head catchup.Head) bool {
@@ -61,8 +62,7 @@ func (r *Replica) handleDecision(decision certificate.Decision) {
 }
 
 func (r *Replica) advanceCatchUp() {
-	r.tickIfDue(r.catchUp)
-	ready := r.catchUp.Ready()
+	ready := machine.Advance(r.catchUp, r.now)
 	r.storeEvidence(ready.Evidence)
 	r.addOutput(&ready.Output)
 	r.ready.FinishedHeaders, r.ready.Conflict = ready.FinishedHeaders, ready.Conflict

@@ -29,8 +29,7 @@ type Factory interface {
 
 // CatchUp is what a replica needs of a catchup.Machine.
 type CatchUp interface {
-	stateMachine
-	Ready() catchup.Ready
+	machine.Machine[catchup.Ready]
 	SetRole(now time.Duration, config *genesis.Config)
 	SetHead(now time.Duration, head catchup.Head)
 	HandleDecision(now time.Duration, decision certificate.Decision)
@@ -66,9 +65,9 @@ type CatchUp interface {
 
 // Aggregation is what a replica needs of an aggregation.Machine.
 type Aggregation interface {
-	stateMachine
+	machine.Machine[aggregation.Ready]
+	machine.Receiver
 	ModelResults
-	Ready() aggregation.Ready
 	Status() aggregation.Status
 	SetPeerConfig(now time.Duration, config *genesis.Config)
 	SetHead(now time.Duration, certifiedRound uint64, decision *certificate.Decision)
@@ -79,10 +78,6 @@ type Aggregation interface {
 	Decide(now time.Duration, decision certificate.Decision)
 	SetCompleteStripes(now time.Duration, round uint64, stripes availability.StripeSet)
 	AddNotes(now time.Duration, round uint64, notes []gossip.Note)
-
-	AddPeer(now time.Duration, peer genesis.Participant)
-	RemovePeer(now time.Duration, peer genesis.Participant)
-	Receive(now time.Duration, peer genesis.Participant, message []byte) error
 }
 
 // ModelResults is the part of an aggregation.Machine that the driver calls directly: the results of Ready.ModelJobs,

@@ -42,8 +42,7 @@ func (r *Replica) advanceGossip(round *round) {
 	if r.mustDropRounds() {
 		return
 	}
-	r.tickIfDue(round.gossip)
-	ready := round.gossip.Ready()
+	ready := machine.Advance(round.gossip, r.now)
 	if !r.checkWrite("write the WAL", round.Round, persistRecords(round.wal, &ready)) {
 		return
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/signing"
 )
 
 type links struct {
@@ -20,10 +19,6 @@ type links struct {
 type neighbor struct {
 	id      genesis.Participant
 	purpose machine.Purpose
-	// unsentChanges holds the digests of the proposals that the neighbour is to be sent.
-	unsentChanges map[signing.Hash]bool
-	// resentConfig is the last configuration on whose arrival at the neighbour all records were sent again.
-	resentConfig *genesis.Config
 }
 
 func (l *links) findNeighbor(id genesis.Participant) *neighbor {
@@ -71,7 +66,7 @@ func (r *Replica) addNeighbor(added *neighbor) {
 	}
 	r.catchUp.AddPeer(r.now, added.id, added.purpose)
 	r.signer.AddPeer(r.now, added.id)
-	r.sendAllRecords(added)
+	r.relay.AddPeer(added.id)
 }
 
 func (r *Replica) removeNeighbor(removed *neighbor) {
@@ -86,4 +81,5 @@ func (r *Replica) removeNeighbor(removed *neighbor) {
 	}
 	r.catchUp.RemovePeer(r.now, removed.id)
 	r.signer.RemovePeer(r.now, removed.id)
+	r.relay.RemovePeer(removed.id)
 }

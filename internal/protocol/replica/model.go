@@ -3,14 +3,14 @@ package replica
 import (
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
 // Models returns the receiver of the results of Ready.ModelJobs.
 func (r *Replica) Models() ModelResults { return r.aggregation }
 
 func (r *Replica) advanceAggregation() {
-	r.tickIfDue(r.aggregation)
-	ready := r.aggregation.Ready()
+	ready := machine.Advance(r.aggregation, r.now)
 	r.addOutput(&ready.Output)
 	r.ready.ModelJobs = ready.Jobs
 	if demand := ready.Demand; demand != nil {

@@ -7,21 +7,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
-// stateMachine is what the replica needs to schedule any of its machines.
-type stateMachine interface {
-	Tick(now time.Duration)
-	// HasReady reports whether the machine's Ready has work or output without a Tick.
-	HasReady() bool
-	// NextTick is valid if HasReady is false.
-	NextTick() (at time.Duration, isSet bool)
-}
-
-func (r *Replica) tickIfDue(m stateMachine) {
-	if at, isSet := m.NextTick(); isSet && at <= r.now {
-		m.Tick(r.now)
-	}
-}
-
 // NextTick returns when Ready is next due without another input. It derives that from the state alone, so a value that
 // one machine passes to another needs no further step to be acted on.
 func (r *Replica) NextTick() time.Duration {
@@ -29,10 +14,11 @@ func (r *Replica) NextTick() time.Duration {
 		return r.now
 	}
 	next := machine.At(r.nextMaintenance)
-	schedule := func(m stateMachine) {
+	schedule := func(m machine.Scheduled) {
 		next.Merge(r.now, m.HasReady())
 		next.Merge(m.NextTick())
 	}
+	schedule(r.relay)
 	schedule(r.catchUp)
 	schedule(r.dispersal)
 	schedule(r.aggregation)

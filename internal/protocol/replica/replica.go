@@ -1,6 +1,6 @@
 // Package replica is the whole protocol of one node, full or light, as one deterministic state machine. It moves the
 // node through its rounds and rosters, and passes values between catch-up, the signer, gossip with consensus,
-// dispersal and aggregation. Package node and the simulator drive it.
+// dispersal, aggregation and the relay. Package node and the simulator drive it.
 //
 // The driver gives it inputs, then calls Ready, executes the result, and calls Ready again at NextTick, which may be
 // at once. The replica writes through its Storage before it returns anything that depends on the write, so the driver
@@ -19,6 +19,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/relay"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
@@ -80,6 +81,7 @@ type Replica struct {
 	signer      signer.Machine
 	dispersal   dispersal.Protocol
 	aggregation Aggregation
+	relay       *relay.Machine
 
 	now             time.Duration
 	nextMaintenance time.Duration
@@ -128,6 +130,7 @@ func New(now time.Duration, options Options) (*Replica, error) {
 		History: options.History, Key: key, Model: r.model, Random: options.Random, IsSlowPeer: r.dispersal.IsSlowPeer, Tuning: r.timing,
 	})
 	r.aggregation.SetHead(now, r.head.CertifiedRound, r.head.Decision)
+	r.relay = relay.New(r.storage, r.head.Config.NetworkID, r.timing)
 	r.updateRoster()
 	if err := r.restoreSigner(); err != nil {
 		return nil, err
@@ -145,8 +148,8 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 		r.nextMaintenance, r.layoutError = now+r.timing.MaintenanceInterval, nil
 		r.retryDisk()
 		r.maintainMesh()
-		r.relayRecords()
 	}
+	r.advanceRelay()
 	r.advanceCatchUp()
 	r.advanceSigner()
 	// A new table must reach dispersal first, or the complete stripes of the previous one would count for it.

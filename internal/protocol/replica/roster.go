@@ -72,6 +72,7 @@ func (r *Replica) applyRoster(config *genesis.Config) {
 		r.requestGossipNeighbors(nil)
 	}
 	r.catchUp.SetRole(r.now, config)
+	r.relay.SetRole(r.now, role.IsFull)
 	// An added node downloads from the old roster without being in it.
 	if r.roster.hasBeenMember = r.roster.hasBeenMember || role.IsMember; r.roster.hasBeenMember {
 		r.dispersal.SetConfig(config, role.Self)

@@ -43,8 +43,7 @@ func (r *Replica) advanceSigner() {
 	if unsaved := machine.Take(&r.unsavedSigner); unsaved != nil {
 		ready = *unsaved
 	} else {
-		r.tickIfDue(r.signer)
-		ready = r.signer.Ready()
+		ready = machine.Advance(r.signer, r.now)
 	}
 	if record := ready.Record; record != nil {
 		if !r.checkWrite("store the signer record", r.head.CertifiedRound+1, r.storage.SaveSignerRecord(*record)) {

@@ -5,6 +5,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/relay"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
@@ -14,6 +15,7 @@ import (
 // failure. The certified history may also grow on other goroutines, through a Reader.
 type Storage interface {
 	catchup.Store
+	relay.Store
 	// AddTrustedDecision and AddTrustedModel durably add a certificate whose signatures the replica has verified.
 	AddTrustedDecision(certificate.Decision) error
 	AddTrustedModel(certificate.Model) error
@@ -35,10 +37,6 @@ type Storage interface {
 
 	// SetConfig drops the proposals and address records that config voids.
 	SetConfig(config *genesis.Config)
-	// ListChanges returns the pending proposals, in the order of their digests.
-	ListChanges() []certificate.Change
-	// SaveNewRecords makes durable, and returns, the proposals and address records that have changed since the previous call.
-	SaveNewRecords() (changes []certificate.Change, addressRecords [][]byte, err error)
 
 	// Reopen succeeds if the disk accepts writes again after a failure.
 	Reopen() error
@@ -72,6 +70,7 @@ type PayloadOptions struct {
 	Self          genesis.Participant
 	BaseModelHash signing.Hash
 	Geometry      *update.Geometry
+	Layout        *availability.Layout
 	// HomeStripes are the stripes that the audit of a full node needs for an approval.
 	HomeStripes availability.StripeSet
 	// OwnHeader is the header that the key has signed in the round, or nil.

@@ -53,7 +53,7 @@ func (r *Replica) openTransfer() bool {
 	}
 	contents, err := r.storage.OpenPayloads(PayloadOptions{
 		RoundContext: round.RoundContext, Self: options.Self, BaseModelHash: round.baseModelHash,
-		HomeStripes: options.HomeStripes, Geometry: options.Geometry, OwnHeader: ownHeader,
+		HomeStripes: options.HomeStripes, Geometry: options.Geometry, Layout: round.layout, OwnHeader: ownHeader,
 	})
 	if !r.checkWrite("open the payloads", round.Round, err) {
 		return false
@@ -87,8 +87,7 @@ func (r *Replica) updateTransfer(input func(transfer)) {
 }
 
 func (r *Replica) advanceDispersal() {
-	r.tickIfDue(r.dispersal)
-	ready := r.dispersal.Ready()
+	ready := machine.Advance(r.dispersal, r.now)
 	r.addOutput(&ready.Output)
 	r.ready.PayloadJobs = ready.Jobs
 	r.saveMeasurements(ready.Measurements)

@@ -100,6 +100,8 @@ type Ready struct {
 
 // Machine is what a node needs of a Signer. Test adversaries wrap it.
 type Machine interface {
+	machine.Machine[Ready]
+	machine.Receiver
 	Follow(now time.Duration, head catchup.Head, history catchup.State)
 	HandleDecision(config *genesis.Config, decision certificate.Decision)
 	OpenRound(round Round)
@@ -111,16 +113,9 @@ type Machine interface {
 	GetRefusal() Refusal
 	SignHeader(payloadHash signing.Hash) (certificate.Header, bool)
 
-	AddPeer(now time.Duration, peer genesis.Participant)
-	RemovePeer(now time.Duration, peer genesis.Participant)
-	Receive(now time.Duration, peer genesis.Participant, data []byte) error
 	ServeCall(now time.Duration, peer genesis.Participant, data []byte) ([]byte, error)
 	HandleCallResult(now time.Duration, result machine.CallResult)
 	HandleRegistrySaved(now time.Duration, err error)
-	Tick(now time.Duration)
-	NextTick() (time.Duration, bool)
-	HasReady() bool
-	Ready() Ready
 	Close() *Record
 }
 
