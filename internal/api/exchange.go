@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -15,6 +16,13 @@ type (
 	exchangeKey   struct{}
 )
 
+// acceptedConnection is the value of connectionKey.
+type acceptedConnection struct {
+	connection net.Conn
+	// acceptTime is zero after the first authorized request.
+	acceptTime time.Time
+}
+
 // exchange is an authorized request in progress. It is the request's body and its http.ResponseWriter, so that it
 // sees every wait for the client and gives each a timeout.
 type exchange struct {
@@ -28,7 +36,7 @@ type exchange struct {
 	readError  error // Later reads repeat it without waiting again.
 	hasWritten bool
 	pool       *slotPool // the one in which the handler holds a slot, or nil
-	readyTime  time.Time // when the request arrived, or its long poll ended
+	readyTime  time.Time // when the request or its new connection arrived, or its long poll ended
 
 	mutex sync.Mutex
 	// progressTime is when the exchange last got a slot or completed progressBytes.
@@ -42,7 +50,11 @@ func getExchange(r *http.Request) *exchange { return r.Context().Value(exchangeK
 // newExchange also returns the request to pass to the handler. The caller calls finish.
 func newExchange(w http.ResponseWriter, r *http.Request, timeout time.Duration) (*exchange, *http.Request) {
 	e := &exchange{ResponseWriter: w, body: r.Body, controller: http.NewResponseController(w), timeout: timeout, readyTime: time.Now()}
-	e.connection, _ = r.Context().Value(connectionKey{}).(net.Conn)
+	if accepted, ok := r.Context().Value(connectionKey{}).(*acceptedConnection); ok {
+		// The goroutines of a burst of connections run in any order, which must not put the burst ahead of a later client.
+		e.connection, e.readyTime = accepted.connection, cmp.Or(accepted.acceptTime, e.readyTime)
+		accepted.acceptTime = time.Time{}
+	}
 	e.ctx, e.cancel = context.WithCancel(context.WithValue(r.Context(), exchangeKey{}, e))
 	r = r.WithContext(e.ctx)
 	r.Body = e

@@ -151,7 +151,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:    idleTimeout,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			s.idleConnections.admit(connection)
-			return context.WithValue(ctx, connectionKey{}, connection)
+			return context.WithValue(ctx, connectionKey{}, &acceptedConnection{connection, time.Now()})
 		},
 		ConnState: func(connection net.Conn, state http.ConnState) {
 			if state == http.StateClosed {
