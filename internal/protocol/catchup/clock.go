@@ -135,8 +135,8 @@ func (m *Machine) updateClock() {
 		c.lowerDeadline(role.Config.FaultBound())
 	}
 	isOver := c.hasPassed || c.deadline.IsDue(m.now) || m.head.Decision != nil
-	// A light node also needs to know whether its uplinks answer while it waits for the certificates.
-	if role.IsMember && role.Config.Settings.State != genesis.Ended && !(isOver && role.IsFull) && m.now >= c.nextSample {
+	// After the deadline the replies show that the node is connected while it waits for the closing and the certificates.
+	if role.IsMember && role.Config.Settings.State != genesis.Ended && m.now >= c.nextSample {
 		c.nextSample = m.now + m.timing.PollInterval
 		m.sampleNeighbors(1)
 	}

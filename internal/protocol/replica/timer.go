@@ -38,9 +38,10 @@ func (r *Replica) startTimer() {
 	}
 }
 
-// recordInput takes the time of a peer's input. A connected node is never idle, because it samples its neighbours.
+// recordInput takes the time of a peer's input. A connected node is never idle, because it samples its neighbours,
+// also if one sample goes to a silent one.
 func (r *Replica) recordInput(now time.Duration) {
-	if r.round != nil && r.lastInputAt.IsDue(now-r.timing.IdleTimeout) {
+	if r.round != nil && r.lastInputAt.IsDue(now-r.timing.IdleTimeout-r.timing.MaintenanceInterval) {
 		r.round.resumedAt = machine.At(now)
 	}
 	r.now, r.lastInputAt = now, machine.At(now)

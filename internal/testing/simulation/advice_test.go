@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,6 +32,7 @@ func TestCurrentNodeNeverReportsALateDeadline(t *testing.T) {
 		return fmt.Sprintf("[[fault]]\nkind = %q\nnodes = '%d'\nround = 1\noffset = %q\nduration = %q\n", kind, node, offset, duration)
 	}
 	for name, suffix := range map[string]string{
+		"no fault":                               waitForDeadline,
 		"an abstaining light node":               waitForDeadline + formatFault("kill", 8, "5s", "1s") + "disk = 'empty'\n",
 		"a light node is cut off at the closing": waitForDeadline + formatFault("partition", 8, "118s", "6s"),
 		"a full node is cut off at the closing":  waitForDeadline + formatFault("partition", 6, "118s", "6s"),
@@ -58,6 +60,8 @@ func TestCurrentNodeNeverReportsALateDeadline(t *testing.T) {
 					if firstReports[[2]uint64{uint64(n.id), round}] = deadline; earliest[round] == 0 || deadline < earliest[round] {
 						earliest[round] = deadline
 					}
+				} else if isBetweenBatches && !status.IsCurrent && !slices.ContainsFunc(s.Faults, func(fault scenario.Fault) bool { return fault.Nodes.Contains(int(n.id)) }) {
+					t.Errorf("node %d has had no fault, and is not current in round %d: %s", n.id, round, status.StallReason)
 				} else if status.Round <= round {
 					n.host.After(10*time.Millisecond, func() { pollStatus(n, round) })
 				}
