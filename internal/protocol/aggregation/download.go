@@ -301,8 +301,18 @@ func (m *Machine) selectPeer(d *download, flow *flowControl) (best genesis.Parti
 	return best, bestCapacity > 0
 }
 
+// isSlow is false while most sources seem slow. The cause is then the own link, and one source is too few.
 func (m *Machine) isSlow(peer genesis.Participant) bool {
-	return m.options.IsSlowPeer != nil && m.options.IsSlowPeer(peer)
+	if m.options.IsSlowPeer == nil || !m.options.IsSlowPeer(peer) {
+		return false
+	}
+	slowCount := 0
+	for _, s := range m.announcer.sources {
+		if m.options.IsSlowPeer(s.id) {
+			slowCount++
+		}
+	}
+	return 2*slowCount <= len(m.announcer.sources)
 }
 
 // rotateExtraPeers replaces, at intervals, the extra peers that are not delivering. If all are, it replaces the oldest,
