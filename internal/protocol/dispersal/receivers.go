@@ -22,7 +22,7 @@ func (r *Round) assignFirstCopies() {
 	}
 	for index := range unassigned.All() {
 		var best *peer
-		var bestCost int
+		var bestCost float64
 		for _, p := range r.fullPeers {
 			if creator, _ := r.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed {
 				rank := max(r.Layout.Rank(index/r.Geometry.ChunksPerPiece, creator)+1, r.Layout.SureDepth())
@@ -31,7 +31,9 @@ func (r *Round) assignFirstCopies() {
 				if isAvoided || p.hasEverFailed || (own.attemptCount > 0 && p.heardAt < own.releasedAt) {
 					rank += r.Layout.NodeCount()
 				}
-				if cost := rank*2*update.MaxChunkCount + p.assigned.Count(); best == nil || cost < bestCost {
+				// A fast holder passes its first copies on sooner, and serves most other holders if it has the chunks first.
+				load := float64(p.assigned.Count()+1) / r.Config.CapacityMbit(p.id)
+				if cost := float64(rank) + load/(load+1); best == nil || cost < bestCost {
 					best, bestCost = p, cost
 				}
 			}
