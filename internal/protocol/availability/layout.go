@@ -4,7 +4,7 @@
 // The full nodes form one pseudo-random ring. With equal capacities the holder order of stripe s starts at ring
 // position s*n/S and follows the ring. Every node is therefore an early holder of equally many stripes, and
 // nodes that are close on the ring hold the same stripes, so the stripes' meshes share connections.
-// capacity.go changes the orders of a fixed ring, and exempt.go those of a drawn one.
+// capacity.go changes the orders of a fixed ring, and exempt.go and scatterSubstitutes those of a drawn one.
 //
 // Full nodes are identified by creator index, 0 to n-1.
 package availability
@@ -71,13 +71,38 @@ func newLayout(ring, exempt []int, key thresholdKey) *Layout {
 			regular = append(regular, creator)
 		}
 	}
-	orders := make([][]int, key.stripeCount)
+	layout.orders = make([][]int, key.stripeCount)
+	orders := layout.orders
 	for stripe := range orders {
 		start := stripe * len(regular) / len(orders)
 		orders[stripe] = slices.Concat(regular[start:], regular[:start], last)
+		if key.securityBits > 0 && !key.isVersion2 {
+			copy(orders[stripe], scatterSubstitutes(regular, stripe, key.stripeCount, layout.SureDepth()))
+		}
 	}
 	layout.setOrders(orders)
 	return layout
+}
+
+// scatterSubstitutes returns the order of stripe on a drawn ring, which is cut into one segment per stripe. The segments of the sure
+// holders follow the ring. The others are scattered, and every other one is reversed, so that the creators which replace a cluster of
+// failed holders differ from stripe to stripe. The order depends only on ring positions, so each prefix is still a uniform sample.
+func scatterSubstitutes(ring []int, stripe, stripeCount, sureDepth int) (order []int) {
+	sureCount := min((sureDepth*stripeCount-1)/len(ring)+1, stripeCount)
+	offsets := make([]int, stripeCount)
+	for offset := range offsets {
+		offsets[offset] = offset
+	}
+	// 41 is the inverse of 25 modulo 64, so consecutive segments are about 25 apart.
+	slices.SortFunc(offsets[sureCount:], func(a, b int) int { return (a-sureCount+1)*41%MaxStripeCount - (b-sureCount+1)*41%MaxStripeCount })
+	for index, offset := range offsets {
+		segment, start := (stripe+offset)%stripeCount, len(order)
+		order = append(order, ring[segment*len(ring)/stripeCount:(segment+1)*len(ring)/stripeCount]...)
+		if index >= sureCount && (index-sureCount)%2 == 0 {
+			slices.Reverse(order[start:])
+		}
+	}
+	return order
 }
 
 func (l *Layout) setOrders(orders [][]int) {
@@ -205,8 +230,12 @@ func (l *Layout) HeldStripes(creator, depth int) StripeSet {
 // first k holders of stripe. It returns false if there is none. This is the rule for "enough
 // endorsements" and for "enough matching attestations".
 func (l *Layout) FindSufficientDepth(stripe int, agrees func(creator int) bool) (int, bool) {
+	return l.findDepthWithin(stripe, l.NodeCount(), agrees)
+}
+
+func (l *Layout) findDepthWithin(stripe, maxDepth int, agrees func(creator int) bool) (int, bool) {
 	agreeingCount := 0
-	for rank, creator := range l.Order(stripe) {
+	for rank, creator := range l.orders[stripe][:maxDepth] {
 		if agrees(creator) {
 			agreeingCount++
 		}

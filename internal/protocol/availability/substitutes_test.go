@@ -38,3 +38,39 @@ func TestSubstitutesOfAFixedRingAreBalanced(t *testing.T) {
 	}
 	t.Log(loads)
 }
+
+// The remaining nodes need 5.2 stripes on average at 600, and 16 at 150. With orders along the ring, the medians are 7 and 19.
+func TestSubstitutesOfADrawnRingAreBalanced(t *testing.T) {
+	for nodeCount, expected := range map[int]int{600: 6, 150: 17} {
+		layout := newDrawnLayout(nodeCount, nodeCount/20, nil)
+		var counts []int
+		for seed := range uint64(21) {
+			order, count := rand.New(rand.NewPCG(seed, 0)).Perm(nodeCount), 0
+			held, _ := layout.FindHolders(func(_, creator int) bool { return order[creator] < nodeCount/20 })
+			for stripe := range layout.Count() {
+				isHolder := func(creator int) bool { return held[creator].Contains(stripe) && order[creator] >= nodeCount/20 }
+				if _, isEnough := layout.FindSufficientDepth(stripe, isHolder); !isEnough {
+					t.Fatalf("the holders of stripe %d are not enough with %d nodes and seed %d", stripe, nodeCount, seed)
+				}
+			}
+			for _, stripes := range held {
+				count = max(count, stripes.Count())
+			}
+			counts = append(counts, count)
+		}
+		if slices.Sort(counts); counts[len(counts)*3/4] > expected {
+			t.Errorf("the busiest of %d nodes hold %v stripes, expected at most %d in three quarters of the rounds", nodeCount, counts, expected)
+		}
+	}
+}
+
+func TestEachDrawnOrderHasEveryCreatorOnce(t *testing.T) {
+	for _, nodeCount := range []int{101, 150, 600} {
+		layout := newDrawnLayout(nodeCount, nodeCount/10, nil)
+		for stripe := range layout.Count() {
+			if order := layout.Order(stripe); !slices.Equal(slices.Sorted(slices.Values(order)), slices.Sorted(slices.Values(layout.ring))) {
+				t.Fatalf("stripe %d of %d nodes has the order %v", stripe, nodeCount, order)
+			}
+		}
+	}
+}

@@ -90,6 +90,7 @@ func (r *Round) readAttestations(now time.Duration) {
 	}
 	held, depth := r.Layout.FindHolders(hasFailed)
 	d.needed = r.heldChunks | r.getChunks(held[r.creator])
+	r.linkToHolders(held[r.creator] & r.getWholeStripes(d.unattested))
 	for creator := range held {
 		held[creator] &^= r.Layout.SureStripes(creator)
 	}

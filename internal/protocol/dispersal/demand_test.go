@@ -135,16 +135,21 @@ func TestBusiestHolderFetchesItsHomeStripeLastAndAfterItsCut(t *testing.T) {
 	peer, lab := f.getPeerAt(testedPosition-1), lightLab
 	f.connect(peer)
 	f.homeChunks = 1 << 3
-	if f.isHomeDeferred {
+	if !f.isHomeDeferred {
+		t.Fatal("the node fetches its home stripe before it knows which holders lag")
+	}
+	f.hasJudgedHolders = true
+	if f.planHeldStripes(); f.isHomeDeferred {
 		t.Fatal("the node defers its home stripe although all nodes hold equally many")
 	}
-	// Without one of its predecessors on the ring, the node is among the few that take over two stripes.
-	for position := 0; !f.isHomeDeferred; position++ {
-		if position == testedPosition {
-			t.Fatal("no lagging holder makes the node defer its home stripe")
+	// Without some set of holders, the node is among the few that take over most stripes.
+	for set := 0; !f.isHomeDeferred; set++ {
+		if set == 1<<fullNodeCount {
+			t.Fatal("no lagging holders make the node defer its home stripe")
 		}
-		clear(f.isLagging)
-		f.isLagging[f.Layout.CreatorAt(position)] = true
+		for creator := range f.isLagging {
+			f.isLagging[creator] = set>>creator&1 != 0 && creator != f.creator
+		}
 		f.planHeldStripes()
 	}
 	if _, chunks := f.selectBest(lab, f.homeChunks|f.heldChunks); chunks != f.heldChunks {

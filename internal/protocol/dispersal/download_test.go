@@ -201,7 +201,8 @@ func TestHomeStripeOfADrawnRingIsFetchedFirst(t *testing.T) {
 	f := newFixture(t, true, 1000, drawRing)
 	peer := f.getPeerAt(testedPosition - 1)
 	f.connect(peer)
-	f.homeChunks = 1 << 3
+	f.homeChunks, f.hasJudgedHolders = 1<<3, true
+	f.planHeldStripes()
 	labs := f.listLightLabs(2)
 	f.addHeaders(labs...)
 	f.announce(peer, allChunks, labs...)

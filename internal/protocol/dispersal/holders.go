@@ -16,8 +16,8 @@ const (
 	// progressNoteCount bounds a node's progress notes in one round.
 	progressNoteCount = 8
 	// The network is busy while the median holder endorses 1/busyDivisor of the updates per HolderTimeout. Until it is not, a node
-	// takes only 1/substitutionDivisor of a stripe for holders that do not lag, since they are probably just behind.
-	busyDivisor, substitutionDivisor = 32, 4
+	// takes only that share of a stripe for holders that do not lag, since they are probably just behind.
+	busyDivisor = 32
 	// maxDoublingCount takes half of the sure depth beyond the whole ring.
 	maxDoublingCount = 6
 )
@@ -31,10 +31,15 @@ const (
 // That only orders the downloads. A holder that evades it is replaced piece by piece: see readEndorsements.
 type holders struct {
 	sureChunks, heldChunks update.ChunkSet
+	// heldByCreator holds the stripes for which each creator is needed.
+	heldByCreator []availability.StripeSet
 	// chunksByRank holds the chunks of each stripe, in the order of the node's rank.
 	chunksByRank []update.ChunkSet
 	// isHomeDeferred says that a majority, which suffices for the approvals, has fewer stripes to fetch than this node.
 	isHomeDeferred bool
+	// hasJudgedHolders says that the reference progress has been high enough to show a silent holder. Until then no node
+	// knows its load, and all defer the home stripe.
+	hasJudgedHolders bool
 	// hasHeldPieces says that the held pieces of all awaited updates have been audited at some time.
 	hasHeldPieces bool
 	// heldDepth is the largest of those depths.
@@ -132,7 +137,7 @@ func (r *Round) sampleProgress(now time.Duration) progressSample {
 	}
 	isUnheard := sample.medianEndorsedCount == 0 && sample.auditedCount >= r.getNoteStep()
 	// Substitution for the last updates also raises the median, and must not delay further substitutes.
-	isNearlyDone := r.samples[0].medianEndorsedCount >= timely.Count() && substitutionDivisor*timely.Without(r.Consensus.Resolved()).Count() <= r.labCount
+	isNearlyDone := r.samples[0].medianEndorsedCount >= timely.Count() && 4*timely.Without(r.Consensus.Resolved()).Count() <= r.labCount
 	if isUnheard || (!isNearlyDone && sample.medianEndorsedCount-r.samples[0].medianEndorsedCount > r.labCount/busyDivisor) {
 		r.busyAt = now
 	}
@@ -164,6 +169,9 @@ func (r *Round) updateHeldStripes(now time.Duration) {
 		r.isLagging[creator] = creator != r.creator && (storesTooFew || endorsesTooFew || hasStopped)
 		hasChanged = hasChanged || r.isLagging[creator] != wasLagging
 	}
+	if !r.hasJudgedHolders && (storedCount >= 2*step || auditedCount >= step) {
+		r.hasJudgedHolders, hasChanged = true, true
+	}
 	if hasChanged {
 		r.planHeldStripes()
 	}
@@ -171,15 +179,18 @@ func (r *Round) updateHeldStripes(now time.Duration) {
 
 func (r *Round) planHeldStripes() {
 	held, depth := r.Layout.FindHolders(func(_, creator int) bool { return r.isLagging[creator] })
-	r.heldChunks, r.heldDepth = r.sureChunks|r.getChunks(held[r.creator]), depth
-	countStripes := func(creator int) int { return (held[creator] | r.Layout.HomeStripes(creator)).Count() }
+	r.heldByCreator, r.heldChunks, r.heldDepth = held, r.sureChunks|r.getChunks(held[r.creator]), depth
+	r.linkToHolders(held[r.creator])
+	getLoad := func(creator int) float64 {
+		return r.Layout.GetLoad(creator, held[creator]|r.Layout.HomeStripes(creator))
+	}
 	lessBusyCount := 0
 	for creator, isLagging := range r.isLagging {
-		if !isLagging && countStripes(creator) < countStripes(r.creator) {
+		if !isLagging && getLoad(creator) < getLoad(r.creator) {
 			lessBusyCount++
 		}
 	}
-	r.isHomeDeferred = r.Layout.IsDrawn() && lessBusyCount >= voting.GetApprovalThreshold(len(held))
+	r.isHomeDeferred = r.Layout.IsDrawn() && (!r.hasJudgedHolders || lessBusyCount >= voting.GetApprovalThreshold(len(held)))
 }
 
 // getReach returns the chunks for which the node may be needed when their holders are overdue by lateness. The depth beyond
@@ -203,16 +214,15 @@ func (r *Round) readRefusals() {
 			continue
 		}
 		for stripe := range r.getWholeStripes(r.getReach(r.heldDepth, 0, r.Layout.NodeCount()) &^ r.heldChunks).All() {
-			hasDeclined := false
-			depth, _ := r.Layout.FindSufficientDepth(stripe, func(creator int) bool {
-				if r.isLagging[creator] {
-					return false
-				}
-				declines := r.Consensus.HasDeclined(creator, participant, stripe)
-				hasDeclined = hasDeclined || declines
-				return !declines
-			})
-			if hasDeclined && r.Layout.Rank(stripe, r.creator) < depth {
+			hasDeclined := func(creator int) bool { return r.Consensus.HasDeclined(creator, participant, stripe) }
+			isDecliningHolder := func(creator int) bool {
+				return r.heldByCreator[creator].Contains(stripe) && !r.isLagging[creator] && hasDeclined(creator)
+			}
+			if !slices.ContainsFunc(r.Layout.Order(stripe)[:min(2*r.heldDepth, len(r.isLagging))], isDecliningHolder) {
+				continue
+			}
+			depth, _ := r.Layout.FindSufficientDepth(stripe, func(creator int) bool { return !r.isLagging[creator] && !hasDeclined(creator) })
+			if r.Layout.Rank(stripe, r.creator) < depth {
 				e.declined |= r.Geometry.GetPieceChunks(stripe)
 			}
 		}
@@ -232,7 +242,7 @@ func (r *Round) readEndorsements(now time.Duration) {
 			due.Remove(slot)
 		}
 	}
-	budget := r.labCount * r.Geometry.ChunksPerPiece / substitutionDivisor
+	budget := r.labCount * r.Geometry.ChunksPerPiece / busyDivisor
 	for index := range r.entries {
 		if index != int(r.Self) {
 			budget -= (r.entries[index].stored &^ (r.heldChunks | r.homeChunks | r.relayed[index] | r.entries[index].declined)).Count()

@@ -21,8 +21,9 @@ const (
 	// A full node with a large model has more, because they carry all traffic across an arc of faulty nodes.
 	coverDepth, largeCoverDepth = 2, 4
 	minLightNeighbors           = 4
-	// homeNeighborCount is the number of further holders of its home stripe to which a node of a drawn ring links.
-	homeNeighborCount = 4
+	// A busy holder shares its uplink among some 25 connections, so a stripe that is not a sure one needs sourceCount
+	// of its holders as neighbours to arrive as fast as those do. A substitute adds at most maxAddedSources for that.
+	sourceCount, maxAddedSources = 9, 14
 	// maxTemporaryNeighbors bounds the neighbours beyond the base ones.
 	maxTemporaryNeighbors = 4
 )
@@ -35,18 +36,39 @@ func ListBaseNeighbors(config *genesis.Config, layout *availability.Layout, self
 	}
 	// An order need not be an arc of the ring, and an exempt neighbour holds nothing.
 	for stripe := range layout.Count() {
-		holders := layout.Order(stripe)[:layout.SureDepth()]
-		isKnown := func(creator int) bool {
-			return config.FullNodes[creator] == self || slices.Contains(neighbors, config.FullNodes[creator])
-		}
-		others := slices.DeleteFunc(slices.Clone(holders), isKnown)
-		for index := range holderCount - (len(holders) - len(others)) {
-			if index < len(others) {
-				neighbors = append(neighbors, config.FullNodes[others[(int(self)+index)%len(others)]])
-			}
+		neighbors = appendHolders(neighbors, config, self, layout.Order(stripe)[:layout.SureDepth()], holderCount)
+	}
+	if creator, isFull := config.CreatorIndex(self); isFull && layout.IsDrawn() {
+		for stripe := range layout.HomeStripes(creator).All() {
+			neighbors = appendHolders(neighbors, config, self, layout.Order(stripe)[:layout.SureDepth()], sourceCount)
 		}
 	}
 	return neighbors
+}
+
+// appendHolders extends neighbors until they and self include count of holders, which are creators.
+func appendHolders(neighbors []genesis.Participant, config *genesis.Config, self genesis.Participant, holders []int, count int) []genesis.Participant {
+	others := slices.DeleteFunc(slices.Clone(holders), func(creator int) bool {
+		return config.FullNodes[creator] == self || slices.Contains(neighbors, config.FullNodes[creator])
+	})
+	for index := range min(count-(len(holders)-len(others)), len(others)) {
+		neighbors = append(neighbors, config.FullNodes[others[(int(self)+index)%len(others)]])
+	}
+	return neighbors
+}
+
+// linkToHolders gives a substitute sourceCount sources of each of stripes, until the round ends.
+func (r *Round) linkToHolders(stripes availability.StripeSet) {
+	m := r.machine
+	neighbors := slices.Concat(m.base, m.sources)
+	for stripe := range (stripes &^ r.Layout.SureStripes(r.creator)).All() {
+		holders := slices.DeleteFunc(slices.Clone(r.Layout.Order(stripe)[:r.Layout.SureDepth()]), func(creator int) bool { return r.isLagging[creator] })
+		neighbors = appendHolders(neighbors, r.Config, r.Self, holders, sourceCount)
+	}
+	if sources := neighbors[len(m.base):]; min(len(sources), maxAddedSources) > len(m.sources) {
+		m.sources = sources[:min(len(sources), maxAddedSources)]
+		m.requestNeighbors()
+	}
 }
 
 // listRingNeighbors returns the neighbours that follow from the ring alone.
@@ -88,22 +110,17 @@ func listRingNeighbors(config *genesis.Config, layout *availability.Layout, self
 			addDistance(distance)
 		}
 	}
-	for stripe := range (layout.HomeStripes(creator) &^ layout.HeldStripes(creator, depth)).All() {
-		for index := range homeNeighborCount {
-			addPosition(layout.Position(layout.Order(stripe)[(layout.Position(creator)+index*depth/homeNeighborCount)%depth]))
-		}
-	}
 	return neighbors
 }
 
 // neighborSet holds the requested and the connected neighbours. The base ones may all be faulty or unreachable, so a
 // node rotates temporary ones through the roster while it needs them.
 type neighborSet struct {
-	base, temporary, connected []genesis.Participant
-	requestedAt                map[genesis.Participant]time.Duration
-	config                     *genesis.Config
-	rotation                   *fetch.Rotation
-	prefersHolder              bool
+	base, sources, temporary, connected []genesis.Participant
+	requestedAt                         map[genesis.Participant]time.Duration
+	config                              *genesis.Config
+	rotation                            *fetch.Rotation
+	prefersHolder                       bool
 }
 
 func (m *Machine) setBaseNeighbors(config *genesis.Config, layout *availability.Layout, self genesis.Participant) {
@@ -113,12 +130,12 @@ func (m *Machine) setBaseNeighbors(config *genesis.Config, layout *availability.
 	} else if !m.isIsolated() {
 		m.temporary = nil
 	}
-	m.base = ListBaseNeighbors(config, layout, self)
+	m.base, m.sources = ListBaseNeighbors(config, layout, self), nil
 	m.requestNeighbors()
 }
 
 func (m *Machine) requestNeighbors() {
-	m.ready.RequestNeighbors(machine.PurposePayload, slices.Concat(m.base, m.temporary))
+	m.ready.RequestNeighbors(machine.PurposePayload, slices.Concat(m.base, m.temporary, m.sources))
 }
 
 func (s *neighborSet) countConnected(peers []genesis.Participant) (count int) {
