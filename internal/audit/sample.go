@@ -36,15 +36,15 @@ func quantizeBlocks(values []float32) sample {
 	result := make(sample, len(values)/codec.BlockSize)
 	largest := math.Float32frombits(maxBits >> 1)
 	factor := 1 / largest
+	if !codec.IsFinite(factor) {
+		return result
+	}
 	for index := range values {
 		values[index] *= factor
 	}
-	// The values of a zero vector are now NaN, which is the only cause of an error.
-	if pieces, err := codec.NewVectorLayout(len(values), 1).Encode(values); err == nil {
-		for index := range result {
-			result[index] = convertBlock(codec.MaxWidth.GetBlock(pieces[0], index))
-			result[index].scale *= largest
-		}
+	for index := range result {
+		result[index] = convertBlock(codec.QuantizeBlock((*[codec.BlockSize]float32)(values[index*codec.BlockSize:]), index))
+		result[index].scale *= largest
 	}
 	return result
 }

@@ -53,6 +53,14 @@ func (w Width) quantizeBlock(values *[BlockSize]float32, maxBits uint32, ditherS
 }
 
 // laneSums holds sums over every eighth value, so that the portable and the vector kernel round alike.
+// QuantizeBlock returns the block at blockIndex of a vector of width MaxWidth. No magnitude in values exceeds MaxValue.
+func QuantizeBlock(values *[BlockSize]float32, blockIndex int) Block {
+	if block := MaxWidth.quantizeBlock(values, findMaxMagnitude(values), blockIndex); block.ScaleCode != 0 {
+		return block
+	}
+	return Block{}
+}
+
 type laneSums struct{ squares, levelProducts [8]float32 }
 
 func addLanes(lanes *[8]float32) float32 {
