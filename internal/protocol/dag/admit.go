@@ -64,7 +64,10 @@ func (g *Graph) admit(c *candidate, parentHashes []byte) (*Event, dependencies, 
 	}
 	event := &Event{
 		ID: c.ID, SelfParent: selfParent, Index: int32(len(g.events)), envelope: c.envelope,
-		FirstBranch: selfParent == g.Tip(c.Creator),
+		FirstBranch: selfParent == g.Tip(c.Creator), layerCount: int32(selfParent.LayerCount()), isWitness: c.flags&flagWitness != 0,
+	}
+	if event.isWitness {
+		event.layerCount++
 	}
 	g.view.Reset()
 	if selfParent != nil {
@@ -110,7 +113,7 @@ func (g *Graph) resolveParents(c *candidate, parentHashes []byte, base []referen
 	if c.flags&flagParents == 0 {
 		return absent, nil
 	}
-	positions, err := c.parents.decode(g.positions[:0], len(g.chains))
+	positions, err := c.parents.decode(g.positions[:0], len(g.heights))
 	if err != nil {
 		return absent, err
 	}
@@ -152,7 +155,7 @@ func (g *Graph) resolveParents(c *candidate, parentHashes []byte, base []referen
 				g.absentEvents = append(g.absentEvents, id)
 			}
 		case sequence <= g.heights[creator]:
-			event := g.chains[creator][sequence-1]
+			event := g.firstBranches[sequence-1][creator]
 			g.parents, g.parentHashes = append(g.parents, event), append(g.parentHashes, event.Hash[:]...)
 		default:
 			return dependencies{needsHashes: true}, nil
@@ -196,7 +199,7 @@ func (g *Graph) checkNovelty(c *candidate) error {
 func (g *Graph) extendChain(event *Event, c *candidate) (*chainState, error) {
 	previous := event.SelfParent.getChain()
 	isWitness := c.flags&flagWitness != 0
-	if !isWitness && int(c.Sequence)-len(previous.witnesses) > g.maxOrdinaryEvents {
+	if !isWitness && int(c.Sequence)-event.LayerCount() > g.maxOrdinaryEvents {
 		return nil, fmt.Errorf("the chain exceeds %d events that are not witnesses", g.maxOrdinaryEvents)
 	}
 	hasVerdicts := len(c.Endorsements)+len(c.Approvals)+len(c.Refusals) > 0
@@ -327,7 +330,10 @@ func (g *Graph) insertEvent(event *Event, c *candidate, base []reference) {
 	references[c.Creator] = newReference(event)
 	g.events = append(g.events, event)
 	if event.FirstBranch {
-		g.chains[c.Creator] = append(g.chains[c.Creator], event)
+		if int(c.Sequence) > len(g.firstBranches) {
+			g.firstBranches = append(g.firstBranches, make([]*Event, len(g.heights)))
+		}
+		g.firstBranches[c.Sequence-1][c.Creator] = event
 		g.heights[c.Creator], g.tipReferences[c.Creator] = c.Sequence, references
 	} else {
 		g.secondBranches[c.Hash] = event

@@ -31,7 +31,7 @@ const (
 
 // NewAncestry returns an empty Ancestry.
 func NewAncestry(graph *Graph) *Ancestry {
-	return &Ancestry{graph: graph, BannedForkers: lattice.NewBits(len(graph.chains)), exceededCosts: map[*Event]int{}}
+	return &Ancestry{graph: graph, BannedForkers: lattice.NewBits(len(graph.heights)), exceededCosts: map[*Event]int{}}
 }
 
 // Reset makes the set the ancestors of ownTip, which may be nil, and which

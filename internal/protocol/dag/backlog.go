@@ -32,8 +32,8 @@ type queuedEnvelope struct {
 // NewBacklog returns the Backlog of graph, which must have a Buffer.
 func NewBacklog(graph *Graph) *Backlog {
 	return &Backlog{
-		graph: graph, buffer: graph.buffer, heights: make([]uint32, len(graph.chains)),
-		nextTurns: make([]int, len(graph.chains)), continuingBytes: map[int]int{},
+		graph: graph, buffer: graph.buffer, heights: make([]uint32, len(graph.heights)),
+		nextTurns: make([]int, len(graph.heights)), continuingBytes: map[int]int{},
 	}
 }
 

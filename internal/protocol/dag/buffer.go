@@ -97,7 +97,7 @@ type missingEvent struct {
 
 // NewBuffer returns the Buffer of graph, which can have only one.
 func NewBuffer(graph *Graph) *Buffer {
-	creatorCount := len(graph.chains)
+	creatorCount := len(graph.heights)
 	b := &Buffer{
 		graph: graph, byHash: map[signing.Hash]*pendingEvent{}, byPosition: map[position]*pendingEvent{},
 		pendingBytes: make([]int, creatorCount), positionWaiters: map[position][]*pendingEvent{}, missing: map[ID]*missingEvent{},

@@ -81,7 +81,7 @@ func (g *Graph) readContent(reader *wire.Reader, sequence uint32) content {
 	}
 	if result.flags&flagParents != 0 {
 		reader.Fill(result.parentDigest[:])
-		result.parents.bitmap = reader.Bytes((len(g.chains) + 7) / 8)
+		result.parents.bitmap = reader.Bytes((len(g.heights) + 7) / 8)
 		result.parents.increments = reader.Bytes(readUint16(reader))
 	}
 	result.body = reader.Bytes(reader.Remaining())
@@ -111,7 +111,7 @@ func (g *Graph) decodeEnvelope(envelope []byte) (*candidate, error) {
 	reader := wire.NewReader(envelope)
 	c := &candidate{ID: ID{Creator: readUint16(reader), Sequence: reader.Uint32()}}
 	c.hints = slices.Clone(reader.Bytes(readUint16(reader) * hintSize))
-	if c.Creator >= len(g.chains) || c.Sequence == 0 || len(c.hints) > len(g.chains)*hintSize {
+	if c.Creator >= len(g.heights) || c.Sequence == 0 || len(c.hints) > len(g.heights)*hintSize {
 		reader.Fail("creator %d, sequence %d or hint length %d is out of range", c.Creator, c.Sequence, len(c.hints))
 	}
 	if reader.Err() != nil {
@@ -119,7 +119,7 @@ func (g *Graph) decodeEnvelope(envelope []byte) (*candidate, error) {
 	}
 	c.envelope = slices.Concat(envelope[:positionSize], []byte{0, 0}, envelope[prefixSize+len(c.hints):])
 	// Hints that another node adds must not push a valid event over the limit.
-	if limit := g.maxEnvelopeBytes - len(g.chains)*hintSize; len(c.envelope) > limit {
+	if limit := g.maxEnvelopeBytes - len(g.heights)*hintSize; len(c.envelope) > limit {
 		return nil, fmt.Errorf("event has %d bytes, the limit is %d", len(c.envelope), limit)
 	}
 	reader = wire.NewReader(c.envelope[prefixSize:])
@@ -210,7 +210,7 @@ func (g *Graph) Sign(draft Draft, key *signing.PrivateKey) []byte {
 	var hints []byte
 	if len(draft.Parents) > 0 {
 		base := g.loadReferences(draft.SelfParent)
-		writer := parentWriter{parentList: parentList{bitmap: make([]byte, (len(g.chains)+7)/8)}}
+		writer := parentWriter{parentList: parentList{bitmap: make([]byte, (len(g.heights)+7)/8)}}
 		g.parentHashes = g.parentHashes[:0]
 		for _, parent := range draft.Parents {
 			writer.add(parent.Creator, parent.Sequence-g.getSequence(base[parent.Creator]))

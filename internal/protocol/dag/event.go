@@ -22,12 +22,15 @@ type Event struct {
 	ID
 	// View is what the event and its ancestors carry: Accept for exactly one
 	// header of a participant, Equivocation for two or for evidence.
-	View       *lattice.Vector
-	SelfParent *Event
+	View *lattice.Vector
 	// Index is the event's index in Graph.Events.
 	Index int32
+	// layerCount and isWitness repeat what chain holds. Admitting a witness reads them for n events.
+	layerCount int32
+	isWitness  bool
 	// FirstBranch is true if the event is on the first chain of its creator that this node admitted.
 	FirstBranch bool
+	SelfParent  *Event
 
 	chain    *chainState
 	envelope []byte // without hints
@@ -68,20 +71,26 @@ func (e *Event) Height() uint32 {
 }
 
 // LayerCount returns the number of witnesses in the chain.
-func (e *Event) LayerCount() int { return len(e.getChain().witnesses) }
+func (e *Event) LayerCount() int {
+	if e == nil {
+		return 0
+	}
+	return int(e.layerCount)
+}
 
 // Witness returns the chain's witness of layer, or nil.
 func (e *Event) Witness(layer int) *Event {
-	if witnesses := e.getChain().witnesses; layer < len(witnesses) {
-		return witnesses[layer]
+	switch count := e.LayerCount(); {
+	case layer >= count:
+		return nil
+	case layer == count-1 && e.isWitness:
+		return e
 	}
-	return nil
+	return e.chain.witnesses[layer]
 }
 
 // IsWitness reports whether e itself is a witness. Its layer is then LayerCount()-1.
-func (e *Event) IsWitness() bool {
-	return e.LayerCount() > 0 && e.Witness(e.LayerCount()-1) == e
-}
+func (e *Event) IsWitness() bool { return e != nil && e.isWitness }
 
 // DeadlineEvent returns the chain's first deadline event or cut, or nil.
 func (e *Event) DeadlineEvent() *Event { return e.getChain().deadline }

@@ -43,7 +43,7 @@ func FuzzEnvelope(f *testing.F) {
 		n.Tick(5*time.Second, 0)
 		replica := newTestNode(t)
 		for _, event := range n.Events() {
-			if _, err := replica.AddTrusted(n.Envelope(event)); err != nil || len(n.Parents(event)) > len(n.chains) {
+			if _, err := replica.AddTrusted(n.Envelope(event)); err != nil || len(n.Parents(event)) > len(n.heights) {
 				t.Fatalf("an admitted event cannot be restored: %v", err)
 			}
 		}

@@ -49,10 +49,11 @@ type Graph struct {
 	// isSealed says that deadline events have a flag and their own hash domain.
 	isSealed bool
 
-	events  []*Event
-	chains  [][]*Event // the first branch of each creator
-	heights []uint32
-	// secondBranches holds every event that is not in chains.
+	events []*Event
+	// firstBranches is indexed by sequence-1, then creator, so that the parents of a witness lie in a few dense rows.
+	firstBranches [][]*Event
+	heights       []uint32
+	// secondBranches holds every event that is not in firstBranches.
 	secondBranches map[signing.Hash]*Event
 	// tipReferences holds the frontier of each first branch's newest event. Other
 	// frontiers are rebuilt from the encodings on demand, and some kept in referenceCache.
@@ -86,7 +87,7 @@ func NewGraph(parameters Parameters, observer Observer) *Graph {
 	g := &Graph{
 		Parameters: parameters, observer: observer, isSealed: config.Settings.Has(genesis.RuleSealing) && config.Settings.State == genesis.Running,
 		maxEnvelopeBytes: MaxEnvelopeBytes(config), maxOrdinaryEvents: MaxOrdinaryEvents(config),
-		chains: make([][]*Event, creatorCount), heights: make([]uint32, creatorCount),
+		heights:        make([]uint32, creatorCount),
 		secondBranches: map[signing.Hash]*Event{}, verified: map[signing.Hash]struct{}{},
 		tipReferences: make([][]reference, creatorCount), referenceCache: map[*Event][]reference{},
 		frontier: make(Frontier, creatorCount), noReferences: make([]reference, creatorCount),
@@ -123,10 +124,10 @@ func (g *Graph) Heights() []uint32 { return g.heights }
 
 // Event returns the event at sequence on creator's first branch, or nil.
 func (g *Graph) Event(creator int, sequence uint32) *Event {
-	if creator < 0 || creator >= len(g.chains) || sequence-1 >= g.heights[creator] {
+	if creator < 0 || creator >= len(g.heights) || sequence-1 >= g.heights[creator] {
 		return nil
 	}
-	return g.chains[creator][sequence-1]
+	return g.firstBranches[sequence-1][creator]
 }
 
 // Tip returns the newest event of creator's first branch, or nil.
@@ -182,7 +183,7 @@ func (g *Graph) loadReferences(event *Event) []reference {
 	if references := g.referenceCache[event]; references != nil {
 		return references
 	}
-	references := make([]reference, len(g.chains))
+	references := make([]reference, len(g.heights))
 	var chain []*Event
 	for ancestor := event; ancestor != nil && copy(references, g.referenceCache[ancestor]) == 0; ancestor = ancestor.SelfParent {
 		chain = append(chain, ancestor)
@@ -211,7 +212,7 @@ func (g *Graph) cacheReferences(event *Event, references []reference) {
 }
 
 func (g *Graph) decodeAdmittedParents(event *Event, result []position) []position {
-	result, err := g.getContent(event).parents.decode(result, len(g.chains))
+	result, err := g.getContent(event).parents.decode(result, len(g.heights))
 	if err != nil {
 		panic(fmt.Sprintf("decode the parents of admitted event %d of creator %d: %v", event.Sequence, event.Creator, err))
 	}
@@ -220,7 +221,7 @@ func (g *Graph) decodeAdmittedParents(event *Event, result []position) []positio
 
 // Frontier returns what event sees. A nil event sees nothing.
 func (g *Graph) Frontier(event *Event) Frontier {
-	frontier := make(Frontier, len(g.chains))
+	frontier := make(Frontier, len(g.heights))
 	for creator, entry := range g.loadReferences(event) {
 		frontier[creator] = g.resolveReference(creator, entry)
 	}

@@ -120,7 +120,7 @@ func (g *Graph) Serve(request []byte) (reply []byte, cost int, err error) {
 		reply = g.serveItem(reply, item)
 		if item.kind == requestHashes && g.Find(item.ID) != nil {
 			// The parents are rebuilt from the bitmaps of the whole chain.
-			cost += int(item.Sequence) * len(g.chains) / 8
+			cost += int(item.Sequence) * len(g.heights) / 8
 		}
 	}
 	return reply, cost, nil
@@ -144,7 +144,7 @@ func (g *Graph) serveItem(reply signing.Message, item requestItem) signing.Messa
 		for count := 0; count < min(item.count, maxBranchLength) && event != nil; count, event = count+1, event.SelfParent {
 			appendEvent(event)
 		}
-	case event != nil && hasRoom(len(g.chains)*sha256.Size):
+	case event != nil && hasRoom(len(g.heights)*sha256.Size):
 		parents := g.Parents(event)
 		reply = slices.Grow(reply, entryOverheadBytes+len(parents)*sha256.Size)
 		reply = reply.Uint8(replyHashes).Hash(event.Hash).Uint32(uint32(len(parents) * sha256.Size))

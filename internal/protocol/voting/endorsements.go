@@ -16,17 +16,22 @@ func GetApprovalThreshold(creatorCount int) int { return creatorCount/2 + 1 }
 // endorsements of every stripe.
 func findAcceptable(counter *EndorsementCounter, frontier dag.Frontier, candidates lattice.Bits) lattice.Bits {
 	acceptable := candidates.Clone()
-	for index, word := range candidates {
-		if word == 0 {
-			continue
-		}
-		var approvals lattice.Counter
-		for _, event := range frontier {
-			if approved := event.Approved(); approved != nil {
-				approvals.Add(approved[index] & word)
+	if acceptable.IsEmpty() {
+		return acceptable
+	}
+	// Most creators approve all candidates, and need no bit-sliced count.
+	threshold, approvals := GetApprovalThreshold(len(frontier)), make([]lattice.Counter, len(candidates))
+	for _, event := range frontier {
+		if approved := event.Approved(); approved != nil && candidates.IsSubset(approved) {
+			threshold--
+		} else {
+			for index, word := range approved {
+				approvals[index].Add(word & candidates[index])
 			}
 		}
-		acceptable[index] = approvals.AtLeast(GetApprovalThreshold(len(frontier)))
+	}
+	for index := range acceptable {
+		acceptable[index] &= approvals[index].AtLeast(max(threshold, 0))
 	}
 	if acceptable.IsEmpty() {
 		return acceptable
