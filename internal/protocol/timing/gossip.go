@@ -38,11 +38,11 @@ func (s Schedule) OverloadTick(lag time.Duration) time.Duration {
 
 // OverloadDelay is what a lag adds to the waits for a dissemination: the repair timeout, and the batches of verdicts.
 func (s Schedule) OverloadDelay(lag time.Duration) time.Duration {
-	return min(12*max(lag-s.GossipTick(), 0), s.MaxOverloadDelay())
+	return min(48*max(lag-s.GossipTick(), 0), s.MaxOverloadDelay())
 }
 
-// MaxOverloadDelay bounds OverloadDelay: 2.6 s.
-func (s Schedule) MaxOverloadDelay() time.Duration { return 3 * s.Dissemination() }
+// MaxOverloadDelay bounds OverloadDelay: 3.4 s.
+func (s Schedule) MaxOverloadDelay() time.Duration { return 4 * s.Dissemination() }
 
 // RerouteDelay is the time for which a node collects changed link reports before it recomputes its trees: 1.7 s.
 func (s Schedule) RerouteDelay() time.Duration { return 2 * s.Dissemination() }
