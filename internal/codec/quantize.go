@@ -52,7 +52,6 @@ func (w Width) quantizeBlock(values *[BlockSize]float32, maxBits uint32, ditherS
 	return Block{ScaleCode: uint8(code), Plane0: atLeast3 ^ atLeast5 ^ atLeast7 ^ negative, Plane1: atLeast5 ^ negative, Plane2: ^negative}
 }
 
-// laneSums holds sums over every eighth value, so that the portable and the vector kernel round alike.
 // QuantizeBlock returns the block at blockIndex of a vector of width MaxWidth. No magnitude in values exceeds MaxValue.
 func QuantizeBlock(values *[BlockSize]float32, blockIndex int) Block {
 	if block := MaxWidth.quantizeBlock(values, findMaxMagnitude(values), blockIndex); block.ScaleCode != 0 {
@@ -61,6 +60,7 @@ func QuantizeBlock(values *[BlockSize]float32, blockIndex int) Block {
 	return Block{}
 }
 
+// laneSums holds sums over every eighth value, so that the portable and the vector kernel round alike.
 type laneSums struct{ squares, levelProducts [8]float32 }
 
 func addLanes(lanes *[8]float32) float32 {
