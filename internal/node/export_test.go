@@ -17,7 +17,9 @@ func must[T any](value T, err error) T {
 }
 
 func (n *Node) CountEvents() int {
-	return must(callOnLoop(context.Background(), n, func(l *loop) (int, error) { return len(l.replica.FindConsensus(n.Status().Round).Events()), nil }))
+	return must(callOnLoop(context.Background(), n, func(l *loop) (int, error) {
+		return len(l.replica.FindConsensus(n.Status().Round).Graph().Events()), nil
+	}))
 }
 
 func (n *Node) HasHeaderOf(participant genesis.Participant) bool {

@@ -119,7 +119,7 @@ func BenchmarkRound(b *testing.B) {
 			}
 			b.ReportMetric((measureHeap()-heapBefore)/1e6, "heap-MB")
 			b.ReportMetric(float64(len(slices.Concat(envelopes...)))/1e6, "wire-MB")
-			b.ReportMetric(float64(len(round.Events())), "events")
+			b.ReportMetric(float64(len(round.graph.Events())), "events")
 		})
 	}
 }

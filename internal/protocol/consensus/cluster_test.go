@@ -92,15 +92,15 @@ func (c *cluster) publish(count int) {
 
 func (c *cluster) step() {
 	c.now += testStep
-	batches := make([][]Batch, len(c.nodes))
+	batches := make([][]dag.Batch, len(c.nodes))
 	for to, node := range c.nodes {
 		for from, sender := range c.nodes {
 			if from != to && c.isLinked(from, to) {
-				batch := Batch{Source: from}
-				for _, event := range sender.Events()[node.cursors[from]:] {
-					batch.Envelopes = append(batch.Envelopes, sender.Envelope(event))
+				batch := dag.Batch{Source: from}
+				for _, event := range sender.graph.Events()[node.cursors[from]:] {
+					batch.Envelopes = append(batch.Envelopes, sender.graph.Envelope(event))
 				}
-				node.cursors[from], batches[to] = len(sender.Events()), append(batches[to], batch)
+				node.cursors[from], batches[to] = len(sender.graph.Events()), append(batches[to], batch)
 			}
 		}
 	}
@@ -180,4 +180,9 @@ func checkKinds(t testing.TB, table certificate.Table, expected string) {
 	if actual != expected {
 		t.Fatalf("table is %s, expected %s", actual, expected)
 	}
+}
+
+// AddEvents is AddBatches for one peer.
+func (r *Round) AddEvents(now time.Duration, source int, envelopes [][]byte) dag.Receipt {
+	return r.AddBatches(now, []dag.Batch{{Source: source, Envelopes: envelopes}})[0]
 }

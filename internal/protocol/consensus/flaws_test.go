@@ -32,7 +32,7 @@ func (c *cluster) signAs(node int, draft dag.Draft) *dag.Event {
 
 func (c *cluster) deliver(from, to int, events ...*dag.Event) {
 	for _, event := range events {
-		c.nodes[to].AddEvents(c.now, from, [][]byte{c.nodes[from].Envelope(event)})
+		c.nodes[to].AddEvents(c.now, from, [][]byte{c.nodes[from].graph.Envelope(event)})
 	}
 }
 
@@ -182,11 +182,11 @@ func TestF7StaleDiskStopsSigning(t *testing.T) {
 			}
 			c.submit(0, c.newHeader(3, ""))
 			c.runUntil(testPeriod - time.Second)
-			height := c.nodes[0].Heights()[0]
+			height := c.nodes[0].graph.Heights()[0]
 			stale := c.restart(0, image)
 			checkKinds(t, c.runToDecision(2*time.Second).Table, "aaaam")
-			if !stale.Ready().UnknownOwnEvent || c.nodes[1].Heights()[0] != height || len(c.nodes[1].evidence) > 0 {
-				t.Errorf("the stale node has height %d, expected %d, no evidence, and a report", c.nodes[1].Heights()[0], height)
+			if !stale.Ready().UnknownOwnEvent || c.nodes[1].graph.Heights()[0] != height || len(c.nodes[1].evidence) > 0 {
+				t.Errorf("the stale node has height %d, expected %d, no evidence, and a report", c.nodes[1].graph.Heights()[0], height)
 			}
 			if !c.restart(0, stale.records).Ready().UnknownOwnEvent {
 				t.Error("a restart forgets the stale disk")
@@ -210,7 +210,7 @@ func TestF8LongSecondBranchStaysFetchable(t *testing.T) {
 		c.deliver(3, 0, tip)
 	}
 	c.runUntil(testPeriod - time.Second)
-	c.runUntil(c.now + timing.New(c.Config).MaxQuarantine())
+	c.runUntil(c.now + timing.New(c.Config).MaxFollowDelay())
 	c.deliver(3, 0, c.signAs(3, dag.Draft{Creator: 3, SelfParent: tip, Body: dag.Body{Headers: []certificate.Header{c.newHeader(3, "")}}}))
 	c.publish(3)
 	// An event with another lab's header has other-parents.
@@ -218,7 +218,7 @@ func TestF8LongSecondBranchStaysFetchable(t *testing.T) {
 	c.step()
 	c.isLinked = func(from, _ int) bool { return from != 3 }
 	checkKinds(t, c.runToDecision(time.Minute, c.nodes[:3]...).Table, "aaae")
-	if count := len(c.nodes[1].Events()); count < 480 {
+	if count := len(c.nodes[1].graph.Events()); count < 480 {
 		t.Errorf("node 1 has %d events, expected the whole branch", count)
 	}
 }
@@ -307,7 +307,7 @@ func TestCutOmitsABurstWhoseForkIsStillUnknown(t *testing.T) {
 	node := c.nodes[0]
 	node.markCut()
 	node.Ready()
-	if frontier := node.graph.Frontier(node.getOwnTip()); frontier[5].Height() > quarantineDepth || frontier[6] != nil {
+	if frontier := node.graph.Frontier(node.getOwnTip()); frontier[5].Height() > undelayedEventCount || frontier[6] != nil {
 		t.Errorf("the cut sees heights %d and %d of the forker and the carrier", frontier[5].Height(), frontier[6].Height())
 	}
 }

@@ -23,7 +23,7 @@ type following struct {
 	followedView *lattice.Builder
 	layerCounts  []int // followed witnesses per layer
 
-	quarantine
+	delayQueue
 	ancestry *dag.Ancestry
 	// hasNewForker says that followed may include too much. It is recomputed only before it is used.
 	hasNewForker bool
@@ -40,12 +40,14 @@ func newFollowing(graph *dag.Graph, bannedForkers []genesis.Participant) followi
 	}
 	return following{
 		followed: make(dag.Frontier, creatorCount), followedView: graph.Space.NewBuilder(),
-		quarantine: newQuarantine(creatorCount), ancestry: ancestry, costly: lattice.NewBits(creatorCount),
+		delayQueue: newDelayQueue(creatorCount), ancestry: ancestry, costly: lattice.NewBits(creatorCount),
 	}
 }
 
 // getHonestCost bounds the cost of an honest event that was emitted before its creator knew of the forks.
-func (r *Round) getHonestCost() int { return baseFollowCost + quarantineDepth*r.graph.ForkerCount() }
+func (r *Round) getHonestCost() int {
+	return baseFollowCost + undelayedEventCount*r.graph.ForkerCount()
+}
 
 // getFollowCost returns the cost up to which an event is followed although no quorum needs it.
 // It grows without bound, because a wave may fail until the honest nodes follow each other.

@@ -72,7 +72,7 @@ func TestFaultyLabsCannotDelayTheHeaderOfAFullNode(t *testing.T) {
 	submitAndRun := func(lab int) {
 		c.now += victim.timing.EventGap()
 		c.submit(0, c.newHeader(lab, ""))
-		for victim.Ready(); sentHeight < victim.Heights()[0]; sentHeight++ {
+		for victim.Ready(); sentHeight < victim.graph.Heights()[0]; sentHeight++ {
 			c.deliver(0, 1, victim.graph.Event(0, sentHeight+1))
 		}
 		receiver.Tick(c.now)
@@ -102,7 +102,7 @@ func TestOwnEventsStayWithinTheValidityLimit(t *testing.T) {
 		lastAt, _ := node.lastEvent.Get()
 		longestDelay = max(longestDelay, c.now-lastAt)
 	}
-	if height := int(node.Heights()[0]); height > limit-dag.MaxEndorsingEvents || longestDelay > period/10 {
+	if height := int(node.graph.Heights()[0]); height > limit-dag.MaxEndorsingEvents || longestDelay > period/10 {
 		t.Errorf("the node has %d of %d events, and emitted none for %v", height, limit, longestDelay)
 	}
 	node.Tick(period)

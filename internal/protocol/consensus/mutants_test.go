@@ -13,7 +13,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"overload counts as a stall", "schedule.go", "r.timing.StallLag+r.Load.GetLag(r.now)", "r.timing.StallLag"},
 		{"overload does not lengthen a batch", "verdicts.go", "VerdictBatch()+overloadDelay", "VerdictBatch()"},
 		{"events are not paced", "emit.go", "if 3*budget <= 2*fullBudget {", "if false {"},
-		{"no quarantine", "quarantine.go", " && !r.isRestoring {", " && false {"},
+		{"no delay queue", "delay_queue.go", " && !r.isRestoring {", " && false {"},
 		{"a banned forker is followed", "follow.go", "ancestry.BannedForkers.Add(creator)", "_ = creator"},
 		{"banned forkers are followed only in the vote", "follow.go", "\t\t\tcount--\n", ""},
 		{"copies ignore the admission limit", "emit.go", "\tr.buffer.PayForOwnEvent(r.now, r.self)\n", ""},

@@ -14,34 +14,6 @@ import (
 // Graph returns the DAG, for reading only.
 func (r *Round) Graph() *dag.Graph { return r.graph }
 
-// Heights returns the length of each creator's first branch. The Round updates the result in place.
-func (r *Round) Heights() []uint32 { return r.graph.Heights() }
-
-// Event returns the event at sequence on creator's first branch, or nil.
-func (r *Round) Event(creator int, sequence uint32) *dag.Event {
-	return r.graph.Event(creator, sequence)
-}
-
-// Events returns all admitted events in a topological order. It only grows at its end.
-func (r *Round) Events() []*dag.Event { return r.graph.Events() }
-
-// Envelope returns event's wire form. The caller must not modify it.
-func (r *Round) Envelope(event *dag.Event) []byte { return r.graph.Envelope(event) }
-
-// IsForker reports whether creator is known to have forked in this round. Its events then travel only on request.
-func (r *Round) IsForker(creator int) bool { return r.graph.IsForker(creator) }
-
-// ForkProofs returns one proof for each known forker.
-func (r *Round) ForkProofs() []certificate.Evidence {
-	var proofs []certificate.Evidence
-	for creator := range r.followed {
-		if proof := r.graph.ForkProof(creator); proof != nil {
-			proofs = append(proofs, *proof)
-		}
-	}
-	return proofs
-}
-
 // Decision returns the certified Decision, or nil.
 func (r *Round) Decision() *certificate.Decision { return r.decision }
 

@@ -43,13 +43,6 @@ type Options struct {
 	SignatureCache *dag.SignatureCache
 }
 
-// The types with which gossip drives a Round.
-type (
-	Batch   = dag.Batch
-	Receipt = dag.Receipt
-	Request = dag.Request
-)
-
 // Ready is what happened since the previous call of Round.Ready.
 type Ready struct {
 	// Records are for the WAL, in order. The first byte of each is below 0x80.
@@ -58,7 +51,7 @@ type Ready struct {
 	MustSync bool
 	// Events are the newly admitted events, own ones included, in topological order.
 	Events   []*dag.Event
-	Requests []Request
+	Requests []dag.Request
 	Dropped  []dag.DroppedEvent
 	// Forks holds the first proof against each creator that has forked in this round.
 	Forks []certificate.Evidence
@@ -252,24 +245,19 @@ func (r *Round) AddChange(now time.Duration, change certificate.Change) error {
 	return nil
 }
 
-// AddEvents is AddBatches for one peer.
-func (r *Round) AddEvents(now time.Duration, source int, envelopes [][]byte) Receipt {
-	return r.AddBatches(now, []Batch{{Source: source, Envelopes: envelopes}})[0]
-}
-
 // AddBatches takes events in any order, verifies them in one signature batch and
 // copies what it keeps. Once the round is certified it ignores them.
-func (r *Round) AddBatches(now time.Duration, batches []Batch) []Receipt {
+func (r *Round) AddBatches(now time.Duration, batches []dag.Batch) []dag.Receipt {
 	if r.beginInput(now); r.decision != nil {
-		return make([]Receipt, len(batches))
+		return make([]dag.Receipt, len(batches))
 	}
 	return r.buffer.Add(r.now, batches)
 }
 
 // AddReply takes the result of a peer's dag.Graph.Serve.
-func (r *Round) AddReply(now time.Duration, source int, reply []byte) Receipt {
+func (r *Round) AddReply(now time.Duration, source int, reply []byte) dag.Receipt {
 	if r.beginInput(now); r.decision != nil {
-		return Receipt{}
+		return dag.Receipt{}
 	}
 	return r.buffer.AddReply(r.now, source, reply)
 }
@@ -326,7 +314,7 @@ func (o *observer) OnEvent(event *dag.Event, body *dag.Body, parents []*dag.Even
 	if body.DecisionSignature != nil {
 		r.addSignature(event.Creator, *body.DecisionSignature)
 	}
-	r.quarantineEvent(event, parents)
+	r.delayEvent(event, parents)
 	if event.FirstBranch {
 		r.recordProgress(event)
 		r.countGraceSteps(event, body)

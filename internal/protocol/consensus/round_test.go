@@ -21,7 +21,7 @@ func TestUncontestedRoundTakesSixEventsPerCreator(t *testing.T) {
 	if expected := c.newHeader(8, "").PayloadHash; decision.Table[8].PayloadHash != expected {
 		t.Errorf("payload hash is %s, expected %s", decision.Table[8].PayloadHash, expected)
 	}
-	if count := len(c.nodes[0].Events()); count != 6*7 {
+	if count := len(c.nodes[0].graph.Events()); count != 6*7 {
 		t.Errorf("the DAG has %d events, expected %d", count, 6*7)
 	}
 }
@@ -168,7 +168,7 @@ func TestDAGStopsGrowingWithoutQuorum(t *testing.T) {
 	c.isLinked = func(from, to int) bool { return from/3 == to/3 }
 	c.publish(6)
 	c.runUntil(2 * testPeriod)
-	count := len(c.nodes[0].Events())
+	count := len(c.nodes[0].graph.Events())
 	c.runUntil(10 * testPeriod)
 	if status := c.nodes[0].Status(); status.EventCount != count || !status.LacksQuorum {
 		t.Fatalf("status is %+v, expected %d events and no quorum", status, count)
@@ -187,9 +187,9 @@ func TestHealedMinorityKeepsItsUpdates(t *testing.T) {
 	c.publish(6)
 	c.runUntil(testPeriod + time.Second)
 	for _, node := range c.nodes[:4] {
-		for _, event := range c.nodes[4].Events() {
+		for _, event := range c.nodes[4].graph.Events() {
 			if event.Creator == 4 || event.DeadlineEvent() == nil {
-				node.AddEvents(c.now, 4, [][]byte{c.nodes[4].Envelope(event)})
+				node.AddEvents(c.now, 4, [][]byte{c.nodes[4].graph.Envelope(event)})
 			}
 		}
 	}
@@ -225,7 +225,7 @@ func TestRestoreFromEveryPrefix(t *testing.T) {
 		}
 		ready := restored.Ready()
 		for index, event := range ready.Events {
-			if event.ID != original.Events()[index].ID {
+			if event.ID != original.graph.Events()[index].ID {
 				t.Fatalf("prefix %d: event %d differs", length, index)
 			}
 		}
@@ -277,7 +277,7 @@ func FuzzRestore(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, index uint8, record []byte) {
 		round := New(c.nodes[0].options)
-		if round.Restore(append(slices.Clone(records[:int(index)%len(records)]), record)) == nil && len(round.Ready().Events) != len(round.Events()) {
+		if round.Restore(append(slices.Clone(records[:int(index)%len(records)]), record)) == nil && len(round.Ready().Events) != len(round.graph.Events()) {
 			t.Fatal("Ready omits restored events")
 		}
 	})

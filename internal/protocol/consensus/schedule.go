@@ -222,7 +222,7 @@ func (r *Round) isCutDue() bool {
 	}
 	// After a partition, the deadline events that make the other side's headers timely
 	// arrive just after the one that completes the quorum.
-	return !r.hasContestedHeader() || r.checkOrArmAfter(r.closedAt, r.timing.ContestedWait())
+	return !r.hasPendingHeader() || r.checkOrArmAfter(r.closedAt, r.timing.ContestedWait())
 }
 
 // HasAllHeaders reports whether there are eligible participants with weight, and each has a known header or evidence against it.
@@ -230,8 +230,8 @@ func (r *Round) HasAllHeaders() bool {
 	return !r.trainers.IsEmpty() && r.trainers.IsSubset(r.graph.Known().AtLeast(lattice.Accept))
 }
 
-// hasContestedHeader reports whether an unresolved header that some deadline event sees can still become timely.
-func (r *Round) hasContestedHeader() bool {
+// hasPendingHeader reports whether an unresolved header that some deadline event sees can still become timely.
+func (r *Round) hasPendingHeader() bool {
 	absentCount := len(r.followed) - r.deadlineCount
 	for slot := range r.graph.Eligible().Without(r.timely, r.refreshResolved()).All() {
 		if count := r.seenByCounts[slot]; count > 0 && count+absentCount > r.config.FaultBound() {

@@ -47,7 +47,7 @@ func (r *Round) updateStuck() {
 	threshold := voting.GetApprovalThreshold(len(r.followed))
 	isSilent := func(creator int) bool { return r.now >= max(r.activeAt[creator], closedAt)+r.timing.SilenceTimeout }
 	// A quorum has judged each of these updates, and some correct node has not approved it.
-	controversial := make(lattice.Bits, len(r.stuck))
+	partlyApproved := make(lattice.Bits, len(r.stuck))
 	for index := range r.stuck {
 		var approvals, finished, abandoning, active lattice.Counter
 		for creator, event := range r.released {
@@ -70,7 +70,7 @@ func (r *Round) updateStuck() {
 		judged := finished.AtLeast(r.config.Quorum())
 		r.abandoned[index] = r.timely[index] & abandoning.AtLeast(len(r.followed)-threshold+1)
 		r.stuck[index] = r.abandoned[index] | r.timely[index]&judged&^active.AtLeast(threshold)
-		controversial[index] = judged &^ approvals.AtLeast(len(r.followed)-r.config.FaultBound())
+		partlyApproved[index] = judged &^ approvals.AtLeast(len(r.followed)-r.config.FaultBound())
 	}
 	for slot := range r.newlyEndorsed.Without(r.refreshResolved()).All() {
 		r.endorsedAt[slot] = r.now
@@ -78,14 +78,14 @@ func (r *Round) updateStuck() {
 	clear(r.newlyEndorsed)
 	hasWitness := r.countWitnesses(0) > 0
 	for slot := range r.timely.Without(r.stuck).All() {
-		if !hasWitness && !controversial.Has(slot) || r.refreshResolved().Has(slot) {
+		if !hasWitness && !partlyApproved.Has(slot) || r.refreshResolved().Has(slot) {
 			continue
 		}
 		// A substitute is silent until the substitution reaches its rank.
 		isSubstituting := r.now < r.endorsedAt[slot]+r.timing.SilenceTimeout
 		isFinished := func(creator int) bool {
 			event := r.released[creator]
-			return event.LayerCount() > 0 || controversial.Has(slot) && (event.Refused().Has(slot) || isSilent(creator) && !isSubstituting)
+			return event.LayerCount() > 0 || partlyApproved.Has(slot) && (event.Refused().Has(slot) || isSilent(creator) && !isSubstituting)
 		}
 		if !r.canBeEndorsed(slot, isFinished) {
 			r.stuck.Add(slot)

@@ -213,7 +213,7 @@ func (g *Graph) extendChain(event *Event, c *candidate) (*chainState, error) {
 	if chain.deadline == nil && c.flags&(flagWitness|flagDeadline) != 0 {
 		chain.deadline = event
 	}
-	if g.isSealed && (chain.deadline == event) != (c.flags&flagDeadline != 0) {
+	if g.requiresDeadlineFlag && (chain.deadline == event) != (c.flags&flagDeadline != 0) {
 		return nil, errors.New("the deadline flag is repeated, or a witness precedes it")
 	}
 	if c.DecisionSignature != nil {

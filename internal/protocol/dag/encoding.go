@@ -136,7 +136,7 @@ func (g *Graph) decodeEnvelope(envelope []byte) (*candidate, error) {
 
 // hashEvent returns the hash of an envelope without hints.
 func (g *Graph) hashEvent(envelope []byte) signing.Hash {
-	if g.isSealed && envelope[contentOffset]&flagDeadline != 0 {
+	if g.requiresDeadlineFlag && envelope[contentOffset]&flagDeadline != 0 {
 		return signing.NewMessage("deadline-event", g.Config.NetworkID).Hash(g.PreviousDigest).Hash(g.hashContent(envelope)).Digest()
 	}
 	return g.hashContent(envelope)
@@ -196,7 +196,7 @@ func (g *Graph) Sign(draft Draft, key *signing.PrivateKey) []byte {
 	id := ID{Creator: draft.Creator, Sequence: draft.SelfParent.Height() + 1}
 	envelope := binary.BigEndian.AppendUint32(appendUint16(make([]byte, 0, 512), id.Creator), id.Sequence)
 	envelope = append(envelope, make([]byte, 2+len(signing.Signature{}))...)
-	isDeadline := draft.Deadline || g.isSealed && draft.Witness && draft.SelfParent.DeadlineEvent() == nil
+	isDeadline := draft.Deadline || g.requiresDeadlineFlag && draft.Witness && draft.SelfParent.DeadlineEvent() == nil
 	var flags byte
 	for index, isSet := range [...]bool{len(draft.Parents) > 0, isDeadline, draft.Witness} {
 		if isSet {

@@ -46,8 +46,8 @@ type Graph struct {
 	eligible          lattice.Bits
 	maxEnvelopeBytes  int
 	maxOrdinaryEvents int
-	// isSealed says that deadline events have a flag and their own hash domain.
-	isSealed bool
+	// requiresDeadlineFlag says that deadline events have a flag and their own hash domain.
+	requiresDeadlineFlag bool
 
 	events []*Event
 	// firstBranches is indexed by sequence-1, then creator, so that the parents of a witness lie in a few dense rows.
@@ -85,7 +85,7 @@ func NewGraph(parameters Parameters, observer Observer) *Graph {
 	config := parameters.Config
 	creatorCount := len(config.FullNodes)
 	g := &Graph{
-		Parameters: parameters, observer: observer, isSealed: config.Settings.Has(genesis.RuleSealing) && config.Settings.State == genesis.Running,
+		Parameters: parameters, observer: observer, requiresDeadlineFlag: config.Settings.Has(genesis.RuleSealing) && config.Settings.State == genesis.Running,
 		maxEnvelopeBytes: MaxEnvelopeBytes(config), maxOrdinaryEvents: MaxOrdinaryEvents(config),
 		heights:        make([]uint32, creatorCount),
 		secondBranches: map[signing.Hash]*Event{}, verified: map[signing.Hash]struct{}{},

@@ -55,7 +55,7 @@ func measureBombCatchUp(t testing.TB, count, bombSize, peerCount int) (duration 
 		}
 		n.connect(0, peer)
 	}
-	for node.Consensus().SetDeadline(0); len(node.Consensus().Events()) < len(source.Events()) && n.now < time.Minute; {
+	for node.Consensus().SetDeadline(0); len(node.Consensus().Graph().Events()) < len(source.Events()) && n.now < time.Minute; {
 		n.runUntil(n.now + 100*time.Millisecond)
 	}
 	return n.now, float64(node.Statistics().ItemsReceived) / float64(len(source.Events()))

@@ -50,7 +50,7 @@ type unmatchedKey struct {
 // AddKey takes a reveal that comes from participant itself. It is reported and spread once it matches a header.
 func (r *Round) AddKey(now time.Duration, participant genesis.Participant, reveal []byte) {
 	r.advanceClock(now)
-	if r.core.Graph().IsEligible(participant) && len(reveal) <= MaxRevealBytes {
+	if r.graph.IsEligible(participant) && len(reveal) <= MaxRevealBytes {
 		r.considerKey(nil, participant, bytes.Clone(reveal))
 	}
 }
@@ -60,7 +60,7 @@ func (r *Round) receiveKey(p *peer, data []byte) error {
 		return fmt.Errorf("key has %d bytes, expected %d to %d", len(data), keyPrefixBytes, keyPrefixBytes+MaxRevealBytes)
 	}
 	participant := genesis.Participant(binary.BigEndian.Uint16(data))
-	if !r.core.Graph().IsEligible(participant) {
+	if !r.graph.IsEligible(participant) {
 		return fmt.Errorf("key of participant %d, which is banned or not in the roster", participant)
 	}
 	r.considerKey(p, participant, data[keyPrefixBytes:])
@@ -89,7 +89,7 @@ func (r *Round) considerKey(source *peer, participant genesis.Participant, revea
 // matchKey returns the index in r.keys of a valid reveal, which it adopts if it is new.
 func (r *Round) matchKey(participant genesis.Participant, reveal []byte) (index int, isMatched bool) {
 	var hashes [maxKeysPerLab]*signing.Hash
-	if headers := r.core.Graph().Headers(participant); len(headers) > 0 {
+	if headers := r.graph.Headers(participant); len(headers) > 0 {
 		hashes[0] = &headers[0].PayloadHash
 	}
 	if r.table != nil && r.table[participant].Kind == certificate.Accept {
@@ -145,7 +145,7 @@ func (r *Round) restoreKey(record []byte) error {
 	key := Key{Participant: genesis.Participant(reader.Uint32())}
 	reader.Fill(key.PayloadHash[:])
 	key.Reveal = bytes.Clone(reader.Bytes(reader.Remaining()))
-	if !r.core.Graph().IsEligible(key.Participant) || len(r.keyIndexes[key.Participant]) == maxKeysPerLab {
+	if !r.graph.IsEligible(key.Participant) || len(r.keyIndexes[key.Participant]) == maxKeysPerLab {
 		reader.Fail("participant %d is not eligible or has too many keys", key.Participant)
 	}
 	if err := reader.Finish(); err != nil {

@@ -29,8 +29,8 @@ func TestEveryKindOfRedundantInputIsBounded(t *testing.T) {
 	n.publishNote(1, NoteAttestation, []byte{2})
 	sender, twin := n.nodes[1], n.newNode(1)
 	twin.addEmptyEvent()
-	envelope := sender.Consensus().Envelope(sender.Consensus().Event(1, 1))
-	twin.Consensus().AddEvents(0, 0, [][]byte{envelope})
+	envelope := sender.Consensus().Graph().Envelope(sender.Consensus().Graph().Event(1, 1))
+	twin.Consensus().AddBatches(0, []dag.Batch{{Source: 0, Envelopes: [][]byte{envelope}}})
 	repeat := func(item []byte) [][]byte { return slices.Repeat([][]byte{item}, 1000) }
 	for name, batch := range map[string]*Batch{
 		"empty messages":    {},
@@ -43,7 +43,7 @@ func TestEveryKindOfRedundantInputIsBounded(t *testing.T) {
 		"keys":              {Keys: repeat([]byte{0, 2, 9})},
 		"key announcements": {KeyAnnouncements: bytes.Repeat([]byte{0, 2, 9, 9}, 1000)},
 		"key requests":      {KeyRequests: bytes.Repeat([]byte{0, 2}, 1000)},
-		"fork proofs":       {ForkProofs: repeat(twin.Consensus().ForkProofs()[0].Append(nil))},
+		"fork proofs":       {ForkProofs: repeat(twin.graph.ForkProof(0).Append(nil))},
 		"fetch requests":    {FetchRequests: repeat(nil)},
 		"fetch replies":     {FetchReplies: repeat(signing.Message{2}.Hash(signing.Hash{}).Bytes(nil))},
 	} {
@@ -88,7 +88,7 @@ func TestSenderOfAnInvalidItemIsRefusedForTheRound(t *testing.T) {
 			t.Errorf("%s: the sender is accepted again", name)
 		}
 	}
-	if receipt := n.newNode(0).Consensus().AddEvents(0, 1, forgedEvents); receipt.Invalid != dag.VerificationBatchSize {
+	if receipt := n.newNode(0).Consensus().AddBatches(0, []dag.Batch{{Source: 1, Envelopes: forgedEvents}})[0]; receipt.Invalid != dag.VerificationBatchSize {
 		t.Errorf("%d forged events were verified, expected %d", receipt.Invalid, dag.VerificationBatchSize)
 	}
 }

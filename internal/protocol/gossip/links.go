@@ -28,8 +28,8 @@ type linkTimers struct {
 	reportTimer, rerouteTimer machine.Deadline
 }
 
-// probe measures the round-trip time of one link.
-type probe struct {
+// ping measures the round-trip time of one link.
+type ping struct {
 	// nonce keeps the neighbour from answering early.
 	nonce      uint64
 	sentAt     machine.Deadline
@@ -38,7 +38,7 @@ type probe struct {
 	unsentPong uint64
 }
 
-func (r *Round) writeProbe(out *outbox) {
+func (r *Round) writePing(out *outbox) {
 	p := out.peer
 	if p.isBase && !p.sentAt.IsSet() && !r.topology.isComplete() {
 		out.reserve(0).Ping, p.sentAt = p.nonce, machine.At(r.now)
@@ -48,7 +48,7 @@ func (r *Round) writeProbe(out *outbox) {
 	}
 }
 
-func (r *Round) receiveProbe(p *peer, batch *Batch) {
+func (r *Round) receivePing(p *peer, batch *Batch) {
 	if batch.Ping != 0 {
 		p.unsentPong = batch.Ping
 		r.scheduleFlush()

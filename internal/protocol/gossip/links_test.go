@@ -11,14 +11,14 @@ func getSiteDelay(from, to int) time.Duration {
 	return [3][3]time.Duration{{1, 50, 90}, {50, 1, 125}, {90, 125, 1}}[from%3][to%3] * time.Millisecond
 }
 
-// measureFinality returns the time from the first cut to the last certificate. Without probes the trees minimize hops.
+// measureFinality returns the time from the first cut to the last certificate. Without pings the trees minimize hops.
 // The first liarCount nodes claim that all their links have no delay.
-func measureFinality(t testing.TB, count, liarCount int, hasProbes bool) time.Duration {
+func measureFinality(t testing.TB, count, liarCount int, hasPings bool) time.Duration {
 	n := newNetwork(t, count)
 	n.getDelay, n.adoptsDecisions = getSiteDelay, false
 	n.connectAll()
 	for index, node := range n.nodes {
-		if !hasProbes || index < liarCount {
+		if !hasPings || index < liarCount {
 			n.publishNote(index, noteLinks, make([]byte, len(n.topology.Neighbors(index))))
 			node.reportTimer.Clear()
 		}

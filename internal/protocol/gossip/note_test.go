@@ -28,7 +28,7 @@ func TestModifiedOwnItemsAreNoUnknownOwnMessage(t *testing.T) {
 			}
 		}
 		node.addEmptyEvent()
-		own.Events = [][]byte{node.Consensus().Envelope(node.Ready().Events[0])}
+		own.Events = [][]byte{node.Consensus().Graph().Envelope(node.Ready().Events[0])}
 		for _, s := range node.streams {
 			own.Notes = append(own.Notes, s.notes...)
 		}

@@ -88,7 +88,7 @@ func TestSlowNodeRequestsNothingThatItHasReceived(t *testing.T) {
 			t.Fatalf("a tick admits %d events and drops %d", len(ready.Events), len(ready.Dropped))
 		}
 	}
-	statistics, heights := f.node.Statistics(), f.node.Consensus().Heights()
+	statistics, heights := f.node.Statistics(), f.node.Consensus().Graph().Heights()
 	if statistics.RepairRequests+statistics.FetchRequests > 0 || heights[1] != 401 {
 		t.Errorf("statistics are %+v and heights %v, expected no request and all events", statistics, heights)
 	}
@@ -123,14 +123,14 @@ func TestFloodIsNotVerifiedAgain(t *testing.T) {
 	// The chain exceeds the limit of pending bytes. Each tick admits one burst, and the neighbour sends what then has room.
 	chain, start := f.listChain(1), f.now
 	f.deliver(1, chain...)
-	for f.node.Consensus().Heights()[1] < 700 && f.now < start+5*timing.Defaults.PendingTimeout {
+	for f.node.Consensus().Graph().Heights()[1] < 700 && f.now < start+5*timing.Defaults.PendingTimeout {
 		if dropped := f.tick().Dropped; len(dropped) > 0 {
 			t.Fatalf("%d events that wait for the admission limit are dropped at %v", len(dropped), f.now)
 		}
 		received := int(f.node.backlog.ReceivedHeight(1))
 		f.deliver(1, chain[received:min(received+32, len(chain))]...)
 	}
-	if height := f.node.Consensus().Heights()[1]; height < 700 || f.now-start < 2*timing.Defaults.PendingTimeout {
+	if height := f.node.Consensus().Graph().Heights()[1]; height < 700 || f.now-start < 2*timing.Defaults.PendingTimeout {
 		t.Errorf("%d events are admitted in %v, expected 700 and a wait of at least twice the pending timeout", height, f.now-start)
 	}
 }
@@ -173,7 +173,7 @@ func TestBurstDelaysAnotherCreatorsEventByOneTurn(t *testing.T) {
 		f.deliver(1, f.listChain(creator)...)
 	}
 	f.deliver(2, f.listChain(15)[0])
-	if f.tick(); f.node.Consensus().Heights()[15] != 1 {
+	if f.tick(); f.node.Consensus().Graph().Heights()[15] != 1 {
 		t.Errorf("the event is not admitted in the first tick, with a backlog of %d", f.node.backlog.Len())
 	}
 }

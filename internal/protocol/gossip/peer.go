@@ -21,7 +21,7 @@ type peer struct {
 	// joined is set by the neighbour's greeting. Until then it may be in another round, so it is sent only a greeting.
 	joined bool
 	reliability
-	probe
+	ping
 
 	claimed       []uint32         // The heights that it announced or sent.
 	sent          []uint32         // The heights up to which it needs nothing.
@@ -37,8 +37,7 @@ type peer struct {
 	unsent               lattice.Bits // Streams of which to send the items above sent.
 	unannounced          lattice.Bits
 	unrequested          lattice.Bits
-	needsAllForkProofs   bool
-	forkProofs           [][]byte
+	sentProofCount       int // Of Round.forkProofs.
 	fetchRequests        [][]byte
 	unansweredFetches    [][]byte
 }
@@ -62,7 +61,7 @@ func (r *Round) AddPeer(now time.Duration, id genesis.Participant) {
 	salt := signing.Message{}.Hash(r.options.Secret).Uint32(uint32(id)).Uint64(uint64(now)).Digest()
 	p := &peer{
 		id: id, creator: creator, account: a, greeting: Batch_GREETING_HELLO,
-		isBase: slices.Contains(r.topology.Neighbors(r.self), creator), probe: probe{nonce: binary.BigEndian.Uint64(salt[8:]) | 1},
+		isBase: slices.Contains(r.topology.Neighbors(r.self), creator), ping: ping{nonce: binary.BigEndian.Uint64(salt[8:]) | 1},
 		claimed: make([]uint32, streamCount), sent: make([]uint32, streamCount),
 		announced: make([]announcedEvent, r.creatorCount), ownSalt: binary.BigEndian.Uint64(salt[:]),
 		subscriptions: lattice.NewBits(r.creatorCount), keyLink: newKeyLink(len(r.config.Members)),

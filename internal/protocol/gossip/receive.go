@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
@@ -70,7 +69,7 @@ func (r *Round) receiveBatch(p *peer, batch *Batch) error {
 		clear(p.announced)
 		r.receiveGreeting(p, batch.Greeting)
 	}
-	r.receiveProbe(p, batch)
+	r.receivePing(p, batch)
 	// Items come first: a claim that the same message fulfils must not cause a request.
 	if err := r.receiveItems(p, batch); err != nil {
 		return err
@@ -114,7 +113,7 @@ func (r *Round) receiveGreeting(p *peer, greeting Batch_Greeting) {
 	} else if p.joined {
 		return
 	}
-	p.joined, p.needsAllForkProofs = true, true
+	p.joined, p.sentProofCount = true, 0
 	r.scheduleFlush()
 }
 
@@ -125,7 +124,7 @@ func (r *Round) receiveItems(p *peer, batch *Batch) error {
 			return fmt.Errorf("event envelope of %d bytes has no valid creator and sequence", len(envelope))
 		}
 		if r.recordDelivery(p, creator, sequence); !r.backlog.Push(p.creator, envelope) {
-			r.applyReceipt(p.creator, consensus.Receipt{Duplicate: 1})
+			r.applyReceipt(p.creator, dag.Receipt{Duplicate: 1})
 		}
 	}
 	for _, signed := range batch.Notes {
@@ -177,7 +176,7 @@ func (r *Round) receiveForkProofs(proofs [][]byte) error {
 			return fmt.Errorf("evidence against participant %d in round %d is not a fork proof of this round",
 				proof.Participant, proof.Round)
 		}
-		if !r.core.IsForker(creator) {
+		if !r.graph.IsForker(creator) {
 			if err := r.core.AddEvidence(r.now, proof); err != nil {
 				return fmt.Errorf("fork proof: %w", err)
 			}
@@ -188,8 +187,8 @@ func (r *Round) receiveForkProofs(proofs [][]byte) error {
 
 // processInbox verifies the input of all neighbours together, because signature batches are cheaper when larger.
 func (r *Round) processInbox() {
-	r.backlog.Process(r.timing.EventsPerTick, func(batches []consensus.Batch) {
-		batches = slices.DeleteFunc(batches, func(batch consensus.Batch) bool { return r.isFaulty(batch.Source) })
+	r.backlog.Process(r.timing.EventsPerTick, func(batches []dag.Batch) {
+		batches = slices.DeleteFunc(batches, func(batch dag.Batch) bool { return r.isFaulty(batch.Source) })
 		for index, receipt := range r.core.AddBatches(r.now, batches) {
 			if source := batches[index].Source; !r.applyReceipt(source, receipt) {
 				r.reportFaulty(source)
@@ -205,7 +204,7 @@ func (r *Round) processInbox() {
 }
 
 // applyReceipt reports false if source sent an invalid event.
-func (r *Round) applyReceipt(source int, receipt consensus.Receipt) bool {
+func (r *Round) applyReceipt(source int, receipt dag.Receipt) bool {
 	r.statistics.ItemsReceived += receipt.New + receipt.Duplicate
 	r.statistics.DuplicateItems += receipt.Duplicate
 	r.refundInput(source, receipt.NewBytes)

@@ -24,6 +24,7 @@ const (
 // Round gossips the events of one consensus.Round, and that round's notes.
 type Round struct {
 	core         *consensus.Round
+	graph        *dag.Graph // That of core.
 	config       *genesis.Config
 	number       uint64
 	options      Options
@@ -38,6 +39,7 @@ type Round struct {
 	peers          []*peer // In the order of AddPeer.
 	peersByCreator []*peer
 	accounts       []*account // By creator; nil until its first link.
+	forkProofs     [][]byte   // One encoded proof for each known forker.
 	keyTable
 	linkTimers
 	// itemBytes is the size of all items that the Round has, as they are charged when sent.
@@ -97,7 +99,7 @@ func Wrap(core *consensus.Round, options Options) *Round {
 	}
 	count, memberCount, schedule := len(config.FullNodes), len(config.Members), core.Graph().Tuning.GetSchedule(config)
 	return &Round{
-		core: core, options: options, config: config, number: core.Graph().Round,
+		core: core, graph: core.Graph(), options: options, config: config, number: core.Graph().Round,
 		self: core.Self(), creatorCount: count, topology: options.Topology, timing: schedule,
 		repairTimeout: schedule.RepairTimeout(), backlog: dag.NewBacklog(core.Graph()),
 		streams: make([]stream, streamKindCount*count), routes: make([]route, count),
@@ -132,7 +134,7 @@ func (r *Round) Restore(records [][]byte) error {
 	if err := r.core.Restore(coreRecords); err != nil {
 		return err
 	}
-	r.appendEvents(r.core.Events())
+	r.appendEvents(r.graph.Events())
 	return nil
 }
 
@@ -184,12 +186,7 @@ func (r *Round) Ready() Ready {
 	r.appendEvents(coreReady.Events)
 	r.deadlinePassed = r.deadlinePassed || coreReady.Deadline || coreReady.Cut
 	for _, proof := range coreReady.Forks {
-		data := proof.Append(nil)
-		for _, p := range r.peers {
-			if p.joined {
-				p.forkProofs = append(p.forkProofs, data)
-			}
-		}
+		r.forkProofs = append(r.forkProofs, proof.Append(nil))
 		r.scheduleFlush()
 	}
 	for _, request := range coreReady.Requests {
@@ -246,7 +243,7 @@ func (r *Round) flush() {
 
 // routeFetch sends a first attempt to the neighbour that caused it. Later ones go in turn to the neighbours that claim
 // the descendant. Every third one goes to any neighbour, because those claims may all be false.
-func (r *Round) routeFetch(request consensus.Request) {
+func (r *Round) routeFetch(request dag.Request) {
 	const attemptsPerCycle = 3
 	var joined, claimants []*peer
 	for _, p := range r.peers {
@@ -285,7 +282,7 @@ func (r *Round) queueFetch(p *peer, request []byte) {
 // appendEvents adds the first-branch events that their streams lack.
 func (r *Round) appendEvents(events []*dag.Event) {
 	for _, event := range events {
-		size := r.core.Graph().EnvelopeSize(event)
+		size := r.graph.EnvelopeSize(event)
 		if event.FirstBranch && event.Sequence == r.streams[event.Creator].height+1 {
 			r.extendStream(event.Creator, size)
 			for _, p := range r.peers {
@@ -327,7 +324,7 @@ func (r *Round) getHeldHeight(stream int) uint32 {
 }
 
 // isForked reports whether a stream holds the events of a known forker, which travel only when fetched by hash.
-func (r *Round) isForked(stream int) bool { return stream < r.creatorCount && r.core.IsForker(stream) }
+func (r *Round) isForked(stream int) bool { return stream < r.creatorCount && r.graph.IsForker(stream) }
 
 // isClosed reports whether this node needs no further item of a stream. A certified round ignores events.
 func (r *Round) isClosed(stream int) bool {

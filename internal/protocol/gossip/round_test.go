@@ -166,8 +166,8 @@ func TestRestartSyncsAndDetectsAStaleDisk(t *testing.T) {
 			t.Errorf("lost %s: restored %d notes", lost, len(node.notes))
 		}
 		n.runUntil(3 * time.Second)
-		if node.Consensus().Heights()[2] != 1 || node.sawUnknownOwn != (lost != "nothing") {
-			t.Errorf("lost %s: heights %v, unknown own message %v", lost, node.Consensus().Heights(), node.sawUnknownOwn)
+		if node.Consensus().Graph().Heights()[2] != 1 || node.sawUnknownOwn != (lost != "nothing") {
+			t.Errorf("lost %s: heights %v, unknown own message %v", lost, node.Consensus().Graph().Heights(), node.sawUnknownOwn)
 		}
 	}
 }
@@ -191,14 +191,14 @@ func TestBadlySignedCopyDoesNotHideTheRealItem(t *testing.T) {
 	n.publish(1, "")
 	n.publishNote(1, NoteOnline, nil)
 	n.runUntil(3 * time.Second)
-	if node := n.nodes[0]; len(node.notes) != 1 || node.Consensus().Heights()[1] != 1 || !slices.Equal(slices.Compact(node.faulty), []genesis.Participant{1}) {
-		t.Errorf("%d notes, heights %v, faulty %v", len(node.notes), node.Consensus().Heights(), node.faulty)
+	if node := n.nodes[0]; len(node.notes) != 1 || node.Consensus().Graph().Heights()[1] != 1 || !slices.Equal(slices.Compact(node.faulty), []genesis.Participant{1}) {
+		t.Errorf("%d notes, heights %v, faulty %v", len(node.notes), node.Consensus().Graph().Heights(), node.faulty)
 	}
 }
 
 // getFirstSignature returns the signature of a node's first event.
 func getFirstSignature(node *testNode) []byte {
-	signature := node.Consensus().Graph().Claim(node.Consensus().Event(node.index, 1)).Signature
+	signature := node.Consensus().Graph().Claim(node.Consensus().Graph().Event(node.index, 1)).Signature
 	return signature[:]
 }
 
@@ -211,13 +211,13 @@ func TestForkIsResolvedAndItsProofSpreads(t *testing.T) {
 		twin := n.newNode(0)
 		header := certificate.Header{Round: 1, PayloadHash: signing.Hash{byte(index)}}
 		n.check(twin.Consensus().AddHeader(n.now, header.Sign(n.Config.NetworkID, n.Keys[0])))
-		n.send(0, victim, EncodeBatch(1, &Batch{Events: [][]byte{twin.Consensus().Envelope(twin.Ready().Events[0])}}))
+		n.send(0, victim, EncodeBatch(1, &Batch{Events: [][]byte{twin.Consensus().Graph().Envelope(twin.Ready().Events[0])}}))
 	}
 	n.publishAll(time.Second)
 	n.runUntil(testDeadline + 5*time.Second)
 	n.requireDecision()
 	for _, node := range n.nodes[1:] {
-		if !node.Consensus().IsForker(0) || node.Consensus().Decision().Table[0].Kind != certificate.Equivocation {
+		if !node.Consensus().Graph().IsForker(0) || node.Consensus().Decision().Table[0].Kind != certificate.Equivocation {
 			t.Fatalf("node %d does not know of the fork", node.index)
 		}
 	}
@@ -233,9 +233,9 @@ func TestForkIsExposedBeforeAnyEventReferencesIt(t *testing.T) {
 		draft := dag.Draft{Body: dag.Body{DecisionSignature: &signing.Signature{byte(victim)}}}
 		n.send(0, victim, EncodeBatch(1, &Batch{Events: [][]byte{n.nodes[0].Consensus().Graph().Sign(draft, n.Keys[0])}}))
 	}
-	n.runUntil(n.now + n.delay + timing.New(n.Config).MaxQuarantine())
+	n.runUntil(n.now + n.delay + timing.New(n.Config).MaxFollowDelay())
 	for _, node := range n.nodes[1:] {
-		if !node.Consensus().IsForker(0) {
+		if !node.Consensus().Graph().IsForker(0) {
 			t.Errorf("node %d does not know of the fork", node.index)
 		}
 	}
@@ -412,7 +412,7 @@ func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
 		return editBatch(t, message, func(batch *Batch) {
 			for _, envelope := range batch.Events {
 				if creator, sequence, _ := dag.PeekPosition(envelope); to == 0 {
-					index := source.Event(creator, sequence).Index
+					index := source.Graph().Event(creator, sequence).Index
 					if index <= previousIndex {
 						t.Fatalf("event %d is sent after event %d", index, previousIndex)
 					}
@@ -423,8 +423,8 @@ func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
 	}
 	n.connect(0, 1)
 	n.runUntil(n.now + time.Second)
-	if len(late.Consensus().Events()) < len(source.Events()) || sentCount <= timing.Defaults.SendWindowEvents {
-		t.Errorf("%d events are admitted and %d sent", len(late.Consensus().Events()), sentCount)
+	if len(late.Consensus().Graph().Events()) < len(source.Graph().Events()) || sentCount <= timing.Defaults.SendWindowEvents {
+		t.Errorf("%d events are admitted and %d sent", len(late.Consensus().Graph().Events()), sentCount)
 	}
 }
 

@@ -67,7 +67,7 @@ func (r *Round) flushPeer(p *peer, announce bool) {
 	out := outbox{round: r, peer: p, budget: r.getSendBudget(p)}
 	r.writeGreeting(&out)
 	if p.joined {
-		r.writeProbe(&out)
+		r.writePing(&out)
 		r.writeRequests(&out)
 		r.writeKeys(&out)
 		r.writeItems(&out)
@@ -137,7 +137,7 @@ func (r *Round) writeItems(out *outbox) {
 		p.unsent.Remove(stream)
 		if stream < r.creatorCount {
 			for height := p.sent[stream]; height < s.height && !r.isForked(stream); height++ {
-				event := r.core.Event(stream, height+1)
+				event := r.graph.Event(stream, height+1)
 				if events = append(events, event); height-p.sent[stream] == window {
 					firstOmitted = min(firstOmitted, event.Index)
 					break
@@ -158,7 +158,7 @@ func (r *Round) writeItems(out *outbox) {
 			r.markUnsent(p, event.Creator)
 			continue
 		}
-		envelope := r.core.Envelope(event)
+		envelope := r.graph.Envelope(event)
 		batch := out.reserve(len(envelope) + itemOverheadBytes)
 		batch.Events, p.sent[event.Creator] = append(batch.Events, envelope), event.Sequence
 	}
@@ -168,13 +168,7 @@ func (r *Round) writeItems(out *outbox) {
 // writeFetches sends fork proofs, and the requests and replies by which the consensus layer resolves forks.
 func (r *Round) writeFetches(out *outbox) {
 	p := out.peer
-	if p.needsAllForkProofs {
-		p.needsAllForkProofs, p.forkProofs = false, nil
-		for _, proof := range r.core.ForkProofs() {
-			p.forkProofs = append(p.forkProofs, proof.Append(nil))
-		}
-	}
-	for _, proof := range p.forkProofs {
+	for _, proof := range r.forkProofs[p.sentProofCount:] {
 		batch := out.reserve(len(proof) + itemOverheadBytes)
 		batch.ForkProofs = append(batch.ForkProofs, proof)
 	}
@@ -182,9 +176,9 @@ func (r *Round) writeFetches(out *outbox) {
 		batch := out.reserve(len(request) + itemOverheadBytes)
 		batch.FetchRequests = append(batch.FetchRequests, request)
 	}
-	p.forkProofs, p.fetchRequests = nil, nil
+	p.sentProofCount, p.fetchRequests = len(r.forkProofs), nil
 	for ; len(p.unansweredFetches) > 0 && out.budget > 0; p.unansweredFetches = p.unansweredFetches[1:] {
-		reply, cost, err := r.core.Graph().Serve(p.unansweredFetches[0])
+		reply, cost, err := r.graph.Serve(p.unansweredFetches[0])
 		if err != nil {
 			r.reportFaulty(p.creator)
 			return

@@ -139,7 +139,7 @@ func (f *fixture) addDeadlineEvents() {
 		})
 		body := dag.Body{Headers: []certificate.Header{f.signHeader(3), f.signHeader(4)}}
 		envelope := peer.Graph().Sign(dag.Draft{Creator: creator, Deadline: true, Body: body}, f.Keys[creator])
-		f.round.consensus.AddBatches(f.now, []consensus.Batch{{Source: creator, Envelopes: [][]byte{envelope}}})
+		f.round.consensus.AddBatches(f.now, []dag.Batch{{Source: creator, Envelopes: [][]byte{envelope}}})
 	}
 }
 

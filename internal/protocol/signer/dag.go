@@ -33,14 +33,14 @@ func (d consensusDAG) FindHeader(participant genesis.Participant) (certificate.H
 
 func (d consensusDAG) GetHeight(participant genesis.Participant) uint32 {
 	if creator, isFull := d.config.CreatorIndex(participant); isFull {
-		return d.round.Heights()[creator]
+		return d.round.Graph().Heights()[creator]
 	}
 	return 0
 }
 
 func (d consensusDAG) FindEvent(participant genesis.Participant, sequence uint32) (certificate.EventClaim, bool) {
 	if creator, isFull := d.config.CreatorIndex(participant); isFull {
-		if event := d.round.Event(creator, sequence); event != nil {
+		if event := d.round.Graph().Event(creator, sequence); event != nil {
 			return d.round.Graph().Claim(event), true
 		}
 	}

@@ -41,8 +41,8 @@ func (s Schedule) EventGap() time.Duration {
 	return min(s.Dissemination()/3, s.addPerNode(0, 1200*time.Microsecond))
 }
 
-// MaxQuarantine bounds the time for which a node does not follow an event of a burst: 1.55 s. Gossip exposes a fork in it.
-func (s Schedule) MaxQuarantine() time.Duration { return 2*s.AnnounceInterval() + s.Dissemination() }
+// MaxFollowDelay bounds the time for which a node does not follow an event of a burst: 1.55 s. Gossip exposes a fork in it.
+func (s Schedule) MaxFollowDelay() time.Duration { return 2*s.AnnounceInterval() + s.Dissemination() }
 
 // Feedback bounds the time from a verdict until every full node has it: 1.85 s.
 func (s Schedule) Feedback() time.Duration { return s.VerdictBatch() + s.Dissemination() }

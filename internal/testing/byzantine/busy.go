@@ -27,7 +27,7 @@ func ForceEvents(protocol gossip.Protocol, rate float64) gossip.Protocol {
 func (r *busyRound) mayEmit() bool {
 	const reservedEventCount = dag.MaxEndorsingEvents + 32
 	core := r.Consensus()
-	hasRoom := int(core.Heights()[core.Self()]) < dag.MaxOrdinaryEvents(core.Graph().Config)-reservedEventCount
+	hasRoom := int(core.Graph().Heights()[core.Self()]) < dag.MaxOrdinaryEvents(core.Graph().Config)-reservedEventCount
 	isWaiting := r.isBurst && 4*core.Graph().Known().AtLeast(lattice.Accept).Count() < core.Graph().Eligible().Count()
 	return hasRoom && !isWaiting && core.Author().MaySign() && core.Decision() == nil
 }
@@ -49,7 +49,7 @@ func (r *busyRound) Ready() gossip.Ready {
 		r.nextEvent = r.now + r.interval
 		core := r.Consensus()
 		graph, self := core.Graph(), core.Self()
-		tips := make(dag.Frontier, len(core.Heights()))
+		tips := make(dag.Frontier, len(core.Graph().Heights()))
 		for creator := range tips {
 			if !graph.IsForker(creator) {
 				tips[creator] = graph.Tip(creator)

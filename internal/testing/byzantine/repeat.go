@@ -45,12 +45,16 @@ func (r *round) buildRepetition(kind int) *gossip.Batch {
 	repeat := func(item []byte) [][]byte {
 		return slices.Repeat([][]byte{item}, min(repeatCount, gossip.MaxMessageBytes/(len(item)+16)))
 	}
-	events, proofs := r.graph.Events(), r.Consensus().ForkProofs()
+	events := r.graph.Events()
 	switch {
 	case kind == 0 && len(events) > 0:
 		return &gossip.Batch{Events: repeat(r.graph.Envelope(events[len(events)-1]))}
-	case kind == 1 && len(proofs) > 0:
-		return &gossip.Batch{ForkProofs: repeat(proofs[0].Append(nil))}
+	case kind == 1 && r.graph.ForkerCount() > 0:
+		forker := 0
+		for !r.graph.IsForker(forker) {
+			forker++
+		}
+		return &gossip.Batch{ForkProofs: repeat(r.graph.ForkProof(forker).Append(nil))}
 	case kind == 2: // A request for every event.
 		requests := slices.Repeat([]uint32{1, 0}, len(config.FullNodes))
 		requests[0] = 0

@@ -115,7 +115,7 @@ func (s *simulation) checkReady(round *checkedGossip, ready *gossip.Ready) {
 		s.fireTrigger(AtFirstTable)
 	}
 	if ready.Decision != nil {
-		s.result.EventCount = max(s.result.EventCount, len(round.Consensus().Events()))
+		s.result.EventCount = max(s.result.EventCount, len(round.Consensus().Graph().Events()))
 		s.result.ReceivedBytes = max(s.result.ReceivedBytes, int(n.host.Traffic.Channels[machine.ChannelGossip].BytesReceived))
 	}
 }

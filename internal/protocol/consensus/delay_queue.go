@@ -9,13 +9,13 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
-// quarantineDepth is the number of events that pass at once: two ordinary ones, a deadline event and a cut.
-const quarantineDepth = 4
+// undelayedEventCount is the number of events that pass at once: two ordinary ones, a deadline event and a cut.
+const undelayedEventCount = 4
 
-// quarantine delays the following of events that arrive faster than an honest creator emits them, and of their
+// delayQueue delays the following of events that arrive faster than an honest creator emits them, and of their
 // descendants. Gossip exposes a fork in that time. So an own event descends from only a few events of each forker that
 // is still unknown, however many the forker has signed (journal/fork-floods.md).
-type quarantine struct {
+type delayQueue struct {
 	// released holds each creator's newest first-branch event that may be followed.
 	released dag.Frontier
 	// releaseTimes is indexed by Event.Index. No event is released before its parents.
@@ -26,17 +26,17 @@ type quarantine struct {
 	nextRelease   machine.Deadline
 }
 
-func newQuarantine(creatorCount int) quarantine {
-	return quarantine{released: make(dag.Frontier, creatorCount), releaseTokens: make([]resource.Bucket, creatorCount)}
+func newDelayQueue(creatorCount int) delayQueue {
+	return delayQueue{released: make(dag.Frontier, creatorCount), releaseTokens: make([]resource.Bucket, creatorCount)}
 }
 
-// quarantineEvent takes every admitted event with its other-parents.
-func (r *Round) quarantineEvent(event *dag.Event, parents []*dag.Event) {
+// delayEvent takes every admitted event with its other-parents.
+func (r *Round) delayEvent(event *dag.Event, parents []*dag.Event) {
 	var releaseAt time.Duration
 	if event.FirstBranch && !event.IsWitness() && event.DeadlineEvent() != event && !r.isRestoring {
 		// Honest events are two intervals apart, and two of them may arrive together.
 		tokens, limit := &r.releaseTokens[event.Creator], resource.Every(r.timing.EventGap()/2, 2)
-		if releaseAt = r.now + r.timing.MaxQuarantine(); tokens.GetDelay(r.now, limit, 1) < r.timing.MaxQuarantine() {
+		if releaseAt = r.now + r.timing.MaxFollowDelay(); tokens.GetDelay(r.now, limit, 1) < r.timing.MaxFollowDelay() {
 			releaseAt = r.now + tokens.Charge(r.now, limit, 1)
 		}
 	}
