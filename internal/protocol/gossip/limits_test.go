@@ -43,7 +43,7 @@ func TestEveryKindOfRedundantInputIsBounded(t *testing.T) {
 		"keys":              {Keys: repeat([]byte{0, 2, 9})},
 		"key announcements": {KeyAnnouncements: bytes.Repeat([]byte{0, 2, 9, 9}, 1000)},
 		"key requests":      {KeyRequests: bytes.Repeat([]byte{0, 2}, 1000)},
-		"fork proofs":       {ForkProofs: repeat(twin.graph.ForkProof(0).Append(nil))},
+		"fork proofs":       {ForkProofs: repeat(twin.graph.ForkProof(1).Append(nil))},
 		"fetch requests":    {FetchRequests: repeat(nil)},
 		"fetch replies":     {FetchReplies: repeat(signing.Message{2}.Hash(signing.Hash{}).Bytes(nil))},
 	} {
