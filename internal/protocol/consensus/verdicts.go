@@ -120,7 +120,7 @@ func (r *Round) areVerdictsDue() bool {
 		return false
 	}
 	own.batchStart.Arm(r.now)
-	overloadDelay := r.timing.OverloadDelay(r.Load.GetLag(r.now))
+	overloadDelay := r.timing.OverloadBatchDelay(r.Load.GetLag(r.now))
 	if own.lastBatch.IsSet() && !r.checkOrArmAfter(own.lastBatch, r.timing.EventGap()+overloadDelay) {
 		return false
 	}

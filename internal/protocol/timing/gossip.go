@@ -36,13 +36,18 @@ func (s Schedule) OverloadTick(lag time.Duration) time.Duration {
 	return min(3*max(lag-s.GossipTick(), 0), s.AnnounceInterval())
 }
 
-// OverloadDelay is what a lag adds to the waits for a dissemination: the repair timeout, and the batches of verdicts.
+// OverloadDelay is what a lag adds to the repair timeout.
 func (s Schedule) OverloadDelay(lag time.Duration) time.Duration {
-	return min(48*max(lag-s.GossipTick(), 0), s.MaxOverloadDelay())
+	return min(12*max(lag-s.GossipTick(), 0), s.MaxOverloadDelay())
 }
 
-// MaxOverloadDelay bounds OverloadDelay: 3.4 s.
-func (s Schedule) MaxOverloadDelay() time.Duration { return 4 * s.Dissemination() }
+// OverloadBatchDelay is what a lag adds to the time for which a node collects verdicts. Every node verifies each batch.
+func (s Schedule) OverloadBatchDelay(lag time.Duration) time.Duration {
+	return min(4*s.OverloadDelay(lag), s.MaxOverloadDelay())
+}
+
+// MaxOverloadDelay bounds OverloadDelay and OverloadBatchDelay: 2.6 s.
+func (s Schedule) MaxOverloadDelay() time.Duration { return 3 * s.Dissemination() }
 
 // RerouteDelay is the time for which a node collects changed link reports before it recomputes its trees: 1.7 s.
 func (s Schedule) RerouteDelay() time.Duration { return 2 * s.Dissemination() }
