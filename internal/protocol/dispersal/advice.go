@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -8,6 +9,11 @@ import (
 const (
 	// reliableLinkShare is the share of the nominal link rate on which the publish advice counts.
 	reliableLinkShare = 0.75
+	// unmeasuredLinkShare is the share of the slowest supported uplink, and of the declared capacities, on which it counts
+	// until the node has measured its uplink.
+	unmeasuredLinkShare = 1.0 / 6
+	// poorReceiversUploadCount is how often a lab that lacks receivers may have to send its update.
+	poorReceiversUploadCount = 4
 	// minReportCount reports of the transfer time have a median that no single neighbour controls.
 	minReportCount = 3
 )
@@ -19,20 +25,22 @@ func (r *Round) GetPublishLead() time.Duration {
 }
 
 func (r *Round) computeLead(measurements Measurements) time.Duration {
-	return r.timing.PublishMargin() + max(r.computeUploadLead(measurements), r.computeMeasuredLead(measurements), r.transferLead, 0)
-}
-
-func (r *Round) computeUploadLead(measurements Measurements) time.Duration {
-	uploadTime := r.getSlowestUploadTime(r.Geometry.ChunkCount)
-	if measurements.UplinkMbit > 0 {
-		uploadTime = getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, measurements.UplinkMbit)
+	transferTime := measurements.TransferTime
+	if measurements.UplinkMbit == 0 {
+		transferTime = cmp.Or(transferTime, r.estimateTransferTime(r.Layout.SureLoad()/unmeasuredLinkShare))
 	}
-	return uploadTime*3/2 - r.timing.DeliveryTimeout()/2
+	uploadTime := getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, r.getExpectedUplinkMbit(measurements))
+	if r.machine.lacksReceivers() {
+		uploadTime *= poorReceiversUploadCount
+	}
+	uploadLead := uploadTime*3/2 - r.timing.DeliveryTimeout()/2
+	// A transfer that takes a quarter longer than the measured one ends in 3/4 of the grace period.
+	measuredLead := transferTime*5/4 - r.timing.Grace()*3/4
+	return r.timing.PublishMargin() + max(uploadLead, measuredLead, r.transferLead, 0)
 }
 
-// computeMeasuredLead lets a transfer that takes a quarter longer than the measured one end in 3/4 of the grace period.
-func (r *Round) computeMeasuredLead(measurements Measurements) time.Duration {
-	return measurements.TransferTime*5/4 - r.timing.Grace()*3/4
+func (r *Round) getExpectedUplinkMbit(measurements Measurements) float64 {
+	return cmp.Or(measurements.UplinkMbit, unmeasuredLinkShare*r.getSlowestUplinkMbit())
 }
 
 // receiveTransferTime adopts the median of the transfer times that the node and its full neighbours have measured.

@@ -28,6 +28,13 @@ func (f *fixture) runUpload(peers []genesis.Participant, count int, interval tim
 	f.advance(200 * millisecond)
 }
 
+// newMeasuredFixture returns a node that has measured the slowest supported uplink.
+func newMeasuredFixture(t *testing.T, isFull bool, linkMbit float64) *fixture {
+	f := newFixture(t, isFull, linkMbit)
+	f.machine.SetMeasurements(Measurements{UplinkMbit: slowestUplinkMbit})
+	return f
+}
+
 func TestAdviceFollowsAnIncompleteUploadAndSurvivesARestart(t *testing.T) {
 	f, peers := newLab(t)
 	f.runUpload(peers, 5, time.Second)
@@ -54,7 +61,7 @@ func TestLightNodeFollowsTheMedianTransferTimeOfItsNeighbors(t *testing.T) {
 		{[]uint64{1<<64 - 1, 1, 1, 1}, 2 * time.Second},
 		{[]uint64{1, 47_000, 47_000, 1<<64 - 1}, 27 * time.Second},
 	} {
-		f := newFixture(t, false, 1000)
+		f := newMeasuredFixture(t, false, 1000)
 		for index, milliseconds := range test.milliseconds {
 			f.machine.AddPeer(f.now, f.neighbors[index])
 			for range 3 {
@@ -129,7 +136,7 @@ func TestSilentReceiversDelayAnUploadByABoundedTimeInEveryRound(t *testing.T) {
 }
 
 func TestReportedTransferTimesAreNotRelayed(t *testing.T) {
-	f := newFixture(t, true, 1000)
+	f := newMeasuredFixture(t, true, 1000)
 	for _, peer := range f.neighbors[:minReportCount] {
 		f.machine.AddPeer(f.now, peer)
 		f.receive(peer, Message{IsReply: true, TransferMilliseconds: 1<<64 - 1})
@@ -147,7 +154,7 @@ func TestReportedTransferTimesAreNotRelayed(t *testing.T) {
 
 // A quarter of the updates are refused and never endorsed, and one stays unresolved for the whole grace period.
 func TestRefusedUpdatesDoNotCountAsASlowTransfer(t *testing.T) {
-	f := newFixture(t, true, 1000)
+	f := newMeasuredFixture(t, true, 1000)
 	labs := f.listLightLabs(20)
 	f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.Stripes(), lattice.NewBits(labCount)
 	for index, lab := range labs[1:] {
@@ -163,7 +170,7 @@ func TestRefusedUpdatesDoNotCountAsASlowTransfer(t *testing.T) {
 }
 
 func TestOneIncompleteUpdateDoesNotCountAsASlowTransfer(t *testing.T) {
-	f := newFixture(t, true, 1000)
+	f := newMeasuredFixture(t, true, 1000)
 	labs := f.listLightLabs(5)
 	f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.Stripes(), lattice.NewBits(labCount)
 	f.dag.unendorsed.Add(int(labs[0]))

@@ -88,6 +88,10 @@ func (r *Round) visitOffers(s *source, visit func(genesis.Participant, priority,
 	// A chunk that a holder has failed to deliver counts as a first copy, or each faulty holder could delay it in turn.
 	offered := r.missing[p.id] &^ r.pending[p.id] & *r.getAvailable(p, p.id)
 	candidates := r.removeOffered(p.id, offered)
+	// On a link far below its capacity the holders' uplinks may be the limit, and a light node's has no other use.
+	if !p.isFull && r.linkMbit < r.Config.CapacityMbit(r.Self) {
+		candidates = offered
+	}
 	if first := candidates&p.firstCopies | offered&r.failed[p.id]; first != 0 {
 		visit(p.id, max(r.groupPriorities[p.id]-prioritiesPerGroup-1, priorityFirstCopy), first)
 	} else if candidates != 0 {

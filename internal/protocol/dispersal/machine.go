@@ -8,6 +8,7 @@ package dispersal
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -114,6 +115,7 @@ func (m *Machine) SetConfig(config *genesis.Config, self genesis.Participant) {
 // OpenRound closes the open round and opens another.
 func (m *Machine) OpenRound(now time.Duration, options RoundOptions) *Round {
 	m.CloseRound()
+	maps.DeleteFunc(m.avoidedUntil, func(_ genesis.Participant, round uint64) bool { return round <= options.Round })
 	m.setBaseNeighbors(options.Config, options.Layout, options.Self)
 	m.round = newRound(now, m, options)
 	if m.round.isFull() && m.ownTransferTime > 0 {

@@ -150,11 +150,26 @@ func (r *Round) measureTransfer(now time.Duration) {
 		sample = time.Duration(factor * float64(now-r.getMedianHeaderTime(closedAt)))
 	} else if meter.endorsedAt > closedAt+r.timing.ProgressTimeout() {
 		sample = meter.endorsedAt - r.getMedianHeaderTime(closedAt)
+	} else if r.machine.ownTransferTime == 0 {
+		sample = r.estimateOwnDownloadTime()
 	}
 	// The value decays from the node's own, so that no neighbour's report is passed on.
 	previous := cmp.Or(r.machine.ownTransferTime, min(r.machine.restoredTransferTime, r.timing.MaxPublishLead()+r.timing.Grace()))
 	r.machine.ownTransferTime = min(max(sample, previous*7/8, time.Millisecond), maxTransferTime)
 	r.machine.measurements.TransferTime = r.machine.ownTransferTime
+}
+
+// estimateOwnDownloadTime extrapolates from the time between header and last chunk of the fastest two thirds of the updates.
+// It gives a first value after a round whose transfer ended before the closing, as the cautious first advice makes it do.
+func (r *Round) estimateOwnDownloadTime() time.Duration {
+	times := []time.Duration{0}
+	for index := range r.entries {
+		if e := &r.entries[index]; e.header != nil {
+			times = append(times, e.storedAt-e.headerAt)
+		}
+	}
+	slices.Sort(times)
+	return times[len(times)*2/3] * 3 / 2
 }
 
 // getMedianHeaderTime returns when the median header arrived, or latest if that is earlier.

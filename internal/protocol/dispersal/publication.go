@@ -3,6 +3,7 @@ package dispersal
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
@@ -29,7 +30,7 @@ type publication struct {
 	meter        uploadMeter
 	// offersAll saves a hop for a full node, until its uplink turns out to be too slow for several copies.
 	offersAll bool
-	// expectedMbit is the rate of the previous upload.
+	// expectedMbit is the rate of the previous upload, or a cautious one.
 	expectedMbit float64
 }
 
@@ -46,9 +47,9 @@ func (r *Round) Release(now time.Duration, key Key) {
 	// Holders request nothing before the header has reached them.
 	r.publication = &publication{
 		key: key, meter: meter, releasedAt: now, attemptAt: now, activeAt: now + r.timing.Feedback(), nextReadBack: now + r.timing.ChunkTimeout(),
-		expectedMbit: cmp.Or(r.machine.measurements.UplinkMbit, r.linkMbit),
+		expectedMbit: r.getExpectedUplinkMbit(r.machine.measurements),
 	}
-	uploadTime := getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, r.publication.expectedMbit)
+	uploadTime := getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, cmp.Or(r.machine.measurements.UplinkMbit, r.linkMbit))
 	r.publication.offersAll = r.isFull() && uploadTime < 2*r.timing.ChunkTimeout()
 	r.assignFirstCopies()
 	r.offerFurtherCopies(now)
@@ -86,8 +87,12 @@ func (r *Round) advancePublication(now time.Duration) {
 	}
 	var acknowledged, sent update.ChunkSet
 	receiverCount, doneCount := 0, 0
+	// What only a poor receiver stores may never reach the holders, and goes to another neighbour if there is one.
+	hasOtherReceiver := slices.ContainsFunc(r.fullPeers, func(p *peer) bool { return p.isOpen && !p.isPoorReceiver })
 	for _, p := range r.fullPeers {
-		acknowledged |= *r.getAvailable(p, r.Self)
+		if !p.isPoorReceiver || !hasOtherReceiver {
+			acknowledged |= *r.getAvailable(p, r.Self)
+		}
 	}
 	for _, p := range r.fullPeers {
 		if p.assigned&^own.acknowledgedBefore != 0 && !p.hasFailed {

@@ -164,7 +164,7 @@ func TestFullNodeRevealsOnClosing(t *testing.T) {
 
 func TestPublishLeadFollowsTheUplinkAndTheRoundsBytes(t *testing.T) {
 	f, peers := newLab(t)
-	if lead := f.GetPublishLead(); lead != 2*time.Second {
+	if lead := newMeasuredFixture(t, false, 1000).GetPublishLead(); lead != 2*time.Second {
 		t.Errorf("the lead of a small round is %v, expected 2s", lead)
 	}
 	f.runUpload(peers, stripeCount, 480*millisecond)
@@ -172,7 +172,7 @@ func TestPublishLeadFollowsTheUplinkAndTheRoundsBytes(t *testing.T) {
 		t.Errorf("the lead after an upload of 7.7 s is %v, expected 10 to 11 s", lead)
 	}
 	// The 11 stripes of depth 2f+1 take 51.6 s.
-	if lead := newFixture(t, true, 20).GetPublishLead(); lead < 27*time.Second || lead > 29*time.Second {
+	if lead := newMeasuredFixture(t, true, 20).GetPublishLead(); lead < 27*time.Second || lead > 29*time.Second {
 		t.Errorf("the lead on slow links is %v, expected 27 to 29 s", lead)
 	}
 }

@@ -24,10 +24,10 @@ func (r *Round) assignFirstCopies() {
 		var best *peer
 		var bestCost float64
 		for _, p := range r.fullPeers {
-			if creator, _ := r.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed {
+			if creator, _ := r.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed && !p.isPoorReceiver {
 				rank := max(r.Layout.Rank(index/r.Geometry.ChunksPerPiece, creator)+1, r.Layout.SureDepth())
 				// A relay may have declined the first attempt.
-				isAvoided := own.attemptCount == 0 && r.Round < r.machine.avoidedUntil[p.id]
+				isAvoided := own.attemptCount == 0 && r.machine.isAvoided(p.id)
 				if isAvoided || p.hasEverFailed || (own.attemptCount > 0 && p.heardAt < own.releasedAt) {
 					rank += r.Layout.NodeCount()
 				}
@@ -58,7 +58,7 @@ func (r *Round) reassignUnsentChunks() {
 }
 
 // markPoorReceivers finds the receivers of whose first copies the lab sent at least half to another node as well, and twice
-// the share of the median receiver. They download or forward too slowly, for whatever reason.
+// the share of the median receiver, unless that holds for all. They download or forward too slowly, for whatever reason.
 func (r *Round) markPoorReceivers() {
 	if r.publication.offersAll {
 		return
@@ -79,7 +79,8 @@ func (r *Round) markPoorReceivers() {
 	slices.Sort(shares)
 	for _, p := range r.fullPeers {
 		// A mark stays, because faulty neighbours can raise the other shares later.
-		p.isPoorReceiver = p.isPoorReceiver || (p.assigned != 0 && getShare(p) >= max(0.5, 2*shares[(len(shares)-1)/2]))
+		isPoor := p.assigned != 0 && (getShare(p) >= max(0.5, 2*shares[(len(shares)-1)/2]) || shares[0] >= 0.5)
+		p.isPoorReceiver = p.isPoorReceiver || isPoor
 	}
 }
 
@@ -91,11 +92,18 @@ func (r *Round) avoidPoorReceivers() {
 	}
 }
 
+func (m *Machine) isAvoided(id genesis.Participant) bool { return m.avoidedUntil[id] != 0 }
+
+// lacksReceivers reports whether the lab avoids a third of its base neighbours. It then keeps its temporary ones.
+func (m *Machine) lacksReceivers() bool {
+	return 3*len(slices.DeleteFunc(slices.Clone(m.base), m.isAvoided)) <= 2*len(m.base)
+}
+
 // IsSlowPeer reports whether a full node has recently delayed the own payload, or now delays the node's downloads.
 func (m *Machine) IsSlowPeer(id genesis.Participant) bool {
 	if m.round == nil {
 		return false
 	}
 	p := m.round.findPeer(id)
-	return m.round.Round < m.avoidedUntil[id] || (p != nil && (p.isPoorReceiver || p.asHolder.hasFailed))
+	return m.isAvoided(id) || (p != nil && (p.isPoorReceiver || p.asHolder.hasFailed))
 }

@@ -54,14 +54,42 @@ func TestSlowLabLosesAtMostItsFirstRoundAlsoAcrossARestart(t *testing.T) {
 	}
 }
 
-// The full nodes take first copies at once, so no lab's upload shows that they forward at only 5 Mbit/s.
+// The transfer takes about 65 s. In round 1 the labs publish as they would on links of the declared rate.
 func TestAdviceFollowsTheMeasuredTransferOfTheNetwork(t *testing.T) {
-	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 5\n"
-	report := simulateScenario(t, 3, fmt.Sprintf(advisedScenario, 40, 10)+suffix)
-	if count := report.Rounds[0].TimelyHonestAcceptedCount; count == 40 {
+	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 16\ndownload_mbit = 16\n[[publish]]\nrounds = '1'\nadvised = false\nbefore_deadline = '3s'\n"
+	report := simulateScenario(t, 3, fmt.Sprintf(advisedScenario, 60, 4)+suffix)
+	if count := report.Rounds[0].TimelyHonestAcceptedCount; count == 60 {
 		t.Error("round 1 accepts all updates, so the advice need not adapt")
 	}
-	requireAcceptedWithin(t, report.Rounds[1:], 40, 150)
+	requireAcceptedWithin(t, report.Rounds[1:], 60, 150)
+}
+
+// The full nodes forward at only 5 Mbit/s. If they fetched only from each other, the transfer would take up to 130 s.
+func TestLabsSupplyHoldersWhoseUplinksAreSlow(t *testing.T) {
+	report := simulateScenario(t, 3, fmt.Sprintf(advisedScenario, 40, 10)+"[[link]]\nnodes = 'full'\nupload_mbit = 5\n")
+	requireAcceptedWithin(t, report.Rounds, 40, 115)
+}
+
+func formatTrueSizeScenario(labCount, fullCount int) string {
+	return fmt.Sprintf(strings.NewReplacer("10_000_000", "40_000_000", "= 250", "= 1000").Replace(advisedScenario), labCount, fullCount)
+}
+
+func TestLabWithAQuarterOfTheSlowestSupportedUplinkCountsFromItsFirstRound(t *testing.T) {
+	report := simulateScenario(t, 2, formatTrueSizeScenario(6, 4)+"[[link]]\nnodes = '5'\nupload_mbit = 5\n")
+	requireAcceptedWithin(t, report.Rounds, 6, 35)
+}
+
+// The transfer takes about 50 s. With an absent lab the first one ends before the closing, so that no endorsement times it.
+func TestLinksSlowerThanDeclaredLoseNoUpdateInTheFirstRounds(t *testing.T) {
+	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 18\ndownload_mbit = 18\n[[publish]]\nnodes = '59'\nskip = true\n"
+	text := strings.Replace(fmt.Sprintf(advisedScenario, 60, 4), "link_mbit = 250", "link_mbit = 50", 1)
+	requireAcceptedWithin(t, simulateScenario(t, 2, text+suffix).Rounds, 59, 180)
+}
+
+// Its neighbours store and acknowledge its update, and forward nothing. The lab tries each again after 8 to 15 rounds.
+func TestLightNodeWhoseNeighborsAreAllFaultyLosesNoRound(t *testing.T) {
+	report := simulateScenario(t, 14, formatTrueSizeScenario(23, 22)+"[[adversary]]\nkind = 'silent'\nsurround = 22\n[[publish]]\nnodes = 'full'\nskip = true\n")
+	requireAcceptedWithin(t, report.Rounds, 1, 75)
 }
 
 func TestFullNodeWithTheSlowestSupportedUplinkCountsFromItsFirstRound(t *testing.T) {

@@ -107,7 +107,7 @@ func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk
 	r.meter.chunkCount, r.meter.recentChunks, r.meter.lastInputAt = r.meter.chunkCount+1, r.meter.recentChunks+1, now
 	isExpected := isStored && e.id == chunk.ID
 	if isExpected && !e.stored.Contains(chunk.Index) {
-		e.stored, e.progressAt = e.stored|1<<chunk.Index, now
+		e.stored, e.storedAt, e.progressAt = e.stored|1<<chunk.Index, now, now
 		r.announcements.Add(chunk.Participant, 1<<chunk.Index)
 	}
 	if r.scheduleStep(now); p == nil {

@@ -8,8 +8,12 @@ import (
 // The slowest supported uplink of a lab has slowestUplinkMbit, or slowestUplinkShare of the link rate if that is less.
 const slowestUplinkMbit, slowestUplinkShare = 20, 0.2
 
+func (r *Round) getSlowestUplinkMbit() float64 {
+	return min(slowestUplinkMbit, slowestUplinkShare*r.linkMbit)
+}
+
 func (r *Round) getSlowestUploadTime(chunkCount int) time.Duration {
-	return getTransferTime(chunkCount*r.Geometry.ChunkBytes, min(slowestUplinkMbit, slowestUplinkShare*r.linkMbit))
+	return getTransferTime(chunkCount*r.Geometry.ChunkBytes, r.getSlowestUplinkMbit())
 }
 
 func (r *Round) computeTransferLead() time.Duration {
