@@ -18,7 +18,7 @@ const (
 	LabLate = "late"
 	// LabAbsent: the lab had no update for the round.
 	LabAbsent = "absent"
-	// LabDisconnected: its node was down or without a quorum between the publish and the first cut.
+	// LabDisconnected: its node was down or without a quorum between the publish and the first cut, or returned too late to upload.
 	LabDisconnected = "disconnected"
 	// LabRecovering: its node signed nothing, shortly after it joined or restarted without a clean stop.
 	LabRecovering = "recovering"
@@ -41,6 +41,15 @@ func (a *roundAccount) countTimelyLabs() int { return len(a.labs[LabAccepted]) +
 // getSpreadTime returns how long before the first deadline a header must be signed to reach a quorum.
 func (h *History) getSpreadTime() time.Duration {
 	return observationSlack + 3*h.scenario.GetMaxRoundTrip()
+}
+
+// getUploadTime returns the least time in which the uplink of node carries an update of round.
+func (h *History) getUploadTime(node int, round uint64) time.Duration {
+	config, mbit := h.GetConfig(round), h.scenario.GetNodeSettings(node).UploadMbit
+	if mbit == 0 {
+		return 0
+	}
+	return time.Duration(float64(config.Model.ParameterCount()) * float64(config.Settings.UpdateBits) / mbit * float64(time.Microsecond))
 }
 
 func (h *History) accountForLabs(round *roundHistory) roundAccount {
@@ -69,7 +78,9 @@ func (h *History) accountForLabs(round *roundHistory) roundAccount {
 func (h *History) classifyExclusion(round uint64, index int, steps *nodeRound, limit, firstCut Time) string {
 	node, isPublished := &h.nodes[index], len(steps.publishes) > 0
 	if isPublished && steps.publishes[0].Time <= limit {
-		if publishTime := steps.publishes[0].Time; node.outages.overlaps(publishTime, max(publishTime, firstCut)) {
+		// A lab is back in time if its uplink can still carry the update before the deadline.
+		publishTime := steps.publishes[0].Time
+		if node.outages.overlaps(min(publishTime, limit.add(-h.getUploadTime(index, round))), max(publishTime, firstCut)) {
 			return LabDisconnected
 		}
 		return LabLost

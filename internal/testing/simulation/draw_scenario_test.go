@@ -25,9 +25,6 @@ type drawnScenario struct {
 	period                     time.Duration
 	// isLoaded is set if updates have their true size, so that the links limit a round.
 	isLoaded bool
-	// lacksCapacity is set if updates may be lost, though no promise may break. At 1% loss and 300 ms, CUBIC leaves
-	// 33 Mbit/s between two full nodes, which cannot carry a true-size round.
-	lacksCapacity bool
 	// spareNodes are the full nodes that may still fail, and honestLabs those that are no adversary, in random order.
 	spareNodes, honestLabs []int
 	// attackKinds are those of all adversaries.
@@ -131,7 +128,6 @@ func (d *drawnScenario) drawUnevenHosts() {
 		d.network.WriteString("[[host]]\ncapacity_mbit = 1000\n")
 	}
 	lossPercent, hasBBR := choose(random, 0, 0, 0.1, 1), random.IntN(2) == 0
-	d.lacksCapacity = d.isLoaded && !hasBBR && lossPercent == 1
 	fmt.Fprintf(&d.network, "[[link]]\nloss_percent = %v\nbbr = %t\n", lossPercent, hasBBR)
 	for _, speed := range [...]float64{0.25, 4} {
 		fmt.Fprintf(&d.network, "[[host]]\nnodes = '%d%%#%v of all'\ncpu_speed = %v\n", choose(random, 0, 30), speed, speed)

@@ -121,24 +121,11 @@ func (d *drawnScenario) checkReport(report *history.Report, figures *seedFigures
 	return problems
 }
 
-// checkFairness allows no lost update, so no victim either. On loaded links it allows a lab's first, because its
-// node's advice has then measured nothing.
+// checkFairness allows no lost update, so no victim either.
 func (d *drawnScenario) checkFairness(report *history.Report) (problems []error) {
-	hasPublished := make([]bool, d.labCount)
 	for _, round := range report.Rounds {
-		listLabs := func(result string) []int {
-			labs, isPresent := round.HonestLabs[result]
-			if !isPresent {
-				return nil
-			}
-			return labs.ListBelow(d.labCount)
-		}
-		lost := slices.DeleteFunc(listLabs(history.LabLost), func(lab int) bool { return d.isLoaded && !hasPublished[lab] })
-		if len(lost) > 0 && !d.lacksCapacity {
-			problems = append(problems, fmt.Errorf("fairness: round %d loses the timely updates of honest labs %s", round.Round, formatNodes(lost)))
-		}
-		for _, lab := range slices.Concat(listLabs(history.LabAccepted), listLabs(history.LabLost)) {
-			hasPublished[lab] = true
+		if lost, isPresent := round.HonestLabs[history.LabLost]; isPresent {
+			problems = append(problems, fmt.Errorf("fairness: round %d loses the timely updates of honest labs %s", round.Round, formatNodes(lost.ListBelow(d.labCount))))
 		}
 	}
 	return problems
