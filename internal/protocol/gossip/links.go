@@ -16,8 +16,8 @@ import (
 // linkDown is the claim for a neighbour that has not answered. Other claims count timing.RoundTripUnit.
 const linkDown = math.MaxUint8
 
-// A node repeats its claims every claimRefreshRounds, and as soon as a link is lost or a claim has fallen by more than
-// claimTolerance. Any other rise waits for that turn, because load causes most of them.
+// A node signs its claims in every claimRefreshRounds-th round, when it has lost a link, and when a claim has fallen by more
+// than claimTolerance. A rise of a round-trip time is mostly due to load, and causes no note.
 const (
 	claimTolerance     = 1
 	claimRefreshRounds = 8
@@ -66,6 +66,11 @@ func (r *Round) receivePing(p *peer, batch *Batch) {
 	r.topology.roundTrips[p.creator] = sample
 }
 
+// scheduleLinkReport runs when the round opens, and when a base link is lost. Trees do not change after the deadline.
+func (r *Round) scheduleLinkReport() {
+	r.reportTimer.Merge(r.now+r.timing.IdleTimeout, !r.topology.isComplete() && !r.deadlinePassed)
+}
+
 func (r *Round) runLinkTimers() {
 	if r.reportTimer.Expire(r.now) {
 		var claims []byte
@@ -83,12 +88,13 @@ func (r *Round) runLinkTimers() {
 			r.unsignedNotes = append(r.unsignedNotes, Note{Kind: noteLinks, Body: claims})
 		}
 	}
-	// A change of trees delays the items in flight, so after the deadline it waits for the next round.
+	// A change of trees delays the items in flight, so after the deadline it waits for the next round. It also replaces the
+	// repaired routes, which bypass a lost link by arbitrary paths.
 	if r.rerouteTimer.Expire(r.now) && !r.deadlinePassed {
 		for _, p := range r.peers {
 			r.updateDelays(p)
 		}
-		r.reselectUpstreams(func(route route) bool { return !route.repaired })
+		r.reselectUpstreams(func(route) bool { return true })
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
 // getSiteDelay is the one-way delay between three sites with round trips of 100, 180 and 250 ms.
@@ -54,6 +56,41 @@ func BenchmarkThreeSites(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// measureSpreadAfterCrashes returns the time in which every header reaches every node. A tenth of the nodes crash after
+// the first link notes, and the others publish 5 s later.
+func measureSpreadAfterCrashes(t testing.TB, count int, reportsLosses bool) time.Duration {
+	n := newNetwork(t, count)
+	n.getDelay, n.adoptsDecisions = getSiteDelay, false
+	n.connectAll()
+	n.runUntil(4 * time.Second)
+	for index := range count / 10 {
+		n.nodes[index].isFrozen = true
+		for _, neighbor := range n.topology.Neighbors(index) {
+			n.apply(neighbor, func(node *testNode) {
+				if node.RemovePeer(n.now, genesis.Participant(index)); !reportsLosses {
+					node.reportTimer.Clear()
+				}
+			})
+		}
+	}
+	start := n.now + 5*time.Second
+	n.runUntil(start)
+	n.publishAll(time.Millisecond)
+	for _, node := range n.nodes[count/10:] {
+		for node.Consensus().Status().HeaderCount < count-count/10 && n.now < start+time.Minute {
+			n.runUntil(n.now + 5*time.Millisecond)
+		}
+	}
+	return n.now - start
+}
+
+func TestTreesAvoidLinksThatAreLostDuringTheRound(t *testing.T) {
+	const count = 80
+	if without, with := measureSpreadAfterCrashes(t, count, false), measureSpreadAfterCrashes(t, count, true); with > without/4 {
+		t.Errorf("the headers spread in %v with notes of the lost links, and in %v without", with, without)
 	}
 }
 

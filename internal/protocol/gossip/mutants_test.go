@@ -29,6 +29,8 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"a key is requested at once", "key_link.go", "dueAt > r.now {", "false {"},
 		{"announced keys are unbounded", "key_link.go", " && len(p.missingKeys) < maxKeysPerLab*len(r.keyIndexes)", ""},
 		{"checksums are not compared", "checksum.go", "announced.sequence == event.Sequence &&", "false &&"},
+		{"a lost link is not reported", "peer.go", "if removed.isBase {", "if false {"},
+		{"repaired routes outlast new link notes", "links.go", "func(route) bool { return true }", "func(route route) bool { return !route.repaired }"},
 		{"unchanged links are reported", "links.go", "%claimRefreshRounds == 0", "%1 == 0"},
 	} {
 		m := mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}

@@ -90,5 +90,8 @@ func (r *Round) RemovePeer(now time.Duration, id genesis.Participant) {
 	// A flush may be iterating over the old slice.
 	r.peers = slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return p == removed })
 	r.forgetKeys(removed)
+	if removed.isBase {
+		r.scheduleLinkReport()
+	}
 	r.reselectUpstreams(func(route route) bool { return route.upstream == removed })
 }

@@ -142,7 +142,7 @@ func (r *Round) advanceClock(now time.Duration) {
 	r.now = max(r.now, now)
 	if !r.started {
 		r.started, r.lastProgress = true, now
-		r.reportTimer.Merge(now+r.timing.IdleTimeout, !r.topology.isComplete())
+		r.scheduleLinkReport()
 	}
 }
 
