@@ -60,6 +60,7 @@ One entry per design decision, with the options that lost. An entry describes th
 | [status-page](status-page.md) | The status page |
 | [stopped-leaders](stopped-leaders.md) | Stopped leaders |
 | [stripes](stripes.md) | Stripes |
+| [structure](structure.md) | Real storage code in the simulator, the parts of a round, and own types for indexes |
 | [timing](timing.md) | One schedule for all timers |
 | [transport](transport.md) | Transport |
 | [update-bits](update-bits.md) | Updates of 1, 2 or 3 bits |

@@ -1,0 +1,28 @@
+# Structure after the second design review
+
+**Problem.** A review of 0.3.0 found that the simulator ran its own model of the WAL and the archive, that test code lived in product packages,
+that `consensus.Round` and `dispersal.Round` had 124 and 90 methods over 75 and 62 fields, and that creators, slots and stripes were all `int`.
+
+The check of each step is that simulated scenarios give byte-identical reports before and after it.
+
+## The node's storage code in the simulator
+
+| Option | Verdict |
+|---|---|
+| Run `chain.Chain` | It has a goroutine, and derives each node's own copy of every config, which the simulated nodes share |
+| Charge one fsync per `File.Sync` | Truer, but it shifts every seed. Each write through `Storage` still counts as one fsync |
+| Write the records themselves to each WAL | Under a fork bomb the nodes' copies were 45% of the heap |
+| **`store.Archive`, `wal` and `signerfiles` on `memoryfs`, with 4-byte references as WAL records** | Framing, markers and recovery are real. The WAL's fuzz test and the node tests cover long records |
+
+`memoryfs` copied a whole file at each sync. The durable bytes now share the file's array until a write changes them.
+With whole records in the WAL, `scale/150-ordinary-day` took 257 CPU-seconds and 4.57 GB against 247 and 4.24, and `operations/churn` 28.1 s against 25.4 (one run each, on a busy machine).
+Ten of twelve scenarios gave identical reports. The other two have a power loss, which now keeps none, a random half or all of the unsynced sectors.
+
+## Smaller steps
+
+| Step | Note |
+|---|---|
+| `SendHeader` leaves the product | The adversary queues its headers for a wrapper of the catch-up machine, and wakes the event loop |
+| The relay is a machine | It has its own timer, so a proposal no longer moves the replica's maintenance. That changed the report of `operations/roster-changes` |
+| One table of versions | A table of migration functions, as in Pebble, does not fit: only the model's state is ever converted, and the rest are rules that depend on a round's config |
+| The digest log of version 1 stays | Deleting it would let an update from before the upgrade be paid again |
