@@ -49,7 +49,7 @@ const (
 // Limits on neighbours. The full-node limits count outbound and inbound neighbours together.
 const (
 	// MaxGossipNeighbors bounds the full-node neighbours of PurposeGossip.
-	MaxGossipNeighbors = 24
+	MaxGossipNeighbors = 28
 	// MaxPayloadNeighbors bounds the full-node neighbours of PurposePayload. With f exempt nodes, about 92 are needed.
 	MaxPayloadNeighbors = 112
 	// MaxLightUplinks bounds a light node's neighbours of PurposeLight.

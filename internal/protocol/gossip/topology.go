@@ -9,12 +9,15 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// baseDegree is the maximum number of base neighbours. If a third of the nodes fail at random, a node loses all of
-// them with probability 2e-6.
-const baseDegree = 12
+// A node has at most baseDegree base neighbours, or maxBaseDegree in a network whose nodes two hops of baseDegree cannot
+// reach. If a third of the nodes fail at random, a node loses all of 12 with probability 2e-6.
+const (
+	baseDegree    = 12
+	maxBaseDegree = 16
+)
 
 // Topology is the base graph of the full nodes, which every node derives from the Config: a complete graph up to
-// baseDegree+1 nodes, otherwise the union of baseDegree/2 pseudo-random Hamiltonian cycles. A cycle's order depends on
+// baseDegree+1 nodes, otherwise a union of pseudo-random Hamiltonian cycles. A cycle's order depends on
 // participant numbers only, so a roster change moves few edges.
 // A Topology also keeps, from round to round, what one node knows about the delays of the links.
 type Topology struct {
@@ -22,7 +25,7 @@ type Topology struct {
 	// claims holds the body of each creator's newest link note, or nil.
 	claims [][]byte
 	// linkDelays holds the greater of the two ends' claims, in the order of adjacency.
-	linkDelays [][baseDegree]byte
+	linkDelays [][maxBaseDegree]byte
 	// roundTrips holds this node's measurements, by creator index.
 	roundTrips map[int]time.Duration
 }
@@ -38,7 +41,11 @@ func NewTopology(config *genesis.Config) *Topology {
 			}
 		}
 	} else {
-		for cycle := range baseDegree / 2 {
+		degree := baseDegree
+		if count > baseDegree*baseDegree+1 {
+			degree = maxBaseDegree
+		}
+		for cycle := range degree / 2 {
 			order := shuffleCreators(config, signing.NewMessage("topology", config.NetworkID).Uint32(uint32(cycle)))
 			for index, creator := range order {
 				t.addEdge(creator, order[(index+1)%count])
@@ -74,5 +81,5 @@ func (t *Topology) isComplete() bool { return len(t.adjacency) <= baseDegree+1 }
 // copyGraph returns a Topology that shares t's graph and knows no delays.
 func (t *Topology) copyGraph() *Topology {
 	count := len(t.adjacency)
-	return &Topology{adjacency: t.adjacency, claims: make([][]byte, count), linkDelays: make([][baseDegree]byte, count), roundTrips: map[int]time.Duration{}}
+	return &Topology{adjacency: t.adjacency, claims: make([][]byte, count), linkDelays: make([][maxBaseDegree]byte, count), roundTrips: map[int]time.Duration{}}
 }
