@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
@@ -101,8 +102,9 @@ func (r *Round) refusePeer(creator int) {
 // reportFaulty refuses the sender of an invalid item.
 func (r *Round) reportFaulty(creator int) {
 	r.refusePeer(creator)
-	if id := r.config.FullNodes[creator]; !slices.Contains(r.output.Faulty, id) {
-		r.output.Faulty = append(r.output.Faulty, id)
+	id := r.config.FullNodes[creator]
+	if !slices.ContainsFunc(r.output.Disconnects, func(disconnect machine.Disconnect) bool { return disconnect.Peer == id }) {
+		r.output.Disconnect(id, fmt.Errorf("invalid event or note in round %d", r.number))
 	}
 }
 

@@ -44,25 +44,16 @@ type Options struct {
 	VerifyKey func(header certificate.Header, reveal []byte) bool
 }
 
-// Message is data to send to a neighbour, in order, on a reliable link.
-type Message struct {
-	Peer genesis.Participant
-	Data []byte
-}
-
 // Ready is a Round's output. The caller appends Records to the WAL, syncs it if MustSync is set, and only then sends
 // Messages or acts on anything else.
 type Ready struct {
 	consensus.Ready
+	// Output charges for redundant input beyond the free rate, and disconnects the senders of invalid items.
+	machine.Output
 	// Notes are the newly verified notes, this node's included, in sequence order for each creator and kind.
 	Notes []Note
 	// Keys are the newly verified or restored keys. Their Records precede those of any later own event.
-	Keys     []Key
-	Messages []Message
-	// Charges holds the cost of redundant input beyond the free rate.
-	Charges []machine.Charge
-	// Faulty lists the neighbours that sent an invalid item. The caller should disconnect them.
-	Faulty []genesis.Participant
+	Keys []Key
 }
 
 // Limits for each neighbour and round. account.go has the rates.

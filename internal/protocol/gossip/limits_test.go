@@ -81,7 +81,7 @@ func TestSenderOfAnInvalidItemIsRefusedForTheRound(t *testing.T) {
 		node := n.newNode(0)
 		node.AddPeer(0, 1)
 		err := node.Receive(0, 1, EncodeBatch(1, batch))
-		if node.Tick(time.Second); err == nil && !slices.Equal(node.Ready().Faulty, []genesis.Participant{1}) {
+		if node.Tick(time.Second); err == nil && !slices.Equal(listDisconnected(node.Ready()), []genesis.Participant{1}) {
 			t.Errorf("%s: the sender is not reported", name)
 		}
 		if node.AddPeer(time.Hour, 1); !errors.Is(node.Receive(time.Hour, 1, EncodeBatch(1, &Batch{})), errRefused) {

@@ -145,7 +145,7 @@ func (n *network) apply(index int, input func(node *testNode)) {
 
 func (n *network) handleReady(node *testNode, ready Ready) {
 	node.records, node.notes = append(node.records, ready.Records...), append(node.notes, ready.Notes...)
-	node.faulty, node.sawUnknownOwn = append(node.faulty, ready.Faulty...), node.sawUnknownOwn || ready.UnknownOwnEvent
+	node.faulty, node.sawUnknownOwn = append(node.faulty, listDisconnected(ready)...), node.sawUnknownOwn || ready.UnknownOwnEvent
 	node.keys = append(node.keys, ready.Keys...)
 	if ready.Cut {
 		node.cutAt = n.now
@@ -274,4 +274,11 @@ func editBatch(t testing.TB, message []byte, edit func(*Batch)) []byte {
 	}
 	edit(batch)
 	return EncodeBatch(round, batch)
+}
+
+func listDisconnected(ready Ready) (peers []genesis.Participant) {
+	for _, disconnect := range ready.Disconnects {
+		peers = append(peers, disconnect.Peer)
+	}
+	return peers
 }

@@ -58,8 +58,8 @@ func TestModelNoteWithAnInvalidStatementSignatureIsRefused(t *testing.T) {
 	signed.Signature = signature[:]
 	n.check(node.Receive(0, 1, EncodeBatch(1, &Batch{Notes: []*SignedNote{signed}})))
 	node.Tick(time.Second)
-	if ready := node.Ready(); len(ready.Notes) > 0 || len(ready.Faulty) != 1 {
-		t.Errorf("notes are %v and faulty neighbours %v, expected none and one", ready.Notes, ready.Faulty)
+	if ready := node.Ready(); len(ready.Notes) > 0 || len(listDisconnected(ready)) != 1 {
+		t.Errorf("notes are %v and faulty neighbours %v, expected none and one", ready.Notes, listDisconnected(ready))
 	}
 }
 
@@ -107,7 +107,7 @@ func TestNotesOfOneStreamAreBoundedInBytes(t *testing.T) {
 		n.check(node.Receive(0, 1, EncodeBatch(1, &Batch{Notes: []*SignedNote{signed}})))
 	}
 	node.Tick(time.Second)
-	if ready := node.Ready(); len(ready.Notes) != 15 || len(ready.Faulty) > 0 {
-		t.Errorf("%d notes are admitted and the faulty neighbours are %v, expected 15 and none", len(ready.Notes), ready.Faulty)
+	if ready := node.Ready(); len(ready.Notes) != 15 || len(listDisconnected(ready)) > 0 {
+		t.Errorf("%d notes are admitted and the faulty neighbours are %v, expected 15 and none", len(ready.Notes), listDisconnected(ready))
 	}
 }

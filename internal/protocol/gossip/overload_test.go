@@ -98,8 +98,8 @@ func TestForgedEventInTheBacklogIsRepaired(t *testing.T) {
 	f := newSlowNodeFixture(t)
 	f.deliver(1, corruptSignature(f.listEnvelopes()[0]))
 	f.check(f.node.Receive(f.now, 2, EncodeBatch(1, &Batch{Announcements: []uint32{1, 1}})))
-	if ready := f.tick(); len(ready.Faulty) != 1 || f.node.Statistics().RepairRequests != 1 {
-		t.Errorf("faulty neighbours are %v and statistics %+v, expected one of them and one repair", ready.Faulty, f.node.Statistics())
+	if ready := f.tick(); len(listDisconnected(ready)) != 1 || f.node.Statistics().RepairRequests != 1 {
+		t.Errorf("faulty neighbours are %v and statistics %+v, expected one of them and one repair", listDisconnected(ready), f.node.Statistics())
 	}
 }
 
@@ -196,7 +196,7 @@ func TestDeadlineEventCarriesTheHeaderOfAQueuedEvent(t *testing.T) {
 	f.deliver(1, f.listEnvelopes()...)
 	f.deliver(2, carry(forged))
 	f.deliver(1, carry(header))
-	if faulty := f.tick().Faulty; !slices.Equal(faulty, []genesis.Participant{2}) {
+	if faulty := listDisconnected(f.tick()); !slices.Equal(faulty, []genesis.Participant{2}) {
 		t.Errorf("the faulty neighbours are %v, expected the sender of the forged header", faulty)
 	}
 	graph := f.node.Consensus().Graph()

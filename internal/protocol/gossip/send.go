@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
 const (
@@ -57,7 +58,7 @@ func (o *outbox) spend(byteCount int) {
 
 func (o *outbox) finishMessage() {
 	if o.batch != nil {
-		o.round.output.Messages = append(o.round.output.Messages, Message{o.peer.id, EncodeBatch(o.round.number, o.batch)})
+		o.round.output.Send(o.peer.id, machine.ChannelGossip, EncodeBatch(o.round.number, o.batch))
 		o.batch, o.itemBytes = nil, 0
 	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -46,13 +45,7 @@ func (r *Replica) advanceGossip(round *round) {
 	if !r.checkWrite("write the WAL", round.Round, persistRecords(round.wal, &ready)) {
 		return
 	}
-	for _, message := range ready.Messages {
-		r.ready.Send(message.Peer, machine.ChannelGossip, message.Data)
-	}
-	r.ready.Charges = append(r.ready.Charges, ready.Charges...)
-	for _, peer := range ready.Faulty {
-		r.ready.Disconnect(peer, fmt.Errorf("invalid event or note in round %d", round.Round))
-	}
+	r.addOutput(&ready.Output)
 	if evidence := slices.Concat(ready.Forks, ready.Evidence); len(evidence) > 0 {
 		r.catchUp.AddEvidence(r.now, evidence)
 		r.forkers.addEvidence(evidence)

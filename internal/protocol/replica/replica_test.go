@@ -14,13 +14,14 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-var signedEvent = []gossip.Message{{Peer: 1, Data: []byte("a signed event")}}
+var signedEvent = []machine.Message{{Peer: 1, Channel: machine.ChannelGossip, Data: []byte("a signed event")}}
 
 func TestGossipOutputLeavesOnlyWithThePermission(t *testing.T) {
 	f := newFixture(t)

@@ -178,11 +178,6 @@ func (m *mutator) enqueue(s sample, delay time.Duration) {
 	m.queue = slices.Insert(m.queue, index, queuedSample{at, s})
 }
 
-func (m *mutator) observeInput(now time.Duration, peer genesis.Participant, channel machine.Channel, data []byte) {
-	m.now = now
-	m.observe(sample{Message: machine.Message{Peer: peer, Channel: channel, Data: data}})
-}
-
 // holdBack samples an outgoing message, and reports whether it will send it later instead, out of order.
 func (m *mutator) holdBack(message machine.Message) bool {
 	const inverseShare = 32

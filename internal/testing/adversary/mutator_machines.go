@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -16,6 +17,19 @@ import (
 )
 
 // The types of this file connect each machine of a node to its mutator.
+
+// deliver gives receiver a message, after the mutator has sampled it.
+func (m *mutator) deliver(receiver machine.Receiver, channel machine.Channel, now time.Duration, peer genesis.Participant, data []byte) error {
+	m.now = now
+	m.observe(sample{Message: machine.Message{Peer: peer, Channel: channel, Data: data}})
+	return receiver.Receive(now, peer, data)
+}
+
+// alterReady is alterOutput for the Ready of any machine, which embeds a machine.Output.
+func alterReady[R any](m *mutator, ready R) R {
+	m.alterOutput(reflect.ValueOf(&ready).Elem().FieldByName("Output").Addr().Interface().(*machine.Output))
+	return ready
+}
 
 // mutatedCatchUp also sends the mutator's samples, because it has every neighbour and runs in every round.
 type mutatedCatchUp struct {
@@ -69,8 +83,7 @@ type mutatedSigner struct {
 }
 
 func (s mutatedSigner) Receive(now time.Duration, peer genesis.Participant, data []byte) error {
-	s.mutator.observeInput(now, peer, machine.ChannelSigner, data)
-	return s.Machine.Receive(now, peer, data)
+	return s.mutator.deliver(s.Machine, machine.ChannelSigner, now, peer, data)
 }
 
 func (s mutatedSigner) ServeCall(now time.Duration, peer genesis.Participant, data []byte) ([]byte, error) {
@@ -79,11 +92,7 @@ func (s mutatedSigner) ServeCall(now time.Duration, peer genesis.Participant, da
 	return s.mutator.alterSigned(response), err
 }
 
-func (s mutatedSigner) Ready() signer.Ready {
-	ready := s.Machine.Ready()
-	s.mutator.alterOutput(&ready.Output)
-	return ready
-}
+func (s mutatedSigner) Ready() signer.Ready { return alterReady(s.mutator, s.Machine.Ready()) }
 
 type mutatedDispersal struct {
 	dispersal.Protocol
@@ -91,15 +100,10 @@ type mutatedDispersal struct {
 }
 
 func (d mutatedDispersal) Receive(now time.Duration, peer genesis.Participant, data []byte) error {
-	d.mutator.observeInput(now, peer, machine.ChannelPayloadControl, data)
-	return d.Protocol.Receive(now, peer, data)
+	return d.mutator.deliver(d.Protocol, machine.ChannelPayloadControl, now, peer, data)
 }
 
-func (d mutatedDispersal) Ready() dispersal.Ready {
-	ready := d.Protocol.Ready()
-	d.mutator.alterOutput(&ready.Output)
-	return ready
-}
+func (d mutatedDispersal) Ready() dispersal.Ready { return alterReady(d.mutator, d.Protocol.Ready()) }
 
 type mutatedAggregation struct {
 	replica.Aggregation
@@ -107,14 +111,11 @@ type mutatedAggregation struct {
 }
 
 func (a mutatedAggregation) Receive(now time.Duration, peer genesis.Participant, data []byte) error {
-	a.mutator.observeInput(now, peer, machine.ChannelResult, data)
-	return a.Aggregation.Receive(now, peer, data)
+	return a.mutator.deliver(a.Aggregation, machine.ChannelResult, now, peer, data)
 }
 
 func (a mutatedAggregation) Ready() aggregation.Ready {
-	ready := a.Aggregation.Ready()
-	a.mutator.alterOutput(&ready.Output)
-	return ready
+	return alterReady(a.mutator, a.Aggregation.Ready())
 }
 
 type mutatedGossip struct {
@@ -123,8 +124,7 @@ type mutatedGossip struct {
 }
 
 func (g mutatedGossip) Receive(now time.Duration, peer genesis.Participant, data []byte) error {
-	g.mutator.observeInput(now, peer, machine.ChannelGossip, data)
-	return g.Protocol.Receive(now, peer, data)
+	return g.mutator.deliver(g.Protocol, machine.ChannelGossip, now, peer, data)
 }
 
 func (g mutatedGossip) PublishNote(kind gossip.NoteKind, body []byte) error {
@@ -134,13 +134,7 @@ func (g mutatedGossip) PublishNote(kind gossip.NoteKind, body []byte) error {
 	return nil
 }
 
-func (g mutatedGossip) Ready() gossip.Ready {
-	ready := g.Protocol.Ready()
-	ready.Messages = slices.DeleteFunc(ready.Messages, func(message gossip.Message) bool {
-		return g.mutator.holdBack(machine.Message{Peer: message.Peer, Channel: machine.ChannelGossip, Data: message.Data})
-	})
-	return ready
-}
+func (g mutatedGossip) Ready() gossip.Ready { return alterReady(g.mutator, g.Protocol.Ready()) }
 
 // NewAggregation implements replica.Factory.
 func (f *Factory) NewAggregation(options aggregation.Options) replica.Aggregation {

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -170,7 +171,7 @@ func (r *round) NextTick() (time.Duration, bool) {
 
 func (r *round) Ready() gossip.Ready {
 	ready := r.Round.Ready()
-	ready.Faulty, ready.UnknownOwnEvent = nil, false
+	ready.Disconnects, ready.UnknownOwnEvent = nil, false
 	for index, message := range ready.Messages {
 		if _, batch, err := gossip.DecodeBatch(message.Data); err == nil && r.filter != nil {
 			r.filter(batch)
@@ -184,13 +185,13 @@ func (r *round) Ready() gossip.Ready {
 }
 
 func (r *round) send(ready *gossip.Ready, to genesis.Participant, batch *gossip.Batch) {
-	ready.Messages = append(ready.Messages, gossip.Message{Peer: to, Data: gossip.EncodeBatch(r.options.Round, batch)})
+	ready.Send(to, machine.ChannelGossip, gossip.EncodeBatch(r.options.Round, batch))
 }
 
 func (r *round) broadcast(ready *gossip.Ready, batch *gossip.Batch) {
 	data := gossip.EncodeBatch(r.options.Round, batch)
 	for _, p := range r.peers {
-		ready.Messages = append(ready.Messages, gossip.Message{Peer: p.id, Data: data})
+		ready.Send(p.id, machine.ChannelGossip, data)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -33,7 +34,7 @@ func (r *round) startRepeatMessages() {
 				messages[kind], eventCount = gossip.EncodeBatch(r.options.Round, r.buildRepetition(kind)), len(r.graph.Events())
 			}
 			for _, p := range r.peers {
-				ready.Messages = append(ready.Messages, gossip.Message{Peer: p.id, Data: messages[kind]})
+				ready.Send(p.id, machine.ChannelGossip, messages[kind])
 			}
 		}
 		return nextAt
