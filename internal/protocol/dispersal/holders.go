@@ -154,7 +154,7 @@ func (r *Round) updateHeldStripes(now time.Duration) {
 	}
 	reference, step, hasChanged := r.sampleProgress(now), r.getNoteStep(), false
 	storedCount, auditedCount := min(reference.storedCount, reference.medianStoredCount), min(reference.auditedCount, reference.medianEndorsedCount)
-	if max(storedCount, auditedCount) < step {
+	if max(storedCount, auditedCount) < step && r.machine.floodCosts.countFlooders() == 0 {
 		return
 	}
 	for creator, wasLagging := range r.isLagging {
@@ -166,7 +166,7 @@ func (r *Round) updateHeldStripes(now time.Duration) {
 		storesTooFew := 3*max(r.noted[creator]+step, endorsed) < thirds*storedCount
 		endorsesTooFew := auditedCount >= step && 3*endorsed < thirds*auditedCount
 		hasStopped := max(endorsed, r.endorsedCounts[creator].median)+step <= auditedCount
-		r.isLagging[creator] = creator != r.creator && (storesTooFew || endorsesTooFew || hasStopped)
+		r.isLagging[creator] = creator != r.creator && (storesTooFew || endorsesTooFew || hasStopped || r.isFlooder(r.Config.FullNodes[creator]))
 		hasChanged = hasChanged || r.isLagging[creator] != wasLagging
 	}
 	if !r.hasJudgedHolders && (storedCount >= 2*step || auditedCount >= step) {

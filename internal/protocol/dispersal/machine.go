@@ -98,11 +98,12 @@ type Machine struct {
 	measuredMbit float64
 	// avoidedUntil holds the first round in which a poor receiver gets first copies again.
 	avoidedUntil map[genesis.Participant]uint64
+	floodCosts   floodCosts
 }
 
 // New returns a Machine without neighbours. random decides the order in which it tries further ones.
 func New(random *rand.Rand) *Machine {
-	return &Machine{random: random, avoidedUntil: map[genesis.Participant]uint64{}}
+	return &Machine{random: random, avoidedUntil: map[genesis.Participant]uint64{}, floodCosts: floodCosts{}}
 }
 
 // SetConfig chooses the neighbours, from which the node downloads models, until it opens a round.
@@ -131,6 +132,7 @@ func (m *Machine) OpenRound(now time.Duration, options RoundOptions) *Round {
 func (m *Machine) CloseRound() {
 	if m.round != nil {
 		m.round.avoidPoorReceivers()
+		m.floodCosts.decay()
 	}
 	m.round, m.ready = nil, Ready{Output: m.ready.Output, Measurements: m.ready.Measurements}
 }

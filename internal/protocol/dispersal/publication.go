@@ -62,6 +62,9 @@ func (r *Round) MarkDecided() {
 	if r.publication != nil && !r.isDecided {
 		r.finishUploadMeasurement()
 	}
+	if !r.isDecided {
+		r.disconnectFlooders()
+	}
 	r.isDecided = true
 	r.saveMeasurements()
 }

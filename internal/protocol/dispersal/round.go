@@ -295,6 +295,7 @@ func (r *Round) runTimers(now time.Duration) {
 
 func (r *Round) pollTimeouts(now time.Duration) {
 	if r.isFull() {
+		r.markFlooders()
 		r.expireRequests(now)
 		r.measureLinkRate(now)
 		r.measureTransfer(now)

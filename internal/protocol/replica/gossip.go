@@ -85,6 +85,9 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 			r.updateTransfer(func(transfer transfer) { transfer.AddRefusal(r.now, evidence.Participant) })
 		}
 	}
+	for _, charge := range ready.Charges {
+		r.updateTransfer(func(transfer transfer) { transfer.AddFloodCost(r.now, charge.Peer, charge.Cost) })
+	}
 	for _, key := range ready.Keys {
 		id := update.ID{Participant: key.Participant, PayloadHash: key.PayloadHash}
 		r.updateTransfer(func(transfer transfer) {

@@ -27,6 +27,7 @@ type transfer interface {
 	GetPublishLead() time.Duration
 	SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, attestations dispersal.Attestations)
 	AddProgressNote(creator genesis.Participant, body []byte)
+	AddFloodCost(now time.Duration, peer genesis.Participant, cost int)
 	IsUploading() bool
 	HandleClosingProof()
 	Release(now time.Duration, key dispersal.Key)

@@ -1,0 +1,51 @@
+package dispersal
+
+import (
+	"testing"
+	"time"
+)
+
+func TestUpdateOfAFlooderIsRefusedAtOnceUnlessMoreThanFNodesFlood(t *testing.T) {
+	for _, test := range []struct {
+		flooderCount, cost int
+		isRefused          bool
+	}{{1, minFloodCost - 1, false}, {1, minFloodCost, true}, {5, minFloodCost, true}, {6, minFloodCost, false}} {
+		f := newFixture(t, true, 1000)
+		for position := range test.flooderCount {
+			f.AddFloodCost(f.now, f.getPeerAt(position), test.cost)
+		}
+		f.closeRound(f.getPeerAt(0))
+		if f.advance(time.Second); (len(f.unavailable) == 1) != test.isRefused {
+			t.Errorf("%+v: the node has refused labs %v", test, f.unavailable)
+		}
+	}
+}
+
+func TestFlooderIsReplacedAsASourceAndAsAHolder(t *testing.T) {
+	f := newFixture(t, true, 1000)
+	flooder, other := f.getPeerAt(13), f.getPeerAt(0)
+	f.connect(flooder, other)
+	f.addHeaders(lightLab, lightLab+1)
+	f.announce(flooder, allChunks, lightLab)
+	f.announce(other, sureChunks, lightLab+1)
+	f.advance(100*millisecond, other)
+	f.AddFloodCost(f.now, flooder, minFloodCost)
+	f.announce(other, allChunks, lightLab)
+	f.advance(400*millisecond, other)
+	if stored := f.entries[lightLab].stored; stored&sureChunks != sureChunks || stored == sureChunks {
+		t.Errorf("the node stores chunks %#x, expected %#x and those of a substitute", stored, sureChunks)
+	}
+}
+
+func TestFlooderIsDisconnectedAtEachDecisionAndForgottenAfterTwoRounds(t *testing.T) {
+	f, peer := newHolder(t)
+	f.AddFloodCost(f.now, peer, 100*minFloodCost)
+	for round, expectedCount := range []int{1, 1, 1, 0} {
+		f.MarkDecided()
+		f.MarkDecided()
+		if count := len(f.machine.Ready().Disconnects); count != expectedCount {
+			t.Errorf("%d rounds after the flood there are %d disconnections, expected %d", round, count, expectedCount)
+		}
+		f.Round = f.machine.OpenRound(f.now, f.RoundOptions)
+	}
+}
