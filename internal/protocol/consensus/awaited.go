@@ -30,6 +30,9 @@ func (r *Round) ListAwaitedNodes() []genesis.Participant {
 	}
 }
 
+// HasCut reports whether creator's cut is known.
+func (r *Round) HasCut(creator int) bool { return countSteps(r.graph.Tip(creator)) > 1 }
+
 func countSteps(tip *dag.Event) int {
 	switch {
 	case tip == nil:

@@ -39,6 +39,7 @@ type fakeConsensus struct {
 	pieceCounts     [fullNodeCount]int
 	// refusers refuse every update, and endorse none.
 	refusers []int
+	cutters  []int
 	graceEnd machine.Deadline
 }
 
@@ -50,6 +51,7 @@ func (c *fakeConsensus) HasDeclined(creator int, _ genesis.Participant, _ int) b
 	return slices.Contains(c.refusers, creator)
 }
 func (c *fakeConsensus) CountEndorsedPieces(creator int) int { return c.pieceCounts[creator] }
+func (c *fakeConsensus) HasCut(creator int) bool             { return slices.Contains(c.cutters, creator) }
 func (c *fakeConsensus) GraceEnd() (time.Duration, bool)     { return c.graceEnd.Get() }
 func (c *fakeConsensus) ClosingProof() []byte                { return []byte(validProof) }
 func (c *fakeConsensus) EnoughEndorsed(stripe int) lattice.Bits {

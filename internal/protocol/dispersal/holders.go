@@ -48,6 +48,7 @@ type holders struct {
 	noted          []int
 	endorsedCounts []endorsedCount
 	isLagging      []bool
+	earlyCutters   lattice.Bits
 	// samples holds the recent progress. The first one is the reference.
 	samples []progressSample
 	// busyAt is when the network was last busy.
@@ -154,7 +155,8 @@ func (r *Round) updateHeldStripes(now time.Duration) {
 	}
 	reference, step, hasChanged := r.sampleProgress(now), r.getNoteStep(), false
 	storedCount, auditedCount := min(reference.storedCount, reference.medianStoredCount), min(reference.auditedCount, reference.medianEndorsedCount)
-	if max(storedCount, auditedCount) < step && r.machine.floodCosts.countFlooders() == 0 {
+	faulty := r.findFaultyHolders(now)
+	if max(storedCount, auditedCount) < step && faulty.IsEmpty() {
 		return
 	}
 	for creator, wasLagging := range r.isLagging {
@@ -166,7 +168,7 @@ func (r *Round) updateHeldStripes(now time.Duration) {
 		storesTooFew := 3*max(r.noted[creator]+step, endorsed) < thirds*storedCount
 		endorsesTooFew := auditedCount >= step && 3*endorsed < thirds*auditedCount
 		hasStopped := max(endorsed, r.endorsedCounts[creator].median)+step <= auditedCount
-		r.isLagging[creator] = creator != r.creator && (storesTooFew || endorsesTooFew || hasStopped || r.isFlooder(r.Config.FullNodes[creator]))
+		r.isLagging[creator] = creator != r.creator && (storesTooFew || endorsesTooFew || hasStopped || faulty.Has(creator))
 		hasChanged = hasChanged || r.isLagging[creator] != wasLagging
 	}
 	if !r.hasJudgedHolders && (storedCount >= 2*step || auditedCount >= step) {

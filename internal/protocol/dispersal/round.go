@@ -31,6 +31,7 @@ type Consensus interface {
 	HasDeclined(creator int, participant genesis.Participant, stripe int) bool
 	EnoughEndorsed(stripe int) lattice.Bits
 	CountEndorsedPieces(creator int) int
+	HasCut(creator int) bool
 	GraceEnd() (at time.Duration, isClosed bool)
 	ClosingProof() []byte
 }
