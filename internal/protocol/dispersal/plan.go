@@ -24,7 +24,7 @@ func (r *Round) planDownloads(now time.Duration) {
 			needed = home | r.heldChunks | r.relayed[participant]
 		case stateRevealed:
 			needed = home | r.heldChunks | r.relayed[participant] | e.substituted | e.declined
-			r.submitPieces(e, needed|r.homeChunks)
+			r.submitPieces(now, e, needed|r.homeChunks)
 			needed |= mostlyStored
 		case stateAccepted:
 			if now >= r.demand.resumeAt {
@@ -33,7 +33,7 @@ func (r *Round) planDownloads(now time.Duration) {
 			// The audit's history needs the home pieces, although the approvals are over.
 			if r.isHomeDeferred && e.header != nil && e.hasKey {
 				needed |= r.homeChunks
-				r.submitPieces(e, r.homeChunks)
+				r.submitPieces(now, e, r.homeChunks)
 			}
 		}
 		if r.missing[participant] = needed &^ e.stored; r.missing[participant] != 0 {
@@ -56,8 +56,8 @@ func (r *Round) addInterest(chunks update.ChunkSet) {
 
 // submitPieces audits the sure pieces together, so that their endorsements share one bitmap in an event, and
 // so that on a fixed ring their checks precede the approval. The home piece of a drawn ring does not wait.
-func (r *Round) submitPieces(e *entry, needed update.ChunkSet) {
-	if r.sureChunks&^e.stored != 0 {
+func (r *Round) submitPieces(now time.Duration, e *entry, needed update.ChunkSet) {
+	if r.sureChunks&^e.stored != 0 && !r.maySubmitEarly(now, e) {
 		if needed &= r.homeChunks; !r.Layout.IsDrawn() {
 			return
 		}
@@ -66,6 +66,17 @@ func (r *Round) submitPieces(e *entry, needed update.ChunkSet) {
 		e.submitted |= r.getChunks(stripes)
 		r.ready.Audits = append(r.ready.Audits, Audit{*e.header, stripes})
 	}
+}
+
+// maySubmitEarly reports whether the complete sure pieces of a stalled update stop waiting for the others. Otherwise one withheld
+// piece would make substitutes fetch all pieces of its holders, and count those as progress. It is true for one submission.
+func (r *Round) maySubmitEarly(now time.Duration, e *entry) bool {
+	isFirst := e.submitted&r.sureChunks&^r.homeChunks == 0
+	if !r.Layout.IsDrawn() {
+		// Complete home pieces would lead to an approval without the checks of the others.
+		isFirst = e.submitted == 0 && r.homeChunks&^e.stored != 0
+	}
+	return isFirst && min(e.starvedFor, now-e.progressAt) >= r.timing.ProgressTimeout()/3
 }
 
 // selectBest returns the best priority among candidates, which are chunks of participant, and those that have it.

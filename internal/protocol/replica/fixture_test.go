@@ -269,6 +269,10 @@ func (t loggedTransfer) AddProgressNote(creator genesis.Participant, body []byte
 	t.f.addLine("transfer.AddProgressNote %d %v", creator, body)
 }
 
+func (t loggedTransfer) AddFloodCost(_ time.Duration, peer genesis.Participant, cost int) {
+	t.f.addLine("transfer.AddFloodCost %d %d", peer, cost)
+}
+
 func (t loggedTransfer) AddRefusal(_ time.Duration, participant genesis.Participant) {
 	t.f.addLine("transfer.AddRefusal %d", participant)
 }

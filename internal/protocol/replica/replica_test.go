@@ -99,6 +99,12 @@ func TestProgressNotesTravelBothWays(t *testing.T) {
 	f.expect("gossip.PublishNote 4 [7]", "transfer.AddProgressNote 2 [9]")
 }
 
+func TestCostOfRedundantGossipReachesTheTransfer(t *testing.T) {
+	f := newFixture(t)
+	f.gossipOutput.Charges = []machine.Charge{{Peer: 2, Cost: 9}}
+	f.expect("transfer.AddFloodCost 2 9")
+}
+
 func TestOwnRefusalReachesTheTransfer(t *testing.T) {
 	f := newFixture(t)
 	f.HandleVerdict(f.now, Verdict{Header: f.signHeader(4), IsApproved: true})

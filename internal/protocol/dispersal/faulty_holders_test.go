@@ -1,0 +1,28 @@
+package dispersal
+
+import (
+	"testing"
+	"time"
+)
+
+func TestHolderThatCutsWhileMostUpdatesAreUnresolvedIsReplaced(t *testing.T) {
+	for _, test := range []struct {
+		resolvedCount int
+		delay         time.Duration
+		isReplaced    bool
+	}{{1, 0, true}, {2, 0, false}, {1, 30 * time.Second, false}} {
+		f, _ := newHolder(t)
+		labs := f.listLightLabs(4)
+		f.closeRound(labs...)
+		for _, lab := range labs[:test.resolvedCount] {
+			f.dag.resolved.Add(int(lab))
+		}
+		f.advance(test.delay)
+		f.dag.cutters = []int{f.Layout.CreatorAt(13)}
+		f.advance(time.Second)
+		f.dag.resolved.AddAll(f.dag.timely)
+		if f.advance(time.Second); (f.heldChunks != sureChunks) != test.isReplaced {
+			t.Errorf("%+v: the node holds chunks %#x", test, f.heldChunks)
+		}
+	}
+}
