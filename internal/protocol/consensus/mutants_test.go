@@ -9,6 +9,8 @@ import (
 func TestMutantsAreCaught(t *testing.T) {
 	for _, edit := range [][4]string{
 		{"any event ends a silence", "schedule.go", "if isDeadline || hasVerdicts {", "if true {"},
+		{"silence ends the wait for the approval of an arriving update", "stuck.go", "pending &= r.arriving.Word(index)", "pending = 0"},
+		{"silence ends the wait for the endorsement of an arriving update", "stuck.go", " || r.arriving.Has(slot)", ""},
 		{"progress does not shorten a stall", "schedule.go", "r.progressAt += min(r.getStallDuration(), r.timing.ProgressCredit())", ""},
 		{"overload counts as a stall", "schedule.go", "r.timing.StallLag+r.Load.GetLag(r.now)", "r.timing.StallLag"},
 		{"overload does not lengthen a batch", "verdicts.go", "VerdictBatch()+overloadDelay", "VerdictBatch()"},

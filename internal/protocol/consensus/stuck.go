@@ -15,6 +15,8 @@ import (
 type stuckUpdates struct {
 	// stuck includes abandoned, which holds the updates that half of the creators have refused, cut without, or forked.
 	stuck, abandoned lattice.Bits
+	// arriving is the argument of SetArriving.
+	arriving lattice.Bits
 	// activeAt holds the time at which each creator's newest verdicts, or its end of a grace step, were admitted.
 	// Other events do not count: a faulty creator can emit them throughout the grace period.
 	activeAt    []time.Duration
@@ -34,6 +36,10 @@ func (r *Round) isMajority(updates lattice.Bits) bool { return 2*updates.Count()
 
 // Stuck returns the updates that too few creators can still approve or endorse. The caller must not modify or keep it.
 func (r *Round) Stuck() lattice.Bits { return r.stuck }
+
+// SetArriving takes the updates whose chunks the node is still receiving in time. Other creators are then silent because they
+// are waiting for theirs, so silence makes none of these stuck. The caller must not modify updates afterwards.
+func (r *Round) SetArriving(updates lattice.Bits) { r.arriving = updates }
 
 // updateStuck counts a creator as a possible approver until it refuses, cuts or forks. Once a
 // quorum is past that point, it also omits the creators that have been silent for SilenceTimeout.
@@ -63,7 +69,7 @@ func (r *Round) updateStuck() {
 			finished.Add(^pending)
 			abandoning.Add(^awaited)
 			if creator != r.self && isSilent(creator) {
-				pending = 0
+				pending &= r.arriving.Word(index)
 			}
 			active.Add(approved | pending)
 		}
@@ -82,7 +88,7 @@ func (r *Round) updateStuck() {
 			continue
 		}
 		// A substitute is silent until the substitution reaches its rank.
-		isSubstituting := r.now < r.endorsedAt[slot]+r.timing.SilenceTimeout
+		isSubstituting := r.now < r.endorsedAt[slot]+r.timing.SilenceTimeout || r.arriving.Has(slot)
 		isFinished := func(creator int) bool {
 			event := r.released[creator]
 			return event.LayerCount() > 0 || partlyApproved.Has(slot) && (event.Refused().Has(slot) || isSilent(creator) && !isSubstituting)

@@ -216,3 +216,15 @@ func TestOwnUpdateDelaysNoRefusal(t *testing.T) {
 	f.advance(4 * time.Second)
 	f.requireUnavailable(lightLab)
 }
+
+func TestUpdateIsArrivingFromAChunkUntilItTimesOutOrForTheSilenceTimeout(t *testing.T) {
+	f, _ := newHolder(t)
+	f.closeRound(lightLab, lightLab+1)
+	f.storeChunks(allChunks, lightLab)
+	f.storeChunks(0x8000, lightLab+1)
+	for _, expectedCount := range []int{2, 1, 0} {
+		if f.advance(2500 * millisecond); f.dag.arriving.Count() != expectedCount {
+			t.Errorf("at %v %d updates are arriving, expected %d", f.now, f.dag.arriving.Count(), expectedCount)
+		}
+	}
+}

@@ -32,7 +32,7 @@ const (
 
 // fakeConsensus is a DAG whose contents the test sets.
 type fakeConsensus struct {
-	timely, resolved, stuck lattice.Bits
+	timely, resolved, stuck, arriving lattice.Bits
 	// endorsedStripes have enough endorsements for every update but those in unendorsed.
 	endorsedStripes availability.StripeSet
 	unendorsed      lattice.Bits
@@ -52,6 +52,7 @@ func (c *fakeConsensus) HasDeclined(creator int, _ genesis.Participant, _ int) b
 }
 func (c *fakeConsensus) CountEndorsedPieces(creator int) int { return c.pieceCounts[creator] }
 func (c *fakeConsensus) HasCut(creator int) bool             { return slices.Contains(c.cutters, creator) }
+func (c *fakeConsensus) SetArriving(updates lattice.Bits)    { c.arriving = updates }
 func (c *fakeConsensus) GraceEnd() (time.Duration, bool)     { return c.graceEnd.Get() }
 func (c *fakeConsensus) ClosingProof() []byte                { return []byte(validProof) }
 func (c *fakeConsensus) EnoughEndorsed(stripe int) lattice.Bits {

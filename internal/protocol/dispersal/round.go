@@ -27,6 +27,7 @@ type Consensus interface {
 	Timely() lattice.Bits
 	Resolved() lattice.Bits
 	Stuck() lattice.Bits
+	SetArriving(updates lattice.Bits)
 	CountRefusals(participant genesis.Participant) int
 	HasDeclined(creator int, participant genesis.Participant, stripe int) bool
 	EnoughEndorsed(stripe int) lattice.Bits
