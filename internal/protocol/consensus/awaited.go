@@ -30,8 +30,11 @@ func (r *Round) ListAwaitedNodes() []genesis.Participant {
 	}
 }
 
-// HasCut reports whether creator's cut is known.
-func (r *Round) HasCut(creator int) bool { return countSteps(r.graph.Tip(creator)) > 1 }
+// HasCut reports whether the node follows creator's cut.
+func (r *Round) HasCut(creator int) bool { return r.followed[creator].LayerCount() > 0 }
+
+// HasForks reports whether any creator is known to have forked in this round.
+func (r *Round) HasForks() bool { return r.graph.ForkerCount() > 0 }
 
 func countSteps(tip *dag.Event) int {
 	switch {

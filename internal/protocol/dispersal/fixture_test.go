@@ -40,6 +40,7 @@ type fakeConsensus struct {
 	// refusers refuse every update, and endorse none.
 	refusers []int
 	cutters  []int
+	hasForks bool
 	graceEnd machine.Deadline
 }
 
@@ -53,6 +54,7 @@ func (c *fakeConsensus) HasDeclined(creator int, _ genesis.Participant, _ int) b
 func (c *fakeConsensus) CountEndorsedPieces(creator int) int { return c.pieceCounts[creator] }
 func (c *fakeConsensus) HasCut(creator int) bool             { return slices.Contains(c.cutters, creator) }
 func (c *fakeConsensus) SetArriving(updates lattice.Bits)    { c.arriving = updates }
+func (c *fakeConsensus) HasForks() bool                      { return c.hasForks }
 func (c *fakeConsensus) GraceEnd() (time.Duration, bool)     { return c.graceEnd.Get() }
 func (c *fakeConsensus) ClosingProof() []byte                { return []byte(validProof) }
 func (c *fakeConsensus) EnoughEndorsed(stripe int) lattice.Bits {

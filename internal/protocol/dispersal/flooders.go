@@ -2,7 +2,6 @@ package dispersal
 
 import (
 	"errors"
-	"maps"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -14,6 +13,8 @@ const (
 	minFloodCost = 2 * resource.MaxCostPerSecond
 	// maxFloodCost lets a peer remain a flooder for two rounds. On a slow link a flood takes most of a round to reach minFloodCost.
 	maxFloodCost = 4 * minFloodCost
+	// maxFlooderCount is half of the base neighbours for gossip.
+	maxFlooderCount = 6
 )
 
 // floodCosts holds what the redundant gossip of each full node has cost. The driver reads from such a peer slowly, so that its
@@ -29,12 +30,14 @@ func (c floodCosts) countFlooders() (count int) {
 	return count
 }
 
-// decay runs once per round.
-func (c floodCosts) decay() {
-	for id := range c {
-		c[id] /= 2
+// decayFloodCosts runs at the end of the round.
+func (r *Round) decayFloodCosts() {
+	costs := r.machine.floodCosts
+	for id := range costs {
+		if costs[id] /= 2; costs[id] < minFloodCost || !r.isFull() || r.Consensus.HasForks() {
+			delete(costs, id)
+		}
 	}
-	maps.DeleteFunc(c, func(_ genesis.Participant, cost int) bool { return cost < minFloodCost })
 }
 
 // AddFloodCost takes a machine.Charge for the redundant gossip of a full node.
@@ -48,9 +51,14 @@ func (r *Round) AddFloodCost(now time.Duration, id genesis.Participant, cost int
 	}
 }
 
-// isFlooder is false for every peer if more than f flood. The cause is then this node, which requests duplicates under overload.
+// isFlooder is false for every peer if too many flood. The cause is then this node, which requests duplicates under overload.
+// It is also false after a fork, because forkers can make a correct neighbour relay events that this node discards.
 func (r *Round) isFlooder(id genesis.Participant) bool {
-	return r.machine.floodCosts[id] >= minFloodCost && r.machine.floodCosts.countFlooders() <= r.Config.FaultBound()
+	costs := r.machine.floodCosts
+	if costs[id] < minFloodCost || !r.isFull() {
+		return false
+	}
+	return costs.countFlooders() <= min(r.Config.FaultBound(), maxFlooderCount) && !r.Consensus.HasForks()
 }
 
 // markFlooders makes them the last choice as sources and as receivers of first copies.

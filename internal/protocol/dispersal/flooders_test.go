@@ -5,16 +5,23 @@ import (
 	"time"
 )
 
-func TestUpdateOfAFlooderIsRefusedAtOnceUnlessMoreThanFNodesFlood(t *testing.T) {
+func TestUpdateOfAFlooderIsRefusedAtOnceUnlessItMayBeCorrect(t *testing.T) {
 	for _, test := range []struct {
-		flooderCount, cost int
-		isRefused          bool
-	}{{1, minFloodCost - 1, false}, {1, minFloodCost, true}, {5, minFloodCost, true}, {6, minFloodCost, false}} {
+		flooderCount, cost            int
+		hasForks, isStored, isRefused bool
+	}{
+		{flooderCount: 1, cost: minFloodCost, isRefused: true}, {flooderCount: 1, cost: minFloodCost - 1},
+		{flooderCount: 5, cost: minFloodCost, isRefused: true}, {flooderCount: 6, cost: minFloodCost},
+		{flooderCount: 1, cost: minFloodCost, hasForks: true}, {flooderCount: 1, cost: minFloodCost, isStored: true},
+	} {
 		f := newFixture(t, true, 1000)
+		f.dag.hasForks = test.hasForks
 		for position := range test.flooderCount {
 			f.AddFloodCost(f.now, f.getPeerAt(position), test.cost)
 		}
-		f.closeRound(f.getPeerAt(0))
+		if f.closeRound(f.getPeerAt(0)); test.isStored {
+			f.storeChunks(sureChunks, f.getPeerAt(0))
+		}
 		if f.advance(time.Second); (len(f.unavailable) == 1) != test.isRefused {
 			t.Errorf("%+v: the node has refused labs %v", test, f.unavailable)
 		}

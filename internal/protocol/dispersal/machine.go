@@ -132,7 +132,7 @@ func (m *Machine) OpenRound(now time.Duration, options RoundOptions) *Round {
 func (m *Machine) CloseRound() {
 	if m.round != nil {
 		m.round.avoidPoorReceivers()
-		m.floodCosts.decay()
+		m.round.decayFloodCosts()
 	}
 	m.round, m.ready = nil, Ready{Output: m.ready.Output, Measurements: m.ready.Measurements}
 }

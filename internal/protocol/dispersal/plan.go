@@ -7,6 +7,8 @@ import (
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
+const minEarlyPieceCount = 5
+
 // planDownloads applies the fetch rule to every update, and submits the needed pieces that are complete to the audit.
 func (r *Round) planDownloads(now time.Duration) {
 	mostlyStored, allMissing := r.selectMostlyStoredChunks(), update.ChunkSet(0)
@@ -69,14 +71,18 @@ func (r *Round) submitPieces(now time.Duration, e *entry, needed update.ChunkSet
 }
 
 // maySubmitEarly reports whether the complete sure pieces of a stalled update stop waiting for the others. Otherwise one withheld
-// piece would make substitutes fetch all pieces of its holders, and count those as progress. It is true for one submission.
+// piece would make substitutes fetch all pieces of its holders, and count those as progress. The audit compares
+// a piece with the median of the others, so a lab must not choose those: only one may be missing, of at least minEarlyPieceCount.
 func (r *Round) maySubmitEarly(now time.Duration, e *entry) bool {
-	isFirst := e.submitted&r.sureChunks&^r.homeChunks == 0
-	if !r.Layout.IsDrawn() {
-		// Complete home pieces would lead to an approval without the checks of the others.
-		isFirst = e.submitted == 0 && r.homeChunks&^e.stored != 0
+	if min(e.starvedFor, now-e.progressAt) < r.timing.ProgressTimeout()/3 {
+		return false
 	}
-	return isFirst && min(e.starvedFor, now-e.progressAt) >= r.timing.ProgressTimeout()/3
+	sureCount := r.sureChunks.Count() / r.Geometry.ChunksPerPiece
+	if sureCount < minEarlyPieceCount || r.getWholeStripes(r.sureChunks&e.stored).Count() < sureCount-1 {
+		return false
+	}
+	// On a fixed ring, complete home pieces would lead to an approval without the check of the missing piece.
+	return r.Layout.IsDrawn() || r.homeChunks&^e.stored != 0
 }
 
 // selectBest returns the best priority among candidates, which are chunks of participant, and those that have it.

@@ -33,6 +33,7 @@ type Consensus interface {
 	EnoughEndorsed(stripe int) lattice.Bits
 	CountEndorsedPieces(creator int) int
 	HasCut(creator int) bool
+	HasForks() bool
 	GraceEnd() (at time.Duration, isClosed bool)
 	ClosingProof() []byte
 }
