@@ -12,8 +12,6 @@ const (
 	// unmeasuredLinkShare is the share of the slowest supported uplink, and of the declared capacities, on which it counts
 	// until the node has measured its uplink.
 	unmeasuredLinkShare = 1.0 / 6
-	// poorReceiversUploadCount is how often a lab that lacks receivers may have to send its update.
-	poorReceiversUploadCount = 4
 	// minReportCount reports of the transfer time have a median that no single neighbour controls.
 	minReportCount = 3
 )
@@ -30,9 +28,6 @@ func (r *Round) computeLead(measurements Measurements) time.Duration {
 		transferTime = cmp.Or(transferTime, r.estimateTransferTime(r.Layout.SureLoad()/unmeasuredLinkShare))
 	}
 	uploadTime := getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, r.getExpectedUplinkMbit(measurements))
-	if r.machine.lacksReceivers() {
-		uploadTime *= poorReceiversUploadCount
-	}
 	uploadLead := uploadTime*3/2 - r.timing.DeliveryTimeout()/2
 	// A transfer that takes a quarter longer than the measured one ends in 3/4 of the grace period.
 	measuredLead := transferTime*5/4 - r.timing.Grace()*3/4

@@ -127,7 +127,7 @@ func (m *Machine) setBaseNeighbors(config *genesis.Config, layout *availability.
 	if m.config != config {
 		m.config, m.rotation = config, fetch.NewRotation(config.FullNodes, m.random)
 		m.temporary, m.requestedAt = nil, map[genesis.Participant]time.Duration{}
-	} else if !m.isIsolated() && !m.lacksReceivers() {
+	} else if !m.isIsolated() {
 		m.temporary = nil
 	}
 	m.base, m.sources = ListBaseNeighbors(config, layout, self), nil

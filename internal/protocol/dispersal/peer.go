@@ -27,8 +27,10 @@ type peer struct {
 	sentOwn update.ChunkSet
 	// hasFailed says that it left first copies of the own payload unacknowledged in the last attempt, and hasEverFailed in any.
 	hasFailed, hasEverFailed bool
-	// isPoorReceiver is the result of markPoorReceivers.
-	isPoorReceiver bool
+	// firstAssigned is what it had been assigned when the upload was first complete.
+	firstAssigned update.ChunkSet
+	// isPoorReceiver and isSuspect are the results of markPoorReceivers.
+	isPoorReceiver, isSuspect bool
 	// transferTime is the one that it has reported.
 	transferTime time.Duration
 	// hasSentProof bounds the closing proofs that it makes this node verify.

@@ -90,10 +90,10 @@ func (r *Round) advancePublication(now time.Duration) {
 	}
 	var acknowledged, sent update.ChunkSet
 	receiverCount, doneCount := 0, 0
-	// What only a poor receiver stores may never reach the holders, and goes to another neighbour if there is one.
-	hasOtherReceiver := slices.ContainsFunc(r.fullPeers, func(p *peer) bool { return p.isOpen && !p.isPoorReceiver })
+	// What only a suspect receiver stores may never reach the holders, and goes to another neighbour if there is one.
+	hasOtherReceiver := slices.ContainsFunc(r.fullPeers, func(p *peer) bool { return p.isOpen && !p.isSuspect })
 	for _, p := range r.fullPeers {
-		if !p.isPoorReceiver || !hasOtherReceiver {
+		if !p.isSuspect || !hasOtherReceiver {
 			acknowledged |= *r.getAvailable(p, r.Self)
 		}
 	}
@@ -119,6 +119,11 @@ func (r *Round) advancePublication(now time.Duration) {
 	r.measureForwarding(now)
 	if r.measureUpload(now); wasCongested && !r.isUplinkCongested() {
 		r.returnDeferredRequests()
+	}
+	if isComplete && !own.wasComplete {
+		for _, p := range r.fullPeers {
+			p.firstAssigned = p.assigned
+		}
 	}
 	// Until then the own uplink may be the cause of resent chunks.
 	if own.wasComplete = own.wasComplete || isComplete; own.wasComplete {

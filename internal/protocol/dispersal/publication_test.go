@@ -190,3 +190,17 @@ func TestLastChunksAreOfferedToAllNeighborsAfterAFailedAttempt(t *testing.T) {
 		}
 	}
 }
+
+func TestNeighborsThatRequestEveryChunkMakeNoReceiverAvoided(t *testing.T) {
+	f, peers := newLab(t)
+	f.runUpload(peers, stripeCount, 50*millisecond)
+	f.advance(2 * time.Second)
+	for _, peer := range peers[:2] {
+		f.receive(peer, Message{Requests: listChunks(allChunks, f.Self)})
+	}
+	f.advance(time.Second)
+	f.openNextRound()
+	if index := slices.IndexFunc(peers[2:], f.machine.IsSlowPeer); index >= 0 {
+		t.Errorf("the lab avoids neighbour %d", peers[2+index])
+	}
+}

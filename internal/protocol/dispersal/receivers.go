@@ -16,7 +16,7 @@ func (r *Round) assignFirstCopies() {
 	own := r.publication
 	unassigned := r.Geometry.AllChunks() &^ own.acknowledged
 	for _, p := range r.fullPeers {
-		if !p.hasFailed {
+		if !p.hasFailed && !p.isSuspect {
 			unassigned &^= p.assigned
 		}
 	}
@@ -24,7 +24,7 @@ func (r *Round) assignFirstCopies() {
 		var best *peer
 		var bestCost float64
 		for _, p := range r.fullPeers {
-			if creator, _ := r.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed && !p.isPoorReceiver {
+			if creator, _ := r.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed && !p.isSuspect {
 				rank := max(r.Layout.Rank(index/r.Geometry.ChunksPerPiece, creator)+1, r.Layout.SureDepth())
 				// A relay may have declined the first attempt.
 				isAvoided := own.attemptCount == 0 && r.machine.isAvoided(p.id)
@@ -58,7 +58,7 @@ func (r *Round) reassignUnsentChunks() {
 }
 
 // markPoorReceivers finds the receivers of whose first copies the lab sent at least half to another node as well, and twice
-// the share of the median receiver, unless that holds for all. They download or forward too slowly, for whatever reason.
+// the share of the median receiver. They download or forward too slowly, for whatever reason.
 func (r *Round) markPoorReceivers() {
 	if r.publication.offersAll {
 		return
@@ -68,19 +68,20 @@ func (r *Round) markPoorReceivers() {
 		sent, resent = sent|p.sentOwn, resent|sent&p.sentOwn
 	}
 	getShare := func(p *peer) float64 {
-		return float64((p.assigned & (resent | sent&^p.sentOwn)).Count()) / float64(p.assigned.Count())
+		return float64((p.firstAssigned & (resent | sent&^p.sentOwn)).Count()) / float64(p.firstAssigned.Count())
 	}
 	var shares []float64
 	for _, p := range r.fullPeers {
-		if p.assigned != 0 {
+		if p.firstAssigned != 0 {
 			shares = append(shares, getShare(p))
 		}
 	}
 	slices.Sort(shares)
 	for _, p := range r.fullPeers {
 		// A mark stays, because faulty neighbours can raise the other shares later.
-		isPoor := p.assigned != 0 && (getShare(p) >= max(0.5, 2*shares[(len(shares)-1)/2]) || shares[0] >= 0.5)
-		p.isPoorReceiver = p.isPoorReceiver || isPoor
+		p.isPoorReceiver = p.isPoorReceiver || p.firstAssigned != 0 && getShare(p) >= max(0.5, 2*shares[(len(shares)-1)/2])
+		// One faulty neighbour can raise all shares, so that case has no effect beyond a further upload in this round.
+		p.isSuspect = p.isSuspect || p.isPoorReceiver || len(shares) > 0 && shares[0] >= 0.5 && (p.firstAssigned != 0 || slices.Contains(r.machine.base, p.id))
 	}
 }
 
@@ -93,11 +94,6 @@ func (r *Round) avoidPoorReceivers() {
 }
 
 func (m *Machine) isAvoided(id genesis.Participant) bool { return m.avoidedUntil[id] != 0 }
-
-// lacksReceivers reports whether the lab avoids a third of its base neighbours. It then keeps its temporary ones.
-func (m *Machine) lacksReceivers() bool {
-	return 3*len(slices.DeleteFunc(slices.Clone(m.base), m.isAvoided)) <= 2*len(m.base)
-}
 
 // IsSlowPeer reports whether a full node has recently delayed the own payload, or now delays the node's downloads.
 func (m *Machine) IsSlowPeer(id genesis.Participant) bool {

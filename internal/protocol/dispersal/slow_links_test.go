@@ -27,6 +27,9 @@ download_mbit = 50
 inbound = false
 `
 
+// lateFirstRound replaces the cautious first advice by that for a measured uplink of 20 Mbit/s, at true size.
+const lateFirstRound = "[[publish]]\nrounds = '1'\nadvised = false\nbefore_deadline = '8.36s'\n"
+
 func requireAcceptedWithin(t *testing.T, rounds []history.RoundReport, labCount int, maxSyncSeconds float64) {
 	t.Helper()
 	for _, round := range rounds {
@@ -86,15 +89,15 @@ func TestLinksSlowerThanDeclaredLoseNoUpdateInTheFirstRounds(t *testing.T) {
 	requireAcceptedWithin(t, simulateScenario(t, 2, text+suffix).Rounds, 59, 180)
 }
 
-// Its neighbours store and acknowledge its update, and forward nothing. The lab tries each again after 8 to 15 rounds.
+// Its neighbours store and acknowledge its update, and forward nothing.
 func TestLightNodeWhoseNeighborsAreAllFaultyLosesNoRound(t *testing.T) {
-	report := simulateScenario(t, 14, formatTrueSizeScenario(23, 22)+"[[adversary]]\nkind = 'silent'\nsurround = 22\n[[publish]]\nnodes = 'full'\nskip = true\n")
+	report := simulateScenario(t, 6, formatTrueSizeScenario(23, 22)+"[[adversary]]\nkind = 'silent'\nsurround = 22\n[[publish]]\nnodes = 'full'\nskip = true\n")
 	requireAcceptedWithin(t, report.Rounds, 1, 75)
 }
 
 func TestFullNodeWithTheSlowestSupportedUplinkCountsFromItsFirstRound(t *testing.T) {
 	text := strings.NewReplacer("10_000_000", "40_000_000", "= 250", "= 1000", "= 25\n", "= 100\n").Replace(advisedScenario)
-	report := simulateScenario(t, 1, fmt.Sprintf(text, 40, 4)+"[[link]]\nnodes = '3'\nupload_mbit = 20\n")
+	report := simulateScenario(t, 1, fmt.Sprintf(text, 40, 4)+lateFirstRound+"[[link]]\nnodes = '3'\nupload_mbit = 20\n")
 	requireAcceptedWithin(t, report.Rounds, 40, 20)
 }
 
@@ -115,14 +118,14 @@ loss_percent = 0.1
 
 func TestSlowestSupportedLabsLoseNoUpdateToSlowServers(t *testing.T) {
 	text := strings.NewReplacer("10_000_000", "40_000_000", "= 250", "= 1000", "= 25\n", "= 20\n").Replace(advisedScenario)
-	report := simulateScenario(t, 3, fmt.Sprintf(text, 45, 13)+formatAdversary("slow_serve", "0-3"))
+	report := simulateScenario(t, 3, fmt.Sprintf(text, 45, 13)+lateFirstRound+formatAdversary("slow_serve", "0-3"))
 	requireAcceptedWithin(t, report.Rounds, 41, 30)
 }
 
 // With this seed, labs still resend 6 s after the deadline.
 func TestRoundWaitsWhileManyLabsResend(t *testing.T) {
 	text := strings.NewReplacer("10_000_000", "40_000_000", "= 250", "= 1000", "= 25\n", "= 20\n").Replace(advisedScenario)
-	report := simulateScenario(t, 1, "seed = 5"+fmt.Sprintf(text, 45, 13)+formatAdversary("slow_serve", "0-3"))
+	report := simulateScenario(t, 1, "seed = 5"+fmt.Sprintf(text, 45, 13)+lateFirstRound+formatAdversary("slow_serve", "0-3"))
 	requireAcceptedWithin(t, report.Rounds, 41, 30)
 }
 
@@ -146,5 +149,26 @@ upload_mbit = 20
 download_mbit = 100
 inbound = false
 `
-	requireAcceptedWithin(t, simulateScenario(t, 3, text).Rounds, 40, 45)
+	requireAcceptedWithin(t, simulateScenario(t, 3, text+lateFirstRound).Rounds, 40, 45)
+}
+
+// A node with 2.5% of a core cannot keep up with 600 events per second, and learns of the closing from the notes.
+func TestNodeThatIsShortOfCPULosesNoUpdate(t *testing.T) {
+	const text = `
+labs = 22
+full_nodes = 22
+genesis = {round_period = "20s"}
+model = {parameters = 10_000, trainer = "synthetic"}
+gossip = {forced_event_rate = 27}
+link = [{round_trip = "30ms"}]
+publish = [{median = "3s", sigma = 0.5, max = "10s"}, {nodes = "21", skip = true}]
+host = [{nodes = "0-3", cpu_speed = 0.025}]
+`
+	requireAcceptedWithin(t, simulateScenario(t, 2, text).Rounds, 21, 20)
+}
+
+// The 15 full nodes need 94 s to forward the updates, and 23 s to serve the aggregate to the 45 light nodes.
+func TestUplinksOf16MbitLoseNoUpdateWithALongerPeriod(t *testing.T) {
+	text := strings.Replace(baseScenario, `"2m"`, `"4m"`, 1) + "[[link]]\nupload_mbit = 16\n[[publish]]\nbefore_deadline = '0s'\nadvised = true\n"
+	requireAcceptedWithin(t, simulateScenario(t, 2, text).Rounds, 60, 200)
 }
