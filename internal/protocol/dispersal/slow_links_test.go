@@ -122,11 +122,15 @@ func TestSlowestSupportedLabsLoseNoUpdateToSlowServers(t *testing.T) {
 	requireAcceptedWithin(t, report.Rounds, 41, 30)
 }
 
-// With this seed, labs still resend 6 s after the deadline.
+// With seed 3, labs still resend 6 s after the deadline.
 func TestRoundWaitsWhileManyLabsResend(t *testing.T) {
 	text := strings.NewReplacer("10_000_000", "40_000_000", "= 250", "= 1000", "= 25\n", "= 20\n").Replace(advisedScenario)
-	report := simulateScenario(t, 1, "seed = 5"+fmt.Sprintf(text, 45, 13)+lateFirstRound+formatAdversary("slow_serve", "0-3"))
-	requireAcceptedWithin(t, report.Rounds, 41, 30)
+	for _, seed := range []string{"3", "5"} {
+		t.Run(seed, func(t *testing.T) {
+			report := simulateScenario(t, 1, "seed = "+seed+fmt.Sprintf(text, 45, 13)+lateFirstRound+formatAdversary("slow_serve", "0-3"))
+			requireAcceptedWithin(t, report.Rounds, 41, 30)
+		})
+	}
 }
 
 // Loss lowers the measured link rate. That must not make the windows treat loss as a queue, which lowers it further.
