@@ -47,6 +47,7 @@ func (c *genesisCreateCommand) Run() error {
 	if file.Members, err = c.loadMembers(); err != nil {
 		return err
 	}
+	file.Settings.OuterRate = chooseOuterRate(listWeights(file.Members))
 	if err := file.Settings.Override(parseSettingValues(c.Set)); err != nil {
 		return inputErrorf("--set: %w", err)
 	}

@@ -60,10 +60,11 @@ func (c *rosterWeightsCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the last %d rounds: %w", c.Rounds, err)
 	}
+	settings := adviseSettings(rows, network.Settings)
 	if !c.Propose {
-		return c.printResult(rows, formatWeightAdvice(rows))
+		return c.printResult(rows, formatWeightAdvice(rows, settings))
 	}
-	proposal := rosterProposeCommand{Weight: map[genesis.Participant]int{}, clientFlags: c.clientFlags, outputFlags: c.outputFlags}
+	proposal := rosterProposeCommand{Weight: map[genesis.Participant]int{}, Set: settings, clientFlags: c.clientFlags, outputFlags: c.outputFlags}
 	for _, row := range rows {
 		if row.ProposedWeight != row.Weight {
 			proposal.Weight[row.Participant] = row.ProposedWeight
@@ -115,7 +116,21 @@ func adviseWeights(members []genesis.Member, contributions []api.LabContribution
 	return rows, nil
 }
 
-func formatWeightAdvice(rows []weightAdvice) string {
+// adviseSettings returns the --set values that go with the proposed weights. An outer step other than the default of
+// the present weights is the labs' own choice, and stays.
+func adviseSettings(rows []weightAdvice, settings genesis.Settings) map[string]string {
+	var weights, proposedWeights []int
+	for _, row := range rows {
+		weights, proposedWeights = append(weights, row.Weight), append(proposedWeights, row.ProposedWeight)
+	}
+	isDefault := settings.OuterRate == chooseOuterRate(weights) && settings.OuterMomentum == genesis.DefaultSettings().OuterMomentum
+	if rate := chooseOuterRate(proposedWeights); isDefault && rate != settings.OuterRate {
+		return map[string]string{"outer_rate": fmt.Sprint(rate)}
+	}
+	return nil
+}
+
+func formatWeightAdvice(rows []weightAdvice, settings map[string]string) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "participant\tname\tsteps\tkept by clipping\tweight\tproposed weight")
@@ -130,6 +145,9 @@ func formatWeightAdvice(rows []weightAdvice) string {
 		fmt.Fprintf(table, "%d\t%q\t%s\t%s\t%d\t%d\n", row.Participant, row.Name, steps, kept, row.Weight, row.ProposedWeight)
 	}
 	table.Flush()
+	for key, value := range settings {
+		fmt.Fprintf(&text, "\nThe proposal also sets %s = %s, the default for these weights.\n", key, value)
+	}
 	return text.String() + "\nEach lab reports its own steps, and nobody verifies them. They stand for compute only at equal batch sizes.\n" +
 		"Add --propose to put these weights to a vote, or choose others with roster propose --weight.\n"
 }

@@ -32,3 +32,25 @@ func TestAdvisedWeightsFollowTheMedianSteps(t *testing.T) {
 		t.Error("expected an error without step counts")
 	}
 }
+
+func TestAdvisedOuterRateReplacesOnlyTheDefault(t *testing.T) {
+	toMajority := []weightAdvice{{Weight: 1, ProposedWeight: 80}, {Weight: 1, ProposedWeight: 10}, {Weight: 1, ProposedWeight: 10}}
+	toEqual := []weightAdvice{{Weight: 80, ProposedWeight: 10}, {Weight: 10, ProposedWeight: 10}, {Weight: 10, ProposedWeight: 10}}
+	for _, test := range []struct {
+		rows                         []weightAdvice
+		rate, momentum, expectedRate float64
+	}{
+		{toMajority, 1, 0.5, 0.7},
+		{toMajority, 0.9, 0.5, 0.9},
+		{toMajority, 1, 0.7, 1},
+		{toEqual, 0.7, 0.5, 1},
+		{toEqual, 0.7, 0.9, 0.7},
+	} {
+		settings := genesis.DefaultSettings()
+		settings.OuterRate, settings.OuterMomentum = test.rate, test.momentum
+		err := settings.Override(parseSettingValues(adviseSettings(test.rows, settings)))
+		if err != nil || settings.OuterRate != test.expectedRate {
+			t.Errorf("%+v: outer_rate is %v (error %v)", test, settings.OuterRate, err)
+		}
+	}
+}

@@ -6,7 +6,27 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/weighted"
 )
+
+// majorityOuterRate is the default outer_rate where one lab has over half of the weight. The mean then averages little
+// of that lab's noise away, and at the usual rate the network ends worse than the lab alone (journal/weights.md).
+const majorityOuterRate = 0.7
+
+// chooseOuterRate returns the default outer_rate of a roster with these weights.
+func chooseOuterRate(weights []int) float64 {
+	if len(weights) > 0 && 2*slices.Max(weights) > weighted.Sum(weights) {
+		return majorityOuterRate
+	}
+	return genesis.DefaultSettings().OuterRate
+}
+
+func listWeights(members []genesis.Member) (weights []int) {
+	for _, member := range members {
+		weights = append(weights, member.GetWeight())
+	}
+	return weights
+}
 
 // checkWeightsDeclared refuses new members that would get the default weight of 1 beside weights of another unit.
 func checkWeightsDeclared(existing, added []genesis.Member) error {

@@ -20,6 +20,7 @@ from pathlib import Path
 
 import torch
 from matrix_cases import CASES, MATRIX_CASES
+from matrix_labs import plan_labs
 from matrix_run import Result, Run, run_alone, run_diloco, run_jinhollow
 
 MIN_ACCEPTED_SHARE = 0.995
@@ -101,6 +102,12 @@ def parse_outer_step(text: str) -> tuple[float, float]:
     return float(rate), float(momentum)
 
 
+def choose_outer_step(case: str, lab_count: int) -> tuple[float, float]:
+    """Return the rate and the momentum that `jinhollow genesis create` chooses for the weights of a case."""
+    _, weights = plan_labs(CASES[case], lab_count, None)
+    return 0.7 if 2 * max(weights) > sum(weights) else 1.0, 0.5
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--texts", type=Path, required=True, help="directory with one .txt file per language")
@@ -109,7 +116,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--labs", nargs="+", type=int, default=[6, 32])
     parser.add_argument("--full-nodes", type=int, default=0, help="full nodes that audit (default: the labs)")
     parser.add_argument("--seeds", nargs="+", type=int, default=[101, 102, 103])
-    parser.add_argument("--outer", nargs="+", type=parse_outer_step, default=[(1.0, 0.5)], metavar="RATE,MOMENTUM")
+    parser.add_argument("--outer", nargs="+", type=parse_outer_step, metavar="RATE,MOMENTUM")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a genesis setting, as TOML")
     parser.add_argument("--audit", choices=["off", "full"], default="full")
     parser.add_argument("--record", action="store_true", help="also store every update")
@@ -128,7 +135,8 @@ def main() -> None:
     options.output_directory.mkdir(parents=True, exist_ok=True)
     rows = [
         Run(case, lab_count, 0, rate, momentum, options.texts, options.device, options.threads, options.autocast)
-        for case, lab_count, (rate, momentum) in itertools.product(options.cases, options.labs, options.outer)
+        for case, lab_count in itertools.product(options.cases, options.labs)
+        for rate, momentum in options.outer or [choose_outer_step(case, lab_count)]
     ]
     jobs = [(replace(row, seed=seed), method) for row in rows for seed in options.seeds for method in list_methods(row)]
     jobs.sort(key=lambda job: -job[0].lab_count * CASES[job[0].case].round_count)
