@@ -31,6 +31,8 @@ const (
 // That only orders the downloads. A holder that evades it is replaced piece by piece: see readEndorsements.
 type holders struct {
 	sureChunks, heldChunks update.ChunkSet
+	// isTransferLong says that progress notes can spread before the transfer ends.
+	isTransferLong bool
 	// heldByCreator holds the stripes for which each creator is needed.
 	heldByCreator []availability.StripeSet
 	// chunksByRank holds the chunks of each stripe, in the order of the node's rank.
@@ -74,6 +76,7 @@ func (r *Round) initializeHolders() {
 		chunksByDepth: map[int]update.ChunkSet{}, noted: make([]int, nodeCount), isLagging: make([]bool, nodeCount),
 		endorsedCounts: make([]endorsedCount, nodeCount),
 	}
+	r.isTransferLong = r.estimateTransferTime(r.Layout.SureLoad()) > r.timing.Dissemination()
 	r.planHeldStripes()
 	for _, stripe := range r.Layout.SortByRank(r.Layout.Stripes(), r.creator) {
 		r.chunksByRank = append(r.chunksByRank, r.Geometry.GetPieceChunks(stripe))
@@ -125,7 +128,7 @@ func (r *Round) sampleProgress(now time.Duration) progressSample {
 	sample.storedCount = sureCount / r.sureChunks.Count()
 	if r.closedAt.IsSet() {
 		sample.storedCount = r.samples[len(r.samples)-1].storedCount
-	} else if progress >= r.noted[r.creator]+r.getNoteStep() {
+	} else if progress >= r.noted[r.creator]+r.getNoteStep() && r.isTransferLong {
 		r.noted[r.creator] = progress
 		r.ready.ProgressNote = binary.BigEndian.AppendUint16(nil, uint16(progress))
 	}

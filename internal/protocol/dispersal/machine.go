@@ -74,7 +74,7 @@ type Ready struct {
 type Protocol interface {
 	machine.Machine[Ready]
 	machine.Receiver
-	SetConfig(config *genesis.Config, self genesis.Participant)
+	SetConfig(config *genesis.Config, fixedRing *availability.Layout, self genesis.Participant)
 	SetMeasurements(Measurements)
 	IsSlowPeer(peer genesis.Participant) bool
 	OpenRound(now time.Duration, options RoundOptions) *Round
@@ -107,9 +107,9 @@ func New(random *rand.Rand) *Machine {
 }
 
 // SetConfig chooses the neighbours, from which the node downloads models, until it opens a round.
-func (m *Machine) SetConfig(config *genesis.Config, self genesis.Participant) {
+func (m *Machine) SetConfig(config *genesis.Config, fixedRing *availability.Layout, self genesis.Participant) {
 	if m.round == nil {
-		m.setBaseNeighbors(config, availability.NewLayout(config), self)
+		m.setBaseNeighbors(config, fixedRing, self)
 	}
 }
 

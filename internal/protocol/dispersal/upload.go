@@ -38,6 +38,20 @@ func chargeChunks(now time.Duration, bucket *resource.Bucket, limit resource.Lim
 	bucket.Charge(now, limit, float64(count))
 }
 
+// getCredit returns the number of chunks that p may be sent without being in debt. A node that needs a stripe as a substitute,
+// or as its home stripe, has nothing that the sure holders lack. It therefore gets twice its share of that stripe from each source.
+func (r *Round) getCredit(p *peer) int {
+	credit := creditRatio*p.deliveredCount + initialCredit
+	if creator, isFull := r.Config.CreatorIndex(p.id); isFull && r.isFull() && !r.isLagging[creator] {
+		stripes := (r.heldByCreator[creator] | r.Layout.HomeStripes(creator)) & r.Layout.SureStripes(r.creator)
+		if r.Layout.IsSureHolder(creator) {
+			stripes &^= r.Layout.SureStripes(creator)
+		}
+		credit += stripes.Count() * 2 * r.labCount * r.Geometry.ChunksPerPiece / sourceCount
+	}
+	return credit
+}
+
 // serveRequests sends the requested chunks at once, unless p is in debt. Each peer's chunks keep the order of its requests.
 func (r *Round) serveRequests(now time.Duration, p *peer, requests ChunkList) error {
 	var chunks []update.ChunkID
@@ -57,7 +71,7 @@ func (r *Round) serveRequests(now time.Duration, p *peer, requests ChunkList) er
 			r.publication.activeAt = now
 			r.publication.meter.busySince.Arm(now)
 			chunks = append(chunks, chunk)
-		case p.sentCount+len(chunks) < creditRatio*p.deliveredCount+initialCredit && len(p.deferred) == 0 && !r.isUplinkCongested():
+		case p.sentCount+len(chunks) < r.getCredit(p) && len(p.deferred) == 0 && !r.isUplinkCongested():
 			chunks = append(chunks, chunk)
 		default:
 			p.deferred = append(p.deferred, chunk)
@@ -117,9 +131,7 @@ func (r *Round) sendChunks(now time.Duration, p *peer, chunks []update.ChunkID) 
 
 // sendDeferredChunks gives the spare capacity to the peers with the least debt, in proportion to what they delivered.
 func (r *Round) sendDeferredChunks(now time.Duration) {
-	getDebt := func(p *peer) float64 {
-		return float64(p.sentCount) / float64(creditRatio*p.deliveredCount+initialCredit)
-	}
+	getDebt := func(p *peer) float64 { return float64(p.sentCount) / float64(r.getCredit(p)) }
 	for !r.isUplinkCongested() {
 		var best *peer
 		for _, p := range r.fullPeers {

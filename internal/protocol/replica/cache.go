@@ -22,9 +22,9 @@ type Cache struct {
 	// Signatures is optional.
 	Signatures *dag.SignatureCache
 
-	topologies recentValues[signing.Hash, *gossip.Topology]
-	geometries recentValues[signing.Hash, *update.Geometry]
-	layouts    recentValues[signing.Hash, *availability.Layout]
+	topologies            recentValues[signing.Hash, *gossip.Topology]
+	geometries            recentValues[signing.Hash, *update.Geometry]
+	layouts, fixedLayouts recentValues[signing.Hash, *availability.Layout]
 }
 
 // GetTopology returns the base gossip graph of config.
@@ -35,6 +35,11 @@ func (c *Cache) GetTopology(config *genesis.Config) *gossip.Topology {
 // GetGeometry returns the chunks of an update under config.
 func (c *Cache) GetGeometry(config *genesis.Config) *update.Geometry {
 	return c.geometries.getOrCompute(config.Digest, func() *update.Geometry { return update.NewGeometry(availability.GetCodecLayout(config)) })
+}
+
+// GetFixedLayout returns the fixed ring of config.
+func (c *Cache) GetFixedLayout(config *genesis.Config) *availability.Layout {
+	return c.fixedLayouts.getOrCompute(config.Digest, func() *availability.Layout { return availability.NewLayout(config) })
 }
 
 // GetLayout returns the holders of round. It fails while store lacks the decision that determines the exempt nodes.

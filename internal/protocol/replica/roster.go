@@ -75,7 +75,7 @@ func (r *Replica) applyRoster(config *genesis.Config) {
 	r.relay.SetRole(r.now, role.IsFull)
 	// An added node downloads from the old roster without being in it.
 	if r.roster.hasBeenMember = r.roster.hasBeenMember || role.IsMember; r.roster.hasBeenMember {
-		r.dispersal.SetConfig(config, role.Self)
+		r.dispersal.SetConfig(config, r.options.Cache.GetFixedLayout(config), role.Self)
 		r.aggregation.SetPeerConfig(r.now, config)
 	}
 }

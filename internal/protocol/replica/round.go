@@ -199,7 +199,7 @@ func (r *Replica) closeRound(finalizedTable certificate.Table) {
 		r.checkWrite("close the payloads", round.Round, r.storage.ClosePayloads(finalizedTable))
 	}
 	if round.Config != r.roster.Config {
-		r.dispersal.SetConfig(r.roster.Config, r.roster.Self)
+		r.dispersal.SetConfig(r.roster.Config, r.options.Cache.GetFixedLayout(r.roster.Config), r.roster.Self)
 	}
 }
 
