@@ -5,69 +5,95 @@ import (
 	"slices"
 )
 
+// holderPlan is the state of FindHolders.
+type holderPlan struct {
+	*Layout
+	hasFailed func(stripe, creator int) bool
+	// held is indexed by creator. No holder ranks beyond depthLimit.
+	held       []StripeSet
+	depthLimit int
+}
+
 // FindHolders returns the stripes of each creator that are needed without the failed ones, and the largest depth that the failures
-// alone take. Failures are never spread evenly, so the busiest substitutes are then replaced by less busy creators, within twice that
-// depth. A stripe for which too many have failed keeps its sure holders.
+// alone take. Failures are never spread evenly, so stripes then move from the busiest substitutes to less busy creators, within twice
+// that depth and the first 2f+1. A stripe for which too many have failed keeps its sure holders.
 func (l *Layout) FindHolders(hasFailed func(stripe, creator int) bool) (held []StripeSet, maxDepth int) {
-	held, maxDepth = slices.Clone(l.sureStripes), l.SureDepth()
+	plan := holderPlan{Layout: l, hasFailed: hasFailed, held: slices.Clone(l.sureStripes), depthLimit: l.NodeCount()}
 	// No substitute needs to be less busy than the busiest sure holder.
 	minLoad := 0.0
 	for stripe, order := range l.orders {
-		maxDepth = max(maxDepth, l.assignSubstitutes(held, stripe, len(order), hasFailed, func(int) bool { return true }))
+		maxDepth = max(maxDepth, l.SureDepth(), plan.assignSubstitutes(stripe, func(int) bool { return true }))
 		for _, creator := range order[:l.SureDepth()] {
 			if !hasFailed(stripe, creator) {
 				minLoad = max(minLoad, l.GetLoad(creator, l.sureStripes[creator]))
 			}
 		}
 	}
-	getMovable := func(creator int) StripeSet { return held[creator] &^ l.sureStripes[creator] &^ l.homeStripes[creator] }
-	balanced, balancedLoad := held, math.Inf(1)
-	for isMoved := true; isMoved; {
+	plan.depthLimit = max(maxDepth, min(2*maxDepth, 2*((l.NodeCount()-1)/3)+1))
+	for lowestMaxLoad, isMoved := math.Inf(1), true; isMoved; {
 		maxLoad := minLoad
-		for creator := range held {
-			if getMovable(creator) != 0 {
-				maxLoad = max(maxLoad, l.GetLoad(creator, held[creator]))
+		for creator, stripes := range plan.held {
+			if plan.getMovable(creator) != 0 {
+				maxLoad = max(maxLoad, l.GetLoad(creator, stripes))
 			}
 		}
-		// Moves add copies, and are kept only if they lower the highest load.
-		if isMoved = false; maxLoad < balancedLoad {
-			balanced, balancedLoad = slices.Clone(held), maxLoad
+		// On a drawn ring moves add copies, so they are kept only if they lower the highest load.
+		if isMoved = false; maxLoad < lowestMaxLoad {
+			held, lowestMaxLoad = slices.Clone(plan.held), maxLoad
 		}
-		var unmovable StripeSet
-		for _, busiest := range l.ring {
-			for stripe := range (getMovable(busiest) &^ unmovable).All() {
-				if maxLoad == minLoad || l.GetLoad(busiest, held[busiest]) < maxLoad {
-					break
-				}
-				isAllowed := func(creator int) bool {
-					return creator != busiest && (held[creator].Contains(stripe) || l.GetLoad(creator, held[creator].With(stripe)) < maxLoad)
-				}
-				if l.assignSubstitutes(held, stripe, min(2*maxDepth, len(held)), hasFailed, isAllowed) > 0 {
-					isMoved = true
-				} else {
-					unmovable = unmovable.With(stripe)
-				}
+		var immovable StripeSet
+		for _, creator := range l.ring {
+			if maxLoad == minLoad || l.GetLoad(creator, plan.held[creator]) != maxLoad {
+				continue
+			}
+			if visited := immovable; plan.moveStripe(creator, maxLoad, &visited) {
+				isMoved = true
+			} else {
+				immovable = visited
 			}
 		}
 	}
-	return balanced, maxDepth
+	return held, maxDepth
+}
+
+func (p *holderPlan) getMovable(creator int) StripeSet {
+	return p.held[creator] &^ p.sureStripes[creator] &^ p.homeStripes[creator]
+}
+
+// moveStripe moves one stripe that is not yet visited from source to creators that stay below maxLoad. On a fixed ring, where one
+// creator replaces another, the receiver may first have to move a stripe itself, as on an augmenting path of a bipartite matching.
+func (p *holderPlan) moveStripe(source int, maxLoad float64, visited *StripeSet) bool {
+	for stripe := range p.getMovable(source).All() {
+		if visited.Contains(stripe) {
+			continue
+		}
+		*visited = visited.With(stripe)
+		isAllowed := func(creator int) bool {
+			return creator != source && (p.held[creator].Contains(stripe) || p.GetLoad(creator, p.held[creator].With(stripe)) < maxLoad)
+		}
+		movesTo := func(creator int) bool {
+			isFull := creator != source && !isAllowed(creator) && p.GetLoad(creator, p.held[creator]) < maxLoad && !p.hasFailed(stripe, creator)
+			return isFull && p.moveStripe(creator, maxLoad, visited) && p.assignSubstitutes(stripe, isAllowed) > 0
+		}
+		if p.assignSubstitutes(stripe, isAllowed) > 0 || !p.isDrawn && slices.ContainsFunc(p.orders[stripe][p.SureDepth():p.depthLimit], movesTo) {
+			return true
+		}
+	}
+	return false
 }
 
 // assignSubstitutes gives stripe to the first allowed creators that are enough together with its sure holders, and to no others.
-// It returns their depth. If that would exceed maxDepth, it changes nothing and returns 0.
-func (l *Layout) assignSubstitutes(held []StripeSet, stripe, maxDepth int, hasFailed func(stripe, creator int) bool, isAllowed func(creator int) bool) int {
+// It returns their depth. If that would exceed depthLimit, it changes nothing and returns 0.
+func (p *holderPlan) assignSubstitutes(stripe int, isAllowed func(creator int) bool) int {
 	isHolder := func(creator int) bool {
-		return !hasFailed(stripe, creator) && (l.sureStripes[creator].Contains(stripe) || isAllowed(creator))
+		return !p.hasFailed(stripe, creator) && (p.sureStripes[creator].Contains(stripe) || isAllowed(creator))
 	}
-	depth, isEnough := l.findDepthWithin(stripe, maxDepth, isHolder)
-	if !isEnough {
-		return 0
-	}
-	for rank := l.SureDepth(); rank < maxDepth; rank++ {
-		if creator := l.orders[stripe][rank]; rank < depth && isHolder(creator) {
-			held[creator] |= 1 << stripe
+	depth, isEnough := p.findDepthWithin(stripe, p.depthLimit, isHolder)
+	for rank := p.SureDepth(); isEnough && rank < p.depthLimit; rank++ {
+		if creator := p.orders[stripe][rank]; rank < depth && isHolder(creator) {
+			p.held[creator] |= 1 << stripe
 		} else {
-			held[creator] &^= 1 << stripe
+			p.held[creator] &^= 1 << stripe
 		}
 	}
 	return depth

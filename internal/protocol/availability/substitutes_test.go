@@ -33,8 +33,8 @@ func TestSubstitutesOfAFixedRingAreBalanced(t *testing.T) {
 		held, _ := layout.FindHolders(func(_, creator int) bool { return slices.Contains(failed, creator) })
 		loads = append(loads, layout.ComputeLoad(held))
 	}
-	if slices.Sort(loads); loads[len(loads)/2] > 16 {
-		t.Errorf("the busiest nodes hold %v stripes, expected a median of at most 16", loads)
+	if slices.Sort(loads); loads[len(loads)*3/4] > 15 {
+		t.Errorf("the busiest nodes hold %v stripes, expected at most 15 in three quarters of the rounds", loads)
 	}
 	t.Log(loads)
 }
