@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -30,6 +31,9 @@ type demand struct {
 	// attesterCount sure holders have attested anything. That was last a minority, or grew while it was one, at attesterAt.
 	attesterCount int
 	attesterAt    time.Duration
+	// failed holds the stripes for which each creator has failed, and depth is the largest that is needed without them.
+	failed []availability.StripeSet
+	depth  int
 	// substituteLoad is the most stripes per Mbit/s that any creator has had to add.
 	substituteLoad float64
 	// resumeAt is when a node that was far behind at its cut fetches again. Until then its link is free for the results.
@@ -84,11 +88,22 @@ func (r *Round) readAttestations(now time.Duration) {
 	if d.attesterCount = attesterCount; 2*attesterCount <= holderCount {
 		dueAt = d.attesterAt + unattestedTimeoutFactor*timeout
 	}
-	hasFailed := func(stripe, creator int) bool {
-		isSilent := !attesters.Has(creator) && (now >= dueAt || r.isLagging[creator])
-		return creator != r.creator && (isSilent || dissenters[stripe].Has(creator))
+	failed := make([]availability.StripeSet, len(r.isLagging))
+	for stripe, creators := range dissenters {
+		for creator := range creators.All() {
+			failed[creator] = failed[creator].With(stripe)
+		}
 	}
-	held, depth := r.Layout.FindHolders(hasFailed)
+	for creator, isLagging := range r.isLagging {
+		if !attesters.Has(creator) && (now >= dueAt || isLagging) {
+			failed[creator] = r.Layout.Stripes()
+		}
+	}
+	if failed[r.creator] = 0; !slices.Equal(failed, d.failed) {
+		d.failed = failed
+		r.heldByCreator, d.depth = r.Layout.FindHolders(func(stripe, creator int) bool { return failed[creator].Contains(stripe) })
+	}
+	held, depth := slices.Clone(r.heldByCreator), d.depth
 	d.needed = r.heldChunks | r.getChunks(held[r.creator])
 	r.linkToHolders(held[r.creator] & r.getWholeStripes(d.unattested))
 	for creator := range held {

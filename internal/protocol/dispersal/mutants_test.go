@@ -46,7 +46,7 @@ var mutants = [][4]string{
 	{"refusing holders are awaited", "round.go", "r.readRefusals()", ""},
 	{"no hysteresis", "holders.go", "thirds = 3", "thirds = 2"},
 	{"no further stripes for attestations", "demand.go", "lateness >= 0 {", "false {"},
-	{"contested stripes wait", "demand.go", " || dissenters[stripe].Has(creator)", " || dissenters == nil"},
+	{"contested stripes wait", "demand.go", "range dissenters {", "range dissenters[:0] {"},
 	{"a slow node keeps fetching at its cut", "plan.go", "now >= r.demand.resumeAt", "true"},
 	{"the last verdicts wait", "round.go", "r.flushVerdictsIfComplete()", ""},
 	{"complete without the key", "demand.go", " && e.hasKey", ""},

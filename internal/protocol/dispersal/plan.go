@@ -24,6 +24,10 @@ func (r *Round) planDownloads(now time.Duration) {
 		switch e.state {
 		case stateSealed:
 			needed = home | r.heldChunks | r.relayed[participant]
+			// The lab may have failed, and its key never come.
+			if r.closedAt.IsSet() {
+				needed = r.sureChunks | r.relayed[participant]
+			}
 		case stateRevealed:
 			needed = home | r.heldChunks | r.relayed[participant] | e.substituted | e.declined
 			r.submitPieces(now, e, needed|r.homeChunks)

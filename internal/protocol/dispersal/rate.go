@@ -49,12 +49,13 @@ func (r *Round) measureLinkRate(now time.Duration) {
 	}
 }
 
-// updateLossDelay takes a delay for packet loss rather than for a queue, unless the own link is saturated.
+// updateLossDelay takes a delay for packet loss rather than for a queue, unless the own link is saturated, or the
+// windows have grown so large that they leave no bytes for a further source.
 func (r *Round) updateLossDelay() {
 	r.meter.recentChunks *= 1 - 1.0/recentPollCount
 	busyTime := getTransferTime(int(r.meter.recentChunks*float64(r.Geometry.ChunkBytes)), saturatedShare*r.linkMbit)
 	delay := r.timing.MaxLossDelay()
-	if busyTime >= (recentPollCount-1)*r.timing.TransferPoll() {
+	if busyTime >= (recentPollCount-1)*r.timing.TransferPoll() || r.holderRequests.freeBytes <= 0 {
 		delay = 0
 	}
 	r.holderRequests.SetMaxLossDelay(delay)
