@@ -39,7 +39,11 @@ func (r *Round) Stuck() lattice.Bits { return r.stuck }
 
 // SetArriving takes the updates whose chunks the node is still receiving in time. Other creators are then silent because they
 // are waiting for theirs, so silence makes none of these stuck. The caller must not modify updates afterwards.
-func (r *Round) SetArriving(updates lattice.Bits) { r.arriving = updates }
+func (r *Round) SetArriving(updates lattice.Bits) {
+	// The sets of a Space have two more slots than participants, and so sometimes one more word.
+	r.arriving = r.graph.Space.NewBits()
+	r.arriving.AddAll(updates)
+}
 
 // updateStuck counts a creator as a possible approver until it refuses, cuts or forks. Once a
 // quorum is past that point, it also omits the creators that have been silent for SilenceTimeout.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -34,4 +35,14 @@ func TestSilenceDoesNotEndTheWaitForAnUpdateThatIsStillArriving(t *testing.T) {
 		}
 		checkKinds(t, c.runToDecision(timing.Defaults.SilenceTimeout/2).Table, "aaaaaar")
 	}
+}
+
+// 63 participants fit into one word, and the slots of their Space need two.
+func TestArrivingUpdatesMayHaveOneSlotPerParticipant(t *testing.T) {
+	c := newCluster(t, 63, 4, nil)
+	c.judge = ignoreHeader
+	c.publish(63)
+	c.nodes[0].SetArriving(lattice.NewBits(63))
+	c.runUntil(2 * timing.Defaults.SilenceTimeout)
+	c.checkPhase(PhaseGrace)
 }
