@@ -30,20 +30,27 @@ func (s Schedule) RepairTimeout() time.Duration { return s.AnnounceInterval() + 
 // VoteTick replaces GossipTick from the own cut to the certificate, which is about ten hops in sequence: 5 ms.
 func (s Schedule) VoteTick() time.Duration { return max(s.GossipTick()/4, 2*time.Millisecond) }
 
-// OverloadTick is what a resource.Load of lag adds to the tick. A node that is short of CPU works in larger, cheaper batches.
-// Each hop of the vote pays for that, so a lag of up to one tick does not count.
+// preemptionInterval is the time for which Go's scheduler can delay the event loop on a host that is merely busy.
+const preemptionInterval = 10 * time.Millisecond
+
+// getExcessLag returns the part of a resource.Load's lag that shows a shortage of CPU.
+func (s Schedule) getExcessLag(lag time.Duration) time.Duration {
+	return max(lag-min(s.GossipTick(), preemptionInterval), 0)
+}
+
+// OverloadTick is what a lag adds to the tick. A node that is short of CPU works in larger, cheaper batches.
 func (s Schedule) OverloadTick(lag time.Duration) time.Duration {
-	return min(3*max(lag-s.GossipTick(), 0), s.AnnounceInterval())
+	return min(3*s.getExcessLag(lag), s.AnnounceInterval())
 }
 
 // OverloadDelay is what a lag adds to the repair timeout.
 func (s Schedule) OverloadDelay(lag time.Duration) time.Duration {
-	return min(12*max(lag-s.GossipTick(), 0), s.MaxOverloadDelay())
+	return min(12*s.getExcessLag(lag), s.MaxOverloadDelay())
 }
 
 // OverloadBatchDelay is what a lag adds to the time for which a node collects verdicts. Every node verifies each batch.
 func (s Schedule) OverloadBatchDelay(lag time.Duration) time.Duration {
-	return min(4*s.OverloadDelay(lag), s.MaxOverloadDelay())
+	return min(12*s.OverloadDelay(lag), s.MaxOverloadDelay())
 }
 
 // MaxOverloadDelay bounds OverloadDelay and OverloadBatchDelay: 2.6 s.
