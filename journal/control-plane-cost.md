@@ -57,3 +57,41 @@ there, so three take 1.3 s before any CPU time or fsync. Evaluating the cuts add
 
 Release 0.3.0 has 0.77 s in the first of those simulations. The announcements are not the cause of the difference, and I did not find it. To go below three disseminations of three hops needs
 about 28 neighbours, or forwarding a witness before its parents have arrived.
+
+## At 600 full nodes
+
+`scenarios/agreement/600.toml` on a quiet machine of 32 cores, round 2, three alternating runs each. The sync time is the p99, and the others are medians over the nodes.
+
+| Version | Sync time, s | CPU, s | Control MB | Events | Gossip messages |
+|---|---|---|---|---|---|
+| 0.2.0 | 5.9, 5.9, 7.0 | 0.64 to 0.73 | 1.18 | 2,900 | 1,200 |
+| No progress notes for a short transfer, and the cheaper computations below | 12.0, 13.5, 13.6 | 1.00 to 1.08 | 2.1 to 2.3 | 4,600 to 5,100 | 2,500 |
+| **And overload from a lag of 10 ms** | 10.8, 12.5, 15.7 | 0.92 to 1.16 | 1.9 to 2.1 | 3,900 to 4,500 | 2,250 |
+| From 2 ms instead, with about three times the factors | 10.6, 10.7, 12.2 | 0.88 to 0.96 | 1.7 | 3,800 | 1,550 |
+
+The host was busy during the runs of 15.7 and 12.2 s. The nodes lag by only 10 to 18 ms, and the rules had ignored a lag below one tick of 20 ms. The last row is not kept: a
+node that is merely busy would add 24 ms to each hop of the vote at a lag of 5 ms, and separate machines were not available to measure that.
+
+**The last row bounds what pacing can gain.** It has 6.3 events per creator, where 6 is the least, and still takes 1.8 times as long as 0.2.0. That release audits before the last publish, and has
+no deadline events, closed notes or keys. A profile of 200 nodes after round 1 is flat:
+
+| Work | Share | Remark |
+|---|---|---|
+| Sockets, TLS and the scheduler | 27% | About 40 µs per message |
+| Signatures | 20% | 34 µs alone, 23 µs in batches of 16 or 64, 18 µs in 512. Larger batches gain little |
+| Audit | 12% | |
+| Allocation and collection | 15% | Partly within the other rows |
+| Admission and voting | 5% | It grows with n²: 27% of a 600-node simulation, which verifies no signature |
+
+| Change | Gain by itself |
+|---|---|
+| Progress notes only if the transfer is long | They were 6 of 17 items per creator, at 300 simulated nodes |
+| Shortest paths by Bellman-Ford on dense link delays, instead of Dijkstra with `container/heap` | They were 4 to 13% of a 600-node simulation |
+| The audit quantizes its residuals without an `Encoder` | It was 16% of all allocated bytes, and 3% of the CPU time |
+| Dense rows of first-branch events, and a fast path for approvals of all candidates | `BenchmarkRound` at 600: 1.21 to 1.05 s of samples outside signatures, in one pair of runs |
+| Verdict batches 8 times as sensitive to the lag, with the same for repairs | 200 nodes on five cores, one pair: 1,527 to 1,282 events, 0.34 to 0.28 CPU-s |
+
+**Failed:** that sensitivity for repairs. One late tick then delayed the repair of a forged event by a second. **Not built:** an Ed25519 verifier for AVX-512 IFMA, which by arithmetic takes
+about 3 µs per signature and so a sixth of the CPU time. It would be cryptographic code of our own, for some CPUs.
+
+The simulator cannot tune these rules: the lag comes from processes that share cores, which it does not model.

@@ -157,3 +157,32 @@ The downlink is the limit: a node receives 51 MB of payloads instead of 32, beca
 | The same, and no chunks to or from a wasteful peer | 11.2 to 13.4 | |
 
 None is kept. Refusing a flooder delays its own header, and a round with early publishes closes only when it has every header.
+
+## Links that are lost during the round
+
+A node signed one links note per round, 2 s after opening it. If a node crashed later, the trees still led through it, and each creator's first item paid for the repairs. That item is the
+header. With a tenth of the nodes crashed 5 s before the publishes, at three sites and with free computation, this is the time until every node has every header:
+
+| Full nodes | One links note | A further note for a lost link | And new notes replace repaired routes |
+|---|---|---|---|
+| 80 | 0.76 s | 0.27 s | 0.15 s |
+| 300 | 1.06 s | 0.72 s | 0.19 s |
+| 600 | 1.51 s | 0.80 s | Not run |
+
+The advice to trainers allows 1.25 s. This may be why a real run at 600 lost an update that was published 1.7 s before the deadline (`ordinary-day.md`).
+
+**Wrong guess:** that the note is enough. It travels on the broken trees itself, and the repairs that it causes had pinned the subscriptions to arbitrary paths.
+A frozen node keeps its links until the transport's timeout of 30 s, so it still costs the repairs.
+
+## The number of neighbours
+
+600 simulated full nodes with round trips of 100, 175 and 250 ms, in which a link has the greater of its ends' values:
+
+| Base neighbours | Finality with free computation | Gossip bytes | Messages | Finality of an empty round, with CPU time and 30 nodes crashed |
+|---|---|---|---|---|
+| 12 | 1.01 s | 1.10 MB | 1,730 | 1.72 s |
+| **16** | 0.90 s | 1.15 MB | 1,850 | 1.58 s |
+| 24 | 0.83 s | 1.26 MB | 2,010 | Not run |
+
+16 applies above 145 full nodes, where two hops of 12 cannot reach all. At 45 full nodes on three sites, real processes with spare CPU finalize in 0.73 to 0.90 s and the simulator in 0.83 to 0.89 s,
+so the real processes have no hidden delay per hop.

@@ -164,6 +164,33 @@ These figures do not show that the seed itself passes.
 
 **Wrong guess:** the backoff. Without it seed 52520 passed, at 11.9 s, and a parent that does not exist cost 61 requests. It stays.
 
-**What remains.** The parent hashes of a forker's chain are requested one event per round trip. And faulty creators can still withhold their verdict on an update that the honest nodes
-disagree about, let one honest node cut, and then emit some other verdict every 7 s. The others then wait until the grace period ends. The 60 s bound covers that, and the 12 s do not.
-Ending the wait 7 s after any cut would let one faulty node reject an update whose honest approvers are slow.
+**What remains.** The parent hashes of a forker's chain are requested one event per round trip.
+
+## One honest cut on a timeout
+
+Faulty creators could withhold their verdict on an update that the honest nodes disagree about, let one honest node find them silent and cut, and then emit some other verdict every few seconds.
+The others waited until the grace period ended. In the plan `lone_silence_timeout` the vote took 30 s.
+
+| Option | Verdict |
+|---|---|
+| End the wait 7 s after any cut | One faulty cut would reject an update whose honest approvers are slow |
+| A shorter timeout after a cut, applied to past silences | Works only if the nodes saw the same silence, and not after a partition |
+| **A timeout signs a refusal, and a node cuts once half have refused, cut or forked** | A cut then rests only on its ancestors. It costs one dissemination after the 7 s |
+
+The attack still delays the round until the grace period ends, which the 60 s bound covers. What changes is that no honest node stops giving verdicts on its own.
+
+## The seeds without a verdict
+
+Seeds 66, 157 and 192 at 271 full nodes are timed fork bombs with pauses or power losses at the cuts. While honest nodes are away, the others lack a quorum and follow the carriers, as they must.
+Every node then fetches up to all 45 bombs: 34,000 events, which is what the adversary signed, and 30 to 80 MB. That is bounded and small for one node, but the simulator held it 271 times.
+
+| In the heap | Change |
+|---|---|
+| Each node's parsed copy of each envelope, with 1.5 kB of hints | The nodes of a simulation share them |
+| WAL records, 45% in seed 192 | One copy of each |
+| A map of pointers to the hinted parents | Indexes in the event |
+
+Seed 66 had exceeded 14 GB after three minutes. The three now finish in 8 to 13 minutes and at most 13.5 GB, without a violation.
+
+Seed 30 at 600 has no bomb. It delays one message in 20 by up to 15 s for three minutes, so verdicts trickle into 37 events per creator, and each is repaired several times while its first copy waits.
+**Wrong guess:** copies of evidence. Limiting those to 8 carriers changed no event.
