@@ -72,6 +72,15 @@ Tunnels on the VMs' own cores carried the traffic, with a queue of about 50 ms, 
 
 The lossless and lossy runs of the four labs used different VMs. An earlier commit on the same four VMs gave +12% without BBR and +52% with it.
 
+A later version ran as four real processes in one network namespace, behind `testing/netpath`: 175 ms, 2 Gbit/s in all, BBR, and four cores for nodes and path together. Three alternating runs:
+
+| 4 labs at true size | No loss | 0.1% loss | Change |
+|---|---|---|---|
+| Mean of rounds 2 to 7 | 2.82, 2.40, 2.52 | 2.71, 2.69, 2.59 | +3% |
+| Round 1 | 5.2, 5.6, 5.0 | 6.4, 6.2, 6.5 | +21% |
+
+The shared cores make the lossless run slower than on separate hosts, which can hide a loss's delay. So this does not refute the figure above.
+
 **What is left.**
 
 - The goal for BBR was +10%, and four labs miss it by 0.3 s. The last round trip of a transfer holds thousands of packets, so one is always lost, and the stream waits for it: once for the updates and once for the results.

@@ -21,12 +21,44 @@ A light node cannot see endorsements, so full nodes put their value into each he
 
 ## The lab's part
 
-The rate counts acknowledged chunks over the time in which some were outstanding. A lab with 5 or 7 Mbit/s loses its first round and no other.
+The rate counts acknowledged chunks over the time in which some were outstanding. Waiting longer for a slow lab would let any dripping lab hold every round.
 
-A full node used to assume an instant upload, and one with 20 Mbit/s lost its first round. Waiting longer for it would let any dripping lab hold every round.
-So it now assumes 20 Mbit/s until it has measured its uplink. **That makes the advice of a small network 6 s earlier in a full node's first round.**
+## The first round
 
-## Results
+A node first assumed an instant upload, and then 20 Mbit/s and the declared capacities. A lab with 5 Mbit/s lost its first round, and `links/mixed-500` a fifth of all first updates.
+It now assumes a sixth of both until it has measured its uplink. At true size that costs a lab 50 s of training, once.
+
+| Change | Gain by itself |
+|---|---|
+| A quarter of the rates | `slow-lab` and six seeds of `mixed-500` accept every first update. Five of 198 loaded scenario seeds still lose one |
+| A sixth, and the same rate for the first upload's stall timeout. A lab with 5 Mbit/s had ended two attempts within 6 s and sent half of its chunks twice | With the next row, one of 517 |
+| An early round waits until its deadline for an update of which half has arrived. All labs get the same first advice, so the first round closes early, which had left a slow lab 37 s | `TestEarlyRoundWaitsUntilItsDeadlineForAMostlyUploadedUpdate` |
+| A first transfer that ends before the closing is timed by the node's own download. Otherwise round 2 would have no lead | By argument. Where both exist, that time is 0.8 to 1.5 times the measured one. Counting only sure stripes gave 0.1 to 1.0 |
+
+The remaining seed, 1297, lost five updates to the rule for stuck updates, which took nodes that waited for an upload for silent ones.
+
+## Slow holders and faulty receivers
+
+**Labs supply holders whose links are far below their capacity.** Ten full nodes with uplinks of 5 Mbit/s took 50, 75, 112 and 132 s for successive transfers, while 30 light nodes' uplinks were idle.
+They now take 44 to 50 s. Forgetting the measured link rate gave 68 s, and forgetting poor receivers 69 to 85 s.
+
+**A poor receiver's acknowledgements do not count.** In scenario seed 6572 one chunk stayed behind a full node's uplink of 20 Mbit/s, while its lab was idle for 13 s. After the closing eight nodes requested it at once, too late.
+
+A light node with 25 Mbit/s whose six neighbours store its update and forward nothing, among 22 full nodes at true size:
+
+| Design | Rounds lost |
+|---|---|
+| Before, with the cautious first advice | 11 of 16 |
+| Avoid all six, and rotate temporary neighbours as an isolated node does | 2 of 40, and four new connections every 3 s |
+| Avoid all six, and keep the temporary neighbours | 24 of 100: the header spread late, the first attempt failed, and the second went to the avoided ones |
+| That, without their acknowledgements, and with a fourfold lead | 0 of 100. **Dropped:** two faulty neighbours that request every chunk made any lab avoid its honest receivers |
+| No memory: upload again to temporary neighbours in each round | 2 of 75: second copies went to faulty neighbours that had no first ones |
+| **That, judging receivers only by their first assignment, and suspecting all base neighbours** | 0 of 100 |
+
+The lead follows from the chunks that were sent again. So the round in which the attack begins is still lost if the lead was short. Likewise, labs with 20 Mbit/s lose 1 of 1,640 updates
+(2 before) when 4 of 13 full nodes begin to serve slowly; that lab had all four among its six neighbours.
+
+## Results before the cautious first advice
 
 A quarter of the labs and of the full nodes' rates keeps the transfer time, and makes sweeps affordable. No capacity is declared.
 

@@ -66,6 +66,38 @@ training, so the response has `held_seconds`.
 **Frozen uplinks are polled around, not replaced.** Replacing an uplink whose sample takes 2 s would drop working links of a lab whose upload fills its queue. The poll
 brings the certificate, and the existing rule then replaces the uplinks that are behind.
 
+## Late closings and late models
+
+An independent check and a reading found three wrong answers. Each test failed before its fix.
+
+| Wrong answer | Cause | Fix | Test |
+|---|---|---|---|
+| 202 up to any time after the round had closed | The least training time counted from the node's own download of the model, so honest deadlines could differ by any amount | It counts from the model certificate. Its signers hold the model, so that was the network's deadline already | `TestLateModelConfirmsNoUpdateAfterTheDeadlineOfItsSigners` |
+| A first deadline 2.7 to 3.3 s late | The node took the decision, or a closing that it read after an outage, for the closing | It queries a quorum before it is current | `TestCurrentNodeNeverReportsALateDeadline` |
+| `current` in phase `catching_up` | A node may be one model behind, which was meant for a round in which it takes part | Never current in that phase | `TestNodeThatFetchesTheModelOfARoundThatItNeverOpenedIsNotCurrent` |
+
+The reports named an abstaining light node. The test showed the same for any node that is cut off for 6 s at the closing, or starts after an early one. So the rule
+looks at silence, whatever its cause. These variants lost, by argument:
+
+- **Confirm a 202 only before the earliest sample.** One false sample would hold every response until the table.
+- **Not current until the round's first sample.** Every trainer would wait a round trip in every round.
+- **Report no time left once a round has closed early.** Nodes that have not yet seen the closing would all query at once.
+
+**The first version made every full node query in a round with a withheld key.** Full nodes had stopped sampling at their deadline, and such a round is silent for 3 s. They now keep sampling.
+
+## Restarts
+
+The key check and the confirmation already run side by side. Ten of 61 full nodes restart after a power loss, with 20 frozen and round trips of 200 ms:
+
+| Step | Seconds from the start |
+|---|---|
+| Key check | 0.8 to 2.25 |
+| Confirmation by a quorum | 1.6 to 2.6 |
+| Registration | 2.4 to 3.2 |
+| Standby ends | 2.7 to 3.4 |
+
+The key check ended last at two of the ten, and not at the slowest. Registering during the confirmation would save about 0.6 s, but changes the argument that bounds an earlier process's signatures. It was not built.
+
 ## Spare calls
 
 A query called exactly as many peers as it needed, and replaced a silent one after 1.5 s. With half as many calls again, a quorum of 600 with f silent takes under 1 s at round trips of 100 ms.

@@ -180,3 +180,19 @@ func TestOneIncompleteUpdateDoesNotCountAsASlowTransfer(t *testing.T) {
 		t.Errorf("the lead is %v, expected %v", f.GetPublishLead(), f.timing.PublishMargin())
 	}
 }
+
+// The cautious first advice lets a transfer of 50 s end before the closing, so that no endorsement times it.
+func TestFirstTransferIsTimedByTheOwnDownload(t *testing.T) {
+	f := newMeasuredFixture(t, true, 1000)
+	labs := f.listLightLabs(20)
+	f.addHeaders(labs...)
+	for _, lab := range labs {
+		f.advance(2500 * millisecond)
+		f.storeChunks(allChunks, lab)
+	}
+	f.dag.endorsedStripes = f.Layout.Stripes()
+	f.closeRound(labs...)
+	if f.advance(time.Second); f.GetPublishLead() < 30*time.Second || f.GetPublishLead() > 35*time.Second {
+		t.Errorf("the lead is %v, expected 30 to 35 s", f.GetPublishLead())
+	}
+}

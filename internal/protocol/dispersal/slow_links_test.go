@@ -58,7 +58,7 @@ func TestSlowLabLosesAtMostItsFirstRoundAlsoAcrossARestart(t *testing.T) {
 }
 
 // The transfer takes about 65 s. In round 1 the labs publish as they would on links of the declared rate.
-func TestAdviceFollowsTheMeasuredTransferOfTheNetwork(t *testing.T) {
+func TestAdviceAdaptsAfterAnOverloadedRound(t *testing.T) {
 	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 16\ndownload_mbit = 16\n[[publish]]\nrounds = '1'\nadvised = false\nbefore_deadline = '3s'\n"
 	report := simulateScenario(t, 3, fmt.Sprintf(advisedScenario, 60, 4)+suffix)
 	if count := report.Rounds[0].TimelyHonestAcceptedCount; count == 60 {
@@ -82,11 +82,22 @@ func TestLabWithAQuarterOfTheSlowestSupportedUplinkCountsFromItsFirstRound(t *te
 	requireAcceptedWithin(t, report.Rounds, 6, 35)
 }
 
-// The transfer takes about 50 s. With an absent lab the first one ends before the closing, so that no endorsement times it.
-func TestLinksSlowerThanDeclaredLoseNoUpdateInTheFirstRounds(t *testing.T) {
-	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 18\ndownload_mbit = 18\n[[publish]]\nnodes = '59'\nskip = true\n"
-	text := strings.Replace(fmt.Sprintf(advisedScenario, 60, 4), "link_mbit = 250", "link_mbit = 50", 1)
-	requireAcceptedWithin(t, simulateScenario(t, 2, text+suffix).Rounds, 59, 180)
+// The full nodes take first copies at once, so no lab's upload shows that they forward at a seventh of the declared rate.
+// With an absent lab, no round closes early.
+func TestAdviceFollowsTheMeasuredTransferOfTheNetwork(t *testing.T) {
+	const suffix = "[[link]]\nnodes = 'full'\nupload_mbit = 7\n[[host]]\ncapacity_mbit = 50\n[[publish]]\nnodes = '59'\nskip = true\n"
+	text := strings.Replace(fmt.Sprintf(advisedScenario, 60, 19), "link_mbit = 250", "link_mbit = 50, stripes = 6", 1)
+	report := simulateScenario(t, 2, text+suffix)
+	if seconds := report.Rounds[1].PublishToDecisionSeconds.Max; seconds < 55 {
+		t.Errorf("the transfer takes %.1f s, so the advice need not adapt", seconds)
+	}
+	requireAcceptedWithin(t, report.Rounds, 59, 150)
+}
+
+// All labs publish a minute early, so the round closes then. The slow ones must send a third of their chunks again.
+func TestEarlyRoundWaitsUntilItsDeadlineForAMostlyUploadedUpdate(t *testing.T) {
+	text := formatTrueSizeScenario(20, 13) + "[[link]]\nnodes = 'light'\nupload_mbit = 5\n" + formatAdversary("censor", "0-3")
+	requireAcceptedWithin(t, simulateScenario(t, 1, text).Rounds, 16, 75)
 }
 
 // Its neighbours store and acknowledge its update, and forward nothing.
