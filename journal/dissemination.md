@@ -169,7 +169,7 @@ header. With a tenth of the nodes crashed 5 s before the publishes, at three sit
 | 300 | 1.06 s | 0.72 s | 0.19 s |
 | 600 | 1.51 s | 0.80 s | Not run |
 
-The advice to trainers allows 1.25 s. This may be why a real run at 600 lost an update that was published 1.7 s before the deadline (`ordinary-day.md`).
+The advice to trainers allows 1.25 s, but a header needs only f+1 nodes in that time, so this does not show that updates were lost.
 
 **Wrong guess:** that the note is enough. It travels on the broken trees itself, and the repairs that it causes had pinned the subscriptions to arbitrary paths.
 A frozen node keeps its links until the transport's timeout of 30 s, so it still costs the repairs.

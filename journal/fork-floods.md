@@ -192,5 +192,6 @@ Every node then fetches up to all 45 bombs: 34,000 events, which is what the adv
 
 Seed 66 had exceeded 14 GB after three minutes. The three now finish in 8 to 13 minutes and at most 13.5 GB, without a violation.
 
-Seed 30 at 600 has no bomb. It delays one message in 20 by up to 15 s for three minutes, so verdicts trickle into 37 events per creator, and each is repaired several times while its first copy waits.
+Seed 30 at 600 has no bomb. It delays one message in 20 by up to 15 s for three minutes, so verdicts trickle into 39 events per creator, and each is repaired several times while its first copy waits:
+55 MB at the busiest node. It passes after 29 minutes and 20 GB, with a vote of 3.0 s.
 **Wrong guess:** copies of evidence. Limiting those to 8 carriers changed no event.
