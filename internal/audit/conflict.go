@@ -33,9 +33,32 @@ const (
 	maxExclusionRounds = 48
 	// It takes minExclusionRounds for the model to recover that far.
 	minExclusionRounds = 3
+	// Once the model has recovered, the group is accepted again until the conflict shows. So each further exclusion within
+	// repetitionRounds of a conflict lasts exclusionFactor times as long.
+	exclusionFactor  = 4
+	repetitionRounds = 2 * maxExclusionRounds
 	// Labs that bring a new language to a running network conflict with it for up to newcomerRounds.
 	newcomerRounds = 24
 )
+
+// exclusion is a sequence of a lab's rounds without an accepted update that began with a conflict.
+type exclusion struct {
+	// conflictRound is the last round in which the lab was refused as an outlier. It is excluded for at least minRounds after that.
+	conflictRound, minRounds uint64
+	// isActive reports that no update has been accepted since.
+	isActive bool
+}
+
+// addConflict returns a lab's exclusion after a conflict in round. x is its last one, or zero.
+func (x exclusion) addConflict(round uint64) exclusion {
+	switch {
+	case x.minRounds == 0 || round-x.conflictRound > repetitionRounds:
+		x.minRounds = minExclusionRounds
+	case !x.isActive:
+		x.minRounds = min(exclusionFactor*x.minRounds, maxExclusionRounds)
+	}
+	return exclusion{conflictRound: round, minRounds: x.minRounds, isActive: true}
+}
 
 func (p *population) disagrees(e *entry) bool { return e.agreement < -p.agreement/3 && !e.isNewcomer }
 
@@ -91,10 +114,9 @@ func (r *Round) checkConflict(e *entry) *Refusal {
 	if e.isInConflict = e.agreement < p.conflictLimit && !e.isNewcomer; e.isInConflict {
 		return &Refusal{Reason: ReasonOutlier, Value: float32(e.agreement), Limit: float32(p.conflictLimit)}
 	}
-	conflictRound, isExcluded := r.history.conflictRounds[e.header.Participant]
-	limit := maxGrowthShare * p.weightCosine
-	if age := r.number - conflictRound; isExcluded && age <= maxExclusionRounds && (age <= minExclusionRounds || e.weightCosine > limit) {
-		return &Refusal{Reason: ReasonStillOutlier, Value: float32(e.weightCosine), Limit: float32(limit), OtherRound: conflictRound}
+	last, limit := r.history.exclusions[e.header.Participant], maxGrowthShare*p.weightCosine
+	if age := r.number - last.conflictRound; last.isActive && age <= maxExclusionRounds && (age <= last.minRounds || e.weightCosine > limit) {
+		return &Refusal{Reason: ReasonStillOutlier, Value: float32(e.weightCosine), Limit: float32(limit), OtherRound: last.conflictRound}
 	}
 	return nil
 }

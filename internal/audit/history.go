@@ -55,8 +55,8 @@ type history struct {
 	momentum []sample
 	// innovations are those of the newest accepted updates.
 	innovations references
-	// conflictRounds holds the round in which a lab that has been excluded ever since was refused as an outlier.
-	conflictRounds map[genesis.Participant]uint64
+	// exclusions holds each lab's last exclusion as an outlier.
+	exclusions map[genesis.Participant]exclusion
 	// commonDataLabs holds the labs that have shown common data.
 	commonDataLabs map[genesis.Participant]bool
 }
@@ -97,11 +97,11 @@ func (h history) listNewest(participant genesis.Participant, count int) (sources
 // addRound returns the history after r. It has refused updates too, because their values are public from now on.
 func (h history) addRound(r *Round, table certificate.Table) history {
 	next := history{
-		pieces: map[pieceKey][]pieceSketch{}, conflictRounds: map[genesis.Participant]uint64{}, commonDataLabs: map[genesis.Participant]bool{},
+		pieces: map[pieceKey][]pieceSketch{}, exclusions: map[genesis.Participant]exclusion{}, commonDataLabs: map[genesis.Participant]bool{},
 	}
 	maps.Copy(next.commonDataLabs, h.commonDataLabs)
 	maps.Copy(next.pieces, h.pieces)
-	maps.Copy(next.conflictRounds, h.conflictRounds)
+	maps.Copy(next.exclusions, h.exclusions)
 	for _, e := range r.entries {
 		for _, piece := range e.pieces {
 			key := pieceKey{e.header.Participant, piece.stripe}
@@ -127,10 +127,11 @@ func (h history) addRound(r *Round, table certificate.Table) history {
 		if isAccepted && !e.isZero {
 			accepted = append(accepted, e)
 		}
-		if isAccepted {
-			delete(next.conflictRounds, participant)
-		} else if e.isInConflict {
-			next.conflictRounds[participant] = r.number
+		if last := h.exclusions[participant]; isAccepted && last.isActive {
+			last.isActive = false
+			next.exclusions[participant] = last
+		} else if !isAccepted && e.isInConflict {
+			next.exclusions[participant] = last.addConflict(r.number)
 		}
 	}
 	next.innovations = r.newReferences(r.drawPeers(accepted))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
@@ -167,5 +168,40 @@ func TestHistoryHoldsAcrossChangesOfTheWidth(t *testing.T) {
 			t.Errorf("at width %d the refusals are %v, expected only that of lab 0, which replays an update of the previous width", width, round.refusals)
 		}
 		previous = updates
+	}
+}
+
+func TestRepeatedConflictLengthensTheExclusion(t *testing.T) {
+	f := newSizedFixture(t, 6, 1<<14, testStripeCount)
+	// All updates enlarge the weights, so an exclusion of lab 0 lasts only its minimum.
+	runRound := func(hasConflict bool) *testRound {
+		updates := f.generateGaussianUpdates()
+		for lab, update := range updates {
+			updates[lab] = combineVectors(1, update, -0.001, f.state.Weights())
+		}
+		round := f.auditRound(updates)
+		f.applyRound(round)
+		for _, e := range round.listLabs() {
+			if hasConflict && e.header.Participant == 0 {
+				e.isInConflict, f.tables[f.round][0] = true, certificate.Value{Kind: certificate.Rejected}
+			}
+		}
+		f.requireNoError(round.Close(f.tables[f.round]))
+		return round
+	}
+	for _, test := range []struct{ honestRounds, expectedRounds int }{{0, 3}, {0, 12}, {0, 48}, {0, 48}, {48, 3}} {
+		for range test.honestRounds {
+			runRound(false)
+		}
+		// Consecutive conflicts are one exclusion.
+		runRound(true)
+		runRound(true)
+		actualRounds := 0
+		for actualRounds <= maxExclusionRounds && runRound(false).refusals[0].Reason == ReasonStillOutlier {
+			actualRounds++
+		}
+		if actualRounds != test.expectedRounds {
+			t.Fatalf("the exclusion before round %d took %d rounds, expected %d", f.round, actualRounds, test.expectedRounds)
+		}
 	}
 }
