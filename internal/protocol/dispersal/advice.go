@@ -28,7 +28,9 @@ func (r *Round) computeLead(measurements Measurements) time.Duration {
 		transferTime = cmp.Or(transferTime, r.estimateTransferTime(r.Layout.SureLoad()/unmeasuredLinkShare))
 	}
 	uploadTime := getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, r.getExpectedUplinkMbit(measurements))
-	uploadLead := uploadTime*3/2 - r.timing.DeliveryTimeout()/2
+	// The delivery timeouts leave time to send chunks again only at about the slowest supported rate.
+	excessTime := max(uploadTime-r.getSlowestUploadTime(r.Geometry.ChunkCount)*5/4, 0)
+	uploadLead := uploadTime*3/2 + excessTime - r.timing.DeliveryTimeout()/2
 	// A transfer that takes a quarter longer than the measured one ends in 3/4 of the grace period.
 	measuredLead := transferTime*5/4 - r.timing.Grace()*3/4
 	return r.timing.PublishMargin() + max(uploadLead, measuredLead, r.transferLead, 0)

@@ -42,8 +42,8 @@ func TestAdviceFollowsAnIncompleteUploadAndSurvivesARestart(t *testing.T) {
 	stored := f.machine.Ready().Measurements
 	// The 16 chunks would take 16 s.
 	lead, problem := f.GetPublishLead(), f.DescribeUploadProblem()
-	if lead < 22*time.Second || lead > 25*time.Second || !strings.Contains(problem, "the uplink delivers only 1.") {
-		t.Errorf("the lead is %v, expected 22 to 25 s, and the problem is %q", lead, problem)
+	if lead < 35*time.Second || lead > 40*time.Second || !strings.Contains(problem, "the uplink delivers only 1.") {
+		t.Errorf("the lead is %v, expected 35 to 40 s, and the problem is %q", lead, problem)
 	}
 	measurements, err := DecodeMeasurements(stored)
 	restarted := newFixture(t, false, 1000)

@@ -152,7 +152,7 @@ func (r *Round) advancePublication(now time.Duration) {
 
 // offerFurtherCopies lets all neighbours request the chunks that no longer compete with first copies for the uplink.
 func (r *Round) offerFurtherCopies(now time.Duration) {
-	own, chunks := r.publication, r.publication.acknowledgedBefore
+	own, chunks := r.publication, r.publication.acknowledgedBefore&r.publication.acknowledged
 	isComplete := own.acknowledged == r.Geometry.AllChunks()
 	if own.offersAll && !isComplete && own.meter.busyFor >= r.timing.ChunkTimeout() {
 		own.offersAll = false
@@ -171,6 +171,10 @@ func (r *Round) offerFurtherCopies(now time.Duration) {
 		chunks |= unacknowledged
 	}
 	for _, p := range r.fullPeers {
+		// A chunk that only suspect receivers store needs one more copy, and not one for every neighbour.
+		if own.wasComplete {
+			p.offered &= own.acknowledged | p.assigned | p.sentOwn
+		}
 		r.offerChunks(p, chunks)
 	}
 }

@@ -168,8 +168,8 @@ func TestPublishLeadFollowsTheUplinkAndTheRoundsBytes(t *testing.T) {
 		t.Errorf("the lead of a small round is %v, expected 2s", lead)
 	}
 	f.runUpload(peers, stripeCount, 480*millisecond)
-	if lead := f.GetPublishLead(); lead < 10*time.Second || lead > 11*time.Second {
-		t.Errorf("the lead after an upload of 7.7 s is %v, expected 10 to 11 s", lead)
+	if lead := f.GetPublishLead(); lead < 15*time.Second || lead > 17*time.Second {
+		t.Errorf("the lead after an upload of 7.7 s is %v, expected 15 to 17 s", lead)
 	}
 	// The 11 stripes of depth 2f+1 take 51.6 s.
 	if lead := newMeasuredFixture(t, true, 20).GetPublishLead(); lead < 27*time.Second || lead > 29*time.Second {
