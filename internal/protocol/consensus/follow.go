@@ -162,15 +162,6 @@ func (r *Round) followCostly() {
 			if r.ancestry.Add(tip, maxCost) {
 				r.followEvent(tip)
 				r.costly.Remove(tip.Creator)
-				continue
-			}
-			// The chain's older events may be cheaper.
-			for next := r.followed[tip.Creator].Height() + 1; next < tip.Sequence; next++ {
-				event := r.graph.Event(tip.Creator, next)
-				if !r.ancestry.Add(event, maxCost) {
-					break
-				}
-				r.followEvent(event)
 			}
 		}
 		if !r.needsCostlierEvents(maxCost) {

@@ -219,17 +219,8 @@ func (w *ancestorWalk) requestItem(source int, retry *retryState, kind byte, id 
 	if !w.payer.tokens.Take(w.now, w.limit, 1) {
 		return false
 	}
-	w.requests.add(Route{source, w.startAttempt(retry), w.root}, requestItem{kind, id, w.estimateBranchLength(id)})
+	w.requests.add(Route{source, w.startAttempt(retry), w.root}, requestItem{kind, id, maxBranchLength})
 	return true
-}
-
-// estimateBranchLength returns how many events up to id are worth requesting: those from the known fork on.
-// A proof need not be at the earliest fork, so it says nothing about an absent event below it.
-func (b *Buffer) estimateBranchLength(id ID) int {
-	if proof := b.graph.ForkProof(id.Creator); proof != nil && id.Sequence >= proof.Events[0].Sequence {
-		return min(int(id.Sequence-proof.Events[0].Sequence)+1, maxBranchLength)
-	}
-	return maxBranchLength
 }
 
 func (b *Buffer) findPending(id ID) *pendingEvent {
@@ -239,15 +230,12 @@ func (b *Buffer) findPending(id ID) *pendingEvent {
 	return nil
 }
 
-// requestPosition requests the first gap in a creator's first branch up to parent.
+// requestPosition requests the first gap in a creator's first branch up to parent. A held event does not end the gap at
+// its start, because it may be a decoy on another branch than the parent's.
 func (b *Buffer) requestPosition(parent position, source int, root ID) {
 	creator := int(parent.creator)
 	first := b.graph.heights[creator] + 1
 	if first > parent.sequence || b.graph.IsForker(creator) {
-		return
-	}
-	// A held event that stays blocked may be a decoy on another branch than the parent's.
-	if held := b.byPosition[position{parent.creator, first}]; held != nil && b.now-held.receivedAt < 2*b.timing.SlowCallAge {
 		return
 	}
 	state := &b.creators[creator]
