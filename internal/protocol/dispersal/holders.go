@@ -39,8 +39,8 @@ type holders struct {
 	chunksByRank []update.ChunkSet
 	// isHomeDeferred says that a majority, which suffices for the approvals, has fewer stripes to fetch than this node.
 	isHomeDeferred bool
-	// hasJudgedHolders says that the reference progress has been high enough to show a silent holder. Until then no node
-	// knows its load, and all defer the home stripe.
+	// hasJudgedHolders says that every holder has reported progress, or the reference is high enough to show a silent one.
+	// Until then no node knows its load, and all defer the home stripe.
 	hasJudgedHolders bool
 	// hasHeldPieces says that the held pieces of all awaited updates have been audited at some time.
 	hasHeldPieces bool
@@ -77,6 +77,7 @@ func (r *Round) initializeHolders() {
 		endorsedCounts: make([]endorsedCount, nodeCount),
 	}
 	r.isTransferLong = r.estimateTransferTime(r.Layout.SureLoad()) > r.timing.Dissemination()
+	r.hasJudgedHolders = !r.isTransferLong
 	r.planHeldStripes()
 	for _, stripe := range r.Layout.SortByRank(r.Layout.Stripes(), r.creator) {
 		r.chunksByRank = append(r.chunksByRank, r.Geometry.GetPieceChunks(stripe))
@@ -159,9 +160,6 @@ func (r *Round) updateHeldStripes(now time.Duration) {
 	reference, step, hasChanged := r.sampleProgress(now), r.getNoteStep(), false
 	storedCount, auditedCount := min(reference.storedCount, reference.medianStoredCount), min(reference.auditedCount, reference.medianEndorsedCount)
 	faulty := r.findFaultyHolders(now)
-	if max(storedCount, auditedCount) < step && faulty.IsEmpty() {
-		return
-	}
 	for creator, wasLagging := range r.isLagging {
 		thirds := 2
 		if wasLagging {
@@ -174,12 +172,21 @@ func (r *Round) updateHeldStripes(now time.Duration) {
 		r.isLagging[creator] = creator != r.creator && (storesTooFew || endorsesTooFew || hasStopped || faulty.Has(creator))
 		hasChanged = hasChanged || r.isLagging[creator] != wasLagging
 	}
-	if !r.hasJudgedHolders && (storedCount >= 2*step || auditedCount >= step) {
+	if !r.hasJudgedHolders && (storedCount >= 2*step || auditedCount >= step || r.hasEveryHolderNoted()) {
 		r.hasJudgedHolders, hasChanged = true, true
 	}
 	if hasChanged {
 		r.planHeldStripes()
 	}
+}
+
+func (r *Round) hasEveryHolderNoted() bool {
+	for creator, progress := range r.noted {
+		if progress == 0 && r.Layout.IsSureHolder(creator) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Round) planHeldStripes() {
