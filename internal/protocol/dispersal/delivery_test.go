@@ -16,9 +16,10 @@ func TestWithheldKeyOrPayloadTimesOutAfterClosing(t *testing.T) {
 		} else {
 			f.closeRound(lightLab)
 		}
-		if f.advance(2900 * millisecond); f.isFlushed {
-			t.Fatal("the audit is flushed while the update may still come")
+		if f.advance(2900 * millisecond); f.isFlushed == withholdsKey {
+			t.Fatalf("isFlushed is %v before the timeout, and withholdsKey is %v", f.isFlushed, withholdsKey)
 		}
+		f.requireUnavailable()
 		f.advance(400 * millisecond)
 		f.requireUnavailable(lightLab)
 		f.closeRound(lightLab)
@@ -28,6 +29,20 @@ func TestWithheldKeyOrPayloadTimesOutAfterClosing(t *testing.T) {
 			t.Errorf("chunks %#x of the late update are audited, expected %#x", audited, sureChunks)
 		}
 	}
+}
+
+func TestApprovalsWaitForAPayloadFromItsHeaderOn(t *testing.T) {
+	f, _ := newHolder(t)
+	f.addHeaders(lightLab)
+	f.advance(2 * time.Second)
+	f.closeRound(lightLab)
+	if f.advance(900 * millisecond); f.isFlushed {
+		t.Fatal("the audit is flushed while the update may still come")
+	}
+	if f.advance(600 * millisecond); !f.isFlushed {
+		t.Error("the audit waits for an update of which nothing has arrived for 3.5 s")
+	}
+	f.requireUnavailable()
 }
 
 func TestUnendorsedStripeTimesOutUnlessAReliableHolderOffersIt(t *testing.T) {
