@@ -25,6 +25,7 @@ One entry per design decision, with the options that lost. An entry describes th
 | [failed-fsync](failed-fsync.md) | Chunks after a failed fsync |
 | [fault-testing](fault-testing.md) | Testing faults on real processes |
 | [fetch-rule](fetch-rule.md) | The fetch rule |
+| [flooders](flooders.md) | Flooders, early cutters and dripping full nodes |
 | [fork-floods](fork-floods.md) | Fork floods |
 | [giving-up](giving-up.md) | When a node stops waiting for an update |
 | [grace-steps](grace-steps.md) | A grace period that needs a quorum |

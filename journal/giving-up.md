@@ -40,7 +40,27 @@ chunks, and whatever else a lab can deliver in turn. 20 staggered labs add 0.7 s
 | Time out while a request waits at a slow server | Lost an honest update in a random seed, 0.2 s before the request would have moved. An untried offer now suspends the timeout |
 | Count a chunk as progress only if its update was starving | Not built. It would shorten the wait for a withheld piece to 1 s, but also that for an honest lab's resend |
 
-**What remains.** A withheld piece costs the progress timeout and two disseminations, 3.6 s with 40 full nodes on a drawn ring, and 5.3 s with 45 on the fixed one. Its holders endorse none of their other pieces of that update, and substitutes count the arrival of those as progress. Counting only chunks that are new to the network would save about 2 s.
+## A withheld piece
+
+Its holders endorsed none of their other pieces of that update. Substitutes fetched those, and each arrival restarted the progress timeout. Simulated seconds that one such lab adds:
+
+| Rule | 45 labs and full nodes, fixed ring | 200, drawn ring |
+|---|---|---|
+| Before | 6.1 | 4.4 |
+| After 1 s without progress, a holder endorses the pieces that it has | 2.5 | 3.8 |
+| Also without starving, once few updates are incomplete | | 3.6 |
+| **The first, only if one of at least five pieces is missing** | 2.5 | |
+
+The first rule let a lab choose the pieces whose median the audit takes, by sending only two poisoned ones; a review found that. With 20 Mbit/s labs and f slow, fetch-only or censoring
+nodes of 31, it lost 1 of about 2,160 honest updates, the same as before.
+
+**A drawn ring misses the goal of 1.5 s, and counting only new chunks as progress would not meet it.** Half of all nodes must refuse, and few of them hold the piece. The others first try to relay it, which is what saves an honest lab
+from faulty holders. The earliest signal for that is the holders' refusals, which come with the cut of an undisturbed round. One dissemination of those, 1.2 s for the attempt and another dissemination make about 2.4 s.
+
+## Silence while chunks arrive
+
+A random seed lost five 5 Mbit/s labs in a round that had closed early. The holders that were waiting for their last chunks had nothing to say for 7 s, and with f faulty nodes and one
+mistaken refusal that made the updates stuck. Silence no longer counts for an update of which the node has itself stored a chunk in that time, unless it has timed out.
 
 ## Malformed pieces
 

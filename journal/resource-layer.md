@@ -118,7 +118,7 @@ and they finalize 1 to 4 s late (once 7 s). That is not enough. One run per row,
 | That, and the disconnections of 0.3.0 instead of the throttle | 5.9 | 12.0, 16.6, 21.2 |
 
 So the scenario is **still slower than 0.3.0**, and returning to that release's disconnections does not restore its times. 14 to 17 s pass from the flooders' publishes to the decision, against 10 s in 0.3.0, and
-several of their updates are rejected, which 0.3.0 all accepted. That points to the transfer of their payloads, and was not traced.
+several of their updates are rejected, which 0.3.0 all accepted. That points to the transfer of their payloads, and was not traced. [flooders.md](flooders.md) has the trace and the fix.
 
 `repeat-messages-at-deadline` now takes 17.6 and 16.4 s against 7.8 s without the attack, and 19.1 and 17.1 s against 8.4 s on shared cores. That misses the factor of 2 as well.
 
