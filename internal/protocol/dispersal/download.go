@@ -58,7 +58,7 @@ type downloads struct {
 func (r *Round) initializeDownloads() {
 	count := len(r.entries)
 	r.downloads = downloads{
-		holderRequests: r.newRequestPool(holderQueueTime), labRequests: r.newRequestPool(labQueueTime),
+		holderRequests: r.newRequestPool(r.timing.RequestQueueTime), labRequests: r.newRequestPool(r.timing.RequestQueueTime / 2),
 		homeChunks: r.getChunks(r.HomeStripes), backlog: priorityNone,
 		missing: make([]update.ChunkSet, count), pending: make([]update.ChunkSet, count), relayed: make([]update.ChunkSet, count),
 		failed: make([]update.ChunkSet, count), hedged: make([]update.ChunkSet, count),

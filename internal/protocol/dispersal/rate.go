@@ -13,8 +13,6 @@ const (
 	minSampleCount = 4
 	// The link is saturated while the last recentPollCount polls have used saturatedShare of its rate.
 	recentPollCount, saturatedShare = 3, 0.85
-	// groupDuration is the time that the sure pieces of one group of updates take at the link rate.
-	groupDuration = 18 * time.Second
 )
 
 // rateMeter measures a full node's download rate over each ProgressTimeout in which most labs' updates are incomplete.
@@ -70,7 +68,7 @@ func (r *Round) applyLinkRate(measuredMbit float64) {
 	if measuredMbit > 0 && measuredMbit < minNominalShare*r.linkMbit {
 		r.linkMbit = measuredMbit
 	}
-	groupCount := min(int(r.estimateTransferTime(r.Layout.SureLoad()*r.Config.CapacityMbit(r.Self)/r.linkMbit)/groupDuration)+1, r.labCount)
+	groupCount := min(int(r.estimateTransferTime(r.Layout.SureLoad()*r.Config.CapacityMbit(r.Self)/r.linkMbit)/r.timing.GroupDuration)+1, r.labCount)
 	for position, participant := range r.order {
 		r.groupPriorities[participant] = priorityFirstGroup + priority(position*groupCount/r.labCount*prioritiesPerGroup)
 	}

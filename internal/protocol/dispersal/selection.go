@@ -13,8 +13,6 @@ const (
 	// A holder is a bottleneck if the mean holder is bottleneckFactor times as fast, and the chunks that no faster holder
 	// offers take it bottleneckFactor times as long as all offered chunks take all holders.
 	bottleneckFactor = 2
-	// The link is underused while the pending requests take less than maxHedgeBacklog at the link rate.
-	maxHedgeBacklog = 150 * time.Millisecond
 )
 
 // isReliable reports whether the chunks that s offers need no other source.
@@ -70,7 +68,7 @@ func (r *Round) markBottlenecks() {
 
 // hedgeRequests lets a late chunk be requested once from another reliable holder, while that displaces no other request.
 func (r *Round) hedgeRequests(now time.Duration) {
-	if getTransferTime(r.holderRequests.GetTotalPendingBytes()+r.labRequests.GetTotalPendingBytes(), r.linkMbit) > maxHedgeBacklog {
+	if getTransferTime(r.holderRequests.GetTotalPendingBytes()+r.labRequests.GetTotalPendingBytes(), r.linkMbit) > r.timing.MaxHedgeBacklog() {
 		return
 	}
 	sentBefore := now - r.holderRequests.GetHedgeDelay()

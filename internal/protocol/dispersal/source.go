@@ -14,10 +14,8 @@ const (
 	// A batch of small chunks, whose cost is the number of messages, has up to maxBatchBytes and takes up to maxBatchTime
 	// at the link rate. So the least window scales with the links, as the chunks do.
 	maxBatchBytes, maxBatchTime = 16 << 10, 2 * time.Millisecond
-	// The requests to all holders, and to all labs, take at most this long at the link rate. On a slow link
-	// the smallest windows alone would queue for longer than the timeout.
-	holderQueueTime, labQueueTime = 800 * time.Millisecond, 400 * time.Millisecond
-	minTotalWindows               = 8
+	// All requests of a pool take at most its queueTime at the link rate, but may fill minTotalWindows of the smallest windows.
+	minTotalWindows = 8
 )
 
 type chunkKey struct {

@@ -8,6 +8,9 @@ func (p *Parameters) MaxLossDelay() time.Duration { return 2 * p.MaxRoundTrip }
 // NeighborSetup bounds the time in which a new neighbour connects and answers: 2.4 s.
 func (p *Parameters) NeighborSetup() time.Duration { return 8 * p.MaxRoundTrip }
 
+// MaxHedgeBacklog is the time that the pending requests take at the link rate, below which the link is underused: 150 ms.
+func (p *Parameters) MaxHedgeBacklog() time.Duration { return 3 * p.BatchDelay }
+
 // TransferBatch is the time for which a node without a backlog collects chunk announcements and requests: 50 ms.
 func (s Schedule) TransferBatch() time.Duration {
 	return min(s.addPerNode(2*time.Millisecond, 250*time.Microsecond), s.BatchDelay)

@@ -54,6 +54,11 @@ type Parameters struct {
 
 	// ChunkQueueDelay is the queueing delay at which the request window for a neighbour stops growing.
 	ChunkQueueDelay time.Duration
+	// RequestQueueTime bounds the time that the requests to all holders take at the link rate. Those to all labs take half
+	// of it. On a slow link the smallest windows alone would queue for longer than the timeout.
+	RequestQueueTime time.Duration
+	// GroupDuration is the time that the sure pieces of one group of updates take at the link rate.
+	GroupDuration time.Duration
 	// MaxRoundTrip is the longest round trip for which transfers allow. A longer queue shrinks the window for blob chunks.
 	MaxRoundTrip time.Duration
 
@@ -109,8 +114,10 @@ var Defaults = Parameters{
 	StallLag:       30 * time.Millisecond,
 	SilenceTimeout: 7 * time.Second,
 
-	ChunkQueueDelay: 200 * time.Millisecond,
-	MaxRoundTrip:    300 * time.Millisecond,
+	ChunkQueueDelay:  200 * time.Millisecond,
+	RequestQueueTime: 800 * time.Millisecond,
+	GroupDuration:    18 * time.Second,
+	MaxRoundTrip:     300 * time.Millisecond,
 
 	MinScanInterval: 20 * time.Millisecond,
 	MaxFetchRetry:   4 * time.Second,

@@ -58,6 +58,7 @@ func listInequalities(s timing.Schedule) []inequality {
 		{"an eclipsed node meets another within the finality bound", s.GossipRotation(), timing.FinalityBound - timing.VotingBound},
 		{"a pending event outlives three fetches", s.SlowCallAge + 3*s.MaxFetchRetry, s.PendingTimeout},
 		// Dispersal
+		{"a request leaves the queue before it is late", s.RequestQueueTime, s.SlowCallAge},
 		{"a retransmission on the longest path counts as no queue", 2*supportedRoundTrip - 1, s.MaxLossDelay()},
 		{"timeouts have a resolution of several polls", 4 * s.TransferPoll(), s.ChunkTimeout()},
 		{"a batch does not time out", 2 * s.BatchDelay, s.ChunkTimeout()},
