@@ -166,7 +166,7 @@ func (m *Machine) announceParts() {
 }
 
 // prefetchParts downloads the first root that a neighbour announces for each of indexes, before anything vouches for it, and
-// records it in prefetched. Faulty neighbours can therefore waste at most the bytes of one aggregate.
+// records it in prefetched. Faulty neighbours can therefore waste at most the bytes of one aggregate (journal/overlapped-tail.md).
 func (m *Machine) prefetchParts(round uint64, indexes availability.StripeSet, prefetched *rootSet) {
 	for _, source := range m.announcer.sources {
 		if source.round == round {

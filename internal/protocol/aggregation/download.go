@@ -246,7 +246,7 @@ func (m *Machine) requestChunk(d *download, chunk int, peer genesis.Participant,
 	d.requestedAt = m.now
 }
 
-// allowExtraCall reports whether flow is below ExtraCallCount, after it has dropped the calls whose lifetime has passed.
+// allowExtraCall reports whether flow is below ExtraCallCount, after it has dropped the calls whose lifetime has passed (journal/overlapped-tail.md).
 func (m *Machine) allowExtraCall(flow *flowControl) bool {
 	lifetime := max(flow.extraCallLifetime, flow.GetTimeout())
 	if len(flow.extraCalls) >= m.timing.ExtraCallCount && m.checkOrArmTimer(flow.lastExtraCallAt+lifetime) {
@@ -301,7 +301,7 @@ func (m *Machine) selectPeer(d *download, flow *flowControl) (best genesis.Parti
 	return best, bestCapacity > 0
 }
 
-// isSlow is false while most sources seem slow. The cause is then the own link, and one source is too few.
+// isSlow is false while most sources seem slow. The cause is then the own link, and one source is too few (journal/source-selection.md).
 func (m *Machine) isSlow(peer genesis.Participant) bool {
 	if m.options.IsSlowPeer == nil || !m.options.IsSlowPeer(peer) {
 		return false

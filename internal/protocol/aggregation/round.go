@@ -96,7 +96,7 @@ func (m *Machine) SetSigning(now time.Duration, number uint64, isSigning bool) {
 	}
 }
 
-// ExpectTable starts to aggregate the table that a round will probably decide. Only the first call counts.
+// ExpectTable starts to aggregate the table that a round will probably decide. Only the first call counts (journal/overlapped-tail.md).
 func (m *Machine) ExpectTable(now time.Duration, number uint64, table certificate.Table) {
 	if r := m.findRound(now, number); r != nil && r.table == nil {
 		r.setTable(table)

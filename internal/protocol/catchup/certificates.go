@@ -73,7 +73,7 @@ func (m *Machine) ExpectChange(now time.Duration) {
 }
 
 // needsPoll reports whether the neighbours may be unable to supply the next certificate. After a roster change, nodes
-// refuse a link for a role that the node no longer has, and its remaining neighbours may be as far behind as it is.
+// refuse a link for a role that the node no longer has, and its remaining neighbours may be as far behind as it is (journal/round-clock.md).
 func (m *Machine) needsPoll() bool {
 	idleTime := m.now - m.fetcher.growthTime
 	isChangePending := m.round.isChangeExpected || m.head.Decision != nil && m.head.Decision.Amendment != ""

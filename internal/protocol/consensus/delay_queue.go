@@ -30,7 +30,7 @@ func newDelayQueue(creatorCount int) delayQueue {
 	return delayQueue{released: make(dag.Frontier, creatorCount), releaseTokens: make([]resource.Bucket, creatorCount)}
 }
 
-// delayEvent takes every admitted event with its other-parents.
+// delayEvent takes every admitted event with its other-parents (journal/fork-floods.md).
 func (r *Round) delayEvent(event *dag.Event, parents []*dag.Event) {
 	var releaseAt time.Duration
 	if event.FirstBranch && !event.IsWitness() && event.DeadlineEvent() != event && !r.isRestoring {

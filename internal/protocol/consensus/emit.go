@@ -129,7 +129,7 @@ func (r *Round) emitDueEvent() bool {
 }
 
 // selectParents returns no more other-parents than the event needs. Each costs every
-// node a look-up, and may turn out to be the carrier of a fork bomb.
+// node a look-up, and may turn out to be the carrier of a fork bomb (journal/event-format.md).
 func (r *Round) selectParents(kind eventKind, draft *dag.Draft) []*dag.Event {
 	isOwnHeader := len(draft.Headers) == 1 && draft.Headers[0].Participant == r.options.Self
 	if kind == kindTicket || kind == kindCopy && isOwnHeader {
@@ -151,7 +151,7 @@ func (r *Round) emit(draft dag.Draft) {
 	r.author.AddEvent(r.graph, draft)
 }
 
-// isWitnessDue reports whether the own witness of layer, which is not 0, is due.
+// isWitnessDue reports whether the own witness of layer, which is not 0, is due (journal/stopped-leaders.md).
 func (r *Round) isWitnessDue(layer int) bool {
 	if r.countWitnesses(layer-1) < r.config.Quorum() {
 		return false

@@ -11,7 +11,7 @@ import (
 )
 
 // baseFollowCost is the number of known forkers' events that following one event
-// may add to the own ancestry.
+// may add to the own ancestry (journal/fork-floods.md).
 const baseFollowCost = 8
 
 // following chooses what the next own event sees. Until a fork is known that is

@@ -100,7 +100,7 @@ func (r *Round) SetDeadline(at time.Duration) {
 }
 
 // getStallDuration returns the time without progress. A stall raises the work that the node takes on, which would
-// prolong one that overload has caused. So it counts less with each StallLag of lag.
+// prolong one that overload has caused. So it counts less with each StallLag of lag (journal/resource-layer.md).
 func (r *Round) getStallDuration() time.Duration {
 	if !r.hasMarked {
 		return 0
@@ -150,7 +150,7 @@ func (r *Round) markCut() {
 }
 
 // recordProgress takes a first-branch event. Until the own cut, a round in which deadline events, verdicts and cuts keep
-// arriving is slow and not stalled. f creators together can claim only a third of the credit of each step.
+// arriving is slow and not stalled. f creators together can claim only a third of the credit of each step (journal/resource-layer.md).
 func (r *Round) recordProgress(event *dag.Event) {
 	isDeadline := event.DeadlineEvent() == event
 	// Faulty nodes can emit verdicts throughout the grace period, so they count only in its first half.

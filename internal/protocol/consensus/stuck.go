@@ -46,7 +46,7 @@ func (r *Round) SetArriving(updates lattice.Bits) {
 }
 
 // updateStuck counts a creator as a possible approver until it refuses, cuts or forks. Once a
-// quorum is past that point, it also omits the creators that have been silent for SilenceTimeout.
+// quorum is past that point, it also omits the creators that have been silent for SilenceTimeout (journal/giving-up.md).
 func (r *Round) updateStuck() {
 	closedAt, isClosed := r.closedAt.Get()
 	if !isClosed || r.hasCut || !r.checkOrArm(max(r.nextCheckAt, closedAt+r.timing.Feedback())) {

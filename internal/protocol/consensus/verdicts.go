@@ -112,7 +112,7 @@ func (r *Round) getSendable(headers ...certificate.Header) lattice.Bits {
 	return seen
 }
 
-// areVerdictsDue sends a batch once it is complete or VerdictBatch old. Verdicts on resolved updates start no batch.
+// areVerdictsDue sends a batch once it is complete or VerdictBatch old. Verdicts on resolved updates start no batch (journal/control-plane-cost.md).
 func (r *Round) areVerdictsDue() bool {
 	own := &r.verdicts
 	if own.unsent.IsEmpty() || r.getSendable().IsSubset(r.Resolved()) {

@@ -19,7 +19,7 @@ const (
 	// need the same events, so each pays for few of them.
 	baseFetchRate = 8
 	fetchBurst    = 8
-	// The blocked creators share sharedBurstCount further bursts, each enough for one honest event.
+	// The blocked creators share sharedBurstCount further bursts, each enough for one honest event (journal/fork-floods.md).
 	sharedBurstCount = 2
 )
 
@@ -28,7 +28,7 @@ type retryState struct {
 	fetch.Backoff
 }
 
-// startAttempt returns the number of earlier attempts.
+// startAttempt returns the number of earlier attempts (journal/fork-floods.md).
 func (b *Buffer) startAttempt(retry *retryState) int {
 	retry.Min, retry.Max = b.timing.MinFetchRetry(), b.timing.MaxFetchRetry
 	retry.Fail(b.now)
@@ -113,7 +113,7 @@ func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 	return b.requests.takeRequests()
 }
 
-// getFetchLimit returns the Limit of each creator's requests.
+// getFetchLimit returns the Limit of each creator's requests (journal/fork-floods.md).
 func (b *Buffer) getFetchLimit() resource.Limit {
 	stalledFor := b.stalledFor
 	blockedCount, waitingCount := b.countBlockedCreators()
@@ -178,7 +178,7 @@ type ancestorWalk struct {
 }
 
 // visit returns false if the payer runs out of tokens. The ancestry then stays unvisited, so that another creator
-// that needs it can pay.
+// that needs it can pay (journal/fork-floods.md).
 func (w *ancestorWalk) visit(pending *pendingEvent) bool {
 	if pending.visitedScans[w.pass] == w.scanNumber {
 		return true

@@ -43,6 +43,7 @@ type demand struct {
 }
 
 // SetDemand ends the audit. From now on the node fetches only the pieces that table accepts, of the stripes that lack enough attestations.
+// See journal/fetch-rule.md.
 func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, attestations Attestations) {
 	if r.demand == nil {
 		r.demand = &demand{attesterAt: now}

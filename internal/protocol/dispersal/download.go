@@ -133,7 +133,7 @@ func (r *Round) listSources(now time.Duration) (sources []*source, totalSpeed fl
 }
 
 // requestChunks fills the windows in the order of priority. It stops at a backlogged priority, because requests
-// for later ones would take the link from it. Slow sources cannot cause that, however much they offer.
+// for later ones would take the link from it. Slow sources cannot cause that, however much they offer (journal/fetch-rule.md).
 func (r *Round) requestChunks(now time.Duration) {
 	r.updateFreeBytes(r.holderRequests)
 	r.updateFreeBytes(r.labRequests)
@@ -179,7 +179,7 @@ func (r *Round) fillWindow(now time.Duration, s *source, limit priority) (isBack
 	return isBacklogged
 }
 
-// receiveFirstCopies also takes chunks of stripes that the node does not hold, so that a lab needs to reach only one full node.
+// receiveFirstCopies also takes chunks of stripes that the node does not hold, so that a lab needs to reach only one full node (journal/fetch-rule.md).
 func (r *Round) receiveFirstCopies(p *peer, chunks update.ChunkSet) {
 	p.firstCopies |= chunks
 	if relayed := chunks &^ r.heldChunks &^ r.relayed[p.id]; r.relayedCount < (r.labCount/labsPerRelayedPayload+1)*r.Geometry.ChunkCount {

@@ -114,7 +114,7 @@ func (r *Round) findMedian(getProgress func(creator int) int) int {
 	return values[len(values)/2]
 }
 
-// sampleProgress returns the progress of one HolderTimeout ago. Until endorsements can flow, it publishes notes instead.
+// sampleProgress returns the progress of one HolderTimeout ago. Until endorsements can flow, it publishes notes instead (journal/load-by-capacity.md).
 func (r *Round) sampleProgress(now time.Duration) progressSample {
 	sample, sureCount, heldCount, timely := progressSample{at: now}, 0, 0, r.Consensus.Timely()
 	for index := range r.entries {
@@ -217,7 +217,7 @@ func (r *Round) getReach(heldDepth int, lateness time.Duration, maxDepth int) up
 }
 
 // readRefusals replaces at once the holders that have refused an update and will not endorse it. A sixth of all honest
-// updates have one mistaken refusal. An update with more than half a stripe's holders against it waits for readEndorsements.
+// updates have one mistaken refusal. An update with more than half a stripe's holders against it waits for readEndorsements (journal/load-by-capacity.md).
 func (r *Round) readRefusals() {
 	for slot := range r.Consensus.Timely().Without(r.Consensus.Resolved()).All() {
 		e, participant := &r.entries[slot], genesis.Participant(slot)
@@ -241,7 +241,7 @@ func (r *Round) readRefusals() {
 	}
 }
 
-// readEndorsements finds the pieces that still lack enough endorsements, one HolderTimeout after this node gave its own.
+// readEndorsements finds the pieces that still lack enough endorsements, one HolderTimeout after this node gave its own (journal/load-by-capacity.md).
 func (r *Round) readEndorsements(now time.Duration) {
 	closedAt, isClosed := r.closedAt.Get()
 	timeout := r.timing.HolderTimeout()
@@ -295,7 +295,7 @@ func (r *Round) listUnendorsedChunks(participants lattice.Bits) []update.ChunkSe
 
 // selectMostlyStoredChunks returns the chunks, other than held ones, that the node stores for more than half of the labs. It
 // fetches those of the other labs too, because a substitute that so many endorsements need is also needed to attest the stripe.
-// From the cut on, an eighth of the labs suffices on a drawn ring, whose stripes are short enough to complete during the vote.
+// From the cut on, an eighth of the labs suffices on a drawn ring, whose stripes are short enough to complete during the vote (journal/overlapped-tail.md).
 func (r *Round) selectMostlyStoredChunks() (chunks update.ChunkSet) {
 	threshold := r.labCount / 2
 	if r.demand != nil && r.Layout.IsDrawn() {

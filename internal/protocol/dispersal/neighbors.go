@@ -71,7 +71,7 @@ func (r *Round) linkToHolders(stripes availability.StripeSet) {
 	}
 }
 
-// listRingNeighbors returns the neighbours that follow from the ring alone.
+// listRingNeighbors returns the neighbours that follow from the ring alone (journal/payload-transfer.md).
 func listRingNeighbors(config *genesis.Config, layout *availability.Layout, self genesis.Participant) []genesis.Participant {
 	var neighbors []genesis.Participant
 	addPosition := func(position int) {
@@ -151,7 +151,7 @@ func (s *neighborSet) countConnected(peers []genesis.Participant) (count int) {
 func (s *neighborSet) isIsolated() bool { return 3*s.countConnected(s.base) <= len(s.base) }
 
 // rotateNeighbors replaces the idle temporary neighbours while the node is isolated, lacks a source or cannot upload.
-// Otherwise a lab adds one at doubling intervals, which fetches whatever did not reach the network.
+// Otherwise a lab adds one at doubling intervals, which fetches whatever did not reach the network (journal/payload-transfer.md).
 func (r *Round) rotateNeighbors(now time.Duration) {
 	m, own := r.machine, r.publication
 	isIsolated, addedCount := m.isIsolated(), 0

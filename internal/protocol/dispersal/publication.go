@@ -35,7 +35,7 @@ type publication struct {
 }
 
 // Release distributes the own payload, which is stored, and reveals its key once the round is closed.
-// Only the first call has an effect.
+// Only the first call has an effect (journal/source-selection.md).
 func (r *Round) Release(now time.Duration, key Key) {
 	e := &r.entries[r.Self]
 	if r.publication != nil || (e.state != stateUnknown && e.id != key.ID) {

@@ -48,7 +48,7 @@ func (r *Round) measureLinkRate(now time.Duration) {
 }
 
 // updateLossDelay takes a delay for packet loss rather than for a queue, unless the own link is saturated, or the
-// windows have grown so large that they leave no bytes for a further source.
+// windows have grown so large that they leave no bytes for a further source (journal/source-selection.md).
 func (r *Round) updateLossDelay() {
 	r.meter.recentChunks *= 1 - 1.0/recentPollCount
 	busyTime := getTransferTime(int(r.meter.recentChunks*float64(r.Geometry.ChunkBytes)), saturatedShare*r.linkMbit)
@@ -60,7 +60,7 @@ func (r *Round) updateLossDelay() {
 	r.labRequests.SetMaxLossDelay(delay)
 }
 
-// applyLinkRate adopts the measured rate, or else the nominal one, and cuts the order of the updates into groups.
+// applyLinkRate adopts the measured rate, or else the nominal one, and cuts the order of the updates into groups (journal/fetch-rule.md).
 func (r *Round) applyLinkRate(measuredMbit float64) {
 	if r.linkMbit = r.Config.Settings.LinkMbit; r.isFull() {
 		r.linkMbit = r.Config.CapacityMbit(r.Self)

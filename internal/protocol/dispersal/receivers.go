@@ -47,7 +47,7 @@ func (r *Round) assignFirstCopies() {
 }
 
 // reassignUnsentChunks gives a base neighbour that has just opened the round its share. Otherwise the first one to open it
-// keeps all chunks, and an attempt with one receiver cannot tell a slow receiver from a slow uplink.
+// keeps all chunks, and an attempt with one receiver cannot tell a slow receiver from a slow uplink (journal/fetch-rule.md).
 func (r *Round) reassignUnsentChunks() {
 	for _, p := range r.fullPeers {
 		if !p.hasFailed {
@@ -58,7 +58,7 @@ func (r *Round) reassignUnsentChunks() {
 }
 
 // markPoorReceivers finds the receivers of whose first copies the lab sent at least half to another node as well, and twice
-// the share of the median receiver. They download or forward too slowly, for whatever reason.
+// the share of the median receiver. They download or forward too slowly, for whatever reason (journal/source-selection.md).
 func (r *Round) markPoorReceivers() {
 	if r.publication.offersAll {
 		return

@@ -266,7 +266,7 @@ func (r *Round) HandleConsensus(now time.Duration) {
 	r.refuseUnavailable()
 }
 
-// scheduleStep batches output: a step follows at once after an idle period, and otherwise after the batch interval.
+// scheduleStep batches output: a step follows at once after an idle period, and otherwise after the batch interval (journal/source-selection.md).
 func (r *Round) scheduleStep(now time.Duration) {
 	interval := r.timing.TransferBatch()
 	if len(r.queue) >= backlogUpdateCount {

@@ -29,7 +29,7 @@ func (r *Round) removeOffered(participant genesis.Participant, chunks update.Chu
 }
 
 // markBottlenecks finds the holders that would delay the transfer if they stayed the only sources of their chunks.
-// The comparison is between sources, so a slow downlink or CPU of this node marks none.
+// The comparison is between sources, so a slow downlink or CPU of this node marks none (journal/source-selection.md).
 func (r *Round) markBottlenecks() {
 	var holders []*source
 	totalSpeed := 0.0
@@ -66,7 +66,7 @@ func (r *Round) markBottlenecks() {
 	}
 }
 
-// hedgeRequests lets a late chunk be requested once from another reliable holder, while that displaces no other request.
+// hedgeRequests lets a late chunk be requested once from another reliable holder, while that displaces no other request (journal/source-selection.md).
 func (r *Round) hedgeRequests(now time.Duration) {
 	if getTransferTime(r.holderRequests.GetTotalPendingBytes()+r.labRequests.GetTotalPendingBytes(), r.linkMbit) > r.timing.MaxHedgeBacklog() {
 		return

@@ -14,7 +14,7 @@ const (
 	// A batch of small chunks, whose cost is the number of messages, has up to maxBatchBytes and takes up to maxBatchTime
 	// at the link rate. So the least window scales with the links, as the chunks do.
 	maxBatchBytes, maxBatchTime = 16 << 10, 2 * time.Millisecond
-	// All requests of a pool take at most its queueTime at the link rate, but may fill minTotalWindows of the smallest windows.
+	// All requests of a pool take at most its queueTime at the link rate, but may fill minTotalWindows of the smallest windows (journal/fetch-rule.md).
 	minTotalWindows = 8
 )
 

@@ -86,7 +86,7 @@ func (r *Round) serveRequests(now time.Duration, p *peer, requests ChunkList) er
 }
 
 // isUplinkCongested reports whether the own payload needs the whole uplink. Nobody else can supply it.
-// If the node's downlink is about as slow, the receivers' downlinks probably are the limit.
+// If the node's downlink is about as slow, the receivers' downlinks probably are the limit (journal/source-selection.md).
 func (r *Round) isUplinkCongested() bool {
 	return r.publication != nil && r.publication.meter.isCongested && !r.isUplinkFast &&
 		r.machine.measurements.UplinkMbit < min(2*slowestUplinkMbit, slowestUplinkShare*r.linkMbit)
@@ -108,7 +108,7 @@ func (r *Round) measureForwarding(now time.Duration) {
 	r.isUplinkFast = getTransferTime(byteCount, minNominalShare*r.linkMbit) > elapsed
 }
 
-// returnDeferredRequests rejects the deferred requests and announces their chunks again. Most have found another source.
+// returnDeferredRequests rejects the deferred requests and announces their chunks again. Most have found another source (journal/source-selection.md).
 func (r *Round) returnDeferredRequests() {
 	for _, p := range r.fullPeers {
 		count := min(len(p.deferred), maxPendingChunks-p.outbox.Rejections.Count())

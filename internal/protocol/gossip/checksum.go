@@ -52,7 +52,7 @@ func (r *Round) receiveAnnouncements(p *peer, batch *Batch) error {
 	return err
 }
 
-// compareChecksum fetches p's version of a first-branch event, which may be nil, if p has announced another.
+// compareChecksum fetches p's version of a first-branch event, which may be nil, if p has announced another (journal/fork-floods.md).
 func (r *Round) compareChecksum(p *peer, event *dag.Event) {
 	if event == nil {
 		return

@@ -66,7 +66,7 @@ func (r *Round) receivePing(p *peer, batch *Batch) {
 	r.topology.roundTrips[p.creator] = sample
 }
 
-// scheduleLinkReport runs when the round opens, and when a base link is lost. Trees do not change after the deadline.
+// scheduleLinkReport runs when the round opens, and when a base link is lost. Trees do not change after the deadline (journal/dissemination.md).
 func (r *Round) scheduleLinkReport() {
 	r.reportTimer.Merge(r.now+r.timing.IdleTimeout, !r.topology.isComplete() && !r.deadlinePassed)
 }

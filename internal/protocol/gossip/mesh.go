@@ -49,7 +49,7 @@ func NewMesh(config *genesis.Config, self genesis.Participant, topology *Topolog
 func (m *Mesh) Topology() *Topology { return m.topology }
 
 // Select returns the neighbours to request, and whether they differ from the previous result. Call it at least once
-// a second, with the result of Round.IsStalled.
+// a second, with the result of Round.IsStalled (journal/dissemination.md).
 func (m *Mesh) Select(now time.Duration, stalled bool) (peers []genesis.Participant, changed bool) {
 	interval, extraCount := m.timing.GossipRotation(), 1
 	if stalled {

@@ -17,7 +17,7 @@ const (
 	// minJoinedPeers is the number of neighbours in the same round below which a node looks for more.
 	minJoinedPeers = 3
 	// announcedPeerCount is the number of neighbours, in turn, that get a message only for its announcements in one
-	// interval. A node that lacks an item still hears of it from about that many.
+	// interval. A node that lacks an item still hears of it from about that many (journal/control-plane-cost.md).
 	announcedPeerCount = 4
 )
 
@@ -242,7 +242,7 @@ func (r *Round) flush() {
 }
 
 // routeFetch sends a first attempt to the neighbour that caused it. Later ones go in turn to the neighbours that claim
-// the descendant. Every third one goes to any neighbour, because those claims may all be false.
+// the descendant. Every third one goes to any neighbour, because those claims may all be false (journal/fork-floods.md).
 func (r *Round) routeFetch(request dag.Request) {
 	const attemptsPerCycle = 3
 	var joined, claimants []*peer

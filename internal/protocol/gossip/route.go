@@ -118,7 +118,7 @@ func (r *Round) getRepairTime() time.Duration {
 }
 
 // updateRepairTimeout lengthens the timeout by the own lag, or by the delay of the network, which duplicates show: their
-// sender was slow and not broken. It takes the median over the neighbours, so that a few cannot slow the repairs down.
+// sender was slow and not broken. It takes the median over the neighbours, so that a few cannot slow the repairs down (journal/dissemination.md).
 func (r *Round) updateRepairTimeout() {
 	halvingCount := (r.now - r.duplicatesDecayedAt) / r.timing.PollInterval
 	r.duplicatesDecayedAt += halvingCount * r.timing.PollInterval
@@ -136,7 +136,7 @@ func (r *Round) updateRepairTimeout() {
 // duplicatesPerStep is the median duplicateScore that adds one timing.Schedule.RepairTimeout.
 const duplicatesPerStep = 2
 
-// recordDelivery makes p the upstream of a creator if it delivers an item that it was asked to repair.
+// recordDelivery makes p the upstream of a creator if it delivers an item that it was asked to repair (journal/dissemination.md).
 func (r *Round) recordDelivery(p *peer, stream int, sequence uint32) {
 	if sequence <= r.getHeldHeight(stream) {
 		p.duplicateScore = min(p.duplicateScore+1, (timing.MaxRepairScale-1)*duplicatesPerStep)
@@ -174,7 +174,7 @@ func (r *Round) expireRepairs() {
 }
 
 // advanceRepair handles a timeout and reports whether the repair continues. It continues while items are held but
-// not admitted, because the consensus layer may yet discard them.
+// not admitted, because the consensus layer may yet discard them (journal/dissemination.md).
 func (r *Round) advanceRepair(pending *repair) bool {
 	highest, held := r.getHighestClaim(pending.stream), r.getHeldHeight(pending.stream)
 	if highest <= r.streams[pending.stream].height || r.isClosed(pending.stream) {
