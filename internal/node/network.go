@@ -35,7 +35,15 @@ func (n *Node) openNetwork() (err error) {
 			n.rejectInput(peer, machine.ChannelPayload, err)
 		}
 	})
-	n.host.HandleCall(machine.ChannelBlob, n.options.Factory.NewBlobServer(n.models))
+	serveBlob := n.options.Factory.NewBlobServer(n.models)
+	n.host.HandleCall(machine.ChannelBlob, func(ctx context.Context, peer genesis.Participant, request []byte) ([]byte, error) {
+		if current := n.snapshot.Load(); current != nil {
+			if err := current.BlobAdmission.CheckPeer(n.now(), peer); err != nil {
+				return nil, err
+			}
+		}
+		return serveBlob(ctx, peer, request)
+	})
 	n.host.HandleCall(machine.ChannelExplain, n.serveExplanation)
 	return nil
 }

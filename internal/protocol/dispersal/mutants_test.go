@@ -70,6 +70,7 @@ var mutants = [][4]string{
 	{"suspect receivers acknowledge", "publication.go", "!p.isSuspect || !hasOtherReceiver", "true || hasOtherReceiver"},
 	{"labs do not relieve slow holders", "download.go", "!p.isFull && r.linkMbit <", "false && r.linkMbit <"},
 	{"an early round drops a mostly uploaded update", "delivery.go", "max(uploadEnd, deadline)", "uploadEnd"},
+	{"a slow uplink serves light nodes", "status.go", "return mbit > 0 &&", "return false &&"},
 	{"one report moves the advice", "advice.go", "minReportCount = 3", "minReportCount = 1"},
 	{"slow holders get the least share", "upload.go", "best.deliveredCount > 0", "false"},
 	{"a lab serves nothing after the decision", "upload.go", "isOffered := ", "isOffered := !(r.isDecided && participant == r.Self) && "},

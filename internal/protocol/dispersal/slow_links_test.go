@@ -100,6 +100,12 @@ func TestEarlyRoundWaitsUntilItsDeadlineForAMostlyUploadedUpdate(t *testing.T) {
 	requireAcceptedWithin(t, simulateScenario(t, 1, text).Rounds, 16, 75)
 }
 
+// The light nodes' first requests for the aggregate of round 1 would take node 3 until after the next deadline.
+func TestFullNodeWithASlowUplinkKeepsItForItsNextUpdate(t *testing.T) {
+	text := strings.Replace(fmt.Sprintf(advisedScenario, 100, 7), `"2m"`, `"40s"`, 1)
+	requireAcceptedWithin(t, simulateScenario(t, 2, text+"[[link]]\nnodes = '3'\nupload_mbit = 4\n").Rounds, 100, 20)
+}
+
 // Its neighbours store and acknowledge its update, and forward nothing.
 func TestLightNodeWhoseNeighborsAreAllFaultyLosesNoRound(t *testing.T) {
 	report := simulateScenario(t, 6, formatTrueSizeScenario(23, 22)+"[[adversary]]\nkind = 'silent'\nsurround = 22\n[[publish]]\nnodes = 'full'\nskip = true\n")

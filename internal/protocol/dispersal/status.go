@@ -16,6 +16,17 @@ func (r *Round) getSlowestUploadTime(chunkCount int) time.Duration {
 	return getTransferTime(chunkCount*r.Geometry.ChunkBytes, r.getSlowestUplinkMbit())
 }
 
+// HasSlowUplink reports whether a full node's own upload was slow, and it has sent the other full nodes under a quarter of
+// what they have delivered. Their sums are equal, so that cannot hold for all.
+func (r *Round) HasSlowUplink() bool {
+	sentCount, deliveredCount := 0, 0
+	for _, p := range r.fullPeers {
+		sentCount, deliveredCount = sentCount+p.sentCount, deliveredCount+p.deliveredCount
+	}
+	mbit := r.machine.measurements.UplinkMbit
+	return mbit > 0 && mbit < min(2*slowestUplinkMbit, slowestUplinkShare*r.linkMbit) && 4*sentCount < deliveredCount
+}
+
 func (r *Round) computeTransferLead() time.Duration {
 	transferTime := r.estimateTransferTime(r.Layout.FaultyLoad() / reliableLinkShare)
 	return transferTime + r.timing.HolderTimeout() + r.timing.Feedback() - r.timing.Grace()

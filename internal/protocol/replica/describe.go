@@ -12,7 +12,7 @@ import (
 
 // TakeSnapshot returns the state as of the last Ready.
 func (r *Replica) TakeSnapshot() Snapshot {
-	snapshot := Snapshot{HasModel: r.model != nil, status: Status{
+	snapshot := Snapshot{HasModel: r.model != nil, BlobAdmission: r.blobAdmission, status: Status{
 		Participant: r.roster.Self, Full: r.roster.IsFull, NeighborCount: len(r.links.neighbors),
 		Round: r.getFinalizedRound() + 1, DecidedRound: r.head.DecidedRound(), ModelHash: r.head.Config.Model.InitialHash,
 	}}

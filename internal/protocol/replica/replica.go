@@ -102,6 +102,7 @@ type Replica struct {
 	round, draining *round
 	links           links
 	forkers         forkers
+	blobAdmission   BlobAdmission
 	diskFailure     error
 	// layoutError is why the archive could not supply the holders of the next round. The next maintenance tries again.
 	layoutError error

@@ -149,6 +149,7 @@ func (r *Replica) applyDecision(decision certificate.Decision) {
 	r.enterState(stateDecided)
 	r.observeClosing()
 	r.updateTransfer(transfer.MarkDecided)
+	r.updateBlobAdmission()
 	r.round.isLastAsMember = !catchup.FindRole(decision.NextConfig(r.round.Config), r.options.Key.Public()).IsMember
 	if round := r.round; round.consensus != nil && round.consensus.Decision() == nil {
 		if err := round.consensus.AdoptTrustedDecision(decision); err != nil {

@@ -71,6 +71,7 @@ type Snapshot struct {
 	ConfirmedRound uint64
 	// ConfirmationTime is the time of the last call of Confirm that has succeeded.
 	ConfirmationTime machine.Deadline
+	BlobAdmission    BlobAdmission
 
 	status   Status
 	deadline machine.Deadline

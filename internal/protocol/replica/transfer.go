@@ -29,6 +29,7 @@ type transfer interface {
 	AddProgressNote(creator genesis.Participant, body []byte)
 	AddFloodCost(now time.Duration, peer genesis.Participant, cost int)
 	IsUploading() bool
+	HasSlowUplink() bool
 	HandleClosingProof()
 	Release(now time.Duration, key dispersal.Key)
 	MarkDecided()

@@ -148,6 +148,10 @@ func (n *node) HandlePacket(peer genesis.Participant, packet simnet.Packet) {
 // ServeCall implements simnet.Process.
 func (n *node) ServeCall(peer genesis.Participant, request simnet.Packet, reply func(simnet.Packet, error)) {
 	if fetch, isFetch := request.Value.(aggregation.Fetch); isFetch {
+		if err := n.replica.GetBlobAdmission().CheckPeer(n.Now(), peer); err != nil {
+			reply(simnet.Packet{}, err)
+			return
+		}
 		var delay time.Duration
 		if n.attacks != nil {
 			delay = n.attacks.GetServeDelay(fetch.Blob.Round, peer)
