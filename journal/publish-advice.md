@@ -37,6 +37,12 @@ It now assumes a sixth of both until it has measured its uplink. At true size th
 
 The remaining seed, 1297, lost five updates to the rule for stuck updates, which took nodes that waited for an upload for silent ones.
 
+Seeds 281 and 1237 then lost updates of labs with 5 and 13 Mbit/s in later rounds. The timeouts leave time to send chunks again only at about 20 Mbit/s, so a slower lab's lead now includes it, which
+fixed 1237. Seed 281, with 1% loss and CUBIC, also needed 16 instead of 8 pending requests to labs.
+
+**A full node with 20 Mbit/s lost most of its own updates** among 10 or 19 full nodes, which the share of all updates had hidden. Its uplink still carried the previous aggregate, for which hundreds
+of light nodes had each sent their first requests and long ceased to wait. Not announcing the aggregate would not help, because a light node soon asks every full node. It now refuses them.
+
 ## Slow holders and faulty receivers
 
 **Labs supply holders whose links are far below their capacity.** Ten full nodes with uplinks of 5 Mbit/s took 50, 75, 112 and 132 s for successive transfers, while 30 light nodes' uplinks were idle.
@@ -54,6 +60,8 @@ A light node with 25 Mbit/s whose six neighbours store its update and forward no
 | That, without their acknowledgements, and with a fourfold lead | 0 of 100. **Dropped:** two faulty neighbours that request every chunk made any lab avoid its honest receivers |
 | No memory: upload again to temporary neighbours in each round | 2 of 75: second copies went to faulty neighbours that had no first ones |
 | **That, judging receivers only by their first assignment, and suspecting all base neighbours** | 0 of 100 |
+
+Offering such a chunk only to its new receiver was dropped: in seed 4752 that one declined to relay it, and the holder that needed it was refused for 45 s.
 
 The lead follows from the chunks that were sent again. So the round in which the attack begins is still lost if the lead was short. Likewise, labs with 20 Mbit/s lose 1 of 1,640 updates
 (2 before) when 4 of 13 full nodes begin to serve slowly; that lab had all four among its six neighbours.

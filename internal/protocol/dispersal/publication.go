@@ -152,7 +152,7 @@ func (r *Round) advancePublication(now time.Duration) {
 
 // offerFurtherCopies lets all neighbours request the chunks that no longer compete with first copies for the uplink.
 func (r *Round) offerFurtherCopies(now time.Duration) {
-	own, chunks := r.publication, r.publication.acknowledgedBefore&r.publication.acknowledged
+	own, chunks := r.publication, r.publication.acknowledgedBefore
 	isComplete := own.acknowledged == r.Geometry.AllChunks()
 	if own.offersAll && !isComplete && own.meter.busyFor >= r.timing.ChunkTimeout() {
 		own.offersAll = false
@@ -163,7 +163,7 @@ func (r *Round) offerFurtherCopies(now time.Duration) {
 	if r.isUplinkCongested() {
 		chunks = 0
 	}
-	if own.offersAll || r.isDecided || (isComplete && now >= own.activeAt+r.timing.ChunkTimeout()/2) {
+	if own.offersAll || r.isDecided || (own.wasComplete && now >= own.activeAt+r.timing.ChunkTimeout()/2) {
 		chunks = r.Geometry.AllChunks()
 	}
 	// Faulty receivers could otherwise take the last chunks in turn, one attempt each.
@@ -171,10 +171,6 @@ func (r *Round) offerFurtherCopies(now time.Duration) {
 		chunks |= unacknowledged
 	}
 	for _, p := range r.fullPeers {
-		// A chunk that only suspect receivers store needs one more copy, and not one for every neighbour.
-		if own.wasComplete {
-			p.offered &= own.acknowledged | p.assigned | p.sentOwn
-		}
 		r.offerChunks(p, chunks)
 	}
 }
