@@ -64,7 +64,7 @@ func (h *History) accountForLabs(round *roundHistory) roundAccount {
 		}
 		result, steps := LabAccepted, cmp.Or(round.nodes[node], new(nodeRound))
 		if decision.Outcome != certificate.OutcomeAccept {
-			result = h.classifyExclusion(round.number, node, steps, limit, m.cut)
+			result = h.classifyExclusion(round.number, node, steps, m.open, limit, m.cut)
 		}
 		account.labs[result] = append(account.labs[result], node)
 		if len(steps.publishes) > 0 && (result == LabAccepted || result == LabLost && steps.publishes[0].Time <= limit) {
@@ -75,19 +75,22 @@ func (h *History) accountForLabs(round *roundHistory) roundAccount {
 }
 
 // classifyExclusion returns why an honest lab has no accepted update. limit is the last timely moment for a publish.
-func (h *History) classifyExclusion(round uint64, index int, steps *nodeRound, limit, firstCut Time) string {
+func (h *History) classifyExclusion(round uint64, index int, steps *nodeRound, firstOpening, limit, firstCut Time) string {
 	node, isPublished := &h.nodes[index], len(steps.publishes) > 0
+	schedule := h.scenario.GetPublishTime(index, round)
+	isScheduledFromOpening := !schedule.IsAdvised && schedule.BeforeDeadline == 0
 	if isPublished && steps.publishes[0].Time <= limit {
 		// A lab is back in time if its uplink can still carry the update before the deadline.
-		publishTime := steps.publishes[0].Time
-		if node.outages.overlaps(min(publishTime, limit.add(-h.getUploadTime(index, round))), max(publishTime, firstCut)) {
+		publishTime, lastUploadStart := steps.publishes[0].Time, limit.add(-h.getUploadTime(index, round))
+		// An outage that delays the opening also delays a publish that is scheduled from it.
+		wasDelayed := isScheduledFromOpening && publishTime > lastUploadStart && node.outages.overlaps(firstOpening, steps.open)
+		if wasDelayed || node.outages.overlaps(min(publishTime, lastUploadStart), max(publishTime, firstCut)) {
 			return LabDisconnected
 		}
 		return LabLost
 	}
-	schedule, isExternal := h.scenario.GetPublishTime(index, round), h.scenario.Model.Trainer == scenario.TrainerExternal
+	isExternal := h.scenario.Model.Trainer == scenario.TrainerExternal
 	followsNode := schedule.IsAdvised && schedule.Delay == 0 || schedule.BeforeDeadline-schedule.Delay >= h.getSpreadTime()
-	isScheduledFromOpening := !schedule.IsAdvised && schedule.BeforeDeadline == 0
 	weight := h.scenario.GetNodeSettings(index).Weight
 	isVoter := weight != nil && *weight == 0
 	switch {
