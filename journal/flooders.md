@@ -50,7 +50,9 @@ its own upload as slow, and so paused its forwarding, a rule meant for 20 Mbit/s
 |---|---|
 | Bound the pause | Not built. A slow uplink needs it for over 6 s |
 | Infer the uplink's rate from the requests, which windows bound | Not built. The first windows of 30 neighbours alone look like 80 Mbit/s |
-| **Requests carry the number of chunks received, and half the link rate at the median neighbour cancels the pause** | 27.6 s |
+| Requests carry the number of chunks received, and half the link rate at the median neighbour cancels the pause | 36.0 s. Nodes with long round trips were still in slow start when they paused |
+| A fifth of the link rate | 27.6 s, but that is only 20 Mbit/s on a link of 100 |
+| **200 Mbit/s, or half the link rate if that is less** | 27.3 to 28.1 s in three seeds |
 
 A dripping node that refuses to serve on purpose still costs what `fetch_only` does.
 

@@ -49,7 +49,7 @@ Its holders endorsed none of their other pieces of that update. Substitutes fetc
 | Before | 6.1 | 4.4 |
 | After 1 s without progress, a holder endorses the pieces that it has | 2.5 | 3.8 |
 | Also without starving, once few updates are incomplete | | 3.6 |
-| **The first, only if one of at least five pieces is missing** | 2.5 | |
+| **The first, only if one of at least five pieces is missing** | 2.5 | 4.0, against a faster baseline |
 
 The first rule let a lab choose the pieces whose median the audit takes, by sending only two poisoned ones; a review found that. With 20 Mbit/s labs and f slow, fetch-only or censoring
 nodes of 31, it lost 1 of about 2,160 honest updates, the same as before.

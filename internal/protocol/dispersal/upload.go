@@ -13,6 +13,8 @@ const (
 	// A peer is in debt once it was sent creditRatio times the chunks that it delivered, plus initialCredit.
 	creditRatio   = 8
 	initialCredit = 32
+	// Distant nodes reach fastUplinkMbit in slow start, before they could pause their forwarding.
+	fastUplinkMbit = 10 * slowestUplinkMbit
 	// Peers in debt share what the others leave of usableShare of the nominal link rate, and at least minDebtorShare of it.
 	usableShare    = 0.65
 	minDebtorShare = 0.05
@@ -22,7 +24,7 @@ const (
 type uploads struct {
 	// allChunks is charged for every sent chunk, and debtorChunks for the deferred ones.
 	allChunks, debtorChunks resource.Bucket
-	// isUplinkFast says that the neighbours have confirmed chunks at minNominalShare of the link rate during the own upload.
+	// isUplinkFast says that the neighbours have confirmed chunks at fastUplinkMbit, or minNominalShare of the link rate, during the own upload.
 	isUplinkFast bool
 }
 
@@ -105,7 +107,7 @@ func (r *Round) measureForwarding(now time.Duration) {
 	}
 	slices.Sort(counts)
 	byteCount := counts[(len(counts)-1)/2] * len(counts) * r.Geometry.ChunkBytes
-	r.isUplinkFast = getTransferTime(byteCount, minNominalShare*r.linkMbit) > elapsed
+	r.isUplinkFast = getTransferTime(byteCount, min(fastUplinkMbit, minNominalShare*r.linkMbit)) > elapsed
 }
 
 // returnDeferredRequests rejects the deferred requests and announces their chunks again. Most have found another source (journal/source-selection.md).

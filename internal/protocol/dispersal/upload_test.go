@@ -7,24 +7,25 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
-// The link carries 51 chunks per second. No neighbour acknowledges a chunk of the own payload.
+// The neighbours confirm 300 Mbit/s of a link of 1,000. None acknowledges a chunk of the own payload.
 func TestForwardingContinuesIfMostNeighborsConfirmAFastUplink(t *testing.T) {
 	for confirmerCount, isForwarding := range []bool{false, false, true, true} {
-		f := newFixture(t, true, 100)
-		peers, labs := []genesis.Participant{f.getPeerAt(12), f.getPeerAt(13), f.getPeerAt(14)}, f.listLightLabs(3)
+		f := newFixture(t, true, 1000)
+		peers, labs := []genesis.Participant{f.getPeerAt(12), f.getPeerAt(13), f.getPeerAt(14)}, f.listLightLabs(8)
 		f.connect(peers...)
 		f.addHeaders(labs...)
 		f.storeChunks(sureChunks, labs...)
 		f.Release(f.now, Key{ID: getPayloadID(f.Self)})
 		for _, peer := range peers {
-			f.receive(peer, Message{Requests: append(listChunks(1, f.Self), listChunks(sureChunks, labs[:2]...)...)})
+			f.receive(peer, Message{Requests: append(listChunks(1, f.Self), listChunks(sureChunks, labs[:7]...)...)})
 		}
+		f.advance(500 * millisecond)
 		for _, peer := range peers[:confirmerCount] {
 			f.receive(peer, Message{ReceivedCount: 1<<64 - 1})
 		}
 		f.advance(3 * time.Second)
 		sentCount := f.sentCounts[peers[0]]
-		f.receive(peers[0], Message{Requests: listChunks(sureChunks, labs[2])})
+		f.receive(peers[0], Message{Requests: listChunks(sureChunks, labs[7])})
 		if f.advance(500 * millisecond); (f.sentCounts[peers[0]] > sentCount) != isForwarding {
 			t.Errorf("%d confirmers: %d further chunks are sent, expected forwarding %t", confirmerCount, f.sentCounts[peers[0]]-sentCount, isForwarding)
 		}
