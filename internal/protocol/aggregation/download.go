@@ -98,9 +98,6 @@ func (m *Machine) newDownloader() downloader {
 	return downloader{downloads: map[Blob]*download{}, flow: m.newFlowControl(true), retrievalFlow: m.newFlowControl(true)}
 }
 
-// resetWindows runs between rounds, because a window that one burst has shrunk would slow the start of the next.
-func (m *Machine) resetWindows() { m.downloader.flow = m.newFlowControl(m.isFull) }
-
 // require keeps blob in memory until the next advance, and downloads it if necessary.
 func (m *Machine) require(blob Blob, reason reason) *download {
 	d := m.downloader.downloads[blob]

@@ -136,7 +136,7 @@ func (m *Machine) SetPeerConfig(now time.Duration, config *genesis.Config) {
 	self, isMember := config.FindParticipant(m.options.Key)
 	isFirstConfig := m.peerConfig == nil
 	if m.peerConfig, m.isFull = config, isMember && config.IsFull(self); isFirstConfig {
-		m.resetWindows()
+		m.downloader.flow = m.newFlowControl(m.isFull)
 	}
 	others := slices.DeleteFunc(slices.Clone(config.FullNodes), func(peer genesis.Participant) bool { return isMember && peer == self })
 	m.downloader.rotation, m.downloader.extraPeers = fetch.NewRotation(others, m.options.Random), nil

@@ -79,7 +79,7 @@ func (m *Machine) finalizeModel() {
 	computed := m.model.Model
 	if certified, ok := m.readStatement(computed.Round); ok && certified.ModelHash == computed.Hash {
 		m.model, m.ready.Finalized = modelProgress{state: stateHolding, Model: computed}, &computed
-		m.resetWindows()
+		m.downloader.flow.extraCallLifetime = 0
 	} else if ok {
 		m.model, m.ready.WrongModel = modelProgress{retryAt: m.now + m.timing.ScanInterval}, &computed
 	}
