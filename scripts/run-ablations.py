@@ -120,7 +120,9 @@ def main() -> int:
     parser.add_argument("--definitions", type=Path, default=REPOSITORY / "scripts/ablations.toml")
     parser.add_argument("--ablations", default="", help="regular expression that selects ablations by name")
     parser.add_argument("--suites", nargs="+", help="replaces the suites of each ablation")
-    parser.add_argument("--jobs", type=int, default=1, help="number of concurrent runs; 0 only prints the results so far")
+    parser.add_argument(
+        "--jobs", type=int, default=1, help="number of concurrent runs; 0 only prints the results so far"
+    )
     arguments = parser.parse_args()
     output_directory = arguments.output_directory.resolve()
     output_directory.mkdir(parents=True, exist_ok=True)
@@ -133,7 +135,9 @@ def main() -> int:
             write_cases(suite, definitions, output_directory)
         with ThreadPoolExecutor(arguments.jobs) as pool:
             list(pool.map(lambda item: measure_ablation(item[0], item[1], output_directory), work))
-    print("| Turned off | Suite | Changed runs | Sync, s | Decision, s | Vote, s | Control | Payload | Lost | Violations |")
+    print(
+        "| Turned off | Suite | Changed runs | Sync, s | Decision, s | Vote, s | Control | Payload | Lost | Violations |"
+    )
     print("|---" * 10 + "|")
     is_complete = True
     for ablation, suites in work:
