@@ -70,10 +70,6 @@ func (r *Round) newRequestPool(queueTime time.Duration) *requestPool {
 
 func (r *Round) updateFreeBytes(pool *requestPool) {
 	windowCount := int(pool.queueTime / max(getTransferTime(pool.minWindowBytes, r.linkMbit), 1))
-	// Requests to labs mostly wait for their uplinks, and not for the own link.
-	if pool == r.labRequests {
-		windowCount = max(windowCount, 2*minTotalWindows)
-	}
 	pool.freeBytes = max(windowCount, minTotalWindows)*pool.minWindowBytes - pool.GetTotalPendingBytes()
 }
 
