@@ -21,6 +21,7 @@ One entry per design decision, with the options that lost. An entry describes th
 | [currency](currency.md) | Knowing that a node is current |
 | [data-plane-review](data-plane-review.md) | Review of the data plane of protocol version 3 |
 | [dissemination](dissemination.md) | Disseminating events |
+| [even-substitutes](even-substitutes.md) | Even substitutes, and the timeline of the ordinary day |
 | [event-format](event-format.md) | The event format |
 | [failed-fsync](failed-fsync.md) | Chunks after a failed fsync |
 | [fault-testing](fault-testing.md) | Testing faults on real processes |

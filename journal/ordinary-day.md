@@ -18,7 +18,7 @@ The comparison with 0.3.0 is not exact. Its runs had real delays between three s
 The simulator gave 8.4 and 10.6 s near the first commit, so it is over 15% too fast for sudden failures. Scaling explains 0.35 s. The real cut comes about 1.5 s later than the simulated one, and the byte counts suggest two or
 three slow holders, but no timeline confirms that. The late update was published 1.7 s before its node's deadline event, and got the answer `late`; why its header spread so slowly is unknown.
 
-**Next:** record each node's timeline in a real run; fetch in two phases; and let the nodes that failed in this round be exempt without a second vote.
+`even-substitutes.md` has the timelines and the changes that followed.
 
 ## Adversaries at 600 full nodes
 
