@@ -38,7 +38,7 @@ It now assumes a sixth of both until it has measured its uplink. At true size th
 The remaining seed, 1297, lost five updates to the rule for stuck updates, which took nodes that waited for an upload for silent ones.
 
 Seeds 281 and 1237 then lost updates of labs with 5 and 13 Mbit/s in later rounds. The timeouts leave time to send chunks again only at about 20 Mbit/s, so a slower lab's lead now includes it, which
-fixed 1237. Allowing 16 instead of 8 pending requests to labs fixed seed 281 at the time, but lost 9 of 60 updates where all uplinks have 16 Mbit/s, and was dropped.
+fixed 1237. Allowing 16 instead of 8 pending requests to labs fixed seed 281 at the time, but lost 9 of 60 updates where all uplinks have 16 Mbit/s, and was dropped. So was allowing them only for first copies, which lost 8 of 60 in one of three seeds.
 
 **A full node with 20 Mbit/s lost most of its own updates** among 10 or 19 full nodes, which the share of all updates had hidden. Its uplink still carried the previous aggregate, for which hundreds
 of light nodes had each sent their first requests and long ceased to wait. Not announcing the aggregate would not help, because a light node soon asks every full node. It now refuses them.
