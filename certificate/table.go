@@ -63,7 +63,7 @@ func (t Table) Accepted() []genesis.Participant {
 }
 
 // Root returns the RFC 6962 Merkle root of the table.
-func (t Table) Root() signing.Hash { return t.buildTree().Root() }
+func (t Table) Root() signing.Hash { return t.buildTree().GetRoot() }
 
 // Prove returns the RFC 6962 inclusion proof of participant's entry.
 func (t Table) Prove(participant genesis.Participant) []signing.Hash {

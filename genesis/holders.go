@@ -7,13 +7,15 @@ import (
 
 // holderState is what a Config remembers about a full node across changes.
 type holderState struct {
-	homeStripe int
+	auditStripe int
 	// firstTicketRound is the first round in which the node's key has a ticket.
 	firstTicketRound uint64
 }
 
-// HomeStripe returns a full node's home stripe, below MaxStripes. No change moves it while the node stays a full node.
-func (c *Config) HomeStripe(participant Participant) int { return c.holders[participant].homeStripe }
+// GetAuditStripe returns a full node's audit stripe, below MaxStripes. No change moves it while the node stays a full node.
+func (c *Config) GetAuditStripe(participant Participant) int {
+	return c.holders[participant].auditStripe
+}
 
 // HasTicket reports whether participant's ticket counts in round.
 func (c *Config) HasTicket(participant Participant, round uint64) bool {
@@ -73,14 +75,14 @@ func (c *Config) inheritHolders(previous *Config) {
 	for _, participant := range c.FullNodes {
 		if previous.IsFull(participant) {
 			c.holders[participant] = previous.holders[participant]
-			nodeCounts[c.HomeStripe(participant)]++
+			nodeCounts[c.GetAuditStripe(participant)]++
 		}
 	}
 	for _, participant := range c.FullNodes {
 		holder, isPromoted := &c.holders[participant], !previous.IsFull(participant)
 		if isPromoted {
-			holder.homeStripe = slices.Index(nodeCounts, slices.Min(nodeCounts))
-			nodeCounts[holder.homeStripe]++
+			holder.auditStripe = slices.Index(nodeCounts, slices.Min(nodeCounts))
+			nodeCounts[holder.auditStripe]++
 		}
 		isNewKey := isPromoted || previous.Members[participant].PublicKey != c.Members[participant].PublicKey
 		// The founders' tickets count at once, because the ring is fixed during the first warm-up.

@@ -18,15 +18,15 @@ func mustAmend(t *testing.T, config *genesis.Config, firstRound uint64, format s
 	return next
 }
 
-func TestHomeStripesSurviveChanges(t *testing.T) {
+func TestAuditStripesSurviveChanges(t *testing.T) {
 	next := mustAmend(t, testnetwork.New(131, 130).Config, 9, "remove = [70]\n[[promote]]\nparticipant = 130\naddress = 'new:1'")
 	for _, participant := range next.FullNodes {
 		expected := int(participant) % genesis.MaxStripes
 		if participant == 130 {
 			expected = 70 % genesis.MaxStripes
 		}
-		if actual := next.HomeStripe(participant); actual != expected {
-			t.Errorf("participant %d has home stripe %d, expected %d", participant, actual, expected)
+		if actual := next.GetAuditStripe(participant); actual != expected {
+			t.Errorf("participant %d has audit stripe %d, expected %d", participant, actual, expected)
 		}
 	}
 }

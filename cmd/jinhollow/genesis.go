@@ -126,7 +126,7 @@ func (c *genesisCreateCommand) loadInitialModel(version int) (initialModel, erro
 
 func (m initialModel) writeFiles(directory string) error {
 	var encoded bytes.Buffer
-	if err := model.WriteSafetensors(&encoded, m.tensors, m.state.Weights()); err != nil {
+	if err := model.WriteSafetensors(&encoded, m.tensors, m.state.GetWeights()); err != nil {
 		return err
 	}
 	recipePath := filepath.Join(directory, "recipe.json")

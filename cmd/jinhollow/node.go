@@ -64,7 +64,7 @@ func (c *nodeCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if _, found := running.Config().FindParticipant(options.Key.Public()); !found {
+	if _, found := running.GetConfig().FindParticipant(options.Key.Public()); !found {
 		options.Logger.Warn("the key is not in the roster that the node knows; it signs nothing until a roster change adds it",
 			"key_file", config.KeyFile, "public_key", options.Key.Public())
 	}

@@ -47,8 +47,8 @@ func (l *peerListener) bind(roster *genesis.Config) (err error) {
 // followRoster calls bind after every round, until it has bound or ctx ends.
 func (l *peerListener) followRoster(ctx context.Context, running *node.Node) error {
 	for {
-		round := running.Status().FinalizedRound
-		if err := l.bind(running.Config()); err != nil || l.listener != nil || running.WaitForModel(ctx, round+1) != nil {
+		round := running.GetStatus().FinalizedRound
+		if err := l.bind(running.GetConfig()); err != nil || l.listener != nil || running.WaitForModel(ctx, round+1) != nil {
 			return err
 		}
 	}

@@ -37,15 +37,15 @@ type sizing struct {
 func estimateSizing(config *genesis.Config) sizing {
 	parameterCount := float64(config.Model.ParameterCount())
 	layout := availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: 1})
-	updateBytes := float64(availability.GetCodecLayout(config).UpdateSize())
-	stripeBytes := updateBytes / float64(layout.Count()) * float64(len(config.Members))
+	updateBytes := float64(availability.GetCodecLayout(config).GetUpdateSize())
+	stripeBytes := updateBytes / float64(layout.GetStripeCount()) * float64(len(config.Members))
 	aggregateBytes := float64(modelstore.GetAggregateSize(config))
 	minCapacity, maxCapacity := math.Inf(1), 0.0
 	for _, participant := range config.FullNodes {
 		minCapacity, maxCapacity = min(minCapacity, config.CapacityMbit(participant)), max(maxCapacity, config.CapacityMbit(participant))
 	}
-	payloadBytes := stripeBytes * min(layout.FaultyLoad()*maxCapacity, float64(layout.Count()))
-	transferSeconds := (stripeBytes*layout.FaultyLoad() + aggregateBytes/minCapacity) * 8 / 1e6 / linkUtilization
+	payloadBytes := stripeBytes * min(layout.GetFaultyLoad()*maxCapacity, float64(layout.GetStripeCount()))
+	transferSeconds := (stripeBytes*layout.GetFaultyLoad() + aggregateBytes/minCapacity) * 8 / 1e6 / linkUtilization
 	processingSeconds := parameterCount * processingTimePerParameter.Seconds()
 	availableSeconds := maxSyncShare*config.Settings.Period().Seconds() - processingSeconds
 	return sizing{

@@ -31,10 +31,10 @@ func matchCheckpoint(config *genesis.Config, results []certificate.Result, file 
 		if result.ModelHash == nil {
 			continue
 		}
-		if *result.ModelHash == state.Hash() {
+		if *result.ModelHash == state.GetHash() {
 			rounds = append(rounds, result.Round)
 		}
-		mismatch = fmt.Errorf("%s has model hash %s, but round %d certifies %s", file.Name(), state.Hash(), result.Round, *result.ModelHash)
+		mismatch = fmt.Errorf("%s has model hash %s, but round %d certifies %s", file.Name(), state.GetHash(), result.Round, *result.ModelHash)
 	}
 	if len(rounds) == 0 {
 		return nil, mismatch

@@ -23,7 +23,7 @@ func formatTimeFilePath(round uint64) string {
 // readTimeFile treats a missing or damaged file as empty, because the times are only informational.
 func (s *Server) readTimeFile(path string) map[uint64]int64 {
 	var times map[uint64]int64
-	if encoded, err := store.ReadFile(s.node.FS(), path); err != nil || json.Unmarshal(encoded, &times) != nil || times == nil {
+	if encoded, err := store.ReadFile(s.node.GetFS(), path); err != nil || json.Unmarshal(encoded, &times) != nil || times == nil {
 		return map[uint64]int64{}
 	}
 	return times
@@ -32,7 +32,7 @@ func (s *Server) readTimeFile(path string) map[uint64]int64 {
 // listRecentTimes returns the times in the node's memory, by the path of their file.
 func (s *Server) listRecentTimes() map[string]map[uint64]int64 {
 	files := map[string]map[uint64]int64{}
-	for _, timeline := range s.node.Timelines() {
+	for _, timeline := range s.node.GetTimelines() {
 		// A node that is catching up adopts a decision long after it was made.
 		if timeline.Decision.IsZero() || timeline.Publish.IsZero() && timeline.Deadline.IsZero() && timeline.Cut.IsZero() {
 			continue
@@ -50,8 +50,8 @@ func (s *Server) saveDecisionTimes() {
 	for path, times := range s.listRecentTimes() {
 		stored := s.readTimeFile(path)
 		maps.Copy(times, stored)
-		if encoded, err := json.Marshal(times); err == nil && len(times) > len(stored) && s.node.FS().MkdirAll(timeDirectory) == nil {
-			_ = store.WriteFileAtomic(s.node.FS(), path, encoded) // The node reports a failing disk.
+		if encoded, err := json.Marshal(times); err == nil && len(times) > len(stored) && s.node.GetFS().MkdirAll(timeDirectory) == nil {
+			_ = store.WriteFileAtomic(s.node.GetFS(), path, encoded) // The node reports a failing disk.
 		}
 	}
 }

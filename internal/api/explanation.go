@@ -26,11 +26,11 @@ func (s *Server) getExplanation(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if memberCount := len(s.node.Config().Members); uint64(participant) >= uint64(memberCount) {
+	if memberCount := len(s.node.GetConfig().Members); uint64(participant) >= uint64(memberCount) {
 		return newError(http.StatusNotFound, CodeNotFound, "participant is %d, expected 0 to %d", participant, memberCount-1)
 	}
 	// A node that is catching up would describe a finished round as open.
-	if err := s.node.CheckCurrent(); err != nil && round > s.node.GetDecidedRound() && s.node.Status().Phase == node.PhaseCatchingUp {
+	if err := s.node.CheckCurrent(); err != nil && round > s.node.GetDecidedRound() && s.node.GetStatus().Phase == node.PhaseCatchingUp {
 		return err
 	}
 	report, err := s.node.Explain(r.Context(), round, participant)

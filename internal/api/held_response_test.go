@@ -13,12 +13,12 @@ func TestUpdateJustBeforeTheDeadlineIsAnsweredByTheTable(t *testing.T) {
 	t.Parallel()
 	labs := startLabs(t, 5, func(file *genesis.File) { file.Settings.RoundPeriod = genesis.Duration(4 * time.Second) })
 	light := labs[4].server.node
-	time.Sleep(light.Status().TimeToDeadline - timing.New(light.Config()).ConfirmationMargin()*9/10)
+	time.Sleep(light.GetStatus().TimeToDeadline - timing.New(light.GetConfig()).ConfirmationMargin()*9/10)
 	result, err := labs[4].client.PublishUpdate(t.Context(), 1, encodeTensors(t, testTensors, generateUpdate(1)))
 	if err != nil && GetErrorCode(err) != CodeLate {
 		t.Fatal(err)
 	}
-	if err == nil && (light.Status().DecidedRound == 0 || result.HeldSeconds == 0) {
+	if err == nil && (light.GetStatus().DecidedRound == 0 || result.HeldSeconds == 0) {
 		t.Fatalf("the answer %+v precedes the decision", result)
 	}
 	requireNoError(t, light.WaitForDecision(t.Context(), 1))

@@ -60,8 +60,8 @@ func (h *history) listEntries() []historyEntry {
 
 // collectHistory adds the node's timelines to the history, and returns its entries.
 func (s *Server) collectHistory() []historyEntry {
-	isFull := s.node.Status().Full
-	for _, timeline := range s.node.Timelines() {
+	isFull := s.node.GetStatus().Full
+	for _, timeline := range s.node.GetTimelines() {
 		if times := computeRoundTimes(timeline, isFull); times != (roundTimes{}) {
 			s.history.addEntry(historyEntry{RoundLoss{Round: timeline.Round}, times})
 		}
@@ -72,7 +72,7 @@ func (s *Server) collectHistory() []historyEntry {
 // loadHistory ignores a missing or damaged file, because the history is only informational.
 func (s *Server) loadHistory() {
 	var file historyFile
-	encoded, err := store.ReadFile(s.node.FS(), historyFileName)
+	encoded, err := store.ReadFile(s.node.GetFS(), historyFileName)
 	if err == nil && json.Unmarshal(encoded, &file) == nil && file.Version == historyVersion {
 		for _, entry := range file.Rounds {
 			s.history.addEntry(entry)
@@ -87,7 +87,7 @@ func (s *Server) persistHistory(ctx context.Context) {
 		isRunning = ctx.Err() == nil
 		s.saveDecisionTimes()
 		if encoded, err := json.Marshal(historyFile{historyVersion, s.collectHistory()}); err == nil {
-			_ = store.WriteFileAtomic(s.node.FS(), historyFileName, encoded) // The node reports a failing disk.
+			_ = store.WriteFileAtomic(s.node.GetFS(), historyFileName, encoded) // The node reports a failing disk.
 		}
 	}
 }

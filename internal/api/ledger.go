@@ -41,9 +41,9 @@ func (s *Server) getLedger(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	currencyError, decidedRound := s.node.CheckCurrent(), s.node.GetDecidedRound()
-	if isOpenRange := lastRound == 0 || lastRound > decidedRound; isOpenRange && currencyError != nil {
-		return currencyError
+	freshnessError, decidedRound := s.node.CheckCurrent(), s.node.GetDecidedRound()
+	if isOpenRange := lastRound == 0 || lastRound > decidedRound; isOpenRange && freshnessError != nil {
+		return freshnessError
 	}
 	page := LedgerPage{Entries: []ledger.Entry{}, Rounds: []LedgerRound{}, LastRound: min(cmp.Or(lastRound, decidedRound), decidedRound)}
 	rollbacks, readTime := s.node.ListRollbacks(), s.newDecisionTimeReader()

@@ -59,7 +59,7 @@ func TestStalledClientsNeitherDelayUpdateNorExhaustDescriptors(t *testing.T) {
 	}
 }
 
-func TestPoolAbortsDrippingHolderForNewestWaiter(t *testing.T) {
+func TestPoolAbortsSlowHolderForNewestWaiter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newSlotPool(2, 0)
 		// startUpload transfers byteCount bytes every 100 ms once it has a slot.

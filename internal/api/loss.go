@@ -22,7 +22,7 @@ func (s *Server) reportLoss(w http.ResponseWriter, r *http.Request) error {
 	if err := readJSON(w, r, maxLossBytes, &report); err != nil {
 		return err
 	}
-	if openRound := s.node.Status().Round; round > openRound {
+	if openRound := s.node.GetStatus().Round; round > openRound {
 		return newError(http.StatusConflict, CodeRoundNotOpen, "round %d is later than the open round %d", round, openRound)
 	}
 	s.history.addEntry(historyEntry{RoundLoss: RoundLoss{round, report}})

@@ -51,7 +51,7 @@ func (m metricWriter) writeCounter(name, help string, value uint64, labels ...st
 }
 
 func (s *Server) collectMetrics(m metricWriter, status Status) {
-	config, traffic := s.node.Config(), s.node.Traffic()
+	config, traffic := s.node.GetConfig(), s.node.GetTraffic()
 	m.writeGauge("round", "The round in progress.", float64(status.Round))
 	m.writeGauge("decided_round", "The last round with a certified decision table.", float64(status.DecidedRound))
 	m.writeGauge("finalized_round", "The last round whose certified model the node holds.", float64(status.FinalizedRound))
@@ -111,7 +111,7 @@ func collectDecisions(m metricWriter, record node.RoundRecord, status Status) {
 }
 
 func (s *Server) collectTimeline(m metricWriter, isFull bool) {
-	for _, timeline := range slices.Backward(s.node.Timelines()) {
+	for _, timeline := range slices.Backward(s.node.GetTimelines()) {
 		if timeline.Model.IsZero() {
 			continue
 		}

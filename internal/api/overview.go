@@ -70,15 +70,15 @@ type evidenceEntry struct {
 
 // getOverview takes the query parameter round, which defaults to the last decided one.
 func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
-	config := s.node.Config()
+	config := s.node.GetConfig()
 	result := overview{
 		Status: s.buildStatus(r.Context()), NetworkName: config.Name, Period: config.Settings.Period().Seconds(),
-		History: s.collectHistory(), Neighbors: s.node.ListNeighbors(), Traffic: trafficSummary(s.node.Traffic()),
+		History: s.collectHistory(), Neighbors: s.node.ListNeighbors(), Traffic: trafficSummary(s.node.GetTraffic()),
 	}
 	for _, member := range config.Members {
 		result.Members = append(result.Members, memberSummary{member.Name, member.Full, member.Removed, member.GetWeight()})
 	}
-	for _, timeline := range s.node.Timelines() {
+	for _, timeline := range s.node.GetTimelines() {
 		result.Timelines = append(result.Timelines, summarizeTimeline(timeline))
 	}
 	evidence, err := s.node.ListEvidence()

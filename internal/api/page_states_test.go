@@ -107,7 +107,7 @@ func recordBan(r stateRecorder) {
 	r.StartAll()
 	r.WaitUntilAllSign()
 	for _, payloadHash := range []signing.Hash{{1}, {2}} {
-		header := certificate.Header{Participant: 4, Round: 1, BaseModelHash: r.Labs[0].Status().ModelHash, PayloadHash: payloadHash}
+		header := certificate.Header{Participant: 4, Round: 1, BaseModelHash: r.Labs[0].GetStatus().ModelHash, PayloadHash: payloadHash}
 		r.Labs[0].SendHeader(header.Sign(r.Config.NetworkID, testnetwork.NewKey(4)))
 	}
 	r.Labs[0].MustPublish(1)

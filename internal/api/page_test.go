@@ -31,7 +31,7 @@ var markupNames = []string{
 func finalizeMixedRound(t *testing.T, labs []testLab) uint64 {
 	ctx, first := t.Context(), labs[0].server.node
 	for range 20 {
-		status := first.Status()
+		status := first.GetStatus()
 		for index, lab := range labs {
 			// The round may end first on a loaded machine, and is then repeated.
 			_, _ = lab.client.WaitForStatus(ctx, status.Round, testTimeout)
@@ -39,7 +39,7 @@ func finalizeMixedRound(t *testing.T, labs []testLab) uint64 {
 		}
 		for index, participant := range []genesis.Participant{4, 4, 5} {
 			header := certificate.Header{Participant: participant, Round: status.Round, BaseModelHash: status.ModelHash, PayloadHash: signing.Hash{byte(1 + index)}}
-			labs[0].headers.Add(header.Sign(first.Genesis().NetworkID, testnetwork.NewKey(int(participant))))
+			labs[0].headers.Add(header.Sign(first.GetGenesis().NetworkID, testnetwork.NewKey(int(participant))))
 		}
 		first.WakeLoop()
 		_, err := labs[0].client.WaitForStatus(ctx, status.Round+1, testTimeout)

@@ -31,7 +31,7 @@ type proposalRequest struct {
 }
 
 func (s *Server) describeChange(change certificate.Change) Proposal {
-	config := s.node.Config()
+	config := s.node.GetConfig()
 	proposal := Proposal{Digest: change.Digest(config.NetworkID), Amendment: change.Amendment, Quorum: config.Quorum()}
 	if next, err := config.Preview(change.Amendment); err == nil {
 		proposal.Warnings = next.ListWarnings()

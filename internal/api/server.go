@@ -107,7 +107,7 @@ func (s *Server) serveAuthorized(w http.ResponseWriter, r *http.Request, handler
 	if err := e.switchPool(pool); err != nil {
 		return err
 	}
-	return s.callWithCurrency(e, r, handler)
+	return s.callWithFreshness(e, r, handler)
 }
 
 // ServeHTTP implements http.Handler.

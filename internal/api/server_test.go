@@ -88,7 +88,7 @@ func startLabs(t *testing.T, labCount int, edits ...func(*genesis.File)) []testL
 	}
 	deadline := time.Now().Add(testTimeout)
 	for _, lab := range labs {
-		getStatus := lab.server.node.Status
+		getStatus := lab.server.node.GetStatus
 		for status := getStatus(); status.Phase != "open" || status.NotSigningReason != ""; status = getStatus() {
 			if time.Now().After(deadline) {
 				t.Fatalf("round 1 did not open: %+v", status)

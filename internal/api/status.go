@@ -62,11 +62,11 @@ func (s *Server) waitForStatus(r *http.Request) error {
 func (s *Server) buildStatus(ctx context.Context) Status {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	nodeStatus := s.node.Status()
+	nodeStatus := s.node.GetStatus()
 	status := s.convertStatus(nodeStatus)
 	status.RecentRounds, status.DialErrors = s.recentRounds.listRounds(ctx, s.node, nodeStatus), s.node.ListDialFailures()
 	status.Membership, status.Participant = s.node.GetMembership()
-	config := s.node.Config()
+	config := s.node.GetConfig()
 	status.Version, status.ProtocolVersion, status.OtherVersions = s.Version, genesis.ProtocolVersion, s.node.ListOtherVersions()
 	status.TotalWeight, status.Proposals = config.TotalWeight(), s.countProposals(status)
 	if rollbacks := s.node.ListRollbacks(); len(rollbacks) > 0 {
@@ -99,7 +99,7 @@ var membershipReasons = map[node.Membership]string{
 }
 
 func (s *Server) countProposals(status Status) (counts ProposalCounts) {
-	quorum := s.node.Config().Quorum()
+	quorum := s.node.GetConfig().Quorum()
 	isOwn := func(approval certificate.Signature) bool {
 		return status.Participant != nil && approval.Signer == *status.Participant
 	}
@@ -123,7 +123,7 @@ func (s *Server) convertStatus(status node.Status) Status {
 		ModelHash:          status.ModelHash.String(),
 		SecondsToDeadline:  status.TimeToDeadline.Seconds(),
 		SecondsToPublish:   max(status.TimeToDeadline-status.PublishLead, 0).Seconds(),
-		NetworkID:          s.node.Genesis().NetworkID.String(),
+		NetworkID:          s.node.GetGenesis().NetworkID.String(),
 		Full:               status.Full,
 		DecidedRound:       status.DecidedRound,
 		Published:          status.Published,
@@ -143,7 +143,7 @@ func (c *Client) GetConfirmedStatus(ctx context.Context) (status Status, err err
 }
 
 func (s *Server) getNetwork(w http.ResponseWriter, _ *http.Request) error {
-	network := DescribeNetwork(s.node.Config())
+	network := DescribeNetwork(s.node.GetConfig())
 	network.Addresses = map[genesis.Participant]string{}
 	for participant := range genesis.Participant(len(network.Members)) {
 		if address := s.node.GetAddress(participant); address != network.Members[participant].Address {
@@ -166,7 +166,7 @@ func DescribeNetwork(config *genesis.Config) Network {
 }
 
 func (s *Server) getRecipe(w http.ResponseWriter, r *http.Request) error {
-	if s.node.Genesis().Model.RecipeBytes == 0 {
+	if s.node.GetGenesis().Model.RecipeBytes == 0 {
 		return newError(http.StatusNotFound, CodeNotFound, "the genesis file commits to no recipe")
 	}
 	if err := waitForRound(r, 0, s.waitForRecipe); err != nil {

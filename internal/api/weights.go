@@ -16,7 +16,7 @@ func init() {
 }
 
 func (s *Server) publishUpdate(w http.ResponseWriter, r *http.Request) error {
-	limit := model.MaxSafetensorsSize(s.node.Genesis().Model.ParameterCount())
+	limit := model.GetMaxSafetensorsSize(s.node.GetGenesis().Model.ParameterCount())
 	if r.ContentLength > limit {
 		return &http.MaxBytesError{Limit: limit}
 	}
@@ -66,7 +66,7 @@ func (s *Server) streamModel(w http.ResponseWriter, r *http.Request, write func(
 		return err
 	}
 	e, pool := getExchange(r), s.pools.currentModels
-	if round < s.node.Status().FinalizedRound {
+	if round < s.node.GetStatus().FinalizedRound {
 		pool = s.pools.earlierModels
 	}
 	if err := e.switchPool(pool); err != nil {

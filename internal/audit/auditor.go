@@ -1,7 +1,7 @@
 // Package audit decides whether a full node endorses the pieces of an update, and whether it approves the update.
 //
 // The checks on a piece compare it with the same update's other pieces. The checks for an approval read a
-// private sample of the node's home stripes, so their cost does not grow with the model. They compare an
+// private sample of the node's audit stripes, so their cost does not grow with the model. They compare an
 // update with earlier updates, and take every bound from the other updates of the same round, so that a
 // change which all labs share refuses none. docs/protocol.md defines the checks, and journal/audit-sealed.md
 // has the measurements behind each constant.
@@ -38,10 +38,10 @@ type Options struct {
 
 // Auditor holds one node's history of updates. It and its rounds are safe for concurrent use.
 type Auditor struct {
-	secret            [32]byte
-	maxHistorySamples int
-	paidUpdates       paidUpdates
-	version1Digests   version1Digests
+	secret               [32]byte
+	maxHistorySamples    int
+	acceptedFingerprints acceptedFingerprints
+	version1Digests      version1Digests
 
 	mutex     sync.Mutex
 	history   history
@@ -55,7 +55,7 @@ func Open(options Options) (_ *Auditor, err error) {
 	}
 	a := &Auditor{
 		secret: options.Secret, maxHistorySamples: cmp.Or(options.MaxHistorySamples, DefaultMaxHistorySamples),
-		paidUpdates: paidUpdates{getTable: options.GetTable, logger: options.Logger},
+		acceptedFingerprints: acceptedFingerprints{getTable: options.GetTable, logger: options.Logger},
 	}
 	if a.version1Digests, err = loadVersion1Digests(options); err != nil {
 		return nil, err
@@ -78,8 +78,8 @@ type RoundOptions struct {
 	BaseHash signing.Hash
 	// Seed orders near-identical updates. It is the same at every node.
 	Seed signing.Hash
-	// HomeStripes are the stripes on which the node's approval rests. There is at least one.
-	HomeStripes availability.StripeSet
+	// AuditStripes are the stripes on which the node's approval rests. There is at least one.
+	AuditStripes availability.StripeSet
 }
 
 // OpenRound starts the audit of one round.
@@ -87,15 +87,15 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 	layout := availability.GetCodecLayout(options.Config)
 	r := &Round{
 		auditor: a, config: options.Config, number: options.Round, baseHash: options.BaseHash, seed: options.Seed, layout: layout,
-		sampler: newSampler(a.secret, layout, options.HomeStripes), entries: map[entryKey]*entry{},
+		sampler: newSampler(a.secret, layout, options.AuditStripes), entries: map[entryKey]*entry{},
 	}
-	r.weights, _ = r.sampler.readHomeState(options.Base.DecodeWeights)
-	r.momentum, r.momentumError = r.sampler.readHomeState(options.Base.DecodeMomentum)
+	r.weights, _ = r.sampler.readAuditStripeState(options.Base.DecodeWeights)
+	r.momentum, r.momentumError = r.sampler.readAuditStripeState(options.Base.DecodeMomentum)
 	for stripe := range layout.StripeCount {
 		values := r.sampler.readState(stripe, options.Base.DecodeMomentum)
-		r.momentumProbes = append(r.momentumProbes, sync.OnceValue(func() sample {
-			probe, _ := quantizeBlocks(values).toProbe()
-			return probe
+		r.momentumSamples = append(r.momentumSamples, sync.OnceValue(func() sample {
+			pieceSample, _ := quantizeBlocks(values).computePieceSample()
+			return pieceSample
 		}))
 	}
 	a.mutex.Lock()
@@ -109,7 +109,7 @@ type Verdict struct {
 	Header certificate.Header
 	// Stripes holds the pieces to endorse.
 	Stripes availability.StripeSet
-	// IsApproved reports that the update has passed the checks on the home stripes.
+	// IsApproved reports that the update has passed the checks on the audit stripes.
 	IsApproved bool
 	// Refusal excludes Stripes and IsApproved.
 	Refusal *Refusal

@@ -13,12 +13,12 @@ import (
 // BenchmarkRound600 times one full node's whole audit of a round of 600 updates, with a full history.
 func BenchmarkRound600(b *testing.B) {
 	for _, size := range []struct {
-		name                                               string
-		parameterCount, stripeCount, homeCount, pieceCount int
+		name                                                      string
+		parameterCount, stripeCount, auditStripeCount, pieceCount int
 	}{{"10k-flood", 10_000, 1, 1, 1}, {"40M-fixed", 40_000_000, 30, 10, 10}, {"40M-drawn", 40_000_000, 64, 1, 6}} {
 		b.Run(size.name, func(b *testing.B) {
 			f := newSizedFixture(b, 600, size.parameterCount, size.stripeCount)
-			f.homeStripes = availability.GetAllStripes(size.homeCount)
+			f.auditStripes = availability.GetAllStripes(size.auditStripeCount)
 			_, pieces := f.encodeUpdate(0, f.generateNoise())
 			table := slices.Repeat(certificate.Table{{Kind: certificate.Accept}}, 600)
 			var auditTime, flushTime time.Duration

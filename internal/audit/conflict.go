@@ -37,8 +37,8 @@ const (
 	// repetitionRounds of a conflict lasts exclusionFactor times as long.
 	exclusionFactor  = 4
 	repetitionRounds = 2 * maxExclusionRounds
-	// Labs that bring a new language to a running network conflict with it for up to newcomerRounds.
-	newcomerRounds = 24
+	// Labs that bring a new language to a running network conflict with it for up to newLabRounds.
+	newLabRounds = 24
 )
 
 // exclusion is a sequence of a lab's rounds without an accepted update that began with a conflict.
@@ -60,7 +60,7 @@ func (x exclusion) addConflict(round uint64) exclusion {
 	return exclusion{conflictRound: round, minRounds: x.minRounds, isActive: true}
 }
 
-func (p *population) disagrees(e *entry) bool { return e.agreement < -p.agreement/3 && !e.isNewcomer }
+func (p *population) disagrees(e *entry) bool { return e.agreement < -p.agreement/3 && !e.isNewLab }
 
 // agreesWithDissenters is false of labs that each have another language, and true of those with the same wrong labels.
 func (p *population) agreesWithDissenters(e *entry) bool {
@@ -69,10 +69,10 @@ func (p *population) agreesWithDissenters(e *entry) bool {
 	return !(dissenters.findUpperTypical(func(peer *entry) float64 { return e.sample.computeCosine(peer.sample) }) < p.agreement/3)
 }
 
-// isNewcomer reports whether a lab has published in few rounds, and in less than half of those of the history.
-func (h history) isNewcomer(participant genesis.Participant) bool {
-	count := len(h.listNewest(participant, newcomerRounds))
-	return count < newcomerRounds && 2*count < len(h.rounds)
+// isNewLab reports whether a lab has published in few rounds, and in less than half of those of the history.
+func (h history) isNewLab(participant genesis.Participant) bool {
+	count := len(h.listNewest(participant, newLabRounds))
+	return count < newLabRounds && 2*count < len(h.rounds)
 }
 
 func (r ranking) selectLabs(isSelected func(*entry) bool) ranking {
@@ -111,7 +111,7 @@ func (r *Round) checkConflict(e *entry) *Refusal {
 		return nil
 	}
 	p := r.population
-	if e.isInConflict = e.agreement < p.conflictLimit && !e.isNewcomer; e.isInConflict {
+	if e.isInConflict = e.agreement < p.conflictLimit && !e.isNewLab; e.isInConflict {
 		return &Refusal{Reason: ReasonOutlier, Value: float32(e.agreement), Limit: float32(p.conflictLimit)}
 	}
 	last, limit := r.history.exclusions[e.header.Participant], maxGrowthShare*p.weightCosine

@@ -29,15 +29,15 @@ const (
 // fixture is one full node and the model, which follows that node's verdicts.
 type fixture struct {
 	testing.TB
-	config      *genesis.Config
-	layout      codec.Layout
-	homeStripes availability.StripeSet
-	fileSystem  *memoryfs.FS
-	auditor     *Auditor
-	state       *model.State
-	tables      map[uint64]certificate.Table
-	round       uint64
-	random      *rand.Rand
+	config       *genesis.Config
+	layout       codec.Layout
+	auditStripes availability.StripeSet
+	fileSystem   *memoryfs.FS
+	auditor      *Auditor
+	state        *model.State
+	tables       map[uint64]certificate.Table
+	round        uint64
+	random       *rand.Rand
 }
 
 func newFixture(t testing.TB, labCount int) *fixture {
@@ -46,7 +46,7 @@ func newFixture(t testing.TB, labCount int) *fixture {
 
 func newSizedFixture(t testing.TB, labCount, parameterCount, stripeCount int, weights ...int) *fixture {
 	f := &fixture{
-		TB: t, homeStripes: 0b11, fileSystem: memoryfs.New(), tables: map[uint64]certificate.Table{},
+		TB: t, auditStripes: 0b11, fileSystem: memoryfs.New(), tables: map[uint64]certificate.Table{},
 		random: rand.New(rand.NewPCG(1, 1)),
 	}
 	f.config = testnetwork.New(labCount, labCount, func(file *genesis.File) {
@@ -86,7 +86,7 @@ func (f *fixture) getTable(round uint64) (certificate.Table, error) {
 }
 
 func (f *fixture) generateNoise() []float32 {
-	values := make([]float32, f.layout.ParameterCount())
+	values := make([]float32, f.layout.GetParameterCount())
 	for index := range values {
 		values[index] = float32(f.random.NormFloat64()) / 100
 	}
@@ -102,7 +102,7 @@ func (f *fixture) generateUpdates() [][]float32 {
 			coordinates[index] = float32(f.random.NormFloat64()) / 100
 		}
 		basis := rand.NewPCG(2, 2)
-		for range f.layout.ParameterCount() {
+		for range f.layout.GetParameterCount() {
 			// Each value is one coordinate times a fixed factor whose variance is 1.
 			choice := basis.Uint64()
 			updates[lab] = append(updates[lab], coordinates[choice%subspaceSize]*float32(int16(choice>>48))/19_000)
@@ -174,7 +174,7 @@ type testRound struct {
 
 func (f *fixture) openRound() *testRound {
 	f.round++
-	round := f.auditor.OpenRound(RoundOptions{Config: f.config, Round: f.round, Base: f.state, HomeStripes: f.homeStripes})
+	round := f.auditor.OpenRound(RoundOptions{Config: f.config, Round: f.round, Base: f.state, AuditStripes: f.auditStripes})
 	return &testRound{round, f, map[int][][]byte{}, map[int]availability.StripeSet{}, map[int]bool{}, map[int]Refusal{}}
 }
 

@@ -16,9 +16,9 @@ import (
 
 func TestExactReplayIsRefusedFromTheTablesAlone(t *testing.T) {
 	for name, loseHistory := range map[string]func(*fixture){
-		"power loss": func(*fixture) {},
-		"lost disk":  func(f *fixture) { f.fileSystem = memoryfs.New() },
-		"new home":   func(f *fixture) { f.homeStripes = 0b1100 },
+		"power loss":        func(*fixture) {},
+		"lost disk":         func(f *fixture) { f.fileSystem = memoryfs.New() },
+		"new audit stripes": func(f *fixture) { f.auditStripes = 0b1100 },
 		"new stripe count": func(f *fixture) {
 			f.config.Settings.Stripes = 7
 			f.layout = availability.GetCodecLayout(f.config)
@@ -26,12 +26,12 @@ func TestExactReplayIsRefusedFromTheTablesAlone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 7)
-			paid := f.generateUpdates()
-			f.applyRound(f.auditRound(paid)) // The node stops before it closes the round.
+			accepted := f.generateUpdates()
+			f.applyRound(f.auditRound(accepted)) // The node stops before it closes the round.
 			loseHistory(f)
 			f.restartAuditor()
 			updates := f.generateUpdates()
-			updates[0], updates[1] = paid[0], paid[5]
+			updates[0], updates[1] = accepted[0], accepted[5]
 			f.runRound(updates, map[int]Reason{0: ReasonExactReplay, 1: ReasonExactReplay})
 		})
 	}
@@ -39,18 +39,18 @@ func TestExactReplayIsRefusedFromTheTablesAlone(t *testing.T) {
 
 func TestMissingTableIsReadOnceItIsRepaired(t *testing.T) {
 	f := newFixture(t, 7)
-	paid, table := f.runHonestRounds(1)[0], f.tables[1]
+	accepted, table := f.runHonestRounds(1)[0], f.tables[1]
 	delete(f.tables, 1)
 	f.runHonestRounds(1)
 	f.tables[1] = table
-	f.runRound(append(paid[:1], f.generateUpdates()[1:]...), map[int]Reason{0: ReasonExactReplay})
+	f.runRound(append(accepted[:1], f.generateUpdates()[1:]...), map[int]Reason{0: ReasonExactReplay})
 }
 
 func TestDigestsOfVersion1StillRefuseReplays(t *testing.T) {
 	f := newFixture(t, 7)
 	updates := f.generateUpdates()
 	_, pieces := f.encodeUpdate(0, updates[0])
-	digest := sha256.Sum256(slices.Concat(f.auditor.secret[:], pieces[1][:f.layout.BlockCount(1)/codec.GroupBlocks*f.layout.GroupBytes()]))
+	digest := sha256.Sum256(slices.Concat(f.auditor.secret[:], pieces[1][:f.layout.GetBlockCount(1)/codec.GroupBlocks*f.layout.GroupBytes()]))
 	log, err := store.OpenLog(f.fileSystem, "audit/"+digestLogName, nil)
 	f.requireNoError(err)
 	_, err = log.Append(append(append(signing.Message{1}.Uint64(9), 1).Uint32(1), digest[:8]...))

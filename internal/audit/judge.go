@@ -55,16 +55,16 @@ const (
 
 // judgeEntry runs the checks for an approval. It is called in order of priority.
 func (r *Round) judgeEntry(e *entry) *Refusal {
-	p, homeStripe := r.population, slices.Min(slices.Collect(r.sampler.homeStripes.All()))
+	p, auditStripe := r.population, slices.Min(slices.Collect(r.sampler.auditStripes.All()))
 	if e.isZero {
-		// A sparse update may be zero on the home stripes only.
+		// A sparse update may be zero on the audit stripes only.
 		if p.isMostlyNonzero && fingerprint.FromPayloadHash(e.header.PayloadHash) == (fingerprint.Fingerprint{}) {
 			return &Refusal{Reason: ReasonNormTooSmall}
 		}
 		return nil
 	}
-	if ratio := math.Sqrt(e.homeSquareSum) / p.norm; ratio > MaxNormRatio {
-		return &Refusal{Reason: ReasonNormTooLarge, Stripe: homeStripe, Value: float32(ratio), Limit: MaxNormRatio}
+	if ratio := math.Sqrt(e.auditStripeSquareSum) / p.norm; ratio > MaxNormRatio {
+		return &Refusal{Reason: ReasonNormTooLarge, Stripe: auditStripe, Value: float32(ratio), Limit: MaxNormRatio}
 	}
 	if e.blockCount < minSampleBlockCount {
 		return r.checkCopy(e)
@@ -162,7 +162,7 @@ func (p *population) mirrorsGrowth(e *entry) bool {
 
 func (p *population) checkGrowth(e *entry) *Refusal {
 	isFlipped := e.weightCosine > maxShrinkage && e.agreement < 0 && !e.isTargeted()
-	if p.hasGrowth && !e.isNewcomer && (isFlipped || p.hasMirroringGroup && p.mirrorsGrowth(e)) {
+	if p.hasGrowth && !e.isNewLab && (isFlipped || p.hasMirroringGroup && p.mirrorsGrowth(e)) {
 		return &Refusal{Reason: ReasonOpposed, Value: float32(-e.weightCosine), Limit: -maxShrinkage}
 	}
 	return nil
@@ -171,8 +171,8 @@ func (p *population) checkGrowth(e *entry) *Refusal {
 func (p *population) checkSubtraction(e *entry) *Refusal {
 	limit := p.oppositeCosine - maxSubtractionGap
 	// Labs whose data conflict oppose each other in every round, so their own earlier updates explain that.
-	isBorrowed := 1-e.residual/e.ownResidual > e.opposite.cosine*e.opposite.cosine/2
-	if e.opposite.cosine < limit && isBorrowed {
+	isExplainedByOpposite := 1-e.residual/e.ownResidual > e.opposite.cosine*e.opposite.cosine/2
+	if e.opposite.cosine < limit && isExplainedByOpposite {
 		return newMatchRefusal(ReasonSubtraction, e.opposite, limit)
 	}
 	return nil

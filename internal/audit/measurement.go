@@ -26,7 +26,7 @@ type match struct {
 	cosine float64
 }
 
-// measurement holds the statistics of one update's home sample.
+// measurement holds the statistics of one update's audit-stripe sample.
 type measurement struct {
 	// isZero reports that the sample is zero. The fields below are then unset.
 	isZero bool
@@ -42,7 +42,7 @@ type measurement struct {
 	rewoundLimit float64
 	// hasOwnSource reports that the history has the sample of an update of the lab in its last round.
 	hasOwnSource bool
-	isNewcomer   bool
+	isNewLab     bool
 	// ownCosine is the cosine to the lab's newest update, or 0.
 	ownCosine float64
 	// hasShownCommonData reports that this or an earlier update of the lab has met showsCommonData.
@@ -51,7 +51,7 @@ type measurement struct {
 	comparison
 }
 
-// measureUpdate compares a complete home sample with the base model and the history. It sets the sample's weights, and needs no lock.
+// measureUpdate compares a complete audit-stripe sample with the base model and the history. It sets the sample's weights, and needs no lock.
 func (r *Round) measureUpdate(participant genesis.Participant, values sample) *measurement {
 	blockCount := values.setWeights()
 	if blockCount == 0 {
@@ -68,7 +68,7 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 		m.ownCosine = m.matchSource(own[0]).cosine
 	}
 	m.hasShownCommonData = r.history.commonDataLabs[participant]
-	m.isNewcomer = r.history.isNewcomer(participant)
+	m.isNewLab = r.history.isNewLab(participant)
 	var foreign []*source
 	for _, candidate := range m.searchSamples(r.history, participant, slices.Concat(own, r.history.listNewest(momentumParticipant, 1))) {
 		if candidate.participant == participant {

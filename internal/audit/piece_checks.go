@@ -9,14 +9,14 @@ import (
 
 // Blocks are dealt round-robin, so the pieces of a trained update are statistically alike. A holder that
 // compares a piece with the same update's other pieces therefore needs no other lab's piece of that stripe.
-// Without this check, an update that is honest on a quarter of the home stripes could hold anything elsewhere.
+// Without this check, an update that is honest on a quarter of the audit stripes could hold anything elsewhere.
 const (
-	// minProbeBlocks is the number of nonzero blocks below which a piece is too small to judge.
-	minProbeBlocks = 8
+	// minPieceSampleBlocks is the number of nonzero blocks below which a piece is too small to judge.
+	minPieceSampleBlocks = 8
 	// maxPieceNormRatio bounds a piece's norm, relative to the median of the update's pieces.
 	maxPieceNormRatio = 6
 	// The cosines of a piece may differ from their median over the update's pieces by minCosineGap, plus
-	// cosineGapNoise divided by the square root of the probe's block count.
+	// cosineGapNoise divided by the square root of the piece sample's block count.
 	minCosineGap   = 0.3
 	cosineGapNoise = 1.2
 	// A piece whose cosine to an earlier piece of its lab exceeds staleRepetition is stale if another piece's is below freshRepetition.
@@ -51,23 +51,23 @@ type pieceStatistics struct {
 	sketch     pieceSketch
 }
 
-// toProbe returns the weighted probe of a stripe's sample, and its number of nonzero blocks.
-func (s sample) toProbe() (sample, int) {
-	probe := s[:min(len(s), probeBlocks)]
-	return probe, probe.setWeights()
+// computePieceSample returns the weighted piece sample of a stripe's sample, and its number of nonzero blocks.
+func (s sample) computePieceSample() (sample, int) {
+	pieceSample := s[:min(len(s), sampleBlocks)]
+	return pieceSample, pieceSample.setWeights()
 }
 
 func (r *Round) measurePiece(participant genesis.Participant, stripe int, values sample, norm uint64) (_ pieceStatistics, canJudge bool) {
-	probe, blockCount := values.toProbe()
-	if blockCount < minProbeBlocks || r.layout.StripeCount == 1 {
+	pieceSample, blockCount := values.computePieceSample()
+	if blockCount < minPieceSampleBlocks || r.layout.StripeCount == 1 {
 		return pieceStatistics{}, false
 	}
 	statistics := pieceStatistics{
 		stripe: uint8(stripe), blockCount: uint8(blockCount), repetition: float32(math.NaN()),
-		blockNorm: float32(float64(norm) / math.Sqrt(float64(r.layout.BlockCount(stripe)))),
-		direction: float32(probe.computeCosine(r.momentumProbes[stripe]())),
+		blockNorm: float32(float64(norm) / math.Sqrt(float64(r.layout.GetBlockCount(stripe)))),
+		direction: float32(pieceSample.computeCosine(r.momentumSamples[stripe]())),
 	}
-	r.sampler.projectSigns(probe, statistics.sketch[:])
+	r.sampler.projectSigns(pieceSample, statistics.sketch[:])
 	for _, earlier := range r.history.pieces[pieceKey{participant, statistics.stripe}] {
 		if cosine := float32(estimateCosine(statistics.sketch[:], earlier[:])); !(cosine < statistics.repetition) {
 			statistics.repetition = cosine

@@ -136,7 +136,7 @@ func (r *Round) measurePopulation() *population {
 	p.chooseReferences(r.history)
 	parallel.ForEach(len(labs.labs), func(index int) { p.compareEntry(labs.labs[index]) })
 
-	p.norm = labs.findUpperTypical(func(e *entry) float64 { return math.Sqrt(e.homeSquareSum) })
+	p.norm = labs.findUpperTypical(func(e *entry) float64 { return math.Sqrt(e.auditStripeSquareSum) })
 	// A lab whose language no other has needs many references to find one that it resembles.
 	hasEnoughReferences := len(p.peers) >= 2*minReferenceCount || len(p.references) >= maxPeerCount*3/4
 	p.hasSignal = hasEnoughReferences && labs.exceedsNoise(func(e *entry) float64 { return e.signal })

@@ -95,8 +95,8 @@ func (r Reason) String() string {
 	return reasonTexts[r].name
 }
 
-// Advice says what a lab should change after a refusal for this reason.
-func (r Reason) Advice() string {
+// GetAdvice says what a lab should change after a refusal for this reason.
+func (r Reason) GetAdvice() string {
 	if !r.isKnown() {
 		return ""
 	}
@@ -148,8 +148,8 @@ func (r *Refusal) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-// Detail describes the measurement in one clause.
-func (r Refusal) Detail() string {
+// GetDetail describes the measurement in one clause.
+func (r Refusal) GetDetail() string {
 	if !r.Reason.isKnown() {
 		return "the refusal could not be decoded"
 	}
@@ -157,4 +157,4 @@ func (r Refusal) Detail() string {
 	return fmt.Sprintf(reasonTexts[r.Reason].detail+"%[6]s", r.Stripe, r.Value, r.Limit, r.Other, r.OtherRound, "")
 }
 
-func (r Refusal) String() string { return r.Reason.String() + ": " + r.Detail() }
+func (r Refusal) String() string { return r.Reason.String() + ": " + r.GetDetail() }

@@ -10,8 +10,8 @@ import (
 
 func TestEveryReasonHasTexts(t *testing.T) {
 	for reason := ReasonUnavailable; reason.isKnown(); reason++ {
-		if text := (Refusal{Reason: reason, Value: 0.5}).String(); strings.Contains(text, "%!") || reason.Advice() == "" {
-			t.Errorf("reason %d has text %q and advice %q", reason, text, reason.Advice())
+		if text := (Refusal{Reason: reason, Value: 0.5}).String(); strings.Contains(text, "%!") || reason.GetAdvice() == "" {
+			t.Errorf("reason %d has text %q and advice %q", reason, text, reason.GetAdvice())
 		}
 	}
 }

@@ -25,10 +25,10 @@ type Round struct {
 	layout         codec.Layout
 	sampler        *sampler
 	history        history
-	// weights and momentum are the home samples of the base model.
+	// weights and momentum are the audit-stripe samples of the base model.
 	weights, momentum sample
-	// momentumProbes is indexed by stripe, and lazy because a drawn holder audits few stripes.
-	momentumProbes []func() sample
+	// momentumSamples is indexed by stripe, and lazy because a drawn holder audits few stripes.
+	momentumSamples []func() sample
 	// momentumError is what rounding took from momentum. It has enough signal to pass a replayed aggregate.
 	momentumError sample
 
@@ -54,11 +54,11 @@ type entry struct {
 	priority           signing.Hash
 	received, endorsed availability.StripeSet
 	pieces             []pieceStatistics
-	// sample and homeSquareSum cover the home pieces that have arrived.
-	sample        sample
-	homeSquareSum float64
-	isApproved    bool
-	refusal       *Refusal
+	// sample and auditStripeSquareSum cover the audit pieces that have arrived.
+	sample               sample
+	auditStripeSquareSum float64
+	isApproved           bool
+	refusal              *Refusal
 	*measurement
 }
 
@@ -73,7 +73,7 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 	if err != nil {
 		return r.editEntry(header, func(e *entry) []Verdict { return e.refuse(&Refusal{Reason: ReasonMalformed, Stripe: stripe}) })
 	}
-	if norm > 0 && r.auditor.version1Digests.containsPiece(r.auditor.secret, stripe, piece[:len(piece)-r.layout.TrailerBytes()]) {
+	if norm > 0 && r.auditor.version1Digests.containsPiece(r.auditor.secret, stripe, piece[:len(piece)-r.layout.GetTrailerBytes()]) {
 		return r.editEntry(header, func(e *entry) []Verdict { return e.refuse(&Refusal{Reason: ReasonExactReplay, Stripe: stripe}) })
 	}
 	values := r.sampler.readPiece(stripe, piece)
@@ -85,10 +85,10 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 			return nil
 		}
 		e.received = e.received.With(stripe)
-		if r.sampler.homeStripes.Contains(stripe) {
-			r.sampler.copyToHomeSample(e.sample, stripe, values)
-			e.homeSquareSum += float64(norm) * float64(norm)
-			if r.sampler.homeStripes&^e.received == 0 {
+		if r.sampler.auditStripes.Contains(stripe) {
+			r.sampler.copyToAuditStripeSample(e.sample, stripe, values)
+			e.auditStripeSquareSum += float64(norm) * float64(norm)
+			if r.sampler.auditStripes&^e.received == 0 {
 				completed = e
 			}
 		}
@@ -106,7 +106,7 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 	return append(verdicts, r.addMeasurement(completed, r.measureUpdate(header.Participant, completed.sample))...)
 }
 
-// Flush approves or refuses every update whose home pieces have arrived. A later update is judged at once,
+// Flush approves or refuses every update whose audit pieces have arrived. A later update is judged at once,
 // against those before it.
 func (r *Round) Flush() []Verdict {
 	r.mutex.Lock()
@@ -144,12 +144,12 @@ func (r *Round) editEntry(header certificate.Header, edit func(*entry) []Verdict
 	}
 	if e == nil {
 		priority := signing.NewMessage("audit-priority", r.config.NetworkID).Hash(r.seed).Uint64(r.number)
-		e = &entry{header: header, priority: priority.Uint32(uint32(header.Participant)).Digest(), sample: r.sampler.newHomeSample()}
+		e = &entry{header: header, priority: priority.Uint32(uint32(header.Participant)).Digest(), sample: r.sampler.newAuditStripeSample()}
 		r.entries[key], e.weight = e, r.config.Weight(header.Participant)
 		if header.BaseModelHash != r.baseHash {
 			return e.refuse(&Refusal{Reason: ReasonStaleBase})
 		}
-		if r.auditor.paidUpdates.contains(r.number, fingerprint.FromPayloadHash(header.PayloadHash)) {
+		if r.auditor.acceptedFingerprints.contains(r.number, fingerprint.FromPayloadHash(header.PayloadHash)) {
 			return e.refuse(&Refusal{Reason: ReasonExactReplay})
 		}
 	}

@@ -69,11 +69,11 @@ func TestPieceAfterTheApprovalIsAudited(t *testing.T) {
 			round.recordVerdicts(round.AddPiece(header, stripe, pieces[stripe]))
 		}
 	}
-	for stripe := range f.homeStripes.All() {
+	for stripe := range f.auditStripes.All() {
 		deliverStripe(stripe)
 	}
 	if round.recordVerdicts(round.Flush()); len(round.isApproved) != len(updates) {
-		t.Fatalf("refusals by the home stripes are %v, expected none", round.refusals)
+		t.Fatalf("refusals by the audit stripes are %v, expected none", round.refusals)
 	}
 	deliverStripe(lateStripe)
 	f.requireRefusals(round, map[int]Reason{1: ReasonUnevenStripe, 2: ReasonNormTooLarge})
@@ -198,7 +198,7 @@ func TestUpdateThatShrinksGrowingWeights(t *testing.T) {
 				}
 				// Each lab follows the momentum, which holds its previous update.
 				update = combineVectors(1, combineVectors(1, update, 0.3, last[lab]), 0.1*sign, common)
-				updates[lab] = combineVectors(1, update, factor, f.state.Weights())
+				updates[lab] = combineVectors(1, update, factor, f.state.GetWeights())
 			}
 			f.runRound(updates, test.expected)
 		})

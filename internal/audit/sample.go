@@ -87,7 +87,7 @@ func (s sample) setWeights() int {
 
 // computeEnergy returns the block's share of the weighted sample's squared norm.
 func (b *sampledBlock) computeEnergy() float32 {
-	return b.weight * b.weight * float32(codec.Block{Plane0: b.planes[0], Plane1: b.planes[1], Plane2: b.planes[2]}.LevelSquareSum())
+	return b.weight * b.weight * float32(codec.Block{Plane0: b.planes[0], Plane1: b.planes[1], Plane2: b.planes[2]}.GetLevelSquareSum())
 }
 
 // computeCosine compares two weighted samples. It returns 0 if one is zero.

@@ -10,7 +10,7 @@ import (
 // sketchWords gives 1,024 bits: an angle of 30 degrees is estimated with a deviation of 2 degrees.
 const sketchWords = 16
 
-// sketch holds the signs of random projections of a home sample. The share of differing bits of two
+// sketch holds the signs of random projections of an audit-stripe sample. The share of differing bits of two
 // sketches estimates the angle between their samples, as a share of 180 degrees.
 type sketch [sketchWords]uint64
 

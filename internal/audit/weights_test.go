@@ -44,10 +44,10 @@ func TestManyLightLabsDoNotSetTheDirection(t *testing.T) {
 func (f *fixture) generateGrowingUpdates(rareData [][]float32, rareCount int) [][]float32 {
 	common, updates := f.generateNoise(), f.generateGaussianUpdates()
 	for lab, update := range updates {
-		updates[lab] = combineVectors(1, combineVectors(1, update, 0.5, common), -0.002, f.state.Weights())
+		updates[lab] = combineVectors(1, combineVectors(1, update, 0.5, common), -0.002, f.state.GetWeights())
 		if lab < rareCount {
 			update = combineVectors(1, combineVectors(0.6, update, 0.8, rareData[lab]), -0.08, common)
-			updates[lab] = combineVectors(1, update, 0.0005, f.state.Weights())
+			updates[lab] = combineVectors(1, update, 0.0005, f.state.GetWeights())
 		}
 	}
 	return updates
@@ -73,8 +73,8 @@ func TestOnlyALargeGroupThatMirrorsTheGrowthIsNotTakenAsTargeted(t *testing.T) {
 		f.runRounds(earlyRoundCount, f.generateGaussianUpdates)
 		updates := f.generateGaussianUpdates()
 		for lab, update := range updates {
-			if updates[lab] = combineVectors(1, update, -0.0008, f.state.Weights()); lab < minorityCount {
-				updates[lab] = combineVectors(1, combineVectors(1, update, -0.12, sumVectors(updates[8:])), 0.0008, f.state.Weights())
+			if updates[lab] = combineVectors(1, update, -0.0008, f.state.GetWeights()); lab < minorityCount {
+				updates[lab] = combineVectors(1, combineVectors(1, update, -0.12, sumVectors(updates[8:])), 0.0008, f.state.GetWeights())
 			}
 		}
 		f.runRound(updates, expected)
@@ -139,7 +139,7 @@ func TestOnlyDissentersThatAgreeWithEachOtherAreAConflict(t *testing.T) {
 		// The third kind of data conflicts with the other two, as a language does with two programming languages.
 		data[2] = combineVectors(-0.55, sumVectors(data[:2]), 0.6, data[2])
 		for lab, update := range updates {
-			if updates[lab] = combineVectors(1, combineVectors(1, update, 0.5, common), -0.0005, f.state.Weights()); lab < 3 {
+			if updates[lab] = combineVectors(1, combineVectors(1, update, 0.5, common), -0.0005, f.state.GetWeights()); lab < 3 {
 				updates[lab] = combineVectors(1, combineVectors(1, update, -0.5, common), 0.7, data[lab%test.dataCount])
 			}
 		}
@@ -177,7 +177,7 @@ func TestRepeatedConflictLengthensTheExclusion(t *testing.T) {
 	runRound := func(hasConflict bool) *testRound {
 		updates := f.generateGaussianUpdates()
 		for lab, update := range updates {
-			updates[lab] = combineVectors(1, update, -0.001, f.state.Weights())
+			updates[lab] = combineVectors(1, update, -0.001, f.state.GetWeights())
 		}
 		round := f.auditRound(updates)
 		f.applyRound(round)

@@ -35,7 +35,7 @@ func DecodeRequest(request []byte) (id aggregation.Blob, chunkIndex int, err err
 
 // NewResponse returns a response with the proof of a chunk, and the part of it that the caller fills with the chunk.
 func NewResponse(layout merkle.Blob, tree *merkle.Tree, chunkIndex int) (response, chunk []byte) {
-	start, end := layout.ChunkRange(chunkIndex)
+	start, end := layout.GetChunkRange(chunkIndex)
 	proof := tree.Prove(chunkIndex)
 	response = transport.NewBuffer(1 + binary.Size(proof) + int(end-start))
 	prefix := append(response[:0], byte(len(proof)))
@@ -68,13 +68,13 @@ type Buffer struct {
 
 // NewBuffer returns an empty Buffer for the blob with the given root.
 func NewBuffer(layout merkle.Blob, root signing.Hash) *Buffer {
-	return &Buffer{Layout: layout, Root: root, leaves: make([]signing.Hash, layout.ChunkCount()), missingCount: layout.ChunkCount()}
+	return &Buffer{Layout: layout, Root: root, leaves: make([]signing.Hash, layout.GetChunkCount()), missingCount: layout.GetChunkCount()}
 }
 
 // Wrap returns the complete Buffer of data, which it keeps.
 func Wrap(layout merkle.Blob, data []byte) *Buffer {
 	tree := layout.BuildTree(data)
-	buffer := &Buffer{Layout: layout, Root: tree.Root(), data: data}
+	buffer := &Buffer{Layout: layout, Root: tree.GetRoot(), data: data}
 	buffer.tree.Store(tree)
 	return buffer
 }
@@ -86,13 +86,13 @@ func (b *Buffer) AddChunk(chunkIndex int, response []byte) error {
 	for level := range proof {
 		reader.Fill(proof[level][:])
 	}
-	start, end := b.Layout.ChunkRange(chunkIndex)
+	start, end := b.Layout.GetChunkRange(chunkIndex)
 	chunk := reader.Bytes(int(end - start))
 	if err := reader.Finish(); err != nil {
 		return err
 	}
 	leaf := b.Layout.HashChunk(chunkIndex, chunk)
-	if err := merkle.VerifyProof(b.Root, leaf, chunkIndex, b.Layout.ChunkCount(), proof); err != nil {
+	if err := merkle.VerifyProof(b.Root, leaf, chunkIndex, b.Layout.GetChunkCount(), proof); err != nil {
 		return err
 	}
 	b.mutex.Lock()

@@ -31,7 +31,7 @@ func TestBufferIsCompleteOnlyWithEveryChunk(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if data, tree := buffer.GetContents(); !bytes.Equal(data, testData) || tree.Root() != testSource.Root {
+	if data, tree := buffer.GetContents(); !bytes.Equal(data, testData) || tree.GetRoot() != testSource.Root {
 		t.Errorf("the buffer holds %q", data)
 	}
 }

@@ -68,12 +68,12 @@ func (c *Chain) Close() error {
 	return c.archive.Load().Close()
 }
 
-// Head returns the current end of the chain.
-func (c *Chain) Head() *Head { return c.head.Load() }
+// GetHead returns the current end of the chain.
+func (c *Chain) GetHead() *Head { return c.head.Load() }
 
-// Archive returns the stored certificates and evidence. Only AddDecision and
+// GetArchive returns the stored certificates and evidence. Only AddDecision and
 // AddModel may add certificates to it.
-func (c *Chain) Archive() *store.Archive { return c.archive.Load() }
+func (c *Chain) GetArchive() *store.Archive { return c.archive.Load() }
 
 // AddDecision verifies and stores the decision of the round in progress or of
 // Head.FirstDamagedRound. It ignores the decision of any other round, and a second one.
@@ -89,7 +89,7 @@ func (c *Chain) AddTrustedDecision(decision certificate.Decision) error {
 func (c *Chain) addDecision(decision certificate.Decision, trusted bool) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	head := *c.Head()
+	head := *c.GetHead()
 	round := decision.Statement.Round
 	if round != 0 && round == head.FirstDamagedRound {
 		return c.repairDecision(&head, decision)
@@ -105,7 +105,7 @@ func (c *Chain) addDecision(decision certificate.Decision, trusted bool) error {
 	if err := head.checkExtendedBy(decision); err != nil {
 		return err
 	}
-	if err := c.Archive().PutDecision(decision); err != nil {
+	if err := c.GetArchive().PutDecision(decision); err != nil {
 		return fmt.Errorf("store the decision of round %d: %w", round, err)
 	}
 	head.Decision = &decision
@@ -123,7 +123,7 @@ func (c *Chain) AddTrustedModel(model certificate.Model) error { return c.addMod
 func (c *Chain) addModel(model certificate.Model, trusted bool) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	head := c.Head()
+	head := c.GetHead()
 	round := model.Statement.Round
 	if round != 0 && round == head.FirstDamagedRound {
 		return c.repairModel(head, model)
@@ -137,7 +137,7 @@ func (c *Chain) addModel(model certificate.Model, trusted bool) error {
 		}
 	}
 	next := head.advance(model)
-	if err := c.Archive().PutModel(model); err != nil {
+	if err := c.GetArchive().PutModel(model); err != nil {
 		return fmt.Errorf("store the model certificate of round %d: %w", round, err)
 	}
 	if err := saveChangedBans(c.fileSystem, head.Bans, next); err != nil {

@@ -16,7 +16,7 @@ import (
 func certifyRound(network testnetwork.Network, head *Head, table certificate.Table, amendment string) (certificate.Decision, certificate.Model) {
 	network.Config = head.Config
 	round := head.CertifiedRound + 1
-	decision := head.RoundContext().NewDecision(table, amendment, signing.Hash{})
+	decision := head.GetRoundContext().NewDecision(table, amendment, signing.Hash{})
 	decision.Certificate = network.Certify(decision.Statement.Message())
 	statement := certificate.ModelStatement{NetworkID: head.Config.NetworkID, Round: round, DecisionDigest: decision.Statement.Digest(), ModelHash: signing.Hash{byte(round)}}
 	return decision, certificate.Model{Statement: statement, Certificate: network.Certify(statement.Message())}
@@ -42,8 +42,8 @@ func TestHeadSurvivesPowerLoss(t *testing.T) {
 			if dropsCache {
 				clone.RemoveAll(bansFileName)
 			}
-			actual, expected := mustOpen(t, clone, network).Head(), c.Head()
-			if actual.DecidedRound() != expected.DecidedRound() || actual.PreviousDigest != expected.PreviousDigest || actual.ModelHash != expected.ModelHash ||
+			actual, expected := mustOpen(t, clone, network).GetHead(), c.GetHead()
+			if actual.GetDecidedRound() != expected.GetDecidedRound() || actual.PreviousDigest != expected.PreviousDigest || actual.ModelHash != expected.ModelHash ||
 				actual.Config.Digest != expected.Config.Digest || !maps.Equal(actual.Bans, expected.Bans) {
 				t.Fatalf("the head is %+v after a crash, expected %+v", actual, expected)
 			}
@@ -54,7 +54,7 @@ func TestHeadSurvivesPowerLoss(t *testing.T) {
 		if round < 3 {
 			table[round].Kind = certificate.Equivocation
 		}
-		decision, model := certifyRound(network, c.Head(), table, amendment)
+		decision, model := certifyRound(network, c.GetHead(), table, amendment)
 		if err := c.AddDecision(decision); err != nil {
 			t.Fatal(err)
 		}
@@ -64,7 +64,7 @@ func TestHeadSurvivesPowerLoss(t *testing.T) {
 		}
 		requireSameAfterCrash()
 	}
-	head := c.Head()
+	head := c.GetHead()
 	if head.CertifiedRound != 4 || head.GetConfig(2) != network.Config || head.GetConfig(3).Settings.BanRounds != 3 || head.Bans[2].LastRound != 6 {
 		t.Errorf("the head is %+v", head)
 	}
@@ -73,7 +73,7 @@ func TestHeadSurvivesPowerLoss(t *testing.T) {
 func TestOnlyTheNextValidDurableCertificateMovesTheHead(t *testing.T) {
 	network, disk := testnetwork.New(4, 4), memoryfs.New()
 	c := mustOpen(t, disk, network)
-	first := c.Head()
+	first := c.GetHead()
 	table := make(certificate.Table, 4)
 	decision, model := certifyRound(network, first, table, "")
 	belowQuorum := decision
@@ -92,12 +92,12 @@ func TestOnlyTheNextValidDurableCertificateMovesTheHead(t *testing.T) {
 	if err := c.AddDecision(decision); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("error is %v, expected ENOSPC", err)
 	}
-	if c.Head() != first {
+	if c.GetHead() != first {
 		t.Fatal("the head has moved")
 	}
 	disk.SetWriteError(nil)
-	if err := errors.Join(c.Reopen(), c.AddDecision(decision), c.AddModel(model)); err != nil || c.Head().CertifiedRound != 1 {
-		t.Fatalf("the certified round is %d (error: %v)", c.Head().CertifiedRound, err)
+	if err := errors.Join(c.Reopen(), c.AddDecision(decision), c.AddModel(model)); err != nil || c.GetHead().CertifiedRound != 1 {
+		t.Fatalf("the certified round is %d (error: %v)", c.GetHead().CertifiedRound, err)
 	}
 	<-first.Superseded()
 }

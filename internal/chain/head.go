@@ -30,16 +30,16 @@ type Head struct {
 	superseded chan struct{}
 }
 
-// DecidedRound returns the last round with a decision certificate.
-func (h *Head) DecidedRound() uint64 {
+// GetDecidedRound returns the last round with a decision certificate.
+func (h *Head) GetDecidedRound() uint64 {
 	if h.Decision != nil {
 		return h.CertifiedRound + 1
 	}
 	return h.CertifiedRound
 }
 
-// RoundContext returns the context of round CertifiedRound+1.
-func (h *Head) RoundContext() certificate.RoundContext {
+// GetRoundContext returns the context of round CertifiedRound+1.
+func (h *Head) GetRoundContext() certificate.RoundContext {
 	return certificate.RoundContext{
 		Config: h.Config, Round: h.CertifiedRound + 1, PreviousDigest: h.PreviousDigest, Seed: h.Seed, Bans: h.Bans,
 	}
@@ -74,7 +74,7 @@ func newHead(context certificate.RoundContext, modelHash signing.Hash, configs [
 
 // advance returns the Head that follows h.Decision and its model certificate.
 func (h *Head) advance(model certificate.Model) *Head {
-	next := newHead(h.RoundContext().Advance(*h.Decision), model.Statement.ModelHash, h.configs)
+	next := newHead(h.GetRoundContext().Advance(*h.Decision), model.Statement.ModelHash, h.configs)
 	next.FirstDamagedRound = h.FirstDamagedRound
 	return next
 }

@@ -27,7 +27,7 @@ func loadHead(fileSystem store.FS, archive *store.Archive, genesisConfig *genesi
 
 // loadLastCertifiedHead returns store.ErrNotFound if anything is missing that it needs.
 func loadLastCertifiedHead(fileSystem store.FS, archive *store.Archive, genesisConfig *genesis.Config) (*Head, error) {
-	head, round := newGenesisHead(genesisConfig), archive.LastModelRound()
+	head, round := newGenesisHead(genesisConfig), archive.GetLastModelRound()
 	decision, err := archive.GetDecision(round)
 	if err != nil {
 		return nil, err

@@ -18,8 +18,8 @@ const scrubInterval = 24 * time.Hour
 func (c *Chain) runScrubber(ctx context.Context) {
 	ticks := time.Tick(scrubInterval)
 	for {
-		for round := uint64(1); round <= c.Head().CertifiedRound && ctx.Err() == nil; round++ {
-			if c.Archive().LacksRound(round) {
+		for round := uint64(1); round <= c.GetHead().CertifiedRound && ctx.Err() == nil; round++ {
+			if c.GetArchive().LacksRound(round) {
 				c.writeMutex.Lock()
 				c.updateDamagedRound(round)
 				c.writeMutex.Unlock()
@@ -31,7 +31,7 @@ func (c *Chain) runScrubber(ctx context.Context) {
 			return
 		case <-c.scrubRequests:
 		case <-ticks:
-			c.Archive().DropIndexes()
+			c.GetArchive().DropIndexes()
 		}
 	}
 }
@@ -44,15 +44,15 @@ func (c *Chain) requestScrub() {
 }
 
 func (c *Chain) handleGap() {
-	if head := c.Head(); head != nil && head.FirstDamagedRound == 0 {
+	if head := c.GetHead(); head != nil && head.FirstDamagedRound == 0 {
 		c.requestScrub()
 	}
 }
 
 // updateDamagedRound requires c.writeMutex, and that no earlier round is known to be damaged.
 func (c *Chain) updateDamagedRound(round uint64) {
-	head := *c.Head()
-	if round > head.CertifiedRound || !c.Archive().LacksRound(round) {
+	head := *c.GetHead()
+	if round > head.CertifiedRound || !c.GetArchive().LacksRound(round) {
 		round = 0
 		c.requestScrub()
 	}
@@ -64,7 +64,7 @@ func (c *Chain) updateDamagedRound(round uint64) {
 
 // repairDecision stores the decision of head.FirstDamagedRound. It must link to the stored decisions on both sides.
 func (c *Chain) repairDecision(head *Head, decision certificate.Decision) error {
-	statement, archive := decision.Statement, c.Archive()
+	statement, archive := decision.Statement, c.GetArchive()
 	if err := decision.Verify(head.GetConfig(statement.Round)); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -81,7 +81,7 @@ func (c *Chain) repairDecision(head *Head, decision certificate.Decision) error 
 // repairModel stores the model certificate of head.FirstDamagedRound, unless its decision is still missing.
 func (c *Chain) repairModel(head *Head, model certificate.Model) error {
 	round := model.Statement.Round
-	decision, err := c.Archive().GetDecision(round)
+	decision, err := c.GetArchive().GetDecision(round)
 	if errors.Is(err, store.ErrNotFound) {
 		return nil
 	} else if err != nil {
@@ -90,7 +90,7 @@ func (c *Chain) repairModel(head *Head, model certificate.Model) error {
 	if err := model.Verify(head.GetConfig(round), decision.Statement); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if err := c.Archive().PutModel(model); err != nil {
+	if err := c.GetArchive().PutModel(model); err != nil {
 		return err
 	}
 	c.updateDamagedRound(round + 1)

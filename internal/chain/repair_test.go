@@ -26,7 +26,7 @@ func buildArchive(t *testing.T, network testnetwork.Network) (*Chain, *memoryfs.
 		if round%100 == 0 {
 			table[1].Kind, amendment = certificate.Equivocation, fmt.Sprintf("[settings]\nban_rounds = %d\n", round)
 		}
-		decision, model := certifyRound(network, c.Head(), table, amendment)
+		decision, model := certifyRound(network, c.GetHead(), table, amendment)
 		if err := errors.Join(c.AddTrustedDecision(decision), c.AddTrustedModel(model)); err != nil {
 			t.Fatal(err)
 		}
@@ -39,24 +39,24 @@ func buildArchive(t *testing.T, network testnetwork.Network) (*Chain, *memoryfs.
 func requireRepair(t *testing.T, name string, c, source *Chain) {
 	for range archivedRoundCount {
 		synctest.Wait()
-		head := c.Head()
-		if expected := source.Head().GetConfig(head.CertifiedRound + 1); head.Config.Digest != expected.Digest {
+		head := c.GetHead()
+		if expected := source.GetHead().GetConfig(head.CertifiedRound + 1); head.Config.Digest != expected.Digest {
 			t.Fatalf("%s: round %d has the config of round %d", name, head.CertifiedRound+1, head.Config.FirstRound)
 		}
 		round := cmp.Or(head.FirstDamagedRound, min(head.CertifiedRound+1, archivedRoundCount))
-		decision, _ := source.Archive().GetDecision(round)
-		model, _ := source.Archive().GetModel(round)
+		decision, _ := source.GetArchive().GetDecision(round)
+		model, _ := source.GetArchive().GetModel(round)
 		if err := errors.Join(c.AddDecision(decision), c.AddModel(model)); err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
 	}
 	for round := uint64(1); round <= archivedRoundCount; round++ {
-		_, decisionError := c.Archive().GetDecision(round)
-		if _, err := c.Archive().GetModel(round); err != nil || decisionError != nil {
+		_, decisionError := c.GetArchive().GetDecision(round)
+		if _, err := c.GetArchive().GetModel(round); err != nil || decisionError != nil {
 			t.Fatalf("%s: %v", name, errors.Join(decisionError, err))
 		}
 	}
-	if head := c.Head(); !maps.Equal(head.Bans, source.Head().Bans) || len(c.Archive().ListTransitions(archivedRoundCount)) != 2 {
+	if head := c.GetHead(); !maps.Equal(head.Bans, source.GetHead().Bans) || len(c.GetArchive().ListTransitions(archivedRoundCount)) != 2 {
 		t.Errorf("%s: bans or transitions are missing at head %+v", name, head)
 	}
 }
@@ -97,11 +97,11 @@ func TestDamageIsDetectedWhileRunning(t *testing.T) {
 		c := mustOpen(t, disk, network)
 		synctest.Wait()
 		disk.RemoveAll("archive/decisions/000000000001.log")
-		if _, err := c.Archive().GetDecision(200); !errors.Is(err, store.ErrLost) {
+		if _, err := c.GetArchive().GetDecision(200); !errors.Is(err, store.ErrLost) {
 			t.Errorf("error is %v, expected ErrLost", err)
 		}
 		synctest.Wait()
-		forged, _ := certifyRound(network, &Head{Config: c.Head().GetConfig(128), CertifiedRound: 127}, make(certificate.Table, 4), "")
+		forged, _ := certifyRound(network, &Head{Config: c.GetHead().GetConfig(128), CertifiedRound: 127}, make(certificate.Table, 4), "")
 		if err := c.AddDecision(forged); !errors.Is(err, ErrInvalid) {
 			t.Errorf("a decision of another branch gives error %v, expected ErrInvalid", err)
 		}

@@ -88,7 +88,7 @@ func (r *Round) openFile() error {
 		return err
 	}
 	r.file = &chunkFile{
-		File: file, slotBytes: r.FrameHeaderBytes() + r.ChunkBytes,
+		File: file, slotBytes: r.GetFrameHeaderBytes() + r.ChunkBytes,
 		allocationLock: make(chan struct{}, 1), syncLock: make(chan struct{}, 1),
 	}
 	if err = s.FS.SyncDirectory(s.Directory); err == nil && !isNew {
@@ -185,7 +185,7 @@ func (r *Round) storeFrames(frames []update.Frame, chunkRoots []signing.Hash) er
 }
 
 func (r *Round) indexFrame(frame update.Frame, chunkRoot signing.Hash, offset int64) {
-	id, chunk := frame.ID(), newStoredChunk(frame, offset)
+	id, chunk := frame.GetID(), newStoredChunk(frame, offset)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if p := r.getPayload(id.ID); p.chunks[id.Index] == nil {

@@ -32,7 +32,7 @@ type storedChunk struct {
 }
 
 func newStoredChunk(frame update.Frame, offset int64) *storedChunk {
-	chunk := &storedChunk{frame.ID(), offset, frame.Term(), make([]uint32, 0, len(frame)/checksumBlockBytes+1)}
+	chunk := &storedChunk{frame.GetID(), offset, frame.GetTerm(), make([]uint32, 0, len(frame)/checksumBlockBytes+1)}
 	for block := range slices.Chunk(frame, checksumBlockBytes) {
 		chunk.checksums = append(chunk.checksums, crc32.ChecksumIEEE(block))
 	}
@@ -118,7 +118,7 @@ func (p *pieceReader) ReadAt(buffer []byte, offset int64) (readCount int, err er
 			return readCount, io.EOF
 		}
 		chunk := p.chunks[position/r.ChunkBytes]
-		frameBytes, start := r.GetFrameSize(chunk.id.Index), r.FrameHeaderBytes()+position%r.ChunkBytes
+		frameBytes, start := r.GetFrameSize(chunk.id.Index), r.GetFrameHeaderBytes()+position%r.ChunkBytes
 		count := min(len(buffer)-readCount, frameBytes-start)
 		firstBlock, endBlock := start/checksumBlockBytes, (start+count-1)/checksumBlockBytes+1
 		blocks := (*scratch)[:min(endBlock*checksumBlockBytes, frameBytes)-firstBlock*checksumBlockBytes]

@@ -154,7 +154,7 @@ func (r *Round) Execute(jobs *dispersal.Jobs) {
 		r.getPayload(id).isExpected = true
 	}
 	for _, key := range jobs.Keys {
-		r.getPayload(key.ID).cipher = update.NewCipher(r.GetOrigin(key.Participant), key.Reveal.Key())
+		r.getPayload(key.ID).cipher = update.NewCipher(r.GetOrigin(key.Participant), key.Reveal.GetKey())
 	}
 	for _, send := range jobs.Sends {
 		r.queueUpload(send)
@@ -216,7 +216,7 @@ func (r *Round) ListStored() map[update.ID]update.ChunkSet {
 func (r *Round) StorePayload(sealed *update.Payload) error {
 	return r.runIfOpen(func() error {
 		for frames := range slices.Chunk(sealed.Frames, r.file.getBatchSize()) {
-			if err := r.storeFrames(frames, slices.Repeat([]signing.Hash{sealed.Reveal.ChunkRoot()}, len(frames))); err != nil {
+			if err := r.storeFrames(frames, slices.Repeat([]signing.Hash{sealed.Reveal.GetChunkRoot()}, len(frames))); err != nil {
 				return err
 			}
 		}

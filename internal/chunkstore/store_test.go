@@ -190,7 +190,7 @@ func TestDamagedChunkIsNeverUsedAndCanBeStoredAgain(t *testing.T) {
 			return results, len(results.Verdicts) != 1 || results.Audits[0].Stripes.Contains(0)
 		},
 		"upload": func(f *fixture) (Results, bool) {
-			f.Execute(&dispersal.Jobs{Sends: []dispersal.Send{{Peer: 2, Chunks: []update.ChunkID{f.payload.Frames[0].ID()}}}})
+			f.Execute(&dispersal.Jobs{Sends: []dispersal.Send{{Peer: 2, Chunks: []update.ChunkID{f.payload.Frames[0].GetID()}}}})
 			synctest.Wait()
 			return f.TakeResults(), len(slices.Concat(f.sent...)) > 0
 		},
@@ -204,7 +204,7 @@ func TestDamagedChunkIsNeverUsedAndCanBeStoredAgain(t *testing.T) {
 			last := len(f.payload.Frames[0]) - 1
 			_, err = file.WriteAt([]byte{f.payload.Frames[0][last] ^ 1}, int64(last))
 			f.require(err)
-			if results, isUsed := use(f); isUsed || !slices.Equal(results.Damaged, []update.ChunkID{f.payload.Frames[0].ID()}) {
+			if results, isUsed := use(f); isUsed || !slices.Equal(results.Damaged, []update.ChunkID{f.payload.Frames[0].GetID()}) {
 				t.Fatalf("%s: the damaged chunk is used (%t), or not reported: %v", name, isUsed, results.Damaged)
 			}
 			f.require(f.receive(f.payload.Frames[0]))
@@ -275,8 +275,8 @@ func TestOwnPayloadSurvivesAPowerLoss(t *testing.T) {
 	for _, parameterCount := range []int{10_000, 3_000_000} {
 		f := newFixture(t, memoryfs.New(), 1, parameterCount)
 		f.require(f.StorePayload(f.payload))
-		if stored := newFixture(t, f.disk.CrashClone(nil), 1, parameterCount).ListStored()[f.payload.ID]; stored != f.AllChunks() {
-			t.Errorf("%d parameters: the stored chunks are %b, expected %b", parameterCount, stored, f.AllChunks())
+		if stored := newFixture(t, f.disk.CrashClone(nil), 1, parameterCount).ListStored()[f.payload.ID]; stored != f.GetAllChunks() {
+			t.Errorf("%d parameters: the stored chunks are %b, expected %b", parameterCount, stored, f.GetAllChunks())
 		}
 	}
 }

@@ -98,9 +98,9 @@ func (r *Round) receiveFrames(peer genesis.Participant, data []byte) error {
 		if len(arrivals) == maxFramesPerMessage {
 			return fmt.Errorf("message has more than %d chunks", maxFramesPerMessage)
 		}
-		id := frame.ID()
+		id := frame.GetID()
 		isExpected, isStored := r.checkChunk(id)
-		isRepeated := slices.ContainsFunc(frames, func(earlier update.Frame) bool { return earlier.ID() == id })
+		isRepeated := slices.ContainsFunc(frames, func(earlier update.Frame) bool { return earlier.GetID() == id })
 		if isExpected && !isStored && !isRepeated {
 			root, err := r.VerifyFrame(frame)
 			if err != nil {

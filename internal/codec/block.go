@@ -46,13 +46,13 @@ var spreadBits = func() (table [256]uint64) {
 	return table
 }()
 
-// MaxLevelSquareSum is the LevelSquareSum of a block whose levels are all ±7.
+// MaxLevelSquareSum is the GetLevelSquareSum of a block whose levels are all ±7.
 const MaxLevelSquareSum = 49 * BlockSize
 
-// LevelSquareSum returns the sum of the squared levels: a multiple of 8 from
+// GetLevelSquareSum returns the sum of the squared levels: a multiple of 8 from
 // 64 to MaxLevelSquareSum. With each plane read as ±1, a level is
 // s0 + 2 s1 + 4 s2, so its square depends only on which planes differ.
-func (b Block) LevelSquareSum() int {
+func (b Block) GetLevelSquareSum() int {
 	return MaxLevelSquareSum - 8*(bits.OnesCount64(b.Plane0^b.Plane1)+
 		2*bits.OnesCount64(b.Plane0^b.Plane2)+4*bits.OnesCount64(b.Plane1^b.Plane2))
 }

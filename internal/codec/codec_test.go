@@ -35,7 +35,7 @@ func TestErrorIsAtMostOneScale(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, deviation := range []float64{1e-7, 1e-5, 1e-3, 1, 15} {
 		layout := NewVectorLayout(1000*BlockSize, 1+random.IntN(7))
-		values := generateGaussian(random, layout.ParameterCount(), deviation)
+		values := generateGaussian(random, layout.GetParameterCount(), deviation)
 		values[5] = -MaxValue * float32(deviation) / 15
 		pieces, decoded := roundTrip(t, layout, values)
 		var squaredError, squaredInput, squaredOutput, squaredNorms float64
@@ -67,7 +67,7 @@ func TestSizeAtTarget(t *testing.T) {
 	config := &genesis.Config{Model: genesis.Model{Tensors: []genesis.Tensor{{Shape: []int{40_000_000}}}}}
 	for _, test := range []struct{ version, bits, expected int }{{2, 3, 15_625_004}, {3, 3, 15_625_008}, {3, 2, 10_625_008}, {3, 1, 5_625_008}} {
 		config.Settings = genesis.Settings{ProtocolVersion: test.version, UpdateBits: test.bits}
-		if size := NewConfigLayout(config, 1).UpdateSize(); size != test.expected {
+		if size := NewConfigLayout(config, 1).GetUpdateSize(); size != test.expected {
 			t.Errorf("%+v: update size is %d", test, size)
 		}
 	}
@@ -75,7 +75,7 @@ func TestSizeAtTarget(t *testing.T) {
 
 func TestNarrowWidthsKeepTheSizeOfAStep(t *testing.T) {
 	random, layout := rand.New(rand.NewPCG(2, 1)), NewVectorLayout(1000*BlockSize, 3)
-	normal, heavyTailed := generateGaussian(random, layout.ParameterCount(), 1e-3), generateGaussian(random, layout.ParameterCount(), 1e-5)
+	normal, heavyTailed := generateGaussian(random, layout.GetParameterCount(), 1e-3), generateGaussian(random, layout.GetParameterCount(), 1e-5)
 	for index := range heavyTailed {
 		heavyTailed[index] *= float32(random.ExpFloat64())
 	}
@@ -118,7 +118,7 @@ func TestRangesInAnyOrderGiveTheSamePieces(t *testing.T) {
 		}
 		layout := NewLayout(tensors, 1+random.IntN(20))
 		layout.Width = Width(1 + seed%3)
-		values := generateGaussian(random, layout.ParameterCount(), 0.1)
+		values := generateGaussian(random, layout.GetParameterCount(), 0.1)
 		expected, _ := roundTrip(t, layout, values)
 		encoder, rangeSize := NewEncoder(layout), 1+random.IntN(200)
 		for _, index := range random.Perm((len(values) + rangeSize - 1) / rangeSize) {
@@ -138,9 +138,9 @@ func TestRangesInAnyOrderGiveTheSamePieces(t *testing.T) {
 func TestExactZerosHaveNoBias(t *testing.T) {
 	random, layout := rand.New(rand.NewPCG(3, 3)), NewVectorLayout(2*BlockSize, 1)
 	const labCount = 2000
-	sums := make([]float64, layout.ParameterCount())
+	sums := make([]float64, layout.GetParameterCount())
 	for range labCount {
-		values := make([]float32, layout.ParameterCount())
+		values := make([]float32, layout.GetParameterCount())
 		values[0] = 8 + random.Float32()/2
 		_, decoded := roundTrip(t, layout, values)
 		for index, value := range decoded {
@@ -159,7 +159,7 @@ func TestRefusesValuesOutOfRange(t *testing.T) {
 	layout := NewVectorLayout(130, 2)
 	for _, value := range []float64{math.NaN(), math.Inf(1), math.Inf(-1), -100.01, math.MaxFloat32} {
 		for _, index := range []int{0, 127, 129} {
-			values := make([]float32, layout.ParameterCount())
+			values := make([]float32, layout.GetParameterCount())
 			values[index] = float32(value)
 			_, err := layout.Encode(values)
 			if valueError := (*ValueError)(nil); !errors.As(err, &valueError) || valueError.Index != index {
@@ -171,7 +171,7 @@ func TestRefusesValuesOutOfRange(t *testing.T) {
 
 func TestRefusesMalformedPieces(t *testing.T) {
 	layout := NewVectorLayout(130, 1)
-	padded := make([]byte, layout.PieceSize(0))
+	padded := make([]byte, layout.GetPieceSize(0))
 	understated := slices.Clone(padded)
 	padded[3], understated[0] = 1, 1
 	layout.WriteTrailer(0, padded, Trailer{})
@@ -180,7 +180,7 @@ func TestRefusesMalformedPieces(t *testing.T) {
 			t.Errorf("piece %x is valid, expected an error", piece)
 		}
 	}
-	if layout.ValidatePiece(1, make([]byte, layout.PieceSize(0))) == nil {
+	if layout.ValidatePiece(1, make([]byte, layout.GetPieceSize(0))) == nil {
 		t.Error("stripe 1 of 1 is valid, expected an error")
 	}
 }
@@ -191,8 +191,8 @@ func TestEachTensorKindRoundTrips(t *testing.T) {
 	}, 2)
 	averaged := []float32{1e-30, -3e20, 0.1, 0, 5, 6, 7}
 	pieces, decoded := roundTrip(t, layout, append([]float32{8, -3, 0, 1, 1}, averaged...))
-	if expected := append([]float32{7, -3, 0, 0, 0}, averaged...); !slices.Equal(decoded, expected) || layout.TotalBlockCount() != 4 {
-		t.Errorf("%d blocks decode to %v, expected 4 blocks and %v", layout.TotalBlockCount(), decoded, expected)
+	if expected := append([]float32{7, -3, 0, 0, 0}, averaged...); !slices.Equal(decoded, expected) || layout.GetTotalBlockCount() != 4 {
+		t.Errorf("%d blocks decode to %v, expected 4 blocks and %v", layout.GetTotalBlockCount(), decoded, expected)
 	}
 	layout.SetBlock(pieces[1], 1, Block{Plane0: math.MaxUint64})
 	if decoded, err := layout.Decode(pieces); err != nil || decoded[11] != 0 {
@@ -213,7 +213,7 @@ func TestTypicalNormIgnoresUntouchedBlocksAndOutliers(t *testing.T) {
 	}
 	values[50*BlockSize] = 1
 	pieces, _ := roundTrip(t, layout, values)
-	if actual, expected := layout.ReadTrailer(pieces[0]).TypicalNorm, layout.GetBlock(pieces[0], 0).NormKey(); actual != expected {
+	if actual, expected := layout.ReadTrailer(pieces[0]).TypicalNorm, layout.GetBlock(pieces[0], 0).GetNormKey(); actual != expected {
 		t.Errorf("typical norm has key %d, expected %d", actual, expected)
 	}
 }

@@ -51,7 +51,7 @@ type partialBlock struct {
 func NewEncoder(layout Layout) *Encoder {
 	encoder := &Encoder{layout: layout, partialBlocks: map[int]*partialBlock{}}
 	for stripe := range layout.StripeCount {
-		encoder.pieces = append(encoder.pieces, make([]byte, layout.PieceSize(stripe)))
+		encoder.pieces = append(encoder.pieces, make([]byte, layout.GetPieceSize(stripe)))
 	}
 	return encoder
 }
@@ -133,7 +133,7 @@ func (e *Encoder) storeBlock(blockIndex int, span Span, values *[BlockSize]float
 	}
 	if block := e.layout.quantizeBlock(values, maxBits, blockIndex); block.ScaleCode != 0 {
 		e.layout.SetBlock(e.pieces[blockIndex%e.layout.StripeCount], blockIndex/e.layout.StripeCount, block)
-		e.norms[block.NormKey()]++
+		e.norms[block.GetNormKey()]++
 	}
 	return nil
 }

@@ -103,23 +103,23 @@ func NewVectorLayout(parameterCount, stripeCount int) Layout {
 	return NewLayout([]genesis.Tensor{{Shape: []int{parameterCount}}}, stripeCount)
 }
 
-// ParameterCount returns the length of the parameter vector, which has no padding.
-func (l Layout) ParameterCount() int { return l.parameterCount }
+// GetParameterCount returns the length of the parameter vector, which has no padding.
+func (l Layout) GetParameterCount() int { return l.parameterCount }
 
-// TotalBlockCount returns the number of blocks of all tensors.
-func (l Layout) TotalBlockCount() int { return l.blockCount }
+// GetTotalBlockCount returns the number of blocks of all tensors.
+func (l Layout) GetTotalBlockCount() int { return l.blockCount }
 
-// BlockCount returns the number of blocks of a stripe. It is zero if the model
+// GetBlockCount returns the number of blocks of a stripe. It is zero if the model
 // has too few blocks to reach that stripe.
-func (l Layout) BlockCount(stripe int) int { return l.countBlocksBefore(stripe, l.blockCount) }
+func (l Layout) GetBlockCount(stripe int) int { return l.countBlocksBefore(stripe, l.blockCount) }
 
 // countBlocksBefore returns the number of a stripe's blocks whose global index is below end.
 func (l Layout) countBlocksBefore(stripe, end int) int {
 	return (end + l.StripeCount - 1 - stripe) / l.StripeCount
 }
 
-// GlobalBlock returns the index among all blocks of a stripe's block.
-func (l Layout) GlobalBlock(stripe, index int) int { return index*l.StripeCount + stripe }
+// GetGlobalBlock returns the index among all blocks of a stripe's block.
+func (l Layout) GetGlobalBlock(stripe, index int) int { return index*l.StripeCount + stripe }
 
 // BlockCursor maps global block indexes to parameters. It searches only when the tensor changes.
 type BlockCursor struct {
@@ -138,13 +138,13 @@ func (c *BlockCursor) GetSpan(block int) Span {
 	return c.current.getBlockSpan(block)
 }
 
-// PieceSize returns the length in bytes of a stripe's piece.
-func (l Layout) PieceSize(stripe int) int {
-	return l.LocateExtension(stripe, l.BlockCount(stripe)) + l.TrailerBytes()
+// GetPieceSize returns the length in bytes of a stripe's piece.
+func (l Layout) GetPieceSize(stripe int) int {
+	return l.LocateExtension(stripe, l.GetBlockCount(stripe)) + l.GetTrailerBytes()
 }
 
 func (l Layout) countGroupBytes(stripe int) int {
-	return (l.BlockCount(stripe) + GroupBlocks - 1) / GroupBlocks * l.GroupBytes()
+	return (l.GetBlockCount(stripe) + GroupBlocks - 1) / GroupBlocks * l.GroupBytes()
 }
 
 // LocateExtension returns the offset in a stripe's piece that follows the extensions of the averaged blocks before index.
@@ -152,16 +152,16 @@ func (l Layout) LocateExtension(stripe, index int) int {
 	offset := l.countGroupBytes(stripe)
 	for _, tensor := range l.averagedTensors {
 		first, end := l.countBlocksBefore(stripe, tensor.firstBlock), l.countBlocksBefore(stripe, tensor.endBlock)
-		offset += (min(end, index) - min(first, index)) * l.ExtensionBytes()
+		offset += (min(end, index) - min(first, index)) * l.GetExtensionBytes()
 	}
 	return offset
 }
 
-// UpdateSize returns the total length in bytes of an update's pieces.
-func (l Layout) UpdateSize() int {
+// GetUpdateSize returns the total length in bytes of an update's pieces.
+func (l Layout) GetUpdateSize() int {
 	size := 0
 	for stripe := range l.StripeCount {
-		size += l.PieceSize(stripe)
+		size += l.GetPieceSize(stripe)
 	}
 	return size
 }
@@ -177,10 +177,10 @@ func (l Layout) validateBlocks(stripe int, piece []byte) error {
 	if stripe < 0 || stripe >= l.StripeCount {
 		return fmt.Errorf("stripe is %d, expected 0 to %d", stripe, l.StripeCount-1)
 	}
-	if len(piece) != l.PieceSize(stripe) {
-		return fmt.Errorf("piece of stripe %d has %d bytes, expected %d", stripe, len(piece), l.PieceSize(stripe))
+	if len(piece) != l.GetPieceSize(stripe) {
+		return fmt.Errorf("piece of stripe %d has %d bytes, expected %d", stripe, len(piece), l.GetPieceSize(stripe))
 	}
-	if usedCount := l.BlockCount(stripe) % GroupBlocks; usedCount != 0 {
+	if usedCount := l.GetBlockCount(stripe) % GroupBlocks; usedCount != 0 {
 		if slices.Max(piece[l.countGroupBytes(stripe)-l.GroupBytes():][usedCount:GroupBlocks]) != 0 {
 			return fmt.Errorf("piece of stripe %d has a nonzero scale in a padding block", stripe)
 		}

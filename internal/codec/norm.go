@@ -21,15 +21,15 @@ func (s *squareSum) addShifted(value uint64, shift uint) {
 	s.Add(squareSum{high: value >> (64 - shift), low: value << shift})
 }
 
-// Norm returns the square root of s, rounded down, in multiples of Unit.
-func (s squareSum) Norm() uint64 {
+// GetNorm returns the square root of s, rounded down, in multiples of Unit.
+func (s squareSum) GetNorm() uint64 {
 	sum := new(big.Int).SetUint64(s.high)
 	sum.Lsh(sum, 64).Add(sum, new(big.Int).SetUint64(s.low))
 	return sum.Sqrt(sum).Uint64()
 }
 
 func (l Layout) computeNorm(stripe int, piece []byte) uint64 {
-	return l.sumSquares(piece[:l.countGroupBytes(stripe)]).Norm()
+	return l.sumSquares(piece[:l.countGroupBytes(stripe)]).GetNorm()
 }
 
 // sumSquaresPortable returns the sum of the squared values of whole groups.
@@ -37,7 +37,7 @@ func (w Width) sumSquaresPortable(groups []byte) (sum squareSum) {
 	for index := range len(groups) / w.GroupBytes() * GroupBlocks {
 		if block := w.GetBlock(groups, index); block.ScaleCode != 0 {
 			mantissa := uint64(8 + block.ScaleCode&7)
-			sum.addShifted(mantissa*mantissa*uint64(block.LevelSquareSum()), 2*uint(block.ScaleCode>>3))
+			sum.addShifted(mantissa*mantissa*uint64(block.GetLevelSquareSum()), 2*uint(block.ScaleCode>>3))
 		}
 	}
 	return sum

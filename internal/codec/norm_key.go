@@ -19,7 +19,7 @@ const (
 	maxNormKey NormKey = 50<<KeyMantissaBits - 1
 )
 
-// LevelNorms maps Block.LevelSquareSum()/8 to 256 times the norm of the levels, rounded down. It is read-only.
+// LevelNorms maps Block.GetLevelSquareSum()/8 to 256 times the norm of the levels, rounded down. It is read-only.
 var LevelNorms = func() (table [512]uint16) {
 	for index := int64(BlockSize / 8); index <= MaxLevelSquareSum/8; index++ {
 		table[index] = uint16(new(big.Int).Sqrt(big.NewInt(8 * index << 16)).Uint64())
@@ -27,9 +27,9 @@ var LevelNorms = func() (table [512]uint16) {
 	return table
 }()
 
-// NormKey returns the key of the block's norm.
-func (b Block) NormKey() NormKey {
-	return computeNormKey(DecodeScale(b.ScaleCode) * uint64(LevelNorms[b.LevelSquareSum()>>3&511]))
+// GetNormKey returns the key of the block's norm.
+func (b Block) GetNormKey() NormKey {
+	return computeNormKey(DecodeScale(b.ScaleCode) * uint64(LevelNorms[b.GetLevelSquareSum()>>3&511]))
 }
 
 func computeNormKey(norm uint64) NormKey {

@@ -14,15 +14,15 @@ type Trailer struct {
 	PieceNorm NormKey
 }
 
-// TrailerBytes returns the encoded size of a Trailer.
-func (l Layout) TrailerBytes() int {
+// GetTrailerBytes returns the encoded size of a Trailer.
+func (l Layout) GetTrailerBytes() int {
 	if l.HasStepCount {
 		return 8
 	}
 	return 4
 }
 
-// ReadTrailer decodes the last TrailerBytes of piece.
+// ReadTrailer decodes the last GetTrailerBytes of piece.
 func (l Layout) ReadTrailer(piece []byte) Trailer {
 	trailer := Trailer{PieceNorm: NormKey(binary.LittleEndian.Uint16(piece[len(piece)-2:]))}
 	if key := NormKey(binary.LittleEndian.Uint16(piece[len(piece)-4:])); key >= minNormKey {

@@ -12,14 +12,14 @@ type Width int
 // MaxWidth is the width of a Block, and of every update before protocol version 3.
 const MaxWidth Width = 3
 
-// MaxLevel returns the largest level.
-func (w Width) MaxLevel() int { return 1<<w - 1 }
+// GetMaxLevel returns the largest level.
+func (w Width) GetMaxLevel() int { return 1<<w - 1 }
 
 // GroupBytes returns the encoded size of a group.
 func (w Width) GroupBytes() int { return GroupBlocks + int(w)*planeBytes }
 
-// ExtensionBytes returns the number of bytes of an averaged block that its group has no planes for.
-func (w Width) ExtensionBytes() int { return 8 * int(MaxWidth-w) }
+// GetExtensionBytes returns the number of bytes of an averaged block that its group has no planes for.
+func (w Width) GetExtensionBytes() int { return 8 * int(MaxWidth-w) }
 
 // locateBlock returns the scale code of the block at index, and the bytes from its first plane on.
 func (w Width) locateBlock(groups []byte, index int) (scaleCode *byte, planes []byte) {
@@ -59,7 +59,7 @@ func (g *Group) GetBlock(index int) Block {
 	}
 }
 
-// SetBlock stores block at index of a piece. A level beyond MaxLevel keeps only its sign.
+// SetBlock stores block at index of a piece. A level beyond GetMaxLevel keeps only its sign.
 func (w Width) SetBlock(piece []byte, index int, block Block) {
 	scaleCode, planes := w.locateBlock(piece, index)
 	*scaleCode = block.ScaleCode

@@ -38,12 +38,12 @@ func foldProduct(first, second uint64) uint64 {
 	return high ^ low
 }
 
-// ComputePiece returns the term of a plaintext piece, whose length is layout.PieceSize(stripe).
+// ComputePiece returns the term of a plaintext piece, whose length is layout.GetPieceSize(stripe).
 func ComputePiece(layout codec.Layout, stripe int, piece []byte) Fingerprint {
 	var sum uint64
 	var group codec.Group
-	position, stride := uint64(layout.GlobalBlock(stripe, 0))<<8, uint64(layout.GlobalBlock(0, 1))<<8
-	for index := range layout.BlockCount(stripe) {
+	position, stride := uint64(layout.GetGlobalBlock(stripe, 0))<<8, uint64(layout.GetGlobalBlock(0, 1))<<8
+	for index := range layout.GetBlockCount(stripe) {
 		if uint(index)%codec.GroupBlocks == 0 {
 			layout.LoadGroup(&group, piece, index/codec.GroupBlocks)
 		}

@@ -50,8 +50,8 @@ func TestWidthDoesNotChangeTheFingerprint(t *testing.T) {
 	for narrow := wide; narrow.Width > 1; {
 		narrow.Width--
 		pieces, _ := narrow.Encode(values)
-		replayed := make([]byte, wide.PieceSize(0))
-		for index := range wide.BlockCount(0) {
+		replayed := make([]byte, wide.GetPieceSize(0))
+		for index := range wide.GetBlockCount(0) {
 			wide.SetBlock(replayed, index, narrow.GetBlock(pieces[0], index))
 		}
 		if actual, expected := ComputePiece(wide, 0, replayed), ComputePiece(narrow, 0, pieces[0]); actual != expected || actual == (Fingerprint{}) {
@@ -81,7 +81,7 @@ func TestEveryBlockAndItsPositionChangeTheFingerprint(t *testing.T) {
 
 func BenchmarkComputePiece(b *testing.B) {
 	layout := codec.NewVectorLayout(625_000, 1)
-	pieces, _ := layout.Encode(generateValues(layout.ParameterCount()))
+	pieces, _ := layout.Encode(generateValues(layout.GetParameterCount()))
 	b.SetBytes(int64(len(pieces[0])))
 	for b.Loop() {
 		ComputePiece(layout, 0, pieces[0])

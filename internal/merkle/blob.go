@@ -21,13 +21,13 @@ type Blob struct {
 	ChunkSize int
 }
 
-// ChunkCount returns the number of chunks.
-func (b Blob) ChunkCount() int {
+// GetChunkCount returns the number of chunks.
+func (b Blob) GetChunkCount() int {
 	return int((b.Size + int64(b.ChunkSize) - 1) / int64(b.ChunkSize))
 }
 
-// ChunkRange returns the byte range [start, end) of a chunk.
-func (b Blob) ChunkRange(index int) (start, end int64) {
+// GetChunkRange returns the byte range [start, end) of a chunk.
+func (b Blob) GetChunkRange(index int) (start, end int64) {
 	start = int64(index) * int64(b.ChunkSize)
 	return start, min(start+int64(b.ChunkSize), b.Size)
 }
@@ -43,9 +43,9 @@ func (b Blob) BuildTree(data []byte) *Tree {
 	if int64(len(data)) != b.Size {
 		panic(fmt.Sprintf("merkle: data has %d bytes, Blob.Size is %d", len(data), b.Size))
 	}
-	leaves := make([]signing.Hash, b.ChunkCount())
+	leaves := make([]signing.Hash, b.GetChunkCount())
 	parallel.ForEach(len(leaves), func(index int) {
-		start, end := b.ChunkRange(index)
+		start, end := b.GetChunkRange(index)
 		leaves[index] = b.HashChunk(index, data[start:end])
 	})
 	return NewTree(leaves)

@@ -54,8 +54,8 @@ func NewTree(leaves []signing.Hash) *Tree {
 // Leaves returns the leaf hashes, which the caller must not modify.
 func (t *Tree) Leaves() []signing.Hash { return t.levels[0] }
 
-// Root returns the root hash.
-func (t *Tree) Root() signing.Hash {
+// GetRoot returns the root hash.
+func (t *Tree) GetRoot() signing.Hash {
 	if len(t.Leaves()) == 0 {
 		return signing.Hash(rfc6962.DefaultHasher.EmptyRoot())
 	}

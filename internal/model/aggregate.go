@@ -71,7 +71,7 @@ func (r Rules) AggregateStripe(stripe int, pieces []Piece) ([]byte, error) {
 	if !genesis.RuleClippedMean.AppliesTo(r.ProtocolVersion) && len(pieces) > 0 {
 		return nil, fmt.Errorf("aggregate has %d updates, expected none under protocol_version 1", len(pieces))
 	}
-	job := stripeJob{Rules: r, stripe: stripe, pieces: pieces, faultyWeight: r.Roster.getMaxFaultyWeight(), result: make([]byte, r.ResultSize(stripe))}
+	job := stripeJob{Rules: r, stripe: stripe, pieces: pieces, faultyWeight: r.Roster.getMaxFaultyWeight(), result: make([]byte, r.GetResultSize(stripe))}
 	for _, piece := range pieces {
 		job.weights = append(job.weights, r.Roster[piece.Participant])
 	}
@@ -125,7 +125,7 @@ func (j *stripeJob) aggregateBlocks() ([]uint64, error) {
 	if err := j.readTrailers(); err != nil {
 		return nil, err
 	}
-	blockCount := j.Layout.BlockCount(j.stripe)
+	blockCount := j.Layout.GetBlockCount(j.stripe)
 	tileBlocks := codec.GroupBlocks * min(tileBytes/j.Layout.GroupBytes()/len(j.pieces), maxTileGroups)
 	var (
 		mutex      sync.Mutex
@@ -153,8 +153,8 @@ func (j *stripeJob) aggregateBlocks() ([]uint64, error) {
 
 func (j *stripeJob) readTrailers() error {
 	var typicalNorms, pieceNorms []codec.NormKey
-	encoded := make([]byte, j.Layout.TrailerBytes())
-	offset := j.Layout.PieceSize(j.stripe) - len(encoded)
+	encoded := make([]byte, j.Layout.GetTrailerBytes())
+	offset := j.Layout.GetPieceSize(j.stripe) - len(encoded)
 	for index := range j.pieces {
 		if err := j.readPiece(index, encoded, offset); err != nil {
 			return err
@@ -205,7 +205,7 @@ func (j *stripeJob) aggregateTile(t *tile, start, end int) error {
 		t.kernel.sumGroup(groups, stride)
 		for lane := range min(codec.GroupBlocks, end-first) {
 			block := getResultBlock(j.result, first+lane)
-			if cursor.GetSpan(j.Layout.GlobalBlock(j.stripe, first+lane)).Kind != genesis.Averaged {
+			if cursor.GetSpan(j.Layout.GetGlobalBlock(j.stripe, first+lane)).Kind != genesis.Averaged {
 				encodeResultBlock(block, &t.kernel.sums[lane], t.kernel.getExponent(lane), j.divisor)
 				continue
 			}
@@ -214,7 +214,7 @@ func (j *stripeJob) aggregateTile(t *tile, start, end int) error {
 				rawBlocks[index] = j.Layout.DecodeRaw(groups[index*stride:], lane, t.data[index*stride+extensionOffset:])
 			}
 			encodeRawResultBlock(block, j.averageRawBlocks(rawBlocks))
-			extensionOffset += j.Layout.ExtensionBytes()
+			extensionOffset += j.Layout.GetExtensionBytes()
 		}
 	}
 	return nil

@@ -46,7 +46,7 @@ func benchmarkAggregate(b *testing.B, layout codec.Layout) {
 			var pieces []Piece
 			for index := range updateCount {
 				rotation := random.IntN(len(piece)/layout.GroupBytes()) * layout.GroupBytes()
-				end := len(piece) - layout.TrailerBytes()
+				end := len(piece) - layout.GetTrailerBytes()
 				must(file.Write(slices.Concat(piece[rotation:end], piece[:rotation], piece[end:])))
 				pieces = append(pieces, Piece{genesis.Participant(index), io.NewSectionReader(file, int64(index*len(piece)), int64(len(piece)))})
 			}
@@ -97,6 +97,6 @@ func BenchmarkModelHash(b *testing.B) {
 	state := newVectorState(generateTargetValues())
 	for b.Loop() {
 		state.invalidateTree()
-		state.Hash()
+		state.GetHash()
 	}
 }

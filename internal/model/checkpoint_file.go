@@ -111,7 +111,7 @@ func ReadCheckpointFile(reader io.Reader, version int) ([]genesis.Tensor, *State
 
 // validateInitialState refuses values from which a step could compute NaN, whose bits depend on the CPU.
 func validateInitialState(state *State, expectedHash signing.Hash, version int) error {
-	if state.Hash() != expectedHash {
+	if state.GetHash() != expectedHash {
 		return errors.New("the contents do not have the recorded model_hash")
 	}
 	if state.version > version {
@@ -122,7 +122,7 @@ func validateInitialState(state *State, expectedHash signing.Hash, version int) 
 	}
 	const maxMomentum = 1 << 21
 	weights, momenta := state.getSection(weightsSection), state.getSection(momentumSection)
-	for index := range state.ParameterCount() {
+	for index := range state.GetParameterCount() {
 		weight, momentum := getFloat32(weights, index), getFloat32(momenta, index)
 		if isValid := codec.IsFinite(weight) && max(momentum, -momentum) < maxMomentum; !isValid {
 			return fmt.Errorf("parameter %d has weight %v and momentum %v, expected a finite weight and a momentum below %d in magnitude",

@@ -115,7 +115,7 @@ func (k *groupKernel) computeKeys(data []byte, stride int) (maxKeys keyRow) {
 		keys, inverses := &k.keys[update], &k.inverses[update]
 		for lane := range codec.GroupBlocks {
 			block := k.width.GetBlock(group, lane)
-			keys[lane], inverses[lane] = block.NormKey(), uint16(rootTable[block.LevelSquareSum()>>3&511]>>16)
+			keys[lane], inverses[lane] = block.GetNormKey(), uint16(rootTable[block.GetLevelSquareSum()>>3&511]>>16)
 			maxKeys[lane] = max(maxKeys[lane], keys[lane])
 		}
 	}

@@ -53,7 +53,7 @@ func (r Rules) ReadContributions(aggregate io.ReaderAt) ([]Contribution, error) 
 	}
 	var resultEnd int64
 	for stripe := range records {
-		resultEnd += int64(r.ResultSize(stripe))
+		resultEnd += int64(r.GetResultSize(stripe))
 		records[stripe] = make([]byte, r.countContributionBytes(stripe))
 		if count, err := aggregate.ReadAt(records[stripe], resultEnd-int64(len(records[stripe]))); count < len(records[stripe]) {
 			return nil, fmt.Errorf("read the contributions of stripe %d: %w", stripe, err)

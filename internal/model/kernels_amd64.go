@@ -28,7 +28,7 @@ func (k *groupKernel) sumGroup(data []byte, stride int) {
 			var codeSums [2][4][8]uint32
 			accumulateCodesAVX2(&data[codec.GroupBlocks+8*firstLane], stride, count, &k.coefficients[0][firstLane], firstBit, &codeSums, k.width)
 			for block := range 4 {
-				sums, offset := &k.sums[firstLane+block], uint32(k.width.MaxLevel())*totalCoefficients[firstLane+block]
+				sums, offset := &k.sums[firstLane+block], uint32(k.width.GetMaxLevel())*totalCoefficients[firstLane+block]
 				for nibble := range 4 {
 					words, index := (*[4]uint32)(codeSums[block%2][nibble][block/2*4:]), (4*nibble+firstBit)&15
 					sums[index], sums[index+16] = int32(2*words[0]-offset), int32(2*words[1]-offset)

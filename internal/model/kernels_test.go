@@ -26,9 +26,9 @@ func TestSumGroupMatchesPortable(t *testing.T) {
 		}
 		input := newKernelInput(layout.Width, weights, random.IntN(weighted.Sum(weights)), layout.ReadTrailer(data).TypicalNorm)
 		actual.reset(&input)
-		actual.sumGroup(data, layout.PieceSize(0))
+		actual.sumGroup(data, layout.GetPieceSize(0))
 		expected.reset(&input)
-		expected.sumGroupPortable(data, layout.PieceSize(0))
+		expected.sumGroupPortable(data, layout.GetPieceSize(0))
 		if actual.boundKeys != expected.boundKeys || actual.sums != expected.sums || !slices.Equal(actual.masses, expected.masses) {
 			t.Fatalf("%d updates with codes %d to %d: kernels differ; bounds are %v and %v",
 				updateCount, lowCode, highCode, actual.boundKeys, expected.boundKeys)

@@ -50,19 +50,19 @@ func generateRawUpdate(random *rand.Rand, layout codec.Layout, lowCode, highCode
 	}
 	cursor := layout.NewBlockCursor()
 	for stripe := range layout.StripeCount {
-		piece := make([]byte, layout.PieceSize(stripe))
+		piece := make([]byte, layout.GetPieceSize(stripe))
 		for index := range piece[layout.LocateExtension(stripe, 0):] {
 			piece[len(piece)-1-index] = byte(generatePlane())
 		}
 		var block codec.Block
-		for index := range layout.BlockCount(stripe) {
+		for index := range layout.GetBlockCount(stripe) {
 			block = codec.Block{Plane0: generatePlane(), Plane1: generatePlane(), Plane2: generatePlane()}
-			if cursor.GetSpan(layout.GlobalBlock(stripe, index)).Kind == genesis.Trained {
+			if cursor.GetSpan(layout.GetGlobalBlock(stripe, index)).Kind == genesis.Trained {
 				block.ScaleCode = uint8(lowCode + random.IntN(highCode-lowCode+1))
 			}
 			layout.SetBlock(piece, index, block)
 		}
-		typicalNorms := []codec.NormKey{0, block.NormKey(), block.NormKey() / 2, codec.NormKey(random.Uint32()) >> random.IntN(6)}
+		typicalNorms := []codec.NormKey{0, block.GetNormKey(), block.GetNormKey() / 2, codec.NormKey(random.Uint32()) >> random.IntN(6)}
 		layout.WriteTrailer(stripe, piece, codec.Trailer{StepCount: random.Uint32(), TypicalNorm: typicalNorms[random.IntN(len(typicalNorms))]})
 		pieces = append(pieces, piece)
 	}
@@ -133,7 +133,7 @@ func TestMatchesReference(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		tensors := generateTensors(random)
 		layout := codec.NewLayout(tensors, 1+random.IntN(5))
-		weights := generateValues(random, layout.ParameterCount(), []float32{1e-39, 0.02, 30, 1e38}[seed%4])
+		weights := generateValues(random, layout.GetParameterCount(), []float32{1e-39, 0.02, 30, 1e38}[seed%4])
 		state, expected := must(NewState(2, tensors, weights)), reference.New(tensors, weights)
 		for round := range 6 {
 			if random.IntN(6) == 0 {
@@ -160,7 +160,7 @@ func TestMatchesReference(t *testing.T) {
 			if !slices.EqualFunc(results, expectedResults, bytes.Equal) {
 				t.Fatalf("seed %d, round %d: results differ from the reference", seed, round)
 			}
-			if err := state.Apply(results, step); err != nil || state.Hash() != expected.Hash() {
+			if err := state.Apply(results, step); err != nil || state.GetHash() != expected.GetHash() {
 				t.Fatalf("seed %d, round %d: model hash differs from the reference (error %v)", seed, round, err)
 			}
 		}
@@ -170,7 +170,7 @@ func TestMatchesReference(t *testing.T) {
 func TestSumsDoNotOverflowAtMaxUpdateCount(t *testing.T) {
 	tensors := []genesis.Tensor{{Shape: []int{8 * codec.BlockSize}}}
 	rules := newEqualRules(codec.NewLayout(tensors, 1), 2, MaxUpdateCount)
-	piece := make([]byte, rules.Layout.PieceSize(0))
+	piece := make([]byte, rules.Layout.GetPieceSize(0))
 	for lane, code := range []uint8{1, 7, 15, 119, 127, 248, 254, 255} {
 		// One level is 7 and the others are 1, which maximizes coefficient * level.
 		rules.Layout.SetBlock(piece, lane, codec.Block{ScaleCode: code, Plane0: 1, Plane1: 1, Plane2: math.MaxUint64})
@@ -198,12 +198,12 @@ func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
 	for _, threadCount := range []int{1, 2, 7} {
 		runtime.GOMAXPROCS(threadCount)
 		random := rand.New(rand.NewPCG(1, 2))
-		weights := generateValues(random, layout.ParameterCount(), 0.125)
+		weights := generateValues(random, layout.GetParameterCount(), 0.125)
 		state, expected := must(NewState(2, tensors, weights)), reference.New(tensors, weights)
 		for range 2 {
 			var updates [][][]byte
 			for index := range 6 {
-				updates = append(updates, must(layout.Encode(generateValues(random, layout.ParameterCount(), float32(index)/1024))))
+				updates = append(updates, must(layout.Encode(generateValues(random, layout.GetParameterCount(), float32(index)/1024))))
 			}
 			expected.Apply(newReferenceRound(newEqualRules(layout, 2, 7), step, updates))
 			shuffler := rand.New(rand.NewPCG(uint64(threadCount), 0))
@@ -212,9 +212,9 @@ func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if state.Hash().String() != expectedHash || state.Hash() != expected.Hash() {
+		if state.GetHash().String() != expectedHash || state.GetHash() != expected.GetHash() {
 			t.Errorf("%d threads: hash is %s, expected %s; the reference gives %x",
-				threadCount, state.Hash(), expectedHash, expected.Hash())
+				threadCount, state.GetHash(), expectedHash, expected.GetHash())
 		}
 	}
 }
@@ -232,7 +232,7 @@ func TestStepFollowsFloatNesterovAtEveryMagnitude(t *testing.T) {
 				expected[index] -= 0.7 * (gradient + 0.9*momentum[index])
 			}
 		}
-		if ratio := computeDistance(state.Weights(), expected) / computeDistance(initial, expected); ratio > 0.01 {
+		if ratio := computeDistance(state.GetWeights(), expected) / computeDistance(initial, expected); ratio > 0.01 {
 			t.Errorf("%+v: error is %.4f of the distance moved, expected at most 0.01", test, ratio)
 		}
 	}
@@ -267,7 +267,7 @@ func TestInvalidResultsLeaveStateUnchanged(t *testing.T) {
 			t.Errorf("error is %v, expected %q", err, message)
 		}
 	}
-	if !bytes.Equal(state.Checkpoint(), before.Checkpoint()) {
+	if !bytes.Equal(state.GetCheckpoint(), before.GetCheckpoint()) {
 		t.Error("a refused Apply changed the state")
 	}
 	if _, err := rules.AggregateStripe(0, slices.Repeat([]Piece{{0, bytes.NewReader(update[0][:100])}}, 3)); !errors.Is(err, io.EOF) {
@@ -280,16 +280,16 @@ func TestCheckpointVerifiesByChunkAndLoads(t *testing.T) {
 	for version := 1; version <= genesis.ProtocolVersion; version++ {
 		config := &genesis.Config{Settings: genesis.Settings{ProtocolVersion: version}, Model: genesis.Model{Tensors: tensors}}
 		state := must(NewState(version, tensors, generateValues(rand.New(rand.NewPCG(11, 12)), 100_000, 20)))
-		blob, downloaded := CheckpointBlob(config), []byte{}
-		for index := range blob.ChunkCount() {
-			start, end := blob.ChunkRange(index)
-			downloaded = append(downloaded, state.Checkpoint()[start:end]...)
+		blob, downloaded := GetCheckpointBlob(config), []byte{}
+		for index := range blob.GetChunkCount() {
+			start, end := blob.GetChunkRange(index)
+			downloaded = append(downloaded, state.GetCheckpoint()[start:end]...)
 			leaf := blob.HashChunk(index, downloaded[start:])
-			if err := merkle.VerifyProof(state.Hash(), leaf, index, blob.ChunkCount(), state.Tree().Prove(index)); err != nil {
+			if err := merkle.VerifyProof(state.GetHash(), leaf, index, blob.GetChunkCount(), state.GetTree().Prove(index)); err != nil {
 				t.Fatal(err)
 			}
 		}
-		if loaded := must(LoadCheckpoint(downloaded, tensors)); loaded.Hash() != state.Hash() {
+		if loaded := must(LoadCheckpoint(downloaded, tensors)); loaded.GetHash() != state.GetHash() {
 			t.Error("loaded checkpoint has another hash")
 		}
 		if _, err := LoadCheckpoint(downloaded[:len(downloaded)-1], tensors); err == nil {
@@ -305,17 +305,17 @@ func FuzzCheckpointAndResult(f *testing.F) {
 	tensors := []genesis.Tensor{{Shape: []int{70}}, {Shape: []int{8}, Kind: genesis.Averaged}}
 	layout, initial := codec.NewLayout(tensors, 1), must(NewState(2, tensors, make([]float32, 78)))
 	update := generateRawUpdate(rand.New(rand.NewPCG(13, 14)), layout, 0, 255)
-	f.Add(initial.Checkpoint(), aggregateUpdates(newEqualRules(layout, 2, 4), slices.Repeat([][][]byte{update}, 3))[0], 2)
-	f.Add(initial.Checkpoint(), aggregateUpdates(newEqualRules(layout, 3, 4), slices.Repeat([][][]byte{update}, 3))[0], 3)
-	f.Add(must(NewState(1, tensors, make([]float32, 78))).Checkpoint(), aggregateUpdates(newEqualRules(layout, 1, 4), nil)[0], 1)
+	f.Add(initial.GetCheckpoint(), aggregateUpdates(newEqualRules(layout, 2, 4), slices.Repeat([][][]byte{update}, 3))[0], 2)
+	f.Add(initial.GetCheckpoint(), aggregateUpdates(newEqualRules(layout, 3, 4), slices.Repeat([][][]byte{update}, 3))[0], 3)
+	f.Add(must(NewState(1, tensors, make([]float32, 78))).GetCheckpoint(), aggregateUpdates(newEqualRules(layout, 1, 4), nil)[0], 1)
 	f.Fuzz(func(t *testing.T, checkpoint, result []byte, version int) {
 		step := Step{ProtocolVersion: version, Rate: 2, Momentum: 0.99, Roster: newEqualRoster(4)}
 		state, err := LoadCheckpoint(slices.Clone(checkpoint), tensors)
-		if err != nil || validateInitialState(state, state.Hash(), version) != nil || state.Apply([][]byte{result}, step) != nil {
+		if err != nil || validateInitialState(state, state.GetHash(), version) != nil || state.Apply([][]byte{result}, step) != nil {
 			return
 		}
-		if index := findNonFinite(state.Weights()); index >= 0 {
-			t.Fatalf("weight %d is %v", index, state.Weights()[index])
+		if index := findNonFinite(state.GetWeights()); index >= 0 {
+			t.Fatalf("weight %d is %v", index, state.GetWeights()[index])
 		}
 	})
 }

@@ -46,7 +46,7 @@ func (r *Replay) AddRound(aggregate io.ReaderAt, rules Rules, step Step) error {
 			return err
 		}
 		round.offsets, round.gains = append(round.offsets, offset), append(round.gains, getGain(header))
-		offset += int64(rules.ResultSize(stripe))
+		offset += int64(rules.GetResultSize(stripe))
 	}
 	if round.gains[0] != 0 {
 		r.rounds = append(r.rounds, round)
@@ -61,7 +61,7 @@ func (r *Replay) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	window := replayWindowPool.Get().(*replayWindow)
 	defer replayWindowPool.Put(window)
-	sectionBytes := 4 * r.rounds[0].layout.ParameterCount()
+	sectionBytes := 4 * r.rounds[0].layout.GetParameterCount()
 	for count := 0; count < len(buffer); {
 		position := int(offset) + count - checkpointHeaderSize
 		if position >= 2*sectionBytes {
@@ -90,15 +90,15 @@ func (r *Replay) ReadAt(buffer []byte, offset int64) (int, error) {
 func (r *Replay) computeWindow(window *replayWindow, start, end int) error {
 	layout := r.rounds[0].layout
 	cursor := layout.NewBlockCursor()
-	firstBlock := sort.Search(layout.TotalBlockCount(), func(block int) bool { return cursor.GetSpan(block).End > start })
-	endBlock := sort.Search(layout.TotalBlockCount(), func(block int) bool { return cursor.GetSpan(block).Start >= end })
+	firstBlock := sort.Search(layout.GetTotalBlockCount(), func(block int) bool { return cursor.GetSpan(block).End > start })
+	endBlock := sort.Search(layout.GetTotalBlockCount(), func(block int) bool { return cursor.GetSpan(block).Start >= end })
 	if firstBlock < endBlock {
 		start, end = min(start, cursor.GetSpan(firstBlock).Start), max(end, cursor.GetSpan(endBlock-1).End)
 	}
 	window.start = start
 	for vector, values := range [...]*[]byte{weightsSection: &window.weights, momentumSection: &window.momenta} {
 		*values = resizeSlice(*values, 4*(end-start))
-		if err := readFullAt(r.Base, *values, checkpointHeaderSize+4*int64(vector*layout.ParameterCount()+start)); err != nil {
+		if err := readFullAt(r.Base, *values, checkpointHeaderSize+4*int64(vector*layout.GetParameterCount()+start)); err != nil {
 			return err
 		}
 	}

@@ -16,7 +16,7 @@ func TestReplayOfAnyRangeEqualsApply(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		tensors := generateTensors(random)
 		state := must(NewState(2, tensors, generateValues(random, genesis.Model{Tensors: tensors}.ParameterCount(), 1)))
-		replay := Replay{Base: bytes.NewReader(slices.Clone(state.Checkpoint()))}
+		replay := Replay{Base: bytes.NewReader(slices.Clone(state.GetCheckpoint()))}
 		for range 3 {
 			rules := newEqualRules(codec.NewLayout(tensors, 1+random.IntN(9)), 2, 4)
 			var updates [][][]byte
@@ -28,7 +28,7 @@ func TestReplayOfAnyRangeEqualsApply(t *testing.T) {
 			must(0, state.Apply(results, step))
 			must(0, replay.AddRound(bytes.NewReader(slices.Concat(results...)), rules, step))
 		}
-		expected := state.Checkpoint()
+		expected := state.GetCheckpoint()
 		for index := range 50 {
 			start := min(index, 1) * random.IntN(len(expected))
 			actual := make([]byte, 1+random.IntN(len(expected)))

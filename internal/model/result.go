@@ -27,12 +27,12 @@ const (
 	unitGain = 1 << 16
 )
 
-// ResultSize returns the length in bytes of a stripe's result.
-func (r Rules) ResultSize(stripe int) int {
+// GetResultSize returns the length in bytes of a stripe's result.
+func (r Rules) GetResultSize(stripe int) int {
 	if !genesis.RuleClippedMean.AppliesTo(r.ProtocolVersion) {
 		return getVersion1ResultSize(r.Layout, stripe)
 	}
-	return resultHeaderSize + r.Layout.BlockCount(stripe)*resultBlockSize + r.countContributionBytes(stripe)
+	return resultHeaderSize + r.Layout.GetBlockCount(stripe)*resultBlockSize + r.countContributionBytes(stripe)
 }
 
 func putResultHeader(result []byte, version, updateCount int, gain uint32) {
@@ -53,8 +53,8 @@ func getResultBlock(result []byte, index int) *[resultBlockSize]byte {
 
 // ValidateResult checks the length and the version of a stripe's result.
 func (r Rules) ValidateResult(stripe int, result []byte) error {
-	if len(result) != r.ResultSize(stripe) {
-		return fmt.Errorf("result of stripe %d has %d bytes, expected %d", stripe, len(result), r.ResultSize(stripe))
+	if len(result) != r.GetResultSize(stripe) {
+		return fmt.Errorf("result of stripe %d has %d bytes, expected %d", stripe, len(result), r.GetResultSize(stripe))
 	}
 	if version := binary.LittleEndian.Uint32(result); version != uint32(r.ProtocolVersion) {
 		return fmt.Errorf("result of stripe %d has format version %d, expected %d", stripe, version, r.ProtocolVersion)

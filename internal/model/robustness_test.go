@@ -19,7 +19,7 @@ func newPlainStep(memberCount int) Step {
 func computeStepNorm(t *testing.T, memberCount int, vectors ...[]float32) float64 {
 	state := newVectorState(make([]float32, len(vectors[0])))
 	applyVectors(t, state, newPlainStep(memberCount), vectors...)
-	return computeNorm(state.Weights())
+	return computeNorm(state.GetWeights())
 }
 
 func computeNorm(values []float32) float64 {
@@ -92,7 +92,7 @@ func TestUpdateFarAboveTheBoundOutweighsNoHonestOne(t *testing.T) {
 	}
 	state := newVectorState(make([]float32, len(vectors[0])))
 	applyVectors(t, state, newPlainStep(len(vectors)), vectors...)
-	if ratio := state.Weights()[0] / state.Weights()[codec.BlockSize]; !(ratio > 0.85 && ratio <= 1) {
+	if ratio := state.GetWeights()[0] / state.GetWeights()[codec.BlockSize]; !(ratio > 0.85 && ratio <= 1) {
 		t.Errorf("the scaled update weighs %.3f times an honest one, expected 0.85 to 1", ratio)
 	}
 }
@@ -108,7 +108,7 @@ func TestBlocksThatFewLabsTouchTrainWithBoundedInfluence(t *testing.T) {
 	copy(vectors[0], slices.Repeat([]float32{32 * change}, codec.BlockSize))
 	state := newVectorState(make([]float32, len(vectors[0])))
 	applyVectors(t, state, newPlainStep(labCount), vectors...)
-	weights := state.Weights()
+	weights := state.GetWeights()
 	for block, expected := range []float64{0.4, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1} {
 		if actual := float64(weights[block*codec.BlockSize] / weights[len(weights)-1]); math.Abs(actual/expected-1) > 0.1 {
 			t.Errorf("block %d moves by %.3f times an honest lab's change, expected %.1f", block, actual, expected)
@@ -125,7 +125,7 @@ func TestTensorsDoNotDisturbEachOther(t *testing.T) {
 			update := slices.Concat(make([]float32, 11), generateValues(random, 1000, largeDeviation), generateValues(random, 70, 1e-6))
 			applyVectors(t, state, defaultStep, update, update, update)
 		}
-		return state.Weights()
+		return state.GetWeights()
 	}
 	alone, beside := train(0), train(10)
 	if !slices.Equal(beside[:11], unchanged) {

@@ -30,8 +30,8 @@ func newFormatError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalidSafetensors, fmt.Sprintf(format, arguments...))
 }
 
-// MaxSafetensorsSize returns the length of the longest valid input for a model.
-func MaxSafetensorsSize(parameterCount int) int64 {
+// GetMaxSafetensorsSize returns the length of the longest valid input for a model.
+func GetMaxSafetensorsSize(parameterCount int) int64 {
 	return 8 + MaxSafetensorsHeaderSize + 8*int64(parameterCount)
 }
 

@@ -36,7 +36,7 @@ func TestEncodeUpdateAcceptsAnyTensorOrder(t *testing.T) {
 		{Name: "s", Shape: []int{}}, {Name: "a", Shape: []int{70}},
 	}
 	layout := codec.NewVectorLayout(genesis.Model{Tensors: tensors}.ParameterCount(), 3)
-	values := generateValues(rand.New(rand.NewPCG(1, 1)), layout.ParameterCount(), 0.01)
+	values := generateValues(rand.New(rand.NewPCG(1, 1)), layout.GetParameterCount(), 0.01)
 	var ownFile bytes.Buffer
 	if err := WriteSafetensors(&ownFile, tensors, values); err != nil {
 		t.Fatal(err)
@@ -79,11 +79,11 @@ func TestExportWeightsRoundTrips(t *testing.T) {
 	for version := 1; version <= genesis.ProtocolVersion; version++ {
 		state := must(NewState(version, tensors, weights))
 		var file bytes.Buffer
-		if err := ExportWeights(&file, tensors, bytes.NewReader(state.Checkpoint())); err != nil {
+		if err := ExportWeights(&file, tensors, bytes.NewReader(state.GetCheckpoint())); err != nil {
 			t.Fatal(err)
 		}
 		_, exported, err := ReadSafetensors(&file, tensors)
-		if err != nil || !slices.Equal(exported, state.Weights()) || exported[100] != -1e4 || exported[70_000] != 792.25 {
+		if err != nil || !slices.Equal(exported, state.GetWeights()) || exported[100] != -1e4 || exported[70_000] != 792.25 {
 			t.Fatalf("version %d: exported weights differ from State.Weights (error %v)", version, err)
 		}
 		if version > 1 && !slices.Equal(exported, weights) {

@@ -62,7 +62,7 @@ func ExportWeights(writer io.Writer, tensors []genesis.Tensor, checkpoint io.Rea
 		if err != nil {
 			return err
 		}
-		return WriteSafetensors(writer, tensors, state.Weights())
+		return WriteSafetensors(writer, tensors, state.GetWeights())
 	}
 	if _, err := writer.Write(makeHeader(tensors, 0)); err != nil {
 		return err

@@ -40,9 +40,9 @@ const (
 	momentumSection
 )
 
-// CheckpointBlob returns the chunking of the checkpoint of a round that config
+// GetCheckpointBlob returns the chunking of the checkpoint of a round that config
 // governs. Its Merkle root is the model hash. Round 0 has the first config.
-func CheckpointBlob(config *genesis.Config) merkle.Blob {
+func GetCheckpointBlob(config *genesis.Config) merkle.Blob {
 	return newCheckpointBlob(config.Settings.FormatVersion(), config.Model.ParameterCount())
 }
 
@@ -70,12 +70,12 @@ func wrapCheckpoint(data []byte, version int, layout codec.Layout) *State {
 }
 
 func (s *State) invalidateTree() {
-	s.getTree = sync.OnceValue(func() *merkle.Tree { return s.Blob().BuildTree(s.data) })
+	s.getTree = sync.OnceValue(func() *merkle.Tree { return s.GetBlob().BuildTree(s.data) })
 }
 
 func allocateState(version int, layout codec.Layout) *State {
-	data := make([]byte, newCheckpointBlob(version, layout.ParameterCount()).Size)
-	copy(data, makeCheckpointPrefix(version, layout.ParameterCount()))
+	data := make([]byte, newCheckpointBlob(version, layout.GetParameterCount()).Size)
+	copy(data, makeCheckpointPrefix(version, layout.GetParameterCount()))
 	return wrapCheckpoint(data, version, layout)
 }
 
@@ -87,8 +87,8 @@ func makeCheckpointPrefix(version, parameterCount int) []byte {
 // NewState returns the State of round 0 for a genesis file's protocol version and tensors. Every weight must be finite.
 func NewState(version int, tensors []genesis.Tensor, weights []float32) (*State, error) {
 	layout := codec.NewLayout(tensors, 1)
-	if len(weights) != layout.ParameterCount() {
-		return nil, fmt.Errorf("parameter vector has %d values, the tensors have %d", len(weights), layout.ParameterCount())
+	if len(weights) != layout.GetParameterCount() {
+		return nil, fmt.Errorf("parameter vector has %d values, the tensors have %d", len(weights), layout.GetParameterCount())
 	}
 	if index := findNonFinite(weights); index >= 0 {
 		return nil, fmt.Errorf("%s is %v, expected a finite value", describeElement(tensors, index), weights[index])
@@ -121,12 +121,12 @@ func findNonFinite(values []float32) int {
 // ownership of the slice. The caller compares Hash with a certified model hash.
 func LoadCheckpoint(checkpoint []byte, tensors []genesis.Tensor) (*State, error) {
 	layout, version := codec.NewLayout(tensors, 1), genesis.GetFormatVersion(genesis.ProtocolVersion)
-	count := layout.ParameterCount()
+	count := layout.GetParameterCount()
 	if bytes.HasPrefix(checkpoint, makeCheckpointPrefix(1, count)) {
 		version = 1
 	}
 	state := wrapCheckpoint(checkpoint, version, layout)
-	if size := state.Blob().Size; int64(len(checkpoint)) != size {
+	if size := state.GetBlob().Size; int64(len(checkpoint)) != size {
 		return nil, fmt.Errorf("checkpoint has %d bytes, expected %d for %d parameters", len(checkpoint), size, count)
 	}
 	if prefix := makeCheckpointPrefix(version, count); !bytes.HasPrefix(checkpoint, prefix) {
@@ -141,28 +141,28 @@ func LoadCheckpoint(checkpoint []byte, tensors []genesis.Tensor) (*State, error)
 	return state, nil
 }
 
-// Checkpoint returns the encoding of s without a copy. The caller must not
+// GetCheckpoint returns the encoding of s without a copy. The caller must not
 // modify it, and Apply overwrites it.
-func (s *State) Checkpoint() []byte { return s.data }
+func (s *State) GetCheckpoint() []byte { return s.data }
 
-// Blob returns the chunking of Checkpoint.
-func (s *State) Blob() merkle.Blob { return newCheckpointBlob(s.version, s.ParameterCount()) }
+// GetBlob returns the chunking of Checkpoint.
+func (s *State) GetBlob() merkle.Blob { return newCheckpointBlob(s.version, s.GetParameterCount()) }
 
 // Clone returns an independent copy.
 func (s *State) Clone() *State { return wrapCheckpoint(slices.Clone(s.data), s.version, s.layout) }
 
-// ParameterCount returns the length of the parameter vector.
-func (s *State) ParameterCount() int { return s.layout.ParameterCount() }
+// GetParameterCount returns the length of the parameter vector.
+func (s *State) GetParameterCount() int { return s.layout.GetParameterCount() }
 
-// Tree returns the Merkle tree of the checkpoint. It is cached until the next Apply.
-func (s *State) Tree() *merkle.Tree { return s.getTree() }
+// GetTree returns the Merkle tree of the checkpoint. It is cached until the next Apply.
+func (s *State) GetTree() *merkle.Tree { return s.getTree() }
 
-// Hash returns the model hash.
-func (s *State) Hash() signing.Hash { return s.Tree().Root() }
+// GetHash returns the model hash.
+func (s *State) GetHash() signing.Hash { return s.GetTree().GetRoot() }
 
 // getSection returns the bytes of a vector. It requires version 2.
 func (s *State) getSection(vector section) []byte {
-	size := 4 * s.ParameterCount()
+	size := 4 * s.GetParameterCount()
 	return s.data[checkpointHeaderSize+int(vector)*size:][:size]
 }
 
@@ -178,9 +178,9 @@ func (s *State) decodeRange(vector section, start int, values []float32) {
 	}
 }
 
-// Weights returns a copy of the parameter vector.
-func (s *State) Weights() []float32 {
-	weights := make([]float32, s.ParameterCount())
+// GetWeights returns a copy of the parameter vector.
+func (s *State) GetWeights() []float32 {
+	weights := make([]float32, s.GetParameterCount())
 	s.decodeRange(weightsSection, 0, weights)
 	return weights
 }

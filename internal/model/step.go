@@ -50,7 +50,7 @@ func (s *State) Apply(results [][]byte, step Step) error {
 	if getGain(results[0]) == 0 {
 		return nil
 	}
-	blockCount := s.layout.TotalBlockCount()
+	blockCount := s.layout.GetTotalBlockCount()
 	parallel.ForEach((blockCount+stepTileBlocks-1)/stepTileBlocks, func(tile int) {
 		s.stepBlocks(results, tile*stepTileBlocks, min((tile+1)*stepTileBlocks, blockCount), float32(step.Rate), float32(step.Momentum))
 	})

@@ -15,7 +15,7 @@ func TestAveragedTensorTakesTheMeanAndFrozenTensorStays(t *testing.T) {
 	for range 2 {
 		var updates [][]float32
 		for _, factor := range []float32{0.8, 0.9, 1.1, 1.2} {
-			update := state.Weights()
+			update := state.GetWeights()
 			for index, mean := range means {
 				update[2+index] -= factor * mean
 			}
@@ -24,7 +24,7 @@ func TestAveragedTensorTakesTheMeanAndFrozenTensorStays(t *testing.T) {
 		applyVectors(t, state, defaultStep, updates...)
 	}
 	isClose := func(actual, expected float32) bool { return math.Abs(float64(actual/expected)-1) < 1e-5 }
-	if weights := state.Weights(); weights[0] != -3e38 || weights[1] != 1e-20 || !slices.EqualFunc(weights[2:], means, isClose) {
+	if weights := state.GetWeights(); weights[0] != -3e38 || weights[1] != 1e-20 || !slices.EqualFunc(weights[2:], means, isClose) {
 		t.Errorf("weights are %v, expected the frozen values and %v", weights, means)
 	}
 }
@@ -42,7 +42,7 @@ func TestFaultyLabsKeepAnAveragedValueInTheHonestRange(t *testing.T) {
 		}
 		state := must(NewState(2, []genesis.Tensor{{Kind: genesis.Averaged}}, []float32{previous}))
 		applyVectors(t, state, newPlainStep(memberCount), updates...)
-		if actual := state.Weights()[0]; actual < 0 || actual > 1.000001*largest {
+		if actual := state.GetWeights()[0]; actual < 0 || actual > 1.000001*largest {
 			t.Fatalf("variance %v becomes %v with updates %v, expected 0 to %v", previous, actual, updates, largest)
 		}
 	}

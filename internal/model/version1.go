@@ -40,7 +40,7 @@ const (
 )
 
 func getVersion1ResultSize(layout codec.Layout, stripe int) int {
-	return resultHeaderSize + codec.NewVectorLayout(layout.ParameterCount(), layout.StripeCount).BlockCount(stripe)*version1ResultBlockSize
+	return resultHeaderSize + codec.NewVectorLayout(layout.GetParameterCount(), layout.StripeCount).GetBlockCount(stripe)*version1ResultBlockSize
 }
 
 func countVersion1Blocks(parameterCount int) int {
@@ -53,11 +53,11 @@ func getVersion1Offset(parameterCount int, vector section) int64 {
 }
 
 func (s *State) getVersion1Section(vector section) []byte {
-	return s.data[getVersion1Offset(s.ParameterCount(), vector):]
+	return s.data[getVersion1Offset(s.GetParameterCount(), vector):]
 }
 
 func (s *State) getVersion1Shifts() []byte {
-	return s.data[shiftsOffset:][:countVersion1Blocks(s.ParameterCount())]
+	return s.data[shiftsOffset:][:countVersion1Blocks(s.GetParameterCount())]
 }
 
 func getInt32(values []byte, index int) int64 {
@@ -101,7 +101,7 @@ func (s *State) migrate() {
 	if s.version != 1 {
 		return
 	}
-	migrated, count := allocateState(genesis.GetFormatVersion(genesis.ProtocolVersion), s.layout), s.ParameterCount()
+	migrated, count := allocateState(genesis.GetFormatVersion(genesis.ProtocolVersion), s.layout), s.GetParameterCount()
 	buffer := make([]float32, streamValues)
 	for _, vector := range []section{weightsSection, momentumSection} {
 		encoded := migrated.getSection(vector)

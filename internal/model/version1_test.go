@@ -45,13 +45,13 @@ func loadVersion1Run(t *testing.T) (run version1Run) {
 func TestVersion1AggregatesGiveTheRecordedHashes(t *testing.T) {
 	run := loadVersion1Run(t)
 	state := must(NewState(1, run.Tensors, run.InitialWeights))
-	if state.Hash() != run.InitialHash {
-		t.Fatalf("model 0 has hash %s, expected %s", state.Hash(), run.InitialHash)
+	if state.GetHash() != run.InitialHash {
+		t.Fatalf("model 0 has hash %s, expected %s", state.GetHash(), run.InitialHash)
 	}
 	for index, round := range run.Rounds {
 		round.Step.ProtocolVersion, round.Step.Roster = 1, newEqualRoster(round.Step.MemberCount)
-		if err := state.Apply(round.Results, round.Step.Step); err != nil || state.Hash() != round.Hash {
-			t.Fatalf("model %d has hash %s (error %v), expected %s", index+1, state.Hash(), err, round.Hash)
+		if err := state.Apply(round.Results, round.Step.Step); err != nil || state.GetHash() != round.Hash {
+			t.Fatalf("model %d has hash %s (error %v), expected %s", index+1, state.GetHash(), err, round.Hash)
 		}
 		rules := newEqualRules(codec.NewLayout(run.Tensors, len(round.Results)), 1, round.Step.MemberCount)
 		if getUpdateCount(round.Results[0]) == 0 && !slices.EqualFunc(aggregateUpdates(rules, nil), round.Results, bytes.Equal) {
@@ -68,15 +68,15 @@ func TestMigrationKeepsWeightsAndMomentum(t *testing.T) {
 	}
 	momentum := make([]float32, len(run.Momentum))
 	state.decodeRange(momentumSection, 0, momentum)
-	if state.version != 2 || !slices.Equal(state.Weights(), run.Weights) || !slices.Equal(momentum, run.Momentum) {
+	if state.version != 2 || !slices.Equal(state.GetWeights(), run.Weights) || !slices.Equal(momentum, run.Momentum) {
 		t.Errorf("state has version %d, expected 2 with the recorded weights and momentum", state.version)
 	}
 	if state.Apply(aggregateUpdates(newEqualRules(layout, 1, 4), nil), Step{ProtocolVersion: 1}) == nil {
 		t.Error("a step of version 1 applies to a migrated state, expected an error")
 	}
-	for version, expected := range map[int]signing.Hash{1: run.Rounds[len(run.Rounds)-1].Hash, 2: state.Hash()} {
+	for version, expected := range map[int]signing.Hash{1: run.Rounds[len(run.Rounds)-1].Hash, 2: state.GetHash()} {
 		_, initial, err := ReadInitialState(bytes.NewReader(run.CheckpointFile), version, nil)
-		if err != nil || initial.Hash() != expected {
+		if err != nil || initial.GetHash() != expected {
 			t.Errorf("the checkpoint file does not give model hash %s under version %d (error %v)", expected, version, err)
 		}
 	}

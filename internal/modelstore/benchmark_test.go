@@ -41,7 +41,7 @@ func newBenchmarkStore(b *testing.B, labCount, stripeCount int) (s *Store, job *
 		file.Model.Tensors[0].Shape, file.Settings.Stripes = []int{stripeCount * stripeParameterCount}, stripeCount
 	}).Config
 	disk, layout, random := must(store.NewOSFS(b.TempDir())), availability.GetCodecLayout(config), rand.New(rand.NewPCG(1, 1))
-	weights = make([]float32, layout.ParameterCount())
+	weights = make([]float32, layout.GetParameterCount())
 	for index := range weights {
 		weights[index] = float32(1e-3 * random.NormFloat64())
 	}
@@ -51,7 +51,7 @@ func newBenchmarkStore(b *testing.B, labCount, stripeCount int) (s *Store, job *
 	pieces := must(layout.Encode(weights))
 	for participant := range genesis.Participant(labCount) {
 		for stripe, piece := range pieces {
-			end := len(piece) - layout.TrailerBytes()
+			end := len(piece) - layout.GetTrailerBytes()
 			pieces[stripe] = slices.Concat(piece[layout.GroupBytes():end], piece[:layout.GroupBytes()], piece[end:])
 		}
 		sealed := must(round.Seal(participant, update.SealKey{1}, pieces))
@@ -64,10 +64,10 @@ func newBenchmarkStore(b *testing.B, labCount, stripeCount int) (s *Store, job *
 	return s, job, weights
 }
 
-// BenchmarkComputeSureStripes aggregates the 4 stripes that one of 600 full nodes holds.
-func BenchmarkComputeSureStripes(b *testing.B) {
+// BenchmarkComputePrimaryStripes aggregates the 4 stripes that one of 600 full nodes holds.
+func BenchmarkComputePrimaryStripes(b *testing.B) {
 	s, job, _ := newBenchmarkStore(b, targetLabCount, 4)
-	b.SetBytes(int64(targetLabCount * availability.GetCodecLayout(job.Config).UpdateSize()))
+	b.SetBytes(int64(targetLabCount * availability.GetCodecLayout(job.Config).GetUpdateSize()))
 	job.Indexes = []int{0, 1, 2, 3}
 	inputs := make(chan func(time.Duration, aggregation.JobHandler), len(job.Indexes))
 	s.options.Post = func(input func(time.Duration, aggregation.JobHandler)) { inputs <- input }

@@ -30,7 +30,7 @@ func (c *Current) Acquire(round uint64) (state *model.State, release func()) {
 func (c *Current) HasHash(hash signing.Hash) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.state != nil && c.state.Hash() == hash
+	return c.state != nil && c.state.GetHash() == hash
 }
 
 // Take removes the model and returns it for modification, or nil if none is held.

@@ -213,7 +213,7 @@ func (s *Store) startModelJob(compute func() (*model.State, error)) {
 		var hash signing.Hash
 		state, err := compute()
 		if err == nil {
-			hash = state.Hash()
+			hash = state.GetHash()
 		} else if !errors.Is(err, errCheckpointNotStored) && s.ctx.Err() == nil {
 			s.options.Logger.Error("advance the model", "error", err)
 		}
@@ -239,7 +239,7 @@ func (s *Store) stepModel(job *aggregation.Step, parts [][]byte) (*model.State, 
 		writeError = errors.Join(removeError, s.writeUntilDurable(fileID{Aggregate, round}, parts...))
 	})
 	err := s.applyRound(state, round, job.Table, parts...)
-	state.Hash() // It is cached, and so overlaps the write.
+	state.GetHash() // It is cached, and so overlaps the write.
 	writer.Wait()
 	if err != nil {
 		return nil, fmt.Errorf("apply the aggregate of round %d: %w", round, err)
@@ -251,7 +251,7 @@ func (s *Store) stepModel(job *aggregation.Step, parts [][]byte) (*model.State, 
 func (s *Store) applyRound(state *model.State, round uint64, table certificate.Table, segments ...[]byte) error {
 	config := s.history.GetConfig(round)
 	if table == nil && !config.Settings.Has(genesis.RuleClippedMean) { // No later version's step depends on the table.
-		decision, err := s.options.Chain.Archive().GetDecision(round)
+		decision, err := s.options.Chain.GetArchive().GetDecision(round)
 		if err != nil {
 			return err
 		}
@@ -283,7 +283,7 @@ func (s *Store) loadModel(job *aggregation.Load, downloaded []*heldBlob) (state 
 			return nil, err
 		}
 	}
-	return state, s.writeUntilDurable(fileID{Checkpoint, job.Round}, state.Checkpoint())
+	return state, s.writeUntilDurable(fileID{Checkpoint, job.Round}, state.GetCheckpoint())
 }
 
 func (s *Store) finalizeModel(round uint64) {
@@ -294,7 +294,7 @@ func (s *Store) finalizeModel(round uint64) {
 		if round%s.getCheckpointInterval() == 0 {
 			s.storeCheckpoint(round, state)
 		}
-		if len(state.Checkpoint()) >= largeModelBytes {
+		if len(state.GetCheckpoint()) >= largeModelBytes {
 			runtime.GC()
 		}
 	})

@@ -14,7 +14,7 @@ import (
 func GetLayout(config *genesis.Config, id aggregation.Blob) merkle.Blob {
 	switch id.Kind {
 	case aggregation.BlobCheckpoint:
-		return model.CheckpointBlob(config)
+		return model.GetCheckpointBlob(config)
 	case aggregation.BlobManifest:
 		return aggregation.GetManifestLayout(config, id.Round)
 	}
@@ -24,7 +24,7 @@ func GetLayout(config *genesis.Config, id aggregation.Blob) merkle.Blob {
 	}
 	rules := newRules(config)
 	for stripe := range getPartStripes(config, int(id.Index)).All() {
-		layout.Size += int64(rules.ResultSize(stripe))
+		layout.Size += int64(rules.GetResultSize(stripe))
 	}
 	return layout
 }
@@ -51,7 +51,7 @@ func applyAggregate(state *model.State, config *genesis.Config, table certificat
 	var results [][]byte
 	for _, segment := range segments {
 		for len(segment) > 0 {
-			size := rules.ResultSize(len(results))
+			size := rules.GetResultSize(len(results))
 			results, segment = append(results, segment[:size]), segment[size:]
 		}
 	}

@@ -14,14 +14,14 @@ import (
 type History struct{ Chain *chain.Chain }
 
 // GetConfig returns the config of round.
-func (h History) GetConfig(round uint64) *genesis.Config { return h.Chain.Head().GetConfig(round) }
+func (h History) GetConfig(round uint64) *genesis.Config { return h.Chain.GetHead().GetConfig(round) }
 
 // GetModel returns the certified model statement of round.
 func (h History) GetModel(round uint64) (certificate.ModelStatement, error) {
 	if round == 0 {
 		return certificate.ModelStatement{ModelHash: h.GetConfig(0).Model.InitialHash}, nil
 	}
-	certified, err := h.Chain.Archive().GetModel(round)
+	certified, err := h.Chain.GetArchive().GetModel(round)
 	if err != nil {
 		return certificate.ModelStatement{}, fmt.Errorf("read the model certificate of round %d: %w", round, err)
 	}

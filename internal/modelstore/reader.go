@@ -30,7 +30,7 @@ func (s *Store) OpenModel(ctx context.Context, round uint64) (*Reader, error) {
 	reader := &Reader{store: s, round: round, buffer: make([]byte, model.CheckpointChunkSize)}
 	if state, release := s.current.Acquire(round); state != nil {
 		defer release()
-		reader.section = section{layout: state.Blob(), tree: state.Tree()}
+		reader.section = section{layout: state.GetBlob(), tree: state.GetTree()}
 		return reader, nil
 	}
 	checkpoint, err := s.getCertifiedBlob(fileID{Checkpoint, round})
@@ -44,8 +44,8 @@ func (s *Store) OpenModel(ctx context.Context, round uint64) (*Reader, error) {
 		if err = reader.stored.open(ctx, round); err == nil {
 			reader.tree, err = reader.buildTree(ctx, reader.stored)
 		}
-		if err == nil && reader.tree.Root() != checkpoint.Root {
-			err = fmt.Errorf("the rebuilt model of round %d has hash %s, but %s is certified", round, reader.tree.Root(), checkpoint.Root)
+		if err == nil && reader.tree.GetRoot() != checkpoint.Root {
+			err = fmt.Errorf("the rebuilt model of round %d has hash %s, but %s is certified", round, reader.tree.GetRoot(), checkpoint.Root)
 		}
 		if err == nil {
 			return reader, nil
@@ -55,16 +55,16 @@ func (s *Store) OpenModel(ctx context.Context, round uint64) (*Reader, error) {
 	return nil, err
 }
 
-// Hash returns the model hash.
-func (r *Reader) Hash() signing.Hash { return r.tree.Root() }
+// GetHash returns the model hash.
+func (r *Reader) GetHash() signing.Hash { return r.tree.GetRoot() }
 
 // Read implements io.Reader.
 func (r *Reader) Read(buffer []byte) (int, error) {
 	if len(r.unread) == 0 {
-		if r.nextChunk == r.layout.ChunkCount() {
+		if r.nextChunk == r.layout.GetChunkCount() {
 			return 0, io.EOF
 		}
-		start, end := r.layout.ChunkRange(r.nextChunk)
+		start, end := r.layout.GetChunkRange(r.nextChunk)
 		if err := r.fillChunk(r.buffer[:end-start], start); err != nil {
 			return 0, err
 		}
@@ -79,7 +79,7 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 func (r *Reader) fillChunk(chunk []byte, offset int64) (err error) {
 	if state, release := r.store.current.Acquire(r.round); state != nil {
 		defer release()
-		copy(chunk, state.Checkpoint()[offset:])
+		copy(chunk, state.GetCheckpoint()[offset:])
 		return nil
 	}
 	if r.stored == nil {
@@ -112,7 +112,7 @@ func (r *Reader) Close() {
 func (s section) buildTree(ctx context.Context, contents io.ReaderAt) (*merkle.Tree, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	leaves := make([]signing.Hash, s.layout.ChunkCount())
+	leaves := make([]signing.Hash, s.layout.GetChunkCount())
 	parallel.ForEach(len(leaves), func(index int) {
 		buffer := transport.NewBuffer(s.layout.ChunkSize)
 		defer transport.ReleaseBuffer(buffer)

@@ -95,26 +95,26 @@ func (s *Store) replayStoredRounds(state *model.State, round uint64) (*aggregati
 		}
 		// A crash may have preceded the write of the checkpoint that joiners expect.
 		if round%s.getCheckpointInterval() == 0 {
-			if err := s.writeFile(fileID{Checkpoint, round}, bytes.NewReader(state.Checkpoint())); err != nil {
+			if err := s.writeFile(fileID{Checkpoint, round}, bytes.NewReader(state.GetCheckpoint())); err != nil {
 				s.options.Logger.Warn("restore a checkpoint", "error", err)
 			}
 		}
 	}
 	s.current.Put(round, state)
-	return &aggregation.Model{Round: round, Hash: state.Hash()}, s.checkModelHash(state, round)
+	return &aggregation.Model{Round: round, Hash: state.GetHash()}, s.checkModelHash(state, round)
 }
 
 func (s *Store) checkModelHash(state *model.State, round uint64) error {
 	certified, err := s.history.GetModel(round)
-	if err == nil && state.Hash() != certified.ModelHash {
-		err = fmt.Errorf("the rebuilt model of round %d has hash %s, but %s is certified", round, state.Hash(), certified.ModelHash)
+	if err == nil && state.GetHash() != certified.ModelHash {
+		err = fmt.Errorf("the rebuilt model of round %d has hash %s, but %s is certified", round, state.GetHash(), certified.ModelHash)
 	}
 	return err
 }
 
 // getCertifiedBlob returns the checkpoint that id should hold, or the manifest of its aggregate.
 func (s *Store) getCertifiedBlob(id fileID) (aggregation.Blob, error) {
-	if id.round > s.options.Chain.Head().CertifiedRound {
+	if id.round > s.options.Chain.GetHead().CertifiedRound {
 		return aggregation.Blob{}, fmt.Errorf("the model of round %d is not certified", id.round)
 	}
 	statement, err := s.history.GetModel(id.round)
@@ -149,8 +149,8 @@ func (s *Store) readCheckpoint(checkpoint aggregation.Blob) *model.State {
 func (s *Store) replaceModel(contents io.ReaderAt, checkpoint aggregation.Blob) (*model.State, error) {
 	s.discardModel()
 	state, err := s.readState(contents, checkpoint.Round)
-	if err == nil && state.Hash() != checkpoint.Root {
-		return nil, fmt.Errorf("the checkpoint of round %d reads back with hash %s, expected %s", checkpoint.Round, state.Hash(), checkpoint.Root)
+	if err == nil && state.GetHash() != checkpoint.Root {
+		return nil, fmt.Errorf("the checkpoint of round %d reads back with hash %s, expected %s", checkpoint.Round, state.GetHash(), checkpoint.Root)
 	}
 	return state, err
 }
@@ -158,7 +158,7 @@ func (s *Store) replaceModel(contents io.ReaderAt, checkpoint aggregation.Blob) 
 // readState reads the checkpoint of round into memory.
 func (s *Store) readState(contents io.ReaderAt, round uint64) (*model.State, error) {
 	config := s.history.GetConfig(round)
-	data := make([]byte, model.CheckpointBlob(config).Size)
+	data := make([]byte, model.GetCheckpointBlob(config).Size)
 	if count, err := contents.ReadAt(data, 0); count < len(data) {
 		return nil, fmt.Errorf("read the checkpoint of round %d: %w", round, err)
 	}

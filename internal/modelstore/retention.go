@@ -54,10 +54,10 @@ func (s *Store) getCheckpointInterval() uint64 {
 // storeCheckpoint makes state durable, and then prunes the files that it supersedes.
 func (s *Store) storeCheckpoint(round uint64, state *model.State) {
 	// Only the Load that produced state can have stored it.
-	if !s.files.Exists(Checkpoint, round) && s.writeUntilDurable(fileID{Checkpoint, round}, state.Checkpoint()) != nil {
+	if !s.files.Exists(Checkpoint, round) && s.writeUntilDurable(fileID{Checkpoint, round}, state.GetCheckpoint()) != nil {
 		return
 	}
-	if err := s.pruneFiles(round, len(state.Checkpoint())); err != nil {
+	if err := s.pruneFiles(round, len(state.GetCheckpoint())); err != nil {
 		s.options.ReportDiskFailure(fmt.Errorf("prune models: %w", err))
 	}
 	s.scrubNextFile()
@@ -84,7 +84,7 @@ func (s *Store) pruneFiles(round uint64, checkpointBytes int) error {
 		}
 	}
 	old := slices.DeleteFunc(checkpoints, func(checkpoint uint64) bool { return checkpoint == 0 || checkpoint >= base })
-	kept := thinCheckpoints(old, round, uint64(rollbackHorizon/s.history.GetConfig(round).Settings.Period()), maxOldCount)
+	kept := pruneCheckpoints(old, round, uint64(rollbackHorizon/s.history.GetConfig(round).Settings.Period()), maxOldCount)
 	for _, checkpoint := range old {
 		if !slices.Contains(kept, checkpoint) {
 			err = errors.Join(err, s.removeFile(fileID{Checkpoint, checkpoint}))
@@ -98,10 +98,10 @@ func (s *Store) pruneFiles(round uint64, checkpointBytes int) error {
 	return err
 }
 
-// thinCheckpoints returns at most maxCount of checkpoints, which are ascending, positive and before round, at intervals
+// pruneCheckpoints returns at most maxCount of checkpoints, which are ascending, positive and before round, at intervals
 // that grow with their age, back to the first that is horizon rounds old. The choice depends only on round numbers, so
 // all full nodes keep the same ones.
-func thinCheckpoints(checkpoints []uint64, round, horizon uint64, maxCount int) []uint64 {
+func pruneCheckpoints(checkpoints []uint64, round, horizon uint64, maxCount int) []uint64 {
 	getRelativeAge := func(checkpoint uint64) float64 { return float64(round-checkpoint) / float64(checkpoint&-checkpoint) }
 	var kept []uint64
 	for _, checkpoint := range slices.Backward(checkpoints) {
@@ -119,9 +119,9 @@ func thinCheckpoints(checkpoints []uint64, round, horizon uint64, maxCount int) 
 
 // EstimateDiskBytes bounds the size of the model directory with the default Retention and no pins.
 func EstimateDiskBytes(config *genesis.Config, isFull bool) int64 {
-	checkpointBytes, interval, oldCount := model.CheckpointBlob(config).Size, int64(lightCheckpointInterval), 0
+	checkpointBytes, interval, oldCount := model.GetCheckpointBlob(config).Size, int64(lightCheckpointInterval), 0
 	if isFull {
-		// thinCheckpoints keeps two checkpoints for each doubling of the age.
+		// pruneCheckpoints keeps two checkpoints for each doubling of the age.
 		doublingCount := bits.Len64(uint64(rollbackHorizon / config.Settings.Period() / aggregation.CheckpointInterval))
 		interval, oldCount = aggregation.CheckpointInterval, min(Retention{}.getMaxOldCount(int(checkpointBytes)), 2*doublingCount)
 	}

@@ -14,7 +14,7 @@ func TestOldCheckpointsCoverAWeekAtGrowingIntervals(t *testing.T) {
 	for _, maxCount := range []int{defaultCount, 5, 0} {
 		var kept []uint64
 		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointInterval {
-			kept = thinCheckpoints(append(kept, round-12), round, weekRounds, maxCount)
+			kept = pruneCheckpoints(append(kept, round-12), round, weekRounds, maxCount)
 			slices.Sort(kept)
 			if len(kept) > maxCount {
 				t.Fatalf("round %d keeps %d checkpoints, expected at most %d", round, len(kept), maxCount)
@@ -39,7 +39,7 @@ func TestDefaultRetentionOfTheLargestModelReachesFarBack(t *testing.T) {
 	for _, weekRounds := range []uint64{7 * 24, 7 * 24 * 6} {
 		var kept []uint64
 		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointInterval {
-			kept = thinCheckpoints(append(kept, round-12), round, weekRounds, maxCount)
+			kept = pruneCheckpoints(append(kept, round-12), round, weekRounds, maxCount)
 			slices.Sort(kept)
 			if len(kept) == 0 || 4*(round-kept[0]) < min(round, weekRounds) {
 				t.Fatalf("round %d keeps %v, expected one that is a quarter of a week of %d rounds old", round, kept, weekRounds)

@@ -49,13 +49,13 @@ func (s *Store) ServeChunk(_ context.Context, peer genesis.Participant, request 
 	if err != nil {
 		return nil, err
 	}
-	head, chunk := s.history.Chain.Head(), chunkID{id, chunkIndex}
+	head, chunk := s.history.Chain.GetHead(), chunkID{id, chunkIndex}
 	if !s.budgets.admit(time.Now(), head.CertifiedRound, peer, chunk) {
 		return nil, errOverBudget
 	}
 	response, err := s.readResponse(id, chunkIndex)
 	if err == nil {
-		s.budgets.charge(peer, chunk, len(response), model.CheckpointBlob(head.Config).Size)
+		s.budgets.charge(peer, chunk, len(response), model.GetCheckpointBlob(head.Config).Size)
 	}
 	return response, err
 }
@@ -80,7 +80,7 @@ func (s *Store) readResponse(id aggregation.Blob, chunkIndex int) ([]byte, error
 
 func serveFromBuffer(buffer *blob.Buffer, chunkIndex int) ([]byte, error) {
 	data, tree := buffer.GetContents()
-	if data == nil || chunkIndex >= buffer.Layout.ChunkCount() {
+	if data == nil || chunkIndex >= buffer.Layout.GetChunkCount() {
 		return nil, errBlobNotFound
 	}
 	response, chunk := blob.NewResponse(buffer.Layout, tree, chunkIndex)
@@ -101,7 +101,7 @@ func (s *Store) serveFromFile(fileID fileID, id aggregation.Blob, chunkIndex int
 		return nil, errBlobNotFound
 	}
 	section := index.sections[id.Index]
-	if section.tree.Root() != id.Root || chunkIndex >= section.layout.ChunkCount() {
+	if section.tree.GetRoot() != id.Root || chunkIndex >= section.layout.GetChunkCount() {
 		return nil, errBlobNotFound
 	}
 	response, chunk := blob.NewResponse(section.layout, section.tree, chunkIndex)
@@ -156,7 +156,7 @@ func (s *Store) indexFile(id fileID, contents io.ReaderAt) fileIndex {
 		if next.tree, err = next.buildTree(s.ctx, contents); err != nil {
 			return fileIndex{}
 		}
-		blobs[blobIndex].Root = next.tree.Root()
+		blobs[blobIndex].Root = next.tree.GetRoot()
 		index.sections = append(index.sections, next)
 		offset += next.layout.Size
 	}
@@ -172,7 +172,7 @@ func (s *Store) indexFile(id fileID, contents io.ReaderAt) fileIndex {
 
 // readChunk reads a chunk into the start of buffer, and returns its leaf hash.
 func (s section) readChunk(contents io.ReaderAt, chunkIndex int, buffer []byte) (signing.Hash, error) {
-	start, end := s.layout.ChunkRange(chunkIndex)
+	start, end := s.layout.GetChunkRange(chunkIndex)
 	chunk := buffer[:end-start]
 	if count, err := contents.ReadAt(chunk, s.offset+start); count < len(chunk) {
 		return signing.Hash{}, fmt.Errorf("read chunk %d: %w", chunkIndex, err)

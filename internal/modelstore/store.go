@@ -117,7 +117,7 @@ func (s *Store) Acquire(round uint64) (state *model.State, release func()) {
 }
 
 func (s *Store) isFullNode() bool {
-	config := s.options.Chain.Head().Config
+	config := s.options.Chain.GetHead().Config
 	self, isMember := config.FindParticipant(s.options.Key)
 	return isMember && config.IsFull(self)
 }

@@ -25,7 +25,7 @@ type storedModel struct {
 func (m *storedModel) open(ctx context.Context, round uint64) error {
 	s := m.store
 	file, damaged := m.openFirst(round, checkpointKinds...)
-	isServed := round == 0 || round >= aggregation.GetOldestServedCheckpoint(s.options.Chain.Head().CertifiedRound)
+	isServed := round == 0 || round >= aggregation.GetOldestServedCheckpoint(s.options.Chain.GetHead().CertifiedRound)
 	if file == nil && (s.files.Exists(Aggregate, round) || (isServed && round%aggregation.CheckpointInterval != 0)) {
 		if err := m.replayRound(ctx, round); !errors.Is(err, ErrPruned) {
 			return err
@@ -83,7 +83,7 @@ func (m *storedModel) replayVersion1Round(round uint64) error {
 		return fmt.Errorf("the aggregate of round %d is %w", round, ErrUnavailable)
 	}
 	err = s.applyRound(state, round, nil, data)
-	m.Base = bytes.NewReader(state.Checkpoint())
+	m.Base = bytes.NewReader(state.GetCheckpoint())
 	return err
 }
 

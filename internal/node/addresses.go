@@ -31,11 +31,11 @@ func (n *Node) resolveAddress(peer genesis.Participant, rosterAddress string) st
 
 // GetAddress returns the address at which the node dials participant, which must be an index of Config().Members.
 func (n *Node) GetAddress(participant genesis.Participant) string {
-	return n.resolveAddress(participant, n.Config().Members[participant].Address)
+	return n.resolveAddress(participant, n.GetConfig().Members[participant].Address)
 }
 
 func (n *Node) signAdvertisedAddress() {
-	config, address := n.Config(), n.options.AdvertisedAddress
+	config, address := n.GetConfig(), n.options.AdvertisedAddress
 	self, isMember := config.FindParticipant(n.options.Key.Public())
 	if !isMember || address == "" {
 		return

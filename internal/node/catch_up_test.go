@@ -146,8 +146,8 @@ func TestRetentionKeepsRecentAndPinnedModels(t *testing.T) {
 		w.Require(lab.WriteCheckpoint(w.Context, 3, &file))
 		_, state, err := model.ReadInitialState(&file, genesis.ProtocolVersion, nil)
 		w.Require(err)
-		if certified := nodetest.Must(lab.GetRound(3)).Model.Statement.ModelHash; state.Hash() != certified {
-			t.Errorf("the exported checkpoint has hash %s, expected %s", state.Hash(), certified)
+		if certified := nodetest.Must(lab.GetRound(3)).Model.Statement.ModelHash; state.GetHash() != certified {
+			t.Errorf("the exported checkpoint has hash %s, expected %s", state.GetHash(), certified)
 		}
 		w.Require(lab.UnpinModel(3))
 		_, err = lab.ReadModel(3)

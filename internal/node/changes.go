@@ -17,7 +17,7 @@ func (n *Node) GetProposals() []certificate.Change { return n.proposals.List() }
 // it to the other nodes. Once a quorum of full nodes has approved it, a round
 // agrees on it, and it takes effect in the round after that one.
 func (n *Node) Propose(ctx context.Context, amendment string) (certificate.Change, error) {
-	return n.approveChange(ctx, certificate.Change{ConfigDigest: n.Config().Digest, Amendment: amendment})
+	return n.approveChange(ctx, certificate.Change{ConfigDigest: n.GetConfig().Digest, Amendment: amendment})
 }
 
 // Approve adds the node's approval to the pending proposal with the given digest.
@@ -34,7 +34,7 @@ func (n *Node) approveChange(ctx context.Context, change certificate.Change) (ce
 		return change, err
 	}
 	return callOnLoop(ctx, n, func(l *loop) (certificate.Change, error) {
-		config := n.Config()
+		config := n.GetConfig()
 		role := catchup.FindRole(config, n.options.Key.Public())
 		switch {
 		case !role.IsFull:

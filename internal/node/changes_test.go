@@ -17,21 +17,21 @@ import (
 // applyAmendment has approvers propose and approve amendment, and waits until it is in force.
 func applyAmendment(w *nodetest.Network, amendment genesis.Amendment, approvers ...*nodetest.Lab) *genesis.Config {
 	w.T.Helper()
-	previous := approvers[0].Config()
+	previous := approvers[0].GetConfig()
 	change, err := approvers[0].Propose(w.Context, string(nodetest.Must(amendment.Encode())))
 	w.Require(err)
 	digest := change.Digest(w.Config.NetworkID)
 	for _, lab := range approvers[1:] {
 		w.WaitUntil("the proposal has spread", func() bool {
 			_, err := lab.Approve(w.Context, digest)
-			return err == nil || lab.Config().FirstRound > previous.FirstRound
+			return err == nil || lab.GetConfig().FirstRound > previous.FirstRound
 		})
 	}
 	var config *genesis.Config
 	w.WaitUntil("the change is in force on some node", func() bool {
 		return slices.ContainsFunc(w.Labs, func(lab *nodetest.Lab) bool {
 			if lab.Node != nil {
-				config = lab.Config()
+				config = lab.GetConfig()
 			}
 			return lab.Node != nil && config.FirstRound > previous.FirstRound
 		})
@@ -39,7 +39,7 @@ func applyAmendment(w *nodetest.Network, amendment genesis.Amendment, approvers 
 	// Peers may disconnect a removed node before it has the model certificate.
 	w.WaitUntil("the change is in force on the approvers that remain members", func() bool {
 		return !slices.ContainsFunc(approvers, func(lab *nodetest.Lab) bool {
-			return config.IsActive(genesis.Participant(lab.Index)) && lab.Config().FirstRound <= previous.FirstRound
+			return config.IsActive(genesis.Participant(lab.Index)) && lab.GetConfig().FirstRound <= previous.FirstRound
 		})
 	})
 	return config
@@ -93,7 +93,7 @@ func TestPromotionDemotionAndKeyReplacement(t *testing.T) {
 		rekeyed.Kill()
 		rekeyed.Key = newKey
 		rekeyed.Start()
-		w.WaitUntil("the roles have changed", func() bool { return promoted.Status().Full && !demoted.Status().Full })
+		w.WaitUntil("the roles have changed", func() bool { return promoted.GetStatus().Full && !demoted.GetStatus().Full })
 		w.Labs[0].Kill() // The remaining quorum includes the promoted node.
 		for _, lab := range w.Labs[3:] {
 			w.WaitForAccept(lab)
@@ -114,7 +114,7 @@ func TestPauseResumeAndEnd(t *testing.T) {
 			t.Errorf("a paused round accepts the updates of %v", accepted)
 		}
 		w.WaitUntil("a paused node refuses an update", func() bool {
-			_, err := light.PublishVariant(light.Status().Round, 0)
+			_, err := light.PublishVariant(light.GetStatus().Round, 0)
 			return err != nil && strings.Contains(err.Error(), "training is paused")
 		})
 		setState(genesis.Running)
@@ -125,8 +125,8 @@ func TestPauseResumeAndEnd(t *testing.T) {
 		light.Disk = memoryfs.New()
 		light.Start()
 		for _, lab := range w.Labs {
-			w.WaitUntil("the run has ended", func() bool { return lab.Status().Phase == node.PhaseEnded })
-			if status := lab.Status(); status.FinalizedRound != lastRound {
+			w.WaitUntil("the run has ended", func() bool { return lab.GetStatus().Phase == node.PhaseEnded })
+			if status := lab.GetStatus(); status.FinalizedRound != lastRound {
 				t.Errorf("lab %d ended after round %d, expected %d", lab.Index, status.FinalizedRound, lastRound)
 			}
 		}
@@ -150,7 +150,7 @@ func TestOneOfTwoApprovedChangesTakesEffect(t *testing.T) {
 		if proposalCount := len(w.Labs[0].GetProposals()); proposalCount != 2 {
 			t.Errorf("%d proposals survive a restart, expected 2", proposalCount)
 		}
-		for round := uint64(2); w.Labs[3].Config().Digest == w.Config.Digest; round++ {
+		for round := uint64(2); w.Labs[3].GetConfig().Digest == w.Config.Digest; round++ {
 			w.RunRound(round)
 		}
 		w.WaitUntil("the other proposal has expired", func() bool { return len(w.Labs[3].GetProposals()) == 0 })

@@ -27,7 +27,7 @@ func TestUpdateOfACutOffNodeIsAnsweredByTheOutcome(t *testing.T) {
 				w.StartAll()
 				w.RunRound(1)
 				lab := w.Labs[test.index]
-				time.Sleep(lab.Status().TimeToDeadline - 6*time.Second)
+				time.Sleep(lab.GetStatus().TimeToDeadline - 6*time.Second)
 				heal := w.Partition(lab)
 				time.Sleep(3 * time.Second)
 				lab.MustPublish(2)
@@ -49,7 +49,7 @@ func TestAdvisedUpdateIsConfirmedAtOnce(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 6, FullNodes: 4, Period: 20 * time.Second}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		w.RunRound(1)
-		status := w.Labs[4].Status()
+		status := w.Labs[4].GetStatus()
 		time.Sleep(status.TimeToDeadline - status.PublishLead)
 		start := time.Now()
 		for _, lab := range w.Labs[3:5] {

@@ -70,12 +70,12 @@ func importInitialModel(fileSystem store.FS, config *genesis.Config, reader io.R
 	if err != nil {
 		return err
 	}
-	if state.Hash() != config.Model.InitialHash {
-		return fmt.Errorf("its hash is %s, but the genesis file has initial_hash %s", state.Hash(), config.Model.InitialHash)
+	if state.GetHash() != config.Model.InitialHash {
+		return fmt.Errorf("its hash is %s, but the genesis file has initial_hash %s", state.GetHash(), config.Model.InitialHash)
 	}
 	files, err := modelstore.OpenFiles(fileSystem)
 	if err != nil {
 		return err
 	}
-	return files.Write(modelstore.Checkpoint, 0, state.Checkpoint())
+	return files.Write(modelstore.Checkpoint, 0, state.GetCheckpoint())
 }

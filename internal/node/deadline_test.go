@@ -17,7 +17,7 @@ func reportFalseDeadline(options *node.Options) {
 	}}
 }
 
-func TestFalseDeadlineNeitherExcludesNorHurriesALab(t *testing.T) {
+func TestFalseDeadlineNeitherExcludesNorMisadvisesALab(t *testing.T) {
 	const period = 20 * time.Second
 	for _, test := range []struct{ fullCount, faultyCount int }{{13, 1}, {10, 3}} {
 		t.Run(fmt.Sprintf("%d of %d full nodes", test.faultyCount, test.fullCount), func(t *testing.T) {
@@ -35,7 +35,7 @@ func TestFalseDeadlineNeitherExcludesNorHurriesALab(t *testing.T) {
 				for round := uint64(2); round <= 4; round++ {
 					time.Sleep(period / 4)
 					for _, lab := range w.Labs {
-						if status := lab.Status(); status.TimeToDeadline < period/2 || status.Phase != node.PhaseOpen {
+						if status := lab.GetStatus(); status.TimeToDeadline < period/2 || status.Phase != node.PhaseOpen {
 							t.Fatalf("round %d: lab %d is in phase %s with %v left", round, lab.Index, status.Phase, status.TimeToDeadline)
 						}
 					}

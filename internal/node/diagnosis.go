@@ -25,12 +25,12 @@ const (
 
 // GetMembership also returns the participant that the key is or was, which is nil while it is Joining.
 func (n *Node) GetMembership() (Membership, *genesis.Participant) {
-	head, key := n.chain.Head(), n.options.Key.Public()
+	head, key := n.chain.GetHead(), n.options.Key.Public()
 	for config := head.Config; ; config = head.GetConfig(config.FirstRound - 1) {
 		if participant, found := config.FindParticipant(key); found {
 			latest := head.Config
 			if head.Decision != nil {
-				latest = head.RoundContext().Advance(*head.Decision).Config
+				latest = head.GetRoundContext().Advance(*head.Decision).Config
 			}
 			if _, remains := latest.FindParticipant(key); remains {
 				return Member, &participant
@@ -62,18 +62,18 @@ func (n *Node) ListOtherVersions() []transport.PeerVersion { return n.host.ListO
 
 // ListRollbacks returns the rollbacks that have taken effect.
 func (n *Node) ListRollbacks() ledger.Rollbacks {
-	head := n.chain.Head()
+	head := n.chain.GetHead()
 	return ledger.ListRollbacks(head.Config, head.GetConfig)
 }
 
 // getBan returns the latest ban of participant that the decided rounds imply.
 func (n *Node) getBan(participant genesis.Participant) certificate.Ban {
-	head := n.chain.Head()
+	head := n.chain.GetHead()
 	if head.Decision != nil {
-		return head.RoundContext().Advance(*head.Decision).Bans[participant]
+		return head.GetRoundContext().Advance(*head.Decision).Bans[participant]
 	}
-	return head.RoundContext().Bans[participant]
+	return head.GetRoundContext().Bans[participant]
 }
 
-// FS returns the data directory.
-func (n *Node) FS() store.FS { return n.options.FS }
+// GetFS returns the data directory.
+func (n *Node) GetFS() store.FS { return n.options.FS }

@@ -22,7 +22,7 @@ func (n *Node) Drain(ctx context.Context, timeout time.Duration) {
 		return
 	}
 	n.publishSlot.Release(1)
-	initial := n.Status()
+	initial := n.GetStatus()
 	if !initial.Published {
 		return
 	}
@@ -33,7 +33,7 @@ func (n *Node) Drain(ctx context.Context, timeout time.Duration) {
 		cannotDeliver := status.Phase == PhaseStalled || status.NeighborCount == 0 && !status.IsCurrent
 		return status.Round != initial.Round || cannotDeliver || !waitsForModel && status.Phase == PhaseOpen && !s.IsUploading
 	})
-	if status := n.Status(); status.DecidedRound < initial.Round {
+	if status := n.GetStatus(); status.DecidedRound < initial.Round {
 		n.logger.Warn("stopping before the round is decided; the update counts only if the node runs when the round closes",
 			"round", initial.Round, "time_to_deadline", status.TimeToDeadline.Round(time.Second), "error", err)
 	}

@@ -46,7 +46,7 @@ func TestCleanRestartAfterTheAcknowledgementKeepsTheUpdate(t *testing.T) {
 					lab.MustPublish(2)
 				}
 				w.Require(stopping.ConfirmUpdate(w.Context, 2))
-				time.Sleep(stopping.Status().TimeToDeadline - test.beforeDeadline)
+				time.Sleep(stopping.GetStatus().TimeToDeadline - test.beforeDeadline)
 				if last := w.Labs[5]; test.closesEarly {
 					time.AfterFunc(time.Second/2, func() { _, _ = last.PublishVariant(2, 0) })
 				}
@@ -87,8 +87,8 @@ func TestDrainRefusesUpdatesAndIsBounded(t *testing.T) {
 		}
 		w.Labs[2].Stop()
 		w.Labs[3].Stop()
-		if duration := measureDrain(w.Context, w.Labs[1]); duration > 40*time.Second || w.Labs[1].Status().Phase != node.PhaseStalled {
-			t.Errorf("without a quorum Drain took %v, and ended in phase %s", duration, w.Labs[1].Status().Phase)
+		if duration := measureDrain(w.Context, w.Labs[1]); duration > 40*time.Second || w.Labs[1].GetStatus().Phase != node.PhaseStalled {
+			t.Errorf("without a quorum Drain took %v, and ended in phase %s", duration, w.Labs[1].GetStatus().Phase)
 		}
 	})
 }

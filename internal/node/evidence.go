@@ -7,7 +7,7 @@ import (
 
 // ListEvidence returns all durable equivocation evidence.
 func (n *Node) ListEvidence() ([]certificate.EvidenceDocument, error) {
-	head, archive := n.chain.Head(), n.chain.Archive()
+	head, archive := n.chain.GetHead(), n.chain.GetArchive()
 	var documents []certificate.EvidenceDocument
 	for _, evidence := range archive.ListEvidence() {
 		round := uint64(1)

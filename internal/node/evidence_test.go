@@ -36,7 +36,7 @@ func TestHeadersOnTwoSidesOfAPartitionBecomeEvidence(t *testing.T) {
 				// Each host stays cut off from the other side, so that no link delivers its header later.
 				firstHost, witness := w.Labs[4], w.Labs[1]
 				w.Partition(firstHost, witness)
-				header := certificate.Header{Participant: 4, Round: 2, BaseModelHash: firstHost.Status().ModelHash}
+				header := certificate.Header{Participant: 4, Round: 2, BaseModelHash: firstHost.GetStatus().ModelHash}
 				sendSecondHeader(w, firstHost, header)
 				waitForHeaderAtFullNodes(w, firstHost, []*nodetest.Lab{witness})
 				time.Sleep(time.Second)
@@ -70,7 +70,7 @@ func TestHeadersOnTwoSidesOfAPartitionBecomeEvidence(t *testing.T) {
 	}
 }
 
-func TestBannedLabIsToldSoUntilItsBanEnds(t *testing.T) {
+func TestBannedLabGetsThatErrorUntilItsBanEnds(t *testing.T) {
 	options := nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}
 	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
 		w.IsEvidenceExpected = true
@@ -87,12 +87,12 @@ func TestBannedLabIsToldSoUntilItsBanEnds(t *testing.T) {
 		_, err := lab.PublishVariant(2, 0)
 		w.RequireErrorIs(err, node.ErrBanned)
 		const expected = "banned through round 5"
-		if status := lab.Status(); status.BannedThroughRound != 5 || !strings.Contains(status.NotSigningReason, expected) {
+		if status := lab.GetStatus(); status.BannedThroughRound != 5 || !strings.Contains(status.NotSigningReason, expected) {
 			t.Errorf("the status is %+v", status)
 		}
 		lab.MustPublish(6)
-		if outcome := getOutcome(w, 6, lab); outcome != certificate.Accept || lab.Status().BannedThroughRound != 0 {
-			t.Errorf("after the ban the outcome is %v and the status %+v", outcome, lab.Status())
+		if outcome := getOutcome(w, 6, lab); outcome != certificate.Accept || lab.GetStatus().BannedThroughRound != 0 {
+			t.Errorf("after the ban the outcome is %v and the status %+v", outcome, lab.GetStatus())
 		}
 		if lab.Stop(); !strings.Contains(log.String(), expected) {
 			t.Errorf("the log lacks %q", expected)

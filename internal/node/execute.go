@@ -84,7 +84,7 @@ func (l *loop) takeChunkResults() {
 // storeConflict keeps the other history's round document, which `jinhollow verify` checks.
 func (n *Node) storeConflict(conflict *catchup.Conflict) {
 	round := conflict.Decision.Statement.Round
-	config, transitions := n.chain.Head().GetConfig(round), n.chain.Archive().ListTransitions(round)
+	config, transitions := n.chain.GetHead().GetConfig(round), n.chain.GetArchive().ListTransitions(round)
 	n.logger.Error(conflict.String(), "proof", conflictFileName)
 	data, err := json.Marshal(certificate.NewRoundDocument(config, transitions, conflict.Decision, nil))
 	if err == nil {

@@ -42,7 +42,7 @@ func (n *Node) storeExplanations(round uint64, finished *consensus.Round) {
 // Explain says why the update of participant did or did not count in a decided round, or how it
 // stands in the open one. It returns ErrNotFound for a later round or an unknown participant.
 func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Participant) (explain.Report, error) {
-	input := explain.Input{Config: n.Config(), Round: round, Participant: participant, Source: n.Status().Participant}
+	input := explain.Input{Config: n.GetConfig(), Round: round, Participant: participant, Source: n.GetStatus().Participant}
 	isOpen := round == n.GetDecidedRound()+1
 	decided, err := n.GetRound(round)
 	if err == nil {
@@ -72,7 +72,7 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 // findOwnExplanation returns the record from a DAG in memory or from the disk, or nil.
 func (n *Node) findOwnExplanation(ctx context.Context, from resource.Sender, round uint64, participant genesis.Participant) (*explain.Record, error) {
 	record, err := callOnLoopFor(ctx, n, from, func(l *loop) (*explain.Record, error) {
-		if core := l.replica.FindConsensus(round); core != nil && core.Graph().Config.IsActive(participant) {
+		if core := l.replica.FindConsensus(round); core != nil && core.GetGraph().Config.IsActive(participant) {
 			return new(explain.NewRecord(core.Explain(participant))), nil
 		}
 		return nil, nil
@@ -95,7 +95,7 @@ func (n *Node) fetchExplanation(ctx context.Context, round uint64, participant g
 		record explain.Record
 	}
 	request := signing.Message{explainRequestVersion}.Uint64(round).Uint32(uint32(participant))
-	peers := catchup.FindRole(n.Config(), n.options.Key.Public()).ShufflePeers(newRandom())
+	peers := catchup.FindRole(n.GetConfig(), n.options.Key.Public()).ShufflePeers(newRandom())
 	for batch := range slices.Chunk(peers.Fill(nil, explainBatchSize*maxExplainBatches, nil), explainBatchSize) {
 		var calls sync.WaitGroup
 		replies := make([]*reply, len(batch))
@@ -124,7 +124,7 @@ func (n *Node) serveExplanation(ctx context.Context, caller genesis.Participant,
 	reader.Version(explainRequestVersion)
 	round, participant := reader.Uint64(), genesis.Participant(reader.Uint32())
 	// A request may read a whole round's file, whose size grows with the square of the roster.
-	memberCount := len(n.Config().Members)
+	memberCount := len(n.GetConfig().Members)
 	if err := errors.Join(reader.Finish(), waitForBudget(ctx, n.chargeCall(caller, max(memberCount*memberCount/8, catchup.SignatureCost)))); err != nil {
 		return nil, err
 	}
@@ -136,4 +136,4 @@ func (n *Node) serveExplanation(ctx context.Context, caller genesis.Participant,
 }
 
 // GetDecidedRound returns the last round for which GetRound succeeds, or 0.
-func (n *Node) GetDecidedRound() uint64 { return n.chain.Head().DecidedRound() }
+func (n *Node) GetDecidedRound() uint64 { return n.chain.GetHead().GetDecidedRound() }

@@ -18,14 +18,14 @@ func must[T any](value T, err error) T {
 
 func (n *Node) CountEvents() int {
 	return must(callOnLoop(context.Background(), n, func(l *loop) (int, error) {
-		return len(l.replica.FindConsensus(n.Status().Round).Graph().Events()), nil
+		return len(l.replica.FindConsensus(n.GetStatus().Round).GetGraph().GetEvents()), nil
 	}))
 }
 
 func (n *Node) HasHeaderOf(participant genesis.Participant) bool {
 	return must(callOnLoop(context.Background(), n, func(l *loop) (bool, error) {
-		core := l.replica.FindConsensus(n.Status().Round)
-		return core != nil && len(core.Graph().Headers(participant)) > 0, nil
+		core := l.replica.FindConsensus(n.GetStatus().Round)
+		return core != nil && len(core.GetGraph().GetHeaders(participant)) > 0, nil
 	}))
 }
 

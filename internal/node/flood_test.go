@@ -28,18 +28,18 @@ func TestFloodOnEveryChannelDelaysNoRound(t *testing.T) {
 		}
 		honestLabs := slices.Delete(slices.Clone(w.Labs), flooder.Node, flooder.Node+1)
 		measureRound := func(round uint64) (syncTime time.Duration, receivedBytes uint64) {
-			receivedBytes = w.Labs[0].Traffic().ControlReceived
+			receivedBytes = w.Labs[0].GetTraffic().ControlReceived
 			for _, lab := range honestLabs {
 				lab.MustPublish(round)
 			}
-			deadline := time.Now().Add(w.Labs[0].Status().TimeToDeadline)
+			deadline := time.Now().Add(w.Labs[0].GetStatus().TimeToDeadline)
 			for _, lab := range honestLabs {
 				w.Require(lab.WaitForModel(w.Context, round))
 			}
 			if accepted := nodetest.Must(w.Labs[0].GetRound(round)).Decision.Table.Accepted(); len(accepted) != len(honestLabs) {
 				t.Errorf("round %d accepts only %v", round, accepted)
 			}
-			return time.Since(deadline), w.Labs[0].Traffic().ControlReceived - receivedBytes
+			return time.Since(deadline), w.Labs[0].GetTraffic().ControlReceived - receivedBytes
 		}
 		w.RunRound(1)
 		quietTime, quietBytes := measureRound(2)

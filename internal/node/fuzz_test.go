@@ -76,7 +76,7 @@ func FuzzPeerInput(f *testing.F) {
 			_, _ = running.serveCall(context.Background(), genesis.Participant(3+index), channel, data)
 			running.receiveReply(machine.Call{Peer: 1, Channel: channel}, data, nil)
 		}
-		decidedRound, err := callOnLoop(context.Background(), running, func(l *loop) (uint64, error) { return running.chain.Head().DecidedRound(), nil })
+		decidedRound, err := callOnLoop(context.Background(), running, func(l *loop) (uint64, error) { return running.chain.GetHead().GetDecidedRound(), nil })
 		if err != nil || decidedRound != 0 {
 			t.Fatalf("the node is at decided round %d (error: %v)", decidedRound, err)
 		}

@@ -33,8 +33,8 @@ func (n *Node) ListNeighbors() []Neighbor {
 	neighbors := map[genesis.Participant]Neighbor{}
 	names := [...]string{transport.PurposeGossip: "gossip", transport.PurposePayload: "payload", transport.PurposeLight: "light"}
 	for purpose, name := range names {
-		for _, id := range n.host.Neighbors(transport.Purpose(purpose)) {
-			traffic := n.host.PeerTraffic(id)
+		for _, id := range n.host.GetNeighbors(transport.Purpose(purpose)) {
+			traffic := n.host.GetPeerTraffic(id)
 			neighbors[id] = Neighbor{id, append(neighbors[id].Purposes, name), traffic.WireBytesSent, traffic.WireBytesReceived}
 		}
 	}
@@ -84,28 +84,28 @@ func (n *Node) GetRoundView(ctx context.Context, number uint64) (*RoundView, err
 }
 
 func buildRoundView(core *consensus.Round) *RoundView {
-	graph := core.Graph()
+	graph := core.GetGraph()
 	config, creatorCount := graph.Config, len(graph.Config.FullNodes)
 	view := &RoundView{
-		Round: graph.Round, CreatorCount: creatorCount, EventCount: len(graph.Events()), WitnessCounts: core.Status().WitnessCounts,
+		Round: graph.Round, CreatorCount: creatorCount, EventCount: len(graph.GetEvents()), WitnessCounts: core.GetStatus().WitnessCounts,
 	}
 	for participant := range genesis.Participant(len(config.Members)) {
-		if len(graph.Headers(participant)) > 0 {
+		if len(graph.GetHeaders(participant)) > 0 {
 			view.Publishers = append(view.Publishers, participant)
 		}
 	}
 	isSampled, sampleSize := make([]bool, creatorCount), min(creatorCount, maxSampledCreators)
 	for index := range sampleSize {
-		creator := (core.Self() + index*creatorCount/sampleSize) % creatorCount
+		creator := (core.GetSelf() + index*creatorCount/sampleSize) % creatorCount
 		isSampled[creator], view.Creators = true, append(view.Creators, config.FullNodes[creator])
 	}
 	slices.Sort(view.Creators)
 	indexes := map[*dag.Event]int{}
-	for _, event := range graph.Events() {
-		if !isSampled[event.Creator] || !event.FirstBranch || event.Sequence+maxSampledSequence <= graph.Heights()[event.Creator] {
+	for _, event := range graph.GetEvents() {
+		if !isSampled[event.Creator] || !event.FirstBranch || event.Sequence+maxSampledSequence <= graph.GetHeights()[event.Creator] {
 			continue
 		}
-		parents := graph.Parents(event)
+		parents := graph.GetParents(event)
 		entry := EventView{
 			Creator: config.FullNodes[event.Creator], Sequence: event.Sequence, Kind: classifyEvent(event), ParentCount: len(parents),
 		}
@@ -121,15 +121,15 @@ func buildRoundView(core *consensus.Round) *RoundView {
 
 func classifyEvent(event *dag.Event) string {
 	switch {
-	case event.IsWitness() && event.LayerCount() == 1:
+	case event.IsWitness() && event.GetLayerCount() == 1:
 		return "cut"
-	case event.IsWitness() && event.LayerCount()%2 == 0:
+	case event.IsWitness() && event.GetLayerCount()%2 == 0:
 		return "confirm"
 	case event.IsWitness():
 		return "estimate"
 	case event.HasSignedDecision() && !event.SelfParent.HasSignedDecision():
 		return "signature"
-	case event.DeadlineEvent() == event:
+	case event.GetDeadlineEvent() == event:
 		return "deadline"
 	}
 	return "ordinary"

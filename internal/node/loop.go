@@ -68,7 +68,7 @@ func (l *loop) run() {
 	n, timer := l.node, time.NewTimer(0)
 	defer timer.Stop()
 	for {
-		head, start := n.chain.Head(), n.now()
+		head, start := n.chain.GetHead(), n.now()
 		timer.Reset(l.advance() - n.now())
 		outputTime := n.now() - start
 		select {
@@ -92,7 +92,7 @@ func (l *loop) advance() (nextTick time.Duration) {
 	for range maxStepsPerBatch {
 		now := l.node.now()
 		l.execute(l.replica.Ready(now))
-		if nextTick = l.replica.NextTick(); nextTick > now {
+		if nextTick = l.replica.GetNextTick(); nextTick > now {
 			break
 		}
 	}

@@ -26,7 +26,7 @@ type modelCommand func(models replica.ModelResults, now time.Duration, round uin
 
 func (n *Node) recoverModel(ctx context.Context, round uint64, name string, command modelCommand) error {
 	_, err := callOnLoop(ctx, n, func(l *loop) (struct{}, error) {
-		if err := command(l.replica.Models(), n.now(), round); err != nil {
+		if err := command(l.replica.GetModels(), n.now(), round); err != nil {
 			return struct{}{}, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
 		}
 		n.logger.Warn("the operator recovers a stalled round", "round", round, "command", name)
@@ -47,11 +47,11 @@ func findRollback(config *genesis.Config, amendment string) *genesis.Rollback {
 // pinRollbackTarget must succeed before the node approves amendment. A quorum of approvals then proves that more than f
 // honest nodes store the checkpoint, so a rollback cannot stall its round.
 func (n *Node) pinRollbackTarget(ctx context.Context, amendment string) error {
-	rollback := findRollback(n.Config(), amendment)
-	if rollback == nil || !n.Status().Full {
+	rollback := findRollback(n.GetConfig(), amendment)
+	if rollback == nil || !n.GetStatus().Full {
 		return nil
 	}
-	if rollback.Round > n.chain.Head().CertifiedRound {
+	if rollback.Round > n.chain.GetHead().CertifiedRound {
 		return fmt.Errorf("%w: the rollback is to round %d, which has no certified model", ErrInvalidChange, rollback.Round)
 	}
 	certified, err := modelstore.History{Chain: n.chain}.GetModel(rollback.Round)
@@ -69,9 +69,9 @@ func (n *Node) pinRollbackTarget(ctx context.Context, amendment string) error {
 }
 
 func (n *Node) hasApprovedRollback(round uint64) bool {
-	isOwn := func(approval certificate.Signature) bool { return approval.Signer == n.Status().Participant }
+	isOwn := func(approval certificate.Signature) bool { return approval.Signer == n.GetStatus().Participant }
 	return slices.ContainsFunc(n.proposals.List(), func(change certificate.Change) bool {
-		rollback := findRollback(n.Config(), change.Amendment)
+		rollback := findRollback(n.GetConfig(), change.Amendment)
 		return rollback != nil && rollback.Round == round && slices.ContainsFunc(change.Approvals.Signatures, isOwn)
 	})
 }

@@ -18,7 +18,7 @@ import (
 func waitForStallReason(w *nodetest.Network, lab *nodetest.Lab, expected string) {
 	w.T.Helper()
 	w.WaitUntil(fmt.Sprintf("lab %d reports %q", lab.Index, expected), func() bool {
-		return strings.Contains(lab.Status().StallReason, expected)
+		return strings.Contains(lab.GetStatus().StallReason, expected)
 	})
 }
 
@@ -104,7 +104,7 @@ func TestRollbackIsApprovedOnlyWithItsCheckpoint(t *testing.T) {
 		hashes := map[uint64]signing.Hash{}
 		for round := uint64(1); round <= 17; round++ {
 			w.RunRound(round)
-			hashes[round] = w.Labs[0].Status().ModelHash
+			hashes[round] = w.Labs[0].GetStatus().ModelHash
 			if round == 3 {
 				w.Require(w.Labs[3].PinModel(w.Context, round))
 			}
@@ -129,7 +129,7 @@ func TestRollbackIsApprovedOnlyWithItsCheckpoint(t *testing.T) {
 		w.RequireErrorIs(w.Labs[0].UnpinModel(3), node.ErrInvalidChange)
 		time.Sleep(time.Minute)
 		w.RunRound(18)
-		if hash := w.Labs[4].Status().ModelHash; hash != hashes[3] {
+		if hash := w.Labs[4].GetStatus().ModelHash; hash != hashes[3] {
 			t.Fatalf("the model after the rollback is %s, expected %s", hash, hashes[3])
 		}
 		w.RunRound(19)

@@ -28,7 +28,7 @@ func (n *Node) WriteCheckpoint(ctx context.Context, round uint64, w io.Writer) e
 		return err
 	}
 	defer checkpoint.Close()
-	return model.WriteCheckpointFile(w, n.options.Genesis.Model.Tensors, checkpoint.Hash(), checkpoint)
+	return model.WriteCheckpointFile(w, n.options.Genesis.Model.Tensors, checkpoint.GetHash(), checkpoint)
 }
 
 func (n *Node) openModel(ctx context.Context, round uint64) (*modelstore.Reader, error) {
@@ -68,7 +68,7 @@ func (n *Node) ListModels() ([]uint64, error) {
 
 // checkFinalized does not wait, because a node that is cut off may never get the model.
 func (n *Node) checkFinalized(round uint64) error {
-	if round > n.chain.Head().CertifiedRound {
+	if round > n.chain.GetHead().CertifiedRound {
 		return fmt.Errorf("the model of round %d is %w", round, ErrNotFound)
 	}
 	if current := n.snapshot.Load(); !current.HasModel || current.GetStatus(n.now()).FinalizedRound < round {

@@ -12,7 +12,7 @@ import (
 
 func (n *Node) openNetwork() (err error) {
 	n.host, err = transport.NewHost(transport.Options{
-		Config: n.Config(), Key: n.options.Key, Listener: n.options.Listener, Dial: n.dial, Logger: n.logger, Trace: n.options.Trace,
+		Config: n.GetConfig(), Key: n.options.Key, Listener: n.options.Listener, Dial: n.dial, Logger: n.logger, Trace: n.options.Trace,
 	})
 	if err != nil {
 		return err
@@ -118,11 +118,11 @@ func (n *Node) sendOutput(output *machine.Output) {
 	}
 }
 
-// Traffic returns the byte counters.
-func (n *Node) Traffic() Traffic {
-	traffic := n.host.Traffic()
+// GetTraffic returns the byte counters.
+func (n *Node) GetTraffic() Traffic {
+	traffic := n.host.GetTraffic()
 	return Traffic{
-		PayloadReceived: traffic.PayloadBytesReceived(), ControlReceived: traffic.ControlBytesReceived(),
-		PayloadSent: traffic.PayloadBytesSent(), ControlSent: traffic.WireBytesSent - min(traffic.PayloadBytesSent(), traffic.WireBytesSent),
+		PayloadReceived: traffic.GetPayloadBytesReceived(), ControlReceived: traffic.GetControlBytesReceived(),
+		PayloadSent: traffic.GetPayloadBytesSent(), ControlSent: traffic.WireBytesSent - min(traffic.GetPayloadBytesSent(), traffic.WireBytesSent),
 	}
 }

@@ -62,7 +62,7 @@ func Start(options Options) (*Node, error) {
 		}
 		return nil, errors.Join(err, l.close())
 	}
-	n.logger.Info("node started", "network_id", options.Genesis.NetworkID.Short(), "certified_round", n.chain.Head().CertifiedRound)
+	n.logger.Info("node started", "network_id", options.Genesis.NetworkID.Short(), "certified_round", n.chain.GetHead().CertifiedRound)
 	l.advance()
 	n.host.Start()
 	go func() {
@@ -87,11 +87,11 @@ func (n *Node) Close() error {
 // Done is closed when the node has stopped, through Close or a fatal error. Close returns that error.
 func (n *Node) Done() <-chan struct{} { return n.done }
 
-// Genesis returns the configuration of round 1.
-func (n *Node) Genesis() *genesis.Config { return n.options.Genesis }
+// GetGenesis returns the configuration of round 1.
+func (n *Node) GetGenesis() *genesis.Config { return n.options.Genesis }
 
-// Config returns the configuration of the first round without a certified model.
-func (n *Node) Config() *genesis.Config { return n.chain.Head().Config }
+// GetConfig returns the configuration of the first round without a certified model.
+func (n *Node) GetConfig() *genesis.Config { return n.chain.GetHead().Config }
 
 // now returns the monotonic time since Start. The node never reads the wall clock for a protocol decision.
 func (n *Node) now() time.Duration { return time.Since(n.startTime) }

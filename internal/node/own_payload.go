@@ -20,7 +20,7 @@ import (
 
 // EncodeUpdate returns the pieces of the safetensors pseudo-gradient in body.
 func (n *Node) EncodeUpdate(round uint64, body io.Reader) ([][]byte, error) {
-	config := n.chain.Head().GetConfig(round)
+	config := n.chain.GetHead().GetConfig(round)
 	if self, _ := config.FindParticipant(n.options.Key.Public()); config.Weight(self) == 0 {
 		return nil, fmt.Errorf("%w: this member has weight 0 in round %d, so it only votes; a vote can give it a weight", ErrInvalidUpdate, round)
 	}
@@ -33,7 +33,7 @@ func (n *Node) EncodeUpdate(round uint64, body io.Reader) ([][]byte, error) {
 
 // SealUpdate returns the payload of pieces.
 func (n *Node) SealUpdate(round uint64, pieces [][]byte) (*update.Payload, error) {
-	config := n.chain.Head().GetConfig(round)
+	config := n.chain.GetHead().GetConfig(round)
 	self, _ := config.FindParticipant(n.options.Key.Public())
 	format := update.Format{Geometry: update.NewGeometry(availability.GetCodecLayout(config)), NetworkID: config.NetworkID, Round: round}
 	return format.Seal(self, update.DeriveSealKey(n.options.Key, config.NetworkID, round), pieces)
@@ -54,7 +54,7 @@ func (n *Node) StorePayload(ctx context.Context, round uint64, payload *update.P
 		if l.replica.HasOpenPayloads(round) {
 			return l.storage.chunks, nil
 		}
-		if round <= n.chain.Head().CertifiedRound {
+		if round <= n.chain.GetHead().CertifiedRound {
 			return nil, replica.NewLateError(round)
 		}
 		return nil, fmt.Errorf("%w in round %d", ErrNotSigning, round)

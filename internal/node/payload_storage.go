@@ -30,7 +30,7 @@ func (s *storage) OpenPayloads(options replica.PayloadOptions) (contents replica
 	}
 	s.chunks, s.auditRound, contents.Stored = chunks, auditRound, chunks.ListStored()
 	if creator, isFull := options.Config.CreatorIndex(options.Self); isFull && options.Config.AcceptsUpdates() {
-		stripes := options.HomeStripes | options.Layout.SureStripes(creator)
+		stripes := options.AuditStripes | options.Layout.GetPrimaryStripes(creator)
 		chunks.Reserve(len(options.Config.Members) * stripes.Count() * options.Geometry.ChunksPerPiece)
 	}
 	if own := options.OwnHeader; own != nil {
@@ -54,7 +54,7 @@ func (s *storage) openAuditRound(options replica.PayloadOptions) (*audit.Round, 
 	}
 	return s.auditor.OpenRound(audit.RoundOptions{
 		Config: options.Config, Round: options.Round, Base: base, BaseHash: options.BaseModelHash, Seed: options.Seed,
-		HomeStripes: options.HomeStripes,
+		AuditStripes: options.AuditStripes,
 	}), nil
 }
 
@@ -72,7 +72,7 @@ func (s *storage) openAuditor() (err error) {
 		s.auditor, err = audit.Open(audit.Options{
 			FS: n.options.FS, Directory: auditDirectory, Secret: secret, Logger: n.logger,
 			GetTable: func(round uint64) (certificate.Table, error) {
-				decision, err := n.chain.Archive().GetDecision(round)
+				decision, err := n.chain.GetArchive().GetDecision(round)
 				return decision.Table, err
 			},
 		})

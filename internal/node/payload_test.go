@@ -57,7 +57,7 @@ func TestLabThatReachesOneFullNodeIsAcceptedAndSaysSo(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		for round := uint64(3); round <= 5; round++ {
 			lab.MustPublish(round)
-			if problem := lab.Status().UploadProblem; !strings.Contains(problem, "reaches 0 of its 5 assigned full nodes and 1 others") {
+			if problem := lab.GetStatus().UploadProblem; !strings.Contains(problem, "reaches 0 of its 5 assigned full nodes and 1 others") {
 				t.Errorf("the upload problem in round %d is %q", round, problem)
 			}
 			w.RunRound(round)

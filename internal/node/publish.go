@@ -31,7 +31,7 @@ func (n *Node) ConfirmUpdate(ctx context.Context, number uint64) error {
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		return fmt.Errorf("%w: round %d has no decision after %v; repeat the request with the same update", ErrUnconfirmed, number, maxHoldTime)
 	}
-	if err == nil && n.Status().DecidedRound >= number {
+	if err == nil && n.GetStatus().DecidedRound >= number {
 		_, err = callOnLoop(ctx, n, func(l *loop) (bool, error) { return l.replica.GetPublicationOutcome(number) })
 	}
 	return err
@@ -75,7 +75,7 @@ func (n *Node) waitForPublishableRound(ctx context.Context, number uint64) error
 	defer cancel()
 	err := n.waitForSnapshot(waitContext, func(s *snapshot, status Status) bool {
 		isRetry := status.Published && status.Round == number
-		return !s.IsAboutToSign || isRetry || number != n.chain.Head().CertifiedRound+1
+		return !s.IsAboutToSign || isRetry || number != n.chain.GetHead().CertifiedRound+1
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		return ctx.Err()
@@ -106,7 +106,7 @@ func (n *Node) checkPublication(ctx context.Context, number uint64) (*certificat
 // findEarlierHeader returns the own header of a round that is not open, or nil. One that comes from the certified table
 // has no base model hash and no signature.
 func (n *Node) findEarlierHeader(number uint64) (*certificate.Header, error) {
-	head := n.chain.Head()
+	head := n.chain.GetHead()
 	config := head.GetConfig(number)
 	for _, header := range readHeaderFile(n.options.FS, receiptDirectory, number) {
 		if header.Verify(config) == nil {
@@ -114,7 +114,7 @@ func (n *Node) findEarlierHeader(number uint64) (*certificate.Header, error) {
 		}
 	}
 	self, isMember := config.FindParticipant(n.options.Key.Public())
-	if !isMember || number == 0 || number > head.DecidedRound() {
+	if !isMember || number == 0 || number > head.GetDecidedRound() {
 		return nil, nil
 	}
 	decision, err := n.getDecision(head, number)

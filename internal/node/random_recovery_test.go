@@ -111,14 +111,14 @@ func (r *recoveryRun) execute(firstKind string) {
 	}
 	r.sleepUpTo(2 * recoveryPeriod)
 	healAgain()
-	firstRound := r.reference.Status().DecidedRound + 1
+	firstRound := r.reference.GetStatus().DecidedRound + 1
 	time.Sleep(recoveryPeriod * 3 / 2)
 	r.sleepUpTo(2 * recoveryPeriod)
 	for _, v := range victims {
 		r.thawVictim(v)
 	}
-	lastRound := max(firstRound+maxLostRounds+1, r.reference.Status().Round+2)
-	r.WaitUntil("the network continues", func() bool { return r.reference.Status().FinalizedRound >= lastRound })
+	lastRound := max(firstRound+maxLostRounds+1, r.reference.GetStatus().Round+2)
+	r.WaitUntil("the network continues", func() bool { return r.reference.GetStatus().FinalizedRound >= lastRound })
 	for _, v := range victims {
 		r.checkVictim(v, firstRound, lastRound)
 	}
@@ -193,7 +193,7 @@ func (r *recoveryRun) restartVictim(v *victim) {
 
 func (r *recoveryRun) thawVictim(v *victim) {
 	if p := r.processes[v.lab]; p.isFrozen.Load() {
-		p.minRound.Store(r.reference.Status().FinalizedRound)
+		p.minRound.Store(r.reference.GetStatus().FinalizedRound)
 		p.isFrozen.Store(false)
 		r.checkStatus(p, p.minRound.Load())
 		v.lab.Thaw()
@@ -235,19 +235,19 @@ func (r *recoveryRun) startProcess(lab *nodetest.Lab) {
 		r.reference = lab.Node
 	}
 	p, random := &process{Node: lab.Node}, rand.New(rand.NewPCG(r.random.Uint64(), 0))
-	p.minRound.Store(r.reference.Status().FinalizedRound)
+	p.minRound.Store(r.reference.GetStatus().FinalizedRound)
 	r.processes[lab] = p
 	r.repeatRequest(p, 500*time.Millisecond, r.newTrainer(lab, p, random))
 	// A node that is cut off while it runs notices that when the next certificate is overdue.
 	const pollInterval = 250 * time.Millisecond
 	history := make([]uint64, (timing.New(r.Config).CertificateTimeout()+2*time.Second)/pollInterval)
 	r.repeatRequest(p, pollInterval, func() {
-		history = append(history[1:], r.reference.Status().FinalizedRound)
+		history = append(history[1:], r.reference.GetStatus().FinalizedRound)
 		r.checkStatus(p, max(p.minRound.Load(), history[0]))
 	})
 	r.repeatRequest(p, recoveryPeriod*3/2, func() {
-		if expected := r.reference.Status().FinalizedRound; p.ConfirmCurrent(r.ctx) == nil && p.Status().FinalizedRound < expected {
-			r.T.Errorf("lab %d confirms %+v after round %d was finalized", lab.Index, p.Status(), expected)
+		if expected := r.reference.GetStatus().FinalizedRound; p.ConfirmCurrent(r.ctx) == nil && p.GetStatus().FinalizedRound < expected {
+			r.T.Errorf("lab %d confirms %+v after round %d was finalized", lab.Index, p.GetStatus(), expected)
 		}
 	})
 }
@@ -268,7 +268,7 @@ func (r *recoveryRun) repeatRequest(p *process, interval time.Duration, request 
 }
 
 func (r *recoveryRun) checkStatus(p *process, minRound uint64) {
-	if status := p.Status(); presentsAsLatest(status) && status.FinalizedRound < minRound {
+	if status := p.GetStatus(); presentsAsLatest(status) && status.FinalizedRound < minRound {
 		r.T.Errorf("stale status %+v after round %d was finalized", status, minRound)
 	}
 }
@@ -278,14 +278,14 @@ func (r *recoveryRun) newTrainer(lab *nodetest.Lab, p *process, random *rand.Ran
 	var round uint64
 	var publishTime time.Time
 	return func() {
-		status := p.Status()
+		status := p.GetStatus()
 		if round != 0 && round != status.Round {
 			publishTime = time.Now().Add(time.Duration(random.Int64N(int64(recoveryPeriod / 4))))
 		}
 		if round = status.Round; status.Published || time.Now().Before(publishTime) {
 			return
 		}
-		decidedRound := r.reference.Status().DecidedRound
+		decidedRound := r.reference.GetStatus().DecidedRound
 		_, err := p.Publish(r.ctx, round, lab.BuildUpdate(round, uint64(random.Uint32())))
 		if err == nil && round <= decidedRound {
 			// A cut-off light node signs, and holds its answer.

@@ -37,7 +37,7 @@ func (l *loop) recordEvents(events []replica.Event) {
 			event.Pieces = machine.Take(&l.publishedPieces)
 		}
 		if step.Consensus != nil {
-			event.EventCount = len(step.Consensus.Graph().Events())
+			event.EventCount = len(step.Consensus.GetGraph().GetEvents())
 			l.roundViews = appendBounded(l.roundViews, buildRoundView(step.Consensus), maxRoundViews)
 		}
 		if n.options.Observer != nil {

@@ -11,7 +11,7 @@ import (
 
 // WaitForDecision blocks until GetRound(round) succeeds.
 func (n *Node) WaitForDecision(ctx context.Context, round uint64) error {
-	for head := n.chain.Head(); head.DecidedRound() < round; head = n.chain.Head() {
+	for head := n.chain.GetHead(); head.GetDecidedRound() < round; head = n.chain.GetHead() {
 		select {
 		case <-head.Superseded():
 		case <-ctx.Done():
@@ -44,8 +44,8 @@ type RoundRecord struct {
 
 // GetRound returns the durable record of round, or ErrNotFound.
 func (n *Node) GetRound(round uint64) (RoundRecord, error) {
-	head, archive := n.chain.Head(), n.chain.Archive()
-	if round == 0 || round > head.DecidedRound() {
+	head, archive := n.chain.GetHead(), n.chain.GetArchive()
+	if round == 0 || round > head.GetDecidedRound() {
 		return RoundRecord{}, fmt.Errorf("the decisions of round %d are %w", round, ErrNotFound)
 	}
 	decision, err := n.getDecision(head, round)
@@ -61,8 +61,8 @@ func (n *Node) GetRound(round uint64) (RoundRecord, error) {
 }
 
 func (n *Node) getDecision(head *chain.Head, round uint64) (certificate.Decision, error) {
-	if head.Decision != nil && round == head.DecidedRound() {
+	if head.Decision != nil && round == head.GetDecidedRound() {
 		return *head.Decision, nil
 	}
-	return n.chain.Archive().GetDecision(round)
+	return n.chain.GetArchive().GetDecision(round)
 }

@@ -37,7 +37,7 @@ func TestPowerLossOnAllNodesKeepsEveryDecision(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
 		for range 3 {
 			w.StartAll()
-			round := w.Labs[0].Status().DecidedRound + 2
+			round := w.Labs[0].GetStatus().DecidedRound + 2
 			w.Require(w.Labs[0].WaitForDecision(w.Context, round))
 			for _, lab := range w.Labs {
 				lab.Disk.SetWriteError(syscall.EIO)
@@ -97,8 +97,8 @@ func TestLostDiskAbstainsAndReturns(t *testing.T) {
 				w.WaitForAccept(lab)
 				lab.Kill()
 				// The lab may have signed in the round after the last certified one. In the next it must not.
-				w.WaitForRound(w.Labs[0].Status().Round + 1)
-				certifiedRound := w.Labs[0].Status().FinalizedRound
+				w.WaitForRound(w.Labs[0].GetStatus().Round + 1)
+				certifiedRound := w.Labs[0].GetStatus().FinalizedRound
 				w.WaitForRound(certifiedRound)
 
 				mode := test.prepare(w, lab, old)
@@ -172,7 +172,7 @@ func TestOverrideResumesAfterTooManyLostDisks(t *testing.T) {
 		w.Labs[0].MustPublish(2)
 		w.Labs[1].MustPublish(2)
 		time.Sleep(nodetest.ShortPeriod)
-		if decidedRound := w.Labs[0].Status().DecidedRound; decidedRound != 1 {
+		if decidedRound := w.Labs[0].GetStatus().DecidedRound; decidedRound != 1 {
 			t.Fatalf("round %d was decided although two of four nodes abstain", decidedRound)
 		}
 		for _, lab := range lost {
@@ -225,7 +225,7 @@ func TestFailedWriteStopsSigningUntilTheDiskRecovers(t *testing.T) {
 			lab.Disk.SetWriteError(syscall.ENOSPC)
 			w.WaitForNotSigningReason(lab, syscall.ENOSPC.Error())
 			decidedRound := lab.GetDecidedRound()
-			silentRound := w.Labs[0].Status().Round + 2
+			silentRound := w.Labs[0].GetStatus().Round + 2
 			w.Require(w.Labs[0].WaitForModel(w.Context, silentRound))
 			if _, err := lab.GetRound(decidedRound + 2); !errors.Is(err, node.ErrNotFound) {
 				t.Errorf("the node reports a decision that it cannot store (error: %v)", err)
@@ -278,7 +278,7 @@ func TestFullNodeRestartsWithAllItsNeighborsDead(t *testing.T) {
 	const fullNodeCount = 40
 	nodetest.Run(t, nodetest.Options{Labs: fullNodeCount, FullNodes: fullNodeCount, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
 		lab := w.Labs[fullNodeCount-1]
-		neighbors := gossip.NewTopology(w.Config).Neighbors(lab.Index)
+		neighbors := gossip.NewTopology(w.Config).GetNeighbors(lab.Index)
 		if len(neighbors) > w.Config.FaultBound() {
 			t.Fatalf("the node has %d base neighbours, more than the fault bound %d", len(neighbors), w.Config.FaultBound())
 		}
@@ -304,7 +304,7 @@ func TestRestartedNodeSignsNothingUntilMoreThanFPeersAnswer(t *testing.T) {
 		lab := w.Labs[1]
 		lab.Start()
 		time.Sleep(6 * time.Second)
-		if reason := lab.Status().NotSigningReason; !strings.Contains(reason, "waiting for a quorum") {
+		if reason := lab.GetStatus().NotSigningReason; !strings.Contains(reason, "waiting for a quorum") {
 			t.Fatalf("with one peer, the reason for not signing is %q", reason)
 		}
 		w.Labs[2].Start()

@@ -15,8 +15,8 @@ func requireReplayRejected(w *nodetest.Network) {
 	w.T.Helper()
 	w.WaitUntilAllSign()
 	// The rounds right after a restart may be too short to publish in.
-	w.WaitForRound(w.Labs[0].Status().Round + 1)
-	round, replayer := w.Labs[0].Status().Round+1, w.Labs[len(w.Labs)-1]
+	w.WaitForRound(w.Labs[0].GetStatus().Round + 1)
+	round, replayer := w.Labs[0].GetStatus().Round+1, w.Labs[len(w.Labs)-1]
 	w.WaitUntil("the replay is published", func() bool {
 		_, err := replayer.Publish(w.Context, round, replayer.BuildUpdate(1, 0))
 		if !errors.Is(err, node.ErrRoundNotOpen) && !errors.Is(err, node.ErrNotSigning) {
@@ -29,8 +29,8 @@ func requireReplayRejected(w *nodetest.Network) {
 	}
 	w.WaitForRound(round)
 	first, table := nodetest.Must(w.Labs[0].GetRound(1)).Decision.Table, nodetest.Must(w.Labs[0].GetRound(round)).Decision.Table
-	isPaidOnce := first[replayer.Index].Kind == certificate.Accept && table[replayer.Index].Kind == certificate.Rejected
-	if !isPaidOnce || len(table.Accepted()) != replayer.Index {
+	isAcceptedOnce := first[replayer.Index].Kind == certificate.Accept && table[replayer.Index].Kind == certificate.Rejected
+	if !isAcceptedOnce || len(table.Accepted()) != replayer.Index {
 		w.T.Errorf("the tables of rounds 1 and %d are %v and %v, expected only the replay to be rejected", round, first, table)
 	}
 }

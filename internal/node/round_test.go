@@ -91,11 +91,11 @@ func TestRoundOneWaitsForAQuorum(t *testing.T) {
 		w.Labs[0].Start()
 		w.Labs[1].Start()
 		w.WaitUntil("the status explains the wait", func() bool {
-			status := w.Labs[0].Status()
+			status := w.Labs[0].GetStatus()
 			return status.Phase == node.PhaseWaitingForQuorum && strings.Contains(status.StallReason, "2 of 4 full nodes are online")
 		})
 		time.Sleep(3 * nodetest.ShortPeriod)
-		if phase := w.Labs[0].Status().Phase; phase != node.PhaseWaitingForQuorum {
+		if phase := w.Labs[0].GetStatus().Phase; phase != node.PhaseWaitingForQuorum {
 			t.Fatalf("the phase is %s without a quorum", phase)
 		}
 		w.Labs[2].Start()
@@ -111,13 +111,13 @@ func TestStalledNetworkStopsGrowingAndResumes(t *testing.T) {
 		w.Labs[3].Kill()
 		lab := w.Labs[0]
 		w.WaitUntil("the node reports the stall", func() bool {
-			status := lab.Status()
+			status := lab.GetStatus()
 			return status.Phase == node.PhaseStalled && strings.Contains(status.StallReason, "the quorum is 3")
 		})
-		round, eventCount := lab.Status().Round, lab.CountEvents()
+		round, eventCount := lab.GetStatus().Round, lab.CountEvents()
 		time.Sleep(10 * nodetest.ShortPeriod)
-		if lab.Status().Round != round || lab.CountEvents() != eventCount {
-			t.Errorf("without a quorum the node went from round %d with %d events to round %d with %d", round, eventCount, lab.Status().Round, lab.CountEvents())
+		if lab.GetStatus().Round != round || lab.CountEvents() != eventCount {
+			t.Errorf("without a quorum the node went from round %d with %d events to round %d with %d", round, eventCount, lab.GetStatus().Round, lab.CountEvents())
 		}
 		w.Labs[2].Start()
 		w.WaitForRound(round + 1)
@@ -144,7 +144,7 @@ func TestSecondHeaderAfterAnAcceptBansTheLabLater(t *testing.T) {
 		var header certificate.Header
 		w.WaitUntil("the first header is accepted", func() bool {
 			var err error
-			if header, err = cheater.PublishVariant(cheater.Status().Round, 0); err != nil {
+			if header, err = cheater.PublishVariant(cheater.GetStatus().Round, 0); err != nil {
 				return false
 			}
 			w.Require(cheater.WaitForModel(w.Context, header.Round))
@@ -155,7 +155,7 @@ func TestSecondHeaderAfterAnAcceptBansTheLabLater(t *testing.T) {
 		second.PayloadHash[0] ^= 1
 		w.WaitUntil("the lab is banned", func() bool {
 			cheater.SendHeader(second.Sign(w.Config.NetworkID, cheater.Key))
-			record, err := w.Labs[0].GetRound(w.Labs[0].Status().DecidedRound)
+			record, err := w.Labs[0].GetRound(w.Labs[0].GetStatus().DecidedRound)
 			return err == nil && record.Decision.Table[4].Kind == certificate.Banned
 		})
 		if record, _ := w.Labs[0].GetRound(header.Round); record.Decision.Table[4].Kind != certificate.Accept {

@@ -21,18 +21,18 @@ func convertHead(head *chain.Head) catchup.Head {
 	}
 }
 
-func (s sharedStore) GetHead() catchup.Head { return convertHead(s.node.chain.Head()) }
+func (s sharedStore) GetHead() catchup.Head { return convertHead(s.node.chain.GetHead()) }
 
 func (s sharedStore) GetConfig(round uint64) *genesis.Config {
-	return s.node.chain.Head().GetConfig(round)
+	return s.node.chain.GetHead().GetConfig(round)
 }
 
 func (s sharedStore) GetDecision(round uint64) (certificate.Decision, error) {
-	return s.node.getDecision(s.node.chain.Head(), round)
+	return s.node.getDecision(s.node.chain.GetHead(), round)
 }
 
 func (s sharedStore) GetModel(round uint64) (certificate.Model, error) {
-	return s.node.chain.Archive().GetModel(round)
+	return s.node.chain.GetArchive().GetModel(round)
 }
 
 func (s sharedStore) AddDecision(decision certificate.Decision) error {
@@ -53,7 +53,7 @@ func (s sharedStore) filterDiskFailure(err error) error {
 }
 
 func (s sharedStore) ListEvidence() []certificate.Evidence {
-	return s.node.chain.Archive().ListEvidence()
+	return s.node.chain.GetArchive().ListEvidence()
 }
 
 func (s sharedStore) ListHeaders(round uint64) []certificate.Header {

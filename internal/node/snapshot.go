@@ -44,11 +44,11 @@ func (n *Node) logNewProblems(previous Status, current replica.Snapshot) {
 	}
 }
 
-// Status returns the current state. It does not block.
-func (n *Node) Status() Status { return n.snapshot.Load().GetStatus(n.now()) }
+// GetStatus returns the current state. It does not block.
+func (n *Node) GetStatus() Status { return n.snapshot.Load().GetStatus(n.now()) }
 
-// Timelines returns the timelines of the most recent rounds, oldest first.
-func (n *Node) Timelines() []Timeline { return slices.Clone(n.snapshot.Load().timelines) }
+// GetTimelines returns the timelines of the most recent rounds, oldest first.
+func (n *Node) GetTimelines() []Timeline { return slices.Clone(n.snapshot.Load().timelines) }
 
 func (n *Node) waitForSnapshot(ctx context.Context, isDone func(*snapshot, Status) bool) error {
 	for {

@@ -34,7 +34,7 @@ func TestPromotedNodesCatchUpFromTheOldRoster(t *testing.T) {
 		w.WaitUntilAllSign()
 		w.WaitForRound(1)
 		isWithholding.Store(true)
-		w.Require(w.Labs[0].WaitForModel(w.Context, w.Labs[0].Status().Round+1))
+		w.Require(w.Labs[0].WaitForModel(w.Context, w.Labs[0].GetStatus().Round+1))
 		applyAmendment(w, amendment, w.Labs[:3]...)
 		isWithholding.Store(false)
 		w.WaitForAccept(w.Labs[4])

@@ -41,7 +41,7 @@ func (s *storage) AddTrustedModel(model certificate.Model) error {
 }
 
 func (s *storage) AddEvidence(evidence certificate.Evidence) error {
-	return s.node.chain.Archive().PutEvidence(evidence)
+	return s.node.chain.GetArchive().PutEvidence(evidence)
 }
 
 func (s *storage) LoadSigner() replica.SignerState { return s.signerState }

@@ -35,10 +35,10 @@ func (n *Node) openStores() (heldModel *aggregation.Model, err error) {
 	if n.chain, err = chain.Open(fileSystem, n.options.Genesis); err != nil {
 		return nil, fmt.Errorf("open the archive: %w", err)
 	}
-	if n.proposals, err = proposals.Load(fileSystem, n.Config()); err != nil {
+	if n.proposals, err = proposals.Load(fileSystem, n.GetConfig()); err != nil {
 		return nil, fmt.Errorf("read the proposals: %w", err)
 	}
-	if n.addresses, err = addressbook.Load(fileSystem, n.Config()); err != nil {
+	if n.addresses, err = addressbook.Load(fileSystem, n.GetConfig()); err != nil {
 		return nil, fmt.Errorf("read the address records: %w", err)
 	}
 	n.chunks = chunkstore.New(chunkstore.Options{
@@ -54,7 +54,7 @@ func (n *Node) openStores() (heldModel *aggregation.Model, err error) {
 			return n.host.Call(ctx, peer, machine.ChannelBlob, request)
 		},
 		Post: func(input func(time.Duration, aggregation.JobHandler)) {
-			n.postResult(func(l *loop) { input(n.now(), l.replica.Models()) })
+			n.postResult(func(l *loop) { input(n.now(), l.replica.GetModels()) })
 		},
 	})
 	if err != nil {

@@ -29,7 +29,7 @@ func TestNoRoundWaitsForAMemberThatOnlyVotes(t *testing.T) {
 		for round := uint64(1); round <= 2; round++ {
 			_, err := w.Labs[2].PublishVariant(round, 0)
 			w.RequireErrorIs(err, node.ErrInvalidUpdate)
-			header := certificate.Header{Participant: 3, Round: round, BaseModelHash: w.Labs[3].Status().ModelHash}
+			header := certificate.Header{Participant: 3, Round: round, BaseModelHash: w.Labs[3].GetStatus().ModelHash}
 			w.Labs[3].SendHeader(header.Sign(w.Config.NetworkID, w.Labs[3].Key), 0, 1, 2, 3)
 			for _, index := range []int{0, 1, 4} {
 				w.Labs[index].MustPublish(round)
@@ -89,7 +89,7 @@ func TestVotesChangeTheWidthWithoutLosingAnUpdate(t *testing.T) {
 		w.Labs[4].Kill()
 		w.Labs[4].Disk = memoryfs.New()
 		w.Labs[4].Start()
-		w.WaitForRound(w.Labs[0].Status().FinalizedRound)
+		w.WaitForRound(w.Labs[0].GetStatus().FinalizedRound)
 	})
 }
 

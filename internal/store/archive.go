@@ -104,8 +104,8 @@ func (a *Archive) GetDecision(round uint64) (certificate.Decision, error) {
 	return getDecoded(a, a.decisions, round, certificate.ReadDecision)
 }
 
-// LastDecisionRound returns the highest round with a decision, or 0.
-func (a *Archive) LastDecisionRound() uint64 { return a.decisions.lastRound.Load() }
+// GetLastDecisionRound returns the highest round with a decision, or 0.
+func (a *Archive) GetLastDecisionRound() uint64 { return a.decisions.lastRound.Load() }
 
 // PutModel stores a model certificate. Another statement for the same round gives ErrConflict.
 func (a *Archive) PutModel(model certificate.Model) error {
@@ -120,8 +120,8 @@ func (a *Archive) GetModel(round uint64) (certificate.Model, error) {
 	return getDecoded(a, a.models, round, certificate.ReadModel)
 }
 
-// LastModelRound returns the highest round with a model certificate, or 0.
-func (a *Archive) LastModelRound() uint64 { return a.models.lastRound.Load() }
+// GetLastModelRound returns the highest round with a model certificate, or 0.
+func (a *Archive) GetLastModelRound() uint64 { return a.models.lastRound.Load() }
 
 // LacksRound reports whether a certificate of round is known to be absent.
 func (a *Archive) LacksRound(round uint64) bool {

@@ -38,8 +38,8 @@ func TestArchiveSurvivesPowerLoss(t *testing.T) {
 	}
 
 	archive = must(OpenArchive(fileSystem.CrashClone(nil)))
-	if archive.LastDecisionRound() != 5000 || archive.LastModelRound() != 900 {
-		t.Errorf("last rounds are %d and %d, expected 5000 and 900", archive.LastDecisionRound(), archive.LastModelRound())
+	if archive.GetLastDecisionRound() != 5000 || archive.GetLastModelRound() != 900 {
+		t.Errorf("last rounds are %d and %d, expected 5000 and 900", archive.GetLastDecisionRound(), archive.GetLastModelRound())
 	}
 	for _, round := range rounds {
 		if decision := must(archive.GetDecision(round)); decision.Statement.Round != round || len(decision.Table) != 1 {
@@ -82,8 +82,8 @@ func TestArchiveDoesNotReportAFailedWrite(t *testing.T) {
 	if err := archive.PutDecision(makeDecision(2, "")); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("error is %v, expected ENOSPC", err)
 	}
-	if _, err := archive.GetDecision(2); !errors.Is(err, ErrNotFound) || archive.LastDecisionRound() != 1 {
-		t.Errorf("error is %v and the last round %d, expected ErrNotFound and 1", err, archive.LastDecisionRound())
+	if _, err := archive.GetDecision(2); !errors.Is(err, ErrNotFound) || archive.GetLastDecisionRound() != 1 {
+		t.Errorf("error is %v and the last round %d, expected ErrNotFound and 1", err, archive.GetLastDecisionRound())
 	}
 	must(archive.GetDecision(1))
 }
@@ -114,7 +114,7 @@ func TestReadersOfOldRoundsDoNotDelayTheNextDecision(t *testing.T) {
 	<-fileSystem.resume
 	defer close(fileSystem.resume)
 	stored := make(chan error, 1)
-	go func() { stored <- archive.PutDecision(makeDecision(archive.LastDecisionRound()+1, "")) }()
+	go func() { stored <- archive.PutDecision(makeDecision(archive.GetLastDecisionRound()+1, "")) }()
 	select {
 	case err := <-stored:
 		requireNoError(err)

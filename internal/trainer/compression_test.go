@@ -43,7 +43,7 @@ func TestCompactAggregateTrainsAsWellAsFloat(t *testing.T) {
 	recipe := DefaultRecipe()
 	recipe.ParameterCount = 10_000
 	rules := model.Rules{Layout: codec.NewLayout(recipe.ListTensors(), 1), ProtocolVersion: 2, Roster: slices.Repeat(model.Roster{1}, compressionLabCount)}
-	momentum := make([]float32, rules.Layout.ParameterCount())
+	momentum := make([]float32, rules.Layout.GetParameterCount())
 	expected := trainRounds(t, recipe, func(weights []float32, updates [][]float32) []float32 {
 		for index := range weights {
 			var gradient float32
@@ -66,7 +66,7 @@ func TestCompactAggregateTrainsAsWellAsFloat(t *testing.T) {
 		if err := state.Apply([][]byte{must(rules.AggregateStripe(0, pieces))}, step); err != nil {
 			t.Fatal(err)
 		}
-		return state.Weights()
+		return state.GetWeights()
 	})
 	if math.Abs(actual-expected) > 0.01 || actual > math.Log(VocabularySize)-0.3 {
 		t.Errorf("held-out loss is %.4f, expected the %.4f of the plain float32 mean", actual, expected)

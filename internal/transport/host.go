@@ -50,7 +50,7 @@ type Host struct {
 	sweepCount      int
 	rateTestBudget  resource.Bucket
 	dialWarnings    resource.Bucket
-	otherVersions   map[string]versionSighting // by the dialer's host
+	otherVersions   map[string]versionObservation // by the dialer's host
 	versionWarnings resource.Bucket
 }
 
@@ -253,8 +253,8 @@ func (h *Host) Disconnect(id genesis.Participant, cause error) {
 	}
 }
 
-// Traffic returns the totals over all peers since NewHost.
-func (h *Host) Traffic() Traffic {
+// GetTraffic returns the totals over all peers since NewHost.
+func (h *Host) GetTraffic() Traffic {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	traffic := h.removedTraffic
@@ -264,8 +264,8 @@ func (h *Host) Traffic() Traffic {
 	return traffic
 }
 
-// PeerTraffic returns the totals for one peer.
-func (h *Host) PeerTraffic(id genesis.Participant) (traffic Traffic) {
+// GetPeerTraffic returns the totals for one peer.
+func (h *Host) GetPeerTraffic(id genesis.Participant) (traffic Traffic) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if p := h.peers[id]; p != nil {

@@ -74,7 +74,7 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 
 func waitForNeighbors(t testing.TB, host *Host, purpose Purpose, expected ...genesis.Participant) {
 	t.Helper()
-	waitUntil(t, fmt.Sprintf("the neighbors are %v", expected), func() bool { return slices.Equal(host.Neighbors(purpose), expected) })
+	waitUntil(t, fmt.Sprintf("the neighbors are %v", expected), func() bool { return slices.Equal(host.GetNeighbors(purpose), expected) })
 }
 
 // connectPair makes participants 0 and 1 neighbours; participant 0 dials.
@@ -118,8 +118,8 @@ func TestMessagesArriveInOrderOnBothConnections(t *testing.T) {
 			}
 		}
 	}
-	traffic := first.Traffic()
-	for name, count := range map[string]uint64{"payload": traffic.PayloadBytesReceived(), "control": traffic.ControlBytesReceived()} {
+	traffic := first.GetTraffic()
+	for name, count := range map[string]uint64{"payload": traffic.GetPayloadBytesReceived(), "control": traffic.GetControlBytesReceived()} {
 		if count < totalBytes || count > totalBytes+8<<10 {
 			t.Errorf("%s bytes = %d, expected slightly above %d", name, count, totalBytes)
 		}
@@ -416,23 +416,23 @@ func TestNeighborLimitWithEvictionAndPriority(t *testing.T) {
 	for index := 1; index <= MaxGossipNeighbors; index++ {
 		requestCenter(index)
 	}
-	waitUntil(t, "every slot is taken", func() bool { return len(center.Neighbors(PurposeGossip)) == MaxGossipNeighbors })
+	waitUntil(t, "every slot is taken", func() bool { return len(center.GetNeighbors(PurposeGossip)) == MaxGossipNeighbors })
 
 	const unsolicited, requested, light = fullNodeCount - 1, fullNodeCount - 2, fullNodeCount
 	for _, index := range []int{unsolicited, light} {
 		requestCenter(index)
-		waitUntil(t, "the request is answered", func() bool { return center.PeerTraffic(genesis.Participant(index)).WireBytesReceived > 0 })
+		waitUntil(t, "the request is answered", func() bool { return center.GetPeerTraffic(genesis.Participant(index)).WireBytesReceived > 0 })
 	}
 	center.SetNeighbors(PurposeGossip, []genesis.Participant{requested})
 	requestCenter(requested)
-	waitUntil(t, "the requested peer is a neighbor", func() bool { return slices.Contains(center.Neighbors(PurposeGossip), requested) })
-	if neighbors := center.Neighbors(PurposeGossip); len(neighbors) != MaxGossipNeighbors || slices.Contains(neighbors, unsolicited) {
+	waitUntil(t, "the requested peer is a neighbor", func() bool { return slices.Contains(center.GetNeighbors(PurposeGossip), requested) })
+	if neighbors := center.GetNeighbors(PurposeGossip); len(neighbors) != MaxGossipNeighbors || slices.Contains(neighbors, unsolicited) {
 		t.Fatalf("neighbors before any grant is old enough to evict = %v", neighbors)
 	}
 	waitUntil(t, "an old neighbor is evicted for the waiting peer", func() bool {
 		center.checkTimeouts()
 		time.Sleep(100 * time.Millisecond)
-		neighbors := center.Neighbors(PurposeGossip)
+		neighbors := center.GetNeighbors(PurposeGossip)
 		if len(neighbors) > MaxGossipNeighbors || slices.Contains(neighbors, light) {
 			t.Fatalf("neighbors = %v", neighbors)
 		}

@@ -67,7 +67,7 @@ func (h *Host) Ping(ctx context.Context, id genesis.Participant) error {
 	return err
 }
 
-// StartRateTest sends to the peer, or makes it send, as a bulk connection would. PeerTraffic counts the bytes. It
+// StartRateTest sends to the peer, or makes it send, as a bulk connection would. GetPeerTraffic counts the bytes. It
 // leaves the peer's other connections with this key alone, so a second Host may call it beside a running node.
 func (h *Host) StartRateTest(ctx context.Context, id genesis.Participant, isUpload bool) (*RateTest, error) {
 	kind := kindDownloadTest

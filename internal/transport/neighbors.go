@@ -39,8 +39,8 @@ func (h *Host) SetNeighbors(purpose Purpose, ids []genesis.Participant) {
 	}
 }
 
-// Neighbors returns the current neighbours of purpose, in ascending order.
-func (h *Host) Neighbors(purpose Purpose) []genesis.Participant {
+// GetNeighbors returns the current neighbours of purpose, in ascending order.
+func (h *Host) GetNeighbors(purpose Purpose) []genesis.Participant {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	var ids []genesis.Participant

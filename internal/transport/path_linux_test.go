@@ -257,7 +257,7 @@ func TestLostSubflowClosesTheLink(t *testing.T) {
 		control.Write(frame{kind: frameKeepalive}.appendHeader(nil))
 		time.Sleep(2 * time.Millisecond)
 		host.checkTimeouts()
-		return len(host.Neighbors(PurposeGossip)) == 0
+		return len(host.GetNeighbors(PurposeGossip)) == 0
 	}
 	for range 2 * stallSweeps {
 		if sweep() {

@@ -16,20 +16,20 @@ type Traffic struct {
 	WireBytesSent, WireBytesReceived uint64
 }
 
-// PayloadBytesReceived returns the bytes received on the three channels of the data plane.
-func (t Traffic) PayloadBytesReceived() uint64 {
+// GetPayloadBytesReceived returns the bytes received on the three channels of the data plane.
+func (t Traffic) GetPayloadBytesReceived() uint64 {
 	return t.Channels[ChannelPayloadControl].BytesReceived + t.Channels[ChannelPayload].BytesReceived +
 		t.Channels[ChannelBlob].BytesReceived
 }
 
-// PayloadBytesSent returns the bytes sent on the three channels of the data plane.
-func (t Traffic) PayloadBytesSent() uint64 {
+// GetPayloadBytesSent returns the bytes sent on the three channels of the data plane.
+func (t Traffic) GetPayloadBytesSent() uint64 {
 	return t.Channels[ChannelPayloadControl].BytesSent + t.Channels[ChannelPayload].BytesSent + t.Channels[ChannelBlob].BytesSent
 }
 
-// ControlBytesReceived returns all wire bytes received that PayloadBytesReceived does not count.
-func (t Traffic) ControlBytesReceived() uint64 {
-	return t.WireBytesReceived - min(t.WireBytesReceived, t.PayloadBytesReceived())
+// GetControlBytesReceived returns all wire bytes received that PayloadBytesReceived does not count.
+func (t Traffic) GetControlBytesReceived() uint64 {
+	return t.WireBytesReceived - min(t.WireBytesReceived, t.GetPayloadBytesReceived())
 }
 
 const (

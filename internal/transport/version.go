@@ -53,7 +53,7 @@ type PeerVersion struct {
 	ProtocolVersion int    `json:"protocol_version"`
 }
 
-type versionSighting struct {
+type versionObservation struct {
 	version int
 	time    time.Time
 }
@@ -61,12 +61,12 @@ type versionSighting struct {
 // recordOtherVersion requires h.mutex.
 func (h *Host) recordOtherVersion(address net.Addr, version int) {
 	if h.otherVersions == nil {
-		h.otherVersions = map[string]versionSighting{}
+		h.otherVersions = map[string]versionObservation{}
 	}
-	maps.DeleteFunc(h.otherVersions, func(_ string, seen versionSighting) bool { return time.Since(seen.time) >= dialFailureLifetime })
+	maps.DeleteFunc(h.otherVersions, func(_ string, seen versionObservation) bool { return time.Since(seen.time) >= dialFailureLifetime })
 	host, _, _ := net.SplitHostPort(address.String())
 	if _, isKnown := h.otherVersions[host]; isKnown || len(h.otherVersions) < maxOtherVersions {
-		h.otherVersions[host] = versionSighting{version, time.Now()}
+		h.otherVersions[host] = versionObservation{version, time.Now()}
 	}
 }
 

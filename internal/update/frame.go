@@ -51,16 +51,16 @@ const (
 
 var errShortFrame = errors.New("chunk frame is truncated")
 
-// ID returns the chunk that the frame claims to be.
-func (f Frame) ID() ChunkID {
+// GetID returns the chunk that the frame claims to be.
+func (f Frame) GetID() ChunkID {
 	return ChunkID{ID{genesis.Participant(binary.BigEndian.Uint32(f)), signing.Hash(f[payloadHashOffset:])}, int(f[indexOffset])}
 }
 
-// Term returns the chunk's fingerprint term. The terms of a piece's chunks must sum to the fingerprint of its plaintext.
-func (f Frame) Term() fingerprint.Fingerprint { return fingerprint.Fingerprint(f[termOffset:]) }
+// GetTerm returns the chunk's fingerprint term. The terms of a piece's chunks must sum to the fingerprint of its plaintext.
+func (f Frame) GetTerm() fingerprint.Fingerprint { return fingerprint.Fingerprint(f[termOffset:]) }
 
-// KeyCommitment returns the commitment to the payload's seal key.
-func (f Frame) KeyCommitment() signing.Hash { return signing.Hash(f[commitmentOffset:]) }
+// GetKeyCommitment returns the commitment to the payload's seal key.
+func (f Frame) GetKeyCommitment() signing.Hash { return signing.Hash(f[commitmentOffset:]) }
 
 // CutFrame returns the frame at the start of data, unverified, and the bytes after it.
 func (g *Geometry) CutFrame(data []byte) (frame Frame, rest []byte, err error) {
@@ -91,9 +91,9 @@ func (f Format) GetOrigin(participant genesis.Participant) Origin {
 }
 
 func (f Format) hashChunk(frame Frame) signing.Hash {
-	id := frame.ID()
+	id := frame.GetID()
 	prefix := f.GetOrigin(id.Participant).newMessage("sealed-chunk").Uint8(uint8(id.Index))
-	return frame.Term().Embed(merkle.HashLeaf(prefix, frame[f.FrameHeaderBytes():]))
+	return frame.GetTerm().Embed(merkle.HashLeaf(prefix, frame[f.GetFrameHeaderBytes():]))
 }
 
 func hashChildren(left, right signing.Hash) signing.Hash {
@@ -103,7 +103,7 @@ func hashChildren(left, right signing.Hash) signing.Hash {
 
 // VerifyFrame checks a result of CutFrame against the payload hash that it claims, and returns the root of its chunk tree.
 func (f Format) VerifyFrame(frame Frame) (chunkRoot signing.Hash, err error) {
-	id, node := frame.ID(), f.hashChunk(frame)
+	id, node := frame.GetID(), f.hashChunk(frame)
 	for level := range f.getProofLength() {
 		sibling := signing.Hash(frame[proofOffset+level*hashBytes:])
 		// No holder audits the leaves beyond the last chunk, so they must add nothing to the fingerprint.
@@ -117,7 +117,7 @@ func (f Format) VerifyFrame(frame Frame) (chunkRoot signing.Hash, err error) {
 			node = hashChildren(sibling, node)
 		}
 	}
-	if f.GetOrigin(id.Participant).hashPayload(node, frame.KeyCommitment()) != id.PayloadHash {
+	if f.GetOrigin(id.Participant).hashPayload(node, frame.GetKeyCommitment()) != id.PayloadHash {
 		return node, fmt.Errorf("chunk %d of participant %d does not match payload hash %s",
 			id.Index, id.Participant, id.PayloadHash.Short())
 	}

@@ -47,7 +47,7 @@ func NewGeometry(layout codec.Layout) *Geometry {
 	g := &Geometry{Layout: layout}
 	largest := 1
 	for stripe := range layout.StripeCount {
-		g.pieceSizes = append(g.pieceSizes, layout.PieceSize(stripe))
+		g.pieceSizes = append(g.pieceSizes, layout.GetPieceSize(stripe))
 		largest = max(largest, g.pieceSizes[stripe])
 	}
 	g.ChunksPerPiece = min((largest-1)/TargetChunkBytes+1, MaxChunkCount/layout.StripeCount)
@@ -56,8 +56,8 @@ func NewGeometry(layout codec.Layout) *Geometry {
 	return g
 }
 
-// AllChunks returns the set of all chunks.
-func (g *Geometry) AllChunks() ChunkSet { return ChunkSet(1)<<g.ChunkCount - 1 }
+// GetAllChunks returns the set of all chunks.
+func (g *Geometry) GetAllChunks() ChunkSet { return ChunkSet(1)<<g.ChunkCount - 1 }
 
 // GetPieceChunks returns the chunks of one stripe's piece.
 func (g *Geometry) GetPieceChunks(stripe int) ChunkSet {
@@ -77,13 +77,13 @@ func (g *Geometry) LocateChunk(index int) (stripe, start, end int) {
 // getProofLength returns the height of the chunk tree.
 func (g *Geometry) getProofLength() int { return bits.Len(uint(g.ChunkCount - 1)) }
 
-// FrameHeaderBytes returns the offset of the ciphertext in a frame.
-func (g *Geometry) FrameHeaderBytes() int { return proofOffset + g.getProofLength()*hashBytes }
+// GetFrameHeaderBytes returns the offset of the ciphertext in a frame.
+func (g *Geometry) GetFrameHeaderBytes() int { return proofOffset + g.getProofLength()*hashBytes }
 
 // GetFrameSize returns the length of the frame of chunk index.
 func (g *Geometry) GetFrameSize(index int) int {
 	_, start, end := g.LocateChunk(index)
-	return g.FrameHeaderBytes() + end - start
+	return g.GetFrameHeaderBytes() + end - start
 }
 
 // GetMaxFrameSize returns a bound on the frames of a model, whichever stripe count and width the labs vote for.
@@ -93,7 +93,7 @@ func GetMaxFrameSize(tensors []genesis.Tensor) int {
 		layout := codec.NewLayout(tensors, stripeCount)
 		layout.HasStepCount = true
 		geometry := NewGeometry(layout)
-		size = max(size, geometry.FrameHeaderBytes()+geometry.ChunkBytes)
+		size = max(size, geometry.GetFrameHeaderBytes()+geometry.ChunkBytes)
 	}
 	return size
 }

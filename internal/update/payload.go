@@ -44,7 +44,7 @@ func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]by
 			copy(frame[termOffset:], term[:])
 		}
 		copy(frame[commitmentOffset:], commitment[:])
-		cipher.XORKeyStream(frame[f.FrameHeaderBytes():], pieces[stripe][start:end], stripe, start)
+		cipher.XORKeyStream(frame[f.GetFrameHeaderBytes():], pieces[stripe][start:end], stripe, start)
 		frames[index], nodes[firstLeaf+index] = frame, f.hashChunk(frame)
 	})
 	for node := firstLeaf - 1; node > 0; node-- {

@@ -48,15 +48,15 @@ func NewReveal(chunkRoot signing.Hash, key SealKey) Reveal {
 	return Reveal(append(chunkRoot[:], key[:]...))
 }
 
-// ChunkRoot returns the root of the chunk tree.
-func (r Reveal) ChunkRoot() signing.Hash { return signing.Hash(r[:hashBytes]) }
+// GetChunkRoot returns the root of the chunk tree.
+func (r Reveal) GetChunkRoot() signing.Hash { return signing.Hash(r[:hashBytes]) }
 
-// Key returns the seal key.
-func (r Reveal) Key() SealKey { return SealKey(r[hashBytes:]) }
+// GetKey returns the seal key.
+func (r Reveal) GetKey() SealKey { return SealKey(r[hashBytes:]) }
 
 // ComputePayloadHash returns the only payload hash of origin for which r is valid.
 func (r Reveal) ComputePayloadHash(origin Origin) signing.Hash {
-	return origin.hashPayload(r.ChunkRoot(), origin.CommitToKey(r.Key()))
+	return origin.hashPayload(r.GetChunkRoot(), origin.CommitToKey(r.GetKey()))
 }
 
 // VerifyReveal reports whether reveal is the encoded Reveal of header's payload.

@@ -35,15 +35,15 @@ func TestSealedChunksVerifyAndDecrypt(t *testing.T) {
 	for _, size := range [][2]int{{100, 1}, {100, 7}, {30_000, 30}, {2_000_000, 1}, {3_000_000, 3}, {200_000, 64}} {
 		format := newFormat(size[0], size[1])
 		pieces, payload := sealRandomPieces(t, format, 3)
-		cipher := NewCipher(format.GetOrigin(3), payload.Reveal.Key())
+		cipher := NewCipher(format.GetOrigin(3), payload.Reveal.GetKey())
 		var terms []fingerprint.Fingerprint
 		for index, frame := range payload.Frames {
 			root, err := format.VerifyFrame(frame)
-			if err != nil || NewReveal(root, SealKey{9}) != payload.Reveal || frame.ID() != (ChunkID{payload.ID, index}) {
+			if err != nil || NewReveal(root, SealKey{9}) != payload.Reveal || frame.GetID() != (ChunkID{payload.ID, index}) {
 				t.Fatalf("%v: chunk %d has root %s and error %v", size, index, root, err)
 			}
 			stripe, start, end := format.LocateChunk(index)
-			data := slices.Clone(frame[format.FrameHeaderBytes():])
+			data := slices.Clone(frame[format.GetFrameHeaderBytes():])
 			if len(data) > 8 && bytes.Equal(data, pieces[stripe][start:end]) {
 				t.Fatalf("%v: chunk %d is not encrypted", size, index)
 			}
@@ -95,14 +95,14 @@ func TestCopiedCiphertextAndKeyGiveAnotherPlaintext(t *testing.T) {
 	format := newFormat(10_000, 1)
 	pieces, victim := sealRandomPieces(t, format, 3)
 	for _, copier := range []Origin{format.GetOrigin(4), {format.NetworkID, format.Round + 1, 3}, {signing.Hash{2}, format.Round, 3}} {
-		if copier.CommitToKey(victim.Reveal.Key()) == victim.Frames[0].KeyCommitment() {
+		if copier.CommitToKey(victim.Reveal.GetKey()) == victim.Frames[0].GetKeyCommitment() {
 			t.Errorf("%+v opens the victim's key commitment", copier)
 		}
 		if victim.Reveal.ComputePayloadHash(copier) == victim.PayloadHash {
 			t.Errorf("%+v opens the victim's payload hash", copier)
 		}
 		plaintext := make([]byte, len(pieces[0]))
-		NewCipher(copier, victim.Reveal.Key()).XORKeyStream(plaintext, victim.Frames[0][format.FrameHeaderBytes():], 0, 0)
+		NewCipher(copier, victim.Reveal.GetKey()).XORKeyStream(plaintext, victim.Frames[0][format.GetFrameHeaderBytes():], 0, 0)
 		if bytes.Equal(plaintext[:16], pieces[0][:16]) {
 			t.Errorf("%+v decrypts the victim's ciphertext", copier)
 		}
@@ -128,7 +128,7 @@ func FuzzFrame(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if _, err := format.VerifyFrame(frame); err == nil && !bytes.Equal(frame, payload.Frames[frame.ID().Index]) {
+		if _, err := format.VerifyFrame(frame); err == nil && !bytes.Equal(frame, payload.Frames[frame.GetID().Index]) {
 			t.Errorf("a changed frame verifies: %x", frame)
 		}
 	})
@@ -139,7 +139,7 @@ func TestPaddingLeafCannotChangeTheFingerprint(t *testing.T) {
 	_, payload := sealRandomPieces(t, format, 3)
 	frame, padding := payload.Frames[2], fingerprint.Fingerprint{1}.Embed(signing.Hash{})
 	root := hashChildren(signing.Hash(frame[proofOffset+hashBytes:]), hashChildren(format.hashChunk(frame), padding))
-	hash := format.GetOrigin(3).hashPayload(root, frame.KeyCommitment())
+	hash := format.GetOrigin(3).hashPayload(root, frame.GetKeyCommitment())
 	copy(frame[proofOffset:], padding[:])
 	copy(frame[payloadHashOffset:], hash[:])
 	if _, err := format.VerifyFrame(frame); err == nil {

@@ -79,8 +79,8 @@ func BuildReport(input Input) Report {
 		}
 		for _, group := range record.Refusals {
 			refusal := group.Median
-			report.Refusals = append(report.Refusals, RefusalReport{refusal.Reason.String(), group.Refusers, refusal.Value, refusal.Limit, refusal.Detail()})
-			lines = append(lines, fmt.Sprintf("Refused as %s by %d%s: %s.", refusal.Reason, len(group.Refusers), formatSet(group.Refusers), refusal.Detail()))
+			report.Refusals = append(report.Refusals, RefusalReport{refusal.Reason.String(), group.Refusers, refusal.Value, refusal.Limit, refusal.GetDetail()})
+			lines = append(lines, fmt.Sprintf("Refused as %s by %d%s: %s.", refusal.Reason, len(group.Refusers), formatSet(group.Refusers), refusal.GetDetail()))
 		}
 	}
 	if report.Advice = advice; advice != "" {
@@ -127,8 +127,8 @@ func describeOutcome(input Input) (outcome, advice string) {
 		return tooFewEndorsements, ""
 	case !record.IsTimely:
 		return "excluded as rejected: its header came after the deadline", publishEarlier
-	case len(record.Refusals) > 0 && record.Refusals[0].Median.Reason.Advice() != "":
-		return tooFewEndorsements, record.Refusals[0].Median.Reason.Advice()
+	case len(record.Refusals) > 0 && record.Refusals[0].Median.Reason.GetAdvice() != "":
+		return tooFewEndorsements, record.Refusals[0].Median.Reason.GetAdvice()
 	}
 	return tooFewEndorsements + " when the grace period ended; later ones do not count", publishEarlier
 }

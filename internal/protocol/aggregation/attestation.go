@@ -77,8 +77,8 @@ type tally struct {
 }
 
 func newTally(layout *availability.Layout) tally {
-	t := tally{layout: layout, lastDigests: make([]signing.Hash, layout.NodeCount())}
-	for range layout.Count() {
+	t := tally{layout: layout, lastDigests: make([]signing.Hash, layout.GetNodeCount())}
+	for range layout.GetStripeCount() {
 		t.stripes = append(t.stripes, stripeClaims{byKey: map[claimKey]*claim{}, byCreator: map[int]*claim{}})
 	}
 	return t
@@ -92,11 +92,11 @@ func (t *tally) add(creator int, body []byte) availability.StripeSet {
 	reader.Version(attestationVersion)
 	reader.Fill(acceptedDigest[:])
 	roots.read(reader)
-	if reader.Finish() != nil || roots.indexes&^t.layout.Stripes() != 0 {
+	if reader.Finish() != nil || roots.indexes&^t.layout.GetStripes() != 0 {
 		return 0
 	}
 	t.lastDigests[creator] = acceptedDigest
-	minCount := t.layout.Threshold(t.layout.MinDepth())
+	minCount := t.layout.GetThreshold(t.layout.GetMinDepth())
 	for stripe := range roots.indexes.All() {
 		claims, key := &t.stripes[stripe], claimKey{acceptedDigest, roots.values[stripe]}
 		if previous := claims.byCreator[creator]; previous != nil {
@@ -110,7 +110,7 @@ func (t *tally) add(creator int, body []byte) availability.StripeSet {
 		}
 		current := claims.byKey[key]
 		if current == nil {
-			current = &claim{claimKey: key, creators: lattice.NewBits(t.layout.NodeCount())}
+			current = &claim{claimKey: key, creators: lattice.NewBits(t.layout.GetNodeCount())}
 		}
 		claims.byKey[key], claims.byCreator[creator] = current, current
 		current.creators.Add(creator)
@@ -145,9 +145,9 @@ func (t *tally) findAttestedRoot(stripe int, acceptedDigest signing.Hash) (signi
 // Attestations tells the payload transfer which holders of a round have failed. It implements dispersal.Attestations.
 type Attestations struct{ round *round }
 
-// Attesters returns the creators whose latest attestation is of the node's table.
-func (a Attestations) Attesters() lattice.Bits {
-	attesters := lattice.NewBits(a.round.layout.NodeCount())
+// GetAttesters returns the creators whose latest attestation is of the node's table.
+func (a Attestations) GetAttesters() lattice.Bits {
+	attesters := lattice.NewBits(a.round.layout.GetNodeCount())
 	for creator, digest := range a.round.tally.lastDigests {
 		if digest == a.round.acceptedDigest {
 			attesters.Add(creator)
@@ -156,19 +156,19 @@ func (a Attestations) Attesters() lattice.Bits {
 	return attesters
 }
 
-// ListDissenters returns, by stripe, the creators that contradict its most frequent root, or any attested or own root.
-func (a Attestations) ListDissenters() []lattice.Bits {
+// ListFailedAttesters returns, by stripe, the creators that contradict its most frequent root, or any attested or own root.
+func (a Attestations) ListFailedAttesters() []lattice.Bits {
 	r := a.round
-	dissenters, refuted := make([]lattice.Bits, r.layout.Count()), lattice.NewBits(r.layout.NodeCount())
+	failedAttesters, refuted := make([]lattice.Bits, r.layout.GetStripeCount()), lattice.NewBits(r.layout.GetNodeCount())
 	for stripe, claims := range r.tally.stripes {
-		dissenters[stripe] = lattice.NewBits(r.layout.NodeCount())
+		failedAttesters[stripe] = lattice.NewBits(r.layout.GetNodeCount())
 		if len(claims.byKey) < 2 {
 			continue
 		}
 		var best *claim
-		for _, creator := range r.layout.Order(stripe) {
+		for _, creator := range r.layout.GetOrder(stripe) {
 			if c := claims.byCreator[creator]; c != nil && c.acceptedDigest == r.acceptedDigest {
-				if dissenters[stripe].Add(creator); best == nil || c.count > best.count {
+				if failedAttesters[stripe].Add(creator); best == nil || c.count > best.count {
 					best = c
 				}
 			}
@@ -178,14 +178,14 @@ func (a Attestations) ListDissenters() []lattice.Bits {
 			known = &r.computed
 		}
 		if known.indexes.Contains(stripe) {
-			dissenters[stripe].RemoveAll(r.tally.findAttesters(stripe, r.acceptedDigest, known.values[stripe]))
-			refuted.AddAll(dissenters[stripe])
+			failedAttesters[stripe].RemoveAll(r.tally.findAttesters(stripe, r.acceptedDigest, known.values[stripe]))
+			refuted.AddAll(failedAttesters[stripe])
 		} else if best != nil {
-			dissenters[stripe].RemoveAll(best.creators)
+			failedAttesters[stripe].RemoveAll(best.creators)
 		}
 	}
-	for _, creators := range dissenters {
+	for _, creators := range failedAttesters {
 		creators.AddAll(refuted)
 	}
-	return dissenters
+	return failedAttesters
 }

@@ -20,7 +20,7 @@ func encodeAttestation(stripes availability.StripeSet, root signing.Hash) []byte
 func addAttestationFlood(counts *tally, noteCount int) {
 	for sequence := range noteCount {
 		for creator := range 199 {
-			for stripe := range counts.add(creator, encodeAttestation(counts.layout.Stripes(), signing.Hash{byte(creator), byte(sequence)})).All() {
+			for stripe := range counts.add(creator, encodeAttestation(counts.layout.GetStripes(), signing.Hash{byte(creator), byte(sequence)})).All() {
 				counts.findAttestedRoot(stripe, signing.Hash{})
 			}
 		}
@@ -44,7 +44,7 @@ func TestAttestationFloodLeavesNoClaimToScan(t *testing.T) {
 
 func TestOnlyTheLatestAttestationsOfTheFirstHoldersAreEnough(t *testing.T) {
 	layout := availability.New(availability.Parameters{NodeCount: 10, StripeCount: 5})
-	counts, order := newTally(layout), layout.Order(0)
+	counts, order := newTally(layout), layout.GetOrder(0)
 	for _, step := range []struct {
 		creators   []int
 		root       byte
@@ -59,16 +59,16 @@ func TestOnlyTheLatestAttestationsOfTheFirstHoldersAreEnough(t *testing.T) {
 	}
 }
 
-func TestOneWrongAttesterIsTheOnlyDissenter(t *testing.T) {
+func TestOneWrongAttesterIsTheOnlyFailedOne(t *testing.T) {
 	layout := availability.New(availability.Parameters{NodeCount: 100, StripeCount: 30})
 	r := &round{layout: layout, tally: newTally(layout)}
-	r.tally.add(0, encodeAttestation(layout.Stripes(), signing.Hash{1}))
-	for creator := 1; creator < layout.NodeCount(); creator++ {
-		r.tally.add(creator, encodeAttestation(layout.SureStripes(creator), signing.Hash{2}))
+	r.tally.add(0, encodeAttestation(layout.GetStripes(), signing.Hash{1}))
+	for creator := 1; creator < layout.GetNodeCount(); creator++ {
+		r.tally.add(creator, encodeAttestation(layout.GetPrimaryStripes(creator), signing.Hash{2}))
 	}
-	for stripe, dissenters := range (Attestations{r}).ListDissenters() {
-		if creators := slices.Collect(dissenters.All()); !slices.Equal(creators, []int{0}) {
-			t.Errorf("the dissenters of stripe %d are %v, expected creator 0", stripe, creators)
+	for stripe, failedAttesters := range (Attestations{r}).ListFailedAttesters() {
+		if creators := slices.Collect(failedAttesters.All()); !slices.Equal(creators, []int{0}) {
+			t.Errorf("the failed attesters of stripe %d are %v, expected creator 0", stripe, creators)
 		}
 	}
 }

@@ -29,7 +29,7 @@ type signatures struct {
 
 // addSignature reports whether the note may allow progress.
 func (r *round) addSignature(note gossip.Note) bool {
-	statement := note.ModelStatement(r.config, r.number)
+	statement := note.GetModelStatement(r.config, r.number)
 	index := slices.IndexFunc(r.models, func(model *certificate.Model) bool { return model.Statement == statement })
 	if index < 0 {
 		index, r.models = len(r.models), append(r.models, &certificate.Model{Statement: statement})
@@ -99,8 +99,8 @@ type Status struct {
 	MissingSkipCount int
 }
 
-// Status returns the Status of the open round.
-func (m *Machine) Status() Status {
+// GetStatus returns the Status of the open round.
+func (m *Machine) GetStatus() Status {
 	r := m.round
 	if r == nil {
 		return Status{}

@@ -134,7 +134,7 @@ func (c *cluster) newTable(acceptedCount int) certificate.Table {
 
 func (c *cluster) getOpenRound() uint64 { return uint64(len(c.certified)) }
 
-// cutRound opens the next round, in which each full node expects table and stores its sure stripes except lostStripes.
+// cutRound opens the next round, in which each full node expects table and stores its primary stripes except lostStripes.
 func (c *cluster) cutRound(table certificate.Table, lostStripes availability.StripeSet) {
 	round := c.getOpenRound()
 	for creator, n := range c.listFullNodes() {
@@ -142,7 +142,7 @@ func (c *cluster) cutRound(table certificate.Table, lostStripes availability.Str
 			n.OpenRound(c.now, c.config, round, c.layout)
 			n.SetSigning(c.now, round, true)
 			n.ExpectTable(c.now, round, table)
-			n.SetCompleteStripes(c.now, round, c.layout.SureStripes(creator)&^lostStripes)
+			n.SetCompleteStripes(c.now, round, c.layout.GetPrimaryStripes(creator)&^lostStripes)
 		})
 	}
 }
@@ -174,7 +174,7 @@ func (c *cluster) runRound() {
 func (c *cluster) requireFinalized(round uint64) (last time.Duration) {
 	c.t.Helper()
 	if c.getOpenRound() <= round {
-		c.t.Fatalf("round %d is not certified; node 0 has status %+v", round, c.nodes[0].Status())
+		c.t.Fatalf("round %d is not certified; node 0 has status %+v", round, c.nodes[0].GetStatus())
 	}
 	for _, n := range c.nodes {
 		if expected := (Model{round, c.certified[round].ModelHash}); !n.isDown && (n.finalized == nil || *n.finalized != expected) {
@@ -233,12 +233,12 @@ func (n *testNode) input(delay time.Duration, apply func()) {
 		if n.isDown || n.Machine != process {
 			return
 		}
-		previousTick, _ := n.NextTick()
+		previousTick, _ := n.GetNextTick()
 		apply()
 		ready := n.Ready()
 		n.executeJobs(&ready.Jobs)
 		n.executeOutput(&ready)
-		if at, ok := n.NextTick(); ok && (at != previousTick || at <= n.cluster.now) {
+		if at, ok := n.GetNextTick(); ok && (at != previousTick || at <= n.cluster.now) {
 			n.input(max(at-n.cluster.now, 0), func() { n.Tick(n.cluster.now) })
 		}
 	})
@@ -273,7 +273,7 @@ func (n *testNode) publishNote(own Note) {
 	n.notes = append(n.notes, own)
 	note := gossip.Note{Kind: own.Kind, Creator: n.id, Body: own.Body}
 	if note.Kind == gossip.NoteModel {
-		statement := note.ModelStatement(c.config, round)
+		statement := note.GetModelStatement(c.config, round)
 		c.signers[statement]++
 		for other, count := range c.signers {
 			if other.Round == round && other != statement && min(count, c.signers[statement]) >= c.config.Quorum() {

@@ -207,7 +207,7 @@ func (m *Machine) advanceDownloads() {
 		d.reason = 0
 	}
 	for _, flow := range flows {
-		m.nextTick.Merge(flow.NextTick(m.now))
+		m.nextTick.Merge(flow.GetNextTick(m.now))
 	}
 }
 

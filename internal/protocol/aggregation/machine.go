@@ -145,15 +145,15 @@ func (m *Machine) SetPeerConfig(now time.Duration, config *genesis.Config) {
 	}
 }
 
-// Tick runs the timers. Call it at NextTick.
+// Tick runs the timers. Call it at GetNextTick.
 func (m *Machine) Tick(now time.Duration) {
 	if m.nextTick.Expire(now) {
 		m.markDirty(now)
 	}
 }
 
-// NextTick returns the time of the next timer, as of the last Ready.
-func (m *Machine) NextTick() (at time.Duration, ok bool) { return m.nextTick.Get() }
+// GetNextTick returns the time of the next timer, as of the last Ready.
+func (m *Machine) GetNextTick() (at time.Duration, ok bool) { return m.nextTick.Get() }
 
 // HasReady reports whether Ready has work or output without a Tick.
 func (m *Machine) HasReady() bool {

@@ -57,7 +57,7 @@ func TestModelIsCertifiedTogetherWithTheDecision(t *testing.T) {
 				t.Errorf("%d stripes: node %d finalized at %v (limit %v), with %d fetches and notes %v",
 					stripeCount, n.id, n.finalizedAt, limit, len(n.fetches), n.notes)
 			}
-			if _, hasTimer := n.NextTick(); hasTimer || len(n.memory) > stripeCount {
+			if _, hasTimer := n.GetNextTick(); hasTimer || len(n.memory) > stripeCount {
 				t.Errorf("node %d has a timer (%t) or too many blobs (%d) after the round", n.id, hasTimer, len(n.memory))
 			}
 		}
@@ -87,10 +87,10 @@ func TestNothingIsAppliedOrSignedBeforeTheDecision(t *testing.T) {
 	c.runFor(time.Minute)
 	c.requireStall(1)
 	for creator, n := range c.listFullNodes() {
-		if !n.demand.IsDecided || n.demand.Stripes != c.layout.Stripes() {
+		if !n.demand.IsDecided || n.demand.Stripes != c.layout.GetStripes() {
 			t.Fatalf("node %d has demand %+v, expected every stripe of the decided table", n.id, n.demand)
 		}
-		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.SureStripes(creator)) })
+		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.GetPrimaryStripes(creator)) })
 	}
 	c.runFor(time.Minute)
 	c.requireFinalized(1)
@@ -101,7 +101,7 @@ func TestNothingIsAppliedOrSignedBeforeTheDecision(t *testing.T) {
 
 func TestWrongAttestersLeaveTheirStripeInDemand(t *testing.T) {
 	c := newCluster(t, 13, 13, 4)
-	order, faultBound := c.layout.Order(0), c.config.FaultBound()
+	order, faultBound := c.layout.GetOrder(0), c.config.FaultBound()
 	for _, creator := range order[:faultBound] {
 		c.nodes[creator].resultSalt = 1
 	}
@@ -110,11 +110,11 @@ func TestWrongAttestersLeaveTheirStripeInDemand(t *testing.T) {
 	if demand := c.nodes[order[faultBound+1]].demand; !demand.Stripes.Contains(0) || demand.Stripes.Contains(2) {
 		t.Fatalf("the next holder has demand %+v, expected stripe 0 and not the attested stripe 2", demand)
 	}
-	if dissenters := c.nodes[order[faultBound]].demand.Attestations.ListDissenters()[0]; dissenters.Count() != faultBound || !dissenters.Has(order[0]) {
-		t.Fatalf("the dissenters of stripe 0 are %b, expected its first %d holders", dissenters, faultBound)
+	if failedAttesters := c.nodes[order[faultBound]].demand.Attestations.ListFailedAttesters()[0]; failedAttesters.Count() != faultBound || !failedAttesters.Has(order[0]) {
+		t.Fatalf("the failed attesters of stripe 0 are %b, expected its first %d holders", failedAttesters, faultBound)
 	}
 	for creator, n := range c.nodes {
-		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.HeldStripes(creator, 2*faultBound+1)) })
+		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.GetActiveStripes(creator, 2*faultBound+1)) })
 	}
 	c.runFor(time.Minute)
 	c.requireFinalized(1)
@@ -129,7 +129,7 @@ func TestAttestedResultOverridesAWrongOwnOne(t *testing.T) {
 	wrong.resultSalt = 1
 	c.cutRound(c.newTable(7), 0)
 	for _, n := range c.nodes {
-		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.Stripes()) })
+		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.GetStripes()) })
 	}
 	c.decideRound(3*gossipDelay, c.newTable(7), "")
 	c.runFor(time.Minute)
@@ -139,15 +139,15 @@ func TestAttestedResultOverridesAWrongOwnOne(t *testing.T) {
 	}
 }
 
-func TestSureStripesAreComputedFirst(t *testing.T) {
+func TestPrimaryStripesAreComputedFirst(t *testing.T) {
 	c := newCluster(t, 7, 7, 7)
 	n := c.nodes[0]
 	n.OpenRound(0, c.config, 1, c.layout)
 	n.ExpectTable(0, 1, c.newTable(7))
-	n.SetCompleteStripes(0, 1, c.layout.Stripes())
+	n.SetCompleteStripes(0, 1, c.layout.GetStripes())
 	var ranks []int
 	for _, stripe := range n.Ready().Computation.Indexes {
-		ranks = append(ranks, c.layout.Rank(stripe, 0))
+		ranks = append(ranks, c.layout.GetRank(stripe, 0))
 	}
 	if !slices.Equal(ranks, []int{0, 1, 2}) {
 		t.Errorf("the node has ranks %v in the stripes of its first job, expected [0 1 2]", ranks)
@@ -196,7 +196,7 @@ func TestNodeThatDoesNotSignPublishesNothing(t *testing.T) {
 	for _, n := range c.nodes {
 		n.input(0, func() {
 			n.SetSigning(c.now, 1, n.id != 0)
-			n.SetCompleteStripes(c.now, 1, c.layout.Stripes())
+			n.SetCompleteStripes(c.now, 1, c.layout.GetStripes())
 		})
 	}
 	c.decideRound(0, c.newTable(7), "")
@@ -235,7 +235,7 @@ func TestFalseAnnouncementsWasteAtMostOneAggregate(t *testing.T) {
 	for _, victimID := range []int{6, 7} {
 		c := newCluster(t, 8, 7, 4)
 		victim := c.nodes[victimID]
-		c.cutRound(c.newTable(8), c.layout.Stripes())
+		c.cutRound(c.newTable(8), c.layout.GetStripes())
 		for variant := range byte(20) {
 			for _, liar := range c.nodes[:2] {
 				victim.input(time.Duration(variant)*time.Second, func() {
@@ -449,7 +449,7 @@ func TestRecoveryIsRefusedWhileTheSignedModelMayBeCertified(t *testing.T) {
 	requireError(t, c.nodes[0].Recompute(c.now, 1), "may still be certified")
 	// Two other signatures allow node 2 to recompute. A skip needs three, because one of their signers may be faulty.
 	requireError(t, c.nodes[2].Skip(c.now, 1), "may still be certified")
-	if status := c.nodes[2].Status(); !status.IsOutvoted || len(status.Signers) != 2 || status.OtherSignerCount != 1 {
+	if status := c.nodes[2].GetStatus(); !status.IsOutvoted || len(status.Signers) != 2 || status.OtherSignerCount != 1 {
 		t.Errorf("status is %+v", status)
 	}
 	requireError(t, c.nodes[2].Recompute(c.now, 1), "")
@@ -461,7 +461,7 @@ func TestSkipResumesAfterAPieceIsLost(t *testing.T) {
 	c.cutRound(c.newTable(8), availability.StripeSet(0).With(2))
 	c.decideRound(0, c.newTable(8), "")
 	c.runFor(time.Minute)
-	if lacking := c.nodes[0].Status().LackingStripes; !slices.Equal(slices.Collect(lacking.All()), []int{2}) {
+	if lacking := c.nodes[0].GetStatus().LackingStripes; !slices.Equal(slices.Collect(lacking.All()), []int{2}) {
 		t.Errorf("the status lists stripes %b, expected stripe 2", lacking)
 	}
 	for _, n := range c.nodes[:c.config.Quorum()] {
@@ -562,7 +562,7 @@ func TestRestartedAttesterDemandsThePiecesOfItsLostResults(t *testing.T) {
 	n.AddNotes(c.now, 1, attestations)
 	n.ExpectTable(c.now, 1, c.newTable(4))
 	c.runFor(time.Second)
-	if expected := c.layout.SureStripes(0); n.demand.Stripes != expected {
+	if expected := c.layout.GetPrimaryStripes(0); n.demand.Stripes != expected {
 		t.Errorf("the node demands stripes %b, expected %b", n.demand.Stripes, expected)
 	}
 }

@@ -32,7 +32,7 @@ var mutants = [][4]string{
 	{"attested stripes stay in demand", "round.go", "m.setDemand(r.indexes&^roots.indexes |", "m.setDemand(r.indexes |"},
 	{"no speculation", "round.go", "r != nil && r.table == nil", "false"},
 	{"no prefetch of results", "round.go", "m.prefetchParts(r.number, ", "m.prefetchParts(r.number, 0&"},
-	{"sure stripes are not first", "round.go", "indexes = sure", ""},
+	{"primary stripes are not first", "round.go", "indexes = primary", ""},
 	{"step before the decision", "model.go", "case r.decision != nil:", "default:"},
 	{"wrong model is kept", "model.go", "ok && certified.ModelHash == computed.Hash", "ok && certified.Round == computed.Round"},
 	{"no prefetch on light nodes", "model.go", "m.prefetchParts(next, ", "m.prefetchParts(next, 0&"},

@@ -107,9 +107,9 @@ func (r *round) checkMayRecompute(own certificate.ModelStatement) error {
 
 // checkMaySkip counts f more signers than checkMayRecompute: own may be right, so faulty nodes must not be able to complete its certificate.
 func (r *round) checkMaySkip(own certificate.ModelStatement) error {
-	opponents := r.skipRequesters.Without(r.listSignersOf(own))
-	opponents.AddAll(r.listOtherSigners(own))
-	if opponents.Count() >= r.config.Quorum() {
+	otherVoters := r.skipRequesters.Without(r.listSignersOf(own))
+	otherVoters.AddAll(r.listOtherSigners(own))
+	if otherVoters.Count() >= r.config.Quorum() {
 		return nil
 	}
 	return r.checkOtherSigners(own, r.getBlockingCount()+r.config.FaultBound())

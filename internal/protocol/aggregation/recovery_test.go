@@ -63,7 +63,7 @@ func TestNoSequenceOfCommandsCertifiesTwoModels(t *testing.T) {
 func TestSkipAfterWrongSignaturesWaitsForTheOtherSkips(t *testing.T) {
 	c := newStalledCluster(t, 1, 2, 3, 4)
 	for index, n := range c.nodes {
-		if count := c.nodes[0].Status().MissingSkipCount; index > 0 && (count != 4-index || c.nodes[0].countNotes(gossip.NoteModel) != 1) {
+		if count := c.nodes[0].GetStatus().MissingSkipCount; index > 0 && (count != 4-index || c.nodes[0].countNotes(gossip.NoteModel) != 1) {
 			t.Fatalf("after %d skips, node 0 waits for %d and has published %v", index, count, c.nodes[0].notes)
 		}
 		requireError(t, n.runCommand((*Machine).Skip), "")
@@ -81,7 +81,7 @@ func TestSkipNoticeCountsOnlyWithAllStatementsOfItsCreator(t *testing.T) {
 		{Kind: gossip.NoteAttestation, Creator: 1, Body: []byte{skipNoticeTag, 1}},
 		{Kind: gossip.NoteAttestation, Creator: 2, Body: []byte{skipNoticeTag, 2}},
 	})
-	if count := n.Status().MissingSkipCount; count != 2 {
+	if count := n.GetStatus().MissingSkipCount; count != 2 {
 		t.Errorf("the node waits for %d skips, expected 2", count)
 	}
 }
@@ -174,8 +174,8 @@ func TestRecomputeWithdrawsARequestThatAnAbsentNodeLeavesUndecided(t *testing.T)
 		n.input(0, func() { n.SetCompleteStripes(c.now, 1, 1) })
 	}
 	c.runFor(time.Minute)
-	if c.requireStall(1); c.nodes[0].Status().MissingSkipCount != 1 {
-		t.Errorf("status is %+v, expected one missing skip", c.nodes[0].Status())
+	if c.requireStall(1); c.nodes[0].GetStatus().MissingSkipCount != 1 {
+		t.Errorf("status is %+v, expected one missing skip", c.nodes[0].GetStatus())
 	}
 	for _, n := range c.nodes[:2] {
 		requireError(t, n.runCommand((*Machine).Recompute), "")

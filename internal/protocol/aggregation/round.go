@@ -24,8 +24,8 @@ type round struct {
 	isSigning bool
 	// indexes are those of all parts of the aggregate.
 	indexes availability.StripeSet
-	// sureStripes are those for which the node is needed even if nothing fails.
-	sureStripes availability.StripeSet
+	// primaryStripes are those for which the node is needed even if nothing fails.
+	primaryStripes availability.StripeSet
 
 	// table is the expected table until decision is set. It is nil before either is known.
 	table    certificate.Table
@@ -66,7 +66,7 @@ func (m *Machine) OpenRound(now time.Duration, config *genesis.Config, number ui
 	r.indexes = availability.GetAllStripes(GetPartCount(config))
 	r.self, _ = config.FindParticipant(m.options.Key)
 	r.creator, _ = config.CreatorIndex(r.self)
-	r.sureStripes = layout.SureStripes(r.creator)
+	r.primaryStripes = layout.GetPrimaryStripes(r.creator)
 	r.skipRequesters, r.skipNotices = lattice.NewBits(len(config.Members)), make([]int, len(config.Members))
 	m.round = r
 	if m.decision != nil {
@@ -123,7 +123,7 @@ func (m *Machine) SetCompleteStripes(now time.Duration, number uint64, stripes a
 		return
 	}
 	r.complete = stripes & r.indexes
-	if r.indexes != r.layout.Stripes() && stripes != r.layout.Stripes() {
+	if r.indexes != r.layout.GetStripes() && stripes != r.layout.GetStripes() {
 		r.complete = 0 // The only part consists of all stripes.
 	}
 }
@@ -200,28 +200,28 @@ func (m *Machine) advanceResults() {
 	if r.computing == 0 {
 		m.attestResults()
 	}
-	var held availability.StripeSet
+	var active availability.StripeSet
 	roots := r.computed
 	for index := range r.attested.indexes.All() {
 		roots.set(index, r.attested.values[index])
 	}
 	for index := range roots.indexes.All() {
 		if part := newPart(r.number, index, roots.values[index]); m.require(part, reasonAttested).isHeld() {
-			held = held.With(index)
+			active = active.With(index)
 			m.offerPart(part)
 		}
 	}
 	r.parts = nil
-	if held == r.indexes {
-		r.parts = ListParts(r.number, roots.values[:held.Count()])
+	if active == r.indexes {
+		r.parts = ListParts(r.number, roots.values[:active.Count()])
 	}
 	if r.number <= m.certifiedRound {
 		m.setDemand(0)
 		return
 	}
 	m.prefetchParts(r.number, r.indexes&^(roots.indexes|r.complete), &r.prefetched)
-	m.startComputation(r.complete &^ r.computed.indexes &^ (held & r.attested.indexes))
-	m.setDemand(r.indexes&^roots.indexes | r.selectOwnAttested(r.attested.indexes&^held&^r.complete))
+	m.startComputation(r.complete &^ r.computed.indexes &^ (active & r.attested.indexes))
+	m.setDemand(r.indexes&^roots.indexes | r.selectOwnAttested(r.attested.indexes&^active&^r.complete))
 }
 
 // selectOwnAttested returns those of stripes whose attested root this node has attested. A power loss can erase such a
@@ -240,22 +240,22 @@ func (m *Machine) setDemand(indexes availability.StripeSet) {
 	r := m.round
 	demand := Demand{Round: r.number, Table: r.table, IsDecided: r.decision != nil, Stripes: indexes, Attestations: Attestations{r}}
 	if indexes == r.indexes {
-		demand.Stripes = r.layout.Stripes()
+		demand.Stripes = r.layout.GetStripes()
 	}
 	if r.demand.Table == nil || demand.IsDecided != r.demand.IsDecided || demand.Stripes != r.demand.Stripes {
 		r.demand, m.ready.Demand = demand, new(demand)
 	}
 }
 
-// startComputation computes the stripes for which the node is sure to be needed before any others. It goes by rank, so
+// startComputation computes the stripes for which the node is always needed before any others. It goes by rank, so
 // that the holders of a stripe compute it at different times, and the first can serve it while the others still work.
 func (m *Machine) startComputation(indexes availability.StripeSet) {
 	r := m.round
 	if indexes == 0 || r.computing != 0 || !m.checkOrArmTimer(r.retryAt) {
 		return
 	}
-	if sure := indexes & r.sureStripes; sure != 0 {
-		indexes = sure
+	if primary := indexes & r.primaryStripes; primary != 0 {
+		indexes = primary
 	}
 	order := r.layout.SortByRank(indexes, r.creator)
 	r.computation, r.computing = &Computation{Config: r.config, Round: r.number, Table: r.table, Indexes: order}, indexes

@@ -18,11 +18,11 @@ func listCapacities(config, source *genesis.Config) []float64 {
 	return capacities
 }
 
-// orderByCapacity reduces the home stripes of a fixed ring's slow creators, and orders the holders so that each prefix
+// orderByCapacity reduces the audit stripes of a fixed ring's slow creators, and orders the holders so that each prefix
 // loads all creators in proportion to their capacities. Every float operation is rounded alone, so all CPUs agree.
 func (l *Layout) orderByCapacity(linkMbit float64) {
 	capacities := l.capacities
-	// A nominal rate far above most capacities would leave most nodes one home stripe, which is too little for the audit.
+	// A nominal rate far above most capacities would leave most nodes one audit stripe, which is too little for the audit.
 	referenceMbit := min(linkMbit, 2*slices.Sorted(slices.Values(capacities))[(len(capacities)-1)/2])
 	type turn struct {
 		load    float64
@@ -30,22 +30,22 @@ func (l *Layout) orderByCapacity(linkMbit float64) {
 	}
 	var turns []turn
 	// remaining holds each creator's stripes whose order lacks it, by ring rank.
-	remaining := make([][]int, l.NodeCount())
+	remaining := make([][]int, l.GetNodeCount())
 	for _, creator := range l.ring {
-		stripes, ringCount := l.SortByRank(l.Stripes(), creator), l.homeStripes[creator].Count()
-		homeCount := int(min(float64(ringCount), float64(ringCount)*capacities[creator]/referenceMbit))
-		l.homeStripes[creator], remaining[creator] = 0, stripes
-		for _, stripe := range stripes[:max(homeCount, 1)] {
-			l.homeStripes[creator] = l.homeStripes[creator].With(stripe)
+		stripes, ringCount := l.SortByRank(l.GetStripes(), creator), l.auditStripes[creator].Count()
+		auditStripeCount := int(min(float64(ringCount), float64(ringCount)*capacities[creator]/referenceMbit))
+		l.auditStripes[creator], remaining[creator] = 0, stripes
+		for _, stripe := range stripes[:max(auditStripeCount, 1)] {
+			l.auditStripes[creator] = l.auditStripes[creator].With(stripe)
 		}
-		if homeCount >= min(2, ringCount) {
-			remaining[creator] = stripes[homeCount:]
+		if auditStripeCount >= min(2, ringCount) {
+			remaining[creator] = stripes[auditStripeCount:]
 		}
 		for index := range remaining[creator] {
-			turns = append(turns, turn{float64(max(homeCount, 1)+index+1) / capacities[creator], creator})
+			turns = append(turns, turn{float64(max(auditStripeCount, 1)+index+1) / capacities[creator], creator})
 		}
 	}
-	orders := make([][]int, l.Count())
+	orders := make([][]int, l.GetStripeCount())
 	for stripe, order := range l.orders {
 		orders[stripe] = slices.DeleteFunc(slices.Clone(order), func(creator int) bool { return slices.Contains(remaining[creator], stripe) })
 	}
@@ -62,10 +62,10 @@ func (l *Layout) orderByCapacity(linkMbit float64) {
 // computeLoadWithoutFastest returns the stripes per Mbit/s of the busiest holder if the f largest capacities fail.
 func (l *Layout) computeLoadWithoutFastest() float64 {
 	byCapacity := slices.SortedStableFunc(slices.Values(l.ring), func(a, b int) int { return cmp.Compare(l.capacities[b], l.capacities[a]) })
-	indexes, faultBound := invertPermutation(byCapacity), (l.NodeCount()-1)/3
-	held, _ := l.FindHolders(func(_, creator int) bool { return indexes[creator] < faultBound })
+	indexes, faultBound := invertPermutation(byCapacity), (l.GetNodeCount()-1)/3
+	active, _ := l.FindHolders(func(_, creator int) bool { return indexes[creator] < faultBound })
 	for _, creator := range byCapacity[:faultBound] {
-		held[creator] = 0
+		active[creator] = 0
 	}
-	return l.ComputeLoad(held)
+	return l.ComputeLoad(active)
 }

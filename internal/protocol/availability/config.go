@@ -28,12 +28,12 @@ func GetStripeCount(config *genesis.Config) int {
 	if config.Settings.Stripes != 0 {
 		return config.Settings.Stripes
 	}
-	// The size is that of codec.MaxWidth, so that a vote on update_bits keeps the home stripes and with them the audit's history.
+	// The size is that of codec.MaxWidth, so that a vote on update_bits keeps the audit stripes and with them the audit's history.
 	layout := codec.NewLayout(config.Model.Tensors, 1)
 	if !config.Settings.Has(genesis.RuleStripeResults) {
-		layout = codec.NewVectorLayout(layout.ParameterCount(), 1)
+		layout = codec.NewVectorLayout(layout.GetParameterCount(), 1)
 	}
-	updateBytes := layout.UpdateSize() - layout.TrailerBytes()
+	updateBytes := layout.GetUpdateSize() - layout.GetTrailerBytes()
 	// Removed members count too, so that a roster near the limit does not switch back and forth.
 	roundBytes := int64(updateBytes) * int64(len(config.Members))
 	maxCount := min(updateBytes/minPieceBytes, MaxStripeCount)
@@ -42,7 +42,7 @@ func GetStripeCount(config *genesis.Config) int {
 		return fixedStripeCount
 	case !config.Settings.Has(genesis.RuleStripeResults) || maxCount < 3 || roundBytes < minStripedRoundBytes:
 		return 1
-	case drawingSavesBytes(config, maxCount):
+	case isDrawingCheaper(config, maxCount):
 		return maxCount
 	default:
 		return min(maxCount/3*3, fixedStripeCount)
@@ -54,9 +54,9 @@ func GetCodecLayout(config *genesis.Config) codec.Layout {
 	return codec.NewConfigLayout(config, GetStripeCount(config))
 }
 
-// drawingSavesBytes reports whether drawn holders, with a home stripe, receive a tenth less than those of the fixed ring.
+// isDrawingCheaper reports whether drawn holders, with an audit stripe, receive a tenth less than those of the fixed ring.
 // It uses the bound of version 2 in every version, because the stripe count determines the aggregate root.
-func drawingSavesBytes(config *genesis.Config, stripeCount int) bool {
+func isDrawingCheaper(config *genesis.Config, stripeCount int) bool {
 	key := thresholdKey{nodeCount: len(config.FullNodes), stripeCount: stripeCount, securityBits: config.Settings.HolderSecurityBits, isVersion2: true}
 	return 10*(findMinDepth(getThresholds(key))*stripeCount+key.nodeCount) <= 9*(config.FaultBound()+1)*stripeCount
 }
@@ -66,7 +66,7 @@ func NewLayout(config *genesis.Config) *Layout {
 	layout := New(Parameters{Seed: config.NetworkID, NodeCount: len(config.FullNodes), StripeCount: GetStripeCount(config)})
 	capacities := listCapacities(config, config)
 	layout.capacities, layout.faultyLoad = capacities, float64(layout.countFaultyStripes())/slices.Min(capacities)
-	if config.Settings.Has(genesis.RuleCapacities) && layout.Count() > 1 && slices.Min(capacities) < slices.Max(capacities) {
+	if config.Settings.Has(genesis.RuleCapacities) && layout.GetStripeCount() > 1 && slices.Min(capacities) < slices.Max(capacities) {
 		layout.orderByCapacity(config.Settings.LinkMbit)
 	}
 	return layout
@@ -74,7 +74,7 @@ func NewLayout(config *genesis.Config) *Layout {
 
 // isRingDrawn reports whether drawing the ring of round is safe and saves bytes.
 func isRingDrawn(round certificate.RoundContext) bool {
-	return round.Config.CanDrawHolders(round.Round) && drawingSavesBytes(round.Config, GetStripeCount(round.Config))
+	return round.Config.CanDrawHolders(round.Round) && isDrawingCheaper(round.Config, GetStripeCount(round.Config))
 }
 
 // NewRoundLayout returns the layout that one round has if no creator was missing in its Reference, and the config is unchanged since.
@@ -105,7 +105,7 @@ func NewReferencedLayout(round certificate.RoundContext, reference Reference) *L
 	layout.isDrawn, layout.capacities = true, listCapacities(config, cmp.Or(reference.Config, config))
 	layout.faultyLoad = float64(layout.countFaultyStripes()) / minCapacity
 	for _, participant := range config.FullNodes {
-		layout.homeStripes = append(layout.homeStripes, StripeSet(0).With(config.HomeStripe(participant)%key.stripeCount))
+		layout.auditStripes = append(layout.auditStripes, StripeSet(0).With(config.GetAuditStripe(participant)%key.stripeCount))
 	}
 	return layout
 }

@@ -50,16 +50,16 @@ func TestRingIsDrawnOnlyWhereItIsSafeAndSavesBytes(t *testing.T) {
 	} {
 		layout := newRoundLayout(test.nodeCount, test.securityBits, uint64(test.round), 1)
 		isDrawn := test.minDepth <= (test.nodeCount-1)/3
-		if layout.MinDepth() != test.minDepth || layout.IsDrawn() != isDrawn {
-			t.Errorf("%+v: MinDepth is %d and IsDrawn is %t", test, layout.MinDepth(), layout.IsDrawn())
+		if layout.GetMinDepth() != test.minDepth || layout.IsDrawn() != isDrawn {
+			t.Errorf("%+v: MinDepth is %d and IsDrawn is %t", test, layout.GetMinDepth(), layout.IsDrawn())
 		}
 		other := newRoundLayout(test.nodeCount, test.securityBits, uint64(test.round), 2)
-		if slices.Equal(layout.Order(0), other.Order(0)) == isDrawn {
+		if slices.Equal(layout.GetOrder(0), other.GetOrder(0)) == isDrawn {
 			t.Errorf("%+v: the seed must change a drawn ring and no other", test)
 		}
 		for creator := range test.nodeCount {
-			if home := layout.HomeStripes(creator); home == 0 || home != other.HomeStripes(creator) {
-				t.Fatalf("%+v: the home stripes of creator %d are %#x and %#x", test, creator, home, other.HomeStripes(creator))
+			if auditStripes := layout.GetAuditStripes(creator); auditStripes == 0 || auditStripes != other.GetAuditStripes(creator) {
+				t.Fatalf("%+v: the audit stripes of creator %d are %#x and %#x", test, creator, auditStripes, other.GetAuditStripes(creator))
 			}
 		}
 	}
@@ -71,14 +71,14 @@ func TestVersion2KeepsItsThresholdsAndIgnoresCapacities(t *testing.T) {
 	}).Config
 	round := certificate.RoundContext{Config: config, Round: 100}
 	layout := NewReferencedLayout(round, Reference{Config: config, Table: buildTable(600, 30)})
-	if _, isNeeded := FindReferenceRound(round); isNeeded || layout.MinDepth() != 39 || layout.ExemptCount() != 0 || sumThresholds(layout) != 95634 {
-		t.Errorf("the least depth is %d, %d creators are exempt, and the thresholds sum to %d", layout.MinDepth(), layout.ExemptCount(), sumThresholds(layout))
+	if _, isNeeded := FindReferenceRound(round); isNeeded || layout.GetMinDepth() != 39 || layout.GetExemptCount() != 0 || sumThresholds(layout) != 95634 {
+		t.Errorf("the least depth is %d, %d creators are exempt, and the thresholds sum to %d", layout.GetMinDepth(), layout.GetExemptCount(), sumThresholds(layout))
 	}
 }
 
 func sumThresholds(layout *Layout) (sum int) {
-	for depth := range layout.NodeCount() + 1 {
-		sum += layout.Threshold(depth)
+	for depth := range layout.GetNodeCount() + 1 {
+		sum += layout.GetThreshold(depth)
 	}
 	return sum
 }
@@ -86,7 +86,7 @@ func sumThresholds(layout *Layout) (sum int) {
 // computeFailureBits returns -log2 of the probability that the faulty nodes alone are enough for some stripe of one ring. It walks
 // the order with floats, independently of the tail sums of the implementation. All faulty nodes are among those that are not exempt.
 func computeFailureBits(layout *Layout) float64 {
-	nodeCount, faultBound := layout.NodeCount()-layout.ExemptCount(), (layout.NodeCount()-1)/3
+	nodeCount, faultBound := layout.GetNodeCount()-layout.GetExemptCount(), (layout.GetNodeCount()-1)/3
 	// probabilities is indexed by the number of faulty holders so far, and omits the orders that have failed.
 	probabilities, failure := []float64{1}, 0.0
 	for depth := range nodeCount {
@@ -94,7 +94,7 @@ func computeFailureBits(layout *Layout) float64 {
 		for faultyCount, probability := range probabilities {
 			share := min(float64(max(faultBound-faultyCount, 0))/float64(nodeCount-depth), 1)
 			next[faultyCount] += probability * (1 - share)
-			if faultyCount+1 >= layout.Threshold(depth+1) {
+			if faultyCount+1 >= layout.GetThreshold(depth+1) {
 				failure += probability * share
 			} else {
 				next[faultyCount+1] += probability * share
@@ -102,7 +102,7 @@ func computeFailureBits(layout *Layout) float64 {
 		}
 		probabilities = next
 	}
-	return -math.Log2(failure * float64(layout.Count()))
+	return -math.Log2(failure * float64(layout.GetStripeCount()))
 }
 
 // The figures are those of docs/guarantees.md. An attacker that schedules a round has at most n seeds, and each further
@@ -115,8 +115,8 @@ func TestDrawnRingMeetsTheDocumentedBound(t *testing.T) {
 			layout := newDrawnLayout(nodeCount, slowCount, nil)
 			roundBits := computeFailureBits(layout) - math.Log2(float64(nodeCount))
 			t.Logf("n=%d exempt=%d depth=%d: 2^-%.1f per round, %.1f bits less per further round",
-				nodeCount, layout.ExemptCount(), layout.MinDepth(), roundBits, branchBits)
-			if roundBits < 41 || nodeCount >= 600 && roundBits > 44 || layout.ExemptCount() != slowCount || branchBits > 7.4 {
+				nodeCount, layout.GetExemptCount(), layout.GetMinDepth(), roundBits, branchBits)
+			if roundBits < 41 || nodeCount >= 600 && roundBits > 44 || layout.GetExemptCount() != slowCount || branchBits > 7.4 {
 				t.Error("expected at most 2^-41 per round, all slow creators exempt, and at most 7.4 bits less")
 			}
 		}
@@ -147,10 +147,10 @@ func TestAbsentAndSlowCreatorsAreExempt(t *testing.T) {
 	} {
 		layout, maxStripeCount := newDrawnLayout(600, test.slowCount, buildTable(600, test.missingCount)), 0
 		for creator := range 600 {
-			maxStripeCount = max(maxStripeCount, layout.SureStripes(creator).Count())
+			maxStripeCount = max(maxStripeCount, layout.GetPrimaryStripes(creator).Count())
 		}
-		if layout.ExemptCount() != test.exemptCount || maxStripeCount != test.maxStripeCount {
-			t.Errorf("%+v: %d creators are exempt, and the busiest holds %d stripes", test, layout.ExemptCount(), maxStripeCount)
+		if layout.GetExemptCount() != test.exemptCount || maxStripeCount != test.maxStripeCount {
+			t.Errorf("%+v: %d creators are exempt, and the busiest holds %d stripes", test, layout.GetExemptCount(), maxStripeCount)
 		}
 		checkHonestNodesSuffice(t, layout)
 	}
@@ -165,8 +165,8 @@ func TestCreatorsWithoutWeightAreNotExemptForAbsence(t *testing.T) {
 		}
 	}).Config
 	layout := NewReferencedLayout(certificate.RoundContext{Config: config, Round: 100}, Reference{Config: config, Table: buildTable(150, 23)})
-	if layout.ExemptCount() != 3 {
-		t.Errorf("%d creators are exempt, expected the 3 absent ones", layout.ExemptCount())
+	if layout.GetExemptCount() != 3 {
+		t.Errorf("%d creators are exempt, expected the 3 absent ones", layout.GetExemptCount())
 	}
 }
 

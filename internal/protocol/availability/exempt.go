@@ -51,7 +51,7 @@ func selectExempt(config *genesis.Config, reference Reference, key thresholdKey)
 	bestCount, bestLoad := 0, math.Inf(1)
 	for slowCount, slowest := range present[:config.FaultBound()-len(exempt)+1] {
 		key.exemptCount = len(exempt) + slowCount
-		// One of the stripes is the home stripe.
+		// One of the stripes is the audit stripe.
 		stripeCount := (computeUnanimousDepth(key)*key.stripeCount-1)/(key.nodeCount-key.exemptCount) + 2
 		if load := float64(stripeCount) / capacities[slowest]; load < bestLoad {
 			bestCount, bestLoad = slowCount, load

@@ -19,7 +19,7 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// MaxCoverCount evenly spaced creators include a sure holder of every stripe.
+// MaxCoverCount evenly spaced creators include a primary holder of every stripe.
 const MaxCoverCount = 32
 
 // Parameters determine a fixed ring.
@@ -36,9 +36,9 @@ type Layout struct {
 	thresholds      []int   // indexed by depth, 0 to n
 	minDepth        int
 	// exemptCount creators are at the end of every order. It is 0 on a fixed ring.
-	exemptCount              int
-	homeStripes, sureStripes []StripeSet // by creator
-	isDrawn                  bool
+	exemptCount                  int
+	auditStripes, primaryStripes []StripeSet // by creator
+	isDrawn                      bool
 	// capacities are in Mbit/s, by creator. They are 1 in the result of New.
 	capacities []float64
 	faultyLoad float64
@@ -51,11 +51,11 @@ func New(parameters Parameters) *Layout {
 		return signing.Sum(binary.BigEndian.AppendUint32(prefix, uint32(creator)))
 	})
 	layout := newLayout(ring, nil, thresholdKey{nodeCount: len(ring), stripeCount: parameters.StripeCount})
-	layout.homeStripes, layout.capacities = slices.Clone(layout.sureStripes), slices.Repeat([]float64{1}, len(ring))
+	layout.auditStripes, layout.capacities = slices.Clone(layout.primaryStripes), slices.Repeat([]float64{1}, len(ring))
 	return layout
 }
 
-// newLayout returns a Layout without home stripes. Its orders follow ring without the exempt creators, and end with those.
+// newLayout returns a Layout without audit stripes. Its orders follow ring without the exempt creators, and end with those.
 func newLayout(ring, exempt []int, key thresholdKey) *Layout {
 	if len(ring) < 1 || key.stripeCount < 1 || key.stripeCount > MaxStripeCount {
 		panic(fmt.Sprintf("availability: invalid node count %d or stripe count %d", len(ring), key.stripeCount))
@@ -77,28 +77,28 @@ func newLayout(ring, exempt []int, key thresholdKey) *Layout {
 		start := stripe * len(regular) / len(orders)
 		orders[stripe] = slices.Concat(regular[start:], regular[:start], last)
 		if key.securityBits > 0 && !key.isVersion2 {
-			copy(orders[stripe], scatterSubstitutes(regular, stripe, key.stripeCount, layout.SureDepth()))
+			copy(orders[stripe], scatterSubstitutes(regular, stripe, key.stripeCount, layout.GetReplicationFactor()))
 		}
 	}
 	layout.setOrders(orders)
 	return layout
 }
 
-// scatterSubstitutes returns the order of stripe on a drawn ring, which is cut into one segment per stripe. The segments of the sure
+// scatterSubstitutes returns the order of stripe on a drawn ring, which is cut into one segment per stripe. The segments of the primary
 // holders follow the ring. The others are scattered, and every other one is reversed, so that the creators which replace a cluster of
 // failed holders differ from stripe to stripe. The order depends only on ring positions, so each prefix is still a uniform sample.
-func scatterSubstitutes(ring []int, stripe, stripeCount, sureDepth int) (order []int) {
-	sureCount := min((sureDepth*stripeCount-1)/len(ring)+1, stripeCount)
+func scatterSubstitutes(ring []int, stripe, stripeCount, replicationFactor int) (order []int) {
+	primaryCount := min((replicationFactor*stripeCount-1)/len(ring)+1, stripeCount)
 	offsets := make([]int, stripeCount)
 	for offset := range offsets {
 		offsets[offset] = offset
 	}
 	// 41 is the inverse of 25 modulo 64, so consecutive segments are about 25 apart.
-	slices.SortFunc(offsets[sureCount:], func(a, b int) int { return (a-sureCount+1)*41%MaxStripeCount - (b-sureCount+1)*41%MaxStripeCount })
+	slices.SortFunc(offsets[primaryCount:], func(a, b int) int { return (a-primaryCount+1)*41%MaxStripeCount - (b-primaryCount+1)*41%MaxStripeCount })
 	for index, offset := range offsets {
 		segment, start := (stripe+offset)%stripeCount, len(order)
 		order = append(order, ring[segment*len(ring)/stripeCount:(segment+1)*len(ring)/stripeCount]...)
-		if index >= sureCount && (index-sureCount)%2 == 0 {
+		if index >= primaryCount && (index-primaryCount)%2 == 0 {
 			slices.Reverse(order[start:])
 		}
 	}
@@ -106,11 +106,11 @@ func scatterSubstitutes(ring []int, stripe, stripeCount, sureDepth int) (order [
 }
 
 func (l *Layout) setOrders(orders [][]int) {
-	l.orders, l.ranks, l.sureStripes = orders, nil, make([]StripeSet, len(l.ring))
+	l.orders, l.ranks, l.primaryStripes = orders, nil, make([]StripeSet, len(l.ring))
 	for stripe, order := range orders {
 		l.ranks = append(l.ranks, invertPermutation(order))
-		for _, creator := range order[:l.SureDepth()] {
-			l.sureStripes[creator] = l.sureStripes[creator].With(stripe)
+		for _, creator := range order[:l.GetReplicationFactor()] {
+			l.primaryStripes[creator] = l.primaryStripes[creator].With(stripe)
 		}
 	}
 }
@@ -137,24 +137,24 @@ func sortCreators(nodeCount int, computeKey func(creator int) signing.Hash) []in
 // IsDrawn reports whether the ring was drawn for one round.
 func (l *Layout) IsDrawn() bool { return l.isDrawn }
 
-// ExemptCount returns the number of creators that follow all others in every order of a drawn ring.
-func (l *Layout) ExemptCount() int { return l.exemptCount }
+// GetExemptCount returns the number of creators that follow all others in every order of a drawn ring.
+func (l *Layout) GetExemptCount() int { return l.exemptCount }
 
-// SureDepth returns the number of holders of each stripe while nothing fails.
-func (l *Layout) SureDepth() int {
-	return max(l.minDepth, (l.NodeCount()-l.exemptCount-1)/min(l.Count(), MaxCoverCount)+1)
+// GetReplicationFactor returns the number of holders of each stripe while nothing fails.
+func (l *Layout) GetReplicationFactor() int {
+	return max(l.minDepth, (l.GetNodeCount()-l.exemptCount-1)/min(l.GetStripeCount(), MaxCoverCount)+1)
 }
 
-// IsSureHolder reports whether creator is within SureDepth of some stripe. An exempt or very slow creator is not.
-func (l *Layout) IsSureHolder(creator int) bool { return l.sureStripes[creator] != 0 }
+// IsPrimaryHolder reports whether creator is within GetReplicationFactor of some stripe. An exempt or very slow creator is not.
+func (l *Layout) IsPrimaryHolder(creator int) bool { return l.primaryStripes[creator] != 0 }
 
-// SureStripes returns the stripes in which creator is within SureDepth, or its home stripes if there are none.
-func (l *Layout) SureStripes(creator int) StripeSet {
-	return cmp.Or(l.sureStripes[creator], l.homeStripes[creator])
+// GetPrimaryStripes returns the stripes in which creator is within GetReplicationFactor, or its audit stripes if there are none.
+func (l *Layout) GetPrimaryStripes(creator int) StripeSet {
+	return cmp.Or(l.primaryStripes[creator], l.auditStripes[creator])
 }
 
-// HomeStripes returns the stripes by which creator approves or refuses an update. There is at least one.
-func (l *Layout) HomeStripes(creator int) StripeSet { return l.homeStripes[creator] }
+// GetAuditStripes returns the stripes by which creator approves or refuses an update. There is at least one.
+func (l *Layout) GetAuditStripes(creator int) StripeSet { return l.auditStripes[creator] }
 
 // ComputeLoad returns the largest number of stripes per Mbit/s of a creator's capacity.
 func (l *Layout) ComputeLoad(stripes []StripeSet) (load float64) {
@@ -164,73 +164,73 @@ func (l *Layout) ComputeLoad(stripes []StripeSet) (load float64) {
 	return load
 }
 
-// SureLoad returns the stripes per Mbit/s of capacity at the busiest holder while nothing fails.
-func (l *Layout) SureLoad() float64 { return l.ComputeLoad(l.sureStripes) }
+// GetPrimaryLoad returns the stripes per Mbit/s of capacity at the busiest holder while nothing fails.
+func (l *Layout) GetPrimaryLoad() float64 { return l.ComputeLoad(l.primaryStripes) }
 
-// FaultyLoad returns the stripes per Mbit/s of capacity at the busiest holder if f creators fail.
-func (l *Layout) FaultyLoad() float64 { return l.faultyLoad }
+// GetFaultyLoad returns the stripes per Mbit/s of capacity at the busiest holder if f creators fail.
+func (l *Layout) GetFaultyLoad() float64 { return l.faultyLoad }
 
 // countFaultyStripes returns the stripes of each holder if f creators fail and the orders follow the ring. On a fixed ring those
 // may be adjacent. On a drawn ring the result allows for 9/8 of their expected share of a stripe's holders.
 func (l *Layout) countFaultyStripes() int {
-	depth, faultBound, regularCount := l.minDepth, (l.NodeCount()-1)/3, l.NodeCount()-l.exemptCount
+	depth, faultBound, regularCount := l.minDepth, (l.GetNodeCount()-1)/3, l.GetNodeCount()-l.exemptCount
 	for depth-faultBound < l.thresholds[depth] && !(l.isDrawn && 8*regularCount*(depth-l.thresholds[depth]) >= 9*faultBound*depth) {
 		depth++
 	}
-	return (depth*l.Count()-1)/regularCount + 1
+	return (depth*l.GetStripeCount()-1)/regularCount + 1
 }
 
-// Count returns the number of stripes.
-func (l *Layout) Count() int { return len(l.orders) }
+// GetStripeCount returns the number of stripes.
+func (l *Layout) GetStripeCount() int { return len(l.orders) }
 
-// NodeCount returns the number of full nodes.
-func (l *Layout) NodeCount() int { return len(l.positions) }
+// GetNodeCount returns the number of full nodes.
+func (l *Layout) GetNodeCount() int { return len(l.positions) }
 
-// Stripes returns the set of all stripes.
-func (l *Layout) Stripes() StripeSet { return GetAllStripes(l.Count()) }
+// GetStripes returns the set of all stripes.
+func (l *Layout) GetStripes() StripeSet { return GetAllStripes(l.GetStripeCount()) }
 
-// Position returns the ring position of creator.
-func (l *Layout) Position(creator int) int { return l.positions[creator] }
+// GetPosition returns the ring position of creator.
+func (l *Layout) GetPosition(creator int) int { return l.positions[creator] }
 
-// CreatorAt returns the creator at a ring position, which is reduced modulo the node count.
-func (l *Layout) CreatorAt(position int) int {
-	return l.ring[(position%l.NodeCount()+l.NodeCount())%l.NodeCount()]
+// GetCreatorAt returns the creator at a ring position, which is reduced modulo the node count.
+func (l *Layout) GetCreatorAt(position int) int {
+	return l.ring[(position%l.GetNodeCount()+l.GetNodeCount())%l.GetNodeCount()]
 }
 
-// Order returns all creators in the holder order of stripe. The caller must not modify the slice.
-func (l *Layout) Order(stripe int) []int { return l.orders[stripe] }
+// GetOrder returns all creators in the holder order of stripe. The caller must not modify the slice.
+func (l *Layout) GetOrder(stripe int) []int { return l.orders[stripe] }
 
-// Rank returns the index of creator in Order(stripe).
-func (l *Layout) Rank(stripe, creator int) int { return l.ranks[stripe][creator] }
+// GetRank returns the index of creator in Order(stripe).
+func (l *Layout) GetRank(stripe, creator int) int { return l.ranks[stripe][creator] }
 
 // SortByRank returns stripes in ascending order of creator's rank.
 func (l *Layout) SortByRank(stripes StripeSet, creator int) []int {
-	return slices.SortedStableFunc(stripes.All(), func(a, b int) int { return l.Rank(a, creator) - l.Rank(b, creator) })
+	return slices.SortedStableFunc(stripes.All(), func(a, b int) int { return l.GetRank(a, creator) - l.GetRank(b, creator) })
 }
 
-// Threshold returns how many of a stripe's first depth holders must agree. The result is greater
+// GetThreshold returns how many of a stripe's first depth holders must agree. The result is greater
 // than depth if that depth is not allowed. With one stripe, only depth n is allowed.
-func (l *Layout) Threshold(depth int) int { return l.thresholds[depth] }
+func (l *Layout) GetThreshold(depth int) int { return l.thresholds[depth] }
 
-// MinDepth returns the smallest allowed depth.
-func (l *Layout) MinDepth() int { return l.minDepth }
+// GetMinDepth returns the smallest allowed depth.
+func (l *Layout) GetMinDepth() int { return l.minDepth }
 
-// HeldStripes returns the stripes in whose order creator is among the first depth holders.
-func (l *Layout) HeldStripes(creator, depth int) StripeSet {
-	var held StripeSet
-	for stripe := range l.Count() {
-		if l.Rank(stripe, creator) < depth {
-			held = held.With(stripe)
+// GetActiveStripes returns the stripes in whose order creator is among the first depth holders.
+func (l *Layout) GetActiveStripes(creator, depth int) StripeSet {
+	var active StripeSet
+	for stripe := range l.GetStripeCount() {
+		if l.GetRank(stripe, creator) < depth {
+			active = active.With(stripe)
 		}
 	}
-	return held
+	return active
 }
 
 // FindSufficientDepth returns the smallest depth k such that agrees is true for Threshold(k) of the
 // first k holders of stripe. It returns false if there is none. This is the rule for "enough
 // endorsements" and for "enough matching attestations".
 func (l *Layout) FindSufficientDepth(stripe int, agrees func(creator int) bool) (int, bool) {
-	return l.findDepthWithin(stripe, l.NodeCount(), agrees)
+	return l.findDepthWithin(stripe, l.GetNodeCount(), agrees)
 }
 
 func (l *Layout) findDepthWithin(stripe, maxDepth int, agrees func(creator int) bool) (int, bool) {

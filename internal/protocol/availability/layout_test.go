@@ -18,8 +18,8 @@ func drawEvenLayout(t *rapid.T) *Layout {
 // drawLayout returns a fixed ring with equal or with arbitrary capacities.
 func drawLayout(t *rapid.T) *Layout {
 	layout := drawEvenLayout(t)
-	if layout.Count() > 1 && rapid.Bool().Draw(t, "isUneven") {
-		layout.capacities = rapid.SliceOfN(rapid.Float64Range(0.001, 1e6), layout.NodeCount(), layout.NodeCount()).Draw(t, "capacities")
+	if layout.GetStripeCount() > 1 && rapid.Bool().Draw(t, "isUneven") {
+		layout.capacities = rapid.SliceOfN(rapid.Float64Range(0.001, 1e6), layout.GetNodeCount(), layout.GetNodeCount()).Draw(t, "capacities")
 		layout.orderByCapacity(1000)
 	}
 	return layout
@@ -28,9 +28,9 @@ func drawLayout(t *rapid.T) *Layout {
 func TestRankInvertsOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		layout := drawLayout(t)
-		for stripe := range layout.Stripes().All() {
-			for creator := range layout.NodeCount() {
-				if actual := layout.Order(stripe)[layout.Rank(stripe, creator)]; actual != creator {
+		for stripe := range layout.GetStripes().All() {
+			for creator := range layout.GetNodeCount() {
+				if actual := layout.GetOrder(stripe)[layout.GetRank(stripe, creator)]; actual != creator {
 					t.Fatalf("stripe %d: the rank of creator %d holds creator %d", stripe, creator, actual)
 				}
 			}
@@ -42,8 +42,8 @@ func TestLoadDiffersByAtMostOneStripe(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		layout := drawEvenLayout(t)
 		var loads []int
-		for creator := range layout.NodeCount() {
-			loads = append(loads, layout.HeldStripes(creator, layout.MinDepth()).Count())
+		for creator := range layout.GetNodeCount() {
+			loads = append(loads, layout.GetActiveStripes(creator, layout.GetMinDepth()).Count())
 		}
 		if slices.Max(loads)-slices.Min(loads) > 1 {
 			t.Fatalf("stripe counts per creator: %v", loads)
@@ -54,14 +54,14 @@ func TestLoadDiffersByAtMostOneStripe(t *testing.T) {
 func TestFaultyNodesNeitherSufficeNorBlock(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		layout := drawLayout(t)
-		faultBound := (layout.NodeCount() - 1) / 3
-		faulty := layout.Order(0)[:faultBound]
-		for stripe := range layout.Stripes().All() {
+		faultBound := (layout.GetNodeCount() - 1) / 3
+		faulty := layout.GetOrder(0)[:faultBound]
+		for stripe := range layout.GetStripes().All() {
 			if depth, ok := layout.FindSufficientDepth(stripe, func(c int) bool { return slices.Contains(faulty, c) }); ok {
 				t.Fatalf("stripe %d: %d faulty nodes suffice at depth %d", stripe, faultBound, depth)
 			}
 			depth, ok := layout.FindSufficientDepth(stripe, func(c int) bool { return !slices.Contains(faulty, c) })
-			if !ok || (layout.Count() > 1 && depth > 2*faultBound+1) {
+			if !ok || (layout.GetStripeCount() > 1 && depth > 2*faultBound+1) {
 				t.Fatalf("stripe %d: honest nodes give depth %d, found %t", stripe, depth, ok)
 			}
 		}
@@ -71,9 +71,9 @@ func TestFaultyNodesNeitherSufficeNorBlock(t *testing.T) {
 // checkHonestNodesSuffice lets the first f holders of each stripe fail.
 func checkHonestNodesSuffice(t *testing.T, layout *Layout) {
 	t.Helper()
-	faultBound := (layout.NodeCount() - 1) / 3
-	for stripe := range layout.Count() {
-		depth, isEnough := layout.FindSufficientDepth(stripe, func(creator int) bool { return layout.Rank(stripe, creator) >= faultBound })
+	faultBound := (layout.GetNodeCount() - 1) / 3
+	for stripe := range layout.GetStripeCount() {
+		depth, isEnough := layout.FindSufficientDepth(stripe, func(creator int) bool { return layout.GetRank(stripe, creator) >= faultBound })
 		if !isEnough || depth > 2*faultBound+1 {
 			t.Fatalf("stripe %d: honest nodes give depth %d, found %t", stripe, depth, isEnough)
 		}
@@ -89,16 +89,16 @@ func TestLoadFollowsCapacityAndOthersNeverReduceAnAudit(t *testing.T) {
 		return layout
 	}
 	layout := newLayout(capacities)
-	// 450 stripes over 60,300 Mbit/s are 7.5 per Gbit/s, but a node of 1,000 Mbit/s keeps its 10 home stripes. The ring's order gives 50.
-	if load := 1000 * layout.SureLoad(); load != 10 {
+	// 450 stripes over 60,300 Mbit/s are 7.5 per Gbit/s, but a node of 1,000 Mbit/s keeps its 10 audit stripes. The ring's order gives 50.
+	if load := 1000 * layout.GetPrimaryLoad(); load != 10 {
 		t.Errorf("the busiest holder has %v stripes per Gbit/s, expected 10", load)
 	}
 	for _, claimed := range []float64{0.01, 1e6} {
 		other := newLayout(slices.Concat(slices.Repeat([]float64{claimed}, 14), capacities[14:]))
 		for creator := 14; creator < len(capacities); creator++ {
-			home, expectedCount := layout.HomeStripes(creator), min(int(capacities[creator]/100), 10)
-			if home.Count() != expectedCount || home&^other.HomeStripes(creator) != 0 {
-				t.Errorf("creator %d has home stripes %#x, and %#x if f claim %v Mbit/s; expected %d", creator, home, other.HomeStripes(creator), claimed, expectedCount)
+			auditStripes, expectedCount := layout.GetAuditStripes(creator), min(int(capacities[creator]/100), 10)
+			if auditStripes.Count() != expectedCount || auditStripes&^other.GetAuditStripes(creator) != 0 {
+				t.Errorf("creator %d has audit stripes %#x, and %#x if f claim %v Mbit/s; expected %d", creator, auditStripes, other.GetAuditStripes(creator), claimed, expectedCount)
 			}
 		}
 	}
@@ -106,7 +106,7 @@ func TestLoadFollowsCapacityAndOthersNeverReduceAnAudit(t *testing.T) {
 
 func TestFloodRequiresMajorityOfAllNodes(t *testing.T) {
 	layout := New(Parameters{NodeCount: 10, StripeCount: 1})
-	if layout.MinDepth() != 10 || layout.Threshold(10) != 6 {
-		t.Fatalf("MinDepth %d, Threshold(10) %d; expected 10 and 6", layout.MinDepth(), layout.Threshold(10))
+	if layout.GetMinDepth() != 10 || layout.GetThreshold(10) != 6 {
+		t.Fatalf("MinDepth %d, Threshold(10) %d; expected 10 and 6", layout.GetMinDepth(), layout.GetThreshold(10))
 	}
 }

@@ -10,40 +10,40 @@ type holderPlan struct {
 	*Layout
 	hasFailed func(stripe, creator int) bool
 	// held is indexed by creator. No holder ranks beyond depthLimit.
-	held       []StripeSet
+	active     []StripeSet
 	depthLimit int
 }
 
 // FindHolders returns the stripes of each creator that are needed without the failed ones, and the largest depth that the failures
 // alone take. Failures are never spread evenly, so stripes then move from the busiest substitutes to less busy creators, within twice
-// that depth and the first 2f+1. A stripe for which too many have failed keeps its sure holders.
-func (l *Layout) FindHolders(hasFailed func(stripe, creator int) bool) (held []StripeSet, maxDepth int) {
-	plan := holderPlan{Layout: l, hasFailed: hasFailed, held: slices.Clone(l.sureStripes), depthLimit: l.NodeCount()}
-	// No substitute needs to be less busy than the busiest sure holder.
+// that depth and the first 2f+1. A stripe for which too many have failed keeps its primary holders.
+func (l *Layout) FindHolders(hasFailed func(stripe, creator int) bool) (active []StripeSet, maxDepth int) {
+	plan := holderPlan{Layout: l, hasFailed: hasFailed, active: slices.Clone(l.primaryStripes), depthLimit: l.GetNodeCount()}
+	// No substitute needs to be less busy than the busiest primary holder.
 	minLoad := 0.0
 	for stripe, order := range l.orders {
-		maxDepth = max(maxDepth, l.SureDepth(), plan.assignSubstitutes(stripe, func(int) bool { return true }))
-		for _, creator := range order[:l.SureDepth()] {
+		maxDepth = max(maxDepth, l.GetReplicationFactor(), plan.assignSubstitutes(stripe, func(int) bool { return true }))
+		for _, creator := range order[:l.GetReplicationFactor()] {
 			if !hasFailed(stripe, creator) {
-				minLoad = max(minLoad, l.GetLoad(creator, l.sureStripes[creator]))
+				minLoad = max(minLoad, l.GetLoad(creator, l.primaryStripes[creator]))
 			}
 		}
 	}
-	plan.depthLimit = max(maxDepth, min(2*maxDepth, 2*((l.NodeCount()-1)/3)+1))
+	plan.depthLimit = max(maxDepth, min(2*maxDepth, 2*((l.GetNodeCount()-1)/3)+1))
 	for lowestMaxLoad, isMoved := math.Inf(1), true; isMoved; {
 		maxLoad := minLoad
-		for creator, stripes := range plan.held {
+		for creator, stripes := range plan.active {
 			if plan.getMovable(creator) != 0 {
 				maxLoad = max(maxLoad, l.GetLoad(creator, stripes))
 			}
 		}
 		// On a drawn ring moves add copies, so they are kept only if they lower the highest load.
 		if isMoved = false; maxLoad < lowestMaxLoad {
-			held, lowestMaxLoad = slices.Clone(plan.held), maxLoad
+			active, lowestMaxLoad = slices.Clone(plan.active), maxLoad
 		}
 		var immovable StripeSet
 		for _, creator := range l.ring {
-			if maxLoad == minLoad || l.GetLoad(creator, plan.held[creator]) != maxLoad {
+			if maxLoad == minLoad || l.GetLoad(creator, plan.active[creator]) != maxLoad {
 				continue
 			}
 			if visited := immovable; plan.moveStripe(creator, maxLoad, &visited) {
@@ -53,11 +53,11 @@ func (l *Layout) FindHolders(hasFailed func(stripe, creator int) bool) (held []S
 			}
 		}
 	}
-	return held, maxDepth
+	return active, maxDepth
 }
 
 func (p *holderPlan) getMovable(creator int) StripeSet {
-	return p.held[creator] &^ p.sureStripes[creator] &^ p.homeStripes[creator]
+	return p.active[creator] &^ p.primaryStripes[creator] &^ p.auditStripes[creator]
 }
 
 // moveStripe moves one stripe that is not yet visited from source to creators that stay below maxLoad. On a fixed ring, where one
@@ -69,40 +69,40 @@ func (p *holderPlan) moveStripe(source int, maxLoad float64, visited *StripeSet)
 		}
 		*visited = visited.With(stripe)
 		isAllowed := func(creator int) bool {
-			return creator != source && (p.held[creator].Contains(stripe) || p.GetLoad(creator, p.held[creator].With(stripe)) < maxLoad)
+			return creator != source && (p.active[creator].Contains(stripe) || p.GetLoad(creator, p.active[creator].With(stripe)) < maxLoad)
 		}
 		movesTo := func(creator int) bool {
-			isFull := creator != source && !isAllowed(creator) && p.GetLoad(creator, p.held[creator]) < maxLoad && !p.hasFailed(stripe, creator)
+			isFull := creator != source && !isAllowed(creator) && p.GetLoad(creator, p.active[creator]) < maxLoad && !p.hasFailed(stripe, creator)
 			return isFull && p.moveStripe(creator, maxLoad, visited) && p.assignSubstitutes(stripe, isAllowed) > 0
 		}
-		if p.assignSubstitutes(stripe, isAllowed) > 0 || !p.isDrawn && slices.ContainsFunc(p.orders[stripe][p.SureDepth():p.depthLimit], movesTo) {
+		if p.assignSubstitutes(stripe, isAllowed) > 0 || !p.isDrawn && slices.ContainsFunc(p.orders[stripe][p.GetReplicationFactor():p.depthLimit], movesTo) {
 			return true
 		}
 	}
 	return false
 }
 
-// assignSubstitutes gives stripe to the first allowed creators that are enough together with its sure holders, and to no others.
+// assignSubstitutes gives stripe to the first allowed creators that are enough together with its primary holders, and to no others.
 // It returns their depth. If that would exceed depthLimit, it changes nothing and returns 0.
 func (p *holderPlan) assignSubstitutes(stripe int, isAllowed func(creator int) bool) int {
 	isHolder := func(creator int) bool {
-		return !p.hasFailed(stripe, creator) && (p.sureStripes[creator].Contains(stripe) || isAllowed(creator))
+		return !p.hasFailed(stripe, creator) && (p.primaryStripes[creator].Contains(stripe) || isAllowed(creator))
 	}
 	depth, isEnough := p.findDepthWithin(stripe, p.depthLimit, isHolder)
-	for rank := p.SureDepth(); isEnough && rank < p.depthLimit; rank++ {
+	for rank := p.GetReplicationFactor(); isEnough && rank < p.depthLimit; rank++ {
 		if creator := p.orders[stripe][rank]; rank < depth && isHolder(creator) {
-			p.held[creator] |= 1 << stripe
+			p.active[creator] |= 1 << stripe
 		} else {
-			p.held[creator] &^= 1 << stripe
+			p.active[creator] &^= 1 << stripe
 		}
 	}
 	return depth
 }
 
-// GetLoad returns creator's stripes per Mbit/s if it holds stripes. On a drawn ring a busy creator defers its home stripe.
+// GetLoad returns creator's stripes per Mbit/s if it holds stripes. On a drawn ring a busy creator defers its audit stripe.
 func (l *Layout) GetLoad(creator int, stripes StripeSet) float64 {
 	if !l.isDrawn {
-		stripes |= l.homeStripes[creator]
+		stripes |= l.auditStripes[creator]
 	}
 	return float64(stripes.Count()) / l.capacities[creator]
 }

@@ -11,12 +11,12 @@ import (
 func TestHoldersAreEnoughWithoutTheFailedOnes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		layout := drawLayout(t)
-		faultBound := (layout.NodeCount() - 1) / 3
+		faultBound := (layout.GetNodeCount() - 1) / 3
 		failed := rapid.Permutation(layout.ring).Draw(t, "order")[:rapid.IntRange(0, faultBound).Draw(t, "failedCount")]
 		hasFailed := func(_, creator int) bool { return slices.Contains(failed, creator) }
-		held, _ := layout.FindHolders(hasFailed)
-		for stripe := range layout.Count() {
-			isHolder := func(creator int) bool { return held[creator].Contains(stripe) && !hasFailed(stripe, creator) }
+		active, _ := layout.FindHolders(hasFailed)
+		for stripe := range layout.GetStripeCount() {
+			isHolder := func(creator int) bool { return active[creator].Contains(stripe) && !hasFailed(stripe, creator) }
 			if _, isEnough := layout.FindSufficientDepth(stripe, isHolder); !isEnough {
 				t.Fatalf("the holders of stripe %d are not enough without creators %v", stripe, failed)
 			}
@@ -30,8 +30,8 @@ func TestSubstitutesOfAFixedRingAreBalanced(t *testing.T) {
 	var loads []float64
 	for seed := range uint64(41) {
 		failed := rand.New(rand.NewPCG(seed, 0)).Perm(45)[:14]
-		held, _ := layout.FindHolders(func(_, creator int) bool { return slices.Contains(failed, creator) })
-		loads = append(loads, layout.ComputeLoad(held))
+		active, _ := layout.FindHolders(func(_, creator int) bool { return slices.Contains(failed, creator) })
+		loads = append(loads, layout.ComputeLoad(active))
 	}
 	if slices.Sort(loads); loads[len(loads)*3/4] > 15 {
 		t.Errorf("the busiest nodes hold %v stripes, expected at most 15 in three quarters of the rounds", loads)
@@ -46,14 +46,14 @@ func TestSubstitutesOfADrawnRingAreBalanced(t *testing.T) {
 		var counts []int
 		for seed := range uint64(21) {
 			order, count := rand.New(rand.NewPCG(seed, 0)).Perm(nodeCount), 0
-			held, _ := layout.FindHolders(func(_, creator int) bool { return order[creator] < nodeCount/20 })
-			for stripe := range layout.Count() {
-				isHolder := func(creator int) bool { return held[creator].Contains(stripe) && order[creator] >= nodeCount/20 }
+			active, _ := layout.FindHolders(func(_, creator int) bool { return order[creator] < nodeCount/20 })
+			for stripe := range layout.GetStripeCount() {
+				isHolder := func(creator int) bool { return active[creator].Contains(stripe) && order[creator] >= nodeCount/20 }
 				if _, isEnough := layout.FindSufficientDepth(stripe, isHolder); !isEnough {
 					t.Fatalf("the holders of stripe %d are not enough with %d nodes and seed %d", stripe, nodeCount, seed)
 				}
 			}
-			for _, stripes := range held {
+			for _, stripes := range active {
 				count = max(count, stripes.Count())
 			}
 			counts = append(counts, count)
@@ -67,8 +67,8 @@ func TestSubstitutesOfADrawnRingAreBalanced(t *testing.T) {
 func TestEachDrawnOrderHasEveryCreatorOnce(t *testing.T) {
 	for _, nodeCount := range []int{101, 150, 600} {
 		layout := newDrawnLayout(nodeCount, nodeCount/10, nil)
-		for stripe := range layout.Count() {
-			if order := layout.Order(stripe); !slices.Equal(slices.Sorted(slices.Values(order)), slices.Sorted(slices.Values(layout.ring))) {
+		for stripe := range layout.GetStripeCount() {
+			if order := layout.GetOrder(stripe); !slices.Equal(slices.Sorted(slices.Values(order)), slices.Sorted(slices.Values(layout.ring))) {
 				t.Fatalf("stripe %d of %d nodes has the order %v", stripe, nodeCount, order)
 			}
 		}

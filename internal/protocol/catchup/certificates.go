@@ -140,10 +140,10 @@ func (m *Machine) callOnce(peer genesis.Participant, request []byte, handleReply
 
 // pushCertificates sends light clients the certificates that follow previous.
 func (m *Machine) pushCertificates(previous Head) {
-	if len(m.neighborhood.clients) == 0 || m.head.DecidedRound() > previous.CertifiedRound+maxPushedRounds {
+	if len(m.neighborhood.clients) == 0 || m.head.GetDecidedRound() > previous.CertifiedRound+maxPushedRounds {
 		return
 	}
-	progress := &nodepb.Progress{DecidedRound: previous.DecidedRound(), CertifiedRound: previous.CertifiedRound}
+	progress := &nodepb.Progress{DecidedRound: previous.GetDecidedRound(), CertifiedRound: previous.CertifiedRound}
 	batch := Server{m.options.Store}.listCertificates(new(Input), progress, maxPushedRounds)
 	m.sendToClients(nodepb.Encode(&nodepb.Message{Certificates: batch}))
 }

@@ -131,7 +131,7 @@ func (c *cluster) certifyRound(nodes []*testNode, value certificate.Value) {
 
 func (c *cluster) followStore(n *testNode) {
 	head := n.store.GetHead()
-	for _, decision := range n.store.decisions[n.head.DecidedRound():] {
+	for _, decision := range n.store.decisions[n.head.GetDecidedRound():] {
 		n.HandleDecision(c.now, decision)
 	}
 	if n.SetHead(c.now, head); n.round.number <= head.CertifiedRound {
@@ -142,7 +142,7 @@ func (c *cluster) followStore(n *testNode) {
 func (c *cluster) runFor(duration time.Duration) {
 	for end := c.now + duration; c.now < end; c.now += 50 * time.Millisecond {
 		for _, n := range c.nodes {
-			if at, isSet := n.NextTick(); isSet && at <= c.now {
+			if at, isSet := n.GetNextTick(); isSet && at <= c.now {
 				n.Tick(c.now)
 			}
 			c.executeReady(n, n.Ready())

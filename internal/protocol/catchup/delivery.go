@@ -30,7 +30,7 @@ func (m *Machine) DeliverHeader(now time.Duration, header certificate.Header, ti
 	m.round.readBackTime = machine.At(now + min(m.getSchedule().HeaderReadBack(), timeToDeadline/4))
 }
 
-func (m *Machine) isRoundDecided() bool { return m.head.DecidedRound() >= m.round.number }
+func (m *Machine) isRoundDecided() bool { return m.head.GetDecidedRound() >= m.round.number }
 
 func (m *Machine) sendOwnHeader(peer genesis.Participant) {
 	if header := m.round.header; header != nil && !m.isRoundDecided() {

@@ -11,7 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 )
 
-type evidenceBook struct {
+type evidenceIndex struct {
 	// newest holds each lab's archived evidence of the highest round.
 	newest map[genesis.Participant]certificate.Evidence
 	// missing holds the labs for whose punishment the archive may lack the proof. Tables hold values only, so a node

@@ -112,11 +112,11 @@ func (m *Machine) followHistory(previous Head) {
 	c.progressTime = m.now
 	isNewConfig := m.head.Config != previous.Config
 	switch {
-	case m.head.DecidedRound() > previous.CertifiedRound+1:
+	case m.head.GetDecidedRound() > previous.CertifiedRound+1:
 		m.markStale("the node has missed a round")
 	case c.state == StateAwaitingQuorum || c.state == StateOverdue:
 		m.markStale(c.cause)
-	case isNewConfig || previous.DecidedRound() == 0:
+	case isNewConfig || previous.GetDecidedRound() == 0:
 		c.check.cancel()
 	}
 	if isNewConfig {
@@ -178,7 +178,7 @@ func (m *Machine) startDueConfirmation(role Role) {
 func (m *Machine) confirmHistory(role Role, mayRepeat bool) {
 	c, startTime := &m.freshness, m.now
 	required := role.GetQuorumSize()
-	if c.hasBeenCurrent || m.head.DecidedRound() == 0 {
+	if c.hasBeenCurrent || m.head.GetDecidedRound() == 0 {
 		required = role.GetSampleSize()
 	}
 	c.check = m.startConfirmation(required, false, func() {
@@ -239,7 +239,7 @@ func (m *Machine) GetState() State { return m.freshness.state }
 // IsCurrent reports whether a node that holds the model of finalizedRound may present it as the latest. The model of
 // the newest round may still be on its way. The answer is valid until GetExpiryTime.
 func (m *Machine) IsCurrent(finalizedRound uint64) bool {
-	return m.freshness.state == StateCurrent && !m.isDeadlineUnconfirmed() && finalizedRound >= m.freshness.confirmedRound && finalizedRound+1 >= m.head.DecidedRound()
+	return m.freshness.state == StateCurrent && !m.isDeadlineUnconfirmed() && finalizedRound >= m.freshness.confirmedRound && finalizedRound+1 >= m.head.GetDecidedRound()
 }
 
 // isDeadlineUnconfirmed reports whether the node, after an interruption, still asks for the deadline of its round.
@@ -263,7 +263,7 @@ func (m *Machine) ExplainState() string {
 		return fmt.Sprintf("fetching the model of round %d", m.head.CertifiedRound)
 	case c.state == StateAwaitingQuorum:
 		return fmt.Sprintf("fewer than %d of %d full nodes are online", m.head.Config.Quorum(), len(m.head.Config.FullNodes))
-	case c.check.isActive() && m.head.DecidedRound() == 0 && !c.hasBeenCurrent:
+	case c.check.isActive() && m.head.GetDecidedRound() == 0 && !c.hasBeenCurrent:
 		config := m.head.Config
 		onlineCount := c.check.replyCount + config.Quorum() - m.role.GetQuorumSize()
 		return fmt.Sprintf("%d of %d full nodes are online, and the quorum is %d", onlineCount, len(config.FullNodes), config.Quorum())

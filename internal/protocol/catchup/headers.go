@@ -18,8 +18,8 @@ const (
 	maxVariants = 2
 )
 
-// headerBook compares every header that a full node learns with the others of its lab and round.
-type headerBook struct {
+// headerIndex compares every header that a full node learns with the others of its lab and round.
+type headerIndex struct {
 	rounds map[uint64]*roundHeaders
 	// pending holds, by sender, headers of rounds that the node has neither opened nor seen decided.
 	pending map[genesis.Participant][]certificate.Header
@@ -39,7 +39,7 @@ type roundHeaders struct {
 	isDecidedLocally bool
 }
 
-func (b *headerBook) getOrAddRound(round uint64) *roundHeaders {
+func (b *headerIndex) getOrAddRound(round uint64) *roundHeaders {
 	if b.rounds[round] == nil {
 		b.rounds[round] = &roundHeaders{first: map[genesis.Participant]certificate.Header{}}
 	}
@@ -109,7 +109,7 @@ func (m *Machine) setTable(decision certificate.Decision) {
 	})
 }
 
-func (b *headerBook) addSuspect(round *roundHeaders, header certificate.Header) {
+func (b *headerIndex) addSuspect(round *roundHeaders, header certificate.Header) {
 	if round.isSuspect(header) && len(b.suspects) < genesis.MaxMembers {
 		b.suspects = append(b.suspects, header)
 	}

@@ -26,7 +26,7 @@ type Options struct {
 	Random *rand.Rand
 	// Bootstrap, if set, is a verified configuration whose full nodes supply the certificates that lead to it.
 	Bootstrap *genesis.Config
-	// InitialUplinks, if set, replaces a light node's home uplinks as its first choice.
+	// InitialUplinks, if set, replaces a light node's initial uplinks as its first choice.
 	InitialUplinks []genesis.Participant
 	// Tuning is optional.
 	Tuning *timing.Parameters
@@ -69,8 +69,8 @@ type Machine struct {
 	neighborhood neighborhood
 	fetcher      certificateFetcher
 	freshness    freshness
-	headers      headerBook
-	evidence     evidenceBook
+	headers      headerIndex
+	evidence     evidenceIndex
 	recipe       recipeFetcher
 }
 
@@ -90,7 +90,7 @@ func New(now time.Duration, options Options) *Machine {
 	m.queries.Timing, m.fetcher.growthTime = m.timing, now
 	m.fetcher.requests = fetch.NewTracker[struct{}](fetch.Options{MinTimeout: m.timing.RequestTimeout})
 	m.freshness.isolatedSince, m.freshness.cause = now, "the node has started"
-	m.headers = headerBook{rounds: map[uint64]*roundHeaders{}, pending: map[genesis.Participant][]certificate.Header{}}
+	m.headers = headerIndex{rounds: map[uint64]*roundHeaders{}, pending: map[genesis.Participant][]certificate.Header{}}
 	m.recipe.isMissing = m.head.Config.Model.RecipeBytes > 0 && options.Store.GetRecipe() == nil
 	m.resetClock()
 	m.loadEvidence()
@@ -122,8 +122,8 @@ func (m *Machine) getHeadRole() Role {
 // Tick advances the time.
 func (m *Machine) Tick(now time.Duration) { m.advance(now) }
 
-// NextTick returns when Tick and Ready are next due. It is valid after Ready.
-func (m *Machine) NextTick() (time.Duration, bool) { return m.wakeup.Get() }
+// GetNextTick returns when Tick and Ready are next due. It is valid after Ready.
+func (m *Machine) GetNextTick() (time.Duration, bool) { return m.wakeup.Get() }
 
 // HasReady reports whether Ready has work or output without a Tick.
 func (m *Machine) HasReady() bool { return m.isChanged }
@@ -159,7 +159,7 @@ func (m *Machine) SetHead(now time.Duration, head Head) {
 	m.advance(now)
 	previous := m.head
 	m.head = head
-	if head.CertifiedRound == previous.CertifiedRound && head.DecidedRound() == previous.DecidedRound() {
+	if head.CertifiedRound == previous.CertifiedRound && head.GetDecidedRound() == previous.GetDecidedRound() {
 		return
 	}
 	if head.Config != previous.Config {

@@ -140,7 +140,7 @@ func TestConflictNeedsAValidCertificate(t *testing.T) {
 		if _, err := (Server{n.store}).ReadMessage(1, nodepb.Encode(message)); err == nil {
 			t.Error("a decision without a quorum is accepted")
 		}
-		if c.runFor(3 * time.Second); n.GetConflict() == nil || n.freshness.hasBeenCurrent || n.head.DecidedRound() != 2 {
+		if c.runFor(3 * time.Second); n.GetConflict() == nil || n.freshness.hasBeenCurrent || n.head.GetDecidedRound() != 2 {
 			t.Errorf("fork of %d rounds: the conflict is %v in state %d", forkLength, n.GetConflict(), n.GetState())
 		}
 	}
@@ -216,8 +216,8 @@ func TestUplinksVisitEveryFullNodeWithoutProgress(t *testing.T) {
 	}
 	for c.now < 10*light.getSchedule().UplinkRotation() {
 		c.runFor(time.Second)
-		if home := ListHomeUplinks(light.role); !slices.Equal(light.uplinks[:2], home[:2]) {
-			t.Fatalf("the uplinks are %v, expected the first two of %v to stay", light.uplinks, home)
+		if initial := ListInitialUplinks(light.role); !slices.Equal(light.uplinks[:2], initial[:2]) {
+			t.Fatalf("the uplinks are %v, expected the first two of %v to stay", light.uplinks, initial)
 		}
 		for _, id := range light.uplinks {
 			visited[id] = true

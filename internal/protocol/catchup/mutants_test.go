@@ -9,7 +9,7 @@ import (
 func TestMutantsAreCaught(t *testing.T) {
 	for _, edit := range [][4]string{
 		{"quorum minus one", "role.go", "return r.Config.Quorum() - 1", "return r.Config.Quorum() - 2"},
-		{"a start asks a sample", "freshness.go", "c.hasBeenCurrent || m.head.DecidedRound() == 0", "true"},
+		{"a start asks a sample", "freshness.go", "c.hasBeenCurrent || m.head.GetDecidedRound() == 0", "true"},
 		{"reply from ahead counts", "freshness.go", "if m.head.IsBehind(reply.progress) {", "if false {"},
 		{"reply of another history counts", "freshness.go", " || reply.isForeign", ""},
 		{"founders need no quorum", "freshness.go", "needsTimer && reply", "false && reply"},

@@ -73,7 +73,7 @@ func (m *Machine) RemovePeer(now time.Duration, peer genesis.Participant) {
 func (m *Machine) buildProgress() *nodepb.Progress {
 	digest := m.head.getDecisionDigest()
 	return &nodepb.Progress{
-		DecidedRound: m.head.DecidedRound(), CertifiedRound: m.head.CertifiedRound, OpenRound: m.round.number, DecisionDigest: digest[:],
+		DecidedRound: m.head.GetDecidedRound(), CertifiedRound: m.head.CertifiedRound, OpenRound: m.round.number, DecisionDigest: digest[:],
 		SignedModelRound: m.freshness.signedModelRound,
 	}
 }

@@ -35,9 +35,9 @@ func (c *Conflict) String() string {
 // listCertificates returns one batch of the certificates that follow progress. It ends before a damaged round.
 func (s Server) listCertificates(input *Input, progress *nodepb.Progress, maxRounds int) (batch []*nodepb.RoundCertificates) {
 	head, byteCount := s.Store.GetHead(), 0
-	for round := min(progress.GetCertifiedRound(), head.DecidedRound()) + 1; len(batch) < maxRounds && byteCount < batchBytes; round++ {
+	for round := min(progress.GetCertifiedRound(), head.GetDecidedRound()) + 1; len(batch) < maxRounds && byteCount < batchBytes; round++ {
 		entry := new(nodepb.RoundCertificates)
-		if round > progress.GetDecidedRound() && round <= head.DecidedRound() {
+		if round > progress.GetDecidedRound() && round <= head.GetDecidedRound() {
 			decision, err := s.Store.GetDecision(round)
 			if err != nil {
 				break
@@ -92,7 +92,7 @@ func (s Server) readDecision(input *Input, data []byte, isFirst bool) error {
 	}
 	statement, head := decision.Statement, s.Store.GetHead()
 	isConflicting := false
-	if statement.Round == head.DecidedRound()+1 {
+	if statement.Round == head.GetDecidedRound()+1 {
 		isConflicting = statement.PreviousDigest != head.getDecisionDigest()
 	} else if isFirst {
 		digest, found := s.findDigest(input, statement.Round)
@@ -115,7 +115,7 @@ func (s Server) readModel(data []byte) error {
 		return fmt.Errorf("model certificate: %w", err)
 	}
 	head := s.Store.GetHead()
-	if model.Statement.Round == head.DecidedRound() && model.Statement.DecisionDigest != head.getDecisionDigest() {
+	if model.Statement.Round == head.GetDecidedRound() && model.Statement.DecisionDigest != head.getDecisionDigest() {
 		return nil // If the sender has another history, its decisions prove that.
 	}
 	return s.Store.AddModel(model)
@@ -130,9 +130,9 @@ func (s Server) readProgress(input *Input, progress *nodepb.Progress) {
 // findDigest returns the digest of the stored decision of round.
 func (s Server) findDigest(input *Input, round uint64) (signing.Hash, bool) {
 	switch head := s.Store.GetHead(); {
-	case round == 0 || round > head.DecidedRound():
+	case round == 0 || round > head.GetDecidedRound():
 		return signing.Hash{}, false
-	case round == head.DecidedRound():
+	case round == head.GetDecidedRound():
 		return head.getDecisionDigest(), true
 	case round == head.CertifiedRound:
 		return head.PreviousDigest, true

@@ -44,15 +44,15 @@ type Head struct {
 	FirstDamagedRound uint64
 }
 
-// RoundContext returns the context of round CertifiedRound+1.
-func (h Head) RoundContext() certificate.RoundContext {
+// GetRoundContext returns the context of round CertifiedRound+1.
+func (h Head) GetRoundContext() certificate.RoundContext {
 	return certificate.RoundContext{
 		Config: h.Config, Round: h.CertifiedRound + 1, PreviousDigest: h.PreviousDigest, Seed: h.Seed, Bans: h.Bans,
 	}
 }
 
-// DecidedRound returns the last round with a decision certificate.
-func (h Head) DecidedRound() uint64 {
+// GetDecidedRound returns the last round with a decision certificate.
+func (h Head) GetDecidedRound() uint64 {
 	if h.Decision != nil {
 		return h.CertifiedRound + 1
 	}
@@ -61,7 +61,7 @@ func (h Head) DecidedRound() uint64 {
 
 // IsBehind reports whether progress claims a certificate that h lacks.
 func (h Head) IsBehind(progress *nodepb.Progress) bool {
-	return progress.GetCertifiedRound() > h.CertifiedRound || progress.GetDecidedRound() > h.DecidedRound()
+	return progress.GetCertifiedRound() > h.CertifiedRound || progress.GetDecidedRound() > h.GetDecidedRound()
 }
 
 func (h Head) getDecisionDigest() signing.Hash {

@@ -26,13 +26,13 @@ type uplinks struct {
 
 func newUplinks(role Role, initial []genesis.Participant, random *rand.Rand) *uplinks {
 	if initial == nil {
-		initial = ListHomeUplinks(role)
+		initial = ListInitialUplinks(role)
 	}
 	return &uplinks{initial: initial, candidates: role.ShufflePeers(random), lastSeen: map[genesis.Participant]time.Duration{}}
 }
 
-// ListHomeUplinks returns a light node's first uplinks, which spread the light nodes evenly.
-func ListHomeUplinks(role Role) (peers []genesis.Participant) {
+// ListInitialUplinks returns a light node's first uplinks, which spread the light nodes evenly.
+func ListInitialUplinks(role Role) (peers []genesis.Participant) {
 	count := len(role.Config.FullNodes)
 	for index := range uplinkCount {
 		peers = append(peers, role.Config.FullNodes[(int(role.Self)+index*count/uplinkCount)%count])

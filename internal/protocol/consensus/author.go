@@ -46,12 +46,12 @@ func (a *keyAuthor) NewTicket(context certificate.RoundContext, self genesis.Par
 func (a *keyAuthor) AddEvent(graph *dag.Graph, draft dag.Draft) {
 	event, err := graph.AddTrusted(graph.Sign(draft, a.key))
 	if err != nil || !event.FirstBranch {
-		panic(fmt.Sprintf("own event %d in round %d does not extend the own chain: %v", draft.SelfParent.Height()+1, graph.Round, err))
+		panic(fmt.Sprintf("own event %d in round %d does not extend the own chain: %v", draft.SelfParent.GetHeight()+1, graph.Round, err))
 	}
 }
 
-// Author returns the holder of the node's key.
-func (r *Round) Author() Author { return r.author }
+// GetAuthor returns the holder of the node's key.
+func (r *Round) GetAuthor() Author { return r.author }
 
 // EnableSigning lets the Round sign.
 func (r *Round) EnableSigning() {

@@ -14,7 +14,7 @@ func (r *Round) ListAwaitedNodes() []genesis.Participant {
 		var awaited []genesis.Participant
 		signerCount := 0
 		for creator, participant := range r.config.FullNodes {
-			switch count := countSteps(r.graph.Tip(creator)); {
+			switch count := countSteps(r.graph.GetTip(creator)); {
 			case count < step:
 				awaited = append(awaited, participant)
 			case count == math.MaxInt:
@@ -31,10 +31,10 @@ func (r *Round) ListAwaitedNodes() []genesis.Participant {
 }
 
 // HasCut reports whether the node follows creator's cut.
-func (r *Round) HasCut(creator int) bool { return r.followed[creator].LayerCount() > 0 }
+func (r *Round) HasCut(creator int) bool { return r.followed[creator].GetLayerCount() > 0 }
 
 // HasForks reports whether any creator is known to have forked in this round.
-func (r *Round) HasForks() bool { return r.graph.ForkerCount() > 0 }
+func (r *Round) HasForks() bool { return r.graph.GetForkerCount() > 0 }
 
 func countSteps(tip *dag.Event) int {
 	switch {
@@ -42,8 +42,8 @@ func countSteps(tip *dag.Event) int {
 		return 0
 	case tip.HasSignedDecision():
 		return math.MaxInt
-	case tip.DeadlineEvent() == nil && tip.LayerCount() == 0:
+	case tip.GetDeadlineEvent() == nil && tip.GetLayerCount() == 0:
 		return 0
 	}
-	return 1 + tip.LayerCount()
+	return 1 + tip.GetLayerCount()
 }

@@ -27,10 +27,10 @@ type traceBuilder struct {
 
 func (t *traceBuilder) addEvent(creator, lag int, draft dag.Draft) {
 	graph := t.round.graph
-	for events := graph.Events(); t.laggedCount < len(events)-lag; t.laggedCount++ {
+	for events := graph.GetEvents(); t.laggedCount < len(events)-lag; t.laggedCount++ {
 		t.lagging[events[t.laggedCount].Creator] = events[t.laggedCount]
 	}
-	draft.Creator, draft.SelfParent = creator, graph.Tip(creator)
+	draft.Creator, draft.SelfParent = creator, graph.GetTip(creator)
 	if draft.DecisionSignature == nil && len(draft.Headers) == 0 {
 		draft.Parents = graph.SelectParents(creator, draft.SelfParent, t.lagging)
 	}
@@ -72,8 +72,8 @@ func buildTrace(nodeCount, stripeCount, forcedCount int) (Options, [][]byte) {
 	}
 	t.addLayer(func(int) dag.Draft { return dag.Draft{Deadline: true} })
 	t.addLayer(func(creator int) dag.Draft {
-		stripes := options.Layout.HeldStripes(creator, options.Layout.MinDepth())
-		return dag.Draft{Body: dag.Body{Endorsements: []dag.Endorsement{{Stripes: stripes, Participants: graph.Eligible()}}, Approvals: graph.Eligible()}}
+		stripes := options.Layout.GetActiveStripes(creator, options.Layout.GetMinDepth())
+		return dag.Draft{Body: dag.Body{Endorsements: []dag.Endorsement{{Stripes: stripes, Participants: graph.GetEligible()}}, Approvals: graph.GetEligible()}}
 	})
 	for range 2 {
 		t.addLayer(func(int) dag.Draft { return dag.Draft{Witness: true} })
@@ -83,8 +83,8 @@ func buildTrace(nodeCount, stripeCount, forcedCount int) (Options, [][]byte) {
 		return dag.Draft{Body: dag.Body{DecisionSignature: new(t.Keys[creator].Sign(t.round.decided.Statement.Message()))}}
 	})
 	var envelopes [][]byte
-	for _, event := range graph.Events() {
-		envelopes = append(envelopes, graph.Envelope(event))
+	for _, event := range graph.GetEvents() {
+		envelopes = append(envelopes, graph.GetEnvelope(event))
 	}
 	return options, envelopes
 }
@@ -113,13 +113,13 @@ func BenchmarkRound(b *testing.B) {
 					round.AddEvents(now, 1, batch)
 					round.Ready()
 				}
-				if decision := round.Decision(); decision == nil || len(decision.Table.Accepted()) != c.nodeCount {
-					b.Fatalf("the round ends with status %+v", round.Status())
+				if decision := round.GetDecision(); decision == nil || len(decision.Table.Accepted()) != c.nodeCount {
+					b.Fatalf("the round ends with status %+v", round.GetStatus())
 				}
 			}
 			b.ReportMetric((measureHeap()-heapBefore)/1e6, "heap-MB")
 			b.ReportMetric(float64(len(slices.Concat(envelopes...)))/1e6, "wire-MB")
-			b.ReportMetric(float64(len(round.graph.Events())), "events")
+			b.ReportMetric(float64(len(round.graph.GetEvents())), "events")
 		})
 	}
 }

@@ -15,7 +15,7 @@ func ignoreHeader(*testNode, certificate.Header) {}
 
 func (c *cluster) checkPhase(expected Phase) {
 	c.t.Helper()
-	if actual := c.nodes[0].Phase(); actual != expected {
+	if actual := c.nodes[0].GetPhase(); actual != expected {
 		c.t.Fatalf("phase is %s at %v, expected %s", actual, c.now, expected)
 	}
 }
@@ -29,7 +29,7 @@ func TestEarlyClosingKeepsTheWholeGracePeriod(t *testing.T) {
 	c.judge = ignoreHeader
 	c.publish(5)
 	c.runUntil(time.Second)
-	if end, isClosed := c.nodes[0].GraceEnd(); !isClosed || end != c.getGraceEnd() {
+	if end, isClosed := c.nodes[0].GetGraceEnd(); !isClosed || end != c.getGraceEnd() {
 		t.Fatalf("GraceEnd() = %v, %v, expected %v", end, isClosed, c.getGraceEnd())
 	}
 	c.runUntil(c.getGraceEnd() - time.Second)
@@ -135,23 +135,23 @@ func TestEventsWithoutVerdictsDoNotProlongTheWaitForAnApproval(t *testing.T) {
 }
 
 // Nodes 4 and 5 refuse lab 6's update, and only nodes 0 and 1 endorse it. The cut waits if all other nodes approve it.
-func TestCutStopsWaitingForSilentEndorsersOfAControversialUpdate(t *testing.T) {
-	for _, isControversial := range []bool{false, true} {
+func TestCutStopsWaitingForSilentEndorsersOfAPartlyApprovedUpdate(t *testing.T) {
+	for _, isPartlyApproved := range []bool{false, true} {
 		c := newCluster(t, 7, 7, nil)
 		c.judge = func(node *testNode, header certificate.Header) {
 			switch {
 			case header.Participant != 6 || node.self < 2:
-				node.accept(c.now, header, node.layout.Stripes())
+				node.accept(c.now, header, node.layout.GetStripes())
 			case node.self == 4 || node.self == 5:
 				node.Refuse(c.now, header, nil)
-			case node.self < 4 || !isControversial:
+			case node.self < 4 || !isPartlyApproved:
 				node.Approve(c.now, header)
 			}
 		}
 		c.publish(7)
 		c.runUntil(timing.Defaults.SilenceTimeout)
 		c.checkPhase(PhaseGrace)
-		if isControversial {
+		if isPartlyApproved {
 			checkKinds(t, c.runToDecision(5*time.Second).Table, "aaaaaar")
 		} else {
 			c.runUntil(c.now + 5*time.Second)
@@ -217,7 +217,7 @@ func TestEndorsementsSpreadWithinASecondUntilTheGracePeriodEnds(t *testing.T) {
 	c.judge = ignoreHeader
 	c.publish(labCount)
 	c.runUntil(testPeriod + time.Second)
-	for count := 0; c.nodes[0].Phase() == PhaseGrace; count++ {
+	for count := 0; c.nodes[0].GetPhase() == PhaseGrace; count++ {
 		c.nodes[0].Endorse(c.now, c.newHeader(count%labCount, ""), 1<<(count/labCount))
 		if c.step(); c.nodes[1].CountEndorsedPieces(0) < count-int(time.Second/testStep) {
 			t.Fatalf("at %v node 1 has %d of %d endorsements", c.now, c.nodes[1].CountEndorsedPieces(0), count)
@@ -240,8 +240,8 @@ func TestCutOfTheLargestRosterCarriesEverythingInSeveralEvents(t *testing.T) {
 	node.markCut()
 	ready := node.Ready()
 	for _, event := range ready.Events {
-		if event.Size() > 1<<20 {
-			t.Errorf("event %d has %d bytes, which no gossip message holds", event.Sequence, event.Size())
+		if event.GetSize() > 1<<20 {
+			t.Errorf("event %d has %d bytes, which no gossip message holds", event.Sequence, event.GetSize())
 		}
 	}
 	isUnpunished := func(value certificate.Value) bool { return value.Kind != certificate.Equivocation }
@@ -264,7 +264,7 @@ func TestGracePeriodOutlastsTheLossOfTheQuorum(t *testing.T) {
 		c.runUntil(healedAt + 13*time.Second)
 		for _, node := range c.nodes {
 			for lab := range 3 {
-				node.accept(c.now, c.newHeader(lab, ""), node.layout.Stripes())
+				node.accept(c.now, c.newHeader(lab, ""), node.layout.GetStripes())
 			}
 		}
 		checkKinds(t, c.runToDecision(healedAt+30*time.Second-c.now).Table, "aaarm")
@@ -297,7 +297,7 @@ func TestCutWaitsForMostUpdatesAlthoughMostMembersOnlyVote(t *testing.T) {
 	})
 	c.judge = func(node *testNode, header certificate.Header) {
 		if node.self < 3 {
-			node.accept(c.now, header, node.layout.Stripes())
+			node.accept(c.now, header, node.layout.GetStripes())
 		} else if node.self < 5 {
 			node.Refuse(c.now, header, nil)
 		}
@@ -308,7 +308,7 @@ func TestCutWaitsForMostUpdatesAlthoughMostMembersOnlyVote(t *testing.T) {
 	}
 	c.runUntil(20 * time.Second)
 	for _, header := range headers {
-		c.nodes[5].accept(c.now, header, c.nodes[5].layout.Stripes())
+		c.nodes[5].accept(c.now, header, c.nodes[5].layout.GetStripes())
 	}
 	checkKinds(t, c.runToDecision(2*time.Second).Table, "mmmmmmmaa")
 }

@@ -55,7 +55,7 @@ func (n *testNode) accept(now time.Duration, header certificate.Header, stripes 
 func newCluster(t testing.TB, labCount, fullNodeCount int, edit func(*Options), fileEdits ...func(*genesis.File)) *cluster {
 	c := &cluster{Network: testnetwork.New(labCount, fullNodeCount, fileEdits...), t: t, isLinked: func(int, int) bool { return true }}
 	c.judge = func(node *testNode, header certificate.Header) {
-		node.accept(c.now, header, node.layout.Stripes())
+		node.accept(c.now, header, node.layout.GetStripes())
 	}
 	cache := dag.NewSignatureCache()
 	for index := range fullNodeCount {
@@ -97,10 +97,10 @@ func (c *cluster) step() {
 		for from, sender := range c.nodes {
 			if from != to && c.isLinked(from, to) {
 				batch := dag.Batch{Source: from}
-				for _, event := range sender.graph.Events()[node.cursors[from]:] {
-					batch.Envelopes = append(batch.Envelopes, sender.graph.Envelope(event))
+				for _, event := range sender.graph.GetEvents()[node.cursors[from]:] {
+					batch.Envelopes = append(batch.Envelopes, sender.graph.GetEnvelope(event))
 				}
-				node.cursors[from], batches[to] = len(sender.graph.Events()), append(batches[to], batch)
+				node.cursors[from], batches[to] = len(sender.graph.GetEvents()), append(batches[to], batch)
 			}
 		}
 	}
@@ -158,16 +158,16 @@ func (c *cluster) runToDecision(timeout time.Duration, nodes ...*testNode) certi
 	}
 	end := c.now + timeout
 	for _, node := range nodes {
-		for node.Decision() == nil {
+		for node.GetDecision() == nil {
 			if c.step(); c.now > end {
-				c.t.Fatalf("node %d has no decision after %v: %+v", node.self, timeout, node.Status())
+				c.t.Fatalf("node %d has no decision after %v: %+v", node.self, timeout, node.GetStatus())
 			}
 		}
-		if err := node.Decision().Verify(c.Config); err != nil || node.Decision().Statement != nodes[0].Decision().Statement {
+		if err := node.GetDecision().Verify(c.Config); err != nil || node.GetDecision().Statement != nodes[0].GetDecision().Statement {
 			c.t.Fatalf("node %d has an invalid or different decision: %v", node.self, err)
 		}
 	}
-	return *nodes[0].Decision()
+	return *nodes[0].GetDecision()
 }
 
 // checkKinds compares a table with one initial per entry, such as "aame".

@@ -22,7 +22,7 @@ type delayQueue struct {
 	releaseTimes []time.Duration
 	// releaseTokens limits each creator's ordinary events.
 	releaseTokens []resource.Bucket
-	held          []*dag.Event // in order of admission
+	delayed       []*dag.Event // in order of admission
 	nextRelease   machine.Deadline
 }
 
@@ -33,14 +33,14 @@ func newDelayQueue(creatorCount int) delayQueue {
 // delayEvent takes every admitted event with its other-parents (journal/fork-floods.md).
 func (r *Round) delayEvent(event *dag.Event, parents []*dag.Event) {
 	var releaseAt time.Duration
-	if event.FirstBranch && !event.IsWitness() && event.DeadlineEvent() != event && !r.isRestoring {
+	if event.FirstBranch && !event.IsWitness() && event.GetDeadlineEvent() != event && !r.isRestoring {
 		// Honest events are two intervals apart, and two of them may arrive together.
 		tokens, limit := &r.releaseTokens[event.Creator], resource.Every(r.timing.EventGap()/2, 2)
 		if releaseAt = r.now + r.timing.MaxFollowDelay(); tokens.GetDelay(r.now, limit, 1) < r.timing.MaxFollowDelay() {
 			releaseAt = r.now + tokens.Charge(r.now, limit, 1)
 		}
 	}
-	if len(r.held) > 0 {
+	if len(r.delayed) > 0 {
 		for _, parent := range parents {
 			releaseAt = max(releaseAt, r.releaseTimes[parent.Index])
 		}
@@ -59,13 +59,13 @@ func (r *Round) delayEvent(event *dag.Event, parents []*dag.Event) {
 		r.considerEvent(event)
 		return
 	}
-	r.held = append(r.held, event)
+	r.delayed = append(r.delayed, event)
 	r.nextRelease.Arm(releaseAt)
 }
 
 func (r *Round) releaseEvents() {
 	if r.nextRelease.Expire(r.now) {
-		r.held = slices.DeleteFunc(r.held, func(event *dag.Event) bool {
+		r.delayed = slices.DeleteFunc(r.delayed, func(event *dag.Event) bool {
 			if at := r.releaseTimes[event.Index]; at > r.now {
 				r.nextRelease.Arm(at)
 				return false

@@ -9,7 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
-// reservedEventCount keeps room, under dag.MaxOrdinaryEvents, for the ticket, the deadline event, the markers, the
+// reservedEventCount keeps room, under dag.GetMaxOrdinaryEvents, for the ticket, the deadline event, the markers, the
 // decision signature, and the items that do not fit into the deadline event and the cut.
 const reservedEventCount = 3 + markerCount + 2*(genesis.MaxMembers/dag.MaxCarriedItems)
 
@@ -34,7 +34,7 @@ type outbox struct {
 }
 
 func newOutbox(graph *dag.Graph) outbox {
-	return outbox{submitted: graph.Space.NewBits(), copyAt: make([]time.Duration, graph.Space.ChangeSlot()+1)}
+	return outbox{submitted: graph.Space.NewBits(), copyAt: make([]time.Duration, graph.Space.GetChangeSlot()+1)}
 }
 
 func (r *Round) getCopyDelay(slot int) time.Duration { return r.timing.TurnDelay(r.getCopyRank(slot)) }
@@ -49,11 +49,11 @@ func (r *Round) getCopyRank(slot int) int {
 // would cost more than the rest of the round. A proof that misses this round's table
 // has other carriers in the next.
 func (r *Round) isCarrier(slot int) bool {
-	if slot == r.graph.Space.ChangeSlot() || r.getCopyRank(slot) < CarrierCount {
+	if slot == r.graph.Space.GetChangeSlot() || r.getCopyRank(slot) < CarrierCount {
 		return true
 	}
-	evidence := r.graph.Evidence(genesis.Participant(slot))
-	return evidence == nil || len(evidence.Headers) > 0 || len(r.graph.Headers(genesis.Participant(slot))) > 1
+	evidence := r.graph.GetEvidence(genesis.Participant(slot))
+	return evidence == nil || len(evidence.Headers) > 0 || len(r.graph.GetHeaders(genesis.Participant(slot))) > 1
 }
 
 // eventKind is why an own event is due.
@@ -73,16 +73,16 @@ const (
 
 func (r *Round) findDueEvent() eventKind {
 	tip := r.getOwnTip()
-	switch layer := tip.LayerCount(); {
+	switch layer := tip.GetLayerCount(); {
 	case r.decided != nil && !tip.HasSignedDecision():
 		return kindSignature
-	case r.decided != nil && !r.checkOrArm(r.decidedAt+2*r.timing.WaveTimeout(layer/2)):
+	case r.decided != nil && !r.checkOrArmTimer(r.decidedAt+2*r.timing.WaveTimeout(layer/2)):
 		return kindNone
-	case r.hasMarked && tip.DeadlineEvent() == nil && !r.getLateHeaders().IsEmpty():
+	case r.hasMarkedDeadline && tip.GetDeadlineEvent() == nil && !r.getLateHeaders().IsEmpty():
 		return kindDelayedDeadline
 	case layer == 0 && r.hasCut || layer > 0 && r.isWitnessDue(layer):
 		return kindWitness
-	case r.hasMarked && tip.DeadlineEvent() == nil:
+	case r.hasMarkedDeadline && tip.GetDeadlineEvent() == nil:
 		return kindDeadline
 	case r.isMarkerDue():
 		return kindMarker
@@ -117,7 +117,7 @@ func (r *Round) emitDueEvent() bool {
 	case kind == kindDelayedDeadline:
 		r.emit(r.buildDelayedDeadline())
 		return true
-	case tip.LayerCount() == 0:
+	case tip.GetLayerCount() == 0:
 		r.fillBody(kind, &draft)
 	}
 	if kind != kindTicket {
@@ -147,7 +147,7 @@ func (r *Round) emit(draft dag.Draft) {
 		r.layerStart.Clear()
 		r.unsettledCount = 0
 	}
-	r.buffer.PayForOwnEvent(r.now, r.self)
+	r.buffer.ChargeForOwnEvent(r.now, r.self)
 	r.author.AddEvent(r.graph, draft)
 }
 
@@ -162,31 +162,31 @@ func (r *Round) isWitnessDue(layer int) bool {
 		if count := r.countWitnesses(layer - 1); count != r.unsettledCount && !r.evaluator.IsSettled(r.followed, layer-1) {
 			r.unsettledCount = count
 		}
-		return r.countWitnesses(layer-1) != r.unsettledCount || r.checkOrArmAfter(r.layerStart, r.timing.WaveTimeout(wave))
+		return r.countWitnesses(layer-1) != r.unsettledCount || r.checkOrArmTimerAfter(r.layerStart, r.timing.WaveTimeout(wave))
 	}
-	return r.checkOrArmAfter(r.layerStart, r.timing.EstimateDelay(wave, r.countAwaitedLeaders(layer)))
+	return r.checkOrArmTimerAfter(r.layerStart, r.timing.EstimateDelay(wave, r.countAwaitedLeaders(layer)))
 }
 
 // countAwaitedLeaders returns the number of creators that outrank this node and every witness of an estimate layer that
 // it sees. It omits forkers, and creators that took no part in the previous wave.
 func (r *Round) countAwaitedLeaders(layer int) int {
-	ranks := r.evaluator.Ranks(layer)
+	ranks := r.evaluator.GetRanks(layer)
 	rank := ranks[r.self]
 	if leader := r.evaluator.FindLeader(r.followed, layer); leader != nil {
 		rank = min(rank, ranks[leader.Creator])
 	}
 	count := 0
 	for creator, event := range r.followed {
-		if ranks[creator] < rank && !r.ancestry.IsExcluded(creator) && (event.LayerCount() >= layer-1 || r.costly.Has(creator)) {
+		if ranks[creator] < rank && !r.ancestry.IsExcluded(creator) && (event.GetLayerCount() >= layer-1 || r.costly.Has(creator)) {
 			count++
 		}
 	}
 	return count
 }
 
-func (r *Round) countSpareEvents() int {
+func (r *Round) countRemainingEvents() int {
 	tip := r.getOwnTip()
-	return dag.MaxOrdinaryEvents(r.config) - reservedEventCount - (int(tip.Height()) - tip.LayerCount())
+	return dag.GetMaxOrdinaryEvents(r.config) - reservedEventCount - (int(tip.GetHeight()) - tip.GetLayerCount())
 }
 
 // isPaced reports whether an event that is not essential may be emitted. The gap
@@ -199,39 +199,39 @@ func (r *Round) isPaced(last machine.Deadline, budget, fullBudget int, interval 
 	if 3*budget <= 2*fullBudget {
 		gap = max(gap, interval/time.Duration(budget))
 	}
-	return r.checkOrArmAfter(last, gap)
+	return r.checkOrArmTimerAfter(last, gap)
 }
 
 // getUnseen returns the slots at which the node knows more than its next event would see.
 func (r *Round) getUnseen() lattice.Bits {
-	known := r.graph.Known()
+	known := r.graph.GetKnown()
 	unseen := known.AtLeast(lattice.Accept).Without(r.followedView.AtLeast(lattice.Accept))
 	unseen.AddAll(known.AtLeast(lattice.Equivocation).Without(r.followedView.AtLeast(lattice.Equivocation)))
-	if slot := r.graph.Space.ChangeSlot(); known.Get(slot) != r.followedView.Get(slot) {
+	if slot := r.graph.Space.GetChangeSlot(); known.Get(slot) != r.followedView.Get(slot) {
 		unseen.Add(slot)
 	}
 	return unseen
 }
 
 func (r *Round) isPlainHeader(slot int) bool {
-	return slot != r.graph.Space.ChangeSlot() && !r.graph.Known().AtLeast(lattice.Equivocation).Has(slot)
+	return slot != r.graph.Space.GetChangeSlot() && !r.graph.GetKnown().AtLeast(lattice.Equivocation).Has(slot)
 }
 
 func (r *Round) isCopyDueAt(slot int) bool {
 	if r.isPlainHeader(slot) {
 		// On a slow network the copies are blocked like the original, so every node's turn would come.
-		return r.fetchable.Has(slot) && (r.submitted.Has(slot) || r.getCopyRank(slot) < CarrierCount && r.checkOrArm(r.copyAt[slot]))
+		return r.fetchable.Has(slot) && (r.submitted.Has(slot) || r.getCopyRank(slot) < CarrierCount && r.checkOrArmTimer(r.copyAt[slot]))
 	}
-	return r.isCarrier(slot) && r.checkOrArm(r.copyAt[slot])
+	return r.isCarrier(slot) && r.checkOrArmTimer(r.copyAt[slot])
 }
 
 func (r *Round) isCopyDue() bool {
 	unseen := r.getUnseen()
 	for slot := range unseen.All() {
 		if r.isCopyDueAt(slot) {
-			isAffordable := unseen.Has(int(r.options.Self)) || r.checkOrArm(r.now+r.buffer.GetOwnEventDelay(r.now, r.self))
+			isWithinRateLimit := unseen.Has(int(r.options.Self)) || r.checkOrArmTimer(r.now+r.buffer.GetOwnEventDelay(r.now, r.self))
 			// Only verdicts may use the last dag.MaxEndorsingEvents events of the budget.
-			return isAffordable && r.isPaced(r.lastEvent, r.countSpareEvents()-dag.MaxEndorsingEvents, dag.MaxOrdinaryEvents(r.config), r.timing.Period)
+			return isWithinRateLimit && r.isPaced(r.lastEvent, r.countRemainingEvents()-dag.MaxEndorsingEvents, dag.GetMaxOrdinaryEvents(r.config), r.timing.Period)
 		}
 	}
 	return false
@@ -251,11 +251,11 @@ func (r *Round) fillBody(kind eventKind, draft *dag.Draft) {
 			draft.Witness, draft.Deadline = false, false
 			return
 		case isHeader:
-			draft.Headers = append(draft.Headers, r.graph.Headers(participant)[0])
-		case slot == r.graph.Space.ChangeSlot():
-			draft.Change = new(r.graph.Change(r.graph.Known().Get(slot).Variant))
+			draft.Headers = append(draft.Headers, r.graph.GetHeaders(participant)[0])
+		case slot == r.graph.Space.GetChangeSlot():
+			draft.Change = new(r.graph.GetChange(r.graph.GetKnown().Get(slot).Variant))
 		default:
-			draft.Evidence = append(draft.Evidence, *r.graph.Evidence(participant))
+			draft.Evidence = append(draft.Evidence, *r.graph.GetEvidence(participant))
 		}
 	}
 	r.fillTicket(draft)

@@ -46,14 +46,14 @@ func newFollowing(graph *dag.Graph, bannedForkers []genesis.Participant) followi
 
 // getHonestCost bounds the cost of an honest event that was emitted before its creator knew of the forks.
 func (r *Round) getHonestCost() int {
-	return baseFollowCost + undelayedEventCount*r.graph.ForkerCount()
+	return baseFollowCost + undelayedEventCount*r.graph.GetForkerCount()
 }
 
 // getFollowCost returns the cost up to which an event is followed although no quorum needs it.
 // It grows without bound, because a wave may fail until the honest nodes follow each other.
 func (r *Round) getFollowCost() int {
 	const constantWaveCount = 3
-	wave := r.getOwnTip().LayerCount() / 2
+	wave := r.getOwnTip().GetLayerCount() / 2
 	if wave == 0 {
 		return baseFollowCost
 	}
@@ -66,8 +66,8 @@ func (r *Round) considerEvent(event *dag.Event) {
 	switch creator := event.Creator; {
 	case creator == r.self:
 		r.followEvent(event)
-	case r.ancestry.IsExcluded(creator) || r.costly.Has(creator) || event.Sequence <= r.followed[creator].Height():
-	case r.graph.ForkerCount() == 0 && r.ancestry.BannedForkers.IsEmpty() || r.hasNewForker || r.ancestry.Add(event, r.getFollowCost()):
+	case r.ancestry.IsExcluded(creator) || r.costly.Has(creator) || event.Sequence <= r.followed[creator].GetHeight():
+	case r.graph.GetForkerCount() == 0 && r.ancestry.BannedForkers.IsEmpty() || r.hasNewForker || r.ancestry.Add(event, r.getFollowCost()):
 		r.followEvent(event)
 	default:
 		r.costly.Add(creator)
@@ -83,10 +83,10 @@ func (r *Round) followEvent(event *dag.Event) {
 	r.followed[event.Creator] = event
 	r.followedView.Join(event.View)
 	r.countVerdicts(previous, event)
-	if previous.LayerCount() == 0 && event.LayerCount() > 0 {
-		r.inheritAccepts(event.Witness(0))
+	if previous.GetLayerCount() == 0 && event.GetLayerCount() > 0 {
+		r.inheritAccepts(event.GetWitness(0))
 	}
-	for layer := previous.LayerCount(); layer < event.LayerCount(); layer++ {
+	for layer := previous.GetLayerCount(); layer < event.GetLayerCount(); layer++ {
 		r.layerCounts = append(r.layerCounts, make([]int, max(0, layer+1-len(r.layerCounts)))...)
 		r.layerCounts[layer]++
 	}
@@ -109,8 +109,8 @@ func (r *Round) refreshFollowed() bool {
 	clear(r.costly)
 	r.followedView.Reset()
 	r.ancestry.Reset(r.getOwnTip())
-	for creator, seen := range r.graph.Frontier(r.getOwnTip()) {
-		if r.followEvent(seen); creator != r.self && !r.ancestry.IsExcluded(creator) && seen.Height() < r.released[creator].Height() {
+	for creator, seen := range r.graph.GetFrontier(r.getOwnTip()) {
+		if r.followEvent(seen); creator != r.self && !r.ancestry.IsExcluded(creator) && seen.GetHeight() < r.released[creator].GetHeight() {
 			r.costly.Add(creator)
 		}
 	}
@@ -126,14 +126,14 @@ func (r *Round) followBannedForkers() {
 	}
 	waitStart, count := r.closedAt, r.deadlineCount
 	for creator := range r.ancestry.BannedForkers.All() {
-		if r.graph.Tip(creator).DeadlineEvent() != nil {
+		if r.graph.GetTip(creator).GetDeadlineEvent() != nil {
 			count--
 		}
 	}
-	if layer := r.getOwnTip().LayerCount() - 1; layer >= 0 {
+	if layer := r.getOwnTip().GetLayerCount() - 1; layer >= 0 {
 		waitStart, count = r.lastEvent, r.countWitnesses(layer)
 	}
-	if count < r.config.Quorum() && r.checkOrArmAfter(waitStart, r.timing.FallbackTimeout) {
+	if count < r.config.Quorum() && r.checkOrArmTimerAfter(waitStart, r.timing.FallbackTimeout) {
 		clear(r.ancestry.BannedForkers)
 		r.hasNewForker = true
 		r.refreshFollowed()
@@ -141,11 +141,11 @@ func (r *Round) followBannedForkers() {
 }
 
 func (r *Round) retryCostly() {
-	if !r.costly.IsEmpty() && r.checkOrArm(r.followRetryAt) {
+	if !r.costly.IsEmpty() && r.checkOrArmTimer(r.followRetryAt) {
 		if !r.refreshFollowed() {
 			r.followCostly()
 		}
-		r.checkOrArm(r.followRetryAt)
+		r.checkOrArmTimer(r.followRetryAt)
 	}
 }
 
@@ -171,7 +171,7 @@ func (r *Round) followCostly() {
 }
 
 func (r *Round) needsCostlierEvents(maxCost int) bool {
-	layer := r.getOwnTip().LayerCount() - 1
+	layer := r.getOwnTip().GetLayerCount() - 1
 	if r.costly.IsEmpty() || layer >= 0 && r.countWitnesses(layer) >= r.config.Quorum() {
 		return false
 	}

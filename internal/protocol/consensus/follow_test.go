@@ -26,8 +26,8 @@ func TestBannedForkerAndItsCarrierAreNotFollowed(t *testing.T) {
 	c.publish(5)
 	c.runToDecision(2*testPeriod, c.nodes[:5]...)
 	node := c.nodes[0]
-	if frontier := node.graph.Frontier(node.getOwnTip()); node.graph.Tip(6) == nil || frontier[5] != nil || frontier[6] != nil {
-		t.Errorf("node 0 sees heights %d and %d of the forker and the carrier, expected none", frontier[5].Height(), frontier[6].Height())
+	if frontier := node.graph.GetFrontier(node.getOwnTip()); node.graph.GetTip(6) == nil || frontier[5] != nil || frontier[6] != nil {
+		t.Errorf("node 0 sees heights %d and %d of the forker and the carrier, expected none", frontier[5].GetHeight(), frontier[6].GetHeight())
 	}
 }
 
@@ -72,8 +72,8 @@ func TestFaultyLabsCannotDelayTheHeaderOfAFullNode(t *testing.T) {
 	submitAndRun := func(lab int) {
 		c.now += victim.timing.EventGap()
 		c.submit(0, c.newHeader(lab, ""))
-		for victim.Ready(); sentHeight < victim.graph.Heights()[0]; sentHeight++ {
-			c.deliver(0, 1, victim.graph.Event(0, sentHeight+1))
+		for victim.Ready(); sentHeight < victim.graph.GetHeights()[0]; sentHeight++ {
+			c.deliver(0, 1, victim.graph.GetEvent(0, sentHeight+1))
 		}
 		receiver.Tick(c.now)
 		receiver.Ready()
@@ -82,8 +82,8 @@ func TestFaultyLabsCannotDelayTheHeaderOfAFullNode(t *testing.T) {
 		submitAndRun(lab)
 	}
 	submitAndRun(0)
-	if tip := receiver.graph.Tip(0); !tip.View.AtLeast(lattice.Accept).Has(0) || !tip.View.AtLeast(lattice.Accept).Has(labCount-1) {
-		t.Errorf("the receiver has admitted %d of %d events, which lack the last two headers", tip.Height(), sentHeight)
+	if tip := receiver.graph.GetTip(0); !tip.View.AtLeast(lattice.Accept).Has(0) || !tip.View.AtLeast(lattice.Accept).Has(labCount-1) {
+		t.Errorf("the receiver has admitted %d of %d events, which lack the last two headers", tip.GetHeight(), sentHeight)
 	}
 }
 
@@ -92,7 +92,7 @@ func TestOwnEventsStayWithinTheValidityLimit(t *testing.T) {
 	const labCount, period = 400, 10 * time.Second
 	c := newCluster(t, labCount, 4, nil, func(file *genesis.File) { file.Settings.RoundPeriod = genesis.Duration(period) })
 	c.judge = func(*testNode, certificate.Header) {}
-	node, limit := c.nodes[0], dag.MaxOrdinaryEvents(c.Config)
+	node, limit := c.nodes[0], dag.GetMaxOrdinaryEvents(c.Config)
 	node.SetDeadline(period)
 	var longestDelay time.Duration
 	for lab := range labCount - 1 {
@@ -102,11 +102,11 @@ func TestOwnEventsStayWithinTheValidityLimit(t *testing.T) {
 		lastAt, _ := node.lastEvent.Get()
 		longestDelay = max(longestDelay, c.now-lastAt)
 	}
-	if height := int(node.graph.Heights()[0]); height > limit-dag.MaxEndorsingEvents || longestDelay > period/10 {
+	if height := int(node.graph.GetHeights()[0]); height > limit-dag.MaxEndorsingEvents || longestDelay > period/10 {
 		t.Errorf("the node has %d of %d events, and emitted none for %v", height, limit, longestDelay)
 	}
 	node.Tick(period)
-	if node.Ready(); node.getOwnTip().DeadlineEvent() == nil || !node.getUnseen().IsEmpty() {
+	if node.Ready(); node.getOwnTip().GetDeadlineEvent() == nil || !node.getUnseen().IsEmpty() {
 		t.Error("the deadline event is absent or lacks a header")
 	}
 }
@@ -140,9 +140,9 @@ func TestOverloadedNodeCollectsVerdictsForLonger(t *testing.T) {
 		for range 100 {
 			node.Load.Observe(c.now, lag)
 		}
-		node.Endorse(c.now, c.newHeader(1, ""), node.layout.Stripes())
-		if c.runUntil(c.now + 2*node.timing.VerdictBatch()); (node.getOwnTip().VerdictEventCount() > 0) != expected {
-			t.Errorf("at a lag of %v the node has %d events with verdicts", lag, node.getOwnTip().VerdictEventCount())
+		node.Endorse(c.now, c.newHeader(1, ""), node.layout.GetStripes())
+		if c.runUntil(c.now + 2*node.timing.VerdictBatch()); (node.getOwnTip().GetVerdictEventCount() > 0) != expected {
+			t.Errorf("at a lag of %v the node has %d events with verdicts", lag, node.getOwnTip().GetVerdictEventCount())
 		}
 	}
 }

@@ -25,8 +25,8 @@ type gracePeriod struct {
 	endedCounts [markerCount + 1]int
 }
 
-// GraceEnd returns the time of the own cut if a quorum takes part from now on, once the round is closed.
-func (r *Round) GraceEnd() (at time.Duration, isClosed bool) {
+// GetGraceEnd returns the time of the own cut if a quorum takes part from now on, once the round is closed.
+func (r *Round) GetGraceEnd() (at time.Duration, isClosed bool) {
 	if r.graceStep == 0 {
 		return 0, false
 	}
@@ -47,7 +47,7 @@ func (r *Round) countGraceSteps(event *dag.Event, body *dag.Body) {
 	target := *ended
 	if event.IsWitness() {
 		target = markerCount
-	} else if event.SelfParent.DeadlineEvent() != nil && body.IsEmpty() {
+	} else if event.SelfParent.GetDeadlineEvent() != nil && body.IsEmpty() {
 		target = min(target+1, markerCount)
 	}
 	for *ended < target {
@@ -62,8 +62,8 @@ func (r *Round) advanceGraceStep() {
 	for r.graceStep == 0 || r.graceStep <= markerCount && r.endedCounts[r.graceStep] >= r.config.Quorum() {
 		r.graceStep, r.stepStart = r.graceStep+1, r.now
 	}
-	// GraceEnd moves with the time while a step is overdue.
-	if !r.hasCut && r.graceStep <= markerCount && r.checkOrArm(r.getStepEnd(r.graceStep)) {
+	// GetGraceEnd moves with the time while a step is overdue.
+	if !r.hasCut && r.graceStep <= markerCount && r.checkOrArmTimer(r.getStepEnd(r.graceStep)) {
 		r.wakeup.Arm(r.now + r.timing.Feedback())
 	}
 }
@@ -74,9 +74,9 @@ func (r *Round) isMarkerDue() bool {
 	if r.graceStep == 0 || step > markerCount {
 		return false
 	}
-	return r.endedCounts[step] > r.config.FaultBound() || step == r.graceStep && r.checkOrArm(r.getStepEnd(step))
+	return r.endedCounts[step] > r.config.FaultBound() || step == r.graceStep && r.checkOrArmTimer(r.getStepEnd(step))
 }
 
 func (r *Round) isGraceOver() bool {
-	return r.graceStep == timing.GraceStepCount && r.checkOrArm(r.getStepEnd(r.graceStep))
+	return r.graceStep == timing.GraceStepCount && r.checkOrArmTimer(r.getStepEnd(r.graceStep))
 }

@@ -8,15 +8,15 @@ import (
 
 // getLateHeaders returns the headers that arrived after the node marked its deadline, and are not timely.
 func (r *Round) getLateHeaders() lattice.Bits {
-	known := r.graph.Known()
-	return known.AtLeast(lattice.Accept).Intersect(r.graph.Eligible()).Without(r.fetchable, known.AtLeast(lattice.Equivocation))
+	known := r.graph.GetKnown()
+	return known.AtLeast(lattice.Accept).Intersect(r.graph.GetEligible()).Without(r.fetchable, known.AtLeast(lattice.Equivocation))
 }
 
 // buildDelayedDeadline returns the deadline event of a node that could not sign when its deadline passed.
 // It sees the headers that the node knew then, and no late one.
 func (r *Round) buildDelayedDeadline() dag.Draft {
 	draft := dag.Draft{Creator: r.self, SelfParent: r.getOwnTip(), Deadline: true}
-	late, unseen := r.getLateHeaders(), r.fetchable.Without(r.graph.Known().AtLeast(lattice.Equivocation))
+	late, unseen := r.getLateHeaders(), r.fetchable.Without(r.graph.GetKnown().AtLeast(lattice.Equivocation))
 	target := make(dag.Frontier, len(r.followed))
 	for creator, event := range r.followed {
 		for event != nil && !late.Intersect(event.View.AtLeast(lattice.Accept)).IsEmpty() {
@@ -32,7 +32,7 @@ func (r *Round) buildDelayedDeadline() dag.Draft {
 	draft.Parents = r.graph.ReduceParents(draft.SelfParent, r.graph.SelectParents(r.self, draft.SelfParent, target))
 	for slot := range unseen.All() {
 		if len(draft.Headers) < dag.MaxCarriedItems {
-			draft.Headers = append(draft.Headers, r.graph.Headers(genesis.Participant(slot))[0])
+			draft.Headers = append(draft.Headers, r.graph.GetHeaders(genesis.Participant(slot))[0])
 		}
 	}
 	return draft

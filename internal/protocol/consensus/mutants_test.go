@@ -9,8 +9,8 @@ import (
 func TestMutantsAreCaught(t *testing.T) {
 	for _, edit := range [][4]string{
 		{"any event ends a silence", "schedule.go", "if isDeadline || hasVerdicts {", "if true {"},
-		{"silence ends the wait for the approval of an arriving update", "stuck.go", "pending &= r.arriving.Word(index)", "pending = 0"},
-		{"silence ends the wait for the endorsement of an arriving update", "stuck.go", " || r.arriving.Has(slot)", ""},
+		{"silence ends the wait for the approval of an arriving update", "unapprovable.go", "pending &= r.arriving.Word(index)", "pending = 0"},
+		{"silence ends the wait for the endorsement of an arriving update", "unapprovable.go", " || r.arriving.Has(slot)", ""},
 		{"progress does not shorten a stall", "schedule.go", "r.progressAt += min(r.getStallDuration(), r.timing.ProgressCredit())", ""},
 		{"overload counts as a stall", "schedule.go", "r.timing.StallLag+r.Load.GetLag(r.now)", "r.timing.StallLag"},
 		{"overload does not lengthen a batch", "verdicts.go", "VerdictBatch()+overloadDelay", "VerdictBatch()"},
@@ -18,7 +18,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"no delay queue", "delay_queue.go", " && !r.isRestoring {", " && false {"},
 		{"a banned forker is followed", "follow.go", "ancestry.BannedForkers.Add(creator)", "_ = creator"},
 		{"banned forkers are followed only in the vote", "follow.go", "\t\t\tcount--\n", ""},
-		{"copies ignore the admission limit", "emit.go", "\tr.buffer.PayForOwnEvent(r.now, r.self)\n", ""},
+		{"copies ignore the admission limit", "emit.go", "\tr.buffer.ChargeForOwnEvent(r.now, r.self)\n", ""},
 		{"a banned forker is never followed", "follow.go", "clear(r.ancestry.BannedForkers)", "return"},
 		{"a fork retracts nothing", "follow.go", "\tif !r.hasNewForker {", "\tif true {"},
 	} {

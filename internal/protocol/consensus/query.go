@@ -11,40 +11,40 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
-// Graph returns the DAG, for reading only.
-func (r *Round) Graph() *dag.Graph { return r.graph }
+// GetGraph returns the DAG, for reading only.
+func (r *Round) GetGraph() *dag.Graph { return r.graph }
 
-// Decision returns the certified Decision, or nil.
-func (r *Round) Decision() *certificate.Decision { return r.decision }
+// GetDecision returns the certified Decision, or nil.
+func (r *Round) GetDecision() *certificate.Decision { return r.decision }
 
-// Self returns the node's creator index.
-func (r *Round) Self() int { return r.self }
+// GetSelf returns the node's creator index.
+func (r *Round) GetSelf() int { return r.self }
 
-// Timely returns the participants whose header f+1 deadline events see. The caller must not modify the result.
-func (r *Round) Timely() lattice.Bits { return r.timely }
+// GetTimely returns the participants whose header f+1 deadline events see. The caller must not modify the result.
+func (r *Round) GetTimely() lattice.Bits { return r.timely }
 
-// Layout returns Options.Layout.
-func (r *Round) Layout() *availability.Layout { return r.layout }
+// GetLayout returns Options.Layout.
+func (r *Round) GetLayout() *availability.Layout { return r.layout }
 
-// Shortfall returns the stripes of header's payload that lack enough endorsements.
-func (r *Round) Shortfall(header certificate.Header) availability.StripeSet {
+// GetShortfall returns the stripes of header's payload that lack enough endorsements.
+func (r *Round) GetShortfall(header certificate.Header) availability.StripeSet {
 	var shortfall availability.StripeSet
-	for stripe := range r.layout.Count() {
-		if !r.graph.IsEligible(header.Participant) || !r.EnoughEndorsed(stripe).Has(int(header.Participant)) {
+	for stripe := range r.layout.GetStripeCount() {
+		if !r.graph.IsEligible(header.Participant) || !r.GetEnoughEndorsed(stripe).Has(int(header.Participant)) {
 			shortfall = shortfall.With(stripe)
 		}
 	}
 	return shortfall
 }
 
-// EndorsedStripes returns, per creator, the stripes of participant's update that it endorses.
-func (r *Round) EndorsedStripes(participant genesis.Participant) []availability.StripeSet {
+// GetEndorsedStripes returns, per creator, the stripes of participant's update that it endorses.
+func (r *Round) GetEndorsedStripes(participant genesis.Participant) []availability.StripeSet {
 	sets := make([]availability.StripeSet, len(r.followed))
 	if !r.graph.IsEligible(participant) {
 		return sets
 	}
 	for creator, event := range r.followed {
-		for _, endorsement := range event.Endorsements() {
+		for _, endorsement := range event.GetEndorsements() {
 			if endorsement.Participants.Has(int(participant)) {
 				sets[creator] |= endorsement.Stripes
 			}
@@ -64,7 +64,7 @@ func (r *Round) CountRefusals(participant genesis.Participant) int {
 // HasDeclined reports whether creator has refused participant's update without endorsing its piece of stripe.
 func (r *Round) HasDeclined(creator int, participant genesis.Participant, stripe int) bool {
 	event := r.followed[creator]
-	return event.Refused().Has(int(participant)) && !event.Endorsed(stripe).Has(int(participant))
+	return event.GetRefused().Has(int(participant)) && !event.GetEndorsed(stripe).Has(int(participant))
 }
 
 // CountApprovals returns the number of creators that approve participant's update.
@@ -136,12 +136,12 @@ func (r *Round) explainEndorsements(participant genesis.Participant, buffer []En
 		return Explanation{}
 	}
 	explanation := Explanation{
-		IsBanned: !r.graph.IsEligible(participant), Headers: slices.Clone(r.graph.Headers(participant)),
+		IsBanned: !r.graph.IsEligible(participant), Headers: slices.Clone(r.graph.GetHeaders(participant)),
 		IsTimely:  r.timely.Has(int(participant)),
-		Shortfall: r.Shortfall(certificate.Header{Participant: participant}), Evidence: r.graph.Evidence(participant), Endorsers: buffer,
+		Shortfall: r.GetShortfall(certificate.Header{Participant: participant}), Evidence: r.graph.GetEvidence(participant), Endorsers: buffer,
 		ApprovalCount: r.CountApprovals(participant),
 	}
-	for creator, stripes := range r.EndorsedStripes(participant) {
+	for creator, stripes := range r.GetEndorsedStripes(participant) {
 		if stripes != 0 {
 			explanation.Endorsers = append(explanation.Endorsers, Endorser{r.config.FullNodes[creator], stripes})
 		}
@@ -152,7 +152,7 @@ func (r *Round) explainEndorsements(participant genesis.Participant, buffer []En
 func (r *Round) visitRefusals(visit func(refused genesis.Participant, refuser Refuser)) {
 	for creator, event := range r.followed {
 		for refusal := range r.listRefusals(nil, event) {
-			// An empty reason only ends the wait for a stuck update.
+			// An empty reason only ends the wait for an unapprovable update.
 			if len(refusal.Reason) > 0 {
 				visit(refusal.Participant, Refuser{r.config.FullNodes[creator], slices.Clone(refusal.Reason)})
 			}
@@ -176,13 +176,13 @@ type Status struct {
 	WitnessCounts                 []int
 }
 
-// Status returns the current Status.
-func (r *Round) Status() Status {
-	eligible, quorum := r.graph.Eligible(), r.config.Quorum()
+// GetStatus returns the current Status.
+func (r *Round) GetStatus() Status {
+	eligible, quorum := r.graph.GetEligible(), r.config.Quorum()
 	status := Status{
-		Phase: r.Phase(), IsSigning: r.author.MaySign(),
-		EventCount: len(r.graph.Events()), PendingCount: r.buffer.Len(), ForkerCount: r.graph.ForkerCount(),
-		HeaderCount:   eligible.Count() - eligible.Without(r.graph.Known().AtLeast(lattice.Accept)).Count(),
+		Phase: r.GetPhase(), IsSigning: r.author.MaySign(),
+		EventCount: len(r.graph.GetEvents()), PendingCount: r.buffer.Len(), ForkerCount: r.graph.GetForkerCount(),
+		HeaderCount:   eligible.Count() - eligible.Without(r.graph.GetKnown().AtLeast(lattice.Accept)).Count(),
 		ResolvedCount: r.refreshResolved().Count(),
 		DeadlineCount: r.deadlineCount, SignatureCount: r.validCount + len(r.unverified), WitnessCounts: slices.Clone(r.layerCounts),
 	}
@@ -190,10 +190,10 @@ func (r *Round) Status() Status {
 	case PhaseDeadline, PhaseDecided:
 		status.LacksQuorum = true
 	case PhaseVoting:
-		status.LacksQuorum = r.countWitnesses(max(r.getOwnTip().LayerCount()-1, 0)) < quorum
+		status.LacksQuorum = r.countWitnesses(max(r.getOwnTip().GetLayerCount()-1, 0)) < quorum
 	}
 	return status
 }
 
-// Rank returns this node's rank in an estimate layer, which is even and at least 2. Rank 0 is the best.
-func (r *Round) Rank(layer int) int { return r.evaluator.Ranks(layer)[r.self] }
+// GetRank returns this node's rank in an estimate layer, which is even and at least 2. Rank 0 is the best.
+func (r *Round) GetRank(layer int) int { return r.evaluator.GetRanks(layer)[r.self] }

@@ -23,18 +23,18 @@ type malformedRefusals struct {
 func newMalformedRefusals(graph *dag.Graph) malformedRefusals {
 	return malformedRefusals{
 		malformedByCreator: make([]lattice.Bits, len(graph.Config.FullNodes)),
-		malformedCounts:    make([]lattice.Counter, len(graph.Eligible())), uncheckedMalformed: graph.Space.NewBits(),
+		malformedCounts:    make([]lattice.Counter, len(graph.GetEligible())), uncheckedMalformed: graph.Space.NewBits(),
 	}
 }
 
 // listRefusals yields the refusals that event's chain has added after previous, newest first.
 func (r *Round) listRefusals(previous, event *dag.Event) iter.Seq[dag.Refusal] {
 	return func(yield func(dag.Refusal) bool) {
-		for ; event.Height() > previous.Height() && event.Refused() != nil; event = event.SelfParent {
-			if slices.Equal(event.Refused(), event.SelfParent.Refused()) {
+		for ; event.GetHeight() > previous.GetHeight() && event.GetRefused() != nil; event = event.SelfParent {
+			if slices.Equal(event.GetRefused(), event.SelfParent.GetRefused()) {
 				continue
 			}
-			for _, refusal := range r.graph.Body(event).Refusals {
+			for _, refusal := range r.graph.GetBody(event).Refusals {
 				if !yield(refusal) {
 					return
 				}
@@ -60,14 +60,14 @@ func (r *Round) countMalformedRefusals(previous, event *dag.Event) {
 
 // findMalformed returns the unchecked updates of one word that enough holders of some stripe, and so an honest node, find malformed.
 func (r *Round) findMalformed(index int) (malformed uint64) {
-	candidates := r.uncheckedMalformed[index] &^ r.resolved[index] & r.malformedCounts[index].AtLeast(r.layout.Threshold(r.layout.MinDepth()))
+	candidates := r.uncheckedMalformed[index] &^ r.resolved[index] & r.malformedCounts[index].AtLeast(r.layout.GetThreshold(r.layout.GetMinDepth()))
 	r.uncheckedMalformed[index] = 0
-	for stripe := 0; candidates != malformed && stripe < r.layout.Count(); stripe++ {
+	for stripe := 0; candidates != malformed && stripe < r.layout.GetStripeCount(); stripe++ {
 		var counts lattice.Counter
-		for rank, creator := range r.layout.Order(stripe) {
+		for rank, creator := range r.layout.GetOrder(stripe) {
 			if refused := r.malformedByCreator[creator].Word(index) & candidates; refused != 0 {
 				counts.Add(refused)
-				malformed |= counts.AtLeast(r.layout.Threshold(rank + 1))
+				malformed |= counts.AtLeast(r.layout.GetThreshold(rank + 1))
 			}
 		}
 	}

@@ -17,7 +17,7 @@ func TestFaultyNodesAndOneMistakenRefusalExcludeNoUpdate(t *testing.T) {
 		c.judge = func(node *testNode, header certificate.Header) {
 			switch {
 			case header.Participant != 0 || node.self < 3:
-				node.accept(c.now, header, node.layout.Stripes())
+				node.accept(c.now, header, node.layout.GetStripes())
 			case node.self > 3:
 				node.Refuse(c.now, header, nil)
 			case hasMajority:
@@ -26,7 +26,7 @@ func TestFaultyNodesAndOneMistakenRefusalExcludeNoUpdate(t *testing.T) {
 		}
 		c.publish(7)
 		c.runUntil(3 * time.Second)
-		c.nodes[3].accept(c.now, c.newHeader(0, ""), c.nodes[3].layout.Stripes())
+		c.nodes[3].accept(c.now, c.newHeader(0, ""), c.nodes[3].layout.GetStripes())
 		checkKinds(t, c.runToDecision(timing.FinalityBound).Table, "aaaaaaa")
 	}
 }
@@ -40,10 +40,10 @@ func TestCutFollowsOnceEnoughHoldersFindAPieceMalformed(t *testing.T) {
 	}{{4, ReasonMalformed, true}, {3, ReasonMalformed, false}, {4, ReasonMalformed + 1, false}} {
 		c := newCluster(t, 10, 10, nil, func(file *genesis.File) { file.Settings.Stripes = 5 })
 		c.judge = func(node *testNode, header certificate.Header) {
-			if header.Participant == 0 && slices.Contains(node.layout.Order(1)[:test.refuserCount], node.self) {
+			if header.Participant == 0 && slices.Contains(node.layout.GetOrder(1)[:test.refuserCount], node.self) {
 				node.Refuse(c.now, header, []byte{test.reason})
 			} else {
-				node.accept(c.now, header, node.layout.SureStripes(node.self))
+				node.accept(c.now, header, node.layout.GetPrimaryStripes(node.self))
 			}
 		}
 		c.publish(10)
@@ -67,7 +67,7 @@ func TestLateHeaderIsMissingAndCostsNoWave(t *testing.T) {
 		c.submit(node.self, c.newHeader(7, ""))
 	}
 	checkKinds(t, c.runToDecision(timing.FinalityBound).Table, "rrrrrrrm")
-	if layerCount := len(c.nodes[0].Status().WitnessCounts); layerCount != 2 {
+	if layerCount := len(c.nodes[0].GetStatus().WitnessCounts); layerCount != 2 {
 		t.Errorf("the vote has %d layers, expected 2", layerCount)
 	}
 }
@@ -78,7 +78,7 @@ func TestCutWaitsForSilentSubstitutesWhileEndorsementsArrive(t *testing.T) {
 	c.judge = func(node *testNode, header certificate.Header) {
 		switch {
 		case header.Participant != 0 || node.self < 2:
-			node.accept(c.now, header, node.layout.Stripes())
+			node.accept(c.now, header, node.layout.GetStripes())
 		case node.self < 4:
 			node.Approve(c.now, header)
 		default:
@@ -88,7 +88,7 @@ func TestCutWaitsForSilentSubstitutesWhileEndorsementsArrive(t *testing.T) {
 	c.publish(7)
 	for _, node := range c.nodes[2:4] {
 		c.runUntil(c.now + 6*time.Second)
-		node.Endorse(c.now, c.newHeader(0, ""), node.layout.Stripes())
+		node.Endorse(c.now, c.newHeader(0, ""), node.layout.GetStripes())
 	}
 	checkKinds(t, c.runToDecision(timing.FinalityBound).Table, "aaaaaaa")
 }

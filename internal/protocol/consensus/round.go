@@ -128,7 +128,7 @@ func NewWithAuthor(options Options, author Author) *Round {
 		panic(fmt.Sprintf("participant %d is not a full node in round %d", options.Self, options.Round))
 	}
 	r := &Round{options: options, config: config, self: self, timing: options.Tuning.GetSchedule(config), layout: layout, author: author, hasInput: true}
-	parameters := dag.Parameters{RoundContext: options.RoundContext, StripeCount: layout.Count(), SignatureCache: options.SignatureCache}
+	parameters := dag.Parameters{RoundContext: options.RoundContext, StripeCount: layout.GetStripeCount(), SignatureCache: options.SignatureCache}
 	parameters.Tuning, r.Load.Memory = options.Tuning, r.timing.IdleTimeout
 	r.graph = dag.NewGraph(parameters, (*observer)(r))
 	r.buffer = dag.NewBuffer(r.graph)
@@ -137,7 +137,7 @@ func NewWithAuthor(options Options, author Author) *Round {
 	r.following = newFollowing(r.graph, options.BannedForkers)
 	r.schedule = newSchedule(r.graph)
 	r.resolution = newResolution(r.graph)
-	r.verdicts = newOwnVerdicts(r.graph, layout.HeldStripes(self, layout.MinDepth()))
+	r.verdicts = newOwnVerdicts(r.graph, layout.GetActiveStripes(self, layout.GetMinDepth()))
 	r.outbox = newOutbox(r.graph)
 	r.signatureStates = make([]signatureState, len(config.FullNodes))
 	return r
@@ -162,21 +162,21 @@ func (r *Round) beginInput(now time.Duration) {
 	r.Tick(now)
 }
 
-// NextTick returns when Tick and Ready are next due without other input. It is valid after Ready.
-func (r *Round) NextTick() (time.Duration, bool) { return r.wakeup.Get() }
+// GetNextTick returns when Tick and Ready are next due without other input. It is valid after Ready.
+func (r *Round) GetNextTick() (time.Duration, bool) { return r.wakeup.Get() }
 
-// checkOrArm reports whether at has come, and otherwise schedules a tick for it.
-func (r *Round) checkOrArm(at time.Duration) bool {
+// checkOrArmTimer reports whether at has come, and otherwise schedules a tick for it.
+func (r *Round) checkOrArmTimer(at time.Duration) bool {
 	if at > r.now {
 		r.wakeup.Arm(at)
 	}
 	return at <= r.now
 }
 
-// checkOrArmAfter is checkOrArm for delay after start. It is false while start is unset.
-func (r *Round) checkOrArmAfter(start machine.Deadline, delay time.Duration) bool {
+// checkOrArmTimerAfter is checkOrArmTimer for delay after start. It is false while start is unset.
+func (r *Round) checkOrArmTimerAfter(start machine.Deadline, delay time.Duration) bool {
 	at, isSet := start.Get()
-	return isSet && r.checkOrArm(at+delay)
+	return isSet && r.checkOrArmTimer(at+delay)
 }
 
 // HasReady reports whether Ready has work or output without a Tick.
@@ -191,7 +191,7 @@ func (r *Round) Ready() Ready {
 		for r.updateState(); r.mayEmit() && r.decision == nil && r.emitDueEvent(); {
 			r.updateState()
 		}
-		if at, isSet := r.buffer.NextTick(); isSet {
+		if at, isSet := r.buffer.GetNextTick(); isSet {
 			r.wakeup.Arm(max(at, r.now+1))
 		}
 	}
@@ -233,12 +233,12 @@ func (r *Round) AddEvidence(now time.Duration, evidence certificate.Evidence) er
 // AddChange takes a change that a quorum has approved. It has no effect after the own cut.
 func (r *Round) AddChange(now time.Duration, change certificate.Change) error {
 	r.beginInput(now)
-	slot := r.graph.Space.ChangeSlot()
-	before := r.graph.Known().Get(slot)
+	slot := r.graph.Space.GetChangeSlot()
+	before := r.graph.GetKnown().Get(slot)
 	if err := r.graph.AddChange(change); err != nil {
 		return err
 	}
-	if r.graph.Known().Get(slot) != before {
+	if r.graph.GetKnown().Get(slot) != before {
 		r.copyAt[slot] = r.now + r.getCopyDelay(slot)
 		r.appendRecord(change.Append([]byte{recordChange}))
 	}
@@ -262,7 +262,7 @@ func (r *Round) AddReply(now time.Duration, source int, reply []byte) dag.Receip
 	return r.buffer.AddReply(r.now, source, reply)
 }
 
-func (r *Round) getOwnTip() *dag.Event { return r.graph.Tip(r.self) }
+func (r *Round) getOwnTip() *dag.Event { return r.graph.GetTip(r.self) }
 
 // observer is a Round as its Graph sees it.
 type observer Round
@@ -271,7 +271,7 @@ func (o *observer) OnHeader(header certificate.Header) {
 	r := (*Round)(o)
 	r.ready.Headers = append(r.ready.Headers, header)
 	r.copyAt[header.Participant] = r.now + r.timing.Dissemination() + r.getCopyDelay(int(header.Participant))
-	if !r.hasMarked {
+	if !r.hasMarkedDeadline {
 		r.markFetchable(int(header.Participant))
 	}
 }
@@ -287,7 +287,7 @@ func (o *observer) OnFork(creator int, proof certificate.Evidence) {
 	r := (*Round)(o)
 	r.ready.Forks, r.hasNewForker = append(r.ready.Forks, proof), true
 	r.appendRecord(proof.Append([]byte{recordEvidence}))
-	r.ready.Progressed = r.graph.Eligible().Clone()
+	r.ready.Progressed = r.graph.GetEligible().Clone()
 	o.OnSigned(dag.ID{Creator: creator})
 }
 
@@ -300,14 +300,14 @@ func (o *observer) OnSigned(id dag.ID) {
 func (o *observer) OnEvent(event *dag.Event, body *dag.Body, parents []*dag.Event, frontier dag.Frontier) {
 	r := (*Round)(o)
 	if !r.isRestoring {
-		r.appendRecord(slices.Concat([]byte{recordEvent}, r.graph.Envelope(event)))
+		r.appendRecord(slices.Concat([]byte{recordEvent}, r.graph.GetEnvelope(event)))
 		r.ready.MustSync = r.ready.MustSync || event.Creator == r.self
 	}
 	r.hasInput = true
 	r.ready.Events = append(r.ready.Events, event)
 	if event.IsWitness() {
 		r.evaluator.AddWitness(event, frontier)
-		if event == r.getOwnTip().Witness(0) {
+		if event == r.getOwnTip().GetWitness(0) {
 			r.ready.ExpectedTable = new(r.evaluator.BuildTable(r.evaluator.Vote(event)))
 		}
 	}

@@ -21,7 +21,7 @@ func TestUncontestedRoundTakesSixEventsPerCreator(t *testing.T) {
 	if expected := c.newHeader(8, "").PayloadHash; decision.Table[8].PayloadHash != expected {
 		t.Errorf("payload hash is %s, expected %s", decision.Table[8].PayloadHash, expected)
 	}
-	if count := len(c.nodes[0].graph.Events()); count != 6*7 {
+	if count := len(c.nodes[0].graph.GetEvents()); count != 6*7 {
 		t.Errorf("the DAG has %d events, expected %d", count, 6*7)
 	}
 }
@@ -68,10 +68,10 @@ func TestEveryStripeNeedsItsOwnEndorsements(t *testing.T) {
 	c := newCluster(t, 7, 7, nil, func(file *genesis.File) { file.Settings.Stripes = 4 })
 	layout := c.nodes[0].layout
 	c.judge = func(node *testNode, header certificate.Header) {
-		stripes := layout.HeldStripes(node.self, layout.MinDepth())
+		stripes := layout.GetActiveStripes(node.self, layout.GetMinDepth())
 		if header.Participant == 6 {
 			// Every node endorses lab 6, but only f of them its stripe 2.
-			if stripes = layout.Stripes(); layout.Rank(2, node.self) >= c.Config.FaultBound() {
+			if stripes = layout.GetStripes(); layout.GetRank(2, node.self) >= c.Config.FaultBound() {
 				stripes &^= 1 << 2
 			}
 		}
@@ -79,7 +79,7 @@ func TestEveryStripeNeedsItsOwnEndorsements(t *testing.T) {
 	}
 	c.publish(7)
 	c.runUntil(time.Second)
-	if shortfall := c.nodes[0].Shortfall(c.newHeader(6, "")); shortfall != availability.StripeSet(1<<2) || !c.nodes[0].Resolved().Has(5) {
+	if shortfall := c.nodes[0].GetShortfall(c.newHeader(6, "")); shortfall != availability.StripeSet(1<<2) || !c.nodes[0].GetResolved().Has(5) {
 		t.Errorf("shortfall is %b, expected stripe 2 only, and lab 5 resolved", shortfall)
 	}
 	checkKinds(t, c.runToDecision(testPeriod+timing.MaxGrace+time.Second).Table, "aaaaaar")
@@ -91,8 +91,8 @@ func TestFlushOrFirstApprovalSendsAnIncompleteBatchOfVerdicts(t *testing.T) {
 	c.publish(4)
 	c.runUntil(time.Second)
 	for _, node := range c.nodes[:2] {
-		node.Endorse(c.now, c.newHeader(1, ""), node.layout.Stripes())
-		if c.step(); node.getOwnTip().Endorsed(0).Has(1) {
+		node.Endorse(c.now, c.newHeader(1, ""), node.layout.GetStripes())
+		if c.step(); node.getOwnTip().GetEndorsed(0).Has(1) {
 			t.Fatal("the batch is sent before its time")
 		}
 		if node.self == 0 {
@@ -100,13 +100,13 @@ func TestFlushOrFirstApprovalSendsAnIncompleteBatchOfVerdicts(t *testing.T) {
 		} else {
 			node.Approve(c.now, c.newHeader(1, ""))
 		}
-		if c.step(); !node.getOwnTip().Endorsed(0).Has(1) {
+		if c.step(); !node.getOwnTip().GetEndorsed(0).Has(1) {
 			t.Errorf("node %d has not sent its batch", node.self)
 		}
 	}
 }
 
-func TestHomeStripeOfADrawnRingIsNoProgress(t *testing.T) {
+func TestAuditStripeOfADrawnRingIsNoProgress(t *testing.T) {
 	drawRing := func(options *Options) {
 		options.Round = 2
 		options.Layout = availability.NewRoundLayout(options.RoundContext)
@@ -119,12 +119,12 @@ func TestHomeStripeOfADrawnRingIsNoProgress(t *testing.T) {
 		t.Fatal("the ring is not drawn")
 	}
 	c.judge = func(node *testNode, header certificate.Header) {
-		node.accept(c.now, header, layout.SureStripes(node.self)|layout.HomeStripes(node.self))
+		node.accept(c.now, header, layout.GetPrimaryStripes(node.self)|layout.GetAuditStripes(node.self))
 	}
 	c.publish(31)
 	c.runUntil(time.Second)
 	for creator := range c.nodes {
-		if count, expected := c.nodes[0].CountEndorsedPieces(creator), 31*layout.SureStripes(creator).Count(); count != expected {
+		if count, expected := c.nodes[0].CountEndorsedPieces(creator), 31*layout.GetPrimaryStripes(creator).Count(); count != expected {
 			t.Errorf("creator %d has %d pieces, expected %d", creator, count, expected)
 		}
 	}
@@ -168,12 +168,12 @@ func TestDAGStopsGrowingWithoutQuorum(t *testing.T) {
 	c.isLinked = func(from, to int) bool { return from/3 == to/3 }
 	c.publish(6)
 	c.runUntil(2 * testPeriod)
-	count := len(c.nodes[0].graph.Events())
+	count := len(c.nodes[0].graph.GetEvents())
 	c.runUntil(10 * testPeriod)
-	if status := c.nodes[0].Status(); status.EventCount != count || !status.LacksQuorum {
+	if status := c.nodes[0].GetStatus(); status.EventCount != count || !status.LacksQuorum {
 		t.Fatalf("status is %+v, expected %d events and no quorum", status, count)
 	}
-	if at, isSet := c.nodes[0].NextTick(); isSet {
+	if at, isSet := c.nodes[0].GetNextTick(); isSet {
 		t.Errorf("a stalled round has a tick at %v", at)
 	}
 	c.isLinked = func(int, int) bool { return true }
@@ -187,14 +187,14 @@ func TestHealedMinorityKeepsItsUpdates(t *testing.T) {
 	c.publish(6)
 	c.runUntil(testPeriod + time.Second)
 	for _, node := range c.nodes[:4] {
-		for _, event := range c.nodes[4].graph.Events() {
-			if event.Creator == 4 || event.DeadlineEvent() == nil {
-				node.AddEvents(c.now, 4, [][]byte{c.nodes[4].graph.Envelope(event)})
+		for _, event := range c.nodes[4].graph.GetEvents() {
+			if event.Creator == 4 || event.GetDeadlineEvent() == nil {
+				node.AddEvents(c.now, 4, [][]byte{c.nodes[4].graph.GetEnvelope(event)})
 			}
 		}
 	}
 	c.runUntil(c.now + time.Second)
-	if phase := c.nodes[0].Status().Phase; phase != PhaseGrace {
+	if phase := c.nodes[0].GetStatus().Phase; phase != PhaseGrace {
 		t.Fatalf("phase is %s, expected %s", phase, PhaseGrace)
 	}
 	c.isLinked = func(int, int) bool { return true }
@@ -225,7 +225,7 @@ func TestRestoreFromEveryPrefix(t *testing.T) {
 		}
 		ready := restored.Ready()
 		for index, event := range ready.Events {
-			if event.ID != original.graph.Events()[index].ID {
+			if event.ID != original.graph.GetEvents()[index].ID {
 				t.Fatalf("prefix %d: event %d differs", length, index)
 			}
 		}
@@ -261,7 +261,7 @@ func TestOldWitnessesDoNotReopenTheRound(t *testing.T) {
 	before := c.runToDecision(testPeriod+time.Second, c.nodes[:3]...)
 	c.isLinked = func(int, int) bool { return true }
 	c.runUntil(c.now + time.Second)
-	if checkKinds(t, before.Table, "aaam"); c.nodes[0].Decision().Statement != before.Statement || c.nodes[0].Ready().Decision != nil {
+	if checkKinds(t, before.Table, "aaam"); c.nodes[0].GetDecision().Statement != before.Statement || c.nodes[0].Ready().Decision != nil {
 		t.Error("the decision changed or was reported again")
 	}
 }
@@ -277,7 +277,7 @@ func FuzzRestore(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, index uint8, record []byte) {
 		round := New(c.nodes[0].options)
-		if round.Restore(append(slices.Clone(records[:int(index)%len(records)]), record)) == nil && len(round.Ready().Events) != len(round.graph.Events()) {
+		if round.Restore(append(slices.Clone(records[:int(index)%len(records)]), record)) == nil && len(round.Ready().Events) != len(round.graph.GetEvents()) {
 			t.Fatal("Ready omits restored events")
 		}
 	})

@@ -33,10 +33,10 @@ const (
 type schedule struct {
 	// timer is the argument of SetDeadline.
 	timer machine.Deadline
-	// hasMarked says that the own deadline event exists or is due.
-	hasMarked bool
-	// hasMarkedEarly says that the node had every header by then.
-	hasMarkedEarly bool
+	// hasMarkedDeadline says that the own deadline event exists or is due.
+	hasMarkedDeadline bool
+	// isDeadlineEarly says that the node had every header by then.
+	isDeadlineEarly bool
 	// closedAt is when a quorum of deadline events was seen.
 	closedAt machine.Deadline
 	gracePeriod
@@ -49,7 +49,7 @@ type schedule struct {
 	trainers lattice.Bits
 	// timely holds the headers that f+1 deadline events see, and fetchable also those that the node knew before its own.
 	timely, fetchable lattice.Bits
-	stuckUpdates
+	unapprovableUpdates
 	// seenByCounts counts, for each header that is not timely, the deadline events that see it.
 	seenByCounts []int
 	// deadlineCount is the number of creators with a deadline event on their first branch.
@@ -58,23 +58,23 @@ type schedule struct {
 
 func newSchedule(graph *dag.Graph) schedule {
 	space, trainers := graph.Space, graph.Space.NewBits()
-	for slot := range graph.Eligible().All() {
+	for slot := range graph.GetEligible().All() {
 		if graph.Config.Weight(genesis.Participant(slot)) > 0 {
 			trainers.Add(slot)
 		}
 	}
 	return schedule{
 		trainers: trainers, timely: space.NewBits(), fetchable: space.NewBits(),
-		stuckUpdates: stuckUpdates{
-			stuck: space.NewBits(), abandoned: space.NewBits(), endorsedAt: map[int]time.Duration{}, activeAt: make([]time.Duration, len(graph.Config.FullNodes)),
+		unapprovableUpdates: unapprovableUpdates{
+			unapprovable: space.NewBits(), abandoned: space.NewBits(), endorsedAt: map[int]time.Duration{}, activeAt: make([]time.Duration, len(graph.Config.FullNodes)),
 		},
 		gracePeriod:  gracePeriod{endedSteps: make([]int, len(graph.Config.FullNodes))},
 		seenByCounts: make([]int, len(graph.Config.Members)),
 	}
 }
 
-// Phase returns the current Phase.
-func (r *Round) Phase() Phase {
+// GetPhase returns the current Phase.
+func (r *Round) GetPhase() Phase {
 	switch {
 	case r.decision != nil:
 		return PhaseCertified
@@ -84,7 +84,7 @@ func (r *Round) Phase() Phase {
 		return PhaseVoting
 	case r.closedAt.IsSet():
 		return PhaseGrace
-	case r.hasMarked:
+	case r.hasMarkedDeadline:
 		return PhaseDeadline
 	}
 	return PhaseOpen
@@ -92,7 +92,7 @@ func (r *Round) Phase() Phase {
 
 // SetDeadline sets the time of the own deadline event.
 func (r *Round) SetDeadline(at time.Duration) {
-	if r.hasMarkedEarly && !r.timer.IsSet() {
+	if r.isDeadlineEarly && !r.timer.IsSet() {
 		r.graceStart = at - r.timing.HeaderSpread()
 	}
 	r.timer = machine.At(at)
@@ -102,7 +102,7 @@ func (r *Round) SetDeadline(at time.Duration) {
 // getStallDuration returns the time without progress. A stall raises the work that the node takes on, which would
 // prolong one that overload has caused. So it counts less with each StallLag of lag (journal/resource-layer.md).
 func (r *Round) getStallDuration() time.Duration {
-	if !r.hasMarked {
+	if !r.hasMarkedDeadline {
 		return 0
 	}
 	return time.Duration(float64(max(0, r.now-r.progressAt)) * float64(r.timing.StallLag) / float64(r.timing.StallLag+r.Load.GetLag(r.now)))
@@ -110,7 +110,7 @@ func (r *Round) getStallDuration() time.Duration {
 
 // markFetchable ignores a slot that has evidence and no header.
 func (r *Round) markFetchable(slot int) {
-	if headers := r.graph.Headers(genesis.Participant(slot)); len(headers) > 0 && !r.fetchable.Has(slot) {
+	if headers := r.graph.GetHeaders(genesis.Participant(slot)); len(headers) > 0 && !r.fetchable.Has(slot) {
 		r.fetchable.Add(slot)
 		r.ready.FetchableHeaders = append(r.ready.FetchableHeaders, headers[0])
 	}
@@ -119,20 +119,20 @@ func (r *Round) markFetchable(slot int) {
 func (r *Round) markTimely(slot int) {
 	if r.markFetchable(slot); r.fetchable.Has(slot) {
 		r.timely.Add(slot)
-		r.ready.TimelyHeaders = append(r.ready.TimelyHeaders, r.graph.Headers(genesis.Participant(slot))[0])
+		r.ready.TimelyHeaders = append(r.ready.TimelyHeaders, r.graph.GetHeaders(genesis.Participant(slot))[0])
 	}
 }
 
 func (r *Round) markDeadline() {
-	if r.hasMarked {
+	if r.hasMarkedDeadline {
 		return
 	}
-	r.hasMarked, r.ready.Deadline = true, true
+	r.hasMarkedDeadline, r.ready.Deadline = true, true
 	r.progressAt = r.now
 	// Labs that all publish early keep the time that they have gained.
-	r.hasMarkedEarly = r.HasAllHeaders() && !r.isRestoring
+	r.isDeadlineEarly = r.HasAllHeaders() && !r.isRestoring
 	deadline := r.now
-	if at, isSet := r.timer.Get(); isSet && (at < deadline || r.hasMarkedEarly) {
+	if at, isSet := r.timer.Get(); isSet && (at < deadline || r.isDeadlineEarly) {
 		deadline = at
 	}
 	r.graceStart, r.ready.MustSync = deadline-r.timing.HeaderSpread(), true
@@ -152,9 +152,9 @@ func (r *Round) markCut() {
 // recordProgress takes a first-branch event. Until the own cut, a round in which deadline events, verdicts and cuts keep
 // arriving is slow and not stalled. f creators together can claim only a third of the credit of each step (journal/resource-layer.md).
 func (r *Round) recordProgress(event *dag.Event) {
-	isDeadline := event.DeadlineEvent() == event
+	isDeadline := event.GetDeadlineEvent() == event
 	// Faulty nodes can emit verdicts throughout the grace period, so they count only in its first half.
-	hasVerdicts := event.VerdictEventCount() > event.SelfParent.VerdictEventCount()
+	hasVerdicts := event.GetVerdictEventCount() > event.SelfParent.GetVerdictEventCount()
 	if isDeadline || hasVerdicts {
 		r.activeAt[event.Creator] = r.now
 	}
@@ -184,7 +184,7 @@ func (r *Round) countDeadlineEvent(event *dag.Event) {
 
 // checkTimers enters the phases that the time alone decides.
 func (r *Round) checkTimers() {
-	if !r.hasMarked && r.checkOrArmAfter(r.timer, 0) {
+	if !r.hasMarkedDeadline && r.checkOrArmTimerAfter(r.timer, 0) {
 		r.markDeadline()
 	}
 	if !r.hasCut && r.isGraceOver() {
@@ -193,7 +193,7 @@ func (r *Round) checkTimers() {
 }
 
 func (r *Round) updateSchedule() {
-	if !r.hasMarked && r.HasAllHeaders() {
+	if !r.hasMarkedDeadline && r.HasAllHeaders() {
 		r.markDeadline()
 	}
 	if r.deadlineCount >= r.config.Quorum() && r.hasTime && !r.closedAt.IsSet() {
@@ -203,7 +203,7 @@ func (r *Round) updateSchedule() {
 		r.advanceGraceStep()
 	}
 	r.checkTimers()
-	r.updateStuck()
+	r.updateUnapprovable()
 	if !r.hasCut && r.isCutDue() && (!r.refreshFollowed() || r.isCutDue()) {
 		r.markCut()
 	}
@@ -211,7 +211,7 @@ func (r *Round) updateSchedule() {
 
 // isCutDue has the reasons to cut before the grace period ends.
 func (r *Round) isCutDue() bool {
-	if r.countWitnesses(0) > r.config.FaultBound() || r.getOwnTip().LayerCount() > 0 {
+	if r.countWitnesses(0) > r.config.FaultBound() || r.getOwnTip().GetLayerCount() > 0 {
 		return true
 	}
 	if !r.closedAt.IsSet() {
@@ -222,18 +222,18 @@ func (r *Round) isCutDue() bool {
 	}
 	// After a partition, the deadline events that make the other side's headers timely
 	// arrive just after the one that completes the quorum.
-	return !r.hasPendingHeader() || r.checkOrArmAfter(r.closedAt, r.timing.ContestedWait())
+	return !r.hasPendingHeader() || r.checkOrArmTimerAfter(r.closedAt, r.timing.PendingHeaderWait())
 }
 
 // HasAllHeaders reports whether there are eligible participants with weight, and each has a known header or evidence against it.
 func (r *Round) HasAllHeaders() bool {
-	return !r.trainers.IsEmpty() && r.trainers.IsSubset(r.graph.Known().AtLeast(lattice.Accept))
+	return !r.trainers.IsEmpty() && r.trainers.IsSubset(r.graph.GetKnown().AtLeast(lattice.Accept))
 }
 
 // hasPendingHeader reports whether an unresolved header that some deadline event sees can still become timely.
 func (r *Round) hasPendingHeader() bool {
 	absentCount := len(r.followed) - r.deadlineCount
-	for slot := range r.graph.Eligible().Without(r.timely, r.refreshResolved()).All() {
+	for slot := range r.graph.GetEligible().Without(r.timely, r.refreshResolved()).All() {
 		if count := r.seenByCounts[slot]; count > 0 && count+absentCount > r.config.FaultBound() {
 			return true
 		}

@@ -28,11 +28,11 @@ func (r *Round) hasBestTicket() bool {
 		rank, _ := bits.Mul64(binary.BigEndian.Uint64(output[:]), uint64(len(r.followed)))
 		r.ticket = &ownTicket{Ticket: ticket, output: output, rank: int(rank), publishAt: r.now + r.timing.TurnDelay(int(rank)+1)}
 	}
-	return r.ticket != nil && r.graph.BeatsTicket(&r.followedView.Vector, r.ticket.output)
+	return r.ticket != nil && r.graph.IsSmallestTicket(&r.followedView.Vector, r.ticket.output)
 }
 
 func (r *Round) isTicketDue() bool {
-	return r.hasBestTicket() && !r.ticket.isPublished && r.checkOrArm(r.ticket.publishAt)
+	return r.hasBestTicket() && !r.ticket.isPublished && r.checkOrArmTimer(r.ticket.publishAt)
 }
 
 // fillTicket adds the best ticket to a cut, and to any other event if it is small or its turn has come.

@@ -24,17 +24,17 @@ type ownVerdicts struct {
 
 	// unsent holds the participants with a verdict that is in no own event.
 	unsent lattice.Bits
-	// sureStripes are those that the node holds at the least depth. batchStripes have endorsements in the open batch.
-	sureStripes, batchStripes availability.StripeSet
+	// primaryStripes are those that the node holds at the least depth. batchStripes have endorsements in the open batch.
+	primaryStripes, batchStripes availability.StripeSet
 	// batchStart is when the open batch got its first verdict that can resolve an update.
 	batchStart, lastBatch machine.Deadline
 }
 
-func newOwnVerdicts(graph *dag.Graph, sureStripes availability.StripeSet) ownVerdicts {
+func newOwnVerdicts(graph *dag.Graph, primaryStripes availability.StripeSet) ownVerdicts {
 	space := graph.Space
 	return ownVerdicts{
 		endorsed: newStripeBits(graph), approved: space.NewBits(), refused: space.NewBits(), unsent: space.NewBits(),
-		reasons: make([][]byte, len(graph.Config.Members)), sureStripes: sureStripes,
+		reasons: make([][]byte, len(graph.Config.Members)), primaryStripes: primaryStripes,
 	}
 }
 
@@ -45,16 +45,16 @@ func (r *Round) Endorse(now time.Duration, header certificate.Header, stripes av
 		return
 	}
 	own, slot := &r.verdicts, int(header.Participant)
-	for stripe := range (stripes & r.layout.Stripes()).All() {
+	for stripe := range (stripes & r.layout.GetStripes()).All() {
 		own.endorsed[stripe].Add(slot)
-		if !r.getOwnTip().Endorsed(stripe).Has(slot) {
+		if !r.getOwnTip().GetEndorsed(stripe).Has(slot) {
 			own.unsent.Add(slot)
 			own.batchStripes = own.batchStripes.With(stripe)
 		}
 	}
 }
 
-// Approve says that header's update has passed the audit of the node's home stripes.
+// Approve says that header's update has passed the audit of the node's audit stripes.
 func (r *Round) Approve(now time.Duration, header certificate.Header) {
 	if !r.beginVerdict(now, header) {
 		return
@@ -64,7 +64,7 @@ func (r *Round) Approve(now time.Duration, header certificate.Header) {
 	if r.verdicts.approved.IsEmpty() {
 		r.FlushVerdicts(now)
 	}
-	if r.verdicts.approved.Add(slot); !r.getOwnTip().Approved().Has(slot) {
+	if r.verdicts.approved.Add(slot); !r.getOwnTip().GetApproved().Has(slot) {
 		r.verdicts.unsent.Add(slot)
 	}
 }
@@ -78,7 +78,7 @@ func (r *Round) Refuse(now time.Duration, header certificate.Header, reason []by
 	if !r.beginVerdict(now, header) || own.refused.Has(slot) {
 		return
 	}
-	if own.refused.Add(slot); !r.getOwnTip().Refused().Has(slot) {
+	if own.refused.Add(slot); !r.getOwnTip().GetRefused().Has(slot) {
 		own.reasons[slot] = append([]byte{}, reason...)
 		own.unsent.Add(slot)
 	}
@@ -97,7 +97,7 @@ func (r *Round) beginVerdict(now time.Duration, header certificate.Header) bool 
 }
 
 func (r *Round) isFirstHeader(header certificate.Header) bool {
-	return r.graph.IsEligible(header.Participant) && slices.IndexFunc(r.graph.Headers(header.Participant), header.SameContent) == 0
+	return r.graph.IsEligible(header.Participant) && slices.IndexFunc(r.graph.GetHeaders(header.Participant), header.SameContent) == 0
 }
 
 // getSendable returns the slots whose unsent verdict may go out in an event that also carries headers.
@@ -106,7 +106,7 @@ func (r *Round) getSendable(headers ...certificate.Header) lattice.Bits {
 	for _, header := range headers {
 		seen.Add(int(header.Participant))
 	}
-	for index, equivocators := range r.graph.Known().AtLeast(lattice.Equivocation) {
+	for index, equivocators := range r.graph.GetKnown().AtLeast(lattice.Equivocation) {
 		seen[index] &= r.verdicts.unsent[index] & r.timely[index] &^ equivocators
 	}
 	return seen
@@ -115,28 +115,28 @@ func (r *Round) getSendable(headers ...certificate.Header) lattice.Bits {
 // areVerdictsDue sends a batch once it is complete or VerdictBatch old. Verdicts on resolved updates start no batch (journal/control-plane-cost.md).
 func (r *Round) areVerdictsDue() bool {
 	own := &r.verdicts
-	if own.unsent.IsEmpty() || r.getSendable().IsSubset(r.Resolved()) {
+	if own.unsent.IsEmpty() || r.getSendable().IsSubset(r.GetResolved()) {
 		own.batchStart.Clear()
 		return false
 	}
 	own.batchStart.Arm(r.now)
 	overloadDelay := r.timing.OverloadBatchDelay(r.Load.GetLag(r.now))
-	if own.lastBatch.IsSet() && !r.checkOrArmAfter(own.lastBatch, r.timing.EventGap()+overloadDelay) {
+	if own.lastBatch.IsSet() && !r.checkOrArmTimerAfter(own.lastBatch, r.timing.EventGap()+overloadDelay) {
 		return false
 	}
-	if !r.checkOrArmAfter(own.batchStart, r.timing.VerdictBatch()+overloadDelay) && !r.isBatchComplete() {
+	if !r.checkOrArmTimerAfter(own.batchStart, r.timing.VerdictBatch()+overloadDelay) && !r.isBatchComplete() {
 		return false
 	}
 	// The remaining events are spread over the rest of the grace period, so that the last endorsements still have one.
 	horizon := r.timing.Grace()
-	if end, isSet := r.GraceEnd(); isSet {
+	if end, isSet := r.GetGraceEnd(); isSet {
 		horizon = min(horizon, end-r.now)
 	}
-	budget := min(r.countSpareEvents(), dag.MaxEndorsingEvents-r.getOwnTip().EndorsingEventCount())
+	budget := min(r.countRemainingEvents(), dag.MaxEndorsingEvents-r.getOwnTip().GetEndorsingEventCount())
 	return r.isPaced(own.lastBatch, budget, dag.MaxEndorsingEvents, horizon)
 }
 
-// isBatchComplete reports whether no awaited update lacks this node's approval, or its endorsement of a sure stripe
+// isBatchComplete reports whether no awaited update lacks this node's approval, or its endorsement of a primary stripe
 // or of one in the open batch.
 func (r *Round) isBatchComplete() bool {
 	own := &r.verdicts
@@ -144,7 +144,7 @@ func (r *Round) isBatchComplete() bool {
 	if !awaited.IsSubset(own.approved) {
 		return false
 	}
-	for stripe := range (own.sureStripes | own.batchStripes).All() {
+	for stripe := range (own.primaryStripes | own.batchStripes).All() {
 		if !awaited.Without(own.endorsed[stripe]).IsSubset(r.enoughEndorsed[stripe]) {
 			return false
 		}
@@ -164,18 +164,18 @@ func (r *Round) fillVerdicts(draft *dag.Draft) {
 	own.batchStripes = 0
 	for stripe, endorsed := range own.endorsed {
 		participants := endorsed.Intersect(sendable)
-		if participants.RemoveAll(draft.SelfParent.Endorsed(stripe)); participants.IsEmpty() {
+		if participants.RemoveAll(draft.SelfParent.GetEndorsed(stripe)); participants.IsEmpty() {
 			continue
 		}
 		// Repeating what the chain has endorsed lets more stripes share one bitmap.
-		participants.AddAll(draft.SelfParent.Endorsed(stripe))
+		participants.AddAll(draft.SelfParent.GetEndorsed(stripe))
 		draft.Endorsements = dag.AppendEndorsement(draft.Endorsements, availability.StripeSet(0).With(stripe), participants)
 	}
-	if approved := own.approved.Intersect(sendable).Without(draft.SelfParent.Approved()); !approved.IsEmpty() {
+	if approved := own.approved.Intersect(sendable).Without(draft.SelfParent.GetApproved()); !approved.IsEmpty() {
 		draft.Approvals = approved
 	}
 	for slot := range sendable.Intersect(own.refused).All() {
-		if reason := machine.Take(&own.reasons[slot]); reason != nil && !draft.SelfParent.Refused().Has(slot) {
+		if reason := machine.Take(&own.reasons[slot]); reason != nil && !draft.SelfParent.GetRefused().Has(slot) {
 			draft.Refusals = append(draft.Refusals, dag.Refusal{Participant: genesis.Participant(slot), Reason: reason})
 		}
 	}

@@ -6,12 +6,12 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
-// A creator's events are admitted freely up to freeLead beyond the height that f+1 creators have. Each further event
+// A creator's events are admitted freely up to unchargedEventCount beyond the height that f+1 creators have. Each further event
 // costs a token of its creator, or of a creator whose event cites it. That may delay an event, but never decides its
 // validity (journal/resource-layer.md).
 const (
-	freeLead   = 16
-	eventBurst = 16
+	unchargedEventCount = 16
+	eventBurst          = 16
 	// sharedRateCount is the number of honest creators whose highest rate the leading creators share. The others share as much.
 	sharedRateCount = 8
 )
@@ -28,16 +28,16 @@ type admissionLimit struct {
 
 type eventAccount struct {
 	tokens resource.Bucket
-	// paidHeight is the highest sequence for which any creator has paid.
-	paidHeight uint32
-	// isLeading says that the creator has exceeded freeLead in this round.
+	// chargedHeight is the highest sequence for which any creator has paid.
+	chargedHeight uint32
+	// isLeading says that the creator has exceeded unchargedEventCount in this round.
 	isLeading bool
 }
 
 // isOverAdmissionLimit pays for the event at p if its creator can.
 func (b *Buffer) isOverAdmissionLimit(p position) bool {
 	creator := int(p.creator)
-	if p.sequence <= b.commonHeight+freeLead || b.graph.IsForker(creator) {
+	if p.sequence <= b.commonHeight+unchargedEventCount || b.graph.IsForker(creator) {
 		return false
 	}
 	account := &b.accounts[creator]
@@ -45,12 +45,12 @@ func (b *Buffer) isOverAdmissionLimit(p position) bool {
 		account.isLeading = true
 		b.leadingCount++
 	}
-	b.payForEvents(creator, p)
-	return p.sequence > account.paidHeight
+	b.chargeForEvents(creator, p)
+	return p.sequence > account.chargedHeight
 }
 
-// PayForOwnEvent charges the next event of self, the node's own creator index, as the other nodes will.
-func (b *Buffer) PayForOwnEvent(now time.Duration, self int) {
+// ChargeForOwnEvent charges the next event of self, the node's own creator index, as the other nodes will.
+func (b *Buffer) ChargeForOwnEvent(now time.Duration, self int) {
 	b.now = now
 	b.isOverAdmissionLimit(position{int32(self), b.graph.heights[self] + 1})
 }
@@ -58,35 +58,35 @@ func (b *Buffer) PayForOwnEvent(now time.Duration, self int) {
 // GetOwnEventDelay returns the time until an event of self leaves half of its burst for the own header and the deadline
 // event. Faulty labs could otherwise make the node emit a chain that holds those up at every receiver.
 func (b *Buffer) GetOwnEventDelay(now time.Duration, self int) time.Duration {
-	if b.graph.heights[self] < b.commonHeight+freeLead {
+	if b.graph.heights[self] < b.commonHeight+unchargedEventCount {
 		return 0
 	}
 	return b.accounts[self].tokens.GetDelay(now, b.getEventLimit(self), eventBurst/2)
 }
 
-// payForParents pays for the absent parents of pending, as far as its creator can.
-func (b *Buffer) payForParents(pending *pendingEvent) {
+// chargeForParents pays for the absent parents of pending, as far as its creator can.
+func (b *Buffer) chargeForParents(pending *pendingEvent) {
 	for _, parent := range pending.absent.positions {
-		if b.payForEvents(pending.Creator, parent) {
+		if b.chargeForEvents(pending.Creator, parent) {
 			b.releaseDeferred(int(parent.creator))
 		}
 	}
 }
 
-// payForEvents takes one of payer's tokens for each unpaid event of a chain up to last. It reports whether it took any.
-func (b *Buffer) payForEvents(payer int, last position) (hasPaid bool) {
+// chargeForEvents takes one of payer's tokens for each unpaid event of a chain up to last. It reports whether it took any.
+func (b *Buffer) chargeForEvents(chargedCreator int, last position) (isCharged bool) {
 	account := &b.accounts[last.creator]
-	height := max(account.paidHeight, b.commonHeight+freeLead, b.graph.heights[last.creator])
-	for ; height < last.sequence && b.accounts[payer].tokens.Take(b.now, b.getEventLimit(payer), 1); hasPaid = true {
+	height := max(account.chargedHeight, b.commonHeight+unchargedEventCount, b.graph.heights[last.creator])
+	for ; height < last.sequence && b.accounts[chargedCreator].tokens.Take(b.now, b.getEventLimit(chargedCreator), 1); isCharged = true {
 		height++
-		account.paidHeight = height
+		account.chargedHeight = height
 	}
-	return hasPaid
+	return isCharged
 }
 
-func (b *Buffer) getEventLimit(payer int) resource.Limit {
+func (b *Buffer) getEventLimit(chargedCreator int) resource.Limit {
 	sharerCount := len(b.accounts)
-	if b.accounts[payer].isLeading {
+	if b.accounts[chargedCreator].isLeading {
 		sharerCount = b.leadingCount
 	}
 	rate := min(1, sharedRateCount/float64(sharerCount)) / b.timing.EventGap().Seconds()
@@ -101,7 +101,7 @@ func (b *Buffer) buildStallLimit(rate, burst float64, stalledFor time.Duration) 
 	return resource.Limit{Rate: rate, Burst: max(burst, rate*b.timing.ScanInterval.Seconds())}
 }
 
-// isLeading reports whether creator has been more than freeLead events ahead of f+1 creators.
+// isLeading reports whether creator has been more than unchargedEventCount events ahead of f+1 creators.
 func (g *Graph) isLeading(creator int) bool {
 	return g.buffer != nil && g.buffer.accounts[creator].isLeading
 }

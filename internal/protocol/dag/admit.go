@@ -64,7 +64,7 @@ func (g *Graph) admit(c *candidate, parentHashes []byte) (*Event, dependencies, 
 	}
 	event := &Event{
 		ID: c.ID, SelfParent: selfParent, Index: int32(len(g.events)), envelope: c.envelope,
-		FirstBranch: selfParent == g.Tip(c.Creator), layerCount: int32(selfParent.LayerCount()), isWitness: c.flags&flagWitness != 0,
+		FirstBranch: selfParent == g.GetTip(c.Creator), layerCount: int32(selfParent.GetLayerCount()), isWitness: c.flags&flagWitness != 0,
 	}
 	if event.isWitness {
 		event.layerCount++
@@ -95,7 +95,7 @@ func (g *Graph) admit(c *candidate, parentHashes []byte) (*Event, dependencies, 
 			frontier[parent.Creator] = parent
 		}
 		frontier[c.Creator] = event
-		if layer := event.LayerCount() - 1; layer > 0 && frontier.CountWitnesses(layer-1) < g.Config.Quorum() {
+		if layer := event.GetLayerCount() - 1; layer > 0 && frontier.CountWitnesses(layer-1) < g.Config.Quorum() {
 			return nil, absent, fmt.Errorf("a witness of layer %d sees no quorum of layer %d", layer, layer-1)
 		}
 	}
@@ -182,12 +182,12 @@ func (g *Graph) checkNovelty(c *candidate) error {
 			return fmt.Errorf("the evidence against participant %d adds nothing to the self-parent", evidence.Participant)
 		}
 	}
-	if c.Ticket != nil && !g.BeatsTicket(&g.view.Vector, c.Ticket.Output()) {
+	if c.Ticket != nil && !g.IsSmallestTicket(&g.view.Vector, c.Ticket.Output()) {
 		return errors.New("the ticket adds nothing to the self-parent")
 	}
 	if c.Change != nil {
 		digest := c.Change.Digest(g.Config.NetworkID)
-		value := g.view.Get(g.Space.ChangeSlot())
+		value := g.view.Get(g.Space.GetChangeSlot())
 		if value.Level == lattice.Accept && bytes.Compare(digest[:], g.changes[value.Variant].digest[:]) >= 0 {
 			return fmt.Errorf("change %s adds nothing to the self-parent", digest.Short())
 		}
@@ -199,7 +199,7 @@ func (g *Graph) checkNovelty(c *candidate) error {
 func (g *Graph) extendChain(event *Event, c *candidate) (*chainState, error) {
 	previous := event.SelfParent.getChain()
 	isWitness := c.flags&flagWitness != 0
-	if !isWitness && int(c.Sequence)-event.LayerCount() > g.maxOrdinaryEvents {
+	if !isWitness && int(c.Sequence)-event.GetLayerCount() > g.maxOrdinaryEvents {
 		return nil, fmt.Errorf("the chain exceeds %d events that are not witnesses", g.maxOrdinaryEvents)
 	}
 	hasVerdicts := len(c.Endorsements)+len(c.Approvals)+len(c.Refusals) > 0
@@ -347,14 +347,14 @@ func (g *Graph) insertEvent(event *Event, c *candidate, base []reference) {
 		g.registerEvidence(evidence)
 	}
 	if c.Change != nil {
-		g.view.JoinValue(g.Space.ChangeSlot(), g.registerChange(*c.Change))
+		g.view.JoinValue(g.Space.GetChangeSlot(), g.registerChange(*c.Change))
 	}
 	if c.Ticket != nil {
-		g.view.JoinValue(g.Space.SeedSlot(), g.registerTicket(c.Ticket.Output()))
+		g.view.JoinValue(g.Space.GetSeedSlot(), g.registerTicket(c.Ticket.Output()))
 	}
 	event.View = g.view.Freeze()
 	if !event.FirstBranch && !g.IsForker(c.Creator) {
 		// The first event that leaves a branch has a sibling on that branch.
-		g.registerFork(c, g.Claim(g.Event(c.Creator, c.Sequence)))
+		g.registerFork(c, g.GetClaim(g.GetEvent(c.Creator, c.Sequence)))
 	}
 }

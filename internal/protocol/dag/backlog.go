@@ -25,7 +25,7 @@ type Backlog struct {
 type queuedEnvelope struct {
 	source, arrivalIndex int
 	envelope             []byte
-	// continuesChain says that the envelope raised its creator's ReceivedHeight.
+	// continuesChain says that the envelope raised its creator's GetReceivedHeight.
 	continuesChain bool
 }
 
@@ -43,17 +43,17 @@ func (b *Backlog) Len() int { return b.length }
 // IsBehind reports whether the last Process has left envelopes.
 func (b *Backlog) IsBehind() bool { return b.buffer.isBehind }
 
-// ContinuingBytes returns the length of source's queued envelopes that claim to be the next event of a chain.
-func (b *Backlog) ContinuingBytes(source int) int { return b.continuingBytes[source] }
+// GetContinuingBytes returns the length of source's queued envelopes that claim to be the next event of a chain.
+func (b *Backlog) GetContinuingBytes(source int) int { return b.continuingBytes[source] }
 
-// ReceivedHeight is Buffer.HeldHeight, plus the queued envelopes that continue the chain without a gap.
-func (b *Backlog) ReceivedHeight(creator int) uint32 {
-	return b.buffer.skipPending(creator, max(b.buffer.HeldHeight(creator), b.heights[creator]))
+// GetReceivedHeight is Buffer.GetHeldHeight, plus the queued envelopes that continue the chain without a gap.
+func (b *Backlog) GetReceivedHeight(creator int) uint32 {
+	return b.buffer.skipPending(creator, max(b.buffer.GetHeldHeight(creator), b.heights[creator]))
 }
 
-// HasRoom reports whether the Buffer would keep the event that follows creator's ReceivedHeight.
-func (b *Backlog) HasRoom(creator int) bool {
-	return b.buffer.hasRoom(ID{Creator: creator, Sequence: b.ReceivedHeight(creator) + 1})
+// HasCapacity reports whether the Buffer would keep the event that follows creator's GetReceivedHeight.
+func (b *Backlog) HasCapacity(creator int) bool {
+	return b.buffer.hasCapacity(ID{Creator: creator, Sequence: b.GetReceivedHeight(creator) + 1})
 }
 
 // Push queues an envelope whose creator is in range, and keeps it. It reports false for a copy of an admitted event.
@@ -62,7 +62,7 @@ func (b *Backlog) Push(source int, envelope []byte) bool {
 		return false
 	}
 	creator, sequence, _ := PeekPosition(envelope)
-	entry := queuedEnvelope{source, b.pushedCount, envelope, sequence == b.ReceivedHeight(creator)+1 && !b.graph.IsForker(creator)}
+	entry := queuedEnvelope{source, b.pushedCount, envelope, sequence == b.GetReceivedHeight(creator)+1 && !b.graph.IsForker(creator)}
 	if entry.continuesChain {
 		b.heights[creator] = sequence
 		b.continuingBytes[source] += len(envelope)
@@ -112,7 +112,7 @@ func (b *Backlog) Process(maxCount int, add func([]Batch)) {
 		}
 		b.continuingBytes[entry.source] -= len(entry.envelope)
 		// The envelope was the chain's last queued one, or the Buffer has left a gap by not keeping it.
-		if sequence == b.heights[creator] || sequence > b.buffer.HeldHeight(creator) {
+		if sequence == b.heights[creator] || sequence > b.buffer.GetHeldHeight(creator) {
 			b.heights[creator] = 0
 		}
 	}

@@ -16,7 +16,7 @@ type Body struct {
 	Headers      []certificate.Header
 	Evidence     []certificate.Evidence
 	Endorsements []Endorsement
-	// Approvals holds the participants whose update has passed the audit of the creator's home stripes, or is nil.
+	// Approvals holds the participants whose update has passed the audit of the creator's audit stripes, or is nil.
 	Approvals lattice.Bits
 	Refusals  []Refusal
 	Change    *certificate.Change
@@ -148,8 +148,8 @@ func (g *Graph) decodeBody(data []byte) (Body, error) {
 	return body, reader.Finish()
 }
 
-// Body decodes event's body.
-func (g *Graph) Body(event *Event) Body {
+// GetBody decodes event's body.
+func (g *Graph) GetBody(event *Event) Body {
 	body, err := g.decodeBody(g.getContent(event).body)
 	if err != nil {
 		panic("decode the body of an admitted event: " + err.Error())

@@ -71,7 +71,7 @@ type Buffer struct {
 	// order lists the pending events, and some removed ones, by arrival.
 	order           []*pendingEvent
 	pendingBytes    []int
-	heldHeights     []uint32 // lower bounds of HeldHeight
+	heldHeights     []uint32 // lower bounds of GetHeldHeight
 	positionWaiters map[position][]*pendingEvent
 	missing         map[ID]*missingEvent
 	queue           []*pendingEvent
@@ -113,8 +113,8 @@ func (id ID) getPosition() position { return position{int32(id.Creator), id.Sequ
 // Len returns the number of pending events.
 func (b *Buffer) Len() int { return len(b.byHash) }
 
-// HeldHeight returns the length of creator's first branch, plus the pending events that continue it without a gap.
-func (b *Buffer) HeldHeight(creator int) uint32 {
+// GetHeldHeight returns the length of creator's first branch, plus the pending events that continue it without a gap.
+func (b *Buffer) GetHeldHeight(creator int) uint32 {
 	b.heldHeights[creator] = b.skipPending(creator, max(b.heldHeights[creator], b.graph.heights[creator]))
 	return b.heldHeights[creator]
 }
@@ -128,14 +128,14 @@ func (b *Buffer) skipPending(creator int, height uint32) uint32 {
 }
 
 func (b *Buffer) hasEvent(creator int, sequence uint32) bool {
-	return b.graph.Event(creator, sequence) != nil || b.byPosition[position{int32(creator), sequence}] != nil
+	return b.graph.GetEvent(creator, sequence) != nil || b.byPosition[position{int32(creator), sequence}] != nil
 }
 
 // Add verifies the batches together, admits what it can, and returns one Receipt per batch.
 // After an invalid envelope it verifies at most VerificationBatchSize further ones from that source.
 func (b *Buffer) Add(now time.Duration, batches []Batch) []Receipt {
 	b.now = now
-	in := intake{Buffer: b, batches: batches, receipts: make([]Receipt, len(batches))}
+	in := addition{Buffer: b, batches: batches, receipts: make([]Receipt, len(batches))}
 	for batchIndex, batch := range batches {
 		for _, envelope := range batch.Envelopes {
 			if slices.Contains(in.faultySources, batch.Source) {
@@ -151,7 +151,7 @@ func (b *Buffer) Add(now time.Duration, batches []Batch) []Receipt {
 }
 
 // intake is the state of one call of Buffer.Add.
-type intake struct {
+type addition struct {
 	*Buffer
 	batches       []Batch
 	receipts      []Receipt
@@ -165,13 +165,13 @@ type intake struct {
 	ancestorBudget int
 }
 
-func (in *intake) countInvalid(batchIndex int) {
+func (in *addition) countInvalid(batchIndex int) {
 	in.receipts[batchIndex].Invalid++
 	in.faultySources = append(in.faultySources, in.batches[batchIndex].Source)
 }
 
 // selectEnvelope adds an envelope to the candidates if it is worth verifying.
-func (in *intake) selectEnvelope(batchIndex int, envelope []byte) {
+func (in *addition) selectEnvelope(batchIndex int, envelope []byte) {
 	if in.isAdmitted(envelope) {
 		in.receipts[batchIndex].Duplicate++
 		return
@@ -187,7 +187,7 @@ func (in *intake) selectEnvelope(batchIndex int, envelope []byte) {
 	isAncestor := c.Hash == in.nextAncestor && in.ancestorBudget > 0
 	// A copy is a duplicate only if its signature is equal too: it must not hide behind a forged one.
 	isCopy := slices.ContainsFunc(in.candidates, func(other *candidate) bool { return other.ID == c.ID && other.signature == c.signature })
-	if isCopy || in.isKnown(c, in.batches[batchIndex].Source) || !(isRequested || isAncestor || in.hasRoom(c.ID)) {
+	if isCopy || in.isKnown(c, in.batches[batchIndex].Source) || !(isRequested || isAncestor || in.hasCapacity(c.ID)) {
 		in.receipts[batchIndex].Duplicate++
 		return
 	}
@@ -201,7 +201,7 @@ func (in *intake) selectEnvelope(batchIndex int, envelope []byte) {
 	in.candidates, in.batchIndexes = append(in.candidates, c), append(in.batchIndexes, batchIndex)
 }
 
-func (in *intake) admitSelected() {
+func (in *addition) admitSelected() {
 	for index, isValid := range in.graph.verifyCandidates(in.candidates) {
 		c, batchIndex := in.candidates[index], in.batchIndexes[index]
 		switch receipt, source := &in.receipts[batchIndex], in.batches[batchIndex].Source; {
@@ -221,7 +221,7 @@ func (in *intake) admitSelected() {
 // isAdmitted recognizes a first-branch event without hashing it.
 func (b *Buffer) isAdmitted(envelope []byte) bool {
 	creator, sequence, _ := PeekPosition(envelope)
-	event := b.graph.Event(creator, sequence)
+	event := b.graph.GetEvent(creator, sequence)
 	return event != nil && string(event.envelope) == string(envelope)
 }
 
@@ -233,8 +233,8 @@ func (b *Buffer) isKnown(c *candidate, source int) bool {
 	return b.graph.Find(c.ID) != nil
 }
 
-// hasRoom reports whether an event that nothing names by hash is worth verifying.
-func (b *Buffer) hasRoom(id ID) bool {
+// hasCapacity reports whether an event that nothing names by hash is worth verifying.
+func (b *Buffer) hasCapacity(id ID) bool {
 	return !b.graph.IsForker(id.Creator) && (id.Sequence <= b.graph.heights[id.Creator]+1 || b.pendingBytes[id.Creator] < b.timing.PendingBytes)
 }
 
@@ -246,8 +246,8 @@ func (g *Graph) registerFork(c *candidate, sibling certificate.EventClaim) {
 func (b *Buffer) insert(c *candidate, source int) error {
 	g := b.graph
 	g.observer.OnSigned(c.ID)
-	if sibling := g.Event(c.Creator, c.Sequence); sibling != nil {
-		g.registerFork(c, g.Claim(sibling))
+	if sibling := g.GetEvent(c.Creator, c.Sequence); sibling != nil {
+		g.registerFork(c, g.GetClaim(sibling))
 	} else if sibling := b.byPosition[c.getPosition()]; sibling != nil {
 		g.registerFork(c, g.newClaim(sibling.ID, sibling.envelope))
 	}
@@ -258,7 +258,7 @@ func (b *Buffer) insert(c *candidate, source int) error {
 		for _, waiter := range missing.waiters {
 			waiter.updatedAt = b.now
 		}
-	} else if !b.hasRoom(c.ID) {
+	} else if !b.hasCapacity(c.ID) {
 		return nil
 	}
 	pending := &pendingEvent{candidate: c, source: source, receivedAt: b.now, updatedAt: b.now}
@@ -275,7 +275,7 @@ func (b *Buffer) insert(c *candidate, source int) error {
 		}
 		// An update stays timely although the event that carries it is blocked.
 		for _, header := range c.Headers {
-			g.registerLooseHeader(header)
+			g.registerStandaloneHeader(header)
 		}
 		if pending.needsFetch() {
 			b.requestScan()
@@ -337,7 +337,7 @@ func (b *Buffer) attemptAdmission(pending *pendingEvent) (isBlocked bool, err er
 	if event, pending.absent, err = b.graph.admit(pending.candidate, pending.parentHashes); event != nil || err != nil {
 		return false, err
 	}
-	b.payForParents(pending)
+	b.chargeForParents(pending)
 	b.waitForPosition(pending)
 	ids := machine.Take(&pending.absent.events)
 	pending.awaited, pending.awaitedCount = make([]*missingEvent, len(ids)), len(ids)

@@ -117,7 +117,7 @@ func TestValidityRules(t *testing.T) {
 	for range MaxEndorsingEvents {
 		endorser = n.create(Draft{Creator: 4, SelfParent: endorser, Body: Body{Endorsements: []Endorsement{{1, slot7}}}})
 	}
-	longChain := n.createChain(5, MaxOrdinaryEvents(network.Config), 1)
+	longChain := n.createChain(5, GetMaxOrdinaryEvents(network.Config), 1)
 	for expected, draft := range map[string]Draft{
 		"changes branch":          {Creator: 2, SelfParent: follower, Parents: second[1:]},
 		"own creator":             {Creator: 1, Parents: first},
@@ -199,12 +199,12 @@ func TestParentsThatDoNotExistExpire(t *testing.T) {
 	source, receiver := newTestNode(t), newTestNode(t)
 	receiver.receiveEvents(0, source.createChain(1, 1, 1)[0])
 	receiver.receiveEvents(0, source.create(Draft{Creator: 2, Parents: source.createChain(0, 3, 1)[2:]}))
-	receiver.receive(0, source.Envelope(source.create(Draft{Creator: 3, Parents: source.createChain(1, 1, 2)})))
+	receiver.receive(0, source.GetEnvelope(source.create(Draft{Creator: 3, Parents: source.createChain(1, 1, 2)})))
 	end := timing.Defaults.PendingTimeout + timing.Defaults.IdleTimeout + time.Second
 	if count := receiver.fetch(newTestNode(t), 0, end, true); count == 0 || count > 20 {
 		t.Errorf("the receiver sent %d requests, expected 1 to 20", count)
 	}
-	if _, hasTick := receiver.NextTick(); hasTick || receiver.Len()+len(receiver.missing)+len(receiver.positionWaiters)+len(receiver.byPosition)+len(receiver.order) > 0 || slices.Max(receiver.pendingBytes) > 0 {
+	if _, hasTick := receiver.GetNextTick(); hasTick || receiver.Len()+len(receiver.missing)+len(receiver.positionWaiters)+len(receiver.byPosition)+len(receiver.order) > 0 || slices.Max(receiver.pendingBytes) > 0 {
 		t.Errorf("%d events and %d requests remain", receiver.Len(), len(receiver.missing))
 	}
 }
@@ -213,14 +213,14 @@ func TestForkIsResolvedWithoutHintsOrWithFalseOnes(t *testing.T) {
 	source := newTestNode(t)
 	first, second := source.createChain(0, 2, 1), source.createChain(0, 2, 2)
 	child := source.create(Draft{Creator: 1, Parents: second[1:]})
-	falseHint := slices.Clone(source.Envelope(child))
+	falseHint := slices.Clone(source.GetEnvelope(child))
 	falseHint[prefixSize+2] ^= 1
-	for _, envelope := range [][]byte{source.Envelope(child), child.envelope, falseHint} {
+	for _, envelope := range [][]byte{source.GetEnvelope(child), child.envelope, falseHint} {
 		receiver := newTestNode(t)
 		receiver.receiveEvents(0, first...)
 		receiver.receive(0, envelope)
 		receiver.fetch(source, 0, time.Second, false)
-		if receiver.Find(child.ID) == nil || receiver.Tip(0).ID != first[1].ID || receiver.ForkProof(0).Verify(network.Config) != nil {
+		if receiver.Find(child.ID) == nil || receiver.GetTip(0).ID != first[1].ID || receiver.GetForkProof(0).Verify(network.Config) != nil {
 			t.Errorf("the child is not admitted, or the first branch changed: %d events pending", receiver.Len())
 		}
 	}
@@ -241,7 +241,7 @@ func TestForkerEventsAreKeptOnlyOnRequest(t *testing.T) {
 	for nonce := range byte(50) {
 		receiver.receiveEvents(0, source.createChain(0, 5, nonce)...)
 	}
-	if count := len(receiver.Events()); count != 5 || receiver.Len() > 0 {
+	if count := len(receiver.GetEvents()); count != 5 || receiver.Len() > 0 {
 		t.Errorf("%d events are admitted and %d pending, expected only the first branch", count, receiver.Len())
 	}
 }
@@ -252,7 +252,7 @@ func TestSecondBranchesAreFetchedAtARate(t *testing.T) {
 	bomb := source.createChain(0, 700, 2)
 	carrier := source.create(Draft{Creator: 1, Parents: bomb[len(bomb)-1:]})
 	receiver.receiveEvents(0, bomb[0])
-	receiver.receive(0, source.Envelope(carrier))
+	receiver.receive(0, source.GetEnvelope(carrier))
 	if count := receiver.fetch(source, 0, 10*time.Second, false); count > fetchBurst+2+10*baseFetchRate || receiver.Find(carrier.ID) != nil {
 		t.Fatalf("the receiver sent %d requests in 10 s, expected at most %d", count, fetchBurst+2+10*baseFetchRate)
 	}
@@ -265,10 +265,10 @@ func TestSecondBranchCannotBePushed(t *testing.T) {
 	source, receiver := newTestNode(t), newTestNode(t)
 	first, bomb := source.createChain(0, 1, 1), source.createChain(0, 100, 2)
 	receiver.receiveEvents(0, first[0], bomb[0])
-	receiver.receive(0, source.Envelope(source.create(Draft{Creator: 1, Parents: bomb[len(bomb)-1:]})))
+	receiver.receive(0, source.GetEnvelope(source.create(Draft{Creator: 1, Parents: bomb[len(bomb)-1:]})))
 	slices.Reverse(bomb)
-	if receiver.receiveEvents(0, bomb...); len(receiver.Events())+receiver.Len() != 2 {
-		t.Errorf("%d events are admitted and %d pending, expected the first branch and the carrier", len(receiver.Events()), receiver.Len())
+	if receiver.receiveEvents(0, bomb...); len(receiver.GetEvents())+receiver.Len() != 2 {
+		t.Errorf("%d events are admitted and %d pending, expected the first branch and the carrier", len(receiver.GetEvents()), receiver.Len())
 	}
 }
 
@@ -277,7 +277,7 @@ func TestLateNodeCatchesUpWithBusyCreators(t *testing.T) {
 	for creator := range network.Config.FaultBound() + 1 {
 		receiver.receiveEvents(0, source.createChain(creator, 300, 1)...)
 	}
-	if count := len(receiver.Events()); count != len(source.Events()) {
-		t.Errorf("%d events are admitted, expected %d", count, len(source.Events()))
+	if count := len(receiver.GetEvents()); count != len(source.GetEvents()) {
+		t.Errorf("%d events are admitted, expected %d", count, len(source.GetEvents()))
 	}
 }

@@ -154,23 +154,23 @@ func (g *Graph) newClaim(id ID, envelope []byte) certificate.EventClaim {
 	}
 }
 
-// Claim returns the signed part of event, as evidence quotes it.
-func (g *Graph) Claim(event *Event) certificate.EventClaim {
+// GetClaim returns the signed part of event, as evidence quotes it.
+func (g *Graph) GetClaim(event *Event) certificate.EventClaim {
 	return g.newClaim(event.ID, event.envelope)
 }
 
-// EnvelopeSize returns the length of event's Envelope.
-func (g *Graph) EnvelopeSize(event *Event) int {
-	return event.Size() + len(event.hintedParents)*hintSize
+// GetEnvelopeSize returns the length of event's Envelope.
+func (g *Graph) GetEnvelopeSize(event *Event) int {
+	return event.GetSize() + len(event.hintedParents)*hintSize
 }
 
-// Envelope returns event's wire form. The caller must not modify it.
-func (g *Graph) Envelope(event *Event) []byte {
+// GetEnvelope returns event's wire form. The caller must not modify it.
+func (g *Graph) GetEnvelope(event *Event) []byte {
 	hints := event.hintedParents
 	if hints == nil {
 		return event.envelope
 	}
-	envelope := appendUint16(append(make([]byte, 0, g.EnvelopeSize(event)), event.envelope[:positionSize]...), len(hints))
+	envelope := appendUint16(append(make([]byte, 0, g.GetEnvelopeSize(event)), event.envelope[:positionSize]...), len(hints))
 	for _, index := range hints {
 		parent := g.events[index]
 		envelope = append(appendUint16(envelope, parent.Creator), parent.Hash[:]...)
@@ -193,10 +193,10 @@ type Draft struct {
 
 // Sign returns the envelope of draft, with hints. It neither validates nor admits the event.
 func (g *Graph) Sign(draft Draft, key *signing.PrivateKey) []byte {
-	id := ID{Creator: draft.Creator, Sequence: draft.SelfParent.Height() + 1}
+	id := ID{Creator: draft.Creator, Sequence: draft.SelfParent.GetHeight() + 1}
 	envelope := binary.BigEndian.AppendUint32(appendUint16(make([]byte, 0, 512), id.Creator), id.Sequence)
 	envelope = append(envelope, make([]byte, 2+len(signing.Signature{}))...)
-	isDeadline := draft.Deadline || g.requiresDeadlineFlag && draft.Witness && draft.SelfParent.DeadlineEvent() == nil
+	isDeadline := draft.Deadline || g.requiresDeadlineFlag && draft.Witness && draft.SelfParent.GetDeadlineEvent() == nil
 	var flags byte
 	for index, isSet := range [...]bool{len(draft.Parents) > 0, isDeadline, draft.Witness} {
 		if isSet {

@@ -62,25 +62,25 @@ func (e *Event) getChain() *chainState {
 // The following methods describe the self-parent chain that ends in e. They
 // accept a nil Event, which is the empty chain.
 
-// Height returns the number of events in the chain.
-func (e *Event) Height() uint32 {
+// GetHeight returns the number of events in the chain.
+func (e *Event) GetHeight() uint32 {
 	if e == nil {
 		return 0
 	}
 	return e.Sequence
 }
 
-// LayerCount returns the number of witnesses in the chain.
-func (e *Event) LayerCount() int {
+// GetLayerCount returns the number of witnesses in the chain.
+func (e *Event) GetLayerCount() int {
 	if e == nil {
 		return 0
 	}
 	return int(e.layerCount)
 }
 
-// Witness returns the chain's witness of layer, or nil.
-func (e *Event) Witness(layer int) *Event {
-	switch count := e.LayerCount(); {
+// GetWitness returns the chain's witness of layer, or nil.
+func (e *Event) GetWitness(layer int) *Event {
+	switch count := e.GetLayerCount(); {
 	case layer >= count:
 		return nil
 	case layer == count-1 && e.isWitness:
@@ -92,11 +92,11 @@ func (e *Event) Witness(layer int) *Event {
 // IsWitness reports whether e itself is a witness. Its layer is then LayerCount()-1.
 func (e *Event) IsWitness() bool { return e != nil && e.isWitness }
 
-// DeadlineEvent returns the chain's first deadline event or cut, or nil.
-func (e *Event) DeadlineEvent() *Event { return e.getChain().deadline }
+// GetDeadlineEvent returns the chain's first deadline event or cut, or nil.
+func (e *Event) GetDeadlineEvent() *Event { return e.getChain().deadline }
 
-// Endorsed returns the participants whose piece of stripe the chain endorses, or nil.
-func (e *Event) Endorsed(stripe int) lattice.Bits {
+// GetEndorsed returns the participants whose piece of stripe the chain endorses, or nil.
+func (e *Event) GetEndorsed(stripe int) lattice.Bits {
 	for _, endorsement := range e.getChain().endorsed {
 		if endorsement.Stripes.Contains(stripe) {
 			return endorsement.Participants
@@ -105,26 +105,26 @@ func (e *Event) Endorsed(stripe int) lattice.Bits {
 	return nil
 }
 
-// Endorsements returns all that the chain endorses, as entries with disjoint stripes. The caller must not modify them.
-func (e *Event) Endorsements() []Endorsement { return e.getChain().endorsed }
+// GetEndorsements returns all that the chain endorses, as entries with disjoint stripes. The caller must not modify them.
+func (e *Event) GetEndorsements() []Endorsement { return e.getChain().endorsed }
 
-// EndorsingEventCount returns the number of the chain's events that carry endorsements or approvals.
-func (e *Event) EndorsingEventCount() int { return e.getChain().endorsingEventCount }
+// GetEndorsingEventCount returns the number of the chain's events that carry endorsements or approvals.
+func (e *Event) GetEndorsingEventCount() int { return e.getChain().endorsingEventCount }
 
-// VerdictEventCount returns the number of the chain's events that carry endorsements, approvals or refusals.
-func (e *Event) VerdictEventCount() int { return e.getChain().verdictEventCount }
+// GetVerdictEventCount returns the number of the chain's events that carry endorsements, approvals or refusals.
+func (e *Event) GetVerdictEventCount() int { return e.getChain().verdictEventCount }
 
-// Approved returns the participants whose update the chain approves, or nil.
-func (e *Event) Approved() lattice.Bits { return e.getChain().approved }
+// GetApproved returns the participants whose update the chain approves, or nil.
+func (e *Event) GetApproved() lattice.Bits { return e.getChain().approved }
 
-// Refused returns the participants whose update the chain refuses, or nil.
-func (e *Event) Refused() lattice.Bits { return e.getChain().refused }
+// GetRefused returns the participants whose update the chain refuses, or nil.
+func (e *Event) GetRefused() lattice.Bits { return e.getChain().refused }
 
 // HasSignedDecision reports whether the chain carries a signature of a decision statement.
 func (e *Event) HasSignedDecision() bool { return e.getChain().hasSigned }
 
-// Size returns the length of the event's envelope without hints.
-func (e *Event) Size() int { return len(e.envelope) }
+// GetSize returns the length of the event's envelope without hints.
+func (e *Event) GetSize() int { return len(e.envelope) }
 
 // Frontier holds, per creator, the newest event that an event sees, or nil.
 type Frontier []*Event
@@ -133,7 +133,7 @@ type Frontier []*Event
 func (f Frontier) CountWitnesses(layer int) int {
 	count := 0
 	for _, event := range f {
-		if event.LayerCount() > layer {
+		if event.GetLayerCount() > layer {
 			count++
 		}
 	}

@@ -78,8 +78,8 @@ func (b *Buffer) requestScan() {
 	b.nextScanAt = min(b.nextScanAt, max(b.now, b.lastScanAt+interval))
 }
 
-// NextTick returns when Tick is next due.
-func (b *Buffer) NextTick() (time.Duration, bool) { return b.nextScanAt, b.Len() > 0 }
+// GetNextTick returns when Tick is next due.
+func (b *Buffer) GetNextTick() (time.Duration, bool) { return b.nextScanAt, b.Len() > 0 }
 
 // Tick admits what has become admissible, drops expired events and returns the
 // requests that are due. stalledFor is how long the round has made no progress since its deadline.
@@ -90,7 +90,7 @@ func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 	}
 	for _, pending := range b.order {
 		if !pending.isRemoved && !b.graph.IsForker(pending.Creator) {
-			b.payForParents(pending)
+			b.chargeForParents(pending)
 		}
 	}
 	for creator := range b.creators {
@@ -155,7 +155,7 @@ func (b *Buffer) countBlockedCreators() (blockedCount, waitingCount int) {
 // It follows all branches down to their start before it requests any other-parent of their events. Those mostly
 // lie on the same branches, which would then be fetched upwards, one new event per request and round trip.
 func (b *Buffer) requestDependencies(root *pendingEvent, limit resource.Limit) {
-	walk := ancestorWalk{Buffer: b, root: root.ID, payer: &b.creators[root.Creator], limit: limit}
+	walk := ancestorWalk{Buffer: b, root: root.ID, chargedCreator: &b.creators[root.Creator], limit: limit}
 	if walk.visit(root) && !root.hasMissingAncestor {
 		walk.pass = passAllParents
 		walk.visit(root)
@@ -171,10 +171,10 @@ const (
 // ancestorWalk is one pass over the pending ancestors of an event.
 type ancestorWalk struct {
 	*Buffer
-	root  ID
-	payer *creatorFetchState
-	limit resource.Limit
-	pass  int
+	root           ID
+	chargedCreator *creatorFetchState
+	limit          resource.Limit
+	pass           int
 }
 
 // visit returns false if the payer runs out of tokens. The ancestry then stays unvisited, so that another creator
@@ -216,7 +216,7 @@ func (w *ancestorWalk) requestItem(source int, retry *retryState, kind byte, id 
 	if !retry.IsReady(w.now) {
 		return true
 	}
-	if !w.payer.tokens.Take(w.now, w.limit, 1) {
+	if !w.chargedCreator.tokens.Take(w.now, w.limit, 1) {
 		return false
 	}
 	w.requests.add(Route{source, w.startAttempt(retry), w.root}, requestItem{kind, id, maxBranchLength})

@@ -19,7 +19,7 @@ func newFuzzNode(t testing.TB) (testNode, []byte) {
 	change.Approvals = network.Certify(change.Message(network.Config.NetworkID))
 	return n, n.sign(Draft{Creator: 1, SelfParent: n.create(Draft{Creator: 1}), Parents: parents, Witness: true, Body: Body{
 		Headers:      []certificate.Header{newHeader(7, 2, 1)},
-		Evidence:     []certificate.Evidence{*n.ForkProof(0)},
+		Evidence:     []certificate.Evidence{*n.GetForkProof(0)},
 		Endorsements: []Endorsement{{1, lattice.Bits{1 << 7}}}, Refusals: []Refusal{{7, []byte("norm")}},
 		Change: &change, DecisionSignature: new(signing.Signature),
 	}})
@@ -42,8 +42,8 @@ func FuzzEnvelope(f *testing.F) {
 		}
 		n.Tick(5*time.Second, 0)
 		replica := newTestNode(t)
-		for _, event := range n.Events() {
-			if _, err := replica.AddTrusted(n.Envelope(event)); err != nil || len(n.Parents(event)) > len(n.heights) {
+		for _, event := range n.GetEvents() {
+			if _, err := replica.AddTrusted(n.GetEnvelope(event)); err != nil || len(n.GetParents(event)) > len(n.heights) {
 				t.Fatalf("an admitted event cannot be restored: %v", err)
 			}
 		}
@@ -62,13 +62,13 @@ func FuzzRequestAndReply(f *testing.F) {
 	f.Add(request)
 	f.Add(reply)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if reply, _, _ := source.Serve(data); len(reply) > source.MaxReplyBytes() {
-			t.Fatalf("reply has %d bytes, the limit is %d", len(reply), source.MaxReplyBytes())
+		if reply, _, _ := source.Serve(data); len(reply) > source.GetMaxReplyBytes() {
+			t.Fatalf("reply has %d bytes, the limit is %d", len(reply), source.GetMaxReplyBytes())
 		}
 		receiver, _ := newFuzzNode(t)
 		receiver.receive(0, event.envelope)
 		receiver.AddReply(0, 0, data)
-		if admitted := receiver.Event(1, 2); admitted != nil && receiver.Parents(admitted)[0].FirstBranch {
+		if admitted := receiver.GetEvent(1, 2); admitted != nil && receiver.GetParents(admitted)[0].FirstBranch {
 			t.Fatal("the event was admitted with a parent on the wrong branch")
 		}
 	})

@@ -86,7 +86,7 @@ func NewGraph(parameters Parameters, observer Observer) *Graph {
 	creatorCount := len(config.FullNodes)
 	g := &Graph{
 		Parameters: parameters, observer: observer, requiresDeadlineFlag: config.Settings.Has(genesis.RuleSealing) && config.Settings.State == genesis.Running,
-		maxEnvelopeBytes: MaxEnvelopeBytes(config), maxOrdinaryEvents: MaxOrdinaryEvents(config),
+		maxEnvelopeBytes: GetMaxEnvelopeBytes(config), maxOrdinaryEvents: GetMaxOrdinaryEvents(config),
 		heights:        make([]uint32, creatorCount),
 		secondBranches: map[signing.Hash]*Event{}, verified: map[signing.Hash]struct{}{},
 		tipReferences: make([][]reference, creatorCount), referenceCache: map[*Event][]reference{},
@@ -108,34 +108,34 @@ func NewGraph(parameters Parameters, observer Observer) *Graph {
 	return g
 }
 
-// Eligible returns the participants that are in the roster and not banned. The caller must not modify the result.
-func (g *Graph) Eligible() lattice.Bits { return g.eligible }
+// GetEligible returns the participants that are in the roster and not banned. The caller must not modify the result.
+func (g *Graph) GetEligible() lattice.Bits { return g.eligible }
 
 // IsEligible reports whether participant is in the roster and not banned.
 func (g *Graph) IsEligible(participant genesis.Participant) bool {
 	return g.Config.IsActive(participant) && g.eligible.Has(int(participant))
 }
 
-// Events returns all admitted events in a topological order. It only grows at its end.
-func (g *Graph) Events() []*Event { return g.events }
+// GetEvents returns all admitted events in a topological order. It only grows at its end.
+func (g *Graph) GetEvents() []*Event { return g.events }
 
-// Heights returns the length of each creator's first branch. The Graph updates the result in place.
-func (g *Graph) Heights() []uint32 { return g.heights }
+// GetHeights returns the length of each creator's first branch. The Graph updates the result in place.
+func (g *Graph) GetHeights() []uint32 { return g.heights }
 
-// Event returns the event at sequence on creator's first branch, or nil.
-func (g *Graph) Event(creator int, sequence uint32) *Event {
+// GetEvent returns the event at sequence on creator's first branch, or nil.
+func (g *Graph) GetEvent(creator int, sequence uint32) *Event {
 	if creator < 0 || creator >= len(g.heights) || sequence-1 >= g.heights[creator] {
 		return nil
 	}
 	return g.firstBranches[sequence-1][creator]
 }
 
-// Tip returns the newest event of creator's first branch, or nil.
-func (g *Graph) Tip(creator int) *Event { return g.Event(creator, g.heights[creator]) }
+// GetTip returns the newest event of creator's first branch, or nil.
+func (g *Graph) GetTip(creator int) *Event { return g.GetEvent(creator, g.heights[creator]) }
 
 // Find returns the admitted event with the given ID on any branch, or nil.
 func (g *Graph) Find(id ID) *Event {
-	if event := g.Event(id.Creator, id.Sequence); event != nil && event.Hash == id.Hash {
+	if event := g.GetEvent(id.Creator, id.Sequence); event != nil && event.Hash == id.Hash {
 		return event
 	}
 	if event := g.secondBranches[id.Hash]; event != nil && event.ID == id {
@@ -161,7 +161,7 @@ func (g *Graph) resolveReference(creator int, entry reference) *Event {
 	if entry&secondBranchBit != 0 {
 		return g.events[entry&^secondBranchBit]
 	}
-	return g.Event(creator, uint32(entry))
+	return g.GetEvent(creator, uint32(entry))
 }
 
 func (g *Graph) getSequence(entry reference) uint32 {
@@ -177,7 +177,7 @@ func (g *Graph) loadReferences(event *Event) []reference {
 	if event == nil {
 		return g.noReferences
 	}
-	if event == g.Tip(event.Creator) {
+	if event == g.GetTip(event.Creator) {
 		return g.tipReferences[event.Creator]
 	}
 	if references := g.referenceCache[event]; references != nil {
@@ -219,8 +219,8 @@ func (g *Graph) decodeAdmittedParents(event *Event, result []position) []positio
 	return result
 }
 
-// Frontier returns what event sees. A nil event sees nothing.
-func (g *Graph) Frontier(event *Event) Frontier {
+// GetFrontier returns what event sees. A nil event sees nothing.
+func (g *Graph) GetFrontier(event *Event) Frontier {
 	frontier := make(Frontier, len(g.heights))
 	for creator, entry := range g.loadReferences(event) {
 		frontier[creator] = g.resolveReference(creator, entry)
@@ -228,8 +228,8 @@ func (g *Graph) Frontier(event *Event) Frontier {
 	return frontier
 }
 
-// Parents returns event's other-parents in ascending order of creator.
-func (g *Graph) Parents(event *Event) []*Event {
+// GetParents returns event's other-parents in ascending order of creator.
+func (g *Graph) GetParents(event *Event) []*Event {
 	references := g.loadReferences(event)
 	var parents []*Event
 	for _, parent := range g.decodeAdmittedParents(event, nil) {
@@ -243,7 +243,7 @@ func (g *Graph) Parents(event *Event) []*Event {
 func (g *Graph) SelectParents(creator int, selfParent *Event, target Frontier) []*Event {
 	var parents []*Event
 	for other, entry := range g.loadReferences(selfParent) {
-		if parent := target[other]; other != creator && parent.Height() > g.getSequence(entry) && g.descendsFrom(parent, entry) {
+		if parent := target[other]; other != creator && parent.GetHeight() > g.getSequence(entry) && g.descendsFrom(parent, entry) {
 			parents = append(parents, parent)
 		}
 	}
@@ -273,7 +273,7 @@ func (g *Graph) ReduceParents(selfParent *Event, parents []*Event) []*Event {
 // descendsFrom reports whether entry, which has a lower sequence, is on event's self-parent chain.
 func (g *Graph) descendsFrom(event *Event, entry reference) bool {
 	sequence := g.getSequence(entry)
-	for ; event.Height() > sequence; event = event.SelfParent {
+	for ; event.GetHeight() > sequence; event = event.SelfParent {
 		if event.FirstBranch {
 			return entry&secondBranchBit == 0
 		}

@@ -13,21 +13,21 @@ const (
 	MaxReasonBytes = 32
 	// MaxEndorsingEvents bounds the events of a chain, its cut aside, that carry endorsements or approvals.
 	MaxEndorsingEvents = 96
-	// envelopeBytesCap bounds MaxEnvelopeBytes for every roster, so that each valid event fits into one gossip message.
+	// envelopeBytesCap bounds GetMaxEnvelopeBytes for every roster, so that each valid event fits into one gossip message.
 	envelopeBytesCap = 896 << 10
 )
 
-// MaxCarriedItems is a number of headers and pieces of evidence with which an event of any roster is within MaxEnvelopeBytes.
+// MaxCarriedItems is a number of headers and pieces of evidence with which an event of any roster is within GetMaxEnvelopeBytes.
 const MaxCarriedItems = 768
 
-// MaxOrdinaryEvents bounds the events of a chain that are not witnesses.
+// GetMaxOrdinaryEvents bounds the events of a chain that are not witnesses.
 // Witnesses need no bound, because each requires a quorum of the previous layer.
-func MaxOrdinaryEvents(config *genesis.Config) int {
+func GetMaxOrdinaryEvents(config *genesis.Config) int {
 	return 2*MaxEndorsingEvents + int(5*min(config.Settings.Period(), 10*time.Minute)/time.Second)
 }
 
-// MaxEnvelopeBytes bounds the length of an envelope, hints included.
-func MaxEnvelopeBytes(config *genesis.Config) int {
+// GetMaxEnvelopeBytes bounds the length of an envelope, hints included.
+func GetMaxEnvelopeBytes(config *genesis.Config) int {
 	const perCreator = hintSize + 9 + 68 // hint, bitmap bit and increment, change approval
 	const perMember = 4 + 2*certificate.HeaderSize + 4 + MaxReasonBytes + genesis.MaxStripes/8
 	return min(2048+genesis.MaxAmendmentBytes+perCreator*len(config.FullNodes)+perMember*len(config.Members), envelopeBytesCap)

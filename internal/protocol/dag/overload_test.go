@@ -43,7 +43,7 @@ func (f *floodFixture) createBranch(creator, length, nonce int, parents []*Event
 // runScans runs the receiver's scans for duration, and returns the number of events that it fetches.
 func (f *floodFixture) runScans(duration, stalledFor time.Duration) (fetchedCount int) {
 	for end := f.now + duration; f.now < end && f.receiver.Len() > 0; {
-		at, _ := f.receiver.NextTick()
+		at, _ := f.receiver.GetNextTick()
 		f.now = max(f.now, at)
 		for _, request := range f.receiver.Tick(f.now, stalledFor) {
 			reply, _, _ := f.source.Serve(request.Body)
@@ -69,11 +69,11 @@ func TestFloodersShareOneRateUntilTheNodeStalls(t *testing.T) {
 	// The time before a flood adds nothing to its burst.
 	f.now = 2 * time.Minute
 	f.sendFlood(32, 100)
-	if count := len(f.receiver.Events()); count != 32*32 {
+	if count := len(f.receiver.GetEvents()); count != 32*32 {
 		t.Errorf("%d events are admitted at once, expected %d", count, 32*32)
 	}
-	if f.runScans(10*time.Second, 0); len(f.receiver.Events()) != 32*(32+21) || f.receiver.HeldHeight(0) != 100 {
-		t.Errorf("%d events are admitted after 10 s, expected %d", len(f.receiver.Events()), 32*(32+21))
+	if f.runScans(10*time.Second, 0); len(f.receiver.GetEvents()) != 32*(32+21) || f.receiver.GetHeldHeight(0) != 100 {
+		t.Errorf("%d events are admitted after 10 s, expected %d", len(f.receiver.GetEvents()), 32*(32+21))
 	}
 	if f.runScans(time.Second, 3*time.Second); f.receiver.Len() > 0 {
 		t.Errorf("%d events are pending after a stall", f.receiver.Len())
@@ -86,8 +86,8 @@ func TestCitedEventsAreChargedToTheCitingCreator(t *testing.T) {
 	// Each citation pays for 16 events, and the fifth completes the 68 that the flooder cannot afford.
 	for index, expected := range []uint32{48, 64, 80, 96, 100} {
 		envelopes, _ := f.createBranch(1+index, 1, 0, tips)
-		if f.receiver.receive(0, envelopes...); f.receiver.Heights()[0] != expected {
-			t.Fatalf("the height is %d after citation %d, expected %d", f.receiver.Heights()[0], index, expected)
+		if f.receiver.receive(0, envelopes...); f.receiver.GetHeights()[0] != expected {
+			t.Fatalf("the height is %d after citation %d, expected %d", f.receiver.GetHeights()[0], index, expected)
 		}
 	}
 	if f.receiver.Len() > 0 {
@@ -95,13 +95,13 @@ func TestCitedEventsAreChargedToTheCitingCreator(t *testing.T) {
 	}
 }
 
-func TestCitingCreatorKeepsPayingAtItsShare(t *testing.T) {
+func TestCitingCreatorIsChargedAtItsRate(t *testing.T) {
 	f := newFloodFixture(t)
 	envelopes, _ := f.createBranch(40, 1, 0, f.sendFlood(32, 100)[:1])
 	f.receiver.receive(0, envelopes...)
 	// In 10 s a flooder earns 21 tokens, and a creator that does not lead 6.
-	if f.runScans(10*time.Second, 0); f.receiver.Heights()[0] != 32+16+21+6 {
-		t.Errorf("the height is %d, expected %d", f.receiver.Heights()[0], 32+16+21+6)
+	if f.runScans(10*time.Second, 0); f.receiver.GetHeights()[0] != 32+16+21+6 {
+		t.Errorf("the height is %d, expected %d", f.receiver.GetHeights()[0], 32+16+21+6)
 	}
 }
 
@@ -109,8 +109,8 @@ func TestBlockedEventRegistersItsHeaderAtOnce(t *testing.T) {
 	f := newFloodFixture(t)
 	header := certificate.Header{Participant: 5, Round: 2}.Sign(f.Config.NetworkID, f.Keys[5])
 	draft := Draft{Creator: 5, Parents: f.sendFlood(1, 100), Body: Body{Headers: []certificate.Header{header}}}
-	if f.receiver.receive(0, f.source.Sign(draft, f.Keys[5])); f.receiver.Heights()[5] > 0 || len(f.receiver.Headers(5)) != 1 {
-		t.Errorf("the carrier's height is %d and its headers are %v, expected 0 and one", f.receiver.Heights()[5], f.receiver.Headers(5))
+	if f.receiver.receive(0, f.source.Sign(draft, f.Keys[5])); f.receiver.GetHeights()[5] > 0 || len(f.receiver.GetHeaders(5)) != 1 {
+		t.Errorf("the carrier's height is %d and its headers are %v, expected 0 and one", f.receiver.GetHeights()[5], f.receiver.GetHeaders(5))
 	}
 }
 
@@ -121,7 +121,7 @@ func TestReducedParentsAvoidALeadingCreator(t *testing.T) {
 	carrier, _ := f.source.AddTrusted(envelope)
 	flood, _ := f.createBranch(0, 20, 0, []*Event{carrier})
 	f.receiver.receive(0, append([][]byte{envelope}, flood...)...)
-	if parents := f.receiver.ReduceParents(nil, []*Event{f.receiver.Tip(0), f.receiver.Tip(5)}); len(parents) != 1 || parents[0].Creator != 5 {
+	if parents := f.receiver.ReduceParents(nil, []*Event{f.receiver.GetTip(0), f.receiver.GetTip(5)}); len(parents) != 1 || parents[0].Creator != 5 {
 		t.Errorf("the parents are %v, expected only the header's carrier", parents)
 	}
 }

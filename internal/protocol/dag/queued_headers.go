@@ -28,7 +28,7 @@ func (b *Backlog) RegisterHeaders() (faultySources []int) {
 	}
 	for index, isValid := range g.VerifyAll(checks) {
 		if isValid {
-			g.registerLooseHeader(headers[index])
+			g.registerStandaloneHeader(headers[index])
 		} else if !slices.Contains(faultySources, sources[index]) {
 			faultySources = append(faultySources, sources[index])
 		}

@@ -35,22 +35,22 @@ func newRegistry(config *genesis.Config, space *lattice.Space) registry {
 	}
 }
 
-// Known returns the join of everything that the node knows, tickets aside, in the form of Event.View.
+// GetKnown returns the join of everything that the node knows, tickets aside, in the form of Event.View.
 // The Graph updates it in place.
-func (g *Graph) Known() *lattice.Builder { return g.known }
+func (g *Graph) GetKnown() *lattice.Builder { return g.known }
 
-// Headers returns participant's known headers, indexed by variant.
-func (g *Graph) Headers(participant genesis.Participant) []certificate.Header {
+// GetHeaders returns participant's known headers, indexed by variant.
+func (g *Graph) GetHeaders(participant genesis.Participant) []certificate.Header {
 	return g.headers[participant]
 }
 
-// Evidence returns the first known evidence that counts against participant, or nil.
-func (g *Graph) Evidence(participant genesis.Participant) *certificate.Evidence {
+// GetEvidence returns the first known evidence that counts against participant, or nil.
+func (g *Graph) GetEvidence(participant genesis.Participant) *certificate.Evidence {
 	return g.evidence[participant]
 }
 
-// ForkProof returns the proof that creator has forked in this round, or nil.
-func (g *Graph) ForkProof(creator int) *certificate.Evidence { return g.forkProofs[creator] }
+// GetForkProof returns the proof that creator has forked in this round, or nil.
+func (g *Graph) GetForkProof(creator int) *certificate.Evidence { return g.forkProofs[creator] }
 
 // IsForker reports whether creator is known to have forked in this round.
 func (g *Graph) IsForker(creator int) bool { return g.forkProofs[creator] != nil }
@@ -61,11 +61,11 @@ func (g *Graph) isAmbiguous(event *Event) bool {
 	return proof != nil && (!event.FirstBranch || event.Sequence >= proof.Events[0].Sequence)
 }
 
-// Change returns the change with the given variant of the change slot.
-func (g *Graph) Change(variant int) certificate.Change { return g.changes[variant].Change }
+// GetChange returns the change with the given variant of the change slot.
+func (g *Graph) GetChange(variant int) certificate.Change { return g.changes[variant].Change }
 
 func (g *Graph) prefersVariant(slot, first, second int) bool {
-	if slot == g.Space.SeedSlot() {
+	if slot == g.Space.GetSeedSlot() {
 		return bytes.Compare(g.ticketOutputs[first][:], g.ticketOutputs[second][:]) < 0
 	}
 	return bytes.Compare(g.changes[first].digest[:], g.changes[second].digest[:]) < 0
@@ -96,13 +96,13 @@ func (g *Graph) AddHeader(header certificate.Header) error {
 		if err := header.Verify(g.Config); err != nil {
 			return err
 		}
-		g.registerLooseHeader(header)
+		g.registerStandaloneHeader(header)
 	}
 	return nil
 }
 
-// registerLooseHeader registers a header that no admitted event carries. It keeps at most two per participant.
-func (g *Graph) registerLooseHeader(header certificate.Header) {
+// registerStandaloneHeader registers a header that no admitted event carries. It keeps at most two per participant.
+func (g *Graph) registerStandaloneHeader(header certificate.Header) {
 	if len(g.headers[header.Participant]) < 2 {
 		g.registerHeader(header)
 	}
@@ -185,12 +185,12 @@ func (g *Graph) registerChange(change certificate.Change) lattice.Value {
 		variant, g.changes = len(g.changes), append(g.changes, registeredChange{change, digest})
 	}
 	value := lattice.Value{Level: lattice.Accept, Variant: variant}
-	g.known.JoinValue(g.Space.ChangeSlot(), value)
+	g.known.JoinValue(g.Space.GetChangeSlot(), value)
 	return value
 }
 
-// ForkerCount returns the number of creators that are known to have forked.
-func (g *Graph) ForkerCount() int { return g.forkerCount }
+// GetForkerCount returns the number of creators that are known to have forked.
+func (g *Graph) GetForkerCount() int { return g.forkerCount }
 
 // IncludesHonestCreator reports whether any set of count creators that are not known forkers includes an honest one.
 func (g *Graph) IncludesHonestCreator(count int) bool {

@@ -93,8 +93,8 @@ func BuildEventRequest(creator int, sequence uint32) []byte {
 	return builder.requests[0].Body
 }
 
-// MaxReplyBytes bounds the result of Serve.
-func (g *Graph) MaxReplyBytes() int {
+// GetMaxReplyBytes bounds the result of Serve.
+func (g *Graph) GetMaxReplyBytes() int {
 	return max(replyTargetBytes, entryOverheadBytes+g.maxEnvelopeBytes)
 }
 
@@ -127,25 +127,25 @@ func (g *Graph) Serve(request []byte) (reply []byte, cost int, err error) {
 }
 
 func (g *Graph) serveItem(reply signing.Message, item requestItem) signing.Message {
-	hasRoom := func(byteCount int) bool {
+	hasCapacity := func(byteCount int) bool {
 		return len(reply) == 0 || len(reply)+entryOverheadBytes+byteCount <= replyTargetBytes
 	}
 	appendEvent := func(event *Event) {
-		if event != nil && hasRoom(g.EnvelopeSize(event)) {
-			reply = reply.Uint8(replyEvent).Bytes(g.Envelope(event))
+		if event != nil && hasCapacity(g.GetEnvelopeSize(event)) {
+			reply = reply.Uint8(replyEvent).Bytes(g.GetEnvelope(event))
 		}
 	}
 	switch event := g.Find(item.ID); {
 	case item.kind == requestRange:
 		for offset := range uint32(item.count) {
-			appendEvent(g.Event(item.Creator, item.Sequence+offset))
+			appendEvent(g.GetEvent(item.Creator, item.Sequence+offset))
 		}
 	case item.kind == requestBranch:
 		for count := 0; count < min(item.count, maxBranchLength) && event != nil; count, event = count+1, event.SelfParent {
 			appendEvent(event)
 		}
-	case event != nil && hasRoom(len(g.heights)*sha256.Size):
-		parents := g.Parents(event)
+	case event != nil && hasCapacity(len(g.heights)*sha256.Size):
+		parents := g.GetParents(event)
 		reply = slices.Grow(reply, entryOverheadBytes+len(parents)*sha256.Size)
 		reply = reply.Uint8(replyHashes).Hash(event.Hash).Uint32(uint32(len(parents) * sha256.Size))
 		for _, parent := range parents {
@@ -157,7 +157,7 @@ func (g *Graph) serveItem(reply signing.Message, item requestItem) signing.Messa
 
 // AddReply takes the result of a peer's Serve.
 func (b *Buffer) AddReply(now time.Duration, source int, reply []byte) Receipt {
-	if len(reply) == 0 || len(reply) > b.graph.MaxReplyBytes() {
+	if len(reply) == 0 || len(reply) > b.graph.GetMaxReplyBytes() {
 		return Receipt{Invalid: 1}
 	}
 	b.now = now

@@ -8,12 +8,12 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// TicketOutput returns the output of the ticket with the given variant of the seed slot.
-func (g *Graph) TicketOutput(variant int) signing.Hash { return g.ticketOutputs[variant] }
+// GetTicketOutput returns the output of the ticket with the given variant of the seed slot.
+func (g *Graph) GetTicketOutput(variant int) signing.Hash { return g.ticketOutputs[variant] }
 
-// BeatsTicket reports whether view has no ticket, or one whose output is greater than output.
-func (g *Graph) BeatsTicket(view *lattice.Vector, output signing.Hash) bool {
-	value := view.Get(g.Space.SeedSlot())
+// IsSmallestTicket reports whether view has no ticket, or one whose output is greater than output.
+func (g *Graph) IsSmallestTicket(view *lattice.Vector, output signing.Hash) bool {
+	value := view.Get(g.Space.GetSeedSlot())
 	return value.Level != lattice.Accept || bytes.Compare(output[:], g.ticketOutputs[value.Variant][:]) < 0
 }
 

@@ -25,7 +25,7 @@ func (r *Round) GetPublishLead() time.Duration {
 func (r *Round) computeLead(measurements Measurements) time.Duration {
 	transferTime := measurements.TransferTime
 	if measurements.UplinkMbit == 0 {
-		transferTime = cmp.Or(transferTime, r.estimateTransferTime(r.Layout.SureLoad()/unmeasuredLinkShare))
+		transferTime = cmp.Or(transferTime, r.estimateTransferTime(r.Layout.GetPrimaryLoad()/unmeasuredLinkShare))
 	}
 	uploadTime := getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, r.getExpectedUplinkMbit(measurements))
 	// The delivery timeouts leave time to send chunks again only at about the slowest supported rate.

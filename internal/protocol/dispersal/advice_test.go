@@ -141,7 +141,7 @@ func TestReportedTransferTimesAreNotRelayed(t *testing.T) {
 		f.machine.AddPeer(f.now, peer)
 		f.receive(peer, Message{IsReply: true, TransferMilliseconds: 1<<64 - 1})
 	}
-	f.dag.endorsedStripes = f.Layout.Stripes()
+	f.dag.endorsedStripes = f.Layout.GetStripes()
 	f.closeRound(lightLab)
 	f.advance(time.Second)
 	f.openNextRound()
@@ -156,7 +156,7 @@ func TestReportedTransferTimesAreNotRelayed(t *testing.T) {
 func TestRefusedUpdatesDoNotCountAsASlowTransfer(t *testing.T) {
 	f := newMeasuredFixture(t, true, 1000)
 	labs := f.listLightLabs(20)
-	f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.Stripes(), lattice.NewBits(labCount)
+	f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.GetStripes(), lattice.NewBits(labCount)
 	for index, lab := range labs[1:] {
 		if f.dag.resolved.Add(int(lab)); index < 5 {
 			f.dag.unendorsed.Add(int(lab))
@@ -172,7 +172,7 @@ func TestRefusedUpdatesDoNotCountAsASlowTransfer(t *testing.T) {
 func TestOneIncompleteUpdateDoesNotCountAsASlowTransfer(t *testing.T) {
 	f := newMeasuredFixture(t, true, 1000)
 	labs := f.listLightLabs(5)
-	f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.Stripes(), lattice.NewBits(labCount)
+	f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.GetStripes(), lattice.NewBits(labCount)
 	f.dag.unendorsed.Add(int(labs[0]))
 	f.closeRound(labs...)
 	f.storeChunks(allChunks, labs[1:]...)
@@ -190,7 +190,7 @@ func TestFirstTransferIsTimedByTheOwnDownload(t *testing.T) {
 		f.advance(2500 * millisecond)
 		f.storeChunks(allChunks, lab)
 	}
-	f.dag.endorsedStripes = f.Layout.Stripes()
+	f.dag.endorsedStripes = f.Layout.GetStripes()
 	f.closeRound(labs...)
 	if f.advance(time.Second); f.GetPublishLead() < 30*time.Second || f.GetPublishLead() > 35*time.Second {
 		t.Errorf("the lead is %v, expected 30 to 35 s", f.GetPublishLead())

@@ -24,8 +24,8 @@ func TestHoldersOfEachStripeAreConnected(t *testing.T) {
 				drawn := availability.NewRoundLayout(certificate.RoundContext{Config: config, Round: 100})
 				for _, layout := range []*availability.Layout{availability.NewLayout(config), drawn} {
 					links := listLinks(config, layout)
-					for stripe := range layout.Count() {
-						holders := layout.Order(stripe)[:layout.SureDepth()]
+					for stripe := range layout.GetStripeCount() {
+						holders := layout.GetOrder(stripe)[:layout.GetReplicationFactor()]
 						if count := countReachable(links, holders); count != len(holders) {
 							t.Errorf("%d full nodes with capacities %v, %d parameters, drawn ring %v: %d of the %d holders of stripe %d are connected",
 								nodeCount, capacities, parameterCount, layout.IsDrawn(), count, len(holders), stripe)

@@ -25,8 +25,8 @@ func TestWithheldKeyOrPayloadTimesOutAfterClosing(t *testing.T) {
 		f.closeRound(lightLab)
 		f.announce(peer, allChunks, lightLab)
 		f.advance(time.Second, peer)
-		if audited := f.entries[lightLab].audited; audited != sureChunks {
-			t.Errorf("chunks %#x of the late update are audited, expected %#x", audited, sureChunks)
+		if audited := f.entries[lightLab].audited; audited != primaryChunks {
+			t.Errorf("chunks %#x of the late update are audited, expected %#x", audited, primaryChunks)
 		}
 	}
 }
@@ -49,8 +49,8 @@ func TestUnendorsedStripeTimesOutUnlessAReliableHolderOffersIt(t *testing.T) {
 	for _, isOffered := range []bool{false, true} {
 		f, peer := newHolder(t)
 		f.closeRound(lightLab)
-		f.dag.endorsedStripes = f.Layout.Stripes()
-		f.announce(peer, sureChunks, lightLab)
+		f.dag.endorsedStripes = f.Layout.GetStripes()
+		f.announce(peer, primaryChunks, lightLab)
 		f.advance(10*time.Second, peer)
 		f.dag.endorsedStripes &^= 0x03e0
 		if isOffered {
@@ -69,7 +69,7 @@ func TestUnendorsedStripeTimesOutUnlessAReliableHolderOffersIt(t *testing.T) {
 func TestUnendorsedStripeDoesNotTimeOutWhileOtherUpdatesAreResolved(t *testing.T) {
 	f, _ := newHolder(t)
 	f.closeRound(lightLab)
-	f.storeChunks(sureChunks, lightLab)
+	f.storeChunks(primaryChunks, lightLab)
 	for lab := range 20 {
 		f.dag.resolved.Add(lab)
 		f.advance(f.timing.Feedback() / 2)
@@ -82,7 +82,7 @@ func TestUnendorsedStripeDoesNotTimeOutWhileOtherUpdatesAreResolved(t *testing.T
 func TestUpdatesThatAreResolvedOneByOneCannotHoldTheRound(t *testing.T) {
 	f, _ := newHolder(t)
 	f.closeRound(lightLab)
-	f.storeChunks(sureChunks, lightLab)
+	f.storeChunks(primaryChunks, lightLab)
 	for lab := range 20 {
 		f.dag.resolved.Add(lab)
 		f.advance(600 * millisecond)
@@ -90,7 +90,7 @@ func TestUpdatesThatAreResolvedOneByOneCannotHoldTheRound(t *testing.T) {
 	f.requireUnavailable(lightLab)
 }
 
-func TestDrippingLabTimesOutAfterTheDeliveryTimeout(t *testing.T) {
+func TestSlowUploaderTimesOutAfterTheDeliveryTimeout(t *testing.T) {
 	f := newFixture(t, true, 10)
 	f.connect(lightLab)
 	f.closeRound(lightLab)
@@ -126,7 +126,7 @@ func TestTimeoutIsSignedOnlyWhenTheCutWaitsForNothingElse(t *testing.T) {
 		t.Fatal("the approvals wait for an update that has timed out")
 	}
 	f.requireUnavailable()
-	f.dag.stuck.Add(int(lightLab + 1))
+	f.dag.unapprovable.Add(int(lightLab + 1))
 	f.HandleConsensus(f.now)
 	f.collectOutput()
 	f.requireUnavailable(lightLab)
@@ -188,7 +188,7 @@ func TestRoundThatClosesEarlyWaitsForASlowUpload(t *testing.T) {
 		f.announce(peer, 1<<index, lightLab)
 	}
 	f.advance(time.Second, peer)
-	f.requireStored(lightLab, sureChunks)
+	f.requireStored(lightLab, primaryChunks)
 	f.requireUnavailable()
 }
 

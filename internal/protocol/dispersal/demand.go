@@ -16,19 +16,19 @@ const unattestedTimeoutFactor = 4
 
 // Attestations is what the full nodes have attested for the table of SetDemand.
 type Attestations interface {
-	// Attesters returns the creators that have attested any stripe.
-	Attesters() lattice.Bits
-	// ListDissenters returns, by stripe, the creators that cannot be expected to attest its right root. A set may be nil.
-	ListDissenters() []lattice.Bits
+	// GetAttesters returns the creators that have attested any stripe.
+	GetAttesters() lattice.Bits
+	// ListFailedAttesters returns, by stripe, the creators that cannot be expected to attest its right root. A set may be nil.
+	ListFailedAttesters() []lattice.Bits
 }
 
 // demand is what the aggregation needs. As before the cut, a node is needed for the stripes in which it ranks within the depth
-// that is enough without the failed creators: dissenters, and those that lag or are overdue and have attested nothing.
+// that is enough without the failed creators: failed attesters, and those that lag or are overdue and have attested nothing.
 type demand struct {
 	attestations Attestations
 	// unattested holds the chunks of the stripes that lack enough attestations, and needed those for which the node is needed.
 	unattested, needed update.ChunkSet
-	// attesterCount sure holders have attested anything. That was last a minority, or grew while it was one, at attesterAt.
+	// attesterCount primary holders have attested anything. That was last a minority, or grew while it was one, at attesterAt.
 	attesterCount int
 	attesterAt    time.Duration
 	// failed holds the stripes for which each creator has failed, and depth is the largest that is needed without them.
@@ -73,10 +73,10 @@ func (r *Round) readAttestations(now time.Duration) {
 	if d.unattested == 0 {
 		return
 	}
-	attesters, dissenters := d.attestations.Attesters(), d.attestations.ListDissenters()
+	attesters, failedAttesters := d.attestations.GetAttesters(), d.attestations.ListFailedAttesters()
 	attesterCount, holderCount := 0, 0
 	for creator := range r.isLagging {
-		if r.Layout.IsSureHolder(creator) {
+		if r.Layout.IsPrimaryHolder(creator) {
 			if holderCount++; attesters.Has(creator) {
 				attesterCount++
 			}
@@ -90,37 +90,37 @@ func (r *Round) readAttestations(now time.Duration) {
 		dueAt = d.attesterAt + unattestedTimeoutFactor*timeout
 	}
 	failed := make([]availability.StripeSet, len(r.isLagging))
-	for stripe, creators := range dissenters {
+	for stripe, creators := range failedAttesters {
 		for creator := range creators.All() {
 			failed[creator] = failed[creator].With(stripe)
 		}
 	}
 	for creator, isLagging := range r.isLagging {
 		if !attesters.Has(creator) && (now >= dueAt || isLagging) {
-			failed[creator] = r.Layout.Stripes()
+			failed[creator] = r.Layout.GetStripes()
 		}
 	}
 	if failed[r.creator] = 0; !slices.Equal(failed, d.failed) {
 		d.failed = failed
-		r.heldByCreator, d.depth = r.Layout.FindHolders(func(stripe, creator int) bool { return failed[creator].Contains(stripe) })
+		r.activeByCreator, d.depth = r.Layout.FindHolders(func(stripe, creator int) bool { return failed[creator].Contains(stripe) })
 	}
-	held, depth := slices.Clone(r.heldByCreator), d.depth
-	d.needed = r.heldChunks | r.getChunks(held[r.creator])
-	r.linkToHolders(held[r.creator] & r.getWholeStripes(d.unattested))
-	for creator := range held {
-		held[creator] &^= r.Layout.SureStripes(creator)
+	active, depth := slices.Clone(r.activeByCreator), d.depth
+	d.needed = r.activeChunks | r.getChunks(active[r.creator])
+	r.linkToHolders(active[r.creator] & r.getWholeStripes(d.unattested))
+	for creator := range active {
+		active[creator] &^= r.Layout.GetPrimaryStripes(creator)
 	}
 	// A holder can attest some stripes and withhold others, so further ranks follow once the substitutes have had their time.
-	d.substituteLoad = max(d.substituteLoad, r.Layout.ComputeLoad(held))
+	d.substituteLoad = max(d.substituteLoad, r.Layout.ComputeLoad(active))
 	if lateness := now - dueAt - r.estimateTransferTime(d.substituteLoad/reliableLinkShare); lateness >= 0 {
-		d.needed |= r.getReach(depth, lateness, r.Layout.NodeCount())
+		d.needed |= r.getReach(depth, lateness, r.Layout.GetNodeCount())
 	}
 }
 
-// countIncompleteUpdates returns the number of updates that table accepts, and of which the node lacks a sure piece.
+// countIncompleteUpdates returns the number of updates that table accepts, and of which the node lacks a primary piece.
 func (r *Round) countIncompleteUpdates(table certificate.Table) (count int) {
 	for _, participant := range table.Accepted() {
-		if r.sureChunks&^r.entries[participant].stored != 0 {
+		if r.primaryChunks&^r.entries[participant].stored != 0 {
 			count++
 		}
 	}
@@ -131,7 +131,7 @@ func (r *Round) reportCompleteStripes() {
 	if r.demand == nil {
 		return
 	}
-	stored := r.Geometry.AllChunks()
+	stored := r.Geometry.GetAllChunks()
 	for index := range r.entries {
 		if e := &r.entries[index]; e.state == stateAccepted && e.hasKey {
 			stored &= e.stored

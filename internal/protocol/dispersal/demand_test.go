@@ -10,16 +10,16 @@ import (
 )
 
 type fakeAttestations struct {
-	attesters  lattice.Bits
-	dissenters []lattice.Bits
+	attesters       lattice.Bits
+	failedAttesters []lattice.Bits
 }
 
 func newFakeAttestations() fakeAttestations {
-	return fakeAttestations{attesters: lattice.NewBits(fullNodeCount), dissenters: make([]lattice.Bits, stripeCount)}
+	return fakeAttestations{attesters: lattice.NewBits(fullNodeCount), failedAttesters: make([]lattice.Bits, stripeCount)}
 }
 
-func (a fakeAttestations) Attesters() lattice.Bits        { return a.attesters }
-func (a fakeAttestations) ListDissenters() []lattice.Bits { return a.dissenters }
+func (a fakeAttestations) GetAttesters() lattice.Bits          { return a.attesters }
+func (a fakeAttestations) ListFailedAttesters() []lattice.Bits { return a.failedAttesters }
 
 func drawRing(file *genesis.File) {
 	file.Settings.HolderSecurityBits, file.Settings.HolderWarmupRounds = 1, 0
@@ -31,7 +31,7 @@ func (f *fixture) attestAllBut(attestations fakeAttestations, positions ...int) 
 		attestations.attesters.Add(creator)
 	}
 	for _, position := range positions {
-		attestations.attesters.Remove(f.Layout.CreatorAt(position))
+		attestations.attesters.Remove(f.Layout.GetCreatorAt(position))
 	}
 }
 
@@ -55,12 +55,12 @@ func TestOnlyTheNeededSubstitutesReplaceOverdueAttesters(t *testing.T) {
 	f.requireStored(lightLab+1, 0)
 }
 
-func TestDissentersAreReplacedAtOnce(t *testing.T) {
+func TestFailedAttestersAreReplacedAtOnce(t *testing.T) {
 	f, peer := newHolder(t)
 	f.closeRound(lightLab)
-	attestations, dissenters := newFakeAttestations(), lattice.NewBits(fullNodeCount)
-	dissenters.Add(f.Layout.CreatorAt(9))
-	attestations.dissenters[9], attestations.dissenters[8] = dissenters, dissenters
+	attestations, failedAttesters := newFakeAttestations(), lattice.NewBits(fullNodeCount)
+	failedAttesters.Add(f.Layout.GetCreatorAt(9))
+	attestations.failedAttesters[9], attestations.failedAttesters[8] = failedAttesters, failedAttesters
 	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), 0x03ff, attestations)
 	f.announce(peer, allChunks, lightLab)
 	f.advance(time.Second, peer)
@@ -74,15 +74,15 @@ func TestSubstituteOfSomeUpdatesCompletesTheStripeAtItsCutOnADrawnRing(t *testin
 	}
 	labs := f.listLightLabs(labCount/8 + 2)
 	f.closeRound(labs...)
-	f.homeChunks = f.sureChunks
+	f.auditChunks = f.primaryChunks
 	f.storeChunks(1<<1, labs[1:]...)
 	f.storeChunks(1<<0, labs[2:]...)
-	f.SetDemand(f.now, buildTable(getPayloadID(labs[0])), f.Layout.Stripes(), newFakeAttestations())
+	f.SetDemand(f.now, buildTable(getPayloadID(labs[0])), f.Layout.GetStripes(), newFakeAttestations())
 	peer := f.getPeerAt(testedPosition - 1)
 	f.connect(peer)
 	f.announce(peer, allChunks, labs...)
 	f.advance(time.Second, peer)
-	f.requireStored(labs[0], f.sureChunks|1<<1)
+	f.requireStored(labs[0], f.primaryChunks|1<<1)
 }
 
 // The node has audited 30 updates, and no endorsement of any other node arrives for 10 s.
@@ -91,25 +91,25 @@ func TestNodeFetchesLittleMoreWhileAllHoldersAreSlow(t *testing.T) {
 	labs := f.listLightLabs(30)
 	clear(f.dag.pieceCounts[:])
 	f.closeRound(labs...)
-	f.storeChunks(sureChunks, labs...)
+	f.storeChunks(primaryChunks, labs...)
 	f.announce(peer, allChunks, labs...)
 	f.advance(10*time.Second, peer)
 	extraCount := 0
 	for _, lab := range labs {
-		extraCount += (f.entries[lab].stored &^ sureChunks).Count()
+		extraCount += (f.entries[lab].stored &^ primaryChunks).Count()
 	}
-	if f.heldChunks != sureChunks || extraCount > labCount/4+stripeCount {
-		t.Fatalf("the node holds %#x and has fetched %d further pieces, expected about a quarter of a stripe", f.heldChunks, extraCount)
+	if f.activeChunks != primaryChunks || extraCount > labCount/4+stripeCount {
+		t.Fatalf("the node holds %#x and has fetched %d further pieces, expected about a quarter of a stripe", f.activeChunks, extraCount)
 	}
 	for position := range fullNodeCount {
 		if position != 9 {
-			f.dag.pieceCounts[f.Layout.CreatorAt(position)] = labCount * stripeCount
+			f.dag.pieceCounts[f.Layout.GetCreatorAt(position)] = labCount * stripeCount
 		}
 	}
-	f.dag.endorsedStripes = f.Layout.Stripes()
+	f.dag.endorsedStripes = f.Layout.GetStripes()
 	f.advance(3*time.Second, peer)
-	if f.heldChunks != sureChunks|1<<9 {
-		t.Errorf("the node holds %#x once only one holder is behind, expected stripe 9 too", f.heldChunks)
+	if f.activeChunks != primaryChunks|1<<9 {
+		t.Errorf("the node holds %#x once only one holder is behind, expected stripe 9 too", f.activeChunks)
 	}
 }
 
@@ -117,59 +117,59 @@ func TestHolderThatStopsLagsAlthoughItHasMostUpdates(t *testing.T) {
 	f, _ := newHolder(t)
 	labs := f.listLightLabs(30)
 	f.closeRound(labs...)
-	f.storeChunks(sureChunks, labs...)
+	f.storeChunks(primaryChunks, labs...)
 	for _, progress := range []int{23, 30} {
 		for position := range fullNodeCount {
 			if position != 9 || progress == 23 {
-				f.dag.pieceCounts[f.Layout.CreatorAt(position)] = 6 * progress
+				f.dag.pieceCounts[f.Layout.GetCreatorAt(position)] = 6 * progress
 			}
 		}
-		if f.advance(3 * time.Second); f.heldChunks.Contains(9) != (progress == 30) {
-			t.Fatalf("the node holds %#x while the other holders have endorsed %d updates", f.heldChunks, progress)
+		if f.advance(3 * time.Second); f.activeChunks.Contains(9) != (progress == 30) {
+			t.Fatalf("the node holds %#x while the other holders have endorsed %d updates", f.activeChunks, progress)
 		}
 	}
 }
 
-func TestBusiestHolderFetchesItsHomeStripeLastAndAfterItsCut(t *testing.T) {
+func TestBusiestHolderFetchesItsAuditStripeLastAndAfterItsCut(t *testing.T) {
 	f := newFixture(t, true, 1000, drawRing)
 	peer, lab := f.getPeerAt(testedPosition-1), lightLab
 	f.connect(peer)
-	f.homeChunks = 1 << 3
-	if !f.isHomeDeferred {
-		t.Fatal("the node fetches its home stripe before it knows which holders lag")
+	f.auditChunks = 1 << 3
+	if !f.isAuditStripeDeferred {
+		t.Fatal("the node fetches its audit stripe before it knows which holders lag")
 	}
 	f.hasJudgedHolders = true
-	if f.planHeldStripes(); f.isHomeDeferred {
-		t.Fatal("the node defers its home stripe although all nodes hold equally many")
+	if f.planActiveStripes(); f.isAuditStripeDeferred {
+		t.Fatal("the node defers its audit stripe although all nodes hold equally many")
 	}
 	// Without some set of holders, the node is among the few that take over most stripes.
-	for set := 0; !f.isHomeDeferred; set++ {
+	for set := 0; !f.isAuditStripeDeferred; set++ {
 		if set == 1<<fullNodeCount {
-			t.Fatal("no lagging holders make the node defer its home stripe")
+			t.Fatal("no lagging holders make the node defer its audit stripe")
 		}
 		for creator := range f.isLagging {
 			f.isLagging[creator] = set>>creator&1 != 0 && creator != f.creator
 		}
-		f.planHeldStripes()
+		f.planActiveStripes()
 	}
-	if _, chunks := f.selectBest(lab, f.homeChunks|f.heldChunks); chunks != f.heldChunks {
-		t.Errorf("the node first requests chunks %#x, expected %#x", chunks, f.heldChunks)
+	if _, chunks := f.selectBest(lab, f.auditChunks|f.activeChunks); chunks != f.activeChunks {
+		t.Errorf("the node first requests chunks %#x, expected %#x", chunks, f.activeChunks)
 	}
 	f.closeRound(lab)
 	f.SetDemand(f.now, buildTable(getPayloadID(lab)), 0, newFakeAttestations())
 	f.announce(peer, allChunks, lab)
-	if f.advance(time.Second, peer); f.entries[lab].audited != f.homeChunks {
-		t.Errorf("chunks %#x are audited after the cut, expected %#x", f.entries[lab].audited, f.homeChunks)
+	if f.advance(time.Second, peer); f.entries[lab].audited != f.auditChunks {
+		t.Errorf("chunks %#x are audited after the cut, expected %#x", f.entries[lab].audited, f.auditChunks)
 	}
 }
 
 func TestHolderThatRefusesAnUpdateIsReplacedAtOnce(t *testing.T) {
 	f, peer := newHolder(t)
 	f.closeRound(lightLab)
-	f.dag.refusers = []int{f.Layout.CreatorAt(9)}
+	f.dag.refusers = []int{f.Layout.GetCreatorAt(9)}
 	f.announce(peer, allChunks, lightLab)
 	f.advance(600*millisecond, peer)
-	f.requireStored(lightLab, sureChunks|1<<9)
+	f.requireStored(lightLab, primaryChunks|1<<9)
 }
 
 func TestIdleNodeTakesAnyUnendorsedPieceLateInTheGracePeriod(t *testing.T) {

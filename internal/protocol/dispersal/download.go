@@ -18,14 +18,14 @@ const (
 	backlogDivisor = 3
 )
 
-// priority orders chunks; the lowest goes first. After the first two, each group of updates has one priority for the held
+// priority orders chunks; the lowest goes first. After the first two, each group of updates has one priority for the active
 // stripes, which are fetched update by update, and then one for each other stripe, in the order of the node's rank.
 // The first copies of a group precede the previous group.
 type priority int
 
 const (
 	priorityFirstCopy priority = iota
-	priorityHome
+	priorityAuditStripe
 	priorityFirstGroup
 
 	prioritiesPerGroup          = 1 + update.MaxChunkCount
@@ -47,7 +47,7 @@ type downloads struct {
 	backlog priority
 	meter   rateMeter
 
-	homeChunks update.ChunkSet
+	auditChunks update.ChunkSet
 	// interest is the union of all missing sets so far.
 	interest     update.ChunkSet
 	relayedCount int
@@ -59,11 +59,11 @@ func (r *Round) initializeDownloads() {
 	count := len(r.entries)
 	r.downloads = downloads{
 		holderRequests: r.newRequestPool(r.timing.RequestQueueTime), labRequests: r.newRequestPool(r.timing.RequestQueueTime / 2),
-		homeChunks: r.getChunks(r.HomeStripes), backlog: priorityNone,
+		auditChunks: r.getChunks(r.AuditStripes), backlog: priorityNone,
 		missing: make([]update.ChunkSet, count), pending: make([]update.ChunkSet, count), relayed: make([]update.ChunkSet, count),
 		failed: make([]update.ChunkSet, count), hedged: make([]update.ChunkSet, count),
 	}
-	r.interest = r.homeChunks | r.sureChunks
+	r.interest = r.auditChunks | r.primaryChunks
 }
 
 // visitOffers calls visit for the best chunks that can be requested from s, of each update in order, until it returns false.
@@ -165,7 +165,7 @@ func (r *Round) fillWindow(now time.Duration, s *source, limit priority) (isBack
 	rotation := r.creator * 7 % r.Geometry.ChunkCount
 	r.visitOffers(s, func(participant genesis.Participant, offered priority, chunks update.ChunkSet) bool {
 		if offered > limit {
-			return limit == priorityHome || r.groupPriorities[participant] <= limit
+			return limit == priorityAuditStripe || r.groupPriorities[participant] <= limit
 		}
 		for rotated := range update.ChunkSet(bits.RotateLeft64(uint64(chunks), -rotation)).All() {
 			if isBacklogged = capacity <= 0; isBacklogged {
@@ -182,7 +182,7 @@ func (r *Round) fillWindow(now time.Duration, s *source, limit priority) (isBack
 // receiveFirstCopies also takes chunks of stripes that the node does not hold, so that a lab needs to reach only one full node (journal/fetch-rule.md).
 func (r *Round) receiveFirstCopies(p *peer, chunks update.ChunkSet) {
 	p.firstCopies |= chunks
-	if relayed := chunks &^ r.heldChunks &^ r.relayed[p.id]; r.relayedCount < (r.labCount/labsPerRelayedPayload+1)*r.Geometry.ChunkCount {
+	if relayed := chunks &^ r.activeChunks &^ r.relayed[p.id]; r.relayedCount < (r.labCount/labsPerRelayedPayload+1)*r.Geometry.ChunkCount {
 		r.relayedCount += relayed.Count()
 		r.relayed[p.id] |= relayed
 	}

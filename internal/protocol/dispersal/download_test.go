@@ -28,16 +28,16 @@ func TestFurtherPiecesAreFetchedInRankOrderOnlyWhileTheyLackEndorsements(t *test
 	f.addHeaders(lightLab)
 	f.announce(peer, allChunks, lightLab)
 	f.advance(10*time.Second, peer)
-	f.requireStored(lightLab, sureChunks)
+	f.requireStored(lightLab, primaryChunks)
 	f.dag.endorsedStripes = 1 << 8
 	f.closeRound(lightLab)
 	f.advance(1400*millisecond, peer)
-	f.requireStored(lightLab, sureChunks)
+	f.requireStored(lightLab, primaryChunks)
 	if f.advance(400 * millisecond); !slices.Equal(f.requests[peer], []chunkKey{{lightLab, 9}, {lightLab, 7}}) {
 		t.Fatalf("the requests are %v, expected stripes 9 and 7", f.requests[peer])
 	}
 	f.advance(time.Second, peer)
-	f.requireStored(lightLab, sureChunks|1<<9|1<<7)
+	f.requireStored(lightLab, primaryChunks|1<<9|1<<7)
 	// The node is not among the first 2f+1 holders of stripes 0 to 4, which counts in the first half of the grace period.
 	f.advance(f.timing.Grace()/2-f.now-millisecond, peer)
 	f.requireStored(lightLab, 0xfee0)
@@ -53,7 +53,7 @@ func TestSubstituteOfMostUpdatesCompletesTheStripe(t *testing.T) {
 	f.storeChunks(1<<8, labs[2:]...)
 	f.announce(peer, allChunks, labs...)
 	f.advance(time.Second, peer)
-	f.requireStored(labs[0], sureChunks|1<<9)
+	f.requireStored(labs[0], primaryChunks|1<<9)
 }
 
 func TestAnyNodeRelaysAnUnendorsedPieceThatOnlyItsLabOffers(t *testing.T) {
@@ -75,7 +75,7 @@ func TestFirstCopiesOfOtherStripesAreRelayedUpToALimit(t *testing.T) {
 	}
 	f.advance(time.Second, labs...)
 	f.requireStored(labs[0], allChunks)
-	f.requireStored(labs[29], sureChunks)
+	f.requireStored(labs[29], primaryChunks)
 }
 
 func TestLabSuppliesOnlyWhatNoHolderOffersOrDelivers(t *testing.T) {
@@ -92,9 +92,9 @@ func TestLabSuppliesOnlyWhatNoHolderOffersOrDelivers(t *testing.T) {
 	}
 	f.announce(lightLab, allChunks, lightLab)
 	f.advance(time.Second, lightLab)
-	f.requireStored(lightLab, sureChunks&^0x4000)
+	f.requireStored(lightLab, primaryChunks&^0x4000)
 	f.advance(time.Second, lightLab)
-	f.requireStored(lightLab, sureChunks)
+	f.requireStored(lightLab, primaryChunks)
 }
 
 func TestEachChunkIsRequestedOnceAndFromAHolder(t *testing.T) {
@@ -120,7 +120,7 @@ func TestFetchingResumesAfterEndorsementsAreRetracted(t *testing.T) {
 	f.dag.resolved.Add(int(lightLab))
 	f.announce(peer, allChunks, lightLab)
 	f.advance(10*time.Second, peer)
-	f.requireStored(lightLab, sureChunks)
+	f.requireStored(lightLab, primaryChunks)
 	f.dag.resolved.Remove(int(lightLab))
 	f.advance(time.Second, peer)
 	f.requireStored(lightLab, 0xffe0)
@@ -141,8 +141,8 @@ func TestBacklogDelaysLaterPrioritiesButNotFirstCopies(t *testing.T) {
 		first, last := labs[0], labs[31]
 		f.connect(busy, other, last)
 		f.closeRound(labs...)
-		f.storeChunks(sureChunks, first)
-		f.announce(busy, sureChunks, labs[22:31]...)
+		f.storeChunks(primaryChunks, first)
+		f.announce(busy, primaryChunks, labs[22:31]...)
 		f.announce(other, 1<<9, first)
 		f.runBacklog(time.Second, busy, 1)
 		f.receive(last, Message{FirstCopies: 1, Announcements: listChunks(1, last)})
@@ -150,9 +150,9 @@ func TestBacklogDelaysLaterPrioritiesButNotFirstCopies(t *testing.T) {
 		f.requireStored(last, 1)
 		// On the slow link the round has two groups, and the first is completed before the second.
 		if linkMbit == 20 {
-			f.requireStored(first, sureChunks|1<<9)
+			f.requireStored(first, primaryChunks|1<<9)
 		} else {
-			f.requireStored(first, sureChunks)
+			f.requireStored(first, primaryChunks)
 		}
 	}
 }
@@ -197,12 +197,12 @@ func TestSlowSourceDelaysNoLaterPriority(t *testing.T) {
 	f.requireStored(labs[0], 0xff80)
 }
 
-func TestHomeStripeOfADrawnRingIsFetchedFirst(t *testing.T) {
+func TestAuditStripeOfADrawnRingIsFetchedFirst(t *testing.T) {
 	f := newFixture(t, true, 1000, drawRing)
 	peer := f.getPeerAt(testedPosition - 1)
 	f.connect(peer)
-	f.homeChunks, f.hasJudgedHolders = 1<<3, true
-	f.planHeldStripes()
+	f.auditChunks, f.hasJudgedHolders = 1<<3, true
+	f.planActiveStripes()
 	labs := f.listLightLabs(2)
 	f.addHeaders(labs...)
 	f.announce(peer, allChunks, labs...)
@@ -213,10 +213,10 @@ func TestHomeStripeOfADrawnRingIsFetchedFirst(t *testing.T) {
 
 func TestSourceThatDiesMidPayloadIsReplaced(t *testing.T) {
 	for _, failure := range []string{"freezes", "disconnects", "rejects"} {
-		f, dying := newHolder(t)
+		f, failing := newHolder(t)
 		other, timeout := f.getPeerAt(13), 200*millisecond
 		f.addHeaders(lightLab)
-		f.announce(dying, allChunks, lightLab)
+		f.announce(failing, allChunks, lightLab)
 		f.advance(100 * millisecond)
 		f.connect(other)
 		f.announce(other, allChunks, lightLab)
@@ -224,12 +224,12 @@ func TestSourceThatDiesMidPayloadIsReplaced(t *testing.T) {
 		case "freezes":
 			timeout += f.timing.ChunkTimeout()
 		case "disconnects":
-			f.machine.RemovePeer(f.now, dying)
+			f.machine.RemovePeer(f.now, failing)
 		case "rejects":
-			f.receive(dying, Message{Rejections: listChunks(allChunks, lightLab)})
+			f.receive(failing, Message{Rejections: listChunks(allChunks, lightLab)})
 		}
 		f.advance(timeout, other)
-		f.requireStored(lightLab, sureChunks)
+		f.requireStored(lightLab, primaryChunks)
 	}
 }
 
@@ -241,16 +241,16 @@ func TestNeighborThatWithholdsItsOwnPayloadStillSuppliesOthers(t *testing.T) {
 	delete(f.requests, peer)
 	f.announce(peer, allChunks, lightLab)
 	f.advance(time.Second, peer)
-	f.requireStored(lightLab, sureChunks)
+	f.requireStored(lightLab, primaryChunks)
 }
 
-func TestStripesOfALaggingHolderAreHeldUntilItCatchesUp(t *testing.T) {
+func TestStripesOfALaggingHolderAreActiveUntilItCatchesUp(t *testing.T) {
 	for _, isClosed := range []bool{false, true} {
 		f, lagging := newHolder(t)
 		setProgress := func(peer genesis.Participant, progress int) {
 			if f.dag.pieceCounts[peer] = 0; isClosed {
 				// A censor's notes claim full progress.
-				f.dag.pieceCounts[peer], progress = progress*sureChunks.Count(), labCount
+				f.dag.pieceCounts[peer], progress = progress*primaryChunks.Count(), labCount
 			}
 			f.AddProgressNote(peer, binary.BigEndian.AppendUint16(nil, uint16(progress)))
 		}
@@ -258,17 +258,17 @@ func TestStripesOfALaggingHolderAreHeldUntilItCatchesUp(t *testing.T) {
 		if f.addHeaders(labs...); isClosed {
 			f.closeRound(labs...)
 		}
-		f.storeChunks(sureChunks, labs...)
+		f.storeChunks(primaryChunks, labs...)
 		for position := range testedPosition {
 			setProgress(f.getPeerAt(position), 30)
 		}
 		for _, step := range []struct {
 			progress int
 			expected update.ChunkSet
-		}{{10, sureChunks | 1<<9}, {22, sureChunks | 1<<9}, {30, sureChunks}, {22, sureChunks}} {
+		}{{10, primaryChunks | 1<<9}, {22, primaryChunks | 1<<9}, {30, primaryChunks}, {22, primaryChunks}} {
 			setProgress(lagging, step.progress)
-			if f.advance(3 * time.Second); f.heldChunks != step.expected {
-				t.Fatalf("closed %t, progress %d: the node holds %#x, expected %#x", isClosed, step.progress, f.heldChunks, step.expected)
+			if f.advance(3 * time.Second); f.activeChunks != step.expected {
+				t.Fatalf("closed %t, progress %d: the node holds %#x, expected %#x", isClosed, step.progress, f.activeChunks, step.expected)
 			}
 		}
 		if (f.noteCount == 1) == isClosed {
@@ -285,12 +285,12 @@ func TestNodeThatIsFarBehindAtItsCutLeavesItsLinkToTheResults(t *testing.T) {
 		accepted = append(accepted, getPayloadID(lab))
 	}
 	f.closeRound(labs...)
-	f.SetDemand(f.now, buildTable(accepted...), f.Layout.Stripes(), newFakeAttestations())
+	f.SetDemand(f.now, buildTable(accepted...), f.Layout.GetStripes(), newFakeAttestations())
 	f.announce(peer, allChunks, labs...)
 	f.advance(1400*millisecond, peer)
 	f.requireStored(labs[0], 0)
 	f.advance(time.Second, peer)
-	f.requireStored(labs[0], sureChunks)
+	f.requireStored(labs[0], primaryChunks)
 }
 
 func TestSilentHolderLagsBeforeAnyUpdateIsComplete(t *testing.T) {
@@ -299,19 +299,19 @@ func TestSilentHolderLagsBeforeAnyUpdateIsComplete(t *testing.T) {
 	f.dag.pieceCounts[silent] = 0
 	f.addHeaders(labs...)
 	f.storeChunks(0xe000, labs...)
-	if f.advance(2 * time.Second); f.heldChunks != sureChunks|1<<9 {
-		t.Errorf("the node holds %#x, expected the sure stripes and stripe 9", f.heldChunks)
+	if f.advance(2 * time.Second); f.activeChunks != primaryChunks|1<<9 {
+		t.Errorf("the node holds %#x, expected the primary stripes and stripe 9", f.activeChunks)
 	}
 }
 
-func TestLastHeldPieceEndsTheBatchOfVerdicts(t *testing.T) {
+func TestLastActivePieceEndsTheBatchOfVerdicts(t *testing.T) {
 	f, peer := newHolder(t)
-	f.heldChunks |= 1 << 9
-	f.dag.endorsedStripes = f.Layout.Stripes()
+	f.activeChunks |= 1 << 9
+	f.dag.endorsedStripes = f.Layout.GetStripes()
 	f.closeRound(lightLab)
 	f.announce(peer, allChunks&^(1<<9), lightLab)
 	if f.advance(time.Second, peer); f.verdictFlushCount != 0 {
-		t.Fatal("the batch ends although a held piece is missing")
+		t.Fatal("the batch ends although an active piece is missing")
 	}
 	f.announce(peer, 1<<9, lightLab)
 	if f.advance(1400*millisecond, peer); f.verdictFlushCount != 1 {
@@ -322,10 +322,10 @@ func TestLastHeldPieceEndsTheBatchOfVerdicts(t *testing.T) {
 func TestAcceptedPayloadOfEquivocatorIsFetched(t *testing.T) {
 	f, peer := newHolder(t)
 	f.closeRound(lightLab)
-	f.storeChunks(sureChunks, lightLab)
+	f.storeChunks(primaryChunks, lightLab)
 	accepted := update.ID{Participant: lightLab, PayloadHash: signing.Hash{2}}
-	f.SetDemand(f.now, buildTable(accepted), f.Layout.Stripes(), newFakeAttestations())
-	f.storeChunks(sureChunks, lightLab)
+	f.SetDemand(f.now, buildTable(accepted), f.Layout.GetStripes(), newFakeAttestations())
+	f.storeChunks(primaryChunks, lightLab)
 	f.advance(0)
 	clear(f.messages)
 	f.advance(500 * millisecond)
@@ -341,11 +341,11 @@ func TestAcceptedPayloadOfEquivocatorIsFetched(t *testing.T) {
 	delete(f.requests, peer)
 	f.announce(peer, allChunks, lightLab)
 	f.advance(time.Second, peer)
-	if f.requireStored(lightLab, sureChunks); f.complete != 0 {
+	if f.requireStored(lightLab, primaryChunks); f.complete != 0 {
 		t.Fatalf("stripes %#x are complete without the accepted payload's key", f.complete)
 	}
 	f.AddKey(f.now, Key{ID: accepted})
-	if f.advance(100 * millisecond); f.complete != availability.StripeSet(sureChunks) {
+	if f.advance(100 * millisecond); f.complete != availability.StripeSet(primaryChunks) {
 		t.Errorf("the complete stripes are %#x", f.complete)
 	}
 }
@@ -353,8 +353,8 @@ func TestAcceptedPayloadOfEquivocatorIsFetched(t *testing.T) {
 func TestDamagedChunkIsFetchedAgain(t *testing.T) {
 	f, peer := newHolder(t)
 	f.closeRound(lightLab)
-	f.storeChunks(sureChunks, lightLab)
-	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), f.Layout.Stripes(), newFakeAttestations())
+	f.storeChunks(primaryChunks, lightLab)
+	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), f.Layout.GetStripes(), newFakeAttestations())
 	f.HandleDamage(f.now, update.ChunkID{ID: getPayloadID(lightLab), Index: 15})
 	f.collectOutput()
 	clear(f.messages)
@@ -370,19 +370,19 @@ func TestDamagedChunkIsFetchedAgain(t *testing.T) {
 func TestNeighborsThatDeliverNothingGetOnlySpareUploadCapacity(t *testing.T) {
 	// The link carries 51 chunks per second.
 	f := newFixture(t, true, 100)
-	generous, greedy, labs := f.getPeerAt(14), f.getPeerAt(13), f.listLightLabs(32)
-	f.connect(generous, greedy)
+	fast, greedy, labs := f.getPeerAt(14), f.getPeerAt(13), f.listLightLabs(32)
+	f.connect(fast, greedy)
 	f.addHeaders(labs...)
-	f.announce(generous, sureChunks, labs...)
-	f.advance(2*time.Second, generous)
-	f.receive(greedy, Message{Requests: listChunks(sureChunks, labs...)})
+	f.announce(fast, primaryChunks, labs...)
+	f.advance(2*time.Second, fast)
+	f.receive(greedy, Message{Requests: listChunks(primaryChunks, labs...)})
 	for _, lab := range labs[:30] {
-		f.receive(generous, Message{Requests: listChunks(0xf800, lab)})
+		f.receive(fast, Message{Requests: listChunks(0xf800, lab)})
 		f.advance(100 * millisecond)
 	}
 	contendedCount := f.sentCounts[greedy]
-	if f.sentCounts[generous] != 150 || contendedCount < initialCredit+5 || contendedCount > initialCredit+15 {
-		t.Fatalf("in 3 s the generous neighbour got %d chunks of 150, and the greedy one %d", f.sentCounts[generous], contendedCount)
+	if f.sentCounts[fast] != 150 || contendedCount < initialCredit+5 || contendedCount > initialCredit+15 {
+		t.Fatalf("in 3 s the generous neighbour got %d chunks of 150, and the greedy one %d", f.sentCounts[fast], contendedCount)
 	}
 	if f.advance(2 * time.Second); f.sentCounts[greedy] < contendedCount+55 {
 		t.Errorf("the greedy neighbour got %d chunks in 2 s of an idle link", f.sentCounts[greedy]-contendedCount)

@@ -10,12 +10,12 @@ import (
 // node cuts while most updates are unresolved, unless its grace period is over, so an early cutter will not attest the decided table in time.
 func (r *Round) findFaultyHolders(now time.Duration) lattice.Bits {
 	if r.earlyCutters == nil {
-		r.earlyCutters = lattice.NewBits(r.Layout.NodeCount())
+		r.earlyCutters = lattice.NewBits(r.Layout.GetNodeCount())
 	}
-	graceEnd, _ := r.Consensus.GraceEnd()
-	timely := r.Consensus.Timely()
-	isEarly := now < graceEnd-r.timing.Grace()/2 && 2*timely.Without(r.Consensus.Resolved()).Count() > timely.Count()
-	faulty := lattice.NewBits(r.Layout.NodeCount())
+	graceEnd, _ := r.Consensus.GetGraceEnd()
+	timely := r.Consensus.GetTimely()
+	isEarly := now < graceEnd-r.timing.Grace()/2 && 2*timely.Without(r.Consensus.GetResolved()).Count() > timely.Count()
+	faulty := lattice.NewBits(r.Layout.GetNodeCount())
 	for creator, id := range r.Config.FullNodes {
 		if isEarly && r.Consensus.HasCut(creator) {
 			r.earlyCutters.Add(creator)

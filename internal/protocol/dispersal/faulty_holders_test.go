@@ -18,11 +18,11 @@ func TestHolderThatCutsWhileMostUpdatesAreUnresolvedIsReplaced(t *testing.T) {
 			f.dag.resolved.Add(int(lab))
 		}
 		f.advance(test.delay)
-		f.dag.cutters = []int{f.Layout.CreatorAt(13)}
+		f.dag.cutCreators = []int{f.Layout.GetCreatorAt(13)}
 		f.advance(time.Second)
 		f.dag.resolved.AddAll(f.dag.timely)
-		if f.advance(time.Second); (f.heldChunks != sureChunks) != test.isReplaced {
-			t.Errorf("%+v: the node holds chunks %#x", test, f.heldChunks)
+		if f.advance(time.Second); (f.activeChunks != primaryChunks) != test.isReplaced {
+			t.Errorf("%+v: the node holds chunks %#x", test, f.activeChunks)
 		}
 	}
 }

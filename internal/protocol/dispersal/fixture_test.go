@@ -17,14 +17,14 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// Each stripe is one chunk of 244 kB, and has 6 sure holders. The node at ring position p has rank p-s in stripe s.
+// Each stripe is one chunk of 244 kB, and has 6 primary holders. The node at ring position p has rank p-s in stripe s.
 const (
 	labCount, fullNodeCount, stripeCount = 48, 16, 16
-	// testedPosition is that of the tested full node, whose sure stripes are 10 to 15.
+	// testedPosition is that of the tested full node, whose primary stripes are 10 to 15.
 	testedPosition = 15
 
-	allChunks  update.ChunkSet = 0xffff
-	sureChunks update.ChunkSet = 0xfc00
+	allChunks     update.ChunkSet = 0xffff
+	primaryChunks update.ChunkSet = 0xfc00
 
 	lightLab   genesis.Participant = 40
 	validProof                     = "proof"
@@ -32,32 +32,32 @@ const (
 
 // fakeConsensus is a DAG whose contents the test sets.
 type fakeConsensus struct {
-	timely, resolved, stuck, arriving lattice.Bits
+	timely, resolved, unapprovable, arriving lattice.Bits
 	// endorsedStripes have enough endorsements for every update but those in unendorsed.
 	endorsedStripes availability.StripeSet
 	unendorsed      lattice.Bits
 	pieceCounts     [fullNodeCount]int
 	// refusers refuse every update, and endorse none.
-	refusers []int
-	cutters  []int
-	hasForks bool
-	graceEnd machine.Deadline
+	refusers    []int
+	cutCreators []int
+	hasForks    bool
+	graceEnd    machine.Deadline
 }
 
-func (c *fakeConsensus) Timely() lattice.Bits                  { return c.timely }
-func (c *fakeConsensus) Resolved() lattice.Bits                { return c.resolved }
-func (c *fakeConsensus) Stuck() lattice.Bits                   { return c.stuck }
+func (c *fakeConsensus) GetTimely() lattice.Bits               { return c.timely }
+func (c *fakeConsensus) GetResolved() lattice.Bits             { return c.resolved }
+func (c *fakeConsensus) GetUnapprovable() lattice.Bits         { return c.unapprovable }
 func (c *fakeConsensus) CountRefusals(genesis.Participant) int { return len(c.refusers) }
 func (c *fakeConsensus) HasDeclined(creator int, _ genesis.Participant, _ int) bool {
 	return slices.Contains(c.refusers, creator)
 }
 func (c *fakeConsensus) CountEndorsedPieces(creator int) int { return c.pieceCounts[creator] }
-func (c *fakeConsensus) HasCut(creator int) bool             { return slices.Contains(c.cutters, creator) }
+func (c *fakeConsensus) HasCut(creator int) bool             { return slices.Contains(c.cutCreators, creator) }
 func (c *fakeConsensus) SetArriving(updates lattice.Bits)    { c.arriving = updates }
 func (c *fakeConsensus) HasForks() bool                      { return c.hasForks }
-func (c *fakeConsensus) GraceEnd() (time.Duration, bool)     { return c.graceEnd.Get() }
-func (c *fakeConsensus) ClosingProof() []byte                { return []byte(validProof) }
-func (c *fakeConsensus) EnoughEndorsed(stripe int) lattice.Bits {
+func (c *fakeConsensus) GetGraceEnd() (time.Duration, bool)  { return c.graceEnd.Get() }
+func (c *fakeConsensus) GetClosingProof() []byte             { return []byte(validProof) }
+func (c *fakeConsensus) GetEnoughEndorsed(stripe int) lattice.Bits {
 	if c.endorsedStripes.Contains(stripe) {
 		return c.timely.Without(c.unendorsed)
 	}
@@ -96,7 +96,7 @@ func newFixture(t testing.TB, isFull bool, linkMbit float64, edits ...func(*gene
 	}
 	f := &fixture{
 		t:        t,
-		dag:      &fakeConsensus{timely: lattice.NewBits(labCount), resolved: lattice.NewBits(labCount), stuck: lattice.NewBits(labCount)},
+		dag:      &fakeConsensus{timely: lattice.NewBits(labCount), resolved: lattice.NewBits(labCount), unapprovable: lattice.NewBits(labCount)},
 		requests: map[genesis.Participant][]chunkKey{}, messages: map[genesis.Participant][]Message{},
 		sentCounts: map[genesis.Participant]int{},
 	}
@@ -104,8 +104,8 @@ func newFixture(t testing.TB, isFull bool, linkMbit float64, edits ...func(*gene
 		f.dag.pieceCounts[creator] = labCount * stripeCount
 	}
 	if isFull {
-		options.Self = genesis.Participant(options.Layout.CreatorAt(testedPosition))
-		options.Consensus, options.HomeStripes = f.dag, availability.StripeSet(sureChunks)
+		options.Self = genesis.Participant(options.Layout.GetCreatorAt(testedPosition))
+		options.Consensus, options.AuditStripes = f.dag, availability.StripeSet(primaryChunks)
 	} else {
 		options.VerifyClosingProof = func(proof []byte) error {
 			if string(proof) != validProof {
@@ -120,7 +120,7 @@ func newFixture(t testing.TB, isFull bool, linkMbit float64, edits ...func(*gene
 }
 
 func (f *fixture) getPeerAt(position int) genesis.Participant {
-	return genesis.Participant(f.Layout.CreatorAt(position))
+	return genesis.Participant(f.Layout.GetCreatorAt(position))
 }
 
 // listLightLabs returns count light labs in the round's order.
@@ -172,7 +172,7 @@ func (f *fixture) advance(duration time.Duration, servers ...genesis.Participant
 		for _, peer := range servers {
 			f.deliver(peer, len(f.requests[peer]))
 		}
-		at, ok := f.machine.NextTick()
+		at, ok := f.machine.GetNextTick()
 		if !ok || at > end {
 			f.now = end
 			return

@@ -20,7 +20,7 @@ func TestUpdateOfAFlooderIsRefusedAtOnceUnlessItMayBeCorrect(t *testing.T) {
 			f.AddFloodCost(f.now, f.getPeerAt(position), test.cost)
 		}
 		if f.closeRound(f.getPeerAt(0)); test.isStored {
-			f.storeChunks(sureChunks, f.getPeerAt(0))
+			f.storeChunks(primaryChunks, f.getPeerAt(0))
 		}
 		if f.advance(time.Second); (len(f.unavailable) == 1) != test.isRefused {
 			t.Errorf("%+v: the node has refused labs %v", test, f.unavailable)
@@ -34,13 +34,13 @@ func TestFlooderIsReplacedAsASourceAndAsAHolder(t *testing.T) {
 	f.connect(flooder, other)
 	f.addHeaders(lightLab, lightLab+1)
 	f.announce(flooder, allChunks, lightLab)
-	f.announce(other, sureChunks, lightLab+1)
+	f.announce(other, primaryChunks, lightLab+1)
 	f.advance(100*millisecond, other)
 	f.AddFloodCost(f.now, flooder, minFloodCost)
 	f.announce(other, allChunks, lightLab)
 	f.advance(400*millisecond, other)
-	if stored := f.entries[lightLab].stored; stored&sureChunks != sureChunks || stored == sureChunks {
-		t.Errorf("the node stores chunks %#x, expected %#x and those of a substitute", stored, sureChunks)
+	if stored := f.entries[lightLab].stored; stored&primaryChunks != primaryChunks || stored == primaryChunks {
+		t.Errorf("the node stores chunks %#x, expected %#x and those of a substitute", stored, primaryChunks)
 	}
 }
 

@@ -62,7 +62,7 @@ func TestCheatingLabsDelayADrawnRoundLittle(t *testing.T) {
 	}
 }
 
-// The holders and home nodes of stripe 0 attest wrong results, and are cut off before their substitutes have the pieces.
+// The holders and initial uplinks of stripe 0 attest wrong results, and are cut off before their substitutes have the pieces.
 func TestDecidedRoundFetchesAStripeFromTheLabs(t *testing.T) {
 	text := strings.Replace(drawnScenario, "4_000_000", "16_000_000", 1)
 	s, err := scenario.Parse([]byte(text), scenario.Overrides{})
@@ -74,10 +74,10 @@ func TestDecidedRoundFetchesAStripeFromTheLabs(t *testing.T) {
 		t.Fatal(err)
 	}
 	layout := availability.NewRoundLayout(certificate.NewFirstRoundContext(config))
-	holders := slices.Clone(layout.Order(0)[:layout.SureDepth()])
+	holders := slices.Clone(layout.GetOrder(0)[:layout.GetReplicationFactor()])
 	text += formatAdversary("wrong_model", scenario.FormatIndexes(slices.Sorted(slices.Values(holders[1:]))))
-	for creator := range layout.NodeCount() {
-		if layout.HomeStripes(creator).Contains(0) && !slices.Contains(holders, creator) {
+	for creator := range layout.GetNodeCount() {
+		if layout.GetAuditStripes(creator).Contains(0) && !slices.Contains(holders, creator) {
 			holders = append(holders, creator)
 		}
 	}

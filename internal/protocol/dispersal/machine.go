@@ -96,7 +96,7 @@ type Machine struct {
 	wasUploadIncomplete bool
 	// measuredMbit is the highest download rate that the open round has measured, or 0. The next round starts with it.
 	measuredMbit float64
-	// avoidedUntil holds the first round in which a poor receiver gets first copies again.
+	// avoidedUntil holds the first round in which a slow receiver gets first copies again.
 	avoidedUntil map[genesis.Participant]uint64
 	floodCosts   floodCosts
 }
@@ -131,7 +131,7 @@ func (m *Machine) OpenRound(now time.Duration, options RoundOptions) *Round {
 // CloseRound discards the open round, if any, and its pending output. The caller must not use that Round afterwards.
 func (m *Machine) CloseRound() {
 	if m.round != nil {
-		m.round.avoidPoorReceivers()
+		m.round.avoidSlowReceivers()
 		m.round.decayFloodCosts()
 	}
 	m.round, m.ready = nil, Ready{Output: m.ready.Output, Measurements: m.ready.Measurements}
@@ -166,8 +166,8 @@ func (m *Machine) Receive(now time.Duration, id genesis.Participant, data []byte
 	return nil
 }
 
-// NextTick returns the time at which the Machine needs Tick.
-func (m *Machine) NextTick() (at time.Duration, ok bool) {
+// GetNextTick returns the time at which the Machine needs Tick.
+func (m *Machine) GetNextTick() (at time.Duration, ok bool) {
 	if m.round == nil {
 		return 0, false
 	}

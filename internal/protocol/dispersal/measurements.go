@@ -94,7 +94,7 @@ func (r *Round) measureUpload(now time.Duration) {
 		own.meter.busySince.Clear()
 	}
 	// The first acknowledgements take a round trip, which says nothing about the rate.
-	if !own.meter.isResumed && (own.meter.busyFor >= r.timing.ChunkTimeout()/2 || own.acknowledged == r.Geometry.AllChunks()) {
+	if !own.meter.isResumed && (own.meter.busyFor >= r.timing.ChunkTimeout()/2 || own.acknowledged == r.Geometry.GetAllChunks()) {
 		bitCount := float64(max(acknowledgedCount, own.acknowledged.Count(), 1) * r.Geometry.ChunkBytes * 8)
 		r.machine.measurements.UplinkMbit = max(bitCount/float64(own.meter.busyFor.Microseconds()+1), minUplinkMbit)
 	}
@@ -127,18 +127,18 @@ func (r *Round) measureTransfer(now time.Duration) {
 	if !isClosed || meter.isDone {
 		return
 	}
-	endorsed := r.Consensus.Timely()
+	endorsed := r.Consensus.GetTimely()
 	timelyCount := endorsed.Count()
-	for stripe := 0; stripe < r.Layout.Count() && !endorsed.IsEmpty(); stripe++ {
-		endorsed = endorsed.Without(endorsed.Without(r.Consensus.EnoughEndorsed(stripe)))
+	for stripe := 0; stripe < r.Layout.GetStripeCount() && !endorsed.IsEmpty(); stripe++ {
+		endorsed = endorsed.Without(endorsed.Without(r.Consensus.GetEnoughEndorsed(stripe)))
 	}
 	if count := endorsed.Count(); count > meter.endorsedCount {
 		meter.endorsedCount, meter.endorsedAt = count, now
 	}
-	graceEnd, _ := r.Consensus.GraceEnd()
+	graceEnd, _ := r.Consensus.GetGraceEnd()
 	isComplete := stragglerDivisor*(timelyCount-meter.endorsedCount) < timelyCount
 	// A refused update is resolved without endorsements, and is not a slow one. A single pending one says more about its lab than about the links.
-	pendingCount := r.Consensus.Timely().Without(endorsed).Without(r.Consensus.Resolved()).Count()
+	pendingCount := r.Consensus.GetTimely().Without(endorsed).Without(r.Consensus.GetResolved()).Count()
 	hasRunOutOfTime := pendingCount > 1 && stragglerDivisor*pendingCount >= timelyCount && now >= graceEnd-r.timing.Feedback()
 	if meter.isDone = isComplete || hasRunOutOfTime || r.demand != nil; !meter.isDone {
 		return

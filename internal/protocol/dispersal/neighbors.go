@@ -21,26 +21,26 @@ const (
 	// A full node with a large model has more, because they carry all traffic across an arc of faulty nodes.
 	coverDepth, largeCoverDepth = 2, 4
 	minLightNeighbors           = 4
-	// A busy holder shares its uplink among some 25 connections, so a stripe that is not a sure one needs sourceCount
+	// A busy holder shares its uplink among some 25 connections, so a stripe that is not a primary one needs sourceCount
 	// of its holders as neighbours to arrive as fast as those do. A substitute adds at most maxAddedSources for that.
 	sourceCount, maxAddedSources = 9, 14
 	// maxTemporaryNeighbors bounds the neighbours beyond the base ones.
 	maxTemporaryNeighbors = 4
 )
 
-// ListBaseNeighbors returns the full nodes to which self links while nothing fails. They include a sure holder of every stripe.
+// ListBaseNeighbors returns the full nodes to which self links while nothing fails. They include a primary holder of every stripe.
 func ListBaseNeighbors(config *genesis.Config, layout *availability.Layout, self genesis.Participant) []genesis.Participant {
 	neighbors, holderCount := listRingNeighbors(config, layout, self), coverDepth
-	if coverDepth*layout.NodeCount() > layout.SureDepth()*availability.MaxCoverCount {
+	if coverDepth*layout.GetNodeCount() > layout.GetReplicationFactor()*availability.MaxCoverCount {
 		holderCount = 1
 	}
 	// An order need not be an arc of the ring, and an exempt neighbour holds nothing.
-	for stripe := range layout.Count() {
-		neighbors = appendHolders(neighbors, config, self, layout.Order(stripe)[:layout.SureDepth()], holderCount)
+	for stripe := range layout.GetStripeCount() {
+		neighbors = appendHolders(neighbors, config, self, layout.GetOrder(stripe)[:layout.GetReplicationFactor()], holderCount)
 	}
 	if creator, isFull := config.CreatorIndex(self); isFull && layout.IsDrawn() {
-		for stripe := range layout.HomeStripes(creator).All() {
-			neighbors = appendHolders(neighbors, config, self, layout.Order(stripe)[:layout.SureDepth()], sourceCount)
+		for stripe := range layout.GetAuditStripes(creator).All() {
+			neighbors = appendHolders(neighbors, config, self, layout.GetOrder(stripe)[:layout.GetReplicationFactor()], sourceCount)
 		}
 	}
 	return neighbors
@@ -61,8 +61,8 @@ func appendHolders(neighbors []genesis.Participant, config *genesis.Config, self
 func (r *Round) linkToHolders(stripes availability.StripeSet) {
 	m := r.machine
 	neighbors := slices.Concat(m.base, m.sources)
-	for stripe := range (stripes &^ r.Layout.SureStripes(r.creator)).All() {
-		holders := slices.DeleteFunc(slices.Clone(r.Layout.Order(stripe)[:r.Layout.SureDepth()]), func(creator int) bool { return r.isLagging[creator] })
+	for stripe := range (stripes &^ r.Layout.GetPrimaryStripes(r.creator)).All() {
+		holders := slices.DeleteFunc(slices.Clone(r.Layout.GetOrder(stripe)[:r.Layout.GetReplicationFactor()]), func(creator int) bool { return r.isLagging[creator] })
 		neighbors = appendHolders(neighbors, r.Config, r.Self, holders, sourceCount)
 	}
 	if sources := neighbors[len(m.base):]; min(len(sources), maxAddedSources) > len(m.sources) {
@@ -75,11 +75,11 @@ func (r *Round) linkToHolders(stripes availability.StripeSet) {
 func listRingNeighbors(config *genesis.Config, layout *availability.Layout, self genesis.Participant) []genesis.Participant {
 	var neighbors []genesis.Participant
 	addPosition := func(position int) {
-		if id := config.FullNodes[layout.CreatorAt(position)]; id != self && !slices.Contains(neighbors, id) {
+		if id := config.FullNodes[layout.GetCreatorAt(position)]; id != self && !slices.Contains(neighbors, id) {
 			neighbors = append(neighbors, id)
 		}
 	}
-	nodeCount, depth := layout.NodeCount(), layout.SureDepth()
+	nodeCount, depth := layout.GetNodeCount(), layout.GetReplicationFactor()
 	creator, isFull := config.CreatorIndex(self)
 	if !isFull {
 		// Consecutive participants start at consecutive positions, which balances the full nodes' load.
@@ -92,8 +92,8 @@ func listRingNeighbors(config *genesis.Config, layout *availability.Layout, self
 	}
 	// Distances apply in both directions, so both ends request each link and neither can refuse it.
 	addDistance := func(distance int) {
-		addPosition(layout.Position(creator) + distance)
-		addPosition(layout.Position(creator) - distance)
+		addPosition(layout.GetPosition(creator) + distance)
+		addPosition(layout.GetPosition(creator) - distance)
 	}
 	radius, holderCount := meshRadius, largeCoverDepth
 	if config.Model.ParameterCount() < smallParameterCount {
@@ -158,7 +158,7 @@ func (r *Round) rotateNeighbors(now time.Duration) {
 	switch {
 	case isIsolated || r.starvedChunks != 0 || (r.isUploading() && own.attemptCount > 0):
 		addedCount = maxTemporaryNeighbors
-	case own != nil && now >= own.nextReadBack && !(r.isFull() && r.Consensus.Resolved().Has(int(r.Self))):
+	case own != nil && now >= own.nextReadBack && !(r.isFull() && r.Consensus.GetResolved().Has(int(r.Self))):
 		addedCount, own.nextReadBack = 1, now+2*(now-own.releasedAt)
 	default:
 		return
@@ -176,14 +176,14 @@ func (r *Round) rotateNeighbors(now time.Duration) {
 	}
 	isHolder := func(id genesis.Participant) bool {
 		creator, _ := r.Config.CreatorIndex(id)
-		return isCandidate(id) && r.getChunks(r.Layout.SureStripes(creator))&r.starvedChunks != 0
+		return isCandidate(id) && r.getChunks(r.Layout.GetPrimaryStripes(creator))&r.starvedChunks != 0
 	}
 	for range addedCount {
 		replaced := slices.IndexFunc(m.temporary, isIdle)
 		if len(m.temporary) == maxTemporaryNeighbors && replaced < 0 {
 			return
 		}
-		// Every other one is a sure holder of a missing chunk. The only correct holder may be any node, though.
+		// Every other one is a primary holder of a missing chunk. The only correct holder may be any node, though.
 		id, isFound := genesis.Participant(0), false
 		if m.prefersHolder = !m.prefersHolder; m.prefersHolder && r.starvedChunks != 0 {
 			id, isFound = m.rotation.Next(isHolder)

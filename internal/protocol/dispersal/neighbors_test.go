@@ -34,9 +34,9 @@ func TestLinksStayWithinTheLimitWhileFNodesAreExempt(t *testing.T) {
 				}
 			}
 			count := slices.MaxFunc(links, func(a, b lattice.Bits) int { return a.Count() - b.Count() }).Count()
-			if layout.ExemptCount() != config.FaultBound() || count+maxTemporaryNeighbors > transport.MaxPayloadNeighbors {
+			if layout.GetExemptCount() != config.FaultBound() || count+maxTemporaryNeighbors > transport.MaxPayloadNeighbors {
 				t.Errorf("%d full nodes, of which %d are exempt: a node has %d links, and the limit is %d",
-					nodeCount, layout.ExemptCount(), count, transport.MaxPayloadNeighbors)
+					nodeCount, layout.GetExemptCount(), count, transport.MaxPayloadNeighbors)
 			}
 		}
 	}

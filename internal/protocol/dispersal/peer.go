@@ -13,7 +13,7 @@ import (
 
 // A full node's hello or reply costs a pass over all updates and their announcements, and a light node's a closing proof.
 // The driver stops reading from a peer that sends too many.
-const greetingCost = 256 << 10
+const handshakeCost = 256 << 10
 
 // peer is one neighbour's state in one round.
 type peer struct {
@@ -29,8 +29,8 @@ type peer struct {
 	hasFailed, hasEverFailed bool
 	// firstAssigned is what it had been assigned when the upload was first complete.
 	firstAssigned update.ChunkSet
-	// isPoorReceiver and isSuspect are the results of markPoorReceivers.
-	isPoorReceiver, isSuspect bool
+	// isSlowReceiver and isSuspect are the results of markSlowReceivers.
+	isSlowReceiver, isSuspect bool
 	// transferTime is the one that it has reported.
 	transferTime time.Duration
 	// hasSentProof bounds the closing proofs that it makes this node verify.
@@ -55,9 +55,9 @@ type link struct {
 	deferred []update.ChunkID
 	// activeAt is when the link opened or a chunk last moved.
 	activeAt time.Duration
-	// heardAt is when its last message arrived, and sentAt the step of the last message to it.
-	heardAt, sentAt time.Duration
-	outbox          Message
+	// lastMessageAt is when its last message arrived, and sentAt the step of the last message to it.
+	lastMessageAt, sentAt time.Duration
+	outbox                Message
 }
 
 // findPeer returns a connected peer, or nil.
@@ -124,10 +124,10 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	if err := r.validateMessage(p, message); err != nil {
 		return err
 	}
-	r.meter.lastInputAt, p.heardAt = now, now
-	isGreeting := message.IsHello || message.IsReply
-	if isGreeting {
-		r.ready.Charges = append(r.ready.Charges, machine.Charge{Peer: p.id, Cost: greetingCost})
+	r.meter.lastInputAt, p.lastMessageAt = now, now
+	isHandshake := message.IsHello || message.IsReply
+	if isHandshake {
+		r.ready.Charges = append(r.ready.Charges, machine.Charge{Peer: p.id, Cost: handshakeCost})
 	}
 	if message.IsHello {
 		r.cancelRequests(p)
@@ -135,7 +135,7 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 		p.deferred = nil
 		p.outbox.IsReply, p.outbox.Interest = true, r.interest
 	}
-	if isGreeting {
+	if isHandshake {
 		wasOpen := p.isOpen
 		p.isOpen, p.interest, p.activeAt = true, 0, now
 		if !wasOpen && r.isUploading() && slices.Contains(r.machine.base, p.id) {
@@ -145,7 +145,7 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 		r.receiveTransferTime(p, message.TransferMilliseconds)
 		r.sendClosing(p)
 	}
-	if added := message.Interest &^ p.interest; added != 0 || isGreeting {
+	if added := message.Interest &^ p.interest; added != 0 || isHandshake {
 		p.interest |= added
 		r.announceStored(p, added)
 	}
@@ -173,7 +173,7 @@ func (r *Round) validateMessage(p *peer, message *Message) error {
 			}
 		}
 	}
-	if (message.Interest|message.FirstCopies)&^r.Geometry.AllChunks() != 0 {
+	if (message.Interest|message.FirstCopies)&^r.Geometry.GetAllChunks() != 0 {
 		return fmt.Errorf("chunk set exceeds %d chunks", r.Geometry.ChunkCount)
 	}
 	if count := max(message.Requests.Count(), message.Rejections.Count()); count > maxPendingChunks {

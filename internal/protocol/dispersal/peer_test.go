@@ -36,7 +36,7 @@ func TestInvalidAndExcessiveMessagesAreErrors(t *testing.T) {
 	}
 }
 
-func TestEachGreetingIsChargedToItsSender(t *testing.T) {
+func TestEachHandshakeIsChargedToItsSender(t *testing.T) {
 	f, peer := newHolder(t)
 	f.collectOutput()
 	for range 200 {
@@ -45,7 +45,7 @@ func TestEachGreetingIsChargedToItsSender(t *testing.T) {
 	}
 	charges := f.machine.Ready().Charges
 	if len(charges) != 400 || charges[0].Peer != peer || charges[0].Cost < labCount*stripeCount*chunkEntryBytes {
-		t.Errorf("400 greetings give %d charges, or one is less than the announcements that it causes", len(charges))
+		t.Errorf("400 handshakes give %d charges, or one is less than the announcements that it causes", len(charges))
 	}
 }
 
@@ -100,11 +100,11 @@ func TestBaseNeighborsAreBoundedAndHoldEveryStripe(t *testing.T) {
 			for id := range genesis.Participant(len(config.Members)) {
 				var covered availability.StripeSet
 				for _, neighbor := range ListBaseNeighbors(config, layout, id) {
-					if covered |= layout.SureStripes(int(neighbor)); config.IsFull(id) {
+					if covered |= layout.GetPrimaryStripes(int(neighbor)); config.IsFull(id) {
 						links[id], links[neighbor] = append(links[id], neighbor), append(links[neighbor], id)
 					}
 				}
-				if covered != layout.Stripes() {
+				if covered != layout.GetStripes() {
 					t.Fatalf("%d full nodes: the neighbours of node %d hold only stripes %#x", nodeCount, id, covered)
 				}
 			}

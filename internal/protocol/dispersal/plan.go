@@ -12,10 +12,10 @@ const minEarlyPieceCount = 5
 // planDownloads applies the fetch rule to every update, and submits the needed pieces that are complete to the audit.
 func (r *Round) planDownloads(now time.Duration) {
 	mostlyStored, allMissing := r.selectMostlyStoredChunks(), update.ChunkSet(0)
-	// Requests for a deferred home stripe would queue ahead of the last held pieces, for which the whole round waits.
-	home := r.homeChunks
-	if r.isHomeDeferred && r.closedAt.IsSet() && !r.hasHeldPieces {
-		home = 0
+	// Requests for a deferred audit stripe would queue ahead of the last active pieces, for which the whole round waits.
+	auditChunks := r.auditChunks
+	if r.isAuditStripeDeferred && r.closedAt.IsSet() && !r.hasActivePieces {
+		auditChunks = 0
 	}
 	r.queue = r.queue[:0]
 	for _, participant := range r.order {
@@ -23,23 +23,23 @@ func (r *Round) planDownloads(now time.Duration) {
 		var needed update.ChunkSet
 		switch e.state {
 		case stateSealed:
-			needed = home | r.heldChunks | r.relayed[participant]
+			needed = auditChunks | r.activeChunks | r.relayed[participant]
 			// The lab may have failed, and its key never come.
 			if r.closedAt.IsSet() {
-				needed = r.sureChunks | r.relayed[participant]
+				needed = r.primaryChunks | r.relayed[participant]
 			}
 		case stateRevealed:
-			needed = home | r.heldChunks | r.relayed[participant] | e.substituted | e.declined
-			r.submitPieces(now, e, needed|r.homeChunks)
+			needed = auditChunks | r.activeChunks | r.relayed[participant] | e.substituted | e.declined
+			r.submitPieces(now, e, needed|r.auditChunks)
 			needed |= mostlyStored
 		case stateAccepted:
 			if now >= r.demand.resumeAt {
 				needed = (r.demand.needed | mostlyStored) & r.demand.unattested
 			}
-			// The audit's history needs the home pieces, although the approvals are over.
-			if r.isHomeDeferred && e.header != nil && e.hasKey {
-				needed |= r.homeChunks
-				r.submitPieces(now, e, r.homeChunks)
+			// The audit's history needs the audit pieces, although the approvals are over.
+			if r.isAuditStripeDeferred && e.header != nil && e.hasKey {
+				needed |= r.auditChunks
+				r.submitPieces(now, e, r.auditChunks)
 			}
 		}
 		if r.missing[participant] = needed &^ e.stored; r.missing[participant] != 0 {
@@ -60,11 +60,11 @@ func (r *Round) addInterest(chunks update.ChunkSet) {
 	}
 }
 
-// submitPieces audits the sure pieces together, so that their endorsements share one bitmap in an event, and
-// so that on a fixed ring their checks precede the approval. The home piece of a drawn ring does not wait.
+// submitPieces audits the primary pieces together, so that their endorsements share one bitmap in an event, and
+// so that on a fixed ring their checks precede the approval. The audit piece of a drawn ring does not wait.
 func (r *Round) submitPieces(now time.Duration, e *entry, needed update.ChunkSet) {
-	if r.sureChunks&^e.stored != 0 && !r.maySubmitEarly(now, e) {
-		if needed &= r.homeChunks; !r.Layout.IsDrawn() {
+	if r.primaryChunks&^e.stored != 0 && !r.maySubmitEarly(now, e) {
+		if needed &= r.auditChunks; !r.Layout.IsDrawn() {
 			return
 		}
 	}
@@ -74,33 +74,33 @@ func (r *Round) submitPieces(now time.Duration, e *entry, needed update.ChunkSet
 	}
 }
 
-// maySubmitEarly reports whether the complete sure pieces of a stalled update stop waiting for the others. Otherwise one withheld
+// maySubmitEarly reports whether the complete primary pieces of a stalled update stop waiting for the others. Otherwise one withheld
 // piece would make substitutes fetch all pieces of its holders, and count those as progress. The audit compares
 // a piece with the median of the others, so a lab must not choose those: only one may be missing, of at least minEarlyPieceCount.
 func (r *Round) maySubmitEarly(now time.Duration, e *entry) bool {
 	if min(e.starvedFor, now-e.progressAt) < r.timing.ProgressTimeout()/3 {
 		return false
 	}
-	sureCount := r.sureChunks.Count() / r.Geometry.ChunksPerPiece
-	if sureCount < minEarlyPieceCount || r.getWholeStripes(r.sureChunks&e.stored).Count() < sureCount-1 {
+	primaryCount := r.primaryChunks.Count() / r.Geometry.ChunksPerPiece
+	if primaryCount < minEarlyPieceCount || r.getWholeStripes(r.primaryChunks&e.stored).Count() < primaryCount-1 {
 		return false
 	}
-	// On a fixed ring, complete home pieces would lead to an approval without the check of the missing piece.
-	return r.Layout.IsDrawn() || r.homeChunks&^e.stored != 0
+	// On a fixed ring, complete audit pieces would lead to an approval without the check of the missing piece.
+	return r.Layout.IsDrawn() || r.auditChunks&^e.stored != 0
 }
 
 // selectBest returns the best priority among candidates, which are chunks of participant, and those that have it.
 func (r *Round) selectBest(participant genesis.Participant, candidates update.ChunkSet) (priority, update.ChunkSet) {
-	home, held := candidates&r.homeChunks, candidates&(r.heldChunks|r.entries[participant].declined)
+	auditChunks, active := candidates&r.auditChunks, candidates&(r.activeChunks|r.entries[participant].declined)
 	switch {
-	case home != 0 && r.Layout.IsDrawn() && !r.isHomeDeferred:
-		return priorityHome, home
-	case held == 0 && home != 0 && r.isHomeDeferred:
-		return r.groupPriorities[participant] + 1, home
-	case r.isHomeDeferred && held != 0:
-		return r.groupPriorities[participant], held
-	case home|held != 0:
-		return r.groupPriorities[participant], home | held
+	case auditChunks != 0 && r.Layout.IsDrawn() && !r.isAuditStripeDeferred:
+		return priorityAuditStripe, auditChunks
+	case active == 0 && auditChunks != 0 && r.isAuditStripeDeferred:
+		return r.groupPriorities[participant] + 1, auditChunks
+	case r.isAuditStripeDeferred && active != 0:
+		return r.groupPriorities[participant], active
+	case auditChunks|active != 0:
+		return r.groupPriorities[participant], auditChunks | active
 	}
 	level := 0
 	for candidates&r.chunksByRank[level] == 0 {

@@ -42,8 +42,8 @@ func (r *Round) Release(now time.Duration, key Key) {
 		return
 	}
 	r.selectPayload(key.ID)
-	meter := uploadMeter{isResumed: e.stored == r.Geometry.AllChunks()}
-	e.stored = r.Geometry.AllChunks()
+	meter := uploadMeter{isResumed: e.stored == r.Geometry.GetAllChunks()}
+	e.stored = r.Geometry.GetAllChunks()
 	// Holders request nothing before the header has reached them.
 	r.publication = &publication{
 		key: key, meter: meter, releasedAt: now, attemptAt: now, activeAt: now + r.timing.Feedback(), nextReadBack: now + r.timing.ChunkTimeout(),
@@ -70,7 +70,7 @@ func (r *Round) MarkDecided() {
 }
 
 func (r *Round) isUploading() bool {
-	return r.publication != nil && r.publication.acknowledged != r.Geometry.AllChunks() && !r.isDecided
+	return r.publication != nil && r.publication.acknowledged != r.Geometry.GetAllChunks() && !r.isDecided
 }
 
 // offerChunks lets p request chunks of the own payload. A full node's neighbours have said which ones they need.
@@ -105,7 +105,7 @@ func (r *Round) advancePublication(now time.Duration) {
 			}
 		}
 	}
-	isComplete, idleTimeout := acknowledged == r.Geometry.AllChunks(), r.timing.ChunkTimeout()/2
+	isComplete, idleTimeout := acknowledged == r.Geometry.GetAllChunks(), r.timing.ChunkTimeout()/2
 	// If the receivers are merely overloaded, each attempt adds to their load, unless it is for a few chunks.
 	attemptTimeout := idleTimeout
 	if 4*own.acknowledgedBefore.Count() < 3*r.Geometry.ChunkCount {
@@ -127,7 +127,7 @@ func (r *Round) advancePublication(now time.Duration) {
 	}
 	// Until then the own uplink may be the cause of resent chunks.
 	if own.wasComplete = own.wasComplete || isComplete; own.wasComplete {
-		r.markPoorReceivers()
+		r.markSlowReceivers()
 	}
 	if 2*doneCount >= max(receiverCount, 1) {
 		own.attemptEnd.Arm(now + max(attemptTimeout, (now-own.attemptAt)/2))
@@ -153,7 +153,7 @@ func (r *Round) advancePublication(now time.Duration) {
 // offerFurtherCopies lets all neighbours request the chunks that no longer compete with first copies for the uplink.
 func (r *Round) offerFurtherCopies(now time.Duration) {
 	own, chunks := r.publication, r.publication.acknowledgedBefore
-	isComplete := own.acknowledged == r.Geometry.AllChunks()
+	isComplete := own.acknowledged == r.Geometry.GetAllChunks()
 	if own.offersAll && !isComplete && own.meter.busyFor >= r.timing.ChunkTimeout() {
 		own.offersAll = false
 		for _, p := range r.fullPeers {
@@ -164,10 +164,10 @@ func (r *Round) offerFurtherCopies(now time.Duration) {
 		chunks = 0
 	}
 	if own.offersAll || r.isDecided || (own.wasComplete && now >= own.activeAt+r.timing.ChunkTimeout()/2) {
-		chunks = r.Geometry.AllChunks()
+		chunks = r.Geometry.GetAllChunks()
 	}
 	// Faulty receivers could otherwise take the last chunks in turn, one attempt each.
-	if unacknowledged := r.Geometry.AllChunks() &^ own.acknowledged; own.attemptCount > 0 && 8*unacknowledged.Count() <= r.Geometry.ChunkCount {
+	if unacknowledged := r.Geometry.GetAllChunks() &^ own.acknowledged; own.attemptCount > 0 && 8*unacknowledged.Count() <= r.Geometry.ChunkCount {
 		chunks |= unacknowledged
 	}
 	for _, p := range r.fullPeers {
@@ -205,7 +205,7 @@ func (r *Round) sendClosing(p *peer) {
 	case !r.closedAt.IsSet() || !p.isOpen:
 		return
 	case !p.isFull:
-		p.outbox.ClosingProof = r.Consensus.ClosingProof()
+		p.outbox.ClosingProof = r.Consensus.GetClosingProof()
 	case !r.isFull() && r.publication != nil:
 		p.outbox.Reveal = r.publication.key.Reveal[:]
 	}

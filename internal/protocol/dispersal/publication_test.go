@@ -24,7 +24,7 @@ func TestLightNodeSendsOneCopyAndThenOffersMore(t *testing.T) {
 	var all update.ChunkSet
 	for _, peer := range peers {
 		offer := f.getOffer(peer)
-		if offer&all != 0 || offer.Count() > 4 || offer&^update.ChunkSet(f.Layout.SureStripes(int(peer))) != 0 {
+		if offer&all != 0 || offer.Count() > 4 || offer&^update.ChunkSet(f.Layout.GetPrimaryStripes(int(peer))) != 0 {
 			t.Fatalf("the offer %#x to node %d overlaps %#x, is too large, or is outside its stripes", offer, peer, all)
 		}
 		all |= offer
@@ -47,20 +47,20 @@ func TestLightNodeSendsOneCopyAndThenOffersMore(t *testing.T) {
 
 func TestChunksOfASlowReceiverGoToAnother(t *testing.T) {
 	f, peers := newLab(t)
-	stranded := f.getOffer(peers[0])
+	undelivered := f.getOffer(peers[0])
 	for _, peer := range peers[1:] {
 		f.announce(peer, f.getOffer(peer), lightLab)
 	}
 	// Each request is progress, so only the comparison with the other receivers ends the attempt.
-	for _, index := range slices.Collect(stranded.All())[:2] {
+	for _, index := range slices.Collect(undelivered.All())[:2] {
 		f.advance(650 * millisecond)
 		f.receive(peers[0], Message{Requests: listChunks(1<<index, lightLab)})
 	}
 	for _, peer := range peers[1:] {
-		stranded &^= f.getOffer(peer)
+		undelivered &^= f.getOffer(peer)
 	}
-	if stranded != 0 {
-		t.Errorf("chunks %#x are offered only to the slow receiver", stranded)
+	if undelivered != 0 {
+		t.Errorf("chunks %#x are offered only to the slow receiver", undelivered)
 	}
 }
 
@@ -76,8 +76,8 @@ func TestNeighborsThatOpenTheRoundAfterTheReleaseGetTheirShare(t *testing.T) {
 	for _, peer := range peers[1:] {
 		laterOffers |= f.getOffer(peer)
 	}
-	if stranded := allChunks &^ laterOffers; stranded.Count() > 4 {
-		t.Errorf("chunks %#x are offered only to the first neighbour", stranded)
+	if undelivered := allChunks &^ laterOffers; undelivered.Count() > 4 {
+		t.Errorf("chunks %#x are offered only to the first neighbour", undelivered)
 	}
 }
 
@@ -121,7 +121,7 @@ func TestStarvedNodeLooksForOtherNeighbors(t *testing.T) {
 	f := newFixture(t, true, 1000)
 	base := f.neighbors
 	f.connect(base...)
-	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), f.Layout.Stripes(), newFakeAttestations())
+	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), f.Layout.GetStripes(), newFakeAttestations())
 	if f.advance(1500 * millisecond); len(f.neighbors) <= len(base) {
 		t.Errorf("the node requests only its %d base neighbours", len(base))
 	}
@@ -179,14 +179,14 @@ func TestPublishLeadFollowsTheUplinkAndTheRoundsBytes(t *testing.T) {
 
 func TestLastChunksAreOfferedToAllNeighborsAfterAFailedAttempt(t *testing.T) {
 	f, peers := newLab(t)
-	stranded := f.getOffer(peers[0]) & -f.getOffer(peers[0])
+	undelivered := f.getOffer(peers[0]) & -f.getOffer(peers[0])
 	for _, peer := range peers {
-		f.announce(peer, f.getOffer(peer)&^stranded, lightLab)
+		f.announce(peer, f.getOffer(peer)&^undelivered, lightLab)
 	}
 	f.advance(1400 * millisecond)
 	for _, peer := range peers {
-		if f.getOffer(peer)&stranded == 0 {
-			t.Errorf("node %d is not offered chunk %#x", peer, stranded)
+		if f.getOffer(peer)&undelivered == 0 {
+			t.Errorf("node %d is not offered chunk %#x", peer, undelivered)
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (r *Round) applyLinkRate(measuredMbit float64) {
 	if measuredMbit > 0 && measuredMbit < minNominalShare*r.linkMbit {
 		r.linkMbit = measuredMbit
 	}
-	groupCount := min(int(r.estimateTransferTime(r.Layout.SureLoad()*r.Config.CapacityMbit(r.Self)/r.linkMbit)/r.timing.GroupDuration)+1, r.labCount)
+	groupCount := min(int(r.estimateTransferTime(r.Layout.GetPrimaryLoad()*r.Config.CapacityMbit(r.Self)/r.linkMbit)/r.timing.GroupDuration)+1, r.labCount)
 	for position, participant := range r.order {
 		r.groupPriorities[participant] = priorityFirstGroup + priority(position*groupCount/r.labCount*prioritiesPerGroup)
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // A low link rate has few windows and many groups, so faulty holders of the first groups could keep the measured rate low.
-func TestOutageLetsNoDrippingHolderDelayHonestUpdates(t *testing.T) {
+func TestOutageLetsNoSlowHolderDelayHonestUpdates(t *testing.T) {
 	for _, outage := range []time.Duration{0, 4 * time.Second} {
 		f, honestHolder := newHolder(t)
 		labs := f.listLightLabs(32)
@@ -32,9 +32,9 @@ func TestOutageLetsNoDrippingHolderDelayHonestUpdates(t *testing.T) {
 			}
 		}
 		for _, lab := range honestLabs {
-			if stored := f.entries[lab].stored; stored != sureChunks {
+			if stored := f.entries[lab].stored; stored != primaryChunks {
 				t.Fatalf("outage of %v: the link rate is %.1f Mbit/s, and lab %d has chunks %#x stored, expected %#x",
-					outage, f.linkMbit, lab, stored, sureChunks)
+					outage, f.linkMbit, lab, stored, primaryChunks)
 			}
 		}
 	}

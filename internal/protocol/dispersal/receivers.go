@@ -7,14 +7,14 @@ import (
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
-// A lab avoids a poor receiver for minAvoidedRounds to twice that. The random span keeps labs from trying it again together.
+// A lab avoids a slow receiver for minAvoidedRounds to twice that. The random span keeps labs from trying it again together.
 const minAvoidedRounds = 8
 
 // assignFirstCopies gives each unassigned chunk to the least loaded holder, or else to the neighbour that ranks best.
 // Neighbours that are avoided or have failed rank last, and so, after a failed attempt, do those that may be frozen.
 func (r *Round) assignFirstCopies() {
 	own := r.publication
-	unassigned := r.Geometry.AllChunks() &^ own.acknowledged
+	unassigned := r.Geometry.GetAllChunks() &^ own.acknowledged
 	for _, p := range r.fullPeers {
 		if !p.hasFailed && !p.isSuspect {
 			unassigned &^= p.assigned
@@ -25,11 +25,11 @@ func (r *Round) assignFirstCopies() {
 		var bestCost float64
 		for _, p := range r.fullPeers {
 			if creator, _ := r.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed && !p.isSuspect {
-				rank := max(r.Layout.Rank(index/r.Geometry.ChunksPerPiece, creator)+1, r.Layout.SureDepth())
+				rank := max(r.Layout.GetRank(index/r.Geometry.ChunksPerPiece, creator)+1, r.Layout.GetReplicationFactor())
 				// A relay may have declined the first attempt.
 				isAvoided := own.attemptCount == 0 && r.machine.isAvoided(p.id)
-				if isAvoided || p.hasEverFailed || (own.attemptCount > 0 && p.heardAt < own.releasedAt) {
-					rank += r.Layout.NodeCount()
+				if isAvoided || p.hasEverFailed || (own.attemptCount > 0 && p.lastMessageAt < own.releasedAt) {
+					rank += r.Layout.GetNodeCount()
 				}
 				// A fast holder passes its first copies on sooner, and serves most other holders if it has the chunks first.
 				load := float64(p.assigned.Count()+1) / r.Config.CapacityMbit(p.id)
@@ -57,9 +57,9 @@ func (r *Round) reassignUnsentChunks() {
 	r.assignFirstCopies()
 }
 
-// markPoorReceivers finds the receivers of whose first copies the lab sent at least half to another node as well, and twice
+// markSlowReceivers finds the receivers of whose first copies the lab sent at least half to another node as well, and twice
 // the share of the median receiver. They download or forward too slowly, for whatever reason (journal/source-selection.md).
-func (r *Round) markPoorReceivers() {
+func (r *Round) markSlowReceivers() {
 	if r.publication.offersAll {
 		return
 	}
@@ -79,15 +79,15 @@ func (r *Round) markPoorReceivers() {
 	slices.Sort(shares)
 	for _, p := range r.fullPeers {
 		// A mark stays, because faulty neighbours can raise the other shares later.
-		p.isPoorReceiver = p.isPoorReceiver || p.firstAssigned != 0 && getShare(p) >= max(0.5, 2*shares[(len(shares)-1)/2])
+		p.isSlowReceiver = p.isSlowReceiver || p.firstAssigned != 0 && getShare(p) >= max(0.5, 2*shares[(len(shares)-1)/2])
 		// One faulty neighbour can raise all shares, so that case has no effect beyond a further upload in this round.
-		p.isSuspect = p.isSuspect || p.isPoorReceiver || len(shares) > 0 && shares[0] >= 0.5 && (p.firstAssigned != 0 || slices.Contains(r.machine.base, p.id))
+		p.isSuspect = p.isSuspect || p.isSlowReceiver || len(shares) > 0 && shares[0] >= 0.5 && (p.firstAssigned != 0 || slices.Contains(r.machine.base, p.id))
 	}
 }
 
-func (r *Round) avoidPoorReceivers() {
+func (r *Round) avoidSlowReceivers() {
 	for _, p := range r.fullPeers {
-		if p.isPoorReceiver {
+		if p.isSlowReceiver {
 			r.machine.avoidedUntil[p.id] = r.Round + minAvoidedRounds + r.machine.random.Uint64N(minAvoidedRounds)
 		}
 	}
@@ -101,5 +101,5 @@ func (m *Machine) IsSlowPeer(id genesis.Participant) bool {
 		return false
 	}
 	p := m.round.findPeer(id)
-	return m.isAvoided(id) || (p != nil && (p.isPoorReceiver || p.asHolder.hasFailed))
+	return m.isAvoided(id) || (p != nil && (p.isSlowReceiver || p.asHolder.hasFailed))
 }

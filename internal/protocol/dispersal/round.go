@@ -24,18 +24,18 @@ const (
 
 // Consensus is what a full node's DAG says about the updates. *consensus.Round implements it.
 type Consensus interface {
-	Timely() lattice.Bits
-	Resolved() lattice.Bits
-	Stuck() lattice.Bits
+	GetTimely() lattice.Bits
+	GetResolved() lattice.Bits
+	GetUnapprovable() lattice.Bits
 	SetArriving(updates lattice.Bits)
 	CountRefusals(participant genesis.Participant) int
 	HasDeclined(creator int, participant genesis.Participant, stripe int) bool
-	EnoughEndorsed(stripe int) lattice.Bits
+	GetEnoughEndorsed(stripe int) lattice.Bits
 	CountEndorsedPieces(creator int) int
 	HasCut(creator int) bool
 	HasForks() bool
-	GraceEnd() (at time.Duration, isClosed bool)
-	ClosingProof() []byte
+	GetGraceEnd() (at time.Duration, isClosed bool)
+	GetClosingProof() []byte
 }
 
 // RoundOptions configures a Round.
@@ -47,8 +47,8 @@ type RoundOptions struct {
 	Geometry *update.Geometry
 	// Tuning is optional.
 	Tuning *timing.Parameters
-	// HomeStripes are the stripes that the audit needs for an approval.
-	HomeStripes availability.StripeSet
+	// AuditStripes are the stripes that the audit needs for an approval.
+	AuditStripes availability.StripeSet
 	// Stored holds the chunks that an earlier process stored. The Round keeps and modifies it. It may be nil.
 	Stored map[update.ID]update.ChunkSet
 	// Consensus is set on a full node, and VerifyClosingProof on a light node.
@@ -60,7 +60,7 @@ type RoundOptions struct {
 //
 //	State     Fetches                                     Next states
 //	unknown   nothing                                     sealed: AddHeaders
-//	sealed    the held stripes                            revealed: AddKey; keyless: ProgressTimeout after closing
+//	sealed    the active stripes                            revealed: AddKey; keyless: ProgressTimeout after closing
 //	keyless   nothing                                     revealed: AddKey
 //	revealed  also the pieces that lack endorsements
 //	excluded  nothing                                     Follows any state but accepted: AddRefusal, SetDemand
@@ -87,7 +87,7 @@ type entry struct {
 	stored update.ChunkSet
 	// submitted chunks are in an Audit job, and audited ones in a completed one.
 	submitted, audited update.ChunkSet
-	// auditedAt is when the sure pieces were audited. unendorsed holds the pieces that lack enough endorsements
+	// auditedAt is when the primary pieces were audited. unendorsed holds the pieces that lack enough endorsements
 	// one HolderTimeout later, and substituted those of them that this node fetches.
 	auditedAt               time.Duration
 	unendorsed, substituted update.ChunkSet
@@ -133,7 +133,7 @@ type Round struct {
 	transferMeter transferMeter
 	// starvedChunks holds the chunk indexes for which the neighbours are no source.
 	starvedChunks update.ChunkSet
-	// graceEnd is the result of Consensus.GraceEnd at the closing or the last restart of the timeouts, which count from quorumMissedAt.
+	// graceEnd is the result of Consensus.GetGraceEnd at the closing or the last restart of the timeouts, which count from quorumMissedAt.
 	graceEnd       machine.Deadline
 	quorumMissedAt time.Duration
 	// resolvedAt is when the number of resolved updates became resolvedCount.
@@ -231,11 +231,11 @@ func (r *Round) AddKey(now time.Duration, key Key) {
 // HandleAudit reports the stripes of an Audit job that the audit has seen.
 func (r *Round) HandleAudit(now time.Duration, participant genesis.Participant, stripes availability.StripeSet) {
 	e := &r.entries[participant]
-	if r.sureChunks&^e.audited != 0 {
+	if r.primaryChunks&^e.audited != 0 {
 		e.auditedAt = now
 	}
 	e.audited |= r.getChunks(stripes)
-	r.hasUnflushedAudits = r.hasUnflushedAudits || r.getChunks(stripes)&(r.heldChunks|e.declined|e.substituted) != 0
+	r.hasUnflushedAudits = r.hasUnflushedAudits || r.getChunks(stripes)&(r.activeChunks|e.declined|e.substituted) != 0
 	r.scheduleStep(now)
 }
 
@@ -260,7 +260,7 @@ func (r *Round) HandleDamage(now time.Duration, chunk update.ChunkID) {
 
 // HandleConsensus says that the round has closed, or that the DAG has new verdicts.
 func (r *Round) HandleConsensus(now time.Duration) {
-	if _, isClosed := r.Consensus.GraceEnd(); isClosed && !r.closedAt.IsSet() {
+	if _, isClosed := r.Consensus.GetGraceEnd(); isClosed && !r.closedAt.IsSet() {
 		r.markClosed(now)
 	}
 	r.refuseUnavailable()
@@ -304,7 +304,7 @@ func (r *Round) pollTimeouts(now time.Duration) {
 		r.measureTransfer(now)
 		r.repeatHellos(now)
 		if r.demand == nil {
-			r.updateHeldStripes(now)
+			r.updateActiveStripes(now)
 			r.readRefusals()
 			r.readEndorsements(now)
 		} else {

@@ -32,7 +32,7 @@ func TestLabSuppliesWhatASlowHolderWouldDelay(t *testing.T) {
 	f.deliver(slower, 1)
 	f.announce(last, allChunks, last)
 	f.runBacklog(time.Second, slow, 1, fast, otherFast, last)
-	f.requireStored(last, sureChunks)
+	f.requireStored(last, primaryChunks)
 }
 
 func TestLateRequestIsRepeatedToAnIdleHolderOnAnIdleLink(t *testing.T) {
@@ -94,7 +94,7 @@ func TestAnnouncementsAreBatchedDuringABacklog(t *testing.T) {
 
 func TestLabAvoidsAReceiverWhoseFirstCopiesItHadToSendAgain(t *testing.T) {
 	f, peers := newLab(t)
-	poor, firstCopies := peers[0], f.getOffer(peers[0])
+	slow, firstCopies := peers[0], f.getOffer(peers[0])
 	f.runUpload(peers, stripeCount, 10*millisecond)
 	f.advance(time.Second)
 	f.receive(peers[1], Message{Requests: listChunks(firstCopies, lightLab)})
@@ -107,50 +107,50 @@ func TestLabAvoidsAReceiverWhoseFirstCopiesItHadToSendAgain(t *testing.T) {
 	}
 	f.Release(f.now, Key{ID: getPayloadID(lightLab)})
 	f.advance(100 * millisecond)
-	if f.getOffer(poor) != 0 || !f.machine.IsSlowPeer(poor) || f.machine.IsSlowPeer(peers[1]) {
-		t.Errorf("the poor receiver is offered %#x, or it is not the only slow peer", f.getOffer(poor))
+	if f.getOffer(slow) != 0 || !f.machine.IsSlowPeer(slow) || f.machine.IsSlowPeer(peers[1]) {
+		t.Errorf("the slow receiver is offered %#x, or it is not the only slow peer", f.getOffer(slow))
 	}
 }
 
 func TestSlowOwnUploadPrecedesForwarding(t *testing.T) {
 	f, peer := newHolder(t)
 	f.addHeaders(lightLab)
-	f.storeChunks(sureChunks, lightLab)
+	f.storeChunks(primaryChunks, lightLab)
 	f.Release(f.now, Key{ID: getPayloadID(f.Self)})
 	f.receive(peer, Message{Requests: listChunks(allChunks, f.Self)})
 	f.advance(2 * time.Second)
-	f.receive(peer, Message{Requests: listChunks(sureChunks, lightLab)})
+	f.receive(peer, Message{Requests: listChunks(primaryChunks, lightLab)})
 	if f.advance(500 * millisecond); f.sentCounts[peer] != stripeCount {
 		t.Fatalf("%d chunks are sent while the own %d are unacknowledged", f.sentCounts[peer], stripeCount)
 	}
 	f.announce(peer, allChunks, f.Self)
 	f.advance(500 * millisecond)
 	last := f.messages[peer][len(f.messages[peer])-1]
-	if f.sentCounts[peer] != stripeCount || last.Rejections.Count() != sureChunks.Count() || !slices.Equal(last.Announcements, last.Rejections) {
+	if f.sentCounts[peer] != stripeCount || last.Rejections.Count() != primaryChunks.Count() || !slices.Equal(last.Announcements, last.Rejections) {
 		t.Fatalf("after the acknowledgement the message is %+v, expected the requests rejected and announced again", last)
 	}
 	f.receive(peer, Message{Requests: last.Rejections})
-	if f.collectOutput(); f.sentCounts[peer] != stripeCount+sureChunks.Count() {
-		t.Errorf("%d chunks are sent, expected %d", f.sentCounts[peer], stripeCount+sureChunks.Count())
+	if f.collectOutput(); f.sentCounts[peer] != stripeCount+primaryChunks.Count() {
+		t.Errorf("%d chunks are sent, expected %d", f.sentCounts[peer], stripeCount+primaryChunks.Count())
 	}
 }
 
-func TestDebtorThatDeliversGetsTheShareOfTwoNodes(t *testing.T) {
+func TestOverQuotaPeerThatDeliversGetsTheShareOfTwoNodes(t *testing.T) {
 	// The link carries 51 chunks per second, of which 5% are 2.6 and 2/16 are 6.4.
 	f := newFixture(t, true, 100)
-	generous, slow, labs := f.getPeerAt(14), f.getPeerAt(13), f.listLightLabs(32)
-	f.connect(generous, slow)
+	fast, slow, labs := f.getPeerAt(14), f.getPeerAt(13), f.listLightLabs(32)
+	f.connect(fast, slow)
 	f.addHeaders(labs...)
 	f.announce(slow, 0x8000, labs[0])
 	f.advance(100*millisecond, slow)
-	f.announce(generous, sureChunks, labs...)
-	f.advance(2*time.Second, generous)
-	f.receive(slow, Message{Requests: listChunks(sureChunks, labs...)})
+	f.announce(fast, primaryChunks, labs...)
+	f.advance(2*time.Second, fast)
+	f.receive(slow, Message{Requests: listChunks(primaryChunks, labs...)})
 	for _, lab := range labs[:30] {
-		f.receive(generous, Message{Requests: listChunks(0xf800, lab)})
+		f.receive(fast, Message{Requests: listChunks(0xf800, lab)})
 		f.advance(100 * millisecond)
 	}
 	if count := f.sentCounts[slow] - initialCredit - creditRatio; count < 16 || count > 24 {
-		t.Errorf("in 3 s the debtor got %d chunks beyond its credit, expected 16 to 24", count)
+		t.Errorf("in 3 s the peer over its quota got %d chunks beyond its credit, expected 16 to 24", count)
 	}
 }

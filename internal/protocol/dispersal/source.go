@@ -55,7 +55,7 @@ func (r *Round) getBatchCount() int {
 
 func (r *Round) newRequestPool(queueTime time.Duration) *requestPool {
 	windowBytes := r.getBatchCount() * r.Geometry.ChunkBytes
-	if r.Layout.Count() == 1 {
+	if r.Layout.GetStripeCount() == 1 {
 		windowBytes = max(windowBytes, update.TargetChunkBytes/2)
 	}
 	// With few labs, doubling a small window would take most of the transfer.

@@ -28,7 +28,7 @@ func (r *Round) HasSlowUplink() bool {
 }
 
 func (r *Round) computeTransferLead() time.Duration {
-	transferTime := r.estimateTransferTime(r.Layout.FaultyLoad() / reliableLinkShare)
+	transferTime := r.estimateTransferTime(r.Layout.GetFaultyLoad() / reliableLinkShare)
 	return transferTime + r.timing.HolderTimeout() + r.timing.Feedback() - r.timing.Grace()
 }
 
@@ -40,7 +40,7 @@ func (r *Round) DescribeUploadProblem() string {
 			m.countConnected(m.base), len(m.base), m.countConnected(m.temporary))
 	}
 	uploadTime := getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, max(m.measurements.UplinkMbit, minUplinkMbit))
-	isIncomplete := own != nil && own.attemptCount > 1 && own.acknowledged != r.Geometry.AllChunks()
+	isIncomplete := own != nil && own.attemptCount > 1 && own.acknowledged != r.Geometry.GetAllChunks()
 	// Without any acknowledgement, the cause may as well be the header.
 	isUplinkSlow := m.measurements.UplinkMbit > 0 && (own == nil || own.acknowledged != 0) &&
 		uploadTime > r.getSlowestUploadTime(r.Geometry.ChunkCount)+r.timing.ChunkTimeout()

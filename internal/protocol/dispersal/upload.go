@@ -10,20 +10,20 @@ import (
 )
 
 const (
-	// A peer is in debt once it was sent creditRatio times the chunks that it delivered, plus initialCredit.
+	// A peer is over its quota once it was sent creditRatio times the chunks that it delivered, plus initialCredit.
 	creditRatio   = 8
 	initialCredit = 32
 	// Distant nodes reach fastUplinkMbit in slow start, before they could pause their forwarding.
 	fastUplinkMbit = 10 * slowestUplinkMbit
-	// Peers in debt share what the others leave of usableShare of the nominal link rate, and at least minDebtorShare of it.
-	usableShare    = 0.65
-	minDebtorShare = 0.05
+	// Peers over their quota share what the others leave of usableShare of the nominal link rate, and at least minOverQuotaShare of it.
+	usableShare       = 0.65
+	minOverQuotaShare = 0.05
 )
 
 // uploads keeps peers that only fetch from taking the uplink. A token is one chunk.
 type uploads struct {
-	// allChunks is charged for every sent chunk, and debtorChunks for the deferred ones.
-	allChunks, debtorChunks resource.Bucket
+	// allChunks is charged for every sent chunk, and overQuotaChunks for the deferred ones.
+	allChunks, overQuotaChunks resource.Bucket
 	// isUplinkFast says that the neighbours have confirmed chunks at fastUplinkMbit, or minNominalShare of the link rate, during the own upload.
 	isUplinkFast bool
 }
@@ -40,21 +40,21 @@ func chargeChunks(now time.Duration, bucket *resource.Bucket, limit resource.Lim
 	bucket.Charge(now, limit, float64(count))
 }
 
-// getCredit returns the number of chunks that p may be sent without being in debt. A node that needs a stripe as a substitute,
-// or as its home stripe, has nothing that the sure holders lack. It therefore gets twice its share of that stripe from each source.
+// getCredit returns the number of chunks that p may be sent without being over its quota. A node that needs a stripe as a substitute,
+// or as its audit stripe, has nothing that the primary holders lack. It therefore gets twice its share of that stripe from each source.
 func (r *Round) getCredit(p *peer) int {
 	credit := creditRatio*p.deliveredCount + initialCredit
 	if creator, isFull := r.Config.CreatorIndex(p.id); isFull && r.isFull() && !r.isLagging[creator] {
-		stripes := (r.heldByCreator[creator] | r.Layout.HomeStripes(creator)) & r.Layout.SureStripes(r.creator)
-		if r.Layout.IsSureHolder(creator) {
-			stripes &^= r.Layout.SureStripes(creator)
+		stripes := (r.activeByCreator[creator] | r.Layout.GetAuditStripes(creator)) & r.Layout.GetPrimaryStripes(r.creator)
+		if r.Layout.IsPrimaryHolder(creator) {
+			stripes &^= r.Layout.GetPrimaryStripes(creator)
 		}
 		credit += stripes.Count() * 2 * r.labCount * r.Geometry.ChunksPerPiece / sourceCount
 	}
 	return credit
 }
 
-// serveRequests sends the requested chunks at once, unless p is in debt. Each peer's chunks keep the order of its requests.
+// serveRequests sends the requested chunks at once, unless p is over its quota. Each peer's chunks keep the order of its requests.
 func (r *Round) serveRequests(now time.Duration, p *peer, requests ChunkList) error {
 	var chunks []update.ChunkID
 	for participant, index := range requests.All() {
@@ -131,32 +131,32 @@ func (r *Round) sendChunks(now time.Duration, p *peer, chunks []update.ChunkID) 
 	r.ready.Sends = append(r.ready.Sends, Send{p.id, chunks})
 }
 
-// sendDeferredChunks gives the spare capacity to the peers with the least debt, in proportion to what they delivered.
+// sendDeferredChunks gives the spare capacity to the peers with the lowest quota use, in proportion to what they delivered.
 func (r *Round) sendDeferredChunks(now time.Duration) {
-	getDebt := func(p *peer) float64 { return float64(p.sentCount) / float64(r.getCredit(p)) }
+	getQuotaUse := func(p *peer) float64 { return float64(p.sentCount) / float64(r.getCredit(p)) }
 	for !r.isUplinkCongested() {
 		var best *peer
 		for _, p := range r.fullPeers {
-			if len(p.deferred) > 0 && (best == nil || getDebt(p) < getDebt(best)) {
+			if len(p.deferred) > 0 && (best == nil || getQuotaUse(p) < getQuotaUse(best)) {
 				best = p
 			}
 		}
 		if best == nil {
 			return
 		}
-		debtorLimit := r.getUploadLimit(minDebtorShare)
-		// A holder with a slow uplink is always in debt. In a small network it needs more than that from each neighbour.
+		overQuotaLimit := r.getUploadLimit(minOverQuotaShare)
+		// A holder with a slow uplink is always over its quota. In a small network it needs more than that from each neighbour.
 		if best.deliveredCount > 0 {
-			debtorLimit = r.getUploadLimit(max(minDebtorShare, 2/float64(r.Layout.NodeCount())))
+			overQuotaLimit = r.getUploadLimit(max(minOverQuotaShare, 2/float64(r.Layout.GetNodeCount())))
 		}
 		hasSpareCapacity := r.allChunks.GetBalance(now, r.getUploadLimit(usableShare)) >= 0
-		hasDebtorTokens := r.debtorChunks.GetBalance(now, debtorLimit) >= 0
-		if getDebt(best) >= 1 && !hasSpareCapacity && !hasDebtorTokens {
+		hasOverQuotaTokens := r.overQuotaChunks.GetBalance(now, overQuotaLimit) >= 0
+		if getQuotaUse(best) >= 1 && !hasSpareCapacity && !hasOverQuotaTokens {
 			r.scheduleStep(now)
 			return
 		}
 		count := min(len(best.deferred), r.getBatchCount())
-		chargeChunks(now, &r.debtorChunks, debtorLimit, count)
+		chargeChunks(now, &r.overQuotaChunks, overQuotaLimit, count)
 		r.sendChunks(now, best, best.deferred[:count:count])
 		best.deferred = best.deferred[count:]
 	}

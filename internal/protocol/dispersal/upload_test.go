@@ -14,10 +14,10 @@ func TestForwardingContinuesIfMostNeighborsConfirmAFastUplink(t *testing.T) {
 		peers, labs := []genesis.Participant{f.getPeerAt(12), f.getPeerAt(13), f.getPeerAt(14)}, f.listLightLabs(8)
 		f.connect(peers...)
 		f.addHeaders(labs...)
-		f.storeChunks(sureChunks, labs...)
+		f.storeChunks(primaryChunks, labs...)
 		f.Release(f.now, Key{ID: getPayloadID(f.Self)})
 		for _, peer := range peers {
-			f.receive(peer, Message{Requests: append(listChunks(1, f.Self), listChunks(sureChunks, labs[:7]...)...)})
+			f.receive(peer, Message{Requests: append(listChunks(1, f.Self), listChunks(primaryChunks, labs[:7]...)...)})
 		}
 		f.advance(500 * millisecond)
 		for _, peer := range peers[:confirmerCount] {
@@ -25,7 +25,7 @@ func TestForwardingContinuesIfMostNeighborsConfirmAFastUplink(t *testing.T) {
 		}
 		f.advance(3 * time.Second)
 		sentCount := f.sentCounts[peers[0]]
-		f.receive(peers[0], Message{Requests: listChunks(sureChunks, labs[7])})
+		f.receive(peers[0], Message{Requests: listChunks(primaryChunks, labs[7])})
 		if f.advance(500 * millisecond); (f.sentCounts[peers[0]] > sentCount) != isForwarding {
 			t.Errorf("%d confirmers: %d further chunks are sent, expected forwarding %t", confirmerCount, f.sentCounts[peers[0]]-sentCount, isForwarding)
 		}
@@ -36,15 +36,15 @@ func TestRequestsReportEachReceivedChunkOnce(t *testing.T) {
 	f, peer := newHolder(t)
 	labs := f.listLightLabs(3)
 	f.addHeaders(labs...)
-	f.announce(peer, sureChunks, labs[:2]...)
+	f.announce(peer, primaryChunks, labs[:2]...)
 	f.advance(time.Second, peer)
-	f.announce(peer, sureChunks, labs[2])
+	f.announce(peer, primaryChunks, labs[2])
 	f.advance(100 * millisecond)
 	reportedCount := 0
 	for _, message := range f.messages[peer] {
 		reportedCount += int(message.ReceivedCount)
 	}
-	if expected := 2 * sureChunks.Count(); reportedCount != expected {
+	if expected := 2 * primaryChunks.Count(); reportedCount != expected {
 		t.Errorf("%d chunks are reported, expected %d", reportedCount, expected)
 	}
 }

@@ -40,13 +40,13 @@ func TestFailuresBackOffOncePerAttempt(t *testing.T) {
 		tracker.Add(now, 7, 2, 10)
 		tracker.Fail(now, 7, 2)
 		tracker.Fail(now, 7, 1)
-		at, _ := tracker.NextTick(now)
+		at, _ := tracker.GetNextTick(now)
 		if at != now+delay*millisecond || tracker.GetCapacity(at-1, 7) != 0 || tracker.GetCapacity(at, 7) == 0 {
 			t.Fatalf("a failure at %v delays the peer until %v, expected %d ms", now, at, delay)
 		}
 		now = at
 	}
-	if _, ok := tracker.NextTick(now); ok || !tracker.IsIdle() {
+	if _, ok := tracker.GetNextTick(now); ok || !tracker.IsIdle() {
 		t.Error("the tracker has a timer or a request after all failed")
 	}
 }
@@ -79,14 +79,14 @@ func TestWindowFillsTheLinkAndBoundsItsQueue(t *testing.T) {
 func TestSilentPeerIsReplacedAndLaterAskedAgain(t *testing.T) {
 	tracker := NewTracker[string](testOptions)
 	tracker.Add(0, 1, "a", 10)
-	at, _ := tracker.NextTick(0)
+	at, _ := tracker.GetNextTick(0)
 	if expired := tracker.Expire(at); at != time.Second || !slices.Equal(expired, []Request[string]{{1, "a"}}) {
 		t.Fatalf("%v expired at %v, expected the request at 1s", expired, at)
 	}
 	if tracker.IsPending("a") || !tracker.IsOverdue(1) || tracker.GetCapacity(at, 1) != 0 {
 		t.Error("an overdue request is pending, or its peer has capacity")
 	}
-	at, _ = tracker.NextTick(at)
+	at, _ = tracker.GetNextTick(at)
 	tracker.Expire(at)
 	if at != abandonTimeoutCount*time.Second || tracker.GetCapacity(at, 1) != testOptions.MinWindowBytes {
 		t.Errorf("the peer has capacity %d at %v", tracker.GetCapacity(at, 1), at)
@@ -100,7 +100,7 @@ func TestKeptOverdueRequestBlocksItsPeerUntilItEnds(t *testing.T) {
 	tracker.Add(0, 1, "a", 10)
 	tracker.Expire(time.Minute)
 	tracker.Expire(time.Hour)
-	if _, hasTimer := tracker.NextTick(time.Hour); hasTimer || tracker.GetCapacity(time.Hour, 1) != 0 {
+	if _, hasTimer := tracker.GetNextTick(time.Hour); hasTimer || tracker.GetCapacity(time.Hour, 1) != 0 {
 		t.Error("the tracker has a timer, or the peer has capacity")
 	}
 	if !tracker.Complete(time.Hour, 1, "a") || tracker.GetCapacity(time.Hour, 1) == 0 {

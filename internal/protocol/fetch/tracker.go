@@ -263,8 +263,8 @@ func (t *Tracker[K]) Expire(now time.Duration) []Request[K] {
 	return expired
 }
 
-// NextTick returns the next time at which Expire has an effect or, after now, a peer's backoff ends.
-func (t *Tracker[K]) NextTick(now time.Duration) (at time.Duration, ok bool) {
+// GetNextTick returns the next time at which Expire has an effect or, after now, a peer's backoff ends.
+func (t *Tracker[K]) GetNextTick(now time.Duration) (at time.Duration, ok bool) {
 	at = math.MaxInt64
 	for _, w := range t.order {
 		if w.overdueCount > 0 {

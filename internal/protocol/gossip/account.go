@@ -27,8 +27,8 @@ const (
 
 // The cost of input is its length, plus these amounts for work that does not depend on the length.
 const (
-	messageCost  = 128
-	greetingCost = 64 << 10
+	messageCost   = 128
+	handshakeCost = 64 << 10
 	// droppedEventFactor multiplies the length of an event that was verified and never admitted.
 	droppedEventFactor = 8
 )
@@ -86,7 +86,7 @@ func (r *Round) refundInput(creator, byteCount int) {
 // disconnection would also end the transfer of its payloads.
 func (r *Round) reportExcess(creator int) {
 	a := r.updateAccount(creator)
-	excess := -int(a.redundant.GetBalance(r.now, r.getRedundantLimit())) - min(r.backlog.ContinuingBytes(creator), MaxBacklogBytes)
+	excess := -int(a.redundant.GetBalance(r.now, r.getRedundantLimit())) - min(r.backlog.GetContinuingBytes(creator), MaxBacklogBytes)
 	if excess > 0 {
 		a.redundant.Refund(float64(excess))
 		r.output.Charges = append(r.output.Charges, machine.Charge{Peer: r.config.FullNodes[creator], Cost: excessCostFactor * excess})

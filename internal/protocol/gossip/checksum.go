@@ -30,7 +30,7 @@ type announcedEvent struct {
 func (r *Round) addAnnouncement(list *heightList, p *peer, stream int) {
 	height := r.streams[stream].height
 	if list.add(stream, height); stream < r.creatorCount {
-		list.checksums = binary.BigEndian.AppendUint16(list.checksums, computeChecksum(&r.graph.Event(stream, height).Hash, p.ownSalt))
+		list.checksums = binary.BigEndian.AppendUint16(list.checksums, computeChecksum(&r.graph.GetEvent(stream, height).Hash, p.ownSalt))
 	}
 }
 
@@ -43,7 +43,7 @@ func (r *Round) receiveAnnouncements(p *peer, batch *Batch) error {
 		if eventCount++; len(checksums) >= checksumBytes {
 			p.announced[stream] = announcedEvent{height, binary.BigEndian.Uint16(checksums)}
 			checksums = checksums[checksumBytes:]
-			r.compareChecksum(p, r.graph.Event(stream, height))
+			r.compareChecksum(p, r.graph.GetEvent(stream, height))
 		}
 	})
 	if err == nil && len(checksums) > 0 {

@@ -43,22 +43,22 @@ func (n *network) addFollowedBombs(graph *dag.Graph, bombSize, peerCount int) {
 // until node 0 has admitted all events, and the number of envelopes that it received for each.
 func measureBombCatchUp(t testing.TB, count, bombSize, peerCount int) (duration time.Duration, copyCount float64) {
 	n := newNetwork(t, count)
-	source, node := n.newNode(1).Consensus().Graph(), n.nodes[0]
+	source, node := n.newNode(1).GetConsensus().GetGraph(), n.nodes[0]
 	n.addFollowedBombs(source, bombSize, peerCount)
 	for peer := range peerCount + 1 {
-		n.nodes[peer].Consensus().DisableSigning()
+		n.nodes[peer].GetConsensus().DisableSigning()
 	}
 	for peer := 1; peer <= peerCount; peer++ {
-		for _, event := range source.Events() {
-			_, err := n.nodes[peer].Consensus().Graph().AddTrusted(source.Envelope(event))
+		for _, event := range source.GetEvents() {
+			_, err := n.nodes[peer].GetConsensus().GetGraph().AddTrusted(source.GetEnvelope(event))
 			n.check(err)
 		}
 		n.connect(0, peer)
 	}
-	for node.Consensus().SetDeadline(0); len(node.Consensus().Graph().Events()) < len(source.Events()) && n.now < time.Minute; {
+	for node.GetConsensus().SetDeadline(0); len(node.GetConsensus().GetGraph().GetEvents()) < len(source.GetEvents()) && n.now < time.Minute; {
 		n.runUntil(n.now + 100*time.Millisecond)
 	}
-	return n.now, float64(node.Statistics().ItemsReceived) / float64(len(source.Events()))
+	return n.now, float64(node.GetStatistics().ItemsReceived) / float64(len(source.GetEvents()))
 }
 
 // Honest nodes follow the bombs while a fault leaves them without a quorum. The nodes that return need all of them.

@@ -24,12 +24,12 @@ import (
 type Protocol interface {
 	machine.Machine[Ready]
 	machine.Receiver
-	Consensus() *consensus.Round
+	GetConsensus() *consensus.Round
 	Restore(records [][]byte) error
 	PublishNote(kind NoteKind, body []byte) error
 	AddKey(now time.Duration, participant genesis.Participant, reveal []byte)
 	IsStalled(now time.Duration) bool
-	Statistics() Statistics
+	GetStatistics() Statistics
 }
 
 var _ Protocol = (*Round)(nil)

@@ -21,53 +21,53 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Batch_Greeting int32
+type Batch_Handshake int32
 
 const (
-	Batch_GREETING_NONE Batch_Greeting = 0
+	Batch_HANDSHAKE_NONE Batch_Handshake = 0
 	// The sender opened the round or the link. The receiver discards what it knows of the sender and replies.
-	Batch_GREETING_HELLO Batch_Greeting = 1
-	Batch_GREETING_REPLY Batch_Greeting = 2
+	Batch_HANDSHAKE_HELLO Batch_Handshake = 1
+	Batch_HANDSHAKE_REPLY Batch_Handshake = 2
 )
 
-// Enum value maps for Batch_Greeting.
+// Enum value maps for Batch_Handshake.
 var (
-	Batch_Greeting_name = map[int32]string{
-		0: "GREETING_NONE",
-		1: "GREETING_HELLO",
-		2: "GREETING_REPLY",
+	Batch_Handshake_name = map[int32]string{
+		0: "HANDSHAKE_NONE",
+		1: "HANDSHAKE_HELLO",
+		2: "HANDSHAKE_REPLY",
 	}
-	Batch_Greeting_value = map[string]int32{
-		"GREETING_NONE":  0,
-		"GREETING_HELLO": 1,
-		"GREETING_REPLY": 2,
+	Batch_Handshake_value = map[string]int32{
+		"HANDSHAKE_NONE":  0,
+		"HANDSHAKE_HELLO": 1,
+		"HANDSHAKE_REPLY": 2,
 	}
 )
 
-func (x Batch_Greeting) Enum() *Batch_Greeting {
-	p := new(Batch_Greeting)
+func (x Batch_Handshake) Enum() *Batch_Handshake {
+	p := new(Batch_Handshake)
 	*p = x
 	return p
 }
 
-func (x Batch_Greeting) String() string {
+func (x Batch_Handshake) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Batch_Greeting) Descriptor() protoreflect.EnumDescriptor {
+func (Batch_Handshake) Descriptor() protoreflect.EnumDescriptor {
 	return file_gossip_proto_enumTypes[0].Descriptor()
 }
 
-func (Batch_Greeting) Type() protoreflect.EnumType {
+func (Batch_Handshake) Type() protoreflect.EnumType {
 	return &file_gossip_proto_enumTypes[0]
 }
 
-func (x Batch_Greeting) Number() protoreflect.EnumNumber {
+func (x Batch_Handshake) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Batch_Greeting.Descriptor instead.
-func (Batch_Greeting) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use Batch_Handshake.Descriptor instead.
+func (Batch_Handshake) EnumDescriptor() ([]byte, []int) {
 	return file_gossip_proto_rawDescGZIP(), []int{0, 0}
 }
 
@@ -77,8 +77,8 @@ func (Batch_Greeting) EnumDescriptor() ([]byte, []int) {
 // A list of heights holds pairs: the stream index minus the previous pair's, then the number of items held.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A greeting comes with all of the sender's non-zero heights in announcements.
-	Greeting Batch_Greeting `protobuf:"varint,1,opt,name=greeting,proto3,enum=jinhollow.gossip.Batch_Greeting" json:"greeting,omitempty"`
+	// A handshake comes with all of the sender's non-zero heights in announcements.
+	Handshake Batch_Handshake `protobuf:"varint,1,opt,name=handshake,proto3,enum=jinhollow.gossip.Batch_Handshake" json:"handshake,omitempty"`
 	// Heights that the sender has admitted.
 	Announcements []uint32 `protobuf:"varint,2,rep,packed,name=announcements,proto3" json:"announcements,omitempty"`
 	// If not empty, a bitmap of the creators whose new items the receiver must push. It replaces the previous bitmap.
@@ -96,7 +96,7 @@ type Batch struct {
 	Keys [][]byte `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Two bytes for each pair of announcements that names an event.
 	Checksums []byte `protobuf:"bytes,11,opt,name=checksums,proto3" json:"checksums,omitempty"`
-	// A greeting has the salt of the sender's checksums on this link.
+	// A handshake has the salt of the sender's checksums on this link.
 	Salt uint64 `protobuf:"fixed64,12,opt,name=salt,proto3" json:"salt,omitempty"`
 	// A nonce that the receiver returns in pong, or 0.
 	Ping uint64 `protobuf:"fixed64,13,opt,name=ping,proto3" json:"ping,omitempty"`
@@ -139,11 +139,11 @@ func (*Batch) Descriptor() ([]byte, []int) {
 	return file_gossip_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Batch) GetGreeting() Batch_Greeting {
+func (x *Batch) GetHandshake() Batch_Handshake {
 	if x != nil {
-		return x.Greeting
+		return x.Handshake
 	}
-	return Batch_GREETING_NONE
+	return Batch_HANDSHAKE_NONE
 }
 
 func (x *Batch) GetAnnouncements() []uint32 {
@@ -323,9 +323,9 @@ var File_gossip_proto protoreflect.FileDescriptor
 
 const file_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\fgossip.proto\x12\x10jinhollow.gossip\"\xeb\x04\n" +
-	"\x05Batch\x12<\n" +
-	"\bgreeting\x18\x01 \x01(\x0e2 .jinhollow.gossip.Batch.GreetingR\bgreeting\x12$\n" +
+	"\fgossip.proto\x12\x10jinhollow.gossip\"\xf2\x04\n" +
+	"\x05Batch\x12?\n" +
+	"\thandshake\x18\x01 \x01(\x0e2!.jinhollow.gossip.Batch.HandshakeR\thandshake\x12$\n" +
 	"\rannouncements\x18\x02 \x03(\rR\rannouncements\x12$\n" +
 	"\rsubscriptions\x18\x03 \x01(\fR\rsubscriptions\x12\x1a\n" +
 	"\brequests\x18\x04 \x03(\rR\brequests\x12\x16\n" +
@@ -342,11 +342,11 @@ const file_gossip_proto_rawDesc = "" +
 	"\x04ping\x18\r \x01(\x06R\x04ping\x12\x12\n" +
 	"\x04pong\x18\x0e \x01(\x06R\x04pong\x12+\n" +
 	"\x11key_announcements\x18\x0f \x01(\fR\x10keyAnnouncements\x12!\n" +
-	"\fkey_requests\x18\x10 \x01(\fR\vkeyRequests\"E\n" +
-	"\bGreeting\x12\x11\n" +
-	"\rGREETING_NONE\x10\x00\x12\x12\n" +
-	"\x0eGREETING_HELLO\x10\x01\x12\x12\n" +
-	"\x0eGREETING_REPLY\x10\x02\"r\n" +
+	"\fkey_requests\x18\x10 \x01(\fR\vkeyRequests\"I\n" +
+	"\tHandshake\x12\x12\n" +
+	"\x0eHANDSHAKE_NONE\x10\x00\x12\x13\n" +
+	"\x0fHANDSHAKE_HELLO\x10\x01\x12\x13\n" +
+	"\x0fHANDSHAKE_REPLY\x10\x02\"r\n" +
 	"\n" +
 	"SignedNote\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x1a\n" +
@@ -369,12 +369,12 @@ func file_gossip_proto_rawDescGZIP() []byte {
 var file_gossip_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_gossip_proto_goTypes = []any{
-	(Batch_Greeting)(0), // 0: jinhollow.gossip.Batch.Greeting
-	(*Batch)(nil),       // 1: jinhollow.gossip.Batch
-	(*SignedNote)(nil),  // 2: jinhollow.gossip.SignedNote
+	(Batch_Handshake)(0), // 0: jinhollow.gossip.Batch.Handshake
+	(*Batch)(nil),        // 1: jinhollow.gossip.Batch
+	(*SignedNote)(nil),   // 2: jinhollow.gossip.SignedNote
 }
 var file_gossip_proto_depIdxs = []int32{
-	0, // 0: jinhollow.gossip.Batch.greeting:type_name -> jinhollow.gossip.Batch.Greeting
+	0, // 0: jinhollow.gossip.Batch.handshake:type_name -> jinhollow.gossip.Batch.Handshake
 	2, // 1: jinhollow.gossip.Batch.notes:type_name -> jinhollow.gossip.SignedNote
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type

@@ -89,7 +89,7 @@ func (r *Round) considerKey(source *peer, participant genesis.Participant, revea
 // matchKey returns the index in r.keys of a valid reveal, which it adopts if it is new.
 func (r *Round) matchKey(participant genesis.Participant, reveal []byte) (index int, isMatched bool) {
 	var hashes [maxKeysPerLab]*signing.Hash
-	if headers := r.graph.Headers(participant); len(headers) > 0 {
+	if headers := r.graph.GetHeaders(participant); len(headers) > 0 {
 		hashes[0] = &headers[0].PayloadHash
 	}
 	if r.table != nil && r.table[participant].Kind == certificate.Accept {

@@ -59,8 +59,8 @@ func TestKeyOfTheAcceptedHeaderReachesANodeThatKnowsAnother(t *testing.T) {
 	}
 	n.connect(3, 4)
 	n.runUntil(3 * testDeadline)
-	decision := n.nodes[3].Consensus().Decision()
-	n.apply(4, func(node *testNode) { n.check(node.Consensus().AdoptDecision(*decision)) })
+	decision := n.nodes[3].GetConsensus().GetDecision()
+	n.apply(4, func(node *testNode) { n.check(node.GetConsensus().AdoptDecision(*decision)) })
 	if !slices.ContainsFunc(n.nodes[4].keys, func(key Key) bool { return key.PayloadHash == decision.Table[0].PayloadHash }) {
 		t.Errorf("node 4 has the keys %v, and the table has %v", n.nodes[4].keys, decision.Table[0])
 	}
@@ -110,7 +110,7 @@ func TestSlowTreesCauseFewCopiesOfAKey(t *testing.T) {
 
 func TestAnnouncedKeyIsRequestedAfterTheRepairTimeout(t *testing.T) {
 	n := newNetwork(t, 4)
-	node, timeout := n.newGreetedNode(), timing.New(n.Config).RepairTimeout()
+	node, timeout := n.newNodeAfterHandshake(), timing.New(n.Config).RepairTimeout()
 	n.check(node.Receive(0, 1, EncodeBatch(1, &Batch{KeyAnnouncements: []byte{0, 2, 9, 9}})))
 	for _, now := range []time.Duration{0, timeout - 1, timeout + timing.New(n.Config).GossipTick()} {
 		node.Tick(now)

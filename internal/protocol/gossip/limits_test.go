@@ -29,12 +29,12 @@ func TestEveryKindOfRedundantInputIsBounded(t *testing.T) {
 	n.publishNote(1, NoteAttestation, []byte{2})
 	sender, twin := n.nodes[1], n.newNode(1)
 	twin.addEmptyEvent()
-	envelope := sender.Consensus().Graph().Envelope(sender.Consensus().Graph().Event(1, 1))
-	twin.Consensus().AddBatches(0, []dag.Batch{{Source: 0, Envelopes: [][]byte{envelope}}})
+	envelope := sender.GetConsensus().GetGraph().GetEnvelope(sender.GetConsensus().GetGraph().GetEvent(1, 1))
+	twin.GetConsensus().AddBatches(0, []dag.Batch{{Source: 0, Envelopes: [][]byte{envelope}}})
 	repeat := func(item []byte) [][]byte { return slices.Repeat([][]byte{item}, 1000) }
 	for name, batch := range map[string]*Batch{
 		"empty messages":    {},
-		"greetings":         {Greeting: Batch_GREETING_HELLO},
+		"handshakes":        {Handshake: Batch_HANDSHAKE_HELLO},
 		"announcements":     {Announcements: []uint32{2, 9}},
 		"subscriptions":     {Subscriptions: []byte{15}},
 		"requests":          {Requests: []uint32{0, 0}},
@@ -43,7 +43,7 @@ func TestEveryKindOfRedundantInputIsBounded(t *testing.T) {
 		"keys":              {Keys: repeat([]byte{0, 2, 9})},
 		"key announcements": {KeyAnnouncements: bytes.Repeat([]byte{0, 2, 9, 9}, 1000)},
 		"key requests":      {KeyRequests: bytes.Repeat([]byte{0, 2}, 1000)},
-		"fork proofs":       {ForkProofs: repeat(twin.graph.ForkProof(1).Append(nil))},
+		"fork proofs":       {ForkProofs: repeat(twin.graph.GetForkProof(1).Append(nil))},
 		"fetch requests":    {FetchRequests: repeat(nil)},
 		"fetch replies":     {FetchReplies: repeat(signing.Message{2}.Hash(signing.Hash{}).Bytes(nil))},
 	} {
@@ -88,7 +88,7 @@ func TestSenderOfAnInvalidItemIsRefusedForTheRound(t *testing.T) {
 			t.Errorf("%s: the sender is accepted again", name)
 		}
 	}
-	if receipt := n.newNode(0).Consensus().AddBatches(0, []dag.Batch{{Source: 1, Envelopes: forgedEvents}})[0]; receipt.Invalid != dag.VerificationBatchSize {
+	if receipt := n.newNode(0).GetConsensus().AddBatches(0, []dag.Batch{{Source: 1, Envelopes: forgedEvents}})[0]; receipt.Invalid != dag.VerificationBatchSize {
 		t.Errorf("%d forged events were verified, expected %d", receipt.Invalid, dag.VerificationBatchSize)
 	}
 }
@@ -106,7 +106,7 @@ func TestPaddedMessagesTakeLittleMemory(t *testing.T) {
 func TestLargestEventAndReplyFitIntoAMessage(t *testing.T) {
 	config := &genesis.Config{FullNodes: make([]genesis.Participant, genesis.MaxMembers)}
 	config.Members = make([]genesis.Member, genesis.MaxMembers)
-	if size := dag.MaxEnvelopeBytes(config) + 2*itemOverheadBytes + genesis.MaxMembers/8; size > MaxMessageBytes {
+	if size := dag.GetMaxEnvelopeBytes(config) + 2*itemOverheadBytes + genesis.MaxMembers/8; size > MaxMessageBytes {
 		t.Errorf("a message with one event has up to %d bytes, the limit is %d", size, MaxMessageBytes)
 	}
 }
@@ -114,11 +114,11 @@ func TestLargestEventAndReplyFitIntoAMessage(t *testing.T) {
 func TestNotesWaitUntilTheKeyMaySign(t *testing.T) {
 	n := newNetwork(t, 4)
 	node := n.nodes[0]
-	node.Consensus().DisableSigning()
+	node.GetConsensus().DisableSigning()
 	if n.publishNote(0, NoteOnline, nil); len(node.notes) > 0 {
 		t.Fatal("a node that may not sign signed a note")
 	}
-	node.Consensus().EnableSigning()
+	node.GetConsensus().EnableSigning()
 	if ready := node.Ready(); len(ready.Notes) != 1 || !ready.MustSync {
 		t.Fatalf("Ready is %+v, expected the note and a sync", ready)
 	}
@@ -126,7 +126,7 @@ func TestNotesWaitUntilTheKeyMaySign(t *testing.T) {
 	if ready := node.Ready(); len(ready.Notes) != 1 || ready.MustSync {
 		t.Fatalf("Ready is %+v, expected a progress note without a sync", ready)
 	}
-	node.Consensus().ReportUnknownOwnMessage()
+	node.GetConsensus().ReportUnknownOwnMessage()
 	if n.publishNote(0, NoteAttestation, nil); len(node.notes) > 0 {
 		t.Error("a node with a stale disk signed a note")
 	}

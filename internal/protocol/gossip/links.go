@@ -75,7 +75,7 @@ func (r *Round) runLinkTimers() {
 	if r.reportTimer.Expire(r.now) {
 		var claims []byte
 		hasLostLink := false
-		for _, creator := range r.topology.Neighbors(r.self) {
+		for _, creator := range r.topology.GetNeighbors(r.self) {
 			hasLostLink = hasLostLink || r.peersByCreator[creator] == nil && r.topology.getClaim(r.self, creator) != linkDown
 			claim := time.Duration(linkDown)
 			if p := r.peersByCreator[creator]; p != nil && p.isAnswered && p.failureCount == 0 {
@@ -99,7 +99,7 @@ func (r *Round) runLinkTimers() {
 }
 
 func (r *Round) applyLinkNote(creator int, claims []byte) {
-	if len(claims) == len(r.topology.Neighbors(creator)) && !slices.Equal(claims, r.topology.claims[creator]) {
+	if len(claims) == len(r.topology.GetNeighbors(creator)) && !slices.Equal(claims, r.topology.claims[creator]) {
 		r.topology.setClaims(creator, claims)
 		r.rerouteTimer.Arm(r.now + r.timing.RerouteDelay())
 	}

@@ -21,7 +21,7 @@ func measureFinality(t testing.TB, count, liarCount int, hasPings bool) time.Dur
 	n.connectAll()
 	for index, node := range n.nodes {
 		if !hasPings || index < liarCount {
-			n.publishNote(index, noteLinks, make([]byte, len(n.topology.Neighbors(index))))
+			n.publishNote(index, noteLinks, make([]byte, len(n.topology.GetNeighbors(index))))
 			node.reportTimer.Clear()
 		}
 	}
@@ -68,7 +68,7 @@ func measureSpreadAfterCrashes(t testing.TB, count int, reportsLosses bool) time
 	n.runUntil(4 * time.Second)
 	for index := range count / 10 {
 		n.nodes[index].isFrozen = true
-		for _, neighbor := range n.topology.Neighbors(index) {
+		for _, neighbor := range n.topology.GetNeighbors(index) {
 			n.apply(neighbor, func(node *testNode) {
 				if node.RemovePeer(n.now, genesis.Participant(index)); !reportsLosses {
 					node.reportTimer.Clear()
@@ -80,7 +80,7 @@ func measureSpreadAfterCrashes(t testing.TB, count int, reportsLosses bool) time
 	n.runUntil(start)
 	n.publishAll(time.Millisecond)
 	for _, node := range n.nodes[count/10:] {
-		for node.Consensus().Status().HeaderCount < count-count/10 && n.now < start+time.Minute {
+		for node.GetConsensus().GetStatus().HeaderCount < count-count/10 && n.now < start+time.Minute {
 			n.runUntil(n.now + 5*time.Millisecond)
 		}
 	}

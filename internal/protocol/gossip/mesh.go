@@ -32,7 +32,7 @@ type Mesh struct {
 func NewMesh(config *genesis.Config, self genesis.Participant, topology *Topology, tuning *timing.Parameters) *Mesh {
 	m := &Mesh{topology: topology.copyGraph(), timing: tuning.GetSchedule(config)}
 	creator, _ := config.CreatorIndex(self)
-	neighbors := topology.Neighbors(creator)
+	neighbors := topology.GetNeighbors(creator)
 	var candidates []genesis.Participant
 	for _, other := range shuffleCreators(config, signing.NewMessage("rotation", config.NetworkID).Uint32(uint32(self))) {
 		if slices.Contains(neighbors, other) {
@@ -45,8 +45,8 @@ func NewMesh(config *genesis.Config, self genesis.Participant, topology *Topolog
 	return m
 }
 
-// Topology returns the base graph, for Options.Topology.
-func (m *Mesh) Topology() *Topology { return m.topology }
+// GetTopology returns the base graph, for Options.Topology.
+func (m *Mesh) GetTopology() *Topology { return m.topology }
 
 // Select returns the neighbours to request, and whether they differ from the previous result. Call it at least once
 // a second, with the result of Round.IsStalled (journal/dissemination.md).

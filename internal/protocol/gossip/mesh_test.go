@@ -14,13 +14,13 @@ func TestTopologyIsSymmetricBoundedAndShallow(t *testing.T) {
 	for count, maxDistance := range map[int]uint32{4: 1, 13: 1, 14: 3, 100: 4, 1000: 4} {
 		topology := NewTopology(testnetwork.New(count, count).Config)
 		for creator := range count {
-			neighbors := topology.Neighbors(creator)
+			neighbors := topology.GetNeighbors(creator)
 			eccentricity := slices.Max(topology.computeDelays(neighbors[0], creator, 1)) - 1
 			if len(neighbors) > map[bool]int{false: baseDegree, true: maxBaseDegree}[count == 1000] || slices.Contains(neighbors, creator) || eccentricity > maxDistance {
 				t.Fatalf("%d nodes: creator %d has neighbors %v and eccentricity %d", count, creator, neighbors, eccentricity)
 			}
 			for _, other := range neighbors {
-				if !slices.Contains(topology.Neighbors(other), creator) {
+				if !slices.Contains(topology.GetNeighbors(other), creator) {
 					t.Fatalf("%d nodes: edge %d-%d is one-way", count, creator, other)
 				}
 			}

@@ -12,7 +12,7 @@ import (
 
 const roundBytes = 8
 
-// PeekRound returns the round of a message. A node drops a message of a round that it does not hold: the greeting
+// PeekRound returns the round of a message. A node drops a message of a round that it does not hold: the handshake
 // that it sends on opening that round makes the neighbour send everything again.
 func PeekRound(message []byte) (round uint64, ok bool) {
 	if len(message) < roundBytes {

@@ -98,8 +98,8 @@ func (n *network) newNode(index int) *testNode {
 		RoundContext: context, Layout: availability.NewRoundLayout(context),
 		Self: genesis.Participant(index), Key: n.Keys[index], SignatureCache: n.cache,
 	}, Options{Topology: n.topology.copyGraph(), VerifyKey: verifyTestKey})
-	round.Consensus().SetDeadline(testDeadline)
-	round.Consensus().EnableSigning()
+	round.GetConsensus().SetDeadline(testDeadline)
+	round.GetConsensus().EnableSigning()
 	return &testNode{Round: round, index: index}
 }
 
@@ -128,12 +128,12 @@ func (n *network) apply(index int, input func(node *testNode)) {
 		ready := node.Ready()
 		n.handleReady(node, ready)
 		for _, header := range ready.Headers {
-			node.Consensus().Endorse(n.now, header, node.Consensus().Layout().Stripes())
-			node.Consensus().Approve(n.now, header)
+			node.GetConsensus().Endorse(n.now, header, node.GetConsensus().GetLayout().GetStripes())
+			node.GetConsensus().Approve(n.now, header)
 		}
 		hasInput = len(ready.Headers) > 0
 	}
-	if at, ok := node.NextTick(); ok && !node.tickAt.IsDue(at) {
+	if at, ok := node.GetNextTick(); ok && !node.tickAt.IsDue(at) {
 		node.tickAt.Arm(at)
 		n.schedule(at, func() {
 			if node.tickAt.Expire(n.now) {
@@ -155,7 +155,7 @@ func (n *network) handleReady(node *testNode, ready Ready) {
 		for _, p := range node.peers {
 			if n.adoptsDecisions {
 				n.schedule(n.now+3*n.delay, func() {
-					n.apply(p.creator, func(other *testNode) { n.check(other.Consensus().AdoptDecision(*ready.Decision)) })
+					n.apply(p.creator, func(other *testNode) { n.check(other.GetConsensus().AdoptDecision(*ready.Decision)) })
 				})
 			}
 		}
@@ -205,7 +205,7 @@ func (n *network) connect(first, second int) {
 }
 
 func (n *network) addBasePeers(index int) {
-	for _, other := range n.topology.Neighbors(index) {
+	for _, other := range n.topology.GetNeighbors(index) {
 		n.addPeer(index, other)
 	}
 }
@@ -222,7 +222,7 @@ func (n *network) publish(index int, payload string) { n.submit(index, index, pa
 func (n *network) submit(index, lab int, payload string) {
 	header := certificate.Header{Participant: genesis.Participant(lab), Round: 1, PayloadHash: signing.Sum(fmt.Append(nil, lab, payload))}
 	n.apply(index, func(node *testNode) {
-		n.check(node.Consensus().AddHeader(n.now, header.Sign(n.Config.NetworkID, n.Keys[lab])))
+		n.check(node.GetConsensus().AddHeader(n.now, header.Sign(n.Config.NetworkID, n.Keys[lab])))
 	})
 }
 
@@ -245,19 +245,19 @@ func (n *network) requireDecision() {
 		if node.isFrozen {
 			continue
 		}
-		decision := node.Consensus().Decision()
+		decision := node.GetConsensus().GetDecision()
 		if expected == nil {
 			expected = decision
 		}
 		if decision == nil || decision.Statement != expected.Statement || decision.Table[node.index].Kind != certificate.Accept {
-			n.t.Fatalf("node %d lacks the common decision or its accept at %v: %+v", node.index, n.now, node.Consensus().Status())
+			n.t.Fatalf("node %d lacks the common decision or its accept at %v: %+v", node.index, n.now, node.GetConsensus().GetStatus())
 		}
 	}
 }
 
 func (n *network) sumStatistics() (total Statistics) {
 	for _, node := range n.nodes {
-		statistics := node.Statistics()
+		statistics := node.GetStatistics()
 		total.MessagesReceived += statistics.MessagesReceived
 		total.ItemsReceived += statistics.ItemsReceived
 		total.DuplicateItems += statistics.DuplicateItems

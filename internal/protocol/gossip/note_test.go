@@ -9,11 +9,11 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// newGreetedNode returns node 0, with node 1 as its neighbour.
-func (n *network) newGreetedNode() *testNode {
+// newNodeAfterHandshake returns node 0, with node 1 as its neighbour.
+func (n *network) newNodeAfterHandshake() *testNode {
 	node := n.newNode(0)
 	node.AddPeer(0, 1)
-	n.check(node.Receive(0, 1, EncodeBatch(1, &Batch{Greeting: Batch_GREETING_HELLO})))
+	n.check(node.Receive(0, 1, EncodeBatch(1, &Batch{Handshake: Batch_HANDSHAKE_HELLO})))
 	return node
 }
 
@@ -21,14 +21,14 @@ func (n *network) newGreetedNode() *testNode {
 func TestModifiedOwnItemsAreNoUnknownOwnMessage(t *testing.T) {
 	n := newNetwork(t, 4)
 	newSigner := func() (*testNode, *Batch) {
-		node, own := n.newGreetedNode(), new(Batch)
+		node, own := n.newNodeAfterHandshake(), new(Batch)
 		for kind, body := range [][]byte{NoteOnline: nil, NoteModel: make([]byte, modelNoteBytes), NoteAttestation: {1}, NoteProgress: {1}} {
 			if kind > 0 {
 				n.check(node.PublishNote(NoteKind(kind), body))
 			}
 		}
 		node.addEmptyEvent()
-		own.Events = [][]byte{node.Consensus().Graph().Envelope(node.Ready().Events[0])}
+		own.Events = [][]byte{node.GetConsensus().GetGraph().GetEnvelope(node.Ready().Events[0])}
 		for _, s := range node.streams {
 			own.Notes = append(own.Notes, s.notes...)
 		}
@@ -53,7 +53,7 @@ func TestModifiedOwnItemsAreNoUnknownOwnMessage(t *testing.T) {
 
 func TestModelNoteWithAnInvalidStatementSignatureIsRefused(t *testing.T) {
 	n := newNetwork(t, 4)
-	node, signed := n.newGreetedNode(), &SignedNote{Stream: uint32(NoteModel)*4 + 1, Sequence: 1, Body: make([]byte, signedModelBytes)}
+	node, signed := n.newNodeAfterHandshake(), &SignedNote{Stream: uint32(NoteModel)*4 + 1, Sequence: 1, Body: make([]byte, signedModelBytes)}
 	signature := n.Keys[1].Sign(node.buildSignedBytes(signed))
 	signed.Signature = signature[:]
 	n.check(node.Receive(0, 1, EncodeBatch(1, &Batch{Notes: []*SignedNote{signed}})))
@@ -69,7 +69,7 @@ func TestModelNotesOfVersion2AreRestored(t *testing.T) {
 	var expected []Note
 	for sequence := range uint32(2) {
 		note := Note{Kind: NoteModel, Body: bytes.Repeat([]byte{byte(sequence)}, modelNoteBytes)}
-		note.Signature = n.Keys[0].Sign(note.ModelStatement(n.Config, 1).Message())
+		note.Signature = n.Keys[0].Sign(note.GetModelStatement(n.Config, 1).Message())
 		old := &SignedNote{Stream: uint32(NoteModel) * 4, Sequence: sequence + 1, Body: note.Body, Signature: note.Signature[:]}
 		records, expected = append(records, appendMessage([]byte{noteRecordTag}, old)), append(expected, note)
 	}
@@ -78,13 +78,13 @@ func TestModelNotesOfVersion2AreRestored(t *testing.T) {
 	}
 	var sent []*SignedNote
 	for restartCount := range 3 {
-		node := n.newGreetedNode()
-		node.Consensus().DisableSigning()
+		node := n.newNodeAfterHandshake()
+		node.GetConsensus().DisableSigning()
 		n.check(node.Restore(records))
 		if notes := node.Ready().Notes; len(notes) < 2 || !slices.EqualFunc(notes[:2], expected, isEqual) {
 			t.Fatalf("restart %d reports %v before it may sign, expected %v", restartCount, notes, expected)
 		}
-		node.Consensus().EnableSigning()
+		node.GetConsensus().EnableSigning()
 		n.check(node.PublishNote(NoteModel, expected[0].Body))
 		records = append(records, node.Ready().Records...)
 		n.check(node.Receive(0, 1, EncodeBatch(1, &Batch{Notes: sent})))
@@ -99,7 +99,7 @@ func TestModelNotesOfVersion2AreRestored(t *testing.T) {
 
 func TestNotesOfOneStreamAreBoundedInBytes(t *testing.T) {
 	n := newNetwork(t, 4)
-	node := n.newGreetedNode()
+	node := n.newNodeAfterHandshake()
 	for sequence := range uint32(MaxAttestationCount) {
 		signed := &SignedNote{Stream: uint32(NoteAttestation)*4 + 1, Sequence: sequence + 1, Body: make([]byte, MaxAttestationBytes)}
 		signature := n.Keys[1].Sign(node.buildSignedBytes(signed))

@@ -22,7 +22,7 @@ type slowNodeFixture struct {
 // newSlowNodeFixture returns a fixture in which every other node has signed 400 events.
 func newSlowNodeFixture(t *testing.T) slowNodeFixture {
 	n := newNetwork(t, 16)
-	f := slowNodeFixture{n, n.nodes[0], n.nodes[1].Consensus().Graph()}
+	f := slowNodeFixture{n, n.nodes[0], n.nodes[1].GetConsensus().GetGraph()}
 	for range 400 {
 		for creator := 1; creator < len(n.nodes); creator++ {
 			f.addEvent(creator, false)
@@ -30,22 +30,22 @@ func newSlowNodeFixture(t *testing.T) slowNodeFixture {
 	}
 	for _, peer := range []genesis.Participant{1, 2} {
 		f.node.AddPeer(0, peer)
-		n.check(f.node.Receive(0, peer, EncodeBatch(1, &Batch{Greeting: Batch_GREETING_HELLO})))
+		n.check(f.node.Receive(0, peer, EncodeBatch(1, &Batch{Handshake: Batch_HANDSHAKE_HELLO})))
 	}
 	f.tick()
 	return f
 }
 
 func (f slowNodeFixture) addEvent(creator int, isDeadline bool) []byte {
-	envelope := f.source.Sign(dag.Draft{Creator: creator, SelfParent: f.source.Tip(creator), Deadline: isDeadline}, f.Keys[creator])
+	envelope := f.source.Sign(dag.Draft{Creator: creator, SelfParent: f.source.GetTip(creator), Deadline: isDeadline}, f.Keys[creator])
 	_, err := f.source.AddTrusted(envelope)
 	f.check(err)
 	return envelope
 }
 
 func (f slowNodeFixture) listEnvelopes() (envelopes [][]byte) {
-	for _, event := range f.source.Events() {
-		envelopes = append(envelopes, f.source.Envelope(event))
+	for _, event := range f.source.GetEvents() {
+		envelopes = append(envelopes, f.source.GetEnvelope(event))
 	}
 	return envelopes
 }
@@ -58,7 +58,7 @@ func (f slowNodeFixture) deliver(peer genesis.Participant, envelopes ...[]byte) 
 
 func (f slowNodeFixture) announceAll(peer genesis.Participant) {
 	var heights heightList
-	for creator, height := range f.source.Heights() {
+	for creator, height := range f.source.GetHeights() {
 		heights.add(creator, height)
 	}
 	f.check(f.node.Receive(f.now, peer, EncodeBatch(1, &Batch{Announcements: heights.pairs})))
@@ -79,7 +79,7 @@ func corruptSignature(envelope []byte) []byte {
 func TestSlowNodeRequestsNothingThatItHasReceived(t *testing.T) {
 	f := newSlowNodeFixture(t)
 	// The first envelope waits for the last one for longer than PendingTimeout.
-	waiter := f.source.Sign(dag.Draft{Creator: 1, SelfParent: f.source.Tip(1), Parents: []*dag.Event{f.source.Tip(15)}}, f.Keys[1])
+	waiter := f.source.Sign(dag.Draft{Creator: 1, SelfParent: f.source.GetTip(1), Parents: []*dag.Event{f.source.GetTip(15)}}, f.Keys[1])
 	f.announceAll(2)
 	f.deliver(2, waiter)
 	f.deliver(1, f.listEnvelopes()...)
@@ -88,7 +88,7 @@ func TestSlowNodeRequestsNothingThatItHasReceived(t *testing.T) {
 			t.Fatalf("a tick admits %d events and drops %d", len(ready.Events), len(ready.Dropped))
 		}
 	}
-	statistics, heights := f.node.Statistics(), f.node.Consensus().Graph().Heights()
+	statistics, heights := f.node.GetStatistics(), f.node.GetConsensus().GetGraph().GetHeights()
 	if statistics.RepairRequests+statistics.FetchRequests > 0 || heights[1] != 401 {
 		t.Errorf("statistics are %+v and heights %v, expected no request and all events", statistics, heights)
 	}
@@ -98,8 +98,8 @@ func TestForgedEventInTheBacklogIsRepaired(t *testing.T) {
 	f := newSlowNodeFixture(t)
 	f.deliver(1, corruptSignature(f.listEnvelopes()[0]))
 	f.check(f.node.Receive(f.now, 2, EncodeBatch(1, &Batch{Announcements: []uint32{1, 1}})))
-	if ready := f.tick(); len(listDisconnected(ready)) != 1 || f.node.Statistics().RepairRequests != 1 {
-		t.Errorf("faulty neighbours are %v and statistics %+v, expected one of them and one repair", listDisconnected(ready), f.node.Statistics())
+	if ready := f.tick(); len(listDisconnected(ready)) != 1 || f.node.GetStatistics().RepairRequests != 1 {
+		t.Errorf("faulty neighbours are %v and statistics %+v, expected one of them and one repair", listDisconnected(ready), f.node.GetStatistics())
 	}
 }
 
@@ -116,21 +116,21 @@ func TestClosedNoteOvertakesTheBacklog(t *testing.T) {
 
 func TestFloodIsNotVerifiedAgain(t *testing.T) {
 	f := newSlowNodeFixture(t)
-	for f.source.Heights()[1] < 700 {
+	for f.source.GetHeights()[1] < 700 {
 		f.addEvent(1, false)
 	}
-	f.node.Consensus().SetDeadline(time.Hour)
+	f.node.GetConsensus().SetDeadline(time.Hour)
 	// The chain exceeds the limit of pending bytes. Each tick admits one burst, and the neighbour sends what then has room.
 	chain, start := f.listChain(1), f.now
 	f.deliver(1, chain...)
-	for f.node.Consensus().Graph().Heights()[1] < 700 && f.now < start+5*timing.Defaults.PendingTimeout {
+	for f.node.GetConsensus().GetGraph().GetHeights()[1] < 700 && f.now < start+5*timing.Defaults.PendingTimeout {
 		if dropped := f.tick().Dropped; len(dropped) > 0 {
 			t.Fatalf("%d events that wait for the admission limit are dropped at %v", len(dropped), f.now)
 		}
-		received := int(f.node.backlog.ReceivedHeight(1))
+		received := int(f.node.backlog.GetReceivedHeight(1))
 		f.deliver(1, chain[received:min(received+32, len(chain))]...)
 	}
-	if height := f.node.Consensus().Graph().Heights()[1]; height < 700 || f.now-start < 2*timing.Defaults.PendingTimeout {
+	if height := f.node.GetConsensus().GetGraph().GetHeights()[1]; height < 700 || f.now-start < 2*timing.Defaults.PendingTimeout {
 		t.Errorf("%d events are admitted in %v, expected 700 and a wait of at least twice the pending timeout", height, f.now-start)
 	}
 }
@@ -140,11 +140,11 @@ func TestSlowNodeRepairsOnceItHasCaughtUp(t *testing.T) {
 	f.deliver(1, f.listEnvelopes()...)
 	f.addEvent(1, false)
 	for f.announceAll(2); f.node.backlog.Len() > 0; f.tick() {
-		if count := f.node.Statistics().RepairRequests; count > 0 {
+		if count := f.node.GetStatistics().RepairRequests; count > 0 {
 			t.Fatalf("%d repairs are requested with a backlog of %d events", count, f.node.backlog.Len())
 		}
 	}
-	if count := f.node.Statistics().RepairRequests; count != 1 {
+	if count := f.node.GetStatistics().RepairRequests; count != 1 {
 		t.Errorf("%d repairs are requested, expected 1", count)
 	}
 }
@@ -152,7 +152,7 @@ func TestSlowNodeRepairsOnceItHasCaughtUp(t *testing.T) {
 func TestBurstsOfOneNeighborPreventNoRepair(t *testing.T) {
 	f := newSlowNodeFixture(t)
 	// Copies of an event that waits for its self-parent are queued, and then discarded without verification.
-	burst := slices.Repeat([][]byte{f.source.Envelope(f.source.Event(3, 2))}, timing.Defaults.EventsPerTick+1)
+	burst := slices.Repeat([][]byte{f.source.GetEnvelope(f.source.GetEvent(3, 2))}, timing.Defaults.EventsPerTick+1)
 	f.check(f.node.Receive(f.now, 2, EncodeBatch(1, &Batch{Announcements: []uint32{4, 1}})))
 	schedule := timing.New(f.Config)
 	for end := f.now + 3*schedule.RepairTimeout(); f.now < end; {
@@ -162,7 +162,7 @@ func TestBurstsOfOneNeighborPreventNoRepair(t *testing.T) {
 			f.node.Ready()
 		}
 	}
-	if f.node.Statistics().RepairRequests == 0 {
+	if f.node.GetStatistics().RepairRequests == 0 {
 		t.Error("the event that neighbour 2 announced is not requested within three repair timeouts")
 	}
 }
@@ -173,7 +173,7 @@ func TestBurstDelaysAnotherCreatorsEventByOneTurn(t *testing.T) {
 		f.deliver(1, f.listChain(creator)...)
 	}
 	f.deliver(2, f.listChain(15)[0])
-	if f.tick(); f.node.Consensus().Graph().Heights()[15] != 1 {
+	if f.tick(); f.node.GetConsensus().GetGraph().GetHeights()[15] != 1 {
 		t.Errorf("the event is not admitted in the first tick, with a backlog of %d", f.node.backlog.Len())
 	}
 }
@@ -189,7 +189,7 @@ func TestDeadlineEventCarriesTheHeaderOfAQueuedEvent(t *testing.T) {
 	f := newSlowNodeFixture(t)
 	header := certificate.Header{Participant: 15, Round: 1}.Sign(f.Config.NetworkID, f.Keys[15])
 	carry := func(header certificate.Header) []byte {
-		return f.source.Sign(dag.Draft{Creator: 15, SelfParent: f.source.Tip(15), Body: dag.Body{Headers: []certificate.Header{header}}}, f.Keys[15])
+		return f.source.Sign(dag.Draft{Creator: 15, SelfParent: f.source.GetTip(15), Body: dag.Body{Headers: []certificate.Header{header}}}, f.Keys[15])
 	}
 	forged := header
 	forged.Signature[0]++
@@ -199,11 +199,11 @@ func TestDeadlineEventCarriesTheHeaderOfAQueuedEvent(t *testing.T) {
 	if faulty := listDisconnected(f.tick()); !slices.Equal(faulty, []genesis.Participant{2}) {
 		t.Errorf("the faulty neighbours are %v, expected the sender of the forged header", faulty)
 	}
-	graph := f.node.Consensus().Graph()
-	for graph.Tip(0).DeadlineEvent() == nil {
+	graph := f.node.GetConsensus().GetGraph()
+	for graph.GetTip(0).GetDeadlineEvent() == nil {
 		f.tick()
 	}
-	if f.node.backlog.Len() == 0 || !graph.Tip(0).DeadlineEvent().View.AtLeast(lattice.Accept).Has(15) {
+	if f.node.backlog.Len() == 0 || !graph.GetTip(0).GetDeadlineEvent().View.AtLeast(lattice.Accept).Has(15) {
 		t.Errorf("the deadline event lacks the header, or the backlog of %d is empty", f.node.backlog.Len())
 	}
 }

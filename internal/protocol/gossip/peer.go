@@ -18,7 +18,7 @@ type peer struct {
 	// isBase is false for a rotating neighbour, whose link is short-lived.
 	isBase bool
 	delays []uint32 // Through this base neighbour to each creator.
-	// joined is set by the neighbour's greeting. Until then it may be in another round, so it is sent only a greeting.
+	// joined is set by the neighbour's handshake. Until then it may be in another round, so it is sent only a handshake.
 	joined bool
 	reliability
 	ping
@@ -32,7 +32,7 @@ type peer struct {
 	keyLink
 
 	// Output for the next batch.
-	greeting             Batch_Greeting
+	handshake            Batch_Handshake
 	subscriptionsChanged bool
 	unsent               lattice.Bits // Streams of which to send the items above sent.
 	unannounced          lattice.Bits
@@ -60,8 +60,8 @@ func (r *Round) AddPeer(now time.Duration, id genesis.Participant) {
 	streamCount := len(r.streams)
 	salt := signing.Message{}.Hash(r.options.Secret).Uint32(uint32(id)).Uint64(uint64(now)).Digest()
 	p := &peer{
-		id: id, creator: creator, account: a, greeting: Batch_GREETING_HELLO,
-		isBase: slices.Contains(r.topology.Neighbors(r.self), creator), ping: ping{nonce: binary.BigEndian.Uint64(salt[8:]) | 1},
+		id: id, creator: creator, account: a, handshake: Batch_HANDSHAKE_HELLO,
+		isBase: slices.Contains(r.topology.GetNeighbors(r.self), creator), ping: ping{nonce: binary.BigEndian.Uint64(salt[8:]) | 1},
 		claimed: make([]uint32, streamCount), sent: make([]uint32, streamCount),
 		announced: make([]announcedEvent, r.creatorCount), ownSalt: binary.BigEndian.Uint64(salt[:]),
 		subscriptions: lattice.NewBits(r.creatorCount), keyLink: newKeyLink(len(r.config.Members)),

@@ -57,17 +57,17 @@ func (r *Round) receiveMessage(creator int, message []byte) error {
 func getFixedCost(batch *Batch) int {
 	cost := messageCost + 8*len(batch.Subscriptions)
 	cost += itemOverheadBytes * (len(batch.Keys) + len(batch.FetchRequests) + len(batch.FetchReplies))
-	if batch.Greeting != Batch_GREETING_NONE {
-		cost += greetingCost
+	if batch.Handshake != Batch_HANDSHAKE_NONE {
+		cost += handshakeCost
 	}
 	return cost
 }
 
 func (r *Round) receiveBatch(p *peer, batch *Batch) error {
-	if batch.Greeting != Batch_GREETING_NONE {
+	if batch.Handshake != Batch_HANDSHAKE_NONE {
 		p.salt = batch.Salt
 		clear(p.announced)
-		r.receiveGreeting(p, batch.Greeting)
+		r.receiveHandshake(p, batch.Handshake)
 	}
 	r.receivePing(p, batch)
 	// Items come first: a claim that the same message fulfils must not cause a request.
@@ -94,22 +94,22 @@ func (r *Round) receiveBatch(p *peer, batch *Batch) error {
 		if slices.ContainsFunc(batch.FetchRequests, func(request []byte) bool { return len(request) > dag.MaxRequestBytes }) {
 			return fmt.Errorf("a fetch request exceeds %d bytes", dag.MaxRequestBytes)
 		}
-		room := r.timing.QueuedFetchCount - len(p.unansweredFetches)
-		p.unansweredFetches = append(p.unansweredFetches, batch.FetchRequests[:min(room, len(batch.FetchRequests))]...)
+		freeCount := r.timing.QueuedFetchCount - len(p.unansweredFetches)
+		p.unansweredFetches = append(p.unansweredFetches, batch.FetchRequests[:min(freeCount, len(batch.FetchRequests))]...)
 		r.scheduleFlush()
 	}
 	return r.receiveForkProofs(batch.ForkProofs)
 }
 
-func (r *Round) receiveGreeting(p *peer, greeting Batch_Greeting) {
-	if greeting == Batch_GREETING_HELLO {
+func (r *Round) receiveHandshake(p *peer, handshake Batch_Handshake) {
+	if handshake == Batch_HANDSHAKE_HELLO {
 		// The neighbour dropped whatever it was sent before, possibly including this node's own hello.
 		clear(p.claimed)
 		clear(p.sent)
 		clear(p.subscriptions)
 		clear(p.unsent)
 		r.forgetKeys(p)
-		p.greeting = Batch_GREETING_REPLY
+		p.handshake = Batch_HANDSHAKE_REPLY
 	} else if p.joined {
 		return
 	}

@@ -93,26 +93,26 @@ func New(coreOptions consensus.Options, options Options) *Round {
 
 // Wrap returns the Round that gossips for core, which has had no input.
 func Wrap(core *consensus.Round, options Options) *Round {
-	config := core.Graph().Config
+	config := core.GetGraph().Config
 	if options.Topology == nil {
 		options.Topology = NewTopology(config)
 	}
-	count, memberCount, schedule := len(config.FullNodes), len(config.Members), core.Graph().Tuning.GetSchedule(config)
+	count, memberCount, schedule := len(config.FullNodes), len(config.Members), core.GetGraph().Tuning.GetSchedule(config)
 	return &Round{
-		core: core, graph: core.Graph(), options: options, config: config, number: core.Graph().Round,
-		self: core.Self(), creatorCount: count, topology: options.Topology, timing: schedule,
-		repairTimeout: schedule.RepairTimeout(), backlog: dag.NewBacklog(core.Graph()),
+		core: core, graph: core.GetGraph(), options: options, config: config, number: core.GetGraph().Round,
+		self: core.GetSelf(), creatorCount: count, topology: options.Topology, timing: schedule,
+		repairTimeout: schedule.RepairTimeout(), backlog: dag.NewBacklog(core.GetGraph()),
 		streams: make([]stream, streamKindCount*count), routes: make([]route, count),
 		peersByCreator: make([]*peer, count), accounts: make([]*account, count), queuedNotes: map[queuedStream]uint32{},
 		keyTable: keyTable{keyIndexes: make([][]int32, memberCount), unmatchedKeys: make([][]unmatchedKey, memberCount)},
 	}
 }
 
-// Consensus returns the wrapped round. The caller uses it for everything but Restore, Tick, NextTick and Ready.
-func (r *Round) Consensus() *consensus.Round { return r.core }
+// GetConsensus returns the wrapped round. The caller uses it for everything but Restore, Tick, GetNextTick and Ready.
+func (r *Round) GetConsensus() *consensus.Round { return r.core }
 
-// Statistics returns the counters so far.
-func (r *Round) Statistics() Statistics { return r.statistics }
+// GetStatistics returns the counters so far.
+func (r *Round) GetStatistics() Statistics { return r.statistics }
 
 // Restore replays the Records of earlier Ready values. It must precede every other input.
 func (r *Round) Restore(records [][]byte) error {
@@ -134,7 +134,7 @@ func (r *Round) Restore(records [][]byte) error {
 	if err := r.core.Restore(coreRecords); err != nil {
 		return err
 	}
-	r.appendEvents(r.graph.Events())
+	r.appendEvents(r.graph.GetEvents())
 	return nil
 }
 
@@ -165,13 +165,13 @@ func (r *Round) Tick(now time.Duration) {
 	r.core.Tick(r.now)
 }
 
-// NextTick returns the time at which to call Tick, which may be in the past. Call it after Ready.
-func (r *Round) NextTick() (at time.Duration, ok bool) {
+// GetNextTick returns the time at which to call Tick, which may be in the past. Call it after Ready.
+func (r *Round) GetNextTick() (at time.Duration, ok bool) {
 	next := r.flushTimer
 	next.Merge(r.announceTimer.Get())
 	next.Merge(r.reportTimer.Get())
 	next.Merge(r.rerouteTimer.Get())
-	next.Merge(r.core.NextTick())
+	next.Merge(r.core.GetNextTick())
 	// The tick is in the future, so that the caller takes its other input first.
 	next.Merge(r.now+1, r.backlog.IsBehind())
 	if len(r.repairs) > 0 {
@@ -216,7 +216,7 @@ func (r *Round) Ready() Ready {
 }
 
 func (r *Round) getBaseTick() time.Duration {
-	if phase := r.core.Phase(); phase == consensus.PhaseVoting || phase == consensus.PhaseDecided {
+	if phase := r.core.GetPhase(); phase == consensus.PhaseVoting || phase == consensus.PhaseDecided {
 		return r.timing.VoteTick()
 	}
 	return r.timing.GossipTick()
@@ -282,7 +282,7 @@ func (r *Round) queueFetch(p *peer, request []byte) {
 // appendEvents adds the first-branch events that their streams lack.
 func (r *Round) appendEvents(events []*dag.Event) {
 	for _, event := range events {
-		size := r.graph.EnvelopeSize(event)
+		size := r.graph.GetEnvelopeSize(event)
 		if event.FirstBranch && event.Sequence == r.streams[event.Creator].height+1 {
 			r.extendStream(event.Creator, size)
 			for _, p := range r.peers {
@@ -318,7 +318,7 @@ func (r *Round) countItem(size int) {
 // getHeldHeight is the stream's height including the events that wait for verification or for their parents.
 func (r *Round) getHeldHeight(stream int) uint32 {
 	if stream < r.creatorCount {
-		return r.backlog.ReceivedHeight(stream)
+		return r.backlog.GetReceivedHeight(stream)
 	}
 	return r.streams[stream].height
 }
@@ -328,7 +328,7 @@ func (r *Round) isForked(stream int) bool { return stream < r.creatorCount && r.
 
 // isClosed reports whether this node needs no further item of a stream. A certified round ignores events.
 func (r *Round) isClosed(stream int) bool {
-	return r.isForked(stream) || stream < r.creatorCount && r.core.Decision() != nil
+	return r.isForked(stream) || stream < r.creatorCount && r.core.GetDecision() != nil
 }
 
 // IsStalled reports whether other neighbours might help: no item has arrived for IdleTimeout although the deadline
@@ -340,7 +340,7 @@ func (r *Round) IsStalled(now time.Duration) bool {
 			joinedCount++
 		}
 	}
-	expectsItems := r.deadlinePassed && r.core.Decision() == nil || joinedCount < minJoinedPeers
+	expectsItems := r.deadlinePassed && r.core.GetDecision() == nil || joinedCount < minJoinedPeers
 	r.advanceClock(now)
 	return expectsItems && now-r.lastProgress >= r.timing.IdleTimeout
 }

@@ -95,7 +95,7 @@ func TestRoutesFollowRemovedPeers(t *testing.T) {
 	n.adoptsDecisions = false
 	n.connectAll()
 	n.runUntil(time.Second)
-	for _, other := range n.topology.Neighbors(0)[1:] {
+	for _, other := range n.topology.GetNeighbors(0)[1:] {
 		n.apply(0, func(node *testNode) { node.RemovePeer(n.now, genesis.Participant(other)) })
 		n.apply(other, func(node *testNode) { node.RemovePeer(n.now, 0) })
 	}
@@ -134,7 +134,7 @@ func TestNotes(t *testing.T) {
 		if len(notes) != 3 || string(notes[1].Body) != "first" || string(notes[2].Body) != "second" || notes[2].Creator != 3 {
 			t.Fatalf("node %d has notes %v", node.index, notes)
 		}
-		if notes[0].ModelStatement(n.Config, 1) != statement || !n.Config.Verifier(3).Verify(statement.Message(), notes[0].Signature) {
+		if notes[0].GetModelStatement(n.Config, 1) != statement || !n.Config.Verifier(3).Verify(statement.Message(), notes[0].Signature) {
 			t.Fatalf("node %d: the model note does not sign the model statement", node.index)
 		}
 	}
@@ -166,8 +166,8 @@ func TestRestartSyncsAndDetectsAStaleDisk(t *testing.T) {
 			t.Errorf("lost %s: restored %d notes", lost, len(node.notes))
 		}
 		n.runUntil(3 * time.Second)
-		if node.Consensus().Graph().Heights()[2] != 1 || node.sawUnknownOwn != (lost != "nothing") {
-			t.Errorf("lost %s: heights %v, unknown own message %v", lost, node.Consensus().Graph().Heights(), node.sawUnknownOwn)
+		if node.GetConsensus().GetGraph().GetHeights()[2] != 1 || node.sawUnknownOwn != (lost != "nothing") {
+			t.Errorf("lost %s: heights %v, unknown own message %v", lost, node.GetConsensus().GetGraph().GetHeights(), node.sawUnknownOwn)
 		}
 	}
 }
@@ -191,14 +191,14 @@ func TestBadlySignedCopyDoesNotHideTheRealItem(t *testing.T) {
 	n.publish(1, "")
 	n.publishNote(1, NoteOnline, nil)
 	n.runUntil(3 * time.Second)
-	if node := n.nodes[0]; len(node.notes) != 1 || node.Consensus().Graph().Heights()[1] != 1 || !slices.Equal(slices.Compact(node.faulty), []genesis.Participant{1}) {
-		t.Errorf("%d notes, heights %v, faulty %v", len(node.notes), node.Consensus().Graph().Heights(), node.faulty)
+	if node := n.nodes[0]; len(node.notes) != 1 || node.GetConsensus().GetGraph().GetHeights()[1] != 1 || !slices.Equal(slices.Compact(node.faulty), []genesis.Participant{1}) {
+		t.Errorf("%d notes, heights %v, faulty %v", len(node.notes), node.GetConsensus().GetGraph().GetHeights(), node.faulty)
 	}
 }
 
 // getFirstSignature returns the signature of a node's first event.
 func getFirstSignature(node *testNode) []byte {
-	signature := node.Consensus().Graph().Claim(node.Consensus().Graph().Event(node.index, 1)).Signature
+	signature := node.GetConsensus().GetGraph().GetClaim(node.GetConsensus().GetGraph().GetEvent(node.index, 1)).Signature
 	return signature[:]
 }
 
@@ -207,17 +207,17 @@ func TestForkIsResolvedAndItsProofSpreads(t *testing.T) {
 	n.nodes[0].isFrozen = true
 	n.connectAll()
 	n.runUntil(time.Second)
-	for index, victim := range n.topology.Neighbors(0)[:2] {
+	for index, victim := range n.topology.GetNeighbors(0)[:2] {
 		twin := n.newNode(0)
 		header := certificate.Header{Round: 1, PayloadHash: signing.Hash{byte(index)}}
-		n.check(twin.Consensus().AddHeader(n.now, header.Sign(n.Config.NetworkID, n.Keys[0])))
-		n.send(0, victim, EncodeBatch(1, &Batch{Events: [][]byte{twin.Consensus().Graph().Envelope(twin.Ready().Events[0])}}))
+		n.check(twin.GetConsensus().AddHeader(n.now, header.Sign(n.Config.NetworkID, n.Keys[0])))
+		n.send(0, victim, EncodeBatch(1, &Batch{Events: [][]byte{twin.GetConsensus().GetGraph().GetEnvelope(twin.Ready().Events[0])}}))
 	}
 	n.publishAll(time.Second)
 	n.runUntil(testDeadline + 5*time.Second)
 	n.requireDecision()
 	for _, node := range n.nodes[1:] {
-		if !node.Consensus().Graph().IsForker(0) || node.Consensus().Decision().Table[0].Kind != certificate.Equivocation {
+		if !node.GetConsensus().GetGraph().IsForker(0) || node.GetConsensus().GetDecision().Table[0].Kind != certificate.Equivocation {
 			t.Fatalf("node %d does not know of the fork", node.index)
 		}
 	}
@@ -231,11 +231,11 @@ func TestForkIsExposedBeforeAnyEventReferencesIt(t *testing.T) {
 	n.runUntil(time.Second)
 	for victim := 1; victim < 4; victim++ {
 		draft := dag.Draft{Body: dag.Body{DecisionSignature: &signing.Signature{byte(victim)}}}
-		n.send(0, victim, EncodeBatch(1, &Batch{Events: [][]byte{n.nodes[0].Consensus().Graph().Sign(draft, n.Keys[0])}}))
+		n.send(0, victim, EncodeBatch(1, &Batch{Events: [][]byte{n.nodes[0].GetConsensus().GetGraph().Sign(draft, n.Keys[0])}}))
 	}
 	n.runUntil(n.now + n.delay + timing.New(n.Config).MaxFollowDelay())
 	for _, node := range n.nodes[1:] {
-		if !node.Consensus().Graph().IsForker(0) {
+		if !node.GetConsensus().GetGraph().IsForker(0) {
 			t.Errorf("node %d does not know of the fork", node.index)
 		}
 	}
@@ -328,7 +328,7 @@ func FuzzReceive(f *testing.F) {
 		node := n.newNode(0)
 		_ = node.Restore([][]byte{append([]byte{noteRecordTag}, message...)})
 		node.AddPeer(0, 1)
-		_ = node.Receive(0, 1, EncodeBatch(1, &Batch{Greeting: Batch_GREETING_HELLO}))
+		_ = node.Receive(0, 1, EncodeBatch(1, &Batch{Handshake: Batch_HANDSHAKE_HELLO}))
 		_ = node.Receive(0, 1, message)
 		for now := time.Duration(0); now < 2*time.Second; now += 500 * time.Millisecond {
 			node.Tick(now)
@@ -381,13 +381,13 @@ func measureRound(b *testing.B, count, frozenCount int) {
 }
 
 func (node *testNode) addEmptyEvent() {
-	graph := node.Consensus().Graph()
+	graph := node.GetConsensus().GetGraph()
 	tips := make(dag.Frontier, node.creatorCount)
 	for creator := range tips {
-		tips[creator] = graph.Tip(creator)
+		tips[creator] = graph.GetTip(creator)
 	}
 	parents := graph.SelectParents(node.index, tips[node.index], tips)
-	node.Consensus().Author().AddEvent(graph, dag.Draft{Creator: node.index, SelfParent: tips[node.index], Parents: parents})
+	node.GetConsensus().GetAuthor().AddEvent(graph, dag.Draft{Creator: node.index, SelfParent: tips[node.index], Parents: parents})
 }
 
 func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
@@ -396,7 +396,7 @@ func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
 		for at := time.Duration(index) * time.Millisecond; at < time.Minute; at += 250 * time.Millisecond {
 			n.schedule(at, func() { n.apply(index, (*testNode).addEmptyEvent) })
 		}
-		n.nodes[index].Consensus().SetDeadline(time.Hour)
+		n.nodes[index].GetConsensus().SetDeadline(time.Hour)
 	}
 	late := n.nodes[0]
 	late.isFrozen = true
@@ -406,13 +406,13 @@ func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
 		node.isFrozen = node != late && node != n.nodes[1]
 	}
 	n.runUntil(n.now + time.Second)
-	source := n.nodes[1].Consensus()
+	source := n.nodes[1].GetConsensus()
 	previousIndex, sentCount := int32(-1), 0
 	n.filter = func(_, to int, message []byte) []byte {
 		return editBatch(t, message, func(batch *Batch) {
 			for _, envelope := range batch.Events {
 				if creator, sequence, _ := dag.PeekPosition(envelope); to == 0 {
-					index := source.Graph().Event(creator, sequence).Index
+					index := source.GetGraph().GetEvent(creator, sequence).Index
 					if index <= previousIndex {
 						t.Fatalf("event %d is sent after event %d", index, previousIndex)
 					}
@@ -423,8 +423,8 @@ func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
 	}
 	n.connect(0, 1)
 	n.runUntil(n.now + time.Second)
-	if len(late.Consensus().Graph().Events()) < len(source.Graph().Events()) || sentCount <= timing.Defaults.SendWindowEvents {
-		t.Errorf("%d events are admitted and %d sent", len(late.Consensus().Graph().Events()), sentCount)
+	if len(late.GetConsensus().GetGraph().GetEvents()) < len(source.GetGraph().GetEvents()) || sentCount <= timing.Defaults.SendWindowEvents {
+		t.Errorf("%d events are admitted and %d sent", len(late.GetConsensus().GetGraph().GetEvents()), sentCount)
 	}
 }
 

@@ -186,7 +186,7 @@ func (r *Round) advanceRepair(pending *repair) bool {
 		pending.requested[count-1].failureCount++
 	}
 	// A node that cannot verify the events that it has, or would not keep further ones, requests none.
-	canTakeMore := pending.stream >= r.creatorCount || !r.backlog.IsBehind() && r.backlog.HasRoom(pending.stream)
+	canTakeMore := pending.stream >= r.creatorCount || !r.backlog.IsBehind() && r.backlog.HasCapacity(pending.stream)
 	overdue := held < min(pending.target, highest) && canTakeMore
 	pending.target = highest
 	return !overdue || r.requestRepair(pending)

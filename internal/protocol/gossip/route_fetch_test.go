@@ -14,7 +14,7 @@ func TestFetchRetriesPreferClaimantsAndReachEveryNeighbor(t *testing.T) {
 	node, descendant := n.newNode(0), dag.ID{Creator: 3, Sequence: 4}
 	for neighbor := genesis.Participant(1); neighbor < 7; neighbor++ {
 		node.AddPeer(0, neighbor)
-		n.check(node.Receive(0, neighbor, EncodeBatch(1, &Batch{Greeting: Batch_GREETING_HELLO})))
+		n.check(node.Receive(0, neighbor, EncodeBatch(1, &Batch{Handshake: Batch_HANDSHAKE_HELLO})))
 	}
 	for _, claimant := range []int{2, 5} {
 		node.recordClaim(node.peersByCreator[claimant], descendant.Creator, descendant.Sequence)

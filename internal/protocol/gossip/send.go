@@ -66,7 +66,7 @@ func (o *outbox) finishMessage() {
 // flushPeer emits what is pending for p. Unless announce is set, announcements only accompany other output.
 func (r *Round) flushPeer(p *peer, announce bool) {
 	out := outbox{round: r, peer: p, budget: r.getSendBudget(p)}
-	r.writeGreeting(&out)
+	r.writeHandshake(&out)
 	if p.joined {
 		r.writePing(&out)
 		r.writeRequests(&out)
@@ -80,9 +80,9 @@ func (r *Round) flushPeer(p *peer, announce bool) {
 	out.finishMessage()
 }
 
-func (r *Round) writeGreeting(out *outbox) {
+func (r *Round) writeHandshake(out *outbox) {
 	p := out.peer
-	if p.greeting == Batch_GREETING_NONE {
+	if p.handshake == Batch_HANDSHAKE_NONE {
 		return
 	}
 	var heights heightList
@@ -92,10 +92,10 @@ func (r *Round) writeGreeting(out *outbox) {
 		}
 	}
 	batch := out.reserve(len(heights.pairs))
-	batch.Greeting, batch.Salt = p.greeting, p.ownSalt
+	batch.Handshake, batch.Salt = p.handshake, p.ownSalt
 	batch.Announcements, batch.Checksums = heights.pairs, heights.checksums
 	batch.Subscriptions = r.encodeSubscriptions(p)
-	p.greeting, p.subscriptionsChanged = Batch_GREETING_NONE, false
+	p.handshake, p.subscriptionsChanged = Batch_HANDSHAKE_NONE, false
 	clear(p.unannounced)
 	out.finishMessage()
 }
@@ -138,7 +138,7 @@ func (r *Round) writeItems(out *outbox) {
 		p.unsent.Remove(stream)
 		if stream < r.creatorCount {
 			for height := p.sent[stream]; height < s.height && !r.isForked(stream); height++ {
-				event := r.graph.Event(stream, height+1)
+				event := r.graph.GetEvent(stream, height+1)
 				if events = append(events, event); height-p.sent[stream] == window {
 					firstOmitted = min(firstOmitted, event.Index)
 					break
@@ -159,7 +159,7 @@ func (r *Round) writeItems(out *outbox) {
 			r.markUnsent(p, event.Creator)
 			continue
 		}
-		envelope := r.graph.Envelope(event)
+		envelope := r.graph.GetEnvelope(event)
 		batch := out.reserve(len(envelope) + itemOverheadBytes)
 		batch.Events, p.sent[event.Creator] = append(batch.Events, envelope), event.Sequence
 	}

@@ -73,8 +73,8 @@ func (t *Topology) addEdge(first, second int) {
 	}
 }
 
-// Neighbors returns the creator indexes of a creator's base neighbours. The caller must not modify them.
-func (t *Topology) Neighbors(creator int) []int { return t.adjacency[creator] }
+// GetNeighbors returns the creator indexes of a creator's base neighbours. The caller must not modify them.
+func (t *Topology) GetNeighbors(creator int) []int { return t.adjacency[creator] }
 
 func (t *Topology) isComplete() bool { return len(t.adjacency) <= baseDegree+1 }
 

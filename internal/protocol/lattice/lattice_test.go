@@ -28,11 +28,11 @@ func drawVector(random *rand.Rand, space *Space, hasConflicts bool) *Vector {
 	builder := space.NewBuilder()
 	for slot := range space.slotCount {
 		value := Value{Level: Accept}
-		if slot >= space.ChangeSlot() || random.IntN(3) == 0 {
-			if value.Level = Level(random.IntN(4)); slot >= space.ChangeSlot() {
+		if slot >= space.GetChangeSlot() || random.IntN(3) == 0 {
+			if value.Level = Level(random.IntN(4)); slot >= space.GetChangeSlot() {
 				value.Level &= Accept
 			}
-			if value.Level == Accept && (hasConflicts || slot >= space.ChangeSlot()) {
+			if value.Level == Accept && (hasConflicts || slot >= space.GetChangeSlot()) {
 				value.Variant = random.IntN(1 + random.IntN(9))
 			}
 		}

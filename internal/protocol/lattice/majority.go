@@ -69,7 +69,7 @@ func (s *Space) FindMajority(vectors []*Vector, threshold int) *Vector {
 	for offset, word := range clearBits {
 		result.words[offset] = ^word &^ undefined[offset%s.wordCount]
 	}
-	result.UndefinedSlots().AddAll(undefined)
+	result.GetUndefinedSlots().AddAll(undefined)
 	return result.Freeze()
 }
 

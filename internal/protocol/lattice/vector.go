@@ -67,12 +67,12 @@ func (v *Vector) getWord(plane, index int) uint64 {
 // Accept or Equivocation. The caller must not modify the result.
 func (v *Vector) AtLeast(level Level) Bits { return v.getPlane(int(level) - 1) }
 
-// UndefinedSlots returns the slots without a value. The caller must not modify the result.
-func (v *Vector) UndefinedSlots() Bits { return v.getPlane(planeUndefined) }
+// GetUndefinedSlots returns the slots without a value. The caller must not modify the result.
+func (v *Vector) GetUndefinedSlots() Bits { return v.getPlane(planeUndefined) }
 
 // Get returns the value of slot.
 func (v *Vector) Get(slot int) Value {
-	if v.UndefinedSlots().Has(slot) {
+	if v.GetUndefinedSlots().Has(slot) {
 		return Value{Level: Undefined}
 	}
 	var value Value
@@ -109,11 +109,11 @@ func NewSpace(participantCount int, prefers func(slot, first, second int) bool) 
 
 const orderedSlotCount = 2
 
-// ChangeSlot returns the index of the change slot, which equals the participant count.
-func (s *Space) ChangeSlot() int { return s.slotCount - orderedSlotCount }
+// GetChangeSlot returns the index of the change slot, which equals the participant count.
+func (s *Space) GetChangeSlot() int { return s.slotCount - orderedSlotCount }
 
-// SeedSlot returns the index of the seed slot, which is the last.
-func (s *Space) SeedSlot() int { return s.slotCount - 1 }
+// GetSeedSlot returns the index of the seed slot, which is the last.
+func (s *Space) GetSeedSlot() int { return s.slotCount - 1 }
 
 // NewBits returns an empty set of this Space's slots.
 func (s *Space) NewBits() Bits { return NewBits(s.slotCount) }
@@ -157,7 +157,7 @@ func (b *Builder) Set(slot int, value Value) {
 }
 
 func (b *Builder) writeValue(slot int, value Value) {
-	if value.Variant > 0 && slot < b.space.ChangeSlot() {
+	if value.Variant > 0 && slot < b.space.GetChangeSlot() {
 		b.space.hasConflicts = true
 	}
 	code := value.Variant<<planeVariant | (1<<value.Level - 1)
@@ -185,7 +185,7 @@ func (s *Space) joinValues(slot int, first, second Value) Value {
 		return first
 	case first.Level < second.Level:
 		return second
-	case slot < s.ChangeSlot():
+	case slot < s.GetChangeSlot():
 		return Value{Level: Equivocation}
 	case s.prefers(slot, first.Variant, second.Variant):
 		return first
@@ -212,7 +212,7 @@ func (b *Builder) Raise(other *Vector) bool {
 func (b *Builder) joinUnvisited(other *Vector) {
 	var ordered [orderedSlotCount]Value
 	for index := range ordered {
-		if slot := b.space.ChangeSlot() + index; other.AtLeast(Accept).Has(slot) {
+		if slot := b.space.GetChangeSlot() + index; other.AtLeast(Accept).Has(slot) {
 			ordered[index] = b.space.joinValues(slot, b.Get(slot), other.Get(slot))
 		}
 	}
@@ -223,7 +223,7 @@ func (b *Builder) joinUnvisited(other *Vector) {
 	}
 	for index, value := range ordered {
 		if value.Level == Accept {
-			b.writeValue(b.space.ChangeSlot()+index, value)
+			b.writeValue(b.space.GetChangeSlot()+index, value)
 		}
 	}
 }
@@ -267,7 +267,7 @@ func (b *Builder) Overlay(other *Vector) {
 	b.growPlanes(other.countPlanes())
 	for plane := range b.countPlanes() {
 		words := b.getPlane(plane)
-		for index, undefined := range other.UndefinedSlots() {
+		for index, undefined := range other.GetUndefinedSlots() {
 			words[index] = words[index]&undefined | other.getWord(plane, index)&^undefined
 		}
 	}

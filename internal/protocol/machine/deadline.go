@@ -11,7 +11,7 @@ type Deadline struct {
 // At returns a Deadline that is set to at.
 func At(at time.Duration) Deadline { return Deadline{at: at, isSet: true} }
 
-// Get returns the time and whether it is set, in the form of a machine's NextTick.
+// Get returns the time and whether it is set, in the form of a machine's GetNextTick.
 func (d Deadline) Get() (at time.Duration, isSet bool) { return d.at, d.isSet }
 
 // IsSet reports whether the deadline is set.
@@ -30,7 +30,7 @@ func (d *Deadline) Arm(at time.Duration) {
 	}
 }
 
-// Merge calls Arm if isSet. It finds the earliest of several times: next.Merge(other.NextTick()).
+// Merge calls Arm if isSet. It finds the earliest of several times: next.Merge(other.GetNextTick()).
 func (d *Deadline) Merge(at time.Duration, isSet bool) {
 	if isSet {
 		d.Arm(at)

@@ -3,7 +3,7 @@
 //
 // A machine's inputs are methods that take now, a monotonic time since an arbitrary origin. After any number of
 // inputs the driver calls Ready, which returns and clears the output. The driver persists what Ready says, and only
-// then executes its Output. HasReady says whether Ready is due at once, and NextTick when the machine needs Tick.
+// then executes its Output. HasReady says whether Ready is due at once, and GetNextTick when the machine needs Tick.
 //
 // Slow work is a typed job in the machine's own Ready, and its result is another input. Jobs complete in any order,
 // and not at all after a crash. Payload bytes move only in jobs: a machine sees their identities and sizes.
@@ -21,8 +21,8 @@ type Scheduled interface {
 	Tick(now time.Duration)
 	// HasReady reports whether Ready has work or output without a Tick.
 	HasReady() bool
-	// NextTick is valid if HasReady is false.
-	NextTick() (at time.Duration, isSet bool)
+	// GetNextTick is valid if HasReady is false.
+	GetNextTick() (at time.Duration, isSet bool)
 }
 
 // Machine is a state machine with the output type R.
@@ -42,7 +42,7 @@ type Receiver interface {
 
 // Advance gives m a Tick if one is due, and returns its output.
 func Advance[R any](m Machine[R], now time.Duration) R {
-	if at, isSet := m.NextTick(); isSet && at <= now {
+	if at, isSet := m.GetNextTick(); isSet && at <= now {
 		m.Tick(now)
 	}
 	return m.Ready()

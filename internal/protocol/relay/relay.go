@@ -125,8 +125,8 @@ func (m *Machine) Tick(now time.Duration) {
 	}
 }
 
-// NextTick implements machine.Machine.
-func (m *Machine) NextTick() (time.Duration, bool) { return m.nextTick, true }
+// GetNextTick implements machine.Machine.
+func (m *Machine) GetNextTick() (time.Duration, bool) { return m.nextTick, true }
 
 // HasReady implements machine.Machine.
 func (m *Machine) HasReady() bool { return machine.IsPending(&m.ready) }

@@ -46,7 +46,7 @@ func requireSentCounts(t *testing.T, m *Machine, expectedCounts ...int) {
 	t.Helper()
 	var counts []int
 	for range expectedCounts {
-		now, _ := m.NextTick()
+		now, _ := m.GetNextTick()
 		count := 0
 		for _, sent := range machine.Advance(m, now).Messages {
 			var message nodepb.Message

@@ -7,7 +7,7 @@ import (
 )
 
 func hasGrown(previous, head catchup.Head) bool {
-	return head.CertifiedRound != previous.CertifiedRound || head.DecidedRound() != previous.DecidedRound()
+	return head.CertifiedRound != previous.CertifiedRound || head.GetDecidedRound() != previous.GetDecidedRound()
 }
 
 func (r *Replica) isBehindStorage(stored catchup.Head) bool {
@@ -22,7 +22,7 @@ func (r *Replica) followChain() {
 		return
 	}
 	r.head = head
-	for round := previous.DecidedRound() + 1; round <= head.DecidedRound(); round++ {
+	for round := previous.GetDecidedRound() + 1; round <= head.GetDecidedRound(); round++ {
 		decision, err := r.storage.GetDecision(round)
 		if r.checkWrite("read the decision", round, err) {
 			r.handleDecision(decision)

@@ -11,8 +11,8 @@ type transferView struct {
 	round *round
 }
 
-// ClosingProof returns nil until the node has the NoteClosed of f+1 creators.
-func (v transferView) ClosingProof() []byte {
+// GetClosingProof returns nil until the node has the NoteClosed of f+1 creators.
+func (v transferView) GetClosingProof() []byte {
 	if !v.round.closingProof.IsComplete(v.round.Config) {
 		return nil
 	}

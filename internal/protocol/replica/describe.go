@@ -14,7 +14,7 @@ import (
 func (r *Replica) TakeSnapshot() Snapshot {
 	snapshot := Snapshot{HasModel: r.model != nil, BlobAdmission: r.blobAdmission, status: Status{
 		Participant: r.roster.Self, Full: r.roster.IsFull, NeighborCount: len(r.links.neighbors),
-		Round: r.getFinalizedRound() + 1, DecidedRound: r.head.DecidedRound(), ModelHash: r.head.Config.Model.InitialHash,
+		Round: r.getFinalizedRound() + 1, DecidedRound: r.head.GetDecidedRound(), ModelHash: r.head.Config.Model.InitialHash,
 	}}
 	round, status := r.round, &snapshot.status
 	if r.model != nil {
@@ -119,9 +119,9 @@ func (r *Replica) explainStall() string {
 	case round.state == stateOpen:
 		return fmt.Sprintf("%d of %d full nodes are online, and the quorum is %d", round.onlineCount, total, quorum)
 	case round.state == stateDecided:
-		return r.aggregation.Status().Explain(round.Config)
+		return r.aggregation.GetStatus().Explain(round.Config)
 	}
-	status := round.consensus.Status()
+	status := round.consensus.GetStatus()
 	count, step := findBlockingStep(status, quorum)
 	if count >= quorum {
 		return fmt.Sprintf("a quorum is active, but the round is still in phase %s; the network or this machine is overloaded", status.Phase)
@@ -155,7 +155,7 @@ func (r *Replica) ListAwaitedNodes() []genesis.Participant {
 	if round.state < stateDecided {
 		return round.consensus.ListAwaitedNodes()
 	}
-	signers := r.aggregation.Status().Signers
+	signers := r.aggregation.GetStatus().Signers
 	return slices.DeleteFunc(slices.Clone(round.Config.FullNodes), func(id genesis.Participant) bool { return slices.Contains(signers, id) })
 }
 

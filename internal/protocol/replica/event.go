@@ -33,9 +33,9 @@ const (
 
 	// EventClosing: the node knows that a quorum has passed its deadline.
 	EventClosing
-	// EventApprovals: a full node's audit has the home pieces of all awaited updates, and judges them.
+	// EventApprovals: a full node's audit has the audit pieces of all awaited updates, and judges them.
 	EventApprovals
-	// EventEndorsements: a full node has audited its held pieces of all awaited updates.
+	// EventEndorsements: a full node has audited its active pieces of all awaited updates.
 	EventEndorsements
 	// EventAttestation: a full node has attested results.
 	EventAttestation

@@ -68,7 +68,7 @@ type Aggregation interface {
 	machine.Machine[aggregation.Ready]
 	machine.Receiver
 	ModelResults
-	Status() aggregation.Status
+	GetStatus() aggregation.Status
 	SetPeerConfig(now time.Duration, config *genesis.Config)
 	SetHead(now time.Duration, certifiedRound uint64, decision *certificate.Decision)
 	OpenRound(now time.Duration, config *genesis.Config, round uint64, layout *availability.Layout)

@@ -75,9 +75,9 @@ func (f *fixture) addLine(format string, arguments ...any) {
 	f.log = append(f.log, fmt.Sprintf(format, arguments...))
 }
 
-// run calls Ready as a driver does, until NextTick is in the future.
+// run calls Ready as a driver does, until GetNextTick is in the future.
 func (f *fixture) run() {
-	for count := 0; count == 0 || f.NextTick() <= f.now; count++ {
+	for count := 0; count == 0 || f.GetNextTick() <= f.now; count++ {
 		if count == 20 {
 			f.t.Fatal("the replica is still ready after 20 calls")
 		}

@@ -18,12 +18,12 @@ func (r *Replica) startGossip(records [][]byte) error {
 		AdoptOwnEvents: r.signer.AdoptsOwnEvents(round.Round), SignatureCache: r.options.Cache.Signatures,
 		BannedForkers: r.forkers.listBanned(round.RoundContext), Tuning: r.timing,
 	}, gossip.Options{
-		Topology: r.roster.mesh.Topology(),
+		Topology: r.roster.mesh.GetTopology(),
 		VerifyKey: func(header certificate.Header, reveal []byte) bool {
 			return update.VerifyReveal(round.Config.NetworkID, header, reveal)
 		},
 	})
-	round.consensus = round.gossip.Consensus()
+	round.consensus = round.gossip.GetConsensus()
 	if err := round.gossip.Restore(records); err != nil {
 		return err
 	}

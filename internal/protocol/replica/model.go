@@ -6,8 +6,8 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
-// Models returns the receiver of the results of Ready.ModelJobs.
-func (r *Replica) Models() ModelResults { return r.aggregation }
+// GetModels returns the receiver of the results of Ready.ModelJobs.
+func (r *Replica) GetModels() ModelResults { return r.aggregation }
 
 func (r *Replica) advanceAggregation() {
 	ready := machine.Advance(r.aggregation, r.now)

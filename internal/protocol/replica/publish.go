@@ -40,7 +40,7 @@ func (r *Replica) CheckPublication(now time.Duration, number uint64) error {
 	r.followChain()
 	head, refusal, isCurrent := r.head, r.signer.GetRefusal(), r.catchUp.GetState() == catchup.StateCurrent
 	switch {
-	case number <= head.DecidedRound():
+	case number <= head.GetDecidedRound():
 		return NewLateError(number)
 	case number > head.CertifiedRound+1 && !isCurrent:
 		return fmt.Errorf("%w: %s", ErrNotSigning, r.catchUp.ExplainState())
@@ -104,7 +104,7 @@ func (r *Replica) confirmHeader() {
 // timely, or will be if the node stays connected, and ErrLate if the certified table lacks it. isKnown is false until
 // either holds.
 func (r *Replica) GetPublicationOutcome(number uint64) (isKnown bool, err error) {
-	if number > r.head.DecidedRound() {
+	if number > r.head.GetDecidedRound() {
 		return r.round != nil && r.round.Round == number && r.round.isHeaderConfirmed, nil
 	}
 	decision, err := r.storage.GetDecision(number)

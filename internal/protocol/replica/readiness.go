@@ -7,16 +7,16 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
-// NextTick returns when Ready is next due without another input. It derives that from the state alone, so a value that
+// GetNextTick returns when Ready is next due without another input. It derives that from the state alone, so a value that
 // one machine passes to another needs no further step to be acted on.
-func (r *Replica) NextTick() time.Duration {
+func (r *Replica) GetNextTick() time.Duration {
 	if r.hasOwnWork() {
 		return r.now
 	}
 	next := machine.At(r.nextMaintenance)
 	schedule := func(m machine.Scheduled) {
 		next.Merge(r.now, m.HasReady())
-		next.Merge(m.NextTick())
+		next.Merge(m.GetNextTick())
 	}
 	schedule(r.relay)
 	schedule(r.catchUp)

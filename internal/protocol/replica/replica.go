@@ -2,7 +2,7 @@
 // node through its rounds and rosters, and passes values between catch-up, the signer, gossip with consensus,
 // dispersal, aggregation and the relay. Package node and the simulator drive it.
 //
-// The driver gives it inputs, then calls Ready, executes the result, and calls Ready again at NextTick, which may be
+// The driver gives it inputs, then calls Ready, executes the result, and calls Ready again at GetNextTick, which may be
 // at once. The replica writes through its Storage before it returns anything that depends on the write, so the driver
 // has no ordering to get right.
 package replica

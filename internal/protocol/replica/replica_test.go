@@ -119,13 +119,13 @@ func TestKeyIsRevealedOnTheClosedNotesOfMoreThanFNodes(t *testing.T) {
 		f.gossipOutput.Notes = []gossip.Note{{Kind: gossip.NoteClosed, Creator: creator}}
 	}
 	addClosedNote(3)
-	if f.expect(); (transferView{round: f.round}).ClosingProof() != nil {
+	if f.expect(); (transferView{round: f.round}).GetClosingProof() != nil {
 		t.Fatal("one note is a closing proof")
 	}
 	addClosedNote(1)
 	f.expect("transfer.HandleClosingProof", "event deadline 1")
 	addClosedNote(2)
-	if f.expect(); len(transferView{round: f.round}.ClosingProof()) == 0 {
+	if f.expect(); len(transferView{round: f.round}.GetClosingProof()) == 0 {
 		t.Fatal("a further note has spoiled the closing proof")
 	}
 }
@@ -145,7 +145,7 @@ func (f *fixture) addDeadlineEvents() {
 			RoundContext: f.round.RoundContext, Layout: f.round.layout, Self: genesis.Participant(creator), Key: f.Keys[creator],
 		})
 		body := dag.Body{Headers: []certificate.Header{f.signHeader(3), f.signHeader(4)}}
-		envelope := peer.Graph().Sign(dag.Draft{Creator: creator, Deadline: true, Body: body}, f.Keys[creator])
+		envelope := peer.GetGraph().Sign(dag.Draft{Creator: creator, Deadline: true, Body: body}, f.Keys[creator])
 		f.round.consensus.AddBatches(f.now, []dag.Batch{{Source: creator, Envelopes: [][]byte{envelope}}})
 	}
 }

@@ -93,7 +93,7 @@ func (r *Replica) updateRounds() {
 }
 
 func (r *Replica) openRound() {
-	round := &round{RoundContext: r.head.RoundContext(), baseModelHash: r.head.ModelHash}
+	round := &round{RoundContext: r.head.GetRoundContext(), baseModelHash: r.head.ModelHash}
 	layout, err := r.options.Cache.GetLayout(round.RoundContext, r.storage)
 	if r.layoutError = err; err != nil {
 		return
@@ -151,7 +151,7 @@ func (r *Replica) applyDecision(decision certificate.Decision) {
 	r.updateTransfer(transfer.MarkDecided)
 	r.updateBlobAdmission()
 	r.round.isLastAsMember = !catchup.FindRole(decision.NextConfig(r.round.Config), r.options.Key.Public()).IsMember
-	if round := r.round; round.consensus != nil && round.consensus.Decision() == nil {
+	if round := r.round; round.consensus != nil && round.consensus.GetDecision() == nil {
 		if err := round.consensus.AdoptTrustedDecision(decision); err != nil {
 			panic(fmt.Sprintf("replica: consensus refuses the certified decision of round %d: %v", round.Round, err))
 		}
@@ -182,7 +182,7 @@ func (r *Replica) finishRound() {
 		round.wal.Close()
 		return
 	}
-	r.logger.Debug("gossip received", "round", round.Round, "statistics", round.gossip.Statistics())
+	r.logger.Debug("gossip received", "round", round.Round, "statistics", round.gossip.GetStatistics())
 	// The last signatures then reach the neighbours without a request for the certificate.
 	round.state, round.progressAt, r.draining = stateDraining, r.now, round
 	round.consensus.DisableSigning()

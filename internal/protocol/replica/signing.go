@@ -25,7 +25,7 @@ func (r *Replica) restoreSigner() error {
 		Recovery: r.options.Recovery, LockID: r.options.LockID, Tuning: r.timing,
 		KeyCheckPeers: signer.ListKeyCheckPeers(r.roster.Role), Random: r.options.Random,
 	})
-	for round := state.LastWALRound + 1; round <= r.head.DecidedRound(); round++ {
+	for round := state.LastWALRound + 1; round <= r.head.GetDecidedRound(); round++ {
 		if decision, err := r.storage.GetDecision(round); err == nil {
 			r.signer.HandleDecision(r.storage.GetConfig(round), decision)
 		}

@@ -71,8 +71,8 @@ type PayloadOptions struct {
 	BaseModelHash signing.Hash
 	Geometry      *update.Geometry
 	Layout        *availability.Layout
-	// HomeStripes are the stripes that the audit of a full node needs for an approval.
-	HomeStripes availability.StripeSet
+	// AuditStripes are the stripes that the audit of a full node needs for an approval.
+	AuditStripes availability.StripeSet
 	// OwnHeader is the header that the key has signed in the round, or nil.
 	OwnHeader *certificate.Header
 }

@@ -51,11 +51,11 @@ func (r *Replica) openTransfer() bool {
 		Tuning: r.timing,
 	}
 	if round.consensus != nil {
-		options.HomeStripes = round.layout.HomeStripes(round.consensus.Self())
+		options.AuditStripes = round.layout.GetAuditStripes(round.consensus.GetSelf())
 	}
 	contents, err := r.storage.OpenPayloads(PayloadOptions{
 		RoundContext: round.RoundContext, Self: options.Self, BaseModelHash: round.baseModelHash,
-		HomeStripes: options.HomeStripes, Geometry: options.Geometry, Layout: round.layout, OwnHeader: ownHeader,
+		AuditStripes: options.AuditStripes, Geometry: options.Geometry, Layout: round.layout, OwnHeader: ownHeader,
 	})
 	if !r.checkWrite("open the payloads", round.Round, err) {
 		return false

@@ -120,7 +120,7 @@ func (p *process) followCluster() {
 func (p *process) runFor(duration time.Duration) {
 	c := p.cluster
 	for end := c.now + duration; c.now < end; c.now += 50 * time.Millisecond {
-		if at, isSet := p.NextTick(); isSet && at <= c.now {
+		if at, isSet := p.GetNextTick(); isSet && at <= c.now {
 			p.Tick(c.now)
 		}
 		ready := p.Ready()

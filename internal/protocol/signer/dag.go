@@ -24,7 +24,7 @@ func NewDAG(config *genesis.Config, round *consensus.Round) DAG { return consens
 
 func (d consensusDAG) FindHeader(participant genesis.Participant) (certificate.Header, bool) {
 	if d.config.IsActive(participant) {
-		if headers := d.round.Graph().Headers(participant); len(headers) > 0 {
+		if headers := d.round.GetGraph().GetHeaders(participant); len(headers) > 0 {
 			return headers[0], true
 		}
 	}
@@ -33,15 +33,15 @@ func (d consensusDAG) FindHeader(participant genesis.Participant) (certificate.H
 
 func (d consensusDAG) GetHeight(participant genesis.Participant) uint32 {
 	if creator, isFull := d.config.CreatorIndex(participant); isFull {
-		return d.round.Graph().Heights()[creator]
+		return d.round.GetGraph().GetHeights()[creator]
 	}
 	return 0
 }
 
 func (d consensusDAG) FindEvent(participant genesis.Participant, sequence uint32) (certificate.EventClaim, bool) {
 	if creator, isFull := d.config.CreatorIndex(participant); isFull {
-		if event := d.round.Graph().Event(creator, sequence); event != nil {
-			return d.round.Graph().Claim(event), true
+		if event := d.round.GetGraph().GetEvent(creator, sequence); event != nil {
+			return d.round.GetGraph().GetClaim(event), true
 		}
 	}
 	return certificate.EventClaim{}, false

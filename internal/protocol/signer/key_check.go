@@ -33,10 +33,10 @@ func ListKeyCheckPeers(role catchup.Role) (peers []genesis.Participant) {
 		return nil
 	}
 	if !role.IsFull {
-		return catchup.ListHomeUplinks(role)
+		return catchup.ListInitialUplinks(role)
 	}
 	creator, _ := role.Config.CreatorIndex(role.Self)
-	for _, neighbor := range gossip.NewTopology(role.Config).Neighbors(creator) {
+	for _, neighbor := range gossip.NewTopology(role.Config).GetNeighbors(creator) {
 		peers = append(peers, role.Config.FullNodes[neighbor])
 	}
 	return peers[:min(len(peers), keyCheckPeerCount)]

@@ -119,7 +119,7 @@ func (s *Signer) listSessions(peer genesis.Participant) (list [][]byte) {
 func (s *Signer) describeCaller(caller genesis.Participant) *nodepb.RegistrationReply {
 	round := s.rounds.open
 	reply := &nodepb.RegistrationReply{
-		Progress:       &nodepb.Progress{DecidedRound: s.head.DecidedRound(), CertifiedRound: s.head.CertifiedRound},
+		Progress:       &nodepb.Progress{DecidedRound: s.head.GetDecidedRound(), CertifiedRound: s.head.CertifiedRound},
 		IsVoting:       s.isVoting(),
 		HasDecided:     s.rounds.hasDecided,
 		CallerSessions: s.listSessions(caller),

@@ -106,9 +106,9 @@ func (s *Signer) startRegistration() {
 	required, target := s.role.GetQuorumSize(), otherCount
 	switch {
 	case s.record.Mode == ModeRecovering || s.history == catchup.StateOverdue:
-	case r.hasCompleted || s.startMode == ModeFirstStart && s.head.DecidedRound() == 0:
+	case r.hasCompleted || s.startMode == ModeFirstStart && s.head.GetDecidedRound() == 0:
 		required, target = s.role.GetSampleSize(), s.role.GetSampleSize()
-	case s.startMode != ModeActive && s.head.DecidedRound() >= max(s.record.AbstainThrough, s.record.UncertainThrough):
+	case s.startMode != ModeActive && s.head.GetDecidedRound() >= max(s.record.AbstainThrough, s.record.UncertainThrough):
 		target = required
 	}
 	request := nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Session{Session: r.session.encode()}})
@@ -163,7 +163,7 @@ func (s *Signer) completeRegistration() {
 	case !r.hasCompleted && s.startMode == ModeActive:
 		r.mayClearUncertainty = record.LockID != "" && record.UncertainThrough <= s.head.CertifiedRound &&
 			s.options.Recovery == RecoveryAutomatic
-		record.UncertainThrough = max(record.UncertainThrough, s.head.DecidedRound()+1, r.decidedRound+1)
+		record.UncertainThrough = max(record.UncertainThrough, s.head.GetDecidedRound()+1, r.decidedRound+1)
 	}
 	if !r.hasCompleted {
 		record.Registered, record.Attempts = r.session.id, nil

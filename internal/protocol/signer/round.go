@@ -98,7 +98,7 @@ func (s *Signer) HandleRoundOutput(now time.Duration, output consensus.Ready) {
 // updateStandby lets a full node vote in its uncertain round if the others may be too few.
 func (s *Signer) updateStandby() {
 	hasTooFewVoters := s.registration.countTime.Expire(s.now) && s.registration.voterCount < s.head.Config.Quorum()
-	isUndecidedAtTimeout := s.rounds.standbyEnd.Expire(s.now) && s.head.DecidedRound() < s.rounds.open.Number
+	isUndecidedAtTimeout := s.rounds.standbyEnd.Expire(s.now) && s.head.GetDecidedRound() < s.rounds.open.Number
 	s.rounds.isNeeded = s.rounds.isNeeded || hasTooFewVoters || isUndecidedAtTimeout
 }
 
@@ -108,6 +108,6 @@ func (s *Signer) isInStandby(round uint64) bool {
 
 // isVoting reports whether the node signs events in the first undecided round.
 func (s *Signer) isVoting() bool {
-	round := s.head.DecidedRound() + 1
+	round := s.head.GetDecidedRound() + 1
 	return s.registration.hasCompleted && s.record.Mode == ModeActive && round > s.record.AbstainThrough && !s.isInStandby(round)
 }

@@ -174,7 +174,7 @@ func New(now time.Duration, options Options) *Signer {
 
 // Follow takes the head and the state of the catch-up machine. It must precede OpenRound for the round after head.
 func (s *Signer) Follow(now time.Duration, head catchup.Head, history catchup.State) {
-	if history == s.history && head.CertifiedRound == s.head.CertifiedRound && head.DecidedRound() == s.head.DecidedRound() {
+	if history == s.history && head.CertifiedRound == s.head.CertifiedRound && head.GetDecidedRound() == s.head.GetDecidedRound() {
 		return
 	}
 	s.Tick(now)
@@ -194,8 +194,8 @@ func (s *Signer) Follow(now time.Duration, head catchup.Head, history catchup.St
 // Tick advances the time.
 func (s *Signer) Tick(now time.Duration) { s.now, s.isChanged = max(s.now, now), true }
 
-// NextTick returns when Tick and Ready are next due. It is valid after Ready.
-func (s *Signer) NextTick() (time.Duration, bool) { return s.wakeup.Get() }
+// GetNextTick returns when Tick and Ready are next due. It is valid after Ready.
+func (s *Signer) GetNextTick() (time.Duration, bool) { return s.wakeup.Get() }
 
 // HasReady reports whether Ready has work or output without a Tick.
 func (s *Signer) HasReady() bool { return s.isChanged || s.isRecordChanged }

@@ -30,8 +30,8 @@ func (s Schedule) HeaderSpread() time.Duration {
 // It applies after a network fault, and leaves that fault's recovery a part of FinalityBound.
 func (s Schedule) MinGraceStep() time.Duration { return s.Scale(40*time.Second) / GraceStepCount }
 
-// ContestedWait is the time from the closing for which a cut waits for a header that can still become timely: 5 s.
-func (s Schedule) ContestedWait() time.Duration { return min(s.Grace()/3, 5*time.Second) }
+// PendingHeaderWait is the time from the closing for which a cut waits for a header that can still become timely: 5 s.
+func (s Schedule) PendingHeaderWait() time.Duration { return min(s.Grace()/3, 5*time.Second) }
 
 // VerdictBatch is the time for which a node collects verdicts for one event: 1 s.
 func (s Schedule) VerdictBatch() time.Duration { return s.Dissemination() + 3*s.BatchDelay }

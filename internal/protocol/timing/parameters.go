@@ -57,7 +57,7 @@ type Parameters struct {
 	// RequestQueueTime bounds the time that the requests to all holders take at the link rate. Those to all labs take half
 	// of it. On a slow link the smallest windows alone would queue for longer than the timeout.
 	RequestQueueTime time.Duration
-	// GroupDuration is the time that the sure pieces of one group of updates take at the link rate.
+	// GroupDuration is the time that the primary pieces of one group of updates take at the link rate.
 	GroupDuration time.Duration
 	// MaxRoundTrip is the longest round trip for which transfers allow. A longer queue shrinks the window for blob chunks.
 	MaxRoundTrip time.Duration

@@ -22,7 +22,7 @@ func findAcceptable(counter *EndorsementCounter, frontier dag.Frontier, candidat
 	// Most creators approve all candidates, and need no bit-sliced count.
 	threshold, approvals := GetApprovalThreshold(len(frontier)), make([]lattice.Counter, len(candidates))
 	for _, event := range frontier {
-		if approved := event.Approved(); approved != nil && candidates.IsSubset(approved) {
+		if approved := event.GetApproved(); approved != nil && candidates.IsSubset(approved) {
 			threshold--
 		} else {
 			for index, word := range approved {
@@ -37,7 +37,7 @@ func findAcceptable(counter *EndorsementCounter, frontier dag.Frontier, candidat
 		return acceptable
 	}
 	counter.Load(frontier, acceptable.Clone())
-	for stripe := range counter.layout.Count() {
+	for stripe := range counter.layout.GetStripeCount() {
 		acceptable.RemoveAll(counter.FindUnendorsed(stripe, acceptable))
 	}
 	return acceptable
@@ -63,7 +63,7 @@ type holder struct {
 
 // NewEndorsementCounter returns a counter that needs Load.
 func NewEndorsementCounter(layout *availability.Layout, space *lattice.Space) *EndorsementCounter {
-	return &EndorsementCounter{layout: layout, holders: make([]holder, layout.NodeCount()), misses: lattice.NewTally(len(space.NewBits()))}
+	return &EndorsementCounter{layout: layout, holders: make([]holder, layout.GetNodeCount()), misses: lattice.NewTally(len(space.NewBits()))}
 }
 
 // Load prepares c for frontier and subsets of candidates, which must not change afterwards.
@@ -75,7 +75,7 @@ func (c *EndorsementCounter) Load(frontier dag.Frontier, candidates lattice.Bits
 	}
 	c.frontier, c.candidates = frontier, candidates
 	for creator, event := range frontier {
-		endorsements, previous := event.Endorsements(), c.holders[creator]
+		endorsements, previous := event.GetEndorsements(), c.holders[creator]
 		current := holder{}
 		if len(endorsements) > 0 {
 			current.source = &endorsements[0]
@@ -102,21 +102,21 @@ func (c *EndorsementCounter) Load(frontier dag.Frontier, candidates lattice.Bits
 // FindUnendorsed returns those of slots for which stripe has no depth k at which Threshold(k) of its first k holders endorse.
 func (c *EndorsementCounter) FindUnendorsed(stripe int, slots lattice.Bits) lattice.Bits {
 	remaining := slots.Clone()
-	if c.endorserCounts[stripe] < c.layout.Threshold(c.layout.MinDepth()) || remaining.IsEmpty() {
+	if c.endorserCounts[stripe] < c.layout.GetThreshold(c.layout.GetMinDepth()) || remaining.IsEmpty() {
 		return remaining
 	}
 	c.misses.Reset()
 	// The holders that do not endorse are counted, because they are few.
 	endorserCount, bestSlack := 0, -1
-	for rank, creator := range c.layout.Order(stripe) {
+	for rank, creator := range c.layout.GetOrder(stripe) {
 		if holder := c.holders[creator]; holder.endorsed.Contains(stripe) {
 			endorserCount++
 			if !holder.complete.Contains(stripe) {
-				c.misses.AddComplement(c.frontier[creator].Endorsed(stripe))
+				c.misses.AddComplement(c.frontier[creator].GetEndorsed(stripe))
 			}
 		}
 		// A count of misses only grows, so a slot can newly pass only when the slack reaches a new maximum.
-		if slack := endorserCount - c.layout.Threshold(rank+1); slack > bestSlack {
+		if slack := endorserCount - c.layout.GetThreshold(rank+1); slack > bestSlack {
 			bestSlack = slack
 			if c.misses.KeepAtLeast(remaining, slack+1); remaining.IsEmpty() {
 				break

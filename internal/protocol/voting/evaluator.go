@@ -45,7 +45,7 @@ func NewEvaluator(graph *dag.Graph, layout *availability.Layout) *Evaluator {
 		graph: graph, counter: NewEndorsementCounter(layout, space), quorum: graph.Config.Quorum(), ranks: map[int][]int{},
 		decided: space.NewBuilder(), builder: space.NewBuilder(), ownView: space.NewBuilder(),
 	}
-	for slot := range space.SeedSlot() + 1 {
+	for slot := range space.GetSeedSlot() + 1 {
 		e.decided.Set(slot, lattice.Value{Level: lattice.Undefined})
 	}
 	return e
@@ -57,7 +57,7 @@ func (e *Evaluator) Vote(witness *dag.Event) *lattice.Vector { return e.votes[wi
 // AddWitness computes the vote of a witness. The caller adds witnesses in order of admission.
 func (e *Evaluator) AddWitness(witness *dag.Event, frontier dag.Frontier) {
 	e.votes = append(e.votes, make([]*lattice.Vector, int(witness.Index)+1-len(e.votes))...)
-	switch layer := witness.LayerCount() - 1; {
+	switch layer := witness.GetLayerCount() - 1; {
 	case layer == 0:
 		e.votes[witness.Index] = e.computeCut(witness, frontier)
 	case layer%2 == 0:
@@ -80,7 +80,7 @@ func (e *Evaluator) AddWitness(witness *dag.Event, frontier dag.Frontier) {
 func (e *Evaluator) collectVotes(frontier dag.Frontier, layer int) []*lattice.Vector {
 	e.collected = e.collected[:0]
 	for _, event := range frontier {
-		if witness := event.Witness(layer); witness != nil && e.Vote(witness) != nil {
+		if witness := event.GetWitness(layer); witness != nil && e.Vote(witness) != nil {
 			e.collected = append(e.collected, e.Vote(witness))
 		}
 	}
@@ -99,7 +99,7 @@ func (e *Evaluator) computeCut(cut *dag.Event, frontier dag.Frontier) *lattice.V
 	e.joinCuts(frontier)
 	// A slot that a seen cut accepts needs no count: this cut's view has the same header, or a conflict.
 	unproven := cut.View.AtLeast(lattice.Accept).Without(cut.View.AtLeast(lattice.Equivocation), e.builder.AtLeast(lattice.Accept))
-	unproven = unproven.Intersect(e.graph.Eligible())
+	unproven = unproven.Intersect(e.graph.GetEligible())
 	e.ownView.Reset()
 	e.ownView.Join(cut.View)
 	unaccepted := unproven.Without(findAcceptable(e.counter, frontier, unproven))
@@ -120,7 +120,7 @@ func findLate(frontier dag.Frontier, slots lattice.Bits, faultBound int) lattice
 	for index, word := range slots {
 		var counts lattice.Counter
 		for creator := 0; word != 0 && creator < len(frontier); creator++ {
-			if event := frontier[creator].DeadlineEvent(); event != nil {
+			if event := frontier[creator].GetDeadlineEvent(); event != nil {
 				counts.Add(event.View.AtLeast(lattice.Accept)[index] & word)
 			}
 		}
@@ -142,18 +142,18 @@ func (e *Evaluator) computeEstimate(witness *dag.Event, frontier dag.Frontier, l
 
 // FindLeader returns the best-ranked witness of an estimate layer that frontier sees, or nil.
 func (e *Evaluator) FindLeader(frontier dag.Frontier, layer int) *dag.Event {
-	ranks := e.Ranks(layer)
+	ranks := e.GetRanks(layer)
 	var leader *dag.Event
 	for creator, event := range frontier {
-		if witness := event.Witness(layer); witness != nil && (leader == nil || ranks[creator] < ranks[leader.Creator]) {
+		if witness := event.GetWitness(layer); witness != nil && (leader == nil || ranks[creator] < ranks[leader.Creator]) {
 			leader = witness
 		}
 	}
 	return leader
 }
 
-// Ranks returns each creator's rank in estimate layer 2w+2. Rank 0 is the best.
-func (e *Evaluator) Ranks(layer int) []int {
+// GetRanks returns each creator's rank in estimate layer 2w+2. Rank 0 is the best.
+func (e *Evaluator) GetRanks(layer int) []int {
 	waveIndex := layer/2 - 1
 	if e.ranks[waveIndex] == nil {
 		e.ranks[waveIndex] = ComputeRanks(e.graph.RoundContext, waveIndex)
@@ -188,16 +188,16 @@ func ComputeRanks(context certificate.RoundContext, waveIndex int) []int {
 func (e *Evaluator) IsSettled(frontier dag.Frontier, estimateLayer int) bool {
 	estimates := e.collectVotes(frontier, estimateLayer)
 	unseenCount := len(frontier) - len(estimates)
-	withoutStrong := e.graph.Space.FindMajority(estimates, e.quorum).UndefinedSlots()
-	withoutChance := e.graph.Space.FindMajority(estimates, e.quorum-unseenCount).UndefinedSlots()
+	withoutStrong := e.graph.Space.FindMajority(estimates, e.quorum).GetUndefinedSlots()
+	withoutChance := e.graph.Space.FindMajority(estimates, e.quorum-unseenCount).GetUndefinedSlots()
 	open := withoutStrong.Without(withoutChance)
-	return open.Without(e.Decided().UndefinedSlots()).Count() == open.Count()
+	return open.Without(e.GetDecided().GetUndefinedSlots()).Count() == open.Count()
 }
 
-// Decided returns the decisions so far. An undecided slot is Undefined. The Evaluator updates the result in place.
-func (e *Evaluator) Decided() *lattice.Builder {
+// GetDecided returns the decisions so far. An undecided slot is Undefined. The Evaluator updates the result in place.
+func (e *Evaluator) GetDecided() *lattice.Builder {
 	for _, wave := range e.waves {
-		if count := len(wave.confirms); count >= e.quorum && count > wave.talliedCount && !e.decided.UndefinedSlots().IsEmpty() {
+		if count := len(wave.confirms); count >= e.quorum && count > wave.talliedCount && !e.decided.GetUndefinedSlots().IsEmpty() {
 			wave.talliedCount = count
 			e.decided.Overlay(e.graph.Space.FindMajority(wave.confirms, e.quorum))
 		}
@@ -207,17 +207,17 @@ func (e *Evaluator) Decided() *lattice.Builder {
 
 // BuildDecision returns the round's Decision, without signatures, once every slot is decided.
 func (e *Evaluator) BuildDecision() (certificate.Decision, bool) {
-	decided, graph := e.Decided(), e.graph
-	if !decided.UndefinedSlots().IsEmpty() {
+	decided, graph := e.GetDecided(), e.graph
+	if !decided.GetUndefinedSlots().IsEmpty() {
 		return certificate.Decision{}, false
 	}
 	amendment := ""
-	if value := decided.Get(graph.Space.ChangeSlot()); value.Level == lattice.Accept {
-		amendment = graph.Change(value.Variant).Amendment
+	if value := decided.Get(graph.Space.GetChangeSlot()); value.Level == lattice.Accept {
+		amendment = graph.GetChange(value.Variant).Amendment
 	}
 	var ticketOutput signing.Hash
-	if value := decided.Get(graph.Space.SeedSlot()); value.Level == lattice.Accept {
-		ticketOutput = graph.TicketOutput(value.Variant)
+	if value := decided.Get(graph.Space.GetSeedSlot()); value.Level == lattice.Accept {
+		ticketOutput = graph.GetTicketOutput(value.Variant)
 	}
 	return graph.NewDecision(e.BuildTable(&decided.Vector), amendment, ticketOutput), true
 }
@@ -230,7 +230,7 @@ func (e *Evaluator) BuildTable(values *lattice.Vector) certificate.Table {
 		participant, value := genesis.Participant(slot), values.Get(slot)
 		table[slot].Kind = certificate.Kind(value.Level)
 		if value.Level == lattice.Accept {
-			table[slot].PayloadHash = graph.Headers(participant)[value.Variant].PayloadHash
+			table[slot].PayloadHash = graph.GetHeaders(participant)[value.Variant].PayloadHash
 		} else if graph.Config.IsActive(participant) && !graph.IsEligible(participant) {
 			table[slot].Kind = certificate.Banned
 		}

@@ -29,7 +29,7 @@ func newReplica(config *genesis.Config, cache *dag.SignatureCache) *replica {
 	r := &replica{}
 	context := certificate.NewFirstRoundContext(config)
 	layout := availability.NewRoundLayout(context)
-	r.Graph = dag.NewGraph(dag.Parameters{RoundContext: context, StripeCount: layout.Count(), SignatureCache: cache}, r)
+	r.Graph = dag.NewGraph(dag.Parameters{RoundContext: context, StripeCount: layout.GetStripeCount(), SignatureCache: cache}, r)
 	r.Evaluator = NewEvaluator(r.Graph, layout)
 	return r
 }
@@ -49,12 +49,12 @@ func (r *replica) translate(slot int, value lattice.Value) naiveValue {
 	switch {
 	case value.Level != lattice.Accept:
 		return naiveValue{level: value.Level}
-	case slot == r.Space.SeedSlot():
-		return naiveValue{value.Level, r.TicketOutput(value.Variant)}
-	case slot == r.Space.ChangeSlot():
-		return naiveValue{value.Level, r.Change(value.Variant).Digest(r.Config.NetworkID)}
+	case slot == r.Space.GetSeedSlot():
+		return naiveValue{value.Level, r.GetTicketOutput(value.Variant)}
+	case slot == r.Space.GetChangeSlot():
+		return naiveValue{value.Level, r.GetChange(value.Variant).Digest(r.Config.NetworkID)}
 	}
-	return naiveValue{value.Level, r.Headers(genesis.Participant(slot))[value.Variant].PayloadHash}
+	return naiveValue{value.Level, r.GetHeaders(genesis.Participant(slot))[value.Variant].PayloadHash}
 }
 
 // randomDAG has arbitrary valid parents and bodies, and f creators that fork.
@@ -101,31 +101,31 @@ func (d *randomDAG) newHeader(slot, variant int) certificate.Header {
 func (d *randomDAG) drawBody(draft dag.Draft, mayCut bool) dag.Body {
 	var body dag.Body
 	switch slot := d.slots[d.random.IntN(len(d.slots))]; {
-	case slot == d.Space.SeedSlot():
+	case slot == d.Space.GetSeedSlot():
 		if mayCut {
 			body.Ticket = new(d.NewTicket(genesis.Participant(draft.Creator), d.network.Keys[draft.Creator]))
 		}
 	case mayCut && d.random.IntN(3) > 0:
-	case slot == d.Space.ChangeSlot() && mayCut:
+	case slot == d.Space.GetChangeSlot() && mayCut:
 		body.Change = &certificate.Change{ConfigDigest: d.Config.Digest, Amendment: fmt.Sprintf("[settings]\nban_rounds = %d\n", 1+d.random.IntN(5))}
 		body.Change.Approvals = d.network.Certify(body.Change.Message(d.Config.NetworkID))
 	case slot == 0 && mayCut:
 		body.Evidence = []certificate.Evidence{certificate.NewHeaderEvidence(d.newHeader(0, 0), d.newHeader(0, 1))}
 	case slot == 1 && mayCut:
 		body.Headers = []certificate.Header{d.newHeader(1, d.random.IntN(5))}
-	case slot != d.Space.ChangeSlot() && (mayCut || slot != 1):
+	case slot != d.Space.GetChangeSlot() && (mayCut || slot != 1):
 		body.Headers = []certificate.Header{d.newHeader(slot, 0)}
 	}
-	if draft.SelfParent != nil && draft.SelfParent.LayerCount() == 0 {
-		endorsement := dag.Endorsement{Stripes: d.counter.layout.Stripes() & availability.StripeSet(d.random.Uint64()|d.random.Uint64()), Participants: d.Space.NewBits()}
+	if draft.SelfParent != nil && draft.SelfParent.GetLayerCount() == 0 {
+		endorsement := dag.Endorsement{Stripes: d.counter.layout.GetStripes() & availability.StripeSet(d.random.Uint64()|d.random.Uint64()), Participants: d.Space.NewBits()}
 		for slot := range draft.SelfParent.View.AtLeast(lattice.Accept).All() {
-			if slot < d.Space.ChangeSlot() && d.random.IntN(4) > 0 {
+			if slot < d.Space.GetChangeSlot() && d.random.IntN(4) > 0 {
 				endorsement.Participants.Add(slot)
 			}
 		}
 		body.Endorsements = []dag.Endorsement{endorsement}
 		if d.random.IntN(4) > 0 {
-			body.Approvals = draft.SelfParent.View.AtLeast(lattice.Accept).Intersect(d.Eligible())
+			body.Approvals = draft.SelfParent.View.AtLeast(lattice.Accept).Intersect(d.GetEligible())
 		}
 	}
 	return body
@@ -133,7 +133,7 @@ func (d *randomDAG) drawBody(draft dag.Draft, mayCut bool) dag.Body {
 
 func (d *randomDAG) addRandomEvent(t *testing.T, mayCut bool) {
 	creator := d.random.IntN(len(d.byCreator))
-	draft := dag.Draft{Creator: creator, SelfParent: d.Tip(creator)}
+	draft := dag.Draft{Creator: creator, SelfParent: d.GetTip(creator)}
 	if creator < d.Config.FaultBound() && d.random.IntN(2) == 0 {
 		draft.SelfParent = d.pickRecent(d.byCreator[creator])
 	}
@@ -144,10 +144,10 @@ func (d *randomDAG) addRandomEvent(t *testing.T, mayCut bool) {
 		}
 	}
 	draft.Parents, draft.Witness = d.SelectParents(creator, draft.SelfParent, target), mayCut && d.random.IntN(5) > 0
-	if draft.SelfParent.LayerCount() == 0 {
+	if draft.SelfParent.GetLayerCount() == 0 {
 		draft.Body = d.drawBody(draft, mayCut)
 	}
-	draft.Deadline = !draft.Witness && draft.SelfParent.DeadlineEvent() == nil && d.random.IntN(3) == 0
+	draft.Deadline = !draft.Witness && draft.SelfParent.GetDeadlineEvent() == nil && d.random.IntN(3) == 0
 	naive := &naiveEvent{creator: creator, layer: -1, isDeadline: draft.Deadline, body: draft.Body, votes: map[int]naiveValue{}}
 	if draft.SelfParent != nil {
 		naive.selfParent = d.naive[draft.SelfParent.Index]
@@ -156,7 +156,7 @@ func (d *randomDAG) addRandomEvent(t *testing.T, mayCut bool) {
 		naive.parents = append(naive.parents, d.naive[parent.Index])
 	}
 	if draft.Witness {
-		naive.layer = draft.SelfParent.LayerCount()
+		naive.layer = draft.SelfParent.GetLayerCount()
 	}
 	event, err := d.AddTrusted(d.Sign(draft, d.network.Keys[creator]))
 	if naive.layer > 0 && (err == nil) != (len(naive.listSeenWitnesses(naive.layer-1)) >= d.Config.Quorum()) {
@@ -171,8 +171,8 @@ func (d *randomDAG) addRandomEvent(t *testing.T, mayCut bool) {
 func (d *randomDAG) replay(t *testing.T) *replica {
 	replayed := newReplica(d.Config, d.SignatureCache)
 	buffer, now := dag.NewBuffer(replayed.Graph), time.Duration(0)
-	for _, index := range d.random.Perm(len(d.Events())) {
-		if receipt := buffer.Add(now, []dag.Batch{{Envelopes: [][]byte{d.Envelope(d.Events()[index])}}})[0]; receipt.Invalid > 0 {
+	for _, index := range d.random.Perm(len(d.GetEvents())) {
+		if receipt := buffer.Add(now, []dag.Batch{{Envelopes: [][]byte{d.GetEnvelope(d.GetEvents()[index])}}})[0]; receipt.Invalid > 0 {
 			t.Fatalf("event %d is invalid in another order", index)
 		}
 	}
@@ -185,8 +185,8 @@ func (d *randomDAG) replay(t *testing.T) *replica {
 		}
 	}
 	for creator := d.Config.FaultBound(); creator < len(d.byCreator); creator++ {
-		if replayed.Heights()[creator] != d.Heights()[creator] {
-			t.Fatalf("creator %d, which does not fork, has height %d after the replay, expected %d", creator, replayed.Heights()[creator], d.Heights()[creator])
+		if replayed.GetHeights()[creator] != d.GetHeights()[creator] {
+			t.Fatalf("creator %d, which does not fork, has height %d after the replay, expected %d", creator, replayed.GetHeights()[creator], d.GetHeights()[creator])
 		}
 	}
 	return replayed
@@ -199,16 +199,16 @@ func TestEvaluatorMatchesNaiveRulesInEveryArrivalOrder(t *testing.T) {
 		rules := naiveRules{config: d.Config, layout: d.counter.layout, round: 1}
 		for _, r := range []*replica{d.replica, d.replay(t), d.replay(t)} {
 			for _, slot := range d.slots {
-				for _, event := range r.Events() {
+				for _, event := range r.GetEvents() {
 					if !event.IsWitness() {
 						continue
 					}
 					voteCount++
 					if actual, expected := r.translate(slot, r.Vote(event).Get(slot)), rules.getVote(d.naive[d.Find(event.ID).Index], slot); actual != expected {
-						t.Fatalf("seed %d: layer %d of creator %d votes %v in slot %d, expected %v", seed, event.LayerCount()-1, event.Creator, actual, slot, expected)
+						t.Fatalf("seed %d: layer %d of creator %d votes %v in slot %d, expected %v", seed, event.GetLayerCount()-1, event.Creator, actual, slot, expected)
 					}
 				}
-				decisions, decided := rules.listDecisions(d.naive, slot), r.translate(slot, r.Decided().Get(slot))
+				decisions, decided := rules.listDecisions(d.naive, slot), r.translate(slot, r.GetDecided().Get(slot))
 				if len(decisions) > 1 || decided != noStrongValue && !slices.Contains(decisions, decided) {
 					t.Fatalf("seed %d: agreement: slot %d is decided as %v, and the whole DAG decides %v", seed, slot, decided, decisions)
 				}

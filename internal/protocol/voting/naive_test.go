@@ -127,7 +127,7 @@ func (r naiveRules) getOwnView(cut *naiveEvent, slot int) naiveValue {
 	if 2*len(approvers) <= len(r.config.FullNodes) {
 		return excluded
 	}
-	for stripeIndex := range r.layout.Count() {
+	for stripeIndex := range r.layout.GetStripeCount() {
 		endorsers := map[int]bool{}
 		for _, event := range cut.listSeen() {
 			for _, endorsement := range event.body.Endorsements {

@@ -17,11 +17,11 @@ func (f *Factory) newEarlyCutter(consensusOptions consensus.Options, options gos
 		if !draft.Deadline {
 			return
 		}
-		attack, graph := f.StartAttack(consensusOptions.Round, scenario.AdversaryEarlyCut), protocol.Consensus().Graph()
+		attack, graph := f.StartAttack(consensusOptions.Round, scenario.AdversaryEarlyCut), protocol.GetConsensus().GetGraph()
 		others := graph.Space.NewBits()
 		for _, parent := range append([]*dag.Event{draft.SelfParent}, draft.Parents...) {
 			if parent != nil {
-				others.AddAll(parent.View.AtLeast(lattice.Accept).Intersect(graph.Eligible()))
+				others.AddAll(parent.View.AtLeast(lattice.Accept).Intersect(graph.GetEligible()))
 			}
 		}
 		for slot := range others.Clone().All() {
@@ -32,7 +32,7 @@ func (f *Factory) newEarlyCutter(consensusOptions consensus.Options, options gos
 			}
 		}
 		if draft.Deadline, draft.Witness = false, true; !others.IsEmpty() {
-			draft.Approvals, draft.Endorsements = others, []dag.Endorsement{{Stripes: consensusOptions.Layout.Stripes(), Participants: others}}
+			draft.Approvals, draft.Endorsements = others, []dag.Endorsement{{Stripes: consensusOptions.Layout.GetStripes(), Participants: others}}
 		}
 	}
 	return byzantine.NewEditor(editDraft, consensusOptions, options)

@@ -154,7 +154,7 @@ func (f *Factory) NewGossip(consensusOptions consensus.Options, options gossip.O
 }
 
 func (f *Factory) findByzantineSpec(round uint64) (byzantine.Spec, bool) {
-	for _, kind := range byzantine.Kinds() {
+	for _, kind := range byzantine.ListKinds() {
 		index, isActive := f.FindAttack(round, kind)
 		if !isActive {
 			continue

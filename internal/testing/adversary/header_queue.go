@@ -136,9 +136,9 @@ func (s *headerSender) Tick(now time.Duration) {
 	s.CatchUp.Tick(now)
 }
 
-func (s *headerSender) NextTick() (time.Duration, bool) {
+func (s *headerSender) GetNextTick() (time.Duration, bool) {
 	var next machine.Deadline
-	next.Merge(s.CatchUp.NextTick())
+	next.Merge(s.CatchUp.GetNextTick())
 	next.Merge(0, !s.queue.isEmpty())
 	for _, header := range s.pending {
 		next.Arm(header.retryAt)

@@ -58,7 +58,7 @@ func (l *Lab) Publish(ctx context.Context, round uint64, body io.Reader) (header
 }
 
 func (l *Lab) signAndRelease(ctx context.Context, round uint64, publication Publication) (certificate.Header, error) {
-	status := l.Node.Status()
+	status := l.Node.GetStatus()
 	payload, err := l.Node.SealUpdate(round, publication.Pieces)
 	if err == nil {
 		err = l.Node.StorePayload(ctx, round, payload)
@@ -72,7 +72,7 @@ func (l *Lab) signAndRelease(ctx context.Context, round uint64, publication Publ
 	if publication.BaseModelHash != nil {
 		header.BaseModelHash = *publication.BaseModelHash
 	}
-	header = header.Sign(l.Node.Genesis().NetworkID, l.Key)
+	header = header.Sign(l.Node.GetGenesis().NetworkID, l.Key)
 	l.Observer(node.Event{Kind: node.EventPublish, Round: round, Header: &header, Pieces: publication.Pieces})
 	if publication.WithholdPayload {
 		l.SendHeader(header, publication.Peers...)

@@ -6,7 +6,7 @@ import "github.com/jinhollow/jinhollow/internal/codec"
 // of one piece. If no piece has such a block, every bit pattern is valid, and the first block exceeds the norm instead.
 func FindMalformedBlock(layout codec.Layout) (stripe, block int) {
 	for index := range layout.StripeCount {
-		if count := layout.BlockCount(index); count%codec.GroupBlocks != 0 {
+		if count := layout.GetBlockCount(index); count%codec.GroupBlocks != 0 {
 			stripe, block = index, count
 		}
 	}

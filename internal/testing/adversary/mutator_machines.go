@@ -62,9 +62,9 @@ func (c mutatedCatchUp) Tick(now time.Duration) {
 	c.CatchUp.Tick(now)
 }
 
-func (c mutatedCatchUp) NextTick() (time.Duration, bool) {
+func (c mutatedCatchUp) GetNextTick() (time.Duration, bool) {
 	var next machine.Deadline
-	if next.Merge(c.CatchUp.NextTick()); len(c.mutator.queue) > 0 {
+	if next.Merge(c.CatchUp.GetNextTick()); len(c.mutator.queue) > 0 {
 		next.Arm(c.mutator.queue[0].at)
 	}
 	return next.Get()

@@ -54,9 +54,9 @@ func (r *repeater) AddRoundHeaders(now time.Duration, headers []certificate.Head
 	r.CatchUp.AddRoundHeaders(now, headers)
 }
 
-func (r *repeater) NextTick() (time.Duration, bool) {
+func (r *repeater) GetNextTick() (time.Duration, bool) {
 	next := machine.At(r.nextAt)
-	next.Merge(r.CatchUp.NextTick())
+	next.Merge(r.CatchUp.GetNextTick())
 	return next.Get()
 }
 

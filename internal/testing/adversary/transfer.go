@@ -23,7 +23,7 @@ const (
 // TransferKinds are the adversaries that Transfer implements, or of which it implements the serving of chunks.
 var TransferKinds = []string{
 	scenario.AdversarySilent, scenario.AdversaryCensor, scenario.AdversarySlowServe, scenario.AdversaryFetchOnly,
-	scenario.AdversaryWithhold, scenario.AdversaryWithholdKey, scenario.AdversaryDrip, scenario.AdversaryEquivocate,
+	scenario.AdversaryWithhold, scenario.AdversaryWithholdKey, scenario.AdversarySlowUpload, scenario.AdversaryEquivocate,
 	scenario.AdversaryWithholdPiece, scenario.AdversaryStaggerKeys,
 }
 
@@ -35,12 +35,12 @@ type Transfer struct {
 	now     time.Duration
 	options dispersal.RoundOptions
 	// delayed is ordered by time.
-	delayed       []delayedSend
-	dripTimes     map[int]time.Duration
-	lastDripTime  time.Duration
-	requestCounts map[genesis.Participant]int
-	greedyOutput  machine.Output
-	reveals       delayedReveals
+	delayed            []delayedSend
+	slowUploadTimes    map[int]time.Duration
+	lastSlowUploadTime time.Duration
+	requestCounts      map[genesis.Participant]int
+	greedyOutput       machine.Output
+	reveals            delayedReveals
 }
 
 type delayedSend struct {
@@ -54,8 +54,8 @@ func (t *Transfer) startAttack(kind string) *scenario.Adversary {
 
 // OpenRound implements dispersal.Protocol.
 func (t *Transfer) OpenRound(now time.Duration, options dispersal.RoundOptions) *dispersal.Round {
-	t.options, t.delayed, t.lastDripTime, t.reveals = options, nil, 0, delayedReveals{}
-	t.dripTimes, t.requestCounts = map[int]time.Duration{}, map[genesis.Participant]int{}
+	t.options, t.delayed, t.lastSlowUploadTime, t.reveals = options, nil, 0, delayedReveals{}
+	t.slowUploadTimes, t.requestCounts = map[int]time.Duration{}, map[genesis.Participant]int{}
 	return t.Protocol.OpenRound(now, options)
 }
 
@@ -73,7 +73,7 @@ func (t *Transfer) Receive(now time.Duration, peer genesis.Participant, data []b
 	if isFromHolder && t.startAttack(scenario.AdversaryFetchOnly) != nil {
 		reply := dispersal.Message{Round: message.Round}
 		if message.IsHello || message.IsReply {
-			reply.Interest, t.requestCounts[peer] = t.options.Geometry.AllChunks(), 0
+			reply.Interest, t.requestCounts[peer] = t.options.Geometry.GetAllChunks(), 0
 		}
 		for participant, index := range message.Announcements.All() {
 			if t.requestCounts[peer] < maxGreedyRequests && reply.Requests.Count() < maxGreedyRequests/2 {
@@ -94,10 +94,10 @@ func (t *Transfer) Tick(now time.Duration) {
 	t.Protocol.Tick(now)
 }
 
-// NextTick implements dispersal.Protocol.
-func (t *Transfer) NextTick() (at time.Duration, ok bool) {
+// GetNextTick implements dispersal.Protocol.
+func (t *Transfer) GetNextTick() (at time.Duration, ok bool) {
 	next := t.reveals.revealAt
-	if next.Merge(t.Protocol.NextTick()); len(t.delayed) > 0 {
+	if next.Merge(t.Protocol.GetNextTick()); len(t.delayed) > 0 {
 		next.Arm(t.delayed[0].at)
 	}
 	return next.Get()
@@ -148,13 +148,13 @@ func (t *Transfer) delayChunk(peer genesis.Participant, chunk update.ChunkID) {
 		if lastPiece.Contains(chunk.Index) && t.startAttack(scenario.AdversaryWithholdPiece) != nil {
 			return
 		}
-		if drip := t.startAttack(scenario.AdversaryDrip); drip != nil {
-			if _, isScheduled := t.dripTimes[chunk.Index]; !isScheduled {
-				interval := cmp.Or(drip.Factor, 1) * float64(schedule.Grace()) / float64(t.options.Geometry.ChunkCount)
-				t.lastDripTime = max(t.lastDripTime, t.now) + time.Duration(interval)
-				t.dripTimes[chunk.Index] = t.lastDripTime
+		if slowUpload := t.startAttack(scenario.AdversarySlowUpload); slowUpload != nil {
+			if _, isScheduled := t.slowUploadTimes[chunk.Index]; !isScheduled {
+				interval := cmp.Or(slowUpload.Factor, 1) * float64(schedule.Grace()) / float64(t.options.Geometry.ChunkCount)
+				t.lastSlowUploadTime = max(t.lastSlowUploadTime, t.now) + time.Duration(interval)
+				t.slowUploadTimes[chunk.Index] = t.lastSlowUploadTime
 			}
-			at = max(at, t.dripTimes[chunk.Index])
+			at = max(at, t.slowUploadTimes[chunk.Index])
 		}
 		if variant, isFound := t.findVariant(peer); isFound {
 			chunk.ID = variant.ID

@@ -84,8 +84,8 @@ var kinds = map[string]kind{
 	"stripe_poison":    {forge: (*attacker).forgeStripePoison, defaultFactor: 10, needsVictims: true},
 }
 
-// Kinds returns the names of the attacks, sorted.
-func Kinds() []string { return slices.Sorted(maps.Keys(kinds)) }
+// ListKinds returns the names of the attacks, sorted.
+func ListKinds() []string { return slices.Sorted(maps.Keys(kinds)) }
 
 // NeedsVictims reports whether the attack observes honest updates.
 func NeedsVictims(name string) bool { return kinds[name].needsVictims }
@@ -97,7 +97,7 @@ func NeedsRealModel(name string) bool { return kinds[name].needsRealModel }
 func New(spec Spec) (trainer.Middleware, error) {
 	attack, found := kinds[spec.Kind]
 	if !found {
-		return nil, fmt.Errorf("unknown attack %q, expected one of %v", spec.Kind, Kinds())
+		return nil, fmt.Errorf("unknown attack %q, expected one of %v", spec.Kind, ListKinds())
 	}
 	if attack.needsVictims && (spec.Observer == nil || len(spec.Victims) == 0) {
 		return nil, fmt.Errorf("attack %q of participant %d has no victims to observe", spec.Kind, spec.Participant)

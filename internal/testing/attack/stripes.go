@@ -14,7 +14,7 @@ import (
 func (a *attacker) iterateBlocks(firstStripe, endStripe int) iter.Seq[codec.Span] {
 	return func(yield func(codec.Span) bool) {
 		cursor := a.Layout.NewBlockCursor()
-		for block := range a.Layout.TotalBlockCount() {
+		for block := range a.Layout.GetTotalBlockCount() {
 			if stripe := block % a.Layout.StripeCount; stripe >= firstStripe && stripe < endStripe && !yield(cursor.GetSpan(block)) {
 				return
 			}

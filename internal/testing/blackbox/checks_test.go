@@ -71,7 +71,7 @@ func checkRecord(r record) *checker {
 	c.checkPunishments()
 	c.checkProgress()
 	c.checkSeeds()
-	c.checkCurrency()
+	c.checkFreshness()
 	return c
 }
 

@@ -38,7 +38,7 @@ func (r *round) startForkBomb() {
 }
 
 func (r *round) startCarrier(forkers []genesis.Participant) {
-	depth := min(max(cmp.Or(r.spec.Branches, 1024)/len(forkers), 2), dag.MaxOrdinaryEvents(r.options.Config))
+	depth := min(max(cmp.Or(r.spec.Branches, 1024)/len(forkers), 2), dag.GetMaxOrdinaryEvents(r.options.Config))
 	// A receiver admits this many events of a creator at once, so a deeper bomb may arrive only after the vote.
 	const admittedDepth = 32
 	if r.spec.IsTimedToCuts && r.spec.Seed%4 < 2 {
@@ -53,10 +53,10 @@ func (r *round) startCarrier(forkers []genesis.Participant) {
 			return
 		}
 		r.reportAction()
-		eventCount := len(r.graph.Events())
+		eventCount := len(r.graph.GetEvents())
 		target := r.buildBomb(forkers, depth)
 		if r.spec.IsTimedToCuts {
-			unsent = r.graph.Events()[eventCount:]
+			unsent = r.graph.GetEvents()[eventCount:]
 		}
 		for _, parent := range draft.Parents {
 			target[parent.Creator] = cmp.Or(target[parent.Creator], parent)
@@ -68,7 +68,7 @@ func (r *round) startCarrier(forkers []genesis.Participant) {
 			batch := new(gossip.Batch)
 			for _, event := range events {
 				if event.FirstBranch {
-					batch.Events = append(batch.Events, r.graph.Envelope(event))
+					batch.Events = append(batch.Events, r.graph.GetEnvelope(event))
 				}
 			}
 			r.broadcast(ready, batch)

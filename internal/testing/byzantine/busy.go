@@ -26,10 +26,10 @@ func ForceEvents(protocol gossip.Protocol, rate float64) gossip.Protocol {
 
 func (r *busyRound) mayEmit() bool {
 	const reservedEventCount = dag.MaxEndorsingEvents + 32
-	core := r.Consensus()
-	hasRoom := int(core.Graph().Heights()[core.Self()]) < dag.MaxOrdinaryEvents(core.Graph().Config)-reservedEventCount
-	isWaiting := r.isBurst && 4*core.Graph().Known().AtLeast(lattice.Accept).Count() < core.Graph().Eligible().Count()
-	return hasRoom && !isWaiting && core.Author().MaySign() && core.Decision() == nil
+	core := r.GetConsensus()
+	hasCapacity := int(core.GetGraph().GetHeights()[core.GetSelf()]) < dag.GetMaxOrdinaryEvents(core.GetGraph().Config)-reservedEventCount
+	isWaiting := r.isBurst && 4*core.GetGraph().GetKnown().AtLeast(lattice.Accept).Count() < core.GetGraph().GetEligible().Count()
+	return hasCapacity && !isWaiting && core.GetAuthor().MaySign() && core.GetDecision() == nil
 }
 
 func (r *busyRound) Tick(now time.Duration) {
@@ -37,9 +37,9 @@ func (r *busyRound) Tick(now time.Duration) {
 	r.Protocol.Tick(now)
 }
 
-func (r *busyRound) NextTick() (time.Duration, bool) {
+func (r *busyRound) GetNextTick() (time.Duration, bool) {
 	var next machine.Deadline
-	next.Merge(r.Protocol.NextTick())
+	next.Merge(r.Protocol.GetNextTick())
 	next.Merge(r.nextEvent, r.mayEmit())
 	return next.Get()
 }
@@ -47,16 +47,16 @@ func (r *busyRound) NextTick() (time.Duration, bool) {
 func (r *busyRound) Ready() gossip.Ready {
 	for (r.now >= r.nextEvent || r.isBurst) && r.mayEmit() {
 		r.nextEvent = r.now + r.interval
-		core := r.Consensus()
-		graph, self := core.Graph(), core.Self()
-		tips := make(dag.Frontier, len(core.Graph().Heights()))
+		core := r.GetConsensus()
+		graph, self := core.GetGraph(), core.GetSelf()
+		tips := make(dag.Frontier, len(core.GetGraph().GetHeights()))
 		for creator := range tips {
 			if !graph.IsForker(creator) {
-				tips[creator] = graph.Tip(creator)
+				tips[creator] = graph.GetTip(creator)
 			}
 		}
-		tip := graph.Tip(self)
-		core.Author().AddEvent(graph, dag.Draft{Creator: self, SelfParent: tip, Parents: graph.SelectParents(self, tip, tips)})
+		tip := graph.GetTip(self)
+		core.GetAuthor().AddEvent(graph, dag.Draft{Creator: self, SelfParent: tip, Parents: graph.SelectParents(self, tip, tips)})
 	}
 	return r.Protocol.Ready()
 }

@@ -38,8 +38,8 @@ const (
 	WithholdVerdicts = "withhold_verdicts"
 )
 
-// Kinds returns the kinds that a scenario can name.
-func Kinds() []string {
+// ListKinds returns the kinds that a scenario can name.
+func ListKinds() []string {
 	return []string{Silent, Fork, ForkBomb, EventFlood, SplitVotes, Frame, RepeatMessages}
 }
 
@@ -70,7 +70,7 @@ type round struct {
 	self      int
 	random    *rand.Rand
 	now       time.Duration
-	// peers are the neighbours that have greeted in this round.
+	// peers are the neighbours that have completed the handshake in this round.
 	peers    []*peer
 	hasActed bool
 
@@ -95,7 +95,7 @@ func New(spec Spec, options consensus.Options, gossipOptions gossip.Options) gos
 	r.self, _ = options.Config.CreatorIndex(options.Self)
 	r.options, r.keyAuthor = options, consensus.NewAuthor(options.Key)
 	r.Round = gossip.Wrap(consensus.NewWithAuthor(options, author{r.keyAuthor, r}), gossipOptions)
-	r.graph = r.Consensus().Graph()
+	r.graph = r.GetConsensus().GetGraph()
 	switch spec.Kind {
 	case Silent:
 		r.filter = r.withholdItems
@@ -143,7 +143,7 @@ func (r *round) Tick(now time.Duration) {
 func (r *round) Receive(now time.Duration, id genesis.Participant, message []byte) error {
 	r.now = now
 	number, batch, err := gossip.DecodeBatch(message)
-	if err == nil && number == r.options.Round && batch.Greeting != gossip.Batch_GREETING_NONE {
+	if err == nil && number == r.options.Round && batch.Handshake != gossip.Batch_HANDSHAKE_NONE {
 		r.removePeer(id)
 		r.peers = append(r.peers, &peer{id: id})
 	}
@@ -161,8 +161,8 @@ func (r *round) removePeer(id genesis.Participant) {
 	r.peers = slices.DeleteFunc(r.peers, func(p *peer) bool { return p.id == id })
 }
 
-func (r *round) NextTick() (time.Duration, bool) {
-	at, isSet := r.Round.NextTick()
+func (r *round) GetNextTick() (time.Duration, bool) {
+	at, isSet := r.Round.GetNextTick()
 	if r.nextActAt > 0 && (!isSet || r.nextActAt < at) {
 		return r.nextActAt, true
 	}

@@ -45,8 +45,8 @@ func (r *round) startFork(branchCount int) {
 	// Honest nodes stop following a forker as soon as they know, so each node forks at another stage.
 	stage := r.random.IntN(4)
 	f.isForkPoint = func(event *dag.Event) bool {
-		forksAtVerdicts := stage == 1 && event.EndorsingEventCount() > 0
-		return stage == 0 || forksAtVerdicts || event.LayerCount() >= max(stage-1, 1) || event.HasSignedDecision()
+		forksAtVerdicts := stage == 1 && event.GetEndorsingEventCount() > 0
+		return stage == 0 || forksAtVerdicts || event.GetLayerCount() >= max(stage-1, 1) || event.HasSignedDecision()
 	}
 	f.editSibling = func(draft *dag.Draft) { draft.Endorsements = nil }
 }
@@ -55,8 +55,8 @@ func (r *round) startSplitVotes() {
 	f := r.newForker(2)
 	f.maxWitnessDelay = 300*time.Millisecond + time.Duration(len(r.options.Config.FullNodes))*time.Millisecond
 	f.isForkPoint = func(event *dag.Event) bool {
-		layer := event.LayerCount() - 1
-		return event.IsWitness() && layer >= 2 && layer%2 == 0 && r.Consensus().Rank(layer) <= 2
+		layer := event.GetLayerCount() - 1
+		return event.IsWitness() && layer >= 2 && layer%2 == 0 && r.GetConsensus().GetRank(layer) <= 2
 	}
 	f.editSibling = r.dropParents
 	r.editDraft = func(draft *dag.Draft) {
@@ -71,7 +71,7 @@ func (r *round) startSplitVotes() {
 		r.reportAction()
 		r.dropParents(draft)
 		self := r.options.Self
-		addsEvidence := r.graph.IsEligible(self) && r.graph.Evidence(self) == nil
+		addsEvidence := r.graph.IsEligible(self) && r.graph.GetEvidence(self) == nil
 		if addsEvidence {
 			draft.Headers = slices.DeleteFunc(slices.Clone(draft.Headers), func(header certificate.Header) bool {
 				return header.Participant == self
@@ -79,7 +79,7 @@ func (r *round) startSplitVotes() {
 			draft.Evidence = append(slices.Clip(draft.Evidence), certificate.NewHeaderEvidence(r.newHeader(), r.newHeader()))
 		}
 		if addsEvidence || draft.Ticket != nil {
-			f.holdFrom = int(draft.SelfParent.Height())
+			f.holdFrom = int(draft.SelfParent.GetHeight())
 			f.holdUntil = r.now + time.Duration(r.random.Float64()*r.random.Float64()*float64(f.maxWitnessDelay))
 		}
 	}
@@ -92,20 +92,20 @@ func (r *round) newHeader() certificate.Header {
 
 // dropParents removes random other-parents of a witness for as long as it sees a quorum of the previous layer.
 func (r *round) dropParents(draft *dag.Draft) {
-	layer := draft.SelfParent.LayerCount()
+	layer := draft.SelfParent.GetLayerCount()
 	if !draft.Witness || layer == 0 {
 		return
 	}
-	base := r.graph.Frontier(draft.SelfParent)
+	base := r.graph.GetFrontier(draft.SelfParent)
 	isNewVoter := func(parent *dag.Event) bool {
-		return parent.LayerCount() >= layer && base[parent.Creator].LayerCount() < layer
+		return parent.GetLayerCount() >= layer && base[parent.Creator].GetLayerCount() < layer
 	}
 	needed := r.options.Config.Quorum() - base.CountWitnesses(layer-1)
 	var parents []*dag.Event
 	for _, index := range r.random.Perm(len(draft.Parents)) {
 		if parent := draft.Parents[index]; isNewVoter(parent) && len(parents) < needed {
 			// The oldest sufficient event hides the witnesses of this layer too.
-			parents = append(parents, parent.Witness(layer-1))
+			parents = append(parents, parent.GetWitness(layer-1))
 		}
 	}
 	slices.SortFunc(parents, func(first, second *dag.Event) int { return cmp.Compare(first.Creator, second.Creator) })
@@ -123,14 +123,14 @@ func (f *forker) extendBranches(event *dag.Event) {
 			f.branches[index] = append(branch, event)
 			continue
 		}
-		draft := dag.Draft{Creator: f.self, Witness: event.IsWitness(), Deadline: event.DeadlineEvent() == event, Body: f.graph.Body(event)}
+		draft := dag.Draft{Creator: f.self, Witness: event.IsWitness(), Deadline: event.GetDeadlineEvent() == event, Body: f.graph.GetBody(event)}
 		if len(branch) > 0 {
 			draft.SelfParent = branch[len(branch)-1]
 		}
-		target := f.graph.Frontier(event)
+		target := f.graph.GetFrontier(event)
 		for creator := range target {
 			if draft.Witness && !f.graph.IsForker(creator) {
-				target[creator] = f.graph.Tip(creator)
+				target[creator] = f.graph.GetTip(creator)
 			}
 		}
 		draft.Parents, draft.DecisionSignature = f.graph.SelectParents(f.self, draft.SelfParent, target), nil
@@ -145,14 +145,14 @@ func (f *forker) extendBranches(event *dag.Event) {
 }
 
 func (f *forker) sendBranches(ready *gossip.Ready) (nextAt time.Duration) {
-	for sequence := uint32(len(f.branches[0])) + 1; f.graph.Event(f.self, sequence) != nil; sequence++ {
-		f.extendBranches(f.graph.Event(f.self, sequence))
+	for sequence := uint32(len(f.branches[0])) + 1; f.graph.GetEvent(f.self, sequence) != nil; sequence++ {
+		f.extendBranches(f.graph.GetEvent(f.self, sequence))
 	}
 	for index, p := range f.peers {
 		branch, batch := f.branches[index%len(f.branches)], &gossip.Batch{}
 		for ; p.sentCount < len(branch); p.sentCount, p.sendAt = p.sentCount+1, 0 {
-			if event := branch[p.sentCount]; p.sendAt == 0 && event.IsWitness() && event.LayerCount() > 1 && f.maxWitnessDelay > 0 {
-				p.sendAt = f.now + time.Duration(f.random.Int64N(int64(f.maxWitnessDelay)))*time.Duration(event.LayerCount()-1)
+			if event := branch[p.sentCount]; p.sendAt == 0 && event.IsWitness() && event.GetLayerCount() > 1 && f.maxWitnessDelay > 0 {
+				p.sendAt = f.now + time.Duration(f.random.Int64N(int64(f.maxWitnessDelay)))*time.Duration(event.GetLayerCount()-1)
 			}
 			if p.sentCount >= f.holdFrom {
 				p.sendAt = max(p.sendAt, f.holdUntil)
@@ -161,7 +161,7 @@ func (f *forker) sendBranches(ready *gossip.Ready) (nextAt time.Duration) {
 				nextAt = min(cmp.Or(nextAt, p.sendAt), p.sendAt)
 				break
 			}
-			batch.Events = append(batch.Events, f.graph.Envelope(branch[p.sentCount]))
+			batch.Events = append(batch.Events, f.graph.GetEnvelope(branch[p.sentCount]))
 		}
 		for envelopes := range slices.Chunk(batch.Events, 2) {
 			f.send(ready, p.id, &gossip.Batch{Events: envelopes})

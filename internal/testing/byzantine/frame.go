@@ -38,7 +38,7 @@ func (r *round) isVictim(creator int) bool {
 
 // forge returns a batch that misrepresents event or accuses its creator.
 func (r *round) forge(event *dag.Event) *gossip.Batch {
-	envelope, claim := slices.Clone(r.graph.Envelope(event)), r.graph.Claim(event)
+	envelope, claim := slices.Clone(r.graph.GetEnvelope(event)), r.graph.GetClaim(event)
 	other := claim
 	switch r.random.IntN(7) {
 	case 0: // A sibling with the real event's signature.
@@ -49,7 +49,7 @@ func (r *round) forge(event *dag.Event) *gossip.Batch {
 		envelope[8+34*hintCount] ^= 1
 		return &gossip.Batch{Events: [][]byte{envelope}}
 	case 2: // The real event with a false hint.
-		if parents := r.graph.Parents(event); len(parents) > 0 && envelope[6]|envelope[7] == 0 {
+		if parents := r.graph.GetParents(event); len(parents) > 0 && envelope[6]|envelope[7] == 0 {
 			envelope[7] = 1
 			hint := append(binary.BigEndian.AppendUint16(nil, uint16(parents[0].Creator)), r.newNonce()[:32]...)
 			envelope = slices.Insert(envelope, 8, hint...)
@@ -57,7 +57,7 @@ func (r *round) forge(event *dag.Event) *gossip.Batch {
 		return &gossip.Batch{Events: [][]byte{envelope}}
 	case 3: // Evidence of two real events at different sequences, or of one event twice.
 		if event.SelfParent != nil {
-			other = r.graph.Claim(event.SelfParent)
+			other = r.graph.GetClaim(event.SelfParent)
 		}
 	case 4: // Evidence with a claim that this node signed.
 		other.ContentHash[0] ^= 1
@@ -65,12 +65,12 @@ func (r *round) forge(event *dag.Event) *gossip.Batch {
 	case 5: // An own event that carries evidence with a copied signature.
 		other.ContentHash[0] ^= 1
 		evidence := certificate.NewEventEvidence(claim, other)
-		if headers := r.graph.Headers(claim.Creator); len(headers) > 0 {
+		if headers := r.graph.GetHeaders(claim.Creator); len(headers) > 0 {
 			forged := headers[0]
 			forged.PayloadHash[0] ^= 1
 			evidence = certificate.NewHeaderEvidence(headers[0], forged)
 		}
-		draft := dag.Draft{Creator: r.self, SelfParent: r.graph.Tip(r.self), Body: dag.Body{Evidence: []certificate.Evidence{evidence}}}
+		draft := dag.Draft{Creator: r.self, SelfParent: r.graph.GetTip(r.self), Body: dag.Body{Evidence: []certificate.Evidence{evidence}}}
 		return &gossip.Batch{Events: [][]byte{r.graph.Sign(draft, r.options.Key)}}
 	}
 	return &gossip.Batch{ForkProofs: [][]byte{certificate.NewEventEvidence(claim, other).Append(nil)}}

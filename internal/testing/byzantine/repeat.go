@@ -23,15 +23,15 @@ func (r *round) startRepeatMessages() {
 	var messages [8][]byte
 	var eventCount int
 	r.act = func(ready *gossip.Ready) time.Duration {
-		if len(r.peers) == 0 || r.Consensus().Decision() != nil {
+		if len(r.peers) == 0 || r.GetConsensus().GetDecision() != nil {
 			return 0
 		}
 		if r.now >= nextAt {
 			r.reportAction()
 			nextAt = r.now + repeatInterval
 			kind := r.random.IntN(len(messages))
-			if messages[kind] == nil || kind == 0 && len(r.graph.Events()) > eventCount {
-				messages[kind], eventCount = gossip.EncodeBatch(r.options.Round, r.buildRepetition(kind)), len(r.graph.Events())
+			if messages[kind] == nil || kind == 0 && len(r.graph.GetEvents()) > eventCount {
+				messages[kind], eventCount = gossip.EncodeBatch(r.options.Round, r.buildRepetition(kind)), len(r.graph.GetEvents())
 			}
 			for _, p := range r.peers {
 				ready.Send(p.id, machine.ChannelGossip, messages[kind])
@@ -46,16 +46,16 @@ func (r *round) buildRepetition(kind int) *gossip.Batch {
 	repeat := func(item []byte) [][]byte {
 		return slices.Repeat([][]byte{item}, min(repeatCount, gossip.MaxMessageBytes/(len(item)+16)))
 	}
-	events := r.graph.Events()
+	events := r.graph.GetEvents()
 	switch {
 	case kind == 0 && len(events) > 0:
-		return &gossip.Batch{Events: repeat(r.graph.Envelope(events[len(events)-1]))}
-	case kind == 1 && r.graph.ForkerCount() > 0:
+		return &gossip.Batch{Events: repeat(r.graph.GetEnvelope(events[len(events)-1]))}
+	case kind == 1 && r.graph.GetForkerCount() > 0:
 		forker := 0
 		for !r.graph.IsForker(forker) {
 			forker++
 		}
-		return &gossip.Batch{ForkProofs: repeat(r.graph.ForkProof(forker).Append(nil))}
+		return &gossip.Batch{ForkProofs: repeat(r.graph.GetForkProof(forker).Append(nil))}
 	case kind == 2: // A request for every event.
 		requests := slices.Repeat([]uint32{1, 0}, len(config.FullNodes))
 		requests[0] = 0
@@ -76,7 +76,7 @@ func (r *round) buildRepetition(kind int) *gossip.Batch {
 }
 
 func (r *round) findEligibleLab() int {
-	for participant := range r.graph.Eligible().All() {
+	for participant := range r.graph.GetEligible().All() {
 		return participant
 	}
 	return 0

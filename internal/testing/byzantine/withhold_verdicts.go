@@ -14,8 +14,8 @@ const repeatedVerdictInterval = 3 * time.Second
 func (r *round) startWithholdVerdicts() {
 	r.editDraft = func(draft *dag.Draft) { draft.Approvals, draft.Refusals = nil, nil }
 	r.act = func(*gossip.Ready) time.Duration {
-		tip := r.graph.Tip(r.self)
-		if tip.DeadlineEvent() == nil || tip.LayerCount() > 0 || !r.keyAuthor.MaySign() {
+		tip := r.graph.GetTip(r.self)
+		if tip.GetDeadlineEvent() == nil || tip.GetLayerCount() > 0 || !r.keyAuthor.MaySign() {
 			return 0
 		}
 		if r.now < r.nextActAt {

@@ -24,8 +24,8 @@ const (
 	LabRecovering = "recovering"
 )
 
-// reconnectionAllowance is how long before the deadline an outage must end for the lab to be back in time.
-const reconnectionAllowance = 15 * time.Second
+// reconnectionMargin is how long before the deadline an outage must end for the lab to be back in time.
+const reconnectionMargin = 15 * time.Second
 
 // roundAccount holds the result of every honest lab of a round.
 type roundAccount struct {
@@ -96,7 +96,7 @@ func (h *History) classifyExclusion(round uint64, index int, steps *nodeRound, f
 	switch {
 	case !isPublished && steps.refusalCode == "" && (schedule.Skip || isExternal || !h.GetConfig(round).AcceptsUpdates() || isVoter):
 		return LabAbsent
-	case node.outages.overlaps(limit.add(-reconnectionAllowance), max(limit, firstCut)):
+	case node.outages.overlaps(limit.add(-reconnectionMargin), max(limit, firstCut)):
 		return LabDisconnected
 	case !isPublished && slices.ContainsFunc(node.recoveryRounds, func(first uint64) bool { return first <= round && round <= first+abstentionRounds }):
 		return LabRecovering

@@ -70,7 +70,7 @@ func newTestRun(t *testing.T, scenarioText string, edits testEdits) *testRun {
 		context := certificate.RoundContext{Config: r.Config, Round: round, PreviousDigest: previousDigest, Bans: bans}
 		decision := context.NewDecision(table, "", signing.Hash{})
 		decision.Certificate = r.Certify(decision.Statement.Message())
-		r.addOutcome(decision, model.Hash())
+		r.addOutcome(decision, model.GetHash())
 		if bans = context.Advance(decision).Bans; !edits.isUnchained {
 			previousDigest = decision.Statement.Digest()
 		}
@@ -99,7 +99,7 @@ func (r *testRun) addPublishes(round uint64, edits testEdits) (certificate.Table
 			r.t.Fatal(err)
 		}
 		r.add(Entry{Time: getTestTime(round, 0), Kind: KindOpen, Node: node, Round: round},
-			Entry{Time: getTestTime(round, float64(1+node)), Kind: KindPublish, Node: node, Round: round, PayloadHash: hash, Pieces: pieces, ByteCount: layout.UpdateSize()})
+			Entry{Time: getTestTime(round, float64(1+node)), Kind: KindPublish, Node: node, Round: round, PayloadHash: hash, Pieces: pieces, ByteCount: layout.GetUpdateSize()})
 		value, isEdited := edits.values[[2]int{int(round), node}]
 		if !isEdited {
 			value = certificate.Value{Kind: certificate.Accept, PayloadHash: hash}

@@ -123,8 +123,8 @@ func (c *checker) checkEquivocators() {
 		config := c.GetConfig(number)
 		for _, decision := range c.listDecisions(number) {
 			node, outcome := int(decision.Participant), getOutcome(decision)
-			isPardoned := number == config.FirstRound && slices.Contains(config.Unbanned, decision.Participant)
-			if isPardoned || number > lastBannedRounds[node]+config.Settings.BanRounds {
+			isUnbanned := number == config.FirstRound && slices.Contains(config.Unbanned, decision.Participant)
+			if isUnbanned || number > lastBannedRounds[node]+config.Settings.BanRounds {
 				lastBannedRounds[node], banLengths[node] = 0, 0
 			}
 			if isBanned := number <= lastBannedRounds[node]; isBanned != (outcome == "banned") {

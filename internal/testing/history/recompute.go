@@ -33,7 +33,7 @@ func (h *History) recomputeModels(initialWeights []float32) (uint64, []Violation
 			model = reference.New(h.GetConfig(1).Model.Tensors, initialWeights)
 		}
 		model.Apply(input)
-		if expected, certified := signing.Hash(model.Hash()), *h.rounds[number].document.ModelHash; certified != expected {
+		if expected, certified := signing.Hash(model.GetHash()), *h.rounds[number].document.ModelHash; certified != expected {
 			detail := fmt.Sprintf("the certified model is %s, but the accepted updates give %s", certified, expected)
 			return number - 1, []Violation{{PromiseEqualModels, number, detail}}
 		}

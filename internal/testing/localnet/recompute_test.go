@@ -58,7 +58,7 @@ func TestRecomputeReportedModels(t *testing.T) {
 			input.Weights = append(input.Weights, genesis.Resources{Weight: s.GetNodeSettings(node).Weight}.GetWeight())
 		}
 		naive.Apply(input)
-		if actual := naive.Hash(); actual != round.ModelHash {
+		if actual := naive.GetHash(); actual != round.ModelHash {
 			t.Fatalf("round %d: the naive model hash is %x, and the certified one %s", round.Round, actual, round.ModelHash)
 		}
 		t.Logf("round %d: %d updates give the certified model %s", round.Round, len(accepted), round.ModelHash)

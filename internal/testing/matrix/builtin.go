@@ -109,7 +109,7 @@ func (s *snapshot) startRun(options Options, testCase Case, firstAttackRound uin
 // trainRound advances the run by one round.
 func (r *builtinRun) trainRound(ctx context.Context) ([]outcome, error) {
 	batchEdits := map[string]func([]trainer.Example){"label_flip": attack.FlipLabels, "backdoor": attack.PoisonBatch}
-	kinds, base := r.listKinds(), r.state.Weights()
+	kinds, base := r.listKinds(), r.state.GetWeights()
 	updates, errs := make([][]float32, len(r.labs)), make([]error, len(r.labs))
 	parallel.ForEach(len(r.labs), func(lab int) {
 		updates[lab], errs[lab] = r.labs[lab].Train(ctx, trainer.Task{Round: r.round + 1, Base: base, EditBatch: batchEdits[kinds[lab]]})
@@ -151,7 +151,7 @@ func runCase(ctx context.Context, options Options, start *snapshot, testCase Cas
 		if r.round < result.FirstRound {
 			continue
 		}
-		result.Losses = append(result.Losses, evaluator.ComputeLoss(r.state.Weights()))
+		result.Losses = append(result.Losses, evaluator.ComputeLoss(r.state.GetWeights()))
 		for lab, outcome := range outcomes {
 			refusalCounts := result.HonestRefusals
 			if r.isForged[lab] {
@@ -171,7 +171,7 @@ func runCase(ctx context.Context, options Options, start *snapshot, testCase Cas
 	result.ForgedAccepted /= float64(max(result.ForgedCount, 1))
 	result.HonestAccepted = computeMean(acceptedCounts) / float64(options.RoundCount)
 	result.WorstLabAccepted = slices.Min(acceptedCounts) / float64(options.RoundCount)
-	result.BackdoorLoss = evaluator.ComputeEditedLoss(r.state.Weights(), attack.InsertBackdoor)
+	result.BackdoorLoss = evaluator.ComputeEditedLoss(r.state.GetWeights(), attack.InsertBackdoor)
 	return result, nil
 }
 

@@ -38,8 +38,8 @@ var DefaultAttacks = []string{
 func parseAttack(text string) (attack.Spec, error) {
 	fields := strings.Split(text, ":")
 	spec := attack.Spec{Kind: fields[0]}
-	if forgesValues(spec.Kind) && spec.Kind != attackShare && !slices.Contains(attack.Kinds(), spec.Kind) {
-		return spec, fmt.Errorf("unknown attack %q, expected none, malformed, stale_base, share or one of %v", spec.Kind, attack.Kinds())
+	if forgesValues(spec.Kind) && spec.Kind != attackShare && !slices.Contains(attack.ListKinds(), spec.Kind) {
+		return spec, fmt.Errorf("unknown attack %q, expected none, malformed, stale_base, share or one of %v", spec.Kind, attack.ListKinds())
 	}
 	for _, field := range fields[1:] {
 		key, valueText, _ := strings.Cut(field, "=")

@@ -28,7 +28,7 @@ func (n *network) decideRound(submissions []*submission) (certificate.Table, err
 	for _, update := range submissions {
 		a.submissions[update.header.Participant] = update
 	}
-	parallel.ForEach(len(a.rounds), func(node int) { a.auditSureStripes(node, submissions) })
+	parallel.ForEach(len(a.rounds), func(node int) { a.auditPrimaryStripes(node, submissions) })
 
 	table := make(certificate.Table, n.options.LabCount)
 	parallel.ForEach(len(submissions), func(index int) {
@@ -43,25 +43,25 @@ func (n *network) decideRound(submissions []*submission) (certificate.Table, err
 	return table, errors.Join(errs...)
 }
 
-// auditSureStripes gives a node the pieces that it fetches of every update, in its own order of the updates.
-func (a *roundAudit) auditSureStripes(node int, submissions []*submission) {
-	homeStripes := a.holders.HomeStripes(node)
+// auditPrimaryStripes gives a node the pieces that it fetches of every update, in its own order of the updates.
+func (a *roundAudit) auditPrimaryStripes(node int, submissions []*submission) {
+	auditStripes := a.holders.GetAuditStripes(node)
 	a.rounds[node] = a.auditors[node].OpenRound(audit.RoundOptions{
-		Config: a.config, Round: a.round, Seed: a.state.Hash(), Base: a.state, BaseHash: a.state.Hash(), HomeStripes: homeStripes,
+		Config: a.config, Round: a.round, Seed: a.state.GetHash(), Base: a.state, BaseHash: a.state.GetHash(), AuditStripes: auditStripes,
 	})
 	for _, index := range rand.New(rand.NewPCG(a.round, uint64(node))).Perm(len(submissions)) {
 		update := submissions[index]
 		a.recordVerdicts(node, a.rounds[node].AddHeader(update.header))
-		for stripe := range homeStripes.All() {
+		for stripe := range auditStripes.All() {
 			a.auditPiece(node, update, stripe)
 		}
 	}
-	// With drawn holders, in even rounds the nodes approve by their home stripe alone, before their sure stripes arrive.
+	// With drawn holders, in even rounds the nodes approve by their audit stripe alone, before their primary stripes arrive.
 	// In odd rounds they endorse those before they have judged the update. Each order favors some attacks.
 	if a.round%2 == 0 {
 		a.recordVerdicts(node, a.rounds[node].Flush())
 	}
-	for stripe := range (a.holders.SureStripes(node) &^ homeStripes).All() {
+	for stripe := range (a.holders.GetPrimaryStripes(node) &^ auditStripes).All() {
 		for _, update := range submissions {
 			a.auditPiece(node, update, stripe)
 		}
@@ -96,15 +96,15 @@ func (a *roundAudit) isAccepted(update *submission) bool {
 	}
 	attackersAgree, approvalCount := update.isForged || !a.options.Censor, 0
 	if attackersAgree {
-		approvalCount = a.holders.NodeCount() - len(a.rounds)
+		approvalCount = a.holders.GetNodeCount() - len(a.rounds)
 	}
 	for _, verdict := range update.verdicts {
 		if verdict.IsApproved {
 			approvalCount++
 		}
 	}
-	isEnough := 2*approvalCount > a.holders.NodeCount()
-	for stripe := 0; isEnough && stripe < a.holders.Count(); stripe++ {
+	isEnough := 2*approvalCount > a.holders.GetNodeCount()
+	for stripe := 0; isEnough && stripe < a.holders.GetStripeCount(); stripe++ {
 		_, isEnough = a.holders.FindSufficientDepth(stripe, func(node int) bool {
 			if node >= len(a.rounds) {
 				return attackersAgree

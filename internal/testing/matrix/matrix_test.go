@@ -79,8 +79,8 @@ func TestFewLabsAreAuditedByDrawnHoldersOf600FullNodes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if holders := r.buildHolderLayout(); !holders.IsDrawn() || holders.NodeCount() != 600 {
-		t.Errorf("the ring has %d nodes and IsDrawn is %v, expected 600 and true", holders.NodeCount(), holders.IsDrawn())
+	if holders := r.buildHolderLayout(); !holders.IsDrawn() || holders.GetNodeCount() != 600 {
+		t.Errorf("the ring has %d nodes and IsDrawn is %v, expected 600 and true", holders.GetNodeCount(), holders.IsDrawn())
 	}
 	if !outcomes[0].Accepted || outcomes[3].Accepted || outcomes[3].Refusals[attackStaleBase] != 450 {
 		t.Errorf("outcomes are %v, expected lab 0 to be accepted and lab 3 to be refused by 450 nodes", outcomes)

@@ -125,7 +125,7 @@ func (o networkOptions) buildConfig(memberCount int, settings genesis.Settings) 
 
 // buildHolderLayout returns the holders of round n.round.
 func (n *network) buildHolderLayout() *availability.Layout {
-	return availability.NewRoundLayout(certificate.RoundContext{Config: n.holderConfig, Round: n.round, Seed: n.state.Hash()})
+	return availability.NewRoundLayout(certificate.RoundContext{Config: n.holderConfig, Round: n.round, Seed: n.state.GetHash()})
 }
 
 func (n *network) encodeUpdates(updates [][]float32) ([]*submission, error) {
@@ -149,7 +149,7 @@ func (n *network) encodeUpdate(participant genesis.Participant, values []float32
 	}
 	// Nothing verifies the rest of the payload hash here.
 	payloadHash := fingerprint.Sum(terms).Embed(signing.Hash{})
-	header := certificate.Header{Participant: participant, Round: n.round + 1, BaseModelHash: n.state.Hash(), PayloadHash: payloadHash}
+	header := certificate.Header{Participant: participant, Round: n.round + 1, BaseModelHash: n.state.GetHash(), PayloadHash: payloadHash}
 	return &submission{header: header, pieces: pieces, verdicts: make([]audit.Verdict, len(n.auditors))}, nil
 }
 

@@ -95,7 +95,7 @@ func (r *run) listKinds() []string {
 
 // forgeUpdates adds to r.published what the labs publish after they have trained.
 func (r *run) forgeUpdates(ctx context.Context, trained [][]float32) error {
-	task, kinds := trainer.Task{Round: r.round + 1, Base: r.state.Weights()}, r.listKinds()
+	task, kinds := trainer.Task{Round: r.round + 1, Base: r.state.GetWeights()}, r.listKinds()
 	r.trained, r.isForged = trained, make([]bool, len(kinds))
 	published, errs := slices.Clone(trained), make([]error, len(kinds))
 	parallel.ForEach(len(kinds), func(lab int) {

@@ -94,7 +94,7 @@ func (r *run) runFiles(ctx context.Context, updatePaths []string, modelPath stri
 		return nil, err
 	}
 	var encoded bytes.Buffer
-	if err := model.WriteSafetensors(&encoded, r.options.Tensors, r.state.Weights()); err != nil {
+	if err := model.WriteSafetensors(&encoded, r.options.Tensors, r.state.GetWeights()); err != nil {
 		return nil, err
 	}
 	return outcomes, os.WriteFile(modelPath, encoded.Bytes(), 0o600)

@@ -98,7 +98,7 @@ func (l *Lab) Start(edits ...func(*node.Options)) {
 func (l *Lab) train(running *node.Node, variant uint64) {
 	for round := uint64(1); running.WaitForModel(l.network.Context, round-1) == nil; round++ {
 		l.waitUntilThawed()
-		round = max(round, running.Status().Round)
+		round = max(round, running.GetStatus().Round)
 		// A refusal is expected while the node is late or abstains.
 		_, _ = running.Publish(l.network.Context, round, l.BuildUpdate(round, variant))
 	}

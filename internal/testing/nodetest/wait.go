@@ -22,7 +22,7 @@ func (n *Network) WaitUntil(description string, isDone func() bool) {
 		}
 		for _, lab := range n.hosts {
 			if lab.Node != nil {
-				n.T.Logf("lab %d: %+v", lab.Index, lab.Status())
+				n.T.Logf("lab %d: %+v", lab.Index, lab.GetStatus())
 			}
 		}
 		n.T.Fatalf("timeout while waiting until %s", description)
@@ -33,7 +33,7 @@ func (n *Network) waitForRunningLabs(description string, isDone func(node.Status
 	n.T.Helper()
 	pending := slices.Clone(n.Labs)
 	n.WaitUntil(description, func() bool {
-		pending = slices.DeleteFunc(pending, func(lab *Lab) bool { return !lab.IsRunning() || isDone(lab.Status()) })
+		pending = slices.DeleteFunc(pending, func(lab *Lab) bool { return !lab.IsRunning() || isDone(lab.GetStatus()) })
 		return len(pending) == 0
 	})
 }
@@ -58,7 +58,7 @@ func (n *Network) WaitForAccept(lab *Lab) uint64 {
 	var round uint64
 	for _, other := range n.hosts {
 		if other.Node != nil {
-			round = max(round, other.Status().DecidedRound+1)
+			round = max(round, other.GetStatus().DecidedRound+1)
 		}
 	}
 	n.WaitUntil(fmt.Sprintf("an update of lab %d is accepted", lab.Index), func() bool {
@@ -79,6 +79,6 @@ func (n *Network) WaitForAccept(lab *Lab) uint64 {
 func (n *Network) WaitForNotSigningReason(lab *Lab, expected string) {
 	n.T.Helper()
 	n.WaitUntil(fmt.Sprintf("lab %d reports %q", lab.Index, expected), func() bool {
-		return strings.Contains(lab.Status().NotSigningReason, expected)
+		return strings.Contains(lab.GetStatus().NotSigningReason, expected)
 	})
 }

@@ -361,8 +361,8 @@ func averageBlock(round Round, pieces [][]byte, index, extensionOffset int, enco
 	}
 }
 
-// Hash returns the model hash.
-func (m *Model) Hash() [32]byte {
+// GetHash returns the model hash.
+func (m *Model) GetHash() [32]byte {
 	data := binary.LittleEndian.AppendUint32([]byte("JHMS"), 2)
 	data = binary.LittleEndian.AppendUint64(data, uint64(len(m.weights)))
 	data = append(data, make([]byte, 48)...)

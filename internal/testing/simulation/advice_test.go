@@ -54,7 +54,7 @@ func TestCurrentNodeNeverReportsALateDeadline(t *testing.T) {
 			var pollStatus func(n *node, round uint64)
 			pollStatus = func(n *node, round uint64) {
 				// A node publishes its status only after the output of a batch of inputs.
-				isBetweenBatches := n.replica.NextTick() > n.Now()
+				isBetweenBatches := n.replica.GetNextTick() > n.Now()
 				if status := n.getStatus(); isBetweenBatches && status.IsCurrent && status.Round == round && status.Phase == replica.PhaseOpen {
 					deadline := n.Now() + status.TimeToDeadline
 					if firstReports[[2]uint64{uint64(n.id), round}] = deadline; earliest[round] == 0 || deadline < earliest[round] {

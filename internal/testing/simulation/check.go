@@ -88,7 +88,7 @@ func (s *simulation) checkEvent(n *node, event replica.Event) {
 func (s *simulation) checkReady(round *checkedGossip, ready *gossip.Ready) {
 	n, record := round.node, round.record
 	if s.trace != nil && (ready.MustSync || ready.DeadlineQuorum || ready.Cut || len(ready.Requests) > 0) {
-		s.newLogger().Debug("consensus", "node", n.id, "round", record.number, "status", round.Consensus().Status())
+		s.newLogger().Debug("consensus", "node", n.id, "round", record.number, "status", round.GetConsensus().GetStatus())
 	}
 	if ready.UnknownOwnEvent && !n.isWiped {
 		s.fail("node %d kept its disk, but its WAL lacks an event that it sent", n.id)
@@ -115,7 +115,7 @@ func (s *simulation) checkReady(round *checkedGossip, ready *gossip.Ready) {
 		s.fireTrigger(AtFirstTable)
 	}
 	if ready.Decision != nil {
-		s.result.EventCount = max(s.result.EventCount, len(round.Consensus().Graph().Events()))
+		s.result.EventCount = max(s.result.EventCount, len(round.GetConsensus().GetGraph().GetEvents()))
 		s.result.ReceivedBytes = max(s.result.ReceivedBytes, int(n.host.Traffic.Channels[machine.ChannelGossip].BytesReceived))
 	}
 }
@@ -142,10 +142,10 @@ func (s *simulation) recordOwnWitnesses(round *checkedGossip, ready *gossip.Read
 		if record.config.FullNodes[event.Creator] != n.id || !event.IsWitness() {
 			continue
 		}
-		s.result.LayerCount = max(s.result.LayerCount, event.LayerCount())
+		s.result.LayerCount = max(s.result.LayerCount, event.GetLayerCount())
 		for _, evidence := range round.knownEvidence {
 			isCarried := len(evidence.Headers) > 0 || len(record.config.FullNodes) <= consensus.CarrierCount
-			if lab := evidence.Participant; isCarried && event.LayerCount() == 1 && !record.bans.IsBanned(lab, record.number) {
+			if lab := evidence.Participant; isCarried && event.GetLayerCount() == 1 && !record.bans.IsBanned(lab, record.number) {
 				if record.informedCuts[lab] == nil {
 					record.informedCuts[lab] = map[genesis.Participant]bool{}
 				}

@@ -85,7 +85,7 @@ func checkConfirmations(ctx context.Context, seed uint64, counts *answerCounts, 
 			n.host.After(outcomePollInterval, func() { pollOutcome(n, round) })
 		case err != nil:
 			counts.late.Add(1)
-		case n.storage.head.DecidedRound() >= round:
+		case n.storage.head.GetDecidedRound() >= round:
 			counts.confirmedByTable.Add(1)
 		default:
 			confirmed = append(confirmed, confirmation{int(n.id), round, n.Now()})

@@ -153,7 +153,7 @@ func (d *drawnScenario) drawNodeKind() string {
 
 // drawLabKind takes two kinds for all attacks on the values, which the simulator does not tell apart.
 func (d *drawnScenario) drawLabKind() string {
-	kinds := slices.DeleteFunc(slices.Clone(scenario.LabAdversaryKinds), func(kind string) bool { return slices.Contains(attack.Kinds(), kind) })
+	kinds := slices.DeleteFunc(slices.Clone(scenario.LabAdversaryKinds), func(kind string) bool { return slices.Contains(attack.ListKinds(), kind) })
 	return choose(d.random, append(kinds, "scale", "borderline")...)
 }
 
@@ -199,7 +199,7 @@ func (d *drawnScenario) drawServingLabKind() string {
 
 // drawDelayingLabs lets each of count labs delay its delivery in two ways at once.
 func (d *drawnScenario) drawDelayingLabs(count int) {
-	kinds := []string{scenario.AdversaryDrip, scenario.AdversaryWithholdPiece, scenario.AdversaryStaggerKeys, scenario.AdversaryEquivocate}
+	kinds := []string{scenario.AdversarySlowUpload, scenario.AdversaryWithholdPiece, scenario.AdversaryStaggerKeys, scenario.AdversaryEquivocate}
 	labs := slices.Clone(d.honestLabs[:count])
 	d.maxAddedTime = maxTimeAddedByCombinedDelays
 	for _, index := range d.random.Perm(len(kinds))[:2] {

@@ -26,7 +26,7 @@ func (n *node) publish(round uint64, quality quality, handleResult func(error)) 
 	if own := n.replica.GetOwnHeader(); own != nil && own.Round == round && n.storage.head.Decision != nil {
 		return
 	}
-	if n.storage.head.DecidedRound() >= round {
+	if n.storage.head.GetDecidedRound() >= round {
 		handleResult(replica.ErrLate)
 		return
 	}

@@ -145,7 +145,7 @@ func (e *modelExecutor) computeParts(job *aggregation.Computation) {
 			for chunk := range e.countChunks(part) {
 				e.allocateBlob(part).Add(chunk)
 			}
-			e.replica.Models().HandlePart(e.Now(), job, index, root, nil)
+			e.replica.GetModels().HandlePart(e.Now(), job, index, root, nil)
 		})
 	}
 }
@@ -166,7 +166,7 @@ func (e *modelExecutor) fetchChunk(fetch aggregation.Fetch) {
 			e.lastTransferTimes[e.id] = e.Now()
 		}
 		roots, _ := response.Value.([]signing.Hash)
-		e.replica.Models().HandleFetch(e.Now(), fetch, roots, err)
+		e.replica.GetModels().HandleFetch(e.Now(), fetch, roots, err)
 	})
 }
 
@@ -205,7 +205,7 @@ func (e *modelExecutor) stepModel(step *aggregation.Step) {
 	}
 	writeTime := e.host.WriteDisk(len(step.Parts) * e.getBlobSize(step.Parts[0]))
 	stepTime := e.computeOnAllCores(getWorkTime(e.genesis.Model.ParameterCount(), stepParametersPerSecond))
-	e.host.After(max(writeTime, stepTime), func() { e.replica.Models().HandleModel(e.Now(), hash, err) })
+	e.host.After(max(writeTime, stepTime), func() { e.replica.GetModels().HandleModel(e.Now(), hash, err) })
 }
 
 func (e *modelExecutor) loadCheckpoint(load *aggregation.Load) {
@@ -217,5 +217,5 @@ func (e *modelExecutor) loadCheckpoint(load *aggregation.Load) {
 	if err == nil {
 		e.disk.checkpoints[load.Round], delay = load.Checkpoint.Root, e.host.WriteDisk(e.getBlobSize(load.Checkpoint))
 	}
-	e.host.After(delay, func() { e.replica.Models().HandleModel(e.Now(), load.Checkpoint.Root, err) })
+	e.host.After(delay, func() { e.replica.GetModels().HandleModel(e.Now(), load.Checkpoint.Root, err) })
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// maxDueTicks detects a replica whose NextTick never advances.
+// maxDueTicks detects a replica whose GetNextTick never advances.
 const maxDueTicks = 10_000
 
 // node is a host with a key and a disk. It does for a replica what package node does, without bytes.
@@ -53,7 +53,7 @@ type process struct {
 	models  *modelExecutor
 	// chunks is nil unless the replica has opened the payloads of a round.
 	chunks *chunkExecutor
-	// dueTickCount is the number of consecutive results of NextTick that were not in the future.
+	// dueTickCount is the number of consecutive results of GetNextTick that were not in the future.
 	dueTickCount int
 }
 
@@ -191,7 +191,7 @@ func (n *node) Flush() {
 		if n.execute(ready); n.process != running {
 			return
 		}
-		next := n.replica.NextTick()
+		next := n.replica.GetNextTick()
 		if n.dueTickCount++; next > readyAt {
 			n.dueTickCount = 0
 		} else if n.dueTickCount == maxDueTicks {

@@ -49,14 +49,14 @@ type LabKind uint8
 
 // The kinds of lab.
 const (
-	Honest        LabKind = iota
-	Absent                // publishes nothing
-	Borderline            // publishes at the deadline
-	Controversial         // about half of the receivers refuse its payload
-	Poisoner              // every honest receiver refuses its payload
-	Withholder            // publishes only a header
-	Late                  // publishes once every honest node's deadline has passed
-	Equivocator           // publishes a second header at a random time
+	Honest      LabKind = iota
+	Absent              // publishes nothing
+	Borderline          // publishes at the deadline
+	HalfRefused         // about half of the receivers refuse its payload
+	Poisoner            // every honest receiver refuses its payload
+	Withholder          // publishes only a header
+	Late                // publishes once every honest node's deadline has passed
+	Equivocator         // publishes a second header at a random time
 	labKindCount
 	// AtCut publishes to five nodes at the first cut, so that the cuts differ.
 	AtCut

@@ -48,7 +48,7 @@ func (s *simulation) driveLab(n *node, record *roundRecord) {
 			s.Schedule(s.drawDeadlineOffset(record)/2, func() { s.publishWithoutNode(record, int(n.id), 1) })
 		})
 	}
-	quality, usesNode := map[LabKind]quality{Honest: qualityGood, Controversial: qualityBorderline, Poisoner: qualityMalformed}[kind]
+	quality, usesNode := map[LabKind]quality{Honest: qualityGood, HalfRefused: qualityBorderline, Poisoner: qualityMalformed}[kind]
 	if kind == Poisoner {
 		quality = choose(s.random, qualityMalformed, qualityPoisoned)
 	}

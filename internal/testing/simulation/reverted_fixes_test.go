@@ -23,9 +23,9 @@ var revertedFixes = []struct {
 		"return buildNoteMessage(r.config, r.number, note, map[bool]uint32{true: signed.Sequence}[note.Kind != NoteModel])",
 	}}},
 	{"f+1 refusals end the wait for an update", "fairness", "0", "early_cut", [][3]string{
-		{"consensus/stuck.go", "type stuckUpdates struct {", "type stuckUpdates struct {\nonlyDisputedSince machine.Deadline"},
-		{"consensus/stuck.go", "import (", "import (\n\"github.com/jinhollow/jinhollow/internal/protocol/machine\""},
-		{"consensus/stuck.go", "return !unresolved.IsSubset(r.abandoned) || r.isMajority(unresolved)", `
+		{"consensus/unapprovable.go", "type unapprovableUpdates struct {", "type unapprovableUpdates struct {\nonlyDisputedSince machine.Deadline"},
+		{"consensus/unapprovable.go", "import (", "import (\n\"github.com/jinhollow/jinhollow/internal/protocol/machine\""},
+		{"consensus/unapprovable.go", "return !unresolved.IsSubset(r.abandoned) || r.isMajority(unresolved)", `
 			disputed := r.abandoned.Clone()
 			for index := range disputed {
 				disputed[index] |= r.refusalCounts[index].AtLeast(r.config.FaultBound() + 1)
@@ -35,12 +35,12 @@ var revertedFixes = []struct {
 				return true
 			}
 			r.onlyDisputedSince.Arm(r.now)
-			return !unresolved.IsSubset(r.abandoned) && !r.checkOrArmAfter(r.onlyDisputedSince, r.timing.Feedback())`},
+			return !unresolved.IsSubset(r.abandoned) && !r.checkOrArmTimerAfter(r.onlyDisputedSince, r.timing.Feedback())`},
 	}},
 	{"a burst of events is admitted before a later header", "fairness", "31", "(?s)cpu_speed = 0.06.*event_flood", [][3]string{
-		{"dag/admission_limit.go", "return p.sequence > account.paidHeight", "return false"},
+		{"dag/admission_limit.go", "return p.sequence > account.chargedHeight", "return false"},
 		{"dag/backlog.go", "max(b.nextTurns[creator]-b.firstTurn, 0)", "len(b.turns)"},
-		{"dag/queued_headers.go", "g.registerLooseHeader(headers[index])", ""},
+		{"dag/queued_headers.go", "g.registerStandaloneHeader(headers[index])", ""},
 	}},
 	{"a late key delays the refusal of other updates", "delay", "16", "(?s)stagger_keys.*withhold_piece|withhold_piece.*stagger_keys", [][3]string{
 		// Three rules each end this delay: a timeout is remembered, a key is no progress, and a disputed or own update delays no refusal.
@@ -57,7 +57,7 @@ var revertedFixes = []struct {
 	}},
 	{"holders wait for the first copies behind a slow uplink", "fairness", "0", "(?s)40000000.*upload_mbit = (20|50)\ndownload_mbit = 1000", [][3]string{
 		{"dispersal/source.go", "\tr.markBottlenecks()\n\tr.hedgeRequests(now)\n", ""},
-		{"dispersal/publication.go", "\t\tr.markPoorReceivers()\n", ""},
+		{"dispersal/publication.go", "\t\tr.markSlowReceivers()\n", ""},
 	}},
 }
 

@@ -61,7 +61,7 @@ func TestAdversaryScriptHasEveryKind(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, kind := range slices.Concat(scenario.FullNodeAdversaryKinds, scenario.LabAdversaryKinds) {
-		if !slices.Contains(attack.Kinds(), kind) && !slices.Contains(strings.Fields(string(script)), kind) {
+		if !slices.Contains(attack.ListKinds(), kind) && !slices.Contains(strings.Fields(string(script)), kind) {
 			t.Errorf("the script does not run the adversary %s", kind)
 		}
 	}

@@ -40,7 +40,7 @@ func newAttackPlan(seed uint64, nodeCount int, kind string) Plan {
 }
 
 func TestEveryAttack(t *testing.T) {
-	for _, kind := range byzantine.Kinds() {
+	for _, kind := range byzantine.ListKinds() {
 		for seed := range uint64(3) {
 			if result := Run(newAttackPlan(seed, 7+int(seed)*4, kind), nil); result.Violation != nil {
 				t.Errorf("%s, seed %d: %v", kind, seed, result.Violation)

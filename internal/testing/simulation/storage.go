@@ -29,9 +29,9 @@ type storage struct {
 func openStorage(n *node) *storage {
 	s := &storage{node: n, archive: mustRead(store.OpenArchive(n.disk.files))}
 	s.appendRound(certificate.NewFirstRoundContext(n.genesis), n.genesis.Model.InitialHash)
-	for round := uint64(1); round <= s.archive.LastDecisionRound(); round++ {
+	for round := uint64(1); round <= s.archive.GetLastDecisionRound(); round++ {
 		s.setDecision(mustRead(s.archive.GetDecision(round)))
-		if round <= s.archive.LastModelRound() {
+		if round <= s.archive.GetLastModelRound() {
 			s.setModel(mustRead(s.archive.GetModel(round)))
 		}
 	}

@@ -15,7 +15,7 @@ var targetedPlans = map[string]func(seed uint64, nodeCount int) Plan{
 	"best_ranked_down": func(seed uint64, nodeCount int) Plan {
 		plan := newAttackPlan(seed, nodeCount, "none")
 		plan.Period, plan.TargetsRanks = 2*time.Minute, true
-		plan.Labs = append(plan.Labs, Controversial, AtCut)
+		plan.Labs = append(plan.Labs, HalfRefused, AtCut)
 		plan.Faults = []Fault{{Kind: Stop, Nodes: make([]int, (nodeCount-1)/3)}}
 		return plan
 	},
@@ -24,7 +24,7 @@ var targetedPlans = map[string]func(seed uint64, nodeCount int) Plan{
 		plan := newAttackPlan(seed, nodeCount, byzantine.Silent)
 		plan.Period, plan.MaxLatency, plan.StripeCount = 2*time.Minute, 2*time.Millisecond, 16
 		plan.HealAt, plan.MaxExtraDelay, plan.DelayProbability = plan.Period-time.Second, 4*time.Second, 1
-		plan.Labs = append(plan.Labs, Controversial, Controversial, Controversial, Borderline, Borderline, Late, Equivocator)
+		plan.Labs = append(plan.Labs, HalfRefused, HalfRefused, HalfRefused, Borderline, Borderline, Late, Equivocator)
 		stop := Fault{Kind: Stop}
 		for node := range len(plan.Byzantine) / 2 {
 			delete(plan.Byzantine, node)
@@ -38,7 +38,7 @@ var targetedPlans = map[string]func(seed uint64, nodeCount int) Plan{
 	"lone_silence_timeout": func(seed uint64, nodeCount int) Plan {
 		plan := newAttackPlan(seed, nodeCount, byzantine.WithholdVerdicts)
 		plan.Period, plan.HealAt = 2*time.Minute, 2*time.Minute+15*time.Second
-		plan.Labs = append(plan.Labs, Absent, Controversial, Controversial, Controversial)
+		plan.Labs = append(plan.Labs, Absent, HalfRefused, HalfRefused, HalfRefused)
 		plan.Faults = []Fault{{Kind: Blackhole, Nodes: []int{nodeCount - 1}, Start: plan.Period + 4*time.Second, Duration: 11 * time.Second}}
 		return plan
 	},

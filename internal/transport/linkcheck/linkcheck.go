@@ -162,9 +162,9 @@ func countMegabits(host *transport.Host, peers []Peer, isUpload bool) (megabits 
 		megabits = append(megabits, float64(byteCount)*8e-6)
 	}
 	for _, peer := range peers {
-		add(host.PeerTraffic(peer.Participant))
+		add(host.GetPeerTraffic(peer.Participant))
 	}
-	add(host.Traffic())
+	add(host.GetTraffic())
 	return megabits
 }
 

@@ -94,7 +94,7 @@ func (g *Group) chooseSubflows(subflows []*subflow) []*subflow {
 func (g *Group) fillSubflows(subflows []*subflow, data []byte, allowedBytes int, horizon time.Duration, allowsQueueing bool) (writtenCount int, _ error) {
 	for _, s := range subflows {
 		rest, wasEmpty := data[writtenCount:], s.isEmpty
-		size := min(s.getRoom(horizon, allowsQueueing), allowedBytes-writtenCount, len(rest))
+		size := min(s.getFreeBytes(horizon, allowsQueueing), allowedBytes-writtenCount, len(rest))
 		if size <= 0 || size < min(len(rest), minSegmentBytes) {
 			continue
 		}
@@ -116,22 +116,22 @@ func (g *Group) writeSegment(s *subflow, body []byte) error {
 	return writeVector(s.Conn, g.header[:], body)
 }
 
-// getRoom returns how many bytes the subflow takes. horizon is the time for which it should have data to send.
-func (s *subflow) getRoom(horizon time.Duration, allowsQueueing bool) int {
+// getFreeBytes returns how many bytes the subflow takes. horizon is the time for which it should have data to send.
+func (s *subflow) getFreeBytes(horizon time.Duration, allowsQueueing bool) int {
 	if !s.hasState {
 		return roundRobinBytes
 	}
 	state := s.state
-	room := min(state.CongestionWindow, maxSubflowBytes) - state.InFlightBytes
+	freeBytes := min(state.CongestionWindow, maxSubflowBytes) - state.InFlightBytes
 	switch {
 	case s.isEmpty:
-		return max(minSegmentBytes, min(room, restartPackets*state.PacketBytes)-segmentHeaderBytes)
+		return max(minSegmentBytes, min(freeBytes, restartPackets*state.PacketBytes)-segmentHeaderBytes)
 	case allowsQueueing && state.InFlightBytes < maxSubflowBytes:
 		// TCP enlarges its congestion window only while data waits behind it.
-		room = max(minSegmentBytes, state.CongestionWindow/2)
+		freeBytes = max(minSegmentBytes, state.CongestionWindow/2)
 	}
 	pacedBytes := max(minSegmentBytes, state.PacingRate*horizon.Seconds())
-	return int(min(float64(room), pacedBytes)) - state.UnsentBytes
+	return int(min(float64(freeBytes), pacedBytes)) - state.UnsentBytes
 }
 
 // pollSubflows refreshes the state of the subflows that have unacknowledged data, and summarizes it.

@@ -9,7 +9,7 @@ const (
 	AdversaryWithholdPiece         = "withhold_piece"
 	AdversaryStaggerKeys           = "stagger_keys"
 	AdversaryEarlyCut              = "early_cut"
-	AdversaryDrip                  = "drip"
+	AdversarySlowUpload            = "drip"
 	AdversaryLate                  = "late"
 	AdversaryMalformed             = "malformed"
 	AdversaryStaleBase             = "stale_base"

@@ -67,7 +67,7 @@ func (s *Scenario) ListParticipants(set *Set) (participants []genesis.Participan
 // ResolveNodes sets the adversaries' nodes that depend on the genesis file: holder ranks, and the neighbours of a surrounded lab.
 func (s *Scenario) ResolveNodes(config *genesis.Config) error {
 	layout := availability.NewRoundLayout(certificate.NewFirstRoundContext(config))
-	s.ResolveHolderRanks(layout.Order(0))
+	s.ResolveHolderRanks(layout.GetOrder(0))
 	for index := range s.Adversaries {
 		adversary := &s.Adversaries[index]
 		if adversary.Surround == nil {
@@ -80,7 +80,7 @@ func (s *Scenario) ResolveNodes(config *genesis.Config) error {
 		}
 		if lab < s.FullNodes {
 			// In the genesis file, creator indexes equal node indexes.
-			nodes = append(nodes, gossip.NewTopology(config).Neighbors(lab)...)
+			nodes = append(nodes, gossip.NewTopology(config).GetNeighbors(lab)...)
 		}
 		slices.Sort(nodes)
 		if nodes = slices.Compact(nodes); len(nodes) > config.FaultBound() {

@@ -35,7 +35,7 @@ func (w *worker) copyCiphertext(round uint64, spec *scenario.Adversary, own [][]
 		if data, _ := os.ReadFile(w.getObservationPath(round, victims[w.Node%len(victims)]) + ciphertextSuffix); len(data) == size {
 			return w.applyKeyStream(round, w.splitPieces(data))
 		}
-		if status := w.node.Load().Status(); status.Round != round || status.TimeToDeadline < w.genesis.Settings.Period()/4 {
+		if status := w.node.Load().GetStatus(); status.Round != round || status.TimeToDeadline < w.genesis.Settings.Period()/4 {
 			break
 		}
 		time.Sleep(ciphertextPollInterval)

@@ -70,8 +70,8 @@ func (w *worker) newPublicationPlan() func(round uint64, pieces [][]byte) []adve
 // splitPublication returns one valid variant of publication per share, each for that share of the full nodes.
 func (w *worker) splitPublication(publication adversary.Publication, round uint64, shares []float64) []adversary.Publication {
 	var variants []adversary.Publication
-	layout := codec.NewConfigLayout(w.node.Load().Config(), len(publication.Pieces))
-	for index, peers := range adversary.SplitFullNodes(w.node.Load().Config(), genesis.Participant(w.Node), round, shares) {
+	layout := codec.NewConfigLayout(w.node.Load().GetConfig(), len(publication.Pieces))
+	for index, peers := range adversary.SplitFullNodes(w.node.Load().GetConfig(), genesis.Participant(w.Node), round, shares) {
 		variant := publication
 		variant.Peers = peers
 		variant.Pieces = editFirstPiece(publication.Pieces, func(piece []byte) {
@@ -96,7 +96,7 @@ func editFirstPiece(pieces [][]byte, edit func(piece []byte)) [][]byte {
 
 // corruptPieces returns the payload of the adversary malformed.
 func (w *worker) corruptPieces(pieces [][]byte) [][]byte {
-	layout := codec.NewConfigLayout(w.node.Load().Config(), len(pieces))
+	layout := codec.NewConfigLayout(w.node.Load().GetConfig(), len(pieces))
 	stripe, block := adversary.FindMalformedBlock(layout)
 	corrupted := slices.Clone(pieces)
 	corrupted[stripe] = slices.Clone(pieces[stripe])

@@ -64,13 +64,13 @@ func (w *worker) exposeUpdates() {
 
 // ReadUpdates implements attack.Observer. The updates of the open round are sealed.
 func (w *worker) ReadUpdates(ctx context.Context, round uint64, participants []genesis.Participant) (updates [][]float32, err error) {
-	if round >= w.node.Load().Status().Round {
+	if round >= w.node.Load().GetStatus().Round {
 		return nil, nil
 	}
 	layout := availability.GetCodecLayout(w.genesis)
 	for _, participant := range participants {
 		data, err := os.ReadFile(w.getObservationPath(round, participant))
-		if err != nil || len(data) != layout.UpdateSize() {
+		if err != nil || len(data) != layout.GetUpdateSize() {
 			continue
 		}
 		// A victim may be an adversary whose update is malformed.
@@ -86,7 +86,7 @@ func (w *worker) splitPieces(data []byte) [][]byte {
 	layout := availability.GetCodecLayout(w.genesis)
 	pieces := make([][]byte, layout.StripeCount)
 	for stripe := range pieces {
-		pieces[stripe], data = data[:layout.PieceSize(stripe)], data[layout.PieceSize(stripe):]
+		pieces[stripe], data = data[:layout.GetPieceSize(stripe)], data[layout.GetPieceSize(stripe):]
 	}
 	return pieces
 }

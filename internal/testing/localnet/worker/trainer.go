@@ -38,7 +38,7 @@ func BuildRecipe(s *scenario.Scenario) trainer.Recipe {
 // CheckScenario returns an error if the scenario's trainer cannot run one of its adversaries.
 func CheckScenario(s *scenario.Scenario) error {
 	for _, adversary := range s.Adversaries {
-		if s.Model.Trainer == scenario.TrainerSynthetic && slices.Contains(attack.Kinds(), adversary.Kind) && attack.NeedsRealModel(adversary.Kind) {
+		if s.Model.Trainer == scenario.TrainerSynthetic && slices.Contains(attack.ListKinds(), adversary.Kind) && attack.NeedsRealModel(adversary.Kind) {
 			return fmt.Errorf(`adversary %q needs model.trainer = "builtin"`, adversary.Kind)
 		}
 	}
@@ -77,7 +77,7 @@ func (w *worker) buildAttacks() (trainer.Middleware, error) {
 		middlewares = append(middlewares, perturbUpdate)
 	}
 	for index, adversary := range w.scenario.Adversaries {
-		if !adversary.Nodes.Contains(w.Node) || !slices.Contains(attack.Kinds(), adversary.Kind) {
+		if !adversary.Nodes.Contains(w.Node) || !slices.Contains(attack.ListKinds(), adversary.Kind) {
 			continue
 		}
 		spec := attack.Spec{
@@ -160,9 +160,9 @@ func (w *worker) waitForPublishTime(ctx context.Context, round uint64) bool {
 func waitForDeadline(ctx context.Context, running *node.Node, getMargin func(node.Status) time.Duration) {
 	// The deadline and the advice both move during a round.
 	for ctx.Err() == nil {
-		status := running.Status()
+		status := running.GetStatus()
 		remaining := status.TimeToDeadline - getMargin(status)
-		if !slices.ContainsFunc(running.Timelines(), func(timeline node.Timeline) bool { return timeline.Round == status.Round && !timeline.Open.IsZero() }) {
+		if !slices.ContainsFunc(running.GetTimelines(), func(timeline node.Timeline) bool { return timeline.Round == status.Round && !timeline.Open.IsZero() }) {
 			// A starting node reports no deadline.
 			remaining = 100 * time.Millisecond
 		} else if remaining <= 0 {
@@ -173,7 +173,7 @@ func waitForDeadline(ctx context.Context, running *node.Node, getMargin func(nod
 }
 
 func getOpenTime(running *node.Node, round uint64) time.Time {
-	for _, timeline := range running.Timelines() {
+	for _, timeline := range running.GetTimelines() {
 		if timeline.Round == round && !timeline.Open.IsZero() {
 			return timeline.Open
 		}

@@ -115,7 +115,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	w.node.Store(running)
 	w.startTime = time.Now()
-	w.reportEntry(history.Entry{Kind: history.KindStart, Round: running.Status().FinalizedRound})
+	w.reportEntry(history.Entry{Kind: history.KindStart, Round: running.GetStatus().FinalizedRound})
 
 	server := api.NewServer(running, api.Tokens{Vote: w.token})
 	if w.lab != nil {
@@ -253,7 +253,7 @@ func (w *worker) takeUsage() *history.Usage {
 	}
 	w.usageMutex.Lock()
 	defer w.usageMutex.Unlock()
-	previous, current := w.reportedTraffic, running.Traffic()
+	previous, current := w.reportedTraffic, running.GetTraffic()
 	// A large frame counts as control traffic until it is complete, so these counters can fall.
 	current.ControlReceived = max(current.ControlReceived, previous.ControlReceived)
 	current.ControlSent = max(current.ControlSent, previous.ControlSent)
@@ -263,7 +263,7 @@ func (w *worker) takeUsage() *history.Usage {
 		PayloadBytesSent:     current.PayloadSent - previous.PayloadSent,
 		ControlBytesReceived: current.ControlReceived - previous.ControlReceived,
 		ControlBytesSent:     current.ControlSent - previous.ControlSent,
-		NeighborCount:        running.Status().NeighborCount,
+		NeighborCount:        running.GetStatus().NeighborCount,
 		GoroutineCount:       runtime.NumGoroutine(),
 	}
 }

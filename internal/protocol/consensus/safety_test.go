@@ -32,15 +32,15 @@ func (c *cluster) signAs(node int, draft dag.Draft) *dag.Event {
 
 func (c *cluster) deliver(from, to int, events ...*dag.Event) {
 	for _, event := range events {
-		c.nodes[to].AddEvents(c.now, from, [][]byte{c.nodes[from].graph.Envelope(event)})
+		c.nodes[to].AddEvents(c.now, from, [][]byte{c.nodes[from].graph.GetEnvelope(event)})
 	}
 }
 
 func (n *testNode) getCutValue(slot int) lattice.Level {
-	return n.evaluator.Vote(n.getOwnTip().Witness(0)).Get(slot).Level
+	return n.evaluator.Vote(n.getOwnTip().GetWitness(0)).Get(slot).Level
 }
 
-func TestF1LaterCutInheritsAnEarlyAccept(t *testing.T) {
+func TestLaterCutInheritsAnEarlyAccept(t *testing.T) {
 	c := newCluster(t, 5, 4, nil)
 	c.nodes[3].DisableSigning()
 	c.isLinked = func(from, _ int) bool { return from != 3 }
@@ -54,7 +54,7 @@ func TestF1LaterCutInheritsAnEarlyAccept(t *testing.T) {
 	}
 	c.runUntil(10 * time.Second)
 	// Node 3 shows the third endorsement of lab 4 to node 0 only, and a cut to the others.
-	all := c.nodes[3].graph.Eligible()
+	all := c.nodes[3].graph.GetEligible()
 	verdicts := dag.Body{Endorsements: []dag.Endorsement{{Stripes: 1, Participants: all}}, Approvals: all}
 	endorsing := c.signAs(3, dag.Draft{Creator: 3, Body: verdicts})
 	cut := c.signAs(3, dag.Draft{Creator: 3, Witness: true})
@@ -70,7 +70,7 @@ func TestF1LaterCutInheritsAnEarlyAccept(t *testing.T) {
 	}
 }
 
-func TestF2NothingIsEndorsedAfterTheCut(t *testing.T) {
+func TestNothingIsEndorsedAfterTheCut(t *testing.T) {
 	c := newCluster(t, 4, 4, nil)
 	c.judge = func(*testNode, certificate.Header) {}
 	c.publish(4)
@@ -82,13 +82,13 @@ func TestF2NothingIsEndorsedAfterTheCut(t *testing.T) {
 	}
 	checkKinds(t, c.runToDecision(time.Second).Table, "rrrr")
 	graph := c.nodes[0].graph
-	late := dag.Draft{Creator: 1, SelfParent: graph.Tip(1), Body: dag.Body{Endorsements: []dag.Endorsement{{Stripes: 1, Participants: graph.Eligible()}}}}
+	late := dag.Draft{Creator: 1, SelfParent: graph.GetTip(1), Body: dag.Body{Endorsements: []dag.Endorsement{{Stripes: 1, Participants: graph.GetEligible()}}}}
 	if _, err := graph.AddTrusted(graph.Sign(late, c.Keys[1])); err == nil {
 		t.Error("an endorsement after the cut is valid")
 	}
 }
 
-func TestF3TwoAcceptsJoinToEquivocation(t *testing.T) {
+func TestTwoAcceptsJoinToEquivocation(t *testing.T) {
 	c := newCluster(t, 8, 7, nil, func(file *genesis.File) { file.Settings.Stripes = 2 })
 	c.publish(7)
 	c.runUntil(testPeriod / 2)
@@ -116,10 +116,10 @@ func TestF3TwoAcceptsJoinToEquivocation(t *testing.T) {
 	checkKinds(t, append(table[:5:5], table[7]), "aaaaae")
 }
 
-func TestF4CutCarriesAllKnownEvidence(t *testing.T) {
+func TestCutCarriesAllKnownEvidence(t *testing.T) {
 	c := newCluster(t, 5, 4, nil)
 	c.publish(5)
-	for !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.getOwnTip().EndorsingEventCount() > 0 }) {
+	for !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.getOwnTip().GetEndorsingEventCount() > 0 }) {
 		c.step()
 	}
 	// f+1 nodes learn of a second header just before their cuts, and neither has the first turn to carry it.
@@ -132,7 +132,7 @@ func TestF4CutCarriesAllKnownEvidence(t *testing.T) {
 	checkKinds(t, c.runToDecision(5*time.Second).Table, "aaaae")
 }
 
-func TestF5CertificateIsAdoptedWithoutTheDAG(t *testing.T) {
+func TestCertificateIsAdoptedWithoutTheDAG(t *testing.T) {
 	c := newCluster(t, 4, 4, nil)
 	c.publish(4)
 	for c.nodes[0].decided == nil {
@@ -143,7 +143,7 @@ func TestF5CertificateIsAdoptedWithoutTheDAG(t *testing.T) {
 	decision := c.runToDecision(time.Second, c.nodes[0])
 	c.runUntil(c.now + time.Minute)
 	for _, node := range c.nodes[1:3] {
-		if node.Decision() != nil {
+		if node.GetDecision() != nil {
 			t.Fatalf("node %d has a certificate without a quorum of signatures", node.self)
 		}
 		if err := node.AdoptDecision(decision); err != nil || node.Ready().Decision == nil {
@@ -152,7 +152,7 @@ func TestF5CertificateIsAdoptedWithoutTheDAG(t *testing.T) {
 	}
 }
 
-func TestF6PowerLossKeepsTheAncestorsOfOwnEvents(t *testing.T) {
+func TestPowerLossKeepsTheAncestorsOfOwnEvents(t *testing.T) {
 	for stepCount := 1; stepCount <= 6; stepCount++ {
 		c := newCluster(t, 4, 4, nil)
 		c.publish(4)
@@ -170,7 +170,7 @@ func TestF6PowerLossKeepsTheAncestorsOfOwnEvents(t *testing.T) {
 	}
 }
 
-func TestF7StaleDiskStopsSigning(t *testing.T) {
+func TestStaleDiskStopsSigning(t *testing.T) {
 	for name, keepsFirstEvent := range map[string]bool{"empty disk": false, "disk from earlier in the round": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 5, 4, nil)
@@ -182,11 +182,11 @@ func TestF7StaleDiskStopsSigning(t *testing.T) {
 			}
 			c.submit(0, c.newHeader(3, ""))
 			c.runUntil(testPeriod - time.Second)
-			height := c.nodes[0].graph.Heights()[0]
+			height := c.nodes[0].graph.GetHeights()[0]
 			stale := c.restart(0, image)
 			checkKinds(t, c.runToDecision(2*time.Second).Table, "aaaam")
-			if !stale.Ready().UnknownOwnEvent || c.nodes[1].graph.Heights()[0] != height || len(c.nodes[1].evidence) > 0 {
-				t.Errorf("the stale node has height %d, expected %d, no evidence, and a report", c.nodes[1].graph.Heights()[0], height)
+			if !stale.Ready().UnknownOwnEvent || c.nodes[1].graph.GetHeights()[0] != height || len(c.nodes[1].evidence) > 0 {
+				t.Errorf("the stale node has height %d, expected %d, no evidence, and a report", c.nodes[1].graph.GetHeights()[0], height)
 			}
 			if !c.restart(0, stale.records).Ready().UnknownOwnEvent {
 				t.Error("a restart forgets the stale disk")
@@ -195,7 +195,7 @@ func TestF7StaleDiskStopsSigning(t *testing.T) {
 	}
 }
 
-func TestF8LongSecondBranchStaysFetchable(t *testing.T) {
+func TestLongSecondBranchStaysFetchable(t *testing.T) {
 	c := newCluster(t, 4, 4, nil)
 	c.nodes[3].DisableSigning()
 	c.isLinked = func(from, _ int) bool { return from != 3 }
@@ -218,31 +218,31 @@ func TestF8LongSecondBranchStaysFetchable(t *testing.T) {
 	c.step()
 	c.isLinked = func(from, _ int) bool { return from != 3 }
 	checkKinds(t, c.runToDecision(time.Minute, c.nodes[:3]...).Table, "aaae")
-	if count := len(c.nodes[1].graph.Events()); count < 480 {
+	if count := len(c.nodes[1].graph.GetEvents()); count < 480 {
 		t.Errorf("node 1 has %d events, expected the whole branch", count)
 	}
 }
 
-func TestF9LaterHolderOverridesACensor(t *testing.T) {
+func TestLaterHolderOverridesACensor(t *testing.T) {
 	c := newCluster(t, 7, 7, nil, func(file *genesis.File) { file.Settings.Stripes = 2 })
 	layout, victim := c.nodes[0].layout, c.newHeader(6, "")
 	c.judge = func(node *testNode, header certificate.Header) {
-		if header != victim || node.self != layout.Order(0)[0] {
-			node.accept(c.now, header, layout.HeldStripes(node.self, layout.MinDepth()))
+		if header != victim || node.self != layout.GetOrder(0)[0] {
+			node.accept(c.now, header, layout.GetActiveStripes(node.self, layout.GetMinDepth()))
 		}
 	}
 	c.publish(7)
 	c.runUntil(20 * time.Second)
-	successor := c.nodes[layout.Order(0)[layout.MinDepth()]]
-	shortfall := successor.Shortfall(victim)
-	if !shortfall.Contains(0) || successor.Resolved().Has(6) {
+	successor := c.nodes[layout.GetOrder(0)[layout.GetMinDepth()]]
+	shortfall := successor.GetShortfall(victim)
+	if !shortfall.Contains(0) || successor.GetResolved().Has(6) {
 		t.Fatalf("shortfall is %b, expected stripe 0", shortfall)
 	}
 	successor.Endorse(c.now, victim, shortfall)
 	checkKinds(t, c.runToDecision(time.Second).Table, "aaaaaaa")
 }
 
-func TestF10EvidenceIsNotReplayed(t *testing.T) {
+func TestEvidenceIsNotReplayed(t *testing.T) {
 	c := newCluster(t, 4, 4, func(options *Options) {
 		options.Round, options.Bans = 9, certificate.Bans{3: {PunishedRound: 2, LastRound: 5}}
 	})
@@ -282,15 +282,15 @@ func TestOwnEventsOmitAForkBombAndItsCarrier(t *testing.T) {
 	})
 	c.deliver(6, 0, carrier, c.signAs(6, dag.Draft{Creator: 5, Deadline: true, Parents: []*dag.Event{}}))
 	for _, node := range c.nodes[1:5] {
-		if err := node.AddEvidence(c.now, *c.nodes[0].graph.ForkProof(5)); err != nil {
+		if err := node.AddEvidence(c.now, *c.nodes[0].graph.GetForkProof(5)); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c.publish(5)
 	c.runToDecision(testPeriod, c.nodes[:5]...)
 	node := c.nodes[0]
-	if frontier := node.graph.Frontier(node.getOwnTip()); node.graph.Find(carrier.ID) == nil || frontier[5] != nil || frontier[6] != nil {
-		t.Errorf("node 0 sees heights %d and %d of the forker and the carrier, expected none", frontier[5].Height(), frontier[6].Height())
+	if frontier := node.graph.GetFrontier(node.getOwnTip()); node.graph.Find(carrier.ID) == nil || frontier[5] != nil || frontier[6] != nil {
+		t.Errorf("node 0 sees heights %d and %d of the forker and the carrier, expected none", frontier[5].GetHeight(), frontier[6].GetHeight())
 	}
 }
 
@@ -307,7 +307,7 @@ func TestCutOmitsABurstWhoseForkIsStillUnknown(t *testing.T) {
 	node := c.nodes[0]
 	node.markCut()
 	node.Ready()
-	if frontier := node.graph.Frontier(node.getOwnTip()); frontier[5].Height() > undelayedEventCount || frontier[6] != nil {
-		t.Errorf("the cut sees heights %d and %d of the forker and the carrier", frontier[5].Height(), frontier[6].Height())
+	if frontier := node.graph.GetFrontier(node.getOwnTip()); frontier[5].GetHeight() > undelayedEventCount || frontier[6] != nil {
+		t.Errorf("the cut sees heights %d and %d of the forker and the carrier", frontier[5].GetHeight(), frontier[6].GetHeight())
 	}
 }

@@ -15,7 +15,7 @@ func TestSilenceDoesNotEndTheWaitForAnUpdateThatIsStillArriving(t *testing.T) {
 		c.judge = func(node *testNode, header certificate.Header) {
 			switch {
 			case header.Participant != 6 || node.self < 2:
-				node.accept(c.now, header, node.layout.Stripes())
+				node.accept(c.now, header, node.layout.GetStripes())
 			case node.self < approverCount:
 				node.Approve(c.now, header)
 			case node.self == 4 || node.self == 5:

@@ -8,13 +8,13 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/voting"
 )
 
-// stuckUpdates finds the updates that cannot become acceptable although half of the creators have not refused them.
+// unapprovableUpdates finds the updates that cannot become acceptable although half of the creators have not refused them.
 //
-// A node refuses a stuck update, and waits for it until it is abandoned. Only the latter follows from the DAG alone. A cut on
+// A node refuses an unapprovable update, and waits for it until it is abandoned. Only the latter follows from the DAG alone. A cut on
 // the own timeout would leave the other nodes, which may not have timed out, waiting for the rest of the grace period.
-type stuckUpdates struct {
-	// stuck includes abandoned, which holds the updates that half of the creators have refused, cut without, or forked.
-	stuck, abandoned lattice.Bits
+type unapprovableUpdates struct {
+	// unapprovable includes abandoned, which holds the updates that half of the creators have refused, cut without, or forked.
+	unapprovable, abandoned lattice.Bits
 	// arriving is the argument of SetArriving.
 	arriving lattice.Bits
 	// activeAt holds the time at which each creator's newest verdicts, or its end of a grace step, were admitted.
@@ -34,22 +34,22 @@ func (r *Round) isAwaitingUpdate() bool {
 
 func (r *Round) isMajority(updates lattice.Bits) bool { return 2*updates.Count() > r.trainers.Count() }
 
-// Stuck returns the updates that too few creators can still approve or endorse. The caller must not modify or keep it.
-func (r *Round) Stuck() lattice.Bits { return r.stuck }
+// GetUnapprovable returns the updates that too few creators can still approve or endorse. The caller must not modify or keep it.
+func (r *Round) GetUnapprovable() lattice.Bits { return r.unapprovable }
 
 // SetArriving takes the updates whose chunks the node is still receiving in time. Other creators are then silent because they
-// are waiting for theirs, so silence makes none of these stuck. The caller must not modify updates afterwards.
+// are waiting for theirs, so silence makes none of these unapprovable. The caller must not modify updates afterwards.
 func (r *Round) SetArriving(updates lattice.Bits) {
 	// The sets of a Space have two more slots than participants, and so sometimes one more word.
 	r.arriving = r.graph.Space.NewBits()
 	r.arriving.AddAll(updates)
 }
 
-// updateStuck counts a creator as a possible approver until it refuses, cuts or forks. Once a
+// updateUnapprovable counts a creator as a possible approver until it refuses, cuts or forks. Once a
 // quorum is past that point, it also omits the creators that have been silent for SilenceTimeout (journal/giving-up.md).
-func (r *Round) updateStuck() {
+func (r *Round) updateUnapprovable() {
 	closedAt, isClosed := r.closedAt.Get()
-	if !isClosed || r.hasCut || !r.checkOrArm(max(r.nextCheckAt, closedAt+r.timing.Feedback())) {
+	if !isClosed || r.hasCut || !r.checkOrArmTimer(max(r.nextCheckAt, closedAt+r.timing.Feedback())) {
 		return
 	}
 	r.nextCheckAt = r.now + r.timing.Dissemination()
@@ -57,15 +57,15 @@ func (r *Round) updateStuck() {
 	threshold := voting.GetApprovalThreshold(len(r.followed))
 	isSilent := func(creator int) bool { return r.now >= max(r.activeAt[creator], closedAt)+r.timing.SilenceTimeout }
 	// A quorum has judged each of these updates, and some correct node has not approved it.
-	partlyApproved := make(lattice.Bits, len(r.stuck))
-	for index := range r.stuck {
+	partlyApproved := make(lattice.Bits, len(r.unapprovable))
+	for index := range r.unapprovable {
 		var approvals, finished, abandoning, active lattice.Counter
 		for creator, event := range r.released {
-			approved := event.Approved().Word(index)
-			awaited := ^event.Refused().Word(index)
+			approved := event.GetApproved().Word(index)
+			awaited := ^event.GetRefused().Word(index)
 			if r.graph.IsForker(creator) {
 				approved, awaited = 0, 0
-			} else if event.LayerCount() > 0 {
+			} else if event.GetLayerCount() > 0 {
 				awaited = 0
 			}
 			pending := awaited &^ approved
@@ -79,7 +79,7 @@ func (r *Round) updateStuck() {
 		}
 		judged := finished.AtLeast(r.config.Quorum())
 		r.abandoned[index] = r.timely[index] & abandoning.AtLeast(len(r.followed)-threshold+1)
-		r.stuck[index] = r.abandoned[index] | r.timely[index]&judged&^active.AtLeast(threshold)
+		r.unapprovable[index] = r.abandoned[index] | r.timely[index]&judged&^active.AtLeast(threshold)
 		partlyApproved[index] = judged &^ approvals.AtLeast(len(r.followed)-r.config.FaultBound())
 	}
 	for slot := range r.newlyEndorsed.Without(r.refreshResolved()).All() {
@@ -87,7 +87,7 @@ func (r *Round) updateStuck() {
 	}
 	clear(r.newlyEndorsed)
 	hasWitness := r.countWitnesses(0) > 0
-	for slot := range r.timely.Without(r.stuck).All() {
+	for slot := range r.timely.Without(r.unapprovable).All() {
 		if !hasWitness && !partlyApproved.Has(slot) || r.refreshResolved().Has(slot) {
 			continue
 		}
@@ -95,32 +95,32 @@ func (r *Round) updateStuck() {
 		isSubstituting := r.now < r.endorsedAt[slot]+r.timing.SilenceTimeout || r.arriving.Has(slot)
 		isFinished := func(creator int) bool {
 			event := r.released[creator]
-			return event.LayerCount() > 0 || partlyApproved.Has(slot) && (event.Refused().Has(slot) || isSilent(creator) && !isSubstituting)
+			return event.GetLayerCount() > 0 || partlyApproved.Has(slot) && (event.GetRefused().Has(slot) || isSilent(creator) && !isSubstituting)
 		}
 		if !r.canBeEndorsed(slot, isFinished) {
-			r.stuck.Add(slot)
+			r.unapprovable.Add(slot)
 		}
 	}
-	r.refuseStuck()
+	r.refuseUnapprovable()
 }
 
-// refuseStuck signs refusals with an empty reason, once no other update is unresolved.
-func (r *Round) refuseStuck() {
+// refuseUnapprovable signs refusals with an empty reason, once no other update is unresolved.
+func (r *Round) refuseUnapprovable() {
 	unresolved := r.timely.Without(r.refreshResolved())
-	if !unresolved.IsSubset(r.stuck) || r.isMajority(unresolved) {
+	if !unresolved.IsSubset(r.unapprovable) || r.isMajority(unresolved) {
 		return
 	}
 	for slot := range unresolved.Without(r.verdicts.refused).All() {
-		r.Refuse(r.now, r.graph.Headers(genesis.Participant(slot))[0], nil)
+		r.Refuse(r.now, r.graph.GetHeaders(genesis.Participant(slot))[0], nil)
 		r.FlushVerdicts(r.now)
 	}
 }
 
 // canBeEndorsed reports whether every stripe of an update has enough holders that endorse it or are not finished.
 func (r *Round) canBeEndorsed(slot int, isFinished func(creator int) bool) bool {
-	for stripe := range r.layout.Count() {
+	for stripe := range r.layout.GetStripeCount() {
 		_, isEnough := r.layout.FindSufficientDepth(stripe, func(creator int) bool {
-			return !r.graph.IsForker(creator) && (!isFinished(creator) || r.released[creator].Endorsed(stripe).Has(slot))
+			return !r.graph.IsForker(creator) && (!isFinished(creator) || r.released[creator].GetEndorsed(stripe).Has(slot))
 		})
 		if !isEnough {
 			return false

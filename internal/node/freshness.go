@@ -43,7 +43,7 @@ func (n *Node) ConfirmCurrent(ctx context.Context) error {
 
 // CheckCurrent returns ErrNotCurrent, with the reason, unless Status().IsCurrent is true.
 func (n *Node) CheckCurrent() error {
-	if status := n.Status(); !status.IsCurrent {
+	if status := n.GetStatus(); !status.IsCurrent {
 		return fmt.Errorf("%w: %s", ErrNotCurrent, status.StallReason)
 	}
 	return nil

@@ -9,9 +9,9 @@ import (
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
 )
 
-// paidUpdates holds the fingerprints of all accepted updates. It derives from the certified tables alone,
+// acceptedFingerprints holds the fingerprints of all accepted updates. It derives from the certified tables alone,
 // so it is the same at every node, whatever that node has audited or lost.
-type paidUpdates struct {
+type acceptedFingerprints struct {
 	getTable func(round uint64) (certificate.Table, error)
 	logger   *slog.Logger
 
@@ -23,7 +23,7 @@ type paidUpdates struct {
 }
 
 // contains reports whether an update with the given fingerprint was accepted before round.
-func (p *paidUpdates) contains(round uint64, value fingerprint.Fingerprint) bool {
+func (p *acceptedFingerprints) contains(round uint64, value fingerprint.Fingerprint) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.lastRound >= round {
@@ -37,7 +37,7 @@ func (p *paidUpdates) contains(round uint64, value fingerprint.Fingerprint) bool
 }
 
 // readTables also retries the unread rounds, which the node may have fetched again in the meantime.
-func (p *paidUpdates) readTables(lastRound uint64) {
+func (p *acceptedFingerprints) readTables(lastRound uint64) {
 	for ; p.lastRound < lastRound; p.lastRound++ {
 		p.unreadRounds = append(p.unreadRounds, p.lastRound+1)
 	}

@@ -12,8 +12,8 @@ type resumption struct {
 	time time.Time
 }
 
-// checkCurrency checks that a confirmed status is never stale, and that a resumed node presents no old round as the network's.
-func (c *checker) checkCurrency() {
+// checkFreshness checks that a confirmed status is never stale, and that a resumed node presents no old round as the network's.
+func (c *checker) checkFreshness() {
 	// finalizationTimes holds the first time at which any node reported each model, from that of round 1.
 	var finalizationTimes []time.Time
 	findFinalizedRound := func(at time.Time) int {

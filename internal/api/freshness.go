@@ -16,15 +16,15 @@ func setCurrentHeader(w http.ResponseWriter, isCurrent bool) {
 	w.Header().Set(currentHeader, strconv.FormatBool(isCurrent))
 }
 
-// callWithCurrency calls handler, and marks an answer that may be out of date.
-func (s *Server) callWithCurrency(w http.ResponseWriter, r *http.Request, handler handlerFunc) error {
-	setCurrentHeader(w, s.node.Status().IsCurrent)
+// callWithFreshness calls handler, and marks an answer that may be out of date.
+func (s *Server) callWithFreshness(w http.ResponseWriter, r *http.Request, handler handlerFunc) error {
+	setCurrentHeader(w, s.node.GetStatus().IsCurrent)
 	err := handler(s, w, r)
 	if !errors.Is(err, node.ErrNotFound) {
 		return err
 	}
-	if currencyError := s.node.CheckCurrent(); currencyError != nil {
-		return fmt.Errorf("%w, as far as this node knows; %v", err, currencyError)
+	if freshnessError := s.node.CheckCurrent(); freshnessError != nil {
+		return fmt.Errorf("%w, as far as this node knows; %v", err, freshnessError)
 	}
 	return err
 }

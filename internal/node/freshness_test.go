@@ -26,7 +26,7 @@ func TestOldDiskIsNotCurrentButStaysReadable(t *testing.T) {
 		w.Require(w.Labs[0].WaitForModel(w.Context, 3))
 		lab.Start()
 		for range 100 {
-			if status := lab.Status(); presentsAsLatest(status) || status.StallReason == "" {
+			if status := lab.GetStatus(); presentsAsLatest(status) || status.StallReason == "" {
 				t.Fatalf("the status is %+v", status)
 			}
 			time.Sleep(200 * time.Millisecond)
@@ -35,9 +35,9 @@ func TestOldDiskIsNotCurrentButStaysReadable(t *testing.T) {
 		nodetest.Must(lab.ReadModel(1))
 		w.RequireErrorIs(lab.ConfirmCurrent(w.Context), node.ErrNotCurrent)
 		heal()
-		expected := w.Labs[0].Status().FinalizedRound
-		w.WaitUntil("the node is current", func() bool { return presentsAsLatest(lab.Status()) })
-		if status := lab.Status(); status.FinalizedRound < expected {
+		expected := w.Labs[0].GetStatus().FinalizedRound
+		w.WaitUntil("the node is current", func() bool { return presentsAsLatest(lab.GetStatus()) })
+		if status := lab.GetStatus(); status.FinalizedRound < expected {
 			t.Errorf("the status is %+v after round %d", status, expected)
 		}
 	})
@@ -109,13 +109,13 @@ func TestConflictingHistoryIsReportedWithItsProof(t *testing.T) {
 				lab := w.Labs[3]
 				lab.Start()
 				time.Sleep(10 * time.Second)
-				if status := lab.Status(); presentsAsLatest(status) || !strings.Contains(status.StallReason, "conflicting history") {
+				if status := lab.GetStatus(); presentsAsLatest(status) || !strings.Contains(status.StallReason, "conflicting history") {
 					t.Fatalf("the status is %+v", status)
 				}
 				var proof certificate.RoundDocument
 				w.Require(json.Unmarshal(nodetest.Must(store.ReadFile(lab.Disk, "conflict.json")), &proof))
 				w.Require(proof.Verify(w.Config))
-				if status := lab.Status(); status.FinalizedRound != 2 || status.Conflict == "" {
+				if status := lab.GetStatus(); status.FinalizedRound != 2 || status.Conflict == "" {
 					t.Errorf("the status is %+v", status)
 				}
 			})
