@@ -193,3 +193,19 @@ func TestUplinksOf16MbitLoseNoUpdateWithALongerPeriod(t *testing.T) {
 	text := strings.Replace(baseScenario, `"2m"`, `"4m"`, 1) + "[[link]]\nupload_mbit = 16\n[[publish]]\nbefore_deadline = '0s'\nadvised = true\n"
 	requireAcceptedWithin(t, simulateScenario(t, 2, text).Rounds, 60, 200)
 }
+
+// Four neighbours answer every call for the aggregate after 18 s. Their latency must not carry over into the next round's timeout.
+func TestLateAnswersDoNotSlowLaterRounds(t *testing.T) {
+	const text = `
+seed = 2
+labs = 16
+full_nodes = 13
+genesis = {round_period = "60s"}
+model = {parameters = 500_000, trainer = "synthetic"}
+link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "100ms"}]
+publish = [{advised = true}]
+host = [{nodes = "0-3", weight = 0}]
+adversary = [{nodes = "0-3", kind = "slow_serve", factor = 0.3}]
+`
+	requireAcceptedWithin(t, simulateScenario(t, 8, text).Rounds, 12, 5)
+}

@@ -68,6 +68,8 @@ type Tracker[K comparable] struct {
 
 	latency     time.Duration
 	sampleCount int
+	// latencyResetAt is the time of the last ResetLatency. Earlier requests give no sample.
+	latencyResetAt time.Duration
 	// commonAge is the time for which two thirds of the peers had owed an item at the last Expire.
 	commonAge, maxLossDelay time.Duration
 }
@@ -97,6 +99,11 @@ func NewTracker[K comparable](options Options) *Tracker[K] {
 
 // SetMaxLossDelay lets Options.QueueDelay rise to delay on long paths, so that packet loss does not shrink the windows.
 func (t *Tracker[K]) SetMaxLossDelay(delay time.Duration) { t.maxLossDelay = delay }
+
+// ResetLatency returns the timeout to Options.MinTimeout and keeps the windows. Late answers could otherwise raise it without limit.
+func (t *Tracker[K]) ResetLatency(now time.Duration) {
+	t.latency, t.sampleCount, t.latencyResetAt = 0, 0, now
+}
 
 // GetCapacity returns the bytes that may be requested from peer. While it is positive, a request of any size is allowed.
 func (t *Tracker[K]) GetCapacity(now time.Duration, peer genesis.Participant) int {
@@ -202,6 +209,9 @@ func (t *Tracker[K]) Complete(now time.Duration, peer genesis.Participant, key K
 		w.sizeBytes = max(w.sizeBytes-completed.byteCount/2, t.options.MinWindowBytes)
 	} else if wasWindowUsed {
 		w.sizeBytes = min(w.sizeBytes+completed.byteCount, t.options.MaxWindowBytes)
+	}
+	if completed.sentAt < t.latencyResetAt {
+		return true
 	}
 	// The sample is capped, so that a few slow peers cannot raise the timeout of all.
 	t.sampleCount = min(t.sampleCount+1, latencySmoothing)
