@@ -80,7 +80,7 @@ func buildTrace(nodeCount, stripeCount, forcedCount int) (Options, [][]byte) {
 	}
 	t.round.Ready()
 	t.addLayer(func(creator int) dag.Draft {
-		return dag.Draft{Body: dag.Body{DecisionSignature: new(t.Keys[creator].Sign(t.round.decided.Statement.Message()))}}
+		return dag.Draft{Body: dag.Body{DecisionSignature: new(t.Keys[creator].Sign(t.round.certification.decided.Statement.Message()))}}
 	})
 	var envelopes [][]byte
 	for _, event := range graph.GetEvents() {

@@ -16,6 +16,9 @@ type signatureState struct {
 
 // certification collects signatures of the locally decided statement.
 type certification struct {
+	*roundState
+	schedule *schedule
+
 	// decided has no certificate, and decision has one.
 	decided, decision *certificate.Decision
 	decidedAt         time.Duration
@@ -24,55 +27,59 @@ type certification struct {
 	validCount        int
 }
 
-func (r *Round) addSignature(creator int, signature signing.Signature) {
-	if state := &r.signatureStates[creator]; !state.isReceived {
+func newCertification(state *roundState, schedule *schedule) *certification {
+	return &certification{roundState: state, schedule: schedule, signatureStates: make([]signatureState, len(state.config.FullNodes))}
+}
+
+func (c *certification) addSignature(creator int, signature signing.Signature) {
+	if state := &c.signatureStates[creator]; !state.isReceived {
 		state.signature, state.isReceived = signature, true
-		r.unverified = append(r.unverified, creator)
+		c.unverified = append(c.unverified, creator)
 	}
 }
 
-func (r *Round) updateCertification() {
-	if r.decided == nil {
-		decided, isDecided := r.evaluator.BuildDecision()
+func (c *certification) updateCertification() {
+	if c.decided == nil {
+		decided, isDecided := c.evaluator.BuildDecision()
 		if !isDecided {
 			return
 		}
-		r.markCut()
-		r.decided, r.decidedAt = new(decided), r.now
-		r.ready.Table, r.ready.Decided = &r.decided.Table, r.decided
+		c.schedule.markCut()
+		c.decided, c.decidedAt = new(decided), c.now
+		c.ready.Table, c.ready.Decided = &c.decided.Table, c.decided
 	}
 	// Signatures are verified in one batch once they can form a quorum, and no more than that.
-	quorum := r.config.Quorum()
-	for r.validCount < quorum && r.validCount+len(r.unverified) >= quorum {
-		creators, message := r.unverified[:quorum-r.validCount], r.decided.Statement.Message()
-		r.unverified = r.unverified[len(creators):]
+	quorum := c.config.Quorum()
+	for c.validCount < quorum && c.validCount+len(c.unverified) >= quorum {
+		creators, message := c.unverified[:quorum-c.validCount], c.decided.Statement.Message()
+		c.unverified = c.unverified[len(creators):]
 		checks := make([]dag.Check, len(creators))
 		for index, creator := range creators {
-			signature := r.signatureStates[creator].signature
-			checks[index] = dag.Check{Signer: r.config.FullNodes[creator], Message: message, Signature: signature}
+			signature := c.signatureStates[creator].signature
+			checks[index] = dag.Check{Signer: c.config.FullNodes[creator], Message: message, Signature: signature}
 		}
-		for index, isValid := range r.graph.VerifyAll(checks) {
-			if r.signatureStates[creators[index]].isValid = isValid; isValid {
-				r.validCount++
+		for index, isValid := range c.graph.VerifyAll(checks) {
+			if c.signatureStates[creators[index]].isValid = isValid; isValid {
+				c.validCount++
 			}
 		}
 	}
-	if r.validCount < quorum {
+	if c.validCount < quorum {
 		return
 	}
-	decision := *r.decided
-	for creator, state := range r.signatureStates {
+	decision := *c.decided
+	for creator, state := range c.signatureStates {
 		if state.isValid {
-			signature := certificate.Signature{Signer: r.config.FullNodes[creator], Signature: state.signature}
+			signature := certificate.Signature{Signer: c.config.FullNodes[creator], Signature: state.signature}
 			decision.Certificate.Signatures = append(decision.Certificate.Signatures, signature)
 		}
 	}
-	r.setDecision(decision)
+	c.setDecision(decision)
 }
 
 // AdoptDecision verifies a peer's certified Decision of this round and ends the round with it.
 func (r *Round) AdoptDecision(decision certificate.Decision) error {
-	if r.decision != nil {
+	if r.certification.decision != nil {
 		return nil
 	}
 	if err := decision.Verify(r.config); err != nil {
@@ -83,19 +90,19 @@ func (r *Round) AdoptDecision(decision certificate.Decision) error {
 
 // AdoptTrustedDecision is AdoptDecision for a Decision that the caller has verified.
 func (r *Round) AdoptTrustedDecision(decision certificate.Decision) error {
-	if r.decision != nil {
+	if r.certification.decision != nil {
 		return nil
 	}
 	if statement := decision.Statement; statement.Round != r.options.Round || statement.PreviousDigest != r.options.PreviousDigest {
 		return fmt.Errorf("the decision is of round %d after %s, expected round %d after %s",
 			statement.Round, statement.PreviousDigest.Short(), r.options.Round, r.options.PreviousDigest.Short())
 	}
-	r.setDecision(decision)
+	r.certification.setDecision(decision)
 	return nil
 }
 
-func (r *Round) setDecision(decision certificate.Decision) {
-	r.markCut()
-	r.decision, r.ready.Decision, r.ready.MustSync = &decision, &decision, true
-	r.appendRecord(decision.Append([]byte{recordDecision}))
+func (c *certification) setDecision(decision certificate.Decision) {
+	c.schedule.markCut()
+	c.decision, c.ready.Decision, c.ready.MustSync = &decision, &decision, true
+	c.appendRecord(decision.Append([]byte{recordDecision}))
 }

@@ -237,7 +237,7 @@ func TestCutOfTheLargestRosterCarriesEverythingInSeveralEvents(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	node.markCut()
+	node.schedule.markCut()
 	ready := node.Ready()
 	for _, event := range ready.Events {
 		if event.GetSize() > 1<<20 {

@@ -16,8 +16,9 @@ const undelayedEventCount = 4
 // descendants. Gossip exposes a fork in that time. So an own event descends from only a few events of each forker that
 // is still unknown, however many the forker has signed (journal/fork-floods.md).
 type delayQueue struct {
-	// released holds each creator's newest first-branch event that may be followed.
-	released dag.Frontier
+	*roundState
+	follower *follower
+
 	// releaseTimes is indexed by Event.Index. No event is released before its parents.
 	releaseTimes []time.Duration
 	// releaseTokens limits each creator's ordinary events.
@@ -26,53 +27,56 @@ type delayQueue struct {
 	nextRelease   machine.Deadline
 }
 
-func newDelayQueue(creatorCount int) delayQueue {
-	return delayQueue{released: make(dag.Frontier, creatorCount), releaseTokens: make([]resource.Bucket, creatorCount)}
+func newDelayQueue(state *roundState, follower *follower) *delayQueue {
+	return &delayQueue{
+		roundState: state, follower: follower,
+		releaseTokens: make([]resource.Bucket, len(state.config.FullNodes)),
+	}
 }
 
 // delayEvent takes every admitted event with its other-parents (journal/fork-floods.md).
-func (r *Round) delayEvent(event *dag.Event, parents []*dag.Event) {
+func (q *delayQueue) delayEvent(event *dag.Event, parents []*dag.Event) {
 	var releaseAt time.Duration
-	if event.FirstBranch && !event.IsWitness() && event.GetDeadlineEvent() != event && !r.isRestoring {
+	if event.FirstBranch && !event.IsWitness() && event.GetDeadlineEvent() != event && !q.isRestoring {
 		// Honest events are two intervals apart, and two of them may arrive together.
-		tokens, limit := &r.releaseTokens[event.Creator], resource.Every(r.timing.EventGap()/2, 2)
-		if releaseAt = r.now + r.timing.MaxFollowDelay(); tokens.GetDelay(r.now, limit, 1) < r.timing.MaxFollowDelay() {
-			releaseAt = r.now + tokens.Charge(r.now, limit, 1)
+		tokens, limit := &q.releaseTokens[event.Creator], resource.Every(q.timing.EventGap()/2, 2)
+		if releaseAt = q.now + q.timing.MaxFollowDelay(); tokens.GetDelay(q.now, limit, 1) < q.timing.MaxFollowDelay() {
+			releaseAt = q.now + tokens.Charge(q.now, limit, 1)
 		}
 	}
-	if len(r.delayed) > 0 {
+	if len(q.delayed) > 0 {
 		for _, parent := range parents {
-			releaseAt = max(releaseAt, r.releaseTimes[parent.Index])
+			releaseAt = max(releaseAt, q.releaseTimes[parent.Index])
 		}
 		if event.SelfParent != nil {
-			releaseAt = max(releaseAt, r.releaseTimes[event.SelfParent.Index])
+			releaseAt = max(releaseAt, q.releaseTimes[event.SelfParent.Index])
 		}
 	}
-	if event.Creator == r.self {
+	if event.Creator == q.self {
 		releaseAt = 0
 	}
-	r.releaseTimes = append(r.releaseTimes, releaseAt)
+	q.releaseTimes = append(q.releaseTimes, releaseAt)
 	if !event.FirstBranch {
 		return
 	}
-	if r.releaseEvents(); releaseAt <= r.now {
-		r.considerEvent(event)
+	if q.releaseEvents(); releaseAt <= q.now {
+		q.follower.considerEvent(event)
 		return
 	}
-	r.delayed = append(r.delayed, event)
-	r.nextRelease.Arm(releaseAt)
+	q.delayed = append(q.delayed, event)
+	q.nextRelease.Arm(releaseAt)
 }
 
-func (r *Round) releaseEvents() {
-	if r.nextRelease.Expire(r.now) {
-		r.delayed = slices.DeleteFunc(r.delayed, func(event *dag.Event) bool {
-			if at := r.releaseTimes[event.Index]; at > r.now {
-				r.nextRelease.Arm(at)
+func (q *delayQueue) releaseEvents() {
+	if q.nextRelease.Expire(q.now) {
+		q.delayed = slices.DeleteFunc(q.delayed, func(event *dag.Event) bool {
+			if at := q.releaseTimes[event.Index]; at > q.now {
+				q.nextRelease.Arm(at)
 				return false
 			}
-			r.considerEvent(event)
+			q.follower.considerEvent(event)
 			return true
 		})
 	}
-	r.wakeup.Merge(r.nextRelease.Get())
+	q.wakeup.Merge(q.nextRelease.Get())
 }

@@ -19,6 +19,9 @@ const CarrierCount = 8
 
 // outbox holds what waits for an own event.
 type outbox struct {
+	*roundState
+	schedule *schedule
+
 	// submitted holds the headers that came through AddHeader.
 	submitted lattice.Bits
 	// copyAt is, per slot, when to carry a known header, evidence or change that no followed event sees.
@@ -33,27 +36,30 @@ type outbox struct {
 	unsettledCount int
 }
 
-func newOutbox(graph *dag.Graph) outbox {
-	return outbox{submitted: graph.Space.NewBits(), copyAt: make([]time.Duration, graph.Space.GetChangeSlot()+1)}
+func newOutbox(state *roundState, schedule *schedule) *outbox {
+	return &outbox{
+		roundState: state, schedule: schedule,
+		submitted: state.graph.Space.NewBits(), copyAt: make([]time.Duration, state.graph.Space.GetChangeSlot()+1),
+	}
 }
 
-func (r *Round) getCopyDelay(slot int) time.Duration { return r.timing.TurnDelay(r.getCopyRank(slot)) }
+func (o *outbox) getCopyDelay(slot int) time.Duration { return o.timing.TurnDelay(o.getCopyRank(slot)) }
 
 // getCopyRank permutes the creators: the multiplier is a prime above genesis.MaxMembers.
-func (r *Round) getCopyRank(slot int) int {
-	return int((uint64(r.self+slot) + r.options.Round) * 7919 % uint64(len(r.followed)))
+func (o *outbox) getCopyRank(slot int) int {
+	return int((uint64(o.self+slot) + o.options.Round) * 7919 % uint64(len(o.followed)))
 }
 
 // isCarrier reports whether the node carries what it knows and does not see of slot.
 // Gossip gives every node every proof of forked events, and f of those in every chain
 // would cost more than the rest of the round. A proof that misses this round's table
 // has other carriers in the next.
-func (r *Round) isCarrier(slot int) bool {
-	if slot == r.graph.Space.GetChangeSlot() || r.getCopyRank(slot) < CarrierCount {
+func (o *outbox) isCarrier(slot int) bool {
+	if slot == o.graph.Space.GetChangeSlot() || o.getCopyRank(slot) < CarrierCount {
 		return true
 	}
-	evidence := r.graph.GetEvidence(genesis.Participant(slot))
-	return evidence == nil || len(evidence.Headers) > 0 || len(r.graph.GetHeaders(genesis.Participant(slot))) > 1
+	evidence := o.graph.GetEvidence(genesis.Participant(slot))
+	return evidence == nil || len(evidence.Headers) > 0 || len(o.graph.GetHeaders(genesis.Participant(slot))) > 1
 }
 
 // eventKind is why an own event is due.
@@ -74,23 +80,23 @@ const (
 func (r *Round) findDueEvent() eventKind {
 	tip := r.getOwnTip()
 	switch layer := tip.GetLayerCount(); {
-	case r.decided != nil && !tip.HasSignedDecision():
+	case r.certification.decided != nil && !tip.HasSignedDecision():
 		return kindSignature
-	case r.decided != nil && !r.checkOrArmTimer(r.decidedAt+2*r.timing.WaveTimeout(layer/2)):
+	case r.certification.decided != nil && !r.checkOrArmTimer(r.certification.decidedAt+2*r.timing.WaveTimeout(layer/2)):
 		return kindNone
-	case r.hasMarkedDeadline && tip.GetDeadlineEvent() == nil && !r.getLateHeaders().IsEmpty():
+	case r.schedule.hasMarkedDeadline && tip.GetDeadlineEvent() == nil && !r.schedule.getLateHeaders().IsEmpty():
 		return kindDelayedDeadline
-	case layer == 0 && r.hasCut || layer > 0 && r.isWitnessDue(layer):
+	case layer == 0 && r.schedule.hasCut || layer > 0 && r.isWitnessDue(layer):
 		return kindWitness
-	case r.hasMarkedDeadline && tip.GetDeadlineEvent() == nil:
+	case r.schedule.hasMarkedDeadline && tip.GetDeadlineEvent() == nil:
 		return kindDeadline
-	case r.isMarkerDue():
+	case r.grace.isMarkerDue():
 		return kindMarker
 	case layer == 0 && r.areVerdictsDue():
 		return kindVerdicts
-	case layer == 0 && r.isCopyDue():
+	case layer == 0 && r.outbox.isCopyDue():
 		return kindCopy
-	case layer == 0 && r.isTicketDue():
+	case layer == 0 && r.outbox.isTicketDue():
 		return kindTicket
 	}
 	return kindNone
@@ -105,13 +111,13 @@ func (r *Round) emitDueEvent() bool {
 		return false
 	case kind == kindSignature:
 		// A signature needs no other-parent, and without one no receiver waits for anything.
-		draft.DecisionSignature = new(r.author.Sign(r.decided.Statement.Message()))
+		draft.DecisionSignature = new(r.author.Sign(r.certification.decided.Statement.Message()))
 		r.emit(draft)
 		return true
 	case kind == kindMarker:
 		r.emit(draft)
 		return true
-	case r.refreshFollowed():
+	case r.follower.refreshFollowed():
 		// The event may no longer be due.
 		return true
 	case kind == kindDelayedDeadline:
@@ -121,7 +127,7 @@ func (r *Round) emitDueEvent() bool {
 		r.fillBody(kind, &draft)
 	}
 	if kind != kindTicket {
-		r.lastEvent = machine.At(r.now)
+		r.outbox.lastEvent = machine.At(r.now)
 	}
 	draft.Parents = r.selectParents(kind, &draft)
 	r.emit(draft)
@@ -144,8 +150,8 @@ func (r *Round) selectParents(kind eventKind, draft *dag.Draft) []*dag.Event {
 
 func (r *Round) emit(draft dag.Draft) {
 	if draft.Witness {
-		r.layerStart.Clear()
-		r.unsettledCount = 0
+		r.outbox.layerStart.Clear()
+		r.outbox.unsettledCount = 0
 	}
 	r.buffer.ChargeForOwnEvent(r.now, r.self)
 	r.author.AddEvent(r.graph, draft)
@@ -153,18 +159,18 @@ func (r *Round) emit(draft dag.Draft) {
 
 // isWitnessDue reports whether the own witness of layer, which is not 0, is due (journal/stopped-leaders.md).
 func (r *Round) isWitnessDue(layer int) bool {
-	if r.countWitnesses(layer-1) < r.config.Quorum() {
+	if r.follower.countWitnesses(layer-1) < r.config.Quorum() {
 		return false
 	}
-	r.layerStart.Arm(r.now)
+	r.outbox.layerStart.Arm(r.now)
 	wave := (layer - 1) / 2
 	if layer%2 == 1 {
-		if count := r.countWitnesses(layer - 1); count != r.unsettledCount && !r.evaluator.IsSettled(r.followed, layer-1) {
-			r.unsettledCount = count
+		if count := r.follower.countWitnesses(layer - 1); count != r.outbox.unsettledCount && !r.evaluator.IsSettled(r.followed, layer-1) {
+			r.outbox.unsettledCount = count
 		}
-		return r.countWitnesses(layer-1) != r.unsettledCount || r.checkOrArmTimerAfter(r.layerStart, r.timing.WaveTimeout(wave))
+		return r.follower.countWitnesses(layer-1) != r.outbox.unsettledCount || r.checkOrArmTimerAfter(r.outbox.layerStart, r.timing.WaveTimeout(wave))
 	}
-	return r.checkOrArmTimerAfter(r.layerStart, r.timing.EstimateDelay(wave, r.countAwaitedLeaders(layer)))
+	return r.checkOrArmTimerAfter(r.outbox.layerStart, r.timing.EstimateDelay(wave, r.countAwaitedLeaders(layer)))
 }
 
 // countAwaitedLeaders returns the number of creators that outrank this node and every witness of an estimate layer that
@@ -177,21 +183,21 @@ func (r *Round) countAwaitedLeaders(layer int) int {
 	}
 	count := 0
 	for creator, event := range r.followed {
-		if ranks[creator] < rank && !r.ancestry.IsExcluded(creator) && (event.GetLayerCount() >= layer-1 || r.costly.Has(creator)) {
+		if ranks[creator] < rank && !r.follower.ancestry.IsExcluded(creator) && (event.GetLayerCount() >= layer-1 || r.follower.costly.Has(creator)) {
 			count++
 		}
 	}
 	return count
 }
 
-func (r *Round) countRemainingEvents() int {
+func (r *roundState) countRemainingEvents() int {
 	tip := r.getOwnTip()
 	return dag.GetMaxOrdinaryEvents(r.config) - reservedEventCount - (int(tip.GetHeight()) - tip.GetLayerCount())
 }
 
 // isPaced reports whether an event that is not essential may be emitted. The gap
 // between such events grows as their budget shrinks, so that it lasts for several periods.
-func (r *Round) isPaced(last machine.Deadline, budget, fullBudget int, interval time.Duration) bool {
+func (r *roundState) isPaced(last machine.Deadline, budget, fullBudget int, interval time.Duration) bool {
 	if budget <= 0 || !last.IsSet() {
 		return budget > 0
 	}
@@ -203,35 +209,35 @@ func (r *Round) isPaced(last machine.Deadline, budget, fullBudget int, interval 
 }
 
 // getUnseen returns the slots at which the node knows more than its next event would see.
-func (r *Round) getUnseen() lattice.Bits {
-	known := r.graph.GetKnown()
-	unseen := known.AtLeast(lattice.Accept).Without(r.followedView.AtLeast(lattice.Accept))
-	unseen.AddAll(known.AtLeast(lattice.Equivocation).Without(r.followedView.AtLeast(lattice.Equivocation)))
-	if slot := r.graph.Space.GetChangeSlot(); known.Get(slot) != r.followedView.Get(slot) {
+func (o *outbox) getUnseen() lattice.Bits {
+	known := o.graph.GetKnown()
+	unseen := known.AtLeast(lattice.Accept).Without(o.followedView.AtLeast(lattice.Accept))
+	unseen.AddAll(known.AtLeast(lattice.Equivocation).Without(o.followedView.AtLeast(lattice.Equivocation)))
+	if slot := o.graph.Space.GetChangeSlot(); known.Get(slot) != o.followedView.Get(slot) {
 		unseen.Add(slot)
 	}
 	return unseen
 }
 
-func (r *Round) isPlainHeader(slot int) bool {
-	return slot != r.graph.Space.GetChangeSlot() && !r.graph.GetKnown().AtLeast(lattice.Equivocation).Has(slot)
+func (o *outbox) isPlainHeader(slot int) bool {
+	return slot != o.graph.Space.GetChangeSlot() && !o.graph.GetKnown().AtLeast(lattice.Equivocation).Has(slot)
 }
 
-func (r *Round) isCopyDueAt(slot int) bool {
-	if r.isPlainHeader(slot) {
+func (o *outbox) isCopyDueAt(slot int) bool {
+	if o.isPlainHeader(slot) {
 		// On a slow network the copies are blocked like the original, so every node's turn would come.
-		return r.fetchable.Has(slot) && (r.submitted.Has(slot) || r.getCopyRank(slot) < CarrierCount && r.checkOrArmTimer(r.copyAt[slot]))
+		return o.schedule.fetchable.Has(slot) && (o.submitted.Has(slot) || o.getCopyRank(slot) < CarrierCount && o.checkOrArmTimer(o.copyAt[slot]))
 	}
-	return r.isCarrier(slot) && r.checkOrArmTimer(r.copyAt[slot])
+	return o.isCarrier(slot) && o.checkOrArmTimer(o.copyAt[slot])
 }
 
-func (r *Round) isCopyDue() bool {
-	unseen := r.getUnseen()
+func (o *outbox) isCopyDue() bool {
+	unseen := o.getUnseen()
 	for slot := range unseen.All() {
-		if r.isCopyDueAt(slot) {
-			isWithinRateLimit := unseen.Has(int(r.options.Self)) || r.checkOrArmTimer(r.now+r.buffer.GetOwnEventDelay(r.now, r.self))
+		if o.isCopyDueAt(slot) {
+			isWithinRateLimit := unseen.Has(int(o.options.Self)) || o.checkOrArmTimer(o.now+o.buffer.GetOwnEventDelay(o.now, o.self))
 			// Only verdicts may use the last dag.MaxEndorsingEvents events of the budget.
-			return isWithinRateLimit && r.isPaced(r.lastEvent, r.countRemainingEvents()-dag.MaxEndorsingEvents, dag.GetMaxOrdinaryEvents(r.config), r.timing.Period)
+			return isWithinRateLimit && o.isPaced(o.lastEvent, o.countRemainingEvents()-dag.MaxEndorsingEvents, dag.GetMaxOrdinaryEvents(o.config), o.timing.Period)
 		}
 	}
 	return false
@@ -240,12 +246,12 @@ func (r *Round) isCopyDue() bool {
 // fillBody adds the known items that the event would not see, and the unsent verdicts.
 // A cut takes nearly all of those items, and a deadline event the fetchable headers.
 func (r *Round) fillBody(kind eventKind, draft *dag.Draft) {
-	for slot := range r.getUnseen().All() {
-		participant, isHeader := genesis.Participant(slot), r.isPlainHeader(slot)
-		isForCut := kind == kindWitness && r.isCarrier(slot)
-		isForDeadline := kind == kindDeadline && isHeader && r.fetchable.Has(slot)
+	for slot := range r.outbox.getUnseen().All() {
+		participant, isHeader := genesis.Participant(slot), r.outbox.isPlainHeader(slot)
+		isForCut := kind == kindWitness && r.outbox.isCarrier(slot)
+		isForDeadline := kind == kindDeadline && isHeader && r.schedule.fetchable.Has(slot)
 		switch {
-		case !isForCut && !isForDeadline && !r.isCopyDueAt(slot):
+		case !isForCut && !isForDeadline && !r.outbox.isCopyDueAt(slot):
 		case len(draft.Headers)+len(draft.Evidence) == dag.MaxCarriedItems:
 			// The event is full. The cut or the deadline event stays due, and takes the rest.
 			draft.Witness, draft.Deadline = false, false
@@ -258,8 +264,8 @@ func (r *Round) fillBody(kind eventKind, draft *dag.Draft) {
 			draft.Evidence = append(draft.Evidence, *r.graph.GetEvidence(participant))
 		}
 	}
-	r.fillTicket(draft)
+	r.outbox.fillTicket(draft)
 	if kind == kindWitness || kind == kindVerdicts {
-		r.fillVerdicts(draft)
+		r.verdicts.fillVerdicts(draft)
 	}
 }

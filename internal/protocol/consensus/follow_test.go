@@ -35,7 +35,7 @@ func TestVoteThatNeedsABannedForkerFinishes(t *testing.T) {
 	c := newCluster(t, 4, 4, func(options *Options) { options.BannedForkers = []genesis.Participant{2} })
 	c.nodes[3].DisableSigning()
 	c.publish(4)
-	for !c.nodes[0].hasCut && c.now < 2*testPeriod {
+	for !c.nodes[0].schedule.hasCut && c.now < 2*testPeriod {
 		c.step()
 	}
 	c.runToDecision(timing.VotingBound, c.nodes[:3]...)
@@ -99,14 +99,14 @@ func TestOwnEventsStayWithinTheValidityLimit(t *testing.T) {
 		c.now = time.Duration(lab) * period / labCount
 		c.submit(0, c.newHeader(lab, fmt.Sprint(lab)))
 		node.Ready()
-		lastAt, _ := node.lastEvent.Get()
+		lastAt, _ := node.outbox.lastEvent.Get()
 		longestDelay = max(longestDelay, c.now-lastAt)
 	}
 	if height := int(node.graph.GetHeights()[0]); height > limit-dag.MaxEndorsingEvents || longestDelay > period/10 {
 		t.Errorf("the node has %d of %d events, and emitted none for %v", height, limit, longestDelay)
 	}
 	node.Tick(period)
-	if node.Ready(); node.getOwnTip().GetDeadlineEvent() == nil || !node.getUnseen().IsEmpty() {
+	if node.Ready(); node.getOwnTip().GetDeadlineEvent() == nil || !node.outbox.getUnseen().IsEmpty() {
 		t.Error("the deadline event is absent or lacks a header")
 	}
 }
@@ -119,13 +119,13 @@ func TestStallExcludesProgressAndOverload(t *testing.T) {
 	c.now = testPeriod + 4*time.Second
 	c.deliver(6, 0, c.signAs(6, dag.Draft{Creator: 5, Deadline: true}))
 	expected := 4*time.Second - 8*time.Second/7
-	if stall := node.getStallDuration(); stall != expected {
+	if stall := node.schedule.getStallDuration(); stall != expected {
 		t.Errorf("the stall is %v after one deadline event, expected %v", stall, expected)
 	}
 	for range 100 {
 		node.Load.Observe(c.now, 3*timing.Defaults.StallLag)
 	}
-	if stall := node.getStallDuration(); (stall - expected/4).Abs() > time.Millisecond {
+	if stall := node.schedule.getStallDuration(); (stall - expected/4).Abs() > time.Millisecond {
 		t.Errorf("the stall of an overloaded node is %v, expected %v", stall, expected/4)
 	}
 }

@@ -15,8 +15,9 @@ const markerCount = timing.GraceStepCount - 1
 // ended the previous one. Step 0 ends with the deadline event, and the next ones with a marker: an event without any
 // item. A cut ends all steps. See journal/grace-steps.md.
 type gracePeriod struct {
-	// graceStart is valid once the own deadline is marked.
-	graceStart time.Duration
+	*roundState
+	schedule *schedule
+
 	// graceStep is the first step that no quorum is known to have ended, and stepStart is when the previous one ended.
 	graceStep int
 	stepStart time.Duration
@@ -25,25 +26,29 @@ type gracePeriod struct {
 	endedCounts [markerCount + 1]int
 }
 
+func newGracePeriod(state *roundState, schedule *schedule) *gracePeriod {
+	return &gracePeriod{roundState: state, schedule: schedule, endedSteps: make([]int, len(state.config.FullNodes))}
+}
+
 // GetGraceEnd returns the time of the own cut if a quorum takes part from now on, once the round is closed.
 func (r *Round) GetGraceEnd() (at time.Duration, isClosed bool) {
-	if r.graceStep == 0 {
+	if r.grace.graceStep == 0 {
 		return 0, false
 	}
-	at = r.getStepEnd(r.graceStep)
-	if laterCount := timing.GraceStepCount - r.graceStep; laterCount > 0 {
-		at = max(r.graceStart+r.timing.Grace(), max(at, r.now)+time.Duration(laterCount)*r.timing.MinGraceStep())
+	at = r.grace.getStepEnd(r.grace.graceStep)
+	if laterCount := timing.GraceStepCount - r.grace.graceStep; laterCount > 0 {
+		at = max(r.schedule.graceStart+r.timing.Grace(), max(at, r.now)+time.Duration(laterCount)*r.timing.MinGraceStep())
 	}
 	return at, true
 }
 
-func (r *Round) getStepEnd(step int) time.Duration {
-	return max(r.graceStart+r.timing.Grace()*time.Duration(step)/timing.GraceStepCount, r.stepStart+r.timing.MinGraceStep())
+func (g *gracePeriod) getStepEnd(step int) time.Duration {
+	return max(g.schedule.graceStart+g.timing.Grace()*time.Duration(step)/timing.GraceStepCount, g.stepStart+g.timing.MinGraceStep())
 }
 
 // countGraceSteps takes a first-branch event.
-func (r *Round) countGraceSteps(event *dag.Event, body *dag.Body) {
-	ended := &r.endedSteps[event.Creator]
+func (g *gracePeriod) countGraceSteps(event *dag.Event, body *dag.Body) {
+	ended := &g.endedSteps[event.Creator]
 	target := *ended
 	if event.IsWitness() {
 		target = markerCount
@@ -52,31 +57,31 @@ func (r *Round) countGraceSteps(event *dag.Event, body *dag.Body) {
 	}
 	for *ended < target {
 		*ended++
-		r.endedCounts[*ended]++
-		r.activeAt[event.Creator] = r.now
+		g.endedCounts[*ended]++
+		g.schedule.activeAt[event.Creator] = g.now
 	}
 }
 
 // advanceGraceStep requires that the round is closed.
-func (r *Round) advanceGraceStep() {
-	for r.graceStep == 0 || r.graceStep <= markerCount && r.endedCounts[r.graceStep] >= r.config.Quorum() {
-		r.graceStep, r.stepStart = r.graceStep+1, r.now
+func (g *gracePeriod) advanceGraceStep() {
+	for g.graceStep == 0 || g.graceStep <= markerCount && g.endedCounts[g.graceStep] >= g.config.Quorum() {
+		g.graceStep, g.stepStart = g.graceStep+1, g.now
 	}
 	// GetGraceEnd moves with the time while a step is overdue.
-	if !r.hasCut && r.graceStep <= markerCount && r.checkOrArmTimer(r.getStepEnd(r.graceStep)) {
-		r.wakeup.Arm(r.now + r.timing.Feedback())
+	if !g.schedule.hasCut && g.graceStep <= markerCount && g.checkOrArmTimer(g.getStepEnd(g.graceStep)) {
+		g.wakeup.Arm(g.now + g.timing.Feedback())
 	}
 }
 
 // isMarkerDue reports whether the next own marker is due: by the timer, or because an honest node has emitted it.
-func (r *Round) isMarkerDue() bool {
-	step := r.endedSteps[r.self] + 1
-	if r.graceStep == 0 || step > markerCount {
+func (g *gracePeriod) isMarkerDue() bool {
+	step := g.endedSteps[g.self] + 1
+	if g.graceStep == 0 || step > markerCount {
 		return false
 	}
-	return r.endedCounts[step] > r.config.FaultBound() || step == r.graceStep && r.checkOrArmTimer(r.getStepEnd(step))
+	return g.endedCounts[step] > g.config.FaultBound() || step == g.graceStep && g.checkOrArmTimer(g.getStepEnd(step))
 }
 
-func (r *Round) isGraceOver() bool {
-	return r.graceStep == timing.GraceStepCount && r.checkOrArmTimer(r.getStepEnd(r.graceStep))
+func (g *gracePeriod) isGraceOver() bool {
+	return g.graceStep == timing.GraceStepCount && g.checkOrArmTimer(g.getStepEnd(g.graceStep))
 }

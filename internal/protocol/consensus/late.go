@@ -7,16 +7,16 @@ import (
 )
 
 // getLateHeaders returns the headers that arrived after the node marked its deadline, and are not timely.
-func (r *Round) getLateHeaders() lattice.Bits {
-	known := r.graph.GetKnown()
-	return known.AtLeast(lattice.Accept).Intersect(r.graph.GetEligible()).Without(r.fetchable, known.AtLeast(lattice.Equivocation))
+func (s *schedule) getLateHeaders() lattice.Bits {
+	known := s.graph.GetKnown()
+	return known.AtLeast(lattice.Accept).Intersect(s.graph.GetEligible()).Without(s.fetchable, known.AtLeast(lattice.Equivocation))
 }
 
 // buildDelayedDeadline returns the deadline event of a node that could not sign when its deadline passed.
 // It sees the headers that the node knew then, and no late one.
 func (r *Round) buildDelayedDeadline() dag.Draft {
 	draft := dag.Draft{Creator: r.self, SelfParent: r.getOwnTip(), Deadline: true}
-	late, unseen := r.getLateHeaders(), r.fetchable.Without(r.graph.GetKnown().AtLeast(lattice.Equivocation))
+	late, unseen := r.schedule.getLateHeaders(), r.schedule.fetchable.Without(r.graph.GetKnown().AtLeast(lattice.Equivocation))
 	target := make(dag.Frontier, len(r.followed))
 	for creator, event := range r.followed {
 		for event != nil && !late.Intersect(event.View.AtLeast(lattice.Accept)).IsEmpty() {

@@ -9,18 +9,18 @@ import (
 func TestMutantsAreCaught(t *testing.T) {
 	for _, edit := range [][4]string{
 		{"any event ends a silence", "schedule.go", "if isDeadline || hasVerdicts {", "if true {"},
-		{"silence ends the wait for the approval of an arriving update", "unapprovable.go", "pending &= r.arriving.Word(index)", "pending = 0"},
-		{"silence ends the wait for the endorsement of an arriving update", "unapprovable.go", " || r.arriving.Has(slot)", ""},
-		{"progress does not shorten a stall", "schedule.go", "r.progressAt += min(r.getStallDuration(), r.timing.ProgressCredit())", ""},
-		{"overload counts as a stall", "schedule.go", "r.timing.StallLag+r.Load.GetLag(r.now)", "r.timing.StallLag"},
+		{"silence ends the wait for the approval of an arriving update", "unapprovable.go", "pending &= u.arriving.Word(index)", "pending = 0"},
+		{"silence ends the wait for the endorsement of an arriving update", "unapprovable.go", " || u.arriving.Has(slot)", ""},
+		{"progress does not shorten a stall", "schedule.go", "s.progressAt += min(s.getStallDuration(), s.timing.ProgressCredit())", ""},
+		{"overload counts as a stall", "schedule.go", "s.timing.StallLag+s.Load.GetLag(s.now)", "s.timing.StallLag"},
 		{"overload does not lengthen a batch", "verdicts.go", "VerdictBatch()+overloadDelay", "VerdictBatch()"},
 		{"events are not paced", "emit.go", "if 3*budget <= 2*fullBudget {", "if false {"},
-		{"no delay queue", "delay_queue.go", " && !r.isRestoring {", " && false {"},
+		{"no delay queue", "delay_queue.go", " && !q.isRestoring {", " && false {"},
 		{"a banned forker is followed", "follow.go", "ancestry.BannedForkers.Add(creator)", "_ = creator"},
 		{"banned forkers are followed only in the vote", "follow.go", "\t\t\tcount--\n", ""},
 		{"copies ignore the admission limit", "emit.go", "\tr.buffer.ChargeForOwnEvent(r.now, r.self)\n", ""},
-		{"a banned forker is never followed", "follow.go", "clear(r.ancestry.BannedForkers)", "return"},
-		{"a fork retracts nothing", "follow.go", "\tif !r.hasNewForker {", "\tif true {"},
+		{"a banned forker is never followed", "follow.go", "clear(r.follower.ancestry.BannedForkers)", "return"},
+		{"a fork retracts nothing", "follow.go", "\tif !f.hasNewForker {", "\tif true {"},
 	} {
 		m := mutant.Mutant{Name: edit[0], File: edit[1], Original: edit[2], Replacement: edit[3]}
 		m.Check(t, "--- FAIL: .*", "-failfast", "-skip", "Mutants", ".")

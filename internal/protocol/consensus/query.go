@@ -15,13 +15,13 @@ import (
 func (r *Round) GetGraph() *dag.Graph { return r.graph }
 
 // GetDecision returns the certified Decision, or nil.
-func (r *Round) GetDecision() *certificate.Decision { return r.decision }
+func (r *Round) GetDecision() *certificate.Decision { return r.certification.decision }
 
 // GetSelf returns the node's creator index.
 func (r *Round) GetSelf() int { return r.self }
 
 // GetTimely returns the participants whose header f+1 deadline events see. The caller must not modify the result.
-func (r *Round) GetTimely() lattice.Bits { return r.timely }
+func (r *Round) GetTimely() lattice.Bits { return r.schedule.timely }
 
 // GetLayout returns Options.Layout.
 func (r *Round) GetLayout() *availability.Layout { return r.layout }
@@ -58,7 +58,7 @@ func (r *Round) CountRefusals(participant genesis.Participant) int {
 	if !r.graph.IsEligible(participant) {
 		return 0
 	}
-	return r.refusalCounts[participant/64].Get(int(participant % 64))
+	return r.tally.refusalCounts[participant/64].Get(int(participant % 64))
 }
 
 // HasDeclined reports whether creator has refused participant's update without endorsing its piece of stripe.
@@ -72,7 +72,7 @@ func (r *Round) CountApprovals(participant genesis.Participant) int {
 	if !r.graph.IsEligible(participant) {
 		return 0
 	}
-	return r.approvalCounts[participant/64].Get(int(participant % 64))
+	return r.tally.approvalCounts[participant/64].Get(int(participant % 64))
 }
 
 // Explanation is what this node's DAG says about one participant's update.
@@ -137,7 +137,7 @@ func (r *Round) explainEndorsements(participant genesis.Participant, buffer []En
 	}
 	explanation := Explanation{
 		IsBanned: !r.graph.IsEligible(participant), Headers: slices.Clone(r.graph.GetHeaders(participant)),
-		IsTimely:  r.timely.Has(int(participant)),
+		IsTimely:  r.schedule.timely.Has(int(participant)),
 		Shortfall: r.GetShortfall(certificate.Header{Participant: participant}), Evidence: r.graph.GetEvidence(participant), Endorsers: buffer,
 		ApprovalCount: r.CountApprovals(participant),
 	}
@@ -183,14 +183,14 @@ func (r *Round) GetStatus() Status {
 		Phase: r.GetPhase(), IsSigning: r.author.MaySign(),
 		EventCount: len(r.graph.GetEvents()), PendingCount: r.buffer.Len(), ForkerCount: r.graph.GetForkerCount(),
 		HeaderCount:   eligible.Count() - eligible.Without(r.graph.GetKnown().AtLeast(lattice.Accept)).Count(),
-		ResolvedCount: r.refreshResolved().Count(),
-		DeadlineCount: r.deadlineCount, SignatureCount: r.validCount + len(r.unverified), WitnessCounts: slices.Clone(r.layerCounts),
+		ResolvedCount: r.tally.refreshResolved().Count(),
+		DeadlineCount: r.schedule.deadlineCount, SignatureCount: r.certification.validCount + len(r.certification.unverified), WitnessCounts: slices.Clone(r.follower.layerCounts),
 	}
 	switch status.Phase {
 	case PhaseDeadline, PhaseDecided:
 		status.LacksQuorum = true
 	case PhaseVoting:
-		status.LacksQuorum = r.countWitnesses(max(r.getOwnTip().GetLayerCount()-1, 0)) < quorum
+		status.LacksQuorum = r.follower.countWitnesses(max(r.getOwnTip().GetLayerCount()-1, 0)) < quorum
 	}
 	return status
 }

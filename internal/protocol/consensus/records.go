@@ -19,7 +19,7 @@ const (
 	recordDecision                   // a certified certificate.Decision
 )
 
-func (r *Round) appendRecord(record []byte) {
+func (r *roundState) appendRecord(record []byte) {
 	if !r.isRestoring {
 		r.ready.Records = append(r.ready.Records, record)
 	}
@@ -68,9 +68,9 @@ func (r *Round) restoreRecord(record []byte) error {
 		}
 		return r.AddChange(r.now, change)
 	case recordDeadline:
-		r.markDeadline()
+		r.schedule.markDeadline()
 	case recordCut:
-		r.markCut()
+		r.schedule.markCut()
 	case recordUnknownOwnEvent:
 		r.ReportUnknownOwnMessage()
 	case recordDecision:

@@ -28,7 +28,7 @@ func newMalformedRefusals(graph *dag.Graph) malformedRefusals {
 }
 
 // listRefusals yields the refusals that event's chain has added after previous, newest first.
-func (r *Round) listRefusals(previous, event *dag.Event) iter.Seq[dag.Refusal] {
+func (r *roundState) listRefusals(previous, event *dag.Event) iter.Seq[dag.Refusal] {
 	return func(yield func(dag.Refusal) bool) {
 		for ; event.GetHeight() > previous.GetHeight() && event.GetRefused() != nil; event = event.SelfParent {
 			if slices.Equal(event.GetRefused(), event.SelfParent.GetRefused()) {
@@ -43,31 +43,31 @@ func (r *Round) listRefusals(previous, event *dag.Event) iter.Seq[dag.Refusal] {
 	}
 }
 
-func (r *Round) countMalformedRefusals(previous, event *dag.Event) {
-	for refusal := range r.listRefusals(previous, event) {
-		slot, refused := int(refusal.Participant), &r.malformedByCreator[event.Creator]
+func (t *verdictTally) countMalformedRefusals(previous, event *dag.Event) {
+	for refusal := range t.listRefusals(previous, event) {
+		slot, refused := int(refusal.Participant), &t.malformedByCreator[event.Creator]
 		if len(refusal.Reason) == 0 || refusal.Reason[0] != ReasonMalformed || refused.Has(slot) {
 			continue
 		}
 		if *refused == nil {
-			*refused = r.graph.Space.NewBits()
+			*refused = t.graph.Space.NewBits()
 		}
 		refused.Add(slot)
-		r.uncheckedMalformed.Add(slot)
-		r.malformedCounts[slot/64].Add(1 << (slot % 64))
+		t.uncheckedMalformed.Add(slot)
+		t.malformedCounts[slot/64].Add(1 << (slot % 64))
 	}
 }
 
 // findMalformed returns the unchecked updates of one word that enough holders of some stripe, and so an honest node, find malformed.
-func (r *Round) findMalformed(index int) (malformed uint64) {
-	candidates := r.uncheckedMalformed[index] &^ r.resolved[index] & r.malformedCounts[index].AtLeast(r.layout.GetThreshold(r.layout.GetMinDepth()))
-	r.uncheckedMalformed[index] = 0
-	for stripe := 0; candidates != malformed && stripe < r.layout.GetStripeCount(); stripe++ {
+func (t *verdictTally) findMalformed(index int) (malformed uint64) {
+	candidates := t.uncheckedMalformed[index] &^ t.resolved[index] & t.malformedCounts[index].AtLeast(t.layout.GetThreshold(t.layout.GetMinDepth()))
+	t.uncheckedMalformed[index] = 0
+	for stripe := 0; candidates != malformed && stripe < t.layout.GetStripeCount(); stripe++ {
 		var counts lattice.Counter
-		for rank, creator := range r.layout.GetOrder(stripe) {
-			if refused := r.malformedByCreator[creator].Word(index) & candidates; refused != 0 {
+		for rank, creator := range t.layout.GetOrder(stripe) {
+			if refused := t.malformedByCreator[creator].Word(index) & candidates; refused != 0 {
 				counts.Add(refused)
-				malformed |= counts.AtLeast(r.layout.GetThreshold(rank + 1))
+				malformed |= counts.AtLeast(t.layout.GetThreshold(rank + 1))
 			}
 		}
 	}

@@ -80,8 +80,8 @@ type Ready struct {
 	Decision *certificate.Decision
 }
 
-// Round is one full node's state in one round. It is not safe for concurrent use.
-type Round struct {
+// roundState is what all parts of a Round share.
+type roundState struct {
 	// Load is measured by gossip.
 	Load resource.Load
 
@@ -92,29 +92,42 @@ type Round struct {
 	graph     *dag.Graph
 	buffer    *dag.Buffer
 	evaluator *voting.Evaluator
-	counter   *voting.EndorsementCounter
 	layout    *availability.Layout
 	author    Author
+
+	now         time.Duration
+	wakeup      machine.Deadline
+	ready       Ready
+	isRestoring bool
+
+	// followed is the frontier of the next own event, and followedView its view. Only the follower modifies them.
+	followed     dag.Frontier
+	followedView *lattice.Builder
+}
+
+// Round is one full node's state in one round. It takes the inputs and decides which event is due.
+// Each of its parts names the other parts that it uses. It is not safe for concurrent use.
+type Round struct {
+	roundState
+	schedule      *schedule
+	grace         *gracePeriod
+	tally         *verdictTally
+	follower      *follower
+	delayQueue    *delayQueue
+	unapprovable  *unapprovableUpdates
+	verdicts      *ownVerdicts
+	outbox        *outbox
+	certification *certification
+
 	// isWithholdingEvents restricts the author to notes.
 	isWithholdingEvents bool
-
-	now    time.Duration
-	wakeup machine.Deadline
-	ready  Ready
 
 	// hasTime is false until the first input that is not a WAL record.
 	hasTime bool
 	// hasInput says that Ready has work to do.
 	hasInput bool
 
-	isRestoring, hasUnknownOwnEvent bool
-
-	following
-	schedule
-	resolution
-	verdicts ownVerdicts
-	outbox
-	certification
+	hasUnknownOwnEvent bool
 }
 
 // New returns a Round that only observes until EnableSigning.
@@ -127,19 +140,24 @@ func NewWithAuthor(options Options, author Author) *Round {
 	if !isFull {
 		panic(fmt.Sprintf("participant %d is not a full node in round %d", options.Self, options.Round))
 	}
-	r := &Round{options: options, config: config, self: self, timing: options.Tuning.GetSchedule(config), layout: layout, author: author, hasInput: true}
+	r := &Round{hasInput: true, roundState: roundState{
+		options: options, config: config, self: self, timing: options.Tuning.GetSchedule(config), layout: layout, author: author,
+	}}
 	parameters := dag.Parameters{RoundContext: options.RoundContext, StripeCount: layout.GetStripeCount(), SignatureCache: options.SignatureCache}
 	parameters.Tuning, r.Load.Memory = options.Tuning, r.timing.IdleTimeout
 	r.graph = dag.NewGraph(parameters, (*observer)(r))
 	r.buffer = dag.NewBuffer(r.graph)
 	r.evaluator = voting.NewEvaluator(r.graph, layout)
-	r.counter = voting.NewEndorsementCounter(layout, r.graph.Space)
-	r.following = newFollowing(r.graph, options.BannedForkers)
-	r.schedule = newSchedule(r.graph)
-	r.resolution = newResolution(r.graph)
-	r.verdicts = newOwnVerdicts(r.graph, layout.GetActiveStripes(self, layout.GetMinDepth()))
-	r.outbox = newOutbox(r.graph)
-	r.signatureStates = make([]signatureState, len(config.FullNodes))
+	r.followed, r.followedView = make(dag.Frontier, len(config.FullNodes)), r.graph.Space.NewBuilder()
+	state := &r.roundState
+	r.schedule, r.tally = newSchedule(state), newVerdictTally(state, voting.NewEndorsementCounter(layout, r.graph.Space))
+	r.grace = newGracePeriod(state, r.schedule)
+	r.follower = newFollower(state, r.schedule, r.tally)
+	r.delayQueue = newDelayQueue(state, r.follower)
+	r.unapprovable = newUnapprovableUpdates(state, r.schedule, r.tally, r.follower)
+	r.verdicts = newOwnVerdicts(state, r.schedule, r.tally)
+	r.outbox = newOutbox(state, r.schedule)
+	r.certification = newCertification(state, r.schedule)
 	return r
 }
 
@@ -149,7 +167,7 @@ func (r *Round) Tick(now time.Duration) {
 	r.now = max(r.now, now)
 	if !r.hasTime && !r.isRestoring {
 		r.hasTime, r.hasInput = true, true
-		r.progressAt = r.now
+		r.schedule.progressAt = r.now
 	}
 	r.hasInput = r.hasInput || r.wakeup.IsDue(r.now)
 	if r.hasInput {
@@ -166,7 +184,7 @@ func (r *Round) beginInput(now time.Duration) {
 func (r *Round) GetNextTick() (time.Duration, bool) { return r.wakeup.Get() }
 
 // checkOrArmTimer reports whether at has come, and otherwise schedules a tick for it.
-func (r *Round) checkOrArmTimer(at time.Duration) bool {
+func (r *roundState) checkOrArmTimer(at time.Duration) bool {
 	if at > r.now {
 		r.wakeup.Arm(at)
 	}
@@ -174,7 +192,7 @@ func (r *Round) checkOrArmTimer(at time.Duration) bool {
 }
 
 // checkOrArmTimerAfter is checkOrArmTimer for delay after start. It is false while start is unset.
-func (r *Round) checkOrArmTimerAfter(start machine.Deadline, delay time.Duration) bool {
+func (r *roundState) checkOrArmTimerAfter(start machine.Deadline, delay time.Duration) bool {
 	at, isSet := start.Get()
 	return isSet && r.checkOrArmTimer(at+delay)
 }
@@ -184,18 +202,18 @@ func (r *Round) HasReady() bool { return r.hasInput || machine.IsPending(&r.read
 
 // Ready creates the own events that are due and returns everything new.
 func (r *Round) Ready() Ready {
-	if r.hasInput && r.decision == nil {
+	if r.hasInput && r.certification.decision == nil {
 		r.wakeup.Clear()
-		r.ready.Requests = r.buffer.Tick(r.now, r.getStallDuration())
+		r.ready.Requests = r.buffer.Tick(r.now, r.schedule.getStallDuration())
 		r.ready.Dropped = r.buffer.TakeDropped()
-		for r.updateState(); r.mayEmit() && r.decision == nil && r.emitDueEvent(); {
+		for r.updateState(); r.mayEmit() && r.certification.decision == nil && r.emitDueEvent(); {
 			r.updateState()
 		}
 		if at, isSet := r.buffer.GetNextTick(); isSet {
 			r.wakeup.Arm(max(at, r.now+1))
 		}
 	}
-	if r.hasInput = false; r.decision != nil {
+	if r.hasInput = false; r.certification.decision != nil {
 		r.wakeup.Clear()
 	}
 	r.ready.UnknownOwnEvent = r.hasUnknownOwnEvent
@@ -203,11 +221,11 @@ func (r *Round) Ready() Ready {
 }
 
 func (r *Round) updateState() {
-	r.releaseEvents()
+	r.delayQueue.releaseEvents()
 	r.followBannedForkers()
-	r.retryCostly()
+	r.follower.retryCostly()
 	r.updateSchedule()
-	r.updateCertification()
+	r.certification.updateCertification()
 }
 
 // AddHeader takes any lab's header from outside the DAG, and carries it in an own
@@ -217,8 +235,8 @@ func (r *Round) AddHeader(now time.Duration, header certificate.Header) error {
 	if err := r.graph.AddHeader(header); err != nil {
 		return err
 	}
-	if slot := int(header.Participant); !r.submitted.Has(slot) {
-		r.submitted.Add(slot)
+	if slot := int(header.Participant); !r.outbox.submitted.Has(slot) {
+		r.outbox.submitted.Add(slot)
 		r.appendRecord(header.Append([]byte{recordHeader}))
 	}
 	return nil
@@ -239,7 +257,7 @@ func (r *Round) AddChange(now time.Duration, change certificate.Change) error {
 		return err
 	}
 	if r.graph.GetKnown().Get(slot) != before {
-		r.copyAt[slot] = r.now + r.getCopyDelay(slot)
+		r.outbox.copyAt[slot] = r.now + r.outbox.getCopyDelay(slot)
 		r.appendRecord(change.Append([]byte{recordChange}))
 	}
 	return nil
@@ -248,7 +266,7 @@ func (r *Round) AddChange(now time.Duration, change certificate.Change) error {
 // AddBatches takes events in any order, verifies them in one signature batch and
 // copies what it keeps. Once the round is certified it ignores them.
 func (r *Round) AddBatches(now time.Duration, batches []dag.Batch) []dag.Receipt {
-	if r.beginInput(now); r.decision != nil {
+	if r.beginInput(now); r.certification.decision != nil {
 		return make([]dag.Receipt, len(batches))
 	}
 	return r.buffer.Add(r.now, batches)
@@ -256,13 +274,13 @@ func (r *Round) AddBatches(now time.Duration, batches []dag.Batch) []dag.Receipt
 
 // AddReply takes the result of a peer's dag.Graph.Serve.
 func (r *Round) AddReply(now time.Duration, source int, reply []byte) dag.Receipt {
-	if r.beginInput(now); r.decision != nil {
+	if r.beginInput(now); r.certification.decision != nil {
 		return dag.Receipt{}
 	}
 	return r.buffer.AddReply(r.now, source, reply)
 }
 
-func (r *Round) getOwnTip() *dag.Event { return r.graph.GetTip(r.self) }
+func (r *roundState) getOwnTip() *dag.Event { return r.graph.GetTip(r.self) }
 
 // observer is a Round as its Graph sees it.
 type observer Round
@@ -270,9 +288,9 @@ type observer Round
 func (o *observer) OnHeader(header certificate.Header) {
 	r := (*Round)(o)
 	r.ready.Headers = append(r.ready.Headers, header)
-	r.copyAt[header.Participant] = r.now + r.timing.Dissemination() + r.getCopyDelay(int(header.Participant))
-	if !r.hasMarkedDeadline {
-		r.markFetchable(int(header.Participant))
+	r.outbox.copyAt[header.Participant] = r.now + r.timing.Dissemination() + r.outbox.getCopyDelay(int(header.Participant))
+	if !r.schedule.hasMarkedDeadline {
+		r.schedule.markFetchable(int(header.Participant))
 	}
 }
 
@@ -280,12 +298,12 @@ func (o *observer) OnEvidence(evidence certificate.Evidence) {
 	r := (*Round)(o)
 	r.ready.Evidence = append(r.ready.Evidence, evidence)
 	r.appendRecord(evidence.Append([]byte{recordEvidence}))
-	r.copyAt[evidence.Participant] = r.now + r.getCopyDelay(int(evidence.Participant))
+	r.outbox.copyAt[evidence.Participant] = r.now + r.outbox.getCopyDelay(int(evidence.Participant))
 }
 
 func (o *observer) OnFork(creator int, proof certificate.Evidence) {
 	r := (*Round)(o)
-	r.ready.Forks, r.hasNewForker = append(r.ready.Forks, proof), true
+	r.ready.Forks, r.follower.hasNewForker = append(r.ready.Forks, proof), true
 	r.appendRecord(proof.Append([]byte{recordEvidence}))
 	r.ready.Progressed = r.graph.GetEligible().Clone()
 	o.OnSigned(dag.ID{Creator: creator})
@@ -312,11 +330,11 @@ func (o *observer) OnEvent(event *dag.Event, body *dag.Body, parents []*dag.Even
 		}
 	}
 	if body.DecisionSignature != nil {
-		r.addSignature(event.Creator, *body.DecisionSignature)
+		r.certification.addSignature(event.Creator, *body.DecisionSignature)
 	}
-	r.delayEvent(event, parents)
+	r.delayQueue.delayEvent(event, parents)
 	if event.FirstBranch {
-		r.recordProgress(event)
-		r.countGraceSteps(event, body)
+		r.schedule.recordProgress(event)
+		r.grace.countGraceSteps(event, body)
 	}
 }

@@ -125,7 +125,7 @@ func TestCutCarriesAllKnownEvidence(t *testing.T) {
 	// f+1 nodes learn of a second header just before their cuts, and neither has the first turn to carry it.
 	for _, node := range c.nodes[1:3] {
 		c.submit(node.self, c.newHeader(4, "second"))
-		if node.copyAt[4] <= c.now+testStep {
+		if node.outbox.copyAt[4] <= c.now+testStep {
 			t.Fatalf("node %d would carry the evidence before its cut", node.self)
 		}
 	}
@@ -135,7 +135,7 @@ func TestCutCarriesAllKnownEvidence(t *testing.T) {
 func TestCertificateIsAdoptedWithoutTheDAG(t *testing.T) {
 	c := newCluster(t, 4, 4, nil)
 	c.publish(4)
-	for c.nodes[0].decided == nil {
+	for c.nodes[0].certification.decided == nil {
 		c.step()
 	}
 	// Only node 0 gets node 3's signature, and it stops before it forwards any.
@@ -305,7 +305,7 @@ func TestCutOmitsABurstWhoseForkIsStillUnknown(t *testing.T) {
 	}
 	c.deliver(6, 0, c.signAs(6, dag.Draft{Creator: 6, Parents: []*dag.Event{tip}, Witness: true}))
 	node := c.nodes[0]
-	node.markCut()
+	node.schedule.markCut()
 	node.Ready()
 	if frontier := node.graph.GetFrontier(node.getOwnTip()); frontier[5].GetHeight() > undelayedEventCount || frontier[6] != nil {
 		t.Errorf("the cut sees heights %d and %d of the forker and the carrier", frontier[5].GetHeight(), frontier[6].GetHeight())

@@ -31,6 +31,8 @@ const (
 
 // schedule tracks a round from its opening to the own cut.
 type schedule struct {
+	*roundState
+
 	// timer is the argument of SetDeadline.
 	timer machine.Deadline
 	// hasMarkedDeadline says that the own deadline event exists or is due.
@@ -39,7 +41,6 @@ type schedule struct {
 	isDeadlineEarly bool
 	// closedAt is when a quorum of deadline events was seen.
 	closedAt machine.Deadline
-	gracePeriod
 	// hasCut says that the node endorses nothing more, and that its cut exists or is due.
 	hasCut bool
 	// progressAt is when the node marked its deadline, plus a credit for the progress since, or else when it cut.
@@ -49,42 +50,44 @@ type schedule struct {
 	trainers lattice.Bits
 	// timely holds the headers that f+1 deadline events see, and fetchable also those that the node knew before its own.
 	timely, fetchable lattice.Bits
-	unapprovableUpdates
 	// seenByCounts counts, for each header that is not timely, the deadline events that see it.
 	seenByCounts []int
 	// deadlineCount is the number of creators with a deadline event on their first branch.
 	deadlineCount int
+	// graceStart is valid once the own deadline is marked.
+	graceStart time.Duration
+	// activeAt holds the time at which each creator's newest verdicts, or its end of a grace step, were admitted.
+	// Other events do not count: a faulty creator can emit them throughout the grace period.
+	activeAt []time.Duration
 }
 
-func newSchedule(graph *dag.Graph) schedule {
-	space, trainers := graph.Space, graph.Space.NewBits()
-	for slot := range graph.GetEligible().All() {
-		if graph.Config.Weight(genesis.Participant(slot)) > 0 {
+func newSchedule(state *roundState) *schedule {
+	space, trainers := state.graph.Space, state.graph.Space.NewBits()
+	for slot := range state.graph.GetEligible().All() {
+		if state.config.Weight(genesis.Participant(slot)) > 0 {
 			trainers.Add(slot)
 		}
 	}
-	return schedule{
-		trainers: trainers, timely: space.NewBits(), fetchable: space.NewBits(),
-		unapprovableUpdates: unapprovableUpdates{
-			unapprovable: space.NewBits(), abandoned: space.NewBits(), endorsedAt: map[int]time.Duration{}, activeAt: make([]time.Duration, len(graph.Config.FullNodes)),
-		},
-		gracePeriod:  gracePeriod{endedSteps: make([]int, len(graph.Config.FullNodes))},
-		seenByCounts: make([]int, len(graph.Config.Members)),
+	return &schedule{
+		roundState: state,
+		trainers:   trainers, timely: space.NewBits(), fetchable: space.NewBits(),
+		activeAt:     make([]time.Duration, len(state.config.FullNodes)),
+		seenByCounts: make([]int, len(state.config.Members)),
 	}
 }
 
 // GetPhase returns the current Phase.
 func (r *Round) GetPhase() Phase {
 	switch {
-	case r.decision != nil:
+	case r.certification.decision != nil:
 		return PhaseCertified
-	case r.decided != nil:
+	case r.certification.decided != nil:
 		return PhaseDecided
-	case r.hasCut:
+	case r.schedule.hasCut:
 		return PhaseVoting
-	case r.closedAt.IsSet():
+	case r.schedule.closedAt.IsSet():
 		return PhaseGrace
-	case r.hasMarkedDeadline:
+	case r.schedule.hasMarkedDeadline:
 		return PhaseDeadline
 	}
 	return PhaseOpen
@@ -92,149 +95,153 @@ func (r *Round) GetPhase() Phase {
 
 // SetDeadline sets the time of the own deadline event.
 func (r *Round) SetDeadline(at time.Duration) {
-	if r.isDeadlineEarly && !r.timer.IsSet() {
-		r.graceStart = at - r.timing.HeaderSpread()
+	if r.schedule.isDeadlineEarly && !r.schedule.timer.IsSet() {
+		r.schedule.graceStart = at - r.timing.HeaderSpread()
 	}
-	r.timer = machine.At(at)
+	r.schedule.timer = machine.At(at)
 	r.hasInput = true
 }
 
 // getStallDuration returns the time without progress. A stall raises the work that the node takes on, which would
 // prolong one that overload has caused. So it counts less with each StallLag of lag (journal/resource-layer.md).
-func (r *Round) getStallDuration() time.Duration {
-	if !r.hasMarkedDeadline {
+func (s *schedule) getStallDuration() time.Duration {
+	if !s.hasMarkedDeadline {
 		return 0
 	}
-	return time.Duration(float64(max(0, r.now-r.progressAt)) * float64(r.timing.StallLag) / float64(r.timing.StallLag+r.Load.GetLag(r.now)))
+	return time.Duration(float64(max(0, s.now-s.progressAt)) * float64(s.timing.StallLag) / float64(s.timing.StallLag+s.Load.GetLag(s.now)))
 }
 
 // markFetchable ignores a slot that has evidence and no header.
-func (r *Round) markFetchable(slot int) {
-	if headers := r.graph.GetHeaders(genesis.Participant(slot)); len(headers) > 0 && !r.fetchable.Has(slot) {
-		r.fetchable.Add(slot)
-		r.ready.FetchableHeaders = append(r.ready.FetchableHeaders, headers[0])
+func (s *schedule) markFetchable(slot int) {
+	if headers := s.graph.GetHeaders(genesis.Participant(slot)); len(headers) > 0 && !s.fetchable.Has(slot) {
+		s.fetchable.Add(slot)
+		s.ready.FetchableHeaders = append(s.ready.FetchableHeaders, headers[0])
 	}
 }
 
-func (r *Round) markTimely(slot int) {
-	if r.markFetchable(slot); r.fetchable.Has(slot) {
-		r.timely.Add(slot)
-		r.ready.TimelyHeaders = append(r.ready.TimelyHeaders, r.graph.GetHeaders(genesis.Participant(slot))[0])
+func (s *schedule) markTimely(slot int) {
+	if s.markFetchable(slot); s.fetchable.Has(slot) {
+		s.timely.Add(slot)
+		s.ready.TimelyHeaders = append(s.ready.TimelyHeaders, s.graph.GetHeaders(genesis.Participant(slot))[0])
 	}
 }
 
-func (r *Round) markDeadline() {
-	if r.hasMarkedDeadline {
+func (s *schedule) markDeadline() {
+	if s.hasMarkedDeadline {
 		return
 	}
-	r.hasMarkedDeadline, r.ready.Deadline = true, true
-	r.progressAt = r.now
+	s.hasMarkedDeadline, s.ready.Deadline = true, true
+	s.progressAt = s.now
 	// Labs that all publish early keep the time that they have gained.
-	r.isDeadlineEarly = r.HasAllHeaders() && !r.isRestoring
-	deadline := r.now
-	if at, isSet := r.timer.Get(); isSet && (at < deadline || r.isDeadlineEarly) {
+	s.isDeadlineEarly = s.hasAllHeaders() && !s.isRestoring
+	deadline := s.now
+	if at, isSet := s.timer.Get(); isSet && (at < deadline || s.isDeadlineEarly) {
 		deadline = at
 	}
-	r.graceStart, r.ready.MustSync = deadline-r.timing.HeaderSpread(), true
-	r.appendRecord([]byte{recordDeadline})
+	s.graceStart, s.ready.MustSync = deadline-s.timing.HeaderSpread(), true
+	s.appendRecord([]byte{recordDeadline})
 }
 
-func (r *Round) markCut() {
-	if r.hasCut {
+func (s *schedule) markCut() {
+	if s.hasCut {
 		return
 	}
-	r.markDeadline()
-	r.hasCut, r.ready.Cut = true, true
-	r.progressAt = r.now
-	r.appendRecord([]byte{recordCut})
+	s.markDeadline()
+	s.hasCut, s.ready.Cut = true, true
+	s.progressAt = s.now
+	s.appendRecord([]byte{recordCut})
 }
 
 // recordProgress takes a first-branch event. Until the own cut, a round in which deadline events, verdicts and cuts keep
 // arriving is slow and not stalled. f creators together can claim only a third of the credit of each step (journal/resource-layer.md).
-func (r *Round) recordProgress(event *dag.Event) {
+func (s *schedule) recordProgress(event *dag.Event) {
 	isDeadline := event.GetDeadlineEvent() == event
 	// Faulty nodes can emit verdicts throughout the grace period, so they count only in its first half.
 	hasVerdicts := event.GetVerdictEventCount() > event.SelfParent.GetVerdictEventCount()
 	if isDeadline || hasVerdicts {
-		r.activeAt[event.Creator] = r.now
+		s.activeAt[event.Creator] = s.now
 	}
-	if !r.hasCut && (isDeadline || event.IsWitness() || hasVerdicts && !r.closedAt.IsDue(r.now-r.timing.Grace()/2)) {
-		r.progressAt += min(r.getStallDuration(), r.timing.ProgressCredit())
+	if !s.hasCut && (isDeadline || event.IsWitness() || hasVerdicts && !s.closedAt.IsDue(s.now-s.timing.Grace()/2)) {
+		s.progressAt += min(s.getStallDuration(), s.timing.ProgressCredit())
 	}
 	if isDeadline {
-		r.countDeadlineEvent(event)
+		s.countDeadlineEvent(event)
 	}
 }
 
 // countDeadlineEvent runs at admission, so that a header admitted after f+1 deadline events is not fetched.
-func (r *Round) countDeadlineEvent(event *dag.Event) {
-	r.deadlineCount++
-	for slot := range event.View.AtLeast(lattice.Accept).Without(r.timely).All() {
-		if slot >= len(r.seenByCounts) {
+func (s *schedule) countDeadlineEvent(event *dag.Event) {
+	s.deadlineCount++
+	for slot := range event.View.AtLeast(lattice.Accept).Without(s.timely).All() {
+		if slot >= len(s.seenByCounts) {
 			break
 		}
-		if r.seenByCounts[slot]++; r.seenByCounts[slot] > r.config.FaultBound() {
-			r.markTimely(slot)
+		if s.seenByCounts[slot]++; s.seenByCounts[slot] > s.config.FaultBound() {
+			s.markTimely(slot)
 		}
 	}
-	if r.deadlineCount > r.config.FaultBound() || event.Creator == r.self {
-		r.markDeadline()
+	if s.deadlineCount > s.config.FaultBound() || event.Creator == s.self {
+		s.markDeadline()
 	}
 }
 
 // checkTimers enters the phases that the time alone decides.
 func (r *Round) checkTimers() {
-	if !r.hasMarkedDeadline && r.checkOrArmTimerAfter(r.timer, 0) {
-		r.markDeadline()
+	if !r.schedule.hasMarkedDeadline && r.checkOrArmTimerAfter(r.schedule.timer, 0) {
+		r.schedule.markDeadline()
 	}
-	if !r.hasCut && r.isGraceOver() {
-		r.markCut()
+	if !r.schedule.hasCut && r.grace.isGraceOver() {
+		r.schedule.markCut()
 	}
 }
 
 func (r *Round) updateSchedule() {
-	if !r.hasMarkedDeadline && r.HasAllHeaders() {
-		r.markDeadline()
+	if !r.schedule.hasMarkedDeadline && r.schedule.hasAllHeaders() {
+		r.schedule.markDeadline()
 	}
-	if r.deadlineCount >= r.config.Quorum() && r.hasTime && !r.closedAt.IsSet() {
-		r.closedAt, r.ready.DeadlineQuorum = machine.At(r.now), true
+	if r.schedule.deadlineCount >= r.config.Quorum() && r.hasTime && !r.schedule.closedAt.IsSet() {
+		r.schedule.closedAt, r.ready.DeadlineQuorum = machine.At(r.now), true
 	}
-	if r.closedAt.IsSet() {
-		r.advanceGraceStep()
+	if r.schedule.closedAt.IsSet() {
+		r.grace.advanceGraceStep()
 	}
 	r.checkTimers()
-	r.updateUnapprovable()
-	if !r.hasCut && r.isCutDue() && (!r.refreshFollowed() || r.isCutDue()) {
-		r.markCut()
+	if r.unapprovable.updateUnapprovable() {
+		r.refuseUnapprovable()
+	}
+	if !r.schedule.hasCut && r.isCutDue() && (!r.follower.refreshFollowed() || r.isCutDue()) {
+		r.schedule.markCut()
 	}
 }
 
 // isCutDue has the reasons to cut before the grace period ends.
 func (r *Round) isCutDue() bool {
-	if r.countWitnesses(0) > r.config.FaultBound() || r.getOwnTip().GetLayerCount() > 0 {
+	if r.follower.countWitnesses(0) > r.config.FaultBound() || r.getOwnTip().GetLayerCount() > 0 {
 		return true
 	}
-	if !r.closedAt.IsSet() {
+	if !r.schedule.closedAt.IsSet() {
 		return false
 	}
-	if r.isAwaitingUpdate() {
+	if r.unapprovable.isAwaitingUpdate() {
 		return false
 	}
 	// After a partition, the deadline events that make the other side's headers timely
 	// arrive just after the one that completes the quorum.
-	return !r.hasPendingHeader() || r.checkOrArmTimerAfter(r.closedAt, r.timing.PendingHeaderWait())
+	return !r.hasPendingHeader() || r.checkOrArmTimerAfter(r.schedule.closedAt, r.timing.PendingHeaderWait())
 }
 
 // HasAllHeaders reports whether there are eligible participants with weight, and each has a known header or evidence against it.
-func (r *Round) HasAllHeaders() bool {
-	return !r.trainers.IsEmpty() && r.trainers.IsSubset(r.graph.GetKnown().AtLeast(lattice.Accept))
+func (r *Round) HasAllHeaders() bool { return r.schedule.hasAllHeaders() }
+
+func (s *schedule) hasAllHeaders() bool {
+	return !s.trainers.IsEmpty() && s.trainers.IsSubset(s.graph.GetKnown().AtLeast(lattice.Accept))
 }
 
 // hasPendingHeader reports whether an unresolved header that some deadline event sees can still become timely.
 func (r *Round) hasPendingHeader() bool {
-	absentCount := len(r.followed) - r.deadlineCount
-	for slot := range r.graph.GetEligible().Without(r.timely, r.refreshResolved()).All() {
-		if count := r.seenByCounts[slot]; count > 0 && count+absentCount > r.config.FaultBound() {
+	absentCount := len(r.followed) - r.schedule.deadlineCount
+	for slot := range r.graph.GetEligible().Without(r.schedule.timely, r.tally.refreshResolved()).All() {
+		if count := r.schedule.seenByCounts[slot]; count > 0 && count+absentCount > r.config.FaultBound() {
 			return true
 		}
 	}

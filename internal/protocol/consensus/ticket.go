@@ -21,23 +21,23 @@ type ownTicket struct {
 }
 
 // hasBestTicket reports whether the own ticket beats all that the next own event would see. The node may sign.
-func (r *Round) hasBestTicket() bool {
-	if r.ticket == nil && r.config.HasTicket(r.options.Self, r.options.Round) {
-		ticket := r.author.NewTicket(r.options.RoundContext, r.options.Self)
+func (o *outbox) hasBestTicket() bool {
+	if o.ticket == nil && o.config.HasTicket(o.options.Self, o.options.Round) {
+		ticket := o.author.NewTicket(o.options.RoundContext, o.options.Self)
 		output := ticket.Output()
-		rank, _ := bits.Mul64(binary.BigEndian.Uint64(output[:]), uint64(len(r.followed)))
-		r.ticket = &ownTicket{Ticket: ticket, output: output, rank: int(rank), publishAt: r.now + r.timing.TurnDelay(int(rank)+1)}
+		rank, _ := bits.Mul64(binary.BigEndian.Uint64(output[:]), uint64(len(o.followed)))
+		o.ticket = &ownTicket{Ticket: ticket, output: output, rank: int(rank), publishAt: o.now + o.timing.TurnDelay(int(rank)+1)}
 	}
-	return r.ticket != nil && r.graph.IsSmallestTicket(&r.followedView.Vector, r.ticket.output)
+	return o.ticket != nil && o.graph.IsSmallestTicket(&o.followedView.Vector, o.ticket.output)
 }
 
-func (r *Round) isTicketDue() bool {
-	return r.hasBestTicket() && !r.ticket.isPublished && r.checkOrArmTimer(r.ticket.publishAt)
+func (o *outbox) isTicketDue() bool {
+	return o.hasBestTicket() && !o.ticket.isPublished && o.checkOrArmTimer(o.ticket.publishAt)
 }
 
 // fillTicket adds the best ticket to a cut, and to any other event if it is small or its turn has come.
-func (r *Round) fillTicket(draft *dag.Draft) {
-	if r.hasBestTicket() && (draft.Witness || r.ticket.rank < CarrierCount || r.ticket.publishAt <= r.now) {
-		draft.Ticket, r.ticket.isPublished = &r.ticket.Ticket, true
+func (o *outbox) fillTicket(draft *dag.Draft) {
+	if o.hasBestTicket() && (draft.Witness || o.ticket.rank < CarrierCount || o.ticket.publishAt <= o.now) {
+		draft.Ticket, o.ticket.isPublished = &o.ticket.Ticket, true
 	}
 }

@@ -13,57 +13,70 @@ import (
 // A node refuses an unapprovable update, and waits for it until it is abandoned. Only the latter follows from the DAG alone. A cut on
 // the own timeout would leave the other nodes, which may not have timed out, waiting for the rest of the grace period.
 type unapprovableUpdates struct {
-	// unapprovable includes abandoned, which holds the updates that half of the creators have refused, cut without, or forked.
-	unapprovable, abandoned lattice.Bits
+	*roundState
+	schedule *schedule
+	tally    *verdictTally
+	follower *follower
+
+	// unapprovableSet includes abandoned, which holds the updates that half of the creators have refused, cut without, or forked.
+	unapprovableSet, abandoned lattice.Bits
 	// arriving is the argument of SetArriving.
-	arriving lattice.Bits
-	// activeAt holds the time at which each creator's newest verdicts, or its end of a grace step, were admitted.
-	// Other events do not count: a faulty creator can emit them throughout the grace period.
-	activeAt    []time.Duration
+	arriving    lattice.Bits
 	nextCheckAt time.Duration
 	// endorsedAt holds, by participant, the first check after its update's last new endorsement.
 	endorsedAt map[int]time.Duration
 }
 
-// isAwaitingUpdate reports whether a timely update is neither resolved nor abandoned, or most are unresolved. Refusals from
-// f+1 creators and the own timeouts are no reason to stop waiting: an honest audit or timeout can be mistaken.
-func (r *Round) isAwaitingUpdate() bool {
-	unresolved := r.timely.Without(r.refreshResolved())
-	return !unresolved.IsSubset(r.abandoned) || r.isMajority(unresolved)
+func newUnapprovableUpdates(state *roundState, schedule *schedule, tally *verdictTally, follower *follower) *unapprovableUpdates {
+	return &unapprovableUpdates{
+		roundState: state, schedule: schedule, tally: tally, follower: follower,
+		unapprovableSet: state.graph.Space.NewBits(), abandoned: state.graph.Space.NewBits(), endorsedAt: map[int]time.Duration{},
+	}
 }
 
-func (r *Round) isMajority(updates lattice.Bits) bool { return 2*updates.Count() > r.trainers.Count() }
+// isAwaitingUpdate reports whether a timely update is neither resolved nor abandoned, or most are unresolved. Refusals from
+// f+1 creators and the own timeouts are no reason to stop waiting: an honest audit or timeout can be mistaken.
+func (u *unapprovableUpdates) isAwaitingUpdate() bool {
+	unresolved := u.schedule.timely.Without(u.tally.refreshResolved())
+	return !unresolved.IsSubset(u.abandoned) || u.isMajority(unresolved)
+}
+
+func (u *unapprovableUpdates) isMajority(updates lattice.Bits) bool {
+	return 2*updates.Count() > u.schedule.trainers.Count()
+}
 
 // GetUnapprovable returns the updates that too few creators can still approve or endorse. The caller must not modify or keep it.
-func (r *Round) GetUnapprovable() lattice.Bits { return r.unapprovable }
+func (r *Round) GetUnapprovable() lattice.Bits { return r.unapprovable.unapprovableSet }
 
 // SetArriving takes the updates whose chunks the node is still receiving in time. Other creators are then silent because they
 // are waiting for theirs, so silence makes none of these unapprovable. The caller must not modify updates afterwards.
 func (r *Round) SetArriving(updates lattice.Bits) {
 	// The sets of a Space have two more slots than participants, and so sometimes one more word.
-	r.arriving = r.graph.Space.NewBits()
-	r.arriving.AddAll(updates)
+	r.unapprovable.arriving = r.graph.Space.NewBits()
+	r.unapprovable.arriving.AddAll(updates)
 }
 
 // updateUnapprovable counts a creator as a possible approver until it refuses, cuts or forks. Once a
 // quorum is past that point, it also omits the creators that have been silent for SilenceTimeout (journal/giving-up.md).
-func (r *Round) updateUnapprovable() {
-	closedAt, isClosed := r.closedAt.Get()
-	if !isClosed || r.hasCut || !r.checkOrArmTimer(max(r.nextCheckAt, closedAt+r.timing.Feedback())) {
-		return
+func (u *unapprovableUpdates) updateUnapprovable() (hasRun bool) {
+	closedAt, isClosed := u.schedule.closedAt.Get()
+	if !isClosed || u.schedule.hasCut || !u.checkOrArmTimer(max(u.nextCheckAt, closedAt+u.timing.Feedback())) {
+		return false
 	}
-	r.nextCheckAt = r.now + r.timing.Dissemination()
-	r.wakeup.Arm(r.nextCheckAt)
-	threshold := voting.GetApprovalThreshold(len(r.followed))
-	isSilent := func(creator int) bool { return r.now >= max(r.activeAt[creator], closedAt)+r.timing.SilenceTimeout }
+	u.nextCheckAt = u.now + u.timing.Dissemination()
+	u.wakeup.Arm(u.nextCheckAt)
+	threshold := voting.GetApprovalThreshold(len(u.followed))
+	isSilent := func(creator int) bool {
+		return u.now >= max(u.schedule.activeAt[creator], closedAt)+u.timing.SilenceTimeout
+	}
 	// A quorum has judged each of these updates, and some correct node has not approved it.
-	partlyApproved := make(lattice.Bits, len(r.unapprovable))
-	for index := range r.unapprovable {
+	partlyApproved := make(lattice.Bits, len(u.unapprovableSet))
+	for index := range u.unapprovableSet {
 		var approvals, finished, abandoning, active lattice.Counter
-		for creator, event := range r.released {
+		for creator, event := range u.follower.released {
 			approved := event.GetApproved().Word(index)
 			awaited := ^event.GetRefused().Word(index)
-			if r.graph.IsForker(creator) {
+			if u.graph.IsForker(creator) {
 				approved, awaited = 0, 0
 			} else if event.GetLayerCount() > 0 {
 				awaited = 0
@@ -72,42 +85,42 @@ func (r *Round) updateUnapprovable() {
 			approvals.Add(approved)
 			finished.Add(^pending)
 			abandoning.Add(^awaited)
-			if creator != r.self && isSilent(creator) {
-				pending &= r.arriving.Word(index)
+			if creator != u.self && isSilent(creator) {
+				pending &= u.arriving.Word(index)
 			}
 			active.Add(approved | pending)
 		}
-		judged := finished.AtLeast(r.config.Quorum())
-		r.abandoned[index] = r.timely[index] & abandoning.AtLeast(len(r.followed)-threshold+1)
-		r.unapprovable[index] = r.abandoned[index] | r.timely[index]&judged&^active.AtLeast(threshold)
-		partlyApproved[index] = judged &^ approvals.AtLeast(len(r.followed)-r.config.FaultBound())
+		judged := finished.AtLeast(u.config.Quorum())
+		u.abandoned[index] = u.schedule.timely[index] & abandoning.AtLeast(len(u.followed)-threshold+1)
+		u.unapprovableSet[index] = u.abandoned[index] | u.schedule.timely[index]&judged&^active.AtLeast(threshold)
+		partlyApproved[index] = judged &^ approvals.AtLeast(len(u.followed)-u.config.FaultBound())
 	}
-	for slot := range r.newlyEndorsed.Without(r.refreshResolved()).All() {
-		r.endorsedAt[slot] = r.now
+	for slot := range u.tally.newlyEndorsed.Without(u.tally.refreshResolved()).All() {
+		u.endorsedAt[slot] = u.now
 	}
-	clear(r.newlyEndorsed)
-	hasWitness := r.countWitnesses(0) > 0
-	for slot := range r.timely.Without(r.unapprovable).All() {
-		if !hasWitness && !partlyApproved.Has(slot) || r.refreshResolved().Has(slot) {
+	clear(u.tally.newlyEndorsed)
+	hasWitness := u.follower.countWitnesses(0) > 0
+	for slot := range u.schedule.timely.Without(u.unapprovableSet).All() {
+		if !hasWitness && !partlyApproved.Has(slot) || u.tally.refreshResolved().Has(slot) {
 			continue
 		}
 		// A substitute is silent until the substitution reaches its rank.
-		isSubstituting := r.now < r.endorsedAt[slot]+r.timing.SilenceTimeout || r.arriving.Has(slot)
+		isSubstituting := u.now < u.endorsedAt[slot]+u.timing.SilenceTimeout || u.arriving.Has(slot)
 		isFinished := func(creator int) bool {
-			event := r.released[creator]
+			event := u.follower.released[creator]
 			return event.GetLayerCount() > 0 || partlyApproved.Has(slot) && (event.GetRefused().Has(slot) || isSilent(creator) && !isSubstituting)
 		}
-		if !r.canBeEndorsed(slot, isFinished) {
-			r.unapprovable.Add(slot)
+		if !u.canBeEndorsed(slot, isFinished) {
+			u.unapprovableSet.Add(slot)
 		}
 	}
-	r.refuseUnapprovable()
+	return true
 }
 
 // refuseUnapprovable signs refusals with an empty reason, once no other update is unresolved.
 func (r *Round) refuseUnapprovable() {
-	unresolved := r.timely.Without(r.refreshResolved())
-	if !unresolved.IsSubset(r.unapprovable) || r.isMajority(unresolved) {
+	unresolved := r.schedule.timely.Without(r.tally.refreshResolved())
+	if !unresolved.IsSubset(r.unapprovable.unapprovableSet) || r.unapprovable.isMajority(unresolved) {
 		return
 	}
 	for slot := range unresolved.Without(r.verdicts.refused).All() {
@@ -117,10 +130,10 @@ func (r *Round) refuseUnapprovable() {
 }
 
 // canBeEndorsed reports whether every stripe of an update has enough holders that endorse it or are not finished.
-func (r *Round) canBeEndorsed(slot int, isFinished func(creator int) bool) bool {
-	for stripe := range r.layout.GetStripeCount() {
-		_, isEnough := r.layout.FindSufficientDepth(stripe, func(creator int) bool {
-			return !r.graph.IsForker(creator) && (!isFinished(creator) || r.released[creator].GetEndorsed(stripe).Has(slot))
+func (u *unapprovableUpdates) canBeEndorsed(slot int, isFinished func(creator int) bool) bool {
+	for stripe := range u.layout.GetStripeCount() {
+		_, isEnough := u.layout.FindSufficientDepth(stripe, func(creator int) bool {
+			return !u.graph.IsForker(creator) && (!isFinished(creator) || u.follower.released[creator].GetEndorsed(stripe).Has(slot))
 		})
 		if !isEnough {
 			return false

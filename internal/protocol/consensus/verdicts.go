@@ -16,6 +16,10 @@ import (
 // ownVerdicts holds the node's verdicts, and batches them into events. A verdict waits until its header
 // is timely, and is dropped after the cut.
 type ownVerdicts struct {
+	*roundState
+	schedule *schedule
+	tally    *verdictTally
+
 	// These sets include the verdicts that are in own events.
 	endorsed          []lattice.Bits // by stripe
 	approved, refused lattice.Bits
@@ -30,11 +34,12 @@ type ownVerdicts struct {
 	batchStart, lastBatch machine.Deadline
 }
 
-func newOwnVerdicts(graph *dag.Graph, primaryStripes availability.StripeSet) ownVerdicts {
-	space := graph.Space
-	return ownVerdicts{
-		endorsed: newStripeBits(graph), approved: space.NewBits(), refused: space.NewBits(), unsent: space.NewBits(),
-		reasons: make([][]byte, len(graph.Config.Members)), primaryStripes: primaryStripes,
+func newOwnVerdicts(state *roundState, schedule *schedule, tally *verdictTally) *ownVerdicts {
+	space := state.graph.Space
+	return &ownVerdicts{
+		roundState: state, schedule: schedule, tally: tally,
+		endorsed: newStripeBits(state.graph), approved: space.NewBits(), refused: space.NewBits(), unsent: space.NewBits(),
+		reasons: make([][]byte, len(state.config.Members)), primaryStripes: state.layout.GetActiveStripes(state.self, state.layout.GetMinDepth()),
 	}
 }
 
@@ -44,7 +49,7 @@ func (r *Round) Endorse(now time.Duration, header certificate.Header, stripes av
 	if !r.beginVerdict(now, header) {
 		return
 	}
-	own, slot := &r.verdicts, int(header.Participant)
+	own, slot := r.verdicts, int(header.Participant)
 	for stripe := range (stripes & r.layout.GetStripes()).All() {
 		own.endorsed[stripe].Add(slot)
 		if !r.getOwnTip().GetEndorsed(stripe).Has(slot) {
@@ -74,7 +79,7 @@ func (r *Round) Refuse(now time.Duration, header certificate.Header, reason []by
 	if len(reason) > dag.MaxReasonBytes {
 		panic(fmt.Sprintf("refusal reason has %d bytes, the limit is %d", len(reason), dag.MaxReasonBytes))
 	}
-	own, slot := &r.verdicts, int(header.Participant)
+	own, slot := r.verdicts, int(header.Participant)
 	if !r.beginVerdict(now, header) || own.refused.Has(slot) {
 		return
 	}
@@ -93,29 +98,29 @@ func (r *Round) FlushVerdicts(now time.Duration) {
 // beginVerdict reports whether the node can still give a verdict on header.
 func (r *Round) beginVerdict(now time.Duration, header certificate.Header) bool {
 	r.beginInput(now)
-	return !r.hasCut && r.isFirstHeader(header)
+	return !r.schedule.hasCut && r.isFirstHeader(header)
 }
 
-func (r *Round) isFirstHeader(header certificate.Header) bool {
+func (r *roundState) isFirstHeader(header certificate.Header) bool {
 	return r.graph.IsEligible(header.Participant) && slices.IndexFunc(r.graph.GetHeaders(header.Participant), header.SameContent) == 0
 }
 
 // getSendable returns the slots whose unsent verdict may go out in an event that also carries headers.
-func (r *Round) getSendable(headers ...certificate.Header) lattice.Bits {
-	seen := r.followedView.AtLeast(lattice.Accept).Clone()
+func (own *ownVerdicts) getSendable(headers ...certificate.Header) lattice.Bits {
+	seen := own.followedView.AtLeast(lattice.Accept).Clone()
 	for _, header := range headers {
 		seen.Add(int(header.Participant))
 	}
-	for index, equivocators := range r.graph.GetKnown().AtLeast(lattice.Equivocation) {
-		seen[index] &= r.verdicts.unsent[index] & r.timely[index] &^ equivocators
+	for index, equivocators := range own.graph.GetKnown().AtLeast(lattice.Equivocation) {
+		seen[index] &= own.unsent[index] & own.schedule.timely[index] &^ equivocators
 	}
 	return seen
 }
 
 // areVerdictsDue sends a batch once it is complete or VerdictBatch old. Verdicts on resolved updates start no batch (journal/control-plane-cost.md).
 func (r *Round) areVerdictsDue() bool {
-	own := &r.verdicts
-	if own.unsent.IsEmpty() || r.getSendable().IsSubset(r.GetResolved()) {
+	own := r.verdicts
+	if own.unsent.IsEmpty() || r.verdicts.getSendable().IsSubset(r.GetResolved()) {
 		own.batchStart.Clear()
 		return false
 	}
@@ -124,7 +129,7 @@ func (r *Round) areVerdictsDue() bool {
 	if own.lastBatch.IsSet() && !r.checkOrArmTimerAfter(own.lastBatch, r.timing.EventGap()+overloadDelay) {
 		return false
 	}
-	if !r.checkOrArmTimerAfter(own.batchStart, r.timing.VerdictBatch()+overloadDelay) && !r.isBatchComplete() {
+	if !r.checkOrArmTimerAfter(own.batchStart, r.timing.VerdictBatch()+overloadDelay) && !r.verdicts.isBatchComplete() {
 		return false
 	}
 	// The remaining events are spread over the rest of the grace period, so that the last endorsements still have one.
@@ -138,14 +143,13 @@ func (r *Round) areVerdictsDue() bool {
 
 // isBatchComplete reports whether no awaited update lacks this node's approval, or its endorsement of a primary stripe
 // or of one in the open batch.
-func (r *Round) isBatchComplete() bool {
-	own := &r.verdicts
-	awaited := r.timely.Without(r.refreshResolved(), own.refused)
+func (own *ownVerdicts) isBatchComplete() bool {
+	awaited := own.schedule.timely.Without(own.tally.refreshResolved(), own.refused)
 	if !awaited.IsSubset(own.approved) {
 		return false
 	}
 	for stripe := range (own.primaryStripes | own.batchStripes).All() {
-		if !awaited.Without(own.endorsed[stripe]).IsSubset(r.enoughEndorsed[stripe]) {
+		if !awaited.Without(own.endorsed[stripe]).IsSubset(own.tally.enoughEndorsed[stripe]) {
 			return false
 		}
 	}
@@ -153,14 +157,14 @@ func (r *Round) isBatchComplete() bool {
 }
 
 // fillVerdicts moves the sendable verdicts into draft, whose headers are set.
-func (r *Round) fillVerdicts(draft *dag.Draft) {
-	own, sendable := &r.verdicts, r.getSendable(draft.Headers...)
+func (own *ownVerdicts) fillVerdicts(draft *dag.Draft) {
+	sendable := own.getSendable(draft.Headers...)
 	if sendable.IsEmpty() {
 		return
 	}
 	own.unsent.RemoveAll(sendable)
 	own.batchStart.Clear()
-	own.lastBatch = machine.At(r.now)
+	own.lastBatch = machine.At(own.now)
 	own.batchStripes = 0
 	for stripe, endorsed := range own.endorsed {
 		participants := endorsed.Intersect(sendable)

@@ -16,48 +16,58 @@ const (
 	minReportCount = 3
 )
 
+// advisor measures the transfer of the network, and derives from it when the lab should publish.
+type advisor struct {
+	*roundState
+
+	transferLead time.Duration
+	// transferTimes holds the reports of receiveTransferTime, and the own one.
+	transferTimes []time.Duration
+	transferMeter transferMeter
+}
+
 // GetPublishLead returns how long before the deadline the trainer should have sent its update. That leaves time to
 // upload half of it again, and for all updates to reach enough holders within the grace period.
 func (r *Round) GetPublishLead() time.Duration {
-	return min(r.computeLead(r.machine.measurements), r.timing.MaxPublishLead())
+	return min(r.advisor.computeLead(r.machine.measurements), r.timing.MaxPublishLead())
 }
 
-func (r *Round) computeLead(measurements Measurements) time.Duration {
+func (a *advisor) computeLead(measurements Measurements) time.Duration {
 	transferTime := measurements.TransferTime
 	if measurements.UplinkMbit == 0 {
-		transferTime = cmp.Or(transferTime, r.estimateTransferTime(r.Layout.GetPrimaryLoad()/unmeasuredLinkShare))
+		transferTime = cmp.Or(transferTime, a.estimateTransferTime(a.Layout.GetPrimaryLoad()/unmeasuredLinkShare))
 	}
-	uploadTime := getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, r.getExpectedUplinkMbit(measurements))
+	uploadTime := getTransferTime(a.Geometry.ChunkCount*a.Geometry.ChunkBytes, a.getExpectedUplinkMbit(measurements))
 	// The delivery timeouts leave time to send chunks again only at about the slowest supported rate.
-	excessTime := max(uploadTime-r.getSlowestUploadTime(r.Geometry.ChunkCount)*5/4, 0)
-	uploadLead := uploadTime*3/2 + excessTime - r.timing.DeliveryTimeout()/2
+	excessTime := max(uploadTime-a.getSlowestUploadTime(a.Geometry.ChunkCount)*5/4, 0)
+	uploadLead := uploadTime*3/2 + excessTime - a.timing.DeliveryTimeout()/2
 	// A transfer that takes a quarter longer than the measured one ends in 3/4 of the grace period.
-	measuredLead := transferTime*5/4 - r.timing.Grace()*3/4
-	return r.timing.PublishMargin() + max(uploadLead, measuredLead, r.transferLead, 0)
+	measuredLead := transferTime*5/4 - a.timing.Grace()*3/4
+	return a.timing.PublishMargin() + max(uploadLead, measuredLead, a.transferLead, 0)
 }
 
-func (r *Round) getExpectedUplinkMbit(measurements Measurements) float64 {
-	return cmp.Or(measurements.UplinkMbit, unmeasuredLinkShare*r.getSlowestUplinkMbit())
+func (a *advisor) getExpectedUplinkMbit(measurements Measurements) float64 {
+	return cmp.Or(measurements.UplinkMbit, unmeasuredLinkShare*a.getSlowestUplinkMbit())
 }
 
 // receiveTransferTime adopts the median of the transfer times that the node and its full neighbours have measured.
-func (r *Round) receiveTransferTime(p *peer, milliseconds uint64) {
+func (a *advisor) receiveTransferTime(p *peer, milliseconds uint64) {
 	if !p.isFull || milliseconds == 0 || p.transferTime != 0 {
 		return
 	}
 	p.transferTime = time.Duration(min(milliseconds, uint64(maxTransferTime.Milliseconds()))) * time.Millisecond
-	r.transferTimes = append(r.transferTimes, p.transferTime)
-	if slices.Sort(r.transferTimes); len(r.transferTimes) >= minReportCount {
-		r.machine.measurements.TransferTime = r.transferTimes[(len(r.transferTimes)-1)/2]
-		r.saveMeasurements()
+	a.transferTimes = append(a.transferTimes, p.transferTime)
+	if slices.Sort(a.transferTimes); len(a.transferTimes) >= minReportCount {
+		a.machine.measurements.TransferTime = a.transferTimes[(len(a.transferTimes)-1)/2]
+		a.saveMeasurements()
 	}
 }
 
 // saveMeasurements has the measurements stored if that changes the advice after a restart by more than the margin.
-func (r *Round) saveMeasurements() {
-	m := r.machine
-	if (r.computeLead(m.measurements) - r.computeLead(m.saved)).Abs() > r.timing.PublishMargin() {
+func (a *advisor) saveMeasurements() {
+	m := a.machine
+	if (a.computeLead(m.measurements) - a.computeLead(m.saved)).Abs() > a.timing.PublishMargin() {
 		m.saved = m.measurements
-		r.ready.Measurements = m.saved.Encode()
+		a.ready.Measurements = m.saved.Encode()
 	}
 }

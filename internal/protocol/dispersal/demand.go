@@ -45,15 +45,15 @@ type demand struct {
 // SetDemand ends the audit. From now on the node fetches only the pieces that table accepts, of the stripes that lack enough attestations.
 // See journal/fetch-rule.md.
 func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, attestations Attestations) {
-	if r.demand == nil {
-		r.demand = &demand{attesterAt: now}
-		if r.countIncompleteUpdates(table) > r.labCount/4 {
-			r.demand.resumeAt = now + r.timing.HolderTimeout()
+	if r.holders.demand == nil {
+		r.holders.demand = &demand{attesterAt: now}
+		if r.holders.countIncompleteUpdates(table) > r.labCount/4 {
+			r.holders.demand.resumeAt = now + r.timing.HolderTimeout()
 		}
 	}
-	r.demand.attestations, r.demand.unattested, r.demand.complete = attestations, r.getChunks(unattested), nil
-	if r.demand.needed == 0 {
-		r.readAttestations(now)
+	r.holders.demand.attestations, r.holders.demand.unattested, r.holders.demand.complete = attestations, r.getChunks(unattested), nil
+	if r.holders.demand.needed == 0 {
+		r.holders.readAttestations(now)
 	}
 	for index, value := range table {
 		state := stateExcluded
@@ -63,20 +63,20 @@ func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested
 		}
 		r.entries[index].state = state
 	}
-	r.reportCompleteStripes()
+	r.holders.reportCompleteStripes()
 	r.scheduleStep(now)
 }
 
 // readAttestations finds the stripes for which the node is needed.
-func (r *Round) readAttestations(now time.Duration) {
-	d, timeout := r.demand, r.timing.HolderTimeout()
+func (h *holders) readAttestations(now time.Duration) {
+	d, timeout := h.demand, h.timing.HolderTimeout()
 	if d.unattested == 0 {
 		return
 	}
 	attesters, failedAttesters := d.attestations.GetAttesters(), d.attestations.ListFailedAttesters()
 	attesterCount, holderCount := 0, 0
-	for creator := range r.isLagging {
-		if r.Layout.IsPrimaryHolder(creator) {
+	for creator := range h.isLagging {
+		if h.Layout.IsPrimaryHolder(creator) {
 			if holderCount++; attesters.Has(creator) {
 				attesterCount++
 			}
@@ -89,57 +89,57 @@ func (r *Round) readAttestations(now time.Duration) {
 	if d.attesterCount = attesterCount; 2*attesterCount <= holderCount {
 		dueAt = d.attesterAt + unattestedTimeoutFactor*timeout
 	}
-	failed := make([]availability.StripeSet, len(r.isLagging))
+	failed := make([]availability.StripeSet, len(h.isLagging))
 	for stripe, creators := range failedAttesters {
 		for creator := range creators.All() {
 			failed[creator] = failed[creator].With(stripe)
 		}
 	}
-	for creator, isLagging := range r.isLagging {
+	for creator, isLagging := range h.isLagging {
 		if !attesters.Has(creator) && (now >= dueAt || isLagging) {
-			failed[creator] = r.Layout.GetStripes()
+			failed[creator] = h.Layout.GetStripes()
 		}
 	}
-	if failed[r.creator] = 0; !slices.Equal(failed, d.failed) {
+	if failed[h.creator] = 0; !slices.Equal(failed, d.failed) {
 		d.failed = failed
-		r.activeByCreator, d.depth = r.Layout.FindHolders(func(stripe, creator int) bool { return failed[creator].Contains(stripe) })
+		h.activeByCreator, d.depth = h.Layout.FindHolders(func(stripe, creator int) bool { return failed[creator].Contains(stripe) })
 	}
-	active, depth := slices.Clone(r.activeByCreator), d.depth
-	d.needed = r.activeChunks | r.getChunks(active[r.creator])
-	r.linkToHolders(active[r.creator] & r.getWholeStripes(d.unattested))
+	active, depth := slices.Clone(h.activeByCreator), d.depth
+	d.needed = h.activeChunks | h.getChunks(active[h.creator])
+	h.linkToHolders(active[h.creator] & h.getWholeStripes(d.unattested))
 	for creator := range active {
-		active[creator] &^= r.Layout.GetPrimaryStripes(creator)
+		active[creator] &^= h.Layout.GetPrimaryStripes(creator)
 	}
 	// A holder can attest some stripes and withhold others, so further ranks follow once the substitutes have had their time.
-	d.substituteLoad = max(d.substituteLoad, r.Layout.ComputeLoad(active))
-	if lateness := now - dueAt - r.estimateTransferTime(d.substituteLoad/reliableLinkShare); lateness >= 0 {
-		d.needed |= r.getReach(depth, lateness, r.Layout.GetNodeCount())
+	d.substituteLoad = max(d.substituteLoad, h.Layout.ComputeLoad(active))
+	if lateness := now - dueAt - h.estimateTransferTime(d.substituteLoad/reliableLinkShare); lateness >= 0 {
+		d.needed |= h.getReach(depth, lateness, h.Layout.GetNodeCount())
 	}
 }
 
 // countIncompleteUpdates returns the number of updates that table accepts, and of which the node lacks a primary piece.
-func (r *Round) countIncompleteUpdates(table certificate.Table) (count int) {
+func (h *holders) countIncompleteUpdates(table certificate.Table) (count int) {
 	for _, participant := range table.Accepted() {
-		if r.primaryChunks&^r.entries[participant].stored != 0 {
+		if h.primaryChunks&^h.entries[participant].stored != 0 {
 			count++
 		}
 	}
 	return count
 }
 
-func (r *Round) reportCompleteStripes() {
-	if r.demand == nil {
+func (h *holders) reportCompleteStripes() {
+	if h.demand == nil {
 		return
 	}
-	stored := r.Geometry.GetAllChunks()
-	for index := range r.entries {
-		if e := &r.entries[index]; e.state == stateAccepted && e.hasKey {
+	stored := h.Geometry.GetAllChunks()
+	for index := range h.entries {
+		if e := &h.entries[index]; e.state == stateAccepted && e.hasKey {
 			stored &= e.stored
 		} else if e.state == stateAccepted {
 			stored = 0
 		}
 	}
-	if complete := r.getWholeStripes(stored); r.demand.complete == nil || complete != *r.demand.complete {
-		r.demand.complete, r.ready.Complete = &complete, &complete
+	if complete := h.getWholeStripes(stored); h.demand.complete == nil || complete != *h.demand.complete {
+		h.demand.complete, h.ready.Complete = &complete, &complete
 	}
 }

@@ -74,7 +74,7 @@ func TestSubstituteOfSomeUpdatesCompletesTheStripeAtItsCutOnADrawnRing(t *testin
 	}
 	labs := f.listLightLabs(labCount/8 + 2)
 	f.closeRound(labs...)
-	f.auditChunks = f.primaryChunks
+	f.holders.auditChunks = f.holders.primaryChunks
 	f.storeChunks(1<<1, labs[1:]...)
 	f.storeChunks(1<<0, labs[2:]...)
 	f.SetDemand(f.now, buildTable(getPayloadID(labs[0])), f.Layout.GetStripes(), newFakeAttestations())
@@ -82,7 +82,7 @@ func TestSubstituteOfSomeUpdatesCompletesTheStripeAtItsCutOnADrawnRing(t *testin
 	f.connect(peer)
 	f.announce(peer, allChunks, labs...)
 	f.advance(time.Second, peer)
-	f.requireStored(labs[0], f.primaryChunks|1<<1)
+	f.requireStored(labs[0], f.holders.primaryChunks|1<<1)
 }
 
 // The node has audited 30 updates, and no endorsement of any other node arrives for 10 s.
@@ -98,8 +98,8 @@ func TestNodeFetchesLittleMoreWhileAllHoldersAreSlow(t *testing.T) {
 	for _, lab := range labs {
 		extraCount += (f.entries[lab].stored &^ primaryChunks).Count()
 	}
-	if f.activeChunks != primaryChunks || extraCount > labCount/4+stripeCount {
-		t.Fatalf("the node holds %#x and has fetched %d further pieces, expected about a quarter of a stripe", f.activeChunks, extraCount)
+	if f.holders.activeChunks != primaryChunks || extraCount > labCount/4+stripeCount {
+		t.Fatalf("the node holds %#x and has fetched %d further pieces, expected about a quarter of a stripe", f.holders.activeChunks, extraCount)
 	}
 	for position := range fullNodeCount {
 		if position != 9 {
@@ -108,8 +108,8 @@ func TestNodeFetchesLittleMoreWhileAllHoldersAreSlow(t *testing.T) {
 	}
 	f.dag.endorsedStripes = f.Layout.GetStripes()
 	f.advance(3*time.Second, peer)
-	if f.activeChunks != primaryChunks|1<<9 {
-		t.Errorf("the node holds %#x once only one holder is behind, expected stripe 9 too", f.activeChunks)
+	if f.holders.activeChunks != primaryChunks|1<<9 {
+		t.Errorf("the node holds %#x once only one holder is behind, expected stripe 9 too", f.holders.activeChunks)
 	}
 }
 
@@ -124,8 +124,8 @@ func TestHolderThatStopsLagsAlthoughItHasMostUpdates(t *testing.T) {
 				f.dag.pieceCounts[f.Layout.GetCreatorAt(position)] = 6 * progress
 			}
 		}
-		if f.advance(3 * time.Second); f.activeChunks.Contains(9) != (progress == 30) {
-			t.Fatalf("the node holds %#x while the other holders have endorsed %d updates", f.activeChunks, progress)
+		if f.advance(3 * time.Second); f.holders.activeChunks.Contains(9) != (progress == 30) {
+			t.Fatalf("the node holds %#x while the other holders have endorsed %d updates", f.holders.activeChunks, progress)
 		}
 	}
 }
@@ -134,32 +134,32 @@ func TestBusiestHolderFetchesItsAuditStripeLastAndAfterItsCut(t *testing.T) {
 	f := newFixture(t, true, 1000, drawRing)
 	peer, lab := f.getPeerAt(testedPosition-1), lightLab
 	f.connect(peer)
-	f.auditChunks = 1 << 3
-	if !f.isAuditStripeDeferred {
+	f.holders.auditChunks = 1 << 3
+	if !f.holders.isAuditStripeDeferred {
 		t.Fatal("the node fetches its audit stripe before it knows which holders lag")
 	}
-	f.hasJudgedHolders = true
-	if f.planActiveStripes(); f.isAuditStripeDeferred {
+	f.holders.hasJudgedHolders = true
+	if f.holders.planActiveStripes(); f.holders.isAuditStripeDeferred {
 		t.Fatal("the node defers its audit stripe although all nodes hold equally many")
 	}
 	// Without some set of holders, the node is among the few that take over most stripes.
-	for set := 0; !f.isAuditStripeDeferred; set++ {
+	for set := 0; !f.holders.isAuditStripeDeferred; set++ {
 		if set == 1<<fullNodeCount {
 			t.Fatal("no lagging holders make the node defer its audit stripe")
 		}
-		for creator := range f.isLagging {
-			f.isLagging[creator] = set>>creator&1 != 0 && creator != f.creator
+		for creator := range f.holders.isLagging {
+			f.holders.isLagging[creator] = set>>creator&1 != 0 && creator != f.creator
 		}
-		f.planActiveStripes()
+		f.holders.planActiveStripes()
 	}
-	if _, chunks := f.selectBest(lab, f.auditChunks|f.activeChunks); chunks != f.activeChunks {
-		t.Errorf("the node first requests chunks %#x, expected %#x", chunks, f.activeChunks)
+	if _, chunks := f.downloads.selectBest(lab, f.holders.auditChunks|f.holders.activeChunks); chunks != f.holders.activeChunks {
+		t.Errorf("the node first requests chunks %#x, expected %#x", chunks, f.holders.activeChunks)
 	}
 	f.closeRound(lab)
 	f.SetDemand(f.now, buildTable(getPayloadID(lab)), 0, newFakeAttestations())
 	f.announce(peer, allChunks, lab)
-	if f.advance(time.Second, peer); f.entries[lab].audited != f.auditChunks {
-		t.Errorf("chunks %#x are audited after the cut, expected %#x", f.entries[lab].audited, f.auditChunks)
+	if f.advance(time.Second, peer); f.entries[lab].audited != f.holders.auditChunks {
+		t.Errorf("chunks %#x are audited after the cut, expected %#x", f.entries[lab].audited, f.holders.auditChunks)
 	}
 }
 

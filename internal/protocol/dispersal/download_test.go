@@ -201,8 +201,8 @@ func TestAuditStripeOfADrawnRingIsFetchedFirst(t *testing.T) {
 	f := newFixture(t, true, 1000, drawRing)
 	peer := f.getPeerAt(testedPosition - 1)
 	f.connect(peer)
-	f.auditChunks, f.hasJudgedHolders = 1<<3, true
-	f.planActiveStripes()
+	f.holders.auditChunks, f.holders.hasJudgedHolders = 1<<3, true
+	f.holders.planActiveStripes()
 	labs := f.listLightLabs(2)
 	f.addHeaders(labs...)
 	f.announce(peer, allChunks, labs...)
@@ -267,8 +267,8 @@ func TestStripesOfALaggingHolderAreActiveUntilItCatchesUp(t *testing.T) {
 			expected update.ChunkSet
 		}{{10, primaryChunks | 1<<9}, {22, primaryChunks | 1<<9}, {30, primaryChunks}, {22, primaryChunks}} {
 			setProgress(lagging, step.progress)
-			if f.advance(3 * time.Second); f.activeChunks != step.expected {
-				t.Fatalf("closed %t, progress %d: the node holds %#x, expected %#x", isClosed, step.progress, f.activeChunks, step.expected)
+			if f.advance(3 * time.Second); f.holders.activeChunks != step.expected {
+				t.Fatalf("closed %t, progress %d: the node holds %#x, expected %#x", isClosed, step.progress, f.holders.activeChunks, step.expected)
 			}
 		}
 		if (f.noteCount == 1) == isClosed {
@@ -299,14 +299,14 @@ func TestSilentHolderLagsBeforeAnyUpdateIsComplete(t *testing.T) {
 	f.dag.pieceCounts[silent] = 0
 	f.addHeaders(labs...)
 	f.storeChunks(0xe000, labs...)
-	if f.advance(2 * time.Second); f.activeChunks != primaryChunks|1<<9 {
-		t.Errorf("the node holds %#x, expected the primary stripes and stripe 9", f.activeChunks)
+	if f.advance(2 * time.Second); f.holders.activeChunks != primaryChunks|1<<9 {
+		t.Errorf("the node holds %#x, expected the primary stripes and stripe 9", f.holders.activeChunks)
 	}
 }
 
 func TestLastActivePieceEndsTheBatchOfVerdicts(t *testing.T) {
 	f, peer := newHolder(t)
-	f.activeChunks |= 1 << 9
+	f.holders.activeChunks |= 1 << 9
 	f.dag.endorsedStripes = f.Layout.GetStripes()
 	f.closeRound(lightLab)
 	f.announce(peer, allChunks&^(1<<9), lightLab)

@@ -8,19 +8,19 @@ import (
 
 // findFaultyHolders returns the creators that lag whatever they have endorsed: flooders, and those that have cut early. No correct
 // node cuts while most updates are unresolved, unless its grace period is over, so an early cutter will not attest the decided table in time.
-func (r *Round) findFaultyHolders(now time.Duration) lattice.Bits {
-	if r.earlyCutters == nil {
-		r.earlyCutters = lattice.NewBits(r.Layout.GetNodeCount())
+func (h *holders) findFaultyHolders(now time.Duration) lattice.Bits {
+	if h.earlyCutters == nil {
+		h.earlyCutters = lattice.NewBits(h.Layout.GetNodeCount())
 	}
-	graceEnd, _ := r.Consensus.GetGraceEnd()
-	timely := r.Consensus.GetTimely()
-	isEarly := now < graceEnd-r.timing.Grace()/2 && 2*timely.Without(r.Consensus.GetResolved()).Count() > timely.Count()
-	faulty := lattice.NewBits(r.Layout.GetNodeCount())
-	for creator, id := range r.Config.FullNodes {
-		if isEarly && r.Consensus.HasCut(creator) {
-			r.earlyCutters.Add(creator)
+	graceEnd, _ := h.Consensus.GetGraceEnd()
+	timely := h.Consensus.GetTimely()
+	isEarly := now < graceEnd-h.timing.Grace()/2 && 2*timely.Without(h.Consensus.GetResolved()).Count() > timely.Count()
+	faulty := lattice.NewBits(h.Layout.GetNodeCount())
+	for creator, id := range h.Config.FullNodes {
+		if isEarly && h.Consensus.HasCut(creator) {
+			h.earlyCutters.Add(creator)
 		}
-		if r.earlyCutters.Has(creator) || r.isFlooder(id) {
+		if h.earlyCutters.Has(creator) || h.isFlooder(id) {
 			faulty.Add(creator)
 		}
 	}

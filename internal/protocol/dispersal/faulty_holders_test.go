@@ -21,8 +21,8 @@ func TestHolderThatCutsWhileMostUpdatesAreUnresolvedIsReplaced(t *testing.T) {
 		f.dag.cutCreators = []int{f.Layout.GetCreatorAt(13)}
 		f.advance(time.Second)
 		f.dag.resolved.AddAll(f.dag.timely)
-		if f.advance(time.Second); (f.activeChunks != primaryChunks) != test.isReplaced {
-			t.Errorf("%+v: the node holds chunks %#x", test, f.activeChunks)
+		if f.advance(time.Second); (f.holders.activeChunks != primaryChunks) != test.isReplaced {
+			t.Errorf("%+v: the node holds chunks %#x", test, f.holders.activeChunks)
 		}
 	}
 }

@@ -45,7 +45,7 @@ func (r *Round) AddFloodCost(now time.Duration, id genesis.Participant, cost int
 	wasFlooder := r.isFlooder(id)
 	r.machine.floodCosts[id] = min(r.machine.floodCosts[id]+cost, maxFloodCost)
 	if p := r.findPeer(id); p != nil && !wasFlooder && r.isFlooder(id) {
-		r.cancelRequests(p)
+		r.downloads.cancelRequests(p)
 		r.markFlooders()
 		r.scheduleStep(now)
 	}
@@ -53,7 +53,7 @@ func (r *Round) AddFloodCost(now time.Duration, id genesis.Participant, cost int
 
 // isFlooder is false for every peer if too many flood. The cause is then this node, which requests duplicates under overload.
 // It is also false after a fork, because forkers can make a correct neighbour relay events that this node discards.
-func (r *Round) isFlooder(id genesis.Participant) bool {
+func (r *roundState) isFlooder(id genesis.Participant) bool {
 	costs := r.machine.floodCosts
 	if costs[id] < minFloodCost || !r.isFull() {
 		return false

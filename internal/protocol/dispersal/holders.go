@@ -30,6 +30,8 @@ const (
 //
 // That only orders the downloads. A holder that evades it is replaced piece by piece: see readEndorsements.
 type holders struct {
+	*roundState
+
 	primaryChunks, activeChunks update.ChunkSet
 	// isTransferLong says that progress notes can spread before the transfer ends.
 	isTransferLong bool
@@ -56,6 +58,11 @@ type holders struct {
 	// busyAt is when the network was last busy.
 	busyAt        time.Duration
 	chunksByDepth map[int]update.ChunkSet
+	auditChunks   update.ChunkSet
+	// relayed chunks are first copies that the lab could give to no holder.
+	relayed []update.ChunkSet
+	// demand is set from the cut on.
+	demand *demand
 }
 
 // endorsedCount is a creator's progress by its endorsements, and the median holder's when that last rose.
@@ -69,44 +76,47 @@ type progressSample struct {
 	medianStoredCount, medianEndorsedCount int
 }
 
-func (r *Round) initializeHolders() {
-	nodeCount := r.Layout.GetNodeCount()
-	r.holders = holders{
-		primaryChunks: r.getChunks(r.Layout.GetPrimaryStripes(r.creator)), samples: make([]progressSample, 1),
+func (h *holders) initializeHolders() {
+	nodeCount := h.Layout.GetNodeCount()
+	*h = holders{
+		roundState: h.roundState, auditChunks: h.getChunks(h.AuditStripes), relayed: make([]update.ChunkSet, len(h.entries)),
+		primaryChunks: h.getChunks(h.Layout.GetPrimaryStripes(h.creator)), samples: make([]progressSample, 1),
 		chunksByDepth: map[int]update.ChunkSet{}, noted: make([]int, nodeCount), isLagging: make([]bool, nodeCount),
 		endorsedCounts: make([]endorsedCount, nodeCount),
 	}
-	r.isTransferLong = r.estimateTransferTime(r.Layout.GetPrimaryLoad()) > r.timing.Dissemination()
-	r.hasJudgedHolders = !r.isTransferLong
-	r.planActiveStripes()
-	for _, stripe := range r.Layout.SortByRank(r.Layout.GetStripes(), r.creator) {
-		r.chunksByRank = append(r.chunksByRank, r.Geometry.GetPieceChunks(stripe))
+	h.isTransferLong = h.estimateTransferTime(h.Layout.GetPrimaryLoad()) > h.timing.Dissemination()
+	h.hasJudgedHolders = !h.isTransferLong
+	h.planActiveStripes()
+	for _, stripe := range h.Layout.SortByRank(h.Layout.GetStripes(), h.creator) {
+		h.chunksByRank = append(h.chunksByRank, h.Geometry.GetPieceChunks(stripe))
 	}
 }
 
 // GetActiveStripes returns the stripes of which a full node fetches every update.
-func (r *Round) GetActiveStripes() availability.StripeSet { return r.getWholeStripes(r.activeChunks) }
+func (r *Round) GetActiveStripes() availability.StripeSet {
+	return r.getWholeStripes(r.holders.activeChunks)
+}
 
 // AddProgressNote takes the body of a creator's Ready.ProgressNote: u16(progress).
 func (r *Round) AddProgressNote(creator genesis.Participant, body []byte) {
 	if index, isFull := r.Config.CreatorIndex(creator); isFull && len(body) == 2 {
-		r.noted[index] = int(binary.BigEndian.Uint16(body))
+		r.holders.noted[index] = int(binary.BigEndian.Uint16(body))
 	}
 }
 
 // getNoteStep returns the progress between two notes.
-func (r *Round) getNoteStep() int { return (r.labCount-1)/progressNoteCount + 1 }
+func (h *holders) getNoteStep() int { return (h.labCount-1)/progressNoteCount + 1 }
 
 // countEndorsed returns the progress that creator's endorsements show.
-func (r *Round) countEndorsed(creator int) int {
-	return r.Consensus.CountEndorsedPieces(creator) / r.Layout.GetPrimaryStripes(creator).Count()
+func (h *holders) countEndorsed(creator int) int {
+	return h.Consensus.CountEndorsedPieces(creator) / h.Layout.GetPrimaryStripes(creator).Count()
 }
 
 // findMedian returns the median of getProgress over the primary holders.
-func (r *Round) findMedian(getProgress func(creator int) int) int {
-	values := make([]int, 0, len(r.noted))
-	for creator := range r.noted {
-		if r.Layout.IsPrimaryHolder(creator) {
+func (h *holders) findMedian(getProgress func(creator int) int) int {
+	values := make([]int, 0, len(h.noted))
+	for creator := range h.noted {
+		if h.Layout.IsPrimaryHolder(creator) {
 			values = append(values, getProgress(creator))
 		}
 	}
@@ -115,178 +125,178 @@ func (r *Round) findMedian(getProgress func(creator int) int) int {
 }
 
 // sampleProgress returns the progress of one HolderTimeout ago. Until endorsements can flow, it publishes notes instead (journal/load-by-capacity.md).
-func (r *Round) sampleProgress(now time.Duration) progressSample {
-	sample, primaryCount, activeCount, timely := progressSample{at: now}, 0, 0, r.Consensus.GetTimely()
-	for index := range r.entries {
-		e := &r.entries[index]
-		primaryCount += (e.stored & r.primaryChunks).Count()
-		activeCount += (e.stored & r.activeChunks).Count()
-		if e.state == stateRevealed && r.primaryChunks&^e.audited == 0 && timely.Has(index) {
+func (h *holders) sampleProgress(now time.Duration) progressSample {
+	sample, primaryCount, activeCount, timely := progressSample{at: now}, 0, 0, h.Consensus.GetTimely()
+	for index := range h.entries {
+		e := &h.entries[index]
+		primaryCount += (e.stored & h.primaryChunks).Count()
+		activeCount += (e.stored & h.activeChunks).Count()
+		if e.state == stateRevealed && h.primaryChunks&^e.audited == 0 && timely.Has(index) {
 			sample.auditedCount++
 		}
 	}
-	progress := min(activeCount/r.primaryChunks.Count(), r.labCount)
-	sample.storedCount = primaryCount / r.primaryChunks.Count()
-	if r.closedAt.IsSet() {
-		sample.storedCount = r.samples[len(r.samples)-1].storedCount
-	} else if progress >= r.noted[r.creator]+r.getNoteStep() && r.isTransferLong {
-		r.noted[r.creator] = progress
-		r.ready.ProgressNote = binary.BigEndian.AppendUint16(nil, uint16(progress))
+	progress := min(activeCount/h.primaryChunks.Count(), h.labCount)
+	sample.storedCount = primaryCount / h.primaryChunks.Count()
+	if h.closedAt.IsSet() {
+		sample.storedCount = h.samples[len(h.samples)-1].storedCount
+	} else if progress >= h.noted[h.creator]+h.getNoteStep() && h.isTransferLong {
+		h.noted[h.creator] = progress
+		h.ready.ProgressNote = binary.BigEndian.AppendUint16(nil, uint16(progress))
 	}
-	sample.medianEndorsedCount = r.findMedian(r.countEndorsed)
-	sample.medianStoredCount = r.findMedian(func(creator int) int { return max(r.noted[creator], r.countEndorsed(creator)) })
-	for creator, previous := range r.endorsedCounts {
-		if count := r.countEndorsed(creator); count != previous.own {
-			r.endorsedCounts[creator] = endorsedCount{count, sample.medianEndorsedCount}
+	sample.medianEndorsedCount = h.findMedian(h.countEndorsed)
+	sample.medianStoredCount = h.findMedian(func(creator int) int { return max(h.noted[creator], h.countEndorsed(creator)) })
+	for creator, previous := range h.endorsedCounts {
+		if count := h.countEndorsed(creator); count != previous.own {
+			h.endorsedCounts[creator] = endorsedCount{count, sample.medianEndorsedCount}
 		}
 	}
-	lacksEndorsements := sample.medianEndorsedCount == 0 && sample.auditedCount >= r.getNoteStep()
+	lacksEndorsements := sample.medianEndorsedCount == 0 && sample.auditedCount >= h.getNoteStep()
 	// Substitution for the last updates also raises the median, and must not delay further substitutes.
-	isNearlyDone := r.samples[0].medianEndorsedCount >= timely.Count() && 4*timely.Without(r.Consensus.GetResolved()).Count() <= r.labCount
-	if lacksEndorsements || (!isNearlyDone && sample.medianEndorsedCount-r.samples[0].medianEndorsedCount > r.labCount/busyDivisor) {
-		r.busyAt = now
+	isNearlyDone := h.samples[0].medianEndorsedCount >= timely.Count() && 4*timely.Without(h.Consensus.GetResolved()).Count() <= h.labCount
+	if lacksEndorsements || (!isNearlyDone && sample.medianEndorsedCount-h.samples[0].medianEndorsedCount > h.labCount/busyDivisor) {
+		h.busyAt = now
 	}
-	r.samples = append(r.samples, sample)
-	for r.samples[1].at+r.timing.HolderTimeout() <= now {
-		r.samples = r.samples[1:]
+	h.samples = append(h.samples, sample)
+	for h.samples[1].at+h.timing.HolderTimeout() <= now {
+		h.samples = h.samples[1:]
 	}
-	return r.samples[0]
+	return h.samples[0]
 }
 
-func (r *Round) updateActiveStripes(now time.Duration) {
-	if r.primaryChunks == r.Geometry.GetAllChunks() {
+func (h *holders) updateActiveStripes(now time.Duration) {
+	if h.primaryChunks == h.Geometry.GetAllChunks() {
 		return
 	}
-	reference, step, hasChanged := r.sampleProgress(now), r.getNoteStep(), false
+	reference, step, hasChanged := h.sampleProgress(now), h.getNoteStep(), false
 	storedCount, auditedCount := min(reference.storedCount, reference.medianStoredCount), min(reference.auditedCount, reference.medianEndorsedCount)
-	faulty := r.findFaultyHolders(now)
-	for creator, wasLagging := range r.isLagging {
+	faulty := h.findFaultyHolders(now)
+	for creator, wasLagging := range h.isLagging {
 		lagThreshold := 2
 		if wasLagging {
 			lagThreshold = 3
 		}
-		endorsed := r.countEndorsed(creator)
-		storesTooFew := 3*max(r.noted[creator]+step, endorsed) < lagThreshold*storedCount
+		endorsed := h.countEndorsed(creator)
+		storesTooFew := 3*max(h.noted[creator]+step, endorsed) < lagThreshold*storedCount
 		endorsesTooFew := auditedCount >= step && 3*endorsed < lagThreshold*auditedCount
-		hasStopped := max(endorsed, r.endorsedCounts[creator].median)+step <= auditedCount
-		r.isLagging[creator] = creator != r.creator && (storesTooFew || endorsesTooFew || hasStopped || faulty.Has(creator))
-		hasChanged = hasChanged || r.isLagging[creator] != wasLagging
+		hasStopped := max(endorsed, h.endorsedCounts[creator].median)+step <= auditedCount
+		h.isLagging[creator] = creator != h.creator && (storesTooFew || endorsesTooFew || hasStopped || faulty.Has(creator))
+		hasChanged = hasChanged || h.isLagging[creator] != wasLagging
 	}
-	if !r.hasJudgedHolders && (storedCount >= 2*step || auditedCount >= step || r.hasEveryHolderNoted()) {
-		r.hasJudgedHolders, hasChanged = true, true
+	if !h.hasJudgedHolders && (storedCount >= 2*step || auditedCount >= step || h.hasEveryHolderNoted()) {
+		h.hasJudgedHolders, hasChanged = true, true
 	}
 	if hasChanged {
-		r.planActiveStripes()
+		h.planActiveStripes()
 	}
 }
 
-func (r *Round) hasEveryHolderNoted() bool {
-	for creator, progress := range r.noted {
-		if progress == 0 && r.Layout.IsPrimaryHolder(creator) {
+func (h *holders) hasEveryHolderNoted() bool {
+	for creator, progress := range h.noted {
+		if progress == 0 && h.Layout.IsPrimaryHolder(creator) {
 			return false
 		}
 	}
 	return true
 }
 
-func (r *Round) planActiveStripes() {
-	active, depth := r.Layout.FindHolders(func(_, creator int) bool { return r.isLagging[creator] })
-	r.activeByCreator, r.activeChunks, r.activeDepth = active, r.primaryChunks|r.getChunks(active[r.creator]), depth
-	r.linkToHolders(active[r.creator])
+func (h *holders) planActiveStripes() {
+	active, depth := h.Layout.FindHolders(func(_, creator int) bool { return h.isLagging[creator] })
+	h.activeByCreator, h.activeChunks, h.activeDepth = active, h.primaryChunks|h.getChunks(active[h.creator]), depth
+	h.linkToHolders(active[h.creator])
 	getLoad := func(creator int) float64 {
-		return r.Layout.GetLoad(creator, active[creator]|r.Layout.GetAuditStripes(creator))
+		return h.Layout.GetLoad(creator, active[creator]|h.Layout.GetAuditStripes(creator))
 	}
 	lessBusyCount := 0
-	for creator, isLagging := range r.isLagging {
-		if !isLagging && getLoad(creator) < getLoad(r.creator) {
+	for creator, isLagging := range h.isLagging {
+		if !isLagging && getLoad(creator) < getLoad(h.creator) {
 			lessBusyCount++
 		}
 	}
-	r.isAuditStripeDeferred = r.Layout.IsDrawn() && (!r.hasJudgedHolders || lessBusyCount >= voting.GetApprovalThreshold(len(active)))
+	h.isAuditStripeDeferred = h.Layout.IsDrawn() && (!h.hasJudgedHolders || lessBusyCount >= voting.GetApprovalThreshold(len(active)))
 }
 
 // getReach returns the chunks for which the node may be needed when their holders are overdue by lateness. The depth beyond
 // activeDepth doubles with each HolderTimeout. That outruns the link, and keeps a short delay from causing a flood.
-func (r *Round) getReach(activeDepth int, lateness time.Duration, maxDepth int) update.ChunkSet {
-	doublingCount := min(lateness/r.timing.HolderTimeout(), maxDoublingCount)
-	depth := min(activeDepth+(r.Layout.GetReplicationFactor()+1)/2<<doublingCount, maxDepth)
-	if _, isCached := r.chunksByDepth[depth]; !isCached {
-		r.chunksByDepth[depth] = r.getChunks(r.Layout.GetActiveStripes(r.creator, depth))
+func (h *holders) getReach(activeDepth int, lateness time.Duration, maxDepth int) update.ChunkSet {
+	doublingCount := min(lateness/h.timing.HolderTimeout(), maxDoublingCount)
+	depth := min(activeDepth+(h.Layout.GetReplicationFactor()+1)/2<<doublingCount, maxDepth)
+	if _, isCached := h.chunksByDepth[depth]; !isCached {
+		h.chunksByDepth[depth] = h.getChunks(h.Layout.GetActiveStripes(h.creator, depth))
 	}
-	return r.chunksByDepth[depth]
+	return h.chunksByDepth[depth]
 }
 
 // readRefusals replaces at once the holders that have refused an update and will not endorse it. A sixth of all honest
 // updates have one mistaken refusal. An update with more than half a stripe's holders against it waits for readEndorsements (journal/load-by-capacity.md).
-func (r *Round) readRefusals() {
-	for slot := range r.Consensus.GetTimely().Without(r.Consensus.GetResolved()).All() {
-		e, participant := &r.entries[slot], genesis.Participant(slot)
+func (h *holders) readRefusals() {
+	for slot := range h.Consensus.GetTimely().Without(h.Consensus.GetResolved()).All() {
+		e, participant := &h.entries[slot], genesis.Participant(slot)
 		e.declined = 0
-		if count := r.Consensus.CountRefusals(participant); count == 0 || count > (r.Layout.GetReplicationFactor()+1)/2 {
+		if count := h.Consensus.CountRefusals(participant); count == 0 || count > (h.Layout.GetReplicationFactor()+1)/2 {
 			continue
 		}
-		for stripe := range r.getWholeStripes(r.getReach(r.activeDepth, 0, r.Layout.GetNodeCount()) &^ r.activeChunks).All() {
-			hasDeclined := func(creator int) bool { return r.Consensus.HasDeclined(creator, participant, stripe) }
+		for stripe := range h.getWholeStripes(h.getReach(h.activeDepth, 0, h.Layout.GetNodeCount()) &^ h.activeChunks).All() {
+			hasDeclined := func(creator int) bool { return h.Consensus.HasDeclined(creator, participant, stripe) }
 			isDecliningHolder := func(creator int) bool {
-				return r.activeByCreator[creator].Contains(stripe) && !r.isLagging[creator] && hasDeclined(creator)
+				return h.activeByCreator[creator].Contains(stripe) && !h.isLagging[creator] && hasDeclined(creator)
 			}
-			if !slices.ContainsFunc(r.Layout.GetOrder(stripe)[:min(2*r.activeDepth, len(r.isLagging))], isDecliningHolder) {
+			if !slices.ContainsFunc(h.Layout.GetOrder(stripe)[:min(2*h.activeDepth, len(h.isLagging))], isDecliningHolder) {
 				continue
 			}
-			depth, _ := r.Layout.FindSufficientDepth(stripe, func(creator int) bool { return !r.isLagging[creator] && !hasDeclined(creator) })
-			if r.Layout.GetRank(stripe, r.creator) < depth {
-				e.declined |= r.Geometry.GetPieceChunks(stripe)
+			depth, _ := h.Layout.FindSufficientDepth(stripe, func(creator int) bool { return !h.isLagging[creator] && !hasDeclined(creator) })
+			if h.Layout.GetRank(stripe, h.creator) < depth {
+				e.declined |= h.Geometry.GetPieceChunks(stripe)
 			}
 		}
 	}
 }
 
 // readEndorsements finds the pieces that still lack enough endorsements, one HolderTimeout after this node gave its own (journal/load-by-capacity.md).
-func (r *Round) readEndorsements(now time.Duration) {
-	closedAt, isClosed := r.closedAt.Get()
-	timeout := r.timing.HolderTimeout()
+func (h *holders) readEndorsements(now time.Duration) {
+	closedAt, isClosed := h.closedAt.Get()
+	timeout := h.timing.HolderTimeout()
 	if !isClosed || now < closedAt+timeout {
 		return
 	}
-	due := r.Consensus.GetTimely().Without(r.Consensus.GetResolved())
+	due := h.Consensus.GetTimely().Without(h.Consensus.GetResolved())
 	for slot := range due.All() {
-		if e := &r.entries[slot]; e.state != stateRevealed || r.primaryChunks&^e.audited != 0 || now < e.auditedAt+timeout {
+		if e := &h.entries[slot]; e.state != stateRevealed || h.primaryChunks&^e.audited != 0 || now < e.auditedAt+timeout {
 			due.Remove(slot)
 		}
 	}
-	budget := r.labCount * r.Geometry.ChunksPerPiece / busyDivisor
-	for index := range r.entries {
-		if index != int(r.Self) {
-			budget -= (r.entries[index].stored &^ (r.activeChunks | r.auditChunks | r.relayed[index] | r.entries[index].declined)).Count()
+	budget := h.labCount * h.Geometry.ChunksPerPiece / busyDivisor
+	for index := range h.entries {
+		if index != int(h.Self) {
+			budget -= (h.entries[index].stored &^ (h.activeChunks | h.auditChunks | h.relayed[index] | h.entries[index].declined)).Count()
 		}
 	}
 	// More than f holders may be slow without lagging. Late in the grace period, a node with an idle link therefore takes any piece.
-	graceEnd, _ := r.Consensus.GetGraceEnd()
-	isUrgent := r.hasActivePieces && now >= graceEnd-r.timing.Grace()/2
-	for slot, unendorsed := range r.listUnendorsedChunks(due) {
-		e := &r.entries[slot]
+	graceEnd, _ := h.Consensus.GetGraceEnd()
+	isUrgent := h.hasActivePieces && now >= graceEnd-h.timing.Grace()/2
+	for slot, unendorsed := range h.listUnendorsedChunks(due) {
+		e := &h.entries[slot]
 		if e.unendorsed&^unendorsed != 0 {
 			e.progressAt = now
 		}
-		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || r.busyAt < now || isUrgent) {
+		if e.unendorsed, e.substituted = unendorsed, 0; unendorsed != 0 && (budget > 0 || h.busyAt < now || isUrgent) {
 			// The first 2f+1 holders include enough correct ones, and two more make up for each that refuses by mistake.
 			// A chunk that no holder offers may need any node as a relay.
-			maxDepth := 2*(r.Config.FaultBound()+r.Consensus.CountRefusals(genesis.Participant(slot))) + 1
+			maxDepth := 2*(h.Config.FaultBound()+h.Consensus.CountRefusals(genesis.Participant(slot))) + 1
 			if isUrgent {
-				maxDepth = r.Layout.GetNodeCount()
+				maxDepth = h.Layout.GetNodeCount()
 			}
-			reach := r.getReach(r.activeDepth, now-max(max(closedAt, e.auditedAt)+timeout, r.busyAt), maxDepth)
-			e.substituted = unendorsed&reach | r.removeOffered(genesis.Participant(slot), unendorsed&^reach&^e.stored)
-			budget -= (e.substituted &^ e.stored &^ r.activeChunks).Count()
+			reach := h.getReach(h.activeDepth, now-max(max(closedAt, e.auditedAt)+timeout, h.busyAt), maxDepth)
+			e.substituted = unendorsed&reach | h.removeOffered(genesis.Participant(slot), unendorsed&^reach&^e.stored)
+			budget -= (e.substituted &^ e.stored &^ h.activeChunks).Count()
 		}
 	}
 }
 
-func (r *Round) listUnendorsedChunks(participants lattice.Bits) []update.ChunkSet {
-	unendorsed := make([]update.ChunkSet, len(r.entries))
-	for stripe := 0; stripe < r.Layout.GetStripeCount() && !participants.IsEmpty(); stripe++ {
-		chunks := r.Geometry.GetPieceChunks(stripe)
-		for slot := range participants.Without(r.Consensus.GetEnoughEndorsed(stripe)).All() {
+func (h *holders) listUnendorsedChunks(participants lattice.Bits) []update.ChunkSet {
+	unendorsed := make([]update.ChunkSet, len(h.entries))
+	for stripe := 0; stripe < h.Layout.GetStripeCount() && !participants.IsEmpty(); stripe++ {
+		chunks := h.Geometry.GetPieceChunks(stripe)
+		for slot := range participants.Without(h.Consensus.GetEnoughEndorsed(stripe)).All() {
 			unendorsed[slot] |= chunks
 		}
 	}
@@ -296,14 +306,14 @@ func (r *Round) listUnendorsedChunks(participants lattice.Bits) []update.ChunkSe
 // selectMostlyStoredChunks returns the chunks, other than active ones, that the node stores for more than half of the labs. It
 // fetches those of the other labs too, because a substitute that so many endorsements need is also needed to attest the stripe.
 // From the cut on, an eighth of the labs suffices on a drawn ring, whose stripes are short enough to complete during the vote (journal/overlapped-tail.md).
-func (r *Round) selectMostlyStoredChunks() (chunks update.ChunkSet) {
-	threshold := r.labCount / 2
-	if r.demand != nil && r.Layout.IsDrawn() {
-		threshold = r.labCount / 8
+func (h *holders) selectMostlyStoredChunks() (chunks update.ChunkSet) {
+	threshold := h.labCount / 2
+	if h.demand != nil && h.Layout.IsDrawn() {
+		threshold = h.labCount / 8
 	}
 	var counts [update.MaxChunkCount]int
-	for participant := range r.entries {
-		for index := range (r.entries[participant].stored &^ r.activeChunks &^ r.auditChunks).All() {
+	for participant := range h.entries {
+		for index := range (h.entries[participant].stored &^ h.activeChunks &^ h.auditChunks).All() {
 			counts[index]++
 			if counts[index] > threshold {
 				chunks |= 1 << index

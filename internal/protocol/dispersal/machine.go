@@ -120,7 +120,7 @@ func (m *Machine) OpenRound(now time.Duration, options RoundOptions) *Round {
 	m.setBaseNeighbors(options.Config, options.Layout, options.Self)
 	m.round = newRound(now, m, options)
 	if m.round.isFull() && m.ownTransferTime > 0 {
-		m.round.transferTimes = []time.Duration{m.ownTransferTime}
+		m.round.advisor.transferTimes = []time.Duration{m.ownTransferTime}
 	}
 	for _, id := range m.connected {
 		m.round.addPeer(id)
@@ -131,7 +131,7 @@ func (m *Machine) OpenRound(now time.Duration, options RoundOptions) *Round {
 // CloseRound discards the open round, if any, and its pending output. The caller must not use that Round afterwards.
 func (m *Machine) CloseRound() {
 	if m.round != nil {
-		m.round.avoidSlowReceivers()
+		m.round.publisher.avoidSlowReceivers()
 		m.round.decayFloodCosts()
 	}
 	m.round, m.ready = nil, Ready{Output: m.ready.Output, Measurements: m.ready.Measurements}

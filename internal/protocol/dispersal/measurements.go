@@ -75,40 +75,40 @@ type uploadMeter struct {
 	isResumed bool
 }
 
-func (r *Round) measureUpload(now time.Duration) {
-	own, acknowledgedCount, receiverCount, waitingCount := r.publication, 0, 0, 0
+func (pub *publisher) measureUpload(now time.Duration) {
+	own, acknowledgedCount, receiverCount, waitingCount := pub.publication, 0, 0, 0
 	since, isBusy := own.meter.busySince.Get()
 	wasCongested := own.meter.isCongested
-	if own.meter.isCongested = false; !isBusy || own.wasComplete || r.isDecided {
+	if own.meter.isCongested = false; !isBusy || own.wasComplete || pub.isDecided {
 		return
 	}
-	for _, p := range r.fullPeers {
-		acknowledged := p.sentOwn & *r.getAvailable(p, r.Self)
+	for _, p := range pub.fullPeers {
+		acknowledged := p.sentOwn & *pub.getAvailable(p, pub.Self)
 		acknowledgedCount += acknowledged.Count()
 		receiverCount += min(p.sentOwn.Count(), 1)
 		waitingCount += min((p.sentOwn &^ acknowledged).Count(), 1)
 	}
 	own.meter.busyFor, own.meter.busySince = own.meter.busyFor+now-since, machine.At(now)
-	own.meter.isCongested = own.meter.busyFor >= r.timing.ChunkTimeout() && (2*waitingCount > receiverCount || wasCongested && waitingCount > 0)
+	own.meter.isCongested = own.meter.busyFor >= pub.timing.ChunkTimeout() && (2*waitingCount > receiverCount || wasCongested && waitingCount > 0)
 	if waitingCount == 0 {
 		own.meter.busySince.Clear()
 	}
 	// The first acknowledgements take a round trip, which says nothing about the rate.
-	if !own.meter.isResumed && (own.meter.busyFor >= r.timing.ChunkTimeout()/2 || own.acknowledged == r.Geometry.GetAllChunks()) {
-		bitCount := float64(max(acknowledgedCount, own.acknowledged.Count(), 1) * r.Geometry.ChunkBytes * 8)
-		r.machine.measurements.UplinkMbit = max(bitCount/float64(own.meter.busyFor.Microseconds()+1), minUplinkMbit)
+	if !own.meter.isResumed && (own.meter.busyFor >= pub.timing.ChunkTimeout()/2 || own.acknowledged == pub.Geometry.GetAllChunks()) {
+		bitCount := float64(max(acknowledgedCount, own.acknowledged.Count(), 1) * pub.Geometry.ChunkBytes * 8)
+		pub.machine.measurements.UplinkMbit = max(bitCount/float64(own.meter.busyFor.Microseconds()+1), minUplinkMbit)
 	}
 }
 
 // finishUploadMeasurement lowers a light node's rate by the chunks that holders had to request again, for which the advice must leave
 // time too. Each neighbour can add at most one payload.
-func (r *Round) finishUploadMeasurement() {
-	own, m, sentCount := r.publication, r.machine, 0
-	for _, p := range r.fullPeers {
+func (pub *publisher) finishUploadMeasurement() {
+	own, m, sentCount := pub.publication, pub.machine, 0
+	for _, p := range pub.fullPeers {
 		sentCount += p.sentOwn.Count()
 	}
-	if m.wasUploadIncomplete = !own.wasComplete; own.wasComplete && m.measurements.UplinkMbit > 0 && !r.isFull() && sentCount > r.Geometry.ChunkCount {
-		m.measurements.UplinkMbit = max(m.measurements.UplinkMbit*float64(r.Geometry.ChunkCount)/float64(sentCount), minUplinkMbit)
+	if m.wasUploadIncomplete = !own.wasComplete; own.wasComplete && m.measurements.UplinkMbit > 0 && !pub.isFull() && sentCount > pub.Geometry.ChunkCount {
+		m.measurements.UplinkMbit = max(m.measurements.UplinkMbit*float64(pub.Geometry.ChunkCount)/float64(sentCount), minUplinkMbit)
 	}
 }
 
@@ -121,47 +121,47 @@ type transferMeter struct {
 	isDone        bool
 }
 
-func (r *Round) measureTransfer(now time.Duration) {
-	meter := &r.transferMeter
-	closedAt, isClosed := r.closedAt.Get()
+func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
+	meter := &a.transferMeter
+	closedAt, isClosed := a.closedAt.Get()
 	if !isClosed || meter.isDone {
 		return
 	}
-	endorsed := r.Consensus.GetTimely()
+	endorsed := a.Consensus.GetTimely()
 	timelyCount := endorsed.Count()
-	for stripe := 0; stripe < r.Layout.GetStripeCount() && !endorsed.IsEmpty(); stripe++ {
-		endorsed = endorsed.Without(endorsed.Without(r.Consensus.GetEnoughEndorsed(stripe)))
+	for stripe := 0; stripe < a.Layout.GetStripeCount() && !endorsed.IsEmpty(); stripe++ {
+		endorsed = endorsed.Without(endorsed.Without(a.Consensus.GetEnoughEndorsed(stripe)))
 	}
 	if count := endorsed.Count(); count > meter.endorsedCount {
 		meter.endorsedCount, meter.endorsedAt = count, now
 	}
-	graceEnd, _ := r.Consensus.GetGraceEnd()
+	graceEnd, _ := a.Consensus.GetGraceEnd()
 	isComplete := stragglerDivisor*(timelyCount-meter.endorsedCount) < timelyCount
 	// A refused update is resolved without endorsements, and is not a slow one. A single pending one says more about its lab than about the links.
-	pendingCount := r.Consensus.GetTimely().Without(endorsed).Without(r.Consensus.GetResolved()).Count()
-	hasRunOutOfTime := pendingCount > 1 && stragglerDivisor*pendingCount >= timelyCount && now >= graceEnd-r.timing.Feedback()
-	if meter.isDone = isComplete || hasRunOutOfTime || r.demand != nil; !meter.isDone {
+	pendingCount := a.Consensus.GetTimely().Without(endorsed).Without(a.Consensus.GetResolved()).Count()
+	hasRunOutOfTime := pendingCount > 1 && stragglerDivisor*pendingCount >= timelyCount && now >= graceEnd-a.timing.Feedback()
+	if meter.isDone = isComplete || hasRunOutOfTime || hasCut; !meter.isDone {
 		return
 	}
 	// If the endorsements follow the keys at once, the transfer ended at an unknown earlier time.
 	var sample time.Duration
 	if hasRunOutOfTime {
 		factor := min(float64(timelyCount)/float64(max(meter.endorsedCount, 1)), maxExtrapolation)
-		sample = time.Duration(factor * float64(now-r.getMedianHeaderTime(closedAt)))
-	} else if meter.endorsedAt > closedAt+r.timing.ProgressTimeout() {
-		sample = meter.endorsedAt - r.getMedianHeaderTime(closedAt)
-	} else if r.machine.ownTransferTime == 0 {
-		sample = r.estimateOwnDownloadTime()
+		sample = time.Duration(factor * float64(now-a.getMedianHeaderTime(closedAt)))
+	} else if meter.endorsedAt > closedAt+a.timing.ProgressTimeout() {
+		sample = meter.endorsedAt - a.getMedianHeaderTime(closedAt)
+	} else if a.machine.ownTransferTime == 0 {
+		sample = a.estimateOwnDownloadTime()
 	}
 	// The value decays from the node's own, so that no neighbour's report is passed on.
-	previous := cmp.Or(r.machine.ownTransferTime, min(r.machine.restoredTransferTime, r.timing.MaxPublishLead()+r.timing.Grace()))
-	r.machine.ownTransferTime = min(max(sample, previous*7/8, time.Millisecond), maxTransferTime)
-	r.machine.measurements.TransferTime = r.machine.ownTransferTime
+	previous := cmp.Or(a.machine.ownTransferTime, min(a.machine.restoredTransferTime, a.timing.MaxPublishLead()+a.timing.Grace()))
+	a.machine.ownTransferTime = min(max(sample, previous*7/8, time.Millisecond), maxTransferTime)
+	a.machine.measurements.TransferTime = a.machine.ownTransferTime
 }
 
 // estimateOwnDownloadTime extrapolates from the time between header and last chunk of the fastest two thirds of the updates.
 // It gives a first value after a round whose transfer ended before the closing, as the cautious first advice makes it do.
-func (r *Round) estimateOwnDownloadTime() time.Duration {
+func (r *roundState) estimateOwnDownloadTime() time.Duration {
 	times := []time.Duration{0}
 	for index := range r.entries {
 		if e := &r.entries[index]; e.header != nil {
@@ -173,10 +173,10 @@ func (r *Round) estimateOwnDownloadTime() time.Duration {
 }
 
 // getMedianHeaderTime returns when the median header arrived, or latest if that is earlier.
-func (r *Round) getMedianHeaderTime(latest time.Duration) time.Duration {
+func (a *advisor) getMedianHeaderTime(latest time.Duration) time.Duration {
 	times := []time.Duration{latest}
-	for index := range r.entries {
-		if e := &r.entries[index]; e.header != nil {
+	for index := range a.entries {
+		if e := &a.entries[index]; e.header != nil {
 			times = append(times, min(e.headerAt, latest))
 		}
 	}

@@ -58,12 +58,12 @@ func appendHolders(neighbors []genesis.Participant, config *genesis.Config, self
 }
 
 // linkToHolders gives a substitute sourceCount sources of each of stripes, until the round ends.
-func (r *Round) linkToHolders(stripes availability.StripeSet) {
-	m := r.machine
+func (h *holders) linkToHolders(stripes availability.StripeSet) {
+	m := h.machine
 	neighbors := slices.Concat(m.base, m.sources)
-	for stripe := range (stripes &^ r.Layout.GetPrimaryStripes(r.creator)).All() {
-		holders := slices.DeleteFunc(slices.Clone(r.Layout.GetOrder(stripe)[:r.Layout.GetReplicationFactor()]), func(creator int) bool { return r.isLagging[creator] })
-		neighbors = appendHolders(neighbors, r.Config, r.Self, holders, sourceCount)
+	for stripe := range (stripes &^ h.Layout.GetPrimaryStripes(h.creator)).All() {
+		holders := slices.DeleteFunc(slices.Clone(h.Layout.GetOrder(stripe)[:h.Layout.GetReplicationFactor()]), func(creator int) bool { return h.isLagging[creator] })
+		neighbors = appendHolders(neighbors, h.Config, h.Self, holders, sourceCount)
 	}
 	if sources := neighbors[len(m.base):]; min(len(sources), maxAddedSources) > len(m.sources) {
 		m.sources = sources[:min(len(sources), maxAddedSources)]
@@ -153,10 +153,10 @@ func (s *neighborSet) isIsolated() bool { return 3*s.countConnected(s.base) <= l
 // rotateNeighbors replaces the idle temporary neighbours while the node is isolated, lacks a source or cannot upload.
 // Otherwise a lab adds one at doubling intervals, which fetches whatever did not reach the network (journal/payload-transfer.md).
 func (r *Round) rotateNeighbors(now time.Duration) {
-	m, own := r.machine, r.publication
+	m, own := r.machine, r.publisher.publication
 	isIsolated, addedCount := m.isIsolated(), 0
 	switch {
-	case isIsolated || r.starvedChunks != 0 || (r.isUploading() && own.attemptCount > 0):
+	case isIsolated || r.deliveries.starvedChunks != 0 || (r.publisher.isUploading() && own.attemptCount > 0):
 		addedCount = maxTemporaryNeighbors
 	case own != nil && now >= own.nextReadBack && !(r.isFull() && r.Consensus.GetResolved().Has(int(r.Self))):
 		addedCount, own.nextReadBack = 1, now+2*(now-own.releasedAt)
@@ -176,7 +176,7 @@ func (r *Round) rotateNeighbors(now time.Duration) {
 	}
 	isHolder := func(id genesis.Participant) bool {
 		creator, _ := r.Config.CreatorIndex(id)
-		return isCandidate(id) && r.getChunks(r.Layout.GetPrimaryStripes(creator))&r.starvedChunks != 0
+		return isCandidate(id) && r.getChunks(r.Layout.GetPrimaryStripes(creator))&r.deliveries.starvedChunks != 0
 	}
 	for range addedCount {
 		replaced := slices.IndexFunc(m.temporary, isIdle)
@@ -185,7 +185,7 @@ func (r *Round) rotateNeighbors(now time.Duration) {
 		}
 		// Every other one is a primary holder of a missing chunk. The only correct holder may be any node, though.
 		id, isFound := genesis.Participant(0), false
-		if m.prefersHolder = !m.prefersHolder; m.prefersHolder && r.starvedChunks != 0 {
+		if m.prefersHolder = !m.prefersHolder; m.prefersHolder && r.deliveries.starvedChunks != 0 {
 			id, isFound = m.rotation.Next(isHolder)
 		}
 		if !isFound {

@@ -61,7 +61,7 @@ type link struct {
 }
 
 // findPeer returns a connected peer, or nil.
-func (r *Round) findPeer(id genesis.Participant) *peer {
+func (r *roundState) findPeer(id genesis.Participant) *peer {
 	if int(id) >= len(r.peersByID) || r.peersByID[id] == nil || r.peersByID[id].link == nil {
 		return nil
 	}
@@ -69,7 +69,7 @@ func (r *Round) findPeer(id genesis.Participant) *peer {
 }
 
 // getAvailable returns the element of p.available for participant, or nil if the link does not carry that payload.
-func (r *Round) getAvailable(p *peer, participant genesis.Participant) *update.ChunkSet {
+func (r *roundState) getAvailable(p *peer, participant genesis.Participant) *update.ChunkSet {
 	switch {
 	case p.isFull && r.isFull():
 		return &p.available[participant]
@@ -90,8 +90,8 @@ func (r *Round) addPeer(id genesis.Participant) {
 	if p.isFull && r.isFull() {
 		payloadCount = len(r.entries)
 	}
-	p.link = &link{available: make([]update.ChunkSet, payloadCount), outbox: Message{IsHello: true, Interest: r.interest}}
-	p.asLab, p.asHolder = source{peer: p, requests: r.labRequests}, source{peer: p, requests: r.holderRequests}
+	p.link = &link{available: make([]update.ChunkSet, payloadCount), outbox: Message{IsHello: true, Interest: r.downloads.interest}}
+	p.asLab, p.asHolder = source{peer: p, requests: r.downloads.labRequests}, source{peer: p, requests: r.downloads.holderRequests}
 	if r.peers = append(r.peers, p); p.isFull {
 		r.fullPeers = append(r.fullPeers, p)
 	}
@@ -100,7 +100,7 @@ func (r *Round) addPeer(id genesis.Participant) {
 
 func (r *Round) removePeer(now time.Duration, id genesis.Participant) {
 	if p := r.findPeer(id); p != nil {
-		r.cancelRequests(p)
+		r.downloads.cancelRequests(p)
 		p.link = nil
 		isRemoved := func(other *peer) bool { return other == p }
 		r.peers, r.fullPeers = slices.DeleteFunc(r.peers, isRemoved), slices.DeleteFunc(r.fullPeers, isRemoved)
@@ -110,13 +110,13 @@ func (r *Round) removePeer(now time.Duration, id genesis.Participant) {
 
 // repeatHellos makes the full neighbours announce everything again.
 func (r *Round) repeatHellos(now time.Duration) {
-	if !r.needsHello || now < r.nextHello {
+	if !r.downloads.needsHello || now < r.downloads.nextHello {
 		return
 	}
-	r.needsHello, r.nextHello = false, now+r.timing.ChunkTimeout()
+	r.downloads.needsHello, r.downloads.nextHello = false, now+r.timing.ChunkTimeout()
 	for _, p := range r.peers {
 		clear(p.available)
-		p.outbox.IsHello, p.outbox.Interest = true, r.interest
+		p.outbox.IsHello, p.outbox.Interest = true, r.downloads.interest
 	}
 }
 
@@ -124,45 +124,45 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	if err := r.validateMessage(p, message); err != nil {
 		return err
 	}
-	r.meter.lastInputAt, p.lastMessageAt = now, now
+	r.downloads.meter.lastInputAt, p.lastMessageAt = now, now
 	isHandshake := message.IsHello || message.IsReply
 	if isHandshake {
 		r.ready.Charges = append(r.ready.Charges, machine.Charge{Peer: p.id, Cost: handshakeCost})
 	}
 	if message.IsHello {
-		r.cancelRequests(p)
+		r.downloads.cancelRequests(p)
 		clear(p.available)
 		p.deferred = nil
-		p.outbox.IsReply, p.outbox.Interest = true, r.interest
+		p.outbox.IsReply, p.outbox.Interest = true, r.downloads.interest
 	}
 	if isHandshake {
 		wasOpen := p.isOpen
 		p.isOpen, p.interest, p.activeAt = true, 0, now
-		if !wasOpen && r.isUploading() && slices.Contains(r.machine.base, p.id) {
-			r.reassignUnsentChunks()
+		if !wasOpen && r.publisher.isUploading() && slices.Contains(r.machine.base, p.id) {
+			r.publisher.reassignUnsentChunks()
 		}
 		p.outbox.FirstCopies, p.outbox.Announcements = p.assigned, nil
-		r.receiveTransferTime(p, message.TransferMilliseconds)
+		r.advisor.receiveTransferTime(p, message.TransferMilliseconds)
 		r.sendClosing(p)
 	}
 	if added := message.Interest &^ p.interest; added != 0 || isHandshake {
 		p.interest |= added
 		r.announceStored(p, added)
 	}
-	if r.isUploading() {
+	if r.publisher.isUploading() {
 		p.confirmedCount += int(min(message.ReceivedCount, uint64(p.sentCount-p.confirmedCount)))
 	}
 	if r.isFull() {
-		r.receiveFirstCopies(p, message.FirstCopies)
+		r.downloads.receiveFirstCopies(p, message.FirstCopies)
 		for participant, index := range message.Rejections.All() {
-			r.failRequest(now, p, chunkKey{participant, index})
+			r.downloads.failRequest(now, p, chunkKey{participant, index})
 		}
 	}
 	for participant, index := range message.Announcements.All() {
 		*r.getAvailable(p, participant) |= 1 << index
 	}
 	r.scheduleStep(now)
-	return errors.Join(r.serveRequests(now, p, message.Requests), r.receiveClosing(now, p, message))
+	return errors.Join(r.uploads.serveRequests(now, p, message.Requests), r.receiveClosing(now, p, message))
 }
 
 func (r *Round) validateMessage(p *peer, message *Message) error {
@@ -194,8 +194,8 @@ func (r *Round) announceStored(p *peer, indexes update.ChunkSet) {
 	p.outbox.Announcements.Add(p.id, r.entries[p.id].stored)
 	for index := 0; p.isFull && index < len(r.entries); index++ {
 		chunks := r.entries[index].stored & indexes
-		if index == int(r.Self) && r.publication != nil {
-			if r.publication.offersAll || r.publication.wasComplete {
+		if index == int(r.Self) && r.publisher.publication != nil {
+			if r.publisher.publication.offersAll || r.publisher.publication.wasComplete {
 				p.offered |= indexes
 			}
 			chunks = p.offered & (indexes | p.assigned)
@@ -231,7 +231,7 @@ func (r *Round) sendMessages() {
 func (r *Round) mayDelayOutbox(p *peer) bool {
 	m := &p.outbox
 	hasOnlyAnnouncements := !m.IsHello && !m.IsReply && m.Interest|m.FirstCopies == 0 && len(m.Requests)+len(m.Rejections) == 0
-	return hasOnlyAnnouncements && len(r.queue) >= backlogUpdateCount && r.backlog != priorityNone && r.lastStep < p.sentAt+r.timing.TransferPoll()
+	return hasOnlyAnnouncements && len(r.downloads.queue) >= backlogUpdateCount && r.downloads.backlog != priorityNone && r.lastStep < p.sentAt+r.timing.TransferPoll()
 }
 
 func (r *Round) sendOutbox(p *peer) {

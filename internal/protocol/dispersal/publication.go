@@ -12,6 +12,16 @@ import (
 
 const maxAttemptDoublings = 2
 
+// publisher is the lab's side of a Round, on full and light nodes alike. It knows nothing of the holder's downloads.
+type publisher struct {
+	*roundState
+
+	// publication is nil until Release.
+	publication *publication
+	// isUplinkFast says that the neighbours have confirmed chunks at fastUplinkMbit, or minNominalShare of the link rate, during the own upload.
+	isUplinkFast bool
+}
+
 // publication is the upload of the own payload. In each attempt the lab assigns every unacknowledged chunk to one
 // neighbour as a first copy. It offers further copies only of acknowledged chunks, and from the second attempt on.
 type publication struct {
@@ -38,66 +48,66 @@ type publication struct {
 // Only the first call has an effect (journal/source-selection.md).
 func (r *Round) Release(now time.Duration, key Key) {
 	e := &r.entries[r.Self]
-	if r.publication != nil || (e.state != stateUnknown && e.id != key.ID) {
+	if r.publisher.publication != nil || (e.state != stateUnknown && e.id != key.ID) {
 		return
 	}
 	r.selectPayload(key.ID)
 	meter := uploadMeter{isResumed: e.stored == r.Geometry.GetAllChunks()}
 	e.stored = r.Geometry.GetAllChunks()
 	// Holders request nothing before the header has reached them.
-	r.publication = &publication{
+	r.publisher.publication = &publication{
 		key: key, meter: meter, releasedAt: now, attemptAt: now, activeAt: now + r.timing.Feedback(), nextReadBack: now + r.timing.ChunkTimeout(),
-		expectedMbit: r.getExpectedUplinkMbit(r.machine.measurements),
+		expectedMbit: r.advisor.getExpectedUplinkMbit(r.machine.measurements),
 	}
 	uploadTime := getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, cmp.Or(r.machine.measurements.UplinkMbit, r.linkMbit))
-	r.publication.offersAll = r.isFull() && uploadTime < 2*r.timing.ChunkTimeout()
-	r.assignFirstCopies()
-	r.offerFurtherCopies(now)
+	r.publisher.publication.offersAll = r.isFull() && uploadTime < 2*r.timing.ChunkTimeout()
+	r.publisher.assignFirstCopies()
+	r.publisher.offerFurtherCopies(now)
 	r.revealKey()
 	r.scheduleStep(now)
 }
 
 // MarkDecided ends the search for receivers of the own payload, which the node still serves.
 func (r *Round) MarkDecided() {
-	if r.publication != nil && !r.isDecided {
-		r.finishUploadMeasurement()
+	if r.publisher.publication != nil && !r.isDecided {
+		r.publisher.finishUploadMeasurement()
 	}
 	if !r.isDecided {
 		r.disconnectFlooders()
 	}
 	r.isDecided = true
-	r.saveMeasurements()
+	r.advisor.saveMeasurements()
 }
 
-func (r *Round) isUploading() bool {
-	return r.publication != nil && r.publication.acknowledged != r.Geometry.GetAllChunks() && !r.isDecided
+func (pub *publisher) isUploading() bool {
+	return pub.publication != nil && pub.publication.acknowledged != pub.Geometry.GetAllChunks() && !pub.isDecided
 }
 
 // offerChunks lets p request chunks of the own payload. A full node's neighbours have said which ones they need.
-func (r *Round) offerChunks(p *peer, chunks update.ChunkSet) {
-	if r.isFull() {
+func (pub *publisher) offerChunks(p *peer, chunks update.ChunkSet) {
+	if pub.isFull() {
 		chunks &= p.interest | p.assigned
 	}
-	p.outbox.Announcements.Add(r.Self, chunks&^p.offered&^*r.getAvailable(p, r.Self))
+	p.outbox.Announcements.Add(pub.Self, chunks&^p.offered&^*pub.getAvailable(p, pub.Self))
 	p.offered |= chunks
 }
 
 // advancePublication ends an attempt when the upload stalls, or when most receivers are done and the rest take much longer.
-func (r *Round) advancePublication(now time.Duration) {
-	own := r.publication
+func (pub *publisher) advancePublication(now time.Duration) {
+	own := pub.publication
 	if own == nil {
 		return
 	}
 	var acknowledged, sent update.ChunkSet
 	receiverCount, doneCount := 0, 0
 	// What only a suspect receiver stores may never reach the holders, and goes to another neighbour if there is one.
-	hasOtherReceiver := slices.ContainsFunc(r.fullPeers, func(p *peer) bool { return p.isOpen && !p.isSuspect })
-	for _, p := range r.fullPeers {
+	hasOtherReceiver := slices.ContainsFunc(pub.fullPeers, func(p *peer) bool { return p.isOpen && !p.isSuspect })
+	for _, p := range pub.fullPeers {
 		if !p.isSuspect || !hasOtherReceiver {
-			acknowledged |= *r.getAvailable(p, r.Self)
+			acknowledged |= *pub.getAvailable(p, pub.Self)
 		}
 	}
-	for _, p := range r.fullPeers {
+	for _, p := range pub.fullPeers {
 		if p.assigned&^own.acknowledgedBefore != 0 && !p.hasFailed {
 			receiverCount, sent = receiverCount+1, sent|p.sentOwn
 			if p.assigned&^acknowledged == 0 {
@@ -105,29 +115,29 @@ func (r *Round) advancePublication(now time.Duration) {
 			}
 		}
 	}
-	isComplete, idleTimeout := acknowledged == r.Geometry.GetAllChunks(), r.timing.ChunkTimeout()/2
+	isComplete, idleTimeout := acknowledged == pub.Geometry.GetAllChunks(), pub.timing.ChunkTimeout()/2
 	// If the receivers are merely overloaded, each attempt adds to their load, unless it is for a few chunks.
 	attemptTimeout := idleTimeout
-	if 4*own.acknowledgedBefore.Count() < 3*r.Geometry.ChunkCount {
+	if 4*own.acknowledgedBefore.Count() < 3*pub.Geometry.ChunkCount {
 		attemptTimeout <<= min(own.attemptCount, maxAttemptDoublings)
 	}
 	if acknowledged&^own.acknowledged != 0 {
 		own.activeAt = now
 	}
 	own.acknowledged = acknowledged
-	wasCongested := r.isUplinkCongested()
-	r.measureForwarding(now)
-	if r.measureUpload(now); wasCongested && !r.isUplinkCongested() {
-		r.returnDeferredRequests()
+	wasCongested := pub.isUplinkCongested()
+	pub.measureForwarding(now)
+	if pub.measureUpload(now); wasCongested && !pub.isUplinkCongested() {
+		pub.returnDeferredRequests()
 	}
 	if isComplete && !own.wasComplete {
-		for _, p := range r.fullPeers {
+		for _, p := range pub.fullPeers {
 			p.firstAssigned = p.assigned
 		}
 	}
 	// Until then the own uplink may be the cause of resent chunks.
 	if own.wasComplete = own.wasComplete || isComplete; own.wasComplete {
-		r.markSlowReceivers()
+		pub.markSlowReceivers()
 	}
 	if 2*doneCount >= max(receiverCount, 1) {
 		own.attemptEnd.Arm(now + max(attemptTimeout, (now-own.attemptAt)/2))
@@ -135,10 +145,10 @@ func (r *Round) advancePublication(now time.Duration) {
 	// Chunks that are still queued on a slow uplink are not sent again. That wait is bounded, because silent receivers
 	// lower the measured rate by the time for which the lab waits for them.
 	queuedCount := (sent &^ acknowledged).Count()
-	queueTime := min(getTransferTime(queuedCount*r.Geometry.ChunkBytes, own.expectedMbit), r.timing.MaxAcknowledgementGap())
-	isStalled := now >= own.activeAt+attemptTimeout+max(queueTime, r.getSlowestUploadTime(queuedCount))
+	queueTime := min(getTransferTime(queuedCount*pub.Geometry.ChunkBytes, own.expectedMbit), pub.timing.MaxAcknowledgementGap())
+	isStalled := now >= own.activeAt+attemptTimeout+max(queueTime, pub.getSlowestUploadTime(queuedCount))
 	if !isComplete && (isStalled || own.attemptEnd.IsDue(now)) {
-		for _, p := range r.fullPeers {
+		for _, p := range pub.fullPeers {
 			p.hasFailed = p.assigned&^acknowledged != 0
 			p.hasEverFailed = p.hasEverFailed || p.hasFailed
 		}
@@ -146,32 +156,32 @@ func (r *Round) advancePublication(now time.Duration) {
 		own.attemptAt, own.activeAt, own.acknowledgedBefore = now, now, acknowledged
 		own.attemptEnd.Clear()
 	}
-	r.assignFirstCopies()
-	r.offerFurtherCopies(now)
+	pub.assignFirstCopies()
+	pub.offerFurtherCopies(now)
 }
 
 // offerFurtherCopies lets all neighbours request the chunks that no longer compete with first copies for the uplink.
-func (r *Round) offerFurtherCopies(now time.Duration) {
-	own, chunks := r.publication, r.publication.acknowledgedBefore
-	isComplete := own.acknowledged == r.Geometry.GetAllChunks()
-	if own.offersAll && !isComplete && own.meter.busyFor >= r.timing.ChunkTimeout() {
+func (pub *publisher) offerFurtherCopies(now time.Duration) {
+	own, chunks := pub.publication, pub.publication.acknowledgedBefore
+	isComplete := own.acknowledged == pub.Geometry.GetAllChunks()
+	if own.offersAll && !isComplete && own.meter.busyFor >= pub.timing.ChunkTimeout() {
 		own.offersAll = false
-		for _, p := range r.fullPeers {
+		for _, p := range pub.fullPeers {
 			p.offered = p.assigned | p.sentOwn
 		}
 	}
-	if r.isUplinkCongested() {
+	if pub.isUplinkCongested() {
 		chunks = 0
 	}
-	if own.offersAll || r.isDecided || (own.wasComplete && now >= own.activeAt+r.timing.ChunkTimeout()/2) {
-		chunks = r.Geometry.GetAllChunks()
+	if own.offersAll || pub.isDecided || (own.wasComplete && now >= own.activeAt+pub.timing.ChunkTimeout()/2) {
+		chunks = pub.Geometry.GetAllChunks()
 	}
 	// Faulty receivers could otherwise take the last chunks in turn, one attempt each.
-	if unacknowledged := r.Geometry.GetAllChunks() &^ own.acknowledged; own.attemptCount > 0 && 8*unacknowledged.Count() <= r.Geometry.ChunkCount {
+	if unacknowledged := pub.Geometry.GetAllChunks() &^ own.acknowledged; own.attemptCount > 0 && 8*unacknowledged.Count() <= pub.Geometry.ChunkCount {
 		chunks |= unacknowledged
 	}
-	for _, p := range r.fullPeers {
-		r.offerChunks(p, chunks)
+	for _, p := range pub.fullPeers {
+		pub.offerChunks(p, chunks)
 	}
 }
 
@@ -194,8 +204,8 @@ func (r *Round) revealKey() {
 
 // GossipOwnKey reveals the key of a full node's released payload. The caller has a quorum's signed deadline events.
 func (r *Round) GossipOwnKey() {
-	if r.isFull() && r.publication != nil {
-		r.ready.Reveals = append(r.ready.Reveals, r.publication.key)
+	if r.isFull() && r.publisher.publication != nil {
+		r.ready.Reveals = append(r.ready.Reveals, r.publisher.publication.key)
 	}
 }
 
@@ -206,8 +216,8 @@ func (r *Round) sendClosing(p *peer) {
 		return
 	case !p.isFull:
 		p.outbox.ClosingProof = r.Consensus.GetClosingProof()
-	case !r.isFull() && r.publication != nil:
-		p.outbox.Reveal = r.publication.key.Reveal[:]
+	case !r.isFull() && r.publisher.publication != nil:
+		p.outbox.Reveal = r.publisher.publication.key.Reveal[:]
 	}
 	r.sendOutbox(p)
 }

@@ -28,40 +28,40 @@ type rateMeter struct {
 	recentChunks float64
 }
 
-func (r *Round) measureLinkRate(now time.Duration) {
-	meter := &r.meter
+func (d *downloads) measureLinkRate(now time.Duration) {
+	meter := &d.meter
 	start, isRunning := meter.intervalStart.Get()
 	switch {
-	case r.isMinority(len(r.queue)):
+	case d.isMinority(len(d.queue)):
 		meter.intervalStart.Clear()
-	case !isRunning || now >= meter.lastInputAt+r.timing.ChunkTimeout():
+	case !isRunning || now >= meter.lastInputAt+d.timing.ChunkTimeout():
 		meter.intervalStart, meter.chunkCount = machine.At(now), 0
-	case now >= start+r.timing.ProgressTimeout():
+	case now >= start+d.timing.ProgressTimeout():
 		// One more chunk keeps the rate positive.
-		meter.peakMbit = max(meter.peakMbit, float64((meter.chunkCount+1)*r.Geometry.ChunkBytes)*8/float64((now-start).Microseconds()))
+		meter.peakMbit = max(meter.peakMbit, float64((meter.chunkCount+1)*d.Geometry.ChunkBytes)*8/float64((now-start).Microseconds()))
 		if meter.sampleCount++; meter.sampleCount >= minSampleCount {
-			r.machine.measuredMbit = meter.peakMbit
+			d.machine.measuredMbit = meter.peakMbit
 		}
 		meter.intervalStart, meter.chunkCount = machine.At(now), 0
-		r.applyLinkRate(meter.peakMbit)
+		d.applyLinkRate(meter.peakMbit)
 	}
 }
 
 // updateLossDelay takes a delay for packet loss rather than for a queue, unless the own link is saturated, or the
 // windows have grown so large that they leave no bytes for a further source (journal/source-selection.md).
-func (r *Round) updateLossDelay() {
-	r.meter.recentChunks *= 1 - 1.0/recentPollCount
-	busyTime := getTransferTime(int(r.meter.recentChunks*float64(r.Geometry.ChunkBytes)), saturatedShare*r.linkMbit)
-	delay := r.timing.MaxLossDelay()
-	if busyTime >= (recentPollCount-1)*r.timing.TransferPoll() || r.holderRequests.freeBytes <= 0 {
+func (d *downloads) updateLossDelay() {
+	d.meter.recentChunks *= 1 - 1.0/recentPollCount
+	busyTime := getTransferTime(int(d.meter.recentChunks*float64(d.Geometry.ChunkBytes)), saturatedShare*d.linkMbit)
+	delay := d.timing.MaxLossDelay()
+	if busyTime >= (recentPollCount-1)*d.timing.TransferPoll() || d.holderRequests.freeBytes <= 0 {
 		delay = 0
 	}
-	r.holderRequests.SetMaxLossDelay(delay)
-	r.labRequests.SetMaxLossDelay(delay)
+	d.holderRequests.SetMaxLossDelay(delay)
+	d.labRequests.SetMaxLossDelay(delay)
 }
 
 // applyLinkRate adopts the measured rate, or else the nominal one, and cuts the order of the updates into groups (journal/fetch-rule.md).
-func (r *Round) applyLinkRate(measuredMbit float64) {
+func (r *roundState) applyLinkRate(measuredMbit float64) {
 	if r.linkMbit = r.Config.Settings.LinkMbit; r.isFull() {
 		r.linkMbit = r.Config.CapacityMbit(r.Self)
 	}
@@ -75,7 +75,7 @@ func (r *Round) applyLinkRate(measuredMbit float64) {
 }
 
 // estimateTransferTime returns the time in which a holder with load stripes per Mbit/s receives all labs' updates.
-func (r *Round) estimateTransferTime(load float64) time.Duration {
+func (r *roundState) estimateTransferTime(load float64) time.Duration {
 	return getTransferTime(r.labCount*r.Geometry.ChunksPerPiece*r.Geometry.ChunkBytes, 1/load)
 }
 

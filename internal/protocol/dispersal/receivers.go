@@ -12,10 +12,10 @@ const minAvoidedRounds = 8
 
 // assignFirstCopies gives each unassigned chunk to the least loaded holder, or else to the neighbour that ranks best.
 // Neighbours that are avoided or have failed rank last, and so, after a failed attempt, do those that may be frozen.
-func (r *Round) assignFirstCopies() {
-	own := r.publication
-	unassigned := r.Geometry.GetAllChunks() &^ own.acknowledged
-	for _, p := range r.fullPeers {
+func (pub *publisher) assignFirstCopies() {
+	own := pub.publication
+	unassigned := pub.Geometry.GetAllChunks() &^ own.acknowledged
+	for _, p := range pub.fullPeers {
 		if !p.hasFailed && !p.isSuspect {
 			unassigned &^= p.assigned
 		}
@@ -23,16 +23,16 @@ func (r *Round) assignFirstCopies() {
 	for index := range unassigned.All() {
 		var best *peer
 		var bestCost float64
-		for _, p := range r.fullPeers {
-			if creator, _ := r.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed && !p.isSuspect {
-				rank := max(r.Layout.GetRank(index/r.Geometry.ChunksPerPiece, creator)+1, r.Layout.GetReplicationFactor())
+		for _, p := range pub.fullPeers {
+			if creator, _ := pub.Config.CreatorIndex(p.id); p.isOpen && !p.hasFailed && !p.isSuspect {
+				rank := max(pub.Layout.GetRank(index/pub.Geometry.ChunksPerPiece, creator)+1, pub.Layout.GetReplicationFactor())
 				// A relay may have declined the first attempt.
-				isAvoided := own.attemptCount == 0 && r.machine.isAvoided(p.id)
+				isAvoided := own.attemptCount == 0 && pub.machine.isAvoided(p.id)
 				if isAvoided || p.hasEverFailed || (own.attemptCount > 0 && p.lastMessageAt < own.releasedAt) {
-					rank += r.Layout.GetNodeCount()
+					rank += pub.Layout.GetNodeCount()
 				}
 				// A fast holder passes its first copies on sooner, and serves most other holders if it has the chunks first.
-				load := float64(p.assigned.Count()+1) / r.Config.CapacityMbit(p.id)
+				load := float64(p.assigned.Count()+1) / pub.Config.CapacityMbit(p.id)
 				if cost := float64(rank) + load/(load+1); best == nil || cost < bestCost {
 					best, bestCost = p, cost
 				}
@@ -41,54 +41,54 @@ func (r *Round) assignFirstCopies() {
 		if best != nil {
 			best.assigned |= 1 << index
 			best.outbox.FirstCopies |= 1 << index
-			r.offerChunks(best, 1<<index)
+			pub.offerChunks(best, 1<<index)
 		}
 	}
 }
 
 // reassignUnsentChunks gives a base neighbour that has just opened the round its share. Otherwise the first one to open it
 // keeps all chunks, and an attempt with one receiver cannot tell a slow receiver from a slow uplink (journal/fetch-rule.md).
-func (r *Round) reassignUnsentChunks() {
-	for _, p := range r.fullPeers {
+func (pub *publisher) reassignUnsentChunks() {
+	for _, p := range pub.fullPeers {
 		if !p.hasFailed {
 			p.assigned &= p.sentOwn
 		}
 	}
-	r.assignFirstCopies()
+	pub.assignFirstCopies()
 }
 
 // markSlowReceivers finds the receivers of whose first copies the lab sent at least half to another node as well, and twice
 // the share of the median receiver. They download or forward too slowly, for whatever reason (journal/source-selection.md).
-func (r *Round) markSlowReceivers() {
-	if r.publication.offersAll {
+func (pub *publisher) markSlowReceivers() {
+	if pub.publication.offersAll {
 		return
 	}
 	var sent, resent update.ChunkSet
-	for _, p := range r.fullPeers {
+	for _, p := range pub.fullPeers {
 		sent, resent = sent|p.sentOwn, resent|sent&p.sentOwn
 	}
 	getShare := func(p *peer) float64 {
 		return float64((p.firstAssigned & (resent | sent&^p.sentOwn)).Count()) / float64(p.firstAssigned.Count())
 	}
 	var shares []float64
-	for _, p := range r.fullPeers {
+	for _, p := range pub.fullPeers {
 		if p.firstAssigned != 0 {
 			shares = append(shares, getShare(p))
 		}
 	}
 	slices.Sort(shares)
-	for _, p := range r.fullPeers {
+	for _, p := range pub.fullPeers {
 		// A mark stays, because faulty neighbours can raise the other shares later.
 		p.isSlowReceiver = p.isSlowReceiver || p.firstAssigned != 0 && getShare(p) >= max(0.5, 2*shares[(len(shares)-1)/2])
 		// One faulty neighbour can raise all shares, so that case has no effect beyond a further upload in this round.
-		p.isSuspect = p.isSuspect || p.isSlowReceiver || len(shares) > 0 && shares[0] >= 0.5 && (p.firstAssigned != 0 || slices.Contains(r.machine.base, p.id))
+		p.isSuspect = p.isSuspect || p.isSlowReceiver || len(shares) > 0 && shares[0] >= 0.5 && (p.firstAssigned != 0 || slices.Contains(pub.machine.base, p.id))
 	}
 }
 
-func (r *Round) avoidSlowReceivers() {
-	for _, p := range r.fullPeers {
+func (pub *publisher) avoidSlowReceivers() {
+	for _, p := range pub.fullPeers {
 		if p.isSlowReceiver {
-			r.machine.avoidedUntil[p.id] = r.Round + minAvoidedRounds + r.machine.random.Uint64N(minAvoidedRounds)
+			pub.machine.avoidedUntil[p.id] = pub.Round + minAvoidedRounds + pub.machine.random.Uint64N(minAvoidedRounds)
 		}
 	}
 }

@@ -96,8 +96,26 @@ type entry struct {
 	delivery
 }
 
-// Round is the transfer of one round's payloads. Its output is that of its Machine.
+// Round is the transfer of one round's payloads. It takes the inputs, and exchanges the messages with the neighbours.
+// Each of its parts names the other parts that it uses. Its output is that of its Machine.
 type Round struct {
+	roundState
+	// On a light node holders, downloads and deliveries stay idle.
+	holders    *holders
+	downloads  *downloads
+	deliveries *deliveryMonitor
+	publisher  *publisher
+	uploads    *uploads
+	advisor    *advisor
+
+	keys map[update.ID]bool
+	// announcements holds the chunks stored since the last step.
+	announcements      ChunkList
+	nextStep, nextPoll machine.Deadline
+}
+
+// roundState is what all parts of a Round share.
+type roundState struct {
 	RoundOptions
 	machine *Machine
 	ready   *Ready
@@ -111,46 +129,30 @@ type Round struct {
 	// linkMbit is the link rate, and groupPriorities the priority of each participant's group at that rate.
 	linkMbit        float64
 	groupPriorities []priority
-	keys            map[update.ID]bool
 	// peers holds the connected ones of peersByID.
 	peers, fullPeers []*peer
 	peersByID        []*peer
-	// announcements holds the chunks stored since the last step.
-	announcements ChunkList
 
-	openedAt               time.Duration
-	closedAt               machine.Deadline
-	nextStep, nextPoll     machine.Deadline
-	lastStep, transferLead time.Duration
+	openedAt time.Duration
+	closedAt machine.Deadline
+	lastStep time.Duration
 
-	holders
-	downloads
-	uploads
-	demand      *demand
-	publication *publication
-	// transferTimes holds the reports of receiveTransferTime, and the own one.
-	transferTimes []time.Duration
-	transferMeter transferMeter
-	// starvedChunks holds the chunk indexes for which the neighbours are no source.
-	starvedChunks update.ChunkSet
-	// graceEnd is the result of Consensus.GetGraceEnd at the closing or the last restart of the timeouts, which count from quorumMissedAt.
-	graceEnd       machine.Deadline
-	quorumMissedAt time.Duration
-	// resolvedAt is when the number of resolved updates became resolvedCount.
-	resolvedCount int
-	resolvedAt    time.Duration
-	// hasUnflushedAudits says that a piece was audited since the last Ready.FlushVerdicts.
-	hasUnflushedAudits    bool
-	hasFlushed, isDecided bool
+	isDecided bool
 }
 
 func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	memberCount := len(options.Config.Members)
-	r := &Round{
+	r := &Round{keys: map[update.ID]bool{}, nextPoll: machine.At(now + options.Tuning.Resolve().NeighborSetup())}
+	r.roundState = roundState{
 		RoundOptions: options, machine: m, ready: &m.ready, timing: options.Tuning.GetSchedule(options.Config), openedAt: now,
-		entries: make([]entry, memberCount), keys: map[update.ID]bool{}, peersByID: make([]*peer, memberCount),
-		order: listUpdateOrder(options.Config, options.Round), nextPoll: machine.At(now + options.Tuning.Resolve().NeighborSetup()), lastStep: now,
+		entries: make([]entry, memberCount), peersByID: make([]*peer, memberCount),
+		order: listUpdateOrder(options.Config, options.Round), lastStep: now,
 	}
+	state := &r.roundState
+	r.holders, r.publisher, r.advisor = &holders{roundState: state}, &publisher{roundState: state}, &advisor{roundState: state}
+	r.downloads = &downloads{roundState: state, holders: r.holders}
+	r.deliveries = &deliveryMonitor{roundState: state, holders: r.holders, downloads: r.downloads}
+	r.uploads = &uploads{roundState: state, holders: r.holders, publisher: r.publisher}
 	if r.Stored == nil {
 		r.Stored = map[update.ID]update.ChunkSet{}
 	}
@@ -158,10 +160,10 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	r.labCount = len(r.order)
 	r.groupPriorities = make([]priority, memberCount)
 	r.applyLinkRate(machine.Take(&m.measuredMbit))
-	r.transferLead = r.computeTransferLead()
+	r.advisor.transferLead = r.advisor.computeTransferLead()
 	if r.isFull() {
-		r.initializeHolders()
-		r.initializeDownloads()
+		r.holders.initializeHolders()
+		r.downloads.initializeDownloads()
 	}
 	return r
 }
@@ -180,7 +182,7 @@ func listUpdateOrder(config *genesis.Config, round uint64) []genesis.Participant
 	return slices.Concat(order[start:], order[:start])
 }
 
-func (r *Round) isFull() bool { return r.creator >= 0 }
+func (r *roundState) isFull() bool { return r.creator >= 0 }
 
 // AddHeaders starts to fetch the payloads of headers, each of which is its participant's first.
 func (r *Round) AddHeaders(now time.Duration, headers []certificate.Header) {
@@ -208,7 +210,7 @@ func (r *Round) selectPayload(id update.ID) {
 	}
 	if !e.id.PayloadHash.IsZero() {
 		// All announcements for this participant have become meaningless.
-		r.Stored[e.id], r.needsHello = e.stored, true
+		r.Stored[e.id], r.downloads.needsHello = e.stored, true
 	}
 	*e = entry{id: id, hasKey: r.keys[id], stored: r.Stored[id]}
 	r.announcements.Add(id.Participant, e.stored)
@@ -231,11 +233,11 @@ func (r *Round) AddKey(now time.Duration, key Key) {
 // HandleAudit reports the stripes of an Audit job that the audit has seen.
 func (r *Round) HandleAudit(now time.Duration, participant genesis.Participant, stripes availability.StripeSet) {
 	e := &r.entries[participant]
-	if r.primaryChunks&^e.audited != 0 {
+	if r.holders.primaryChunks&^e.audited != 0 {
 		e.auditedAt = now
 	}
 	e.audited |= r.getChunks(stripes)
-	r.hasUnflushedAudits = r.hasUnflushedAudits || r.getChunks(stripes)&(r.activeChunks|e.declined|e.substituted) != 0
+	r.deliveries.hasUnflushedAudits = r.deliveries.hasUnflushedAudits || r.getChunks(stripes)&(r.holders.activeChunks|e.declined|e.substituted) != 0
 	r.scheduleStep(now)
 }
 
@@ -253,7 +255,7 @@ func (r *Round) HandleDamage(now time.Duration, chunk update.ChunkID) {
 		e.stored &^= 1 << chunk.Index
 		e.submitted &= e.audited
 		// Neighbours do not announce a chunk that they know this node to have.
-		r.needsHello = r.isFull()
+		r.downloads.needsHello = r.isFull()
 		r.scheduleStep(now)
 	}
 }
@@ -263,13 +265,13 @@ func (r *Round) HandleConsensus(now time.Duration) {
 	if _, isClosed := r.Consensus.GetGraceEnd(); isClosed && !r.closedAt.IsSet() {
 		r.markClosed(now)
 	}
-	r.refuseUnavailable()
+	r.deliveries.refuseUnavailable()
 }
 
 // scheduleStep batches output: a step follows at once after an idle period, and otherwise after the batch interval (journal/source-selection.md).
 func (r *Round) scheduleStep(now time.Duration) {
 	interval := r.timing.TransferBatch()
-	if len(r.queue) >= backlogUpdateCount {
+	if len(r.downloads.queue) >= backlogUpdateCount {
 		interval = r.timing.BatchDelay
 	}
 	r.nextStep.Arm(max(now, r.lastStep+interval))
@@ -284,39 +286,41 @@ func (r *Round) runTimers(now time.Duration) {
 		return
 	}
 	if r.isFull() {
-		r.planDownloads(now)
-		r.requestChunks(now)
+		r.downloads.planDownloads(now)
+		r.downloads.requestChunks(now)
 		// This order leaves the audit one step for its approvals, which then share the event.
-		r.flushVerdictsIfComplete()
-		r.flushAuditIfComplete()
-		r.reportCompleteStripes()
+		r.deliveries.flushVerdictsIfComplete()
+		r.deliveries.flushAuditIfComplete()
+		r.holders.reportCompleteStripes()
 	}
 	r.lastStep = now
-	r.sendDeferredChunks(now)
+	if r.uploads.sendDeferredChunks(now) {
+		r.scheduleStep(now)
+	}
 	r.sendMessages()
 }
 
 func (r *Round) pollTimeouts(now time.Duration) {
 	if r.isFull() {
 		r.markFlooders()
-		r.expireRequests(now)
-		r.measureLinkRate(now)
-		r.measureTransfer(now)
+		r.downloads.expireRequests(now)
+		r.downloads.measureLinkRate(now)
+		r.advisor.measureTransfer(now, r.holders.demand != nil)
 		r.repeatHellos(now)
-		if r.demand == nil {
-			r.updateActiveStripes(now)
-			r.readRefusals()
-			r.readEndorsements(now)
+		if r.holders.demand == nil {
+			r.holders.updateActiveStripes(now)
+			r.holders.readRefusals()
+			r.holders.readEndorsements(now)
 		} else {
-			r.readAttestations(now)
+			r.holders.readAttestations(now)
 		}
-		r.checkDeliveries(now)
+		r.deliveries.checkDeliveries(now)
 	}
-	r.advancePublication(now)
+	r.publisher.advancePublication(now)
 	r.rotateNeighbors(now)
-	isPublishing := r.isUploading() || (r.publication != nil && now < r.publication.activeAt+r.timing.ChunkTimeout())
-	isAwaitingHolders := r.isFull() && (r.closedAt.IsSet() || r.demand != nil)
-	if len(r.queue) > 0 || isPublishing || isAwaitingHolders {
+	isPublishing := r.publisher.isUploading() || (r.publisher.publication != nil && now < r.publisher.publication.activeAt+r.timing.ChunkTimeout())
+	isAwaitingHolders := r.isFull() && (r.closedAt.IsSet() || r.holders.demand != nil)
+	if len(r.downloads.queue) > 0 || isPublishing || isAwaitingHolders {
 		r.scheduleStep(now)
 	} else {
 		r.nextStep.Arm(now)
@@ -324,7 +328,7 @@ func (r *Round) pollTimeouts(now time.Duration) {
 	}
 }
 
-func (r *Round) getChunks(stripes availability.StripeSet) update.ChunkSet {
+func (r *roundState) getChunks(stripes availability.StripeSet) update.ChunkSet {
 	var chunks update.ChunkSet
 	for stripe := range stripes.All() {
 		chunks |= r.Geometry.GetPieceChunks(stripe)
@@ -333,7 +337,7 @@ func (r *Round) getChunks(stripes availability.StripeSet) update.ChunkSet {
 }
 
 // getWholeStripes returns the stripes all of whose chunks are in chunks.
-func (r *Round) getWholeStripes(chunks update.ChunkSet) availability.StripeSet {
+func (r *roundState) getWholeStripes(chunks update.ChunkSet) availability.StripeSet {
 	var stripes availability.StripeSet
 	for index := range chunks.All() {
 		if stripe := index / r.Geometry.ChunksPerPiece; r.Geometry.GetPieceChunks(stripe)&^chunks == 0 {

@@ -19,7 +19,7 @@ const (
 func (s *source) isReliable() bool { return s.deliveredCount > 0 && !s.hasFailed && !s.isBottleneck }
 
 // removeOffered returns those of participant's chunks that no reliable holder offers, other than participant itself.
-func (r *Round) removeOffered(participant genesis.Participant, chunks update.ChunkSet) update.ChunkSet {
+func (r *roundState) removeOffered(participant genesis.Participant, chunks update.ChunkSet) update.ChunkSet {
 	for index := 0; chunks != 0 && index < len(r.fullPeers); index++ {
 		if p := r.fullPeers[index]; p.asHolder.isReliable() && p.id != participant {
 			chunks &^= p.available[participant]
@@ -30,25 +30,25 @@ func (r *Round) removeOffered(participant genesis.Participant, chunks update.Chu
 
 // markBottlenecks finds the holders that would delay the transfer if they stayed the only sources of their chunks.
 // The comparison is between sources, so a slow downlink or CPU of this node marks none (journal/source-selection.md).
-func (r *Round) markBottlenecks() {
+func (d *downloads) markBottlenecks() {
 	var holders []*source
 	totalSpeed := 0.0
-	for _, p := range r.fullPeers {
+	for _, p := range d.fullPeers {
 		if p.asHolder.isBottleneck = false; p.asHolder.isReliable() {
 			holders, totalSpeed = append(holders, &p.asHolder), totalSpeed+p.asHolder.speed
 		}
 	}
 	slices.SortStableFunc(holders, func(a, b *source) int { return cmp.Compare(b.speed, a.speed) })
-	unserved, offeredCount := make([]update.ChunkSet, len(r.queue)), 0
-	for position, participant := range r.queue {
-		unserved[position] = r.missing[participant] &^ r.removeOffered(participant, r.missing[participant])
+	unserved, offeredCount := make([]update.ChunkSet, len(d.queue)), 0
+	for position, participant := range d.queue {
+		unserved[position] = d.missing[participant] &^ d.removeOffered(participant, d.missing[participant])
 		offeredCount += unserved[position].Count()
 	}
-	maxSeconds := max(bottleneckFactor*float64(offeredCount)/totalSpeed, r.timing.ChunkTimeout().Seconds())
+	maxSeconds := max(bottleneckFactor*float64(offeredCount)/totalSpeed, d.timing.ChunkTimeout().Seconds())
 	// Each chunk counts for the fastest holder that offers it and is no bottleneck.
 	for _, s := range holders {
 		getOffer := func(position int) update.ChunkSet {
-			if participant := r.queue[position]; participant != s.peer.id {
+			if participant := d.queue[position]; participant != s.peer.id {
 				return unserved[position] & s.peer.available[participant]
 			}
 			return 0
@@ -67,20 +67,20 @@ func (r *Round) markBottlenecks() {
 }
 
 // hedgeRequests lets a late chunk be requested once from another reliable holder, while that displaces no other request (journal/source-selection.md).
-func (r *Round) hedgeRequests(now time.Duration) {
-	if getTransferTime(r.holderRequests.GetTotalPendingBytes()+r.labRequests.GetTotalPendingBytes(), r.linkMbit) > r.timing.MaxHedgeBacklog() {
+func (d *downloads) hedgeRequests(now time.Duration) {
+	if getTransferTime(d.holderRequests.GetTotalPendingBytes()+d.labRequests.GetTotalPendingBytes(), d.linkMbit) > d.timing.MaxHedgeBacklog() {
 		return
 	}
-	sentBefore := now - r.holderRequests.GetHedgeDelay()
-	for _, request := range append(r.holderRequests.ListPending(sentBefore), r.labRequests.ListPending(sentBefore)...) {
+	sentBefore := now - d.holderRequests.GetHedgeDelay()
+	for _, request := range append(d.holderRequests.ListPending(sentBefore), d.labRequests.ListPending(sentBefore)...) {
 		participant, chunk := request.Key.participant, update.ChunkSet(1)<<request.Key.index
 		isAlternative := func(p *peer) bool {
-			return p.id != participant && p.available[participant]&chunk != 0 && p.asHolder.isReliable() && r.holderRequests.GetPendingBytes(p.id) == 0
+			return p.id != participant && p.available[participant]&chunk != 0 && p.asHolder.isReliable() && d.holderRequests.GetPendingBytes(p.id) == 0
 		}
-		if r.hedged[participant]&chunk == 0 && slices.ContainsFunc(r.fullPeers, isAlternative) {
-			*r.getAvailable(r.findPeer(request.Peer), participant) &^= chunk
-			r.hedged[participant] |= chunk
-			r.pending[participant] &^= chunk
+		if d.hedged[participant]&chunk == 0 && slices.ContainsFunc(d.fullPeers, isAlternative) {
+			*d.getAvailable(d.findPeer(request.Peer), participant) &^= chunk
+			d.hedged[participant] |= chunk
+			d.pending[participant] &^= chunk
 		}
 	}
 }

@@ -48,28 +48,28 @@ type requestPool struct {
 }
 
 // getBatchCount returns the least number of chunks that are requested or sent together.
-func (r *Round) getBatchCount() int {
+func (r *roundState) getBatchCount() int {
 	count := int(maxBatchTime / max(getTransferTime(r.Geometry.ChunkBytes, r.Config.Settings.LinkMbit), 1))
 	return max(min(count, maxBatchBytes/r.Geometry.ChunkBytes), 1)
 }
 
-func (r *Round) newRequestPool(queueTime time.Duration) *requestPool {
-	windowBytes := r.getBatchCount() * r.Geometry.ChunkBytes
-	if r.Layout.GetStripeCount() == 1 {
+func (d *downloads) newRequestPool(queueTime time.Duration) *requestPool {
+	windowBytes := d.getBatchCount() * d.Geometry.ChunkBytes
+	if d.Layout.GetStripeCount() == 1 {
 		windowBytes = max(windowBytes, update.TargetChunkBytes/2)
 	}
 	// With few labs, doubling a small window would take most of the transfer.
-	initialCount := max(int(queueTime/max(getTransferTime(windowBytes, r.linkMbit), 1))/(2*max(r.labCount, 1)), 2)
-	maxWindowBytes := max(2*windowBytes, maxPendingChunks/2*r.Geometry.ChunkBytes)
+	initialCount := max(int(queueTime/max(getTransferTime(windowBytes, d.linkMbit), 1))/(2*max(d.labCount, 1)), 2)
+	maxWindowBytes := max(2*windowBytes, maxPendingChunks/2*d.Geometry.ChunkBytes)
 	return &requestPool{queueTime: queueTime, minWindowBytes: windowBytes, Tracker: fetch.NewTracker[chunkKey](fetch.Options{
 		MinWindowBytes: windowBytes, InitialWindowBytes: min(initialCount*windowBytes, maxWindowBytes), MaxWindowBytes: maxWindowBytes,
-		QueueDelay: r.timing.ChunkQueueDelay, MinTimeout: r.timing.ChunkTimeout(), ToleratesCommonDelay: true,
-		Backoff: fetch.Backoff{Min: r.timing.TransferPoll(), Max: r.timing.ProgressTimeout()},
+		QueueDelay: d.timing.ChunkQueueDelay, MinTimeout: d.timing.ChunkTimeout(), ToleratesCommonDelay: true,
+		Backoff: fetch.Backoff{Min: d.timing.TransferPoll(), Max: d.timing.ProgressTimeout()},
 	})}
 }
 
-func (r *Round) updateFreeBytes(pool *requestPool) {
-	windowCount := int(pool.queueTime / max(getTransferTime(pool.minWindowBytes, r.linkMbit), 1))
+func (d *downloads) updateFreeBytes(pool *requestPool) {
+	windowCount := int(pool.queueTime / max(getTransferTime(pool.minWindowBytes, d.linkMbit), 1))
 	pool.freeBytes = max(windowCount, minTotalWindows)*pool.minWindowBytes - pool.GetTotalPendingBytes()
 }
 
@@ -89,10 +89,10 @@ func (s *source) updateSpeed(elapsed, queueDelay time.Duration) {
 	}
 }
 
-func (r *Round) addRequest(now time.Duration, s *source, key chunkKey) {
-	s.requests.Add(now, s.peer.id, key, r.Geometry.ChunkBytes)
-	s.requests.freeBytes -= r.Geometry.ChunkBytes
-	r.pending[key.participant] |= 1 << key.index
+func (d *downloads) addRequest(now time.Duration, s *source, key chunkKey) {
+	s.requests.Add(now, s.peer.id, key, d.Geometry.ChunkBytes)
+	s.requests.freeBytes -= d.Geometry.ChunkBytes
+	d.pending[key.participant] |= 1 << key.index
 	s.peer.outbox.Requests.Add(key.participant, 1<<key.index)
 }
 
@@ -102,7 +102,7 @@ func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk
 		return
 	}
 	e, key, p := &r.entries[chunk.Participant], chunkKey{chunk.Participant, chunk.Index}, r.findPeer(sender)
-	r.meter.chunkCount, r.meter.recentChunks, r.meter.lastInputAt = r.meter.chunkCount+1, r.meter.recentChunks+1, now
+	r.downloads.meter.chunkCount, r.downloads.meter.recentChunks, r.downloads.meter.lastInputAt = r.downloads.meter.chunkCount+1, r.downloads.meter.recentChunks+1, now
 	isExpected := isStored && e.id == chunk.ID
 	if isExpected && !e.stored.Contains(chunk.Index) {
 		e.stored, e.storedAt, e.progressAt = e.stored|1<<chunk.Index, now, now
@@ -112,57 +112,57 @@ func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk
 		return
 	}
 	if s := p.getSource(chunk.Participant); !isExpected {
-		r.failRequest(now, p, key)
+		r.downloads.failRequest(now, p, key)
 	} else if wasOverdue := s.requests.IsOverdue(sender); s.requests.Complete(now, sender, key) {
 		s.hasFailed = s.hasFailed && wasOverdue
 		s.deliveredCount++
 		p.deliveredCount, p.activeAt = p.deliveredCount+1, now
-		r.releaseRequest(key)
+		r.downloads.releaseRequest(key)
 	}
 }
 
 // failRequest handles a rejection, or a chunk of another payload of the same participant.
-func (r *Round) failRequest(now time.Duration, p *peer, key chunkKey) {
+func (d *downloads) failRequest(now time.Duration, p *peer, key chunkKey) {
 	s := p.getSource(key.participant)
 	// An honest holder may have the other payload of an equivocator, and nothing more of it is requested.
-	if r.entries[key.participant].state == stateExcluded {
+	if d.entries[key.participant].state == stateExcluded {
 		s.requests.Cancel(p.id, key)
-		r.releaseRequest(key)
+		d.releaseRequest(key)
 	} else if s.requests.Fail(now, p.id, key) {
-		*r.getAvailable(p, key.participant) &^= 1 << key.index
-		r.recordFailure(p, key)
+		*d.getAvailable(p, key.participant) &^= 1 << key.index
+		d.recordFailure(p, key)
 	}
 }
 
-func (r *Round) recordFailure(p *peer, key chunkKey) {
+func (d *downloads) recordFailure(p *peer, key chunkKey) {
 	p.getSource(key.participant).hasFailed = true
-	r.releaseRequest(key)
+	d.releaseRequest(key)
 	// The lab is asked at the first failure, also if a second holder owes the chunk.
-	r.pending[key.participant] &^= 1 << key.index &^ r.failed[key.participant]
-	r.failed[key.participant] |= 1 << key.index
+	d.pending[key.participant] &^= 1 << key.index &^ d.failed[key.participant]
+	d.failed[key.participant] |= 1 << key.index
 }
 
-func (r *Round) releaseRequest(key chunkKey) {
-	if !r.holderRequests.IsPending(key) && !r.labRequests.IsPending(key) {
-		r.pending[key.participant] &^= 1 << key.index
+func (d *downloads) releaseRequest(key chunkKey) {
+	if !d.holderRequests.IsPending(key) && !d.labRequests.IsPending(key) {
+		d.pending[key.participant] &^= 1 << key.index
 	}
 }
 
 // expireRequests lets other peers supply the chunks that a slow or frozen peer owes.
-func (r *Round) expireRequests(now time.Duration) {
-	for _, request := range append(r.holderRequests.Expire(now), r.labRequests.Expire(now)...) {
-		r.recordFailure(r.findPeer(request.Peer), request.Key)
+func (d *downloads) expireRequests(now time.Duration) {
+	for _, request := range append(d.holderRequests.Expire(now), d.labRequests.Expire(now)...) {
+		d.recordFailure(d.findPeer(request.Peer), request.Key)
 	}
-	r.updateLossDelay()
-	r.markBottlenecks()
-	r.hedgeRequests(now)
+	d.updateLossDelay()
+	d.markBottlenecks()
+	d.hedgeRequests(now)
 }
 
-func (r *Round) cancelRequests(p *peer) {
-	if !r.isFull() {
+func (d *downloads) cancelRequests(p *peer) {
+	if !d.isFull() {
 		return
 	}
-	for _, key := range append(r.holderRequests.RemovePeer(p.id), r.labRequests.RemovePeer(p.id)...) {
-		r.releaseRequest(key)
+	for _, key := range append(d.holderRequests.RemovePeer(p.id), d.labRequests.RemovePeer(p.id)...) {
+		d.releaseRequest(key)
 	}
 }

@@ -8,11 +8,11 @@ import (
 // The slowest supported uplink of a lab has slowestUplinkMbit, or slowestUplinkShare of the link rate if that is less.
 const slowestUplinkMbit, slowestUplinkShare = 20, 0.2
 
-func (r *Round) getSlowestUplinkMbit() float64 {
+func (r *roundState) getSlowestUplinkMbit() float64 {
 	return min(slowestUplinkMbit, slowestUplinkShare*r.linkMbit)
 }
 
-func (r *Round) getSlowestUploadTime(chunkCount int) time.Duration {
+func (r *roundState) getSlowestUploadTime(chunkCount int) time.Duration {
 	return getTransferTime(chunkCount*r.Geometry.ChunkBytes, r.getSlowestUplinkMbit())
 }
 
@@ -27,14 +27,14 @@ func (r *Round) HasSlowUplink() bool {
 	return mbit > 0 && mbit < min(2*slowestUplinkMbit, slowestUplinkShare*r.linkMbit) && 4*sentCount < deliveredCount
 }
 
-func (r *Round) computeTransferLead() time.Duration {
-	transferTime := r.estimateTransferTime(r.Layout.GetFaultyLoad() / reliableLinkShare)
-	return transferTime + r.timing.HolderTimeout() + r.timing.Feedback() - r.timing.Grace()
+func (a *advisor) computeTransferLead() time.Duration {
+	transferTime := a.estimateTransferTime(a.Layout.GetFaultyLoad() / reliableLinkShare)
+	return transferTime + a.timing.HolderTimeout() + a.timing.Feedback() - a.timing.Grace()
 }
 
 // DescribeUploadProblem returns why the node's update may be refused as unavailable, or "".
 func (r *Round) DescribeUploadProblem() string {
-	m, own := r.machine, r.publication
+	m, own := r.machine, r.publisher.publication
 	connectivity := func() string {
 		return fmt.Sprintf("the node reaches %d of its %d assigned full nodes and %d others",
 			m.countConnected(m.base), len(m.base), m.countConnected(m.temporary))
@@ -49,7 +49,7 @@ func (r *Round) DescribeUploadProblem() string {
 	case m.measurements.TransferTime > maxLead+r.timing.Grace():
 		return fmt.Sprintf("the full nodes' links need %v for a round's updates, but at most %v are available; "+
 			"the network needs faster links or a longer round_period", m.measurements.TransferTime.Round(time.Second), maxLead+r.timing.Grace())
-	case isUplinkSlow && (r.isUploading() || m.wasUploadIncomplete || uploadTime > maxLead):
+	case isUplinkSlow && (r.publisher.isUploading() || m.wasUploadIncomplete || uploadTime > maxLead):
 		advice := "publish no later than seconds_to_publish advises"
 		if uploadTime > maxLead {
 			advice = fmt.Sprintf("that exceeds the longest publish lead of %v, so the lab needs a faster uplink", maxLead)

@@ -22,16 +22,18 @@ const (
 
 // uploads keeps peers that only fetch from taking the uplink. A token is one chunk.
 type uploads struct {
+	*roundState
+	holders   *holders
+	publisher *publisher
+
 	// allChunks is charged for every sent chunk, and overQuotaChunks for the deferred ones.
 	allChunks, overQuotaChunks resource.Bucket
-	// isUplinkFast says that the neighbours have confirmed chunks at fastUplinkMbit, or minNominalShare of the link rate, during the own upload.
-	isUplinkFast bool
 }
 
 // getUploadLimit returns share of the link rate, with a burst of two batches.
-func (r *Round) getUploadLimit(share float64) resource.Limit {
-	rate := share * r.Config.Settings.LinkMbit * 1e6 / 8 / float64(r.Geometry.ChunkBytes)
-	return resource.Limit{Rate: rate, Burst: rate * (2 * r.timing.BatchDelay).Seconds()}
+func (u *uploads) getUploadLimit(share float64) resource.Limit {
+	rate := share * u.Config.Settings.LinkMbit * 1e6 / 8 / float64(u.Geometry.ChunkBytes)
+	return resource.Limit{Rate: rate, Burst: rate * (2 * u.timing.BatchDelay).Seconds()}
 }
 
 // chargeChunks removes count tokens from bucket, after it has forgiven the debt beyond one burst.
@@ -42,38 +44,38 @@ func chargeChunks(now time.Duration, bucket *resource.Bucket, limit resource.Lim
 
 // getCredit returns the number of chunks that p may be sent without being over its quota. A node that needs a stripe as a substitute,
 // or as its audit stripe, has nothing that the primary holders lack. It therefore gets twice its share of that stripe from each source.
-func (r *Round) getCredit(p *peer) int {
+func (u *uploads) getCredit(p *peer) int {
 	credit := creditRatio*p.deliveredCount + initialCredit
-	if creator, isFull := r.Config.CreatorIndex(p.id); isFull && r.isFull() && !r.isLagging[creator] {
-		stripes := (r.activeByCreator[creator] | r.Layout.GetAuditStripes(creator)) & r.Layout.GetPrimaryStripes(r.creator)
-		if r.Layout.IsPrimaryHolder(creator) {
-			stripes &^= r.Layout.GetPrimaryStripes(creator)
+	if creator, isFull := u.Config.CreatorIndex(p.id); isFull && u.isFull() && !u.holders.isLagging[creator] {
+		stripes := (u.holders.activeByCreator[creator] | u.Layout.GetAuditStripes(creator)) & u.Layout.GetPrimaryStripes(u.creator)
+		if u.Layout.IsPrimaryHolder(creator) {
+			stripes &^= u.Layout.GetPrimaryStripes(creator)
 		}
-		credit += stripes.Count() * 2 * r.labCount * r.Geometry.ChunksPerPiece / sourceCount
+		credit += stripes.Count() * 2 * u.labCount * u.Geometry.ChunksPerPiece / sourceCount
 	}
 	return credit
 }
 
 // serveRequests sends the requested chunks at once, unless p is over its quota. Each peer's chunks keep the order of its requests.
-func (r *Round) serveRequests(now time.Duration, p *peer, requests ChunkList) error {
+func (u *uploads) serveRequests(now time.Duration, p *peer, requests ChunkList) error {
 	var chunks []update.ChunkID
 	for participant, index := range requests.All() {
-		e := &r.entries[participant]
-		isOffered := e.stored.Contains(index) && (p.offered.Contains(index) || r.isFull() && (participant != r.Self || !r.isUploading()))
+		e := &u.entries[participant]
+		isOffered := e.stored.Contains(index) && (p.offered.Contains(index) || u.isFull() && (participant != u.Self || !u.publisher.isUploading()))
 		// An honest peer fetches a chunk a second time only after it has lost it.
-		isWithinQuota := p.sentCount+len(chunks) < 2*len(p.available)*r.Geometry.ChunkCount
+		isWithinQuota := p.sentCount+len(chunks) < 2*len(p.available)*u.Geometry.ChunkCount
 		chunk := update.ChunkID{ID: e.id, Index: index}
 		switch {
 		case !isOffered || !isWithinQuota:
 			if p.outbox.Rejections.Count() < maxPendingChunks {
 				p.outbox.Rejections.Add(participant, 1<<index)
 			}
-		case participant == r.Self && r.publication != nil && !p.sentOwn.Contains(index):
+		case participant == u.Self && u.publisher.publication != nil && !p.sentOwn.Contains(index):
 			p.sentOwn |= 1 << index
-			r.publication.activeAt = now
-			r.publication.meter.busySince.Arm(now)
+			u.publisher.publication.activeAt = now
+			u.publisher.publication.meter.busySince.Arm(now)
 			chunks = append(chunks, chunk)
-		case p.sentCount+len(chunks) < r.getCredit(p) && len(p.deferred) == 0 && !r.isUplinkCongested():
+		case p.sentCount+len(chunks) < u.getCredit(p) && len(p.deferred) == 0 && !u.publisher.isUplinkCongested():
 			chunks = append(chunks, chunk)
 		default:
 			p.deferred = append(p.deferred, chunk)
@@ -83,36 +85,36 @@ func (r *Round) serveRequests(now time.Duration, p *peer, requests ChunkList) er
 		p.deferred = nil
 		return fmt.Errorf("more than %d chunk requests are pending", 2*maxPendingChunks)
 	}
-	r.sendChunks(now, p, chunks)
+	u.sendChunks(now, p, chunks)
 	return nil
 }
 
 // isUplinkCongested reports whether the own payload needs the whole uplink. Nobody else can supply it.
 // If the node's downlink is about as slow, the receivers' downlinks probably are the limit (journal/source-selection.md).
-func (r *Round) isUplinkCongested() bool {
-	return r.publication != nil && r.publication.meter.isCongested && !r.isUplinkFast &&
-		r.machine.measurements.UplinkMbit < min(2*slowestUplinkMbit, slowestUplinkShare*r.linkMbit)
+func (pub *publisher) isUplinkCongested() bool {
+	return pub.publication != nil && pub.publication.meter.isCongested && !pub.isUplinkFast &&
+		pub.machine.measurements.UplinkMbit < min(2*slowestUplinkMbit, slowestUplinkShare*pub.linkMbit)
 }
 
 // measureForwarding sets isUplinkFast. Missing acknowledgements of the own chunks are then not due to the uplink, and a
 // pause would only cost the network a holder. The median keeps a minority of the neighbours from deciding that.
-func (r *Round) measureForwarding(now time.Duration) {
-	elapsed := now - r.publication.releasedAt
-	if r.isUplinkFast || !r.isUploading() || len(r.fullPeers) == 0 || elapsed < r.timing.ChunkTimeout()/2 {
+func (pub *publisher) measureForwarding(now time.Duration) {
+	elapsed := now - pub.publication.releasedAt
+	if pub.isUplinkFast || !pub.isUploading() || len(pub.fullPeers) == 0 || elapsed < pub.timing.ChunkTimeout()/2 {
 		return
 	}
-	counts := make([]int, len(r.fullPeers))
-	for index, p := range r.fullPeers {
+	counts := make([]int, len(pub.fullPeers))
+	for index, p := range pub.fullPeers {
 		counts[index] = p.confirmedCount
 	}
 	slices.Sort(counts)
-	byteCount := counts[(len(counts)-1)/2] * len(counts) * r.Geometry.ChunkBytes
-	r.isUplinkFast = getTransferTime(byteCount, min(fastUplinkMbit, minNominalShare*r.linkMbit)) > elapsed
+	byteCount := counts[(len(counts)-1)/2] * len(counts) * pub.Geometry.ChunkBytes
+	pub.isUplinkFast = getTransferTime(byteCount, min(fastUplinkMbit, minNominalShare*pub.linkMbit)) > elapsed
 }
 
 // returnDeferredRequests rejects the deferred requests and announces their chunks again. Most have found another source (journal/source-selection.md).
-func (r *Round) returnDeferredRequests() {
-	for _, p := range r.fullPeers {
+func (pub *publisher) returnDeferredRequests() {
+	for _, p := range pub.fullPeers {
 		count := min(len(p.deferred), maxPendingChunks-p.outbox.Rejections.Count())
 		for _, chunk := range p.deferred[:count] {
 			p.outbox.Rejections.Add(chunk.Participant, 1<<chunk.Index)
@@ -122,42 +124,43 @@ func (r *Round) returnDeferredRequests() {
 	}
 }
 
-func (r *Round) sendChunks(now time.Duration, p *peer, chunks []update.ChunkID) {
+func (u *uploads) sendChunks(now time.Duration, p *peer, chunks []update.ChunkID) {
 	if len(chunks) == 0 {
 		return
 	}
 	p.sentCount, p.activeAt = p.sentCount+len(chunks), now
-	chargeChunks(now, &r.allChunks, r.getUploadLimit(usableShare), len(chunks))
-	r.ready.Sends = append(r.ready.Sends, Send{p.id, chunks})
+	chargeChunks(now, &u.allChunks, u.getUploadLimit(usableShare), len(chunks))
+	u.ready.Sends = append(u.ready.Sends, Send{p.id, chunks})
 }
 
 // sendDeferredChunks gives the spare capacity to the peers with the lowest quota use, in proportion to what they delivered.
-func (r *Round) sendDeferredChunks(now time.Duration) {
-	getQuotaUse := func(p *peer) float64 { return float64(p.sentCount) / float64(r.getCredit(p)) }
-	for !r.isUplinkCongested() {
+// It reports whether chunks wait for tokens.
+func (u *uploads) sendDeferredChunks(now time.Duration) (isThrottled bool) {
+	getQuotaUse := func(p *peer) float64 { return float64(p.sentCount) / float64(u.getCredit(p)) }
+	for !u.publisher.isUplinkCongested() {
 		var best *peer
-		for _, p := range r.fullPeers {
+		for _, p := range u.fullPeers {
 			if len(p.deferred) > 0 && (best == nil || getQuotaUse(p) < getQuotaUse(best)) {
 				best = p
 			}
 		}
 		if best == nil {
-			return
+			return false
 		}
-		overQuotaLimit := r.getUploadLimit(minOverQuotaShare)
+		overQuotaLimit := u.getUploadLimit(minOverQuotaShare)
 		// A holder with a slow uplink is always over its quota. In a small network it needs more than that from each neighbour.
 		if best.deliveredCount > 0 {
-			overQuotaLimit = r.getUploadLimit(max(minOverQuotaShare, 2/float64(r.Layout.GetNodeCount())))
+			overQuotaLimit = u.getUploadLimit(max(minOverQuotaShare, 2/float64(u.Layout.GetNodeCount())))
 		}
-		hasSpareCapacity := r.allChunks.GetBalance(now, r.getUploadLimit(usableShare)) >= 0
-		hasOverQuotaTokens := r.overQuotaChunks.GetBalance(now, overQuotaLimit) >= 0
+		hasSpareCapacity := u.allChunks.GetBalance(now, u.getUploadLimit(usableShare)) >= 0
+		hasOverQuotaTokens := u.overQuotaChunks.GetBalance(now, overQuotaLimit) >= 0
 		if getQuotaUse(best) >= 1 && !hasSpareCapacity && !hasOverQuotaTokens {
-			r.scheduleStep(now)
-			return
+			return true
 		}
-		count := min(len(best.deferred), r.getBatchCount())
-		chargeChunks(now, &r.overQuotaChunks, overQuotaLimit, count)
-		r.sendChunks(now, best, best.deferred[:count:count])
+		count := min(len(best.deferred), u.getBatchCount())
+		chargeChunks(now, &u.overQuotaChunks, overQuotaLimit, count)
+		u.sendChunks(now, best, best.deferred[:count:count])
 		best.deferred = best.deferred[count:]
 	}
+	return false
 }

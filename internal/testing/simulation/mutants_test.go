@@ -11,8 +11,8 @@ var mutants = []struct{ name, file, original, replacement, violation string }{
 	{"no rule 2", "voting/evaluator.go", "e.builder.OverlayAll(e.collectVotes(frontier, layer-1))", "", "agreement"},
 	{"no fsync before send", "consensus/round.go", "r.ready.MustSync || event.Creator == r.self", "false", "WAL lacks|evidence against honest"},
 	{"no endorsement check", "voting/evaluator.go", "e.ownView.Reject(unaccepted)", "", "validity"},
-	{"every header timely", "consensus/round.go", "if !r.hasMarkedDeadline {\n\t\tr.markFetchable", "if true {\n\t\tr.markTimely", "late update"},
-	{"cut omits evidence", "consensus/emit.go", "kindWitness && r.isCarrier(slot)", "kindWitness && isHeader", "evidence against lab"},
+	{"every header timely", "consensus/round.go", "if !r.schedule.hasMarkedDeadline {\n\t\tr.schedule.markFetchable", "if true {\n\t\tr.schedule.markTimely", "late update"},
+	{"cut omits evidence", "consensus/emit.go", "kindWitness && r.outbox.isCarrier(slot)", "kindWitness && isHeader", "evidence against lab"},
 	{"replica skips the fsync", "replica/gossip.go", "if ready.MustSync {", "if false {", "WAL lacks|evidence against honest"},
 	{
 		"replica sends after a failed write", "replica/gossip.go",
@@ -36,8 +36,8 @@ var mutants = []struct{ name, file, original, replacement, violation string }{
 		"signer|evidence against honest",
 	},
 	{"signer signs a second header", "signer/permission.go", " || open.OwnHeader != nil || ", " || ", "second header|against honest lab"},
-	{"a stripe is complete without its chunks", "dispersal/demand.go", "stored &= e.stored", "stored &= r.Geometry.GetAllChunks()", "data plane"},
-	{"an audit starts without its chunks", "dispersal/plan.go", "needed & e.stored &^ e.submitted", "r.Geometry.GetAllChunks() &^ e.submitted", "data plane"},
+	{"a stripe is complete without its chunks", "dispersal/demand.go", "stored &= e.stored", "stored &= h.Geometry.GetAllChunks()", "data plane"},
+	{"an audit starts without its chunks", "dispersal/plan.go", "needed & e.stored &^ e.submitted", "d.Geometry.GetAllChunks() &^ e.submitted", "data plane"},
 	{"catch-up serves no model certificate", "catchup/server_certificates.go", "if round <= head.CertifiedRound {", "if false {", "liveness"},
 	{"catch-up serves no decision", "catchup/server_certificates.go", "if round > progress.GetDecidedRound() &&", "if false &&", "liveness"},
 }

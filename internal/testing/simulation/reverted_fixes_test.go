@@ -25,17 +25,17 @@ var revertedFixes = []struct {
 	{"f+1 refusals end the wait for an update", "fairness", "0", "early_cut", [][3]string{
 		{"consensus/unapprovable.go", "type unapprovableUpdates struct {", "type unapprovableUpdates struct {\nonlyDisputedSince machine.Deadline"},
 		{"consensus/unapprovable.go", "import (", "import (\n\"github.com/jinhollow/jinhollow/internal/protocol/machine\""},
-		{"consensus/unapprovable.go", "return !unresolved.IsSubset(r.abandoned) || r.isMajority(unresolved)", `
-			disputed := r.abandoned.Clone()
+		{"consensus/unapprovable.go", "return !unresolved.IsSubset(u.abandoned) || u.isMajority(unresolved)", `
+			disputed := u.abandoned.Clone()
 			for index := range disputed {
-				disputed[index] |= r.refusalCounts[index].AtLeast(r.config.FaultBound() + 1)
+				disputed[index] |= u.tally.refusalCounts[index].AtLeast(u.config.FaultBound() + 1)
 			}
-			if !unresolved.IsSubset(disputed) || 2*unresolved.Count() > r.trainers.Count() {
-				r.onlyDisputedSince.Clear()
+			if !unresolved.IsSubset(disputed) || 2*unresolved.Count() > u.schedule.trainers.Count() {
+				u.onlyDisputedSince.Clear()
 				return true
 			}
-			r.onlyDisputedSince.Arm(r.now)
-			return !unresolved.IsSubset(r.abandoned) && !r.checkOrArmTimerAfter(r.onlyDisputedSince, r.timing.Feedback())`},
+			u.onlyDisputedSince.Arm(u.now)
+			return !unresolved.IsSubset(u.abandoned) && !u.checkOrArmTimerAfter(u.onlyDisputedSince, u.timing.Feedback())`},
 	}},
 	{"a burst of events is admitted before a later header", "fairness", "31", "(?s)cpu_speed = 0.06.*event_flood", [][3]string{
 		{"dag/admission_limit.go", "return p.sequence > account.chargedHeight", "return false"},
@@ -48,7 +48,7 @@ var revertedFixes = []struct {
 		{"dispersal/round.go", "e.hasKey = true\n\t\tif e.state == stateSealed", "e.hasKey, e.progressAt = true, now\n\t\tif e.state == stateSealed"},
 		{"dispersal/delivery.go", " && !isDisputed {", " && (true || isDisputed) {"},
 	}},
-	{"a malformed piece waits for a timeout", "delay", "0", "malformed", [][3]string{{"consensus/resolution.go", " | r.findMalformed(index)", ""}}},
+	{"a malformed piece waits for a timeout", "delay", "0", "malformed", [][3]string{{"consensus/resolution.go", " | t.findMalformed(index)", ""}}},
 	{"a restart begins a new timer", "deadline|fairness", "0", "'stop'", [][3]string{
 		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && !c.needsSamples {"},
 	}},
@@ -56,8 +56,8 @@ var revertedFixes = []struct {
 		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && (c.needsSamples || !c.deadline.IsSet()) {"},
 	}},
 	{"holders wait for the first copies behind a slow uplink", "fairness", "0", "(?s)40000000.*upload_mbit = (20|50)\ndownload_mbit = 1000", [][3]string{
-		{"dispersal/source.go", "\tr.markBottlenecks()\n\tr.hedgeRequests(now)\n", ""},
-		{"dispersal/publication.go", "\t\tr.markSlowReceivers()\n", ""},
+		{"dispersal/source.go", "\td.markBottlenecks()\n\td.hedgeRequests(now)\n", ""},
+		{"dispersal/publication.go", "\t\tpub.markSlowReceivers()\n", ""},
 	}},
 }
 
