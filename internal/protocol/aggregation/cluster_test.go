@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/testing/simnet"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -30,22 +31,16 @@ var errNotStored = errors.New("not stored")
 
 // cluster runs machines with executors that replace arithmetic by hashing.
 type cluster struct {
+	simnet.Clock
 	t      *testing.T
 	config *genesis.Config
 	layout *availability.Layout
 	nodes  []*testNode
 
-	now    time.Duration
-	events []event // ordered by time
 	// certified holds the certified statement of each round, from 0.
 	certified []certificate.ModelStatement
 	// signers counts the nodes that have signed each statement.
 	signers map[certificate.ModelStatement]int
-}
-
-type event struct {
-	at  time.Duration
-	run func()
 }
 
 type testNode struct {
@@ -107,21 +102,6 @@ func (c *cluster) GetBlobSize(blob Blob) int64 {
 
 func (c *cluster) listFullNodes() []*testNode { return c.nodes[:len(c.config.FullNodes)] }
 
-func (c *cluster) schedule(delay time.Duration, run func()) {
-	index, _ := slices.BinarySearchFunc(c.events, c.now+delay+1, func(e event, at time.Duration) int { return int(e.at - at) })
-	c.events = slices.Insert(c.events, index, event{c.now + delay, run})
-}
-
-func (c *cluster) runFor(duration time.Duration) {
-	end := c.now + duration
-	for len(c.events) > 0 && c.events[0].at <= end {
-		next := c.events[0]
-		c.events, c.now = c.events[1:], next.at
-		next.run()
-	}
-	c.now = end
-}
-
 // newTable accepts the updates of the first acceptedCount labs.
 func (c *cluster) newTable(acceptedCount int) certificate.Table {
 	table := make(certificate.Table, len(c.nodes))
@@ -139,10 +119,10 @@ func (c *cluster) cutRound(table certificate.Table, lostStripes availability.Str
 	round := c.getOpenRound()
 	for creator, n := range c.listFullNodes() {
 		n.input(0, func() {
-			n.OpenRound(c.now, c.config, round, c.layout)
-			n.SetSigning(c.now, round, true)
-			n.ExpectTable(c.now, round, table)
-			n.SetCompleteStripes(c.now, round, c.layout.GetPrimaryStripes(creator)&^lostStripes)
+			n.OpenRound(c.Now(), c.config, round, c.layout)
+			n.SetSigning(c.Now(), round, true)
+			n.ExpectTable(c.Now(), round, table)
+			n.SetCompleteStripes(c.Now(), round, c.layout.GetPrimaryStripes(creator)&^lostStripes)
 		})
 	}
 }
@@ -153,10 +133,10 @@ func (c *cluster) decideRound(delay time.Duration, table certificate.Table, amen
 	context.Round = c.getOpenRound()
 	decision := context.NewDecision(table, amendment, signing.Hash{})
 	for _, n := range c.listFullNodes() {
-		n.input(delay, func() { n.Decide(c.now, decision) })
+		n.input(delay, func() { n.Decide(c.Now(), decision) })
 		n.input(delay+gossipDelay, func() {
 			if n.headRound == context.Round-1 {
-				n.SetHead(c.now, n.headRound, &decision)
+				n.SetHead(c.Now(), n.headRound, &decision)
 			}
 		})
 	}
@@ -167,7 +147,7 @@ func (c *cluster) runRound() {
 	table := c.newTable(len(c.nodes))
 	c.cutRound(table, 0)
 	c.decideRound(2*gossipDelay, table, "")
-	c.runFor(30 * time.Second)
+	c.RunFor(30 * time.Second)
 }
 
 // requireFinalized checks that every running node holds the model of round, and returns when the last one got it.
@@ -207,29 +187,29 @@ func (n *testNode) start(model *Model) {
 	}
 	random := rand.New(rand.NewPCG(1, uint64(n.id)))
 	n.Machine = New(Options{History: c, Key: c.config.Members[n.id].PublicKey, Model: model, Random: random})
-	n.SetPeerConfig(c.now, c.config)
-	n.SetHead(c.now, n.headRound, nil)
+	n.SetPeerConfig(c.Now(), c.config)
+	n.SetHead(c.Now(), n.headRound, nil)
 	n.input(0, func() {})
 }
 
 func (n *testNode) connect(other *testNode) {
 	for _, pair := range [][2]*testNode{{n, other}, {other, n}} {
 		pair[0].neighbors = append(pair[0].neighbors, pair[1])
-		pair[0].AddPeer(n.cluster.now, pair[1].id)
+		pair[0].AddPeer(n.cluster.Now(), pair[1].id)
 	}
 }
 
 func (n *testNode) disconnect(other *testNode) {
 	for _, pair := range [][2]*testNode{{n, other}, {other, n}} {
 		pair[0].neighbors = slices.DeleteFunc(pair[0].neighbors, func(neighbor *testNode) bool { return neighbor == pair[1] })
-		pair[0].RemovePeer(n.cluster.now, pair[1].id)
+		pair[0].RemovePeer(n.cluster.Now(), pair[1].id)
 	}
 }
 
 // input calls apply after delay, and then executes the machine's output.
 func (n *testNode) input(delay time.Duration, apply func()) {
 	process := n.Machine
-	n.cluster.schedule(delay, func() {
+	n.cluster.Schedule(delay, func() {
 		if n.isDown || n.Machine != process {
 			return
 		}
@@ -238,8 +218,8 @@ func (n *testNode) input(delay time.Duration, apply func()) {
 		ready := n.Ready()
 		n.executeJobs(&ready.Jobs)
 		n.executeOutput(&ready)
-		if at, ok := n.GetNextTick(); ok && (at != previousTick || at <= n.cluster.now) {
-			n.input(max(at-n.cluster.now, 0), func() { n.Tick(n.cluster.now) })
+		if at, ok := n.GetNextTick(); ok && (at != previousTick || at <= n.cluster.Now()) {
+			n.input(max(at-n.cluster.Now(), 0), func() { n.Tick(n.cluster.Now()) })
 		}
 	})
 }
@@ -249,7 +229,7 @@ func (n *testNode) executeOutput(ready *Ready) {
 	for _, message := range ready.Messages {
 		receiver := c.nodes[message.Peer]
 		receiver.input(messageDelay, func() {
-			if err := receiver.Receive(c.now, n.id, message.Data); err != nil {
+			if err := receiver.Receive(c.Now(), n.id, message.Data); err != nil {
 				c.t.Error(err)
 			}
 		})
@@ -282,7 +262,7 @@ func (n *testNode) publishNote(own Note) {
 		}
 	}
 	for _, receiver := range c.listFullNodes() {
-		receiver.input(gossipDelay, func() { receiver.AddNotes(c.now, round, []gossip.Note{note}) })
+		receiver.input(gossipDelay, func() { receiver.AddNotes(c.Now(), round, []gossip.Note{note}) })
 	}
 }
 
@@ -299,7 +279,7 @@ func (n *testNode) storeCertificate(model *certificate.Model) {
 		}
 		receiver.input(delay, func() {
 			receiver.headRound = max(receiver.headRound, round)
-			receiver.SetHead(c.now, receiver.headRound, nil)
+			receiver.SetHead(c.Now(), receiver.headRound, nil)
 		})
 	}
 }
@@ -311,10 +291,10 @@ func (n *testNode) executeJobs(jobs *Jobs) {
 		delete(n.chunkCounts, blob)
 	}
 	if model := jobs.Finalized; model != nil {
-		n.modelHash, n.finalized, n.finalizedAt = model.Hash, model, c.now
+		n.modelHash, n.finalized, n.finalizedAt = model.Hash, model, c.Now()
 		n.stored[model.getCheckpoint()] = n.stored[model.getCheckpoint()] || model.Round%CheckpointInterval == 0
 		if n.round != nil && n.round.number <= model.Round {
-			n.input(0, func() { n.CloseRound(c.now) })
+			n.input(0, func() { n.CloseRound(c.Now()) })
 		}
 	}
 	if job := jobs.Computation; job != nil {
@@ -325,14 +305,14 @@ func (n *testNode) executeJobs(jobs *Jobs) {
 	}
 	if job := jobs.Step; job != nil {
 		hash := n.stepModel(job)
-		n.input(jobDelay, func() { n.HandleModel(c.now, hash, nil) })
+		n.input(jobDelay, func() { n.HandleModel(c.Now(), hash, nil) })
 	}
 	if job := jobs.Load; job != nil {
 		err := errNotStored
 		if n.memory[job.Checkpoint] || n.stored[job.Checkpoint] || n.modelHash == job.Checkpoint.Root {
 			err, n.stored[Model{job.Round, job.Checkpoint.Root}.getCheckpoint()] = nil, true
 		}
-		n.input(jobDelay, func() { n.HandleModel(c.now, job.Checkpoint.Root, err) })
+		n.input(jobDelay, func() { n.HandleModel(c.Now(), job.Checkpoint.Root, err) })
 	}
 	n.retrievals = append(n.retrievals, jobs.Retrievals...)
 }
@@ -343,7 +323,7 @@ func (n *testNode) computeParts(job *Computation) {
 		if !n.unreadable.Contains(index) {
 			n.memory[newPart(job.Round, index, root)], err = true, nil
 		}
-		n.HandlePart(n.cluster.now, job, index, root, err)
+		n.HandlePart(n.cluster.Now(), job, index, root, err)
 	}
 }
 
@@ -366,20 +346,20 @@ func (n *testNode) fetchChunk(job Fetch) {
 	c, server := n.cluster, n.cluster.nodes[job.Peer]
 	n.fetches = append(n.fetches, job)
 	if server.isSilent || server.isDown {
-		n.input(time.Minute, func() { n.HandleFetch(c.now, job, nil, errNotStored) })
+		n.input(time.Minute, func() { n.HandleFetch(c.Now(), job, nil, errNotStored) })
 		return
 	}
-	n.downlinkFreeAt = max(n.downlinkFreeAt, c.now) + n.chunkTime
-	n.input(n.downlinkFreeAt-c.now+2*messageDelay, func() {
+	n.downlinkFreeAt = max(n.downlinkFreeAt, c.Now()) + n.chunkTime
+	n.input(n.downlinkFreeAt-c.Now()+2*messageDelay, func() {
 		if !server.memory[job.Blob] && !server.stored[job.Blob] {
-			n.HandleFetch(c.now, job, nil, errNotStored)
+			n.HandleFetch(c.Now(), job, nil, errNotStored)
 			return
 		}
 		n.chunkCounts[job.Blob]++
 		if int64(n.chunkCounts[job.Blob])*ChunkBytes >= c.GetBlobSize(job.Blob) {
 			n.memory[job.Blob] = true
 		}
-		n.HandleFetch(c.now, job, server.manifests[job.Blob], nil)
+		n.HandleFetch(c.Now(), job, server.manifests[job.Blob], nil)
 	})
 }
 

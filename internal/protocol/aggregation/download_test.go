@@ -15,8 +15,8 @@ func TestUnansweredExtraCallsAreBounded(t *testing.T) {
 		other.isSilent = true
 		n.disconnect(other)
 	}
-	n.input(0, func() { n.Retrieve(c.now, Blob{Kind: BlobCheckpoint, Round: 1}) })
-	c.runFor(7*timing.Defaults.RequestTimeout - time.Millisecond)
+	n.input(0, func() { n.Retrieve(c.Now(), Blob{Kind: BlobCheckpoint, Round: 1}) })
+	c.RunFor(7*timing.Defaults.RequestTimeout - time.Millisecond)
 	if callCount := len(n.fetches); callCount <= timing.Defaults.ExtraCallCount || callCount > 3*timing.Defaults.ExtraCallCount {
 		t.Errorf("the node made %d calls, expected more than %d and at most %d", callCount, timing.Defaults.ExtraCallCount, 3*timing.Defaults.ExtraCallCount)
 	}
@@ -29,10 +29,10 @@ func TestRefusedRetrievalDoesNotDelayALightNode(t *testing.T) {
 		light := c.nodes[4]
 		c.runRound()
 		if hasRetrieval {
-			light.input(0, func() { light.Retrieve(c.now, Blob{Kind: BlobCheckpoint, Round: 1}) })
+			light.input(0, func() { light.Retrieve(c.Now(), Blob{Kind: BlobCheckpoint, Round: 1}) })
 		}
-		c.runFor(timing.Defaults.CallTimeout / 2)
-		start := c.now
+		c.RunFor(timing.Defaults.CallTimeout / 2)
+		start := c.Now()
 		c.runRound()
 		c.requireFinalized(2)
 		return light.finalizedAt - start

@@ -68,7 +68,7 @@ func TestResultsAreDownloadedWhileTheirAttestationsSpread(t *testing.T) {
 	c := newCluster(t, 13, 13, 8)
 	c.cutRound(c.newTable(13), 0)
 	c.decideRound(0, c.newTable(13), "")
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	if last, limit := c.requireFinalized(1), 2*gossipDelay+2*jobDelay; last > limit {
 		t.Errorf("the last node finalized at %v, expected at most %v", last, limit)
 	}
@@ -77,22 +77,22 @@ func TestResultsAreDownloadedWhileTheirAttestationsSpread(t *testing.T) {
 func TestNothingIsAppliedOrSignedBeforeTheDecision(t *testing.T) {
 	c := newCluster(t, 9, 7, 4)
 	c.cutRound(c.newTable(8), 0)
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	for _, n := range c.nodes {
 		if n.stepCount > 0 || n.countNotes(gossip.NoteModel) > 0 || len(n.memory) != 4 {
 			t.Fatalf("node %d has %d steps, notes %v and %d parts, expected only the 4 parts", n.id, n.stepCount, n.notes, len(n.memory))
 		}
 	}
 	c.decideRound(0, c.newTable(9), "")
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	c.requireStall(1)
 	for creator, n := range c.listFullNodes() {
 		if !n.demand.IsDecided || n.demand.Stripes != c.layout.GetStripes() {
 			t.Fatalf("node %d has demand %+v, expected every stripe of the decided table", n.id, n.demand)
 		}
-		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.GetPrimaryStripes(creator)) })
+		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, c.layout.GetPrimaryStripes(creator)) })
 	}
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	c.requireFinalized(1)
 	if c.certified[1].ModelHash != getCorrectHash(t, 9, 7, 4) {
 		t.Error("the certified model is not that of the decided table")
@@ -114,9 +114,9 @@ func TestWrongAttestersLeaveTheirStripeInDemand(t *testing.T) {
 		t.Fatalf("the failed attesters of stripe 0 are %b, expected its first %d holders", failedAttesters, faultBound)
 	}
 	for creator, n := range c.nodes {
-		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.GetActiveStripes(creator, 2*faultBound+1)) })
+		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, c.layout.GetActiveStripes(creator, 2*faultBound+1)) })
 	}
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	c.requireFinalized(1)
 	if c.certified[1].ModelHash != getCorrectHash(t, 13, 13, 4) {
 		t.Error("a wrong model is certified")
@@ -129,10 +129,10 @@ func TestAttestedResultOverridesAWrongOwnOne(t *testing.T) {
 	wrong.resultSalt = 1
 	c.cutRound(c.newTable(7), 0)
 	for _, n := range c.nodes {
-		n.input(0, func() { n.SetCompleteStripes(c.now, 1, c.layout.GetStripes()) })
+		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, c.layout.GetStripes()) })
 	}
 	c.decideRound(3*gossipDelay, c.newTable(7), "")
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	c.requireFinalized(1)
 	if c.signers[c.certified[1]] != 7 {
 		t.Errorf("%d of 7 nodes signed the certified model", c.signers[c.certified[1]])
@@ -169,12 +169,12 @@ func TestModelCertificateWaitsForTheDecisionCertificate(t *testing.T) {
 	decision := certificate.NewFirstRoundContext(c.config).NewDecision(c.newTable(4), "", signing.Hash{})
 	c.cutRound(decision.Table, 0)
 	for _, n := range c.nodes {
-		n.input(0, func() { n.Decide(c.now, decision) })
+		n.input(0, func() { n.Decide(c.Now(), decision) })
 	}
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	c.requireStall(1)
-	c.nodes[0].input(0, func() { c.nodes[0].SetHead(c.now, 0, &decision) })
-	c.runFor(messageDelay)
+	c.nodes[0].input(0, func() { c.nodes[0].SetHead(c.Now(), 0, &decision) })
+	c.RunFor(messageDelay)
 	c.requireFinalized(1)
 }
 
@@ -186,7 +186,7 @@ func TestFailedComputationIsRepeated(t *testing.T) {
 	c.runRound()
 	c.requireStall(1)
 	c.nodes[0].unreadable = 0
-	c.runFor(timing.Defaults.ScanInterval + 3*gossipDelay)
+	c.RunFor(timing.Defaults.ScanInterval + 3*gossipDelay)
 	c.requireFinalized(1)
 }
 
@@ -195,12 +195,12 @@ func TestNodeThatDoesNotSignPublishesNothing(t *testing.T) {
 	c.cutRound(c.newTable(7), 0)
 	for _, n := range c.nodes {
 		n.input(0, func() {
-			n.SetSigning(c.now, 1, n.id != 0)
-			n.SetCompleteStripes(c.now, 1, c.layout.GetStripes())
+			n.SetSigning(c.Now(), 1, n.id != 0)
+			n.SetCompleteStripes(c.Now(), 1, c.layout.GetStripes())
 		})
 	}
 	c.decideRound(0, c.newTable(7), "")
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	c.requireFinalized(1)
 	if notes := c.nodes[0].notes; len(notes) > 0 {
 		t.Errorf("the node published %v", notes)
@@ -212,9 +212,9 @@ func TestRepeatedSignatureCountsOnce(t *testing.T) {
 	c.nodes[2].isDown, c.nodes[3].isDown = true, true
 	c.runRound()
 	c.nodes[0].input(0, func() {
-		c.nodes[0].AddNotes(c.now, 1, []gossip.Note{{Kind: gossip.NoteModel, Creator: 1, Body: c.nodes[1].notes[0].Body}})
+		c.nodes[0].AddNotes(c.Now(), 1, []gossip.Note{{Kind: gossip.NoteModel, Creator: 1, Body: c.nodes[1].notes[0].Body}})
 	})
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	c.requireStall(1)
 }
 
@@ -239,11 +239,11 @@ func TestFalseAnnouncementsWasteAtMostOneAggregate(t *testing.T) {
 		for variant := range byte(20) {
 			for _, liar := range c.nodes[:2] {
 				victim.input(time.Duration(variant)*time.Second, func() {
-					requireError(t, victim.Receive(c.now, liar.id, encodeFalseAnnouncement(1, 4, variant)), "")
+					requireError(t, victim.Receive(c.Now(), liar.id, encodeFalseAnnouncement(1, 4, variant)), "")
 				})
 			}
 		}
-		c.runFor(time.Minute)
+		c.RunFor(time.Minute)
 		requested := map[Blob]bool{}
 		for _, job := range victim.fetches {
 			requested[job.Blob] = true
@@ -266,8 +266,8 @@ func TestLightNodeAppliesOnlyTheCertifiedAggregate(t *testing.T) {
 	for index := range 4 {
 		liar.stored[newPart(1, index, signing.Hash{7, byte(index)})] = true
 	}
-	requireError(t, light.Receive(c.now, liar.id, encodeFalseAnnouncement(1, 4, 7)), "")
-	c.runFor(time.Minute)
+	requireError(t, light.Receive(c.Now(), liar.id, encodeFalseAnnouncement(1, 4, 7)), "")
+	c.RunFor(time.Minute)
 	c.requireFinalized(1)
 	if light.stepCount != 1 {
 		t.Errorf("the node took %d steps", light.stepCount)
@@ -309,13 +309,13 @@ func TestOneSilentAnnouncerCostsNoTimeout(t *testing.T) {
 		c.nodes[silentID].isSilent = true
 		c.cutRound(c.newTable(14), 0)
 		c.decideRound(0, c.newTable(14), "")
-		c.runFor(timing.Defaults.RequestTimeout)
+		c.RunFor(timing.Defaults.RequestTimeout)
 		for _, n := range c.listFullNodes() {
 			if n.countNotes(gossip.NoteModel) != 1 {
 				t.Errorf("node %d has not signed the model before the first timeout", n.id)
 			}
 		}
-		c.runFor(gossipDelay)
+		c.RunFor(gossipDelay)
 		c.requireFinalized(1)
 	}
 }
@@ -340,7 +340,7 @@ func TestRepeatedRequestsDoNotCongestASlowLink(t *testing.T) {
 		light.disconnect(n)
 	}
 	c.runRound()
-	c.runFor(time.Hour)
+	c.RunFor(time.Hour)
 	c.requireFinalized(1)
 	if limit := stripeCount * partChunks * 3 / 2; len(light.fetches) > limit {
 		t.Errorf("the node made %d calls, expected at most %d", len(light.fetches), limit)
@@ -356,7 +356,7 @@ func TestNodeCatchesUpFromAggregatesOrACheckpoint(t *testing.T) {
 			c.runRound()
 		}
 		late.start(&Model{Hash: c.config.Model.InitialHash})
-		c.runFor(time.Minute)
+		c.RunFor(time.Minute)
 		c.requireFinalized(lastRound)
 		if late.stepCount != expectedSteps || len(late.memory) > 0 {
 			t.Errorf("to reach round %d the node took %d steps, expected %d, and keeps %d blobs",
@@ -374,9 +374,9 @@ func TestCheckpointDownloadRestartsOnlyNearItsStart(t *testing.T) {
 		}
 		joiner := c.nodes[4]
 		joiner.start(nil)
-		joiner.SetHead(c.now, CheckpointInterval, nil)
-		joiner.input(progressTime, func() { joiner.SetHead(c.now, 2*CheckpointInterval, nil) })
-		c.runFor(time.Minute)
+		joiner.SetHead(c.Now(), CheckpointInterval, nil)
+		joiner.input(progressTime, func() { joiner.SetHead(c.Now(), 2*CheckpointInterval, nil) })
+		c.RunFor(time.Minute)
 		c.requireFinalized(2 * CheckpointInterval)
 		if loaded := 2*CheckpointInterval - uint64(joiner.stepCount); loaded != expectedRound {
 			t.Errorf("after %v of download the node loaded checkpoint %d, expected %d", progressTime, loaded, expectedRound)
@@ -387,16 +387,16 @@ func TestCheckpointDownloadRestartsOnlyNearItsStart(t *testing.T) {
 func TestRetrievalOfALostBlobFailsWithoutDelayingTheRound(t *testing.T) {
 	c := newCluster(t, 4, 4, 4)
 	c.runRound()
-	healthyTime, start := c.requireFinalized(1), c.now
+	healthyTime, start := c.requireFinalized(1), c.Now()
 	n := c.nodes[0]
 	lost, aggregate := Blob{Kind: BlobCheckpoint, Round: 1}, Blob{Kind: BlobManifest, Round: 1, Root: c.certified[1].AggregateRoot}
-	n.Retrieve(c.now, lost)
+	n.Retrieve(c.Now(), lost)
 	c.runRound()
 	if elapsed := c.requireFinalized(2) - start; elapsed > healthyTime {
 		t.Errorf("the round took %v, and %v without the retrieval", elapsed, healthyTime)
 	}
-	n.input(0, func() { n.Retrieve(c.now, aggregate) })
-	c.runFor(time.Second)
+	n.input(0, func() { n.Retrieve(c.Now(), aggregate) })
+	c.RunFor(time.Second)
 	if len(n.retrievals) != 2 || n.retrievals[0].Blobs != nil || len(n.retrievals[1].Blobs) != 4 || len(n.memory) != 4 {
 		t.Errorf("retrievals are %v, and %d blobs stay in memory", n.retrievals, len(n.memory))
 	}
@@ -412,14 +412,14 @@ func TestRecomputeResumesAfterMoreThanFWrongSignatures(t *testing.T) {
 		c.requireStall(1)
 		for _, n := range c.nodes[:len(salts)] {
 			n.resultSalt = 0
-			n.input(0, func() { requireError(t, n.Recompute(c.now, 1), "") })
+			n.input(0, func() { requireError(t, n.Recompute(c.Now(), 1), "") })
 		}
-		c.runFor(time.Minute)
+		c.RunFor(time.Minute)
 		c.requireFinalized(1)
 		if c.certified[1].ModelHash != getCorrectHash(t, 5, 4, 1) {
 			t.Errorf("salts %v: a wrong model is certified", salts)
 		}
-		requireError(t, c.nodes[0].Recompute(c.now, 1), "already certified")
+		requireError(t, c.nodes[0].Recompute(c.Now(), 1), "already certified")
 	}
 }
 
@@ -430,12 +430,12 @@ func TestRestartedNodeSignsNoSecondModelByItself(t *testing.T) {
 	c.runRound()
 	signed := gossip.Note{Kind: gossip.NoteModel, Creator: n.id, Body: n.notes[0].Body}
 	n.start(&Model{Hash: c.config.Model.InitialHash})
-	n.OpenRound(c.now, c.config, 1, c.layout)
-	n.AddNotes(c.now, 1, []gossip.Note{signed})
-	n.SetSigning(c.now, 1, true)
-	n.SetHead(c.now, 0, c.nodes[1].decision)
-	n.SetCompleteStripes(c.now, 1, 1)
-	c.runFor(time.Minute)
+	n.OpenRound(c.Now(), c.config, 1, c.layout)
+	n.AddNotes(c.Now(), 1, []gossip.Note{signed})
+	n.SetSigning(c.Now(), 1, true)
+	n.SetHead(c.Now(), 0, c.nodes[1].decision)
+	n.SetCompleteStripes(c.Now(), 1, 1)
+	c.RunFor(time.Minute)
 	if n.stepCount != 1 || len(n.notes) > 0 {
 		t.Errorf("the node took %d steps and published %v", n.stepCount, n.notes)
 	}
@@ -444,15 +444,15 @@ func TestRestartedNodeSignsNoSecondModelByItself(t *testing.T) {
 func TestRecoveryIsRefusedWhileTheSignedModelMayBeCertified(t *testing.T) {
 	c := newCluster(t, 4, 4, 1)
 	c.nodes[2].resultSalt, c.nodes[3].isDown = 1, true
-	requireError(t, c.nodes[0].Skip(c.now, 1), "not a decided round")
+	requireError(t, c.nodes[0].Skip(c.Now(), 1), "not a decided round")
 	c.runRound()
-	requireError(t, c.nodes[0].Recompute(c.now, 1), "may still be certified")
+	requireError(t, c.nodes[0].Recompute(c.Now(), 1), "may still be certified")
 	// Two other signatures allow node 2 to recompute. A skip needs three, because one of their signers may be faulty.
-	requireError(t, c.nodes[2].Skip(c.now, 1), "may still be certified")
+	requireError(t, c.nodes[2].Skip(c.Now(), 1), "may still be certified")
 	if status := c.nodes[2].GetStatus(); !status.IsOutvoted || len(status.Signers) != 2 || status.OtherSignerCount != 1 {
 		t.Errorf("status is %+v", status)
 	}
-	requireError(t, c.nodes[2].Recompute(c.now, 1), "")
+	requireError(t, c.nodes[2].Recompute(c.Now(), 1), "")
 }
 
 func TestSkipResumesAfterAPieceIsLost(t *testing.T) {
@@ -460,14 +460,14 @@ func TestSkipResumesAfterAPieceIsLost(t *testing.T) {
 	c.runRound()
 	c.cutRound(c.newTable(8), availability.StripeSet(0).With(2))
 	c.decideRound(0, c.newTable(8), "")
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	if lacking := c.nodes[0].GetStatus().LackingStripes; !slices.Equal(slices.Collect(lacking.All()), []int{2}) {
 		t.Errorf("the status lists stripes %b, expected stripe 2", lacking)
 	}
 	for _, n := range c.nodes[:c.config.Quorum()] {
 		c.requireStall(2)
-		n.input(0, func() { requireError(t, n.Skip(c.now, 2), "") })
-		c.runFor(time.Minute)
+		n.input(0, func() { requireError(t, n.Skip(c.Now(), 2), "") })
+		c.RunFor(time.Minute)
 	}
 	c.requireFinalized(2)
 	if skipped := c.certified[2]; skipped.ModelHash != c.certified[1].ModelHash || !skipped.AggregateRoot.IsZero() {
@@ -486,13 +486,13 @@ func TestRollbackNeedsOneCopyOfItsCheckpointOrASkip(t *testing.T) {
 		c.nodes[3].stored[expected.getCheckpoint()] = hasCopy
 		c.cutRound(c.newTable(6), 0)
 		c.decideRound(0, c.newTable(6), fmt.Sprintf("[rollback]\nround = 1\nmodel_hash = %q\n", expected.Hash))
-		c.runFor(time.Minute)
+		c.RunFor(time.Minute)
 		if !hasCopy {
 			c.requireStall(3)
 			for _, n := range c.nodes[:3] {
-				n.input(0, func() { requireError(t, n.Skip(c.now, 3), "") })
+				n.input(0, func() { requireError(t, n.Skip(c.Now(), 3), "") })
 			}
-			c.runFor(time.Minute)
+			c.RunFor(time.Minute)
 			expected.Hash = c.certified[2].ModelHash
 		}
 		c.requireFinalized(3)
@@ -511,12 +511,12 @@ func FuzzPeerInput(f *testing.F) {
 		c.cutRound(c.newTable(5), 0)
 		for _, n := range c.nodes[1:] {
 			n.input(0, func() {
-				_ = n.Receive(c.now, 0, data) // An error only disconnects the sender.
-				n.AddNotes(c.now, 1, []gossip.Note{{Kind: gossip.NoteAttestation, Body: data}})
+				_ = n.Receive(c.Now(), 0, data) // An error only disconnects the sender.
+				n.AddNotes(c.Now(), 1, []gossip.Note{{Kind: gossip.NoteAttestation, Body: data}})
 			})
 		}
 		c.decideRound(0, c.newTable(5), "")
-		c.runFor(time.Minute)
+		c.RunFor(time.Minute)
 		c.requireFinalized(1)
 	})
 }
@@ -527,19 +527,19 @@ func TestRepeatedSkipAfterARestartSignsNoAggregate(t *testing.T) {
 	c.decideRound(0, c.newTable(4), "")
 	n := c.nodes[0]
 	n.input(time.Second, func() {
-		requireError(t, n.Skip(c.now, 1), "")
-		n.AddNotes(c.now, 1, []gossip.Note{newSkipRequest(1), newSkipRequest(2)})
+		requireError(t, n.Skip(c.Now(), 1), "")
+		n.AddNotes(c.Now(), 1, []gossip.Note{newSkipRequest(1), newSkipRequest(2)})
 	})
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	signed := gossip.Note{Kind: gossip.NoteModel, Creator: n.id, Body: n.notes[1].Body}
 	n.start(&Model{Hash: c.config.Model.InitialHash})
-	n.OpenRound(c.now, c.config, 1, c.layout)
-	n.AddNotes(c.now, 1, []gossip.Note{signed})
-	n.SetSigning(c.now, 1, true)
-	n.SetHead(c.now, 0, c.nodes[1].decision)
-	n.SetCompleteStripes(c.now, 1, 1)
-	n.input(jobDelay*3/2, func() { requireError(t, n.Skip(c.now, 1), "") })
-	c.runFor(time.Minute)
+	n.OpenRound(c.Now(), c.config, 1, c.layout)
+	n.AddNotes(c.Now(), 1, []gossip.Note{signed})
+	n.SetSigning(c.Now(), 1, true)
+	n.SetHead(c.Now(), 0, c.nodes[1].decision)
+	n.SetCompleteStripes(c.Now(), 1, 1)
+	n.input(jobDelay*3/2, func() { requireError(t, n.Skip(c.Now(), 1), "") })
+	c.RunFor(time.Minute)
 	if n.stepCount != 1 || len(n.notes) > 0 {
 		t.Errorf("the node took %d steps and published %d notes", n.stepCount, len(n.notes))
 	}
@@ -548,7 +548,7 @@ func TestRepeatedSkipAfterARestartSignsNoAggregate(t *testing.T) {
 func TestRestartedAttesterDemandsThePiecesOfItsLostResults(t *testing.T) {
 	c := newCluster(t, 4, 4, 4)
 	c.cutRound(c.newTable(4), 0)
-	c.runFor(time.Second)
+	c.RunFor(time.Second)
 	var attestations []gossip.Note
 	for _, n := range c.nodes {
 		n.isDown = true
@@ -558,10 +558,10 @@ func TestRestartedAttesterDemandsThePiecesOfItsLostResults(t *testing.T) {
 	}
 	n := c.nodes[0]
 	n.start(&Model{Hash: c.config.Model.InitialHash})
-	n.OpenRound(c.now, c.config, 1, c.layout)
-	n.AddNotes(c.now, 1, attestations)
-	n.ExpectTable(c.now, 1, c.newTable(4))
-	c.runFor(time.Second)
+	n.OpenRound(c.Now(), c.config, 1, c.layout)
+	n.AddNotes(c.Now(), 1, attestations)
+	n.ExpectTable(c.Now(), 1, c.newTable(4))
+	c.RunFor(time.Second)
 	if expected := c.layout.GetPrimaryStripes(0); n.demand.Stripes != expected {
 		t.Errorf("the node demands stripes %b, expected %b", n.demand.Stripes, expected)
 	}

@@ -25,8 +25,8 @@ func newStalledCluster(t *testing.T, salts ...byte) *cluster {
 
 // runCommand calls Skip or Recompute for round 1, and lets the cluster settle.
 func (n *testNode) runCommand(command func(*Machine, time.Duration, uint64) error) (err error) {
-	n.input(0, func() { err = command(n.Machine, n.cluster.now, 1) })
-	n.cluster.runFor(time.Minute)
+	n.input(0, func() { err = command(n.Machine, n.cluster.Now(), 1) })
+	n.cluster.RunFor(time.Minute)
 	return err
 }
 
@@ -42,9 +42,9 @@ func TestNoSequenceOfCommandsCertifiesTwoModels(t *testing.T) {
 		for range 6 {
 			n := c.nodes[random.IntN(4)]
 			command := []func(time.Duration, uint64) error{n.Skip, n.Recompute}[random.IntN(2)]
-			n.input(time.Duration(random.IntN(8))*gossipDelay/2, func() { _ = command(c.now, 1) }) // A refusal is safe.
+			n.input(time.Duration(random.IntN(8))*gossipDelay/2, func() { _ = command(c.Now(), 1) }) // A refusal is safe.
 		}
-		c.runFor(time.Minute)
+		c.RunFor(time.Minute)
 		certifiableCount := 0
 		for statement, count := range c.signers {
 			isPublic := slices.ContainsFunc(c.nodes[3].notes, func(note Note) bool {
@@ -77,7 +77,7 @@ func TestSkipNoticeCountsOnlyWithAllStatementsOfItsCreator(t *testing.T) {
 	c := newStalledCluster(t, 1, 2, 3, 4)
 	n := c.nodes[0]
 	requireError(t, n.runCommand((*Machine).Skip), "")
-	n.AddNotes(c.now, 1, []gossip.Note{
+	n.AddNotes(c.Now(), 1, []gossip.Note{
 		{Kind: gossip.NoteAttestation, Creator: 1, Body: []byte{skipNoticeTag, 1}},
 		{Kind: gossip.NoteAttestation, Creator: 2, Body: []byte{skipNoticeTag, 2}},
 	})
@@ -97,11 +97,11 @@ func TestSkipNoticeIsFinalAfterARestart(t *testing.T) {
 		}
 	}
 	n.start(&Model{Hash: c.config.Model.InitialHash})
-	n.OpenRound(c.now, c.config, 1, c.layout)
-	n.AddNotes(c.now, 1, notes)
-	n.SetSigning(c.now, 1, true)
-	n.SetHead(c.now, 0, c.nodes[1].decision)
-	c.runFor(time.Minute)
+	n.OpenRound(c.Now(), c.config, 1, c.layout)
+	n.AddNotes(c.Now(), 1, notes)
+	n.SetSigning(c.Now(), 1, true)
+	n.SetHead(c.Now(), 0, c.nodes[1].decision)
+	c.RunFor(time.Minute)
 	requireError(t, n.runCommand((*Machine).Recompute), "final")
 }
 
@@ -114,7 +114,7 @@ func newClusterWithoutPiece(t *testing.T, nodeCount int) *cluster {
 	c := newCluster(t, nodeCount, nodeCount, 1)
 	c.cutRound(c.newTable(nodeCount), 1)
 	c.decideRound(0, c.newTable(nodeCount), "")
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	return c
 }
 
@@ -126,12 +126,12 @@ func TestRoundFinishesWheneverTheLostPieceReturnsAmongSkips(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		c := newClusterWithoutPiece(t, 4+random.IntN(6))
 		for _, n := range c.nodes[:random.IntN(len(c.nodes)+1)] {
-			n.input(time.Duration(random.IntN(12))*gossipDelay/2, func() { _ = n.Skip(c.now, 1) }) // A node that has signed refuses.
+			n.input(time.Duration(random.IntN(12))*gossipDelay/2, func() { _ = n.Skip(c.Now(), 1) }) // A node that has signed refuses.
 		}
 		for _, n := range c.nodes {
-			n.input(time.Duration(random.IntN(24))*gossipDelay/2, func() { n.SetCompleteStripes(c.now, 1, 1) })
+			n.input(time.Duration(random.IntN(24))*gossipDelay/2, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
 		}
-		c.runFor(time.Minute)
+		c.RunFor(time.Minute)
 		if c.requireFinalized(1); hasNoAggregate(c.certified[1]) {
 			skippedCount++
 		}
@@ -150,14 +150,14 @@ func TestSkipIsFinalAfterAQuorumOfRequestsAlthoughThePieceReturns(t *testing.T) 
 	c := newClusterWithoutPiece(t, 4)
 	skipper := c.nodes[0]
 	skipper.input(0, func() {
-		requireError(t, skipper.Skip(c.now, 1), "")
-		skipper.AddNotes(c.now, 1, []gossip.Note{newSkipRequest(1), newSkipRequest(2)})
+		requireError(t, skipper.Skip(c.Now(), 1), "")
+		skipper.AddNotes(c.Now(), 1, []gossip.Note{newSkipRequest(1), newSkipRequest(2)})
 	})
-	skipper.input(time.Second, func() { requireError(t, skipper.Recompute(c.now, 1), "final") })
+	skipper.input(time.Second, func() { requireError(t, skipper.Recompute(c.Now(), 1), "final") })
 	for _, n := range c.nodes {
-		n.input(2*time.Second, func() { n.SetCompleteStripes(c.now, 1, 1) })
+		n.input(2*time.Second, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
 	}
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	c.requireFinalized(1)
 	if c.certified[1].AggregateRoot.IsZero() || skipper.countNotes(gossip.NoteModel) != 1 {
 		t.Errorf("%+v is certified, and the node that skipped signed %d models", c.certified[1], skipper.countNotes(gossip.NoteModel))
@@ -171,9 +171,9 @@ func TestRecomputeWithdrawsARequestThatAnAbsentNodeLeavesUndecided(t *testing.T)
 		requireError(t, n.runCommand((*Machine).Skip), "")
 	}
 	for _, n := range c.nodes[:3] {
-		n.input(0, func() { n.SetCompleteStripes(c.now, 1, 1) })
+		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
 	}
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	if c.requireStall(1); c.nodes[0].GetStatus().MissingSkipCount != 1 {
 		t.Errorf("status is %+v, expected one missing skip", c.nodes[0].GetStatus())
 	}
@@ -189,9 +189,9 @@ func TestSkipResumesAfterWrongSignaturesAndALostPiece(t *testing.T) {
 	c := newClusterWithoutPiece(t, 4)
 	for index, n := range c.nodes[2:] {
 		n.resultSalt = byte(index + 1)
-		n.input(0, func() { n.SetCompleteStripes(c.now, 1, 1) })
+		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
 	}
-	c.runFor(time.Minute)
+	c.RunFor(time.Minute)
 	for _, n := range c.nodes {
 		requireError(t, n.runCommand((*Machine).Skip), "")
 	}
@@ -202,6 +202,6 @@ func TestSkipResumesAfterWrongSignaturesAndALostPiece(t *testing.T) {
 
 func TestSkipNoticeIsFinalBeforeItIsPublished(t *testing.T) {
 	c := newStalledCluster(t, 1, 2, 3, 4)
-	requireError(t, c.nodes[0].Skip(c.now, 1), "")
-	requireError(t, c.nodes[0].Recompute(c.now, 1), "final")
+	requireError(t, c.nodes[0].Skip(c.Now(), 1), "")
+	requireError(t, c.nodes[0].Recompute(c.Now(), 1), "final")
 }

@@ -31,9 +31,9 @@ func newClockCluster(t *testing.T) (c *cluster, light *testNode) {
 func (c *cluster) setDeadlines(firstDeadline time.Duration) {
 	for index, n := range c.nodes[:10] {
 		if index < c.Config.FaultBound() {
-			n.SetDeadline(c.now, firstDeadline, false)
+			n.SetDeadline(c.Now(), firstDeadline, false)
 		} else {
-			n.SetDeadline(c.now, networkDeadline, false)
+			n.SetDeadline(c.Now(), networkDeadline, false)
 		}
 	}
 }
@@ -51,7 +51,7 @@ func TestDeadlineFollowsTheSamples(t *testing.T) {
 	} {
 		c, light := newClockCluster(t)
 		c.setDeadlines(test.uplinkDeadline)
-		light.SetDeadline(c.now, test.ownDeadline, test.needsSamples)
+		light.SetDeadline(c.Now(), test.ownDeadline, test.needsSamples)
 		if c.runFor(2 * time.Second); light.GetDeadline() != machine.At(test.expected) {
 			t.Errorf("%s: the deadline is %v, expected %v", name, light.GetDeadline(), test.expected)
 		}
@@ -61,12 +61,12 @@ func TestDeadlineFollowsTheSamples(t *testing.T) {
 func TestFalseSamplesCauseOneQueryPerRound(t *testing.T) {
 	c, light := newClockCluster(t)
 	c.setDeadlines(0)
-	light.SetDeadline(c.now, networkDeadline, false)
+	light.SetDeadline(c.Now(), networkDeadline, false)
 	light.callCount = 0
 	const sampleCount = 30
 	for range sampleCount * 20 {
 		if c.runFor(50 * time.Millisecond); !light.IsCurrent(1) {
-			t.Fatalf("the node is not current at %v: %s", c.now, light.ExplainState())
+			t.Fatalf("the node is not current at %v: %s", c.Now(), light.ExplainState())
 		}
 	}
 	if limit := sampleCount + len(c.Config.FullNodes); light.callCount > limit {
@@ -77,7 +77,7 @@ func TestFalseSamplesCauseOneQueryPerRound(t *testing.T) {
 func TestFalseSampleLeavesANodeCurrentWithoutAQuorum(t *testing.T) {
 	c, light := newClockCluster(t)
 	c.setDeadlines(0)
-	light.SetDeadline(c.now, networkDeadline, false)
+	light.SetDeadline(c.Now(), networkDeadline, false)
 	c.splitAt(3)
 	light.side = 0
 	if c.runFor(5 * time.Second); !light.clock.query.IsActive() || !light.IsCurrent(1) {
@@ -88,10 +88,10 @@ func TestFalseSampleLeavesANodeCurrentWithoutAQuorum(t *testing.T) {
 func TestPushedTimeMovesNothing(t *testing.T) {
 	c, light := newClockCluster(t)
 	c.setDeadlines(networkDeadline)
-	light.SetDeadline(c.now, networkDeadline, false)
+	light.SetDeadline(c.Now(), networkDeadline, false)
 	for _, n := range c.nodes[:10] {
 		c.connectNodes(light, n)
-		light.Receive(c.now, &Input{Peer: n.id, progress: &nodepb.Progress{OpenRound: 2, DeadlineMilliseconds: new(uint32(0))}})
+		light.Receive(c.Now(), &Input{Peer: n.id, progress: &nodepb.Progress{OpenRound: 2, DeadlineMilliseconds: new(uint32(0))}})
 	}
 	if c.runFor(time.Second); light.GetDeadline() != machine.At(networkDeadline) {
 		t.Errorf("the deadline is %v, expected %v", light.GetDeadline(), networkDeadline)
@@ -102,7 +102,7 @@ func TestSamplesOfAnotherRoundMoveNothing(t *testing.T) {
 	c, light := newClockCluster(t)
 	c.setDeadlines(networkDeadline)
 	c.certifyRound(c.nodes[10:], missing)
-	light.SetDeadline(c.now, lateDeadline, true)
+	light.SetDeadline(c.Now(), lateDeadline, true)
 	if c.runFor(2 * time.Second); light.GetDeadline() != machine.At(lateDeadline) {
 		t.Errorf("the deadline of round 3 is %v after samples of round 2, expected %v", light.GetDeadline(), lateDeadline)
 	}
@@ -116,7 +116,7 @@ func TestUpdateIsConfirmedOnlyWithARecentSampleAndNoOpenQuery(t *testing.T) {
 	}{
 		"connected":             {func(*cluster, *testNode) {}, time.Second, true},
 		"within the margin":     {func(*cluster, *testNode) {}, networkDeadline - 3*time.Second, false},
-		"the own deadline only": {func(c *cluster, light *testNode) { light.SetDeadline(c.now, 6*time.Second, false) }, time.Second, false},
+		"the own deadline only": {func(c *cluster, light *testNode) { light.SetDeadline(c.Now(), 6*time.Second, false) }, time.Second, false},
 		"cut off":               {func(_ *cluster, light *testNode) { light.side = 1 }, time.Second, false},
 		"a minority contradicts": {func(c *cluster, light *testNode) {
 			c.splitAt(3)
@@ -126,11 +126,11 @@ func TestUpdateIsConfirmedOnlyWithARecentSampleAndNoOpenQuery(t *testing.T) {
 	} {
 		c, light := newClockCluster(t)
 		c.setDeadlines(networkDeadline)
-		light.SetDeadline(c.now, networkDeadline, false)
+		light.SetDeadline(c.Now(), networkDeadline, false)
 		c.runFor(time.Second)
 		test.prepare(c, light)
-		if c.runFor(timing.Defaults.MaxSampleAge + 2*timing.Defaults.PollInterval); light.IsBeforeDeadline(c.now, test.margin) != test.expected {
-			t.Errorf("%s: IsBeforeDeadline(%v, %v) = %v", name, c.now, test.margin, !test.expected)
+		if c.runFor(timing.Defaults.MaxSampleAge + 2*timing.Defaults.PollInterval); light.IsBeforeDeadline(c.Now(), test.margin) != test.expected {
+			t.Errorf("%s: IsBeforeDeadline(%v, %v) = %v", name, c.Now(), test.margin, !test.expected)
 		}
 	}
 }
@@ -141,12 +141,12 @@ func TestSuspendedNodeIsCurrentOnlyWithTheNetworksDeadline(t *testing.T) {
 	n := c.nodes[0]
 	c.connectNodes(n, c.nodes[1])
 	c.runFor(time.Second)
-	n.SetDeadline(c.now, lateDeadline, false)
+	n.SetDeadline(c.Now(), lateDeadline, false)
 	for _, other := range c.nodes[1:] {
-		other.SetDeadline(c.now, networkDeadline, false)
+		other.SetDeadline(c.Now(), networkDeadline, false)
 	}
 	c.splitAt(maxSampleSize + 1)
-	c.now += 10 * time.Second
+	c.RunFor(10 * time.Second)
 	if c.runFor(5 * time.Second); n.GetState() != StateCurrent || n.IsCurrent(1) {
 		t.Fatalf("in state %d with the deadline %v, IsCurrent is %v", n.GetState(), n.GetDeadline(), n.IsCurrent(1))
 	}
@@ -169,7 +169,7 @@ func TestLightNodeWithFrozenUplinksPollsForCertificates(t *testing.T) {
 // The node takes the time of its return for that of the closing, so its next deadline is late by the difference.
 func TestNodeThatReturnsAfterTheClosingConfirmsItsNextDeadline(t *testing.T) {
 	c, light := newClockCluster(t)
-	light.SetDeadline(c.now, c.now, false)
+	light.SetDeadline(c.Now(), c.Now(), false)
 	light.markStale("the test has paused the node")
 	c.runFor(time.Second)
 	c.certifyRound(c.nodes[:10], missing)
@@ -177,9 +177,9 @@ func TestNodeThatReturnsAfterTheClosingConfirmsItsNextDeadline(t *testing.T) {
 	// As in the replica, the round opens and gets its deadline in one step.
 	light.store.decisions = c.nodes[0].store.decisions
 	_ = light.store.AddModel(certificate.Model{Statement: certificate.ModelStatement{Round: 2}})
-	light.SetHead(c.now, light.store.GetHead())
-	light.OpenRound(c.now)
-	light.SetDeadline(c.now, lateDeadline, false)
+	light.SetHead(c.Now(), light.store.GetHead())
+	light.OpenRound(c.Now())
+	light.SetDeadline(c.Now(), lateDeadline, false)
 	if ready := light.Ready(); light.IsCurrent(2) || len(ready.Calls) < c.Config.Quorum() {
 		t.Errorf("IsCurrent is %t with %d calls, expected false with a quorum of calls", light.IsCurrent(2), len(ready.Calls))
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/testing/simnet"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -68,9 +69,9 @@ func (s *memoryStore) AddChanges([][]byte) error                     { return ni
 
 // cluster delivers each message and call in one step. The last of its nodes is a light node.
 type cluster struct {
+	simnet.Clock
 	testnetwork.Network
 	t     *testing.T
-	now   time.Duration
 	nodes []*testNode
 }
 
@@ -98,10 +99,10 @@ func newCluster(t *testing.T, fullNodeCount int) *cluster {
 }
 
 func (c *cluster) restartNode(n *testNode) {
-	n.Machine = New(c.now, Options{
+	n.Machine = New(c.Now(), Options{
 		Key: c.Keys[n.id].Public(), Store: n.store, Head: n.store.GetHead(), Random: rand.New(rand.NewPCG(1, uint64(n.id))),
 	})
-	n.OpenRound(c.now)
+	n.OpenRound(c.Now())
 }
 
 func (c *cluster) connectNodes(first, second *testNode) {
@@ -109,8 +110,8 @@ func (c *cluster) connectNodes(first, second *testNode) {
 	if !first.role.IsFull {
 		purpose = machine.PurposeLight
 	}
-	first.AddPeer(c.now, second.id, purpose)
-	second.AddPeer(c.now, first.id, purpose)
+	first.AddPeer(c.Now(), second.id, purpose)
+	second.AddPeer(c.Now(), first.id, purpose)
 }
 
 // certifyRound gives nodes the certificates of their next round, in which the light lab has value.
@@ -132,22 +133,19 @@ func (c *cluster) certifyRound(nodes []*testNode, value certificate.Value) {
 func (c *cluster) followStore(n *testNode) {
 	head := n.store.GetHead()
 	for _, decision := range n.store.decisions[n.head.GetDecidedRound():] {
-		n.HandleDecision(c.now, decision)
+		n.HandleDecision(c.Now(), decision)
 	}
-	if n.SetHead(c.now, head); n.round.number <= head.CertifiedRound {
-		n.OpenRound(c.now)
+	if n.SetHead(c.Now(), head); n.round.number <= head.CertifiedRound {
+		n.OpenRound(c.Now())
 	}
 }
 
 func (c *cluster) runFor(duration time.Duration) {
-	for end := c.now + duration; c.now < end; c.now += 50 * time.Millisecond {
+	c.RunSteps(duration, 50*time.Millisecond, func() {
 		for _, n := range c.nodes {
-			if at, isSet := n.GetNextTick(); isSet && at <= c.now {
-				n.Tick(c.now)
-			}
-			c.executeReady(n, n.Ready())
+			c.executeReady(n, machine.Advance(n, c.Now()))
 		}
-	}
+	})
 }
 
 func (c *cluster) executeReady(n *testNode, ready Ready) {
@@ -163,18 +161,18 @@ func (c *cluster) executeReady(n *testNode, ready Ready) {
 		if peer := c.nodes[message.Peer]; peer.side == n.side {
 			input := c.requireInput(Server{peer.store}.ReadMessage(n.id, message.Data))
 			c.followStore(peer)
-			peer.Receive(c.now, input)
+			peer.Receive(c.Now(), input)
 		}
 	}
 	n.callCount += len(ready.Calls)
 	for _, call := range ready.Calls {
 		var input *Input
 		if peer := c.nodes[call.Peer]; peer.side == n.side {
-			reply := peer.ServeCall(c.now, c.requireInput(Server{peer.store}.ReadRequest(n.id, call.Request)))
+			reply := peer.ServeCall(c.Now(), c.requireInput(Server{peer.store}.ReadRequest(n.id, call.Request)))
 			input = c.requireInput(Server{n.store}.ReadReply(peer.id, nodepb.Encode(reply)))
 			c.followStore(n)
 		}
-		n.HandleReply(c.now, call.ID, call.Peer, input)
+		n.HandleReply(c.Now(), call.ID, call.Peer, input)
 	}
 }
 
@@ -188,7 +186,7 @@ func (c *cluster) requireInput(input *Input, err error) *Input {
 func (c *cluster) requireState(n *testNode, expected State) {
 	c.t.Helper()
 	if n.GetState() != expected {
-		c.t.Fatalf("at %v node %d is in state %d, expected %d: %s", c.now, n.id, n.GetState(), expected, n.ExplainState())
+		c.t.Fatalf("at %v node %d is in state %d, expected %d: %s", c.Now(), n.id, n.GetState(), expected, n.ExplainState())
 	}
 }
 

@@ -26,7 +26,7 @@ func TestRestartedNodeIsCurrentOnlyWithAQuorum(t *testing.T) {
 	c.runFor(10 * time.Second)
 	c.requireState(n, StateConfirming)
 	c.heal()
-	for ; !n.IsCurrent(2) && c.now < time.Minute; c.runFor(50 * time.Millisecond) {
+	for ; !n.IsCurrent(2) && c.Now() < time.Minute; c.runFor(50 * time.Millisecond) {
 	}
 	if n.IsCurrent(n.head.CertifiedRound-1) || !n.IsCurrent(n.head.CertifiedRound) {
 		t.Errorf("the node is in state %d in round %d", n.GetState(), n.round.number)
@@ -39,7 +39,7 @@ func TestNodeWithoutNeighborsCatchesUpBeforeItIsCurrent(t *testing.T) {
 	for range maxBatchRounds + 10 {
 		c.certifyRound(c.nodes[1:], missing)
 	}
-	for ; n.GetState() != StateCurrent && c.now < 2*time.Second; c.runFor(50 * time.Millisecond) {
+	for ; n.GetState() != StateCurrent && c.Now() < 2*time.Second; c.runFor(50 * time.Millisecond) {
 	}
 	if c.requireState(n, StateCurrent); n.head.CertifiedRound != maxBatchRounds+10 {
 		t.Errorf("the node is current after round %d", n.head.CertifiedRound)
@@ -55,7 +55,7 @@ func TestFoundersInAMinorityAreNotCurrent(t *testing.T) {
 	c.runFor(10 * time.Second)
 	c.requireState(n, StateAwaitingQuorum)
 	for _, other := range c.nodes {
-		other.SetDeadline(c.now, time.Minute, false)
+		other.SetDeadline(c.Now(), time.Minute, false)
 	}
 	c.runFor(5 * time.Second)
 	c.requireState(n, StateCurrent)
@@ -65,14 +65,14 @@ func TestRunningNodeCeasesToBeCurrent(t *testing.T) {
 	for name, interrupt := range map[string]func(c *cluster, n *testNode){
 		"suspended": func(c *cluster, n *testNode) { n.Tick(n.GetExpiryTime() + 1) },
 		"no neighbour": func(c *cluster, n *testNode) {
-			n.RemovePeer(c.now, 1)
+			n.RemovePeer(c.Now(), 1)
 			c.runFor(timing.Defaults.FallbackTimeout + time.Second)
 		},
 		"overdue": func(c *cluster, n *testNode) { c.runFor(n.getSchedule().CertificateTimeout()) },
 		"missed round": func(c *cluster, n *testNode) {
 			c.certifyRound(c.nodes[1:], missing)
 			c.certifyRound(c.nodes[1:], missing)
-			n.SetHead(c.now, c.nodes[1].head)
+			n.SetHead(c.Now(), c.nodes[1].head)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -97,13 +97,13 @@ func TestSampleOfAStalledMinorityConfirmsNothing(t *testing.T) {
 	}
 	c.runFor(time.Second)
 	c.splitAt(maxSampleSize + 1)
-	n.Confirm(c.now)
+	n.Confirm(c.Now())
 	c.runFor(n.getSchedule().CertificateTimeout() + 20*time.Second)
 	if c.requireState(n, StateOverdue); n.GetConfirmationTime().IsSet() {
 		t.Fatal("a minority has confirmed the history")
 	}
 	c.heal()
-	n.Confirm(c.now)
+	n.Confirm(c.Now())
 	if c.runFor(time.Second); !n.GetConfirmationTime().IsSet() {
 		t.Fatal("the quorum has not confirmed the history")
 	}
@@ -116,7 +116,7 @@ func TestSilentAnnouncerIsReplaced(t *testing.T) {
 	c.connectNodes(n, c.nodes[1])
 	c.connectNodes(n, c.nodes[2])
 	c.runFor(time.Second)
-	n.Receive(c.now, &Input{Peer: 1, progress: &nodepb.Progress{CertifiedRound: 1 << 60}})
+	n.Receive(c.Now(), &Input{Peer: 1, progress: &nodepb.Progress{CertifiedRound: 1 << 60}})
 	c.runFor(100 * time.Millisecond)
 	c.certifyRound(c.nodes[2:3], missing)
 	if c.runFor(2 * time.Second); n.head.CertifiedRound != 1 {
@@ -178,7 +178,7 @@ func TestEvidenceIsSubmittedUntilPunishedAndThenFetched(t *testing.T) {
 	c := newCluster(t, 4)
 	n := c.nodes[0]
 	for round := uint64(1); round <= 3; round++ {
-		n.AddEvidence(c.now, []certificate.Evidence{certificate.NewHeaderEvidence(c.signHeader(round, 1), c.signHeader(round, 2))})
+		n.AddEvidence(c.Now(), []certificate.Evidence{certificate.NewHeaderEvidence(c.signHeader(round, 1), c.signHeader(round, 2))})
 		c.certifyRound(c.nodes, missing)
 	}
 	c.certifyRound(c.nodes, certificate.Value{Kind: certificate.Equivocation})
@@ -198,7 +198,7 @@ func TestHeaderPassesSilentUplinksAndWaitsForItsRound(t *testing.T) {
 	}
 	c.splitAt(3)
 	c.certifyRound(c.nodes[10:], missing)
-	light.DeliverHeader(c.now, c.signHeader(2, 1), 0)
+	light.DeliverHeader(c.Now(), c.signHeader(2, 1), 0)
 	c.runFor(200 * time.Millisecond)
 	light.side = 2
 	c.certifyRound(c.nodes[:10], missing)
@@ -214,7 +214,7 @@ func TestUplinksVisitEveryFullNodeWithoutProgress(t *testing.T) {
 	for _, n := range c.nodes[:10] {
 		c.connectNodes(light, n)
 	}
-	for c.now < 10*light.getSchedule().UplinkRotation() {
+	for c.Now() < 10*light.getSchedule().UplinkRotation() {
 		c.runFor(time.Second)
 		if initial := ListInitialUplinks(light.role); !slices.Equal(light.uplinks[:2], initial[:2]) {
 			t.Fatalf("the uplinks are %v, expected the first two of %v to stay", light.uplinks, initial)
@@ -246,7 +246,7 @@ func TestHeaderOfAReplacedKeyIsNoEvidence(t *testing.T) {
 	c := newCluster(t, 4)
 	n, newKey := c.nodes[0], testnetwork.NewKey(99)
 	submitHeader := func(payload byte) {
-		n.ServeCall(c.now, c.requireInput(Server{n.store}.ReadRequest(4, encodeHeaderSubmission(c.signHeader(2, payload)))))
+		n.ServeCall(c.Now(), c.requireInput(Server{n.store}.ReadRequest(4, encodeHeaderSubmission(c.signHeader(2, payload)))))
 		c.runFor(time.Second)
 	}
 	submitHeader(1)
@@ -269,7 +269,7 @@ func TestConfirmationWaitsForAModelThatMayBeCertified(t *testing.T) {
 		c.splitAt(3)
 		n := c.nodes[0]
 		c.nodes[signer].MarkModelSigned()
-		n.Confirm(c.now)
+		n.Confirm(c.Now())
 		if c.runFor(time.Second); n.GetConfirmationTime().IsSet() {
 			t.Errorf("round 0 is confirmed as the last, although node %d has signed model 1", signer)
 		}
@@ -284,16 +284,16 @@ func TestRepliesToAClientsConfirmationDoNotOutlastASuspension(t *testing.T) {
 	c := newCluster(t, 4)
 	c.runFor(time.Second)
 	n := c.nodes[0]
-	n.Confirm(c.now)
+	n.Confirm(c.Now())
 	replies := map[machine.CallID]*Input{}
 	calls := n.Ready().Calls
 	for _, call := range calls {
 		peer := c.nodes[call.Peer]
-		reply := peer.ServeCall(c.now, c.requireInput(Server{peer.store}.ReadRequest(n.id, call.Request)))
+		reply := peer.ServeCall(c.Now(), c.requireInput(Server{peer.store}.ReadRequest(n.id, call.Request)))
 		replies[call.ID] = c.requireInput(Server{n.store}.ReadReply(peer.id, nodepb.Encode(reply)))
 	}
 	for _, call := range calls {
-		n.HandleReply(c.now+time.Minute, call.ID, call.Peer, replies[call.ID])
+		n.HandleReply(c.Now()+time.Minute, call.ID, call.Peer, replies[call.ID])
 	}
 	if len(calls) < c.Config.Quorum()-1 || n.IsCurrent(0) {
 		t.Errorf("IsCurrent is %t after %d replies from before the suspension", n.IsCurrent(0), len(calls))

@@ -47,7 +47,7 @@ func TestNodeThatExpectsAChangePollsBeyondItsNeighbors(t *testing.T) {
 	if c.runFor(5 * time.Second); node.head.CertifiedRound != 0 {
 		t.Fatal("the node has the certificate without ExpectChange")
 	}
-	node.ExpectChange(c.now)
+	node.ExpectChange(c.Now())
 	if c.runFor(5 * time.Second); node.head.CertifiedRound != 1 {
 		t.Errorf("the node is at round %d after 5 s, expected 1", node.head.CertifiedRound)
 	}

@@ -16,7 +16,7 @@ func ignoreHeader(*testNode, certificate.Header) {}
 func (c *cluster) checkPhase(expected Phase) {
 	c.t.Helper()
 	if actual := c.nodes[0].GetPhase(); actual != expected {
-		c.t.Fatalf("phase is %s at %v, expected %s", actual, c.now, expected)
+		c.t.Fatalf("phase is %s at %v, expected %s", actual, c.Now(), expected)
 	}
 }
 
@@ -34,7 +34,7 @@ func TestEarlyClosingKeepsTheWholeGracePeriod(t *testing.T) {
 	}
 	c.runUntil(c.getGraceEnd() - time.Second)
 	for _, node := range c.nodes {
-		node.accept(c.now, c.newHeader(4, ""), 1)
+		node.accept(c.Now(), c.newHeader(4, ""), 1)
 	}
 	checkKinds(t, c.runToDecision(2*time.Second).Table, "rrrra")
 }
@@ -53,7 +53,7 @@ func TestHeaderJustAfterTheDeadlineIsNeverTimely(t *testing.T) {
 		c := newCluster(t, 9, 7, nil)
 		c.publish(7)
 		c.runUntil(testPeriod - testStep)
-		c.now = testPeriod + lateness
+		c.RunUntil(testPeriod + lateness)
 		for index := range c.nodes {
 			c.submit(index, c.newHeader(7, ""))
 		}
@@ -95,18 +95,18 @@ func TestCutStopsWaitingForAnUpdateThatCannotBeApproved(t *testing.T) {
 		c := newCluster(t, 7, 7, nil)
 		c.judge = func(node *testNode, header certificate.Header) {
 			if header.Participant != 6 || node.self < 3 {
-				node.accept(c.now, header, 1)
+				node.accept(c.Now(), header, 1)
 			} else if node.self < 5 {
-				node.Refuse(c.now, header, nil)
+				node.Refuse(c.Now(), header, nil)
 			}
 		}
 		c.publish(7)
 		c.runUntil(3 * time.Second)
 		if cause != "silent nodes" {
-			c.nodes[5].Refuse(c.now, c.newHeader(6, ""), nil)
+			c.nodes[5].Refuse(c.Now(), c.newHeader(6, ""), nil)
 		}
 		if cause == "half refuse" {
-			c.nodes[6].Refuse(c.now, c.newHeader(6, ""), nil)
+			c.nodes[6].Refuse(c.Now(), c.newHeader(6, ""), nil)
 		} else {
 			c.runUntil(timing.Defaults.SilenceTimeout + 3*testStep)
 		}
@@ -120,13 +120,13 @@ func TestEventsWithoutVerdictsDoNotProlongTheWaitForAnApproval(t *testing.T) {
 	c := newCluster(t, 7, 7, nil)
 	c.judge = func(node *testNode, header certificate.Header) {
 		if header.Participant != 6 || node.self < 3 {
-			node.accept(c.now, header, 1)
+			node.accept(c.Now(), header, 1)
 		} else if node.self < 5 {
-			node.Refuse(c.now, header, nil)
+			node.Refuse(c.Now(), header, nil)
 		}
 	}
 	c.publish(7)
-	for c.runUntil(time.Second); c.now < timing.Defaults.SilenceTimeout+4*time.Second; c.runUntil(c.now + time.Second/2) {
+	for c.runUntil(time.Second); c.Now() < timing.Defaults.SilenceTimeout+4*time.Second; c.runUntil(c.Now() + time.Second/2) {
 		for _, faulty := range c.nodes[5:] {
 			faulty.emit(dag.Draft{Creator: faulty.self, SelfParent: faulty.getOwnTip()})
 		}
@@ -141,11 +141,11 @@ func TestCutStopsWaitingForSilentEndorsersOfAPartlyApprovedUpdate(t *testing.T) 
 		c.judge = func(node *testNode, header certificate.Header) {
 			switch {
 			case header.Participant != 6 || node.self < 2:
-				node.accept(c.now, header, node.layout.GetStripes())
+				node.accept(c.Now(), header, node.layout.GetStripes())
 			case node.self == 4 || node.self == 5:
-				node.Refuse(c.now, header, nil)
+				node.Refuse(c.Now(), header, nil)
 			case node.self < 4 || !isPartlyApproved:
-				node.Approve(c.now, header)
+				node.Approve(c.Now(), header)
 			}
 		}
 		c.publish(7)
@@ -154,7 +154,7 @@ func TestCutStopsWaitingForSilentEndorsersOfAPartlyApprovedUpdate(t *testing.T) 
 		if isPartlyApproved {
 			checkKinds(t, c.runToDecision(5*time.Second).Table, "aaaaaar")
 		} else {
-			c.runUntil(c.now + 5*time.Second)
+			c.runUntil(c.Now() + 5*time.Second)
 			c.checkPhase(PhaseGrace)
 		}
 	}
@@ -164,7 +164,7 @@ func TestFaultyNodesAndOneHonestOneCannotDisputeMostUpdates(t *testing.T) {
 	c := newCluster(t, 7, 7, nil)
 	c.judge = func(node *testNode, header certificate.Header) {
 		if node.self <= c.Config.FaultBound() {
-			node.Refuse(c.now, header, nil)
+			node.Refuse(c.Now(), header, nil)
 		}
 	}
 	c.publish(7)
@@ -192,7 +192,7 @@ func TestNodesThatSignAfterTheirDeadlineMakeNoLateHeaderTimely(t *testing.T) {
 	}
 	c.runUntil(testPeriod + time.Second)
 	c.submit(3, c.newHeader(4, ""))
-	c.runUntil(c.now + time.Second)
+	c.runUntil(c.Now() + time.Second)
 	for _, node := range c.nodes[:3] {
 		node.EnableSigning()
 	}
@@ -202,8 +202,8 @@ func TestNodesThatSignAfterTheirDeadlineMakeNoLateHeaderTimely(t *testing.T) {
 func TestAcceptNeedsApprovalsOfAMajority(t *testing.T) {
 	c := newCluster(t, 6, 6, nil)
 	c.judge = func(node *testNode, header certificate.Header) {
-		if node.Endorse(c.now, header, 1); node.self <= int(header.Participant) {
-			node.Approve(c.now, header)
+		if node.Endorse(c.Now(), header, 1); node.self <= int(header.Participant) {
+			node.Approve(c.Now(), header)
 		}
 	}
 	c.publish(6)
@@ -218,13 +218,13 @@ func TestEndorsementsSpreadWithinASecondUntilTheGracePeriodEnds(t *testing.T) {
 	c.publish(labCount)
 	c.runUntil(testPeriod + time.Second)
 	for count := 0; c.nodes[0].GetPhase() == PhaseGrace; count++ {
-		c.nodes[0].Endorse(c.now, c.newHeader(count%labCount, ""), 1<<(count/labCount))
+		c.nodes[0].Endorse(c.Now(), c.newHeader(count%labCount, ""), 1<<(count/labCount))
 		if c.step(); c.nodes[1].CountEndorsedPieces(0) < count-int(time.Second/testStep) {
-			t.Fatalf("at %v node 1 has %d of %d endorsements", c.now, c.nodes[1].CountEndorsedPieces(0), count)
+			t.Fatalf("at %v node 1 has %d of %d endorsements", c.Now(), c.nodes[1].CountEndorsedPieces(0), count)
 		}
 	}
-	if c.now < c.getGraceEnd() {
-		t.Errorf("the grace period ended at %v", c.now)
+	if c.Now() < c.getGraceEnd() {
+		t.Errorf("the grace period ended at %v", c.Now())
 	}
 }
 
@@ -258,16 +258,16 @@ func TestGracePeriodOutlastsTheLossOfTheQuorum(t *testing.T) {
 		c.publish(4)
 		c.runUntil(testPeriod + outageStart)
 		c.isLinked = func(from, to int) bool { return from/2 == to/2 }
-		c.runUntil(c.now + time.Minute)
+		c.runUntil(c.Now() + time.Minute)
 		c.isLinked = func(int, int) bool { return true }
-		healedAt := c.now
+		healedAt := c.Now()
 		c.runUntil(healedAt + 13*time.Second)
 		for _, node := range c.nodes {
 			for lab := range 3 {
-				node.accept(c.now, c.newHeader(lab, ""), node.layout.GetStripes())
+				node.accept(c.Now(), c.newHeader(lab, ""), node.layout.GetStripes())
 			}
 		}
-		checkKinds(t, c.runToDecision(healedAt+30*time.Second-c.now).Table, "aaarm")
+		checkKinds(t, c.runToDecision(healedAt+30*time.Second-c.Now()).Table, "aaarm")
 	}
 }
 
@@ -297,9 +297,9 @@ func TestCutWaitsForMostUpdatesAlthoughMostMembersOnlyVote(t *testing.T) {
 	})
 	c.judge = func(node *testNode, header certificate.Header) {
 		if node.self < 3 {
-			node.accept(c.now, header, node.layout.GetStripes())
+			node.accept(c.Now(), header, node.layout.GetStripes())
 		} else if node.self < 5 {
-			node.Refuse(c.now, header, nil)
+			node.Refuse(c.Now(), header, nil)
 		}
 	}
 	headers := []certificate.Header{c.newHeader(7, ""), c.newHeader(8, "")}
@@ -308,7 +308,7 @@ func TestCutWaitsForMostUpdatesAlthoughMostMembersOnlyVote(t *testing.T) {
 	}
 	c.runUntil(20 * time.Second)
 	for _, header := range headers {
-		c.nodes[5].accept(c.now, header, c.nodes[5].layout.GetStripes())
+		c.nodes[5].accept(c.Now(), header, c.nodes[5].layout.GetStripes())
 	}
 	checkKinds(t, c.runToDecision(2*time.Second).Table, "mmmmmmmaa")
 }

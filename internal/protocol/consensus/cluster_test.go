@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/testing/simnet"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -21,9 +22,9 @@ const (
 
 // cluster is a full mesh of Rounds that exchange events in lockstep.
 type cluster struct {
+	simnet.Clock
 	testnetwork.Network
 	t     testing.TB
-	now   time.Duration
 	nodes []*testNode
 	// isLinked selects who hears whom. Withheld events are delivered once it allows.
 	isLinked func(from, to int) bool
@@ -55,7 +56,7 @@ func (n *testNode) accept(now time.Duration, header certificate.Header, stripes 
 func newCluster(t testing.TB, labCount, fullNodeCount int, edit func(*Options), fileEdits ...func(*genesis.File)) *cluster {
 	c := &cluster{Network: testnetwork.New(labCount, fullNodeCount, fileEdits...), t: t, isLinked: func(int, int) bool { return true }}
 	c.judge = func(node *testNode, header certificate.Header) {
-		node.accept(c.now, header, node.layout.GetStripes())
+		node.accept(c.Now(), header, node.layout.GetStripes())
 	}
 	cache := dag.NewSignatureCache()
 	for index := range fullNodeCount {
@@ -78,7 +79,7 @@ func (c *cluster) newHeader(participant int, payload string) certificate.Header 
 
 func (c *cluster) submit(node int, header certificate.Header) {
 	c.t.Helper()
-	if err := c.nodes[node].AddHeader(c.now, header); err != nil {
+	if err := c.nodes[node].AddHeader(c.Now(), header); err != nil {
 		c.t.Fatal(err)
 	}
 }
@@ -91,7 +92,7 @@ func (c *cluster) publish(count int) {
 }
 
 func (c *cluster) step() {
-	c.now += testStep
+	c.RunFor(testStep)
 	batches := make([][]dag.Batch, len(c.nodes))
 	for to, node := range c.nodes {
 		for from, sender := range c.nodes {
@@ -105,7 +106,7 @@ func (c *cluster) step() {
 		}
 	}
 	for index, node := range c.nodes {
-		for _, receipt := range node.AddBatches(c.now, batches[index]) {
+		for _, receipt := range node.AddBatches(c.Now(), batches[index]) {
 			if receipt.Invalid > 0 {
 				c.t.Fatalf("node %d received %d invalid events", index, receipt.Invalid)
 			}
@@ -123,7 +124,7 @@ func (c *cluster) step() {
 			if err != nil {
 				c.t.Fatal(err)
 			}
-			node.AddReply(c.now, request.Source, reply)
+			node.AddReply(c.Now(), request.Source, reply)
 		}
 	}
 }
@@ -145,7 +146,7 @@ func (c *cluster) restart(index int, records [][]byte) *testNode {
 }
 
 func (c *cluster) runUntil(end time.Duration) {
-	for c.now < end {
+	for c.Now() < end {
 		c.step()
 	}
 }
@@ -156,10 +157,10 @@ func (c *cluster) runToDecision(timeout time.Duration, nodes ...*testNode) certi
 	if nodes == nil {
 		nodes = c.nodes
 	}
-	end := c.now + timeout
+	end := c.Now() + timeout
 	for _, node := range nodes {
 		for node.GetDecision() == nil {
-			if c.step(); c.now > end {
+			if c.step(); c.Now() > end {
 				c.t.Fatalf("node %d has no decision after %v: %+v", node.self, timeout, node.GetStatus())
 			}
 		}

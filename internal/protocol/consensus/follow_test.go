@@ -35,7 +35,7 @@ func TestVoteThatNeedsABannedForkerFinishes(t *testing.T) {
 	c := newCluster(t, 4, 4, func(options *Options) { options.BannedForkers = []genesis.Participant{2} })
 	c.nodes[3].DisableSigning()
 	c.publish(4)
-	for !c.nodes[0].schedule.hasCut && c.now < 2*testPeriod {
+	for !c.nodes[0].schedule.hasCut && c.Now() < 2*testPeriod {
 		c.step()
 	}
 	c.runToDecision(timing.VotingBound, c.nodes[:3]...)
@@ -50,7 +50,7 @@ func TestUpdatesThatNeedTheApprovalsOfBannedForkersAreAccepted(t *testing.T) {
 	c.publish(4)
 	c.runUntil(testPeriod)
 	checkKinds(t, c.runToDecision(timing.FinalityBound, c.nodes[:7]...).Table, "aaaammmmmm")
-	if elapsed := c.now - testPeriod; elapsed > 2*timing.Defaults.FallbackTimeout {
+	if elapsed := c.Now() - testPeriod; elapsed > 2*timing.Defaults.FallbackTimeout {
 		t.Errorf("the decision follows the deadline by %v", elapsed)
 	}
 }
@@ -70,12 +70,12 @@ func TestFaultyLabsCannotDelayTheHeaderOfAFullNode(t *testing.T) {
 	}
 	var sentHeight uint32
 	submitAndRun := func(lab int) {
-		c.now += victim.timing.EventGap()
+		c.RunFor(victim.timing.EventGap())
 		c.submit(0, c.newHeader(lab, ""))
 		for victim.Ready(); sentHeight < victim.graph.GetHeights()[0]; sentHeight++ {
 			c.deliver(0, 1, victim.graph.GetEvent(0, sentHeight+1))
 		}
-		receiver.Tick(c.now)
+		receiver.Tick(c.Now())
 		receiver.Ready()
 	}
 	for lab := fullNodeCount; lab < labCount; lab++ {
@@ -96,11 +96,11 @@ func TestOwnEventsStayWithinTheValidityLimit(t *testing.T) {
 	node.SetDeadline(period)
 	var longestDelay time.Duration
 	for lab := range labCount - 1 {
-		c.now = time.Duration(lab) * period / labCount
+		c.RunUntil(time.Duration(lab) * period / labCount)
 		c.submit(0, c.newHeader(lab, fmt.Sprint(lab)))
 		node.Ready()
 		lastAt, _ := node.outbox.lastEvent.Get()
-		longestDelay = max(longestDelay, c.now-lastAt)
+		longestDelay = max(longestDelay, c.Now()-lastAt)
 	}
 	if height := int(node.graph.GetHeights()[0]); height > limit-dag.MaxEndorsingEvents || longestDelay > period/10 {
 		t.Errorf("the node has %d of %d events, and emitted none for %v", height, limit, longestDelay)
@@ -116,14 +116,14 @@ func TestStallExcludesProgressAndOverload(t *testing.T) {
 	c.nodes[6].DisableSigning()
 	node := c.nodes[0]
 	node.Tick(testPeriod)
-	c.now = testPeriod + 4*time.Second
+	c.RunUntil(testPeriod + 4*time.Second)
 	c.deliver(6, 0, c.signAs(6, dag.Draft{Creator: 5, Deadline: true}))
 	expected := 4*time.Second - 8*time.Second/7
 	if stall := node.schedule.getStallDuration(); stall != expected {
 		t.Errorf("the stall is %v after one deadline event, expected %v", stall, expected)
 	}
 	for range 100 {
-		node.Load.Observe(c.now, 3*timing.Defaults.StallLag)
+		node.Load.Observe(c.Now(), 3*timing.Defaults.StallLag)
 	}
 	if stall := node.schedule.getStallDuration(); (stall - expected/4).Abs() > time.Millisecond {
 		t.Errorf("the stall of an overloaded node is %v, expected %v", stall, expected/4)
@@ -138,10 +138,10 @@ func TestOverloadedNodeCollectsVerdictsForLonger(t *testing.T) {
 		c.runUntil(time.Second)
 		node := c.nodes[0]
 		for range 100 {
-			node.Load.Observe(c.now, lag)
+			node.Load.Observe(c.Now(), lag)
 		}
-		node.Endorse(c.now, c.newHeader(1, ""), node.layout.GetStripes())
-		if c.runUntil(c.now + 2*node.timing.VerdictBatch()); (node.getOwnTip().GetVerdictEventCount() > 0) != expected {
+		node.Endorse(c.Now(), c.newHeader(1, ""), node.layout.GetStripes())
+		if c.runUntil(c.Now() + 2*node.timing.VerdictBatch()); (node.getOwnTip().GetVerdictEventCount() > 0) != expected {
 			t.Errorf("at a lag of %v the node has %d events with verdicts", lag, node.getOwnTip().GetVerdictEventCount())
 		}
 	}

@@ -17,16 +17,16 @@ func TestFaultyNodesAndOneMistakenRefusalExcludeNoUpdate(t *testing.T) {
 		c.judge = func(node *testNode, header certificate.Header) {
 			switch {
 			case header.Participant != 0 || node.self < 3:
-				node.accept(c.now, header, node.layout.GetStripes())
+				node.accept(c.Now(), header, node.layout.GetStripes())
 			case node.self > 3:
-				node.Refuse(c.now, header, nil)
+				node.Refuse(c.Now(), header, nil)
 			case hasMajority:
-				node.Approve(c.now, header)
+				node.Approve(c.Now(), header)
 			}
 		}
 		c.publish(7)
 		c.runUntil(3 * time.Second)
-		c.nodes[3].accept(c.now, c.newHeader(0, ""), c.nodes[3].layout.GetStripes())
+		c.nodes[3].accept(c.Now(), c.newHeader(0, ""), c.nodes[3].layout.GetStripes())
 		checkKinds(t, c.runToDecision(timing.FinalityBound).Table, "aaaaaaa")
 	}
 }
@@ -41,9 +41,9 @@ func TestCutFollowsOnceEnoughHoldersFindAPieceMalformed(t *testing.T) {
 		c := newCluster(t, 10, 10, nil, func(file *genesis.File) { file.Settings.Stripes = 5 })
 		c.judge = func(node *testNode, header certificate.Header) {
 			if header.Participant == 0 && slices.Contains(node.layout.GetOrder(1)[:test.refuserCount], node.self) {
-				node.Refuse(c.now, header, []byte{test.reason})
+				node.Refuse(c.Now(), header, []byte{test.reason})
 			} else {
-				node.accept(c.now, header, node.layout.GetPrimaryStripes(node.self))
+				node.accept(c.Now(), header, node.layout.GetPrimaryStripes(node.self))
 			}
 		}
 		c.publish(10)
@@ -78,17 +78,17 @@ func TestCutWaitsForSilentSubstitutesWhileEndorsementsArrive(t *testing.T) {
 	c.judge = func(node *testNode, header certificate.Header) {
 		switch {
 		case header.Participant != 0 || node.self < 2:
-			node.accept(c.now, header, node.layout.GetStripes())
+			node.accept(c.Now(), header, node.layout.GetStripes())
 		case node.self < 4:
-			node.Approve(c.now, header)
+			node.Approve(c.Now(), header)
 		default:
-			node.Refuse(c.now, header, nil)
+			node.Refuse(c.Now(), header, nil)
 		}
 	}
 	c.publish(7)
 	for _, node := range c.nodes[2:4] {
-		c.runUntil(c.now + 6*time.Second)
-		node.Endorse(c.now, c.newHeader(0, ""), node.layout.GetStripes())
+		c.runUntil(c.Now() + 6*time.Second)
+		node.Endorse(c.Now(), c.newHeader(0, ""), node.layout.GetStripes())
 	}
 	checkKinds(t, c.runToDecision(timing.FinalityBound).Table, "aaaaaaa")
 }

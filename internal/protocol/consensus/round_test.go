@@ -32,9 +32,9 @@ func TestEveryOutcome(t *testing.T) {
 	})
 	c.judge = func(node *testNode, header certificate.Header) {
 		if header.Participant == 4 {
-			node.Refuse(c.now, header, []byte("norm"))
+			node.Refuse(c.Now(), header, []byte("norm"))
 		} else {
-			node.accept(c.now, header, 1)
+			node.accept(c.Now(), header, 1)
 		}
 	}
 	c.publish(6)
@@ -48,8 +48,8 @@ func TestEveryOutcome(t *testing.T) {
 		t.Fatal(err)
 	}
 	checkKinds(t, c.runToDecision(testPeriod+time.Second).Table, "aaaaremeb")
-	if c.now < testPeriod {
-		t.Errorf("the round ended at %v, before the deadline of the missing lab", c.now)
+	if c.Now() < testPeriod {
+		t.Errorf("the round ended at %v, before the deadline of the missing lab", c.Now())
 	}
 	var explanations []Explanation
 	for _, explanation := range c.nodes[1].ExplainAll() {
@@ -75,7 +75,7 @@ func TestEveryStripeNeedsItsOwnEndorsements(t *testing.T) {
 				stripes &^= 1 << 2
 			}
 		}
-		node.accept(c.now, header, stripes)
+		node.accept(c.Now(), header, stripes)
 	}
 	c.publish(7)
 	c.runUntil(time.Second)
@@ -91,14 +91,14 @@ func TestFlushOrFirstApprovalSendsAnIncompleteBatchOfVerdicts(t *testing.T) {
 	c.publish(4)
 	c.runUntil(time.Second)
 	for _, node := range c.nodes[:2] {
-		node.Endorse(c.now, c.newHeader(1, ""), node.layout.GetStripes())
+		node.Endorse(c.Now(), c.newHeader(1, ""), node.layout.GetStripes())
 		if c.step(); node.getOwnTip().GetEndorsed(0).Has(1) {
 			t.Fatal("the batch is sent before its time")
 		}
 		if node.self == 0 {
-			node.FlushVerdicts(c.now)
+			node.FlushVerdicts(c.Now())
 		} else {
-			node.Approve(c.now, c.newHeader(1, ""))
+			node.Approve(c.Now(), c.newHeader(1, ""))
 		}
 		if c.step(); !node.getOwnTip().GetEndorsed(0).Has(1) {
 			t.Errorf("node %d has not sent its batch", node.self)
@@ -119,7 +119,7 @@ func TestAuditStripeOfADrawnRingIsNoProgress(t *testing.T) {
 		t.Fatal("the ring is not drawn")
 	}
 	c.judge = func(node *testNode, header certificate.Header) {
-		node.accept(c.now, header, layout.GetPrimaryStripes(node.self)|layout.GetAuditStripes(node.self))
+		node.accept(c.Now(), header, layout.GetPrimaryStripes(node.self)|layout.GetAuditStripes(node.self))
 	}
 	c.publish(31)
 	c.runUntil(time.Second)
@@ -158,8 +158,8 @@ func TestPausedNetworkWaitsForTheDeadline(t *testing.T) {
 	if err := c.nodes[0].AddHeader(0, c.newHeader(0, "")); err == nil {
 		t.Error("a paused network took a header")
 	}
-	if checkKinds(t, c.runToDecision(testPeriod+time.Second).Table, "mmmm"); c.now < testPeriod {
-		t.Errorf("the round ended at %v, before its deadline", c.now)
+	if checkKinds(t, c.runToDecision(testPeriod+time.Second).Table, "mmmm"); c.Now() < testPeriod {
+		t.Errorf("the round ended at %v, before its deadline", c.Now())
 	}
 }
 
@@ -189,11 +189,11 @@ func TestHealedMinorityKeepsItsUpdates(t *testing.T) {
 	for _, node := range c.nodes[:4] {
 		for _, event := range c.nodes[4].graph.GetEvents() {
 			if event.Creator == 4 || event.GetDeadlineEvent() == nil {
-				node.AddEvents(c.now, 4, [][]byte{c.nodes[4].graph.GetEnvelope(event)})
+				node.AddEvents(c.Now(), 4, [][]byte{c.nodes[4].graph.GetEnvelope(event)})
 			}
 		}
 	}
-	c.runUntil(c.now + time.Second)
+	c.runUntil(c.Now() + time.Second)
 	if phase := c.nodes[0].GetStatus().Phase; phase != PhaseGrace {
 		t.Fatalf("phase is %s, expected %s", phase, PhaseGrace)
 	}
@@ -205,7 +205,7 @@ func TestLateHeaderIsNotEndorsed(t *testing.T) {
 	c := newCluster(t, 5, 4, nil)
 	c.publish(4)
 	c.runUntil(testPeriod - testStep)
-	c.now = testPeriod + timing.New(c.Config).HeaderSpread()
+	c.RunUntil(testPeriod + timing.New(c.Config).HeaderSpread())
 	for node := range c.nodes {
 		c.submit(node, c.newHeader(4, ""))
 	}
@@ -260,7 +260,7 @@ func TestOldWitnessesDoNotReopenTheRound(t *testing.T) {
 	c.publish(4)
 	before := c.runToDecision(testPeriod+time.Second, c.nodes[:3]...)
 	c.isLinked = func(int, int) bool { return true }
-	c.runUntil(c.now + time.Second)
+	c.runUntil(c.Now() + time.Second)
 	if checkKinds(t, before.Table, "aaam"); c.nodes[0].GetDecision().Statement != before.Statement || c.nodes[0].Ready().Decision != nil {
 		t.Error("the decision changed or was reported again")
 	}

@@ -32,7 +32,7 @@ func (c *cluster) signAs(node int, draft dag.Draft) *dag.Event {
 
 func (c *cluster) deliver(from, to int, events ...*dag.Event) {
 	for _, event := range events {
-		c.nodes[to].AddEvents(c.now, from, [][]byte{c.nodes[from].graph.GetEnvelope(event)})
+		c.nodes[to].AddEvents(c.Now(), from, [][]byte{c.nodes[from].graph.GetEnvelope(event)})
 	}
 }
 
@@ -46,7 +46,7 @@ func TestLaterCutInheritsAnEarlyAccept(t *testing.T) {
 	c.isLinked = func(from, _ int) bool { return from != 3 }
 	c.judge = func(node *testNode, header certificate.Header) {
 		if node.self != 2 || header.Participant != 4 {
-			node.accept(c.now, header, 1)
+			node.accept(c.Now(), header, 1)
 		}
 	}
 	for participant := range 5 {
@@ -76,9 +76,9 @@ func TestNothingIsEndorsedAfterTheCut(t *testing.T) {
 	c.publish(4)
 	c.runUntil(testPeriod + timing.MaxGrace*3/4)
 	// The nodes are paused through the last step of the grace period, and get their verdicts as they resume.
-	c.now += timing.MaxGrace
+	c.RunFor(timing.MaxGrace)
 	for _, node := range c.nodes {
-		node.accept(c.now, c.newHeader(0, ""), 1)
+		node.accept(c.Now(), c.newHeader(0, ""), 1)
 	}
 	checkKinds(t, c.runToDecision(time.Second).Table, "rrrr")
 	graph := c.nodes[0].graph
@@ -125,7 +125,7 @@ func TestCutCarriesAllKnownEvidence(t *testing.T) {
 	// f+1 nodes learn of a second header just before their cuts, and neither has the first turn to carry it.
 	for _, node := range c.nodes[1:3] {
 		c.submit(node.self, c.newHeader(4, "second"))
-		if node.outbox.copyAt[4] <= c.now+testStep {
+		if node.outbox.copyAt[4] <= c.Now()+testStep {
 			t.Fatalf("node %d would carry the evidence before its cut", node.self)
 		}
 	}
@@ -141,7 +141,7 @@ func TestCertificateIsAdoptedWithoutTheDAG(t *testing.T) {
 	// Only node 0 gets node 3's signature, and it stops before it forwards any.
 	c.isLinked = func(from, to int) bool { return to == 0 || from == 1 || from == 2 }
 	decision := c.runToDecision(time.Second, c.nodes[0])
-	c.runUntil(c.now + time.Minute)
+	c.runUntil(c.Now() + time.Minute)
 	for _, node := range c.nodes[1:3] {
 		if node.GetDecision() != nil {
 			t.Fatalf("node %d has a certificate without a quorum of signatures", node.self)
@@ -210,7 +210,7 @@ func TestLongSecondBranchStaysFetchable(t *testing.T) {
 		c.deliver(3, 0, tip)
 	}
 	c.runUntil(testPeriod - time.Second)
-	c.runUntil(c.now + timing.New(c.Config).MaxFollowDelay())
+	c.runUntil(c.Now() + timing.New(c.Config).MaxFollowDelay())
 	c.deliver(3, 0, c.signAs(3, dag.Draft{Creator: 3, SelfParent: tip, Body: dag.Body{Headers: []certificate.Header{c.newHeader(3, "")}}}))
 	c.publish(3)
 	// An event with another lab's header has other-parents.
@@ -228,7 +228,7 @@ func TestLaterHolderOverridesACensor(t *testing.T) {
 	layout, victim := c.nodes[0].layout, c.newHeader(6, "")
 	c.judge = func(node *testNode, header certificate.Header) {
 		if header != victim || node.self != layout.GetOrder(0)[0] {
-			node.accept(c.now, header, layout.GetActiveStripes(node.self, layout.GetMinDepth()))
+			node.accept(c.Now(), header, layout.GetActiveStripes(node.self, layout.GetMinDepth()))
 		}
 	}
 	c.publish(7)
@@ -238,7 +238,7 @@ func TestLaterHolderOverridesACensor(t *testing.T) {
 	if !shortfall.Contains(0) || successor.GetResolved().Has(6) {
 		t.Fatalf("shortfall is %b, expected stripe 0", shortfall)
 	}
-	successor.Endorse(c.now, victim, shortfall)
+	successor.Endorse(c.Now(), victim, shortfall)
 	checkKinds(t, c.runToDecision(time.Second).Table, "aaaaaaa")
 }
 
@@ -282,7 +282,7 @@ func TestOwnEventsOmitAForkBombAndItsCarrier(t *testing.T) {
 	})
 	c.deliver(6, 0, carrier, c.signAs(6, dag.Draft{Creator: 5, Deadline: true, Parents: []*dag.Event{}}))
 	for _, node := range c.nodes[1:5] {
-		if err := node.AddEvidence(c.now, *c.nodes[0].graph.GetForkProof(5)); err != nil {
+		if err := node.AddEvidence(c.Now(), *c.nodes[0].graph.GetForkProof(5)); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -15,11 +15,11 @@ func TestSilenceDoesNotEndTheWaitForAnUpdateThatIsStillArriving(t *testing.T) {
 		c.judge = func(node *testNode, header certificate.Header) {
 			switch {
 			case header.Participant != 6 || node.self < 2:
-				node.accept(c.now, header, node.layout.GetStripes())
+				node.accept(c.Now(), header, node.layout.GetStripes())
 			case node.self < approverCount:
-				node.Approve(c.now, header)
+				node.Approve(c.Now(), header)
 			case node.self == 4 || node.self == 5:
-				node.Refuse(c.now, header, nil)
+				node.Refuse(c.Now(), header, nil)
 			}
 		}
 		arriving := c.nodes[0].graph.Space.NewBits()

@@ -55,10 +55,10 @@ func measureBombCatchUp(t testing.TB, count, bombSize, peerCount int) (duration 
 		}
 		n.connect(0, peer)
 	}
-	for node.GetConsensus().SetDeadline(0); len(node.GetConsensus().GetGraph().GetEvents()) < len(source.GetEvents()) && n.now < time.Minute; {
-		n.runUntil(n.now + 100*time.Millisecond)
+	for node.GetConsensus().SetDeadline(0); len(node.GetConsensus().GetGraph().GetEvents()) < len(source.GetEvents()) && n.Now() < time.Minute; {
+		n.RunFor(100 * time.Millisecond)
 	}
-	return n.now, float64(node.GetStatistics().ItemsReceived) / float64(len(source.GetEvents()))
+	return n.Now(), float64(node.GetStatistics().ItemsReceived) / float64(len(source.GetEvents()))
 }
 
 // Honest nodes follow the bombs while a fault leaves them without a quorum. The nodes that return need all of them.

@@ -12,7 +12,7 @@ import (
 
 // revealKey gives node the key of what network.publish publishes for lab and payload.
 func (n *network) revealKey(node, lab int, payload string) {
-	n.apply(node, func(node *testNode) { node.AddKey(n.now, genesis.Participant(lab), fmt.Append(nil, lab, payload)) })
+	n.apply(node, func(node *testNode) { node.AddKey(n.Now(), genesis.Participant(lab), fmt.Append(nil, lab, payload)) })
 }
 
 func TestKeyReachesEveryNodeOnceAndSurvivesARestart(t *testing.T) {
@@ -29,7 +29,7 @@ func TestKeyReachesEveryNodeOnceAndSurvivesARestart(t *testing.T) {
 	n.revealKey(29, 21, "another payload")
 	n.publish(20, "")
 	n.publish(21, "")
-	n.runUntil(5 * time.Second)
+	n.RunUntil(5 * time.Second)
 	for _, node := range n.nodes[n.Config.FaultBound():] {
 		restarted := n.newNode(node.index)
 		n.check(restarted.Restore(node.records))
@@ -53,12 +53,12 @@ func TestKeyOfTheAcceptedHeaderReachesANodeThatKnowsAnother(t *testing.T) {
 	n.revealKey(0, 0, "")
 	n.submit(4, 0, "second")
 	n.revealKey(4, 0, "second")
-	n.runUntil(2 * testDeadline)
+	n.RunUntil(2 * testDeadline)
 	n.filter = func(_, _ int, message []byte) []byte {
 		return editBatch(t, message, func(batch *Batch) { batch.Events = nil })
 	}
 	n.connect(3, 4)
-	n.runUntil(3 * testDeadline)
+	n.RunUntil(3 * testDeadline)
 	decision := n.nodes[3].GetConsensus().GetDecision()
 	n.apply(4, func(node *testNode) { n.check(node.GetConsensus().AdoptDecision(*decision)) })
 	if !slices.ContainsFunc(n.nodes[4].keys, func(key Key) bool { return key.PayloadHash == decision.Table[0].PayloadHash }) {
@@ -74,17 +74,17 @@ func TestKeysOfFullNodesCrossOneTree(t *testing.T) {
 	}
 	n.connectAll()
 	n.publishAll(time.Second)
-	n.runUntil(5 * time.Second)
+	n.RunUntil(5 * time.Second)
 	for index := range n.nodes {
 		n.revealKey(index, index, "")
 	}
-	n.runUntil(n.now + timing.New(n.Config).Dissemination())
+	n.RunFor(timing.New(n.Config).Dissemination())
 	for _, node := range n.nodes {
 		if len(node.keys) != len(n.nodes) {
 			t.Fatalf("node %d has %d keys after one dissemination", node.index, len(node.keys))
 		}
 	}
-	if n.runUntil(time.Minute); sentCount != len(n.nodes)*(len(n.nodes)-1) {
+	if n.RunUntil(time.Minute); sentCount != len(n.nodes)*(len(n.nodes)-1) {
 		t.Errorf("%d keys are sent, expected each once to each other node", sentCount)
 	}
 }
@@ -99,11 +99,11 @@ func TestSlowTreesCauseFewCopiesOfAKey(t *testing.T) {
 	}
 	n.connectAll()
 	n.publishAll(time.Second)
-	n.runUntil(5 * time.Second)
+	n.RunUntil(5 * time.Second)
 	for index := range n.nodes {
 		n.revealKey(index, index, "")
 	}
-	if n.runUntil(time.Minute); sentCount > 2*len(n.nodes)*(len(n.nodes)-1) {
+	if n.RunUntil(time.Minute); sentCount > 2*len(n.nodes)*(len(n.nodes)-1) {
 		t.Errorf("%d keys are sent, expected each at most twice to each other node", sentCount)
 	}
 }

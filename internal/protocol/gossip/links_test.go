@@ -25,11 +25,11 @@ func measureFinality(t testing.TB, count, liarCount int, hasPings bool) time.Dur
 			node.reportTimer.Clear()
 		}
 	}
-	n.runUntil(6 * time.Second)
+	n.RunUntil(6 * time.Second)
 	n.publishAll(time.Second)
-	n.runUntil(time.Minute)
+	n.RunUntil(time.Minute)
 	n.requireDecision()
-	firstCut, lastDecision := n.now, time.Duration(0)
+	firstCut, lastDecision := n.Now(), time.Duration(0)
 	for _, node := range n.nodes {
 		firstCut, lastDecision = min(firstCut, node.cutAt), max(lastDecision, node.decidedAt)
 	}
@@ -65,26 +65,26 @@ func measureSpreadAfterCrashes(t testing.TB, count int, reportsLosses bool) time
 	n := newNetwork(t, count)
 	n.getDelay, n.adoptsDecisions = getSiteDelay, false
 	n.connectAll()
-	n.runUntil(4 * time.Second)
+	n.RunUntil(4 * time.Second)
 	for index := range count / 10 {
 		n.nodes[index].isFrozen = true
 		for _, neighbor := range n.topology.GetNeighbors(index) {
 			n.apply(neighbor, func(node *testNode) {
-				if node.RemovePeer(n.now, genesis.Participant(index)); !reportsLosses {
+				if node.RemovePeer(n.Now(), genesis.Participant(index)); !reportsLosses {
 					node.reportTimer.Clear()
 				}
 			})
 		}
 	}
-	start := n.now + 5*time.Second
-	n.runUntil(start)
+	start := n.Now() + 5*time.Second
+	n.RunUntil(start)
 	n.publishAll(time.Millisecond)
 	for _, node := range n.nodes[count/10:] {
-		for node.GetConsensus().GetStatus().HeaderCount < count-count/10 && n.now < start+time.Minute {
-			n.runUntil(n.now + 5*time.Millisecond)
+		for node.GetConsensus().GetStatus().HeaderCount < count-count/10 && n.Now() < start+time.Minute {
+			n.RunFor(5 * time.Millisecond)
 		}
 	}
-	return n.now - start
+	return n.Now() - start
 }
 
 func TestTreesAvoidLinksThatAreLostDuringTheRound(t *testing.T) {
@@ -99,9 +99,9 @@ func TestOnlyChangedLinksAreReportedAgain(t *testing.T) {
 	// Nodes 7 and 15 have their turn in round 1. The third time, node 1 loses a link.
 	for index, expected := range []int{16, 2, 3} {
 		if n.connectAll(); index == 2 {
-			n.nodes[1].RemovePeer(n.now, n.nodes[1].peers[0].id)
+			n.nodes[1].RemovePeer(n.Now(), n.nodes[1].peers[0].id)
 		}
-		n.runUntil(n.now + 4*time.Second)
+		n.RunFor(4 * time.Second)
 		count := 0
 		for _, s := range n.nodes[0].streams[int(noteLinks)*16:][:16] {
 			count += len(s.notes)

@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"container/heap"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/testing/simnet"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -22,6 +22,7 @@ const testDeadline = 10 * time.Second
 
 // network runs one round of every full node on a simulated clock, over ordered links with a fixed delay.
 type network struct {
+	simnet.Clock
 	testnetwork.Network
 	t        testing.TB
 	topology *Topology
@@ -29,10 +30,7 @@ type network struct {
 	random   *rand.Rand
 	nodes    []*testNode
 
-	now      time.Duration
-	delay    time.Duration
-	queue    actionQueue
-	sequence int
+	delay time.Duration
 	// getDelay, if set, replaces delay.
 	getDelay func(from, to int) time.Duration
 	// filter may drop (nil) or replace a message.
@@ -53,26 +51,6 @@ type testNode struct {
 	receivedBytes    int
 	sawUnknownOwn    bool
 	cutAt, decidedAt time.Duration
-}
-
-type action struct {
-	at       time.Duration
-	sequence int
-	run      func()
-}
-
-type actionQueue []action
-
-func (q actionQueue) Len() int      { return len(q) }
-func (q actionQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q actionQueue) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].sequence < q[j].sequence
-}
-func (q *actionQueue) Push(value any) { *q = append(*q, value.(action)) }
-func (q *actionQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
 }
 
 // newNetwork returns count nodes without links.
@@ -103,20 +81,6 @@ func (n *network) newNode(index int) *testNode {
 	return &testNode{Round: round, index: index}
 }
 
-func (n *network) schedule(at time.Duration, run func()) {
-	n.sequence++
-	heap.Push(&n.queue, action{max(at, n.now), n.sequence, run})
-}
-
-func (n *network) runUntil(end time.Duration) {
-	for len(n.queue) > 0 && n.queue[0].at <= end {
-		next := heap.Pop(&n.queue).(action)
-		n.now = next.at
-		next.run()
-	}
-	n.now = end
-}
-
 // apply gives a node an input and handles its output.
 func (n *network) apply(index int, input func(node *testNode)) {
 	node := n.nodes[index]
@@ -128,16 +92,16 @@ func (n *network) apply(index int, input func(node *testNode)) {
 		ready := node.Ready()
 		n.handleReady(node, ready)
 		for _, header := range ready.Headers {
-			node.GetConsensus().Endorse(n.now, header, node.GetConsensus().GetLayout().GetStripes())
-			node.GetConsensus().Approve(n.now, header)
+			node.GetConsensus().Endorse(n.Now(), header, node.GetConsensus().GetLayout().GetStripes())
+			node.GetConsensus().Approve(n.Now(), header)
 		}
 		hasInput = len(ready.Headers) > 0
 	}
 	if at, ok := node.GetNextTick(); ok && !node.tickAt.IsDue(at) {
 		node.tickAt.Arm(at)
-		n.schedule(at, func() {
-			if node.tickAt.Expire(n.now) {
-				n.apply(index, func(node *testNode) { node.Tick(n.now) })
+		n.Schedule(at-n.Now(), func() {
+			if node.tickAt.Expire(n.Now()) {
+				n.apply(index, func(node *testNode) { node.Tick(n.Now()) })
 			}
 		})
 	}
@@ -148,13 +112,13 @@ func (n *network) handleReady(node *testNode, ready Ready) {
 	node.faulty, node.sawUnknownOwn = append(node.faulty, listDisconnected(ready)...), node.sawUnknownOwn || ready.UnknownOwnEvent
 	node.keys = append(node.keys, ready.Keys...)
 	if ready.Cut {
-		node.cutAt = n.now
+		node.cutAt = n.Now()
 	}
 	if ready.Decision != nil {
-		node.decidedAt = n.now
+		node.decidedAt = n.Now()
 		for _, p := range node.peers {
 			if n.adoptsDecisions {
-				n.schedule(n.now+3*n.delay, func() {
+				n.Schedule(3*n.delay, func() {
 					n.apply(p.creator, func(other *testNode) { n.check(other.GetConsensus().AdoptDecision(*ready.Decision)) })
 				})
 			}
@@ -178,10 +142,10 @@ func (n *network) send(from, to int, data []byte) {
 	if n.getDelay != nil {
 		delay = n.getDelay(from, to)
 	}
-	n.schedule(n.now+delay, func() {
+	n.Schedule(delay, func() {
 		n.apply(to, func(node *testNode) {
 			node.receivedBytes += len(data)
-			if err := node.Receive(n.now, genesis.Participant(from), data); !slices.Contains(node.faulty, genesis.Participant(from)) {
+			if err := node.Receive(n.Now(), genesis.Participant(from), data); !slices.Contains(node.faulty, genesis.Participant(from)) {
 				n.check(err)
 			}
 		})
@@ -196,7 +160,7 @@ func (n *network) check(err error) {
 
 // addPeer tells one end that a link is up.
 func (n *network) addPeer(index, other int) {
-	n.apply(index, func(node *testNode) { node.AddPeer(n.now, genesis.Participant(other)) })
+	n.apply(index, func(node *testNode) { node.AddPeer(n.Now(), genesis.Participant(other)) })
 }
 
 func (n *network) connect(first, second int) {
@@ -222,14 +186,14 @@ func (n *network) publish(index int, payload string) { n.submit(index, index, pa
 func (n *network) submit(index, lab int, payload string) {
 	header := certificate.Header{Participant: genesis.Participant(lab), Round: 1, PayloadHash: signing.Sum(fmt.Append(nil, lab, payload))}
 	n.apply(index, func(node *testNode) {
-		n.check(node.GetConsensus().AddHeader(n.now, header.Sign(n.Config.NetworkID, n.Keys[lab])))
+		n.check(node.GetConsensus().AddHeader(n.Now(), header.Sign(n.Config.NetworkID, n.Keys[lab])))
 	})
 }
 
 // publishAll schedules every node's header at a random time of the next window.
 func (n *network) publishAll(window time.Duration) {
 	for index := range n.nodes {
-		n.schedule(n.now+time.Duration(n.random.Int64N(int64(window))), func() { n.publish(index, "") })
+		n.Schedule(time.Duration(n.random.Int64N(int64(window))), func() { n.publish(index, "") })
 	}
 }
 
@@ -250,7 +214,7 @@ func (n *network) requireDecision() {
 			expected = decision
 		}
 		if decision == nil || decision.Statement != expected.Statement || decision.Table[node.index].Kind != certificate.Accept {
-			n.t.Fatalf("node %d lacks the common decision or its accept at %v: %+v", node.index, n.now, node.GetConsensus().GetStatus())
+			n.t.Fatalf("node %d lacks the common decision or its accept at %v: %+v", node.index, n.Now(), node.GetConsensus().GetStatus())
 		}
 	}
 }

@@ -52,7 +52,7 @@ func (f slowNodeFixture) listEnvelopes() (envelopes [][]byte) {
 
 func (f slowNodeFixture) deliver(peer genesis.Participant, envelopes ...[]byte) {
 	for chunk := range slices.Chunk(envelopes, 500) {
-		f.check(f.node.Receive(f.now, peer, EncodeBatch(1, &Batch{Events: chunk})))
+		f.check(f.node.Receive(f.Now(), peer, EncodeBatch(1, &Batch{Events: chunk})))
 	}
 }
 
@@ -61,12 +61,12 @@ func (f slowNodeFixture) announceAll(peer genesis.Participant) {
 	for creator, height := range f.source.GetHeights() {
 		heights.add(creator, height)
 	}
-	f.check(f.node.Receive(f.now, peer, EncodeBatch(1, &Batch{Announcements: heights.pairs})))
+	f.check(f.node.Receive(f.Now(), peer, EncodeBatch(1, &Batch{Announcements: heights.pairs})))
 }
 
 func (f slowNodeFixture) tick() Ready {
-	f.now += time.Second
-	f.node.Tick(f.now)
+	f.RunFor(time.Second)
+	f.node.Tick(f.Now())
 	return f.node.Ready()
 }
 
@@ -97,7 +97,7 @@ func TestSlowNodeRequestsNothingThatItHasReceived(t *testing.T) {
 func TestForgedEventInTheBacklogIsRepaired(t *testing.T) {
 	f := newSlowNodeFixture(t)
 	f.deliver(1, corruptSignature(f.listEnvelopes()[0]))
-	f.check(f.node.Receive(f.now, 2, EncodeBatch(1, &Batch{Announcements: []uint32{1, 1}})))
+	f.check(f.node.Receive(f.Now(), 2, EncodeBatch(1, &Batch{Announcements: []uint32{1, 1}})))
 	if ready := f.tick(); len(listDisconnected(ready)) != 1 || f.node.GetStatistics().RepairRequests != 1 {
 		t.Errorf("faulty neighbours are %v and statistics %+v, expected one of them and one repair", listDisconnected(ready), f.node.GetStatistics())
 	}
@@ -108,7 +108,7 @@ func TestClosedNoteOvertakesTheBacklog(t *testing.T) {
 	f.deliver(1, f.listEnvelopes()...)
 	signature := f.Keys[1].Sign(buildNoteMessage(f.Config, 1, Note{Kind: NoteClosed, Creator: 1}, 1))
 	note := &SignedNote{Stream: uint32(int(NoteClosed)*len(f.Config.FullNodes) + 1), Sequence: 1, Signature: signature[:]}
-	f.check(f.node.Receive(f.now, 1, EncodeBatch(1, &Batch{Notes: []*SignedNote{note}})))
+	f.check(f.node.Receive(f.Now(), 1, EncodeBatch(1, &Batch{Notes: []*SignedNote{note}})))
 	if ready := f.tick(); len(ready.Notes) != 1 || !f.node.backlog.IsBehind() {
 		t.Errorf("one tick gives the notes %v, and leaves %d events queued", ready.Notes, f.node.backlog.Len())
 	}
@@ -121,17 +121,17 @@ func TestFloodIsNotVerifiedAgain(t *testing.T) {
 	}
 	f.node.GetConsensus().SetDeadline(time.Hour)
 	// The chain exceeds the limit of pending bytes. Each tick admits one burst, and the neighbour sends what then has room.
-	chain, start := f.listChain(1), f.now
+	chain, start := f.listChain(1), f.Now()
 	f.deliver(1, chain...)
-	for f.node.GetConsensus().GetGraph().GetHeights()[1] < 700 && f.now < start+5*timing.Defaults.PendingTimeout {
+	for f.node.GetConsensus().GetGraph().GetHeights()[1] < 700 && f.Now() < start+5*timing.Defaults.PendingTimeout {
 		if dropped := f.tick().Dropped; len(dropped) > 0 {
-			t.Fatalf("%d events that wait for the admission limit are dropped at %v", len(dropped), f.now)
+			t.Fatalf("%d events that wait for the admission limit are dropped at %v", len(dropped), f.Now())
 		}
 		received := int(f.node.backlog.GetReceivedHeight(1))
 		f.deliver(1, chain[received:min(received+32, len(chain))]...)
 	}
-	if height := f.node.GetConsensus().GetGraph().GetHeights()[1]; height < 700 || f.now-start < 2*timing.Defaults.PendingTimeout {
-		t.Errorf("%d events are admitted in %v, expected 700 and a wait of at least twice the pending timeout", height, f.now-start)
+	if height := f.node.GetConsensus().GetGraph().GetHeights()[1]; height < 700 || f.Now()-start < 2*timing.Defaults.PendingTimeout {
+		t.Errorf("%d events are admitted in %v, expected 700 and a wait of at least twice the pending timeout", height, f.Now()-start)
 	}
 }
 
@@ -153,12 +153,12 @@ func TestBurstsOfOneNeighborPreventNoRepair(t *testing.T) {
 	f := newSlowNodeFixture(t)
 	// Copies of an event that waits for its self-parent are queued, and then discarded without verification.
 	burst := slices.Repeat([][]byte{f.source.GetEnvelope(f.source.GetEvent(3, 2))}, timing.Defaults.EventsPerTick+1)
-	f.check(f.node.Receive(f.now, 2, EncodeBatch(1, &Batch{Announcements: []uint32{4, 1}})))
+	f.check(f.node.Receive(f.Now(), 2, EncodeBatch(1, &Batch{Announcements: []uint32{4, 1}})))
 	schedule := timing.New(f.Config)
-	for end := f.now + 3*schedule.RepairTimeout(); f.now < end; {
+	for end := f.Now() + 3*schedule.RepairTimeout(); f.Now() < end; {
 		f.deliver(1, burst...)
-		for f.now += schedule.GossipTick(); f.node.backlog.Len() > 0; f.now += 100 * time.Microsecond {
-			f.node.Tick(f.now)
+		for f.RunFor(schedule.GossipTick()); f.node.backlog.Len() > 0; f.RunFor(100 * time.Microsecond) {
+			f.node.Tick(f.Now())
 			f.node.Ready()
 		}
 	}

@@ -19,9 +19,9 @@ func TestEachEventArrivesOnce(t *testing.T) {
 	for _, count := range []int{4, 14, 50} {
 		n := newNetwork(t, count)
 		n.connectAll()
-		n.runUntil(time.Second)
+		n.RunUntil(time.Second)
 		n.publishAll(time.Second)
-		n.runUntil(time.Minute)
+		n.RunUntil(time.Minute)
 		n.requireDecision()
 		if total := n.sumStatistics(); total.RepairRequests*100 > total.ItemsReceived || total.ItemsReceived < 3*count*(count-1) {
 			t.Errorf("%d nodes: %+v", count, total)
@@ -29,8 +29,8 @@ func TestEachEventArrivesOnce(t *testing.T) {
 		if index := slices.IndexFunc(n.nodes, func(node *testNode) bool { return node.core.Load.GetLag(node.now) != 0 }); index >= 0 {
 			t.Errorf("%d nodes: node %d measures a lag of %v although no tick is late", count, index, n.nodes[index].core.Load)
 		}
-		if len(n.queue) > 0 {
-			t.Errorf("%d nodes: %d actions remain after the round", count, len(n.queue))
+		if n.CountActions() > 0 {
+			t.Errorf("%d nodes: %d actions remain after the round", count, n.CountActions())
 		}
 	}
 }
@@ -38,12 +38,12 @@ func TestEachEventArrivesOnce(t *testing.T) {
 func TestTreesAreRepairedAroundFrozenNodes(t *testing.T) {
 	n := newNetwork(t, 40)
 	n.connectAll()
-	n.runUntil(time.Second)
+	n.RunUntil(time.Second)
 	for _, node := range n.nodes[:n.Config.FaultBound()] {
 		node.isFrozen = true
 	}
 	n.publishAll(time.Second)
-	n.runUntil(testDeadline + 3*time.Second)
+	n.RunUntil(testDeadline + 3*time.Second)
 	n.requireDecision()
 	if total := n.sumStatistics(); total.RepairRequests == 0 || total.DuplicateItems*10 > total.ItemsReceived {
 		t.Errorf("%+v", total)
@@ -65,14 +65,14 @@ func TestFalseAnnouncementsDoNotBlockRepair(t *testing.T) {
 	}
 	n.connectAll()
 	n.publishAll(time.Second)
-	n.runUntil(testDeadline + 10*time.Second)
+	n.RunUntil(testDeadline + 10*time.Second)
 	for _, node := range n.nodes[:n.Config.FaultBound()] {
 		node.isFrozen = true
 	}
 	n.requireDecision()
-	n.runUntil(2 * time.Minute)
-	if len(n.queue) > 0 {
-		t.Errorf("%d actions remain: requests for items that do not exist never stop", len(n.queue))
+	n.RunUntil(2 * time.Minute)
+	if n.CountActions() > 0 {
+		t.Errorf("%d actions remain: requests for items that do not exist never stop", n.CountActions())
 	}
 }
 
@@ -80,13 +80,13 @@ func TestNodesOpenTheRoundAtDifferentTimes(t *testing.T) {
 	n := newNetwork(t, 20)
 	for index, node := range n.nodes {
 		node.isFrozen = true // It drops messages, as a node in another round does.
-		n.schedule(time.Duration(n.random.Int64N(int64(4*time.Second))), func() {
+		n.Schedule(time.Duration(n.random.Int64N(int64(4*time.Second)))-n.Now(), func() {
 			node.isFrozen = false
 			n.addBasePeers(index)
 			n.publish(index, "")
 		})
 	}
-	n.runUntil(testDeadline - time.Second)
+	n.RunUntil(testDeadline - time.Second)
 	n.requireDecision()
 }
 
@@ -94,15 +94,15 @@ func TestRoutesFollowRemovedPeers(t *testing.T) {
 	n := newNetwork(t, 20)
 	n.adoptsDecisions = false
 	n.connectAll()
-	n.runUntil(time.Second)
+	n.RunUntil(time.Second)
 	for _, other := range n.topology.GetNeighbors(0)[1:] {
-		n.apply(0, func(node *testNode) { node.RemovePeer(n.now, genesis.Participant(other)) })
-		n.apply(other, func(node *testNode) { node.RemovePeer(n.now, 0) })
+		n.apply(0, func(node *testNode) { node.RemovePeer(n.Now(), genesis.Participant(other)) })
+		n.apply(other, func(node *testNode) { node.RemovePeer(n.Now(), 0) })
 	}
 	for index := range n.nodes {
 		n.publishNote(index, NoteOnline, nil)
 	}
-	n.runUntil(5 * time.Second)
+	n.RunUntil(5 * time.Second)
 	for _, node := range n.nodes {
 		if len(node.notes) != len(n.nodes) {
 			t.Errorf("node %d has %d notes", node.index, len(node.notes))
@@ -128,7 +128,7 @@ func TestNotes(t *testing.T) {
 			t.Error("a short, oversized or unknown note was published")
 		}
 	}
-	n.runUntil(2 * time.Second)
+	n.RunUntil(2 * time.Second)
 	for _, node := range n.nodes {
 		notes := node.notes
 		if len(notes) != 3 || string(notes[1].Body) != "first" || string(notes[2].Body) != "second" || notes[2].Creator != 3 {
@@ -146,7 +146,7 @@ func TestRestartSyncsAndDetectsAStaleDisk(t *testing.T) {
 		n.connectAll()
 		n.publish(1, "")
 		n.publishNote(0, NoteAttestation, []byte("first"))
-		n.runUntil(time.Second)
+		n.RunUntil(time.Second)
 		records := n.nodes[0].records
 		switch lost {
 		case "event":
@@ -155,17 +155,17 @@ func TestRestartSyncsAndDetectsAStaleDisk(t *testing.T) {
 			n.publishNote(0, NoteAttestation, []byte("second"))
 		}
 		n.publish(2, "")
-		n.runUntil(2 * time.Second)
+		n.RunUntil(2 * time.Second)
 
 		node := n.newNode(0)
 		n.nodes[0] = node
 		n.check(node.Restore(records))
-		n.apply(0, func(node *testNode) { node.Tick(n.now) })
+		n.apply(0, func(node *testNode) { node.Tick(n.Now()) })
 		n.connect(0, 1)
 		if len(node.notes) != 1 {
 			t.Errorf("lost %s: restored %d notes", lost, len(node.notes))
 		}
-		n.runUntil(3 * time.Second)
+		n.RunUntil(3 * time.Second)
 		if node.GetConsensus().GetGraph().GetHeights()[2] != 1 || node.sawUnknownOwn != (lost != "nothing") {
 			t.Errorf("lost %s: heights %v, unknown own message %v", lost, node.GetConsensus().GetGraph().GetHeights(), node.sawUnknownOwn)
 		}
@@ -190,7 +190,7 @@ func TestBadlySignedCopyDoesNotHideTheRealItem(t *testing.T) {
 	n.connectAll()
 	n.publish(1, "")
 	n.publishNote(1, NoteOnline, nil)
-	n.runUntil(3 * time.Second)
+	n.RunUntil(3 * time.Second)
 	if node := n.nodes[0]; len(node.notes) != 1 || node.GetConsensus().GetGraph().GetHeights()[1] != 1 || !slices.Equal(slices.Compact(node.faulty), []genesis.Participant{1}) {
 		t.Errorf("%d notes, heights %v, faulty %v", len(node.notes), node.GetConsensus().GetGraph().GetHeights(), node.faulty)
 	}
@@ -206,15 +206,15 @@ func TestForkIsResolvedAndItsProofSpreads(t *testing.T) {
 	n := newNetwork(t, 20)
 	n.nodes[0].isFrozen = true
 	n.connectAll()
-	n.runUntil(time.Second)
+	n.RunUntil(time.Second)
 	for index, victim := range n.topology.GetNeighbors(0)[:2] {
 		twin := n.newNode(0)
 		header := certificate.Header{Round: 1, PayloadHash: signing.Hash{byte(index)}}
-		n.check(twin.GetConsensus().AddHeader(n.now, header.Sign(n.Config.NetworkID, n.Keys[0])))
+		n.check(twin.GetConsensus().AddHeader(n.Now(), header.Sign(n.Config.NetworkID, n.Keys[0])))
 		n.send(0, victim, EncodeBatch(1, &Batch{Events: [][]byte{twin.GetConsensus().GetGraph().GetEnvelope(twin.Ready().Events[0])}}))
 	}
 	n.publishAll(time.Second)
-	n.runUntil(testDeadline + 5*time.Second)
+	n.RunUntil(testDeadline + 5*time.Second)
 	n.requireDecision()
 	for _, node := range n.nodes[1:] {
 		if !node.GetConsensus().GetGraph().IsForker(0) || node.GetConsensus().GetDecision().Table[0].Kind != certificate.Equivocation {
@@ -228,12 +228,12 @@ func TestForkIsExposedBeforeAnyEventReferencesIt(t *testing.T) {
 	n := newNetwork(t, 4)
 	n.nodes[0].isFrozen = true
 	n.connectAll()
-	n.runUntil(time.Second)
+	n.RunUntil(time.Second)
 	for victim := 1; victim < 4; victim++ {
 		draft := dag.Draft{Body: dag.Body{DecisionSignature: &signing.Signature{byte(victim)}}}
 		n.send(0, victim, EncodeBatch(1, &Batch{Events: [][]byte{n.nodes[0].GetConsensus().GetGraph().Sign(draft, n.Keys[0])}}))
 	}
-	n.runUntil(n.now + n.delay + timing.New(n.Config).MaxFollowDelay())
+	n.RunFor(n.delay + timing.New(n.Config).MaxFollowDelay())
 	for _, node := range n.nodes[1:] {
 		if !node.GetConsensus().GetGraph().IsForker(0) {
 			t.Errorf("node %d does not know of the fork", node.index)
@@ -247,13 +247,13 @@ func TestRepeatedRequestsAreRateLimited(t *testing.T) {
 	for index := range MaxStreamBytes / MaxAttestationBytes {
 		n.publishNote(0, NoteAttestation, bytes.Repeat([]byte{byte(index)}, MaxAttestationBytes))
 	}
-	n.runUntil(time.Second)
+	n.RunUntil(time.Second)
 	sentBytes := 0
 	n.filter = func(_, _ int, message []byte) []byte { sentBytes += len(message); return nil }
 	const seconds = 2
 	for range seconds * 100 {
 		n.send(1, 0, EncodeBatch(1, &Batch{Requests: []uint32{uint32(NoteAttestation) * 4, 0}}))
-		n.runUntil(n.now + 10*time.Millisecond)
+		n.RunFor(10 * time.Millisecond)
 	}
 	if sentBytes < MaxSendBytesPerSecond || sentBytes > MaxSendBytesPerSecond+(seconds+1)*MaxResendBytesPerSecond {
 		t.Errorf("sent %d bytes in %d s", sentBytes, seconds)
@@ -304,10 +304,10 @@ func TestStallDetection(t *testing.T) {
 	if isolated.IsStalled(0) || !isolated.IsStalled(timing.Defaults.IdleTimeout) {
 		t.Error("a node without neighbors must be stalled after timing.Defaults.IdleTimeout")
 	}
-	if n.runUntil(testDeadline - time.Second); n.nodes[0].IsStalled(n.now) {
+	if n.RunUntil(testDeadline - time.Second); n.nodes[0].IsStalled(n.Now()) {
 		t.Error("stalled before the deadline")
 	}
-	if n.runUntil(testDeadline + 2*timing.Defaults.IdleTimeout); !n.nodes[0].IsStalled(n.now) {
+	if n.RunUntil(testDeadline + 2*timing.Defaults.IdleTimeout); !n.nodes[0].IsStalled(n.Now()) {
 		t.Error("not stalled without a quorum")
 	}
 }
@@ -323,7 +323,7 @@ func FuzzReceive(f *testing.F) {
 	n.connectAll()
 	n.publishAll(time.Second)
 	n.publishNote(1, NoteAttestation, []byte("body"))
-	n.runUntil(testDeadline)
+	n.RunUntil(testDeadline)
 	f.Fuzz(func(t *testing.T, message []byte) {
 		node := n.newNode(0)
 		_ = node.Restore([][]byte{append([]byte{noteRecordTag}, message...)})
@@ -358,16 +358,16 @@ func BenchmarkRound(b *testing.B) {
 func measureRound(b *testing.B, count, frozenCount int) {
 	n := newNetwork(b, count)
 	n.connectAll()
-	n.runUntil(time.Second)
+	n.RunUntil(time.Second)
 	n.publishAll(3 * time.Second)
-	n.runUntil(3 * time.Second)
+	n.RunUntil(3 * time.Second)
 	for _, node := range n.nodes[:frozenCount] {
 		node.isFrozen = true
 	}
-	n.runUntil(time.Minute)
+	n.RunUntil(time.Minute)
 	n.requireDecision()
 	running := n.nodes[frozenCount:]
-	firstCut, lastDecision, receivedBytes := n.now, time.Duration(0), 0
+	firstCut, lastDecision, receivedBytes := n.Now(), time.Duration(0), 0
 	for _, node := range running {
 		firstCut, lastDecision, receivedBytes = min(firstCut, node.cutAt), max(lastDecision, node.decidedAt), receivedBytes+node.receivedBytes
 	}
@@ -394,18 +394,18 @@ func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
 	n := newNetwork(t, 16)
 	for index := range n.nodes {
 		for at := time.Duration(index) * time.Millisecond; at < time.Minute; at += 250 * time.Millisecond {
-			n.schedule(at, func() { n.apply(index, (*testNode).addEmptyEvent) })
+			n.Schedule(at-n.Now(), func() { n.apply(index, (*testNode).addEmptyEvent) })
 		}
 		n.nodes[index].GetConsensus().SetDeadline(time.Hour)
 	}
 	late := n.nodes[0]
 	late.isFrozen = true
 	n.connectAll()
-	n.runUntil(time.Minute)
+	n.RunUntil(time.Minute)
 	for _, node := range n.nodes {
 		node.isFrozen = node != late && node != n.nodes[1]
 	}
-	n.runUntil(n.now + time.Second)
+	n.RunFor(time.Second)
 	source := n.nodes[1].GetConsensus()
 	previousIndex, sentCount := int32(-1), 0
 	n.filter = func(_, to int, message []byte) []byte {
@@ -422,7 +422,7 @@ func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {
 		})
 	}
 	n.connect(0, 1)
-	n.runUntil(n.now + time.Second)
+	n.RunFor(time.Second)
 	if len(late.GetConsensus().GetGraph().GetEvents()) < len(source.GetGraph().GetEvents()) || sentCount <= timing.Defaults.SendWindowEvents {
 		t.Errorf("%d events are admitted and %d sent", len(late.GetConsensus().GetGraph().GetEvents()), sentCount)
 	}
@@ -455,20 +455,20 @@ func TestOnlySustainedLatenessLengthensTheTick(t *testing.T) {
 func TestDuplicatesLengthenTheRepairTimeoutTemporarily(t *testing.T) {
 	n := newNetwork(t, 40)
 	n.filter = func(from, to int, message []byte) []byte {
-		n.schedule(n.now+time.Duration((from*7+to)%5)*300*time.Millisecond, func() { n.send(from, to, message) })
+		n.Schedule(time.Duration((from*7+to)%5)*300*time.Millisecond, func() { n.send(from, to, message) })
 		return nil
 	}
 	n.connectAll()
-	n.runUntil(2 * time.Second)
+	n.RunUntil(2 * time.Second)
 	base, longest := timing.New(n.Config).RepairTimeout(), time.Duration(0)
 	n.publishAll(time.Second)
-	for n.now < time.Minute {
-		n.runUntil(n.now + 100*time.Millisecond)
+	for n.Now() < time.Minute {
+		n.RunFor(100 * time.Millisecond)
 		longest = max(longest, n.nodes[1].repairTimeout)
 	}
 	n.requireDecision()
 	n.publishNote(0, NoteOnline, nil)
-	n.runUntil(2 * time.Minute)
+	n.RunUntil(2 * time.Minute)
 	if final := n.nodes[1].repairTimeout; longest <= base || longest > timing.MaxRepairScale*base || final != base {
 		t.Errorf("the timeout went from %v to %v and then %v, expected a rise and a return", base, longest, final)
 	}

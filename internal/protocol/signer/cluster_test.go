@@ -11,14 +11,15 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/testing/simnet"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 // cluster runs processes of full node 0 against the Signers of the other full nodes.
 type cluster struct {
+	simnet.Clock
 	testnetwork.Network
 	t      *testing.T
-	now    time.Duration
 	head   catchup.Head
 	random *rand.Rand
 	// peers is indexed by participant. They share one DAG.
@@ -70,10 +71,10 @@ func newCluster(t *testing.T, fullNodeCount int, certifiedRound uint64) *cluster
 
 // newPeer returns a full node that has registered and votes.
 func (c *cluster) newPeer(index int, registry []byte) *Signer {
-	peer := New(c.now, Options{Key: c.Keys[index], Head: c.head, Record: c.newRecord(ModeActive), Registry: registry, Random: c.random})
+	peer := New(c.Now(), Options{Key: c.Keys[index], Head: c.head, Record: c.newRecord(ModeActive), Registry: registry, Random: c.random})
 	peer.beginSession()
 	peer.state, peer.registration.hasCompleted = stateRegistered, true
-	peer.Follow(c.now, c.head, catchup.StateCurrent)
+	peer.Follow(c.Now(), c.head, catchup.StateCurrent)
 	peer.OpenRound(Round{Number: c.head.CertifiedRound + 1, Self: genesis.Participant(index), DAG: c.dag})
 	return peer
 }
@@ -87,7 +88,7 @@ func (c *cluster) startProcess(record *Record, edits ...func(*Options)) *process
 	for _, edit := range edits {
 		edit(&options)
 	}
-	p := &process{Signer: New(c.now, options), cluster: c, disk: record}
+	p := &process{Signer: New(c.Now(), options), cluster: c, disk: record}
 	p.followCluster()
 	return p
 }
@@ -97,7 +98,7 @@ func (c *cluster) advanceRound(processes ...*process) {
 	c.head.CertifiedRound++
 	*c.dag = fakeDAG{}
 	for _, peer := range c.peers {
-		peer.Follow(c.now, c.head, catchup.StateCurrent)
+		peer.Follow(c.Now(), c.head, catchup.StateCurrent)
 		peer.rounds.open.Number++
 	}
 	for _, p := range processes {
@@ -112,18 +113,15 @@ func (c *cluster) signEvent(sequence uint32) certificate.EventClaim {
 }
 
 func (p *process) followCluster() {
-	p.Follow(p.cluster.now, p.cluster.head, catchup.StateCurrent)
+	p.Follow(p.cluster.Now(), p.cluster.head, catchup.StateCurrent)
 	p.OpenRound(Round{Number: p.cluster.head.CertifiedRound + 1, DAG: &p.dag})
 	p.runFor(2 * time.Second)
 }
 
 func (p *process) runFor(duration time.Duration) {
 	c := p.cluster
-	for end := c.now + duration; c.now < end; c.now += 50 * time.Millisecond {
-		if at, isSet := p.GetNextTick(); isSet && at <= c.now {
-			p.Tick(c.now)
-		}
-		ready := p.Ready()
+	c.RunSteps(duration, 50*time.Millisecond, func() {
+		ready := machine.Advance(p, c.Now())
 		if ready.Record != nil {
 			p.disk = p.encodeAndDecode(ready.Record)
 		}
@@ -131,11 +129,11 @@ func (p *process) runFor(duration time.Duration) {
 		for _, call := range ready.Calls {
 			result := machine.CallResult{ID: call.ID, Peer: call.Peer, Err: errors.New("unreachable")}
 			if !slices.Contains(c.unreachable, call.Peer) {
-				result.Response, result.Err = c.peers[call.Peer].ServeCall(c.now, 0, call.Request)
+				result.Response, result.Err = c.peers[call.Peer].ServeCall(c.Now(), 0, call.Request)
 			}
-			p.HandleCallResult(c.now, result)
+			p.HandleCallResult(c.Now(), result)
 		}
-	}
+	})
 }
 
 func (p *process) encodeAndDecode(record *Record) *Record {
@@ -149,7 +147,7 @@ func (p *process) encodeAndDecode(record *Record) *Record {
 // receiveFrom delivers the messages that peer has queued.
 func (p *process) receiveFrom(peer genesis.Participant) {
 	for _, message := range p.cluster.peers[peer].Ready().Messages {
-		if err := p.Receive(p.cluster.now, peer, message.Data); err != nil {
+		if err := p.Receive(p.cluster.Now(), peer, message.Data); err != nil {
 			p.cluster.t.Fatal(err)
 		}
 	}

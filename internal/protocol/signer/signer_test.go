@@ -57,7 +57,7 @@ func TestPermissionsAfterAStart(t *testing.T) {
 			c.startProcess(backup)
 			for index, peer := range c.peers {
 				peer.Ready()
-				peer.Tick(c.now + time.Second)
+				peer.Tick(c.Now() + time.Second)
 				c.peers[index] = c.newPeer(index, peer.Ready().Registry)
 			}
 			return backup
@@ -161,7 +161,7 @@ func TestSignsOneHeaderPerRoundUnlessBanned(t *testing.T) {
 func TestEarlierProcessStops(t *testing.T) {
 	for name, meetSuccessor := range map[string]func(c *cluster, p *process){
 		"its neighbour is registered with last": func(c *cluster, p *process) {
-			c.peers[1].AddPeer(c.now, 0)
+			c.peers[1].AddPeer(c.Now(), 0)
 			c.unreachable = []genesis.Participant{1}
 			successor := c.startProcess(p.disk)
 			c.unreachable = nil
@@ -170,11 +170,11 @@ func TestEarlierProcessStops(t *testing.T) {
 		},
 		"it connects later": func(c *cluster, p *process) {
 			c.startProcess(nil)
-			c.peers[1].AddPeer(c.now, 0)
+			c.peers[1].AddPeer(c.Now(), 0)
 			p.receiveFrom(1)
 		},
 		"it renews its registration": func(c *cluster, p *process) {
-			p.Follow(c.now, c.head, catchup.StateConfirming)
+			p.Follow(c.Now(), c.head, catchup.StateConfirming)
 			p.requirePermissions(PermitHeader)
 			c.startProcess(nil)
 			c.advanceRound(p)
@@ -204,15 +204,15 @@ func TestLateReplyWithAGreaterSessionRepeatsTheRegistrationOnce(t *testing.T) {
 	}
 	registerAtLastPeer(10)
 	c.unreachable = []genesis.Participant{3}
-	p := &process{Signer: New(c.now, Options{Key: c.Keys[0], Head: c.head, Record: backup, Random: c.random}), cluster: c}
-	p.Follow(c.now, c.head, catchup.StateCurrent)
+	p := &process{Signer: New(c.Now(), Options{Key: c.Keys[0], Head: c.head, Record: backup, Random: c.random}), cluster: c}
+	p.Follow(c.Now(), c.head, catchup.StateCurrent)
 	p.OpenRound(Round{Number: 5, DAG: &p.dag})
 	p.runFor(200 * time.Millisecond)
 	if !p.registration.hasCompleted {
 		t.Fatal("the registration with peers 1 and 2 has not completed")
 	}
 	c.unreachable = nil
-	c.peers[3].AddPeer(c.now, 0)
+	c.peers[3].AddPeer(c.Now(), 0)
 	p.receiveFrom(3)
 	p.runFor(200 * time.Millisecond)
 	if p.err != nil || p.disk.Registered.Generation <= 10 || p.disk.AbstainThrough != 4+AbstentionRounds {
@@ -229,7 +229,7 @@ func TestNodeRegistersForARoundThatHasStalledWithoutIt(t *testing.T) {
 	c := newCluster(t, 40, 4)
 	p := c.startProcess(c.newRecord(ModeFirstStart))
 	c.advanceRound()
-	p.Follow(c.now, c.head, catchup.StateOverdue)
+	p.Follow(c.Now(), c.head, catchup.StateOverdue)
 	p.OpenRound(Round{Number: 6})
 	c.unreachable = c.Config.FullNodes[14:]
 	p.runFor(10 * time.Second)
@@ -258,12 +258,12 @@ func TestOnlyAWholeRoundWithoutUnknownMessagesEndsAnAbstention(t *testing.T) {
 	c := newCluster(t, 4, 4)
 	p := c.startProcess(nil)
 	for range 5 {
-		p.HandleRoundOutput(c.now, consensus.Ready{UnknownOwnEvent: true})
+		p.HandleRoundOutput(c.Now(), consensus.Ready{UnknownOwnEvent: true})
 		p.runFor(time.Second)
 		p.requirePermissions(PermitNothing, PermitNothing)
 	}
 	p.requirePermissions(PermitNothing, PermitHeader)
-	p.HandleRoundOutput(c.now, consensus.Ready{Headers: []certificate.Header{{Round: p.rounds.open.Number}}})
+	p.HandleRoundOutput(c.Now(), consensus.Ready{Headers: []certificate.Header{{Round: p.rounds.open.Number}}})
 	p.requirePermissions(PermitNothing)
 }
 
@@ -297,7 +297,7 @@ func TestStandbyEndsWhenAStepLacksAQuorum(t *testing.T) {
 	} {
 		c := newCluster(t, 4, 4)
 		p := c.startProcess(c.newRecord(ModeActive))
-		p.HandleRoundOutput(c.now, test.step)
+		p.HandleRoundOutput(c.Now(), test.step)
 		p.runFor(6 * time.Second)
 		p.requirePermissions(test.expected)
 	}
@@ -306,10 +306,10 @@ func TestStandbyEndsWhenAStepLacksAQuorum(t *testing.T) {
 func TestStandbyEndsWhenVerdictsStop(t *testing.T) {
 	c := newCluster(t, 4, 4)
 	p := c.startProcess(c.newRecord(ModeActive))
-	p.HandleRoundOutput(c.now, consensus.Ready{Deadline: true, DeadlineQuorum: true})
+	p.HandleRoundOutput(c.Now(), consensus.Ready{Deadline: true, DeadlineQuorum: true})
 	for range 4 {
 		p.runFor(5 * time.Second)
-		p.HandleRoundOutput(c.now, consensus.Ready{Progressed: lattice.Bits{1}})
+		p.HandleRoundOutput(c.Now(), consensus.Ready{Progressed: lattice.Bits{1}})
 	}
 	p.requirePermissions(PermitNotes)
 	p.runFor(timing.Defaults.SilenceTimeout)
@@ -338,12 +338,12 @@ func FuzzInput(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := newCluster(t, 4, 4)
 		p := c.startProcess(c.newRecord(ModeFirstStart))
-		p.Follow(c.now, c.head, catchup.StateConfirming)
-		p.Follow(c.now, c.head, catchup.StateCurrent)
+		p.Follow(c.Now(), c.head, catchup.StateConfirming)
+		p.Follow(c.Now(), c.head, catchup.StateCurrent)
 		call := p.Ready().Calls[0]
-		p.HandleCallResult(c.now, machine.CallResult{ID: call.ID, Peer: call.Peer, Response: data})
-		_ = p.Receive(c.now, 1, data)
-		_, _ = p.ServeCall(c.now, 9, data)
+		p.HandleCallResult(c.Now(), machine.CallResult{ID: call.ID, Peer: call.Peer, Response: data})
+		_ = p.Receive(c.Now(), 1, data)
+		_, _ = p.ServeCall(c.Now(), 9, data)
 		p.requirePermissions(PermitHeader)
 	})
 }
@@ -352,7 +352,7 @@ func FuzzInput(f *testing.F) {
 func TestCrashAfterAnUncertifiedDecisionSkipsTheNextRound(t *testing.T) {
 	c := newCluster(t, 4, 4)
 	c.unreachable = []genesis.Participant{3}
-	c.peers[1].HandleRoundOutput(c.now, consensus.Ready{Decided: new(certificate.Decision)})
+	c.peers[1].HandleRoundOutput(c.Now(), consensus.Ready{Decided: new(certificate.Decision)})
 	c.startProcess(c.newRecord(ModeActive)).requirePermissions(PermitEvents, PermitEvents, PermitHeader)
 }
 
@@ -360,10 +360,10 @@ func TestStandbyTimeoutIgnoresTheClosingOfTheRoundBefore(t *testing.T) {
 	c := newCluster(t, 7, 4)
 	c.head.Decision = new(certificate.Decision)
 	p := c.startProcess(c.newRecord(ModeActive))
-	p.HandleRoundOutput(c.now, consensus.Ready{DeadlineQuorum: true})
+	p.HandleRoundOutput(c.Now(), consensus.Ready{DeadlineQuorum: true})
 	c.head.Decision = nil
 	c.advanceRound(p)
-	p.HandleRoundOutput(c.now, consensus.Ready{Deadline: true})
+	p.HandleRoundOutput(c.Now(), consensus.Ready{Deadline: true})
 	p.runFor(timing.New(c.Config).StandbyTimeout() + 100*time.Millisecond)
 	p.requirePermissions(PermitEvents)
 }

@@ -75,3 +75,16 @@ func (c *Clock) RunUntil(at time.Duration) {
 	}
 	c.now = max(c.now, at)
 }
+
+// CountActions returns the number of scheduled actions.
+func (c *Clock) CountActions() int { return len(c.heap) }
+
+// RunFor is RunUntil for a time relative to now.
+func (c *Clock) RunFor(duration time.Duration) { c.RunUntil(c.now + duration) }
+
+// RunSteps calls step now and then once per interval, for duration.
+func (c *Clock) RunSteps(duration, interval time.Duration, step func()) {
+	for end := c.now + duration; c.now < end; c.RunFor(interval) {
+		step()
+	}
+}
