@@ -31,7 +31,7 @@ type Config struct {
 	firstTicketRound uint64
 
 	totalWeight    int
-	creatorIndexes []int
+	creatorIndexes []Creator
 	verifiers      []*signing.Verifier
 	participants   map[signing.PublicKey]Participant
 }
@@ -58,7 +58,7 @@ func (c *Config) IsFull(participant Participant) bool {
 }
 
 // CreatorIndex returns participant's index in FullNodes, or false if it is not a full node.
-func (c *Config) CreatorIndex(participant Participant) (int, bool) {
+func (c *Config) CreatorIndex(participant Participant) (Creator, bool) {
 	if participant >= Participant(len(c.Members)) {
 		return -1, false
 	}
@@ -104,7 +104,7 @@ func (c *Config) buildIndexes(previous *Config) error {
 }
 
 func (c *Config) indexMembers(previous *Config) error {
-	c.creatorIndexes = make([]int, len(c.Members))
+	c.creatorIndexes = make([]Creator, len(c.Members))
 	c.verifiers = make([]*signing.Verifier, len(c.Members))
 	c.participants = make(map[signing.PublicKey]Participant, len(c.Members))
 	for index, member := range c.Members {
@@ -123,7 +123,7 @@ func (c *Config) indexMembers(previous *Config) error {
 		c.totalWeight += member.GetWeight()
 		c.participants[member.PublicKey] = Participant(index)
 		if member.Full {
-			c.creatorIndexes[index] = len(c.FullNodes)
+			c.creatorIndexes[index] = Creator(len(c.FullNodes))
 			c.FullNodes = append(c.FullNodes, Participant(index))
 		}
 	}

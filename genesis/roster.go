@@ -25,6 +25,9 @@ const (
 // Participant is a lab's index in the roster.
 type Participant uint32
 
+// Creator is a full node's index in Config.FullNodes. It equals the Participant only while no light node precedes it.
+type Creator int
+
 // Member is a lab's public entry.
 type Member struct {
 	// Name is untrusted display text.

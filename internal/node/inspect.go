@@ -96,7 +96,7 @@ func buildRoundView(core *consensus.Round) *RoundView {
 	}
 	isSampled, sampleSize := make([]bool, creatorCount), min(creatorCount, maxSampledCreators)
 	for index := range sampleSize {
-		creator := (core.GetSelf() + index*creatorCount/sampleSize) % creatorCount
+		creator := (int(core.GetSelf()) + index*creatorCount/sampleSize) % creatorCount
 		isSampled[creator], view.Creators = true, append(view.Creators, config.FullNodes[creator])
 	}
 	slices.Sort(view.Creators)

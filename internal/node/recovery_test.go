@@ -278,7 +278,7 @@ func TestFullNodeRestartsWithAllItsNeighborsDead(t *testing.T) {
 	const fullNodeCount = 40
 	nodetest.Run(t, nodetest.Options{Labs: fullNodeCount, FullNodes: fullNodeCount, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
 		lab := w.Labs[fullNodeCount-1]
-		neighbors := gossip.NewTopology(w.Config).GetNeighbors(lab.Index)
+		neighbors := gossip.NewTopology(w.Config).GetNeighbors(genesis.Creator(lab.Index))
 		if len(neighbors) > w.Config.FaultBound() {
 			t.Fatalf("the node has %d base neighbours, more than the fault bound %d", len(neighbors), w.Config.FaultBound())
 		}

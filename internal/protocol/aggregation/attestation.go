@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/wire"
@@ -56,14 +57,14 @@ type claimKey struct{ acceptedDigest, root signing.Hash }
 // claim is one root of one stripe, and the count creators whose latest attestation of that stripe states it.
 type claim struct {
 	claimKey
-	creators lattice.Bits
+	creators lattice.CreatorSet
 	count    int
 }
 
 // stripeClaims holds the claims of one stripe, at most one per creator. No operation on it scans the small claims.
 type stripeClaims struct {
 	byKey     map[claimKey]*claim
-	byCreator map[int]*claim
+	byCreator map[genesis.Creator]*claim
 	// large holds the claims with as many creators as the least threshold.
 	large []*claim
 }
@@ -79,13 +80,13 @@ type tally struct {
 func newTally(layout *availability.Layout) tally {
 	t := tally{layout: layout, lastDigests: make([]signing.Hash, layout.GetNodeCount())}
 	for range layout.GetStripeCount() {
-		t.stripes = append(t.stripes, stripeClaims{byKey: map[claimKey]*claim{}, byCreator: map[int]*claim{}})
+		t.stripes = append(t.stripes, stripeClaims{byKey: map[claimKey]*claim{}, byCreator: map[genesis.Creator]*claim{}})
 	}
 	return t
 }
 
 // add records an attestation and returns its stripes. It ignores one that is malformed or of another version.
-func (t *tally) add(creator int, body []byte) availability.StripeSet {
+func (t *tally) add(creator genesis.Creator, body []byte) availability.StripeSet {
 	var acceptedDigest signing.Hash
 	var roots rootSet
 	reader := wire.NewReader(body)
@@ -110,7 +111,7 @@ func (t *tally) add(creator int, body []byte) availability.StripeSet {
 		}
 		current := claims.byKey[key]
 		if current == nil {
-			current = &claim{claimKey: key, creators: lattice.NewBits(t.layout.GetNodeCount())}
+			current = &claim{claimKey: key, creators: lattice.NewCreatorSet(t.layout.GetNodeCount())}
 		}
 		claims.byKey[key], claims.byCreator[creator] = current, current
 		current.creators.Add(creator)
@@ -122,7 +123,7 @@ func (t *tally) add(creator int, body []byte) availability.StripeSet {
 }
 
 // findAttesters returns the creators of a claim, or nil.
-func (t *tally) findAttesters(stripe int, acceptedDigest, root signing.Hash) lattice.Bits {
+func (t *tally) findAttesters(stripe int, acceptedDigest, root signing.Hash) lattice.CreatorSet {
 	if c := t.stripes[stripe].byKey[claimKey{acceptedDigest, root}]; c != nil {
 		return c.creators
 	}
@@ -146,22 +147,22 @@ func (t *tally) findAttestedRoot(stripe int, acceptedDigest signing.Hash) (signi
 type Attestations struct{ round *round }
 
 // GetAttesters returns the creators whose latest attestation is of the node's table.
-func (a Attestations) GetAttesters() lattice.Bits {
-	attesters := lattice.NewBits(a.round.layout.GetNodeCount())
+func (a Attestations) GetAttesters() lattice.CreatorSet {
+	attesters := lattice.NewCreatorSet(a.round.layout.GetNodeCount())
 	for creator, digest := range a.round.tally.lastDigests {
 		if digest == a.round.acceptedDigest {
-			attesters.Add(creator)
+			attesters.Add(genesis.Creator(creator))
 		}
 	}
 	return attesters
 }
 
 // ListFailedAttesters returns, by stripe, the creators that contradict its most frequent root, or any attested or own root.
-func (a Attestations) ListFailedAttesters() []lattice.Bits {
+func (a Attestations) ListFailedAttesters() []lattice.CreatorSet {
 	r := a.round
-	failedAttesters, refuted := make([]lattice.Bits, r.layout.GetStripeCount()), lattice.NewBits(r.layout.GetNodeCount())
+	failedAttesters, refuted := make([]lattice.CreatorSet, r.layout.GetStripeCount()), lattice.NewCreatorSet(r.layout.GetNodeCount())
 	for stripe, claims := range r.tally.stripes {
-		failedAttesters[stripe] = lattice.NewBits(r.layout.GetNodeCount())
+		failedAttesters[stripe] = lattice.NewCreatorSet(r.layout.GetNodeCount())
 		if len(claims.byKey) < 2 {
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -19,7 +20,7 @@ func encodeAttestation(stripes availability.StripeSet, root signing.Hash) []byte
 // addAttestationFlood adds noteCount attestations of every stripe from each of 199 creators, all with different roots.
 func addAttestationFlood(counts *tally, noteCount int) {
 	for sequence := range noteCount {
-		for creator := range 199 {
+		for creator := range genesis.Creator(199) {
 			for stripe := range counts.add(creator, encodeAttestation(counts.layout.GetStripes(), signing.Hash{byte(creator), byte(sequence)})).All() {
 				counts.findAttestedRoot(stripe, signing.Hash{})
 			}
@@ -46,7 +47,7 @@ func TestOnlyTheLatestAttestationsOfTheFirstHoldersAreEnough(t *testing.T) {
 	layout := availability.New(availability.Parameters{NodeCount: 10, StripeCount: 5})
 	counts, order := newTally(layout), layout.GetOrder(0)
 	for _, step := range []struct {
-		creators   []int
+		creators   []genesis.Creator
 		root       byte
 		isAttested bool
 	}{{order[6:], 1, false}, {order[:2], 1, true}, {order[:1], 2, false}, {order[1:4], 2, true}} {
@@ -64,10 +65,10 @@ func TestOneWrongAttesterIsTheOnlyFailedOne(t *testing.T) {
 	r := &round{layout: layout, tally: newTally(layout)}
 	r.tally.add(0, encodeAttestation(layout.GetStripes(), signing.Hash{1}))
 	for creator := 1; creator < layout.GetNodeCount(); creator++ {
-		r.tally.add(creator, encodeAttestation(layout.GetPrimaryStripes(creator), signing.Hash{2}))
+		r.tally.add(genesis.Creator(creator), encodeAttestation(layout.GetPrimaryStripes(genesis.Creator(creator)), signing.Hash{2}))
 	}
 	for stripe, failedAttesters := range (Attestations{r}).ListFailedAttesters() {
-		if creators := slices.Collect(failedAttesters.All()); !slices.Equal(creators, []int{0}) {
+		if creators := slices.Collect(failedAttesters.All()); !slices.Equal(creators, []genesis.Creator{0}) {
 			t.Errorf("the failed attesters of stripe %d are %v, expected creator 0", stripe, creators)
 		}
 	}

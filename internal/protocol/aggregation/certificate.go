@@ -22,7 +22,7 @@ type signatures struct {
 	// isSkipped is true once the node's model of the round is its base model. It never becomes false again.
 	isSkipped bool
 	// skipRequesters have published a skip notice. skipNotices holds, by participant, its statement count.
-	skipRequesters lattice.Bits
+	skipRequesters lattice.Set[int]
 	skipNotices    []int
 	isCertified    bool
 }
@@ -72,8 +72,8 @@ func (m *Machine) advanceCertificate() {
 }
 
 // listSigners returns the participants that have signed any statement of which isSelected is true.
-func (r *round) listSigners(isSelected func(certificate.ModelStatement) bool) lattice.Bits {
-	signers := lattice.NewBits(len(r.config.Members))
+func (r *round) listSigners(isSelected func(certificate.ModelStatement) bool) lattice.Set[int] {
+	signers := lattice.NewSet[int](len(r.config.Members))
 	for _, model := range r.models {
 		if isSelected(model.Statement) {
 			for _, signature := range model.Certificate.Signatures {

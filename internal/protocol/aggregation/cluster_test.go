@@ -122,7 +122,7 @@ func (c *cluster) cutRound(table certificate.Table, lostStripes availability.Str
 			n.OpenRound(c.Now(), c.config, round, c.layout)
 			n.SetSigning(c.Now(), round, true)
 			n.ExpectTable(c.Now(), round, table)
-			n.SetCompleteStripes(c.Now(), round, c.layout.GetPrimaryStripes(creator)&^lostStripes)
+			n.SetCompleteStripes(c.Now(), round, c.layout.GetPrimaryStripes(genesis.Creator(creator))&^lostStripes)
 		})
 	}
 }

@@ -40,7 +40,7 @@ type download struct {
 	reason                    reason
 	size                      int64
 	chunkCount, receivedCount int
-	received                  lattice.Bits
+	received                  lattice.Set[int]
 	// callCounts holds the number of unanswered calls for each chunk.
 	callCounts []int
 	// queue holds the chunks to request, which may have been received meanwhile.
@@ -104,7 +104,7 @@ func (m *Machine) require(blob Blob, reason reason) *download {
 	if d == nil {
 		d = &download{blob: blob, size: m.history.GetBlobSize(blob), startedAt: m.now}
 		d.chunkCount = int((d.size + ChunkBytes - 1) / ChunkBytes)
-		d.received, d.callCounts = lattice.NewBits(d.chunkCount), make([]int, d.chunkCount)
+		d.received, d.callCounts = lattice.NewSet[int](d.chunkCount), make([]int, d.chunkCount)
 		for chunk := range d.chunkCount {
 			d.queue = append(d.queue, chunk)
 		}

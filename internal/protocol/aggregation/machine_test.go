@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
@@ -90,7 +91,7 @@ func TestNothingIsAppliedOrSignedBeforeTheDecision(t *testing.T) {
 		if !n.demand.IsDecided || n.demand.Stripes != c.layout.GetStripes() {
 			t.Fatalf("node %d has demand %+v, expected every stripe of the decided table", n.id, n.demand)
 		}
-		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, c.layout.GetPrimaryStripes(creator)) })
+		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, c.layout.GetPrimaryStripes(genesis.Creator(creator))) })
 	}
 	c.RunFor(time.Minute)
 	c.requireFinalized(1)
@@ -114,7 +115,9 @@ func TestWrongAttestersLeaveTheirStripeInDemand(t *testing.T) {
 		t.Fatalf("the failed attesters of stripe 0 are %b, expected its first %d holders", failedAttesters, faultBound)
 	}
 	for creator, n := range c.nodes {
-		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, c.layout.GetActiveStripes(creator, 2*faultBound+1)) })
+		n.input(0, func() {
+			n.SetCompleteStripes(c.Now(), 1, c.layout.GetActiveStripes(genesis.Creator(creator), 2*faultBound+1))
+		})
 	}
 	c.RunFor(time.Minute)
 	c.requireFinalized(1)

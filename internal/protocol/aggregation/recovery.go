@@ -168,11 +168,11 @@ func (r *round) countMissingSkips() (missingCount int) {
 func (r *round) getBlockingCount() int { return len(r.config.FullNodes) - r.config.Quorum() + 1 }
 
 // listOtherSigners returns the participants that have signed only other statements than own.
-func (r *round) listOtherSigners(own certificate.ModelStatement) lattice.Bits {
+func (r *round) listOtherSigners(own certificate.ModelStatement) lattice.Set[int] {
 	signers := r.listSigners(func(statement certificate.ModelStatement) bool { return statement != own })
 	return signers.Without(r.listSignersOf(own))
 }
 
-func (r *round) listSignersOf(selected certificate.ModelStatement) lattice.Bits {
+func (r *round) listSignersOf(selected certificate.ModelStatement) lattice.Set[int] {
 	return r.listSigners(func(statement certificate.ModelStatement) bool { return statement == selected })
 }

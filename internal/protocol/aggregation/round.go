@@ -20,7 +20,7 @@ type round struct {
 	number    uint64
 	layout    *availability.Layout
 	self      genesis.Participant
-	creator   int
+	creator   genesis.Creator
 	isSigning bool
 	// indexes are those of all parts of the aggregate.
 	indexes availability.StripeSet
@@ -67,7 +67,7 @@ func (m *Machine) OpenRound(now time.Duration, config *genesis.Config, number ui
 	r.self, _ = config.FindParticipant(m.options.Key)
 	r.creator, _ = config.CreatorIndex(r.self)
 	r.primaryStripes = layout.GetPrimaryStripes(r.creator)
-	r.skipRequesters, r.skipNotices = lattice.NewBits(len(config.Members)), make([]int, len(config.Members))
+	r.skipRequesters, r.skipNotices = lattice.NewSet[int](len(config.Members)), make([]int, len(config.Members))
 	m.round = r
 	if m.decision != nil {
 		m.Decide(now, *m.decision)

@@ -26,7 +26,7 @@ func (l *Layout) orderByCapacity(linkMbit float64) {
 	referenceMbit := min(linkMbit, 2*slices.Sorted(slices.Values(capacities))[(len(capacities)-1)/2])
 	type turn struct {
 		load    float64
-		creator int
+		creator genesis.Creator
 	}
 	var turns []turn
 	// remaining holds each creator's stripes whose order lacks it, by ring rank.
@@ -45,9 +45,9 @@ func (l *Layout) orderByCapacity(linkMbit float64) {
 			turns = append(turns, turn{float64(max(auditStripeCount, 1)+index+1) / capacities[creator], creator})
 		}
 	}
-	orders := make([][]int, l.GetStripeCount())
+	orders := make([][]genesis.Creator, l.GetStripeCount())
 	for stripe, order := range l.orders {
-		orders[stripe] = slices.DeleteFunc(slices.Clone(order), func(creator int) bool { return slices.Contains(remaining[creator], stripe) })
+		orders[stripe] = slices.DeleteFunc(slices.Clone(order), func(creator genesis.Creator) bool { return slices.Contains(remaining[creator], stripe) })
 	}
 	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.load, b.load) })
 	for _, next := range turns {
@@ -61,9 +61,9 @@ func (l *Layout) orderByCapacity(linkMbit float64) {
 
 // computeLoadWithoutFastest returns the stripes per Mbit/s of the busiest holder if the f largest capacities fail.
 func (l *Layout) computeLoadWithoutFastest() float64 {
-	byCapacity := slices.SortedStableFunc(slices.Values(l.ring), func(a, b int) int { return cmp.Compare(l.capacities[b], l.capacities[a]) })
+	byCapacity := slices.SortedStableFunc(slices.Values(l.ring), func(a, b genesis.Creator) int { return cmp.Compare(l.capacities[b], l.capacities[a]) })
 	indexes, faultBound := invertPermutation(byCapacity), (l.GetNodeCount()-1)/3
-	active, _ := l.FindHolders(func(_, creator int) bool { return indexes[creator] < faultBound })
+	active, _ := l.FindHolders(func(_ int, creator genesis.Creator) bool { return indexes[creator] < faultBound })
 	for _, creator := range byCapacity[:faultBound] {
 		active[creator] = 0
 	}

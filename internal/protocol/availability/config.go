@@ -89,14 +89,14 @@ func NewReferencedLayout(round certificate.RoundContext, reference Reference) *L
 		return NewLayout(config)
 	}
 	// The key covers the participant, so that a roster change, which shifts creator indexes, does not redraw the ring.
-	ring := sortCreators(len(config.FullNodes), func(creator int) signing.Hash {
+	ring := sortCreators(len(config.FullNodes), func(creator genesis.Creator) signing.Hash {
 		return signing.NewMessage("holder-ring", config.NetworkID).Hash(round.Seed).Uint32(uint32(config.FullNodes[creator])).Digest()
 	})
 	key := thresholdKey{
 		nodeCount: len(ring), stripeCount: GetStripeCount(config), securityBits: config.Settings.HolderSecurityBits,
 		isVersion2: !config.Settings.Has(genesis.RuleCapacities),
 	}
-	var exempt []int
+	var exempt []genesis.Creator
 	minCapacity := config.Settings.LinkMbit
 	if !key.isVersion2 {
 		exempt, minCapacity = selectExempt(config, reference, key)

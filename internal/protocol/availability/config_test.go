@@ -57,7 +57,7 @@ func TestRingIsDrawnOnlyWhereItIsSafeAndSavesBytes(t *testing.T) {
 		if slices.Equal(layout.GetOrder(0), other.GetOrder(0)) == isDrawn {
 			t.Errorf("%+v: the seed must change a drawn ring and no other", test)
 		}
-		for creator := range test.nodeCount {
+		for creator := range genesis.Creator(test.nodeCount) {
 			if auditStripes := layout.GetAuditStripes(creator); auditStripes == 0 || auditStripes != other.GetAuditStripes(creator) {
 				t.Fatalf("%+v: the audit stripes of creator %d are %#x and %#x", test, creator, auditStripes, other.GetAuditStripes(creator))
 			}
@@ -146,7 +146,7 @@ func TestAbsentAndSlowCreatorsAreExempt(t *testing.T) {
 		{0, 0, 0, 4}, {30, 30, 60, 5}, {166, 0, 120, 6}, {600, 30, 30, 5}, {30, 300, 30, 5},
 	} {
 		layout, maxStripeCount := newDrawnLayout(600, test.slowCount, buildTable(600, test.missingCount)), 0
-		for creator := range 600 {
+		for creator := range genesis.Creator(600) {
 			maxStripeCount = max(maxStripeCount, layout.GetPrimaryStripes(creator).Count())
 		}
 		if layout.GetExemptCount() != test.exemptCount || maxStripeCount != test.maxStripeCount {

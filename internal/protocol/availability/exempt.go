@@ -28,13 +28,13 @@ func FindReferenceRound(round certificate.RoundContext) (uint64, bool) {
 
 // selectExempt returns at most f creators: those that were missing, and the slowest ones, as far as that shortens the transfer.
 // It also returns the least capacity of the others.
-func selectExempt(config *genesis.Config, reference Reference, key thresholdKey) (exempt []int, minCapacity float64) {
+func selectExempt(config *genesis.Config, reference Reference, key thresholdKey) (exempt []genesis.Creator, minCapacity float64) {
 	earlier := cmp.Or(reference.Config, config)
 	capacities := listCapacities(config, earlier)
-	var present []int
+	var present []genesis.Creator
 	for creator, participant := range config.FullNodes {
 		if int(participant) < len(reference.Table) && reference.Table[participant].Kind == certificate.Missing && earlier.Weight(participant) > 0 {
-			exempt = append(exempt, creator)
+			exempt = append(exempt, genesis.Creator(creator))
 		}
 	}
 	// More than f were missing for another reason than their nodes' absence, such as a pause.
@@ -42,12 +42,12 @@ func selectExempt(config *genesis.Config, reference Reference, key thresholdKey)
 		exempt = nil
 	}
 	exempt = exempt[:min(len(exempt), key.nodeCount/absentDivisor)]
-	for creator := range capacities {
+	for creator := range genesis.Creator(len(capacities)) {
 		if !slices.Contains(exempt, creator) {
 			present = append(present, creator)
 		}
 	}
-	slices.SortStableFunc(present, func(a, b int) int { return cmp.Compare(capacities[a], capacities[b]) })
+	slices.SortStableFunc(present, func(a, b genesis.Creator) int { return cmp.Compare(capacities[a], capacities[b]) })
 	bestCount, bestLoad := 0, math.Inf(1)
 	for slowCount, slowest := range present[:config.FaultBound()-len(exempt)+1] {
 		key.exemptCount = len(exempt) + slowCount

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -31,10 +32,12 @@ type Parameters struct {
 
 // Layout is the immutable assignment of stripes to holders. It is safe for concurrent use.
 type Layout struct {
-	ring, positions []int   // creator by ring position, and the inverse
-	orders, ranks   [][]int // by stripe: creator by rank, and the inverse
-	thresholds      []int   // indexed by depth, 0 to n
-	minDepth        int
+	ring       []genesis.Creator
+	positions  []int // creator by ring position, and the inverse
+	orders     [][]genesis.Creator
+	ranks      [][]int // by stripe: creator by rank, and the inverse
+	thresholds []int   // indexed by depth, 0 to n
+	minDepth   int
 	// exemptCount creators are at the end of every order. It is 0 on a fixed ring.
 	exemptCount                  int
 	auditStripes, primaryStripes []StripeSet // by creator
@@ -47,7 +50,7 @@ type Layout struct {
 // New returns the fixed ring for parameters. It panics if a count is out of range.
 func New(parameters Parameters) *Layout {
 	prefix := append([]byte("jinhollow/stripe-ring/v1"), parameters.Seed[:]...)
-	ring := sortCreators(parameters.NodeCount, func(creator int) signing.Hash {
+	ring := sortCreators(parameters.NodeCount, func(creator genesis.Creator) signing.Hash {
 		return signing.Sum(binary.BigEndian.AppendUint32(prefix, uint32(creator)))
 	})
 	layout := newLayout(ring, nil, thresholdKey{nodeCount: len(ring), stripeCount: parameters.StripeCount})
@@ -56,14 +59,14 @@ func New(parameters Parameters) *Layout {
 }
 
 // newLayout returns a Layout without audit stripes. Its orders follow ring without the exempt creators, and end with those.
-func newLayout(ring, exempt []int, key thresholdKey) *Layout {
+func newLayout(ring, exempt []genesis.Creator, key thresholdKey) *Layout {
 	if len(ring) < 1 || key.stripeCount < 1 || key.stripeCount > MaxStripeCount {
 		panic(fmt.Sprintf("availability: invalid node count %d or stripe count %d", len(ring), key.stripeCount))
 	}
 	key.exemptCount = len(exempt)
 	layout := &Layout{ring: ring, positions: invertPermutation(ring), thresholds: getThresholds(key), exemptCount: len(exempt)}
 	layout.minDepth = findMinDepth(layout.thresholds)
-	var regular, last []int
+	var regular, last []genesis.Creator
 	for _, creator := range ring {
 		if slices.Contains(exempt, creator) {
 			last = append(last, creator)
@@ -71,7 +74,7 @@ func newLayout(ring, exempt []int, key thresholdKey) *Layout {
 			regular = append(regular, creator)
 		}
 	}
-	layout.orders = make([][]int, key.stripeCount)
+	layout.orders = make([][]genesis.Creator, key.stripeCount)
 	orders := layout.orders
 	for stripe := range orders {
 		start := stripe * len(regular) / len(orders)
@@ -87,7 +90,7 @@ func newLayout(ring, exempt []int, key thresholdKey) *Layout {
 // scatterSubstitutes returns the order of stripe on a drawn ring, which is cut into one segment per stripe. The segments of the primary
 // holders follow the ring. The others are scattered, and every other one is reversed, so that the creators which replace a cluster of
 // failed holders differ from stripe to stripe. The order depends only on ring positions, so each prefix is still a uniform sample.
-func scatterSubstitutes(ring []int, stripe, stripeCount, replicationFactor int) (order []int) {
+func scatterSubstitutes(ring []genesis.Creator, stripe, stripeCount, replicationFactor int) (order []genesis.Creator) {
 	primaryCount := min((replicationFactor*stripeCount-1)/len(ring)+1, stripeCount)
 	offsets := make([]int, stripeCount)
 	for offset := range offsets {
@@ -105,7 +108,7 @@ func scatterSubstitutes(ring []int, stripe, stripeCount, replicationFactor int) 
 	return order
 }
 
-func (l *Layout) setOrders(orders [][]int) {
+func (l *Layout) setOrders(orders [][]genesis.Creator) {
 	l.orders, l.ranks, l.primaryStripes = orders, nil, make([]StripeSet, len(l.ring))
 	for stripe, order := range orders {
 		l.ranks = append(l.ranks, invertPermutation(order))
@@ -115,7 +118,7 @@ func (l *Layout) setOrders(orders [][]int) {
 	}
 }
 
-func invertPermutation(permutation []int) []int {
+func invertPermutation(permutation []genesis.Creator) []int {
 	inverse := make([]int, len(permutation))
 	for index, value := range permutation {
 		inverse[value] = index
@@ -124,13 +127,13 @@ func invertPermutation(permutation []int) []int {
 }
 
 // sortCreators returns the creators in ascending order of computeKey.
-func sortCreators(nodeCount int, computeKey func(creator int) signing.Hash) []int {
+func sortCreators(nodeCount int, computeKey func(creator genesis.Creator) signing.Hash) []genesis.Creator {
 	keys := make([]signing.Hash, nodeCount)
-	ring := make([]int, nodeCount)
-	for creator := range ring {
+	ring := make([]genesis.Creator, nodeCount)
+	for creator := range genesis.Creator(len(ring)) {
 		ring[creator], keys[creator] = creator, computeKey(creator)
 	}
-	slices.SortFunc(ring, func(a, b int) int { return bytes.Compare(keys[a][:], keys[b][:]) })
+	slices.SortFunc(ring, func(a, b genesis.Creator) int { return bytes.Compare(keys[a][:], keys[b][:]) })
 	return ring
 }
 
@@ -146,15 +149,15 @@ func (l *Layout) GetReplicationFactor() int {
 }
 
 // IsPrimaryHolder reports whether creator is within GetReplicationFactor of some stripe. An exempt or very slow creator is not.
-func (l *Layout) IsPrimaryHolder(creator int) bool { return l.primaryStripes[creator] != 0 }
+func (l *Layout) IsPrimaryHolder(creator genesis.Creator) bool { return l.primaryStripes[creator] != 0 }
 
 // GetPrimaryStripes returns the stripes in which creator is within GetReplicationFactor, or its audit stripes if there are none.
-func (l *Layout) GetPrimaryStripes(creator int) StripeSet {
+func (l *Layout) GetPrimaryStripes(creator genesis.Creator) StripeSet {
 	return cmp.Or(l.primaryStripes[creator], l.auditStripes[creator])
 }
 
 // GetAuditStripes returns the stripes by which creator approves or refuses an update. There is at least one.
-func (l *Layout) GetAuditStripes(creator int) StripeSet { return l.auditStripes[creator] }
+func (l *Layout) GetAuditStripes(creator genesis.Creator) StripeSet { return l.auditStripes[creator] }
 
 // ComputeLoad returns the largest number of stripes per Mbit/s of a creator's capacity.
 func (l *Layout) ComputeLoad(stripes []StripeSet) (load float64) {
@@ -190,21 +193,21 @@ func (l *Layout) GetNodeCount() int { return len(l.positions) }
 func (l *Layout) GetStripes() StripeSet { return GetAllStripes(l.GetStripeCount()) }
 
 // GetPosition returns the ring position of creator.
-func (l *Layout) GetPosition(creator int) int { return l.positions[creator] }
+func (l *Layout) GetPosition(creator genesis.Creator) int { return l.positions[creator] }
 
 // GetCreatorAt returns the creator at a ring position, which is reduced modulo the node count.
-func (l *Layout) GetCreatorAt(position int) int {
+func (l *Layout) GetCreatorAt(position int) genesis.Creator {
 	return l.ring[(position%l.GetNodeCount()+l.GetNodeCount())%l.GetNodeCount()]
 }
 
 // GetOrder returns all creators in the holder order of stripe. The caller must not modify the slice.
-func (l *Layout) GetOrder(stripe int) []int { return l.orders[stripe] }
+func (l *Layout) GetOrder(stripe int) []genesis.Creator { return l.orders[stripe] }
 
 // GetRank returns the index of creator in Order(stripe).
-func (l *Layout) GetRank(stripe, creator int) int { return l.ranks[stripe][creator] }
+func (l *Layout) GetRank(stripe int, creator genesis.Creator) int { return l.ranks[stripe][creator] }
 
 // SortByRank returns stripes in ascending order of creator's rank.
-func (l *Layout) SortByRank(stripes StripeSet, creator int) []int {
+func (l *Layout) SortByRank(stripes StripeSet, creator genesis.Creator) []int {
 	return slices.SortedStableFunc(stripes.All(), func(a, b int) int { return l.GetRank(a, creator) - l.GetRank(b, creator) })
 }
 
@@ -216,7 +219,7 @@ func (l *Layout) GetThreshold(depth int) int { return l.thresholds[depth] }
 func (l *Layout) GetMinDepth() int { return l.minDepth }
 
 // GetActiveStripes returns the stripes in whose order creator is among the first depth holders.
-func (l *Layout) GetActiveStripes(creator, depth int) StripeSet {
+func (l *Layout) GetActiveStripes(creator genesis.Creator, depth int) StripeSet {
 	var active StripeSet
 	for stripe := range l.GetStripeCount() {
 		if l.GetRank(stripe, creator) < depth {
@@ -229,11 +232,11 @@ func (l *Layout) GetActiveStripes(creator, depth int) StripeSet {
 // FindSufficientDepth returns the smallest depth k such that agrees is true for Threshold(k) of the
 // first k holders of stripe. It returns false if there is none. This is the rule for "enough
 // endorsements" and for "enough matching attestations".
-func (l *Layout) FindSufficientDepth(stripe int, agrees func(creator int) bool) (int, bool) {
+func (l *Layout) FindSufficientDepth(stripe int, agrees func(creator genesis.Creator) bool) (int, bool) {
 	return l.findDepthWithin(stripe, l.GetNodeCount(), agrees)
 }
 
-func (l *Layout) findDepthWithin(stripe, maxDepth int, agrees func(creator int) bool) (int, bool) {
+func (l *Layout) findDepthWithin(stripe, maxDepth int, agrees func(creator genesis.Creator) bool) (int, bool) {
 	agreeingCount := 0
 	for rank, creator := range l.orders[stripe][:maxDepth] {
 		if agrees(creator) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"pgregory.net/rapid"
 )
 
@@ -29,7 +30,7 @@ func TestRankInvertsOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		layout := drawLayout(t)
 		for stripe := range layout.GetStripes().All() {
-			for creator := range layout.GetNodeCount() {
+			for creator := range genesis.Creator(layout.GetNodeCount()) {
 				if actual := layout.GetOrder(stripe)[layout.GetRank(stripe, creator)]; actual != creator {
 					t.Fatalf("stripe %d: the rank of creator %d holds creator %d", stripe, creator, actual)
 				}
@@ -42,7 +43,7 @@ func TestLoadDiffersByAtMostOneStripe(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		layout := drawEvenLayout(t)
 		var loads []int
-		for creator := range layout.GetNodeCount() {
+		for creator := range genesis.Creator(layout.GetNodeCount()) {
 			loads = append(loads, layout.GetActiveStripes(creator, layout.GetMinDepth()).Count())
 		}
 		if slices.Max(loads)-slices.Min(loads) > 1 {
@@ -57,10 +58,10 @@ func TestFaultyNodesNeitherSufficeNorBlock(t *testing.T) {
 		faultBound := (layout.GetNodeCount() - 1) / 3
 		faulty := layout.GetOrder(0)[:faultBound]
 		for stripe := range layout.GetStripes().All() {
-			if depth, ok := layout.FindSufficientDepth(stripe, func(c int) bool { return slices.Contains(faulty, c) }); ok {
+			if depth, ok := layout.FindSufficientDepth(stripe, func(c genesis.Creator) bool { return slices.Contains(faulty, c) }); ok {
 				t.Fatalf("stripe %d: %d faulty nodes suffice at depth %d", stripe, faultBound, depth)
 			}
-			depth, ok := layout.FindSufficientDepth(stripe, func(c int) bool { return !slices.Contains(faulty, c) })
+			depth, ok := layout.FindSufficientDepth(stripe, func(c genesis.Creator) bool { return !slices.Contains(faulty, c) })
 			if !ok || (layout.GetStripeCount() > 1 && depth > 2*faultBound+1) {
 				t.Fatalf("stripe %d: honest nodes give depth %d, found %t", stripe, depth, ok)
 			}
@@ -73,7 +74,7 @@ func checkHonestNodesSuffice(t *testing.T, layout *Layout) {
 	t.Helper()
 	faultBound := (layout.GetNodeCount() - 1) / 3
 	for stripe := range layout.GetStripeCount() {
-		depth, isEnough := layout.FindSufficientDepth(stripe, func(creator int) bool { return layout.GetRank(stripe, creator) >= faultBound })
+		depth, isEnough := layout.FindSufficientDepth(stripe, func(creator genesis.Creator) bool { return layout.GetRank(stripe, creator) >= faultBound })
 		if !isEnough || depth > 2*faultBound+1 {
 			t.Fatalf("stripe %d: honest nodes give depth %d, found %t", stripe, depth, isEnough)
 		}
@@ -96,9 +97,9 @@ func TestLoadFollowsCapacityAndOthersNeverReduceAnAudit(t *testing.T) {
 	for _, claimed := range []float64{0.01, 1e6} {
 		other := newLayout(slices.Concat(slices.Repeat([]float64{claimed}, 14), capacities[14:]))
 		for creator := 14; creator < len(capacities); creator++ {
-			auditStripes, expectedCount := layout.GetAuditStripes(creator), min(int(capacities[creator]/100), 10)
-			if auditStripes.Count() != expectedCount || auditStripes&^other.GetAuditStripes(creator) != 0 {
-				t.Errorf("creator %d has audit stripes %#x, and %#x if f claim %v Mbit/s; expected %d", creator, auditStripes, other.GetAuditStripes(creator), claimed, expectedCount)
+			auditStripes, expectedCount := layout.GetAuditStripes(genesis.Creator(creator)), min(int(capacities[creator]/100), 10)
+			if auditStripes.Count() != expectedCount || auditStripes&^other.GetAuditStripes(genesis.Creator(creator)) != 0 {
+				t.Errorf("creator %d has audit stripes %#x, and %#x if f claim %v Mbit/s; expected %d", creator, auditStripes, other.GetAuditStripes(genesis.Creator(creator)), claimed, expectedCount)
 			}
 		}
 	}

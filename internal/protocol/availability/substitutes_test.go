@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"pgregory.net/rapid"
 )
 
@@ -13,10 +14,12 @@ func TestHoldersAreEnoughWithoutTheFailedOnes(t *testing.T) {
 		layout := drawLayout(t)
 		faultBound := (layout.GetNodeCount() - 1) / 3
 		failed := rapid.Permutation(layout.ring).Draw(t, "order")[:rapid.IntRange(0, faultBound).Draw(t, "failedCount")]
-		hasFailed := func(_, creator int) bool { return slices.Contains(failed, creator) }
+		hasFailed := func(_ int, creator genesis.Creator) bool { return slices.Contains(failed, creator) }
 		active, _ := layout.FindHolders(hasFailed)
 		for stripe := range layout.GetStripeCount() {
-			isHolder := func(creator int) bool { return active[creator].Contains(stripe) && !hasFailed(stripe, creator) }
+			isHolder := func(creator genesis.Creator) bool {
+				return active[creator].Contains(stripe) && !hasFailed(stripe, creator)
+			}
 			if _, isEnough := layout.FindSufficientDepth(stripe, isHolder); !isEnough {
 				t.Fatalf("the holders of stripe %d are not enough without creators %v", stripe, failed)
 			}
@@ -30,7 +33,7 @@ func TestSubstitutesOfAFixedRingAreBalanced(t *testing.T) {
 	var loads []float64
 	for seed := range uint64(41) {
 		failed := rand.New(rand.NewPCG(seed, 0)).Perm(45)[:14]
-		active, _ := layout.FindHolders(func(_, creator int) bool { return slices.Contains(failed, creator) })
+		active, _ := layout.FindHolders(func(_ int, creator genesis.Creator) bool { return slices.Contains(failed, int(creator)) })
 		loads = append(loads, layout.ComputeLoad(active))
 	}
 	if slices.Sort(loads); loads[len(loads)*3/4] > 15 {
@@ -46,9 +49,11 @@ func TestSubstitutesOfADrawnRingAreBalanced(t *testing.T) {
 		var counts []int
 		for seed := range uint64(21) {
 			order, count := rand.New(rand.NewPCG(seed, 0)).Perm(nodeCount), 0
-			active, _ := layout.FindHolders(func(_, creator int) bool { return order[creator] < nodeCount/20 })
+			active, _ := layout.FindHolders(func(_ int, creator genesis.Creator) bool { return order[creator] < nodeCount/20 })
 			for stripe := range layout.GetStripeCount() {
-				isHolder := func(creator int) bool { return active[creator].Contains(stripe) && order[creator] >= nodeCount/20 }
+				isHolder := func(creator genesis.Creator) bool {
+					return active[creator].Contains(stripe) && order[creator] >= nodeCount/20
+				}
 				if _, isEnough := layout.FindSufficientDepth(stripe, isHolder); !isEnough {
 					t.Fatalf("the holders of stripe %d are not enough with %d nodes and seed %d", stripe, nodeCount, seed)
 				}

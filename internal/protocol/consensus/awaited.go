@@ -14,7 +14,7 @@ func (r *Round) ListAwaitedNodes() []genesis.Participant {
 		var awaited []genesis.Participant
 		signerCount := 0
 		for creator, participant := range r.config.FullNodes {
-			switch count := countSteps(r.graph.GetTip(creator)); {
+			switch count := countSteps(r.graph.GetTip(genesis.Creator(creator))); {
 			case count < step:
 				awaited = append(awaited, participant)
 			case count == math.MaxInt:
@@ -31,7 +31,7 @@ func (r *Round) ListAwaitedNodes() []genesis.Participant {
 }
 
 // HasCut reports whether the node follows creator's cut.
-func (r *Round) HasCut(creator int) bool { return r.followed[creator].GetLayerCount() > 0 }
+func (r *Round) HasCut(creator genesis.Creator) bool { return r.followed[creator].GetLayerCount() > 0 }
 
 // HasForks reports whether any creator is known to have forked in this round.
 func (r *Round) HasForks() bool { return r.graph.GetForkerCount() > 0 }

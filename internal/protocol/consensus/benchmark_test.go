@@ -25,7 +25,7 @@ type traceBuilder struct {
 	laggedCount int
 }
 
-func (t *traceBuilder) addEvent(creator, lag int, draft dag.Draft) {
+func (t *traceBuilder) addEvent(creator genesis.Creator, lag int, draft dag.Draft) {
 	graph := t.round.graph
 	for events := graph.GetEvents(); t.laggedCount < len(events)-lag; t.laggedCount++ {
 		t.lagging[events[t.laggedCount].Creator] = events[t.laggedCount]
@@ -43,9 +43,9 @@ func (t *traceBuilder) addEvent(creator, lag int, draft dag.Draft) {
 }
 
 // addLayer adds one event per creator. Each sees the previous layers, and all but the newest third of this one.
-func (t *traceBuilder) addLayer(newDraft func(creator int) dag.Draft) {
+func (t *traceBuilder) addLayer(newDraft func(creator genesis.Creator) dag.Draft) {
 	for index, creator := range t.random.Perm(len(t.lagging)) {
-		t.addEvent(creator, min(index, len(t.lagging)/3), newDraft(creator))
+		t.addEvent(genesis.Creator(creator), min(index, len(t.lagging)/3), newDraft(genesis.Creator(creator)))
 	}
 }
 
@@ -67,19 +67,19 @@ func buildTrace(nodeCount, stripeCount, forcedCount int) (Options, [][]byte) {
 				header := certificate.Header{Participant: genesis.Participant(creator), Round: 1, PayloadHash: signing.Sum(fmt.Append(nil, creator))}
 				draft.Headers = []certificate.Header{header.Sign(t.Config.NetworkID, t.Keys[creator])}
 			}
-			t.addEvent(creator, t.random.IntN(nodeCount/3), draft)
+			t.addEvent(genesis.Creator(creator), t.random.IntN(nodeCount/3), draft)
 		}
 	}
-	t.addLayer(func(int) dag.Draft { return dag.Draft{Deadline: true} })
-	t.addLayer(func(creator int) dag.Draft {
+	t.addLayer(func(genesis.Creator) dag.Draft { return dag.Draft{Deadline: true} })
+	t.addLayer(func(creator genesis.Creator) dag.Draft {
 		stripes := options.Layout.GetActiveStripes(creator, options.Layout.GetMinDepth())
 		return dag.Draft{Body: dag.Body{Endorsements: []dag.Endorsement{{Stripes: stripes, Participants: graph.GetEligible()}}, Approvals: graph.GetEligible()}}
 	})
 	for range 2 {
-		t.addLayer(func(int) dag.Draft { return dag.Draft{Witness: true} })
+		t.addLayer(func(genesis.Creator) dag.Draft { return dag.Draft{Witness: true} })
 	}
 	t.round.Ready()
-	t.addLayer(func(creator int) dag.Draft {
+	t.addLayer(func(creator genesis.Creator) dag.Draft {
 		return dag.Draft{Body: dag.Body{DecisionSignature: new(t.Keys[creator].Sign(t.round.certification.decided.Statement.Message()))}}
 	})
 	var envelopes [][]byte

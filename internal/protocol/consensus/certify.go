@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -23,7 +24,7 @@ type certification struct {
 	decided, decision *certificate.Decision
 	decidedAt         time.Duration
 	signatureStates   []signatureState // by creator
-	unverified        []int
+	unverified        []genesis.Creator
 	validCount        int
 }
 
@@ -31,7 +32,7 @@ func newCertification(state *roundState, schedule *schedule) *certification {
 	return &certification{roundState: state, schedule: schedule, signatureStates: make([]signatureState, len(state.config.FullNodes))}
 }
 
-func (c *certification) addSignature(creator int, signature signing.Signature) {
+func (c *certification) addSignature(creator genesis.Creator, signature signing.Signature) {
 	if state := &c.signatureStates[creator]; !state.isReceived {
 		state.signature, state.isReceived = signature, true
 		c.unverified = append(c.unverified, creator)

@@ -163,7 +163,7 @@ func TestCutStopsWaitingForSilentEndorsersOfAPartlyApprovedUpdate(t *testing.T) 
 func TestFaultyNodesAndOneHonestOneCannotDisputeMostUpdates(t *testing.T) {
 	c := newCluster(t, 7, 7, nil)
 	c.judge = func(node *testNode, header certificate.Header) {
-		if node.self <= c.Config.FaultBound() {
+		if int(node.self) <= c.Config.FaultBound() {
 			node.Refuse(c.Now(), header, nil)
 		}
 	}
@@ -202,7 +202,7 @@ func TestNodesThatSignAfterTheirDeadlineMakeNoLateHeaderTimely(t *testing.T) {
 func TestAcceptNeedsApprovalsOfAMajority(t *testing.T) {
 	c := newCluster(t, 6, 6, nil)
 	c.judge = func(node *testNode, header certificate.Header) {
-		if node.Endorse(c.Now(), header, 1); node.self <= int(header.Participant) {
+		if node.Endorse(c.Now(), header, 1); int(node.self) <= int(header.Participant) {
 			node.Approve(c.Now(), header)
 		}
 	}

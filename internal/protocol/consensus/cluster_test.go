@@ -97,7 +97,7 @@ func (c *cluster) step() {
 	for to, node := range c.nodes {
 		for from, sender := range c.nodes {
 			if from != to && c.isLinked(from, to) {
-				batch := dag.Batch{Source: from}
+				batch := dag.Batch{Source: genesis.Creator(from)}
 				for _, event := range sender.graph.GetEvents()[node.cursors[from]:] {
 					batch.Envelopes = append(batch.Envelopes, sender.graph.GetEnvelope(event))
 				}
@@ -184,6 +184,6 @@ func checkKinds(t testing.TB, table certificate.Table, expected string) {
 }
 
 // AddEvents is AddBatches for one peer.
-func (r *Round) AddEvents(now time.Duration, source int, envelopes [][]byte) dag.Receipt {
+func (r *Round) AddEvents(now time.Duration, source genesis.Creator, envelopes [][]byte) dag.Receipt {
 	return r.AddBatches(now, []dag.Batch{{Source: source, Envelopes: envelopes}})[0]
 }

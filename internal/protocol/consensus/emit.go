@@ -43,18 +43,20 @@ func newOutbox(state *roundState, schedule *schedule) *outbox {
 	}
 }
 
-func (o *outbox) getCopyDelay(slot int) time.Duration { return o.timing.TurnDelay(o.getCopyRank(slot)) }
+func (o *outbox) getCopyDelay(slot lattice.Slot) time.Duration {
+	return o.timing.TurnDelay(o.getCopyRank(slot))
+}
 
 // getCopyRank permutes the creators: the multiplier is a prime above genesis.MaxMembers.
-func (o *outbox) getCopyRank(slot int) int {
-	return int((uint64(o.self+slot) + o.options.Round) * 7919 % uint64(len(o.followed)))
+func (o *outbox) getCopyRank(slot lattice.Slot) int {
+	return int((uint64(int(o.self)+int(slot)) + o.options.Round) * 7919 % uint64(len(o.followed)))
 }
 
 // isCarrier reports whether the node carries what it knows and does not see of slot.
 // Gossip gives every node every proof of forked events, and f of those in every chain
 // would cost more than the rest of the round. A proof that misses this round's table
 // has other carriers in the next.
-func (o *outbox) isCarrier(slot int) bool {
+func (o *outbox) isCarrier(slot lattice.Slot) bool {
 	if slot == o.graph.Space.GetChangeSlot() || o.getCopyRank(slot) < CarrierCount {
 		return true
 	}
@@ -182,7 +184,8 @@ func (r *Round) countAwaitedLeaders(layer int) int {
 		rank = min(rank, ranks[leader.Creator])
 	}
 	count := 0
-	for creator, event := range r.followed {
+	for index, event := range r.followed {
+		creator := genesis.Creator(index)
 		if ranks[creator] < rank && !r.follower.ancestry.IsExcluded(creator) && (event.GetLayerCount() >= layer-1 || r.follower.costly.Has(creator)) {
 			count++
 		}
@@ -219,11 +222,11 @@ func (o *outbox) getUnseen() lattice.Bits {
 	return unseen
 }
 
-func (o *outbox) isPlainHeader(slot int) bool {
+func (o *outbox) isPlainHeader(slot lattice.Slot) bool {
 	return slot != o.graph.Space.GetChangeSlot() && !o.graph.GetKnown().AtLeast(lattice.Equivocation).Has(slot)
 }
 
-func (o *outbox) isCopyDueAt(slot int) bool {
+func (o *outbox) isCopyDueAt(slot lattice.Slot) bool {
 	if o.isPlainHeader(slot) {
 		// On a slow network the copies are blocked like the original, so every node's turn would come.
 		return o.schedule.fetchable.Has(slot) && (o.submitted.Has(slot) || o.getCopyRank(slot) < CarrierCount && o.checkOrArmTimer(o.copyAt[slot]))
@@ -235,7 +238,7 @@ func (o *outbox) isCopyDue() bool {
 	unseen := o.getUnseen()
 	for slot := range unseen.All() {
 		if o.isCopyDueAt(slot) {
-			isWithinRateLimit := unseen.Has(int(o.options.Self)) || o.checkOrArmTimer(o.now+o.buffer.GetOwnEventDelay(o.now, o.self))
+			isWithinRateLimit := unseen.Has(lattice.Slot(o.options.Self)) || o.checkOrArmTimer(o.now+o.buffer.GetOwnEventDelay(o.now, o.self))
 			// Only verdicts may use the last dag.MaxEndorsingEvents events of the budget.
 			return isWithinRateLimit && o.isPaced(o.lastEvent, o.countRemainingEvents()-dag.MaxEndorsingEvents, dag.GetMaxOrdinaryEvents(o.config), o.timing.Period)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
@@ -29,7 +30,7 @@ type follower struct {
 	// hasNewForker says that followed may include too much. It is recomputed only before it is used.
 	hasNewForker bool
 	// costly holds the creators, not known forkers, whose newest event is not followed.
-	costly        lattice.Bits
+	costly        lattice.CreatorSet
 	followRetryAt time.Duration
 }
 
@@ -41,7 +42,7 @@ func newFollower(state *roundState, schedule *schedule, tally *verdictTally) *fo
 	}
 	return &follower{
 		roundState: state, schedule: schedule, tally: tally,
-		released: make(dag.Frontier, creatorCount), ancestry: ancestry, costly: lattice.NewBits(creatorCount),
+		released: make(dag.Frontier, creatorCount), ancestry: ancestry, costly: lattice.NewCreatorSet(creatorCount),
 	}
 }
 
@@ -111,7 +112,8 @@ func (f *follower) refreshFollowed() bool {
 	clear(f.costly)
 	f.followedView.Reset()
 	f.ancestry.Reset(f.getOwnTip())
-	for creator, seen := range f.graph.GetFrontier(f.getOwnTip()) {
+	for index, seen := range f.graph.GetFrontier(f.getOwnTip()) {
+		creator := genesis.Creator(index)
 		if f.followEvent(seen); creator != f.self && !f.ancestry.IsExcluded(creator) && seen.GetHeight() < f.released[creator].GetHeight() {
 			f.costly.Add(creator)
 		}

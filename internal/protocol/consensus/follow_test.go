@@ -63,7 +63,7 @@ func TestFaultyLabsCannotDelayTheHeaderOfAFullNode(t *testing.T) {
 	for creator := 2; creator <= c.Config.FaultBound(); creator++ {
 		var tip *dag.Event
 		for range 20 {
-			tip = c.signAs(source, dag.Draft{Creator: creator, SelfParent: tip, Parents: []*dag.Event{}})
+			tip = c.signAs(source, dag.Draft{Creator: genesis.Creator(creator), SelfParent: tip, Parents: []*dag.Event{}})
 			c.deliver(source, 0, tip)
 			c.deliver(source, 1, tip)
 		}

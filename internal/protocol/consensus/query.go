@@ -18,7 +18,7 @@ func (r *Round) GetGraph() *dag.Graph { return r.graph }
 func (r *Round) GetDecision() *certificate.Decision { return r.certification.decision }
 
 // GetSelf returns the node's creator index.
-func (r *Round) GetSelf() int { return r.self }
+func (r *Round) GetSelf() genesis.Creator { return r.self }
 
 // GetTimely returns the participants whose header f+1 deadline events see. The caller must not modify the result.
 func (r *Round) GetTimely() lattice.Bits { return r.schedule.timely }
@@ -30,7 +30,7 @@ func (r *Round) GetLayout() *availability.Layout { return r.layout }
 func (r *Round) GetShortfall(header certificate.Header) availability.StripeSet {
 	var shortfall availability.StripeSet
 	for stripe := range r.layout.GetStripeCount() {
-		if !r.graph.IsEligible(header.Participant) || !r.GetEnoughEndorsed(stripe).Has(int(header.Participant)) {
+		if !r.graph.IsEligible(header.Participant) || !r.GetEnoughEndorsed(stripe).Has(lattice.Slot(header.Participant)) {
 			shortfall = shortfall.With(stripe)
 		}
 	}
@@ -45,7 +45,7 @@ func (r *Round) GetEndorsedStripes(participant genesis.Participant) []availabili
 	}
 	for creator, event := range r.followed {
 		for _, endorsement := range event.GetEndorsements() {
-			if endorsement.Participants.Has(int(participant)) {
+			if endorsement.Participants.Has(lattice.Slot(participant)) {
 				sets[creator] |= endorsement.Stripes
 			}
 		}
@@ -62,9 +62,9 @@ func (r *Round) CountRefusals(participant genesis.Participant) int {
 }
 
 // HasDeclined reports whether creator has refused participant's update without endorsing its piece of stripe.
-func (r *Round) HasDeclined(creator int, participant genesis.Participant, stripe int) bool {
+func (r *Round) HasDeclined(creator genesis.Creator, participant genesis.Participant, stripe int) bool {
 	event := r.followed[creator]
-	return event.GetRefused().Has(int(participant)) && !event.GetEndorsed(stripe).Has(int(participant))
+	return event.GetRefused().Has(lattice.Slot(participant)) && !event.GetEndorsed(stripe).Has(lattice.Slot(participant))
 }
 
 // CountApprovals returns the number of creators that approve participant's update.
@@ -137,7 +137,7 @@ func (r *Round) explainEndorsements(participant genesis.Participant, buffer []En
 	}
 	explanation := Explanation{
 		IsBanned: !r.graph.IsEligible(participant), Headers: slices.Clone(r.graph.GetHeaders(participant)),
-		IsTimely:  r.schedule.timely.Has(int(participant)),
+		IsTimely:  r.schedule.timely.Has(lattice.Slot(participant)),
 		Shortfall: r.GetShortfall(certificate.Header{Participant: participant}), Evidence: r.graph.GetEvidence(participant), Endorsers: buffer,
 		ApprovalCount: r.CountApprovals(participant),
 	}

@@ -45,7 +45,7 @@ func (r *roundState) listRefusals(previous, event *dag.Event) iter.Seq[dag.Refus
 
 func (t *verdictTally) countMalformedRefusals(previous, event *dag.Event) {
 	for refusal := range t.listRefusals(previous, event) {
-		slot, refused := int(refusal.Participant), &t.malformedByCreator[event.Creator]
+		slot, refused := lattice.Slot(refusal.Participant), &t.malformedByCreator[event.Creator]
 		if len(refusal.Reason) == 0 || refusal.Reason[0] != ReasonMalformed || refused.Has(slot) {
 			continue
 		}

@@ -64,7 +64,7 @@ func TestLateHeaderIsMissingAndCostsNoWave(t *testing.T) {
 	c.runUntil(testPeriod + 2*time.Second)
 	c.checkPhase(PhaseGrace)
 	for _, node := range c.nodes[:4] {
-		c.submit(node.self, c.newHeader(7, ""))
+		c.submit(int(node.self), c.newHeader(7, ""))
 	}
 	checkKinds(t, c.runToDecision(timing.FinalityBound).Table, "rrrrrrrm")
 	if layerCount := len(c.nodes[0].GetStatus().WitnessCounts); layerCount != 2 {

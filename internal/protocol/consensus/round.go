@@ -87,7 +87,7 @@ type roundState struct {
 
 	options   Options
 	config    *genesis.Config
-	self      int // creator index
+	self      genesis.Creator // creator index
 	timing    timing.Schedule
 	graph     *dag.Graph
 	buffer    *dag.Buffer
@@ -235,7 +235,7 @@ func (r *Round) AddHeader(now time.Duration, header certificate.Header) error {
 	if err := r.graph.AddHeader(header); err != nil {
 		return err
 	}
-	if slot := int(header.Participant); !r.outbox.submitted.Has(slot) {
+	if slot := lattice.Slot(header.Participant); !r.outbox.submitted.Has(slot) {
 		r.outbox.submitted.Add(slot)
 		r.appendRecord(header.Append([]byte{recordHeader}))
 	}
@@ -273,7 +273,7 @@ func (r *Round) AddBatches(now time.Duration, batches []dag.Batch) []dag.Receipt
 }
 
 // AddReply takes the result of a peer's dag.Graph.Serve.
-func (r *Round) AddReply(now time.Duration, source int, reply []byte) dag.Receipt {
+func (r *Round) AddReply(now time.Duration, source genesis.Creator, reply []byte) dag.Receipt {
 	if r.beginInput(now); r.certification.decision != nil {
 		return dag.Receipt{}
 	}
@@ -288,9 +288,9 @@ type observer Round
 func (o *observer) OnHeader(header certificate.Header) {
 	r := (*Round)(o)
 	r.ready.Headers = append(r.ready.Headers, header)
-	r.outbox.copyAt[header.Participant] = r.now + r.timing.Dissemination() + r.outbox.getCopyDelay(int(header.Participant))
+	r.outbox.copyAt[header.Participant] = r.now + r.timing.Dissemination() + r.outbox.getCopyDelay(lattice.Slot(header.Participant))
 	if !r.schedule.hasMarkedDeadline {
-		r.schedule.markFetchable(int(header.Participant))
+		r.schedule.markFetchable(lattice.Slot(header.Participant))
 	}
 }
 
@@ -298,10 +298,10 @@ func (o *observer) OnEvidence(evidence certificate.Evidence) {
 	r := (*Round)(o)
 	r.ready.Evidence = append(r.ready.Evidence, evidence)
 	r.appendRecord(evidence.Append([]byte{recordEvidence}))
-	r.outbox.copyAt[evidence.Participant] = r.now + r.outbox.getCopyDelay(int(evidence.Participant))
+	r.outbox.copyAt[evidence.Participant] = r.now + r.outbox.getCopyDelay(lattice.Slot(evidence.Participant))
 }
 
-func (o *observer) OnFork(creator int, proof certificate.Evidence) {
+func (o *observer) OnFork(creator genesis.Creator, proof certificate.Evidence) {
 	r := (*Round)(o)
 	r.ready.Forks, r.follower.hasNewForker = append(r.ready.Forks, proof), true
 	r.appendRecord(proof.Append([]byte{recordEvidence}))

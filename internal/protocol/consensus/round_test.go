@@ -123,7 +123,7 @@ func TestAuditStripeOfADrawnRingIsNoProgress(t *testing.T) {
 	}
 	c.publish(31)
 	c.runUntil(time.Second)
-	for creator := range c.nodes {
+	for creator := range genesis.Creator(len(c.nodes)) {
 		if count, expected := c.nodes[0].CountEndorsedPieces(creator), 31*layout.GetPrimaryStripes(creator).Count(); count != expected {
 			t.Errorf("creator %d has %d pieces, expected %d", creator, count, expected)
 		}

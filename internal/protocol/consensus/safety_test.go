@@ -32,11 +32,11 @@ func (c *cluster) signAs(node int, draft dag.Draft) *dag.Event {
 
 func (c *cluster) deliver(from, to int, events ...*dag.Event) {
 	for _, event := range events {
-		c.nodes[to].AddEvents(c.Now(), from, [][]byte{c.nodes[from].graph.GetEnvelope(event)})
+		c.nodes[to].AddEvents(c.Now(), genesis.Creator(from), [][]byte{c.nodes[from].graph.GetEnvelope(event)})
 	}
 }
 
-func (n *testNode) getCutValue(slot int) lattice.Level {
+func (n *testNode) getCutValue(slot lattice.Slot) lattice.Level {
 	return n.evaluator.Vote(n.getOwnTip().GetWitness(0)).Get(slot).Level
 }
 
@@ -124,7 +124,7 @@ func TestCutCarriesAllKnownEvidence(t *testing.T) {
 	}
 	// f+1 nodes learn of a second header just before their cuts, and neither has the first turn to carry it.
 	for _, node := range c.nodes[1:3] {
-		c.submit(node.self, c.newHeader(4, "second"))
+		c.submit(int(node.self), c.newHeader(4, "second"))
 		if node.outbox.copyAt[4] <= c.Now()+testStep {
 			t.Fatalf("node %d would carry the evidence before its cut", node.self)
 		}

@@ -112,14 +112,14 @@ func (s *schedule) getStallDuration() time.Duration {
 }
 
 // markFetchable ignores a slot that has evidence and no header.
-func (s *schedule) markFetchable(slot int) {
+func (s *schedule) markFetchable(slot lattice.Slot) {
 	if headers := s.graph.GetHeaders(genesis.Participant(slot)); len(headers) > 0 && !s.fetchable.Has(slot) {
 		s.fetchable.Add(slot)
 		s.ready.FetchableHeaders = append(s.ready.FetchableHeaders, headers[0])
 	}
 }
 
-func (s *schedule) markTimely(slot int) {
+func (s *schedule) markTimely(slot lattice.Slot) {
 	if s.markFetchable(slot); s.fetchable.Has(slot) {
 		s.timely.Add(slot)
 		s.ready.TimelyHeaders = append(s.ready.TimelyHeaders, s.graph.GetHeaders(genesis.Participant(slot))[0])
@@ -173,7 +173,7 @@ func (s *schedule) recordProgress(event *dag.Event) {
 func (s *schedule) countDeadlineEvent(event *dag.Event) {
 	s.deadlineCount++
 	for slot := range event.View.AtLeast(lattice.Accept).Without(s.timely).All() {
-		if slot >= len(s.seenByCounts) {
+		if int(slot) >= len(s.seenByCounts) {
 			break
 		}
 		if s.seenByCounts[slot]++; s.seenByCounts[slot] > s.config.FaultBound() {

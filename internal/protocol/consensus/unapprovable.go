@@ -24,13 +24,13 @@ type unapprovableUpdates struct {
 	arriving    lattice.Bits
 	nextCheckAt time.Duration
 	// endorsedAt holds, by participant, the first check after its update's last new endorsement.
-	endorsedAt map[int]time.Duration
+	endorsedAt map[lattice.Slot]time.Duration
 }
 
 func newUnapprovableUpdates(state *roundState, schedule *schedule, tally *verdictTally, follower *follower) *unapprovableUpdates {
 	return &unapprovableUpdates{
 		roundState: state, schedule: schedule, tally: tally, follower: follower,
-		unapprovableSet: state.graph.Space.NewBits(), abandoned: state.graph.Space.NewBits(), endorsedAt: map[int]time.Duration{},
+		unapprovableSet: state.graph.Space.NewBits(), abandoned: state.graph.Space.NewBits(), endorsedAt: map[lattice.Slot]time.Duration{},
 	}
 }
 
@@ -66,7 +66,7 @@ func (u *unapprovableUpdates) updateUnapprovable() (hasRun bool) {
 	u.nextCheckAt = u.now + u.timing.Dissemination()
 	u.wakeup.Arm(u.nextCheckAt)
 	threshold := voting.GetApprovalThreshold(len(u.followed))
-	isSilent := func(creator int) bool {
+	isSilent := func(creator genesis.Creator) bool {
 		return u.now >= max(u.schedule.activeAt[creator], closedAt)+u.timing.SilenceTimeout
 	}
 	// A quorum has judged each of these updates, and some correct node has not approved it.
@@ -76,7 +76,7 @@ func (u *unapprovableUpdates) updateUnapprovable() (hasRun bool) {
 		for creator, event := range u.follower.released {
 			approved := event.GetApproved().Word(index)
 			awaited := ^event.GetRefused().Word(index)
-			if u.graph.IsForker(creator) {
+			if u.graph.IsForker(genesis.Creator(creator)) {
 				approved, awaited = 0, 0
 			} else if event.GetLayerCount() > 0 {
 				awaited = 0
@@ -85,7 +85,7 @@ func (u *unapprovableUpdates) updateUnapprovable() (hasRun bool) {
 			approvals.Add(approved)
 			finished.Add(^pending)
 			abandoning.Add(^awaited)
-			if creator != u.self && isSilent(creator) {
+			if genesis.Creator(creator) != u.self && isSilent(genesis.Creator(creator)) {
 				pending &= u.arriving.Word(index)
 			}
 			active.Add(approved | pending)
@@ -106,7 +106,7 @@ func (u *unapprovableUpdates) updateUnapprovable() (hasRun bool) {
 		}
 		// A substitute is silent until the substitution reaches its rank.
 		isSubstituting := u.now < u.endorsedAt[slot]+u.timing.SilenceTimeout || u.arriving.Has(slot)
-		isFinished := func(creator int) bool {
+		isFinished := func(creator genesis.Creator) bool {
 			event := u.follower.released[creator]
 			return event.GetLayerCount() > 0 || partlyApproved.Has(slot) && (event.GetRefused().Has(slot) || isSilent(creator) && !isSubstituting)
 		}
@@ -130,9 +130,9 @@ func (r *Round) refuseUnapprovable() {
 }
 
 // canBeEndorsed reports whether every stripe of an update has enough holders that endorse it or are not finished.
-func (u *unapprovableUpdates) canBeEndorsed(slot int, isFinished func(creator int) bool) bool {
+func (u *unapprovableUpdates) canBeEndorsed(slot lattice.Slot, isFinished func(creator genesis.Creator) bool) bool {
 	for stripe := range u.layout.GetStripeCount() {
-		_, isEnough := u.layout.FindSufficientDepth(stripe, func(creator int) bool {
+		_, isEnough := u.layout.FindSufficientDepth(stripe, func(creator genesis.Creator) bool {
 			return !u.graph.IsForker(creator) && (!isFinished(creator) || u.follower.released[creator].GetEndorsed(stripe).Has(slot))
 		})
 		if !isEnough {

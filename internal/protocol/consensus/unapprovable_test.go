@@ -16,7 +16,7 @@ func TestSilenceDoesNotEndTheWaitForAnUpdateThatIsStillArriving(t *testing.T) {
 			switch {
 			case header.Participant != 6 || node.self < 2:
 				node.accept(c.Now(), header, node.layout.GetStripes())
-			case node.self < approverCount:
+			case int(node.self) < approverCount:
 				node.Approve(c.Now(), header)
 			case node.self == 4 || node.self == 5:
 				node.Refuse(c.Now(), header, nil)

@@ -49,7 +49,7 @@ func (r *Round) Endorse(now time.Duration, header certificate.Header, stripes av
 	if !r.beginVerdict(now, header) {
 		return
 	}
-	own, slot := r.verdicts, int(header.Participant)
+	own, slot := r.verdicts, lattice.Slot(header.Participant)
 	for stripe := range (stripes & r.layout.GetStripes()).All() {
 		own.endorsed[stripe].Add(slot)
 		if !r.getOwnTip().GetEndorsed(stripe).Has(slot) {
@@ -64,7 +64,7 @@ func (r *Round) Approve(now time.Duration, header certificate.Header) {
 	if !r.beginVerdict(now, header) {
 		return
 	}
-	slot := int(header.Participant)
+	slot := lattice.Slot(header.Participant)
 	// The audit gives nearly all approvals together, and every update waits for them.
 	if r.verdicts.approved.IsEmpty() {
 		r.FlushVerdicts(now)
@@ -79,7 +79,7 @@ func (r *Round) Refuse(now time.Duration, header certificate.Header, reason []by
 	if len(reason) > dag.MaxReasonBytes {
 		panic(fmt.Sprintf("refusal reason has %d bytes, the limit is %d", len(reason), dag.MaxReasonBytes))
 	}
-	own, slot := r.verdicts, int(header.Participant)
+	own, slot := r.verdicts, lattice.Slot(header.Participant)
 	if !r.beginVerdict(now, header) || own.refused.Has(slot) {
 		return
 	}
@@ -109,7 +109,7 @@ func (r *roundState) isFirstHeader(header certificate.Header) bool {
 func (own *ownVerdicts) getSendable(headers ...certificate.Header) lattice.Bits {
 	seen := own.followedView.AtLeast(lattice.Accept).Clone()
 	for _, header := range headers {
-		seen.Add(int(header.Participant))
+		seen.Add(lattice.Slot(header.Participant))
 	}
 	for index, equivocators := range own.graph.GetKnown().AtLeast(lattice.Equivocation) {
 		seen[index] &= own.unsent[index] & own.schedule.timely[index] &^ equivocators

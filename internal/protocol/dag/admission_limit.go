@@ -3,6 +3,7 @@ package dag
 import (
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
@@ -36,7 +37,7 @@ type eventAccount struct {
 
 // isOverAdmissionLimit pays for the event at p if its creator can.
 func (b *Buffer) isOverAdmissionLimit(p position) bool {
-	creator := int(p.creator)
+	creator := genesis.Creator(p.creator)
 	if p.sequence <= b.commonHeight+unchargedEventCount || b.graph.IsForker(creator) {
 		return false
 	}
@@ -50,14 +51,14 @@ func (b *Buffer) isOverAdmissionLimit(p position) bool {
 }
 
 // ChargeForOwnEvent charges the next event of self, the node's own creator index, as the other nodes will.
-func (b *Buffer) ChargeForOwnEvent(now time.Duration, self int) {
+func (b *Buffer) ChargeForOwnEvent(now time.Duration, self genesis.Creator) {
 	b.now = now
 	b.isOverAdmissionLimit(position{int32(self), b.graph.heights[self] + 1})
 }
 
 // GetOwnEventDelay returns the time until an event of self leaves half of its burst for the own header and the deadline
 // event. Faulty labs could otherwise make the node emit a chain that holds those up at every receiver.
-func (b *Buffer) GetOwnEventDelay(now time.Duration, self int) time.Duration {
+func (b *Buffer) GetOwnEventDelay(now time.Duration, self genesis.Creator) time.Duration {
 	if b.graph.heights[self] < b.commonHeight+unchargedEventCount {
 		return 0
 	}
@@ -68,13 +69,13 @@ func (b *Buffer) GetOwnEventDelay(now time.Duration, self int) time.Duration {
 func (b *Buffer) chargeForParents(pending *pendingEvent) {
 	for _, parent := range pending.absent.positions {
 		if b.chargeForEvents(pending.Creator, parent) {
-			b.releaseDeferred(int(parent.creator))
+			b.releaseDeferred(genesis.Creator(parent.creator))
 		}
 	}
 }
 
 // chargeForEvents takes one of payer's tokens for each unpaid event of a chain up to last. It reports whether it took any.
-func (b *Buffer) chargeForEvents(chargedCreator int, last position) (isCharged bool) {
+func (b *Buffer) chargeForEvents(chargedCreator genesis.Creator, last position) (isCharged bool) {
 	account := &b.accounts[last.creator]
 	height := max(account.chargedHeight, b.commonHeight+unchargedEventCount, b.graph.heights[last.creator])
 	for ; height < last.sequence && b.accounts[chargedCreator].tokens.Take(b.now, b.getEventLimit(chargedCreator), 1); isCharged = true {
@@ -84,7 +85,7 @@ func (b *Buffer) chargeForEvents(chargedCreator int, last position) (isCharged b
 	return isCharged
 }
 
-func (b *Buffer) getEventLimit(chargedCreator int) resource.Limit {
+func (b *Buffer) getEventLimit(chargedCreator genesis.Creator) resource.Limit {
 	sharerCount := len(b.accounts)
 	if b.accounts[chargedCreator].isLeading {
 		sharerCount = b.leadingCount
@@ -102,7 +103,7 @@ func (b *Buffer) buildStallLimit(rate, burst float64, stalledFor time.Duration) 
 }
 
 // isLeading reports whether creator has been more than unchargedEventCount events ahead of f+1 creators.
-func (g *Graph) isLeading(creator int) bool {
+func (g *Graph) isLeading(creator genesis.Creator) bool {
 	return g.buffer != nil && g.buffer.accounts[creator].isLeading
 }
 
@@ -113,7 +114,7 @@ func (b *Buffer) countHeight(event *Event) {
 	}
 	if b.creatorCounts[event.Sequence-1]++; b.creatorCounts[event.Sequence-1] == b.graph.Config.FaultBound()+1 {
 		b.commonHeight = event.Sequence
-		for creator := range b.accounts {
+		for creator := range genesis.Creator(len(b.accounts)) {
 			b.releaseDeferred(creator)
 		}
 	}
@@ -121,7 +122,7 @@ func (b *Buffer) countHeight(event *Event) {
 }
 
 // findDeferred returns creator's next event if it is pending and was over the admission limit, or nil.
-func (b *Buffer) findDeferred(creator int) *pendingEvent {
+func (b *Buffer) findDeferred(creator genesis.Creator) *pendingEvent {
 	if b.pendingBytes[creator] == 0 {
 		return nil
 	}
@@ -131,7 +132,7 @@ func (b *Buffer) findDeferred(creator int) *pendingEvent {
 	return nil
 }
 
-func (b *Buffer) releaseDeferred(creator int) {
+func (b *Buffer) releaseDeferred(creator genesis.Creator) {
 	if next := b.findDeferred(creator); next != nil {
 		b.enqueue(next)
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/signing"
@@ -89,7 +90,7 @@ func (g *Graph) admit(c *candidate, parentHashes []byte) (*Event, dependencies, 
 	if event.IsWitness() {
 		frontier = g.frontier
 		for creator, entry := range base {
-			frontier[creator] = g.resolveReference(creator, entry)
+			frontier[creator] = g.resolveReference(genesis.Creator(creator), entry)
 		}
 		for _, parent := range g.parents {
 			frontier[parent.Creator] = parent
@@ -128,7 +129,7 @@ func (g *Graph) resolveParents(c *candidate, parentHashes []byte, base []referen
 	for index := range positions {
 		parent := &positions[index]
 		parent.sequence += g.getSequence(base[parent.creator])
-		if parent.sequence > g.heights[parent.creator] && !g.IsForker(int(parent.creator)) {
+		if parent.sequence > g.heights[parent.creator] && !g.IsForker(genesis.Creator(parent.creator)) {
 			absent.positions = append(absent.positions, *parent)
 		}
 	}
@@ -138,11 +139,11 @@ func (g *Graph) resolveParents(c *candidate, parentHashes []byte, base []referen
 	hints := c.hints
 	g.absentEvents = g.absentEvents[:0]
 	for index, parent := range positions {
-		creator, sequence := int(parent.creator), parent.sequence
+		creator, sequence := genesis.Creator(parent.creator), parent.sequence
 		var hash []byte
 		if parentHashes != nil {
 			hash = parentHashes[index*sha256.Size:][:sha256.Size]
-		} else if len(hints) > 0 && int(binary.BigEndian.Uint16(hints)) == creator {
+		} else if len(hints) > 0 && genesis.Creator(binary.BigEndian.Uint16(hints)) == creator {
 			hash, hints = hints[2:hintSize], hints[hintSize:]
 		}
 		switch {
@@ -172,13 +173,13 @@ func (g *Graph) resolveParents(c *candidate, parentHashes []byte, base []referen
 // g.view, which is the self-parent's. This bounds what one chain can carry.
 func (g *Graph) checkNovelty(c *candidate) error {
 	for _, header := range c.Headers {
-		value := g.view.Get(int(header.Participant))
+		value := g.view.Get(lattice.Slot(header.Participant))
 		if value.Level == lattice.Equivocation || value == (lattice.Value{Level: lattice.Accept, Variant: g.findVariant(header)}) {
 			return fmt.Errorf("the header of participant %d adds nothing to the self-parent", header.Participant)
 		}
 	}
 	for _, evidence := range c.Evidence {
-		if g.view.Get(int(evidence.Participant)).Level == lattice.Equivocation {
+		if g.view.Get(lattice.Slot(evidence.Participant)).Level == lattice.Equivocation {
 			return fmt.Errorf("the evidence against participant %d adds nothing to the self-parent", evidence.Participant)
 		}
 	}
@@ -234,10 +235,10 @@ func (g *Graph) extendChain(event *Event, c *candidate) (*chainState, error) {
 func (g *Graph) addVerdicts(chain *chainState, c *candidate) error {
 	seen := slices.Clone(g.view.AtLeast(lattice.Accept))
 	for _, header := range c.Headers {
-		seen.Add(int(header.Participant))
+		seen.Add(lattice.Slot(header.Participant))
 	}
 	for _, evidence := range c.Evidence {
-		seen.Add(int(evidence.Participant))
+		seen.Add(lattice.Slot(evidence.Participant))
 	}
 	chain.verdictEventCount++
 	if len(c.Endorsements)+len(c.Approvals) > 0 {
@@ -263,7 +264,7 @@ func (g *Graph) addVerdicts(chain *chainState, c *candidate) error {
 		chain.refused = refused
 	}
 	for _, refusal := range c.Refusals {
-		slot := int(refusal.Participant)
+		slot := lattice.Slot(refusal.Participant)
 		if !seen.Has(slot) || chain.refused.Has(slot) {
 			return fmt.Errorf("the refusal of participant %d is repeated, or the event does not see its header", slot)
 		}
@@ -340,10 +341,10 @@ func (g *Graph) insertEvent(event *Event, c *candidate, base []reference) {
 		g.cacheReferences(event, references)
 	}
 	for _, header := range c.Headers {
-		g.view.JoinValue(int(header.Participant), g.registerHeader(header))
+		g.view.JoinValue(lattice.Slot(header.Participant), g.registerHeader(header))
 	}
 	for _, evidence := range c.Evidence {
-		g.view.JoinValue(int(evidence.Participant), lattice.Value{Level: lattice.Equivocation})
+		g.view.JoinValue(lattice.Slot(evidence.Participant), lattice.Value{Level: lattice.Equivocation})
 		g.registerEvidence(evidence)
 	}
 	if c.Change != nil {

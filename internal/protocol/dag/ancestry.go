@@ -1,6 +1,7 @@
 package dag
 
 import (
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
@@ -11,7 +12,7 @@ import (
 type Ancestry struct {
 	graph *Graph
 	// BannedForkers holds the creators that are excluded for a fork in an earlier round. Call Reset after changing it.
-	BannedForkers lattice.Bits
+	BannedForkers lattice.CreatorSet
 	// marks is indexed by Event.Index.
 	marks   []ancestryMark
 	visited []*Event
@@ -31,7 +32,7 @@ const (
 
 // NewAncestry returns an empty Ancestry.
 func NewAncestry(graph *Graph) *Ancestry {
-	return &Ancestry{graph: graph, BannedForkers: lattice.NewBits(len(graph.heights)), exceededCosts: map[*Event]int{}}
+	return &Ancestry{graph: graph, BannedForkers: lattice.NewCreatorSet(len(graph.heights)), exceededCosts: map[*Event]int{}}
 }
 
 // Reset makes the set the ancestors of ownTip, which may be nil, and which
@@ -46,7 +47,7 @@ func (a *Ancestry) Reset(ownTip *Event) {
 }
 
 // IsExcluded reports whether the node avoids descending from creator's events.
-func (a *Ancestry) IsExcluded(creator int) bool {
+func (a *Ancestry) IsExcluded(creator genesis.Creator) bool {
 	return a.graph.IsForker(creator) || a.BannedForkers.Has(creator)
 }
 
@@ -87,7 +88,7 @@ func (a *Ancestry) extend(event *Event, maxCost int, mark ancestryMark) bool {
 		unexpanded = unexpanded[1:]
 		for creator, entry := range g.loadReferences(next) {
 			if entry != 0 && cost <= maxCost {
-				visitChain(g.resolveReference(creator, entry))
+				visitChain(g.resolveReference(genesis.Creator(creator), entry))
 			}
 		}
 	}

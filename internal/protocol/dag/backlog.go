@@ -1,6 +1,10 @@
 package dag
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
 
 // Backlog holds the envelopes that have arrived and are not verified yet. Queueing one costs far less than admitting it.
 // So a node that is short of CPU keeps reading its sockets, and knows which events it need not request.
@@ -19,12 +23,13 @@ type Backlog struct {
 	// heights holds the sequence up to which entries continue each creator's chain, or 0.
 	heights []uint32
 	// continuingBytes holds, by source, the length of the entries that continue a chain.
-	continuingBytes map[int]int
+	continuingBytes map[genesis.Creator]int
 }
 
 type queuedEnvelope struct {
-	source, arrivalIndex int
-	envelope             []byte
+	source       genesis.Creator
+	arrivalIndex int
+	envelope     []byte
 	// continuesChain says that the envelope raised its creator's GetReceivedHeight.
 	continuesChain bool
 }
@@ -33,7 +38,7 @@ type queuedEnvelope struct {
 func NewBacklog(graph *Graph) *Backlog {
 	return &Backlog{
 		graph: graph, buffer: graph.buffer, heights: make([]uint32, len(graph.heights)),
-		nextTurns: make([]int, len(graph.heights)), continuingBytes: map[int]int{},
+		nextTurns: make([]int, len(graph.heights)), continuingBytes: map[genesis.Creator]int{},
 	}
 }
 
@@ -44,20 +49,20 @@ func (b *Backlog) Len() int { return b.length }
 func (b *Backlog) IsBehind() bool { return b.buffer.isBehind }
 
 // GetContinuingBytes returns the length of source's queued envelopes that claim to be the next event of a chain.
-func (b *Backlog) GetContinuingBytes(source int) int { return b.continuingBytes[source] }
+func (b *Backlog) GetContinuingBytes(source genesis.Creator) int { return b.continuingBytes[source] }
 
 // GetReceivedHeight is Buffer.GetHeldHeight, plus the queued envelopes that continue the chain without a gap.
-func (b *Backlog) GetReceivedHeight(creator int) uint32 {
+func (b *Backlog) GetReceivedHeight(creator genesis.Creator) uint32 {
 	return b.buffer.skipPending(creator, max(b.buffer.GetHeldHeight(creator), b.heights[creator]))
 }
 
 // HasCapacity reports whether the Buffer would keep the event that follows creator's GetReceivedHeight.
-func (b *Backlog) HasCapacity(creator int) bool {
+func (b *Backlog) HasCapacity(creator genesis.Creator) bool {
 	return b.buffer.hasCapacity(ID{Creator: creator, Sequence: b.GetReceivedHeight(creator) + 1})
 }
 
 // Push queues an envelope whose creator is in range, and keeps it. It reports false for a copy of an admitted event.
-func (b *Backlog) Push(source int, envelope []byte) bool {
+func (b *Backlog) Push(source genesis.Creator, envelope []byte) bool {
 	if b.buffer.isAdmitted(envelope) {
 		return false
 	}

@@ -96,11 +96,11 @@ func (g *Graph) decodeBody(data []byte) (Body, error) {
 	reader := wire.NewReader(data)
 	carried, refused := g.Space.NewBits(), g.Space.NewBits()
 	claimSlot := func(slots lattice.Bits, participant genesis.Participant) {
-		if !g.IsEligible(participant) || slots.Has(int(participant)) {
+		if !g.IsEligible(participant) || slots.Has(lattice.Slot(participant)) {
 			reader.Fail("participant %d is banned, not in the roster, or repeated in the body", participant)
 			return
 		}
-		slots.Add(int(participant))
+		slots.Add(lattice.Slot(participant))
 	}
 	for reader.Remaining() > 0 {
 		switch tag := reader.Uint8(); {

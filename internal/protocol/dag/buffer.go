@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
@@ -18,7 +19,7 @@ const VerificationBatchSize = 128
 
 // Batch is the envelopes that one peer sent.
 type Batch struct {
-	Source    int
+	Source    genesis.Creator
 	Envelopes [][]byte
 }
 
@@ -33,7 +34,8 @@ type Receipt struct {
 
 // DroppedEvent is an event that a Receipt counted as New, and that expired or proved invalid while it was pending.
 type DroppedEvent struct {
-	Source, Size int
+	Source genesis.Creator
+	Size   int
 }
 
 // pendingEvent is a candidate with verified signatures that waits for admission.
@@ -45,7 +47,7 @@ type pendingEvent struct {
 	absent       dependencies
 	awaited      []*missingEvent
 	awaitedCount int
-	source       int
+	source       genesis.Creator
 	// isDeferred says that the event is over its creator's admission limit.
 	isDeferred, isRemoved, isQueued bool
 	// updatedAt is when the event, or one that it waits for, last arrived.
@@ -114,20 +116,20 @@ func (id ID) getPosition() position { return position{int32(id.Creator), id.Sequ
 func (b *Buffer) Len() int { return len(b.byHash) }
 
 // GetHeldHeight returns the length of creator's first branch, plus the pending events that continue it without a gap.
-func (b *Buffer) GetHeldHeight(creator int) uint32 {
+func (b *Buffer) GetHeldHeight(creator genesis.Creator) uint32 {
 	b.heldHeights[creator] = b.skipPending(creator, max(b.heldHeights[creator], b.graph.heights[creator]))
 	return b.heldHeights[creator]
 }
 
 // skipPending raises height by the pending events of creator that follow it without a gap.
-func (b *Buffer) skipPending(creator int, height uint32) uint32 {
+func (b *Buffer) skipPending(creator genesis.Creator, height uint32) uint32 {
 	for b.pendingBytes[creator] > 0 && b.hasEvent(creator, height+1) {
 		height++
 	}
 	return height
 }
 
-func (b *Buffer) hasEvent(creator int, sequence uint32) bool {
+func (b *Buffer) hasEvent(creator genesis.Creator, sequence uint32) bool {
 	return b.graph.GetEvent(creator, sequence) != nil || b.byPosition[position{int32(creator), sequence}] != nil
 }
 
@@ -155,7 +157,7 @@ type addition struct {
 	*Buffer
 	batches       []Batch
 	receipts      []Receipt
-	faultySources []int
+	faultySources []genesis.Creator
 
 	// candidates wait for verification, and batchIndexes says where each came from.
 	candidates   []*candidate
@@ -225,7 +227,7 @@ func (b *Buffer) isAdmitted(envelope []byte) bool {
 	return event != nil && string(event.envelope) == string(envelope)
 }
 
-func (b *Buffer) isKnown(c *candidate, source int) bool {
+func (b *Buffer) isKnown(c *candidate, source genesis.Creator) bool {
 	if pending := b.byHash[c.Hash]; pending != nil {
 		pending.source = source
 		return true
@@ -243,7 +245,7 @@ func (g *Graph) registerFork(c *candidate, sibling certificate.EventClaim) {
 }
 
 // insert admits or buffers a verified candidate. It fails if the candidate is invalid.
-func (b *Buffer) insert(c *candidate, source int) error {
+func (b *Buffer) insert(c *candidate, source genesis.Creator) error {
 	g := b.graph
 	g.observer.OnSigned(c.ID)
 	if sibling := g.GetEvent(c.Creator, c.Sequence); sibling != nil {
@@ -355,7 +357,7 @@ func (b *Buffer) attemptAdmission(pending *pendingEvent) (isBlocked bool, err er
 // waitForPosition registers pending for one position that it still lacks, if there is one.
 func (b *Buffer) waitForPosition(pending *pendingEvent) bool {
 	for positions := &pending.absent.positions; len(*positions) > 0; *positions = (*positions)[1:] {
-		if parent := (*positions)[0]; parent.sequence > b.graph.heights[parent.creator] && !b.graph.IsForker(int(parent.creator)) {
+		if parent := (*positions)[0]; parent.sequence > b.graph.heights[parent.creator] && !b.graph.IsForker(genesis.Creator(parent.creator)) {
 			b.positionWaiters[parent] = append(b.positionWaiters[parent], pending)
 			return true
 		}
@@ -372,7 +374,7 @@ func (b *Buffer) enqueue(events ...*pendingEvent) {
 }
 
 // handleFork re-evaluates what waited for creator's first branch, which gossip no longer extends.
-func (b *Buffer) handleFork(creator int) {
+func (b *Buffer) handleFork(creator genesis.Creator) {
 	for _, pending := range b.order {
 		if pending.isRemoved {
 			continue
@@ -381,7 +383,7 @@ func (b *Buffer) handleFork(creator int) {
 			delete(b.byPosition, pending.getPosition())
 		}
 		positions := pending.absent.positions
-		waitsForForker := len(positions) > 0 && int(positions[0].creator) == creator
+		waitsForForker := len(positions) > 0 && genesis.Creator(positions[0].creator) == creator
 		if waitsForForker || (pending.Creator == creator && pending.isDeferred) {
 			b.enqueue(pending)
 		}

@@ -24,11 +24,11 @@ type testNode struct {
 	t testing.TB
 }
 
-func (testNode) OnHeader(certificate.Header)               {}
-func (testNode) OnEvidence(certificate.Evidence)           {}
-func (testNode) OnFork(int, certificate.Evidence)          {}
-func (testNode) OnSigned(ID)                               {}
-func (testNode) OnEvent(*Event, *Body, []*Event, Frontier) {}
+func (testNode) OnHeader(certificate.Header)                  {}
+func (testNode) OnEvidence(certificate.Evidence)              {}
+func (testNode) OnFork(genesis.Creator, certificate.Evidence) {}
+func (testNode) OnSigned(ID)                                  {}
+func (testNode) OnEvent(*Event, *Body, []*Event, Frontier)    {}
 
 func newTestNode(t testing.TB) testNode {
 	context := certificate.RoundContext{Config: network.Config, Round: 2, Bans: certificate.Bans{8: {PunishedRound: 1, LastRound: 9}}}
@@ -48,7 +48,7 @@ func (n testNode) create(draft Draft) *Event {
 }
 
 // createChain returns a new branch of creator. Branches with different nonces differ.
-func (n testNode) createChain(creator, length int, nonce byte) []*Event {
+func (n testNode) createChain(creator genesis.Creator, length int, nonce byte) []*Event {
 	chain := []*Event{n.create(Draft{Creator: creator, Body: Body{DecisionSignature: &signing.Signature{nonce}}})}
 	for len(chain) < length {
 		chain = append(chain, n.create(Draft{Creator: creator, SelfParent: chain[len(chain)-1]}))
@@ -94,7 +94,7 @@ func TestParentListRoundTrip(t *testing.T) {
 	for range 500 {
 		writer := parentWriter{parentList: parentList{bitmap: make([]byte, 10)}}
 		var expected []position
-		for creator := range 77 {
+		for creator := range genesis.Creator(77) {
 			if random.IntN(2) == 0 {
 				expected = append(expected, position{int32(creator), 1 + random.Uint32N(1<<random.IntN(maxIncrementBits))})
 				writer.add(creator, expected[len(expected)-1].sequence)
@@ -274,7 +274,7 @@ func TestSecondBranchCannotBePushed(t *testing.T) {
 
 func TestLateNodeCatchesUpWithBusyCreators(t *testing.T) {
 	source, receiver := newTestNode(t), newTestNode(t)
-	for creator := range network.Config.FaultBound() + 1 {
+	for creator := range genesis.Creator(network.Config.FaultBound() + 1) {
 		receiver.receiveEvents(0, source.createChain(creator, 300, 1)...)
 	}
 	if count := len(receiver.GetEvents()); count != len(source.GetEvents()) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -35,11 +36,11 @@ const (
 )
 
 // PeekPosition returns the creator and sequence that an envelope claims, without verifying anything.
-func PeekPosition(envelope []byte) (creator int, sequence uint32, ok bool) {
+func PeekPosition(envelope []byte) (creator genesis.Creator, sequence uint32, ok bool) {
 	if len(envelope) < prefixSize {
 		return 0, 0, false
 	}
-	return int(binary.BigEndian.Uint16(envelope)), binary.BigEndian.Uint32(envelope[2:]), true
+	return genesis.Creator(binary.BigEndian.Uint16(envelope)), binary.BigEndian.Uint32(envelope[2:]), true
 }
 
 // content is a decoded event up to its body. Its slices alias the envelope.
@@ -109,9 +110,9 @@ func (g *Graph) decodeEnvelope(envelope []byte) (*candidate, error) {
 		return nil, fmt.Errorf("envelope has %d bytes, the limit is %d", len(envelope), g.maxEnvelopeBytes)
 	}
 	reader := wire.NewReader(envelope)
-	c := &candidate{ID: ID{Creator: readUint16(reader), Sequence: reader.Uint32()}}
+	c := &candidate{ID: ID{Creator: genesis.Creator(readUint16(reader)), Sequence: reader.Uint32()}}
 	c.hints = slices.Clone(reader.Bytes(readUint16(reader) * hintSize))
-	if c.Creator >= len(g.heights) || c.Sequence == 0 || len(c.hints) > len(g.heights)*hintSize {
+	if int(c.Creator) >= len(g.heights) || c.Sequence == 0 || len(c.hints) > len(g.heights)*hintSize {
 		reader.Fail("creator %d, sequence %d or hint length %d is out of range", c.Creator, c.Sequence, len(c.hints))
 	}
 	if reader.Err() != nil {
@@ -173,14 +174,14 @@ func (g *Graph) GetEnvelope(event *Event) []byte {
 	envelope := appendUint16(append(make([]byte, 0, g.GetEnvelopeSize(event)), event.envelope[:positionSize]...), len(hints))
 	for _, index := range hints {
 		parent := g.events[index]
-		envelope = append(appendUint16(envelope, parent.Creator), parent.Hash[:]...)
+		envelope = append(appendUint16(envelope, int(parent.Creator)), parent.Hash[:]...)
 	}
 	return append(envelope, event.envelope[prefixSize:]...)
 }
 
 // Draft describes an event to sign.
 type Draft struct {
-	Creator    int
+	Creator    genesis.Creator
 	SelfParent *Event
 	// Parents are the other-parents in ascending order of creator. Each is
 	// newer than the entry of its creator in the self-parent's frontier.
@@ -194,7 +195,7 @@ type Draft struct {
 // Sign returns the envelope of draft, with hints. It neither validates nor admits the event.
 func (g *Graph) Sign(draft Draft, key *signing.PrivateKey) []byte {
 	id := ID{Creator: draft.Creator, Sequence: draft.SelfParent.GetHeight() + 1}
-	envelope := binary.BigEndian.AppendUint32(appendUint16(make([]byte, 0, 512), id.Creator), id.Sequence)
+	envelope := binary.BigEndian.AppendUint32(appendUint16(make([]byte, 0, 512), int(id.Creator)), id.Sequence)
 	envelope = append(envelope, make([]byte, 2+len(signing.Signature{}))...)
 	isDeadline := draft.Deadline || g.requiresDeadlineFlag && draft.Witness && draft.SelfParent.GetDeadlineEvent() == nil
 	var flags byte
@@ -216,7 +217,7 @@ func (g *Graph) Sign(draft Draft, key *signing.PrivateKey) []byte {
 			writer.add(parent.Creator, parent.Sequence-g.getSequence(base[parent.Creator]))
 			g.parentHashes = append(g.parentHashes, parent.Hash[:]...)
 			if g.isAmbiguous(parent) {
-				hints = append(appendUint16(hints, parent.Creator), parent.Hash[:]...)
+				hints = append(appendUint16(hints, int(parent.Creator)), parent.Hash[:]...)
 			}
 		}
 		digest := signing.Sum(g.parentHashes)

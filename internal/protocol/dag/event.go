@@ -4,6 +4,7 @@
 package dag
 
 import (
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -11,7 +12,7 @@ import (
 // ID identifies an event. Creator is an index into genesis.Config.FullNodes,
 // and Sequence starts at 1. Hash does not cover the signature.
 type ID struct {
-	Creator  int
+	Creator  genesis.Creator
 	Sequence uint32
 	Hash     signing.Hash
 }

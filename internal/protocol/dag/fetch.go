@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
@@ -93,7 +94,7 @@ func (b *Buffer) Tick(now, stalledFor time.Duration) []Request {
 			b.chargeForParents(pending)
 		}
 	}
-	for creator := range b.creators {
+	for creator := range genesis.Creator(len(b.creators)) {
 		b.releaseDeferred(creator)
 	}
 	b.drainQueue()
@@ -212,7 +213,7 @@ func (w *ancestorWalk) visit(pending *pendingEvent) bool {
 }
 
 // requestItem makes a request if one is due, and reports false if the payer cannot afford it.
-func (w *ancestorWalk) requestItem(source int, retry *retryState, kind byte, id ID) bool {
+func (w *ancestorWalk) requestItem(source genesis.Creator, retry *retryState, kind byte, id ID) bool {
 	if !retry.IsReady(w.now) {
 		return true
 	}
@@ -232,8 +233,8 @@ func (b *Buffer) findPending(id ID) *pendingEvent {
 
 // requestPosition requests the first gap in a creator's first branch up to parent. A held event does not end the gap at
 // its start, because it may be a decoy on another branch than the parent's.
-func (b *Buffer) requestPosition(parent position, source int, root ID) {
-	creator := int(parent.creator)
+func (b *Buffer) requestPosition(parent position, source genesis.Creator, root ID) {
+	creator := genesis.Creator(parent.creator)
 	first := b.graph.heights[creator] + 1
 	if first > parent.sequence || b.graph.IsForker(creator) {
 		return

@@ -29,7 +29,7 @@ type Observer interface {
 	// OnEvidence reports the first evidence that counts against a participant.
 	OnEvidence(evidence certificate.Evidence)
 	// OnFork reports the first proof that creator has forked in this round.
-	OnFork(creator int, proof certificate.Evidence)
+	OnFork(creator genesis.Creator, proof certificate.Evidence)
 	// OnSigned reports a validly signed event from a peer that is not yet admitted.
 	OnSigned(id ID)
 	// OnEvent reports an admitted event and its other-parents. frontier is set for a witness only. The slices are valid during the call.
@@ -100,7 +100,7 @@ func NewGraph(parameters Parameters, observer Observer) *Graph {
 	g.view, g.eligible = g.Space.NewBuilder(), g.Space.NewBits()
 	for index := range config.Members {
 		if participant := genesis.Participant(index); config.IsActive(participant) && !g.Bans.IsBanned(participant, g.Round) {
-			g.eligible.Add(index)
+			g.eligible.Add(lattice.Slot(index))
 		}
 	}
 	g.hashInput = signing.NewMessage("event-content", config.NetworkID).Uint64(g.Round).Hash(g.PreviousDigest)
@@ -113,7 +113,7 @@ func (g *Graph) GetEligible() lattice.Bits { return g.eligible }
 
 // IsEligible reports whether participant is in the roster and not banned.
 func (g *Graph) IsEligible(participant genesis.Participant) bool {
-	return g.Config.IsActive(participant) && g.eligible.Has(int(participant))
+	return g.Config.IsActive(participant) && g.eligible.Has(lattice.Slot(participant))
 }
 
 // GetEvents returns all admitted events in a topological order. It only grows at its end.
@@ -123,15 +123,17 @@ func (g *Graph) GetEvents() []*Event { return g.events }
 func (g *Graph) GetHeights() []uint32 { return g.heights }
 
 // GetEvent returns the event at sequence on creator's first branch, or nil.
-func (g *Graph) GetEvent(creator int, sequence uint32) *Event {
-	if creator < 0 || creator >= len(g.heights) || sequence-1 >= g.heights[creator] {
+func (g *Graph) GetEvent(creator genesis.Creator, sequence uint32) *Event {
+	if creator < 0 || int(creator) >= len(g.heights) || sequence-1 >= g.heights[creator] {
 		return nil
 	}
 	return g.firstBranches[sequence-1][creator]
 }
 
 // GetTip returns the newest event of creator's first branch, or nil.
-func (g *Graph) GetTip(creator int) *Event { return g.GetEvent(creator, g.heights[creator]) }
+func (g *Graph) GetTip(creator genesis.Creator) *Event {
+	return g.GetEvent(creator, g.heights[creator])
+}
 
 // Find returns the admitted event with the given ID on any branch, or nil.
 func (g *Graph) Find(id ID) *Event {
@@ -157,7 +159,7 @@ func newReference(event *Event) reference {
 	return secondBranchBit | reference(event.Index)
 }
 
-func (g *Graph) resolveReference(creator int, entry reference) *Event {
+func (g *Graph) resolveReference(creator genesis.Creator, entry reference) *Event {
 	if entry&secondBranchBit != 0 {
 		return g.events[entry&^secondBranchBit]
 	}
@@ -223,7 +225,7 @@ func (g *Graph) decodeAdmittedParents(event *Event, result []position) []positio
 func (g *Graph) GetFrontier(event *Event) Frontier {
 	frontier := make(Frontier, len(g.heights))
 	for creator, entry := range g.loadReferences(event) {
-		frontier[creator] = g.resolveReference(creator, entry)
+		frontier[creator] = g.resolveReference(genesis.Creator(creator), entry)
 	}
 	return frontier
 }
@@ -233,17 +235,17 @@ func (g *Graph) GetParents(event *Event) []*Event {
 	references := g.loadReferences(event)
 	var parents []*Event
 	for _, parent := range g.decodeAdmittedParents(event, nil) {
-		parents = append(parents, g.resolveReference(int(parent.creator), references[parent.creator]))
+		parents = append(parents, g.resolveReference(genesis.Creator(parent.creator), references[parent.creator]))
 	}
 	return parents
 }
 
 // SelectParents returns the other-parents with which creator's next event after
 // selfParent sees target, omitting the entries that cannot advance to it.
-func (g *Graph) SelectParents(creator int, selfParent *Event, target Frontier) []*Event {
+func (g *Graph) SelectParents(creator genesis.Creator, selfParent *Event, target Frontier) []*Event {
 	var parents []*Event
 	for other, entry := range g.loadReferences(selfParent) {
-		if parent := target[other]; other != creator && parent.GetHeight() > g.getSequence(entry) && g.descendsFrom(parent, entry) {
+		if parent := target[other]; genesis.Creator(other) != creator && parent.GetHeight() > g.getSequence(entry) && g.descendsFrom(parent, entry) {
 			parents = append(parents, parent)
 		}
 	}

@@ -11,7 +11,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"no admission limit", "admission_limit.go", "return p.sequence > account.chargedHeight", "return false"},
 		{"flooders share no rate", "admission_limit.go", "sharerCount = b.leadingCount", "sharerCount = 1"},
 		{"citing creators share no rate", "admission_limit.go", "sharerCount := len(b.accounts)", "sharerCount := 1"},
-		{"citations are free", "admission_limit.go", "b.accounts[chargedCreator].tokens.Take(b.now, b.getEventLimit(chargedCreator), 1);", "(chargedCreator != int(last.creator) || b.accounts[chargedCreator].tokens.Take(b.now, b.getEventLimit(chargedCreator), 1));"},
+		{"citations are free", "admission_limit.go", "b.accounts[chargedCreator].tokens.Take(b.now, b.getEventLimit(chargedCreator), 1);", "(chargedCreator != genesis.Creator(last.creator) || b.accounts[chargedCreator].tokens.Take(b.now, b.getEventLimit(chargedCreator), 1));"},
 		{"a citation pays nothing at first", "buffer.go", "\tb.chargeForParents(pending)\n", ""},
 		{"a citation pays only once", "fetch.go", "b.chargeForParents(pending)", ""},
 		{"no common height", "admission_limit.go", "b.commonHeight = event.Sequence", ""},

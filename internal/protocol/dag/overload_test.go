@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
@@ -27,7 +28,7 @@ func newFloodFixture(t *testing.T) *floodFixture {
 }
 
 // createBranch returns the envelopes and the tip of a new branch, of which the first event has parents.
-func (f *floodFixture) createBranch(creator, length, nonce int, parents []*Event) (envelopes [][]byte, tip *Event) {
+func (f *floodFixture) createBranch(creator genesis.Creator, length, nonce int, parents []*Event) (envelopes [][]byte, tip *Event) {
 	draft := Draft{Creator: creator, Parents: parents, Body: Body{DecisionSignature: &signing.Signature{byte(nonce)}}}
 	for range length {
 		envelope := f.source.Sign(draft, f.Keys[creator])
@@ -55,7 +56,7 @@ func (f *floodFixture) runScans(duration, stalledFor time.Duration) (fetchedCoun
 
 // sendFlood gives the receiver a chain of each of the first flooderCount creators, and returns the tips.
 func (f *floodFixture) sendFlood(flooderCount, length int) (tips []*Event) {
-	for creator := range flooderCount {
+	for creator := range genesis.Creator(flooderCount) {
 		envelopes, tip := f.createBranch(creator, length, 0, nil)
 		f.receiver.receive(f.now, envelopes...)
 		tips = append(tips, tip)
@@ -85,7 +86,7 @@ func TestCitedEventsAreChargedToTheCitingCreator(t *testing.T) {
 	tips := f.sendFlood(1, 100)
 	// Each citation pays for 16 events, and the fifth completes the 68 that the flooder cannot afford.
 	for index, expected := range []uint32{48, 64, 80, 96, 100} {
-		envelopes, _ := f.createBranch(1+index, 1, 0, tips)
+		envelopes, _ := f.createBranch(genesis.Creator(1+index), 1, 0, tips)
 		if f.receiver.receive(0, envelopes...); f.receiver.GetHeights()[0] != expected {
 			t.Fatalf("the height is %d after citation %d, expected %d", f.receiver.GetHeights()[0], index, expected)
 		}
@@ -131,15 +132,15 @@ func TestReducedParentsAvoidALeadingCreator(t *testing.T) {
 func (f *floodFixture) sendCarriers(carrierCount, depth int) {
 	const forkerCount = 16
 	for index := range 2 * forkerCount {
-		envelopes, _ := f.createBranch(index/2, 1, 100+index, nil)
+		envelopes, _ := f.createBranch(genesis.Creator(index/2), 1, 100+index, nil)
 		f.receiver.receive(0, envelopes...)
 	}
 	for carrier := range carrierCount {
 		tips := make([]*Event, forkerCount)
 		for forker := range tips {
-			_, tips[forker] = f.createBranch(forker, depth, carrier, nil)
+			_, tips[forker] = f.createBranch(genesis.Creator(forker), depth, carrier, nil)
 		}
-		envelopes, _ := f.createBranch(forkerCount+carrier, 1, 0, tips)
+		envelopes, _ := f.createBranch(genesis.Creator(forkerCount+carrier), 1, 0, tips)
 		f.receiver.receive(0, envelopes...)
 	}
 }

@@ -3,6 +3,8 @@ package dag
 import (
 	"errors"
 	"math/bits"
+
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
 // parentList is the encoded other-parents of an event. Bit c of bitmap (least
@@ -22,7 +24,7 @@ type parentWriter struct {
 	bitCount int
 }
 
-func (w *parentWriter) add(creator int, increment uint32) {
+func (w *parentWriter) add(creator genesis.Creator, increment uint32) {
 	w.bitmap[creator/8] |= 1 << (creator % 8)
 	exponent := bits.Len32(increment) - 1
 	code := (uint64(increment)<<1 | 1) << exponent

@@ -29,10 +29,10 @@ func (g *Graph) encodeParticipants(participants lattice.Bits) (form byte, data [
 	}
 	list, previous := []byte{0}, -1
 	for participant := range listed.All() {
-		for ; participant-previous > maxListStep; previous += maxListStep {
+		for ; int(participant)-previous > maxListStep; previous += maxListStep {
 			list = append(list, 0)
 		}
-		list, previous = append(list, byte(participant-previous)), participant
+		list, previous = append(list, byte(int(participant)-previous)), int(participant)
 	}
 	if bitmap := participants.AppendBitmap(nil, len(g.Config.Members)); len(bitmap) <= len(list) || len(list)-1 > maxListLength {
 		return formBitmap, bitmap
@@ -69,7 +69,7 @@ func parseList(participants lattice.Bits, steps []byte, memberCount int) bool {
 		if participant += int(step); participant >= memberCount {
 			return false
 		}
-		participants.Add(participant)
+		participants.Add(lattice.Slot(participant))
 	}
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
@@ -21,10 +22,10 @@ func TestParticipantsTakeTheShortestForm(t *testing.T) {
 	g := newWideGraph()
 	few, odd := g.Space.NewBits(), g.Space.NewBits()
 	for _, participant := range []int{0, 255, 599} {
-		few.Add(participant)
+		few.Add(lattice.Slot(participant))
 	}
 	for index := range 300 {
-		odd.Add(2*index + 1)
+		odd.Add(lattice.Slot(2*index + 1))
 	}
 	for _, test := range []struct {
 		body     Body

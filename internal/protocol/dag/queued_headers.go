@@ -5,22 +5,23 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/wire"
 )
 
 // RegisterHeaders verifies and registers the unknown headers of the envelopes that were queued since its previous
 // call, so that the own deadline event carries them although the node is behind. It returns the sources of invalid ones.
-func (b *Backlog) RegisterHeaders() (faultySources []int) {
+func (b *Backlog) RegisterHeaders() (faultySources []genesis.Creator) {
 	g, entries := b.graph, machine.Take(&b.uninspected)
 	var headers []certificate.Header
 	var checks []Check
-	var sources []int
+	var sources []genesis.Creator
 	// Each source gets one check per participant, and a forgery hides no other source's header.
 	isListed := map[[2]int]bool{}
 	for _, entry := range entries {
 		for _, header := range g.peekHeaders(entry.envelope) {
-			if key := [2]int{entry.source, int(header.Participant)}; len(g.headers[header.Participant]) == 0 && !isListed[key] {
+			if key := [2]int{int(entry.source), int(header.Participant)}; len(g.headers[header.Participant]) == 0 && !isListed[key] {
 				isListed[key], headers, sources = true, append(headers, header), append(sources, entry.source)
 				checks = append(checks, Check{header.Participant, header.Message(g.Config.NetworkID), header.Signature})
 			}

@@ -50,10 +50,12 @@ func (g *Graph) GetEvidence(participant genesis.Participant) *certificate.Eviden
 }
 
 // GetForkProof returns the proof that creator has forked in this round, or nil.
-func (g *Graph) GetForkProof(creator int) *certificate.Evidence { return g.forkProofs[creator] }
+func (g *Graph) GetForkProof(creator genesis.Creator) *certificate.Evidence {
+	return g.forkProofs[creator]
+}
 
 // IsForker reports whether creator is known to have forked in this round.
-func (g *Graph) IsForker(creator int) bool { return g.forkProofs[creator] != nil }
+func (g *Graph) IsForker(creator genesis.Creator) bool { return g.forkProofs[creator] != nil }
 
 // isAmbiguous reports whether another node is known to possibly have a different event at event's sequence.
 func (g *Graph) isAmbiguous(event *Event) bool {
@@ -64,7 +66,7 @@ func (g *Graph) isAmbiguous(event *Event) bool {
 // GetChange returns the change with the given variant of the change slot.
 func (g *Graph) GetChange(variant int) certificate.Change { return g.changes[variant].Change }
 
-func (g *Graph) prefersVariant(slot, first, second int) bool {
+func (g *Graph) prefersVariant(slot lattice.Slot, first, second int) bool {
 	if slot == g.Space.GetSeedSlot() {
 		return bytes.Compare(g.ticketOutputs[first][:], g.ticketOutputs[second][:]) < 0
 	}
@@ -119,7 +121,7 @@ func (g *Graph) registerHeader(header certificate.Header) lattice.Value {
 	}
 	headers := append(g.headers[header.Participant], header)
 	g.headers[header.Participant], value.Variant = headers, len(headers)-1
-	g.known.JoinValue(int(header.Participant), value)
+	g.known.JoinValue(lattice.Slot(header.Participant), value)
 	if value.Variant == 0 {
 		g.observer.OnHeader(header)
 	} else {
@@ -145,7 +147,7 @@ func (g *Graph) AddEvidence(evidence certificate.Evidence) error {
 	return nil
 }
 
-func (g *Graph) findNewForker(evidence certificate.Evidence) (int, bool) {
+func (g *Graph) findNewForker(evidence certificate.Evidence) (genesis.Creator, bool) {
 	creator, isFull := g.Config.CreatorIndex(evidence.Participant)
 	return creator, isFull && len(evidence.Events) > 0 && evidence.Round == g.Round && !g.IsForker(creator)
 }
@@ -162,7 +164,7 @@ func (g *Graph) registerEvidence(evidence certificate.Evidence) {
 	if g.evidence[evidence.Participant] == nil && g.Bans.CountsEvidence(evidence, g.Round) {
 		g.evidence[evidence.Participant] = &evidence
 		if g.IsEligible(evidence.Participant) {
-			g.known.JoinValue(int(evidence.Participant), lattice.Value{Level: lattice.Equivocation})
+			g.known.JoinValue(lattice.Slot(evidence.Participant), lattice.Value{Level: lattice.Equivocation})
 		}
 		g.observer.OnEvidence(evidence)
 	}

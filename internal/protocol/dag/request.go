@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -20,7 +21,7 @@ type Request struct {
 type Route struct {
 	// Source is the peer that sent the pending event. It should get the request if
 	// Attempt is 0, and other neighbours should take turns otherwise.
-	Source  int
+	Source  genesis.Creator
 	Attempt int
 	// Descendant is a pending event that needs the items. A peer that has admitted it has them all.
 	Descendant ID
@@ -72,7 +73,7 @@ func (r *requestBuilder) add(route Route, item requestItem) {
 		index, r.requests = len(r.requests), append(r.requests, Request{Route: route})
 		r.open[route] = index
 	}
-	body := signing.Message(appendUint16(append(r.requests[index].Body, item.kind), item.Creator))
+	body := signing.Message(appendUint16(append(r.requests[index].Body, item.kind), int(item.Creator)))
 	body = body.Uint32(item.Sequence).Uint8(uint8(item.count))
 	if item.kind != requestRange {
 		body = body.Hash(item.Hash)
@@ -87,7 +88,7 @@ func (r *requestBuilder) takeRequests() []Request {
 }
 
 // BuildEventRequest returns the Request.Body for one event of the peer's first branch of creator.
-func BuildEventRequest(creator int, sequence uint32) []byte {
+func BuildEventRequest(creator genesis.Creator, sequence uint32) []byte {
 	var builder requestBuilder
 	builder.add(Route{}, requestItem{kind: requestRange, ID: ID{Creator: creator, Sequence: sequence}, count: 1})
 	return builder.requests[0].Body
@@ -105,7 +106,7 @@ func (g *Graph) Serve(request []byte) (reply []byte, cost int, err error) {
 		return nil, 0, fmt.Errorf("request has %d bytes, the limit is %d", len(request), MaxRequestBytes)
 	}
 	for reader := wire.NewReader(request); reader.Remaining() > 0; {
-		item := requestItem{kind: reader.Uint8(), ID: ID{Creator: readUint16(reader), Sequence: reader.Uint32()}}
+		item := requestItem{kind: reader.Uint8(), ID: ID{Creator: genesis.Creator(readUint16(reader)), Sequence: reader.Uint32()}}
 		item.count = min(int(reader.Uint8()), maxRangeLength)
 		switch item.kind {
 		case requestRange:
@@ -156,7 +157,7 @@ func (g *Graph) serveItem(reply signing.Message, item requestItem) signing.Messa
 }
 
 // AddReply takes the result of a peer's Serve.
-func (b *Buffer) AddReply(now time.Duration, source int, reply []byte) Receipt {
+func (b *Buffer) AddReply(now time.Duration, source genesis.Creator, reply []byte) Receipt {
 	if len(reply) == 0 || len(reply) > b.graph.GetMaxReplyBytes() {
 		return Receipt{Invalid: 1}
 	}

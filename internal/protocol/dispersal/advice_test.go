@@ -158,8 +158,8 @@ func TestRefusedUpdatesDoNotCountAsASlowTransfer(t *testing.T) {
 	labs := f.listLightLabs(20)
 	f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.GetStripes(), lattice.NewBits(labCount)
 	for index, lab := range labs[1:] {
-		if f.dag.resolved.Add(int(lab)); index < 5 {
-			f.dag.unendorsed.Add(int(lab))
+		if f.dag.resolved.Add(lattice.Slot(lab)); index < 5 {
+			f.dag.unendorsed.Add(lattice.Slot(lab))
 		}
 	}
 	f.closeRound(labs...)
@@ -173,7 +173,7 @@ func TestOneIncompleteUpdateDoesNotCountAsASlowTransfer(t *testing.T) {
 	f := newMeasuredFixture(t, true, 1000)
 	labs := f.listLightLabs(5)
 	f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.GetStripes(), lattice.NewBits(labCount)
-	f.dag.unendorsed.Add(int(labs[0]))
+	f.dag.unendorsed.Add(lattice.Slot(labs[0]))
 	f.closeRound(labs...)
 	f.storeChunks(allChunks, labs[1:]...)
 	if f.advance(f.timing.Grace()); f.GetPublishLead() != f.timing.PublishMargin() {

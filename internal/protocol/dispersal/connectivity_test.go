@@ -38,19 +38,19 @@ func TestHoldersOfEachStripeAreConnected(t *testing.T) {
 }
 
 // listLinks returns the neighbours of each full node, whichever end has requested the link.
-func listLinks(config *genesis.Config, layout *availability.Layout) [][]int {
-	links := make([][]int, len(config.FullNodes))
+func listLinks(config *genesis.Config, layout *availability.Layout) [][]genesis.Creator {
+	links := make([][]genesis.Creator, len(config.FullNodes))
 	for id := range links {
 		for _, neighbor := range ListBaseNeighbors(config, layout, genesis.Participant(id)) {
-			links[id], links[neighbor] = append(links[id], int(neighbor)), append(links[neighbor], id)
+			links[id], links[neighbor] = append(links[id], genesis.Creator(neighbor)), append(links[neighbor], genesis.Creator(id))
 		}
 	}
 	return links
 }
 
 // countReachable returns the number of nodes that the first of them reaches through the others.
-func countReachable(links [][]int, nodes []int) int {
-	isUnvisited, reached := make([]bool, len(links)), []int{nodes[0]}
+func countReachable(links [][]genesis.Creator, nodes []genesis.Creator) int {
+	isUnvisited, reached := make([]bool, len(links)), []genesis.Creator{nodes[0]}
 	for _, node := range nodes[1:] {
 		isUnvisited[node] = true
 	}

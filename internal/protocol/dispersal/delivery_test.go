@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
@@ -71,7 +73,7 @@ func TestUnendorsedStripeDoesNotTimeOutWhileOtherUpdatesAreResolved(t *testing.T
 	f.closeRound(lightLab)
 	f.storeChunks(primaryChunks, lightLab)
 	for lab := range 20 {
-		f.dag.resolved.Add(lab)
+		f.dag.resolved.Add(lattice.Slot(lab))
 		f.advance(f.timing.Feedback() / 2)
 	}
 	f.requireUnavailable()
@@ -84,7 +86,7 @@ func TestUpdatesThatAreResolvedOneByOneCannotHoldTheRound(t *testing.T) {
 	f.closeRound(lightLab)
 	f.storeChunks(primaryChunks, lightLab)
 	for lab := range 20 {
-		f.dag.resolved.Add(lab)
+		f.dag.resolved.Add(lattice.Slot(lab))
 		f.advance(600 * millisecond)
 	}
 	f.requireUnavailable(lightLab)
@@ -110,7 +112,7 @@ func TestTimeBehindABacklogDoesNotCountAgainstAnUpdate(t *testing.T) {
 	f.closeRound(labs...)
 	f.announce(peer, allChunks, labs[:20]...)
 	for _, lab := range labs[:20] {
-		f.dag.resolved.Add(int(lab))
+		f.dag.resolved.Add(lattice.Slot(lab))
 	}
 	f.runBacklog(10*time.Second, peer, 1)
 	f.requireUnavailable()
@@ -126,7 +128,7 @@ func TestTimeoutIsSignedOnlyWhenTheCutWaitsForNothingElse(t *testing.T) {
 		t.Fatal("the approvals wait for an update that has timed out")
 	}
 	f.requireUnavailable()
-	f.dag.unapprovable.Add(int(lightLab + 1))
+	f.dag.unapprovable.Add(lattice.Slot(lightLab + 1))
 	f.HandleConsensus(f.now)
 	f.collectOutput()
 	f.requireUnavailable(lightLab)
@@ -158,7 +160,7 @@ func TestKeysAndChunksThatArriveInTurnDelayNoRefusal(t *testing.T) {
 		f.storeChunks(allChunks, lightLab)
 		f.advance(300 * millisecond)
 		f.requireUnavailable()
-		f.dag.resolved.Add(int(awaitedLab))
+		f.dag.resolved.Add(lattice.Slot(awaitedLab))
 		f.advance(300 * millisecond)
 		f.requireUnavailable(lightLab + 1)
 	}
@@ -207,7 +209,7 @@ func TestUpdateThatMoreThanFNodesRefuseDelaysNoOtherRefusal(t *testing.T) {
 	f, _ := newHolder(t)
 	f.closeRound(lightLab, lightLab+1)
 	f.storeChunks(allChunks, lightLab+1)
-	f.dag.refusers = make([]int, f.Config.FaultBound())
+	f.dag.refusers = make([]genesis.Creator, f.Config.FaultBound())
 	f.advance(10 * time.Second)
 	f.requireUnavailable()
 	f.dag.refusers = append(f.dag.refusers, 0)

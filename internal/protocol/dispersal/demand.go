@@ -17,9 +17,9 @@ const unattestedTimeoutFactor = 4
 // Attestations is what the full nodes have attested for the table of SetDemand.
 type Attestations interface {
 	// GetAttesters returns the creators that have attested any stripe.
-	GetAttesters() lattice.Bits
+	GetAttesters() lattice.CreatorSet
 	// ListFailedAttesters returns, by stripe, the creators that cannot be expected to attest its right root. A set may be nil.
-	ListFailedAttesters() []lattice.Bits
+	ListFailedAttesters() []lattice.CreatorSet
 }
 
 // demand is what the aggregation needs. As before the cut, a node is needed for the stripes in which it ranks within the depth
@@ -75,7 +75,7 @@ func (h *holders) readAttestations(now time.Duration) {
 	}
 	attesters, failedAttesters := d.attestations.GetAttesters(), d.attestations.ListFailedAttesters()
 	attesterCount, holderCount := 0, 0
-	for creator := range h.isLagging {
+	for creator := range genesis.Creator(len(h.isLagging)) {
 		if h.Layout.IsPrimaryHolder(creator) {
 			if holderCount++; attesters.Has(creator) {
 				attesterCount++
@@ -96,18 +96,18 @@ func (h *holders) readAttestations(now time.Duration) {
 		}
 	}
 	for creator, isLagging := range h.isLagging {
-		if !attesters.Has(creator) && (now >= dueAt || isLagging) {
+		if !attesters.Has(genesis.Creator(creator)) && (now >= dueAt || isLagging) {
 			failed[creator] = h.Layout.GetStripes()
 		}
 	}
 	if failed[h.creator] = 0; !slices.Equal(failed, d.failed) {
 		d.failed = failed
-		h.activeByCreator, d.depth = h.Layout.FindHolders(func(stripe, creator int) bool { return failed[creator].Contains(stripe) })
+		h.activeByCreator, d.depth = h.Layout.FindHolders(func(stripe int, creator genesis.Creator) bool { return failed[creator].Contains(stripe) })
 	}
 	active, depth := slices.Clone(h.activeByCreator), d.depth
 	d.needed = h.activeChunks | h.getChunks(active[h.creator])
 	h.linkToHolders(active[h.creator] & h.getWholeStripes(d.unattested))
-	for creator := range active {
+	for creator := range genesis.Creator(len(active)) {
 		active[creator] &^= h.Layout.GetPrimaryStripes(creator)
 	}
 	// A holder can attest some stripes and withhold others, so further ranks follow once the substitutes have had their time.

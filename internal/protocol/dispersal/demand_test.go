@@ -10,16 +10,16 @@ import (
 )
 
 type fakeAttestations struct {
-	attesters       lattice.Bits
-	failedAttesters []lattice.Bits
+	attesters       lattice.CreatorSet
+	failedAttesters []lattice.CreatorSet
 }
 
 func newFakeAttestations() fakeAttestations {
-	return fakeAttestations{attesters: lattice.NewBits(fullNodeCount), failedAttesters: make([]lattice.Bits, stripeCount)}
+	return fakeAttestations{attesters: lattice.NewCreatorSet(fullNodeCount), failedAttesters: make([]lattice.CreatorSet, stripeCount)}
 }
 
-func (a fakeAttestations) GetAttesters() lattice.Bits          { return a.attesters }
-func (a fakeAttestations) ListFailedAttesters() []lattice.Bits { return a.failedAttesters }
+func (a fakeAttestations) GetAttesters() lattice.CreatorSet          { return a.attesters }
+func (a fakeAttestations) ListFailedAttesters() []lattice.CreatorSet { return a.failedAttesters }
 
 func drawRing(file *genesis.File) {
 	file.Settings.HolderSecurityBits, file.Settings.HolderWarmupRounds = 1, 0
@@ -27,7 +27,7 @@ func drawRing(file *genesis.File) {
 
 // attestAllBut makes every creator an attester but those at the given ring positions.
 func (f *fixture) attestAllBut(attestations fakeAttestations, positions ...int) {
-	for creator := range fullNodeCount {
+	for creator := range genesis.Creator(fullNodeCount) {
 		attestations.attesters.Add(creator)
 	}
 	for _, position := range positions {
@@ -58,7 +58,7 @@ func TestOnlyTheNeededSubstitutesReplaceOverdueAttesters(t *testing.T) {
 func TestFailedAttestersAreReplacedAtOnce(t *testing.T) {
 	f, peer := newHolder(t)
 	f.closeRound(lightLab)
-	attestations, failedAttesters := newFakeAttestations(), lattice.NewBits(fullNodeCount)
+	attestations, failedAttesters := newFakeAttestations(), lattice.NewCreatorSet(fullNodeCount)
 	failedAttesters.Add(f.Layout.GetCreatorAt(9))
 	attestations.failedAttesters[9], attestations.failedAttesters[8] = failedAttesters, failedAttesters
 	f.SetDemand(f.now, buildTable(getPayloadID(lightLab)), 0x03ff, attestations)
@@ -147,7 +147,7 @@ func TestBusiestHolderFetchesItsAuditStripeLastAndAfterItsCut(t *testing.T) {
 		if set == 1<<fullNodeCount {
 			t.Fatal("no lagging holders make the node defer its audit stripe")
 		}
-		for creator := range f.holders.isLagging {
+		for creator := range genesis.Creator(len(f.holders.isLagging)) {
 			f.holders.isLagging[creator] = set>>creator&1 != 0 && creator != f.creator
 		}
 		f.holders.planActiveStripes()
@@ -166,7 +166,7 @@ func TestBusiestHolderFetchesItsAuditStripeLastAndAfterItsCut(t *testing.T) {
 func TestHolderThatRefusesAnUpdateIsReplacedAtOnce(t *testing.T) {
 	f, peer := newHolder(t)
 	f.closeRound(lightLab)
-	f.dag.refusers = []int{f.Layout.GetCreatorAt(9)}
+	f.dag.refusers = []genesis.Creator{f.Layout.GetCreatorAt(9)}
 	f.announce(peer, allChunks, lightLab)
 	f.advance(600*millisecond, peer)
 	f.requireStored(lightLab, primaryChunks|1<<9)

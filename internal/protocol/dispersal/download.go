@@ -163,7 +163,7 @@ func (d *downloads) requestChunks(now time.Duration) {
 func (d *downloads) fillWindow(now time.Duration, s *source, limit priority) (isBacklogged bool) {
 	capacity := min(s.requests.GetCapacity(now, s.peer.id), s.requests.freeBytes)
 	// Nodes start at different chunks, so that they have something to exchange.
-	rotation := d.creator * 7 % d.Geometry.ChunkCount
+	rotation := int(d.creator*7) % d.Geometry.ChunkCount
 	d.visitOffers(s, func(participant genesis.Participant, offered priority, chunks update.ChunkSet) bool {
 		if offered > limit {
 			return limit == priorityAuditStripe || d.groupPriorities[participant] <= limit

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -117,11 +118,11 @@ func TestEachChunkIsRequestedOnceAndFromAHolder(t *testing.T) {
 func TestFetchingResumesAfterEndorsementsAreRetracted(t *testing.T) {
 	f, peer := newHolder(t)
 	f.closeRound(lightLab)
-	f.dag.resolved.Add(int(lightLab))
+	f.dag.resolved.Add(lattice.Slot(lightLab))
 	f.announce(peer, allChunks, lightLab)
 	f.advance(10*time.Second, peer)
 	f.requireStored(lightLab, primaryChunks)
-	f.dag.resolved.Remove(int(lightLab))
+	f.dag.resolved.Remove(lattice.Slot(lightLab))
 	f.advance(time.Second, peer)
 	f.requireStored(lightLab, 0xffe0)
 }

@@ -3,6 +3,7 @@ package dispersal
 import (
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
@@ -17,11 +18,11 @@ func (h *holders) findFaultyHolders(now time.Duration) lattice.Bits {
 	isEarly := now < graceEnd-h.timing.Grace()/2 && 2*timely.Without(h.Consensus.GetResolved()).Count() > timely.Count()
 	faulty := lattice.NewBits(h.Layout.GetNodeCount())
 	for creator, id := range h.Config.FullNodes {
-		if isEarly && h.Consensus.HasCut(creator) {
-			h.earlyCutters.Add(creator)
+		if isEarly && h.Consensus.HasCut(genesis.Creator(creator)) {
+			h.earlyCutters.Add(lattice.Slot(creator))
 		}
-		if h.earlyCutters.Has(creator) || h.isFlooder(id) {
-			faulty.Add(creator)
+		if h.earlyCutters.Has(lattice.Slot(creator)) || h.isFlooder(id) {
+			faulty.Add(lattice.Slot(creator))
 		}
 	}
 	return faulty

@@ -3,6 +3,9 @@ package dispersal
 import (
 	"testing"
 	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
 func TestHolderThatCutsWhileMostUpdatesAreUnresolvedIsReplaced(t *testing.T) {
@@ -15,10 +18,10 @@ func TestHolderThatCutsWhileMostUpdatesAreUnresolvedIsReplaced(t *testing.T) {
 		labs := f.listLightLabs(4)
 		f.closeRound(labs...)
 		for _, lab := range labs[:test.resolvedCount] {
-			f.dag.resolved.Add(int(lab))
+			f.dag.resolved.Add(lattice.Slot(lab))
 		}
 		f.advance(test.delay)
-		f.dag.cutCreators = []int{f.Layout.GetCreatorAt(13)}
+		f.dag.cutCreators = []genesis.Creator{f.Layout.GetCreatorAt(13)}
 		f.advance(time.Second)
 		f.dag.resolved.AddAll(f.dag.timely)
 		if f.advance(time.Second); (f.holders.activeChunks != primaryChunks) != test.isReplaced {

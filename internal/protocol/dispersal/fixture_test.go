@@ -38,8 +38,8 @@ type fakeConsensus struct {
 	unendorsed      lattice.Bits
 	pieceCounts     [fullNodeCount]int
 	// refusers refuse every update, and endorse none.
-	refusers    []int
-	cutCreators []int
+	refusers    []genesis.Creator
+	cutCreators []genesis.Creator
 	hasForks    bool
 	graceEnd    machine.Deadline
 }
@@ -48,15 +48,19 @@ func (c *fakeConsensus) GetTimely() lattice.Bits               { return c.timely
 func (c *fakeConsensus) GetResolved() lattice.Bits             { return c.resolved }
 func (c *fakeConsensus) GetUnapprovable() lattice.Bits         { return c.unapprovable }
 func (c *fakeConsensus) CountRefusals(genesis.Participant) int { return len(c.refusers) }
-func (c *fakeConsensus) HasDeclined(creator int, _ genesis.Participant, _ int) bool {
+func (c *fakeConsensus) HasDeclined(creator genesis.Creator, _ genesis.Participant, _ int) bool {
 	return slices.Contains(c.refusers, creator)
 }
-func (c *fakeConsensus) CountEndorsedPieces(creator int) int { return c.pieceCounts[creator] }
-func (c *fakeConsensus) HasCut(creator int) bool             { return slices.Contains(c.cutCreators, creator) }
-func (c *fakeConsensus) SetArriving(updates lattice.Bits)    { c.arriving = updates }
-func (c *fakeConsensus) HasForks() bool                      { return c.hasForks }
-func (c *fakeConsensus) GetGraceEnd() (time.Duration, bool)  { return c.graceEnd.Get() }
-func (c *fakeConsensus) GetClosingProof() []byte             { return []byte(validProof) }
+func (c *fakeConsensus) CountEndorsedPieces(creator genesis.Creator) int {
+	return c.pieceCounts[creator]
+}
+func (c *fakeConsensus) HasCut(creator genesis.Creator) bool {
+	return slices.Contains(c.cutCreators, creator)
+}
+func (c *fakeConsensus) SetArriving(updates lattice.Bits)   { c.arriving = updates }
+func (c *fakeConsensus) HasForks() bool                     { return c.hasForks }
+func (c *fakeConsensus) GetGraceEnd() (time.Duration, bool) { return c.graceEnd.Get() }
+func (c *fakeConsensus) GetClosingProof() []byte            { return []byte(validProof) }
 func (c *fakeConsensus) GetEnoughEndorsed(stripe int) lattice.Bits {
 	if c.endorsedStripes.Contains(stripe) {
 		return c.timely.Without(c.unendorsed)
@@ -228,7 +232,7 @@ func getPayloadID(lab genesis.Participant) update.ID {
 func (f *fixture) addHeaders(labs ...genesis.Participant) {
 	for _, lab := range labs {
 		f.AddHeaders(f.now, []certificate.Header{{Participant: lab, Round: 1, PayloadHash: getPayloadID(lab).PayloadHash}})
-		f.dag.timely.Add(int(lab))
+		f.dag.timely.Add(lattice.Slot(lab))
 	}
 }
 

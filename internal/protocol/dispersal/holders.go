@@ -108,14 +108,14 @@ func (r *Round) AddProgressNote(creator genesis.Participant, body []byte) {
 func (h *holders) getNoteStep() int { return (h.labCount-1)/progressNoteCount + 1 }
 
 // countEndorsed returns the progress that creator's endorsements show.
-func (h *holders) countEndorsed(creator int) int {
+func (h *holders) countEndorsed(creator genesis.Creator) int {
 	return h.Consensus.CountEndorsedPieces(creator) / h.Layout.GetPrimaryStripes(creator).Count()
 }
 
 // findMedian returns the median of getProgress over the primary holders.
-func (h *holders) findMedian(getProgress func(creator int) int) int {
+func (h *holders) findMedian(getProgress func(creator genesis.Creator) int) int {
 	values := make([]int, 0, len(h.noted))
-	for creator := range h.noted {
+	for creator := range genesis.Creator(len(h.noted)) {
 		if h.Layout.IsPrimaryHolder(creator) {
 			values = append(values, getProgress(creator))
 		}
@@ -131,7 +131,7 @@ func (h *holders) sampleProgress(now time.Duration) progressSample {
 		e := &h.entries[index]
 		primaryCount += (e.stored & h.primaryChunks).Count()
 		activeCount += (e.stored & h.activeChunks).Count()
-		if e.state == stateRevealed && h.primaryChunks&^e.audited == 0 && timely.Has(index) {
+		if e.state == stateRevealed && h.primaryChunks&^e.audited == 0 && timely.Has(lattice.Slot(index)) {
 			sample.auditedCount++
 		}
 	}
@@ -144,9 +144,9 @@ func (h *holders) sampleProgress(now time.Duration) progressSample {
 		h.ready.ProgressNote = binary.BigEndian.AppendUint16(nil, uint16(progress))
 	}
 	sample.medianEndorsedCount = h.findMedian(h.countEndorsed)
-	sample.medianStoredCount = h.findMedian(func(creator int) int { return max(h.noted[creator], h.countEndorsed(creator)) })
+	sample.medianStoredCount = h.findMedian(func(creator genesis.Creator) int { return max(h.noted[creator], h.countEndorsed(creator)) })
 	for creator, previous := range h.endorsedCounts {
-		if count := h.countEndorsed(creator); count != previous.own {
+		if count := h.countEndorsed(genesis.Creator(creator)); count != previous.own {
 			h.endorsedCounts[creator] = endorsedCount{count, sample.medianEndorsedCount}
 		}
 	}
@@ -170,7 +170,8 @@ func (h *holders) updateActiveStripes(now time.Duration) {
 	reference, step, hasChanged := h.sampleProgress(now), h.getNoteStep(), false
 	storedCount, auditedCount := min(reference.storedCount, reference.medianStoredCount), min(reference.auditedCount, reference.medianEndorsedCount)
 	faulty := h.findFaultyHolders(now)
-	for creator, wasLagging := range h.isLagging {
+	for index, wasLagging := range h.isLagging {
+		creator := genesis.Creator(index)
 		lagThreshold := 2
 		if wasLagging {
 			lagThreshold = 3
@@ -179,7 +180,7 @@ func (h *holders) updateActiveStripes(now time.Duration) {
 		storesTooFew := 3*max(h.noted[creator]+step, endorsed) < lagThreshold*storedCount
 		endorsesTooFew := auditedCount >= step && 3*endorsed < lagThreshold*auditedCount
 		hasStopped := max(endorsed, h.endorsedCounts[creator].median)+step <= auditedCount
-		h.isLagging[creator] = creator != h.creator && (storesTooFew || endorsesTooFew || hasStopped || faulty.Has(creator))
+		h.isLagging[creator] = creator != h.creator && (storesTooFew || endorsesTooFew || hasStopped || faulty.Has(lattice.Slot(creator)))
 		hasChanged = hasChanged || h.isLagging[creator] != wasLagging
 	}
 	if !h.hasJudgedHolders && (storedCount >= 2*step || auditedCount >= step || h.hasEveryHolderNoted()) {
@@ -192,7 +193,7 @@ func (h *holders) updateActiveStripes(now time.Duration) {
 
 func (h *holders) hasEveryHolderNoted() bool {
 	for creator, progress := range h.noted {
-		if progress == 0 && h.Layout.IsPrimaryHolder(creator) {
+		if progress == 0 && h.Layout.IsPrimaryHolder(genesis.Creator(creator)) {
 			return false
 		}
 	}
@@ -200,15 +201,15 @@ func (h *holders) hasEveryHolderNoted() bool {
 }
 
 func (h *holders) planActiveStripes() {
-	active, depth := h.Layout.FindHolders(func(_, creator int) bool { return h.isLagging[creator] })
+	active, depth := h.Layout.FindHolders(func(_ int, creator genesis.Creator) bool { return h.isLagging[creator] })
 	h.activeByCreator, h.activeChunks, h.activeDepth = active, h.primaryChunks|h.getChunks(active[h.creator]), depth
 	h.linkToHolders(active[h.creator])
-	getLoad := func(creator int) float64 {
+	getLoad := func(creator genesis.Creator) float64 {
 		return h.Layout.GetLoad(creator, active[creator]|h.Layout.GetAuditStripes(creator))
 	}
 	lessBusyCount := 0
 	for creator, isLagging := range h.isLagging {
-		if !isLagging && getLoad(creator) < getLoad(h.creator) {
+		if !isLagging && getLoad(genesis.Creator(creator)) < getLoad(h.creator) {
 			lessBusyCount++
 		}
 	}
@@ -236,14 +237,14 @@ func (h *holders) readRefusals() {
 			continue
 		}
 		for stripe := range h.getWholeStripes(h.getReach(h.activeDepth, 0, h.Layout.GetNodeCount()) &^ h.activeChunks).All() {
-			hasDeclined := func(creator int) bool { return h.Consensus.HasDeclined(creator, participant, stripe) }
-			isDecliningHolder := func(creator int) bool {
+			hasDeclined := func(creator genesis.Creator) bool { return h.Consensus.HasDeclined(creator, participant, stripe) }
+			isDecliningHolder := func(creator genesis.Creator) bool {
 				return h.activeByCreator[creator].Contains(stripe) && !h.isLagging[creator] && hasDeclined(creator)
 			}
 			if !slices.ContainsFunc(h.Layout.GetOrder(stripe)[:min(2*h.activeDepth, len(h.isLagging))], isDecliningHolder) {
 				continue
 			}
-			depth, _ := h.Layout.FindSufficientDepth(stripe, func(creator int) bool { return !h.isLagging[creator] && !hasDeclined(creator) })
+			depth, _ := h.Layout.FindSufficientDepth(stripe, func(creator genesis.Creator) bool { return !h.isLagging[creator] && !hasDeclined(creator) })
 			if h.Layout.GetRank(stripe, h.creator) < depth {
 				e.declined |= h.Geometry.GetPieceChunks(stripe)
 			}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
@@ -76,7 +77,7 @@ func TestDecidedRoundFetchesAStripeFromTheLabs(t *testing.T) {
 	layout := availability.NewRoundLayout(certificate.NewFirstRoundContext(config))
 	holders := slices.Clone(layout.GetOrder(0)[:layout.GetReplicationFactor()])
 	text += formatAdversary("wrong_model", scenario.FormatIndexes(slices.Sorted(slices.Values(holders[1:]))))
-	for creator := range layout.GetNodeCount() {
+	for creator := range genesis.Creator(layout.GetNodeCount()) {
 		if layout.GetAuditStripes(creator).Contains(0) && !slices.Contains(holders, creator) {
 			holders = append(holders, creator)
 		}

@@ -39,7 +39,7 @@ var mutants = [][4]string{
 	{"notes are trusted", "holders.go", "|| endorsesTooFew ||", "|| endorsesTooFew && false ||"},
 	{"a frozen holder does not lag", "holders.go", "|| hasStopped ||", "|| hasStopped && false ||"},
 	{"a flooder is a holder", "faulty_holders.go", " || h.isFlooder(id)", " || h.isFlooder(id) && false"},
-	{"an early cutter is a holder", "faulty_holders.go", "h.earlyCutters.Add(creator)", ""},
+	{"an early cutter is a holder", "faulty_holders.go", "h.earlyCutters.Add(lattice.Slot(creator))", ""},
 	{"a withheld piece holds back the others", "plan.go", " && !d.maySubmitEarly(now, e)", ""},
 	{"overload causes substitution", "holders.go", "h.busyAt = now", ""},
 	{"overload makes all holders lag", "holders.go", "min(reference.auditedCount, reference.medianEndorsedCount)", "reference.auditedCount"},

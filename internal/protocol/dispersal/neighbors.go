@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -47,8 +48,8 @@ func ListBaseNeighbors(config *genesis.Config, layout *availability.Layout, self
 }
 
 // appendHolders extends neighbors until they and self include count of holders, which are creators.
-func appendHolders(neighbors []genesis.Participant, config *genesis.Config, self genesis.Participant, holders []int, count int) []genesis.Participant {
-	others := slices.DeleteFunc(slices.Clone(holders), func(creator int) bool {
+func appendHolders(neighbors []genesis.Participant, config *genesis.Config, self genesis.Participant, holders []genesis.Creator, count int) []genesis.Participant {
+	others := slices.DeleteFunc(slices.Clone(holders), func(creator genesis.Creator) bool {
 		return config.FullNodes[creator] == self || slices.Contains(neighbors, config.FullNodes[creator])
 	})
 	for index := range min(count-(len(holders)-len(others)), len(others)) {
@@ -62,7 +63,7 @@ func (h *holders) linkToHolders(stripes availability.StripeSet) {
 	m := h.machine
 	neighbors := slices.Concat(m.base, m.sources)
 	for stripe := range (stripes &^ h.Layout.GetPrimaryStripes(h.creator)).All() {
-		holders := slices.DeleteFunc(slices.Clone(h.Layout.GetOrder(stripe)[:h.Layout.GetReplicationFactor()]), func(creator int) bool { return h.isLagging[creator] })
+		holders := slices.DeleteFunc(slices.Clone(h.Layout.GetOrder(stripe)[:h.Layout.GetReplicationFactor()]), func(creator genesis.Creator) bool { return h.isLagging[creator] })
 		neighbors = appendHolders(neighbors, h.Config, h.Self, holders, sourceCount)
 	}
 	if sources := neighbors[len(m.base):]; min(len(sources), maxAddedSources) > len(m.sources) {
@@ -158,7 +159,7 @@ func (r *Round) rotateNeighbors(now time.Duration) {
 	switch {
 	case isIsolated || r.deliveries.starvedChunks != 0 || (r.publisher.isUploading() && own.attemptCount > 0):
 		addedCount = maxTemporaryNeighbors
-	case own != nil && now >= own.nextReadBack && !(r.isFull() && r.Consensus.GetResolved().Has(int(r.Self))):
+	case own != nil && now >= own.nextReadBack && !(r.isFull() && r.Consensus.GetResolved().Has(lattice.Slot(r.Self))):
 		addedCount, own.nextReadBack = 1, now+2*(now-own.releasedAt)
 	default:
 		return

@@ -29,8 +29,8 @@ func TestLinksStayWithinTheLimitWhileFNodesAreExempt(t *testing.T) {
 			}
 			for id := range links {
 				for _, neighbor := range ListBaseNeighbors(config, layout, genesis.Participant(id)) {
-					links[id].Add(int(neighbor))
-					links[neighbor].Add(id)
+					links[id].Add(lattice.Slot(neighbor))
+					links[neighbor].Add(lattice.Slot(id))
 				}
 			}
 			count := slices.MaxFunc(links, func(a, b lattice.Bits) int { return a.Count() - b.Count() }).Count()

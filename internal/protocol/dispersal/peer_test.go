@@ -100,7 +100,7 @@ func TestBaseNeighborsAreBoundedAndHoldEveryStripe(t *testing.T) {
 			for id := range genesis.Participant(len(config.Members)) {
 				var covered availability.StripeSet
 				for _, neighbor := range ListBaseNeighbors(config, layout, id) {
-					if covered |= layout.GetPrimaryStripes(int(neighbor)); config.IsFull(id) {
+					if covered |= layout.GetPrimaryStripes(genesis.Creator(neighbor)); config.IsFull(id) {
 						links[id], links[neighbor] = append(links[id], neighbor), append(links[neighbor], id)
 					}
 				}

@@ -24,7 +24,7 @@ func TestLightNodeSendsOneCopyAndThenOffersMore(t *testing.T) {
 	var all update.ChunkSet
 	for _, peer := range peers {
 		offer := f.getOffer(peer)
-		if offer&all != 0 || offer.Count() > 4 || offer&^update.ChunkSet(f.Layout.GetPrimaryStripes(int(peer))) != 0 {
+		if offer&all != 0 || offer.Count() > 4 || offer&^update.ChunkSet(f.Layout.GetPrimaryStripes(genesis.Creator(peer))) != 0 {
 			t.Fatalf("the offer %#x to node %d overlaps %#x, is too large, or is outside its stripes", offer, peer, all)
 		}
 		all |= offer

@@ -29,10 +29,10 @@ type Consensus interface {
 	GetUnapprovable() lattice.Bits
 	SetArriving(updates lattice.Bits)
 	CountRefusals(participant genesis.Participant) int
-	HasDeclined(creator int, participant genesis.Participant, stripe int) bool
+	HasDeclined(creator genesis.Creator, participant genesis.Participant, stripe int) bool
 	GetEnoughEndorsed(stripe int) lattice.Bits
-	CountEndorsedPieces(creator int) int
-	HasCut(creator int) bool
+	CountEndorsedPieces(creator genesis.Creator) int
+	HasCut(creator genesis.Creator) bool
 	HasForks() bool
 	GetGraceEnd() (at time.Duration, isClosed bool)
 	GetClosingProof() []byte
@@ -121,7 +121,8 @@ type roundState struct {
 	ready   *Ready
 	timing  timing.Schedule
 	// creator is -1 on a light node.
-	creator, labCount int
+	creator  genesis.Creator
+	labCount int
 
 	entries []entry // by participant
 	// order lists the participants in the order in which all nodes fetch their updates.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
@@ -54,7 +55,7 @@ func (r *Round) getRedundantLimit() resource.Limit {
 }
 
 // updateAccount refunds one copy of each new item to creator's account, and returns it.
-func (r *Round) updateAccount(creator int) *account {
+func (r *Round) updateAccount(creator genesis.Creator) *account {
 	a := r.accounts[creator]
 	a.resent.Refund(float64(r.itemBytes - a.refundedItemBytes))
 	a.redundant.Refund(float64(r.itemBytes - a.refundedItemBytes))
@@ -74,17 +75,17 @@ func (r *Round) chargeOutput(p *peer, byteCount int) {
 }
 
 // chargeInput counts cost as creator's redundant input, until refundInput.
-func (r *Round) chargeInput(creator, cost int) {
+func (r *Round) chargeInput(creator genesis.Creator, cost int) {
 	r.updateAccount(creator).redundant.Charge(r.now, r.getRedundantLimit(), float64(cost))
 }
 
-func (r *Round) refundInput(creator, byteCount int) {
+func (r *Round) refundInput(creator genesis.Creator, byteCount int) {
 	r.accounts[creator].redundant.Refund(float64(byteCount))
 }
 
 // reportExcess passes creator's debt of redundant input on to the driver, which then reads from it more slowly. A
 // disconnection would also end the transfer of its payloads.
-func (r *Round) reportExcess(creator int) {
+func (r *Round) reportExcess(creator genesis.Creator) {
 	a := r.updateAccount(creator)
 	excess := -int(a.redundant.GetBalance(r.now, r.getRedundantLimit())) - min(r.backlog.GetContinuingBytes(creator), MaxBacklogBytes)
 	if excess > 0 {
@@ -94,13 +95,13 @@ func (r *Round) reportExcess(creator int) {
 }
 
 // refusePeer ends the gossip with creator for the rest of the round.
-func (r *Round) refusePeer(creator int) {
+func (r *Round) refusePeer(creator genesis.Creator) {
 	r.accounts[creator].isFaulty = true
 	r.RemovePeer(r.now, r.config.FullNodes[creator])
 }
 
 // reportFaulty refuses the sender of an invalid item.
-func (r *Round) reportFaulty(creator int) {
+func (r *Round) reportFaulty(creator genesis.Creator) {
 	r.refusePeer(creator)
 	id := r.config.FullNodes[creator]
 	if !slices.ContainsFunc(r.output.Disconnects, func(disconnect machine.Disconnect) bool { return disconnect.Peer == id }) {
@@ -108,6 +109,6 @@ func (r *Round) reportFaulty(creator int) {
 	}
 }
 
-func (r *Round) isFaulty(creator int) bool {
+func (r *Round) isFaulty(creator genesis.Creator) bool {
 	return r.accounts[creator] != nil && r.accounts[creator].isFaulty
 }

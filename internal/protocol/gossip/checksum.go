@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -30,7 +31,7 @@ type announcedEvent struct {
 func (r *Round) addAnnouncement(list *heightList, p *peer, stream int) {
 	height := r.streams[stream].height
 	if list.add(stream, height); stream < r.creatorCount {
-		list.checksums = binary.BigEndian.AppendUint16(list.checksums, computeChecksum(&r.graph.GetEvent(stream, height).Hash, p.ownSalt))
+		list.checksums = binary.BigEndian.AppendUint16(list.checksums, computeChecksum(&r.graph.GetEvent(genesis.Creator(stream), height).Hash, p.ownSalt))
 	}
 }
 
@@ -43,7 +44,7 @@ func (r *Round) receiveAnnouncements(p *peer, batch *Batch) error {
 		if eventCount++; len(checksums) >= checksumBytes {
 			p.announced[stream] = announcedEvent{height, binary.BigEndian.Uint16(checksums)}
 			checksums = checksums[checksumBytes:]
-			r.compareChecksum(p, r.graph.GetEvent(stream, height))
+			r.compareChecksum(p, r.graph.GetEvent(genesis.Creator(stream), height))
 		}
 	})
 	if err == nil && len(checksums) > 0 {
@@ -58,7 +59,7 @@ func (r *Round) compareChecksum(p *peer, event *dag.Event) {
 		return
 	}
 	announced := p.announced[event.Creator]
-	if announced.sequence == event.Sequence && announced.checksum != computeChecksum(&event.Hash, p.salt) && !r.isForked(event.Creator) {
+	if announced.sequence == event.Sequence && announced.checksum != computeChecksum(&event.Hash, p.salt) && !r.isForked(int(event.Creator)) {
 		r.queueFetch(p, dag.BuildEventRequest(event.Creator, event.Sequence))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
@@ -14,7 +15,7 @@ import (
 // creator but the first peerCount+1 that descends from all of them.
 func (n *network) addFollowedBombs(graph *dag.Graph, bombSize, peerCount int) {
 	count, forkerCount := len(n.nodes), n.Config.FaultBound()/2
-	addEvent := func(creator int, selfParent *dag.Event, target dag.Frontier, nonce int) *dag.Event {
+	addEvent := func(creator genesis.Creator, selfParent *dag.Event, target dag.Frontier, nonce int) *dag.Event {
 		draft := dag.Draft{Creator: creator, SelfParent: selfParent, Parents: graph.SelectParents(creator, selfParent, target)}
 		if selfParent == nil {
 			draft.DecisionSignature = &signing.Signature{byte(nonce)}
@@ -29,13 +30,13 @@ func (n *network) addFollowedBombs(graph *dag.Graph, bombSize, peerCount int) {
 		for range bombSize / forkerCount {
 			previous := slices.Clone(tips)
 			for forker := count - forkerCount; forker < count; forker++ {
-				tips[forker] = addEvent(forker, previous[forker], previous, carrier)
+				tips[forker] = addEvent(genesis.Creator(forker), previous[forker], previous, carrier)
 			}
 		}
-		carriers[carrier] = addEvent(carrier, nil, tips, 0)
+		carriers[carrier] = addEvent(genesis.Creator(carrier), nil, tips, 0)
 	}
 	for creator := peerCount + 1; creator < count-2*forkerCount; creator++ {
-		addEvent(creator, nil, carriers, 0)
+		addEvent(genesis.Creator(creator), nil, carriers, 0)
 	}
 }
 

@@ -18,7 +18,7 @@ const keyAnnouncementBytes = keyPrefixBytes + checksumBytes
 // keyLink is what a Round knows about the keys of one neighbour. Indexes are those of keyTable.keys.
 type keyLink struct {
 	// knownKeys holds the indexes of the keys that it sent or announced, and requestedKeys those that it waits for.
-	knownKeys, requestedKeys lattice.Bits
+	knownKeys, requestedKeys lattice.Set[int]
 	// The first offeredKeyCount keys are sent, announced or known to it.
 	offeredKeyCount int
 	// missingKeys holds its announcements of keys that this node lacked, oldest first.
@@ -31,7 +31,7 @@ type announcedKey struct {
 }
 
 func newKeyLink(memberCount int) keyLink {
-	return keyLink{knownKeys: lattice.NewBits(maxKeysPerLab * memberCount), requestedKeys: lattice.NewBits(maxKeysPerLab * memberCount)}
+	return keyLink{knownKeys: lattice.NewSet[int](maxKeysPerLab * memberCount), requestedKeys: lattice.NewSet[int](maxKeysPerLab * memberCount)}
 }
 
 // forgetKeys discards what the Round knows about p's keys.

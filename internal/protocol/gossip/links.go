@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
@@ -98,7 +99,7 @@ func (r *Round) runLinkTimers() {
 	}
 }
 
-func (r *Round) applyLinkNote(creator int, claims []byte) {
+func (r *Round) applyLinkNote(creator genesis.Creator, claims []byte) {
 	if len(claims) == len(r.topology.GetNeighbors(creator)) && !slices.Equal(claims, r.topology.claims[creator]) {
 		r.topology.setClaims(creator, claims)
 		r.rerouteTimer.Arm(r.now + r.timing.RerouteDelay())
@@ -113,7 +114,7 @@ func (r *Round) updateDelays(p *peer) {
 }
 
 // getClaim returns what creator claims of its link to neighbor, or 0 without its link note.
-func (t *Topology) getClaim(creator, neighbor int) byte {
+func (t *Topology) getClaim(creator, neighbor genesis.Creator) byte {
 	if t.claims[creator] == nil {
 		return 0
 	}
@@ -121,7 +122,7 @@ func (t *Topology) getClaim(creator, neighbor int) byte {
 }
 
 // setClaims takes one claim for each base neighbour of creator.
-func (t *Topology) setClaims(creator int, claims []byte) {
+func (t *Topology) setClaims(creator genesis.Creator, claims []byte) {
 	t.claims[creator] = claims
 	for index, neighbor := range t.adjacency[creator] {
 		delay := max(claims[index], t.getClaim(neighbor, creator))
@@ -130,16 +131,16 @@ func (t *Topology) setClaims(creator int, claims []byte) {
 }
 
 // computeDelays returns the least delay from self through neighbor to each creator, by the Bellman-Ford algorithm with a queue.
-func (t *Topology) computeDelays(self, neighbor int, hopDelay uint32) []uint32 {
+func (t *Topology) computeDelays(self, neighbor genesis.Creator, hopDelay uint32) []uint32 {
 	delays, isQueued := slices.Repeat([]uint32{math.MaxUint32}, len(t.adjacency)), make([]bool, len(t.adjacency))
 	delays[neighbor] = hopDelay + uint32(t.linkDelays[self][slices.Index(t.adjacency[self], neighbor)])
-	for queue := append(make([]int, 0, 2*len(delays)), neighbor); len(queue) > 0; queue = queue[1:] {
+	for queue := append(make([]int, 0, 2*len(delays)), int(neighbor)); len(queue) > 0; queue = queue[1:] {
 		creator := queue[0]
 		isQueued[creator] = false
 		for index, next := range t.adjacency[creator] {
 			if delay := delays[creator] + hopDelay + uint32(t.linkDelays[creator][index]); delay < delays[next] {
 				if delays[next] = delay; !isQueued[next] {
-					isQueued[next], queue = true, append(queue, next)
+					isQueued[next], queue = true, append(queue, int(next))
 				}
 			}
 		}

@@ -21,7 +21,7 @@ func measureFinality(t testing.TB, count, liarCount int, hasPings bool) time.Dur
 	n.connectAll()
 	for index, node := range n.nodes {
 		if !hasPings || index < liarCount {
-			n.publishNote(index, noteLinks, make([]byte, len(n.topology.GetNeighbors(index))))
+			n.publishNote(index, noteLinks, make([]byte, len(n.topology.GetNeighbors(genesis.Creator(index)))))
 			node.reportTimer.Clear()
 		}
 	}
@@ -68,8 +68,8 @@ func measureSpreadAfterCrashes(t testing.TB, count int, reportsLosses bool) time
 	n.RunUntil(4 * time.Second)
 	for index := range count / 10 {
 		n.nodes[index].isFrozen = true
-		for _, neighbor := range n.topology.GetNeighbors(index) {
-			n.apply(neighbor, func(node *testNode) {
+		for _, neighbor := range n.topology.GetNeighbors(genesis.Creator(index)) {
+			n.apply(int(neighbor), func(node *testNode) {
 				if node.RemovePeer(n.Now(), genesis.Participant(index)); !reportsLosses {
 					node.reportTimer.Clear()
 				}

@@ -13,7 +13,7 @@ import (
 func TestTopologyIsSymmetricBoundedAndShallow(t *testing.T) {
 	for count, maxDistance := range map[int]uint32{4: 1, 13: 1, 14: 3, 100: 4, 1000: 4} {
 		topology := NewTopology(testnetwork.New(count, count).Config)
-		for creator := range count {
+		for creator := range genesis.Creator(count) {
 			neighbors := topology.GetNeighbors(creator)
 			eccentricity := slices.Max(topology.computeDelays(neighbors[0], creator, 1)) - 1
 			if len(neighbors) > map[bool]int{false: baseDegree, true: maxBaseDegree}[count == 1000] || slices.Contains(neighbors, creator) || eccentricity > maxDistance {

@@ -119,7 +119,7 @@ func (n *network) handleReady(node *testNode, ready Ready) {
 		for _, p := range node.peers {
 			if n.adoptsDecisions {
 				n.Schedule(3*n.delay, func() {
-					n.apply(p.creator, func(other *testNode) { n.check(other.GetConsensus().AdoptDecision(*ready.Decision)) })
+					n.apply(int(p.creator), func(other *testNode) { n.check(other.GetConsensus().AdoptDecision(*ready.Decision)) })
 				})
 			}
 		}
@@ -169,8 +169,8 @@ func (n *network) connect(first, second int) {
 }
 
 func (n *network) addBasePeers(index int) {
-	for _, other := range n.topology.GetNeighbors(index) {
-		n.addPeer(index, other)
+	for _, other := range n.topology.GetNeighbors(genesis.Creator(index)) {
+		n.addPeer(index, int(other))
 	}
 }
 

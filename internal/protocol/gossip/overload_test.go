@@ -25,7 +25,7 @@ func newSlowNodeFixture(t *testing.T) slowNodeFixture {
 	f := slowNodeFixture{n, n.nodes[0], n.nodes[1].GetConsensus().GetGraph()}
 	for range 400 {
 		for creator := 1; creator < len(n.nodes); creator++ {
-			f.addEvent(creator, false)
+			f.addEvent(genesis.Creator(creator), false)
 		}
 	}
 	for _, peer := range []genesis.Participant{1, 2} {
@@ -36,7 +36,7 @@ func newSlowNodeFixture(t *testing.T) slowNodeFixture {
 	return f
 }
 
-func (f slowNodeFixture) addEvent(creator int, isDeadline bool) []byte {
+func (f slowNodeFixture) addEvent(creator genesis.Creator, isDeadline bool) []byte {
 	envelope := f.source.Sign(dag.Draft{Creator: creator, SelfParent: f.source.GetTip(creator), Deadline: isDeadline}, f.Keys[creator])
 	_, err := f.source.AddTrusted(envelope)
 	f.check(err)
@@ -170,7 +170,7 @@ func TestBurstsOfOneNeighborPreventNoRepair(t *testing.T) {
 func TestBurstDelaysAnotherCreatorsEventByOneTurn(t *testing.T) {
 	f := newSlowNodeFixture(t)
 	for creator := 1; creator <= f.Config.FaultBound(); creator++ {
-		f.deliver(1, f.listChain(creator)...)
+		f.deliver(1, f.listChain(genesis.Creator(creator))...)
 	}
 	f.deliver(2, f.listChain(15)[0])
 	if f.tick(); f.node.GetConsensus().GetGraph().GetHeights()[15] != 1 {
@@ -178,7 +178,7 @@ func TestBurstDelaysAnotherCreatorsEventByOneTurn(t *testing.T) {
 	}
 }
 
-func (f slowNodeFixture) listChain(creator int) [][]byte {
+func (f slowNodeFixture) listChain(creator genesis.Creator) [][]byte {
 	return slices.DeleteFunc(f.listEnvelopes(), func(envelope []byte) bool {
 		other, _, _ := dag.PeekPosition(envelope)
 		return other != creator

@@ -13,7 +13,7 @@ import (
 // peer is what a Round knows about one neighbour. Slices and bit sets are indexed by stream.
 type peer struct {
 	id      genesis.Participant
-	creator int
+	creator genesis.Creator
 	account *account
 	// isBase is false for a rotating neighbour, whose link is short-lived.
 	isBase bool
@@ -23,10 +23,10 @@ type peer struct {
 	reliability
 	ping
 
-	claimed       []uint32         // The heights that it announced or sent.
-	sent          []uint32         // The heights up to which it needs nothing.
-	subscriptions lattice.Bits     // By creator.
-	announced     []announcedEvent // By creator.
+	claimed       []uint32           // The heights that it announced or sent.
+	sent          []uint32           // The heights up to which it needs nothing.
+	subscriptions lattice.CreatorSet // By creator.
+	announced     []announcedEvent   // By creator.
 	// salt is that of its checksums, and ownSalt that of the checksums that it is sent.
 	salt, ownSalt uint64
 	keyLink
@@ -34,9 +34,9 @@ type peer struct {
 	// Output for the next batch.
 	handshake            Batch_Handshake
 	subscriptionsChanged bool
-	unsent               lattice.Bits // Streams of which to send the items above sent.
-	unannounced          lattice.Bits
-	unrequested          lattice.Bits
+	unsent               lattice.Set[int] // Streams of which to send the items above sent.
+	unannounced          lattice.Set[int]
+	unrequested          lattice.Set[int]
 	sentProofCount       int // Of Round.forkProofs.
 	fetchRequests        [][]byte
 	unansweredFetches    [][]byte
@@ -64,13 +64,14 @@ func (r *Round) AddPeer(now time.Duration, id genesis.Participant) {
 		isBase: slices.Contains(r.topology.GetNeighbors(r.self), creator), ping: ping{nonce: binary.BigEndian.Uint64(salt[8:]) | 1},
 		claimed: make([]uint32, streamCount), sent: make([]uint32, streamCount),
 		announced: make([]announcedEvent, r.creatorCount), ownSalt: binary.BigEndian.Uint64(salt[:]),
-		subscriptions: lattice.NewBits(r.creatorCount), keyLink: newKeyLink(len(r.config.Members)),
-		unsent: lattice.NewBits(streamCount), unannounced: lattice.NewBits(streamCount), unrequested: lattice.NewBits(streamCount),
+		subscriptions: lattice.NewCreatorSet(r.creatorCount), keyLink: newKeyLink(len(r.config.Members)),
+		unsent: lattice.NewSet[int](streamCount), unannounced: lattice.NewSet[int](streamCount), unrequested: lattice.NewSet[int](streamCount),
 	}
 	r.updateDelays(p)
 	r.peers = append(r.peers, p)
 	r.peersByCreator[creator] = p
-	for creator, route := range r.routes {
+	for index, route := range r.routes {
+		creator := genesis.Creator(index)
 		if route.upstream == nil || !route.repaired && r.rankUpstream(p, creator) < r.rankUpstream(route.upstream, creator) {
 			r.setUpstream(creator, p, false)
 		}

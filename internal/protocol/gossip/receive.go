@@ -32,7 +32,7 @@ func (r *Round) Receive(now time.Duration, id genesis.Participant, message []byt
 	return nil
 }
 
-func (r *Round) receiveMessage(creator int, message []byte) error {
+func (r *Round) receiveMessage(creator genesis.Creator, message []byte) error {
 	p := r.peersByCreator[creator]
 	if p == nil {
 		if r.isFaulty(creator) {
@@ -120,10 +120,10 @@ func (r *Round) receiveHandshake(p *peer, handshake Batch_Handshake) {
 func (r *Round) receiveItems(p *peer, batch *Batch) error {
 	for _, envelope := range batch.Events {
 		creator, sequence, ok := dag.PeekPosition(envelope)
-		if !ok || creator >= r.creatorCount {
+		if !ok || int(creator) >= r.creatorCount {
 			return fmt.Errorf("event envelope of %d bytes has no valid creator and sequence", len(envelope))
 		}
-		if r.recordDelivery(p, creator, sequence); !r.backlog.Push(p.creator, envelope) {
+		if r.recordDelivery(p, int(creator), sequence); !r.backlog.Push(p.creator, envelope) {
 			r.applyReceipt(p.creator, dag.Receipt{Duplicate: 1})
 		}
 	}
@@ -152,12 +152,12 @@ func (r *Round) receiveSubscriptions(p *peer, bitmap []byte) error {
 	if len(bitmap) == 0 {
 		return nil
 	}
-	subscriptions := lattice.NewBits(r.creatorCount)
+	subscriptions := lattice.NewCreatorSet(r.creatorCount)
 	if !subscriptions.ParseBitmap(bitmap, r.creatorCount) {
 		return fmt.Errorf("subscription bitmap of %d bytes does not fit %d creators", len(bitmap), r.creatorCount)
 	}
 	for creator := range subscriptions.Without(p.subscriptions).All() {
-		for stream := creator; stream < len(r.streams); stream += r.creatorCount {
+		for stream := int(creator); stream < len(r.streams); stream += r.creatorCount {
 			r.markUnsent(p, stream)
 		}
 	}
@@ -204,7 +204,7 @@ func (r *Round) processInbox() {
 }
 
 // applyReceipt reports false if source sent an invalid event.
-func (r *Round) applyReceipt(source int, receipt dag.Receipt) bool {
+func (r *Round) applyReceipt(source genesis.Creator, receipt dag.Receipt) bool {
 	r.statistics.ItemsReceived += receipt.New + receipt.Duplicate
 	r.statistics.DuplicateItems += receipt.Duplicate
 	r.refundInput(source, receipt.NewBytes)

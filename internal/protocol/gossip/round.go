@@ -28,7 +28,7 @@ type Round struct {
 	config       *genesis.Config
 	number       uint64
 	options      Options
-	self         int // This node's creator index.
+	self         genesis.Creator // This node's creator index.
 	creatorCount int
 	topology     *Topology
 	timing       timing.Schedule
@@ -284,7 +284,7 @@ func (r *Round) appendEvents(events []*dag.Event) {
 	for _, event := range events {
 		size := r.graph.GetEnvelopeSize(event)
 		if event.FirstBranch && event.Sequence == r.streams[event.Creator].height+1 {
-			r.extendStream(event.Creator, size)
+			r.extendStream(int(event.Creator), size)
 			for _, p := range r.peers {
 				r.compareChecksum(p, event)
 			}
@@ -301,7 +301,7 @@ func (r *Round) extendStream(stream, size int) {
 	r.countItem(size)
 	creator := stream % r.creatorCount
 	for _, p := range r.peers {
-		if p.subscriptions.Has(creator) {
+		if p.subscriptions.Has(genesis.Creator(creator)) {
 			r.markUnsent(p, stream)
 		} else {
 			p.unannounced.Add(stream)
@@ -318,13 +318,15 @@ func (r *Round) countItem(size int) {
 // getHeldHeight is the stream's height including the events that wait for verification or for their parents.
 func (r *Round) getHeldHeight(stream int) uint32 {
 	if stream < r.creatorCount {
-		return r.backlog.GetReceivedHeight(stream)
+		return r.backlog.GetReceivedHeight(genesis.Creator(stream))
 	}
 	return r.streams[stream].height
 }
 
 // isForked reports whether a stream holds the events of a known forker, which travel only when fetched by hash.
-func (r *Round) isForked(stream int) bool { return stream < r.creatorCount && r.graph.IsForker(stream) }
+func (r *Round) isForked(stream int) bool {
+	return stream < r.creatorCount && r.graph.IsForker(genesis.Creator(stream))
+}
 
 // isClosed reports whether this node needs no further item of a stream. A certified round ignores events.
 func (r *Round) isClosed(stream int) bool {

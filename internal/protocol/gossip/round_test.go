@@ -97,7 +97,7 @@ func TestRoutesFollowRemovedPeers(t *testing.T) {
 	n.RunUntil(time.Second)
 	for _, other := range n.topology.GetNeighbors(0)[1:] {
 		n.apply(0, func(node *testNode) { node.RemovePeer(n.Now(), genesis.Participant(other)) })
-		n.apply(other, func(node *testNode) { node.RemovePeer(n.Now(), 0) })
+		n.apply(int(other), func(node *testNode) { node.RemovePeer(n.Now(), 0) })
 	}
 	for index := range n.nodes {
 		n.publishNote(index, NoteOnline, nil)
@@ -198,7 +198,7 @@ func TestBadlySignedCopyDoesNotHideTheRealItem(t *testing.T) {
 
 // getFirstSignature returns the signature of a node's first event.
 func getFirstSignature(node *testNode) []byte {
-	signature := node.GetConsensus().GetGraph().GetClaim(node.GetConsensus().GetGraph().GetEvent(node.index, 1)).Signature
+	signature := node.GetConsensus().GetGraph().GetClaim(node.GetConsensus().GetGraph().GetEvent(genesis.Creator(node.index), 1)).Signature
 	return signature[:]
 }
 
@@ -211,7 +211,7 @@ func TestForkIsResolvedAndItsProofSpreads(t *testing.T) {
 		twin := n.newNode(0)
 		header := certificate.Header{Round: 1, PayloadHash: signing.Hash{byte(index)}}
 		n.check(twin.GetConsensus().AddHeader(n.Now(), header.Sign(n.Config.NetworkID, n.Keys[0])))
-		n.send(0, victim, EncodeBatch(1, &Batch{Events: [][]byte{twin.GetConsensus().GetGraph().GetEnvelope(twin.Ready().Events[0])}}))
+		n.send(0, int(victim), EncodeBatch(1, &Batch{Events: [][]byte{twin.GetConsensus().GetGraph().GetEnvelope(twin.Ready().Events[0])}}))
 	}
 	n.publishAll(time.Second)
 	n.RunUntil(testDeadline + 5*time.Second)
@@ -383,11 +383,11 @@ func measureRound(b *testing.B, count, frozenCount int) {
 func (node *testNode) addEmptyEvent() {
 	graph := node.GetConsensus().GetGraph()
 	tips := make(dag.Frontier, node.creatorCount)
-	for creator := range tips {
+	for creator := range genesis.Creator(len(tips)) {
 		tips[creator] = graph.GetTip(creator)
 	}
-	parents := graph.SelectParents(node.index, tips[node.index], tips)
-	node.GetConsensus().GetAuthor().AddEvent(graph, dag.Draft{Creator: node.index, SelfParent: tips[node.index], Parents: parents})
+	parents := graph.SelectParents(genesis.Creator(node.index), tips[node.index], tips)
+	node.GetConsensus().GetAuthor().AddEvent(graph, dag.Draft{Creator: genesis.Creator(node.index), SelfParent: tips[node.index], Parents: parents})
 }
 
 func TestLongBacklogIsSentInTopologicalOrder(t *testing.T) {

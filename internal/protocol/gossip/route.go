@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -24,7 +25,7 @@ type reliability struct {
 
 // rankUpstream orders the neighbours as sources for a creator: those that deliver, base neighbours,
 // by delay, then pseudo-randomly to balance the load.
-func (r *Round) rankUpstream(p *peer, creator int) uint64 {
+func (r *Round) rankUpstream(p *peer, creator genesis.Creator) uint64 {
 	mixed := (uint64(p.creator)<<32 ^ uint64(creator)<<16 ^ uint64(r.self)) * 0x9e3779b97f4a7c15
 	mixed = (mixed ^ mixed>>29) * 0xbf58476d1ce4e5b9
 	rank := mixed >> 32
@@ -41,7 +42,8 @@ func (r *Round) rankUpstream(p *peer, creator int) uint64 {
 
 // reselectUpstreams moves the selected subscriptions to the best-ranked neighbours.
 func (r *Round) reselectUpstreams(isSelected func(route) bool) {
-	for creator, route := range r.routes {
+	for index, route := range r.routes {
+		creator := genesis.Creator(index)
 		if !isSelected(route) {
 			continue
 		}
@@ -56,7 +58,7 @@ func (r *Round) reselectUpstreams(isSelected func(route) bool) {
 }
 
 // setUpstream moves the subscription to a creator to p, which may be nil.
-func (r *Round) setUpstream(creator int, p *peer, repaired bool) {
+func (r *Round) setUpstream(creator genesis.Creator, p *peer, repaired bool) {
 	previous := r.routes[creator].upstream
 	if creator == r.self || previous == p {
 		return
@@ -68,7 +70,7 @@ func (r *Round) setUpstream(creator int, p *peer, repaired bool) {
 	if p != nil {
 		p.subscriptionsChanged = true
 		// p may not know the current heights, and would push items that this node holds.
-		for stream := creator; stream < len(r.streams); stream += r.creatorCount {
+		for stream := int(creator); stream < len(r.streams); stream += r.creatorCount {
 			if r.getHeldHeight(stream) > 0 {
 				p.unrequested.Add(stream)
 			}
@@ -143,7 +145,7 @@ func (r *Round) recordDelivery(p *peer, stream int, sequence uint32) {
 	} else {
 		p.failureCount = 0
 		if pending := r.streams[stream].repair; pending != nil && slices.Contains(pending.requested, p) {
-			r.setUpstream(stream%r.creatorCount, p, true)
+			r.setUpstream(genesis.Creator(stream%r.creatorCount), p, true)
 		}
 	}
 	r.recordClaim(p, stream, sequence)
@@ -186,7 +188,7 @@ func (r *Round) advanceRepair(pending *repair) bool {
 		pending.requested[count-1].failureCount++
 	}
 	// A node that cannot verify the events that it has, or would not keep further ones, requests none.
-	canTakeMore := pending.stream >= r.creatorCount || !r.backlog.IsBehind() && r.backlog.HasCapacity(pending.stream)
+	canTakeMore := pending.stream >= r.creatorCount || !r.backlog.IsBehind() && r.backlog.HasCapacity(genesis.Creator(pending.stream))
 	overdue := held < min(pending.target, highest) && canTakeMore
 	pending.target = highest
 	return !overdue || r.requestRepair(pending)

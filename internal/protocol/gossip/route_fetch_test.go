@@ -17,14 +17,14 @@ func TestFetchRetriesPreferClaimantsAndReachEveryNeighbor(t *testing.T) {
 		n.check(node.Receive(0, neighbor, EncodeBatch(1, &Batch{Handshake: Batch_HANDSHAKE_HELLO})))
 	}
 	for _, claimant := range []int{2, 5} {
-		node.recordClaim(node.peersByCreator[claimant], descendant.Creator, descendant.Sequence)
+		node.recordClaim(node.peersByCreator[claimant], int(descendant.Creator), descendant.Sequence)
 	}
 	var targets []int
 	for attempt := range 19 {
 		node.routeFetch(dag.Request{Route: dag.Route{Source: 2, Attempt: attempt, Descendant: descendant}})
 		for _, p := range node.peers {
 			if len(p.fetchRequests) > 0 {
-				targets, p.fetchRequests = append(targets, p.creator), nil
+				targets, p.fetchRequests = append(targets, int(p.creator)), nil
 			}
 		}
 	}

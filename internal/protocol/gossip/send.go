@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
@@ -101,10 +102,10 @@ func (r *Round) writeHandshake(out *outbox) {
 }
 
 func (r *Round) encodeSubscriptions(p *peer) []byte {
-	creators := lattice.NewBits(r.creatorCount)
+	creators := lattice.NewCreatorSet(r.creatorCount)
 	for creator, route := range r.routes {
 		if route.upstream == p {
-			creators.Add(creator)
+			creators.Add(genesis.Creator(creator))
 		}
 	}
 	return creators.AppendBitmap(nil, r.creatorCount)
@@ -138,7 +139,7 @@ func (r *Round) writeItems(out *outbox) {
 		p.unsent.Remove(stream)
 		if stream < r.creatorCount {
 			for height := p.sent[stream]; height < s.height && !r.isForked(stream); height++ {
-				event := r.graph.GetEvent(stream, height+1)
+				event := r.graph.GetEvent(genesis.Creator(stream), height+1)
 				if events = append(events, event); height-p.sent[stream] == window {
 					firstOmitted = min(firstOmitted, event.Index)
 					break
@@ -156,7 +157,7 @@ func (r *Round) writeItems(out *outbox) {
 	slices.SortFunc(events, func(first, second *dag.Event) int { return cmp.Compare(first.Index, second.Index) })
 	for _, event := range events {
 		if out.budget <= 0 || event.Index >= firstOmitted {
-			r.markUnsent(p, event.Creator)
+			r.markUnsent(p, int(event.Creator))
 			continue
 		}
 		envelope := r.graph.GetEnvelope(event)

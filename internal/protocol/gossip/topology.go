@@ -21,23 +21,23 @@ const (
 // participant numbers only, so a roster change moves few edges.
 // A Topology also keeps, from round to round, what one node knows about the delays of the links.
 type Topology struct {
-	adjacency [][]int // By creator index.
+	adjacency [][]genesis.Creator // By creator index.
 	// claims holds the body of each creator's newest link note, or nil.
 	claims [][]byte
 	// linkDelays holds the greater of the two ends' claims, in the order of adjacency.
 	linkDelays [][maxBaseDegree]byte
 	// roundTrips holds this node's measurements, by creator index.
-	roundTrips map[int]time.Duration
+	roundTrips map[genesis.Creator]time.Duration
 }
 
 // NewTopology returns the base graph of config.
 func NewTopology(config *genesis.Config) *Topology {
 	count := len(config.FullNodes)
-	t := &Topology{adjacency: make([][]int, count)}
+	t := &Topology{adjacency: make([][]genesis.Creator, count)}
 	if t.isComplete() {
 		for first := range count {
 			for second := range first {
-				t.addEdge(first, second)
+				t.addEdge(genesis.Creator(first), genesis.Creator(second))
 			}
 		}
 	} else {
@@ -56,17 +56,17 @@ func NewTopology(config *genesis.Config) *Topology {
 }
 
 // shuffleCreators returns the creator indexes, ordered by the digest of seed and the participant number.
-func shuffleCreators(config *genesis.Config, seed signing.Message) []int {
-	order := make([]int, len(config.FullNodes))
+func shuffleCreators(config *genesis.Config, seed signing.Message) []genesis.Creator {
+	order := make([]genesis.Creator, len(config.FullNodes))
 	digests := make([]signing.Hash, len(order))
 	for creator, participant := range config.FullNodes {
-		order[creator], digests[creator] = creator, seed.Uint32(uint32(participant)).Digest()
+		order[creator], digests[creator] = genesis.Creator(creator), seed.Uint32(uint32(participant)).Digest()
 	}
-	slices.SortFunc(order, func(first, second int) int { return bytes.Compare(digests[first][:], digests[second][:]) })
+	slices.SortFunc(order, func(first, second genesis.Creator) int { return bytes.Compare(digests[first][:], digests[second][:]) })
 	return order
 }
 
-func (t *Topology) addEdge(first, second int) {
+func (t *Topology) addEdge(first, second genesis.Creator) {
 	if !slices.Contains(t.adjacency[first], second) {
 		t.adjacency[first] = append(t.adjacency[first], second)
 		t.adjacency[second] = append(t.adjacency[second], first)
@@ -74,12 +74,14 @@ func (t *Topology) addEdge(first, second int) {
 }
 
 // GetNeighbors returns the creator indexes of a creator's base neighbours. The caller must not modify them.
-func (t *Topology) GetNeighbors(creator int) []int { return t.adjacency[creator] }
+func (t *Topology) GetNeighbors(creator genesis.Creator) []genesis.Creator {
+	return t.adjacency[creator]
+}
 
 func (t *Topology) isComplete() bool { return len(t.adjacency) <= baseDegree+1 }
 
 // copyGraph returns a Topology that shares t's graph and knows no delays.
 func (t *Topology) copyGraph() *Topology {
 	count := len(t.adjacency)
-	return &Topology{adjacency: t.adjacency, claims: make([][]byte, count), linkDelays: make([][maxBaseDegree]byte, count), roundTrips: map[int]time.Duration{}}
+	return &Topology{adjacency: t.adjacency, claims: make([][]byte, count), linkDelays: make([][maxBaseDegree]byte, count), roundTrips: map[genesis.Creator]time.Duration{}}
 }

@@ -4,68 +4,85 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
-// Bits is a fixed-size set of slots. Operands of one operation have equal length.
-type Bits []uint64
+// Slot is a position in a Vector: a participant's number, or one of the two that follow the last participant.
+type Slot int
 
-// NewBits returns an empty set with room for slotCount slots.
-func NewBits(slotCount int) Bits { return make(Bits, (slotCount+63)/64) }
+// Set is a bitmap of a fixed size. Operands of one operation have equal length.
+type Set[T ~int] []uint64
 
-// Has reports whether slot is in the set. A nil set is empty.
-func (b Bits) Has(slot int) bool { return b != nil && b[slot>>6]>>(slot&63)&1 != 0 }
+// The sets of slots and of creators.
+type (
+	Bits       = Set[Slot]
+	CreatorSet = Set[genesis.Creator]
+)
 
-// Word returns the slots from 64*index on. A nil set is empty.
-func (b Bits) Word(index int) uint64 {
+// NewSet returns an empty set for elements below size.
+func NewSet[T ~int](size int) Set[T] { return make(Set[T], (size+63)/64) }
+
+// NewBits returns an empty set for slotCount slots.
+func NewBits(slotCount int) Bits { return NewSet[Slot](slotCount) }
+
+// NewCreatorSet returns an empty set for creatorCount creators.
+func NewCreatorSet(creatorCount int) CreatorSet { return NewSet[genesis.Creator](creatorCount) }
+
+// Has reports whether element is in the set. A nil set is empty.
+func (b Set[T]) Has(element T) bool { return b != nil && b[element>>6]>>(element&63)&1 != 0 }
+
+// Word returns the elements from 64*index on. A nil set is empty.
+func (b Set[T]) Word(index int) uint64 {
 	if b == nil {
 		return 0
 	}
 	return b[index]
 }
 
-// Add inserts slot.
-func (b Bits) Add(slot int) { b[slot>>6] |= 1 << (slot & 63) }
+// Add inserts element.
+func (b Set[T]) Add(element T) { b[element>>6] |= 1 << (element & 63) }
 
-// Remove deletes slot.
-func (b Bits) Remove(slot int) { b[slot>>6] &^= 1 << (slot & 63) }
+// Remove deletes element.
+func (b Set[T]) Remove(element T) { b[element>>6] &^= 1 << (element & 63) }
 
-// AddAll inserts every slot of other, which may be nil.
-func (b Bits) AddAll(other Bits) {
+// AddAll inserts every element of other, which may be nil.
+func (b Set[T]) AddAll(other Set[T]) {
 	for index, word := range other {
 		b[index] |= word
 	}
 }
 
 // Clone returns a copy.
-func (b Bits) Clone() Bits { return slices.Clone(b) }
+func (b Set[T]) Clone() Set[T] { return slices.Clone(b) }
 
-// RemoveAll deletes every slot of other, which may be nil.
-func (b Bits) RemoveAll(other Bits) {
+// RemoveAll deletes every element of other, which may be nil.
+func (b Set[T]) RemoveAll(other Set[T]) {
 	for index, word := range other {
 		b[index] &^= word
 	}
 }
 
-// Intersect returns a new set of the slots that are also in other.
-func (b Bits) Intersect(other Bits) Bits {
-	result := make(Bits, len(b))
+// Intersect returns a new set of the elements that are also in other.
+func (b Set[T]) Intersect(other Set[T]) Set[T] {
+	result := make(Set[T], len(b))
 	for index, word := range other {
 		result[index] = b[index] & word
 	}
 	return result
 }
 
-// AppendBitmap appends the first slotCount slots, rounded up to whole bytes. Slot i is bit i%8 of byte i/8.
-func (b Bits) AppendBitmap(data []byte, slotCount int) []byte {
-	for index := range (slotCount + 7) / 8 {
+// AppendBitmap appends the first size elements, rounded up to whole bytes. Element i is bit i%8 of byte i/8.
+func (b Set[T]) AppendBitmap(data []byte, size int) []byte {
+	for index := range (size + 7) / 8 {
 		data = append(data, byte(b[index/8]>>(index%8*8)))
 	}
 	return data
 }
 
-// ParseBitmap is the inverse of AppendBitmap. It reports false if bitmap has another length or a slot from slotCount on.
-func (b Bits) ParseBitmap(bitmap []byte, slotCount int) bool {
-	if len(bitmap) != (slotCount+7)/8 || slotCount%8 != 0 && bitmap[slotCount/8]>>(slotCount%8) != 0 {
+// ParseBitmap is the inverse of AppendBitmap. It reports false if bitmap has another length or an element from size on.
+func (b Set[T]) ParseBitmap(bitmap []byte, size int) bool {
+	if len(bitmap) != (size+7)/8 || size%8 != 0 && bitmap[size/8]>>(size%8) != 0 {
 		return false
 	}
 	clear(b)
@@ -75,8 +92,8 @@ func (b Bits) ParseBitmap(bitmap []byte, slotCount int) bool {
 	return true
 }
 
-// Without returns a new set of the slots that are in none of others.
-func (b Bits) Without(others ...Bits) Bits {
+// Without returns a new set of the elements that are in none of others.
+func (b Set[T]) Without(others ...Set[T]) Set[T] {
 	result := b.Clone()
 	for _, other := range others {
 		result.RemoveAll(other)
@@ -84,8 +101,8 @@ func (b Bits) Without(others ...Bits) Bits {
 	return result
 }
 
-// IsSubset reports whether every slot of b is in other.
-func (b Bits) IsSubset(other Bits) bool {
+// IsSubset reports whether every element of b is in other.
+func (b Set[T]) IsSubset(other Set[T]) bool {
 	for index, word := range b {
 		if word&^other[index] != 0 {
 			return false
@@ -94,8 +111,8 @@ func (b Bits) IsSubset(other Bits) bool {
 	return true
 }
 
-// Count returns the number of slots in the set.
-func (b Bits) Count() int {
+// Count returns the number of elements in the set.
+func (b Set[T]) Count() int {
 	count := 0
 	for _, word := range b {
 		count += bits.OnesCount64(word)
@@ -103,17 +120,17 @@ func (b Bits) Count() int {
 	return count
 }
 
-// IsEmpty reports whether the set has no slot.
-func (b Bits) IsEmpty() bool {
+// IsEmpty reports whether the set has no element.
+func (b Set[T]) IsEmpty() bool {
 	return !slices.ContainsFunc(b, func(word uint64) bool { return word != 0 })
 }
 
-// All iterates over the slots in ascending order.
-func (b Bits) All() iter.Seq[int] {
-	return func(yield func(int) bool) {
+// All iterates over the elements in ascending order.
+func (b Set[T]) All() iter.Seq[T] {
+	return func(yield func(T) bool) {
 		for index, word := range b {
 			for ; word != 0; word &= word - 1 {
-				if !yield(index<<6 + bits.TrailingZeros64(word)) {
+				if !yield(T(index<<6 + bits.TrailingZeros64(word))) {
 					return
 				}
 			}

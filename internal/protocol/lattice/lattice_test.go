@@ -26,13 +26,13 @@ func TestCounterMatchesIntegers(t *testing.T) {
 
 func drawVector(random *rand.Rand, space *Space, hasConflicts bool) *Vector {
 	builder := space.NewBuilder()
-	for slot := range space.slotCount {
+	for slot := range Slot(space.slotCount) {
 		value := Value{Level: Accept}
-		if slot >= space.GetChangeSlot() || random.IntN(3) == 0 {
-			if value.Level = Level(random.IntN(4)); slot >= space.GetChangeSlot() {
+		if int(slot) >= int(space.GetChangeSlot()) || random.IntN(3) == 0 {
+			if value.Level = Level(random.IntN(4)); int(slot) >= int(space.GetChangeSlot()) {
 				value.Level &= Accept
 			}
-			if value.Level == Accept && (hasConflicts || slot >= space.GetChangeSlot()) {
+			if value.Level == Accept && (hasConflicts || int(slot) >= int(space.GetChangeSlot())) {
 				value.Variant = random.IntN(1 + random.IntN(9))
 			}
 		}
@@ -44,7 +44,7 @@ func drawVector(random *rand.Rand, space *Space, hasConflicts bool) *Vector {
 func TestVectorOperationsMatchScalarOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	for trial := range 600 {
-		space := NewSpace(60+random.IntN(80), func(_, first, second int) bool { return first > second })
+		space := NewSpace(60+random.IntN(80), func(_ Slot, first, second int) bool { return first > second })
 		vectors := []*Vector{drawVector(random, space, trial%2 == 0)}
 		for range random.IntN(8) {
 			vectors = append(vectors, vectors[0], drawVector(random, space, trial%2 == 0))
@@ -56,7 +56,7 @@ func TestVectorOperationsMatchScalarOnes(t *testing.T) {
 		}
 		threshold := len(vectors)/2 + 1 + random.IntN(3)
 		majority := space.FindMajority(vectors, threshold)
-		for slot := range space.slotCount {
+		for slot := range Slot(space.slotCount) {
 			expectedJoin, expectedMajority, counts := Value{}, Value{Level: Undefined}, map[Value]int{}
 			for _, vector := range vectors {
 				value := vector.Get(slot)
@@ -87,8 +87,8 @@ func TestTallyMatchesIntegers(t *testing.T) {
 			kept, threshold := Bits{^uint64(0), ^uint64(0)}, counts[random.IntN(128)]+random.IntN(2)
 			tally.KeepAtLeast(kept, threshold)
 			for slot, count := range counts {
-				if kept.Has(slot) != (count >= threshold) {
-					t.Fatalf("KeepAtLeast(%d) keeps a count of %d: %t", threshold, count, kept.Has(slot))
+				if kept.Has(Slot(slot)) != (count >= threshold) {
+					t.Fatalf("KeepAtLeast(%d) keeps a count of %d: %t", threshold, count, kept.Has(Slot(slot)))
 				}
 			}
 		}

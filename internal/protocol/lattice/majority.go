@@ -60,7 +60,7 @@ func (s *Space) FindMajority(vectors []*Vector, threshold int) *Vector {
 		mismatches.AddComplement(matches)
 	}
 	undefined := s.NewBits()
-	for slot := range s.slotCount {
+	for slot := range Slot(s.slotCount) {
 		undefined.Add(slot)
 	}
 	mismatches.KeepAtLeast(undefined, max(maxDissent+1, 0))

@@ -71,7 +71,7 @@ func (v *Vector) AtLeast(level Level) Bits { return v.getPlane(int(level) - 1) }
 func (v *Vector) GetUndefinedSlots() Bits { return v.getPlane(planeUndefined) }
 
 // Get returns the value of slot.
-func (v *Vector) Get(slot int) Value {
+func (v *Vector) Get(slot Slot) Value {
 	if v.GetUndefinedSlots().Has(slot) {
 		return Value{Level: Undefined}
 	}
@@ -93,7 +93,7 @@ func (v *Vector) Get(slot int) Value {
 // allocation, so that a pass over n parents handles each distinct one once.
 type Space struct {
 	slotCount, wordCount int
-	prefers              func(slot, first, second int) bool
+	prefers              func(slot Slot, first, second int) bool
 	interned             map[uint64]*Vector
 	epoch                uint64
 	// hasConflicts says that some participant has a second variant.
@@ -102,7 +102,7 @@ type Space struct {
 
 // NewSpace returns a Space with one slot per participant, the change slot and the seed slot.
 // prefers is a strict total order on the variants of each of the last two.
-func NewSpace(participantCount int, prefers func(slot, first, second int) bool) *Space {
+func NewSpace(participantCount int, prefers func(slot Slot, first, second int) bool) *Space {
 	slotCount := participantCount + orderedSlotCount
 	return &Space{slotCount: slotCount, wordCount: len(NewBits(slotCount)), prefers: prefers, interned: map[uint64]*Vector{}}
 }
@@ -110,10 +110,10 @@ func NewSpace(participantCount int, prefers func(slot, first, second int) bool) 
 const orderedSlotCount = 2
 
 // GetChangeSlot returns the index of the change slot, which equals the participant count.
-func (s *Space) GetChangeSlot() int { return s.slotCount - orderedSlotCount }
+func (s *Space) GetChangeSlot() Slot { return Slot(s.slotCount - orderedSlotCount) }
 
 // GetSeedSlot returns the index of the seed slot, which is the last.
-func (s *Space) GetSeedSlot() int { return s.slotCount - 1 }
+func (s *Space) GetSeedSlot() Slot { return Slot(s.slotCount - 1) }
 
 // NewBits returns an empty set of this Space's slots.
 func (s *Space) NewBits() Bits { return NewBits(s.slotCount) }
@@ -151,12 +151,12 @@ func (b *Builder) growPlanes(planeCount int) {
 }
 
 // Set overwrites the value of slot.
-func (b *Builder) Set(slot int, value Value) {
+func (b *Builder) Set(slot Slot, value Value) {
 	b.invalidateVisits()
 	b.writeValue(slot, value)
 }
 
-func (b *Builder) writeValue(slot int, value Value) {
+func (b *Builder) writeValue(slot Slot, value Value) {
 	if value.Variant > 0 && slot < b.space.GetChangeSlot() {
 		b.space.hasConflicts = true
 	}
@@ -175,11 +175,11 @@ func (b *Builder) writeValue(slot int, value Value) {
 }
 
 // JoinValue joins value into slot.
-func (b *Builder) JoinValue(slot int, value Value) {
+func (b *Builder) JoinValue(slot Slot, value Value) {
 	b.Set(slot, b.space.joinValues(slot, b.Get(slot), value))
 }
 
-func (s *Space) joinValues(slot int, first, second Value) Value {
+func (s *Space) joinValues(slot Slot, first, second Value) Value {
 	switch {
 	case first.Level > second.Level || first == second:
 		return first
@@ -212,7 +212,7 @@ func (b *Builder) Raise(other *Vector) bool {
 func (b *Builder) joinUnvisited(other *Vector) {
 	var ordered [orderedSlotCount]Value
 	for index := range ordered {
-		if slot := b.space.GetChangeSlot() + index; other.AtLeast(Accept).Has(slot) {
+		if slot := b.space.GetChangeSlot() + Slot(index); other.AtLeast(Accept).Has(slot) {
 			ordered[index] = b.space.joinValues(slot, b.Get(slot), other.Get(slot))
 		}
 	}
@@ -223,7 +223,7 @@ func (b *Builder) joinUnvisited(other *Vector) {
 	}
 	for index, value := range ordered {
 		if value.Level == Accept {
-			b.writeValue(b.space.GetChangeSlot()+index, value)
+			b.writeValue(b.space.GetChangeSlot()+Slot(index), value)
 		}
 	}
 }

@@ -145,8 +145,8 @@ func (f *fixture) addDeadlineEvents() {
 			RoundContext: f.round.RoundContext, Layout: f.round.layout, Self: genesis.Participant(creator), Key: f.Keys[creator],
 		})
 		body := dag.Body{Headers: []certificate.Header{f.signHeader(3), f.signHeader(4)}}
-		envelope := peer.GetGraph().Sign(dag.Draft{Creator: creator, Deadline: true, Body: body}, f.Keys[creator])
-		f.round.consensus.AddBatches(f.now, []dag.Batch{{Source: creator, Envelopes: [][]byte{envelope}}})
+		envelope := peer.GetGraph().Sign(dag.Draft{Creator: genesis.Creator(creator), Deadline: true, Body: body}, f.Keys[creator])
+		f.round.consensus.AddBatches(f.now, []dag.Batch{{Source: genesis.Creator(creator), Envelopes: [][]byte{envelope}}})
 	}
 }
 

@@ -33,7 +33,7 @@ type Evaluator struct {
 
 // wave holds the vote of the first admitted confirm witness of each creator.
 type wave struct {
-	hasConfirmed lattice.Bits
+	hasConfirmed lattice.CreatorSet
 	confirms     []*lattice.Vector
 	talliedCount int
 }
@@ -66,7 +66,7 @@ func (e *Evaluator) AddWitness(witness *dag.Event, frontier dag.Frontier) {
 		strong := e.graph.Space.FindMajority(e.collectVotes(frontier, layer-1), e.quorum)
 		e.votes[witness.Index] = strong
 		if layer/2 == len(e.waves) {
-			e.waves = append(e.waves, &wave{hasConfirmed: lattice.NewBits(len(frontier))})
+			e.waves = append(e.waves, &wave{hasConfirmed: lattice.NewCreatorSet(len(frontier))})
 		}
 		if wave := e.waves[layer/2]; !wave.hasConfirmed.Has(witness.Creator) {
 			wave.hasConfirmed.Add(witness.Creator)
@@ -169,12 +169,12 @@ func ComputeRanks(context certificate.RoundContext, waveIndex int) []int {
 	if !config.Settings.Has(genesis.RuleSeed) {
 		prefix = signing.NewMessage("rank", config.NetworkID)
 	}
-	keys, order := make([]signing.Hash, len(config.FullNodes)), make([]int, len(config.FullNodes))
-	for creator := range keys {
+	keys, order := make([]signing.Hash, len(config.FullNodes)), make([]genesis.Creator, len(config.FullNodes))
+	for creator := range genesis.Creator(len(keys)) {
 		keys[creator] = prefix.Uint64(context.Round).Uint32(uint32(waveIndex)).Uint32(uint32(creator)).Digest()
 		order[creator] = creator
 	}
-	slices.SortFunc(order, func(first, second int) int { return bytes.Compare(keys[first][:], keys[second][:]) })
+	slices.SortFunc(order, func(first, second genesis.Creator) int { return bytes.Compare(keys[first][:], keys[second][:]) })
 	ranks := make([]int, len(order))
 	for rank, creator := range order {
 		ranks[creator] = rank
@@ -226,7 +226,7 @@ func (e *Evaluator) BuildDecision() (certificate.Decision, bool) {
 func (e *Evaluator) BuildTable(values *lattice.Vector) certificate.Table {
 	graph := e.graph
 	table := make(certificate.Table, len(graph.Config.Members))
-	for slot := range table {
+	for slot := range lattice.Slot(len(table)) {
 		participant, value := genesis.Participant(slot), values.Get(slot)
 		table[slot].Kind = certificate.Kind(value.Level)
 		if value.Level == lattice.Accept {

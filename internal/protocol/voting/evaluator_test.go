@@ -34,10 +34,10 @@ func newReplica(config *genesis.Config, cache *dag.SignatureCache) *replica {
 	return r
 }
 
-func (r *replica) OnHeader(certificate.Header)      {}
-func (r *replica) OnEvidence(certificate.Evidence)  {}
-func (r *replica) OnFork(int, certificate.Evidence) {}
-func (r *replica) OnSigned(dag.ID)                  {}
+func (r *replica) OnHeader(certificate.Header)                  {}
+func (r *replica) OnEvidence(certificate.Evidence)              {}
+func (r *replica) OnFork(genesis.Creator, certificate.Evidence) {}
+func (r *replica) OnSigned(dag.ID)                              {}
 func (r *replica) OnEvent(event *dag.Event, _ *dag.Body, _ []*dag.Event, frontier dag.Frontier) {
 	if event.IsWitness() {
 		r.AddWitness(event, frontier)
@@ -45,7 +45,7 @@ func (r *replica) OnEvent(event *dag.Event, _ *dag.Body, _ []*dag.Event, frontie
 }
 
 // translate replaces a local variant number by its hash.
-func (r *replica) translate(slot int, value lattice.Value) naiveValue {
+func (r *replica) translate(slot lattice.Slot, value lattice.Value) naiveValue {
 	switch {
 	case value.Level != lattice.Accept:
 		return naiveValue{level: value.Level}
@@ -93,7 +93,7 @@ func (d *randomDAG) pickRecent(events []*dag.Event) *dag.Event {
 	return nil
 }
 
-func (d *randomDAG) newHeader(slot, variant int) certificate.Header {
+func (d *randomDAG) newHeader(slot lattice.Slot, variant int) certificate.Header {
 	header := certificate.Header{Participant: genesis.Participant(slot), Round: 1, PayloadHash: signing.Sum(fmt.Append(nil, slot, variant))}
 	return header.Sign(d.Config.NetworkID, d.network.Keys[slot])
 }
@@ -101,20 +101,20 @@ func (d *randomDAG) newHeader(slot, variant int) certificate.Header {
 func (d *randomDAG) drawBody(draft dag.Draft, mayCut bool) dag.Body {
 	var body dag.Body
 	switch slot := d.slots[d.random.IntN(len(d.slots))]; {
-	case slot == d.Space.GetSeedSlot():
+	case lattice.Slot(slot) == d.Space.GetSeedSlot():
 		if mayCut {
 			body.Ticket = new(d.NewTicket(genesis.Participant(draft.Creator), d.network.Keys[draft.Creator]))
 		}
 	case mayCut && d.random.IntN(3) > 0:
-	case slot == d.Space.GetChangeSlot() && mayCut:
+	case lattice.Slot(slot) == d.Space.GetChangeSlot() && mayCut:
 		body.Change = &certificate.Change{ConfigDigest: d.Config.Digest, Amendment: fmt.Sprintf("[settings]\nban_rounds = %d\n", 1+d.random.IntN(5))}
 		body.Change.Approvals = d.network.Certify(body.Change.Message(d.Config.NetworkID))
 	case slot == 0 && mayCut:
 		body.Evidence = []certificate.Evidence{certificate.NewHeaderEvidence(d.newHeader(0, 0), d.newHeader(0, 1))}
 	case slot == 1 && mayCut:
 		body.Headers = []certificate.Header{d.newHeader(1, d.random.IntN(5))}
-	case slot != d.Space.GetChangeSlot() && (mayCut || slot != 1):
-		body.Headers = []certificate.Header{d.newHeader(slot, 0)}
+	case lattice.Slot(slot) != d.Space.GetChangeSlot() && (mayCut || slot != 1):
+		body.Headers = []certificate.Header{d.newHeader(lattice.Slot(slot), 0)}
 	}
 	if draft.SelfParent != nil && draft.SelfParent.GetLayerCount() == 0 {
 		endorsement := dag.Endorsement{Stripes: d.counter.layout.GetStripes() & availability.StripeSet(d.random.Uint64()|d.random.Uint64()), Participants: d.Space.NewBits()}
@@ -133,7 +133,7 @@ func (d *randomDAG) drawBody(draft dag.Draft, mayCut bool) dag.Body {
 
 func (d *randomDAG) addRandomEvent(t *testing.T, mayCut bool) {
 	creator := d.random.IntN(len(d.byCreator))
-	draft := dag.Draft{Creator: creator, SelfParent: d.GetTip(creator)}
+	draft := dag.Draft{Creator: genesis.Creator(creator), SelfParent: d.GetTip(genesis.Creator(creator))}
 	if creator < d.Config.FaultBound() && d.random.IntN(2) == 0 {
 		draft.SelfParent = d.pickRecent(d.byCreator[creator])
 	}
@@ -143,12 +143,12 @@ func (d *randomDAG) addRandomEvent(t *testing.T, mayCut bool) {
 			target[other] = d.pickRecent(d.byCreator[other])
 		}
 	}
-	draft.Parents, draft.Witness = d.SelectParents(creator, draft.SelfParent, target), mayCut && d.random.IntN(5) > 0
+	draft.Parents, draft.Witness = d.SelectParents(genesis.Creator(creator), draft.SelfParent, target), mayCut && d.random.IntN(5) > 0
 	if draft.SelfParent.GetLayerCount() == 0 {
 		draft.Body = d.drawBody(draft, mayCut)
 	}
 	draft.Deadline = !draft.Witness && draft.SelfParent.GetDeadlineEvent() == nil && d.random.IntN(3) == 0
-	naive := &naiveEvent{creator: creator, layer: -1, isDeadline: draft.Deadline, body: draft.Body, votes: map[int]naiveValue{}}
+	naive := &naiveEvent{creator: genesis.Creator(creator), layer: -1, isDeadline: draft.Deadline, body: draft.Body, votes: map[int]naiveValue{}}
 	if draft.SelfParent != nil {
 		naive.selfParent = d.naive[draft.SelfParent.Index]
 	}
@@ -204,16 +204,16 @@ func TestEvaluatorMatchesNaiveRulesInEveryArrivalOrder(t *testing.T) {
 						continue
 					}
 					voteCount++
-					if actual, expected := r.translate(slot, r.Vote(event).Get(slot)), rules.getVote(d.naive[d.Find(event.ID).Index], slot); actual != expected {
+					if actual, expected := r.translate(lattice.Slot(slot), r.Vote(event).Get(lattice.Slot(slot))), rules.getVote(d.naive[d.Find(event.ID).Index], lattice.Slot(slot)); actual != expected {
 						t.Fatalf("seed %d: layer %d of creator %d votes %v in slot %d, expected %v", seed, event.GetLayerCount()-1, event.Creator, actual, slot, expected)
 					}
 				}
-				decisions, decided := rules.listDecisions(d.naive, slot), r.translate(slot, r.GetDecided().Get(slot))
+				decisions, decided := rules.listDecisions(d.naive, lattice.Slot(slot)), r.translate(lattice.Slot(slot), r.GetDecided().Get(lattice.Slot(slot)))
 				if len(decisions) > 1 || decided != noStrongValue && !slices.Contains(decisions, decided) {
 					t.Fatalf("seed %d: agreement: slot %d is decided as %v, and the whole DAG decides %v", seed, slot, decided, decisions)
 				}
-				honest := slices.DeleteFunc(slices.Clone(d.naive), func(event *naiveEvent) bool { return event.creator < d.Config.FaultBound() })
-				if decided == noStrongValue && len(rules.listDecisions(honest, slot)) > 0 {
+				honest := slices.DeleteFunc(slices.Clone(d.naive), func(event *naiveEvent) bool { return int(event.creator) < d.Config.FaultBound() })
+				if decided == noStrongValue && len(rules.listDecisions(honest, lattice.Slot(slot))) > 0 {
 					t.Fatalf("seed %d: slot %d is undecided although the honest witnesses decide it", seed, slot)
 				}
 				decisionCounts[decided.level]++

@@ -24,7 +24,7 @@ type naiveValue struct {
 var noStrongValue = naiveValue{level: lattice.Undefined}
 
 type naiveEvent struct {
-	creator    int
+	creator    genesis.Creator
 	selfParent *naiveEvent
 	parents    []*naiveEvent
 	layer      int // -1 unless a witness
@@ -45,9 +45,9 @@ func (e *naiveEvent) getFrontier() map[int]*naiveEvent {
 		frontier = e.selfParent.getFrontier()
 	}
 	for _, parent := range e.parents {
-		frontier[parent.creator] = parent
+		frontier[int(parent.creator)] = parent
 	}
-	frontier[e.creator] = e
+	frontier[int(e.creator)] = e
 	return frontier
 }
 
@@ -75,9 +75,9 @@ func (e *naiveEvent) collectAncestors(ancestors map[*naiveEvent]bool) map[*naive
 	return ancestors
 }
 
-func (r naiveRules) join(slot int, first, second naiveValue) naiveValue {
+func (r naiveRules) join(slot lattice.Slot, first, second naiveValue) naiveValue {
 	if first.level == lattice.Accept && second.level == lattice.Accept && first != second {
-		if slot < len(r.config.Members) {
+		if int(slot) < len(r.config.Members) {
 			return naiveValue{level: lattice.Equivocation}
 		}
 		if bytes.Compare(first.hash[:], second.hash[:]) < 0 {
@@ -91,27 +91,27 @@ func (r naiveRules) join(slot int, first, second naiveValue) naiveValue {
 	return second
 }
 
-func (r naiveRules) getOwnView(cut *naiveEvent, slot int) naiveValue {
+func (r naiveRules) getOwnView(cut *naiveEvent, slot lattice.Slot) naiveValue {
 	var view naiveValue
 	for ancestor := range cut.collectAncestors(map[*naiveEvent]bool{}) {
 		for _, header := range ancestor.body.Headers {
-			if int(header.Participant) == slot {
+			if lattice.Slot(header.Participant) == slot {
 				view = r.join(slot, view, naiveValue{lattice.Accept, header.PayloadHash})
 			}
 		}
 		for _, evidence := range ancestor.body.Evidence {
-			if int(evidence.Participant) == slot {
+			if lattice.Slot(evidence.Participant) == slot {
 				view = naiveValue{level: lattice.Equivocation}
 			}
 		}
-		if ticket := ancestor.body.Ticket; ticket != nil && slot == len(r.config.Members)+1 {
+		if ticket := ancestor.body.Ticket; ticket != nil && slot == lattice.Slot(len(r.config.Members)+1) {
 			view = r.join(slot, view, naiveValue{lattice.Accept, ticket.Output()})
 		}
-		if change := ancestor.body.Change; change != nil && slot == len(r.config.Members) {
+		if change := ancestor.body.Change; change != nil && slot == lattice.Slot(len(r.config.Members)) {
 			view = r.join(slot, view, naiveValue{lattice.Accept, change.Digest(r.config.NetworkID)})
 		}
 	}
-	if view.level != lattice.Accept || slot >= len(r.config.Members) {
+	if view.level != lattice.Accept || int(slot) >= len(r.config.Members) {
 		return view
 	}
 	excluded := naiveValue{level: lattice.Rejected}
@@ -121,7 +121,7 @@ func (r naiveRules) getOwnView(cut *naiveEvent, slot int) naiveValue {
 	approvers := map[int]bool{}
 	for _, event := range cut.listSeen() {
 		if event.body.Approvals.Has(slot) {
-			approvers[event.creator] = true
+			approvers[int(event.creator)] = true
 		}
 	}
 	if 2*len(approvers) <= len(r.config.FullNodes) {
@@ -131,17 +131,17 @@ func (r naiveRules) getOwnView(cut *naiveEvent, slot int) naiveValue {
 		endorsers := map[int]bool{}
 		for _, event := range cut.listSeen() {
 			for _, endorsement := range event.body.Endorsements {
-				endorsers[event.creator] = endorsers[event.creator] || endorsement.Stripes.Contains(stripeIndex) && endorsement.Participants.Has(slot)
+				endorsers[int(event.creator)] = endorsers[int(event.creator)] || endorsement.Stripes.Contains(stripeIndex) && endorsement.Participants.Has(slot)
 			}
 		}
-		if _, isEnough := r.layout.FindSufficientDepth(stripeIndex, func(creator int) bool { return endorsers[creator] }); !isEnough {
+		if _, isEnough := r.layout.FindSufficientDepth(stripeIndex, func(creator genesis.Creator) bool { return endorsers[int(creator)] }); !isEnough {
 			return excluded
 		}
 	}
 	return view
 }
 
-func (r naiveRules) countDeadlineEventsWithHeader(cut *naiveEvent, slot int) (count int) {
+func (r naiveRules) countDeadlineEventsWithHeader(cut *naiveEvent, slot lattice.Slot) (count int) {
 	for _, event := range cut.getFrontier() {
 		var first *naiveEvent
 		for ; event != nil; event = event.selfParent {
@@ -150,7 +150,7 @@ func (r naiveRules) countDeadlineEventsWithHeader(cut *naiveEvent, slot int) (co
 			}
 		}
 		for ancestor := range first.collectAncestors(map[*naiveEvent]bool{}) {
-			hasHeader := slices.ContainsFunc(ancestor.body.Headers, func(header certificate.Header) bool { return int(header.Participant) == slot })
+			hasHeader := slices.ContainsFunc(ancestor.body.Headers, func(header certificate.Header) bool { return lattice.Slot(header.Participant) == slot })
 			if hasHeader {
 				count++
 				break
@@ -160,7 +160,7 @@ func (r naiveRules) countDeadlineEventsWithHeader(cut *naiveEvent, slot int) (co
 	return count
 }
 
-func (r naiveRules) joinCuts(witness *naiveEvent, slot int) naiveValue {
+func (r naiveRules) joinCuts(witness *naiveEvent, slot lattice.Slot) naiveValue {
 	var result naiveValue
 	for _, cut := range witness.listSeenWitnesses(0) {
 		result = r.join(slot, result, r.getVote(cut, slot))
@@ -176,14 +176,14 @@ func (r naiveRules) outranks(first, second *naiveEvent) bool {
 	return getKey(first) < getKey(second)
 }
 
-func (r naiveRules) getVote(witness *naiveEvent, slot int) naiveValue {
-	if _, isKnown := witness.votes[slot]; !isKnown {
-		witness.votes[slot] = r.computeVote(witness, slot)
+func (r naiveRules) getVote(witness *naiveEvent, slot lattice.Slot) naiveValue {
+	if _, isKnown := witness.votes[int(slot)]; !isKnown {
+		witness.votes[int(slot)] = r.computeVote(witness, slot)
 	}
-	return witness.votes[slot]
+	return witness.votes[int(slot)]
 }
 
-func (r naiveRules) computeVote(witness *naiveEvent, slot int) naiveValue {
+func (r naiveRules) computeVote(witness *naiveEvent, slot lattice.Slot) naiveValue {
 	if witness.layer == 0 {
 		return r.join(slot, r.getOwnView(witness, slot), r.joinCuts(witness, slot))
 	}
@@ -215,7 +215,7 @@ func (r naiveRules) computeVote(witness *naiveEvent, slot int) naiveValue {
 }
 
 // listDecisions returns every value that confirm witnesses of one layer, on any branch, decide.
-func (r naiveRules) listDecisions(events []*naiveEvent, slot int) []naiveValue {
+func (r naiveRules) listDecisions(events []*naiveEvent, slot lattice.Slot) []naiveValue {
 	type key struct {
 		layer int
 		value naiveValue
@@ -229,7 +229,7 @@ func (r naiveRules) listDecisions(events []*naiveEvent, slot int) []naiveValue {
 		if creators[k] == nil {
 			creators[k] = map[int]bool{}
 		}
-		if creators[k][event.creator] = true; len(creators[k]) >= r.config.Quorum() {
+		if creators[k][int(event.creator)] = true; len(creators[k]) >= r.config.Quorum() {
 			decisions[k.value] = true
 		}
 	}

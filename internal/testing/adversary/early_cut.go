@@ -25,7 +25,7 @@ func (f *Factory) newEarlyCutter(consensusOptions consensus.Options, options gos
 			}
 		}
 		for slot := range others.Clone().All() {
-			if f.Scenario.IsVictim(attack, slot) {
+			if f.Scenario.IsVictim(attack, int(slot)) {
 				others.Remove(slot)
 				reason := audit.Refusal{Reason: audit.ReasonMalformed}.Encode()
 				draft.Refusals = append(draft.Refusals, dag.Refusal{Participant: genesis.Participant(slot), Reason: reason})

@@ -3,6 +3,7 @@ package byzantine
 import (
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
@@ -50,7 +51,7 @@ func (r *busyRound) Ready() gossip.Ready {
 		core := r.GetConsensus()
 		graph, self := core.GetGraph(), core.GetSelf()
 		tips := make(dag.Frontier, len(core.GetGraph().GetHeights()))
-		for creator := range tips {
+		for creator := range genesis.Creator(len(tips)) {
 			if !graph.IsForker(creator) {
 				tips[creator] = graph.GetTip(creator)
 			}

@@ -67,7 +67,7 @@ type round struct {
 	options   consensus.Options
 	keyAuthor consensus.Author
 	graph     *dag.Graph
-	self      int
+	self      genesis.Creator
 	random    *rand.Rand
 	now       time.Duration
 	// peers are the neighbours that have completed the handshake in this round.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/signing"
@@ -128,7 +129,7 @@ func (f *forker) extendBranches(event *dag.Event) {
 			draft.SelfParent = branch[len(branch)-1]
 		}
 		target := f.graph.GetFrontier(event)
-		for creator := range target {
+		for creator := range genesis.Creator(len(target)) {
 			if draft.Witness && !f.graph.IsForker(creator) {
 				target[creator] = f.graph.GetTip(creator)
 			}

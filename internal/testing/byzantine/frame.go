@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 )
@@ -28,7 +29,7 @@ func (r *round) startFrame() {
 	}
 }
 
-func (r *round) isVictim(creator int) bool {
+func (r *round) isVictim(creator genesis.Creator) bool {
 	participant := r.options.Config.FullNodes[creator]
 	if len(r.spec.Victims) > 0 {
 		return slices.Contains(r.spec.Victims, participant)

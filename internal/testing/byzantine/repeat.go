@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/signing"
@@ -52,10 +53,10 @@ func (r *round) buildRepetition(kind int) *gossip.Batch {
 		return &gossip.Batch{Events: repeat(r.graph.GetEnvelope(events[len(events)-1]))}
 	case kind == 1 && r.graph.GetForkerCount() > 0:
 		forker := 0
-		for !r.graph.IsForker(forker) {
+		for !r.graph.IsForker(genesis.Creator(forker)) {
 			forker++
 		}
-		return &gossip.Batch{ForkProofs: repeat(r.graph.GetForkProof(forker).Append(nil))}
+		return &gossip.Batch{ForkProofs: repeat(r.graph.GetForkProof(genesis.Creator(forker)).Append(nil))}
 	case kind == 2: // A request for every event.
 		requests := slices.Repeat([]uint32{1, 0}, len(config.FullNodes))
 		requests[0] = 0
@@ -71,13 +72,13 @@ func (r *round) buildRepetition(kind int) *gossip.Batch {
 	const sequence = gossip.MaxAttestationCount
 	message := signing.NewMessage("note", config.NetworkID).Uint64(r.options.Round).Uint32(uint32(r.options.Self))
 	signature := r.options.Key.Sign(message.Uint8(uint8(gossip.NoteAttestation)).Uint32(sequence).Bytes(nil))
-	stream := uint32(int(gossip.NoteAttestation)*len(config.FullNodes) + r.self)
+	stream := uint32(int(gossip.NoteAttestation)*len(config.FullNodes) + int(r.self))
 	return &gossip.Batch{Notes: slices.Repeat([]*gossip.SignedNote{{Stream: stream, Sequence: sequence, Signature: signature[:]}}, repeatCount)}
 }
 
 func (r *round) findEligibleLab() int {
 	for participant := range r.graph.GetEligible().All() {
-		return participant
+		return int(participant)
 	}
 	return 0
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
@@ -45,7 +46,7 @@ func (n *network) decideRound(submissions []*submission) (certificate.Table, err
 
 // auditPrimaryStripes gives a node the pieces that it fetches of every update, in its own order of the updates.
 func (a *roundAudit) auditPrimaryStripes(node int, submissions []*submission) {
-	auditStripes := a.holders.GetAuditStripes(node)
+	auditStripes := a.holders.GetAuditStripes(genesis.Creator(node))
 	a.rounds[node] = a.auditors[node].OpenRound(audit.RoundOptions{
 		Config: a.config, Round: a.round, Seed: a.state.GetHash(), Base: a.state, BaseHash: a.state.GetHash(), AuditStripes: auditStripes,
 	})
@@ -61,7 +62,7 @@ func (a *roundAudit) auditPrimaryStripes(node int, submissions []*submission) {
 	if a.round%2 == 0 {
 		a.recordVerdicts(node, a.rounds[node].Flush())
 	}
-	for stripe := range (a.holders.GetPrimaryStripes(node) &^ auditStripes).All() {
+	for stripe := range (a.holders.GetPrimaryStripes(genesis.Creator(node)) &^ auditStripes).All() {
 		for _, update := range submissions {
 			a.auditPiece(node, update, stripe)
 		}
@@ -105,11 +106,11 @@ func (a *roundAudit) isAccepted(update *submission) bool {
 	}
 	isEnough := 2*approvalCount > a.holders.GetNodeCount()
 	for stripe := 0; isEnough && stripe < a.holders.GetStripeCount(); stripe++ {
-		_, isEnough = a.holders.FindSufficientDepth(stripe, func(node int) bool {
-			if node >= len(a.rounds) {
+		_, isEnough = a.holders.FindSufficientDepth(stripe, func(node genesis.Creator) bool {
+			if int(node) >= len(a.rounds) {
 				return attackersAgree
 			}
-			return a.auditPiece(node, update, stripe)
+			return a.auditPiece(int(node), update, stripe)
 		})
 	}
 	return isEnough

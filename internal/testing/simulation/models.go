@@ -30,12 +30,12 @@ type modelExecutor struct {
 	// current is the certified model in memory, or nil.
 	current *aggregation.Model
 	// receivedChunks holds the chunks of each blob in memory.
-	receivedChunks map[aggregation.Blob]lattice.Bits
+	receivedChunks map[aggregation.Blob]lattice.Set[int]
 }
 
 // newModelExecutor restores the newest certified model that the disk can rebuild.
 func newModelExecutor(n *node) *modelExecutor {
-	e := &modelExecutor{node: n, receivedChunks: map[aggregation.Blob]lattice.Bits{}}
+	e := &modelExecutor{node: n, receivedChunks: map[aggregation.Blob]lattice.Set[int]{}}
 	for round := range n.storage.head.CertifiedRound + 1 {
 		hash := n.disk.checkpoints[round]
 		if parts := n.disk.aggregates[round]; parts != nil && e.current != nil && e.current.Round+1 == round {
@@ -75,9 +75,9 @@ func (e *modelExecutor) countChunks(blob aggregation.Blob) int {
 	return (e.getBlobSize(blob) + aggregation.ChunkBytes - 1) / aggregation.ChunkBytes
 }
 
-func (e *modelExecutor) allocateBlob(blob aggregation.Blob) lattice.Bits {
+func (e *modelExecutor) allocateBlob(blob aggregation.Blob) lattice.Set[int] {
 	if e.receivedChunks[blob] == nil {
-		e.receivedChunks[blob] = lattice.NewBits(e.countChunks(blob))
+		e.receivedChunks[blob] = lattice.NewSet[int](e.countChunks(blob))
 	}
 	return e.receivedChunks[blob]
 }

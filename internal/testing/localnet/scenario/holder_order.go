@@ -1,10 +1,14 @@
 package scenario
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
 
 // ResolveHolderRanks replaces the ranks of a scenario with HolderOrder by node indexes. order lists the
 // full nodes in the holder order of stripe 0.
-func (s *Scenario) ResolveHolderRanks(order []int) {
+func (s *Scenario) ResolveHolderRanks(order []genesis.Creator) {
 	for index := range s.Adversaries {
 		adversary := &s.Adversaries[index]
 		if !s.HolderOrder || !adversary.IsFullNodeKind() {
@@ -12,7 +16,7 @@ func (s *Scenario) ResolveHolderRanks(order []int) {
 		}
 		var nodes []int
 		for _, rank := range adversary.Nodes.ListBelow(len(order)) {
-			nodes = append(nodes, order[rank])
+			nodes = append(nodes, int(order[rank]))
 		}
 		slices.Sort(nodes)
 		adversary.Nodes = NewSetOf(nodes...)

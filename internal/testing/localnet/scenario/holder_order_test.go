@@ -1,6 +1,10 @@
 package scenario
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
 
 func TestHolderRanksBecomeNodeIndexes(t *testing.T) {
 	s, err := Parse([]byte(`
@@ -11,7 +15,7 @@ adversary = [{kind = "censor", nodes = "0-1"}, {kind = "withhold", nodes = "0"}]
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.ResolveHolderRanks([]int{5, 2, 0, 1, 3, 4, 6})
+	s.ResolveHolderRanks([]genesis.Creator{5, 2, 0, 1, 3, 4, 6})
 	if censors, withholders := s.Adversaries[0].Nodes.String(), s.Adversaries[1].Nodes.String(); censors != "2,5" || withholders != "0" {
 		t.Fatalf("censors are %q and withholders %q, expected 2,5 and 0", censors, withholders)
 	}

@@ -80,7 +80,9 @@ func (s *Scenario) ResolveNodes(config *genesis.Config) error {
 		}
 		if lab < s.FullNodes {
 			// In the genesis file, creator indexes equal node indexes.
-			nodes = append(nodes, gossip.NewTopology(config).GetNeighbors(lab)...)
+			for _, neighbor := range gossip.NewTopology(config).GetNeighbors(genesis.Creator(lab)) {
+				nodes = append(nodes, int(neighbor))
+			}
 		}
 		slices.Sort(nodes)
 		if nodes = slices.Compact(nodes); len(nodes) > config.FaultBound() {

@@ -79,7 +79,13 @@ func (s Set) String() string {
 }
 
 // FormatIndexes returns the text form of the ascending list indexes.
-func FormatIndexes(indexes []int) string { return NewSetOf(indexes...).String() }
+func FormatIndexes[T ~int](indexes []T) string {
+	values := make([]int, len(indexes))
+	for position, index := range indexes {
+		values[position] = int(index)
+	}
+	return NewSetOf(values...).String()
+}
 
 // NewSetOf returns the set of the ascending list indexes.
 func NewSetOf(indexes ...int) Set {
