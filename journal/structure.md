@@ -26,3 +26,23 @@ Ten of twelve scenarios gave identical reports. The other two have a power loss,
 | The relay is a machine | It has its own timer, so a proposal no longer moves the replica's maintenance. That changed the report of `operations/roster-changes` |
 | One table of versions | A table of migration functions, as in Pebble, does not fit: only the model's state is ever converted, and the rest are rules that depend on a round's config |
 | The digest log of version 1 stays | Deleting it would let an update from before the upgrade be paid again |
+
+## Parts, types and names
+
+Each method of the two `Round` types moved to the part whose fields it uses, unless it needs several parts. The dependencies formed no cycle after three changes:
+the followed frontier became shared state, and two methods return a flag instead of calling back into the round. `consensus.Round` keeps its exported queries and the choice of the next event.
+A light node still allocates idle holder parts, so the `isFull` tests remain where a message is handled.
+
+`lattice.Bits` served for slots, creators, streams and chunks, so types for the first two alone would have needed a conversion at each call. It is now an instance of a generic `Set`.
+The conversions that remain are at the wire format, at ranges over slices, and from a participant to its slot. The type checker found no mistaken index.
+
+The five test clusters share `simnet.Clock`, and two of them lost their own event queue. They do not use `simnet`'s hosts: their tests count steps of fixed delays, and place faults between single messages.
+
+| Earlier entries say | The code now says |
+|---|---|
+| sure stripes, sure depth | primary stripes, replication factor |
+| held stripes; home stripe; home uplinks | active stripes; audit stripe; initial uplinks |
+| stuck; controversial; contested header | unapprovable; partly approved; pending header |
+| quarantine; greeting; currency | delay queue; handshake; freshness |
+| debtor; poor receiver; dissenter (of a result) | over its quota; slow receiver; failed attester |
+| probe | ping (gossip); piece sample (audit) |

@@ -7,9 +7,9 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
-// A creator's events are admitted freely up to unchargedEventCount beyond the height that f+1 creators have. Each further event
-// costs a token of its creator, or of a creator whose event cites it. That may delay an event, but never decides its
-// validity (journal/resource-layer.md).
+// A creator's events cost no token up to unchargedEventCount beyond the height that f+1 creators have reached. Each further
+// event costs a token of its creator, or of a creator whose event cites it. A lack of tokens delays an event's admission, but
+// never makes the event invalid (journal/resource-layer.md).
 const (
 	unchargedEventCount = 16
 	eventBurst          = 16
@@ -17,7 +17,7 @@ const (
 	sharedRateCount = 8
 )
 
-// admissionLimit holds what decides how many events of a creator are admitted.
+// admissionLimit holds each creator's tokens, and the height up to which its events are charged.
 type admissionLimit struct {
 	accounts []eventAccount // by creator
 	// leadingCount is the number of accounts with isLeading.
@@ -56,8 +56,9 @@ func (b *Buffer) ChargeForOwnEvent(now time.Duration, self genesis.Creator) {
 	b.isOverAdmissionLimit(position{int32(self), b.graph.heights[self] + 1})
 }
 
-// GetOwnEventDelay returns the time until an event of self leaves half of its burst for the own header and the deadline
-// event. Faulty labs could otherwise make the node emit a chain that holds those up at every receiver.
+// GetOwnEventDelay returns the time until self has tokens for one more event plus half a burst. That half is reserved for the
+// own header and the deadline event. Otherwise faulty labs could make the node emit so many events that every receiver delays
+// those two.
 func (b *Buffer) GetOwnEventDelay(now time.Duration, self genesis.Creator) time.Duration {
 	if b.graph.heights[self] < b.commonHeight+unchargedEventCount {
 		return 0
@@ -65,7 +66,7 @@ func (b *Buffer) GetOwnEventDelay(now time.Duration, self genesis.Creator) time.
 	return b.accounts[self].tokens.GetDelay(now, b.getEventLimit(self), eventBurst/2)
 }
 
-// chargeForParents pays for the absent parents of pending, as far as its creator can.
+// chargeForParents charges the creator of pending for its absent parents, until that creator has no tokens left.
 func (b *Buffer) chargeForParents(pending *pendingEvent) {
 	for _, parent := range pending.absent.positions {
 		if b.chargeForEvents(pending.Creator, parent) {
@@ -74,7 +75,8 @@ func (b *Buffer) chargeForParents(pending *pendingEvent) {
 	}
 }
 
-// chargeForEvents takes one of payer's tokens for each unpaid event of a chain up to last. It reports whether it took any.
+// chargeForEvents takes one token of chargedCreator for each uncharged event of a chain up to last. It reports whether it took
+// any.
 func (b *Buffer) chargeForEvents(chargedCreator genesis.Creator, last position) (isCharged bool) {
 	account := &b.accounts[last.creator]
 	height := max(account.chargedHeight, b.commonHeight+unchargedEventCount, b.graph.heights[last.creator])
@@ -94,7 +96,8 @@ func (b *Buffer) getEventLimit(chargedCreator genesis.Creator) resource.Limit {
 	return b.buildStallLimit(rate, eventBurst, b.stalledFor)
 }
 
-// buildStallLimit returns the Limit of a bucket whose rate a stall raises, in case it holds back an honest event.
+// buildStallLimit returns the Limit of a bucket whose rate grows with the stall duration, because the stall may be due to an
+// honest event that lacks tokens.
 func (b *Buffer) buildStallLimit(rate, burst float64, stalledFor time.Duration) resource.Limit {
 	// Linear interpolation between the powers of two gives the same result on every CPU.
 	stepCount, remainder := min(stalledFor, b.timing.MaxStall())/b.timing.StallStep, min(stalledFor, b.timing.MaxStall())%b.timing.StallStep

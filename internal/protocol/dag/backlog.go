@@ -6,9 +6,9 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
-// Backlog holds the envelopes that have arrived and are not verified yet. Queueing one costs far less than admitting it.
-// So a node that is short of CPU keeps reading its sockets, and knows which events it need not request.
-// It serves the creators round-robin, so that a burst delays another creator's event by one envelope per creator of the burst.
+// Backlog holds the envelopes that have arrived and are not verified yet. Queueing one costs far less than admitting it. So an
+// overloaded node keeps reading its sockets, and does not request the queued events again. It serves the creators round-robin,
+// so that a burst delays another creator's event by one envelope per creator of the burst.
 type Backlog struct {
 	graph  *Graph
 	buffer *Buffer

@@ -172,7 +172,7 @@ func (in *addition) countInvalid(batchIndex int) {
 	in.faultySources = append(in.faultySources, in.batches[batchIndex].Source)
 }
 
-// selectEnvelope adds an envelope to the candidates if it is worth verifying.
+// selectEnvelope adds an envelope to the candidates, unless it is a duplicate or the Buffer would not keep it.
 func (in *addition) selectEnvelope(batchIndex int, envelope []byte) {
 	if in.isAdmitted(envelope) {
 		in.receipts[batchIndex].Duplicate++
@@ -235,7 +235,7 @@ func (b *Buffer) isKnown(c *candidate, source genesis.Creator) bool {
 	return b.graph.Find(c.ID) != nil
 }
 
-// hasCapacity reports whether an event that nothing names by hash is worth verifying.
+// hasCapacity reports whether the Buffer would keep the event id although no pending event names its hash.
 func (b *Buffer) hasCapacity(id ID) bool {
 	return !b.graph.IsForker(id.Creator) && (id.Sequence <= b.graph.heights[id.Creator]+1 || b.pendingBytes[id.Creator] < b.timing.PendingBytes)
 }
@@ -373,7 +373,8 @@ func (b *Buffer) enqueue(events ...*pendingEvent) {
 	}
 }
 
-// handleFork re-evaluates what waited for creator's first branch, which gossip no longer extends.
+// handleFork retries the pending events that wait for creator's first branch, because gossip no longer extends a forker's
+// chain.
 func (b *Buffer) handleFork(creator genesis.Creator) {
 	for _, pending := range b.order {
 		if pending.isRemoved {

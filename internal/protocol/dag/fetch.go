@@ -153,8 +153,8 @@ func (b *Buffer) countBlockedCreators() (blockedCount, waitingCount int) {
 
 // requestDependencies requests what root and its pending ancestors on second branches lack, at the cost of root's creator.
 //
-// It follows all branches down to their start before it requests any other-parent of their events. Those mostly
-// lie on the same branches, which would then be fetched upwards, one new event per request and round trip.
+// It follows all branches down to their start before it requests any other-parent of their events. Most other-parents lie on
+// the same branches. Requesting them first would fetch each branch in ascending order, at one event per round trip.
 func (b *Buffer) requestDependencies(root *pendingEvent, limit resource.Limit) {
 	walk := ancestorWalk{Buffer: b, root: root.ID, chargedCreator: &b.creators[root.Creator], limit: limit}
 	if walk.visit(root) && !root.hasMissingAncestor {
@@ -212,7 +212,7 @@ func (w *ancestorWalk) visit(pending *pendingEvent) bool {
 	return true
 }
 
-// requestItem makes a request if one is due, and reports false if the payer cannot afford it.
+// requestItem makes a request if one is due, and reports false if chargedCreator has no token.
 func (w *ancestorWalk) requestItem(source genesis.Creator, retry *retryState, kind byte, id ID) bool {
 	if !retry.IsReady(w.now) {
 		return true

@@ -252,8 +252,9 @@ func (g *Graph) SelectParents(creator genesis.Creator, selfParent *Event, target
 	return parents
 }
 
-// ReduceParents drops the other-parents that add nothing to an event's view: first those of leading creators, which
-// other nodes may admit late, and then from the oldest on. Only a witness needs to see more than that.
+// ReduceParents drops the other-parents that add nothing to an event's view: first those of leading creators, whose events
+// other nodes may admit late, and then the oldest ones. A witness must not use it, because a witness counts events and not only
+// its view.
 func (g *Graph) ReduceParents(selfParent *Event, parents []*Event) []*Event {
 	g.view.Reset()
 	if selfParent != nil {

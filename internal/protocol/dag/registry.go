@@ -57,7 +57,7 @@ func (g *Graph) GetForkProof(creator genesis.Creator) *certificate.Evidence {
 // IsForker reports whether creator is known to have forked in this round.
 func (g *Graph) IsForker(creator genesis.Creator) bool { return g.forkProofs[creator] != nil }
 
-// isAmbiguous reports whether another node is known to possibly have a different event at event's sequence.
+// isAmbiguous reports whether a known fork allows other nodes to hold a different event at event's sequence.
 func (g *Graph) isAmbiguous(event *Event) bool {
 	proof := g.forkProofs[event.Creator]
 	return proof != nil && (!event.FirstBranch || event.Sequence >= proof.Events[0].Sequence)
@@ -194,7 +194,7 @@ func (g *Graph) registerChange(change certificate.Change) lattice.Value {
 // GetForkerCount returns the number of creators that are known to have forked.
 func (g *Graph) GetForkerCount() int { return g.forkerCount }
 
-// IncludesHonestCreator reports whether any set of count creators that are not known forkers includes an honest one.
+// IncludesHonestCreator reports whether every set of count creators that are not known forkers includes an honest one.
 func (g *Graph) IncludesHonestCreator(count int) bool {
 	return count > 0 && count+g.forkerCount > g.Config.FaultBound()
 }

@@ -36,7 +36,8 @@ type demand struct {
 	depth  int
 	// substituteLoad is the most stripes per Mbit/s that any creator has had to add.
 	substituteLoad float64
-	// resumeAt is when a node that was far behind at its cut fetches again. Until then its link is free for the results.
+	// resumeAt is when the node fetches pieces again, if it lacked those of over a quarter of the labs at its cut. Until then the
+	// results have the whole link.
 	resumeAt time.Duration
 	// complete is the last Ready.Complete for the table, or nil.
 	complete *availability.StripeSet
@@ -110,7 +111,8 @@ func (h *holders) readAttestations(now time.Duration) {
 	for creator := range genesis.Creator(len(active)) {
 		active[creator] &^= h.Layout.GetPrimaryStripes(creator)
 	}
-	// A holder can attest some stripes and withhold others, so further ranks follow once the substitutes have had their time.
+	// A holder can attest some stripes and withhold others, so further ranks follow once the substitutes' estimated transfer time
+	// has passed.
 	d.substituteLoad = max(d.substituteLoad, h.Layout.ComputeLoad(active))
 	if lateness := now - dueAt - h.estimateTransferTime(d.substituteLoad/reliableLinkShare); lateness >= 0 {
 		d.needed |= h.getReach(depth, lateness, h.Layout.GetNodeCount())

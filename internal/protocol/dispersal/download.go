@@ -85,8 +85,8 @@ func (d *downloads) visitOffers(s *source, visit func(genesis.Participant, prior
 		}
 		return
 	}
-	// A lab supplies only what no holder can, because its uplink may be slow.
-	// A chunk that a holder has failed to deliver counts as a first copy, or each faulty holder could delay it in turn.
+	// A lab supplies only what no holder can, because its uplink may be slow. A chunk that a holder has failed to deliver counts as
+	// a first copy, because otherwise each faulty holder could delay it by one timeout.
 	offered := d.missing[p.id] &^ d.pending[p.id] & *d.getAvailable(p, p.id)
 	candidates := d.removeOffered(p.id, offered)
 	// On a link far below its capacity the holders' uplinks may be the limit, and a light node's has no other use.
@@ -162,7 +162,7 @@ func (d *downloads) requestChunks(now time.Duration) {
 // fillWindow requests chunks up to the priority limit, and reports whether s offers more than its window takes.
 func (d *downloads) fillWindow(now time.Duration, s *source, limit priority) (isBacklogged bool) {
 	capacity := min(s.requests.GetCapacity(now, s.peer.id), s.requests.freeBytes)
-	// Nodes start at different chunks, so that they have something to exchange.
+	// Nodes start at different chunks, so that neighbours can supply each other.
 	rotation := int(d.creator*7) % d.Geometry.ChunkCount
 	d.visitOffers(s, func(participant genesis.Participant, offered priority, chunks update.ChunkSet) bool {
 		if offered > limit {

@@ -15,10 +15,11 @@ import (
 const (
 	// progressNoteCount bounds a node's progress notes in one round.
 	progressNoteCount = 8
-	// The network is busy while the median holder endorses 1/busyDivisor of the updates per HolderTimeout. Until it is not, a node
-	// takes only that share of a stripe for holders that do not lag, since they are probably just behind.
+	// The network is busy while the median holder endorses 1/busyDivisor of the updates per HolderTimeout. While it is busy, a node
+	// substitutes for at most that share of a stripe's pieces whose holders do not lag, because those holders are probably still
+	// downloading.
 	busyDivisor = 32
-	// maxDoublingCount takes half of the replication factor beyond the whole ring.
+	// After maxDoublingCount doublings, half of the replication factor exceeds the number of full nodes.
 	maxDoublingCount = 6
 )
 
@@ -28,7 +29,7 @@ const (
 // has not risen while the median has by a step, until it has caught up.
 // So nobody lags while all are slow, or while this node is slow to read their reports.
 //
-// That only orders the downloads. A holder that evades it is replaced piece by piece: see readEndorsements.
+// The lag only selects the active stripes. readEndorsements replaces, piece by piece, a holder that fails without lagging.
 type holders struct {
 	*roundState
 
@@ -46,7 +47,7 @@ type holders struct {
 	hasJudgedHolders bool
 	// hasActivePieces says that the active pieces of all awaited updates have been audited at some time.
 	hasActivePieces bool
-	// activeDepth is the largest of those depths.
+	// activeDepth is the largest depth that any stripe needs without the lagging creators.
 	activeDepth int
 	// noted, endorsedCounts and isLagging are indexed by creator. noted is the progress in its last note.
 	noted          []int
@@ -217,7 +218,8 @@ func (h *holders) planActiveStripes() {
 }
 
 // getReach returns the chunks for which the node may be needed when their holders are overdue by lateness. The depth beyond
-// activeDepth doubles with each HolderTimeout. That outruns the link, and keeps a short delay from causing a flood.
+// activeDepth doubles with each HolderTimeout. So a short delay adds few downloads, and a long one adds holders faster than
+// they can download.
 func (h *holders) getReach(activeDepth int, lateness time.Duration, maxDepth int) update.ChunkSet {
 	doublingCount := min(lateness/h.timing.HolderTimeout(), maxDoublingCount)
 	depth := min(activeDepth+(h.Layout.GetReplicationFactor()+1)/2<<doublingCount, maxDepth)
@@ -271,7 +273,8 @@ func (h *holders) readEndorsements(now time.Duration) {
 			budget -= (h.entries[index].stored &^ (h.activeChunks | h.auditChunks | h.relayed[index] | h.entries[index].declined)).Count()
 		}
 	}
-	// More than f holders may be slow without lagging. Late in the grace period, a node with an idle link therefore takes any piece.
+	// More than f holders may be slow without lagging. In the second half of the grace period, a node that has all its active
+	// pieces therefore substitutes at any rank.
 	graceEnd, _ := h.Consensus.GetGraceEnd()
 	isUrgent := h.hasActivePieces && now >= graceEnd-h.timing.Grace()/2
 	for slot, unendorsed := range h.listUnendorsedChunks(due) {

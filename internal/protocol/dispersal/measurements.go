@@ -137,7 +137,8 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 	}
 	graceEnd, _ := a.Consensus.GetGraceEnd()
 	isComplete := stragglerDivisor*(timelyCount-meter.endorsedCount) < timelyCount
-	// A refused update is resolved without endorsements, and is not a slow one. A single pending one says more about its lab than about the links.
+	// A refused update is resolved without endorsements, and is not a slow one. A single pending update is more likely due to its
+	// lab than to the holders' links.
 	pendingCount := a.Consensus.GetTimely().Without(endorsed).Without(a.Consensus.GetResolved()).Count()
 	hasRunOutOfTime := pendingCount > 1 && stragglerDivisor*pendingCount >= timelyCount && now >= graceEnd-a.timing.Feedback()
 	if meter.isDone = isComplete || hasRunOutOfTime || hasCut; !meter.isDone {

@@ -35,7 +35,8 @@ type publication struct {
 	attemptAt, activeAt time.Duration
 	// attemptEnd is set once half of the attempt's receivers are done.
 	attemptEnd machine.Deadline
-	// nextReadBack is when the lab connects to one more full node, in case all its neighbours only pretend to store.
+	// nextReadBack is when the lab connects to one more full node, in case all its neighbours announce its chunks without serving
+	// them.
 	nextReadBack time.Duration
 	meter        uploadMeter
 	// offersAll saves a hop for a full node, until its uplink turns out to be too slow for several copies.
@@ -116,7 +117,8 @@ func (pub *publisher) advancePublication(now time.Duration) {
 		}
 	}
 	isComplete, idleTimeout := acknowledged == pub.Geometry.GetAllChunks(), pub.timing.ChunkTimeout()/2
-	// If the receivers are merely overloaded, each attempt adds to their load, unless it is for a few chunks.
+	// Each attempt adds load to receivers that may be overloaded, so the timeout doubles until three quarters of the chunks are
+	// acknowledged.
 	attemptTimeout := idleTimeout
 	if 4*own.acknowledgedBefore.Count() < 3*pub.Geometry.ChunkCount {
 		attemptTimeout <<= min(own.attemptCount, maxAttemptDoublings)
@@ -135,7 +137,7 @@ func (pub *publisher) advancePublication(now time.Duration) {
 			p.firstAssigned = p.assigned
 		}
 	}
-	// Until then the own uplink may be the cause of resent chunks.
+	// Before the upload is complete, resent chunks may be due to the own uplink and not to their receivers.
 	if own.wasComplete = own.wasComplete || isComplete; own.wasComplete {
 		pub.markSlowReceivers()
 	}
@@ -176,7 +178,7 @@ func (pub *publisher) offerFurtherCopies(now time.Duration) {
 	if own.offersAll || pub.isDecided || (own.wasComplete && now >= own.activeAt+pub.timing.ChunkTimeout()/2) {
 		chunks = pub.Geometry.GetAllChunks()
 	}
-	// Faulty receivers could otherwise take the last chunks in turn, one attempt each.
+	// The last eighth goes to all neighbours. Otherwise each faulty receiver of those chunks could cost one more attempt.
 	if unacknowledged := pub.Geometry.GetAllChunks() &^ own.acknowledged; own.attemptCount > 0 && 8*unacknowledged.Count() <= pub.Geometry.ChunkCount {
 		chunks |= unacknowledged
 	}

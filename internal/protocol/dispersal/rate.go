@@ -47,8 +47,9 @@ func (d *downloads) measureLinkRate(now time.Duration) {
 	}
 }
 
-// updateLossDelay takes a delay for packet loss rather than for a queue, unless the own link is saturated, or the
-// windows have grown so large that they leave no bytes for a further source (journal/source-selection.md).
+// updateLossDelay makes the request windows attribute up to MaxLossDelay to packet loss and not to queueing, unless the own
+// link is saturated, or the windows have grown so large that they leave no bytes for a further source
+// (journal/source-selection.md).
 func (d *downloads) updateLossDelay() {
 	d.meter.recentChunks *= 1 - 1.0/recentPollCount
 	busyTime := getTransferTime(int(d.meter.recentChunks*float64(d.Geometry.ChunkBytes)), saturatedShare*d.linkMbit)

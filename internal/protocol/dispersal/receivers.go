@@ -78,7 +78,7 @@ func (pub *publisher) markSlowReceivers() {
 	}
 	slices.Sort(shares)
 	for _, p := range pub.fullPeers {
-		// A mark stays, because faulty neighbours can raise the other shares later.
+		// isSlowReceiver is never cleared, because faulty neighbours can raise the median later.
 		p.isSlowReceiver = p.isSlowReceiver || p.firstAssigned != 0 && getShare(p) >= max(0.5, 2*shares[(len(shares)-1)/2])
 		// One faulty neighbour can raise all shares, so that case has no effect beyond a further upload in this round.
 		p.isSuspect = p.isSuspect || p.isSlowReceiver || len(shares) > 0 && shares[0] >= 0.5 && (p.firstAssigned != 0 || slices.Contains(pub.machine.base, p.id))

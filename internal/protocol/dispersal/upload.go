@@ -20,7 +20,8 @@ const (
 	minOverQuotaShare = 0.05
 )
 
-// uploads keeps peers that only fetch from taking the uplink. A token is one chunk.
+// uploads serves the neighbours' requests, and limits the share of the uplink that peers get which fetch without delivering. A
+// token is one chunk.
 type uploads struct {
 	*roundState
 	holders   *holders
@@ -36,7 +37,7 @@ func (u *uploads) getUploadLimit(share float64) resource.Limit {
 	return resource.Limit{Rate: rate, Burst: rate * (2 * u.timing.BatchDelay).Seconds()}
 }
 
-// chargeChunks removes count tokens from bucket, after it has forgiven the debt beyond one burst.
+// chargeChunks removes count tokens from bucket, after it has raised a negative balance to minus one burst.
 func chargeChunks(now time.Duration, bucket *resource.Bucket, limit resource.Limit, count int) {
 	bucket.Refund(max(-bucket.GetBalance(now, limit)-limit.Burst, 0))
 	bucket.Charge(now, limit, float64(count))
@@ -89,15 +90,15 @@ func (u *uploads) serveRequests(now time.Duration, p *peer, requests ChunkList) 
 	return nil
 }
 
-// isUplinkCongested reports whether the own payload needs the whole uplink. Nobody else can supply it.
-// If the node's downlink is about as slow, the receivers' downlinks probably are the limit (journal/source-selection.md).
+// isUplinkCongested reports whether the own payload needs the whole uplink. It has priority, because no other node can supply
+// it. If the node's downlink is about as slow, the receivers' downlinks probably are the limit (journal/source-selection.md).
 func (pub *publisher) isUplinkCongested() bool {
 	return pub.publication != nil && pub.publication.meter.isCongested && !pub.isUplinkFast &&
 		pub.machine.measurements.UplinkMbit < min(2*slowestUplinkMbit, slowestUplinkShare*pub.linkMbit)
 }
 
-// measureForwarding sets isUplinkFast. Missing acknowledgements of the own chunks are then not due to the uplink, and a
-// pause would only cost the network a holder. The median keeps a minority of the neighbours from deciding that.
+// measureForwarding sets isUplinkFast. Missing acknowledgements of the own chunks are then not due to the uplink, and deferring
+// other chunks would only remove one source from the network. The median keeps a minority of the neighbours from deciding that.
 func (pub *publisher) measureForwarding(now time.Duration) {
 	elapsed := now - pub.publication.releasedAt
 	if pub.isUplinkFast || !pub.isUploading() || len(pub.fullPeers) == 0 || elapsed < pub.timing.ChunkTimeout()/2 {
