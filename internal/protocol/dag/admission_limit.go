@@ -29,13 +29,13 @@ type admissionLimit struct {
 
 type eventAccount struct {
 	tokens resource.Bucket
-	// chargedHeight is the highest sequence for which any creator has paid.
+	// chargedHeight is the highest sequence for which a token of any creator was taken.
 	chargedHeight uint32
 	// isLeading says that the creator has exceeded unchargedEventCount in this round.
 	isLeading bool
 }
 
-// isOverAdmissionLimit pays for the event at p if its creator can.
+// isOverAdmissionLimit charges the creator for the event at p, and reports whether it lacks the tokens.
 func (b *Buffer) isOverAdmissionLimit(p position) bool {
 	creator := genesis.Creator(p.creator)
 	if p.sequence <= b.commonHeight+unchargedEventCount || b.graph.IsForker(creator) {

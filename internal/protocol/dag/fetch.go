@@ -17,7 +17,7 @@ const (
 	// cap, because an honest event's ancestors must stay fetchable. The rate starts at
 	// baseFetchRate per second, which the blocked creators share equally, and doubles with
 	// each StallStep that the round is stalled, up to MaxStall. Honest creators mostly
-	// need the same events, so each pays for few of them.
+	// need the same events, so each is charged for few of them.
 	baseFetchRate = 8
 	fetchBurst    = 8
 	// The blocked creators share sharedBurstCount further bursts, each enough for one honest event (journal/fork-floods.md).
@@ -178,8 +178,8 @@ type ancestorWalk struct {
 	pass           int
 }
 
-// visit returns false if the payer runs out of tokens. The ancestry then stays unvisited, so that another creator
-// that needs it can pay (journal/fork-floods.md).
+// visit returns false if chargedCreator runs out of tokens. The ancestors of pending then stay unvisited, so that a walk
+// for another creator can request them (journal/fork-floods.md).
 func (w *ancestorWalk) visit(pending *pendingEvent) bool {
 	if pending.visitedScans[w.pass] == w.scanNumber {
 		return true
