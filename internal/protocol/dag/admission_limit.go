@@ -105,8 +105,8 @@ func (b *Buffer) buildStallLimit(rate, burst float64, stalledFor time.Duration) 
 	return resource.Limit{Rate: rate, Burst: max(burst, rate*b.timing.ScanInterval.Seconds())}
 }
 
-// isLeading reports whether creator has been more than unchargedEventCount events ahead of f+1 creators.
-func (g *Graph) isLeading(creator genesis.Creator) bool {
+// IsLeading reports whether creator has been more than unchargedEventCount events ahead of f+1 creators.
+func (g *Graph) IsLeading(creator genesis.Creator) bool {
 	return g.buffer != nil && g.buffer.accounts[creator].isLeading
 }
 

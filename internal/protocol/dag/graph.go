@@ -264,7 +264,7 @@ func (g *Graph) ReduceParents(selfParent *Event, parents []*Event) []*Event {
 	var kept []*Event
 	for _, isLeading := range [...]bool{false, true} {
 		for _, parent := range parents {
-			if g.isLeading(parent.Creator) == isLeading && g.view.Raise(parent.View) {
+			if g.IsLeading(parent.Creator) == isLeading && g.view.Raise(parent.View) {
 				kept = append(kept, parent)
 			}
 		}

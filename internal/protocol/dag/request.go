@@ -87,10 +87,10 @@ func (r *requestBuilder) takeRequests() []Request {
 	return requests
 }
 
-// BuildEventRequest returns the Request.Body for one event of the peer's first branch of creator.
-func BuildEventRequest(creator genesis.Creator, sequence uint32) []byte {
+// BuildRangeRequest returns the Request.Body for count events, from sequence on, of the peer's first branch of creator.
+func BuildRangeRequest(creator genesis.Creator, sequence uint32, count int) []byte {
 	var builder requestBuilder
-	builder.add(Route{}, requestItem{kind: requestRange, ID: ID{Creator: creator, Sequence: sequence}, count: 1})
+	builder.add(Route{}, requestItem{kind: requestRange, ID: ID{Creator: creator, Sequence: sequence}, count: count})
 	return builder.requests[0].Body
 }
 

@@ -60,6 +60,6 @@ func (r *Round) compareChecksum(p *peer, event *dag.Event) {
 	}
 	announced := p.announced[event.Creator]
 	if announced.sequence == event.Sequence && announced.checksum != computeChecksum(&event.Hash, p.salt) && !r.isForked(int(event.Creator)) {
-		r.queueFetch(p, dag.BuildEventRequest(event.Creator, event.Sequence))
+		r.queueFetch(p, dag.BuildRangeRequest(event.Creator, event.Sequence, 1))
 	}
 }

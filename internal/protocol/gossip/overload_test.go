@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -132,6 +133,36 @@ func TestFloodIsNotVerifiedAgain(t *testing.T) {
 	}
 	if height := f.node.GetConsensus().GetGraph().GetHeights()[1]; height < 700 || f.Now()-start < 2*timing.Defaults.PendingTimeout {
 		t.Errorf("%d events are admitted in %v, expected 700 and a wait of at least twice the pending timeout", height, f.Now()-start)
+	}
+}
+
+func TestNeighborIsNotChargedForTheRepairsOfAFlood(t *testing.T) {
+	f := newSlowNodeFixture(t)
+	for f.source.GetHeights()[1] < 780 {
+		f.addEvent(1, false)
+	}
+	f.node.GetConsensus().SetDeadline(time.Hour)
+	// The events after the gap fill the creator's share of the buffer, so each repair adds only what is admitted at once.
+	chain, heights := f.listChain(1), f.node.GetConsensus().GetGraph().GetHeights()
+	f.deliver(1, slices.Concat(chain[:32], chain[350:])...)
+	for end := f.Now() + time.Minute; heights[1] < 350 && f.Now() < end; f.RunFor(10 * time.Millisecond) {
+		f.node.Tick(f.Now())
+		ready := f.node.Ready()
+		if len(ready.Charges) > 0 {
+			t.Fatalf("the neighbour is charged %v at height %d", ready.Charges, heights[1])
+		}
+		for _, message := range ready.Messages {
+			_, batch, err := DecodeBatch(message.Data)
+			f.check(err)
+			f.check(visitHeights(batch.Requests, len(f.node.streams), func(_ int, height uint32) { f.deliver(message.Peer, chain[height:]...) }))
+			for _, request := range batch.FetchRequests {
+				reply, _, err := f.source.Serve(request)
+				f.check(errors.Join(err, f.node.Receive(f.Now(), message.Peer, EncodeBatch(1, &Batch{FetchReplies: [][]byte{reply}}))))
+			}
+		}
+	}
+	if heights[1] < 350 {
+		t.Errorf("%d events are admitted, expected 350", heights[1])
 	}
 }
 

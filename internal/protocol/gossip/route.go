@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/dag"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -194,6 +195,10 @@ func (r *Round) advanceRepair(pending *repair) bool {
 	return !overdue || r.requestRepair(pending)
 }
 
+// repairWindow bounds the events of a leading creator that one repair requests. The node admits only a few of them at a time,
+// and would charge an honest neighbour for the rest of the chain after each timeout (journal/ablation.md).
+const repairWindow = 32
+
 // requestRepair asks the least often asked, then most reliable, neighbour that claims a missing item. It reports
 // false if each was asked RepairAttemptCount times; a new announcement then starts a new repair.
 func (r *Round) requestRepair(pending *repair) bool {
@@ -219,7 +224,12 @@ func (r *Round) requestRepair(pending *repair) bool {
 		return false
 	}
 	pending.requested = append(pending.requested, best)
-	best.unrequested.Add(pending.stream)
+	creator := genesis.Creator(pending.stream)
+	if pending.stream < r.creatorCount && best.claimed[pending.stream] > held+repairWindow && r.core.GetGraph().IsLeading(creator) {
+		r.queueFetch(best, dag.BuildRangeRequest(creator, held+1, repairWindow))
+	} else {
+		best.unrequested.Add(pending.stream)
+	}
 	r.statistics.RepairRequests++
 	r.scheduleFlush()
 	return true
