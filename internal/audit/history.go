@@ -25,6 +25,8 @@ type source struct {
 	// sample is nil, and isAccepted is false, for a source that was read from the disk. Old sources lose their sample too.
 	sample     sample
 	isAccepted bool
+	// isOpposed reports that this node refused the update as opposed, and that it was not accepted. It is not stored either.
+	isOpposed bool
 }
 
 func compareParticipant(update source, participant genesis.Participant) int {
@@ -94,6 +96,12 @@ func (h history) listNewest(participant genesis.Participant, count int) (sources
 	return sources
 }
 
+// hasOpposedRecord reports whether the newest opposedRecordLength updates of participant were all excluded as opposed.
+func (h history) hasOpposedRecord(participant genesis.Participant) bool {
+	newest := h.listNewest(participant, opposedRecordLength)
+	return len(newest) == opposedRecordLength && !slices.ContainsFunc(newest, func(update *source) bool { return !update.isOpposed })
+}
+
 // addRound returns the history after r. It has refused updates too, because their values are public from now on.
 func (h history) addRound(r *Round, table certificate.Table) history {
 	next := history{
@@ -119,7 +127,7 @@ func (h history) addRound(r *Round, table certificate.Table) history {
 		participant := e.header.Participant
 		isAccepted := int(participant) < len(table) && table[participant].Kind == certificate.Accept
 		if !e.isZero {
-			record.addSource(source{participant, r.number, e.sketch, e.sample, isAccepted})
+			record.addSource(source{participant, r.number, e.sketch, e.sample, isAccepted, e.isOpposed && !isAccepted})
 		}
 		if e.hasShownCommonData {
 			next.commonDataLabs[participant] = true

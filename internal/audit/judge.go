@@ -31,6 +31,9 @@ const (
 	// An update is opposed if its direction is below -minOpposition and below -oppositionShare times the typical one.
 	minOpposition   = 0.08
 	oppositionShare = 0.5
+	// Below -strongOpposition it is opposed whatever the typical direction is, and even if the model follows it. A heavy lab takes
+	// more steps than the typical one, so its flipped update mirrors only a part of theirs.
+	strongOpposition = 0.45
 	// Where the typical agreement is below minAgreement, the labs' data differ so much that each opposes some. The first
 	// earlyRoundCount rounds of a history need minEarlyAgreement, because such labs overshoot after the first aggregate.
 	earlyRoundCount   = 4
@@ -49,6 +52,7 @@ const (
 	// The bounds of isTargeted.
 	minTargetedGap       = 0.05
 	minTargetedAgreement = -0.05
+	opposedRecordLength  = 3
 	// maxSubtractionGap is how far the cosine to another lab's earlier update may be below 0 and below the typical lowest one.
 	maxSubtractionGap = 0.2
 )
@@ -75,7 +79,9 @@ func (r *Round) judgeEntry(e *entry) *Refusal {
 	e.hasShownCommonData = e.hasShownCommonData || p.showsCommonData(e)
 	refusal := p.checkReplay(e)
 	if r.config.Settings.Audit.BehaviorChecks {
-		refusal = cmp.Or(refusal, p.checkSignal(e), p.checkOpposition(e), p.checkSubtraction(e), r.checkConflict(e))
+		opposition := p.checkOpposition(e)
+		e.isOpposed = opposition != nil
+		refusal = cmp.Or(refusal, p.checkSignal(e), opposition, p.checkSubtraction(e), r.checkConflict(e))
 	}
 	return cmp.Or(refusal, r.checkCopy(e))
 }
@@ -143,16 +149,20 @@ func (p *population) checkOpposition(e *entry) *Refusal {
 func (p *population) checkDirection(e *entry) *Refusal {
 	limit := -max(minOpposition, oppositionShare*p.direction)
 	// A lab whose data differs from the others' disagrees with them, but the model follows it too.
-	if p.hasDirection && e.getDirection() < limit && e.momentumCosine <= 0 && !e.isTargeted() {
+	if e.momentumCosine > 0 || limit < -strongOpposition {
+		limit = -strongOpposition
+	}
+	if p.hasDirection && e.getDirection() < limit && !e.isTargeted() {
 		return &Refusal{Reason: ReasonOpposed, Value: float32(e.getDirection()), Limit: float32(limit)}
 	}
 	return nil
 }
 
 // isTargeted reports whether an update opposes some labs' updates, but not the others'. Labs that subtract one lab's
-// updates from theirs turn the model against it in that way.
-func (c comparison) isTargeted() bool {
-	return c.lowAgreement < c.agreement-minTargetedGap && c.agreement > minTargetedAgreement
+// updates from theirs turn the model against it in that way. A sign flipper looks the same once the others' agreement has
+// faded, and after one accepted update the momentum follows it. So a lab that was opposed before is not taken as targeted.
+func (m *measurement) isTargeted() bool {
+	return m.lowAgreement < m.agreement-minTargetedGap && m.agreement > minTargetedAgreement && !m.hasOpposedRecord
 }
 
 // mirrorsGrowth reports whether an update shrinks the weights about as much as the typical one enlarges them.

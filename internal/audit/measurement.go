@@ -43,6 +43,8 @@ type measurement struct {
 	// hasOwnSource reports that the history has the sample of an update of the lab in its last round.
 	hasOwnSource bool
 	isNewLab     bool
+	// hasOpposedRecord is history.hasOpposedRecord of the lab, and isOpposed reports that checkOpposition refuses this update.
+	hasOpposedRecord, isOpposed bool
 	// ownCosine is the cosine to the lab's newest update, or 0.
 	ownCosine float64
 	// hasShownCommonData reports that this or an earlier update of the lab has met showsCommonData.
@@ -68,7 +70,7 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 		m.ownCosine = m.matchSource(own[0]).cosine
 	}
 	m.hasShownCommonData = r.history.commonDataLabs[participant]
-	m.isNewLab = r.history.isNewLab(participant)
+	m.isNewLab, m.hasOpposedRecord = r.history.isNewLab(participant), r.history.hasOpposedRecord(participant)
 	var foreign []*source
 	for _, candidate := range m.searchSamples(r.history, participant, slices.Concat(own, r.history.listNewest(momentumParticipant, 1))) {
 		if candidate.participant == participant {

@@ -81,6 +81,28 @@ func TestOnlyALargeGroupThatMirrorsTheGrowthIsNotTakenAsTargeted(t *testing.T) {
 	}
 }
 
+func TestLabThatWasOpposedBeforeIsNotTakenAsTargeted(t *testing.T) {
+	opposed := map[int]Reason{0: ReasonOpposed}
+	for flipCount, expected := range map[int]map[int]Reason{opposedRecordLength - 1: nil, opposedRecordLength: opposed} {
+		f := newSizedFixture(t, 10, 1<<16, testStripeCount)
+		f.runRounds(earlyRoundCount, f.generateGaussianUpdates)
+		// Lab 0 shrinks the weights, and opposes the labs from firstOpposedLab on.
+		generateUpdates := func(firstOpposedLab int) [][]float32 {
+			updates := f.generateGaussianUpdates()
+			flipped := combineVectors(1, updates[0], -0.12, sumVectors(updates[firstOpposedLab:]))
+			for lab, update := range updates {
+				updates[lab] = combineVectors(1, update, -0.0008, f.state.GetWeights())
+			}
+			updates[0] = combineVectors(1, flipped, 0.0008, f.state.GetWeights())
+			return updates
+		}
+		for range flipCount {
+			f.runRound(generateUpdates(1), opposed)
+		}
+		f.runRound(generateUpdates(8), expected)
+	}
+}
+
 // generateSharedUpdates returns updates with a signal and a common direction.
 func (f *fixture) generateSharedUpdates() [][]float32 {
 	common, updates := f.generateUpdates()[0], f.generateUpdates()
@@ -202,6 +224,21 @@ func TestRepeatedConflictLengthensTheExclusion(t *testing.T) {
 		}
 		if actualRounds != test.expectedRounds {
 			t.Fatalf("the exclusion before round %d took %d rounds, expected %d", f.round, actualRounds, test.expectedRounds)
+		}
+	}
+}
+
+func TestStrongOppositionIsRefusedAtAnyTypicalDirectionAndMomentum(t *testing.T) {
+	for _, test := range []struct {
+		typicalDirection, momentumCosine, agreement float64
+		isRefused                                   bool
+	}{
+		{2, -0.1, -0.3, true}, {2, -0.1, -0.15, false}, {0.5, 0.2, -0.35, true}, {0.5, 0.2, -0.3, false}, {0.5, -0.1, -0.15, true},
+	} {
+		p, m := &population{hasDirection: true, direction: test.typicalDirection}, &measurement{}
+		m.momentumCosine, m.agreement, m.lowAgreement = test.momentumCosine, test.agreement, test.agreement
+		if refusal := p.checkDirection(&entry{measurement: m}); (refusal != nil) != test.isRefused {
+			t.Errorf("%+v: the refusal is %v", test, refusal)
 		}
 	}
 }
