@@ -131,6 +131,7 @@ Model-run, by an author who wrote neither the fixes nor their tests.
 ## Review of the changes after 0.3.0
 
 Model-reviewed, commit by commit, by an author who wrote none of them. The authors made the fixes, and the reviewer read those too.
+The large renaming was compared token by token. The change to types (`fc7a6d8`, `f8daf24`) was not read line by line; it leaves the reports of 42 scenarios byte for byte the same.
 
 | Commit | Finding | Shown by | State |
 |---|---|---|---|
@@ -141,20 +142,22 @@ Model-reviewed, commit by commit, by an author who wrote none of them. The autho
 | `f4bf64f` | The safeguard for more than f flooders was unreachable from about 40 nodes, forkers could frame an honest relay, and a complete update was refused | Reading | Fixed in `53608fc` |
 | `89b169a` | `HasCut` read the tips, and not the chains that the node follows | Reading | Fixed in `53608fc` |
 | `2785cea` | `FindHolders` took 15 ms in a poll of 200 ms | Benchmark | Fixed in `bb2a21d`. A change of the failed set still costs 15 ms at 600 nodes and 100 ms at 1,000, on a fixed ring with f failed |
+| `e067533` | With request windows kept across rounds, late answers of faulty peers raised the aggregate's timeout from round to round. A round of 1.3 s took up to 15 s | Simulator | Fixed by the reviewer in `3a41dd5`, which the author read: `TestLateAnswersDoNotSlowLaterRounds` |
 | `2afdb10` | Faulty nodes can be most of a lab's connected peers. Their confirmations then declare a slow uplink fast, and the lab forwards chunks during its own upload | Reading | **Open.** The median could count base neighbours only, which needs a new measurement |
 | `06580b7` | If the minority that holds an ended process's session answers more than 1.5 s late, the next process still exits once | Reading | **Open.** It signs nothing twice |
 | `58a146e` | An index out of range at 63 and 64 members | Seed 87; **the review missed it** | Fixed in `857475f` |
 
 | Existing test that changed | Judgement |
 |---|---|
-| The inequalities between timeouts, moved to `internal/testing/tuning`; the WAL fuzz test, moved; adaptations to renamed functions and to `Defaults` | As strict |
+| The inequalities between timeouts, moved to `internal/testing/tuning`; the WAL fuzz test, moved; the test clusters on one clock; adaptations to renamed functions and to `Defaults` | As strict |
 | The simulator's storage, now the real archive and WAL files (`39d3017`) | Stricter |
 | The fairness check (`62a2d84`, `d6b3a96`) | Stricter overall. Two exemptions are gone, one of them mostly because the first advice is earlier. A lab newly counts as disconnected if an outage leaves its uplink too little time |
 | `TestParameterSeeds` draws from a narrower range, after seed 306 failed (`b102845`) | Accepted. That draw broke the test's premise, and no check changed |
 | `TestInitialDeadline`, and the expected leads of the advice (`2715ad7`, `e1c0d1c`) | As strict, for the new formulas |
 | `TestAdviceFollowsTheMeasuredTransferOfTheNetwork` | As strict. Its old workload is `TestLabsSupplyHoldersWhoseUplinksAreSlow`, which is stricter |
 | One-round tests and `scenarios/transfer` with advised labs | Weakened, then restored: they publish late or attack in round 2 |
-| `TestHomeStripeOfADrawnRingIsFetchedFirst`, the test of the busiest holder, `TestWithheldKeyOrPayloadTimesOutAfterClosing`, the topology's bounds | As strict, with scripts that follow the new design |
+| `TestAuditStripeOfADrawnRingIsFetchedFirst`, the test of the busiest holder, `TestWithheldKeyOrPayloadTimesOutAfterClosing`, the topology's bounds | As strict, with scripts that follow the new design |
+| `TestForwardingContinuesIfMostNeighborsConfirmAFastUplink` (`1650ff6`) | As strict, for the new threshold |
 | `TestSubstitutesOfAFixedRingAreBalanced`, `scenarios/links/slow-lab` | Stricter |
 
 ## Findings in 0.3.0
