@@ -31,6 +31,8 @@ Ten of twelve scenarios gave identical reports. The other two have a power loss,
 
 Each method of the two `Round` types moved to the part whose fields it uses, unless it needs several parts. The dependencies formed no cycle after three changes:
 the followed frontier became shared state, and two methods return a flag instead of calling back into the round. `consensus.Round` keeps its exported queries and the choice of the next event.
+The methods of `consensus.Round` went from 129 to 69, and those of `dispersal.Round` from 131 to 40. Fourteen scenarios gave identical reports.
+Simulating 100 full nodes took 6.1 to 9.4 CPU-seconds before and 8.2 to 9.2 after (five runs each, on a busy machine); the two profiles show no single cause.
 A light node still allocates idle holder parts, so the `isFull` tests remain where a message is handled.
 
 `lattice.Bits` served for slots, creators, streams and chunks, so types for the first two alone would have needed a conversion at each call. It is now an instance of a generic `Set`.
