@@ -65,7 +65,7 @@ With that fix, restoring the whole reset still costs 0.62 ± 0.15 s.
 | 306 | With `MaxRoundTrip` below the network's, lossy paths lost 17 updates | The transfer relied on an inequality that no test stated. It is now listed, so seeds no longer draw that |
 | 444 | A panic on a set of the wrong size, whatever the parameters | Another change had just fixed it |
 | 960, 1280 | Under `event_flood`, an honest neighbour was disconnected as a flooder. Each repair brought the whole rest of the flood, of which a few events fitted. The defaults can reach that too | A leading creator is repaired 32 events at a time (`TestNeighborIsNotChargedForTheRepairsOfAFlood`) |
-| 2942 | With a quarter of both `RequestQueueTime` and `GroupDuration`, 13 dripping labs make three honest updates be lost | **Not fixed, and not traced.** The seed passes with either value restored. The defaults lose none, also on links of a quarter and an eighth of the rate. The dripping labs probably fill the window that all labs share |
+| 2942 | With a quarter of both `RequestQueueTime` and `GroupDuration`, 13 dripping labs make three honest updates be lost | **Not fixed.** The seed passes with either value restored. The defaults lose none, also on links of a quarter and an eighth of the rate. It also passes without the limit on the window that all labs share, which the dripping ones probably fill |
 
 My first fix for seed 960, to repair only while the buffer is mostly free, changed nothing: the buffer was full of events beyond a gap. Seeds 1 to 1,600 ran
 before the fix and 1,601 to 3,000 after it, with no other failure.
