@@ -23,6 +23,7 @@ One entry per design decision, with the options that lost. An entry describes th
 | [dissemination](dissemination.md) | Disseminating events |
 | [even-substitutes](even-substitutes.md) | Even substitutes, and the timeline of the ordinary day |
 | [event-format](event-format.md) | The event format |
+| [every-adversary](every-adversary.md) | Every adversary at 600 full nodes, and on real processes |
 | [failed-fsync](failed-fsync.md) | Chunks after a failed fsync |
 | [fault-testing](fault-testing.md) | Testing faults on real processes |
 | [fetch-rule](fetch-rule.md) | The fetch rule |
