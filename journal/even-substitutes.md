@@ -41,7 +41,7 @@ failures, and from 16 or more to 15 in 39 of 40 sets of 14.
 | First copies in proportion to capacity, with less speculation | `mixed/45-median-500`, publish to model | 66.9 | 53.4 |
 | A light node uses all uplinks when most seem slow | 1% loss at 300 ms; the slowest lab | 51.8 | 23.5 |
 
-The ordinary day at 600 went on from 9.2 to 8.4. About half of that is the shorter vote ([control-plane-cost](control-plane-cost.md)).
+With all changes `600-ordinary-day` takes 7.9 s instead of 9.9 s, and `600-steady-day` 6.8 s instead of 8.4 s. The day in round 1 went on from 9.2 to 8.4. About half of that is the shorter vote ([control-plane-cost](control-plane-cost.md)).
 
 With capacities from 50 Mbit/s to 10 Gbit/s, the fastest nodes had finished *last*: they hold every stripe, and got only an even share of each busy uplink. Their own uplinks were idle meanwhile.
 
@@ -71,6 +71,9 @@ The model follows the decision certificate by 0.1 s, so nothing is left to gain 
 | With all changes | 25.7, 26.6, 26.5 | 23.8, 24.6, 24.7 | 47.1, 48.0, 48.2 |
 
 The simulator gave 26.4 s for that scenario and scale, a few changes earlier. A first attempt with a period of 54 s measured nothing: its grace period of 20 s ended before the transfer.
+
+`sync/ordinary-day --rounds 1 --scale 32 --setting round_period=78s`, with 600 processes and seeds 2 to 4, took 30.7, 31.4 and 30.6 s before, and takes 30.0, 30.7 and 29.7 s. The simulator gives 30.0 s
+for seed 2. Its cut is 0.4 s earlier and its full nodes hold the model 1.9 s earlier, so it shares the uplinks between full and light nodes differently.
 
 **Why the simulator seemed 25% too fast at 600.** A real run has another genesis file, and so another ring. The ring decided whether the busiest node held 7, 8 or 9 stripes, and the
 simulator's figure came from a ring with 7. With 8 stripes, 1/16 of the size and CPUs at 0.18 to 0.3 of the speed, as when eight nodes share a VM, the old code takes 11.2 s against 12.6 to 13.2 s on real machines.
