@@ -44,7 +44,9 @@ The expected mass is now proportional to the weight, up to the reference weight.
 The small model nearly hid it. The floating-point study that chose the design had the same gain, and showed a tie.
 
 **The outer step is too large for a network that is mostly one lab.** At 1M parameters even the plain weighted mean ends 0.03 above that lab alone on the tuning text.
-A rate of 0.7 gives 1.509 against 1.587, and gains 0.05 on three new seeds too. With 16 log-normal labs it loses 0.02 to 0.09, so the default stays.
+A rate of 0.7 gives 1.509 against 1.587, and gains 0.05 on three new seeds too. With 16 log-normal labs it loses 0.02 to 0.09, so at first the docs only advised it.
+The held-out seed 511 then ended 0.046 above the lab alone, and 1.1% above the weighted mean. The commands now choose 0.7 if one lab has over half of the weight: on the seeds
+512 and 513 the network ends 0.060 and 0.044 below the lab alone. The boundary of a half lies between the measured shares of a quarter and two thirds, and is itself not measured.
 
 **A scaled step needs over a third of the weight.** Below that no honest lab bounds its size, and one faulty lab could destroy the model while the others are offline.
 
@@ -83,11 +85,57 @@ is not detected, before or after.
 - That few large attackers were much stronger: every attack cost 0.1. So did no attack, since they took 108 steps on one small shard. They now have data in proportion
   to their compute. A weight should likewise not exceed what a lab's data is worth.
 
+## The held-out runs
+
+Both matrices ran again on the seeds 501 to 525, at 3 bits. The honest one excluded nothing. The attacks found two faults, both only with a few large attackers.
+
+**Label flippers came back every sixth round.** They were excluded for four rounds, the model recovered, and they were accepted for two more until the conflict showed.
+
+| Built-in model, 3 large labs | IID, early | IID, late | Non-IID, early | Non-IID, late |
+|---|---|---|---|---|
+| Seed 501, a minimum of 3 rounds | +0.009 | +0.042 | +0.065 | +0.033 |
+| Seed 502, a minimum of 3, then 12, then 48 | -0.001 | +0.001 | -0.006 | +0.002 |
+| Seed 503, the same | +0.037 | +0.003 | -0.002 | +0.002 |
+
+The loss is that of the last five rounds, so it depends on where in the cycle a run ends. An honest group that is taken for flippers twice now loses more rounds. No run of the honest matrix had even one exclusion.
+
+**Two large sign flippers ruined the GPT.** They take 36 steps and the others 8, so in round 2 their direction was -0.7 to -0.9 against a typical 2.0, and the bound was half of that. Or they passed as
+targeted once the others' agreement had faded. After one accepted update the momentum follows them, which exempted them. The growth check was off because their own cosines cancel the mean, and the
+conflict check because their signal of 100 to 700 is that of a language.
+
+| Rule | Seed 521 | 522 | 523 | 524, held out | 525, held out |
+|---|---|---|---|---|---|
+| Before | +0.122 | +0.288 | +1.022 | | |
+| A lab with three opposed updates in a row is not targeted | +0.020 | +0.288 | +1.022 | | |
+| That, and a direction below -0.45 is opposed at any typical value and momentum | | +0.030 | +0.091 | 0.000 | +0.085 |
+
+The lowest direction of an honest lab in seven runs with lone, minority and unequal labs was -0.27. On seed 525 the loss equals the baseline's in round 20, and then stops falling.
+
+*Wrong guesses:*
+
+- That one seed per cell shows an attack's cost. The earlier matrix had +0.008 for this cell, at 2 bits and before the last change to the conflict check. Seed 521 alone led to a fix that changed nothing on the next two seeds.
+- That clipping causes the loss spikes of 16 log-normal labs on four texts. Without piece and block clipping, seed 511 has the same spike in round 39, and ends at +4.0% instead of +4.7%.
+
+**The cost of a run.** Matrix products were three quarters of a step of the GPT, at 65 GFLOP/s under MKL on an AMD core. oneDNN in float32 took the step from 32 to 23 ms, and bfloat16 autocast to 19.
+
 ## What is not fixed
 
-- **Label flips on the built-in model of 340,000 parameters** cost 0.128. The flippers' agreement is -0.07 against a typical 0.05, and their cosine to the weights -0.01. Four honest labs
-  on Chinese have -0.05 against 0.06, and -0.04. No bound was tried between those.
-- **A scale of 1.3** costs the GPT of 1M parameters 0.076 on three seeds, where the same labs cost 0.014 without it. The attackers move the median norm by a few percent, and that model's step is
+The variants below ran on the tuning text and seed 1, and none is in the product.
+
+- **Sign flips once the typical agreement is near 0.** The direction check is then off or the flippers look targeted, and a third of the weight turns the growth check off. That check needs another way to
+  tell them from honest labs whose weights have stopped growing.
+- **Label flips on the built-in model of 340,000 parameters** cost 0.122. The flippers' agreement is -0.07 against a typical 0.05, and four honest labs on Chinese have -0.05 against 0.06.
+  Lowering `minMajorityAgreement` from 0.08 to 0.03 gives 0.041. But single nodes then refuse those honest labs 100 times instead of 40, although no update was excluded in that run.
+- **A scale of 1.3** cost the GPT of 1M parameters 0.076 on three seeds at 2 bits, and -0.023, +0.037, +0.036 at 3 bits. The attackers move the median norm by a few percent, and that model's step is
   already too large. A limit at a lower quantile would let attackers shrink the step instead, and hurt unequal labs without weights; it was not run.
 - **A language with a few percent of the weight** is learned worse than under a plain mean, although all its updates count: 3.26 against 2.95, as the mean over four texts with
-  three lone labs among 32. A block bound 16 times as wide changed nothing, which leaves the clipping of its larger pieces.
+  three lone labs among 32 and the small model. The clipping of its pieces is the whole cause:
+
+| Three lone labs among 16, small model | Loss above DiLoCo |
+|---|---|
+| The present rule | +4.4% |
+| No penalty beyond the bound | +1.9% |
+| No clipping of pieces; and a block bound 16 times as wide | -0.1%; -0.1% |
+| A shared bound: the largest, up to 4 references, at which the weighted excess over the reference is at most a quarter of F references | +0.6% |
+
+The shared bound gives a third of the weight no more total norm than it has now, but gives one light attacker far more. It changes the model hash of nearly every round, and no attack has run against it.
