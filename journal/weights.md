@@ -109,7 +109,9 @@ conflict check because their signal of 100 to 700 is that of a language.
 | A lab with three opposed updates in a row is not targeted | +0.020 | +0.288 | +1.022 | | |
 | That, and a direction below -0.45 is opposed at any typical value and momentum | | +0.030 | +0.091 | 0.000 | +0.085 |
 
-The lowest direction of an honest lab in seven runs with lone, minority and unequal labs was -0.27. On seed 525 the loss equals the baseline's in round 20, and then stops falling.
+The lowest direction of an honest lab in seven runs with lone, minority and unequal labs was -0.27. With both rules, the honest matrix lost none of 9,200 updates on seed 514. The built-in model
+lost none on seed 503, which includes non-IID data and the victim of `oppose:factor=0.6`. That attack did not run again on the GPT for all four coalitions.
+On seed 525 the loss equals the baseline's in round 20, and then stops falling.
 
 *Wrong guesses:*
 
