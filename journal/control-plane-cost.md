@@ -72,6 +72,9 @@ about 28 neighbours, or forwarding a witness before its parents have arrived.
 The host was busy during the runs of 15.7 and 12.2 s. The nodes lag by only 10 to 18 ms, and the rules had ignored a lag below one tick of 20 ms. The last row is not kept: a
 node that is merely busy would add 24 ms to each hop of the vote at a lag of 5 ms, and separate machines were not available to measure that.
 
+The final code ran on a contended host: 15.4, 15.7 and 25.0 s, 1.17 to 1.44 CPU-s and 2.1 to 2.5 MB, against 7.2, 7.7 and 8.2 s, 0.70 to 0.75 CPU-s and 1.17 MB for 0.2.0. **So the sync time is still
+twice that of 0.2.0, as in 0.3.0.** Only the control bytes have clearly fallen, from 2.8 MB.
+
 **The last row bounds what pacing can gain.** It has 6.3 events per creator, where 6 is the least, and still takes 1.8 times as long as 0.2.0. That release audits before the last publish, and has
 no deadline events, closed notes or keys. A profile of 200 nodes after round 1 is flat:
 

@@ -186,3 +186,6 @@ A frozen node keeps its links until the transport's timeout of 30 s, so it still
 
 16 applies above 145 full nodes, where two hops of 12 cannot reach all. At 45 full nodes on three sites, real processes with spare CPU finalize in 0.73 to 0.90 s and the simulator in 0.83 to 0.89 s,
 so the real processes have no hidden delay per hop.
+
+The further links notes and the 16 neighbours together, in one simulated seed of `scale/600-ordinary-day`: finality fell from 1.35 to 1.07 s and the sync time from 8.26 to 7.88 s.
+Control traffic rose from 3.2 to 3.4 MB.

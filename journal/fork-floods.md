@@ -181,6 +181,8 @@ The attack still delays the round until the grace period ends, which the 60 s bo
 
 ## The seeds without a verdict
 
+Each of these finished once, soon after the changes below, and was not repeated on the final code.
+
 Seeds 66, 157 and 192 at 271 full nodes are timed fork bombs with pauses or power losses at the cuts. While honest nodes are away, the others lack a quorum and follow the carriers, as they must.
 Every node then fetches up to all 45 bombs: 34,000 events, which is what the adversary signed, and 30 to 80 MB. That is bounded and small for one node, but the simulator held it 271 times.
 
