@@ -158,6 +158,8 @@ The large renaming was compared token by token. The change to types (`fc7a6d8`, 
 | One-round tests and `scenarios/transfer` with advised labs | Weakened, then restored: they publish late or attack in round 2 |
 | `TestAuditStripeOfADrawnRingIsFetchedFirst`, the test of the busiest holder, `TestWithheldKeyOrPayloadTimesOutAfterClosing`, the topology's bounds | As strict, with scripts that follow the new design |
 | `TestForwardingContinuesIfMostNeighborsConfirmAFastUplink` (`1650ff6`) | As strict, for the new threshold |
+| Adversaries repeat a further header until a correct node has it (`1818d66`) | As strict for the promises, which cover only an equivocation that a correct node has seen |
+| `scenarios/adversaries/one-machine.toml`, new, whose labs publish earlier after a failed run | **Weaker** than `network.toml`, and no replacement for it. Its passes show nothing about publishes near the deadline on real processes |
 | `TestSubstitutesOfAFixedRingAreBalanced`, `scenarios/links/slow-lab` | Stricter |
 
 ## Findings in 0.3.0
