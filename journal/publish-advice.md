@@ -81,3 +81,8 @@ A quarter of the labs and of the full nodes' rates keeps the transfer time, and 
 ## Limit
 
 The lead is at most half a period, so a transfer has at most 105 s. Beyond that the status gives both times.
+
+Before the cautious first advice, 20 seeds of `mixed-500` at true size accepted 79.5% in round 1, and 11 labs lost two rounds in a row. With it, twelve seeds on successive commits accepted every first update.
+
+In seed 16 of `clock/quorum-lost-after-closing`, five of ten full nodes time out on six updates whose chunks are on the other side, and refuse them 9 s after the split, before they notice that the quorum is lost.
+Half of the nodes resolve an update. Giving first copies by capacity exposed that. Refusing only while a quorum has been heard recently should fix it.
