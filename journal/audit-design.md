@@ -29,7 +29,7 @@ aggregate.
 | The same with int8 trends (chosen: memory was over its target, CPU is not) | 50 ms (47-50) | 2.5 MB |
 
 With the first row and 25 MB of garbage from the explanation records, a node of the 600-node run took 101 MB instead of 54. Current figures are in
-[docs/performance.md](../docs/performance.md#audit).
+[measurements-0.3.0.md](measurements-0.3.0.md#audit).
 
 ## Relative bounds, and two tiers
 

@@ -1,6 +1,6 @@
 # 2,000 rounds with drawn holders
 
-The target was no violation, no honest ban, no paid exact replay, and no growth of time or memory. [Performance](../docs/performance.md#long-runs-and-joining)
+The target was no violation, no honest ban, no paid exact replay, and no growth of time or memory. [measurements-0.3.0.md](measurements-0.3.0.md#long-runs-and-joining)
 has the figures. Two runs used commit 1e0a51d (seeds 71 and 72), and the fastest used b6a475c (seed 71). All three passed at the first attempt.
 
 A ring is drawn only where it saves a tenth of the bytes, which takes about 100 full nodes at the default of 50 security bits. For a round of about

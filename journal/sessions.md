@@ -59,3 +59,17 @@ We did not keep the output of the one failure without standby, so its cause is u
 
 - A registrar answers before its registry is durable. Waiting would let any lab make the node fsync at will, and would close a window of 250 ms.
 - A process that is duplicated with its memory shares its session. A new session after each punishment would limit that to one offence.
+
+## A session at a minority
+
+**Problem.** `TestWALCutAnywhereNeverForksTheNode` failed in about 1% of its runs. It starts twelve copies of one directory and kills each at once. Sometimes a copy had registered
+a session at one node only. If that node answered the last process after the quorum, the healthy process took the session for a successor's, and exited.
+
+| Option | Verdict |
+|---|---|
+| Ignore a greater session that was chosen without knowledge of the own one | Unsafe. Founders register with a sample only, and two attempts of one directory can displace the earlier session from a registry |
+| Register again only at equal generations | Misses a copy that had met another copy's session |
+| Always register again | Two running processes would supersede each other forever, and a host that wakes would end its replacement |
+| **Register again once, within `SlowCallAge` of the first registration** | As safe as a restart. No failure in 700 runs |
+
+A minority that answers later still makes the process exit once, with a message that says to start it again.

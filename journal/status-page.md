@@ -38,3 +38,11 @@ keydown event, and also drive Firefox through WebDriver BiDi.
 
 Each poll replaced whole sections, and with them the focused element. Sections are now updated in place, and the focus follows
 an item's key when rows move. A list is one tab stop, since 600 rows would otherwise stand between two controls.
+
+## Two failures on slow machines
+
+With 600 labs and an open explanation the page was 1,397 pixels high, and its test allows 1,400. A slow round adds a legend that wraps, so the test failed in 8 of 10 runs
+under the race detector on loaded cores. The list of labs is now shorter while an explanation is open, which leaves 90 pixels.
+
+The API grants slots to the newest request first. It took a request's age from the start of its handler, so the late goroutines of a burst of stalled connections overtook a later
+trainer, which was then aborted as idle: 6 of 210 runs on loaded cores. A connection's first request now has the time of its accept: 0 of 210.
