@@ -49,6 +49,7 @@ The group columns are of its first version, except at 10 Gbit/s. The worst contr
 | Ignoring one round trip after a reduction | 44 peers behind a queue of 10 ms: 143 to 149 Mbit/s became 174 to 177 |
 | Three polls per round trip for small windows, and none after filling the window | Polling for 300 MB to 44 peers: 1.17 to 0.9 CPU-s with CUBIC, 0.72 to 0.36 with BBR |
 | Pacing at 1.25 windows per round trip. With fewer subflows, a burst of CUBIC overflowed the queue and cost a retransmission timeout | A first update at 250 ms with CUBIC: 2.4 to 3.6 s became 1.6 to 2.2. The runs on separate hosts predate it |
+| Not counting a reduction towards the six while the round trip falls by a tenth. Two groups on one uplink took each other's initial burst for foreign traffic | Two peers on 20 Mbit/s: the median control round trip exceeded 110 ms, instead of 73, in 10 of 80 runs, and then in none |
 | Ending the doubling at half of the target delay, as HyStart does (dropped) | None: my first guess for that stall |
 | A target of 30 ms (dropped) | Control 25 ms faster, but one peer at 250 ms got 120 to 150 Mbit/s, and real finality did not improve |
 | `SO_RCVLOWAT` to wake once per segment (dropped) | None measurable |

@@ -11,6 +11,8 @@ const (
 	toleratedLossCount = 2
 	// maxDelayReductions is the number of consecutive reductions after which the queue must be other traffic's.
 	maxDelayReductions = 6
+	// A reduction does not count as one of those if the round trip has fallen to this share of the previous one.
+	drainingRatio = 0.9
 
 	initialWindowBytes  = 256 << 10
 	minWindowBytes      = 2 * minSegmentBytes
@@ -39,8 +41,10 @@ type window struct {
 	// foreignDelay is the part of the queueing delay that reducing the window did not remove.
 	foreignDelay time.Duration
 	delayedCount int
-	lastPollTime time.Time
-	interval     interval
+	// lastRoundTrip is that of the previous adjustment.
+	lastRoundTrip time.Duration
+	lastPollTime  time.Time
+	interval      interval
 }
 
 // interval accumulates the samples of one round trip.
@@ -84,9 +88,12 @@ func (w *window) update(now time.Time, sample pathSample, waitingBytes int) int 
 func (w *window) adjustLimit(sample pathSample) {
 	w.foreignDelay = min(w.foreignDelay, max(0, sample.roundTrip-sample.minRoundTrip))
 	targetRatio := float64(sample.minRoundTrip+w.foreignDelay+targetQueueDelay) / float64(sample.roundTrip)
-	if w.delayedCount++; targetRatio >= 1 {
+	if targetRatio >= 1 {
 		w.delayedCount = 0
+	} else if float64(sample.roundTrip) > drainingRatio*float64(w.lastRoundTrip) {
+		w.delayedCount++
 	}
+	w.lastRoundTrip = sample.roundTrip
 	limit, used := float64(w.limitBytes), float64(w.interval.peakBytes)
 	switch {
 	case w.delayedCount > maxDelayReductions:

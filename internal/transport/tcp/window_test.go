@@ -45,3 +45,14 @@ func TestWindowFillsThePathWithAShortQueue(t *testing.T) {
 		}
 	}
 }
+
+// Two groups that share an uplink would otherwise each take the other's initial burst for foreign traffic, and keep the queue.
+func TestDrainingQueueDoesNotCountAsForeign(t *testing.T) {
+	const minRoundTrip = 20 * time.Millisecond
+	var w window
+	for roundTrip := 2 * time.Second; roundTrip > minRoundTrip+targetQueueDelay; roundTrip = roundTrip * 3 / 4 {
+		if w.adjustLimit(pathSample{roundTrip: roundTrip, minRoundTrip: minRoundTrip}); w.foreignDelay != 0 {
+			t.Fatalf("at a falling round trip of %v the foreign delay is %v, expected 0", roundTrip, w.foreignDelay)
+		}
+	}
+}
