@@ -8,10 +8,18 @@ import (
 )
 
 // ListAwaitedNodes returns the full nodes that are not known to have taken the first step that lacks a quorum: the
-// deadline event, a layer's witness, or the signature of the table.
-func (r *Round) ListAwaitedNodes() []genesis.Participant {
+// deadline event, a marker of the grace period, a layer's witness, or the signature of the table.
+func (r *Round) ListAwaitedNodes() (awaited []genesis.Participant) {
+	if r.grace.isAwaitingMarkers() {
+		for creator, step := range r.grace.endedSteps {
+			if step < r.grace.graceStep {
+				awaited = append(awaited, r.config.FullNodes[creator])
+			}
+		}
+		return awaited
+	}
 	for step := 1; ; step++ {
-		var awaited []genesis.Participant
+		awaited = nil
 		signerCount := 0
 		for creator, participant := range r.config.FullNodes {
 			switch count := countSteps(r.graph.GetTip(genesis.Creator(creator))); {

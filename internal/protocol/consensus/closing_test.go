@@ -312,3 +312,16 @@ func TestCutWaitsForMostUpdatesAlthoughMostMembersOnlyVote(t *testing.T) {
 	}
 	checkKinds(t, c.runToDecision(2*time.Second).Table, "mmmmmmmaa")
 }
+
+func TestStatusNamesTheNodesThatHaveNotEndedAGraceStep(t *testing.T) {
+	c := newCluster(t, 5, 4, nil)
+	c.judge = ignoreHeader
+	c.publish(4)
+	c.runUntil(testPeriod + time.Second)
+	c.isLinked = func(from, to int) bool { return from/2 == to/2 }
+	c.runUntil(c.getGraceEnd())
+	node := c.nodes[0]
+	if count, awaited := node.GetStatus().MarkerCount, node.ListAwaitedNodes(); count != 2 || !slices.Equal(awaited, []genesis.Participant{2, 3}) {
+		t.Errorf("%d markers and the awaited nodes %v, expected 2 markers and nodes 2 and 3", count, awaited)
+	}
+}

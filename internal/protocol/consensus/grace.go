@@ -82,6 +82,11 @@ func (g *gracePeriod) isMarkerDue() bool {
 	return g.endedCounts[step] > g.config.FaultBound() || step == g.graceStep && g.checkOrArmTimer(g.getStepEnd(step))
 }
 
+// isAwaitingMarkers reports whether the node has ended a step that no quorum has ended, and has not cut.
+func (g *gracePeriod) isAwaitingMarkers() bool {
+	return !g.schedule.hasCut && g.graceStep > 0 && g.endedSteps[g.self] >= g.graceStep
+}
+
 func (g *gracePeriod) isGraceOver() bool {
 	return g.graceStep == timing.GraceStepCount && g.checkOrArmTimer(g.getStepEnd(g.graceStep))
 }

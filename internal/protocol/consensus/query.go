@@ -174,6 +174,8 @@ type Status struct {
 	// DeadlineCount, WitnessCounts (by layer) and SignatureCount count creators.
 	DeadlineCount, SignatureCount int
 	WitnessCounts                 []int
+	// MarkerCount creators have ended the step of the grace period at whose end the node waits. It is 0 at other times.
+	MarkerCount int
 }
 
 // GetStatus returns the current Status.
@@ -185,6 +187,9 @@ func (r *Round) GetStatus() Status {
 		HeaderCount:   eligible.Count() - eligible.Without(r.graph.GetKnown().AtLeast(lattice.Accept)).Count(),
 		ResolvedCount: r.tally.refreshResolved().Count(),
 		DeadlineCount: r.schedule.deadlineCount, SignatureCount: r.certification.validCount + len(r.certification.unverified), WitnessCounts: slices.Clone(r.follower.layerCounts),
+	}
+	if r.grace.isAwaitingMarkers() {
+		status.MarkerCount = r.grace.endedCounts[r.grace.graceStep]
 	}
 	switch status.Phase {
 	case PhaseDeadline, PhaseDecided:

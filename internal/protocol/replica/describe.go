@@ -131,6 +131,9 @@ func (r *Replica) explainStall() string {
 
 // findBlockingStep returns the step of the vote that needs a quorum next, and the number of nodes that have taken it.
 func findBlockingStep(status consensus.Status, quorum int) (count int, step string) {
+	if status.MarkerCount > 0 {
+		return status.MarkerCount, "ended the present step of the grace period"
+	}
 	count, step = status.DeadlineCount, "passed the deadline"
 	switch status.Phase {
 	case consensus.PhaseVoting:
