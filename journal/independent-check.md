@@ -97,8 +97,8 @@ Seeds 123 and 124 gave 13 of the 15 stale answers before their fix, and none aft
 |---|---|
 | A node that started between a closing and its model took that moment for the closing. Its first status of the next round was current, with a deadline 2 to 4 s late | Fixed: `TestNodeThatReturnsAfterTheClosingConfirmsItsNextDeadline` |
 | Replies to a client's confirmation from before a pause made the woken node current for 0.3 s, a round behind | Fixed: `TestRepliesToAClientsConfirmationDoNotOutlastASuspension` |
-| A light node that abstains gets no closing proof, and takes the decision for the closing. Its first advice of the next round is late by the difference, up to 4 s here, also once it signs again. That explains 14 of the final 16 cases. A light node that starts into a round that has closed early, or pauses for 2 s at the closing, is late in the same way | **Open.** The next sample corrects it, usually within 0.3 s. A trainer that reads the advice only once can lose that round; the PyTorch client keeps reading. No 202 was wrong |
-| A node that has caught up to the round that it confirmed is current while it fetches the next model. One said so for 0.4 s, 3 s after that model was certified, with the phase `catching_up` | **Open.** `IsCurrent` allows the newest model to be in transit. Confirmed answers were never stale |
+| A light node that abstains gets no closing proof, and takes the decision for the closing. Its first advice of the next round is late by the difference, up to 4 s here, also once it signs again. That explains 14 of the final 16 cases. A light node that starts into a round that has closed early, or pauses for 2 s at the closing, is late in the same way | [Fixed since](#repeated-after-the-last-fixes). The next sample corrected it, usually within 0.3 s. A trainer that reads the advice only once can lose that round; the PyTorch client keeps reading. No 202 was wrong |
+| A node that has caught up to the round that it confirmed is current while it fetches the next model. One said so for 0.4 s, 3 s after that model was certified, with the phase `catching_up` | [Fixed since](#repeated-after-the-last-fixes). `IsCurrent` allows the newest model to be in transit. Confirmed answers were never stale |
 
 The checker was corrected twice after false alarms, and the same records were checked again; nobody else reviewed that. Weight 0 answers 400, which `api.md` had not said. And three
 updates were lost by labs that were down at the closing, whose only 202 answered a retry after their return; the outage now counts from the first attempt.
@@ -107,6 +107,36 @@ Not covered: Byzantine nodes, partitions, power loss, drawn holders, true-size u
 
 A second reading of `f84e091`, `9497660`, `15c6690`, `b5712c7` and `c228fb0` left three remarks. `TestFloodIsNotVerifiedAgain` let events beyond the limit of pending bytes expire, which is
 [restored](#tests-of-defects-that-had-never-been-seen-to-fail). Seeds that draw 1% loss with CUBIC at true size are exempt from the check for lost updates. Among up to 10 timely updates, one that stays pending leaves that round's transfer time unmeasured.
+
+### Repeated after the last fixes
+
+Model-run, by a second author who wrote none of the product. The same client and checker ran new seeds, with two more faults: a node's connections are held or reset,
+and a copy of a running node's directory starts beside it. Five checks are new: a cut-off node stops deciding and gives no 202, a copy exits without a 202, no current
+status has the phase `catching_up`, and a lab loses at most five rounds after a fault ends. 32 falsifications of one record were each caught.
+Node data was on tmpfs, and up to seven networks shared 3 cores.
+
+| Commit | Client | Seeds | Faults | Rounds | Exchanges | Failed checks |
+|---|---|---|---|---|---|---|
+| `bca0fc9` | Python | 201-208, 210 | 403 | 203 | 214,702 | 0 |
+| | `blackbox` | 900-903 | 90 | 424 | 249,062 | 1: the count of lost rounds |
+| `f9464ed` | Python | 301-306 | 271 | 123 | 162,821 | 1: a lost update |
+| | `blackbox` | 910-912 | 82 | 350 | 188,117 | 0 |
+| **Final,** `f5b85e8` | Python | 401-403 | 131 | 67 | 69,162 | 0 |
+| | `blackbox` | 920-921 | 48 | 258 | 106,807 | 0 |
+
+`blackbox` ran with `-faults` 14 to 18: in full on 900, 910 and 920, and at least `TestRecoveries` on the others, 903 and 912 with `-drawn`. Seed 209 never started, because two runs shared a port.
+
+No run broke promises 1 to 4, or gave a stale answer or a wrong 202. Of 2,784 updates with 202 in the Python runs, 108 were lost, all by labs that failed or were cut off before the decision.
+
+| Subject | Result |
+|---|---|
+| A light node's first advice after an abstention | Fixed: within 0.6 s in 205 cases. The worst advice of any current node was 1.4 s off |
+| A node that is current while it catches up | Fixed: none of 292,840 current statuses has that phase. Of 1,425 changes to current, 3 lacked a model that was at most 0.2 s old |
+| A crash after an early closing, while a full node is paused (seed 302, round 14) | **Open.** A light node returned after 0.05 s, had no neighbour for 2.3 s, and its update was `rejected`. That matches the key check's timeout of 2.25 s. `recovery.md` had promised the delivery without a condition, and now has one |
+| Deadlines moved by 2.0 and 2.3 s (seed 208, a period of 6 s) | The models took over half a period, so the timer's rule applies. `guarantees.md` now has that condition |
+| Lost rounds after a fault ends | At most 3 in the Python runs. `blackbox` has no such check, so a temporary one counted: at most 5, and 8 with the outage itself. Seed 902 first gave 6, in rounds that overlap a partition which the count did not yet treat as an outage; that record was not kept. With the corrected count, which nobody else reviewed, a second run gave 4 |
+
+A second reading of `53b4595` and `f5b85e8` found no defect. The test of the first fails without it.
 
 ## Tests of defects that had never been seen to fail
 
