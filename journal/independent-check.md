@@ -113,7 +113,7 @@ A second reading of `f84e091`, `9497660`, `15c6690`, `b5712c7` and `c228fb0` lef
 Model-run, by a second author who wrote none of the product. The same client and checker ran new seeds, with two more faults: a node's connections are held or reset,
 and a copy of a running node's directory starts beside it. Five checks are new: a cut-off node stops deciding and gives no 202, a copy exits without a 202, no current
 status has the phase `catching_up`, and a lab loses at most five rounds after a fault ends. 32 falsifications of one record were each caught.
-Node data was on tmpfs, and up to seven networks shared 3 cores.
+Node data was on tmpfs, and several networks shared 3 cores.
 
 | Commit | Client | Seeds | Faults | Rounds | Exchanges | Failed checks |
 |---|---|---|---|---|---|---|
