@@ -58,6 +58,9 @@ and `repeat_messages` lost 6 of 101. Decisions count from the first deadline eve
 
 The attackers share the saturated cores with their victims, so these runs cannot tell a slow protocol from a slow machine. They need about four times the cores, and no two networks on one VM.
 
+On 32 quiet cores, three alternating runs each of A and of the code after D accepted 101 of 101 under `event_flood`, and decided 12.6 to 13.4 s after the deadline. `fork_bomb`, with labs that published early,
+was stopped undecided about 60 s after the publishes in all six runs. That was before the grace period had ended, so it needs a full-length run.
+
 **Wrong guess:** that four networks can share a VM if their deadlines are 72 s apart. One that ran long starved the next, which then ran long too. That voided both runs each of
 `fetch_only` and `twin`, two of `slow_serve`, and the mixes with `censor`, `silent` and `mutate_messages`: none of them decided in time. The mix with `fork_bomb` did not run.
 

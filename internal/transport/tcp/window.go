@@ -9,7 +9,7 @@ const (
 	// loss that is unrelated to congestion, as in BBRv2.
 	toleratedLossShare = 0.02
 	toleratedLossCount = 2
-	// maxDelayReductions is the number of consecutive reductions after which the queue must be other traffic's.
+	// maxDelayReductions is the number of reductions without effect after which the queue must be other traffic's.
 	maxDelayReductions = 6
 	// A reduction does not count as one of those if the round trip has fallen to this share of the previous one.
 	drainingRatio = 0.9
@@ -32,7 +32,7 @@ type pathSample struct {
 //
 //	Observation                               Window
 //	queueing delay above the target           shrinks to what the path carries at the target
-//	  maxDelayReductions times in a row     doubles again, and the present delay no longer counts as queueing
+//	  maxDelayReductions times, no effect   doubles again, and the present delay no longer counts as queueing
 //	high loss                                 shrinks by a quarter
 //	neither, and the window was full          doubles until its first reduction, then grows with the unused delay
 type window struct {
