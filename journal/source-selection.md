@@ -79,3 +79,9 @@ Thirty connections share such an uplink, so a resent chunk takes longer than the
 | `links/400m-10-gbit` | 31.3 GB per node: 25 s | All accepted. 30 s from the first publish to the cut, 84% of the link rate, with a disk of 4 GB/s. With the simulator's 1 GB/s, about 37 s |
 
 With 10 full nodes the aggregate alone takes 10 s, because light nodes serve nothing.
+
+## The seeds no longer find the reverted fix
+
+With hedged requests and the marking of slow receivers removed, scenario seed 1,237 used to lose an update. None of the 36 loaded seeds up to 2,000 that have a slow uplink does so now, also with first copies
+spread evenly. The cautious first advice is the likely reason. Adding that advice to the mutant made four seeds fail, but the same four fail with the advice reverted alone, so that proves nothing about this fix.
+The mutant moved to a fixed scenario, which is weaker than being found at random. The seeds should draw harder cases.

@@ -182,6 +182,18 @@ func TestOneIncompleteUpdateDoesNotCountAsASlowTransfer(t *testing.T) {
 }
 
 // The cautious first advice lets a transfer of 50 s end before the closing, so that no endorsement times it.
+func TestFirstAdviceCountsOnASixthOfTheDeclaredCapacities(t *testing.T) {
+	f := newFixture(t, true, 1000, func(file *genesis.File) {
+		for index := range fullNodeCount {
+			file.Members[index].CapacityMbit = 50
+		}
+	})
+	// The transfer takes 11 s at the declared capacities, and the lab's own upload needs a lead of 42 s.
+	if lead := f.GetPublishLead(); lead < 50*time.Second || lead > 55*time.Second {
+		t.Errorf("the lead is %v, expected 50 to 55 s for a transfer of 68 s", lead)
+	}
+}
+
 func TestFirstTransferIsTimedByTheOwnDownload(t *testing.T) {
 	f := newMeasuredFixture(t, true, 1000)
 	labs := f.listLightLabs(20)

@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -100,6 +101,9 @@ func TestNodeFetchesLittleMoreWhileAllHoldersAreSlow(t *testing.T) {
 	}
 	if f.holders.activeChunks != primaryChunks || extraCount > labCount/4+stripeCount {
 		t.Fatalf("the node holds %#x and has fetched %d further pieces, expected about a quarter of a stripe", f.holders.activeChunks, extraCount)
+	}
+	if slices.Contains(f.holders.isLagging, true) {
+		t.Fatalf("holders count as lagging although none has endorsed anything: %v", f.holders.isLagging)
 	}
 	for position := range fullNodeCount {
 		if position != 9 {

@@ -45,6 +45,17 @@ func TestFurtherPiecesAreFetchedInRankOrderOnlyWhileTheyLackEndorsements(t *test
 	f.requireUnavailable()
 }
 
+func TestPriorityOfFurtherPiecesFollowsTheRankAcrossUpdates(t *testing.T) {
+	f, _ := newHolder(t)
+	labs := f.listLightLabs(2)
+	f.closeRound(labs...)
+	f.downloads.groupPriorities[labs[1]] = f.downloads.groupPriorities[labs[0]]
+	near, _ := f.downloads.selectBest(labs[0], 1<<9)
+	if far, _ := f.downloads.selectBest(labs[1], 1<<5); near >= far {
+		t.Errorf("stripe 9 has priority %d and stripe 5 has %d, expected the better rank first", near, far)
+	}
+}
+
 func TestSubstituteOfMostUpdatesCompletesTheStripe(t *testing.T) {
 	f, peer := newHolder(t)
 	labs := f.listLightLabs(labCount/2 + 2)

@@ -107,3 +107,12 @@ func TestMutantsAreCaught(t *testing.T) {
 		m.Check(t, `--- FAIL: \w+`, "-skip", t.Name(), "-failfast", "-timeout", "5m", ".")
 	}
 }
+
+// The scenario seeds do not find this one (journal/source-selection.md).
+func TestMutantsOfSlowUplinksAreCaught(t *testing.T) {
+	m := mutant.Mutant{
+		Name: "holders wait for the first copies behind a slow uplink", File: "source.go", Original: "\td.markBottlenecks()\n\td.hedgeRequests(now)\n",
+		FurtherEdits: []mutant.Edit{{File: "publication.go", Original: "\t\tpub.markSlowReceivers()\n"}},
+	}
+	m.Check(t, `--- FAIL: \w+`, "-run", "TestFullNodeWithASlowUplinkCostsNoUpdate", ".")
+}
