@@ -181,7 +181,6 @@ func TestOneIncompleteUpdateDoesNotCountAsASlowTransfer(t *testing.T) {
 	}
 }
 
-// The cautious first advice lets a transfer of 50 s end before the closing, so that no endorsement times it.
 func TestFirstAdviceCountsOnASixthOfTheDeclaredCapacities(t *testing.T) {
 	f := newFixture(t, true, 1000, func(file *genesis.File) {
 		for index := range fullNodeCount {
@@ -194,6 +193,7 @@ func TestFirstAdviceCountsOnASixthOfTheDeclaredCapacities(t *testing.T) {
 	}
 }
 
+// The cautious first advice lets a transfer of 50 s end before the closing, so that no endorsement times it.
 func TestFirstTransferIsTimedByTheOwnDownload(t *testing.T) {
 	f := newMeasuredFixture(t, true, 1000)
 	labs := f.listLightLabs(20)
