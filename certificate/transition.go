@@ -22,12 +22,17 @@ func (t Transition) Verify(config *genesis.Config) (*genesis.Config, error) {
 	if err := t.Statement.Verify(config, t.Certificate); err != nil {
 		return nil, err
 	}
+	// Until the digest matches, anybody may have written the amendment.
+	digest := config.Digest
+	if t.Amendment != "" {
+		digest = config.AmendedDigest([]byte(t.Amendment), t.Statement.Round+1)
+	}
+	if digest != t.Statement.NextConfigDigest {
+		return nil, fmt.Errorf("the amendment of round %d gives config %s, but the statement has next_config_digest %s", t.Statement.Round, digest, t.Statement.NextConfigDigest)
+	}
 	next, err := amendConfig(config, t.Statement.Round, t.Amendment)
 	if err != nil {
 		return nil, fmt.Errorf("amendment of round %d: %w", t.Statement.Round, err)
-	}
-	if next.Digest != t.Statement.NextConfigDigest {
-		return nil, fmt.Errorf("the amendment of round %d gives config %s, but the statement has next_config_digest %s", t.Statement.Round, next.Digest, t.Statement.NextConfigDigest)
 	}
 	return next, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 
@@ -14,6 +15,12 @@ import (
 
 // MaxAmendmentBytes bounds the text of an Amendment.
 const MaxAmendmentBytes = 16 << 10
+
+// Limits on the argument of Settings.Override, far above what Settings has. Its encoding repeats the path of each value.
+const (
+	maxSettingCount     = 256
+	maxSettingPathBytes = 128
+)
 
 // Amendment describes a change of roster or settings. Full nodes approve its TOML text.
 type Amendment struct {
@@ -66,9 +73,17 @@ func (c *Config) Preview(amendment string) (*Config, error) {
 	return c.Amend([]byte(amendment), c.FirstRound+1)
 }
 
+// AmendedDigest returns the Digest of the result of Amend, without parsing text.
+func (c *Config) AmendedDigest(text []byte, firstRound uint64) signing.Hash {
+	return signing.NewMessage("config", c.NetworkID).Hash(c.Digest).Uint64(firstRound).Bytes(text).Digest()
+}
+
 // Amend returns the Config that the Amendment in text makes of c, in force from firstRound.
 func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 	if err := checkRange("amendment size in bytes", len(text), 1, MaxAmendmentBytes); err != nil {
+		return nil, err
+	}
+	if err := checkUnknownKeyCount[Amendment](text); err != nil {
 		return nil, err
 	}
 	var amendment Amendment
@@ -77,7 +92,7 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 	}
 	next := &Config{
 		NetworkID:  c.NetworkID,
-		Digest:     signing.NewMessage("config", c.NetworkID).Hash(c.Digest).Uint64(firstRound).Bytes(text).Digest(),
+		Digest:     c.AmendedDigest(text, firstRound),
 		FirstRound: firstRound,
 		Name:       c.Name, Settings: c.Settings, Model: c.Model, Members: slices.Clone(c.Members),
 		Unbanned: amendment.Unban, Rollback: amendment.Rollback,
@@ -117,6 +132,9 @@ func (c *Config) Amend(text []byte, firstRound uint64) (*Config, error) {
 
 // Override replaces the settings that values names by their TOML keys. It does not validate ranges.
 func (s *Settings) Override(values map[string]any) error {
+	if err := checkSettingSizes("settings", values, new(int)); err != nil {
+		return err
+	}
 	text, err := toml.Marshal(values)
 	if err == nil {
 		// The lines of text are not those that the user wrote.
@@ -128,11 +146,36 @@ func (s *Settings) Override(values map[string]any) error {
 	return nil
 }
 
+// checkSettingSizes applies maxSettingCount and maxSettingPathBytes to value and its descendants, which it adds to valueCount.
+func checkSettingSizes(path string, value any, valueCount *int) error {
+	if len(path) > maxSettingPathBytes {
+		return fmt.Errorf("unknown key %.64q: its path exceeds %d bytes", path, maxSettingPathBytes)
+	}
+	if *valueCount++; *valueCount > maxSettingCount {
+		return fmt.Errorf("settings has more than %d values", maxSettingCount)
+	}
+	switch value := value.(type) {
+	case map[string]any:
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			if err := checkSettingSizes(path+"."+key, value[key], valueCount); err != nil {
+				return err
+			}
+		}
+	case []any:
+		for _, element := range value {
+			if err := checkSettingSizes(path+"[]", element, valueCount); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (c *Config) amendMembers(amendment Amendment) error {
-	var problems []error
+	var firstError error
 	editMember := func(participant Participant, edit func(*Member)) {
 		if participant >= Participant(len(c.Members)) || c.Members[participant].Removed {
-			problems = append(problems, fmt.Errorf("participant %d is not in the roster", participant))
+			firstError = cmp.Or(firstError, fmt.Errorf("participant %d is not in the roster", participant))
 			return
 		}
 		edit(&c.Members[participant])
@@ -156,5 +199,5 @@ func (c *Config) amendMembers(amendment Amendment) error {
 		editMember(participant, func(*Member) {})
 	}
 	c.Members = append(c.Members, amendment.Add...)
-	return errors.Join(problems...)
+	return firstError
 }

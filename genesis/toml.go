@@ -69,6 +69,49 @@ func describeDecodeError(text []byte, invalid *toml.DecodeError) string {
 	return firstByte.ReplaceAllLiteralString(invalid.Error(), fmt.Sprintf("%#U", character))
 }
 
+// maxUnknownKeyCount bounds the unknown keys that an error of DecodeTOML names in a peer's text. Each costs a pass over the text.
+const maxUnknownKeyCount = 32
+
+// checkUnknownKeyCount applies maxUnknownKeyCount to the text of a T. It leaves syntax errors to DecodeTOML.
+func checkUnknownKeyCount[T any](text []byte) error {
+	var document map[string]any
+	err := toml.Unmarshal(NormalizeText(text), &document)
+	if count := countUnknownKeys(document, reflect.TypeFor[T]()); count > maxUnknownKeyCount {
+		return errors.Join(fmt.Errorf("the text has %d unknown keys", count), err)
+	}
+	return nil
+}
+
+// countUnknownKeys matches keys as the decoder does, without regard to case.
+func countUnknownKeys(value any, expected reflect.Type) (count int) {
+	for expected.Kind() == reflect.Pointer || expected.Kind() == reflect.Slice {
+		expected = expected.Elem()
+	}
+	if expected.Kind() != reflect.Struct {
+		return 0
+	}
+	switch value := value.(type) {
+	case []any:
+		for _, element := range value {
+			count += countUnknownKeys(element, expected)
+		}
+	case map[string]any:
+		fields := reflect.VisibleFields(expected)
+		for key, child := range value {
+			index := slices.IndexFunc(fields, func(field reflect.StructField) bool {
+				name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+				return name != "" && name != "-" && name == strings.ToLower(key)
+			})
+			if index < 0 {
+				count++
+			} else {
+				count += countUnknownKeys(child, fields[index].Type)
+			}
+		}
+	}
+	return count
+}
+
 // checkUnambiguous refuses text that DecodeTOML accepts for a T, but that a TOML 1.0
 // parser with case-sensitive keys would refuse or read differently.
 func checkUnambiguous[T any](text []byte) error {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/node/addressbook"
 )
 
 // DefaultAPIAddress is the HTTP API's listen address if the file sets none.
@@ -94,7 +96,7 @@ func parseConfigFile(data []byte, directory string) (*ConfigFile, error) {
 		}
 	}
 	if config.AdvertisedAddress != "" {
-		if err := genesis.ValidateDialAddress(config.AdvertisedAddress); err != nil {
+		if err := cmp.Or(addressbook.CheckAddressLength(config.AdvertisedAddress), genesis.ValidateDialAddress(config.AdvertisedAddress)); err != nil {
 			return nil, fmt.Errorf("advertised_address: %w", err)
 		}
 	}

@@ -219,11 +219,14 @@ func (h *Host) findPeer(id genesis.Participant) (*peer, error) {
 }
 
 // Send queues a control message for a neighbour without blocking, and reports whether it was queued. message must not
-// be modified afterwards; it may be shared between peers. If the neighbour's backlog exceeds MaxControlQueueBytes, the
-// link is closed. Send panics if message exceeds MaxMessageBytes.
+// be modified afterwards; it may be shared between peers. If message exceeds MaxMessageBytes, or the neighbour's backlog
+// MaxControlQueueBytes, the link is closed.
 func (h *Host) Send(id genesis.Participant, channel Channel, message []byte) bool {
 	if len(message) > MaxMessageBytes {
-		panic(fmt.Sprintf("transport: message of %d bytes on channel %v exceeds %d", len(message), channel, MaxMessageBytes))
+		err := fmt.Errorf("%w: %d bytes on channel %v, expected at most %d", ErrTooLarge, len(message), channel, MaxMessageBytes)
+		h.logger.Error("send a message", "peer", id, "error", err)
+		h.Disconnect(id, err)
+		return false
 	}
 	h.mutex.Lock()
 	l := h.links[id]

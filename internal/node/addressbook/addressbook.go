@@ -23,6 +23,17 @@ const (
 	minRecordSize = 1 + 4 + 8 + 4 + 4 + len(signing.Signature{})
 )
 
+// MaxAddressBytes bounds Record.Address. It fits the longest host in brackets, and a port without leading zeros.
+const MaxAddressBytes = 253 + len("[]:65535")
+
+// CheckAddressLength applies MaxAddressBytes.
+func CheckAddressLength(address string) error {
+	if len(address) > MaxAddressBytes {
+		return fmt.Errorf("the address has %d bytes, expected at most %d", len(address), MaxAddressBytes)
+	}
+	return nil
+}
+
 // Record moves a lab to Address. Of a lab's records, the one with the highest Sequence counts.
 type Record struct {
 	Participant genesis.Participant
@@ -46,6 +57,9 @@ func (r Record) Sign(networkID signing.Hash, key *signing.PrivateKey) Record {
 
 // Verify checks r against the roster of config.
 func (r Record) Verify(config *genesis.Config) error {
+	if err := CheckAddressLength(r.Address); err != nil {
+		return err
+	}
 	if !config.IsActive(r.Participant) || config.Members[r.Participant].Address != r.RosterAddress {
 		return fmt.Errorf("the roster has no participant %d with address %.300q", r.Participant, r.RosterAddress)
 	}

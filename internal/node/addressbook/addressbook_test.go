@@ -2,9 +2,11 @@ package addressbook
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
@@ -43,4 +45,24 @@ func FuzzReadRecord(f *testing.F) {
 			t.Fatalf("record %+v has a second encoding", record)
 		}
 	})
+}
+
+func TestLongAddressIsNeitherAddedNorLoaded(t *testing.T) {
+	network, disk := testnetwork.New(4, 4), memoryfs.New()
+	config := network.Config
+	book, _ := Load(disk, config)
+	for index, length := range []int{MaxAddressBytes, MaxAddressBytes + 1, 2 << 20} {
+		participant, address := genesis.Participant(index), "a:"+strings.Repeat("0", length-3)+"1"
+		record := Record{Participant: participant, Sequence: 1, RosterAddress: config.Members[index].Address, Address: address}.Sign(config.NetworkID, network.Keys[index])
+		if isAdded := book.Add(record); isAdded != (length <= MaxAddressBytes) {
+			t.Errorf("Add returns %v for an address of %d bytes", isAdded, length)
+		}
+		book.records[participant] = record // An earlier release stored it.
+	}
+	if err := book.Save(disk); err != nil {
+		t.Fatal(err)
+	}
+	if loaded, err := Load(disk, config); err != nil || len(loaded.List()) != 1 {
+		t.Errorf("Load returns %d records and error %v, expected 1 record", len(loaded.List()), err)
+	}
 }

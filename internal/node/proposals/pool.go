@@ -78,57 +78,83 @@ func (p *Pool) SetConfig(config *genesis.Config) {
 }
 
 // Add verifies and merges the approvals of change that the pool lacks. It
-// ignores a change for another configuration.
+// ignores a change for another configuration. It verifies without the mutex, which the event loop takes.
 func (p *Pool) Add(change certificate.Change) error {
+	p.mutex.Lock()
+	config := p.config
+	p.mutex.Unlock()
+	if change.ConfigDigest != config.Digest {
+		return nil
+	}
+	digest := change.Digest(config.NetworkID)
+	approvals, isKnown, err := p.selectNewApprovals(digest, change.Approvals.Signatures)
+	if err != nil || len(approvals) == 0 {
+		return err
+	}
+	if change.Approvals.Signatures = approvals; isKnown {
+		err = change.Approvals.VerifySignatures(config, change.Message(config.NetworkID))
+	} else {
+		err = change.VerifyProposal(config)
+	}
+	if err != nil {
+		return err
+	}
+	return p.mergeApprovals(digest, change)
+}
+
+// selectNewApprovals returns the approvals that the pool lacks, or an error if it would not admit a new proposal with them.
+func (p *Pool) selectNewApprovals(digest signing.Hash, approvals []certificate.Signature) (_ []certificate.Signature, isKnown bool, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if known := p.proposals[digest]; known != nil {
+		return slices.DeleteFunc(slices.Clone(approvals), func(approval certificate.Signature) bool { return known.signers[approval.Signer] }), true, nil
+	}
+	_, err = p.findSponsor(approvals)
+	return approvals, false, err
+}
+
+// findSponsor returns the index of the approval that admits a new proposal, or -1 if it needs none. It requires p.mutex.
+func (p *Pool) findSponsor(approvals []certificate.Signature) (int, error) {
+	if len(approvals) == 0 {
+		return -1, errors.New("the proposal has no approval")
+	}
+	if len(approvals) > p.config.FaultBound() {
+		return -1, nil
+	}
+	sponsor := slices.IndexFunc(approvals, func(approval certificate.Signature) bool { return p.sponsorCounts[approval.Signer] < MaxPerSponsor })
+	if sponsor < 0 {
+		return -1, ErrLimit
+	}
+	return sponsor, nil
+}
+
+// mergeApprovals adds a verified change. The configuration and the pool may have changed during the verification.
+func (p *Pool) mergeApprovals(digest signing.Hash, change certificate.Change) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if change.ConfigDigest != p.config.Digest {
 		return nil
 	}
-	digest := change.Digest(p.config.NetworkID)
-	known := p.proposals[digest]
+	approvals, known := change.Approvals.Signatures, p.proposals[digest]
 	if known == nil {
-		var err error
-		if known, err = p.admit(change); err != nil {
+		sponsor, err := p.findSponsor(approvals)
+		if err != nil {
 			return err
 		}
+		if sponsor >= 0 {
+			p.sponsorCounts[approvals[sponsor].Signer]++
+		}
+		change.Approvals = certificate.Certificate{}
+		known = &proposal{change: change, signers: map[genesis.Participant]bool{}}
 		p.proposals[digest] = known
-	} else {
-		change.Approvals.Signatures = slices.DeleteFunc(slices.Clone(change.Approvals.Signatures),
-			func(approval certificate.Signature) bool { return known.signers[approval.Signer] })
-		if len(change.Approvals.Signatures) == 0 {
-			return nil
-		}
-		if err := change.Approvals.VerifySignatures(p.config, change.Message(p.config.NetworkID)); err != nil {
-			return err
-		}
 	}
-	for _, approval := range change.Approvals.Signatures {
-		known.signers[approval.Signer] = true
-		known.change.Approvals.Signatures = append(known.change.Approvals.Signatures, approval)
+	for _, approval := range approvals {
+		if !known.signers[approval.Signer] {
+			known.signers[approval.Signer] = true
+			known.change.Approvals.Signatures = append(known.change.Approvals.Signatures, approval)
+		}
 	}
 	return nil
-}
-
-// admit verifies a new proposal and returns it without approvals.
-func (p *Pool) admit(change certificate.Change) (*proposal, error) {
-	approvals := change.Approvals.Signatures
-	if len(approvals) == 0 {
-		return nil, errors.New("the proposal has no approval")
-	}
-	needsSponsor := len(approvals) <= p.config.FaultBound()
-	sponsor := slices.IndexFunc(approvals, func(approval certificate.Signature) bool { return p.sponsorCounts[approval.Signer] < MaxPerSponsor })
-	if needsSponsor && sponsor < 0 {
-		return nil, ErrLimit
-	}
-	if err := change.VerifyProposal(p.config); err != nil {
-		return nil, err
-	}
-	if needsSponsor {
-		p.sponsorCounts[approvals[sponsor].Signer]++
-	}
-	change.Approvals = certificate.Certificate{}
-	return &proposal{change: change, signers: map[genesis.Participant]bool{}}, nil
 }
 
 // AddEncoded adds each change of list. It returns an error only if their sender misbehaved.

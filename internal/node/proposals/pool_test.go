@@ -3,6 +3,7 @@ package proposals
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -65,5 +66,24 @@ func TestOneSignerCannotFillThePool(t *testing.T) {
 	}
 	if err := errors.Join(pool.Add(buildChange(network, 100, 1)), pool.Add(buildChange(network, 100, 0))); err != nil {
 		t.Errorf("another proposer is refused: %v", err)
+	}
+}
+
+func TestConcurrentAddsKeepTheLimitAndEachApprovalOnce(t *testing.T) {
+	network := testnetwork.New(4, 4)
+	pool, _ := Load(memoryfs.New(), network.Config)
+	var adders sync.WaitGroup
+	for index := range 16 * MaxPerSponsor {
+		adders.Go(func() { _ = pool.Add(buildChange(network, index/4, 0)) }) // Most get ErrLimit.
+	}
+	adders.Wait()
+	changes := pool.List()
+	if len(changes) != MaxPerSponsor {
+		t.Errorf("the pool has %d proposals, expected %d", len(changes), MaxPerSponsor)
+	}
+	for _, change := range changes {
+		if err := change.VerifyProposal(network.Config); err != nil {
+			t.Error(err)
+		}
 	}
 }

@@ -14,10 +14,12 @@ import (
 const (
 	// MaxMessageBytes bounds each of them.
 	MaxMessageBytes = genesis.MaxRecipeBytes + 1<<10
-	// MaxAddressRecords keeps the longest records below transport.MaxMessageBytes.
-	MaxAddressRecords   = 1024
-	maxSubmittedHeaders = 256
-	maxEvidencePerReply = 1024
+	// MaxAddressRecords bounds the signature checks of one message.
+	MaxAddressRecords = 1024
+	// maxAddressBatchBytes keeps a message below transport.MaxMessageBytes, however long the roster's addresses are.
+	maxAddressBatchBytes = 640 << 10
+	maxSubmittedHeaders  = 256
+	maxEvidencePerReply  = 1024
 	// maxEvidencePerParticipant bounds the disk writes that one lab's evidence causes.
 	maxEvidencePerParticipant = 4
 	// SignatureCost is the Input.Cost of one signature check.
@@ -99,7 +101,7 @@ func (s Server) ReadRequest(peer genesis.Participant, data []byte) (*Input, erro
 		reply.Evidence = s.listEvidence(input, kind.Evidence.GetParticipants())
 	case *nodepb.Request_Addresses:
 		records := s.Store.ListAddressRecords()
-		reply.AddressRecords = records[:min(len(records), MaxAddressRecords)]
+		reply.AddressRecords = LimitAddressRecords(records)
 		for _, record := range records {
 			input.Cost += len(record)
 		}
@@ -132,6 +134,17 @@ func (s Server) ReadReply(peer genesis.Participant, data []byte) (*Input, error)
 	s.readProgress(input, reply.Progress)
 	s.readEvidence(input, reply.Evidence)
 	return input, nil
+}
+
+// LimitAddressRecords returns the prefix of records that one message or reply carries. It is empty only if records is.
+func LimitAddressRecords(records [][]byte) [][]byte {
+	count, byteCount := 0, 0
+	for ; count < min(len(records), MaxAddressRecords); count++ {
+		if byteCount += len(records[count]); byteCount > maxAddressBatchBytes && count > 0 {
+			break
+		}
+	}
+	return records[:count]
 }
 
 func (s Server) readAddressRecords(input *Input, records [][]byte) error {

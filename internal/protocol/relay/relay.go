@@ -136,8 +136,10 @@ func (m *Machine) Ready() Ready { return machine.Take(&m.ready) }
 
 // sendRecords sends addressRecords at once, and changes at the next Tick.
 func (m *Machine) sendRecords(receiver *neighbor, changes []certificate.Change, addressRecords [][]byte) {
-	for batch := range slices.Chunk(addressRecords, catchup.MaxAddressRecords) {
+	for len(addressRecords) > 0 {
+		batch := catchup.LimitAddressRecords(addressRecords)
 		m.ready.Send(receiver.id, machine.ChannelNode, nodepb.Encode(&nodepb.Message{AddressRecords: batch}))
+		addressRecords = addressRecords[len(batch):]
 	}
 	if m.isFull {
 		for _, change := range changes {

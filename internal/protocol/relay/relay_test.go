@@ -15,13 +15,14 @@ import (
 
 // memoryStore reports every record that it holds as new once.
 type memoryStore struct {
-	changes    []certificate.Change
-	savedCount int
-	writeError error
+	changes        []certificate.Change
+	addressRecords [][]byte
+	savedCount     int
+	writeError     error
 }
 
 func (s *memoryStore) ListChanges() []certificate.Change { return s.changes }
-func (s *memoryStore) ListAddressRecords() [][]byte      { return nil }
+func (s *memoryStore) ListAddressRecords() [][]byte      { return s.addressRecords }
 
 func (s *memoryStore) SaveNewRecords() (changes []certificate.Change, _ [][]byte, _ error) {
 	if s.writeError == nil {
@@ -90,5 +91,23 @@ func TestResendActsOncePerConfig(t *testing.T) {
 	for _, expectedCount := range []int{1, 0} {
 		m.Resend(1, config)
 		requireSentCounts(t, m, expectedCount)
+	}
+}
+
+func TestAddressRecordsAreBatchedByBytes(t *testing.T) {
+	const recordCount, maxMessageBytes = 200, 1 << 20
+	m, store := newMachineWithPeer(true)
+	store.addressRecords = slices.Repeat([][]byte{make([]byte, genesis.MaxAmendmentBytes)}, recordCount)
+	m.AddPeer(2)
+	sentCount := 0
+	for _, sent := range m.Ready().Messages {
+		var message nodepb.Message
+		if err := nodepb.Decode(sent.Data, &message); err != nil || len(sent.Data) > maxMessageBytes {
+			t.Fatalf("a message has %d bytes and error %v, expected at most %d bytes", len(sent.Data), err, maxMessageBytes)
+		}
+		sentCount += len(message.AddressRecords)
+	}
+	if sentCount != recordCount {
+		t.Errorf("%d records were sent, expected %d", sentCount, recordCount)
 	}
 }
