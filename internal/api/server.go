@@ -107,7 +107,12 @@ func (s *Server) serveAuthorized(w http.ResponseWriter, r *http.Request, handler
 	if err := e.switchPool(pool); err != nil {
 		return err
 	}
-	return s.callWithFreshness(e, r, handler)
+	err := s.callWithFreshness(e, r, handler)
+	// A decoder cannot tell a stalled or cut body from a malformed one, and clients do not repeat a request after a 400.
+	if err != nil && e.readError != nil && e.readError != io.EOF && convertError(err).HTTPStatus == http.StatusBadRequest {
+		return newError(http.StatusServiceUnavailable, CodeUnavailable, "read the request body: %v", e.readError)
+	}
+	return err
 }
 
 // ServeHTTP implements http.Handler.

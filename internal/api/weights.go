@@ -39,11 +39,11 @@ func (s *Server) publishBody(r *http.Request, body *bufio.Reader) (PublishResult
 	if _, err := body.Peek(progressBytes); err != nil && err != io.EOF {
 		return PublishResult{}, newError(http.StatusServiceUnavailable, CodeUnavailable, "read the update: %v", err)
 	}
-	defer getExchange(r).leavePool()
 	if err := getExchange(r).switchPool(s.pools.uploads); err != nil {
 		return PublishResult{}, err
 	}
 	header, err := s.Publisher.Publish(r.Context(), round, body)
+	getExchange(r).leavePool() // The slot bounds the memory of encoding, which a held response does not need.
 	if err != nil {
 		return PublishResult{}, err
 	}
