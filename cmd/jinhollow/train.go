@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 
@@ -13,7 +14,7 @@ func init() { registerCommand("train", "Run the built-in trainer against a node.
 
 type trainCommand struct {
 	clientFlags
-	LastRound uint64 `placeholder:"ROUND" help:"Stop after publishing in this round (default: run until interrupted)."`
+	LastRound uint64 `placeholder:"ROUND" help:"Stop after publishing in this round (default: until the run ends)."`
 	Steps     int    `placeholder:"N" help:"Local steps per round (default: the recipe's)."`
 }
 
@@ -24,7 +25,10 @@ func (c *trainCommand) Run(ctx context.Context) error {
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	participant, document, err := trainer.WaitForNode(ctx, client, logger)
-	if err != nil {
+	if errors.Is(err, trainer.ErrRunEnded) {
+		logger.Info("the run has ended")
+		return nil
+	} else if err != nil {
 		return err
 	}
 	recipe, err := trainer.ParseRecipe(document)

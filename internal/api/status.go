@@ -77,7 +77,7 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 		status.Alerts = listAlerts(status, config)
 		return status
 	}
-	status.Weight = config.Weight(*status.Participant)
+	status.Weight, status.KeyRefused = config.Weight(*status.Participant), isKeyRefused(status, config)
 	if status.Phase == string(node.PhaseStalled) && s.pools.explanations.waitForRate(ctx) == nil {
 		status.WaitingFor, _ = s.node.ListAwaitedNodes(ctx)
 	}

@@ -2,18 +2,45 @@ package trainer
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 )
 
+var (
+	// ErrRunEnded reports that the labs have voted to end the run.
+	ErrRunEnded = errors.New("the run has ended")
+	// ErrRemoved reports that the node's key is no longer in the roster.
+	ErrRemoved = errors.New("a vote has removed the node's key from the roster")
+)
+
+// checkRunning returns an error if no further round opens for the lab.
+func checkRunning(status api.Status) error {
+	switch {
+	case status.Phase == string(node.PhaseEnded):
+		return ErrRunEnded
+	case status.Membership == node.Removed:
+		return ErrRemoved
+	case status.KeyRefused:
+		return fmt.Errorf("the full nodes refuse the connection: %w, or replaced it", ErrRemoved)
+	}
+	return nil
+}
+
 // WaitForNode blocks until the node has a round open, and returns its participant number and the
 // run's recipe document. Before that the node may not be running, or not be in the roster yet.
+// It returns ErrRunEnded or ErrRemoved if no round will open.
 func WaitForNode(ctx context.Context, client *api.Client, logger *slog.Logger) (genesis.Participant, []byte, error) {
 	for attempt := 0; ; attempt++ {
 		status, err := client.GetStatus(ctx)
+		if err == nil {
+			err = checkRunning(status)
+		}
 		if err == nil && status.Phase == "open" && status.NotSigningReason == "" {
 			var recipe []byte
 			if recipe, err = client.GetRecipe(ctx); err == nil {

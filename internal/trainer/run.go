@@ -53,10 +53,17 @@ type runner struct {
 	evaluator *Evaluator // Nil unless the validation loss is reported.
 	// uploadDuration is that of the last successful publish request.
 	uploadDuration time.Duration
+	// unsent is the update of a publish request that failed. The retry sends the same values.
+	unsent *computedUpdate
 }
 
-// Run publishes one update per round until ctx ends or Options.LastRound has passed, and then returns
-// nil. It outlasts restarts of the node, and fails only on an error that a retry cannot fix.
+type computedUpdate struct {
+	task   Task
+	values []float32 // Nil if the synthetic update is streamed.
+}
+
+// Run publishes one update per round until ctx ends, the run ends or Options.LastRound has passed, and then returns
+// nil. It outlasts restarts of the node, and fails only on an error that a retry cannot fix, such as ErrRemoved.
 func Run(ctx context.Context, client *api.Client, options Options) error {
 	if err := options.Recipe.Validate(); err != nil {
 		return err
@@ -64,8 +71,15 @@ func Run(ctx context.Context, client *api.Client, options Options) error {
 	r := newRunner(client, options)
 	for round := uint64(1); ctx.Err() == nil && r.isInRange(round); {
 		status, err := client.WaitForStatus(ctx, round, statusTimeout)
-		if err == nil && status.Phase != string(node.PhaseCatchingUp) && status.Round >= round {
-			if round = status.Round; !status.Published && r.isInRange(round) {
+		if err == nil {
+			err = checkRunning(status)
+		}
+		if errors.Is(err, ErrRunEnded) {
+			r.Logger.Info("the run has ended", "last_round", status.FinalizedRound)
+			return nil
+		}
+		if err == nil && status.Current && status.Round >= round {
+			if round = status.Round; !status.Published && status.Phase != string(node.PhasePaused) && r.isInRange(round) {
 				err = r.trainRound(ctx, round)
 			}
 			if err == nil {
@@ -106,29 +120,21 @@ func newRunner(client *api.Client, options Options) *runner {
 
 func (r *runner) isInRange(round uint64) bool { return r.LastRound == 0 || round <= r.LastRound }
 
-// isPermanent reports whether err shows a wrong token, or a recipe that does not fit the network's model.
+// isPermanent reports whether err shows a wrong token, a recipe that does not fit the network's model, or a lab without
+// a further round.
 func isPermanent(err error) bool {
 	if apiError, isAPIError := errors.AsType[*api.Error](err); isAPIError {
 		status := apiError.HTTPStatus
 		return status == http.StatusBadRequest || status == http.StatusUnauthorized || status == http.StatusForbidden || status == http.StatusRequestEntityTooLarge
 	}
-	return errors.Is(err, model.ErrInvalidSafetensors)
+	return errors.Is(err, model.ErrInvalidSafetensors) || errors.Is(err, ErrRunEnded) || errors.Is(err, ErrRemoved)
 }
 
 // trainRound returns nil if there is nothing more to do in round.
 func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
-	task := Task{Round: round}
-	if r.lab != nil {
-		if task.Base, err = r.downloadWeights(ctx, round-1); err != nil {
-			return err
-		}
-		if task.PublishTime, err = r.getPublishTime(ctx); err != nil {
-			return err
-		}
-	}
-	var update []float32
-	if r.produce != nil {
-		if update, err = r.produce(ctx, task); err != nil {
+	update := r.unsent
+	if r.unsent = nil; update == nil || update.task.Round != round {
+		if update, err = r.computeUpdate(ctx, round); err != nil {
 			return err
 		}
 	}
@@ -136,7 +142,7 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 		return nil
 	}
 	startTime := time.Now()
-	result, err := r.publishUpdate(ctx, round, update)
+	result, err := r.publishUpdate(ctx, round, update.values)
 	if err == nil {
 		r.uploadDuration = time.Since(startTime) - time.Duration(result.HeldSeconds*float64(time.Second))
 	}
@@ -147,14 +153,31 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 	case code == api.CodeLate || code == api.CodeAlreadyPublished || code == api.CodeBanned:
 		r.Logger.Warn("the node refused the update", "round", round, "error", err)
 	case err != nil:
+		r.unsent = update
 		return err
 	default:
 		r.Logger.Info("published", "round", round)
 	}
 	if r.lab != nil {
-		r.reportLosses(ctx, task)
+		r.reportLosses(ctx, update.task)
 	}
 	return nil
+}
+
+func (r *runner) computeUpdate(ctx context.Context, round uint64) (update *computedUpdate, err error) {
+	update = &computedUpdate{task: Task{Round: round}}
+	if r.lab != nil {
+		if update.task.Base, err = r.downloadWeights(ctx, round-1); err != nil {
+			return nil, err
+		}
+		if update.task.PublishTime, err = r.getPublishTime(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if r.produce != nil {
+		update.values, err = r.produce(ctx, update.task)
+	}
+	return update, err
 }
 
 // getPublishTime returns when the local steps must end, or zero if the node knows no future deadline.
