@@ -10,6 +10,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/huggingface"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/trainer"
 )
@@ -109,7 +110,7 @@ func (c *genesisCreateCommand) loadInitialModel(version int) (initialModel, erro
 		state, err := model.NewState(version, builtin.ListTensors(), builtin.BuildInitialWeights())
 		return initialModel{builtin.ListTensors(), state, builtin.Encode()}, err
 	}
-	files, err := model.OpenFiles(c.Model...)
+	files, err := huggingface.OpenModel(c.Model, nil)
 	if err != nil {
 		return initialModel{}, inputErrorf("--model: %w", err)
 	}

@@ -12,8 +12,8 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/huggingface"
 	"github.com/jinhollow/jinhollow/internal/input"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
@@ -113,7 +113,7 @@ func (c *initCommand) buildFiles() (*node.ConfigFile, map[string][]byte, error) 
 func (c *initCommand) initDataDirectory(directory string, genesisConfig *genesis.Config) error {
 	var initialModel io.Reader
 	if len(c.Model) > 0 {
-		files, err := model.OpenFiles(c.Model...)
+		files, err := huggingface.OpenModel(c.Model, genesisConfig.Model.Tensors)
 		if err != nil {
 			return inputErrorf("--model: %w", err)
 		}

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/jinhollow/jinhollow/internal/huggingface"
 	"github.com/jinhollow/jinhollow/internal/model"
 )
 
@@ -36,7 +37,7 @@ func (c *modelExportCommand) writeModelDirectory(outputDirectory string, weights
 }
 
 func (c *modelExportCommand) writeMergedWeights(path string, weights io.Reader) (int64, error) {
-	template, err := model.OpenFiles(c.Template)
+	template, err := huggingface.OpenModel([]string{c.Template}, nil)
 	if err != nil {
 		return 0, inputErrorf("--template: %w", err)
 	}
@@ -69,6 +70,12 @@ func copyAuxiliaryFiles(templateDirectory, outputDirectory string) error {
 		info, err := os.Stat(path)
 		if err != nil {
 			return err
+		}
+		if info.IsDir() && entry.Name() == huggingface.ChatTemplateDirectory {
+			subdirectory := filepath.Join(outputDirectory, entry.Name())
+			if err := errors.Join(os.Mkdir(subdirectory, publicDirectoryMode), copyAuxiliaryFiles(path, subdirectory)); err != nil {
+				return err
+			}
 		}
 		if !info.Mode().IsRegular() || weightFilePattern.MatchString(entry.Name()) {
 			continue

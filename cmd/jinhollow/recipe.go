@@ -30,6 +30,14 @@ func (c *genesisRecipeCommand) Run() error {
 
 // deriveRecipe returns the recipe of the Hugging Face directory that modelPaths names, or nil for other paths.
 func deriveRecipe(modelPaths []string, baseDirectory string) ([]byte, error) {
+	commitment, err := readCommitment(modelPaths, baseDirectory)
+	if commitment == nil {
+		return nil, err
+	}
+	return commitment.EncodeRecipe()
+}
+
+func readCommitment(modelPaths []string, baseDirectory string) (*huggingface.Commitment, error) {
 	if len(modelPaths) != 1 {
 		return nil, nil
 	}
@@ -43,7 +51,7 @@ func deriveRecipe(modelPaths []string, baseDirectory string) ([]byte, error) {
 	if commitment.AdapterConfig != nil && commitment.BaseModel == nil {
 		fmt.Fprintln(os.Stderr, "warning: the adapter's base model is not a local directory, so the recipe does not commit to it; see genesis recipe --base-model")
 	}
-	return commitment.EncodeRecipe()
+	return commitment, nil
 }
 
 // deriveMatchingRecipe is deriveRecipe for an existing network. It returns nil unless the result is the network's recipe.
@@ -51,8 +59,16 @@ func deriveMatchingRecipe(modelPaths []string, description genesis.Model) ([]byt
 	if description.RecipeBytes == 0 {
 		return nil, nil
 	}
-	recipe, err := deriveRecipe(modelPaths, "")
-	if recipe != nil && signing.Sum(recipe) != description.RecipeHash {
+	commitment, err := readCommitment(modelPaths, "")
+	if commitment == nil {
+		return nil, err
+	}
+	recipe, err := commitment.EncodeRecipe()
+	if err == nil && signing.Sum(recipe) != description.RecipeHash {
+		commitment.OmitNamedChatTemplates()
+		recipe, err = commitment.EncodeRecipe()
+	}
+	if err == nil && signing.Sum(recipe) != description.RecipeHash {
 		fmt.Fprintf(os.Stderr, "warning: the network's recipe is not that of %s; the node fetches it from a full node that has it\n", modelPaths[0])
 		return nil, nil
 	}

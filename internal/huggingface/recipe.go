@@ -16,17 +16,22 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/input"
 )
 
-const baseModelKey = "base_model_name_or_path"
+const (
+	baseModelKey = "base_model_name_or_path"
+	// ChatTemplateDirectory holds a tokenizer's chat templates other than the default one.
+	ChatTemplateDirectory = "additional_chat_templates"
+)
 
 var (
 	// tokenizerPattern also matches the code of a model with trust_remote_code.
 	tokenizerPattern = regexp.MustCompile(`^(tokenizer.*\.(json|model)|vocab\.(json|txt)|merges\.txt|(special_tokens_map|added_tokens|(pre)?processor_config)\.json|` +
-		`chat_template\.(jinja|json)|.*\.tiktoken|.*(piece|bpe)\.model|(modeling|configuration|tokenization)_.*\.py)$`)
+		ChatTemplateDirectory + `/.*\.jinja|chat_template\.(jinja|json)|.*\.tiktoken|.*(piece|bpe)\.model|(modeling|configuration|tokenization)_.*\.py)$`)
 	weightPattern = regexp.MustCompile(`^model(-\d+-of-\d+)?\.safetensors$`)
 )
 
@@ -86,6 +91,15 @@ func (c *Commitment) EncodeRecipe() ([]byte, error) {
 	return append(encoded, '\n'), err
 }
 
+// OmitNamedChatTemplates makes c the commitment of a release that did not read ChatTemplateDirectory.
+func (c *Commitment) OmitNamedChatTemplates() {
+	for ; c != nil; c = c.BaseModel {
+		maps.DeleteFunc(c.Files, func(name, _ string) bool { return isNamedChatTemplate(name) })
+	}
+}
+
+func isNamedChatTemplate(name string) bool { return strings.HasPrefix(name, ChatTemplateDirectory+"/") }
+
 // CheckDirectory returns an error if directory contradicts the commitment in encodedRecipe. A recipe of another format
 // has none. It does not read the base model.
 func CheckDirectory(encodedRecipe []byte, directory string) error {
@@ -102,6 +116,9 @@ func CheckDirectory(encodedRecipe []byte, directory string) error {
 	}
 	delete(actual.AdapterConfig, baseModelKey)
 	expected := decoded.Commitment
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(expected.Files)), isNamedChatTemplate) {
+		actual.OmitNamedChatTemplates()
+	}
 	names := slices.Concat(listDifferences("config.json: ", actual.Config, expected.Config),
 		listDifferences("adapter_config.json: ", actual.AdapterConfig, expected.AdapterConfig), listDifferences("", actual.Files, expected.Files))
 	if len(names) > 0 {
@@ -185,10 +202,17 @@ func hashFiles(directory string, pattern *regexp.Regexp) (map[string]string, err
 	if err != nil {
 		return nil, err
 	}
-	hashes := map[string]string{}
+	names, err := fs.Glob(os.DirFS(directory), ChatTemplateDirectory+"/*")
+	if err != nil {
+		return nil, err
+	}
 	for _, entry := range entries {
-		path := filepath.Join(directory, entry.Name())
-		if !pattern.MatchString(entry.Name()) {
+		names = append(names, entry.Name())
+	}
+	hashes := map[string]string{}
+	for _, name := range names {
+		path := filepath.Join(directory, name)
+		if !pattern.MatchString(name) {
 			continue
 		}
 		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
@@ -203,7 +227,7 @@ func hashFiles(directory string, pattern *regexp.Regexp) (map[string]string, err
 		if err := errors.Join(err, file.Close()); err != nil {
 			return nil, err
 		}
-		hashes[entry.Name()] = hex.EncodeToString(hash.Sum(nil))
+		hashes[name] = hex.EncodeToString(hash.Sum(nil))
 	}
 	return hashes, nil
 }

@@ -1,6 +1,7 @@
 package huggingface
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,7 +12,8 @@ import (
 func createDirectory(t testing.TB, files map[string]string) string {
 	directory := t.TempDir()
 	for name, content := range files {
-		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
+		path := filepath.Join(directory, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o600)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -52,6 +54,18 @@ func TestAdapterRecipeCommitsToBaseModelButNotToItsPath(t *testing.T) {
 	}
 	if first := buildAdapterRecipe("first"); first != buildAdapterRecipe("first") || first == buildAdapterRecipe("second") {
 		t.Errorf("the recipe does not depend on exactly the base model's content:\n%s", first)
+	}
+}
+
+func TestRecipeCommitsToNamedChatTemplates(t *testing.T) {
+	const name = ChatTemplateDirectory + "/tool_use.jinja"
+	recipe := buildRecipe(t, createDirectory(t, map[string]string{"config.json": "{}", name: "first"}))
+	other := createDirectory(t, map[string]string{"config.json": "{}", name: "second"})
+	if err := CheckDirectory([]byte(recipe), other); !strings.Contains(fmt.Sprint(err), name) {
+		t.Errorf("error is %v, expected a difference in %s", err, name)
+	}
+	if err := CheckDirectory([]byte(`{"huggingface": {"config": {}}}`), other); err != nil {
+		t.Errorf("the recipe of an earlier release refuses its directory: %v", err)
 	}
 }
 

@@ -15,12 +15,14 @@ import (
 
 // Files is a model on disk: one or more safetensors shards, or one checkpoint file.
 type Files struct {
-	// Untrained lists the tensors that cannot be part of a network's model, sorted by name.
+	// Untrained lists the tensors that cannot be part of a network's model.
 	Untrained []UntrainedTensor
 
 	files      []*os.File
 	tensors    map[string]fileTensor
 	checkpoint *os.File
+	// originals maps each copy that OmitCopies has found to the tensor that stands for it.
+	originals map[string]string
 }
 
 // UntrainedTensor is a tensor that Files.NewReader omits. Reason continues the words "because it".
@@ -39,7 +41,7 @@ func (t fileTensor) newReader() io.Reader {
 // OpenFiles opens the model that paths hold together. A path is a safetensors file, a shard index, a Hugging Face
 // directory or a checkpoint file.
 func OpenFiles(paths ...string) (*Files, error) {
-	files := &Files{tensors: map[string]fileTensor{}}
+	files := &Files{tensors: map[string]fileTensor{}, originals: map[string]string{}}
 	if err := files.addPaths(paths); err != nil {
 		files.Close()
 		return nil, err
@@ -177,9 +179,13 @@ func (f *Files) selectTrained() map[string]fileTensor {
 }
 
 // ReplaceWeights returns f as one safetensors file in which the tensors of exported replace the trained ones.
+// A copy gets the values of its original, also if exported has the copy.
 func (f *Files) ReplaceWeights(exported *Files) (io.Reader, error) {
 	tensors, trained := maps.Clone(f.tensors), f.selectTrained()
 	for _, name := range slices.Sorted(maps.Keys(exported.tensors)) {
+		if _, isCopy := f.originals[name]; isCopy {
+			continue
+		}
 		tensor := exported.tensors[name]
 		if original, found := trained[name]; !found || !slices.Equal(original.Shape, tensor.Shape) {
 			return nil, fmt.Errorf("it has no tensor %q of shape %v, so it did not found the network", name, tensor.Shape)
@@ -189,6 +195,9 @@ func (f *Files) ReplaceWeights(exported *Files) (io.Reader, error) {
 	}
 	if len(trained) > 0 {
 		return nil, fmt.Errorf("its tensor %.200q is not in the network's model", slices.Sorted(maps.Keys(trained))[0])
+	}
+	for name, original := range f.originals {
+		tensors[name] = tensors[original]
 	}
 	return mergeTensors(tensors), nil
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/huggingface"
 	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
@@ -49,7 +50,7 @@ func buildInitialModel(s *scenario.Scenario) (initial initialModel, err error) {
 		}
 		initial = initialModel{recipe.ListTensors(), recipe.BuildInitialWeights(), recipe.Encode()}
 	} else {
-		file, err := model.OpenFiles(s.Model.InitialModel)
+		file, err := huggingface.OpenModel([]string{s.Model.InitialModel}, nil)
 		if err != nil {
 			return initial, fmt.Errorf("model.file: %w", err)
 		}

@@ -1,0 +1,69 @@
+package huggingface
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
+)
+
+// All of these tensors start with equal values.
+var equalTensors = []genesis.Tensor{
+	{Name: "expert_a", Shape: []int{1, 2}}, {Name: "expert_b", Shape: []int{1, 2}},
+	{Name: "lm_head.weight", Shape: []int{2, 1}}, {Name: "model.embed_tokens.weight", Shape: []int{2, 1}},
+	{Name: "mtp.embed_tokens.weight", Shape: []int{2, 1}},
+}
+
+func openTestModel(t *testing.T, config string, values []float32, networkTensors []genesis.Tensor) *model.Files {
+	var encoded bytes.Buffer
+	if err := model.WriteSafetensors(&encoded, equalTensors, values); err != nil {
+		t.Fatal(err)
+	}
+	directory := createDirectory(t, map[string]string{"config.json": config, "model.safetensors": encoded.String()})
+	files, err := OpenModel([]string{directory}, networkTensors)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(files.Close)
+	return files
+}
+
+func TestOnlyCopiesOfTiedEmbeddingsAreOmitted(t *testing.T) {
+	equal, distinct := slices.Repeat([]float32{1, 2}, 5), []float32{1, 2, 1, 2, 3, 4, 1, 2, 1, 2}
+	for _, test := range []struct {
+		config         string
+		values         []float32
+		networkTensors []genesis.Tensor
+		expected       []string
+	}{
+		{`{"vocab_size": 2, "tie_word_embeddings": true}`, equal, nil, []string{"lm_head.weight"}},
+		{`{"text_config": {"vocab_size": 2}}`, equal, equalTensors[3:], []string{"lm_head.weight"}},
+		{`{"vocab_size": 2}`, equal, equalTensors, nil},
+		{`{"vocab_size": 2}`, distinct, nil, nil},
+		{`{"vocab_size": 2, "tie_word_embeddings": false}`, equal, nil, nil},
+		{`{"vocab_size": [2], "tie_word_embeddings": {}}`, equal, nil, nil},
+		{`[]`, equal, nil, nil},
+	} {
+		var names []string
+		for _, tensor := range openTestModel(t, test.config, test.values, test.networkTensors).Untrained {
+			names = append(names, tensor.Name)
+		}
+		if !slices.Equal(names, test.expected) {
+			t.Errorf("config %s with %d network tensors: omitted %q, expected %q", test.config, len(test.networkTensors), names, test.expected)
+		}
+	}
+}
+
+func TestExportOfDivergedCopiesIsTied(t *testing.T) {
+	template := openTestModel(t, `{"vocab_size": 2}`, slices.Repeat([]float32{1, 2}, 5), nil)
+	merged, err := template.ReplaceWeights(openTestModel(t, "{}", []float32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, values, err := model.ReadSafetensors(merged, equalTensors)
+	if expected := []float32{0, 1, 2, 3, 6, 7, 6, 7, 8, 9}; err != nil || !slices.Equal(values, expected) {
+		t.Errorf("export has %v (error %v), expected %v", values, err, expected)
+	}
+}
