@@ -173,14 +173,19 @@ func (l *Layout) GetPrimaryLoad() float64 { return l.ComputeLoad(l.primaryStripe
 // GetFaultyLoad returns the stripes per Mbit/s of capacity at the busiest holder if f creators fail.
 func (l *Layout) GetFaultyLoad() float64 { return l.faultyLoad }
 
-// countFaultyStripes returns the stripes of each holder if f creators fail and the orders follow the ring. On a fixed ring those
-// may be adjacent. On a drawn ring the result allows for 9/8 of their expected share of a stripe's holders.
-func (l *Layout) countFaultyStripes() int {
+// GetFaultyDepth returns the depth that a stripe needs if f creators fail. On a fixed ring those may be adjacent.
+// On a drawn ring the result allows for 9/8 of their expected share of a stripe's holders.
+func (l *Layout) GetFaultyDepth() int {
 	depth, faultBound, regularCount := l.minDepth, (l.GetNodeCount()-1)/3, l.GetNodeCount()-l.exemptCount
 	for depth-faultBound < l.thresholds[depth] && !(l.isDrawn && 8*regularCount*(depth-l.thresholds[depth]) >= 9*faultBound*depth) {
 		depth++
 	}
-	return (depth*l.GetStripeCount()-1)/regularCount + 1
+	return depth
+}
+
+// countFaultyStripes returns the stripes of each holder if f creators fail and the orders follow the ring.
+func (l *Layout) countFaultyStripes() int {
+	return (l.GetFaultyDepth()*l.GetStripeCount()-1)/(l.GetNodeCount()-l.exemptCount) + 1
 }
 
 // GetStripeCount returns the number of stripes.

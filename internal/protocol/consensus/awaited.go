@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"math"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
@@ -40,6 +41,11 @@ func (r *Round) ListAwaitedNodes() (awaited []genesis.Participant) {
 
 // HasCut reports whether the node follows creator's cut.
 func (r *Round) HasCut(creator genesis.Creator) bool { return r.followed[creator].GetLayerCount() > 0 }
+
+// GetActiveTime returns when creator's deadline event, newest verdicts or end of a grace step were admitted, or 0.
+func (r *Round) GetActiveTime(creator genesis.Creator) time.Duration {
+	return r.schedule.activeAt[creator]
+}
 
 // HasForks reports whether any creator is known to have forked in this round.
 func (r *Round) HasForks() bool { return r.graph.GetForkerCount() > 0 }

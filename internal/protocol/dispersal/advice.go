@@ -43,6 +43,8 @@ func (a *advisor) computeLead(measurements Measurements) time.Duration {
 	uploadLead := uploadTime*3/2 + excessTime - a.timing.DeliveryTimeout()/2
 	// A transfer that takes a quarter longer than the measured one ends in 3/4 of the grace period.
 	measuredLead := transferTime*5/4 - a.timing.Grace()*3/4
+	// The remaining quarter of the grace period does not cover the variation of a much longer transfer.
+	measuredLead += max(measurements.TransferTime-a.timing.Grace()*5/4, 0) / 2
 	return a.timing.PublishMargin() + max(uploadLead, measuredLead, a.transferLead, 0)
 }
 

@@ -21,6 +21,7 @@ func TestWithheldKeyOrPayloadTimesOutAfterClosing(t *testing.T) {
 		if f.advance(2900 * millisecond); f.isFlushed == withholdsKey {
 			t.Fatalf("isFlushed is %v before the timeout, and withholdsKey is %v", f.isFlushed, withholdsKey)
 		}
+		f.advance(f.timing.RestartTimeout() - 3*time.Second)
 		f.requireUnavailable()
 		f.advance(400 * millisecond)
 		f.requireUnavailable(lightLab)
@@ -197,7 +198,7 @@ func TestRoundThatClosesEarlyWaitsForASlowUpload(t *testing.T) {
 func TestUpdateDoesNotTimeOutWhileAnUntriedHolderOffersIt(t *testing.T) {
 	f, peer := newHolder(t)
 	f.closeRound(lightLab)
-	f.advance(2500 * millisecond)
+	f.advance(f.timing.RestartTimeout() - 500*millisecond)
 	f.announce(peer, allChunks, lightLab)
 	f.advance(time.Second)
 	f.requireUnavailable()
@@ -220,7 +221,7 @@ func TestUpdateThatMoreThanFNodesRefuseDelaysNoOtherRefusal(t *testing.T) {
 func TestStepOfTheGracePeriodRestartsNoTimeout(t *testing.T) {
 	f, _ := newHolder(t)
 	f.closeRound(lightLab)
-	f.advance(2 * time.Second)
+	f.advance(f.timing.RestartTimeout() - time.Second)
 	f.dag.graceEnd = machine.At(f.timing.Grace() + f.timing.Dissemination())
 	f.advance(1400 * millisecond)
 	f.requireUnavailable(lightLab)
@@ -230,7 +231,7 @@ func TestOwnUpdateDelaysNoRefusal(t *testing.T) {
 	f, _ := newHolder(t)
 	f.closeRound(lightLab, f.Self)
 	f.storeChunks(allChunks, f.Self)
-	f.advance(4 * time.Second)
+	f.advance(f.timing.RestartTimeout() + time.Second)
 	f.requireUnavailable(lightLab)
 }
 

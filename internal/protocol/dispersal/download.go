@@ -94,11 +94,15 @@ func (d *downloads) visitOffers(s *source, visit func(genesis.Participant, prior
 		candidates = offered
 	}
 	if first := candidates&p.firstCopies | offered&d.failed[p.id]; first != 0 {
-		visit(p.id, max(d.groupPriorities[p.id]-prioritiesPerGroup-1, priorityFirstCopy), first)
+		visit(p.id, d.getFirstCopyPriority(p.id), first)
 	} else if candidates != 0 {
 		best, chunks := d.selectBest(p.id, candidates)
 		visit(p.id, best, chunks)
 	}
+}
+
+func (d *downloads) getFirstCopyPriority(lab genesis.Participant) priority {
+	return max(d.groupPriorities[lab]-prioritiesPerGroup-1, priorityFirstCopy)
 }
 
 func (d *downloads) findBestOffer(s *source) priority {
@@ -178,6 +182,15 @@ func (d *downloads) fillWindow(now time.Duration, s *source, limit priority) (is
 		return true
 	})
 	return isBacklogged
+}
+
+// isLabQueued reports whether lab offers a missing chunk, and has no request because those to other labs use up the pool.
+func (d *downloads) isLabQueued(lab genesis.Participant) bool {
+	if d.labRequests.freeBytes > 0 || d.missing[lab] == 0 {
+		return false
+	}
+	p := d.findPeer(lab)
+	return p != nil && d.labRequests.GetPendingBytes(lab) == 0 && !d.labRequests.IsOverdue(lab) && d.findBestOffer(&p.asLab) != priorityNone
 }
 
 // receiveFirstCopies also takes chunks of stripes that the node does not hold, so that a lab needs to reach only one full node (journal/fetch-rule.md).

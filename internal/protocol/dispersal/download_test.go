@@ -264,7 +264,7 @@ func TestStripesOfALaggingHolderAreActiveUntilItCatchesUp(t *testing.T) {
 				// A censor's notes claim full progress.
 				f.dag.pieceCounts[peer], progress = progress*primaryChunks.Count(), labCount
 			}
-			f.AddProgressNote(peer, binary.BigEndian.AppendUint16(nil, uint16(progress)))
+			f.AddProgressNote(f.now, peer, binary.BigEndian.AppendUint16(nil, uint16(progress)))
 		}
 		labs := f.listLightLabs(30)
 		if f.addHeaders(labs...); isClosed {

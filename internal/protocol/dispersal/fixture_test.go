@@ -2,6 +2,7 @@ package dispersal
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -42,6 +43,8 @@ type fakeConsensus struct {
 	cutCreators []genesis.Creator
 	hasForks    bool
 	graceEnd    machine.Deadline
+	// The first silentCount creators send no event. The others always have just sent one.
+	silentCount int
 }
 
 func (c *fakeConsensus) GetTimely() lattice.Bits               { return c.timely }
@@ -56,6 +59,12 @@ func (c *fakeConsensus) CountEndorsedPieces(creator genesis.Creator) int {
 }
 func (c *fakeConsensus) HasCut(creator genesis.Creator) bool {
 	return slices.Contains(c.cutCreators, creator)
+}
+func (c *fakeConsensus) GetActiveTime(creator genesis.Creator) time.Duration {
+	if int(creator) < c.silentCount {
+		return 0
+	}
+	return math.MaxInt64
 }
 func (c *fakeConsensus) SetArriving(updates lattice.Bits)   { c.arriving = updates }
 func (c *fakeConsensus) HasForks() bool                     { return c.hasForks }

@@ -34,6 +34,8 @@ type holders struct {
 	*roundState
 
 	primaryChunks, activeChunks update.ChunkSet
+	// spareChunks are those for which the node is needed if f creators fail. It is empty if they can be fetched within the grace period.
+	spareChunks update.ChunkSet
 	// isTransferLong says that progress notes can spread before the transfer ends.
 	isTransferLong bool
 	// activeByCreator holds the stripes for which each creator is needed.
@@ -87,6 +89,9 @@ func (h *holders) initializeHolders() {
 	}
 	h.isTransferLong = h.estimateTransferTime(h.Layout.GetPrimaryLoad()) > h.timing.Dissemination()
 	h.hasJudgedHolders = !h.isTransferLong
+	if h.estimateTransferTime((h.Layout.GetFaultyLoad()-h.Layout.GetPrimaryLoad())/reliableLinkShare) > h.timing.MaxSubstitutionTime() {
+		h.spareChunks = h.getChunks(h.Layout.GetActiveStripes(h.creator, h.Layout.GetFaultyDepth())) &^ h.primaryChunks &^ h.auditChunks
+	}
 	h.planActiveStripes()
 	for _, stripe := range h.Layout.SortByRank(h.Layout.GetStripes(), h.creator) {
 		h.chunksByRank = append(h.chunksByRank, h.Geometry.GetPieceChunks(stripe))
@@ -98,11 +103,24 @@ func (r *Round) GetActiveStripes() availability.StripeSet {
 	return r.getWholeStripes(r.holders.activeChunks)
 }
 
-// AddProgressNote takes the body of a creator's Ready.ProgressNote: u16(progress).
-func (r *Round) AddProgressNote(creator genesis.Participant, body []byte) {
-	if index, isFull := r.Config.CreatorIndex(creator); isFull && len(body) == 2 {
-		r.holders.noted[index] = int(binary.BigEndian.Uint16(body))
+// selectSpareChunks returns spareChunks once the node has its active pieces of most known updates. A holder can fail just before the
+// closing, so its substitutes cannot wait for a sign of that.
+func (h *holders) selectSpareChunks() update.ChunkSet {
+	if h.spareChunks == 0 {
+		return 0
 	}
+	balance := 0
+	for index := range h.entries {
+		if e := &h.entries[index]; e.state == stateSealed && h.activeChunks&^e.stored == 0 {
+			balance++
+		} else if e.state == stateSealed {
+			balance--
+		}
+	}
+	if balance <= 0 {
+		return 0
+	}
+	return h.spareChunks
 }
 
 // getNoteStep returns the progress between two notes.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/update"
 )
 
 const (
@@ -119,6 +120,25 @@ type transferMeter struct {
 	endorsedCount int
 	endorsedAt    time.Duration
 	isDone        bool
+	// slowerHolderAt is when a holder last reported less progress than this node, before the closing.
+	slowerHolderAt time.Duration
+	// busyTime is the part of the transfer that precedes the closing.
+	busyTime time.Duration
+}
+
+// measureBusyTime runs at the closing. It leaves out the time for which stored updates have waited for the deadline.
+func (a *advisor) measureBusyTime(now time.Duration, activeChunks update.ChunkSet) {
+	times := []time.Duration{0}
+	for index := range a.entries {
+		if e := &a.entries[index]; e.header != nil && activeChunks&^e.stored != 0 {
+			times = append(times, now-e.headerAt)
+		} else if e.header != nil {
+			times = append(times, e.downloadTime)
+		}
+	}
+	slices.Sort(times)
+	ownTime, start := times[(len(times)-1)*(stragglerDivisor-1)/stragglerDivisor], a.getMedianHeaderTime(now)
+	a.transferMeter.busyTime = min(max(ownTime, a.transferMeter.slowerHolderAt-start), now-start)
 }
 
 func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
@@ -148,9 +168,9 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 	var sample time.Duration
 	if hasRunOutOfTime {
 		factor := min(float64(timelyCount)/float64(max(meter.endorsedCount, 1)), maxExtrapolation)
-		sample = time.Duration(factor * float64(now-a.getMedianHeaderTime(closedAt)))
+		sample = time.Duration(factor * float64(meter.busyTime+now-closedAt))
 	} else if meter.endorsedAt > closedAt+a.timing.ProgressTimeout() {
-		sample = meter.endorsedAt - a.getMedianHeaderTime(closedAt)
+		sample = meter.busyTime + meter.endorsedAt - closedAt
 	} else if a.machine.ownTransferTime == 0 {
 		sample = a.estimateOwnDownloadTime()
 	}
@@ -166,7 +186,7 @@ func (r *roundState) estimateOwnDownloadTime() time.Duration {
 	times := []time.Duration{0}
 	for index := range r.entries {
 		if e := &r.entries[index]; e.header != nil {
-			times = append(times, e.storedAt-e.headerAt)
+			times = append(times, e.downloadTime)
 		}
 	}
 	slices.Sort(times)

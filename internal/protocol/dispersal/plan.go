@@ -17,13 +17,14 @@ func (d *downloads) planDownloads(now time.Duration) {
 	if d.holders.isAuditStripeDeferred && d.closedAt.IsSet() && !d.holders.hasActivePieces {
 		auditChunks = 0
 	}
+	spareChunks := d.holders.selectSpareChunks()
 	d.queue = d.queue[:0]
 	for _, participant := range d.order {
 		e := &d.entries[participant]
 		var needed update.ChunkSet
 		switch e.state {
 		case stateSealed:
-			needed = auditChunks | d.holders.activeChunks | d.holders.relayed[participant]
+			needed = auditChunks | d.holders.activeChunks | d.holders.relayed[participant] | spareChunks
 			// The lab may have failed, and its key never come.
 			if d.closedAt.IsSet() {
 				needed = d.holders.primaryChunks | d.holders.relayed[participant]
@@ -106,5 +107,10 @@ func (d *downloads) selectBest(participant genesis.Participant, candidates updat
 	for candidates&d.holders.chunksByRank[level] == 0 {
 		level++
 	}
-	return d.groupPriorities[participant] + 1 + priority(level), candidates & d.holders.chunksByRank[level]
+	groupPriority, chunks := d.groupPriorities[participant], candidates&d.holders.chunksByRank[level]
+	if !d.closedAt.IsSet() && chunks&d.holders.spareChunks != 0 {
+		// Spare pieces follow the last group.
+		groupPriority = d.groupPriorities[d.order[len(d.order)-1]]
+	}
+	return groupPriority + 1 + priority(level), chunks
 }

@@ -34,6 +34,7 @@ type Consensus interface {
 	CountEndorsedPieces(creator genesis.Creator) int
 	HasCut(creator genesis.Creator) bool
 	HasForks() bool
+	GetActiveTime(creator genesis.Creator) time.Duration
 	GetGraceEnd() (at time.Duration, isClosed bool)
 	GetClosingProof() []byte
 }
@@ -100,10 +101,11 @@ type entry struct {
 // Each of its parts names the other parts that it uses. Its output is that of its Machine.
 type Round struct {
 	roundState
-	// On a light node holders, downloads and deliveries stay idle.
+	// On a light node holders, downloads, deliveries and probe stay idle.
 	holders    *holders
 	downloads  *downloads
 	deliveries *deliveryMonitor
+	probe      *quorumProbe
 	publisher  *publisher
 	uploads    *uploads
 	advisor    *advisor
@@ -152,7 +154,8 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	state := &r.roundState
 	r.holders, r.publisher, r.advisor = &holders{roundState: state}, &publisher{roundState: state}, &advisor{roundState: state}
 	r.downloads = &downloads{roundState: state, holders: r.holders}
-	r.deliveries = &deliveryMonitor{roundState: state, holders: r.holders, downloads: r.downloads}
+	r.probe = &quorumProbe{roundState: state, holders: r.holders, notedAt: make([]machine.Deadline, len(options.Config.FullNodes))}
+	r.deliveries = &deliveryMonitor{roundState: state, holders: r.holders, downloads: r.downloads, probe: r.probe}
 	r.uploads = &uploads{roundState: state, holders: r.holders, publisher: r.publisher}
 	if r.Stored == nil {
 		r.Stored = map[update.ID]update.ChunkSet{}
@@ -265,8 +268,9 @@ func (r *Round) HandleDamage(now time.Duration, chunk update.ChunkID) {
 func (r *Round) HandleConsensus(now time.Duration) {
 	if _, isClosed := r.Consensus.GetGraceEnd(); isClosed && !r.closedAt.IsSet() {
 		r.markClosed(now)
+		r.advisor.measureBusyTime(now, r.holders.activeChunks)
 	}
-	r.deliveries.refuseUnavailable()
+	r.deliveries.refuseUnavailable(now)
 }
 
 // scheduleStep batches output: a step follows at once after an idle period, and otherwise after the batch interval (journal/source-selection.md).
@@ -316,6 +320,7 @@ func (r *Round) pollTimeouts(now time.Duration) {
 			r.holders.readAttestations(now)
 		}
 		r.deliveries.checkDeliveries(now)
+		r.probe.sendNote(now)
 	}
 	r.publisher.advancePublication(now)
 	r.rotateNeighbors(now)

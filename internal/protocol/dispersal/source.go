@@ -107,6 +107,9 @@ func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk
 	if isExpected && !e.stored.Contains(chunk.Index) {
 		e.stored, e.storedAt, e.progressAt = e.stored|1<<chunk.Index, now, now
 		r.announcements.Add(chunk.Participant, 1<<chunk.Index)
+		if !r.holders.spareChunks.Contains(chunk.Index) {
+			e.downloadTime = now - e.headerAt
+		}
 	}
 	if r.scheduleStep(now); p == nil {
 		return

@@ -17,14 +17,15 @@ func (r *roundState) getSlowestUploadTime(chunkCount int) time.Duration {
 }
 
 // HasSlowUplink reports whether a full node's own upload was slow, and it has sent the other full nodes under a quarter of
-// what they have delivered. Their sums are equal, so that cannot hold for all.
+// what they have delivered. That can hold for all but a failed one. An upload of a few round trips says nothing about the rate.
 func (r *Round) HasSlowUplink() bool {
 	sentCount, deliveredCount := 0, 0
 	for _, p := range r.fullPeers {
 		sentCount, deliveredCount = sentCount+p.sentCount, deliveredCount+p.deliveredCount
 	}
 	mbit := r.machine.measurements.UplinkMbit
-	return mbit > 0 && mbit < min(2*slowestUplinkMbit, slowestUplinkShare*r.linkMbit) && 4*sentCount < deliveredCount
+	isMeasured := mbit > 0 && getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, mbit) >= r.timing.ChunkTimeout()
+	return isMeasured && mbit < min(2*slowestUplinkMbit, slowestUplinkShare*r.linkMbit) && 4*sentCount < deliveredCount
 }
 
 func (a *advisor) computeTransferLead() time.Duration {

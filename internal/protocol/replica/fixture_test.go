@@ -265,7 +265,7 @@ func (t loggedTransfer) SetDemand(_ time.Duration, _ certificate.Table, stripes 
 	t.f.dispersalOutput.Complete = nil
 }
 
-func (t loggedTransfer) AddProgressNote(creator genesis.Participant, body []byte) {
+func (t loggedTransfer) AddProgressNote(_ time.Duration, creator genesis.Participant, body []byte) {
 	t.f.addLine("transfer.AddProgressNote %d %v", creator, body)
 }
 

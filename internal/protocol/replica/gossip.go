@@ -105,7 +105,7 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 		case gossip.NoteClosed:
 			r.addClosedNote(note)
 		case gossip.NoteProgress:
-			r.updateTransfer(func(transfer transfer) { transfer.AddProgressNote(note.Creator, note.Body) })
+			r.updateTransfer(func(transfer transfer) { transfer.AddProgressNote(r.now, note.Creator, note.Body) })
 		}
 	}
 }

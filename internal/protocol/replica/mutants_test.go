@@ -15,7 +15,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"no closed note", "gossip.go", "r.announceClosing()", ""},
 		{"closed note before the closing", "gossip.go", "\tif ready.DeadlineQuorum {\n", "\tif ready.DeadlineQuorum || ready.Deadline {\n"},
 		{"incomplete closing proof", "closing.go", "if !v.round.closingProof.IsComplete(v.round.Config) {", "if false {"},
-		{"progress notes are dropped", "gossip.go", "transfer.AddProgressNote(note.Creator, note.Body)", ""},
+		{"progress notes are dropped", "gossip.go", "transfer.AddProgressNote(r.now, note.Creator, note.Body)", ""},
 		{"expected table is dropped", "gossip.go", "r.aggregation.ExpectTable(r.now, round.Round, *ready.ExpectedTable)", ""},
 		{"verdicts are not flushed", "transfer.go", "round.consensus.FlushVerdicts(r.now)", ""},
 		{"refusal is not passed on", "transfer.go", "r.round.transfer.AddRefusal(now, verdict.Header.Participant)", ""},

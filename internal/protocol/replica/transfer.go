@@ -26,7 +26,7 @@ type Verdict struct {
 type transfer interface {
 	GetPublishLead() time.Duration
 	SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, attestations dispersal.Attestations)
-	AddProgressNote(creator genesis.Participant, body []byte)
+	AddProgressNote(now time.Duration, creator genesis.Participant, body []byte)
 	AddFloodCost(now time.Duration, peer genesis.Participant, cost int)
 	IsUploading() bool
 	HasSlowUplink() bool

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 var errSlowUplink = errors.New("the uplink is too slow to serve light nodes")
@@ -28,9 +29,9 @@ func (a BlobAdmission) CheckPeer(now time.Duration, peer genesis.Participant) er
 // GetBlobAdmission returns Snapshot.BlobAdmission.
 func (r *Replica) GetBlobAdmission() BlobAdmission { return r.blobAdmission }
 
-// updateBlobAdmission runs at the decision. A refusal ends after one period, in case no faster node remains.
+// updateBlobAdmission runs at the decision. A refusal sends the first requests to other nodes, and ends soon in case no faster one remains.
 func (r *Replica) updateBlobAdmission() {
 	if r.blobAdmission = (BlobAdmission{}); r.round.transfer != nil && r.round.transfer.HasSlowUplink() {
-		r.blobAdmission = BlobAdmission{r.round.Config, r.now + r.round.Config.Settings.Period()}
+		r.blobAdmission = BlobAdmission{r.round.Config, r.now + timing.MaxBlobRefusal}
 	}
 }

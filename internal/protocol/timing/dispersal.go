@@ -2,6 +2,9 @@ package timing
 
 import "time"
 
+// MaxBlobRefusal is the time from a decision for which a full node with a slow uplink serves no blob to light nodes.
+const MaxBlobRefusal = 5 * time.Second
+
 // MaxLossDelay is the time for which the retransmission of a packet holds up the chunks behind it: 600 ms.
 func (p *Parameters) MaxLossDelay() time.Duration { return 2 * p.MaxRoundTrip }
 
@@ -34,6 +37,14 @@ func (s Schedule) ProgressTimeout() time.Duration {
 
 // DeliveryTimeout is the time from the deadline, or a later closing, for which a round waits for a slow upload: 6 s.
 func (s Schedule) DeliveryTimeout() time.Duration { return min(2*s.ProgressTimeout(), s.Grace()*3/4) }
+
+// RestartTimeout is the least time from the closing to a refusal as unavailable, in which a lab can restart and reconnect: 5.25 s.
+func (s Schedule) RestartTimeout() time.Duration {
+	return min(s.ProgressTimeout()+s.KeyCheckTimeout, s.Grace()*3/4)
+}
+
+// MaxSubstitutionTime is the longest download that substitutes may leave until after the closing: 36 s.
+func (s Schedule) MaxSubstitutionTime() time.Duration { return s.Grace() * 4 / 5 }
 
 // MaxAcknowledgementGap bounds the time for which a slow uplink explains that no receiver acknowledges a chunk: 12 s.
 func (s Schedule) MaxAcknowledgementGap() time.Duration { return 2 * s.DeliveryTimeout() }

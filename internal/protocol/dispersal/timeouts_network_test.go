@@ -1,0 +1,95 @@
+package dispersal_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+// earlyScenario takes the number of labs and of full nodes, and a light node's upload rate. It has the times of 40M parameters on
+// links that are four times as fast.
+const earlyScenario = `
+labs = %d
+full_nodes = %d
+genesis = {round_period = "2m", link_mbit = 25}
+model = {parameters = 10_000_000, trainer = "synthetic"}
+publish = [{median = "1s"}]
+[[link]]
+upload_mbit = 25
+download_mbit = 25
+round_trip = "60ms"
+[[link]]
+nodes = "light"
+upload_mbit = %.2f
+inbound = false
+`
+
+// The requests to the first group's labs use up the pool, so the second group waits for its first request.
+func TestSlowLabsThatPublishEarlyLoseNoUpdate(t *testing.T) {
+	for _, mbit := range []float64{1.25, 2, 3} {
+		t.Run(fmt.Sprint(mbit), func(t *testing.T) {
+			requireAcceptedWithin(t, simulateScenario(t, 2, fmt.Sprintf(earlyScenario, 30, 4, mbit)).Rounds, 30, 100)
+		})
+	}
+}
+
+// A substitute needs over a minute for a failed holder's pieces. One lab is absent, so that the round waits for its deadline.
+func TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate(t *testing.T) {
+	const format = `
+labs = 30
+full_nodes = %d
+genesis = {round_period = "10m", link_mbit = 3.5}
+model = {parameters = 10_000_000, trainer = "synthetic"}
+publish = [{advised = true}, {nodes = "29", skip = true}]
+link = [{upload_mbit = 3.5, download_mbit = 3.5, round_trip = "60ms"}, {nodes = "light", upload_mbit = 5, download_mbit = 25}]
+fault = [{nodes = "f of full", round = 1, %s}]
+`
+	for name, text := range map[string]string{
+		"kill":   fmt.Sprintf(format, 4, `kind = "kill", offset = "500s"`),
+		"reboot": fmt.Sprintf(format, 4, `kind = "power_loss", offset = "500s"`),
+		"pause":  fmt.Sprintf(format, 10, `kind = "pause", offset = "595s", duration = "60s"`),
+	} {
+		t.Run(name, func(t *testing.T) { requireAllAccepted(t, simulateScenario(t, 1, text)) })
+	}
+}
+
+// outageScenario takes the number of labs and of full nodes, and a fault. All labs publish together, so the round closes early.
+const outageScenario = `
+labs = %d
+full_nodes = %d
+genesis = {round_period = "2m"}
+model = {parameters = 1_000_000, trainer = "synthetic"}
+link = [{upload_mbit = 100, download_mbit = 100, round_trip = "200ms"}]
+publish = [{median = "10s"}]
+fault = [%s]
+`
+
+func TestPartitionWithoutAQuorumAfterTheClosingCostsNoUpdate(t *testing.T) {
+	for _, offset := range []string{"250ms", "350ms", "450ms"} {
+		for _, duration := range []string{"4s", "8s", "12s"} {
+			t.Run(offset+" "+duration, func(t *testing.T) {
+				fault := fmt.Sprintf(`{kind = "partition", nodes = "0-2", round = 1, trigger = "publish", offset = %q, duration = %q}`, offset, duration)
+				requireDecisionsAccept(t, fmt.Sprintf(outageScenario, 7, 7, fault))
+			})
+		}
+	}
+}
+
+// The paused full node delays the key check of the restarted lab.
+func TestLabThatIsDownForASecondAfterItsPublishLosesNoUpdate(t *testing.T) {
+	const faults = `{kind = "kill", nodes = "4", round = 1, trigger = "publish", offset = "300ms", duration = "1s"},
+		{kind = "pause", nodes = "0", round = 1, offset = "5s", duration = "30s"}`
+	requireDecisionsAccept(t, fmt.Sprintf(outageScenario, 5, 4, faults)+"host = [{nodes = '0', weight = 0}]\n", 0)
+}
+
+// requireDecisionsAccept reads the table, because the report excuses a lab that was down or without a quorum.
+func requireDecisionsAccept(t *testing.T, text string, absentLabs ...genesis.Participant) {
+	for _, decision := range simulateScenario(t, 1, text).Rounds[0].Decisions {
+		if decision.Outcome != certificate.OutcomeAccept && !slices.Contains(absentLabs, decision.Participant) {
+			t.Errorf("the decision is %+v, expected accept", decision)
+		}
+	}
+}

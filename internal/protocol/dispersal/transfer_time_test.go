@@ -1,0 +1,44 @@
+package dispersal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+// Substitutes complete the endorsements 4 s after the closing.
+func TestWaitForTheDeadlineIsNoTransferTime(t *testing.T) {
+	for _, isHolderSlow := range []bool{false, true} {
+		f := newMeasuredFixture(t, true, 100)
+		f.addHeaders(f.order...)
+		f.advance(time.Second)
+		f.storeChunks(allChunks, f.order...)
+		expected := 5 * time.Second
+		if f.advance(59 * time.Second); isHolderSlow {
+			f.AddProgressNote(f.now, f.getPeerAt(0), []byte{0, labCount / 2})
+			expected = 64 * time.Second
+		}
+		f.advance(time.Minute)
+		f.closeRound(f.order...)
+		f.advance(4 * time.Second)
+		f.dag.endorsedStripes = f.Layout.GetStripes()
+		f.advance(time.Second)
+		if actual := f.machine.measurements.TransferTime; (actual-expected).Abs() > 500*millisecond || f.DescribeUploadProblem() != "" {
+			t.Errorf("the transfer time is %v, expected %v; the upload problem is %q", actual, expected, f.DescribeUploadProblem())
+		}
+	}
+}
+
+// A small update takes one poll, which looks like a slow uplink.
+func TestShortUploadDoesNotShowASlowUplink(t *testing.T) {
+	for uploadTime, expected := range map[time.Duration]bool{400 * millisecond: false, 4 * time.Second: true} {
+		f := newFixture(t, true, 1000, func(file *genesis.File) { file.Model.Tensors[0].Shape = []int{100_000} })
+		f.connect(f.getPeerAt(0))
+		f.fullPeers[0].deliveredCount = labCount
+		f.machine.SetMeasurements(Measurements{UplinkMbit: float64(8*f.Geometry.ChunkCount*f.Geometry.ChunkBytes) / float64(uploadTime.Microseconds())})
+		if f.HasSlowUplink() != expected {
+			t.Errorf("HasSlowUplink is %v after an upload of %v", !expected, uploadTime)
+		}
+	}
+}
