@@ -49,16 +49,21 @@ func Open(fileSystem store.FS, genesisConfig *genesis.Config) (*Chain, error) {
 	return c, nil
 }
 
-// Reopen replaces the archive's files, which refuse all writes after one has failed.
+// Reopen replaces the archive's files, which refuse all writes after one has failed. It restores from memory what they
+// have lost, and has the scrubber find the rest.
 func (c *Chain) Reopen() error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	archive, err := store.OpenArchive(c.fileSystem)
+	archive, err := c.GetArchive().Reopen(c.fileSystem)
 	if err != nil {
 		return err
 	}
-	archive.OnLost = c.handleGap
-	return c.archive.Swap(archive).Close()
+	err = c.archive.Swap(archive).Close()
+	if decision := c.GetHead().Decision; decision != nil {
+		err = errors.Join(err, archive.PutDecision(*decision))
+	}
+	c.requestScrub()
+	return err
 }
 
 // Close closes the archive.
@@ -76,7 +81,7 @@ func (c *Chain) GetHead() *Head { return c.head.Load() }
 func (c *Chain) GetArchive() *store.Archive { return c.archive.Load() }
 
 // AddDecision verifies and stores the decision of the round in progress or of
-// Head.FirstDamagedRound. It ignores the decision of any other round, and a second one.
+// a damaged round. It ignores the decision of any other round, and a second one.
 func (c *Chain) AddDecision(decision certificate.Decision) error {
 	return c.addDecision(decision, false)
 }
@@ -91,7 +96,7 @@ func (c *Chain) addDecision(decision certificate.Decision, trusted bool) error {
 	defer c.writeMutex.Unlock()
 	head := *c.GetHead()
 	round := decision.Statement.Round
-	if round != 0 && round == head.FirstDamagedRound {
+	if c.isDamaged(round) {
 		return c.repairDecision(&head, decision)
 	}
 	if head.Decision != nil || round != head.CertifiedRound+1 {
@@ -114,7 +119,7 @@ func (c *Chain) addDecision(decision certificate.Decision, trusted bool) error {
 }
 
 // AddModel verifies and stores the model certificate of the round in progress or of
-// Head.FirstDamagedRound. It ignores that of any other round, and one that precedes its decision.
+// a damaged round. It ignores that of any other round, and one that precedes its decision.
 func (c *Chain) AddModel(model certificate.Model) error { return c.addModel(model, false) }
 
 // AddTrustedModel is AddModel for a certificate that the caller has verified.
@@ -125,7 +130,7 @@ func (c *Chain) addModel(model certificate.Model, trusted bool) error {
 	defer c.writeMutex.Unlock()
 	head := c.GetHead()
 	round := model.Statement.Round
-	if round != 0 && round == head.FirstDamagedRound {
+	if c.isDamaged(round) {
 		return c.repairModel(head, model)
 	}
 	if head.Decision == nil || round != head.CertifiedRound+1 {

@@ -23,7 +23,8 @@ type Head struct {
 	// Decision is that of round CertifiedRound+1, or nil.
 	Decision *certificate.Decision
 	// FirstDamagedRound, if not 0, is a certified round whose certificates the archive has lost.
-	// AddDecision and AddModel take them, and then it moves to the next such round.
+	// AddDecision and AddModel take them, and then it moves to the next such round. It also does so after
+	// repairTimeout, because no peer may have them.
 	FirstDamagedRound uint64
 
 	configs    []*genesis.Config // ordered by FirstRound

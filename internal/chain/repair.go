@@ -10,19 +10,27 @@ import (
 	"github.com/jinhollow/jinhollow/internal/store"
 )
 
-// scrubInterval is how long damage to an archived round that nobody reads can go unnoticed.
-const scrubInterval = 24 * time.Hour
+const (
+	// scrubInterval is how long damage to an archived round that nobody reads can go unnoticed.
+	scrubInterval = 24 * time.Hour
+	// repairTimeout is how long one damaged round may keep the others from being requested.
+	repairTimeout = 5 * time.Second
+)
 
 // runScrubber sets Head.FirstDamagedRound. It reads the whole archive at the start and once per
 // scrubInterval, and checks its index whenever a reader has met a gap.
 func (c *Chain) runScrubber(ctx context.Context) {
 	ticks := time.Tick(scrubInterval)
-	for {
-		for round := uint64(1); round <= c.GetHead().CertifiedRound && ctx.Err() == nil; round++ {
-			if c.GetArchive().LacksRound(round) {
+	// The search starts after skippedRound, and wraps around.
+	for skippedRound := uint64(0); ; {
+		var timeout <-chan time.Time
+		roundCount := c.GetHead().CertifiedRound
+		for index := uint64(0); index < roundCount && ctx.Err() == nil; index++ {
+			if round := (skippedRound+index)%roundCount + 1; c.GetArchive().LacksRound(round) {
 				c.writeMutex.Lock()
 				c.updateDamagedRound(round)
 				c.writeMutex.Unlock()
+				timeout = time.After(repairTimeout)
 				break
 			}
 		}
@@ -30,10 +38,21 @@ func (c *Chain) runScrubber(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-c.scrubRequests:
+		case <-timeout:
+			skippedRound = c.GetHead().FirstDamagedRound
 		case <-ticks:
 			c.GetArchive().DropIndexes()
 		}
 	}
+}
+
+// isDamaged reports whether the archive is under repair and takes the certificates of round.
+func (c *Chain) isDamaged(round uint64) bool {
+	head := c.GetHead()
+	if round == 0 || round > head.CertifiedRound || head.FirstDamagedRound == 0 {
+		return false
+	}
+	return round == head.FirstDamagedRound || c.GetArchive().LacksRound(round)
 }
 
 func (c *Chain) requestScrub() {
@@ -49,7 +68,7 @@ func (c *Chain) handleGap() {
 	}
 }
 
-// updateDamagedRound requires c.writeMutex, and that no earlier round is known to be damaged.
+// updateDamagedRound requires c.writeMutex. If round is intact, the scrubber looks for another.
 func (c *Chain) updateDamagedRound(round uint64) {
 	head := *c.GetHead()
 	if round > head.CertifiedRound || !c.GetArchive().LacksRound(round) {
@@ -62,7 +81,7 @@ func (c *Chain) updateDamagedRound(round uint64) {
 	}
 }
 
-// repairDecision stores the decision of head.FirstDamagedRound. It must link to the stored decisions on both sides.
+// repairDecision stores the decision of a damaged round. It must link to the stored decisions on both sides.
 func (c *Chain) repairDecision(head *Head, decision certificate.Decision) error {
 	statement, archive := decision.Statement, c.GetArchive()
 	if err := decision.Verify(head.GetConfig(statement.Round)); err != nil {
@@ -78,7 +97,7 @@ func (c *Chain) repairDecision(head *Head, decision certificate.Decision) error 
 	return archive.PutDecision(decision)
 }
 
-// repairModel stores the model certificate of head.FirstDamagedRound, unless its decision is still missing.
+// repairModel stores the model certificate of a damaged round, unless its decision is still missing.
 func (c *Chain) repairModel(head *Head, model certificate.Model) error {
 	round := model.Statement.Round
 	decision, err := c.GetArchive().GetDecision(round)
@@ -93,6 +112,8 @@ func (c *Chain) repairModel(head *Head, model certificate.Model) error {
 	if err := c.GetArchive().PutModel(model); err != nil {
 		return err
 	}
-	c.updateDamagedRound(round + 1)
+	if round == head.FirstDamagedRound {
+		c.updateDamagedRound(round + 1)
+	}
 	return nil
 }

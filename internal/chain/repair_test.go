@@ -112,3 +112,53 @@ func TestDamageIsDetectedWhileRunning(t *testing.T) {
 		requireRepair(t, "found by the scrubber", c, source)
 	})
 }
+
+func TestReopenRestoresWhatTheFilesHaveLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := testnetwork.New(4, 4)
+		source, sourceDisk := buildArchive(t, network)
+		for _, name := range []string{"archive/transitions.log", "archive"} {
+			disk := sourceDisk.CrashClone(nil)
+			c := mustOpen(t, disk, network)
+			evidence := certificate.NewHeaderEvidence(certificate.Header{Round: 7}, certificate.Header{Round: 7, PayloadHash: [32]byte{1}})
+			if err := errors.Join(c.GetArchive().PutEvidence(evidence), disk.RemoveAll(name), c.Reopen()); err != nil {
+				t.Fatal(err)
+			}
+			archive := c.GetArchive()
+			if len(archive.ListTransitions(archivedRoundCount)) != 2 || len(archive.ListEvidence()) != 1 {
+				t.Errorf("without %s, Reopen loses transitions or evidence", name)
+			}
+			if _, err := archive.GetDecision(5); err != nil && !errors.Is(err, store.ErrLost) {
+				t.Errorf("without %s, the error is %v, expected ErrLost", name, err)
+			}
+			requireRepair(t, name, c, source)
+		}
+	})
+}
+
+func TestRoundThatNoPeerHasDoesNotBlockTheRepairOfLaterOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const unrecoverableRound = 128
+		network := testnetwork.New(4, 4)
+		source, sourceDisk := buildArchive(t, network)
+		disk := sourceDisk.CrashClone(nil)
+		disk.RemoveAll("archive/decisions/000000000001.log")
+		c := mustOpen(t, disk, network)
+		for range 2 * archivedRoundCount {
+			time.Sleep(time.Second)
+			if round := c.GetHead().FirstDamagedRound; round != unrecoverableRound {
+				decision, _ := source.GetArchive().GetDecision(round)
+				model, _ := source.GetArchive().GetModel(round)
+				if err := errors.Join(c.AddDecision(decision), c.AddModel(model)); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		for round := uint64(1); round <= archivedRoundCount; round++ {
+			if c.GetArchive().LacksRound(round) != (round == unrecoverableRound) {
+				t.Fatalf("LacksRound(%d) is %t", round, round != unrecoverableRound)
+			}
+		}
+		requireRepair(t, "after a peer has returned", c, source)
+	})
+}

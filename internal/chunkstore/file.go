@@ -88,7 +88,7 @@ func (r *Round) openFile() error {
 		return err
 	}
 	r.file = &chunkFile{
-		File: file, slotBytes: r.GetFrameHeaderBytes() + r.ChunkBytes,
+		File: store.ZeroUnreadableBlocks(file), slotBytes: r.GetFrameHeaderBytes() + r.ChunkBytes,
 		allocationLock: make(chan struct{}, 1), syncLock: make(chan struct{}, 1),
 	}
 	if err = s.FS.SyncDirectory(s.Directory); err == nil && !isNew {

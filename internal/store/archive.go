@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -71,6 +72,28 @@ func OpenArchive(fileSystem FS) (*Archive, error) {
 		return nil, err
 	}
 	return a, nil
+}
+
+// Reopen returns a new Archive of fileSystem that has the transitions and evidence of a, also if their files have
+// lost them, and that reports the rounds that its files have lost as ErrLost. The caller closes a.
+func (a *Archive) Reopen(fileSystem FS) (*Archive, error) {
+	next, err := OpenArchive(fileSystem)
+	if err != nil {
+		return nil, err
+	}
+	next.OnLost = a.OnLost
+	next.decisions.lastRound.Store(max(next.GetLastDecisionRound(), a.GetLastDecisionRound()))
+	next.models.lastRound.Store(max(next.GetLastModelRound(), a.GetLastModelRound()))
+	for _, transition := range a.ListTransitions(math.MaxUint64) {
+		err = cmp.Or(err, next.PutTransition(transition))
+	}
+	for _, evidence := range a.ListEvidence() {
+		err = cmp.Or(err, next.PutEvidence(evidence))
+	}
+	if err != nil {
+		return nil, errors.Join(err, next.Close())
+	}
+	return next, nil
 }
 
 // Close closes the archive's files.

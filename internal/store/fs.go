@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path"
 )
@@ -54,7 +55,16 @@ type File interface {
 	Sync() error
 }
 
-// ReadFile returns the contents of a file.
+// HasFile reports whether name may exist. Only fs.ErrNotExist proves that it does not.
+func HasFile(fileSystem FS, name string) bool {
+	file, err := fileSystem.OpenFile(name, os.O_RDONLY)
+	if err == nil {
+		file.Close()
+	}
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// ReadFile returns the contents of a file, which the caller must verify. An unreadable block is returned as zeros.
 func ReadFile(fileSystem FS, name string) ([]byte, error) {
 	file, err := fileSystem.OpenFile(name, os.O_RDONLY)
 	if err != nil {
@@ -66,7 +76,7 @@ func ReadFile(fileSystem FS, name string) ([]byte, error) {
 		return nil, err
 	}
 	data := make([]byte, size)
-	if _, err := io.ReadFull(io.NewSectionReader(file, 0, size), data); err != nil {
+	if _, err := io.ReadFull(io.NewSectionReader(ZeroUnreadableBlocks(file), 0, size), data); err != nil {
 		return nil, fmt.Errorf("read %s: %w", name, err)
 	}
 	return data, nil

@@ -47,14 +47,15 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // concurrent use. After a failed write or fsync the state of the file is
 // unknown, so every later Append and Sync returns that first error.
 type Log struct {
-	name string
-	file File
-	salt [saltSize]byte
+	fileSystem FS
+	name       string
+	file       File
+	salt       [saltSize]byte
 
 	syncMutex sync.Mutex // serializes fsync calls; taken before mutex
 
 	mutex      sync.Mutex
-	size       int64 // end of the last frame
+	size       int64 // end of the last frame, or 0 while the file has no header
 	recordsEnd int64 // end of the last record
 	syncedSize int64
 	buffer     []byte
@@ -66,6 +67,19 @@ type Log struct {
 // returned. A torn tail is truncated, and damage to synced data gives
 // ErrCorrupt. The replayed records are durable once OpenLog returns.
 func OpenLog(fileSystem FS, name string, replay func(offset int64, record []byte) error) (*Log, error) {
+	log, err := openLazyLog(fileSystem, name, replay)
+	if err != nil {
+		return nil, err
+	}
+	if err := log.writeHeader(); err != nil {
+		log.Close()
+		return nil, fmt.Errorf("open log %s: %w", name, err)
+	}
+	return log, nil
+}
+
+// openLazyLog is OpenLog, but leaves the header of an empty log to the first Append, so that it needs no free space.
+func openLazyLog(fileSystem FS, name string, replay func(offset int64, record []byte) error) (*Log, error) {
 	if err := fileSystem.MkdirAll(path.Dir(name)); err != nil {
 		return nil, err
 	}
@@ -73,52 +87,61 @@ func OpenLog(fileSystem FS, name string, replay func(offset int64, record []byte
 	if err != nil {
 		return nil, err
 	}
-	log := &Log{name: name, file: file}
-	if err := log.recoverFile(fileSystem, replay); err != nil {
+	log := &Log{fileSystem: fileSystem, name: name, file: file}
+	if err := log.recoverFile(replay); err != nil {
 		file.Close()
 		return nil, fmt.Errorf("open log %s: %w", name, err)
 	}
 	return log, nil
 }
 
-func (l *Log) recoverFile(fileSystem FS, replay func(offset int64, record []byte) error) error {
+func (l *Log) recoverFile(replay func(offset int64, record []byte) error) error {
 	fileSize, err := l.file.Size()
-	if err != nil {
-		return err
-	}
 	// The header is synced before any frame is written, so a file that is no
 	// longer than a header has no records and may be initialized again.
-	if fileSize <= logHeaderSize {
-		rand.Read(l.salt[:])
-		header := append(binary.LittleEndian.AppendUint32([]byte(logMagic), logVersion), l.salt[:]...)
-		header = binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoliTable))
-		if _, err := l.file.WriteAt(header, 0); err != nil {
-			return err
-		}
-		l.size = logHeaderSize
-	} else {
-		if err := l.replayFrames(fileSize, replay); err != nil {
-			return err
-		}
-		if l.size == fileSize && l.recordsEnd <= l.syncedSize {
-			return nil // Nothing is written, so a full disk does not prevent reading.
-		}
-		// Records above the last marker may be in the page cache only. After a failed
-		// fsync Linux marks their pages clean, so they are written again first.
-		start := max(l.syncedSize, logHeaderSize)
-		if _, err := io.Copy(io.NewOffsetWriter(l.file, start), io.NewSectionReader(l.file, start, l.size-start)); err != nil {
-			return err
-		}
+	if err != nil || fileSize <= logHeaderSize {
+		return err
 	}
+	if err := l.replayFrames(fileSize, replay); err != nil {
+		return err
+	}
+	if l.size == fileSize && l.recordsEnd <= l.syncedSize {
+		return nil // Nothing is written, so a full disk does not prevent reading.
+	}
+	// Records above the last marker may be in the page cache only. After a failed
+	// fsync Linux marks their pages clean, so they are written again first.
+	start := max(l.syncedSize, logHeaderSize)
+	if _, err := io.Copy(io.NewOffsetWriter(l.file, start), io.NewSectionReader(l.file, start, l.size-start)); err != nil {
+		return err
+	}
+	return l.syncFileAndDirectory()
+}
+
+// writeHeader durably writes the header, unless the file has one.
+func (l *Log) writeHeader() error {
+	if l.size > 0 {
+		return nil
+	}
+	rand.Read(l.salt[:])
+	header := append(binary.LittleEndian.AppendUint32([]byte(logMagic), logVersion), l.salt[:]...)
+	header = binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoliTable))
+	if _, err := l.file.WriteAt(header, 0); err != nil {
+		return err
+	}
+	l.size = logHeaderSize
+	return l.syncFileAndDirectory()
+}
+
+func (l *Log) syncFileAndDirectory() error {
 	l.syncedSize = l.size
 	if err := l.file.Sync(); err != nil {
 		return err
 	}
-	return fileSystem.SyncDirectory(path.Dir(l.name))
+	return l.fileSystem.SyncDirectory(path.Dir(l.name))
 }
 
 func (l *Log) replayFrames(fileSize int64, replay func(offset int64, record []byte) error) error {
-	reader := bufio.NewReaderSize(io.NewSectionReader(l.file, 0, fileSize), scanBufferSize)
+	reader := bufio.NewReaderSize(io.NewSectionReader(ZeroUnreadableBlocks(l.file), 0, fileSize), scanBufferSize)
 	var header [logHeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return err
@@ -193,7 +216,7 @@ func (l *Log) truncateTornTail(fileSize int64) error {
 	buffer := make([]byte, scanBufferSize+markerSize)
 	for offset := l.size; offset < fileSize; offset += scanBufferSize {
 		window := buffer[:min(int64(len(buffer)), fileSize-offset)]
-		if count, err := l.file.ReadAt(window, offset); count < len(window) {
+		if count, err := ZeroUnreadableBlocks(l.file).ReadAt(window, offset); count < len(window) {
 			return err
 		}
 		for len(window) >= markerSize {
@@ -224,6 +247,11 @@ func (l *Log) Append(parts ...[]byte) (offset int64, err error) {
 	header := makeFrameHeader(uint32(length), parts...)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.err == nil {
+		if err := l.writeHeader(); err != nil {
+			l.err = fmt.Errorf("append to log %s: %w", l.name, err)
+		}
+	}
 	offset = l.size + frameHeaderSize
 	l.writeFrame(header, parts...)
 	l.recordsEnd = l.size
@@ -313,7 +341,7 @@ func readLogRecord(fileSystem FS, name string, offset int64) ([]byte, error) {
 
 func readRecordAt(file File, name string, offset, fileSize int64) ([]byte, error) {
 	start := offset - frameHeaderSize
-	record, _, err := readFrame(io.NewSectionReader(file, start, fileSize-start), fileSize-start)
+	record, _, err := readFrame(io.NewSectionReader(ZeroUnreadableBlocks(file), start, fileSize-start), fileSize-start)
 	if err != nil {
 		return nil, fmt.Errorf("read log %s at offset %d: %w", name, offset, err)
 	}

@@ -7,9 +7,10 @@ import (
 )
 
 // SalvageLog is OpenLog for records that can be fetched again. Instead of failing with ErrCorrupt, it
-// replaces the file by one with the intact records. replay then sees the first records a second time.
+// replaces the file by one with the intact records. replay then sees the first records a second time. The
+// header of an empty file is left to the first Append.
 func SalvageLog(fileSystem FS, name string, replay func(offset int64, record []byte) error) (*Log, error) {
-	log, err := OpenLog(fileSystem, name, replay)
+	log, err := openLazyLog(fileSystem, name, replay)
 	if !errors.Is(err, ErrCorrupt) {
 		return log, err
 	}
@@ -30,7 +31,7 @@ func SalvageLog(fileSystem FS, name string, replay func(offset int64, record []b
 	if err := errors.Join(fileSystem.Rename(temporaryName, name), fileSystem.SyncDirectory(path.Dir(name))); err != nil {
 		return nil, err
 	}
-	return OpenLog(fileSystem, name, replay)
+	return openLazyLog(fileSystem, name, replay)
 }
 
 // listIntactRecords reads a log file's contents. After an invalid frame it resumes at the next marker.

@@ -1,0 +1,67 @@
+package store_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	. "github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/disk"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
+)
+
+func TestUnreadableBlockCostsOnlyItsRounds(t *testing.T) {
+	const name, roundCount, blockBytes = "archive/decisions/000000000000.log", 100, 4096
+	original := memoryfs.New()
+	archive := must(OpenArchive(original))
+	for round := uint64(1); round <= roundCount; round++ {
+		requireNoError(archive.PutDecision(makeDecision(round, "")))
+	}
+	size := int64(len(must(ReadFile(original, name))))
+	for badStart := int64(blockBytes); badStart < size; badStart += blockBytes {
+		// A rename or truncation frees the block, and either changes the size.
+		fileSystem, isFreed := original.Clone(), false
+		archive := must(OpenArchive(disk.FailReads(fileSystem, func(readName string, start, end int64) bool {
+			isFreed = isFreed || int64(len(must(ReadFile(fileSystem, name)))) != size
+			return readName == name && start < badStart+blockBytes && end > badStart && !isFreed
+		})))
+		lostCount := int64(0)
+		for round := uint64(1); round <= roundCount; round++ {
+			if _, err := archive.GetDecision(round); err != nil {
+				lostCount++
+				requireNoError(archive.PutDecision(makeDecision(round, "")))
+				must(archive.GetDecision(round))
+			}
+		}
+		if maxCount := blockBytes*roundCount/size + 2; lostCount == 0 || lostCount > maxCount {
+			t.Errorf("the block at offset %d costs %d rounds, expected 1 to %d", badStart, lostCount, maxCount)
+		}
+	}
+}
+
+func TestReadFileZeroesOnlyABlockThatFailsTwice(t *testing.T) {
+	fileSystem, contents := memoryfs.New(), strings.Repeat("x", 10_000)
+	requireNoError(WriteFileAtomic(fileSystem, "file", []byte(contents)))
+	readCount := 0
+	failFirstRead := disk.FailReads(fileSystem, func(string, int64, int64) bool { readCount++; return readCount == 1 })
+	if string(must(ReadFile(failFirstRead, "file"))) != contents {
+		t.Error("one failed read changes the contents")
+	}
+	failSecondBlock := disk.FailReads(fileSystem, func(_ string, start, end int64) bool { return start < 8192 && end > 4096 })
+	if expected := contents[:4096] + strings.Repeat("\x00", 4096) + contents[8192:]; string(must(ReadFile(failSecondBlock, "file"))) != expected {
+		t.Error("the contents are not the readable blocks with zeros between them")
+	}
+}
+
+func TestArchiveWithAnEmptySegmentOpensOnAFullDisk(t *testing.T) {
+	fileSystem := memoryfs.New()
+	archive := must(OpenArchive(fileSystem))
+	requireNoError(archive.PutDecision(makeDecision(127, "")))
+	requireNoError(WriteFileAtomic(fileSystem, "archive/decisions/000000000001.log"))
+	fileSystem.SetWriteError(syscall.ENOSPC)
+	archive = must(OpenArchive(fileSystem))
+	must(archive.GetDecision(127))
+	fileSystem.SetWriteError(nil)
+	requireNoError(archive.PutDecision(makeDecision(128, "")))
+	must(must(OpenArchive(fileSystem.CrashClone(nil))).GetDecision(128))
+}
