@@ -76,8 +76,12 @@ func (b *budgets) charge(peer genesis.Participant, chunk chunkID, byteCount int,
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	own := b.peers[peer]
-	own.checkpoints.Charge(own.age, budgetLimit, float64(byteCount)/float64(max(checkpointBytes, minBudgetUnit)))
+	own.checkpoints.Charge(own.age, budgetLimit, convertToBudgetUnits(int64(byteCount), checkpointBytes))
 	if len(own.repeatCounts) < maxTrackedChunks || own.repeatCounts[chunk] > 0 {
 		own.repeatCounts[chunk]++
 	}
+}
+
+func convertToBudgetUnits(byteCount, checkpointBytes int64) float64 {
+	return float64(byteCount) / float64(max(checkpointBytes, minBudgetUnit))
 }

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
@@ -42,25 +44,73 @@ func (h *heldBlob) close() {
 
 func (h *heldBlob) newReader() io.Reader { return io.NewSectionReader(h, 0, h.Layout.Size) }
 
+// retryFailedWrite returns an error while the blob's file refuses a chunk that it has refused before.
+func (h *heldBlob) retryFailedWrite() error {
+	if h.file == nil {
+		return nil
+	}
+	failure := h.file.failure.Load()
+	if failure == nil {
+		return nil
+	}
+	_, err := h.file.WriteAt(failure.data, failure.offset)
+	if err == nil {
+		h.file.failure.CompareAndSwap(failure, nil)
+	}
+	return err
+}
+
+// getWriteError returns why the blob cannot be completed, or nil.
+func (h *heldBlob) getWriteError() error {
+	if h.file == nil {
+		return nil
+	}
+	if failure := h.file.failure.Load(); failure != nil {
+		if _, tree := h.GetContents(); tree == nil {
+			return failure.err
+		}
+	}
+	return nil
+}
+
 // downloadFile is a blob.Storage in a file without a name, which the first write creates.
 type downloadFile struct {
 	store *Store
-	file  store.File
+	// createMutex guards the assignment of file.
+	createMutex sync.Mutex
+	file        store.File
+	failure     atomic.Pointer[failedWrite]
+}
+
+// failedWrite is a verified chunk that could not be stored.
+type failedWrite struct {
+	data   []byte
+	offset int64
+	err    error
+}
+
+func (d *downloadFile) createFile() error {
+	d.createMutex.Lock()
+	defer d.createMutex.Unlock()
+	if d.file != nil {
+		return nil
+	}
+	fileSystem, name := d.store.options.FS, fmt.Sprintf("%s/download-%s.tmp", directory, rand.Text())
+	file, err := fileSystem.OpenFile(name, os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	d.file = file
+	return fileSystem.RemoveAll(name)
 }
 
 func (d *downloadFile) WriteAt(data []byte, offset int64) (count int, err error) {
-	if d.file == nil {
-		fileSystem, name := d.store.options.FS, fmt.Sprintf("%s/download-%s.tmp", directory, rand.Text())
-		var file store.File
-		if file, err = fileSystem.OpenFile(name, os.O_RDWR|os.O_CREATE); err == nil {
-			d.file, err = file, fileSystem.RemoveAll(name)
-		}
-	}
-	if err == nil {
+	if err = d.createFile(); err == nil {
 		count, err = d.file.WriteAt(data, offset)
 	}
 	if err != nil {
 		err = fmt.Errorf("%w: %w", errDownloadNotStored, err)
+		d.failure.Store(&failedWrite{data: slices.Clone(data), offset: offset, err: err})
 		d.store.options.ReportDiskFailure(err)
 	}
 	return count, err

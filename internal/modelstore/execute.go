@@ -48,7 +48,7 @@ func (s *Store) Execute(jobs *aggregation.Jobs) {
 		buffer.users.Add(1)
 		s.goroutines.Go(func() {
 			defer buffer.users.Done()
-			s.fetchChunk(job, buffer.Buffer)
+			s.fetchChunk(job, buffer)
 		})
 	}
 	if job := jobs.Step; job != nil {
@@ -115,10 +115,15 @@ func (s *Store) useBlobs(ids ...aggregation.Blob) (blobs []*heldBlob, release fu
 	}
 }
 
-func (s *Store) fetchChunk(job aggregation.Fetch, buffer *blob.Buffer) {
+func (s *Store) fetchChunk(job aggregation.Fetch, buffer *heldBlob) {
 	ctx, cancel := context.WithTimeout(s.ctx, timing.Defaults.BlobCallTimeout)
 	defer cancel()
-	response, err := s.options.Call(ctx, job.Peer, blob.EncodeRequest(job.Blob, job.Chunk))
+	// A peer charges each response to this node's budget, so none is requested that cannot be stored.
+	var response []byte
+	err := buffer.retryFailedWrite()
+	if err == nil {
+		response, err = s.options.Call(ctx, job.Peer, blob.EncodeRequest(job.Blob, job.Chunk))
+	}
 	if err == nil {
 		if err = buffer.AddChunk(job.Chunk, response); err != nil && !errors.Is(err, errDownloadNotStored) {
 			s.options.Logger.Warn("invalid blob chunk", "peer", job.Peer, "error", err)
@@ -291,9 +296,10 @@ func (s *Store) finalizeModel(round uint64) {
 	s.candidate = nil
 	s.current.Put(round, state)
 	s.runInOrder(func() {
-		if round%s.getCheckpointInterval() == 0 {
+		if round%s.getCheckpointInterval(round) == 0 {
 			s.storeCheckpoint(round, state)
 		}
+		s.requestBackfill(round)
 		if len(state.GetCheckpoint()) >= largeModelBytes {
 			runtime.GC()
 		}
@@ -304,6 +310,9 @@ func (s *Store) finalizeModel(round uint64) {
 func (s *Store) writeUntilDurable(id fileID, segments ...[]byte) error {
 	for {
 		err := s.writeFile(id, store.ConcatReader(segments...))
+		s.mutex.Lock()
+		s.writeError = err
+		s.mutex.Unlock()
 		if err == nil {
 			return nil
 		}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"slices"
 	"strconv"
@@ -108,11 +107,7 @@ func (f *Files) Open(kind Kind, round uint64) (store.File, error) {
 
 // Exists reports whether a file is stored.
 func (f *Files) Exists(kind Kind, round uint64) bool {
-	file, err := f.Open(kind, round)
-	if err == nil {
-		file.Close()
-	}
-	return !errors.Is(err, fs.ErrNotExist)
+	return store.HasFile(f.fileSystem, FormatName(kind, round))
 }
 
 // Remove deletes a file if it exists.

@@ -19,7 +19,7 @@ type Reader struct {
 	round uint64
 	// section has the certified tree.
 	section
-	// stored is nil until a chunk is not in memory.
+	// stored may be nil until a chunk is not in memory.
 	stored         *storedModel
 	nextChunk      int
 	buffer, unread []byte
@@ -29,8 +29,12 @@ type Reader struct {
 func (s *Store) OpenModel(ctx context.Context, round uint64) (*Reader, error) {
 	reader := &Reader{store: s, round: round, buffer: make([]byte, model.CheckpointChunkSize)}
 	if state, release := s.current.Acquire(round); state != nil {
-		defer release()
 		reader.section = section{layout: state.GetBlob(), tree: state.GetTree()}
+		release()
+		// Retention may delete the files before a slow reader needs them. If one is missing, fillChunk tries again.
+		if reader.stored = (&storedModel{store: s, isReadVerified: true}); reader.stored.open(ctx, round) != nil {
+			reader.Close()
+		}
 		return reader, nil
 	}
 	checkpoint, err := s.getCertifiedBlob(fileID{Checkpoint, round})

@@ -36,11 +36,7 @@ func (s *Store) storeModel(ctx context.Context, id fileID) error {
 
 // FetchAndPin is Pin that also asks the peers for a checkpoint that this node has pruned or never had.
 func (s *Store) FetchAndPin(ctx context.Context, round uint64) error {
-	err := s.Pin(ctx, round)
-	if errors.Is(err, ErrPruned) {
-		err = s.retrieveFile(ctx, fileID{Pinned, round})
-	}
-	return err
+	return s.replaceFile(ctx, fileID{Pinned, round})
 }
 
 // Unpin deletes the pinned checkpoint of round, if there is one.
@@ -94,7 +90,7 @@ func (s *Store) replayStoredRounds(state *model.State, round uint64) (*aggregati
 			return nil, fmt.Errorf("apply the aggregate of round %d: %w", round, err)
 		}
 		// A crash may have preceded the write of the checkpoint that joiners expect.
-		if round%s.getCheckpointInterval() == 0 {
+		if round%s.getCheckpointInterval(round) == 0 {
 			if err := s.writeFile(fileID{Checkpoint, round}, bytes.NewReader(state.GetCheckpoint())); err != nil {
 				s.options.Logger.Warn("restore a checkpoint", "error", err)
 			}

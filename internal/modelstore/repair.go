@@ -90,15 +90,14 @@ func (s *Store) repairFiles() {
 	}
 }
 
-// repairFile replaces id if it differs from its certificate. Of missing files it replaces only the initial model, which
-// must outlive the disks of the founders.
+// repairFile replaces id if it differs from its certificate. Missing files are left to backfillFiles.
 func (s *Store) repairFile(id fileID) error {
 	certified, err := s.getCertifiedBlob(id)
 	if err != nil || certified.Root.IsZero() {
 		return nil
 	}
 	file, err := s.files.Open(id.kind, id.round)
-	if errors.Is(err, fs.ErrNotExist) && id != (fileID{Checkpoint, 0}) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err == nil {
@@ -108,18 +107,22 @@ func (s *Store) repairFile(id fileID) error {
 		}
 		s.options.Logger.Warn("a model file is damaged; replacing it", "file", id)
 	}
+	return s.replaceFile(s.ctx, id)
+}
+
+// replaceFile rebuilds id from the other files, or else fetches it.
+func (s *Store) replaceFile(ctx context.Context, id fileID) error {
 	if id.kind != Aggregate {
-		return s.storeModel(s.ctx, id)
+		if err := s.storeModel(ctx, id); !errors.Is(err, ErrPruned) {
+			return err
+		}
 	}
-	return s.retrieveFile(s.ctx, id)
+	return s.retrieveFile(ctx, id)
 }
 
 // scrubNextFile checks one checkpoint or pin per call, in turn, so that damage is found while peers still have a copy.
 // It goes from new to old, because the other direction would follow the new checkpoints forever.
 func (s *Store) scrubNextFile() {
-	if s.isFullNode() && !s.files.Exists(Checkpoint, 0) {
-		s.suspectFile(fileID{Checkpoint, 0})
-	}
 	rounds, _ := s.ListRounds(checkpointKinds...)
 	if len(rounds) == 0 {
 		return

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
@@ -16,12 +15,12 @@ import (
 const (
 	// lightCheckpointInterval is that of a light node, which needs checkpoints only to restart.
 	lightCheckpointInterval = 8
-	// rollbackHorizon is the age that the oldest checkpoint of a full node has at least, besides that of round 0.
-	rollbackHorizon = 7 * 24 * time.Hour
+	// estimatedRoundCount is the length of the run for which EstimateDiskBytes counts older checkpoints.
+	estimatedRoundCount = 1 << 20
 	// maxRelativeAge is the age at which a checkpoint is deleted, in units of the largest power of two that divides its
 	// round. So a rollback that must go back d rounds finds a checkpoint less than 2d rounds back.
 	maxRelativeAge = 4
-	// defaultCheckpointGigabytes holds a week of checkpoints of 40M parameters at a period of 2 minutes.
+	// defaultCheckpointGigabytes holds the checkpoints of 50,000 rounds at 40M parameters.
 	defaultCheckpointGigabytes = 8
 	// minDefaultCheckpoints is the least number of older checkpoints that the default keeps of a larger model.
 	minDefaultCheckpoints = 6
@@ -44,11 +43,11 @@ func (r Retention) getMaxOldCount(checkpointBytes int) int {
 	return int(*r.CheckpointGigabytes) * 1e9 / checkpointBytes
 }
 
-func (s *Store) getCheckpointInterval() uint64 {
-	if s.isFullNode() {
-		return aggregation.CheckpointInterval
+func (s *Store) getCheckpointInterval(round uint64) uint64 {
+	if s.isLightNode(round) {
+		return lightCheckpointInterval
 	}
-	return lightCheckpointInterval
+	return aggregation.CheckpointInterval
 }
 
 // storeCheckpoint makes state durable, and then prunes the files that it supersedes.
@@ -73,7 +72,7 @@ func (s *Store) pruneFiles(round uint64, checkpointBytes int) error {
 	}
 	retention := s.options.Retention
 	recentCount, maxOldCount := cmp.Or(retention.ModelRounds, aggregation.ServedRounds), 0
-	if s.isFullNode() {
+	if !s.isLightNode(round) {
 		recentCount = max(recentCount, aggregation.ServedRounds)
 		maxOldCount = retention.getMaxOldCount(checkpointBytes)
 	}
@@ -84,7 +83,7 @@ func (s *Store) pruneFiles(round uint64, checkpointBytes int) error {
 		}
 	}
 	old := slices.DeleteFunc(checkpoints, func(checkpoint uint64) bool { return checkpoint == 0 || checkpoint >= base })
-	kept := pruneCheckpoints(old, round, uint64(rollbackHorizon/s.history.GetConfig(round).Settings.Period()), maxOldCount)
+	kept := pruneCheckpoints(old, round, maxOldCount)
 	for _, checkpoint := range old {
 		if !slices.Contains(kept, checkpoint) {
 			err = errors.Join(err, s.removeFile(fileID{Checkpoint, checkpoint}))
@@ -99,18 +98,14 @@ func (s *Store) pruneFiles(round uint64, checkpointBytes int) error {
 }
 
 // pruneCheckpoints returns at most maxCount of checkpoints, which are ascending, positive and before round, at intervals
-// that grow with their age, back to the first that is horizon rounds old. The choice depends only on round numbers, so
-// all full nodes keep the same ones.
-func pruneCheckpoints(checkpoints []uint64, round, horizon uint64, maxCount int) []uint64 {
+// that grow with their age. Those that are farthest from their deletion come first. The choice depends only on round
+// numbers, so all full nodes keep the same ones.
+func pruneCheckpoints(checkpoints []uint64, round uint64, maxCount int) []uint64 {
 	getRelativeAge := func(checkpoint uint64) float64 { return float64(round-checkpoint) / float64(checkpoint&-checkpoint) }
 	var kept []uint64
 	for _, checkpoint := range slices.Backward(checkpoints) {
-		if getRelativeAge(checkpoint) >= maxRelativeAge {
-			continue
-		}
-		kept = append(kept, checkpoint)
-		if round-checkpoint >= horizon {
-			break
+		if getRelativeAge(checkpoint) < maxRelativeAge {
+			kept = append(kept, checkpoint)
 		}
 	}
 	slices.SortStableFunc(kept, func(a, b uint64) int { return cmp.Compare(getRelativeAge(a), getRelativeAge(b)) })
@@ -122,7 +117,7 @@ func EstimateDiskBytes(config *genesis.Config, isFull bool) int64 {
 	checkpointBytes, interval, oldCount := model.GetCheckpointBlob(config).Size, int64(lightCheckpointInterval), 0
 	if isFull {
 		// pruneCheckpoints keeps two checkpoints for each doubling of the age.
-		doublingCount := bits.Len64(uint64(rollbackHorizon / config.Settings.Period() / aggregation.CheckpointInterval))
+		doublingCount := bits.Len64(estimatedRoundCount / aggregation.CheckpointInterval)
 		interval, oldCount = aggregation.CheckpointInterval, min(Retention{}.getMaxOldCount(int(checkpointBytes)), 2*doublingCount)
 	}
 	// A new checkpoint is durable before the oldest recent one is deleted. Round 0 adds another.

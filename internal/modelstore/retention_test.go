@@ -1,6 +1,8 @@
 package modelstore
 
 import (
+	"math"
+	"math/bits"
 	"slices"
 	"testing"
 
@@ -14,7 +16,7 @@ func TestOldCheckpointsCoverAWeekAtGrowingIntervals(t *testing.T) {
 	for _, maxCount := range []int{defaultCount, 5, 0} {
 		var kept []uint64
 		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointInterval {
-			kept = pruneCheckpoints(append(kept, round-12), round, weekRounds, maxCount)
+			kept = pruneCheckpoints(append(kept, round-12), round, maxCount)
 			slices.Sort(kept)
 			if len(kept) > maxCount {
 				t.Fatalf("round %d keeps %d checkpoints, expected at most %d", round, len(kept), maxCount)
@@ -27,8 +29,8 @@ func TestOldCheckpointsCoverAWeekAtGrowingIntervals(t *testing.T) {
 					t.Fatalf("round %d keeps %v: the gap before round %d exceeds its age", round, kept, kept[index])
 				}
 			}
-			if len(kept) > 1 && round-kept[1] >= weekRounds {
-				t.Fatalf("round %d keeps %v, of which two are older than a week", round, kept)
+			if len(kept) > 2*bits.Len64(round) {
+				t.Fatalf("round %d keeps %v, expected at most two for each doubling of the age", round, kept)
 			}
 		}
 	}
@@ -39,11 +41,23 @@ func TestDefaultRetentionOfTheLargestModelReachesFarBack(t *testing.T) {
 	for _, weekRounds := range []uint64{7 * 24, 7 * 24 * 6} {
 		var kept []uint64
 		for round := uint64(16); round < 10*weekRounds; round += aggregation.CheckpointInterval {
-			kept = pruneCheckpoints(append(kept, round-12), round, weekRounds, maxCount)
+			kept = pruneCheckpoints(append(kept, round-12), round, maxCount)
 			slices.Sort(kept)
 			if len(kept) == 0 || 4*(round-kept[0]) < min(round, weekRounds) {
 				t.Fatalf("round %d keeps %v, expected one that is a quarter of a week of %d rounds old", round, kept, weekRounds)
 			}
+		}
+	}
+}
+
+func TestBackfillCandidatesIncludeEveryRetainedCheckpoint(t *testing.T) {
+	var kept []uint64
+	for round := uint64(16); round < 20_000; round += aggregation.CheckpointInterval {
+		kept = pruneCheckpoints(append(kept, round-12), round, math.MaxInt)
+		slices.Sort(kept)
+		candidates := listRetainableCheckpoints(aggregation.GetOldestServedCheckpoint(round))
+		if actual := slices.Sorted(slices.Values(pruneCheckpoints(candidates, round, math.MaxInt))); !slices.Equal(actual, kept) {
+			t.Fatalf("round %d fetches checkpoints %v, expected %v", round, actual, kept)
 		}
 	}
 }

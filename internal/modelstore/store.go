@@ -6,6 +6,7 @@
 package modelstore
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
@@ -64,6 +65,8 @@ type Store struct {
 	mutex      sync.Mutex
 	buffers    map[aggregation.Blob]*heldBlob
 	retrievals map[aggregation.Blob]*retrieval
+	// writeError is the failure that writeUntilDurable is retrying, or nil.
+	writeError error
 
 	servedMutex sync.Mutex
 	servedFiles map[fileID]*servedFile
@@ -72,6 +75,8 @@ type Store struct {
 	suspectFiles chan fileID
 	// scrubbedRound belongs to the tasks of runInOrder.
 	scrubbedRound uint64
+	// finalizedRounds holds the newest round that backfillFiles has not taken yet.
+	finalizedRounds chan uint64
 }
 
 // Open returns the Store of a data directory, and the newest certified model that its files give, or nil.
@@ -88,6 +93,7 @@ func Open(options Options) (*Store, *aggregation.Model, error) {
 		servedFiles:       map[fileID]*servedFile{},
 		retrievals:        map[aggregation.Blob]*retrieval{},
 		suspectFiles:      make(chan fileID, maxQueuedChecks),
+		finalizedRounds:   make(chan uint64, 1),
 	}
 	close(s.lastTask)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -95,7 +101,11 @@ func Open(options Options) (*Store, *aggregation.Model, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if held != nil {
+		s.requestBackfill(held.Round)
+	}
 	s.goroutines.Go(s.repairFiles)
+	s.goroutines.Go(s.backfillFiles)
 	return s, held, nil
 }
 
@@ -116,10 +126,31 @@ func (s *Store) Acquire(round uint64) (state *model.State, release func()) {
 	return s.current.Acquire(round)
 }
 
-func (s *Store) isFullNode() bool {
-	config := s.options.Chain.GetHead().Config
-	self, isMember := config.FindParticipant(s.options.Key)
-	return isMember && config.IsFull(self)
+// isLightNode reports whether the key is that of a light node both in round and in the newest config. A key that a
+// change replaces or removes therefore deletes no checkpoint that a full node keeps.
+func (s *Store) isLightNode(round uint64) bool {
+	head := s.options.Chain.GetHead()
+	for _, config := range []*genesis.Config{head.GetConfig(round), head.Config} {
+		if self, isMember := config.FindParticipant(s.options.Key); !isMember || config.IsFull(self) {
+			return false
+		}
+	}
+	return true
+}
+
+// Reopen succeeds if the files can be stored again after a disk failure. A write that the Store repeats may need more
+// space than a probe of the disk.
+func (s *Store) Reopen() error {
+	if err := s.options.FS.MkdirAll(directory); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := s.writeError
+	for _, held := range s.buffers {
+		err = cmp.Or(err, held.getWriteError())
+	}
+	return err
 }
 
 func (s *Store) writeFile(id fileID, contents io.Reader) error {

@@ -18,7 +18,9 @@ type storedModel struct {
 	store *Store
 	// mustRepair makes open compare checkpoints with their certificates, and fetch the files that are damaged or missing.
 	mustRepair bool
-	files      map[fileID]store.File
+	// isReadVerified says that the reader compares each chunk with the certified tree, so open hashes no aggregate.
+	isReadVerified bool
+	files          map[fileID]store.File
 }
 
 // open selects the checkpoint of round, or the previous model and an aggregate, or a download.
@@ -95,7 +97,7 @@ func (m *storedModel) openFirst(round uint64, kinds ...Kind) (_ io.ReaderAt, dam
 			continue
 		}
 		// An aggregate is small, and has bytes that do not affect the model.
-		mustCheck := m.mustRepair || kind == Aggregate
+		mustCheck := m.mustRepair || kind == Aggregate && !m.isReadVerified
 		if file, err := m.openFile(id); err == nil && (!mustCheck || m.store.isCertified(id, file)) {
 			return file, damaged
 		}

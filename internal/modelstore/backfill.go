@@ -1,0 +1,147 @@
+package modelstore
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+)
+
+const (
+	// backfillBudgetShare is the part of its budget at one peer that a node spends on missing files. The rest is
+	// left for the aggregates of new rounds.
+	backfillBudgetShare = 0.5
+	// maxBackfillRetryDelay bounds the time between attempts for a file that no peer has supplied.
+	maxBackfillRetryDelay = 6 * time.Hour
+)
+
+var backfillLimit = resource.Limit{Rate: backfillBudgetShare * budgetLimit.Rate, Burst: backfillBudgetShare * budgetLimit.Burst}
+
+// backfill is the state of backfillFiles.
+type backfill struct {
+	startTime time.Time
+	// round is the last finalized round.
+	round   uint64
+	budget  resource.Bucket
+	retries map[fileID]fetch.Backoff
+}
+
+// requestBackfill says that the files of round are stored. Calls must not overlap.
+func (s *Store) requestBackfill(round uint64) {
+	select {
+	case <-s.finalizedRounds:
+	default:
+	}
+	s.finalizedRounds <- round
+}
+
+// backfillFiles fetches the files that a full node lacks after a lost disk, an outage or a promotion. Otherwise they
+// would disappear from a network that replaces its disks one at a time.
+func (s *Store) backfillFiles() {
+	b := &backfill{startTime: time.Now(), retries: map[fileID]fetch.Backoff{}}
+	var retryTimer <-chan time.Time
+	for s.ctx.Err() == nil {
+		select {
+		case round := <-s.finalizedRounds:
+			b.budget.Refund(backfillBudgetShare * budgetPerRound * float64(round-min(round, b.round)))
+			b.round = round
+		case <-retryTimer:
+		case <-s.ctx.Done():
+			return
+		}
+		retryTimer = time.After(s.backfillNextFile(b))
+	}
+}
+
+// backfillNextFile fetches at most one file, and returns the delay until the next call.
+func (s *Store) backfillNextFile(b *backfill) time.Duration {
+	now, delay := time.Since(b.startTime), maxBackfillRetryDelay
+	// Catch-up has priority, and peers have pruned the files of a node that is behind.
+	if s.isLightNode(b.round) || b.round+1 < s.options.Chain.GetHead().CertifiedRound {
+		return delay
+	}
+	missing := s.listMissingFiles(b.round)
+	maps.DeleteFunc(b.retries, func(id fileID, _ fetch.Backoff) bool { return !slices.Contains(missing, id) })
+	for _, id := range missing {
+		retry, hasFailed := b.retries[id]
+		if !hasFailed {
+			retry = fetch.Backoff{Min: timing.Defaults.CallTimeout, Max: maxBackfillRetryDelay}
+		}
+		if !retry.IsReady(now) {
+			delay = min(delay, retry.RetryAt()-now)
+			continue
+		}
+		cost := s.getBudgetCost(id)
+		if budgetDelay := b.budget.GetDelay(now, backfillLimit, cost); budgetDelay > 0 {
+			return budgetDelay
+		}
+		if err := s.replaceFile(s.ctx, id); err != nil {
+			s.options.Logger.Debug("fetch a missing model file", "file", id, "error", err)
+			retry.Fail(time.Since(b.startTime))
+			b.retries[id] = retry
+		} else {
+			b.budget.Charge(now, backfillLimit, cost)
+		}
+		return 0
+	}
+	return delay
+}
+
+// getBudgetCost returns what a peer charges for the contents of id.
+func (s *Store) getBudgetCost(id fileID) float64 {
+	config := s.history.GetConfig(id.round)
+	checkpointBytes := model.GetCheckpointBlob(config).Size
+	if id.kind == Aggregate {
+		return convertToBudgetUnits(GetAggregateSize(config), checkpointBytes)
+	}
+	return convertToBudgetUnits(checkpointBytes, checkpointBytes)
+}
+
+// listMissingFiles returns the files that pruneFiles would have kept through round and that are not stored, most durable first.
+func (s *Store) listMissingFiles(round uint64) []fileID {
+	stored, err := s.files.List(Checkpoint)
+	if err != nil {
+		return nil
+	}
+	base := aggregation.GetOldestServedCheckpoint(round)
+	maxOldCount := s.options.Retention.getMaxOldCount(int(model.GetCheckpointBlob(s.history.GetConfig(round)).Size))
+	candidates := listRetainableCheckpoints(base)
+	isStored := func(checkpoint uint64) bool { return slices.Contains(stored, checkpoint) }
+	old := pruneCheckpoints(candidates, aggregation.RoundDownToCheckpoint(round), len(candidates))
+	oldCount := len(old)
+	old = slices.DeleteFunc(old, isStored)
+
+	missing := []fileID{{Checkpoint, 0}}
+	if oldCount-len(old) < maxOldCount {
+		for _, checkpoint := range old {
+			missing = append(missing, fileID{Checkpoint, checkpoint})
+		}
+	}
+	for recent := max(base, 1); recent <= round; recent++ {
+		if aggregate, err := s.getCertifiedBlob(fileID{Aggregate, recent}); recent > base && err == nil && !aggregate.Root.IsZero() {
+			missing = append(missing, fileID{Aggregate, recent})
+		}
+		if recent%aggregation.CheckpointInterval == 0 {
+			missing = append(missing, fileID{Checkpoint, recent})
+		}
+	}
+	return slices.DeleteFunc(missing, func(id fileID) bool { return s.files.Exists(id.kind, id.round) })
+}
+
+// listRetainableCheckpoints returns, in ascending order, a superset of the checkpoints before base that
+// pruneCheckpoints keeps in any round from base on.
+func listRetainableCheckpoints(base uint64) (checkpoints []uint64) {
+	for interval := uint64(aggregation.CheckpointInterval); interval < base; interval *= 2 {
+		newest := (base - 1) / interval * interval
+		for index := range min(maxRelativeAge, newest/interval) {
+			checkpoints = append(checkpoints, newest-index*interval)
+		}
+	}
+	slices.Sort(checkpoints)
+	return slices.Compact(checkpoints)
+}

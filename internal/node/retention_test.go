@@ -1,0 +1,104 @@
+package node_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+)
+
+func runRounds(w *nodetest.Network, firstRound, lastRound uint64) {
+	for round := firstRound; round <= lastRound; round++ {
+		w.RunRound(round)
+	}
+	time.Sleep(time.Second) // Pruning follows the model.
+}
+
+func requireModels(w *nodetest.Network, lab *nodetest.Lab, rounds ...uint64) {
+	w.T.Helper()
+	stored := nodetest.Must(lab.ListModels())
+	if slices.ContainsFunc(rounds, func(round uint64) bool { return !slices.Contains(stored, round) }) {
+		w.T.Fatalf("lab %d keeps the models of rounds %v, expected %v among them", lab.Index, stored, rounds)
+	}
+}
+
+func TestRoundsThatEndEarlyKeepTheirCheckpoints(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 24 * time.Hour}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		runRounds(w, 1, 32)
+		requireModels(w, w.Labs[0], 0, 8, 16, 20, 24)
+	})
+}
+
+func TestReplacedKeyKeepsItsCheckpoints(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		runRounds(w, 1, 23)
+		amendment := fmt.Sprintf("[[replace_key]]\nparticipant = 3\npublic_key = %q\n", testnetwork.NewKey(9).Public())
+		for _, lab := range w.Labs[:3] {
+			nodetest.Must(lab.Propose(w.Context, amendment))
+		}
+		time.Sleep(time.Second)
+		runRounds(w, 24, 24)
+		if firstRound := w.Labs[3].GetConfig().FirstRound; firstRound != 25 {
+			t.Fatalf("the config applies from round %d, expected 25", firstRound)
+		}
+		requireModels(w, w.Labs[3], 0, 8, 12, 16)
+	})
+}
+
+func TestModelsSurviveTheReplacementOfEveryDisk(t *testing.T) {
+	options := nodetest.Options{Labs: 4, FullNodes: 4, Period: time.Minute, Timeout: time.Hour}
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		runRounds(w, 1, 28)
+		expectedWeights := nodetest.Must(w.Labs[0].ReadModel(16))
+		for index, lab := range w.Labs {
+			lab.Stop()
+			lab.Disk = memoryfs.New()
+			lab.Start()
+			peer := w.Labs[(index+1)%len(w.Labs)]
+			w.WaitForNotSigningReason(lab, "abstaining")
+			time.Sleep(time.Second)
+			if actual, expected := nodetest.Must(lab.ListModels()), nodetest.Must(peer.ListModels()); !slices.Equal(actual, expected) {
+				t.Fatalf("lab %d has the models of rounds %v, expected %v", index, actual, expected)
+			}
+			w.WaitUntilAllSign()
+		}
+		if !bytes.Equal(nodetest.Must(w.Labs[0].ReadModel(16)), expectedWeights) {
+			t.Error("the model of round 16 has changed")
+		}
+	})
+}
+
+// callbackWriter calls onFirstWrite before it takes the first byte.
+type callbackWriter struct {
+	buffer       bytes.Buffer
+	onFirstWrite func()
+}
+
+func (c *callbackWriter) Write(data []byte) (int, error) {
+	if c.buffer.Len() == 0 {
+		c.onFirstWrite()
+	}
+	return c.buffer.Write(data)
+}
+
+func TestPausedExportOutlivesRetention(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		runRounds(w, 1, 2)
+		var expected bytes.Buffer
+		w.Require(w.Labs[0].WriteCheckpoint(w.Context, 2, &expected))
+		actual := &callbackWriter{onFirstWrite: func() { runRounds(w, 3, 16) }}
+		w.Require(w.Labs[0].WriteCheckpoint(w.Context, 2, actual))
+		if !bytes.Equal(actual.buffer.Bytes(), expected.Bytes()) {
+			t.Error("the paused export differs")
+		}
+	})
+}
