@@ -7,7 +7,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
-	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/store"
 )
@@ -23,6 +22,9 @@ func (l *loop) execute(ready *replica.Ready) {
 	// No retry repairs these.
 	if err := ready.DiskFailure; errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrConflict) {
 		n.stop(fmt.Errorf("%w; move the data directory away and start the node with an empty one", err))
+	}
+	if errors.Is(ready.DiskFailure, errDataLost) {
+		n.stop(fmt.Errorf("%w; check its volume and start the node again", ready.DiskFailure))
 	}
 	if ready.PeerConfig != nil {
 		n.host.SetConfig(ready.PeerConfig)
@@ -47,7 +49,11 @@ func (l *loop) execute(ready *replica.Ready) {
 		})
 	}
 	if ready.Conflict != nil {
-		n.storeConflict(ready.Conflict)
+		n.logger.Error(ready.Conflict.String(), "proof", conflictFileName)
+		l.storage.unsavedConflict = ready.Conflict
+		if err := l.storage.saveConflict(); err != nil {
+			n.reportDiskFailure(err)
+		}
 	}
 	l.recordEvents(ready.Events)
 }
@@ -81,16 +87,21 @@ func (l *loop) takeChunkResults() {
 	}
 }
 
-// storeConflict keeps the other history's round document, which `jinhollow verify` checks.
-func (n *Node) storeConflict(conflict *catchup.Conflict) {
+// saveConflict keeps the other history's round document, which `jinhollow verify` checks.
+func (s *storage) saveConflict() error {
+	n, conflict := s.node, s.unsavedConflict
+	if conflict == nil {
+		return nil
+	}
 	round := conflict.Decision.Statement.Round
 	config, transitions := n.chain.GetHead().GetConfig(round), n.chain.GetArchive().ListTransitions(round)
-	n.logger.Error(conflict.String(), "proof", conflictFileName)
 	data, err := json.Marshal(certificate.NewRoundDocument(config, transitions, conflict.Decision, nil))
 	if err == nil {
 		err = store.WriteFileAtomic(n.options.FS, conflictFileName, data)
 	}
 	if err != nil {
-		n.reportDiskFailure(fmt.Errorf("write %s: %w", conflictFileName, err))
+		return fmt.Errorf("write %s: %w", conflictFileName, err)
 	}
+	s.unsavedConflict = nil
+	return nil
 }

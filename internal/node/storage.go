@@ -10,6 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
 	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
 	"github.com/jinhollow/jinhollow/internal/node/wal"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -21,6 +22,8 @@ const (
 	diskProbeBytes    = 1 << 20
 )
 
+var errDataLost = errors.New("the data directory was emptied or replaced while the node ran")
+
 // storage implements replica.Storage. It belongs to the event loop.
 type storage struct {
 	sharedStore
@@ -30,6 +33,10 @@ type storage struct {
 	// chunks and auditRound are those of the open payloads, or nil.
 	chunks     *chunkstore.Round
 	auditRound *audit.Round
+	// hasUnsavedRecords says that the last SaveNewRecords failed, so the next one stores and returns all records.
+	hasUnsavedRecords bool
+	// unsavedConflict is the proof that saveConflict has yet to store, or nil.
+	unsavedConflict *catchup.Conflict
 }
 
 func (s *storage) AddTrustedDecision(decision certificate.Decision) error {
@@ -47,7 +54,22 @@ func (s *storage) AddEvidence(evidence certificate.Evidence) error {
 func (s *storage) LoadSigner() replica.SignerState { return s.signerState }
 
 func (s *storage) SaveSignerRecord(record signer.Record) error {
-	return signerfiles.WriteRecord(s.node.options.FS, record)
+	if err := s.checkSignerRecord(); err != nil {
+		return err
+	}
+	err := signerfiles.WriteRecord(s.node.options.FS, record)
+	if err == nil {
+		s.signerState.Record = &record
+	}
+	return err
+}
+
+// checkSignerRecord returns errDataLost if the stored record is gone: the directory was emptied, or its volume detached.
+func (s *storage) checkSignerRecord() error {
+	if s.signerState.Record != nil && !store.HasFile(s.node.options.FS, signerfiles.RecordName) {
+		return fmt.Errorf("%w: %s is missing", errDataLost, signerfiles.RecordName)
+	}
+	return nil
 }
 
 func (s *storage) OpenWAL(round uint64) (replica.WAL, replica.WALContents, error) {
@@ -63,17 +85,22 @@ func (s *storage) ListChanges() []certificate.Change { return s.node.proposals.L
 
 func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords [][]byte, err error) {
 	n := s.node
-	if changes = n.proposals.TakeNewApprovals(); len(changes) > 0 {
+	changes, records := n.proposals.TakeNewApprovals(), n.addresses.TakeChanges()
+	if s.hasUnsavedRecords {
+		changes, records = n.proposals.List(), n.addresses.List()
+	}
+	s.hasUnsavedRecords = true
+	if len(changes) > 0 {
 		if err := n.proposals.Save(n.options.FS); err != nil {
 			return nil, nil, fmt.Errorf("store the proposals: %w", err)
 		}
 	}
-	records := n.addresses.TakeChanges()
 	if len(records) > 0 {
 		if err := n.addresses.Save(n.options.FS); err != nil {
 			return nil, nil, fmt.Errorf("store the address records: %w", err)
 		}
 	}
+	s.hasUnsavedRecords = false
 	for _, record := range records {
 		n.logger.Debug("address changed", "participant", record.Participant, "address", record.Address)
 	}
@@ -82,10 +109,16 @@ func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords
 
 func (s *storage) Reopen() error {
 	s.closeAuditor()
+	if err := s.checkSignerRecord(); err != nil {
+		return err
+	}
 	fileSystem := s.node.options.FS
 	err := store.WriteFileAtomic(fileSystem, diskProbeFileName, make([]byte, diskProbeBytes))
 	if err = errors.Join(err, fileSystem.RemoveAll(diskProbeFileName), fileSystem.RemoveAll(diskProbeFileName+".tmp")); err != nil {
 		return err
 	}
-	return s.node.chain.Reopen()
+	if err := s.node.chain.Reopen(); err != nil {
+		return err
+	}
+	return errors.Join(s.node.models.Reopen(), s.saveConflict())
 }

@@ -70,6 +70,14 @@ func (r *Round) mayEmit() bool { return r.author.MaySign() && !r.isWithholdingEv
 // DisableSigning makes the Round only observe, until EnableSigning.
 func (r *Round) DisableSigning() { r.author.SetEnabled(false) }
 
+// ReportUnknownOwnNote is ReportUnknownOwnMessage for a durable note. Notes are no evidence, so the override adopts
+// them at any time.
+func (r *Round) ReportUnknownOwnNote() {
+	if !r.options.AdoptOwnEvents {
+		r.ReportUnknownOwnMessage()
+	}
+}
+
 // ReportUnknownOwnMessage says that a peer has an event or note by this node's key that the WAL lacks.
 func (r *Round) ReportUnknownOwnMessage() {
 	isAdopting := r.options.AdoptOwnEvents && !r.author.MaySign()

@@ -14,7 +14,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"an old model note is not reported", "note.go", "r.output.Notes, r.unsignedNotes = append(r.output.Notes, note), ", "r.unsignedNotes = "},
 		{"an old model note is signed at each restart", "note.go", "old.Signature == note.Signature &&", "false &&"},
 		{"a stream has no byte limit", "note.go", "s.noteBytes+len(signed.Body) <= MaxStreamBytes", "true"},
-		{"an unknown own note is ignored", "note.go", "r.core.ReportUnknownOwnMessage()", ""},
+		{"an unknown own note is ignored", "note.go", "r.core.ReportUnknownOwnNote()", ""},
 		{"a durable note is not synced", "note.go", "signed)), true", "signed)), false"},
 		{"f closed notes prove the closing", "closing.go", "(config.FaultBound()+1)*closingEntrySize", "config.FaultBound()*closingEntrySize"},
 		{"a closing proof may repeat a signer", "closing.go", "\t\tisListed[note.Creator] = true\n", ""},

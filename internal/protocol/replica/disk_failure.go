@@ -30,6 +30,7 @@ func (r *Replica) retryDisk() {
 	}
 	if err := r.storage.Reopen(); err != nil {
 		r.HandleDiskFailure(err)
+		r.diskFailure = err // The first cause may be gone.
 		return
 	}
 	r.diskFailure = nil

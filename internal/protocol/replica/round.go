@@ -103,8 +103,12 @@ func (r *Replica) openRound() {
 	if !r.checkWrite("open the WAL", round.Round, err) {
 		return
 	}
-	round.wal, r.round = wal, round
-	signerRound := signer.Round{Number: round.Round, Self: r.roster.Self, BaseModelHash: round.baseModelHash, OwnHeader: contents.OwnHeader}
+	countedWAL := newCountingWAL(wal, contents)
+	round.wal, r.round = countedWAL, round
+	signerRound := signer.Round{
+		Number: round.Round, Self: r.roster.Self, BaseModelHash: round.baseModelHash, OwnHeader: contents.OwnHeader,
+		CountSyncedRecords: countedWAL.getSyncedCount,
+	}
 	if r.roster.IsFull {
 		if !r.checkWrite("replay the WAL", round.Round, r.startGossip(contents.Records)) {
 			r.dropRounds()

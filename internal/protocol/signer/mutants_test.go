@@ -13,7 +13,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"header in the uncertain round", "permission.go", "		return PermitEvents", "		return PermitHeader"},
 		{"signing while recovering", "permission.go", "case s.record.Mode == ModeRecovering || round", "case round"},
 		{"founder votes alone", "permission.go", "case round > r.authorizedThrough || s.isInStandby", "case s.isInStandby"},
-		{"override without the events", "permission.go", "&& s.lacksPeerEvent()", "&& false"},
+		{"override without the events", "own_messages.go", "&& s.lacksPeerEvent()", "&& false"},
 		{"quorum minus one", "registration.go", "target := s.role.GetQuorumSize(),", "target := s.role.GetQuorumSize()-1,"},
 		{"late founder asks a sample", "registration.go", " && s.head.GetDecidedRound() == 0", ""},
 		{"reply from ahead counts", "registration.go", " && !s.head.IsBehind(reply.GetProgress())", ""},

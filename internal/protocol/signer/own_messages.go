@@ -22,6 +22,17 @@ func (s *Signer) HandleDecision(config *genesis.Config, decision certificate.Dec
 	}
 }
 
+// checkWALLength starts a recovery if the WAL of the open round has lost records since the round was last closed.
+func (s *Signer) checkWALLength() {
+	open := s.rounds.open
+	if open.CountSyncedRecords == nil || open.Number != s.record.WALRound || s.AdoptsOwnEvents(open.Number) {
+		return
+	}
+	if count := open.CountSyncedRecords(); count < s.record.WALRecordCount && open.Number > s.record.AbstainThrough {
+		s.startRecovery(fmt.Sprintf("the WAL of round %d has %d of its %d synced records", open.Number, count, s.record.WALRecordCount))
+	}
+}
+
 // checkOwnMessages takes the encoded header and event claim of this key that a peer holds. Either may be empty.
 func (s *Signer) checkOwnMessages(headerData, claimData []byte) {
 	r, config := &s.rounds, s.head.Config
@@ -74,6 +85,13 @@ func (s *Signer) handleUnknownMessage(round uint64, description string) {
 	if round >= s.record.AbstainThrough && !s.AdoptsOwnEvents(round) {
 		s.startRecovery(fmt.Sprintf("peers hold %s of round %d that this key signed and the data directory lacks", description, round))
 	}
+}
+
+// awaitsOwnEvents reports whether the override waits for own events that peers hold. A round with a decision
+// certificate neither admits nor creates events.
+func (s *Signer) awaitsOwnEvents() bool {
+	round := s.rounds.open.Number
+	return s.AdoptsOwnEvents(round) && s.head.GetDecidedRound() < round && s.lacksPeerEvent()
 }
 
 // AdoptsOwnEvents reports whether the operator's override covers round: the DAG then continues the chain of own events

@@ -34,7 +34,7 @@ func (s *Signer) GetPermission() Permission {
 		return PermitNothing
 	case s.isWALDeleted(round):
 		return PermitNothing
-	case s.AdoptsOwnEvents(round) && s.lacksPeerEvent():
+	case s.awaitsOwnEvents():
 		return PermitNothing
 	case round > r.authorizedThrough && !(round == 1 && s.isFounder):
 		return PermitNothing
@@ -90,6 +90,11 @@ func (s *Signer) GetRefusal() Refusal {
 	case s.isWALDeleted(round):
 		reason := fmt.Sprintf("the archive lacks rounds before %d, in which this key has signed", s.rounds.lastWALRound)
 		return Refusal{RefusedForRound, reason}
+	case s.rounds.isRevoked && s.rounds.open.Number == round:
+		return Refusal{RefusedForRound, fmt.Sprintf("a peer holds an event of round %d that this key signed and the override "+
+			"did not adopt; restart the node with --force-signing if the round needs it", round)}
+	case s.awaitsOwnEvents():
+		return Refusal{RefusedForNow, fmt.Sprintf("waiting for the events of round %d that this key signed and peers hold", round)}
 	case round > s.rounds.authorizedThrough || round <= record.UncertainThrough && expectsAllReplies:
 		return Refusal{RefusedForNow, "waiting for a quorum of full nodes to confirm that no other process has signed with this key"}
 	case round <= record.UncertainThrough && (s.rounds.open.Number != round || s.rounds.open.OwnHeader == nil):

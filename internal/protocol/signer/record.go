@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 // recordVersion 1 has no ModeStopped and no sessions.
 const recordVersion = 2
 
-// ErrMalformedRecord reports a Record that is not JSON of the expected form.
+// ErrMalformedRecord reports a Record that is not JSON of the expected form, or fails its checksum.
 var ErrMalformedRecord = errors.New("malformed signer record")
 
 // Mode says whether the data directory holds all that the sessions in its Record have signed.
@@ -49,24 +50,43 @@ type Record struct {
 	LockID string `json:"lock_id,omitempty"`
 	// Attempts are the later sessions that this directory has begun, oldest first.
 	Attempts []SessionID `json:"attempts,omitempty"`
+	// WALRound is the round that was closed last, and WALRecordCount the number of records that its WAL had synced.
+	WALRound       uint64 `json:"wal_round,omitempty"`
+	WALRecordCount int    `json:"wal_record_count,omitempty"`
+}
+
+// storedRecord is the JSON form of a Record.
+type storedRecord struct {
+	Record
+	// Checksum is the hash of the file with zero as this value. Releases up to 0.4.0 wrote none.
+	Checksum *signing.Hash `json:"checksum,omitempty"`
 }
 
 // Encode returns r as JSON text.
 func (r Record) Encode() []byte {
 	r.Version = recordVersion
-	data, err := json.MarshalIndent(r, "", "  ")
-	if err != nil {
-		panic(fmt.Sprintf("signer: encode %+v: %v", r, err))
+	encodeWith := func(checksum signing.Hash) []byte {
+		data, err := json.MarshalIndent(storedRecord{r, &checksum}, "", "  ")
+		if err != nil {
+			panic(fmt.Sprintf("signer: encode %+v: %v", r, err))
+		}
+		return append(data, '\n')
 	}
-	return append(data, '\n')
+	return encodeWith(signing.Sum(encodeWith(signing.Hash{})))
 }
 
 // DecodeRecord decodes the Record of the network with the given id.
 func DecodeRecord(data []byte, networkID signing.Hash) (*Record, error) {
-	record := new(Record)
-	if err := json.Unmarshal(data, record); err != nil {
+	var stored storedRecord
+	if err := json.Unmarshal(data, &stored); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformedRecord, err)
 	}
+	if checksum := stored.Checksum; checksum != nil {
+		if signing.Sum(bytes.Replace(data, []byte(checksum.String()), []byte(signing.Hash{}.String()), 1)) != *checksum {
+			return nil, fmt.Errorf("%w: the contents do not have checksum %s", ErrMalformedRecord, checksum)
+		}
+	}
+	record := &stored.Record
 	isKnownMode := slices.Contains([]Mode{ModeFirstStart, ModeStopped, ModeActive, ModeRecovering}, record.Mode)
 	if record.Version < 1 || record.Version > recordVersion || !isKnownMode {
 		return nil, fmt.Errorf("this program does not support version %d with mode %.40q", record.Version, record.Mode)

@@ -20,6 +20,8 @@ type Round struct {
 	OwnHeader *certificate.Header
 	// DAG is nil on a light node.
 	DAG DAG
+	// CountSyncedRecords, if set, returns the number of durable records in the round's WAL.
+	CountSyncedRecords func() int
 }
 
 type roundState struct {
@@ -34,7 +36,9 @@ type roundState struct {
 	peerEvents  []certificate.EventClaim
 
 	// isNeeded says that the uncertain round may lack a quorum without this node's events. It is set at standbyEnd.
-	isNeeded                     bool
+	isNeeded bool
+	// isRevoked says that the open round signs nothing more, because a peer holds an own event that the WAL lacks.
+	isRevoked                    bool
 	standbyEnd                   machine.Deadline
 	isClosed, hasCut, hasDecided bool
 }
@@ -44,6 +48,7 @@ func (s *Signer) OpenRound(round Round) {
 	r := &s.rounds
 	s.CloseRound()
 	r.open = round
+	s.checkWALLength()
 	r.peerHeaders = slices.DeleteFunc(r.peerHeaders, func(header certificate.Header) bool { return header.Round < round.Number })
 	r.peerEvents = slices.DeleteFunc(r.peerEvents, func(claim certificate.EventClaim) bool { return claim.Round < round.Number })
 	s.compareWithOpenRound()
@@ -53,7 +58,11 @@ func (s *Signer) OpenRound(round Round) {
 // CloseRound says that the node has finished or dropped the open round.
 func (s *Signer) CloseRound() {
 	r := &s.rounds
+	if r.open.CountSyncedRecords != nil {
+		s.record.WALRound, s.record.WALRecordCount = r.open.Number, r.open.CountSyncedRecords()
+	}
 	r.open, r.isClosed, r.hasCut, r.hasDecided = Round{}, false, false, false
+	r.isRevoked = false
 	r.standbyEnd.Clear()
 }
 
@@ -75,7 +84,7 @@ func (s *Signer) HandleRoundOutput(now time.Duration, output consensus.Ready) {
 	for _, header := range output.Headers {
 		s.compareOwnHeader(header)
 	}
-	if output.UnknownOwnEvent {
+	if r.isRevoked = r.isRevoked || output.UnknownOwnEvent; output.UnknownOwnEvent {
 		s.handleUnknownMessage(r.open.Number, "an event or note")
 	}
 	r.isClosed = r.isClosed || output.DeadlineQuorum

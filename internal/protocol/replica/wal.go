@@ -1,0 +1,42 @@
+package replica
+
+import "github.com/jinhollow/jinhollow/certificate"
+
+// countingWAL counts the durable records of a WAL, so that the signer notices if a later OpenWAL returns fewer.
+type countingWAL struct {
+	WAL
+	recordCount, syncedCount int
+	hasOwnHeader             bool
+}
+
+func newCountingWAL(wal WAL, contents WALContents) *countingWAL {
+	w := &countingWAL{WAL: wal, recordCount: len(contents.Records), hasOwnHeader: contents.OwnHeader != nil}
+	w.markSynced()
+	return w
+}
+
+func (w *countingWAL) AppendRecords(records [][]byte) error {
+	w.recordCount += len(records)
+	return w.WAL.AppendRecords(records)
+}
+
+func (w *countingWAL) AppendOwnHeader(header certificate.Header) error {
+	w.hasOwnHeader = true
+	return w.WAL.AppendOwnHeader(header)
+}
+
+func (w *countingWAL) Sync() error {
+	err := w.WAL.Sync()
+	if err == nil {
+		w.markSynced()
+	}
+	return err
+}
+
+func (w *countingWAL) markSynced() {
+	if w.syncedCount = w.recordCount; w.hasOwnHeader {
+		w.syncedCount++
+	}
+}
+
+func (w *countingWAL) getSyncedCount() int { return w.syncedCount }
