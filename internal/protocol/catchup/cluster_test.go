@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -59,7 +60,9 @@ func (s *memoryStore) GetConfig(uint64) *genesis.Config { return s.context.Confi
 func (s *memoryStore) GetModel(round uint64) (certificate.Model, error) {
 	return s.models[round-1], nil
 }
-func (s *memoryStore) ListEvidence() []certificate.Evidence          { return s.evidence }
+func (s *memoryStore) ListEvidence() []certificate.Evidence {
+	return slices.SortedFunc(slices.Values(s.evidence), func(a, b certificate.Evidence) int { return cmp.Compare(a.Round, b.Round) })
+}
 func (s *memoryStore) ListHeaders(round uint64) []certificate.Header { return s.headers[round] }
 func (s *memoryStore) GetRecipe() []byte                             { return nil }
 func (s *memoryStore) AddRecipe([]byte) error                        { return errors.New("no recipe") }

@@ -11,13 +11,19 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 )
 
+const (
+	// maxScannedRounds bounds the decisions that one maintenance interval reads.
+	maxScannedRounds = 32
+	// maxRequestedProofs lets one reply answer all entries of a request.
+	maxRequestedProofs = maxEvidencePerReply / maxEvidencePerParticipant
+)
+
 type evidenceIndex struct {
 	// newest holds each lab's archived evidence of the highest round.
 	newest map[genesis.Participant]certificate.Evidence
-	// missing holds the labs for whose punishment the archive may lack the proof. Tables hold values only, so a node
-	// that had no DAG of the round fetches it.
-	missing map[genesis.Participant]bool
-	query   *query
+	// Tables hold values only, so a node that had no DAG of a round fetches the proofs of its punishments.
+	punishments punishmentIndex
+	query       *query
 	// sources is nil until the first request under a configuration.
 	sources *fetch.Rotation
 	backoff fetch.Backoff
@@ -25,33 +31,33 @@ type evidenceIndex struct {
 
 func (m *Machine) loadEvidence() {
 	b := &m.evidence
-	b.newest, b.missing = map[genesis.Participant]certificate.Evidence{}, map[genesis.Participant]bool{}
+	b.newest, b.punishments = map[genesis.Participant]certificate.Evidence{}, newPunishmentIndex(m.head.Bans)
 	b.backoff = fetch.Backoff{Min: m.timing.MaintenanceInterval, Max: m.timing.CallTimeout}
 	for _, evidence := range m.options.Store.ListEvidence() {
 		b.newest[evidence.Participant] = evidence
-	}
-	for participant := range m.head.Bans {
-		if _, found := b.newest[participant]; !found {
-			b.missing[participant] = true
-		}
+		b.punishments.addProof(evidence)
 	}
 	if m.head.Decision != nil {
 		m.findMissingEvidence(*m.head.Decision)
 	}
 }
 
-// findMissingEvidence schedules a request for each equivocation in decision, unless the archive has evidence of that
-// round or the one before.
+// findMissingEvidence schedules a request for each equivocation in decision that the archive has no proof of.
 func (m *Machine) findMissingEvidence(decision certificate.Decision) {
-	b := &m.evidence
-	for index, value := range decision.Table {
-		if value.Kind != certificate.Equivocation {
-			continue
-		}
-		participant := genesis.Participant(index)
-		if newest, found := b.newest[participant]; !found || newest.Round+1 < decision.Statement.Round {
-			b.missing[participant] = true
-			b.backoff.Reset()
+	if m.evidence.punishments.addDecision(decision, m.options.Store.GetConfig(decision.Statement.Round)) {
+		m.evidence.backoff.Reset()
+	}
+}
+
+// scanPunishments reads the next tables from before the start of the process, newest first.
+func (m *Machine) scanPunishments() {
+	p := &m.evidence.punishments
+	for range min(maxScannedRounds, p.unscannedRound+uint64(len(p.unreadableRounds))) {
+		round := p.takeUnscannedRound()
+		if decision, err := m.options.Store.GetDecision(round); err == nil {
+			m.findMissingEvidence(decision)
+		} else {
+			p.unreadableRounds = append(p.unreadableRounds, round)
 		}
 	}
 }
@@ -87,11 +93,10 @@ func (m *Machine) awaitsPunishment(evidence certificate.Evidence) bool {
 }
 
 func (m *Machine) archiveEvidence(evidence certificate.Evidence) {
-	newest, found := m.evidence.newest[evidence.Participant]
-	if !found || evidence.Round != newest.Round {
+	if m.evidence.punishments.addProof(evidence) {
 		m.ready.Evidence = append(m.ready.Evidence, evidence)
 	}
-	if !found || evidence.Round > newest.Round {
+	if newest, found := m.evidence.newest[evidence.Participant]; !found || evidence.Round > newest.Round {
 		m.evidence.newest[evidence.Participant] = evidence
 	}
 }
@@ -111,7 +116,7 @@ func (m *Machine) submitEvidence(evidence certificate.Evidence) {
 
 func (m *Machine) fetchEvidence() {
 	b := &m.evidence
-	if len(b.missing) == 0 || b.query.IsActive() || !b.backoff.IsReady(m.now) {
+	if len(b.punishments.unproven) == 0 || b.query.IsActive() || !b.backoff.IsReady(m.now) {
 		return
 	}
 	if b.sources == nil {
@@ -121,8 +126,14 @@ func (m *Machine) fetchEvidence() {
 		Peers: b.sources, Required: 1,
 		BuildRequest: func() []byte {
 			request := new(nodepb.EvidenceRequest)
-			for _, participant := range slices.Sorted(maps.Keys(b.missing)) {
-				request.Participants = append(request.Participants, uint32(participant))
+			// A random choice keeps proofs that no peer has from displacing the others.
+			missing := b.punishments.listUnproven()
+			if len(missing) > maxRequestedProofs {
+				m.options.Random.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
+			}
+			for _, entry := range missing[:min(len(missing), maxRequestedProofs)] {
+				request.Participants = append(request.Participants, uint32(entry.participant))
+				request.LastRounds = append(request.LastRounds, entry.round)
 			}
 			return nodepb.Encode(&nodepb.Request{Kind: &nodepb.Request_Evidence{Evidence: request}})
 		},
@@ -136,15 +147,17 @@ func (m *Machine) fetchEvidence() {
 	})
 }
 
+// addFetchedEvidence archives the evidence in list that proves a punishment which had no proof.
 func (m *Machine) addFetchedEvidence(list []certificate.Evidence) {
-	counts := map[genesis.Participant]int{}
+	var relevant []certificate.Evidence
+	counts := map[punishment]int{}
 	for _, evidence := range list {
-		if m.evidence.missing[evidence.Participant] && counts[evidence.Participant] < maxEvidencePerParticipant {
-			counts[evidence.Participant]++
-			m.archiveEvidence(evidence)
+		if entry, found := m.evidence.punishments.findUnproven(evidence); found && counts[entry] < maxEvidencePerParticipant {
+			counts[entry]++
+			relevant = append(relevant, evidence)
 		}
 	}
-	for participant := range counts {
-		delete(m.evidence.missing, participant)
+	for _, evidence := range relevant {
+		m.archiveEvidence(evidence)
 	}
 }

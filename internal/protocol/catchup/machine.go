@@ -136,6 +136,7 @@ func (m *Machine) Ready() Ready {
 	if m.now >= m.nextMaintenance {
 		m.nextMaintenance = m.now + m.timing.MaintenanceInterval
 		m.maintainUplinks()
+		m.scanPunishments()
 	}
 	m.updateFreshness()
 	m.updateClock()

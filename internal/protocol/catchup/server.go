@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -20,7 +21,7 @@ const (
 	maxAddressBatchBytes = 640 << 10
 	maxSubmittedHeaders  = 256
 	maxEvidencePerReply  = 1024
-	// maxEvidencePerParticipant bounds the disk writes that one lab's evidence causes.
+	// maxEvidencePerParticipant bounds the disk writes that the evidence for one punishment causes.
 	maxEvidencePerParticipant = 4
 	// SignatureCost is the Input.Cost of one signature check.
 	SignatureCost = 8 << 10
@@ -98,7 +99,7 @@ func (s Server) ReadRequest(peer genesis.Participant, data []byte) (*Input, erro
 	case *nodepb.Request_Headers:
 		return input, s.readHeaders(input, kind.Headers.GetHeaders())
 	case *nodepb.Request_Evidence:
-		reply.Evidence = s.listEvidence(input, kind.Evidence.GetParticipants())
+		reply.Evidence = s.listEvidence(input, kind.Evidence)
 	case *nodepb.Request_Addresses:
 		records := s.Store.ListAddressRecords()
 		reply.AddressRecords = LimitAddressRecords(records)
@@ -201,16 +202,24 @@ func (s Server) compareWithStoredHeaders(input *Input) {
 	}
 }
 
-// listEvidence returns the encoded evidence against participants, newest first.
-func (s Server) listEvidence(input *Input, participants []uint32) (list [][]byte) {
-	remainingCounts := map[genesis.Participant]int{}
-	for _, participant := range participants {
-		remainingCounts[genesis.Participant(participant)] = maxEvidencePerParticipant
-	}
-	for _, evidence := range slices.Backward(s.Store.ListEvidence()) {
+// listEvidence returns the newest encoded evidence for each entry of request.
+func (s Server) listEvidence(input *Input, request *nodepb.EvidenceRequest) (list [][]byte) {
+	archived := map[genesis.Participant][]certificate.Evidence{}
+	for _, evidence := range s.Store.ListEvidence() {
 		input.Cost += 2 * certificate.HeaderSize
-		if remainingCounts[evidence.Participant] > 0 && len(list) < maxEvidencePerReply {
-			remainingCounts[evidence.Participant]--
+		archived[evidence.Participant] = append(archived[evidence.Participant], evidence)
+	}
+	for index, participant := range request.GetParticipants() {
+		candidates := archived[genesis.Participant(participant)]
+		end := len(candidates)
+		if lastRounds := request.GetLastRounds(); index < len(lastRounds) {
+			end = sort.Search(end, func(other int) bool { return candidates[other].Round > lastRounds[index] })
+		}
+		for _, evidence := range slices.Backward(candidates[max(end-maxEvidencePerParticipant, 0):end]) {
+			if len(list) == maxEvidencePerReply {
+				return list
+			}
+			input.Cost += 2 * certificate.HeaderSize
 			list = append(list, evidence.Append(nil))
 		}
 	}

@@ -520,8 +520,10 @@ func (x *HeaderSubmission) GetHeaders() [][]byte {
 
 // EvidenceRequest asks for the newest evidence against each participant.
 type EvidenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Participants  []uint32               `protobuf:"fixed32,1,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Participants []uint32               `protobuf:"fixed32,1,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	// If not empty, the highest round of interest for each entry of participants, which may then repeat.
+	LastRounds    []uint64 `protobuf:"fixed64,2,rep,packed,name=last_rounds,json=lastRounds,proto3" json:"last_rounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +561,13 @@ func (*EvidenceRequest) Descriptor() ([]byte, []int) {
 func (x *EvidenceRequest) GetParticipants() []uint32 {
 	if x != nil {
 		return x.Participants
+	}
+	return nil
+}
+
+func (x *EvidenceRequest) GetLastRounds() []uint64 {
+	if x != nil {
+		return x.LastRounds
 	}
 	return nil
 }
@@ -1089,9 +1098,11 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"max_rounds\x18\x02 \x01(\rR\tmaxRounds\",\n" +
 	"\x10HeaderSubmission\x12\x18\n" +
-	"\aheaders\x18\x01 \x03(\fR\aheaders\"5\n" +
+	"\aheaders\x18\x01 \x03(\fR\aheaders\"V\n" +
 	"\x0fEvidenceRequest\x12\"\n" +
-	"\fparticipants\x18\x01 \x03(\aR\fparticipants\"\x88\x02\n" +
+	"\fparticipants\x18\x01 \x03(\aR\fparticipants\x12\x1f\n" +
+	"\vlast_rounds\x18\x02 \x03(\x06R\n" +
+	"lastRounds\"\x88\x02\n" +
 	"\x05Reply\x127\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1b.jinhollow.node.v2.ProgressR\bprogress\x12H\n" +
 	"\fcertificates\x18\x02 \x03(\v2$.jinhollow.node.v2.RoundCertificatesR\fcertificates\x12\x1f\n" +
