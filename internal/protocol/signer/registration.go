@@ -31,6 +31,10 @@ type registration struct {
 	hasCompleted       bool
 	// lateReplyEnd is SlowCallAge after the process has first completed a registration, or 0 before that.
 	lateReplyEnd time.Duration
+	// rivalHolders are the full nodes that have shown a greater session after lateReplyEnd. hasSuperseded says that the
+	// process has once replaced a completed registration.
+	rivalHolders  []genesis.Participant
+	hasSuperseded bool
 	// decidedRound is the last round that a replying node has decided, perhaps without a certificate.
 	decidedRound uint64
 
@@ -156,6 +160,13 @@ func (s *Signer) checkRegistrationReply(peer genesis.Participant, reply *nodepb.
 
 func (s *Signer) completeRegistration() {
 	r, record := &s.registration, &s.record
+	// A quorum has answered, and too few hold the greater session for its process to have registered.
+	if len(r.rivalHolders) > 0 {
+		r.rivalHolders, r.session = nil, session{}
+		r.discardCompletion(s.now)
+		s.suspendRegistration()
+		return
+	}
 	switch {
 	case record.Mode == ModeRecovering:
 		record.Mode, record.AbstainThrough = ModeActive, max(record.AbstainThrough, s.head.CertifiedRound+AbstentionRounds)
@@ -192,15 +203,13 @@ func (s *Signer) handleUnknownSession(peer genesis.Participant, id SessionID) {
 	// A process that ended during its registration leaves its session at a minority, which may answer after the quorum.
 	// Registering again is as safe as a restart. It happens once, so that one of two running processes still stops.
 	if r.hasCompleted && s.now < r.lateReplyEnd {
-		r.hasCompleted, r.lateReplyEnd = false, s.now
-		r.countTime.Clear()
-	}
-	if r.hasCompleted {
-		s.stop(fmt.Errorf("%w: it started after this one and has registered with participant %d; "+
-			"start this node again only if that one is gone", ErrKeyInUse, peer))
-		return
+		r.discardCompletion(s.now)
 	}
 	r.greatestGeneration = max(r.greatestGeneration, id.Generation+maxAttempts)
+	if r.hasCompleted {
+		s.handleRivalSession(peer)
+		return
+	}
 	if id.compare(r.session.id) > 0 {
 		r.session = session{}
 		s.suspendRegistration()
@@ -208,4 +217,28 @@ func (s *Signer) handleUnknownSession(peer genesis.Participant, id SessionID) {
 	if s.options.Recovery != RecoveryForceSigning {
 		s.startRecovery("a process that the data directory does not record has run with this key")
 	}
+}
+
+func (r *registration) discardCompletion(now time.Duration) {
+	r.hasCompleted, r.hasSuperseded, r.lateReplyEnd = false, true, now
+	r.countTime.Clear()
+}
+
+// handleRivalSession takes a full node that shows a greater session long after the registration. If it is that of a
+// process that ended earlier, only the full nodes outside the registration's quorum can hold it. So the node stops
+// signing, asks a quorum again, and exits once more nodes than those have shown one.
+func (s *Signer) handleRivalSession(peer genesis.Participant) {
+	r, config := &s.registration, s.head.Config
+	if len(r.rivalHolders) == 0 {
+		s.suspendRegistration()
+	}
+	if !slices.Contains(r.rivalHolders, peer) {
+		r.rivalHolders = append(r.rivalHolders, peer)
+	}
+	if len(r.rivalHolders) > len(config.FullNodes)-config.Quorum() || r.hasSuperseded || s.options.Recovery == RecoveryForceSigning {
+		s.stop(fmt.Errorf("%w: it started after this one and has registered with participant %d; "+
+			"start this node again only if that one is gone", ErrKeyInUse, peer))
+		return
+	}
+	s.startRecovery("a process that the data directory does not record has run with this key")
 }

@@ -42,7 +42,9 @@ const MaxMessageBytes = 1 << 10
 //	              lesser session is unknown                                     catchingUp
 //	any           A greater session appears within SlowCallAge of the first
 //	              registration, once                                            catchingUp, with a greater one
-//	any           A greater session appears later                               stopped
+//	any           One appears later, and a quorum then shows that it is at a    catchingUp, with a greater one
+//	              minority, unless that has happened before
+//	any           A greater session appears otherwise                           stopped
 type state uint8
 
 const (

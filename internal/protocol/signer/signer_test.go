@@ -2,6 +2,7 @@ package signer
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -366,4 +367,43 @@ func TestStandbyTimeoutIgnoresTheClosingOfTheRoundBefore(t *testing.T) {
 	p.HandleRoundOutput(c.Now(), consensus.Ready{Deadline: true})
 	p.runFor(timing.New(c.Config).StandbyTimeout() + 100*time.Millisecond)
 	p.requirePermissions(PermitEvents)
+}
+
+func TestSessionOfADeadProcessAtASlowPeerDoesNotStopTheNode(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	backup := c.startProcess(c.newRecord(ModeFirstStart)).Close()
+	id := SessionID{Generation: 10}
+	dead := session{id: id, signature: c.Keys[0].Sign(id.buildMessage(c.Config.NetworkID))}
+	if err := c.peers[3].registerSession(0, dead.encode()); err != nil {
+		t.Fatal(err)
+	}
+	c.unreachable = []genesis.Participant{3}
+	p := c.startProcess(backup)
+	p.runFor(4 * time.Second)
+	p.requirePermissions(PermitHeader)
+	c.unreachable = nil
+	c.peers[3].AddPeer(c.Now(), 0)
+	p.receiveFrom(3)
+	p.requirePermissions(PermitNothing)
+	if p.runFor(time.Second); p.err != nil || p.disk.Registered.compare(id) <= 0 {
+		t.Fatalf("the error is %v and the record %+v, expected a greater session", p.err, p.disk)
+	}
+	p.requirePermissions(abstention...)
+}
+
+func TestForcedNodeSignsNotesOfADecidedRoundWithoutItsEvents(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	c.dag.events = append(c.dag.events, c.signEvent(1))
+	p := c.startProcess(nil, func(options *Options) { options.Recovery = RecoveryForceSigning })
+	p.requirePermissions(PermitNothing)
+	if reason := p.GetRefusal().Reason; !strings.Contains(reason, "waiting for the events") {
+		t.Errorf("the reason is %q", reason)
+	}
+	c.head.Decision = new(certificate.Decision)
+	p.Follow(c.Now(), c.head, catchup.StateCurrent)
+	p.requirePermissions(PermitEvents)
+	p.HandleRoundOutput(c.Now(), consensus.Ready{UnknownOwnEvent: true})
+	if reason := p.GetRefusal().Reason; !strings.Contains(reason, "did not adopt") {
+		t.Errorf("after an unknown own event the reason is %q", reason)
+	}
 }
