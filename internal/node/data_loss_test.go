@@ -224,3 +224,18 @@ func checkOverrideAfterEvent(w *nodetest.Network, kind node.EventKind, delay tim
 	lost[1].Start()
 	w.WaitForRound(4)
 }
+
+func TestRecipeDamagedWhileRunningIsServedAndRewritten(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		lab := w.Labs[0]
+		flipBits(t, lab.Disk, "recipe", len(nodetest.Recipe))
+		if recipe, err := lab.GetRecipe(); string(recipe) != nodetest.Recipe {
+			t.Errorf("the recipe is %q, with error %v", recipe, err)
+		}
+		runRounds(w, 1, 1)
+		if stored := nodetest.Must(store.ReadFile(lab.Disk, "recipe")); string(stored) != nodetest.Recipe {
+			t.Errorf("the file holds %q", stored)
+		}
+	})
+}

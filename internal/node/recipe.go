@@ -1,9 +1,7 @@
 package node
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -26,9 +24,30 @@ func (n *Node) GetRecipe() ([]byte, error) {
 	if n.options.Genesis.Model.RecipeBytes == 0 {
 		return nil, fmt.Errorf("the genesis file has no recipe: %w", ErrNotFound)
 	}
-	recipe, err := store.ReadFile(n.options.FS, recipeFileName)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && checkRecipe(n.options.Genesis, recipe) != nil {
+	recipe := n.recipe.Load()
+	if recipe == nil {
 		return nil, fmt.Errorf("the recipe is being fetched from peers: %w", ErrNotFound)
 	}
-	return recipe, err
+	return *recipe, nil
+}
+
+// readRecipe returns nil if the file is missing or damaged.
+func (n *Node) readRecipe() *[]byte {
+	recipe, err := store.ReadFile(n.options.FS, recipeFileName)
+	if err != nil || checkRecipe(n.options.Genesis, recipe) != nil {
+		return nil
+	}
+	return &recipe
+}
+
+// saveRecipe writes the recipe from memory if its file is missing or damaged. It belongs to the event loop, because
+// concurrent calls would write one temporary file.
+func (s *storage) saveRecipe() error {
+	n := s.node
+	if recipe := n.recipe.Load(); recipe != nil && n.readRecipe() == nil {
+		if err := store.WriteFileAtomic(n.options.FS, recipeFileName, *recipe); err != nil {
+			return fmt.Errorf("store the recipe: %w", err)
+		}
+	}
+	return nil
 }

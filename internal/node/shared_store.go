@@ -2,13 +2,11 @@ package node
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/chain"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
-	"github.com/jinhollow/jinhollow/internal/store"
 )
 
 // sharedStore is the node's catchup.Store. It is safe for concurrent use.
@@ -69,13 +67,10 @@ func (s sharedStore) AddRecipe(recipe []byte) error {
 	if err := checkRecipe(s.node.options.Genesis, recipe); err != nil {
 		return err
 	}
-	// Concurrent replies would otherwise write one temporary file.
+	s.node.recipe.Store(&recipe)
 	s.node.postResult(func(l *loop) {
-		if s.GetRecipe() != nil {
-			return
-		}
-		if err := store.WriteFileAtomic(s.node.options.FS, recipeFileName, recipe); err != nil {
-			l.replica.HandleDiskFailure(fmt.Errorf("store the recipe: %w", err))
+		if err := l.storage.saveRecipe(); err != nil {
+			l.replica.HandleDiskFailure(err)
 		}
 	})
 	return nil

@@ -73,6 +73,10 @@ func (s *storage) checkSignerRecord() error {
 }
 
 func (s *storage) OpenWAL(round uint64) (replica.WAL, replica.WALContents, error) {
+	// Once per round, so that a restart of all nodes finds an intact copy.
+	if err := s.saveRecipe(); err != nil {
+		return nil, replica.WALContents{}, err
+	}
 	return wal.Open(s.node.options.FS, round)
 }
 
@@ -120,5 +124,5 @@ func (s *storage) Reopen() error {
 	if err := s.node.chain.Reopen(); err != nil {
 		return err
 	}
-	return errors.Join(s.node.models.Reopen(), s.saveConflict())
+	return errors.Join(s.node.models.Reopen(), s.saveConflict(), s.saveRecipe())
 }

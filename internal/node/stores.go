@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -27,6 +28,8 @@ type stores struct {
 	addresses *addressbook.Book
 	chunks    *chunkstore.Store
 	models    *modelstore.Store
+	// recipe is the verified recipe, or nil.
+	recipe atomic.Pointer[[]byte]
 }
 
 // openStores returns the model that it has restored, or nil.
@@ -41,6 +44,7 @@ func (n *Node) openStores() (heldModel *aggregation.Model, err error) {
 	if n.addresses, err = addressbook.Load(fileSystem, n.GetConfig()); err != nil {
 		return nil, fmt.Errorf("read the address records: %w", err)
 	}
+	n.recipe.Store(n.readRecipe())
 	n.chunks = chunkstore.New(chunkstore.Options{
 		FS: fileSystem, Directory: payloadDirectory, Notify: n.WakeLoop,
 		SendChunks: func(ctx context.Context, peer genesis.Participant, message []byte) error {
