@@ -32,8 +32,7 @@ func (p *acceptedFingerprints) contains(round uint64, value fingerprint.Fingerpr
 	if p.lastRound < round-1 {
 		p.readTables(round - 1)
 	}
-	// Zero updates are all equal, and are judged by their norm.
-	return value != fingerprint.Fingerprint{} && p.fingerprints.contains(value.Uint64())
+	return p.fingerprints.contains(value.Uint64())
 }
 
 // readTables also retries the unread rounds, which the node may have fetched again in the meantime.

@@ -2,13 +2,14 @@
 //
 // The checks on a piece compare it with the same update's other pieces. The checks for an approval read a
 // private sample of the node's audit stripes, so their cost does not grow with the model. They compare an
-// update with earlier updates, and take every bound from the other updates of the same round, so that a
-// change which all labs share refuses none. docs/protocol.md defines the checks, and journal/audit-sealed.md
+// update with earlier updates, and take every bound from the other updates of the same round. No statistical
+// check refuses what labs with over a third of the weight show. docs/protocol.md defines the checks, and journal/audit-sealed.md
 // has the measurements behind each constant.
 package audit
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"sync"
 
@@ -23,7 +24,7 @@ import (
 // Options configures Open.
 type Options struct {
 	FS store.FS
-	// Directory holds the sketches of earlier updates.
+	// Directory holds the history.
 	Directory string
 	// Secret seeds the sample and the sketches. It must be private and the same after a restart.
 	Secret [32]byte
@@ -42,6 +43,8 @@ type Auditor struct {
 	maxHistorySamples    int
 	acceptedFingerprints acceptedFingerprints
 	version1Digests      version1Digests
+	averagedDigests      *averagedDigests
+	sampleFiles          sampleFiles
 
 	mutex     sync.Mutex
 	history   history
@@ -55,19 +58,25 @@ func Open(options Options) (_ *Auditor, err error) {
 	}
 	a := &Auditor{
 		secret: options.Secret, maxHistorySamples: cmp.Or(options.MaxHistorySamples, DefaultMaxHistorySamples),
-		acceptedFingerprints: acceptedFingerprints{getTable: options.GetTable, logger: options.Logger},
+		acceptedFingerprints: acceptedFingerprints{getTable: options.GetTable, logger: options.Logger}, sampleFiles: sampleFiles{options},
 	}
 	if a.version1Digests, err = loadVersion1Digests(options); err != nil {
+		return nil, err
+	}
+	if a.averagedDigests, err = loadAveragedDigests(options); err != nil {
 		return nil, err
 	}
 	if a.sketchLog, a.history.rounds, err = openSketchLog(options); err != nil {
 		return nil, err
 	}
+	a.sampleFiles.restoreHistory(&a.history)
 	return a, nil
 }
 
 // Close closes the history files.
-func (a *Auditor) Close() error { return a.sketchLog.closeSegment() }
+func (a *Auditor) Close() error {
+	return errors.Join(a.sketchLog.closeSegment(), a.averagedDigests.closeLog())
+}
 
 // RoundOptions configures OpenRound.
 type RoundOptions struct {
@@ -80,6 +89,8 @@ type RoundOptions struct {
 	Seed signing.Hash
 	// AuditStripes are the stripes on which the node's approval rests. There is at least one.
 	AuditStripes availability.StripeSet
+	// RollbackRound is the last round that ended with a rollback, or 0.
+	RollbackRound uint64
 }
 
 // OpenRound starts the audit of one round.
@@ -87,10 +98,11 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 	layout := availability.GetCodecLayout(options.Config)
 	r := &Round{
 		auditor: a, config: options.Config, number: options.Round, baseHash: options.BaseHash, seed: options.Seed, layout: layout,
-		sampler: newSampler(a.secret, layout, options.AuditStripes), entries: map[entryKey]*entry{},
+		sampler: newSampler(a.secret, layout, options.AuditStripes), entries: map[entryKey]*entry{}, waivedChecks: map[Reason]bool{},
 	}
 	r.weights, _ = r.sampler.readAuditStripeState(options.Base.DecodeWeights)
 	r.momentum, r.momentumError = r.sampler.readAuditStripeState(options.Base.DecodeMomentum)
+	r.sampler.projectSigns(r.momentum, r.momentumSketch[:])
 	for stripe := range layout.StripeCount {
 		values := r.sampler.readState(stripe, options.Base.DecodeMomentum)
 		r.momentumSamples = append(r.momentumSamples, sync.OnceValue(func() sample {
@@ -100,7 +112,7 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	r.history = a.history.selectFor(r)
+	r.history = a.history.selectFor(r, options.RollbackRound)
 	return r
 }
 

@@ -111,7 +111,7 @@ func (r *Round) checkConflict(e *entry) *Refusal {
 		return nil
 	}
 	p := r.population
-	if e.isInConflict = e.agreement < p.conflictLimit && !e.isNewLab; e.isInConflict {
+	if e.isInConflict = e.agreement < p.conflictLimit && !e.isNewLab && !r.waivedChecks[ReasonOutlier]; e.isInConflict {
 		return &Refusal{Reason: ReasonOutlier, Value: float32(e.agreement), Limit: float32(p.conflictLimit)}
 	}
 	last, limit := r.history.exclusions[e.header.Participant], maxGrowthShare*p.weightCosine

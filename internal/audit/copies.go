@@ -1,6 +1,10 @@
 package audit
 
-import "math"
+import (
+	"math"
+
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
+)
 
 const (
 	// Two updates are near-identical if their cosine is above identicalCosine, or above minCopyCosine while their
@@ -21,10 +25,30 @@ const (
 	// Labs that train carry their optimizer's state and their data from round to round. So two updates are distinct
 	// if their difference has a cosine above minDistinctCosine to that of the same labs' previous updates.
 	minDistinctCosine = 0.1
+	// Above a typical agreement of maxDistinctAgreement, a term that all labs share, such as weight decay or a penalty,
+	// fills the sample. It then cannot tell a copy from an independent update.
+	maxDistinctAgreement = 0.95
 )
+
+// checkIdentical refuses an update with the values of an approved one. Equal fingerprints do not prove that: a lab can give
+// its own update the fingerprint of a header that it has seen. The digests depend on sealed values.
+func (r *Round) checkIdentical(e *entry) *Refusal {
+	if e.getFingerprint() == (fingerprint.Fingerprint{}) && e.digest == 0 {
+		return nil // Zero updates are judged by their norm.
+	}
+	for _, other := range r.approved {
+		if other.digest == e.digest && other.getFingerprint() == e.getFingerprint() && other.header.Participant != e.header.Participant {
+			return &Refusal{Reason: ReasonCopy, Value: 1, Limit: identicalCosine, Other: other.header.Participant, OtherRound: r.number}
+		}
+	}
+	return nil
+}
 
 // checkCopy refuses an update that is near-identical to the most similar approved one.
 func (r *Round) checkCopy(e *entry) *Refusal {
+	if r.population.agreement > maxDistinctAgreement {
+		return nil
+	}
 	var nearest *entry
 	minDifferences := math.MaxInt
 	for _, other := range r.approved {
@@ -69,10 +93,10 @@ func (r *Round) findCopyLimit(first, second *entry, cosine float64) float64 {
 
 // continuesDifference reports whether two labs' updates differ as their previous ones did.
 func (h history) continuesDifference(first, second *entry) bool {
-	if !first.hasOwnSource || !second.hasOwnSource {
+	firstPrevious, secondPrevious := h.findPrevious(first.header.Participant), h.findPrevious(second.header.Participant)
+	if firstPrevious == nil || secondPrevious == nil {
 		return false
 	}
-	getPrevious := func(e *entry) sample { return h.listNewest(e.header.Participant, 1)[0].sample }
 	difference := subtractSamples(first.sample, []sample{second.sample}, []float64{1})
-	return difference.computeCosine(subtractSamples(getPrevious(first), []sample{getPrevious(second)}, []float64{1})) > minDistinctCosine
+	return difference.computeCosine(subtractSamples(firstPrevious, []sample{secondPrevious}, []float64{1})) > minDistinctCosine
 }

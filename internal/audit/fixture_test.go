@@ -29,15 +29,15 @@ const (
 // fixture is one full node and the model, which follows that node's verdicts.
 type fixture struct {
 	testing.TB
-	config       *genesis.Config
-	layout       codec.Layout
-	auditStripes availability.StripeSet
-	fileSystem   *memoryfs.FS
-	auditor      *Auditor
-	state        *model.State
-	tables       map[uint64]certificate.Table
-	round        uint64
-	random       *rand.Rand
+	config               *genesis.Config
+	layout               codec.Layout
+	auditStripes         availability.StripeSet
+	fileSystem           *memoryfs.FS
+	auditor              *Auditor
+	state                *model.State
+	tables               map[uint64]certificate.Table
+	round, rollbackRound uint64
+	random               *rand.Rand
 }
 
 func newFixture(t testing.TB, labCount int) *fixture {
@@ -73,6 +73,11 @@ func (f *fixture) requireNoError(err error) {
 // restartAuditor models a power loss: unsynced writes are dropped.
 func (f *fixture) restartAuditor() {
 	f.fileSystem = f.fileSystem.CrashClone(nil)
+	f.reopenAuditor()
+}
+
+// reopenAuditor models the end of the process.
+func (f *fixture) reopenAuditor() {
 	var err error
 	f.auditor, err = Open(Options{FS: f.fileSystem, Directory: "audit", Secret: [32]byte{7}, GetTable: f.getTable})
 	f.requireNoError(err)
@@ -162,6 +167,14 @@ func (f *fixture) encodeUpdate(participant int, update []float32) (certificate.H
 	return certificate.Header{Participant: genesis.Participant(participant), Round: f.round, PayloadHash: payloadHash}, pieces
 }
 
+// roundUpdate returns the values that the other labs can read of update.
+func (f *fixture) roundUpdate(update []float32) []float32 {
+	_, pieces := f.encodeUpdate(0, update)
+	values, err := f.layout.Decode(pieces)
+	f.requireNoError(err)
+	return values
+}
+
 // testRound collects the verdicts of a Round by participant.
 type testRound struct {
 	*Round
@@ -174,7 +187,7 @@ type testRound struct {
 
 func (f *fixture) openRound() *testRound {
 	f.round++
-	round := f.auditor.OpenRound(RoundOptions{Config: f.config, Round: f.round, Base: f.state, AuditStripes: f.auditStripes})
+	round := f.auditor.OpenRound(RoundOptions{Config: f.config, Round: f.round, Base: f.state, AuditStripes: f.auditStripes, RollbackRound: f.rollbackRound})
 	return &testRound{round, f, map[int][][]byte{}, map[int]availability.StripeSet{}, map[int]bool{}, map[int]Refusal{}}
 }
 
@@ -207,6 +220,7 @@ func (f *fixture) auditRound(updates [][]float32) *testRound {
 			round.publishUpdate(participant, updates[participant])
 		}
 	}
+	round.recordVerdicts(round.FlushPieces())
 	round.recordVerdicts(round.Flush())
 	if len(round.isApproved)+len(round.refusals) != len(round.pieces) {
 		f.Fatalf("round %d: %d updates have %d approvals and %d refusals",

@@ -22,10 +22,10 @@ type source struct {
 	participant genesis.Participant
 	round       uint64
 	sketch      sketch
-	// sample is nil, and isAccepted is false, for a source that was read from the disk. Old sources lose their sample too.
+	// sample is nil for an old source, and after the loss of its round's sample file. The flags are stored with it.
 	sample     sample
 	isAccepted bool
-	// isOpposed reports that this node refused the update as opposed, and that it was not accepted. It is not stored either.
+	// isOpposed reports that this node refused the update as opposed, and that it was not accepted.
 	isOpposed bool
 }
 
@@ -48,11 +48,13 @@ func (r *roundRecord) addSource(update source) {
 func (r *roundRecord) hasSamples() bool { return len(r.sources) > 0 && r.sources[0].sample != nil }
 
 // history is what a node remembers of earlier rounds. It is immutable, so that workers read it without a lock.
-// Only the sketches are stored. A restarted node regains the rest within a few rounds.
+// Only the sketches are durable. After a power loss a node regains the rest within a few rounds.
 type history struct {
 	rounds []roundRecord // Oldest first.
+	// firstUnappliedRound is the first of the rounds before the open one that had its base model. selectFor sets it.
+	firstUnappliedRound uint64
 	// pieces holds the newest pieces that the node has audited, whichever stripes it held then.
-	pieces map[pieceKey][]pieceSketch
+	pieces map[pieceKey][]earlierPiece
 	// momentum holds the last round's Round.momentum and Round.momentumError, or nothing.
 	momentum []sample
 	// innovations are those of the newest accepted updates.
@@ -63,13 +65,17 @@ type history struct {
 	commonDataLabs map[genesis.Participant]bool
 }
 
-// selectFor returns the part of the history that applies to a round.
-func (h history) selectFor(r *Round) history {
-	firstRound := r.number - min(r.number, uint64(r.config.Settings.Audit.SketchRounds))
-	if r.config.Rollback != nil {
-		// Honest updates after a rollback resemble those that followed the same model before.
-		firstRound = max(firstRound, r.config.FirstRound)
+func newHistory() history {
+	return history{
+		pieces: map[pieceKey][]earlierPiece{}, exclusions: map[genesis.Participant]exclusion{}, commonDataLabs: map[genesis.Participant]bool{},
 	}
+}
+
+// selectFor returns the part of the history that applies to a round.
+func (h history) selectFor(r *Round, rollbackRound uint64) history {
+	firstRound := r.number - min(r.number, uint64(r.config.Settings.Audit.SketchRounds))
+	// Honest updates after a rollback resemble those that followed the same model before.
+	firstRound = max(firstRound, rollbackRound+1)
 	// A node whose other files were rolled back may audit a round again, whose updates must not match themselves.
 	isUnusable := func(record roundRecord) bool {
 		return record.samplerID != r.sampler.id || record.round < firstRound || record.round >= r.number
@@ -78,7 +84,37 @@ func (h history) selectFor(r *Round) history {
 		h.pieces, h.innovations, h.momentum = nil, nil, nil
 	}
 	h.rounds = slices.DeleteFunc(slices.Clone(h.rounds), isUnusable)
+	// Every outer step changes the momentum, whose sketch is the last source of a record.
+	h.firstUnappliedRound = r.number
+	for _, record := range slices.Backward(h.rounds) {
+		if len(record.sources) == 0 || record.sources[len(record.sources)-1].sketch != r.momentumSketch {
+			break
+		}
+		h.firstUnappliedRound = record.round
+	}
 	return h
+}
+
+// isCarried reports whether update is one of participant that the model has not taken. A lab keeps that work, so its
+// next update contains it.
+func (h history) isCarried(update *source, participant genesis.Participant) bool {
+	return update.participant == participant && update.round >= h.firstUnappliedRound
+}
+
+// listApplied is listNewest without the carried updates.
+func (h history) listApplied(participant genesis.Participant, count int) []*source {
+	for len(h.rounds) > 0 && h.rounds[len(h.rounds)-1].round >= h.firstUnappliedRound {
+		h.rounds = h.rounds[:len(h.rounds)-1]
+	}
+	return h.listNewest(participant, count)
+}
+
+// findPrevious returns the sample of participant's update of the history's last round, or nil.
+func (h history) findPrevious(participant genesis.Participant) sample {
+	if newest := h.listNewest(participant, 1); len(newest) > 0 && newest[0].round == h.rounds[len(h.rounds)-1].round {
+		return newest[0].sample
+	}
+	return nil
 }
 
 // hasRegressedRound reports whether the updates of the last round were regressed on samples of the one before.
@@ -104,9 +140,7 @@ func (h history) hasOpposedRecord(participant genesis.Participant) bool {
 
 // addRound returns the history after r. It has refused updates too, because their values are public from now on.
 func (h history) addRound(r *Round, table certificate.Table) history {
-	next := history{
-		pieces: map[pieceKey][]pieceSketch{}, exclusions: map[genesis.Participant]exclusion{}, commonDataLabs: map[genesis.Participant]bool{},
-	}
+	next := newHistory()
 	maps.Copy(next.commonDataLabs, h.commonDataLabs)
 	maps.Copy(next.pieces, h.pieces)
 	maps.Copy(next.exclusions, h.exclusions)
@@ -114,7 +148,7 @@ func (h history) addRound(r *Round, table certificate.Table) history {
 		for _, piece := range e.pieces {
 			key := pieceKey{e.header.Participant, piece.stripe}
 			earlier := h.pieces[key]
-			next.pieces[key] = slices.Concat([]pieceSketch{piece.sketch}, earlier[:min(len(earlier), pieceHistoryLength-1)])
+			next.pieces[key] = slices.Concat([]earlierPiece{{r.number, piece.sketch}}, earlier[:min(len(earlier), pieceHistoryLength-1)])
 		}
 	}
 
@@ -149,9 +183,7 @@ func (h history) addRound(r *Round, table certificate.Table) history {
 	if h.hasRegressedRound() {
 		next.innovations.fillFrom(h.innovations)
 	}
-	momentum := source{participant: momentumParticipant, round: r.number, sample: r.momentum}
-	r.sampler.projectSigns(r.momentum, momentum.sketch[:])
-	record.addSource(momentum)
+	record.addSource(source{participant: momentumParticipant, round: r.number, sketch: r.momentumSketch, sample: r.momentum})
 	next.rounds = slices.Concat(h.rounds, []roundRecord{record})
 	next.dropOldSamples(r.auditor.maxHistorySamples)
 	return next

@@ -3,6 +3,7 @@ package audit
 import (
 	"crypto/sha256"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -65,8 +66,13 @@ func TestNoisyReplaysAreRefusedAfterRestart(t *testing.T) {
 	f.config.Settings.Audit.SketchRounds = 8
 	f.round = segmentRounds - 2
 	history := f.runRounds(segmentRounds+6, f.generateGaussianUpdates)
-	if names, _ := f.fileSystem.ReadDir("audit"); len(names) != 3 || slices.Contains(names, formatSegmentName(0)) {
-		t.Errorf("history files are %v, expected the digests and the two segments after the first", names)
+	expectedNames := []string{digestLogName}
+	for round := f.round - 8; round <= f.round; round++ {
+		expectedNames = append(expectedNames, formatSampleFileName(round))
+	}
+	expectedNames = append(expectedNames, formatSegmentName(segmentRounds), formatSegmentName(2*segmentRounds), stateFileName)
+	if names, _ := f.fileSystem.ReadDir("audit"); !slices.Equal(names, expectedNames) {
+		t.Errorf("history files are %v, expected %v", names, expectedNames)
 	}
 	f.restartAuditor()
 
@@ -111,11 +117,62 @@ func TestUpdatesAfterARollbackMayResembleEarlierOnes(t *testing.T) {
 	f := newFixture(t, 7)
 	base := f.state.Clone()
 	first := f.runHonestRounds(3)[0]
-	f.state, f.config.Rollback, f.config.FirstRound = base, &genesis.Rollback{}, 4
+	f.state, f.rollbackRound = base, 3
 	f.restartAuditor()
 	updates := f.generateUpdates()
 	updates[0] = combineVectors(1, first[0], 0.5, updates[0])
 	f.runRound(updates, nil)
+}
+
+func TestRollbackStillAppliesAfterALaterChangeAndARestart(t *testing.T) {
+	f := newFixture(t, 7)
+	base := f.state.Clone()
+	undone := f.runHonestRounds(3)[1]
+	f.state, f.rollbackRound, f.config.FirstRound = base, 3, 5
+	f.runHonestRounds(1)
+	f.restartAuditor()
+	updates := f.generateUpdates()
+	updates[0] = combineVectors(1, undone[0], 0.2, updates[0])
+	f.runRound(updates, nil)
+}
+
+func TestRestartRestoresTheWholeHistory(t *testing.T) {
+	f := newFixture(t, 10)
+	f.auditor.history.exclusions = map[genesis.Participant]exclusion{3: {conflictRound: 1, minRounds: 3}}
+	f.runHonestRounds(5)
+	expected := f.auditor.history
+	if f.reopenAuditor(); !reflect.DeepEqual(f.auditor.history, expected) {
+		t.Error("the history differs after a restart")
+	}
+}
+
+func TestLabWithAFixedDataOrderIsApprovedAfterARestart(t *testing.T) {
+	f := newFixture(t, 10)
+	epoch := f.generateUpdates()[:4]
+	f.runRounds(12, func() [][]float32 {
+		f.reopenAuditor()
+		updates := f.generateUpdates()
+		updates[0] = combineVectors(1, epoch[f.round%4], 0.5, updates[0])
+		return updates
+	})
+}
+
+func TestDamagedSampleFilesAreIgnored(t *testing.T) {
+	f := newFixture(t, 7)
+	history := f.runHonestRounds(3)
+	for _, name := range []string{"audit/" + formatSampleFileName(2), "audit/" + stateFileName} {
+		data, err := store.ReadFile(f.fileSystem, name)
+		f.requireNoError(err)
+		data[40] ^= 1
+		f.requireNoError(store.WriteFileAtomic(f.fileSystem, name, data))
+	}
+	f.reopenAuditor()
+	if h := f.auditor.history; !h.rounds[0].hasSamples() || h.rounds[1].hasSamples() || !h.rounds[2].hasSamples() || h.momentum != nil {
+		t.Error("expected the samples of rounds 1 and 3, and no state")
+	}
+	updates := f.generateUpdates()
+	updates[1] = f.addNoise(history[1][1], 0.1)
+	f.runRound(updates, map[int]Reason{1: ReasonReplay})
 }
 
 func TestCorruptSketchesAreDiscarded(t *testing.T) {
@@ -156,7 +213,18 @@ func TestIntegerSetMatchesMap(t *testing.T) {
 func FuzzHistoryRecords(f *testing.F) {
 	f.Add(append([]byte{historyVersion}, make([]byte, 13)...))
 	f.Add(encodeRoundRecord(roundRecord{round: 1, sources: []source{{participant: 3}}}))
+	f.Add([]byte(encodeSamples(roundRecord{sources: []source{{sample: make(sample, 2)}}})))
+	f.Add([]byte(encodeState(history{momentum: []sample{make(sample, 1)}, pieces: map[pieceKey][]earlierPiece{{}: {{}}}})))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		if (&averagedDigests{rounds: map[uint64]uint64{}}).addRecord(data) == nil && (len(data)-13)%8 != 0 {
+			t.Errorf("a record of averaged digests of %d bytes was accepted", len(data))
+		}
+		if record := (roundRecord{sources: make([]source, 1)}); decodeSamples(data, &record) == nil && len(encodeSamples(record)) != len(data) {
+			t.Errorf("the samples %x encode to %x", data, encodeSamples(record))
+		}
+		if state := (history{}); decodeState(data, &state) == nil && len(encodeState(state)) > len(data) {
+			t.Errorf("the state %x encodes to %x", data, encodeState(state))
+		}
 		if new(version1Digests).addRecord(data) == nil && (len(data)-14)%8 != 0 {
 			t.Errorf("a digest record of %d bytes was accepted", len(data))
 		}

@@ -57,33 +57,51 @@ const (
 	maxSubtractionGap = 0.2
 )
 
-// judgeEntry runs the checks for an approval. It is called in order of priority.
-func (r *Round) judgeEntry(e *entry) *Refusal {
-	p, auditStripe := r.population, slices.Min(slices.Collect(r.sampler.auditStripes.All()))
-	if e.isZero {
-		// A sparse update may be zero on the audit stripes only.
-		if p.isMostlyNonzero && fingerprint.FromPayloadHash(e.header.PayloadHash) == (fingerprint.Fingerprint{}) {
-			return &Refusal{Reason: ReasonNormTooSmall}
-		}
-		return nil
+// checkValues runs the checks for an approval that no number of labs can waive.
+func (r *Round) checkValues(e *entry) *Refusal {
+	if e.getFingerprint() == (fingerprint.Fingerprint{}) && e.auditStripeSquareSum == 0 && r.population.isMostlyNonzero {
+		return &Refusal{Reason: ReasonNormTooSmall}
 	}
-	if ratio := math.Sqrt(e.auditStripeSquareSum) / p.norm; ratio > MaxNormRatio {
-		return &Refusal{Reason: ReasonNormTooLarge, Stripe: auditStripe, Value: float32(ratio), Limit: MaxNormRatio}
+	if r.auditor.averagedDigests.containsBefore(r.number, e.digest) {
+		return &Refusal{Reason: ReasonExactReplay}
+	}
+	return r.checkIdentical(e)
+}
+
+// checkStatistics runs the other checks for an approval, and returns the first refusal that is not waived.
+func (r *Round) checkStatistics(e *entry) *Refusal {
+	p := r.population
+	refusal := r.applyWaivers(r.checkNorm(e))
+	if refusal != nil || e.isZero {
+		return refusal
 	}
 	if e.blockCount < minSampleBlockCount {
-		return r.checkCopy(e)
+		return r.applyWaivers(r.checkCopy(e))
 	}
 	if !e.isCompared {
 		p.compareEntry(e)
 	}
 	e.hasShownCommonData = e.hasShownCommonData || p.showsCommonData(e)
-	refusal := p.checkReplay(e)
+	refusal = r.applyWaivers(p.checkReplay(e))
 	if r.config.Settings.Audit.BehaviorChecks {
-		opposition := p.checkOpposition(e)
+		opposition := r.applyWaivers(p.checkOpposition(e))
 		e.isOpposed = opposition != nil
-		refusal = cmp.Or(refusal, p.checkSignal(e), opposition, p.checkSubtraction(e), r.checkConflict(e))
+		refusal = cmp.Or(refusal, r.applyWaivers(p.checkSignal(e)), opposition, r.applyWaivers(p.checkSubtraction(e)), r.applyWaivers(r.checkConflict(e)))
 	}
-	return cmp.Or(refusal, r.checkCopy(e))
+	return cmp.Or(refusal, r.applyWaivers(r.checkCopy(e)))
+}
+
+// checkNorm uses the exact norm of the audit pieces, so it also covers the blocks that the sample misses.
+func (r *Round) checkNorm(e *entry) *Refusal {
+	// Where updates are sparse, an honest one may be zero on the audit stripes only.
+	if e.auditStripeSquareSum == 0 && r.population.isMostlyDense {
+		return &Refusal{Reason: ReasonNormTooSmall}
+	}
+	if ratio := math.Sqrt(e.auditStripeSquareSum) / r.population.norm; ratio > MaxNormRatio {
+		auditStripe := slices.Min(slices.Collect(r.sampler.auditStripes.All()))
+		return &Refusal{Reason: ReasonNormTooLarge, Stripe: auditStripe, Value: float32(ratio), Limit: MaxNormRatio}
+	}
+	return nil
 }
 
 func newMatchRefusal(reason Reason, other match, limit float64) *Refusal {

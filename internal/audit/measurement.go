@@ -40,7 +40,7 @@ type measurement struct {
 	// rewound is a source without a sample that the update repeats, and rewoundLimit the bound that its cosine exceeds.
 	rewound      match
 	rewoundLimit float64
-	// hasOwnSource reports that the history has the sample of an update of the lab in its last round.
+	// hasOwnSource reports that the history has the sample of an update of the lab in its last round, and that the model has moved since.
 	hasOwnSource bool
 	isNewLab     bool
 	// hasOpposedRecord is history.hasOpposedRecord of the lab, and isOpposed reports that checkOpposition refuses this update.
@@ -62,12 +62,12 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 	m := &measurement{blockCount: blockCount}
 	m.momentumCosine, m.weightCosine = values.computeCosine(r.momentum), values.computeCosine(r.weights)
 	r.sampler.projectSigns(values, m.sketch[:])
-	m.searchSketches(r.history)
+	m.searchSketches(r.history, participant)
 
-	own := r.history.listNewest(participant, ownSourceCount)
+	own := r.history.listApplied(participant, ownSourceCount)
 	m.hasOwnSource = len(own) > 0 && own[0].sample != nil && own[0].round == r.history.rounds[len(r.history.rounds)-1].round
-	if len(own) > 0 {
-		m.ownCosine = m.matchSource(own[0]).cosine
+	if newest := r.history.listNewest(participant, 1); len(newest) > 0 {
+		m.ownCosine = m.matchSource(newest[0]).cosine
 	}
 	m.hasShownCommonData = r.history.commonDataLabs[participant]
 	m.isNewLab, m.hasOpposedRecord = r.history.isNewLab(participant), r.history.hasOpposedRecord(participant)
@@ -110,6 +110,9 @@ func (m *measurement) searchSamples(h history, participant genesis.Participant, 
 		}
 		for index := range record.sources {
 			source := &record.sources[index]
+			if h.isCarried(source, participant) {
+				continue
+			}
 			excess := 32*sketchWords - m.sketch.countDifferences(&source.sketch)
 			if excess > nearest.excess {
 				nearest = candidate{source, excess}
@@ -144,7 +147,7 @@ func (m *measurement) matchSource(source *source) match {
 }
 
 // searchSketches sets m.nearest and m.rewound from the sources that have no sample.
-func (m *measurement) searchSketches(h history) {
+func (m *measurement) searchSketches(h history, participant genesis.Participant) {
 	for _, record := range h.rounds {
 		if record.hasSamples() {
 			continue
@@ -153,7 +156,7 @@ func (m *measurement) searchSketches(h history) {
 			if index = findNearPrefix(record.prefixes, index, sketchPrefix(m.sketch[:])); index == len(record.prefixes) {
 				break
 			}
-			if candidate := m.matchSource(&record.sources[index]); candidate.cosine > m.nearest.cosine {
+			if candidate := m.matchSource(&record.sources[index]); candidate.cosine > m.nearest.cosine && !h.isCarried(candidate.source, participant) {
 				m.nearest = candidate
 			}
 		}

@@ -1,20 +1,27 @@
 package audit
 
 import (
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
-// Blocks are dealt round-robin, so the pieces of a trained update are statistically alike. A holder that
-// compares a piece with the same update's other pieces therefore needs no other lab's piece of that stripe.
-// Without this check, an update that is honest on a quarter of the audit stripes could hold anything elsewhere.
+// Blocks are dealt round-robin, so the pieces of most trained updates are statistically alike, and a holder endorses them
+// without any other lab's piece. Small tensors, columns that alias with the stripes, and blocks that only decay make honest
+// updates uneven. So a holder refuses a deviation only if the other labs do not show it in the same stripe.
+// Without these checks, an update that is honest on a quarter of the audit stripes could hold anything elsewhere.
 const (
 	// minPieceSampleBlocks is the number of nonzero blocks below which a piece is too small to judge.
 	minPieceSampleBlocks = 8
 	// maxPieceNormRatio bounds a piece's norm, relative to the median of the update's pieces.
 	maxPieceNormRatio = 6
+	// MaxNormRatio is the bound instead, if the piece sample's median block is at most maxConcentratedScaleRatio times that
+	// of the other pieces. The excess then lies in few blocks, such as those of a bias, which the aggregate clips.
+	maxConcentratedScaleRatio = 2
 	// The cosines of a piece may differ from their median over the update's pieces by minCosineGap, plus
 	// cosineGapNoise divided by the square root of the piece sample's block count.
 	minCosineGap   = 0.3
@@ -24,6 +31,13 @@ const (
 	freshRepetition = 0.6
 	// A piece that repeats an earlier one exactly is stale unless all pieces nearly do.
 	exactRepetition = 0.999
+	// A piece sample with under minSampledNormShare of its piece's norm per block has missed the trained blocks. What it
+	// has found, such as weight decay, may repeat.
+	minSampledNormShare = 0.25
+	// A piece may have maxSharedNormRatio times the norm ratio that the other labs show in its stripe, and may
+	// repeat an earlier one if their repetition there is above minSharedRepetition.
+	maxSharedNormRatio  = 3
+	minSharedRepetition = 0.75
 	// suspiciousDirection is the cosine to the outer momentum below which endorsements wait for the approval.
 	suspiciousDirection = -0.2
 
@@ -39,16 +53,24 @@ type pieceKey struct {
 
 type pieceSketch [pieceSketchWords]uint64
 
+type earlierPiece struct {
+	round  uint64
+	sketch pieceSketch
+}
+
 // pieceStatistics describes one piece that is large enough to judge.
 type pieceStatistics struct {
 	stripe, blockCount uint8
-	// blockNorm is the root mean square of the norms of all its blocks.
-	blockNorm float32
+	// blockNorm is the root mean square of the norms of all its blocks, and medianScale the scale of its sample's median block.
+	blockNorm, medianScale float32
 	// direction is the cosine to the outer momentum.
 	direction float32
 	// repetition is the largest cosine to an earlier piece of the same lab and stripe, or NaN.
-	repetition float32
-	sketch     pieceSketch
+	repetition          float32
+	missesTrainedBlocks bool
+	sketch              pieceSketch
+	// normRatio, scaleRatio and directionExcess compare the piece with the medians over the update's pieces.
+	normRatio, scaleRatio, directionExcess float32
 }
 
 // computePieceSample returns the weighted piece sample of a stripe's sample, and its number of nonzero blocks.
@@ -65,11 +87,13 @@ func (r *Round) measurePiece(participant genesis.Participant, stripe int, values
 	statistics := pieceStatistics{
 		stripe: uint8(stripe), blockCount: uint8(blockCount), repetition: float32(math.NaN()),
 		blockNorm: float32(float64(norm) / math.Sqrt(float64(r.layout.GetBlockCount(stripe)))),
-		direction: float32(pieceSample.computeCosine(r.momentumSamples[stripe]())),
+		direction: float32(pieceSample.computeCosine(r.momentumSamples[stripe]())), medianScale: pieceSample.computeMedianScale(),
 	}
 	r.sampler.projectSigns(pieceSample, statistics.sketch[:])
+	statistics.missesTrainedBlocks = pieceSample.computeBlockNorm() < minSampledNormShare*statistics.blockNorm*codec.Unit
 	for _, earlier := range r.history.pieces[pieceKey{participant, statistics.stripe}] {
-		if cosine := float32(estimateCosine(statistics.sketch[:], earlier[:])); !(cosine < statistics.repetition) {
+		cosine := float32(estimateCosine(statistics.sketch[:], earlier.sketch[:]))
+		if earlier.round < r.history.firstUnappliedRound && !(cosine < statistics.repetition) {
 			statistics.repetition = cosine
 		}
 	}
@@ -96,30 +120,114 @@ func computePieceMedian(pieces []pieceStatistics, getValue func(*pieceStatistics
 	return values[(len(values)-1)/2]
 }
 
-// checkEvenness compares the pieces of one update with each other. Every comparison with NaN is false.
-func checkEvenness(pieces []pieceStatistics, checksBehavior bool) *Refusal {
-	blockNorm := computePieceMedian(pieces, func(p *pieceStatistics) float32 { return p.blockNorm })
-	direction := computePieceMedian(pieces, func(p *pieceStatistics) float32 { return p.direction })
+// measureEvenness compares the pieces of an update with each other. If they differ, it adds the entry to r.uneven.
+func (r *Round) measureEvenness(e *entry) {
+	blockNorm := computePieceMedian(e.pieces, func(p *pieceStatistics) float32 { return p.blockNorm })
+	scale := computePieceMedian(e.pieces, func(p *pieceStatistics) float32 { return p.medianScale })
+	direction := computePieceMedian(e.pieces, func(p *pieceStatistics) float32 { return p.direction })
+	for index := range e.pieces {
+		piece := &e.pieces[index]
+		piece.normRatio, piece.scaleRatio, piece.directionExcess = piece.blockNorm/blockNorm, piece.medianScale/scale, piece.direction-direction
+	}
+	if !e.isUneven && r.checkEvenness(e, func(uint8) stripeReference { return stripeReference{} }) != nil {
+		e.isUneven, r.uneven = true, append(r.uneven, e)
+	}
+}
+
+// stripeReference holds the deviations that may be an honest lab's in one stripe. The zero value permits none.
+type stripeReference struct{ normRatio, repetition, directionExcess, directionDeficit float32 }
+
+// checkEvenness returns the first deviation of a piece from the update's other pieces that its stripe's reference
+// does not explain. Every comparison with NaN is false.
+func (r *Round) checkEvenness(e *entry, getReference func(stripe uint8) stripeReference) *Refusal {
 	// The median over the pieces that are not stale, because those may be the majority.
-	repetition := computePieceMedian(pieces, func(p *pieceStatistics) float32 {
+	repetition := computePieceMedian(e.pieces, func(p *pieceStatistics) float32 {
 		if p.repetition > staleRepetition {
 			return float32(math.NaN())
 		}
 		return p.repetition
 	})
-	for _, piece := range pieces {
+	for _, piece := range e.pieces {
+		reference, normLimit := getReference(piece.stripe), float32(maxPieceNormRatio)
+		if piece.scaleRatio <= maxConcentratedScaleRatio {
+			normLimit = MaxNormRatio
+		}
+		normLimit = max(normLimit, maxSharedNormRatio*reference.normRatio)
 		gap := float32(minCosineGap + cosineGapNoise/math.Sqrt(float64(piece.blockCount)))
-		limit := min(max(piece.direction, direction-gap), direction+gap)
+		excess := min(max(piece.directionExcess, -max(gap, reference.directionDeficit+gap/2)), max(gap, reference.directionExcess+gap/2))
 		isNearRepeat := piece.repetition > staleRepetition && repetition < freshRepetition
 		isExactRepeat := piece.repetition > exactRepetition && repetition < staleRepetition
 		switch stripe := int(piece.stripe); {
-		case piece.blockNorm > maxPieceNormRatio*blockNorm:
-			return &Refusal{Reason: ReasonNormTooLarge, Stripe: stripe, Value: piece.blockNorm / blockNorm, Limit: maxPieceNormRatio}
-		case isNearRepeat || isExactRepeat:
+		case piece.normRatio > normLimit:
+			return &Refusal{Reason: ReasonNormTooLarge, Stripe: stripe, Value: piece.normRatio, Limit: normLimit}
+		case (isNearRepeat || isExactRepeat) && !piece.missesTrainedBlocks && reference.repetition <= minSharedRepetition:
 			return &Refusal{Reason: ReasonPartialReplay, Stripe: stripe, Value: piece.repetition, Limit: repetition}
-		case checksBehavior && piece.direction != limit:
-			return &Refusal{Reason: ReasonUnevenStripe, Stripe: stripe, Value: piece.direction, Limit: limit}
+		case r.config.Settings.Audit.BehaviorChecks && piece.directionExcess != excess:
+			return &Refusal{Reason: ReasonUnevenStripe, Stripe: stripe, Value: piece.direction, Limit: piece.direction - piece.directionExcess + excess}
 		}
 	}
 	return nil
+}
+
+// computeStripeReference returns the deviations that over a third of the weight reaches in a stripe. With honest labs
+// absent, it suffices that at most a third does not reach them.
+// A substitute holder gets a stripe of some labs only, so a lab whose piece is absent counts with its largest value.
+func (r ranking) computeStripeReference(stripe uint8) stripeReference {
+	rank := max(min(r.attackerBound, sumWeights(r.labs)-r.attackerBound-1), 0)
+	findShared := func(getValue func(*pieceStatistics) float32) float32 {
+		return float32(r.findByRank(rank, func(e *entry) float64 {
+			var largest float32
+			for index := range e.pieces {
+				piece := &e.pieces[index]
+				if value := getValue(piece); value > largest && (piece.stripe == stripe || !e.received.Contains(int(stripe))) {
+					largest = value
+				}
+			}
+			return float64(largest)
+		}))
+	}
+	return stripeReference{
+		normRatio:        findShared(func(p *pieceStatistics) float32 { return p.normRatio }),
+		repetition:       findShared(func(p *pieceStatistics) float32 { return p.repetition }),
+		directionExcess:  findShared(func(p *pieceStatistics) float32 { return p.directionExcess }),
+		directionDeficit: findShared(func(p *pieceStatistics) float32 { return -p.directionExcess }),
+	}
+}
+
+// judgeUnevenEntries endorses the uneven updates whose deviations the other labs share. It refuses the others once
+// no further piece of those labs is expected.
+func (r *Round) judgeUnevenEntries() (verdicts []Verdict) {
+	if r.uneven = slices.DeleteFunc(r.uneven, func(e *entry) bool { return e.refusal != nil }); len(r.uneven) == 0 {
+		return nil
+	}
+	withPieces := slices.DeleteFunc(slices.Collect(maps.Values(r.entries)), func(e *entry) bool { return e.received == 0 })
+	labs, references := ranking{listDistinctLabs(withPieces), r.getAttackerBound()}, map[uint8]stripeReference{}
+	getReference := func(stripe uint8) stripeReference {
+		if _, isComputed := references[stripe]; !isComputed {
+			references[stripe] = labs.computeStripeReference(stripe)
+		}
+		return references[stripe]
+	}
+	refusals := map[*entry]*Refusal{}
+	for _, e := range r.uneven {
+		if refusal := r.checkEvenness(e, getReference); refusal != nil {
+			refusals[e] = refusal
+		}
+	}
+	// Before Flush the labs at hand may be just the attackers, which would then be their own reference.
+	hasReference := r.population != nil || sumWeights(labs.labs) > 2*labs.attackerBound
+	isShared := r.exceedsAttackerBound(slices.Collect(maps.Keys(refusals)))
+	for _, e := range machine.Take(&r.uneven) {
+		switch {
+		case refusals[e] == nil && hasReference || isShared:
+			e.isUneven = false
+			verdicts = append(verdicts, e.endorsePieces()...)
+		case r.population != nil && !e.hasUnflushedPiece:
+			e.isRefusalWaivable = true
+			verdicts = append(verdicts, e.refuse(refusals[e])...)
+		default:
+			r.uneven = append(r.uneven, e)
+		}
+	}
+	return verdicts
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/weighted"
 )
@@ -44,8 +43,8 @@ type population struct {
 	norm, novelty, residual, direction, agreement float64
 	weightCosine, oppositeCosine                  float64
 	nearestAngle                                  float64
-	// isMostlyNonzero reports that the typical update is not zero.
-	isMostlyNonzero bool
+	// isMostlyNonzero reports that the typical update is not zero, and isMostlyDense that its sample is large enough for statistics.
+	isMostlyNonzero, isMostlyDense bool
 	// hasSignal and hasEarlierSignal report that each set of references can tell training from noise.
 	hasSignal, hasEarlierSignal bool
 	// isRewindRare reports that no more labs repeat an old source than can be attackers.
@@ -125,18 +124,19 @@ func (r *Round) drawPeers(labs []*entry) (peers []*entry, minWeight int) {
 }
 
 func (r *Round) measurePopulation() *population {
-	published := r.listLabs()
-	publishedWeight := sumWeights(published)
-	labs := ranking{slices.DeleteFunc(published, func(e *entry) bool { return e.isZero }), model.GetMaxFaultyWeight(r.config.TotalWeight())}
+	published := ranking{r.listLabs(), r.getAttackerBound()}
+	nonzero := ranking{published.selectLabs(func(e *entry) bool { return e.auditStripeSquareSum > 0 }).labs, published.attackerBound}
+	labs := ranking{published.selectLabs(func(e *entry) bool { return !e.isZero }).labs, published.attackerBound}
 	p := &population{entryCount: len(r.measured)}
-	p.isMostlyNonzero = sumWeights(labs.labs) > max(labs.attackerBound, publishedWeight/2)
+	p.isMostlyNonzero = published.findLowerTypical(func(e *entry) float64 { return e.auditStripeSquareSum }) > 0
+	p.isMostlyDense = published.findLowerTypical(func(e *entry) float64 { return float64(e.blockCount) }) >= minSampleBlockCount
 
 	p.peers, p.minPeerWeight = r.drawPeers(labs.labs)
 	p.references = r.newReferences(p.peers, p.minPeerWeight)
 	p.chooseReferences(r.history)
 	parallel.ForEach(len(labs.labs), func(index int) { p.compareEntry(labs.labs[index]) })
 
-	p.norm = labs.findUpperTypical(func(e *entry) float64 { return math.Sqrt(e.auditStripeSquareSum) })
+	p.norm = nonzero.findUpperTypical(func(e *entry) float64 { return math.Sqrt(e.auditStripeSquareSum) })
 	// A lab whose language no other has needs many references to find one that it resembles.
 	hasEnoughReferences := len(p.peers) >= 2*minReferenceCount || len(p.references) >= maxPeerCount*3/4
 	p.hasSignal = hasEnoughReferences && labs.exceedsNoise(func(e *entry) float64 { return e.signal })
@@ -204,6 +204,9 @@ func (p *population) getNovelty(e *entry) float64 {
 	ownDiscount := 10.0
 	if e.signal < minSignal && p.needsSignal(e) {
 		ownDiscount = 3
+	} else if e.signal >= minUpperSignal {
+		// At a low learning rate, two epochs on the same data differ by little more than their rounding, but not by noise alone.
+		ownDiscount = 20
 	}
 	return min(e.residual/e.ownResidual, ownDiscount*e.residual)
 }

@@ -10,12 +10,13 @@ import (
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
 // Round audits the updates of one round. Each method returns the verdicts that the call made final.
 //
-// AddPiece endorses pieces without waiting for any other update, and does most of the work. Flush compares
+// AddPiece does most of the work, and endorses the pieces of an even update without waiting for any other. Flush compares
 // the updates with each other, and approves or refuses each. Its verdicts do not depend on the order of arrival.
 type Round struct {
 	auditor        *Auditor
@@ -30,7 +31,8 @@ type Round struct {
 	// momentumSamples is indexed by stripe, and lazy because a drawn holder audits few stripes.
 	momentumSamples []func() sample
 	// momentumError is what rounding took from momentum. It has enough signal to pass a replayed aggregate.
-	momentumError sample
+	momentumError  sample
+	momentumSketch sketch
 
 	mutex   sync.Mutex // Guards the fields below and the entries.
 	entries map[entryKey]*entry
@@ -38,7 +40,11 @@ type Round struct {
 	measured, unjudged []*entry
 	approved           []*entry
 	population         *population // Nil before Flush.
-	isClosed           bool
+	// uneven holds the entries whose endorsements wait for a comparison with the other labs' pieces.
+	uneven []*entry
+	// waivedChecks holds the checks that would refuse an honest lab in this round.
+	waivedChecks map[Reason]bool
+	isClosed     bool
 }
 
 type entryKey struct {
@@ -57,9 +63,21 @@ type entry struct {
 	// sample and auditStripeSquareSum cover the audit pieces that have arrived.
 	sample               sample
 	auditStripeSquareSum float64
-	isApproved           bool
-	refusal              *Refusal
+	// digest is the sum of their norms. With the fingerprint 0, it also includes a private hash of their averaged values.
+	digest uint64
+	// isUneven reports that the entry is in Round.uneven, and hasUnflushedPiece that it got a piece of another
+	// than an audit stripe after the last FlushPieces.
+	isUneven, hasUnflushedPiece bool
+	hasSparsePiece              bool
+	isApproved                  bool
+	refusal                     *Refusal
+	// isRefusalWaivable reports that refusal is that of a statistical check.
+	isRefusalWaivable bool
 	*measurement
+}
+
+func (e *entry) getFingerprint() fingerprint.Fingerprint {
+	return fingerprint.FromPayloadHash(e.header.PayloadHash)
 }
 
 // AddHeader runs the checks that need no piece. A repeated header is ignored.
@@ -73,8 +91,15 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 	if err != nil {
 		return r.editEntry(header, func(e *entry) []Verdict { return e.refuse(&Refusal{Reason: ReasonMalformed, Stripe: stripe}) })
 	}
-	if norm > 0 && r.auditor.version1Digests.containsPiece(r.auditor.secret, stripe, piece[:len(piece)-r.layout.GetTrailerBytes()]) {
+	// The fingerprint 0 is that of all updates without trained values, but a lab can also choose it.
+	hasZeroFingerprint := fingerprint.FromPayloadHash(header.PayloadHash) == fingerprint.Fingerprint{}
+	if norm > 0 && (hasZeroFingerprint && r.auditor.acceptedFingerprints.contains(r.number, fingerprint.Fingerprint{}) ||
+		r.auditor.version1Digests.containsPiece(r.auditor.secret, stripe, piece[:len(piece)-r.layout.GetTrailerBytes()])) {
 		return r.editEntry(header, func(e *entry) []Verdict { return e.refuse(&Refusal{Reason: ReasonExactReplay, Stripe: stripe}) })
+	}
+	digest := norm
+	if hasZeroFingerprint && r.sampler.auditStripes.Contains(stripe) {
+		digest += hashAveragedValues(r.auditor.secret, r.layout, stripe, piece)
 	}
 	values := r.sampler.readPiece(stripe, piece)
 	statistics, canJudge := r.measurePiece(header.Participant, stripe, values, norm)
@@ -88,22 +113,38 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 		if r.sampler.auditStripes.Contains(stripe) {
 			r.sampler.copyToAuditStripeSample(e.sample, stripe, values)
 			e.auditStripeSquareSum += float64(norm) * float64(norm)
+			e.digest += digest
 			if r.sampler.auditStripes&^e.received == 0 {
 				completed = e
 			}
+		} else {
+			e.hasUnflushedPiece = true
 		}
 		if canJudge {
 			e.pieces = append(e.pieces, statistics)
 		}
-		if refusal := checkEvenness(e.pieces, r.config.Settings.Audit.BehaviorChecks); refusal != nil {
-			return e.refuse(refusal)
-		}
+		// A piece with few nonzero blocks is bounded only by the norm of the audit pieces.
+		e.hasSparsePiece = e.hasSparsePiece || (!canJudge && norm > 0 && r.layout.StripeCount > 1)
+		r.measureEvenness(e)
 		return e.endorsePieces()
 	})
 	if completed == nil {
 		return verdicts
 	}
 	return append(verdicts, r.addMeasurement(completed, r.measureUpdate(header.Participant, completed.sample))...)
+}
+
+// FlushPieces says that the node has every piece that it expects for now. It judges the uneven updates, but refuses none before Flush.
+func (r *Round) FlushPieces() []Verdict {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed {
+		return nil
+	}
+	for _, e := range r.entries {
+		e.hasUnflushedPiece = false
+	}
+	return r.judgeUnevenEntries()
 }
 
 // Flush approves or refuses every update whose audit pieces have arrived. A later update is judged at once,
@@ -130,7 +171,11 @@ func (r *Round) Close(table certificate.Table) error {
 	r.auditor.mutex.Lock()
 	defer r.auditor.mutex.Unlock()
 	r.auditor.history = next
-	return r.auditor.sketchLog.appendRound(next.rounds[len(next.rounds)-1], uint64(r.config.Settings.Audit.SketchRounds))
+	if err := r.auditor.sketchLog.appendRound(next.rounds[len(next.rounds)-1], uint64(r.config.Settings.Audit.SketchRounds)); err != nil {
+		return err
+	}
+	r.auditor.sampleFiles.saveHistory(next)
+	return r.auditor.averagedDigests.addRound(r, table)
 }
 
 // editEntry calls edit under the lock, unless the update is refused.
@@ -149,7 +194,7 @@ func (r *Round) editEntry(header certificate.Header, edit func(*entry) []Verdict
 		if header.BaseModelHash != r.baseHash {
 			return e.refuse(&Refusal{Reason: ReasonStaleBase})
 		}
-		if r.auditor.acceptedFingerprints.contains(r.number, fingerprint.FromPayloadHash(header.PayloadHash)) {
+		if value := e.getFingerprint(); value != (fingerprint.Fingerprint{}) && r.auditor.acceptedFingerprints.contains(r.number, value) {
 			return e.refuse(&Refusal{Reason: ReasonExactReplay})
 		}
 	}
@@ -161,10 +206,11 @@ func (e *entry) refuse(refusal *Refusal) []Verdict {
 	return []Verdict{{Header: e.header, Refusal: refusal}}
 }
 
-// endorsePieces endorses the received pieces, unless there is only one to compare or one is suspicious.
+// endorsePieces endorses the received pieces, unless they are uneven. Until the approval it
+// also waits if there is only one to compare, or one is sparse or suspicious.
 func (e *entry) endorsePieces() []Verdict {
 	mustWait := e.received.Count() < 2 || slices.ContainsFunc(e.pieces, pieceStatistics.isSuspicious)
-	if mustWait && !e.isApproved && len(e.pieces) > 0 {
+	if e.isUneven || (!e.isApproved && (e.hasSparsePiece || mustWait && len(e.pieces) > 0)) {
 		return nil
 	}
 	stripes := e.received &^ e.endorsed
@@ -188,23 +234,38 @@ func (r *Round) judgeEntries() (verdicts []Verdict) {
 	if r.population == nil || len(r.measured) > 2*r.population.entryCount {
 		r.population = r.measurePopulation()
 	}
-	slices.SortFunc(r.unjudged, comparePriorities)
-	for _, e := range r.unjudged {
-		if e.refusal != nil {
-			continue
+	verdicts = r.judgeUnevenEntries()
+	entries := slices.DeleteFunc(machine.Take(&r.unjudged), func(e *entry) bool { return e.refusal != nil })
+	slices.SortFunc(entries, comparePriorities)
+	approvedCount := len(r.approved)
+	for isFinal := false; !isFinal; isFinal = !r.waiveSharedChecks() {
+		r.approved = r.approved[:approvedCount]
+		for _, e := range entries {
+			r.judgeEntry(e)
 		}
-		if refusal := r.judgeEntry(e); refusal != nil {
-			verdicts = append(verdicts, e.refuse(refusal)...)
-			continue
-		}
-		e.isApproved = true
-		r.approved = append(r.approved, e)
-		approval := e.endorsePieces()[0]
-		approval.IsApproved = true
-		verdicts = append(verdicts, approval)
 	}
-	r.unjudged = nil
+	for _, e := range entries {
+		verdict := Verdict{Header: e.header, Refusal: e.refusal}
+		if e.isApproved = e.refusal == nil; e.isApproved {
+			for _, endorsement := range e.endorsePieces() {
+				verdict = endorsement
+			}
+			verdict.IsApproved = true
+		}
+		verdicts = append(verdicts, verdict)
+	}
 	return verdicts
+}
+
+// judgeEntry sets the entry's refusal, or adds it to r.approved. It is called in order of priority, and again after each waiver.
+func (r *Round) judgeEntry(e *entry) {
+	if e.refusal, e.isRefusalWaivable = r.checkValues(e), false; e.refusal == nil {
+		e.refusal = r.checkStatistics(e)
+		e.isRefusalWaivable = e.refusal != nil
+	}
+	if e.refusal == nil {
+		r.approved = append(r.approved, e)
+	}
 }
 
 func comparePriorities(first, second *entry) int {
@@ -215,8 +276,10 @@ func comparePriorities(first, second *entry) int {
 }
 
 // listLabs returns one measured entry per participant, by priority.
-func (r *Round) listLabs() []*entry {
-	return slices.CompactFunc(slices.SortedFunc(slices.Values(r.measured), comparePriorities), func(first, second *entry) bool {
+func (r *Round) listLabs() []*entry { return listDistinctLabs(r.measured) }
+
+func listDistinctLabs(entries []*entry) []*entry {
+	return slices.CompactFunc(slices.SortedFunc(slices.Values(entries), comparePriorities), func(first, second *entry) bool {
 		return first.header.Participant == second.header.Participant
 	})
 }

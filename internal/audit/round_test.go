@@ -76,6 +76,7 @@ func TestPieceAfterTheApprovalIsAudited(t *testing.T) {
 		t.Fatalf("refusals by the audit stripes are %v, expected none", round.refusals)
 	}
 	deliverStripe(lateStripe)
+	round.recordVerdicts(round.FlushPieces())
 	f.requireRefusals(round, map[int]Reason{1: ReasonUnevenStripe, 2: ReasonNormTooLarge})
 	if !round.endorsed[0].Contains(lateStripe) || (round.endorsed[1] | round.endorsed[2]).Contains(lateStripe) {
 		t.Errorf("the endorsed stripes are %b, expected stripe %d for lab 0 and not for labs 1 and 2", round.endorsed, lateStripe)
@@ -232,10 +233,7 @@ func TestSeedAndNotArrivalOrderChoosesAmongNearIdenticalUpdates(t *testing.T) {
 	winCounts := map[int]int{}
 	for range 8 {
 		updates := f.generateUpdates()
-		_, pieces := f.encodeUpdate(0, updates[0])
-		shared, err := f.layout.Decode(pieces)
-		f.requireNoError(err)
-		updates[1], updates[2] = updates[0], f.addNoise(shared, 0.3)
+		updates[1], updates[2] = updates[0], f.addNoise(f.roundUpdate(updates[0]), 0.3)
 		first := f.auditRound(updates)
 		expected := map[int]Reason{0: ReasonCopy, 1: ReasonCopy, 2: ReasonCopy}
 		winner := slices.Min(slices.Collect(maps.Keys(first.isApproved)))

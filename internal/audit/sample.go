@@ -60,18 +60,40 @@ func multiplyLevels(first, second *sampledBlock) float32 {
 	return float32(codec.MaxLevelSquareSum - 2*differences)
 }
 
-// setWeights derives the weights from the scales, and returns the number of nonzero blocks.
-func (s sample) setWeights() int {
-	scales := make([]float32, 0, maxSampleBlocks)
+// listScales returns the scales of the nonzero blocks, in ascending order.
+func (s sample) listScales() []float32 {
+	scales := make([]float32, 0, len(s))
 	for _, block := range s {
 		if block.scale > 0 {
 			scales = append(scales, block.scale)
 		}
 	}
+	slices.Sort(scales)
+	return scales
+}
+
+// computeMedianScale requires a nonzero block.
+func (s sample) computeMedianScale() float32 {
+	scales := s.listScales()
+	return scales[len(scales)/2]
+}
+
+// computeBlockNorm returns the root mean square of the blocks' norms, without clipping.
+func (s sample) computeBlockNorm() float32 {
+	var squareSum float64
+	for _, block := range s {
+		block.weight = block.scale
+		squareSum += float64(block.computeEnergy())
+	}
+	return float32(math.Sqrt(squareSum / float64(len(s))))
+}
+
+// setWeights derives the weights from the scales, and returns the number of nonzero blocks.
+func (s sample) setWeights() int {
+	scales := s.listScales()
 	if len(scales) == 0 {
 		return 0
 	}
-	slices.Sort(scales)
 	maxScale, squareSum := clipFactor*scales[len(scales)/2], float32(0)
 	for index := range s {
 		block := &s[index]

@@ -16,6 +16,9 @@ type sketch [sketchWords]uint64
 
 // projectSigns fills words, of which there are at most sketchWords, with the signs of random projections of a weighted sample.
 func (s *sampler) projectSigns(values sample, words []uint64) {
+	if len(values) == 0 {
+		return // All tensors are frozen.
+	}
 	var sums [sketchWords][codec.BlockSize]float32
 	// A sample with fewer blocks than words is repeated, so that every word counts.
 	for index := range max(len(values), len(words)) {

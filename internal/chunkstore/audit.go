@@ -15,7 +15,8 @@ const maxAuditBatch = 32
 
 type auditJob struct {
 	dispersal.Audit
-	isFlush bool
+	// flush, if not nil, is called instead of an audit, after the audits of its batch.
+	flush func() []audit.Verdict
 	// writeCount covers the writes of the job's pieces.
 	writeCount int64
 }
@@ -28,8 +29,11 @@ func (r *Round) queueAudits(jobs *dispersal.Jobs) {
 	for _, job := range jobs.Audits {
 		r.audits = append(r.audits, auditJob{Audit: job, writeCount: r.file.writeCount.Load()})
 	}
+	if jobs.FlushVerdicts {
+		r.audits = append(r.audits, auditJob{flush: r.auditor.FlushPieces})
+	}
 	if jobs.FlushAudit {
-		r.audits = append(r.audits, auditJob{isFlush: true})
+		r.audits = append(r.audits, auditJob{flush: r.auditor.Flush})
 	}
 	if len(r.audits) > 0 && !r.isAuditing {
 		r.isAuditing = true
@@ -65,14 +69,14 @@ func (r *Round) auditBatch(batch []auditJob) {
 	go func() { syncError <- r.syncWrites(writeCount) }()
 	verdicts := make([][]audit.Verdict, len(batch))
 	parallel.ForEach(len(batch), func(index int) {
-		if !batch[index].isFlush {
+		if batch[index].flush == nil {
 			verdicts[index] = r.auditPieces(&batch[index].Audit)
 		}
 	})
 	var completed []dispersal.Audit
 	for _, job := range batch {
-		if job.isFlush {
-			verdicts = append(verdicts, r.auditor.Flush())
+		if job.flush != nil {
+			verdicts = append(verdicts, job.flush())
 		} else {
 			completed = append(completed, job.Audit)
 		}

@@ -33,6 +33,7 @@ var (
 type Auditor interface {
 	AddHeader(certificate.Header) []audit.Verdict
 	AddPiece(header certificate.Header, stripe int, piece []byte) []audit.Verdict
+	FlushPieces() []audit.Verdict
 	Flush() []audit.Verdict
 }
 

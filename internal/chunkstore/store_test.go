@@ -31,6 +31,7 @@ const stripeCount = 2
 type endorser struct{}
 
 func (endorser) AddHeader(certificate.Header) []audit.Verdict { return nil }
+func (endorser) FlushPieces() []audit.Verdict                 { return nil }
 func (endorser) Flush() []audit.Verdict                       { return nil }
 func (endorser) AddPiece(header certificate.Header, stripe int, _ []byte) []audit.Verdict {
 	return []audit.Verdict{{Header: header, Stripes: 1 << stripe}}

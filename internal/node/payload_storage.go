@@ -52,9 +52,13 @@ func (s *storage) openAuditRound(options replica.PayloadOptions) (*audit.Round, 
 	if err := s.openAuditor(); err != nil {
 		return nil, err
 	}
+	var rollbackRound uint64
+	if rollbacks := s.node.ListRollbacks(); len(rollbacks) > 0 {
+		rollbackRound = rollbacks[len(rollbacks)-1].AgreedRound
+	}
 	return s.auditor.OpenRound(audit.RoundOptions{
 		Config: options.Config, Round: options.Round, Base: base, BaseHash: options.BaseModelHash, Seed: options.Seed,
-		AuditStripes: options.AuditStripes,
+		AuditStripes: options.AuditStripes, RollbackRound: rollbackRound,
 	}), nil
 }
 

@@ -48,6 +48,8 @@ type Jobs struct {
 	Audits   []Audit
 	// FlushAudit says that the audit must judge the updates together now. It is set once per round.
 	FlushAudit bool
+	// FlushVerdicts says that no further piece is expected soon, so that neither the audit nor the unsent verdicts should wait.
+	FlushVerdicts bool
 }
 
 // Ready is a Machine's output. All but Output and Measurements concerns the open round.
@@ -58,8 +60,6 @@ type Ready struct {
 	Reveals []Key
 	// ProgressNote, if not nil, is to be gossiped as a note.
 	ProgressNote []byte
-	// FlushVerdicts says that no further verdict is expected soon, so that the unsent ones should not wait.
-	FlushVerdicts bool
 	// Unavailable lists the updates to refuse, for which the cut must no longer wait.
 	Unavailable []certificate.Header
 	// Complete, if not nil, is the new set of stripes of which the node has every piece and key that SetDemand's table accepts.

@@ -24,6 +24,8 @@ func (a auditor) AddPiece(header certificate.Header, stripe int, piece []byte) [
 	return a.alterVerdicts(a.Auditor.AddPiece(header, stripe, piece))
 }
 
+func (a auditor) FlushPieces() []audit.Verdict { return a.alterVerdicts(a.Auditor.FlushPieces()) }
+
 func (a auditor) Flush() []audit.Verdict { return a.alterVerdicts(a.Auditor.Flush()) }
 
 func (a auditor) alterVerdicts(verdicts []audit.Verdict) (altered []audit.Verdict) {

@@ -32,13 +32,13 @@ func (n *network) decideRound(submissions []*submission) (certificate.Table, err
 	parallel.ForEach(len(a.rounds), func(node int) { a.auditPrimaryStripes(node, submissions) })
 
 	table := make(certificate.Table, n.options.LabCount)
-	parallel.ForEach(len(submissions), func(index int) {
-		header := submissions[index].header
-		table[header.Participant].Kind = certificate.Rejected
-		if a.isAccepted(submissions[index]) {
-			table[header.Participant] = certificate.Value{Kind: certificate.Accept, PayloadHash: header.PayloadHash}
+	// A substitute's verdict depends on the pieces that it has received before, so the order is fixed.
+	for _, update := range submissions {
+		table[update.header.Participant].Kind = certificate.Rejected
+		if a.isAccepted(update) {
+			table[update.header.Participant] = certificate.Value{Kind: certificate.Accept, PayloadHash: update.header.PayloadHash}
 		}
-	})
+	}
 	errs := make([]error, len(a.rounds))
 	parallel.ForEach(len(a.rounds), func(node int) { errs[node] = a.rounds[node].Close(table) })
 	return table, errors.Join(errs...)
@@ -54,7 +54,7 @@ func (a *roundAudit) auditPrimaryStripes(node int, submissions []*submission) {
 		update := submissions[index]
 		a.recordVerdicts(node, a.rounds[node].AddHeader(update.header))
 		for stripe := range auditStripes.All() {
-			a.auditPiece(node, update, stripe)
+			a.addPiece(node, update, stripe)
 		}
 	}
 	// With drawn holders, in even rounds the nodes approve by their audit stripe alone, before their primary stripes arrive.
@@ -64,9 +64,10 @@ func (a *roundAudit) auditPrimaryStripes(node int, submissions []*submission) {
 	}
 	for stripe := range (a.holders.GetPrimaryStripes(genesis.Creator(node)) &^ auditStripes).All() {
 		for _, update := range submissions {
-			a.auditPiece(node, update, stripe)
+			a.addPiece(node, update, stripe)
 		}
 	}
+	a.recordVerdicts(node, a.rounds[node].FlushPieces())
 	a.recordVerdicts(node, a.rounds[node].Flush())
 }
 
@@ -79,13 +80,21 @@ func (a *roundAudit) recordVerdicts(node int, verdicts []audit.Verdict) {
 	}
 }
 
-// auditPiece reports whether an honest node endorses a piece.
-func (a *roundAudit) auditPiece(node int, update *submission, stripe int) bool {
-	verdict := &update.verdicts[node]
-	if verdict.Refusal == nil && !verdict.Stripes.Contains(stripe) {
+// addPiece gives a node a piece on which it has no verdict yet, and reports whether it did.
+func (a *roundAudit) addPiece(node int, update *submission, stripe int) bool {
+	isNeeded := update.verdicts[node].Refusal == nil && !update.verdicts[node].Stripes.Contains(stripe)
+	if isNeeded {
 		a.recordVerdicts(node, a.rounds[node].AddPiece(update.header, stripe, update.pieces[stripe]))
 	}
-	return verdict.Stripes.Contains(stripe)
+	return isNeeded
+}
+
+// auditPiece reports whether an honest node endorses a piece. As a substitute holder it gets that stripe of this update alone.
+func (a *roundAudit) auditPiece(node int, update *submission, stripe int) bool {
+	if a.addPiece(node, update, stripe) {
+		a.recordVerdicts(node, a.rounds[node].FlushPieces())
+	}
+	return update.verdicts[node].Stripes.Contains(stripe)
 }
 
 // isAccepted applies the accept rule. A holder audits a piece when the availability rule asks for its

@@ -1,0 +1,125 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/wire"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// averagedLogName has one record per round that accepted an update of only averaged values, with big-endian integers:
+//
+//	version (1) | round (8) | count (4) | count x digest (8)
+const averagedLogName = "averaged.log"
+
+// averagedDigests replaces the fingerprints of updates that change only averaged tensors, which a fingerprint does not cover.
+type averagedDigests struct {
+	options Options
+
+	mutex sync.Mutex
+	log   *store.Log // Nil until the first record is appended.
+	// rounds maps the digest of each accepted one to its round.
+	rounds map[uint64]uint64
+}
+
+// hashAveragedValues returns a keyed hash of the nonzero averaged values of a valid piece, or 0 without any. It does not depend on the width.
+func hashAveragedValues(secret [32]byte, layout codec.Layout, stripe int, piece []byte) uint64 {
+	cursor, message := layout.NewBlockCursor(), signing.Message(secret[:])
+	for index := range layout.GetBlockCount(stripe) {
+		block := layout.GetGlobalBlock(stripe, index)
+		span := cursor.GetSpan(block)
+		if span.Kind != genesis.Averaged {
+			continue
+		}
+		raw := layout.DecodeRaw(piece, index, piece[layout.LocateExtension(stripe, index):])
+		for position, value := range raw[:span.End-span.Start] {
+			if value != 0 {
+				message = message.Uint64(uint64(span.Start + position)).Uint32(math.Float32bits(value))
+			}
+		}
+	}
+	if len(message) == len(secret) {
+		return 0
+	}
+	hash := sha256.Sum256(message)
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+func loadAveragedDigests(options Options) (*averagedDigests, error) {
+	d := &averagedDigests{options: options, rounds: map[uint64]uint64{}}
+	if names, err := options.FS.ReadDir(options.Directory); err != nil || !slices.Contains(names, averagedLogName) {
+		return d, err
+	}
+	log, err := openHistoryLog(options, averagedLogName, d.addRecord)
+	if err != nil {
+		return nil, err
+	}
+	return d, log.Close()
+}
+
+func (d *averagedDigests) addRecord(record []byte) error {
+	reader := wire.NewReader(record)
+	reader.Version(historyVersion)
+	round := reader.Uint64()
+	for range reader.Count(8) {
+		d.rounds[reader.Uint64()] = round
+	}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("decode the digests of averaged updates: %w", err)
+	}
+	return nil
+}
+
+// containsBefore reports whether an update with the given digest was accepted before round.
+func (d *averagedDigests) containsBefore(round, digest uint64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	acceptedRound, isAccepted := d.rounds[digest]
+	return isAccepted && acceptedRound < round
+}
+
+// addRound durably stores the digests of the updates of r that table accepts.
+func (d *averagedDigests) addRound(r *Round, table certificate.Table) error {
+	var digests signing.Message
+	for _, e := range r.measured {
+		isAveraged := e.getFingerprint() == fingerprint.Fingerprint{} && e.auditStripeSquareSum == 0 && e.digest != 0
+		if isAveraged && table[e.header.Participant] == (certificate.Value{Kind: certificate.Accept, PayloadHash: e.header.PayloadHash}) {
+			digests = digests.Uint64(e.digest)
+		}
+	}
+	if len(digests) == 0 {
+		return nil
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	record := append(signing.Message{historyVersion}.Uint64(r.number).Uint32(uint32(len(digests)/8)), digests...)
+	if d.log == nil {
+		log, err := openHistoryLog(d.options, averagedLogName, func([]byte) error { return nil })
+		if err != nil {
+			return err
+		}
+		d.log = log
+	}
+	if _, err := d.log.Append(record); err != nil {
+		return err
+	}
+	return errors.Join(d.log.Sync(), d.addRecord(record))
+}
+
+func (d *averagedDigests) closeLog() error {
+	if d.log == nil {
+		return nil
+	}
+	return d.log.Close()
+}

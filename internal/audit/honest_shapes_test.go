@@ -1,0 +1,228 @@
+package audit
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+)
+
+// shapeCases give honest updates whose pieces are not alike. Each edits a lab's independent noise, given a vector that all labs
+// share and that is the same in every round.
+var shapeCases = map[string]func(update, constant []float32, lab int) []float32{
+	"a bias of one block": func(update, constant []float32, _ int) []float32 {
+		copy(update[3*codec.BlockSize:], combineVectors(1000, constant[:codec.BlockSize], 0, nil))
+		return update
+	},
+	"larger columns in one stripe": func(update, _ []float32, _ int) []float32 {
+		return replaceStripe(update, 3, combineVectors(20, update, 0, nil))
+	},
+	"informative columns in one stripe": func(update, constant []float32, _ int) []float32 {
+		return replaceStripe(update, 3, combineVectors(0.5, update, 1, constant))
+	},
+	"unused rows in one stripe": func(update, constant []float32, _ int) []float32 { return replaceStripe(update, 3, constant) },
+	"weight decay in one stripe of one lab": func(update, constant []float32, lab int) []float32 {
+		if lab > 0 {
+			return update
+		}
+		// One block of that stripe is trained.
+		decayed := combineVectors(0.001, constant, 0, nil)
+		copy(decayed[3*codec.BlockSize:], combineVectors(10, update[:codec.BlockSize], 0, nil))
+		return replaceStripe(update, 3, decayed)
+	},
+}
+
+func (f *fixture) generateShapedUpdates(name string, constant []float32) [][]float32 {
+	updates := f.generateGaussianUpdates()
+	for lab, update := range updates {
+		updates[lab] = shapeCases[name](update, constant, lab)
+	}
+	return updates
+}
+
+func (r *testRound) requireAllEndorsed() {
+	r.fixture.Helper()
+	for lab := range r.pieces {
+		if r.endorsed[lab] != availability.GetAllStripes(testStripeCount) {
+			r.fixture.Fatalf("round %d: the endorsed stripes of lab %d are %b, expected all", r.number, lab, r.endorsed[lab])
+		}
+	}
+}
+
+func TestUnevenHonestUpdatesAreEndorsed(t *testing.T) {
+	for name := range shapeCases {
+		t.Run(name, func(t *testing.T) {
+			f := newSizedFixture(t, 7, 1<<17, testStripeCount)
+			f.config.Settings.Audit.BehaviorChecks = name != "weight decay in one stripe of one lab"
+			constant := f.generateNoise()
+			for _, publisherCount := range []int{7, 7, 7, 1, 3, 7} {
+				f.runRound(f.generateShapedUpdates(name, constant)[:publisherCount], nil).requireAllEndorsed()
+			}
+		})
+	}
+}
+
+// A drawn holder, and the substitute of a failed one, get the stripe after their approvals, from one lab after the other.
+func TestUnevenPiecesAfterTheApprovalWaitForThoseOfOtherLabs(t *testing.T) {
+	f := newFixture(t, 7)
+	updates, round := f.generateShapedUpdates("larger columns in one stripe", nil), f.openRound()
+	for stripe := range testStripeCount {
+		for lab, update := range updates {
+			header, pieces := f.encodeUpdate(lab, update)
+			round.pieces[lab] = pieces
+			round.recordVerdicts(round.AddPiece(header, stripe, pieces[stripe]))
+			if stripe == 1 && lab == len(updates)-1 || stripe == 3 && lab == 0 {
+				round.recordVerdicts(round.Flush())
+			}
+		}
+	}
+	round.recordVerdicts(round.FlushPieces())
+	f.requireRefusals(round, nil)
+	round.requireAllEndorsed()
+}
+
+func TestSubstituteHolderJudgesTheOnlyPieceOfAStripe(t *testing.T) {
+	for name, expected := range map[string]map[int]Reason{"a bias of one block": nil, "larger columns in one stripe": {0: ReasonNormTooLarge}} {
+		f := newFixture(t, 7)
+		updates, round := f.generateShapedUpdates(name, combineVectors(0.15, f.generateNoise(), 0, nil)), f.openRound()
+		deliverPiece := func(lab, stripe int) {
+			header, pieces := f.encodeUpdate(lab, updates[lab])
+			round.recordVerdicts(round.AddPiece(header, stripe, pieces[stripe]))
+		}
+		for lab := range updates {
+			deliverPiece(lab, 0)
+			deliverPiece(lab, 1)
+		}
+		round.recordVerdicts(round.Flush())
+		deliverPiece(0, 3)
+		round.recordVerdicts(round.FlushPieces())
+		f.requireRefusals(round, expected)
+		if round.endorsed[0].Contains(3) != (expected == nil) {
+			t.Errorf("%s: the endorsed stripes are %b", name, round.endorsed[0])
+		}
+	}
+}
+
+func TestAttackersThatArriveFirstAreNotTheirOwnReference(t *testing.T) {
+	f := newFixture(t, 10)
+	updates, round := f.generateGaussianUpdates(), f.openRound()
+	for lab, update := range updates {
+		if lab < 3 {
+			update = replaceStripe(update, 3, combineVectors(10, update, 0, nil))
+		}
+		round.publishUpdate(lab, update)
+		round.recordVerdicts(round.FlushPieces())
+	}
+	round.recordVerdicts(round.Flush())
+	f.requireRefusals(round, map[int]Reason{0: ReasonNormTooLarge, 1: ReasonNormTooLarge, 2: ReasonNormTooLarge})
+	if (round.endorsed[0] | round.endorsed[1] | round.endorsed[2]).Contains(3) {
+		t.Errorf("the poisoned stripe is among the endorsed ones: %b", round.endorsed)
+	}
+}
+
+func TestUpdatesThatAPenaltyDominatesAreNoCopies(t *testing.T) {
+	f := newFixture(t, 7)
+	for range 4 {
+		penalty, updates := f.generateNoise(), f.generateGaussianUpdates()
+		for lab, update := range updates {
+			// Only labs 0 and 1 have a cosine above identicalCosine.
+			updates[lab] = combineVectors([]float32{0.0005, 0.1}[min(lab/2, 1)], update, 1, penalty)
+		}
+		updates[6] = updates[5]
+		if round := f.auditRound(updates); len(round.refusals) != 1 || round.isApproved[5] == round.isApproved[6] {
+			t.Errorf("refusals are %v, expected only that of one of the identical updates 5 and 6", round.refusals)
+		}
+	}
+}
+
+func TestCheckThatRefusesOverAThirdOfTheWeightIsWaived(t *testing.T) {
+	for reason, forge := range map[Reason]func(f *fixture, update, previous []float32) []float32{
+		ReasonNormTooLarge: func(_ *fixture, update, _ []float32) []float32 { return combineVectors(50, update, 0, nil) },
+		ReasonNoSignal:     func(f *fixture, _, _ []float32) []float32 { return f.generateNoise() },
+		ReasonReplay:       func(f *fixture, _, previous []float32) []float32 { return f.addNoise(f.roundUpdate(previous), 0.1) },
+	} {
+		for count, isRefused := range map[int]bool{6: true, 7: false} {
+			f, expected := newFixture(t, 20), map[int]Reason{}
+			f.config.Settings.Audit.BehaviorChecks = reason == ReasonNoSignal
+			last, updates := f.runHonestRounds(4)[3], f.generateUpdates()
+			for lab := range count {
+				if updates[lab] = forge(f, updates[lab], last[lab]); isRefused {
+					expected[lab] = reason
+				}
+			}
+			f.runRound(updates, expected)
+		}
+	}
+}
+
+func TestNearIdenticalUpdatesOfOverAThirdOfTheWeightAreNoCopies(t *testing.T) {
+	for count, expectedCount := range map[int]int{3: 2, 4: 0} {
+		f := newFixture(t, 10)
+		updates := f.generateGaussianUpdates()
+		for lab := 1; lab < count; lab++ {
+			updates[lab] = f.addNoise(updates[0], 0.002)
+		}
+		if round := f.auditRound(updates); len(round.refusals) != expectedCount {
+			t.Errorf("%d of 10 updates are near-identical, and the refusals are %v, expected %d", count, round.refusals, expectedCount)
+		}
+	}
+}
+
+func TestChecksThatTogetherPreventAStepAreWaived(t *testing.T) {
+	for publisherCount, isRefused := range map[int]bool{10: true, 8: false} {
+		f, expected := newFixture(t, 10), map[int]Reason{}
+		f.config.Settings.Audit.BehaviorChecks = false
+		last, updates := f.runHonestRounds(4)[3], f.generateUpdates()
+		for lab := range 2 {
+			updates[lab], updates[2+lab] = f.addNoise(f.roundUpdate(last[lab]), 0.1), combineVectors(50, updates[2+lab], 0, nil)
+			if isRefused {
+				expected[lab], expected[2+lab] = ReasonReplay, ReasonNormTooLarge
+			}
+		}
+		f.runRound(updates[:publisherCount], expected)
+	}
+}
+
+func TestCarriedWorkIsNoReplayUntilTheModelMoves(t *testing.T) {
+	for name, restart := range map[string]func(*fixture){
+		"no restart": func(*fixture) {}, "restart": (*fixture).reopenAuditor, "power loss": (*fixture).restartAuditor,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 10)
+			applied, carried := f.runHonestRounds(5)[4], f.generateUpdates()[:3]
+			addWork := func(factor float32) {
+				for lab, update := range f.generateUpdates()[:len(carried)] {
+					carried[lab] = combineVectors(1, carried[lab], factor, update)
+				}
+			}
+			for range 6 {
+				addWork(1)
+				f.runRound(carried, nil)
+			}
+			restart(f)
+			addWork(0.1)
+			updates := slices.Concat(carried, f.generateUpdates()[len(carried):])
+			// Neither another lab's carried update nor an own applied one is exempt.
+			updates[3], updates[4] = f.addNoise(carried[0], 0.3), f.addNoise(applied[4], 0.1)
+			f.runRound(updates, map[int]Reason{3: ReasonReplay, 4: ReasonReplay})
+
+			updates = f.generateUpdates()
+			updates[0] = f.addNoise(carried[0], 0.1)
+			f.runRound(updates, map[int]Reason{0: ReasonReplay})
+		})
+	}
+}
+
+func TestEpochsThatDifferLittleAreNoReplays(t *testing.T) {
+	f := newFixture(t, 10)
+	epoch := f.roundUpdate(f.generateUpdates()[0])
+	f.runRounds(10, func() [][]float32 {
+		updates := f.generateUpdates()
+		updates[0] = combineVectors(1, epoch, 0.18, updates[0])
+		return updates
+	})
+	updates := f.generateUpdates()
+	updates[0] = f.addNoise(epoch, 0.18)
+	f.runRound(updates, map[int]Reason{0: ReasonReplay})
+}

@@ -1,0 +1,200 @@
+package audit
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"math"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/wire"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// The file samples-ROUND has the samples and flags of one round's sources, and the file state what the history has beside its rounds.
+// Each ends with the CRC-32 of its round's record in the sketch log and of its contents, so it is valid for no other record.
+// They are not synced. After a power loss a node has only the sketches, as it does of old rounds.
+const (
+	sampleFilePrefix = "samples-"
+	stateFileName    = "state"
+	sampledBlockSize = 32
+)
+
+// sampleFiles stores the parts of a history that the sketch log lacks, so that a restart changes no verdict.
+type sampleFiles struct{ options Options }
+
+func formatSampleFileName(round uint64) string {
+	return fmt.Sprintf("%s%020d", sampleFilePrefix, round)
+}
+
+func computeFileChecksum(record roundRecord, contents []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(encodeRoundRecord(record)), crc32.IEEETable, contents)
+}
+
+// saveHistory stores the last round of h, and deletes the samples that h has dropped. The audit works without them, so it only logs a failure.
+func (f sampleFiles) saveHistory(h history) {
+	last, isRetained := h.rounds[len(h.rounds)-1], map[string]bool{}
+	for _, record := range h.rounds {
+		isRetained[formatSampleFileName(record.round)] = record.hasSamples()
+	}
+	names, err := f.options.FS.ReadDir(f.options.Directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, sampleFilePrefix) && !isRetained[name] {
+			err = errors.Join(err, f.options.FS.RemoveAll(path.Join(f.options.Directory, name)))
+		}
+	}
+	err = errors.Join(err, f.writeFile(formatSampleFileName(last.round), last, encodeSamples(last)), f.writeFile(stateFileName, last, encodeState(h)))
+	if err != nil {
+		f.options.Logger.Warn("the audit's samples are not stored", "round", last.round, "error", err)
+	}
+}
+
+func (f sampleFiles) writeFile(name string, record roundRecord, contents signing.Message) error {
+	file, err := f.options.FS.OpenFile(path.Join(f.options.Directory, name), os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(contents.Uint32(computeFileChecksum(record, contents)), 0)
+	return errors.Join(err, file.Close())
+}
+
+// restoreHistory adds the valid files to a history that has only its sketches.
+func (f sampleFiles) restoreHistory(h *history) {
+	for index, record := range h.rounds {
+		f.readFile(formatSampleFileName(record.round), record, func(data []byte) error { return decodeSamples(data, &h.rounds[index]) })
+	}
+	if len(h.rounds) > 0 {
+		f.readFile(stateFileName, h.rounds[len(h.rounds)-1], func(data []byte) error { return decodeState(data, h) })
+	}
+}
+
+func (f sampleFiles) readFile(name string, record roundRecord, decode func([]byte) error) {
+	data, err := store.ReadFile(f.options.FS, path.Join(f.options.Directory, name))
+	if end := len(data) - crc32.Size; err == nil && end >= 0 && binary.BigEndian.Uint32(data[end:]) == computeFileChecksum(record, data[:end]) {
+		err = decode(data[:end])
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.options.Logger.Warn("ignoring an audit history file", "name", name, "error", err)
+	}
+}
+
+func appendFlag(data signing.Message, flag bool) signing.Message {
+	if flag {
+		return data.Uint8(1)
+	}
+	return data.Uint8(0)
+}
+
+func appendSample(data signing.Message, values sample) signing.Message {
+	data = slices.Grow(data, 4+len(values)*sampledBlockSize).Uint32(uint32(len(values)))
+	for _, block := range values {
+		data = data.Uint64(block.planes[0]).Uint64(block.planes[1]).Uint64(block.planes[2])
+		data = data.Uint32(math.Float32bits(block.scale)).Uint32(math.Float32bits(block.weight))
+	}
+	return data
+}
+
+func readSample(reader *wire.Reader) sample {
+	values := make(sample, reader.Count(sampledBlockSize))
+	for index := range values {
+		planes := [3]uint64{reader.Uint64(), reader.Uint64(), reader.Uint64()}
+		values[index] = sampledBlock{planes, math.Float32frombits(reader.Uint32()), math.Float32frombits(reader.Uint32())}
+	}
+	return values
+}
+
+func encodeSamples(record roundRecord) signing.Message {
+	data := signing.Message{historyVersion}
+	for _, update := range record.sources {
+		data = appendSample(appendFlag(appendFlag(data, update.isAccepted), update.isOpposed), update.sample)
+	}
+	return data
+}
+
+// decodeSamples leaves record unchanged on an error.
+func decodeSamples(data []byte, record *roundRecord) error {
+	reader, sources := wire.NewReader(data), slices.Clone(record.sources)
+	reader.Version(historyVersion)
+	for index := range sources {
+		sources[index].isAccepted, sources[index].isOpposed, sources[index].sample = reader.Uint8() != 0, reader.Uint8() != 0, readSample(reader)
+	}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("decode audit samples: %w", err)
+	}
+	record.sources = sources
+	return nil
+}
+
+func encodeState(h history) signing.Message {
+	data := signing.Message{historyVersion}.Uint32(uint32(len(h.momentum)))
+	for _, values := range h.momentum {
+		data = appendSample(data, values)
+	}
+	data = data.Uint32(uint32(len(h.innovations)))
+	for _, peer := range h.innovations {
+		data = appendSample(data.Uint32(uint32(peer.participant)).Uint32(math.Float32bits(peer.weight)), peer.innovation)
+	}
+	data = data.Uint32(uint32(len(h.pieces)))
+	for key, pieces := range h.pieces {
+		data = data.Uint32(uint32(key.participant)).Uint8(key.stripe).Uint32(uint32(len(pieces)))
+		for _, piece := range pieces {
+			data = data.Uint64(piece.round)
+			for _, word := range piece.sketch {
+				data = data.Uint64(word)
+			}
+		}
+	}
+	data = data.Uint32(uint32(len(h.exclusions)))
+	for participant, last := range h.exclusions {
+		data = appendFlag(data.Uint32(uint32(participant)).Uint64(last.conflictRound).Uint64(last.minRounds), last.isActive)
+	}
+	data = data.Uint32(uint32(len(h.commonDataLabs)))
+	for participant := range h.commonDataLabs {
+		data = data.Uint32(uint32(participant))
+	}
+	return data
+}
+
+// decodeState keeps h.rounds, and leaves h unchanged on an error.
+func decodeState(data []byte, h *history) error {
+	reader, state := wire.NewReader(data), newHistory()
+	readParticipant := func() genesis.Participant { return genesis.Participant(reader.Uint32()) }
+	reader.Version(historyVersion)
+	for range reader.Count(4) {
+		state.momentum = append(state.momentum, readSample(reader))
+	}
+	for range reader.Count(12) {
+		participant, weight, innovation := readParticipant(), math.Float32frombits(reader.Uint32()), readSample(reader)
+		state.innovations = append(state.innovations, reference{participant, innovation, weight, innovation.computeEnergies()})
+	}
+	for range reader.Count(9) {
+		key := pieceKey{readParticipant(), reader.Uint8()}
+		for range reader.Count(8 + 8*pieceSketchWords) {
+			piece := earlierPiece{round: reader.Uint64()}
+			for word := range piece.sketch {
+				piece.sketch[word] = reader.Uint64()
+			}
+			state.pieces[key] = append(state.pieces[key], piece)
+		}
+	}
+	for range reader.Count(21) {
+		participant := readParticipant()
+		state.exclusions[participant] = exclusion{reader.Uint64(), reader.Uint64(), reader.Uint8() != 0}
+	}
+	for range reader.Count(4) {
+		state.commonDataLabs[readParticipant()] = true
+	}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("decode audit state: %w", err)
+	}
+	state.rounds = h.rounds
+	*h = state
+	return nil
+}
