@@ -69,34 +69,38 @@ func (r *Round) encodeChunks(batch []update.ChunkID) []byte {
 	return message
 }
 
-// ReceiveChunks verifies and stores the expected chunks of one message, on the connection's goroutine, and releases
-// message. An error means that the peer is faulty.
-func (s *Store) ReceiveChunks(peer genesis.Participant, message []byte) error {
+// ReceiveMessage verifies and stores the expected chunks of one message, on the connection's goroutine, and releases
+// message. usefulBytes is the size of the chunks that it lacked. An error means that the peer is faulty.
+func (s *Store) ReceiveMessage(peer genesis.Participant, message []byte) (usefulBytes int, err error) {
 	defer transport.ReleaseBuffer(message)
 	if len(message) < roundPrefixBytes {
-		return fmt.Errorf("chunk message has %d bytes", len(message))
+		return 0, fmt.Errorf("chunk message has %d bytes", len(message))
 	}
 	r := s.round.Load()
 	if r == nil || r.Round != binary.BigEndian.Uint64(message) {
-		return nil
+		return 0, nil
 	}
-	if err := r.runIfOpen(func() error { return r.receiveFrames(peer, message[roundPrefixBytes:]) }); !errors.Is(err, ErrClosed) {
+	err = r.runIfOpen(func() (err error) {
+		usefulBytes, err = r.receiveFrames(peer, message[roundPrefixBytes:])
 		return err
+	})
+	if errors.Is(err, ErrClosed) {
+		return 0, nil
 	}
-	return nil
+	return usefulBytes, err
 }
 
-func (r *Round) receiveFrames(peer genesis.Participant, data []byte) error {
+func (r *Round) receiveFrames(peer genesis.Participant, data []byte) (usefulBytes int, _ error) {
 	var arrivals []Arrival
 	var frames []update.Frame
 	var roots []signing.Hash
 	for len(data) > 0 {
 		frame, rest, err := r.CutFrame(data)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if len(arrivals) == maxFramesPerMessage {
-			return fmt.Errorf("message has more than %d chunks", maxFramesPerMessage)
+			return 0, fmt.Errorf("message has more than %d chunks", maxFramesPerMessage)
 		}
 		id := frame.GetID()
 		isExpected, isStored := r.checkChunk(id)
@@ -104,9 +108,10 @@ func (r *Round) receiveFrames(peer genesis.Participant, data []byte) error {
 		if isExpected && !isStored && !isRepeated {
 			root, err := r.VerifyFrame(frame)
 			if err != nil {
-				return err
+				return 0, err
 			}
 			frames, roots = append(frames, frame), append(roots, root)
+			usefulBytes += len(data) - len(rest)
 		}
 		data, arrivals = rest, append(arrivals, Arrival{peer, id, isExpected})
 	}
@@ -117,7 +122,7 @@ func (r *Round) receiveFrames(peer genesis.Participant, data []byte) error {
 			}
 		})
 	}
-	return nil
+	return usefulBytes, nil
 }
 
 func (r *Round) checkChunk(id update.ChunkID) (isExpected, isStored bool) {

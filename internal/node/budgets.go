@@ -29,7 +29,25 @@ func (n *Node) chargeCall(peer genesis.Participant, cost int) time.Duration {
 	return n.budgets.ChargeCall(n.now(), peer, cost)
 }
 
-// waitForBudget blocks for a result of chargePeer or chargeCall.
+// chargePayload is chargePeer for the payload channel of peer.
+func (n *Node) chargePayload(peer genesis.Participant, usefulBytes, uselessBytes int) time.Duration {
+	n.budgets.Lock()
+	defer n.budgets.Unlock()
+	return n.budgets.ChargePayload(n.now(), peer, usefulBytes, uselessBytes)
+}
+
+// admitInput blocks until an input of peer may be processed, or until ctx ends. charge is chargePeer or chargeCall. cost is
+// charged only once the earlier debt is repaid, so that cancelled calls and closed connections accumulate none.
+func admitInput(ctx context.Context, charge func(genesis.Participant, int) time.Duration, peer genesis.Participant, cost int) error {
+	for delay := charge(peer, 0); delay > 0; delay = charge(peer, 0) {
+		if err := waitForBudget(ctx, delay); err != nil {
+			return err
+		}
+	}
+	return waitForBudget(ctx, charge(peer, cost))
+}
+
+// waitForBudget blocks for the result of a charge.
 func waitForBudget(ctx context.Context, delay time.Duration) error {
 	if delay > 0 {
 		select {

@@ -125,7 +125,7 @@ func (n *Node) serveExplanation(ctx context.Context, caller genesis.Participant,
 	round, participant := reader.Uint64(), genesis.Participant(reader.Uint32())
 	// A request may read a whole round's file, whose size grows with the square of the roster.
 	memberCount := len(n.GetConfig().Members)
-	if err := errors.Join(reader.Finish(), waitForBudget(ctx, n.chargeCall(caller, max(memberCount*memberCount/8, catchup.SignatureCost)))); err != nil {
+	if err := errors.Join(reader.Finish(), admitInput(ctx, n.chargeCall, caller, max(memberCount*memberCount/8, catchup.SignatureCost))); err != nil {
 		return nil, err
 	}
 	record, err := n.findOwnExplanation(ctx, resource.Sender(caller), round, participant)

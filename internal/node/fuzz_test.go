@@ -69,7 +69,7 @@ func FuzzPeerInput(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		resetBudgets()
 		for _, channel := range replica.MessageChannels {
-			running.receiveMessage(1, channel, data)
+			running.receiveMessage(t.Context(), 1, channel, data)
 			resetBudgets()
 		}
 		for index, channel := range replica.CallChannels {

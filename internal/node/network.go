@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
@@ -18,7 +19,9 @@ func (n *Node) openNetwork() (err error) {
 		return err
 	}
 	for _, channel := range replica.MessageChannels {
-		n.host.Handle(channel, func(peer genesis.Participant, data []byte) { n.receiveMessage(peer, channel, data) })
+		n.host.Handle(channel, func(ctx context.Context, peer genesis.Participant, data []byte) {
+			n.receiveMessage(ctx, peer, channel, data)
+		})
 	}
 	for _, channel := range replica.CallChannels {
 		n.host.HandleCall(channel, func(ctx context.Context, peer genesis.Participant, request []byte) ([]byte, error) {
@@ -30,11 +33,7 @@ func (n *Node) openNetwork() (err error) {
 			n.postTask(resource.Sender(peer), 0, func(l *loop) { l.replica.HandleNeighbor(n.now(), peer, purpose, isUp) })
 		})
 	}
-	n.host.Handle(machine.ChannelPayload, func(peer genesis.Participant, message []byte) {
-		if err := n.chunks.ReceiveChunks(peer, message); err != nil {
-			n.rejectInput(peer, machine.ChannelPayload, err)
-		}
-	})
+	n.host.Handle(machine.ChannelPayload, n.receivePayload)
 	serveBlob := n.options.Factory.NewBlobServer(n.models)
 	n.host.HandleCall(machine.ChannelBlob, func(ctx context.Context, peer genesis.Participant, request []byte) ([]byte, error) {
 		if current := n.snapshot.Load(); current != nil {
@@ -51,9 +50,9 @@ func (n *Node) openNetwork() (err error) {
 func (n *Node) getReader() replica.Reader { return replica.Reader{Store: sharedStore{n}} }
 
 // receiveMessage runs on the connection's goroutine, so that signature checks and disk reads for one peer delay only that peer.
-func (n *Node) receiveMessage(peer genesis.Participant, channel machine.Channel, data []byte) {
-	if waitForBudget(n.ctx, n.chargePeer(peer, replica.GetBaseCost(channel, len(data)))) != nil {
-		return // The node is stopping.
+func (n *Node) receiveMessage(ctx context.Context, peer genesis.Participant, channel machine.Channel, data []byte) {
+	if admitInput(ctx, n.chargePeer, peer, replica.GetBaseCost(channel, len(data))) != nil {
+		return // The connection is closed.
 	}
 	input, err := n.getReader().ReadMessage(peer, channel, data)
 	if err != nil {
@@ -66,8 +65,22 @@ func (n *Node) receiveMessage(peer genesis.Participant, channel machine.Channel,
 	n.postTask(resource.Sender(peer), len(data), func(l *loop) { l.replica.Receive(n.now(), input) })
 }
 
+// receivePayload runs on the connection's goroutine. A message's cost is known only once it is processed.
+func (n *Node) receivePayload(ctx context.Context, peer genesis.Participant, message []byte) {
+	if waitForBudget(ctx, n.chargePayload(peer, 0, 0)) != nil {
+		n.chargePayload(peer, 0, len(message))
+		return // The connection is closed.
+	}
+	usefulBytes, err := n.chunks.ReceiveMessage(peer, message)
+	n.chargePayload(peer, usefulBytes, len(message)-usefulBytes)
+	if err != nil {
+		n.chargePayload(peer, 0, resource.InvalidInputCost)
+		n.rejectInput(peer, machine.ChannelPayload, err)
+	}
+}
+
 func (n *Node) serveCall(ctx context.Context, peer genesis.Participant, channel machine.Channel, request []byte) ([]byte, error) {
-	if err := waitForBudget(ctx, n.chargeCall(peer, replica.GetBaseCost(channel, len(request)))); err != nil {
+	if err := admitInput(ctx, n.chargeCall, peer, replica.GetBaseCost(channel, len(request))); err != nil {
 		return nil, err
 	}
 	input, err := n.getReader().ReadRequest(peer, channel, request)
@@ -83,20 +96,25 @@ func (n *Node) receiveReply(call machine.Call, response []byte, err error) {
 	var reply replica.Input
 	if err == nil {
 		if reply, err = n.getReader().ReadReply(call, response); err != nil {
-			n.logger.Warn("invalid reply", "peer", call.Peer, "error", err)
+			n.logger.Warn("invalid reply", "peer", call.Peer, "error", truncateError(err))
 		}
 	}
 	n.postTask(resource.Sender(call.Peer), len(response), func(l *loop) { l.replica.HandleReply(n.now(), call, reply, err) })
 }
 
 func (n *Node) rejectInput(peer genesis.Participant, channel machine.Channel, cause error) {
+	cause = truncateError(cause)
 	n.logger.Warn("invalid message", "peer", peer, "channel", channel, "error", cause)
 	n.chargePeer(peer, resource.InvalidInputCost)
 	n.host.Disconnect(peer, cause)
 }
 
+// truncateError bounds the text of an error that may quote a peer's input.
+func truncateError(err error) error { return fmt.Errorf("%.1000s", err) }
+
 func (n *Node) sendOutput(output *machine.Output) {
 	n.budgets.Lock()
+	n.budgets.SetConfig(n.GetConfig())
 	n.budgets.ApplyOutput(n.now(), output)
 	n.budgets.Unlock()
 	for _, request := range output.Neighbors {

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/transport/tcp"
 )
 
@@ -29,11 +28,6 @@ const (
 
 // queueOverheadBytes is charged for each queued frame, so that a byte limit also bounds the number of frames.
 const queueOverheadBytes = 64
-
-var (
-	frameLimit       = resource.Limit{Rate: MaxMessagesPerSecond, Burst: MaxMessagesPerSecond}
-	controlByteLimit = resource.Limit{Rate: MaxControlBytesPerSecond, Burst: MaxControlBytesPerSecond}
-)
 
 var plaintextPool = sync.Pool{New: func() any { return new([tlsRecordBytes]byte) }}
 
@@ -238,33 +232,30 @@ func (c *connection) readFrames(dispatch func(frame) error) error {
 	case kindBulk:
 		maxBodyBytes = c.host.maxBulkBytes
 	}
-	var frameBudget, byteBudget resource.Bucket
 	var header [frameHeaderBytes]byte
-	for {
+	for delay := c.chargeRead(0, 0); ; {
+		if delay > 0 {
+			c.dispatching.Store(true)
+			select {
+			case <-time.After(delay):
+			case <-c.ctx.Done():
+				return ErrClosed
+			}
+		}
+		c.dispatching.Store(false)
 		f, err := readFrame(c.stream, &header, maxBodyBytes)
 		if err != nil {
+			c.chargeRead(1, len(f.body))
 			return err
 		}
 		c.dispatching.Store(true)
 		c.recordFrame(f, false)
-		now := c.host.getUptime()
-		delay := frameBudget.Charge(now, frameLimit, 1)
-		if c.kind == kindControl {
-			delay = max(delay, byteBudget.Charge(now, controlByteLimit, float64(len(f.body))))
-		}
-		if delay > 0 {
-			select {
-			case <-time.After(delay):
-			case <-c.ctx.Done():
-			}
-		}
-		if c.ctx.Err() != nil {
+		if delay = c.chargeRead(1, c.getReadCost(f)); c.ctx.Err() != nil {
 			return ErrClosed
 		}
 		if err := dispatch(f); err != nil {
 			return err
 		}
-		c.dispatching.Store(false)
 	}
 }
 

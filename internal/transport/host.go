@@ -65,6 +65,8 @@ type peer struct {
 	counters     trafficCounters
 	callSlots    chan struct{}
 	callDialSlot chan struct{}
+	// controlReads is the budget of the control connections, and otherReads that of the bulk and call connections.
+	controlReads, otherReads readBudget
 
 	deliverySlot      chan struct{} // Orders neighbour notifications and control messages. Its holder may block in a handler.
 	notificationMutex sync.Mutex
@@ -234,8 +236,8 @@ func (h *Host) Send(id genesis.Participant, channel Channel, message []byte) boo
 	return l != nil && l.control.enqueue(frame{kind: frameMessage, channel: channel, body: message}, MaxControlQueueBytes)
 }
 
-// SendBulk queues a message on a neighbour's bulk connection. It blocks while the backlog is at least BulkQueueBytes.
-// message must not be modified afterwards; it may be shared between peers.
+// SendBulk queues a message on a neighbour's bulk connection, which only accepts ChannelPayload. It blocks while the
+// backlog is at least BulkQueueBytes. message must not be modified afterwards; it may be shared between peers.
 func (h *Host) SendBulk(ctx context.Context, id genesis.Participant, channel Channel, message []byte) error {
 	if len(message) > h.maxBulkBytes {
 		return fmt.Errorf("%w: bulk message of %d bytes", ErrTooLarge, len(message))

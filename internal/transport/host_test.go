@@ -101,7 +101,7 @@ func TestMessagesArriveInOrderOnBothConnections(t *testing.T) {
 	}
 	received := map[Channel]chan []byte{ChannelGossip: make(chan []byte, 16), ChannelPayload: make(chan []byte, 16)}
 	for channel, queue := range received {
-		first.Handle(channel, func(_ genesis.Participant, message []byte) { queue <- message })
+		first.Handle(channel, func(_ context.Context, _ genesis.Participant, message []byte) { queue <- message })
 	}
 	totalBytes := uint64(0)
 	for _, message := range messages {
@@ -144,7 +144,7 @@ func TestNotificationsAlternateAndBracketMessages(t *testing.T) {
 			}
 			host.Send(peer, ChannelGossip, []byte{map[bool]byte{true: 1}[up]})
 		})
-		host.Handle(ChannelGossip, func(_ genesis.Participant, message []byte) {
+		host.Handle(ChannelGossip, func(_ context.Context, _ genesis.Participant, message []byte) {
 			if message[0] == 1 && isUp[index].Load() {
 				messageCounts[index].Add(1)
 			}
@@ -290,8 +290,8 @@ func TestBlockedBulkConnectionDoesNotBlockControl(t *testing.T) {
 	first, second := connectPair(t, PurposePayload)
 	release, received := make(chan struct{}), make(chan struct{})
 	defer close(release)
-	second.Handle(ChannelPayload, func(genesis.Participant, []byte) { <-release })
-	second.Handle(ChannelGossip, func(genesis.Participant, []byte) { close(received) })
+	second.Handle(ChannelPayload, func(context.Context, genesis.Participant, []byte) { <-release })
+	second.Handle(ChannelGossip, func(context.Context, genesis.Participant, []byte) { close(received) })
 	message := make([]byte, 1<<20)
 	for sentCount, err := 0, error(nil); err == nil || sentCount < 3; {
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
@@ -325,7 +325,7 @@ func TestCallDoesNotWaitBehindAThrottledControlConnection(t *testing.T) {
 	first, second := connectPair(t, PurposePayload)
 	release := make(chan struct{})
 	defer close(release)
-	second.Handle(ChannelGossip, func(genesis.Participant, []byte) { <-release })
+	second.Handle(ChannelGossip, func(context.Context, genesis.Participant, []byte) { <-release })
 	second.HandleCall(ChannelBlob, echoRequest)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
@@ -348,7 +348,7 @@ func TestFullControlQueueClosesTheLink(t *testing.T) {
 	first, second := connectPair(t, PurposeGossip)
 	release := make(chan struct{})
 	defer close(release)
-	second.Handle(ChannelGossip, func(genesis.Participant, []byte) { <-release })
+	second.Handle(ChannelGossip, func(context.Context, genesis.Participant, []byte) { <-release })
 	var wentDown atomic.Bool
 	first.HandleNeighbors(PurposeGossip, func(_ genesis.Participant, up bool) { wentDown.CompareAndSwap(false, !up) })
 	message := make([]byte, MaxMessageBytes)
@@ -493,7 +493,7 @@ func FuzzReadFrame(f *testing.F) {
 func BenchmarkBulkThroughput(b *testing.B) {
 	first, second := connectPair(b, PurposePayload)
 	var pending sync.WaitGroup
-	second.Handle(ChannelPayload, func(genesis.Participant, []byte) { pending.Done() })
+	second.Handle(ChannelPayload, func(context.Context, genesis.Participant, []byte) { pending.Done() })
 	message := make([]byte, 256<<10)
 	b.SetBytes(int64(len(message)))
 	for b.Loop() {

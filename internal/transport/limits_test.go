@@ -1,6 +1,13 @@
 package transport
 
-import "testing"
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
 
 func TestOversizedMessageClosesTheLink(t *testing.T) {
 	first, _ := connectPair(t, PurposeGossip)
@@ -15,4 +22,66 @@ func getLink(first *Host) *link {
 	first.mutex.Lock()
 	defer first.mutex.Unlock()
 	return first.links[1]
+}
+
+func TestBulkConnectionAcceptsOnlyPayloadMessages(t *testing.T) {
+	first, second := connectPair(t, PurposeGossip)
+	var isDelivered atomic.Bool
+	second.Handle(ChannelNode, func(context.Context, genesis.Participant, []byte) { isDelivered.Store(true) })
+	l := getLink(first)
+	if err := first.SendBulk(t.Context(), 1, ChannelNode, nil); err != nil {
+		t.Fatal(err)
+	}
+	waitUntil(t, "the link closes or delivers", func() bool { return l.control.ctx.Err() != nil || isDelivered.Load() })
+	if isDelivered.Load() {
+		t.Error("a message of the node channel was delivered")
+	}
+}
+
+func TestClosingReleasesAWaitingHandler(t *testing.T) {
+	first, second := connectPair(t, PurposeGossip)
+	entered, returned := make(chan struct{}), make(chan struct{})
+	second.Handle(ChannelGossip, func(ctx context.Context, _ genesis.Participant, _ []byte) {
+		close(entered)
+		<-ctx.Done()
+		close(returned)
+	})
+	first.Send(1, ChannelGossip, nil)
+	<-entered
+	second.Disconnect(0, ErrClosed)
+	<-returned
+}
+
+// A slow host only lengthens the time, so this test cannot fail under load.
+func TestUnsolicitedFramesAreThrottled(t *testing.T) {
+	for name, flood := range map[string]struct {
+		frame frame
+		count int
+	}{
+		"responses": {frame{kind: frameResponse, channel: ChannelSync, body: make([]byte, 1<<20)}, 25},
+		"requests":  {frame{kind: frameRequest, channel: ChannelSync, body: make([]byte, MaxRequestBytes)}, 400},
+		"purposes":  {frame{kind: framePurposes, body: purposeState{requested: 1 << PurposeGossip}.encode()}, 50},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first, second := connectPair(t, PurposeGossip)
+			received := make(chan struct{})
+			second.Handle(ChannelPayload, func(context.Context, genesis.Participant, []byte) { close(received) })
+			c, err := first.getBulkConnection(t.Context(), 1)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if flood.frame.kind == framePurposes {
+				c = c.control
+			}
+			start := time.Now()
+			for range flood.count {
+				c.enqueue(flood.frame, 1<<30)
+			}
+			c.enqueue(frame{channel: ChannelPayload}, 1<<30)
+			<-received
+			if elapsed := time.Since(start); elapsed < 400*time.Millisecond {
+				t.Errorf("1.5 times the burst was read in %v, expected at least 0.5 s", elapsed)
+			}
+		})
+	}
 }

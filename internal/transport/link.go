@@ -157,11 +157,15 @@ func (h *Host) dispatchControl(l *link, f frame) error {
 	p := l.control.peer
 	switch f.kind {
 	case frameMessage:
-		p.deliverySlot <- struct{}{}
-		defer func() { <-p.deliverySlot }()
+		select {
+		case p.deliverySlot <- struct{}{}:
+			defer func() { <-p.deliverySlot }()
+		case <-l.control.ctx.Done():
+			return ErrClosed
+		}
 		h.deliverNotifications(p)
 		if l.control.ctx.Err() == nil {
-			h.deliverMessage(p, f)
+			h.deliverMessage(l.control, f)
 		}
 	case frameKeepalive:
 	case frameRequest, frameResponse, frameError, frameCancel:
@@ -198,9 +202,9 @@ func (h *Host) dispatchControl(l *link, f frame) error {
 	return nil
 }
 
-func (h *Host) deliverMessage(p *peer, f frame) {
+func (h *Host) deliverMessage(c *connection, f frame) {
 	if handler := h.handlers[f.channel].Load(); handler != nil {
-		(*handler)(p.id, f.body)
+		(*handler)(c.ctx, c.peer.id, f.body)
 	}
 }
 
@@ -251,7 +255,10 @@ func (h *Host) installBulkConnection(l *link, c *connection) error {
 		if f.kind != frameMessage {
 			return c.dispatchCall(f)
 		}
-		h.deliverMessage(c.peer, f)
+		if f.channel != ChannelPayload {
+			return fmt.Errorf("message of channel %v on the bulk connection", f.channel)
+		}
+		h.deliverMessage(c, f)
 		return nil
 	}, func() {})
 	return nil

@@ -58,14 +58,16 @@ func newStar(t testing.TB, conditions netpath.Conditions, neighborCount int, edi
 			}
 			edit(path, index, options)
 		})
-		host.Handle(ChannelPayload, func(_ genesis.Participant, message []byte) {
+		host.Handle(ChannelPayload, func(_ context.Context, _ genesis.Participant, message []byte) {
 			s.receivedBytes.Add(int64(len(message)))
 			ReleaseBuffer(message)
 		})
-		host.Handle(ChannelGossip, func(peer genesis.Participant, message []byte) { host.Send(peer, ChannelGossip, message) })
+		host.Handle(ChannelGossip, func(_ context.Context, peer genesis.Participant, message []byte) {
+			host.Send(peer, ChannelGossip, message)
+		})
 		s.hosts, neighbors = append(s.hosts, host), append(neighbors, genesis.Participant(index))
 	}
-	s.hosts[0].Handle(ChannelGossip, func(genesis.Participant, []byte) { s.echoes <- struct{}{} })
+	s.hosts[0].Handle(ChannelGossip, func(context.Context, genesis.Participant, []byte) { s.echoes <- struct{}{} })
 	s.hosts[0].SetNeighbors(PurposePayload, neighbors[1:])
 	waitForNeighbors(t, s.hosts[0], PurposePayload, neighbors[1:]...)
 	time.Sleep(8 * conditions.RoundTrip) // The bulk connections and their subflows open.

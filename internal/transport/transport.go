@@ -58,7 +58,8 @@ const (
 	MaxLightClients = 1024
 )
 
-// Limits on messages, queues and rates. Queue and rate limits apply to each connection.
+// Limits on messages, queues and rates. Queue limits apply to each connection. Rate limits apply to a peer's control
+// connections, and separately to all its others, so that a new connection renews none.
 const (
 	// MaxMessageBytes bounds a message passed to Send.
 	MaxMessageBytes = 1 << 20
@@ -74,7 +75,7 @@ const (
 	MaxConcurrentCalls = 16
 	// MaxMessagesPerSecond bounds the frames read; a faster sender is throttled.
 	MaxMessagesPerSecond = 5000
-	// MaxControlBytesPerSecond bounds the control bytes read; a faster sender is throttled.
+	// MaxControlBytesPerSecond bounds the bytes read, except for payloads and awaited responses on other connections; a faster sender is throttled.
 	MaxControlBytesPerSecond = 16 << 20
 	// MaxConnectionsPerSecond bounds the connections accepted from one peer.
 	MaxConnectionsPerSecond = 10
@@ -126,7 +127,8 @@ func (e *RemoteError) Error() string {
 
 // Handler receives a message and owns its bytes. It runs on the connection's reader goroutine, so blocking in it
 // applies back-pressure to that connection only. Handlers for different connections run concurrently.
-type Handler func(peer genesis.Participant, message []byte)
+// ctx ends when the connection closes. A handler that waits must then return, or each reconnection would hold a message.
+type Handler func(ctx context.Context, peer genesis.Participant, message []byte)
 
 // CallHandler answers a call on its own goroutine. ctx ends when the caller cancels or the connection closes.
 // The response must not be modified afterwards.

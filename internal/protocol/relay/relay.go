@@ -44,31 +44,37 @@ type Machine struct {
 	// isFull says that the node forwards proposals. A light node forwards only addresses.
 	isFull    bool
 	neighbors []*neighbor
-	nextTick  time.Duration
-	ready     Ready
+	// addedPeers holds the arguments of AddPeer since the last Tick.
+	addedPeers map[genesis.Participant]bool
+	nextTick   time.Duration
+	ready      Ready
 }
 
 type neighbor struct {
 	id genesis.Participant
 	// unsentChanges holds the digests of the proposals that the neighbour is to be sent.
 	unsentChanges map[signing.Hash]bool
+	// needsAllChanges and needsAllAddresses say that the next Tick sends it all records of that kind.
+	needsAllChanges, needsAllAddresses bool
 	// resentConfig is the argument of the last Resend.
 	resentConfig *genesis.Config
 }
 
 // New returns a Machine without neighbours. tuning may be nil.
 func New(store Store, networkID signing.Hash, tuning *timing.Parameters) *Machine {
-	return &Machine{store: store, networkID: networkID, timing: tuning.Resolve()}
+	return &Machine{store: store, networkID: networkID, timing: tuning.Resolve(), addedPeers: map[genesis.Participant]bool{}}
 }
 
 // SetRole says whether the node is a full node of its new roster.
 func (m *Machine) SetRole(now time.Duration, isFull bool) { m.isFull, m.nextTick = isFull, now }
 
-// AddPeer sends a new neighbour all records.
+// AddPeer sends a new neighbour all records. One that reconnects within an interval waits for the next Tick.
 func (m *Machine) AddPeer(peer genesis.Participant) {
-	added := &neighbor{id: peer, unsentChanges: map[signing.Hash]bool{}}
-	m.neighbors = append(m.neighbors, added)
-	m.sendRecords(added, m.store.ListChanges(), m.store.ListAddressRecords())
+	added := &neighbor{id: peer, unsentChanges: map[signing.Hash]bool{}, needsAllChanges: m.isFull, needsAllAddresses: m.addedPeers[peer]}
+	m.neighbors, m.addedPeers[peer] = append(m.neighbors, added), true
+	if !added.needsAllAddresses {
+		m.sendRecords(added, nil, m.store.ListAddressRecords())
+	}
 }
 
 // RemovePeer removes a neighbour.
@@ -81,8 +87,7 @@ func (m *Machine) RemovePeer(peer genesis.Participant) {
 func (m *Machine) Resend(peer genesis.Participant, config *genesis.Config) {
 	for _, receiver := range m.neighbors {
 		if receiver.id == peer && receiver.resentConfig != config {
-			receiver.resentConfig = config
-			m.sendRecords(receiver, m.store.ListChanges(), m.store.ListAddressRecords())
+			receiver.resentConfig, receiver.needsAllChanges, receiver.needsAllAddresses = config, m.isFull, true
 		}
 	}
 }
@@ -99,8 +104,9 @@ func (m *Machine) Save(now time.Duration) error {
 		m.ready.DiskFailure = err
 		return err
 	}
+	digests := m.computeDigests(changes)
 	for _, receiver := range m.neighbors {
-		m.sendRecords(receiver, changes, addressRecords)
+		m.sendRecords(receiver, digests, addressRecords)
 	}
 	if len(changes) > 0 {
 		m.ready.Changes = append(m.ready.Changes, changes...)
@@ -112,17 +118,34 @@ func (m *Machine) Save(now time.Duration) error {
 // Tick implements machine.Machine. Its interval bounds the cost of a lab that keeps changing its records.
 func (m *Machine) Tick(now time.Duration) {
 	m.nextTick = now + m.timing.MaintenanceInterval
-	_ = m.Save(now) // Ready has the error.
+	isDurable := m.Save(now) == nil // Ready has the error.
+	clear(m.addedPeers)
 	var changes []certificate.Change
+	var digests []signing.Hash
 	for _, receiver := range m.neighbors {
-		if len(receiver.unsentChanges) == 0 {
+		if machine.Take(&receiver.needsAllAddresses) {
+			m.sendRecords(receiver, nil, m.store.ListAddressRecords())
+		}
+		if len(receiver.unsentChanges) == 0 && !receiver.needsAllChanges {
 			continue
 		}
 		if changes == nil {
 			changes = m.store.ListChanges()
+			digests = m.computeDigests(changes)
 		}
-		m.sendChanges(receiver, changes)
+		if isDurable && machine.Take(&receiver.needsAllChanges) {
+			m.sendRecords(receiver, digests, nil)
+		}
+		m.sendChanges(receiver, changes, digests)
 	}
+}
+
+// computeDigests runs once for all neighbours, because faulty full nodes can fill the Store with megabytes of proposals.
+func (m *Machine) computeDigests(changes []certificate.Change) (digests []signing.Hash) {
+	for _, change := range changes {
+		digests = append(digests, change.Digest(m.networkID))
+	}
+	return digests
 }
 
 // GetNextTick implements machine.Machine.
@@ -134,24 +157,24 @@ func (m *Machine) HasReady() bool { return machine.IsPending(&m.ready) }
 // Ready implements machine.Machine.
 func (m *Machine) Ready() Ready { return machine.Take(&m.ready) }
 
-// sendRecords sends addressRecords at once, and changes at the next Tick.
-func (m *Machine) sendRecords(receiver *neighbor, changes []certificate.Change, addressRecords [][]byte) {
+// sendRecords sends addressRecords at once, and the proposals with changeDigests at the next Tick.
+func (m *Machine) sendRecords(receiver *neighbor, changeDigests []signing.Hash, addressRecords [][]byte) {
 	for len(addressRecords) > 0 {
 		batch := catchup.LimitAddressRecords(addressRecords)
 		m.ready.Send(receiver.id, machine.ChannelNode, nodepb.Encode(&nodepb.Message{AddressRecords: batch}))
 		addressRecords = addressRecords[len(batch):]
 	}
 	if m.isFull {
-		for _, change := range changes {
-			receiver.unsentChanges[change.Digest(m.networkID)] = true
+		for _, digest := range changeDigests {
+			receiver.unsentChanges[digest] = true
 		}
 	}
 }
 
-func (m *Machine) sendChanges(receiver *neighbor, changes []certificate.Change) {
+func (m *Machine) sendChanges(receiver *neighbor, changes []certificate.Change, digests []signing.Hash) {
 	message, byteCount, remaining := new(nodepb.Message), 0, map[signing.Hash]bool{}
-	for _, change := range changes {
-		switch digest := change.Digest(m.networkID); {
+	for index, change := range changes {
+		switch digest := digests[index]; {
 		case !receiver.unsentChanges[digest]:
 		case byteCount >= maxChangeBytesPerInterval:
 			remaining[digest] = true

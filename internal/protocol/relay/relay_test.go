@@ -111,3 +111,15 @@ func TestAddressRecordsAreBatchedByBytes(t *testing.T) {
 		t.Errorf("%d records were sent, expected %d", sentCount, recordCount)
 	}
 }
+
+func TestReconnectionsResendRecordsOncePerInterval(t *testing.T) {
+	m, store := newMachineWithPeer(true)
+	store.addressRecords = [][]byte{{1}}
+	for range 100 {
+		m.RemovePeer(1)
+		m.AddPeer(1)
+	}
+	if count := len(machine.Advance(m, 0).Messages); count != 1 {
+		t.Errorf("%d messages were sent, expected 1", count)
+	}
+}

@@ -70,3 +70,10 @@ func (b *Bucket) Charge(now time.Duration, limit Limit, cost float64) time.Durat
 
 // Refund adds amount tokens, up to the capacity.
 func (b *Bucket) Refund(amount float64) { b.spent = max(0, b.spent-amount) }
+
+// LimitDebt forgives the debt that takes longer than maxDelay to repay, and returns the time that the rest takes.
+func (b *Bucket) LimitDebt(now time.Duration, limit Limit, maxDelay time.Duration) time.Duration {
+	b.GetBalance(now, limit)
+	b.spent = min(b.spent, limit.Burst+float64(maxDelay.Seconds()*limit.Rate))
+	return b.GetDelay(now, limit, 0)
+}
