@@ -3,6 +3,7 @@ package consensus
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -22,6 +23,11 @@ func (r *Round) GetSelf() genesis.Creator { return r.self }
 
 // GetTimely returns the participants whose header f+1 deadline events see. The caller must not modify the result.
 func (r *Round) GetTimely() lattice.Bits { return r.schedule.timely }
+
+// IsDeadlineWithin reports whether the own deadline event is still to come, and its timer expires at most margin after now.
+func (r *Round) IsDeadlineWithin(now, margin time.Duration) bool {
+	return !r.schedule.hasMarkedDeadline && r.schedule.timer.IsDue(now+margin)
+}
 
 // GetLayout returns Options.Layout.
 func (r *Round) GetLayout() *availability.Layout { return r.layout }

@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -33,8 +32,6 @@ const (
 	// droppedEventFactor multiplies the length of an event that was verified and never admitted.
 	droppedEventFactor = 8
 )
-
-var errRefused = errors.New("it is refused after invalid input")
 
 // account holds the budgets of one other full node.
 type account struct {

@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"bytes"
-	"errors"
 	"runtime"
 	"slices"
 	"testing"
@@ -84,8 +83,12 @@ func TestSenderOfAnInvalidItemIsRefusedForTheRound(t *testing.T) {
 		if node.Tick(time.Second); err == nil && !slices.Equal(listDisconnected(node.Ready()), []genesis.Participant{1}) {
 			t.Errorf("%s: the sender is not reported", name)
 		}
-		if node.AddPeer(time.Hour, 1); !errors.Is(node.Receive(time.Hour, 1, EncodeBatch(1, &Batch{})), errRefused) {
-			t.Errorf("%s: the sender is accepted again", name)
+		node.Ready()
+		node.AddPeer(time.Hour, 1)
+		n.check(node.Receive(time.Hour, 1, EncodeBatch(1, &Batch{Handshake: Batch_HANDSHAKE_HELLO, Notes: n.signAttestations(1, []int{1})})))
+		node.Tick(2 * time.Hour)
+		if ready := node.Ready(); len(ready.Notes)+len(ready.Messages)+len(ready.Disconnects) > 0 || len(ready.Charges) != 1 {
+			t.Errorf("%s: the sender's next message gives %+v, expected only a charge", name, ready)
 		}
 	}
 	if receipt := n.newNode(0).GetConsensus().AddBatches(0, []dag.Batch{{Source: 1, Envelopes: forgedEvents}})[0]; receipt.Invalid != dag.VerificationBatchSize {

@@ -77,7 +77,10 @@ type stream struct {
 	height    uint32
 	notes     []*SignedNote // notes[i] has sequence i+1. Events stay in the consensus layer.
 	noteBytes int
-	repair    *repair
+	// isFull says that a valid next note has exceeded MaxStreamBytes, so the creator is faulty.
+	isFull   bool
+	repair   *repair
+	delivery delivery
 }
 
 // Statistics counts a round's inbound traffic.
@@ -285,8 +288,12 @@ func (r *Round) appendEvents(events []*dag.Event) {
 		size := r.graph.GetEnvelopeSize(event)
 		if event.FirstBranch && event.Sequence == r.streams[event.Creator].height+1 {
 			r.extendStream(int(event.Creator), size)
+			// No subscription and no repair, which faulty nodes can influence, delays the first hop of a header.
+			isPushed := event.Creator == r.self && len(r.graph.GetBody(event).Headers) > 0
 			for _, p := range r.peers {
-				r.compareChecksum(p, event)
+				if r.compareChecksum(p, event); isPushed {
+					r.markUnsent(p, int(event.Creator))
+				}
 			}
 		} else if !event.FirstBranch {
 			// Neighbours may have to fetch it, and that is no resending.
@@ -299,6 +306,7 @@ func (r *Round) appendEvents(events []*dag.Event) {
 func (r *Round) extendStream(stream, size int) {
 	r.streams[stream].height++
 	r.countItem(size)
+	r.confirmDelivery(stream)
 	creator := stream % r.creatorCount
 	for _, p := range r.peers {
 		if p.subscriptions.Has(genesis.Creator(creator)) {
@@ -330,7 +338,7 @@ func (r *Round) isForked(stream int) bool {
 
 // isClosed reports whether this node needs no further item of a stream. A certified round ignores events.
 func (r *Round) isClosed(stream int) bool {
-	return r.isForked(stream) || stream < r.creatorCount && r.core.GetDecision() != nil
+	return r.streams[stream].isFull || r.isForked(stream) || stream < r.creatorCount && r.core.GetDecision() != nil
 }
 
 // IsStalled reports whether other neighbours might help: no item has arrived for IdleTimeout although the deadline

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -72,7 +73,7 @@ func (r *Round) setUpstream(creator genesis.Creator, p *peer, repaired bool) {
 		p.subscriptionsChanged = true
 		// p may not know the current heights, and would push items that this node holds.
 		for stream := int(creator); stream < len(r.streams); stream += r.creatorCount {
-			if r.getHeldHeight(stream) > 0 {
+			if r.getHeldHeight(stream) > 0 && !r.streams[stream].isFull {
 				p.unrequested.Add(stream)
 			}
 		}
@@ -132,25 +133,57 @@ func (r *Round) updateRepairTimeout() {
 	}
 	slices.Sort(scores)
 	base := r.timing.RepairTimeout()
-	extension := max(base*time.Duration(scores[len(scores)/2])/duplicatesPerStep, r.timing.OverloadDelay(r.core.Load.GetLag(r.now)))
+	extension := r.timing.OverloadDelay(r.core.Load.GetLag(r.now))
+	if !r.isNearDeadline() {
+		extension = max(extension, base*time.Duration(scores[len(scores)/2])/duplicatesPerStep)
+	}
 	r.repairTimeout = base + extension
+}
+
+// isNearDeadline reports whether a header that was confirmed to its lab may have only the margin of that confirmation left
+// to spread. Faulty neighbours can cause duplicates and false claims, so neither may then prolong a repair.
+func (r *Round) isNearDeadline() bool {
+	return r.core.IsDeadlineWithin(r.now, r.timing.ConfirmationMargin()+r.timing.PollInterval)
 }
 
 // duplicatesPerStep is the median duplicateScore that adds one timing.Schedule.RepairTimeout.
 const duplicatesPerStep = 2
 
-// recordDelivery makes p the upstream of a creator if it delivers an item that it was asked to repair (journal/dissemination.md).
+// delivery is the first unverified copy of a stream's next item.
+type delivery struct {
+	source   *peer
+	sequence uint32
+	// isRepair says that source was asked for it.
+	isRepair bool
+}
+
+// recordDelivery takes an unverified item. It counts for its sender only in confirmDelivery.
 func (r *Round) recordDelivery(p *peer, stream int, sequence uint32) {
-	if sequence <= r.getHeldHeight(stream) {
+	s := &r.streams[stream]
+	if held := r.getHeldHeight(stream); sequence <= held {
 		p.duplicateScore = min(p.duplicateScore+1, (timing.MaxRepairScale-1)*duplicatesPerStep)
-	} else {
-		p.failureCount = 0
-		if pending := r.streams[stream].repair; pending != nil && slices.Contains(pending.requested, p) {
-			r.setUpstream(genesis.Creator(stream%r.creatorCount), p, true)
-		}
+	} else if sequence == held+1 && !r.isLinked(s.delivery.source) {
+		s.delivery = delivery{p, sequence, s.repair != nil && slices.Contains(s.repair.requested, p)}
 	}
 	r.recordClaim(p, stream, sequence)
 }
+
+// confirmDelivery takes a stream's newly admitted item. The neighbour that has repaired it becomes the upstream of its
+// creator (journal/dissemination.md). One whose copy was forged is no longer linked.
+func (r *Round) confirmDelivery(stream int) {
+	s := &r.streams[stream]
+	if s.height < s.delivery.sequence {
+		return
+	}
+	if confirmed := machine.Take(&s.delivery); r.isLinked(confirmed.source) {
+		if confirmed.source.failureCount = 0; confirmed.isRepair {
+			r.setUpstream(genesis.Creator(stream%r.creatorCount), confirmed.source, true)
+		}
+	}
+}
+
+// isLinked reports whether p, which may be nil, is still a neighbour.
+func (r *Round) isLinked(p *peer) bool { return p != nil && r.peersByCreator[p.creator] == p }
 
 // discardCompletedRepairs removes leading repairs that need no timeout, so that they cause no tick.
 func (r *Round) discardCompletedRepairs() {
@@ -192,7 +225,22 @@ func (r *Round) advanceRepair(pending *repair) bool {
 	canTakeMore := pending.stream >= r.creatorCount || !r.backlog.IsBehind() && r.backlog.HasCapacity(genesis.Creator(pending.stream))
 	overdue := held < min(pending.target, highest) && canTakeMore
 	pending.target = highest
-	return !overdue || r.requestRepair(pending)
+	return !overdue || r.requestFromAllClaimants(pending) || r.requestRepair(pending)
+}
+
+// requestFromAllClaimants asks the remaining claimants of an event once a request has failed near the deadline, because each
+// faulty neighbour could cost another timeout. It reports whether it has asked one.
+func (r *Round) requestFromAllClaimants(pending *repair) bool {
+	requestCount := len(pending.requested)
+	if requestCount == 0 || pending.stream >= r.creatorCount || !r.isNearDeadline() {
+		return false
+	}
+	for _, p := range r.peers {
+		if p.claimed[pending.stream] > r.getHeldHeight(pending.stream) && !slices.Contains(pending.requested, p) {
+			r.sendRepairRequest(pending, p)
+		}
+	}
+	return len(pending.requested) > requestCount
 }
 
 // repairWindow bounds the events of a leading creator that one repair requests. The node admits only a few of them at a time,
@@ -223,16 +271,20 @@ func (r *Round) requestRepair(pending *repair) bool {
 	if best == nil {
 		return false
 	}
-	pending.requested = append(pending.requested, best)
-	creator := genesis.Creator(pending.stream)
-	if pending.stream < r.creatorCount && best.claimed[pending.stream] > held+repairWindow && r.core.GetGraph().IsLeading(creator) {
-		r.queueFetch(best, dag.BuildRangeRequest(creator, held+1, repairWindow))
+	r.sendRepairRequest(pending, best)
+	return true
+}
+
+func (r *Round) sendRepairRequest(pending *repair, p *peer) {
+	pending.requested = append(pending.requested, p)
+	creator, held := genesis.Creator(pending.stream), r.getHeldHeight(pending.stream)
+	if pending.stream < r.creatorCount && p.claimed[pending.stream] > held+repairWindow && r.core.GetGraph().IsLeading(creator) {
+		r.queueFetch(p, dag.BuildRangeRequest(creator, held+1, repairWindow))
 	} else {
-		best.unrequested.Add(pending.stream)
+		p.unrequested.Add(pending.stream)
 	}
 	r.statistics.RepairRequests++
 	r.scheduleFlush()
-	return true
 }
 
 func (p *peer) isMoreReliable(other *peer) bool {
