@@ -88,7 +88,7 @@ func (r *Round) openFile() error {
 		return err
 	}
 	r.file = &chunkFile{
-		File: store.ZeroUnreadableBlocks(file), slotBytes: r.GetFrameHeaderBytes() + r.ChunkBytes,
+		File: file, slotBytes: r.GetFrameHeaderBytes() + r.ChunkBytes,
 		allocationLock: make(chan struct{}, 1), syncLock: make(chan struct{}, 1),
 	}
 	if err = s.FS.SyncDirectory(s.Directory); err == nil && !isNew {
@@ -113,7 +113,8 @@ func (s *Store) removeFilesBefore(round uint64) error {
 	return err
 }
 
-// recoverChunks indexes the valid slots of the chunk file.
+// recoverChunks indexes the valid slots of the chunk file. Any other read treats an error as a disk failure, which leads
+// here: a chunk is given up only if it is still unreadable then, because the file may have the only copy.
 func (r *Round) recoverChunks() error {
 	size, err := r.file.Size()
 	slotBytes := int64(r.file.slotBytes)
@@ -125,7 +126,7 @@ func (r *Round) recoverChunks() error {
 	parallel.ForEach(int(slotCount), func(slot int) {
 		buffer, offset := getScratch(r.file.slotBytes), int64(slot)*slotBytes
 		defer scratchPool.Put(buffer)
-		count, diskError := r.file.ReadAt(*buffer, offset)
+		count, diskError := store.ZeroUnreadableBlocks(r.file).ReadAt(*buffer, offset)
 		var root signing.Hash
 		frame, _, frameError := r.CutFrame((*buffer)[:count])
 		if frameError == nil {

@@ -123,10 +123,15 @@ func (s *Store) listMissingFiles(round uint64) []fileID {
 		}
 	}
 	for recent := max(base, 1); recent <= round; recent++ {
-		if aggregate, err := s.getCertifiedBlob(fileID{Aggregate, recent}); recent > base && err == nil && !aggregate.Root.IsZero() {
+		aggregate, err := s.getCertifiedBlob(fileID{Aggregate, recent})
+		if err != nil {
+			continue
+		}
+		if recent > base && !aggregate.Root.IsZero() {
 			missing = append(missing, fileID{Aggregate, recent})
 		}
-		if recent%aggregation.CheckpointInterval == 0 {
+		// A rollback or a skip has a checkpoint in place of an aggregate.
+		if recent%aggregation.CheckpointInterval == 0 || aggregate.Root.IsZero() {
 			missing = append(missing, fileID{Checkpoint, recent})
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	budgetPerRound = 0.25
 	// budgetRefillTime adds one checkpoint, also while no round finishes.
 	budgetRefillTime = 10 * time.Minute
+	// reserveRefillTime adds one checkpoint to the reserve, which all full nodes share while a round is stalled.
+	reserveRefillTime = 10 * time.Second
 	// minBudgetUnit stands for a smaller checkpoint, whose responses consist mostly of overhead.
 	minBudgetUnit = 16 << 20
 
@@ -25,7 +27,10 @@ const (
 	maxTrackedChunks = 256
 )
 
-var budgetLimit = resource.Every(budgetRefillTime, budgetCapacity)
+var (
+	budgetLimit  = resource.Every(budgetRefillTime, budgetCapacity)
+	reserveLimit = resource.Every(reserveRefillTime, 1)
+)
 
 var errOverBudget = errors.New("the caller has exceeded its budget for blobs")
 
@@ -38,6 +43,9 @@ type chunkID struct {
 type budgets struct {
 	mutex sync.Mutex
 	peers map[genesis.Participant]*budget
+	// reserve pays for the peers whose own budget is spent. Its times count from createdAt.
+	reserve   resource.Bucket
+	createdAt time.Time
 }
 
 type budget struct {
@@ -46,17 +54,20 @@ type budget struct {
 	createdAt time.Time
 	age       time.Duration
 	round     uint64
+	// usesReserve says that the last request was admitted on the reserve.
+	usesReserve bool
 
 	windowStart  time.Time
 	repeatCounts map[chunkID]int
 }
 
-// admit reports whether peer may be sent chunk now, when certifiedRound is the node's last.
-func (b *budgets) admit(now time.Time, certifiedRound uint64, peer genesis.Participant, chunk chunkID) bool {
+// admit reports whether peer may be sent chunk now, when certifiedRound is the node's last. mayUseReserve says
+// that a stalled round may be waiting for peer, whose earlier downloads a crash may have discarded.
+func (b *budgets) admit(now time.Time, certifiedRound uint64, peer genesis.Participant, chunk chunkID, mayUseReserve bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.peers == nil {
-		b.peers = map[genesis.Participant]*budget{}
+		b.peers, b.createdAt = map[genesis.Participant]*budget{}, now
 	}
 	if b.peers[peer] == nil {
 		b.peers[peer] = &budget{createdAt: now}
@@ -68,7 +79,9 @@ func (b *budgets) admit(now time.Time, certifiedRound uint64, peer genesis.Parti
 	if now.Sub(own.windowStart) >= repeatWindow {
 		own.windowStart, own.repeatCounts = now, map[chunkID]int{}
 	}
-	return own.checkpoints.GetBalance(own.age, budgetLimit) > 0 && own.repeatCounts[chunk] < maxRepeats
+	hasBalance := own.checkpoints.GetBalance(own.age, budgetLimit) > 0
+	own.usesReserve = !hasBalance && mayUseReserve && b.reserve.GetBalance(now.Sub(b.createdAt), reserveLimit) > 0
+	return (hasBalance || own.usesReserve) && own.repeatCounts[chunk] < maxRepeats
 }
 
 // charge counts an admitted response of byteCount bytes.
@@ -76,7 +89,11 @@ func (b *budgets) charge(peer genesis.Participant, chunk chunkID, byteCount int,
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	own := b.peers[peer]
-	own.checkpoints.Charge(own.age, budgetLimit, convertToBudgetUnits(int64(byteCount), checkpointBytes))
+	if cost := convertToBudgetUnits(int64(byteCount), checkpointBytes); own.usesReserve {
+		b.reserve.Charge(own.createdAt.Add(own.age).Sub(b.createdAt), reserveLimit, cost)
+	} else {
+		own.checkpoints.Charge(own.age, budgetLimit, cost)
+	}
 	if len(own.repeatCounts) < maxTrackedChunks || own.repeatCounts[chunk] > 0 {
 		own.repeatCounts[chunk]++
 	}

@@ -36,7 +36,7 @@ func TestBlobBudgets(t *testing.T) {
 			if step.isRepeated {
 				chunk.index = 0
 			}
-			if b.admit(start.Add(step.elapsed), step.round, step.peer, chunk) {
+			if b.admit(start.Add(step.elapsed), step.round, step.peer, chunk, false) {
 				b.charge(step.peer, chunk, aggregation.ChunkBytes, checkpointChunks*aggregation.ChunkBytes)
 				servedCount++
 			}
@@ -44,5 +44,25 @@ func TestBlobBudgets(t *testing.T) {
 		if servedCount != step.expectedCount {
 			t.Errorf("%s: served %d chunks, expected %d", step.name, servedCount, step.expectedCount)
 		}
+	}
+}
+
+func TestFullNodesShareOneReserveWhileARoundIsStalled(t *testing.T) {
+	const checkpointChunks = 1024
+	var b budgets
+	start := time.Now()
+	countServed := func(peer genesis.Participant, elapsed time.Duration, isStalled bool) (count int) {
+		for ; b.admit(start.Add(elapsed), 7, peer, chunkID{index: count}, isStalled); count++ {
+			b.charge(peer, chunkID{index: count}, aggregation.ChunkBytes, checkpointChunks*aggregation.ChunkBytes)
+		}
+		return count
+	}
+	countServed(1, 0, false)
+	countServed(2, 0, false)
+	if first, second := countServed(1, 0, true), countServed(2, 0, true); first != checkpointChunks || second != 0 {
+		t.Errorf("the reserve served %d and %d chunks, expected %d and 0", first, second, checkpointChunks)
+	}
+	if count := countServed(2, reserveRefillTime, true); count < checkpointChunks || count > checkpointChunks*11/10 {
+		t.Errorf("the refilled reserve served %d chunks, expected about %d", count, checkpointChunks)
 	}
 }
