@@ -19,6 +19,7 @@ from pretrained import create_language_model, export_directory
 from ranks import start_ranks
 from regression import INITIAL, Job, compute_loss, evaluate_model
 from support import STEP_COUNT, StartNetwork, flatten_weights, run_labs, start_thread
+from test_end_states import approve_change, start_round, wait_until_agreed
 from test_stacks import run_script
 
 import jinhollow
@@ -68,6 +69,47 @@ def test_lightning_reports_and_keeps_only_certified_weights(start_network: Start
     assert torch.equal(flatten_weights(module.model), flatten_weights(client.get_weights(1)))
     reported = {entry["round"]: entry.get("validation_loss") for entry in client.get_json("/v1/losses")}
     assert reported == {1: pytest.approx(evaluate_model(module.model))}
+
+
+class SwappingCallback(lightning.Callback):
+    """Validates other weights than the trained ones, as weight averaging does."""
+
+    def on_validation_epoch_start(self, trainer: lightning.Trainer, pl_module: lightning.LightningModule) -> None:
+        for parameter in pl_module.parameters():
+            parameter.data.neg_()
+
+    on_validation_epoch_end = on_validation_epoch_start
+
+
+@pytest.mark.parametrize("swaps_weights", [False, True])
+def test_lightning_stops_at_end_of_run_and_reports_no_other_weights(
+    start_network: StartNetwork, binary: Path, swaps_weights: bool
+) -> None:
+    nodes, module, batches = start_network(INITIAL), RegressionModule(), torch.utils.data.DataLoader(range(1))
+    approve_change(binary, nodes[:3], "roster", "propose", "--set=state=ended")
+    wait_until_agreed(nodes)
+    client, others = nodes[3].create_client(), start_round(nodes[:3], 1)
+    trainer = lightning.Trainer(
+        accelerator="cpu",
+        min_steps=50,
+        max_epochs=1,
+        val_check_interval=10,
+        num_sanity_val_steps=0,
+        callbacks=[
+            jinhollow.lightning.LabCallback(client=client, steps_per_round=10),
+            *[SwappingCallback()] * swaps_weights,
+        ],
+        logger=False,
+        enable_checkpointing=False,
+        enable_progress_bar=False,
+    )
+    trainer.fit(module, torch.utils.data.DataLoader(range(100)), batches)
+    others.result()
+    certified_loss = evaluate_model(module.model)
+    module.model.load_state_dict(INITIAL.state_dict())
+    trainer.validate(module, batches, verbose=False)
+    reported = [entry["validation_loss"] for entry in client.get_json("/v1/losses") if "validation_loss" in entry]
+    assert (reported, trainer.global_step) == ([] if swaps_weights else [pytest.approx(certified_loss)], 11)
 
 
 def run_trainer(directory: Path, index: int) -> tuple[torch.Tensor, float]:

@@ -142,7 +142,11 @@ def assign_data(model: nn.Module, saved: nn.Module, _: Path) -> None:
         parameter.data = value.data
 
 
-@pytest.mark.parametrize("load_weights", [load_distributed_checkpoint, copy_data, assign_data])
+def copy_first_layer(model: nn.Module, saved: nn.Module, directory: Path) -> None:
+    copy_data(model[0], saved[0], directory)
+
+
+@pytest.mark.parametrize("load_weights", [load_distributed_checkpoint, copy_data, assign_data, copy_first_layer])
 def test_checkpoint_loaded_in_place_is_replaced_by_certified_weights(
     start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture, load_weights: Callable[..., None]
 ) -> None:
@@ -175,6 +179,24 @@ def test_changes_by_training_loop_keep_progress(start_network: StartNetwork) -> 
                     edit_parameter(parameter)
         lab.abort()
         assert restored_steps in ([], [2])
+
+
+def test_rare_changes_of_one_tensor_keep_progress(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture
+) -> None:
+    client = start_network(INITIAL)[0].create_client()
+    for edit_parameter in [
+        lambda parameter: parameter.clamp_(-0.001, 0.002),
+        lambda parameter: parameter.div_(parameter.norm(dim=1, keepdim=True) / 3),
+        lambda parameter: parameter.mul_(parameter.abs() > parameter.abs().quantile(0.97)),
+    ]:
+        job = Job()
+        lab = job.open_lab(client)
+        job.run_steps(30)
+        edit_parameter(job.model[2].weight.data)
+        job.run_steps(2)
+        lab.abort()
+        assert "overwritten" not in caplog.text
 
 
 def test_idle_last_optimizer_does_not_stop_publishing(start_network: StartNetwork) -> None:

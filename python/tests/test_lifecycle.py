@@ -1,6 +1,7 @@
 """No finished work is dropped needlessly, and reported losses are those of certified models."""
 
 import json
+import math
 import subprocess
 import time
 from collections.abc import Callable
@@ -183,5 +184,27 @@ def test_shards_partition_data_among_members_that_train() -> None:
     members = [{}, {"removed": True}, {"weight": 0}, {"weight": 8}, {}]
     shards = [compute_shard(members, participant) for participant in (0, 3, 4)]
     assert [shard.select_items(list(range(7))) for shard in shards] == [[0, 3, 6], [1, 4], [2, 5]]
-    with pytest.raises(jinhollow.LabRemovedError, match="weight 0"):
-        compute_shard(members, 2)
+
+
+def test_lab_of_weight_zero_has_no_shard(start_network: StartNetwork) -> None:
+    client = start_network(INITIAL, lab_count=5, extra_scenario='[[host]]\nnodes = "4"\nweight = 0')[4].create_client()
+    for start_lab in (jinhollow.get_shard, Job().open_lab):
+        with pytest.raises(jinhollow.LabRemovedError, match="weight 0"):
+            start_lab(client)
+
+
+def test_error_in_evaluate_keeps_local_progress(start_network: StartNetwork) -> None:
+    def evaluate(_: nn.Module, round_number: int) -> None:
+        if round_number >= first_round:
+            raise MemoryError("injected")
+
+    client, job, alone = start_network(INITIAL, round_seconds=2)[0].create_client(), Job(), Job()
+    first_round = math.inf
+    lab = job.open_lab(client, steps_per_round=10, evaluate=evaluate)
+    first_round, step_count = lab.round, 0
+    with pytest.raises(MemoryError):
+        while step_count := step_count + 1:
+            job.run_steps(1)
+    lab.abort()
+    alone.run_steps(step_count)
+    assert torch.equal(flatten_weights(job.model), flatten_weights(alone.model))

@@ -4,6 +4,7 @@ import copy
 from pathlib import Path
 
 import pytest
+import safetensors.torch
 import torch
 from ranks import start_ranks
 from regression import INITIAL, Job, evaluate_model
@@ -26,14 +27,20 @@ def fail_on_rank_zero(*_: object) -> None:
         raise MemoryError("injected")
 
 
+def fail_on_rank_one(*_: object) -> None:
+    if distributed.get_rank() == 1:
+        raise MemoryError("injected")
+
+
 def run_cases() -> jinhollow.Shard:
     distributed.init_process_group("gloo")
     distributed.new_group([0])  # The ranks have now created different numbers of groups.
     job = create_job()
     with pytest.raises(jinhollow.UnsupportedError, match="join"), job.open_lab(None), job.model.join():
         job.run_steps(3 + distributed.get_rank())
-    with pytest.raises(Exception, match="injected"):
-        create_job().open_lab(None, evaluate=fail_on_rank_zero)
+    for evaluate in (fail_on_rank_zero, fail_on_rank_one):
+        with pytest.raises(Exception, match="injected"):
+            create_job().open_lab(None, evaluate=evaluate)
     for name in ("load_tensor", "copy_to_snapshot", "publish_snapshot"):
         with pytest.MonkeyPatch.context() as patch, pytest.raises(Exception, match="injected"):
             patch.setattr(Leader, name, fail_on_rank_zero)
@@ -50,3 +57,25 @@ def run_cases() -> jinhollow.Shard:
 def test_every_rank_gets_each_failure_and_the_shard(start_network: StartNetwork, tmp_path: Path) -> None:
     with start_ranks(start_network(INITIAL)[2], tmp_path, 2, run_cases) as wait_for_ranks:
         assert wait_for_ranks() == [(2, 4), (2, 4)]
+
+
+def create_model_with_buffer() -> nn.Module:
+    model = copy.deepcopy(INITIAL)
+    model.register_buffer("projection", torch.randn(8))
+    return model
+
+
+def load_sharded_buffer() -> torch.Tensor:
+    distributed.init_process_group("gloo")
+    model = fsdp.fully_shard(create_model_with_buffer(), mesh=distributed.init_device_mesh("cpu", (2,)))
+    with jinhollow.Lab(model, torch.optim.Adam(model.parameters())) as lab:
+        evaluate_model(model)  # The parameters stay gathered.
+        assert lab.has_certified_weights
+    return model.projection
+
+
+def test_every_rank_gets_buffer_that_is_listed_as_trained(start_network: StartNetwork, tmp_path: Path) -> None:
+    initial, path = create_model_with_buffer(), tmp_path / "state.safetensors"
+    safetensors.torch.save_file(initial.state_dict(), path)
+    with start_ranks(start_network(path)[0], tmp_path, 2, load_sharded_buffer) as wait_for_ranks:
+        assert [torch.equal(buffer, initial.projection) for buffer in wait_for_ranks()] == [True, True]

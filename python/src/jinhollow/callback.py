@@ -29,7 +29,7 @@ class CallbackLab(Lab):
 
     def restore_certified_weights(self) -> None:
         """After close(), undo the framework's own changes of the weights, such as loading its best checkpoint."""
-        if not self.has_certified_weights:
+        if not self._has_loaded_certified_weights:
             return
         self._replicas.reshard()
         if self._call_leader(Leader.find_changed_tensor):

@@ -8,7 +8,7 @@ import urllib.request
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, fields
-from http.client import HTTPResponse
+from http.client import HTTPException, HTTPResponse
 from typing import Any, cast
 
 from jinhollow.encoding import EncodedUpdate, read_tensors
@@ -39,6 +39,23 @@ class Status:
     upload_problem: str = ""
     seconds_to_publish: float = 0
     recent_rounds: Sequence[Any] = ()
+    decided_round: int = 0
+    membership: str = "member"
+    weight: int = 1
+    key_refused: bool = False
+
+
+def _check_header(response: HTTPResponse) -> None:
+    """Raise HTTPException if the connection has closed inside the header, which http.client takes for its end."""
+    if response.length is None and not response.chunked and not response.peek(1):
+        raise HTTPException(f"the response with status {response.status} ends inside its header")
+
+
+def _decode_json(body: bytes) -> Any:
+    try:
+        return json.loads(body)
+    except ValueError as error:
+        raise HTTPException(f"the response is cut or is not JSON: {body[:80]!r}") from error
 
 
 class Client:
@@ -114,7 +131,7 @@ class Client:
 
     def publish_update(self, round_number: int, update: Body) -> str:
         """Publish base minus trained weights as safetensors, and return the payload hash. A retry is idempotent."""
-        result = json.loads(self._send("PUT", f"/v1/rounds/{round_number}/update", update, _MAX_HELD_SECONDS))
+        result = _decode_json(self._send("PUT", f"/v1/rounds/{round_number}/update", update, _MAX_HELD_SECONDS))
         self.held_seconds[round_number] = result.get("held_seconds", 0)
         return str(result["payload_hash"])
 
@@ -127,7 +144,7 @@ class Client:
 
     def get_json(self, path: str, wait: float = 0) -> Any:
         """Return the decoded response of GET `path`."""
-        return json.loads(self._send("GET", path, wait=wait))
+        return _decode_json(self._send("GET", path, wait=wait))
 
     def _send(self, method: str, path: str, body: Body | None = None, wait: float = 0) -> bytes:
         with self._open(method, path, body, wait) as response:
@@ -141,13 +158,16 @@ class Client:
         request.add_unredirected_header("Authorization", f"Bearer {self._token}")
         try:
             with self._opener.open(request, timeout=_SOCKET_TIMEOUT_SECONDS + wait) as response:
+                _check_header(response)
                 yield response
         except urllib.error.HTTPError as error:
             with error:
-                text = error.read().decode(errors="replace")
+                _check_header(cast(HTTPResponse, error.fp))
+                content = error.read()
             if error.headers.get_content_type() != "application/json":
-                raise ApiError(error.code, "unknown", f"{method} {request.full_url}: {text.strip()[:200]}") from None
-            document = json.loads(text)
+                text = content.decode(errors="replace").strip()[:200]
+                raise ApiError(error.code, "unknown", f"{method} {request.full_url}: {text}") from None
+            document = _decode_json(content)
             raise ApiError(error.code, document["code"], document["message"]) from None
         except OSError as error:
             error.add_note(f"The request was {method} {request.full_url}.")

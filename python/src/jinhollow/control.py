@@ -36,21 +36,21 @@ class ControlGroup:
             timeout = distributed.default_pg_timeout
             self._backend = distributed.ProcessGroupGloo(store, group.rank(), group.size(), timeout)
 
-    def broadcast_integers(self, values: list[int]) -> list[int]:
-        """Return the leader's `values`, which have the same length on every rank."""
+    def broadcast_integers(self, values: list[int], root_rank: int = 0) -> list[int]:
+        """Return the `values` of `root_rank`, which have the same length on every rank."""
         if self._backend is None:
             return values
-        return self._broadcast(torch.tensor(values, dtype=torch.int64, device="cpu")).tolist()
+        return self._broadcast(torch.tensor(values, dtype=torch.int64, device="cpu"), root_rank).tolist()
 
-    def broadcast_object(self, value: _Value) -> _Value:
-        """Return the leader's `value`."""
+    def broadcast_object(self, value: _Value, root_rank: int = 0) -> _Value:
+        """Return the `value` of `root_rank`."""
         if self._backend is None:
             return value
         encoded = bytearray(pickle.dumps(value))
-        (byte_count,) = self.broadcast_integers([len(encoded)])
-        if not self.is_leader:
+        (byte_count,) = self.broadcast_integers([len(encoded)], root_rank)
+        if self._backend.rank() != root_rank:
             encoded = bytearray(byte_count)
-        self._broadcast(torch.frombuffer(encoded, dtype=torch.uint8))
+        self._broadcast(torch.frombuffer(encoded, dtype=torch.uint8), root_rank)
         received: _Value = pickle.loads(encoded)
         return received
 
@@ -69,17 +69,27 @@ class ControlGroup:
         value: _Value = received
         return value
 
-    def raise_on_all_ranks(self, error: Exception | None) -> NoReturn:
-        """Raise `error` on rank 0, and its equivalent on the other ranks, which pass None."""
+    def raise_if_any_rank_failed(self, error: Exception | None) -> None:
+        """Call raise_on_all_ranks if any rank passes an exception."""
+        failed_rank = 0 if error else -1
+        if self._backend is not None:
+            ranks = torch.tensor([self._backend.rank() if error else -1], dtype=torch.int64, device="cpu")
+            self._backend.allreduce([ranks], distributed.ReduceOp.MAX).wait()
+            failed_rank = int(ranks)
+        if failed_rank >= 0:
+            self.raise_on_all_ranks(error, failed_rank)
+
+    def raise_on_all_ranks(self, error: Exception | None, root_rank: int = 0) -> NoReturn:
+        """Raise `error`, and on the ranks that pass None the equivalent of that of `root_rank`."""
         is_picklable = type(error).__module__ == errors.__name__
-        received = self.broadcast_object(error if error and is_picklable else RuntimeError(repr(error)))
+        received = self.broadcast_object(error if error and is_picklable else RuntimeError(repr(error)), root_rank)
         if error:
             raise error
-        received.add_note("Raised because the jinhollow.Lab of rank 0 failed.")
+        received.add_note(f"Raised because the jinhollow.Lab of rank {root_rank} failed.")
         raise received
 
-    def _broadcast(self, message: torch.Tensor) -> torch.Tensor:
+    def _broadcast(self, message: torch.Tensor, root_rank: int) -> torch.Tensor:
         options = distributed.BroadcastOptions()
-        options.rootRank = options.rootTensor = 0
+        options.rootRank, options.rootTensor = root_rank, 0
         self._backend.broadcast([message], options).wait()
         return message

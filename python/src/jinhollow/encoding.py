@@ -7,6 +7,7 @@ training thread (journal/pytorch-client.md).
 import io
 import json
 import math
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from http.client import IncompleteRead
 from typing import Any
@@ -44,6 +45,8 @@ class EncodedUpdate:
         encoded += b" " * (-len(encoded) % _LENGTH_BYTES)
         self._prefix = len(encoded).to_bytes(_LENGTH_BYTES, "little") + encoded
         self._names, self._iterate_values = list(shapes), iterate_values
+        self.read_time = -math.inf
+        """The time.monotonic() at which the last slice was taken."""
 
     def __len__(self) -> int:
         return len(self._prefix) + self._data_length
@@ -51,7 +54,9 @@ class EncodedUpdate:
     def __iter__(self) -> Iterator[memoryview]:
         yield memoryview(self._prefix)
         for name in self._names:
-            yield from map(_view_bytes, self._iterate_values(name))
+            for values in self._iterate_values(name):
+                self.read_time = time.monotonic()
+                yield _view_bytes(values)
 
     def __bytes__(self) -> bytes:
         return b"".join(map(bytes, self))
@@ -65,6 +70,13 @@ def allocate_slice(dtype: torch.dtype = torch.float32) -> torch.Tensor:
 def read_tensors(stream: io.BufferedIOBase) -> Tensors:
     """Read a whole file."""
     return {name: read_values(stream, shape) for name, shape in read_shapes(stream).items()}
+
+
+def iterate_data(stream: io.BufferedIOBase, shapes: Mapping[str, Sequence[int]]) -> Iterator[memoryview]:
+    """Yield the rest of a file after read_shapes in slices, each valid until the next."""
+    buffer, value_count = allocate_slice(), sum(map(math.prod, shapes.values()))
+    for start in range(0, value_count, SLICE_ELEMENTS):
+        yield _view_bytes(fill_values(stream, buffer[: value_count - start]))
 
 
 def read_shapes(stream: io.BufferedIOBase) -> dict[str, list[int]]:

@@ -13,13 +13,16 @@ from torch import nn
 from torch.utils.hooks import RemovableHandle
 
 from jinhollow.client import Client
+from jinhollow.errors import LabRemovedError, RunEndedError
 from jinhollow.leader import Action, Leader, Schedule
+from jinhollow.monitor import WeightSample
 from jinhollow.optimizers import Optimizers
 from jinhollow.recipe import check_recipe
 from jinhollow.replicas import Replicas
 from jinhollow.reporter import enable_default_logging, logger
 from jinhollow.shard import Shard
 from jinhollow.synchronizer import RoundResult
+from jinhollow.waiter import wait_until_current
 
 _Result = TypeVar("_Result")
 
@@ -39,8 +42,9 @@ class Timings:
 class Lab:
     """Makes `optimizer.step()` train `model` as this lab's part of a federated run.
 
-    The constructor blocks until it has loaded the certified weights into `model`. From then on, a step publishes the
-    update when it is due and loads the next certified model once it has arrived. The optimizer's state stays local.
+    The constructor blocks until the node is current and it has loaded the certified weights into `model`. From then
+    on, a step publishes the update when it is due and loads the next certified model once it has arrived. The
+    optimizer's state stays local.
 
     Args:
         model: Any module on any device. In a distributed job, construct a Lab on every rank; only rank 0 calls the
@@ -53,8 +57,8 @@ class Lab:
             overlap gains steps when training runs until the deadline, but with `steps_per_round` only makes them stale.
         evaluate: Called as evaluate(model, round) on every rank while `model` holds the certified weights of that
             round, in evaluation mode and without gradients. The node shows the result as their validation loss.
-        close_timeout: The seconds for which close() waits for the next certified model. With None it waits without a
-            limit, except for 15 seconds for an update of its own whose deadline is over 150 seconds away.
+        close_timeout: The seconds for which close() waits for the next certified model. An upload that makes progress
+            does not count. docs/python.md has the limits that None selects.
         recipe: If given, the content of the recipe that this trainer implements. It must be the network's.
         model_directory: The Hugging Face directory with the tokenizer, if `model` was not loaded from it.
         client: The node's API. The default is configured by environment variables; see Client.
@@ -91,8 +95,8 @@ class Lab:
         """The last round for which a step took an update, or 0."""
         self.shard = Shard(0, 1)
         """This lab's index among the members that train in `round`, and their number."""
-        self.has_certified_weights = False
-        """Whether the model holds the certified weights of round `round - 1`, without local steps."""
+        self._has_loaded_certified_weights = False
+        self._loaded_sample: WeightSample | None = None
         self._model = model
         self._evaluate = evaluate
         self._evaluated_round = 0
@@ -106,21 +110,29 @@ class Lab:
         self._leader_error: Exception | None = None
         self._is_step_running = False
 
-        def create_leader() -> list[str]:
-            node = client or Client()
+        waiter = wait_until_current(self._replicas.control, client)
+
+        def create_leader() -> tuple[list[str], list[str]]:
+            assert waiter
             schedule = Schedule(steps_per_round, steps_per_round is None if overlap is None else overlap, close_timeout)
-            check_recipe(node, model, recipe, model_directory)
-            self._leader = Leader(model, self._optimizers, node, schedule)
-            return list(self._leader.binding.shared)
+            check_recipe(waiter, model, recipe, model_directory)
+            self._leader = Leader(model, self._optimizers, waiter, schedule)
+            return list(self._leader.binding.shared), list(self._leader.binding.constants)
 
         try:
-            self._keys = self._replicas.control.call_on_leader(create_leader)
+            self._keys, constant_keys = self._replicas.control.call_on_leader(create_leader)
+            self._replicas.write_tensors(constant_keys, None)
             self._synchronize()
         except BaseException:
             self.abort()
             raise
         self._hooks += self._leader.monitor.register_hooks() if self._leader else []
         self._hooks += self._optimizers.register_hooks(self._begin_step, self._end_step)
+
+    @property
+    def has_certified_weights(self) -> bool:
+        """Whether the model holds the certified weights of round `round - 1`, without local steps or other changes."""
+        return self._has_loaded_certified_weights and bool(self._loaded_sample and self._loaded_sample.is_unchanged())
 
     @property
     def results(self) -> list[RoundResult]:
@@ -191,7 +203,7 @@ class Lab:
     def _end_step(self, step_count: int | None) -> None:
         if self._is_step_running:
             return
-        self.has_certified_weights = False
+        self._has_loaded_certified_weights = False
         self._call_leader(Leader.end_step, step_count)
         if step_count is not None:
             self._synchronize()
@@ -219,9 +231,14 @@ class Lab:
         action_value, *state = self._replicas.control.broadcast_integers(message)
         if action_value == Action.FAIL:
             error, self._leader_error = self._leader_error, None
-            self._replicas.control.raise_on_all_ranks(error)
+            try:
+                self._replicas.control.raise_on_all_ranks(error)
+            except Exception as raised:
+                # These two follow a complete load.
+                self._has_loaded_certified_weights &= isinstance(raised, RunEndedError | LabRemovedError)
+                raise
         self.round, self.published_round = state[:2]
-        self.has_certified_weights, self.shard = bool(state[2]), Shard(*state[3:])
+        self._has_loaded_certified_weights, self.shard = bool(state[2]), Shard(*state[3:])
         return Action(action_value)
 
     def _call_leader(self, method: Callable[..., _Result], *arguments: object) -> _Result | None:
@@ -240,34 +257,40 @@ class Lab:
         self._loss_sum, self._loss_count = 0.0, 0
 
     def _load_model(self) -> None:
+        evaluation_error = None
         with self._optimizers.translate_weight_copies():
             self._write_tensors(Leader.load_tensor)
-            if self._evaluate and self.round > self._evaluated_round:
+            evaluate = self._evaluate if self.round > self._evaluated_round else None
+            if evaluate:
                 self._evaluated_round = self.round
                 self._write_tensors(Leader.swap_in_certified_tensor)
                 try:
-                    self._evaluate_model(self._evaluate)
+                    self._evaluate_model(evaluate)
+                except Exception as error:  # noqa: BLE001 - Every rank raises it once the load is complete.
+                    evaluation_error = error
                 finally:
                     self._write_tensors(Leader.swap_out_certified_tensor)
+        if self._leader and self._leader_error:
+            self._leader.invalidate_weights("the load has failed")
         self._call_leader(Leader.end_load)
         if reset_count := self._optimizers.reset_nonfinite_state():
             message = "round %d: reset the optimizer's state of %d parameters, because it was not finite"
             logger.warning(message, self.round, reset_count)
+        if evaluate:
+            self._replicas.control.raise_if_any_rank_failed(evaluation_error)
 
     def _write_tensors(self, visit: Callable[[Leader, str, torch.Tensor], None]) -> None:
+        self._loaded_sample = None
         self._replicas.write_tensors(self._keys, partial(self._call_leader, visit))
+        self._loaded_sample = WeightSample([self._replicas.references[key] for key in self._keys])
 
     def _evaluate_model(self, evaluate: Callable[[nn.Module, int], torch.Tensor | float | None]) -> None:
         modes = {module: module.training for module in self._model.modules()}
         try:
             with torch.no_grad():
                 loss = evaluate(self._model.eval(), self.round - 1)
-            if loss is not None:
+            if loss is not None and self._leader_error is None:
                 self.report_validation_loss(loss)
-        except Exception as error:
-            if not self._leader:
-                raise
-            self._leader_error = self._leader_error or error
         finally:
             for module, is_training in modes.items():
                 module.training = is_training

@@ -8,7 +8,6 @@ from dataclasses import dataclass
 import torch
 from torch import nn
 
-from jinhollow.client import Client
 from jinhollow.errors import ApiError, LabRemovedError, ModelMismatchError, RunEndedError, UnsupportedError
 from jinhollow.monitor import WeightMonitor, is_plain
 from jinhollow.optimizers import Optimizers
@@ -16,14 +15,20 @@ from jinhollow.reporter import logger
 from jinhollow.shard import Shard
 from jinhollow.synchronizer import OpenRound, Synchronizer
 from jinhollow.tensors import Tensors, compute_checksums, find_unique_references, is_finite, supports_arithmetic
+from jinhollow.waiter import NodeWaiter
 from jinhollow.weights import TRAINED, ModelBinding
 
 # The leader waits in slices of this length, so that no collective operation of another rank times out.
 _WAIT_SECONDS = 1.0
+_CLOSE_WAIT_SECONDS = 0.1
 # By default close() waits for the round of its own update if the deadline is this near. Otherwise it waits only for
 # labs whose jobs end at the same time, and does not hold the GPUs for the rest of a long period.
 _NEAR_DEADLINE_SECONDS = 150.0
 _SHORT_CLOSE_SECONDS = 15.0
+# Beyond its timeout, close() waits for an upload only while that makes progress. The node gets the time to store an
+# update at the given rate.
+_UPLOAD_STALL_SECONDS = 10.0
+_MIN_STORED_BYTES_PER_SECOND = 50e6
 _COMPARED_ELEMENTS = 256
 
 
@@ -69,12 +74,12 @@ class _State(enum.Enum):
 class Leader:
     """The part of a Lab that exists only on rank 0."""
 
-    def __init__(self, model: nn.Module, optimizers: Optimizers, client: Client, schedule: Schedule) -> None:
-        tensors = client.get_network()["model"]["tensors"]
+    def __init__(self, model: nn.Module, optimizers: Optimizers, waiter: NodeWaiter, schedule: Schedule) -> None:
+        tensors = waiter.retry_request(waiter.client.get_network)["model"]["tensors"]
         shapes = {tensor["name"]: tensor["shape"] for tensor in tensors}
         self.binding = ModelBinding(model, shapes, {tensor["name"]: tensor.get("kind", TRAINED) for tensor in tensors})
         if self.binding.constants or self.binding.tied_names:
-            self._apply_initial_model(client)
+            self._apply_initial_model(waiter)
         self._local_buffers = {
             key: (reference, compute_checksums([reference.tensor]))
             for key, reference in find_unique_references(model).items()
@@ -92,11 +97,10 @@ class Leader:
         self._has_model_moved = False
         self._step_time = self._snapshot_time = self._close_time = time.monotonic()
         self._step_seconds = self._max_step_seconds = 0.0
-        self._stale_base_time = math.inf  # when close() first found the base given to the next download
         self._final_error: Exception | None = None
         self.published_round = 0
         self.monitor = WeightMonitor(self.binding.shared)
-        self.synchronizer = Synchronizer(client, self.binding)
+        self.synchronizer = Synchronizer(waiter, self.binding)
 
     @property
     def round_number(self) -> int:
@@ -156,7 +160,7 @@ class Leader:
                 if not self._round:
                     raise
                 self._final_error, self._has_model_moved, self._step_count = error, True, 0
-                return self._start_final_load()
+                return self._start_load(_Weights.CERTIFIED)
             if next_round:
                 return self._enter_round(next_round)
         if must_wait:
@@ -198,7 +202,7 @@ class Leader:
             else:
                 tensor.sub_(origin).add_(base)
         if not is_finite(tensor):
-            self._invalidate_weights(f"tensor {key!r} is not finite")
+            self.invalidate_weights(f"tensor {key!r} is not finite")
 
     def swap_in_certified_tensor(self, key: str, tensor: torch.Tensor) -> None:
         """A Visitor for the first load of a round, when the snapshot's memory is free to keep the local weights."""
@@ -236,9 +240,10 @@ class Leader:
 
     def _check_overwrite(self, *, must_read: bool) -> None:
         if self.monitor.detect_overwrite(must_read=must_read):
-            self._invalidate_weights("the weights were overwritten, as by loading a checkpoint")
+            self.invalidate_weights("the weights were overwritten, as by loading a checkpoint")
 
-    def _invalidate_weights(self, cause: str) -> None:
+    def invalidate_weights(self, cause: str) -> None:
+        """Replace the module's weights by the certified ones as soon as possible."""
         if self._weights != _Weights.INVALID:
             logger.warning("round %d: %s; continuing from the certified weights", self.round_number, cause)
         self._weights, self._step_count = _Weights.INVALID, 0
@@ -279,42 +284,49 @@ class Leader:
         assert self._round
         if self._state == _State.CLOSED:
             return Action.CONTINUE
-        must_wait = time.monotonic() < self._get_close_deadline()
-        if not must_wait and self._round.snapshot_taken.is_set() and not self._round.retain_base():
-            # The next model is arriving, unless the node has failed.
-            self._stale_base_time = min(self._stale_base_time, time.monotonic())
-            must_wait = time.monotonic() < max(self._stale_base_time, self._round.overwrite_time) + _SHORT_CLOSE_SECONDS
+        is_round_open = not self._round.is_paused and not self._has_update()
+        must_publish = self._state == _State.CLOSING and is_round_open and self._has_unpublished_steps()
+        must_wait = not must_publish and time.monotonic() < self._get_close_deadline()
+        if not must_wait and self._round.snapshot_taken.is_set():
+            must_wait = not self._round.retain_base()
         try:
-            next_round = self.synchronizer.wait_for_round(self.round_number, _WAIT_SECONDS if must_wait else 0)
-        except (RunEndedError, LabRemovedError):
+            next_round = self.synchronizer.wait_for_round(self.round_number, _CLOSE_WAIT_SECONDS if must_wait else 0)
+        except (RunEndedError, LabRemovedError) as error:
+            if self._has_unpublished_steps():
+                logger.warning("dropping %d steps, because %s", self._step_count, error)
             self._state = _State.CLOSED
-            return self._start_final_load()
+            return self._start_load(_Weights.CERTIFIED)
         if next_round:
             return self._enter_round(next_round)
         if must_wait:
             return Action.WAIT
-        is_round_open = not self._round.is_paused and not self._has_update()
-        if self._state == _State.CLOSING and is_round_open and self._has_unpublished_steps():
-            return Action.PUBLISH
-        return self._finish_close()
+        return Action.PUBLISH if must_publish else self._finish_close()
 
     def _get_close_deadline(self) -> float:
         """Return the time until which close() waits for the next round."""
         assert self._round
-        is_uploading = self._round.snapshot_taken.is_set()
-        if not is_uploading and not (self._round.was_published and self._has_unpublished_steps()):
+        is_uploading, timeout = self._round.snapshot_taken.is_set(), self._schedule.close_timeout
+        awaits_round = is_uploading or (self._round.was_published and self._has_unpublished_steps())
+        if not awaits_round and self._round.confirmation_time >= self._close_time:
             return -math.inf
-        start_time = self._close_time
-        if is_uploading:  # The upload has one period, in case the node is unreachable.
-            start_time = max(start_time, min(self._round.upload_end_time, start_time + self._round.period_seconds))
-        if self._schedule.close_timeout is not None:
-            return start_time + self._schedule.close_timeout
-        is_from_step = is_uploading and self._snapshot_time < self._close_time
-        if is_from_step:
-            return math.inf
-        if self._round.publish_time - self._close_time <= _NEAR_DEADLINE_SECONDS:
-            return start_time + 2 * _NEAR_DEADLINE_SECONDS
-        return start_time + _SHORT_CLOSE_SECONDS
+        is_sending = is_uploading and self._round.upload_end_time == math.inf
+        if timeout is None:
+            if is_uploading and self._snapshot_time < self._close_time:
+                return math.inf
+            is_near = awaits_round and self._round.publish_time - self._close_time <= _NEAR_DEADLINE_SECONDS
+            is_transferring = is_sending or self._round.is_superseded
+            timeout = 2 * _NEAR_DEADLINE_SECONDS if is_near or is_transferring else _SHORT_CLOSE_SECONDS
+        if is_sending:
+            return max(self._close_time + timeout, self._get_upload_deadline())
+        return max(self._close_time, self._round.upload_end_time if is_uploading else 0) + timeout
+
+    def _get_upload_deadline(self) -> float:
+        """Return the time at which the upload counts as stalled. A node that refuses every attempt has one period."""
+        assert self._round
+        progress_time = self._snapshot_time
+        if (update := self._round.update) is not None:
+            progress_time = max(progress_time, update.read_time + len(update) / _MIN_STORED_BYTES_PER_SECOND)
+        return min(progress_time + _UPLOAD_STALL_SECONDS, self._close_time + self._round.period_seconds)
 
     def _finish_close(self) -> Action:
         assert self._round
@@ -323,6 +335,10 @@ class Leader:
             is_sent = self._round.upload_end_time < math.inf
             outcome = "`jinhollow model export` writes its model later" if is_sent else "the node has not taken it"
             logger.warning("round %d: closing before the round of the last update has ended; %s", number, outcome)
+        elif self._round.confirmation_time < self._close_time and (
+            self._round.is_superseded or time.monotonic() - self._round.confirmation_time > 2 * _WAIT_SECONDS
+        ):
+            logger.warning("round %d: closing without the node's confirmation that no newer model exists", number)
         if self._has_unpublished_steps():
             logger.warning("round %d: closing with %d steps that are not published", number, self._step_count)
         if self._weights == _Weights.TRAINED and not self._has_model_moved:
@@ -332,18 +348,7 @@ class Leader:
                 number,
             )
             return Action.CONTINUE
-        return self._start_final_load()
-
-    def _start_final_load(self) -> Action:
-        assert self._round
-        if self._round.retain_base():
-            return self._start_load(_Weights.CERTIFIED)
-        logger.warning(
-            "round %d: the download of its model was interrupted, so the module keeps this lab's own weights, "
-            "which are not certified; `jinhollow model export` writes the certified ones",
-            self._round.number,
-        )
-        return Action.WAIT
+        return self._start_load(_Weights.CERTIFIED)
 
     def _enter_round(self, next_round: OpenRound) -> Action:
         previous, self._round, self._has_step_since_load = self._round, next_round, False
@@ -352,10 +357,11 @@ class Leader:
         if previous is None:
             self._snapshot_time = time.monotonic()
             return self._start_load(_Weights.CERTIFIED)
-        self._has_model_moved |= next_round.base is not previous.base
+        has_moved = next_round.model_hash != previous.model_hash
+        self._has_model_moved |= has_moved
         # Weights that continue a refused update would carry a divergence into every later round.
         if self._weights == _Weights.TRAINED and not previous.was_refused:
-            if next_round.base is previous.base:
+            if not has_moved:
                 # The next update is again the base minus the weights, so it replaces the one that had no effect.
                 return self._start_load(_Weights.TRAINED)
             # Steps that missed their round are dropped, since they are relative to an earlier model.
@@ -371,15 +377,17 @@ class Leader:
         self._weights, self._has_new_step = result, False
         return Action.LOAD
 
-    def _apply_initial_model(self, client: Client) -> None:
+    def _apply_initial_model(self, waiter: NodeWaiter) -> None:
+        client = waiter.client
         try:
-            weights = client.get_weights(0, wait=60)
+            weights = waiter.retry_request(lambda: client.get_weights(0, wait=60))
+            self.binding.check_ties(weights)
         except ApiError as error:
             if error.code not in ("not_found", "pruned"):
                 raise
-            logger.warning("the module keeps its buffers and ties, because the initial model is unavailable: %s", error)
-            return
-        self.binding.check_ties(weights)
+            logger.warning("the module's ties are not checked, because the initial model is unavailable: %s", error)
+            # Every lab publishes zero for a constant, so the newest model has it, up to the noise of compression.
+            weights = waiter.retry_request(lambda: client.get_weights(client.get_status().finalized_round, wait=60))
         for key, value in self.binding.convert_weights(weights, self.binding.constants).items():
             self.binding.constants[key].tensor.detach().copy_(value)
 

@@ -17,6 +17,8 @@ class LabCallback(BaseCallback, Callback):
     model.
     """
 
+    _has_validated_certified_weights = False
+
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._open_lab(pl_module, trainer.optimizers)
         # This callback closes after those that replace the weights at the end, as weight averaging does.
@@ -29,10 +31,20 @@ class LabCallback(BaseCallback, Callback):
 
     def on_train_batch_end(self, trainer: Trainer, *args: Any, **kwargs: Any) -> None:
         assert self.lab
-        trainer.should_stop |= self.lab.has_run_ended
+        if self.lab.has_run_ended:
+            # Lightning ignores should_stop below these minima.
+            trainer.should_stop, trainer.fit_loop.min_epochs, trainer.fit_loop.epoch_loop.min_steps = True, 0, None
+
+    def on_validation_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        self._has_validated_certified_weights = True
+
+    def on_validation_batch_end(self, trainer: Trainer, *args: Any, **kwargs: Any) -> None:
+        # Another callback may swap the weights for the duration of the batches, as weight averaging does.
+        if self._has_validated_certified_weights:
+            self._has_validated_certified_weights = bool(self.lab and self.lab.has_certified_weights)
 
     def on_validation_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
-        if self.lab and "val_loss" in trainer.callback_metrics:
+        if self.lab and self._has_validated_certified_weights and "val_loss" in trainer.callback_metrics:
             self.lab.report_evaluation(trainer.callback_metrics["val_loss"])
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:

@@ -1,18 +1,20 @@
 """Checks that the parameters change only through optimizer steps that start from the loaded values."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Self
 
 import torch
 from torch import nn
 from torch.utils.hooks import RemovableHandle
 
-from jinhollow.tensors import References, get_local_shard, supports_arithmetic
+from jinhollow.tensors import References, TensorReference, get_local_shard, is_sharded, supports_arithmetic
 
 _SAMPLE_ELEMENTS = 256
 # Reading a result from a GPU blocks the host, so it happens at most this often between two publications.
 _READ_INTERVAL_SECONDS = 1.0
+# A tensor is tested on its own only if a step changes at least this many of its sampled values.
+_MIN_STEP_ELEMENTS = 16
 
 
 def is_plain(tensor: torch.Tensor) -> bool:
@@ -24,23 +26,55 @@ class Sampler:
     """Copies a fixed sample of each tensor, with one kernel per device and dtype."""
 
     def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
-        self._tensors = [tensor for tensor in tensors if is_plain(get_local_shard(tensor))]
+        self._tensors = {index: tensor for index, tensor in enumerate(tensors) if is_plain(get_local_shard(tensor))}
+        self.tensor_indexes = torch.zeros(1, dtype=torch.int64, device="cpu")
+        """For each value of the last sample, the index of its tensor."""
         self._addresses: list[int] = []
         self._views: dict[tuple[torch.device, torch.dtype], list[torch.Tensor]] = {}
 
     @torch.no_grad()
     def read_sample(self) -> torch.Tensor:
         """Return the sample as a float32 vector, with zero for a value that is not finite."""
-        shards = list(map(get_local_shard, self._tensors))
+        shards = list(map(get_local_shard, self._tensors.values()))
         if (addresses := [shard.data_ptr() for shard in shards]) != self._addresses:
             self._addresses, self._views = addresses, {}
-            for shard in shards:
+            indexes: dict[tuple[torch.device, torch.dtype], list[torch.Tensor]] = {}
+            for index, shard in zip(self._tensors, shards, strict=True):
                 count = min(shard.numel(), _SAMPLE_ELEMENTS)
                 offset = int(shard.storage_offset()) + (shard.numel() - count) // 2
                 view = shard.detach().as_strided([count], [1], offset)
                 self._views.setdefault((shard.device, shard.dtype), []).append(view)
+                indexes.setdefault((shard.device, shard.dtype), []).append(torch.full([count], index, device="cpu"))
+            self.tensor_indexes = torch.cat([part for parts in indexes.values() for part in parts]).to(shards[0].device)
         parts = [torch.cat(views).float() for views in self._views.values()] or [torch.zeros(1, device="cpu")]
         return torch.cat([part.to(parts[0].device) for part in parts]).nan_to_num_(0, 0, 0)
+
+
+class WeightSample:
+    """A sample of this rank's part of some tensors, at the time of its creation."""
+
+    def __init__(self, references: Sequence[TensorReference]) -> None:
+        # During a forward pass, FSDP2 replaces a sharded parameter by a gathered copy.
+        self._sources = [
+            (reference, reference.tensor if is_sharded(reference.tensor) else None) for reference in references
+        ]
+        self._sample = self._read_sample()
+
+    def is_unchanged(self) -> bool:
+        """Report whether the tensors still have the sampled values, on any device."""
+        sample = self._read_sample()
+        return torch.equal(sample, self._sample.to(sample.device))
+
+    def _read_sample(self) -> torch.Tensor:
+        tensors = (reference.tensor if sharded is None else sharded for reference, sharded in self._sources)
+        return Sampler(tensors).read_sample()
+
+
+def _find_replaced_values(before: torch.Tensor, after: torch.Tensor) -> torch.Tensor:
+    """Return the mask of the values that have changed, but were not pruned, clamped or scaled like their neighbours."""
+    neighbour_before, neighbour_after = before.roll(1), after.roll(1)
+    is_scaled = torch.isclose(after * neighbour_before, neighbour_after * before, rtol=1e-5, atol=0)
+    return (after != before) & (after.abs() != neighbour_after.abs()) & ~is_scaled
 
 
 class WeightMonitor:
@@ -48,16 +82,18 @@ class WeightMonitor:
 
     The parameters count as overwritten if they change between two steps, and either the change precedes the first step,
     or load_state_dict took part in it, or it covers as many elements as a step and is much larger than the steps and
-    the changes that the loop makes regularly. Clamping, pruning, and a swap that is undone therefore do not count.
+    the changes that the loop makes regularly. A change that covers fewer elements is tested in the same way for each
+    tensor. Clamping, pruning, and a swap that is undone therefore do not count.
     """
 
     def __init__(self, references: References) -> None:
         self._references = [reference for reference in references.values() if not reference.is_buffer]
         self.refresh_tensors()
         self._sample = self._sampler.read_sample()
-        zero = self._sample.new_zeros(())
-        self._step_norm = self._step_element_count = self._regular_norm = zero
-        self._is_overwritten = zero.bool()
+        # These have one element per tensor, and a last one for all tensors together.
+        zeros = self._sample.new_zeros(len(self._references) + 1)
+        self._step_norms = self._step_element_counts = self._regular_norms = zeros
+        self._is_overwritten = zeros[-1].bool()
         self._before_load: torch.Tensor | None = None
         self._has_step = False
         self._forbids_change = True
@@ -73,16 +109,19 @@ class WeightMonitor:
 
     def begin_step(self) -> None:
         """Record the change since the last step or load. It does not wait for a GPU."""
-        change = self._read_change()
-        norm = change.norm()
+        before, change = self._sample, self._read_change()
+        norms = self._sum_by_tensor(change.square()).sqrt()
         if self._forbids_change:
-            is_overwritten, self._read_time = norm > 0, 0.0
+            is_overwritten, self._read_time = change.any(), 0.0
         else:
-            is_widespread = change.count_nonzero() >= 0.9 * self._step_element_count
-            is_large = norm > torch.maximum(3 * self._step_norm, 2 * self._regular_norm)
-            is_overwritten = is_widespread & is_large & (not self._allows_change)
+            min_counts = 0.9 * self._step_element_counts
+            is_large = norms > torch.maximum(3 * self._step_norms, 2 * self._regular_norms)
+            replaced_counts = self._sum_by_tensor(_find_replaced_values(before.to(change.device), self._sample))
+            is_replaced = is_large & (replaced_counts >= min_counts) & (self._step_element_counts >= _MIN_STEP_ELEMENTS)
+            is_widespread = change.count_nonzero() >= min_counts[-1]
+            is_overwritten = torch.where(is_widespread, is_large[-1], is_replaced.any()) & (not self._allows_change)
         self._is_overwritten = self._is_overwritten | is_overwritten
-        self._regular_norm = torch.maximum(0.99 * self._regular_norm, norm * ~is_overwritten)
+        self._regular_norms = torch.maximum(0.99 * self._regular_norms, norms * ~is_overwritten)
         self._forbids_change = self._allows_change = False
 
     def end_step(self, *, is_last: bool) -> bool:
@@ -96,13 +135,13 @@ class WeightMonitor:
         change = self._read_change()
         has_undone_load = False
         if before_load is not None and before_load.shape == loaded.shape:
-            step_norm = self._step_norm if self._has_step else 0.025 * loaded.norm()
+            step_norm = self._step_norms[-1] if self._has_step else 0.025 * loaded.norm()
             is_changed = change != 0
             step_norm = torch.maximum(step_norm, ((self._sample - before_load) * is_changed).norm())
             has_undone_load = bool(((loaded - before_load) * is_changed).norm() > 4 * step_norm)
         self._has_step = True
-        self._step_norm = torch.maximum(0.9 * self._step_norm, change.norm())
-        self._step_element_count = torch.maximum(0.9 * self._step_element_count, change.count_nonzero())
+        self._step_norms = torch.maximum(0.9 * self._step_norms, self._sum_by_tensor(change.square()).sqrt())
+        self._step_element_counts = torch.maximum(0.9 * self._step_element_counts, self._sum_by_tensor(change != 0))
         return has_undone_load
 
     def record_load(self) -> None:
@@ -122,6 +161,11 @@ class WeightMonitor:
         # If the change repeats right after the weights were restored, it is part of the training loop.
         self._is_overwritten, self._allows_change = torch.zeros_like(self._is_overwritten), True
         return True
+
+    def _sum_by_tensor(self, values: torch.Tensor) -> torch.Tensor:
+        sums = torch.zeros_like(self._step_norms).index_add_(0, self._sampler.tensor_indexes, values.float())
+        sums[-1] = values.sum()
+        return sums
 
     def _read_change(self) -> torch.Tensor:
         previous, self._sample = self._sample, self._sampler.read_sample()

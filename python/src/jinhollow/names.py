@@ -6,30 +6,35 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from math import prod
-from types import EllipsisType
 from typing import Any
 
 import torch
 from torch import nn
 
 from jinhollow.errors import ModelMismatchError
+from jinhollow.indexes import Indexes, compress_indexes, compress_mask, count_elements
 from jinhollow.tensors import Tensors, find_unique_references, list_references
 
 Shapes = Mapping[str, Sequence[int]]
 
 _MAX_LISTED_MISMATCHES = 10
+# A conversion is traced for this many elements at a time, unless one layer has more.
+_MAX_TRACED_ELEMENTS = 1 << 26
 # Older checkpoints hold these constants, which current Transformers models compute instead.
 _OBSOLETE_NAME = re.compile(r"\.(rotary_emb\.inv_freq|(attn|attention)\.(masked_)?bias)$")
 
 
 @dataclass(frozen=True)
 class Part:
-    """The equation network_tensor[selection] == module_tensor.flatten()[indexes], or plain equality without indexes."""
+    """The elements `selection` of a network tensor are the elements `indexes` of a module tensor.
+
+    Without `indexes` the two tensors are equal.
+    """
 
     key: str
     """The module tensor's name in find_unique_references."""
-    indexes: torch.Tensor | None = None
-    selection: torch.Tensor | EllipsisType = ...
+    indexes: Indexes | None = None
+    selection: Indexes = slice(None)
 
 
 @dataclass(frozen=True)
@@ -49,12 +54,22 @@ def match_names(model: nn.Module, shapes: Shapes) -> dict[str, Source]:
         best = max(best, _find_sources(root, shapes, keys), key=len)
         if len(best) == len(shapes):
             break
-    obsolete = {name: Source(list(shape), []) for name, shape in shapes.items() if _OBSOLETE_NAME.search(name)}
-    sources = obsolete | best
+    patterns = [_OBSOLETE_NAME.pattern]
+    for module in model.modules():  # from_pretrained skips these tensors of a checkpoint.
+        patterns += getattr(module, "_keys_to_ignore_on_load_unexpected", None) or []
+    ignored_name = re.compile("|".join(dict.fromkeys(patterns)))
+    sources = {name: Source(list(shape), []) for name, shape in shapes.items() if ignored_name.search(name)} | best
     if mismatches := list(_list_mismatches(sources, shapes, tensors)):
         suffix = "; ..." if len(mismatches) > _MAX_LISTED_MISMATCHES else ""
         raise ModelMismatchError("; ".join(mismatches[:_MAX_LISTED_MISMATCHES]) + suffix)
     return sources
+
+
+def find_adapter_name(module: Any) -> str:
+    """Return the name of the adapter that a module with a `peft_config` trains."""
+    return str(
+        module.active_adapter if isinstance(module, sys.modules["peft"].PeftModel) else next(iter(module.peft_config))
+    )
 
 
 def _list_roots(module: nn.Module) -> Iterator[nn.Module]:
@@ -73,9 +88,10 @@ def _list_roots(module: nn.Module) -> Iterator[nn.Module]:
 def _find_sources(root: nn.Module, shapes: Shapes, keys: Mapping[int, str]) -> dict[str, Source]:
     tensors = {name: reference.tensor for name, reference in list_references(root)}
     aliases = {name: parameter for name, parameter in root.named_parameters() if id(parameter) in keys} | tensors
-    if (peft := sys.modules.get("peft")) and (adapters := getattr(root, "peft_config", None)):
-        adapter_name = root.active_adapter if isinstance(root, peft.PeftModel) else next(iter(adapters))
-        aliases |= _list_adapter_aliases(peft, root, tensors, adapter_name)
+    if (peft := sys.modules.get("peft")) and getattr(root, "peft_config", None):
+        aliases |= _list_adapter_aliases(peft, root, tensors, find_adapter_name(root))
+    if prefix := getattr(root, "base_model_prefix", None):  # A checkpoint may lack it, also beside the head.
+        aliases = {name.removeprefix(f"{prefix}."): tensor for name, tensor in aliases.items()} | aliases
     sources = {
         name: Source(list(aliases[name].shape), [Part(keys[id(aliases[name])])])
         for name in shapes
@@ -112,23 +128,40 @@ def _trace_conversion(
     parameter_count = sum(tensor.numel() for tensor in tensors.values() if isinstance(tensor, nn.Parameter))
     if parameter_count > 2 * sum(map(prod, shapes.values())):
         return
-    ranges, numbered, start = {}, {}, 0
+    for batch in _batch_layers(tensors):
+        ranges, numbered, start = {}, {}, 0
+        dtype = torch.int32 if sum(map(torch.numel, batch.values())) < 1 << 31 else torch.int64
+        for name, tensor in batch.items():
+            end = start + tensor.numel()
+            numbered[name] = torch.arange(start, end, dtype=dtype, device="cpu").view(tensor.shape)
+            ranges[name], start = (start, end), end
+        for saved_name, indexes in loading.revert_weight_conversion(root, dict(numbered)).items():
+            if saved_name not in shapes:
+                continue
+            first, last = map(int, indexes.aminmax())
+            parts = []
+            for name, (start, end) in ranges.items():
+                key = keys[id(tensors[name])]
+                if start <= first and last < end:
+                    is_equal = torch.equal(indexes, numbered[name])
+                    parts.append(Part(key) if is_equal else Part(key, compress_indexes(indexes - start)))
+                elif first < end and start <= last and (mask := (start <= indexes) & (indexes < end)).any():
+                    parts.append(Part(key, compress_indexes(indexes[mask] - start), compress_mask(mask)))
+            yield saved_name, Source(list(indexes.shape), parts)
+
+
+def _batch_layers(tensors: Tensors) -> list[Tensors]:
+    """Partition `tensors` without splitting a numbered layer, whose tensors a conversion may join."""
+    layers: dict[str, Tensors] = {}
     for name, tensor in tensors.items():
-        end = start + tensor.numel()
-        numbered[name] = torch.arange(start, end, dtype=torch.int32, device="cpu").view(tensor.shape)
-        ranges[name], start = (start, end), end
-    for saved_name, indexes in loading.revert_weight_conversion(root, dict(numbered)).items():
-        if saved_name not in shapes:
-            continue
-        first, last = map(int, indexes.aminmax())
-        parts = []
-        for name, (start, end) in ranges.items():
-            key = keys[id(tensors[name])]
-            if start <= first and last < end:
-                parts.append(Part(key) if torch.equal(indexes, numbered[name]) else Part(key, indexes - start))
-            elif first < end and start <= last and (selection := (start <= indexes) & (indexes < end)).any():
-                parts.append(Part(key, indexes[selection] - start, selection))
-        yield saved_name, Source(list(indexes.shape), parts)
+        match = re.match(r".*?\.\d+\.", name)
+        layers.setdefault(match[0] if match else "", {})[name] = tensor
+    batches: list[Tensors] = []
+    for layer in layers.values():
+        if not batches or sum(map(torch.numel, (batches[-1] | layer).values())) > _MAX_TRACED_ELEMENTS:
+            batches.append({})
+        batches[-1] |= layer
+    return batches
 
 
 def _list_mismatches(sources: Mapping[str, Source], shapes: Shapes, tensors: Tensors) -> Iterator[str]:
@@ -141,7 +174,7 @@ def _list_mismatches(sources: Mapping[str, Source], shapes: Shapes, tensors: Ten
         if sources[name].shape != list(shape):
             yield f"{in_network} and shape {sources[name].shape} in the module"
         for part in sources[name].parts:
-            element_counts[part.key] += (tensors[part.key] if part.indexes is None else part.indexes).numel()
+            element_counts[part.key] += count_elements(tensors[part.key], part.indexes)
     for key, tensor in tensors.items():
         in_module = f"tensor {key!r} has shape {list(tensor.shape)} in the module"
         if key not in element_counts:

@@ -1,5 +1,6 @@
 """Checks a model against the network's recipe. docs/python.md describes the recipe of a Hugging Face directory."""
 
+import dataclasses
 import hashlib
 import json
 import os
@@ -11,33 +12,37 @@ from typing import Any
 
 from torch import nn
 
-from jinhollow.client import Client
 from jinhollow.errors import ApiError, ModelMismatchError
+from jinhollow.names import find_adapter_name
 from jinhollow.reporter import logger
+from jinhollow.waiter import NodeWaiter
 
 # These keys do not change the function that the weights compute, or the tensors' shapes already cover them.
 _LOCAL_KEYS = re.compile(
     r"_.*|.*(dtype|dropout|pdrop|_version|_token_id|_or_path|_implementation)|(output|return|init)_.*|use_cache"
     r"|architectures|auto_map(ping)?|quantization_config|gradient_checkpointing|vocab_size|id2label|label2id"
-    r"|problem_type|inference_mode|revision|target_modules|modules_to_save|runtime_config"
+    r"|problem_type|inference_mode|revision|target_modules|modules_to_save|runtime_config|pretraining_tp"
 )
+# These values of init_lora_weights also change the weights of the base model.
+_BASE_CHANGING_INITIALIZATION = re.compile(r"pissa.*|olora|corda|loftq|lora_ga")
+_CHAT_TEMPLATE_NAME = re.compile(r"additional_chat_templates/[^/\\]+")
 
 
 def check_recipe(
-    client: Client, model: nn.Module, expected_recipe: bytes | None, model_directory: str | os.PathLike[str] | None
+    waiter: NodeWaiter, model: nn.Module, expected_recipe: bytes | None, model_directory: str | os.PathLike[str] | None
 ) -> None:
     """Raise ValueError unless the network has `expected_recipe`, and ModelMismatchError if `model` contradicts it."""
-    description = client.get_network()["model"]
+    description = waiter.retry_request(waiter.client.get_network)["model"]
     if expected_recipe is not None:
         recipe_hash = hashlib.sha256(expected_recipe).hexdigest()
         if recipe_hash != description["recipe_hash"]:
             raise ValueError(f"recipe has SHA-256 {recipe_hash}, expected the network's {description['recipe_hash']}")
-    pretrained_class = getattr(sys.modules.get("transformers.modeling_utils"), "PreTrainedModel", ())
-    pretrained = next((module for module in model.modules() if isinstance(module, pretrained_class)), None)
+    pretrained, adapter = _find_trained_model(model)
     if pretrained is None or not description.get("recipe_bytes"):
         return
     try:
-        commitment = json.loads(expected_recipe or client.get_recipe())["huggingface"]
+        encoded = expected_recipe or waiter.retry_request(waiter.client.get_recipe)
+        commitment = json.loads(encoded, object_hook=_decode_float)["huggingface"]
     except ApiError as error:
         if error.code != "not_found":
             raise
@@ -45,12 +50,33 @@ def check_recipe(
         return
     except (ValueError, KeyError, TypeError):  # The recipe has another format.
         return
-    if mismatches := list(_list_mismatches(commitment, model, pretrained, model_directory)):
+    if mismatches := list(_list_mismatches(commitment, pretrained, adapter, model_directory)):
         raise ModelMismatchError("the model differs from the network's recipe: " + "; ".join(mismatches))
 
 
+def _find_trained_model(model: nn.Module) -> tuple[Any, Any]:
+    """Return the Transformers model that is trained, and not a frozen teacher, and its PEFT configuration or None."""
+
+    def count_trainable(module: nn.Module) -> int:
+        return sum(parameter.requires_grad for parameter in module.parameters())
+
+    holders = (module for module in model.modules() if getattr(module, "peft_config", None) and count_trainable(module))
+    holder: Any = max(holders, key=count_trainable, default=None)
+    pretrained_class = getattr(sys.modules.get("transformers.modeling_utils"), "PreTrainedModel", ())
+    candidates = (
+        module for module in (model if holder is None else holder).modules() if isinstance(module, pretrained_class)
+    )
+    pretrained = max(candidates, key=count_trainable, default=None)
+    return pretrained, None if holder is None else holder.peft_config[find_adapter_name(holder)]
+
+
+def _decode_float(value: dict[str, Any]) -> Any:
+    """Decode a number that JSON lacks, as Transformers does when it reads a file."""
+    return float(value["__float__"]) if value.keys() == {"__float__"} else value
+
+
 def _list_mismatches(
-    commitment: Mapping[str, Any], model: nn.Module, pretrained: Any, model_directory: str | os.PathLike[str] | None
+    commitment: Mapping[str, Any], pretrained: Any, adapter: Any, model_directory: str | os.PathLike[str] | None
 ) -> Iterator[str]:
     base = commitment.get("base_model", {})
     if committed := commitment.get("config") or base.get("config"):
@@ -59,33 +85,52 @@ def _list_mismatches(
         committed = next((part for part in parts if part.get("model_type") == pretrained.config.model_type), committed)
         # The class fills in defaults, and converts the keys of earlier versions.
         expected = type(pretrained.config).from_dict(committed).to_dict()
+        if getattr(adapter, "layer_replication", None):  # PEFT has changed the number.
+            expected.pop("num_hidden_layers", None)
         yield from _compare_values("config", pretrained.config.to_dict(), expected)
-    adapters: Any = next((module.peft_config for module in model.modules() if hasattr(module, "peft_config")), None)
-    if adapters and "adapter_config" in commitment:
-        actual = next(iter(adapters.values())).to_dict()
-        yield from _compare_values("adapter_config", actual, commitment["adapter_config"])
-    source = pretrained.name_or_path
-    yield from _compare_files(base.get("files", {}), source)
+    if adapter and "adapter_config" in commitment:
+        yield from _compare_adapter(adapter, commitment["adapter_config"])
+    source, revision = pretrained.name_or_path, getattr(pretrained.config, "_commit_hash", None)
+    yield from _compare_files(base.get("files", {}), source, revision)
     # A PEFT model does not record its adapter's directory, whose tokenizer may extend that of the base model.
-    default_directory = "" if "adapter_config" in commitment else source
-    yield from _compare_files(commitment.get("files", {}), model_directory or default_directory)
+    directory = model_directory or ("" if "adapter_config" in commitment else source)
+    yield from _compare_files(commitment.get("files", {}), directory, revision if directory == source else None)
+
+
+def _compare_adapter(adapter: Any, committed: Mapping[str, Any]) -> Iterator[str]:
+    # The file of an earlier PEFT release lacks the later options, which then have their defaults.
+    fields = dataclasses.fields(adapter)
+    expected = {field.name: field.default for field in fields if isinstance(field.default, bool)} | dict(committed)
+    actual = adapter.to_dict()
+    yield from _compare_values("adapter_config", actual, expected)
+    own, other = (config.get("init_lora_weights") for config in (actual, expected))
+    if own != other and any(_BASE_CHANGING_INITIALIZATION.fullmatch(str(value)) for value in (own, other)):
+        yield f"adapter_config.init_lora_weights is {own!r}, expected {other!r}"
 
 
 def _compare_values(path: str, actual: Any, expected: Any) -> Iterator[str]:
-    if isinstance(actual, dict) and isinstance(expected, dict):
+    # The keys of a configuration depend on the library's release. Those of any other dictionary are data.
+    is_config = isinstance(expected, dict) and (path.endswith("config") or "model_type" in expected)
+    if is_config and isinstance(actual, dict):
         for key in expected:
             if key in actual and not _LOCAL_KEYS.fullmatch(str(key)):
                 yield from _compare_values(f"{path}.{key}", actual[key], expected[key])
     elif isinstance(actual, set) and isinstance(expected, list):
         yield from _compare_values(path, sorted(actual), sorted(expected))
-    elif json.loads(json.dumps(actual, default=str)) != json.loads(json.dumps(expected, default=str)):
+    elif _normalize_value(actual) != _normalize_value(expected):
         yield f"{path} is {actual!r}, expected {expected!r}"
 
 
-def _compare_files(hashes: Mapping[str, str], source: str | os.PathLike[str]) -> Iterator[str]:
+def _normalize_value(value: Any) -> Any:
+    return json.loads(json.dumps(value, default=str), parse_constant=str)
+
+
+def _compare_files(hashes: Mapping[str, str], source: str | os.PathLike[str], revision: str | None) -> Iterator[str]:
     missing_names = []
     for name, expected_hash in hashes.items():
-        if (path := _find_file(source, Path(name).name)) is None:
+        # The recipe must not name a file outside the directory.
+        local_name = name if _CHAT_TEMPLATE_NAME.fullmatch(name) else Path(name).name
+        if (path := _find_file(source, local_name, revision)) is None:
             missing_names.append(name)
             continue
         with path.open("rb") as file:
@@ -96,12 +141,12 @@ def _compare_files(hashes: Mapping[str, str], source: str | os.PathLike[str]) ->
         logger.warning(message, ", ".join(missing_names), os.fspath(source))
 
 
-def _find_file(source: str | os.PathLike[str], name: str) -> Path | None:
-    """Return the file `name` of a directory, or of a Hub repository in the local cache."""
+def _find_file(source: str | os.PathLike[str], name: str, revision: str | None) -> Path | None:
+    """Return the file `name` of a directory, or of a revision of a Hub repository in the local cache."""
     if source and (path := Path(source) / name).is_file():
         return path
     try:
-        cached = sys.modules["huggingface_hub"].try_to_load_from_cache(os.fspath(source), name)
+        cached = sys.modules["huggingface_hub"].try_to_load_from_cache(os.fspath(source), name, revision=revision)
     except ValueError:  # source is not a repository id.
         return None
     return Path(cached) if isinstance(cached, str) else None

@@ -1,13 +1,13 @@
 """A lab's share of a data set that several labs have."""
 
-import time
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar, cast
 
 from jinhollow.client import Client
 from jinhollow.control import ControlGroup, find_default_group
 from jinhollow.errors import LabRemovedError
-from jinhollow.reporter import enable_default_logging, logger
+from jinhollow.reporter import enable_default_logging
+from jinhollow.waiter import find_final_error, wait_until_current
 
 _Items = TypeVar("_Items")
 
@@ -27,8 +27,6 @@ class Shard(NamedTuple):
 
 def compute_shard(members: Sequence[Mapping[str, Any]], participant: int | None) -> Shard:
     """Return the shard of `participant`. A lab that the roster `members` has yet to add comes last."""
-    if participant is not None and participant < len(members) and members[participant].get("weight") == 0:
-        raise LabRemovedError(f"participant {participant} has weight 0, so it only votes and cannot train")
     trainers = {index for index, member in enumerate(members) if not member.get("removed") and member.get("weight", 1)}
     own = len(members) if participant is None else participant
     ordered = sorted(trainers | {own})
@@ -36,21 +34,19 @@ def compute_shard(members: Sequence[Mapping[str, Any]], participant: int | None)
 
 
 def get_shard(client: Client | None = None) -> Shard:
-    """Return this lab's shard, once the roster has the lab.
+    """Return this lab's shard, once the roster has the lab and the node is current.
 
     After init_process_group, call it on every rank; only rank 0 calls the node.
     """
     enable_default_logging()
-    control, shard, has_waited = ControlGroup(find_default_group()), None, False
+    control = ControlGroup(find_default_group())
+    waiter = wait_until_current(control, client)
 
-    def read_shard() -> Shard | None:
-        node = client or Client()
-        participant = node.get_status().participant
-        return None if participant is None else compute_shard(node.get_network()["members"], participant)
+    def read_shard() -> Shard:
+        assert waiter
+        status = waiter.retry_request(waiter.client.get_status)
+        if isinstance(error := find_final_error(status), LabRemovedError):
+            raise error
+        return compute_shard(waiter.retry_request(waiter.client.get_network)["members"], status.participant)
 
-    while (shard := control.call_on_leader(read_shard)) is None:
-        if not has_waited and control.is_leader:
-            logger.info("waiting for the roster change that adds this lab")
-        has_waited = True
-        time.sleep(1)
-    return shard
+    return control.call_on_leader(read_shard)

@@ -2,34 +2,28 @@
 
 import atexit
 import http
-import logging
+import io
 import math
+import tempfile
 import threading
 import time
-from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import partial
-from typing import Any, TypeVar
+from typing import Any
 
-import torch
-
-from jinhollow.client import Client, Status
-from jinhollow.errors import ApiError, LabRemovedError, RunEndedError
-from jinhollow.reporter import REQUEST_ERRORS, Reporter, logger
+from jinhollow.client import Status
+from jinhollow.encoding import EncodedUpdate, iterate_data, read_shapes
+from jinhollow.errors import ApiError, LabRemovedError
+from jinhollow.reporter import Reporter, logger
 from jinhollow.shard import Shard, compute_shard
 from jinhollow.tensors import Tensors
+from jinhollow.waiter import POLL_SECONDS, NodeWaiter, StoppedError, find_final_error
 from jinhollow.weights import ModelBinding
 
-_POLL_SECONDS = 0.5
 _STOP_TIMEOUT_SECONDS = 5.0
-# A base of this size is overwritten by the next one. A smaller one stays, so that a node that fails during the download
-# never leaves close() without certified weights.
+# A model of this size is downloaded into a temporary file, and then overwrites the previous base.
 _LARGE_BASE_BYTES = 128 << 20
-_Result = TypeVar("_Result")
-
-
-class _StoppedError(Exception):
-    """Unwinds the thread after Synchronizer.stop."""
+# A lab learns of its removal before the model of that round exists, and its peers may disconnect before it arrives.
+_LAST_MODEL_TIMEOUT_SECONDS = 60.0
 
 
 @dataclass(frozen=True)
@@ -50,15 +44,20 @@ class OpenRound:
 
     number: int
     base: Tensors
-    """The certified weights of the previous round. Rounds with equal weights share this object.
+    """The certified weights of the previous round. Rounds with equal `model_hash` share this object.
 
     Once the snapshot is taken, the training thread reads it only after retain_base.
     """
+    model_hash: str
     shard: Shard
     is_paused: bool
     period_seconds: float
     was_published: bool
     """Whether the node already had an update for the round, from an earlier trainer process."""
+    confirmation_time: float
+    """The last time.monotonic() at which a current node had no newer model than `base`."""
+    is_superseded: bool = False
+    """Whether the node has reported the next round."""
     was_refused: bool = False
     """Whether the update was invalid or rejected. It is final once the next round is announced."""
     publish_time: float = math.inf
@@ -66,25 +65,34 @@ class OpenRound:
     snapshot_taken: threading.Event = field(default_factory=threading.Event)
     step_count: int = 0
     """The steps since the previous snapshot. It is set before `snapshot_taken`."""
+    update: EncodedUpdate | None = None
     upload_end_time: float = math.inf
     """The time.monotonic() at which the node took or refused the update."""
-    overwrite_time: float = -math.inf
-    """The time.monotonic() at which the download of the next model last changed `base`."""
     _base_claims: dict[str, bool] = field(default_factory=dict)
 
     def retain_base(self) -> bool:
-        """Keep `base` as it is, and return False if the download of the next model has taken its memory."""
+        """Keep `base` as it is, and return False if the next model, which has arrived in full, is overwriting it."""
         return self._base_claims.setdefault("is_retained", True)  # setdefault is atomic.
 
     def recycle_base(self) -> bool:
-        """Report whether the download of the next model may overwrite `base`."""
-        is_large = sum(tensor.nbytes for tensor in self.base.values()) >= _LARGE_BASE_BYTES
-        return is_large and self.snapshot_taken.is_set() and not self._base_claims.setdefault("is_retained", False)
+        """Report whether the next model may overwrite `base`."""
+        return self.snapshot_taken.is_set() and not self._base_claims.setdefault("is_retained", False)
 
 
 def _is_paused(status: Status, network: Any) -> bool:
     # The phase also covers a network that has yet to vote for the node's protocol version.
     return status.phase == "paused" or network["settings"]["state"] == "paused"
+
+
+def _write_data(file: io.BufferedIOBase, data: memoryview) -> None:
+    try:
+        file.write(data)
+        file.flush()
+    except OSError as error:  # It would count as a connection error, and be retried without end.
+        raise RuntimeError(
+            f"cannot store the model's download in {tempfile.gettempdir()}: {error}; "
+            "set TMPDIR to a directory with 4 free bytes per parameter"
+        ) from error
 
 
 class Synchronizer:
@@ -94,20 +102,19 @@ class Synchronizer:
     finished reading `snapshot` before it announces the next OpenRound, so the buffer needs no lock.
     """
 
-    def __init__(self, client: Client, binding: ModelBinding) -> None:
+    def __init__(self, waiter: NodeWaiter, binding: ModelBinding) -> None:
         self.snapshot = binding.allocate_snapshot()
         self.results: list[RoundResult] = []
         self.has_new_step = False
         """Set by the training thread at each step, and cleared by this one at the end of each round."""
-        self.reporter = Reporter(client)
-        self._client = client
+        self.reporter = Reporter(waiter.client)
+        self._waiter, self._client = waiter, waiter.client
         self._binding = binding
         self._upload_seconds = 0.0
-        self._logged_obstacle = ""
+        self._next_result_round = 0
         self._latest_round: OpenRound | None = None
         self._error: Exception | None = None
         self._changed = threading.Condition()
-        self._stopped = threading.Event()
         self._thread = threading.Thread(target=self._run, name="jinhollow", daemon=True)
         self._thread.start()
         # The interpreter aborts if it finalizes while a daemon thread is inside a PyTorch operation.
@@ -132,89 +139,135 @@ class Synchronizer:
     def stop(self) -> None:
         """Stop the thread after its request in flight, without waiting for a node that does not answer."""
         atexit.unregister(self.stop)
-        self._stopped.set()
+        self._waiter.stopped.set()
+        deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
         self._thread.join(_STOP_TIMEOUT_SECONDS)
-        self.reporter.stop(_STOP_TIMEOUT_SECONDS)
+        self.reporter.stop(max(deadline - time.monotonic(), POLL_SECONDS))
 
     def _run(self) -> None:
         try:
-            open_round = self._fetch_round(None)
-            while True:
-                with self._changed:
-                    self._latest_round = open_round
-                    self._changed.notify_all()
+            open_round = None
+            while open_round := self._open_next_round(open_round):
                 if self._wait_for_snapshot(open_round):
                     self._publish_snapshot(open_round)
-                next_round = self._fetch_round(open_round)
-                if not open_round.is_paused:
-                    self._record_result(open_round)
-                    self._warn_of_idle_round(open_round)
-                open_round = next_round
-        except _StoppedError:
+        except StoppedError:
             pass
         except Exception as error:  # noqa: BLE001 - wait_for_round raises it in the training thread.
-            with self._changed:
-                self._error = error
-                self._changed.notify_all()
+            self._announce_round(None, [], error)
 
-    def _fetch_round(self, previous: OpenRound | None) -> OpenRound:
-        """Wait until the model of `previous` or a later one is certified, and download the newest.
+    def _announce_round(
+        self, open_round: OpenRound | None, results: list[RoundResult], error: Exception | None
+    ) -> None:
+        with self._changed:
+            self._latest_round, self._error = open_round or self._latest_round, error
+            self.results += results
+            self._changed.notify_all()
 
-        Of a pause, only the first round is returned.
+    def _open_next_round(self, previous: OpenRound | None) -> OpenRound | None:
+        """Wait until the model of `previous` or a later one is certified, and announce the newest.
+
+        During a pause, only a round with another model is announced. The result is None if no update can follow.
         """
-        finalized_round = previous.number if previous else 0
+        awaited_round, results, last_model_deadline = previous.number if previous else 0, [], math.inf
         while True:
-            status = self._retry(partial(self._client.get_status, finalized_round + 1, _POLL_SECONDS))
-            if status.finalized_round >= finalized_round:
-                network = self._retry(self._client.get_network)
-                if previous and previous.is_paused and _is_paused(status, network):
-                    finalized_round = status.finalized_round + 1
-                elif open_round := self._download_base(status, network, previous):
-                    return open_round
-            self._check_running(status)
+            request_time = time.monotonic()
+            if not (status := self._waiter.poll_status(awaited_round + 1)):
+                continue
+            error, last_round = find_final_error(status), status.finalized_round
+            if isinstance(error, LabRemovedError):
+                if not previous:
+                    raise error
+                last_round = status.decided_round
+                last_model_deadline = min(last_model_deadline, request_time + _LAST_MODEL_TIMEOUT_SECONDS)
+            is_overdue = error is not None and (status.key_refused or request_time >= last_model_deadline)
+            if status.finalized_round < last_round and not is_overdue:
+                self._waiter.stopped.wait(POLL_SECONDS)
+                continue
+            results += self._fetch_results(previous, status, last_round) if previous else []
+            open_round, has_newer_model = None, status.finalized_round >= awaited_round
+            if has_newer_model:
+                network = self._waiter.retry_request(self._client.get_network)
+                is_same_model = previous and previous.model_hash == status.model_hash
+                if previous and is_same_model and previous.is_paused and _is_paused(status, network):
+                    awaited_round, has_newer_model = status.finalized_round + 1, False
+                else:
+                    open_round = self._download_round(status, network, previous, request_time)
+            if has_newer_model and not open_round and not is_overdue:
+                self._waiter.stopped.wait(POLL_SECONDS)
+                continue
+            if previous and not has_newer_model:
+                previous.confirmation_time = request_time
+            if is_overdue:
+                logger.warning("the node gets no further model, so this lab's last one may not be the network's newest")
+            self._log_results(previous, status, results)
+            if previous and open_round and not previous.is_paused:
+                self._warn_of_idle_round(previous)
+            self._announce_round(open_round, results, error)
+            if error or open_round:
+                return None if error else open_round
+            results = []
 
-    def _read_base(self, round_number: int, previous: OpenRound | None) -> Tensors:
-        """Return the weights after `round_number`: the object `previous.base` if they are equal to it."""
-        with self._client.open_model(round_number, _POLL_SECONDS) as stream:
-            if previous and previous.recycle_base():
-
-                def record_change() -> None:
-                    previous.overwrite_time = time.monotonic()
-
-                self._binding.read_base(stream, previous.base, record_change)
-                return previous.base if previous.overwrite_time == -math.inf else dict(previous.base)
-            base = self._binding.allocate_base()
-            self._binding.read_base(stream, base, lambda: None)
-        return previous.base if previous and all(map(torch.equal, previous.base.values(), base.values())) else base
-
-    def _download_base(self, status: Status, network: Any, previous: OpenRound | None) -> OpenRound | None:
+    def _download_round(
+        self, status: Status, network: Any, previous: OpenRound | None, request_time: float
+    ) -> OpenRound | None:
+        """Return the round after `status.finalized_round`, or None if the node lacks its base model."""
         start_time = time.monotonic()
+        if previous:
+            previous.is_superseded = True
         try:
-            base = self._retry(lambda: self._read_base(status.finalized_round, previous))
+            base = self._download_base(status, previous)
         except ApiError as error:
             if error.code in ("not_found", "pruned"):  # The node is catching up.
                 return None
             raise
         # Until an upload has been timed, it is assumed to take as long as a download.
         self._upload_seconds = self._upload_seconds or time.monotonic() - start_time
+        self._next_result_round = self._next_result_round or status.finalized_round + 1
         return OpenRound(
             number=status.finalized_round + 1,
             base=base,
+            model_hash=status.model_hash,
             shard=compute_shard(network["members"], status.participant),
             is_paused=_is_paused(status, network),
             period_seconds=network["round_period_seconds"],
             was_published=status.published,
+            confirmation_time=request_time,
         )
+
+    def _download_base(self, status: Status, previous: OpenRound | None) -> Tensors:
+        if previous and previous.model_hash == status.model_hash:
+            return previous.base
+
+        def download_into_memory() -> Tensors:
+            with self._client.open_model(status.finalized_round, POLL_SECONDS) as stream:
+                return self._binding.read_base(stream, read_shapes(stream), self._binding.allocate_base())
+
+        if sum(tensor.nbytes for tensor in self.snapshot.values()) < _LARGE_BASE_BYTES:
+            return self._waiter.retry_request(download_into_memory)
+        with tempfile.TemporaryFile() as file:
+
+            def download_into_file() -> dict[str, list[int]]:
+                file.seek(0)
+                with self._client.open_model(status.finalized_round, POLL_SECONDS) as stream:
+                    for data in iterate_data(stream, shapes := read_shapes(stream)):
+                        _write_data(file, data)
+                return shapes
+
+            shapes = self._waiter.retry_request(download_into_file)
+            file.seek(0)
+            base = previous.base if previous and previous.recycle_base() else self._binding.allocate_base()
+            return self._binding.read_base(file, shapes, base)
 
     def _wait_for_snapshot(self, open_round: OpenRound) -> bool:
         """Keep `publish_time` current until the snapshot is taken. Return False if the round ends first."""
         while True:
-            status = self._retry(self._client.get_status)
-            if status.finalized_round >= open_round.number:
-                return False
-            self._check_running(status)
-            self._update_publish_time(open_round, status)
-            if open_round.snapshot_taken.wait(_POLL_SECONDS):
+            request_time = time.monotonic()
+            if status := self._waiter.poll_status():
+                if status.finalized_round >= open_round.number or find_final_error(status):
+                    return False
+                open_round.confirmation_time = request_time
+                self._update_publish_time(open_round, status)
+            if open_round.snapshot_taken.wait(POLL_SECONDS):
                 return True
 
     def _update_publish_time(self, open_round: OpenRound, status: Status) -> None:
@@ -222,15 +275,17 @@ class Synchronizer:
             open_round.publish_time = time.monotonic() + status.seconds_to_publish - 2 * self._upload_seconds
 
     def _publish_snapshot(self, open_round: OpenRound) -> None:
-        update = self._binding.encode_update(open_round.base, self.snapshot, open_round.step_count)
+        open_round.update = update = self._binding.encode_update(open_round.base, self.snapshot, open_round.step_count)
 
         def upload_update() -> bool:
             # The status is cheaper than an upload that the node refuses, which may go on for several rounds.
+            # A node that is not current takes the update too, and delivers it as soon as it can.
             status = self._client.get_status()
-            if status.finalized_round >= open_round.number:
-                logger.warning("round %d: update not published: the round is finalized", open_round.number)
+            error = find_final_error(status)
+            if error or status.finalized_round >= open_round.number:
+                cause = error or "the round is finalized"
+                logger.warning("round %d: update not published: %s", open_round.number, cause)
                 return True
-            self._check_running(status)
             if status.not_signing_reason or status.round < open_round.number:
                 return False
             self._update_publish_time(open_round, status)
@@ -242,8 +297,8 @@ class Synchronizer:
 
         try:
             # Every attempt sends the same bytes, which the node treats as one update.
-            while not self._retry(upload_update):
-                self._stopped.wait(_POLL_SECONDS)
+            while not self._waiter.retry_request(upload_update):
+                self._waiter.stopped.wait(POLL_SECONDS)
         except ApiError as error:
             # A diverged round (NaN, or a value out of range) is lost, and the next one starts from certified weights.
             open_round.was_refused = error.code == "invalid_update"
@@ -264,53 +319,45 @@ class Synchronizer:
                 open_round.number,
             )
 
-    def _record_result(self, open_round: OpenRound) -> None:
-        status = self._retry(self._client.get_status)
-        if (participant := status.participant) is None:
-            return
-        recent = next((entry for entry in status.recent_rounds if entry["number"] == open_round.number), None)
-        try:
-            decision = self._retry(lambda: self._client.get_origin(open_round.number, participant))
-        except ApiError as error:  # The node skipped the round, or the lab was not yet a member.
-            logger.log(
-                logging.WARNING if recent else logging.DEBUG, "round %d has no decision: %s", open_round.number, error
-            )
-            return
-        model_moved = recent is None or recent["model_moved"]
-        result = RoundResult(open_round.number, decision["outcome"] == "accept", decision.get("reason"), model_moved)
-        self.results.append(result)
-        open_round.was_refused |= result.reason == "rejected"
-        if result.accepted:
-            logger.info("round %d: update accepted", result.round)
-            self.reporter.log_clipping(result.round, participant)
-        else:
-            logger.warning("round %d: update excluded (%s)", result.round, result.reason)
-            self.reporter.log_explanation(result.round, participant)
-        if recent and not model_moved:
-            logger.warning("round %d did not move the model: %s", result.round, recent.get("unmoved_reason", "unknown"))
+    def _fetch_results(self, previous: OpenRound, status: Status, last_round: int) -> list[RoundResult]:
+        """Return the results up to `last_round` that are not fetched yet, without those of paused rounds."""
+        results = []
+        for number in range(self._next_result_round, last_round + 1):
+            page = self._fetch_ledger_page(number, is_required=number == previous.number)
+            results += [
+                RoundResult(number, entry["outcome"] == "accept", entry.get("reason"), effect["model_moved"])
+                for effect in page.get("rounds", [])
+                for entry in page["entries"]
+                if entry["participant"] == status.participant and not effect["paused"]
+            ]
+            self._next_result_round = number + 1
+        previous.was_refused |= RoundResult(previous.number, accepted=False, reason="rejected") in results
+        return results
 
-    def _check_running(self, status: Status) -> None:
-        """Raise if no further round opens for this lab, and log each new cause of a delay."""
-        if status.phase == "ended":
-            raise RunEndedError(f"the run ended after round {status.finalized_round}")
-        if status.phase == "removed":
-            raise LabRemovedError(f"the labs voted to remove participant {status.participant} from the roster")
-        obstacle = status.stall_reason or status.not_signing_reason or status.upload_problem
-        if obstacle and obstacle != self._logged_obstacle:
-            logger.info("round %d: the node reports: %s", status.round, obstacle)
-        self._logged_obstacle = obstacle
-
-    def _retry(self, request: Callable[[], _Result]) -> _Result:
-        """Call `request` until it fails with neither a connection error nor a status of 500 or above."""
-        has_warned = False
-        while not self._stopped.is_set():
+    def _fetch_ledger_page(self, number: int, *, is_required: bool) -> Any:
+        def request_page() -> Any:
             try:
-                return request()
-            except REQUEST_ERRORS as error:
-                if isinstance(error, ApiError) and error.status < http.HTTPStatus.INTERNAL_SERVER_ERROR:
+                return self._client.get_json(f"/v1/ledger?first_round={number}&last_round={number}")
+            except ApiError as error:
+                # The node has skipped the round, or must repair its archive. Training need not wait for that.
+                if error.code != "not_found" and (is_required or error.code != "unavailable"):
                     raise
-                if not has_warned:
-                    logger.warning("node %s is unavailable, retrying: %s", self._client.url, error)
-                    has_warned = True
-            self._stopped.wait(_POLL_SECONDS)
-        raise _StoppedError
+                logger.warning("round %d has no result, because the node lacks its decision: %s", number, error)
+                return {}
+
+        return self._waiter.retry_request(request_page)
+
+    def _log_results(self, previous: OpenRound | None, status: Status, results: list[RoundResult]) -> None:
+        reasons = {entry["number"]: entry.get("unmoved_reason") for entry in status.recent_rounds}
+        for result in results:
+            assert previous and status.participant is not None
+            if result.accepted:
+                logger.info("round %d: update accepted", result.round)
+                self.reporter.log_clipping(result.round, status.participant)
+            else:
+                logger.warning("round %d: update excluded (%s)", result.round, result.reason)
+                if result.round == previous.number:
+                    self.reporter.log_explanation(result.round, status.participant)
+            if not result.model_moved:
+                reason = reasons.get(result.round) or f"see `jinhollow explain {result.round}`"
+                logger.warning("round %d did not move the model: %s", result.round, reason)

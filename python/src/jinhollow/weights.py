@@ -4,14 +4,15 @@ import io
 import json
 import os
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
 import safetensors.torch
 import torch
 from torch import nn
 
-from jinhollow.encoding import SLICE_ELEMENTS, EncodedUpdate, allocate_slice, fill_values, read_shapes, read_values
+from jinhollow.encoding import SLICE_ELEMENTS, EncodedUpdate, allocate_slice, fill_values, read_values
 from jinhollow.errors import ModelMismatchError
+from jinhollow.indexes import read_elements, write_elements
 from jinhollow.names import Shapes, match_names
 from jinhollow.replicas import check_unsharded
 from jinhollow.tensors import References, Tensors, find_unique_references, is_finite
@@ -93,6 +94,8 @@ class ModelBinding:
                     names[part.key].append(name)
         self.tied_names = [tied for tied in names.values() if len(tied) > 1]
         """The groups of network tensors that are one tensor in the module."""
+        # The network advances each copy independently. All labs and `model export --template` take the last name's.
+        self._unused_names = {name for tied in self.tied_names for name in sorted(tied)[:-1]}
         tensors = {key: reference.tensor for key, reference in (self.shared | self.constants).items()}
         self._shapes = {key: tensor.shape for key, tensor in tensors.items()}
         self._dtypes = {key: tensor.dtype for key, tensor in tensors.items()}
@@ -125,15 +128,15 @@ class ModelBinding:
     def convert_weights(self, weights: Tensors, keys: Collection[str]) -> Tensors:
         """Return the module tensors `keys` in their dtypes, so that an update against them has no rounding error."""
         converted = {}
-        for name, source in self._sources.items():
-            for part in (part for part in source.parts if part.key in keys):
-                values = weights[name][part.selection].to(self._dtypes[part.key])
+        for name in self._sources.keys() - self._unused_names:
+            for part in (part for part in self._sources[name].parts if part.key in keys):
+                dtype = self._dtypes[part.key]
                 if part.indexes is None:
-                    converted[part.key] = values
+                    converted[part.key] = weights[name].to(dtype)
                     continue
                 if part.key not in converted:
-                    converted[part.key] = values.new_empty(self._shapes[part.key])
-                converted[part.key].view(-1)[part.indexes] = values
+                    converted[part.key] = weights[name].new_empty(self._shapes[part.key], dtype=dtype)
+                write_elements(converted[part.key], part.indexes, read_elements(weights[name], part.selection))
         return converted
 
     def allocate_base(self) -> Tensors:
@@ -147,23 +150,21 @@ class ModelBinding:
             for key in self.shared
         }
 
-    def read_base(self, stream: io.BufferedIOBase, base: Tensors, on_change: Callable[[], None]) -> None:
-        """Set `base` to convert_weights of a float32 file, and call `on_change` for each slice that differs."""
-        received, converted = allocate_slice(), {dtype: allocate_slice(dtype) for dtype in set(self._dtypes.values())}
-        for name, shape in read_shapes(stream).items():
+    def read_base(self, stream: io.BufferedIOBase, shapes: Shapes, base: Tensors) -> Tensors:
+        """Set `base` to convert_weights of a float32 file, and return it. `shapes` is the result of read_shapes."""
+        received = allocate_slice()
+        for name, shape in shapes.items():
             if key := self._find_equal_key(name):
                 for target in base[key].view(-1).split(SLICE_ELEMENTS):
-                    values = converted[target.dtype][: len(target)].copy_(fill_values(stream, received[: len(target)]))
-                    if not torch.equal(values, target):
-                        on_change()
+                    values = fill_values(stream, received[: len(target)])
+                    if name not in self._unused_names:
                         target.copy_(values)
                 continue
             weights = read_values(stream, shape)
-            for part in (part for part in self._sources[name].parts if part.key in self.shared):
-                target = base[part.key].view(-1)
-                if not torch.equal(values := weights[part.selection].to(target.dtype), target[part.indexes]):
-                    on_change()
-                    target[part.indexes] = values
+            for part in self._sources[name].parts:
+                if part.key in self.shared and part.indexes is not None:
+                    write_elements(base[part.key], part.indexes, read_elements(weights, part.selection))
+        return base
 
     def encode_update(self, base: Tensors, snapshot: Tensors, step_count: int) -> EncodedUpdate:
         """Return `base` minus `snapshot`, which must not change while the result is in use."""
@@ -176,9 +177,10 @@ class ModelBinding:
                     yield minuend[: len(before)].copy_(before).sub_(subtrahend[: len(after)].copy_(after))
                 return
             update = torch.zeros(self._sources[name].shape, dtype=torch.float32, device="cpu")
-            for part in (part for part in self._sources[name].parts if part.key in self.shared):
-                before, after = base[part.key].view(-1)[part.indexes], snapshot[part.key].view(-1)[part.indexes]
-                update[part.selection] = before.float() - after.float()
+            for part in self._sources[name].parts:
+                if part.key in self.shared and part.indexes is not None:
+                    before, after = (read_elements(tensors[part.key], part.indexes) for tensors in (base, snapshot))
+                    write_elements(update, part.selection, before.float() - after.float())
             yield from update.view(-1).split(SLICE_ELEMENTS)
 
         return EncodedUpdate({name: source.shape for name, source in self._sources.items()}, step_count, iterate_values)

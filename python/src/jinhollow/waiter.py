@@ -1,0 +1,101 @@
+"""Waits for a node that may be unreachable or behind the network."""
+
+import http
+import threading
+import time
+import urllib.error
+from collections.abc import Callable
+from typing import TypeVar
+
+from jinhollow.client import Client, Status
+from jinhollow.control import ControlGroup
+from jinhollow.errors import ApiError, LabRemovedError, RunEndedError
+from jinhollow.reporter import REQUEST_ERRORS, logger
+
+POLL_SECONDS = 0.5
+_Result = TypeVar("_Result")
+
+
+class StoppedError(Exception):
+    """Unwinds a thread that waits once NodeWaiter.stopped is set."""
+
+
+def find_final_error(status: Status) -> RunEndedError | LabRemovedError | None:
+    """Return the reason why no further round opens for this lab, if there is one."""
+    if status.phase == "ended":
+        return RunEndedError(f"the run ended after round {status.finalized_round}")
+    if status.phase == "removed":
+        return LabRemovedError(f"the labs voted to remove participant {status.participant} from the roster")
+    if status.key_refused:
+        return LabRemovedError(
+            f"the full nodes refuse the key of participant {status.participant}: "
+            "a vote has removed or replaced it while the node was offline"
+        )
+    if status.current and status.membership == "member" and status.weight == 0:
+        return LabRemovedError(f"participant {status.participant} has weight 0, so it only votes and cannot train")
+    return None
+
+
+class NodeWaiter:
+    """Makes the requests of one thread to a node. Any thread may set `stopped`."""
+
+    def __init__(self, client: Client) -> None:
+        self.client = client
+        self.stopped = threading.Event()
+        self._has_connected = False
+        self._logged_obstacle = ""
+
+    def poll_status(self, round_number: int = 0) -> Status | None:
+        """Return the status once round `round_number` is open, or after POLL_SECONDS.
+
+        The result is None if the network may be beyond that status: the node is not current, nor in a final state.
+        """
+        status = self.retry_request(lambda: self.client.get_status(round_number, POLL_SECONDS))
+        obstacle = status.stall_reason or status.not_signing_reason or status.upload_problem
+        if obstacle and obstacle != self._logged_obstacle:
+            logger.info("round %d: the node reports: %s", status.round, obstacle)
+        self._logged_obstacle = obstacle
+        return status if status.current or find_final_error(status) else None
+
+    def retry_request(self, request: Callable[[], _Result]) -> _Result:
+        """Call `request` until it fails with neither a connection error, a timeout nor a status of 500 or above.
+
+        A failure to connect is raised if the node has never answered, because the URL or the certificate may be wrong.
+        """
+        has_warned = False
+        while not self.stopped.is_set():
+            try:
+                result = request()
+            except REQUEST_ERRORS as error:
+                if self._is_permanent(error):
+                    raise
+                if not has_warned:
+                    logger.warning("node %s is unavailable, retrying: %s", self.client.url, error)
+                    has_warned = True
+                self.stopped.wait(POLL_SECONDS)
+            else:
+                self._has_connected = True
+                return result
+        raise StoppedError
+
+    def _is_permanent(self, error: Exception) -> bool:
+        if isinstance(error, ApiError):
+            is_timeout = error.status == http.HTTPStatus.REQUEST_TIMEOUT
+            return error.status < http.HTTPStatus.INTERNAL_SERVER_ERROR and not is_timeout
+        return isinstance(error, urllib.error.URLError) and not self._has_connected
+
+
+def wait_until_current(control: ControlGroup, client: Client | None) -> NodeWaiter | None:
+    """Block every rank until the node is in the roster, and current or in a final state. Only rank 0 gets the NodeWaiter."""
+    waiter: NodeWaiter | None = None
+
+    def is_current() -> bool:
+        nonlocal waiter
+        waiter = waiter or NodeWaiter(client or Client())
+        status = waiter.poll_status(1)
+        return status is not None and status.participant is not None
+
+    # Each call is short, so that no collective operation of another rank times out.
+    while not control.call_on_leader(is_current):
+        time.sleep(POLL_SECONDS / 5)
+    return waiter

@@ -1,0 +1,202 @@
+"""A Hugging Face directory that founds a run can be trained and exported, and Lab checks what it has loaded."""
+
+import json
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import peft
+import pytest
+import safetensors.torch
+import torch
+import transformers
+from localnet import Node
+from pretrained import compute_language_loss, create_language_model, export_directory
+from support import STEP_COUNT, StartNetwork, Trainer, flatten_weights, run_labs
+from test_end_states import approve_change, wait_until_agreed
+from test_frameworks import open_lab
+from torch import nn
+
+import jinhollow
+from jinhollow import names, synchronizer
+from jinhollow.indexes import compress_indexes, compress_mask, read_elements
+from jinhollow.tensors import Tensors
+
+load_pretrained = transformers.AutoModelForCausalLM.from_pretrained
+
+
+def edit_weights(directory: Path, edit: Callable[[Tensors], Tensors]) -> Path:
+    path = directory / "model.safetensors"
+    tensors = {name: tensor.clone() for name, tensor in edit(safetensors.torch.load_file(path)).items()}
+    safetensors.torch.save_file(tensors, path, {"format": "pt"})
+    return path
+
+
+def save_tied_copies(directory: Path) -> Path:
+    create_language_model(tie_word_embeddings=True).save_pretrained(directory)
+    return edit_weights(directory, lambda tensors: tensors | {"lm_head.weight": tensors["model.embed_tokens.weight"]})
+
+
+def start_with_recipe(start_network: StartNetwork, binary: Path, directory: Path, *flags: object) -> Node:
+    return start_network(directory, recipe=subprocess.check_output([binary, "genesis", "recipe", directory, *flags]))[0]
+
+
+@pytest.mark.parametrize("has_both_copies", [False, True], ids=["new network", "earlier network"])
+def test_export_is_tied_model_of_labs(
+    start_network: StartNetwork, binary: Path, tmp_path: Path, has_both_copies: bool
+) -> None:
+    directory, template_name = tmp_path / "pretrained", "additional_chat_templates/tool_use.jinja"
+    (tmp_path / "copies.safetensors").hardlink_to(save_tied_copies(directory))
+    (directory / template_name).parent.mkdir()
+    (directory / template_name).write_text("{{ tools }}")
+    nodes = start_network(tmp_path / "copies.safetensors" if has_both_copies else directory)
+    models = [load_pretrained(directory) for _ in nodes]
+    run_labs(nodes, lambda client, seed: Trainer(client, seed, models[seed], compute_language_loss).run_rounds(2))
+
+    assert ("lm_head.weight" in nodes[0].create_client().get_weights(2)) == has_both_copies
+    output_directory = export_directory(binary, nodes[0], directory)
+    exported, loaded = load_pretrained(output_directory), load_pretrained(directory)
+    assert exported.lm_head.weight is exported.model.embed_tokens.weight
+    assert (output_directory / template_name).read_text() == "{{ tools }}"
+    (tmp_path / "trained.safetensors").write_bytes(nodes[0].create_client().get_model(2))
+    jinhollow.load_model(loaded, tmp_path / "trained.safetensors")
+    assert all(torch.equal(flatten_weights(model), flatten_weights(models[0])) for model in (exported, loaded))
+
+
+def test_diverged_copies_keep_work_of_unmoved_round(
+    start_network: StartNetwork, binary: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(synchronizer, "_LARGE_BASE_BYTES", 0)
+    (tmp_path / "copies.safetensors").hardlink_to(save_tied_copies(tmp_path / "pretrained"))
+    nodes, models = (
+        start_network(tmp_path / "copies.safetensors"),
+        [load_pretrained(tmp_path / "pretrained") for _ in range(4)],
+    )
+    trainers = run_labs(nodes, lambda client, seed: Trainer(client, seed, models[seed], compute_language_loss))
+    approve_change(binary, nodes[:3], "roster", "propose", "--set=round_period=3s")
+    wait_until_agreed(nodes)
+    run_labs(nodes, lambda _, index: trainers[index].run_steps(STEP_COUNT))
+    certified = flatten_weights(models[0])
+    for trainer in trainers[1:]:
+        trainer.lab.abort()
+    while trainers[0].lab.round == 2:
+        trainers[0].run_steps(1)
+    trainers[0].lab.abort()
+    assert [result.model_moved for result in trainers[0].lab.results[:2]] == [True, False]
+    assert not torch.equal(flatten_weights(models[0]), certified)
+
+
+def test_configuration_with_infinity_matches_its_recipe(
+    start_network: StartNetwork, binary: Path, tmp_path: Path
+) -> None:
+    directory = tmp_path / "pretrained"
+    create_language_model("mamba2", num_heads=4, head_dim=16, n_groups=1, state_size=8).save_pretrained(directory)
+    node = start_with_recipe(start_network, binary, directory)
+    open_lab(node, load_pretrained(directory))
+    with pytest.raises(jinhollow.ModelMismatchError, match="time_step_limit"):
+        open_lab(node, load_pretrained(directory, time_step_limit=[0.0, 1.0]))
+
+
+def add_prediction_tensor(tensors: Tensors) -> Tensors:
+    return tensors | {"mtp.fc.weight": torch.ones(4, 4)}
+
+
+def remove_prefix_and_add_head(tensors: Tensors) -> Tensors:
+    renamed = {name.removeprefix("transformer."): tensor for name, tensor in tensors.items()}
+    return renamed | {"lm_head.weight": renamed["wte.weight"]}
+
+
+@pytest.mark.parametrize(
+    ("model_type", "options", "edit"),
+    [
+        ("qwen3_next", {"num_experts": 2, "num_experts_per_tok": 1, "head_dim": 8}, add_prediction_tensor),
+        ("gpt2", {}, remove_prefix_and_add_head),
+    ],
+)
+def test_checkpoint_that_from_pretrained_takes_is_bound(
+    tmp_path: Path, model_type: str, options: dict[str, Any], edit: Callable[[Tensors], Tensors]
+) -> None:
+    saved, loaded = (create_language_model(model_type, **options) for _ in range(2))
+    saved.save_pretrained(tmp_path)
+    jinhollow.load_model(loaded, edit_weights(tmp_path, edit))
+    assert torch.equal(flatten_weights(loaded), flatten_weights(saved))
+    with pytest.raises(jinhollow.ModelMismatchError, match="'unknown'"):
+        jinhollow.load_model(loaded, edit_weights(tmp_path, lambda tensors: tensors | {"unknown": torch.ones(2)}))
+
+
+def test_adapter_is_compared_as_it_was_loaded(
+    start_network: StartNetwork, binary: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path / "hub"))
+    cache, committed, other = tmp_path / "hub" / "models--example--base", "a" * 40, "b" * 40
+    for revision in (committed, other):
+        create_language_model(pretraining_tp=2).save_pretrained(cache / "snapshots" / revision)
+    (cache / "refs").mkdir()
+
+    def create_adapter(revision: str = committed, **changes: Any) -> peft.PeftModel:
+        options = {"target_modules": ["q_proj"], "init_lora_weights": "pissa", "layer_replication": [[0, 1], [0, 1]]}
+        return peft.get_peft_model(
+            load_pretrained("example/base", revision=revision), peft.LoraConfig(**options | changes)
+        )
+
+    create_adapter().save_pretrained(tmp_path / "adapter", save_embedding_layers=False)
+    config = json.loads((config_file := tmp_path / "adapter" / "adapter_config.json").read_text())
+    del config["use_rslora"]  # An earlier release of PEFT lacks the option.
+    config_file.write_text(json.dumps(config))
+    node = start_with_recipe(
+        start_network, binary, tmp_path / "adapter", "--base-model", cache / "snapshots" / committed
+    )
+
+    (cache / "refs" / "main").write_text(other)
+    open_lab(node, create_adapter())
+    (cache / "refs" / "main").write_text(committed)
+    for changes, expected in [
+        ({"revision": other}, "model.safetensors has SHA-256"),
+        ({"alpha_pattern": {"q_proj": 64}}, "alpha_pattern"),
+        ({"init_lora_weights": True}, "init_lora_weights is True, expected 'pissa'"),
+        ({"use_rslora": True}, "use_rslora"),
+    ]:
+        with pytest.raises(jinhollow.ModelMismatchError, match=expected):
+            open_lab(node, create_adapter(**changes))
+
+
+def test_recipe_is_compared_with_student_and_not_teacher(
+    start_network: StartNetwork, binary: Path, tmp_path: Path
+) -> None:
+    create_language_model().save_pretrained(directory := tmp_path / "pretrained")
+    node = start_with_recipe(start_network, binary, directory)
+
+    def create_pair(teacher: nn.Module, student: nn.Module) -> nn.Module:
+        return nn.ModuleDict({"teacher": teacher.requires_grad_(False), "student": student})
+
+    open_lab(node, create_pair(create_language_model(num_hidden_layers=2), load_pretrained(directory)))
+    with pytest.raises(jinhollow.ModelMismatchError, match="hidden_act"):
+        open_lab(node, create_pair(load_pretrained(directory), load_pretrained(directory, hidden_act="relu")))
+
+
+def test_experts_are_traced_by_layer_and_keep_no_indexes(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(names, "_MAX_TRACED_ELEMENTS", 1)
+    saved, loaded = (create_language_model("mixtral", num_hidden_layers=3) for _ in range(2))
+    saved.save_pretrained(tmp_path)
+    jinhollow.load_model(loaded, path := tmp_path / "model.safetensors")
+    assert torch.equal(flatten_weights(loaded), flatten_weights(saved))
+    sources = names.match_names(
+        loaded, {name: tensor.shape for name, tensor in safetensors.torch.load_file(path).items()}
+    )
+    parts = [part for source in sources.values() for part in source.parts if part.indexes is not None]
+    assert parts and not any(torch.is_tensor(part.indexes) or torch.is_tensor(part.selection) for part in parts)
+
+
+def test_compressed_indexes_select_same_elements() -> None:
+    numbered, values = torch.arange(24, dtype=torch.int32).view(2, 3, 4), torch.randn(25)[1:]
+    for indexes in (
+        numbered[1],
+        numbered.transpose(0, 2)[1:, :1],
+        numbered.flip(1),
+        numbered[:, [0, 2, 1]],
+        numbered[1, 1, 1],
+    ):
+        assert torch.equal(read_elements(values, compress_indexes(indexes)), values[indexes.flatten()])
+    for mask in (numbered >= 12, numbered % 2 == 1, numbered == 5):
+        assert torch.equal(read_elements(values, compress_mask(mask)), values[mask.flatten()])

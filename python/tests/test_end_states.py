@@ -1,0 +1,189 @@
+"""In every end state, a Lab leaves the newest certified weights or says why not, and has a result for each round."""
+
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import pytest
+import torch
+from localnet import Node
+from regression import INITIAL, Job
+from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights, get_weights, run_labs, start_thread
+from test_lifecycle import wait_until
+
+import jinhollow
+
+STEP_COUNT = 10
+
+
+def start_round(nodes: list[Node], seed: int) -> Future[Any]:
+    """Let each node publish one update."""
+
+    def train_lab(client: jinhollow.Client, index: int) -> None:
+        job = Job(10 * seed + index)
+        with job.open_lab(client, close_timeout=0):
+            job.run_steps(STEP_COUNT)
+
+    return start_thread(run_labs, nodes, train_lab)
+
+
+def approve_change(binary: Path, nodes: list[Node], *arguments: str) -> None:
+    for node in nodes:
+        wait_until(lambda node=node: node.create_client().get_status().current)
+        subprocess.run([binary, *arguments], env=node.get_environment(), check=True, stdout=subprocess.DEVNULL)
+
+
+def wait_until_agreed(nodes: list[Node]) -> None:
+    for client in map(Node.create_client, nodes):
+        wait_until(lambda client=client: client.get_json("/v1/status")["proposals"]["agreed_count"])
+
+
+@contextmanager
+def restart_node(node: Node) -> Iterator[None]:
+    with subprocess.Popen(node.command, stdout=subprocess.DEVNULL) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def holds_model(job: Job, client: jinhollow.Client, round_number: int) -> bool:
+    return torch.equal(flatten_weights(job.model), flatten_weights(get_weights(client, round_number)))
+
+
+def train_first_round(nodes: list[Node], **options: Any) -> tuple[Job, jinhollow.Lab]:
+    """Return the job of the last node, once it holds model 1."""
+    job, others = Job(), start_round(nodes[:-1], 1)
+    lab = job.open_lab(nodes[-1].create_client(), steps_per_round=STEP_COUNT, **options)
+    start_thread(job.run_steps, STEP_COUNT).result(TIMEOUT_SECONDS)
+    others.result(TIMEOUT_SECONDS)
+    assert lab.round == 2
+    return job, lab
+
+
+@pytest.mark.parametrize("closes_in_round", [True, False])
+@pytest.mark.parametrize(
+    ("flag", "error_class"),
+    [
+        ("--set=state=ended", jinhollow.RunEndedError),
+        ("--weight=4=0", jinhollow.LabRemovedError),
+        ("--remove=4", jinhollow.LabRemovedError),
+    ],
+)
+def test_last_round_is_loaded_and_recorded(
+    start_network: StartNetwork, binary: Path, flag: str, error_class: type[Exception], closes_in_round: bool
+) -> None:
+    nodes = start_network(INITIAL, lab_count=5)
+    job, lab = train_first_round(nodes)
+    approve_change(binary, nodes[:4], "roster", "propose", flag)
+    wait_until_agreed(nodes)
+    others = start_round(nodes[:4], 2)
+    if closes_in_round:
+        job.run_steps(STEP_COUNT // 2)
+    else:
+        with pytest.raises(error_class):
+            start_thread(job.run_steps, 2 * STEP_COUNT).result(TIMEOUT_SECONDS)
+        assert lab.has_certified_weights
+    start_thread(lab.close).result(TIMEOUT_SECONDS)
+    others.result(TIMEOUT_SECONDS)
+    assert lab.has_certified_weights and holds_model(job, nodes[0].create_client(), 2)
+    assert [(result.round, result.accepted) for result in lab.results] == [(1, True), (2, True)]
+
+
+@pytest.mark.parametrize("rolls_back", [False, True])
+def test_close_in_pause_leaves_newest_model(start_network: StartNetwork, binary: Path, rolls_back: bool) -> None:
+    nodes = start_network(INITIAL)
+    client, (job, lab) = nodes[-1].create_client(), train_first_round(nodes)
+    approve_change(binary, nodes[:3], "roster", "propose", "--set=state=paused", "--set=round_period=1s")
+    wait_until_agreed(nodes)
+    start_round(nodes[:-1], 2)
+    start_thread(job.run_steps, STEP_COUNT).result(TIMEOUT_SECONDS)
+    assert client.get_status(4, TIMEOUT_SECONDS).phase != "open" and holds_model(job, client, 2)
+    if rolls_back:
+        approve_change(binary, nodes[:3], "model", "rollback", "0")
+        wait_until(lambda: client.get_status().model_hash != client.get_round(2)["model_hash"])
+    lab.close()
+    assert lab.has_certified_weights and holds_model(job, client, 0 if rolls_back else 2)
+    assert [(result.round, result.accepted) for result in lab.results] == [(1, True), (2, True)]
+
+
+@pytest.mark.parametrize("step_count", [0, STEP_COUNT // 2])
+def test_close_without_node_keeps_its_timeout_and_warns(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture, monkeypatch: pytest.MonkeyPatch, step_count: int
+) -> None:
+    nodes = start_network(INITIAL, round_seconds=3600)
+    job, lab = train_first_round(nodes, close_timeout=2.5)
+    monkeypatch.setattr("jinhollow.leader._UPLOAD_STALL_SECONDS", 1, raising=False)
+    os.kill(nodes[-1].pid, signal.SIGKILL)
+    wait_until(lambda: "is unavailable" in caplog.text)
+    caplog.clear()
+    job.run_steps(step_count)
+    start_thread(lab.close).result(60)
+    assert lab.has_certified_weights and holds_model(job, nodes[0].create_client(), 1)
+    assert ("the node has not taken it" if step_count else "without the node's confirmation") in caplog.text
+    assert [result.round for result in lab.results] == [1]
+
+
+def test_results_cover_outage_of_node(start_network: StartNetwork) -> None:
+    nodes, job = start_network(INITIAL, round_seconds=0.5), Job()
+    observer, lab = nodes[0].create_client(), job.open_lab(nodes[3].create_client())
+    first_round = lab.round
+    os.kill(nodes[3].pid, signal.SIGKILL)
+    last_round = observer.get_status().round + 12  # The status lists only 10 rounds.
+    observer.get_model(last_round, wait=TIMEOUT_SECONDS)
+    with restart_node(nodes[3]):
+        wait_until(lambda: lab.results and lab.results[-1].round >= last_round)
+        lab.abort()
+    actual = [(result.round, result.reason, result.model_moved) for result in lab.results]
+    assert actual == [(number, "missing", False) for number in range(first_round, lab.results[-1].round + 1)]
+
+
+def test_lab_that_is_removed_while_offline_raises(start_network: StartNetwork, binary: Path) -> None:
+    nodes, job = start_network(INITIAL, lab_count=5, round_seconds=1), Job()
+    observer, lab = nodes[0].create_client(), job.open_lab(nodes[4].create_client(), steps_per_round=STEP_COUNT)
+    os.kill(nodes[4].pid, signal.SIGKILL)
+    approve_change(binary, nodes[:4], "roster", "propose", "--remove=4")
+    wait_until(lambda: observer.get_network()["members"][4].get("removed"))
+    observer.get_model(observer.get_status().round + 2, wait=TIMEOUT_SECONDS)
+
+    def train_forever() -> None:
+        while True:
+            job.run_steps(1)
+            time.sleep(0.01)
+
+    with restart_node(nodes[4]), pytest.raises(jinhollow.LabRemovedError):
+        start_thread(train_forever).result(TIMEOUT_SECONDS)
+    lab.close()
+    assert lab.has_certified_weights and holds_model(job, observer, 0)
+
+
+class StaleClient(jinhollow.Client):
+    """Has the answers of a node that was off since round 1, when its weight was 0, for its first status requests."""
+
+    stale_count = 3
+
+    def get_status(self, round_number: int = 0, wait: float = 0) -> jinhollow.Status:
+        status = super().get_status(round_number, wait)
+        self.stale_count -= 1
+        return replace(status, current=False, round=1, finalized_round=0) if self.stale_count >= 0 else status
+
+    def get_network(self) -> Any:
+        network = super().get_network()
+        network["members"][0] |= {"weight": 0} if self.stale_count >= 0 else {}
+        return network
+
+
+def test_start_waits_until_node_is_current(start_network: StartNetwork) -> None:
+    nodes, job = start_network(INITIAL), Job()
+    train_first_round(nodes)[1].abort()
+    assert jinhollow.get_shard(StaleClient(nodes[3].api_url, nodes[3].api_token)) == (3, 4)
+    with job.open_lab(StaleClient(nodes[3].api_url, nodes[3].api_token)) as lab:
+        assert (lab.round, lab.shard) == (2, (3, 4))
+    assert holds_model(job, nodes[0].create_client(), 1)
