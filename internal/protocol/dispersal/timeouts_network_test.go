@@ -93,3 +93,17 @@ func requireDecisionsAccept(t *testing.T, text string, absentLabs ...genesis.Par
 		}
 	}
 }
+
+// In round 3 the advice leaves time for one upload, and the lab's neighbours begin to acknowledge its chunks without forwarding them.
+func TestSlowLabLosesNoUpdateWhenItsNeighborsBeginToWithhold(t *testing.T) {
+	const text = `
+labs = 24
+full_nodes = 22
+genesis = {round_period = "2m", link_mbit = 1000}
+model = {parameters = 40_000_000, trainer = "synthetic"}
+publish = [{advised = true}, {nodes = "full", skip = true}]
+link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "100ms"}, {nodes = "light", upload_mbit = 20, download_mbit = 50, inbound = false}]
+adversary = [{kind = "silent", surround = 22, rounds = "3-"}]
+`
+	requireAcceptedWithin(t, simulateScenario(t, 3, text).Rounds, 2, 75)
+}
