@@ -18,6 +18,7 @@ import (
 // A data directory holds:
 //
 //	links.json   the measured rates behind the publish advice (measurements.go)
+//	timer        the time that was last left to the deadline (measurements.go)
 //	lock         empty; locked by the running node (package store)
 //	signer.json  whether the directory holds all that the key has signed (signer.go)
 //	sessions     the newest processes of the other labs' keys (package signer)

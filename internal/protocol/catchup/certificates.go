@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // maxPushedRounds bounds the certificates that a light client is sent unasked.
@@ -88,7 +89,10 @@ func (m *Machine) needsPoll() bool {
 	case len(m.neighborhood.sources) == 0 || isChangePending || m.fetcher.isBehindQuery:
 		return idleTime >= m.timing.PollInterval
 	}
-	return idleTime >= m.getSchedule().CertificateTimeout()
+	// Neighbours that answer may still be cut off from the quorum, or withhold.
+	isOverdue := m.clock.deadline.IsDue(m.now-m.getSchedule().Grace()) || idleTime >= m.getSchedule().CertificateTimeout()
+	isInGrace := m.clock.hasPassed || m.clock.deadline.IsDue(m.now)
+	return isOverdue || isInGrace && m.now-max(m.fetcher.growthTime, m.fetcher.nextPoll) >= timing.GracePollInterval
 }
 
 // pollCertificates calls random full nodes, which needs no link.

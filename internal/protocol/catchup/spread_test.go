@@ -52,3 +52,21 @@ func TestNodeThatExpectsAChangePollsBeyondItsNeighbors(t *testing.T) {
 		t.Errorf("the node is at round %d after 5 s, expected 1", node.head.CertifiedRound)
 	}
 }
+
+// Nodes 0 to 2 answer every sample, and never get the certificates.
+func TestNodeWithStaleNeighborsGetsTheCertificatesWithinTheFinalityBound(t *testing.T) {
+	for _, id := range []int{3, 10} {
+		c := newCluster(t, 10)
+		node := c.nodes[id]
+		for _, neighbor := range c.nodes[:3] {
+			c.connectNodes(node, neighbor)
+			neighbor.fetcher.nextPoll = time.Hour
+		}
+		node.SetDeadline(c.Now(), 5*time.Second, false)
+		c.runFor(5 * time.Second)
+		c.certifyRound(c.nodes[4:10], missing)
+		if c.runFor(timing.FinalityBound); node.head.CertifiedRound != 1 {
+			t.Errorf("node %d is at round %d, expected 1", id, node.head.CertifiedRound)
+		}
+	}
+}

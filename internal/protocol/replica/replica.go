@@ -85,6 +85,7 @@ type Replica struct {
 
 	now             time.Duration
 	nextMaintenance time.Duration
+	nextTimerSave   time.Duration
 	// ready collects the output, and returned is the last result of Ready.
 	ready, returned Ready
 
@@ -149,6 +150,9 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 		r.nextMaintenance, r.layoutError = now+r.timing.MaintenanceInterval, nil
 		r.retryDisk()
 		r.maintainMesh()
+		if now >= r.nextTimerSave {
+			r.saveTimer()
+		}
 	}
 	r.advanceRelay()
 	r.advanceCatchUp()
@@ -178,6 +182,7 @@ func (r *Replica) addOutput(output *machine.Output) {
 // next process skips a round.
 func (r *Replica) Close(now time.Duration) []Event {
 	r.now = now
+	r.saveTimer()
 	r.dropRounds()
 	if record := r.signer.Close(); record != nil {
 		if err := r.storage.SaveSignerRecord(*record); err != nil {

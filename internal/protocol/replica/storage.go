@@ -26,6 +26,9 @@ type Storage interface {
 	// LoadMeasurements returns the data of the last SaveMeasurements, or nil. An error from either is no disk failure.
 	LoadMeasurements() ([]byte, error)
 	SaveMeasurements(data []byte) error
+	// LoadTimer and SaveTimer do the same for the time that is left to the deadline.
+	LoadTimer() ([]byte, error)
+	SaveTimer(data []byte) error
 	// OpenWAL opens or creates the WAL of round, and deletes those of earlier rounds but one.
 	OpenWAL(round uint64) (WAL, WALContents, error)
 

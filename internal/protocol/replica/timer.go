@@ -32,6 +32,7 @@ func (r *Replica) startTimer() {
 		at, needsSamples := r.closing.getDeadline(r.now, number, r.timing.GetSchedule(r.round.Config))
 		r.catchUp.SetDeadline(r.now, at, needsSamples && r.round.Config.AcceptsUpdates())
 	}
+	r.resumeTimer()
 	// The round may have closed before it opened here, also early if an earlier process has published.
 	if r.followDeadline(); r.closing.round+1 != r.round.Round || r.round.deadline.IsDue(r.now) || r.signer.GetOwnHeader() != nil {
 		r.round.resumedAt = machine.At(r.now)

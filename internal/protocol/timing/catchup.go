@@ -6,13 +6,17 @@ import "time"
 const (
 	// ConfirmationTimeout bounds a confirmation that a client has asked for.
 	ConfirmationTimeout = 20 * time.Second
+	// GracePollInterval is the time between a node's polls for certificates during the grace period.
+	GracePollInterval = 10 * time.Second
 )
 
 // ClockTolerance is by how much a sample may precede a node's deadline before the node asks all full nodes: 1.7 s.
 func (s Schedule) ClockTolerance() time.Duration { return min(2*s.Dissemination(), s.PublishMargin()) }
 
 // UplinkRotation is the interval at which a light node without a new certificate replaces an uplink: 30 s.
-func (s Schedule) UplinkRotation() time.Duration { return max(s.Period/4, s.IdleTimeout) }
+func (s Schedule) UplinkRotation() time.Duration {
+	return max(min(s.Period/4, 30*time.Second), s.IdleTimeout)
+}
 
 // HeaderReadBack is the time that a header gets to spread before its lab reads it back: 2 s.
 func (s Schedule) HeaderReadBack() time.Duration { return min(s.Period/16, s.IdleTimeout) }

@@ -2,6 +2,13 @@ package timing
 
 import "time"
 
+const (
+	// TimerSaveInterval is the time between a full node's records of the time that is left to its deadline.
+	TimerSaveInterval = 10 * time.Second
+	// MinResumedTime is the least time from a restart to the deadline, in which the stored headers spread.
+	MinResumedTime = 5 * time.Second
+)
+
 // FirstHandoverTurn is the least time that a node gives one roster to supply the last aggregate before a change: 120 s.
 func (s Schedule) FirstHandoverTurn() time.Duration { return max(s.Period, 10*time.Second) }
 

@@ -25,8 +25,8 @@ type disk struct {
 	lockID string
 
 	// The other fields are models of files. Only chunks have unsynced writes.
-	headers      map[uint64][]certificate.Header
-	measurements []byte
+	headers             map[uint64][]certificate.Header
+	measurements, timer []byte
 	// storedChunks and syncedChunks are those of chunkRound.
 	chunkRound                 uint64
 	storedChunks, syncedChunks map[update.ID]update.ChunkSet

@@ -152,9 +152,17 @@ func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords
 func (s *storage) LoadMeasurements() ([]byte, error) { return s.disk.measurements, nil }
 
 func (s *storage) SaveMeasurements(data []byte) error {
+	return s.replaceFile(&s.disk.measurements, data)
+}
+
+func (s *storage) LoadTimer() ([]byte, error) { return s.disk.timer, nil }
+
+func (s *storage) SaveTimer(data []byte) error { return s.replaceFile(&s.disk.timer, data) }
+
+func (s *storage) replaceFile(file *[]byte, data []byte) error {
 	return s.writeDurably(0, func() error {
 		if s.writeError == nil {
-			s.disk.measurements = data
+			*file = data
 		}
 		return s.writeError
 	})

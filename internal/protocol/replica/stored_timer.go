@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// encodeTimer returns u64(timeLeft in nanoseconds), and a hash that ties it to the open round and detects damage.
+func (r *Replica) encodeTimer(timeLeft time.Duration) []byte {
+	checksum := signing.NewMessage("stored-timer", r.round.Config.NetworkID).Uint64(r.round.Round).Uint64(uint64(timeLeft)).Digest()
+	return append(binary.BigEndian.AppendUint64(nil, uint64(timeLeft)), checksum[:]...)
+}
+
+// saveTimer stores the time that is left to a full node's deadline. Without it, a round would start a new period if at most f
+// full nodes ran through its deadline.
+func (r *Replica) saveTimer() {
+	if r.round == nil || r.round.consensus == nil || r.round.state > stateOpen || !r.round.deadline.IsSet() || r.diskFailure != nil {
+		return
+	}
+	r.nextTimerSave = r.now + timing.TimerSaveInterval
+	if err := r.storage.SaveTimer(r.encodeTimer(r.getTimeToDeadline())); err != nil {
+		r.logger.Warn("the time to the deadline is not stored", "error", err)
+	}
+}
+
+// resumeTimer lowers the deadline of the round that has just opened by the record of saveTimer. That is an upper bound too,
+// because the time since the record is not subtracted.
+func (r *Replica) resumeTimer() {
+	r.nextTimerSave = r.now + timing.TimerSaveInterval
+	data, err := r.storage.LoadTimer()
+	if err != nil {
+		r.logger.Warn("the stored time to the deadline is ignored", "error", err)
+	}
+	if err != nil || len(data) < 8 {
+		return
+	}
+	if timeLeft := time.Duration(binary.BigEndian.Uint64(data)); bytes.Equal(data, r.encodeTimer(timeLeft)) {
+		timeLeft = min(max(timeLeft, timing.MinResumedTime), r.round.Config.Settings.Period())
+		r.catchUp.SetDeadline(r.now, r.now+timeLeft, r.round.Config.AcceptsUpdates())
+	}
+}
