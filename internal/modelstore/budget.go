@@ -16,8 +16,10 @@ const (
 	budgetPerRound = 0.25
 	// budgetRefillTime adds one checkpoint, also while no round finishes.
 	budgetRefillTime = 10 * time.Minute
-	// reserveRefillTime adds one checkpoint to the reserve, which all full nodes share while a round is stalled.
+	// reserveRefillTime adds one checkpoint to the reserve, which all full nodes share from reserveDelay after a
+	// round's deadline. By then the round's own transfers have usually ended.
 	reserveRefillTime = 10 * time.Second
+	reserveDelay      = 30 * time.Second
 	// minBudgetUnit stands for a smaller checkpoint, whose responses consist mostly of overhead.
 	minBudgetUnit = 16 << 20
 
@@ -46,6 +48,9 @@ type budgets struct {
 	// reserve pays for the peers whose own budget is spent. Its times count from createdAt.
 	reserve   resource.Bucket
 	createdAt time.Time
+	// awaitingSince is the time of the first request of a full node after the deadline of awaitingRound.
+	awaitingRound uint64
+	awaitingSince time.Time
 }
 
 type budget struct {
@@ -61,9 +66,9 @@ type budget struct {
 	repeatCounts map[chunkID]int
 }
 
-// admit reports whether peer may be sent chunk now, when certifiedRound is the node's last. mayUseReserve says
-// that a stalled round may be waiting for peer, whose earlier downloads a crash may have discarded.
-func (b *budgets) admit(now time.Time, certifiedRound uint64, peer genesis.Participant, chunk chunkID, mayUseReserve bool) bool {
+// admit reports whether peer may be sent chunk now, when certifiedRound is the node's last. mayBeAwaited says
+// that a round past its deadline may be waiting for peer, whose earlier downloads a crash may have discarded.
+func (b *budgets) admit(now time.Time, certifiedRound uint64, peer genesis.Participant, chunk chunkID, mayBeAwaited bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.peers == nil {
@@ -80,6 +85,10 @@ func (b *budgets) admit(now time.Time, certifiedRound uint64, peer genesis.Parti
 		own.windowStart, own.repeatCounts = now, map[chunkID]int{}
 	}
 	hasBalance := own.checkpoints.GetBalance(own.age, budgetLimit) > 0
+	if mayBeAwaited && b.awaitingRound <= certifiedRound {
+		b.awaitingRound, b.awaitingSince = certifiedRound+1, now
+	}
+	mayUseReserve := mayBeAwaited && now.Sub(b.awaitingSince) >= reserveDelay
 	own.usesReserve = !hasBalance && mayUseReserve && b.reserve.GetBalance(now.Sub(b.createdAt), reserveLimit) > 0
 	return (hasBalance || own.usesReserve) && own.repeatCounts[chunk] < maxRepeats
 }

@@ -51,18 +51,23 @@ func TestFullNodesShareOneReserveWhileARoundIsStalled(t *testing.T) {
 	const checkpointChunks = 1024
 	var b budgets
 	start := time.Now()
-	countServed := func(peer genesis.Participant, elapsed time.Duration, isStalled bool) (count int) {
-		for ; b.admit(start.Add(elapsed), 7, peer, chunkID{index: count}, isStalled); count++ {
+	countServed := func(peer genesis.Participant, elapsed time.Duration, isAwaited bool) (count int) {
+		for ; b.admit(start.Add(elapsed), 7, peer, chunkID{index: count}, isAwaited); count++ {
 			b.charge(peer, chunkID{index: count}, aggregation.ChunkBytes, checkpointChunks*aggregation.ChunkBytes)
 		}
 		return count
 	}
 	countServed(1, 0, false)
 	countServed(2, 0, false)
-	if first, second := countServed(1, 0, true), countServed(2, 0, true); first != checkpointChunks || second != 0 {
-		t.Errorf("the reserve served %d and %d chunks, expected %d and 0", first, second, checkpointChunks)
+	if count := countServed(1, 0, true); count != 0 {
+		t.Errorf("the reserve served %d chunks at the deadline, expected 0", count)
 	}
-	if count := countServed(2, reserveRefillTime, true); count < checkpointChunks || count > checkpointChunks*11/10 {
+	refillCount := int(checkpointChunks*reserveDelay/budgetRefillTime) + 1
+	first, second := countServed(1, reserveDelay, true), countServed(2, reserveDelay, true)
+	if first != checkpointChunks+refillCount || second != refillCount {
+		t.Errorf("the peers got %d and %d chunks, expected %d each and one checkpoint for the first", first, second, refillCount)
+	}
+	if count := countServed(2, reserveDelay+reserveRefillTime, true); count < checkpointChunks || count > checkpointChunks*11/10 {
 		t.Errorf("the refilled reserve served %d chunks, expected about %d", count, checkpointChunks)
 	}
 }

@@ -50,7 +50,7 @@ func (s *Store) ServeChunk(_ context.Context, peer genesis.Participant, request 
 		return nil, err
 	}
 	head, chunk := s.history.Chain.GetHead(), chunkID{id, chunkIndex}
-	if !s.budgets.admit(time.Now(), head.CertifiedRound, peer, chunk, head.Config.IsFull(peer) && s.options.IsStalled()) {
+	if !s.budgets.admit(time.Now(), head.CertifiedRound, peer, chunk, head.Config.IsFull(peer) && s.options.IsPastDeadline()) {
 		return nil, errOverBudget
 	}
 	response, err := s.readResponse(id, chunkIndex)

@@ -41,8 +41,8 @@ type Options struct {
 	Call func(ctx context.Context, peer genesis.Participant, request []byte) ([]byte, error)
 	// Post runs input on the goroutine that drives the machine and calls Execute. It drops input if the node stops.
 	Post func(input func(now time.Duration, machine aggregation.JobHandler))
-	// IsStalled reports whether the node's round is overdue. Only ServeChunk calls it.
-	IsStalled func() bool
+	// IsPastDeadline reports whether the open round has passed its deadline. Only ServeChunk calls it.
+	IsPastDeadline func() bool
 	// ReportDiskFailure is told of each failed write of the current model's files, which the Store then repeats.
 	ReportDiskFailure func(error)
 }

@@ -54,9 +54,9 @@ func (n *Node) openStores() (heldModel *aggregation.Model, err error) {
 	n.models, heldModel, err = modelstore.Open(modelstore.Options{
 		FS: fileSystem, Chain: n.chain, Key: n.options.Key.Public(), Retention: n.options.Retention, Logger: n.logger,
 		Pieces: n.options.Factory.NewPieceSource(n.chunks), ReportDiskFailure: n.reportDiskFailure,
-		IsStalled: func() bool {
+		IsPastDeadline: func() bool {
 			current := n.snapshot.Load()
-			return current != nil && current.GetStatus(n.now()).Phase == PhaseStalled
+			return current != nil && current.GetStatus(n.now()).TimeToDeadline == 0
 		},
 		Call: func(ctx context.Context, peer genesis.Participant, request []byte) ([]byte, error) {
 			return n.host.Call(ctx, peer, machine.ChannelBlob, request)
