@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/store"
 )
@@ -35,11 +34,8 @@ func (l *loop) execute(ready *replica.Ready) {
 		chunks.Execute(&ready.PayloadJobs)
 	}
 	n.models.Execute(&ready.ModelJobs)
-	if registry := ready.Registry; registry != nil {
-		n.goroutines.Go(func() {
-			err := signerfiles.WriteRegistry(n.options.FS, registry)
-			n.postResult(func(l *loop) { l.replica.HandleRegistrySaved(n.now(), err) })
-		})
+	if ready.Registry != nil {
+		n.saveRegistry(ready.Registry)
 	}
 	for _, headers := range ready.FinishedHeaders {
 		n.goroutines.Go(func() {

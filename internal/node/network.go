@@ -88,7 +88,9 @@ func (n *Node) serveCall(ctx context.Context, peer genesis.Participant, channel 
 		n.chargeCall(peer, resource.InvalidInputCost)
 		return nil, err
 	}
-	n.chargeCall(peer, input.Cost)
+	if n.chargeCall(peer, input.Cost); channel == machine.ChannelSigner {
+		return n.serveSignerCall(ctx, input)
+	}
 	return callOnLoopFor(ctx, n, resource.Sender(peer), func(l *loop) ([]byte, error) { return l.replica.ServeCall(n.now(), input) })
 }
 

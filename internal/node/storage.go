@@ -35,6 +35,8 @@ type storage struct {
 	auditRound *audit.Round
 	// hasUnsavedRecords says that the last SaveNewRecords failed, so the next one stores and returns all records.
 	hasUnsavedRecords bool
+	// sessionWatchers holds the channels of watchSessions.
+	sessionWatchers map[genesis.Participant]chan struct{}
 	// unsavedConflict is the proof that saveConflict has yet to store, or nil.
 	unsavedConflict *catchup.Conflict
 }

@@ -58,6 +58,7 @@ func (s *Signer) ServeCall(now time.Duration, peer genesis.Participant, data []b
 	if err := s.registerSession(peer, request.GetSession()); err != nil {
 		return nil, err
 	}
+	s.expediteSave()
 	return nodepb.Encode(&nodepb.SignerReply{Registration: s.describeCaller(peer)}), nil
 }
 

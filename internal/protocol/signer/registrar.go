@@ -28,6 +28,11 @@ type registrar struct {
 	// isUnsaved says that sessions has changed since the last Ready.Registry. saveTime is unset while isSaving.
 	isUnsaved, isSaving bool
 	saveTime            machine.Deadline
+	// The values of Ready.Registry are numbered from 1. requiredSaves holds the first one with each key's sessions.
+	startedSave, durableSave uint64
+	requiredSaves            map[signing.PublicKey]uint64
+	// nextSaveAt is the earliest time for a save that a caller waits for.
+	nextSaveAt time.Duration
 	// challenges holds each lab's latest key check.
 	challenges map[genesis.Participant]*challenge
 }
@@ -40,7 +45,10 @@ type challenge struct {
 
 // newRegistrar ignores damaged data. Labs register their sessions again on each new link.
 func newRegistrar(data []byte) registrar {
-	r := registrar{sessions: map[signing.PublicKey][]session{}, challenges: map[genesis.Participant]*challenge{}}
+	r := registrar{
+		sessions: map[signing.PublicKey][]session{}, requiredSaves: map[signing.PublicKey]uint64{},
+		challenges: map[genesis.Participant]*challenge{},
+	}
 	checksumOffset := max(len(data)-len(signing.Hash{}), 0)
 	if checksum := signing.Sum(data[:checksumOffset]); !bytes.Equal(checksum[:], data[checksumOffset:]) {
 		return r
@@ -72,12 +80,28 @@ func (s *Signer) saveRegistry() {
 	}
 	s.ready.Registry = data.Hash(data.Digest())
 	r.isUnsaved, r.isSaving = false, true
+	r.startedSave, r.nextSaveAt = r.startedSave+1, s.now+s.timing.ScanInterval
 }
 
 // HandleRegistrySaved takes the result of storing Ready.Registry.
 func (s *Signer) HandleRegistrySaved(now time.Duration, err error) {
 	s.Tick(now)
 	s.registrar.isSaving, s.registrar.isUnsaved = false, s.registrar.isUnsaved || err != nil
+	if err == nil {
+		s.registrar.durableSave = s.registrar.startedSave
+	}
+}
+
+// HasSavedSessions reports whether the sessions of peer's key are durable. The driver holds a reply to peer until they are.
+func (s *Signer) HasSavedSessions(peer genesis.Participant) bool {
+	return !s.head.Config.IsActive(peer) || s.registrar.requiredSaves[s.head.Config.Members[peer].PublicKey] <= s.registrar.durableSave
+}
+
+// expediteSave starts the save that a caller waits for, at most once per ScanInterval.
+func (s *Signer) expediteSave() {
+	if r := &s.registrar; r.isUnsaved && !r.isSaving {
+		r.saveTime.Arm(max(s.now, r.nextSaveAt))
+	}
 }
 
 // registerSession records peer's session, and shows it to the process with that key that is connected.
@@ -100,6 +124,7 @@ func (s *Signer) registerSession(peer genesis.Participant, data []byte) error {
 	}
 	known = slices.Insert(known, index, entry)
 	s.registrar.sessions[key], s.registrar.isUnsaved = known[:min(len(known), maxSessionsPerKey)], true
+	s.registrar.requiredSaves[key] = s.registrar.startedSave + 1
 	if slices.Contains(s.neighbors, peer) {
 		s.sendMessage(peer, &nodepb.SignerMessage{RecipientSessions: s.listSessions(peer)})
 	}

@@ -118,6 +118,7 @@ type Machine interface {
 	ServeCall(now time.Duration, peer genesis.Participant, data []byte) ([]byte, error)
 	HandleCallResult(now time.Duration, result machine.CallResult)
 	HandleRegistrySaved(now time.Duration, err error)
+	HasSavedSessions(peer genesis.Participant) bool
 	Close() *Record
 }
 

@@ -57,8 +57,6 @@ func TestPermissionsAfterAStart(t *testing.T) {
 			backup := startFirst(c).Close()
 			c.startProcess(backup)
 			for index, peer := range c.peers {
-				peer.Ready()
-				peer.Tick(c.Now() + time.Second)
 				c.peers[index] = c.newPeer(index, peer.Ready().Registry)
 			}
 			return backup
