@@ -22,12 +22,7 @@ func (r *Replica) followChain() {
 		return
 	}
 	r.head = head
-	for round := previous.GetDecidedRound() + 1; round <= head.GetDecidedRound(); round++ {
-		decision, err := r.storage.GetDecision(round)
-		if r.checkWrite("read the decision", round, err) {
-			r.handleDecision(decision)
-		}
-	}
+	r.handleNewDecisions()
 	if head.CertifiedRound != previous.CertifiedRound {
 		r.closing.certifiedAt, r.closing.mayBeLate = r.now, r.closing.mayBeLate || r.hasJustResumed()
 	}
@@ -46,6 +41,18 @@ func (r *Replica) followChain() {
 	if r.round != nil && hasGrown(previous, head) {
 		r.round.progressAt = r.now
 	}
+}
+
+// handleNewDecisions reports whether it has read all decisions of the head. Otherwise retryDisk continues.
+func (r *Replica) handleNewDecisions() bool {
+	for ; r.handledRound < r.head.GetDecidedRound(); r.handledRound++ {
+		decision, err := r.storage.GetDecision(r.handledRound + 1)
+		if !r.checkWrite("read the decision", r.handledRound+1, err) {
+			return false
+		}
+		r.handleDecision(decision)
+	}
+	return true
 }
 
 // handleDecision takes each durable decision exactly once, in the order of the rounds.

@@ -33,6 +33,9 @@ func (r *Replica) retryDisk() {
 		r.diskFailure = err // The first cause may be gone.
 		return
 	}
+	if !r.handleNewDecisions() {
+		return
+	}
 	r.diskFailure = nil
 	r.logger.Info("the disk accepts writes again")
 }

@@ -19,7 +19,15 @@ func (r *Replica) saveMeasurements(data []byte) {
 	if data == nil {
 		return
 	}
+	r.unsavedMeasurements = nil
 	if err := r.storage.SaveMeasurements(data); err != nil {
+		r.unsavedMeasurements = data
 		r.logger.Warn("the link measurements are not stored", "error", err)
+	}
+}
+
+func (r *Replica) retryMeasurements() {
+	if r.unsavedMeasurements != nil && r.diskFailure == nil && r.storage.SaveMeasurements(r.unsavedMeasurements) == nil {
+		r.unsavedMeasurements = nil
 	}
 }

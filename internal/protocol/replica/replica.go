@@ -91,6 +91,8 @@ type Replica struct {
 
 	// head is the part of the chain that the machines have been given.
 	head catchup.Head
+	// handledRound is that of the last call of handleDecision. It is behind head only during a disk failure.
+	handledRound uint64
 	// model is the newest certified model that the node has held, or nil.
 	model  *aggregation.Model
 	roster roster
@@ -110,6 +112,8 @@ type Replica struct {
 	// unsavedSigner and unsavedEvidence are output that waits for the end of a disk failure.
 	unsavedSigner   *signer.Ready
 	unsavedEvidence []certificate.Evidence
+	// unsavedMeasurements is what retryMeasurements has yet to store, or nil.
+	unsavedMeasurements []byte
 }
 
 // New restores a Replica from options.Storage.
@@ -120,7 +124,7 @@ func New(now time.Duration, options Options) (*Replica, error) {
 		options: options, storage: options.Storage, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		now: now, head: options.Storage.GetHead(), model: options.Model, roster: roster{changedAt: now}, timing: options.Tuning.Resolve(),
 	}
-	r.forkers = forkers{}
+	r.forkers, r.handledRound = forkers{}, r.head.GetDecidedRound()
 	r.forkers.addEvidence(r.storage.ListEvidence())
 	factory, key := options.Factory, options.Key.Public()
 	r.catchUp = factory.NewCatchUp(now, catchup.Options{
@@ -149,6 +153,7 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	if now >= r.nextMaintenance {
 		r.nextMaintenance, r.layoutError = now+r.timing.MaintenanceInterval, nil
 		r.retryDisk()
+		r.retryMeasurements()
 		r.maintainMesh()
 		if now >= r.nextTimerSave {
 			r.saveTimer()
