@@ -35,6 +35,7 @@ type exchange struct {
 	timeout    time.Duration
 	readError  error // Later reads repeat it without waiting again.
 	hasWritten bool
+	scope      scope     // that of the request's token
 	pool       *slotPool // the one in which the handler holds a slot, or nil
 	readyTime  time.Time // when the request or its new connection arrived, or its long poll ended
 

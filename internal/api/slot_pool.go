@@ -16,6 +16,7 @@ const preemptionInterval = 20 * time.Millisecond
 
 // slotPool bounds the exchanges that use a resource at one time, such that stalled ones cannot keep it. The newest
 // waiter gets the next slot, so a backlog of stalled requests delays nobody, and it aborts a holder that has stalled.
+// Waiters with the read token come last, so that no stream of them starves the trainer.
 type slotPool struct {
 	capacity int
 	// A holder may be aborted once getStallTime exceeds maxStallTime.
@@ -28,7 +29,7 @@ type slotPool struct {
 	mutex    sync.Mutex
 	requests resource.Bucket
 	holders  []*exchange
-	waiters  []slotWaiter // ascending by readyTime
+	waiters  []slotWaiter // those with the read token first, and each group ascending by readyTime
 }
 
 type slotWaiter struct {
@@ -47,7 +48,9 @@ func newSlotPool(capacity int, requestRate float64) *slotPool {
 func (p *slotPool) acquire(e *exchange) error {
 	waiter := slotWaiter{e, make(chan struct{})}
 	p.mutex.Lock()
-	index, _ := slices.BinarySearchFunc(p.waiters, waiter, func(a, b slotWaiter) int { return a.readyTime.Compare(b.readyTime) })
+	index, _ := slices.BinarySearchFunc(p.waiters, waiter, func(a, b slotWaiter) int {
+		return cmp.Or(cmp.Compare(min(a.scope, scopeTrain), min(b.scope, scopeTrain)), a.readyTime.Compare(b.readyTime))
+	})
 	p.waiters = slices.Insert(p.waiters, index, waiter)
 	p.grantFreeSlot()
 	p.mutex.Unlock()
