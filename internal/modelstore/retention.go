@@ -60,6 +60,10 @@ func (s *Store) storeCheckpoint(round uint64, state *model.State) {
 		s.options.ReportDiskFailure(fmt.Errorf("prune models: %w", err))
 	}
 	s.scrubNextFile()
+	// An aggregate is kept for too few rounds to get a turn, so each is checked once.
+	for age := range min(round, aggregation.CheckpointInterval) {
+		s.suspectFile(fileID{Aggregate, round - age})
+	}
 }
 
 // pruneFiles keeps the files of the recent rounds up to round, the initial model, pins, and on a full node older checkpoints.

@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -99,6 +102,58 @@ func TestPausedExportOutlivesRetention(t *testing.T) {
 		w.Require(w.Labs[0].WriteCheckpoint(w.Context, 2, actual))
 		if !bytes.Equal(actual.buffer.Bytes(), expected.Bytes()) {
 			t.Error("the paused export differs")
+		}
+	})
+}
+
+func TestDamagedAggregateThatNobodyReadsIsRepaired(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		runRounds(w, 1, 2)
+		lab, name := w.Labs[0], modelstore.FormatName(modelstore.Aggregate, 1)
+		original := nodetest.Must(store.ReadFile(lab.Disk, name))
+		flipBits(t, lab.Disk, name, len(original))
+		runRounds(w, 3, 4)
+		w.WaitUntil("the aggregate is repaired", func() bool { return bytes.Equal(nodetest.Must(store.ReadFile(lab.Disk, name)), original) })
+	})
+}
+
+func TestEvidenceAndDocumentsSurviveTheReplacementOfEveryDisk(t *testing.T) {
+	const punishmentCount = 6
+	options := nodetest.Options{
+		Labs: 5, FullNodes: 4, Period: 5 * time.Second, Timeout: time.Hour,
+		EditGenesis: func(file *genesis.File) { file.Settings.BanRounds = 1 },
+	}
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		w.IsEvidenceExpected = true
+		w.StartAll()
+		cheater := w.Labs[4]
+		for round := uint64(1); round < 2*punishmentCount; round += 2 {
+			sendSecondHeader(w, cheater, cheater.MustPublish(round))
+			w.WaitForRound(round + 1)
+		}
+		describeArchive := func(lab *nodetest.Lab) (lines []string) {
+			for _, evidence := range nodetest.Must(lab.ListEvidence()) {
+				lines = append(lines, fmt.Sprint("evidence ", evidence.Participant, evidence.Round))
+			}
+			for round := uint64(1); round <= 2*punishmentCount; round++ {
+				record := nodetest.Must(lab.GetRound(round))
+				lines = append(lines, fmt.Sprint(record.Decision.Statement.Digest(), record.Model.Statement.ModelHash))
+			}
+			return lines
+		}
+		expected := describeArchive(w.Labs[0])
+		if len(expected) != 3*punishmentCount {
+			t.Fatalf("the archive is %q, expected %d proofs", expected, punishmentCount)
+		}
+		for _, lab := range w.Labs {
+			lab.Stop()
+			lab.Disk = memoryfs.New()
+			lab.Start()
+			w.WaitUntilAllSign()
+			if actual := describeArchive(lab); !slices.Equal(actual, expected) {
+				t.Fatalf("the archive of lab %d is %q, expected %q", lab.Index, actual, expected)
+			}
 		}
 	})
 }
