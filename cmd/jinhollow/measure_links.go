@@ -53,8 +53,8 @@ func (c *measureLinksCommand) Run(ctx context.Context) error {
 	if c.Genesis == "" {
 		options.Wait = c.Wait
 		fmt.Fprintf(os.Stderr, "waiting up to %s for the other labs to run this command\n", c.Wait)
-		listener := newPeerListener(&node.ConfigFile{ListenAddress: c.Listen}, key.Public())
-		if err := listener.bind(roster); err != nil {
+		listener := newPeerListener(&node.ConfigFile{ListenAddress: c.Listen})
+		if err := listener.bind(roster.Members[self].Address); err != nil {
 			return err
 		}
 		if listener.listener != nil {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -26,12 +28,13 @@ type nodeCommand struct {
 	Restored     bool   `xor:"recovery" help:"The data directory comes from a backup: abstain from signing as after a lost disk."`
 	ForceSigning bool   `xor:"recovery" help:"End the abstention after a lost disk. Use it only if a third or more of the full nodes lost theirs: the node may contradict its earlier signatures."`
 
-	StopTimeout time.Duration `default:"3m" placeholder:"DURATION" help:"After SIGINT or SIGTERM, the longest time for which the node first delivers the update that it has acknowledged (default: ${default}). A second signal stops it at once."`
+	StopTimeout *time.Duration `placeholder:"DURATION" help:"After SIGINT or SIGTERM, the longest time for which the node first delivers the update that it has acknowledged (default: until its round ends). A second signal stops it at once."`
 }
 
 func (c *nodeCommand) Run() error {
 	firstSignal, secondSignal := newStopContexts()
-	signal.Ignore(syscall.SIGHUP) // A closed terminal or a log rotation must not stop the node.
+	// A closed terminal, a log rotation or the exit of the log's reader must not stop the node.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	config, err := node.LoadConfigFile(c.Config)
 	if err != nil {
 		return inputError{err}
@@ -52,11 +55,8 @@ func (c *nodeCommand) Run() error {
 		return err
 	}
 	defer apiListener.Close()
-	peers := newPeerListener(config, options.Key.Public())
-	if err := peers.bind(options.Genesis); err != nil {
-		return err
-	}
-	options.Listener = peers
+	peers := newPeerListener(config)
+	options.Listener, options.SetRosterAddress = peers, peers.bind
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(modelstore.GetGCPercent(options.Genesis))
 	}
@@ -77,19 +77,27 @@ func (c *nodeCommand) Run() error {
 	server := api.NewServer(running, tokens)
 	server.Version = version
 	group.Go(func() error { return server.Serve(ctx, apiListener) })
-	group.Go(func() error { return peers.followRoster(ctx, running) })
-	group.Go(func() error {
+	group.Go(func() (err error) {
 		select {
 		case <-running.Done():
 		case <-ctx.Done():
 		case <-firstSignal.Done():
-			running.Drain(secondSignal, c.StopTimeout)
+			err = c.drainNode(secondSignal, running)
 			go exitAfterShutdownTimeout()
 		}
 		cancel()
-		return running.Close()
+		return errors.Join(running.Close(), err)
 	})
 	return group.Wait()
+}
+
+func (c *nodeCommand) drainNode(ctx context.Context, running *node.Node) error {
+	if c.StopTimeout != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, *c.StopTimeout, fmt.Errorf("--stop-timeout of %v has expired", *c.StopTimeout))
+		defer cancel()
+	}
+	return running.Drain(ctx)
 }
 
 func (c *nodeCommand) buildOptions(config *node.ConfigFile) (node.Options, error) {

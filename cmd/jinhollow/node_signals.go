@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/signal"
 	"syscall"
@@ -11,7 +12,7 @@ import (
 // one terminates the process.
 func newStopContexts() (first, second context.Context) {
 	first, cancelFirst := context.WithCancel(context.Background())
-	second, cancelSecond := context.WithCancel(context.Background())
+	second, cancelSecond := context.WithCancelCause(context.Background())
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
 	go func() {
@@ -19,7 +20,7 @@ func newStopContexts() (first, second context.Context) {
 		cancelFirst()
 		<-signals
 		signal.Stop(signals)
-		cancelSecond()
+		cancelSecond(errors.New("a second signal has arrived"))
 	}()
 	return first, second
 }

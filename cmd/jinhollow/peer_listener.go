@@ -3,65 +3,61 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"sync"
 
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/signing"
 )
 
-// peerListener accepts the node's peers. A lab that has no address yet binds it
-// when a roster change gives it one; until then Accept blocks.
+// peerListener accepts the node's peers at the address that node.toml or the roster in force gives the lab. While the lab
+// has none, Accept blocks.
 type peerListener struct {
 	config *node.ConfigFile
-	key    signing.PublicKey
+	// ctx ends on Close.
+	ctx    context.Context
+	cancel context.CancelFunc
 
-	// ctx ends on Close. bound is closed after listener is set.
-	ctx      context.Context
-	cancel   context.CancelFunc
-	bound    chan struct{}
+	mutex    sync.Mutex
+	address  string
 	listener net.Listener
+	// replaced is closed when listener changes.
+	replaced chan struct{}
 }
 
-func newPeerListener(config *node.ConfigFile, key signing.PublicKey) *peerListener {
-	l := &peerListener{config: config, key: key, bound: make(chan struct{})}
+func newPeerListener(config *node.ConfigFile) *peerListener {
+	l := &peerListener{config: config, replaced: make(chan struct{})}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
 }
 
-// bind listens if node.toml or roster gives the lab an address. It must not be called concurrently.
-func (l *peerListener) bind(roster *genesis.Config) (err error) {
-	address := l.getAddress(roster)
-	if l.listener != nil || address == "" {
+// bind is node.Options.SetRosterAddress.
+func (l *peerListener) bind(rosterAddress string) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	address := l.getAddress(rosterAddress)
+	if address == "" || address == l.address {
 		return nil
 	}
-	if l.listener, err = net.Listen("tcp", address); err != nil {
+	if l.listener != nil {
+		l.listener.Close() // The two addresses may have the same port.
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)
 	}
-	context.AfterFunc(l.ctx, func() { l.listener.Close() })
-	close(l.bound)
+	context.AfterFunc(l.ctx, func() { listener.Close() })
+	close(l.replaced)
+	l.address, l.listener, l.replaced = address, listener, make(chan struct{})
 	return nil
 }
 
-// followRoster calls bind after every round, until it has bound or ctx ends.
-func (l *peerListener) followRoster(ctx context.Context, running *node.Node) error {
-	for {
-		round := running.GetStatus().FinalizedRound
-		if err := l.bind(running.GetConfig()); err != nil || l.listener != nil || running.WaitForModel(ctx, round+1) != nil {
-			return err
-		}
-	}
-}
-
-func (l *peerListener) getAddress(roster *genesis.Config) string {
+func (l *peerListener) getAddress(rosterAddress string) string {
 	if l.config.ListenAddress != "" {
 		return l.config.ListenAddress
 	}
-	publicAddress := l.config.AdvertisedAddress
-	if participant, found := roster.FindParticipant(l.key); found {
-		publicAddress = cmp.Or(publicAddress, roster.Members[participant].Address)
-	}
+	publicAddress := cmp.Or(l.config.AdvertisedAddress, rosterAddress)
 	host, port, err := net.SplitHostPort(publicAddress)
 	if err != nil {
 		return ""
@@ -73,12 +69,25 @@ func (l *peerListener) getAddress(roster *genesis.Config) string {
 	return ":" + port
 }
 
+func (l *peerListener) getListener() (_ net.Listener, replaced <-chan struct{}) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.listener, l.replaced
+}
+
 func (l *peerListener) Accept() (net.Conn, error) {
-	select {
-	case <-l.bound:
-		return l.listener.Accept()
-	case <-l.ctx.Done():
-		return nil, net.ErrClosed
+	for {
+		listener, replaced := l.getListener()
+		if listener != nil {
+			if connection, err := listener.Accept(); !errors.Is(err, net.ErrClosed) {
+				return connection, err
+			}
+		}
+		select {
+		case <-replaced:
+		case <-l.ctx.Done():
+			return nil, net.ErrClosed
+		}
 	}
 }
 
@@ -88,10 +97,8 @@ func (l *peerListener) Close() error {
 }
 
 func (l *peerListener) Addr() net.Addr {
-	select {
-	case <-l.bound:
-		return l.listener.Addr()
-	default:
-		return &net.TCPAddr{}
+	if listener, _ := l.getListener(); listener != nil {
+		return listener.Addr()
 	}
+	return &net.TCPAddr{}
 }

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 )
 
 // dial is transport.Options.Dial.
@@ -34,15 +36,37 @@ func (n *Node) GetAddress(participant genesis.Participant) string {
 	return n.resolveAddress(participant, n.GetConfig().Members[participant].Address)
 }
 
+// followRosterAddress calls Options.SetRosterAddress if the roster has changed. A key that has left the roster keeps its
+// last address, at which it serves the handover.
+func (l *loop) followRosterAddress() error {
+	n, head := l.node, l.node.chain.GetHead()
+	if n.options.SetRosterAddress == nil || l.addressConfig == head.Config {
+		return nil
+	}
+	l.addressConfig = head.Config
+	config := catchup.SelectNewestConfig(head.Config, n.options.Bootstrap)
+	for ; ; config = head.GetConfig(config.FirstRound - 1) {
+		if self, isMember := config.FindParticipant(n.options.Key.Public()); isMember {
+			return n.options.SetRosterAddress(config.Members[self].Address)
+		}
+		if config.FirstRound <= 1 {
+			return n.options.SetRosterAddress("")
+		}
+	}
+}
+
+// signAdvertisedAddress replaces the lab's record if that differs from the configured address. The record may be one of an
+// earlier process, which the node has only now learned from a peer.
 func (n *Node) signAdvertisedAddress() {
-	config, address := n.GetConfig(), n.options.AdvertisedAddress
+	config := n.GetConfig()
 	self, isMember := config.FindParticipant(n.options.Key.Public())
-	if !isMember || address == "" {
+	if !isMember {
 		return
 	}
-	previous, found := n.addresses.Find(self)
+	previous, _ := n.addresses.Find(self)
 	rosterAddress := config.Members[self].Address
-	if found && previous.Address == address || !found && rosterAddress == address {
+	address := cmp.Or(n.options.AdvertisedAddress, rosterAddress)
+	if address == "" || address == cmp.Or(previous.Address, rosterAddress) {
 		return
 	}
 	// The wall clock keeps the sequence increasing after a lost disk.

@@ -1,40 +1,41 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"time"
-
-	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
+
+// ErrUndelivered is the error of a Drain that has ended while the node's update still depends on the node.
+var ErrUndelivered = errors.New("stopped before the update was delivered")
 
 // Drain prepares Close: the node takes no further update, and delivers the one that it has signed. A sealed update counts
 // only if its node reveals the key at the closing, so Drain waits until the round has its model. It returns earlier if
-// the round stalls or the node is isolated, and at the latest after timeout or when ctx ends.
-//
-// If the round can outlast timeout, stopping then could coincide with its closing. Drain then waits only for the upload,
-// and the next process reveals the key.
-func (n *Node) Drain(ctx context.Context, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+// the round stalls, the node is isolated or ctx ends, and then with ErrUndelivered unless the round is decided.
+func (n *Node) Drain(ctx context.Context) error {
 	n.isDraining.Store(true)
 	// A publication in progress has passed its check of isDraining.
-	if n.publishSlot.Acquire(ctx, 1) != nil {
-		return
+	if n.publishSlot.Acquire(ctx, 1) == nil {
+		n.publishSlot.Release(1)
 	}
-	n.publishSlot.Release(1)
 	initial := n.GetStatus()
 	if !initial.Published {
-		return
+		return nil
 	}
-	waitsForModel := initial.TimeToDeadline+timing.FinalityBound <= timeout
-	n.logger.Info("delivering the update before stopping; a second signal stops at once", "round", initial.Round, "timeout", timeout,
+	n.logger.Info("delivering the update before stopping; a second signal stops at once", "round", initial.Round,
 		"time_to_deadline", initial.TimeToDeadline.Round(time.Second))
-	err := n.waitForSnapshot(ctx, func(s *snapshot, status Status) bool {
-		cannotDeliver := status.Phase == PhaseStalled || status.NeighborCount == 0 && !status.IsCurrent
-		return status.Round != initial.Round || cannotDeliver || !waitsForModel && status.Phase == PhaseOpen && !s.IsUploading
+	err := n.waitForSnapshot(ctx, func(_ *snapshot, status Status) bool {
+		return status.Round != initial.Round || status.Phase == PhaseStalled || status.NeighborCount == 0 && !status.IsCurrent
 	})
-	if status := n.GetStatus(); status.DecidedRound < initial.Round {
-		n.logger.Warn("stopping before the round is decided; the update counts only if the node runs when the round closes",
-			"round", initial.Round, "time_to_deadline", status.TimeToDeadline.Round(time.Second), "error", err)
+	status := n.GetStatus()
+	if status.DecidedRound >= initial.Round {
+		return nil
 	}
+	if err == nil {
+		err = errors.New(status.StallReason)
+	}
+	return fmt.Errorf("%w: round %d is not decided, and its update counts only if the node runs when the round closes: %w",
+		ErrUndelivered, initial.Round, cmp.Or(context.Cause(ctx), err))
 }

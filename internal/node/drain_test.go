@@ -12,8 +12,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
-const drainTimeout = 3 * time.Minute
-
 func requireAccepted(t *testing.T, w *nodetest.Network, round uint64, lab *nodetest.Lab) {
 	t.Helper()
 	w.WaitForRound(round)
@@ -23,18 +21,19 @@ func requireAccepted(t *testing.T, w *nodetest.Network, round uint64, lab *nodet
 	}
 }
 
-// Without Drain, the restart of 5 s would cover the closing and the wait for the key.
-func TestCleanRestartAfterTheAcknowledgementKeepsTheUpdate(t *testing.T) {
+// The node is not started again, so Drain must cover the closing and the wait for the key.
+func TestCleanStopAfterTheAcknowledgementKeepsTheUpdate(t *testing.T) {
 	for name, test := range map[string]struct {
 		index                  int
 		period, beforeDeadline time.Duration
 		closesEarly            bool
 		maxDuration            time.Duration
 	}{
-		"full node at the deadline":  {3, 20 * time.Second, time.Second / 2, false, 5 * time.Second},
-		"light node at the deadline": {4, 20 * time.Second, time.Second / 2, false, 5 * time.Second},
-		"early closing":              {4, 2 * time.Minute, 100 * time.Second, true, 5 * time.Second},
-		"far deadline":               {4, 4 * time.Minute, 3 * time.Minute, false, time.Second},
+		"full node at the deadline":   {3, 20 * time.Second, time.Second / 2, false, 5 * time.Second},
+		"light node at the deadline":  {4, 20 * time.Second, time.Second / 2, false, 5 * time.Second},
+		"early closing":               {4, 2 * time.Minute, 100 * time.Second, true, 5 * time.Second},
+		"far deadline":                {4, 4 * time.Minute, 3 * time.Minute, false, 3*time.Minute + 5*time.Second},
+		"far deadline, early closing": {4, 6 * time.Minute, 5 * time.Minute, true, 5 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := nodetest.Options{Labs: 6, FullNodes: 4, Period: test.period, Timeout: 10 * time.Minute}
@@ -51,13 +50,11 @@ func TestCleanRestartAfterTheAcknowledgementKeepsTheUpdate(t *testing.T) {
 					time.AfterFunc(time.Second/2, func() { _, _ = last.PublishVariant(2, 0) })
 				}
 				start := time.Now()
-				stopping.Drain(w.Context, drainTimeout)
+				w.Require(stopping.Drain(w.Context))
 				if duration := time.Since(start); duration > test.maxDuration {
 					t.Errorf("Drain took %v, expected at most %v", duration, test.maxDuration)
 				}
 				stopping.Stop()
-				time.Sleep(5 * time.Second)
-				stopping.Start()
 				requireAccepted(t, w, 2, stopping)
 			})
 		})
@@ -67,14 +64,14 @@ func TestCleanRestartAfterTheAcknowledgementKeepsTheUpdate(t *testing.T) {
 func TestDrainRefusesUpdatesAndIsBounded(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 20 * time.Second}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
-		measureDrain := func(ctx context.Context, lab *nodetest.Lab) time.Duration {
+		measureDrain := func(ctx context.Context, lab *nodetest.Lab, expected error) time.Duration {
 			start := time.Now()
-			lab.Drain(ctx, drainTimeout)
+			w.RequireErrorIs(lab.Drain(ctx), expected)
 			return time.Since(start)
 		}
 		w.Labs[0].MustPublish(1)
 		w.Labs[1].MustPublish(1)
-		if duration := measureDrain(w.Context, w.Labs[4]); duration > 0 {
+		if duration := measureDrain(w.Context, w.Labs[4], nil); duration > 0 {
 			t.Errorf("Drain took %v without an update", duration)
 		}
 		if _, err := w.Labs[4].PublishVariant(1, 0); !errors.Is(err, node.ErrNotSigning) {
@@ -82,12 +79,12 @@ func TestDrainRefusesUpdatesAndIsBounded(t *testing.T) {
 		}
 		secondSignal, cancel := context.WithTimeout(w.Context, time.Second)
 		defer cancel()
-		if duration := measureDrain(secondSignal, w.Labs[0]); duration != time.Second {
+		if duration := measureDrain(secondSignal, w.Labs[0], node.ErrUndelivered); duration != time.Second {
 			t.Errorf("Drain took %v with a context that ended after 1s", duration)
 		}
 		w.Labs[2].Stop()
 		w.Labs[3].Stop()
-		if duration := measureDrain(w.Context, w.Labs[1]); duration > 40*time.Second || w.Labs[1].GetStatus().Phase != node.PhaseStalled {
+		if duration := measureDrain(w.Context, w.Labs[1], node.ErrUndelivered); duration > 40*time.Second || w.Labs[1].GetStatus().Phase != node.PhaseStalled {
 			t.Errorf("without a quorum Drain took %v, and ended in phase %s", duration, w.Labs[1].GetStatus().Phase)
 		}
 	})

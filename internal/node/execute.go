@@ -27,7 +27,6 @@ func (l *loop) execute(ready *replica.Ready) {
 	}
 	if ready.PeerConfig != nil {
 		n.host.SetConfig(ready.PeerConfig)
-		n.signAdvertisedAddress()
 	}
 	n.sendOutput(&ready.Output)
 	if chunks := l.storage.chunks; chunks != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
@@ -19,6 +20,8 @@ type loop struct {
 	node    *Node
 	replica *replica.Replica
 	storage *storage
+	// addressConfig is the last one that followRosterAddress has seen.
+	addressConfig *genesis.Config
 	recorder
 }
 
@@ -36,6 +39,9 @@ func (l *loop) open() (err error) {
 	}
 	heldModel, err := n.openStores()
 	if err != nil {
+		return err
+	}
+	if err := l.followRosterAddress(); err != nil {
 		return err
 	}
 	l.replica, err = replica.New(n.now(), replica.Options{
@@ -96,6 +102,10 @@ func (l *loop) advance() (nextTick time.Duration) {
 			break
 		}
 	}
+	if err := l.followRosterAddress(); err != nil {
+		l.node.stop(err)
+	}
+	l.node.signAdvertisedAddress()
 	l.publishSnapshot()
 	return nextTick
 }

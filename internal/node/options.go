@@ -25,6 +25,9 @@ type Options struct {
 	// Listener accepts connections from peers, and the node closes it. If it is
 	// nil, the node only dials out.
 	Listener net.Listener
+	// SetRosterAddress, if set, is told the lab's address in the roster, which may be empty, before the node contacts a
+	// peer and after each change of the roster. An error stops the node.
+	SetRosterAddress func(address string) error
 	// Dial connects to a peer's address. Nil selects TCP.
 	Dial func(ctx context.Context, peer genesis.Participant, address string) (net.Conn, error)
 	// Logger receives structured logs. Nil discards them.

@@ -49,3 +49,11 @@ func (r Role) OrderPeers() *fetch.Rotation {
 	seed := signing.NewMessage("query-order", r.Config.NetworkID).Uint32(uint32(r.Self)).Digest()
 	return r.ShufflePeers(rand.New(rand.NewChaCha8(seed)))
 }
+
+// SelectNewestConfig returns bootstrap, which may be nil, if it is later than config, and otherwise config.
+func SelectNewestConfig(config, bootstrap *genesis.Config) *genesis.Config {
+	if bootstrap != nil && bootstrap.FirstRound > config.FirstRound {
+		return bootstrap
+	}
+	return config
+}

@@ -1,7 +1,11 @@
 package blackbox
 
 import (
+	"bufio"
+	"errors"
 	"net/http"
+	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -35,4 +39,18 @@ func TestFirstSignalDeliversTheUpdateAndSecondStopsAtOnce(t *testing.T) {
 	w.waitForDocument("round 1 with the updates of labs 3 and 4", 0, 1, func(document roundDocument) bool {
 		return document.Decisions[3].Reason == "" && document.Decisions[4].Reason == "" && document.Decisions[5].Reason != ""
 	})
+}
+
+func TestNodeSurvivesTheExitOfItsLogReader(t *testing.T) {
+	w, directory := newWorkload(t)
+	n := startNetwork(w, directory, 4, 0, "stripes=1", "round_period=1m")
+	n.processes[4].stopProcess(syscall.SIGKILL)
+	command := exec.Command(binaryPath, "node", "-c", n.getPath(4, "node.toml"))
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	log, err := command.StderrPipe()
+	mustSucceed(t, errors.Join(err, command.Start()))
+	for lines := bufio.NewScanner(log); lines.Scan() && !strings.Contains(lines.Text(), "API listening"); {
+	}
+	// The node logs that it has stopped.
+	mustSucceed(t, errors.Join(log.Close(), command.Process.Signal(syscall.SIGINT), command.Wait()))
 }
