@@ -120,7 +120,11 @@ func collectDifferences(paths map[string]bool, path string, actual, verified any
 	switch {
 	case isObject && isVerifiedObject:
 		for key, value := range actualObject {
-			collectDifferences(paths, path+"."+key, value, verifiedObject[key])
+			if verifiedValue, found := verifiedObject[key]; found {
+				collectDifferences(paths, path+"."+key, value, verifiedValue)
+			} else {
+				paths[strings.TrimPrefix(path+"."+key, ".")] = true
+			}
 		}
 	case isList && len(actualList) == len(verifiedList):
 		for index, value := range actualList {

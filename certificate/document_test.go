@@ -103,10 +103,10 @@ func TestCheckDocumentsInput(t *testing.T) {
 	text := string(encodeJSON(t, certificate.NewRoundDocument(network.Config, nil, decision, &model)))
 	insertField := func(field string) string { return "{" + field + "," + text[1:] }
 
-	annotated := strings.ReplaceAll(insertField(`"loss": 1`), `"outcome"`, `"name": "x", "outcome"`)
+	annotated := strings.ReplaceAll(insertField(`"loss": 1, "equivocators": [], "note": null`), `"outcome"`, `"name": "x", "outcome"`)
 	results, err := certificate.CheckDocuments(network.Config, []byte("\ufeff"+strings.ReplaceAll(annotated, "\n", "\r\n")))
 	expectError(t, err, "")
-	if expected := []string{"decisions[].name", "loss"}; !slices.Equal(results[0].UnverifiedFields, expected) {
+	if expected := []string{"decisions[].name", "equivocators", "loss", "note"}; !slices.Equal(results[0].UnverifiedFields, expected) {
 		t.Fatalf("unverified fields are %q, expected %q", results[0].UnverifiedFields, expected)
 	}
 	for input, expected := range map[string]string{

@@ -87,7 +87,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/Round"}]
       requestBody:
         required: true
-        description: Base minus trained weights as safetensors, with exactly the model's tensors as F32, F16, BF16 or F64.
+        description: Base minus trained weights as safetensors, with exactly the model's tensors as F32, F16, BF16, F64, F8_E4M3 or F8_E5M2.
         content: {application/octet-stream: {}}
       responses:
         "202":
@@ -204,7 +204,7 @@ paths:
   /v1/rounds/{round}/contributions:
     get:
       operationId: getContributions
-      summary: The updates that a finalized round applied, from its stored aggregate. 410 once that is deleted.
+      summary: The updates that a finalized round applied, from its stored aggregate. 410 once that is deleted, and 503 while a damaged one is fetched again.
       parameters: [{$ref: "#/components/parameters/Round"}]
       responses:
         "200":
@@ -515,13 +515,20 @@ components:
             properties:
               round: {$ref: "#/components/schemas/Count"}
               time: {type: string, description: When this node saw the decision (RFC 3339). Not certified. Absent if it was not running.}
-              model_moved: {type: boolean}
+              model_moved: {type: boolean, description: False until the round's model is certified.}
               undone: {type: boolean, description: Whether a rollback has removed the round from the model.}
               paused: {type: boolean}
         next_round: {type: [integer, "null"], description: The next page's first_round. Null on the last page.}
 
     Explanation:
-      $ref: "#/components/schemas/Decision"
+      anyOf:
+        - $ref: "#/components/schemas/Decision"
+        - description: The round is not decided yet.
+          required: [participant, outcome]
+          properties:
+            participant: {$ref: "#/components/schemas/Count"}
+            outcome: {const: pending}
+            payload_hash: {$ref: "#/components/schemas/Hash"}
       unevaluatedProperties: false
       required: [round, name, source, full_node_count, timely, endorsers, short_stripes, refusals, advice, summary]
       properties:

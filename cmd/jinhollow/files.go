@@ -28,9 +28,19 @@ func createFile(path string, data []byte, mode os.FileMode) error {
 
 // checkReplaceable refuses an existing key, token or settings file.
 func checkReplaceable(path string) error {
-	content, err := input.ReadFile(path, input.MaxTextBytes)
-	hasProtectedName := slices.Contains([]string{".key", ".token", ".toml"}, filepath.Ext(path))
-	if err == nil && (hasProtectedName || bytes.Contains(content, []byte("PRIVATE KEY-----"))) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil // The file does not exist, or creating the new one fails too.
+	}
+	isProtected := slices.Contains([]string{".key", ".token", ".toml"}, filepath.Ext(path))
+	if !isProtected && info.Mode().IsRegular() && info.Size() <= input.MaxTextBytes {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return inputErrorf("refusing to replace a file that may hold a key: %w", err)
+		}
+		isProtected = bytes.Contains(content, []byte("PRIVATE KEY-----"))
+	}
+	if isProtected {
 		return inputErrorf("refusing to replace %s, which holds a key, a token or settings", path)
 	}
 	return nil

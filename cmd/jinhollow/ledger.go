@@ -16,6 +16,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/ledger"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 func init() { registerCommand("ledger", "Export each lab's credit.", &ledgerCommand{}) }
@@ -128,38 +129,55 @@ func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.DetailedEntry,
 	if err != nil {
 		return nil, inputError{err}
 	}
-	paths := map[uint64]string{}
-	var transitions []certificate.Transition // the longest chain
+	paths, modelHashes := map[uint64]string{}, map[uint64]signing.Hash{}
+	var newest certificate.RoundDocument
 	for _, path := range c.Documents {
 		documents, err := readRoundDocuments(genesisConfig, path)
 		if err != nil {
 			return nil, err
 		}
 		for round, document := range documents {
-			if paths[round] = path; len(document.Transitions) > len(transitions) {
-				transitions = document.Transitions
+			if document.ModelHash != nil {
+				modelHashes[round] = *document.ModelHash
+			} else if paths[round] != "" {
+				continue
+			}
+			if paths[round] = path; round >= newest.Round {
+				newest = document
 			}
 		}
 	}
-	rollbacks, err := listRollbacks(genesisConfig, transitions)
+	getModelHash := func(round uint64) (signing.Hash, error) {
+		modelHash, found := modelHashes[round]
+		if !found && c.Details && round >= c.FirstRound && round < newest.Round {
+			return modelHash, inputErrorf("--details needs a document of round %d that was saved after its model was certified", round)
+		}
+		return modelHash, nil
+	}
+	rollbacks, err := listRollbacks(genesisConfig, newest, getModelHash)
 	if err != nil {
 		return nil, err
 	}
 	lastRound := c.LastRound
 	if lastRound == 0 {
-		lastRound = slices.Max(slices.Collect(maps.Keys(paths)))
+		lastRound = newest.Round
 	}
 	for round := max(c.FirstRound, 1); round <= lastRound; round++ {
 		if paths[round] == "" {
 			return nil, inputErrorf("no document covers round %d; add it, or set --first-round and --last-round", round)
 		}
+		if _, err := getModelHash(round); err != nil {
+			return nil, err
+		}
 	}
 	return func(yield func(ledger.DetailedEntry, error) bool) {
 		var documents map[uint64]certificate.RoundDocument
+		var loadedPath string
 		for round := max(c.FirstRound, 1); round <= lastRound; round++ {
 			var err error
-			if _, found := documents[round]; !found {
-				documents, err = readRoundDocuments(genesisConfig, paths[round])
+			if paths[round] != loadedPath {
+				loadedPath = paths[round]
+				documents, err = readRoundDocuments(genesisConfig, loadedPath)
 			}
 			config, followError := certificate.FollowTransitions(genesisConfig, documents[round].Transitions)
 			if err = errors.Join(err, followError); err != nil {
@@ -176,16 +194,20 @@ func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.DetailedEntry,
 	}, nil
 }
 
-func listRollbacks(config *genesis.Config, transitions []certificate.Transition) (ledger.Rollbacks, error) {
+// listRollbacks returns those through the round of a verified document.
+func listRollbacks(config *genesis.Config, document certificate.RoundDocument, getModelHash func(uint64) (signing.Hash, error)) (ledger.Rollbacks, error) {
+	own := certificate.Transition{Statement: document.DecisionStatement, Amendment: document.Amendment, Certificate: document.Certificate}
 	configs := map[uint64]*genesis.Config{} // by last round
-	for transition := range slices.Chunk(transitions, 1) {
-		next, err := certificate.FollowTransitions(config, transition)
+	for _, transition := range append(slices.Clip(document.Transitions), own) {
+		next, err := transition.Verify(config)
 		if err != nil {
 			return nil, err
 		}
-		configs[next.FirstRound-1], config = config, next
+		if next != config {
+			configs[next.FirstRound-1], config = config, next
+		}
 	}
-	return ledger.ListRollbacks(config, func(round uint64) *genesis.Config { return configs[round] }), nil
+	return ledger.ListRollbacks(config, func(round uint64) *genesis.Config { return configs[round] }, getModelHash)
 }
 
 // readRoundDocuments verifies a file with one round document or a list of them, and returns them by round.
@@ -210,7 +232,9 @@ func readRoundDocuments(genesisConfig *genesis.Config, path string) (map[uint64]
 		if err != nil || document.Verify(genesisConfig) != nil {
 			return nil, inputErrorf("%s holds a document that is not a round document", path)
 		}
-		documents[document.Round] = document
+		if documents[document.Round].ModelHash == nil {
+			documents[document.Round] = document
+		}
 	}
 	return documents, nil
 }

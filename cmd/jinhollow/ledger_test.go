@@ -14,25 +14,53 @@ import (
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-func TestOfflineLedgerCountsOnlyCertifiedRounds(t *testing.T) {
-	var file *genesis.File
-	network, directory := testnetwork.New(4, 4, func(edited *genesis.File) { file = edited }), t.TempDir()
-	writeFile := func(name string, data []byte, err error) string {
-		if err == nil {
-			err = os.WriteFile(filepath.Join(directory, name), data, 0o600)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		return filepath.Join(directory, name)
-	}
-	writeDocument := func(name string, document any) string {
-		data, err := json.Marshal(document)
-		return writeFile(name, data, err)
-	}
-	text, err := file.Encode()
-	genesisPath, outputPath := writeFile("genesis.toml", text, err), filepath.Join(directory, "ledger.csv")
+// offlineLedger runs ledger export on documents of a network of four labs.
+type offlineLedger struct {
+	testnetwork.Network
+	t                      *testing.T
+	directory, genesisPath string
+}
 
+func newOfflineLedger(t *testing.T) *offlineLedger {
+	var file *genesis.File
+	l := &offlineLedger{Network: testnetwork.New(4, 4, func(edited *genesis.File) { file = edited }), t: t, directory: t.TempDir()}
+	text, err := file.Encode()
+	l.genesisPath = l.writeFile("genesis.toml", text, err)
+	return l
+}
+
+func (l *offlineLedger) writeFile(name string, data []byte, err error) string {
+	if err == nil {
+		err = os.WriteFile(filepath.Join(l.directory, name), data, 0o600)
+	}
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	return filepath.Join(l.directory, name)
+}
+
+func (l *offlineLedger) writeDocument(name string, document any) string {
+	data, err := json.Marshal(document)
+	return l.writeFile(name, data, err)
+}
+
+// requireOutput requires that the output or the error of the command contains expected.
+func (l *offlineLedger) requireOutput(expected string, arguments ...string) {
+	l.t.Helper()
+	outputPath := filepath.Join(l.directory, "ledger.csv")
+	err := runCommand(append([]string{"ledger", "export", "--genesis", l.genesisPath, "-o", outputPath}, arguments...))
+	output, _ := os.ReadFile(outputPath)
+	if err != nil {
+		output = []byte(err.Error())
+	}
+	if !strings.Contains(string(output), expected) {
+		l.t.Errorf("%v gave %q, expected %q", arguments, output, expected)
+	}
+}
+
+func TestOfflineLedgerCountsOnlyCertifiedRounds(t *testing.T) {
+	network := newOfflineLedger(t)
+	writeDocument := network.writeDocument
 	accept := certificate.Value{Kind: certificate.Accept, PayloadHash: signing.Hash{1}}
 	var documents []certificate.RoundDocument
 	for round := uint64(1); round <= 3; round++ {
@@ -53,13 +81,51 @@ func TestOfflineLedgerCountsOnlyCertifiedRounds(t *testing.T) {
 		{[]string{first, third}, "no document covers round 2"},
 		{[]string{forged, later}, "forged.json is invalid"},
 	} {
-		err := runCommand(append([]string{"ledger", "export", "--totals", "--genesis", genesisPath, "-o", outputPath}, test.paths...))
-		output, _ := os.ReadFile(outputPath)
-		if err != nil {
-			output = []byte(err.Error())
+		network.requireOutput(test.expected, append(test.paths, "--totals")...)
+	}
+}
+
+func TestOfflineLedgerReportsOnlyCertifiedRollbacks(t *testing.T) {
+	l, target := newOfflineLedger(t), signing.Hash{1}
+	accept := certificate.Value{Kind: certificate.Accept, PayloadHash: signing.Hash{1}}
+	decide := func(config *genesis.Config, round uint64, amendment string) certificate.Decision {
+		table := certificate.Table{accept, accept, accept, accept}
+		decision := certificate.RoundContext{Config: config, Round: round}.NewDecision(table, amendment, signing.Hash{})
+		decision.Certificate = l.Certify(decision.Statement.Message())
+		return decision
+	}
+	// A zero modelHash leaves the model uncertified.
+	writeRound := func(name string, decision certificate.Decision, modelHash, aggregateRoot signing.Hash, transitions ...certificate.Transition) string {
+		var model *certificate.Model
+		if !modelHash.IsZero() {
+			statement := certificate.ModelStatement{
+				NetworkID: l.Config.NetworkID, Round: decision.Statement.Round, DecisionDigest: decision.Statement.Digest(), ModelHash: modelHash, AggregateRoot: aggregateRoot,
+			}
+			model = &certificate.Model{Statement: statement, Certificate: l.Certify(statement.Message())}
 		}
-		if !strings.Contains(string(output), test.expected) {
-			t.Errorf("documents %v gave %q, expected %q", test.paths, output, test.expected)
-		}
+		return l.writeDocument(name, certificate.NewRoundDocument(l.Config, transitions, decision, model))
+	}
+	trained, agreed := decide(l.Config, 2, ""), decide(l.Config, 3, fmt.Sprintf("[rollback]\nround = 1\nmodel_hash = %q\n", target))
+	next := agreed.NextConfig(l.Config)
+	second := writeRound("second.json", trained, signing.Hash{2}, signing.Hash{9})
+	restored, skipped := writeRound("restored.json", agreed, target, signing.Hash{}), writeRound("skipped.json", agreed, signing.Hash{2}, signing.Hash{})
+	pending := writeRound("pending.json", agreed, signing.Hash{}, signing.Hash{})
+	// The second transition has no amendment, which the format allows.
+	later := writeRound("later.json", decide(next, 5, ""), signing.Hash{5}, signing.Hash{9}, agreed.Transition(), decide(next, 4, "").Transition())
+
+	const undone, kept = ",true,true,false\n", ",true,false,false\n"
+	for _, test := range []struct {
+		paths    []string
+		expected string
+	}{
+		{[]string{restored}, undone},
+		{[]string{restored, pending, later}, undone},
+		{[]string{pending}, kept},
+		{[]string{skipped}, kept},
+		{[]string{skipped, later}, kept},
+		{[]string{pending, later}, "needs a document of round 3"},
+		{[]string{later}, "needs a document of round 3"},
+	} {
+		l.requireOutput(test.expected, append(test.paths, second, "--details", "--first-round=2", "--last-round=2")...)
 	}
 }

@@ -1,14 +1,18 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
@@ -111,7 +115,7 @@ func (c *rosterProposeCommand) Run(ctx context.Context) error {
 	if network.Settings.ProtocolVersion < genesis.ProtocolVersion {
 		amendment.Settings["protocol_version"] = genesis.ProtocolVersion
 	}
-	text, err := amendment.Encode()
+	text, err := encodeAmendment(amendment)
 	if err != nil {
 		return err
 	}
@@ -132,6 +136,9 @@ func (c *rosterProposeCommand) buildAmendment() (genesis.Amendment, error) {
 		amendment.SetMember = append(amendment.SetMember, genesis.MemberEdit{Participant: participant, Resources: genesis.Resources{Weight: new(c.Weight[participant])}})
 	}
 	for _, participant := range slices.Sorted(maps.Keys(c.CapacityMbit)) {
+		if rate := c.CapacityMbit[participant]; !(rate > 0) {
+			return amendment, inputErrorf("--capacity-mbit gives participant %d the rate %v, expected a positive one", participant, rate)
+		}
 		amendment.SetMember = append(amendment.SetMember, genesis.MemberEdit{Participant: participant, Resources: genesis.Resources{CapacityMbit: c.CapacityMbit[participant]}})
 	}
 	for _, participant := range slices.Sorted(maps.Keys(c.Promote)) {
@@ -145,6 +152,20 @@ func (c *rosterProposeCommand) buildAmendment() (genesis.Amendment, error) {
 		amendment.ReplaceKey = append(amendment.ReplaceKey, genesis.KeyReplacement{Participant: participant, PublicKey: member.PublicKey})
 	}
 	return amendment, nil
+}
+
+// encodeAmendment writes set_member as one line without spaces if its tables would exceed genesis.MaxAmendmentBytes.
+func encodeAmendment(amendment genesis.Amendment) ([]byte, error) {
+	text, err := amendment.Encode()
+	if err != nil || len(text) <= genesis.MaxAmendmentBytes || len(amendment.SetMember) == 0 {
+		return text, err
+	}
+	edits, editsError := toml.Marshal(struct {
+		SetMember []genesis.MemberEdit `toml:"set_member,inline"`
+	}{amendment.SetMember})
+	amendment.SetMember = nil
+	text, err = amendment.Encode()
+	return append(bytes.ReplaceAll(edits, []byte(" "), nil), text...), errors.Join(editsError, err)
 }
 
 type rosterProposalsCommand struct {

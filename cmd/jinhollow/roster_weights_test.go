@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 func TestAdvisedWeightsFollowTheMedianSteps(t *testing.T) {
@@ -30,6 +32,30 @@ func TestAdvisedWeightsFollowTheMedianSteps(t *testing.T) {
 	}
 	if _, err := adviseWeights(members, nil); err == nil {
 		t.Error("expected an error without step counts")
+	}
+}
+
+func TestAdvisedWeightsOfALargeRosterFitOneProposal(t *testing.T) {
+	for labCount, minFastWeight := range map[int]int{300: 40, 600: 16, 2000: 4} {
+		config := testnetwork.New(labCount, 4).Config
+		var contributions []api.LabContribution
+		for participant := range genesis.Participant(labCount) {
+			contribution := model.Contribution{Participant: participant, StepCount: []uint32{400, 100, 100, 100, 70, 160}[participant%6]}
+			contributions = append(contributions, api.LabContribution{Contribution: contribution})
+		}
+		rows, rowsError := adviseWeights(config.Members, contributions)
+		amendment, amendmentError := (&rosterProposeCommand{Weight: listWeightChanges(rows), Set: map[string]string{"outer_rate": "0.7"}}).buildAmendment()
+		text, textError := encodeAmendment(amendment)
+		next, err := config.Preview(string(text))
+		if err = errors.Join(rowsError, amendmentError, textError, err); err != nil {
+			t.Fatalf("%d labs: %v", labCount, err)
+		}
+		for _, row := range rows {
+			isFast := row.Participant%6 == 0
+			if weight := next.Weight(row.Participant); weight != row.ProposedWeight || isFast && (weight < minFastWeight || weight != 4*next.Weight(1)) {
+				t.Fatalf("%d labs: %+v gets weight %d, and the median lab %d", labCount, row, weight, next.Weight(1))
+			}
+		}
 	}
 }
 

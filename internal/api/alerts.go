@@ -43,7 +43,7 @@ func listAlerts(status Status, config *genesis.Config) []string {
 		addAlert("Round %d is not advancing: %s.", status.Round, status.StallReason)
 	}
 	if len(status.WaitingFor) > 0 {
-		addAlert("Waiting for these full nodes:%s", describeAwaitedNodes(status, config))
+		addAlert("Waiting for these full nodes:%s", describeAwaitedNodes(status, status.peerConfig))
 	}
 	if status.BannedThroughRound != 0 {
 		addAlert("This lab is banned through round %d, because its key signed two conflicting messages.", status.BannedThroughRound)
@@ -107,16 +107,11 @@ func describeDialFailure(failure transport.DialFailure) string {
 func listOutcomeAlerts(status Status) (alerts []string) {
 	rounds := status.RecentRounds
 	// The alert lasts until the labs have trained a round on the restored model.
-	if rollback := status.LastRollback; rollback != nil {
-		lastRound := status.DecidedRound
-		if len(rounds) > 0 {
-			lastRound = rounds[len(rounds)-1].Round
-		}
-		if lastRound <= rollback.AgreedRound {
-			return []string{fmt.Sprintf("Round %d rolled the model back to round %d.", rollback.AgreedRound, rollback.TargetRound)}
-		}
+	if rollback := status.LastRollback; rollback != nil && status.lastRunningRound <= rollback.AgreedRound {
+		return []string{fmt.Sprintf("Round %d rolled the model back to round %d.", rollback.AgreedRound, rollback.TargetRound)}
 	}
-	if len(rounds) == 0 {
+	// The lab has no outcome in a round in which its weight is 0.
+	if len(rounds) == 0 || rounds[len(rounds)-1].Round < status.lastRunningRound {
 		return nil
 	}
 	last, excludedCount := rounds[len(rounds)-1], 0
@@ -128,7 +123,7 @@ func listOutcomeAlerts(status Status) (alerts []string) {
 	if last.Reason != "" {
 		alerts = append(alerts, fmt.Sprintf(
 			"This lab was excluded as %s in round %d, and did not count in %d of the last %d rounds. `jinhollow explain %d %d` says why.",
-			last.Reason, last.Round, excludedCount, len(rounds), last.Round, *status.Participant))
+			last.Reason, last.Round, excludedCount, len(rounds), last.Round, last.participant))
 	}
 	for _, round := range rounds {
 		if round.ClipFactor > 0 && round.ClipFactor < minClipFactor {

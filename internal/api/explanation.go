@@ -43,7 +43,7 @@ func (s *Server) getExplanation(w http.ResponseWriter, r *http.Request) error {
 	}
 	report.Summary += describeLateEvidence(report, evidence)
 	if record, err := s.node.GetRound(round); err == nil && report.Outcome == certificate.Accept.String() {
-		report.Summary = strings.TrimSpace(report.Summary + "\n" + describeEffect(record, s.node.ListRollbacks()))
+		report.Summary = strings.TrimSpace(report.Summary + "\n" + s.describeEffect(record))
 	}
 	return writeJSON(w, report)
 }

@@ -46,7 +46,11 @@ func (s *Server) getLedger(w http.ResponseWriter, r *http.Request) error {
 		return freshnessError
 	}
 	page := LedgerPage{Entries: []ledger.Entry{}, Rounds: []LedgerRound{}, LastRound: min(cmp.Or(lastRound, decidedRound), decidedRound)}
-	rollbacks, readTime := s.node.ListRollbacks(), s.newDecisionTimeReader()
+	rollbacks, err := s.node.LoadRollbacks()
+	if err != nil {
+		return err
+	}
+	readTime := s.newDecisionTimeReader()
 	for round = max(round, 1); round <= page.LastRound; round++ {
 		if len(page.Entries) >= maxLedgerEntries {
 			page.NextRound = &round

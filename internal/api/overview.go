@@ -98,7 +98,7 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 	if record, err := s.node.GetRound(result.Round); err == nil {
 		result.Decisions, result.IsPaused = listDecisions(record), record.Config.Settings.State == genesis.Paused
 		result.Contributions, _ = s.node.ListContributions(result.Round)
-		result.Effect = describeEffect(record, s.node.ListRollbacks())
+		result.Effect = s.describeEffect(record)
 	} else if !errors.Is(err, node.ErrNotFound) && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrLost) {
 		return err
 	}

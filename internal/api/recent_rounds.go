@@ -34,6 +34,9 @@ type RecentRound struct {
 	Undone bool `json:"undone,omitempty"`
 	// ClipFactor is the share of the update's norm that the aggregate kept. Only the last finalized round has it.
 	ClipFactor float64 `json:"clip_factor,omitempty"`
+
+	// participant is the lab's number in Round. A lab that was removed and added again has had two.
+	participant genesis.Participant
 }
 
 // recentRoundCache reads the archive only when the node has advanced, and on its own goroutine, so that a status
@@ -46,16 +49,24 @@ type recentRoundCache struct {
 type recentRoundList struct {
 	decidedRound, finalizedRound uint64
 	rounds                       []RecentRound
+	// lastRollback is nil if there is none, and while the archive has to fetch the certificate of one again.
+	lastRollback *ledger.Rollback
 }
 
-// listRounds returns the rounds in ascending order. If ctx ends first, it returns an earlier list.
-func (c *recentRoundCache) listRounds(ctx context.Context, n *node.Node, status node.Status) []RecentRound {
+// listRounds returns the rounds in ascending order, and the last rollback. If ctx ends first, it returns an earlier list.
+func (c *recentRoundCache) listRounds(ctx context.Context, n *node.Node, status node.Status) ([]RecentRound, *ledger.Rollback) {
 	isCurrent := func(list *recentRoundList) bool {
 		return list != nil && list.decidedRound >= status.DecidedRound && list.finalizedRound >= status.FinalizedRound
 	}
 	for !isCurrent(c.latest.Load()) && ctx.Err() == nil {
 		loaded := c.loads.DoChan("", func() (any, error) {
-			c.latest.Store(&recentRoundList{status.DecidedRound, status.FinalizedRound, loadRecentRounds(n, status)})
+			list := &recentRoundList{decidedRound: status.DecidedRound, finalizedRound: status.FinalizedRound, rounds: []RecentRound{}}
+			if rollbacks, err := n.LoadRollbacks(); err == nil {
+				if list.rounds = loadRecentRounds(n, status, rollbacks); len(rollbacks) > 0 {
+					list.lastRollback = &rollbacks[len(rollbacks)-1]
+				}
+			}
+			c.latest.Store(list)
 			return nil, nil
 		})
 		select {
@@ -64,28 +75,28 @@ func (c *recentRoundCache) listRounds(ctx context.Context, n *node.Node, status 
 		}
 	}
 	if list := c.latest.Load(); list != nil {
-		return list.rounds
+		return list.rounds, list.lastRollback
 	}
-	return []RecentRound{}
+	return []RecentRound{}, nil
 }
 
 // loadRecentRounds omits a round in which the lab could not publish, and one that the archive has to fetch again.
-func loadRecentRounds(n *node.Node, status node.Status) []RecentRound {
-	rounds, rollbacks := []RecentRound{}, n.ListRollbacks()
-	_, participant := n.GetMembership()
-	for round, readCount := status.DecidedRound, 0; round > 0 && participant != nil && len(rounds) < maxRecentRounds && readCount < 4*maxRecentRounds; round-- {
+func loadRecentRounds(n *node.Node, status node.Status, rollbacks ledger.Rollbacks) []RecentRound {
+	rounds := []RecentRound{}
+	for round, readCount := status.DecidedRound, 0; round > 0 && len(rounds) < maxRecentRounds && readCount < 4*maxRecentRounds; round-- {
 		record, err := n.GetRound(round)
 		if readCount++; err != nil {
 			continue
 		}
-		if !record.Config.IsActive(*participant) || record.Config.Weight(*participant) == 0 || record.Config.Settings.State != genesis.Running {
+		participant := n.FindParticipant(record.Config)
+		if participant == nil || !record.Config.IsActive(*participant) || record.Config.Weight(*participant) == 0 || record.Config.Settings.State != genesis.Running {
 			round = max(record.Config.FirstRound, 1)
 			continue
 		}
 		table := record.Decision.Table
 		entry, reason := certificate.NewDecisionEntry(*participant, table[*participant]), explainUnmovedModel(record)
 		rounds = append(rounds, RecentRound{
-			Round: round, Outcome: entry.Outcome, Reason: entry.Reason,
+			participant: *participant, Round: round, Outcome: entry.Outcome, Reason: entry.Reason,
 			AcceptedCount: len(table.Accepted()), RequiredCount: model.GetMinUpdateCount(record.Config),
 			ModelMoved: reason == "", UnmovedReason: reason, Undone: rollbacks.FindUndoing(round) != nil,
 		})
@@ -107,6 +118,10 @@ func explainUnmovedModel(record node.RoundRecord) string {
 	config, table := record.Config, record.Decision.Table
 	acceptedCount, requiredCount := len(table.Accepted()), model.GetMinUpdateCount(config)
 	switch next := record.Decision.NextConfig(config); {
+	case next != config && next.Rollback != nil && record.Model == nil:
+		return fmt.Sprintf("it agreed on a rollback to round %d, which is not certified yet", next.Rollback.Round)
+	case next != config && next.Rollback != nil && record.Model.Statement.ModelHash != next.Rollback.ModelHash:
+		return fmt.Sprintf("the full nodes skipped its rollback to round %d", next.Rollback.Round)
 	case next != config && next.Rollback != nil:
 		return fmt.Sprintf("it rolled the model back to round %d", next.Rollback.Round)
 	case config.Settings.State == genesis.Paused:
@@ -124,10 +139,14 @@ func explainUnmovedModel(record node.RoundRecord) string {
 }
 
 // describeEffect returns a sentence about a round whose updates are not in the latest model, or "".
-func describeEffect(record node.RoundRecord, rollbacks ledger.Rollbacks) string {
+func (s *Server) describeEffect(record node.RoundRecord) string {
 	round := record.Decision.Statement.Round
 	if reason := explainUnmovedModel(record); reason != "" {
 		return fmt.Sprintf("The updates of round %d did not move the model: %s.", round, reason)
+	}
+	rollbacks, err := s.node.LoadRollbacks()
+	if err != nil {
+		return fmt.Sprintf("Whether a rollback has undone round %d is unknown: %v.", round, err)
 	}
 	if rollback := rollbacks.FindUndoing(round); rollback != nil {
 		return fmt.Sprintf("Round %d is undone: round %d rolled the model back to round %d.", round, rollback.AgreedRound, rollback.TargetRound)

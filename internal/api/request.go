@@ -1,8 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -55,15 +58,19 @@ func waitForRound(r *http.Request, round uint64, wait func(context.Context, uint
 	return e.switchPool(pool)
 }
 
-// readJSON decodes a request body of at most maxBytes into target, and refuses unknown keys.
+// readJSON decodes a request body of at most maxBytes into target, and refuses unknown keys and trailing data.
 func readJSON(w http.ResponseWriter, r *http.Request, maxBytes int64, target any) error {
 	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBytes))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(target); err != nil {
-		if converted := convertError(err); converted.Code == CodeTooLarge {
-			return converted
+	err := decoder.Decode(target)
+	if err == nil {
+		if _, err = decoder.Token(); err == io.EOF {
+			return nil
 		}
-		return newBadRequest("invalid JSON body: %v", err)
+		err = cmp.Or(err, errors.New("data follows the value"))
 	}
-	return nil
+	if converted := convertError(err); converted.Code == CodeTooLarge {
+		return converted
+	}
+	return newBadRequest("invalid JSON body: %v", err)
 }

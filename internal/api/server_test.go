@@ -208,6 +208,8 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 		{"GET /v2/status", "", 404, "no endpoint"},
 		{"PUT /v1/rounds/1/loss", `{"los": 1}`, 400, `unknown field "los"`},
 		{"PUT /v1/rounds/1/loss", strings.Repeat(" ", maxLossBytes+1), 413, "exceeds"},
+		{"PUT /v1/rounds/1/loss", `{"training_loss": 1} {}`, 400, "data follows the value"},
+		{"PUT /v1/rounds/1/loss", `{"training_loss": 1}` + strings.Repeat(" ", maxLossBytes), 413, "exceeds"},
 		{"PUT /v1/rounds/9/loss", `{"training_loss": 1}`, 409, "later than the open round 1"},
 	} {
 		method, target, _ := strings.Cut(test.request, " ")

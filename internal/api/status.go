@@ -64,26 +64,25 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 	defer cancel()
 	nodeStatus := s.node.GetStatus()
 	status := s.convertStatus(nodeStatus)
-	status.RecentRounds, status.DialErrors = s.recentRounds.listRounds(ctx, s.node, nodeStatus), s.node.ListDialFailures()
+	status.RecentRounds, status.LastRollback = s.recentRounds.listRounds(ctx, s.node, nodeStatus)
+	status.DialErrors, status.lastRunningRound = s.node.ListDialFailures(), s.node.FindLastRunningRound(nodeStatus.DecidedRound)
 	status.Membership, status.Participant = s.node.GetMembership()
 	config := s.node.GetConfig()
 	status.Version, status.ProtocolVersion, status.OtherVersions = s.Version, genesis.ProtocolVersion, s.node.ListOtherVersions()
 	status.TotalWeight, status.Proposals = config.TotalWeight(), s.countProposals(status)
-	if rollbacks := s.node.ListRollbacks(); len(rollbacks) > 0 {
-		status.LastRollback = &rollbacks[len(rollbacks)-1]
-	}
+	status.peerConfig = s.node.GetPeerConfig()
 	if status.Membership != node.Member {
 		status.Phase, status.StallReason = string(status.Membership), membershipReasons[status.Membership]
 		status.Alerts = listAlerts(status, config)
 		return status
 	}
-	status.Weight, status.KeyRefused = config.Weight(*status.Participant), isKeyRefused(status, config)
+	status.Weight, status.KeyRefused = config.Weight(*status.Participant), isKeyRefused(status, status.peerConfig)
 	if status.Phase == string(node.PhaseStalled) && s.pools.explanations.waitForRate(ctx) == nil {
 		status.WaitingFor, _ = s.node.ListAwaitedNodes(ctx)
 	}
 	if status.StallReason != "" && status.WaitingFor == nil {
 		for _, failure := range status.DialErrors {
-			if config.Members[failure.Participant].Full {
+			if status.peerConfig.IsFull(failure.Participant) {
 				status.WaitingFor = append(status.WaitingFor, failure.Participant)
 			}
 		}

@@ -90,6 +90,11 @@ type Status struct {
 	Proposals    ProposalCounts   `json:"proposals"`
 	// Alerts states in sentences which of the above needs an operator's attention.
 	Alerts []string `json:"alerts"`
+
+	// lastRunningRound is the last decided round that was not paused.
+	lastRunningRound uint64
+	// peerConfig has the participants of WaitingFor and DialErrors. With a bootstrap file it may be ahead of the node's chain.
+	peerConfig *genesis.Config
 }
 
 // ProposalCounts counts the proposals that have not taken effect.

@@ -194,6 +194,10 @@ func TestEachTensorKindRoundTrips(t *testing.T) {
 	if expected := append([]float32{7, -3, 0, 0, 0}, averaged...); !slices.Equal(decoded, expected) || layout.GetTotalBlockCount() != 4 {
 		t.Errorf("%d blocks decode to %v, expected 4 blocks and %v", layout.GetTotalBlockCount(), decoded, expected)
 	}
+	var valueError *ValueError
+	if _, err := layout.Encode(append([]float32{8, -3, 0, 1, float32(math.NaN())}, averaged...)); !errors.As(err, &valueError) || valueError.Index != 4 {
+		t.Errorf("NaN in a frozen tensor gives the error %v, expected a ValueError with index 4", err)
+	}
 	layout.SetBlock(pieces[1], 1, Block{Plane0: math.MaxUint64})
 	if decoded, err := layout.Decode(pieces); err != nil || decoded[11] != 0 {
 		t.Errorf("NaN in an averaged tensor decodes to %v (error %v), expected 0", decoded, err)

@@ -70,8 +70,18 @@ func (e *Encoder) EncodeRange(offset int, values []float32) error {
 			if err := e.encodeTensorRange(&tensors[index], offset, values[:count]); err != nil {
 				return err
 			}
+		} else if err := checkFinite(offset, values[:count]); err != nil {
+			return err
 		}
 		offset, values = offset+count, values[count:]
+	}
+	return nil
+}
+
+// checkFinite takes the parameters from index offset on.
+func checkFinite(offset int, values []float32) error {
+	if index := slices.IndexFunc(values, func(value float32) bool { return !IsFinite(value) }); index >= 0 {
+		return &ValueError{Index: offset + index, Value: values[index]}
 	}
 	return nil
 }
@@ -113,8 +123,8 @@ func (e *Encoder) addPartialBlock(blockIndex int, span Span, offset int, values 
 }
 
 func (e *Encoder) storeRawBlock(blockIndex int, span Span, values []float32) error {
-	if index := slices.IndexFunc(values, func(value float32) bool { return !IsFinite(value) }); index >= 0 {
-		return &ValueError{Index: span.Start + index, Value: values[index]}
+	if err := checkFinite(span.Start, values); err != nil {
+		return err
 	}
 	stripe, index := blockIndex%e.layout.StripeCount, blockIndex/e.layout.StripeCount
 	e.layout.encodeRaw(e.pieces[stripe], index, e.pieces[stripe][e.layout.LocateExtension(stripe, index):], values)

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // Rollback is a change of the model that has taken effect.
@@ -20,15 +21,25 @@ type Rollback struct {
 // Rollbacks is in ascending order of AgreedRound.
 type Rollbacks []Rollback
 
-// ListRollbacks returns those that precede config. getConfig returns the Config of an earlier round.
-func ListRollbacks(config *genesis.Config, getConfig func(round uint64) *genesis.Config) (rollbacks Rollbacks) {
+// ListRollbacks returns those that precede config. getConfig returns the Config of an earlier round, and getModelHash its
+// certified model hash. A rollback whose round was skipped is agreed, but has not taken effect.
+func ListRollbacks(
+	config *genesis.Config, getConfig func(round uint64) *genesis.Config, getModelHash func(round uint64) (signing.Hash, error),
+) (rollbacks Rollbacks, _ error) {
 	for ; config.FirstRound > 1; config = getConfig(config.FirstRound - 1) {
-		if config.Rollback != nil {
+		if config.Rollback == nil {
+			continue
+		}
+		modelHash, err := getModelHash(config.FirstRound - 1)
+		if err != nil {
+			return nil, err
+		}
+		if modelHash == config.Rollback.ModelHash {
 			rollbacks = append(rollbacks, Rollback{config.FirstRound - 1, config.Rollback.Round})
 		}
 	}
 	slices.Reverse(rollbacks)
-	return rollbacks
+	return rollbacks, nil
 }
 
 // FindUndoing returns the rollback because of which the latest model does not descend from the model of round, or nil.
@@ -50,7 +61,7 @@ func (r Rollbacks) FindUndoing(round uint64) *Rollback {
 type Effect struct {
 	// Time is when the reporting node saw the decision. It is not certified, and zero if that node was not running.
 	Time time.Time `json:"time,omitzero"`
-	// ModelMoved is false with too few updates, and if the round's own rollback or skip discarded them.
+	// ModelMoved is false with too few updates, if the round's own rollback or skip discarded them, and until the model is certified.
 	ModelMoved bool `json:"model_moved"`
 	Undone     bool `json:"undone"`
 	Paused     bool `json:"paused"`
@@ -62,9 +73,9 @@ func NewEffect(config *genesis.Config, document certificate.RoundDocument, rollb
 	for _, decision := range document.Decisions {
 		table[decision.Participant], _ = decision.Value() // The document is verified.
 	}
-	isDiscarded := document.AggregateRoot != nil && document.AggregateRoot.IsZero()
+	isApplied := document.AggregateRoot != nil && !document.AggregateRoot.IsZero()
 	return Effect{
-		ModelMoved: model.MovesModel(config, table) && !isDiscarded,
+		ModelMoved: model.MovesModel(config, table) && isApplied,
 		Undone:     rollbacks.FindUndoing(document.Round) != nil, Paused: config.Settings.State == genesis.Paused,
 	}
 }

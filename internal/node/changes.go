@@ -17,11 +17,17 @@ func (n *Node) GetProposals() []certificate.Change { return n.proposals.List() }
 // it to the other nodes. Once a quorum of full nodes has approved it, a round
 // agrees on it, and it takes effect in the round after that one.
 func (n *Node) Propose(ctx context.Context, amendment string) (certificate.Change, error) {
+	if err := n.waitUntilReadyToVote(ctx); err != nil {
+		return certificate.Change{}, err
+	}
 	return n.approveChange(ctx, certificate.Change{ConfigDigest: n.GetConfig().Digest, Amendment: amendment})
 }
 
 // Approve adds the node's approval to the pending proposal with the given digest.
 func (n *Node) Approve(ctx context.Context, digest signing.Hash) (certificate.Change, error) {
+	if err := n.waitUntilReadyToVote(ctx); err != nil {
+		return certificate.Change{}, err
+	}
 	change, found := n.proposals.Find(digest)
 	if !found {
 		return change, fmt.Errorf("%w: no pending proposal has digest %s", ErrInvalidChange, digest)
@@ -29,7 +35,35 @@ func (n *Node) Approve(ctx context.Context, digest signing.Hash) (certificate.Ch
 	return n.approveChange(ctx, change)
 }
 
+// waitUntilReadyToVote returns ErrNotCurrent if a full node stays behind. Its approval could be for a configuration that
+// the network has left, and would then be discarded.
+func (n *Node) waitUntilReadyToVote(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startupTime)
+	defer cancel()
+	if !n.GetStatus().Full || n.WaitUntilCurrent(ctx, 0) == nil {
+		return nil
+	}
+	return n.CheckCurrent()
+}
+
+// checkUnbans refuses what Config.Amend cannot, since a Config does not know the bans.
+func (n *Node) checkUnbans(amendment string) error {
+	next, err := n.GetConfig().Preview(amendment)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidChange, err)
+	}
+	for _, participant := range next.Unbanned {
+		if n.getBan(participant) == (certificate.Ban{}) {
+			return fmt.Errorf("%w: unban names participant %d, which has never been banned", ErrInvalidChange, participant)
+		}
+	}
+	return nil
+}
+
 func (n *Node) approveChange(ctx context.Context, change certificate.Change) (certificate.Change, error) {
+	if err := n.checkUnbans(change.Amendment); err != nil {
+		return change, err
+	}
 	if err := n.pinRollbackTarget(ctx, change.Amendment); err != nil {
 		return change, err
 	}

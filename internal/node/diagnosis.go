@@ -6,8 +6,11 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/ledger"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/transport"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // Membership is the relation of a node's key to the roster.
@@ -60,10 +63,43 @@ func (n *Node) ListDialFailures() []transport.DialFailure { return n.host.ListDi
 // ListOtherVersions returns the recent dialers of this network that run another protocol version.
 func (n *Node) ListOtherVersions() []transport.PeerVersion { return n.host.ListOtherVersions() }
 
-// ListRollbacks returns the rollbacks that have taken effect.
+// ListRollbacks is LoadRollbacks, with no rollback while the archive has to fetch the certificate of one again.
 func (n *Node) ListRollbacks() ledger.Rollbacks {
+	rollbacks, _ := n.LoadRollbacks()
+	return rollbacks
+}
+
+// LoadRollbacks returns the rollbacks that have taken effect.
+func (n *Node) LoadRollbacks() (ledger.Rollbacks, error) {
 	head := n.chain.GetHead()
-	return ledger.ListRollbacks(head.Config, head.GetConfig)
+	return ledger.ListRollbacks(head.Config, head.GetConfig, func(round uint64) (signing.Hash, error) {
+		statement, err := modelstore.History{Chain: n.chain}.GetModel(round)
+		return statement.ModelHash, err
+	})
+}
+
+// GetPeerConfig returns the roster by which the node dials. It has the participants of ListDialFailures.
+func (n *Node) GetPeerConfig() *genesis.Config {
+	return catchup.SelectNewestConfig(n.GetConfig(), n.options.Bootstrap)
+}
+
+// FindLastRunningRound returns the last round, up to the decided one given, in which the run was not paused, or 0.
+func (n *Node) FindLastRunningRound(round uint64) uint64 {
+	head := n.chain.GetHead()
+	for round > 0 && head.GetConfig(round).Settings.State != genesis.Running {
+		round = head.GetConfig(round).FirstRound - 1
+	}
+	return round
+}
+
+// FindParticipant returns the number that the node's key has in config, or else that of GetMembership, since a lab keeps
+// its number when its key is replaced.
+func (n *Node) FindParticipant(config *genesis.Config) *genesis.Participant {
+	if participant, found := config.FindParticipant(n.options.Key.Public()); found {
+		return &participant
+	}
+	_, participant := n.GetMembership()
+	return participant
 }
 
 // getBan returns the latest ban of participant that the decided rounds imply.

@@ -81,6 +81,8 @@ def test_put_matches_description(start_network: StartNetwork) -> None:
     assert publish_update(2, update) == (409, "round_not_open")
     assert publish_update(1, update) == publish_update(1, update) == (202, None)
     assert publish_update(1, -update) == (409, "already_published")
+    explanation_path = "/v1/rounds/{round}/origins/{participant}/explanation"
+    assert call_operation(node, "get", explanation_path, round=1, participant=0)[1]["outcome"] == "pending"
     assert call_operation(node, "put", "/v1/rounds/{round}/loss", b'{"training_loss": 2.5}', round=1)[0] == 204
     assert call_operation(node, "get", "/v1/losses")[1] == [{"round": 1, "training_loss": 2.5}]
     assert call_operation(node, "put", "/v1/pins/{round}", round=0) == (200, {"rounds": [0]})
