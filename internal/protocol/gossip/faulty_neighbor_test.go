@@ -115,6 +115,8 @@ func TestHeaderSpreadsWithinTheMarginOfAConfirmation(t *testing.T) {
 					for faulty := honestCount; faulty < count; faulty++ {
 						n.send(faulty, honest, EncodeBatch(1, &Batch{Announcements: []uint32{0, 9}}))
 					}
+					// Of equally reliable claimants, a repair asks the first.
+					slices.SortFunc(n.nodes[honest].peers, func(a, b *peer) int { return int(b.creator - a.creator) })
 					for _, p := range n.nodes[honest].peers {
 						p.duplicateScore = 14
 					}
