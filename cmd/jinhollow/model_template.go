@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -16,6 +18,8 @@ const publicDirectoryMode = 0o755
 
 // weightFilePattern matches the files of a Hugging Face directory that hold or list the initial weights.
 var weightFilePattern = regexp.MustCompile(`\.(safetensors|bin|pt|pth|ckpt|h5|msgpack|gguf|onnx|ot|tflite)(\.index\.json)?$`)
+
+var privateKeyPattern = regexp.MustCompile(`-----BEGIN [A-Z ]*PRIVATE KEY-----\r?\n`)
 
 // writeModelDirectory creates a copy of the template directory that holds weights, and returns the size of its weight file.
 func (c *modelExportCommand) writeModelDirectory(outputDirectory string, weights io.Reader) (byteCount int64, err error) {
@@ -80,14 +84,26 @@ func copyAuxiliaryFiles(templateDirectory, outputDirectory string) error {
 		if !info.Mode().IsRegular() || weightFilePattern.MatchString(entry.Name()) {
 			continue
 		}
-		source, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		_, err = replaceFile(filepath.Join(outputDirectory, entry.Name()), source)
-		if err := errors.Join(err, source.Close()); err != nil {
+		if err := copyUnlessSecret(path, filepath.Join(outputDirectory, entry.Name())); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// copyUnlessSecret skips a private key or an API token, because an export is meant to be shared.
+func copyUnlessSecret(sourcePath, outputPath string) error {
+	file, err := os.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	source := bufio.NewReader(file)
+	prefix, _ := source.Peek(source.Size()) // A read error recurs in the copy.
+	if filepath.Ext(sourcePath) == ".token" || privateKeyPattern.Match(prefix) {
+		fmt.Fprintf(os.Stderr, "%s is not copied, because it is a private key or a token\n", sourcePath)
+		return nil
+	}
+	_, err = replaceFile(outputPath, source)
+	return err
 }

@@ -38,6 +38,11 @@ def save_tied_copies(directory: Path) -> Path:
     return edit_weights(directory, lambda tensors: tensors | {"lm_head.weight": tensors["model.embed_tokens.weight"]})
 
 
+def load_models(directory: Path, *, makes_copies_differ: bool) -> list[nn.Module]:
+    """In a large model the copies diverge through their stripes. Here the last of four labs trains them apart."""
+    return [load_pretrained(directory, tie_word_embeddings=index < 3 or not makes_copies_differ) for index in range(4)]
+
+
 def start_with_recipe(start_network: StartNetwork, binary: Path, directory: Path, *flags: object) -> Node:
     return start_network(directory, recipe=subprocess.check_output([binary, "genesis", "recipe", directory, *flags]))[0]
 
@@ -51,7 +56,7 @@ def test_export_is_tied_model_of_labs(
     (directory / template_name).parent.mkdir()
     (directory / template_name).write_text("{{ tools }}")
     nodes = start_network(tmp_path / "copies.safetensors" if has_both_copies else directory)
-    models = [load_pretrained(directory) for _ in nodes]
+    models = load_models(directory, makes_copies_differ=has_both_copies)
     run_labs(nodes, lambda client, seed: Trainer(client, seed, models[seed], compute_language_loss).run_rounds(2))
 
     assert ("lm_head.weight" in nodes[0].create_client().get_weights(2)) == has_both_copies
@@ -64,6 +69,15 @@ def test_export_is_tied_model_of_labs(
     assert all(torch.equal(flatten_weights(model), flatten_weights(models[0])) for model in (exported, loaded))
 
 
+def test_export_has_no_key_or_token(start_network: StartNetwork, binary: Path, tmp_path: Path) -> None:
+    create_language_model().save_pretrained(directory := tmp_path / "pretrained")
+    expected = {path.name for path in directory.iterdir()} | {"lab.toml"}
+    subprocess.run([binary, "keygen", "--name=a"], cwd=directory, check=True)
+    (directory / "api.token").write_text("secret")
+    output_directory = export_directory(binary, start_network(directory)[0], directory)
+    assert {path.name for path in output_directory.iterdir()} == expected
+
+
 def test_diverged_copies_keep_work_of_unmoved_round(
     start_network: StartNetwork, binary: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -71,13 +85,14 @@ def test_diverged_copies_keep_work_of_unmoved_round(
     (tmp_path / "copies.safetensors").hardlink_to(save_tied_copies(tmp_path / "pretrained"))
     nodes, models = (
         start_network(tmp_path / "copies.safetensors"),
-        [load_pretrained(tmp_path / "pretrained") for _ in range(4)],
+        load_models(tmp_path / "pretrained", makes_copies_differ=True),
     )
     trainers = run_labs(nodes, lambda client, seed: Trainer(client, seed, models[seed], compute_language_loss))
     approve_change(binary, nodes[:3], "roster", "propose", "--set=round_period=3s")
     wait_until_agreed(nodes)
     run_labs(nodes, lambda _, index: trainers[index].run_steps(STEP_COUNT))
-    certified = flatten_weights(models[0])
+    certified, weights = flatten_weights(models[0]), nodes[0].create_client().get_weights(1)
+    assert not torch.equal(weights["lm_head.weight"], weights["model.embed_tokens.weight"])
     for trainer in trainers[1:]:
         trainer.lab.abort()
     while trainers[0].lab.round == 2:

@@ -131,6 +131,26 @@ def test_close_without_node_keeps_its_timeout_and_warns(
     assert [result.round for result in lab.results] == [1]
 
 
+def test_close_measures_deadline_from_its_own_update(
+    start_network: StartNetwork, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("jinhollow.leader._SHORT_CLOSE_SECONDS", 0)
+    nodes, job = start_network(INITIAL), Job()
+    lab = job.open_lab(nodes[3].create_client(), steps_per_round=STEP_COUNT, overlap=True)
+    job.run_steps(STEP_COUNT + 3)
+    closing = start_thread(lab.close)
+    wait_until(lambda: lab._leader._state.name != "TRAINING")
+    lab._leader._close_time -= 100  # As if round 1 ended 100 s after the call of close().
+    lab._leader._snapshot_time -= 100
+    start_round(nodes[:3], 1).result(TIMEOUT_SECONDS)
+    wait_until(lambda: (status := nodes[3].create_client().get_status()).round == 2 and status.published)
+    with pytest.raises(TimeoutError):
+        closing.result(2)
+    start_round(nodes[:3], 2)
+    closing.result(TIMEOUT_SECONDS)
+    assert holds_model(job, nodes[0].create_client(), 2)
+
+
 def test_results_cover_outage_of_node(start_network: StartNetwork) -> None:
     nodes, job = start_network(INITIAL, round_seconds=0.5), Job()
     observer, lab = nodes[0].create_client(), job.open_lab(nodes[3].create_client())

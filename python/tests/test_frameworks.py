@@ -17,7 +17,7 @@ import transformers
 from localnet import Node
 from pretrained import create_language_model, export_directory
 from ranks import start_ranks
-from regression import INITIAL, Job, compute_loss, evaluate_model
+from regression import INITIAL, Job, compute_loss, evaluate_model, evaluate_round
 from support import STEP_COUNT, StartNetwork, flatten_weights, run_labs, start_thread
 from test_end_states import approve_change, start_round, wait_until_agreed
 from test_stacks import run_script
@@ -52,7 +52,7 @@ def test_lightning_reports_and_keeps_only_certified_weights(start_network: Start
     def train_lab(client: jinhollow.Client, seed: int) -> None:
         job = Job(seed)
         with job.open_lab(client, steps_per_round=20):
-            job.run_steps(20)
+            job.run_steps(30)
 
     nodes, module = start_network(INITIAL), RegressionModule()
     client, others = nodes[0].create_client(), start_thread(run_labs, nodes[1:], train_lab)
@@ -66,9 +66,10 @@ def test_lightning_reports_and_keeps_only_certified_weights(start_network: Start
         enable_progress_bar=False,
     ).fit(module, torch.utils.data.DataLoader(range(30)), torch.utils.data.DataLoader(range(1)))
     others.result()
-    assert torch.equal(flatten_weights(module.model), flatten_weights(client.get_weights(1)))
+    assert torch.equal(flatten_weights(module.model), flatten_weights(client.get_weights(2)))
+    assert client.get_origin(2, 0)["outcome"] == "accept"
     reported = {entry["round"]: entry.get("validation_loss") for entry in client.get_json("/v1/losses")}
-    assert reported == {1: pytest.approx(evaluate_model(module.model))}
+    assert reported == {1: pytest.approx(evaluate_round(client, 1)), 2: None}
 
 
 class SwappingCallback(lightning.Callback):
@@ -157,6 +158,34 @@ def test_short_trainer_job_reports_and_saves_certified_weights(start_network: St
     assert torch.equal(weights, flatten_weights(saved))
     reported = {entry["round"]: entry.get("validation_loss") for entry in client.get_json("/v1/losses")}
     assert reported == {1: pytest.approx(loss, rel=1e-4)}
+
+
+def run_trainer_until_early_stop(directory: Path, index: int) -> int:
+    options = transformers.TrainingArguments(
+        f"checkpoints-{index}",
+        num_train_epochs=9,
+        learning_rate=0.003,
+        eval_strategy="epoch",
+        save_strategy="epoch",
+        load_best_model_at_end=True,
+        greater_is_better=True,  # The second epoch then stops the Trainer, which loads the first checkpoint.
+        use_cpu=True,
+    )
+    rows = torch.tensor(list(Path(threading.__file__).read_bytes())).unfold(0, 17, 17)[index::4][:32]
+    dataset, callback = [{"input_ids": row, "labels": row} for row in rows], jinhollow.huggingface.LabCallback()
+    model, callbacks = (
+        transformers.AutoModelForCausalLM.from_pretrained(directory),
+        [callback, transformers.EarlyStoppingCallback()],
+    )
+    transformers.Trainer(model, options, train_dataset=dataset, eval_dataset=dataset, callbacks=callbacks).train()
+    return callback.lab.published_round
+
+
+def test_early_stopping_publishes_last_steps(start_network: StartNetwork, tmp_path: Path) -> None:
+    create_language_model().save_pretrained(directory := tmp_path / "pretrained")
+    nodes = start_network(directory)
+    assert run_on_all_nodes(nodes, tmp_path, run_trainer_until_early_stop, lambda index: (directory, index)) == [1] * 4
+    assert [entry["steps"] for entry in nodes[0].create_client().get_contributions(1)] == [8] * 4
 
 
 def test_labs_with_one_corpus_and_one_seed_move_model(start_network: StartNetwork, tmp_path: Path) -> None:

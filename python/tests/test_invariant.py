@@ -199,6 +199,27 @@ def test_rare_changes_of_one_tensor_keep_progress(
         assert "overwritten" not in caplog.text
 
 
+def test_pruning_and_clamping_in_half_precision_keep_progress(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture
+) -> None:
+    client = start_network(INITIAL)[0].create_client()
+    for edit_parameter in [
+        lambda parameter: parameter.mul_(parameter.abs() > parameter.abs().median()),
+        lambda parameter: parameter.clamp_(-0.06, 0.06),
+    ]:
+        job = Job()
+        job.model.bfloat16()
+        job.optimizer.param_groups[0]["lr"] = 2e-5
+        lab = job.open_lab(client)
+        with torch.autocast("cpu", torch.bfloat16):
+            job.run_steps(10)
+            for parameter in job.model.parameters():
+                edit_parameter(parameter.data)
+            job.run_steps(2)
+        lab.abort()
+        assert "overwritten" not in caplog.text
+
+
 def test_idle_last_optimizer_does_not_stop_publishing(start_network: StartNetwork) -> None:
     job = Job()
     job.optimizer, idle = torch.optim.Adam(job.model[:4].parameters()), torch.optim.Adam(job.model[4].parameters())

@@ -52,7 +52,7 @@ def test_interrupted_download_never_loads_a_mixed_base(
     monkeypatch.setattr(
         cut_off.lab._leader,
         "_get_close_deadline",
-        lambda: math.inf if cut_off.lab.published_round == 2 and client.truncation_count < 2 else -math.inf,
+        lambda: math.inf if cut_off.lab._leader.published_round == 2 and client.truncation_count < 2 else -math.inf,
     )
     cut_off.lab.close()
 
@@ -61,7 +61,7 @@ def test_interrupted_download_never_loads_a_mixed_base(
         trainer = future.result()
         assert trainer.lab.has_certified_weights and torch.equal(flatten_weights(trainer.model), certified)
         assert list_base_addresses(trainer) == expected_addresses
-    assert cut_off.lab.has_certified_weights
+    assert client.truncation_count >= 2 and cut_off.lab.has_certified_weights
     assert torch.equal(flatten_weights(cut_off.model), flatten_weights(get_weights(nodes[0].create_client(), 1)))
 
 

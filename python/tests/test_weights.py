@@ -110,6 +110,13 @@ def test_module_with_more_experts_than_network_is_refused(tmp_path: Path) -> Non
         jinhollow.load_model(create_language_model("mixtral", num_local_experts=4), tmp_path / "model.safetensors")
 
 
+def test_buffer_without_kind_is_loaded(tmp_path: Path) -> None:
+    saved, loaded = (nn.utils.parametrizations.spectral_norm(nn.Linear(4, 4)) for _ in range(2))
+    safetensors.torch.save_file(saved.state_dict(), tmp_path / "model.safetensors")
+    jinhollow.load_model(loaded, tmp_path / "model.safetensors")
+    torch.testing.assert_close(loaded.state_dict(), saved.state_dict(), rtol=0, atol=0)
+
+
 def test_saved_model_marks_buffers_and_frozen_tensors(tmp_path: Path) -> None:
     model, path = nn.Linear(2, 2), tmp_path / "model.safetensors"
     model.bias.requires_grad_(False)

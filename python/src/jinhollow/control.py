@@ -26,7 +26,8 @@ class ControlGroup:
     """
 
     def __init__(self, group: "distributed.ProcessGroup | None") -> None:
-        self.is_leader = group is None or group.rank() == 0
+        self._rank = 0 if group is None else group.rank()
+        self.is_leader = self._rank == 0
         self._backend: Any = None
         if group is not None and group.size() > 1:
             ranks = tuple(distributed.get_process_group_ranks(group))
@@ -48,11 +49,18 @@ class ControlGroup:
             return value
         encoded = bytearray(pickle.dumps(value))
         (byte_count,) = self.broadcast_integers([len(encoded)], root_rank)
-        if self._backend.rank() != root_rank:
+        if self._rank != root_rank:
             encoded = bytearray(byte_count)
         self._broadcast(torch.frombuffer(encoded, dtype=torch.uint8), root_rank)
         received: _Value = pickle.loads(encoded)
         return received
+
+    def find_maximum(self, value: int) -> int:
+        """Return the largest `value` of any rank."""
+        values = torch.tensor([value], dtype=torch.int64, device="cpu")
+        if self._backend is not None:
+            self._backend.allreduce([values], distributed.ReduceOp.MAX).wait()
+        return int(values)
 
     def call_on_leader(self, function: Callable[[], _Value]) -> _Value:
         """Call `function` on rank 0, and return its result or raise its exception on every rank."""
@@ -71,12 +79,7 @@ class ControlGroup:
 
     def raise_if_any_rank_failed(self, error: Exception | None) -> None:
         """Call raise_on_all_ranks if any rank passes an exception."""
-        failed_rank = 0 if error else -1
-        if self._backend is not None:
-            ranks = torch.tensor([self._backend.rank() if error else -1], dtype=torch.int64, device="cpu")
-            self._backend.allreduce([ranks], distributed.ReduceOp.MAX).wait()
-            failed_rank = int(ranks)
-        if failed_rank >= 0:
+        if (failed_rank := self.find_maximum(self._rank if error else -1)) >= 0:
             self.raise_on_all_ranks(error, failed_rank)
 
     def raise_on_all_ranks(self, error: Exception | None, root_rank: int = 0) -> NoReturn:

@@ -34,6 +34,9 @@ class LabCallback(BaseCallback, TrainerCallback):
     ) -> None:
         self._close_if_stopping(control)
 
+    # After an evaluation at the end of an epoch, early stopping leads straight to the load of the best checkpoint.
+    on_evaluate = on_save = on_epoch_end
+
     def on_log(self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any) -> None:
         if self.lab is None:
             return

@@ -14,6 +14,7 @@ from torch.utils.hooks import RemovableHandle
 
 from jinhollow.client import Client
 from jinhollow.errors import LabRemovedError, RunEndedError
+from jinhollow.evaluation import enter_evaluation_mode
 from jinhollow.leader import Action, Leader, Schedule
 from jinhollow.monitor import WeightSample
 from jinhollow.optimizers import Optimizers
@@ -22,6 +23,7 @@ from jinhollow.replicas import Replicas
 from jinhollow.reporter import enable_default_logging, logger
 from jinhollow.shard import Shard
 from jinhollow.synchronizer import RoundResult
+from jinhollow.tensors import BufferBackup
 from jinhollow.waiter import wait_until_current
 
 _Result = TypeVar("_Result")
@@ -99,7 +101,7 @@ class Lab:
         self._loaded_sample: WeightSample | None = None
         self._model = model
         self._evaluate = evaluate
-        self._evaluated_round = 0
+        self._loaded_round = 0
         self._replicas = Replicas(model, process_group)
         self._optimizers = Optimizers(model, optimizer)
         self._timings: dict[int, Timings] = {}
@@ -122,12 +124,15 @@ class Lab:
         try:
             self._keys, constant_keys = self._replicas.control.call_on_leader(create_leader)
             self._replicas.write_tensors(constant_keys, None)
+            references = self._replicas.references
+            self._local_references = {key: references[key] for key in sorted(references.keys() - set(self._keys))}
+            self._buffer_backup = BufferBackup(self._local_references)
             self._synchronize()
         except BaseException:
             self.abort()
             raise
         self._hooks += self._leader.monitor.register_hooks() if self._leader else []
-        self._hooks += self._optimizers.register_hooks(self._begin_step, self._end_step)
+        self._hooks += self._optimizers.register_hooks(self._begin_step, self._end_step, self._discard_diverged_weights)
 
     @property
     def has_certified_weights(self) -> bool:
@@ -208,6 +213,9 @@ class Lab:
         if step_count is not None:
             self._synchronize()
 
+    def _discard_diverged_weights(self) -> None:
+        self._call_leader(Leader.invalidate_weights, "GradScaler finds an overflow at every scale")
+
     def _synchronize(self) -> None:
         action = Action.WAIT
         while action != Action.CONTINUE:
@@ -257,12 +265,14 @@ class Lab:
         self._loss_sum, self._loss_count = 0.0, 0
 
     def _load_model(self) -> None:
-        evaluation_error = None
+        is_new_round, self._loaded_round, evaluation_error = self.round > self._loaded_round, self.round, None
+        if keys := self._buffer_backup.restore_nonfinite():
+            logger.warning(
+                "round %d: restored %d buffers that were not finite, such as %r", self.round, len(keys), keys[0]
+            )
         with self._optimizers.translate_weight_copies():
             self._write_tensors(Leader.load_tensor)
-            evaluate = self._evaluate if self.round > self._evaluated_round else None
-            if evaluate:
-                self._evaluated_round = self.round
+            if evaluate := self._evaluate if is_new_round else None:
                 self._write_tensors(Leader.swap_in_certified_tensor)
                 try:
                     self._evaluate_model(evaluate)
@@ -273,9 +283,7 @@ class Lab:
         if self._leader and self._leader_error:
             self._leader.invalidate_weights("the load has failed")
         self._call_leader(Leader.end_load)
-        if reset_count := self._optimizers.reset_nonfinite_state():
-            message = "round %d: reset the optimizer's state of %d parameters, because it was not finite"
-            logger.warning(message, self.round, reset_count)
+        self._reset_diverged_state(is_new_round=is_new_round)
         if evaluate:
             self._replicas.control.raise_if_any_rank_failed(evaluation_error)
 
@@ -283,17 +291,28 @@ class Lab:
         self._loaded_sample = None
         self._replicas.write_tensors(self._keys, partial(self._call_leader, visit))
         self._loaded_sample = WeightSample([self._replicas.references[key] for key in self._keys])
+        torch.clear_autocast_cache()  # Inside an autocast block, it holds casts of the previous values.
 
     def _evaluate_model(self, evaluate: Callable[[nn.Module, int], torch.Tensor | float | None]) -> None:
-        modes = {module: module.training for module in self._model.modules()}
-        try:
-            with torch.no_grad():
-                loss = evaluate(self._model.eval(), self.round - 1)
-            if loss is not None and self._leader_error is None:
-                self.report_validation_loss(loss)
-        finally:
-            for module, is_training in modes.items():
-                module.training = is_training
+        shared = [self._replicas.references[key] for key in self._keys]
+        with enter_evaluation_mode(self._model, shared, list(self._local_references.values())):
+            loss = evaluate(self._model, self.round - 1)
+        if loss is not None and self._leader_error is None:
+            self.report_validation_loss(loss)
+
+    def _reset_diverged_state(self, *, is_new_round: bool) -> None:
+        has_diverged = False
+        if is_new_round:
+            # The second moments of a loss spike would shrink the steps of many later rounds.
+            has_grown = self._replicas.control.find_maximum(self._optimizers.measure_state_growth())
+            follows_refusal = self._replicas.control.find_maximum(bool(self._leader and self._leader.follows_refusal))
+            has_diverged = bool(has_grown and follows_refusal)
+        if reset_count := self._optimizers.reset_state(only_nonfinite=not has_diverged):
+            cause = "it grew in a round whose update was refused" if has_diverged else "it was not finite"
+            logger.warning(
+                "round %d: reset the optimizer's state of %d parameters, because %s", self.round, reset_count, cause
+            )
+            self._optimizers.measure_state_growth()
 
     def _report_loss(self, round_number: int, **losses: float) -> None:
         if self._leader:

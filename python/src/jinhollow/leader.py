@@ -99,6 +99,8 @@ class Leader:
         self._step_seconds = self._max_step_seconds = 0.0
         self._final_error: Exception | None = None
         self.published_round = 0
+        self.follows_refusal = False
+        """Whether the update before the present round was invalid or rejected."""
         self.monitor = WeightMonitor(self.binding.shared)
         self.synchronizer = Synchronizer(waiter, self.binding)
 
@@ -309,24 +311,25 @@ class Leader:
         awaits_round = is_uploading or (self._round.was_published and self._has_unpublished_steps())
         if not awaits_round and self._round.confirmation_time >= self._close_time:
             return -math.inf
+        start_time = max(self._close_time, self._snapshot_time)
         is_sending = is_uploading and self._round.upload_end_time == math.inf
         if timeout is None:
             if is_uploading and self._snapshot_time < self._close_time:
                 return math.inf
-            is_near = awaits_round and self._round.publish_time - self._close_time <= _NEAR_DEADLINE_SECONDS
+            is_near = awaits_round and self._round.publish_time - start_time <= _NEAR_DEADLINE_SECONDS
             is_transferring = is_sending or self._round.is_superseded
             timeout = 2 * _NEAR_DEADLINE_SECONDS if is_near or is_transferring else _SHORT_CLOSE_SECONDS
-        if is_sending:
-            return max(self._close_time + timeout, self._get_upload_deadline())
-        return max(self._close_time, self._round.upload_end_time if is_uploading else 0) + timeout
+        if is_sending:  # A node that refuses every attempt has one period.
+            return max(start_time + timeout, min(self._get_stall_time(), start_time + self._round.period_seconds))
+        return max(start_time, self._round.upload_end_time if is_uploading else 0) + timeout
 
-    def _get_upload_deadline(self) -> float:
-        """Return the time at which the upload counts as stalled. A node that refuses every attempt has one period."""
+    def _get_stall_time(self) -> float:
+        """Return the time at which the upload counts as stalled."""
         assert self._round
         progress_time = self._snapshot_time
         if (update := self._round.update) is not None:
             progress_time = max(progress_time, update.read_time + len(update) / _MIN_STORED_BYTES_PER_SECOND)
-        return min(progress_time + _UPLOAD_STALL_SECONDS, self._close_time + self._round.period_seconds)
+        return progress_time + _UPLOAD_STALL_SECONDS
 
     def _finish_close(self) -> Action:
         assert self._round
@@ -357,6 +360,7 @@ class Leader:
         if previous is None:
             self._snapshot_time = time.monotonic()
             return self._start_load(_Weights.CERTIFIED)
+        self.follows_refusal = previous.was_refused
         has_moved = next_round.model_hash != previous.model_hash
         self._has_model_moved |= has_moved
         # Weights that continue a refused update would carry a divergence into every later round.

@@ -9,6 +9,15 @@ from lightning.pytorch.callbacks import Checkpoint
 from jinhollow.callback import BaseCallback
 
 
+class _ClosingCallback(Callback):
+    def __init__(self, owner: BaseCallback) -> None:
+        self._owner = owner
+
+    def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        assert self._owner.lab
+        self._owner.lab.close()
+
+
 class LabCallback(BaseCallback, Callback):
     """Makes Trainer.fit() this lab's part of a federated run. It takes the keyword arguments of jinhollow.Lab.
 
@@ -21,9 +30,12 @@ class LabCallback(BaseCallback, Callback):
 
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._open_lab(pl_module, trainer.optimizers)
-        # This callback closes after those that replace the weights at the end, as weight averaging does.
+        # The Lab closes before the callbacks that replace the weights at the end, as weight averaging does. This one
+        # restores the certified weights after them.
         holder: Any = trainer
-        holder.callbacks = sorted(holder.callbacks, key=lambda other: (isinstance(other, Checkpoint), other is self))
+        others = (other for other in holder.callbacks if not isinstance(other, _ClosingCallback))
+        ordered = sorted(others, key=lambda other: (isinstance(other, Checkpoint), other is self))
+        holder.callbacks = [_ClosingCallback(self), *ordered]
 
     def on_before_backward(self, trainer: Trainer, pl_module: LightningModule, loss: torch.Tensor) -> None:
         assert self.lab
@@ -49,7 +61,7 @@ class LabCallback(BaseCallback, Callback):
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         assert self.lab
-        self.lab.close()
+        self.lab.restore_certified_weights()
 
     def on_exception(self, trainer: Trainer, pl_module: LightningModule, exception: BaseException) -> None:
         if self.lab:

@@ -70,20 +70,13 @@ class WeightSample:
         return Sampler(tensors).read_sample()
 
 
-def _find_replaced_values(before: torch.Tensor, after: torch.Tensor) -> torch.Tensor:
-    """Return the mask of the values that have changed, but were not pruned, clamped or scaled like their neighbours."""
-    neighbour_before, neighbour_after = before.roll(1), after.roll(1)
-    is_scaled = torch.isclose(after * neighbour_before, neighbour_after * before, rtol=1e-5, atol=0)
-    return (after != before) & (after.abs() != neighbour_after.abs()) & ~is_scaled
-
-
 class WeightMonitor:
     """Samples the parameters around every step and every load. journal/client-invariant.md derives the thresholds.
 
     The parameters count as overwritten if they change between two steps, and either the change precedes the first step,
-    or load_state_dict took part in it, or it covers as many elements as a step and is much larger than the steps and
-    the changes that the loop makes regularly. A change that covers fewer elements is tested in the same way for each
-    tensor. Clamping, pruning, and a swap that is undone therefore do not count.
+    or load_state_dict took part in it, or it covers nearly all trained elements and is much larger than the steps and
+    the changes that the loop makes regularly. So do they if such a change replaces as many elements of one tensor as a
+    step. Clamping, pruning, and a swap that is undone therefore do not count.
     """
 
     def __init__(self, references: References) -> None:
@@ -116,10 +109,15 @@ class WeightMonitor:
         else:
             min_counts = 0.9 * self._step_element_counts
             is_large = norms > torch.maximum(3 * self._step_norms, 2 * self._regular_norms)
-            replaced_counts = self._sum_by_tensor(_find_replaced_values(before.to(change.device), self._sample))
+            replaced_counts = self._sum_by_tensor(self._find_replaced_values(before.to(change.device)))
             is_replaced = is_large & (replaced_counts >= min_counts) & (self._step_element_counts >= _MIN_STEP_ELEMENTS)
             is_widespread = change.count_nonzero() >= min_counts[-1]
-            is_overwritten = torch.where(is_widespread, is_large[-1], is_replaced.any()) & (not self._allows_change)
+            # In half precision a step changes so few elements that pruning or clamping is widespread too.
+            trained_count = (self._step_element_counts > 0)[self._sampler.tensor_indexes].count_nonzero()
+            is_total = change.count_nonzero() >= 0.9 * trained_count
+            is_overwritten = (
+                (is_total | is_replaced.any()) & (is_large[-1] | ~is_widespread) & (not self._allows_change)
+            )
         self._is_overwritten = self._is_overwritten | is_overwritten
         self._regular_norms = torch.maximum(0.99 * self._regular_norms, norms * ~is_overwritten)
         self._forbids_change = self._allows_change = False
@@ -161,6 +159,15 @@ class WeightMonitor:
         # If the change repeats right after the weights were restored, it is part of the training loop.
         self._is_overwritten, self._allows_change = torch.zeros_like(self._is_overwritten), True
         return True
+
+    def _find_replaced_values(self, before: torch.Tensor) -> torch.Tensor:
+        """Return the mask of the values that have changed, but were not pruned, clamped or scaled like a neighbour."""
+        after, indexes = self._sample, self._sampler.tensor_indexes
+        is_replaced = (after != before) & (after != 0)
+        for reduction in ("amin", "amax"):
+            bounds = self._step_norms.scatter_reduce(0, indexes, after, reduction, include_self=False)
+            is_replaced &= after != bounds[indexes]
+        return is_replaced & ~torch.isclose(after * before.roll(1), after.roll(1) * before, rtol=1e-5, atol=0)
 
     def _sum_by_tensor(self, values: torch.Tensor) -> torch.Tensor:
         sums = torch.zeros_like(self._step_norms).index_add_(0, self._sampler.tensor_indexes, values.float())

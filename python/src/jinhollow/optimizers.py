@@ -8,17 +8,20 @@ from typing import Any
 
 import torch
 from torch import nn
+from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
 from jinhollow.errors import UnsupportedError
 from jinhollow.reporter import logger
+from jinhollow.scalers import OverflowCounter, register_scaler_hook
 from jinhollow.tensors import get_local_shard, is_finite, supports_arithmetic
 
 # An optimizer's steps are counted once it has taken this many without a step of a later one. The value exceeds the five
 # critic steps of a GAN, between which a load could invalidate a retained autograd graph.
 _IDLE_STEP_COUNT = 8
 _COMPARED_ELEMENTS = 1024
+_MAX_STATE_GROWTH = 10
 
 
 class Optimizers:
@@ -29,6 +32,7 @@ class Optimizers:
             map(_unwrap_optimizer, optimizers if isinstance(optimizers, Sequence) else [optimizers])
         )
         self._step_counts = [0] * len(self._optimizers)  # since the last step of a later optimizer
+        self._state_norms: dict[tuple[int, str], float] = {}
         if set(map(id, self._list_parameters())).isdisjoint(map(id, model.parameters())):
             raise UnsupportedError(
                 "the optimizer updates no parameter of the model: create it after fully_shard; "
@@ -44,13 +48,18 @@ class Optimizers:
         return [tensor for tensor in self._list_parameters() if tensor.requires_grad or tensor.grad is not None]
 
     def register_hooks(
-        self, before_step: Callable[[], None], after_step: Callable[[int | None], None]
+        self,
+        before_step: Callable[[], None],
+        after_step: Callable[[int | None], None],
+        on_divergence: Callable[[], None],
     ) -> list[RemovableHandle]:
         """Call `before_step` and `after_step` exactly once around each step of each optimizer.
 
         `after_step` gets None if a later optimizer's step completes the iteration, and otherwise the number of steps to
-        count, which is 0 if GradScaler has skipped the step.
+        count, which is 0 if GradScaler has skipped the step. `on_divergence` is called if it skips them at any scale.
         """
+        counters = {optimizer: OverflowCounter() for optimizer in self._optimizers}
+        skip_flags: dict[Optimizer, bool] = {}  # of the last step whose hooks have run
 
         def call_before_step(optimizer: Optimizer, *_: object) -> None:
             if _is_capturing():
@@ -60,7 +69,19 @@ class Optimizers:
 
         def call_after_step(optimizer: Optimizer, *_: object) -> None:
             if not _is_capturing() and not _is_nested_step(optimizer):
-                after_step(self._count_step(optimizer))
+                # GradScaler calls a fused optimizer also after an overflow, with this attribute.
+                skip_flags[optimizer] = bool(getattr(optimizer, "found_inf", None))
+                after_step(self._count_step(optimizer, is_skipped=skip_flags[optimizer]))
+
+        def call_after_scaler(scaler: GradScaler, optimizer: Optimizer) -> None:
+            if _is_capturing():
+                return
+            is_skipped = skip_flags.pop(optimizer, None)
+            if counters[optimizer].record_step(scaler, is_skipped=is_skipped is not False):
+                on_divergence()
+            if is_skipped is None:
+                before_step()
+                after_step(self._count_step(optimizer, is_skipped=True))
 
         return [
             handle
@@ -68,6 +89,7 @@ class Optimizers:
             for handle in (
                 optimizer.register_step_pre_hook(torch.compiler.disable(call_before_step)),
                 optimizer.register_step_post_hook(torch.compiler.disable(call_after_step)),
+                register_scaler_hook(optimizer, torch.compiler.disable(call_after_scaler)),
             )
         ]
 
@@ -86,15 +108,30 @@ class Optimizers:
                 for parameter, copy in pairs:
                     copy.add_(get_local_shard(parameter).to(copy.device).reshape(copy.shape))
 
-    def reset_nonfinite_state(self) -> int:
-        """Reset the state of each parameter for which it holds NaN or infinity, and return their number."""
+    def measure_state_growth(self) -> bool:
+        """Report whether a kind of state, such as second moments, has grown by over _MAX_STATE_GROWTH since last time."""
+        norms: defaultdict[tuple[int, str], float] = defaultdict(float)
+        for index, optimizer in enumerate(self._list_local_optimizers()):
+            for state in optimizer.state.values():
+                for key, value in state.items() if isinstance(state, dict) else []:
+                    if (
+                        torch.is_tensor(value)
+                        and key != "step"
+                        and supports_arithmetic(shard := get_local_shard(value))
+                    ):
+                        norms[index, key] += float(torch.linalg.vector_norm(shard.detach(), 1))
+        previous, self._state_norms = self._state_norms, norms
+        return any(norm > _MAX_STATE_GROWTH * previous.get(key, 0) for key, norm in norms.items())
+
+    def reset_state(self, *, only_nonfinite: bool) -> int:
+        """Reset the state of all parameters, or of those for which it holds NaN or infinity. Return their number."""
         reset_count = 0
         for optimizer in self._list_local_optimizers():
             # Adagrad's constructor creates the state, not its first step. A CUDA graph holds the state's addresses.
             keeps_tensors = isinstance(optimizer, torch.optim.Adagrad) or optimizer.defaults.get("capturable")
             for state in optimizer.state.values():
                 tensors = list(filter(torch.is_tensor, state.values())) if isinstance(state, dict) else []
-                if all(map(is_finite, tensors)):
+                if not tensors or (only_nonfinite and all(map(is_finite, tensors))):
                     continue
                 reset_count += 1
                 if keeps_tensors:
@@ -104,7 +141,7 @@ class Optimizers:
                     state.clear()
         return reset_count
 
-    def _count_step(self, optimizer: Optimizer) -> int | None:
+    def _count_step(self, optimizer: Optimizer, *, is_skipped: bool) -> int | None:
         index = self._optimizers.index(optimizer)
         self._step_counts[: index + 1] = [0] * index + [self._step_counts[index] + 1]
         step_count = 1
@@ -113,8 +150,7 @@ class Optimizers:
                 return None
             if self._step_counts[index] == _IDLE_STEP_COUNT:
                 step_count = _IDLE_STEP_COUNT
-        # GradScaler calls a fused optimizer also after an overflow, with this attribute.
-        return 0 if getattr(optimizer, "found_inf", None) else step_count
+        return 0 if is_skipped else step_count
 
     def _list_parameters(self) -> list[torch.Tensor]:
         groups = [group for optimizer in self._optimizers for group in optimizer.param_groups]

@@ -84,3 +84,24 @@ def is_finite(tensor: torch.Tensor) -> bool:
 def compute_checksums(tensors: Iterable[torch.Tensor]) -> list[float]:
     """Return values that change when this rank's parts of `tensors` do."""
     return [float(get_local_shard(tensor.detach()).float().sum().nan_to_num()) for tensor in tensors]
+
+
+class BufferBackup:
+    """Host copies of the persistent buffers in `references` that are finite."""
+
+    def __init__(self, references: References) -> None:
+        self._copies = {
+            key: (reference, get_local_shard(reference.tensor.detach()).to("cpu", copy=True))
+            for key, reference in references.items()
+            if reference.is_persistent_float_buffer and not reference.tensor.is_meta and is_finite(reference.tensor)
+        }
+
+    def restore_nonfinite(self) -> list[str]:
+        """Restore each buffer that holds NaN or infinity, and return their keys."""
+        keys = []
+        for key, (reference, copy) in self._copies.items():
+            shard = None if reference.tensor is None else get_local_shard(reference.tensor.detach())
+            if shard is not None and shard.shape == copy.shape and not is_finite(shard):
+                shard.copy_(copy)
+                keys.append(key)
+        return keys

@@ -61,8 +61,9 @@ def load_model(model: nn.Module, path: str | os.PathLike[str]) -> None:
         kinds = json.loads((file.metadata() or {}).get(_KINDS_KEY, "{}"))
     weights = safetensors.torch.load_file(os.fspath(path))
     binding = ModelBinding(model, {name: tensor.shape for name, tensor in weights.items()}, kinds)
-    for key, value in binding.convert_weights(weights, binding.shared).items():
-        binding.shared[key].tensor.copy_(value)
+    references = binding.shared | binding.constants
+    for key, value in binding.convert_weights(weights, references).items():
+        references[key].tensor.copy_(value)
 
 
 class ModelBinding:

@@ -1,0 +1,39 @@
+"""Runs a caller's evaluation so that training can continue from restored weights."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
+import torch
+from torch import nn
+
+from jinhollow.errors import UnsupportedError
+from jinhollow.monitor import WeightSample
+from jinhollow.tensors import TensorReference
+
+
+@contextmanager
+def enter_evaluation_mode(
+    model: nn.Module, restored: Sequence[TensorReference], others: Sequence[TensorReference]
+) -> Iterator[None]:
+    """Turn off training mode and gradients. After the block, the caller overwrites the tensors `restored`."""
+    flags = {
+        (module, name): value
+        for module in model.modules()
+        for name, value in vars(module).items()
+        if isinstance(value, bool)
+    }
+    restored_sample, other_sample = WeightSample(restored), WeightSample([one for one in others if not one.is_buffer])
+    try:
+        with torch.no_grad():
+            model.eval()
+            yield
+    finally:
+        model.train(flags[model, "training"])  # A module may drop a cache or unmerge weights there.
+        # A module that converts its weights in an evaluation, as RWKV does, records that in a flag.
+        changed = {key: value for key, value in flags.items() if getattr(*key, value) is not value}
+        is_converted = any(name != "training" for _, name in changed) and not restored_sample.is_unchanged()
+        for (module, name), value in changed.items():
+            if is_converted or name == "training":
+                setattr(module, name, value)
+    if is_converted and not other_sample.is_unchanged():
+        raise UnsupportedError("evaluate has changed both shared and local parameters; evaluate a copy of the model")

@@ -1,0 +1,57 @@
+"""Nothing of a diverged round stays in the lab: neither in buffers, nor in the optimizer, nor in its GradScaler."""
+
+import copy
+from pathlib import Path
+
+import pytest
+import safetensors.torch
+import torch
+from regression import INITIAL, Job, compute_loss
+from support import StartNetwork, flatten_weights, run_labs
+from torch import nn
+
+import jinhollow
+
+
+@pytest.mark.parametrize("fused", [False, True])
+def test_overflow_at_every_scale_restores_weights_and_scale(start_network: StartNetwork, fused: bool) -> None:
+    job, scaler = Job(fused=fused), torch.amp.GradScaler("cpu", init_scale=1024)
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    for step in range(50):
+        job.optimizer.param_groups[0]["lr"] = 1000 if step == 5 else 0.003
+        job.optimizer.zero_grad()
+        with torch.autocast("cpu", torch.float16):
+            loss = compute_loss(job.model)
+        scaler.scale(loss).backward()
+        scaler.step(job.optimizer)
+        scaler.update()
+    lab.abort()
+    assert loss < 1 and scaler.get_scale() >= 256
+    assert 0 < (flatten_weights(job.model) - flatten_weights(INITIAL)).abs().max() < 1
+
+
+def test_refused_spike_leaves_no_second_moments(start_network: StartNetwork) -> None:
+    def train_lab(client: jinhollow.Client, seed: int) -> list[int]:
+        job, state_counts = Job(seed), []
+        with job.open_lab(client, steps_per_round=10) as lab:
+            for round_number in (1, 2):
+                job.optimizer.param_groups[0]["lr"] = 3 if (seed, round_number) == (0, 2) else 0.003
+                job.run_steps(10)
+                state_counts.append(sum(map(bool, job.optimizer.state.values())))
+        assert seed > 0 or lab.results[1].reason == "rejected"
+        return state_counts
+
+    assert run_labs(start_network(INITIAL, lab_count=5), train_lab) == [[6, 0]] + [[6, 6]] * 4
+
+
+def test_nonfinite_local_buffer_is_restored(start_network: StartNetwork, tmp_path: Path) -> None:
+    model, path = copy.deepcopy(INITIAL), tmp_path / "state.safetensors"
+    nn.utils.parametrizations.spectral_norm(model[2])
+    safetensors.torch.save_file(model.state_dict(), path)
+    optimizer = torch.optim.Adam(model.parameters())
+    lab = jinhollow.Lab(model, optimizer, client=start_network(path)[0].create_client())
+    model[2].parametrizations.weight.original.data.fill_(torch.nan)
+    compute_loss(model).backward()
+    optimizer.step()
+    lab.abort()
+    assert lab.has_certified_weights and compute_loss(model).isfinite()

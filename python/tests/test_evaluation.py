@@ -1,0 +1,53 @@
+"""`evaluate` computes with the certified weights, and leaves no trace in the module."""
+
+import copy
+
+import torch
+from pretrained import compute_language_loss, create_language_model
+from regression import INITIAL, Job, evaluate_model
+from support import StartNetwork, flatten_weights, sample_batch
+from torch import nn
+
+import jinhollow
+
+
+def test_evaluation_inside_autocast_uses_certified_weights(start_network: StartNetwork) -> None:
+    job, losses = Job(), []
+    with torch.autocast("cpu", torch.bfloat16):
+        expected = evaluate_model(INITIAL)
+        job.run_steps(1)
+        torch.clear_autocast_cache()
+        assert evaluate_model(job.model) != expected
+        client = start_network(INITIAL)[0].create_client()
+        job.open_lab(client, evaluate=lambda model, _: losses.append(evaluate_model(model))).abort()
+    assert losses == [expected]
+
+
+class ModeRecorder(nn.Identity):
+    last_mode = None
+
+    def train(self, mode: bool = True) -> "ModeRecorder":
+        self.last_mode = "training" if mode else "evaluation"
+        return super().train(mode)
+
+
+def test_modes_are_restored_through_train(start_network: StartNetwork) -> None:
+    job = Job()
+    job.model.append(ModeRecorder())[0].eval()
+    job.open_lab(start_network(INITIAL)[0].create_client(), evaluate=lambda *_: None).abort()
+    assert (job.model[-1].last_mode, job.model.training, job.model[0].training) == ("training", True, False)
+
+
+def test_evaluation_that_rescales_weights_does_not_change_training(start_network: StartNetwork) -> None:
+    initial = create_language_model("rwkv", num_hidden_layers=2, rescale_every=1, attention_hidden_size=32)
+    for parameter in initial.parameters():
+        nn.init.normal_(parameter, std=0.1)
+    model, batch = copy.deepcopy(initial).train(), sample_batch(torch.Generator())
+    jinhollow.Lab(
+        model,
+        torch.optim.SGD(model.parameters()),
+        evaluate=lambda model, _: compute_language_loss(model, batch),
+        client=start_network(initial)[0].create_client(),
+    ).abort()
+    compute_language_loss(model, batch)
+    assert torch.equal(flatten_weights(model), flatten_weights(initial))
