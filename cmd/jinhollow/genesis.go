@@ -110,6 +110,9 @@ func (c *genesisCreateCommand) loadInitialModel(version int) (initialModel, erro
 		state, err := model.NewState(version, builtin.ListTensors(), builtin.BuildInitialWeights())
 		return initialModel{builtin.ListTensors(), state, builtin.Encode()}, err
 	}
+	if err := huggingface.CheckTrainable(c.Model[0]); err != nil {
+		return initialModel{}, inputErrorf("--model: %w", err)
+	}
 	files, err := huggingface.OpenModel(c.Model, nil)
 	if err != nil {
 		return initialModel{}, inputErrorf("--model: %w", err)

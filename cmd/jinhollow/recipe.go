@@ -79,7 +79,7 @@ func deriveMatchingRecipe(modelPaths []string, description genesis.Model) ([]byt
 func checkTemplate(ctx context.Context, client *api.Client, directory string) error {
 	recipe, err := client.GetRecipe(ctx)
 	if api.GetErrorCode(err) == api.CodeNotFound {
-		return nil
+		return checkTemplateByHash(ctx, client, directory)
 	} else if err != nil {
 		return err
 	}
@@ -87,4 +87,16 @@ func checkTemplate(ctx context.Context, client *api.Client, directory string) er
 		return inputErrorf("--template: %w", err)
 	}
 	return nil
+}
+
+// checkTemplateByHash is checkTemplate for a node that lacks the recipe.
+func checkTemplateByHash(ctx context.Context, client *api.Client, directory string) error {
+	network, err := client.GetNetwork(ctx)
+	if err != nil || network.Model.RecipeBytes == 0 {
+		return err
+	}
+	if recipe, err := deriveMatchingRecipe([]string{directory}, network.Model); recipe != nil || err != nil {
+		return err
+	}
+	return fmt.Errorf("cannot check --template %s, because the node has not fetched the recipe yet; try again, or export without --template", directory)
 }

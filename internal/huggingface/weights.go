@@ -2,6 +2,7 @@ package huggingface
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -23,18 +24,34 @@ func OpenModel(paths []string, networkTensors []genesis.Tensor) (*model.Files, e
 	if err != nil {
 		return nil, err
 	}
-	directory := paths[0]
-	if info, err := os.Stat(directory); err == nil && !info.IsDir() {
-		directory = filepath.Dir(directory)
-	}
-	// A file that is no Transformers configuration ties nothing.
-	config, _ := readConfig(filepath.Join(directory, "config.json"))
+	config := readConfigBeside(paths[0], "config.json")
 	isTied := func(name string, shape []int) bool { return isTiedEmbedding(config, name, shape) }
 	if err := files.OmitCopies(isTied, networkTensors); err != nil {
 		files.Close()
 		return nil, err
 	}
 	return files, nil
+}
+
+// CheckTrainable returns an error if the weights at path are not the parameters that a lab would train.
+func CheckTrainable(path string) error {
+	if name, err := model.FindWeightFile(path); err == nil {
+		path = filepath.Join(path, name)
+	}
+	config := readConfigBeside(path, "adapter_config.json")
+	if filepath.Base(path) == "adapter_model.safetensors" && (config["peft_type"] == "P_TUNING" || config["prefix_projection"] == true) {
+		return fmt.Errorf("%s holds the output of the adapter's prompt encoder instead of its parameters; write those with jinhollow.save_model", path)
+	}
+	return nil
+}
+
+// readConfigBeside reads a configuration of the directory that is or contains path. It returns nil if there is no valid one.
+func readConfigBeside(path, name string) map[string]any {
+	if info, err := os.Stat(path); err == nil && !info.IsDir() {
+		path = filepath.Dir(path)
+	}
+	config, _ := readConfig(filepath.Join(path, name))
+	return config
 }
 
 // isTiedEmbedding reports whether config ties the tensor to those of equal content.

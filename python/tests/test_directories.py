@@ -140,6 +140,43 @@ def test_checkpoint_that_from_pretrained_takes_is_bound(
         jinhollow.load_model(loaded, edit_weights(tmp_path, lambda tensors: tensors | {"unknown": torch.ones(2)}))
 
 
+def test_position_tables_that_are_not_saved_stay_local(start_network: StartNetwork, tmp_path: Path) -> None:
+    sizes = {f"{part}_{key}": 1 for part in ("encoder", "decoder") for key in ("layers", "attention_heads", "ffn_dim")}
+    config = transformers.MarianConfig(vocab_size=99, d_model=16, pad_token_id=0, decoder_start_token_id=0, **sizes)
+    transformers.MarianMTModel(config).save_pretrained(directory := tmp_path / "pretrained")
+    open_lab(start_network(directory)[0], transformers.MarianMTModel.from_pretrained(directory))
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        peft.PromptEncoderConfig(task_type="CAUSAL_LM", num_virtual_tokens=4, encoder_hidden_size=8),
+        peft.PrefixTuningConfig(
+            task_type="CAUSAL_LM", num_virtual_tokens=4, encoder_hidden_size=8, prefix_projection=True
+        ),
+    ],
+    ids=["p-tuning", "projected prefix"],
+)
+def test_adapter_directory_without_its_parameters_founds_no_run(
+    binary: Path, tmp_path: Path, config: peft.PeftConfig
+) -> None:
+    model = peft.get_peft_model(create_language_model(), config)
+    model.save_pretrained(tmp_path / "adapter")
+    jinhollow.save_model(model, tmp_path / "adapter" / "parameters.safetensors")
+    for index in range(4):
+        flags = [
+            f"--name={index}",
+            f"--address=127.0.0.1:{7000 + index}",
+            f"--entry={index}.toml",
+            f"--key={index}.key",
+        ]
+        subprocess.run([binary, "keygen", *flags], cwd=tmp_path, check=True)
+    command = [binary, "genesis", "create", *tmp_path.glob("*.toml"), "--model"]
+    result = subprocess.run([*command, "adapter"], cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert result.returncode == 2 and "jinhollow.save_model" in result.stderr
+    subprocess.run([*command, "adapter/parameters.safetensors"], cwd=tmp_path, check=True)
+
+
 def test_adapter_is_compared_as_it_was_loaded(
     start_network: StartNetwork, binary: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

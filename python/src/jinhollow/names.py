@@ -59,10 +59,22 @@ def match_names(model: nn.Module, shapes: Shapes) -> dict[str, Source]:
         patterns += getattr(module, "_keys_to_ignore_on_load_unexpected", None) or []
     ignored_name = re.compile("|".join(dict.fromkeys(patterns)))
     sources = {name: Source(list(shape), []) for name, shape in shapes.items() if ignored_name.search(name)} | best
-    if mismatches := list(_list_mismatches(sources, shapes, tensors)):
+    if mismatches := list(_list_mismatches(sources, shapes, tensors, find_unsaved_keys(model))):
         suffix = "; ..." if len(mismatches) > _MAX_LISTED_MISMATCHES else ""
         raise ModelMismatchError("; ".join(mismatches[:_MAX_LISTED_MISMATCHES]) + suffix)
     return sources
+
+
+def find_unsaved_keys(model: nn.Module) -> set[str]:
+    """Return the keys of the constant tables that save_pretrained omits. from_pretrained may give them requires_grad."""
+    unsaved = {
+        reference
+        for module in model.modules()
+        if (names := getattr(module, "_keys_to_ignore_on_save", None))
+        for name, reference in list_references(module)
+        if name in names
+    }
+    return {key for key, reference in find_unique_references(model).items() if reference in unsaved}
 
 
 def find_adapter_name(module: Any) -> str:
@@ -164,7 +176,9 @@ def _batch_layers(tensors: Tensors) -> list[Tensors]:
     return batches
 
 
-def _list_mismatches(sources: Mapping[str, Source], shapes: Shapes, tensors: Tensors) -> Iterator[str]:
+def _list_mismatches(
+    sources: Mapping[str, Source], shapes: Shapes, tensors: Tensors, unsaved_keys: set[str]
+) -> Iterator[str]:
     element_counts: Counter[str] = Counter()
     for name, shape in shapes.items():
         in_network = f"tensor {name!r} has shape {list(shape)} in the network"
@@ -178,7 +192,7 @@ def _list_mismatches(sources: Mapping[str, Source], shapes: Shapes, tensors: Ten
     for key, tensor in tensors.items():
         in_module = f"tensor {key!r} has shape {list(tensor.shape)} in the module"
         if key not in element_counts:
-            if tensor.requires_grad:
+            if tensor.requires_grad and key not in unsaved_keys:
                 yield f"trainable {in_module} and is not in the network"
         elif element_counts[key] < tensor.numel():
             yield f"{in_module}, and only {element_counts[key]} of its elements are in the network"

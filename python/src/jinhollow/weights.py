@@ -13,7 +13,7 @@ from torch import nn
 from jinhollow.encoding import SLICE_ELEMENTS, EncodedUpdate, allocate_slice, fill_values, read_values
 from jinhollow.errors import ModelMismatchError
 from jinhollow.indexes import read_elements, write_elements
-from jinhollow.names import Shapes, match_names
+from jinhollow.names import Shapes, find_unsaved_keys, match_names
 from jinhollow.replicas import check_unsharded
 from jinhollow.tensors import References, Tensors, find_unique_references, is_finite
 
@@ -76,6 +76,7 @@ class ModelBinding:
     def __init__(self, model: nn.Module, shapes: Shapes, kinds: Mapping[str, str] | None = None) -> None:
         self._model = model
         self._sources = match_names(model, shapes)
+        self._unsaved_keys = find_unsaved_keys(model)
         references = find_unique_references(model)
         self.shared: References = {}
         """The tensors that every round publishes and loads."""
@@ -115,7 +116,9 @@ class ModelBinding:
                     f"the optimizer trains a tensor of shape {list(parameter.shape)} that is not in the module; create "
                     "the optimizer after replacing parameters, and give local ones an optimizer that Lab does not get"
                 )
-            if (key := keys[id(parameter)]) not in self.shared or key in self._frozen_keys:
+            if (key := keys[id(parameter)]) in self._unsaved_keys and parameter.grad is None:
+                continue
+            if key not in self.shared or key in self._frozen_keys:
                 state = "freezes" if key in self.shared else "does not have"
                 raise ModelMismatchError(f"the optimizer trains tensor {key!r}, which the network {state}")
 
