@@ -73,9 +73,9 @@ func Open(options Options) (_ *Auditor, err error) {
 	return a, nil
 }
 
-// Close closes the history files.
+// Close closes the history files. The next Round.Close opens them again, and first writes what has failed before.
 func (a *Auditor) Close() error {
-	return errors.Join(a.sketchLog.closeSegment(), a.averagedDigests.closeLog())
+	return errors.Join(a.sketchLog.closeSegment(), closeLog(&a.averagedDigests.log))
 }
 
 // RoundOptions configures OpenRound.

@@ -3,7 +3,6 @@ package audit
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -28,7 +27,9 @@ type averagedDigests struct {
 	options Options
 
 	mutex sync.Mutex
-	log   *store.Log // Nil until the first record is appended.
+	log   *store.Log // Nil until a record is appended.
+	// unsaved holds the records whose write has failed.
+	unsaved [][]byte
 	// rounds maps the digest of each accepted one to its round.
 	rounds map[uint64]uint64
 }
@@ -89,37 +90,35 @@ func (d *averagedDigests) containsBefore(round, digest uint64) bool {
 	return isAccepted && acceptedRound < round
 }
 
-// addRound durably stores the digests of the updates of r that table accepts.
-func (d *averagedDigests) addRound(r *Round, table certificate.Table) error {
+// addRound adds the digests of the updates of r that table accepts, and stores them durably after those of failed calls.
+func (d *averagedDigests) addRound(r *Round, table certificate.Table) (err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	var digests signing.Message
 	for _, e := range r.measured {
 		isAveraged := e.getFingerprint() == fingerprint.Fingerprint{} && e.auditStripeSquareSum == 0 && e.digest != 0
 		if isAveraged && table[e.header.Participant] == (certificate.Value{Kind: certificate.Accept, PayloadHash: e.header.PayloadHash}) {
-			digests = digests.Uint64(e.digest)
+			digests, d.rounds[e.digest] = digests.Uint64(e.digest), r.number
 		}
 	}
-	if len(digests) == 0 {
+	if len(digests) > 0 {
+		d.unsaved = append(d.unsaved, append(signing.Message{historyVersion}.Uint64(r.number).Uint32(uint32(len(digests)/8)), digests...))
+	}
+	if len(d.unsaved) == 0 {
 		return nil
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	record := append(signing.Message{historyVersion}.Uint64(r.number).Uint32(uint32(len(digests)/8)), digests...)
 	if d.log == nil {
-		log, err := openHistoryLog(d.options, averagedLogName, func([]byte) error { return nil })
-		if err != nil {
+		if d.log, err = openHistoryLog(d.options, averagedLogName, func([]byte) error { return nil }); err != nil {
 			return err
 		}
-		d.log = log
 	}
-	if _, err := d.log.Append(record); err != nil {
-		return err
+	for _, record := range d.unsaved {
+		if _, err := d.log.Append(record); err != nil {
+			return err
+		}
 	}
-	return errors.Join(d.log.Sync(), d.addRecord(record))
-}
-
-func (d *averagedDigests) closeLog() error {
-	if d.log == nil {
-		return nil
+	if err = d.log.Sync(); err == nil {
+		d.unsaved = nil
 	}
-	return d.log.Close()
+	return err
 }

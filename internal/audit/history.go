@@ -101,6 +101,11 @@ func (h history) isCarried(update *source, participant genesis.Participant) bool
 	return update.participant == participant && update.round >= h.firstUnappliedRound
 }
 
+func (h history) countCarried(participant genesis.Participant) int {
+	newest := h.listNewest(participant, len(h.rounds))
+	return len(slices.DeleteFunc(newest, func(update *source) bool { return !h.isCarried(update, participant) }))
+}
+
 // listApplied is listNewest without the carried updates.
 func (h history) listApplied(participant genesis.Participant, count int) []*source {
 	for len(h.rounds) > 0 && h.rounds[len(h.rounds)-1].round >= h.firstUnappliedRound {

@@ -148,13 +148,36 @@ func TestRestartRestoresTheWholeHistory(t *testing.T) {
 
 func TestLabWithAFixedDataOrderIsApprovedAfterARestart(t *testing.T) {
 	f := newFixture(t, 10)
+	f.runFixedEpochs(f.reopenAuditor)
+}
+
+// runFixedEpochs requires that lab 0 is approved, whose batches repeat every four rounds.
+func (f *fixture) runFixedEpochs(beforeRound func()) {
 	epoch := f.generateUpdates()[:4]
 	f.runRounds(12, func() [][]float32 {
-		f.reopenAuditor()
+		beforeRound()
 		updates := f.generateUpdates()
 		updates[0] = combineVectors(1, epoch[f.round%4], 0.5, updates[0])
 		return updates
 	})
+}
+
+func TestRoundWhoseWriteFailedIsStoredWithTheNext(t *testing.T) {
+	f := newFixture(t, 7)
+	f.runHonestRounds(1)
+	lost := f.generateUpdates()
+	round := f.auditRound(lost)
+	f.applyRound(round)
+	f.requireNoError(f.auditor.sketchLog.segment.Close())
+	if round.Close(f.tables[f.round]) == nil {
+		t.Fatal("a write to a closed file succeeded")
+	}
+	_ = f.auditor.Close() // It reports the closed file.
+	f.runHonestRounds(1)
+	f.restartAuditor()
+	updates := f.generateUpdates()
+	updates[1] = f.addNoise(lost[2], 0.1)
+	f.runRound(updates, map[int]Reason{1: ReasonReplay})
 }
 
 func TestDamagedSampleFilesAreIgnored(t *testing.T) {

@@ -85,7 +85,8 @@ func TestUnevenPiecesAfterTheApprovalWaitForThoseOfOtherLabs(t *testing.T) {
 func TestSubstituteHolderJudgesTheOnlyPieceOfAStripe(t *testing.T) {
 	for name, expected := range map[string]map[int]Reason{"a bias of one block": nil, "larger columns in one stripe": {0: ReasonNormTooLarge}} {
 		f := newFixture(t, 7)
-		updates, round := f.generateShapedUpdates(name, combineVectors(0.15, f.generateNoise(), 0, nil)), f.openRound()
+		updates, round := f.generateGaussianUpdates(), f.openRound()
+		updates[0] = shapeCases[name](updates[0], combineVectors(0.15, f.generateNoise(), 0, nil), 0)
 		deliverPiece := func(lab, stripe int) {
 			header, pieces := f.encodeUpdate(lab, updates[lab])
 			round.recordVerdicts(round.AddPiece(header, stripe, pieces[stripe]))
@@ -211,6 +212,23 @@ func TestCarriedWorkIsNoReplayUntilTheModelMoves(t *testing.T) {
 			updates[0] = f.addNoise(carried[0], 0.1)
 			f.runRound(updates, map[int]Reason{0: ReasonReplay})
 		})
+	}
+}
+
+// At a low learning rate the carried updates of two labs grow in proportion to the rounds, and become alike.
+func TestWorkOfManyUnmovedRoundsIsApproved(t *testing.T) {
+	f := newFixture(t, 10)
+	f.runRounds(3, f.generateGaussianUpdates)
+	gradient, carried := f.generateNoise(), make([][]float32, 2)
+	for round := range 40 {
+		updates := f.generateGaussianUpdates()
+		for lab := range carried {
+			carried[lab] = combineVectors(1, combineVectors(1, updates[lab], 1, gradient), 1, carried[lab])
+		}
+		if copy(updates, carried); round < 39 {
+			updates = carried
+		}
+		f.runRound(updates, nil)
 	}
 }
 

@@ -17,6 +17,9 @@ const (
 	minNoveltyShare = 0.72
 	// minResidualShare replaces it for a lab without own sources, whose data similar labs' updates explain instead.
 	minResidualShare = 0.2
+	// At a low learning rate, two epochs on the same data differ by little more than their rounding, but not by noise alone.
+	// So an update with a strong signal gets trainedOwnDiscount. The typical novelty does not, which would raise the bound.
+	trainedOwnDiscount = 20
 	// Where honest updates may repeat too, the angle of a replay must be below replayAngleShare of the typical one.
 	replayAngleShare = 0.85
 
@@ -97,9 +100,10 @@ func (r *Round) checkNorm(e *entry) *Refusal {
 	if e.auditStripeSquareSum == 0 && r.population.isMostlyDense {
 		return &Refusal{Reason: ReasonNormTooSmall}
 	}
-	if ratio := math.Sqrt(e.auditStripeSquareSum) / r.population.norm; ratio > MaxNormRatio {
+	// Each carried update adds one round of steps.
+	if ratio, limit := r.population.getNormRatio(e), float64(MaxNormRatio+e.carriedCount); ratio > limit {
 		auditStripe := slices.Min(slices.Collect(r.sampler.auditStripes.All()))
-		return &Refusal{Reason: ReasonNormTooLarge, Stripe: auditStripe, Value: float32(ratio), Limit: MaxNormRatio}
+		return &Refusal{Reason: ReasonNormTooLarge, Stripe: auditStripe, Value: float32(ratio), Limit: float32(limit)}
 	}
 	return nil
 }
@@ -116,6 +120,10 @@ func newMatchRefusal(reason Reason, other match, limit float64) *Refusal {
 }
 
 func (p *population) checkReplay(e *entry) *Refusal {
+	// Labs that carry their work through many rounds also resemble each other's carried updates.
+	if e.carriedCount > 0 {
+		return nil
+	}
 	rewoundLimit := e.rewoundLimit
 	if rewoundLimit == maxSketchCosine || !p.isRewindRare {
 		rewoundLimit = max(rewoundLimit, math.Cos(replayAngleShare*p.nearestAngle))
@@ -126,6 +134,8 @@ func (p *population) checkReplay(e *entry) *Refusal {
 	novelty, limit := p.getNovelty(e), minNoveltyShare*p.novelty*p.novelty
 	if !e.hasOwnSource {
 		novelty, limit = e.residual, minResidualShare*p.residual
+	} else if e.signal >= minUpperSignal {
+		novelty = min(e.residual/e.ownResidual, trainedOwnDiscount*e.residual)
 	}
 	if !(novelty < limit && e.residual < p.residual) {
 		return nil
@@ -158,7 +168,9 @@ func (p *population) findOpposition(e *entry) *Refusal {
 }
 
 func (p *population) checkOpposition(e *entry) *Refusal {
-	if e.hasRareData() && !p.hasOpposedGroup {
+	// A sign flipper that is excluded for long repeats itself too. If it also scales, no lab with rare data is like it.
+	isScaledFlip := e.hasOpposedRecord && p.getNormRatio(e) > maxRareDataNormRatio
+	if e.hasRareData() && !p.hasOpposedGroup && !isScaledFlip {
 		return nil
 	}
 	return p.findOpposition(e)

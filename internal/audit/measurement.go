@@ -18,6 +18,9 @@ const (
 	maxSketchCosine = 0.9
 	minRewindCosine = 0.55
 	rewindGap       = 0.12
+
+	// An update that adds one round's work to a carried one has a cosine of at least 0.7 to that.
+	minCarriedCosine = 0.5
 )
 
 // match is a source with its cosine to an update. The zero value is no match.
@@ -47,6 +50,8 @@ type measurement struct {
 	hasOpposedRecord, isOpposed bool
 	// ownCosine is the cosine to the lab's newest update, or 0.
 	ownCosine float64
+	// carriedCount is the number of the lab's carried updates if this one continues them, and otherwise 0.
+	carriedCount int
 	// hasShownCommonData reports that this or an earlier update of the lab has met showsCommonData.
 	hasShownCommonData bool
 	regression
@@ -66,7 +71,8 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 
 	own := r.history.listApplied(participant, ownSourceCount)
 	m.hasOwnSource = len(own) > 0 && own[0].sample != nil && own[0].round == r.history.rounds[len(r.history.rounds)-1].round
-	if newest := r.history.listNewest(participant, 1); len(newest) > 0 {
+	newest := r.history.listNewest(participant, 1)
+	if len(newest) > 0 {
 		m.ownCosine = m.matchSource(newest[0]).cosine
 	}
 	m.hasShownCommonData = r.history.commonDataLabs[participant]
@@ -78,6 +84,11 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 		} else {
 			foreign = append(foreign, candidate)
 		}
+	}
+	// An update continues an accepted one if no other source is nearer. The flag of a source without a sample is unknown.
+	isCarried := len(newest) > 0 && r.history.isCarried(newest[0], participant)
+	if isCarried && (newest[0].isAccepted || newest[0].sample == nil) && m.ownCosine > max(m.nearest.cosine, minCarriedCosine) {
+		m.carriedCount = r.history.countCarried(participant)
 	}
 	// The last two values of the momentum span the previous aggregate.
 	momenta := append([]sample{r.momentum, r.momentumError}, r.history.momentum...)

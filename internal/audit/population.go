@@ -198,15 +198,16 @@ func (p *population) compareEntry(e *entry) {
 	}
 }
 
+func (p *population) getNormRatio(e *entry) float64 {
+	return math.Sqrt(e.auditStripeSquareSum) / p.norm
+}
+
 // getNovelty returns the share of an update that is not public. A lab with little data or a large batch
 // repeats most of its own updates, so those count far less unless the rest is noise.
 func (p *population) getNovelty(e *entry) float64 {
 	ownDiscount := 10.0
 	if e.signal < minSignal && p.needsSignal(e) {
 		ownDiscount = 3
-	} else if e.signal >= minUpperSignal {
-		// At a low learning rate, two epochs on the same data differ by little more than their rounding, but not by noise alone.
-		ownDiscount = 20
 	}
 	return min(e.residual/e.ownResidual, ownDiscount*e.residual)
 }

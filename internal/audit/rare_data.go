@@ -6,6 +6,7 @@ package audit
 const (
 	minRareDataCosine    = 0.45
 	minRareDataDirection = -0.3
+	maxRareDataNormRatio = 3
 	// A lab has common data once its agreement has reached commonDataShare of a typical one of minMajorityAgreement,
 	// or the cosine to its previous update has been below maxCommonDataCosine.
 	commonDataShare     = 0.7

@@ -35,6 +35,9 @@ const (
 	ReasonStillOutlier
 )
 
+const conflictAdvice = "Check that the tokenizer, the labels and the loss function are the recipe's. " +
+	"If they are, the lab's data may differ from the majority's, and a vote can set audit.conflict_check = false."
+
 // reasonTexts holds the text of each Reason. A detail is a format whose arguments are, in order,
 // Stripe, Value, Limit, Other and OtherRound.
 var reasonTexts = [...]struct{ name, detail, advice string }{
@@ -46,12 +49,13 @@ var reasonTexts = [...]struct{ name, detail, advice string }{
 		"Train from the model of the previous round."},
 	ReasonNormTooLarge: {"norm_too_large", "the norm of stripe %[1]d is %.3[2]g times the reference norm, and the maximum is %.3[3]g",
 		"Publish base minus trained weights, unscaled, and use the recipe's learning rate and step count."},
-	ReasonNormTooSmall: {"norm_too_small", "the update is zero, and most other labs' updates are not",
+	ReasonNormTooSmall: {"norm_too_small", "the update is zero in the audited stripes, and most other labs' updates are not",
 		"Take at least one optimizer step, with a learning rate that changes the weights."},
 	ReasonExactReplay: {"exact_replay", "the values repeat an update of an earlier round",
-		"Train from the current model in every round."},
+		"Train from the current model in every round, with a random seed or batches that depend on the round number: " +
+			"after a rollback, or a round that did not move the model, the base model repeats."},
 	ReasonReplay: {"replay", "the cosine to participant %[4]d's update of round %[5]d is %.3[2]f, and the maximum is %.3[3]f",
-		"Train from the current model in every round, on new batches."},
+		"Train from the current model in every round, on new batches, and shuffle the data anew for every epoch."},
 	ReasonAggregateReplay: {"aggregate_replay", "the cosine to the aggregate of round %[5]d is %.3[2]f, and the maximum is %.3[3]f",
 		"Publish the result of local training, not a function of earlier models."},
 	ReasonCopy: {"copy",
@@ -66,12 +70,12 @@ var reasonTexts = [...]struct{ name, detail, advice string }{
 	reasonEcho: {"echo", "the cosine to the model's recent steps is %.3[2]f, and the maximum is %.3[3]f",
 		"Publish the result of local training alone, without outer momentum or earlier aggregates."},
 	ReasonOutlier: {"outlier", "the median cosine to the other labs' updates is %.3[2]f, and the minimum is %.3[3]f",
-		"Check that the tokenizer, the labels and the loss function are the recipe's."},
+		conflictAdvice},
 	reasonPersistent: {"persistent", "the cosine to the lab's own recent updates is %.3[2]f, and the maximum is %.3[3]f",
 		"Check that the tokenizer and the labels are the recipe's, and use more data or fewer local steps."},
 	ReasonUnevenStripe: {"uneven_stripe",
 		"the cosine of stripe %[1]d to the outer momentum is %.3[2]f, beyond the bound of %.3[3]f that the other stripes imply",
-		"Run an unmodified node of the network's version."},
+		"Train all parameters with the recipe's optimizer, as the other labs do, and publish the result unedited."},
 	ReasonMixture: {"mixture",
 		"other labs' earlier updates and the model explain all but %.3[2]f of the update, and the minimum is %.3[3]f",
 		"Publish the result of local training, not a function of earlier updates or models."},
@@ -79,10 +83,10 @@ var reasonTexts = [...]struct{ name, detail, advice string }{
 		"Publish the result of local training alone."},
 	ReasonPartialReplay: {"partial_replay",
 		"stripe %[1]d has a cosine of %.3[2]f to an earlier update of the lab, and other stripes have %.3[3]f",
-		"Run an unmodified node of the network's version."},
+		"Train all parameters with the recipe's optimizer, as the other labs do, and publish the result unedited."},
 	ReasonStillOutlier: {"still_outlier",
 		"the lab was an outlier in round %[5]d, the cosine to the weights is %.3[2]f, and the maximum is %.3[3]f",
-		"Check that the tokenizer, the labels and the loss function are the recipe's."},
+		conflictAdvice},
 }
 
 func (r Reason) isKnown() bool { return r != 0 && int(r) < len(reasonTexts) }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync"
 
@@ -68,9 +69,10 @@ type entry struct {
 	// isUneven reports that the entry is in Round.uneven, and hasUnflushedPiece that it got a piece of another
 	// than an audit stripe after the last FlushPieces.
 	isUneven, hasUnflushedPiece bool
-	hasSparsePiece              bool
-	isApproved                  bool
-	refusal                     *Refusal
+	// hasSparsePiece reports a piece with too few nonzero blocks to judge. Only the norm of the audit pieces bounds it.
+	hasSparsePiece bool
+	isApproved     bool
+	refusal        *Refusal
 	// isRefusalWaivable reports that refusal is that of a statistical check.
 	isRefusalWaivable bool
 	*measurement
@@ -123,7 +125,6 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 		if canJudge {
 			e.pieces = append(e.pieces, statistics)
 		}
-		// A piece with few nonzero blocks is bounded only by the norm of the audit pieces.
 		e.hasSparsePiece = e.hasSparsePiece || (!canJudge && norm > 0 && r.layout.StripeCount > 1)
 		r.measureEvenness(e)
 		return e.endorsePieces()
@@ -171,11 +172,9 @@ func (r *Round) Close(table certificate.Table) error {
 	r.auditor.mutex.Lock()
 	defer r.auditor.mutex.Unlock()
 	r.auditor.history = next
-	if err := r.auditor.sketchLog.appendRound(next.rounds[len(next.rounds)-1], uint64(r.config.Settings.Audit.SketchRounds)); err != nil {
-		return err
-	}
 	r.auditor.sampleFiles.saveHistory(next)
-	return r.auditor.averagedDigests.addRound(r, table)
+	err := r.auditor.sketchLog.appendRound(next.rounds[len(next.rounds)-1], uint64(r.config.Settings.Audit.SketchRounds))
+	return errors.Join(err, r.auditor.averagedDigests.addRound(r, table))
 }
 
 // editEntry calls edit under the lock, unless the update is refused.

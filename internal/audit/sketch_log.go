@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
@@ -28,6 +29,8 @@ type sketchLog struct {
 	options     Options
 	segment     *store.Log // The one that was last opened, or nil.
 	segmentName string
+	// unsaved holds the records whose write has failed, oldest first.
+	unsaved []roundRecord
 }
 
 func formatSegmentName(round uint64) string {
@@ -54,7 +57,8 @@ func openSketchLog(options Options) (_ *sketchLog, rounds []roundRecord, _ error
 	replay := func(data []byte) error {
 		record, err := decodeRoundRecord(data)
 		if err == nil {
-			rounds = append(rounds, record)
+			// A write that failed, or a round that was audited again, leaves a second record.
+			rounds = append(slices.DeleteFunc(rounds, func(earlier roundRecord) bool { return earlier.round == record.round }), record)
 		}
 		return err
 	}
@@ -81,10 +85,16 @@ func (l *sketchLog) openSegment(name string, replay func(record []byte) error) e
 }
 
 func (l *sketchLog) closeSegment() error {
-	if l.segment == nil {
+	l.segmentName = ""
+	return closeLog(&l.segment)
+}
+
+// closeLog closes a log, if it is open, and sets it to nil.
+func closeLog(log **store.Log) error {
+	if *log == nil {
 		return nil
 	}
-	return l.segment.Close()
+	return machine.Take(log).Close()
 }
 
 func decodeRoundRecord(data []byte) (roundRecord, error) {
@@ -118,8 +128,18 @@ func encodeRoundRecord(record roundRecord) []byte {
 	return data
 }
 
-// appendRound stores record durably, and deletes the segments that end more than retainedRounds before it.
+// appendRound stores record durably, after those of failed calls.
 func (l *sketchLog) appendRound(record roundRecord, retainedRounds uint64) error {
+	for l.unsaved = append(l.unsaved, record); len(l.unsaved) > 0; l.unsaved = slices.Delete(l.unsaved, 0, 1) {
+		if err := l.writeRecord(l.unsaved[0], retainedRounds); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeRecord also deletes the segments that end more than retainedRounds before record.
+func (l *sketchLog) writeRecord(record roundRecord, retainedRounds uint64) error {
 	if name := formatSegmentName(record.round); name != l.segmentName {
 		err := l.openSegment(name, func([]byte) error { return nil })
 		if err := errors.Join(err, l.removeSegments(record.round-min(record.round, retainedRounds))); err != nil {

@@ -84,8 +84,9 @@ func (s *storage) openAuditor() (err error) {
 	return err
 }
 
+// closeAuditor keeps the history in memory, which has the rounds that a failed disk lacks.
 func (s *storage) closeAuditor() {
-	if auditor := machine.Take(&s.auditor); auditor != nil {
+	if auditor := s.auditor; auditor != nil {
 		if err := auditor.Close(); err != nil {
 			s.node.logger.Warn("close the audit history", "error", err)
 		}

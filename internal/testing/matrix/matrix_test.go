@@ -6,6 +6,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 var testOptions = Options{
@@ -52,6 +54,38 @@ func TestLabelFlippersWithAThirdOfTheWeightAreExcludedOnceTheyConflict(t *testin
 	options.Attacks, options.Censor, options.IsWeighted, options.Overstatement, options.RoundCount = []string{"label_flip"}, false, true, 1, 26
 	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0.7 || result.HonestAccepted < 1 {
 		t.Errorf("%.2f of the forged updates and %.3f of the honest ones were accepted", result.ForgedAccepted, result.HonestAccepted)
+	}
+}
+
+func TestScaledSignFlipIsNotTakenAsRareData(t *testing.T) {
+	options := testOptions
+	options.Attacks, options.Seeds, options.Censor = []string{"sign_flip:factor=4"}, []uint64{3}, false
+	options.LabCount, options.AttackerShare, options.StripeCount, options.ParameterCount, options.RoundCount = 7, 0.29, 30, 20_000, 14
+	if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0 || result.HonestAccepted < 1 {
+		t.Errorf("%.2f of the forged updates and %.3f of the honest ones were accepted", result.ForgedAccepted, result.HonestAccepted)
+	}
+}
+
+func TestSubtlePoisonIsNotPaid(t *testing.T) {
+	for name, edit := range map[string]func(*Options){
+		"late sign flip":   func(o *Options) { o.Attacks, o.Phases, o.WarmUpRounds = []string{"sign_flip"}, []Phase{PhaseLate}, 80 },
+		"early label flip": func(o *Options) { o.Attacks = []string{"label_flip"} },
+		"scale":            func(o *Options) { o.Attacks = []string{"scale:factor=1.3"} },
+		"noisy replay at 1 bit": func(o *Options) {
+			o.Attacks, o.UpdateBits, o.Phases, o.WarmUpRounds = []string{"replay:noise=1"}, 1, []Phase{PhaseLate}, 80
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.SkipUnlessRequested(t)
+			knownbug.ExpectFailure(t, "of the forged updates were accepted", func(t *testing.T) {
+				options := testOptions
+				options.Data = []Data{DataIID}
+				edit(&options)
+				if result := runMatrix(t, options).Results[1]; result.ForgedAccepted > 0.2 {
+					t.Errorf("%.2f of the forged updates were accepted", result.ForgedAccepted)
+				}
+			})
+		})
 	}
 }
 

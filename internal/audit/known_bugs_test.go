@@ -1,0 +1,58 @@
+package audit
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+)
+
+func TestDeterministicTrainerContinuesAfterAnUnmovedRound(t *testing.T) {
+	knownbug.ExpectFailure(t, "0:exact_replay", func(t *testing.T) {
+		f := newFixture(t, 4)
+		updates := f.generateUpdates()
+		f.runRound(updates[:2], nil)
+		f.runRound(updates, nil)
+	})
+}
+
+func TestNodesApproveTheSameOfTwoIdenticalUpdatesIfOneIsLate(t *testing.T) {
+	knownbug.ExpectFailure(t, "the approved labs are", func(t *testing.T) {
+		f := newFixture(t, 7)
+		updates := f.generateUpdates()
+		updates[1] = updates[0]
+		timely := f.auditRound(updates)
+		lateLab := 0
+		if timely.isApproved[1] {
+			lateLab = 1
+		}
+		f.round, updates[lateLab] = 0, nil
+		late := f.auditRound(updates)
+		if late.publishUpdate(lateLab, updates[1-lateLab]); !maps.Equal(late.isApproved, timely.isApproved) {
+			t.Errorf("the approved labs are %v at one node and %v at another", timely.isApproved, late.isApproved)
+		}
+	})
+}
+
+func TestLabWithAFixedDataOrderIsApprovedAfterItsSamplesExpire(t *testing.T) {
+	knownbug.ExpectFailure(t, "0:replay", func(t *testing.T) {
+		f := newFixture(t, 10)
+		f.auditor.maxHistorySamples = 3 * 11 // Three rounds, as with 600 labs.
+		f.runFixedEpochs(func() {})
+	})
+}
+
+// Three labs have another language. Their updates oppose the others', and enlarge the weights less.
+func TestMinorityLanguageIsNoOutlier(t *testing.T) {
+	knownbug.ExpectFailure(t, "0:outlier", func(t *testing.T) {
+		f := newSizedFixture(t, 10, 1<<16, testStripeCount)
+		common, updates := f.generateNoise(), f.generateGaussianUpdates()
+		for lab, update := range updates {
+			updates[lab] = combineVectors(1, combineVectors(1, update, 0.4, common), -0.001, f.state.GetWeights())
+			if lab < 3 {
+				updates[lab] = combineVectors(1, combineVectors(1, update, -0.4, common), -0.0004, f.state.GetWeights())
+			}
+		}
+		f.runRound(updates, nil)
+	})
+}

@@ -1,0 +1,15 @@
+# With faulty full nodes, two identical updates can both be paid
+
+Status: open
+
+**Found by** a model-run tester of voting.
+
+**Symptom.** Two of seven full nodes approve copies, and one of two labs with the same update reveals its key late. Both are accepted.
+
+**Cause.** Honest nodes that stopped waiting approve the early update, and the others the one that the seed prefers. Two majorities need not share an honest node.
+
+**Attempts.** The table could keep one of the accepts with equal fingerprints, or a node could refuse an update while a preferred header has its fingerprint. Both are worse than the bug.
+Headers are public before the closing, and a fingerprint is a sum of 48 bits that a lab can choose. So one faulty lab could have a chosen honest update refused in half of the rounds.
+A fix needs a collision-resistant identity of the values in the header, and so a new protocol version. The model is not harmed beyond what those labs' weight permits.
+
+**Test.** `TestNodesApproveTheSameOfTwoIdenticalUpdatesIfOneIsLate`, which is expected to fail.
