@@ -46,13 +46,23 @@ func TestLabWithAFixedDataOrderIsApprovedAfterItsSamplesExpire(t *testing.T) {
 func TestMinorityLanguageIsNoOutlier(t *testing.T) {
 	knownbug.ExpectFailure(t, "0:outlier", func(t *testing.T) {
 		f := newSizedFixture(t, 10, 1<<16, testStripeCount)
-		common, updates := f.generateNoise(), f.generateGaussianUpdates()
-		for lab, update := range updates {
-			updates[lab] = combineVectors(1, combineVectors(1, update, 0.4, common), -0.001, f.state.GetWeights())
-			if lab < 3 {
-				updates[lab] = combineVectors(1, combineVectors(1, update, -0.4, common), -0.0004, f.state.GetWeights())
+		common, ownData := f.generateNoise(), f.generateGaussianUpdates()
+		generateUpdates := func() [][]float32 {
+			updates := f.generateGaussianUpdates()
+			for lab, update := range updates {
+				commonFactor, weightFactor := float32(0.35), float32(-0.0005)
+				if lab < 3 {
+					commonFactor, weightFactor = -0.35, -0.0002
+				}
+				update = combineVectors(1, combineVectors(0.5, update, 0.85, ownData[lab]), commonFactor, common)
+				updates[lab] = combineVectors(1, update, weightFactor, f.state.GetWeights())
 			}
+			return updates
 		}
-		f.runRound(updates, nil)
+		// The model first learns both languages.
+		f.config.Settings.Audit.BehaviorChecks = false
+		f.runRounds(3, generateUpdates)
+		f.config.Settings.Audit.BehaviorChecks = true
+		f.runRound(generateUpdates(), nil)
 	})
 }
