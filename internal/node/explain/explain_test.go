@@ -41,6 +41,23 @@ The endorsements and refusals are full node 4's record and are not certified.`
 	}
 }
 
+func TestReportOfEndorsedUpdateBlamesNoStripe(t *testing.T) {
+	for refuserCount, expected := range map[int]string{
+		6: "it had too few approvals.\nEvery stripe has enough endorsements", 3: "it had too few approvals.\n",
+		2: "it had too few approvals or endorsements.\nEndorsed by 6 of 6", 0: "it had too few approvals or endorsements when the grace period ended",
+	} {
+		config := testnetwork.New(9, 6).Config
+		record := Record{HasHeader: true, IsTimely: true, Endorsers: config.FullNodes}
+		if refuserCount > 0 {
+			record.Refusals = []RefusalGroup{{audit.Refusal{Reason: audit.ReasonNormTooLarge, Value: 50, Limit: 32}, config.FullNodes[:refuserCount]}}
+		}
+		report := BuildReport(Input{Config: config, Round: 5, Participant: 8, Value: &certificate.Value{Kind: certificate.Rejected}, Record: &record})
+		if !strings.Contains(report.Summary, expected) {
+			t.Errorf("with %d refusers the summary is %q, expected it to contain %q", refuserCount, report.Summary, expected)
+		}
+	}
+}
+
 func TestEveryExclusionHasAdvice(t *testing.T) {
 	for kind, expected := range map[certificate.Kind]string{
 		certificate.Missing: "Publish before", certificate.Rejected: "Publish before", certificate.Equivocation: "exactly one node", certificate.Banned: "ban ends",

@@ -69,7 +69,9 @@ func BuildReport(input Input) Report {
 	if record := input.Record; record != nil {
 		report.Source, report.Timely, report.Endorsers = &input.Source, record.IsTimely, append(report.Endorsers, record.Endorsers...)
 		isShort := record.HasHeader && record.Shortfall != 0 && (input.Value == nil || input.Value.Kind == certificate.Rejected)
-		if record.HasHeader {
+		if isRefusedAfterEndorsement(input) {
+			lines = append(lines, "Every stripe has enough endorsements, but an update also needs the approval of more than half of the full nodes.")
+		} else if record.HasHeader {
 			extent := map[bool]string{true: ", at least in part,"}[isShort && len(record.Endorsers) > 0]
 			lines = append(lines, fmt.Sprintf("Endorsed%s by %d of %d full nodes%s.", extent, len(record.Endorsers), report.FullNodeCount, formatSet(record.Endorsers)))
 		}
@@ -95,10 +97,27 @@ func BuildReport(input Input) Report {
 	return report
 }
 
+// isRefusedAfterEndorsement reports whether a rejected update has passed the checks of its pieces, and failed those of the approval.
+func isRefusedAfterEndorsement(input Input) bool {
+	record := input.Record
+	return input.Value != nil && input.Value.Kind == certificate.Rejected && record.IsTimely && record.Shortfall == 0 &&
+		2*(record.CountVerdicts()-len(record.Endorsers)) >= len(input.Config.FullNodes)
+}
+
+// describeShortage returns what a rejected update with a timely header has lacked.
+func describeShortage(input Input) string {
+	switch record := input.Record; {
+	case record != nil && record.Shortfall != 0:
+		return "excluded as rejected: at least one of its stripes had too few endorsements"
+	case record != nil && isRefusedAfterEndorsement(input):
+		return "excluded as rejected: it had too few approvals"
+	}
+	return "excluded as rejected: it had too few approvals or endorsements"
+}
+
 func describeOutcome(input Input) (outcome, advice string) {
 	const publishEarlier = "Publish before the round's deadline, and keep the node connected until the round is decided."
 	const useOneNode = "Run exactly one node with the lab's key, and never copy its data directory. GET /v1/evidence has the proof."
-	const tooFewEndorsements = "excluded as rejected: at least one of its stripes had too few endorsements"
 	record := input.Record
 	switch {
 	case !input.Config.IsActive(input.Participant):
@@ -124,13 +143,13 @@ func describeOutcome(input Input) (outcome, advice string) {
 	}
 	switch {
 	case record == nil:
-		return tooFewEndorsements, ""
+		return describeShortage(input), ""
 	case !record.IsTimely:
 		return "excluded as rejected: its header came after the deadline", publishEarlier
 	case len(record.Refusals) > 0 && record.Refusals[0].Median.Reason.GetAdvice() != "":
-		return tooFewEndorsements, record.Refusals[0].Median.Reason.GetAdvice()
+		return describeShortage(input), record.Refusals[0].Median.Reason.GetAdvice()
 	}
-	return tooFewEndorsements + " when the grace period ended; later ones do not count", publishEarlier
+	return describeShortage(input) + " when the grace period ended; later ones do not count", publishEarlier
 }
 
 // describeBan returns "" if a later ban or a vote has replaced the one of input.Round.
