@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -46,9 +47,25 @@ func checkReplaceable(path string) error {
 	return nil
 }
 
+// resolveOutputPath follows the symbolic links of an existing path, since a rename would replace the link itself.
+func resolveOutputPath(path string) (string, error) {
+	if _, err := os.Lstat(path); err != nil {
+		return path, nil // The file does not exist, or creating the new one fails too.
+	}
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return "", inputErrorf("refusing to replace %s, which is neither a regular file nor a link to one", path)
+	}
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", inputError{err}
+	}
+	return target, cmp.Or(checkReplaceable(path), checkReplaceable(target))
+}
+
 // replaceFile copies source to path and returns the byte count. If it fails, path is unchanged.
 func replaceFile(path string, source io.Reader) (int64, error) {
-	if err := checkReplaceable(path); err != nil {
+	path, err := resolveOutputPath(path)
+	if err != nil {
 		return 0, err
 	}
 	temporaryPath := path + "." + rand.Text() + ".tmp"

@@ -4,11 +4,15 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/signing"
 )
+
+// catchUpTimeout bounds the wait for a node that is behind, and so may not know the last rollback.
+const catchUpTimeout = 10 * time.Second
 
 type modelListCommand struct {
 	clientFlags
@@ -29,6 +33,7 @@ func (c *modelListCommand) Run(ctx context.Context) error {
 
 type modelRollbackCommand struct {
 	Round uint64 `arg:"" help:"The round to whose model the run returns. model list shows the choices."`
+	Again bool   `help:"Propose the rollback although the last one was to the same round."`
 	clientFlags
 	outputFlags
 }
@@ -46,11 +51,34 @@ func (c *modelRollbackCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	proposal, err := client.Propose(ctx, string(text))
+	proposal, err := c.approveRollback(ctx, client, string(text))
 	if err != nil {
 		return err
 	}
 	return c.printResult(proposal, formatProposal(proposal))
+}
+
+// approveRollback keeps a command that comes after the quorum's from proposing the same rollback once more.
+func (c *modelRollbackCommand) approveRollback(ctx context.Context, client *api.Client, amendment string) (api.Proposal, error) {
+	proposals, err := client.ListProposals(ctx)
+	if err != nil {
+		return api.Proposal{}, err
+	}
+	for _, proposal := range proposals {
+		// The digest names the configuration, so this fails if the proposal has taken effect meanwhile.
+		if proposal.Amendment == amendment {
+			return client.Approve(ctx, proposal.Digest)
+		}
+	}
+	status, err := client.WaitForStatus(ctx, 1, catchUpTimeout)
+	if err != nil {
+		return api.Proposal{}, err
+	}
+	if last := status.LastRollback; last != nil && last.TargetRound == c.Round && !c.Again {
+		return api.Proposal{}, inputErrorf("round %d has already rolled the model back to round %d; --again proposes to discard the training since then too",
+			last.AgreedRound, last.TargetRound)
+	}
+	return client.Propose(ctx, amendment)
 }
 
 func getModelHash(ctx context.Context, client *api.Client, round uint64) (signing.Hash, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 )
 
@@ -44,11 +45,16 @@ func findRollback(config *genesis.Config, amendment string) *genesis.Rollback {
 	return next.Rollback
 }
 
+// isFullInConfig reads the configuration that an approval is bound to. Status.Full follows it with a delay.
+func (n *Node) isFullInConfig() bool {
+	return catchup.FindRole(n.GetConfig(), n.options.Key.Public()).IsFull
+}
+
 // pinRollbackTarget must succeed before the node approves amendment. A quorum of approvals then proves that more than f
 // honest nodes store the checkpoint, so a rollback cannot stall its round.
 func (n *Node) pinRollbackTarget(ctx context.Context, amendment string) error {
 	rollback := findRollback(n.GetConfig(), amendment)
-	if rollback == nil || !n.GetStatus().Full {
+	if rollback == nil || !n.isFullInConfig() {
 		return nil
 	}
 	if rollback.Round > n.chain.GetHead().CertifiedRound {

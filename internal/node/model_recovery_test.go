@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -137,5 +138,40 @@ func TestRollbackIsApprovedOnlyWithItsCheckpoint(t *testing.T) {
 			t.Errorf("the round after the rollback accepts only %v", accepted)
 		}
 		restartFromCheckpoints(w, 19)
+	})
+}
+
+func TestPromotedNodeChecksRollbackBeforeItsStatusFollows(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		promoted, result := w.Labs[4], make(chan error, 1)
+		for _, lab := range w.Labs[:4] {
+			lab.Start()
+		}
+		var running atomic.Pointer[node.Node]
+		var proposal sync.Once
+		promoted.Start(func(options *node.Options) {
+			// The observer runs on the event loop, which publishes the status afterwards.
+			options.Observer = func(node.Event) {
+				if n := running.Load(); n != nil && n.GetConfig().IsFull(4) && !n.GetStatus().Full {
+					proposal.Do(func() {
+						go func() {
+							_, err := n.Propose(w.Context, encodeRollback(1, signing.Hash{1}))
+							result <- err
+						}()
+						time.Sleep(time.Millisecond)
+					})
+				}
+			}
+		})
+		running.Store(promoted.Node)
+		w.RunRound(1)
+		amendment := nodetest.Must(genesis.Amendment{Promote: []genesis.Promotion{{Participant: 4, Address: promoted.Address}}}.Encode())
+		for _, lab := range w.Labs[:3] {
+			nodetest.Must(lab.Propose(w.Context, string(amendment)))
+		}
+		w.WaitUntil("the promoted node has answered the proposal", func() bool { return len(result) > 0 })
+		if err := <-result; err == nil || !strings.Contains(err.Error(), "the rollback has model_hash") {
+			t.Errorf("a rollback to a wrong model gives the error %v, expected a mismatch of model_hash", err)
+		}
 	})
 }

@@ -80,7 +80,7 @@ func (f faultInjector) rollBackModel() {
 	f.waitForRecovery(round)
 	target := max(round-f.random.IntN(4), 0)
 	for _, lab := range approvers {
-		_, err := f.runClientCommand(lab, "model", "rollback", fmt.Sprint(target))
+		_, err := f.runClientCommand(lab, "model", "rollback", fmt.Sprint(target), "--again")
 		mustSucceed(f.t, err)
 	}
 	f.killDuringChange()
