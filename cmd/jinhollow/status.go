@@ -46,7 +46,10 @@ func formatStatus(status api.Status) string {
 	if status.Membership == node.Member {
 		addRow("weight", fmt.Sprintf("%d of %d", status.Weight, status.TotalWeight))
 	}
-	if status.Current {
+	isEnded := status.Phase == string(node.PhaseEnded)
+	if isEnded {
+		addRow("last round", status.FinalizedRound)
+	} else if status.Current {
 		addRow("round", status.Round)
 	} else {
 		addRow("round", fmt.Sprintf("%d or later", status.Round))
@@ -55,7 +58,9 @@ func formatStatus(status api.Status) string {
 	if status.Phase == string(node.PhaseOpen) {
 		addRow("deadline in", fmt.Sprintf("%.1fs", status.SecondsToDeadline))
 	}
-	addRow("published", status.Published)
+	if !isEnded {
+		addRow("published", status.Published)
+	}
 	addRow("recent rounds", formatRecentRounds(status.RecentRounds))
 	addRow("finalized round", status.FinalizedRound)
 	addRow("model hash", status.ModelHash)

@@ -19,3 +19,10 @@ func TestStatusTextGivesOutcomesAndAlerts(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusOfEndedRunHasNoOpenRound(t *testing.T) {
+	text := formatStatus(api.Status{Round: 9, FinalizedRound: 8, Phase: "ended", Current: true})
+	if !strings.Contains(text, "last round:      8\n") || strings.Contains(text, "9") || strings.Contains(text, "published") {
+		t.Errorf("the status of a run that ended with round 8 is:\n%s", text)
+	}
+}

@@ -18,6 +18,7 @@ const minClipFactor = 0.8
 
 // listAlerts returns what needs an operator's attention, most urgent first.
 func listAlerts(status Status, config *genesis.Config) []string {
+	const waitingFormat = "Waiting for these full nodes:%s"
 	alerts := []string{}
 	addAlert := func(format string, arguments ...any) { alerts = append(alerts, fmt.Sprintf(format, arguments...)) }
 	if status.Conflict != "" {
@@ -34,8 +35,15 @@ func listAlerts(status Status, config *genesis.Config) []string {
 	case status.Membership == node.Removed:
 		addAlert("A vote has removed this key from the roster. The node receives no further rounds.")
 		return alerts
-	case status.Membership == node.Joining:
+	case status.Membership == node.Joining && len(status.WaitingFor) == 0:
 		addAlert("This key is not in the roster yet. The labs add it with `jinhollow roster propose --add`.")
+		return alerts
+	case status.Membership == node.Joining:
+		addAlert("This key is not in the roster yet, as far as this node knows. If the labs have added it, the node must reach a full node to learn that.")
+		addAlert(waitingFormat, describeAwaitedNodes(status, status.peerConfig))
+		return alerts
+	case status.KeyRefused:
+		addAlert("The network refuses this node's key, which a vote may have removed or replaced.")
 		return alerts
 	case status.Phase == string(node.PhaseCatchingUp):
 		addAlert("This node is catching up: %s.", status.StallReason)
@@ -43,7 +51,7 @@ func listAlerts(status Status, config *genesis.Config) []string {
 		addAlert("Round %d is not advancing: %s.", status.Round, status.StallReason)
 	}
 	if len(status.WaitingFor) > 0 {
-		addAlert("Waiting for these full nodes:%s", describeAwaitedNodes(status, status.peerConfig))
+		addAlert(waitingFormat, describeAwaitedNodes(status, status.peerConfig))
 	}
 	if status.BannedThroughRound != 0 {
 		addAlert("This lab is banned through round %d, because its key signed two conflicting messages.", status.BannedThroughRound)
@@ -64,7 +72,9 @@ func listAlerts(status Status, config *genesis.Config) []string {
 	if count := status.Proposals.UnansweredCount; count > 0 {
 		addAlert("Proposals that wait for this full node's vote: %d. `jinhollow roster proposals` lists them.", count)
 	}
-	if status.Proposals.AgreedCount > 0 {
+	if status.Proposals.AgreedCount > 0 && status.SecondsToDeadline < 1 {
+		addAlert("A proposal has a quorum. It takes effect when a round ends.")
+	} else if status.Proposals.AgreedCount > 0 {
 		addAlert("A proposal has a quorum. It takes effect when a round ends; the next deadline is in %s.",
 			time.Duration(status.SecondsToDeadline)*time.Second)
 	}
@@ -97,8 +107,7 @@ func describeAwaitedNodes(status Status, config *genesis.Config) string {
 }
 
 func describeDialFailure(failure transport.DialFailure) string {
-	// crypto/tls does not export the type of an alert.
-	if strings.Contains(failure.Error, "remote error: tls: bad certificate") {
+	if isKeyRefusal(failure) {
 		return fmt.Sprintf(" is running at %s and refuses this node's key, which a vote may have removed or replaced", failure.Address)
 	}
 	return fmt.Sprintf(" is unreachable at %s: %s", failure.Address, failure.Error)

@@ -73,9 +73,6 @@ func (s *Server) collectMetrics(m metricWriter, status Status) {
 	m.writeGauge("weight", "This lab's weight in the roster.", float64(status.Weight))
 	m.writeGauge("alerts", "Alerts in GET /v1/status.", float64(len(status.Alerts)))
 	m.writeGauge("unreachable_peers", "Peers that the node has recently failed to dial.", float64(len(status.DialErrors)))
-	if rounds := status.RecentRounds; len(rounds) > 0 {
-		m.writeFlag("model_moved", "1 if the last decided round moved the model.", rounds[len(rounds)-1].ModelMoved)
-	}
 	m.writeFlag("published", "1 if this lab has published in the round in progress.", status.Published)
 	m.writeGauge("full_nodes", "Full nodes in the roster.", float64(len(config.FullNodes)))
 	m.writeGauge("neighbors", "Connected peers.", float64(len(s.node.ListNeighbors())))
@@ -107,6 +104,7 @@ func collectDecisions(m metricWriter, record node.RoundRecord, status Status) {
 	for kind, count := range counts {
 		m.writeGauge("decisions", "Labs by their entry in the last decided round.", count, "outcome", certificate.Kind(kind).String())
 	}
+	m.writeFlag("model_moved", "1 if the last decided round moved the model.", explainUnmovedModel(record) == "")
 	m.writeFlag("update_accepted", "1 if the last decided round accepted this lab's update.", isAccepted)
 }
 

@@ -5,8 +5,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
 func TestMetricsDescribeTheLastRound(t *testing.T) {
@@ -42,4 +46,16 @@ func TestMetricsDescribeTheLastRound(t *testing.T) {
 	if problems, err := promlint.New(strings.NewReader(text)).Lint(); err != nil || len(problems) > 0 {
 		t.Errorf("promlint reports %v (error %v)", problems, err)
 	}
+}
+
+func TestModelMovedMetricFollowsPause(t *testing.T) {
+	nodetest.Run(t, alertTestOptions, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		stateRecorder{Network: w}.proposeChange(w.Labs[:3], genesis.Amendment{Settings: map[string]any{"state": "paused"}})
+		time.Sleep(time.Second)
+		w.RunRound(2)
+		waitForDocument(t, w.Labs[4], "/metrics", "jinhollow_decided_round 2\n", "jinhollow_model_moved 1\n")
+		waitForDocument(t, w.Labs[4], "/metrics", "jinhollow_decided_round 3\n", "jinhollow_model_moved 0\n")
+	})
 }

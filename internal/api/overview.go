@@ -35,6 +35,7 @@ type overview struct {
 	Round         uint64                      `json:"round"`
 	Decisions     []certificate.DecisionEntry `json:"decisions"`               // of Round; null until it is decided
 	IsPaused      bool                        `json:"is_paused"`               // in Round
+	VotingOnly    []genesis.Participant       `json:"voting_only"`             // the members with weight 0 in Round
 	Contributions []model.Contribution        `json:"contributions,omitempty"` // of Round, while the node keeps its aggregate
 	// Effect is a sentence if the updates of Round are not in the latest model.
 	Effect string          `json:"effect,omitempty"`
@@ -45,7 +46,6 @@ type memberSummary struct {
 	Name    string `json:"name"`
 	Full    bool   `json:"full,omitempty"`
 	Removed bool   `json:"removed,omitempty"`
-	Weight  int    `json:"weight"`
 }
 
 // timelineEntry gives the steps that the node observed, in seconds since the round opened.
@@ -76,7 +76,7 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 		History: s.collectHistory(), Neighbors: s.node.ListNeighbors(), Traffic: trafficSummary(s.node.GetTraffic()),
 	}
 	for _, member := range config.Members {
-		result.Members = append(result.Members, memberSummary{member.Name, member.Full, member.Removed, member.GetWeight()})
+		result.Members = append(result.Members, memberSummary{member.Name, member.Full, member.Removed})
 	}
 	for _, timeline := range s.node.GetTimelines() {
 		result.Timelines = append(result.Timelines, summarizeTimeline(timeline))
@@ -96,11 +96,17 @@ func (s *Server) getOverview(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	if record, err := s.node.GetRound(result.Round); err == nil {
+		config = record.Config
 		result.Decisions, result.IsPaused = listDecisions(record), record.Config.Settings.State == genesis.Paused
 		result.Contributions, _ = s.node.ListContributions(result.Round)
 		result.Effect = s.describeEffect(record)
 	} else if !errors.Is(err, node.ErrNotFound) && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrLost) {
 		return err
+	}
+	for participant, member := range config.Members {
+		if member.GetWeight() == 0 {
+			result.VotingOnly = append(result.VotingOnly, genesis.Participant(participant))
+		}
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), inspectionTimeout)
 	defer cancel()

@@ -22,11 +22,13 @@ type fakeNode struct {
 	overview overview
 	// hasPeers says whether explanations have a source.
 	hasPeers bool
+	// faults replace the handlers of the routes with these patterns.
+	faults map[string]http.HandlerFunc
 }
 
 // startFakeNode describes round 101 of 600 labs, in which the node's own lab 1 keeps being rejected.
 func startFakeNode(t *testing.T) *fakeNode {
-	f := &fakeNode{overview: overview{
+	f := &fakeNode{faults: map[string]http.HandlerFunc{}, overview: overview{
 		Status:      Status{Round: 101, Phase: "open", Current: true, FinalizedRound: 100, DecidedRound: 100, Full: true, Alerts: []string{}},
 		NetworkName: "test",
 		Neighbors:   []node.Neighbor{{Participant: 2, Purposes: []string{"gossip"}}},
@@ -38,7 +40,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 	o := &f.overview
 	o.Status.Participant, o.Status.Membership = new(genesis.Participant(1)), node.Member
 	for participant := range genesis.Participant(600) {
-		o.Members = append(o.Members, memberSummary{Name: fmt.Sprintf("lab-%d", participant), Weight: 1})
+		o.Members = append(o.Members, memberSummary{Name: fmt.Sprintf("lab-%d", participant)})
 		value := certificate.Value{Kind: certificate.Accept, PayloadHash: signing.Hash{1}}
 		o.Decisions = append(o.Decisions, certificate.NewDecisionEntry(participant, value))
 	}
@@ -52,8 +54,8 @@ func startFakeNode(t *testing.T) *fakeNode {
 
 	mux := http.NewServeMux()
 	mux.Handle("/", NewServer(nil, Tokens{Vote: testToken}))
-	mux.HandleFunc("/page/overview", f.serveOverview)
-	mux.HandleFunc("/v1/rounds/{round}/origins/{participant}/explanation", f.serveExplanation)
+	mux.HandleFunc(overviewPattern, f.injectFaults(f.serveOverview))
+	mux.HandleFunc(explanationPattern, f.injectFaults(f.serveExplanation))
 	mux.HandleFunc("/v1/evidence", func(w http.ResponseWriter, _ *http.Request) { writeError(w, convertError(node.ErrClosed)) })
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -65,6 +67,23 @@ func (f *fakeNode) editState(edit func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	edit()
+}
+
+// setFault restores the route's own handler if handler is nil.
+func (f *fakeNode) setFault(pattern string, handler http.HandlerFunc) {
+	f.editState(func() { f.faults[pattern] = handler })
+}
+
+func (f *fakeNode) injectFaults(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		selected := handler
+		f.editState(func() {
+			if fault := f.faults[r.Pattern]; fault != nil {
+				selected = fault
+			}
+		})
+		selected(w, r)
+	}
 }
 
 func (f *fakeNode) serveOverview(w http.ResponseWriter, r *http.Request) {

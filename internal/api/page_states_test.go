@@ -26,6 +26,7 @@ import (
 // virtual time, which a browser cannot, so the browser gets the recorded answers.
 type pageState struct {
 	name, overview, explanation string
+	round                       uint64
 	expectedTexts               map[string]string
 }
 
@@ -49,6 +50,7 @@ func (r stateRecorder) recordState(name string, lab *nodetest.Lab, round uint64,
 		state.expectedTexts[texts[index]] = texts[index+1]
 	}
 	if state.expectedTexts["#explanation"] != "" {
+		state.round = decoded.Round
 		state.explanation = getDocument(r.T, lab, fmt.Sprintf("/v1/rounds/%d/origins/%d/explanation", decoded.Round, lab.Index))
 	}
 	*r.states = append(*r.states, state)
@@ -176,7 +178,59 @@ func recordMembershipChanges(r stateRecorder) {
 	}
 	time.Sleep(time.Minute)
 	r.Labs[6].Start()
-	r.recordState("removed while offline", r.Labs[6], 0, "refuses this node's key")
+	r.recordState("removed while offline", r.Labs[6], 0, "The network refuses this node's key")
+}
+
+func recordJoiningWithoutPeers(r stateRecorder) {
+	newcomer := r.AddLab()
+	newcomer.Start()
+	r.recordState("joining without peers", newcomer, 0, "is unreachable at", "#summary", "Phasejoining")
+	// The full nodes now refuse the key, which is no fault.
+	for _, lab := range r.Labs[:4] {
+		lab.Start()
+	}
+	r.recordState("joining with peers", newcomer, 0, "This key is not in the roster yet. The labs add it")
+}
+
+func recordWeightChange(r stateRecorder) {
+	r.StartAll()
+	r.WaitUntilAllSign()
+	for _, lab := range r.Labs[:4] {
+		lab.MustPublish(1)
+	}
+	r.WaitForRound(1)
+	r.proposeChange(r.Labs[:3], genesis.Amendment{SetMember: []genesis.MemberEdit{{Participant: 4, Resources: genesis.Resources{Weight: new(0)}}}})
+	time.Sleep(time.Second)
+	r.RunRound(2)
+	r.recordState("missing before weight 0", r.Labs[0], 1, "", "#outcomes", "4 accepted1 missing")
+	r.recordState("undecided with weight 0", r.Labs[0], 3, "", "#outcomes", "1 only voting4 undecided")
+	r.WaitForRound(3)
+	r.recordState("weight 0", r.Labs[0], 3, "", "#outcomes", "1 only voting4 missing")
+}
+
+func recordEarlyClose(r stateRecorder) {
+	r.StartAll()
+	r.RunRound(1)
+	for _, lab := range r.Labs {
+		lab.MustPublish(2)
+	}
+	for r.Labs[0].GetStatus().Phase == node.PhaseOpen {
+		time.Sleep(time.Millisecond)
+	}
+	status := r.recordState("early close", r.Labs[0], 0, "", "#summary", "Deadline–", "#timeline", "close at").Status
+	if status.Phase != string(node.PhaseDeciding) && status.Phase != string(node.PhaseAggregating) {
+		r.T.Errorf("the phase is %s, expected that of a closed round", status.Phase)
+	}
+}
+
+func recordEnd(r stateRecorder) {
+	r.StartAll()
+	r.RunRound(1)
+	r.proposeChange(r.Labs[:3], genesis.Amendment{Settings: map[string]any{"state": "ended"}})
+	time.Sleep(time.Second)
+	r.RunRound(2)
+	r.recordState("end", r.Labs[0], 3, "", "#summary", "Last round2PhaseendedAccepted", "title", "Ended after round 2", "#lab-rows", "no decisions of round 3")
+	waitForDocument(r.T, r.Labs[0], "/v1/rounds/3/origins/0/explanation", CodeNotFound)
 }
 
 func recordConflict(r stateRecorder) {
@@ -248,6 +302,10 @@ func TestPageShowsEveryAlertOfRealNodes(t *testing.T) {
 		{"outage", recordOutage, 4, genesis.ProtocolVersion},
 		{"restart", recordRestart, 4, genesis.ProtocolVersion},
 		{"membership", recordMembershipChanges, 7, genesis.ProtocolVersion},
+		{"joining without peers", recordJoiningWithoutPeers, 4, genesis.ProtocolVersion},
+		{"weight change", recordWeightChange, 5, genesis.ProtocolVersion},
+		{"early close", recordEarlyClose, 4, genesis.ProtocolVersion},
+		{"end", recordEnd, 4, genesis.ProtocolVersion},
 		{"conflict", recordConflict, 4, genesis.ProtocolVersion},
 		{"upload problem", recordUploadProblem, 5, genesis.ProtocolVersion},
 		{"upgrade", recordUpgrade, 5, 2},
@@ -261,7 +319,7 @@ func TestPageShowsEveryAlertOfRealNodes(t *testing.T) {
 	b := browser{startChromium(t), t}
 	b.setViewport(1400, 900)
 	for _, state := range states {
-		checkPageState(b, state)
+		t.Run("page of "+state.name, func(t *testing.T) { checkPageState(browser{b.driver, t}, state) })
 	}
 }
 
@@ -275,7 +333,7 @@ func checkPageState(b browser, state pageState) {
 	b.navigate(FormatPageURL(server.URL, testToken))
 	b.waitUntil(`$("#summary dd") && !$("main.stale")`)
 	if state.explanation != "" {
-		b.clickElement("#own-updates button")
+		b.clickElement(fmt.Sprintf("#own-updates [data-round='%d']", state.round))
 	}
 	for selector, text := range state.expectedTexts {
 		b.waitForText(selector, text)

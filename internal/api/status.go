@@ -71,6 +71,9 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 	status.Version, status.ProtocolVersion, status.OtherVersions = s.Version, genesis.ProtocolVersion, s.node.ListOtherVersions()
 	status.TotalWeight, status.Proposals = config.TotalWeight(), s.countProposals(status)
 	status.peerConfig = s.node.GetPeerConfig()
+	if status.Membership == node.Joining {
+		status.WaitingFor = listUnreachableFullNodes(status)
+	}
 	if status.Membership != node.Member {
 		status.Phase, status.StallReason = string(status.Membership), membershipReasons[status.Membership]
 		status.Alerts = listAlerts(status, config)
@@ -80,15 +83,23 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 	if status.Phase == string(node.PhaseStalled) && s.pools.explanations.waitForRate(ctx) == nil {
 		status.WaitingFor, _ = s.node.ListAwaitedNodes(ctx)
 	}
-	if status.StallReason != "" && status.WaitingFor == nil {
-		for _, failure := range status.DialErrors {
-			if status.peerConfig.IsFull(failure.Participant) {
-				status.WaitingFor = append(status.WaitingFor, failure.Participant)
-			}
-		}
+	// A node that does not sign lacks its own event too.
+	status.WaitingFor = slices.DeleteFunc(status.WaitingFor, func(id genesis.Participant) bool { return id == *status.Participant })
+	if status.StallReason != "" && len(status.WaitingFor) == 0 {
+		status.WaitingFor = listUnreachableFullNodes(status)
 	}
 	status.Alerts = listAlerts(status, config)
 	return status
+}
+
+// listUnreachableFullNodes omits those that refuse the key of a joining node, which is normal until the vote.
+func listUnreachableFullNodes(status Status) (participants []genesis.Participant) {
+	for _, failure := range status.DialErrors {
+		if status.peerConfig.IsFull(failure.Participant) && (status.Membership != node.Joining || !isKeyRefusal(failure)) {
+			participants = append(participants, failure.Participant)
+		}
+	}
+	return participants
 }
 
 var membershipReasons = map[node.Membership]string{

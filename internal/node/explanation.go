@@ -43,7 +43,7 @@ func (n *Node) storeExplanations(round uint64, finished *consensus.Round) {
 // stands in the open one. It returns ErrNotFound for a later round or an unknown participant.
 func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Participant) (explain.Report, error) {
 	input := explain.Input{Config: n.GetConfig(), Round: round, Participant: participant, Source: n.GetStatus().Participant}
-	isOpen := round == n.GetDecidedRound()+1
+	isOpen := round == n.GetDecidedRound()+1 && input.Config.Settings.State != genesis.Ended
 	decided, err := n.GetRound(round)
 	if err == nil {
 		input.Config = decided.Config

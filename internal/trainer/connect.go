@@ -17,6 +17,8 @@ var (
 	ErrRunEnded = errors.New("the run has ended")
 	// ErrRemoved reports that the node's key is no longer in the roster.
 	ErrRemoved = errors.New("a vote has removed the node's key from the roster")
+	// ErrVotingOnly reports that the lab's weight is 0.
+	ErrVotingOnly = errors.New("the lab has weight 0, so it only votes and cannot train")
 )
 
 // checkRunning returns an error if no further round opens for the lab.
@@ -28,13 +30,15 @@ func checkRunning(status api.Status) error {
 		return ErrRemoved
 	case status.KeyRefused:
 		return fmt.Errorf("the full nodes refuse the connection: %w, or replaced it", ErrRemoved)
+	case status.Current && status.Membership == node.Member && status.Weight == 0:
+		return ErrVotingOnly
 	}
 	return nil
 }
 
 // WaitForNode blocks until the node has a round open, and returns its participant number and the
 // run's recipe document. Before that the node may not be running, or not be in the roster yet.
-// It returns ErrRunEnded or ErrRemoved if no round will open.
+// It returns ErrRunEnded, ErrRemoved or ErrVotingOnly if no round will open for the lab.
 func WaitForNode(ctx context.Context, client *api.Client, logger *slog.Logger) (genesis.Participant, []byte, error) {
 	for attempt := 0; ; attempt++ {
 		status, err := client.GetStatus(ctx)

@@ -58,6 +58,7 @@ func TestTrainerStopsInEveryEndState(t *testing.T) {
 		{api.Status{Round: 2, Phase: "ended"}, nil, ErrRunEnded},
 		{api.Status{Round: 2, Phase: "removed", Membership: node.Removed}, ErrRemoved, ErrRemoved},
 		{api.Status{Round: 2, Phase: "stalled", KeyRefused: true}, ErrRemoved, ErrRemoved},
+		{api.Status{Round: 2, Phase: "open", Current: true, Membership: node.Member, Weight: 0}, ErrVotingOnly, ErrVotingOnly},
 	} {
 		scripted := &scriptedNode{statuses: []api.Status{paused, stale, test.status, test.status}}
 		ctx, client := scripted.start(t, DefaultRecipe())

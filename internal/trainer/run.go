@@ -127,7 +127,7 @@ func isPermanent(err error) bool {
 		status := apiError.HTTPStatus
 		return status == http.StatusBadRequest || status == http.StatusUnauthorized || status == http.StatusForbidden || status == http.StatusRequestEntityTooLarge
 	}
-	return errors.Is(err, model.ErrInvalidSafetensors) || errors.Is(err, ErrRunEnded) || errors.Is(err, ErrRemoved)
+	return errors.Is(err, model.ErrInvalidSafetensors) || errors.Is(err, ErrRunEnded) || errors.Is(err, ErrRemoved) || errors.Is(err, ErrVotingOnly)
 }
 
 // trainRound returns nil if there is nothing more to do in round.

@@ -131,7 +131,9 @@ export function renderTimeline({ timelines, status, round: selectedRound }) {
   }
   rows.forEach(({ round, steps, phases }, index) => {
     const y = 2 + 19 * index;
-    const details = Object.entries(steps).sort((a, b) => a[1] - b[1]).map(([step, seconds]) => `${step} at ${formatSeconds(seconds)}`);
+    // The step "deadline" also marks an early close.
+    const details = Object.entries(steps).sort((a, b) => a[1] - b[1])
+      .map(([step, seconds]) => `${step === "deadline" ? "close" : step} at ${formatSeconds(seconds)}`);
     const identity = { role: "button", "data-item": round, "data-round": round };
     const row = createSvg("g", { ...identity, class: round === selectedRound ? "selected" : "" },
       createSvg("title", {}, [`Round ${round}`, ...details].join("\n")),

@@ -5,7 +5,7 @@ import { createElement, createLegend, createName, createSwatch, getElement, getN
 // In the order of the table.
 const OUTCOMES = {
   equivocation: { label: "equivocation", reason: "Signed two conflicting messages" },
-  rejected: { label: "rejected", reason: "A stripe had too few endorsements" },
+  rejected: { label: "rejected", reason: "Too few approvals or endorsements" },
   banned: { label: "banned", reason: "Equivocated in an earlier round" },
   missing: { label: "missing", reason: "No update arrived in time" },
   pending: { label: "undecided", reason: "No header seen" },
@@ -23,19 +23,21 @@ function describeContribution({ weight, steps, clip_factor: clipFactor }) {
 }
 
 export function listLabs(overview) {
+  const votingOnly = new Set(overview.voting_only);
   if (overview.decisions) {
     const describeReason = (reason) => (reason === "missing" && overview.is_paused ? "The run was paused" : OUTCOMES[reason].reason);
     const contributions = new Map(overview.contributions?.map((entry) => [entry.participant, describeContribution(entry)]));
     return overview.decisions.map(({ participant, reason, payload_hash: hash }) => {
-      const outcome = reason === "missing" && overview.members[participant].weight === 0 ? "voter" : reason ?? "accept";
+      const outcome = reason === "missing" && votingOnly.has(participant) ? "voter" : reason ?? "accept";
       return { participant, outcome, reason: reason ? describeReason(outcome) : contributions.get(participant) ?? `Payload ${hash.slice(0, 16)}` };
     });
   }
-  if (overview.round !== overview.status.round) return [];
+  if (overview.round !== overview.status.round || overview.status.phase === "ended") return [];
   const publishers = new Set(overview.graph?.publishers ?? (overview.status.published ? [overview.status.participant] : []));
   const otherOutcome = overview.status.full ? "pending" : "unknown";
   return overview.members.flatMap(({ removed }, participant) => {
-    const outcome = publishers.has(participant) ? "received" : otherOutcome;
+    const silentOutcome = votingOnly.has(participant) ? "voter" : otherOutcome;
+    const outcome = publishers.has(participant) ? "received" : silentOutcome;
     return removed ? [] : [{ participant, outcome, reason: OUTCOMES[outcome].reason }];
   });
 }

@@ -5,11 +5,15 @@ import { createElement, createName, getElement, getName, replaceContent } from "
 import { renderGraph } from "./graph.js";
 import { handleListKey } from "./keyboard.js";
 import { renderLabs } from "./labs.js";
-import { fetchFromNode, getExplanation } from "./node.js";
-import { downloadEvidence, renderEvidence, renderNeighbors } from "./peers.js";
-import { renderAlerts, renderSummary } from "./summary.js";
+import { ExplanationLoader, fetchFromNode } from "./node.js";
+import { clearDownloadError, downloadEvidence, renderEvidence, renderNeighbors } from "./peers.js";
+import { formatTitle, renderAlerts, renderSummary } from "./summary.js";
 
 const POLL_INTERVAL_MS = 2000;
+// A hidden tab shows only its title.
+const HIDDEN_POLL_INTERVAL_MS = 10000;
+// The page is marked as stale when a poll has had no answer for this long. An overloaded node answers after 2 s.
+const STALE_TIMEOUT_MS = 3000;
 // Rates are averages over this many polls.
 const RATE_SAMPLES = 6;
 // The table gives the signed reasons of this many rejected labs without a click.
@@ -17,12 +21,15 @@ const MAX_REFUSAL_REQUESTS = 20;
 
 const main = document.querySelector("main");
 const roundField = getElement("round");
+const refusalLoader = new ExplanationLoader(2, renderDecisions);
+const selectionLoader = new ExplanationLoader(1, renderDecisions);
 let samples = []; // the latest overviews with their arrival times, oldest first
 let selectedRound = null; // null follows the last decided round
 let selectedLab = null;
 let isEditingRound = false;
 let pollTimer;
-let pollNumber = 0;
+let staleTimer = null;
+let pollController;
 
 function renderRoundControls({ round }) {
   getElement("decisions-title").textContent = `Decisions of round ${round}`;
@@ -35,10 +42,24 @@ function renderRoundControls({ round }) {
 // listRefusals maps each rejected lab to the most common reason that full nodes signed.
 function listRefusals({ round, decisions }) {
   const rejected = decisions?.filter(({ reason }) => reason === "rejected").slice(0, MAX_REFUSAL_REQUESTS) ?? [];
-  return new Map(rejected.flatMap(({ participant }) => {
-    const refusal = getExplanation(round, participant, renderDecisions)?.refusals?.[0];
+  const reports = refusalLoader.getReports(round, rejected.map(({ participant }) => participant));
+  return new Map(rejected.flatMap(({ participant }, index) => {
+    const refusal = reports[index]?.refusals?.[0];
     return refusal ? [[participant, `${refusal.refusers.length} refused: ${refusal.detail}`]] : [];
   }));
+}
+
+// renderExplanation explains only the round of overview, which the section's title names.
+function renderExplanation(overview) {
+  const { round, status, effect, evidence } = overview;
+  const isRoundLoaded = (selectedRound ?? round) === round;
+  // A later round can undo or restore this one or end its ban, and evidence can arrive after the decision.
+  const version = JSON.stringify([status.decided_round, status.finalized_round, effect, evidence]);
+  const [report] = selectionLoader.getReports(round, isRoundLoaded && selectedLab !== null ? [selectedLab] : [], version);
+  getElement("explanation").hidden = selectedLab === null;
+  if (selectedLab === null) return;
+  const heading = createElement("strong", {}, `#${selectedLab} `, createName(getName(overview, selectedLab)));
+  replaceContent(getElement("explanation"), [heading, `\n${report?.summary ?? `Loading round ${selectedRound ?? round}…`}`]);
 }
 
 function renderDecisions() {
@@ -46,11 +67,7 @@ function renderDecisions() {
   if (!overview) return;
   renderRoundControls(overview);
   renderLabs(overview, selectedLab, listRefusals(overview));
-  getElement("explanation").hidden = selectedLab === null;
-  if (selectedLab === null) return;
-  const report = getExplanation(selectedRound ?? overview.round, selectedLab, renderDecisions);
-  const heading = createElement("strong", {}, `#${selectedLab} `, createName(getName(overview, selectedLab)));
-  replaceContent(getElement("explanation"), [heading, `\n${report?.summary ?? "Loading…"}`]);
+  renderExplanation(overview);
 }
 
 function renderPage() {
@@ -61,36 +78,60 @@ function renderPage() {
   renderDecisions();
 }
 
+function stopStaleTimer() {
+  clearTimeout(staleTimer);
+  staleTimer = null;
+}
+
 function showLogin(alerts) {
+  stopStaleTimer();
   sessionStorage.removeItem("token");
   samples = [];
   main.hidden = true;
   getElement("login").hidden = false;
   getElement("token").focus();
+  document.title = "Log in · Jinhollow";
   renderAlerts(alerts);
+}
+
+function showStale(reason) {
+  main.classList.add("stale");
+  document.title = "(!) No answer · Jinhollow";
+  renderAlerts([`The node does not answer: ${reason}. Retrying.`]);
+}
+
+function showOverview(overview) {
+  for (const key of ["timelines", "neighbors", "evidence", "voting_only"]) overview[key] ??= [];
+  samples = [...samples.slice(1 - RATE_SAMPLES), { ...overview, time: performance.now() }];
+  getElement("login").hidden = true;
+  main.hidden = false;
+  if (main.classList.contains("stale")) clearDownloadError();
+  main.classList.remove("stale");
+  document.title = formatTitle(overview.status);
+  renderAlerts(overview.status.alerts);
+  renderPage();
 }
 
 async function pollNode() {
   clearTimeout(pollTimer);
-  const number = ++pollNumber;
-  if (!sessionStorage.getItem("token")) return showLogin([]);
+  pollController?.abort();
+  const controller = (pollController = new AbortController());
+  const token = sessionStorage.getItem("token");
+  if (token === null) return showLogin([]);
+  if (!/^[ -~]+$/.test(token)) return showLogin(["The token is empty or has a character that is not printable ASCII."]);
+  // A poll that replaces an unanswered one does not restart the timer.
+  staleTimer ??= setTimeout(showStale, STALE_TIMEOUT_MS, `no response within ${STALE_TIMEOUT_MS / 1000} s`);
   try {
-    const overview = await (await fetchFromNode(`page/overview?round=${selectedRound ?? ""}`)).json();
-    if (number !== pollNumber) return; // A later poll has started.
-    for (const key of ["timelines", "neighbors", "evidence"]) overview[key] ??= [];
-    samples = [...samples.slice(1 - RATE_SAMPLES), { ...overview, time: performance.now() }];
-    getElement("login").hidden = true;
-    main.hidden = false;
-    main.classList.remove("stale");
-    renderAlerts(overview.status.alerts);
-    renderPage();
+    const overview = await (await fetchFromNode(`page/overview?round=${selectedRound ?? ""}`, controller)).json();
+    if (controller.signal.aborted) return; // A later poll has started.
+    showOverview(overview);
   } catch (error) {
-    if (number !== pollNumber) return;
+    if (controller.signal.aborted) return;
     if (error.status === 401) return showLogin(["The node refused the token."]);
-    main.classList.add("stale");
-    renderAlerts([`The node does not answer: ${error.message}. Retrying.`]);
+    showStale(error.message);
   }
-  if (!document.hidden) pollTimer = setTimeout(pollNode, POLL_INTERVAL_MS);
+  stopStaleTimer();
+  pollTimer = setTimeout(pollNode, document.hidden ? HIDDEN_POLL_INTERVAL_MS : POLL_INTERVAL_MS);
 }
 
 // The fragment is removed at once, so that the token is neither bookmarked nor visible in the address bar.

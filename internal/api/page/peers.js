@@ -3,6 +3,10 @@
 import { createElement, createName, formatQuantity, getElement, getName, replaceRows } from "./dom.js";
 import { fetchFromNode } from "./node.js";
 
+const DOWNLOAD_ERROR_DURATION_MS = 10000;
+
+let downloadErrorTimer;
+
 // Rates are averages since the overview oldest.
 export function renderNeighbors(overview, oldest) {
   const seconds = (overview.time - oldest.time) / 1000;
@@ -41,13 +45,20 @@ export function renderEvidence(overview) {
   getElement("download").hidden = rows.length === 0;
 }
 
-export async function downloadEvidence() {
+export function clearDownloadError() {
+  clearTimeout(downloadErrorTimer);
   getElement("download-error").textContent = "";
+}
+
+export async function downloadEvidence() {
+  clearDownloadError();
   try {
     const href = URL.createObjectURL(await (await fetchFromNode("v1/evidence")).blob());
     createElement("a", { href, download: "evidence.json" }).click();
     URL.revokeObjectURL(href);
   } catch (error) {
+    clearDownloadError();
+    downloadErrorTimer = setTimeout(clearDownloadError, DOWNLOAD_ERROR_DURATION_MS);
     getElement("download-error").textContent = `The download failed: ${error.message}`;
     getElement("download-error").scrollIntoView({ block: "nearest" });
   }

@@ -8,9 +8,28 @@ export function renderAlerts(messages) {
   replaceContent(getElement("alerts"), messages.map((message) => createElement("p", {}, message)));
 }
 
+// A round that is no longer open has no deadline: it closes early when every lab has published.
 function describeDeadline({ phase, seconds_to_deadline: seconds }) {
-  if (phase === "open" && seconds > 0) return `in ${Math.ceil(seconds)} s`;
-  return ["open", "deciding", "aggregating", "stalled"].includes(phase) ? "passed" : "–";
+  if (phase !== "open") return "–";
+  return seconds > 0 ? `in ${Math.ceil(seconds)} s` : "passed";
+}
+
+const describePhase = ({ phase }) => phase.replaceAll("_", " ");
+
+// After the end of the run, status.round is a round that never opens.
+function describeProgress(status) {
+  if (status.phase === "ended") return { "Last round": status.finalized_round, Phase: describePhase(status) };
+  return {
+    Round: status.current ? status.round : `${status.round} or later`,
+    Phase: describePhase(status),
+    Deadline: describeDeadline(status),
+    "Update of this round": status.banned_through_round ? "banned" : `${status.published ? "" : "not "}published`,
+  };
+}
+
+export function formatTitle(status) {
+  const state = { joining: "joining", ended: `Ended after round ${status.finalized_round}` }[status.phase];
+  return `${status.alerts.length > 0 ? "(!) " : ""}${state ?? `Round ${status.round}, ${describePhase(status)}`} · Jinhollow`;
 }
 
 function describeIdentity(overview) {
@@ -42,10 +61,7 @@ export function renderSummary(overview) {
   const measure = getSyncMeasure(status);
   const syncSeconds = overview.history.findLast((entry) => entry[measure.key] != null)?.[measure.key];
   const values = {
-    Round: status.current ? status.round : `${status.round} or later`,
-    Phase: status.phase.replaceAll("_", " "),
-    Deadline: describeDeadline(status),
-    "Update of this round": status.banned_through_round ? "banned" : `${status.published ? "" : "not "}published`,
+    ...describeProgress(status),
     [`Accepted in round ${overview.round}`]: overview.decisions ? `${acceptedCount} of ${listLabs(overview).length}` : "–",
     [measure.title]: syncSeconds == null ? "–" : formatSeconds(syncSeconds),
     [`Model after round ${status.finalized_round}`]: status.model_hash.slice(0, 12),
@@ -62,6 +78,5 @@ export function renderSummary(overview) {
     createName(overview.network_name), " · ", ...describeIdentity(overview), ` · network ${status.network_id.slice(0, 12)}`,
     ` · ${status.version ? `version ${status.version}, ` : ""}protocol ${status.protocol_version}`,
   ]);
-  document.title = `${status.alerts.length > 0 ? "(!) " : ""}${isJoining ? "" : `Round ${status.round}, `}${values.Phase} · Jinhollow`;
   renderOwnUpdates(status);
 }

@@ -67,10 +67,10 @@ func (w *worker) runTrainer(ctx context.Context, apiURL string) error {
 	if options.Middleware, err = w.buildAttacks(); err != nil {
 		return err
 	}
-	if err := trainer.Run(ctx, client, options); !errors.Is(err, trainer.ErrRemoved) {
+	if err := trainer.Run(ctx, client, options); !errors.Is(err, trainer.ErrRemoved) && !errors.Is(err, trainer.ErrVotingOnly) {
 		return err
 	}
-	return nil // The node of a removed lab keeps running.
+	return nil // The node of a removed or voting-only lab keeps running.
 }
 
 // buildAttacks returns the lab's attacks on its update, or nil if it has none.
