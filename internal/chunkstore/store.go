@@ -213,16 +213,31 @@ func (r *Round) ListStored() map[update.ID]update.ChunkSet {
 	return stored
 }
 
-// StorePayload makes an own payload durable.
+// StorePayload makes an own payload durable. It writes only the chunks that are absent or damaged.
 func (r *Round) StorePayload(sealed *update.Payload) error {
 	return r.runIfOpen(func() error {
-		for frames := range slices.Chunk(sealed.Frames, r.file.getBatchSize()) {
+		missingFrames := slices.DeleteFunc(slices.Clone(sealed.Frames), r.isIntact)
+		for frames := range slices.Chunk(missingFrames, r.file.getBatchSize()) {
 			if err := r.storeFrames(frames, slices.Repeat([]signing.Hash{sealed.Reveal.GetChunkRoot()}, len(frames))); err != nil {
 				return err
 			}
 		}
 		return r.reportFailure(r.syncWrites(r.file.writeCount.Load()))
 	})
+}
+
+// isIntact reports whether frame is stored and passes its checksums.
+func (r *Round) isIntact(frame update.Frame) bool {
+	id := frame.GetID()
+	r.mutex.Lock()
+	chunk := r.getPayload(id.ID).chunks[id.Index]
+	r.mutex.Unlock()
+	if chunk == nil {
+		return false
+	}
+	buffer := getScratch(len(frame))
+	defer scratchPool.Put(buffer)
+	return r.readBlocks(*buffer, chunk, 0) == nil
 }
 
 // FindKey returns the reveal of an own payload, if any of its chunks is stored.
