@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 func init() {
@@ -28,6 +29,8 @@ type verifyOutput struct {
 	Documents []certificate.Result `json:"documents,omitempty"`
 	// CheckpointRounds are the rounds whose certified model is the checkpoint.
 	CheckpointRounds []uint64 `json:"checkpoint_rounds,omitempty"`
+	// InitialHash is the initial_hash of a run that the checkpoint founds.
+	InitialHash signing.Hash `json:"initial_hash,omitzero"`
 }
 
 func (c *verifyCommand) Run() error {
@@ -44,8 +47,9 @@ func (c *verifyCommand) Run() error {
 		return inputErrorf("%s: %w", c.Document.Name(), err)
 	}
 	var checkpointRounds []uint64
+	var initialHash signing.Hash
 	if err == nil && c.Checkpoint != nil {
-		checkpointRounds, err = matchCheckpoint(config, results, c.Checkpoint)
+		checkpointRounds, initialHash, err = matchCheckpoint(config, results, c.Checkpoint)
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("invalid: %w", err), c.printResult(verifyOutput{Error: err.Error()}, ""))
@@ -68,5 +72,8 @@ func (c *verifyCommand) Run() error {
 	for _, round := range checkpointRounds {
 		fmt.Fprintf(&text, "valid checkpoint: the certified model of round %d\n", round)
 	}
-	return c.printResult(verifyOutput{Valid: true, Documents: results, CheckpointRounds: checkpointRounds}, text.String())
+	if c.Checkpoint != nil {
+		fmt.Fprintf(&text, "a run that it founds has initial_hash %s\n", initialHash)
+	}
+	return c.printResult(verifyOutput{Valid: true, Documents: results, CheckpointRounds: checkpointRounds, InitialHash: initialHash}, text.String())
 }

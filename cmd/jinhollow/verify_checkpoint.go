@@ -10,20 +10,22 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
-// matchCheckpoint returns the rounds, among the verified documents of results, whose certified model is the checkpoint in file.
-func matchCheckpoint(config *genesis.Config, results []certificate.Result, file *os.File) ([]uint64, error) {
+// matchCheckpoint returns the rounds, among the verified documents of results, whose certified model is the checkpoint in file,
+// and the initial_hash of a run that the checkpoint founds. That differs from the certified hash for a model of protocol version 1.
+func matchCheckpoint(config *genesis.Config, results []certificate.Result, file *os.File) ([]uint64, signing.Hash, error) {
 	tensors, state, err := model.ReadCheckpointFile(bufio.NewReader(file), genesis.ProtocolVersion)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", file.Name(), err)
+		return nil, signing.Hash{}, fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	// The model hash covers the values, and the genesis file their names and shapes.
 	isSameTensor := func(a, b genesis.Tensor) bool {
 		return a.Name == b.Name && a.Kind == b.Kind && slices.Equal(a.Shape, b.Shape)
 	}
 	if !slices.EqualFunc(tensors, config.Model.Tensors, isSameTensor) {
-		return nil, fmt.Errorf("%s describes other tensors than the genesis file", file.Name())
+		return nil, signing.Hash{}, fmt.Errorf("%s describes other tensors than the genesis file", file.Name())
 	}
 	var rounds []uint64
 	mismatch := errors.New("a checkpoint needs a round document with a model certificate")
@@ -37,7 +39,7 @@ func matchCheckpoint(config *genesis.Config, results []certificate.Result, file 
 		mismatch = fmt.Errorf("%s has model hash %s, but round %d certifies %s", file.Name(), state.GetHash(), result.Round, *result.ModelHash)
 	}
 	if len(rounds) == 0 {
-		return nil, mismatch
+		return nil, signing.Hash{}, mismatch
 	}
-	return rounds, nil
+	return rounds, state.ComputeInitialHash(), nil
 }

@@ -72,6 +72,12 @@ func ReadInitialState(reader io.Reader, version int, tensors []genesis.Tensor) (
 	return tensors, state, err
 }
 
+// ComputeInitialHash returns the initial_hash of a run that s founds under genesis.ProtocolVersion. It migrates s.
+func (s *State) ComputeInitialHash() signing.Hash {
+	s.migrate()
+	return s.GetHash()
+}
+
 // ReadCheckpointFile reads what WriteCheckpointFile wrote, under a protocol version up to version.
 func ReadCheckpointFile(reader io.Reader, version int) ([]genesis.Tensor, *State, error) {
 	var prefix [checkpointFilePrefix]byte
