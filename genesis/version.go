@@ -12,7 +12,8 @@ const ProtocolVersion = 3
 type Rule int
 
 // These are all differences between the protocol versions. A node trains only under ProtocolVersion. It keeps the code
-// for earlier versions to read stored rounds, and to finalize the empty rounds in which a network votes for its upgrade.
+// for earlier versions to read stored rounds, to finish the round that the upgrade interrupts, and to finalize the empty
+// rounds in which a network votes for its upgrade.
 const (
 	// RuleStrictText refuses ambiguous TOML, names and addresses, and adds unban and rollback.
 	RuleStrictText Rule = 2
@@ -26,6 +27,8 @@ const (
 	RuleStripeResults Rule = 2
 	// RuleClippedMean replaces the aggregate, the outer step and the checkpoint. Its first step migrates the model's state.
 	RuleClippedMean Rule = 2
+	// RuleApprovals makes an accept need the approvals of a majority, besides the endorsements.
+	RuleApprovals Rule = 2
 
 	// RuleWeights adds weight and capacity_mbit to the roster, scaled_step, and the contributions that end a result.
 	// It refuses the settings that have had no effect since version 2.
@@ -36,6 +39,8 @@ const (
 	RuleCapacities Rule = 3
 	// RuleLateIsMissing makes a vote count an unaccepted header as missing if at most f deadline events have it.
 	RuleLateIsMissing Rule = 3
+	// RulePiecePenalty clips an oversized piece to below its bound, and keeps large pieces from raising the gain.
+	RulePiecePenalty Rule = 3
 )
 
 // AppliesTo reports whether protocolVersion has r.

@@ -168,7 +168,11 @@ func (j *stripeJob) readTrailers() error {
 		minBound = typicalNorm + typicalNormMargin
 	}
 	j.kernelInput = newKernelInput(j.Layout.Width, j.weights, j.getReferenceRank(), minBound)
-	j.pieceClip = newPieceClip(pieceNorms, j.weights, j.getReferenceRank())
+	if genesis.RulePiecePenalty.AppliesTo(j.ProtocolVersion) {
+		j.pieceClip = newPieceClip(pieceNorms, j.weights, j.getReferenceRank())
+	} else {
+		j.pieceClip = newVersion2PieceClip(pieceNorms, j.weights, j.getReferenceRank())
+	}
 	return nil
 }
 

@@ -194,7 +194,7 @@ func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
 	tensors := []genesis.Tensor{
 		{Shape: []int{100}, Kind: genesis.Averaged}, {Shape: []int{9}, Kind: genesis.Frozen}, {Shape: []int{300_001}},
 	}
-	layout, step := codec.NewLayout(tensors, 3), Step{ProtocolVersion: 2, Rate: 0.7, Momentum: 0.9, Roster: newEqualRoster(7)}
+	layout, step := codec.NewLayout(tensors, 3), Step{ProtocolVersion: 3, Rate: 0.7, Momentum: 0.9, Roster: newEqualRoster(7)}
 	for _, threadCount := range []int{1, 2, 7} {
 		runtime.GOMAXPROCS(threadCount)
 		random := rand.New(rand.NewPCG(1, 2))
@@ -205,10 +205,10 @@ func TestHashIsIndependentOfOrderThreadsAndArchitecture(t *testing.T) {
 			for index := range 6 {
 				updates = append(updates, must(layout.Encode(generateValues(random, layout.GetParameterCount(), float32(index)/1024))))
 			}
-			expected.Apply(newReferenceRound(newEqualRules(layout, 2, 7), step, updates))
+			expected.Apply(newReferenceRound(newEqualRules(layout, 3, 7), step, updates))
 			shuffler := rand.New(rand.NewPCG(uint64(threadCount), 0))
 			shuffler.Shuffle(len(updates), func(i, j int) { updates[i], updates[j] = updates[j], updates[i] })
-			if err := state.Apply(aggregateUpdates(newEqualRules(layout, 2, 7), updates), step); err != nil {
+			if err := state.Apply(aggregateUpdates(newEqualRules(layout, 3, 7), updates), step); err != nil {
 				t.Fatal(err)
 			}
 		}

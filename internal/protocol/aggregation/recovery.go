@@ -44,13 +44,18 @@ func (m *Machine) Skip(now time.Duration, number uint64) error {
 	if err != nil || r.isSkipped || r.hasSignedSkip() {
 		return err
 	}
+	m.requestSkip()
+	return nil
+}
+
+func (m *Machine) requestSkip() {
+	r := m.round
 	notice := gossip.Note{Creator: r.self, Body: []byte{skipNoticeTag, byte(len(r.ownStatements))}}
 	if !r.skipRequesters.Has(int(r.self)) || r.skipNotices[r.self] < len(r.ownStatements) {
 		r.addSkipNotice(notice)
 		m.ready.Notes = append(m.ready.Notes, Note{Kind: gossip.NoteAttestation, Body: notice.Body})
 	}
 	r.maySignAgain = false
-	return nil
 }
 
 // advanceSkip makes the base model the node's model of the round, after its own final notice or a quorum's requests.

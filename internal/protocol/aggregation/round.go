@@ -197,6 +197,11 @@ func (m *Machine) advanceResults() {
 		m.setDemand(0)
 		return
 	}
+	if !r.config.Settings.Has(genesis.RuleClippedMean) && len(r.table.Accepted()) > 0 {
+		m.setDemand(0)
+		m.advanceVersion1Round()
+		return
+	}
 	if r.computing == 0 {
 		m.attestResults()
 	}

@@ -12,15 +12,15 @@ import (
 // GetApprovalThreshold returns the number of approvals that an accept needs: more than half of the creators.
 func GetApprovalThreshold(creatorCount int) int { return creatorCount/2 + 1 }
 
-// findAcceptable returns the slots of candidates for which frontier sees enough approvals, and enough
+// findAcceptable returns the slots of candidates for which frontier sees threshold approvals, and enough
 // endorsements of every stripe.
-func findAcceptable(counter *EndorsementCounter, frontier dag.Frontier, candidates lattice.Bits) lattice.Bits {
+func findAcceptable(counter *EndorsementCounter, frontier dag.Frontier, candidates lattice.Bits, threshold int) lattice.Bits {
 	acceptable := candidates.Clone()
 	if acceptable.IsEmpty() {
 		return acceptable
 	}
 	// Most creators approve all candidates, and need no bit-sliced count.
-	threshold, approvals := GetApprovalThreshold(len(frontier)), make([]lattice.Counter, len(candidates))
+	approvals := make([]lattice.Counter, len(candidates))
 	for _, event := range frontier {
 		if approved := event.GetApproved(); approved != nil && candidates.IsSubset(approved) {
 			threshold--

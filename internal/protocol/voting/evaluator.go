@@ -102,9 +102,13 @@ func (e *Evaluator) computeCut(cut *dag.Event, frontier dag.Frontier) *lattice.V
 	unproven = unproven.Intersect(e.graph.GetEligible())
 	e.ownView.Reset()
 	e.ownView.Join(cut.View)
-	unaccepted := unproven.Without(findAcceptable(e.counter, frontier, unproven))
-	e.ownView.Reject(unaccepted)
 	// The WAL of an earlier version holds witnesses whose votes must not change.
+	approvalThreshold := 0
+	if e.graph.Config.Settings.Has(genesis.RuleApprovals) {
+		approvalThreshold = GetApprovalThreshold(len(frontier))
+	}
+	unaccepted := unproven.Without(findAcceptable(e.counter, frontier, unproven, approvalThreshold))
+	e.ownView.Reject(unaccepted)
 	if e.graph.Config.Settings.Has(genesis.RuleLateIsMissing) {
 		for slot := range findLate(frontier, unaccepted.Without(e.builder.AtLeast(lattice.Rejected)), e.graph.Config.FaultBound()).All() {
 			e.ownView.Set(slot, lattice.Value{Level: lattice.Missing})

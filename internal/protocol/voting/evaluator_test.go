@@ -75,7 +75,9 @@ func newRandomDAG(t *testing.T, seed uint64) *randomDAG {
 	d := &randomDAG{random: random, slots: []int{0, 1, 2, 3, labCount - 2, labCount - 1, labCount, labCount + 1}, byCreator: make([][]*dag.Event, creatorCount)}
 	d.network = testnetwork.New(labCount, creatorCount, func(file *genesis.File) {
 		file.Name, file.Settings.Stripes = fmt.Sprint(seed), 1+random.IntN(3)
-		if seed%5 == 0 {
+		if seed >= uint64(*dagCount) {
+			file.Settings.ProtocolVersion = 1
+		} else if seed%5 == 0 {
 			file.Settings.ProtocolVersion = 2
 		}
 	})
@@ -102,7 +104,7 @@ func (d *randomDAG) drawBody(draft dag.Draft, mayCut bool) dag.Body {
 	var body dag.Body
 	switch slot := d.slots[d.random.IntN(len(d.slots))]; {
 	case lattice.Slot(slot) == d.Space.GetSeedSlot():
-		if mayCut {
+		if mayCut && d.Config.Settings.Has(genesis.RuleSeed) {
 			body.Ticket = new(d.NewTicket(genesis.Participant(draft.Creator), d.network.Keys[draft.Creator]))
 		}
 	case mayCut && d.random.IntN(3) > 0:
@@ -194,7 +196,8 @@ func (d *randomDAG) replay(t *testing.T) *replica {
 
 func TestEvaluatorMatchesNaiveRulesInEveryArrivalOrder(t *testing.T) {
 	voteCount, decisionCounts := 0, map[lattice.Level]int{}
-	for seed := range uint64(*dagCount) {
+	// The seeds from dagCount on have protocol version 1.
+	for seed := range uint64(*dagCount + *dagCount/5) {
 		d := newRandomDAG(t, seed)
 		rules := naiveRules{config: d.Config, layout: d.counter.layout, round: 1}
 		for _, r := range []*replica{d.replica, d.replay(t), d.replay(t)} {

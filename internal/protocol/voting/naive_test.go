@@ -124,7 +124,7 @@ func (r naiveRules) getOwnView(cut *naiveEvent, slot lattice.Slot) naiveValue {
 			approvers[int(event.creator)] = true
 		}
 	}
-	if 2*len(approvers) <= len(r.config.FullNodes) {
+	if r.config.Settings.ProtocolVersion >= 2 && 2*len(approvers) <= len(r.config.FullNodes) {
 		return excluded
 	}
 	for stripeIndex := range r.layout.GetStripeCount() {
@@ -170,8 +170,11 @@ func (r naiveRules) joinCuts(witness *naiveEvent, slot lattice.Slot) naiveValue 
 
 func (r naiveRules) outranks(first, second *naiveEvent) bool {
 	getKey := func(witness *naiveEvent) string {
-		return signing.NewMessage("rank-v2", r.config.NetworkID).Hash(r.config.NetworkID).
-			Uint64(r.round).Uint32(uint32((witness.layer - 2) / 2)).Uint32(uint32(witness.creator)).Digest().String()
+		prefix := signing.NewMessage("rank-v2", r.config.NetworkID).Hash(r.config.NetworkID)
+		if r.config.Settings.ProtocolVersion == 1 {
+			prefix = signing.NewMessage("rank", r.config.NetworkID)
+		}
+		return prefix.Uint64(r.round).Uint32(uint32((witness.layer - 2) / 2)).Uint32(uint32(witness.creator)).Digest().String()
 	}
 	return getKey(first) < getKey(second)
 }
