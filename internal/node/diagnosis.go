@@ -16,8 +16,8 @@ import (
 // Membership is the relation of a node's key to the roster.
 type Membership string
 
-// A key is Removed or Replaced from the decision on that changes it, since peers may disconnect before the node has
-// that round's model.
+// The key of a light node is Removed or Replaced from the decision on that changes it. That of a full node stays a Member
+// until the model of that round is certified, which needs its signature.
 const (
 	Joining Membership = "joining"
 	Member  Membership = "member"
@@ -32,7 +32,7 @@ func (n *Node) GetMembership() (Membership, *genesis.Participant) {
 	for config := head.Config; ; config = head.GetConfig(config.FirstRound - 1) {
 		if participant, found := config.FindParticipant(key); found {
 			latest := head.Config
-			if head.Decision != nil {
+			if head.Decision != nil && !config.IsFull(participant) {
 				latest = head.GetRoundContext().Advance(*head.Decision).Config
 			}
 			if _, remains := latest.FindParticipant(key); remains {

@@ -27,6 +27,7 @@ func (l *loop) execute(ready *replica.Ready) {
 	}
 	if ready.PeerConfig != nil {
 		n.host.SetConfig(ready.PeerConfig)
+		n.host.SetHandover(ready.HandoverConfig)
 	}
 	n.sendOutput(&ready.Output)
 	if chunks := l.storage.chunks; chunks != nil {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -104,6 +105,17 @@ func (n *Node) receiveReply(call machine.Call, response []byte, err error) {
 	n.postTask(resource.Sender(call.Peer), len(response), func(l *loop) { l.replica.HandleReply(n.now(), call, reply, err) })
 }
 
+// fetchFromUnknownKey stores the valid certificates of the reply to call. The replica gets none of its other claims.
+func (n *Node) fetchFromUnknownKey(ctx context.Context, call machine.Call) {
+	response, err := n.host.CallAddress(ctx, call.Peer, call.Request)
+	if err == nil {
+		_, err = n.getReader().ReadReply(call, response)
+	}
+	if err != nil {
+		n.logger.Debug("no certificates from an unknown key", "peer", call.Peer, "error", truncateError(err))
+	}
+}
+
 func (n *Node) rejectInput(peer genesis.Participant, channel machine.Channel, cause error) {
 	cause = truncateError(cause)
 	n.logger.Warn("invalid message", "peer", peer, "channel", channel, "error", cause)
@@ -130,6 +142,9 @@ func (n *Node) sendOutput(output *machine.Output) {
 			ctx, cancel := context.WithTimeout(n.ctx, call.Timeout)
 			defer cancel()
 			response, err := n.host.Call(ctx, call.Peer, call.Channel, call.Request)
+			if call.AllowsUnknownKey && errors.Is(err, transport.ErrUnknownKey) {
+				n.fetchFromUnknownKey(ctx, call)
+			}
 			n.receiveReply(call, response, err)
 		})
 	}

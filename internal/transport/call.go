@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 )
@@ -41,21 +42,21 @@ func (h *Host) Call(ctx context.Context, id genesis.Participant, channel Channel
 		return nil, fmt.Errorf("%w: request of %d bytes", ErrTooLarge, len(request))
 	}
 	h.mutex.Lock()
-	p, err := h.findPeer(id)
+	callees, err := h.listCallees(id, channel)
 	h.mutex.Unlock()
 	if err != nil {
 		return nil, err
 	}
 	select {
-	case p.callSlots <- struct{}{}:
-		defer func() { <-p.callSlots }()
+	case callees[0].callSlots <- struct{}{}:
+		defer func() { <-callees[0].callSlots }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 	for {
 		c, err := h.getBulkConnection(ctx, id)
 		if errors.Is(err, ErrNotNeighbor) {
-			c, err = h.getCallConnection(ctx, p)
+			c, err = h.connectToAny(ctx, callees)
 		}
 		if err != nil {
 			return nil, err
@@ -69,6 +70,21 @@ func (h *Host) Call(ctx context.Context, id genesis.Participant, channel Channel
 			return response, err
 		}
 	}
+}
+
+func (h *Host) connectToAny(ctx context.Context, callees []*peer) (c *connection, err error) {
+	for _, p := range callees {
+		if c, err = h.getCallConnection(ctx, p); err == nil {
+			return c, nil
+		}
+		h.mutex.Lock()
+		p.callFailureTime = time.Now()
+		h.mutex.Unlock()
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return nil, err
 }
 
 func (h *Host) getCallConnection(ctx context.Context, p *peer) (*connection, error) {
@@ -199,7 +215,10 @@ func (c *connection) dispatchCall(f frame) error {
 func (c *connection) serveCall(ctx context.Context, request frame) {
 	var body []byte
 	var err error
-	if handler := c.host.callHandlers[request.channel].Load(); handler != nil {
+	// A guest that this node has dialed may have no right to call.
+	if c.peer.isGuest && (c.calls.dialed || !request.channel.IsOpenToGuests()) {
+		err = fmt.Errorf("channel %v needs a key of the roster in force", request.channel)
+	} else if handler := c.host.callHandlers[request.channel].Load(); handler != nil {
 		body, err = (*handler)(ctx, c.peer.id, request.body)
 	} else {
 		err = fmt.Errorf("no call handler for channel %v", request.channel)

@@ -84,15 +84,14 @@ func (h *Host) authenticate(ctx context.Context, c *connection, expected *peer) 
 		}
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		id, ok := h.config.FindParticipant(signing.PublicKey(key))
-		if !ok {
-			return fmt.Errorf("key %x is not in the roster", []byte(key))
-		}
-		if expected != nil && id != expected.id {
-			return fmt.Errorf("key belongs to participant %d, expected %d", id, expected.id)
+		if expected != nil && (expected.key == signing.PublicKey(key) || expected.key == signing.PublicKey{}) {
+			c.peer = expected
+			return expected.ctx.Err()
 		}
 		var err error
-		c.peer, err = h.findPeer(id)
+		if c.peer, err = h.findCaller(signing.PublicKey(key)); err == nil && expected != nil {
+			return fmt.Errorf("key belongs to participant %d, expected %d with key %s", c.peer.id, expected.id, expected.key)
+		}
 		return err
 	}
 	if expected != nil {
@@ -241,6 +240,9 @@ func (h *Host) admitConnection(c *connection, remote purposeState) error {
 	p := c.peer
 	if !p.connectionBudget.Take(h.getUptime(), resource.Limit{Rate: MaxConnectionsPerSecond, Burst: 2 * MaxConnectionsPerSecond}, 1) {
 		return fmt.Errorf("participant %d exceeds %d connections per second", p.id, MaxConnectionsPerSecond)
+	}
+	if p.isGuest && c.kind != kindCall {
+		return fmt.Errorf("key %s is not in the roster in force, and may only call", p.key)
 	}
 	h.registerGroup(c)
 	switch c.kind {

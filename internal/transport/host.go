@@ -42,6 +42,8 @@ type Host struct {
 	config          *genesis.Config
 	started, closed bool
 	peers           map[genesis.Participant]*peer // Created on first contact.
+	handover        *genesis.Config
+	guests          map[genesis.Participant]*peer // See machine.FindGuest.
 	links           map[genesis.Participant]*link
 	requested       [purposeCount][]*peer
 	groups          map[groupToken]*connection // The accepted connections that subflows may join.
@@ -56,8 +58,9 @@ type Host struct {
 
 // peer is the state kept for one roster key.
 type peer struct {
-	id  genesis.Participant
-	key signing.PublicKey
+	id      genesis.Participant
+	key     signing.PublicKey
+	isGuest bool
 	// ctx ends when the key leaves the roster or the host closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -80,6 +83,7 @@ type peer struct {
 	inboundCalls, outboundCalls *connection
 	inboundTest                 *connection // The last rate test or ping, which the next one closes.
 	outage                      dialOutage
+	callFailureTime             time.Time // When the dial of a call connection last failed.
 	dialing                     bool
 	awaitingHello               *connection // An outbound control connection whose hello is unanswered.
 	redial                      fetch.Backoff
@@ -105,6 +109,7 @@ func NewHost(options Options) (*Host, error) {
 		tlsConfig: tlsConfig,
 		config:    options.Config,
 		peers:     map[genesis.Participant]*peer{},
+		guests:    map[genesis.Participant]*peer{},
 		groups:    map[groupToken]*connection{},
 		links:     map[genesis.Participant]*link{},
 	}
@@ -179,6 +184,7 @@ func (h *Host) SetConfig(config *genesis.Config) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.config = config
+	h.dropObsoleteGuests()
 	for id, p := range h.peers {
 		if current, ok := config.FindParticipant(p.key); ok && current == id && config.IsFull(id) == p.full {
 			p.address = config.Members[id].Address
@@ -210,14 +216,18 @@ func (h *Host) findPeer(id genesis.Participant) (*peer, error) {
 	if member.PublicKey == h.publicKey {
 		return nil, fmt.Errorf("participant %d is this node", id)
 	}
+	h.peers[id] = h.newPeer(id, member)
+	return h.peers[id], nil
+}
+
+func (h *Host) newPeer(id genesis.Participant, member genesis.Member) *peer {
 	p := &peer{
 		redial: RedialBackoff,
-		id:     id, key: member.PublicKey, address: member.Address, full: h.config.IsFull(id),
+		id:     id, key: member.PublicKey, address: member.Address, full: member.Full,
 		callSlots: make(chan struct{}, MaxConcurrentCalls), callDialSlot: make(chan struct{}, 1), deliverySlot: make(chan struct{}, 1),
 	}
 	p.ctx, p.cancel = context.WithCancel(h.ctx)
-	h.peers[id] = p
-	return p, nil
+	return p
 }
 
 // Send queues a control message for a neighbour without blocking, and reports whether it was queued. message must not
@@ -263,7 +273,7 @@ func (h *Host) GetTraffic() Traffic {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	traffic := h.removedTraffic
-	for _, p := range h.peers {
+	for _, p := range h.listPeersAndGuests() {
 		p.counters.addTo(&traffic)
 	}
 	return traffic
@@ -284,7 +294,7 @@ func (h *Host) checkTimeouts() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.sweepCount++
-	for _, p := range h.peers {
+	for _, p := range h.listPeersAndGuests() {
 		for _, c := range [...]*connection{p.inboundCalls, p.outboundCalls} {
 			if c != nil {
 				c.checkTimeouts()

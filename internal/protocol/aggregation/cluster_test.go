@@ -187,7 +187,7 @@ func (n *testNode) start(model *Model) {
 	}
 	random := rand.New(rand.NewPCG(1, uint64(n.id)))
 	n.Machine = New(Options{History: c, Key: c.config.Members[n.id].PublicKey, Model: model, Random: random})
-	n.SetPeerConfig(c.Now(), c.config)
+	n.SetPeerConfig(c.Now(), c.config, nil)
 	n.SetHead(c.Now(), n.headRound, nil)
 	n.input(0, func() {})
 }

@@ -323,7 +323,10 @@ func (m *Machine) rotateExtraPeers() []genesis.Participant {
 		if len(busy) == extraPeerCount {
 			busy = busy[1:]
 		}
-		isOther := func(peer genesis.Participant) bool { return m.announcer.findSource(peer) < 0 }
+		precedesRoster := m.model.state == stateMissing || m.model.Round+1 < m.history.GetConfig(m.certifiedRound+1).FirstRound
+		isOther := func(peer genesis.Participant) bool {
+			return m.announcer.findSource(peer) < 0 && (m.peerConfig.IsFull(peer) || precedesRoster || len(m.retrievals) > 0)
+		}
 		state.extraPeers = state.rotation.Fill(busy, extraPeerCount, isOther)
 		state.nextRotationAt = m.now + m.timing.PollInterval
 		m.nextTick.Arm(state.nextRotationAt)

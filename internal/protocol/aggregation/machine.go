@@ -130,15 +130,17 @@ func (m *Machine) SetHead(now time.Duration, certifiedRound uint64, decision *ce
 	}
 }
 
-// SetPeerConfig sets the roster whose full nodes the node downloads from.
-func (m *Machine) SetPeerConfig(now time.Duration, config *genesis.Config) {
+// SetPeerConfig sets the roster whose full nodes the node downloads from. otherSources are the full nodes of the rosters
+// before and after it, which may hold the only copies of the model at a change and of older files.
+func (m *Machine) SetPeerConfig(now time.Duration, config *genesis.Config, otherSources []genesis.Participant) {
 	m.markDirty(now)
 	self, isMember := config.FindParticipant(m.options.Key)
 	isFirstConfig := m.peerConfig == nil
 	if m.peerConfig, m.isFull = config, isMember && config.IsFull(self); isFirstConfig {
 		m.downloader.flow = m.newFlowControl(m.isFull)
 	}
-	others := slices.DeleteFunc(slices.Clone(config.FullNodes), func(peer genesis.Participant) bool { return isMember && peer == self })
+	sources := slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.FullNodes, otherSources))))
+	others := slices.DeleteFunc(sources, func(peer genesis.Participant) bool { return isMember && peer == self })
 	m.downloader.rotation, m.downloader.extraPeers = fetch.NewRotation(others, m.options.Random), nil
 	for _, peer := range slices.Clone(m.announcer.neighbors) {
 		m.classifyNeighbor(peer)

@@ -102,7 +102,7 @@ func (m *Machine) pollCertificates() {
 		return
 	}
 	f.poll = m.queries.Start(&query{
-		Peers: m.getHeadRole().ShufflePeers(m.options.Random), Required: 1, BuildRequest: m.buildPollRequest,
+		Peers: m.getHeadRole().ShufflePeers(m.options.Random), Required: 1, BuildRequest: m.buildPollRequest, AllowsUnknownKey: true,
 		Accept: func(peer genesis.Participant, reply *Input) bool {
 			if reply == nil {
 				return false

@@ -113,10 +113,7 @@ func (m *Machine) getSchedule() timing.Schedule { return m.timing.GetSchedule(m.
 
 // getHeadRole returns the role in the newest known configuration, whose full nodes the queries ask.
 func (m *Machine) getHeadRole() Role {
-	if bootstrap := m.options.Bootstrap; bootstrap != nil && bootstrap.FirstRound > m.head.Config.FirstRound {
-		return FindRole(bootstrap, m.options.Key)
-	}
-	return FindRole(m.head.Config, m.options.Key)
+	return FindRole(SelectNewestConfig(m.head.Config, m.options.Bootstrap), m.options.Key)
 }
 
 // Tick advances the time.

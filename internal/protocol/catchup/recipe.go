@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"slices"
+
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 )
@@ -15,8 +17,11 @@ func (m *Machine) fetchRecipe() {
 	if !r.isMissing || !m.role.IsMember || r.query.IsActive() {
 		return
 	}
+	// After a change that replaces all full nodes, only the former ones have the recipe.
+	role := m.getHeadRole()
+	sources := slices.Concat(role.Config.FullNodes, ListFormerFullNodes(m.head.Config, m.options.Store))
 	r.query = m.queries.Start(&query{
-		Peers: m.getHeadRole().ShufflePeers(m.options.Random), Required: 1,
+		Peers: role.shuffleOthers(slices.Compact(slices.Sorted(slices.Values(sources))), m.options.Random), Required: 1,
 		BuildRequest: func() []byte {
 			return nodepb.Encode(&nodepb.Request{Kind: &nodepb.Request_Recipe{Recipe: new(nodepb.Empty)}})
 		},

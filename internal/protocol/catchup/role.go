@@ -39,8 +39,12 @@ func (r Role) GetSampleSize() int { return min(r.GetQuorumSize(), maxSampleSize)
 
 // ShufflePeers returns the other full nodes in a random order.
 func (r Role) ShufflePeers(random *rand.Rand) *fetch.Rotation {
+	return r.shuffleOthers(r.Config.FullNodes, random)
+}
+
+func (r Role) shuffleOthers(peers []genesis.Participant, random *rand.Rand) *fetch.Rotation {
 	isSelf := func(peer genesis.Participant) bool { return r.IsMember && peer == r.Self }
-	return fetch.NewRotation(slices.DeleteFunc(slices.Clone(r.Config.FullNodes), isSelf), random)
+	return fetch.NewRotation(slices.DeleteFunc(slices.Clone(peers), isSelf), random)
 }
 
 // OrderPeers returns the other full nodes in an order that all processes of the lab share. Their samples then
@@ -56,4 +60,13 @@ func SelectNewestConfig(config, bootstrap *genesis.Config) *genesis.Config {
 		return bootstrap
 	}
 	return config
+}
+
+// ListFormerFullNodes returns the full nodes that the last change before config to drop any has removed or demoted.
+func ListFormerFullNodes(config *genesis.Config, store Store) (former []genesis.Participant) {
+	for earlier := config; len(former) == 0 && earlier.FirstRound > 1; {
+		earlier = store.GetConfig(earlier.FirstRound - 1)
+		former = slices.DeleteFunc(slices.Clone(earlier.FullNodes), config.IsFull)
+	}
+	return former
 }

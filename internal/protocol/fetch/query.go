@@ -27,6 +27,8 @@ type Query[R any] struct {
 	Accept func(peer genesis.Participant, reply *R) bool
 	// Finish, if set, is called once Required replies count.
 	Finish func()
+	// AllowsUnknownKey is that of machine.Call.
+	AllowsUnknownKey bool
 
 	timing   *timing.Parameters
 	isActive bool
@@ -148,6 +150,7 @@ func (s *Queries[R]) IssueCalls(now time.Duration, channel machine.Channel, outp
 			s.lastID++
 			s.calls[s.lastID] = issuedCall[R]{query, now}
 			call := machine.Call{ID: s.lastID, Peer: peer, Channel: channel, Request: request, Timeout: query.timing.CallTimeout}
+			call.AllowsUnknownKey = query.AllowsUnknownKey
 			output.Calls = append(output.Calls, call)
 		}
 	}

@@ -67,6 +67,9 @@ type Call struct {
 	Channel Channel
 	Request []byte
 	Timeout time.Duration
+	// AllowsUnknownKey repeats a call for certificates if the peer's address answers with a key outside the roster, which a
+	// change that the node lacks may have put there. The driver stores the valid certificates, and reports a failure.
+	AllowsUnknownKey bool
 }
 
 // CallResult is the outcome of a Call. Response is untrusted.

@@ -33,7 +33,6 @@ func (r *Replica) followChain() {
 		r.logger.Warn("the archive is damaged; fetching its certificates again", "first_round", head.FirstDamagedRound)
 	}
 	if head.Config != previous.Config {
-		r.roster.changedAt = r.now
 		r.storage.SetConfig(head.Config)
 		r.logger.Info("configuration changed", "first_round", head.Config.FirstRound, "config", head.Config.Digest.Short(),
 			"full_nodes", len(head.Config.FullNodes), "state", head.Config.Settings.State)

@@ -106,8 +106,8 @@ func (r *Replica) explainStall() string {
 	round := r.round
 	total, quorum := len(round.Config.FullNodes), round.Config.Quorum()
 	switch {
-	case round.isLastAsMember:
-		return fmt.Sprintf("the change of round %d takes this key out of the roster", round.Round)
+	case round.isLastAsMember && len(r.links.neighbors) == 0:
+		return fmt.Sprintf("the change of round %d takes this key out of the roster, and no peer has supplied that round's model", round.Round)
 	case len(r.links.neighbors) == 0:
 		return "no full node is connected; check the network, the addresses in the roster, and that the lab was not removed"
 	case r.head.CertifiedRound >= round.Round:

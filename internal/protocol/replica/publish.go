@@ -111,7 +111,8 @@ func (r *Replica) GetPublicationOutcome(number uint64) (isKnown bool, err error)
 	if err != nil {
 		return true, fmt.Errorf("read the decision of round %d: %w", number, err)
 	}
-	if self := int(r.roster.Self); self >= len(decision.Table) || decision.Table[self].Kind == certificate.Missing {
+	self, isMember := r.storage.GetConfig(number).FindParticipant(r.options.Key.Public())
+	if !isMember || decision.Table[self].Kind == certificate.Missing {
 		return true, NewLateError(number)
 	}
 	return true, nil

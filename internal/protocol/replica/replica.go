@@ -55,8 +55,9 @@ type Ready struct {
 	Stop error
 	// DiskFailure holds the Storage's errors since the previous Ready. The replica retries, unless the driver stops it.
 	DiskFailure error
-	// PeerConfig, if not nil, replaces the roster by which the transport dials and authenticates peers.
-	PeerConfig *genesis.Config
+	// PeerConfig, if not nil, replaces the roster by which the transport dials and authenticates peers. HandoverConfig
+	// then replaces the second roster of machine.FindGuest, and may be nil.
+	PeerConfig, HandoverConfig *genesis.Config
 	machine.Output
 	// PayloadJobs concern the payloads that Storage.OpenPayloads opened last.
 	PayloadJobs dispersal.Jobs
@@ -122,7 +123,7 @@ func New(now time.Duration, options Options) (*Replica, error) {
 	options.Cache = cmp.Or(options.Cache, new(Cache))
 	r := &Replica{
 		options: options, storage: options.Storage, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		now: now, head: options.Storage.GetHead(), model: options.Model, roster: roster{changedAt: now}, timing: options.Tuning.Resolve(),
+		now: now, head: options.Storage.GetHead(), model: options.Model, timing: options.Tuning.Resolve(),
 	}
 	r.forkers, r.handledRound = forkers{}, r.head.GetDecidedRound()
 	r.forkers.addEvidence(r.storage.ListEvidence())

@@ -1,8 +1,7 @@
 package replica
 
 import (
-	"math/bits"
-	"time"
+	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
@@ -14,44 +13,52 @@ type roster struct {
 	// Role.Self stays valid after the key has left the roster.
 	catchup.Role
 	hasBeenMember bool
-	// changedAt is when the chain's configuration last changed.
-	changedAt time.Duration
+	// handover is the last Ready.HandoverConfig, and pending the config that the decision of the open round gives, or nil.
+	handover, pending *genesis.Config
 	// mesh is nil unless the node is a full node.
 	mesh *gossip.Mesh
 }
 
 func (r *Replica) updateRoster() {
-	if config := r.chooseRoster(); config != r.roster.Config {
+	config := r.chooseRoster()
+	isNewRoster, handover := config != r.roster.Config, r.chooseHandover(config)
+	if isNewRoster {
 		r.applyRoster(config)
+	} else if handover == r.roster.handover {
+		return
+	}
+	r.roster.handover = handover
+	if r.ready.PeerConfig = catchup.SelectNewestConfig(config, r.options.Bootstrap); r.ready.PeerConfig == config {
+		r.ready.HandoverConfig = handover
+	}
+	if r.roster.hasBeenMember && (isNewRoster || config != r.head.Config) {
+		r.aggregation.SetPeerConfig(r.now, config, slices.Concat(r.head.Config.FullNodes, catchup.ListFormerFullNodes(config, r.storage)))
 	}
 }
 
-// chooseRoster returns the chain's configuration, or during a handover the previous one. Only the old roster is certain
-// to hold the model of its last round. Until the new one certifies a round, a node that lacks that model alternates
-// between the two, in turns of doubling length so that any download can finish.
-//
-//	The node                                  Even turns  Odd turns
-//	took part under the old roster, and stays old         new
-//	took part under it, and is removed        old, once   new
-//	is otherwise a new full node              new         old
-//	is otherwise a new light node             new         new
+// chooseRoster returns the chain's configuration, unless the node is still finishing the round that has changed it.
 func (r *Replica) chooseRoster() *genesis.Config {
-	current := r.head.Config
-	isHandover := r.getFinalizedRound()+1 < current.FirstRound && r.head.CertifiedRound < current.FirstRound
-	if !isHandover {
-		return current
+	if r.round != nil && !r.isRoundFinished() {
+		return r.round.Config
 	}
-	previous, key := r.storage.GetConfig(current.FirstRound-1), r.options.Key.Public()
-	oldRole, newRole := catchup.FindRole(previous, key), catchup.FindRole(current, key)
-	turn := bits.Len64(uint64((r.now - r.roster.changedAt) / r.timing.GetSchedule(previous).FirstHandoverTurn()))
-	usesPrevious := newRole.IsFull && turn%2 == 1
-	if oldRole.IsMember && r.model != nil {
-		usesPrevious = turn == 0 || (newRole.IsMember && turn%2 == 0)
+	return r.head.Config
+}
+
+// chooseHandover returns the roster on the other side of a change from config, or nil. A handover lasts from the decision
+// of the change until the next one, for which a quorum of the new roster has held the model.
+func (r *Replica) chooseHandover(config *genesis.Config) *genesis.Config {
+	switch decision := r.head.Decision; {
+	case config != r.head.Config:
+		return r.head.Config
+	case decision != nil && decision.Amendment != "":
+		if pending := r.roster.pending; pending == nil || pending.Digest != decision.Statement.NextConfigDigest {
+			r.roster.pending = decision.NextConfig(config)
+		}
+		return r.roster.pending
+	case config.FirstRound > max(r.head.GetDecidedRound(), 1):
+		return r.storage.GetConfig(config.FirstRound - 1)
 	}
-	if usesPrevious {
-		return previous
-	}
-	return current
+	return nil
 }
 
 func (r *Replica) applyRoster(config *genesis.Config) {
@@ -62,10 +69,6 @@ func (r *Replica) applyRoster(config *genesis.Config) {
 	r.roster.Role, r.roster.mesh, r.nextMaintenance = role, nil, r.now
 	r.logger.Info("role", "first_round", config.FirstRound, "member", role.IsMember, "participant", role.Self, "full", role.IsFull)
 
-	r.ready.PeerConfig = config
-	if bootstrap := r.options.Bootstrap; bootstrap != nil && bootstrap.FirstRound > config.FirstRound {
-		r.ready.PeerConfig = bootstrap
-	}
 	if role.IsFull {
 		r.roster.mesh = gossip.NewMesh(config, role.Self, r.options.Cache.GetTopology(config), r.timing)
 	} else {
@@ -73,9 +76,8 @@ func (r *Replica) applyRoster(config *genesis.Config) {
 	}
 	r.catchUp.SetRole(r.now, config)
 	r.relay.SetRole(r.now, role.IsFull)
-	// An added node downloads from the old roster without being in it.
+	// A removed node downloads the model of its last round.
 	if r.roster.hasBeenMember = r.roster.hasBeenMember || role.IsMember; r.roster.hasBeenMember {
 		r.dispersal.SetConfig(config, r.options.Cache.GetFixedLayout(config), role.Self)
-		r.aggregation.SetPeerConfig(r.now, config)
 	}
 }

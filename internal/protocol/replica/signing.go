@@ -2,9 +2,11 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
@@ -13,7 +15,7 @@ import (
 // restoreSigner repeats the checks of stored decisions that a crash may have interrupted.
 func (r *Replica) restoreSigner() error {
 	state := r.storage.LoadSigner()
-	if state.Record != nil && state.Record.Participant != nil && r.roster.IsMember && *state.Record.Participant != r.roster.Self {
+	if state.Record != nil && state.Record.Participant != nil && r.roster.IsMember && !r.hasHadNumber(*state.Record.Participant) {
 		return fmt.Errorf("the data directory belongs to participant %d, but the key is that of participant %d",
 			*state.Record.Participant, r.roster.Self)
 	}
@@ -31,6 +33,27 @@ func (r *Replica) restoreSigner() error {
 		}
 	}
 	return nil
+}
+
+// hasHadNumber reports whether the node's lab is or was participant. A lab that is removed and added again keeps its key
+// but not its number, and one whose key is replaced keeps its number.
+func (r *Replica) hasHadNumber(participant genesis.Participant) bool {
+	numbers := []genesis.Participant{r.roster.Self}
+	for config := r.head.Config; !slices.Contains(numbers, participant); config = r.storage.GetConfig(config.FirstRound - 1) {
+		// The entry of a removed member stays in the roster.
+		for index, member := range config.Members {
+			hasSameKey := func(number genesis.Participant) bool {
+				return config.IsActive(number) && config.Members[number].PublicKey == member.PublicKey
+			}
+			if member.Removed && slices.ContainsFunc(numbers, hasSameKey) {
+				numbers = append(numbers, genesis.Participant(index))
+			}
+		}
+		if config.FirstRound <= 1 {
+			break
+		}
+	}
+	return slices.Contains(numbers, participant)
 }
 
 // advanceSigner holds the signer's output back until its record is durable, and meanwhile takes no further one.

@@ -9,9 +9,6 @@ const (
 	MinResumedTime = 5 * time.Second
 )
 
-// FirstHandoverTurn is the least time that a node gives one roster to supply the last aggregate before a change: 120 s.
-func (s Schedule) FirstHandoverTurn() time.Duration { return max(s.Period, 10*time.Second) }
-
 // MinTrainingTime is the least time from a model certificate to the next round's deadline: 60 s.
 func (s Schedule) MinTrainingTime() time.Duration { return s.Period / 2 }
 

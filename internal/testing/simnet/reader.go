@@ -98,7 +98,7 @@ func (e *endpoint) postMessage() bool {
 
 // ThrottleCall runs serve once the caller's budget covers cost, or refuse if too many of its calls wait already.
 func (h *Host) ThrottleCall(caller genesis.Participant, cost int, serve, refuse func()) {
-	p := h.findPeer(caller)
+	p := h.findPeerOrGuest(caller)
 	if p == nil || p.throttledCallCount == 2*transport.MaxConcurrentCalls {
 		refuse()
 		return

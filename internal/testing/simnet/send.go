@@ -74,7 +74,7 @@ func (h *Host) SendBulk(id genesis.Participant, packet Packet, onAccepted func(e
 
 // Call is transport.Host.Call. handleResult runs exactly once.
 func (h *Host) Call(id genesis.Participant, request Packet, timeout time.Duration, handleResult func(Packet, error)) {
-	e, failureDelay := h.findCallEndpoint(id)
+	e, failureDelay := h.findCallEndpoint(id, request.Channel)
 	var finish func(Packet, error)
 	isFinished := false
 	finish = func(response Packet, err error) {
@@ -119,23 +119,29 @@ func (e *endpoint) sendCallFrame(packet Packet, maxBytes int, usesControl bool, 
 }
 
 // findCallEndpoint returns the connection for a call, or else the time after which the dial fails.
-func (h *Host) findCallEndpoint(id genesis.Participant) (*endpoint, time.Duration) {
+func (h *Host) findCallEndpoint(id genesis.Participant, channel machine.Channel) (*endpoint, time.Duration) {
 	const connectTimeout = 5 * time.Second
 	if e := h.findNeighbor(id); e != nil {
 		return e, 0
 	}
 	n, p := h.network, h.findPeer(id)
+	member, _, _ := machine.FindGuest(h.config, h.handover, id)
+	if p != nil {
+		member = h.config.Members[id]
+	} else if channel.IsOpenToGuests() {
+		p = h.findPeerOrGuest(id)
+	}
 	target := n.listeners[id]
-	if p == nil || target == nil || h.config.Members[id].Address == "" {
+	if p == nil || target == nil || member.Address == "" {
 		return nil, max(h.RoundTrip, time.Millisecond)
 	}
-	if e := p.callEndpoint; e != nil && e.remote.isOpen() && (len(e.bulk.calls) > 0 || n.now < p.callIdleAt) {
+	if e := p.callEndpoint; e != nil && e.remote.isOpen() && target.acceptsCall(h.Participant, channel) && (len(e.bulk.calls) > 0 || n.now < p.callIdleAt) {
 		return e, 0
 	}
 	if n.isBlocked(h, target) || n.isBlocked(target, h) {
 		return nil, connectTimeout
 	}
-	if !h.canConnect(target) {
+	if !target.acceptsCall(h.Participant, channel) {
 		return nil, max(2*n.GetLatency(h, target), time.Millisecond)
 	}
 	p.callEndpoint, _ = newEndpoints(h, target)

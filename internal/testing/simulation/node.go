@@ -211,6 +211,7 @@ func (n *node) execute(ready *replica.Ready) {
 	}
 	if ready.PeerConfig != nil {
 		n.host.SetConfig(ready.PeerConfig)
+		n.host.SetHandover(ready.HandoverConfig)
 	}
 	for _, disconnect := range ready.Disconnects {
 		n.checkAccusation(disconnect.Peer, disconnect.Cause)

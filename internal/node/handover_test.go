@@ -1,0 +1,269 @@
+package node_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+)
+
+var rosterSeedCount = flag.Uint64("roster-seeds", 8, "number of seeds of TestRandomRosterChanges")
+
+var handoverOptions = nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod, Timeout: 10 * time.Minute}
+
+// approveAmendment returns once the approvals have spread, so that the open round agrees on amendment.
+func approveAmendment(w *nodetest.Network, amendment genesis.Amendment, approvers []*nodetest.Lab) {
+	w.T.Helper()
+	for _, lab := range approvers {
+		_, err := lab.Propose(w.Context, string(nodetest.Must(amendment.Encode())))
+		w.Require(err)
+	}
+	time.Sleep(2 * time.Second)
+}
+
+// runMemberRound requires that round accepts the updates of all members, and that they hold its model, within 60 s.
+func runMemberRound(w *nodetest.Network, round uint64, members []*nodetest.Lab) {
+	w.T.Helper()
+	start := time.Now()
+	for _, lab := range members {
+		lab.MustPublish(round)
+	}
+	for _, lab := range members {
+		w.WaitUntil(fmt.Sprintf("lab %d finalizes round %d", lab.Index, round), func() bool { return lab.GetStatus().FinalizedRound >= round })
+	}
+	accepted := nodetest.Must(members[0].GetRound(round)).Decision.Table.Accepted()
+	if duration := time.Since(start); len(accepted) != len(members) || duration > time.Minute {
+		w.T.Fatalf("round %d accepts %v after %v, expected %d updates within 60s", round, accepted, duration, len(members))
+	}
+}
+
+func requireFoundingFiles(w *nodetest.Network, fullNodes []*nodetest.Lab) {
+	w.T.Helper()
+	expected := nodetest.EncodeVector(nodetest.BuildVector(0, 0, 1)).Bytes()
+	for _, lab := range fullNodes {
+		w.WaitUntil(fmt.Sprintf("lab %d has the recipe and model 0", lab.Index), func() bool {
+			recipe, _ := lab.GetRecipe()
+			model, _ := lab.ReadModel(0)
+			return string(recipe) == nodetest.Recipe && bytes.Equal(model, expected)
+		})
+	}
+}
+
+func buildKeyRotation() (amendment genesis.Amendment) {
+	for index := range 4 {
+		replacement := genesis.KeyReplacement{Participant: genesis.Participant(index), PublicKey: testnetwork.NewKey(100 + index).Public()}
+		amendment.ReplaceKey = append(amendment.ReplaceKey, replacement)
+	}
+	return amendment
+}
+
+func restartWithRotatedKey(lab *nodetest.Lab) {
+	lab.Stop()
+	lab.Key = testnetwork.NewKey(100 + lab.Index)
+	lab.Start()
+}
+
+func waitUntilReplaced(w *nodetest.Network, lab *nodetest.Lab) {
+	w.T.Helper()
+	w.WaitUntil(fmt.Sprintf("the key of lab %d is replaced", lab.Index), func() bool {
+		membership, _ := lab.GetMembership()
+		return membership == node.Replaced
+	})
+}
+
+// The last node has the decision, and is cut off until the others run with their new keys.
+func TestNodeWithoutTheModelCertificateFollowsAKeyRotation(t *testing.T) {
+	for name, restartsFirst := range map[string]bool{"old key": false, "new key": true} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, handoverOptions, func(t *testing.T, w *nodetest.Network) {
+				late, isDecided, resume := w.Labs[3], make(chan struct{}), make(chan struct{})
+				for _, lab := range w.Labs[:3] {
+					lab.Start()
+				}
+				late.Start(func(options *node.Options) {
+					options.Observer = func(event node.Event) {
+						if event.Kind == node.EventDecision && event.Round == 2 {
+							close(isDecided)
+							<-resume
+						}
+					}
+				})
+				w.RunRound(1)
+				approveAmendment(w, buildKeyRotation(), w.Labs[:3])
+				for _, lab := range w.Labs {
+					lab.MustPublish(2)
+				}
+				<-isDecided
+				heal := w.Partition(late)
+				close(resume)
+				for _, lab := range w.Labs[:3] {
+					waitUntilReplaced(w, lab)
+					restartWithRotatedKey(lab)
+				}
+				if restartsFirst {
+					restartWithRotatedKey(late)
+				}
+				time.Sleep(time.Minute) // The old connections time out.
+				if heal(); !restartsFirst {
+					w.WaitUntil("the old key has the model certificate", func() bool { return late.GetConfig().FirstRound == 3 })
+					restartWithRotatedKey(late)
+				}
+				runMemberRound(w, 3, w.Labs)
+			})
+		})
+	}
+}
+
+func TestOfflineNodeFollowsAKeyRotation(t *testing.T) {
+	options := handoverOptions
+	options.Labs, options.Period = 5, 5*time.Second
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		w.Labs[4].Stop()
+		config := applyAmendment(w, buildKeyRotation(), w.Labs[:4]...)
+		for _, lab := range w.Labs[:4] {
+			restartWithRotatedKey(lab)
+		}
+		w.WaitForRound(config.FirstRound + 1)
+		w.Labs[4].IsTraining = true
+		w.Labs[4].Start()
+		w.WaitForAccept(w.Labs[4])
+	})
+}
+
+func TestLabThatIsAddedAgainRestarts(t *testing.T) {
+	options := handoverOptions
+	options.Labs = 5
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		lab, fullNodes := w.Labs[4], w.Labs[:4]
+		runMemberRound(w, 1, w.Labs)
+		approveAmendment(w, genesis.Amendment{Remove: []genesis.Participant{4}}, fullNodes)
+		runMemberRound(w, 2, w.Labs)
+		member := describeLab(lab, false)
+		member.Name = "added again"
+		approveAmendment(w, genesis.Amendment{Add: []genesis.Member{member}}, fullNodes)
+		runMemberRound(w, 3, fullNodes)
+		newKey := testnetwork.NewKey(100)
+		approveAmendment(w, genesis.Amendment{ReplaceKey: []genesis.KeyReplacement{{Participant: 5, PublicKey: newKey.Public()}}}, fullNodes)
+		runMemberRound(w, 4, w.Labs)
+		w.Require(lab.ConfirmUpdate(w.Context, 2))
+
+		lab.Stop()
+		lab.Key = newKey
+		lab.Start()
+		runMemberRound(w, 5, w.Labs)
+		if kind := nodetest.Must(lab.GetRound(5)).Decision.Table[5].Kind; kind != certificate.Accept {
+			t.Errorf("participant 5 is %v, expected an accept", kind)
+		}
+	})
+}
+
+// rosterChanger makes random changes in a network of four full nodes, in which a lab's index is its participant number.
+type rosterChanger struct {
+	*nodetest.Network
+	random             *rand.Rand
+	round              uint64
+	members, fullNodes []*nodetest.Lab
+	// bootstraps holds the config in force when each added lab was first started.
+	bootstraps map[*nodetest.Lab]*genesis.Config
+}
+
+func (c *rosterChanger) startLab(lab *nodetest.Lab) {
+	lab.Start(func(options *node.Options) { options.Bootstrap = c.bootstraps[lab] })
+}
+
+func (c *rosterChanger) runRound() {
+	c.round++
+	runMemberRound(c.Network, c.round, c.members)
+}
+
+// restartRandomLab is a clean restart, which costs no update.
+func (c *rosterChanger) restartRandomLab() {
+	lab := c.Labs[c.random.IntN(len(c.Labs))]
+	lab.Stop()
+	c.startLab(lab)
+}
+
+// replaceFullNodes removes or demotes count full nodes, and adds as many.
+func (c *rosterChanger) replaceFullNodes(count int) (amendment genesis.Amendment, members, fullNodes []*nodetest.Lab) {
+	members, fullNodes = slices.Clone(c.members), slices.Clone(c.fullNodes[count:])
+	for _, leaving := range c.fullNodes[:count] {
+		if id := genesis.Participant(leaving.Index); c.random.IntN(4) == 0 {
+			amendment.Demote = append(amendment.Demote, id)
+		} else {
+			amendment.Remove = append(amendment.Remove, id)
+			members = slices.DeleteFunc(members, func(lab *nodetest.Lab) bool { return lab == leaving })
+		}
+		added := c.AddLab()
+		c.bootstraps[added] = leaving.GetConfig()
+		c.startLab(added)
+		amendment.Add, members, fullNodes = append(amendment.Add, describeLab(added, true)), append(members, added), append(fullNodes, added)
+	}
+	return amendment, members, fullNodes
+}
+
+// changeRoster lets the next round agree on a change of count full nodes, or of their keys, with restarts around it.
+func (c *rosterChanger) changeRoster(count int, replacesKeys bool) {
+	amendment, members, fullNodes := genesis.Amendment{}, c.members, c.fullNodes
+	var rekeyed []*nodetest.Lab
+	getNewKeyIndex := func(lab *nodetest.Lab) int { return 1000*int(c.round) + lab.Index }
+	if replacesKeys {
+		rekeyed = c.fullNodes[:count]
+	} else {
+		amendment, members, fullNodes = c.replaceFullNodes(count)
+	}
+	c.round++
+	for _, lab := range rekeyed {
+		key := testnetwork.NewKey(getNewKeyIndex(lab)).Public()
+		amendment.ReplaceKey = append(amendment.ReplaceKey, genesis.KeyReplacement{Participant: genesis.Participant(lab.Index), PublicKey: key})
+	}
+	c.T.Logf("round %d: %s", c.round, nodetest.Must(amendment.Encode()))
+	c.restartRandomLab()
+	approveAmendment(c.Network, amendment, c.fullNodes)
+	for _, lab := range c.members {
+		lab.MustPublish(c.round)
+	}
+	time.Sleep(time.Duration(c.random.Int64N(int64(200 * time.Millisecond))))
+	c.restartRandomLab()
+	for _, lab := range rekeyed {
+		waitUntilReplaced(c.Network, lab)
+		lab.Stop()
+		lab.Key = testnetwork.NewKey(getNewKeyIndex(lab))
+		c.startLab(lab)
+	}
+	c.members, c.fullNodes = members, fullNodes
+	c.WaitUntil("the change is in force", func() bool { return fullNodes[3].GetConfig().FirstRound > c.round })
+	c.restartRandomLab()
+	c.runRound()
+	requireFoundingFiles(c.Network, fullNodes)
+}
+
+// Eight consecutive seeds replace all full nodes in every round number modulo 8.
+func TestRandomRosterChanges(t *testing.T) {
+	for seed := range *rosterSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			nodetest.Run(t, handoverOptions, func(t *testing.T, w *nodetest.Network) {
+				c := &rosterChanger{Network: w, random: rand.New(rand.NewPCG(seed, 0)), members: w.Labs, fullNodes: w.Labs}
+				c.bootstraps = map[*nodetest.Lab]*genesis.Config{}
+				w.StartAll()
+				for range 1 + seed%8 {
+					c.runRound()
+				}
+				c.changeRoster(4, false)
+				c.changeRoster(4, true)
+				c.changeRoster(1+c.random.IntN(4), c.random.IntN(2) == 0)
+			})
+		})
+	}
+}
