@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** Such a group pulls against the others as label flippers do early in training.
 
-**Attempts.** Further runs with ten labs and seven pairs of texts had no such exclusion, but single nodes refused the group. Their statistics lie among those of label flippers:
+**Attempts.** Thirteen further runs with ten labs and eight pairs of texts had no such exclusion, but single nodes refused the group. Their statistics lie among those of label flippers:
 
 | Median where a node refuses | Agreement | Growth of the weights, relative to the typical one | Signal | Cosine to the last update |
 |---|---|---|---|---|

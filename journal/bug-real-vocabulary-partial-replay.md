@@ -9,8 +9,10 @@ Status: fixed
 **Cause.** The checks on a piece assumed that all pieces of an update are alike. The rows of absent tokens get nearly the same update in every round, so some piece samples
 repeat and others do not.
 
-**Fix.** A holder withholds its endorsements of an uneven update, and permits a deviation that over a third of the weight shows in the same stripe. It refuses only when
-it expects no further piece (`FlushPieces`). Waiting for every lab's piece stalled real rounds, because a substitute holder gets a stripe of some labs only. Deciding on arrival refuses the
-first labs whose pieces reach a drawn holder. The cost: such endorsements come with the approvals, and [some partial replays are paid](../docs/threat-model.md#the-built-in-model).
+**Fix.** A holder withholds its endorsements of an uneven update, and permits a deviation that over a third of the weight shows in the same stripe. It refuses when
+no further piece could explain the deviation, or after 3 s without a new piece. Waiting without a timeout stalled real rounds, because a substitute holder gets a stripe of some labs only. Refusing once the
+requested pieces were audited lost one lab's update in every round with two of seven nodes down, because substitutes request them one by one. The cost: such endorsements come with the approvals,
+a substitute refuses a poisoned piece 3 s later, and [some partial replays are paid](../docs/threat-model.md#the-built-in-model).
 
-**Test.** `TestUnevenHonestUpdatesAreEndorsed`, `TestUnevenPiecesAfterTheApprovalWaitForThoseOfOtherLabs`, `TestAttackersThatArriveFirstAreNotTheirOwnReference`.
+**Test.** `TestUnevenHonestUpdatesAreEndorsed`, `TestUnevenPiecesAfterTheApprovalWaitForThoseOfOtherLabs`, `TestAttackersThatArriveFirstAreNotTheirOwnReference`,
+`TestAuditExpectsPiecesUntilNoneHasArrivedForTheTimeout`.

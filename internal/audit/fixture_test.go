@@ -220,7 +220,6 @@ func (f *fixture) auditRound(updates [][]float32) *testRound {
 			round.publishUpdate(participant, updates[participant])
 		}
 	}
-	round.recordVerdicts(round.FlushPieces())
 	round.recordVerdicts(round.Flush())
 	if len(round.isApproved)+len(round.refusals) != len(round.pieces) {
 		f.Fatalf("round %d: %d updates have %d approvals and %d refusals",

@@ -72,12 +72,12 @@ func TestUnevenPiecesAfterTheApprovalWaitForThoseOfOtherLabs(t *testing.T) {
 			header, pieces := f.encodeUpdate(lab, update)
 			round.pieces[lab] = pieces
 			round.recordVerdicts(round.AddPiece(header, stripe, pieces[stripe]))
-			if stripe == 1 && lab == len(updates)-1 || stripe == 3 && lab == 0 {
+			if stripe == 1 && lab == len(updates)-1 {
 				round.recordVerdicts(round.Flush())
 			}
+			round.recordVerdicts(round.FlushPieces(false))
 		}
 	}
-	round.recordVerdicts(round.FlushPieces())
 	f.requireRefusals(round, nil)
 	round.requireAllEndorsed()
 }
@@ -97,7 +97,9 @@ func TestSubstituteHolderJudgesTheOnlyPieceOfAStripe(t *testing.T) {
 		}
 		round.recordVerdicts(round.Flush())
 		deliverPiece(0, 3)
-		round.recordVerdicts(round.FlushPieces())
+		round.recordVerdicts(round.FlushPieces(false))
+		f.requireRefusals(round, nil)
+		round.recordVerdicts(round.FlushPieces(true))
 		f.requireRefusals(round, expected)
 		if round.endorsed[0].Contains(3) != (expected == nil) {
 			t.Errorf("%s: the endorsed stripes are %b", name, round.endorsed[0])
@@ -113,7 +115,7 @@ func TestAttackersThatArriveFirstAreNotTheirOwnReference(t *testing.T) {
 			update = replaceStripe(update, 3, combineVectors(10, update, 0, nil))
 		}
 		round.publishUpdate(lab, update)
-		round.recordVerdicts(round.FlushPieces())
+		round.recordVerdicts(round.FlushPieces(false))
 	}
 	round.recordVerdicts(round.Flush())
 	f.requireRefusals(round, map[int]Reason{0: ReasonNormTooLarge, 1: ReasonNormTooLarge, 2: ReasonNormTooLarge})

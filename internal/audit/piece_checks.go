@@ -171,11 +171,15 @@ func (r *Round) checkEvenness(e *entry, getReference func(stripe uint8) stripeRe
 
 // computeStripeReference returns the deviations that over a third of the weight reaches in a stripe. With honest labs
 // absent, it suffices that at most a third does not reach them.
-// A substitute holder gets a stripe of some labs only, so a lab whose piece is absent counts with its largest value.
-func (r ranking) computeStripeReference(stripe uint8) stripeReference {
+// A substitute holder gets a stripe of some labs only, so a lab whose piece is absent counts with its largest value, or with
+// an infinite one if expectsPieces is set.
+func (r ranking) computeStripeReference(stripe uint8, expectsPieces bool) stripeReference {
 	rank := max(min(r.attackerBound, sumWeights(r.labs)-r.attackerBound-1), 0)
 	findShared := func(getValue func(*pieceStatistics) float32) float32 {
 		return float32(r.findByRank(rank, func(e *entry) float64 {
+			if expectsPieces && !e.received.Contains(int(stripe)) {
+				return math.Inf(1)
+			}
 			var largest float32
 			for index := range e.pieces {
 				piece := &e.pieces[index]
@@ -194,21 +198,25 @@ func (r ranking) computeStripeReference(stripe uint8) stripeReference {
 	}
 }
 
-// judgeUnevenEntries endorses the uneven updates whose deviations the other labs share. It refuses the others once
-// no further piece of those labs is expected.
-func (r *Round) judgeUnevenEntries() (verdicts []Verdict) {
+// cacheStripeReferences returns computeStripeReference for one value of expectsPieces, and computes each stripe once.
+func (r ranking) cacheStripeReferences(expectsPieces bool) func(stripe uint8) stripeReference {
+	references := map[uint8]stripeReference{}
+	return func(stripe uint8) stripeReference {
+		if _, isComputed := references[stripe]; !isComputed {
+			references[stripe] = r.computeStripeReference(stripe, expectsPieces)
+		}
+		return references[stripe]
+	}
+}
+
+// judgeUnevenEntries implements FlushPieces.
+func (r *Round) judgeUnevenEntries(isFinal bool) (verdicts []Verdict) {
 	if r.uneven = slices.DeleteFunc(r.uneven, func(e *entry) bool { return e.refusal != nil }); len(r.uneven) == 0 {
 		return nil
 	}
 	withPieces := slices.DeleteFunc(slices.Collect(maps.Values(r.entries)), func(e *entry) bool { return e.received == 0 })
-	labs, references := ranking{listDistinctLabs(withPieces), r.getAttackerBound()}, map[uint8]stripeReference{}
-	getReference := func(stripe uint8) stripeReference {
-		if _, isComputed := references[stripe]; !isComputed {
-			references[stripe] = labs.computeStripeReference(stripe)
-		}
-		return references[stripe]
-	}
-	refusals := map[*entry]*Refusal{}
+	labs, refusals := ranking{listDistinctLabs(withPieces), r.getAttackerBound()}, map[*entry]*Refusal{}
+	getReference, getLargestReference := labs.cacheStripeReferences(false), labs.cacheStripeReferences(!isFinal)
 	for _, e := range r.uneven {
 		if refusal := r.checkEvenness(e, getReference); refusal != nil {
 			refusals[e] = refusal
@@ -222,7 +230,7 @@ func (r *Round) judgeUnevenEntries() (verdicts []Verdict) {
 		case refusals[e] == nil && hasReference || isShared:
 			e.isUneven = false
 			verdicts = append(verdicts, e.endorsePieces()...)
-		case r.population != nil && !e.hasUnflushedPiece:
+		case r.population != nil && r.checkEvenness(e, getLargestReference) != nil:
 			e.isRefusalWaivable = true
 			verdicts = append(verdicts, e.refuse(refusals[e])...)
 		default:

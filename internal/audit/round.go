@@ -66,9 +66,8 @@ type entry struct {
 	auditStripeSquareSum float64
 	// digest is the sum of their norms. With the fingerprint 0, it also includes a private hash of their averaged values.
 	digest uint64
-	// isUneven reports that the entry is in Round.uneven, and hasUnflushedPiece that it got a piece of another
-	// than an audit stripe after the last FlushPieces.
-	isUneven, hasUnflushedPiece bool
+	// isUneven reports that the entry is in Round.uneven.
+	isUneven bool
 	// hasSparsePiece reports a piece with too few nonzero blocks to judge. Only the norm of the audit pieces bounds it.
 	hasSparsePiece bool
 	isApproved     bool
@@ -119,8 +118,6 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 			if r.sampler.auditStripes&^e.received == 0 {
 				completed = e
 			}
-		} else {
-			e.hasUnflushedPiece = true
 		}
 		if canJudge {
 			e.pieces = append(e.pieces, statistics)
@@ -135,17 +132,15 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 	return append(verdicts, r.addMeasurement(completed, r.measureUpdate(header.Participant, completed.sample))...)
 }
 
-// FlushPieces says that the node has every piece that it expects for now. It judges the uneven updates, but refuses none before Flush.
-func (r *Round) FlushPieces() []Verdict {
+// FlushPieces judges the uneven updates by the pieces that have arrived. From Flush on, it refuses those that no further
+// piece of another lab could explain. With isFinal it expects no such piece.
+func (r *Round) FlushPieces(isFinal bool) []Verdict {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed {
 		return nil
 	}
-	for _, e := range r.entries {
-		e.hasUnflushedPiece = false
-	}
-	return r.judgeUnevenEntries()
+	return r.judgeUnevenEntries(isFinal)
 }
 
 // Flush approves or refuses every update whose audit pieces have arrived. A later update is judged at once,
@@ -233,7 +228,7 @@ func (r *Round) judgeEntries() (verdicts []Verdict) {
 	if r.population == nil || len(r.measured) > 2*r.population.entryCount {
 		r.population = r.measurePopulation()
 	}
-	verdicts = r.judgeUnevenEntries()
+	verdicts = r.judgeUnevenEntries(false)
 	entries := slices.DeleteFunc(machine.Take(&r.unjudged), func(e *entry) bool { return e.refusal != nil })
 	slices.SortFunc(entries, comparePriorities)
 	approvedCount := len(r.approved)

@@ -76,7 +76,7 @@ func TestPieceAfterTheApprovalIsAudited(t *testing.T) {
 		t.Fatalf("refusals by the audit stripes are %v, expected none", round.refusals)
 	}
 	deliverStripe(lateStripe)
-	round.recordVerdicts(round.FlushPieces())
+	round.recordVerdicts(round.FlushPieces(false))
 	f.requireRefusals(round, map[int]Reason{1: ReasonUnevenStripe, 2: ReasonNormTooLarge})
 	if !round.endorsed[0].Contains(lateStripe) || (round.endorsed[1] | round.endorsed[2]).Contains(lateStripe) {
 		t.Errorf("the endorsed stripes are %b, expected stripe %d for lab 0 and not for labs 1 and 2", round.endorsed, lateStripe)

@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"slices"
+	"time"
 
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
@@ -12,6 +13,10 @@ import (
 
 // maxAuditBatch bounds the jobs whose verdicts are reported together.
 const maxAuditBatch = 32
+
+// pieceTimeout is the time without a new piece after which the audit expects none. A substitute holder gets a stripe
+// of one lab after the other, and may get that of an attacker alone.
+const pieceTimeout = 3 * time.Second
 
 type auditJob struct {
 	dispersal.Audit
@@ -30,11 +35,35 @@ func (r *Round) queueAudits(jobs *dispersal.Jobs) {
 		r.audits = append(r.audits, auditJob{Audit: job, writeCount: r.file.writeCount.Load()})
 	}
 	if jobs.FlushVerdicts {
-		r.audits = append(r.audits, auditJob{flush: r.auditor.FlushPieces})
+		r.audits = append(r.audits, r.newPieceFlush(false))
 	}
 	if jobs.FlushAudit {
 		r.audits = append(r.audits, auditJob{flush: r.auditor.Flush})
 	}
+	if len(jobs.Audits) > 0 || jobs.FlushAudit {
+		if r.pieceTimer == nil {
+			r.pieceTimer = time.AfterFunc(pieceTimeout, r.queueFinalFlush)
+		}
+		r.pieceTimer.Reset(pieceTimeout)
+	}
+	r.startAuditing()
+}
+
+func (r *Round) newPieceFlush(isFinal bool) auditJob {
+	return auditJob{flush: func() []audit.Verdict { return r.auditor.FlushPieces(isFinal) }}
+}
+
+func (r *Round) queueFinalFlush() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() == nil {
+		r.audits = append(r.audits, r.newPieceFlush(true))
+		r.startAuditing()
+	}
+}
+
+// startAuditing requires r.mutex.
+func (r *Round) startAuditing() {
 	if len(r.audits) > 0 && !r.isAuditing {
 		r.isAuditing = true
 		r.users.Go(func() {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -33,7 +34,7 @@ var (
 type Auditor interface {
 	AddHeader(certificate.Header) []audit.Verdict
 	AddPiece(header certificate.Header, stripe int, piece []byte) []audit.Verdict
-	FlushPieces() []audit.Verdict
+	FlushPieces(isFinal bool) []audit.Verdict
 	Flush() []audit.Verdict
 }
 
@@ -101,6 +102,8 @@ type Round struct {
 	uploads    map[genesis.Participant][]update.ChunkID
 	audits     []auditJob
 	isAuditing bool
+	// pieceTimer expires pieceTimeout after the last audit was queued. It is nil before the first.
+	pieceTimer *time.Timer
 	results    Results
 }
 

@@ -24,7 +24,9 @@ func (a auditor) AddPiece(header certificate.Header, stripe int, piece []byte) [
 	return a.alterVerdicts(a.Auditor.AddPiece(header, stripe, piece))
 }
 
-func (a auditor) FlushPieces() []audit.Verdict { return a.alterVerdicts(a.Auditor.FlushPieces()) }
+func (a auditor) FlushPieces(isFinal bool) []audit.Verdict {
+	return a.alterVerdicts(a.Auditor.FlushPieces(isFinal))
+}
 
 func (a auditor) Flush() []audit.Verdict { return a.alterVerdicts(a.Auditor.Flush()) }
 

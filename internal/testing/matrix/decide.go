@@ -67,8 +67,8 @@ func (a *roundAudit) auditPrimaryStripes(node int, submissions []*submission) {
 			a.addPiece(node, update, stripe)
 		}
 	}
-	a.recordVerdicts(node, a.rounds[node].FlushPieces())
 	a.recordVerdicts(node, a.rounds[node].Flush())
+	a.recordVerdicts(node, a.rounds[node].FlushPieces(true))
 }
 
 func (a *roundAudit) recordVerdicts(node int, verdicts []audit.Verdict) {
@@ -92,7 +92,7 @@ func (a *roundAudit) addPiece(node int, update *submission, stripe int) bool {
 // auditPiece reports whether an honest node endorses a piece. As a substitute holder it gets that stripe of this update alone.
 func (a *roundAudit) auditPiece(node int, update *submission, stripe int) bool {
 	if a.addPiece(node, update, stripe) {
-		a.recordVerdicts(node, a.rounds[node].FlushPieces())
+		a.recordVerdicts(node, a.rounds[node].FlushPieces(true))
 	}
 	return update.verdicts[node].Stripes.Contains(stripe)
 }
