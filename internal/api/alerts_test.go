@@ -81,6 +81,34 @@ func TestStatusNamesMembershipAndPause(t *testing.T) {
 	})
 }
 
+func TestAlertOfRefusedKeyIsSteady(t *testing.T) {
+	options := nodetest.Options{Labs: 9, FullNodes: 8, Period: 10 * time.Second, Timeout: 20 * time.Minute}
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		fullAndLightLabs := w.Labs[7:]
+		for _, lab := range fullAndLightLabs {
+			lab.Stop()
+		}
+		stateRecorder{Network: w}.proposeChange(w.Labs[:7], genesis.Amendment{Remove: []genesis.Participant{7, 8}})
+		time.Sleep(time.Minute)
+		const alert = "The network refuses this node's key"
+		for _, lab := range fullAndLightLabs {
+			lab.Start()
+			waitForDocument(t, lab, "/v1/status", alert)
+			server := NewServer(lab.Node, Tokens{})
+			for range 200 {
+				time.Sleep(700 * time.Millisecond)
+				status := server.buildStatus(w.Context)
+				if len(status.Alerts) != 1 || !strings.Contains(status.Alerts[0], alert) || slices.Contains(status.WaitingFor, *status.Participant) {
+					t.Fatalf("lab %d has the alerts %q and waits for %v", lab.Index, status.Alerts, status.WaitingFor)
+				}
+			}
+			lab.Stop()
+		}
+	})
+}
+
 func TestNetworkGivesAdvertisedAddress(t *testing.T) {
 	nodetest.Run(t, alertTestOptions, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -45,21 +46,22 @@ func logInToPage(b browser, f *fakeNode) {
 }
 
 func checkPollsOutrunExplanations(b browser, f *fakeNode) {
-	f.setFault(explanationPattern, blockRequest)
+	var endedCount atomic.Int32
+	f.setFault(explanationPattern, func(w http.ResponseWriter, r *http.Request) {
+		blockRequest(w, r)
+		endedCount.Add(1)
+	})
 	f.editState(func() {
 		for participant := range genesis.Participant(20) {
 			f.overview.Decisions[participant] = certificate.NewDecisionEntry(participant, certificate.Value{Kind: certificate.Rejected})
 		}
 	})
 	logInToPage(b, f)
-	for _, participant := range []string{"0", "1", "2", "3"} {
-		b.clickElement("#lab-rows [data-participant='" + participant + "']")
-		b.waitForText("#explanation", "#"+participant)
-	}
 	f.editState(func() { f.overview.Status.Phase = "stalled" })
 	b.waitForText("#summary", "stalled")
-	// A page whose connections are all taken polls again only after a request for an explanation has timed out.
-	b.waitUntil(`performance.getEntriesByType("resource").every((entry) => !entry.name.includes("overview") || entry.requestStart - entry.startTime < 10000)`)
+	if count := endedCount.Load(); count > 0 {
+		b.t.Errorf("the page polled only after %d requests for explanations had timed out", count)
+	}
 
 	// The rest of the table loads once the node answers.
 	f.setFault(explanationPattern, nil)

@@ -104,12 +104,15 @@ func (h *Host) getCallConnection(ctx context.Context, p *peer) (*connection, err
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.exchangeHello(ctx, purposeState{}); err != nil {
-		return nil, err
-	}
-	c.calls.dialed = true
+	_, err = c.exchangeHello(ctx, purposeState{})
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if err != nil {
+		h.recordDialResult(p, cmp.Or(ctx.Err(), err))
+		return nil, err
+	}
+	h.recordDialResult(p, nil)
+	c.calls.dialed = true
 	return c, h.installCallConnection(&p.outboundCalls, c)
 }
 

@@ -133,7 +133,7 @@ func (h *Host) dial(ctx context.Context, p *peer, kind connectionKind) (*connect
 			c.socket.Close()
 		}
 	}
-	if err != nil || kind == kindCall { // A link has succeeded only after its hello.
+	if err != nil { // A dial has succeeded only after the hello: TLS 1.3 reports a refused key after the client's handshake.
 		h.mutex.Lock()
 		h.recordDialResult(p, err)
 		h.mutex.Unlock()
