@@ -75,6 +75,7 @@ func (l *loop) takeChunkResults() {
 		l.node.logger.Warn("a stored chunk is damaged", "round", chunks.Round, "participant", chunk.Participant, "chunk", chunk.Index)
 		l.replica.HandleDamage(now, chunk)
 	}
+	l.checkOwnPayload(chunks, results.Damaged)
 	for _, verdict := range results.Verdicts {
 		if verdict.Refusal != nil {
 			l.node.logger.Debug("update refused", "round", chunks.Round, "participant", verdict.Header.Participant, "refusal", verdict.Refusal)

@@ -22,6 +22,8 @@ type loop struct {
 	storage *storage
 	// addressConfig is the last one that followRosterAddress has seen.
 	addressConfig *genesis.Config
+	// ownPayload is nil unless this process has published in an undecided round.
+	ownPayload *retainedPayload
 	recorder
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
@@ -37,15 +36,6 @@ func (n *Node) SealUpdate(round uint64, pieces [][]byte) (*update.Payload, error
 	self, _ := config.FindParticipant(n.options.Key.Public())
 	format := update.Format{Geometry: update.NewGeometry(availability.GetCodecLayout(config)), NetworkID: config.NetworkID, Round: round}
 	return format.Seal(self, update.DeriveSealKey(n.options.Key, config.NetworkID, round), pieces)
-}
-
-// compareRetry returns an error unless pieces are the payload of existing.
-func (n *Node) compareRetry(existing certificate.Header, pieces [][]byte) error {
-	payload, err := n.SealUpdate(existing.Round, pieces)
-	if err == nil && payload.PayloadHash != existing.PayloadHash {
-		err = fmt.Errorf("%w: the update of round %d has payload hash %s", ErrAlreadyPublished, existing.Round, existing.PayloadHash)
-	}
-	return err
 }
 
 // StorePayload makes an own payload of the open round durable.

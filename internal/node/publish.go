@@ -39,7 +39,8 @@ func (n *Node) ConfirmUpdate(ctx context.Context, number uint64) error {
 
 // Publish encodes the safetensors pseudo-gradient in body, makes it durable and
 // signs its header. The node then delivers it in the background. An identical
-// retry returns the same payload hash, also in later rounds. ConfirmUpdate says whether it is timely.
+// retry returns the same payload hash, also in later rounds, and in the open round repairs the stored payload.
+// ConfirmUpdate says whether it is timely.
 func (n *Node) Publish(ctx context.Context, number uint64, body io.Reader) (certificate.Header, error) {
 	if err := n.waitForPublishableRound(ctx, number); err != nil {
 		return certificate.Header{}, err
@@ -58,7 +59,7 @@ func (n *Node) Publish(ctx context.Context, number uint64, body io.Reader) (cert
 	defer n.publishSlot.Release(1)
 	header, err := n.checkPublication(ctx, number)
 	if header != nil {
-		err = n.compareRetry(*header, pieces)
+		err = n.acceptRetry(ctx, *header, pieces)
 	} else if err == nil {
 		header, err = n.storeAndSign(ctx, number, pieces)
 	}
@@ -152,6 +153,7 @@ func (n *Node) storeAndSign(ctx context.Context, number uint64, pieces [][]byte)
 		if err != nil {
 			return nil, err
 		}
+		l.ownPayload = &retainedPayload{Payload: payload, round: number, verifiedChunks: l.storage.chunks}
 		// The caller's next status must show the publication.
 		l.publishedPieces = pieces
 		l.advance()

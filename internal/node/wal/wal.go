@@ -2,7 +2,6 @@
 package wal
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -24,8 +24,10 @@ const (
 	// recordProtocol is followed by the records of one gossip.Ready, each with a four-byte length.
 	// One write for each event would cost 4,000 system calls in a round of 600 full nodes.
 	recordProtocol = 1
-	// recordOwnHeader is followed by a certificate.Header that this node signed.
+	// recordOwnHeader is followed by a certificate.Header that this node signed. Releases up to 0.4.0 wrote it.
 	recordOwnHeader = 2
+	// recordOwnUpdate is followed by the update.Reveal of the own payload, and then by its header.
+	recordOwnUpdate = 3
 )
 
 // writer implements replica.WAL.
@@ -67,13 +69,23 @@ func decodeRecord(contents *replica.WALContents, record []byte) error {
 			return fmt.Errorf("%w: protocol records: %w", store.ErrCorrupt, err)
 		}
 	case len(record) > 0 && record[0] == recordOwnHeader:
-		header, err := certificate.Decode(record[1:], certificate.ReadHeader)
-		if err != nil {
-			return fmt.Errorf("%w: own header: %w", store.ErrCorrupt, err)
-		}
-		contents.OwnHeader = cmp.Or(contents.OwnHeader, &header)
+		return decodeOwnHeader(contents, record[1:], nil)
+	case len(record) > len(update.Reveal{}) && record[0] == recordOwnUpdate:
+		reveal := update.Reveal(record[1:])
+		return decodeOwnHeader(contents, record[1+len(reveal):], &reveal)
 	default:
 		return fmt.Errorf("%w: a WAL record of %d bytes has an unknown type", store.ErrCorrupt, len(record))
+	}
+	return nil
+}
+
+func decodeOwnHeader(contents *replica.WALContents, encoded []byte, reveal *update.Reveal) error {
+	header, err := certificate.Decode(encoded, certificate.ReadHeader)
+	if err != nil {
+		return fmt.Errorf("%w: own header: %w", store.ErrCorrupt, err)
+	}
+	if contents.OwnHeader == nil {
+		contents.OwnHeader, contents.OwnReveal = &header, reveal
 	}
 	return nil
 }
@@ -106,8 +118,8 @@ func (w *writer) AppendRecords(records [][]byte) error {
 	return err
 }
 
-func (w *writer) AppendOwnHeader(header certificate.Header) error {
-	_, err := w.log.Append(header.Append([]byte{recordOwnHeader}))
+func (w *writer) AppendOwnHeader(header certificate.Header, reveal update.Reveal) error {
+	_, err := w.log.Append(header.Append(append([]byte{recordOwnUpdate}, reveal[:]...)))
 	return err
 }
 

@@ -46,15 +46,25 @@ type publication struct {
 }
 
 // Release distributes the own payload, which is stored, and reveals its key once the round is closed.
-// Only the first call has an effect (journal/source-selection.md).
+// Only the first payload counts (journal/source-selection.md). A further call says that its damaged chunks are stored again.
 func (r *Round) Release(now time.Duration, key Key) {
+	if r.publisher.publication != nil && r.entries[r.Self].id == key.ID {
+		r.announceRepairedChunks(now)
+	}
+	r.startPublication(now, key, r.Geometry.GetAllChunks())
+}
+
+// Resume is Release for a payload of an earlier process, of which the node has only the chunks in RoundOptions.Stored.
+func (r *Round) Resume(now time.Duration, key Key) { r.startPublication(now, key, 0) }
+
+func (r *Round) startPublication(now time.Duration, key Key, newChunks update.ChunkSet) {
 	e := &r.entries[r.Self]
 	if r.publisher.publication != nil || (e.state != stateUnknown && e.id != key.ID) {
 		return
 	}
 	r.selectPayload(key.ID)
-	meter := uploadMeter{isResumed: e.stored == r.Geometry.GetAllChunks()}
-	e.stored = r.Geometry.GetAllChunks()
+	meter := uploadMeter{isResumed: newChunks&^e.stored == 0}
+	e.stored |= newChunks
 	// Holders request nothing before the header has reached them.
 	r.publisher.publication = &publication{
 		key: key, meter: meter, releasedAt: now, attemptAt: now, activeAt: now + r.timing.Feedback(), nextReadBack: now + r.timing.ChunkTimeout(),
@@ -65,6 +75,21 @@ func (r *Round) Release(now time.Duration, key Key) {
 	r.publisher.assignFirstCopies()
 	r.publisher.offerFurtherCopies(now)
 	r.revealKey()
+	r.scheduleStep(now)
+}
+
+// announceRepairedChunks repeats the offers of the own chunks that were absent or damaged, whose requests were rejected.
+func (r *Round) announceRepairedChunks(now time.Duration) {
+	e := &r.entries[r.Self]
+	repaired := r.Geometry.GetAllChunks() &^ e.stored
+	if repaired == 0 {
+		return
+	}
+	e.stored |= repaired
+	for _, p := range r.fullPeers {
+		p.sentOwn &^= repaired
+		p.outbox.Announcements.Add(r.Self, repaired&p.offered)
+	}
 	r.scheduleStep(now)
 }
 

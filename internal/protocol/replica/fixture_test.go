@@ -21,6 +21,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/update"
 )
 
 // fixture is full node 0 of 4 in round 1. A script sets the next output of its machines, and reads from the log what
@@ -152,10 +153,10 @@ func (s fakeStorage) GetDecision(uint64) (certificate.Decision, error) {
 
 type fakeWAL struct{ f *fixture }
 
-func (w fakeWAL) AppendRecords([][]byte) error             { return w.f.writeError }
-func (w fakeWAL) AppendOwnHeader(certificate.Header) error { return w.f.writeError }
-func (w fakeWAL) Sync() error                              { return w.f.writeError }
-func (w fakeWAL) Close()                                   { w.f.addLine("close the WAL") }
+func (w fakeWAL) AppendRecords([][]byte) error                            { return w.f.writeError }
+func (w fakeWAL) AppendOwnHeader(certificate.Header, update.Reveal) error { return w.f.writeError }
+func (w fakeWAL) Sync() error                                             { return w.f.writeError }
+func (w fakeWAL) Close()                                                  { w.f.addLine("close the WAL") }
 
 type fakeHistory struct{ f *fixture }
 

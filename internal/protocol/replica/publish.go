@@ -77,7 +77,7 @@ func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key) (
 	if !isSigned {
 		return certificate.Header{}, fmt.Errorf("%w: round %d", ErrAlreadyPublished, number)
 	}
-	if err := errors.Join(r.round.wal.AppendOwnHeader(header), r.round.wal.Sync()); !r.checkWrite("write the WAL", number, err) {
+	if err := errors.Join(r.round.wal.AppendOwnHeader(header, key.Reveal), r.round.wal.Sync()); !r.checkWrite("write the WAL", number, err) {
 		return certificate.Header{}, fmt.Errorf("%w: %w", ErrNotSigning, err)
 	}
 	r.logger.Info("update published", "round", number, "payload_hash", key.PayloadHash.Short())

@@ -11,6 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -40,6 +41,8 @@ type round struct {
 	baseModelHash signing.Hash
 	layout        *availability.Layout
 	wal           WAL
+	// ownReveal is WALContents.OwnReveal. It opens the holders' copy of the own payload, even if the node has lost its own.
+	ownReveal *update.Reveal
 
 	state roundState
 	// deadline is unset until the timer of round 1 starts.
@@ -104,7 +107,7 @@ func (r *Replica) openRound() {
 		return
 	}
 	countedWAL := newCountingWAL(wal, contents)
-	round.wal, r.round = countedWAL, round
+	round.wal, round.ownReveal, r.round = countedWAL, contents.OwnReveal, round
 	signerRound := signer.Round{
 		Number: round.Round, Self: r.roster.Self, BaseModelHash: round.baseModelHash, OwnHeader: contents.OwnHeader,
 		CountSyncedRecords: countedWAL.getSyncedCount,

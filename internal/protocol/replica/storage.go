@@ -56,7 +56,7 @@ type SignerState struct {
 // event on which those signatures depend.
 type WAL interface {
 	AppendRecords(records [][]byte) error
-	AppendOwnHeader(certificate.Header) error
+	AppendOwnHeader(certificate.Header, update.Reveal) error
 	Sync() error
 	Close()
 }
@@ -65,6 +65,8 @@ type WAL interface {
 type WALContents struct {
 	Records   [][]byte
 	OwnHeader *certificate.Header
+	// OwnReveal is that of OwnHeader. It is nil in a WAL of release 0.4.0 or earlier.
+	OwnReveal *update.Reveal
 }
 
 // PayloadOptions describes the round of Storage.OpenPayloads.
@@ -84,6 +86,6 @@ type PayloadOptions struct {
 type PayloadContents struct {
 	// Stored holds the chunks that an earlier process stored.
 	Stored map[update.ID]update.ChunkSet
-	// OwnReveal is set if the whole payload of PayloadOptions.OwnHeader is stored.
+	// OwnReveal is set if any chunk of PayloadOptions.OwnHeader is stored.
 	OwnReveal *update.Reveal
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -32,6 +33,7 @@ type transfer interface {
 	HasSlowUplink() bool
 	HandleClosingProof()
 	Release(now time.Duration, key dispersal.Key)
+	Resume(now time.Duration, key dispersal.Key)
 	MarkDecided()
 	AddHeaders(now time.Duration, headers []certificate.Header)
 	AddKey(now time.Duration, key dispersal.Key)
@@ -69,9 +71,9 @@ func (r *Replica) openTransfer() bool {
 		}
 	}
 	round.transfer = r.dispersal.OpenRound(r.now, options)
-	if contents.OwnReveal != nil {
+	if reveal := cmp.Or(round.ownReveal, contents.OwnReveal); reveal != nil && ownHeader != nil {
 		id := update.ID{Participant: ownHeader.Participant, PayloadHash: ownHeader.PayloadHash}
-		round.transfer.Release(r.now, dispersal.Key{ID: id, Reveal: *contents.OwnReveal})
+		round.transfer.Resume(r.now, dispersal.Key{ID: id, Reveal: *reveal})
 	}
 	for _, input := range machine.Take(&round.deferred) {
 		input(round.transfer)

@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/jinhollow/jinhollow/certificate"
+import (
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/update"
+)
 
 // countingWAL counts the durable records of a WAL, so that the signer notices if a later OpenWAL returns fewer.
 type countingWAL struct {
@@ -20,9 +23,9 @@ func (w *countingWAL) AppendRecords(records [][]byte) error {
 	return w.WAL.AppendRecords(records)
 }
 
-func (w *countingWAL) AppendOwnHeader(header certificate.Header) error {
+func (w *countingWAL) AppendOwnHeader(header certificate.Header, reveal update.Reveal) error {
 	w.hasOwnHeader = true
-	return w.WAL.AppendOwnHeader(header)
+	return w.WAL.AppendOwnHeader(header, reveal)
 }
 
 func (w *countingWAL) Sync() error {

@@ -106,8 +106,8 @@ func (w *timedWAL) AppendRecords(records [][]byte) error {
 	return w.node.write(func() error { return w.WAL.AppendRecords(w.node.walRecords.listReferences(records)) })
 }
 
-func (w *timedWAL) AppendOwnHeader(header certificate.Header) error {
-	return w.node.write(func() error { return w.WAL.AppendOwnHeader(header) })
+func (w *timedWAL) AppendOwnHeader(header certificate.Header, reveal update.Reveal) error {
+	return w.node.write(func() error { return w.WAL.AppendOwnHeader(header, reveal) })
 }
 
 func (w *timedWAL) Sync() error {
