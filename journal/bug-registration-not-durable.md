@@ -12,4 +12,7 @@ Status: fixed
 simulator does not model that delay. [Guarantees](../docs/guarantees.md#when-an-honest-lab-can-sign-twice) says for each remaining case why a node cannot tell
 it from one in which it must sign.
 
-**Test.** `TestRegistrationSurvivesAPowerLossOfAllFullNodes`.
+The slower registration let two clones that started together supersede each other for over a minute, in about half of the runs of seed 132 of
+`TestRandomRecoveries`. A process now waits a random time of up to 4 s before its third and each later session.
+
+**Test.** `TestRegistrationSurvivesAPowerLossOfAllFullNodes`, `TestProcessThatIsSupersededRepeatedlyBacksOff`.

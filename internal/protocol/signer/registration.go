@@ -21,6 +21,8 @@ const (
 	AbstentionRounds = 2
 	// maxAttempts bounds Record.Attempts. A forgotten attempt looks like another process, which costs an abstention.
 	maxAttempts = 64
+	// maxRetryDoublings bounds the delay of abandonSession, to 4 s by default.
+	maxRetryDoublings = 4
 )
 
 type registration struct {
@@ -35,6 +37,9 @@ type registration struct {
 	// process has once replaced a completed registration.
 	rivalHolders  []genesis.Participant
 	hasSuperseded bool
+	// supersededCount counts the sessions of this process that have met a greater one. The next begins at retryTime.
+	supersededCount int
+	retryTime       machine.Deadline
 	// decidedRound is the last round that a replying node has decided, perhaps without a certificate.
 	decidedRound uint64
 
@@ -71,7 +76,8 @@ func (s *Signer) startRecovery(cause string) {
 func (s *Signer) updateRegistration() {
 	isRunning := s.role.IsMember && s.head.Config.Settings.State != genesis.Ended
 	mayBlockRound := s.history == catchup.StateOverdue && s.rounds.authorizedThrough <= s.head.CertifiedRound
-	if s.state == stateCatchingUp && isRunning && (s.history == catchup.StateCurrent || mayBlockRound) {
+	s.registration.retryTime.Expire(s.now)
+	if s.state == stateCatchingUp && !s.registration.retryTime.IsSet() && isRunning && (s.history == catchup.StateCurrent || mayBlockRound) {
 		s.beginSession()
 		s.startRegistration()
 	}
@@ -211,12 +217,25 @@ func (s *Signer) handleUnknownSession(peer genesis.Participant, id SessionID) {
 		return
 	}
 	if id.compare(r.session.id) > 0 {
-		r.session = session{}
-		s.suspendRegistration()
+		s.abandonSession()
 	}
 	if s.options.Recovery != RecoveryForceSigning {
 		s.startRecovery("a process that the data directory does not record has run with this key")
 	}
+}
+
+// abandonSession waits a random time before the third and each later session. Two processes that start together would
+// otherwise supersede each other before either has completed its registration.
+func (s *Signer) abandonSession() {
+	r := &s.registration
+	if r.session != (session{}) {
+		if r.supersededCount++; r.supersededCount > 1 {
+			limit := s.timing.ScanInterval << min(r.supersededCount, maxRetryDoublings)
+			r.retryTime = machine.At(s.now + time.Duration(s.options.Random.Int64N(int64(limit))))
+		}
+	}
+	r.session = session{}
+	s.suspendRegistration()
 }
 
 func (r *registration) discardCompletion(now time.Duration) {

@@ -405,3 +405,20 @@ func TestForcedNodeSignsNotesOfADecidedRoundWithoutItsEvents(t *testing.T) {
 		t.Errorf("after an unknown own event the reason is %q", reason)
 	}
 }
+
+func TestProcessThatIsSupersededRepeatedlyBacksOff(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	c.unreachable = []genesis.Participant{1, 2, 3}
+	p := c.startProcess(nil)
+	for range 200 {
+		p.handleUnknownSession(1, SessionID{Generation: p.registration.session.id.Generation + 1})
+		p.runFor(50 * time.Millisecond)
+	}
+	if count := len(p.disk.Attempts); count > 20 {
+		t.Errorf("the process began %d sessions in 10 s", count)
+	}
+	c.unreachable = nil
+	if p.runFor(5 * time.Second); !p.registration.hasCompleted {
+		t.Error("the registration has not completed")
+	}
+}
