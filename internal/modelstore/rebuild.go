@@ -56,6 +56,15 @@ func (s *Store) ListRounds(kinds ...Kind) ([]uint64, error) {
 	return slices.Compact(all), nil
 }
 
+// ListModels returns the rounds whose model the files give, in ascending order.
+func (s *Store) ListModels() ([]uint64, error) {
+	checkpoints, checkpointsError := s.ListRounds(checkpointKinds...)
+	aggregates, aggregatesError := s.files.List(Aggregate)
+	rounds := append(checkpoints, slices.DeleteFunc(aggregates, func(round uint64) bool { return round <= s.prunedRound.Load() })...)
+	slices.Sort(rounds)
+	return slices.Compact(rounds), errors.Join(checkpointsError, aggregatesError)
+}
+
 // restoreModel makes the newest certified model that the files give the current one.
 func (s *Store) restoreModel() (*aggregation.Model, error) {
 	rounds, err := s.ListRounds(checkpointKinds...)

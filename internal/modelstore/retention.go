@@ -66,7 +66,8 @@ func (s *Store) storeCheckpoint(round uint64, state *model.State) {
 	}
 }
 
-// pruneFiles keeps the files of the recent rounds up to round, the initial model, pins, and on a full node older checkpoints.
+// pruneFiles keeps the files of the recent rounds up to round, the initial model, pins, and on a full node older checkpoints
+// and what a peer is fetching.
 func (s *Store) pruneFiles(round uint64, checkpointBytes int) error {
 	checkpoints, checkpointsError := s.files.List(Checkpoint)
 	aggregates, aggregatesError := s.files.List(Aggregate)
@@ -88,13 +89,15 @@ func (s *Store) pruneFiles(round uint64, checkpointBytes int) error {
 	}
 	old := slices.DeleteFunc(checkpoints, func(checkpoint uint64) bool { return checkpoint == 0 || checkpoint >= base })
 	kept := pruneCheckpoints(old, round, maxOldCount)
+	leasedRound := s.leases.getOldestLease(round)
+	s.prunedRound.Store(base)
 	for _, checkpoint := range old {
-		if !slices.Contains(kept, checkpoint) {
+		if !slices.Contains(kept, checkpoint) && checkpoint != leasedRound {
 			err = errors.Join(err, s.removeFile(fileID{Checkpoint, checkpoint}))
 		}
 	}
 	for _, aggregate := range aggregates {
-		if aggregate <= base {
+		if aggregate <= base && aggregate < leasedRound {
 			err = errors.Join(err, s.removeFile(fileID{Aggregate, aggregate}))
 		}
 	}
@@ -116,7 +119,7 @@ func pruneCheckpoints(checkpoints []uint64, round uint64, maxCount int) []uint64
 	return kept[:min(len(kept), maxCount)]
 }
 
-// EstimateDiskBytes bounds the size of the model directory with the default Retention and no pins.
+// EstimateDiskBytes bounds the size of the model directory with the default Retention, no pins and no leases.
 func EstimateDiskBytes(config *genesis.Config, isFull bool) int64 {
 	checkpointBytes, interval, oldCount := model.GetCheckpointBlob(config).Size, int64(lightCheckpointInterval), 0
 	if isFull {

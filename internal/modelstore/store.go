@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -73,6 +74,9 @@ type Store struct {
 	servedMutex sync.Mutex
 	servedFiles map[fileID]*servedFile
 	budgets     budgets
+	leases      leases
+	// prunedRound is the last round whose aggregate only a lease may keep.
+	prunedRound atomic.Uint64
 
 	suspectFiles chan fileID
 	// scrubbedRound belongs to the tasks of runInOrder.

@@ -62,7 +62,7 @@ func (n *Node) ListPinnedModels() ([]uint64, error) { return n.models.ListRounds
 
 // ListModels returns the rounds whose model the node stores or can rebuild from its files, in ascending order.
 func (n *Node) ListModels() ([]uint64, error) {
-	rounds, err := n.models.ListRounds(modelstore.Checkpoint, modelstore.Pinned, modelstore.Aggregate)
+	rounds, err := n.models.ListModels()
 	return slices.DeleteFunc(rounds, func(round uint64) bool { return n.checkFinalized(round) != nil }), err
 }
 

@@ -8,11 +8,15 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/blob"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
 func runRounds(w *nodetest.Network, firstRound, lastRound uint64) {
@@ -153,6 +157,40 @@ func TestEvidenceAndDocumentsSurviveTheReplacementOfEveryDisk(t *testing.T) {
 			w.WaitUntilAllSign()
 			if actual := describeArchive(lab); !slices.Equal(actual, expected) {
 				t.Fatalf("the archive of lab %d is %q, expected %q", lab.Index, actual, expected)
+			}
+		}
+	})
+}
+
+// blobServerFactory exposes the blob handler of its node.
+type blobServerFactory struct {
+	node.DefaultFactory
+	models **modelstore.Store
+}
+
+func (f blobServerFactory) NewBlobServer(models *modelstore.Store) transport.CallHandler {
+	*f.models = models
+	return f.DefaultFactory.NewBlobServer(models)
+}
+
+func TestRetentionWaitsForAPeerThatFetchesACheckpoint(t *testing.T) {
+	const checkpointRound = 4
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		var models *modelstore.Store
+		lab := w.Labs[0]
+		lab.Start(func(options *node.Options) { options.Factory = blobServerFactory{models: &models} })
+		for _, other := range w.Labs[1:] {
+			other.Start()
+		}
+		runRounds(w, 1, checkpointRound)
+		request := blob.EncodeRequest(aggregation.Blob{Kind: aggregation.BlobCheckpoint, Round: checkpointRound, Root: lab.GetStatus().ModelHash}, 0)
+		for round := uint64(2 * checkpointRound); round <= checkpointRound+aggregation.MaxCatchUpRounds+checkpointRound; round += checkpointRound {
+			runRounds(w, round-checkpointRound+1, round)
+			time.Sleep(10 * time.Second)
+			_, err := models.ServeChunk(w.Context, 1, request)
+			hasAggregate := store.HasFile(lab.Disk, modelstore.FormatName(modelstore.Aggregate, checkpointRound+1))
+			if isExpected := round <= checkpointRound+aggregation.MaxCatchUpRounds; (err == nil) != isExpected || hasAggregate != isExpected {
+				t.Fatalf("in round %d the checkpoint gives error %v, and hasAggregate is %t", round, err, hasAggregate)
 			}
 		}
 	})

@@ -14,6 +14,9 @@ const (
 	CheckpointInterval = 4
 	// ServedRounds is the number of recent rounds whose aggregate every full node serves.
 	ServedRounds = 8
+	// MaxCatchUpRounds is the age up to which a full node keeps the blobs that a peer is still fetching. A checkpoint has
+	// the size of 16 aggregates, so a link that can follow the rounds at all falls less far behind.
+	MaxCatchUpRounds = 32
 )
 
 // BlobKind is the type of a blob's contents. The values are part of the wire format.

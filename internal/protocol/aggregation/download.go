@@ -7,6 +7,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -88,6 +89,8 @@ type downloader struct {
 	flow, retrievalFlow *flowControl
 	// receivedAt is when the last chunk arrived, and retrievedAt when the last one of a retrieval did.
 	receivedAt, retrievedAt time.Duration
+	// behindSince is set while the node lacks more than the newest certified model.
+	behindSince machine.Deadline
 
 	rotation       *fetch.Rotation
 	extraPeers     []genesis.Participant

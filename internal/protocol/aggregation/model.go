@@ -54,7 +54,12 @@ func (m *Machine) advanceModel() {
 	if model.state == stateComputed && model.Round <= m.certifiedRound {
 		m.finalizeModel()
 	}
-	if model.state == stateHolding && model.Round < GetOldestServedCheckpoint(m.certifiedRound) {
+	if model.state == stateHolding && model.Round+1 >= m.certifiedRound {
+		m.downloader.behindSince.Clear()
+	} else if model.state == stateHolding || model.state == stateMissing {
+		m.downloader.behindSince.Arm(m.now)
+	}
+	if model.state == stateHolding && !m.isServed(model.Round) {
 		*model = modelProgress{}
 	}
 	next, r := model.Round+1, m.round
@@ -73,6 +78,18 @@ func (m *Machine) advanceModel() {
 	case r.decision != nil:
 		m.startStep(r.parts, r.table)
 	}
+}
+
+// isServed reports whether peers serve the checkpoint of round and the later aggregates. Beyond ServedRounds they do so
+// only for a node that has kept fetching them.
+func (m *Machine) isServed(round uint64) bool {
+	if round >= GetOldestServedCheckpoint(m.certifiedRound) {
+		return true
+	}
+	state := &m.downloader
+	start, isBehind := state.behindSince.Get()
+	isSlowDownload := isBehind && state.receivedAt >= start+m.timing.CallTimeout
+	return isSlowDownload && round+MaxCatchUpRounds >= m.certifiedRound && !m.checkOrArmTimer(state.receivedAt+m.timing.BlobCallTimeout)
 }
 
 func (m *Machine) finalizeModel() {
@@ -99,7 +116,7 @@ func (m *Machine) loadServedCheckpoint() {
 	model, newest := &m.model, RoundDownToCheckpoint(m.certifiedRound)
 	current := m.downloader.downloads[model.getCheckpoint()]
 	isAdvanced := current != nil && current.receivedCount*retargetDivisor > current.chunkCount
-	isStillServed := model.Round >= GetOldestServedCheckpoint(m.certifiedRound)
+	isStillServed := m.isServed(model.Round)
 	if model.Hash.IsZero() || (model.Round != newest && !(isAdvanced && isStillServed)) {
 		statement, ok := m.readStatement(newest)
 		if !ok {

@@ -1,0 +1,43 @@
+package modelstore
+
+import (
+	"maps"
+	"sync"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+)
+
+// leases records the earlier rounds whose blobs peers are fetching, so that retention does not overtake a slow
+// catch-up. It is safe for concurrent use.
+type leases struct {
+	mutex sync.Mutex
+	// servedRounds maps the round of a blob to the last certified round in which a chunk of it was served.
+	servedRounds map[uint64]uint64
+}
+
+// renewLease says that a chunk of blobRound was served when certifiedRound was the node's last.
+func (l *leases) renewLease(blobRound, certifiedRound uint64) {
+	if blobRound == 0 || blobRound+aggregation.CheckpointInterval > certifiedRound || blobRound+aggregation.MaxCatchUpRounds < certifiedRound {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.servedRounds == nil {
+		l.servedRounds = map[uint64]uint64{}
+	}
+	l.servedRounds[blobRound] = certifiedRound
+}
+
+// getOldestLease returns the oldest round that a peer still needs in round, or round if there is none.
+func (l *leases) getOldestLease(round uint64) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.DeleteFunc(l.servedRounds, func(blobRound, servedRound uint64) bool {
+		return servedRound+aggregation.ServedRounds <= round || blobRound+aggregation.MaxCatchUpRounds < round
+	})
+	oldest := round
+	for blobRound := range l.servedRounds {
+		oldest = min(oldest, blobRound)
+	}
+	return oldest
+}
