@@ -47,6 +47,9 @@ func (r *Round) GetActiveTime(creator genesis.Creator) time.Duration {
 	return r.schedule.activeAt[creator]
 }
 
+// GetLag returns the lag of Load.
+func (r *Round) GetLag() time.Duration { return r.Load.GetLag(r.now) }
+
 // HasForks reports whether any creator is known to have forked in this round.
 func (r *Round) HasForks() bool { return r.graph.GetForkerCount() > 0 }
 

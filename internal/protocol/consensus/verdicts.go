@@ -92,7 +92,7 @@ func (r *Round) Refuse(now time.Duration, header certificate.Header, reason []by
 // FlushVerdicts ends the open batch of verdicts.
 func (r *Round) FlushVerdicts(now time.Duration) {
 	r.beginInput(now)
-	r.verdicts.batchStart = machine.At(r.now - r.timing.VerdictBatch() - r.timing.MaxOverloadDelay())
+	r.verdicts.batchStart = machine.At(r.now - r.timing.Grace())
 }
 
 // beginVerdict reports whether the node can still give a verdict on header.

@@ -70,7 +70,7 @@ func (r *Round) SetDemand(now time.Duration, table certificate.Table, unattested
 
 // readAttestations finds the stripes for which the node is needed.
 func (h *holders) readAttestations(now time.Duration) {
-	d, timeout := h.demand, h.timing.HolderTimeout()
+	d, timeout := h.demand, h.holderTimeout
 	if d.unattested == 0 {
 		return
 	}

@@ -400,3 +400,19 @@ func TestNeighborsThatDeliverNothingGetOnlySpareUploadCapacity(t *testing.T) {
 		t.Errorf("the greedy neighbour got %d chunks in 2 s of an idle link", f.sentCounts[greedy]-contendedCount)
 	}
 }
+
+func TestOnSaturatedCPUsOnlyAHolderWithoutProgressLags(t *testing.T) {
+	for progress, expected := range map[int]update.ChunkSet{10: primaryChunks, 0: primaryChunks | 1<<9} {
+		f, holder := newHolder(t)
+		labs := f.listLightLabs(30)
+		f.dag.lag, f.dag.pieceCounts[holder] = 100*millisecond, progress*primaryChunks.Count()
+		f.closeRound(labs...)
+		f.storeChunks(primaryChunks, labs...)
+		if f.advance(5 * time.Second); f.holders.activeChunks != primaryChunks {
+			t.Errorf("progress %d: the node holds %#x before verdicts can have spread", progress, f.holders.activeChunks)
+		}
+		if f.advance(10 * time.Second); f.holders.activeChunks != expected {
+			t.Errorf("progress %d: the node holds %#x, expected %#x", progress, f.holders.activeChunks, expected)
+		}
+	}
+}

@@ -45,6 +45,7 @@ type fakeConsensus struct {
 	graceEnd    machine.Deadline
 	// The first silentCount creators send no event. The others always have just sent one.
 	silentCount int
+	lag         time.Duration
 }
 
 func (c *fakeConsensus) GetTimely() lattice.Bits               { return c.timely }
@@ -67,6 +68,7 @@ func (c *fakeConsensus) GetActiveTime(creator genesis.Creator) time.Duration {
 	return math.MaxInt64
 }
 func (c *fakeConsensus) SetArriving(updates lattice.Bits)   { c.arriving = updates }
+func (c *fakeConsensus) GetLag() time.Duration              { return c.lag }
 func (c *fakeConsensus) HasForks() bool                     { return c.hasForks }
 func (c *fakeConsensus) GetGraceEnd() (time.Duration, bool) { return c.graceEnd.Get() }
 func (c *fakeConsensus) GetClosingProof() []byte            { return []byte(validProof) }

@@ -36,6 +36,8 @@ type holders struct {
 	primaryChunks, activeChunks update.ChunkSet
 	// spareChunks are those for which the node is needed if f creators fail. It is empty if they can be fetched within the grace period.
 	spareChunks update.ChunkSet
+	// holderTimeout is the HolderTimeout, and longer while the CPU is saturated. Substitutes would then add to the delay that they react to.
+	holderTimeout time.Duration
 	// isTransferLong says that progress notes can spread before the transfer ends.
 	isTransferLong bool
 	// activeByCreator holds the stripes for which each creator is needed.
@@ -85,7 +87,7 @@ func (h *holders) initializeHolders() {
 		roundState: h.roundState, auditChunks: h.getChunks(h.AuditStripes), relayed: make([]update.ChunkSet, len(h.entries)),
 		primaryChunks: h.getChunks(h.Layout.GetPrimaryStripes(h.creator)), samples: make([]progressSample, 1),
 		chunksByDepth: map[int]update.ChunkSet{}, noted: make([]int, nodeCount), isLagging: make([]bool, nodeCount),
-		endorsedCounts: make([]endorsedCount, nodeCount),
+		endorsedCounts: make([]endorsedCount, nodeCount), holderTimeout: h.timing.HolderTimeout(),
 	}
 	h.isTransferLong = h.estimateTransferTime(h.Layout.GetPrimaryLoad()) > h.timing.Dissemination()
 	h.hasJudgedHolders = !h.isTransferLong
@@ -121,6 +123,11 @@ func (h *holders) selectSpareChunks() update.ChunkSet {
 		return 0
 	}
 	return h.spareChunks
+}
+
+// updateHolderTimeout follows a rising lag at once, and a falling one by half of the elapsed time, because the lag fluctuates.
+func (h *holders) updateHolderTimeout() {
+	h.holderTimeout = max(h.holderTimeout-h.timing.TransferPoll()/2, h.timing.HolderTimeout()+h.timing.SaturationDelay(h.Consensus.GetLag()))
 }
 
 // getNoteStep returns the progress between two notes.
@@ -176,7 +183,7 @@ func (h *holders) sampleProgress(now time.Duration) progressSample {
 		h.busyAt = now
 	}
 	h.samples = append(h.samples, sample)
-	for h.samples[1].at+h.timing.HolderTimeout() <= now {
+	for h.samples[1].at+h.holderTimeout <= now {
 		h.samples = h.samples[1:]
 	}
 	return h.samples[0]
@@ -199,6 +206,10 @@ func (h *holders) updateActiveStripes(now time.Duration) {
 		storesTooFew := 3*max(h.noted[creator]+step, endorsed) < lagThreshold*storedCount
 		endorsesTooFew := auditedCount >= step && 3*endorsed < lagThreshold*auditedCount
 		hasStopped := max(endorsed, h.endorsedCounts[creator].median)+step <= auditedCount
+		// On saturated CPUs progress is uneven, and the downloads of substitutes displace those of the holders. Only none at all counts.
+		if h.holderTimeout > h.timing.HolderTimeout() {
+			storesTooFew, endorsesTooFew, hasStopped = storesTooFew && h.noted[creator] == 0, endorsesTooFew && endorsed == 0, false
+		}
 		h.isLagging[creator] = creator != h.creator && (storesTooFew || endorsesTooFew || hasStopped || faulty.Has(lattice.Slot(creator)))
 		hasChanged = hasChanged || h.isLagging[creator] != wasLagging
 	}
@@ -239,7 +250,7 @@ func (h *holders) planActiveStripes() {
 // activeDepth doubles with each HolderTimeout. So a short delay adds few downloads, and a long one adds holders faster than
 // they can download.
 func (h *holders) getReach(activeDepth int, lateness time.Duration, maxDepth int) update.ChunkSet {
-	doublingCount := min(lateness/h.timing.HolderTimeout(), maxDoublingCount)
+	doublingCount := min(lateness/h.holderTimeout, maxDoublingCount)
 	depth := min(activeDepth+(h.Layout.GetReplicationFactor()+1)/2<<doublingCount, maxDepth)
 	if _, isCached := h.chunksByDepth[depth]; !isCached {
 		h.chunksByDepth[depth] = h.getChunks(h.Layout.GetActiveStripes(h.creator, depth))
@@ -275,7 +286,7 @@ func (h *holders) readRefusals() {
 // readEndorsements finds the pieces that still lack enough endorsements, one HolderTimeout after this node gave its own (journal/load-by-capacity.md).
 func (h *holders) readEndorsements(now time.Duration) {
 	closedAt, isClosed := h.closedAt.Get()
-	timeout := h.timing.HolderTimeout()
+	timeout := h.holderTimeout
 	if !isClosed || now < closedAt+timeout {
 		return
 	}

@@ -117,8 +117,9 @@ func requireUpdatesOfEveryLab(t *testing.T, report *history.Report) {
 	}
 }
 
-// All labs publish when the round opens, so it closes long before its deadline.
-func TestEarlyRoundWaitsForSlowLabsOnlyAboveTheMinimumRate(t *testing.T) {
+// All labs publish when the round opens, so it closes long before its deadline. A dripping lab looks like one with a slow uplink,
+// and this one would need 450 s.
+func TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline(t *testing.T) {
 	const format = `
 labs = 20
 full_nodes = 13
@@ -129,14 +130,14 @@ upload_mbit = %[2]d
 download_mbit = %[2]d
 round_trip = "100ms"
 `
-	slowUpload, slowLabs := formatAdversary("drip", "0-3"), "[[link]]\nnodes = '16-19'\nupload_mbit = 20\n"
+	slowUpload, slowLabs := formatAdversary("drip", "0-3")+"factor = 10\n", "[[link]]\nnodes = '16-19'\nupload_mbit = 20\n"
 	for _, test := range []struct {
 		name, text string
-		// Without adversaries and slow labs, the decisions take 3.2 and 1.8 s.
+		// The deadline comes at most one period after the publish.
 		maxSeconds float64
 	}{
-		{"drip on slow links", fmt.Sprintf(format, 10_000_000, 100) + slowUpload, 3.2 + 8},
-		{"drip at true size", fmt.Sprintf(format, 40_000_000, 1000) + slowUpload, 1.8 + 8},
+		{"drip on slow links", fmt.Sprintf(format, 10_000_000, 100) + slowUpload, 120 + 8},
+		{"drip at true size", fmt.Sprintf(format, 40_000_000, 1000) + slowUpload, 120 + 8},
 		{"slow labs resend", fmt.Sprintf(format, 40_000_000, 1000) + slowLabs + formatAdversary("censor", "0-3"), 25},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -34,6 +34,7 @@ type Consensus interface {
 	CountEndorsedPieces(creator genesis.Creator) int
 	HasCut(creator genesis.Creator) bool
 	HasForks() bool
+	GetLag() time.Duration
 	GetActiveTime(creator genesis.Creator) time.Duration
 	GetGraceEnd() (at time.Duration, isClosed bool)
 	GetClosingProof() []byte
@@ -307,6 +308,7 @@ func (r *Round) runTimers(now time.Duration) {
 
 func (r *Round) pollTimeouts(now time.Duration) {
 	if r.isFull() {
+		r.holders.updateHolderTimeout()
 		r.markFlooders()
 		r.downloads.expireRequests(now)
 		r.downloads.measureLinkRate(now)

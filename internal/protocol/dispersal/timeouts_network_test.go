@@ -107,3 +107,18 @@ adversary = [{kind = "silent", surround = 22, rounds = "3-"}]
 `
 	requireAcceptedWithin(t, simulateScenario(t, 3, text).Rounds, 2, 75)
 }
+
+// The slow lab's header is the last one, and closes the round long before its deadline. Round 1 measures its uplink.
+func TestLabBelowTheSupportedUplinkThatFollowsTheAdviceCountsInAnEarlyRound(t *testing.T) {
+	const format = `
+labs = 5
+full_nodes = 4
+genesis = {round_period = "60s"}
+model = {parameters = %d, trainer = "synthetic"}
+publish = [{median = "1s"}, {nodes = "4", advised = true, median = "0s"}]
+link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "60ms"}, {nodes = "4", upload_mbit = %d}]
+`
+	for name, text := range map[string]string{"1": fmt.Sprintf(format, 4_000_000, 1), "3": fmt.Sprintf(format, 16_000_000, 3)} {
+		t.Run(name, func(t *testing.T) { requireAcceptedWithin(t, simulateScenario(t, 3, text).Rounds[1:], 5, 60) })
+	}
+}

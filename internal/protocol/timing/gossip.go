@@ -50,10 +50,15 @@ func (s Schedule) OverloadDelay(lag time.Duration) time.Duration {
 
 // OverloadBatchDelay is what a lag adds to the time for which a node collects verdicts. Every node verifies each batch.
 func (s Schedule) OverloadBatchDelay(lag time.Duration) time.Duration {
-	return min(12*s.OverloadDelay(lag), s.MaxOverloadDelay())
+	return min(12*s.OverloadDelay(lag), s.MaxOverloadDelay()) + s.SaturationDelay(lag)/2
 }
 
-// MaxOverloadDelay bounds OverloadDelay and OverloadBatchDelay: 2.6 s.
+// SaturationDelay is what a lag beyond StallLag adds to the time until the other nodes have a verdict: up to 9 s.
+func (s Schedule) SaturationDelay(lag time.Duration) time.Duration {
+	return min(150*max(lag-s.StallLag, 0), s.Grace()/5)
+}
+
+// MaxOverloadDelay bounds OverloadDelay, and OverloadBatchDelay without its SaturationDelay: 2.6 s.
 func (s Schedule) MaxOverloadDelay() time.Duration { return 3 * s.Dissemination() }
 
 // RerouteDelay is the time for which a node collects changed link reports before it recomputes its trees: 1.7 s.
