@@ -29,6 +29,8 @@ type roundClock struct {
 	promptPeers map[genesis.Participant]bool
 	// hasPassed says that the node reports no time left, although deadline may be ahead.
 	hasPassed bool
+	// hasPrecededClosing says that the node has been current since a time at which it and all its samples had time left.
+	hasPrecededClosing bool
 
 	// needsSamples says that deadline does not derive from the previous round's closing, so that it needs a quorum's samples.
 	needsSamples bool
@@ -44,6 +46,8 @@ func (s sample) isRecent(now, maxAge time.Duration) bool { return now-s.sentAt <
 
 func (m *Machine) resetClock() {
 	m.clock.query.Cancel()
+	// Otherwise a node that reaches no quorum would pass the interruption on to every later round.
+	m.freshness.wasInterrupted = m.freshness.wasInterrupted && !m.clock.hasPrecededClosing
 	m.clock = roundClock{
 		role: FindRole(m.head.Config, m.options.Key), nextSample: m.now,
 		upperBounds: make([]machine.Deadline, len(m.head.Config.FullNodes)), promptPeers: map[genesis.Participant]bool{},
@@ -151,9 +155,10 @@ func (m *Machine) updateClock() {
 		})
 	}
 	if m.freshness.state != StateCurrent {
-		m.freshness.wasInterrupted = true
-	} else if m.round.number > m.head.CertifiedRound && !c.query.IsActive() && !isOver {
-		m.freshness.wasInterrupted = false
+		m.freshness.wasInterrupted, c.hasPrecededClosing = true, false
+	} else if m.round.number > m.head.CertifiedRound && !isOver {
+		m.freshness.wasInterrupted = m.freshness.wasInterrupted && c.query.IsActive()
+		c.hasPrecededClosing = c.hasPrecededClosing || c.earliestBound.IsSet() && !c.earliestBound.IsDue(m.now)
 	}
 }
 

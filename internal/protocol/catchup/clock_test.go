@@ -184,3 +184,22 @@ func TestNodeThatReturnsAfterTheClosingConfirmsItsNextDeadline(t *testing.T) {
 		t.Errorf("IsCurrent is %t with %d calls, expected false with a quorum of calls", light.IsCurrent(2), len(ready.Calls))
 	}
 }
+
+// The light node reaches only its uplinks, so no clock query completes.
+func TestNodeWithoutAQuorumIsCurrentInTheRoundAfterAnInterruption(t *testing.T) {
+	c, light := newClockCluster(t)
+	for _, n := range c.nodes[3:10] {
+		n.side = 1
+	}
+	c.setDeadlines(networkDeadline)
+	light.SetDeadline(c.Now(), networkDeadline, true)
+	if c.runFor(5 * time.Second); light.IsCurrent(1) {
+		t.Fatal("the node is current with an unconfirmed deadline")
+	}
+	c.certifyRound(c.nodes, missing)
+	c.setDeadlines(networkDeadline)
+	light.SetDeadline(c.Now(), networkDeadline, false)
+	if c.runFor(time.Second); !light.IsCurrent(2) {
+		t.Errorf("the node has seen the round close, and is not current: %s", light.ExplainState())
+	}
+}
