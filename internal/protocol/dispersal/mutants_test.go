@@ -70,7 +70,7 @@ var mutants = [][4]string{
 	{"an early first transfer is not timed", "measurements.go", "sample = a.estimateOwnDownloadTime()", ""},
 	{"suspect receivers acknowledge", "publication.go", "!p.isSuspect || !hasOtherReceiver", "true || hasOtherReceiver"},
 	{"labs do not relieve slow holders", "download.go", "!p.isFull && d.linkMbit <", "false && d.linkMbit <"},
-	{"an early round drops a slow update", "delivery.go", ":= deadline, deadline+w.timing.DeliveryTimeout()", ":= deadline, timeout"},
+	{"an early round drops a slow update", "delivery.go", ":= deadline, deadline", ":= deadline, timeout"},
 	{"a slow uplink serves light nodes", "status.go", "return isMeasured &&", "return false && isMeasured &&"},
 	{"one report moves the advice", "advice.go", "minReportCount = 3", "minReportCount = 1"},
 	{"slow holders get the least share", "upload.go", "best.deliveredCount > 0", "false"},
