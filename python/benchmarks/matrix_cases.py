@@ -4,12 +4,15 @@ import math
 import statistics
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 
 import torch
 from gpt import GPT, Recipe
 from matrix_models import (
+    EmbeddingMLP,
     HashedExpertsGPT,
     Llama,
+    VocabularyLlama,
     build_batch_norm_gpt,
     build_routed_experts_gpt,
     build_sparse_embedding_gpt,
@@ -17,6 +20,7 @@ from matrix_models import (
 from torch import nn
 
 SMALL_RECIPE = Recipe(context_length=32, steps_per_round=16)
+VOCABULARY_RECIPE = replace(SMALL_RECIPE, batch_size=4, steps_per_round=8, learning_rate=0.0003)
 RECIPE_1M = replace(SMALL_RECIPE, width=200)
 
 
@@ -113,6 +117,13 @@ MATRIX_CASES = {
 
 # The cases that only run by name.
 LARGE_CASES = {
+    # The embedding and the head have 96%, 91% and 62% of the parameters.
+    "vocabulary": Case(VocabularyLlama, VOCABULARY_RECIPE, 20),
+    "tied_vocabulary": Case(partial(VocabularyLlama, is_tied=True), VOCABULARY_RECIPE, 20),
+    "deep_tied_vocabulary": Case(
+        partial(VocabularyLlama, is_tied=True), replace(VOCABULARY_RECIPE, layer_count=13), 20
+    ),
+    "embedding_mlp": Case(EmbeddingMLP, VOCABULARY_RECIPE, 20),
     "gpt_1m": Case(recipe=replace(RECIPE_1M, steps_per_round=8), round_count=30),
     "gpt_1m_low_rate": Case(recipe=replace(RECIPE_1M, steps_per_round=8, learning_rate=0.0003), round_count=30),
     "gpt_2m": Case(

@@ -7,17 +7,19 @@ from torch.nn import functional
 
 EXPERT_COUNT = 16
 TRIGRAM_ROW_COUNT = 8191
+LARGE_VOCABULARY_SIZE = 16001
 
 
 class Llama(nn.Module):
     """The Llama of Hugging Face Transformers."""
 
-    def __init__(self, recipe: Recipe) -> None:
+    def __init__(self, recipe: Recipe, vocabulary_size: int = VOCABULARY_SIZE, *, is_tied: bool = False) -> None:
         from transformers import LlamaConfig, LlamaForCausalLM  # The import takes seconds.
 
         super().__init__()
         config = LlamaConfig(
-            vocab_size=VOCABULARY_SIZE,
+            vocab_size=vocabulary_size,
+            tie_word_embeddings=is_tied,
             hidden_size=recipe.width,
             intermediate_size=recipe.width * 5 // 2,
             num_hidden_layers=recipe.layer_count,
@@ -38,6 +40,39 @@ class Llama(nn.Module):
         return functional.cross_entropy(logits.flatten(0, 1).float(), sequences[:, 1:].flatten())
 
 
+def hash_trigrams(tokens: torch.Tensor, row_count: int) -> torch.Tensor:
+    """Return an index below `row_count` for each byte and the two before it."""
+    first, second, third = functional.pad(tokens, (2, 0)).unfold(1, 3, 1).unbind(-1)
+    return (first * 7919 + second * 257 + third) % row_count
+
+
+class VocabularyLlama(Llama):
+    """A Llama whose tokens are hashed trigrams. As with a real vocabulary, a round's text lacks most of them."""
+
+    def __init__(self, recipe: Recipe, *, is_tied: bool = False) -> None:
+        super().__init__(recipe, LARGE_VOCABULARY_SIZE, is_tied=is_tied)
+
+    def forward(self, sequences: torch.Tensor) -> torch.Tensor:
+        return super().forward(hash_trigrams(sequences, LARGE_VOCABULARY_SIZE))
+
+
+class EmbeddingMLP(nn.Module):
+    """An MLP on a dense embedding of hashed trigrams, most rows of which only decay in a round."""
+
+    def __init__(self, recipe: Recipe) -> None:
+        super().__init__()
+        self.layers = nn.Sequential(
+            nn.Embedding(LARGE_VOCABULARY_SIZE, recipe.width),
+            nn.Linear(recipe.width, 4 * recipe.width),
+            nn.ReLU(),
+            nn.Linear(4 * recipe.width, VOCABULARY_SIZE),
+        )
+
+    def forward(self, sequences: torch.Tensor) -> torch.Tensor:
+        logits = self.layers(hash_trigrams(sequences[:, :-1], LARGE_VOCABULARY_SIZE))
+        return functional.cross_entropy(logits.flatten(0, 1).float(), sequences[:, 1:].flatten())
+
+
 class TrigramEmbedding(nn.Module):
     """Adds a sparse embedding of the hashed last three bytes to a token embedding."""
 
@@ -48,9 +83,7 @@ class TrigramEmbedding(nn.Module):
         nn.init.normal_(self.trigrams.weight, std=0.02)
 
     def forward(self, tokens: torch.Tensor) -> torch.Tensor:
-        first, second, third = functional.pad(tokens, (2, 0)).unfold(1, 3, 1).unbind(-1)
-        rows = (first * 7919 + second * 257 + third) % TRIGRAM_ROW_COUNT
-        return torch.add(self.tokens(tokens), self.trigrams(rows))
+        return torch.add(self.tokens(tokens), self.trigrams(hash_trigrams(tokens, TRIGRAM_ROW_COUNT)))
 
 
 def build_sparse_embedding_gpt(recipe: Recipe) -> nn.Module:
