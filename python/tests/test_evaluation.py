@@ -38,6 +38,15 @@ def test_modes_are_restored_through_train(start_network: StartNetwork) -> None:
     assert (job.model[-1].last_mode, job.model.training, job.model[0].training) == ("training", True, False)
 
 
+def test_compiled_module_is_evaluated(start_network: StartNetwork) -> None:
+    job, modes = Job(), []
+    job.model = torch.compile(job.model)
+    job.open_lab(
+        start_network(INITIAL)[0].create_client(), evaluate=lambda model, _: modes.append(model.training)
+    ).abort()
+    assert (modes, job.model.training) == ([False], True)
+
+
 def test_evaluation_that_rescales_weights_does_not_change_training(start_network: StartNetwork) -> None:
     initial = create_language_model("rwkv", num_hidden_layers=2, rescale_every=1, attention_hidden_size=32)
     for parameter in initial.parameters():

@@ -19,7 +19,7 @@ def enter_evaluation_mode(
     flags = {
         (module, name): value
         for module in model.modules()
-        for name, value in vars(module).items()
+        for name, value in (vars(module) | {"training": module.training}).items()  # A compiled module has a property.
         if isinstance(value, bool)
     }
     restored_sample, other_sample = WeightSample(restored), WeightSample([one for one in others if not one.is_buffer])

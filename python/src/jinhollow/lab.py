@@ -307,7 +307,7 @@ class Lab:
             has_grown = self._replicas.control.find_maximum(self._optimizers.measure_state_growth())
             follows_refusal = self._replicas.control.find_maximum(bool(self._leader and self._leader.follows_refusal))
             has_diverged = bool(has_grown and follows_refusal)
-        if reset_count := self._optimizers.reset_state(only_nonfinite=not has_diverged):
+        if reset_count := self._optimizers.reset_state() if has_diverged else self._optimizers.reset_nonfinite_state():
             cause = "it grew in a round whose update was refused" if has_diverged else "it was not finite"
             logger.warning(
                 "round %d: reset the optimizer's state of %d parameters, because %s", self.round, reset_count, cause

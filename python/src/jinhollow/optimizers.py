@@ -51,7 +51,7 @@ class Optimizers:
         self,
         before_step: Callable[[], None],
         after_step: Callable[[int | None], None],
-        on_divergence: Callable[[], None],
+        on_divergence: Callable[[], None] = lambda: None,
     ) -> list[RemovableHandle]:
         """Call `before_step` and `after_step` exactly once around each step of each optimizer.
 
@@ -123,15 +123,19 @@ class Optimizers:
         previous, self._state_norms = self._state_norms, norms
         return any(norm > _MAX_STATE_GROWTH * previous.get(key, 0) for key, norm in norms.items())
 
-    def reset_state(self, *, only_nonfinite: bool) -> int:
-        """Reset the state of all parameters, or of those for which it holds NaN or infinity. Return their number."""
+    def reset_nonfinite_state(self) -> int:
+        """Reset the state of each parameter for which it holds NaN or infinity, and return their number."""
+        return self.reset_state(lambda tensors: all(map(is_finite, tensors)))
+
+    def reset_state(self, is_kept: Callable[[list[torch.Tensor]], bool] = lambda _: False) -> int:
+        """Reset the state of each parameter unless `is_kept` accepts its tensors, and return their number."""
         reset_count = 0
         for optimizer in self._list_local_optimizers():
             # Adagrad's constructor creates the state, not its first step. A CUDA graph holds the state's addresses.
             keeps_tensors = isinstance(optimizer, torch.optim.Adagrad) or optimizer.defaults.get("capturable")
             for state in optimizer.state.values():
                 tensors = list(filter(torch.is_tensor, state.values())) if isinstance(state, dict) else []
-                if not tensors or (only_nonfinite and all(map(is_finite, tensors))):
+                if not tensors or is_kept(tensors):
                     continue
                 reset_count += 1
                 if keeps_tensors:
