@@ -365,7 +365,7 @@ components:
         current: {type: boolean, description: False if the network may be beyond `round`. `stall_reason` says why.}
         banned_through_round: {type: integer, description: The last round of this lab's ban. Absent if it is not banned.}
         upload_problem: {type: string, description: Present if the lab's update may be refused as unavailable. It gives the measured rate or time if the lab's uplink or the full nodes' links are the cause.}
-        key_refused: {type: boolean, description: "Present if the node has no peer and over a third of the full nodes refuse its key: a vote has removed or replaced it while the node was offline."}
+        key_refused: {type: boolean, description: "Present if over f full nodes refuse the node's key, for 90 s if it has a peer: a vote has removed or replaced it while the node was offline."}
         conflict: {type: string, description: Present if a peer has shown a valid certificate of another history.}
         membership: {enum: [joining, member, removed, replaced], description: "`replaced`: the lab remains, with another key."}
         recent_rounds:

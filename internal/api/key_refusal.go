@@ -2,20 +2,41 @@ package api
 
 import (
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
-// isKeyRefused returns Status.KeyRefused of a member.
-func isKeyRefused(status Status, config *genesis.Config) bool {
+// minRefusalDuration outlasts the dial failures that a new member keeps from before it was added.
+const minRefusalDuration = 90 * time.Second
+
+// keyRefusal is a series of statuses in which over f full nodes refuse the node's key.
+type keyRefusal struct {
+	mutex               sync.Mutex
+	startTime, lastTime time.Time
+}
+
+// observeStatus returns Status.KeyRefused of a member. A node that has peers may only have other removed labs.
+func (k *keyRefusal) observeStatus(status Status, config *genesis.Config, now time.Time) bool {
 	refusalCount := 0
 	for _, failure := range status.DialErrors {
 		if config.IsFull(failure.Participant) && isKeyRefusal(failure) {
 			refusalCount++
 		}
 	}
-	return status.NeighborCount == 0 && refusalCount > config.FaultBound()
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if status.Current || refusalCount <= config.FaultBound() {
+		k.lastTime = time.Time{}
+		return false
+	}
+	if now.Sub(k.lastTime) > minRefusalDuration {
+		k.startTime = now
+	}
+	k.lastTime = now
+	return status.NeighborCount == 0 || now.Sub(k.startTime) >= minRefusalDuration
 }
 
 func isKeyRefusal(failure transport.DialFailure) bool {

@@ -60,6 +60,7 @@ type Server struct {
 
 	history      history
 	recentRounds recentRoundCache
+	keyRefusal   keyRefusal
 }
 
 // NewServer returns the API of n. It accepts requests that carry one of tokens.

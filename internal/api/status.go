@@ -79,7 +79,7 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 		status.Alerts = listAlerts(status, config)
 		return status
 	}
-	status.Weight, status.KeyRefused = config.Weight(*status.Participant), isKeyRefused(status, status.peerConfig)
+	status.Weight, status.KeyRefused = config.Weight(*status.Participant), s.keyRefusal.observeStatus(status, status.peerConfig, time.Now())
 	if status.Phase == string(node.PhaseStalled) && s.pools.explanations.waitForRate(ctx) == nil {
 		status.WaitingFor, _ = s.node.ListAwaitedNodes(ctx)
 	}

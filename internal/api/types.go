@@ -76,7 +76,7 @@ type Status struct {
 	// WaitingFor lists the full nodes that a stalled round lacks, or else those that the stalled node cannot reach.
 	WaitingFor []genesis.Participant   `json:"waiting_for,omitempty"`
 	DialErrors []transport.DialFailure `json:"dial_errors,omitempty"`
-	// KeyRefused says that the node has no peer, and that over f full nodes refuse its key. A vote has then removed or
+	// KeyRefused says that over f full nodes refuse the key, for 90 s if the node has a peer. A vote has then removed or
 	// replaced the key while the node was offline, and no peer sends it the certificate.
 	KeyRefused bool `json:"key_refused,omitempty"`
 	// OtherVersions lists the hosts that have recently dialed with another protocol version than ProtocolVersion.
