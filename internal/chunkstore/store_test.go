@@ -82,7 +82,8 @@ func newFixture(t testing.TB, disk *memoryfs.FS, round uint64, parameterCount in
 }
 
 func (f *fixture) receive(frames ...update.Frame) error {
-	return f.store.ReceiveChunks(1, append(binary.BigEndian.AppendUint64(nil, f.Format.Round), slices.Concat(frames...)...))
+	_, err := f.store.ReceiveChunks(1, append(binary.BigEndian.AppendUint64(nil, f.Format.Round), slices.Concat(frames...)...))
+	return err
 }
 
 func (f *fixture) runAudit() Results {

@@ -69,9 +69,9 @@ func (r *Round) encodeChunks(batch []update.ChunkID) []byte {
 	return message
 }
 
-// ReceiveMessage verifies and stores the expected chunks of one message, on the connection's goroutine, and releases
+// ReceiveChunks verifies and stores the expected chunks of one message, on the connection's goroutine, and releases
 // message. usefulBytes is the size of the chunks that it lacked. An error means that the peer is faulty.
-func (s *Store) ReceiveMessage(peer genesis.Participant, message []byte) (usefulBytes int, err error) {
+func (s *Store) ReceiveChunks(peer genesis.Participant, message []byte) (usefulBytes int, err error) {
 	defer transport.ReleaseBuffer(message)
 	if len(message) < roundPrefixBytes {
 		return 0, fmt.Errorf("chunk message has %d bytes", len(message))
