@@ -52,14 +52,15 @@ func (a *advisor) getExpectedUplinkMbit(measurements Measurements) float64 {
 	return cmp.Or(measurements.UplinkMbit, unmeasuredLinkShare*a.getSlowestUplinkMbit())
 }
 
-// receiveTransferTime adopts the median of the transfer times that the node and its full neighbours have measured.
+// receiveTransferTime adopts the median of the transfer times that the node and its base neighbours have measured.
+// It waits for most of them, because faulty ones can report first, or before any other has measured.
 func (a *advisor) receiveTransferTime(p *peer, milliseconds uint64) {
-	if !p.isFull || milliseconds == 0 || p.transferTime != 0 {
+	if milliseconds == 0 || p.transferTime != 0 || !slices.Contains(a.machine.base, p.id) {
 		return
 	}
 	p.transferTime = time.Duration(min(milliseconds, uint64(maxTransferTime.Milliseconds()))) * time.Millisecond
 	a.transferTimes = append(a.transferTimes, p.transferTime)
-	if slices.Sort(a.transferTimes); len(a.transferTimes) >= minReportCount {
+	if slices.Sort(a.transferTimes); len(a.transferTimes) >= max(minReportCount, min(len(a.machine.base)/2, 2*a.Config.FaultBound())+1) {
 		a.machine.measurements.TransferTime = a.transferTimes[(len(a.transferTimes)-1)/2]
 		a.saveMeasurements()
 	}

@@ -99,14 +99,20 @@ func (pub *publisher) isUplinkCongested() bool {
 
 // measureForwarding sets isUplinkFast. Missing acknowledgements of the own chunks are then not due to the uplink, and deferring
 // other chunks would only remove one source from the network. The median keeps a minority of the neighbours from deciding that.
+// It counts only the base neighbours, because any number of faulty nodes can link to this one.
 func (pub *publisher) measureForwarding(now time.Duration) {
 	elapsed := now - pub.publication.releasedAt
-	if pub.isUplinkFast || !pub.isUploading() || len(pub.fullPeers) == 0 || elapsed < pub.timing.ChunkTimeout()/2 {
+	if pub.isUplinkFast || !pub.isUploading() || elapsed < pub.timing.ChunkTimeout()/2 {
 		return
 	}
-	counts := make([]int, len(pub.fullPeers))
-	for index, p := range pub.fullPeers {
-		counts[index] = p.confirmedCount
+	var counts []int
+	for _, p := range pub.fullPeers {
+		if slices.Contains(pub.machine.base, p.id) {
+			counts = append(counts, p.confirmedCount)
+		}
+	}
+	if len(counts) == 0 {
+		return
 	}
 	slices.Sort(counts)
 	byteCount := counts[(len(counts)-1)/2] * len(counts) * pub.Geometry.ChunkBytes
