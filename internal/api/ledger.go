@@ -46,7 +46,7 @@ func (s *Server) getLedger(w http.ResponseWriter, r *http.Request) error {
 		return freshnessError
 	}
 	page := LedgerPage{Entries: []ledger.Entry{}, Rounds: []LedgerRound{}, LastRound: min(cmp.Or(lastRound, decidedRound), decidedRound)}
-	rollbacks, err := s.node.LoadRollbacks()
+	rollbacks, err := s.node.ListRollbacks()
 	if err != nil {
 		return err
 	}

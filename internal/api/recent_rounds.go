@@ -61,7 +61,7 @@ func (c *recentRoundCache) listRounds(ctx context.Context, n *node.Node, status 
 	for !isCurrent(c.latest.Load()) && ctx.Err() == nil {
 		loaded := c.loads.DoChan("", func() (any, error) {
 			list := &recentRoundList{decidedRound: status.DecidedRound, finalizedRound: status.FinalizedRound, rounds: []RecentRound{}}
-			if rollbacks, err := n.LoadRollbacks(); err == nil {
+			if rollbacks, err := n.ListRollbacks(); err == nil {
 				if list.rounds = loadRecentRounds(n, status, rollbacks); len(rollbacks) > 0 {
 					list.lastRollback = &rollbacks[len(rollbacks)-1]
 				}
@@ -144,7 +144,7 @@ func (s *Server) describeEffect(record node.RoundRecord) string {
 	if reason := explainUnmovedModel(record); reason != "" {
 		return fmt.Sprintf("The updates of round %d did not move the model: %s.", round, reason)
 	}
-	rollbacks, err := s.node.LoadRollbacks()
+	rollbacks, err := s.node.ListRollbacks()
 	if err != nil {
 		return fmt.Sprintf("Whether a rollback has undone round %d is unknown: %v.", round, err)
 	}

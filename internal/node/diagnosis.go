@@ -63,14 +63,8 @@ func (n *Node) ListDialFailures() []transport.DialFailure { return n.host.ListDi
 // ListOtherVersions returns the recent dialers of this network that run another protocol version.
 func (n *Node) ListOtherVersions() []transport.PeerVersion { return n.host.ListOtherVersions() }
 
-// ListRollbacks is LoadRollbacks, with no rollback while the archive has to fetch the certificate of one again.
-func (n *Node) ListRollbacks() ledger.Rollbacks {
-	rollbacks, _ := n.LoadRollbacks()
-	return rollbacks
-}
-
-// LoadRollbacks returns the rollbacks that have taken effect.
-func (n *Node) LoadRollbacks() (ledger.Rollbacks, error) {
+// ListRollbacks returns the rollbacks that have taken effect.
+func (n *Node) ListRollbacks() (ledger.Rollbacks, error) {
 	head := n.chain.GetHead()
 	return ledger.ListRollbacks(head.Config, head.GetConfig, func(round uint64) (signing.Hash, error) {
 		statement, err := modelstore.History{Chain: n.chain}.GetModel(round)

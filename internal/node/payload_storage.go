@@ -53,7 +53,8 @@ func (s *storage) openAuditRound(options replica.PayloadOptions) (*audit.Round, 
 		return nil, err
 	}
 	var rollbackRound uint64
-	if rollbacks := s.node.ListRollbacks(); len(rollbacks) > 0 {
+	// A certificate that the archive has to fetch again must not keep the node out of the round.
+	if rollbacks, _ := s.node.ListRollbacks(); len(rollbacks) > 0 {
 		rollbackRound = rollbacks[len(rollbacks)-1].AgreedRound
 	}
 	return s.auditor.OpenRound(audit.RoundOptions{

@@ -105,7 +105,7 @@ func TestSilentReceiversDelayAnUploadByABoundedTimeInEveryRound(t *testing.T) {
 		for range 12 {
 			f.Release(f.now, Key{ID: getPayloadID(lightLab)})
 			start, requested := f.now, map[genesis.Participant]update.ChunkSet{}
-			for ; f.IsUploading() && f.now < start+f.timing.Period; f.advance(200 * millisecond) {
+			for ; f.publisher.isUploading() && f.now < start+f.timing.Period; f.advance(200 * millisecond) {
 				for _, peer := range slices.Clone(f.machine.connected) {
 					if !slices.Contains(f.neighbors, peer) {
 						f.machine.RemovePeer(f.now, peer)

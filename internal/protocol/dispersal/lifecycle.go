@@ -2,9 +2,6 @@ package dispersal
 
 import "github.com/jinhollow/jinhollow/internal/protocol/machine"
 
-// IsUploading reports whether the own payload is released, and the full nodes have not acknowledged all of it.
-func (r *Round) IsUploading() bool { return r.publisher.isUploading() }
-
 // HandleClosingProof says that Consensus.ClosingProof has become available.
 func (r *Round) HandleClosingProof() {
 	r.GossipOwnKey()

@@ -26,7 +26,6 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	if round != nil && round.transfer != nil {
 		status.PublishLead, status.UploadProblem = round.transfer.GetPublishLead(), round.transfer.DescribeUploadProblem()
 		status.PublishLead += r.timing.GetSchedule(round.Config).HeaderSpread()
-		snapshot.IsUploading = round.transfer.IsUploading()
 	}
 	if round != nil && round.isHeaderConfirmed {
 		snapshot.ConfirmedRound = round.Round

@@ -54,7 +54,7 @@ type round struct {
 	// progressAt is when the deadline passed, the chain last grew, or draining began.
 	progressAt time.Duration
 	permission signer.Permission
-	// isLastAsMember says that the decision removes the key. Peers may then disconnect before they send the model certificate.
+	// isLastAsMember says that the decision removes the key. Peers refuse it once the next round is decided.
 	isLastAsMember bool
 	// transfer exists from signer.PermitNotes on. deferred holds its inputs until then.
 	transfer transfer

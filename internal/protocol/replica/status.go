@@ -65,8 +65,6 @@ type Snapshot struct {
 	HasModel bool
 	// IsAboutToSign is true while only catch-up or the signer's registration keeps the node from signing.
 	IsAboutToSign bool
-	// IsUploading says that the full nodes have not acknowledged all of the own payload.
-	IsUploading bool
 	// ConfirmedRound is the open round if its own header is confirmed, and otherwise 0. See GetPublicationOutcome.
 	ConfirmedRound uint64
 	// ConfirmationTime is the time of the last call of Confirm that has succeeded.

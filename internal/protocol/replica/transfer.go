@@ -29,7 +29,6 @@ type transfer interface {
 	SetDemand(now time.Duration, table certificate.Table, unattested availability.StripeSet, attestations dispersal.Attestations)
 	AddProgressNote(now time.Duration, creator genesis.Participant, body []byte)
 	AddFloodCost(now time.Duration, peer genesis.Participant, cost int)
-	IsUploading() bool
 	HasSlowUplink() bool
 	HandleClosingProof()
 	Release(now time.Duration, key dispersal.Key)
