@@ -8,11 +8,10 @@ Status: fixed
 
 **Cause.** The slow labs of the first group used up the bytes for requests to labs, so the second group got none. That wait counted as starvation, and as upload time.
 
-**Fix.** Neither counts it now. That left single losses at 5 Mbit/s, for two reasons. A slow lab has so many chunks in flight that its rate seemed too low, so an update of
-which a quarter has arrived now gets until the deadline. And its last chunks share the uplink with further copies, so from three quarters on the gap between chunks may be U.
+**Fix.** Neither counts it now. That left single losses at 5 Mbit/s, for two reasons. A slow lab has so many chunks in flight that its rate seemed too low, so an update
+now [gets until the deadline](bug-early-closing-rejects-slow-upload.md). And its last chunks share the uplink with further copies, so from three quarters on the gap between chunks may be U.
 A transfer that is much longer than the grace period also gets a wider margin in the advice.
 
-Counting all time without starvation as queueing gave dripping labs 2 s more than their test allows. The cost: a faulty lab that uploads a quarter in time can hold a round
-that closed early until its deadline, where it needed half. A withheld piece costs U, 6.3 s at true size, instead of 3 s.
+Counting all time without starvation as queueing gave dripping labs 2 s more than their test allows. The cost: a withheld piece costs U, 6.3 s at true size, instead of 3 s.
 
 **Test.** `TestSlowLabsThatPublishEarlyLoseNoUpdate` and `TestDeliverySeeds`.

@@ -1,0 +1,16 @@
+package dispersal_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+)
+
+// The transfer takes about 150 s, and half of the period and the grace period have 105 s (journal/bug-transfer-exceeds-period.md).
+func TestTransferBeyondHalfAPeriodAndTheGracePeriodLosesNoUpdate(t *testing.T) {
+	knownbug.ExpectFailure(t, `round 2 accepts \d+ updates and takes .* expected 30`, func(t *testing.T) {
+		const slowLinks = "[[link]]\nnodes = 'full'\nupload_mbit = 3.2\ndownload_mbit = 3.2\n"
+		requireAcceptedWithin(t, simulateScenario(t, 2, fmt.Sprintf(advisedScenario, 30, 4)+slowLinks).Rounds[1:], 30, 600)
+	})
+}

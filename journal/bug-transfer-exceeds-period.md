@@ -1,0 +1,14 @@
+# A transfer of over half a period plus the grace period loses updates in every round
+
+Status: open
+
+**Found by** a model-run check in the simulator, with `transfer/overload`.
+
+**Symptom.** If the full nodes' links need over 105 s at the default period, most updates are `rejected` in every round, although they had a 202. The labs take turns, and `upload_problem` names the cause.
+
+**Cause.** The advice is at most half a period early, and promise 4 bounds the grace period.
+
+**Attempts.** A lead of up to nine tenths of the period raised the accepted updates from 13 to 14 of 30, because the model of the previous round arrives only half a period before the deadline. A longer grace period
+breaks promise 4. What remains is a deadline that follows the measured transfer, on which the nodes would have to agree in a new protocol version. A vote for a longer `round_period` does the same.
+
+**Test.** `TestTransferBeyondHalfAPeriodAndTheGracePeriodLosesNoUpdate` is expected to fail.
