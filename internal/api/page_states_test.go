@@ -64,6 +64,13 @@ func (r stateRecorder) proposeChange(labs []*nodetest.Lab, amendment genesis.Ame
 	}
 }
 
+// agreeOnChange lets the approvals of a quorum spread, and then runs round, which is open.
+func (r stateRecorder) agreeOnChange(round uint64, amendment genesis.Amendment) {
+	r.proposeChange(r.Labs[:3], amendment)
+	time.Sleep(time.Second)
+	r.RunRound(round)
+}
+
 func (r stateRecorder) buildRollback(round uint64) genesis.Amendment {
 	return genesis.Amendment{Rollback: &genesis.Rollback{Round: round, ModelHash: nodetest.Must(r.Labs[0].GetRound(round)).Model.Statement.ModelHash}}
 }
@@ -94,9 +101,7 @@ func recordRollbackWhileRunning(r stateRecorder) {
 func recordRollbackWhilePaused(r stateRecorder) {
 	r.StartAll()
 	r.runRounds(2)
-	r.proposeChange(r.Labs[:3], genesis.Amendment{Settings: map[string]any{"state": "paused"}})
-	time.Sleep(time.Second)
-	r.RunRound(3)
+	r.agreeOnChange(3, genesis.Amendment{Settings: map[string]any{"state": "paused"}})
 	r.proposeChange(r.Labs[:3], r.buildRollback(1))
 	r.WaitForRound(20)
 	r.recordState("rollback in long pause", r.Labs[0], 0, "rolled the model back to round 1.",
@@ -199,9 +204,7 @@ func recordWeightChange(r stateRecorder) {
 		lab.MustPublish(1)
 	}
 	r.WaitForRound(1)
-	r.proposeChange(r.Labs[:3], genesis.Amendment{SetMember: []genesis.MemberEdit{{Participant: 4, Resources: genesis.Resources{Weight: new(0)}}}})
-	time.Sleep(time.Second)
-	r.RunRound(2)
+	r.agreeOnChange(2, genesis.Amendment{SetMember: []genesis.MemberEdit{{Participant: 4, Resources: genesis.Resources{Weight: new(0)}}}})
 	r.recordState("missing before weight 0", r.Labs[0], 1, "", "#outcomes", "4 accepted1 missing")
 	r.recordState("undecided with weight 0", r.Labs[0], 3, "", "#outcomes", "1 only voting4 undecided")
 	r.WaitForRound(3)
@@ -226,9 +229,7 @@ func recordEarlyClose(r stateRecorder) {
 func recordEnd(r stateRecorder) {
 	r.StartAll()
 	r.RunRound(1)
-	r.proposeChange(r.Labs[:3], genesis.Amendment{Settings: map[string]any{"state": "ended"}})
-	time.Sleep(time.Second)
-	r.RunRound(2)
+	r.agreeOnChange(2, genesis.Amendment{Settings: map[string]any{"state": "ended"}})
 	r.recordState("end", r.Labs[0], 3, "", "#summary", "Last round2PhaseendedAccepted", "title", "Ended after round 2", "#lab-rows", "no decisions of round 3")
 	waitForDocument(r.T, r.Labs[0], "/v1/rounds/3/origins/0/explanation", CodeNotFound)
 }
