@@ -62,7 +62,8 @@ func (s *Store) backfillFiles() {
 func (s *Store) backfillNextFile(b *backfill) time.Duration {
 	now, delay := time.Since(b.startTime), maxBackfillRetryDelay
 	// Catch-up has priority, and peers have pruned the files of a node that is behind.
-	if s.isLightNode(b.round) || b.round+1 < s.options.Chain.GetHead().CertifiedRound {
+	head := s.options.Chain.GetHead()
+	if self, isMember := head.Config.FindParticipant(s.options.Key); !isMember || !head.Config.IsFull(self) || b.round+1 < head.CertifiedRound {
 		return delay
 	}
 	missing := s.listMissingFiles(b.round)

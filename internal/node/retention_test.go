@@ -195,3 +195,23 @@ func TestRetentionWaitsForAPeerThatFetchesACheckpoint(t *testing.T) {
 		}
 	})
 }
+
+func TestJoiningLightNodeFetchesNoOlderCheckpoint(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		runRounds(w, 1, 15)
+		amendment := fmt.Sprintf("[[add]]\nname = 'joiner'\npublic_key = %q\n", testnetwork.NewKey(4).Public())
+		for _, lab := range w.Labs[:3] {
+			nodetest.Must(lab.Propose(w.Context, amendment))
+		}
+		time.Sleep(time.Second)
+		runRounds(w, 16, 16)
+		joiner := w.AddLab()
+		joiner.Start()
+		w.WaitForRound(16)
+		time.Sleep(5 * time.Second)
+		if rounds := nodetest.Must(joiner.ListModels()); !slices.Equal(rounds, []uint64{16}) {
+			t.Errorf("the light node has the models of rounds %v, expected only 16", rounds)
+		}
+	})
+}
