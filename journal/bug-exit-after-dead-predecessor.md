@@ -8,7 +8,8 @@ Status: fixed
 
 **Cause.** Any greater session that appeared over 1.5 s after the registration counted as a running process.
 
-**Fix.** The node stops signing and asks a quorum again. It exits once more full nodes show such a session than lie outside a quorum. Otherwise it registers a
-greater one and abstains for two rounds; it does so once, so that one of two running processes still exits.
+**Fix.** The node stops signing and asks the full nodes again. If more of them lack the session than lie outside a quorum, it registers a greater one and
+abstains for two rounds; it does so once. It exits if as many show the session, or if neither is known 10 s after a quorum has answered. A first attempt
+took any quorum with few holders as proof, and a model-run tester made a frozen host displace its replacement with it.
 
-**Test.** `TestSessionOfADeadProcessAtASlowPeerDoesNotStopTheNode`; `TestEarlierProcessStops` is unchanged.
+**Test.** `TestSessionOfADeadProcessAtASlowPeerDoesNotStopTheNode`, `TestOldProcessNeverDisplacesARegisteredReplacement`.

@@ -55,6 +55,10 @@ type registration struct {
 type tally struct {
 	requiredCount, otherCount int
 	replyCount, voterCount    int
+	// rivalFreeCount counts the replies of nodes outside rivalHolders.
+	rivalFreeCount int
+	// replyTimeout ends the wait for further replies after those of a quorum.
+	replyTimeout machine.Deadline
 }
 
 func (s *Signer) suspendRegistration() {
@@ -77,6 +81,13 @@ func (s *Signer) updateRegistration() {
 	isRunning := s.role.IsMember && s.head.Config.Settings.State != genesis.Ended
 	mayBlockRound := s.history == catchup.StateOverdue && s.rounds.authorizedThrough <= s.head.CertifiedRound
 	s.registration.retryTime.Expire(s.now)
+	if r := &s.registration; r.replyTimeout.Expire(s.now) && s.state == stateRegistering {
+		if len(r.rivalHolders) > 0 {
+			s.yieldToRival(r.rivalHolders[0])
+		} else {
+			s.completeRegistration()
+		}
+	}
 	if s.state == stateCatchingUp && !s.registration.retryTime.IsSet() && isRunning && (s.history == catchup.StateCurrent || mayBlockRound) {
 		s.beginSession()
 		s.startRegistration()
@@ -127,7 +138,9 @@ func (s *Signer) startRegistration() {
 		Peers: s.role.OrderPeers(), Required: target, BuildRequest: func() []byte { return request },
 		Accept: func(peer genesis.Participant, reply *nodepb.SignerReply) bool {
 			isCounted := s.checkRegistrationReply(peer, reply.GetRegistration()) && r.query.IsActive()
-			if isCounted {
+			if isCounted && len(r.rivalHolders) > 0 {
+				s.countRivalReply(peer)
+			} else if isCounted {
 				s.countRegistrationReply(reply.Registration)
 			}
 			return isCounted
@@ -144,7 +157,11 @@ func (s *Signer) countRegistrationReply(reply *nodepb.RegistrationReply) {
 	if reply.HasDecided {
 		r.decidedRound = s.head.CertifiedRound + 1
 	}
-	if r.replyCount == r.requiredCount {
+	// A quorum of nodes with lost disks knows neither the round nor the key's events, so the override asks all.
+	awaitsAllReplies := s.options.Recovery == RecoveryForceSigning && !r.hasCompleted && r.replyCount < r.otherCount
+	if r.replyCount >= r.requiredCount && awaitsAllReplies {
+		r.replyTimeout.Arm(s.now + s.timing.CallTimeout)
+	} else if r.replyCount >= r.requiredCount && s.state == stateRegistering {
 		s.completeRegistration()
 	}
 	// What the ended process may have signed and lost has reached nobody.
@@ -166,13 +183,7 @@ func (s *Signer) checkRegistrationReply(peer genesis.Participant, reply *nodepb.
 
 func (s *Signer) completeRegistration() {
 	r, record := &s.registration, &s.record
-	// A quorum has answered, and too few hold the greater session for its process to have registered.
-	if len(r.rivalHolders) > 0 {
-		r.rivalHolders, r.session = nil, session{}
-		r.discardCompletion(s.now)
-		s.suspendRegistration()
-		return
-	}
+	r.replyTimeout.Clear()
 	switch {
 	case record.Mode == ModeRecovering:
 		record.Mode, record.AbstainThrough = ModeActive, max(record.AbstainThrough, s.head.CertifiedRound+AbstentionRounds)
@@ -255,9 +266,29 @@ func (s *Signer) handleRivalSession(peer genesis.Participant) {
 		r.rivalHolders = append(r.rivalHolders, peer)
 	}
 	if len(r.rivalHolders) > len(config.FullNodes)-config.Quorum() || r.hasSuperseded || s.options.Recovery == RecoveryForceSigning {
-		s.stop(fmt.Errorf("%w: it started after this one and has registered with participant %d; "+
-			"start this node again only if that one is gone", ErrKeyInUse, peer))
+		s.yieldToRival(peer)
 		return
 	}
 	s.startRecovery("a process that the data directory does not record has run with this key")
+}
+
+// countRivalReply supersedes the rival session once too many full nodes lack it for its process to have registered.
+// If the replies prove neither that nor the opposite, replyTimeout stops the node.
+func (s *Signer) countRivalReply(peer genesis.Participant) {
+	r := &s.registration
+	if r.replyCount++; !slices.Contains(r.rivalHolders, peer) {
+		r.rivalFreeCount++
+	}
+	if r.rivalFreeCount > r.otherCount-s.role.GetQuorumSize() {
+		r.rivalHolders, r.session = nil, session{}
+		r.discardCompletion(s.now)
+		s.suspendRegistration()
+	} else if r.replyCount >= r.requiredCount {
+		r.replyTimeout.Arm(s.now + s.timing.CallTimeout)
+	}
+}
+
+func (s *Signer) yieldToRival(holder genesis.Participant) {
+	s.stop(fmt.Errorf("%w: it started after this one and has registered with participant %d; "+
+		"start this node again only if that one is gone", ErrKeyInUse, holder))
 }

@@ -216,7 +216,10 @@ func (s *Signer) Ready() Ready {
 		s.ready.Record = new(s.record)
 	}
 	s.wakeup = s.queries.IssueCalls(s.now, machine.ChannelSigner, &s.ready.Output)
-	for _, timer := range [...]machine.Deadline{s.keyCheck.timeout, s.registration.countTime, s.registration.retryTime, s.rounds.standbyEnd, s.registrar.saveTime} {
+	for _, timer := range [...]machine.Deadline{
+		s.keyCheck.timeout, s.registration.countTime, s.registration.retryTime, s.registration.replyTimeout,
+		s.rounds.standbyEnd, s.registrar.saveTime,
+	} {
 		s.wakeup.Merge(timer.Get())
 	}
 	s.isChanged = false

@@ -389,6 +389,39 @@ func TestSessionOfADeadProcessAtASlowPeerDoesNotStopTheNode(t *testing.T) {
 	p.requirePermissions(abstention...)
 }
 
+// The replacement has registered with peers 1 and 2, so the old process can meet a quorum in which only one shows it.
+func TestOldProcessNeverDisplacesARegisteredReplacement(t *testing.T) {
+	for _, absentPeer := range []genesis.Participant{1, 2} {
+		c := newCluster(t, 4, 4)
+		old := c.startProcess(c.newRecord(ModeFirstStart))
+		c.unreachable = []genesis.Participant{3}
+		replacement := c.startProcess(nil)
+		c.unreachable = []genesis.Participant{absentPeer}
+		c.peers[3-absentPeer].AddPeer(c.Now(), 0)
+		old.receiveFrom(3 - absentPeer)
+		old.runFor(timing.Defaults.CallTimeout + time.Second)
+		if !errors.Is(old.err, ErrKeyInUse) || old.disk.Registered.compare(replacement.disk.Registered) > 0 {
+			t.Errorf("the old process has error %v and record %+v", old.err, old.disk)
+		}
+	}
+}
+
+func TestForcedNodeWaitsForEveryReachablePeer(t *testing.T) {
+	for _, isPeerDown := range []bool{false, true} {
+		c := newCluster(t, 4, 4)
+		c.unreachable = []genesis.Participant{3}
+		p := c.startProcess(nil, func(options *Options) { options.Recovery = RecoveryForceSigning })
+		p.requirePermissions(PermitNothing)
+		if isPeerDown {
+			p.runFor(timing.Defaults.CallTimeout)
+		} else {
+			c.unreachable = nil
+			p.runFor(2 * time.Second)
+		}
+		p.requirePermissions(PermitEvents)
+	}
+}
+
 func TestForcedNodeSignsNotesOfADecidedRoundWithoutItsEvents(t *testing.T) {
 	c := newCluster(t, 4, 4)
 	c.dag.events = append(c.dag.events, c.signEvent(1))
