@@ -246,3 +246,53 @@ func TestUpdateIsArrivingFromAChunkUntilItTimesOutOrForTheSilenceTimeout(t *test
 		}
 	}
 }
+
+func TestUpdateDoesNotStarveWhileAReliableHolderOffersIt(t *testing.T) {
+	f, peer := newHolder(t)
+	f.closeRound(lightLab)
+	f.announce(peer, allChunks, lightLab)
+	f.advance(100 * millisecond)
+	f.deliver(peer, len(f.requests[peer])-1)
+	for range 2 {
+		f.advance(100 * millisecond)
+		f.deliver(peer, len(f.requests[peer])-1)
+	}
+	if f.advance(time.Second); f.downloads.missing[lightLab] == 0 || f.entries[lightLab].starvedFor != 0 {
+		t.Errorf("chunks %#x are missing and have starved for %v, expected some and 0", f.downloads.missing[lightLab], f.entries[lightLab].starvedFor)
+	}
+}
+
+func TestSlowUploaderTimesOutOnlyAtTheDeadlineOfAnEarlyRound(t *testing.T) {
+	f := newFixture(t, true, 1000)
+	f.connect(lightLab)
+	f.closeRound(lightLab)
+	f.dag.graceEnd = machine.At(f.now + 20*time.Second + f.timing.Grace())
+	// The node has seen this end of the grace period at the closing.
+	f.deliveries.graceEnd = f.dag.graceEnd
+	f.advance(19 * time.Second)
+	f.requireUnavailable()
+	f.advance(2 * time.Second)
+	f.requireUnavailable(lightLab)
+}
+
+func TestLabThatWaitsForTheRequestPoolDoesNotStarve(t *testing.T) {
+	f := newFixture(t, true, 10)
+	labs := f.listLightLabs(2 * minTotalWindows)
+	f.connect(labs...)
+	f.addHeaders(labs...)
+	for _, lab := range labs {
+		f.announce(lab, allChunks, lab)
+	}
+	f.advance(time.Second)
+	queuedCount := 0
+	for _, lab := range labs {
+		if e := &f.entries[lab]; len(f.requests[lab]) == 0 {
+			if queuedCount++; e.starvedFor != 0 || e.queuedFor == 0 {
+				t.Errorf("lab %d has no request, has starved for %v and is queued for %v", lab, e.starvedFor, e.queuedFor)
+			}
+		}
+	}
+	if queuedCount == 0 {
+		t.Error("every lab has a request, expected that the pool is used up")
+	}
+}
