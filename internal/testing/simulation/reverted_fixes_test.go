@@ -51,6 +51,7 @@ var revertedFixes = []struct {
 	{"a malformed piece waits for a timeout", "delay", "0", "malformed", [][3]string{{"consensus/resolution.go", " | t.findMalformed(index)", ""}}},
 	{"a restart begins a new timer", "deadline|fairness", "0", "'stop'", [][3]string{
 		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && !c.needsSamples {"},
+		{"replica/timer.go", "\tr.resumeTimer()\n", ""},
 	}},
 	{"a node that sees a closing late keeps a late deadline", "fairness", "0", "'(pause|partition)'", [][3]string{
 		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && (c.needsSamples || !c.deadline.IsSet()) {"},
