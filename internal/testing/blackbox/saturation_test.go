@@ -23,7 +23,7 @@ link = [
   {nodes = "50% of 67% of all", round_trip = "250ms"},
 ]
 publish = [{before_deadline = "4500ms", median = "1500ms", sigma = 0.4, max = "3s"}]
-adversary = [{kind = "event_flood", nodes = "f of full"}]
+adversary = [{kind = "repeat_messages", nodes = "f of full"}]
 `
 
 func TestFloodOnSaturatedCoresBreaksNoPromise(t *testing.T) {
