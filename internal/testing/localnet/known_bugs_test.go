@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
 // The nodes saturate the machine while they publish (journal/bug-headers-late-on-saturated-hosts.md).
@@ -20,11 +21,31 @@ func TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts(t *testing.T) {
 			genesis = {round_period = "90s", link_mbit = 16}
 			model = {parameters = 625_000, trainer = "synthetic"}
 			link = [{upload_mbit = 16, download_mbit = 16, round_trip = "200ms"}]
-			publish = [{before_deadline = "3s"}, {nodes = "0", skip = true}]`, min(30*runtime.NumCPU(), 400))))
+			publish = [{before_deadline = "4500ms", median = "1500ms", sigma = 0.4, max = "3s"}, {nodes = "0", skip = true}]`, min(42*runtime.NumCPU(), 400))))
 		for _, round := range report.Rounds {
 			if lost, isListed := round.HonestLabs[history.LabLost]; isListed {
 				t.Errorf("round %d has lost the timely updates of labs %v", round.Round, lost)
 			}
+		}
+	})
+}
+
+// The run takes about ten minutes on 8 cores (journal/bug-cost-per-round-grows.md).
+func TestCPUTimePerRoundDoesNotGrowWithDrawnHolders(t *testing.T) {
+	knownbug.SkipUnlessRequested(t)
+	knownbug.ExpectFailure(t, `CPU time of 50 rounds grows`, func(t *testing.T) {
+		const roundCount, sampleCount = 450, 50
+		s, err := scenario.Load("../../../scenarios/operations/drawn-holders.toml", scenario.Overrides{Rounds: new(uint64(roundCount))})
+		report, err := Run(t.Context(), newOptions(t, s, err))
+		if err != nil || len(report.Rounds) != roundCount {
+			t.Fatalf("got the error %v, expected %d rounds", err, roundCount)
+		}
+		var first, last float64
+		for index := range sampleCount {
+			first, last = first+report.Rounds[sampleCount+index].CPUSeconds.P50, last+report.Rounds[roundCount-1-index].CPUSeconds.P50
+		}
+		if last > 1.1*first {
+			t.Errorf("the CPU time of 50 rounds grows from %.2f to %.2f s, expected at most a tenth more", first, last)
 		}
 	})
 }
