@@ -89,8 +89,10 @@ type downloader struct {
 	flow, retrievalFlow *flowControl
 	// receivedAt is when the last chunk arrived, and retrievedAt when the last one of a retrieval did.
 	receivedAt, retrievedAt time.Duration
-	// behindSince is set while the node lacks more than the newest certified model.
+	// behindSince is when the first chunk arrived since the node last lacked at most the newest certified model.
 	behindSince machine.Deadline
+	// failedPeers holds the peers whose call has failed since the last chunk.
+	failedPeers map[genesis.Participant]bool
 
 	rotation       *fetch.Rotation
 	extraPeers     []genesis.Participant
@@ -98,7 +100,10 @@ type downloader struct {
 }
 
 func (m *Machine) newDownloader() downloader {
-	return downloader{downloads: map[Blob]*download{}, flow: m.newFlowControl(true), retrievalFlow: m.newFlowControl(true)}
+	return downloader{
+		downloads: map[Blob]*download{}, flow: m.newFlowControl(true), retrievalFlow: m.newFlowControl(true),
+		failedPeers: map[genesis.Participant]bool{},
+	}
 }
 
 // require keeps blob in memory until the next advance, and downloads it if necessary.
@@ -168,6 +173,7 @@ func (m *Machine) HandleFetch(now time.Duration, job Fetch, roots []signing.Hash
 	delete(state.flow.extraCalls, job)
 	delete(state.retrievalFlow.extraCalls, job)
 	if err != nil {
+		state.failedPeers[job.Peer] = true
 		state.flow.Fail(now, job.Peer, id)
 		state.retrievalFlow.Fail(now, job.Peer, id)
 		d.queue = append(d.queue, job.Chunk)
@@ -178,6 +184,8 @@ func (m *Machine) HandleFetch(now time.Duration, job Fetch, roots []signing.Hash
 		return
 	}
 	state.receivedAt = now
+	state.behindSince.Arm(now)
+	clear(state.failedPeers)
 	state.flow.Complete(now, job.Peer, id)
 	if state.retrievalFlow.Complete(now, job.Peer, id) {
 		state.retrievedAt = now

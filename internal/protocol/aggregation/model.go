@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -56,8 +57,6 @@ func (m *Machine) advanceModel() {
 	}
 	if model.state == stateHolding && model.Round+1 >= m.certifiedRound {
 		m.downloader.behindSince.Clear()
-	} else if model.state == stateHolding || model.state == stateMissing {
-		m.downloader.behindSince.Arm(m.now)
 	}
 	if model.state == stateHolding && !m.isServed(model.Round) {
 		*model = modelProgress{}
@@ -89,7 +88,8 @@ func (m *Machine) isServed(round uint64) bool {
 	state := &m.downloader
 	start, isBehind := state.behindSince.Get()
 	isSlowDownload := isBehind && state.receivedAt >= start+m.timing.CallTimeout
-	return isSlowDownload && round+MaxCatchUpRounds >= m.certifiedRound && !m.checkOrArmTimer(state.receivedAt+m.timing.BlobCallTimeout)
+	isOffered := slices.ContainsFunc(m.announcer.sources, func(s *source) bool { return !state.failedPeers[s.id] })
+	return isSlowDownload && isOffered && round+MaxCatchUpRounds >= m.certifiedRound && !m.checkOrArmTimer(state.receivedAt+m.timing.BlobCallTimeout)
 }
 
 func (m *Machine) finalizeModel() {

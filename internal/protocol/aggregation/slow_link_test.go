@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"maps"
 	"testing"
 	"time"
 )
@@ -22,4 +23,40 @@ func TestCatchUpThatOutlastsTheServedRoundsFinishes(t *testing.T) {
 		c.runRound()
 	}
 	c.requireFinalized(c.getOpenRound() - 1)
+}
+
+// The node's first chunks arrive long after its start, and before the certificates of the rounds that peers have pruned.
+func TestNodeDoesNotWaitForAggregatesThatPeersHavePruned(t *testing.T) {
+	const lastRound = 5 * CheckpointInterval
+	for _, hasEarlyChunk := range []bool{false, true} {
+		c := newCluster(t, 5, 4, 1)
+		late := c.nodes[4]
+		late.isDown = true
+		for range lastRound {
+			c.runRound()
+		}
+		late.start(nil)
+		late.SetHead(c.Now(), 0, nil)
+		initial := Model{Hash: c.config.Model.InitialHash}.getCheckpoint()
+		withholdCheckpoint := func(isWithheld bool) {
+			for _, fullNode := range c.listFullNodes() {
+				maps.DeleteFunc(fullNode.stored, func(blob Blob, _ bool) bool { return blob.Round > 0 && blob.Round < lastRound-ServedRounds })
+				fullNode.stored[initial] = !isWithheld
+			}
+		}
+		for _, fullNode := range c.listFullNodes() {
+			late.connect(fullNode)
+		}
+		withholdCheckpoint(!hasEarlyChunk)
+		c.RunFor(3 * messageDelay)
+		withholdCheckpoint(true)
+		c.RunFor(20 * time.Second)
+		withholdCheckpoint(false)
+		for late.chunkCounts[initial] < checkpointChunks/2 {
+			c.RunFor(jobDelay)
+		}
+		late.input(0, func() { late.SetHead(c.Now(), lastRound, nil) })
+		c.RunFor(5 * time.Second)
+		c.requireFinalized(lastRound)
+	}
 }
