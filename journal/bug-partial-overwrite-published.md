@@ -1,6 +1,6 @@
-# An old checkpoint that was copied into one layer was published
+# An old checkpoint that is copied into one layer can be published
 
-Status: fixed
+Status: open
 
 **Found by** the known limits.
 
@@ -8,9 +8,9 @@ Status: fixed
 
 **Cause.** The monitor pooled the samples of all tensors.
 
-**Fix.** A change that is not widespread is tested per tensor. Values that were pruned, clamped or scaled like their neighbours do not count, so those
-edits are still kept. Cost: about 20 more small tensor operations per step, and a loop that reinitializes a trained layer gets the certified weights
-back, with a warning.
+**Fix.** Partial. A tensor that returns to the values of the first or one of the last seven loads is found. A checkpoint from the middle of a round,
+or from elsewhere, still is not. Counting every large change of one tensor found those too, but dropped the work of loops that normalize columns,
+rescale in bf16 or reinitialize dead units, so it was undone. Cost: about 30 more small tensor operations per step.
 
-**Test.** `test_checkpoint_loaded_in_place_is_replaced_by_certified_weights[copy_first_layer]` and `test_rare_changes_of_one_tensor_keep_progress` in
-`python/tests/test_invariant.py`.
+**Test.** `test_checkpoint_loaded_in_place_is_replaced_by_certified_weights[copy_first_layer]`, `test_rare_changes_of_one_tensor_keep_progress`, and
+the expected failure `test_partial_copy_of_local_checkpoint_is_found` in `python/tests/test_invariant.py`.

@@ -14,6 +14,9 @@ const minRefusalDuration = 90 * time.Second
 
 // keyRefusal is a series of statuses in which over f full nodes refuse the node's key.
 type keyRefusal struct {
+	// startedAsMember is false if the node may have refusals from before a vote added it.
+	startedAsMember bool
+
 	mutex               sync.Mutex
 	startTime, lastTime time.Time
 }
@@ -36,7 +39,7 @@ func (k *keyRefusal) observeStatus(status Status, config *genesis.Config, now ti
 		k.startTime = now
 	}
 	k.lastTime = now
-	return status.NeighborCount == 0 || now.Sub(k.startTime) >= minRefusalDuration
+	return (k.startedAsMember && status.NeighborCount == 0) || now.Sub(k.startTime) >= minRefusalDuration
 }
 
 func isKeyRefusal(failure transport.DialFailure) bool {

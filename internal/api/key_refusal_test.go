@@ -26,7 +26,10 @@ func TestKeyIsRefusedOnlyByMoreThanFaultBound(t *testing.T) {
 		for participant, text := range test.errors {
 			status.DialErrors = append(status.DialErrors, transport.DialFailure{Participant: participant, Error: text})
 		}
-		var series keyRefusal
+		if new(keyRefusal).observeStatus(status, config, time.Unix(0, 0)) {
+			t.Errorf("%+v: KeyRefused is true at once on a node that a vote has just added", test)
+		}
+		series := keyRefusal{startedAsMember: true}
 		for minute, expected := range test.expected {
 			if series.observeStatus(status, config, time.Unix(60*int64(minute), 0)) != expected {
 				t.Errorf("%+v: KeyRefused is %t after %d minutes", test, !expected, minute)

@@ -73,6 +73,10 @@ func NewServer(n *node.Node, tokens Tokens) *Server {
 		pools:        newSlotPools(),
 		stallTimeout: defaultStallTimeout,
 	}
+	if n != nil {
+		membership, _ := n.GetMembership()
+		s.keyRefusal.startedAsMember = membership == node.Member
+	}
 	for _, route := range routes {
 		pool := s.pools.selectPool(route.pattern)
 		method, target, _ := strings.Cut(route.pattern, " ")

@@ -17,6 +17,9 @@ import (
 // the embedding that training leaves behind.
 var layerTensorPattern = regexp.MustCompile(`\.\d+\.|(^|\.)mtp[._]`)
 
+// embeddingPattern matches the names that Transformers ties. Other tensors may only start with equal values.
+var embeddingPattern = regexp.MustCompile(`(^|\.)((lm_head|embed_(tokens|in|out)|wte|(word_)?embeddings|shared)\.weight|predictions\.(decoder\.)?(weight|bias))$`)
+
 // OpenModel is model.OpenFiles without the copies of tied embeddings, which a network would advance independently.
 // It keeps the copies in networkTensors, since a network that an earlier release founded has them.
 func OpenModel(paths []string, networkTensors []genesis.Tensor) (*model.Files, error) {
@@ -64,6 +67,10 @@ func isTiedEmbedding(config map[string]any, name string, shape []int) bool {
 		return textConfig[key]
 	}
 	if len(shape) == 0 || getValue("vocab_size") != json.Number(strconv.Itoa(shape[0])) || layerTensorPattern.MatchString(name) {
+		return false
+	}
+	// The two halves of a composite model each have their own embedding, even if they start from one checkpoint.
+	if config["decoder"] != nil || getValue("share_encoder_decoder_embeddings") == false || !embeddingPattern.MatchString(name) {
 		return false
 	}
 	// Transformers 4 omits the key if it is true. An encoder and a decoder share their embedding in any case.

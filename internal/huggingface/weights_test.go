@@ -44,6 +44,8 @@ func TestOnlyCopiesOfTiedEmbeddingsAreOmitted(t *testing.T) {
 		{`{"vocab_size": 2}`, distinct, nil, nil},
 		{`{"vocab_size": 2, "tie_word_embeddings": false}`, equal, nil, nil},
 		{`{"vocab_size": [2], "tie_word_embeddings": {}}`, equal, nil, nil},
+		{`{"vocab_size": 1}`, equal, nil, nil},
+		{`{"vocab_size": 2, "encoder": {}, "decoder": {}}`, equal, nil, nil},
 		{`[]`, equal, nil, nil},
 	} {
 		var names []string

@@ -44,6 +44,17 @@ def test_refused_spike_leaves_no_second_moments(start_network: StartNetwork) -> 
     assert run_labs(start_network(INITIAL, lab_count=5), train_lab) == [[6, 0]] + [[6, 6]] * 4
 
 
+def test_spike_before_last_load_counts_for_refusal(start_network: StartNetwork) -> None:
+    job = Job()
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    job.run_steps(3)
+    lab.abort()
+    for follows_refusal, expected_count in [(False, 6), (True, 0)]:
+        lab._leader.follows_refusal = follows_refusal
+        lab._reset_diverged_state(is_new_round=True)
+        assert sum(map(bool, job.optimizer.state.values())) == expected_count
+
+
 def test_nonfinite_local_buffer_is_restored(start_network: StartNetwork, tmp_path: Path) -> None:
     model, path = copy.deepcopy(INITIAL), tmp_path / "state.safetensors"
     nn.utils.parametrizations.spectral_norm(model[2])

@@ -143,7 +143,22 @@ def assign_data(model: nn.Module, saved: nn.Module, _: Path) -> None:
 
 
 def copy_first_layer(model: nn.Module, saved: nn.Module, directory: Path) -> None:
-    copy_data(model[0], saved[0], directory)
+    copy_data(model[0], INITIAL[0], directory)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a copy of unloaded values into a part of the model goes unnoticed")
+def test_partial_copy_of_local_checkpoint_is_found(
+    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    job = Job()
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    job.run_steps(5)
+    saved = copy.deepcopy(job.model)
+    job.run_steps(40)
+    copy_data(job.model[0], saved[0], tmp_path)
+    job.run_steps(1)
+    lab.abort()
+    assert "overwritten" in caplog.text
 
 
 @pytest.mark.parametrize("load_weights", [load_distributed_checkpoint, copy_data, assign_data, copy_first_layer])
@@ -187,6 +202,8 @@ def test_rare_changes_of_one_tensor_keep_progress(
     client = start_network(INITIAL)[0].create_client()
     for edit_parameter in [
         lambda parameter: parameter.clamp_(-0.001, 0.002),
+        lambda parameter: parameter.div_(parameter.norm(dim=0) / 3),
+        lambda parameter: parameter[30:34].normal_(),
         lambda parameter: parameter.div_(parameter.norm(dim=1, keepdim=True) / 3),
         lambda parameter: parameter.mul_(parameter.abs() > parameter.abs().quantile(0.97)),
     ]:

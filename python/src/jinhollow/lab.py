@@ -102,6 +102,7 @@ class Lab:
         self._model = model
         self._evaluate = evaluate
         self._loaded_round = 0
+        self._had_state_grown = False
         self._replicas = Replicas(model, process_group)
         self._optimizers = Optimizers(model, optimizer)
         self._timings: dict[int, Timings] = {}
@@ -306,7 +307,9 @@ class Lab:
             # The second moments of a loss spike would shrink the steps of many later rounds.
             has_grown = self._replicas.control.find_maximum(self._optimizers.measure_state_growth())
             follows_refusal = self._replicas.control.find_maximum(bool(self._leader and self._leader.follows_refusal))
-            has_diverged = bool(has_grown and follows_refusal)
+            # With overlap, the first steps of the refused update precede the last measurement.
+            has_diverged = bool((has_grown or self._had_state_grown) and follows_refusal)
+            self._had_state_grown = bool(has_grown)
         if reset_count := self._optimizers.reset_state() if has_diverged else self._optimizers.reset_nonfinite_state():
             cause = "it grew in a round whose update was refused" if has_diverged else "it was not finite"
             logger.warning(

@@ -15,6 +15,8 @@ _SAMPLE_ELEMENTS = 256
 _READ_INTERVAL_SECONDS = 1.0
 # A tensor is tested on its own only if a step changes at least this many of its sampled values.
 _MIN_STEP_ELEMENTS = 16
+# The samples of the first load and of the latest ones are kept.
+_MAX_LOADED_SAMPLES = 8
 
 
 def is_plain(tensor: torch.Tensor) -> bool:
@@ -75,8 +77,8 @@ class WeightMonitor:
 
     The parameters count as overwritten if they change between two steps, and either the change precedes the first step,
     or load_state_dict took part in it, or it covers nearly all trained elements and is much larger than the steps and
-    the changes that the loop makes regularly. So do they if such a change replaces as many elements of one tensor as a
-    step. Clamping, pruning, and a swap that is undone therefore do not count.
+    the changes that the loop makes regularly. So do they if such a change returns one tensor to loaded
+    values. Clamping, pruning, and a swap that is undone therefore do not count.
     """
 
     def __init__(self, references: References) -> None:
@@ -88,6 +90,7 @@ class WeightMonitor:
         self._step_norms = self._step_element_counts = self._regular_norms = zeros
         self._is_overwritten = zeros[-1].bool()
         self._before_load: torch.Tensor | None = None
+        self._loaded_samples = self._sample[None][:0]
         self._has_step = False
         self._forbids_change = True
         self._allows_change = False
@@ -109,15 +112,18 @@ class WeightMonitor:
         else:
             min_counts = 0.9 * self._step_element_counts
             is_large = norms > torch.maximum(3 * self._step_norms, 2 * self._regular_norms)
-            replaced_counts = self._sum_by_tensor(self._find_replaced_values(before.to(change.device)))
-            is_replaced = is_large & (replaced_counts >= min_counts) & (self._step_element_counts >= _MIN_STEP_ELEMENTS)
+            is_candidate = is_large & (self._step_element_counts >= _MIN_STEP_ELEMENTS)
+            replaced = self._find_replaced_values(before.to(change.device))
+            restored = replaced & (self._sample == self._loaded_samples).any(0)
+            is_replaced, is_restored = (
+                (is_candidate & (self._sum_by_tensor(mask) >= min_counts)).any() for mask in (replaced, restored)
+            )
             is_widespread = change.count_nonzero() >= min_counts[-1]
             # In half precision a step changes so few elements that pruning or clamping is widespread too.
             trained_count = (self._step_element_counts > 0)[self._sampler.tensor_indexes].count_nonzero()
             is_total = change.count_nonzero() >= 0.9 * trained_count
-            is_overwritten = (
-                (is_total | is_replaced.any()) & (is_large[-1] | ~is_widespread) & (not self._allows_change)
-            )
+            is_overwritten = is_restored | (is_widespread & is_large[-1] & (is_total | is_replaced))
+            is_overwritten &= not self._allows_change
         self._is_overwritten = self._is_overwritten | is_overwritten
         self._regular_norms = torch.maximum(0.99 * self._regular_norms, norms * ~is_overwritten)
         self._forbids_change = self._allows_change = False
@@ -148,6 +154,8 @@ class WeightMonitor:
             self._before_load = self._sample
         self.refresh_tensors()
         self._sample = self._sampler.read_sample()
+        kept = [sample.to(self._sample.device) for sample in self._loaded_samples if sample.shape == self._sample.shape]
+        self._loaded_samples = torch.stack([*kept[:1], *kept[1:][2 - _MAX_LOADED_SAMPLES :], self._sample])
 
     def detect_overwrite(self, *, must_read: bool) -> bool:
         """Report each overwrite once. Without `must_read`, the report for a GPU may be late by a second."""
