@@ -44,7 +44,7 @@ func TestLabJoinsFromACheckpointAlthoughANeighborLies(t *testing.T) {
 				if lab.Index != 1 {
 					return
 				}
-				options.Factory = testFactory{corruptsBlobs: isLying.Load, alterCertificates: func(batch []*nodepb.RoundCertificates) {
+				options.Factory = testFactory{corruptsBlobs: isLying.Load, alterCertificates: func(_ genesis.Participant, batch []*nodepb.RoundCertificates) {
 					for _, entry := range batch {
 						entry.Decision, entry.Model = corrupt(entry.Decision), corrupt(entry.Model)
 					}

@@ -19,7 +19,7 @@ type testFactory struct {
 	node.DefaultFactory
 	initialUplinks    []genesis.Participant
 	alterProgress     func(*nodepb.Progress)
-	alterCertificates func([]*nodepb.RoundCertificates)
+	alterCertificates func(genesis.Participant, []*nodepb.RoundCertificates)
 	aggregatesWrongly func(round uint64) bool
 	corruptsBlobs     func() bool
 }
@@ -33,7 +33,7 @@ func (f testFactory) NewCatchUp(now time.Duration, options catchup.Options) repl
 			f.alterProgress(claim.Progress)
 		}
 		if f.alterCertificates != nil {
-			f.alterCertificates(claim.Certificates)
+			f.alterCertificates(claim.Peer, claim.Certificates)
 		}
 	}}
 }

@@ -19,9 +19,10 @@ func TestPromotedNodesCatchUpFromTheOldRoster(t *testing.T) {
 		amendment := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}
 		for _, lab := range w.Labs {
 			lab.Start(func(options *node.Options) {
-				options.Factory = testFactory{alterCertificates: func(batch []*nodepb.RoundCertificates) {
+				options.Factory = testFactory{alterCertificates: func(peer genesis.Participant, batch []*nodepb.RoundCertificates) {
 					for _, entry := range batch {
-						if isWithholding.Load() {
+						// An empty entry is invalid. Between the four full nodes it would make all of them faulty.
+						if isWithholding.Load() && peer >= 4 {
 							entry.Reset()
 						}
 					}
