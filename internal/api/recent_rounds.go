@@ -47,20 +47,22 @@ type recentRoundCache struct {
 }
 
 type recentRoundList struct {
-	decidedRound, finalizedRound uint64
-	rounds                       []RecentRound
+	// configRound is the FirstRound of the config in force. A rollback changes it before the node holds the model.
+	decidedRound, finalizedRound, configRound uint64
+	rounds                                    []RecentRound
 	// lastRollback is nil if there is none, and while the archive has to fetch the certificate of one again.
 	lastRollback *ledger.Rollback
 }
 
 // listRounds returns the rounds in ascending order, and the last rollback. If ctx ends first, it returns an earlier list.
 func (c *recentRoundCache) listRounds(ctx context.Context, n *node.Node, status node.Status) ([]RecentRound, *ledger.Rollback) {
+	configRound := n.GetConfig().FirstRound
 	isCurrent := func(list *recentRoundList) bool {
-		return list != nil && list.decidedRound >= status.DecidedRound && list.finalizedRound >= status.FinalizedRound
+		return list != nil && list.decidedRound >= status.DecidedRound && list.finalizedRound >= status.FinalizedRound && list.configRound >= configRound
 	}
 	for !isCurrent(c.latest.Load()) && ctx.Err() == nil {
 		loaded := c.loads.DoChan("", func() (any, error) {
-			list := &recentRoundList{decidedRound: status.DecidedRound, finalizedRound: status.FinalizedRound, rounds: []RecentRound{}}
+			list := &recentRoundList{decidedRound: status.DecidedRound, finalizedRound: status.FinalizedRound, configRound: configRound, rounds: []RecentRound{}}
 			if rollbacks, err := n.ListRollbacks(); err == nil {
 				if list.rounds = loadRecentRounds(n, status, rollbacks); len(rollbacks) > 0 {
 					list.lastRollback = &rollbacks[len(rollbacks)-1]

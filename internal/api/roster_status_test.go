@@ -124,3 +124,22 @@ func TestContributionsOfADamagedAggregateAreRepairedFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestRollbackIsReportedBeforeTheNodeHoldsItsModel(t *testing.T) {
+	nodetest.Run(t, manualRoundOptions, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		amendment := formatRollback(1, w.Labs[0].GetStatus().ModelHash)
+		w.RunRound(2)
+		approveAmendment(w, amendment)
+		var cache recentRoundCache
+		loading := node.Status{DecidedRound: 3, FinalizedRound: 2}
+		if _, rollback := cache.listRounds(t.Context(), w.Labs[4].Node, loading); rollback != nil {
+			t.Fatalf("the rollback %+v is reported before its certificate", rollback)
+		}
+		w.RunRound(3)
+		if _, rollback := cache.listRounds(t.Context(), w.Labs[4].Node, loading); rollback == nil {
+			t.Error("the certified rollback is not reported")
+		}
+	})
+}

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"net"
 	"time"
 
@@ -13,7 +14,12 @@ import (
 
 // dial is transport.Options.Dial.
 func (n *Node) dial(ctx context.Context, peer genesis.Participant, address string) (net.Conn, error) {
-	address = n.resolveAddress(peer, address)
+	hint, hasHint := n.addresses.FindHint(peer, address)
+	_, isOverridden := n.options.PeerAddresses[peer]
+	// A stolen key may have signed the hint, so it must not hide the roster's address.
+	if address = n.resolveAddress(peer, address); hasHint && !isOverridden && rand.IntN(2) == 0 {
+		address = hint
+	}
 	if n.options.Dial != nil {
 		return n.options.Dial(ctx, peer, address)
 	}
@@ -66,7 +72,8 @@ func (n *Node) signAdvertisedAddress() {
 	previous, _ := n.addresses.Find(self)
 	rosterAddress := config.Members[self].Address
 	address := cmp.Or(n.options.AdvertisedAddress, rosterAddress)
-	if address == "" || address == cmp.Or(previous.Address, rosterAddress) {
+	_, hasHint := n.addresses.FindHint(self, rosterAddress) // A new record ends the use of a hint.
+	if address == "" || address == cmp.Or(previous.Address, rosterAddress) && !hasHint {
 		return
 	}
 	// The wall clock keeps the sequence increasing after a lost disk.

@@ -4,11 +4,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 func TestAdvertisedAddressIsWithdrawn(t *testing.T) {
@@ -61,5 +63,57 @@ func TestListenerFollowsTheRosterInForce(t *testing.T) {
 		if expected := []string{lab.Address, lab.Address, newAddress, newAddress}; !slices.Equal(addresses, expected) {
 			t.Errorf("the node was told the addresses %v, expected %v", addresses, expected)
 		}
+	})
+}
+
+func TestMovedNodesAreReachedAfterAKeyRotation(t *testing.T) {
+	nodetest.Run(t, handoverOptions, func(t *testing.T, w *nodetest.Network) {
+		startMoved := func(lab *nodetest.Lab) {
+			lab.Start(func(options *node.Options) { options.AdvertisedAddress = lab.Address })
+		}
+		w.StartAll()
+		founders := w.Labs[:4]
+		runMemberRound(w, 1, founders)
+		for _, lab := range founders {
+			lab.Stop()
+			lab.Address = nodetest.FormatAddress(50 + lab.Index)
+			startMoved(lab)
+			time.Sleep(10 * time.Second)
+		}
+		approveAmendment(w, buildKeyRotation(), founders)
+		runMemberRound(w, 2, founders)
+		for _, lab := range founders {
+			lab.Stop()
+		}
+		for _, lab := range founders {
+			lab.Key = testnetwork.NewKey(100 + lab.Index)
+			startMoved(lab)
+		}
+		runMemberRound(w, 3, founders)
+	})
+}
+
+func TestRemovedNodeIsReachedAtItsAdvertisedAddress(t *testing.T) {
+	options := handoverOptions
+	options.Labs, options.FullNodes = 5, 5
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		moved, members := w.Labs[4], w.Labs[:4]
+		runMemberRound(w, 1, w.Labs)
+		moved.Stop()
+		moved.Address = nodetest.FormatAddress(50)
+		moved.Start(func(options *node.Options) { options.AdvertisedAddress = moved.Address })
+		w.Require(moved.PinModel(w.Context, 1))
+		rollback := encodeRollback(1, moved.GetStatus().ModelHash)
+		approveAmendment(w, genesis.Amendment{Remove: []genesis.Participant{4}}, members)
+		runMemberRound(w, 2, w.Labs)
+		for round := uint64(3); round <= 17; round++ {
+			runMemberRound(w, round, members)
+		}
+		// Only the removed node still has the checkpoint.
+		w.WaitUntil("the checkpoint is fetched", func() bool {
+			_, err := members[0].Propose(w.Context, rollback)
+			return err == nil
+		})
 	})
 }

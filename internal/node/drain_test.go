@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -87,5 +88,18 @@ func TestDrainRefusesUpdatesAndIsBounded(t *testing.T) {
 		if duration := measureDrain(w.Context, w.Labs[1], node.ErrUndelivered); duration > 40*time.Second || w.Labs[1].GetStatus().Phase != node.PhaseStalled {
 			t.Errorf("without a quorum Drain took %v, and ended in phase %s", duration, w.Labs[1].GetStatus().Phase)
 		}
+	})
+}
+
+func TestDrainReportsTheUpdateThatADiskFailureHolds(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		lab := w.Labs[0]
+		lab.MustPublish(1)
+		lab.Disk.SetWriteError(syscall.ENOSPC)
+		w.Labs[1].MustPublish(1)
+		w.WaitForNotSigningReason(lab, syscall.ENOSPC.Error())
+		w.RequireErrorIs(lab.Drain(w.Context), node.ErrUndelivered)
+		_ = lab.Kill()
 	})
 }

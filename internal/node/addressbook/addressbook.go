@@ -93,13 +93,15 @@ type Book struct {
 	mutex   sync.Mutex
 	config  *genesis.Config
 	records map[genesis.Participant]Record
+	// hints holds the last void record of each lab without a valid one. They do not spread.
+	hints map[genesis.Participant]Record
 	// changed holds the participants whose record is newer than the last TakeChanges.
 	changed map[genesis.Participant]bool
 }
 
 // Load returns the book that Save wrote, or an empty one.
 func Load(fileSystem store.FS, config *genesis.Config) (*Book, error) {
-	book := &Book{config: config, records: map[genesis.Participant]Record{}, changed: map[genesis.Participant]bool{}}
+	book := &Book{config: config, records: map[genesis.Participant]Record{}, hints: map[genesis.Participant]Record{}, changed: map[genesis.Participant]bool{}}
 	data, err := store.ReadFile(fileSystem, fileName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return book, nil
@@ -109,7 +111,9 @@ func Load(fileSystem store.FS, config *genesis.Config) (*Book, error) {
 	// Each record is signed, and peers resend them, so a damaged file only loses its tail.
 	reader := wire.NewReader(data)
 	for range reader.Count(minRecordSize) {
-		book.Add(ReadRecord(reader))
+		if record := ReadRecord(reader); !book.Add(record) {
+			book.addHint(record)
+		}
 	}
 	clear(book.changed)
 	return book, nil
@@ -117,7 +121,9 @@ func Load(fileSystem store.FS, config *genesis.Config) (*Book, error) {
 
 // Save durably writes the book. Calls must not overlap.
 func (b *Book) Save(fileSystem store.FS) error {
-	records := b.List()
+	b.mutex.Lock()
+	records := slices.AppendSeq(slices.Collect(maps.Values(b.records)), maps.Values(b.hints))
+	b.mutex.Unlock()
 	data := []byte(signing.Message(nil).Uint32(uint32(len(records))))
 	for _, record := range records {
 		data = record.Append(data)
@@ -125,14 +131,34 @@ func (b *Book) Save(fileSystem store.FS) error {
 	return store.WriteFileAtomic(fileSystem, fileName, data)
 }
 
-// SetConfig drops the records that config voids.
+// SetConfig turns the records that config voids into hints.
 func (b *Book) SetConfig(config *genesis.Config) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.config != config {
 		b.config = config
-		maps.DeleteFunc(b.records, func(_ genesis.Participant, record Record) bool { return record.Verify(config) != nil })
+		for participant, record := range b.records {
+			if record.Verify(config) != nil {
+				delete(b.records, participant)
+				b.addHint(record)
+			}
+		}
 	}
+}
+
+func (b *Book) addHint(record Record) {
+	if int(record.Participant) < len(b.config.Members) && genesis.ValidateAddress(record.Address) == nil {
+		b.hints[record.Participant] = record
+	}
+}
+
+// FindHint returns the address at which participant was before a vote removed it or replaced its key, if it had moved
+// from rosterAddress. Only the former key vouches for it.
+func (b *Book) FindHint(participant genesis.Participant, rosterAddress string) (string, bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	hint, found := b.hints[participant]
+	return hint.Address, found && hint.RosterAddress == rosterAddress
 }
 
 // Add keeps record, and returns true, if it is valid and newer than the known one.
@@ -143,6 +169,7 @@ func (b *Book) Add(record Record) bool {
 		return false
 	}
 	b.records[record.Participant], b.changed[record.Participant] = record, true
+	delete(b.hints, record.Participant)
 	return true
 }
 

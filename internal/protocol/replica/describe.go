@@ -39,7 +39,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 
 func (r *Replica) describeSigning(snapshot *Snapshot) {
 	status, refusal := &snapshot.status, r.signer.GetRefusal()
-	status.Published = r.signer.GetOwnHeader() != nil
+	status.Published = r.signer.GetOwnHeader() != nil || r.publishedRound == status.Round
 	switch {
 	case r.diskFailure != nil:
 		status.NotSigningReason = status.StallReason

@@ -100,6 +100,8 @@ type Replica struct {
 	// closing is that of the last round that the node has seen close, and lastDeadline the last value of round.deadline.
 	closing      closing
 	lastDeadline machine.Deadline
+	// publishedRound is the last closed round with an own header. A disk failure closes a round before its end.
+	publishedRound uint64
 	// lastInputAt is when a peer's last message, call or reply arrived.
 	lastInputAt machine.Deadline
 	// round is the open round, or nil. draining is its predecessor while that still forwards gossip.

@@ -197,7 +197,9 @@ func (r *Replica) finishRound() {
 
 func (r *Replica) closeRound(finalizedTable certificate.Table) {
 	round := r.round
-	r.round = nil
+	if r.round = nil; r.signer.GetOwnHeader() != nil {
+		r.publishedRound = round.Round
+	}
 	r.signer.CloseRound()
 	r.catchUp.CloseRound(r.now)
 	r.aggregation.CloseRound(r.now)
