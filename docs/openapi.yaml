@@ -148,7 +148,7 @@ paths:
   /v1/models/{round}/skip:
     post:
       operationId: skipModel
-      summary: Sign that a stalled round leaves the model unchanged. 400 unless that is safe.
+      summary: Request that a stalled round leaves the model unchanged, which takes a quorum of requests. 400 unless that is safe.
       parameters: [{$ref: "#/components/parameters/Round"}]
       responses:
         "202": {$ref: "#/components/responses/Recovery"}
@@ -239,12 +239,12 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Loss", unevaluatedProperties: false}}}
       responses:
-        "204": {description: Recorded in memory. An omitted or null field keeps its earlier value.}
+        "204": {description: Recorded, and saved within a minute. An omitted or null field keeps its earlier value.}
         default: {$ref: "#/components/responses/Error"}
   /v1/losses:
     get:
       operationId: listLosses
-      summary: The losses reported for the latest 1,024 rounds since the node started.
+      summary: The losses reported for the latest 1,024 rounds.
       responses:
         "200":
           description: One element per round, ascending.
@@ -380,7 +380,7 @@ components:
               outcome: {enum: [accept, exclude]}
               reason: {enum: [missing, rejected, equivocation, banned]}
               accepted_count: {$ref: "#/components/schemas/Count", description: The accepted updates of all labs.}
-              required_count: {$ref: "#/components/schemas/Count", description: The number that moves the model.}
+              required_count: {$ref: "#/components/schemas/Count", description: 'The fewest updates that can move the model, if they come from the heaviest labs.'}
               model_moved: {type: boolean, description: Also false after a rollback or a skipped aggregate.}
               unmoved_reason: {type: string, description: Why `model_moved` is false.}
               clip_factor: {type: number, description: The share of the norm that the aggregate kept. Only for the last finalized round.}

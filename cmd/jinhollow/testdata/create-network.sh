@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: create-network.sh BINARY OUTPUT.tar.xz
 #
-# Runs a network with the binary of release 0.2.0, 0.3.0 or 0.4.0, pauses it, and archives the node directories with
+# Runs a network with the binary of release 0.2.0, 0.3.0 or 0.4.0.dev0, pauses it, and archives the node directories with
 # what the nodes reported. Labs 0 to 3 are founding full nodes. Lab 4 is banned, 5 is removed, 6 is a
 # light node and 7 an added full node. Lab 3 is killed before the pause. From 0.3.0 on it also rolls back to round 8.
 set -euo pipefail

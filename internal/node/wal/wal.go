@@ -24,7 +24,7 @@ const (
 	// recordProtocol is followed by the records of one gossip.Ready, each with a four-byte length.
 	// One write for each event would cost 4,000 system calls in a round of 600 full nodes.
 	recordProtocol = 1
-	// recordOwnHeader is followed by a certificate.Header that this node signed. Releases up to 0.4.0 wrote it.
+	// recordOwnHeader is followed by a certificate.Header that this node signed. Releases up to 0.4.0.dev0 wrote it.
 	recordOwnHeader = 2
 	// recordOwnUpdate is followed by the update.Reveal of the own payload, and then by its header.
 	recordOwnUpdate = 3

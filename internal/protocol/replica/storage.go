@@ -65,7 +65,7 @@ type WAL interface {
 type WALContents struct {
 	Records   [][]byte
 	OwnHeader *certificate.Header
-	// OwnReveal is that of OwnHeader. It is nil in a WAL of release 0.4.0 or earlier.
+	// OwnReveal is that of OwnHeader. It is nil in a WAL of release 0.4.0.dev0 or earlier.
 	OwnReveal *update.Reveal
 }
 

@@ -58,7 +58,7 @@ type Record struct {
 // storedRecord is the JSON form of a Record.
 type storedRecord struct {
 	Record
-	// Checksum is the hash of the file with zero as this value. Releases up to 0.4.0 wrote none.
+	// Checksum is the hash of the file with zero as this value. Releases up to 0.4.0.dev0 wrote none.
 	Checksum *signing.Hash `json:"checksum,omitempty"`
 }
 
