@@ -2,6 +2,7 @@
 
 import copy
 
+import pytest
 import torch
 from pretrained import compute_language_loss, create_language_model
 from regression import INITIAL, Job, evaluate_model
@@ -47,10 +48,15 @@ def test_compiled_module_is_evaluated(start_network: StartNetwork) -> None:
     assert (modes, job.model.training) == ([False], True)
 
 
-def test_evaluation_that_rescales_weights_does_not_change_training(start_network: StartNetwork) -> None:
+def create_rescaling_model() -> nn.Module:
     initial = create_language_model("rwkv", num_hidden_layers=2, rescale_every=1, attention_hidden_size=32)
     for parameter in initial.parameters():
         nn.init.normal_(parameter, std=0.1)
+    return initial
+
+
+def test_evaluation_that_rescales_weights_does_not_change_training(start_network: StartNetwork) -> None:
+    initial = create_rescaling_model()
     model, batch = copy.deepcopy(initial).train(), sample_batch(torch.Generator())
     jinhollow.Lab(
         model,
@@ -60,3 +66,12 @@ def test_evaluation_that_rescales_weights_does_not_change_training(start_network
     ).abort()
     compute_language_loss(model, batch)
     assert torch.equal(flatten_weights(model), flatten_weights(initial))
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: close() loads weights into a module that has converted them")
+def test_own_evaluation_before_close_leaves_certified_function(start_network: StartNetwork) -> None:
+    initial = create_rescaling_model().eval()
+    model, batch = copy.deepcopy(initial), sample_batch(torch.Generator())
+    with jinhollow.Lab(model, torch.optim.SGD(model.parameters()), client=start_network(initial)[0].create_client()):
+        compute_language_loss(model, batch)
+    assert torch.equal(model(batch).logits, initial(batch).logits)

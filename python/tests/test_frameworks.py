@@ -113,6 +113,25 @@ def test_lightning_stops_at_end_of_run_and_reports_no_other_weights(
     assert (reported, trainer.global_step) == ([] if swaps_weights else [pytest.approx(certified_loss)], 11)
 
 
+def test_stochastic_weight_averaging_with_batch_norm_publishes_last_steps(start_network: StartNetwork) -> None:
+    module = RegressionModule()
+    module.model.insert(1, torch.nn.BatchNorm1d(64))
+    client = start_network(module.model)[0].create_client()
+    lightning.Trainer(
+        accelerator="cpu",
+        max_epochs=4,
+        limit_val_batches=0,
+        callbacks=[
+            lightning.pytorch.callbacks.StochasticWeightAveraging(swa_lrs=0.003, swa_epoch_start=1),
+            callback := jinhollow.lightning.LabCallback(client=client, close_timeout=0),
+        ],
+        logger=False,
+        enable_checkpointing=False,
+        enable_progress_bar=False,
+    ).fit(module, torch.utils.data.DataLoader(range(20)))
+    assert callback.lab.published_round == 1 and client.get_status().published
+
+
 def run_trainer(directory: Path, index: int) -> tuple[torch.Tensor, float]:
     model = transformers.AutoModelForCausalLM.from_pretrained(directory)
     options = transformers.TrainingArguments(

@@ -4,7 +4,7 @@ from typing import Any
 
 import torch
 from lightning.pytorch import Callback, LightningModule, Trainer
-from lightning.pytorch.callbacks import Checkpoint
+from lightning.pytorch.callbacks import Checkpoint, StochasticWeightAveraging
 
 from jinhollow.callback import BaseCallback
 
@@ -12,6 +12,13 @@ from jinhollow.callback import BaseCallback
 class _ClosingCallback(Callback):
     def __init__(self, owner: BaseCallback) -> None:
         self._owner = owner
+
+    def on_train_epoch_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        # With batch normalization, that callback adds an epoch in which the module holds the average.
+        holder: Any = trainer
+        averagers = (other for other in holder.callbacks if isinstance(other, StochasticWeightAveraging))
+        if any(trainer.current_epoch > averager.swa_end for averager in averagers):
+            self.on_train_end(trainer, pl_module)
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         assert self._owner.lab
