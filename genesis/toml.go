@@ -77,7 +77,7 @@ func checkUnknownKeyCount[T any](text []byte) error {
 	var document map[string]any
 	err := toml.Unmarshal(NormalizeText(text), &document)
 	if count := countUnknownKeys(document, reflect.TypeFor[T]()); count > maxUnknownKeyCount {
-		return errors.Join(fmt.Errorf("the text has %d unknown keys", count), err)
+		return errors.Join(fmt.Errorf("the text has %d unknown keys and values", count), err)
 	}
 	return nil
 }
@@ -103,10 +103,26 @@ func countUnknownKeys(value any, expected reflect.Type) (count int) {
 				return name != "" && name != "-" && name == strings.ToLower(key)
 			})
 			if index < 0 {
-				count++
+				count += countValues(child)
 			} else {
 				count += countUnknownKeys(child, fields[index].Type)
 			}
+		}
+	}
+	return count
+}
+
+// countValues includes value itself. The decoder reports an unknown key once for each table or value below it.
+func countValues(value any) int {
+	count := 1
+	switch value := value.(type) {
+	case []any:
+		for _, element := range value {
+			count += countValues(element)
+		}
+	case map[string]any:
+		for _, child := range value {
+			count += countValues(child)
 		}
 	}
 	return count
