@@ -118,7 +118,7 @@ func requireUpdatesOfEveryLab(t *testing.T, report *history.Report) {
 }
 
 // All labs publish when the round opens, so it closes long before its deadline. A dripping lab looks like one with a slow uplink,
-// and this one would need 450 s.
+// and the slower one would need 450 s.
 func TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline(t *testing.T) {
 	const format = `
 labs = 20
@@ -130,7 +130,7 @@ upload_mbit = %[2]d
 download_mbit = %[2]d
 round_trip = "100ms"
 `
-	slowUpload, slowLabs := formatAdversary("drip", "0-3")+"factor = 10\n", "[[link]]\nnodes = '16-19'\nupload_mbit = 20\n"
+	slowUpload, slowLabs := formatAdversary("drip", "0-3"), "[[link]]\nnodes = '16-19'\nupload_mbit = 20\n"
 	for _, test := range []struct {
 		name, text string
 		// The deadline comes at most one period after the publish.
@@ -138,6 +138,8 @@ round_trip = "100ms"
 	}{
 		{"drip on slow links", fmt.Sprintf(format, 10_000_000, 100) + slowUpload, 120 + 8},
 		{"drip at true size", fmt.Sprintf(format, 40_000_000, 1000) + slowUpload, 120 + 8},
+		{"slower drip on slow links", fmt.Sprintf(format, 10_000_000, 100) + slowUpload + "factor = 10\n", 120 + 8},
+		{"slower drip at true size", fmt.Sprintf(format, 40_000_000, 1000) + slowUpload + "factor = 10\n", 120 + 8},
 		{"slow labs resend", fmt.Sprintf(format, 40_000_000, 1000) + slowLabs + formatAdversary("censor", "0-3"), 25},
 	} {
 		t.Run(test.name, func(t *testing.T) {
