@@ -11,6 +11,9 @@ import (
 // ErrUndelivered is the error of a Drain that has ended while the node's update still depends on the node.
 var ErrUndelivered = errors.New("stopped before the update was delivered")
 
+// startupConnectTimeout is the time from a node's start in which Drain does not take the lack of neighbours for isolation.
+const startupConnectTimeout = 10 * time.Second
+
 // Drain prepares Close: the node takes no further update, and delivers the one that it has signed. A sealed update counts
 // only if its node reveals the key at the closing, so Drain waits until the round has its model. It returns earlier if
 // the round stalls, the node is isolated or ctx ends, and then with ErrUndelivered unless the round is decided.
@@ -26,8 +29,14 @@ func (n *Node) Drain(ctx context.Context) error {
 	}
 	n.logger.Info("delivering the update before stopping; a second signal stops at once", "round", initial.Round,
 		"time_to_deadline", initial.TimeToDeadline.Round(time.Second))
-	err := n.waitForSnapshot(ctx, func(_ *snapshot, status Status) bool {
-		return status.Round != initial.Round || status.Phase == PhaseStalled || status.NeighborCount == 0 && !status.IsCurrent
+	isOver := func(_ *snapshot, status Status) bool {
+		return status.Round != initial.Round || status.Phase == PhaseStalled
+	}
+	startup, cancel := context.WithTimeout(ctx, startupConnectTimeout-n.now())
+	defer cancel()
+	_ = n.waitForSnapshot(startup, isOver) // The next wait returns every error but the end of startup.
+	err := n.waitForSnapshot(ctx, func(current *snapshot, status Status) bool {
+		return isOver(current, status) || status.NeighborCount == 0 && !status.IsCurrent
 	})
 	status := n.GetStatus()
 	if status.DecidedRound >= initial.Round {

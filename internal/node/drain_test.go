@@ -103,3 +103,40 @@ func TestDrainReportsTheUpdateThatADiskFailureHolds(t *testing.T) {
 		_ = lab.Kill()
 	})
 }
+
+func TestDrainDirectlyAfterARestartKeepsTheUpdate(t *testing.T) {
+	for name, index := range map[string]int{"full node": 3, "light node": 4} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, nodetest.Options{Labs: 6, FullNodes: 4, Period: 20 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+				w.StartAll()
+				w.RunRound(1)
+				for _, lab := range w.Labs[:5] {
+					lab.MustPublish(2)
+				}
+				stopping := w.Labs[index]
+				w.Require(stopping.ConfirmUpdate(w.Context, 2))
+				stopping.Stop()
+				stopping.Start()
+				w.Require(stopping.Drain(w.Context))
+				stopping.Stop()
+				requireAccepted(t, w, 2, stopping)
+			})
+		})
+	}
+}
+
+func TestDrainOfAnIsolatedNodeEndsBeforeTheDeadline(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		lab := w.Labs[4]
+		lab.MustPublish(1)
+		for _, stopped := range w.Labs {
+			stopped.Stop()
+		}
+		lab.Start()
+		start := time.Now()
+		if w.RequireErrorIs(lab.Drain(w.Context), node.ErrUndelivered); time.Since(start) > 10*time.Second {
+			t.Errorf("Drain took %v, expected at most 10s", time.Since(start))
+		}
+	})
+}

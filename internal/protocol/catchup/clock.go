@@ -32,6 +32,10 @@ type roundClock struct {
 	// hasPrecededClosing says that the node has been current since a time at which it and all its samples had time left.
 	hasPrecededClosing bool
 
+	// storedDeadline is the argument of ResumeDeadline until it is applied, at resumeAt, or discarded.
+	storedDeadline machine.Deadline
+	resumeAt       time.Duration
+
 	// needsSamples says that deadline does not derive from the previous round's closing, so that it needs a quorum's samples.
 	needsSamples bool
 	// query asks all full nodes for samples. It starts at most once per round.
@@ -67,6 +71,36 @@ func (m *Machine) SetDeadline(now, at time.Duration, needsSamples bool) {
 	}
 }
 
+// ResumeDeadline lowers the deadline to at, which an earlier process has stored, unless f+1 full nodes report theirs within
+// IdleTimeout. Those may have resumed with a later deadline, on which labs already rely. Until then the node reports none.
+func (m *Machine) ResumeDeadline(now, at time.Duration) {
+	if m.advance(now); m.round.number > m.head.CertifiedRound && !m.clock.deadline.IsDue(at) {
+		m.clock.storedDeadline, m.clock.resumeAt = machine.At(at), m.now+m.timing.IdleTimeout
+	}
+}
+
+// IsResumingDeadline reports whether the argument of ResumeDeadline is neither applied nor discarded yet.
+func (m *Machine) IsResumingDeadline() bool { return m.clock.storedDeadline.IsSet() }
+
+func (m *Machine) resolveStoredDeadline() {
+	c, reporterCount := &m.clock, 0
+	at, isSet := c.storedDeadline.Get()
+	if !isSet {
+		return
+	}
+	for _, bound := range c.upperBounds {
+		if bound.IsSet() {
+			reporterCount++
+		}
+	}
+	if reporterCount > c.role.Config.FaultBound() {
+		c.storedDeadline.Clear()
+	} else if m.now >= c.resumeAt || c.hasPassed || len(c.upperBounds) == 1 {
+		c.storedDeadline.Clear()
+		m.SetDeadline(m.now, at, c.role.Config.AcceptsUpdates())
+	}
+}
+
 // MarkDeadlinePassed makes the node report that the open round has no time left.
 func (m *Machine) MarkDeadlinePassed() {
 	m.clock.hasPassed = m.clock.hasPassed || m.round.number > m.head.CertifiedRound
@@ -88,7 +122,7 @@ func (m *Machine) IsBeforeDeadline(now, margin time.Duration) bool {
 		return s.isRecent(now, m.timing.MaxSampleAge) && now+margin < s.sentAt+s.remaining
 	})
 	isQueryDue := c.query == nil && m.needsClockQuery()
-	return isConfirmed && c.deadline.IsSet() && !c.deadline.IsDue(now+margin) && !c.hasPassed && !c.query.IsActive() && !isQueryDue
+	return isConfirmed && c.deadline.IsSet() && !c.deadline.IsDue(now+margin) && !c.hasPassed && !c.query.IsActive() && !isQueryDue && !m.IsResumingDeadline()
 }
 
 // buildTimedProgress returns the progress for a reply. Only there can the receiver bound the age of the time left.
@@ -96,7 +130,7 @@ func (m *Machine) buildTimedProgress() *nodepb.Progress {
 	progress := m.buildProgress()
 	if deadline, isSet := m.GetDeadline().Get(); m.clock.hasPassed {
 		progress.DeadlineMilliseconds = new(uint32(0))
-	} else if isSet {
+	} else if isSet && !m.IsResumingDeadline() {
 		progress.DeadlineMilliseconds = new(uint32((max(deadline-m.now, 0) + time.Millisecond - 1).Milliseconds()))
 	}
 	return progress
@@ -138,6 +172,7 @@ func (m *Machine) updateClock() {
 	if machine.Take(&c.hasNewSample) {
 		c.lowerDeadline(role.Config.FaultBound())
 	}
+	m.resolveStoredDeadline()
 	isOver := c.hasPassed || c.deadline.IsDue(m.now) || m.head.Decision != nil
 	// After the deadline the replies show that the node is connected while it waits for the closing and the certificates.
 	if role.IsMember && role.Config.Settings.State != genesis.Ended && m.now >= c.nextSample {

@@ -325,3 +325,19 @@ func TestStatusNamesTheNodesThatHaveNotEndedAGraceStep(t *testing.T) {
 		t.Errorf("%d markers and the awaited nodes %v, expected 2 markers and nodes 2 and 3", count, awaited)
 	}
 }
+
+// The timer of a restarted node begins with a whole period, and samples then lower it.
+func TestRestartAfterAnEarlyClosingKeepsTheGracePeriod(t *testing.T) {
+	c := newCluster(t, 5, 4, nil)
+	c.judge = ignoreHeader
+	c.publish(5)
+	c.runUntil(time.Second)
+	node := c.restart(0, c.nodes[0].records)
+	for _, correction := range []time.Duration{0, 10 * time.Second} {
+		node.SetDeadline(testPeriod - correction)
+		c.runUntil(c.Now() + time.Second)
+		if end, isClosed := node.GetGraceEnd(); !isClosed || end != c.getGraceEnd()-correction {
+			t.Errorf("GetGraceEnd() = %v, %v, expected %v", end, isClosed, c.getGraceEnd()-correction)
+		}
+	}
+}

@@ -39,6 +39,8 @@ type schedule struct {
 	hasMarkedDeadline bool
 	// isDeadlineEarly says that the node had every header by then.
 	isDeadlineEarly bool
+	// isDeadlineRestored says that an earlier process marked it. The timer is then an upper bound, which samples lower.
+	isDeadlineRestored bool
 	// closedAt is when a quorum of deadline events was seen.
 	closedAt machine.Deadline
 	// hasCut says that the node endorses nothing more, and that its cut exists or is due.
@@ -95,7 +97,7 @@ func (r *Round) GetPhase() Phase {
 
 // SetDeadline sets the time of the own deadline event.
 func (r *Round) SetDeadline(at time.Duration) {
-	if r.schedule.isDeadlineEarly && !r.schedule.timer.IsSet() {
+	if r.schedule.isDeadlineEarly && (r.schedule.isDeadlineRestored || !r.schedule.timer.IsSet()) {
 		r.schedule.graceStart = at - r.timing.HeaderSpread()
 	}
 	r.schedule.timer = machine.At(at)
@@ -133,7 +135,7 @@ func (s *schedule) markDeadline() {
 	s.hasMarkedDeadline, s.ready.Deadline = true, true
 	s.progressAt = s.now
 	// Labs that all publish early keep the time that they have gained.
-	s.isDeadlineEarly = s.hasAllHeaders() && !s.isRestoring
+	s.isDeadlineEarly, s.isDeadlineRestored = s.hasAllHeaders(), s.isRestoring
 	deadline := s.now
 	if at, isSet := s.timer.Get(); isSet && (at < deadline || s.isDeadlineEarly) {
 		deadline = at

@@ -208,3 +208,18 @@ func TestFirstTransferIsTimedByTheOwnDownload(t *testing.T) {
 		t.Errorf("the lead is %v, expected 30 to 35 s", f.GetPublishLead())
 	}
 }
+
+func TestOneSlowUploadDoesNotCountAsASlowTransfer(t *testing.T) {
+	f := newMeasuredFixture(t, true, 1000)
+	labs := f.listLightLabs(5)
+	f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.GetStripes(), lattice.NewBits(labCount)
+	f.dag.unendorsed.Add(lattice.Slot(labs[0]))
+	f.closeRound(labs...)
+	f.storeChunks(allChunks, labs[1:]...)
+	f.advance(40 * time.Second)
+	f.storeChunks(allChunks, labs[0])
+	f.dag.unendorsed = lattice.NewBits(labCount)
+	if f.advance(time.Second); f.GetPublishLead() != f.timing.PublishMargin() {
+		t.Errorf("the lead is %v, expected %v", f.GetPublishLead(), f.timing.PublishMargin())
+	}
+}

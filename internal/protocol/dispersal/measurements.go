@@ -156,7 +156,8 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 		meter.endorsedCount, meter.endorsedAt = count, now
 	}
 	graceEnd, _ := a.Consensus.GetGraceEnd()
-	isComplete := stragglerDivisor*(timelyCount-meter.endorsedCount) < timelyCount
+	// An early round can wait a whole period for the upload of one lab, however few labs there are.
+	isComplete := stragglerDivisor*(timelyCount-meter.endorsedCount) < timelyCount || meter.endorsedCount > 0 && meter.endorsedCount == timelyCount-1
 	// A refused update is resolved without endorsements, and is not a slow one. A single pending update is more likely due to its
 	// lab than to the holders' links.
 	pendingCount := a.Consensus.GetTimely().Without(endorsed).Without(a.Consensus.GetResolved()).Count()

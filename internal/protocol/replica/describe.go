@@ -87,7 +87,7 @@ func (r *Replica) getPhase() (phase Phase, stallReason string) {
 		return PhaseCatchingUp, "repairing the archive, whose earlier decision determines the holders: " + r.layoutError.Error()
 	case round == nil:
 		return PhaseCatchingUp, fmt.Sprintf("fetching the models of rounds %d to %d", r.model.Round+1, head.CertifiedRound)
-	case r.isOverdue():
+	case r.isOverdue() && !r.mayAwaitUploads():
 		return PhaseStalled, r.explainStall()
 	case round.state == stateDecided:
 		return PhaseAggregating, ""
@@ -99,6 +99,12 @@ func (r *Replica) getPhase() (phase Phase, stallReason string) {
 		return PhaseWaitingForQuorum, r.explainStall()
 	}
 	return PhaseOpen, ""
+}
+
+// mayAwaitUploads reports whether a round that has closed early is still within OverdueDelay of its deadline, until which it waits for uploads.
+func (r *Replica) mayAwaitUploads() bool {
+	deadline, isSet := r.round.deadline.Get()
+	return r.round.state == stateDeadline && r.isClosed() && isSet && r.now-deadline <= r.timing.GetSchedule(r.round.Config).OverdueDelay()
 }
 
 func (r *Replica) explainStall() string {

@@ -36,6 +36,8 @@ type CatchUp interface {
 	OpenRound(now time.Duration)
 	CloseRound(now time.Duration)
 	SetDeadline(now, at time.Duration, needsSamples bool)
+	ResumeDeadline(now, at time.Duration)
+	IsResumingDeadline() bool
 	MarkDeadlinePassed()
 	AddRoundHeaders(now time.Duration, headers []certificate.Header)
 	AddEvidence(now time.Duration, list []certificate.Evidence)

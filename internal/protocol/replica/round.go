@@ -147,6 +147,9 @@ func (r *Replica) enterState(state roundState) {
 		r.emit(Event{Kind: EventDeadline, Round: round.Round, TimeLeft: max(deadline-r.now, 0)})
 	}
 	if round.state = state; state == stateCut {
+		// The wait for uploads before the deadline is no stall.
+		deadline, _ := round.deadline.Get()
+		round.progressAt = max(round.progressAt, min(r.now, deadline))
 		r.emit(Event{Kind: EventCut, Round: round.Round})
 	}
 }

@@ -18,17 +18,22 @@ func (r *Replica) encodeTimer(timeLeft time.Duration) []byte {
 // saveTimer stores the time that is left to a full node's deadline. Without it, a round would start a new period if at most f
 // full nodes ran through its deadline.
 func (r *Replica) saveTimer() {
-	if r.round == nil || r.round.consensus == nil || r.round.state > stateOpen || !r.round.deadline.IsSet() || r.diskFailure != nil {
+	if r.round == nil || r.round.consensus == nil || r.round.state >= stateCut || r.diskFailure != nil || r.catchUp.IsResumingDeadline() {
+		return
+	}
+	// A round that has closed early waits for uploads until this deadline.
+	deadline, isSet := r.round.deadline.Get()
+	if !isSet {
 		return
 	}
 	r.nextTimerSave = r.now + timing.TimerSaveInterval
-	if err := r.storage.SaveTimer(r.encodeTimer(r.getTimeToDeadline())); err != nil {
+	if err := r.storage.SaveTimer(r.encodeTimer(max(deadline-r.now, 0))); err != nil {
 		r.logger.Warn("the time to the deadline is not stored", "error", err)
 	}
 }
 
-// resumeTimer lowers the deadline of the round that has just opened by the record of saveTimer. That is an upper bound too,
-// because the time since the record is not subtracted.
+// resumeTimer offers the record of saveTimer as the deadline of the round that has just opened. The time since the record
+// is not subtracted.
 func (r *Replica) resumeTimer() {
 	r.nextTimerSave = r.now + timing.TimerSaveInterval
 	data, err := r.storage.LoadTimer()
@@ -40,6 +45,6 @@ func (r *Replica) resumeTimer() {
 	}
 	if timeLeft := time.Duration(binary.BigEndian.Uint64(data)); bytes.Equal(data, r.encodeTimer(timeLeft)) {
 		timeLeft = min(max(timeLeft, timing.MinResumedTime), r.round.Config.Settings.Period())
-		r.catchUp.SetDeadline(r.now, r.now+timeLeft, r.round.Config.AcceptsUpdates())
+		r.catchUp.ResumeDeadline(r.now, r.now+timeLeft)
 	}
 }

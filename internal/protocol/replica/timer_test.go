@@ -9,6 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -77,5 +78,28 @@ func TestNodeThatFetchesTheModelOfARoundThatItNeverOpenedIsNotCurrent(t *testing
 	f.runUntil(13*time.Second, time.Minute)
 	if status := f.TakeSnapshot().GetStatus(f.now); status.IsCurrent || status.Phase != PhaseCatchingUp {
 		t.Errorf("with the model of round 1 and the certificate of round 2 the status is %+v", status)
+	}
+}
+
+func TestEarlyRoundIsNotStalledBeforeItsDeadline(t *testing.T) {
+	for _, cutsAtDeadline := range []bool{false, true} {
+		f := newConnectedFixture(t)
+		f.certifyRound(1)
+		f.aggregationOutput.Finalized = &aggregation.Model{Round: 1}
+		deadline, overdueDelay := 10*time.Second+f.Config.Settings.Period(), timing.New(f.Config).OverdueDelay()
+		f.runUntil(15*time.Second, deadline)
+		f.gossipOutput.DeadlineQuorum = true
+		f.runUntil(deadline, deadline)
+		f.gossipOutput.Cut = cutsAtDeadline
+		for f.now < deadline+overdueDelay-time.Second {
+			f.runUntil(f.now+time.Second, f.now+time.Second)
+			if phase, reason := f.getPhase(); phase != PhaseDeciding {
+				t.Fatalf("%v after the deadline the phase is %s (%s), expected %s", f.now-deadline, phase, reason, PhaseDeciding)
+			}
+		}
+		f.runUntil(f.now+2*time.Second, f.now+2*time.Second)
+		if phase, _ := f.getPhase(); phase != PhaseStalled {
+			t.Errorf("%v after the deadline the phase is %s, expected %s", f.now-deadline, phase, PhaseStalled)
+		}
 	}
 }

@@ -1,0 +1,37 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+)
+
+// Labs 0 and 1 store a timer of 59 s, and labs 2 and 3 one of 6 s. Lab 3 starts after the others have resumed the round.
+func TestStoredTimerDoesNotShortenARunningRound(t *testing.T) {
+	options := nodetest.Options{Labs: 4, FullNodes: 4, Period: time.Minute, Timeout: 5 * time.Minute}
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		time.Sleep(time.Second)
+		w.Labs[0].Stop()
+		w.Labs[1].Stop()
+		time.Sleep(w.Labs[2].GetStatus().TimeToDeadline - 6*time.Second)
+		w.Labs[2].Stop()
+		w.Labs[3].Stop()
+		for _, lab := range w.Labs[:3] {
+			lab.Start()
+		}
+		time.Sleep(12 * time.Second)
+		before := w.Labs[0].GetStatus()
+		if !before.IsCurrent || before.Round != 2 || before.TimeToDeadline < 40*time.Second {
+			t.Fatalf("the status before the last start is %+v, expected round 2 with at least 40 s left", before)
+		}
+		w.Labs[3].Start()
+		time.Sleep(before.TimeToDeadline - 2*time.Second)
+		if status := w.Labs[0].GetStatus(); status.Round != 2 || status.Phase != node.PhaseOpen {
+			t.Errorf("2 s before the reported deadline the status is %+v, expected round 2 to be open", status)
+		}
+	})
+}
