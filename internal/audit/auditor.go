@@ -104,11 +104,8 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 	r.momentum, r.momentumError = r.sampler.readAuditStripeState(options.Base.DecodeMomentum)
 	r.sampler.projectSigns(r.momentum, r.momentumSketch[:])
 	for stripe := range layout.StripeCount {
-		values := r.sampler.readState(stripe, options.Base.DecodeMomentum)
-		r.momentumSamples = append(r.momentumSamples, sync.OnceValue(func() sample {
-			pieceSample, _ := quantizeBlocks(values).computePieceSample()
-			return pieceSample
-		}))
+		r.weightSamples = append(r.weightSamples, r.sampler.readPieceState(stripe, options.Base.DecodeWeights))
+		r.momentumSamples = append(r.momentumSamples, r.sampler.readPieceState(stripe, options.Base.DecodeMomentum))
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -34,8 +34,16 @@ type averagedDigests struct {
 	rounds map[uint64]uint64
 }
 
+// blockCounts counts the averaged blocks of pieces.
+type blockCounts struct{ total, nonzero int }
+
+// isDense reports whether minSampleBlockCount blocks are nonzero, or all of fewer.
+func (c blockCounts) isDense() bool {
+	return c.nonzero > 0 && c.nonzero >= min(c.total, minSampleBlockCount)
+}
+
 // hashAveragedValues returns a keyed hash of the nonzero averaged values of a valid piece, or 0 without any. It does not depend on the width.
-func hashAveragedValues(secret [32]byte, layout codec.Layout, stripe int, piece []byte) uint64 {
+func hashAveragedValues(secret [32]byte, layout codec.Layout, stripe int, piece []byte) (_ uint64, counts blockCounts) {
 	cursor, message := layout.NewBlockCursor(), signing.Message(secret[:])
 	for index := range layout.GetBlockCount(stripe) {
 		block := layout.GetGlobalBlock(stripe, index)
@@ -44,17 +52,21 @@ func hashAveragedValues(secret [32]byte, layout codec.Layout, stripe int, piece 
 			continue
 		}
 		raw := layout.DecodeRaw(piece, index, piece[layout.LocateExtension(stripe, index):])
+		counts.total++
+		if slices.ContainsFunc(raw[:span.End-span.Start], func(value float32) bool { return value != 0 }) {
+			counts.nonzero++
+		}
 		for position, value := range raw[:span.End-span.Start] {
 			if value != 0 {
 				message = message.Uint64(uint64(span.Start + position)).Uint32(math.Float32bits(value))
 			}
 		}
 	}
-	if len(message) == len(secret) {
-		return 0
+	if counts.nonzero == 0 {
+		return 0, counts
 	}
 	hash := sha256.Sum256(message)
-	return binary.BigEndian.Uint64(hash[:])
+	return binary.BigEndian.Uint64(hash[:]), counts
 }
 
 func loadAveragedDigests(options Options) (*averagedDigests, error) {

@@ -102,6 +102,20 @@ func TestAveragedValuesArePaidOnce(t *testing.T) {
 	}
 }
 
+func TestZeroUpdateOfAveragedValuesIsRefused(t *testing.T) {
+	f := newUntrainedFixture(t, genesis.Averaged)
+	updates := f.generateGaussianUpdates()
+	clear(updates[0])
+	f.runRound(updates, map[int]Reason{0: ReasonNormTooSmall})
+
+	// Where updates are sparse, an honest one may be zero on the audit stripes only.
+	for lab := range updates {
+		updates[lab] = f.generateBlockUpdate(0, 0.01)
+	}
+	updates[0] = f.generateBlockUpdate(3, 0.01)
+	f.runRound(updates, nil)
+}
+
 func TestModelOfFrozenTensorsIsAudited(t *testing.T) {
 	f := newUntrainedFixture(t, genesis.Frozen)
 	f.runRounds(2, f.generateGaussianUpdates)

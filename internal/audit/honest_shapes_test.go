@@ -246,3 +246,86 @@ func TestEpochsThatDifferLittleAreNoReplays(t *testing.T) {
 	updates[0] = f.addNoise(epoch, 0.18)
 	f.runRound(updates, map[int]Reason{0: ReasonReplay})
 }
+
+// Lab 0 is needed for a step, so a refusal would leave the base model as it is, and repeat in every round.
+func TestEpochsAreNoReplaysAfterAMissedRound(t *testing.T) {
+	for name, publisherCount := range map[string]int{"unmoved round": 3, "moved round": 4} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 4)
+			epoch := f.roundUpdate(f.generateNoise())
+			generateUpdates := func() [][]float32 {
+				updates := f.generateGaussianUpdates()
+				updates[0] = combineVectors(1, epoch, 0.3, updates[0])
+				return updates
+			}
+			f.runRounds(5, generateUpdates)
+			updates := generateUpdates()
+			updates[0] = nil
+			f.runRound(updates[:publisherCount], nil)
+			updates[0] = f.addNoise(epoch, 0.05)
+			updates[1], updates[2] = f.generateNoise(), f.generateNoise()
+			f.runRound(updates[:3], map[int]Reason{0: ReasonReplay})
+			f.runRound(generateUpdates()[:3], nil)
+		})
+	}
+}
+
+func TestNormLimitGrowsInProportionToTheCarriedRounds(t *testing.T) {
+	for factor, expected := range map[float32]map[int]Reason{1: nil, 5: {0: ReasonNormTooLarge}} {
+		f := newFixture(t, 7)
+		f.runRounds(3, f.generateGaussianUpdates)
+		gradient, carried := f.generateNoise(), []float32(nil)
+		for range 8 {
+			carried = combineVectors(8, f.addNoise(gradient, 0.5), 1, carried)
+			f.runRound([][]float32{carried, f.generateNoise()}, nil)
+		}
+		updates := f.generateGaussianUpdates()
+		updates[0] = combineVectors(8, f.addNoise(gradient, 0.5), factor, carried)
+		f.runRound(updates, expected)
+	}
+}
+
+// Lab 0 trains few rows of an embedding, and none in stripe 3. The other labs have no weight decay.
+func TestWeightDecayOfOneLabIsNoPartialReplay(t *testing.T) {
+	f := newSizedFixture(t, 7, 1<<17, testStripeCount)
+	var updates [][]float32
+	for range 5 {
+		updates = f.generateGaussianUpdates()
+		for lab, update := range updates {
+			updates[lab] = combineVectors(0.01, update, 0, nil)
+		}
+		decay := combineVectors(0.0001, f.state.GetWeights(), 0, nil)
+		updates[0] = replaceStripe(combineVectors(1, decay, 1.5, updates[0]), 3, decay)
+		f.runRound(updates, nil).requireAllEndorsed()
+	}
+	next := f.generateGaussianUpdates()
+	for lab, update := range next {
+		next[lab] = combineVectors(0.01, update, 0, nil)
+	}
+	next[0] = replaceStripe(next[0], 2, updates[0])
+	f.runRound(next, map[int]Reason{0: ReasonPartialReplay})
+}
+
+// Only lab 0 has minPieceSampleBlocks nonzero blocks in every piece. The first block of stripe 3 is a bias.
+func TestSparsePiecesCountInTheStripeReference(t *testing.T) {
+	for _, biasPieceBlockCount := range []int{5, 30} {
+		for biasLabCount, expected := range map[int]map[int]Reason{7: nil, 2: {0: ReasonNormTooLarge}} {
+			f := newFixture(t, 7)
+			updates := f.generateGaussianUpdates()
+			for lab, update := range updates {
+				blockCounts := [2]int{5, biasPieceBlockCount}
+				if lab == 0 {
+					blockCounts = [2]int{30, 30}
+				}
+				biasSource := slices.Clone(update)
+				clear(update[blockCounts[0]*testStripeCount*codec.BlockSize:])
+				clear(biasSource[blockCounts[1]*testStripeCount*codec.BlockSize:])
+				if lab < biasLabCount {
+					biasSource[3*codec.BlockSize] = 20
+				}
+				updates[lab] = replaceStripe(update, 3, biasSource)
+			}
+			f.runRound(updates, expected)
+		}
+	}
+}

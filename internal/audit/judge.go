@@ -65,6 +65,9 @@ func (r *Round) checkValues(e *entry) *Refusal {
 	if e.getFingerprint() == (fingerprint.Fingerprint{}) && e.auditStripeSquareSum == 0 && r.population.isMostlyNonzero {
 		return &Refusal{Reason: ReasonNormTooSmall}
 	}
+	if e.getFingerprint() == (fingerprint.Fingerprint{}) && e.digest == 0 && r.population.hasDenseAverages {
+		return &Refusal{Reason: ReasonNormTooSmall}
+	}
 	if r.auditor.averagedDigests.containsBefore(r.number, e.digest) {
 		return &Refusal{Reason: ReasonExactReplay}
 	}
@@ -100,8 +103,8 @@ func (r *Round) checkNorm(e *entry) *Refusal {
 	if e.auditStripeSquareSum == 0 && r.population.isMostlyDense {
 		return &Refusal{Reason: ReasonNormTooSmall}
 	}
-	// Each carried update adds one round of steps.
-	if ratio, limit := r.population.getNormRatio(e), float64(MaxNormRatio+e.carriedCount); ratio > limit {
+	// Each carried update adds one round of the lab's steps, which may have MaxNormRatio times the typical norm.
+	if ratio, limit := r.population.getNormRatio(e), float64(MaxNormRatio*(1+e.carriedCount)); ratio > limit {
 		auditStripe := slices.Min(slices.Collect(r.sampler.auditStripes.All()))
 		return &Refusal{Reason: ReasonNormTooLarge, Stripe: auditStripe, Value: float32(ratio), Limit: float32(limit)}
 	}
@@ -132,10 +135,12 @@ func (p *population) checkReplay(e *entry) *Refusal {
 		return newMatchRefusal(ReasonReplay, e.rewound, rewoundLimit)
 	}
 	novelty, limit := p.getNovelty(e), minNoveltyShare*p.novelty*p.novelty
-	if !e.hasOwnSource {
-		novelty, limit = e.residual, minResidualShare*p.residual
-	} else if e.signal >= minUpperSignal {
+	if e.signal >= minUpperSignal {
 		novelty = min(e.residual/e.ownResidual, trainedOwnDiscount*e.residual)
+	}
+	// After a missed or unmoved round, an older own source still explains the update of a lab with little data.
+	if !e.hasOwnSource && (!e.hasOwnSample || novelty < limit) {
+		novelty, limit = e.residual, minResidualShare*p.residual
 	}
 	if !(novelty < limit && e.residual < p.residual) {
 		return nil

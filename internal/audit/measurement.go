@@ -45,6 +45,8 @@ type measurement struct {
 	rewoundLimit float64
 	// hasOwnSource reports that the history has the sample of an update of the lab in its last round, and that the model has moved since.
 	hasOwnSource bool
+	// hasOwnSample reports that the history has the sample of the lab's newest update that is not carried, of whichever round.
+	hasOwnSample bool
 	isNewLab     bool
 	// hasOpposedRecord is history.hasOpposedRecord of the lab, and isOpposed reports that checkOpposition refuses this update.
 	hasOpposedRecord, isOpposed bool
@@ -70,7 +72,8 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 	m.searchSketches(r.history, participant)
 
 	own := r.history.listApplied(participant, ownSourceCount)
-	m.hasOwnSource = len(own) > 0 && own[0].sample != nil && own[0].round == r.history.rounds[len(r.history.rounds)-1].round
+	m.hasOwnSample = len(own) > 0 && own[0].sample != nil
+	m.hasOwnSource = m.hasOwnSample && own[0].round == r.history.rounds[len(r.history.rounds)-1].round
 	newest := r.history.listNewest(participant, 1)
 	if len(newest) > 0 {
 		m.ownCosine = m.matchSource(newest[0]).cosine

@@ -34,6 +34,8 @@ const (
 	// A piece sample with under minSampledNormShare of its piece's norm per block has missed the trained blocks. What it
 	// has found, such as weight decay, may repeat.
 	minSampledNormShare = 0.25
+	// Above a cosine of minDecayCosine to the weights, weight decay is half of a piece sample's squared norm, and may repeat too.
+	minDecayCosine = 0.7
 	// A piece may have maxSharedNormRatio times the norm ratio that the other labs show in its stripe, and may
 	// repeat an earlier one if their repetition there is above minSharedRepetition.
 	maxSharedNormRatio  = 3
@@ -58,7 +60,7 @@ type earlierPiece struct {
 	sketch pieceSketch
 }
 
-// pieceStatistics describes one piece that is large enough to judge.
+// pieceStatistics describes one piece. Of one that is too small to judge, it has only the norm.
 type pieceStatistics struct {
 	stripe, blockCount uint8
 	// blockNorm is the root mean square of the norms of all its blocks, and medianScale the scale of its sample's median block.
@@ -68,6 +70,7 @@ type pieceStatistics struct {
 	// repetition is the largest cosine to an earlier piece of the same lab and stripe, or NaN.
 	repetition          float32
 	missesTrainedBlocks bool
+	isMostlyDecay       bool
 	sketch              pieceSketch
 	// normRatio, scaleRatio and directionExcess compare the piece with the medians over the update's pieces.
 	normRatio, scaleRatio, directionExcess float32
@@ -81,16 +84,17 @@ func (s sample) computePieceSample() (sample, int) {
 
 func (r *Round) measurePiece(participant genesis.Participant, stripe int, values sample, norm uint64) (_ pieceStatistics, canJudge bool) {
 	pieceSample, blockCount := values.computePieceSample()
-	if blockCount < minPieceSampleBlocks || r.layout.StripeCount == 1 {
-		return pieceStatistics{}, false
-	}
 	statistics := pieceStatistics{
 		stripe: uint8(stripe), blockCount: uint8(blockCount), repetition: float32(math.NaN()),
 		blockNorm: float32(float64(norm) / math.Sqrt(float64(r.layout.GetBlockCount(stripe)))),
-		direction: float32(pieceSample.computeCosine(r.momentumSamples[stripe]())), medianScale: pieceSample.computeMedianScale(),
 	}
+	if blockCount < minPieceSampleBlocks || r.layout.StripeCount == 1 {
+		return statistics, false
+	}
+	statistics.direction, statistics.medianScale = float32(pieceSample.computeCosine(r.momentumSamples[stripe]())), pieceSample.computeMedianScale()
 	r.sampler.projectSigns(pieceSample, statistics.sketch[:])
 	statistics.missesTrainedBlocks = pieceSample.computeBlockNorm() < minSampledNormShare*statistics.blockNorm*codec.Unit
+	statistics.isMostlyDecay = pieceSample.computeCosine(r.weightSamples[stripe]()) > minDecayCosine
 	for _, earlier := range r.history.pieces[pieceKey{participant, statistics.stripe}] {
 		cosine := float32(estimateCosine(statistics.sketch[:], earlier.sketch[:]))
 		if earlier.round < r.history.firstUnappliedRound && !(cosine < statistics.repetition) {
@@ -129,6 +133,7 @@ func (r *Round) measureEvenness(e *entry) {
 		piece := &e.pieces[index]
 		piece.normRatio, piece.scaleRatio, piece.directionExcess = piece.blockNorm/blockNorm, piece.medianScale/scale, piece.direction-direction
 	}
+	e.medianBlockNorm = computePieceMedian(slices.Concat(e.pieces, e.sparsePieces), func(p *pieceStatistics) float32 { return p.blockNorm })
 	if !e.isUneven && r.checkEvenness(e, func(uint8) stripeReference { return stripeReference{} }) != nil {
 		e.isUneven, r.uneven = true, append(r.uneven, e)
 	}
@@ -160,7 +165,7 @@ func (r *Round) checkEvenness(e *entry, getReference func(stripe uint8) stripeRe
 		switch stripe := int(piece.stripe); {
 		case piece.normRatio > normLimit:
 			return &Refusal{Reason: ReasonNormTooLarge, Stripe: stripe, Value: piece.normRatio, Limit: normLimit}
-		case (isNearRepeat || isExactRepeat) && !piece.missesTrainedBlocks && reference.repetition <= minSharedRepetition:
+		case (isNearRepeat || isExactRepeat) && !piece.missesTrainedBlocks && !piece.isMostlyDecay && reference.repetition <= minSharedRepetition:
 			return &Refusal{Reason: ReasonPartialReplay, Stripe: stripe, Value: piece.repetition, Limit: repetition}
 		case r.config.Settings.Audit.BehaviorChecks && piece.directionExcess != excess:
 			return &Refusal{Reason: ReasonUnevenStripe, Stripe: stripe, Value: piece.direction, Limit: piece.direction - piece.directionExcess + excess}
@@ -175,26 +180,28 @@ func (r *Round) checkEvenness(e *entry, getReference func(stripe uint8) stripeRe
 // an infinite one if expectsPieces is set.
 func (r ranking) computeStripeReference(stripe uint8, expectsPieces bool) stripeReference {
 	rank := max(min(r.attackerBound, sumWeights(r.labs)-r.attackerBound-1), 0)
-	findShared := func(getValue func(*pieceStatistics) float32) float32 {
+	findShared := func(getValue func(*entry, *pieceStatistics) float32) float32 {
 		return float32(r.findByRank(rank, func(e *entry) float64 {
 			if expectsPieces && !e.received.Contains(int(stripe)) {
 				return math.Inf(1)
 			}
 			var largest float32
-			for index := range e.pieces {
-				piece := &e.pieces[index]
-				if value := getValue(piece); value > largest && (piece.stripe == stripe || !e.received.Contains(int(stripe))) {
-					largest = value
+			for _, pieces := range [][]pieceStatistics{e.pieces, e.sparsePieces} {
+				for index := range pieces {
+					piece := &pieces[index]
+					if value := getValue(e, piece); value > largest && (piece.stripe == stripe || !e.received.Contains(int(stripe))) {
+						largest = value
+					}
 				}
 			}
 			return float64(largest)
 		}))
 	}
 	return stripeReference{
-		normRatio:        findShared(func(p *pieceStatistics) float32 { return p.normRatio }),
-		repetition:       findShared(func(p *pieceStatistics) float32 { return p.repetition }),
-		directionExcess:  findShared(func(p *pieceStatistics) float32 { return p.directionExcess }),
-		directionDeficit: findShared(func(p *pieceStatistics) float32 { return -p.directionExcess }),
+		normRatio:        findShared(func(e *entry, p *pieceStatistics) float32 { return p.blockNorm / e.medianBlockNorm }),
+		repetition:       findShared(func(_ *entry, p *pieceStatistics) float32 { return p.repetition }),
+		directionExcess:  findShared(func(_ *entry, p *pieceStatistics) float32 { return p.directionExcess }),
+		directionDeficit: findShared(func(_ *entry, p *pieceStatistics) float32 { return -p.directionExcess }),
 	}
 }
 

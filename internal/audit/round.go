@@ -29,8 +29,8 @@ type Round struct {
 	history        history
 	// weights and momentum are the audit-stripe samples of the base model.
 	weights, momentum sample
-	// momentumSamples is indexed by stripe, and lazy because a drawn holder audits few stripes.
-	momentumSamples []func() sample
+	// weightSamples and momentumSamples are indexed by stripe, and lazy because a drawn holder audits few stripes.
+	weightSamples, momentumSamples []func() sample
 	// momentumError is what rounding took from momentum. It has enough signal to pass a replayed aggregate.
 	momentumError  sample
 	momentumSketch sketch
@@ -66,12 +66,16 @@ type entry struct {
 	auditStripeSquareSum float64
 	// digest is the sum of their norms. With the fingerprint 0, it also includes a private hash of their averaged values.
 	digest uint64
+	// averagedBlocks covers the audit pieces of an update with the fingerprint 0.
+	averagedBlocks blockCounts
 	// isUneven reports that the entry is in Round.uneven.
 	isUneven bool
-	// hasSparsePiece reports a piece with too few nonzero blocks to judge. Only the norm of the audit pieces bounds it.
-	hasSparsePiece bool
-	isApproved     bool
-	refusal        *Refusal
+	// sparsePieces holds the nonzero pieces with too few nonzero blocks to judge. Only the norm of the audit pieces bounds them.
+	sparsePieces []pieceStatistics
+	// medianBlockNorm is the median over pieces and sparsePieces.
+	medianBlockNorm float32
+	isApproved      bool
+	refusal         *Refusal
 	// isRefusalWaivable reports that refusal is that of a statistical check.
 	isRefusalWaivable bool
 	*measurement
@@ -98,9 +102,10 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 		r.auditor.version1Digests.containsPiece(r.auditor.secret, stripe, piece[:len(piece)-r.layout.GetTrailerBytes()])) {
 		return r.editEntry(header, func(e *entry) []Verdict { return e.refuse(&Refusal{Reason: ReasonExactReplay, Stripe: stripe}) })
 	}
-	digest := norm
+	var averagedHash uint64
+	var averagedBlocks blockCounts
 	if hasZeroFingerprint && r.sampler.auditStripes.Contains(stripe) {
-		digest += hashAveragedValues(r.auditor.secret, r.layout, stripe, piece)
+		averagedHash, averagedBlocks = hashAveragedValues(r.auditor.secret, r.layout, stripe, piece)
 	}
 	values := r.sampler.readPiece(stripe, piece)
 	statistics, canJudge := r.measurePiece(header.Participant, stripe, values, norm)
@@ -114,15 +119,18 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 		if r.sampler.auditStripes.Contains(stripe) {
 			r.sampler.copyToAuditStripeSample(e.sample, stripe, values)
 			e.auditStripeSquareSum += float64(norm) * float64(norm)
-			e.digest += digest
+			e.digest += norm + averagedHash
+			e.averagedBlocks.total += averagedBlocks.total
+			e.averagedBlocks.nonzero += averagedBlocks.nonzero
 			if r.sampler.auditStripes&^e.received == 0 {
 				completed = e
 			}
 		}
 		if canJudge {
 			e.pieces = append(e.pieces, statistics)
+		} else if norm > 0 && r.layout.StripeCount > 1 {
+			e.sparsePieces = append(e.sparsePieces, statistics)
 		}
-		e.hasSparsePiece = e.hasSparsePiece || (!canJudge && norm > 0 && r.layout.StripeCount > 1)
 		r.measureEvenness(e)
 		return e.endorsePieces()
 	})
@@ -204,7 +212,7 @@ func (e *entry) refuse(refusal *Refusal) []Verdict {
 // also waits if there is only one to compare, or one is sparse or suspicious.
 func (e *entry) endorsePieces() []Verdict {
 	mustWait := e.received.Count() < 2 || slices.ContainsFunc(e.pieces, pieceStatistics.isSuspicious)
-	if e.isUneven || (!e.isApproved && (e.hasSparsePiece || mustWait && len(e.pieces) > 0)) {
+	if e.isUneven || (!e.isApproved && (len(e.sparsePieces) > 0 || mustWait && len(e.pieces) > 0)) {
 		return nil
 	}
 	stripes := e.received &^ e.endorsed

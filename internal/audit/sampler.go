@@ -3,6 +3,7 @@ package audit
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
@@ -104,6 +105,15 @@ func (s *sampler) readState(stripe int, decode blockDecoder) []float32 {
 		return *decoded != [codec.BlockSize]float32{}
 	})
 	return values
+}
+
+// readPieceState reads a vector of the model state at once, and returns a function that computes its piece sample on the first call.
+func (s *sampler) readPieceState(stripe int, decode blockDecoder) func() sample {
+	values := s.readState(stripe, decode)
+	return sync.OnceValue(func() sample {
+		pieceSample, _ := quantizeBlocks(values).computePieceSample()
+		return pieceSample
+	})
 }
 
 func (s *sampler) newAuditStripeSample() sample {
