@@ -239,7 +239,7 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Loss", unevaluatedProperties: false}}}
       responses:
-        "204": {description: Recorded, and saved within a minute. An omitted or null field keeps its earlier value.}
+        "204": {description: "Recorded, and saved within a minute. An omitted or null field keeps its earlier value."}
         default: {$ref: "#/components/responses/Error"}
   /v1/losses:
     get:
