@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/chain"
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 // dial is transport.Options.Dial.
@@ -46,10 +48,13 @@ func (n *Node) GetAddress(participant genesis.Participant) string {
 // last address, at which it serves the handover.
 func (l *loop) followRosterAddress() error {
 	n, head := l.node, l.node.chain.GetHead()
-	if n.options.SetRosterAddress == nil || l.addressConfig == head.Config {
+	if l.addressConfig == head.Config {
 		return nil
 	}
-	l.addressConfig = head.Config
+	l.addressConfig, l.hasReplacedKey = head.Config, isReplacementKey(head, n.options.Key.Public())
+	if n.options.SetRosterAddress == nil {
+		return nil
+	}
 	config := catchup.SelectNewestConfig(head.Config, n.options.Bootstrap)
 	for ; ; config = head.GetConfig(config.FirstRound - 1) {
 		if self, isMember := config.FindParticipant(n.options.Key.Public()); isMember {
@@ -61,10 +66,21 @@ func (l *loop) followRosterAddress() error {
 	}
 }
 
+// isReplacementKey reports whether key is that of a member which has had another one.
+func isReplacementKey(head *chain.Head, key signing.PublicKey) bool {
+	self, isMember := head.Config.FindParticipant(key)
+	for config := head.Config; isMember && config.FirstRound > 1; {
+		if config = head.GetConfig(config.FirstRound - 1); config.IsActive(self) && config.Members[self].PublicKey != key {
+			return true
+		}
+	}
+	return false
+}
+
 // signAdvertisedAddress replaces the lab's record if that differs from the configured address. The record may be one of an
 // earlier process, which the node has only now learned from a peer.
-func (n *Node) signAdvertisedAddress() {
-	config := n.GetConfig()
+func (l *loop) signAdvertisedAddress() {
+	n, config := l.node, l.addressConfig
 	self, isMember := config.FindParticipant(n.options.Key.Public())
 	if !isMember {
 		return
@@ -72,8 +88,8 @@ func (n *Node) signAdvertisedAddress() {
 	previous, _ := n.addresses.Find(self)
 	rosterAddress := config.Members[self].Address
 	address := cmp.Or(n.options.AdvertisedAddress, rosterAddress)
-	_, hasHint := n.addresses.FindHint(self, rosterAddress) // A new record ends the use of a hint.
-	if address == "" || address == cmp.Or(previous.Address, rosterAddress) && !hasHint {
+	// Peers may hold a hint of the former key, which only a record ends.
+	if address == "" || address == previous.Address || previous.Address == "" && address == rosterAddress && !l.hasReplacedKey {
 		return
 	}
 	// The wall clock keeps the sequence increasing after a lost disk.

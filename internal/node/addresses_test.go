@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"context"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -115,5 +117,37 @@ func TestRemovedNodeIsReachedAtItsAdvertisedAddress(t *testing.T) {
 			_, err := members[0].Propose(w.Context, rollback)
 			return err == nil
 		})
+	})
+}
+
+func TestNewKeyOnAnEmptyDiskEndsTheDialsOfTheFormerAddress(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.WaitForRound(1)
+		moved, light := w.Labs[3], w.Labs[4]
+		rosterAddress, formerAddress := moved.Address, nodetest.FormatAddress(50)
+		moved.Stop()
+		moved.Address = formerAddress
+		moved.Start(func(options *node.Options) { options.AdvertisedAddress = formerAddress })
+		w.WaitUntil("the record has spread", func() bool { return light.GetAddress(3) == formerAddress })
+		moved.Kill()
+		applyAmendment(w, genesis.Amendment{ReplaceKey: buildKeyRotation().ReplaceKey[3:]}, w.Labs[:3]...)
+		moved.Key, moved.Address, moved.Disk = testnetwork.NewKey(103), rosterAddress, memoryfs.New()
+		moved.Start()
+		w.WaitForAccept(moved)
+		time.Sleep(3 * time.Second)
+		for range 10 {
+			light.Stop()
+			light.Start(func(options *node.Options) {
+				dial := options.Dial
+				options.Dial = func(ctx context.Context, peer genesis.Participant, address string) (net.Conn, error) {
+					if address == formerAddress {
+						t.Error("the node dials the former address")
+					}
+					return dial(ctx, peer, address)
+				}
+			})
+			time.Sleep(200 * time.Millisecond)
+		}
 	})
 }

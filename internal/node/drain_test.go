@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -137,6 +140,33 @@ func TestDrainOfAnIsolatedNodeEndsBeforeTheDeadline(t *testing.T) {
 		start := time.Now()
 		if w.RequireErrorIs(lab.Drain(w.Context), node.ErrUndelivered); time.Since(start) > 10*time.Second {
 			t.Errorf("Drain took %v, expected at most 10s", time.Since(start))
+		}
+	})
+}
+
+func TestUpdateWhoseHeaderWasNotStoredIsNotPublished(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		var failsWAL atomic.Bool
+		lab := w.Labs[0]
+		lab.Start(func(options *node.Options) {
+			options.FS = disk.Inject(options.FS, func(operation, name string) error {
+				if operation == "write" && strings.HasPrefix(name, "wal") && failsWAL.CompareAndSwap(true, false) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+		})
+		for _, other := range w.Labs[1:] {
+			other.Start()
+		}
+		w.WaitUntilAllSign()
+		time.Sleep(10 * time.Second)
+		failsWAL.Store(true)
+		_, err := lab.PublishVariant(1, 0)
+		w.RequireErrorIs(err, syscall.ENOSPC)
+		time.Sleep(10 * time.Second)
+		if status := lab.GetStatus(); status.Phase != node.PhaseOpen || status.Published {
+			t.Errorf("the phase is %s and published is %t, expected open and false", status.Phase, status.Published)
 		}
 	})
 }

@@ -20,8 +20,9 @@ type loop struct {
 	node    *Node
 	replica *replica.Replica
 	storage *storage
-	// addressConfig is the last one that followRosterAddress has seen.
-	addressConfig *genesis.Config
+	// addressConfig is the last one that followRosterAddress has seen, and hasReplacedKey is isReplacementKey under it.
+	addressConfig  *genesis.Config
+	hasReplacedKey bool
 	// ownPayload is nil unless this process has published in an undecided round.
 	ownPayload *retainedPayload
 	recorder
@@ -107,7 +108,7 @@ func (l *loop) advance() (nextTick time.Duration) {
 	if err := l.followRosterAddress(); err != nil {
 		l.node.stop(err)
 	}
-	l.node.signAdvertisedAddress()
+	l.signAdvertisedAddress()
 	l.publishSnapshot()
 	return nextTick
 }

@@ -125,6 +125,9 @@ func (e *RemoteError) Error() string {
 	return fmt.Sprintf("participant %d answered: %q", e.Peer, e.Message)
 }
 
+// Unwrap returns machine.ErrRefused.
+func (e *RemoteError) Unwrap() error { return machine.ErrRefused }
+
 // Handler receives a message and owns its bytes. It runs on the connection's reader goroutine, so blocking in it
 // applies back-pressure to that connection only. Handlers for different connections run concurrently.
 // ctx ends when the connection closes. A handler that waits must then return, or each reconnection would hold a message.

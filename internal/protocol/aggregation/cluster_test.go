@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/testing/simnet"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/signing"
@@ -352,7 +353,7 @@ func (n *testNode) fetchChunk(job Fetch) {
 	n.downlinkFreeAt = max(n.downlinkFreeAt, c.Now()) + n.chunkTime
 	n.input(n.downlinkFreeAt-c.Now()+2*messageDelay, func() {
 		if !server.memory[job.Blob] && !server.stored[job.Blob] {
-			n.HandleFetch(c.Now(), job, nil, errNotStored)
+			n.HandleFetch(c.Now(), job, nil, machine.ErrRefused)
 			return
 		}
 		n.chunkCounts[job.Blob]++

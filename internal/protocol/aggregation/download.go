@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -91,8 +92,8 @@ type downloader struct {
 	receivedAt, retrievedAt time.Duration
 	// behindSince is when the first chunk arrived since the node last lacked at most the newest certified model.
 	behindSince machine.Deadline
-	// failedPeers holds the peers whose call has failed since the last chunk.
-	failedPeers map[genesis.Participant]bool
+	// refusingPeers holds the peers that have refused a call since the last chunk.
+	refusingPeers map[genesis.Participant]bool
 
 	rotation       *fetch.Rotation
 	extraPeers     []genesis.Participant
@@ -102,7 +103,7 @@ type downloader struct {
 func (m *Machine) newDownloader() downloader {
 	return downloader{
 		downloads: map[Blob]*download{}, flow: m.newFlowControl(true), retrievalFlow: m.newFlowControl(true),
-		failedPeers: map[genesis.Participant]bool{},
+		refusingPeers: map[genesis.Participant]bool{},
 	}
 }
 
@@ -173,7 +174,9 @@ func (m *Machine) HandleFetch(now time.Duration, job Fetch, roots []signing.Hash
 	delete(state.flow.extraCalls, job)
 	delete(state.retrievalFlow.extraCalls, job)
 	if err != nil {
-		state.failedPeers[job.Peer] = true
+		if errors.Is(err, machine.ErrRefused) {
+			state.refusingPeers[job.Peer] = true
+		}
 		state.flow.Fail(now, job.Peer, id)
 		state.retrievalFlow.Fail(now, job.Peer, id)
 		d.queue = append(d.queue, job.Chunk)
@@ -185,7 +188,7 @@ func (m *Machine) HandleFetch(now time.Duration, job Fetch, roots []signing.Hash
 	}
 	state.receivedAt = now
 	state.behindSince.Arm(now)
-	clear(state.failedPeers)
+	clear(state.refusingPeers)
 	state.flow.Complete(now, job.Peer, id)
 	if state.retrievalFlow.Complete(now, job.Peer, id) {
 		state.retrievedAt = now

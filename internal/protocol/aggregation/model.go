@@ -88,7 +88,8 @@ func (m *Machine) isServed(round uint64) bool {
 	state := &m.downloader
 	start, isBehind := state.behindSince.Get()
 	isSlowDownload := isBehind && state.receivedAt >= start+m.timing.CallTimeout
-	isOffered := slices.ContainsFunc(m.announcer.sources, func(s *source) bool { return !state.failedPeers[s.id] })
+	sources := m.announcer.sources
+	isOffered := len(sources) == 0 || slices.ContainsFunc(sources, func(s *source) bool { return !state.refusingPeers[s.id] })
 	return isSlowDownload && isOffered && round+MaxCatchUpRounds >= m.certifiedRound && !m.checkOrArmTimer(state.receivedAt+m.timing.BlobCallTimeout)
 }
 

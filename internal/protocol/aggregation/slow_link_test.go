@@ -60,3 +60,31 @@ func TestNodeDoesNotWaitForAggregatesThatPeersHavePruned(t *testing.T) {
 		c.requireFinalized(lastRound)
 	}
 }
+
+func TestSlowCatchUpKeepsItsModelAcrossAConnectionReset(t *testing.T) {
+	c := newCluster(t, 5, 4, 1)
+	late := c.nodes[4]
+	late.isDown = true
+	for range 4 * CheckpointInterval {
+		c.runRound()
+	}
+	late.start(&Model{Hash: c.config.Model.InitialHash})
+	late.chunkTime = 5 * time.Second
+	for _, fullNode := range c.listFullNodes() {
+		late.connect(fullNode)
+	}
+	for late.model.state != stateHolding || late.model.Round == 0 || late.model.Round >= GetOldestServedCheckpoint(late.certifiedRound) {
+		if c.runRound(); c.getOpenRound() > 100 {
+			t.Fatal("the node never follows aggregates before the served rounds")
+		}
+	}
+	heldRound := late.model.Round
+	for _, fullNode := range c.listFullNodes() {
+		late.disconnect(fullNode)
+	}
+	late.input(0, func() {})
+	c.RunFor(time.Second)
+	if late.model.state == stateMissing || late.model.Round < heldRound {
+		t.Errorf("the node has discarded the model of round %d", heldRound)
+	}
+}

@@ -10,6 +10,7 @@
 package machine
 
 import (
+	"errors"
 	"reflect"
 	"time"
 
@@ -71,6 +72,9 @@ type Call struct {
 	// change that the node lacks may have put there. The driver stores the valid certificates, and reports a failure.
 	AllowsUnknownKey bool
 }
+
+// ErrRefused matches the error of a call that the peer has answered with an error, as opposed to a lost connection or a timeout.
+var ErrRefused = errors.New("the peer has refused the call")
 
 // CallResult is the outcome of a Call. Response is untrusted.
 type CallResult struct {

@@ -108,6 +108,7 @@ func (r *Replica) openRound() {
 	}
 	countedWAL := newCountingWAL(wal, contents)
 	round.wal, round.ownReveal, r.round = countedWAL, contents.OwnReveal, round
+	r.publishedRound = 0 // The WAL says whether the header has become durable.
 	signerRound := signer.Round{
 		Number: round.Round, Self: r.roster.Self, BaseModelHash: round.baseModelHash, OwnHeader: contents.OwnHeader,
 		CountSyncedRecords: countedWAL.getSyncedCount,
