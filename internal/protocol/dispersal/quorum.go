@@ -27,11 +27,24 @@ type quorumProbe struct {
 	isConfirmed, isSent bool
 	isRequested         bool
 	noteCount           int
+	// refusableAt is one ProgressTimeout after a timed-out update last waited without a sign of a quorum. At the end of a partition
+	// notes and events arrive before the chunks.
+	refusableAt time.Duration
 }
 
 func (q *quorumProbe) isActiveSince(creator genesis.Creator, since time.Duration) bool {
 	notedAt, hasNote := q.notedAt[creator].Get()
 	return q.Consensus.GetActiveTime(creator) >= since || hasNote && notedAt >= since
+}
+
+func (q *quorumProbe) isQuorumActiveSince(since time.Duration) bool {
+	activeCount := 0
+	for creator := range genesis.Creator(len(q.notedAt)) {
+		if creator == q.creator || q.isActiveSince(creator, since) {
+			activeCount++
+		}
+	}
+	return activeCount >= q.Config.Quorum()
 }
 
 // confirmQuorum starts the probe unless it runs, and reports whether a quorum has answered.
@@ -40,13 +53,10 @@ func (q *quorumProbe) confirmQuorum(now time.Duration) bool {
 		q.startedAt, q.isConfirmed, q.isSent = machine.At(now), false, false
 	}
 	startedAt, _ := q.startedAt.Get()
-	activeCount := 0
-	for creator := range genesis.Creator(len(q.notedAt)) {
-		if creator == q.creator || q.isActiveSince(creator, startedAt-q.timing.HolderTimeout()) {
-			activeCount++
-		}
+	q.isConfirmed = q.isQuorumActiveSince(startedAt - q.timing.HolderTimeout())
+	if !q.isConfirmed && now >= startedAt+2*q.timing.Dissemination() {
+		q.refusableAt = now + q.timing.ProgressTimeout()
 	}
-	q.isConfirmed = activeCount >= q.Config.Quorum()
 	return q.isConfirmed
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
 // answerProbe lets the first count creators send a progress note.
@@ -55,4 +56,32 @@ func TestRepeatedProbesGetABoundedNumberOfAnswers(t *testing.T) {
 	if sendProbes(peer, 5*time.Minute); f.noteCount != maxProbeNoteCount {
 		t.Errorf("the node has sent %d answers, expected %d", f.noteCount, maxProbeNoteCount)
 	}
+}
+
+// The partition ends before the probe is overdue, so the timeouts do not start again.
+func TestLateAnswersToAProbeLeaveTimeForTheChunks(t *testing.T) {
+	f, _ := newHolder(t)
+	f.dag.silentCount = fullNodeCount
+	f.closeRound(lightLab)
+	f.advance(f.timing.ProgressTimeout() + 2*f.timing.Feedback() - 100*millisecond)
+	f.answerProbe(f.Config.Quorum())
+	f.advance(f.timing.ProgressTimeout() - 500*millisecond)
+	f.requireUnavailable()
+	f.advance(time.Second)
+	f.requireUnavailable(lightLab)
+}
+
+// The second update is complete, and lacks the verdicts of the other side until the partition ends.
+func TestEndOfAPartitionWithoutAProbeLeavesTimeForTheChunks(t *testing.T) {
+	f, _ := newHolder(t)
+	f.dag.silentCount = fullNodeCount / 2
+	f.closeRound(lightLab, lightLab+1)
+	f.storeChunks(allChunks, lightLab+1)
+	f.advance(f.timing.RestartTimeout() + time.Second)
+	f.dag.silentCount = 0
+	f.dag.resolved.Add(lattice.Slot(lightLab + 1))
+	f.advance(f.timing.ProgressTimeout() - 500*millisecond)
+	f.requireUnavailable()
+	f.advance(time.Second)
+	f.requireUnavailable(lightLab)
 }
