@@ -89,6 +89,8 @@ func TestSenderOfAnInvalidItemIsRefusedForTheRound(t *testing.T) {
 		node.Tick(2 * time.Hour)
 		if ready := node.Ready(); len(ready.Notes)+len(ready.Messages)+len(ready.Disconnects) > 0 || len(ready.Charges) != 1 {
 			t.Errorf("%s: the sender's next message gives %+v, expected only a charge", name, ready)
+		} else if charge := ready.Charges[0]; charge.Peer != 1 || charge.Cost < excessCostFactor*messageCost {
+			t.Errorf("%s: the charge is %+v, expected at least %d for peer 1", name, charge, excessCostFactor*messageCost)
 		}
 	}
 	if receipt := n.newNode(0).GetConsensus().AddBatches(0, []dag.Batch{{Source: 1, Envelopes: forgedEvents}})[0]; receipt.Invalid != dag.VerificationBatchSize {
