@@ -13,4 +13,5 @@ after 2 s. All four full nodes were faulty, where the promises allow one.
 
 **Fix.** The test withholds only from the four labs that it promotes. Its workload and its requirement are unchanged.
 
-**Test.** It passed 1,000 runs, and fails if a promoted node does not ask the former full nodes.
+**Test.** It passed 2,000 runs, and 995 of a model-run tester, for whom the old version failed 1 of 937. A mutant that does not ask the former full nodes
+fails 9 of 10 runs, and 8 of 10 of the old version.
