@@ -37,6 +37,7 @@ func buildCostlyAmendments() map[string]string {
 		"keys of a deep table":    repeatToLimit("[settings"+strings.Repeat(".a", 2000)+"]\n", "N=1\n", ""),
 		"unknown tables":          repeatToLimit("", "[N]\n", ""),
 		"one unknown array":       repeatToLimit("", "[[x]]\n", ""),
+		"invalid unknown value":   repeatToLimit("y=99999999999999999999\n", "[[x]]\n", ""),
 		"one unknown table":       repeatToLimit("", "[x.N]\n", ""),
 		"one unknown prefix":      repeatToLimit("add=[{", "x.N=1,", "y=1}]"),
 		"syntax error at the end": repeatToLimit("", "N=1\n", "="),

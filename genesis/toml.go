@@ -72,12 +72,14 @@ func describeDecodeError(text []byte, invalid *toml.DecodeError) string {
 // maxUnknownKeyCount bounds the unknown keys that an error of DecodeTOML names in a peer's text. Each costs a pass over the text.
 const maxUnknownKeyCount = 32
 
-// checkUnknownKeyCount applies maxUnknownKeyCount to the text of a T. It leaves syntax errors to DecodeTOML.
+// checkUnknownKeyCount applies maxUnknownKeyCount to the text of a T. It refuses invalid TOML, whose keys cannot be counted.
 func checkUnknownKeyCount[T any](text []byte) error {
 	var document map[string]any
-	err := toml.Unmarshal(NormalizeText(text), &document)
+	if err := DecodeTOML(text, &document); err != nil {
+		return err
+	}
 	if count := countUnknownKeys(document, reflect.TypeFor[T]()); count > maxUnknownKeyCount {
-		return errors.Join(fmt.Errorf("the text has %d unknown keys and values", count), err)
+		return fmt.Errorf("the text has %d unknown keys and values", count)
 	}
 	return nil
 }
