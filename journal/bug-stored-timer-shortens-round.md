@@ -12,4 +12,6 @@ Status: fixed
 The cost: full nodes that restart together become current at least 2 s after their start, and after a staggered start the round can follow the longer timers.
 A node that applies a short record among at most f others still passes its deadline alone.
 
+That rule needed two corrections, for [late links](bug-late-link-shortens-round.md) and for [one old record](bug-stale-timer-extends-round.md).
+
 **Test.** `TestStoredTimerDoesNotShortenARunningRound`.

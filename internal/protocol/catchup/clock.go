@@ -71,8 +71,8 @@ func (m *Machine) SetDeadline(now, at time.Duration, needsSamples bool) {
 	}
 }
 
-// ResumeDeadline lowers the deadline to at, which an earlier process has stored, unless f+1 full nodes report theirs within
-// IdleTimeout. Those may have resumed with a later deadline, on which labs already rely. Until then the node reports none.
+// ResumeDeadline lowers the deadline to at, which an earlier process has stored, unless f+1 full nodes report later ones,
+// on which labs may already rely. It waits for those until IdleTimeout after it has reached a quorum, and reports none meanwhile.
 func (m *Machine) ResumeDeadline(now, at time.Duration) {
 	if m.advance(now); m.round.number > m.head.CertifiedRound && !m.clock.deadline.IsDue(at) {
 		m.clock.storedDeadline, m.clock.resumeAt = machine.At(at), m.now+m.timing.IdleTimeout
@@ -83,17 +83,23 @@ func (m *Machine) ResumeDeadline(now, at time.Duration) {
 func (m *Machine) IsResumingDeadline() bool { return m.clock.storedDeadline.IsSet() }
 
 func (m *Machine) resolveStoredDeadline() {
-	c, reporterCount := &m.clock, 0
+	c, laterCount, earlierCount := &m.clock, 0, 0
 	at, isSet := c.storedDeadline.Get()
 	if !isSet {
 		return
 	}
+	if m.freshness.state == StateConfirming {
+		c.resumeAt = m.now + m.timing.IdleTimeout
+	}
 	for _, bound := range c.upperBounds {
-		if bound.IsSet() {
-			reporterCount++
+		if bound.IsDue(at) {
+			earlierCount++
+		} else if bound.IsSet() {
+			laterCount++
 		}
 	}
-	if reporterCount > c.role.Config.FaultBound() {
+	// lowerDeadline has applied f+1 earlier reports.
+	if max(laterCount, earlierCount) > c.role.Config.FaultBound() {
 		c.storedDeadline.Clear()
 	} else if m.now >= c.resumeAt || c.hasPassed || len(c.upperBounds) == 1 {
 		c.storedDeadline.Clear()
