@@ -41,6 +41,10 @@ var revertedFixes = []struct {
 		{"dag/admission_limit.go", "return p.sequence > account.chargedHeight", "return false"},
 		{"dag/backlog.go", "max(b.nextTurns[creator]-b.firstTurn, 0)", "len(b.turns)"},
 		{"dag/queued_headers.go", "g.registerStandaloneHeader(headers[index])", ""},
+		// The push of a header and its fast repair near the deadline also keep it timely.
+		{"gossip/round.go", "event); isPushed {", "event); isPushed && false {"},
+		{"gossip/route.go", "if !r.isNearDeadline() {", "if true {"},
+		{"gossip/route.go", "r.requestFromAllClaimants(pending) || ", ""},
 	}},
 	{"a late key delays the refusal of other updates", "delay", "16", "(?s)stagger_keys.*withhold_piece|withhold_piece.*stagger_keys", [][3]string{
 		// Three rules each end this delay: a timeout is remembered, a key is no progress, and a disputed or own update delays no refusal.
