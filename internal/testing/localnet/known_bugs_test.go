@@ -22,11 +22,30 @@ func TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts(t *testing.T) {
 			model = {parameters = 625_000, trainer = "synthetic"}
 			link = [{upload_mbit = 16, download_mbit = 16, round_trip = "200ms"}]
 			publish = [{before_deadline = "4500ms", median = "1500ms", sigma = 0.4, max = "3s"}, {nodes = "0", skip = true}]`, min(42*runtime.NumCPU(), 400))))
-		for _, round := range report.Rounds {
-			if lost, isListed := round.HonestLabs[history.LabLost]; isListed {
-				t.Errorf("round %d has lost the timely updates of labs %v", round.Round, lost)
-			}
+		requireNoLostUpdate(t, report)
+	})
+}
+
+func requireNoLostUpdate(t *testing.T, report *history.Report) {
+	for _, round := range report.Rounds {
+		if lost, isListed := round.HonestLabs[history.LabLost]; isListed {
+			t.Errorf("round %d has lost the timely updates of labs %v", round.Round, lost)
 		}
+	}
+}
+
+// The run needs 32 cores for about seven minutes (journal/bug-saturated-cpus-empty-a-round.md).
+func TestSaturatedNetworkLosesNoTimelyUpdate(t *testing.T) {
+	knownbug.SkipUnlessRequested(t)
+	knownbug.ExpectFailure(t, `lost the timely updates of labs|timely honest updates were accepted, expected`, func(t *testing.T) {
+		t.Setenv("GOMAXPROCS", "1")
+		requireNoLostUpdate(t, runAndCheck(t.Context(), t, parseOptions(t, `
+			seed = 4823
+			labs = 600
+			rounds = 2
+			genesis = {round_period = "2m", holder_warmup_rounds = 0}
+			model = {parameters = 330_000, trainer = "synthetic"}
+			link = [{nodes = "all", upload_mbit = 8, download_mbit = 8, round_trip = "100ms"}]`)))
 	})
 }
 
