@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -76,6 +77,7 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 	}
 	r.signer.HandleRoundOutput(r.now, ready.Ready)
 	r.catchUp.AddRoundHeaders(r.now, ready.Headers)
+	r.relayHeaders(ready.DelayedHeaders)
 	r.aggregation.AddNotes(r.now, round.Round, ready.Notes)
 	if headers := ready.FetchableHeaders; len(headers) > 0 {
 		r.updateTransfer(func(transfer transfer) { transfer.AddHeaders(r.now, headers) })
@@ -106,6 +108,18 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 			r.addClosedNote(note)
 		case gossip.NoteProgress:
 			r.updateTransfer(func(transfer transfer) { transfer.AddProgressNote(r.now, note.Creator, note.Body) })
+		}
+	}
+}
+
+// relayHeaders submits headers to the gossip neighbours, as a light node does to its uplinks.
+func (r *Replica) relayHeaders(headers []certificate.Header) {
+	for _, header := range headers {
+		data := nodepb.Encode(&nodepb.Message{Header: header.Append(nil)})
+		for _, neighbor := range r.links.neighbors {
+			if neighbor.purpose == machine.PurposeGossip {
+				r.ready.Send(neighbor.id, machine.ChannelNode, data)
+			}
 		}
 	}
 }
