@@ -223,3 +223,20 @@ func TestOneSlowUploadDoesNotCountAsASlowTransfer(t *testing.T) {
 		t.Errorf("the lead is %v, expected %v", f.GetPublishLead(), f.timing.PublishMargin())
 	}
 }
+
+func TestTwoSlowUploadsInAnEarlyRoundDoNotCountAsASlowTransfer(t *testing.T) {
+	f := newMeasuredFixture(t, true, 1000)
+	labs := []genesis.Participant{lightLab, lightLab + 1, lightLab + 2, lightLab + 3, lightLab + 4, lightLab + 5}
+	f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.GetStripes(), lattice.NewBits(labCount)
+	f.dag.unendorsed.Add(lattice.Slot(labs[0]))
+	f.dag.unendorsed.Add(lattice.Slot(labs[1]))
+	f.closeRound(labs...)
+	f.closeRoundEarly(time.Minute)
+	f.storeChunks(allChunks, labs[2:]...)
+	f.advance(40 * time.Second)
+	f.storeChunks(allChunks, labs[:2]...)
+	f.dag.unendorsed = lattice.NewBits(labCount)
+	if f.advance(time.Second); f.GetPublishLead() != f.timing.PublishMargin() {
+		t.Errorf("the lead is %v, expected %v", f.GetPublishLead(), f.timing.PublishMargin())
+	}
+}

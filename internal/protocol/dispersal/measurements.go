@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
@@ -161,8 +162,10 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 	// A refused update is resolved without endorsements, and is not a slow one. A single pending update is more likely due to its
 	// lab than to the holders' links.
 	pendingCount := a.Consensus.GetTimely().Without(endorsed).Without(a.Consensus.GetResolved()).Count()
+	isLimitedByLabs := !isComplete && now < graceEnd-a.timing.Grace() && 3*(timelyCount-meter.endorsedCount) <= timelyCount &&
+		a.areAllStarved(a.Consensus.GetTimely().Without(endorsed))
 	hasRunOutOfTime := pendingCount > 1 && stragglerDivisor*pendingCount >= timelyCount && now >= graceEnd-a.timing.Feedback()
-	if meter.isDone = isComplete || hasRunOutOfTime || hasCut; !meter.isDone {
+	if meter.isDone = isComplete || isLimitedByLabs || hasRunOutOfTime || hasCut; !meter.isDone {
 		return
 	}
 	// If the endorsements follow the keys at once, the transfer ended at an unknown earlier time.
@@ -171,7 +174,9 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 		factor := min(float64(timelyCount)/float64(max(meter.endorsedCount, 1)), maxExtrapolation)
 		sample = time.Duration(factor * float64(meter.busyTime+now-closedAt))
 	} else if meter.endorsedAt > closedAt+a.timing.ProgressTimeout() {
-		sample = meter.busyTime + meter.endorsedAt - closedAt
+		if sample = meter.busyTime + meter.endorsedAt - closedAt; isLimitedByLabs {
+			sample = sample * time.Duration(timelyCount) / time.Duration(meter.endorsedCount)
+		}
 	} else if a.machine.ownTransferTime == 0 {
 		sample = a.estimateOwnDownloadTime()
 	}
@@ -179,6 +184,16 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 	previous := cmp.Or(a.machine.ownTransferTime, min(a.machine.restoredTransferTime, a.timing.MaxPublishLead()+a.timing.Grace()))
 	a.machine.ownTransferTime = min(max(sample, previous*7/8, time.Millisecond), maxTransferTime)
 	a.machine.measurements.TransferTime = a.machine.ownTransferTime
+}
+
+// areAllStarved reports whether the node has had room for each of updates, and no source, for a ProgressTimeout.
+func (a *advisor) areAllStarved(updates lattice.Bits) bool {
+	for slot := range updates.All() {
+		if a.entries[slot].starvedFor < a.timing.ProgressTimeout() {
+			return false
+		}
+	}
+	return true
 }
 
 // estimateOwnDownloadTime extrapolates from the time between header and last chunk of the fastest two thirds of the updates.
