@@ -71,8 +71,9 @@ func (m *Machine) SetDeadline(now, at time.Duration, needsSamples bool) {
 	}
 }
 
-// ResumeDeadline lowers the deadline to at, which an earlier process has stored, unless f+1 full nodes report later ones,
-// on which labs may already rely. It waits for those until IdleTimeout after it has reached a quorum, and reports none meanwhile.
+// ResumeDeadline lowers the deadline to at, which an earlier process has stored, unless a quorum of other full nodes
+// reports deadlines, on which labs may already rely. Beside f+1 or more reports, at counts as one more sample. The node waits for reports
+// until IdleTimeout after it has reached a quorum, and reports none meanwhile.
 func (m *Machine) ResumeDeadline(now, at time.Duration) {
 	if m.advance(now); m.round.number > m.head.CertifiedRound && !m.clock.deadline.IsDue(at) {
 		m.clock.storedDeadline, m.clock.resumeAt = machine.At(at), m.now+m.timing.IdleTimeout
@@ -83,7 +84,7 @@ func (m *Machine) ResumeDeadline(now, at time.Duration) {
 func (m *Machine) IsResumingDeadline() bool { return m.clock.storedDeadline.IsSet() }
 
 func (m *Machine) resolveStoredDeadline() {
-	c, laterCount, earlierCount := &m.clock, 0, 0
+	c := &m.clock
 	at, isSet := c.storedDeadline.Get()
 	if !isSet {
 		return
@@ -91,17 +92,19 @@ func (m *Machine) resolveStoredDeadline() {
 	if m.freshness.state == StateConfirming {
 		c.resumeAt = m.now + m.timing.IdleTimeout
 	}
+	deadlines := []time.Duration{at}
 	for _, bound := range c.upperBounds {
-		if bound.IsDue(at) {
-			earlierCount++
-		} else if bound.IsSet() {
-			laterCount++
+		if reported, isReported := bound.Get(); isReported {
+			deadlines = append(deadlines, reported)
 		}
 	}
-	// lowerDeadline has applied f+1 earlier reports.
-	if max(laterCount, earlierCount) > c.role.Config.FaultBound() {
+	// lowerDeadline has applied the reports.
+	if len(deadlines) > c.role.Config.Quorum() || c.deadline.IsDue(at) {
 		c.storedDeadline.Clear()
 	} else if m.now >= c.resumeAt || c.hasPassed || len(c.upperBounds) == 1 {
+		if slices.Sort(deadlines); len(deadlines) > c.role.Config.FaultBound()+1 {
+			at = deadlines[c.role.Config.FaultBound()]
+		}
 		c.storedDeadline.Clear()
 		m.SetDeadline(m.now, at, c.role.Config.AcceptsUpdates())
 	}
