@@ -38,7 +38,7 @@ func (s Schedule) ProgressTimeout() time.Duration {
 // DeliveryTimeout is the time from the deadline, or a later closing, for which a round waits for a slow upload: 6 s.
 func (s Schedule) DeliveryTimeout() time.Duration { return min(2*s.ProgressTimeout(), s.Grace()*3/4) }
 
-// RestartTimeout is the least time from the closing to a refusal as unavailable, in which a lab can restart and reconnect: 5.25 s.
+// RestartTimeout is the least time from a lab's failure to a refusal as unavailable, in which it can restart and reconnect: 5.25 s.
 func (s Schedule) RestartTimeout() time.Duration {
 	return min(s.ProgressTimeout()+s.KeyCheckTimeout, s.Grace()*3/4)
 }
