@@ -125,16 +125,18 @@ type transferMeter struct {
 	slowerHolderAt time.Duration
 	// busyTime is the part of the transfer that precedes the closing.
 	busyTime time.Duration
+	idle     idleMeter
 }
 
 // measureBusyTime runs at the closing. It leaves out the time for which stored updates have waited for the deadline.
 func (a *advisor) measureBusyTime(now time.Duration, activeChunks update.ChunkSet) {
+	a.measureIdleTime(now)
 	times := []time.Duration{0}
 	for index := range a.entries {
 		if e := &a.entries[index]; e.header != nil && activeChunks&^e.stored != 0 {
-			times = append(times, now-e.headerAt)
+			times = append(times, a.transferMeter.idle.getActiveTime(e.headerAt, now))
 		} else if e.header != nil {
-			times = append(times, e.downloadTime)
+			times = append(times, a.getDownloadTime(e))
 		}
 	}
 	slices.Sort(times)
@@ -142,10 +144,17 @@ func (a *advisor) measureBusyTime(now time.Duration, activeChunks update.ChunkSe
 	a.transferMeter.busyTime = min(max(ownTime, a.transferMeter.slowerHolderAt-start), now-start)
 }
 
+func (a *advisor) getDownloadTime(e *entry) time.Duration {
+	return a.transferMeter.idle.getActiveTime(e.headerAt, e.headerAt+e.downloadTime)
+}
+
 func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 	meter := &a.transferMeter
 	closedAt, isClosed := a.closedAt.Get()
-	if !isClosed || meter.isDone {
+	if meter.isDone {
+		return
+	}
+	if a.measureIdleTime(now); !isClosed {
 		return
 	}
 	endorsed := a.Consensus.GetTimely()
@@ -172,9 +181,9 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 	var sample time.Duration
 	if hasRunOutOfTime {
 		factor := min(float64(timelyCount)/float64(max(meter.endorsedCount, 1)), maxExtrapolation)
-		sample = time.Duration(factor * float64(meter.busyTime+now-closedAt))
+		sample = time.Duration(factor * float64(meter.busyTime+meter.idle.getActiveTime(closedAt, now)))
 	} else if meter.endorsedAt > closedAt+a.timing.ProgressTimeout() {
-		if sample = meter.busyTime + meter.endorsedAt - closedAt; isLimitedByLabs {
+		if sample = meter.busyTime + meter.idle.getActiveTime(closedAt, meter.endorsedAt); isLimitedByLabs {
 			sample = sample * time.Duration(timelyCount) / time.Duration(meter.endorsedCount)
 		}
 	} else if a.machine.ownTransferTime == 0 {
@@ -198,11 +207,11 @@ func (a *advisor) areAllStarved(updates lattice.Bits) bool {
 
 // estimateOwnDownloadTime extrapolates from the time between header and last chunk of the fastest two thirds of the updates.
 // It gives a first value after a round whose transfer ended before the closing, as the cautious first advice makes it do.
-func (r *roundState) estimateOwnDownloadTime() time.Duration {
+func (a *advisor) estimateOwnDownloadTime() time.Duration {
 	times := []time.Duration{0}
-	for index := range r.entries {
-		if e := &r.entries[index]; e.header != nil {
-			times = append(times, e.downloadTime)
+	for index := range a.entries {
+		if e := &a.entries[index]; e.header != nil {
+			times = append(times, a.getDownloadTime(e))
 		}
 	}
 	slices.Sort(times)
