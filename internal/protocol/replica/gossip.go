@@ -83,7 +83,8 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 		r.updateTransfer(func(transfer transfer) { transfer.AddHeaders(r.now, headers) })
 	}
 	for _, evidence := range ready.Evidence {
-		if len(evidence.Headers) > 0 && evidence.Round == round.Round {
+		// Evidence of an earlier round hides a second header in this one, because only the first against a lab is reported.
+		if len(evidence.Headers) > 0 {
 			r.updateTransfer(func(transfer transfer) { transfer.AddRefusal(r.now, evidence.Participant) })
 		}
 	}
