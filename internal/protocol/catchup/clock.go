@@ -25,8 +25,10 @@ type roundClock struct {
 	earliestBound machine.Deadline
 	// recentSamples holds those of the last MaxSampleAge, and possibly older ones.
 	recentSamples []sample
-	// promptPeers have given a sample within SlowCallAge.
-	promptPeers map[genesis.Participant]bool
+	// promptPeers have given a sample within SlowCallAge, or while the CPU was saturated. excessLatency is the most by which one of
+	// those took longer, and so by which deadline may be too late.
+	promptPeers   map[genesis.Participant]bool
+	excessLatency time.Duration
 	// hasPassed says that the node reports no time left, although deadline may be ahead.
 	hasPassed bool
 	// hasPrecededClosing says that the node has been current since a time at which it and all its samples had time left.
@@ -131,6 +133,10 @@ func (m *Machine) IsBeforeDeadline(now, margin time.Duration) bool {
 		return s.isRecent(now, m.timing.MaxSampleAge) && now+margin < s.sentAt+s.remaining
 	})
 	isQueryDue := c.query == nil && m.needsClockQuery()
+	// The earliest sample replaces a query that a saturated CPU defers.
+	if margin += c.excessLatency; c.query == nil && m.queries.IsCPUSaturated && c.earliestBound.IsDue(now+margin) {
+		return false
+	}
 	return isConfirmed && c.deadline.IsSet() && !c.deadline.IsDue(now+margin) && !c.hasPassed && !c.query.IsActive() && !isQueryDue && !m.IsResumingDeadline()
 }
 
@@ -157,7 +163,8 @@ func (m *Machine) recordSample(reply *Input, sentAt time.Duration) {
 	c.hasNewSample = c.hasNewSample || !c.upperBounds[creator].IsDue(m.now+remaining)
 	c.upperBounds[creator].Arm(m.now + remaining)
 	c.earliestBound.Arm(m.now + remaining)
-	if reply.isPromptSample = m.now-sentAt < m.timing.SlowCallAge; reply.isPromptSample {
+	if reply.isPromptSample = m.now-sentAt < m.timing.SlowCallAge || m.queries.IsCPUSaturated && m.now-sentAt < m.timing.CallTimeout; reply.isPromptSample {
+		c.excessLatency = max(c.excessLatency, m.now-sentAt-m.timing.SlowCallAge)
 		c.promptPeers[reply.Peer] = true
 	}
 }
@@ -214,7 +221,8 @@ func (m *Machine) needsClockQuery() bool {
 		return hasSample && !c.role.IsFull
 	}
 	isContradicted := hasSample && !c.deadline.IsDue(earliest+m.getSchedule().ClockTolerance())
-	return isContradicted || c.needsSamples && len(c.promptPeers) < c.role.GetQuorumSize()
+	// On saturated CPUs the deadlines of all nodes differ, and their queries would take a TLS handshake for each pair of nodes.
+	return isContradicted && !m.queries.IsCPUSaturated || c.needsSamples && len(c.promptPeers) < c.role.GetQuorumSize()
 }
 
 // sampleNeighbors calls the count neighbours that were called least recently, of those without a call in flight.

@@ -23,7 +23,9 @@ func (s Schedule) TransferBatch() time.Duration {
 func (s Schedule) TransferPoll() time.Duration { return min(s.Grace()/40, 4*s.BatchDelay) }
 
 // ChunkTimeout is the least time after which a chunk is requested from another neighbour: 1.5 s.
-func (s Schedule) ChunkTimeout() time.Duration { return min(s.Grace()/6, s.SlowCallAge) }
+func (s Schedule) ChunkTimeout() time.Duration {
+	return min(s.Grace()/6, s.SlowCallAge) + s.ProcessingDelay
+}
 
 // HolderTimeout is the time from a node's own verdict or attestation until it expects those of the other holders: 1.85 s.
 func (s Schedule) HolderTimeout() time.Duration {
@@ -32,7 +34,7 @@ func (s Schedule) HolderTimeout() time.Duration {
 
 // ProgressTimeout is the time for which a closed round waits for a key, or for any progress of an incomplete update: 3 s.
 func (s Schedule) ProgressTimeout() time.Duration {
-	return max(min(s.Grace()*2/3, s.FallbackTimeout), s.HolderTimeout()+s.Dissemination())
+	return max(min(s.Grace()*2/3, s.FallbackTimeout), s.HolderTimeout()+s.Dissemination()) + s.ProcessingDelay
 }
 
 // DeliveryTimeout is the time from the deadline, or a later closing, for which a round waits for a slow upload: 6 s.
