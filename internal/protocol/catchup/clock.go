@@ -220,9 +220,9 @@ func (m *Machine) needsClockQuery() bool {
 	if !c.deadline.IsSet() {
 		return hasSample && !c.role.IsFull
 	}
-	isContradicted := hasSample && !c.deadline.IsDue(earliest+m.getSchedule().ClockTolerance())
 	// On saturated CPUs the deadlines of all nodes differ, and their queries would take a TLS handshake for each pair of nodes.
-	return isContradicted && !m.queries.IsCPUSaturated || c.needsSamples && len(c.promptPeers) < c.role.GetQuorumSize()
+	isContradicted := !m.queries.IsCPUSaturated && hasSample && !c.deadline.IsDue(earliest+m.getSchedule().ClockTolerance())
+	return isContradicted || c.needsSamples && len(c.promptPeers) < c.role.GetQuorumSize()
 }
 
 // sampleNeighbors calls the count neighbours that were called least recently, of those without a call in flight.
