@@ -8,12 +8,13 @@ Status: open
 
 | Adversary | Honest updates accepted | Slowest decision after the deadline, s | CPU seconds of a node, median | Events |
 |---|---|---|---|---|
+| None | 150 of 150 | 8 | 1.5 | 1,122 |
 | `repeat_messages` | 101 of 101 | 44 | 6.0 | 3,027 |
 | `frame` | 90 of 101 | 51 | 4.1 | 4,095 |
 | `event_flood`, with tests on the same cores near its end | 93 of 101 | 76 | 8.7 | 36,465 |
 | `fork_bomb` | Not recorded | 90 | 7.4 | 23,792 |
 
-- **Cause:** under `frame` all lost updates are `missing`, as [without an adversary](bug-headers-late-on-saturated-hosts.md). Under `event_flood` a fifth of an honest node's
+- **Cause:** under `frame` all lost updates are `missing`: their [headers were late](bug-headers-late-on-saturated-hosts.md). Under `event_flood` a fifth of an honest node's
   time is signature checks. Under `fork_bomb` 30% is `Buffer.Tick`, half of it the walk over pending ancestors, and 19% is fetch replies.
 - **Attempts:** a refused neighbour's messages are now charged and ignored. Each used to close the link, so a framer caused a TLS handshake per link and
   second. The gain was not measured. The [faster repair of headers](bug-stolen-upstream-voids-202.md) does not explain the missing updates: in three
