@@ -1,16 +1,10 @@
 package codec
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
-
-// valueHashBytes is the size of a hash in the proof of a piece's values.
-const valueHashBytes = 16
+import "encoding/binary"
 
 // Trailer ends a piece. It lets the aggregate choose its bounds before it reads the blocks.
 //
-//	| value proof, if Layout.HasValueProof | step count u32, if Layout.HasStepCount | typical norm u16 | piece norm u16 |
+//	| step count u32, if Layout.HasStepCount | typical norm u16 | piece norm u16 |
 type Trailer struct {
 	// StepCount is the number of optimizer steps that the lab reports, or 0. Nobody verifies it.
 	StepCount uint32
@@ -22,19 +16,10 @@ type Trailer struct {
 
 // GetTrailerBytes returns the encoded size of a Trailer.
 func (l Layout) GetTrailerBytes() int {
-	size := valueHashBytes*l.GetValueProofLength() + 4
 	if l.HasStepCount {
-		size += 4
+		return 8
 	}
-	return size
-}
-
-// GetValueProofLength returns the number of hashes in the proof of a piece's values.
-func (l Layout) GetValueProofLength() int {
-	if !l.HasValueProof {
-		return 0
-	}
-	return bits.Len(uint(l.StripeCount - 1))
+	return 4
 }
 
 // ReadTrailer decodes the last GetTrailerBytes of piece.

@@ -3,9 +3,7 @@ package update
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/parallel"
@@ -16,12 +14,11 @@ import (
 type Payload struct {
 	ID
 	// Reveal stays secret until the round is closed.
-	Reveal      Reveal
-	Frames      []Frame // by chunk index
-	ValueDigest certificate.ValueDigest
+	Reveal Reveal
+	Frames []Frame // by chunk index
 }
 
-// Seal encrypts pieces, one per stripe, whose contents it does not validate, with their value proofs. Equal arguments give an equal result.
+// Seal encrypts pieces, one per stripe, whose contents it does not validate. Equal arguments give an equal result.
 func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]byte) (*Payload, error) {
 	if len(pieces) != len(f.pieceSizes) {
 		return nil, fmt.Errorf("payload has %d pieces, expected %d", len(pieces), len(f.pieceSizes))
@@ -33,7 +30,6 @@ func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]by
 	}
 	origin := f.GetOrigin(participant)
 	cipher, commitment := NewCipher(origin, key), origin.CommitToKey(key)
-	values := buildValueTree(f.Layout, pieces)
 	frames := make([]Frame, f.ChunkCount)
 	// Node i has the children 2i and 2i+1. The leaves beyond the last chunk are zero.
 	firstLeaf := 1 << f.getProofLength()
@@ -48,13 +44,7 @@ func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]by
 			copy(frame[termOffset:], term[:])
 		}
 		copy(frame[commitmentOffset:], commitment[:])
-		plaintext := pieces[stripe][start:end]
-		if offset := len(pieces[stripe]) - f.Layout.GetTrailerBytes(); f.Layout.HasValueProof && offset < end {
-			proof := values.encodeProof(stripe)
-			plaintext = slices.Clone(plaintext)
-			copy(plaintext[max(offset-start, 0):], proof[min(max(start-offset, 0), len(proof)):])
-		}
-		cipher.XORKeyStream(frame[f.GetFrameHeaderBytes():], plaintext, stripe, start)
+		cipher.XORKeyStream(frame[f.GetFrameHeaderBytes():], pieces[stripe][start:end], stripe, start)
 		frames[index], nodes[firstLeaf+index] = frame, f.hashChunk(frame)
 	})
 	for node := firstLeaf - 1; node > 0; node-- {
@@ -68,5 +58,5 @@ func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]by
 			copy(frame[proofOffset+level*hashBytes:], nodes[(firstLeaf+index)>>level^1][:])
 		}
 	}
-	return &Payload{ID: ID{participant, hash}, Reveal: reveal, Frames: frames, ValueDigest: values[1]}, nil
+	return &Payload{ID: ID{participant, hash}, Reveal: reveal, Frames: frames}, nil
 }

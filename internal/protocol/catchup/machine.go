@@ -14,7 +14,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
-	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -63,9 +62,7 @@ type Machine struct {
 	wakeup    machine.Deadline
 	// nextMaintenance is when the timers that need no precision are checked.
 	nextMaintenance time.Duration
-	// load observes the lateness of nextMaintenance.
-	load    resource.Load
-	queries fetch.Queries[Input]
+	queries         fetch.Queries[Input]
 
 	round        openRound
 	clock        roundClock
@@ -134,9 +131,6 @@ func (m *Machine) Ready() Ready {
 		return Ready{}
 	}
 	if m.now >= m.nextMaintenance {
-		// With this bound, a single pause of the process is no saturation.
-		m.load.Observe(m.now, min(m.now-m.nextMaintenance, 4*m.timing.StallLag))
-		m.queries.IsCPUSaturated = m.load.GetLag(m.now) > m.timing.StallLag
 		m.nextMaintenance = m.now + m.timing.MaintenanceInterval
 		m.maintainUplinks()
 		m.scanPunishments()

@@ -169,9 +169,7 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	r.advanceAggregation()
 	r.advanceDispersal()
 	r.advanceRounds()
-	if r.confirmHeader(); r.round != nil && r.round.isHeaderConfirmed && !r.round.isHeaderTimely {
-		r.round.isHeaderTimely = r.isOwnHeaderTimely()
-	}
+	r.confirmHeader()
 	r.releaseNeighborRequests()
 
 	messages := r.returned.Messages
