@@ -22,24 +22,25 @@ type DecisionEntry struct {
 	Outcome     string              `json:"outcome"`
 	PayloadHash signing.Hash        `json:"payload_hash,omitzero"`
 	Reason      string              `json:"reason,omitempty"`
+	IsRepeat    bool                `json:"repeat,omitempty"`
 }
 
 // NewDecisionEntry returns the JSON form of value.
 func NewDecisionEntry(participant genesis.Participant, value Value) DecisionEntry {
 	if value.Kind == Accept {
-		return DecisionEntry{Participant: participant, Outcome: OutcomeAccept, PayloadHash: value.PayloadHash}
+		return DecisionEntry{Participant: participant, Outcome: OutcomeAccept, PayloadHash: value.PayloadHash, IsRepeat: value.IsRepeat}
 	}
 	return DecisionEntry{Participant: participant, Outcome: OutcomeExclude, Reason: value.Kind.String()}
 }
 
 // Value is the inverse of NewDecisionEntry.
 func (e DecisionEntry) Value() (Value, error) {
-	value := Value{Kind: Accept, PayloadHash: e.PayloadHash}
+	value := Value{Kind: Accept, PayloadHash: e.PayloadHash, IsRepeat: e.IsRepeat}
 	if index := slices.Index(kindNames[:], e.Reason); index >= 0 {
 		value = Value{Kind: Kind(index)}
 	}
 	if NewDecisionEntry(e.Participant, value) != e {
-		return Value{}, fmt.Errorf("the decision about participant %d has an invalid combination of outcome %q, reason %q and payload_hash", e.Participant, e.Outcome, e.Reason)
+		return Value{}, fmt.Errorf("the decision about participant %d has an invalid combination of outcome %q, reason %q, payload_hash and repeat", e.Participant, e.Outcome, e.Reason)
 	}
 	return value, nil
 }

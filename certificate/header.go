@@ -13,9 +13,10 @@ const HeaderSize = 4 + 8 + 32 + 32 + 64
 
 // Header is a lab's signed commitment to its update of one round.
 type Header struct {
-	Participant   genesis.Participant `json:"participant"`
-	Round         uint64              `json:"round"`
-	BaseModelHash signing.Hash        `json:"base_model_hash"`
+	Participant genesis.Participant `json:"participant"`
+	Round       uint64              `json:"round"`
+	// BaseModelHash includes the Claims from protocol version 4 on. HasBaseModel compares it with a model hash.
+	BaseModelHash signing.Hash `json:"base_model_hash"`
 	// PayloadHash is the Merkle root of the payload.
 	PayloadHash signing.Hash      `json:"payload_hash"`
 	Signature   signing.Signature `json:"signature"`

@@ -34,10 +34,19 @@ func (k Kind) String() string {
 type Value struct {
 	Kind        Kind
 	PayloadHash signing.Hash
+	// IsRepeat marks an Accept that is applied, but earns no credit. See Claims.
+	IsRepeat bool
 }
 
+// repeatKind replaces Accept in the encoding of a Value with IsRepeat.
+const repeatKind = Banned + 1
+
 func (v Value) append(data []byte) []byte {
-	data = append(data, byte(v.Kind))
+	kind := v.Kind
+	if v.IsRepeat {
+		kind = repeatKind
+	}
+	data = append(data, byte(kind))
 	if v.Kind == Accept {
 		data = append(data, v.PayloadHash[:]...)
 	}
@@ -97,7 +106,8 @@ func ReadTable(reader *wire.Reader) Table {
 	table := make(Table, count)
 	for index := range table {
 		value := &table[index]
-		if value.Kind = Kind(reader.Uint8()); value.Kind == Accept {
+		if value.Kind = Kind(reader.Uint8()); value.Kind == Accept || value.Kind == repeatKind {
+			value.Kind, value.IsRepeat = Accept, value.Kind == repeatKind
 			reader.Fill(value.PayloadHash[:])
 		} else if value.Kind > Banned {
 			reader.Fail("table entry %d has unknown kind %d", index, value.Kind)

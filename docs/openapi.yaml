@@ -386,7 +386,7 @@ components:
               clip_factor: {type: number, description: The share of the norm that the aggregate kept. Only for the last finalized round.}
               undone: {type: boolean, description: Present if a rollback has removed the round from the model.}
         version: {type: string, description: The node's release.}
-        protocol_version: {type: integer, description: That of the node's program and of every connected peer.}
+        protocol_version: {type: integer, description: The newest that the node's program has.}
         other_versions:
           type: array
           description: Up to 32 hosts that have dialed with another protocol version within the last minute. Not authenticated.
@@ -445,6 +445,7 @@ components:
           required: [initial_hash, recipe_hash, recipe_bytes, tensors]
           properties:
             initial_hash: {$ref: "#/components/schemas/Hash"}
+            initial_format: {const: 1, description: Present if model 0 is a checkpoint of protocol version 1.}
             recipe_hash: {$ref: "#/components/schemas/Hash"}
             recipe_bytes: {$ref: "#/components/schemas/Count"}
             tensors:
@@ -596,6 +597,7 @@ components:
         outcome: {enum: [accept, exclude]}
         payload_hash: {$ref: "#/components/schemas/Hash"}
         reason: {enum: [missing, rejected, equivocation, banned]}
+        repeat: {const: true, description: "Present if the accepted update earns no credit, because its lab was paid for it before."}
       if: {properties: {outcome: {const: accept}}}
       then: {required: [payload_hash]}
       else: {required: [reason]}

@@ -69,6 +69,9 @@ func Parse(text []byte) (*Config, error) {
 	if err := file.Model.Validate(); err != nil {
 		return nil, err
 	}
+	if file.Model.InitialFormat != 0 && !file.Settings.Has(RuleInitialFormat) {
+		return nil, errors.New("initial_format needs protocol_version = 4")
+	}
 	networkID := signing.Sum(NormalizeText(text))
 	config := &Config{
 		NetworkID: networkID, Digest: networkID, FirstRound: 1,

@@ -51,6 +51,8 @@ func (t Tensor) ElementCount() int {
 type Model struct {
 	// InitialHash is the model hash of round 0.
 	InitialHash signing.Hash `toml:"initial_hash" json:"initial_hash"`
+	// InitialFormat is 1 if model 0 is a checkpoint of protocol version 1, which round 1 migrates. It is 0 for the format of the settings.
+	InitialFormat int `toml:"initial_format,omitempty" json:"initial_format,omitempty"`
 	// RecipeHash and RecipeBytes are the SHA-256 digest and length of the recipe
 	// document (architecture, tokenizer hash, inner schedule).
 	RecipeHash  signing.Hash `toml:"recipe_hash" json:"recipe_hash"`
@@ -97,6 +99,7 @@ func (m Model) Validate() error {
 	}
 	return errors.Join(
 		CheckParameterCount(parameterCount),
+		checkRange("initial_format", m.InitialFormat, 0, 1),
 		checkRange("recipe_bytes", m.RecipeBytes, 0, MaxRecipeBytes),
 	)
 }

@@ -5,13 +5,17 @@ import (
 	"slices"
 )
 
-// ProtocolVersion is the version of the protocol under which this release trains.
-const ProtocolVersion = 3
+const (
+	// ProtocolVersion is the newest version of the protocol, under which this release founds networks.
+	ProtocolVersion = 4
+	// MinTrainingVersion is the oldest version under which it trains.
+	MinTrainingVersion = 3
+)
 
 // Rule is a change of the protocol. Its value is the first protocol version that has it.
 type Rule int
 
-// These are all differences between the protocol versions. A node trains only under ProtocolVersion. It keeps the code
+// These are all differences between the protocol versions. A node trains only from MinTrainingVersion on. It keeps the code
 // for earlier versions to read stored rounds, to finish the round that the upgrade interrupts, and to finalize the empty
 // rounds in which a network votes for its upgrade.
 const (
@@ -41,6 +45,14 @@ const (
 	RuleLateIsMissing Rule = 3
 	// RulePiecePenalty clips an oversized piece to below its bound, and keeps large pieces from raising the gain.
 	RulePiecePenalty Rule = 3
+
+	// RuleClaims adds a digest of the update's values and a repeat flag to the header. A table accepts each digest once, and a
+	// repeat without credit.
+	RuleClaims Rule = 4
+	// RuleSkipAgreement makes the full nodes agree on a skip before any signs it.
+	RuleSkipAgreement Rule = 4
+	// RuleInitialFormat lets a genesis file commit to a model 0 of format version 1.
+	RuleInitialFormat Rule = 4
 )
 
 // AppliesTo reports whether protocolVersion has r.
@@ -50,11 +62,19 @@ func (r Rule) AppliesTo(protocolVersion int) bool { return protocolVersion >= in
 func (s Settings) Has(rule Rule) bool { return rule.AppliesTo(s.ProtocolVersion) }
 
 // FormatVersion returns the version of the layouts of decision statements, results and checkpoints.
-// Protocol version 3 keeps those of version 2.
+// Later protocol versions keep those of version 2.
 func (s Settings) FormatVersion() int { return GetFormatVersion(s.ProtocolVersion) }
 
 // GetFormatVersion returns the Settings.FormatVersion of protocolVersion.
 func GetFormatVersion(protocolVersion int) int { return min(protocolVersion, 2) }
+
+// CheckpointFormat returns the format version of the checkpoint of a round in which c is in force. Round 0 has the first Config.
+func (c *Config) CheckpointFormat(round uint64) int {
+	if round == 0 && c.Model.InitialFormat != 0 {
+		return c.Model.InitialFormat
+	}
+	return c.Settings.FormatVersion()
+}
 
 // checkVersionedKeys refuses the keys that c's protocol version lacks. named holds the settings that the text of c names.
 func (c *Config) checkVersionedKeys(named Settings) error {

@@ -1,6 +1,6 @@
 # A trainer with a fixed seed is refused for good after a rollback or an unmoved round
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the audit on real models.
 
@@ -10,6 +10,8 @@ Status: open
 
 **Attempts.** Accepting the repeat pays it twice, by the ledger's rule. Withholding that credit would make a round's credit depend on all earlier tables, which a reader
 of one round document lacks. Changing the rounding in each round would make every node disguise exact replays. A fix needs an outcome that applies without credit, and so a new protocol version.
-The documented loop now passes the round to the trainer, and `explain` says that the seed must depend on it, which ends the stall. The PyTorch client is affected only if its trainer restarts with the same seed.
 
-**Test.** `TestDeterministicTrainerContinuesAfterAnUnmovedRound`, which is expected to fail.
+**Fix.** Under protocol version 4 the lab's node flags the repeat in its header, the audit checks the flag against the archive, and the table marks the accept as unpaid.
+After a start, a node reads the model certificates of the undone rounds once.
+
+**Tests.** `TestDeterministicTrainerContinuesAfterAnUnmovedRoundAndARollback`, `TestRepeatIsApprovedOnlyIfItIsUnappliedAndWaivesItsCredit`.

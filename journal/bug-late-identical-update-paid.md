@@ -1,6 +1,6 @@
 # With faulty full nodes, two identical updates can both be paid
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of voting.
 
@@ -12,4 +12,7 @@ Status: open
 Headers are public before the closing, and a fingerprint is a sum of 48 bits that a lab can choose. So one faulty lab could have a chosen honest update refused in half of the rounds.
 A fix needs a collision-resistant identity of the values in the header, and so a new protocol version. The model is not harmed beyond what those labs' weight permits.
 
-**Test.** `TestNodesApproveTheSameOfTwoIdenticalUpdatesIfOneIsLate`, which is expected to fail.
+**Fix.** A header of protocol version 4 has a digest of the values, which each holder verifies from its piece. The table accepts a digest once. Holders hash each piece once more.
+A second header that differs only in this digest cannot be accepted, and becomes evidence only where one node sees both.
+
+**Tests.** `TestTableAcceptsOneOfIdenticalUpdates`, `TestPiecesWithoutTheValueDigestOfTheirHeaderAreMalformed`, `FuzzComputeValueDigest`.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The transfer time ran until over nine tenths of the updates were endorsed, which with up to ten labs is all of them.
 
-**Fix.** It also ends when all updates but one are endorsed. Two slow labs in one round still raise it, if they are a tenth of the timely ones.
+**Fix.** It also ends when all updates but one are endorsed. Before the deadline it is extrapolated from two thirds of them, if the rest starve, so several slow labs do not raise it either.
 
-**Test.** `TestOneSlowUploadDoesNotCountAsASlowTransfer`.
+**Test.** `TestOneSlowUploadDoesNotCountAsASlowTransfer` and `TestTwoSlowUploadsInAnEarlyRoundDoNotCountAsASlowTransfer`.

@@ -4,16 +4,31 @@ Status: open
 
 **Found by** a model-run tester of scale.
 
-**Symptom.** 600 real full nodes on 32 cores decided a round 74 s after its deadline, and accepted none of 386 timely updates. 260 nodes on 6 cores did the same.
+**Symptom.** 600 real full nodes on 32 cores decided a round 74 s after its deadline, and accepted none of 386 timely updates.
 
-**Cause.** Verdicts took about ten seconds to spread, and a holder lagged after 1.5 s. Nodes took up to a quarter of the holders for lagging and doubled their downloads. Those displaced their
-own pieces, so that more holders lagged, and each node sent 40 events instead of 6.
+**Cause.** Nodes took the delay of their own CPU for a fault of a peer or a link, and reacted with more work.
 
-**Fix.** While the lag of the event loop is above 30 ms, the wait for other holders grows by up to a fifth of the grace period, batches of verdicts by half of that, and only a holder without any progress lags.
-The longer waits alone gave 160 of 260 updates, and a decision after 165 s. With the last rule, 260 of 260 were accepted with a sync time of 50 s. Each figure is one run on a shared machine.
-The cost: on saturated CPUs a failed holder is replaced later, and a slow one only piece by piece.
+| Reaction | Evidence | Rule above a lag of 30 ms |
+|---|---|---|
+| Deadlines differed, so every node asked a quorum for samples, and repeated each call that took over 1.5 s | TLS handshakes took 17 and 25% of the CPU time in two runs | A contradiction starts no query, a slow sample counts, and queries have a window of 4 calls |
+| The download rate counted as the link rate, which shrank the request windows, also in the next round | 0.14 instead of 8 Mbit/s | The rate is not measured, and the uplink is not congested |
+| Requests, uploads and repairs timed out and were repeated, partly on new connections | 40% of the gossip items were duplicates | Those timeouts grow with the lag, and transfer steps are rarer |
+| Holders lagged after 1.5 s, and substitutes displaced their own pieces | 40 events per node instead of 6 | Only a holder without any progress lags |
 
-**Test.** `TestOnSaturatedCPUsOnlyAHolderWithoutProgressLags`.
+The grace period also ended while verdicts were still arriving. Above a lag of 10 ms it now continues while most creators give new verdicts and most updates are unresolved.
 
-**At full size the fix does not suffice.** In one run of 600 full nodes on 32 cores, with one thread each, round 1 accepted all 600 updates after 159 s.
-Round 2 accepted 72: 257 were `missing`, and 271 timely ones `rejected`. The remaining cause is unknown. `TestSaturatedNetworkLosesNoTimelyUpdate` has that scenario.
+**Result.** 300 real full nodes on 8 cores of a shared machine, one thread each. Each row is one run, and the first three rules were measured only together.
+
+| Code | Round 1 | Round 2 |
+|---|---|---|
+| The rule for holders alone, with `--trace` | 300 accepted, sync time 62 s | 184 accepted, 178 s |
+| The same, without `--trace` | No decision 60 s after the deadline | Not reached |
+| All rules | 300 accepted, 27 s | 300 accepted, 29 s |
+
+**Cost.** On saturated CPUs a failed holder, source or lab is given up later, by up to 9 s per timeout, and a late deadline is corrected only once the lag falls.
+A round that would have been emptied can take four grace periods, which exceeds promise 4.
+
+**Tests.** `TestOnSaturatedCPUsOnlyAHolderWithoutProgressLags`, `TestSaturatedCPUCountsAsNeitherASlowLinkNorAFailedSource`,
+`TestSaturatedNodeDefersTheClockQueryAndConfirmsByTheEarliestSample` and `TestOverloadExtendsTheGracePeriodOnlyWhileVerdictsArrive`.
+
+**Open:** 600 full nodes have not been run with all rules. `TestSaturatedNetworkLosesNoTimelyUpdate` has that scenario.

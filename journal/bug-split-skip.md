@@ -1,6 +1,6 @@
 # A faulty full node can leave a skipped round without a model
 
-Status: open
+Status: fixed
 
 **Found by** a model-run check of the code.
 
@@ -15,4 +15,7 @@ cannot tell this from B being faulty and D slow, and then A, B and D certify the
 tell this from A being faulty and D slow, and then B, C and D certify the model, and A, B and a C that acts alike the skip. A fix needs a vote on the skip
 before any model signature, or numbered attempts in the signed statement, and so a new protocol version.
 
-**Test.** `TestRoundFinishesAlthoughAFaultyNodeSplitsTheSkip`, which is expected to fail.
+**Fix.** Under protocol version 4 a binary agreement precedes any signature of the skip, or releases the requests. Ordinary rounds send nothing more.
+Its notes share the limit of 128 attestations per node and round, at about three per step; a round that exhausts them has no model.
+
+**Tests.** `TestRoundFinishesAlthoughAFaultyNodeSplitsTheSkip`, `TestRecomputeSucceedsAfterAWrongSignatureAndASkip`, `FuzzSkipAgreement`.

@@ -1,15 +1,13 @@
-# A client with a token can starve other requests
+# A client with a token could starve other requests
 
-Status: open
+Status: fixed
 
-**Found by** a model-run check of the API's limits.
-
-**Symptom.** A client that keeps opening requests and lets them stall takes every slot that becomes free, and the trainer's request gets none.
-
-**Cause.** A queue serves its newest request first, so that a backlog of stalled ones delays nobody.
-
-**Attempts.** Requests with the read token now queue behind all others, which keeps dashboards and browsers from taking the trainer's slots. The server cannot
-tell a flood with the training or voting token from the trainer. Serving the oldest first [was rejected before](api-limits.md), because a backlog then
-delays everybody. A flood from the trainer's own host can also close its connection while it waits.
-
-**Test.** `TestFloodWithTheReadTokenDoesNotStarveTheTrainer`, and `TestFloodWithTheTrainingTokenDoesNotStarveTheTrainer`, which is expected to fail.
+- **Found by:** a model-run check of the API's limits.
+- **How it showed:** A client that kept opening requests and let them stall took every slot that became free, and the trainer's request got none.
+- **Cause:** A queue served its newest request first, and stalled requests arrived faster than they were aborted. A flood also closed the connections and long
+  polls of other clients on its host.
+- **Fix:** A token and a route form a class. A class with recent aborts queues last, and its stall timeout is divided by their number, so its backlog drains.
+  The holder with the most bytes keeps the whole timeout. Connections and request slots are taken from the largest class. Serving the oldest first [was rejected
+  before](api-limits.md).
+- **Cost:** During a flood with the trainer's own token and route, a slow upload can be aborted in its first bytes, and is repeated.
+- **Test:** `TestFloodWithTheTrainingTokenDoesNotStarveTheTrainer`, `TestTrainerCompletesItsRequestDuringAFloodFromItsHost`.

@@ -11,4 +11,7 @@ Status: open
 **Attempts.** A lead of up to nine tenths of the period raised the accepted updates from 13 to 14 of 30, because the model of the previous round arrives only half a period before the deadline. A longer grace period
 breaks promise 4. What remains is a deadline that follows the measured transfer, on which the nodes would have to agree in a new protocol version. A vote for a longer `round_period` does the same.
 
+Refusing such an update at the API was not built. A node knows that the last round did not fit, but not whether its own update will: that depends on who else publishes, and when.
+A refusal would also discard the updates that are accepted now.
+
 **Test.** `TestTransferBeyondHalfAPeriodAndTheGracePeriodLosesNoUpdate` is expected to fail.

@@ -56,7 +56,7 @@ func (c *genesisCreateCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if file.Model, err = model.DescribeInitialState(initial.tensors, initial.state, initial.recipe); err != nil {
+	if file.Model, err = model.DescribeInitialState(file.Settings.ProtocolVersion, initial.tensors, initial.state, initial.recipe); err != nil {
 		return inputError{err}
 	}
 	text, err := file.Encode()

@@ -48,7 +48,7 @@ func (c *measureLinksCommand) Run(ctx context.Context) error {
 	if !isMember {
 		return inputErrorf("%s has public key %s, which is in none of the given files; pass this lab's entry too", c.Key, key.Public())
 	}
-	hostOptions := transport.Options{Config: roster, Key: key}
+	hostOptions := transport.Options{Config: roster, Key: key, ServesOnlyRateTests: true}
 	options := linkcheck.Options{Roster: roster, Self: self, PeerCount: c.Peers, Duration: c.Duration}
 	if c.Genesis == "" {
 		options.Wait = c.Wait

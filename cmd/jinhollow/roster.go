@@ -111,8 +111,8 @@ func (c *rosterProposeCommand) Run(ctx context.Context) error {
 	if err := checkWeightsDeclared(network.Members, amendment.Add); err != nil {
 		return err
 	}
-	// This release trains only under its own protocol version, so any change includes the upgrade.
-	if network.Settings.ProtocolVersion < genesis.ProtocolVersion {
+	// This release does not train under such a protocol version, so any change includes the upgrade.
+	if network.Settings.ProtocolVersion < genesis.MinTrainingVersion {
 		amendment.Settings["protocol_version"] = genesis.ProtocolVersion
 	}
 	text, err := encodeAmendment(amendment)

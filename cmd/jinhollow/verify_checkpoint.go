@@ -14,7 +14,7 @@ import (
 )
 
 // matchCheckpoint returns the rounds, among the verified documents of results, whose certified model is the checkpoint in file,
-// and the initial_hash of a run that the checkpoint founds. That differs from the certified hash for a model of protocol version 1.
+// and the initial_hash of a run that the checkpoint founds.
 func matchCheckpoint(config *genesis.Config, results []certificate.Result, file *os.File) ([]uint64, signing.Hash, error) {
 	tensors, state, err := model.ReadCheckpointFile(bufio.NewReader(file), genesis.ProtocolVersion)
 	if err != nil {
@@ -41,5 +41,5 @@ func matchCheckpoint(config *genesis.Config, results []certificate.Result, file 
 	if len(rounds) == 0 {
 		return nil, signing.Hash{}, mismatch
 	}
-	return rounds, state.ComputeInitialHash(), nil
+	return rounds, state.GetHash(), nil
 }

@@ -17,8 +17,14 @@ type idleConnections struct {
 
 type idleConnection struct {
 	connection net.Conn
-	host       string
+	sender     sender
 	since      time.Time
+}
+
+// sender has the zero requestClass unless an authorized request waits on the connection.
+type sender struct {
+	host string
+	requestClass
 }
 
 // admit adds an accepted connection, after closing others if there are maxIdleConnections.
@@ -33,7 +39,16 @@ func (c *idleConnections) add(connection net.Conn) {
 	host, _, _ := net.SplitHostPort(connection.RemoteAddr().String())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.entries = append(c.entries, idleConnection{connection, host, time.Now()})
+	c.entries = append(c.entries, idleConnection{connection, sender{host: host}, time.Now()})
+}
+
+// setClass separates connection from those of its host that have another token, another route or no request.
+func (c *idleConnections) setClass(connection net.Conn, class requestClass) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index := slices.IndexFunc(c.entries, func(entry idleConnection) bool { return entry.connection == connection }); index >= 0 {
+		c.entries[index].sender.requestClass = class
+	}
 }
 
 func (c *idleConnections) remove(connection net.Conn) {
@@ -42,18 +57,18 @@ func (c *idleConnections) remove(connection net.Conn) {
 	c.entries = slices.DeleteFunc(c.entries, func(entry idleConnection) bool { return entry.connection == connection })
 }
 
-// evictExcess closes the oldest connections of the host that has the most, until there is room for one more. If the
+// evictExcess closes the oldest connections of the sender that has the most, until there is room for one more. If the
 // next one is younger than minIdleTime, it returns how long to wait for it.
 func (c *idleConnections) evictExcess() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for len(c.entries) >= maxIdleConnections {
-		counts, maxCount := map[string]int{}, 0
+		counts, maxCount := map[sender]int{}, 0
 		for _, entry := range c.entries {
-			counts[entry.host]++
-			maxCount = max(maxCount, counts[entry.host])
+			counts[entry.sender]++
+			maxCount = max(maxCount, counts[entry.sender])
 		}
-		index := slices.IndexFunc(c.entries, func(entry idleConnection) bool { return counts[entry.host] == maxCount })
+		index := slices.IndexFunc(c.entries, func(entry idleConnection) bool { return counts[entry.sender] == maxCount })
 		if delay := minIdleTime - time.Since(c.entries[index].since); delay > 0 {
 			return delay
 		}

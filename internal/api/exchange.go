@@ -23,6 +23,12 @@ type acceptedConnection struct {
 	acceptTime time.Time
 }
 
+// requestClass is all that distinguishes the senders of authorized requests.
+type requestClass struct {
+	scope   scope  // that of the request's token
+	pattern string // that of its route
+}
+
 // exchange is an authorized request in progress. It is the request's body and its http.ResponseWriter, so that it
 // sees every wait for the client and gives each a timeout.
 type exchange struct {
@@ -35,14 +41,15 @@ type exchange struct {
 	timeout    time.Duration
 	readError  error // Later reads repeat it without waiting again.
 	hasWritten bool
-	scope      scope     // that of the request's token
-	pool       *slotPool // the one in which the handler holds a slot, or nil
-	readyTime  time.Time // when the request or its new connection arrived, or its long poll ended
+	requestClass
+	pool      *slotPool // the one in which the handler holds a slot, or nil
+	readyTime time.Time // when the request or its new connection arrived, or its long poll ended
 
 	mutex sync.Mutex
 	// progressTime is when the exchange last got a slot or completed progressBytes.
 	progressTime     time.Time
 	pendingByteCount int
+	totalByteCount   int
 	isTransferring   bool
 }
 
@@ -112,7 +119,7 @@ func (e *exchange) beginTransfer() time.Time {
 func (e *exchange) endTransfer(byteCount int) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.isTransferring = false
+	e.isTransferring, e.totalByteCount = false, e.totalByteCount+byteCount
 	if e.pendingByteCount += byteCount; e.pendingByteCount >= progressBytes {
 		e.progressTime, e.pendingByteCount = time.Now(), 0
 	}
@@ -122,6 +129,12 @@ func (e *exchange) recordProgress() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.progressTime = time.Now()
+}
+
+func (e *exchange) getTotalByteCount() int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.totalByteCount
 }
 
 // getIdleTime returns the time since the last progress, whoever is being waited for.

@@ -52,6 +52,7 @@ type slotPools struct {
 func newSlotPools() slotPools {
 	requests := newSlotPool(maxRequests, 0)
 	requests.getStallTime, requests.maxStallTime = (*exchange).getIdleTime, maxContendedIdleTime
+	requests.selectAborted = (*slotPool).selectFromLargestClass
 	return slotPools{
 		requests:      requests,
 		uploads:       newSlotPool(maxConcurrentUploads, 0),

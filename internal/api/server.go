@@ -100,7 +100,8 @@ func NewServer(n *node.Node, tokens Tokens) *Server {
 func (s *Server) serveAuthorized(w http.ResponseWriter, r *http.Request, handler handlerFunc, pool *slotPool) error {
 	e, r := newExchange(w, r, s.stallTimeout)
 	defer e.finish()
-	e.scope = s.tokens.findScope(r)
+	e.requestClass = requestClass{s.tokens.findScope(r), r.Pattern}
+	s.idleConnections.setClass(e.connection, e.requestClass)
 	if err := s.pools.requests.acquire(e); err != nil {
 		return err
 	}

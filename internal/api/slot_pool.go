@@ -16,12 +16,15 @@ const preemptionInterval = 20 * time.Millisecond
 
 // slotPool bounds the exchanges that use a resource at one time, such that stalled ones cannot keep it. The newest
 // waiter gets the next slot, so a backlog of stalled requests delays nobody, and it aborts a holder that has stalled.
-// Waiters with the read token come last, so that no stream of them starves the trainer.
+// Waiters with the read token come last, and before them those of the classes with the most recent aborts, so that no
+// stream of stalled requests starves the trainer.
 type slotPool struct {
 	capacity int
 	// A holder may be aborted once getStallTime exceeds maxStallTime.
 	getStallTime func(*exchange) time.Duration
 	maxStallTime time.Duration
+	// selectAborted returns the running holder to abort for a waiter, or nil.
+	selectAborted func(p *slotPool, running []*exchange) *exchange
 	// requestRate is per second, and 0 for no limit.
 	requestRate float64
 	startTime   time.Time
@@ -30,6 +33,7 @@ type slotPool struct {
 	requests resource.Bucket
 	holders  []*exchange
 	waiters  []slotWaiter // those with the read token first, and each group ascending by readyTime
+	aborts   map[requestClass]abortCounter
 }
 
 type slotWaiter struct {
@@ -41,6 +45,7 @@ func newSlotPool(capacity int, requestRate float64) *slotPool {
 	return &slotPool{
 		capacity: capacity, getStallTime: (*exchange).getStallTime, maxStallTime: maxContendedStallTime,
 		requestRate: requestRate, startTime: time.Now(),
+		selectAborted: (*slotPool).selectStalled, aborts: map[requestClass]abortCounter{},
 	}
 }
 
@@ -104,15 +109,16 @@ func (p *slotPool) release(e *exchange) {
 
 // grantFreeSlot requires p.mutex.
 func (p *slotPool) grantFreeSlot() {
-	if last := len(p.waiters) - 1; last >= 0 && len(p.holders) < p.capacity {
-		waiter := p.waiters[last]
-		p.holders, p.waiters = append(p.holders, waiter.exchange), slices.Delete(p.waiters, last, last+1)
+	if len(p.waiters) > 0 && len(p.holders) < p.capacity {
+		index := p.selectWaiter()
+		waiter := p.waiters[index]
+		p.holders, p.waiters = append(p.holders, waiter.exchange), slices.Delete(p.waiters, index, index+1)
 		waiter.recordProgress()
 		close(waiter.granted)
 	}
 }
 
-// abortStalledHolder aborts the holder that has stalled the longest, unless enough holders are about to return.
+// abortStalledHolder aborts a holder that has stalled, unless enough holders are about to return.
 func (p *slotPool) abortStalledHolder() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -120,8 +126,8 @@ func (p *slotPool) abortStalledHolder() {
 	if len(running) == 0 || len(running)+len(p.waiters) <= p.capacity {
 		return
 	}
-	holder := slices.MaxFunc(running, func(a, b *exchange) int { return cmp.Compare(p.getStallTime(a), p.getStallTime(b)) })
-	if p.getStallTime(holder) > p.maxStallTime {
+	if holder := p.selectAborted(p, running); holder != nil {
+		p.aborts[holder.requestClass] = abortCounter{p.countRecentAborts(holder.requestClass) + 1, time.Now()}
 		holder.abort()
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // requireSlotDuringFlood has the trainer wait for a slot while a request with floodScope arrives every 10 ms, and stalls.
@@ -46,5 +44,76 @@ func TestFloodWithTheReadTokenDoesNotStarveTheTrainer(t *testing.T) {
 }
 
 func TestFloodWithTheTrainingTokenDoesNotStarveTheTrainer(t *testing.T) {
-	knownbug.ExpectFailure(t, "the trainer got no slot", func(t *testing.T) { requireSlotDuringFlood(t, scopeTrain) })
+	requireSlotDuringFlood(t, scopeTrain)
 }
+
+// A flood from the trainer's host has run for 10 s through the idle connections, the request slots and the upload slots.
+// The trainer's request transfers 16 MB, and its response is then held for 5 s.
+func TestTrainerCompletesItsRequestDuringAFloodFromItsHost(t *testing.T) {
+	const upload, poll = "PUT /update", "GET /status"
+	for name, flood := range map[string]struct {
+		requestClass
+		interval  time.Duration
+		byteCount int
+	}{
+		"uploads with the training token":         {requestClass{scopeTrain, upload}, 10 * time.Millisecond, 0},
+		"partial uploads with the training token": {requestClass{scopeTrain, upload}, 10 * time.Millisecond, 200 << 10},
+		"fast uploads with the training token":    {requestClass{scopeTrain, upload}, 2 * time.Millisecond, 0},
+		"uploads with the voting token":           {requestClass{scopeVote, upload}, 2 * time.Millisecond, 200 << 10},
+		"long polls with the read token":          {requestClass{scopeRead, poll}, 2 * time.Millisecond, 0},
+		"long polls with the training token":      {requestClass{scopeTrain, poll}, 2 * time.Millisecond, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				pools, idle := newSlotPools(), new(idleConnections)
+				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+				defer time.Sleep(time.Second)
+				defer cancel()
+				serveRequest := func(class requestClass, handle func(*exchange)) (isComplete bool) {
+					e, _ := newExchange(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", "/", nil), time.Minute)
+					connection := &cancellingConnection{fakeConnection{host: "127.0.0.1"}, e.cancel}
+					e.requestClass = class
+					idle.admit(connection)
+					idle.setClass(connection, class)
+					err := pools.requests.acquire(e)
+					idle.remove(connection)
+					defer pools.requests.release(e)
+					defer e.leavePool()
+					if err == nil && (class.pattern != upload || e.switchPool(pools.uploads) == nil) {
+						handle(e)
+					}
+					return e.ctx.Err() == nil
+				}
+				go func() {
+					for ; ctx.Err() == nil; time.Sleep(flood.interval) {
+						go serveRequest(flood.requestClass, func(e *exchange) {
+							e.endTransfer(flood.byteCount)
+							e.beginTransfer()
+							<-e.ctx.Done()
+						})
+					}
+				}()
+				time.Sleep(10*time.Second + time.Millisecond)
+				if !serveRequest(requestClass{scopeTrain, upload}, func(e *exchange) {
+					for range 128 {
+						e.beginTransfer()
+						time.Sleep(200 * time.Microsecond)
+						e.endTransfer(progressBytes)
+					}
+					e.leavePool()
+					time.Sleep(5 * time.Second)
+				}) {
+					t.Error("the trainer's request was aborted or got no slot")
+				}
+			})
+		})
+	}
+}
+
+// cancellingConnection cancels its request when it is closed, as net/http does.
+type cancellingConnection struct {
+	fakeConnection
+	cancel context.CancelFunc
+}
+
+func (c *cancellingConnection) Close() error { c.cancel(); return nil }

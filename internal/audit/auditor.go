@@ -15,6 +15,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -30,6 +31,9 @@ type Options struct {
 	Secret [32]byte
 	// GetTable returns the certified table of an earlier round. It is called from any goroutine.
 	GetTable func(round uint64) (certificate.Table, error)
+	// IsUnapplied reports whether an update of participant with the given fingerprint was accepted on the base model of
+	// round before. It is called from any goroutine. If it is nil, every repeat is an exact replay.
+	IsUnapplied func(round uint64, participant genesis.Participant, value fingerprint.Fingerprint) bool
 	// MaxHistorySamples bounds the samples of earlier updates in memory, but the two newest rounds always keep
 	// theirs. 0 selects DefaultMaxHistorySamples.
 	MaxHistorySamples int
@@ -42,6 +46,7 @@ type Auditor struct {
 	secret               [32]byte
 	maxHistorySamples    int
 	acceptedFingerprints acceptedFingerprints
+	isUnapplied          func(uint64, genesis.Participant, fingerprint.Fingerprint) bool
 	version1Digests      version1Digests
 	averagedDigests      *averagedDigests
 	sampleFiles          sampleFiles
@@ -57,7 +62,7 @@ func Open(options Options) (_ *Auditor, err error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	a := &Auditor{
-		secret: options.Secret, maxHistorySamples: cmp.Or(options.MaxHistorySamples, DefaultMaxHistorySamples),
+		secret: options.Secret, maxHistorySamples: cmp.Or(options.MaxHistorySamples, DefaultMaxHistorySamples), isUnapplied: options.IsUnapplied,
 		acceptedFingerprints: acceptedFingerprints{getTable: options.GetTable, logger: options.Logger}, sampleFiles: sampleFiles{options},
 	}
 	if a.version1Digests, err = loadVersion1Digests(options); err != nil {

@@ -3,6 +3,7 @@ package audit
 import (
 	"testing"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
@@ -119,4 +120,24 @@ func TestZeroUpdateOfAveragedValuesIsRefused(t *testing.T) {
 func TestModelOfFrozenTensorsIsAudited(t *testing.T) {
 	f := newUntrainedFixture(t, genesis.Frozen)
 	f.runRounds(2, f.generateGaussianUpdates)
+}
+
+// Labs 0 and 1 waive their credit, and the updates of labs 0 and 2 are unapplied.
+func TestRepeatIsApprovedOnlyIfItIsUnappliedAndWaivesItsCredit(t *testing.T) {
+	f := newFixture(t, 10)
+	updates := f.generateUpdates()[:3]
+	f.runRound(updates, nil)
+	f.auditor.isUnapplied = func(_ uint64, lab genesis.Participant, _ fingerprint.Fingerprint) bool { return lab != 1 }
+	round := f.openRound()
+	for lab, update := range updates {
+		header, pieces := f.encodeUpdate(lab, update)
+		header.BaseModelHash = certificate.Claims{IsRepeat: lab < 2}.EncodeWithBase(f.config, header.BaseModelHash)
+		for stripe, piece := range pieces {
+			round.recordVerdicts(round.AddPiece(header, stripe, piece))
+		}
+	}
+	round.recordVerdicts(round.Flush())
+	if !round.isApproved[0] || round.refusals[1].Reason != ReasonExactReplay || round.refusals[2].Reason != ReasonExactReplay {
+		t.Errorf("the approvals are %v and the refusals %v, expected exact_replay for labs 1 and 2 only", round.isApproved, round.refusals)
+	}
 }

@@ -1,39 +1,11 @@
 package audit
 
 import (
-	"maps"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
-
-func TestDeterministicTrainerContinuesAfterAnUnmovedRound(t *testing.T) {
-	knownbug.ExpectFailure(t, "0:exact_replay", func(t *testing.T) {
-		f := newFixture(t, 4)
-		updates := f.generateUpdates()
-		f.runRound(updates[:2], nil)
-		f.runRound(updates, nil)
-	})
-}
-
-func TestNodesApproveTheSameOfTwoIdenticalUpdatesIfOneIsLate(t *testing.T) {
-	knownbug.ExpectFailure(t, "the approved labs are", func(t *testing.T) {
-		f := newFixture(t, 7)
-		updates := f.generateUpdates()
-		updates[1] = updates[0]
-		timely := f.auditRound(updates)
-		lateLab := 0
-		if timely.isApproved[1] {
-			lateLab = 1
-		}
-		f.round, updates[lateLab] = 0, nil
-		late := f.auditRound(updates)
-		if late.publishUpdate(lateLab, updates[1-lateLab]); !maps.Equal(late.isApproved, timely.isApproved) {
-			t.Errorf("the approved labs are %v at one node and %v at another", timely.isApproved, late.isApproved)
-		}
-	})
-}
 
 func TestLabWithAFixedDataOrderIsApprovedAfterItsSamplesExpire(t *testing.T) {
 	knownbug.ExpectFailure(t, "0:replay", func(t *testing.T) {

@@ -52,8 +52,8 @@ var reasonTexts = [...]struct{ name, detail, advice string }{
 	ReasonNormTooSmall: {"norm_too_small", "the update is zero in the audited stripes, and most other labs' updates are not",
 		"Take at least one optimizer step, with a learning rate that changes the weights."},
 	ReasonExactReplay: {"exact_replay", "the values repeat an update of an earlier round",
-		"Train from the current model in every round, with a random seed or batches that depend on the round number: " +
-			"after a rollback, or a round that did not move the model, the base model repeats."},
+		"Train from the current model in every round, with a random seed or batches that depend on the round number. " +
+			"Under protocol version 3, that also holds after a rollback or a round that did not move the model."},
 	ReasonReplay: {"replay", "the cosine to participant %[4]d's update of round %[5]d is %.3[2]f, and the maximum is %.3[3]f",
 		"Train from the current model in every round, on new batches, and shuffle the data anew for every epoch."},
 	ReasonAggregateReplay: {"aggregate_replay", "the cosine to the aggregate of round %[5]d is %.3[2]f, and the maximum is %.3[3]f",

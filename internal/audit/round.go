@@ -98,7 +98,7 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 	}
 	// The fingerprint 0 is that of all updates without trained values, but a lab can also choose it.
 	hasZeroFingerprint := fingerprint.FromPayloadHash(header.PayloadHash) == fingerprint.Fingerprint{}
-	if norm > 0 && (hasZeroFingerprint && r.auditor.acceptedFingerprints.contains(r.number, fingerprint.Fingerprint{}) ||
+	if norm > 0 && !r.isValidRepeat(header) && (hasZeroFingerprint && r.auditor.acceptedFingerprints.contains(r.number, fingerprint.Fingerprint{}) ||
 		r.auditor.version1Digests.containsPiece(r.auditor.secret, stripe, piece[:len(piece)-r.layout.GetTrailerBytes()])) {
 		return r.editEntry(header, func(e *entry) []Verdict { return e.refuse(&Refusal{Reason: ReasonExactReplay, Stripe: stripe}) })
 	}
@@ -190,17 +190,23 @@ func (r *Round) editEntry(header certificate.Header, edit func(*entry) []Verdict
 		return nil
 	}
 	if e == nil {
-		priority := signing.NewMessage("audit-priority", r.config.NetworkID).Hash(r.seed).Uint64(r.number)
-		e = &entry{header: header, priority: priority.Uint32(uint32(header.Participant)).Digest(), sample: r.sampler.newAuditStripeSample()}
+		priority := certificate.RoundContext{Config: r.config, Round: r.number, Seed: r.seed}.ComputePriority(header.Participant)
+		e = &entry{header: header, priority: priority, sample: r.sampler.newAuditStripeSample()}
 		r.entries[key], e.weight = e, r.config.Weight(header.Participant)
-		if header.BaseModelHash != r.baseHash {
+		if !header.HasBaseModel(r.config, r.baseHash) {
 			return e.refuse(&Refusal{Reason: ReasonStaleBase})
 		}
-		if value := e.getFingerprint(); value != (fingerprint.Fingerprint{}) && r.auditor.acceptedFingerprints.contains(r.number, value) {
+		if value := e.getFingerprint(); value != (fingerprint.Fingerprint{}) && r.auditor.acceptedFingerprints.contains(r.number, value) && !r.isValidRepeat(header) {
 			return e.refuse(&Refusal{Reason: ReasonExactReplay})
 		}
 	}
 	return edit(e)
+}
+
+// isValidRepeat reports whether header waives its credit, and repeats an update of its lab that the base model does not contain.
+func (r *Round) isValidRepeat(header certificate.Header) bool {
+	return header.Claims(r.config).IsRepeat && r.auditor.isUnapplied != nil &&
+		r.auditor.isUnapplied(r.number, header.Participant, fingerprint.FromPayloadHash(header.PayloadHash))
 }
 
 func (e *entry) refuse(refusal *Refusal) []Verdict {

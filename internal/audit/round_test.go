@@ -231,7 +231,8 @@ func TestSeedAndNotArrivalOrderChoosesAmongNearIdenticalUpdates(t *testing.T) {
 	f := newFixture(t, 12)
 	f.runHonestRounds(4)
 	winCounts := map[int]int{}
-	for range 8 {
+	// The priorities depend on the network id, and 8 rounds lack some lab for one id in nine.
+	for index := 0; index < 8 || len(winCounts) < 3 && index < 32; index++ {
 		updates := f.generateUpdates()
 		updates[1], updates[2] = updates[0], f.addNoise(f.roundUpdate(updates[0]), 0.3)
 		first := f.auditRound(updates)

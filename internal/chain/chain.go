@@ -24,6 +24,7 @@ type Chain struct {
 	writeMutex sync.Mutex
 	archive    atomic.Pointer[store.Archive]
 	head       atomic.Pointer[Head]
+	unapplied  unappliedIndex
 
 	scrubRequests chan struct{}
 	stopScrubber  context.CancelFunc

@@ -71,6 +71,13 @@ func newFixture(t testing.TB, disk *memoryfs.FS, round uint64, parameterCount in
 	var err error
 	f.payload, err = format.Seal(3, update.SealKey{1}, f.pieces)
 	f.require(err)
+	// Seal has added the value proofs.
+	for index, frame := range f.payload.Frames {
+		stripe, start, end := format.LocateChunk(index)
+		if offset := max(start, len(f.pieces[stripe])-format.Layout.GetTrailerBytes()); offset < end {
+			update.NewCipher(format.GetOrigin(3), update.SealKey{1}).XORKeyStream(f.pieces[stripe][offset:end], frame[len(frame)-(end-offset):], stripe, offset)
+		}
+	}
 	send := func(_ context.Context, _ genesis.Participant, message []byte) error {
 		f.sent = append(f.sent, message[roundPrefixBytes:])
 		return nil
@@ -88,6 +95,7 @@ func (f *fixture) receive(frames ...update.Frame) error {
 
 func (f *fixture) runAudit() Results {
 	header := certificate.Header{Participant: f.payload.Participant, PayloadHash: f.payload.PayloadHash}
+	copy(header.BaseModelHash[16:], f.payload.ValueDigest[:])
 	f.Execute(&dispersal.Jobs{Audits: []dispersal.Audit{{Header: header, Stripes: availability.GetAllStripes(stripeCount)}}})
 	synctest.Wait()
 	return f.TakeResults()
@@ -312,4 +320,20 @@ func TestOwnPayloadSurvivesAPowerLoss(t *testing.T) {
 			t.Errorf("%d parameters: the stored chunks are %b, expected %b", parameterCount, stored, f.GetAllChunks())
 		}
 	}
+}
+
+// Otherwise a lab could copy the digest of another lab's header, and have the table reject that update as a duplicate.
+func TestPiecesWithoutTheValueDigestOfTheirHeaderAreMalformed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, memoryfs.New(), 1, 10_000)
+		f.require(f.receive(f.payload.Frames...))
+		f.payload.ValueDigest[0]++
+		verdicts := f.runAudit().Verdicts
+		isNotMalformed := func(verdict audit.Verdict) bool {
+			return verdict.Refusal == nil || verdict.Refusal.Reason != audit.ReasonMalformed
+		}
+		if len(verdicts) != stripeCount || slices.ContainsFunc(verdicts, isNotMalformed) {
+			t.Errorf("the verdicts are %+v, expected each piece to be malformed", verdicts)
+		}
+	})
 }

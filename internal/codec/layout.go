@@ -63,6 +63,8 @@ type Layout struct {
 	Width
 	// HasStepCount reports that a Trailer has that field.
 	HasStepCount bool
+	// HasValueProof reports that the trailer starts with the proof of the piece's values, which package update writes.
+	HasValueProof bool
 	// StripeCount is positive.
 	StripeCount                int
 	tensors, averagedTensors   []tensorBlocks
@@ -75,6 +77,7 @@ func NewConfigLayout(config *genesis.Config, stripeCount int) Layout {
 	if config.Settings.Has(genesis.RuleUpdateBits) {
 		layout.Width, layout.HasStepCount = Width(config.Settings.UpdateBits), true
 	}
+	layout.HasValueProof = config.Settings.Has(genesis.RuleClaims)
 	return layout
 }
 

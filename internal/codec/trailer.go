@@ -1,10 +1,16 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// valueHashBytes is the size of a hash in the proof of a piece's values.
+const valueHashBytes = 16
 
 // Trailer ends a piece. It lets the aggregate choose its bounds before it reads the blocks.
 //
-//	| step count u32, if Layout.HasStepCount | typical norm u16 | piece norm u16 |
+//	| value proof, if Layout.HasValueProof | step count u32, if Layout.HasStepCount | typical norm u16 | piece norm u16 |
 type Trailer struct {
 	// StepCount is the number of optimizer steps that the lab reports, or 0. Nobody verifies it.
 	StepCount uint32
@@ -16,10 +22,19 @@ type Trailer struct {
 
 // GetTrailerBytes returns the encoded size of a Trailer.
 func (l Layout) GetTrailerBytes() int {
+	size := valueHashBytes*l.GetValueProofLength() + 4
 	if l.HasStepCount {
-		return 8
+		size += 4
 	}
-	return 4
+	return size
+}
+
+// GetValueProofLength returns the number of hashes in the proof of a piece's values.
+func (l Layout) GetValueProofLength() int {
+	if !l.HasValueProof {
+		return 0
+	}
+	return bits.Len(uint(l.StripeCount - 1))
 }
 
 // ReadTrailer decodes the last GetTrailerBytes of piece.

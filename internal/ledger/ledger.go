@@ -1,4 +1,4 @@
-// Package ledger derives each lab's credit from certified decisions: its weight for an accepted update, else 0.
+// Package ledger derives each lab's credit from certified decisions: its weight for an accepted update that is no repeat, else 0.
 package ledger
 
 import (
@@ -23,7 +23,7 @@ func ListEntries(config *genesis.Config, document certificate.RoundDocument) []E
 	for index, decision := range document.Decisions {
 		member := config.Members[decision.Participant]
 		entries[index] = Entry{Round: document.Round, DecisionEntry: decision, Name: member.Name, PublicKey: member.PublicKey}
-		if value, err := decision.Value(); err == nil && value.Kind == certificate.Accept {
+		if value, err := decision.Value(); err == nil && value.Kind == certificate.Accept && !value.IsRepeat {
 			entries[index].Credit = uint64(config.Weight(decision.Participant))
 		}
 	}

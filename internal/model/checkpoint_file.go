@@ -51,7 +51,7 @@ func ReadInitialState(reader io.Reader, version int, tensors []genesis.Tensor) (
 	prefix, _ := buffered.Peek(checkpointFilePrefix)
 	if len(prefix) == checkpointFilePrefix && bytes.HasPrefix(prefix, []byte(checkpointFileMagic)) {
 		tensors, state, err := ReadCheckpointFile(buffered, version)
-		if err == nil && version > state.version {
+		if err == nil && version > state.version && !genesis.RuleInitialFormat.AppliesTo(version) {
 			state.migrate()
 		}
 		return tensors, state, err
@@ -70,12 +70,6 @@ func ReadInitialState(reader io.Reader, version int, tensors []genesis.Tensor) (
 	}
 	state, err := NewState(version, tensors, weights)
 	return tensors, state, err
-}
-
-// ComputeInitialHash returns the initial_hash of a run that s founds under genesis.ProtocolVersion. It migrates s.
-func (s *State) ComputeInitialHash() signing.Hash {
-	s.migrate()
-	return s.GetHash()
 }
 
 // ReadCheckpointFile reads what WriteCheckpointFile wrote, under a protocol version up to version.

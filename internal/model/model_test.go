@@ -280,7 +280,7 @@ func TestCheckpointVerifiesByChunkAndLoads(t *testing.T) {
 	for version := 1; version <= genesis.ProtocolVersion; version++ {
 		config := &genesis.Config{Settings: genesis.Settings{ProtocolVersion: version}, Model: genesis.Model{Tensors: tensors}}
 		state := must(NewState(version, tensors, generateValues(rand.New(rand.NewPCG(11, 12)), 100_000, 20)))
-		blob, downloaded := GetCheckpointBlob(config), []byte{}
+		blob, downloaded := GetCheckpointBlob(config, 0), []byte{}
 		for index := range blob.GetChunkCount() {
 			start, end := blob.GetChunkRange(index)
 			downloaded = append(downloaded, state.GetCheckpoint()[start:end]...)

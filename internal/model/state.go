@@ -42,8 +42,8 @@ const (
 
 // GetCheckpointBlob returns the chunking of the checkpoint of a round that config
 // governs. Its Merkle root is the model hash. Round 0 has the first config.
-func GetCheckpointBlob(config *genesis.Config) merkle.Blob {
-	return newCheckpointBlob(config.Settings.FormatVersion(), config.Model.ParameterCount())
+func GetCheckpointBlob(config *genesis.Config, round uint64) merkle.Blob {
+	return newCheckpointBlob(config.CheckpointFormat(round), config.Model.ParameterCount())
 }
 
 func newCheckpointBlob(version, parameterCount int) merkle.Blob {

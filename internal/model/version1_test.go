@@ -74,7 +74,7 @@ func TestMigrationKeepsWeightsAndMomentum(t *testing.T) {
 	if state.Apply(aggregateUpdates(newEqualRules(layout, 1, 4), nil), Step{ProtocolVersion: 1}) == nil {
 		t.Error("a step of version 1 applies to a migrated state, expected an error")
 	}
-	for version, expected := range map[int]signing.Hash{1: run.Rounds[len(run.Rounds)-1].Hash, 2: state.GetHash()} {
+	for version, expected := range map[int]signing.Hash{1: run.Rounds[len(run.Rounds)-1].Hash, 2: state.GetHash(), 3: state.GetHash(), 4: run.Rounds[len(run.Rounds)-1].Hash} {
 		_, initial, err := ReadInitialState(bytes.NewReader(run.CheckpointFile), version, nil)
 		if err != nil || initial.GetHash() != expected {
 			t.Errorf("the checkpoint file does not give model hash %s under version %d (error %v)", expected, version, err)

@@ -96,7 +96,7 @@ func (s *Store) backfillNextFile(b *backfill) time.Duration {
 // getBudgetCost returns what a peer charges for the contents of id.
 func (s *Store) getBudgetCost(id fileID) float64 {
 	config := s.history.GetConfig(id.round)
-	checkpointBytes := model.GetCheckpointBlob(config).Size
+	checkpointBytes := model.GetCheckpointBlob(config, config.FirstRound).Size
 	if id.kind == Aggregate {
 		return convertToBudgetUnits(GetAggregateSize(config), checkpointBytes)
 	}
@@ -110,7 +110,7 @@ func (s *Store) listMissingFiles(round uint64) []fileID {
 		return nil
 	}
 	base := aggregation.GetOldestServedCheckpoint(round)
-	maxOldCount := s.options.Retention.getMaxOldCount(int(model.GetCheckpointBlob(s.history.GetConfig(round)).Size))
+	maxOldCount := s.options.Retention.getMaxOldCount(int(model.GetCheckpointBlob(s.history.GetConfig(round), round).Size))
 	candidates := listRetainableCheckpoints(base)
 	isStored := func(checkpoint uint64) bool { return slices.Contains(stored, checkpoint) }
 	old := pruneCheckpoints(candidates, aggregation.RoundDownToCheckpoint(round), len(candidates))

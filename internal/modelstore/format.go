@@ -14,7 +14,7 @@ import (
 func GetLayout(config *genesis.Config, id aggregation.Blob) merkle.Blob {
 	switch id.Kind {
 	case aggregation.BlobCheckpoint:
-		return model.GetCheckpointBlob(config)
+		return model.GetCheckpointBlob(config, id.Round)
 	case aggregation.BlobManifest:
 		return aggregation.GetManifestLayout(config, id.Round)
 	}

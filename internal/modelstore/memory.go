@@ -19,13 +19,13 @@ const (
 // GetGCPercent returns the GOGC of a node. Go's default would let garbage grow to the size of the model, which has no
 // pointers and so adds nothing to the cost of a collection.
 func GetGCPercent(config *genesis.Config) int {
-	return int(min(max(100*minGarbageBytes/model.GetCheckpointBlob(config).Size, minGCPercent), 100))
+	return int(min(max(100*minGarbageBytes/model.GetCheckpointBlob(config, config.FirstRound).Size, minGCPercent), 100))
 }
 
 // discardModel frees the current model, so that the next one does not add to it.
 func (s *Store) discardModel() {
 	s.current.Put(0, nil)
-	if model.GetCheckpointBlob(s.history.GetConfig(0)).Size >= largeModelBytes {
+	if model.GetCheckpointBlob(s.history.GetConfig(0), 0).Size >= largeModelBytes {
 		debug.FreeOSMemory()
 	}
 }

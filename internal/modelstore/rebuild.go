@@ -163,7 +163,7 @@ func (s *Store) replaceModel(contents io.ReaderAt, checkpoint aggregation.Blob) 
 // readState reads the checkpoint of round into memory.
 func (s *Store) readState(contents io.ReaderAt, round uint64) (*model.State, error) {
 	config := s.history.GetConfig(round)
-	data := make([]byte, model.GetCheckpointBlob(config).Size)
+	data := make([]byte, model.GetCheckpointBlob(config, round).Size)
 	if count, err := contents.ReadAt(data, 0); count < len(data) {
 		return nil, fmt.Errorf("read the checkpoint of round %d: %w", round, err)
 	}

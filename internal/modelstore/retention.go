@@ -121,7 +121,7 @@ func pruneCheckpoints(checkpoints []uint64, round uint64, maxCount int) []uint64
 
 // EstimateDiskBytes bounds the size of the model directory with the default Retention, no pins and no leases.
 func EstimateDiskBytes(config *genesis.Config, isFull bool) int64 {
-	checkpointBytes, interval, oldCount := model.GetCheckpointBlob(config).Size, int64(lightCheckpointInterval), 0
+	checkpointBytes, interval, oldCount := model.GetCheckpointBlob(config, config.FirstRound).Size, int64(lightCheckpointInterval), 0
 	if isFull {
 		// pruneCheckpoints keeps two checkpoints for each doubling of the age.
 		doublingCount := bits.Len64(estimatedRoundCount / aggregation.CheckpointInterval)

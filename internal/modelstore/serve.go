@@ -56,7 +56,7 @@ func (s *Store) ServeChunk(_ context.Context, peer genesis.Participant, request 
 	response, err := s.readResponse(id, chunkIndex)
 	if err == nil {
 		s.leases.renewLease(id.Round, head.CertifiedRound)
-		s.budgets.charge(peer, chunk, len(response), model.GetCheckpointBlob(head.Config).Size)
+		s.budgets.charge(peer, chunk, len(response), model.GetCheckpointBlob(head.Config, head.CertifiedRound).Size)
 	}
 	return response, err
 }

@@ -63,7 +63,7 @@ func (m *storedModel) replayRound(ctx context.Context, round uint64) error {
 			return err
 		}
 	}
-	if config := s.history.GetConfig(round); s.history.GetConfig(round-1).Settings.FormatVersion() > 1 {
+	if config := s.history.GetConfig(round); s.history.GetConfig(round-1).CheckpointFormat(round-1) > 1 {
 		return m.AddRound(file, newRules(config), model.NewStep(config, nil))
 	}
 	return m.replayVersion1Round(round)

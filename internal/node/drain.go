@@ -25,12 +25,16 @@ func (n *Node) Drain(ctx context.Context) error {
 	}
 	initial := n.GetStatus()
 	if !initial.Published {
-		return nil
+		// A restarted node learns of its header from the WAL, which a disk failure or a missing base model keeps closed.
+		initial.Round = initial.DecidedRound + 1
+		if header, err := n.findEarlierHeader(initial.Round); header == nil {
+			return err
+		}
 	}
 	n.logger.Info("delivering the update before stopping; a second signal stops at once", "round", initial.Round,
 		"time_to_deadline", initial.TimeToDeadline.Round(time.Second))
 	isOver := func(_ *snapshot, status Status) bool {
-		return status.Round != initial.Round || status.Phase == PhaseStalled
+		return status.Round > initial.Round || status.Phase == PhaseStalled
 	}
 	startup, cancel := context.WithTimeout(ctx, startupConnectTimeout-n.now())
 	defer cancel()

@@ -170,3 +170,23 @@ func TestUpdateWhoseHeaderWasNotStoredIsNotPublished(t *testing.T) {
 		}
 	})
 }
+
+func TestDrainAfterARestartOnAFailedDiskReportsTheUpdate(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		lab := w.Labs[0]
+		lab.MustPublish(1)
+		lab.Stop()
+		lab.Start(func(options *node.Options) {
+			options.FS = disk.Inject(options.FS, func(_, name string) error {
+				if strings.HasPrefix(name, "wal/") {
+					return syscall.EIO
+				}
+				return nil
+			})
+		})
+		w.WaitForNotSigningReason(lab, syscall.EIO.Error())
+		w.RequireErrorIs(lab.Drain(w.Context), node.ErrUndelivered)
+		_ = lab.Kill()
+	})
+}

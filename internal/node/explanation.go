@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,9 +22,8 @@ import (
 // explain.Record, or empty if the callee has none.
 const (
 	explainRequestVersion = 1
-	// A node without its own record asks explainBatchSize full nodes at a time, in up to maxExplainBatches batches.
-	explainBatchSize   = 3
-	maxExplainBatches  = 4
+	// A node without its own record asks up to maxExplainPeers random full nodes.
+	maxExplainPeers    = 13
 	explainCallTimeout = 3 * time.Second
 )
 
@@ -87,35 +85,39 @@ func (n *Node) findOwnExplanation(ctx context.Context, from resource.Sender, rou
 	return record, nil
 }
 
-// fetchExplanation returns another full node's record, or nil. Of several it takes the one with the
-// median number of verdicts, so that one faulty node cannot impose an empty or a padded one.
+// fetchExplanation returns another full node's record, or nil. It waits for up to 2f+1 records, so that most are honest.
 func (n *Node) fetchExplanation(ctx context.Context, round uint64, participant genesis.Participant) (genesis.Participant, *explain.Record) {
 	type reply struct {
 		source genesis.Participant
 		record explain.Record
+		err    error
 	}
-	request := signing.Message{explainRequestVersion}.Uint64(round).Uint32(uint32(participant))
-	peers := catchup.FindRole(n.GetConfig(), n.options.Key.Public()).ShufflePeers(newRandom())
-	for batch := range slices.Chunk(peers.Fill(nil, explainBatchSize*maxExplainBatches, nil), explainBatchSize) {
-		var calls sync.WaitGroup
-		replies := make([]*reply, len(batch))
-		for index, peer := range batch {
-			calls.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, explainCallTimeout)
-				defer cancel()
-				data, _ := n.host.Call(ctx, peer, transport.ChannelExplain, request)
-				if record, err := explain.DecodeRecord(data); err == nil {
-					replies[index] = &reply{peer, record}
-				}
-			})
-		}
-		calls.Wait()
-		if replies = slices.DeleteFunc(replies, func(r *reply) bool { return r == nil }); len(replies) > 0 {
-			slices.SortFunc(replies, func(a, b *reply) int { return a.record.CountVerdicts() - b.record.CountVerdicts() })
-			return replies[len(replies)/2].source, &replies[len(replies)/2].record
+	ctx, cancel := context.WithTimeout(ctx, explainCallTimeout)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	config, request := n.GetConfig(), signing.Message{explainRequestVersion}.Uint64(round).Uint32(uint32(participant))
+	peers := catchup.FindRole(config, n.options.Key.Public()).ShufflePeers(newRandom()).Fill(nil, maxExplainPeers, nil)
+	replies := make(chan reply, len(peers))
+	for _, peer := range peers {
+		calls.Go(func() {
+			data, _ := n.host.Call(ctx, peer, transport.ChannelExplain, request)
+			record, err := explain.DecodeRecord(data)
+			replies <- reply{peer, record, err}
+		})
+	}
+	var sources []genesis.Participant
+	var records []explain.Record
+	for index := 0; index < len(peers) && len(records) <= 2*config.FaultBound(); index++ {
+		if received := <-replies; received.err == nil {
+			sources, records = append(sources, received.source), append(records, received.record)
 		}
 	}
-	return 0, nil
+	if len(records) == 0 {
+		return 0, nil
+	}
+	index := explain.SelectMedianRecord(records)
+	return sources[index], &records[index]
 }
 
 // serveExplanation answers a call of any roster member.

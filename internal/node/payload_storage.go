@@ -2,8 +2,10 @@ package node
 
 import (
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/update"
@@ -79,6 +81,10 @@ func (s *storage) openAuditor() (err error) {
 			GetTable: func(round uint64) (certificate.Table, error) {
 				decision, err := n.chain.GetArchive().GetDecision(round)
 				return decision.Table, err
+			},
+			IsUnapplied: func(round uint64, participant genesis.Participant, value fingerprint.Fingerprint) bool {
+				_, isFound := n.chain.FindUnappliedUpdate(round, participant, value)
+				return isFound
 			},
 		})
 	}

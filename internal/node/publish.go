@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/update"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -147,9 +149,10 @@ func (n *Node) storeAndSign(ctx context.Context, number uint64, pieces [][]byte)
 	if err := n.StorePayload(ctx, number, payload); err != nil {
 		return nil, err
 	}
+	claims := certificate.Claims{ValueDigest: payload.ValueDigest, IsRepeat: n.isRepeat(number, payload, pieces)}
 	// Once the task is queued it may sign, and the caller must then store the receipt.
 	return callOnLoop(context.WithoutCancel(ctx), n, func(l *loop) (*certificate.Header, error) {
-		header, err := l.replica.Publish(n.now(), number, dispersal.Key{ID: payload.ID, Reveal: payload.Reveal})
+		header, err := l.replica.Publish(n.now(), number, dispersal.Key{ID: payload.ID, Reveal: payload.Reveal}, claims)
 		if err != nil {
 			return nil, err
 		}
@@ -159,4 +162,19 @@ func (n *Node) storeAndSign(ctx context.Context, number uint64, pieces [][]byte)
 		l.advance()
 		return &header, nil
 	})
+}
+
+// isRepeat reports whether payload, the sealed pieces, has nonzero values that were accepted from this lab on the base model of round number.
+func (n *Node) isRepeat(number uint64, payload *update.Payload, pieces [][]byte) bool {
+	if payload.ValueDigest == (certificate.ValueDigest{}) {
+		return false
+	}
+	value := fingerprint.FromPayloadHash(payload.PayloadHash)
+	earlier, isFound := n.chain.FindUnappliedUpdate(number, payload.Participant, value)
+	if !isFound || value != (fingerprint.Fingerprint{}) {
+		return isFound
+	}
+	// All updates of only averaged values have the fingerprint 0.
+	sealed, err := n.SealUpdate(earlier.Round, pieces)
+	return err == nil && sealed.PayloadHash == earlier.PayloadHash
 }

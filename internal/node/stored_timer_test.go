@@ -67,3 +67,30 @@ func TestOneOldStoredTimerDoesNotExtendTheRound(t *testing.T) {
 		}
 	})
 }
+
+// Labs 0, 1 and 2 store 89, 20 and 8 s. Lab 3 runs just long enough for the first two to apply their records.
+func TestOneOldStoredTimerAndOneSlightlyLongerOneDoNotExtendTheRound(t *testing.T) {
+	options := nodetest.Options{Labs: 4, FullNodes: 4, Period: 90 * time.Second, Timeout: 5 * time.Minute}
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		time.Sleep(time.Second)
+		w.Labs[0].Stop()
+		time.Sleep(w.Labs[1].GetStatus().TimeToDeadline - 20*time.Second)
+		w.Labs[1].Stop()
+		time.Sleep(12 * time.Second)
+		w.Labs[2].Stop()
+		w.Labs[3].Stop()
+		for _, lab := range []*nodetest.Lab{w.Labs[0], w.Labs[1], w.Labs[3]} {
+			lab.Start()
+		}
+		time.Sleep(1500 * time.Millisecond)
+		w.Labs[3].Stop()
+		time.Sleep(2 * time.Second)
+		w.Labs[2].Start()
+		start := time.Now()
+		if w.WaitForRound(2); time.Since(start) > 25*time.Second {
+			t.Errorf("round 2 ends %v after the last start, expected at most 25s", time.Since(start))
+		}
+	})
+}

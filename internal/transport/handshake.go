@@ -12,6 +12,7 @@ import (
 	"math"
 	"math/big"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
@@ -57,7 +58,7 @@ func newTLSConfig(key *signing.PrivateKey, networkID signing.Hash) (*tls.Config,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
-		NextProtos:                  []string{formatALPN(genesis.ProtocolVersion, networkID)},
+		NextProtos:                  []string{formatALPN(genesis.MinTrainingVersion, networkID), formatALPN(genesis.ProtocolVersion, networkID)},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection compares the key with the roster.
 		SessionTicketsDisabled:      true,
@@ -74,9 +75,10 @@ func (h *Host) newConnection(raw net.Conn) *connection {
 // authenticate runs the TLS handshake. expected is the dialed peer, or nil for an inbound connection.
 func (h *Host) authenticate(ctx context.Context, c *connection, expected *peer) error {
 	config := h.tlsConfig.Clone()
+	config.NextProtos = h.listProtocols()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if state.NegotiatedProtocol != config.NextProtos[0] {
-			return fmt.Errorf("protocol %q differs from %q", state.NegotiatedProtocol, config.NextProtos[0])
+		if !slices.Contains(config.NextProtos, state.NegotiatedProtocol) {
+			return fmt.Errorf("protocol %q differs from %q", state.NegotiatedProtocol, config.NextProtos)
 		}
 		key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 		if !ok {

@@ -51,6 +51,7 @@ type Host struct {
 	removedTraffic  Traffic                    // Of peers that left the roster.
 	sweepCount      int
 	rateTestBudget  resource.Bucket
+	rateTestWindow  testWindow
 	dialWarnings    resource.Bucket
 	otherVersions   map[string]versionObservation // by the dialer's host
 	versionWarnings resource.Bucket

@@ -12,16 +12,23 @@ import (
 	"github.com/jinhollow/jinhollow/internal/transport/tcp"
 )
 
-// A connection of kindDownloadTest or kindUploadTest has no frames. After its hello the acceptor sends testAccepted
-// or testRefused. Then one end sends filler until the dialer closes, or MaxRateTestDuration has passed.
+// A connection of kindDownloadTest or kindUploadTest has no frames. After its hello the acceptor sends testAccepted,
+// testRefused or testPostponed. Then one end sends filler until the dialer closes, or MaxRateTestDuration has passed.
 // kindPing is always refused.
 const (
-	testAccepted = 0
-	testRefused  = 1
+	testAccepted  = 0
+	testRefused   = 1
+	testPostponed = 2
 
 	// MaxRateTestDuration bounds a RateTest.
 	MaxRateTestDuration = 10 * time.Second
 	fillerBytes         = 256 << 10
+
+	// A node starts at most maxTestsPerWindow tests, within rateTestWindow of the first, in each rateTestInterval. So they
+	// share its link with the payloads for at most 25 s in a row, which is about half of the grace period.
+	rateTestWindow    = MaxRateTestDuration * 3 / 2
+	rateTestInterval  = 2 * time.Minute
+	maxTestsPerWindow = 8
 )
 
 // After their bursts, these limits let rate tests use a link for at most 1/30 of the time.
@@ -32,6 +39,27 @@ var (
 
 // ErrRateTestRefused reports that the peer has served too many rate tests.
 var ErrRateTestRefused = errors.New("the peer has served too many rate tests; try again in 20 minutes")
+
+// ErrRateTestPostponed reports that the peer reserves its link for payloads, because it has just served other rate tests.
+var ErrRateTestPostponed = errors.New("the peer has just served other rate tests; try again in 2 minutes")
+
+// testWindow counts the rate tests that a host has accepted since startTime.
+type testWindow struct {
+	startTime time.Duration
+	testCount int
+}
+
+// admitTest reports whether a test may start at now, and counts it if so.
+func (w *testWindow) admitTest(now time.Duration) bool {
+	if w.testCount == 0 || now >= w.startTime+rateTestInterval {
+		*w = testWindow{startTime: now}
+	}
+	if w.testCount == maxTestsPerWindow || now >= w.startTime+rateTestWindow {
+		return false
+	}
+	w.testCount++
+	return true
+}
 
 // RateTest is a connection that is saturated in one direction until Close.
 type RateTest struct{ connection *connection }
@@ -82,7 +110,9 @@ func (h *Host) StartRateTest(ctx context.Context, id genesis.Participant, isUplo
 	stop := closeOnTimeout(ctx, c.socket)
 	_, err = io.ReadFull(c.stream, answer[:])
 	stop()
-	if err == nil && answer[0] != testAccepted {
+	if err == nil && answer[0] == testPostponed {
+		err = ErrRateTestPostponed
+	} else if err == nil && answer[0] != testAccepted {
 		err = ErrRateTestRefused
 	}
 	if err != nil {
@@ -118,16 +148,28 @@ func (t *RateTest) Close() (state PathState, err error) {
 	return state, err
 }
 
+// admitRateTest returns the answer to a test, and charges it if that is testAccepted. It requires h.mutex.
+func (h *Host) admitRateTest(now time.Duration, peerBudget *resource.Bucket) byte {
+	if h.rateTestBudget.GetDelay(now, hostRateTestLimit, 1) > 0 || peerBudget.GetDelay(now, peerRateTestLimit, 1) > 0 {
+		return testRefused
+	}
+	if !h.options.ServesOnlyRateTests && !h.rateTestWindow.admitTest(now) {
+		return testPostponed
+	}
+	h.rateTestBudget.Charge(now, hostRateTestLimit, 1)
+	peerBudget.Charge(now, peerRateTestLimit, 1)
+	return testAccepted
+}
+
 // serveRateTest requires h.mutex.
 func (h *Host) serveRateTest(c *connection) {
 	if previous := c.peer.inboundTest; previous != nil {
 		previous.close(errors.New("replaced by a new connection"))
 	}
 	c.peer.inboundTest = c
-	now, answer := h.getUptime(), byte(testRefused)
-	if c.kind != kindPing && h.rateTestBudget.GetDelay(now, hostRateTestLimit, 1) == 0 && c.peer.rateTestBudget.Take(now, peerRateTestLimit, 1) {
-		h.rateTestBudget.Charge(now, hostRateTestLimit, 1)
-		answer = testAccepted
+	answer := byte(testRefused)
+	if c.kind != kindPing {
+		answer = h.admitRateTest(h.getUptime(), &c.peer.rateTestBudget)
 	}
 	h.goroutines.Go(func() {
 		defer time.AfterFunc(MaxRateTestDuration, func() { c.close(errors.New("rate test timeout")) }).Stop()

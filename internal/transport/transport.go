@@ -171,6 +171,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Trace, if not nil, is invoked concurrently for every frame sent or received.
 	Trace func(Frame)
+	// ServesOnlyRateTests says that the host transfers no payloads, for which it would reserve its link.
+	ServesOnlyRateTests bool
 
 	// Tests override these defaults. A negative maxSubflows disables groups.
 	sweepInterval     time.Duration

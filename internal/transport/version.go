@@ -26,15 +26,28 @@ func formatALPN(version int, networkID signing.Hash) string {
 	return fmt.Sprintf("%s%d/%s", alpnPrefix, version, networkID)
 }
 
+// listProtocols returns the ALPN protocols that the node offers and accepts. Until the network has voted for the newest
+// version they include the previous one, so that labs can replace their binaries one at a time.
+func (h *Host) listProtocols() []string {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	protocols := h.tlsConfig.NextProtos
+	if h.config.Settings.ProtocolVersion == genesis.ProtocolVersion {
+		return protocols[len(protocols)-1:]
+	}
+	return protocols
+}
+
 // logVersionMismatch warns of a dialer that names this network and another protocol version. The handshake with it
 // fails before authentication, so the warning can name only its address.
 func (h *Host) logVersionMismatch(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if len(hello.SupportedProtos) == 0 {
+	isOffered := func(protocol string) bool { return slices.Contains(hello.SupportedProtos, protocol) }
+	if len(hello.SupportedProtos) == 0 || slices.ContainsFunc(h.listProtocols(), isOffered) {
 		return nil, nil
 	}
 	versionText, _, _ := strings.Cut(strings.TrimPrefix(hello.SupportedProtos[0], alpnPrefix), "/")
 	version, _ := strconv.Atoi(versionText)
-	if version == genesis.ProtocolVersion || hello.SupportedProtos[0] != formatALPN(version, h.options.Config.NetworkID) {
+	if hello.SupportedProtos[0] != formatALPN(version, h.options.Config.NetworkID) {
 		return nil, nil
 	}
 	h.mutex.Lock()
@@ -70,8 +83,7 @@ func (h *Host) recordOtherVersion(address net.Addr, version int) {
 	}
 }
 
-// ListOtherVersions returns the hosts that have recently dialed this network with another protocol version. Every
-// connected peer runs genesis.ProtocolVersion.
+// ListOtherVersions returns the hosts that have recently dialed this network with only protocol versions that the node refuses.
 func (h *Host) ListOtherVersions() (versions []PeerVersion) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -21,7 +21,7 @@ func TestBothEndsReportAnotherProtocolVersion(t *testing.T) {
 		}
 	}
 	acceptor.Close()
-	if count := strings.Count(log.String(), "peer_version=2 version=3"); count != 1 {
+	if count := strings.Count(log.String(), "peer_version=3 version=4"); count != 1 {
 		t.Errorf("the acceptor logged %d warnings, expected 1:\n%s", count, &log)
 	}
 }

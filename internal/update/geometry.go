@@ -91,7 +91,7 @@ func GetMaxFrameSize(tensors []genesis.Tensor) int {
 	size := 0
 	for stripeCount := 1; stripeCount <= genesis.MaxStripes; stripeCount++ {
 		layout := codec.NewLayout(tensors, stripeCount)
-		layout.HasStepCount = true
+		layout.HasStepCount, layout.HasValueProof = true, true
 		geometry := NewGeometry(layout)
 		size = max(size, geometry.GetFrameHeaderBytes()+geometry.ChunkBytes)
 	}

@@ -3,7 +3,9 @@ package update
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/parallel"
@@ -14,11 +16,12 @@ import (
 type Payload struct {
 	ID
 	// Reveal stays secret until the round is closed.
-	Reveal Reveal
-	Frames []Frame // by chunk index
+	Reveal      Reveal
+	Frames      []Frame // by chunk index
+	ValueDigest certificate.ValueDigest
 }
 
-// Seal encrypts pieces, one per stripe, whose contents it does not validate. Equal arguments give an equal result.
+// Seal encrypts pieces, one per stripe, whose contents it does not validate, with their value proofs. Equal arguments give an equal result.
 func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]byte) (*Payload, error) {
 	if len(pieces) != len(f.pieceSizes) {
 		return nil, fmt.Errorf("payload has %d pieces, expected %d", len(pieces), len(f.pieceSizes))
@@ -30,6 +33,7 @@ func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]by
 	}
 	origin := f.GetOrigin(participant)
 	cipher, commitment := NewCipher(origin, key), origin.CommitToKey(key)
+	values := buildValueTree(f.Layout, pieces)
 	frames := make([]Frame, f.ChunkCount)
 	// Node i has the children 2i and 2i+1. The leaves beyond the last chunk are zero.
 	firstLeaf := 1 << f.getProofLength()
@@ -44,7 +48,13 @@ func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]by
 			copy(frame[termOffset:], term[:])
 		}
 		copy(frame[commitmentOffset:], commitment[:])
-		cipher.XORKeyStream(frame[f.GetFrameHeaderBytes():], pieces[stripe][start:end], stripe, start)
+		plaintext := pieces[stripe][start:end]
+		if offset := len(pieces[stripe]) - f.Layout.GetTrailerBytes(); f.Layout.HasValueProof && offset < end {
+			proof := values.encodeProof(stripe)
+			plaintext = slices.Clone(plaintext)
+			copy(plaintext[max(offset-start, 0):], proof[min(max(start-offset, 0), len(proof)):])
+		}
+		cipher.XORKeyStream(frame[f.GetFrameHeaderBytes():], plaintext, stripe, start)
 		frames[index], nodes[firstLeaf+index] = frame, f.hashChunk(frame)
 	})
 	for node := firstLeaf - 1; node > 0; node-- {
@@ -58,5 +68,5 @@ func (f Format) Seal(participant genesis.Participant, key SealKey, pieces [][]by
 			copy(frame[proofOffset+level*hashBytes:], nodes[(firstLeaf+index)>>level^1][:])
 		}
 	}
-	return &Payload{ID: ID{participant, hash}, Reveal: reveal, Frames: frames}, nil
+	return &Payload{ID: ID{participant, hash}, Reveal: reveal, Frames: frames, ValueDigest: values[1]}, nil
 }

@@ -116,3 +116,15 @@ def test_small_order_and_non_canonical_commitments_are_valid(y: int) -> None:
 def test_merkle_root_matches_certificate_transparency_vector() -> None:
     expected = "aeb6bcfe274b70a14fb067a5e5578264db0fa9b51af5e0ba159158f329e06e77"
     assert compute_root([b"", b"\x00", b"\x10"]).hex() == expected
+
+
+def test_repeat_is_verified_after_a_vote_for_version_4() -> None:
+    directory = Path(__file__).parent / "version4"
+    genesis = parse_genesis((directory / "genesis.toml").read_bytes())
+    round_document, origin = json.loads((directory / "documents.json").read_text())
+    verify_document(genesis, round_document)
+    verify_document(genesis, origin)
+    paid = {key: value for key, value in origin.items() if key != "repeat"}
+    for mutation in (paid, origin | {"repeat": False}, origin | {"repeat": 1}):
+        with pytest.raises(InvalidDocumentError):
+            verify_document(genesis, mutation)

@@ -133,6 +133,9 @@ func describeOutcome(input Input) (outcome, advice string) {
 	}
 	switch input.Value.Kind {
 	case certificate.Accept:
+		if input.Value.IsRepeat {
+			return "accepted, with 0 credit: the lab was paid for the same update of the same base model before", ""
+		}
 		return fmt.Sprintf("accepted, with %d credit", input.Config.Weight(input.Participant)), ""
 	case certificate.Missing:
 		return "excluded as missing: no header reached the full nodes in time", publishEarlier

@@ -109,7 +109,11 @@ func (m *Machine) GetStatus() Status {
 	if m.model.state != stateComputed {
 		status.Rollback = r.rollback
 	}
-	if r.isSkipped && r.maySignAgain {
+	if r.hasSkipAgreement() {
+		if r.isFrozen() && !r.isSkipAgreed {
+			status.MissingSkipCount = r.countMissingRequests()
+		}
+	} else if r.isSkipped && r.maySignAgain {
 		status.MissingSkipCount = r.countMissingSkips()
 	} else if r.skipRequesters.Has(int(r.self)) && len(r.ownStatements) == 0 && !r.maySignAgain {
 		status.MissingSkipCount = r.config.Quorum() - r.skipRequesters.Count()

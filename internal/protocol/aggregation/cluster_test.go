@@ -42,6 +42,8 @@ type cluster struct {
 	certified []certificate.ModelStatement
 	// signers counts the nodes that have signed each statement.
 	signers map[certificate.ModelStatement]int
+	// drawNoteDelay, if set, replaces gossipDelay for notes.
+	drawNoteDelay func() time.Duration
 }
 
 type testNode struct {
@@ -263,7 +265,11 @@ func (n *testNode) publishNote(own Note) {
 		}
 	}
 	for _, receiver := range c.listFullNodes() {
-		receiver.input(gossipDelay, func() { receiver.AddNotes(c.Now(), round, []gossip.Note{note}) })
+		delay := gossipDelay
+		if c.drawNoteDelay != nil {
+			delay = c.drawNoteDelay()
+		}
+		receiver.input(delay, func() { receiver.AddNotes(c.Now(), round, []gossip.Note{note}) })
 	}
 }
 

@@ -531,10 +531,10 @@ func TestRepeatedSkipAfterARestartSignsNoAggregate(t *testing.T) {
 	n := c.nodes[0]
 	n.input(time.Second, func() {
 		requireError(t, n.Skip(c.Now(), 1), "")
-		n.AddNotes(c.Now(), 1, []gossip.Note{newSkipRequest(1), newSkipRequest(2)})
+		n.addSkipMessage(0, skipMessage{kind: kindOutcome, value: valueSkip}, 1, 2)
 	})
 	c.RunFor(time.Minute)
-	signed := gossip.Note{Kind: gossip.NoteModel, Creator: n.id, Body: n.notes[1].Body}
+	signed := gossip.Note{Kind: gossip.NoteModel, Creator: n.id, Body: n.notes[2].Body}
 	n.start(&Model{Hash: c.config.Model.InitialHash})
 	n.OpenRound(c.Now(), c.config, 1, c.layout)
 	n.AddNotes(c.Now(), 1, []gossip.Note{signed})

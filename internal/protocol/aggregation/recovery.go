@@ -10,8 +10,8 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 )
 
-// A skip notice requests the skip, and says how many model statements its creator has signed. With a count above 0, the
-// creator will sign no other statement but the skip. It is the body of a gossip.NoteAttestation, and therefore durable:
+// Before genesis.RuleSkipAgreement, a skip notice requests the skip, and says how many model statements its creator has signed.
+// With a count above 0, the creator will sign no other statement but the skip. It is the body of a gossip.NoteAttestation, and therefore durable:
 //
 //	skipNoticeTag (1) | statement count (1)
 const skipNoticeTag = 0x80
@@ -20,11 +20,14 @@ const skipNoticeTag = 0x80
 // and its model of the round, computes them again from verified data, and signs the outcome. It no longer waits for
 // the outcome of its own request to skip.
 func (m *Machine) Recompute(now time.Duration, number uint64) error {
+	isResumeProposed := m.proposeResume(now, number)
 	r, err := m.prepareRecovery(now, number, (*round).checkMayRecompute)
-	if err != nil {
+	if err != nil && isResumeProposed {
+		return fmt.Errorf("the node has proposed to release the requests to skip, but does not recompute: %w", err)
+	} else if err != nil {
 		return err
 	}
-	if r.isSkipped || r.skipNotices[r.self] > 0 || slices.ContainsFunc(r.ownStatements, hasNoAggregate) {
+	if r.isSkipAgreed || r.isSkipped || r.skipNotices[r.self] > 0 || slices.ContainsFunc(r.ownStatements, hasNoAggregate) {
 		return fmt.Errorf("this node has skipped round %d or signed its rollback, which is final", number)
 	}
 	if len(r.ownStatements) >= gossip.MaxModelNoteCount-1 {
@@ -51,17 +54,21 @@ func (m *Machine) Skip(now time.Duration, number uint64) error {
 func (m *Machine) requestSkip() {
 	r := m.round
 	notice := gossip.Note{Creator: r.self, Body: []byte{skipNoticeTag, byte(len(r.ownStatements))}}
-	if !r.skipRequesters.Has(int(r.self)) || r.skipNotices[r.self] < len(r.ownStatements) {
+	if r.hasSkipAgreement() {
+		m.sendSkipMessage(kindRequest, 0, byte(len(r.ownStatements)))
+	} else if !r.skipRequesters.Has(int(r.self)) || r.skipNotices[r.self] < len(r.ownStatements) {
 		r.addSkipNotice(notice)
 		m.ready.Notes = append(m.ready.Notes, Note{Kind: gossip.NoteAttestation, Body: notice.Body})
 	}
 	r.maySignAgain = false
 }
 
-// advanceSkip makes the base model the node's model of the round, after its own final notice or a quorum's requests.
+// advanceSkip makes the base model the node's model of the round, after the agreement on the skip. Without
+// genesis.RuleSkipAgreement it does so after its own final notice or a quorum's requests.
 func (m *Machine) advanceSkip() {
 	r := m.round
-	isDue := r.skipNotices[r.self] > 0 || (len(r.ownStatements) == 0 && r.skipRequesters.Count() >= r.config.Quorum())
+	m.advanceAgreement()
+	isDue := r.skipNotices[r.self] > 0 || r.isSkipAgreed || (len(r.ownStatements) == 0 && r.skipRequesters.Count() >= r.config.Quorum())
 	if !isDue || r.isSkipped || !r.isSigning || r.decision == nil || m.model.state == stateWorking {
 		return
 	}
@@ -73,12 +80,14 @@ func (m *Machine) advanceSkip() {
 
 // maySign reports whether the node may sign statement, which is that of its computed model.
 //
-// A node that has requested the skip waits until so many others have signed statement that the requests cannot reach a
+// A node with a skip notice waits until so many others have signed statement that the requests cannot reach a
 // quorum. Among correct nodes, exactly one of the two counts is reached, whenever the lost data returns.
 func (r *round) maySign(statement certificate.ModelStatement) bool {
 	switch {
 	case r.isSkipped:
-		return r.maySignAgain && r.countMissingSkips() == 0
+		return r.maySignAgain && (r.isSkipAgreed || r.countMissingSkips() == 0)
+	case r.isFrozen():
+		return false
 	case r.maySignAgain || len(r.ownStatements) > 0:
 		return r.maySignAgain
 	}
@@ -114,6 +123,7 @@ func (r *round) checkMayRecompute(own certificate.ModelStatement) error {
 func (r *round) checkMaySkip(own certificate.ModelStatement) error {
 	otherVoters := r.skipRequesters.Without(r.listSignersOf(own))
 	otherVoters.AddAll(r.listOtherSigners(own))
+	otherVoters.AddAll(r.listRequesters().Without(r.listSignersOf(own)))
 	if otherVoters.Count() >= r.config.Quorum() {
 		return nil
 	}
@@ -139,7 +149,7 @@ func hasNoAggregate(statement certificate.ModelStatement) bool {
 
 // addSkipNotice reports whether note is a skip notice.
 func (r *round) addSkipNotice(note gossip.Note) bool {
-	isNotice := len(note.Body) == 2 && note.Body[0] == skipNoticeTag
+	isNotice := !r.hasSkipAgreement() && len(note.Body) == 2 && note.Body[0] == skipNoticeTag
 	if isNotice {
 		r.skipRequesters.Add(int(note.Creator))
 		r.skipNotices[note.Creator] = max(r.skipNotices[note.Creator], int(note.Body[1]))
@@ -150,12 +160,7 @@ func (r *round) addSkipNotice(note gossip.Note) bool {
 // countMissingSkips returns how many more full nodes must skip before this node may sign the skip. At 0, none of its
 // statements can get a quorum, even if all other nodes recompute and f nodes sign everything.
 func (r *round) countMissingSkips() (missingCount int) {
-	statementCounts := make([]int, len(r.config.Members))
-	for _, model := range r.models {
-		for _, signature := range model.Certificate.Signatures {
-			statementCounts[signature.Signer]++
-		}
-	}
+	statementCounts := r.countStatements()
 	final := r.listSigners(hasNoAggregate)
 	for signer, count := range r.skipNotices {
 		// A notice can overtake the statements that it counts.
@@ -167,6 +172,17 @@ func (r *round) countMissingSkips() (missingCount int) {
 		missingCount = max(missingCount, r.getBlockingCount()+r.config.FaultBound()-r.listOtherSigners(own).Intersect(final).Count())
 	}
 	return missingCount
+}
+
+// countStatements returns, by participant, the number of model statements that it is known to have signed.
+func (r *round) countStatements() []int {
+	statementCounts := make([]int, len(r.config.Members))
+	for _, model := range r.models {
+		for _, signature := range model.Certificate.Signatures {
+			statementCounts[signature.Signer]++
+		}
+	}
+	return statementCounts
 }
 
 // getBlockingCount returns the least number of full nodes without which there is no quorum.

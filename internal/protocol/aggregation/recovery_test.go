@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -23,6 +24,13 @@ func newStalledCluster(t *testing.T, salts ...byte) *cluster {
 	return c
 }
 
+// runUnderEachVersion calls test with each protocol version under which a node trains.
+func runUnderEachVersion(t *testing.T, test func(t *testing.T, version int)) {
+	for version := genesis.MinTrainingVersion; version <= genesis.ProtocolVersion; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { test(t, version) })
+	}
+}
+
 // runCommand calls Skip or Recompute for round 1, and lets the cluster settle.
 func (n *testNode) runCommand(command func(*Machine, time.Duration, uint64) error) (err error) {
 	n.input(0, func() { err = command(n.Machine, n.cluster.Now(), 1) })
@@ -32,49 +40,56 @@ func (n *testNode) runCommand(command func(*Machine, time.Duration, uint64) erro
 
 // Node 3 is Byzantine: it takes part as a correct node does, and secretly signs every statement.
 func TestNoSequenceOfCommandsCertifiesTwoModels(t *testing.T) {
-	for seed := range uint64(500) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		var salts []byte
-		for id := range 4 {
-			salts = append(salts, byte(min(random.IntN(4), 1)*(id+1)))
-		}
-		c := newStalledCluster(t, salts...)
-		for range 6 {
-			n := c.nodes[random.IntN(4)]
-			command := []func(time.Duration, uint64) error{n.Skip, n.Recompute}[random.IntN(2)]
-			n.input(time.Duration(random.IntN(8))*gossipDelay/2, func() { _ = command(c.Now(), 1) }) // A refusal is safe.
-		}
-		c.RunFor(time.Minute)
-		certifiableCount := 0
-		for statement, count := range c.signers {
-			isPublic := slices.ContainsFunc(c.nodes[3].notes, func(note Note) bool {
-				return slices.Equal(note.Body, gossip.EncodeModelNote(statement))
-			})
-			if count >= c.config.Quorum() || (!isPublic && count+1 >= c.config.Quorum()) {
-				certifiableCount++
+	runUnderEachVersion(t, func(t *testing.T, version int) {
+		for seed := range uint64(500) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			var salts []byte
+			for id := range 4 {
+				salts = append(salts, byte(min(random.IntN(4), 1)*(id+1)))
+			}
+			c := newStalledCluster(t, salts...)
+			c.config.Settings.ProtocolVersion = version
+			for range 6 {
+				n := c.nodes[random.IntN(4)]
+				command := []func(time.Duration, uint64) error{n.Skip, n.Recompute}[random.IntN(2)]
+				n.input(time.Duration(random.IntN(8))*gossipDelay/2, func() { _ = command(c.Now(), 1) }) // A refusal is safe.
+			}
+			c.RunFor(time.Minute)
+			certifiableCount := 0
+			for statement, count := range c.signers {
+				isPublic := slices.ContainsFunc(c.nodes[3].notes, func(note Note) bool {
+					return slices.Equal(note.Body, gossip.EncodeModelNote(statement))
+				})
+				if count >= c.config.Quorum() || (!isPublic && count+1 >= c.config.Quorum()) {
+					certifiableCount++
+				}
+			}
+			if certifiableCount > 1 {
+				t.Fatalf("seed %d: %d statements have a quorum", seed, certifiableCount)
 			}
 		}
-		if certifiableCount > 1 {
-			t.Fatalf("seed %d: %d statements have a quorum", seed, certifiableCount)
-		}
-	}
+	})
 }
 
 func TestSkipAfterWrongSignaturesWaitsForTheOtherSkips(t *testing.T) {
-	c := newStalledCluster(t, 1, 2, 3, 4)
-	for index, n := range c.nodes {
-		if count := c.nodes[0].GetStatus().MissingSkipCount; index > 0 && (count != 4-index || c.nodes[0].countNotes(gossip.NoteModel) != 1) {
-			t.Fatalf("after %d skips, node 0 waits for %d and has published %v", index, count, c.nodes[0].notes)
+	runUnderEachVersion(t, func(t *testing.T, version int) {
+		c := newStalledCluster(t, 1, 2, 3, 4)
+		c.config.Settings.ProtocolVersion = version
+		for index, n := range c.nodes {
+			if count := c.nodes[0].GetStatus().MissingSkipCount; index > 0 && (count != 4-index || c.nodes[0].countNotes(gossip.NoteModel) != 1) {
+				t.Fatalf("after %d skips, node 0 waits for %d and has published %v", index, count, c.nodes[0].notes)
+			}
+			requireError(t, n.runCommand((*Machine).Skip), "")
 		}
-		requireError(t, n.runCommand((*Machine).Skip), "")
-	}
-	if c.requireFinalized(1); !hasNoAggregate(c.certified[1]) {
-		t.Errorf("%+v is certified, expected the skip", c.certified[1])
-	}
+		if c.requireFinalized(1); !hasNoAggregate(c.certified[1]) {
+			t.Errorf("%+v is certified, expected the skip", c.certified[1])
+		}
+	})
 }
 
 func TestSkipNoticeCountsOnlyWithAllStatementsOfItsCreator(t *testing.T) {
 	c := newStalledCluster(t, 1, 2, 3, 4)
+	c.config.Settings.ProtocolVersion = 3
 	n := c.nodes[0]
 	requireError(t, n.runCommand((*Machine).Skip), "")
 	n.AddNotes(c.Now(), 1, []gossip.Note{
@@ -88,6 +103,7 @@ func TestSkipNoticeCountsOnlyWithAllStatementsOfItsCreator(t *testing.T) {
 
 func TestSkipNoticeIsFinalAfterARestart(t *testing.T) {
 	c := newStalledCluster(t, 1, 2, 3, 4)
+	c.config.Settings.ProtocolVersion = 3
 	n := c.nodes[0]
 	requireError(t, n.runCommand((*Machine).Skip), "")
 	var notes []gossip.Note
@@ -120,34 +136,38 @@ func newClusterWithoutPiece(t *testing.T, nodeCount int) *cluster {
 
 // The commands and the piece reach each node at random times, which are closer than the delay of gossip.
 func TestRoundFinishesWheneverTheLostPieceReturnsAmongSkips(t *testing.T) {
-	skippedCount := 0
-	const seedCount = 300
-	for seed := range uint64(seedCount) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		c := newClusterWithoutPiece(t, 4+random.IntN(6))
-		for _, n := range c.nodes[:random.IntN(len(c.nodes)+1)] {
-			n.input(time.Duration(random.IntN(12))*gossipDelay/2, func() { _ = n.Skip(c.Now(), 1) }) // A node that has signed refuses.
-		}
-		for _, n := range c.nodes {
-			n.input(time.Duration(random.IntN(24))*gossipDelay/2, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
-		}
-		c.RunFor(time.Minute)
-		if c.requireFinalized(1); hasNoAggregate(c.certified[1]) {
-			skippedCount++
-		}
-		for statement, count := range c.signers {
-			if statement != c.certified[1] && count+c.config.FaultBound() >= c.config.Quorum() {
-				t.Fatalf("seed %d: f more signatures would certify a second statement, which has %d", seed, count)
+	runUnderEachVersion(t, func(t *testing.T, version int) {
+		skippedCount := 0
+		const seedCount = 300
+		for seed := range uint64(seedCount) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			c := newClusterWithoutPiece(t, 4+random.IntN(6))
+			c.config.Settings.ProtocolVersion = version
+			for _, n := range c.nodes[:random.IntN(len(c.nodes)+1)] {
+				n.input(time.Duration(random.IntN(12))*gossipDelay/2, func() { _ = n.Skip(c.Now(), 1) }) // A node that has signed refuses.
+			}
+			for _, n := range c.nodes {
+				n.input(time.Duration(random.IntN(24))*gossipDelay/2, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
+			}
+			c.RunFor(time.Minute)
+			if c.requireFinalized(1); hasNoAggregate(c.certified[1]) {
+				skippedCount++
+			}
+			for statement, count := range c.signers {
+				if statement != c.certified[1] && count+c.config.FaultBound() >= c.config.Quorum() {
+					t.Fatalf("seed %d: f more signatures would certify a second statement, which has %d", seed, count)
+				}
 			}
 		}
-	}
-	if skippedCount == 0 || skippedCount == seedCount {
-		t.Errorf("%d of %d rounds were skipped, expected both outcomes", skippedCount, seedCount)
-	}
+		if skippedCount == 0 || skippedCount == seedCount {
+			t.Errorf("%d of %d rounds were skipped, expected both outcomes", skippedCount, seedCount)
+		}
+	})
 }
 
 func TestSkipIsFinalAfterAQuorumOfRequestsAlthoughThePieceReturns(t *testing.T) {
 	c := newClusterWithoutPiece(t, 4)
+	c.config.Settings.ProtocolVersion = 3
 	skipper := c.nodes[0]
 	skipper.input(0, func() {
 		requireError(t, skipper.Skip(c.Now(), 1), "")
@@ -166,6 +186,7 @@ func TestSkipIsFinalAfterAQuorumOfRequestsAlthoughThePieceReturns(t *testing.T) 
 
 func TestRecomputeWithdrawsARequestThatAnAbsentNodeLeavesUndecided(t *testing.T) {
 	c := newClusterWithoutPiece(t, 4)
+	c.config.Settings.ProtocolVersion = 3
 	c.nodes[3].isDown = true
 	for _, n := range c.nodes[:2] {
 		requireError(t, n.runCommand((*Machine).Skip), "")
@@ -186,22 +207,26 @@ func TestRecomputeWithdrawsARequestThatAnAbsentNodeLeavesUndecided(t *testing.T)
 }
 
 func TestSkipResumesAfterWrongSignaturesAndALostPiece(t *testing.T) {
-	c := newClusterWithoutPiece(t, 4)
-	for index, n := range c.nodes[2:] {
-		n.resultSalt = byte(index + 1)
-		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
-	}
-	c.RunFor(time.Minute)
-	for _, n := range c.nodes {
-		requireError(t, n.runCommand((*Machine).Skip), "")
-	}
-	if c.requireFinalized(1); !hasNoAggregate(c.certified[1]) {
-		t.Errorf("%+v is certified, expected the skip", c.certified[1])
-	}
+	runUnderEachVersion(t, func(t *testing.T, version int) {
+		c := newClusterWithoutPiece(t, 4)
+		c.config.Settings.ProtocolVersion = version
+		for index, n := range c.nodes[2:] {
+			n.resultSalt = byte(index + 1)
+			n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
+		}
+		c.RunFor(time.Minute)
+		for _, n := range c.nodes {
+			requireError(t, n.runCommand((*Machine).Skip), "")
+		}
+		if c.requireFinalized(1); !hasNoAggregate(c.certified[1]) {
+			t.Errorf("%+v is certified, expected the skip", c.certified[1])
+		}
+	})
 }
 
 func TestSkipNoticeIsFinalBeforeItIsPublished(t *testing.T) {
 	c := newStalledCluster(t, 1, 2, 3, 4)
+	c.config.Settings.ProtocolVersion = 3
 	requireError(t, c.nodes[0].Skip(c.Now(), 1), "")
 	requireError(t, c.nodes[0].Recompute(c.Now(), 1), "final")
 }

@@ -38,6 +38,7 @@ type round struct {
 	tally     tally
 	noteCount int
 	signatures
+	skipAgreement
 }
 
 // results is the progress of the aggregate of one set of accepted updates.
@@ -138,14 +139,14 @@ func (m *Machine) AddNotes(now time.Duration, number uint64, notes []gossip.Note
 		hasProgress := false
 		switch note.Kind {
 		case gossip.NoteAttestation:
-			hasProgress = r.addSkipNotice(note) || r.addAttestation(note)
+			hasProgress = r.addSkipMessage(note) || r.addSkipNotice(note) || r.addAttestation(note)
 			if note.Creator == r.self {
 				r.noteCount++
 			}
 		case gossip.NoteModel:
 			hasProgress = r.addSignature(note)
 		}
-		if hasProgress || r.skipRequesters.Has(int(r.self)) {
+		if hasProgress || r.senders != nil || r.skipRequesters.Has(int(r.self)) {
 			m.markDirty(now)
 		}
 	}

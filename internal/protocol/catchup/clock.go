@@ -25,8 +25,10 @@ type roundClock struct {
 	earliestBound machine.Deadline
 	// recentSamples holds those of the last MaxSampleAge, and possibly older ones.
 	recentSamples []sample
-	// promptPeers have given a sample within SlowCallAge.
-	promptPeers map[genesis.Participant]bool
+	// promptPeers have given a sample within SlowCallAge, or while the CPU was saturated. excessLatency is the most by which one of
+	// those took longer, and so by which deadline may be too late.
+	promptPeers   map[genesis.Participant]bool
+	excessLatency time.Duration
 	// hasPassed says that the node reports no time left, although deadline may be ahead.
 	hasPassed bool
 	// hasPrecededClosing says that the node has been current since a time at which it and all its samples had time left.
@@ -71,8 +73,9 @@ func (m *Machine) SetDeadline(now, at time.Duration, needsSamples bool) {
 	}
 }
 
-// ResumeDeadline lowers the deadline to at, which an earlier process has stored, unless f+1 full nodes report later ones,
-// on which labs may already rely. It waits for those until IdleTimeout after it has reached a quorum, and reports none meanwhile.
+// ResumeDeadline lowers the deadline to at, which an earlier process has stored, unless a quorum of other full nodes
+// reports deadlines, on which labs may already rely. Beside f+1 or more reports, at counts as one more sample. The node waits for reports
+// until IdleTimeout after it has reached a quorum, and reports none meanwhile.
 func (m *Machine) ResumeDeadline(now, at time.Duration) {
 	if m.advance(now); m.round.number > m.head.CertifiedRound && !m.clock.deadline.IsDue(at) {
 		m.clock.storedDeadline, m.clock.resumeAt = machine.At(at), m.now+m.timing.IdleTimeout
@@ -83,7 +86,7 @@ func (m *Machine) ResumeDeadline(now, at time.Duration) {
 func (m *Machine) IsResumingDeadline() bool { return m.clock.storedDeadline.IsSet() }
 
 func (m *Machine) resolveStoredDeadline() {
-	c, laterCount, earlierCount := &m.clock, 0, 0
+	c := &m.clock
 	at, isSet := c.storedDeadline.Get()
 	if !isSet {
 		return
@@ -91,17 +94,19 @@ func (m *Machine) resolveStoredDeadline() {
 	if m.freshness.state == StateConfirming {
 		c.resumeAt = m.now + m.timing.IdleTimeout
 	}
+	deadlines := []time.Duration{at}
 	for _, bound := range c.upperBounds {
-		if bound.IsDue(at) {
-			earlierCount++
-		} else if bound.IsSet() {
-			laterCount++
+		if reported, isReported := bound.Get(); isReported {
+			deadlines = append(deadlines, reported)
 		}
 	}
-	// lowerDeadline has applied f+1 earlier reports.
-	if max(laterCount, earlierCount) > c.role.Config.FaultBound() {
+	// lowerDeadline has applied the reports.
+	if len(deadlines) > c.role.Config.Quorum() || c.deadline.IsDue(at) {
 		c.storedDeadline.Clear()
 	} else if m.now >= c.resumeAt || c.hasPassed || len(c.upperBounds) == 1 {
+		if slices.Sort(deadlines); len(deadlines) > c.role.Config.FaultBound()+1 {
+			at = deadlines[c.role.Config.FaultBound()]
+		}
 		c.storedDeadline.Clear()
 		m.SetDeadline(m.now, at, c.role.Config.AcceptsUpdates())
 	}
@@ -128,6 +133,10 @@ func (m *Machine) IsBeforeDeadline(now, margin time.Duration) bool {
 		return s.isRecent(now, m.timing.MaxSampleAge) && now+margin < s.sentAt+s.remaining
 	})
 	isQueryDue := c.query == nil && m.needsClockQuery()
+	// The earliest sample replaces a query that a saturated CPU defers.
+	if margin += c.excessLatency; c.query == nil && m.queries.IsCPUSaturated && c.earliestBound.IsDue(now+margin) {
+		return false
+	}
 	return isConfirmed && c.deadline.IsSet() && !c.deadline.IsDue(now+margin) && !c.hasPassed && !c.query.IsActive() && !isQueryDue && !m.IsResumingDeadline()
 }
 
@@ -154,7 +163,8 @@ func (m *Machine) recordSample(reply *Input, sentAt time.Duration) {
 	c.hasNewSample = c.hasNewSample || !c.upperBounds[creator].IsDue(m.now+remaining)
 	c.upperBounds[creator].Arm(m.now + remaining)
 	c.earliestBound.Arm(m.now + remaining)
-	if reply.isPromptSample = m.now-sentAt < m.timing.SlowCallAge; reply.isPromptSample {
+	if reply.isPromptSample = m.now-sentAt < m.timing.SlowCallAge || m.queries.IsCPUSaturated && m.now-sentAt < m.timing.CallTimeout; reply.isPromptSample {
+		c.excessLatency = max(c.excessLatency, m.now-sentAt-m.timing.SlowCallAge)
 		c.promptPeers[reply.Peer] = true
 	}
 }
@@ -210,7 +220,8 @@ func (m *Machine) needsClockQuery() bool {
 	if !c.deadline.IsSet() {
 		return hasSample && !c.role.IsFull
 	}
-	isContradicted := hasSample && !c.deadline.IsDue(earliest+m.getSchedule().ClockTolerance())
+	// On saturated CPUs the deadlines of all nodes differ, and their queries would take a TLS handshake for each pair of nodes.
+	isContradicted := !m.queries.IsCPUSaturated && hasSample && !c.deadline.IsDue(earliest+m.getSchedule().ClockTolerance())
 	return isContradicted || c.needsSamples && len(c.promptPeers) < c.role.GetQuorumSize()
 }
 

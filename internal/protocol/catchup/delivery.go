@@ -9,14 +9,16 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 )
 
-// maxReadBackPeers bounds the full nodes from which a node reads its header back.
-const maxReadBackPeers = 3
+// maxReadBackPeers bounds the full nodes from which a node reads its header back. Faulty ones can answer falsely, but
+// all 12 that the query calls are faulty with a probability below 3^-12.
+const maxReadBackPeers = 8
 
 // delivery takes the header of a node that signs no events to the DAG.
 type delivery struct {
 	header       *certificate.Header
 	readBackTime machine.Deadline
 	readBack     *query
+	spreadCheck  spreadCheck
 }
 
 // DeliverHeader sends the durable own header of the open round to the neighbours. In case all of them are faulty, it
@@ -39,7 +41,7 @@ func (m *Machine) sendOwnHeader(peer genesis.Participant) {
 }
 
 func (m *Machine) readBackHeader() {
-	if !m.round.readBackTime.Expire(m.now) || m.isRoundDecided() {
+	if m.collectReceipts(); !m.round.readBackTime.Expire(m.now) || m.isRoundDecided() {
 		return
 	}
 	request := encodeHeaderSubmission(*m.round.header)

@@ -32,7 +32,8 @@ type roundHeaders struct {
 	first map[genesis.Participant]certificate.Header
 	// submitted holds the headers that were given to the DAG.
 	submitted map[genesis.Participant][]certificate.Header
-	// baseModelHash is zero unless the node has opened the round. table is nil until the round is decided.
+	// config and baseModelHash are zero unless the node has opened the round. table is nil until the round is decided.
+	config        *genesis.Config
 	baseModelHash signing.Hash
 	table         certificate.Table
 	// isDecidedLocally says that the node's DAG has decided the round, and so has met the headers of a quorum's cuts.
@@ -60,7 +61,7 @@ func (r *roundHeaders) isSuspect(header certificate.Header) bool {
 	}
 	value := r.table[header.Participant]
 	if value.Kind == certificate.Accept {
-		hasOtherBase := r.baseModelHash != (signing.Hash{}) && header.BaseModelHash != r.baseModelHash
+		hasOtherBase := r.baseModelHash != (signing.Hash{}) && !header.HasBaseModel(r.config, r.baseModelHash)
 		return hasOtherBase || header.PayloadHash != value.PayloadHash
 	}
 	return value.Kind == certificate.Missing || value.Kind == certificate.Rejected
@@ -72,7 +73,7 @@ func (m *Machine) openHeaders() {
 	}
 	b := &m.headers
 	open := b.getOrAddRound(m.round.number)
-	open.baseModelHash, open.submitted = m.head.ModelHash, map[genesis.Participant][]certificate.Header{}
+	open.config, open.baseModelHash, open.submitted = m.head.Config, m.head.ModelHash, map[genesis.Participant][]certificate.Header{}
 	if m.head.Decision != nil {
 		open.table = m.head.Decision.Table
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -62,7 +63,9 @@ type Machine struct {
 	wakeup    machine.Deadline
 	// nextMaintenance is when the timers that need no precision are checked.
 	nextMaintenance time.Duration
-	queries         fetch.Queries[Input]
+	// load observes the lateness of nextMaintenance.
+	load    resource.Load
+	queries fetch.Queries[Input]
 
 	round        openRound
 	clock        roundClock
@@ -131,6 +134,9 @@ func (m *Machine) Ready() Ready {
 		return Ready{}
 	}
 	if m.now >= m.nextMaintenance {
+		// With this bound, a single pause of the process is no saturation.
+		m.load.Observe(m.now, min(m.now-m.nextMaintenance, 4*m.timing.StallLag))
+		m.queries.IsCPUSaturated = m.load.GetLag(m.now) > m.timing.StallLag
 		m.nextMaintenance = m.now + m.timing.MaintenanceInterval
 		m.maintainUplinks()
 		m.scanPunishments()

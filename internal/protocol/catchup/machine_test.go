@@ -203,7 +203,7 @@ func TestHeaderPassesSilentUplinksAndWaitsForItsRound(t *testing.T) {
 	light.side = 2
 	c.certifyRound(c.nodes[:10], missing)
 	c.runFor(time.Second)
-	if count := c.countNodes(func(n *testNode) bool { return len(n.dagHeaders) == 1 }); count < maxReadBackPeers {
+	if count := c.countNodes(func(n *testNode) bool { return len(n.dagHeaders) == 1 }); count <= c.Config.FaultBound() {
 		t.Errorf("%d DAGs have the header", count)
 	}
 }

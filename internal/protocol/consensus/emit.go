@@ -24,6 +24,8 @@ type outbox struct {
 
 	// submitted holds the headers that came through AddHeader.
 	submitted lattice.Bits
+	// uncarried holds those that neither a followed event nor Ready.DelayedHeaders has had.
+	uncarried []submission
 	// copyAt is, per slot, when to carry a known header, evidence or change that no followed event sees.
 	copyAt []time.Duration
 

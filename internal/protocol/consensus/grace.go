@@ -24,6 +24,8 @@ type gracePeriod struct {
 	// endedSteps holds the last step that each creator has ended, and endedCounts[j] the number of creators at or beyond step j.
 	endedSteps  []int
 	endedCounts [markerCount + 1]int
+	// minEnd is the result of extendGraceOnOverload, which last raised it at extendedAt.
+	minEnd, extendedAt time.Duration
 }
 
 func newGracePeriod(state *roundState, schedule *schedule) *gracePeriod {
@@ -39,7 +41,7 @@ func (r *Round) GetGraceEnd() (at time.Duration, isClosed bool) {
 	if laterCount := timing.GraceStepCount - r.grace.graceStep; laterCount > 0 {
 		at = max(r.schedule.graceStart+r.timing.Grace(), max(at, r.now)+time.Duration(laterCount)*r.timing.MinGraceStep())
 	}
-	return at, true
+	return max(at, r.grace.minEnd), true
 }
 
 func (g *gracePeriod) getStepEnd(step int) time.Duration {
@@ -88,5 +90,26 @@ func (g *gracePeriod) isAwaitingMarkers() bool {
 }
 
 func (g *gracePeriod) isGraceOver() bool {
-	return g.graceStep == timing.GraceStepCount && g.checkOrArmTimer(g.getStepEnd(g.graceStep))
+	return g.graceStep == timing.GraceStepCount && g.checkOrArmTimer(g.getStepEnd(g.graceStep)) && g.checkOrArmTimer(g.minEnd)
+}
+
+// maxOverloadGraceFactor times Grace bounds the grace period of an overloaded node.
+const maxOverloadGraceFactor = 4
+
+// extendGraceOnOverload leaves an overloaded node two more steps whenever most creators have given new verdicts while most
+// updates are unresolved. A cut would then empty the round. Faulty nodes and labs are too few to meet either condition.
+func (r *Round) extendGraceOnOverload() {
+	g := r.grace
+	if r.schedule.hasCut || !timing.IsOverloaded(r.GetLag()) {
+		return
+	}
+	activeCount := 0
+	for _, at := range r.schedule.verdictsAt {
+		if at > g.extendedAt {
+			activeCount++
+		}
+	}
+	if 2*activeCount > len(r.followed) && r.unapprovable.isMajority(r.schedule.timely.Without(r.tally.refreshResolved())) {
+		g.minEnd, g.extendedAt = min(r.now+2*r.timing.MinGraceStep(), r.schedule.graceStart+maxOverloadGraceFactor*r.timing.Grace()), r.now
+	}
 }

@@ -61,6 +61,8 @@ type Ready struct {
 	FetchableHeaders []certificate.Header
 	// TimelyHeaders holds those of this and earlier FetchableHeaders that the deadline events of f+1 creators see.
 	TimelyHeaders []certificate.Header
+	// DelayedHeaders holds submitted headers that no own event can carry soon. The neighbours must get them to carry.
+	DelayedHeaders []certificate.Header
 	// Progressed holds the participants with a new endorsement, approval or refusal, or is nil. A fork sets all.
 	Progressed lattice.Bits
 	// Evidence holds the first evidence that counts against each participant.
@@ -209,6 +211,7 @@ func (r *Round) Ready() Ready {
 		for r.updateState(); r.mayEmit() && r.certification.decision == nil && r.emitDueEvent(); {
 			r.updateState()
 		}
+		r.outbox.reportDelayedHeaders()
 		if at, isSet := r.buffer.GetNextTick(); isSet {
 			r.wakeup.Arm(max(at, r.now+1))
 		}
@@ -237,6 +240,7 @@ func (r *Round) AddHeader(now time.Duration, header certificate.Header) error {
 	}
 	if slot := lattice.Slot(header.Participant); !r.outbox.submitted.Has(slot) {
 		r.outbox.submitted.Add(slot)
+		r.outbox.uncarried = append(r.outbox.uncarried, submission{header, r.now})
 		r.appendRecord(header.Append([]byte{recordHeader}))
 	}
 	return nil

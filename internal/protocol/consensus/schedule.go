@@ -61,6 +61,8 @@ type schedule struct {
 	// activeAt holds the time at which each creator's newest verdicts, or its end of a grace step, were admitted.
 	// Other events do not count: a faulty creator can emit them throughout the grace period.
 	activeAt []time.Duration
+	// verdictsAt is activeAt for verdicts alone.
+	verdictsAt []time.Duration
 }
 
 func newSchedule(state *roundState) *schedule {
@@ -74,6 +76,7 @@ func newSchedule(state *roundState) *schedule {
 		roundState: state,
 		trainers:   trainers, timely: space.NewBits(), fetchable: space.NewBits(),
 		activeAt:     make([]time.Duration, len(state.config.FullNodes)),
+		verdictsAt:   make([]time.Duration, len(state.config.FullNodes)),
 		seenByCounts: make([]int, len(state.config.Members)),
 	}
 }
@@ -160,6 +163,9 @@ func (s *schedule) recordProgress(event *dag.Event) {
 	isDeadline := event.GetDeadlineEvent() == event
 	// Faulty nodes can emit verdicts throughout the grace period, so they count only in its first half.
 	hasVerdicts := event.GetVerdictEventCount() > event.SelfParent.GetVerdictEventCount()
+	if hasVerdicts {
+		s.verdictsAt[event.Creator] = s.now
+	}
 	if isDeadline || hasVerdicts {
 		s.activeAt[event.Creator] = s.now
 	}
@@ -206,6 +212,7 @@ func (r *Round) updateSchedule() {
 	}
 	if r.schedule.closedAt.IsSet() {
 		r.grace.advanceGraceStep()
+		r.extendGraceOnOverload()
 	}
 	r.checkTimers()
 	if r.unapprovable.updateUnapprovable() {

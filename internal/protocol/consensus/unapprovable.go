@@ -66,8 +66,10 @@ func (u *unapprovableUpdates) updateUnapprovable() (hasRun bool) {
 	u.nextCheckAt = u.now + u.timing.Dissemination()
 	u.wakeup.Arm(u.nextCheckAt)
 	threshold := voting.GetApprovalThreshold(len(u.followed))
+	// On saturated CPUs a creator collects its verdicts for longer, and they spread more slowly.
+	saturationDelay := 2 * u.timing.SaturationDelay(u.Load.GetLag(u.now))
 	isSilent := func(creator genesis.Creator) bool {
-		return u.now >= max(u.schedule.activeAt[creator], closedAt)+u.timing.SilenceTimeout
+		return u.now >= max(u.schedule.activeAt[creator], closedAt)+u.timing.SilenceTimeout+saturationDelay
 	}
 	// A quorum has judged each of these updates, and some correct node has not approved it.
 	partlyApproved := make(lattice.Bits, len(u.unapprovableSet))
@@ -105,7 +107,7 @@ func (u *unapprovableUpdates) updateUnapprovable() (hasRun bool) {
 			continue
 		}
 		// A substitute is silent until the substitution reaches its rank.
-		isSubstituting := u.now < u.endorsedAt[slot]+u.timing.SilenceTimeout || u.arriving.Has(slot)
+		isSubstituting := u.now-saturationDelay < u.endorsedAt[slot]+u.timing.SilenceTimeout || u.arriving.Has(slot)
 		isFinished := func(creator genesis.Creator) bool {
 			event := u.follower.released[creator]
 			return event.GetLayerCount() > 0 || partlyApproved.Has(slot) && (event.GetRefused().Has(slot) || isSilent(creator) && !isSubstituting)

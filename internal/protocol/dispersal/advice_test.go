@@ -164,7 +164,7 @@ func TestRefusedUpdatesDoNotCountAsASlowTransfer(t *testing.T) {
 	}
 	f.closeRound(labs...)
 	f.storeChunks(allChunks, labs...)
-	if f.advance(f.timing.Grace()); f.GetPublishLead() != f.timing.PublishMargin() {
+	if f.advanceWithEndorsements(f.timing.Grace()); f.GetPublishLead() != f.timing.PublishMargin() {
 		t.Errorf("the lead is %v, expected %v", f.GetPublishLead(), f.timing.PublishMargin())
 	}
 }
@@ -176,7 +176,7 @@ func TestOneIncompleteUpdateDoesNotCountAsASlowTransfer(t *testing.T) {
 	f.dag.unendorsed.Add(lattice.Slot(labs[0]))
 	f.closeRound(labs...)
 	f.storeChunks(allChunks, labs[1:]...)
-	if f.advance(f.timing.Grace()); f.GetPublishLead() != f.timing.PublishMargin() {
+	if f.advanceWithEndorsements(f.timing.Grace()); f.GetPublishLead() != f.timing.PublishMargin() {
 		t.Errorf("the lead is %v, expected %v", f.GetPublishLead(), f.timing.PublishMargin())
 	}
 }
@@ -216,10 +216,35 @@ func TestOneSlowUploadDoesNotCountAsASlowTransfer(t *testing.T) {
 	f.dag.unendorsed.Add(lattice.Slot(labs[0]))
 	f.closeRound(labs...)
 	f.storeChunks(allChunks, labs[1:]...)
-	f.advance(40 * time.Second)
+	f.advanceWithEndorsements(40 * time.Second)
 	f.storeChunks(allChunks, labs[0])
 	f.dag.unendorsed = lattice.NewBits(labCount)
 	if f.advance(time.Second); f.GetPublishLead() != f.timing.PublishMargin() {
 		t.Errorf("the lead is %v, expected %v", f.GetPublishLead(), f.timing.PublishMargin())
+	}
+}
+
+func TestTwoSlowUploadsInAnEarlyRoundDoNotCountAsASlowTransfer(t *testing.T) {
+	f := newMeasuredFixture(t, true, 1000)
+	labs := []genesis.Participant{lightLab, lightLab + 1, lightLab + 2, lightLab + 3, lightLab + 4, lightLab + 5}
+	f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.GetStripes(), lattice.NewBits(labCount)
+	f.dag.unendorsed.Add(lattice.Slot(labs[0]))
+	f.dag.unendorsed.Add(lattice.Slot(labs[1]))
+	f.closeRound(labs...)
+	f.closeRoundEarly(time.Minute)
+	f.storeChunks(allChunks, labs[2:]...)
+	f.advanceWithEndorsements(40 * time.Second)
+	f.storeChunks(allChunks, labs[:2]...)
+	f.dag.unendorsed = lattice.NewBits(labCount)
+	if f.advance(time.Second); f.GetPublishLead() != f.timing.PublishMargin() {
+		t.Errorf("the lead is %v, expected %v", f.GetPublishLead(), f.timing.PublishMargin())
+	}
+}
+
+// advanceWithEndorsements lets duration pass with one new endorsement per second, so that it does not count as an outage.
+func (f *fixture) advanceWithEndorsements(duration time.Duration) {
+	for range duration / time.Second {
+		f.dag.pieceCounts[0]++
+		f.advance(time.Second)
 	}
 }

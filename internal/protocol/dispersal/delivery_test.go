@@ -21,7 +21,6 @@ func TestWithheldKeyOrPayloadTimesOutAfterClosing(t *testing.T) {
 		if f.advance(2900 * millisecond); f.isFlushed == withholdsKey {
 			t.Fatalf("isFlushed is %v before the timeout, and withholdsKey is %v", f.isFlushed, withholdsKey)
 		}
-		f.advance(f.timing.RestartTimeout() - 3*time.Second)
 		f.requireUnavailable()
 		f.advance(400 * millisecond)
 		f.requireUnavailable(lightLab)
@@ -198,7 +197,7 @@ func TestRoundThatClosesEarlyWaitsForASlowUpload(t *testing.T) {
 func TestUpdateDoesNotTimeOutWhileAnUntriedHolderOffersIt(t *testing.T) {
 	f, peer := newHolder(t)
 	f.closeRound(lightLab)
-	f.advance(f.timing.RestartTimeout() - 500*millisecond)
+	f.advance(2500 * millisecond)
 	f.announce(peer, allChunks, lightLab)
 	f.advance(time.Second)
 	f.requireUnavailable()
@@ -221,7 +220,7 @@ func TestUpdateThatMoreThanFNodesRefuseDelaysNoOtherRefusal(t *testing.T) {
 func TestStepOfTheGracePeriodRestartsNoTimeout(t *testing.T) {
 	f, _ := newHolder(t)
 	f.closeRound(lightLab)
-	f.advance(f.timing.RestartTimeout() - time.Second)
+	f.advance(2 * time.Second)
 	f.dag.graceEnd = machine.At(f.timing.Grace() + f.timing.Dissemination())
 	f.advance(1400 * millisecond)
 	f.requireUnavailable(lightLab)
@@ -231,7 +230,7 @@ func TestOwnUpdateDelaysNoRefusal(t *testing.T) {
 	f, _ := newHolder(t)
 	f.closeRound(lightLab, f.Self)
 	f.storeChunks(allChunks, f.Self)
-	f.advance(f.timing.RestartTimeout() + time.Second)
+	f.advance(4 * time.Second)
 	f.requireUnavailable(lightLab)
 }
 
@@ -265,10 +264,7 @@ func TestUpdateDoesNotStarveWhileAReliableHolderOffersIt(t *testing.T) {
 func TestSlowUploaderTimesOutOnlyAtTheDeadlineOfAnEarlyRound(t *testing.T) {
 	f := newFixture(t, true, 1000)
 	f.connect(lightLab)
-	f.closeRound(lightLab)
-	f.dag.graceEnd = machine.At(f.now + 20*time.Second + f.timing.Grace())
-	// The node has seen this end of the grace period at the closing.
-	f.deliveries.graceEnd = f.dag.graceEnd
+	f.closeRoundEarly(20 * time.Second)
 	f.advance(19 * time.Second)
 	f.requireUnavailable()
 	f.advance(2 * time.Second)
@@ -294,5 +290,85 @@ func TestLabThatWaitsForTheRequestPoolDoesNotStarve(t *testing.T) {
 	}
 	if queuedCount == 0 {
 		t.Error("every lab has a request, expected that the pool is used up")
+	}
+}
+
+// closeRoundEarly closes a round with the update of lightLab, timeLeft before its deadline.
+func (f *fixture) closeRoundEarly(timeLeft time.Duration) {
+	f.closeRound(lightLab)
+	f.dag.graceEnd = machine.At(f.now + timeLeft + f.timing.Grace())
+	// The node has seen this end of the grace period at the closing.
+	f.deliveries.graceEnd = f.dag.graceEnd
+}
+
+func TestLabThatFailsAtTheClosingHasTimeToRestart(t *testing.T) {
+	for _, isUploaded := range []bool{true, false} {
+		f, _ := newHolder(t)
+		if f.addHeaders(lightLab); isUploaded {
+			f.storeChunks(allChunks, lightLab)
+			f.advance(time.Minute)
+		}
+		f.closeRound()
+		f.advance(5200 * millisecond)
+		f.requireUnavailable()
+		f.advance(300 * millisecond)
+		f.requireUnavailable(lightLab)
+	}
+}
+
+func TestKeyOfARestartedLabLeavesTimeForItsChunks(t *testing.T) {
+	f, _ := newHolder(t)
+	f.addHeaders(lightLab)
+	f.closeRound()
+	f.advance(3500 * millisecond)
+	f.closeRound(lightLab)
+	f.advance(1700 * millisecond)
+	f.requireUnavailable()
+	f.advance(300 * millisecond)
+	f.requireUnavailable(lightLab)
+}
+
+// The minimum rate is 16 chunks in 7.8 s. Other updates are being resolved, so that DeliveryTimeout does not end the wait.
+func TestUploadBelowTheMinimumRateIsNotAwaitedAfterTheDeadline(t *testing.T) {
+	f := newFixture(t, true, 1000)
+	f.closeRound(lightLab)
+	for index := range 4 {
+		f.dag.resolved.Add(lattice.Slot(index))
+		f.storeChunks(1<<index, lightLab)
+		f.advance(1500 * millisecond)
+	}
+	f.requireUnavailable(lightLab)
+}
+
+// An upload at the slowest supported rate takes 7.8 s.
+func TestLastChunksOfAnUploadMayPauseForTheUploadTime(t *testing.T) {
+	f := newFixture(t, true, 20)
+	f.closeRound(lightLab)
+	f.storeChunks(allChunks>>1, lightLab)
+	f.advance(7500 * millisecond)
+	f.requireUnavailable()
+	f.advance(time.Second)
+	f.requireUnavailable(lightLab)
+}
+
+// An upload at the slowest supported rate takes 1.6 s.
+func TestUploadWithOverHalfOfItsChunksAtTheDeadlineGetsTheUploadTime(t *testing.T) {
+	f := newFixture(t, true, 1000)
+	f.closeRoundEarly(30 * time.Second)
+	f.advance(29500 * millisecond)
+	f.storeChunks(allChunks&^primaryChunks, lightLab)
+	f.advance(1800 * millisecond)
+	f.requireUnavailable()
+	f.advance(600 * millisecond)
+	f.requireUnavailable(lightLab)
+}
+
+func TestIncompleteUpdateIsArrivingUntilTheDeadlineOfAnEarlyRound(t *testing.T) {
+	f, _ := newHolder(t)
+	f.closeRoundEarly(20 * time.Second)
+	for _, expectedCount := range []int{1, 0} {
+		if f.advance(19 * time.Second); f.dag.arriving.Count() != expectedCount {
+			t.Errorf("at %v %d updates are arriving, expected %d", f.now, f.dag.arriving.Count(), expectedCount)
+		}
 	}
 }

@@ -128,7 +128,11 @@ func (h *holders) selectSpareChunks() update.ChunkSet {
 // updateHolderTimeout follows a rising lag at once, and a falling one by half of the elapsed time, because the lag fluctuates.
 func (h *holders) updateHolderTimeout() {
 	h.holderTimeout = max(h.holderTimeout-h.timing.TransferPoll()/2, h.timing.HolderTimeout()+h.timing.SaturationDelay(h.Consensus.GetLag()))
+	h.timing.ProcessingDelay = h.holderTimeout - h.timing.HolderTimeout()
 }
+
+// isCPUSaturated reports whether the node's CPU limits the transfer, whose rate then says nothing about its link or its peers.
+func (r *roundState) isCPUSaturated() bool { return r.timing.ProcessingDelay > 0 }
 
 // getNoteStep returns the progress between two notes.
 func (h *holders) getNoteStep() int { return (h.labCount-1)/progressNoteCount + 1 }

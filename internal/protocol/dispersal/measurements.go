@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
@@ -124,16 +125,18 @@ type transferMeter struct {
 	slowerHolderAt time.Duration
 	// busyTime is the part of the transfer that precedes the closing.
 	busyTime time.Duration
+	idle     idleMeter
 }
 
 // measureBusyTime runs at the closing. It leaves out the time for which stored updates have waited for the deadline.
 func (a *advisor) measureBusyTime(now time.Duration, activeChunks update.ChunkSet) {
+	a.measureIdleTime(now)
 	times := []time.Duration{0}
 	for index := range a.entries {
 		if e := &a.entries[index]; e.header != nil && activeChunks&^e.stored != 0 {
-			times = append(times, now-e.headerAt)
+			times = append(times, a.transferMeter.idle.getActiveTime(e.headerAt, now))
 		} else if e.header != nil {
-			times = append(times, e.downloadTime)
+			times = append(times, a.getDownloadTime(e))
 		}
 	}
 	slices.Sort(times)
@@ -141,10 +144,17 @@ func (a *advisor) measureBusyTime(now time.Duration, activeChunks update.ChunkSe
 	a.transferMeter.busyTime = min(max(ownTime, a.transferMeter.slowerHolderAt-start), now-start)
 }
 
+func (a *advisor) getDownloadTime(e *entry) time.Duration {
+	return a.transferMeter.idle.getActiveTime(e.headerAt, e.headerAt+e.downloadTime)
+}
+
 func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 	meter := &a.transferMeter
 	closedAt, isClosed := a.closedAt.Get()
-	if !isClosed || meter.isDone {
+	if meter.isDone {
+		return
+	}
+	if a.measureIdleTime(now); !isClosed {
 		return
 	}
 	endorsed := a.Consensus.GetTimely()
@@ -161,17 +171,21 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 	// A refused update is resolved without endorsements, and is not a slow one. A single pending update is more likely due to its
 	// lab than to the holders' links.
 	pendingCount := a.Consensus.GetTimely().Without(endorsed).Without(a.Consensus.GetResolved()).Count()
+	isLimitedByLabs := !isComplete && now < graceEnd-a.timing.Grace() && 3*(timelyCount-meter.endorsedCount) <= timelyCount &&
+		a.areAllStarved(a.Consensus.GetTimely().Without(endorsed))
 	hasRunOutOfTime := pendingCount > 1 && stragglerDivisor*pendingCount >= timelyCount && now >= graceEnd-a.timing.Feedback()
-	if meter.isDone = isComplete || hasRunOutOfTime || hasCut; !meter.isDone {
+	if meter.isDone = isComplete || isLimitedByLabs || hasRunOutOfTime || hasCut; !meter.isDone {
 		return
 	}
 	// If the endorsements follow the keys at once, the transfer ended at an unknown earlier time.
 	var sample time.Duration
 	if hasRunOutOfTime {
 		factor := min(float64(timelyCount)/float64(max(meter.endorsedCount, 1)), maxExtrapolation)
-		sample = time.Duration(factor * float64(meter.busyTime+now-closedAt))
+		sample = time.Duration(factor * float64(meter.busyTime+meter.idle.getActiveTime(closedAt, now)))
 	} else if meter.endorsedAt > closedAt+a.timing.ProgressTimeout() {
-		sample = meter.busyTime + meter.endorsedAt - closedAt
+		if sample = meter.busyTime + meter.idle.getActiveTime(closedAt, meter.endorsedAt); isLimitedByLabs {
+			sample = sample * time.Duration(timelyCount) / time.Duration(meter.endorsedCount)
+		}
 	} else if a.machine.ownTransferTime == 0 {
 		sample = a.estimateOwnDownloadTime()
 	}
@@ -181,13 +195,23 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 	a.machine.measurements.TransferTime = a.machine.ownTransferTime
 }
 
+// areAllStarved reports whether the node has had room for each of updates, and no source, for a ProgressTimeout.
+func (a *advisor) areAllStarved(updates lattice.Bits) bool {
+	for slot := range updates.All() {
+		if a.entries[slot].starvedFor < a.timing.ProgressTimeout() {
+			return false
+		}
+	}
+	return true
+}
+
 // estimateOwnDownloadTime extrapolates from the time between header and last chunk of the fastest two thirds of the updates.
 // It gives a first value after a round whose transfer ended before the closing, as the cautious first advice makes it do.
-func (r *roundState) estimateOwnDownloadTime() time.Duration {
+func (a *advisor) estimateOwnDownloadTime() time.Duration {
 	times := []time.Duration{0}
-	for index := range r.entries {
-		if e := &r.entries[index]; e.header != nil {
-			times = append(times, e.downloadTime)
+	for index := range a.entries {
+		if e := &a.entries[index]; e.header != nil {
+			times = append(times, a.getDownloadTime(e))
 		}
 	}
 	slices.Sort(times)

@@ -167,7 +167,7 @@ func (r *Round) rotateNeighbors(now time.Duration) {
 	isIdle := func(id genesis.Participant) bool {
 		p := r.findPeer(id)
 		if p == nil || !p.isOpen {
-			return now >= m.requestedAt[id]+min(r.timing.NeighborSetup(), 2*r.timing.ChunkTimeout())
+			return now >= m.requestedAt[id]+min(r.timing.NeighborSetup()+r.timing.ProcessingDelay, 2*r.timing.ChunkTimeout())
 		}
 		isOnlyPath := isIsolated && !p.hasFailed && 2*m.countConnected(m.temporary) <= maxTemporaryNeighbors
 		return !isOnlyPath && now >= p.activeAt+r.timing.ChunkTimeout()

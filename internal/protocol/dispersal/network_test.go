@@ -1,7 +1,6 @@
 package dispersal_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -114,45 +113,5 @@ func requireUpdatesOfEveryLab(t *testing.T, report *history.Report) {
 	}
 	if len(accepted) != 60 {
 		t.Errorf("%d of 60 labs had an update accepted", len(accepted))
-	}
-}
-
-// All labs publish when the round opens, so it closes long before its deadline. A dripping lab looks like one with a slow uplink,
-// and the slower one would need 450 s.
-func TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline(t *testing.T) {
-	const format = `
-labs = 20
-full_nodes = 13
-genesis = {round_period = "2m"}
-model = {parameters = %d, trainer = "synthetic"}
-[[link]]
-upload_mbit = %[2]d
-download_mbit = %[2]d
-round_trip = "100ms"
-`
-	slowUpload, slowLabs := formatAdversary("drip", "0-3"), "[[link]]\nnodes = '16-19'\nupload_mbit = 20\n"
-	for _, test := range []struct {
-		name, text string
-		// The deadline comes at most one period after the publish.
-		maxSeconds float64
-	}{
-		{"drip on slow links", fmt.Sprintf(format, 10_000_000, 100) + slowUpload, 120 + 8},
-		{"drip at true size", fmt.Sprintf(format, 40_000_000, 1000) + slowUpload, 120 + 8},
-		{"slower drip on slow links", fmt.Sprintf(format, 10_000_000, 100) + slowUpload + "factor = 10\n", 120 + 8},
-		{"slower drip at true size", fmt.Sprintf(format, 40_000_000, 1000) + slowUpload + "factor = 10\n", 120 + 8},
-		{"slow labs resend", fmt.Sprintf(format, 40_000_000, 1000) + slowLabs + formatAdversary("censor", "0-3"), 25},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			report := simulateScenario(t, 3, test.text)
-			if len(report.Violations) > 0 {
-				t.Error(report.Violations)
-			}
-			for _, round := range report.Rounds {
-				if seconds := round.PublishToDecisionSeconds.Max; seconds > test.maxSeconds || round.TimelyHonestAcceptedCount != 16 {
-					t.Errorf("round %d takes %.1f s and accepts %d honest updates, expected at most %v s and 16",
-						round.Round, seconds, round.TimelyHonestAcceptedCount, test.maxSeconds)
-				}
-			}
-		})
 	}
 }

@@ -32,7 +32,7 @@ func (d *downloads) measureLinkRate(now time.Duration) {
 	meter := &d.meter
 	start, isRunning := meter.intervalStart.Get()
 	switch {
-	case d.isMinority(len(d.queue)):
+	case d.isMinority(len(d.queue)) || d.isCPUSaturated():
 		meter.intervalStart.Clear()
 	case !isRunning || now >= meter.lastInputAt+d.timing.ChunkTimeout():
 		meter.intervalStart, meter.chunkCount = machine.At(now), 0

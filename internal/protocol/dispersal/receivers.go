@@ -51,6 +51,8 @@ func (pub *publisher) assignFirstCopies() {
 func (pub *publisher) reassignUnsentChunks() {
 	for _, p := range pub.fullPeers {
 		if !p.hasFailed {
+			// After a restart or an outage the neighbours open one by one, and each would fetch all that it was ever assigned.
+			p.offered &^= p.assigned &^ p.sentOwn
 			p.assigned &= p.sentOwn
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	backlogUpdateCount = 32
 	// idlePollFactor lengthens the poll interval while no timeout runs.
 	idlePollFactor = 10
+	// stepsPerProcessingDelay bounds the rate of steps on a saturated CPU.
+	stepsPerProcessingDelay = 16
 )
 
 // Consensus is what a full node's DAG says about the updates. *consensus.Round implements it.
@@ -280,6 +282,8 @@ func (r *Round) scheduleStep(now time.Duration) {
 	if len(r.downloads.queue) >= backlogUpdateCount {
 		interval = r.timing.BatchDelay
 	}
+	// Each step sends a message to most neighbours.
+	interval += r.timing.ProcessingDelay / stepsPerProcessingDelay
 	r.nextStep.Arm(max(now, r.lastStep+interval))
 	r.nextPoll.Arm(now + r.timing.TransferPoll())
 }

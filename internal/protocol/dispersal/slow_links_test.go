@@ -200,7 +200,7 @@ func TestLateAnswersDoNotSlowLaterRounds(t *testing.T) {
 seed = 2
 labs = 16
 full_nodes = 13
-genesis = {round_period = "60s"}
+genesis = {round_period = "60s", protocol_version = 3} # The network id is part of the seed.
 model = {parameters = 500_000, trainer = "synthetic"}
 link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "100ms"}]
 publish = [{advised = true}]

@@ -153,6 +153,8 @@ func (d *downloads) releaseRequest(key chunkKey) {
 
 // expireRequests lets other peers supply the chunks that a slow or frozen peer owes.
 func (d *downloads) expireRequests(now time.Duration) {
+	d.holderRequests.SetProcessingDelay(d.timing.ProcessingDelay)
+	d.labRequests.SetProcessingDelay(d.timing.ProcessingDelay)
 	for _, request := range append(d.holderRequests.Expire(now), d.labRequests.Expire(now)...) {
 		d.recordFailure(d.findPeer(request.Peer), request.Key)
 	}

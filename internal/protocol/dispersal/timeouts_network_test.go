@@ -3,10 +3,13 @@ package dispersal_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/testing/history"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // earlyScenario takes the number of labs and of full nodes, and a light node's upload rate. It has the times of 40M parameters on
@@ -37,7 +40,7 @@ func TestSlowLabsThatPublishEarlyLoseNoUpdate(t *testing.T) {
 }
 
 // A substitute needs over a minute for a failed holder's pieces. One lab is absent, so that the round waits for its deadline.
-func TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate(t *testing.T) {
+func listLongPeriodScenarios() map[string]string {
 	const format = `
 labs = 30
 full_nodes = %d
@@ -47,12 +50,32 @@ publish = [{advised = true}, {nodes = "29", skip = true}]
 link = [{upload_mbit = 3.5, download_mbit = 3.5, round_trip = "60ms"}, {nodes = "light", upload_mbit = 5, download_mbit = 25}]
 fault = [{nodes = "f of full", round = 1, %s}]
 `
-	for name, text := range map[string]string{
+	return map[string]string{
 		"kill":   fmt.Sprintf(format, 4, `kind = "kill", offset = "500s"`),
 		"reboot": fmt.Sprintf(format, 4, `kind = "power_loss", offset = "500s"`),
 		"pause":  fmt.Sprintf(format, 10, `kind = "pause", offset = "595s", duration = "60s"`),
-	} {
-		t.Run(name, func(t *testing.T) { requireAllAccepted(t, simulateScenario(t, 1, text)) })
+	}
+}
+
+const lateModelDetail = "were connected and held no model"
+
+func TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate(t *testing.T) {
+	for name, text := range listLongPeriodScenarios() {
+		t.Run(name, func(t *testing.T) {
+			report := simulateScenario(t, 1, text)
+			// TestModelIsTimelyBehindSlowFullNodes covers this violation.
+			report.Violations = slices.DeleteFunc(report.Violations, func(v history.Violation) bool { return strings.Contains(v.Detail, lateModelDetail) })
+			requireAllAccepted(t, report)
+		})
+	}
+}
+
+// See journal/bug-late-model-behind-slow-full-nodes.md.
+func TestModelIsTimelyBehindSlowFullNodes(t *testing.T) {
+	for name, text := range listLongPeriodScenarios() {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, lateModelDetail, func(t *testing.T) { requireAllAccepted(t, simulateScenario(t, 1, text)) })
+		})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
 // Substitutes complete the endorsements 4 s after the closing.
@@ -39,6 +40,25 @@ func TestShortUploadDoesNotShowASlowUplink(t *testing.T) {
 		f.machine.SetMeasurements(Measurements{UplinkMbit: float64(8*f.Geometry.ChunkCount*f.Geometry.ChunkBytes) / float64(uploadTime.Microseconds())})
 		if f.HasSlowUplink() != expected {
 			t.Errorf("HasSlowUplink is %v after an upload of %v", !expected, uploadTime)
+		}
+	}
+}
+
+func TestOutageIsNoTransferTime(t *testing.T) {
+	for _, isClosedBefore := range []bool{false, true} {
+		f := newMeasuredFixture(t, true, 100)
+		if f.addHeaders(f.order...); isClosedBefore {
+			f.closeRound(f.order...)
+			f.dag.graceEnd = machine.At(3*time.Minute + f.timing.Grace())
+		}
+		f.advance(3 * time.Minute)
+		f.closeRound(f.order...)
+		f.storeChunks(allChunks, f.order...)
+		f.advance(4 * time.Second)
+		f.dag.endorsedStripes = f.Layout.GetStripes()
+		f.advance(time.Second)
+		if actual := f.machine.measurements.TransferTime; (actual-4*time.Second).Abs() > 500*millisecond || f.DescribeUploadProblem() != "" {
+			t.Errorf("the transfer time is %v, expected 4s; the upload problem is %q", actual, f.DescribeUploadProblem())
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (u *uploads) serveRequests(now time.Duration, p *peer, requests ChunkList) 
 // isUplinkCongested reports whether the own payload needs the whole uplink. It has priority, because no other node can supply
 // it. If the node's downlink is about as slow, the receivers' downlinks probably are the limit (journal/source-selection.md).
 func (pub *publisher) isUplinkCongested() bool {
-	return pub.publication != nil && pub.publication.meter.isCongested && !pub.isUplinkFast &&
+	return pub.publication != nil && pub.publication.meter.isCongested && !pub.isUplinkFast && !pub.isCPUSaturated() &&
 		pub.machine.measurements.UplinkMbit < min(2*slowestUplinkMbit, slowestUplinkShare*pub.linkMbit)
 }
 

@@ -14,6 +14,8 @@ const (
 	queryWindowGrowth = 4
 	// maxQueryCalls bounds the calls in flight, slow ones included.
 	maxQueryCalls = 256
+	// saturatedQueryWindow replaces the window while the CPU is saturated, because most calls need a TLS handshake.
+	saturatedQueryWindow = 4
 )
 
 // Query calls peers until Required distinct ones have given an acceptable reply of type R. It replaces calls that
@@ -65,7 +67,7 @@ func (q *Query[R]) RetrySoon(now time.Duration) {
 }
 
 // selectPeers returns the peers to call now, and arms next with the time at which there may be others.
-func (q *Query[R]) selectPeers(now time.Duration, next *machine.Deadline) (peers []genesis.Participant) {
+func (q *Query[R]) selectPeers(now time.Duration, isCPUSaturated bool, next *machine.Deadline) (peers []genesis.Participant) {
 	if q.retry.Expire(now) {
 		for _, peer := range q.failed {
 			delete(q.called, peer)
@@ -77,6 +79,9 @@ func (q *Query[R]) selectPeers(now time.Duration, next *machine.Deadline) (peers
 		slowCount++
 	}
 	window := q.timing.QueryWindow + queryWindowGrowth*q.acceptedCount
+	if isCPUSaturated {
+		window = saturatedQueryWindow
+	}
 	// A third of the peers may never answer, so Required/2 spare calls start at once. Each slow call adds another.
 	callLimit := min(slowCount+min(window, q.Required*3/2-q.acceptedCount+slowCount), maxQueryCalls)
 	for len(q.inFlight) < callLimit && len(q.failed) < min(window, q.Required+1) {
@@ -116,6 +121,8 @@ func (q *Query[R]) handleReply(now time.Duration, peer genesis.Participant, repl
 type Queries[R any] struct {
 	// Timing is optional.
 	Timing *timing.Parameters
+	// IsCPUSaturated says that calls are slow because of the node's CPU, so that further ones would delay them more.
+	IsCPUSaturated bool
 
 	active []*Query[R]
 	calls  map[machine.CallID]issuedCall[R]
@@ -143,7 +150,7 @@ func (s *Queries[R]) IssueCalls(now time.Duration, channel machine.Channel, outp
 	s.active = slices.DeleteFunc(s.active, func(query *Query[R]) bool { return !query.isActive })
 	for _, query := range s.active {
 		var request []byte
-		for _, peer := range query.selectPeers(now, &next) {
+		for _, peer := range query.selectPeers(now, s.IsCPUSaturated, &next) {
 			if request == nil {
 				request = query.BuildRequest()
 			}

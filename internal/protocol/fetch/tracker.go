@@ -72,6 +72,7 @@ type Tracker[K comparable] struct {
 	latencyResetAt time.Duration
 	// commonAge is the time for which two thirds of the peers had owed an item at the last Expire.
 	commonAge, maxLossDelay time.Duration
+	processingDelay         time.Duration
 }
 
 type window[K comparable] struct {
@@ -99,6 +100,10 @@ func NewTracker[K comparable](options Options) *Tracker[K] {
 
 // SetMaxLossDelay lets Options.QueueDelay rise to delay on long paths, so that packet loss does not shrink the windows.
 func (t *Tracker[K]) SetMaxLossDelay(delay time.Duration) { t.maxLossDelay = delay }
+
+// SetProcessingDelay attributes delay of each latency to a saturated CPU. That part neither shrinks a window nor counts towards the
+// timeout, because smaller batches and repeated requests take more CPU time.
+func (t *Tracker[K]) SetProcessingDelay(delay time.Duration) { t.processingDelay = delay }
 
 // ResetLatency returns the timeout to Options.MinTimeout and keeps the windows. Late answers could otherwise raise it without limit.
 func (t *Tracker[K]) ResetLatency(now time.Duration) {
@@ -158,7 +163,7 @@ func (t *Tracker[K]) IsOverdue(peer genesis.Participant) bool {
 // GetTimeout returns the current timeout.
 func (t *Tracker[K]) GetTimeout() time.Duration {
 	timeout := max(t.options.MinTimeout, timeoutFactor*t.latency)
-	return min(max(timeout, 2*t.commonAge), maxTimeoutCount*timeout)
+	return min(max(timeout, 2*t.commonAge), maxTimeoutCount*timeout) + t.processingDelay
 }
 
 func (t *Tracker[K]) computeCommonAge(now time.Duration) time.Duration {
@@ -200,6 +205,7 @@ func (t *Tracker[K]) Complete(now time.Duration, peer genesis.Participant, key K
 	}
 	latency := now - completed.sentAt
 	w.minLatency, w.deliveredAt = min(w.minLatency, latency), now
+	latency = max(latency-t.processingDelay, 0)
 	w.backoff.Reset()
 	wasWindowUsed := 2*(w.pendingBytes+completed.byteCount) >= w.sizeBytes
 	if latency > t.options.MinTimeout && 2*t.commonAge > t.options.MinTimeout {

@@ -56,7 +56,10 @@ type testNode struct {
 // newNetwork returns count nodes without links.
 func newNetwork(t testing.TB, count int) *network {
 	n := &network{
-		Network: testnetwork.New(count, count, func(file *genesis.File) { file.Settings.Stripes = 1 }), t: t,
+		Network: testnetwork.New(count, count, func(file *genesis.File) {
+			// The network id determines the topology, so the genesis file must not change with the release.
+			file.Settings.Stripes, file.Settings.ProtocolVersion = 1, 3
+		}), t: t,
 		cache: dag.NewSignatureCache(), random: rand.New(rand.NewPCG(1, uint64(count))), delay: 50 * time.Millisecond, adoptsDecisions: true,
 	}
 	n.topology = NewTopology(n.Config)

@@ -352,5 +352,5 @@ func (r *Round) IsStalled(now time.Duration) bool {
 	}
 	expectsItems := r.deadlinePassed && r.core.GetDecision() == nil || joinedCount < minJoinedPeers
 	r.advanceClock(now)
-	return expectsItems && now-r.lastProgress >= r.timing.IdleTimeout
+	return expectsItems && now-r.lastProgress >= r.timing.IdleTimeout+r.timing.SaturationDelay(r.core.Load.GetLag(r.lastProgress))
 }

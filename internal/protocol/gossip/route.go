@@ -136,6 +136,7 @@ func (r *Round) updateRepairTimeout() {
 	extension := r.timing.OverloadDelay(r.core.Load.GetLag(r.now))
 	if !r.isNearDeadline() {
 		extension = max(extension, base*time.Duration(scores[len(scores)/2])/duplicatesPerStep)
+		extension += r.timing.SaturationDelay(r.core.Load.GetLag(r.now)) / 4
 	}
 	r.repairTimeout = base + extension
 }

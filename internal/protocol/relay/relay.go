@@ -18,6 +18,9 @@ import (
 // exceeded the send queue would close the link.
 const maxChangeBytesPerInterval = 512 << 10
 
+// maxSavedBytesPerSecond paces the saves, each of which writes all proposals. f faulty nodes can sponsor over 25 MB of them.
+const maxSavedBytesPerSecond = 4 << 20
+
 // Store holds the verified records. It receives them without the Machine, through catchup.Store.
 type Store interface {
 	// ListChanges returns the pending proposals, in the order of their digests.
@@ -47,7 +50,9 @@ type Machine struct {
 	// addedPeers holds the arguments of AddPeer since the last Tick.
 	addedPeers map[genesis.Participant]bool
 	nextTick   time.Duration
-	ready      Ready
+	// nextSave is the earliest time at which Tick saves.
+	nextSave time.Duration
+	ready    Ready
 }
 
 type neighbor struct {
@@ -94,7 +99,7 @@ func (m *Machine) Resend(peer genesis.Participant, config *genesis.Config) {
 
 // ExpectChanges says that the Store was given proposals, which then spread without waiting for a whole interval.
 func (m *Machine) ExpectChanges(now time.Duration) {
-	m.nextTick = min(m.nextTick, now+m.timing.BatchDelay)
+	m.nextTick = min(m.nextTick, max(now+m.timing.BatchDelay, m.nextSave))
 }
 
 // Save makes the Store's new records durable, and starts to spread them. Its error is also Ready.DiskFailure.
@@ -111,14 +116,22 @@ func (m *Machine) Save(now time.Duration) error {
 	if len(changes) > 0 {
 		m.ready.Changes = append(m.ready.Changes, changes...)
 		m.ExpectChanges(now)
+		m.nextSave = now + time.Duration(m.countChangeBytes())*time.Second/maxSavedBytesPerSecond
 	}
 	return nil
+}
+
+func (m *Machine) countChangeBytes() (byteCount int) {
+	for _, change := range m.store.ListChanges() {
+		byteCount += len(change.Amendment) + len(change.Approvals.Signatures)*len(signing.Signature{})
+	}
+	return byteCount
 }
 
 // Tick implements machine.Machine. Its interval bounds the cost of a lab that keeps changing its records.
 func (m *Machine) Tick(now time.Duration) {
 	m.nextTick = now + m.timing.MaintenanceInterval
-	isDurable := m.Save(now) == nil // Ready has the error.
+	isDurable := now >= m.nextSave && m.Save(now) == nil // Ready has the error.
 	clear(m.addedPeers)
 	var changes []certificate.Change
 	var digests []signing.Hash

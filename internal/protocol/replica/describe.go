@@ -27,7 +27,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 		status.PublishLead, status.UploadProblem = round.transfer.GetPublishLead(), round.transfer.DescribeUploadProblem()
 		status.PublishLead += r.timing.GetSchedule(round.Config).HeaderSpread()
 	}
-	if round != nil && round.isHeaderConfirmed {
+	if round != nil && round.isHeaderTimely {
 		snapshot.ConfirmedRound = round.Round
 	}
 	if round != nil && round.state == stateOpen {

@@ -63,6 +63,8 @@ type CatchUp interface {
 	GetCertifiedRound(peer genesis.Participant) (uint64, bool)
 	GetDeadline() machine.Deadline
 	IsBeforeDeadline(now, margin time.Duration) bool
+	IsBeforeEveryDeadline(now, margin time.Duration) bool
+	CheckHeaderSpread(now time.Duration) bool
 }
 
 // Aggregation is what a replica needs of an aggregation.Machine.

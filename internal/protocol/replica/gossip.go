@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -76,12 +77,14 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 	}
 	r.signer.HandleRoundOutput(r.now, ready.Ready)
 	r.catchUp.AddRoundHeaders(r.now, ready.Headers)
+	r.relayHeaders(ready.DelayedHeaders)
 	r.aggregation.AddNotes(r.now, round.Round, ready.Notes)
 	if headers := ready.FetchableHeaders; len(headers) > 0 {
 		r.updateTransfer(func(transfer transfer) { transfer.AddHeaders(r.now, headers) })
 	}
 	for _, evidence := range ready.Evidence {
-		if len(evidence.Headers) > 0 && evidence.Round == round.Round {
+		// Evidence of an earlier round hides a second header in this one, because only the first against a lab is reported.
+		if len(evidence.Headers) > 0 {
 			r.updateTransfer(func(transfer transfer) { transfer.AddRefusal(r.now, evidence.Participant) })
 		}
 	}
@@ -106,6 +109,18 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 			r.addClosedNote(note)
 		case gossip.NoteProgress:
 			r.updateTransfer(func(transfer transfer) { transfer.AddProgressNote(r.now, note.Creator, note.Body) })
+		}
+	}
+}
+
+// relayHeaders submits headers to the gossip neighbours, as a light node does to its uplinks.
+func (r *Replica) relayHeaders(headers []certificate.Header) {
+	for _, header := range headers {
+		data := nodepb.Encode(&nodepb.Message{Header: header.Append(nil)})
+		for _, neighbor := range r.links.neighbors {
+			if neighbor.purpose == machine.PurposeGossip {
+				r.ready.Send(neighbor.id, machine.ChannelNode, data)
+			}
 		}
 	}
 }

@@ -69,11 +69,11 @@ func (r *Replica) CheckPublication(now time.Duration, number uint64) error {
 
 // Publish signs the header of the own payload that key opens, which must be durable, and starts to deliver both.
 // GetPublicationOutcome says whether it is timely.
-func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key) (certificate.Header, error) {
+func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key, claims certificate.Claims) (certificate.Header, error) {
 	if err := r.CheckPublication(now, number); err != nil {
 		return certificate.Header{}, err
 	}
-	header, isSigned := r.signer.SignHeader(key.PayloadHash)
+	header, isSigned := r.signer.SignHeader(key.PayloadHash, claims)
 	if !isSigned {
 		return certificate.Header{}, fmt.Errorf("%w: round %d", ErrAlreadyPublished, number)
 	}

@@ -169,7 +169,9 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	r.advanceAggregation()
 	r.advanceDispersal()
 	r.advanceRounds()
-	r.confirmHeader()
+	if r.confirmHeader(); r.round != nil && r.round.isHeaderConfirmed && !r.round.isHeaderTimely {
+		r.round.isHeaderTimely = r.isOwnHeaderTimely()
+	}
 	r.releaseNeighborRequests()
 
 	messages := r.returned.Messages

@@ -108,12 +108,13 @@ func (s *Signer) GetRefusal() Refusal {
 func (s *Signer) GetOwnHeader() *certificate.Header { return s.rounds.open.OwnHeader }
 
 // SignHeader signs the one header of the open round, if that is permitted. It must be in the WAL before it is sent.
-func (s *Signer) SignHeader(payloadHash signing.Hash) (certificate.Header, bool) {
+func (s *Signer) SignHeader(payloadHash signing.Hash, claims certificate.Claims) (certificate.Header, bool) {
 	open := &s.rounds.open
 	if s.GetPermission() < PermitHeader || open.OwnHeader != nil || s.head.Bans.IsBanned(open.Self, open.Number) {
 		return certificate.Header{}, false
 	}
-	header := certificate.Header{Participant: open.Self, Round: open.Number, BaseModelHash: open.BaseModelHash, PayloadHash: payloadHash}
+	header := certificate.Header{Participant: open.Self, Round: open.Number, PayloadHash: payloadHash}
+	header.BaseModelHash = claims.EncodeWithBase(s.head.Config, open.BaseModelHash)
 	open.OwnHeader = new(header.Sign(s.record.NetworkID, s.options.Key))
 	return *open.OwnHeader, true
 }

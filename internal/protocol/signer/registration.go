@@ -55,6 +55,10 @@ type registration struct {
 type tally struct {
 	requiredCount, otherCount int
 	replyCount, voterCount    int
+	// decidedRounds holds the last round that each reply claims to have decided.
+	decidedRounds []uint64
+	// verifiedUncertainThrough is Record.UncertainThrough without those claims. It is 0 unless this query has set that field.
+	verifiedUncertainThrough uint64
 	// rivalFreeCount counts the replies of nodes outside rivalHolders.
 	rivalFreeCount int
 	// replyTimeout ends the wait for further replies after those of a quorum.
@@ -154,15 +158,21 @@ func (s *Signer) countRegistrationReply(reply *nodepb.RegistrationReply) {
 	if reply.IsVoting {
 		r.voterCount++
 	}
+	decidedRound := max(reply.Progress.GetDecidedRound(), s.head.CertifiedRound)
 	if reply.HasDecided {
-		r.decidedRound = s.head.CertifiedRound + 1
+		decidedRound = s.head.CertifiedRound + 1
+		r.decidedRound = decidedRound
 	}
+	r.decidedRounds = append(r.decidedRounds, decidedRound)
 	// A quorum of nodes with lost disks knows neither the round nor the key's events, so the override asks all.
 	awaitsAllReplies := s.options.Recovery == RecoveryForceSigning && !r.hasCompleted && r.replyCount < r.otherCount
 	if r.replyCount >= r.requiredCount && awaitsAllReplies {
 		r.replyTimeout.Arm(s.now + s.timing.CallTimeout)
 	} else if r.replyCount >= r.requiredCount && s.state == stateRegistering {
 		s.completeRegistration()
+	}
+	if r.hasRefutedClaims() && s.record.UncertainThrough > r.verifiedUncertainThrough && s.options.Recovery == RecoveryAutomatic {
+		s.record.UncertainThrough, s.isRecordChanged = r.verifiedUncertainThrough, true
 	}
 	// What the ended process may have signed and lost has reached nobody.
 	if r.mayClearUncertainty && r.replyCount == r.otherCount {
@@ -171,6 +181,18 @@ func (s *Signer) countRegistrationReply(reply *nodepb.RegistrationReply) {
 	if maxVoterCount := r.voterCount + r.otherCount - r.replyCount; r.countTime.IsSet() && maxVoterCount < s.head.Config.Quorum() {
 		r.countTime.Arm(s.now)
 	}
+}
+
+// hasRefutedClaims reports whether a quorum has replied without having decided round verifiedUncertainThrough. Those
+// replies alone would have completed the registration with that bound, whatever the others claim.
+func (t *tally) hasRefutedClaims() bool {
+	undecidedCount := 0
+	for _, round := range t.decidedRounds {
+		if round < t.verifiedUncertainThrough {
+			undecidedCount++
+		}
+	}
+	return undecidedCount >= t.requiredCount
 }
 
 // checkRegistrationReply reports whether reply, which may be nil, counts. It must come from a node that has this
@@ -191,7 +213,8 @@ func (s *Signer) completeRegistration() {
 	case !r.hasCompleted && s.startMode == ModeActive:
 		r.mayClearUncertainty = record.LockID != "" && record.UncertainThrough <= s.head.CertifiedRound &&
 			s.options.Recovery == RecoveryAutomatic
-		record.UncertainThrough = max(record.UncertainThrough, s.head.GetDecidedRound()+1, r.decidedRound+1)
+		r.verifiedUncertainThrough = max(record.UncertainThrough, s.head.GetDecidedRound()+1)
+		record.UncertainThrough = max(r.verifiedUncertainThrough, r.decidedRound+1)
 	}
 	if !r.hasCompleted {
 		record.Registered, record.Attempts = r.session.id, nil

@@ -113,7 +113,7 @@ type Machine interface {
 	GetPermission() Permission
 	GetOwnHeader() *certificate.Header
 	GetRefusal() Refusal
-	SignHeader(payloadHash signing.Hash) (certificate.Header, bool)
+	SignHeader(payloadHash signing.Hash, claims certificate.Claims) (certificate.Header, bool)
 
 	ServeCall(now time.Duration, peer genesis.Participant, data []byte) ([]byte, error)
 	HandleCallResult(now time.Duration, result machine.CallResult)

@@ -63,7 +63,7 @@ func TestPermissionsAfterAStart(t *testing.T) {
 		}, abstention},
 		"header at peers": {func(c *cluster) *Record {
 			first := startFirst(c)
-			header, _ := first.SignHeader(signing.Hash{1})
+			header, _ := first.SignHeader(signing.Hash{1}, certificate.Claims{})
 			c.dag.header = &header
 			return first.Close()
 		}, abstention},
@@ -147,10 +147,10 @@ func TestSignsOneHeaderPerRoundUnlessBanned(t *testing.T) {
 	c.head.Bans = certificate.Bans{0: {PunishedRound: 6, LastRound: 7}}
 	p := c.startProcess(c.newRecord(ModeActive))
 	for _, expected := range []bool{false, true, false, true} {
-		if header, isSigned := p.SignHeader(signing.Hash{1}); isSigned != expected || isSigned && header.Verify(c.Config) != nil {
+		if header, isSigned := p.SignHeader(signing.Hash{1}, certificate.Claims{}); isSigned != expected || isSigned && header.Verify(c.Config) != nil {
 			t.Fatalf("SignHeader returns %v in round %d", isSigned, p.rounds.open.Number)
 		}
-		if _, isSigned := p.SignHeader(signing.Hash{2}); isSigned {
+		if _, isSigned := p.SignHeader(signing.Hash{2}, certificate.Claims{}); isSigned {
 			t.Fatalf("a second header is signed in round %d", p.rounds.open.Number)
 		}
 		c.advanceRound(p)

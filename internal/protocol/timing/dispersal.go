@@ -23,7 +23,9 @@ func (s Schedule) TransferBatch() time.Duration {
 func (s Schedule) TransferPoll() time.Duration { return min(s.Grace()/40, 4*s.BatchDelay) }
 
 // ChunkTimeout is the least time after which a chunk is requested from another neighbour: 1.5 s.
-func (s Schedule) ChunkTimeout() time.Duration { return min(s.Grace()/6, s.SlowCallAge) }
+func (s Schedule) ChunkTimeout() time.Duration {
+	return min(s.Grace()/6, s.SlowCallAge) + s.ProcessingDelay
+}
 
 // HolderTimeout is the time from a node's own verdict or attestation until it expects those of the other holders: 1.85 s.
 func (s Schedule) HolderTimeout() time.Duration {
@@ -32,13 +34,13 @@ func (s Schedule) HolderTimeout() time.Duration {
 
 // ProgressTimeout is the time for which a closed round waits for a key, or for any progress of an incomplete update: 3 s.
 func (s Schedule) ProgressTimeout() time.Duration {
-	return max(min(s.Grace()*2/3, s.FallbackTimeout), s.HolderTimeout()+s.Dissemination())
+	return max(min(s.Grace()*2/3, s.FallbackTimeout), s.HolderTimeout()+s.Dissemination()) + s.ProcessingDelay
 }
 
 // DeliveryTimeout is the time from the deadline, or a later closing, for which a round waits for a slow upload: 6 s.
 func (s Schedule) DeliveryTimeout() time.Duration { return min(2*s.ProgressTimeout(), s.Grace()*3/4) }
 
-// RestartTimeout is the least time from the closing to a refusal as unavailable, in which a lab can restart and reconnect: 5.25 s.
+// RestartTimeout is the least time from a lab's failure to a refusal as unavailable, in which it can restart and reconnect: 5.25 s.
 func (s Schedule) RestartTimeout() time.Duration {
 	return min(s.ProgressTimeout()+s.KeyCheckTimeout, s.Grace()*3/4)
 }

@@ -38,6 +38,9 @@ func (s Schedule) getExcessLag(lag time.Duration) time.Duration {
 	return max(lag-min(s.GossipTick(), preemptionInterval), 0)
 }
 
+// IsOverloaded reports whether the lag of a resource.Load exceeds that of a host that is merely busy.
+func IsOverloaded(lag time.Duration) bool { return lag > preemptionInterval }
+
 // OverloadTick is what a lag adds to the tick. A node that is short of CPU works in larger, cheaper batches.
 func (s Schedule) OverloadTick(lag time.Duration) time.Duration {
 	return min(3*s.getExcessLag(lag), s.AnnounceInterval())

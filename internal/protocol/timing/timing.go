@@ -29,6 +29,8 @@ type Schedule struct {
 	// Period is the time between deadlines.
 	Period        time.Duration
 	FullNodeCount int
+	// ProcessingDelay is what a saturated CPU adds to ChunkTimeout and ProgressTimeout. It follows SaturationDelay.
+	ProcessingDelay time.Duration
 }
 
 // New returns the Schedule of config under Defaults, for code outside a replica.

@@ -230,14 +230,16 @@ func (e *Evaluator) BuildDecision() (certificate.Decision, bool) {
 func (e *Evaluator) BuildTable(values *lattice.Vector) certificate.Table {
 	graph := e.graph
 	table := make(certificate.Table, len(graph.Config.Members))
+	var accepted []certificate.Header
 	for slot := range lattice.Slot(len(table)) {
 		participant, value := genesis.Participant(slot), values.Get(slot)
 		table[slot].Kind = certificate.Kind(value.Level)
 		if value.Level == lattice.Accept {
-			table[slot].PayloadHash = graph.GetHeaders(participant)[value.Variant].PayloadHash
+			accepted = append(accepted, graph.GetHeaders(participant)[value.Variant])
 		} else if graph.Config.IsActive(participant) && !graph.IsEligible(participant) {
 			table[slot].Kind = certificate.Banned
 		}
 	}
+	graph.SetAccepts(table, accepted)
 	return table
 }

@@ -88,6 +88,7 @@ func (b block) encodePlanes() (planes [3]uint64) {
 type piece struct {
 	blocks          []block
 	typicalKey, key int64
+	valueProof      []byte
 	// reduction is set by the aggregate.
 	reduction int64
 }
@@ -119,7 +120,32 @@ func (id updateID) generatePieces(stripeCount int) []piece {
 		}
 		p.typicalKey, p.key = typicalKey, computeKey(256*sum.Sqrt(sum).Int64())
 	}
+	addValueProofs(pieces)
 	return pieces
+}
+
+// addValueProofs assumes that every piece has blocks, and that none is zero.
+func addValueProofs(pieces []piece) {
+	nodes := slices.Repeat([]hexBytes{zeroHash[:16]}, 1<<bits.Len(uint(len(pieces)-1)))
+	for stripe, p := range pieces {
+		records := []byte{0}
+		for index, b := range p.blocks {
+			records = append(records, encodeFields(binary.LittleEndian, uint32(index), uint8(b.code), b.encodePlanes())...)
+		}
+		nodes[stripe] = hashFields(records)[:16]
+	}
+	for level := 0; len(nodes) > 1; level++ {
+		for stripe := range pieces {
+			pieces[stripe].valueProof = append(pieces[stripe].valueProof, nodes[stripe>>level^1]...)
+		}
+		for index := range len(nodes) / 2 {
+			children := nodes[2*index] + nodes[2*index+1]
+			if nodes[index] = children[:16]; children != zeroHash {
+				nodes[index] = hashFields("\x01", children)[:16]
+			}
+		}
+		nodes = nodes[:len(nodes)/2]
+	}
 }
 
 // encodePlaintext has a step count of 0, as encodeBody reports none.
@@ -132,7 +158,7 @@ func (p piece) encodePlaintext() []byte {
 			binary.LittleEndian.PutUint64(group[8+64*plane+index%8*8:], word)
 		}
 	}
-	return encodeFields(binary.LittleEndian, data, uint32(0), uint16(p.typicalKey), uint16(p.key))
+	return encodeFields(binary.LittleEndian, data, p.valueProof, uint32(0), uint16(p.typicalKey), uint16(p.key))
 }
 
 func (p piece) computeFingerprintTerm(stripe, stripeCount int) (sum uint64) {

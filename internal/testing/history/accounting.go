@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
@@ -18,14 +19,14 @@ const (
 	LabLate = "late"
 	// LabAbsent: the lab had no update for the round.
 	LabAbsent = "absent"
-	// LabDisconnected: its node was down or without a quorum between the publish and the first cut, or returned too late to upload.
+	// LabDisconnected: its own node was down or in a cut-off minority when the round closed, or returned too late to upload.
 	LabDisconnected = "disconnected"
-	// LabRecovering: its node signed nothing, shortly after it joined or restarted without a clean stop.
+	// LabRecovering: its node lost the update with its disk, or could not know whether an earlier process had signed in the round.
 	LabRecovering = "recovering"
 )
 
-// reconnectionMargin is how long before the deadline an outage must end for the lab to be back in time.
-const reconnectionMargin = 15 * time.Second
+// reconnectionTime is what a node needs after an outage to dial its peers, check its key and register.
+const reconnectionTime = 5 * time.Second
 
 // roundAccount holds the result of every honest lab of a round.
 type roundAccount struct {
@@ -43,13 +44,23 @@ func (h *History) getSpreadTime() time.Duration {
 	return observationSlack + 3*h.scenario.GetMaxRoundTrip()
 }
 
-// getUploadTime returns the least time in which the uplink of node carries an update of round.
-func (h *History) getUploadTime(node int, round uint64) time.Duration {
-	config, mbit := h.GetConfig(round), h.scenario.GetNodeSettings(node).UploadMbit
+// getTransferTime returns the least time in which a link of mbit Mbit/s carries bitCount bits. An mbit of 0 means no limit.
+func getTransferTime(bitCount, mbit float64) time.Duration {
 	if mbit == 0 {
 		return 0
 	}
-	return time.Duration(float64(config.Model.ParameterCount()) * float64(config.Settings.UpdateBits) / mbit * float64(time.Microsecond))
+	return time.Duration(bitCount / mbit * float64(time.Microsecond))
+}
+
+// getUploadTime returns the least time in which the uplink of node carries an update of round.
+func (h *History) getUploadTime(node int, round uint64) time.Duration {
+	config := h.GetConfig(round)
+	return getTransferTime(float64(config.Model.ParameterCount())*float64(config.Settings.UpdateBits), h.scenario.GetNodeSettings(node).UploadMbit)
+}
+
+// getDownloadTime returns the least time in which the downlink of node carries the aggregate of round.
+func (h *History) getDownloadTime(node int, round uint64) time.Duration {
+	return getTransferTime(8*float64(modelstore.GetAggregateSize(h.GetConfig(round))), h.scenario.GetNodeSettings(node).DownloadMbit)
 }
 
 func (h *History) accountForLabs(round *roundHistory) roundAccount {
@@ -64,7 +75,7 @@ func (h *History) accountForLabs(round *roundHistory) roundAccount {
 		}
 		result, steps := LabAccepted, cmp.Or(round.nodes[node], new(nodeRound))
 		if decision.Outcome != certificate.OutcomeAccept {
-			result = h.classifyExclusion(round.number, node, steps, m.open, limit, m.cut)
+			result = h.classifyExclusion(round.number, decision, steps, m.open, limit, m.cut)
 		}
 		account.labs[result] = append(account.labs[result], node)
 		if len(steps.publishes) > 0 && (result == LabAccepted || result == LabLost && steps.publishes[0].Time <= limit) {
@@ -75,17 +86,23 @@ func (h *History) accountForLabs(round *roundHistory) roundAccount {
 }
 
 // classifyExclusion returns why an honest lab has no accepted update. limit is the last timely moment for a publish.
-func (h *History) classifyExclusion(round uint64, index int, steps *nodeRound, firstOpening, limit, firstCut Time) string {
+func (h *History) classifyExclusion(round uint64, decision certificate.DecisionEntry, steps *nodeRound, firstOpening, limit, firstCut Time) string {
+	index := int(decision.Participant)
 	node, isPublished := &h.nodes[index], len(steps.publishes) > 0
 	schedule := h.scenario.GetPublishTime(index, round)
 	isScheduledFromOpening := !schedule.IsAdvised && schedule.BeforeDeadline == 0
-	if isPublished && steps.publishes[0].Time <= limit {
+	// The header of a rejected update is in the table, so the update was timely whenever it was published.
+	if isPublished && (steps.publishes[0].Time <= limit || decision.Reason == "rejected") {
 		// A lab is back in time if its uplink can still carry the update before the deadline.
 		publishTime, lastUploadStart := steps.publishes[0].Time, limit.add(-h.getUploadTime(index, round))
 		// An outage that delays the opening also delays a publish that is scheduled from it.
-		wasDelayed := isScheduledFromOpening && publishTime > lastUploadStart && node.outages.overlaps(firstOpening, steps.open)
-		if wasDelayed || node.outages.overlaps(min(publishTime, lastUploadStart), max(publishTime, firstCut)) {
+		wasDelayed := isScheduledFromOpening && publishTime > lastUploadStart && node.disconnections.overlaps(firstOpening, steps.open)
+		losesUpdate := func(start Entry) bool { return start.IsRolledBack && publishTime < start.Time && start.Time < firstCut }
+		switch {
+		case wasDelayed || node.isDisconnectedDuring(min(lastUploadStart, firstCut), max(publishTime, firstCut)):
 			return LabDisconnected
+		case slices.ContainsFunc(node.uncleanStarts, losesUpdate):
+			return LabRecovering
 		}
 		return LabLost
 	}
@@ -96,9 +113,9 @@ func (h *History) classifyExclusion(round uint64, index int, steps *nodeRound, f
 	switch {
 	case !isPublished && steps.refusalCode == "" && (schedule.Skip || isExternal || !h.GetConfig(round).AcceptsUpdates() || isVoter):
 		return LabAbsent
-	case node.outages.overlaps(limit.add(-reconnectionMargin), max(limit, firstCut)):
+	case node.isDisconnectedDuring(min(limit, firstCut), limit):
 		return LabDisconnected
-	case !isPublished && slices.ContainsFunc(node.recoveryRounds, func(first uint64) bool { return first <= round && round <= first+abstentionRounds }):
+	case !isPublished && slices.ContainsFunc(node.uncleanStarts, func(start Entry) bool { return h.mustAbstain(start, round, firstCut) }):
 		return LabRecovering
 	case isExternal || steps.open != 0 && steps.open <= limit && steps.trained > limit:
 		return LabLate
@@ -106,4 +123,27 @@ func (h *History) classifyExclusion(round uint64, index int, steps *nodeRound, f
 		return LabLost
 	}
 	return LabLate
+}
+
+// isDisconnectedDuring reports whether the node was disconnected, or still reconnecting, at some time from start to end.
+func (n *nodeHistory) isDisconnectedDuring(start, end Time) bool {
+	// The first interval precedes the node's first start, and no reconnection follows it.
+	return n.disconnections.overlaps(start, end) || len(n.disconnections) > 1 && n.disconnections[1:].overlaps(start.add(-reconnectionTime), end)
+}
+
+// mustAbstain reports whether the process of an unclean start may sign no header in round (docs/protocol.md, "Start").
+func (h *History) mustAbstain(start Entry, round uint64, firstCut Time) bool {
+	// The process registers once it has been connected to a quorum for reconnectionTime.
+	registration := start.Time.add(reconnectionTime)
+	for _, outage := range h.nodes[start.Node].outages {
+		if outage.start <= registration && outage.end > start.Time {
+			registration = min(outage.end, h.lastTime).add(reconnectionTime)
+		}
+	}
+	// The node signs in round if it has registered before this step.
+	earlier, getStep := h.rounds[round-1], func(steps *nodeRound) Time { return steps.decision }
+	if start.IsRolledBack {
+		earlier, getStep = h.rounds[round-abstentionRounds], func(steps *nodeRound) Time { return steps.model }
+	}
+	return start.Time < firstCut && (earlier == nil || h.getFirstTime(earlier, getStep) <= registration)
 }

@@ -1,9 +1,11 @@
 package history
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
 func TestReportAccountsForEveryHonestLab(t *testing.T) {
@@ -12,6 +14,16 @@ func TestReportAccountsForEveryHonestLab(t *testing.T) {
 		*r.findEntry(KindPublish, 5, 2) = Entry{Time: getTestTime(2, 30), Kind: KindRefusal, Node: 5, Round: 2, Error: "late"}
 	}
 	omitPublish := func(r *testRun) { r.findEntry(KindPublish, 5, 2).Kind = KindTrained }
+	cutOff := func(startSeconds, endSeconds float64, nodes ...int) func(*testRun) {
+		return func(r *testRun) { r.addFault(getTestTime(2, startSeconds), getTestTime(2, endSeconds), nodes...) }
+	}
+	restart := func(round uint64, offsetSeconds float64, isRolledBack bool) func(*testRun) {
+		return func(r *testRun) {
+			r.add(Entry{Time: getTestTime(round, offsetSeconds-0.1), Kind: KindExit, Node: 5, IsExternal: true},
+				Entry{Time: getTestTime(round, offsetSeconds), Kind: KindStart, Node: 5, IsRolledBack: isRolledBack})
+		}
+	}
+	publishEarly := func(r *testRun) { r.findEntry(KindPublish, 5, 2).Time = getTestTime(2, 1) }
 	for name, test := range map[string]struct {
 		scenario string
 		damage   []func(*testRun)
@@ -32,6 +44,14 @@ func TestReportAccountsForEveryHonestLab(t *testing.T) {
 		"advised lab is cut off": {advised + partitionScenario, []func(*testRun){refuse, func(r *testRun) {
 			r.addFault(getTestTime(1, 50), getTestTime(2, 5), 5)
 		}}, LabDisconnected},
+		"advised lab returns 10 s before the deadline":        {advised + partitionScenario, []func(*testRun){refuse, cutOff(-50, 0, 5)}, LabLost},
+		"quorum is lost after the publish":                    {partitionScenario, []func(*testRun){cutOff(8, 10.5, 2, 3)}, LabLost},
+		"lab returns between its publish and the deadline":    {partitionScenario, []func(*testRun){publishEarly, cutOff(2, 3, 5)}, LabLost},
+		"lab is cut off at the closing":                       {partitionScenario, []func(*testRun){publishEarly, cutOff(9, 11, 5)}, LabDisconnected},
+		"lab crashes after its publish":                       {"", []func(*testRun){publishEarly, restart(2, 3, false)}, LabLost},
+		"lab loses its disk after its publish":                {"", []func(*testRun){publishEarly, restart(2, 3, true)}, LabRecovering},
+		"advised lab has crashed in the previous round":       {advised, []func(*testRun){omitPublish, restart(1, 2, false)}, LabLost},
+		"advised lab has lost its disk in the previous round": {advised, []func(*testRun){omitPublish, restart(1, 2, true)}, LabRecovering},
 		"advised lab has crashed": {advised, []func(*testRun){omitPublish, func(r *testRun) {
 			r.add(Entry{Time: getTestTime(1, 50), Kind: KindExit, Node: 5, IsExternal: true}, Entry{Time: getTestTime(1, 51), Kind: KindStart, Node: 5, Round: 1})
 		}}, LabRecovering},
@@ -49,5 +69,23 @@ func TestReportAccountsForEveryHonestLab(t *testing.T) {
 				t.Errorf("%d of %d honest labs are timely, with lab 5 %s", round.TimelyHonestCount, round.HonestCount, test.expected)
 			}
 		})
+	}
+}
+
+// The other 999 updates of the record are accepted.
+func TestOneLostUpdateFailsALargeRun(t *testing.T) {
+	const labCount = 1000
+	run := newTestRun(t, "[[publish]]\nadvised = true\n", testEdits{})
+	run.scenario.Labs = labCount
+	history := New(run.scenario, run.Config)
+	document := new(certificate.RoundDocument)
+	for lab := range genesis.Participant(labCount) {
+		document.Decisions = append(document.Decisions, certificate.DecisionEntry{Participant: lab, Outcome: certificate.OutcomeAccept})
+	}
+	document.Decisions[5].Outcome, document.Decisions[5].Reason = certificate.OutcomeExclude, "missing"
+	history.getRound(1).document, history.finalizedRound = document, 1
+	c := &checker{History: history}
+	if c.checkAcceptance(); len(c.violations) != 1 || !strings.HasPrefix(c.violations[0].Detail, "999 of 1000 timely") {
+		t.Errorf("got the violations %v, expected one for the update of lab 5", c.violations)
 	}
 }

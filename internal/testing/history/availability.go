@@ -53,8 +53,10 @@ type nodeHistory struct {
 	activeFaults []*faultOccurrence
 	// abstainsThroughRound is the last round that the node may not sign after a lost disk.
 	abstainsThroughRound uint64
-	// recoveryRounds were open when the node joined, or started after anything but a clean stop.
-	recoveryRounds []uint64
+	// uncleanStarts are the entries with which the node joined, or started after anything but a clean stop.
+	uncleanStarts []Entry
+	// disconnections are the times in which the node was down, or cut off from full nodes that form a quorum without it.
+	disconnections intervals
 	// outages are the times in which the node was down or not connected to a quorum of correct nodes.
 	outages intervals
 	// isolations are the times in which no quorum at all could reach the node.
@@ -98,7 +100,7 @@ func (h *History) addProcessEntry(entry Entry) {
 	case KindStart:
 		h.endExternalFault(entry)
 		if (node.hasStarted || h.finalizedRound > 0) && (entry.IsRolledBack || !h.wasStoppedCleanly(entry.Node)) {
-			node.recoveryRounds = append(node.recoveryRounds, h.finalizedRound+1)
+			node.uncleanStarts = append(node.uncleanStarts, entry)
 		}
 		node.hasStarted, node.isUp, node.isSuspended = true, true, false
 		if entry.IsRolledBack {
@@ -224,11 +226,14 @@ func (h *History) updateAvailability(time Time) {
 		}
 	}
 	hasQuorum := false
+	hasQuorumComponent := slices.ContainsFunc(components, func(component string) bool { return isQuorum(config, signerCounts[component]) })
 	for index := range h.nodes {
 		isConnected := isQuorum(config, correctCounts[components[index]])
 		hasQuorum = hasQuorum || isConnected
 		h.nodes[index].outages.update(time, !isConnected || !isWorking[index])
-		h.nodes[index].isolations.update(time, !isQuorum(config, signerCounts[components[index]]) && !hasOneWayPartition)
+		isInMinority := !isQuorum(config, signerCounts[components[index]])
+		h.nodes[index].isolations.update(time, isInMinority && !hasOneWayPartition)
+		h.nodes[index].disconnections.update(time, isInMinority && hasQuorumComponent || !isWorking[index])
 	}
 	h.quorumOutages.update(time, !hasQuorum)
 }

@@ -16,11 +16,10 @@ const (
 	FinalityLimit = 60 * time.Second
 	// observationSlack allows for the delay between a step and its report, and for the skew of the hosts' clocks.
 	observationSlack = 250 * time.Millisecond
-	// minimumAcceptedPercent of the timely honest updates must be accepted.
-	minimumAcceptedPercent = 99
 )
 
-// checkFinalityTime checks that every correct, connected node holds the decision within FinalityLimit.
+// checkFinalityTime checks that every correct, connected node holds the decision and the model within FinalityLimit.
+// The limit of the model excludes the time that the node's own downlink needs for the aggregate.
 func (c *checker) checkFinalityTime(round *roundHistory) {
 	m := c.getMilestones(round)
 	deadline := getEarlierTime(m.expiry, m.cut)
@@ -28,22 +27,31 @@ func (c *checker) checkFinalityTime(round *roundHistory) {
 		return
 	}
 	config := c.GetConfig(round.number)
-	var slowNodes []int
+	var slowNodes, nodesWithoutModel []int
+	var maxDelay time.Duration
 	for index := range c.nodes {
 		node := &c.nodes[index]
 		if !node.hasStarted || !config.IsActive(genesis.Participant(index)) || c.scenario.IsByzantine(index, scenario.LastPossibleRound) {
 			continue
 		}
-		heldTime := node.findProgressTime(round.number, 0)
+		measureDelay := func(heldTime Time) time.Duration {
+			return time.Duration(heldTime - max(deadline, node.outages.findLastEnd(deadline, heldTime)))
+		}
+		// The end of the run starts an outage, which excuses nothing.
+		modelTime := cmp.Or(node.findProgressTime(round.number, 0), cmp.Or(node.endTime, c.lastTime)-1)
+		decisionTime := modelTime
 		if steps := round.nodes[index]; steps != nil && steps.decision != 0 {
-			heldTime = steps.decision
+			decisionTime = steps.decision
 		}
-		if heldTime == 0 {
-			heldTime = c.lastTime
-		}
-		if start := max(deadline, node.outages.findLastEnd(deadline, heldTime)); heldTime-start > Time(FinalityLimit) {
+		if measureDelay(decisionTime) > FinalityLimit {
 			slowNodes = append(slowNodes, index)
+		} else if delay := measureDelay(modelTime); delay > FinalityLimit+c.getDownloadTime(index, round.number) {
+			nodesWithoutModel, maxDelay = append(nodesWithoutModel, index), max(maxDelay, delay)
 		}
+	}
+	if nodesWithoutModel != nil {
+		c.addViolation(PromiseLiveness, round.number, "nodes %s were connected and held no model %v after the deadline; the longest delay is %.1fs",
+			scenario.FormatIndexes(nodesWithoutModel), FinalityLimit, maxDelay.Seconds())
 	}
 	if slowNodes != nil {
 		c.addViolation(PromiseLiveness, round.number, "nodes %s were connected and held no decision %v after the deadline", scenario.FormatIndexes(slowNodes), FinalityLimit)
@@ -144,19 +152,12 @@ func (c *checker) countFullNodes(nodes []int) int {
 
 // checkAcceptance checks that the network does not keep its promises by excluding honest labs.
 func (c *checker) checkAcceptance() {
-	timelyCount, lostCount := 0, 0
-	var firstLoss *roundAccount
 	for number := uint64(1); number <= c.getLastRound(); number++ {
 		account := c.accountForLabs(c.getRound(number))
-		timelyCount += account.countTimelyLabs()
-		lostCount += len(account.labs[LabLost])
-		if firstLoss == nil && lostCount > 0 {
-			firstLoss = &account
+		if lost := account.labs[LabLost]; lost != nil {
+			c.addViolation(PromiseNone, number, "%d of %d timely honest updates were accepted, expected all; lost were those of labs %s, the first as %s",
+				len(account.labs[LabAccepted]), account.countTimelyLabs(), scenario.FormatIndexes(lost), c.findOutcome(number, lost[0]))
 		}
-	}
-	if 100*(timelyCount-lostCount) < minimumAcceptedPercent*timelyCount {
-		c.addViolation(PromiseNone, firstLoss.round, "%d of %d timely honest updates were accepted, expected %d%%; first excluded were labs %s",
-			timelyCount-lostCount, timelyCount, minimumAcceptedPercent, scenario.FormatIndexes(firstLoss.labs[LabLost]))
 	}
 }
 

@@ -114,6 +114,14 @@ func TestCheckerJudgesHistories(t *testing.T) {
 		}},
 
 		"slow finality": {promise: 4, detail: "nodes 3 were connected and held no decision", damage: func(r *testRun) { r.delayNode(3, 71) }},
+		"slow model": {promise: 4, detail: "nodes 3 were connected and held no model", damage: func(r *testRun) {
+			r.findEntry(KindModel, 3, 2).Time = getTestTime(2, 71)
+		}},
+		"model within a minute": {damage: func(r *testRun) { r.findEntry(KindModel, 3, 2).Time = getTestTime(2, 69) }},
+		"slow model after a partition": {promise: 4, detail: "nodes 3 were connected and held no model", scenario: partitionScenario, damage: func(r *testRun) {
+			r.addFault(getTestTime(2, 14.5), getTestTime(2, 100), 3)
+			r.findEntry(KindModel, 3, 2).Time = getTestTime(2, 161)
+		}},
 		"finality within a minute of the timer": {damage: func(r *testRun) {
 			r.closeEarly(7, 9)
 			r.delayNode(3, 68)
@@ -142,9 +150,12 @@ func TestCheckerJudgesHistories(t *testing.T) {
 			r.deleteEntries(func(entry Entry) bool { return entry.Kind == KindModel && entry.Node == 2 && entry.Round == 4 })
 		}},
 
-		"honest update excluded": {detail: "23 of 24 timely honest updates", edits: excludeLab(certificate.Rejected)},
-		"update excluded just before an early closing": {detail: "23 of 24 timely", edits: excludeLab(certificate.Rejected), damage: func(r *testRun) {
+		"honest update excluded": {detail: "5 of 6 timely honest updates", edits: excludeLab(certificate.Rejected)},
+		"update excluded just before an early closing": {detail: "5 of 6 timely", edits: excludeLab(certificate.Rejected), damage: func(r *testRun) {
 			r.closeEarly(6.1, 9)
+		}},
+		"update rejected after a publish at the deadline": {detail: "labs 5, the first as rejected", edits: excludeLab(certificate.Rejected), damage: func(r *testRun) {
+			r.findEntry(KindPublish, 5, 2).Time = getTestTime(2, 9.9)
 		}},
 		"idle adversary":       {detail: "adversary 1 (equivocate on nodes 5) never acted", scenario: equivocatorScenario},
 		"idle fault":           {detail: "fault 1 (partition on nodes 3) never acted", scenario: partitionScenario},

@@ -106,7 +106,7 @@ func (l *launcher) writeFiles() error {
 	if err != nil {
 		return InputError{err}
 	}
-	commitment, err := model.DescribeInitialState(l.initial.tensors, state, l.initial.recipe)
+	commitment, err := model.DescribeInitialState(l.Scenario.Genesis.ProtocolVersion, l.initial.tensors, state, l.initial.recipe)
 	if err != nil {
 		return InputError{err}
 	}

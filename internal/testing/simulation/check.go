@@ -252,7 +252,7 @@ func (s *simulation) checkProgress() bool {
 			isFinished = false
 			if delay > timing.FinalityBound && n.disk.decidedRound < record.number {
 				s.fail("liveness: node %d has no certificate of round %d", n.id, record.number)
-			} else if delay > 2*timing.FinalityBound {
+			} else if delay > timing.FinalityBound {
 				s.fail("liveness: node %d has no model of round %d", n.id, record.number)
 			}
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
-var clockSeedCount = flag.Uint64("clock-seeds", 1, "number of seeds of each scenario of TestClockScenarios")
+var clockSeedCount = flag.Uint64("clock-seeds", 3, "number of seeds of each scenario of TestClockScenarios")
 
 // maxDecisionDelay bounds the time from the deadline to the decision in frozen-*.toml, in which the keys of the frozen labs time out.
 const maxDecisionDelay = 12 * time.Second

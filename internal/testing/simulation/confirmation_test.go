@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
-	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
@@ -74,21 +74,23 @@ func checkConfirmations(ctx context.Context, seed uint64, counts *answerCounts, 
 	type confirmation struct {
 		lab   int
 		round uint64
-		at    time.Duration
+		// at is the time from which an outage of the lab explains a loss.
+		at            time.Duration
+		acceptedCount *atomic.Int64
 	}
 	var confirmed []confirmation
 	firstOpenings, firstDecisions := map[uint64]time.Duration{}, map[uint64]time.Duration{}
-	var pollOutcome func(n *node, round uint64)
-	pollOutcome = func(n *node, round uint64) {
+	var pollOutcome func(n *node, round uint64, publishTime time.Duration)
+	pollOutcome = func(n *node, round uint64, publishTime time.Duration) {
 		switch isKnown, err := n.replica.GetPublicationOutcome(round); {
 		case !isKnown:
-			n.host.After(outcomePollInterval, func() { pollOutcome(n, round) })
+			n.host.After(outcomePollInterval, func() { pollOutcome(n, round, publishTime) })
 		case err != nil:
 			counts.late.Add(1)
 		case n.storage.head.GetDecidedRound() >= round:
-			counts.confirmedByTable.Add(1)
+			confirmed = append(confirmed, confirmation{int(n.id), round, publishTime, &counts.confirmedByTable})
 		default:
-			confirmed = append(confirmed, confirmation{int(n.id), round, n.Now()})
+			confirmed = append(confirmed, confirmation{int(n.id), round, n.Now(), &counts.confirmedEarly})
 		}
 	}
 	r.handleEvent = func(n *node, event replica.Event) {
@@ -104,7 +106,7 @@ func checkConfirmations(ctx context.Context, seed uint64, counts *answerCounts, 
 			counts.total.Add(1)
 			n.publish(event.Round, qualityGood, func(err error) {
 				if err == nil {
-					pollOutcome(n, event.Round)
+					pollOutcome(n, event.Round, n.Now())
 				} else {
 					counts.late.Add(1)
 				}
@@ -113,32 +115,27 @@ func checkConfirmations(ctx context.Context, seed uint64, counts *answerCounts, 
 		n.runBeforeDeadline(func() time.Duration { return publishWindow }, func() { n.host.After(delay, publish) })
 	}
 	report := r.run(ctx)
-	if r.violation != nil || len(report.Rounds) != confirmationRoundCount {
+	if len(report.Violations) > 0 || len(report.Rounds) != confirmationRoundCount {
 		return fmt.Errorf("%d of %d rounds have finished: %v", len(report.Rounds), confirmationRoundCount, report.Violations)
-	}
-	for _, violation := range report.Violations {
-		if violation.Promise != history.PromiseNone {
-			return fmt.Errorf("%v", violation)
-		}
 	}
 	for _, update := range confirmed {
 		disconnectsLab := func(fault scenario.Fault) bool {
 			start := firstOpenings[fault.Round] + time.Duration(fault.Offset)
 			return fault.Nodes.Contains(update.lab) && start < firstDecisions[update.round] && start+time.Duration(*fault.Duration) > update.at
 		}
-		switch {
-		case report.Rounds[update.round-1].Decisions[update.lab].Reason != "missing":
-			counts.confirmedEarly.Add(1)
+		switch decision := report.Rounds[update.round-1].Decisions[update.lab]; {
+		case decision.Outcome == certificate.OutcomeAccept:
+			update.acceptedCount.Add(1)
 		case slices.ContainsFunc(s.Faults, disconnectsLab):
 			counts.disconnected.Add(1)
 		default:
-			return fmt.Errorf("lab %d got 202 in round %d and stayed connected, but is missing", update.lab, update.round)
+			return fmt.Errorf("lab %d got 202 in round %d and stayed connected, but is %s", update.lab, update.round, decision.Reason)
 		}
 	}
 	return nil
 }
 
-// No connected lab whose node has answered 202 is judged late.
+// The update of every connected lab whose node has answered 202 is accepted.
 func TestConfirmedUpdatesAreTimely(t *testing.T) {
 	// A seed has at least 100 publishes.
 	var counts answerCounts

@@ -134,11 +134,17 @@ func (d *drawnScenario) drawUnevenHosts() {
 	}
 }
 
+func (d *drawnScenario) drawAttackRounds() string { return choose(d.random, "all", "2-") }
+
 func (d *drawnScenario) addAdversary(kind string, nodes []int) {
+	d.addAdversaryInRounds(kind, nodes, d.drawAttackRounds())
+}
+
+func (d *drawnScenario) addAdversaryInRounds(kind string, nodes []int, rounds string) {
 	d.attackKinds = append(d.attackKinds, kind)
 	d.honestLabs = slices.DeleteFunc(d.honestLabs, func(lab int) bool { return slices.Contains(nodes, lab) })
 	fmt.Fprintf(&d.attacks, "[[adversary]]\nkind = '%s'\nnodes = '%s'\nrounds = '%s'\n%s",
-		kind, formatNodes(nodes), choose(d.random, "all", "2-"), choose(d.random, "", "victims = '30% of all'\n"))
+		kind, formatNodes(nodes), rounds, choose(d.random, "", "victims = '30% of all'\n"))
 }
 
 // drawNodeKind favours mutate_messages, of which each run tries only a few mutations.
@@ -202,8 +208,14 @@ func (d *drawnScenario) drawDelayingLabs(count int) {
 	kinds := []string{scenario.AdversarySlowUpload, scenario.AdversaryWithholdPiece, scenario.AdversaryStaggerKeys, scenario.AdversaryEquivocate}
 	labs := slices.Clone(d.honestLabs[:count])
 	d.maxAddedTime = maxTimeAddedByCombinedDelays
-	for _, index := range d.random.Perm(len(kinds))[:2] {
-		d.addAdversary(kinds[index], labs)
+	indexes := d.random.Perm(len(kinds))[:2]
+	for position, index := range indexes {
+		rounds := d.drawAttackRounds()
+		// An equivocator is banned after its first round, so its other attack must not start later.
+		if kinds[indexes[1-position]] == scenario.AdversaryEquivocate {
+			rounds = "all"
+		}
+		d.addAdversaryInRounds(kinds[index], labs, rounds)
 	}
 }
 

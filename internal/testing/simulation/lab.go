@@ -37,7 +37,7 @@ func (n *node) publish(round uint64, quality quality, handleResult func(error)) 
 	}
 	own := n.newPayload(round, n.id, quality)
 	n.chunks.storeOwn(own.ID, func() {
-		if _, err := n.replica.Publish(n.Now(), round, own.Key); errors.Is(err, replica.ErrNotSigning) {
+		if _, err := n.replica.Publish(n.Now(), round, own.Key, certificate.Claims{}); errors.Is(err, replica.ErrNotSigning) {
 			retry()
 		} else {
 			handleResult(err)

@@ -109,8 +109,8 @@ func (d *drawnScenario) check(ctx context.Context, trace io.Writer) (figures see
 
 func (d *drawnScenario) checkReport(report *history.Report, figures *seedFigures) (problems []error) {
 	for _, violation := range report.Violations {
-		// A drawn adversary or fault may find no occasion, and checkFairness is stricter about lost updates.
-		if !strings.HasSuffix(violation.Detail, "never acted") && !strings.Contains(violation.Detail, "timely honest updates were accepted") {
+		// checkFairness reports the lost updates.
+		if !strings.Contains(violation.Detail, "timely honest updates were accepted") {
 			problems = append(problems, errors.New(violation.String()))
 		}
 	}

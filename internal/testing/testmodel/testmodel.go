@@ -13,7 +13,7 @@ func Build(tensors []genesis.Tensor, weights []float32, recipe []byte) genesis.M
 	if err != nil {
 		panic(err)
 	}
-	commitment, err := model.DescribeInitialState(tensors, state, recipe)
+	commitment, err := model.DescribeInitialState(genesis.ProtocolVersion, tensors, state, recipe)
 	if err != nil {
 		panic(err)
 	}

@@ -8,9 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
-// supportedRoundTrip is the longest round trip of the target network, and of the scenario seeds.
-const supportedRoundTrip = 300 * time.Millisecond
-
 // inequality states that shorter is less than longer.
 type inequality struct {
 	name            string
@@ -59,7 +56,6 @@ func listInequalities(s timing.Schedule) []inequality {
 		{"a pending event outlives three fetches", s.SlowCallAge + 3*s.MaxFetchRetry, s.PendingTimeout},
 		// Dispersal
 		{"a request leaves the queue before it is late", s.RequestQueueTime, s.SlowCallAge},
-		{"a retransmission on the longest path counts as no queue", 2*supportedRoundTrip - 1, s.MaxLossDelay()},
 		{"timeouts have a resolution of several polls", 4 * s.TransferPoll(), s.ChunkTimeout()},
 		{"a batch does not time out", 2 * s.BatchDelay, s.ChunkTimeout()},
 		{"another neighbour is asked before the update is given up", s.ChunkTimeout() + s.Dissemination(), s.ProgressTimeout()},

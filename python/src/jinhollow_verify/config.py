@@ -131,7 +131,7 @@ def _parse_toml(text: bytes) -> dict[str, Any]:
 
 def _get_protocol_version(document: dict[str, Any], previous_version: int) -> int:
     version: int = document.get("settings", {}).get("protocol_version", previous_version)
-    require(version in range(previous_version, 4), f"protocol_version is {version!r}, expected {previous_version} to 3")
+    require(version in range(previous_version, 5), f"protocol_version is {version!r}, expected {previous_version} to 4")
     return version
 
 

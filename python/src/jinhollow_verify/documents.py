@@ -21,6 +21,7 @@ _STATEMENT_HASHES = {1: _VERSION_1_HASHES, 2: (*_VERSION_1_HASHES, "next_seed")}
 _STATEMENT_DOMAINS = {1: "decision", 2: "decision-v2"}
 _MODEL_KEYS = ("model_hash", "aggregate_root", "model_certificate")
 _ACCEPT_KIND = 2
+_REPEAT_KIND = 5
 _EXCLUDE_KINDS = {"missing": 0, "rejected": 1, "equivocation": 3, "banned": 4}
 
 
@@ -85,10 +86,13 @@ def _check_statement(config: Config, statement: Any, certificate: Any) -> bytes:
 def _encode_leaf(decision: Any, other_keys: tuple[str, ...] = ()) -> bytes:
     is_accept = isinstance(decision, dict) and decision.get("outcome") == "accept"
     value_key = "payload_hash" if is_accept else "reason"
-    check_keys(decision, "a decision", ["participant", "outcome", value_key, *other_keys])
+    optional_keys = ["repeat"] if is_accept else []
+    check_keys(decision, "a decision", ["participant", "outcome", value_key, *other_keys], optional_keys)
     participant = encode_integer(decision["participant"], "participant", 4)
     if is_accept:
-        return participant + bytes([_ACCEPT_KIND]) + decode_hex(decision["payload_hash"], "payload_hash")
+        require(decision.get("repeat", True) is True, "repeat is neither absent nor true")
+        kind = _REPEAT_KIND if "repeat" in decision else _ACCEPT_KIND
+        return participant + bytes([kind]) + decode_hex(decision["payload_hash"], "payload_hash")
     require(decision["outcome"] == "exclude", "outcome is neither accept nor exclude")
     require(decision["reason"] in list(_EXCLUDE_KINDS), f"reason is not one of {list(_EXCLUDE_KINDS)}")
     return participant + bytes([_EXCLUDE_KINDS[decision["reason"]]])

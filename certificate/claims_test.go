@@ -1,0 +1,57 @@
+package certificate_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/internal/wire"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Labs 0 to 2 have the same values, and lab 3 only their fingerprint. The updates of labs 4 and 5 are zero.
+func TestTableAcceptsOneOfIdenticalUpdates(t *testing.T) {
+	for seed := range 16 {
+		version := 3 + seed%2
+		config := testnetwork.New(6, 4, func(file *genesis.File) { file.Settings.ProtocolVersion = version }).Config
+		context, table := certificate.RoundContext{Config: config, Round: 1, Seed: signing.Hash{byte(seed)}}, make(certificate.Table, 6)
+		var headers []certificate.Header
+		for lab, digest := range []certificate.ValueDigest{{1}, {1}, {1}, {2}, {}, {}} {
+			base := certificate.Claims{ValueDigest: digest}.EncodeWithBase(config, signing.Sum(nil))
+			headers = append(headers, certificate.Header{Participant: genesis.Participant(lab), BaseModelHash: base, PayloadHash: signing.Hash{byte(lab), 31: 1}})
+		}
+		context.SetAccepts(table, headers)
+		expected := []genesis.Participant{0, 1, 2, 3, 4, 5}
+		if version == 4 {
+			preferred := slices.MinFunc(expected[:3], func(a, b genesis.Participant) int {
+				first, second := context.ComputePriority(a), context.ComputePriority(b)
+				return bytes.Compare(first[:], second[:])
+			})
+			expected = []genesis.Participant{preferred, 3, 4, 5}
+		}
+		if actual := table.Accepted(); !slices.Equal(actual, expected) {
+			t.Errorf("version %d accepts the labs %v, expected %v", version, actual, expected)
+		}
+	}
+}
+
+func TestRepeatIsEncodedAndCoveredByTheTableRoot(t *testing.T) {
+	paid := certificate.Value{Kind: certificate.Accept, PayloadHash: signing.Hash{1}}
+	repeat := certificate.Value{Kind: certificate.Accept, PayloadHash: signing.Hash{1}, IsRepeat: true}
+	table := certificate.Table{paid, repeat}
+	if decoded := certificate.ReadTable(wire.NewReader(table.Append(nil))); !slices.Equal(decoded, table) {
+		t.Errorf("the table decodes to %v, expected %v", decoded, table)
+	}
+	if value, err := certificate.NewDecisionEntry(1, repeat).Value(); err != nil || value != repeat {
+		t.Errorf("the entry decodes to %v (error %v), expected %v", value, err, repeat)
+	}
+	if actual, expected := (certificate.Table{repeat}).Root(), signing.Sum(append([]byte{0, 0, 0, 0, 0, 5}, repeat.PayloadHash[:]...)); actual != expected {
+		t.Errorf("the root of one repeat is %s, expected %s", actual, expected)
+	}
+	if _, err := (certificate.DecisionEntry{Outcome: certificate.OutcomeExclude, Reason: "missing", IsRepeat: true}).Value(); err == nil {
+		t.Error("an excluded entry with repeat is valid, expected an error")
+	}
+}

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// The methods in this file choose which request gains or loses a slot. They require slotPool.mutex.
+
+// abortHalfLife is the age at which an abort counts half, in units of slotPool.maxStallTime.
+const abortHalfLife = 2
+
+// abortCounter is the exponentially decaying number of the aborted holders of one class, as of updateTime.
+type abortCounter struct {
+	count      float64
+	updateTime time.Time
+}
+
+func (p *slotPool) countRecentAborts(class requestClass) float64 {
+	counter := p.aborts[class]
+	return counter.count * math.Exp2(-float64(time.Since(counter.updateTime))/float64(abortHalfLife*p.maxStallTime))
+}
+
+// selectWaiter returns the index of the newest waiter among those with the fewest recent aborts in their class.
+func (p *slotPool) selectWaiter() (selected int) {
+	minScope, minAbortCount := min(p.waiters[len(p.waiters)-1].scope, scopeTrain), math.Inf(1)
+	for index, waiter := range p.waiters {
+		if abortCount := math.Round(p.countRecentAborts(waiter.requestClass)); waiter.scope >= minScope && abortCount <= minAbortCount {
+			selected, minAbortCount = index, abortCount
+		}
+	}
+	return selected
+}
+
+// selectStalled divides maxStallTime by the recent aborts of a holder's class, so that stalled requests leave as fast as
+// they arrive, and every request of the class gets a slot. The holder with the most bytes keeps all of maxStallTime.
+func (p *slotPool) selectStalled(running []*exchange) *exchange {
+	leader := slices.MaxFunc(running, func(a, b *exchange) int { return cmp.Compare(a.getTotalByteCount(), b.getTotalByteCount()) })
+	return p.selectMostStalled(running, func(holder *exchange) float64 {
+		if holder == leader && holder.getTotalByteCount() >= progressBytes {
+			return 1
+		}
+		return max(p.countRecentAborts(holder.requestClass), 1)
+	})
+}
+
+// selectFromLargestClass is for a pool in which a wait for the node counts as a stall. So a flood aborts only its own requests.
+func (p *slotPool) selectFromLargestClass(running []*exchange) *exchange {
+	counts, maxCount := map[requestClass]int{}, 0
+	for _, holder := range running {
+		counts[holder.requestClass]++
+		maxCount = max(maxCount, counts[holder.requestClass])
+	}
+	largest := slices.DeleteFunc(running, func(holder *exchange) bool { return counts[holder.requestClass] < maxCount })
+	return p.selectMostStalled(largest, func(*exchange) float64 { return 1 })
+}
+
+// selectMostStalled returns the holder with the greatest weighted stall time, or nil if that is within maxStallTime.
+func (p *slotPool) selectMostStalled(holders []*exchange, getWeight func(*exchange) float64) (selected *exchange) {
+	longest := float64(p.maxStallTime)
+	for _, holder := range holders {
+		if stallTime := float64(p.getStallTime(holder)) * getWeight(holder); stallTime > longest {
+			selected, longest = holder, stallTime
+		}
+	}
+	return selected
+}

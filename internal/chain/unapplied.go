@@ -1,0 +1,104 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// UnappliedUpdate was accepted in a round whose base model is also that of the round in progress. So the model has not
+// taken it, or a rollback has undone it.
+type UnappliedUpdate struct {
+	Round       uint64
+	PayloadHash signing.Hash
+}
+
+type unappliedKey struct {
+	participant genesis.Participant
+	fingerprint fingerprint.Fingerprint
+}
+
+// unappliedIndex caches the result of the archive's reads. It retries a failed read in the next round.
+type unappliedIndex struct {
+	mutex sync.Mutex
+	// updates holds the accepts of readRounds, which precede round and have the base model baseHash.
+	round      uint64
+	baseHash   signing.Hash
+	updates    map[unappliedKey]UnappliedUpdate
+	readRounds map[uint64]bool
+	// baseHashes holds, by round, the base model hashes that the last refresh has used.
+	baseHashes map[uint64]signing.Hash
+}
+
+// FindUnappliedUpdate returns the latest UnappliedUpdate of participant with the given fingerprint. It returns false
+// if there is none, or if round is not in progress.
+func (c *Chain) FindUnappliedUpdate(round uint64, participant genesis.Participant, value fingerprint.Fingerprint) (UnappliedUpdate, bool) {
+	c.unapplied.mutex.Lock()
+	defer c.unapplied.mutex.Unlock()
+	if head := c.GetHead(); c.unapplied.round != round && round == head.CertifiedRound+1 {
+		c.refreshUnapplied(head)
+	}
+	update, isFound := c.unapplied.updates[unappliedKey{participant, value}]
+	return update, isFound && c.unapplied.round == round
+}
+
+// refreshUnapplied reads only the rounds that a rollback has undone, and the unmoved ones before those and before the round in progress.
+func (c *Chain) refreshUnapplied(head *Head) {
+	index, archive := &c.unapplied, c.GetArchive()
+	if index.updates == nil || index.baseHash != head.ModelHash {
+		index.updates, index.readRounds = map[unappliedKey]UnappliedUpdate{}, map[uint64]bool{}
+	}
+	cachedHashes := index.baseHashes
+	index.round, index.baseHash = head.CertifiedRound+1, head.ModelHash
+	index.baseHashes = map[uint64]signing.Hash{1: head.Config.Model.InitialHash, index.round: head.ModelHash}
+	getBaseHash := func(round uint64) signing.Hash {
+		hash := cmp.Or(index.baseHashes[round], cachedHashes[round])
+		if hash.IsZero() {
+			if model, err := archive.GetModel(round - 1); err == nil {
+				hash = model.Statement.ModelHash
+			}
+		}
+		index.baseHashes[round] = hash
+		return hash
+	}
+	// addRounds goes back from lastRound to targetRound+1, and then while the base model stays that of targetRound+1.
+	addRounds := func(targetRound, lastRound uint64) {
+		for round := lastRound; round > 0; round-- {
+			if head.GetConfig(round).Settings.State != genesis.Running {
+				continue
+			}
+			if getBaseHash(round) != head.ModelHash {
+				if round <= targetRound {
+					return
+				}
+			} else if !index.readRounds[round] {
+				index.readRounds[round] = c.addUnappliedRound(round)
+			}
+		}
+	}
+	addRounds(head.CertifiedRound, head.CertifiedRound)
+	for _, config := range slices.Backward(head.configs) {
+		if config.Rollback != nil {
+			addRounds(config.Rollback.Round, config.FirstRound-1)
+		}
+	}
+}
+
+// addUnappliedRound reports whether the archive has the table of round.
+func (c *Chain) addUnappliedRound(round uint64) bool {
+	decision, err := c.GetArchive().GetDecision(round)
+	if err != nil {
+		return false
+	}
+	for _, participant := range decision.Table.Accepted() {
+		payloadHash := decision.Table[participant].PayloadHash
+		if key := (unappliedKey{participant, fingerprint.FromPayloadHash(payloadHash)}); c.unapplied.updates[key].Round < round {
+			c.unapplied.updates[key] = UnappliedUpdate{round, payloadHash}
+		}
+	}
+	return true
+}

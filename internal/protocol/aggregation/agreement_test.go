@@ -1,0 +1,159 @@
+package aggregation
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+)
+
+// addSkipMessage gives n a message of each of creators after delay.
+func (n *testNode) addSkipMessage(delay time.Duration, message skipMessage, creators ...genesis.Participant) {
+	for _, creator := range creators {
+		note := gossip.Note{Kind: gossip.NoteAttestation, Creator: creator, Body: []byte{skipMessageTag, message.attempt, message.kind, message.step, message.value}}
+		n.input(delay, func() { n.AddNotes(n.cluster.Now(), 1, []gossip.Note{note}) })
+	}
+}
+
+// restartInRound replaces n by a process that has its own notes and the piece, and gets the other nodes' notes after delay.
+func (n *testNode) restartInRound(delay time.Duration) {
+	c, notes, decision := n.cluster, n.notes, n.decision
+	neighbors := append([]*testNode{}, n.neighbors...)
+	n.start(&Model{Hash: c.config.Model.InitialHash})
+	n.notes = notes
+	for _, neighbor := range neighbors {
+		n.connect(neighbor)
+	}
+	n.OpenRound(c.Now(), c.config, 1, c.layout)
+	for _, creator := range c.nodes {
+		for _, note := range creator.notes {
+			addNote := func() { n.AddNotes(c.Now(), 1, []gossip.Note{{Kind: note.Kind, Creator: creator.id, Body: note.Body}}) }
+			if n.input(delay, addNote); creator == n {
+				addNote()
+			}
+		}
+	}
+	n.SetSigning(c.Now(), 1, true)
+	n.SetHead(c.Now(), 0, decision)
+	n.SetCompleteStripes(c.Now(), 1, 1)
+}
+
+// Node 3 is faulty: it shows its request to skip only to node 0, and signs nothing.
+func TestRoundFinishesAlthoughAFaultyNodeSplitsTheSkip(t *testing.T) {
+	c := newClusterWithoutPiece(t, 4)
+	c.nodes[3].isDown = true
+	correct := c.nodes[:3]
+	for _, n := range correct[:2] {
+		requireError(t, n.runCommand((*Machine).Skip), "")
+	}
+	correct[0].addSkipMessage(0, skipMessage{kind: kindRequest}, 3)
+	correct[0].input(0, func() { correct[0].AddNotes(c.Now(), 1, []gossip.Note{newSkipRequest(3)}) })
+	for _, n := range correct {
+		n.input(time.Second, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
+	}
+	c.RunFor(time.Minute)
+	c.requireFinalized(1)
+}
+
+func TestRecomputeSucceedsAfterAWrongSignatureAndASkip(t *testing.T) {
+	c := newStalledCluster(t, 1, 2, 3, 4)
+	for _, n := range c.nodes[:3] {
+		requireError(t, n.runCommand((*Machine).Skip), "")
+	}
+	for _, n := range c.nodes[:3] {
+		requireError(t, n.runCommand((*Machine).Recompute), "")
+	}
+	if c.requireFinalized(1); hasNoAggregate(c.certified[1]) {
+		t.Error("the skip is certified, expected the aggregate")
+	}
+}
+
+func TestSkipSucceedsAfterReleasedRequests(t *testing.T) {
+	c := newClusterWithoutPiece(t, 4)
+	c.nodes[3].isDown = true
+	requireError(t, c.nodes[0].runCommand((*Machine).Skip), "")
+	for _, n := range c.nodes[:2] {
+		requireError(t, n.runCommand((*Machine).Recompute), "")
+	}
+	for _, n := range c.nodes[1:3] {
+		requireError(t, n.runCommand((*Machine).Skip), "")
+	}
+	if c.requireStall(1); c.nodes[1].GetStatus().MissingSkipCount != 1 {
+		t.Errorf("status is %+v, expected one missing skip", c.nodes[1].GetStatus())
+	}
+	requireError(t, c.nodes[0].runCommand((*Machine).Skip), "")
+	if c.requireFinalized(1); !hasNoAggregate(c.certified[1]) {
+		t.Errorf("%+v is certified, expected the skip", c.certified[1])
+	}
+}
+
+// Node 0 gets each message from all others. They choose to resume in step 0, whose default value is the skip.
+func TestNodeChoosesOnceAndDecidesOnlyTheDefaultValueOfAStep(t *testing.T) {
+	c := newClusterWithoutPiece(t, 4)
+	n := c.nodes[0]
+	for _, message := range []skipMessage{{0, kindEstimate, 0, valueSkip}, {0, kindEstimate, 0, valueResume}, {0, kindChoice, 0, valueResume}} {
+		n.addSkipMessage(0, message, 1, 2, 3)
+	}
+	c.RunFor(time.Minute)
+	kindCounts := map[byte]int{}
+	for _, note := range n.notes {
+		kindCounts[note.Body[2]]++
+	}
+	if kindCounts[kindChoice] != 1 || kindCounts[kindOutcome] != 0 {
+		t.Errorf("the node has published %v, expected one choice and no outcome", n.notes)
+	}
+}
+
+// The faulty nodes send each correct one other messages, and secretly sign every statement. Notes have random delays. Operators
+// run random commands and restart their nodes, and the piece returns at random times. In the end all operators recompute.
+func FuzzSkipAgreement(f *testing.F) {
+	for seed := range uint64(600) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c := newClusterWithoutPiece(t, []int{4, 4, 4, 5, 6, 7}[seed%6])
+		drawDelay := func() time.Duration { return time.Duration(random.Int64N(int64(time.Second) << random.IntN(6))) }
+		c.drawNoteDelay = func() time.Duration { return drawDelay() / 4 }
+		correct := c.nodes[:c.config.Quorum()]
+		for _, faulty := range c.nodes[len(correct):] {
+			faulty.isDown = true
+			for _, n := range correct {
+				for range random.IntN(gossip.MaxAttestationCount) {
+					message := skipMessage{attempt: byte(random.IntN(2)), kind: byte(random.IntN(4)), value: byte(random.IntN(2))}
+					if message.kind == kindEstimate || message.kind == kindChoice {
+						message.step = byte(random.IntN(4))
+					}
+					n.addSkipMessage(drawDelay(), message, faulty.id)
+				}
+			}
+		}
+		for _, n := range correct {
+			for range random.IntN(4) {
+				n.input(drawDelay(), func() { _ = n.Skip(c.Now(), 1) }) // A refusal is safe.
+			}
+			if random.IntN(3) == 0 {
+				n.input(drawDelay(), func() { _ = n.Recompute(c.Now(), 1) })
+			}
+			n.input(2*drawDelay(), func() { n.SetCompleteStripes(c.Now(), 1, 1) })
+			c.Schedule(4*drawDelay(), func() {
+				if len(c.certified) == 1 {
+					n.restartInRound(drawDelay())
+				}
+			})
+		}
+		c.RunFor(5 * time.Minute)
+		for _, n := range correct {
+			_ = n.runCommand((*Machine).Recompute) // The round may have its model.
+		}
+		c.RunFor(10 * time.Minute)
+		c.requireFinalized(1)
+		for statement, count := range c.signers {
+			if statement != c.certified[1] && count+c.config.FaultBound() >= c.config.Quorum() {
+				t.Fatalf("f more signatures would certify a second statement, which has %d", count)
+			}
+		}
+	})
+}

@@ -1,0 +1,18 @@
+# The checks passed runs that lost updates
+
+Status: fixed
+
+**Found by** a model-run reader of the tests.
+
+**How it showed.** The history checker passed a loss of 1% of the timely updates, and never timed the model. It excused every lab during a loss of quorum,
+a lab for three rounds after any unclean restart, and a lab with any outage after its publish or in the last 15 s. The test of the 202 passed `rejected`,
+the scenario seeds ignored an idle adversary, the fault plans allowed a model 120 s, and the clock scenarios ran one seed.
+
+**Cause.** The exemptions were wider than the documented limits.
+
+**Fix.** Any lost update fails a run, and so does a model that is 60 s late. [The remaining exemptions](../docs/scenarios.md#report) concern the lab's own node.
+Five of 300 scenario seeds had an idle adversary, because an equivocator was banned before its second attack began. That attack now starts in round 1.
+
+**Cost.** The clock scenarios run three seeds, which takes three times as long.
+
+**Test.** `TestCheckerJudgesHistories`, `TestReportAccountsForEveryHonestLab` and `TestOneLostUpdateFailsALargeRun`.

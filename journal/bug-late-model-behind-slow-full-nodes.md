@@ -1,0 +1,15 @@
+# The model is over 60 s late behind slow full nodes
+
+Status: open
+
+**Found by** the history checker, once it timed the model.
+
+**How it showed.** 30 labs have 10M parameters, 4 or 10 full nodes at 3.5 Mbit/s and a period of 10 minutes, and f full nodes fail before the deadline.
+Every update is accepted and the decision is timely, but the last node holds the model 69 to 126 s after the deadline. This is simulated.
+
+**Cause,** from the rates. Only full nodes serve the aggregate, and it does not exist before the closing. Three uplinks of 3.5 Mbit/s carry 79 MB in 60 s,
+which is less than 26 copies of even an update of 3.9 MB. A longer period does not help. The case of 10 full nodes was not analysed.
+
+**Fix.** None was attempted. With four full nodes no schedule meets the bound unless light nodes serve each other, and they may be behind NAT.
+
+**Test.** `TestModelIsTimelyBehindSlowFullNodes` is expected to fail.
