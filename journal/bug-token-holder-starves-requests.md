@@ -9,5 +9,9 @@ Status: fixed
 - **Fix:** A token and a route form a class. A class with recent aborts queues last, and its stall timeout is divided by their number, so its backlog drains.
   The holder with the most bytes keeps the whole timeout. Connections and request slots are taken from the largest class. Serving the oldest first [was rejected
   before](api-limits.md).
+- **Failed attempt:** Each waiter looked for a stalled holder every 20 ms. Waiters that enter together have synchronized timers, and one instant aborts at most two
+  uploads, so under 500 requests per second the queues stayed full. The test failed in 23 of 40 runs, depending on the order of simultaneous timers. Now the pool looks
+  at every arrival and release, and has one timer that follows the shortest stall timeout.
 - **Cost:** During a flood with the trainer's own token and route, a slow upload can be aborted in its first bytes, and is repeated.
-- **Test:** `TestFloodWithTheTrainingTokenDoesNotStarveTheTrainer`, `TestTrainerCompletesItsRequestDuringAFloodFromItsHost`.
+- **Test:** `TestFloodWithTheTrainingTokenDoesNotStarveTheTrainer`, `TestTrainerCompletesItsRequestDuringAFloodFromItsHost`,
+  `TestEveryRequestOfAFloodGetsASlot`.

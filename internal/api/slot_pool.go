@@ -11,7 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
-// preemptionInterval is how often a waiter looks for a holder that it may abort.
+// preemptionInterval is the longest time between two searches for a stalled holder while a request waits.
 const preemptionInterval = 20 * time.Millisecond
 
 // slotPool bounds the exchanges that use a resource at one time, such that stalled ones cannot keep it. The newest
@@ -34,6 +34,8 @@ type slotPool struct {
 	holders  []*exchange
 	waiters  []slotWaiter // those with the read token first, and each group ascending by readyTime
 	aborts   map[requestClass]abortCounter
+	// preemptionTimer calls updateSlots while there are waiters.
+	preemptionTimer *time.Timer
 }
 
 type slotWaiter struct {
@@ -57,7 +59,7 @@ func (p *slotPool) acquire(e *exchange) error {
 		return cmp.Or(cmp.Compare(min(a.scope, scopeTrain), min(b.scope, scopeTrain)), a.readyTime.Compare(b.readyTime))
 	})
 	p.waiters = slices.Insert(p.waiters, index, waiter)
-	p.grantFreeSlot()
+	p.updateSlots()
 	p.mutex.Unlock()
 	err := p.waitForGrant(waiter)
 	if err == nil {
@@ -86,15 +88,11 @@ func (p *slotPool) waitForRate(ctx context.Context) error {
 }
 
 func (p *slotPool) waitForGrant(waiter slotWaiter) error {
-	for {
-		select {
-		case <-waiter.granted:
-			return nil
-		case <-waiter.ctx.Done():
-			return waiter.ctx.Err()
-		case <-time.After(preemptionInterval):
-			p.abortStalledHolder()
-		}
+	select {
+	case <-waiter.granted:
+		return nil
+	case <-waiter.ctx.Done():
+		return waiter.ctx.Err()
 	}
 }
 
@@ -104,7 +102,29 @@ func (p *slotPool) release(e *exchange) {
 	defer p.mutex.Unlock()
 	p.holders = slices.DeleteFunc(p.holders, func(holder *exchange) bool { return holder == e })
 	p.waiters = slices.DeleteFunc(p.waiters, func(waiter slotWaiter) bool { return waiter.exchange == e })
-	p.grantFreeSlot()
+	p.updateSlots()
+}
+
+// updateSlots grants a free slot, aborts stalled holders and schedules its next call. That call follows within the
+// shortest stall timeout of a holder: with fewer aborts than arrivals, the older waiters would starve. It requires p.mutex.
+func (p *slotPool) updateSlots() {
+	if p.preemptionTimer != nil {
+		p.preemptionTimer.Stop()
+	}
+	if p.grantFreeSlot(); len(p.waiters) == 0 {
+		return
+	}
+	for p.abortStalledHolder() {
+	}
+	maxAbortCount := 1.0
+	for _, holder := range p.holders {
+		maxAbortCount = max(maxAbortCount, p.countRecentAborts(holder.requestClass))
+	}
+	p.preemptionTimer = time.AfterFunc(min(preemptionInterval, time.Duration(float64(p.maxStallTime)/maxAbortCount)), func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.updateSlots()
+	})
 }
 
 // grantFreeSlot requires p.mutex.
@@ -118,16 +138,16 @@ func (p *slotPool) grantFreeSlot() {
 	}
 }
 
-// abortStalledHolder aborts a holder that has stalled, unless enough holders are about to return.
-func (p *slotPool) abortStalledHolder() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+// abortStalledHolder aborts a holder that has stalled, unless enough holders are about to return. It requires p.mutex.
+func (p *slotPool) abortStalledHolder() (hasAborted bool) {
 	running := slices.DeleteFunc(slices.Clone(p.holders), func(holder *exchange) bool { return holder.ctx.Err() != nil })
 	if len(running) == 0 || len(running)+len(p.waiters) <= p.capacity {
-		return
+		return false
 	}
-	if holder := p.selectAborted(p, running); holder != nil {
+	holder := p.selectAborted(p, running)
+	if holder != nil {
 		p.aborts[holder.requestClass] = abortCounter{p.countRecentAborts(holder.requestClass) + 1, time.Now()}
 		holder.abort()
 	}
+	return holder != nil
 }

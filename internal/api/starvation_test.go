@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"net/http/httptest"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -106,6 +108,41 @@ func TestTrainerCompletesItsRequestDuringAFloodFromItsHost(t *testing.T) {
 					t.Error("the trainer's request was aborted or got no slot")
 				}
 			})
+		})
+	}
+}
+
+// The newest waiter is served first, so any request can starve unless the queue drains. The result must not depend on
+// the order of the requests that arrive at one instant.
+func TestEveryRequestOfAFloodGetsASlot(t *testing.T) {
+	const warmUpTime, maxQueueTime = 5 * time.Second, 100 * time.Millisecond
+	for _, burstSize := range []int{1, 3, 10, 50} {
+		synctest.Test(t, func(t *testing.T) {
+			pools, startTime := newSlotPools(), time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), warmUpTime+2*time.Second)
+			defer cancel()
+			var requests sync.WaitGroup
+			var delayedCount atomic.Int64
+			for ; ctx.Err() == nil; time.Sleep(time.Duration(burstSize) * 2 * time.Millisecond) {
+				for range burstSize {
+					requests.Go(func() {
+						e, _ := newExchange(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "PUT", "/", nil), time.Minute)
+						defer pools.requests.release(e)
+						defer e.leavePool()
+						if pools.requests.acquire(e) == nil {
+							_ = e.switchPool(pools.uploads) // An aborted waiter is counted by its delay.
+						}
+						if e.readyTime.Sub(startTime) > warmUpTime && time.Since(e.readyTime) > maxQueueTime {
+							delayedCount.Add(1)
+						}
+						e.beginTransfer()
+						<-e.ctx.Done()
+					})
+				}
+			}
+			if requests.Wait(); delayedCount.Load() > 0 {
+				t.Errorf("burstSize %d: %d requests waited for more than %v", burstSize, delayedCount.Load(), maxQueueTime)
+			}
 		})
 	}
 }
