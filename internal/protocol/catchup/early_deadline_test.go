@@ -28,10 +28,10 @@ func TestLightNodeNeedsTheReceiptsOfAQuorum(t *testing.T) {
 		for _, n := range c.nodes[10-earlyCount : 10] {
 			n.MarkDeadlinePassed()
 		}
-		if light.DeliverHeader(c.Now(), c.signHeader(2, 1), networkDeadline-c.Now()); light.CheckHeaderSpread(c.Now()) {
+		if light.DeliverHeader(c.Now(), c.signHeader(2, 1), networkDeadline-c.Now()); light.CheckHeaderSpread(c.Now(), 0) {
 			t.Fatal("the header has spread at once")
 		}
-		if c.runFor(2 * time.Second); light.CheckHeaderSpread(c.Now()) != expected {
+		if c.runFor(2 * time.Second); light.CheckHeaderSpread(c.Now(), 0) != expected {
 			t.Errorf("with %d nodes past their deadline CheckHeaderSpread is %t", earlyCount, !expected)
 		}
 	}

@@ -24,7 +24,8 @@ func (m *Machine) IsBeforeEveryDeadline(now, margin time.Duration) bool {
 // CheckHeaderSpread reports whether the own header, which has been sent, has reached the honest full nodes. The check starts
 // at the first call that precedes the deadline by ConfirmationMargin. After DeliverHeader it needs a quorum's receipts,
 // which also prove the header timely. Otherwise it needs only time, and the caller's DAG has the deadline events.
-func (m *Machine) CheckHeaderSpread(now time.Duration) bool {
+// spreadDelay lengthens that time once for the header, and once for the events.
+func (m *Machine) CheckHeaderSpread(now, spreadDelay time.Duration) bool {
 	check, schedule := &m.round.spreadCheck, m.getSchedule()
 	if !check.startTime.IsSet() && m.IsBeforeDeadline(now, schedule.ConfirmationMargin()) {
 		check.startTime = machine.At(now)
@@ -32,7 +33,7 @@ func (m *Machine) CheckHeaderSpread(now time.Duration) bool {
 	if m.round.header != nil {
 		return check.hasReceipts
 	}
-	return check.startTime.IsDue(now-schedule.HeaderFeedback()) && m.IsBeforeDeadline(now, 0)
+	return check.startTime.IsDue(now-schedule.HeaderFeedback()-2*spreadDelay) && m.IsBeforeDeadline(now, 0)
 }
 
 // collectReceipts extends the read-back to a quorum. It waits for HeaderSpread, because a callee that lacks the header signs an event for it.

@@ -125,6 +125,9 @@ func (m *Machine) Tick(now time.Duration) { m.advance(now) }
 // GetNextTick returns when Tick and Ready are next due. It is valid after Ready.
 func (m *Machine) GetNextTick() (time.Duration, bool) { return m.wakeup.Get() }
 
+// GetLag returns the average time by which the maintenance timer runs late.
+func (m *Machine) GetLag() time.Duration { return m.load.GetAverage() }
+
 // HasReady reports whether Ready has work or output without a Tick.
 func (m *Machine) HasReady() bool { return m.isChanged }
 
@@ -136,7 +139,7 @@ func (m *Machine) Ready() Ready {
 	if m.now >= m.nextMaintenance {
 		// With this bound, a single pause of the process is no saturation.
 		m.load.Observe(m.now, min(m.now-m.nextMaintenance, 4*m.timing.StallLag))
-		m.queries.IsCPUSaturated = m.load.GetLag(m.now) > m.timing.StallLag
+		m.queries.IsCPUSaturated = m.GetLag() > m.timing.StallLag
 		m.nextMaintenance = m.now + m.timing.MaintenanceInterval
 		m.maintainUplinks()
 		m.scanPunishments()

@@ -27,9 +27,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 		status.PublishLead, status.UploadProblem = round.transfer.GetPublishLead(), round.transfer.DescribeUploadProblem()
 		status.PublishLead += r.timing.GetSchedule(round.Config).HeaderSpread()
 	}
-	if round != nil && round.isHeaderTimely {
-		snapshot.ConfirmedRound = round.Round
-	}
+	snapshot.ConfirmedRound = r.getConfirmedRound()
 	if round != nil && round.state == stateOpen {
 		status.TimeToDeadline = round.Config.Settings.Period()
 		snapshot.deadline = round.deadline

@@ -64,7 +64,8 @@ type CatchUp interface {
 	GetDeadline() machine.Deadline
 	IsBeforeDeadline(now, margin time.Duration) bool
 	IsBeforeEveryDeadline(now, margin time.Duration) bool
-	CheckHeaderSpread(now time.Duration) bool
+	CheckHeaderSpread(now, spreadDelay time.Duration) bool
+	GetLag() time.Duration
 }
 
 // Aggregation is what a replica needs of an aggregation.Machine.

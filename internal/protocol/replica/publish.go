@@ -84,20 +84,11 @@ func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key, c
 	r.emit(Event{Kind: EventPublish, Round: number, Header: &header})
 	r.releaseHeader(header)
 	r.ReleasePayload(now, number, key)
-	if r.confirmHeader(); !r.round.isHeaderConfirmed {
+	// The next Ready confirms the header, because now precedes the sync of the WAL.
+	if !r.catchUp.IsBeforeDeadline(now, r.timing.GetSchedule(r.round.Config).ConfirmationMargin()) {
 		r.catchUp.RequestSamples(now)
 	}
 	return header, nil
-}
-
-// confirmHeader checks whether the own header, which has been sent, has enough time to spread. That the node's own DAG
-// finds it timely would not suffice: faulty nodes can hide their deadline events from the others.
-func (r *Replica) confirmHeader() {
-	round := r.round
-	if round == nil || round.isHeaderConfirmed || round.permission == signer.PermitNothing || r.signer.GetOwnHeader() == nil {
-		return
-	}
-	round.isHeaderConfirmed = r.catchUp.IsBeforeDeadline(r.now, r.timing.GetSchedule(round.Config).ConfirmationMargin())
 }
 
 // GetPublicationOutcome returns the answer to the trainer whose update of round number is signed: nil if the update is
@@ -105,7 +96,7 @@ func (r *Replica) confirmHeader() {
 // either holds.
 func (r *Replica) GetPublicationOutcome(number uint64) (isKnown bool, err error) {
 	if number > r.head.GetDecidedRound() {
-		return r.round != nil && r.round.Round == number && r.round.isHeaderConfirmed, nil
+		return r.getConfirmedRound() == number, nil
 	}
 	decision, err := r.storage.GetDecision(number)
 	if err != nil {

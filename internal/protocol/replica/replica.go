@@ -164,14 +164,15 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	}
 	r.advanceRelay()
 	r.advanceCatchUp()
+	if r.round != nil && r.round.consensus != nil {
+		r.round.consensus.Load.FallbackLag = r.catchUp.GetLag()
+	}
 	r.advanceSigner()
 	// A new table must reach dispersal first, or the complete stripes of the previous one would count for it.
 	r.advanceAggregation()
 	r.advanceDispersal()
 	r.advanceRounds()
-	if r.confirmHeader(); r.round != nil && r.round.isHeaderConfirmed && !r.round.isHeaderTimely {
-		r.round.isHeaderTimely = r.isOwnHeaderTimely()
-	}
+	r.confirmHeader()
 	r.releaseNeighborRequests()
 
 	messages := r.returned.Messages

@@ -49,8 +49,8 @@ type round struct {
 	deadline machine.Deadline
 	// resumedAt is when the node last began to receive after it may have missed the closing.
 	resumedAt machine.Deadline
-	// isHeaderConfirmed says that the own header precedes the own deadline by the margin, and isHeaderTimely that isOwnHeaderTimely has held.
-	isHeaderConfirmed, isHeaderTimely bool
+	// isHeaderConfirmed says that isOwnHeaderTimely has held.
+	isHeaderConfirmed bool
 	// progressAt is when the deadline passed, the chain last grew, or draining began.
 	progressAt time.Duration
 	permission signer.Permission

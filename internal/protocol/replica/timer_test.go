@@ -59,7 +59,7 @@ func TestLateModelConfirmsNoUpdateAfterTheDeadlineOfItsSigners(t *testing.T) {
 		f.aggregationOutput.Finalized = &aggregation.Model{Round: 1}
 		f.runUntil(signersDeadline-publishLead, lateDeadline)
 		f.ownHeader = new(f.signHeader(0))
-		f.run()
+		f.runUntil(f.now+3*time.Second, lateDeadline) // longer than HeaderFeedback
 		if isKnown, err := f.GetPublicationOutcome(2); isKnown != expected || err != nil {
 			t.Errorf("%v before the signers' deadline the outcome is %v, %v, expected %v", publishLead, isKnown, err, expected)
 		}

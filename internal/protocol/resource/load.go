@@ -12,6 +12,8 @@ const lagSmoothing = 8
 type Load struct {
 	// Memory is the time after the last observation for which the average holds.
 	Memory time.Duration
+	// FallbackLag replaces an expired average. It comes from a periodic timer: a saturated node may observe nothing else.
+	FallbackLag time.Duration
 
 	lag, observedAt time.Duration
 }
@@ -21,10 +23,13 @@ func (l *Load) Observe(now, lateness time.Duration) {
 	l.lag, l.observedAt = l.lag+(lateness-l.lag)/lagSmoothing, now
 }
 
-// GetLag returns the average, or 0 if the node has observed no timer for Memory.
+// GetAverage returns the average, whatever its age.
+func (l *Load) GetAverage() time.Duration { return l.lag }
+
+// GetLag returns the average, or FallbackLag if the node has observed no timer for Memory.
 func (l *Load) GetLag(now time.Duration) time.Duration {
 	if now-l.observedAt > l.Memory {
-		return 0
+		return l.FallbackLag
 	}
 	return l.lag
 }

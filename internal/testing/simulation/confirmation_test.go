@@ -62,8 +62,8 @@ type answerCounts struct {
 	total, confirmedEarly, confirmedByTable, late, disconnected atomic.Int64
 }
 
-func checkConfirmations(ctx context.Context, seed uint64, counts *answerCounts, trace io.Writer) error {
-	s, err := scenario.Parse([]byte(drawConfirmationScenario(seed)), scenario.Overrides{})
+func checkConfirmations(ctx context.Context, scenarioText string, counts *answerCounts, trace io.Writer) error {
+	s, err := scenario.Parse([]byte(scenarioText), scenario.Overrides{})
 	if err != nil {
 		return err
 	}
@@ -143,11 +143,24 @@ func TestConfirmedUpdatesAreTimely(t *testing.T) {
 		if trace != nil {
 			fmt.Fprint(trace, drawConfirmationScenario(seed))
 		}
-		return "", checkConfirmations(t.Context(), seed, &counts, trace)
+		return "", checkConfirmations(t.Context(), drawConfirmationScenario(seed), &counts, trace)
 	})
 	t.Logf("%d publishes: 202 before the decision %d, and %d more whose lab then failed; 202 by the table %d; late %d", counts.total.Load(),
 		counts.confirmedEarly.Load(), counts.disconnected.Load(), counts.confirmedByTable.Load(), counts.late.Load())
 	if total := counts.total.Load(); total < int64(*minPublishCount) || counts.confirmedEarly.Load() < total/4 || counts.late.Load() < total/10 {
 		t.Errorf("expected %d publishes, a quarter confirmed before the decision and a tenth late", *minPublishCount)
+	}
+}
+
+// At this cpu_speed the event loops are saturated while the labs publish.
+func TestConfirmedUpdatesAreTimelyOnSaturatedCPUs(t *testing.T) {
+	text := fmt.Sprintf("seed = 1\nlabs = 44\nfull_nodes = 19\nrounds = %d\n[genesis]\nround_period = %q\n", confirmationRoundCount, confirmationPeriod) +
+		"[model]\nparameters = 100000\ntrainer = 'synthetic'\n[[publish]]\nskip = true\n[[link]]\nround_trip = '100ms'\n[[host]]\ncpu_speed = 0.002\n"
+	var counts answerCounts
+	if err := checkConfirmations(t.Context(), text, &counts, nil); err != nil {
+		t.Fatal(err)
+	}
+	if earlyCount, heldCount := counts.confirmedEarly.Load(), counts.confirmedByTable.Load(); earlyCount == 0 || heldCount == 0 {
+		t.Errorf("%d updates are confirmed before the decision and %d by the table, expected some of each", earlyCount, heldCount)
 	}
 }
