@@ -47,6 +47,8 @@ func (p *slotPool) selectStalled(running []*exchange) *exchange {
 }
 
 // selectFromLargestClass is for a pool in which a wait for the node counts as a stall. So a flood aborts only its own requests.
+// It divides maxStallTime by the class's recent aborts per slot, so that the queue of a lasting flood drains. If most of
+// the class wait for their clients, it spares those that wait for the node, such as a held response.
 func (p *slotPool) selectFromLargestClass(running []*exchange) *exchange {
 	counts, maxCount := map[requestClass]int{}, 0
 	for _, holder := range running {
@@ -54,7 +56,13 @@ func (p *slotPool) selectFromLargestClass(running []*exchange) *exchange {
 		maxCount = max(maxCount, counts[holder.requestClass])
 	}
 	largest := slices.DeleteFunc(running, func(holder *exchange) bool { return counts[holder.requestClass] < maxCount })
-	return p.selectMostStalled(largest, func(*exchange) float64 { return 1 })
+	stalled := slices.DeleteFunc(slices.Clone(largest), func(holder *exchange) bool { return holder.getStallTime() == 0 })
+	if 2*len(stalled) > len(largest) {
+		largest = stalled
+	}
+	return p.selectMostStalled(largest, func(holder *exchange) float64 {
+		return max(p.countRecentAborts(holder.requestClass)/float64(p.capacity), 1)
+	})
 }
 
 // selectMostStalled returns the holder with the greatest weighted stall time, or nil if that is within maxStallTime.

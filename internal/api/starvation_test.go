@@ -147,6 +147,51 @@ func TestEveryRequestOfAFloodGetsASlot(t *testing.T) {
 	}
 }
 
+// The flood has the trainer's token and route, and takes only request slots: long polls, or uploads that stall before
+// their first progressBytes. Among the uploads the trainer's response is held for 5 s.
+func TestFloodInTheTrainersClassLeavesItARequestSlot(t *testing.T) {
+	for isTransferring, holdTime := range map[bool]time.Duration{false: 100 * time.Millisecond, true: 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := newSlotPools().requests
+			ctx, cancel := context.WithTimeout(t.Context(), 18*time.Second)
+			var requests sync.WaitGroup
+			defer requests.Wait()
+			defer cancel()
+			serveRequest := func(handle func(*exchange)) (isComplete bool) {
+				e, _ := newExchange(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", "/", nil), time.Minute)
+				defer e.leavePool()
+				if e.switchPool(pool) == nil {
+					handle(e)
+				}
+				return e.ctx.Err() == nil
+			}
+			requests.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+					requests.Go(func() {
+						serveRequest(func(e *exchange) {
+							if isTransferring {
+								e.beginTransfer()
+							}
+							<-e.ctx.Done()
+						})
+					})
+				}
+			})
+			time.Sleep(12*time.Second + time.Millisecond)
+			var attempts sync.WaitGroup
+			defer attempts.Wait()
+			for attempt := range 10 {
+				attempts.Go(func() {
+					if !serveRequest(func(*exchange) { time.Sleep(holdTime) }) {
+						t.Errorf("isTransferring %t: the trainer's request %d was aborted or got no slot", isTransferring, attempt)
+					}
+				})
+				time.Sleep(35 * time.Millisecond)
+			}
+		})
+	}
+}
+
 // cancellingConnection cancels its request when it is closed, as net/http does.
 type cancellingConnection struct {
 	fakeConnection
