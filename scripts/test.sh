@@ -12,11 +12,17 @@ go vet ./...
 go run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 # These packages run networks in real time, with periods of seconds. The others would saturate the CPU beside them.
 real_time='/(cmd/jinhollow|api|trainer|localnet|blackbox|link|transport)$'
-go list ./... | grep -Ev "$real_time" | xargs go test
-go list ./... | grep -E "$real_time" | xargs go test -p "$((($(nproc) + 15) / 16))"
+# Tests the packages on standard input with the flags in "$@", those of real_time last.
+test_packages() {
+  local packages
+  packages=$(cat)
+  grep -Ev "$real_time" <<<"$packages" | xargs go test "$@"
+  grep -E "$real_time" <<<"$packages" | xargs go test "$@" -p "$((($(nproc) + 15) / 16))"
+}
+go list ./... | test_packages
 # The state machines have no goroutines, and the test packages run whole networks in real time.
 # With several threads, the race detector crashes under testing/synctest (golang/go#78156).
-go list ./internal/... | grep -Ev "/(protocol|testing)/|/node$" | xargs go test -race -cpu 1
+go list ./internal/... | grep -Ev "/(protocol|testing)/|/node$" | test_packages -race -cpu 1
 # The node's tests take about 10 minutes on one thread, so each runs in its own process.
 node_tests=$PWD/.tools/node.test
 go test -race -c -o "$node_tests" ./internal/node
