@@ -231,8 +231,9 @@ func TestSeedAndNotArrivalOrderChoosesAmongNearIdenticalUpdates(t *testing.T) {
 	f := newFixture(t, 12)
 	f.runHonestRounds(4)
 	winCounts := map[int]int{}
-	// The priorities depend on the network id, and 8 rounds lack some lab for one id in nine.
-	for index := 0; index < 8 || len(winCounts) < 3 && index < 32; index++ {
+	// The priorities depend on the network id. With uniform ones, some lab has fewer than minWinCount wins for one id in 1,400.
+	const roundCount, minWinCount = 48, 6
+	for range roundCount {
 		updates := f.generateUpdates()
 		updates[1], updates[2] = updates[0], f.addNoise(f.roundUpdate(updates[0]), 0.3)
 		first := f.auditRound(updates)
@@ -250,8 +251,8 @@ func TestSeedAndNotArrivalOrderChoosesAmongNearIdenticalUpdates(t *testing.T) {
 			f.requireRefusals(f.auditRound(updates), expected)
 		}
 	}
-	if len(winCounts) != 3 || winCounts[3] != 0 {
-		t.Errorf("the labs were paid %v times, expected each of labs 0 to 2 in some round", winCounts)
+	if len(winCounts) != 3 || min(winCounts[0], winCounts[1], winCounts[2]) < minWinCount {
+		t.Errorf("the labs were paid %v times, expected each of labs 0 to 2 in at least %d rounds", winCounts, minWinCount)
 	}
 }
 

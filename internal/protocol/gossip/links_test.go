@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,10 +60,13 @@ func BenchmarkThreeSites(b *testing.B) {
 	}
 }
 
+// spreadResolution is the step in which measureSpreadAfterCrashes advances the clock.
+const spreadResolution = 5 * time.Millisecond
+
 // measureSpreadAfterCrashes returns the time in which every header reaches every node. A tenth of the nodes crash after
 // the first link notes, and the others publish 5 s later.
-func measureSpreadAfterCrashes(t testing.TB, count int, reportsLosses bool) time.Duration {
-	n := newNetwork(t, count)
+func measureSpreadAfterCrashes(n *network, reportsLosses bool) time.Duration {
+	count := len(n.nodes)
 	n.getDelay, n.adoptsDecisions = getSiteDelay, false
 	n.connectAll()
 	n.RunUntil(4 * time.Second)
@@ -81,17 +85,50 @@ func measureSpreadAfterCrashes(t testing.TB, count int, reportsLosses bool) time
 	n.publishAll(time.Millisecond)
 	for _, node := range n.nodes[count/10:] {
 		for node.GetConsensus().GetStatus().HeaderCount < count-count/10 && n.Now() < start+time.Minute {
-			n.RunFor(5 * time.Millisecond)
+			n.RunFor(spreadResolution)
 		}
 	}
 	return n.Now() - start
 }
 
+// computeDiameter returns the greatest delay of a shortest path between running nodes, with one tick per hop (Floyd-Warshall).
+func (n *network) computeDiameter() (diameter time.Duration) {
+	delays := make([][]time.Duration, len(n.nodes))
+	for from, node := range n.nodes {
+		delays[from] = slices.Repeat([]time.Duration{time.Hour}, len(n.nodes))
+		for _, to := range n.topology.GetNeighbors(genesis.Creator(from)) {
+			if !node.isFrozen {
+				delays[from][to] = n.getDelay(from, int(to)) + node.timing.GossipTick()
+			}
+		}
+	}
+	for via := range delays {
+		for _, row := range delays {
+			for to := range row {
+				row[to] = min(row[to], row[via]+delays[via][to])
+			}
+		}
+	}
+	for from, row := range delays {
+		for to, delay := range row {
+			if from != to && !n.nodes[from].isFrozen && !n.nodes[to].isFrozen {
+				diameter = max(diameter, delay)
+			}
+		}
+	}
+	return diameter
+}
+
+// With notes of the lost links, every header takes a shortest path. Without them, some need a repair.
 func TestTreesAvoidLinksThatAreLostDuringTheRound(t *testing.T) {
 	const count = 80
-	if without, with := measureSpreadAfterCrashes(t, count, false), measureSpreadAfterCrashes(t, count, true); with > without/4 {
-		t.Errorf("the headers spread in %v with notes of the lost links, and in %v without", with, without)
-	}
+	runForEachVersion(t, func(t *testing.T, version int) {
+		n := newNetworkOfVersion(t, count, version)
+		with, without := measureSpreadAfterCrashes(n, true), measureSpreadAfterCrashes(newNetworkOfVersion(t, count, version), false)
+		if limit := n.computeDiameter() + spreadResolution; with > limit || without < with+n.nodes[0].timing.RepairTimeout() {
+			t.Errorf("the headers spread in %v with notes of the lost links and in %v without, expected at most %v and one repair timeout more", with, without, limit)
+		}
+	})
 }
 
 func TestOnlyChangedLinksAreReportedAgain(t *testing.T) {

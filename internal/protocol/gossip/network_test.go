@@ -55,11 +55,19 @@ type testNode struct {
 
 // newNetwork returns count nodes without links.
 func newNetwork(t testing.TB, count int) *network {
+	return newNetworkOfVersion(t, count, genesis.ProtocolVersion)
+}
+
+// runForEachVersion runs test for each protocol version from 3 on. Each has its own network id, which determines the topology and the tickets.
+func runForEachVersion(t *testing.T, test func(t *testing.T, version int)) {
+	for version := 3; version <= genesis.ProtocolVersion; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { test(t, version) })
+	}
+}
+
+func newNetworkOfVersion(t testing.TB, count, version int) *network {
 	n := &network{
-		Network: testnetwork.New(count, count, func(file *genesis.File) {
-			// The network id determines the topology, so the genesis file must not change with the release.
-			file.Settings.Stripes, file.Settings.ProtocolVersion = 1, 3
-		}), t: t,
+		Network: testnetwork.New(count, count, func(file *genesis.File) { file.Settings.Stripes, file.Settings.ProtocolVersion = 1, version }), t: t,
 		cache: dag.NewSignatureCache(), random: rand.New(rand.NewPCG(1, uint64(count))), delay: 50 * time.Millisecond, adoptsDecisions: true,
 	}
 	n.topology = NewTopology(n.Config)

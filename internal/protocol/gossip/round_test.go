@@ -140,9 +140,11 @@ func TestNotes(t *testing.T) {
 	}
 }
 
-func TestRestartSyncsAndDetectsAStaleDisk(t *testing.T) {
+func TestRestartSyncsAndDetectsAStaleDisk(t *testing.T) { runForEachVersion(t, checkRestart) }
+
+func checkRestart(t *testing.T, version int) {
 	for _, lost := range []string{"nothing", "event", "note"} {
-		n := newNetwork(t, 5)
+		n := newNetworkOfVersion(t, 5, version)
 		n.connectAll()
 		n.publish(1, "")
 		n.publishNote(0, NoteAttestation, []byte("first"))
@@ -166,8 +168,13 @@ func TestRestartSyncsAndDetectsAStaleDisk(t *testing.T) {
 			t.Errorf("lost %s: restored %d notes", lost, len(node.notes))
 		}
 		n.RunUntil(3 * time.Second)
-		if node.GetConsensus().GetGraph().GetHeights()[2] != 1 || node.sawUnknownOwn != (lost != "nothing") {
-			t.Errorf("lost %s: heights %v, unknown own message %v", lost, node.GetConsensus().GetGraph().GetHeights(), node.sawUnknownOwn)
+		// Node 2 has a further event if it has published its ticket before its header.
+		graph, expectedHeights := node.GetConsensus().GetGraph(), n.nodes[2].GetConsensus().GetGraph().GetHeights()
+		if !slices.Equal(graph.GetHeights(), expectedHeights) || len(graph.GetHeaders(2)) != 1 {
+			t.Errorf("lost %s: heights %v and %d headers of node 2, expected %v and 1", lost, graph.GetHeights(), len(graph.GetHeaders(2)), expectedHeights)
+		}
+		if node.sawUnknownOwn != (lost != "nothing") {
+			t.Errorf("lost %s: sawUnknownOwn is %v", lost, node.sawUnknownOwn)
 		}
 	}
 }
