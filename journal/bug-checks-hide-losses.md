@@ -12,6 +12,7 @@ the scenario seeds ignored an idle adversary, the fault plans allowed a model 12
 
 **Fix.** Any lost update fails a run, and so does a model that is 60 s late. [The remaining exemptions](../docs/scenarios.md#report) concern the lab's own node.
 Five of 300 scenario seeds had an idle adversary, because an equivocator was banned before its second attack began. That attack now starts in round 1.
+The first version newly excused a published update if an outage had ended up to 5 s before the last moment for its upload. It no longer does if the publish followed the outage.
 
 **Cost.** The clock scenarios run three seeds, which takes three times as long.
 

@@ -98,8 +98,11 @@ func (h *History) classifyExclusion(round uint64, decision certificate.DecisionE
 		// An outage that delays the opening also delays a publish that is scheduled from it.
 		wasDelayed := isScheduledFromOpening && publishTime > lastUploadStart && node.disconnections.overlaps(firstOpening, steps.open)
 		losesUpdate := func(start Entry) bool { return start.IsRolledBack && publishTime < start.Time && start.Time < firstCut }
+		// An outage that has ended before the publish explains nothing, unless it has left too little time for the upload.
+		end := max(publishTime, firstCut)
+		wasDisconnected := node.disconnections.overlaps(min(publishTime, lastUploadStart), end) && node.isDisconnectedDuring(min(lastUploadStart, firstCut), end)
 		switch {
-		case wasDelayed || node.isDisconnectedDuring(min(lastUploadStart, firstCut), max(publishTime, firstCut)):
+		case wasDelayed || wasDisconnected:
 			return LabDisconnected
 		case slices.ContainsFunc(node.uncleanStarts, losesUpdate):
 			return LabRecovering

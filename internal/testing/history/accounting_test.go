@@ -24,6 +24,7 @@ func TestReportAccountsForEveryHonestLab(t *testing.T) {
 		}
 	}
 	publishEarly := func(r *testRun) { r.findEntry(KindPublish, 5, 2).Time = getTestTime(2, 1) }
+	publishLate := func(r *testRun) { r.findEntry(KindPublish, 5, 2).Time = getTestTime(2, 8) }
 	for name, test := range map[string]struct {
 		scenario string
 		damage   []func(*testRun)
@@ -47,6 +48,7 @@ func TestReportAccountsForEveryHonestLab(t *testing.T) {
 		"advised lab returns 10 s before the deadline":        {advised + partitionScenario, []func(*testRun){refuse, cutOff(-50, 0, 5)}, LabLost},
 		"quorum is lost after the publish":                    {partitionScenario, []func(*testRun){cutOff(8, 10.5, 2, 3)}, LabLost},
 		"lab returns between its publish and the deadline":    {partitionScenario, []func(*testRun){publishEarly, cutOff(2, 3, 5)}, LabLost},
+		"lab returns just before its publish":                 {partitionScenario, []func(*testRun){publishLate, cutOff(2, 7, 5)}, LabLost},
 		"lab is cut off at the closing":                       {partitionScenario, []func(*testRun){publishEarly, cutOff(9, 11, 5)}, LabDisconnected},
 		"lab crashes after its publish":                       {"", []func(*testRun){publishEarly, restart(2, 3, false)}, LabLost},
 		"lab loses its disk after its publish":                {"", []func(*testRun){publishEarly, restart(2, 3, true)}, LabRecovering},
