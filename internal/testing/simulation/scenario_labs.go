@@ -83,6 +83,10 @@ func (r *scenarioRun) chooseQuality(n *node, round uint64) quality {
 // publishWithoutNode is adversary.Lab.Publish, without bytes.
 func (r *scenarioRun) publishWithoutNode(n *node, round uint64) {
 	if !n.replica.HasOpenPayloads(round) {
+		// After a start, the payloads open later than the round.
+		if n.storage.head.GetDecidedRound() < round {
+			n.host.After(publishRetryInterval, func() { r.publishWithoutNode(n, round) })
+		}
 		return
 	}
 	groups := [][]genesis.Participant{nil}

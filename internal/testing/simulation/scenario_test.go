@@ -27,6 +27,11 @@ func TestShortScenariosPass(t *testing.T) {
 	}
 }
 
+// The copiers sign their own headers, and publish in round 1 before their nodes have opened the payloads.
+func TestCopiersActAndAreRejectedFromTheFirstRound(t *testing.T) {
+	checkScenario(t, "../../../scenarios/audit/copiers.toml", scenario.Overrides{})
+}
+
 // Lab 10 gives the first of its two headers of round 2 to node 2 alone, which is cut off until the run ends.
 func TestEquivocatorIsPunishedAlthoughItsReceiverIsCutOff(t *testing.T) {
 	report, err := simulateText(t.Context(), `
