@@ -5,11 +5,12 @@ Status: open
 **Found by** the history checker, once it timed the model.
 
 **How it showed.** 30 labs have 10M parameters, 4 or 10 full nodes at 3.5 Mbit/s and a period of 10 minutes, and f full nodes fail before the deadline.
-Every update is accepted and the decision is timely, but the last node holds the model 69 to 126 s after the deadline. This is simulated.
+Every update is accepted and the decision is timely, but the last node holds the model 65 to 123 s after the deadline. This is simulated.
 
 **Cause,** from the rates. Only full nodes serve the aggregate, and it does not exist before the closing. Three uplinks of 3.5 Mbit/s carry 79 MB in 60 s,
-which is less than 26 copies of even an update of 3.9 MB. A longer period does not help. The case of 10 full nodes was not analysed.
+which is less than 26 copies of even an update of 3.9 MB. A longer period does not help.
+With 10 full nodes 10 of the 20 light nodes are late, by up to 5 s; a better schedule may exist there.
 
 **Fix.** None was attempted. With four full nodes no schedule meets the bound unless light nodes serve each other, and they may be behind NAT.
 
-**Test.** `TestModelIsTimelyBehindSlowFullNodes` is expected to fail.
+**Test.** `TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate` is expected to fail, with this violation and no other.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/internal/testing/simulation"
 )
@@ -25,14 +26,16 @@ download_mbit = %[2]d
 round_trip = "100ms"
 `
 
+const lateUpload = "[[publish]]\nbefore_deadline = '500ms'\n"
+
 func TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline(t *testing.T) {
-	const lateUpload, slowerUpload = "[[publish]]\nbefore_deadline = '500ms'\n", "factor = 10\n"
+	const slowerUpload = "factor = 10\n"
 	slowLinks, trueSize := fmt.Sprintf(earlyRoundScenario, 10_000_000, 100), fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)
 	slowUpload, slowLabs := formatAdversary("drip", "0-3"), "[[link]]\nnodes = '16-19'\nupload_mbit = 20\n"
 	for _, test := range []struct {
 		name, text string
 		// Without adversaries and slow labs, the decisions take 3.2 and 1.8 s. A drip takes 45 s, and a slower one 450 s.
-		// No upload is refused before the deadline, which follows lateUpload by 0.5 s.
+		// TestDripAtTheDeadlineAddsAtMost8SecondsAtTrueSize has the limit that the second case misses.
 		maxSeconds float64
 	}{
 		{"drip at the deadline on slow links", slowLinks + slowUpload + lateUpload, 3.2 + 8},
@@ -43,19 +46,28 @@ func TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline(t *testing.T) {
 		{"slower drip at true size", trueSize + slowUpload + slowerUpload, 1.8 + 120},
 		{"slow labs resend", trueSize + slowLabs + formatAdversary("censor", "0-3"), 25},
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			report := simulateScenario(t, 3, test.text)
-			if len(report.Violations) > 0 {
-				t.Error(report.Violations)
-			}
-			for _, round := range report.Rounds {
-				seconds := round.PublishToDecisionSeconds.Max
-				if t.Logf("round %d: %.1f s", round.Round, seconds); seconds > test.maxSeconds || round.TimelyHonestAcceptedCount != 16 {
-					t.Errorf("round %d takes %.1f s and accepts %d honest updates, expected at most %v s and 16",
-						round.Round, seconds, round.TimelyHonestAcceptedCount, test.maxSeconds)
-				}
-			}
-		})
+		t.Run(test.name, func(t *testing.T) { requireDecisionsWithin(t, test.text, test.maxSeconds) })
+	}
+}
+
+// See journal/bug-idle-quorum-delays-refusal.md.
+func TestDripAtTheDeadlineAddsAtMost8SecondsAtTrueSize(t *testing.T) {
+	knownbug.ExpectFailure(t, `takes [.\d]+ s and accepts 16 honest updates`, func(t *testing.T) {
+		requireDecisionsWithin(t, fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)+formatAdversary("drip", "0-3")+lateUpload, 1.8+8)
+	})
+}
+
+func requireDecisionsWithin(t *testing.T, text string, maxSeconds float64) {
+	report := simulateScenario(t, 3, text)
+	if len(report.Violations) > 0 {
+		t.Error(report.Violations)
+	}
+	for _, round := range report.Rounds {
+		seconds := round.PublishToDecisionSeconds.Max
+		if t.Logf("round %d: %.1f s", round.Round, seconds); seconds > maxSeconds || round.TimelyHonestAcceptedCount != 16 {
+			t.Errorf("round %d takes %.1f s and accepts %d honest updates, expected at most %v s and 16",
+				round.Round, seconds, round.TimelyHonestAcceptedCount, maxSeconds)
+		}
 	}
 }
 

@@ -121,7 +121,6 @@ func TestMutantsAreCaught(t *testing.T) {
 	}
 }
 
-// The scenario seeds do not find this one (journal/source-selection.md).
 func TestMutantsOfSlowUplinksAreCaught(t *testing.T) {
 	m := mutant.Mutant{
 		Name: "holders wait for the first copies behind a slow uplink", File: "source.go", Original: "\td.markBottlenecks()\n\td.hedgeRequests(now)\n",

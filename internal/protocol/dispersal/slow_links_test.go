@@ -5,7 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // advisedScenario takes the number of labs and of full nodes. Its updates have a quarter of the true size.
@@ -196,16 +198,24 @@ func TestUplinksOf16MbitLoseNoUpdateWithALongerPeriod(t *testing.T) {
 
 // Four neighbours answer every call for the aggregate after 18 s. Their latency must not carry over into the next round's timeout.
 func TestLateAnswersDoNotSlowLaterRounds(t *testing.T) {
-	const text = `
+	const format = `
 seed = 2
 labs = 16
 full_nodes = 13
-genesis = {round_period = "60s", protocol_version = 3} # The network id is part of the seed.
+genesis = {round_period = "60s", protocol_version = %d}
 model = {parameters = 500_000, trainer = "synthetic"}
 link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "100ms"}]
 publish = [{advised = true}]
 host = [{nodes = "0-3", weight = 0}]
 adversary = [{nodes = "0-3", kind = "slow_serve", factor = 0.3}]
 `
-	requireAcceptedWithin(t, simulateScenario(t, 8, text).Rounds, 12, 5)
+	checkVersion := func(t *testing.T, version int) {
+		requireAcceptedWithin(t, simulateScenario(t, 8, fmt.Sprintf(format, version)).Rounds, 12, 5)
+	}
+	t.Run("version 3", func(t *testing.T) { checkVersion(t, 3) })
+	t.Run("newest version", func(t *testing.T) {
+		// Only round 1 may fail (journal/bug-slow-holders-cost-several-timeouts.md).
+		const failurePattern = `round 1 accepts 12 updates and takes 5\.\d s.*\n(.*: round \d: [.\d]+ s\n){7}FAIL`
+		knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) { checkVersion(t, genesis.ProtocolVersion) })
+	})
 }

@@ -3,12 +3,10 @@ package dispersal_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
@@ -40,7 +38,10 @@ func TestSlowLabsThatPublishEarlyLoseNoUpdate(t *testing.T) {
 }
 
 // A substitute needs over a minute for a failed holder's pieces. One lab is absent, so that the round waits for its deadline.
-func listLongPeriodScenarios() map[string]string {
+// The model is late (journal/bug-late-model-behind-slow-full-nodes.md). A lost update or any other violation fails the test.
+func TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate(t *testing.T) {
+	const failurePattern = `: (26 of 26|28 of 28|29 of 29) honest updates are accepted: \[violation of promise 4 in round 1: ` +
+		`nodes [-,\d]+ were connected and held no model 1m0s after the deadline; the longest delay is [.\d]+s\]\n`
 	const format = `
 labs = 30
 full_nodes = %d
@@ -50,31 +51,13 @@ publish = [{advised = true}, {nodes = "29", skip = true}]
 link = [{upload_mbit = 3.5, download_mbit = 3.5, round_trip = "60ms"}, {nodes = "light", upload_mbit = 5, download_mbit = 25}]
 fault = [{nodes = "f of full", round = 1, %s}]
 `
-	return map[string]string{
+	for name, text := range map[string]string{
 		"kill":   fmt.Sprintf(format, 4, `kind = "kill", offset = "500s"`),
 		"reboot": fmt.Sprintf(format, 4, `kind = "power_loss", offset = "500s"`),
 		"pause":  fmt.Sprintf(format, 10, `kind = "pause", offset = "595s", duration = "60s"`),
-	}
-}
-
-const lateModelDetail = "were connected and held no model"
-
-func TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate(t *testing.T) {
-	for name, text := range listLongPeriodScenarios() {
+	} {
 		t.Run(name, func(t *testing.T) {
-			report := simulateScenario(t, 1, text)
-			// TestModelIsTimelyBehindSlowFullNodes covers this violation.
-			report.Violations = slices.DeleteFunc(report.Violations, func(v history.Violation) bool { return strings.Contains(v.Detail, lateModelDetail) })
-			requireAllAccepted(t, report)
-		})
-	}
-}
-
-// See journal/bug-late-model-behind-slow-full-nodes.md.
-func TestModelIsTimelyBehindSlowFullNodes(t *testing.T) {
-	for name, text := range listLongPeriodScenarios() {
-		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, lateModelDetail, func(t *testing.T) { requireAllAccepted(t, simulateScenario(t, 1, text)) })
+			knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) { requireAllAccepted(t, simulateScenario(t, 1, text)) })
 		})
 	}
 }

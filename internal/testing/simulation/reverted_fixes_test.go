@@ -60,6 +60,10 @@ var revertedFixes = []struct {
 	{"a node that sees a closing late keeps a late deadline", "fairness", "0", "'(pause|partition)'", [][3]string{
 		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && (c.needsSamples || !c.deadline.IsSet()) {"},
 	}},
+	{"holders wait for the first copies behind a slow uplink", "fairness", "0", "(?s)40000000.*upload_mbit = (20|50)\ndownload_mbit = 1000", [][3]string{
+		{"dispersal/source.go", "\td.markBottlenecks()\n\td.hedgeRequests(now)\n", ""},
+		{"dispersal/publication.go", "\t\tpub.markSlowReceivers()\n", ""},
+	}},
 	{"the first advice assumes the declared links", "fairness", "0", "(?s)40000000.*upload_mbit = (20|50)\ndownload_mbit = 1000", [][3]string{
 		{"dispersal/advice.go", "unmeasuredLinkShare = 1.0 / 6", "unmeasuredLinkShare = 1.0"},
 	}},
