@@ -11,6 +11,6 @@ Every update is accepted and the decision is timely, but the last node holds the
 which is less than 26 copies of even an update of 3.9 MB. A longer period does not help.
 With 10 full nodes 10 of the 20 light nodes are late, by up to 5 s; a better schedule may exist there.
 
-**Fix.** None was attempted. With four full nodes no schedule meets the bound unless light nodes serve each other, and they may be behind NAT.
+**Failed attempt.** Twice the extra peers and four times the extra calls left the case of 10 full nodes at 65 s. With four full nodes no schedule meets the bound unless light nodes serve each other, and they may be behind NAT.
 
 **Test.** `TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate` is expected to fail, with this violation and no other.
