@@ -55,3 +55,16 @@ func TestRepeatIsEncodedAndCoveredByTheTableRoot(t *testing.T) {
 		t.Error("an excluded entry with repeat is valid, expected an error")
 	}
 }
+
+func TestHeadersThatDifferOnlyInTheirClaimsAreEvidence(t *testing.T) {
+	network := testnetwork.New(4, 4)
+	signHeader := func(claims certificate.Claims) certificate.Header {
+		header := certificate.Header{Round: 1, BaseModelHash: claims.EncodeWithBase(network.Config, signing.Sum(nil)), PayloadHash: signing.Hash{1}}
+		return header.Sign(network.Config.NetworkID, network.Keys[0])
+	}
+	for _, claims := range []certificate.Claims{{IsRepeat: true}, {ValueDigest: certificate.ValueDigest{15: 1}}} {
+		if err := certificate.NewHeaderEvidence(signHeader(certificate.Claims{}), signHeader(claims)).Verify(network.Config); err != nil {
+			t.Errorf("a second header with the claims %+v gives the error %q, expected evidence", claims, err)
+		}
+	}
+}

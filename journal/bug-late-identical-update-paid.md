@@ -15,4 +15,5 @@ A fix needs a collision-resistant identity of the values in the header, and so a
 **Fix.** A header of protocol version 4 has a digest of the values, which each holder verifies from its piece. The table accepts a digest once. Holders hash each piece once more.
 A second header that differs only in this digest cannot be accepted, and becomes evidence only where one node sees both.
 
-**Tests.** `TestTableAcceptsOneOfIdenticalUpdates`, `TestPiecesWithoutTheValueDigestOfTheirHeaderAreMalformed`, `FuzzComputeValueDigest`.
+**Tests.** `TestTableAcceptsOneOfIdenticalUpdates`, `TestPiecesWithoutTheValueDigestOfTheirHeaderAreMalformed`, `FuzzComputeValueDigest`,
+`TestHeadersThatDifferOnlyInTheirClaimsAreEvidence`.

@@ -16,6 +16,6 @@ tell this from A being faulty and D slow, and then B, C and D certify the model,
 before any model signature, or numbered attempts in the signed statement, and so a new protocol version.
 
 **Fix.** Under protocol version 4 a binary agreement precedes any signature of the skip, or releases the requests. Ordinary rounds send nothing more.
-Its notes share the limit of 128 attestations per node and round, at about three per step; a round that exhausts them has no model.
+Its notes share the [limit of the attestations](bug-skip-agreement-exhausts-notes.md). A network keeps the bug until it votes for version 4.
 
 **Tests.** `TestRoundFinishesAlthoughAFaultyNodeSplitsTheSkip`, `TestRecomputeSucceedsAfterAWrongSignatureAndASkip`, `FuzzSkipAgreement`.

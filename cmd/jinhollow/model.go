@@ -20,8 +20,8 @@ type modelCommand struct {
 	Recipe    modelRecipeCommand    `cmd:"" help:"Print the recipe to which the genesis file commits."`
 	List      modelListCommand      `cmd:"" help:"List the rounds whose model this node keeps."`
 	Rollback  modelRollbackCommand  `cmd:"" help:"Propose or approve that the run returns to an earlier model. No decision or credit changes."`
-	Recompute modelRecomputeCommand `cmd:"" help:"Compute and sign the model of a round again, after too many full nodes signed wrong ones."`
-	Skip      modelSkipCommand      `cmd:"" help:"Sign that a round leaves the model unchanged, after its data was lost everywhere. This cannot be withdrawn."`
+	Recompute modelRecomputeCommand `cmd:"" help:"Compute and sign the model of a round again, after too many full nodes signed wrong ones. It also proposes to release the requests to skip."`
+	Skip      modelSkipCommand      `cmd:"" help:"Request that a round leave the model unchanged, after its data was lost everywhere. It takes more than two-thirds of the full nodes."`
 }
 
 type modelExportCommand struct {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -55,11 +56,14 @@ func (c *Chain) refreshUnapplied(head *Head) {
 	cachedHashes := index.baseHashes
 	index.round, index.baseHash = head.CertifiedRound+1, head.ModelHash
 	index.baseHashes = map[uint64]signing.Hash{1: head.Config.Model.InitialHash, index.round: head.ModelHash}
+	if c.isMigratedInitialModel(head) {
+		index.baseHashes[1] = head.ModelHash
+	}
 	getBaseHash := func(round uint64) signing.Hash {
 		hash := cmp.Or(index.baseHashes[round], cachedHashes[round])
 		if hash.IsZero() {
-			if model, err := archive.GetModel(round - 1); err == nil {
-				hash = model.Statement.ModelHash
+			if certified, err := archive.GetModel(round - 1); err == nil {
+				hash = certified.Statement.ModelHash
 			}
 		}
 		index.baseHashes[round] = hash
@@ -86,6 +90,27 @@ func (c *Chain) refreshUnapplied(head *Head) {
 			addRounds(config.Rollback.Round, config.FirstRound-1)
 		}
 	}
+}
+
+// isMigratedInitialModel reports whether the model of head is a model 0 of an earlier format, whose migration has changed its hash.
+// That is the model of round 1 if it takes no step, and of a rollback to round 0 that is not skipped.
+func (c *Chain) isMigratedInitialModel(head *Head) bool {
+	if head.Config.Model.InitialFormat == 0 {
+		return false
+	}
+	archive := c.GetArchive()
+	if first, err := archive.GetModel(1); err == nil && first.Statement.ModelHash == head.ModelHash {
+		decision, err := archive.GetDecision(1)
+		return err == nil && (first.Statement.AggregateRoot.IsZero() || !model.MovesModel(head.GetConfig(1), decision.Table))
+	}
+	return slices.ContainsFunc(head.configs, func(config *genesis.Config) bool {
+		if config.Rollback == nil || config.Rollback.ModelHash != config.Model.InitialHash {
+			return false
+		}
+		base, baseErr := archive.GetModel(config.FirstRound - 2)
+		result, resultErr := archive.GetModel(config.FirstRound - 1)
+		return baseErr == nil && resultErr == nil && result.Statement.ModelHash == head.ModelHash && base.Statement.ModelHash != head.ModelHash
+	})
 }
 
 // addUnappliedRound reports whether the archive has the table of round.

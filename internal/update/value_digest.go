@@ -43,7 +43,12 @@ func (t valueTree) encodeProof(stripe int) (proof []byte) {
 func ComputeValueDigest(layout codec.Layout, stripe int, piece []byte) certificate.ValueDigest {
 	digest, proof := hashPieceValues(layout, stripe, piece), piece[len(piece)-layout.GetTrailerBytes():]
 	for level := range layout.GetValueProofLength() {
-		if sibling := certificate.ValueDigest(proof[level*len(digest):]); stripe>>level&1 == 0 {
+		// A sibling beyond the last stripe counts as zero, or a lab could vary the digest of the same values.
+		var sibling certificate.ValueDigest
+		if (stripe>>level^1)<<level < layout.StripeCount {
+			sibling = certificate.ValueDigest(proof[level*len(digest):])
+		}
+		if stripe>>level&1 == 0 {
 			digest = hashValueChildren(digest, sibling)
 		} else {
 			digest = hashValueChildren(sibling, digest)

@@ -1,6 +1,7 @@
 package update
 
 import (
+	"bytes"
 	"encoding/hex"
 	"testing"
 
@@ -63,4 +64,45 @@ func FuzzComputeValueDigest(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A lab that could choose the leaves beyond the last stripe would get another digest for the values of another lab.
+func TestPiecesOfATreeWithANonzeroPaddingLeafGiveNoCommonDigest(t *testing.T) {
+	for stripeCount := 1; stripeCount <= genesis.MaxStripes; stripeCount++ {
+		layout, pieces := newProofLayout(stripeCount)
+		layout.SetBlock(pieces[0], 0, codec.Block{ScaleCode: 9})
+		firstLeaf := 1 << layout.GetValueProofLength()
+		for paddingIndex := stripeCount; paddingIndex < firstLeaf; paddingIndex++ {
+			tree := buildValueTree(layout, pieces)
+			tree[firstLeaf+paddingIndex] = certificate.ValueDigest{1}
+			for node := firstLeaf - 1; node > 0; node-- {
+				tree[node] = hashValueChildren(tree[2*node], tree[2*node+1])
+			}
+			validCount := 0
+			for stripe, piece := range pieces {
+				copy(piece[len(piece)-layout.GetTrailerBytes():], tree.encodeProof(stripe))
+				if ComputeValueDigest(layout, stripe, piece) == tree[1] {
+					validCount++
+				}
+			}
+			if validCount == stripeCount {
+				t.Fatalf("all %d pieces give the root of a tree whose leaf %d is nonzero, expected an invalid piece", stripeCount, paddingIndex)
+			}
+		}
+	}
+}
+
+// BenchmarkComputeValueDigest hashes every piece of an update of 40M parameters at 3 bits, on one thread.
+func BenchmarkComputeValueDigest(b *testing.B) {
+	layout := codec.NewLayout([]genesis.Tensor{{Shape: []int{40_000_000}}}, genesis.MaxStripes)
+	layout.HasStepCount, layout.HasValueProof = true, true
+	var pieces [][]byte
+	for stripe := range layout.StripeCount {
+		pieces = append(pieces, bytes.Repeat([]byte{9}, layout.GetPieceSize(stripe)))
+	}
+	for b.Loop() {
+		for stripe, piece := range pieces {
+			ComputeValueDigest(layout, stripe, piece)
+		}
+	}
 }

@@ -58,6 +58,17 @@ func TestReportOfEndorsedUpdateBlamesNoStripe(t *testing.T) {
 	}
 }
 
+func TestReportOfDuplicateBlamesNeitherApprovalsNorTheDeadline(t *testing.T) {
+	record, err := DecodeRecord(NewRecord(consensus.Explanation{Headers: make([]certificate.Header, 1), IsTimely: true, IsDuplicate: true}).Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := BuildReport(Input{Config: testnetwork.New(4, 4).Config, Round: 1, Value: &certificate.Value{Kind: certificate.Rejected}, Record: &record})
+	if expected := "it has the values of another lab's accepted update"; !strings.Contains(report.Summary, expected) || report.Advice != audit.ReasonCopy.GetAdvice() {
+		t.Errorf("summary is %q, expected it to contain %q and the advice for a copy", report.Summary, expected)
+	}
+}
+
 func TestEveryExclusionHasAdvice(t *testing.T) {
 	for kind, expected := range map[certificate.Kind]string{
 		certificate.Missing: "Publish before", certificate.Rejected: "Publish before", certificate.Equivocation: "exactly one node", certificate.Banned: "ban ends",

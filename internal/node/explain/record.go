@@ -26,6 +26,8 @@ const RetainedRounds = 1000
 // Record is one full node's view of one participant's update. Its size is linear in the roster.
 type Record struct {
 	HasHeader, IsTimely bool
+	// IsDuplicate is that of consensus.Explanation.
+	IsDuplicate bool
 	// Shortfall holds the stripes without enough endorsements.
 	Shortfall availability.StripeSet
 	Endorsers []genesis.Participant
@@ -42,7 +44,10 @@ type RefusalGroup struct {
 
 // NewRecord condenses the core's explanation.
 func NewRecord(explanation consensus.Explanation) Record {
-	record := Record{HasHeader: len(explanation.Headers) > 0, IsTimely: explanation.IsTimely, Shortfall: explanation.Shortfall}
+	record := Record{
+		HasHeader: len(explanation.Headers) > 0, IsTimely: explanation.IsTimely, IsDuplicate: explanation.IsDuplicate,
+		Shortfall: explanation.Shortfall,
+	}
 	record.Endorsers = slices.Grow(record.Endorsers, len(explanation.Endorsers))
 	for _, endorser := range explanation.Endorsers {
 		record.Endorsers = append(record.Endorsers, endorser.Participant)
@@ -85,11 +90,12 @@ func (r Record) CountVerdicts() int {
 //
 // A round's file is one length (4) and record per participant.
 const (
-	recordVersion = 1
-	flagHasHeader = 1
-	flagIsTimely  = 2
-	maxGroupCount = 32
-	directory     = "explanations"
+	recordVersion   = 1
+	flagHasHeader   = 1
+	flagIsTimely    = 2
+	flagIsDuplicate = 4
+	maxGroupCount   = 32
+	directory       = "explanations"
 )
 
 // Encode returns the encoding of r.
@@ -100,6 +106,9 @@ func (r Record) Encode() []byte {
 	}
 	if r.IsTimely {
 		data[1] |= flagIsTimely
+	}
+	if r.IsDuplicate {
+		data[1] |= flagIsDuplicate
 	}
 	data = append(appendSet(data.Uint64(uint64(r.Shortfall)), r.Endorsers), byte(len(r.Refusals)))
 	for _, group := range r.Refusals {
@@ -125,7 +134,7 @@ func DecodeRecord(data []byte) (Record, error) {
 	reader.Version(recordVersion)
 	flags := reader.Uint8()
 	record := Record{
-		HasHeader: flags&flagHasHeader != 0, IsTimely: flags&flagIsTimely != 0,
+		HasHeader: flags&flagHasHeader != 0, IsTimely: flags&flagIsTimely != 0, IsDuplicate: flags&flagIsDuplicate != 0,
 		Shortfall: availability.StripeSet(reader.Uint64()), Endorsers: readSet(reader),
 	}
 	groupCount := reader.Uint8()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/audit"
 )
 
 // OutcomePending is Report.Outcome until the round is decided.
@@ -149,6 +150,8 @@ func describeOutcome(input Input) (outcome, advice string) {
 		return describeShortage(input), ""
 	case !record.IsTimely:
 		return "excluded as rejected: its header came after the deadline", publishEarlier
+	case record.IsDuplicate && !isRefusedAfterEndorsement(input):
+		return "excluded as rejected: it has the values of another lab's accepted update, which this round's seed prefers", audit.ReasonCopy.GetAdvice()
 	case len(record.Refusals) > 0 && record.Refusals[0].Median.Reason.GetAdvice() != "":
 		return describeShortage(input), record.Refusals[0].Median.Reason.GetAdvice()
 	}

@@ -2,6 +2,7 @@ package aggregation
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -37,8 +38,15 @@ const (
 	valueCount
 )
 
-// agreementTimeout, times the number of the step from 1, bounds each wait for the coordinator and for equal choices.
-const agreementTimeout = 2 * time.Second
+// A node must not exhaust gossip.MaxAttestationCount, or its request stays for good. A release takes about 8 notes, and a step up to 3.
+const (
+	// agreementTimeout bounds each wait for the coordinator and for equal choices in step 0. It doubles with each step, up
+	// to maxTimeoutDoublingCount times. Of two steps without an outcome, one has a timeout on an honest node.
+	agreementTimeout        = 2 * time.Second
+	maxTimeoutDoublingCount = 20
+	// maxReleasesWithoutModel is the attempt from which a node proposes to resume only if it has a model of the round.
+	maxReleasesWithoutModel = 3
+)
 
 // skipAgreement follows from the notes, apart from its timers. So a restarted node contradicts none of its messages.
 type skipAgreement struct {
@@ -123,12 +131,20 @@ func (r *round) countMissingRequests() int {
 }
 
 // proposeResume is the part of Recompute that withdraws the requests. It reports whether the proposal is new.
-func (m *Machine) proposeResume(now time.Duration, number uint64) bool {
+func (m *Machine) proposeResume(now time.Duration, number uint64) (bool, error) {
 	r := m.findRound(now, number)
 	if r == nil || !m.isAgreementOpen() || r.listRequesters().IsEmpty() && !r.isFrozen() {
-		return false
+		return false, nil
 	}
-	return m.sendSkipMessage(kindEstimate, 0, valueResume)
+	if r.attempt >= maxReleasesWithoutModel && len(r.ownStatements) == 0 && !m.hasComputedModel() {
+		return false, fmt.Errorf("the requests to skip round %d were released %d times; this node proposes another release "+
+			"only once it has computed the round's model", number, r.attempt)
+	}
+	return m.sendSkipMessage(kindEstimate, 0, valueResume), nil
+}
+
+func (m *Machine) hasComputedModel() bool {
+	return m.model.state == stateComputed && m.model.Round == m.round.number
 }
 
 func (m *Machine) isAgreementOpen() bool {
@@ -168,7 +184,7 @@ func (m *Machine) hasDataReturned() bool {
 		return false
 	}
 	if len(r.ownStatements) == 0 {
-		return r.isFrozen() && m.model.state == stateComputed && m.model.Round == r.number
+		return r.isFrozen() && m.hasComputedModel()
 	}
 	return !r.isFrozen() && !r.listSenders(kindEstimate, 0, valueResume).IsEmpty()
 }
@@ -214,7 +230,7 @@ func (r *round) getCoordinator(step byte) genesis.Participant {
 func (m *Machine) checkOrArmTimeout(kind, step byte) bool {
 	r, key := m.round, skipMessage{attempt: m.round.attempt, kind: kind, step: step}
 	if _, isArmed := r.timeouts[key]; !isArmed {
-		r.timeouts[key] = m.now + agreementTimeout*time.Duration(step+1)
+		r.timeouts[key] = m.now + agreementTimeout<<min(step, maxTimeoutDoublingCount)
 	}
 	return m.checkOrArmTimer(r.timeouts[key])
 }

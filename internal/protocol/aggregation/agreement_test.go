@@ -89,6 +89,82 @@ func TestSkipSucceedsAfterReleasedRequests(t *testing.T) {
 	}
 }
 
+// Two operators request the skip and withdraw it. The piece then returns to their nodes, which sign the model. A third
+// operator requests the skip before the piece reaches the others. Under protocol version 3 that makes a quorum of requests.
+func TestRoundFinishesAlthoughASkipFollowsWithdrawnRequests(t *testing.T) {
+	c := newClusterWithoutPiece(t, 4)
+	for _, command := range []func(*Machine, time.Duration, uint64) error{(*Machine).Skip, (*Machine).Recompute} {
+		for _, n := range c.nodes[:2] {
+			requireError(t, n.runCommand(command), "")
+		}
+	}
+	for _, n := range c.nodes[:2] {
+		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
+	}
+	c.RunFor(time.Minute)
+	requireError(t, c.nodes[2].runCommand((*Machine).Skip), "")
+	for _, n := range c.nodes[2:] {
+		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
+	}
+	c.RunFor(time.Minute)
+	if c.requireFinalized(1); hasNoAggregate(c.certified[1]) {
+		t.Error("the skip is certified, expected the aggregate")
+	}
+}
+
+// maxAgreementNoteCount is what remains of gossip.MaxAttestationCount if a node attests each stripe separately.
+const maxAgreementNoteCount = gossip.MaxAttestationCount - maxSpeculativeNotes - genesis.MaxStripes
+
+func TestRepeatedReleasesLeaveEnoughNotesForEitherOutcome(t *testing.T) {
+	for _, hasPieceReturned := range []bool{false, true} {
+		c := newClusterWithoutPiece(t, 4)
+		c.nodes[3].isDown = true
+		correct := c.nodes[:3]
+		for range 30 {
+			requireError(t, correct[0].runCommand((*Machine).Skip), "")
+			for _, n := range correct {
+				_ = n.runCommand((*Machine).Recompute) // The later ones are refused.
+			}
+		}
+		requireError(t, correct[0].runCommand((*Machine).Skip), "")
+		command := (*Machine).Skip
+		if hasPieceReturned {
+			command = (*Machine).Recompute
+			for _, n := range correct {
+				n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
+			}
+			c.RunFor(time.Minute)
+		}
+		for _, n := range correct {
+			_ = n.runCommand(command) // A node that has signed the model only proposes the release.
+		}
+		if c.requireFinalized(1); hasNoAggregate(c.certified[1]) == hasPieceReturned {
+			t.Errorf("%+v is certified with hasPieceReturned = %t, expected the other outcome", c.certified[1], hasPieceReturned)
+		}
+		if count := correct[0].countNotes(gossip.NoteAttestation); count > maxAgreementNoteCount {
+			t.Errorf("node 0 has published %d notes, expected at most %d", count, maxAgreementNoteCount)
+		}
+	}
+}
+
+// In every step both values are valid, and the choices that node 0 gets in time have no quorum.
+func TestAnHourOfSplitStepsDoesNotExhaustTheNotes(t *testing.T) {
+	c := newClusterWithoutPiece(t, 4)
+	n := c.nodes[0]
+	for step, endTime := byte(0), c.Now()+time.Hour; c.Now() < endTime; step++ {
+		for value := range valueCount {
+			n.addSkipMessage(0, skipMessage{0, kindEstimate, step, value}, 1, 2, 3)
+			n.addSkipMessage(0, skipMessage{0, kindChoice, step, value}, genesis.Participant(1+value))
+		}
+		for c.Now() < endTime && (n.round.senders == nil || !n.round.hasSentAnyValue(kindEstimate, step+1)) {
+			c.RunFor(time.Second)
+		}
+	}
+	if count := n.countNotes(gossip.NoteAttestation); count < 10 || count > maxAgreementNoteCount {
+		t.Errorf("node 0 has published %d notes, expected 10 to %d", count, maxAgreementNoteCount)
+	}
+}
+
 // Node 0 gets each message from all others. They choose to resume in step 0, whose default value is the skip.
 func TestNodeChoosesOnceAndDecidesOnlyTheDefaultValueOfAStep(t *testing.T) {
 	c := newClusterWithoutPiece(t, 4)

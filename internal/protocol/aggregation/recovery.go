@@ -20,7 +20,10 @@ const skipNoticeTag = 0x80
 // and its model of the round, computes them again from verified data, and signs the outcome. It no longer waits for
 // the outcome of its own request to skip.
 func (m *Machine) Recompute(now time.Duration, number uint64) error {
-	isResumeProposed := m.proposeResume(now, number)
+	isResumeProposed, err := m.proposeResume(now, number)
+	if err != nil {
+		return err
+	}
 	r, err := m.prepareRecovery(now, number, (*round).checkMayRecompute)
 	if err != nil && isResumeProposed {
 		return fmt.Errorf("the node has proposed to release the requests to skip, but does not recompute: %w", err)

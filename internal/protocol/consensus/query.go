@@ -93,6 +93,8 @@ type Explanation struct {
 	ApprovalCount int
 	Shortfall     availability.StripeSet
 	Evidence      *certificate.Evidence
+	// IsDuplicate says that the decision rejects the update, and accepts another one with its verified certificate.ValueDigest.
+	IsDuplicate bool
 }
 
 // Endorser is a full node and the stripes that it endorses.
@@ -147,12 +149,24 @@ func (r *Round) explainEndorsements(participant genesis.Participant, buffer []En
 		Shortfall: r.GetShortfall(certificate.Header{Participant: participant}), Evidence: r.graph.GetEvidence(participant), Endorsers: buffer,
 		ApprovalCount: r.CountApprovals(participant),
 	}
+	explanation.IsDuplicate = explanation.Shortfall == 0 && len(explanation.Headers) > 0 && r.isRejectedDuplicate(explanation.Headers[0])
 	for creator, stripes := range r.GetEndorsedStripes(participant) {
 		if stripes != 0 {
 			explanation.Endorsers = append(explanation.Endorsers, Endorser{r.config.FullNodes[creator], stripes})
 		}
 	}
 	return explanation
+}
+
+func (r *Round) isRejectedDuplicate(header certificate.Header) bool {
+	decision, digest := r.GetDecision(), header.Claims(r.config).ValueDigest
+	if decision == nil || decision.Table[header.Participant].Kind != certificate.Rejected || digest == (certificate.ValueDigest{}) {
+		return false
+	}
+	return slices.ContainsFunc(decision.Table.Accepted(), func(accepted genesis.Participant) bool {
+		headers := r.graph.GetHeaders(accepted)
+		return len(headers) == 1 && headers[0].ValueDigest() == digest
+	})
 }
 
 func (r *Round) visitRefusals(visit func(refused genesis.Participant, refuser Refuser)) {

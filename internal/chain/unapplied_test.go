@@ -1,0 +1,59 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/fingerprint"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+// Model 0 has format 1, so the same weights have another hash in every later round.
+func TestUpdateOfRound1IsUnappliedOnlyOnTheMigratedInitialModel(t *testing.T) {
+	const migrated, moved = 1, 2
+	type round struct {
+		acceptedCount int
+		modelHash     byte
+		isSkipped     bool
+		isRollback    bool
+	}
+	for _, test := range []struct {
+		name     string
+		rounds   []round
+		expected bool
+	}{
+		{"too few updates", []round{{acceptedCount: 1, modelHash: migrated}, {modelHash: migrated}}, true},
+		{"skip", []round{{acceptedCount: 4, modelHash: migrated, isSkipped: true}}, true},
+		{"step", []round{{acceptedCount: 4, modelHash: moved}, {modelHash: moved}}, false},
+		{"rollback", []round{{acceptedCount: 4, modelHash: moved}, {modelHash: migrated, isRollback: true}}, true},
+		{"skipped rollback", []round{{acceptedCount: 4, modelHash: moved}, {modelHash: moved, isRollback: true}}, false},
+		{"step after a rollback", []round{{acceptedCount: 4, modelHash: moved}, {modelHash: migrated, isRollback: true}, {modelHash: 3}}, false},
+	} {
+		network := testnetwork.New(4, 4, func(file *genesis.File) { file.Model.InitialFormat = 1 })
+		c, value := mustOpen(t, memoryfs.New(), network), fingerprint.Fingerprint{7}
+		for _, round := range test.rounds {
+			table, amendment := make(certificate.Table, 4), ""
+			for participant := range round.acceptedCount {
+				table[participant] = certificate.Value{Kind: certificate.Accept, PayloadHash: value.Embed(signing.Hash{})}
+			}
+			if round.isRollback {
+				amendment = fmt.Sprintf("[rollback]\nround = 0\nmodel_hash = %q\n", network.Config.Model.InitialHash)
+			}
+			decision, model := certifyRound(network, c.GetHead(), table, amendment)
+			if model.Statement.ModelHash = (signing.Hash{round.modelHash}); !round.isSkipped && !round.isRollback {
+				model.Statement.AggregateRoot = signing.Hash{1}
+			}
+			if err := errors.Join(c.AddDecision(decision), c.AddTrustedModel(model)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, actual := c.FindUnappliedUpdate(uint64(len(test.rounds)+1), 0, value); actual != test.expected {
+			t.Errorf("%s: FindUnappliedUpdate reports %t, expected %t", test.name, actual, test.expected)
+		}
+	}
+}
