@@ -12,5 +12,5 @@ runs `model skip` before the data reaches the other two nodes. Those sign the sk
 **Fix.** Under protocol version 4 a request holds until the full nodes have agreed to release it, and then counts no more. Version 3 has no message for a
 withdrawal, so a network keeps the bug until it votes for version 4.
 
-**Test.** `TestRoundFinishesAlthoughASkipFollowsWithdrawnRequests`, which fails with `protocol_version = 3`. On four real processes with the lost checkpoint of a rollback,
+**Test.** `TestRoundFinishesAlthoughASkipFollowsWithdrawnRequests`, which is expected to fail under version 3. On four real processes with the lost checkpoint of a rollback,
 a network of version 3 halted with two signatures for each statement, and one of version 4 rolled back.

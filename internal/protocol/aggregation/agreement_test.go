@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // addSkipMessage gives n a message of each of creators after delay.
@@ -92,7 +93,15 @@ func TestSkipSucceedsAfterReleasedRequests(t *testing.T) {
 // Two operators request the skip and withdraw it. The piece then returns to their nodes, which sign the model. A third
 // operator requests the skip before the piece reaches the others. Under protocol version 3 that makes a quorum of requests.
 func TestRoundFinishesAlthoughASkipFollowsWithdrawnRequests(t *testing.T) {
+	t.Run("version 3", func(t *testing.T) {
+		knownbug.ExpectFailure(t, `round 1 is not certified.*OtherSignerCount:2`, func(t *testing.T) { runSkipAfterWithdrawnRequests(t, 3) })
+	})
+	t.Run("version 4", func(t *testing.T) { runSkipAfterWithdrawnRequests(t, 4) })
+}
+
+func runSkipAfterWithdrawnRequests(t *testing.T, version int) {
 	c := newClusterWithoutPiece(t, 4)
+	c.config.Settings.ProtocolVersion = version
 	for _, command := range []func(*Machine, time.Duration, uint64) error{(*Machine).Skip, (*Machine).Recompute} {
 		for _, n := range c.nodes[:2] {
 			requireError(t, n.runCommand(command), "")
