@@ -1,6 +1,6 @@
 # After a validation before `close()`, RWKV computes wrong logits
 
-Status: open
+Status: fixed
 
 **Found by** the clients.
 
@@ -9,7 +9,6 @@ Status: open
 **Cause.** RWKV divides weights in an evaluation and sets a flag, and only its next training pass undoes that. `close()` publishes the divided
 weights, and loads the certified ones with the flag set.
 
-**Fix.** None was built. The client has no copy of the weights from before a loop's own evaluation, and cannot run the model's training pass. An
-evaluation through `evaluate` is safe.
+**Fix.** The client calls the module's own method for that before the first load, before each step and in `close()`. Of the models in Transformers, only RWKV has it.
 
-**Test.** The expected failure `test_own_evaluation_before_close_leaves_certified_function` in `python/tests/test_evaluation.py`.
+**Test.** `test_own_evaluation_before_close_leaves_certified_function` and `test_own_evaluation_changes_neither_update_nor_weights` in `python/tests/test_evaluation.py`.

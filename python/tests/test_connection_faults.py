@@ -7,9 +7,11 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pytest
 import safetensors.torch
@@ -21,6 +23,8 @@ from test_end_states import approve_change, restart_node, start_round, wait_unti
 from test_lifecycle import wait_until
 
 import jinhollow
+from jinhollow.client import Body
+from jinhollow.waiter import NodeWaiter
 
 
 @pytest.mark.parametrize("status", ["200 OK", "404 Not Found"])
@@ -60,6 +64,65 @@ def test_every_request_of_lab_is_repeated(start_network: StartNetwork) -> None:
     with job.open_lab(CuttingClient(nodes[3])) as lab:
         job.run_steps(10)
     assert lab.results == [jinhollow.RoundResult(1, accepted=True, reason=None)]
+
+
+class OutageClient(jinhollow.Client):
+    """Cannot download a model for OUTAGE_SECONDS from its first attempt."""
+
+    OUTAGE_SECONDS = 8
+    _end_time = 0.0
+
+    def open_model(self, *arguments: Any) -> AbstractContextManager[Any]:
+        self._end_time = self._end_time or time.monotonic() + self.OUTAGE_SECONDS
+        if time.monotonic() < self._end_time:
+            raise ConnectionResetError
+        return super().open_model(*arguments)
+
+
+def test_outage_during_first_download_does_not_count_as_upload_time(start_network: StartNetwork) -> None:
+    node = start_network(INITIAL, round_seconds=20)[0]
+    lab = Job().open_lab(OutageClient(node.api_url, node.api_token))
+    lab.abort()
+    assert 0 < lab._leader.synchronizer._upload_seconds < OutageClient.OUTAGE_SECONDS
+
+
+class SlowUploadClient(jinhollow.Client):
+    """Sends an update for UPLOAD_SECONDS, and is told that it is late."""
+
+    UPLOAD_SECONDS = 3
+
+    def publish_update(self, round_number: int, update: Body) -> str:
+        time.sleep(self.UPLOAD_SECONDS)
+        raise jinhollow.ApiError(409, "late", f"the deadline of round {round_number} has passed")
+
+
+def test_late_upload_gives_its_duration(start_network: StartNetwork) -> None:
+    node, job = start_network(INITIAL)[0], Job()
+    with job.open_lab(SlowUploadClient(node.api_url, node.api_token), close_timeout=0) as lab:
+        job.run_steps(5)
+    assert lab._leader.synchronizer._upload_seconds >= SlowUploadClient.UPLOAD_SECONDS
+
+
+class SlowDownloadClient(jinhollow.Client):
+    def open_model(self, *arguments: Any) -> AbstractContextManager[Any]:
+        time.sleep(1)
+        return super().open_model(*arguments)
+
+
+def test_first_upload_is_assumed_slower_than_download(start_network: StartNetwork) -> None:
+    node = start_network(INITIAL)[0]
+    lab = Job().open_lab(SlowDownloadClient(node.api_url, node.api_token))
+    lab.abort()
+    assert lab._leader.synchronizer._upload_seconds >= 10
+
+
+def test_only_repeated_failure_delays_retry() -> None:
+    waiter = NodeWaiter(mock.Mock())
+    waiter.stopped = mock.Mock(is_set=lambda: False)
+    for failure_count in (1, 3):
+        waiter.stopped.wait.reset_mock()
+        assert waiter.retry_request(mock.Mock(side_effect=[*[ConnectionResetError] * failure_count, "body"])) == "body"
+        assert waiter.stopped.wait.call_count == failure_count - 1
 
 
 def test_wrong_url_raises_at_once() -> None:

@@ -113,6 +113,33 @@ def test_configuration_with_infinity_matches_its_recipe(
         open_lab(node, load_pretrained(directory, time_step_limit=[0.0, 1.0]))
 
 
+@pytest.mark.parametrize(
+    ("model_type", "options", "changes"),
+    [
+        ("t5", {"d_kv": 8, "d_ff": 32, "num_layers": 1, "decoder_start_token_id": 0}, {"decoder_start_token_id": 5}),
+        ("roberta", {"intermediate_size": 32, "num_hidden_layers": 1}, {"pad_token_id": 5}),
+        ("mobilenet_v2", {"depth_multiplier": 0.25}, {"output_stride": 8}),
+    ],
+)
+def test_token_ids_and_output_keys_that_change_function_are_compared(
+    start_network: StartNetwork,
+    binary: Path,
+    tmp_path: Path,
+    model_type: str,
+    options: dict[str, Any],
+    changes: dict[str, Any],
+) -> None:
+    directory, sizes = tmp_path / "pretrained", {"vocab_size": 64, "hidden_size": 32, "num_attention_heads": 2}
+    config = transformers.AutoConfig.for_model(model_type, **sizes | options)
+    transformers.AutoModel.from_config(config).save_pretrained(directory)
+    node = start_with_recipe(start_network, binary, directory)
+    aligned = transformers.AutoModel.from_pretrained(directory, output_hidden_states=True)
+    aligned.config.update({"bos_token_id": 7, "eos_token_id": 8, "pad_token_id": 9})  # As Trainer does for a tokenizer.
+    open_lab(node, aligned)
+    with pytest.raises(jinhollow.ModelMismatchError, match=next(iter(changes))):
+        open_lab(node, transformers.AutoModel.from_pretrained(directory, **changes))
+
+
 def add_prediction_tensor(tensors: Tensors) -> Tensors:
     return tensors | {"mtp.fc.weight": torch.ones(4, 4)}
 

@@ -11,6 +11,7 @@ from support import StartNetwork, flatten_weights, run_labs
 from torch import nn
 
 import jinhollow
+from jinhollow.client import Body
 
 
 @pytest.mark.parametrize("fused", [False, True])
@@ -66,3 +67,53 @@ def test_nonfinite_local_buffer_is_restored(start_network: StartNetwork, tmp_pat
     optimizer.step()
     lab.abort()
     assert lab.has_certified_weights and compute_loss(model).isfinite()
+
+
+@pytest.mark.parametrize("fault", ["nan", "overwrite", "nan_in_two_rounds"])
+def test_fault_keeps_work_of_earlier_unmoved_rounds(start_network: StartNetwork, fault: str) -> None:
+    job = Job()
+    lab = job.open_lab(start_network(INITIAL, round_seconds=3)[0].create_client(), steps_per_round=5)
+
+    def finish_round() -> None:
+        round_number = lab.round
+        while lab.round == round_number:
+            job.run_steps(1)
+
+    while lab.results[-1:] != [jinhollow.RoundResult(lab.round - 1, accepted=True, reason=None)]:
+        finish_round()
+    carried = flatten_weights(job.model)
+    if fault == "overwrite":
+        job.model.load_state_dict(Job().model.state_dict())
+        job.run_steps(1)
+    for _ in range({"nan": 1, "nan_in_two_rounds": 2}.get(fault, 0)):
+        with job.model[0].weight.register_hook(lambda gradient: gradient * torch.nan):
+            finish_round()
+    lab.abort()
+    assert not torch.equal(carried, flatten_weights(INITIAL))
+    assert torch.equal(flatten_weights(job.model), carried) and not lab.has_certified_weights
+
+
+class RefusingClient(jinhollow.Client):
+    """Has each update refused once `is_refusing` is set."""
+
+    is_refusing = False
+
+    def publish_update(self, round_number: int, update: Body) -> str:
+        if self.is_refusing:
+            raise jinhollow.ApiError(400, "invalid_update", "a value is above 100")
+        return super().publish_update(round_number, update)
+
+
+def test_carried_work_that_is_refused_again_and_again_is_dropped(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture
+) -> None:
+    node, job = start_network(INITIAL, round_seconds=3)[0], Job()
+    client = RefusingClient(node.api_url, node.api_token)
+    lab = job.open_lab(client, steps_per_round=5)
+    while not any(result.accepted for result in lab.results):
+        job.run_steps(1)
+    client.is_refusing, last_round = True, lab.round + 20
+    while not lab.has_certified_weights and lab.round < last_round:
+        job.run_steps(1)
+    lab.abort()
+    assert lab.has_certified_weights and "dropping the work of the earlier rounds" in caplog.text

@@ -207,3 +207,40 @@ def test_start_waits_until_node_is_current(start_network: StartNetwork) -> None:
     with job.open_lab(StaleClient(nodes[3].api_url, nodes[3].api_token)) as lab:
         assert (lab.round, lab.shard) == (2, (3, 4))
     assert holds_model(job, nodes[0].create_client(), 1)
+
+
+def test_close_after_published_update_ends_without_node(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("jinhollow.leader._NEAR_DEADLINE_SECONDS", 0.5)
+    node, job = start_network(INITIAL)[0], Job()
+    lab = job.open_lab(node.create_client(), steps_per_round=STEP_COUNT, overlap=True)
+    job.run_steps(STEP_COUNT)
+    wait_until(lambda: node.create_client().get_status().published)
+    os.kill(node.pid, signal.SIGKILL)
+    lab._leader._round.period_seconds = 1  # The network's period is long, so that the update is timely on any machine.
+    start_thread(lab.close).result(60)
+    assert "closing before the round of the last update has ended" in caplog.text
+
+
+def test_overlapped_steps_on_undone_model_are_dropped(
+    start_network: StartNetwork, binary: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    nodes, job = start_network(INITIAL), Job()
+    client = nodes[-1].create_client()
+    start_round(nodes, 1).result(TIMEOUT_SECONDS)
+    assert client.get_status(2, TIMEOUT_SECONDS).round == 2
+    lab = job.open_lab(client, steps_per_round=STEP_COUNT, overlap=True)
+    approve_change(binary, nodes[:3], "model", "rollback", "0")
+    wait_until_agreed(nodes)
+    job.run_steps(STEP_COUNT + 2)
+    start_round(nodes[:3], 2).result(TIMEOUT_SECONDS)
+    assert lab._leader.synchronizer.wait_for_round(2, TIMEOUT_SECONDS)
+    job.run_steps(1)
+    assert lab.round == 3 and holds_model(job, client, 0) and "dropping 3 steps" in caplog.text
+    job.run_steps(STEP_COUNT + 2)
+    start_round(nodes[:3], 3).result(TIMEOUT_SECONDS)
+    assert lab._leader.synchronizer.wait_for_round(3, TIMEOUT_SECONDS)
+    job.run_steps(1)
+    lab.abort()
+    assert lab.round == 4 and not holds_model(job, client, 3), "the steps after the rollback overlap again"

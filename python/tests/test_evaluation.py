@@ -7,6 +7,7 @@ import torch
 from pretrained import compute_language_loss, create_language_model
 from regression import INITIAL, Job, evaluate_model
 from support import StartNetwork, flatten_weights, sample_batch
+from test_lifecycle import RecordingClient
 from torch import nn
 
 import jinhollow
@@ -68,10 +69,33 @@ def test_evaluation_that_rescales_weights_does_not_change_training(start_network
     assert torch.equal(flatten_weights(model), flatten_weights(initial))
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: close() loads weights into a module that has converted them")
 def test_own_evaluation_before_close_leaves_certified_function(start_network: StartNetwork) -> None:
     initial = create_rescaling_model().eval()
     model, batch = copy.deepcopy(initial), sample_batch(torch.Generator())
     with jinhollow.Lab(model, torch.optim.SGD(model.parameters()), client=start_network(initial)[0].create_client()):
         compute_language_loss(model, batch)
     assert torch.equal(model(batch).logits, initial(batch).logits)
+
+
+@pytest.mark.parametrize("moment", ["before_lab", "before_step", "before_close"])
+def test_own_evaluation_changes_neither_update_nor_weights(start_network: StartNetwork, moment: str) -> None:
+    initial, batch = create_rescaling_model().train(), sample_batch(torch.Generator())
+    client = RecordingClient(start_network(initial)[0])
+    model, expected = copy.deepcopy(initial), copy.deepcopy(initial)
+    compute_language_loss(expected, batch).backward()
+    torch.optim.SGD(expected.parameters()).step()
+
+    def evaluate_at(present_moment: str) -> None:
+        if present_moment == moment:
+            compute_language_loss(model.eval(), batch)
+
+    evaluate_at("before_lab")
+    optimizer = torch.optim.SGD(model.parameters())
+    with jinhollow.Lab(model, optimizer, client=client, close_timeout=0):
+        compute_language_loss(model.train(), batch).backward()
+        evaluate_at("before_step")
+        optimizer.step()
+        evaluate_at("before_close")
+    assert model.training == (moment == "before_lab")
+    assert torch.equal(client.updates[1], flatten_weights(initial) - flatten_weights(expected))
+    assert torch.equal(model.eval()(batch).logits, expected.eval()(batch).logits)

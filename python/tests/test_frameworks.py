@@ -21,6 +21,7 @@ from regression import INITIAL, Job, compute_loss, evaluate_model, evaluate_roun
 from support import STEP_COUNT, StartNetwork, flatten_weights, run_labs, start_thread
 from test_end_states import approve_change, start_round, wait_until_agreed
 from test_stacks import run_script
+from torch import nn
 
 import jinhollow
 import jinhollow.huggingface
@@ -70,6 +71,38 @@ def test_lightning_reports_and_keeps_only_certified_weights(start_network: Start
     assert client.get_origin(2, 0)["outcome"] == "accept"
     reported = {entry["round"]: entry.get("validation_loss") for entry in client.get_json("/v1/losses")}
     assert reported == {1: pytest.approx(evaluate_round(client, 1)), 2: None}
+
+
+class AdversarialModule(lightning.LightningModule):
+    """Lists the generator's optimizer first, but steps it last, with a graph from before the other step."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.generator, self.critic = nn.Sequential(nn.Linear(32, 32), nn.Linear(32, 32)), nn.Linear(32, 1)
+        self.automatic_optimization = False
+
+    def training_step(self, batch: torch.Tensor) -> None:
+        generated = self.generator(batch)
+        for optimizer, inputs in zip(reversed(self.optimizers()), (generated.detach(), -generated), strict=True):
+            optimizer.zero_grad()
+            self.manual_backward(self.critic(inputs).mean())
+            optimizer.step()
+
+    def configure_optimizers(self) -> list[torch.optim.Optimizer]:
+        return [torch.optim.Adam(module.parameters()) for module in (self.generator, self.critic)]
+
+
+def test_lightning_loads_after_last_step_of_batch_in_any_order(start_network: StartNetwork) -> None:
+    nodes = start_network(AdversarialModule())
+
+    def train_lab(client: jinhollow.Client, _: int) -> list[int]:
+        callback = jinhollow.lightning.LabCallback(steps_per_round=1, client=client)
+        options = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
+        trainer = lightning.Trainer(max_epochs=1, callbacks=[callback], accelerator="cpu", **options)
+        trainer.fit(AdversarialModule(), torch.utils.data.DataLoader(torch.randn(48, 32), 16))
+        return [result.round for result in callback.lab.results]
+
+    assert run_labs(nodes, train_lab) == [[1, 2, 3]] * len(nodes)
 
 
 class SwappingCallback(lightning.Callback):

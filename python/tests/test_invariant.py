@@ -127,6 +127,19 @@ def test_tie_of_different_network_tensors_is_refused(start_network: StartNetwork
         aliased.open_lab(client)
 
 
+def test_parameters_with_common_elements_are_refused(start_network: StartNetwork, tmp_path: Path) -> None:
+    model, fused = nn.Sequential(nn.Linear(32, 16), nn.Linear(16, 32)), torch.zeros(16, 64)
+    model[1].weight.data.copy_(model[0].weight.t())
+    client = start_network(model)[0].create_client()
+    model[0].weight, model[1].weight = nn.Parameter(fused[:, :32]), nn.Parameter(fused[:, 32:].t())
+    jinhollow.Lab(model, torch.optim.SGD(model.parameters()), client=client).abort()
+    model[1].weight = nn.Parameter(model[0].weight.t())
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"'1.weight' shares memory with '0.weight'"):
+        jinhollow.Lab(model, torch.optim.SGD(model.parameters()), client=client).abort()
+    with pytest.raises(jinhollow.ModelMismatchError, match="shares memory"):
+        jinhollow.save_model(model, tmp_path / "tied.safetensors")
+
+
 def load_distributed_checkpoint(model: nn.Module, saved: nn.Module, directory: Path) -> None:
     checkpoint.save(saved.state_dict(), checkpoint_id=directory, no_dist=True)
     checkpoint.load(model.state_dict(), checkpoint_id=directory, no_dist=True)
@@ -146,7 +159,6 @@ def copy_first_layer(model: nn.Module, saved: nn.Module, directory: Path) -> Non
     copy_data(model[0], INITIAL[0], directory)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a copy of unloaded values into a part of the model goes unnoticed")
 def test_partial_copy_of_local_checkpoint_is_found(
     start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -156,6 +168,20 @@ def test_partial_copy_of_local_checkpoint_is_found(
     saved = copy.deepcopy(job.model)
     job.run_steps(40)
     copy_data(job.model[0], saved[0], tmp_path)
+    job.run_steps(1)
+    lab.abort()
+    assert "overwritten" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: unknown values in a part of the model count as training")
+def test_partial_copy_of_foreign_checkpoint_is_found(
+    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    job, other = Job(), Job(seed=1)
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    other.run_steps(5)
+    job.run_steps(45)
+    copy_data(job.model[0], other.model[0], tmp_path)
     job.run_steps(1)
     lab.abort()
     assert "overwritten" in caplog.text

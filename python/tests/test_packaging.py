@@ -1,3 +1,4 @@
+import dataclasses
 import shutil
 import subprocess
 import sys
@@ -7,6 +8,8 @@ import pytest
 from localnet import REPOSITORY
 from support import StartNetwork
 from torch import nn
+
+import jinhollow
 
 PROGRAM = """
 import torch, jinhollow, jinhollow_verify
@@ -45,3 +48,16 @@ def test_installed_package_loads_certified_weights(start_network: StartNetwork, 
     packages = [site_directory / name for name in ("jinhollow", "jinhollow_verify")]
     assert output.split() == ["1", "64.0", *(str(package / "__init__.py") for package in packages)]
     assert all((package / "py.typed").exists() for package in packages)
+
+
+def test_no_dataclass_has_default_that_python_3_11_refuses() -> None:
+    """A slice is hashable only from Python 3.12 on, and dataclasses refuse an unhashable default."""
+    classes = [
+        value
+        for name, module in list(sys.modules.items())
+        if name.startswith("jinhollow")
+        for value in vars(module).values()
+        if isinstance(value, type) and dataclasses.is_dataclass(value)
+    ]
+    assert jinhollow.RoundResult in classes
+    assert not [field for value in classes for field in dataclasses.fields(value) if isinstance(field.default, slice)]

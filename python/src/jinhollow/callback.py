@@ -17,6 +17,13 @@ class CallbackLab(Lab):
     """A Lab that lets the framework stop in order when the run ends, instead of raising RunEndedError."""
 
     has_run_ended = False
+    is_step_order_known = True
+    """If false, end_batch synchronizes instead of the last optimizer's step, which may precede a backward pass."""
+
+    def end_batch(self) -> None:
+        if not self.is_step_order_known:
+            self.is_step_order_known = self._optimizers.learn_step_order()
+            self._synchronize_or_record_end()
 
     def report_training_loss(self, loss: float) -> None:
         """Report a mean loss that the framework computed for the last update."""
@@ -37,9 +44,13 @@ class CallbackLab(Lab):
         self._write_tensors(Leader.load_tensor)
         self._receive_action()
 
-    def _end_step(self, step_count: int | None) -> None:
+    def _end_iteration(self) -> None:
+        if self.is_step_order_known:
+            self._synchronize_or_record_end()
+
+    def _synchronize_or_record_end(self) -> None:
         try:
-            super()._end_step(step_count)
+            self._synchronize()
         except RunEndedError as error:
             logger.info("%s", error)
             self.has_run_ended = True

@@ -43,6 +43,7 @@ class Status:
     membership: str = "member"
     weight: int = 1
     key_refused: bool = False
+    last_rollback: Any = None
 
 
 def _check_header(response: HTTPResponse) -> None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from typing import Any
 
 import torch
 from torch import nn
@@ -37,3 +38,17 @@ def enter_evaluation_mode(
                 setattr(module, name, value)
     if is_converted and not other_sample.is_unchanged():
         raise UnsupportedError("evaluate has changed both shared and local parameters; evaluate a copy of the model")
+
+
+def find_rescaling_modules(model: nn.Module) -> list[Any]:
+    """Return the modules that, like RWKV's, keep their weights divided from an evaluation until a training pass."""
+    return [module for module in model.modules() if hasattr(type(module), "_rescale_layers")]
+
+
+def undo_rescaling(modules: Sequence[Any]) -> None:
+    """Return the weights of a result of find_rescaling_modules to their training scale, and keep the mode."""
+    for module in modules:
+        if getattr(module, "layers_are_rescaled", False):
+            was_training, module.training = module.training, True
+            module._rescale_layers()
+            module.training = was_training

@@ -14,7 +14,7 @@ from torch.utils.hooks import RemovableHandle
 
 from jinhollow.client import Client
 from jinhollow.errors import LabRemovedError, RunEndedError
-from jinhollow.evaluation import enter_evaluation_mode
+from jinhollow.evaluation import enter_evaluation_mode, find_rescaling_modules, undo_rescaling
 from jinhollow.leader import Action, Leader, Schedule
 from jinhollow.monitor import WeightSample
 from jinhollow.optimizers import Optimizers
@@ -104,6 +104,8 @@ class Lab:
         self._loaded_round = 0
         self._had_state_grown = False
         self._replicas = Replicas(model, process_group)
+        self._rescaling_modules = find_rescaling_modules(model)
+        undo_rescaling(self._rescaling_modules)
         self._optimizers = Optimizers(model, optimizer)
         self._timings: dict[int, Timings] = {}
         self._loss_sum: torch.Tensor | float = 0.0
@@ -178,6 +180,7 @@ class Lab:
             return
         try:
             self._replicas.reshard()
+            undo_rescaling(self._rescaling_modules)
             self._call_leader(Leader.begin_close)
             self._synchronize()
         finally:
@@ -204,6 +207,7 @@ class Lab:
     def _begin_step(self) -> None:
         if not self._is_step_running:
             self._replicas.check_even_inputs()
+            undo_rescaling(self._rescaling_modules)
             self._call_leader(Leader.begin_step)
 
     def _end_step(self, step_count: int | None) -> None:
@@ -212,7 +216,10 @@ class Lab:
         self._has_loaded_certified_weights = False
         self._call_leader(Leader.end_step, step_count)
         if step_count is not None:
-            self._synchronize()
+            self._end_iteration()
+
+    def _end_iteration(self) -> None:
+        self._synchronize()
 
     def _discard_diverged_weights(self) -> None:
         self._call_leader(Leader.invalidate_weights, "GradScaler finds an overflow at every scale")

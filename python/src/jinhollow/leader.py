@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import torch
 from torch import nn
 
+from jinhollow.backup import WeightBackup
 from jinhollow.errors import ApiError, LabRemovedError, ModelMismatchError, RunEndedError, UnsupportedError
 from jinhollow.monitor import WeightMonitor, is_plain
 from jinhollow.optimizers import Optimizers
@@ -30,6 +31,7 @@ _SHORT_CLOSE_SECONDS = 15.0
 _UPLOAD_STALL_SECONDS = 10.0
 _MIN_STORED_BYTES_PER_SECOND = 50e6
 _COMPARED_ELEMENTS = 256
+_MAX_CARRIED_REFUSALS = 2
 
 
 @dataclass(frozen=True)
@@ -91,6 +93,9 @@ class Leader:
         self._round: OpenRound | None = None
         self._weights = _Weights.INVALID
         self._origin: Tensors | None = None  # During a load, the weights since which local progress is kept.
+        self._carried: WeightBackup | None = None  # The last snapshot on the present base that was not refused.
+        self._carried_refusal_count = 0  # of the finite updates since then
+        self._source: WeightBackup | None = None  # During a load, what it takes instead of the base.
         self._step_count = 0  # since the last snapshot
         self._has_new_step = False  # since the last CONTINUE or load
         self._has_step_since_load = False
@@ -152,7 +157,7 @@ class Leader:
             raise error
         must_wait = self._must_wait()
         if self._weights == _Weights.INVALID and not must_wait:
-            return self._start_load(_Weights.CERTIFIED)
+            return self._start_restore()
         if self._has_new_step and self._is_update_due():
             return Action.PUBLISH
         if must_wait or self._has_new_step:
@@ -178,6 +183,7 @@ class Leader:
         """Check the snapshot's provenance, and report whether it is being published."""
         assert self._round
         self.binding.check_module(self._optimizers.list_trained_parameters())
+        self.monitor.begin_step()  # A callback may publish some time after the last step.
         self._check_overwrite(must_read=True)
         if self._weights == _Weights.INVALID:
             return False
@@ -193,6 +199,9 @@ class Leader:
     def load_tensor(self, key: str, tensor: torch.Tensor) -> None:
         """The Visitor of Action.LOAD. Call end_load after the last tensor."""
         assert self._round
+        if self._source:
+            tensor.copy_(self._source.read_tensor(key))
+            return
         if self._weights != _Weights.TRAINED or not supports_arithmetic(tensor):
             tensor.copy_(self._round.base[key])
             return
@@ -219,7 +228,7 @@ class Leader:
 
     def end_load(self) -> None:
         """Check that the optimizer trains the network's tensors, and that they hold the loaded values."""
-        self._origin = None
+        self._origin = self._source = None
         self.monitor.record_load()
         if self._state != _State.TRAINING:
             return
@@ -245,9 +254,10 @@ class Leader:
             self.invalidate_weights("the weights were overwritten, as by loading a checkpoint")
 
     def invalidate_weights(self, cause: str) -> None:
-        """Replace the module's weights by the certified ones as soon as possible."""
+        """Replace the module's weights by the carried or the certified ones as soon as possible."""
         if self._weights != _Weights.INVALID:
-            logger.warning("round %d: %s; continuing from the certified weights", self.round_number, cause)
+            source = "weights of the last valid update" if self._carried else "certified weights"
+            logger.warning("round %d: %s; continuing from the %s", self.round_number, cause, source)
         self._weights, self._step_count = _Weights.INVALID, 0
 
     def _has_update(self) -> bool:
@@ -313,9 +323,10 @@ class Leader:
             return -math.inf
         start_time = max(self._close_time, self._snapshot_time)
         is_sending = is_uploading and self._round.upload_end_time == math.inf
-        if timeout is None:
-            if is_uploading and self._snapshot_time < self._close_time:
-                return math.inf
+        if timeout is None and is_uploading and self._snapshot_time < self._close_time:
+            # The deadline is at most one period away, and the transfers may need another.
+            timeout = 2 * self._round.period_seconds + 2 * _NEAR_DEADLINE_SECONDS
+        elif timeout is None:
             is_near = awaits_round and self._round.publish_time - start_time <= _NEAR_DEADLINE_SECONDS
             is_transferring = is_sending or self._round.is_superseded
             timeout = 2 * _NEAR_DEADLINE_SECONDS if is_near or is_transferring else _SHORT_CLOSE_SECONDS
@@ -344,13 +355,13 @@ class Leader:
             logger.warning("round %d: closing without the node's confirmation that no newer model exists", number)
         if self._has_unpublished_steps():
             logger.warning("round %d: closing with %d steps that are not published", number, self._step_count)
-        if self._weights == _Weights.TRAINED and not self._has_model_moved:
+        if (self._weights == _Weights.TRAINED or self._carried) and not self._has_model_moved:
             logger.warning(
                 "round %d: the certified model has not moved since training began, "
                 "so the module keeps this lab's own weights, which are not certified",
                 number,
             )
-            return Action.CONTINUE
+            return Action.CONTINUE if self._weights == _Weights.TRAINED else self._start_restore()
         return self._start_load(_Weights.CERTIFIED)
 
     def _enter_round(self, next_round: OpenRound) -> Action:
@@ -363,22 +374,55 @@ class Leader:
         self.follows_refusal = previous.was_refused
         has_moved = next_round.model_hash != previous.model_hash
         self._has_model_moved |= has_moved
+        if has_moved:
+            self._carried = None
+        elif previous.snapshot_taken.is_set():
+            self._update_carried_weights(previous)
         # Weights that continue a refused update would carry a divergence into every later round.
         if self._weights == _Weights.TRAINED and not previous.was_refused:
             if not has_moved:
                 # The next update is again the base minus the weights, so it replaces the one that had no effect.
                 return self._start_load(_Weights.TRAINED)
-            # Steps that missed their round are dropped, since they are relative to an earlier model.
-            if self._step_count and (previous.snapshot_taken.is_set() or previous.was_published):
+            # Steps that missed their round are dropped, since they are relative to an earlier model. So are those on a
+            # model that a rollback has undone.
+            has_update = previous.snapshot_taken.is_set() or previous.was_published
+            if self._step_count and has_update and next_round.rollback_round < previous.number:
                 self._origin = previous.base if previous.was_published else self.synchronizer.snapshot
                 return self._start_load(_Weights.TRAINED)
         if self._has_unpublished_steps():
             logger.warning("round %d: dropping %d steps that are not in its model", previous.number, self._step_count)
         self._step_count = 0
+        return self._start_restore()
+
+    def _update_carried_weights(self, unmoved_round: OpenRound) -> None:
+        """Back up the snapshot of `unmoved_round`, so that a fault in a later round does not discard its work."""
+        number, snapshot = unmoved_round.number, self.synchronizer.snapshot
+        if not all(map(is_finite, snapshot.values())):
+            return
+        if unmoved_round.was_refused:
+            self._carried_refusal_count += 1
+            if self._carried and self._carried_refusal_count >= _MAX_CARRIED_REFUSALS:
+                logger.warning(
+                    "round %d: dropping the work of the earlier rounds, which may cause the refusals", number
+                )
+                self._carried = None
+            return
+        self._carried, self._carried_refusal_count = None, 0
+        try:
+            self._carried = WeightBackup(snapshot)
+        except OSError as error:
+            logger.warning(
+                "round %d: cannot back up the weights in TMPDIR, so a fault discards them: %s", number, error
+            )
+
+    def _start_restore(self) -> Action:
+        """Load the carried weights, or the certified ones if there are none."""
+        if self._carried:
+            return self._start_load(_Weights.TRAINED, self._carried)
         return self._start_load(_Weights.CERTIFIED)
 
-    def _start_load(self, result: _Weights) -> Action:
-        self._weights, self._has_new_step = result, False
+    def _start_load(self, result: _Weights, source: WeightBackup | None = None) -> Action:
+        self._weights, self._has_new_step, self._source = result, False, source
         return Action.LOAD
 
     def _apply_initial_model(self, waiter: NodeWaiter) -> None:

@@ -37,6 +37,8 @@ class LabCallback(BaseCallback, Callback):
 
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._open_lab(pl_module, trainer.optimizers)
+        assert self.lab
+        self.lab.is_step_order_known = len(trainer.optimizers) == 1
         # The Lab closes before the callbacks that replace the weights at the end, as weight averaging does. This one
         # restores the certified weights after them.
         holder: Any = trainer
@@ -50,6 +52,7 @@ class LabCallback(BaseCallback, Callback):
 
     def on_train_batch_end(self, trainer: Trainer, *args: Any, **kwargs: Any) -> None:
         assert self.lab
+        self.lab.end_batch()
         if self.lab.has_run_ended:
             # Lightning ignores should_stop below these minima.
             trainer.should_stop, trainer.fit_loop.min_epochs, trainer.fit_loop.epoch_loop.min_steps = True, 0, None

@@ -17,6 +17,11 @@ _READ_INTERVAL_SECONDS = 1.0
 _MIN_STEP_ELEMENTS = 16
 # The samples of the first load and of the latest ones are kept.
 _MAX_LOADED_SAMPLES = 8
+# A checksum of each tensor's sample is kept for the latest steps, within both limits.
+_MAX_CHECKSUM_STEPS = 1 << 16
+_MAX_CHECKSUMS = 1 << 22
+_CHECKSUM_MODULUS = (1 << 31) - 1
+_COEFFICIENT_LIMIT = (1 << 31) // _SAMPLE_ELEMENTS  # The sum of a tensor's products fits into int64.
 
 
 def is_plain(tensor: torch.Tensor) -> bool:
@@ -78,7 +83,7 @@ class WeightMonitor:
     The parameters count as overwritten if they change between two steps, and either the change precedes the first step,
     or load_state_dict took part in it, or it covers nearly all trained elements and is much larger than the steps and
     the changes that the loop makes regularly. So do they if such a change returns one tensor to loaded
-    values. Clamping, pruning, and a swap that is undone therefore do not count.
+    values, or to those of an earlier step. Clamping, pruning, and a swap that is undone therefore do not count.
     """
 
     def __init__(self, references: References) -> None:
@@ -91,6 +96,10 @@ class WeightMonitor:
         self._is_overwritten = zeros[-1].bool()
         self._before_load: torch.Tensor | None = None
         self._loaded_samples = self._sample[None][:0]
+        row_count = min(_MAX_CHECKSUM_STEPS, _MAX_CHECKSUMS // len(zeros))
+        self._checksums = zeros.new_empty((row_count, len(zeros)), dtype=torch.int32)  # a ring, with one row per step
+        self._checksum_count = 0
+        self._coefficients = zeros[:0]
         self._has_step = False
         self._forbids_change = True
         self._allows_change = False
@@ -107,6 +116,7 @@ class WeightMonitor:
         """Record the change since the last step or load. It does not wait for a GPU."""
         before, change = self._sample, self._read_change()
         norms = self._sum_by_tensor(change.square()).sqrt()
+        checksums = self._compute_checksums()
         if self._forbids_change:
             is_overwritten, self._read_time = change.any(), 0.0
         else:
@@ -115,6 +125,9 @@ class WeightMonitor:
             is_candidate = is_large & (self._step_element_counts >= _MIN_STEP_ELEMENTS)
             replaced = self._find_replaced_values(before.to(change.device))
             restored = replaced & (self._sample == self._loaded_samples).any(0)
+            if not is_candidate.is_cpu or is_candidate.any():
+                is_repeated = (self._checksums[: self._checksum_count] == checksums).any(0)
+                restored |= replaced & is_repeated[self._sampler.tensor_indexes]
             is_replaced, is_restored = (
                 (is_candidate & (self._sum_by_tensor(mask) >= min_counts)).any() for mask in (replaced, restored)
             )
@@ -127,6 +140,8 @@ class WeightMonitor:
         self._is_overwritten = self._is_overwritten | is_overwritten
         self._regular_norms = torch.maximum(0.99 * self._regular_norms, norms * ~is_overwritten)
         self._forbids_change = self._allows_change = False
+        self._checksums[self._checksum_count % len(self._checksums)] = checksums
+        self._checksum_count += 1
 
     def end_step(self, *, is_last: bool) -> bool:
         """Record a step, and report whether it returned to the values from before the preceding load.
@@ -176,6 +191,16 @@ class WeightMonitor:
             bounds = self._step_norms.scatter_reduce(0, indexes, after, reduction, include_self=False)
             is_replaced &= after != bounds[indexes]
         return is_replaced & ~torch.isclose(after * before.roll(1), after.roll(1) * before, rtol=1e-5, atol=0)
+
+    def _compute_checksums(self) -> torch.Tensor:
+        """Return a random linear function of the bit patterns of each tensor's sample, modulo a prime."""
+        if self._coefficients.shape != self._sample.shape:
+            generator = torch.Generator().manual_seed(0)
+            coefficients = torch.randint(_COEFFICIENT_LIMIT, self._sample.shape, generator=generator, device="cpu")
+            self._coefficients = coefficients.to(self._sample.device)
+        sums = torch.zeros_like(self._step_norms, dtype=torch.int64)
+        sums.index_add_(0, self._sampler.tensor_indexes, self._coefficients * self._sample.view(torch.int32))
+        return (sums % _CHECKSUM_MODULUS).int()
 
     def _sum_by_tensor(self, values: torch.Tensor) -> torch.Tensor:
         sums = torch.zeros_like(self._step_norms).index_add_(0, self._sampler.tensor_indexes, values.float())

@@ -4,7 +4,7 @@ import re
 import sys
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import prod
 from typing import Any
 
@@ -34,7 +34,7 @@ class Part:
     key: str
     """The module tensor's name in find_unique_references."""
     indexes: Indexes | None = None
-    selection: Indexes = slice(None)
+    selection: Indexes = field(default_factory=lambda: slice(None))  # Python 3.11 refuses a slice as a default.
 
 
 @dataclass(frozen=True)

@@ -31,6 +31,8 @@ class Optimizers:
         self._optimizers = list(
             map(_unwrap_optimizer, optimizers if isinstance(optimizers, Sequence) else [optimizers])
         )
+        self._step_order = list(self._optimizers)
+        self._stepped: dict[Optimizer, None] = {}  # since the last learn_step_order, in the order of their last steps
         self._step_counts = [0] * len(self._optimizers)  # since the last step of a later optimizer
         self._state_norms: dict[tuple[int, str], float] = {}
         if set(map(id, self._list_parameters())).isdisjoint(map(id, model.parameters())):
@@ -46,6 +48,14 @@ class Optimizers:
 
     def list_trained_parameters(self) -> list[torch.Tensor]:
         return [tensor for tensor in self._list_parameters() if tensor.requires_grad or tensor.grad is not None]
+
+    def learn_step_order(self) -> bool:
+        """Adopt the order of the steps since the last call if every optimizer has taken one, and report whether it has."""
+        stepped, self._stepped = list(self._stepped), {}
+        if len(stepped) < len(self._optimizers):
+            return False
+        self._step_order, self._step_counts = stepped, [0] * len(stepped)
+        return True
 
     def register_hooks(
         self,
@@ -146,10 +156,11 @@ class Optimizers:
         return reset_count
 
     def _count_step(self, optimizer: Optimizer, *, is_skipped: bool) -> int | None:
-        index = self._optimizers.index(optimizer)
+        self._stepped[optimizer] = self._stepped.pop(optimizer, None)
+        index = self._step_order.index(optimizer)
         self._step_counts[: index + 1] = [0] * index + [self._step_counts[index] + 1]
         step_count = 1
-        if optimizer is not self._optimizers[-1]:
+        if optimizer is not self._step_order[-1]:
             if self._step_counts[index] < _IDLE_STEP_COUNT:
                 return None
             if self._step_counts[index] == _IDLE_STEP_COUNT:

@@ -19,7 +19,8 @@ from jinhollow.waiter import NodeWaiter
 
 # These keys do not change the function that the weights compute, or the tensors' shapes already cover them.
 _LOCAL_KEYS = re.compile(
-    r"_.*|.*(dtype|dropout|pdrop|_version|_token_id|_or_path|_implementation)|(output|return|init)_.*|use_cache"
+    r"_.*|.*(dtype|dropout|pdrop|_version|_or_path|_implementation)|(return|init)_.*|use_cache"
+    r"|(forced_)?(bos|eos|pad)_token_id|output_(attentions|hidden_states|scores|logits|router_logits|past)"
     r"|architectures|auto_map(ping)?|quantization_config|gradient_checkpointing|vocab_size|id2label|label2id"
     r"|problem_type|inference_mode|revision|target_modules|modules_to_save|runtime_config|pretraining_tp"
 )
@@ -88,6 +89,7 @@ def _list_mismatches(
         if getattr(adapter, "layer_replication", None):  # PEFT has changed the number.
             expected.pop("num_hidden_layers", None)
         yield from _compare_values("config", pretrained.config.to_dict(), expected)
+        yield from _compare_padding_index(pretrained, expected.get("pad_token_id"))
     if adapter and "adapter_config" in commitment:
         yield from _compare_adapter(adapter, commitment["adapter_config"])
     source, revision = pretrained.name_or_path, getattr(pretrained.config, "_commit_hash", None)
@@ -95,6 +97,17 @@ def _list_mismatches(
     # A PEFT model does not record its adapter's directory, whose tokenizer may extend that of the base model.
     directory = model_directory or ("" if "adapter_config" in commitment else source)
     yield from _compare_files(commitment.get("files", {}), directory, revision if directory == source else None)
+
+
+def _compare_padding_index(pretrained: Any, expected: int | None) -> Iterator[str]:
+    """Report a model that was constructed with another pad_token_id, from which RoBERTa derives its positions.
+
+    A later change of the configuration, as Trainer makes for a tokenizer, does not reach the modules.
+    """
+    actual = getattr(pretrained.config, "pad_token_id", None)
+    indexes = {module.padding_idx for module in pretrained.modules() if isinstance(module, nn.Embedding)} - {None}
+    if expected is not None and expected >= 0 and actual in indexes and expected not in indexes:
+        yield f"config.pad_token_id is {actual!r}, expected {expected!r}"
 
 
 def _compare_adapter(adapter: Any, committed: Mapping[str, Any]) -> Iterator[str]:

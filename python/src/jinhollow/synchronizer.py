@@ -7,7 +7,9 @@ import math
 import tempfile
 import threading
 import time
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
+from http.client import HTTPResponse
 from typing import Any
 
 from jinhollow.client import Status
@@ -20,6 +22,8 @@ from jinhollow.waiter import POLL_SECONDS, NodeWaiter, StoppedError, find_final_
 from jinhollow.weights import ModelBinding
 
 _STOP_TIMEOUT_SECONDS = 5.0
+# Until an upload has been timed, it is assumed to take this many times as long as a download.
+_ASSUMED_UPLOAD_FACTOR = 10
 # A model of this size is downloaded into a temporary file, and then overwrites the previous base.
 _LARGE_BASE_BYTES = 128 << 20
 # A lab learns of its removal before the model of that round exists, and its peers may disconnect before it arrives.
@@ -56,6 +60,8 @@ class OpenRound:
     """Whether the node already had an update for the round, from an earlier trainer process."""
     confirmation_time: float
     """The last time.monotonic() at which a current node had no newer model than `base`."""
+    rollback_round: int
+    """The last round that ended with a rollback, or 0."""
     is_superseded: bool = False
     """Whether the node has reported the next round."""
     was_refused: bool = False
@@ -111,6 +117,7 @@ class Synchronizer:
         self._waiter, self._client = waiter, waiter.client
         self._binding = binding
         self._upload_seconds = 0.0
+        self._download_start_time = self._upload_start_time = math.inf  # of the last attempt
         self._next_result_round = 0
         self._latest_round: OpenRound | None = None
         self._error: Exception | None = None
@@ -211,7 +218,6 @@ class Synchronizer:
         self, status: Status, network: Any, previous: OpenRound | None, request_time: float
     ) -> OpenRound | None:
         """Return the round after `status.finalized_round`, or None if the node lacks its base model."""
-        start_time = time.monotonic()
         if previous:
             previous.is_superseded = True
         try:
@@ -220,8 +226,10 @@ class Synchronizer:
             if error.code in ("not_found", "pruned"):  # The node is catching up.
                 return None
             raise
-        # Until an upload has been timed, it is assumed to take as long as a download.
-        self._upload_seconds = self._upload_seconds or time.monotonic() - start_time
+        if not self._upload_seconds:
+            download_seconds = time.monotonic() - self._download_start_time
+            assumed_seconds = min(_ASSUMED_UPLOAD_FACTOR * download_seconds, network["round_period_seconds"] / 4)
+            self._upload_seconds = max(download_seconds, assumed_seconds)
         self._next_result_round = self._next_result_round or status.finalized_round + 1
         return OpenRound(
             number=status.finalized_round + 1,
@@ -232,14 +240,19 @@ class Synchronizer:
             period_seconds=network["round_period_seconds"],
             was_published=status.published,
             confirmation_time=request_time,
+            rollback_round=status.last_rollback["agreed_round"] if status.last_rollback else 0,
         )
 
     def _download_base(self, status: Status, previous: OpenRound | None) -> Tensors:
         if previous and previous.model_hash == status.model_hash:
             return previous.base
 
+        def open_model() -> AbstractContextManager[HTTPResponse]:
+            self._download_start_time = time.monotonic()
+            return self._client.open_model(status.finalized_round, POLL_SECONDS)
+
         def download_into_memory() -> Tensors:
-            with self._client.open_model(status.finalized_round, POLL_SECONDS) as stream:
+            with open_model() as stream:
                 return self._binding.read_base(stream, read_shapes(stream), self._binding.allocate_base())
 
         if sum(tensor.nbytes for tensor in self.snapshot.values()) < _LARGE_BASE_BYTES:
@@ -248,7 +261,7 @@ class Synchronizer:
 
             def download_into_file() -> dict[str, list[int]]:
                 file.seek(0)
-                with self._client.open_model(status.finalized_round, POLL_SECONDS) as stream:
+                with open_model() as stream:
                     for data in iterate_data(stream, shapes := read_shapes(stream)):
                         _write_data(file, data)
                 return shapes
@@ -289,10 +302,10 @@ class Synchronizer:
             if status.not_signing_reason or status.round < open_round.number:
                 return False
             self._update_publish_time(open_round, status)
-            upload_start_time = time.monotonic()
+            self._upload_start_time = time.monotonic()
             self._client.publish_update(open_round.number, update)
             held_seconds = self._client.held_seconds.pop(open_round.number, 0)
-            self._upload_seconds = time.monotonic() - upload_start_time - held_seconds
+            self._upload_seconds = time.monotonic() - self._upload_start_time - held_seconds
             return True
 
         try:
@@ -302,9 +315,10 @@ class Synchronizer:
         except ApiError as error:
             # A diverged round (NaN, or a value out of range) is lost, and the next one starts from certified weights.
             open_round.was_refused = error.code == "invalid_update"
-            if error.code == "late":  # The refusal does not say how long the upload took.
+            if error.code == "late":  # The node may have refused before the end of the upload, or held its response.
                 doubled_seconds = min(2 * self._upload_seconds, open_round.period_seconds / 8)
-                self._upload_seconds = max(self._upload_seconds, doubled_seconds)
+                request_seconds = min(time.monotonic() - self._upload_start_time, open_round.period_seconds / 2)
+                self._upload_seconds = max(self._upload_seconds, doubled_seconds, request_seconds)
             if error.status != http.HTTPStatus.CONFLICT and not open_round.was_refused:
                 raise
             logger.warning("round %d: update not published: %s", open_round.number, error)

@@ -81,6 +81,35 @@ def is_finite(tensor: torch.Tensor) -> bool:
     return bool(torch.stack(shard.aminmax()).isfinite().all())
 
 
+def find_aliased_keys(references: References) -> tuple[str, str] | None:
+    """Return the keys of two tensors that have an element in common on this rank, if there are any."""
+    spans = []
+    for key, reference in references.items():
+        shard = get_local_shard(reference.tensor)
+        if type(shard) in (torch.Tensor, nn.Parameter) and shard.numel() and not (shard.is_meta or shard.is_sparse):
+            last_index = sum((size - 1) * stride for size, stride in zip(shard.shape, shard.stride(), strict=True))
+            end = shard.data_ptr() + (last_index + 1) * shard.itemsize
+            spans.append((str(shard.device), shard.data_ptr(), key, end, shard))
+    spans.sort()
+    for index, (device, start, key, end, shard) in enumerate(spans):
+        for other_index in range(index + 1, len(spans)):
+            other_device, other_start, other_key, other_end, other_shard = spans[other_index]
+            if other_device != device or other_start >= end:
+                break
+            # Interleaved views, such as the columns of a fused matrix, have overlapping spans.
+            mask = torch.zeros(max(end, other_end) - start, dtype=torch.bool, device="cpu")
+            _select_bytes(mask, shard, 0).fill_(True)
+            if _select_bytes(mask, other_shard, other_start - start).any():
+                return key, other_key
+    return None
+
+
+def _select_bytes(mask: torch.Tensor, tensor: torch.Tensor, offset: int) -> torch.Tensor:
+    """Return the view of `mask`, which has one element per byte, for a `tensor` that starts at `offset`."""
+    strides = [stride * tensor.itemsize for stride in tensor.stride()]
+    return mask.as_strided([*tensor.shape, tensor.itemsize], [*strides, 1], offset)
+
+
 def compute_checksums(tensors: Iterable[torch.Tensor]) -> list[float]:
     """Return values that change when this rank's parts of `tensors` do."""
     return [float(get_local_shard(tensor.detach()).float().sum().nan_to_num()) for tensor in tensors]

@@ -69,10 +69,11 @@ class NodeWaiter:
             except REQUEST_ERRORS as error:
                 if self._is_permanent(error):
                     raise
-                if not has_warned:
+                if has_warned:
+                    self.stopped.wait(POLL_SECONDS)
+                else:  # The first retry has no delay, which could exceed the margin of a publish in a short period.
                     logger.warning("node %s is unavailable, retrying: %s", self.client.url, error)
                     has_warned = True
-                self.stopped.wait(POLL_SECONDS)
             else:
                 self._has_connected = True
                 return result

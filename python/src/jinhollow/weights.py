@@ -15,7 +15,7 @@ from jinhollow.errors import ModelMismatchError
 from jinhollow.indexes import read_elements, write_elements
 from jinhollow.names import Shapes, find_unsaved_keys, match_names
 from jinhollow.replicas import check_unsharded
-from jinhollow.tensors import References, Tensors, find_unique_references, is_finite
+from jinhollow.tensors import References, Tensors, find_aliased_keys, find_unique_references, is_finite
 
 # The kinds of tensors in a genesis file, and the safetensors metadata entry that carries them.
 TRAINED, AVERAGED, FROZEN = "", "averaged", "frozen"
@@ -48,9 +48,18 @@ def save_model(
             kinds[name] = TRAINED
         elif include_frozen and (is_storable_buffer or is_float_parameter):
             kinds[name] = FROZEN
+    _check_aliases({name: references[name] for name, kind in kinds.items() if kind != FROZEN})
     tensors = {name: references[name].tensor.detach().cpu().contiguous() for name in kinds}
     metadata = {"format": "pt", _KINDS_KEY: json.dumps({name: kind for name, kind in kinds.items() if kind != TRAINED})}
     safetensors.torch.save_file(tensors, os.fspath(path), metadata)
+
+
+def _check_aliases(references: References) -> None:
+    if keys := find_aliased_keys(references):
+        raise ModelMismatchError(
+            f"tensor {keys[1]!r} shares memory with {keys[0]!r}, but the network advances each separately; "
+            "use one parameter for both, and take its view in the forward pass"
+        )
 
 
 @torch.no_grad()
@@ -109,6 +118,7 @@ class ModelBinding:
         for key, reference in self.shared.items():
             if references.get(key) != reference or reference.tensor.shape != self._shapes[key]:
                 raise ModelMismatchError(f"tensor {key!r} was removed, replaced, tied or resized after Lab was created")
+        _check_aliases({key: reference for key, reference in self.shared.items() if key not in self._frozen_keys})
         keys = {id(reference.tensor): key for key, reference in references.items()}
         for parameter in trained_parameters:
             if id(parameter) not in keys:

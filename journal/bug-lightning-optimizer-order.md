@@ -1,0 +1,13 @@
+# Lightning crashed if its optimizers were not listed in the order of their steps
+
+Status: fixed
+
+**Found by** a model-run tester of the clients.
+
+**Symptom.** A GAN failed at the first load, with a variable that an in-place operation had modified.
+
+**Cause.** The load followed the step of the last listed optimizer, in the middle of `training_step`.
+
+**Fix.** The callback synchronizes at the end of a batch until all optimizers have stepped in one, and then uses that order.
+
+**Test.** `test_lightning_loads_after_last_step_of_batch_in_any_order` in `python/tests/test_frameworks.py`.
