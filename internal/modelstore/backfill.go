@@ -1,6 +1,7 @@
 package modelstore
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -81,12 +82,18 @@ func (s *Store) backfillNextFile(b *backfill) time.Duration {
 		if budgetDelay := b.budget.GetDelay(now, backfillLimit, cost); budgetDelay > 0 {
 			return budgetDelay
 		}
-		if err := s.replaceFile(s.ctx, id); err != nil {
+		err := s.replaceFile(s.ctx, id)
+		if !errors.Is(err, ErrUnavailable) { // A peer also charges a download that the node then fails to store.
+			b.budget.Charge(now, backfillLimit, cost)
+		}
+		if err == nil && id.kind == Checkpoint && id.round < aggregation.GetOldestServedCheckpoint(b.round) {
+			// The checkpoint may displace another.
+			err = s.pruneFiles(aggregation.RoundDownToCheckpoint(s.options.Chain.GetHead().CertifiedRound))
+		}
+		if err != nil {
 			s.options.Logger.Debug("fetch a missing model file", "file", id, "error", err)
 			retry.Fail(time.Since(b.startTime))
 			b.retries[id] = retry
-		} else {
-			b.budget.Charge(now, backfillLimit, cost)
 		}
 		return 0
 	}
@@ -109,17 +116,16 @@ func (s *Store) listMissingFiles(round uint64) []fileID {
 	if err != nil {
 		return nil
 	}
-	base := aggregation.GetOldestServedCheckpoint(round)
-	maxOldCount := s.options.Retention.getMaxOldCount(int(model.GetCheckpointBlob(s.history.GetConfig(round), round).Size))
+	base, checkpointRound := aggregation.GetOldestServedCheckpoint(round), aggregation.RoundDownToCheckpoint(round)
+	firstRecentRound := aggregation.RoundDownToCheckpoint(checkpointRound - min(checkpointRound, s.getRecentCount(round)))
 	candidates := listRetainableCheckpoints(base)
-	isStored := func(checkpoint uint64) bool { return slices.Contains(stored, checkpoint) }
-	old := pruneCheckpoints(candidates, aggregation.RoundDownToCheckpoint(round), len(candidates))
-	oldCount := len(old)
-	old = slices.DeleteFunc(old, isStored)
 
-	missing := []fileID{{Checkpoint, 0}}
-	if oldCount-len(old) < maxOldCount {
-		for _, checkpoint := range old {
+	// Peers may have pruned any candidate, so only the stored ones that retention prefers to it count against the budget.
+	missing, freeCount := []fileID{{Checkpoint, 0}}, s.getMaxOldCount(round)
+	for _, checkpoint := range pruneCheckpoints(candidates, checkpointRound, len(candidates)) {
+		if isOld := checkpoint < firstRecentRound; isOld && slices.Contains(stored, checkpoint) {
+			freeCount--
+		} else if !isOld || freeCount > 0 {
 			missing = append(missing, fileID{Checkpoint, checkpoint})
 		}
 	}

@@ -2,6 +2,7 @@ package modelstore
 
 import (
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
@@ -28,16 +29,12 @@ func (l *leases) renewLease(blobRound, certifiedRound uint64) {
 	l.servedRounds[blobRound] = certifiedRound
 }
 
-// getOldestLease returns the oldest round that a peer still needs in round, or round if there is none.
-func (l *leases) getOldestLease(round uint64) uint64 {
+// listLeasedRounds returns the rounds that peers still need in round.
+func (l *leases) listLeasedRounds(round uint64) []uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	maps.DeleteFunc(l.servedRounds, func(blobRound, servedRound uint64) bool {
 		return servedRound+aggregation.ServedRounds <= round || blobRound+aggregation.MaxCatchUpRounds < round
 	})
-	oldest := round
-	for blobRound := range l.servedRounds {
-		oldest = min(oldest, blobRound)
-	}
-	return oldest
+	return slices.Collect(maps.Keys(l.servedRounds))
 }

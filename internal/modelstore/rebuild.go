@@ -58,11 +58,14 @@ func (s *Store) ListRounds(kinds ...Kind) ([]uint64, error) {
 
 // ListModels returns the rounds whose model the files give, in ascending order.
 func (s *Store) ListModels() ([]uint64, error) {
-	checkpoints, checkpointsError := s.ListRounds(checkpointKinds...)
+	rounds, checkpointsError := s.ListRounds(checkpointKinds...)
 	aggregates, aggregatesError := s.files.List(Aggregate)
-	rounds := append(checkpoints, slices.DeleteFunc(aggregates, func(round uint64) bool { return round <= s.prunedRound.Load() })...)
-	slices.Sort(rounds)
-	return slices.Compact(rounds), errors.Join(checkpointsError, aggregatesError)
+	for _, round := range aggregates {
+		if index, isListed := slices.BinarySearch(rounds, round); !isListed && index > 0 && rounds[index-1] == round-1 {
+			rounds = slices.Insert(rounds, index, round)
+		}
+	}
+	return rounds, errors.Join(checkpointsError, aggregatesError)
 }
 
 // restoreModel makes the newest certified model that the files give the current one.

@@ -56,7 +56,7 @@ func (s *Store) storeCheckpoint(round uint64, state *model.State) {
 	if !s.files.Exists(Checkpoint, round) && s.writeUntilDurable(fileID{Checkpoint, round}, state.GetCheckpoint()) != nil {
 		return
 	}
-	if err := s.pruneFiles(round, len(state.GetCheckpoint())); err != nil {
+	if err := s.pruneFiles(round); err != nil {
 		s.options.ReportDiskFailure(fmt.Errorf("prune models: %w", err))
 	}
 	s.scrubNextFile()
@@ -66,21 +66,44 @@ func (s *Store) storeCheckpoint(round uint64, state *model.State) {
 	}
 }
 
-// pruneFiles keeps the files of the recent rounds up to round, the initial model, pins, and on a full node older checkpoints
-// and what a peer is fetching.
-func (s *Store) pruneFiles(round uint64, checkpointBytes int) error {
+// getRecentCount returns the number of rounds before round whose models are kept.
+func (s *Store) getRecentCount(round uint64) uint64 {
+	count := cmp.Or(s.options.Retention.ModelRounds, aggregation.ServedRounds)
+	if s.isLightNode(round) {
+		return count
+	}
+	return max(count, aggregation.ServedRounds)
+}
+
+func (s *Store) getMaxOldCount(round uint64) int {
+	return s.options.Retention.getMaxOldCount(int(model.GetCheckpointBlob(s.history.GetConfig(round), round).Size))
+}
+
+// findLastFullRound returns the last round up to round in which the node has the retention of a full node, or 0.
+func (s *Store) findLastFullRound(round uint64) uint64 {
+	if !s.isLightNode(round) {
+		return round
+	}
+	for round > 0 {
+		config := s.history.GetConfig(round)
+		if self, isMember := config.FindParticipant(s.options.Key); isMember && config.IsFull(self) {
+			break
+		}
+		round = config.FirstRound - 1
+	}
+	return round
+}
+
+// pruneFiles keeps the files of the recent rounds up to round, the initial model, pins, what a peer is fetching, and older
+// checkpoints of a full node. Those outlive a demotion, because the new full nodes may have no other source. Calls may overlap.
+func (s *Store) pruneFiles(round uint64) error {
 	checkpoints, checkpointsError := s.files.List(Checkpoint)
 	aggregates, aggregatesError := s.files.List(Aggregate)
 	err := errors.Join(checkpointsError, aggregatesError)
 	if err != nil {
 		return err
 	}
-	retention := s.options.Retention
-	recentCount, maxOldCount := cmp.Or(retention.ModelRounds, aggregation.ServedRounds), 0
-	if !s.isLightNode(round) {
-		recentCount = max(recentCount, aggregation.ServedRounds)
-		maxOldCount = retention.getMaxOldCount(checkpointBytes)
-	}
+	recentCount, lastFullRound := s.getRecentCount(round), s.findLastFullRound(round)
 	var base uint64
 	for _, checkpoint := range checkpoints {
 		if checkpoint <= round-min(round, recentCount) {
@@ -88,11 +111,14 @@ func (s *Store) pruneFiles(round uint64, checkpointBytes int) error {
 		}
 	}
 	old := slices.DeleteFunc(checkpoints, func(checkpoint uint64) bool { return checkpoint == 0 || checkpoint >= base })
-	kept := pruneCheckpoints(old, round, maxOldCount)
-	leasedRound := s.leases.getOldestLease(round)
-	s.prunedRound.Store(base)
+	retainableCount, _ := slices.BinarySearch(old, lastFullRound+1)
+	kept := pruneCheckpoints(old[:retainableCount], round, s.getMaxOldCount(round))
+	leasedRounds := s.leases.listLeasedRounds(round)
+	leasedRound := slices.Min(append(leasedRounds, round))
 	for _, checkpoint := range old {
-		if !slices.Contains(kept, checkpoint) && checkpoint != leasedRound {
+		// A rollback or a skip has a checkpoint in place of an aggregate.
+		isLeased := slices.Contains(leasedRounds, checkpoint) || checkpoint > leasedRound && !slices.Contains(aggregates, checkpoint)
+		if !slices.Contains(kept, checkpoint) && !isLeased {
 			err = errors.Join(err, s.removeFile(fileID{Checkpoint, checkpoint}))
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"io"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -75,8 +74,6 @@ type Store struct {
 	servedFiles map[fileID]*servedFile
 	budgets     budgets
 	leases      leases
-	// prunedRound is the last round whose aggregate only a lease may keep.
-	prunedRound atomic.Uint64
 
 	suspectFiles chan fileID
 	// scrubbedRound belongs to the tasks of runInOrder.

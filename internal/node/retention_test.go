@@ -176,12 +176,7 @@ func (f blobServerFactory) NewBlobServer(models *modelstore.Store) transport.Cal
 func TestRetentionWaitsForAPeerThatFetchesACheckpoint(t *testing.T) {
 	const checkpointRound = 4
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
-		var models *modelstore.Store
-		lab := w.Labs[0]
-		lab.Start(func(options *node.Options) { options.Factory = blobServerFactory{models: &models} })
-		for _, other := range w.Labs[1:] {
-			other.Start()
-		}
+		lab, models := w.Labs[0], startWithBlobServer(w)
 		runRounds(w, 1, checkpointRound)
 		request := blob.EncodeRequest(aggregation.Blob{Kind: aggregation.BlobCheckpoint, Round: checkpointRound, Root: lab.GetStatus().ModelHash}, 0)
 		for round := uint64(2 * checkpointRound); round <= checkpointRound+aggregation.MaxCatchUpRounds+checkpointRound; round += checkpointRound {
@@ -192,6 +187,76 @@ func TestRetentionWaitsForAPeerThatFetchesACheckpoint(t *testing.T) {
 			if isExpected := round <= checkpointRound+aggregation.MaxCatchUpRounds; (err == nil) != isExpected || hasAggregate != isExpected {
 				t.Fatalf("in round %d the checkpoint gives error %v, and hasAggregate is %t", round, err, hasAggregate)
 			}
+		}
+	})
+}
+
+// startWithBlobServer starts all labs, and returns the model store of lab 0.
+func startWithBlobServer(w *nodetest.Network) (models *modelstore.Store) {
+	w.Labs[0].Start(func(options *node.Options) { options.Factory = blobServerFactory{models: &models} })
+	for _, other := range w.Labs[1:] {
+		other.Start()
+	}
+	return models
+}
+
+func requestCheckpointChunk(w *nodetest.Network, models *modelstore.Store, round uint64) error {
+	root := nodetest.Must(w.Labs[0].GetRound(round)).Model.Statement.ModelHash
+	_, err := models.ServeChunk(w.Context, 1, blob.EncodeRequest(aggregation.Blob{Kind: aggregation.BlobCheckpoint, Round: round, Root: root}, 0))
+	return err
+}
+
+func TestRetentionKeepsEveryLeasedCheckpoint(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		models := startWithBlobServer(w)
+		runRounds(w, 1, 12)
+		for round := uint64(16); round <= 32; round += aggregation.CheckpointInterval {
+			runRounds(w, round-aggregation.CheckpointInterval+1, round)
+			time.Sleep(10 * time.Second)
+			for _, checkpointRound := range []uint64{8, 12} {
+				if err := requestCheckpointChunk(w, models, checkpointRound); err != nil {
+					t.Fatalf("in round %d checkpoint %d gives error %v", round, checkpointRound, err)
+				}
+			}
+		}
+	})
+}
+
+func TestListedModelsAreReadableAfterARestart(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		lab := w.Labs[0]
+		w.StartAll()
+		runRounds(w, 1, 6)
+		// A lease of an aggregate, or a crash during pruning, leaves an aggregate without its base model.
+		name := modelstore.FormatName(modelstore.Aggregate, 6)
+		aggregate := nodetest.Must(store.ReadFile(lab.Disk, name))
+		runRounds(w, 7, 24)
+		lab.Stop()
+		w.Require(store.CopyFileAtomic(lab.Disk, name, bytes.NewReader(aggregate)))
+		lab.Start()
+		w.WaitForRound(24)
+		requireModels(w, lab, 0, 8, 16, 17, 23, 24)
+		for _, round := range nodetest.Must(lab.ListModels()) {
+			if _, err := lab.ReadModel(round); err != nil {
+				t.Errorf("the listed model of round %d gives error %v", round, err)
+			}
+		}
+	})
+}
+
+func TestDemotedNodeKeepsItsCheckpointsUntilTheyExpire(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 5, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		runRounds(w, 1, 22)
+		for _, lab := range w.Labs[:4] {
+			nodetest.Must(lab.Propose(w.Context, "demote = [4]\n"))
+		}
+		time.Sleep(time.Second)
+		runRounds(w, 23, 24)
+		requireModels(w, w.Labs[4], 0, 8, 12, 16)
+		runRounds(w, 25, 48)
+		if rounds := nodetest.Must(w.Labs[4].ListModels()); !slices.Equal(rounds[:3], []uint64{0, 16, 40}) {
+			t.Errorf("the demoted node has the models of rounds %v, expected 0, 16 and those from 40", rounds)
 		}
 	})
 }
