@@ -56,6 +56,11 @@ func (c *nodeCommand) Run() error {
 	}
 	defer apiListener.Close()
 	peers := newPeerListener(config)
+	defer peers.Close()
+	// An address from node.toml does not depend on the roster, so its error need not wait for the catch-up.
+	if err := peers.bind(""); err != nil {
+		return err
+	}
 	options.Listener, options.SetRosterAddress = peers, peers.bind
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(modelstore.GetGCPercent(options.Genesis))

@@ -42,6 +42,7 @@ func (l *peerListener) bind(rosterAddress string) error {
 	}
 	if l.listener != nil {
 		l.listener.Close() // The two addresses may have the same port.
+		l.address = ""
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {

@@ -36,3 +36,23 @@ func TestPeerListenerMovesToTheRosterAddress(t *testing.T) {
 		t.Error("Accept does not return net.ErrClosed after Close")
 	}
 }
+
+func TestPeerListenerReturnsToAnAddressAfterAFailedBind(t *testing.T) {
+	occupant, err := net.Listen("tcp", findUnusedAddress())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer occupant.Close()
+	listener, address := newPeerListener(new(node.ConfigFile)), findUnusedAddress()
+	defer listener.Close()
+	for _, rosterAddress := range []string{address, occupant.Addr().String(), address} {
+		if err := listener.bind(rosterAddress); (err == nil) != (rosterAddress == address) {
+			t.Fatalf("roster address %s gives error %v", rosterAddress, err)
+		}
+	}
+	connection, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	connection.Close()
+}

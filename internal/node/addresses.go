@@ -44,14 +44,45 @@ func (n *Node) GetAddress(participant genesis.Participant) string {
 	return n.resolveAddress(participant, n.GetConfig().Members[participant].Address)
 }
 
-// followRosterAddress calls Options.SetRosterAddress if the roster has changed. A key that has left the roster keeps its
-// last address, at which it serves the handover.
-func (l *loop) followRosterAddress() error {
+// bindFailure is a roster address at which the node cannot listen. After a lost disk or an outage that may be an address
+// from which a vote has moved the lab, so the node catches up without a listener.
+type bindFailure struct {
+	// certifiedRound is the node's last since progressTime.
+	certifiedRound uint64
+	progressTime   time.Duration
+}
+
+// followRosterAddress calls Options.SetRosterAddress if the roster has changed.
+func (l *loop) followRosterAddress() {
 	n, head := l.node, l.node.chain.GetHead()
 	if l.addressConfig == head.Config {
-		return nil
+		return
 	}
-	l.addressConfig, l.hasReplacedKey = head.Config, isReplacementKey(head, n.options.Key.Public())
+	l.addressConfig, l.hasReplacedKey, l.bindFailure = head.Config, isReplacementKey(head, n.options.Key.Public()), nil
+	if err := n.setRosterAddress(head); err != nil {
+		n.logger.Warn("bind the roster address; the node stops unless a later roster has another", "first_round", head.Config.FirstRound, "error", err)
+		l.bindFailure = &bindFailure{certifiedRound: head.CertifiedRound, progressTime: n.now()}
+	}
+}
+
+// resolveBindFailure makes a last attempt once no later roster is expected. It returns the time of its next call.
+func (l *loop) resolveBindFailure() time.Duration {
+	n, head, failure := l.node, l.node.chain.GetHead(), l.bindFailure
+	if failure.certifiedRound != head.CertifiedRound {
+		failure.certifiedRound, failure.progressTime = head.CertifiedRound, n.now()
+	}
+	if deadline := failure.progressTime + startupTime; n.now() < deadline && !n.GetStatus().IsCurrent {
+		return deadline
+	}
+	l.bindFailure = nil
+	if err := n.setRosterAddress(head); err != nil {
+		n.stop(err)
+	}
+	return n.now()
+}
+
+// setRosterAddress lets a key that has left the roster keep its last address, at which it serves the handover.
+func (n *Node) setRosterAddress(head *chain.Head) error {
 	if n.options.SetRosterAddress == nil {
 		return nil
 	}

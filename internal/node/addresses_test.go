@@ -2,9 +2,12 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -64,6 +67,43 @@ func TestListenerFollowsTheRosterInForce(t *testing.T) {
 		lab.Stop()
 		if expected := []string{lab.Address, lab.Address, newAddress, newAddress}; !slices.Equal(addresses, expected) {
 			t.Errorf("the node was told the addresses %v, expected %v", addresses, expected)
+		}
+	})
+}
+
+func TestMovedNodeWithALostDiskNeedsOnlyItsCurrentAddress(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 5, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		lab, newAddress := w.Labs[4], nodetest.FormatAddress(50)
+		applyAmendment(w, genesis.Amendment{Demote: []genesis.Participant{4}}, w.Labs[:4]...)
+		w.WaitForAccept(lab)
+		applyAmendment(w, genesis.Amendment{Promote: []genesis.Promotion{{Participant: 4, Address: newAddress}}}, w.Labs[:3]...)
+		lab.Stop()
+		genesisAddress := lab.Address
+		lab.Address = newAddress
+		var isBound atomic.Bool
+		restartWithLostDisk := func(freeAddress string) {
+			lab.Disk = memoryfs.New()
+			lab.Start(func(options *node.Options) {
+				options.SetRosterAddress = func(address string) error {
+					if isBound.Store(address == freeAddress); address != freeAddress {
+						return syscall.EADDRINUSE
+					}
+					return nil
+				}
+			})
+		}
+		restartWithLostDisk(newAddress)
+		w.WaitForAccept(lab)
+		time.Sleep(15 * time.Second)
+		if lab.Stop(); !isBound.Load() {
+			t.Errorf("the node has not bound %s", newAddress)
+		}
+
+		restartWithLostDisk(genesisAddress)
+		time.Sleep(5 * time.Second)
+		if err := lab.Kill(); !errors.Is(err, syscall.EADDRINUSE) {
+			t.Errorf("with its current address in use the node stops with error %v, expected %v", err, syscall.EADDRINUSE)
 		}
 	})
 }

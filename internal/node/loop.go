@@ -23,6 +23,8 @@ type loop struct {
 	// addressConfig is the last one that followRosterAddress has seen, and hasReplacedKey is isReplacementKey under it.
 	addressConfig  *genesis.Config
 	hasReplacedKey bool
+	// bindFailure is nil unless the last call of Options.SetRosterAddress has failed.
+	bindFailure *bindFailure
 	// ownPayload is nil unless this process has published in an undecided round.
 	ownPayload *retainedPayload
 	recorder
@@ -44,9 +46,7 @@ func (l *loop) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := l.followRosterAddress(); err != nil {
-		return err
-	}
+	l.followRosterAddress()
 	l.replica, err = replica.New(n.now(), replica.Options{
 		Key: n.options.Key, Storage: l.storage, History: modelstore.History{Chain: n.chain}, Model: heldModel, Random: newRandom(),
 		Recovery: n.options.Recovery, Bootstrap: n.options.Bootstrap, Factory: n.options.Factory, Logger: n.logger,
@@ -105,10 +105,11 @@ func (l *loop) advance() (nextTick time.Duration) {
 			break
 		}
 	}
-	if err := l.followRosterAddress(); err != nil {
-		l.node.stop(err)
-	}
+	l.followRosterAddress()
 	l.signAdvertisedAddress()
 	l.publishSnapshot()
+	if l.bindFailure != nil {
+		nextTick = min(nextTick, l.resolveBindFailure())
+	}
 	return nextTick
 }
