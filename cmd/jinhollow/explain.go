@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/api"
 )
 
 func init() { registerCommand("explain", "Say why an update did or did not count.", &explainCommand{}) }
@@ -38,10 +40,35 @@ func (c *explainCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("the node is in phase %s and may lack the last round; name a round", status.Phase)
 		}
 		c.Round, c.Participant = cmp.Or(c.Round, new(max(status.DecidedRound, 1))), status.Participant
+		if *c.Round <= status.DecidedRound {
+			if *c.Participant, err = findParticipantInRound(ctx, client, *c.Participant, *c.Round); err != nil {
+				return err
+			}
+		}
 	}
 	report, err := client.GetExplanation(ctx, *c.Round, *c.Participant)
 	if err != nil {
 		return err
 	}
 	return c.printResult(report, report.Summary+"\n")
+}
+
+// findParticipantInRound returns the number that the key of participant had in a decided round, or else participant. A lab
+// that was removed and added again has had several.
+func findParticipantInRound(ctx context.Context, client *api.Client, participant genesis.Participant, round uint64) (genesis.Participant, error) {
+	network, err := client.GetNetwork(ctx)
+	if err != nil || int(participant) >= len(network.Members) {
+		return participant, err
+	}
+	key := network.Members[participant].PublicKey
+	if !slices.ContainsFunc(network.Members[:participant], func(member genesis.Member) bool { return member.PublicKey == key }) {
+		return participant, nil
+	}
+	page, err := client.GetLedgerPage(ctx, round, round)
+	for _, entry := range page.Entries {
+		if entry.PublicKey == key {
+			return entry.Participant, err
+		}
+	}
+	return participant, err
 }
