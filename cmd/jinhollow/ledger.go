@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sort"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
@@ -129,7 +130,7 @@ func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.DetailedEntry,
 	if err != nil {
 		return nil, inputError{err}
 	}
-	paths, modelHashes := map[uint64]string{}, map[uint64]signing.Hash{}
+	paths, modelHashes := map[uint64]string{}, map[uint64]signing.Hash{0: genesisConfig.Model.InitialHash}
 	var newest certificate.RoundDocument
 	for _, path := range c.Documents {
 		documents, err := readRoundDocuments(genesisConfig, path)
@@ -149,12 +150,12 @@ func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.DetailedEntry,
 	}
 	getModelHash := func(round uint64) (signing.Hash, error) {
 		modelHash, found := modelHashes[round]
-		if !found && c.Details && round >= c.FirstRound && round < newest.Round {
+		if !found && c.Details && round < newest.Round {
 			return modelHash, inputErrorf("--details needs a document of round %d that was saved after its model was certified", round)
 		}
 		return modelHash, nil
 	}
-	rollbacks, err := listRollbacks(genesisConfig, newest, getModelHash)
+	rollbacks, err := listRollbacks(genesisConfig, c.FirstRound, newest, getModelHash)
 	if err != nil {
 		return nil, err
 	}
@@ -194,20 +195,25 @@ func (c *ledgerExportCommand) verifyDocuments() (iter.Seq2[ledger.DetailedEntry,
 	}, nil
 }
 
-// listRollbacks returns those through the round of a verified document.
-func listRollbacks(config *genesis.Config, document certificate.RoundDocument, getModelHash func(uint64) (signing.Hash, error)) (ledger.Rollbacks, error) {
+// listRollbacks returns those from firstRound through the round of a verified document.
+func listRollbacks(
+	config *genesis.Config, firstRound uint64, document certificate.RoundDocument, getModelHash func(uint64) (signing.Hash, error),
+) (ledger.Rollbacks, error) {
 	own := certificate.Transition{Statement: document.DecisionStatement, Amendment: document.Amendment, Certificate: document.Certificate}
-	configs := map[uint64]*genesis.Config{} // by last round
+	configs := []*genesis.Config{config}
 	for _, transition := range append(slices.Clip(document.Transitions), own) {
 		next, err := transition.Verify(config)
 		if err != nil {
 			return nil, err
 		}
 		if next != config {
-			configs[next.FirstRound-1], config = config, next
+			configs, config = append(configs, next), next
 		}
 	}
-	return ledger.ListRollbacks(config, func(round uint64) *genesis.Config { return configs[round] }, getModelHash)
+	getConfig := func(round uint64) *genesis.Config {
+		return configs[sort.Search(len(configs)-1, func(index int) bool { return configs[index+1].FirstRound > round })]
+	}
+	return ledger.History{GetConfig: getConfig, GetModelHash: getModelHash}.ListRollbacks(firstRound, config)
 }
 
 // readRoundDocuments verifies a file with one round document or a list of them, and returns them by round.

@@ -21,9 +21,10 @@ type offlineLedger struct {
 	directory, genesisPath string
 }
 
-func newOfflineLedger(t *testing.T) *offlineLedger {
+func newOfflineLedger(t *testing.T, edits ...func(*genesis.File)) *offlineLedger {
 	var file *genesis.File
-	l := &offlineLedger{Network: testnetwork.New(4, 4, func(edited *genesis.File) { file = edited }), t: t, directory: t.TempDir()}
+	edits = append(edits, func(edited *genesis.File) { file = edited })
+	l := &offlineLedger{Network: testnetwork.New(4, 4, edits...), t: t, directory: t.TempDir()}
 	text, err := file.Encode()
 	l.genesisPath = l.writeFile("genesis.toml", text, err)
 	return l
@@ -85,26 +86,46 @@ func TestOfflineLedgerCountsOnlyCertifiedRounds(t *testing.T) {
 	}
 }
 
+// decideRound returns a certified decision that accepts all labs.
+func (l *offlineLedger) decideRound(config *genesis.Config, round uint64, amendment string) certificate.Decision {
+	accept := certificate.Value{Kind: certificate.Accept, PayloadHash: signing.Hash{1}}
+	table := certificate.Table{accept, accept, accept, accept}
+	decision := certificate.RoundContext{Config: config, Round: round}.NewDecision(table, amendment, signing.Hash{})
+	decision.Certificate = l.Certify(decision.Statement.Message())
+	return decision
+}
+
+// writeRound leaves the model uncertified if modelHash is zero.
+func (l *offlineLedger) writeRound(name string, decision certificate.Decision, modelHash, aggregateRoot signing.Hash, transitions ...certificate.Transition) string {
+	var model *certificate.Model
+	if !modelHash.IsZero() {
+		statement := certificate.ModelStatement{
+			NetworkID: l.Config.NetworkID, Round: decision.Statement.Round, DecisionDigest: decision.Statement.Digest(), ModelHash: modelHash, AggregateRoot: aggregateRoot,
+		}
+		model = &certificate.Model{Statement: statement, Certificate: l.Certify(statement.Message())}
+	}
+	return l.writeDocument(name, certificate.NewRoundDocument(l.Config, transitions, decision, model))
+}
+
+func TestOfflineLedgerReportsRollbacksToFormatVersion1(t *testing.T) {
+	l := newOfflineLedger(t, func(file *genesis.File) { file.Model.InitialFormat, file.Model.InitialHash = 1, signing.Hash{1} })
+	agreed := l.decideRound(l.Config, 3, fmt.Sprintf("[rollback]\nround = 0\nmodel_hash = %q\n", l.Config.Model.InitialHash))
+	second := l.writeRound("second.json", l.decideRound(l.Config, 2, ""), signing.Hash{2}, signing.Hash{9})
+	restored, skipped := l.writeRound("restored.json", agreed, signing.Hash{3}, signing.Hash{}), l.writeRound("skipped.json", agreed, signing.Hash{2}, signing.Hash{})
+	pending := l.writeRound("pending.json", agreed, signing.Hash{}, signing.Hash{})
+	later := l.writeRound("later.json", l.decideRound(agreed.NextConfig(l.Config), 4, ""), signing.Hash{4}, signing.Hash{9}, agreed.Transition())
+
+	const undone, kept = ",true,true,false\n", ",true,false,false\n"
+	l.requireOutput(undone, second, restored, "--details", "--first-round=2", "--last-round=2")
+	l.requireOutput(kept, second, skipped, "--details", "--first-round=2", "--last-round=2")
+	l.requireOutput(kept, second, pending, "--details", "--first-round=2", "--last-round=2")
+	l.requireOutput("needs a document of round 2", restored, "--details", "--first-round=3")
+	l.requireOutput(kept, later, "--details", "--first-round=4")
+}
+
 func TestOfflineLedgerReportsOnlyCertifiedRollbacks(t *testing.T) {
 	l, target := newOfflineLedger(t), signing.Hash{1}
-	accept := certificate.Value{Kind: certificate.Accept, PayloadHash: signing.Hash{1}}
-	decide := func(config *genesis.Config, round uint64, amendment string) certificate.Decision {
-		table := certificate.Table{accept, accept, accept, accept}
-		decision := certificate.RoundContext{Config: config, Round: round}.NewDecision(table, amendment, signing.Hash{})
-		decision.Certificate = l.Certify(decision.Statement.Message())
-		return decision
-	}
-	// A zero modelHash leaves the model uncertified.
-	writeRound := func(name string, decision certificate.Decision, modelHash, aggregateRoot signing.Hash, transitions ...certificate.Transition) string {
-		var model *certificate.Model
-		if !modelHash.IsZero() {
-			statement := certificate.ModelStatement{
-				NetworkID: l.Config.NetworkID, Round: decision.Statement.Round, DecisionDigest: decision.Statement.Digest(), ModelHash: modelHash, AggregateRoot: aggregateRoot,
-			}
-			model = &certificate.Model{Statement: statement, Certificate: l.Certify(statement.Message())}
-		}
-		return l.writeDocument(name, certificate.NewRoundDocument(l.Config, transitions, decision, model))
-	}
+	decide, writeRound := l.decideRound, l.writeRound
 	trained, agreed := decide(l.Config, 2, ""), decide(l.Config, 3, fmt.Sprintf("[rollback]\nround = 1\nmodel_hash = %q\n", target))
 	next := agreed.NextConfig(l.Config)
 	second := writeRound("second.json", trained, signing.Hash{2}, signing.Hash{9})

@@ -140,7 +140,7 @@ func listOutcomeAlerts(status Status) (alerts []string) {
 				"`jinhollow roster weights` proposes new weights.", round.Round, 100*round.ClipFactor))
 		}
 	}
-	if !last.ModelMoved {
+	if last.UnmovedReason != "" {
 		alerts = append(alerts, fmt.Sprintf("Round %d did not move the model: %s.", last.Round, last.UnmovedReason))
 	}
 	return alerts

@@ -87,6 +87,9 @@ func (s *Server) collectMetrics(m metricWriter, status Status) {
 	if record, err := s.node.GetRound(status.DecidedRound); err == nil {
 		collectDecisions(m, record, status)
 	}
+	if record, err := s.node.GetRound(status.FinalizedRound); err == nil {
+		m.writeFlag("model_moved", "1 if the last finalized round moved the model.", explainUnmovedModel(s.node, record) == "")
+	}
 	s.collectTimeline(m, status.Full)
 	s.collectLosses(m)
 }
@@ -104,7 +107,6 @@ func collectDecisions(m metricWriter, record node.RoundRecord, status Status) {
 	for kind, count := range counts {
 		m.writeGauge("decisions", "Labs by their entry in the last decided round.", count, "outcome", certificate.Kind(kind).String())
 	}
-	m.writeFlag("model_moved", "1 if the last decided round moved the model.", explainUnmovedModel(record) == "")
 	m.writeFlag("update_accepted", "1 if the last decided round accepted this lab's update.", isAccepted)
 }
 

@@ -26,9 +26,9 @@ type RecentRound struct {
 	// AcceptedCount counts the updates of all labs. With fewer than RequiredCount the model does not move.
 	AcceptedCount int `json:"accepted_count"`
 	RequiredCount int `json:"required_count"`
-	// ModelMoved is also false if a rollback or a skipped aggregate has discarded the updates.
+	// ModelMoved is also false if a rollback or a skipped aggregate has discarded the updates, and until the model is certified.
 	ModelMoved bool `json:"model_moved"`
-	// UnmovedReason says why ModelMoved is false.
+	// UnmovedReason says why ModelMoved is false. It is empty while the round may still move the model.
 	UnmovedReason string `json:"unmoved_reason,omitempty"`
 	// Undone is true if a rollback has removed the round from the model.
 	Undone bool `json:"undone,omitempty"`
@@ -96,11 +96,11 @@ func loadRecentRounds(n *node.Node, status node.Status, rollbacks ledger.Rollbac
 			continue
 		}
 		table := record.Decision.Table
-		entry, reason := certificate.NewDecisionEntry(*participant, table[*participant]), explainUnmovedModel(record)
+		entry, reason := certificate.NewDecisionEntry(*participant, table[*participant]), explainUnmovedModel(n, record)
 		rounds = append(rounds, RecentRound{
 			participant: *participant, Round: round, Outcome: entry.Outcome, Reason: entry.Reason,
 			AcceptedCount: len(table.Accepted()), RequiredCount: model.GetMinUpdateCount(record.Config),
-			ModelMoved: reason == "", UnmovedReason: reason, Undone: rollbacks.FindUndoing(round) != nil,
+			ModelMoved: reason == "" && record.Model != nil, UnmovedReason: reason, Undone: rollbacks.FindUndoing(round) != nil,
 		})
 		if round == status.FinalizedRound {
 			contributions, _ := n.ListContributions(round) // A node that has loaded a checkpoint lacks the aggregate.
@@ -115,17 +115,13 @@ func loadRecentRounds(n *node.Node, status node.Status, rollbacks ledger.Rollbac
 	return rounds
 }
 
-// explainUnmovedModel returns why the updates of a round did not move the model, or "" if they did.
-func explainUnmovedModel(record node.RoundRecord) string {
+// explainUnmovedModel returns why the updates of a round did not move the model, or "" if they did or still may.
+func explainUnmovedModel(n *node.Node, record node.RoundRecord) string {
 	config, table := record.Config, record.Decision.Table
 	acceptedCount, requiredCount := len(table.Accepted()), model.GetMinUpdateCount(config)
 	switch next := record.Decision.NextConfig(config); {
-	case next != config && next.Rollback != nil && record.Model == nil:
-		return fmt.Sprintf("it agreed on a rollback to round %d, which is not certified yet", next.Rollback.Round)
-	case next != config && next.Rollback != nil && record.Model.Statement.ModelHash != next.Rollback.ModelHash:
-		return fmt.Sprintf("the full nodes skipped its rollback to round %d", next.Rollback.Round)
 	case next != config && next.Rollback != nil:
-		return fmt.Sprintf("it rolled the model back to round %d", next.Rollback.Round)
+		return describeRollback(n.GetLedgerHistory(), record.Decision.Statement.Round, next.Rollback)
 	case config.Settings.State == genesis.Paused:
 		return "the run was paused"
 	case !model.MovesModel(config, table) && acceptedCount < requiredCount:
@@ -140,10 +136,24 @@ func explainUnmovedModel(record node.RoundRecord) string {
 	return ""
 }
 
+func describeRollback(history ledger.History, round uint64, rollback *genesis.Rollback) string {
+	switch outcome, err := history.GetRollbackOutcome(round, rollback); {
+	case err != nil:
+		return fmt.Sprintf("it agreed on a rollback to round %d, whose outcome is unknown: %v", rollback.Round, err)
+	case outcome == ledger.RollbackPending:
+		return fmt.Sprintf("it agreed on a rollback to round %d, which is not certified yet", rollback.Round)
+	case outcome == ledger.RollbackSkipped:
+		return fmt.Sprintf("the full nodes skipped its rollback to round %d", rollback.Round)
+	case outcome == ledger.RollbackWithoutEffect:
+		return fmt.Sprintf("its rollback to round %d left the model unchanged", rollback.Round)
+	}
+	return fmt.Sprintf("it rolled the model back to round %d", rollback.Round)
+}
+
 // describeEffect returns a sentence about a round whose updates are not in the latest model, or "".
 func (s *Server) describeEffect(record node.RoundRecord) string {
 	round := record.Decision.Statement.Round
-	if reason := explainUnmovedModel(record); reason != "" {
+	if reason := explainUnmovedModel(s.node, record); reason != "" {
 		return fmt.Sprintf("The updates of round %d did not move the model: %s.", round, reason)
 	}
 	rollbacks, err := s.node.ListRollbacks()

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -8,8 +10,10 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -65,6 +69,65 @@ func TestSkippedRollbackIsNotReported(t *testing.T) {
 		requireAbsent(t, waitForDocument(t, w.Labs[4], "/v1/status", "the full nodes skipped its rollback to round 1"), "last_rollback", "undone", "rolled")
 		requireAbsent(t, waitForDocument(t, w.Labs[4], "/v1/ledger", `"undone":false`), `"undone":true`)
 		requireAbsent(t, waitForDocument(t, w.Labs[4], "/v1/rounds/10/origins/0/explanation", `"outcome":"accept"`), "undone")
+	})
+}
+
+func TestRollbackToFormatVersion1IsReported(t *testing.T) {
+	options := manualRoundOptions
+	options.Period = 30 * time.Second
+	options.EditGenesis = func(file *genesis.File) {
+		state := nodetest.Must(model.NewState(1, nodetest.Tensors, nodetest.BuildVector(0, 0, 1)))
+		file.Model = nodetest.Must(model.DescribeInitialState(1, nodetest.Tensors, state, []byte(nodetest.Recipe)))
+		file.Settings.ProtocolVersion = 1
+	}
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.WaitForRound(1)
+		lab, rollback := w.Labs[4], formatRollback(1, w.Labs[0].GetStatus().ModelHash)
+		approveAmendment(w, "[settings]\nprotocol_version = 4\n")
+		w.WaitForRound(2)
+		// In round 3 a skip would also change the model hash.
+		if _, err := w.Labs[0].Propose(w.Context, rollback); !errors.Is(err, node.ErrInvalidChange) {
+			t.Fatalf("a rollback in the round that migrates the model gives error %v, expected %v", err, node.ErrInvalidChange)
+		}
+		w.RunRound(3)
+		approveAmendment(w, rollback)
+		w.RunRound(4)
+		waitForDocument(t, lab, "/v1/status", "it rolled the model back to round 1", `"last_rollback":{"agreed_round":4,"target_round":1}`)
+		waitForDocument(t, lab, "/v1/ledger?first_round=3&last_round=3", `"model_moved":true,"undone":true`)
+		waitForDocument(t, lab, "/v1/rounds/3/origins/0/explanation", "Round 3 is undone")
+
+		approveAmendment(w, rollback)
+		w.RunRound(5)
+		requireAbsent(t, waitForDocument(t, lab, "/v1/status", "its rollback to round 1 left the model unchanged"), "skipped")
+	})
+}
+
+func TestRoundWithoutACertifiedModelHasNotMovedIt(t *testing.T) {
+	nodetest.Run(t, manualRoundOptions, func(t *testing.T, w *nodetest.Network) {
+		ctx, resumeWrites := context.WithCancel(w.Context)
+		defer resumeWrites()
+		blockAggregateWrites := func(_, name string) error {
+			if strings.HasPrefix(name, modelstore.FormatName(modelstore.Aggregate, 1)) {
+				<-ctx.Done()
+			}
+			return nil
+		}
+		for _, lab := range w.Labs {
+			lab.Start(func(options *node.Options) {
+				options.FS = disk.Inject(options.FS, blockAggregateWrites)
+			})
+		}
+		w.WaitUntilAllSign()
+		for _, lab := range w.Labs {
+			lab.MustPublish(1)
+		}
+		lab := w.Labs[4]
+		status := waitForDocument(t, lab, "/v1/status", `{"number":1,"outcome":"accept"`)
+		requireAbsent(t, status, `"model_moved":true`, "did not move the model")
+		requireAbsent(t, waitForDocument(t, lab, "/metrics", "jinhollow_decided_round 1\n"), "jinhollow_model_moved 1\n")
+		resumeWrites()
+		waitForDocument(t, lab, "/v1/status", `"model_moved":true`)
 	})
 }
 

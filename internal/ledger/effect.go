@@ -21,20 +21,55 @@ type Rollback struct {
 // Rollbacks is in ascending order of AgreedRound.
 type Rollbacks []Rollback
 
-// ListRollbacks returns those that precede config. getConfig returns the Config of an earlier round, and getModelHash its
-// certified model hash. A rollback whose round was skipped is agreed, but has not taken effect.
-func ListRollbacks(
-	config *genesis.Config, getConfig func(round uint64) *genesis.Config, getModelHash func(round uint64) (signing.Hash, error),
-) (rollbacks Rollbacks, _ error) {
-	for ; config.FirstRound > 1; config = getConfig(config.FirstRound - 1) {
+// History is the certified record of the rounds so far.
+type History struct {
+	GetConfig func(round uint64) *genesis.Config
+	// GetModelHash returns zero for a round whose model is not known to be certified.
+	GetModelHash func(round uint64) (signing.Hash, error)
+}
+
+// RollbackOutcome says what became of an agreed rollback.
+type RollbackOutcome uint8
+
+const (
+	// RollbackPending means that the model of the round is not certified.
+	RollbackPending RollbackOutcome = iota
+	RollbackApplied
+	RollbackSkipped
+	// RollbackWithoutEffect is a rollback to an older checkpoint format that was skipped, or whose target the model already was.
+	RollbackWithoutEffect
+)
+
+// GetRollbackOutcome takes the rollback on which round has agreed.
+func (h History) GetRollbackOutcome(round uint64, rollback *genesis.Rollback) (RollbackOutcome, error) {
+	modelHash, err := h.GetModelHash(round)
+	switch {
+	case err != nil || modelHash.IsZero():
+		return RollbackPending, err
+	case modelHash == rollback.ModelHash:
+		return RollbackApplied, nil
+	case h.GetConfig(rollback.Round).CheckpointFormat(rollback.Round) == h.GetConfig(round).CheckpointFormat(round):
+		return RollbackSkipped, nil
+	}
+	// The migration of the target's checkpoint changes its hash.
+	previousHash, err := h.GetModelHash(round - 1)
+	if err != nil || modelHash == previousHash {
+		return RollbackWithoutEffect, err
+	}
+	return RollbackApplied, nil
+}
+
+// ListRollbacks returns those that have taken effect from firstRound on, and precede config.
+func (h History) ListRollbacks(firstRound uint64, config *genesis.Config) (rollbacks Rollbacks, _ error) {
+	for ; config.FirstRound > max(firstRound, 1); config = h.GetConfig(config.FirstRound - 1) {
 		if config.Rollback == nil {
 			continue
 		}
-		modelHash, err := getModelHash(config.FirstRound - 1)
+		outcome, err := h.GetRollbackOutcome(config.FirstRound-1, config.Rollback)
 		if err != nil {
 			return nil, err
 		}
-		if modelHash == config.Rollback.ModelHash {
+		if outcome == RollbackApplied {
 			rollbacks = append(rollbacks, Rollback{config.FirstRound - 1, config.Rollback.Round})
 		}
 	}

@@ -65,11 +65,20 @@ func (n *Node) ListOtherVersions() []transport.PeerVersion { return n.host.ListO
 
 // ListRollbacks returns the rollbacks that have taken effect.
 func (n *Node) ListRollbacks() (ledger.Rollbacks, error) {
+	config := n.chain.GetHead().Config // The history must not be older.
+	return n.GetLedgerHistory().ListRollbacks(1, config)
+}
+
+// GetLedgerHistory returns the rounds that are certified now.
+func (n *Node) GetLedgerHistory() ledger.History {
 	head := n.chain.GetHead()
-	return ledger.ListRollbacks(head.Config, head.GetConfig, func(round uint64) (signing.Hash, error) {
+	return ledger.History{GetConfig: head.GetConfig, GetModelHash: func(round uint64) (signing.Hash, error) {
+		if round > head.CertifiedRound {
+			return signing.Hash{}, nil
+		}
 		statement, err := modelstore.History{Chain: n.chain}.GetModel(round)
 		return statement.ModelHash, err
-	})
+	}}
 }
 
 // GetPeerConfig returns the roster by which the node dials. It has the participants of ListDialFailures.

@@ -68,6 +68,10 @@ func (n *Node) pinRollbackTarget(ctx context.Context, amendment string) error {
 		return fmt.Errorf("%w: the rollback has model_hash %s, but round %d has %s",
 			ErrInvalidChange, rollback.ModelHash, rollback.Round, certified.ModelHash)
 	}
+	// A skip of that round would migrate the model too, so no certificate would tell it from the rollback.
+	if head := n.chain.GetHead(); rollback.Round < head.CertifiedRound && head.GetConfig(head.CertifiedRound).Settings.FormatVersion() != head.Config.Settings.FormatVersion() {
+		return fmt.Errorf("%w: round %d converts the model to the new checkpoint format; repeat the rollback after that round", ErrInvalidChange, head.CertifiedRound+1)
+	}
 	if err := n.models.FetchAndPin(ctx, rollback.Round); err != nil {
 		return fmt.Errorf("a node approves a rollback only if it stores the checkpoint: %w", err)
 	}
