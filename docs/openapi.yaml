@@ -381,8 +381,8 @@ components:
               reason: {enum: [missing, rejected, equivocation, banned]}
               accepted_count: {$ref: "#/components/schemas/Count", description: The accepted updates of all labs.}
               required_count: {$ref: "#/components/schemas/Count", description: 'The fewest updates that can move the model, if they come from the heaviest labs.'}
-              model_moved: {type: boolean, description: Also false after a rollback or a skipped aggregate.}
-              unmoved_reason: {type: string, description: Why `model_moved` is false.}
+              model_moved: {type: boolean, description: Also false after a rollback or a skipped aggregate and until the round's model is certified.}
+              unmoved_reason: {type: string, description: Why `model_moved` is false. Absent while the round may still move the model.}
               clip_factor: {type: number, description: The share of the norm that the aggregate kept. Only for the last finalized round.}
               undone: {type: boolean, description: Present if a rollback has removed the round from the model.}
         version: {type: string, description: The node's release.}
