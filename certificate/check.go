@@ -2,9 +2,11 @@ package certificate
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"reflect"
 	"slices"
@@ -13,9 +15,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/signing"
 )
-
-// MaxDocumentBytes bounds the input of CheckDocuments.
-const MaxDocumentBytes = 64 << 20
 
 // maxDocumentDepth bounds JSON nesting. The deepest field of a valid document is at depth 7.
 const maxDocumentDepth = 32
@@ -38,78 +37,77 @@ type Result struct {
 // ErrNotDocument marks input that is not a JSON document of a known kind, as opposed to one that fails verification.
 var ErrNotDocument = errors.New("not a round, origin or evidence document")
 
-// CheckDocuments verifies one JSON document, or a non-empty list of them, against the Config of the genesis file.
+// CheckDocuments is CheckStream for the JSON in data.
 func CheckDocuments(genesisConfig *genesis.Config, data []byte) ([]Result, error) {
-	if len(data) > MaxDocumentBytes {
-		return nil, fmt.Errorf("%w: the input exceeds %d bytes", ErrNotDocument, MaxDocumentBytes)
-	}
-	data = genesis.NormalizeText(data)
-	var parsed json.RawMessage
-	if err := json.Unmarshal(data, &parsed); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNotDocument, err)
-	}
-	if err := checkUniqueKeys(json.NewDecoder(bytes.NewReader(data)), 0); err != nil {
+	return CheckStream(genesisConfig, bytes.NewReader(data), nil)
+}
+
+// CheckStream verifies one JSON document, or a non-empty list of them, against the Config of the genesis file. Unless
+// visitRound is nil, it gets each round document that has verified.
+func CheckStream(genesisConfig *genesis.Config, reader io.Reader, visitRound func(RoundDocument)) ([]Result, error) {
+	var results []Result
+	err := newDocumentDecoder(genesisConfig, reader).readDocuments(func(document reducedDocument) error {
+		result, err := checkDocument(document, visitRound)
+		results = append(results, result)
+		return err
+	})
+	if err != nil {
 		return nil, err
-	}
-	var documents []json.RawMessage
-	if json.Unmarshal(parsed, &documents) != nil {
-		result, err := checkDocument(genesisConfig, parsed)
-		if err != nil {
-			return nil, err
-		}
-		return []Result{result}, nil
-	}
-	if len(documents) == 0 {
-		return nil, fmt.Errorf("%w: the list is empty", ErrNotDocument)
-	}
-	results := make([]Result, len(documents))
-	for index, document := range documents {
-		var err error
-		if results[index], err = checkDocument(genesisConfig, document); err != nil {
-			return nil, fmt.Errorf("document %d: %w", index, err)
-		}
 	}
 	return results, nil
 }
 
-func checkDocument(genesisConfig *genesis.Config, data []byte) (Result, error) {
+func checkDocument(input reducedDocument, visitRound func(RoundDocument)) (Result, error) {
+	if err := checkUniqueKeys(json.NewDecoder(bytes.NewReader(input.data)), 0); err != nil {
+		return Result{}, err
+	}
 	var fields map[string]any
-	if err := json.Unmarshal(data, &fields); err != nil {
+	if err := json.Unmarshal(input.data, &fields); err != nil {
 		return Result{}, fmt.Errorf("%w: expected a JSON object", ErrNotDocument)
 	}
 	switch {
 	case fields["decisions"] != nil:
-		document, unverified, err := verifyAs[RoundDocument](genesisConfig, data, fields)
+		document, unverified, err := verifyAs[RoundDocument](input)
+		if input.transitions != nil {
+			document.Transitions = input.transitions
+		}
+		if err == nil && visitRound != nil {
+			visitRound(document)
+		}
 		return Result{
 			Kind: "round", Round: document.Round, ModelCertified: document.ModelHash != nil, ModelHash: document.ModelHash,
 			UnverifiedFields: unverified,
 		}, err
 	case fields["proof"] != nil:
-		document, unverified, err := verifyAs[OriginDocument](genesisConfig, data, fields)
+		document, unverified, err := verifyAs[OriginDocument](input)
 		return Result{Kind: "origin", Round: document.Round, Participant: &document.Participant, UnverifiedFields: unverified}, err
 	case fields["headers"] != nil || fields["events"] != nil:
-		document, unverified, err := verifyAs[EvidenceDocument](genesisConfig, data, fields)
+		document, unverified, err := verifyAs[EvidenceDocument](input)
 		return Result{Kind: "evidence", Round: document.Round, Participant: &document.Participant, UnverifiedFields: unverified}, err
 	}
 	return Result{}, fmt.Errorf("%w: it has none of the keys decisions, proof, headers and events", ErrNotDocument)
 }
 
-// verifyAs decodes and verifies a document. A field of the input counts as
-// verified only if encoding the verified value reproduces it.
-func verifyAs[T interface{ Verify(*genesis.Config) error }](genesisConfig *genesis.Config, data []byte, fields any) (document T, unverified []string, err error) {
-	if err := json.Unmarshal(data, &document); err != nil {
+// verifyAs decodes and verifies a document.
+func verifyAs[T interface{ Verify(*genesis.Config) error }](input reducedDocument) (document T, unverified []string, err error) {
+	if err := decodeAndCompare(input.data, &document, input.unverifiedPaths, ""); err != nil {
 		return document, nil, err
 	}
-	if err := document.Verify(genesisConfig); err != nil {
-		return document, nil, err
+	return document, append([]string{}, slices.Sorted(maps.Keys(input.unverifiedPaths))...), document.Verify(input.baseConfig)
+}
+
+// decodeAndCompare decodes data, the value at path, into target. It adds to unverifiedPaths each field that encoding
+// target does not reproduce, and that verifying target therefore does not cover.
+func decodeAndCompare(data []byte, target any, unverifiedPaths map[string]bool, path string) error {
+	var fields, verifiedFields any
+	if err := cmp.Or(json.Unmarshal(data, target), json.Unmarshal(data, &fields)); err != nil {
+		return err
 	}
-	var verifiedFields any
-	if err := json.Unmarshal(must(json.Marshal(document)), &verifiedFields); err != nil {
-		return document, nil, err
+	if err := json.Unmarshal(must(json.Marshal(target)), &verifiedFields); err != nil {
+		return err
 	}
-	paths := map[string]bool{}
-	collectDifferences(paths, "", fields, verifiedFields)
-	return document, append([]string{}, slices.Sorted(maps.Keys(paths))...), nil
+	collectDifferences(unverifiedPaths, path, fields, verifiedFields)
+	return nil
 }
 
 func collectDifferences(paths map[string]bool, path string, actual, verified any) {

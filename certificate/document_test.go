@@ -116,7 +116,8 @@ func TestCheckDocumentsInput(t *testing.T) {
 		"[" + text + ", {}]":           "document 1",
 		"[]":                           "list is empty",
 		text[:100]:                     "not a round",
-		strings.Repeat("[", 40) + strings.Repeat("]", 40): "nesting",
+		strings.Repeat("[", 40) + strings.Repeat("]", 40):                           "expected a JSON object",
+		insertField(`"note": ` + strings.Repeat("[", 40) + strings.Repeat("]", 40)): "nesting",
 	} {
 		_, err := certificate.CheckDocuments(network.Config, []byte(input))
 		expectError(t, err, expected)
@@ -129,8 +130,13 @@ func FuzzCheckDocuments(f *testing.F) {
 	f.Add(encodeJSON(f, certificate.NewRoundDocument(network.Config, nil, decision, &model)))
 	f.Add(encodeJSON(f, certificate.NewOriginDocument(nil, decision, 2)))
 	f.Add(encodeJSON(f, certificate.NewEvidenceDocument(nil, certificate.NewHeaderEvidence(signHeader(network, 1, 1, 1), signHeader(network, 1, 1, 2)))))
+	f.Add(encodeJSON(f, certificate.NewEvidenceDocument(newAmendedDocument(f, network, listAmendments(2)...).Transitions,
+		certificate.NewHeaderEvidence(signHeader(network, 1, 1, 1), signHeader(network, 1, 1, 2)))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		results, _ := certificate.CheckDocuments(network.Config, data)
+		if len(results) > 0 && !json.Valid(genesis.NormalizeText(data)) {
+			t.Fatal("accepted malformed JSON")
+		}
 		for _, result := range results {
 			if result.Round != 1 {
 				t.Fatalf("accepted %+v, which nobody signed", result)

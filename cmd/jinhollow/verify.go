@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 
@@ -38,11 +37,7 @@ func (c *verifyCommand) Run() error {
 	if err != nil {
 		return inputError{err}
 	}
-	data, err := io.ReadAll(io.LimitReader(c.Document, certificate.MaxDocumentBytes+1))
-	if err != nil {
-		return inputError{err}
-	}
-	results, err := certificate.CheckDocuments(config, data)
+	results, err := certificate.CheckStream(config, c.Document, nil)
 	if errors.Is(err, certificate.ErrNotDocument) {
 		return inputErrorf("%s: %w", c.Document.Name(), err)
 	}

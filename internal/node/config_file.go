@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"os"
@@ -117,14 +116,11 @@ func (c *ConfigFile) LoadBootstrap(genesisConfig *genesis.Config) (*genesis.Conf
 	if c.BootstrapFile == "" {
 		return nil, nil
 	}
-	data, err := input.ReadFile(c.BootstrapFile, certificate.MaxDocumentBytes)
-	var document certificate.Chain
-	if err == nil {
-		err = json.Unmarshal(genesis.NormalizeText(data), &document)
-	}
+	file, err := os.Open(c.BootstrapFile)
 	var config *genesis.Config
 	if err == nil {
-		config, err = certificate.FollowTransitions(genesisConfig, document.Transitions)
+		defer file.Close()
+		config, err = certificate.ReadLastConfig(genesisConfig, file)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("bootstrap_file %s: %w", c.BootstrapFile, err)

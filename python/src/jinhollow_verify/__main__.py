@@ -4,7 +4,8 @@ import argparse
 import sys
 from pathlib import Path
 
-from jinhollow_verify import InvalidDocumentError, parse_documents, parse_genesis, verify_document
+from jinhollow_verify import InvalidDocumentError, parse_genesis
+from jinhollow_verify.stream import InputTooLargeError, verify_file
 
 
 def read_file(path: Path, max_bytes: int) -> bytes:
@@ -22,12 +23,14 @@ def main() -> int:
     arguments = parser.parse_args()
     try:
         config = parse_genesis(read_file(arguments.genesis, max_bytes=16 << 20))
-        encoded = read_file(arguments.document, max_bytes=64 << 20)
     except (OSError, ValueError) as error:
         parser.error(str(error))
     try:
-        for document in parse_documents(encoded):
-            print("valid:", verify_document(config, document))
+        with arguments.document.open("rb") as file:
+            for summary in verify_file(config, file):
+                print("valid:", summary)
+    except (OSError, InputTooLargeError) as error:
+        parser.error(str(error))
     except InvalidDocumentError as error:
         print("invalid:", error)
         return 1

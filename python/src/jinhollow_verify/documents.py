@@ -25,13 +25,13 @@ _REPEAT_KIND = 5
 _EXCLUDE_KINDS = {"missing": 0, "rejected": 1, "equivocation": 3, "banned": 4}
 
 
+def build_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    require(len(dict(pairs)) == len(pairs), "an object has a repeated key")
+    return dict(pairs)
+
+
 def parse_documents(encoded: bytes) -> list[Any]:
     """Decode one JSON document or a non-empty list of them."""
-
-    def build_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
-        require(len(dict(pairs)) == len(pairs), "an object has a repeated key")
-        return dict(pairs)
-
     try:
         value = json.loads(encoded, object_pairs_hook=build_object)
     except (ValueError, RecursionError) as error:
@@ -50,13 +50,8 @@ def verify_document(genesis: Config, document: Any) -> str:
     format_version = encode_integer(body.pop("format_version", None), "format_version", 1)[0]
     config, expected_version = genesis, 1
     for transition in check_list(body.pop("transitions", []), "transitions"):
-        check_keys(transition, "a transition", ["statement", "certificate"], ["amendment"])
-        statement = transition["statement"]
-        check_keys(statement, "a transition's statement", _list_statement_keys(config))
         expected_version = config.format_version
-        _check_statement(config, statement, transition["certificate"])
-        next_digest = bytes.fromhex(statement["next_config_digest"])
-        config = config.apply_amendment(transition.get("amendment", ""), statement["round"], next_digest)
+        config = verify_transition(config, transition)
     if "decisions" in body or "proof" in body:
         expected_version = config.format_version
     require(format_version == expected_version, f"format_version is {format_version}, expected {expected_version}")
@@ -65,6 +60,16 @@ def verify_document(genesis: Config, document: Any) -> str:
     if "proof" in body:
         return _check_origin(config, body)
     return _check_evidence(config, body)
+
+
+def verify_transition(config: Config, transition: Any) -> Config:
+    """Check a transition under `config`, and return the config that follows it."""
+    check_keys(transition, "a transition", ["statement", "certificate"], ["amendment"])
+    statement = transition["statement"]
+    check_keys(statement, "a transition's statement", _list_statement_keys(config))
+    _check_statement(config, statement, transition["certificate"])
+    next_digest = bytes.fromhex(statement["next_config_digest"])
+    return config.apply_amendment(transition.get("amendment", ""), statement["round"], next_digest)
 
 
 def _list_statement_keys(config: Config) -> tuple[str, ...]:
