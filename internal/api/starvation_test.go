@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // requireSlotDuringFlood has the trainer wait for a slot while a request with floodScope arrives every 10 ms, and stalls.
@@ -190,6 +192,43 @@ func TestFloodInTheTrainersClassLeavesItARequestSlot(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The trainer uploads at 10 Mbit/s. Until it has sent more than a stalled request, nothing distinguishes the two.
+func TestSlowUploadCompletesDuringAFloodInItsClass(t *testing.T) {
+	knownbug.ExpectFailure(t, "the slow upload was aborted", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			pool := newSlotPools().uploads
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			var requests sync.WaitGroup
+			defer requests.Wait()
+			defer cancel()
+			// runUpload transfers stepCount times progressBytes. If stepCount is 0, it stalls after 200 KiB.
+			runUpload := func(stepCount int) (isComplete bool) {
+				e, _ := newExchange(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "PUT", "/", nil), time.Minute)
+				defer e.leavePool()
+				if e.switchPool(pool) == nil && stepCount == 0 {
+					e.endTransfer(200 << 10)
+					e.beginTransfer()
+					<-e.ctx.Done()
+				}
+				for range stepCount {
+					e.beginTransfer()
+					time.Sleep(100 * time.Millisecond)
+					e.endTransfer(progressBytes)
+				}
+				return e.ctx.Err() == nil
+			}
+			requests.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					requests.Go(func() { runUpload(0) })
+				}
+			})
+			if time.Sleep(5*time.Second + time.Millisecond); !runUpload(8) {
+				t.Error("the slow upload was aborted")
+			}
+		})
+	})
 }
 
 // cancellingConnection cancels its request when it is closed, as net/http does.
