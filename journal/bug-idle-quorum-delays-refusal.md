@@ -8,4 +8,7 @@ Status: open
 
 **Cause.** Nodes that have given their verdicts are silent. No probe runs while only some updates have timed out, so that silence counts as a partition.
 
+**Failed attempt.** A probe whenever a timed-out update meets a silent quorum gave 6.7 s. After a real partition it delayed the refusal beyond the limit of
+`TestEndOfAPartitionWithoutAProbeLeavesTimeForTheChunks`.
+
 **Test.** `TestDripAtTheDeadlineAddsAtMost8SecondsAtTrueSize` is expected to fail.

@@ -8,4 +8,7 @@ Status: open
 
 **Cause.** A request is repeated early only to a reliable holder. If only slow holders and the lab offer a chunk, it waits for a timeout of 1.5 s, and can then go to another slow holder.
 
+**Failed attempts.** Repeating a late request to an idle lab gave 4.1 s, but loads slow uplinks: one test's round took 106 s against 25, and another's 30.2 s against 30.
+Repeating it only to a lab that is a full node still gave 30.2 s, and left 5 of 48 seeds over 5 s.
+
 **Test.** `TestLateAnswersDoNotSlowLaterRounds` is expected to fail in round 1 of the newest version.
