@@ -23,8 +23,6 @@ type peer struct {
 	sentCount, deliveredCount int
 	// reportedCount is the part of deliveredCount that it was told. confirmedCount is what it has reported during the own upload.
 	reportedCount, confirmedCount int
-	// sentOwn holds the chunks of the own payload that it was sent.
-	sentOwn update.ChunkSet
 	// hasFailed says that it left first copies of the own payload unacknowledged in the last attempt, and hasEverFailed in any.
 	hasFailed, hasEverFailed bool
 	// firstAssigned is what it had been assigned when the upload was first complete.
@@ -49,6 +47,8 @@ type link struct {
 	// firstCopies are the FirstCopies of the peer, and assigned those that it was sent. offered holds the chunks of the own
 	// payload that it may request.
 	firstCopies, assigned, offered update.ChunkSet
+	// sentOwn holds the chunks of the own payload that it was sent. The chunks in flight are lost when the link closes.
+	sentOwn update.ChunkSet
 	// A slow upload of the peer's own payload does not hold up the requests for what it relays.
 	asLab, asHolder source
 	// deferred holds the requests that wait for spare upload capacity.
