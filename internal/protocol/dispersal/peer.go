@@ -195,7 +195,7 @@ func (r *Round) announceStored(p *peer, indexes update.ChunkSet) {
 	for index := 0; p.isFull && index < len(r.entries); index++ {
 		chunks := r.entries[index].stored & indexes
 		if index == int(r.Self) && r.publisher.publication != nil {
-			if r.publisher.publication.offersAll || r.publisher.publication.wasComplete {
+			if r.publisher.publication.wasComplete {
 				p.offered |= indexes
 			}
 			chunks = p.offered & (indexes | p.assigned)

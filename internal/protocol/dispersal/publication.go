@@ -1,7 +1,6 @@
 package dispersal
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -39,8 +38,6 @@ type publication struct {
 	// them.
 	nextReadBack time.Duration
 	meter        uploadMeter
-	// offersAll saves a hop for a full node, until its uplink turns out to be too slow for several copies.
-	offersAll bool
 	// expectedMbit is the rate of the previous upload, or a cautious one.
 	expectedMbit float64
 }
@@ -70,8 +67,6 @@ func (r *Round) startPublication(now time.Duration, key Key, newChunks update.Ch
 		key: key, meter: meter, releasedAt: now, attemptAt: now, activeAt: now + r.timing.Feedback(), nextReadBack: now + r.timing.ChunkTimeout(),
 		expectedMbit: r.advisor.getExpectedUplinkMbit(r.machine.measurements),
 	}
-	uploadTime := getTransferTime(r.Geometry.ChunkCount*r.Geometry.ChunkBytes, cmp.Or(r.machine.measurements.UplinkMbit, r.linkMbit))
-	r.publisher.publication.offersAll = r.isFull() && uploadTime < 2*r.timing.ChunkTimeout()
 	r.publisher.assignFirstCopies()
 	r.publisher.offerFurtherCopies(now)
 	r.revealKey()
@@ -190,17 +185,10 @@ func (pub *publisher) advancePublication(now time.Duration) {
 // offerFurtherCopies lets all neighbours request the chunks that no longer compete with first copies for the uplink.
 func (pub *publisher) offerFurtherCopies(now time.Duration) {
 	own, chunks := pub.publication, pub.publication.acknowledgedBefore
-	isComplete := own.acknowledged == pub.Geometry.GetAllChunks()
-	if own.offersAll && !isComplete && own.meter.busyFor >= pub.timing.ChunkTimeout() {
-		own.offersAll = false
-		for _, p := range pub.fullPeers {
-			p.offered = p.assigned | p.sentOwn
-		}
-	}
 	if pub.isUplinkCongested() {
 		chunks = 0
 	}
-	if own.offersAll || pub.isDecided || (own.wasComplete && now >= own.activeAt+pub.timing.ChunkTimeout()/2) {
+	if pub.isDecided || (own.wasComplete && now >= own.activeAt+pub.timing.ChunkTimeout()/2) {
 		chunks = pub.Geometry.GetAllChunks()
 	}
 	// The last eighth goes to all neighbours. Otherwise each faulty receiver of those chunks could cost one more attempt.

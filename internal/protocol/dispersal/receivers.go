@@ -62,9 +62,6 @@ func (pub *publisher) reassignUnsentChunks() {
 // markSlowReceivers finds the receivers of whose first copies the lab sent at least half to another node as well, and twice
 // the share of the median receiver. They download or forward too slowly, for whatever reason (journal/source-selection.md).
 func (pub *publisher) markSlowReceivers() {
-	if pub.publication.offersAll {
-		return
-	}
 	var sent, resent update.ChunkSet
 	for _, p := range pub.fullPeers {
 		sent, resent = sent|p.sentOwn, resent|sent&p.sentOwn

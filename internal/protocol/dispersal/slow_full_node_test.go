@@ -1,0 +1,27 @@
+package dispersal_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+// The slow node publishes last, so its header closes the round. See journal/bug-full-node-uploads-every-copy.md.
+func TestSlowFullNodeThatPublishesAsAdvisedLosesNoUpdate(t *testing.T) {
+	const format = `
+labs = %d
+full_nodes = %[1]d
+genesis = {round_period = "40s", stripes = %d}
+model = {parameters = %d, trainer = "synthetic"}
+publish = [{median = "1s"}, {nodes = "9", advised = true, median = "0s"}]
+link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "20ms"}, {nodes = "9", upload_mbit = %v}]
+`
+	for _, test := range []struct {
+		fullCount, stripeCount, parameterCount int
+		uploadMbit                             float64
+	}{{13, 1, 2_000_000, 3}, {13, 0, 150_000, 0.5}, {10, 1, 600_000, 2}, {10, 1, 600_000, 1}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			report := simulateScenario(t, 4, fmt.Sprintf(format, test.fullCount, test.stripeCount, test.parameterCount, test.uploadMbit))
+			requireAcceptedWithin(t, report.Rounds, test.fullCount, 5)
+		})
+	}
+}
