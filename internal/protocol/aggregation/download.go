@@ -80,7 +80,9 @@ func (m *Machine) newFlowControl(isFull bool) *flowControl {
 	if !isFull {
 		options.InitialWindowBytes = lightWindowBytes
 	}
-	return &flowControl{Tracker: fetch.NewTracker[chunkID](options), extraCalls: map[Fetch]bool{}}
+	tracker := fetch.NewTracker[chunkID](options)
+	tracker.SetMaxLossDelay(m.timing.MaxLossDelay())
+	return &flowControl{Tracker: tracker, extraCalls: map[Fetch]bool{}}
 }
 
 type downloader struct {

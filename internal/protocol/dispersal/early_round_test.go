@@ -35,16 +35,18 @@ func TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline(t *testing.T) {
 	for _, test := range []struct {
 		name, text string
 		// Without adversaries and slow labs, the decisions take 3.2 and 1.8 s. A drip takes 45 s, and a slower one 450 s.
-		// TestDripAtTheDeadlineAddsAtMost8SecondsAtTrueSize has the limit that the second case misses.
+		// TestDripAtTheDeadlineAddsAtMost8SecondsAtTrueSize has a seed with which the second case misses its limit.
 		maxSeconds float64
 	}{
 		{"drip at the deadline on slow links", slowLinks + slowUpload + lateUpload, 3.2 + 8},
-		{"drip at the deadline at true size", trueSize + slowUpload + lateUpload, 0.5 + 1.8 + 8},
+		{"drip at the deadline at true size", trueSize + slowUpload + lateUpload, 1.8 + 8},
 		{"drip on slow links", slowLinks + slowUpload, 3.2 + 45},
 		{"drip at true size", trueSize + slowUpload, 1.8 + 46},
 		{"slower drip on slow links", slowLinks + slowUpload + slowerUpload, 3.2 + 120},
 		{"slower drip at true size", trueSize + slowUpload + slowerUpload, 1.8 + 120},
-		{"slow labs resend", trueSize + slowLabs + formatAdversary("censor", "0-3"), 25},
+		{"slow labs resend", trueSize + slowLabs + formatAdversary("censor", "0-3") + "[[host]]\nnodes = '0-3'\nweight = 0\n", 25},
+		// A censor serves its own update only to the other censors, one attempt after another, which is a slower drip.
+		{"slow labs resend and censors withhold", trueSize + slowLabs + formatAdversary("censor", "0-3"), 1.8 + 120},
 	} {
 		t.Run(test.name, func(t *testing.T) { requireDecisionsWithin(t, test.text, test.maxSeconds) })
 	}
@@ -53,7 +55,7 @@ func TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline(t *testing.T) {
 // See journal/bug-idle-quorum-delays-refusal.md.
 func TestDripAtTheDeadlineAddsAtMost8SecondsAtTrueSize(t *testing.T) {
 	knownbug.ExpectFailure(t, `takes [.\d]+ s and accepts 16 honest updates`, func(t *testing.T) {
-		requireDecisionsWithin(t, fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)+formatAdversary("drip", "0-3")+lateUpload, 1.8+8)
+		requireDecisionsWithin(t, "seed = 2"+fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)+formatAdversary("drip", "0-3")+lateUpload, 1.8+8)
 	})
 }
 

@@ -199,7 +199,7 @@ func TestUplinksOf16MbitLoseNoUpdateWithALongerPeriod(t *testing.T) {
 // Four neighbours answer every call for the aggregate after 18 s. Their latency must not carry over into the next round's timeout.
 func TestLateAnswersDoNotSlowLaterRounds(t *testing.T) {
 	const format = `
-seed = 2
+seed = %d
 labs = 16
 full_nodes = 13
 genesis = {round_period = "60s", protocol_version = %d}
@@ -209,13 +209,13 @@ publish = [{advised = true}]
 host = [{nodes = "0-3", weight = 0}]
 adversary = [{nodes = "0-3", kind = "slow_serve", factor = 0.3}]
 `
-	checkVersion := func(t *testing.T, version int) {
-		requireAcceptedWithin(t, simulateScenario(t, 8, fmt.Sprintf(format, version)).Rounds, 12, 5)
+	checkSeed := func(t *testing.T, seed, version int) {
+		requireAcceptedWithin(t, simulateScenario(t, 8, fmt.Sprintf(format, seed, version)).Rounds, 12, 5)
 	}
-	t.Run("version 3", func(t *testing.T) { checkVersion(t, 3) })
-	t.Run("newest version", func(t *testing.T) {
-		// Only round 1 may fail (journal/bug-slow-holders-cost-several-timeouts.md).
-		const failurePattern = `round 1 accepts 12 updates and takes 5\.\d s.*\n(.*: round \d: [.\d]+ s\n){7}FAIL`
-		knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) { checkVersion(t, genesis.ProtocolVersion) })
+	t.Run("version 3", func(t *testing.T) { checkSeed(t, 2, 3) })
+	t.Run("newest version", func(t *testing.T) { checkSeed(t, 2, genesis.ProtocolVersion) })
+	t.Run("several timeouts", func(t *testing.T) {
+		// See journal/bug-slow-holders-cost-several-timeouts.md.
+		knownbug.ExpectFailure(t, `accepts 12 updates and takes [56]\.\d s`, func(t *testing.T) { checkSeed(t, 26, genesis.ProtocolVersion) })
 	})
 }

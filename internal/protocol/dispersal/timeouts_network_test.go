@@ -38,9 +38,9 @@ func TestSlowLabsThatPublishEarlyLoseNoUpdate(t *testing.T) {
 }
 
 // A substitute needs over a minute for a failed holder's pieces. One lab is absent, so that the round waits for its deadline.
-// The model is late (journal/bug-late-model-behind-slow-full-nodes.md). A lost update or any other violation fails the test.
+// Behind 4 full nodes the model is late (journal/bug-late-model-behind-slow-full-nodes.md). A lost update or any other violation fails the test.
 func TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate(t *testing.T) {
-	const failurePattern = `: (26 of 26|28 of 28|29 of 29) honest updates are accepted: \[violation of promise 4 in round 1: ` +
+	const failurePattern = `: (28 of 28|29 of 29) honest updates are accepted: \[violation of promise 4 in round 1: ` +
 		`nodes [-,\d]+ were connected and held no model 1m0s after the deadline; the longest delay is [.\d]+s\]\n`
 	const format = `
 labs = 30
@@ -54,12 +54,14 @@ fault = [{nodes = "f of full", round = 1, %s}]
 	for name, text := range map[string]string{
 		"kill":   fmt.Sprintf(format, 4, `kind = "kill", offset = "500s"`),
 		"reboot": fmt.Sprintf(format, 4, `kind = "power_loss", offset = "500s"`),
-		"pause":  fmt.Sprintf(format, 10, `kind = "pause", offset = "595s", duration = "60s"`),
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) { requireAllAccepted(t, simulateScenario(t, 1, text)) })
 		})
 	}
+	t.Run("pause", func(t *testing.T) {
+		requireAllAccepted(t, simulateScenario(t, 1, fmt.Sprintf(format, 10, `kind = "pause", offset = "595s", duration = "60s"`)))
+	})
 }
 
 // outageScenario takes the number of labs and of full nodes, and a fault. All labs publish together, so the round closes early.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
@@ -135,20 +136,43 @@ func checkConfirmations(ctx context.Context, scenarioText string, counts *answer
 	return nil
 }
 
+// noFalseRefusals turns off the simulated errors of the audit.
+const noFalseRefusals = "[[host]]\nfalse_refusal_rate = 0\n"
+
 // The update of every connected lab whose node has answered 202 is accepted.
 func TestConfirmedUpdatesAreTimely(t *testing.T) {
 	// A seed has at least 100 publishes.
 	var counts answerCounts
 	runSeeds(t, uint64(max(*minPublishCount/100, 1)), func(seed uint64, trace io.Writer) (string, error) {
-		if trace != nil {
-			fmt.Fprint(trace, drawConfirmationScenario(seed))
+		text := drawConfirmationScenario(seed)
+		// Of 4 full nodes, a faulty one and one whose audit errs leave no majority. TestOneFalseRefusalAtFourFullNodesCostsNoUpdate has that case.
+		if strings.Contains(text, "\nfull_nodes = 4\n") {
+			text += noFalseRefusals
 		}
-		return "", checkConfirmations(t.Context(), drawConfirmationScenario(seed), &counts, trace)
+		if trace != nil {
+			fmt.Fprint(trace, text)
+		}
+		return "", checkConfirmations(t.Context(), text, &counts, trace)
 	})
 	t.Logf("%d publishes: 202 before the decision %d, and %d more whose lab then failed; 202 by the table %d; late %d", counts.total.Load(),
 		counts.confirmedEarly.Load(), counts.disconnected.Load(), counts.confirmedByTable.Load(), counts.late.Load())
 	if total := counts.total.Load(); total < int64(*minPublishCount) || counts.confirmedEarly.Load() < total/4 || counts.late.Load() < total/10 {
 		t.Errorf("expected %d publishes, a quarter confirmed before the decision and a tenth late", *minPublishCount)
+	}
+}
+
+// Seed 52 has a censor and seed 4 a silent node. See journal/bug-false-refusal-at-four-full-nodes.md.
+func TestOneFalseRefusalAtFourFullNodesCostsNoUpdate(t *testing.T) {
+	for _, seed := range []uint64{4, 52} {
+		checkSeed := func(t *testing.T, suffix string) {
+			if err := checkConfirmations(t.Context(), drawConfirmationScenario(seed)+suffix, new(answerCounts), nil); err != nil {
+				t.Error(err)
+			}
+		}
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			knownbug.ExpectFailure(t, `lost were those of labs \d+, the first as rejected`, func(t *testing.T) { checkSeed(t, "") })
+		})
+		t.Run(fmt.Sprintf("seed %d without false refusals", seed), func(t *testing.T) { checkSeed(t, noFalseRefusals) })
 	}
 }
 

@@ -1,0 +1,15 @@
+# With four full nodes, one fault and one false refusal reject an update
+
+Status: open
+
+**Found by** the simulator, once the history checker failed every lost update.
+
+**How it showed.** In seeds 4 and 52 of `TestConfirmedUpdatesAreTimely`, a timely update is `rejected`. Every honest holder has its pieces before the closing.
+
+**Cause.** An accept needs 3 approvals of 4. One node is silent or censors, and the simulator makes an honest node's audit refuse by mistake, which it does
+with a probability of 0.03%. So about 0.1% of the updates are lost while one of four is faulty. From 5 full nodes on, a majority remains. Both seeds pass without the false refusal.
+
+**Fix.** None is known short of an audit without errors. With two approvals against two refusals, the votes are those of a poisoned update that a faulty node approves and one honest audit misses.
+A threshold of 2 would accept that, and two disjoint pairs could each approve one of two near-identical updates.
+
+**Test.** `TestOneFalseRefusalAtFourFullNodesCostsNoUpdate` is expected to fail. `TestConfirmedUpdatesAreTimely` simulates no false refusals at four full nodes, as the scenario seeds do.
