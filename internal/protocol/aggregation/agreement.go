@@ -48,13 +48,15 @@ const (
 	maxReleasesWithoutModel = 3
 )
 
-// skipAgreement follows from the notes, apart from its timers. So a restarted node contradicts none of its messages.
+// skipAgreement follows from the notes, apart from its timers and hasSecondedResume. So a restarted node contradicts none of its messages.
 type skipAgreement struct {
 	attempt      byte
 	senders      map[skipMessage]*lattice.Set[int]
 	isSkipAgreed bool
 	// ownAttemptCount is one more than the last attempt in which the node has requested the skip, or 0.
 	ownAttemptCount int
+	// hasSecondedResume says that this process has proposed to resume without a command, after it signed a model.
+	hasSecondedResume bool
 	// timeouts holds the time from which the node may send a message without further waiting.
 	timeouts map[skipMessage]time.Duration
 }
@@ -159,8 +161,8 @@ func (m *Machine) advanceAgreement() {
 		if r.listRequesters().Count() >= r.config.Quorum() && r.countMissingRequests() == 0 {
 			m.sendSkipMessage(kindEstimate, 0, valueSkip)
 		}
-		if m.hasDataReturned() {
-			m.sendSkipMessage(kindEstimate, 0, valueResume)
+		if m.hasDataReturned() && m.sendSkipMessage(kindEstimate, 0, valueResume) && len(r.ownStatements) > 0 {
+			r.hasSecondedResume = true
 		}
 		for step := byte(0); m.advanceStep(step); step++ {
 		}
@@ -177,16 +179,13 @@ func (m *Machine) advanceAgreement() {
 }
 
 // hasDataReturned reports whether the node's request withholds its first model, or it has signed one and another node proposes to resume.
-// That counts only in the first attempt, because faulty nodes could otherwise release the requests again and again.
+// The latter counts only once, because faulty nodes could otherwise release the requests again and again.
 func (m *Machine) hasDataReturned() bool {
 	r := m.round
-	if r.attempt > 0 {
-		return false
-	}
 	if len(r.ownStatements) == 0 {
 		return r.isFrozen() && m.hasComputedModel()
 	}
-	return !r.isFrozen() && !r.listSenders(kindEstimate, 0, valueResume).IsEmpty()
+	return !r.hasSecondedResume && !r.isFrozen() && !r.listSenders(kindEstimate, 0, valueResume).IsEmpty()
 }
 
 // advanceStep reports whether the node has an estimate in step.

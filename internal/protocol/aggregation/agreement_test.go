@@ -2,6 +2,7 @@ package aggregation
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -118,6 +119,44 @@ func runSkipAfterWithdrawnRequests(t *testing.T, version int) {
 	c.RunFor(time.Minute)
 	if c.requireFinalized(1); hasNoAggregate(c.certified[1]) {
 		t.Error("the skip is certified, expected the aggregate")
+	}
+}
+
+func TestReturnedPieceFinishesTheRoundAfterARelease(t *testing.T) {
+	for requesterCount := 1; requesterCount <= 2; requesterCount++ {
+		c := newClusterWithoutPiece(t, 4)
+		c.nodes[3].isDown = true
+		requireError(t, c.nodes[0].runCommand((*Machine).Skip), "")
+		for _, n := range c.nodes[:2] {
+			requireError(t, n.runCommand((*Machine).Recompute), "")
+		}
+		for _, n := range c.nodes[:requesterCount] {
+			requireError(t, n.runCommand((*Machine).Skip), "")
+		}
+		if text := c.nodes[0].GetStatus().Explain(c.config); !strings.Contains(text, "model recompute") {
+			t.Errorf("the stall reason is %q, expected it to name model recompute", text)
+		}
+		for _, n := range c.nodes[:3] {
+			n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
+		}
+		c.RunFor(time.Minute)
+		if c.requireFinalized(1); hasNoAggregate(c.certified[1]) {
+			t.Errorf("with %d requesters the skip is certified, expected the aggregate", requesterCount)
+		}
+	}
+}
+
+// Nodes 0 to 2 have signed different models. Node 3 is faulty, and proposes to resume in every attempt.
+func TestFaultyNodeCausesAtMostOneRelease(t *testing.T) {
+	c := newStalledCluster(t, 1, 2, 3, 4)
+	c.nodes[3].isDown = true
+	for attempt := range byte(20) {
+		for _, n := range c.nodes[:3] {
+			n.addSkipMessage(0, skipMessage{attempt, kindEstimate, 0, valueResume}, 3)
+		}
+	}
+	if c.RunFor(time.Hour); c.nodes[0].round.attempt != 1 {
+		t.Errorf("node 0 is in attempt %d, expected 1", c.nodes[0].round.attempt)
 	}
 }
 

@@ -139,6 +139,9 @@ func (s Status) Explain(config *genesis.Config) string {
 	switch {
 	case s.MissingSkipCount > 0:
 		text += fmt.Sprintf("; this node signs the skip once %d more full nodes that have not signed its model skip too", s.MissingSkipCount)
+		if config.Settings.Has(genesis.RuleSkipAgreement) {
+			text += fmt.Sprintf("; `jinhollow model recompute` on %d full nodes releases the requests", config.FaultBound()+1)
+		}
 	case s.Rollback != nil:
 		text += fmt.Sprintf("; no peer has supplied the checkpoint of round %d for the rollback", s.Rollback.Round)
 	case s.LackingStripes != 0:
