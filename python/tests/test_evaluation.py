@@ -6,8 +6,9 @@ import pytest
 import torch
 from pretrained import compute_language_loss, create_language_model
 from regression import INITIAL, Job, evaluate_model
-from support import StartNetwork, flatten_weights, sample_batch
-from test_lifecycle import RecordingClient
+from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights, sample_batch, start_thread
+from test_end_states import holds_model, start_round
+from test_lifecycle import RecordingClient, wait_until
 from torch import nn
 
 import jinhollow
@@ -99,3 +100,25 @@ def test_own_evaluation_changes_neither_update_nor_weights(start_network: StartN
     assert model.training == (moment == "before_lab")
     assert torch.equal(client.updates[1], flatten_weights(initial) - flatten_weights(expected))
     assert torch.equal(model.eval()(batch).logits, expected.eval()(batch).logits)
+
+
+def test_close_inside_evaluation_does_not_drop_last_steps(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture
+) -> None:
+    nodes, job, labs = start_network(INITIAL), Job(), []
+    client = RecordingClient(nodes[3])
+
+    def close_labs(*_: object) -> None:  # Trainer.evaluate() does so through on_evaluate, once training has ended.
+        for lab in labs:
+            lab.close()
+
+    labs.append(job.open_lab(client, steps_per_round=10, overlap=True, evaluate=close_labs))
+    job.run_steps(13)
+    closing = start_thread(labs[0].close)
+    start_round(nodes[:3], 1).result(TIMEOUT_SECONDS)
+    wait_until(lambda: closing.done() or 2 in client.updates)
+    assert list(client.updates) == [1, 2] and "overwritten" not in caplog.text
+    assert all(node.create_client().get_status(2, TIMEOUT_SECONDS).round == 2 for node in nodes)
+    start_round(nodes[:3], 2)
+    closing.result(TIMEOUT_SECONDS)
+    assert holds_model(job, client, 2)

@@ -114,6 +114,7 @@ class Lab:
         self._leader: Leader | None = None
         self._leader_error: Exception | None = None
         self._is_step_running = False
+        self._is_evaluating = False
 
         waiter = wait_until_current(self._replicas.control, client)
 
@@ -175,8 +176,9 @@ class Lab:
         """Publish the last steps, wait for their round, and leave the newest certified weights in the model.
 
         If no certified model has any work of this Lab's lifetime, the model keeps its own weights, with a warning.
+        A call from within `evaluate` does nothing.
         """
-        if not self._hooks:
+        if not self._hooks or self._is_evaluating:
             return
         try:
             self._replicas.reshard()
@@ -282,11 +284,13 @@ class Lab:
             self._write_tensors(Leader.load_tensor)
             if evaluate := self._evaluate if is_new_round else None:
                 self._write_tensors(Leader.swap_in_certified_tensor)
+                self._is_evaluating = True
                 try:
                     self._evaluate_model(evaluate)
                 except Exception as error:  # noqa: BLE001 - Every rank raises it once the load is complete.
                     evaluation_error = error
                 finally:
+                    self._is_evaluating = False
                     self._write_tensors(Leader.swap_out_certified_tensor)
         if self._leader and self._leader_error:
             self._leader.invalidate_weights("the load has failed")
