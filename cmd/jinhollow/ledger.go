@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +14,6 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/ledger"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -218,29 +216,24 @@ func listRollbacks(
 
 // readRoundDocuments verifies a file with one round document or a list of them, and returns them by round.
 func readRoundDocuments(genesisConfig *genesis.Config, path string) (map[uint64]certificate.RoundDocument, error) {
-	data, err := input.ReadFile(path, certificate.MaxDocumentBytes)
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, inputError{err}
 	}
-	if _, err := certificate.CheckDocuments(genesisConfig, data); errors.Is(err, certificate.ErrNotDocument) {
+	defer file.Close()
+	documents := map[uint64]certificate.RoundDocument{}
+	results, err := certificate.CheckStream(genesisConfig, file, func(document certificate.RoundDocument) {
+		if documents[document.Round].ModelHash == nil {
+			documents[document.Round] = document
+		}
+	})
+	if errors.Is(err, certificate.ErrNotDocument) {
 		return nil, inputErrorf("%s: %w", path, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("%s is invalid: %w", path, err)
 	}
-	var list []certificate.RoundDocument
-	if data = genesis.NormalizeText(data); json.Unmarshal(data, &list) != nil {
-		list = make([]certificate.RoundDocument, 1)
-		err = json.Unmarshal(data, &list[0])
-	}
-	documents := map[uint64]certificate.RoundDocument{}
-	for _, document := range list {
-		// Credit is computed from these decoded values, so they are what must be verified.
-		if err != nil || document.Verify(genesisConfig) != nil {
-			return nil, inputErrorf("%s holds a document that is not a round document", path)
-		}
-		if documents[document.Round].ModelHash == nil {
-			documents[document.Round] = document
-		}
+	if slices.ContainsFunc(results, func(result certificate.Result) bool { return result.Kind != "round" }) {
+		return nil, inputErrorf("%s holds a document that is not a round document", path)
 	}
 	return documents, nil
 }
