@@ -147,7 +147,7 @@ func (m *Machine) updateFreshness() {
 	switch {
 	case c.state != StateCurrent:
 	case m.now-c.isolatedSince > m.timing.FallbackTimeout:
-		m.markStale("no full node is connected")
+		m.markStale(fmt.Sprintf("the node has had no link to a full node for over %v", m.timing.FallbackTimeout))
 	case m.isCertificateOverdue():
 		m.markStale("the next certificate is overdue")
 	}

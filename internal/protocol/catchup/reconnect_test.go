@@ -1,0 +1,52 @@
+package catchup
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+)
+
+// reconnectToMinority returns a light node that has had no link for 5 s, and now reaches 3 of 10 full nodes.
+func reconnectToMinority(t *testing.T) (*cluster, *testNode) {
+	c, light := newClockCluster(t)
+	for _, n := range c.nodes[3:10] {
+		n.side = 1
+	}
+	for _, uplink := range c.nodes[:3] {
+		light.RemovePeer(c.Now(), uplink.id)
+		uplink.RemovePeer(c.Now(), light.id)
+	}
+	light.side = 2
+	c.runFor(5 * time.Second)
+	light.side = 0
+	for _, uplink := range c.nodes[:3] {
+		c.connectNodes(light, uplink)
+	}
+	c.runFor(5 * time.Second)
+	return c, light
+}
+
+func TestReconnectedNodeDoesNotReportThatItHasNoLink(t *testing.T) {
+	_, light := reconnectToMinority(t)
+	if explanation := light.ExplainState(); !strings.HasPrefix(explanation, "the node has had no link to a full node for over 3s, and") {
+		t.Errorf("the explanation is %q", explanation)
+	}
+}
+
+func TestNodeWithoutAQuorumIsCurrentAfterItHasReconnected(t *testing.T) {
+	knownbug.ExpectFailure(t, "follows the certificates, and is not current", func(t *testing.T) {
+		c, light := reconnectToMinority(t)
+		for range 2 {
+			c.certifyRound(c.nodes[:10], missing)
+			c.runFor(10 * time.Second)
+		}
+		if light.head.CertifiedRound != 3 {
+			t.Fatalf("CertifiedRound is %d, expected 3", light.head.CertifiedRound)
+		}
+		if !light.IsCurrent(3) {
+			t.Errorf("the node follows the certificates, and is not current: %s", light.ExplainState())
+		}
+	})
+}
