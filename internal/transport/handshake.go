@@ -58,7 +58,7 @@ func newTLSConfig(key *signing.PrivateKey, networkID signing.Hash) (*tls.Config,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
-		NextProtos:                  []string{formatALPN(genesis.MinTrainingVersion, networkID), formatALPN(genesis.ProtocolVersion, networkID)},
+		NextProtos:                  []string{formatALPN(genesis.ProtocolVersion, networkID), formatALPN(genesis.MinTrainingVersion, networkID)},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection compares the key with the roster.
 		SessionTicketsDisabled:      true,
@@ -107,6 +107,7 @@ func (h *Host) authenticate(ctx context.Context, c *connection, expected *peer) 
 	if err := c.stream.HandshakeContext(ctx); err != nil {
 		return explainHandshakeError(err)
 	}
+	c.protocolVersion = parseALPNVersion(c.stream.ConnectionState().NegotiatedProtocol)
 	c.socket.attachCounters(&c.peer.counters)
 	c.ctx, c.cancel = context.WithCancelCause(c.peer.ctx)
 	context.AfterFunc(c.ctx, func() { c.socket.Close() })

@@ -26,14 +26,31 @@ func formatALPN(version int, networkID signing.Hash) string {
 	return fmt.Sprintf("%s%d/%s", alpnPrefix, version, networkID)
 }
 
-// listProtocols returns the ALPN protocols that the node offers and accepts. Until the network has voted for the newest
+// parseALPNVersion returns the version in protocol, or 0.
+func parseALPNVersion(protocol string) int {
+	versionText, _, _ := strings.Cut(strings.TrimPrefix(protocol, alpnPrefix), "/")
+	version, _ := strconv.Atoi(versionText)
+	return version
+}
+
+// GetLinkVersion returns the newest protocol version that both this node and neighbour id support, or 0 without a link.
+func (h *Host) GetLinkVersion(id genesis.Participant) int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if l := h.links[id]; l != nil {
+		return l.control.protocolVersion
+	}
+	return 0
+}
+
+// listProtocols returns the ALPN protocols that the node offers and accepts, newest first. Until the network has voted for the newest
 // version they include the previous one, so that labs can replace their binaries one at a time.
 func (h *Host) listProtocols() []string {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	protocols := h.tlsConfig.NextProtos
 	if h.config.Settings.ProtocolVersion == genesis.ProtocolVersion {
-		return protocols[len(protocols)-1:]
+		return protocols[:1]
 	}
 	return protocols
 }
@@ -45,8 +62,7 @@ func (h *Host) logVersionMismatch(hello *tls.ClientHelloInfo) (*tls.Config, erro
 	if len(hello.SupportedProtos) == 0 || slices.ContainsFunc(h.listProtocols(), isOffered) {
 		return nil, nil
 	}
-	versionText, _, _ := strings.Cut(strings.TrimPrefix(hello.SupportedProtos[0], alpnPrefix), "/")
-	version, _ := strconv.Atoi(versionText)
+	version := parseALPNVersion(hello.SupportedProtos[0])
 	if hello.SupportedProtos[0] != formatALPN(version, h.options.Config.NetworkID) {
 		return nil, nil
 	}

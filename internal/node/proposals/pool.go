@@ -37,6 +37,8 @@ type Pool struct {
 type proposal struct {
 	change  certificate.Change
 	signers map[genesis.Participant]bool
+	// protocolVersion is that of the amended configuration.
+	protocolVersion int
 	// takenCount is the number of approvals that TakeNewApprovals has returned.
 	takenCount int
 }
@@ -99,7 +101,14 @@ func (p *Pool) Add(change certificate.Change) error {
 	if err != nil {
 		return err
 	}
-	return p.mergeApprovals(digest, change)
+	if isKnown {
+		return p.mergeApprovals(digest, change, 0)
+	}
+	amended, err := config.Preview(change.Amendment)
+	if err != nil {
+		return err
+	}
+	return p.mergeApprovals(digest, change, amended.Settings.ProtocolVersion)
 }
 
 // selectNewApprovals returns the approvals that the pool lacks, or an error if it would not admit a new proposal with them.
@@ -129,7 +138,8 @@ func (p *Pool) findSponsor(approvals []certificate.Signature) (int, error) {
 }
 
 // mergeApprovals adds a verified change. The configuration and the pool may have changed during the verification.
-func (p *Pool) mergeApprovals(digest signing.Hash, change certificate.Change) error {
+// protocolVersion is used only for a new proposal.
+func (p *Pool) mergeApprovals(digest signing.Hash, change certificate.Change, protocolVersion int) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if change.ConfigDigest != p.config.Digest {
@@ -145,7 +155,7 @@ func (p *Pool) mergeApprovals(digest signing.Hash, change certificate.Change) er
 			p.sponsorCounts[approvals[sponsor].Signer]++
 		}
 		change.Approvals = certificate.Certificate{}
-		known = &proposal{change: change, signers: map[genesis.Participant]bool{}}
+		known = &proposal{change: change, signers: map[genesis.Participant]bool{}, protocolVersion: protocolVersion}
 		p.proposals[digest] = known
 	}
 	for _, approval := range approvals {
@@ -169,6 +179,14 @@ func (p *Pool) AddEncoded(list [][]byte) error {
 		}
 	}
 	return nil
+}
+
+// IsSupported reports whether the pool has the proposal with digest, and that needs no version above protocolVersion.
+func (p *Pool) IsSupported(digest signing.Hash, protocolVersion int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	known := p.proposals[digest]
+	return known != nil && known.protocolVersion <= protocolVersion
 }
 
 // Find returns the proposal with the given digest.
