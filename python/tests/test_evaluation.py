@@ -122,3 +122,13 @@ def test_close_inside_evaluation_does_not_drop_last_steps(
     start_round(nodes[:3], 2)
     closing.result(TIMEOUT_SECONDS)
     assert holds_model(job, client, 2)
+
+
+def test_evaluation_sees_weights_in_optimizer_state(start_network: StartNetwork) -> None:
+    job, copies = Job(optimizer_class=torch.optim.ASGD), []
+    job.run_steps(3)
+    weight = job.model[0].weight
+    client = start_network(INITIAL)[0].create_client()
+    job.open_lab(client, evaluate=lambda *_: copies.append(job.optimizer.state[weight]["ax"].clone())).abort()
+    assert torch.equal(copies[0], INITIAL[0].weight)
+    assert torch.equal(job.optimizer.state[weight]["ax"], INITIAL[0].weight)

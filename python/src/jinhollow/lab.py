@@ -282,16 +282,16 @@ class Lab:
             )
         with self._optimizers.translate_weight_copies():
             self._write_tensors(Leader.load_tensor)
-            if evaluate := self._evaluate if is_new_round else None:
-                self._write_tensors(Leader.swap_in_certified_tensor)
-                self._is_evaluating = True
-                try:
-                    self._evaluate_model(evaluate)
-                except Exception as error:  # noqa: BLE001 - Every rank raises it once the load is complete.
-                    evaluation_error = error
-                finally:
-                    self._is_evaluating = False
-                    self._write_tensors(Leader.swap_out_certified_tensor)
+        if evaluate := self._evaluate if is_new_round else None:
+            self._write_tensors(Leader.swap_in_certified_tensor)
+            self._is_evaluating = True
+            try:
+                self._evaluate_model(evaluate)
+            except Exception as error:  # noqa: BLE001 - Every rank raises it once the load is complete.
+                evaluation_error = error
+            finally:
+                self._is_evaluating = False
+                self._write_tensors(Leader.swap_out_certified_tensor)
         if self._leader and self._leader_error:
             self._leader.invalidate_weights("the load has failed")
         self._call_leader(Leader.end_load)
