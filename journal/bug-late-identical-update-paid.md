@@ -13,8 +13,8 @@ Headers are public before the closing, and a fingerprint is a sum of 48 bits tha
 A fix needs a collision-resistant identity of the values in the header, and so a new protocol version. The model is not harmed beyond what those labs' weight permits.
 
 **Fix.** A header of protocol version 4 has a digest of the values, which each holder verifies from its piece. The table accepts a digest once. The lab and the holders hash each piece once more.
-For a whole update of 40M parameters that took 32 to 55 ms of one core, ten times the fingerprint (`BenchmarkComputeValueDigest`, five runs on a busy AMD EPYC).
-A full node that audits 4 GB per round would so spend 8 to 14 s. A network keeps the bug until it votes for version 4.
+For a whole update of 40M parameters that took 24 to 55 ms of one core, about ten times the fingerprint (`BenchmarkComputeValueDigest`, eight runs on a busy AMD EPYC).
+A full node that audits 4 GB per round would so spend 6 to 14 s. A network keeps the bug until it votes for version 4.
 A second header that differs only in this digest cannot be accepted, and becomes evidence only where one node sees both.
 
 **Tests.** `TestTableAcceptsOneOfIdenticalUpdates`, `TestPiecesWithoutTheValueDigestOfTheirHeaderAreMalformed`, `FuzzComputeValueDigest`,
