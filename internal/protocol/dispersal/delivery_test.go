@@ -21,6 +21,8 @@ func TestWithheldKeyOrPayloadTimesOutAfterClosing(t *testing.T) {
 		if f.advance(2900 * millisecond); f.isFlushed == withholdsKey {
 			t.Fatalf("isFlushed is %v before the timeout, and withholdsKey is %v", f.isFlushed, withholdsKey)
 		}
+		// The lab has the time to restart from the closing on, however old its header is.
+		f.advance(f.timing.RestartTimeout() - f.timing.ProgressTimeout())
 		f.requireUnavailable()
 		f.advance(400 * millisecond)
 		f.requireUnavailable(lightLab)
@@ -222,7 +224,7 @@ func TestStepOfTheGracePeriodRestartsNoTimeout(t *testing.T) {
 	f.closeRound(lightLab)
 	f.advance(2 * time.Second)
 	f.dag.graceEnd = machine.At(f.timing.Grace() + f.timing.Dissemination())
-	f.advance(1400 * millisecond)
+	f.advance(f.timing.RestartTimeout() - 1600*millisecond)
 	f.requireUnavailable(lightLab)
 }
 
@@ -230,7 +232,7 @@ func TestOwnUpdateDelaysNoRefusal(t *testing.T) {
 	f, _ := newHolder(t)
 	f.closeRound(lightLab, f.Self)
 	f.storeChunks(allChunks, f.Self)
-	f.advance(4 * time.Second)
+	f.advance(f.timing.RestartTimeout() + time.Second)
 	f.requireUnavailable(lightLab)
 }
 
