@@ -74,11 +74,22 @@ func (l *loop) resolveBindFailure() time.Duration {
 	if deadline := failure.progressTime + startupTime; n.now() < deadline && !n.GetStatus().IsCurrent {
 		return deadline
 	}
-	l.bindFailure = nil
-	if err := n.setRosterAddress(head); err != nil {
-		n.stop(err)
-	}
+	l.requireListener()
 	return n.now()
+}
+
+// requireListener stops the node, and returns false, if it cannot listen at the address of the newest roster that it holds.
+func (l *loop) requireListener() bool {
+	n := l.node
+	if l.followRosterAddress(); l.bindFailure == nil {
+		return true
+	}
+	if err := n.setRosterAddress(n.chain.GetHead()); err != nil {
+		n.stop(err)
+		return false
+	}
+	l.bindFailure = nil
+	return true
 }
 
 // setRosterAddress lets a key that has left the roster keep its last address, at which it serves the handover.

@@ -3,8 +3,10 @@ package node_test
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,6 +15,8 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
+	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -189,5 +193,40 @@ func TestNewKeyOnAnEmptyDiskEndsTheDialsOfTheFormerAddress(t *testing.T) {
 			})
 			time.Sleep(200 * time.Millisecond)
 		}
+	})
+}
+
+// A new session would end the process that holds the port.
+func TestCopyThatCannotListenBeginsNoSession(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 5, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		lab := w.Labs[4]
+		w.WaitForAccept(lab)
+		clone := lab.Clone()
+		lab.Freeze()
+		clone.Disk = memoryfs.New()
+		clone.Start(func(options *node.Options) {
+			options.SetRosterAddress = func(string) error { return syscall.EADDRINUSE }
+			// Without a model the copy is not current, as during the download of a large one.
+			options.FS = disk.Inject(options.FS, func(_, name string) error {
+				if strings.HasPrefix(name, "models/") {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+		})
+		time.Sleep(5 * time.Second)
+		if err := clone.Kill(); !errors.Is(err, syscall.EADDRINUSE) {
+			t.Fatalf("the copy stops with error %v, expected %v", err, syscall.EADDRINUSE)
+		}
+		state, err := signerfiles.ReadState(clone.Disk.CrashClone(nil), w.Config.NetworkID, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if state.Record != nil && len(state.Record.Attempts) > 0 {
+			t.Errorf("the copy has begun the sessions %v", state.Record.Attempts)
+		}
+		lab.Thaw()
+		w.WaitForAccept(lab)
 	})
 }

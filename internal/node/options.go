@@ -26,8 +26,8 @@ type Options struct {
 	// nil, the node only dials out.
 	Listener net.Listener
 	// SetRosterAddress, if set, is told the lab's address in the roster, which may be empty, before the node contacts a
-	// peer and after each change of the roster. An error stops the node once it is current, or has
-	// received no certificate for startupTime.
+	// peer and after each change of the roster. An error stops the node once it is current or about to
+	// register a session, or has received no certificate for startupTime.
 	SetRosterAddress func(address string) error
 	// Dial connects to a peer's address. Nil selects TCP.
 	Dial func(ctx context.Context, peer genesis.Participant, address string) (net.Conn, error)

@@ -34,9 +34,10 @@ type Options struct {
 	Model *aggregation.Model
 	// Random must differ between processes, and be unpredictable for peers.
 	Random *rand.Rand
-	// Recovery and LockID are those of signer.Options.
-	Recovery signer.Recovery
-	LockID   string
+	// Recovery, LockID and ConfirmStart are those of signer.Options.
+	Recovery     signer.Recovery
+	LockID       string
+	ConfirmStart func() bool
 	// Bootstrap, if set, is a verified configuration whose full nodes supply the certificates that lead to it.
 	Bootstrap *genesis.Config
 	// UnavailableReason is the encoded refusal of a payload that was not delivered.

@@ -24,7 +24,7 @@ func (r *Replica) restoreSigner() error {
 	}
 	r.signer = r.options.Factory.NewSigner(r.now, signer.Options{
 		Key: r.options.Key, Head: r.head, Record: state.Record, Registry: state.Registry, LastWALRound: state.LastWALRound,
-		Recovery: r.options.Recovery, LockID: r.options.LockID, Tuning: r.timing,
+		Recovery: r.options.Recovery, LockID: r.options.LockID, ConfirmStart: r.options.ConfirmStart, Tuning: r.timing,
 		KeyCheckPeers: signer.ListKeyCheckPeers(r.roster.Role), Random: r.options.Random,
 	})
 	for round := state.LastWALRound + 1; round <= r.head.GetDecidedRound(); round++ {

@@ -92,7 +92,8 @@ func (s *Signer) updateRegistration() {
 			s.completeRegistration()
 		}
 	}
-	if s.state == stateCatchingUp && !s.registration.retryTime.IsSet() && isRunning && (s.history == catchup.StateCurrent || mayBlockRound) {
+	if s.state == stateCatchingUp && !s.registration.retryTime.IsSet() && isRunning && (s.history == catchup.StateCurrent || mayBlockRound) &&
+		(s.options.ConfirmStart == nil || s.options.ConfirmStart()) {
 		s.beginSession()
 		s.startRegistration()
 	}

@@ -78,6 +78,9 @@ type Options struct {
 	Recovery Recovery
 	// LockID, if not empty, identifies a lock that the process holds, and that no other can hold at the same time.
 	LockID string
+	// ConfirmStart, if set, is called before each registration, which supersedes other processes with the key. It returns
+	// false if this process is about to exit.
+	ConfirmStart func() bool
 	// LastWALRound is the newest round that has a WAL, or 0.
 	LastWALRound uint64
 	// KeyCheckPeers are full nodes to which a running process with the key would be connected.
