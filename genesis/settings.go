@@ -58,7 +58,7 @@ type Settings struct {
 	BanRounds uint64 `toml:"ban_rounds" json:"ban_rounds"`
 	// Stripes is the number of pieces of a payload: 1 is a flood, 0 chooses from the roster and model size.
 	Stripes int `toml:"stripes" json:"stripes"`
-	// HolderSampling has no effect. Texts of protocol versions 1 and 2 may have the key.
+	// HolderSampling has an effect only under protocol version 1. Texts of version 2 may have the key.
 	HolderSampling bool `toml:"holder_sampling,omitempty" json:"holder_sampling"`
 	// HolderSecurityBits bounds the probability per seed, as 2^-bits, that faulty nodes alone are enough
 	// for some stripe of a drawn ring. 0 keeps the fixed ring, as in a network that was founded under version 1. Drawing

@@ -21,7 +21,7 @@ type Rule int
 const (
 	// RuleStrictText refuses ambiguous TOML, names and addresses, and adds unban and rollback.
 	RuleStrictText Rule = 2
-	// RuleSeed adds a seed to the decision statement. It determines the ranks and the drawn holders.
+	// RuleSeed adds a seed to the decision statement. It determines the ranks and the drawn holders, which replace holder_sampling.
 	RuleSeed Rule = 2
 	// RuleEscalatingBans makes a first ban short. Before it, every ban lasts ban_rounds.
 	RuleEscalatingBans Rule = 2
@@ -43,8 +43,6 @@ const (
 	RuleCapacities Rule = 3
 	// RuleLateIsMissing makes a vote count an unaccepted header as missing if at most f deadline events have it.
 	RuleLateIsMissing Rule = 3
-	// RulePiecePenalty clips an oversized piece to below its bound, and keeps large pieces from raising the gain.
-	RulePiecePenalty Rule = 3
 
 	// RuleClaims adds a digest of the update's values and a repeat flag to the header. A table accepts each digest once, and a
 	// repeat without credit.

@@ -10,6 +10,7 @@ no model, and honest nodes signed different ones. From 0.2.0, with two old model
 **Cause.** Three rules of earlier versions were not kept.
 
 - A round of version 2 was aggregated with the piece penalty and the gain limit of version 3. Its roots differed from the attested ones, which nobody had any more.
+  [That diagnosis was wrong](bug-version-2-aggregate-differs.md), and `RulePiecePenalty` is deleted.
 - Events of version 1 have no approvals, so the replay of such a WAL derived an all-`rejected` table from votes that had decided `accept`.
 - No node can read payloads of version 1, and none looked for the aggregate that the signers had stored.
 
@@ -18,7 +19,6 @@ aggregate of a model that enough full nodes have signed to rule out a skip. Othe
 a directory was no option: a lab that was offline during the pause has one too.
 
 **Cost.** A skipped round of version 1 pays its updates and does not apply them. If 1 to f nodes have signed its model, the skip needs a quorum of the others.
-The endorsement thresholds of `holder_sampling` in 0.2.0 are not kept, so such a network must upgrade with the pause, as the changelog says.
 
 **Tests.** `TestVersion2ResultsEqualThoseOfItsRelease` has a digest that release 0.3.0 computed. `TestEvaluatorMatchesNaiveRulesInEveryArrivalOrder` has DAGs of
 version 1. `TestInterruptedRoundOfVersion1FinishesWithoutAnOperator` covers 0 to 4 old signatures of 7.

@@ -168,11 +168,7 @@ func (j *stripeJob) readTrailers() error {
 		minBound = typicalNorm + typicalNormMargin
 	}
 	j.kernelInput = newKernelInput(j.Layout.Width, j.weights, j.getReferenceRank(), minBound)
-	if genesis.RulePiecePenalty.AppliesTo(j.ProtocolVersion) {
-		j.pieceClip = newPieceClip(pieceNorms, j.weights, j.getReferenceRank())
-	} else {
-		j.pieceClip = newVersion2PieceClip(pieceNorms, j.weights, j.getReferenceRank())
-	}
+	j.pieceClip = newPieceClip(pieceNorms, j.weights, j.getReferenceRank())
 	return nil
 }
 

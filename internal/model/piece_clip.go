@@ -39,16 +39,6 @@ func newPieceClip(norms []codec.NormKey, weights []int, referenceRank int) (c pi
 	return c
 }
 
-// newVersion2PieceClip clips each piece to the bound itself, and does not limit the gain.
-func newVersion2PieceClip(norms []codec.NormKey, weights []int, referenceRank int) pieceClip {
-	c := pieceClip{normSum: 1, maxNormSum: 1}
-	bound := int(weighted.Sort(norms, weights).Select(referenceRank)) + pieceNormMargin
-	for _, norm := range norms {
-		c.codeReductions = append(c.codeReductions, uint8(min(max(int(norm)-bound, 0)/keysPerScaleCode, math.MaxUint8)))
-	}
-	return c
-}
-
 // toRelativeNorm decodes a norm key of at most twice the reference, in a unit that puts the reference at 2^15 to 2^16.
 func toRelativeNorm(key, reference int) uint64 {
 	mantissa := uint64(1<<codec.KeyMantissaBits | key&mantissaMask)

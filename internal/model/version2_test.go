@@ -26,9 +26,9 @@ func generateVersion2Piece(random *rand.Rand, size, lab int) []byte {
 	return piece
 }
 
-// A round that an upgrade interrupts has attestations and model signatures of release 0.3.0, which computed expectedDigest.
+// A round that an upgrade interrupts has attestations and model signatures of release 0.3.0 (5a2b924), which computed expectedDigest.
 func TestVersion2ResultsEqualThoseOfItsRelease(t *testing.T) {
-	const expectedDigest = "be84228f423c6ed1a1f4e39e46f5b94898d012f502e4ff67a7d106b2c69d6de5"
+	const expectedDigest = "55098e653818c1161bd594fbe2a1664d17b47007d85cf7aed8cbd14488b59177"
 	tensors := []genesis.Tensor{{Shape: []int{5000}}, {Shape: []int{40}, Kind: genesis.Averaged}}
 	rules := newEqualRules(codec.NewLayout(tensors, 2), 2, 10)
 	rules.Layout.HasStepCount = false

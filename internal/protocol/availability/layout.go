@@ -28,6 +28,7 @@ type Parameters struct {
 	Seed        [32]byte // seed of the ring permutation
 	NodeCount   int      // number of full nodes, n
 	StripeCount int      // 1 to MaxStripeCount; 1 is a flood
+	IsSampled   bool     // holder_sampling of protocol version 1, which lowers the thresholds
 }
 
 // Layout is the immutable assignment of stripes to holders. It is safe for concurrent use.
@@ -53,7 +54,7 @@ func New(parameters Parameters) *Layout {
 	ring := sortCreators(parameters.NodeCount, func(creator genesis.Creator) signing.Hash {
 		return signing.Sum(binary.BigEndian.AppendUint32(prefix, uint32(creator)))
 	})
-	layout := newLayout(ring, nil, thresholdKey{nodeCount: len(ring), stripeCount: parameters.StripeCount})
+	layout := newLayout(ring, nil, thresholdKey{nodeCount: len(ring), stripeCount: parameters.StripeCount, isSampled: parameters.IsSampled})
 	layout.auditStripes, layout.capacities = slices.Clone(layout.primaryStripes), slices.Repeat([]float64{1}, len(ring))
 	return layout
 }

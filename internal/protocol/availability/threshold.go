@@ -8,17 +8,25 @@ import (
 // seedChoiceBits is the part of the security bits that pays for an attacker's choice among seeds.
 const seedChoiceBits = 10
 
+// version1SamplingBits bounds the probability, as 2^-bits, for each stripe and depth of a sampled ring.
+const version1SamplingBits = 40
+
 // thresholdKey determines the thresholds. securityBits and exemptCount are 0 on a fixed ring.
 type thresholdKey struct {
 	nodeCount, stripeCount, securityBits, exemptCount int
 	// isVersion2 selects the looser bound of protocol version 2.
 	isVersion2 bool
+	// isSampled is Parameters.IsSampled.
+	isSampled bool
 }
 
 // getInverseProbability returns the inverse of the probability with which the first depth holders of one stripe may include at
 // most honestCount honest ones. Version 2 divides 2^-securityBits equally among all stripes and depths. Later versions
 // divide 2^(seedChoiceBits-securityBits) among 2n seeds and all stripes, and give the share 1/((j+1)(j+2)) to j honest holders.
 func (key thresholdKey) getInverseProbability(honestCount int) *big.Int {
+	if key.isSampled {
+		return big.NewInt(1 << version1SamplingBits)
+	}
 	if key.isVersion2 {
 		return new(big.Int).Lsh(big.NewInt(int64(key.stripeCount*2*((key.nodeCount-1)/3))), uint(key.securityBits))
 	}
@@ -57,7 +65,7 @@ func computeThresholds(key thresholdKey) []int {
 			thresholds[depth] = key.nodeCount + 1
 		}
 	}
-	if key.securityBits > 0 && key.stripeCount > 1 {
+	if (key.securityBits > 0 || key.isSampled) && key.stripeCount > 1 {
 		// All f faulty nodes may be among those that are not exempt.
 		distribution := newHypergeometric(key.nodeCount-key.exemptCount, faultBound)
 		for depth := 1; depth <= 2*faultBound; depth++ {

@@ -224,9 +224,6 @@ func clipPieces(round Round, stripe, groupsEnd int) (clipped [][]byte, reduction
 	for update, key := range keys {
 		excess := max(key-reference-32, 0)
 		reduction := (excess + min(excess, 48)) / 16
-		if round.Settings.ProtocolVersion == 2 {
-			reduction = excess / 16
-		}
 		sizeSum += round.getWeight(update) * computeSize(max(key-16*reduction, 0))
 		maxSizeSum += round.getWeight(update) * computeSize(min(key, reference))
 		for offset := range groupsEnd {
@@ -235,9 +232,6 @@ func clipPieces(round Round, stripe, groupsEnd int) (clipped [][]byte, reduction
 			}
 		}
 		reductions = append(reductions, reduction)
-	}
-	if round.Settings.ProtocolVersion == 2 {
-		return clipped, reductions, 1, 1
 	}
 	median := findReached(round, keys, (round.sumAcceptedWeight()+1)/2)
 	return clipped, reductions, sizeSum, max(maxSizeSum, round.sumAcceptedWeight()*computeSize(min(median, reference)))
