@@ -3,9 +3,11 @@ package aggregation
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -72,4 +74,26 @@ func TestOneWrongAttesterIsTheOnlyFailedOne(t *testing.T) {
 			t.Errorf("the failed attesters of stripe %d are %v, expected creator 0", stripe, creators)
 		}
 	}
+}
+
+// The nodes have attested roots that a restart has erased, and then compute others, as after the repair of faulty hardware.
+func TestRoundFinishesAfterTheAttestersReplaceTheirRoots(t *testing.T) {
+	c := newCluster(t, 4, 4, 4)
+	table := c.newTable(4)
+	c.cutRound(table, 0)
+	for _, n := range c.nodes {
+		n.input(0, func() {
+			for _, attester := range c.nodes {
+				body := encodeAttestation(c.layout.GetPrimaryStripes(genesis.Creator(attester.id)), signing.Hash{9})
+				copy(body[1:], n.round.acceptedDigest[:])
+				n.AddNotes(c.Now(), 1, []gossip.Note{{Kind: gossip.NoteAttestation, Creator: attester.id, Body: body}})
+			}
+			if count := n.round.attested.indexes.Count(); count != 4 {
+				t.Fatalf("node %d has %d attested stripes, expected 4", n.id, count)
+			}
+		})
+	}
+	c.decideRound(2*gossipDelay, table, "")
+	c.RunFor(30 * time.Second)
+	c.requireFinalized(1)
 }

@@ -152,7 +152,7 @@ func (m *Machine) AddNotes(now time.Duration, number uint64, notes []gossip.Note
 	}
 }
 
-// addAttestation reports whether a stripe has become attested.
+// addAttestation reports whether a stripe has a new attested root.
 func (r *round) addAttestation(note gossip.Note) bool {
 	creator, _ := r.config.CreatorIndex(note.Creator)
 	return r.refreshAttested(r.tally.add(creator, note.Body))
@@ -174,18 +174,19 @@ func (r *round) setTable(table certificate.Table) {
 	}
 }
 
-// refreshAttested reports whether any of stripes has become attested.
-func (r *round) refreshAttested(stripes availability.StripeSet) bool {
+// refreshAttested reports whether any of stripes has a new attested root. A root is replaced only if more than f holders
+// correct a wrong result, whose part they then no longer serve.
+func (r *round) refreshAttested(stripes availability.StripeSet) (hasChanged bool) {
 	if r.table == nil || r.indexes.Count() == 1 {
 		return false
 	}
-	previous := r.attested.indexes
-	for stripe := range (stripes &^ previous).All() {
-		if root, ok := r.tally.findAttestedRoot(stripe, r.acceptedDigest); ok {
+	for stripe := range stripes.All() {
+		if root, ok := r.tally.findAttestedRoot(stripe, r.acceptedDigest); ok && !r.attested.has(stripe, root) {
 			r.attested.set(stripe, root)
+			hasChanged = true
 		}
 	}
-	return r.attested.indexes != previous
+	return hasChanged
 }
 
 // advanceResults obtains every part of the open round's aggregate, by computation or download, whichever is first.
@@ -205,6 +206,10 @@ func (m *Machine) advanceResults() {
 	}
 	if r.computing == 0 {
 		m.attestResults()
+	}
+	// An overridden part stays in memory, because its root may replace the attested one.
+	for index := range (r.computed.indexes & r.attested.indexes).All() {
+		m.require(newPart(r.number, index, r.computed.values[index]), reasonAnnounced)
 	}
 	var active availability.StripeSet
 	roots := r.computed
