@@ -84,9 +84,14 @@ func (s *Store) findLastFullRound(round uint64) uint64 {
 	if !s.isLightNode(round) {
 		return round
 	}
+	// The lab keeps its participant number when its key is replaced, and gets another when it is added again.
+	var self genesis.Participant
 	for round > 0 {
 		config := s.history.GetConfig(round)
-		if self, isMember := config.FindParticipant(s.options.Key); isMember && config.IsFull(self) {
+		if participant, isMember := config.FindParticipant(s.options.Key); isMember {
+			self = participant
+		}
+		if config.IsFull(self) {
 			break
 		}
 		round = config.FirstRound - 1

@@ -261,6 +261,31 @@ func TestDemotedNodeKeepsItsCheckpointsUntilTheyExpire(t *testing.T) {
 	})
 }
 
+func TestDemotedNodeKeepsItsCheckpointsAcrossAKeyReplacement(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 5, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		lab, newKey := w.Labs[4], testnetwork.NewKey(100)
+		runRoundWithAmendment := func(round uint64, amendment string) {
+			for _, voter := range w.Labs[:4] {
+				nodetest.Must(voter.Propose(w.Context, amendment))
+			}
+			time.Sleep(time.Second)
+			runRounds(w, round, round)
+		}
+		w.StartAll()
+		runRounds(w, 1, 22)
+		runRoundWithAmendment(23, "demote = [4]\n")
+		runRoundWithAmendment(24, fmt.Sprintf("[[replace_key]]\nparticipant = 4\npublic_key = %q\n", newKey.Public()))
+		lab.Stop()
+		lab.Key = newKey
+		lab.Start()
+		time.Sleep(5 * time.Second)
+		runRounds(w, 25, 48)
+		if rounds := nodetest.Must(lab.ListModels()); !slices.Contains(rounds, 16) {
+			t.Errorf("the demoted node has the models of rounds %v, expected that of 16 among them", rounds)
+		}
+	})
+}
+
 func TestJoiningLightNodeFetchesNoOlderCheckpoint(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
