@@ -12,6 +12,8 @@ Status: fixed
 - **Failed attempt:** Each waiter looked for a stalled holder every 20 ms. Waiters that enter together have synchronized timers, and one instant aborts at most two
   uploads, so under 500 requests per second the queues stayed full. The test failed in 23 of 40 runs, depending on the order of simultaneous timers. Now the pool looks
   at every arrival and release, and has one timer that follows the shortest stall timeout.
+- **Regression:** A model-run tester found that 150 long polls at once closed the trainer's waiting request: aborted holders no longer counted, so the burst's class shrank
+  to one within a pass. They now count until they return (`TestBurstDoesNotAbortTheTrainersWaitingRequest`).
 - **Cost:** During a flood with the trainer's own token and route, a long poll can be aborted, and a slow upload in its first bytes. Both are repeated.
 - **Test:** `TestFloodWithTheTrainingTokenDoesNotStarveTheTrainer`, `TestTrainerCompletesItsRequestDuringAFloodFromItsHost`,
   `TestEveryRequestOfAFloodGetsASlot`, `TestFloodInTheTrainersClassLeavesItARequestSlot`.

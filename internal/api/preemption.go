@@ -48,17 +48,21 @@ func (p *slotPool) selectStalled(running []*exchange) *exchange {
 
 // selectFromLargestClass is for a pool in which a wait for the node counts as a stall. So a flood aborts only its own requests.
 // It divides maxStallTime by the class's recent aborts per slot, so that the queue of a lasting flood drains. If most of
-// the class wait for their clients, it spares those that wait for the node, such as a held response.
+// the class wait for their clients, it spares those that wait for the node, such as a held response. Aborted holders count
+// until they return, or a series of aborts would shrink the flood's class to the size of the trainer's.
 func (p *slotPool) selectFromLargestClass(running []*exchange) *exchange {
 	counts, maxCount := map[requestClass]int{}, 0
-	for _, holder := range running {
+	for _, holder := range p.holders {
 		counts[holder.requestClass]++
 		maxCount = max(maxCount, counts[holder.requestClass])
 	}
 	largest := slices.DeleteFunc(running, func(holder *exchange) bool { return counts[holder.requestClass] < maxCount })
-	stalled := slices.DeleteFunc(slices.Clone(largest), func(holder *exchange) bool { return holder.getStallTime() == 0 })
-	if 2*len(stalled) > len(largest) {
-		largest = stalled
+	// The handler of a new holder may not have begun its first read.
+	notWaiting := slices.DeleteFunc(slices.Clone(largest), func(holder *exchange) bool {
+		return holder.getStallTime() == 0 && holder.getIdleTime() >= minIdleTime
+	})
+	if waitingCount := len(largest) - len(notWaiting); 2*waitingCount < maxCount {
+		largest = notWaiting
 	}
 	return p.selectMostStalled(largest, func(holder *exchange) float64 {
 		return max(p.countRecentAborts(holder.requestClass)/float64(p.capacity), 1)

@@ -194,6 +194,43 @@ func TestFloodInTheTrainersClassLeavesItARequestSlot(t *testing.T) {
 	}
 }
 
+// The trainer's request waits for the node, and is the oldest. The burst has more waiters than there are slots.
+func TestBurstDoesNotAbortTheTrainersWaitingRequest(t *testing.T) {
+	trainerClass := requestClass{scopeTrain, "PUT /update"}
+	for _, burstClass := range []requestClass{{scopeRead, "GET /status"}, trainerClass} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := newSlotPools().requests
+			ctx, cancel := context.WithCancel(t.Context())
+			var requests sync.WaitGroup
+			defer requests.Wait()
+			defer cancel()
+			startRequest := func(class requestClass, isTransferring bool) *exchange {
+				e, _ := newExchange(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", "/", nil), time.Minute)
+				e.requestClass = class
+				requests.Go(func() {
+					defer e.leavePool()
+					if e.switchPool(pool) == nil && isTransferring {
+						e.beginTransfer()
+					}
+					<-e.ctx.Done()
+				})
+				return e
+			}
+			trainer := startRequest(trainerClass, false)
+			time.Sleep(500 * time.Millisecond)
+			for range 150 {
+				startRequest(burstClass, burstClass == trainerClass)
+			}
+			time.Sleep(10 * time.Second)
+			pool.mutex.Lock()
+			defer pool.mutex.Unlock()
+			if trainer.ctx.Err() != nil || len(pool.waiters) > 0 {
+				t.Errorf("burst of %v: the trainer's error is %v and %d requests wait, expected neither", burstClass, trainer.ctx.Err(), len(pool.waiters))
+			}
+		})
+	}
+}
+
 // The trainer uploads at 10 Mbit/s. Until it has sent more than a stalled request, nothing distinguishes the two.
 func TestSlowUploadCompletesDuringAFloodInItsClass(t *testing.T) {
 	knownbug.ExpectFailure(t, "the slow upload was aborted", func(t *testing.T) {
