@@ -56,16 +56,19 @@ func (s *Store) ListRounds(kinds ...Kind) ([]uint64, error) {
 	return slices.Compact(all), nil
 }
 
-// ListModels returns the rounds whose model the files give, in ascending order.
+// ListModels returns the rounds whose model the files give, in ascending order. It omits the aggregates that only a
+// lease keeps.
 func (s *Store) ListModels() ([]uint64, error) {
-	rounds, checkpointsError := s.ListRounds(checkpointKinds...)
+	rounds, roundsError := s.ListRounds(checkpointKinds...)
+	checkpoints, checkpointsError := s.files.List(Checkpoint)
 	aggregates, aggregatesError := s.files.List(Aggregate)
+	base := s.findRecentBase(checkpoints, slices.Max(append(checkpoints, 0)))
 	for _, round := range aggregates {
-		if index, isListed := slices.BinarySearch(rounds, round); !isListed && index > 0 && rounds[index-1] == round-1 {
+		if index, isListed := slices.BinarySearch(rounds, round); round > base && !isListed && index > 0 && rounds[index-1] == round-1 {
 			rounds = slices.Insert(rounds, index, round)
 		}
 	}
-	return rounds, errors.Join(checkpointsError, aggregatesError)
+	return rounds, errors.Join(roundsError, checkpointsError, aggregatesError)
 }
 
 // restoreModel makes the newest certified model that the files give the current one.

@@ -75,6 +75,17 @@ func (s *Store) getRecentCount(round uint64) uint64 {
 	return max(count, aggregation.ServedRounds)
 }
 
+// findRecentBase returns the one of the ascending checkpoints from which the recent models up to round follow, or 0.
+func (s *Store) findRecentBase(checkpoints []uint64, round uint64) (base uint64) {
+	firstRound := round - min(round, s.getRecentCount(round))
+	for _, checkpoint := range checkpoints {
+		if checkpoint <= firstRound {
+			base = checkpoint
+		}
+	}
+	return base
+}
+
 func (s *Store) getMaxOldCount(round uint64) int {
 	return s.options.Retention.getMaxOldCount(int(model.GetCheckpointBlob(s.history.GetConfig(round), round).Size))
 }
@@ -108,13 +119,7 @@ func (s *Store) pruneFiles(round uint64) error {
 	if err != nil {
 		return err
 	}
-	recentCount, lastFullRound := s.getRecentCount(round), s.findLastFullRound(round)
-	var base uint64
-	for _, checkpoint := range checkpoints {
-		if checkpoint <= round-min(round, recentCount) {
-			base = checkpoint
-		}
-	}
+	base, lastFullRound := s.findRecentBase(checkpoints, round), s.findLastFullRound(round)
 	old := slices.DeleteFunc(checkpoints, func(checkpoint uint64) bool { return checkpoint == 0 || checkpoint >= base })
 	retainableCount, _ := slices.BinarySearch(old, lastFullRound+1)
 	kept := pruneCheckpoints(old[:retainableCount], round, s.getMaxOldCount(round))
