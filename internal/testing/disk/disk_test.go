@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -111,5 +112,25 @@ func TestFullDiskRefusesWritesAndKeepsData(t *testing.T) {
 	}
 	if contents := readFiles(fileSystem)["a"]; contents != "old" {
 		t.Errorf("file has %q, expected \"old\"", contents)
+	}
+}
+
+// Linking a file takes six system calls and over 20 allocations, and listing it twice takes about 4 allocations.
+func TestSyncDirectoryLinksOnlyChangedNames(t *testing.T) {
+	const fileCount = 100
+	mirror, err := NewMirrorFS(filepath.Join(t.TempDir(), "data"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	writeFile := func(name string) {
+		if err := store.WriteFileAtomic(mirror, name, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for index := range fileCount {
+		writeFile(strconv.Itoa(index))
+	}
+	if count := testing.AllocsPerRun(3, func() { writeFile("0") }); count > 12*fileCount {
+		t.Errorf("writing one of %d files takes %.0f allocations, expected at most %d", fileCount, count, 12*fileCount)
 	}
 }

@@ -28,6 +28,8 @@ type MirrorFS struct {
 	// mutex serializes changes of names.
 	mutex  sync.Mutex
 	inodes map[uint64]*mirroredInode
+	// linkedPaths holds the files whose name in the tree is a link to the copy of their current inode.
+	linkedPaths map[string]bool
 }
 
 type mirroredInode struct {
@@ -47,7 +49,7 @@ func NewMirrorFS(directory string) (*MirrorFS, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &MirrorFS{FS: inner, directory: directory, inodes: map[uint64]*mirroredInode{}}
+	m := &MirrorFS{FS: inner, directory: directory, inodes: map[uint64]*mirroredInode{}, linkedPaths: map[string]bool{}}
 	completeMarker := getMirrorPath(directory, "complete")
 	if _, err := os.Stat(completeMarker); err == nil {
 		return m, nil
@@ -103,13 +105,14 @@ func (m *MirrorFS) getInode(info fs.FileInfo) *mirroredInode {
 // evictInodes drops the copies of the files at or below name, whose inode
 // numbers may be reused. Links in the tree keep the synced contents.
 func (m *MirrorFS) evictInodes(name string) error {
-	return filepath.Walk(filepath.Join(m.directory, name), func(_ string, info fs.FileInfo, err error) error {
+	return filepath.Walk(filepath.Join(m.directory, name), func(filePath string, info fs.FileInfo, err error) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
 		if err != nil || info.IsDir() {
 			return err
 		}
+		delete(m.linkedPaths, filePath)
 		defer delete(m.inodes, info.Sys().(*syscall.Stat_t).Ino)
 		return os.RemoveAll(m.getInode(info).path)
 	})
@@ -141,6 +144,7 @@ func (m *MirrorFS) Rename(oldName, newName string) error {
 	if err := m.evictInodes(newName); err != nil {
 		return err
 	}
+	delete(m.linkedPaths, filepath.Join(m.directory, oldName))
 	return m.FS.Rename(oldName, newName)
 }
 
@@ -166,9 +170,14 @@ func (m *MirrorFS) SyncDirectory(name string) error {
 	}
 	tree := getMirrorPath(m.directory, "tree", name)
 	for _, base := range names {
-		info, err := os.Stat(filepath.Join(m.directory, name, base))
+		filePath := filepath.Join(m.directory, name, base)
+		if m.linkedPaths[filePath] {
+			continue
+		}
+		info, err := os.Stat(filePath)
 		if err == nil && !info.IsDir() {
 			err = m.linkCopy(m.getInode(info), filepath.Join(tree, base))
+			m.linkedPaths[filePath] = err == nil
 		}
 		if err != nil {
 			return err
@@ -176,7 +185,8 @@ func (m *MirrorFS) SyncDirectory(name string) error {
 	}
 	syncedEntries, err := os.ReadDir(tree)
 	for _, entry := range syncedEntries {
-		if !slices.Contains(names, entry.Name()) {
+		if _, exists := slices.BinarySearch(names, entry.Name()); !exists {
+			delete(m.linkedPaths, filepath.Join(m.directory, name, entry.Name()))
 			err = errors.Join(err, os.RemoveAll(filepath.Join(tree, entry.Name())))
 		}
 	}
