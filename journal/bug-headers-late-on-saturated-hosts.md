@@ -9,6 +9,10 @@ Status: open
 **Cause.** The margins allow about 3 s for a header to spread. On saturated CPUs that takes many times as long, and the saturation begins only when the labs publish.
 
 **Attempts.** With the [rules for saturated CPUs](bug-saturated-cpus-empty-a-round.md), 150 nodes on 5 cores that published 3 s before the deadline lost no update, in one run. 210 nodes that published later still did.
-Two further changes were not built. A deadline event that waits under load would let late updates count. An advice that follows the previous round's lag would reach neither light nodes nor labs that ignore it.
+A deadline event that waits under load was not built, because it would let late updates count.
+
+In two runs of two rounds with 168 nodes on 4 cores, 46 signed updates were `missing`. All were signed less than 2.2 s before the median deadline, or after it, and none got a 202.
+Labs that followed the advice did lose updates, and the advice [now covers the lag of earlier rounds](bug-advice-ignored-saturated-cpus.md).
+With that fix 8 and 6 of the 83 labs that ignored the advice were still `missing`. A lab is also exposed while its node has measured no lag.
 
 **Test.** `TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` is expected to fail, and runs on request.

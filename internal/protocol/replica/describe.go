@@ -24,8 +24,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	r.describeSigning(&snapshot)
 	r.describeFreshness(&snapshot)
 	if round != nil && round.transfer != nil {
-		status.PublishLead, status.UploadProblem = round.transfer.GetPublishLead(), round.transfer.DescribeUploadProblem()
-		status.PublishLead += r.timing.GetSchedule(round.Config).HeaderSpread()
+		status.PublishLead, status.UploadProblem = r.getPublishLead(), round.transfer.DescribeUploadProblem()
 	}
 	snapshot.ConfirmedRound = r.getConfirmedRound()
 	if round != nil && round.state == stateOpen {
@@ -33,6 +32,14 @@ func (r *Replica) TakeSnapshot() Snapshot {
 		snapshot.deadline = round.deadline
 	}
 	return snapshot
+}
+
+// getPublishLead returns Status.PublishLead. Saturated CPUs delay both the signing of a header and its spreading. The
+// saturation begins only when the labs publish, so the current lag does not predict it.
+func (r *Replica) getPublishLead() time.Duration {
+	schedule := r.timing.GetSchedule(r.round.Config)
+	lead := r.round.transfer.GetPublishLead() + 2*schedule.SaturationDelay(r.catchUp.GetPeakLag())
+	return min(lead, schedule.MaxPublishLead()) + schedule.HeaderSpread()
 }
 
 func (r *Replica) describeSigning(snapshot *Snapshot) {

@@ -66,6 +66,7 @@ type CatchUp interface {
 	IsBeforeEveryDeadline(now, margin time.Duration) bool
 	CheckHeaderSpread(now, spreadDelay time.Duration) bool
 	GetLag() time.Duration
+	GetPeakLag() time.Duration
 }
 
 // Aggregation is what a replica needs of an aggregation.Machine.
