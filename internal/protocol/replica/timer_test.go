@@ -59,7 +59,12 @@ func TestLateModelConfirmsNoUpdateAfterTheDeadlineOfItsSigners(t *testing.T) {
 		f.aggregationOutput.Finalized = &aggregation.Model{Round: 1}
 		f.runUntil(signersDeadline-publishLead, lateDeadline)
 		f.ownHeader = new(f.signHeader(0))
-		f.runUntil(f.now+3*time.Second, lateDeadline) // longer than HeaderFeedback
+		feedbackTime := f.now + f.timing.GetSchedule(f.Config).HeaderFeedback()
+		f.runUntil(feedbackTime, lateDeadline)
+		if isKnown, _ := f.GetPublicationOutcome(2); isKnown {
+			t.Errorf("%v before the signers' deadline the outcome is known before HeaderFeedback has passed", publishLead)
+		}
+		f.run() // The first step of 100 ms that is not before feedbackTime.
 		if isKnown, err := f.GetPublicationOutcome(2); isKnown != expected || err != nil {
 			t.Errorf("%v before the signers' deadline the outcome is %v, %v, expected %v", publishLead, isKnown, err, expected)
 		}
