@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/internal/transport/tcp"
 )
 
@@ -76,8 +77,12 @@ func (r *Report) addAdvice(isFull bool) {
 	if isFull && r.UploadMbit > 0 && r.UploadMbit < r.DownloadMbit/2 {
 		advise("The upload is less than half of the download. A full node should send about as much as it receives: get a faster uplink, or run a light node.")
 	}
+	isRateLimited := func(p Peer) bool {
+		return strings.Contains(p.Error, transport.ErrRateTestPostponed.Error()) || strings.Contains(p.Error, transport.ErrRateTestRefused.Error())
+	}
+	advisePeers("Not measured, because rate tests have reached their limits: %s. Repeat the command later.", isRateLimited)
 	advisePeers("Not measured: %s. Each must run this command with your entry, or its node, and accept TCP connections at its address.",
-		func(p Peer) bool { return p.Error != "" })
+		func(p Peer) bool { return p.Error != "" && !isRateLimited(p) })
 	advisePeers("Only some parallel connections to %s opened. Remove limits on connections per address from the firewalls, and raise the open file limit, at both ends.",
 		func(p Peer) bool { return p.SubflowCount < p.ExpectedSubflowCount })
 	advisePeers("Over 5%% of the packets to %s were retransmitted. If that is so for all peers, look for a rate policer, a short queue or a faulty link at your site.",

@@ -3,6 +3,8 @@ package linkcheck
 import (
 	"strings"
 	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/transport"
 )
 
 func TestAdviceNamesEachProblemAlone(t *testing.T) {
@@ -10,6 +12,7 @@ func TestAdviceNamesEachProblemAlone(t *testing.T) {
 		"":                    func(*Report) {},
 		"faster uplink":       func(r *Report) { r.UploadMbit = 100 },
 		`Not measured: "b"`:   func(r *Report) { r.Peers[0].Error = "timeout" },
+		`their limits: "b"`:   func(r *Report) { r.Peers[0].Error = transport.ErrRateTestPostponed.Error() },
 		`connections to "b"`:  func(r *Report) { r.Peers[0].SubflowCount = 4 },
 		`packets to "b"`:      func(r *Report) { r.Peers[0].RetransmittedPercent = 8 },
 		"modprobe tcp_bbr":    func(r *Report) { r.Host.BBRError = "no such file or directory" },

@@ -70,6 +70,9 @@ func Measure(ctx context.Context, host *transport.Host, options Options) (*Repor
 		report.addAdvice(options.Roster.IsFull(options.Self))
 		// A member that has answered may stop before its test.
 		isAnyMeasured := slices.ContainsFunc(report.Peers, func(peer Peer) bool { return peer.Error == "" })
+		if !isAnyMeasured {
+			report.CapacityMbit = 0
+		}
 		if isAnyMeasured || len(report.Peers) == 0 || !time.Now().Before(deadline) || ctx.Err() != nil {
 			return report, ctx.Err()
 		}
