@@ -79,9 +79,11 @@ func (c *idleConnections) evictExcess() time.Duration {
 }
 
 // closeWithoutBlocking skips the TLS alert, which waits for a peer that does not read.
-func closeWithoutBlocking(connection net.Conn) {
+func closeWithoutBlocking(connection net.Conn) { unwrapTLS(connection).Close() }
+
+func unwrapTLS(connection net.Conn) net.Conn {
 	if encrypted, ok := connection.(*tls.Conn); ok {
-		connection = encrypted.NetConn()
+		return encrypted.NetConn()
 	}
-	connection.Close()
+	return connection
 }

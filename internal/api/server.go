@@ -12,6 +12,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/transport/tcp"
 )
 
 const shutdownTimeout = 2 * time.Second
@@ -162,6 +163,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		WriteTimeout:   defaultStallTimeout,
 		IdleTimeout:    idleTimeout,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			// Behind a full send buffer, a write would block for longer than maxContendedStallTime although the client reads.
+			tcp.LimitUnsentBytes(unwrapTLS(connection), progressBytes)
 			s.idleConnections.admit(connection)
 			return context.WithValue(ctx, connectionKey{}, &acceptedConnection{connection, time.Now()})
 		},

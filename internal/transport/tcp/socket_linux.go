@@ -157,3 +157,13 @@ func enlargeReceiveBuffer(connection net.Conn, windowBytes int) {
 		})
 	}
 }
+
+// LimitUnsentBytes makes a write block while byteCount bytes are unsent, so that writes return as the peer reads.
+// It does nothing unless connection is a socket.
+func LimitUnsentBytes(connection net.Conn, byteCount int) {
+	if socket, ok := WrapSocket(connection).(*rawSocket); ok {
+		_ = socket.raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
+		})
+	}
+}

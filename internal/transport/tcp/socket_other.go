@@ -22,3 +22,6 @@ func writeVector(connection net.Conn, header, body []byte) error {
 }
 
 func enlargeReceiveBuffer(net.Conn, int) {}
+
+// LimitUnsentBytes does nothing outside Linux.
+func LimitUnsentBytes(net.Conn, int) {}
