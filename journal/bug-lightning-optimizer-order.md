@@ -8,6 +8,7 @@ Status: fixed
 
 **Cause.** The load followed the step of the last listed optimizer, in the middle of `training_step`.
 
-**Fix.** The callback synchronizes at the end of a batch until all optimizers have stepped in one, and then uses that order.
+**Fix.** The callback synchronizes at the end of a batch until all optimizers have stepped in one, and then uses that order. It also does so after a batch
+without a step of the last one, and never at the step of another.
 
-**Test.** `test_lightning_loads_after_last_step_of_batch_in_any_order` in `python/tests/test_frameworks.py`.
+**Test.** `test_lightning_loads_after_last_step_of_batch_in_any_order` and `test_lightning_loads_after_batch_if_last_optimizer_is_idle` in `python/tests/test_frameworks.py`.

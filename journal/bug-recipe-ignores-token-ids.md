@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** It ignores only the switches for further outputs, and the three token ids that `Trainer` aligns with the tokenizer. A padding index with which the embeddings
 were constructed is compared.
 
-**Test.** `test_token_ids_and_output_keys_that_change_function_are_compared` in `python/tests/test_directories.py`.
+**Test.** `test_token_ids_and_output_keys_that_change_function_are_compared` and `test_padding_index_is_compared_after_configuration_is_aligned` in `python/tests/test_directories.py`.

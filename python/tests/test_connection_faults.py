@@ -103,6 +103,25 @@ def test_late_upload_gives_its_duration(start_network: StartNetwork) -> None:
     assert lab._leader.synchronizer._upload_seconds >= SlowUploadClient.UPLOAD_SECONDS
 
 
+class StallingClient(SlowUploadClient):
+    """Is slow only after round 1."""
+
+    def publish_update(self, round_number: int, update: Body) -> str:
+        return (SlowUploadClient if round_number > 1 else jinhollow.Client).publish_update(self, round_number, update)
+
+
+def test_one_late_upload_after_timely_one_at_most_doubles_estimate(start_network: StartNetwork) -> None:
+    nodes, job = start_network(INITIAL), Job()
+    others = start_round(nodes[:3], 1)
+    with job.open_lab(StallingClient(nodes[3].api_url, nodes[3].api_token), steps_per_round=5, close_timeout=0) as lab:
+        job.run_steps(5)
+        timely_seconds = lab._leader.synchronizer._upload_seconds
+        job.run_steps(2)
+    others.result(TIMEOUT_SECONDS)
+    assert lab.published_round == 2
+    assert timely_seconds <= lab._leader.synchronizer._upload_seconds <= 2 * timely_seconds
+
+
 class SlowDownloadClient(jinhollow.Client):
     def open_model(self, *arguments: Any) -> AbstractContextManager[Any]:
         time.sleep(1)

@@ -140,6 +140,23 @@ def test_token_ids_and_output_keys_that_change_function_are_compared(
         open_lab(node, transformers.AutoModel.from_pretrained(directory, **changes))
 
 
+@pytest.mark.parametrize("model_type", ["roberta", "mpnet"])
+def test_padding_index_is_compared_after_configuration_is_aligned(
+    start_network: StartNetwork, binary: Path, tmp_path: Path, model_type: str
+) -> None:
+    sizes = {"vocab_size": 64, "hidden_size": 32, "num_attention_heads": 2, "num_hidden_layers": 1}
+    config = transformers.AutoConfig.for_model(model_type, intermediate_size=32, pad_token_id=3, **sizes)
+    transformers.AutoModel.from_config(config).save_pretrained(directory := tmp_path / "pretrained")
+    node = start_with_recipe(start_network, binary, directory)
+    model = transformers.AutoModel.from_pretrained(directory, pad_token_id=5)
+    model.config.pad_token_id = 3
+    if model_type == "mpnet":  # Its padding index is always 1.
+        open_lab(node, model)
+    else:
+        with pytest.raises(jinhollow.ModelMismatchError, match="pad_token_id"):
+            open_lab(node, model)
+
+
 def add_prediction_tensor(tensors: Tensors) -> Tensors:
     return tensors | {"mtp.fc.weight": torch.ones(4, 4)}
 

@@ -117,3 +117,16 @@ def test_carried_work_that_is_refused_again_and_again_is_dropped(
         job.run_steps(1)
     lab.abort()
     assert lab.has_certified_weights and "dropping the work of the earlier rounds" in caplog.text
+
+
+def test_carried_weights_that_diverge_in_every_round_are_dropped(start_network: StartNetwork) -> None:
+    job = Job()
+    lab = job.open_lab(start_network(INITIAL, round_seconds=3)[0].create_client(), steps_per_round=5)
+    while not any(result.accepted for result in lab.results):
+        job.run_steps(1)
+    last_round = lab.round + 10
+    with job.model[0].weight.register_hook(lambda gradient: gradient * torch.nan):
+        while not lab.has_certified_weights and lab.round < last_round:
+            job.run_steps(1)
+    lab.abort()
+    assert torch.equal(flatten_weights(job.model), flatten_weights(INITIAL))

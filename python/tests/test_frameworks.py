@@ -105,6 +105,30 @@ def test_lightning_loads_after_last_step_of_batch_in_any_order(start_network: St
     assert run_labs(nodes, train_lab) == [[1, 2, 3]] * len(nodes)
 
 
+class RareGeneratorModule(AdversarialModule):
+    """Steps the generator in every tenth batch, by when the critic's steps count."""
+
+    def training_step(self, batch: torch.Tensor, batch_index: int) -> None:
+        if batch_index % 10 == 0:
+            return super().training_step(batch)
+        self.manual_backward(self.critic(batch).mean())
+        return self.optimizers()[1].step()
+
+
+def test_lightning_loads_after_batch_if_last_optimizer_is_idle(start_network: StartNetwork) -> None:
+    nodes = start_network(RareGeneratorModule())
+
+    def train_lab(client: jinhollow.Client, _: int) -> int:
+        # Batch 0 counts one step, batch 8 eight, and each later step of the critic one.
+        callback = jinhollow.lightning.LabCallback(steps_per_round=11, client=client)
+        options = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
+        trainer = lightning.Trainer(max_epochs=1, callbacks=[callback], accelerator="cpu", **options)
+        trainer.fit(RareGeneratorModule(), torch.utils.data.DataLoader(torch.randn(11 * 16, 32), 16))
+        return callback.lab.round
+
+    assert run_labs(nodes, train_lab) == [2] * len(nodes)
+
+
 class SwappingCallback(lightning.Callback):
     """Validates other weights than the trained ones, as weight averaging does."""
 

@@ -8,6 +8,7 @@ from torch import nn
 from torch.optim import Optimizer
 
 from jinhollow.errors import RunEndedError
+from jinhollow.evaluation import undo_rescaling
 from jinhollow.lab import Lab
 from jinhollow.leader import Leader
 from jinhollow.reporter import logger
@@ -21,8 +22,9 @@ class CallbackLab(Lab):
     """If false, end_batch synchronizes instead of the last optimizer's step, which may precede a backward pass."""
 
     def end_batch(self) -> None:
-        if not self.is_step_order_known:
-            self.is_step_order_known = self._optimizers.learn_step_order()
+        """Synchronize unless the last optimizer's step has."""
+        if not (self.is_step_order_known and self._optimizers.is_last_step_final):
+            self.is_step_order_known = self.is_step_order_known or self._optimizers.learn_step_order()
             self._synchronize_or_record_end()
 
     def report_training_loss(self, loss: float) -> None:
@@ -39,13 +41,14 @@ class CallbackLab(Lab):
         if not self._has_loaded_certified_weights:
             return
         self._replicas.reshard()
+        undo_rescaling(self._rescaling_modules)
         if self._call_leader(Leader.find_changed_tensor):
             logger.warning("the weights were overwritten at the end of training; restoring the certified weights")
         self._write_tensors(Leader.load_tensor)
         self._receive_action()
 
     def _end_iteration(self) -> None:
-        if self.is_step_order_known:
+        if self.is_step_order_known and self._optimizers.is_last_step_final:
             self._synchronize_or_record_end()
 
     def _synchronize_or_record_end(self) -> None:

@@ -31,7 +31,7 @@ _SHORT_CLOSE_SECONDS = 15.0
 _UPLOAD_STALL_SECONDS = 10.0
 _MIN_STORED_BYTES_PER_SECOND = 50e6
 _COMPARED_ELEMENTS = 256
-_MAX_CARRIED_REFUSALS = 2
+_MAX_CARRIED_RESTORES = 2
 
 
 @dataclass(frozen=True)
@@ -94,7 +94,7 @@ class Leader:
         self._weights = _Weights.INVALID
         self._origin: Tensors | None = None  # During a load, the weights since which local progress is kept.
         self._carried: WeightBackup | None = None  # The last snapshot on the present base that was not refused.
-        self._carried_refusal_count = 0  # of the finite updates since then
+        self._restore_count = 0  # since that snapshot
         self._source: WeightBackup | None = None  # During a load, what it takes instead of the base.
         self._step_count = 0  # since the last snapshot
         self._has_new_step = False  # since the last CONTINUE or load
@@ -361,7 +361,8 @@ class Leader:
                 "so the module keeps this lab's own weights, which are not certified",
                 number,
             )
-            return Action.CONTINUE if self._weights == _Weights.TRAINED else self._start_restore()
+            is_valid = self._weights == _Weights.TRAINED
+            return Action.CONTINUE if is_valid else self._start_load(_Weights.TRAINED, self._carried)
         return self._start_load(_Weights.CERTIFIED)
 
     def _enter_round(self, next_round: OpenRound) -> Action:
@@ -397,17 +398,9 @@ class Leader:
     def _update_carried_weights(self, unmoved_round: OpenRound) -> None:
         """Back up the snapshot of `unmoved_round`, so that a fault in a later round does not discard its work."""
         number, snapshot = unmoved_round.number, self.synchronizer.snapshot
-        if not all(map(is_finite, snapshot.values())):
+        if unmoved_round.was_refused or not all(map(is_finite, snapshot.values())):
             return
-        if unmoved_round.was_refused:
-            self._carried_refusal_count += 1
-            if self._carried and self._carried_refusal_count >= _MAX_CARRIED_REFUSALS:
-                logger.warning(
-                    "round %d: dropping the work of the earlier rounds, which may cause the refusals", number
-                )
-                self._carried = None
-            return
-        self._carried, self._carried_refusal_count = None, 0
+        self._carried, self._restore_count = None, 0
         try:
             self._carried = WeightBackup(snapshot)
         except OSError as error:
@@ -417,8 +410,14 @@ class Leader:
 
     def _start_restore(self) -> Action:
         """Load the carried weights, or the certified ones if there are none."""
-        if self._carried:
+        if self._carried and self._restore_count < _MAX_CARRIED_RESTORES:
+            self._restore_count += 1
             return self._start_load(_Weights.TRAINED, self._carried)
+        if self._carried:
+            logger.warning(
+                "round %d: dropping the work of the earlier rounds, which may cause the faults", self.round_number
+            )
+            self._carried = None
         return self._start_load(_Weights.CERTIFIED)
 
     def _start_load(self, result: _Weights, source: WeightBackup | None = None) -> Action:

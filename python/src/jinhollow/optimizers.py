@@ -46,6 +46,11 @@ class Optimizers:
         """Whether all are PyTorch's, which step from the parameters, although L-BFGS can return to earlier values."""
         return all(type(optimizer).__module__.startswith("torch.optim.") for optimizer in self._optimizers)
 
+    @property
+    def is_last_step_final(self) -> bool:
+        """Whether the latest step, if any, was one of the last optimizer."""
+        return not any(self._step_counts[:-1])
+
     def list_trained_parameters(self) -> list[torch.Tensor]:
         return [tensor for tensor in self._list_parameters() if tensor.requires_grad or tensor.grad is not None]
 

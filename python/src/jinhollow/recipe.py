@@ -10,6 +10,7 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
+import torch
 from torch import nn
 
 from jinhollow.errors import ApiError, ModelMismatchError
@@ -85,11 +86,12 @@ def _list_mismatches(
         parts = [committed, *(value for value in committed.values() if isinstance(value, dict))]
         committed = next((part for part in parts if part.get("model_type") == pretrained.config.model_type), committed)
         # The class fills in defaults, and converts the keys of earlier versions.
-        expected = type(pretrained.config).from_dict(committed).to_dict()
+        expected_config = type(pretrained.config).from_dict(committed)
+        expected = expected_config.to_dict()
         if getattr(adapter, "layer_replication", None):  # PEFT has changed the number.
             expected.pop("num_hidden_layers", None)
         yield from _compare_values("config", pretrained.config.to_dict(), expected)
-        yield from _compare_padding_index(pretrained, expected.get("pad_token_id"))
+        yield from _compare_padding_index(pretrained, expected_config)
     if adapter and "adapter_config" in commitment:
         yield from _compare_adapter(adapter, commitment["adapter_config"])
     source, revision = pretrained.name_or_path, getattr(pretrained.config, "_commit_hash", None)
@@ -99,15 +101,27 @@ def _list_mismatches(
     yield from _compare_files(commitment.get("files", {}), directory, revision if directory == source else None)
 
 
-def _compare_padding_index(pretrained: Any, expected: int | None) -> Iterator[str]:
+def _compare_padding_index(pretrained: Any, expected_config: Any) -> Iterator[str]:
     """Report a model that was constructed with another pad_token_id, from which RoBERTa derives its positions.
 
     A later change of the configuration, as Trainer makes for a tokenizer, does not reach the modules.
     """
-    actual = getattr(pretrained.config, "pad_token_id", None)
-    indexes = {module.padding_idx for module in pretrained.modules() if isinstance(module, nn.Embedding)} - {None}
-    if expected is not None and expected >= 0 and actual in indexes and expected not in indexes:
-        yield f"config.pad_token_id is {actual!r}, expected {expected!r}"
+    expected, indexes = getattr(expected_config, "pad_token_id", None), _list_padding_indexes(pretrained)
+    if expected is None or not indexes or expected in indexes:
+        return
+    try:  # Some classes have a fixed index.
+        with torch.device("meta"):
+            expected_indexes = _list_padding_indexes(type(pretrained)(expected_config))
+    except Exception as error:  # noqa: BLE001 - The constructor may be the user's.
+        logger.warning("pad_token_id is not checked, because the recipe's model cannot be constructed: %s", error)
+        return
+    if not expected_indexes <= indexes:
+        yield f"the model was constructed with a pad_token_id in {sorted(indexes)}, expected {expected!r}"
+
+
+def _list_padding_indexes(model: nn.Module) -> set[int]:
+    embeddings = (module for module in model.modules() if isinstance(module, nn.Embedding))
+    return {embedding.padding_idx for embedding in embeddings if embedding.padding_idx is not None}
 
 
 def _compare_adapter(adapter: Any, committed: Mapping[str, Any]) -> Iterator[str]:

@@ -117,6 +117,7 @@ class Synchronizer:
         self._waiter, self._client = waiter, waiter.client
         self._binding = binding
         self._upload_seconds = 0.0
+        self._was_upload_timely = False
         self._download_start_time = self._upload_start_time = math.inf  # of the last attempt
         self._next_result_round = 0
         self._latest_round: OpenRound | None = None
@@ -306,6 +307,7 @@ class Synchronizer:
             self._client.publish_update(open_round.number, update)
             held_seconds = self._client.held_seconds.pop(open_round.number, 0)
             self._upload_seconds = time.monotonic() - self._upload_start_time - held_seconds
+            self._was_upload_timely = True
             return True
 
         try:
@@ -318,6 +320,8 @@ class Synchronizer:
             if error.code == "late":  # The node may have refused before the end of the upload, or held its response.
                 doubled_seconds = min(2 * self._upload_seconds, open_round.period_seconds / 8)
                 request_seconds = min(time.monotonic() - self._upload_start_time, open_round.period_seconds / 2)
+                if self._was_upload_timely:  # One late upload may be a stall, and not a slow link.
+                    request_seconds, self._was_upload_timely = 0, False
                 self._upload_seconds = max(self._upload_seconds, doubled_seconds, request_seconds)
             if error.status != http.HTTPStatus.CONFLICT and not open_round.was_refused:
                 raise
