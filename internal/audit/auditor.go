@@ -74,7 +74,7 @@ func Open(options Options) (_ *Auditor, err error) {
 	if a.sketchLog, a.history.rounds, err = openSketchLog(options); err != nil {
 		return nil, err
 	}
-	a.sampleFiles.restoreHistory(&a.history)
+	a.sampleFiles.restoreHistory(&a.history, a.maxHistorySamples)
 	return a, nil
 }
 

@@ -38,6 +38,7 @@ type fixture struct {
 	tables               map[uint64]certificate.Table
 	round, rollbackRound uint64
 	random               *rand.Rand
+	maxHistorySamples    int
 }
 
 func newFixture(t testing.TB, labCount int) *fixture {
@@ -79,7 +80,9 @@ func (f *fixture) restartAuditor() {
 // reopenAuditor models the end of the process.
 func (f *fixture) reopenAuditor() {
 	var err error
-	f.auditor, err = Open(Options{FS: f.fileSystem, Directory: "audit", Secret: [32]byte{7}, GetTable: f.getTable})
+	f.auditor, err = Open(Options{
+		FS: f.fileSystem, Directory: "audit", Secret: [32]byte{7}, GetTable: f.getTable, MaxHistorySamples: f.maxHistorySamples,
+	})
 	f.requireNoError(err)
 }
 

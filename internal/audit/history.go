@@ -194,12 +194,20 @@ func (h history) addRound(r *Round, table certificate.Table) history {
 	return next
 }
 
-func (h history) dropOldSamples(maxHistorySamples int) {
+// countExpiredRounds returns the number of oldest rounds whose samples exceed maxHistorySamples. Only their files hold those.
+func (h history) countExpiredRounds(maxHistorySamples int) int {
 	sampleCount := 0
-	for position := len(h.rounds) - 1; position >= 0; position-- {
-		record := &h.rounds[position]
-		sampleCount += len(record.sources)
-		if sampleCount > maxHistorySamples && position < len(h.rounds)-2 && record.hasSamples() {
+	for position, record := range slices.Backward(h.rounds) {
+		if sampleCount += len(record.sources); sampleCount > maxHistorySamples && position < len(h.rounds)-2 {
+			return position + 1
+		}
+	}
+	return 0
+}
+
+func (h history) dropOldSamples(maxHistorySamples int) {
+	for position := range h.countExpiredRounds(maxHistorySamples) {
+		if record := &h.rounds[position]; record.hasSamples() {
 			record.sources = slices.Clone(record.sources)
 			for index := range record.sources {
 				record.sources[index].sample = nil

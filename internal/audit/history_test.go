@@ -151,6 +151,58 @@ func TestLabWithAFixedDataOrderIsApprovedAfterARestart(t *testing.T) {
 	f.runFixedEpochs(f.reopenAuditor)
 }
 
+// expireSamplesEarly leaves the samples of three rounds in memory, as with 600 labs.
+func (f *fixture) expireSamplesEarly() {
+	f.maxHistorySamples = 3 * (len(f.config.Members) + 1)
+	f.reopenAuditor()
+}
+
+func TestLabWithAFixedDataOrderIsApprovedAfterItsSamplesExpire(t *testing.T) {
+	f := newFixture(t, 10)
+	f.expireSamplesEarly()
+	f.runFixedEpochs(func() {})
+	expected := f.auditor.history
+	f.reopenAuditor()
+	for index, record := range f.auditor.history.rounds {
+		if record.hasSamples() != expected.rounds[index].hasSamples() {
+			t.Errorf("round %d: hasSamples is %v after a restart, expected the opposite", record.round, record.hasSamples())
+		}
+	}
+	f.runFixedEpochs(f.reopenAuditor)
+}
+
+func TestReplaysOfExpiredSamplesAreRefused(t *testing.T) {
+	for name, editFile := range map[string]func(data []byte) []byte{
+		"intact file":    func(data []byte) []byte { return data },
+		"truncated file": func(data []byte) []byte { return data[:100] },
+		"zeroed file":    func(data []byte) []byte { return make([]byte, len(data)) },
+		"misplaced samples": func(data []byte) []byte {
+			return slices.Concat(data[:1], data[1+(len(data)-5)/11:], data[1:])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 10)
+			f.expireSamplesEarly()
+			f.config.Settings.Audit.BehaviorChecks = false
+			history := f.runHonestRounds(7)
+			fileName := "audit/" + formatSampleFileName(2)
+			data, err := store.ReadFile(f.fileSystem, fileName)
+			f.requireNoError(err)
+			f.requireNoError(store.WriteFileAtomic(f.fileSystem, fileName, editFile(data)))
+			for lab, noiseLevel := range []float32{0.1, 0.3, 0.7} {
+				updates := f.generateUpdates()
+				updates[lab] = f.addNoise(history[1][lab], noiseLevel)
+				// Each term of a mixture has a signal, so the regression needs the samples of both.
+				updates[3+lab] = combineVectors(1, history[0][3+lab], 0.6, history[1][6+lab])
+				round := f.auditRound(updates)
+				if len(round.refusals) != 2 || round.refusals[lab].Reason != ReasonReplay || round.refusals[3+lab].Reason.getCheck() != ReasonReplay {
+					t.Errorf("noise %v: refusals are %v, expected the replay of lab %d and the mixture of lab %d", noiseLevel, round.refusals, lab, 3+lab)
+				}
+			}
+		})
+	}
+}
+
 // runFixedEpochs requires that lab 0 is approved, whose batches repeat every four rounds.
 func (f *fixture) runFixedEpochs(beforeRound func()) {
 	epoch := f.generateUpdates()[:4]

@@ -131,7 +131,9 @@ func (p *population) checkReplay(e *entry) *Refusal {
 	if rewoundLimit == maxSketchCosine || !p.isRewindRare {
 		rewoundLimit = max(rewoundLimit, math.Cos(replayAngleShare*p.nearestAngle))
 	}
-	if e.rewound.source != nil && e.rewound.cosine > rewoundLimit {
+	// Two epochs on the same batches differ by training, which has a signal. A replay differs from its source by noise.
+	isNewEpoch := e.hasExpiredSamples && e.signal >= minUpperSignal && !(e.earlierSignal < minSignal)
+	if e.rewound.source != nil && e.rewound.cosine > rewoundLimit && !isNewEpoch {
 		return newMatchRefusal(ReasonReplay, e.rewound, rewoundLimit)
 	}
 	novelty, limit := p.getNovelty(e), minNoveltyShare*p.novelty*p.novelty

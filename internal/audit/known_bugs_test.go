@@ -7,14 +7,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
-func TestLabWithAFixedDataOrderIsApprovedAfterItsSamplesExpire(t *testing.T) {
-	knownbug.ExpectFailure(t, "0:replay", func(t *testing.T) {
-		f := newFixture(t, 10)
-		f.auditor.maxHistorySamples = 3 * 11 // Three rounds, as with 600 labs.
-		f.runFixedEpochs(func() {})
-	})
-}
-
 // Three labs have another language. Their updates oppose the others', and enlarge the weights less.
 func TestMinorityLanguageIsNoOutlier(t *testing.T) {
 	knownbug.ExpectFailure(t, "0:outlier", func(t *testing.T) {

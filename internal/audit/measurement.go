@@ -13,7 +13,7 @@ const (
 	ownSourceCount     = 2
 	nearestSourceCount = 6
 
-	// Of a source that has lost its sample, only the cosine is known. It marks a replay above maxSketchCosine,
+	// Of a source whose sample is not in memory, only the cosine is known. It marks a replay above maxSketchCosine,
 	// or above minRewindCosine if that is rewindGap more than the cosine to the newest update of the source's lab.
 	maxSketchCosine = 0.9
 	minRewindCosine = 0.55
@@ -43,6 +43,8 @@ type measurement struct {
 	// rewound is a source without a sample that the update repeats, and rewoundLimit the bound that its cosine exceeds.
 	rewound      match
 	rewoundLimit float64
+	// hasExpiredSamples reports that rewound is set, and that the regression has the samples of all nearest sources from their files.
+	hasExpiredSamples bool
 	// hasOwnSource reports that the history has the sample of an update of the lab in its last round, and that the model has moved since.
 	hasOwnSource bool
 	// hasOwnSample reports that the history has the sample of the lab's newest update that is not carried, of whichever round.
@@ -81,7 +83,12 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 	m.hasShownCommonData = r.history.commonDataLabs[participant]
 	m.isNewLab, m.hasOpposedRecord = r.history.isNewLab(participant), r.history.hasOpposedRecord(participant)
 	var foreign []*source
+	m.hasExpiredSamples = m.rewound.source != nil
 	for _, candidate := range m.searchSamples(r.history, participant, slices.Concat(own, r.history.listNewest(momentumParticipant, 1))) {
+		if candidate.sample == nil {
+			candidate = r.loadExpiredSource(*candidate)
+			m.hasExpiredSamples = m.hasExpiredSamples && candidate.sample != nil
+		}
 		if candidate.participant == participant {
 			own = append(own, candidate)
 		} else {
@@ -99,6 +106,14 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 	return m
 }
 
+// loadExpiredSource returns a copy of a source of r.history with the sample from its file, which is nil if that is unreadable.
+func (r *Round) loadExpiredSource(expired source) *source {
+	record := r.history.rounds[slices.IndexFunc(r.history.rounds, func(record roundRecord) bool { return record.round == expired.round })]
+	index, _ := slices.BinarySearchFunc(record.sources, expired.participant, compareParticipant)
+	expired.sample = r.auditor.sampleFiles.readExpiredSample(r.sampler, record, index)
+	return &expired
+}
+
 func appendSamples(samples []sample, sources []*source) []sample {
 	for _, source := range sources {
 		if source.sample != nil {
@@ -109,7 +124,8 @@ func appendSamples(samples []sample, sources []*source) []sample {
 }
 
 // searchSamples sets m.opposite and updates m.nearest from the sources that have a sample. It returns the
-// nearestSourceCount of them, excluded ones aside, whose cosines are largest in magnitude.
+// nearestSourceCount of them, excluded ones aside, whose cosines are largest in magnitude. If m.rewound is set,
+// the result also draws on the sources without a sample.
 func (m *measurement) searchSamples(h history, participant genesis.Participant, excluded []*source) (sources []*source) {
 	// candidate holds the number of agreeing bits less that of unrelated sketches.
 	type candidate struct {
@@ -119,7 +135,7 @@ func (m *measurement) searchSamples(h history, participant genesis.Participant, 
 	var nearest, opposite candidate
 	best := make([]candidate, nearestSourceCount)
 	for _, record := range h.rounds {
-		if !record.hasSamples() {
+		if !record.hasSamples() && m.rewound.source == nil {
 			continue
 		}
 		for index := range record.sources {
@@ -132,10 +148,10 @@ func (m *measurement) searchSamples(h history, participant genesis.Participant, 
 				nearest = candidate{source, excess}
 			}
 			// A refused update could be the negated prediction of an honest lab's next one.
-			if excess < opposite.excess && source.isAccepted && source.participant != participant {
+			if excess < opposite.excess && source.sample != nil && source.isAccepted && source.participant != participant {
 				opposite = candidate{source, excess}
 			}
-			if magnitude := max(excess, -excess); magnitude > best[0].excess && !slices.Contains(excluded, source) {
+			if magnitude := max(excess, -excess); magnitude > best[0].excess && (source.sample == nil || !slices.Contains(excluded, source)) {
 				best[0] = candidate{source, magnitude}
 				slices.SortFunc(best, func(first, second candidate) int { return cmp.Compare(first.excess, second.excess) })
 			}

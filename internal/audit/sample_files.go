@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
@@ -20,7 +21,7 @@ import (
 
 // The file samples-ROUND has the samples and flags of one round's sources, and the file state what the history has beside its rounds.
 // Each ends with the CRC-32 of its round's record in the sketch log and of its contents, so it is valid for no other record.
-// They are not synced. After a power loss a node has only the sketches, as it does of old rounds.
+// They are not synced. After a power loss a node has only the sketches of the newest rounds.
 const (
 	sampleFilePrefix = "samples-"
 	stateFileName    = "state"
@@ -38,11 +39,11 @@ func computeFileChecksum(record roundRecord, contents []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE(encodeRoundRecord(record)), crc32.IEEETable, contents)
 }
 
-// saveHistory stores the last round of h, and deletes the samples that h has dropped. The audit works without them, so it only logs a failure.
+// saveHistory stores the last round of h, and deletes the files of the rounds that h has dropped. The audit works without them, so it only logs a failure.
 func (f sampleFiles) saveHistory(h history) {
 	last, isRetained := h.rounds[len(h.rounds)-1], map[string]bool{}
 	for _, record := range h.rounds {
-		isRetained[formatSampleFileName(record.round)] = record.hasSamples()
+		isRetained[formatSampleFileName(record.round)] = true
 	}
 	names, err := f.options.FS.ReadDir(f.options.Directory)
 	for _, name := range names {
@@ -66,8 +67,9 @@ func (f sampleFiles) writeFile(name string, record roundRecord, contents signing
 }
 
 // restoreHistory adds the valid files to a history that has only its sketches.
-func (f sampleFiles) restoreHistory(h *history) {
-	for index, record := range h.rounds {
+func (f sampleFiles) restoreHistory(h *history, maxHistorySamples int) {
+	for index := h.countExpiredRounds(maxHistorySamples); index < len(h.rounds); index++ {
+		record := h.rounds[index]
 		f.readFile(formatSampleFileName(record.round), record, func(data []byte) error { return decodeSamples(data, &h.rounds[index]) })
 	}
 	if len(h.rounds) > 0 {
@@ -83,6 +85,32 @@ func (f sampleFiles) readFile(name string, record roundRecord, decode func([]byt
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		f.options.Logger.Warn("ignoring an audit history file", "name", name, "error", err)
 	}
+}
+
+// readExpiredSample returns the sample of the source at index of record, or nil if its file is missing or damaged. The file has
+// up to megabytes, so it reads that sample alone, and verifies it against the source's sketch instead of the checksum.
+func (f sampleFiles) readExpiredSample(s *sampler, record roundRecord, index int) sample {
+	file, err := f.options.FS.OpenFile(path.Join(f.options.Directory, formatSampleFileName(record.round)), os.O_RDONLY)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	// The file begins with its version, and each source with two flags.
+	expectedLength := len(s.newAuditStripeSample())
+	data := make([]byte, 4+expectedLength*sampledBlockSize)
+	if _, err := file.ReadAt(data, int64(1+index*(2+len(data))+2)); err != nil {
+		return nil
+	}
+	values := readSample(wire.NewReader(data))
+	if len(values) != expectedLength || slices.ContainsFunc(values, func(block sampledBlock) bool { return !codec.IsFinite(block.scale) }) {
+		return nil
+	}
+	var actual sketch
+	values.setWeights()
+	if s.projectSigns(values, actual[:]); actual != record.sources[index].sketch {
+		return nil
+	}
+	return values
 }
 
 func appendFlag(data signing.Message, flag bool) signing.Message {
