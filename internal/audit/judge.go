@@ -144,7 +144,7 @@ func (p *population) checkReplay(e *entry) *Refusal {
 	if !e.hasOwnSource && (!e.hasOwnSample || novelty < limit) {
 		novelty, limit = e.residual, minResidualShare*p.residual
 	}
-	if !(novelty < limit && e.residual < p.residual) {
+	if !(novelty < limit && e.residual < p.residual) || p.trainsChangingBlocks(e) {
 		return nil
 	}
 	if e.nearest.cosine > minCopyCosine {

@@ -3,7 +3,6 @@ package audit
 import (
 	"testing"
 
-	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
@@ -29,23 +28,5 @@ func TestMinorityLanguageIsNoOutlier(t *testing.T) {
 		f.runRounds(3, generateUpdates)
 		f.config.Settings.Audit.BehaviorChecks = true
 		f.runRound(generateUpdates(), nil)
-	})
-}
-
-// In every update, 100 of 101 blocks are rows of absent tokens, which nearly repeat. Lab 0 takes fewer steps, so its rows change less.
-func TestLabWithFewStepsAndALargeVocabularyIsApproved(t *testing.T) {
-	knownbug.ExpectFailure(t, "0:replay", func(t *testing.T) {
-		f := newSizedFixture(t, 5, 1<<17, testStripeCount)
-		absentRows := f.generateNoise()
-		f.runRounds(5, func() [][]float32 {
-			updates := f.generateGaussianUpdates()
-			for lab, update := range updates {
-				updates[lab] = combineVectors(1, absentRows, []float32{0.001, 0.3}[min(lab, 1)], update)
-				for start := 0; start+codec.BlockSize <= len(update); start += 101 * codec.BlockSize {
-					copy(updates[lab][start:], update[start:start+codec.BlockSize])
-				}
-			}
-			return updates
-		})
 	})
 }

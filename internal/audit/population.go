@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/weighted"
@@ -63,6 +64,8 @@ type population struct {
 	hasOpposedGroup bool
 	// hasNoisyGroup reports that the updates without a signal are a large group.
 	hasNoisyGroup bool
+	// getChangingSlots is findChangingSlots. It is lazy, because only updates with a low novelty need it.
+	getChangingSlots func() []int
 }
 
 // ranking picks typical values of the statistics of a round's labs. It counts weight, not labs.
@@ -147,6 +150,7 @@ func (r *Round) measurePopulation() *population {
 	p.hasEarlierSignal = labs.exceedsNoise(func(e *entry) float64 { return e.earlierSignal })
 	p.novelty = labs.findLowerTypical(p.getNovelty)
 	p.residual = labs.findLowerTypical(func(e *entry) float64 { return e.residual })
+	p.getChangingSlots = sync.OnceValue(func() []int { return labs.findChangingSlots(len(r.weights)) })
 	p.direction = labs.findLowerTypical((*entry).getDirection)
 	p.agreement = labs.findLowerTypical(func(e *entry) float64 { return e.agreement })
 	p.weightCosine = labs.findUpperTypical(func(e *entry) float64 { return e.weightCosine })
