@@ -10,8 +10,8 @@ import (
 // The two differ in where they are new: training changes the blocks that the other labs change, and noise changes all alike.
 const (
 	// changingBlockCount is the number of sampled blocks, those with the largest typical innovation, that count as changing.
-	changingBlockCount = 4
-	// minConcentration is the lower bound of computeConcentration for training. Noise has about 1.
+	changingBlockCount = 8
+	// minConcentration is the lower bound of the concentration of measureChangingBlocks for training. Noise has about 1.
 	minConcentration = 4
 	// maxRepetitiveResidual is the typical residual from which on no typical update can reach minConcentration.
 	maxRepetitiveResidual = 1.0 / minConcentration
@@ -34,30 +34,37 @@ func (r ranking) findChangingSlots(slotCount int) []int {
 	return slots[:min(slotCount, changingBlockCount)]
 }
 
-// computeConcentration returns the residual of an update's changing blocks as a multiple of that of its sample. It is 0 if they are zero.
-func (p *population) computeConcentration(e *entry) float64 {
+// selectSlots returns a copy of s with only the blocks of slots.
+func (s sample) selectSlots(slots []int) sample {
+	selected := make(sample, len(s))
+	for _, slot := range slots {
+		selected[slot] = s[slot]
+	}
+	return selected
+}
+
+// measureChangingBlocks returns the residual of an update's changing blocks as a multiple of that of its sample, and their signal.
+// The signal is that of a fit of those blocks alone to replaySources. The fit of the whole sample follows the repeating rows,
+// and so adds its sources' training to a replay's innovation.
+func (p *population) measureChangingBlocks(e *entry) (concentration, signal float64) {
+	values := e.sample.selectSlots(p.getChangingSlots())
+	if values.setWeights() == 0 {
+		return 0, 0
+	}
 	var residualSum, energySum float64
 	for _, slot := range p.getChangingSlots() {
 		residualSum += e.computeResidualEnergy(slot)
 		energySum += float64(e.sample[slot].computeEnergy())
 	}
-	if energySum == 0 {
-		return 0
-	}
-	return min(residualSum/energySum, 1) / e.residual
-}
-
-// computeChangingSignal returns the signal of the innovation's changing blocks. That of a whole innovation can come from
-// the rounding of the repeated rows, which all labs share.
-func (p *population) computeChangingSignal(e *entry) float64 {
-	changing := make(sample, len(e.innovation))
-	for _, slot := range p.getChangingSlots() {
-		changing[slot] = e.innovation[slot]
-	}
-	return p.references.computeSignal(changing, e.header.Participant)
+	fit := regressSample(values, e.replaySources, nil)
+	return min(residualSum/energySum, 1) / e.residual, p.references.computeSignal(fit.innovation, e.header.Participant)
 }
 
 // trainsChangingBlocks reports whether an update is new where the other labs' mostly repeating updates are, and not by noise.
 func (p *population) trainsChangingBlocks(e *entry) bool {
-	return p.residual < maxRepetitiveResidual && p.computeConcentration(e) >= minConcentration && p.computeChangingSignal(e) >= minUpperSignal
+	if !(p.residual < maxRepetitiveResidual) {
+		return false
+	}
+	concentration, signal := p.measureChangingBlocks(e)
+	return concentration >= minConcentration && signal >= minUpperSignal
 }

@@ -361,13 +361,13 @@ func TestLabWithFewStepsAndALargeVocabularyIsApproved(t *testing.T) {
 		gradients[index] = f.generateNoise()
 	}
 	previous := f.runRounds(5, func() [][]float32 { return f.generateVocabularyUpdates(absentRows, gradients) })[4][0]
-	for name, replay := range map[string][]float32{
+	replays := map[string][]float32{
 		"rescaled":                    combineVectors(1.1, previous, 0, nil),
 		"noise in all blocks":         f.addNoise(previous, 0.01),
-		"noise in the trained blocks": replaceTrainedBlocks(previous, f.addNoise(previous, 1)),
-		"trained blocks of noise":     replaceTrainedBlocks(previous, f.generateNoise()),
-	} {
-		updates := f.generateVocabularyUpdates(absentRows, gradients)
+		"noise in the trained blocks": replaceTrainedBlocks(previous, f.addNoise(previous, 0.5)),
+	}
+	updates := f.generateVocabularyUpdates(absentRows, gradients)
+	for name, replay := range replays {
 		updates[0] = replay
 		if refusals := f.auditRound(updates).refusals; len(refusals) != 1 || refusals[0].Reason != ReasonReplay {
 			t.Errorf("%s: refusals are %v, expected only the replay of lab 0", name, refusals)

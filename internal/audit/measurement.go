@@ -58,6 +58,8 @@ type measurement struct {
 	carriedCount int
 	// hasShownCommonData reports that this or an earlier update of the lab has met showsCommonData.
 	hasShownCommonData bool
+	// replaySources are the samples of the weights, of the lab's own sources in the regression, and of nearest.
+	replaySources []sample
 	regression
 	comparison
 }
@@ -103,6 +105,9 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 	// The last two values of the momentum span the previous aggregate.
 	momenta := append([]sample{r.momentum, r.momentumError}, r.history.momentum...)
 	m.regression = regressSample(values, appendSamples([]sample{r.weights}, own), appendSamples(momenta, foreign))
+	if m.replaySources = appendSamples([]sample{r.weights}, own); m.nearest.source != nil && m.nearest.source.participant != participant {
+		m.replaySources = appendSamples(m.replaySources, []*source{m.nearest.source})
+	}
 	return m
 }
 
