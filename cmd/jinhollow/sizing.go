@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 )
@@ -50,7 +51,7 @@ func estimateSizing(config *genesis.Config) sizing {
 	availableSeconds := maxSyncShare*config.Settings.Period().Seconds() - processingSeconds
 	return sizing{
 		nodeMemoryBytes: nodeBaseBytes + nodeBytesPerParameter*parameterCount, trainerMemoryBytes: trainerBytesPerParameter * parameterCount,
-		fullDiskBytes:  float64(modelstore.EstimateDiskBytes(config, true)) + payloadBytes + updateBytes,
+		fullDiskBytes:  float64(modelstore.EstimateDiskBytes(config, true)+audit.EstimateDiskBytes(config)) + payloadBytes + updateBytes,
 		lightDiskBytes: float64(modelstore.EstimateDiskBytes(config, false)) + updateBytes,
 		roundBytes:     payloadBytes + aggregateBytes,
 		linkMbit:       (payloadBytes + aggregateBytes) * 8 / 1e6 / linkUtilization / max(availableSeconds, 0),

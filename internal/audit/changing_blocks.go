@@ -43,7 +43,7 @@ func (s sample) selectSlots(slots []int) sample {
 	return selected
 }
 
-// measureChangingBlocks returns the residual of an update's changing blocks as a multiple of that of its sample, and their signal.
+// measureChangingBlocks returns the residual of an update's changing blocks as a multiple of that of its sample, and their signal, or zeros.
 // The signal is that of a fit of those blocks alone to replaySources. The fit of the whole sample follows the repeating rows,
 // and so adds its sources' training to a replay's innovation.
 func (p *population) measureChangingBlocks(e *entry) (concentration, signal float64) {

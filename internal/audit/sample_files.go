@@ -31,6 +31,11 @@ const (
 // sampleFiles stores the parts of a history that the sketch log lacks, so that a restart changes no verdict.
 type sampleFiles struct{ options Options }
 
+// EstimateDiskBytes returns the size of a full node's sample files if every member publishes in every round.
+func EstimateDiskBytes(config *genesis.Config) int64 {
+	return int64(config.Settings.Audit.SketchRounds+1) * int64(len(config.Members)+1) * maxSampleBlocks * sampledBlockSize
+}
+
 func formatSampleFileName(round uint64) string {
 	return fmt.Sprintf("%s%020d", sampleFilePrefix, round)
 }
