@@ -331,42 +331,43 @@ func TestSparsePiecesCountInTheStripeReference(t *testing.T) {
 	}
 }
 
-// generateVocabularyUpdates returns updates in which 100 of 101 blocks are absentRows, which nearly repeat. Lab 0 takes fewer steps,
+// generateVocabularyUpdates returns updates in which all but one of every stride blocks are absentRows, which nearly repeat. Lab 0 takes fewer steps,
 // so its rows change less. The other blocks are combinations of gradients, and so share a subspace.
-func (f *fixture) generateVocabularyUpdates(absentRows []float32, gradients [][]float32) [][]float32 {
+func (f *fixture) generateVocabularyUpdates(absentRows []float32, gradients [][]float32, stride int) [][]float32 {
 	updates := f.generateGaussianUpdates()
 	for lab, noise := range updates {
 		var trained []float32
 		for _, gradient := range gradients {
 			trained = combineVectors(float32(f.random.NormFloat64()/math.Sqrt(float64(len(gradients)))), gradient, 1, trained)
 		}
-		updates[lab] = replaceTrainedBlocks(combineVectors(1, absentRows, []float32{0.001, 0.3}[min(lab, 1)], noise), trained)
+		updates[lab] = replaceTrainedBlocks(combineVectors(1, absentRows, []float32{0.001, 0.3}[min(lab, 1)], noise), trained, stride)
 	}
 	return updates
 }
 
-// replaceTrainedBlocks returns update with every 101st block of source.
-func replaceTrainedBlocks(update, source []float32) []float32 {
+// replaceTrainedBlocks returns update with one of every stride blocks of source.
+func replaceTrainedBlocks(update, source []float32, stride int) []float32 {
 	update = slices.Clone(update)
-	for start := 0; start+codec.BlockSize <= len(update); start += 101 * codec.BlockSize {
+	for start := 0; start+codec.BlockSize <= len(update); start += stride * codec.BlockSize {
 		copy(update[start:], source[start:start+codec.BlockSize])
 	}
 	return update
 }
 
 func TestLabWithFewStepsAndALargeVocabularyIsApproved(t *testing.T) {
+	const stride = 101
 	f := newSizedFixture(t, 5, 1<<17, testStripeCount)
 	absentRows, gradients := f.generateNoise(), make([][]float32, 16)
 	for index := range gradients {
 		gradients[index] = f.generateNoise()
 	}
-	previous := f.runRounds(5, func() [][]float32 { return f.generateVocabularyUpdates(absentRows, gradients) })[4][0]
+	previous := f.runRounds(5, func() [][]float32 { return f.generateVocabularyUpdates(absentRows, gradients, stride) })[4][0]
 	replays := map[string][]float32{
 		"rescaled":                    combineVectors(1.1, previous, 0, nil),
 		"noise in all blocks":         f.addNoise(previous, 0.01),
-		"noise in the trained blocks": replaceTrainedBlocks(previous, f.addNoise(previous, 0.5)),
+		"noise in the trained blocks": replaceTrainedBlocks(previous, f.addNoise(previous, 0.5), stride),
 	}
-	updates := f.generateVocabularyUpdates(absentRows, gradients)
+	updates := f.generateVocabularyUpdates(absentRows, gradients, stride)
 	for name, replay := range replays {
 		updates[0] = replay
 		if refusals := f.auditRound(updates).refusals; len(refusals) != 1 || refusals[0].Reason != ReasonReplay {

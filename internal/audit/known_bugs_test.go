@@ -30,3 +30,12 @@ func TestMinorityLanguageIsNoOutlier(t *testing.T) {
 		f.runRound(generateUpdates(), nil)
 	})
 }
+
+// Only three blocks of the model are trained, too few for the sample to show.
+func TestLabWithFewStepsIsApprovedIfTheSampleLacksTrainedBlocks(t *testing.T) {
+	knownbug.ExpectFailure(t, "0:replay", func(t *testing.T) {
+		f := newSizedFixture(t, 5, 1<<17, testStripeCount)
+		absentRows, gradients := f.generateNoise(), f.generateGaussianUpdates()
+		f.runRounds(5, func() [][]float32 { return f.generateVocabularyUpdates(absentRows, gradients, 1009) })
+	})
+}

@@ -55,7 +55,8 @@ var reasonTexts = [...]struct{ name, detail, advice string }{
 		"Train from the current model in every round, with a random seed or batches that depend on the round number. " +
 			"Under protocol version 3, that also holds after a rollback or a round that did not move the model."},
 	ReasonReplay: {"replay", "the cosine to participant %[4]d's update of round %[5]d is %.3[2]f, and the maximum is %.3[3]f",
-		"Train from the current model in every round, on new batches, and shuffle the data anew for every epoch."},
+		"Train from the current model in every round, on new batches, and shuffle the data anew for every epoch. " +
+			"If most of the model is a vocabulary or an embedding, take about as many steps per round as the other labs."},
 	ReasonAggregateReplay: {"aggregate_replay", "the cosine to the aggregate of round %[5]d is %.3[2]f, and the maximum is %.3[3]f",
 		"Publish the result of local training, not a function of earlier models."},
 	ReasonCopy: {"copy",
