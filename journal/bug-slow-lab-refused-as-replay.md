@@ -5,11 +5,29 @@ Status: open
 **Found by** a model-run tester of the audit's fixes.
 
 **Symptom.** Five labs trained a Llama with 32,000 tokens. The lab with 2 steps per round, against 8, lost 2 and 5 of 10 updates, at a cosine of 0.998 to an earlier one.
-A lab that alone has weight decay on a sparsely used embedding lost 1 of 8.
+A lab that alone has weight decay on a sparsely used embedding lost 1 of 8; that case was not run again.
 
-**Likely cause.** Nearly all sampled blocks are rows of absent tokens, which get almost the same update in every round. The few others are clipped. So the sample is that of a replay with little noise.
+**Cause.** Nearly all sampled blocks are rows of absent tokens, which get almost the same update in every round. Where it was refused, the slow lab had a residual of 0.001 to 0.024.
+A replay with noise of 0.01 has 0.004, and one with 0.1 has 0.03 and is paid. So no bound on the residual separates them.
 
-**No fix was run.** Two were rejected by reasoning. An exemption for samples that weight decay dominates would pay for decay alone. One for an innovation in few blocks would pay for a replay with noise in few blocks.
-A fix probably needs a sample that prefers the blocks in which the other labs' updates change between rounds.
+**Partial fix.** An update is no replay if it is new in the 8 sampled blocks that the other labs change most, and has a strong signal there.
 
-**Test.** `TestLabWithFewStepsAndALargeVocabularyIsApproved` is expected to fail.
+**Attempts,** on three recorded runs of that Llama, each audited with several sets of private samples. The targeted replay has noise of 0.3 in all tensors but the two vocabulary tables.
+
+| Rule | Slow lab's updates lost, of 120 | Targeted replays refused, of 21 |
+|---|---|---|
+| None | 10 | 14 |
+| Weight each block by the others' typical change | Not adopted: at least 22 of 27 refused samples stayed below the bound | |
+| 4 changing blocks, and the signal of the whole innovation | 0 | Not run; it paid such replays in the unit test |
+| The signal of the innovation's changing blocks | 0 or 1 | 2 |
+| A separate fit of those blocks to all sources | 6 | 14 |
+| A separate fit to the lab's own sources and the nearest one | 1 | 14 to 16 |
+| **The same with 8 blocks** | **0** | **14** |
+
+The rule was chosen on those runs. With other samples, of one of them and of a new run, the lab lost 1 of 80 updates instead of 2. On real nodes it lost none of 20; one of those two seeds had lost 1 of 10.
+`replay:noise=0.03` in the case `vocabulary` is paid in 3 of 38 rounds, as before.
+
+**What remains.** A sample of 256 blocks has about six of the dense layers, and can have too few. `explain` advises to take as many steps as the others, who lost no update.
+
+**Test.** `TestLabWithFewStepsAndALargeVocabularyIsApproved`, whose trained blocks now share a subspace: as independent noise they were a replay with noise in few blocks, which it requires to be refused.
+`TestLabWithFewStepsIsApprovedIfTheSampleLacksTrainedBlocks` is expected to fail.
