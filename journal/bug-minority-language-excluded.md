@@ -19,6 +19,21 @@ Status: open
 Excluding only groups that shrink the weights would pass both languages. It paid every early label flip, at 0.16 nats instead of 0.01, and was not adopted.
 `explain` now names `audit.conflict_check = false`, which ends the exclusion.
 
+The case `minority_language` with 10 labs, the seed 514, `--autocast` and only the tuning texts `1-python.txt` and `3-english.txt` shows the bug: 15 of 400 updates are lost.
+
+A later attempt compared block norms, because label flippers read the majority's inputs and another language does not. The distance of two samples is the standard deviation of the
+logarithms of their blocks' scale ratios. The table gives the group's median distance to the majority, as a multiple of the majority's own, wherever a node found a conflict:
+
+| Group | Nodes and rounds | Lowest | Median | Highest |
+|---|---|---|---|---|
+| Chinese among English | 4 | 1.99 | 3.33 | 4.31 |
+| English among Python | 16 | 0.90 | 1.34 | 1.88 |
+| Label flips on the built-in model, 20 labs, early, IID and not | 51 | 0.82 | 1.01 to 1.03 | 1.08 |
+
+With no conflict above 1.2, the run above lost no update, and ended at a loss of 2.110 instead of 2.259. Single nodes still refused the group 39 times. Early label flips by 24 small labs were
+paid as before (50% and 31%, 30 rounds, seed 503). **This is the best lead, and was not adopted:** the bound was chosen on that one run, and the other rows of `label_flip` did not run.
+A flipper that scales its blocks unevenly would presumably pass.
+
 Three Russian labs among English ones, at 50 steps per round, also lost 3 of their 60 updates as `copy` in rounds 3 to 5. Their cosines were 0.86 to 0.93, and those of their innovations
 0.70 to 0.82. Copies with noise of 0.3 have 0.88 and 0.78.
 
