@@ -2,12 +2,23 @@
 
 Status: open
 
+The growth of the CPU time is fixed. That of the memory after round 700 is open.
+
 **Found by** a model-run test of [2,000 rounds](long-run.md).
 
 **Symptom.** In `operations/drawn-holders` the CPU time per round rose by 28 to 49% until about round 700, and memory by 1.5 to 2.1 kB per round after that. No update was lost.
 
-**Cause.** Unknown. A smaller network on a fixed ring shows neither.
+**Cause.** Most of the CPU time was localnet's. The 13 full nodes that can lose power run on `disk.MirrorFS`, which linked every file of a directory again at each sync of it.
+Three directories gain a file per round, for about 1,000 rounds. On the other nodes, profiles show a growth of about 1% each for the search of sketches, which ends at 256 rounds, and for listing the explanations.
 
-**Attempts.** None since that measurement. The next step is to compare profiles of an early and a late round.
+**Fix.** `MirrorFS` links only the names that have changed. These are the median CPU times per round in ms, from one run each on 4 cores of a shared machine, without a warm-up. The light node shows the host's load.
 
-**Test.** `TestCPUTimePerRoundDoesNotGrowWithDrawnHolders` is expected to fail, and runs on request. It has not been run yet; its bound comes from the earlier measurement.
+| Rounds 51-100; 401-450 | Full nodes with `MirrorFS` | Without it | A light node |
+|---|---|---|---|
+| Before | 115; 180 | 105; 138 | 36; 42 |
+| After | 102; 105 | 99; 101 | 37; 34 |
+
+**Attempts at the memory.** In heap profiles of four full nodes, the live heap grew from about 4.9 to 6 MB while the audit's 256 rounds of sketches filled, and showed no trend from there to round 480.
+RSS still rose by 0.7 to 0.9 MB from rounds 251-300 to 401-450 of the second run. Configs share their expanded keys, so they are not the cause. No run with profiles has reached round 700.
+
+**Tests.** `TestSyncDirectoryLinksOnlyChangedNames`. `TestCPUTimePerRoundDoesNotGrowWithDrawnHolders` runs on request. It has not been run itself; its sums for the second run are 5.14 and 5.07 s. The memory has no test.

@@ -20,4 +20,8 @@ Status: open
   second. The gain was not measured. The [faster repair of headers](bug-stolen-upstream-voids-202.md) does not explain the missing updates: in three
   alternating pairs of runs with a period of 30 s, 1 of 300 updates was `missing` with it and 2 without. Smaller budgets for redundant gossip
   [did not help](dissemination.md#what-did-not-help-against-repeat_messages) earlier.
+- **A failed attempt at `fork_bomb`,** on 4 cores, with labs that publish early, one run each. 100 full nodes decided 30 s after the deadline and lost no update. `Buffer.Tick` took 9% of an honest node's time,
+  half of it in the walk, which visits a completed ancestor only once per pass. 130 full nodes had no decision after 88 s, when the run was stopped. Two changes were tried together: an interval between scans that
+  grows with the lag, and a stall that counts less again above a lag of 30 ms, so that `buildStallLimit` grows later. The median cut came after 41 instead of 53 s, but the decision only after 93 s, with 16,728 events.
+  Neither was kept. The vote took 51 s of that, so the next step is to find out whether honest cuts descend from the bombs. Nothing was tried against `event_flood`.
 - **Test:** `TestFloodOnSaturatedCoresBreaksNoPromise`, expected to fail. It runs on request, under `taskset` with 4 cores.

@@ -49,22 +49,20 @@ func TestSaturatedNetworkLosesNoTimelyUpdate(t *testing.T) {
 	})
 }
 
-// The run takes about ten minutes on 8 cores (journal/bug-cost-per-round-grows.md).
+// The run takes about ten minutes on 8 cores, and needs a constant load on the host (journal/bug-cost-per-round-grows.md).
 func TestCPUTimePerRoundDoesNotGrowWithDrawnHolders(t *testing.T) {
 	knownbug.SkipUnlessRequested(t)
-	knownbug.ExpectFailure(t, `CPU time of 50 rounds grows`, func(t *testing.T) {
-		const roundCount, sampleCount = 450, 50
-		s, err := scenario.Load("../../../scenarios/operations/drawn-holders.toml", scenario.Overrides{Rounds: new(uint64(roundCount))})
-		report, err := Run(t.Context(), newOptions(t, s, err))
-		if err != nil || len(report.Rounds) != roundCount {
-			t.Fatalf("got the error %v, expected %d rounds", err, roundCount)
-		}
-		var first, last float64
-		for index := range sampleCount {
-			first, last = first+report.Rounds[sampleCount+index].CPUSeconds.P50, last+report.Rounds[roundCount-1-index].CPUSeconds.P50
-		}
-		if last > 1.1*first {
-			t.Errorf("the CPU time of 50 rounds grows from %.2f to %.2f s, expected at most a tenth more", first, last)
-		}
-	})
+	const roundCount, sampleCount = 450, 50
+	s, err := scenario.Load("../../../scenarios/operations/drawn-holders.toml", scenario.Overrides{Rounds: new(uint64(roundCount))})
+	report, err := Run(t.Context(), newOptions(t, s, err))
+	if err != nil || len(report.Rounds) != roundCount {
+		t.Fatalf("got the error %v, expected %d rounds", err, roundCount)
+	}
+	var first, last float64
+	for index := range sampleCount {
+		first, last = first+report.Rounds[sampleCount+index].CPUSeconds.P50, last+report.Rounds[roundCount-1-index].CPUSeconds.P50
+	}
+	if last > 1.1*first {
+		t.Errorf("the CPU time of 50 rounds grows from %.2f to %.2f s, expected at most a tenth more", first, last)
+	}
 }
