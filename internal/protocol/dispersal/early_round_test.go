@@ -44,9 +44,7 @@ func TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline(t *testing.T) {
 		{"drip at true size", trueSize + slowUpload, 1.8 + 46},
 		{"slower drip on slow links", slowLinks + slowUpload + slowerUpload, 3.2 + 120},
 		{"slower drip at true size", trueSize + slowUpload + slowerUpload, 1.8 + 120},
-		{"slow labs resend", trueSize + slowLabs + formatAdversary("censor", "0-3") + "[[host]]\nnodes = '0-3'\nweight = 0\n", 25},
-		// A censor serves its own update only to the other censors, one attempt after another, which is a slower drip.
-		{"slow labs resend and censors withhold", trueSize + slowLabs + formatAdversary("censor", "0-3"), 1.8 + 120},
+		{"slow labs resend", trueSize + slowLabs + formatAdversary("censor", "0-3"), 25},
 	} {
 		t.Run(test.name, func(t *testing.T) { requireDecisionsWithin(t, test.text, test.maxSeconds) })
 	}

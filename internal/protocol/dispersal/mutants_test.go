@@ -105,7 +105,7 @@ var mutants = [][4]string{
 	{"no last flush", "delivery.go", "now >= graceEnd-w.timing.ApprovalLead()", "false"},
 	{"slow receivers are kept", "publication.go", "isStalled || own.attemptEnd.IsDue(now)", "isStalled"},
 	{"silent receivers are kept", "publication.go", "isStalled || own", "isStalled && false || own"},
-	{"no further copies", "publication.go", "(own.wasComplete && now >= own.activeAt+pub.timing.ChunkTimeout()/2)", "false"},
+	{"no further copies", "publication.go", "(own.wasComplete || pub.hasTimeForAllCopies(now))", "false"},
 	{"reveal before closing", "publication.go", "if !r.closedAt.IsSet() {", "if false {"},
 	{"unlimited closing proofs", "publication.go", "p.hasSentProof = true", ""},
 	{"no read-back", "neighbors.go", "addedCount, own.nextReadBack = 1,", "addedCount, own.nextReadBack = 0,"},

@@ -40,6 +40,8 @@ type publication struct {
 	meter        uploadMeter
 	// expectedMbit is the rate of the previous upload, or a cautious one.
 	expectedMbit float64
+	// observedMbit is the highest mean rate of the acknowledgements of this upload, which is a lower bound of the uplink's rate.
+	observedMbit float64
 }
 
 // Release distributes the own payload, which is stored, and reveals its key once the round is closed.
@@ -147,6 +149,9 @@ func (pub *publisher) advancePublication(now time.Duration) {
 		own.activeAt = now
 	}
 	own.acknowledged = acknowledged
+	// The minimum interval keeps the burst of a traffic shaper from counting as the rate.
+	bitCount := (sent & acknowledged).Count() * pub.Geometry.ChunkBytes * 8
+	own.observedMbit = max(own.observedMbit, float64(bitCount)/float64(max(now-own.releasedAt, idleTimeout).Microseconds()))
 	wasCongested := pub.isUplinkCongested()
 	pub.measureForwarding(now)
 	if pub.measureUpload(now); wasCongested && !pub.isUplinkCongested() {
@@ -188,7 +193,7 @@ func (pub *publisher) offerFurtherCopies(now time.Duration) {
 	if pub.isUplinkCongested() {
 		chunks = 0
 	}
-	if pub.isDecided || (own.wasComplete && now >= own.activeAt+pub.timing.ChunkTimeout()/2) {
+	if pub.isDecided || (now >= own.activeAt+pub.timing.ChunkTimeout()/2 && (own.wasComplete || pub.hasTimeForAllCopies(now))) {
 		chunks = pub.Geometry.GetAllChunks()
 	}
 	// The last eighth goes to all neighbours. Otherwise each faulty receiver of those chunks could cost one more attempt.
@@ -198,6 +203,17 @@ func (pub *publisher) offerFurtherCopies(now time.Duration) {
 	for _, p := range pub.fullPeers {
 		pub.offerChunks(p, chunks)
 	}
+}
+
+// hasTimeForAllCopies reports whether the round has closed so early that a full node can send its payload to every full neighbour
+// before the deadline, at observedMbit. A slow uplink has gaps without being stalled. See journal/bug-stalled-upload-holds-early-round.md.
+func (pub *publisher) hasTimeForAllCopies(now time.Duration) bool {
+	if !pub.isFull() || pub.publication.observedMbit < pub.getSlowestUplinkMbit()/2 {
+		return false
+	}
+	uploadTime := getTransferTime(len(pub.fullPeers)*pub.Geometry.ChunkCount*pub.Geometry.ChunkBytes, pub.publication.observedMbit)
+	graceEnd, isClosed := pub.Consensus.GetGraceEnd()
+	return isClosed && now+uploadTime < graceEnd-pub.timing.Grace()
 }
 
 func (r *Round) markClosed(now time.Duration) {
