@@ -8,8 +8,9 @@ Status: open
 
 **Cause.** An accept needs 3 approvals of 4. One node is silent or censors, and the simulator makes an honest node's audit refuse by mistake, which it does
 with a probability of 0.03%. So about 0.1% of the updates are lost while one of four is faulty. From 5 full nodes on, a majority remains. Both seeds pass without the false refusal.
+The workload is within the fault bound, which does not count an audit error. A censor can refuse only its victim, and so choose whose update is at risk.
 
 **Fix.** None is known short of an audit without errors. With two approvals against two refusals, the votes are those of a poisoned update that a faulty node approves and one honest audit misses.
 A threshold of 2 would accept that, and two disjoint pairs could each approve one of two near-identical updates.
 
-**Test.** `TestOneFalseRefusalAtFourFullNodesCostsNoUpdate` is expected to fail. `TestConfirmedUpdatesAreTimely` simulates no false refusals at four full nodes, as the scenario seeds do.
+**Test.** `TestOneFalseRefusalAtFourFullNodesCostsNoUpdate` is expected to fail. `TestConfirmedUpdatesAreTimely` runs these two seeds without false refusals, and all others with them.

@@ -10,7 +10,8 @@ Every update is accepted and the decision is timely, but the last node holds the
 **Cause,** from the rates. Only full nodes serve the aggregate, and it does not exist before the closing. Three uplinks of 3.5 Mbit/s carry 79 MB in 60 s,
 which is less than 26 copies of even an update of 3.9 MB. A longer period does not help.
 With 10 full nodes the last model now takes about 61 s, which is within the limit only with the time that its downlink needs.
+Delivery seed 45 has 13 full nodes at 3.1 Mbit/s. Its last model took 59.6 s before [the changes of the upload](bug-full-node-uploads-every-copy.md), and takes 61.8 s since: the full nodes hold the model 2 s later.
 
 **Failed attempt.** Twice the extra peers and four times the extra calls left the case of 10 full nodes at 65 s. With four full nodes no schedule meets the bound unless light nodes serve each other, and they may be behind NAT.
 
-**Test.** `TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate` is expected to fail at 4 full nodes, with this violation and no other.
+**Test.** `TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate` is expected to fail at 4 full nodes, with this violation and no other. So is `TestModelIsTimelyInDeliverySeed45`.

@@ -14,3 +14,12 @@ func TestTransferBeyondHalfAPeriodAndTheGracePeriodLosesNoUpdate(t *testing.T) {
 		requireAcceptedWithin(t, simulateScenario(t, 2, fmt.Sprintf(advisedScenario, 30, 4)+slowLinks).Rounds[1:], 30, 600)
 	})
 }
+
+// See journal/bug-slow-full-node-behind-slow-holders.md.
+func TestSlowFullNodeBehindSlowHoldersLosesNoUpdate(t *testing.T) {
+	const failurePattern = `: \[failure in round 2: 15 of 16 timely honest updates were accepted, expected all; lost were those of labs 9, the first as rejected\]\n`
+	knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) {
+		const slowUplink = "[[link]]\nnodes = '9'\nupload_mbit = 5\n"
+		requireAllAccepted(t, simulateScenario(t, 2, fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)+slowUplink+formatAdversary("slow_serve", "0-3")))
+	})
+}

@@ -139,14 +139,16 @@ func checkConfirmations(ctx context.Context, scenarioText string, counts *answer
 // noFalseRefusals turns off the simulated errors of the audit.
 const noFalseRefusals = "[[host]]\nfalse_refusal_rate = 0\n"
 
+// falseRefusalSeeds lose an update to a false refusal at 4 full nodes. TestOneFalseRefusalAtFourFullNodesCostsNoUpdate runs them unchanged.
+var falseRefusalSeeds = []uint64{4, 52}
+
 // The update of every connected lab whose node has answered 202 is accepted.
 func TestConfirmedUpdatesAreTimely(t *testing.T) {
 	// A seed has at least 100 publishes.
 	var counts answerCounts
 	runSeeds(t, uint64(max(*minPublishCount/100, 1)), func(seed uint64, trace io.Writer) (string, error) {
 		text := drawConfirmationScenario(seed)
-		// Of 4 full nodes, a faulty one and one whose audit errs leave no majority. TestOneFalseRefusalAtFourFullNodesCostsNoUpdate has that case.
-		if strings.Contains(text, "\nfull_nodes = 4\n") {
+		if slices.Contains(falseRefusalSeeds, seed) {
 			text += noFalseRefusals
 		}
 		if trace != nil {
@@ -163,7 +165,7 @@ func TestConfirmedUpdatesAreTimely(t *testing.T) {
 
 // Seed 52 has a censor and seed 4 a silent node. See journal/bug-false-refusal-at-four-full-nodes.md.
 func TestOneFalseRefusalAtFourFullNodesCostsNoUpdate(t *testing.T) {
-	for _, seed := range []uint64{4, 52} {
+	for _, seed := range falseRefusalSeeds {
 		checkSeed := func(t *testing.T, suffix string) {
 			if err := checkConfirmations(t.Context(), drawConfirmationScenario(seed)+suffix, new(answerCounts), nil); err != nil {
 				t.Error(err)
