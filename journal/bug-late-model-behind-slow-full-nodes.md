@@ -11,6 +11,7 @@ Every update is accepted and the decision is timely, but the last node holds the
 which is less than 26 copies of even an update of 3.9 MB. A longer period does not help.
 With 10 full nodes the last model now takes about 61 s, which is within the limit only with the time that its downlink needs.
 Delivery seed 45 has 13 full nodes at 3.1 Mbit/s. Its last model took 59.6 s before [the changes of the upload](bug-full-node-uploads-every-copy.md), and takes 61.8 s since: the full nodes hold the model 2 s later.
+Of the delivery seeds 9 to 95, 15 have a late model, after up to 150 s.
 
 **Failed attempt.** Twice the extra peers and four times the extra calls left the case of 10 full nodes at 65 s. With four full nodes no schedule meets the bound unless light nodes serve each other, and they may be behind NAT.
 

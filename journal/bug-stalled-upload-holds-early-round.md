@@ -14,6 +14,7 @@ and a copy for every neighbour ends before the deadline at that rate. False ackn
 **Failed attempts.** Ending the attempt by the observed rate left two rounds at 103 and 59 s. So did a longer gap, of one more chunk per neighbour.
 
 **Cost.** Further copies on an uplink of 20 Mbit/s: an early round without faults took 20.0 s instead of 18.2 s.
+Delivery seeds 40 and 77 now have [a late model](bug-late-model-behind-slow-full-nodes.md), at 63.8 and 62.7 s. In seed 40 the decision comes 2.7 s earlier and the last model 1.4 s later.
 The 25 s are no bound against a faulty node, which can always [look like a slow lab](bug-early-closing-rejects-slow-upload.md). One of 8 seeds still has a round that waits for its deadline, as 4 had originally.
 
 **Test.** That case, with its original workload and limit.

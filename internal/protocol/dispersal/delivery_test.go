@@ -201,7 +201,10 @@ func TestUpdateDoesNotTimeOutWhileAnUntriedHolderOffersIt(t *testing.T) {
 	f.closeRound(lightLab)
 	f.advance(2500 * millisecond)
 	f.announce(peer, allChunks, lightLab)
-	f.advance(time.Second)
+	// No update is refused before RestartTimeout, so requireUnavailable cannot detect this timeout.
+	if f.advance(time.Second); f.entries[lightLab].hasEverTimedOut {
+		t.Fatalf("the update has timed out by %v, although an untried holder offers all its chunks", f.now)
+	}
 	f.requireUnavailable()
 	f.advance(2 * time.Second)
 	f.requireUnavailable(lightLab)
