@@ -210,6 +210,19 @@ func TestUpdateDoesNotTimeOutWhileAnUntriedHolderOffersIt(t *testing.T) {
 	f.requireUnavailable(lightLab)
 }
 
+// An offer of over 3/4 of the chunks postpones the timeout by itself, so the holder offers only the missing ones.
+func TestUntriedOfferOfOnlyTheMissingChunksPostponesTheTimeout(t *testing.T) {
+	f, peer := newHolder(t)
+	f.closeRound(lightLab)
+	f.advance(2500 * millisecond)
+	f.announce(peer, f.downloads.missing[lightLab], lightLab)
+	if f.advance(time.Second); f.entries[lightLab].hasTimedOut {
+		t.Fatalf("the update has timed out at %v, although an untried holder offers its missing chunks", f.now)
+	}
+	f.advance(2 * time.Second)
+	f.requireUnavailable(lightLab)
+}
+
 func TestUpdateThatMoreThanFNodesRefuseDelaysNoOtherRefusal(t *testing.T) {
 	f, _ := newHolder(t)
 	f.closeRound(lightLab, lightLab+1)
