@@ -118,6 +118,8 @@ func (s *Store) listMissingFiles(round uint64) []fileID {
 	}
 	base, checkpointRound := aggregation.GetOldestServedCheckpoint(round), aggregation.RoundDownToCheckpoint(round)
 	firstRecentRound := aggregation.RoundDownToCheckpoint(checkpointRound - min(checkpointRound, s.getRecentCount(round)))
+	// The checkpoint of a rollback or a skip can be a later base, and pruneFiles treats all before it as old.
+	firstRecentRound = max(firstRecentRound, s.findRecentBase(stored, checkpointRound))
 	candidates := listRetainableCheckpoints(base)
 
 	// Peers may have pruned any candidate, so only the stored ones that retention prefers to it count against the budget.

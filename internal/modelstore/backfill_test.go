@@ -89,6 +89,21 @@ func TestBackfillReplacesCheckpointsWithinTheBudget(t *testing.T) {
 	}
 }
 
+func TestBackfillOmitsACheckpointThatARollbackSupersedes(t *testing.T) {
+	const lastRound, rollbackRound = 20, 9
+	s := openBackfillStore(t, func(s *Store, id fileID) error {
+		t.Errorf("the node downloads %v, expected no download", id)
+		return s.files.Write(id.kind, id.round)
+	})
+	s.options.Retention = Retention{ModelRounds: 10, CheckpointGigabytes: new(uint32(0))}
+	certifyEmptyRounds(t, s.options.Chain, lastRound)
+	for _, round := range []uint64{0, 8, rollbackRound, 12, 13, 14, 15, 16, 17, 18, 19, lastRound} {
+		must(0, s.files.Write(Checkpoint, round))
+	}
+	must(0, s.pruneFiles(lastRound))
+	s.backfillNextFile(&backfill{startTime: time.Now(), round: lastRound, retries: map[fileID]fetch.Backoff{}})
+}
+
 func certifyEmptyRounds(t *testing.T, history *chain.Chain, lastRound uint64) {
 	for round := uint64(1); round <= lastRound; round++ {
 		head := history.GetHead()
