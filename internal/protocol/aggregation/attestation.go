@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
@@ -50,7 +51,7 @@ func (r *rootSet) read(reader *wire.Reader) {
 // body of a note, whose signature covers the network, the round and the creator:
 //
 //	version (1) | digest of the accepted updates (32) | rootSet
-const attestationVersion = 2
+const attestationVersion = gossip.StripeAttestationTag
 
 type claimKey struct{ acceptedDigest, root signing.Hash }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
@@ -96,4 +97,38 @@ func TestRoundFinishesAfterTheAttestersReplaceTheirRoots(t *testing.T) {
 	c.decideRound(2*gossipDelay, table, "")
 	c.RunFor(30 * time.Second)
 	c.requireFinalized(1)
+}
+
+// Each process attests the expected table and then the decided one, and each attestation overrides the previous one.
+func TestRestartsLeaveCapacityToAttestTheDecidedTable(t *testing.T) {
+	c := newCluster(t, 4, 4, genesis.MaxStripes)
+	n, byteCount := c.nodes[0], 0
+	decision := certificate.NewFirstRoundContext(c.config).NewDecision(c.newTable(4), "", signing.Hash{})
+	var storedNotes []gossip.Note
+	for range 2 * maxSpeculativeNotes {
+		n.start(&Model{Hash: c.config.Model.InitialHash})
+		n.input(0, func() {
+			n.OpenRound(c.Now(), c.config, 1, c.layout)
+			n.AddNotes(c.Now(), 1, storedNotes)
+			n.SetSigning(c.Now(), 1, true)
+			n.ExpectTable(c.Now(), 1, c.newTable(3))
+			n.SetCompleteStripes(c.Now(), 1, c.layout.GetStripes())
+		})
+		n.input(time.Second, func() {
+			n.Decide(c.Now(), decision)
+			n.SetCompleteStripes(c.Now(), 1, c.layout.GetStripes())
+		})
+		c.RunFor(2 * time.Second)
+		for _, note := range n.notes {
+			if note.Kind == gossip.NoteAttestation {
+				storedNotes, byteCount = append(storedNotes, gossip.Note{Kind: note.Kind, Creator: n.id, Body: note.Body}), byteCount+len(note.Body)
+			}
+		}
+		if !n.demand.Attestations.GetAttesters().Has(n.round.creator) {
+			t.Fatal("the node's latest attestation is not of the decided table")
+		}
+	}
+	if byteCount > gossip.MaxStreamBytes/2 {
+		t.Errorf("the node has published %d bytes of attestations, expected at most %d", byteCount, gossip.MaxStreamBytes/2)
+	}
 }

@@ -14,6 +14,9 @@ import (
 // maxSpeculativeNotes leaves enough of gossip.MaxAttestationCount to attest each stripe of the decided table separately.
 const maxSpeculativeNotes = 16
 
+// maxSpeculativeBytes does the same for gossip.MaxStreamBytes, because each restart can override the attestation of the decided table.
+const maxSpeculativeBytes = gossip.MaxStreamBytes / 4
+
 // round is a full node's state in the open round.
 type round struct {
 	config    *genesis.Config
@@ -37,6 +40,7 @@ type round struct {
 
 	tally     tally
 	noteCount int
+	noteBytes int
 	signatures
 	skipAgreement
 }
@@ -142,6 +146,7 @@ func (m *Machine) AddNotes(now time.Duration, number uint64, notes []gossip.Note
 			hasProgress = r.addSkipMessage(note) || r.addSkipNotice(note) || r.addAttestation(note)
 			if note.Creator == r.self {
 				r.noteCount++
+				r.noteBytes += len(note.Body)
 			}
 		case gossip.NoteModel:
 			hasProgress = r.addSignature(note)
@@ -295,7 +300,8 @@ func (m *Machine) HandlePart(now time.Duration, job *Computation, index int, roo
 // needs no attestation: every full node computes it.
 func (m *Machine) attestResults() {
 	r := m.round
-	if !r.isSigning || r.indexes.Count() == 1 || (r.decision == nil && r.noteCount >= maxSpeculativeNotes) {
+	maySpeculate := r.noteCount < maxSpeculativeNotes && r.noteBytes < maxSpeculativeBytes
+	if !r.isSigning || r.indexes.Count() == 1 || (r.decision == nil && !maySpeculate) {
 		return
 	}
 	var stripes availability.StripeSet

@@ -111,3 +111,27 @@ func TestNotesOfOneStreamAreBoundedInBytes(t *testing.T) {
 		t.Errorf("%d notes are admitted and the faulty neighbours are %v, expected 15 and none", len(ready.Notes), listDisconnected(ready))
 	}
 }
+
+func TestStripeAttestationIsDroppedOnlyIfItRepeatsTheLatest(t *testing.T) {
+	first, second, skipMessage := []byte{StripeAttestationTag, 1}, []byte{StripeAttestationTag, 2}, []byte{0x81, 0, 0, 0, 0}
+	n := newNetwork(t, 4)
+	n.connectAll()
+	for _, body := range [][]byte{first, first, skipMessage, first, second, skipMessage, first, first} {
+		n.publishNote(0, NoteAttestation, body)
+	}
+	n.RunUntil(2 * time.Second)
+
+	restarted := n.newNode(0)
+	n.check(restarted.Restore(n.nodes[0].records))
+	n.check(restarted.PublishNote(NoteAttestation, first))
+	n.check(restarted.PublishNote(NoteAttestation, second))
+	expected := [][]byte{first, skipMessage, second, first}
+	if actual := restarted.listOwnBodies(NoteAttestation); !slices.EqualFunc(actual, append(expected, second), bytes.Equal) {
+		t.Errorf("the restarted node has the notes %v, expected %v and %v", actual, expected, second)
+	}
+	for _, node := range n.nodes {
+		if !slices.EqualFunc(node.notes, expected, func(note Note, body []byte) bool { return bytes.Equal(note.Body, body) }) {
+			t.Errorf("node %d has the notes %v, expected the bodies %v", node.index, node.notes, expected)
+		}
+	}
+}
