@@ -21,4 +21,6 @@ Three directories gain a file per round, for about 1,000 rounds. On the other no
 **Attempts at the memory.** In heap profiles of four full nodes, the live heap grew from about 4.9 to 6 MB while the audit's 256 rounds of sketches filled, and showed no trend from there to round 480.
 RSS still rose by 0.7 to 0.9 MB from rounds 251-300 to 401-450 of the second run. Configs share their expanded keys, so they are not the cause. No run with profiles has reached round 700.
 
-**Tests.** `TestSyncDirectoryLinksOnlyChangedNames`. `TestCPUTimePerRoundDoesNotGrowWithDrawnHolders` runs on request. It has not been run itself; its sums for the second run are 5.14 and 5.07 s. The memory has no test.
+**Tests.** `TestSyncDirectoryLinksOnlyChangedNames`. `TestCPUTimePerRoundDoesNotGrowWithDrawnHolders` runs on request. It has not been run itself; its sums for the second run are 5.14 and 5.07 s.
+`TestMemoryDoesNotGrowWithDrawnHolders` is expected to fail, and runs on request with `-timeout 90m`. It allows 0.5 kB per round from rounds 1,233-1,432 to 1,833-2,032, where the
+[measured RSS](measurements-0.3.0.md#long-runs-and-joining) rose from 44.0-44.5 to 44.9-45.8 MB. It has not been run, because it takes about 40 minutes.

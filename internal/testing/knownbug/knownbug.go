@@ -2,6 +2,7 @@
 package knownbug
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -36,7 +37,11 @@ func ExpectFailure(t *testing.T, failurePattern string, test func(t *testing.T))
 
 // runChild returns the part of the failed test's output that matches failurePattern.
 func runChild(testName, failurePattern string) (string, error) {
-	command := exec.Command(os.Args[0], "-test.timeout=10m", "-test.run=^"+strings.ReplaceAll(regexp.QuoteMeta(testName), "/", "$/^")+"$")
+	timeout := "10m"
+	if os.Getenv(requestVariable) != "" { // A slow test gets the -timeout of go test.
+		timeout = flag.Lookup("test.timeout").Value.String()
+	}
+	command := exec.Command(os.Args[0], "-test.timeout="+timeout, "-test.run=^"+strings.ReplaceAll(regexp.QuoteMeta(testName), "/", "$/^")+"$")
 	command.Env = append(os.Environ(), childVariable+"="+testName, fmt.Sprint("GOMAXPROCS=", runtime.GOMAXPROCS(0)))
 	output, err := command.CombinedOutput()
 	if err == nil {

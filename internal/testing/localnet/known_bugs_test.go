@@ -66,3 +66,25 @@ func TestCPUTimePerRoundDoesNotGrowWithDrawnHolders(t *testing.T) {
 		t.Errorf("the CPU time of 50 rounds grows from %.2f to %.2f s, expected at most a tenth more", first, last)
 	}
 }
+
+// The run takes about 40 minutes on 8 cores, so it needs -timeout 90m (journal/bug-cost-per-round-grows.md).
+func TestMemoryDoesNotGrowWithDrawnHolders(t *testing.T) {
+	knownbug.SkipUnlessRequested(t)
+	knownbug.ExpectFailure(t, `the median RSS grows by \d+ bytes per round`, func(t *testing.T) {
+		// The caches of up to 1,024 rounds are full before the first sample.
+		const roundCount, sampleCount, roundDistance, maxBytesPerRound = 2032, 200, 600, 500
+		t.Setenv("GOMAXPROCS", "2")
+		s, err := scenario.Load("../../../scenarios/operations/drawn-holders.toml", scenario.Overrides{})
+		report, err := Run(t.Context(), newOptions(t, s, err))
+		if err != nil || len(report.Rounds) != roundCount {
+			t.Fatalf("got the error %v, expected %d rounds", err, roundCount)
+		}
+		var bytesPerRound float64
+		for index := roundCount - sampleCount; index < roundCount; index++ {
+			bytesPerRound += (report.Rounds[index].RSSBytes.P50 - report.Rounds[index-roundDistance].RSSBytes.P50) / (sampleCount * roundDistance)
+		}
+		if bytesPerRound > maxBytesPerRound {
+			t.Errorf("the median RSS grows by %.0f bytes per round, expected at most %d", bytesPerRound, maxBytesPerRound)
+		}
+	})
+}
