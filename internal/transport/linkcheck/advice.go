@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -74,7 +75,9 @@ func (r *Report) addAdvice(isFull bool) {
 		}
 	}
 	r.CapacityMbit = roundDown(r.DownloadMbit)
-	if isFull && r.UploadMbit > 0 && r.UploadMbit < r.DownloadMbit/2 {
+	// A peer whose upload test failed counts only in DownloadMbit, so the totals are not comparable.
+	hasDownloadOnlyPeer := slices.ContainsFunc(r.Peers, func(p Peer) bool { return p.DownloadMbit > 0 && p.Error != "" })
+	if isFull && !hasDownloadOnlyPeer && r.UploadMbit > 0 && r.UploadMbit < r.DownloadMbit/2 {
 		advise("The upload is less than half of the download. A full node should send about as much as it receives: get a faster uplink, or run a light node.")
 	}
 	isRateLimited := func(p Peer) bool {

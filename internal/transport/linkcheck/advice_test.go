@@ -29,3 +29,16 @@ func TestAdviceNamesEachProblemAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestUplinkAdviceRequiresUploadToEveryDownloadPeer(t *testing.T) {
+	for downloadMbit, isAdviceExpected := range map[float64]bool{0: true, 78: false} {
+		report := Report{DownloadMbit: 117, UploadMbit: 38, Peers: []Peer{
+			{Name: "b", DownloadMbit: 117 - downloadMbit, UploadMbit: 38},
+			{Name: "c", DownloadMbit: downloadMbit, Error: transport.ErrRateTestPostponed.Error()},
+		}}
+		report.addAdvice(true)
+		if hasAdvice := strings.Contains(strings.Join(report.Advice, ""), "faster uplink"); hasAdvice != isAdviceExpected {
+			t.Errorf("failed peer with DownloadMbit %v: advice %q, expected uplink advice: %v", downloadMbit, report.Advice, isAdviceExpected)
+		}
+	}
+}
