@@ -107,7 +107,7 @@ class Leader:
         self.follows_refusal = False
         """Whether the update before the present round was invalid or rejected."""
         self.monitor = WeightMonitor(self.binding.shared)
-        self.synchronizer = Synchronizer(waiter, self.binding)
+        self.synchronizer = Synchronizer(waiter, self.binding, overlap=schedule.overlap)
 
     @property
     def round_number(self) -> int:

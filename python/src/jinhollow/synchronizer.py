@@ -108,7 +108,7 @@ class Synchronizer:
     finished reading `snapshot` before it announces the next OpenRound, so the buffer needs no lock.
     """
 
-    def __init__(self, waiter: NodeWaiter, binding: ModelBinding) -> None:
+    def __init__(self, waiter: NodeWaiter, binding: ModelBinding, *, overlap: bool) -> None:
         self.snapshot = binding.allocate_snapshot()
         self.results: list[RoundResult] = []
         self.has_new_step = False
@@ -117,7 +117,8 @@ class Synchronizer:
         self._waiter, self._client = waiter, waiter.client
         self._binding = binding
         self._upload_seconds = 0.0
-        self._was_upload_timely = False
+        # Without `overlap`, an estimate from a stalled first upload would leave the next update a single step.
+        self._was_upload_timely = not overlap
         self._download_start_time = self._upload_start_time = math.inf  # of the last attempt
         self._next_result_round = 0
         self._latest_round: OpenRound | None = None
