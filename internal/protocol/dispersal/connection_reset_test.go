@@ -46,3 +46,28 @@ func TestUploadResumesAfterAConnectionReset(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bug-resets-exhaust-upload-quota.md.
+func TestConnectionResetsExhaustTheQuotaOnlyForAcknowledgedChunks(t *testing.T) {
+	const linkCount = 10
+	for isAcknowledged, expectedPayloadCount := range map[bool]int{false: linkCount, true: 2} {
+		f := newFixture(t, false, 1000)
+		peer, otherPeer := f.neighbors[0], f.neighbors[1]
+		f.Release(f.now, Key{ID: getPayloadID(f.Self)})
+		if isAcknowledged {
+			f.connect(otherPeer)
+			f.announce(otherPeer, allChunks, f.Self)
+			f.advance(2 * time.Second)
+		}
+		for range linkCount {
+			f.connect(peer)
+			f.advance(200 * millisecond)
+			f.receive(peer, Message{Requests: listChunks(allChunks, f.Self)})
+			f.advance(200 * millisecond)
+			f.machine.RemovePeer(f.now, peer)
+		}
+		if expected := expectedPayloadCount * f.Geometry.ChunkCount; f.sentCounts[peer] != expected {
+			t.Errorf("isAcknowledged=%t: %d chunks are sent over %d links, expected %d", isAcknowledged, f.sentCounts[peer], linkCount, expected)
+		}
+	}
+}

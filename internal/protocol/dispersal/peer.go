@@ -21,6 +21,8 @@ type peer struct {
 	isFull bool
 	// sentCount and deliveredCount count the chunks sent to the peer, and the requested ones that it delivered.
 	sentCount, deliveredCount int
+	// lostCount is the part of sentCount that was own chunks which no neighbour had acknowledged when their link closed.
+	lostCount int
 	// reportedCount is the part of deliveredCount that it was told. confirmedCount is what it has reported during the own upload.
 	reportedCount, confirmedCount int
 	// hasFailed says that it left first copies of the own payload unacknowledged in the last attempt, and hasEverFailed in any.
@@ -101,6 +103,9 @@ func (r *Round) addPeer(id genesis.Participant) {
 func (r *Round) removePeer(now time.Duration, id genesis.Participant) {
 	if p := r.findPeer(id); p != nil {
 		r.downloads.cancelRequests(p)
+		if r.publisher.isUploading() {
+			p.lostCount += (p.sentOwn &^ r.publisher.publication.acknowledged).Count()
+		}
 		p.link = nil
 		isRemoved := func(other *peer) bool { return other == p }
 		r.peers, r.fullPeers = slices.DeleteFunc(r.peers, isRemoved), slices.DeleteFunc(r.fullPeers, isRemoved)

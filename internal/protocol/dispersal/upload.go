@@ -64,7 +64,7 @@ func (u *uploads) serveRequests(now time.Duration, p *peer, requests ChunkList) 
 		e := &u.entries[participant]
 		isOffered := e.stored.Contains(index) && (p.offered.Contains(index) || u.isFull() && (participant != u.Self || !u.publisher.isUploading()))
 		// An honest peer fetches a chunk a second time only after it has lost it.
-		isWithinQuota := p.sentCount+len(chunks) < 2*len(p.available)*u.Geometry.ChunkCount
+		isWithinQuota := p.sentCount-p.lostCount+len(chunks) < 2*len(p.available)*u.Geometry.ChunkCount
 		chunk := update.ChunkID{ID: e.id, Index: index}
 		switch {
 		case !isOffered || !isWithinQuota:
