@@ -231,7 +231,7 @@ func (r *Round) AddKey(now time.Duration, key Key) {
 	if e := &r.entries[key.Participant]; e.id == key.ID {
 		e.hasKey = true
 		if e.state == stateSealed || e.state == stateKeyless {
-			e.state, e.hasTimedOut = stateRevealed, false
+			e.state, e.hasTimedOut, e.revealedAt = stateRevealed, false, now
 		}
 		r.scheduleStep(now)
 	}

@@ -1,0 +1,54 @@
+package dispersal
+
+import (
+	"testing"
+	"time"
+)
+
+// An upload at the slowest supported rate takes 7.8 s. See journal/bug-restart-refused-during-upload.md.
+func TestKeyWithinTheRestartTimeoutGrantsTheUploadTime(t *testing.T) {
+	for keyDelay, refusalDelay := range map[time.Duration]time.Duration{0: 5250 * millisecond, 4 * time.Second: 11800 * millisecond} {
+		f := newFixture(t, true, 20)
+		f.addHeaders(lightLab)
+		f.advance(10 * time.Second)
+		f.closeRound()
+		f.advance(keyDelay)
+		f.closeRound(lightLab)
+		f.advance(refusalDelay - keyDelay - 100*millisecond)
+		f.requireUnavailable()
+		f.advance(500 * millisecond)
+		f.requireUnavailable(lightLab)
+	}
+}
+
+// The lab has revealed its key, and one chunk is missing. See journal/bug-early-round-refuses-last-quarter.md.
+func TestEarlyRoundWaitsForARestartInTheLastQuarterOfAnUpload(t *testing.T) {
+	f := newFixture(t, true, 1000)
+	f.closeRoundEarly(time.Minute)
+	f.storeChunks(allChunks>>1, lightLab)
+	f.advance(15500 * millisecond)
+	f.requireUnavailable()
+	f.advance(600 * millisecond)
+	f.requireUnavailable(lightLab)
+}
+
+// The upload takes 1.4 times the 7.8 s, and its last chunk arrives between two polls, after the update has timed out.
+func TestResumedUploadIsNotRefusedWhenItsLastChunkArrives(t *testing.T) {
+	f := newFixture(t, true, 20)
+	f.addHeaders(lightLab)
+	f.advance(10 * time.Second)
+	f.closeRound()
+	f.advance(4 * time.Second)
+	f.closeRound(lightLab)
+	f.advance(time.Second)
+	f.storeChunks(0x8000, lightLab)
+	f.advance(10010 * millisecond)
+	f.dag.endorsedStripes = f.Layout.GetStripes()
+	f.storeChunks(allChunks, lightLab)
+	for range 100 {
+		f.advance(5 * millisecond)
+		f.HandleConsensus(f.now)
+	}
+	f.advance(5 * time.Second)
+	f.requireUnavailable()
+}
