@@ -27,6 +27,9 @@ A replay with noise of 0.01 has 0.004, and one with 0.1 has 0.03 and is paid. So
 The rule was chosen on those runs. With other samples, of one of them and of a new run, the lab lost 1 of 80 updates instead of 2. On real nodes it lost none of 20; one of those two seeds had lost 1 of 10.
 `replay:noise=0.03` in the case `vocabulary` is paid in 3 of 38 rounds, as before.
 
+**Cost.** A model-run tester of this fix replayed an update with 5 to 30% of its dense rows halved, on seven real nodes. That difference is a part of the old gradient, so it has the signal.
+In two runs each, 27 of 48 such replays were paid with the rule and 17 of 48 without. The rule stays: a replayer could already add noise of 0.1 and be paid, and a lost honest update is worse.
+
 **What remains.** A sample of 256 blocks has about six of the dense layers, and can have too few. `explain` advises to take as many steps as the others, who lost no update.
 
 **Test.** `TestLabWithFewStepsAndALargeVocabularyIsApproved`, whose trained blocks now share a subspace: as independent noise they were a replay with noise in few blocks, which it requires to be refused.
