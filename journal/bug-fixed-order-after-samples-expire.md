@@ -14,6 +14,7 @@ Samples of 256 rounds do not fit in memory.
 
 **Fix.** The sample files stay on disk for `sketch_rounds`. If an update matches an old sketch, the node reads the samples of its six nearest sources, verifies each against its sketch, and
 regresses on them. A strong signal in the innovation lifts the refusal. Without the samples it stands. The same 40 nodes then refused no update.
+This covers long epochs only. [Short epochs](bug-fixed-order-with-short-epochs.md) are still refused, by another check.
 
 **Attacks,** with the samples of three rounds in memory, before and after:
 

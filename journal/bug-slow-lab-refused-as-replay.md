@@ -32,5 +32,10 @@ In two runs each, 27 of 48 such replays were paid with the rule and 17 of 48 wit
 
 **What remains.** A sample of 256 blocks has about six of the dense layers, and can have too few. `explain` advises to take as many steps as the others, who lost no update.
 
-**Test.** `TestLabWithFewStepsAndALargeVocabularyIsApproved`, whose trained blocks now share a subspace: as independent noise they were a replay with noise in few blocks, which it requires to be refused.
-`TestLabWithFewStepsIsApprovedIfTheSampleLacksTrainedBlocks` is expected to fail.
+**Test.** `TestLabWithFewStepsAndALargeVocabularyIsApproved` passes, but the fix changed its input: its trained blocks now share a subspace.
+A later step of the fix also removed one of its replays and halved the noise of another, from 1 to 0.5. A model-run tester of the fix found that. The original inputs are restored, and these tests are expected to fail:
+
+- `TestLabWithFewStepsIsApprovedIfTrainedBlocksShareNoSubspace` is the bug's original test, unchanged but for its name. Its trained blocks are independent noise, which has no signal, so the lab is still refused.
+- `TestReplayWithStrongNoiseInTheTrainedBlocksIsRefused` has the two replays. Of eight audits each, the one with noise of 1 is paid in 6, and the one whose trained blocks are only noise in 4.
+  With 16 other draws of the noise, they were paid in 0 and 12. The second replay is nearly the honest input of the original test, so one rule can hardly pass both.
+- `TestLabWithFewStepsIsApprovedIfTheSampleLacksTrainedBlocks`.

@@ -3,6 +3,7 @@ package audit
 import (
 	"testing"
 
+	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
@@ -37,5 +38,65 @@ func TestLabWithFewStepsIsApprovedIfTheSampleLacksTrainedBlocks(t *testing.T) {
 		f := newSizedFixture(t, 5, 1<<17, testStripeCount)
 		absentRows, gradients := f.generateNoise(), f.generateGaussianUpdates()
 		f.runRounds(5, func() [][]float32 { return f.generateVocabularyUpdates(absentRows, gradients, 1009) })
+	})
+}
+
+// In every update, 100 of 101 blocks are rows of absent tokens, which nearly repeat. Lab 0 takes fewer steps, so its rows change less.
+func TestLabWithFewStepsIsApprovedIfTrainedBlocksShareNoSubspace(t *testing.T) {
+	knownbug.ExpectFailure(t, "0:replay", func(t *testing.T) {
+		f := newSizedFixture(t, 5, 1<<17, testStripeCount)
+		absentRows := f.generateNoise()
+		f.runRounds(5, func() [][]float32 {
+			updates := f.generateGaussianUpdates()
+			for lab, update := range updates {
+				updates[lab] = combineVectors(1, absentRows, []float32{0.001, 0.3}[min(lab, 1)], update)
+				for start := 0; start+codec.BlockSize <= len(update); start += 101 * codec.BlockSize {
+					copy(updates[lab][start:], update[start:start+codec.BlockSize])
+				}
+			}
+			return updates
+		})
+	})
+}
+
+// The verdict on a replay depends on the other labs' updates, so each is audited with eight sets of them.
+func TestReplayWithStrongNoiseInTheTrainedBlocksIsRefused(t *testing.T) {
+	const stride = 101
+	for _, name := range []string{"noise in the trained blocks", "trained blocks of noise"} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, `refusals are map\[\], expected map\[0:replay\]`, func(t *testing.T) {
+				f := newSizedFixture(t, 5, 1<<17, testStripeCount)
+				absentRows, gradients := f.generateNoise(), make([][]float32, 16)
+				for index := range gradients {
+					gradients[index] = f.generateNoise()
+				}
+				generateUpdates := func() [][]float32 { return f.generateVocabularyUpdates(absentRows, gradients, stride) }
+				previous := f.runRounds(5, generateUpdates)[4][0]
+				// TestLabWithFewStepsAndALargeVocabularyIsApproved draws this noise first. With it, both tests have the same random sequence.
+				f.generateNoise()
+				replays := map[string][]float32{
+					"noise in the trained blocks": replaceTrainedBlocks(previous, f.addNoise(previous, 1), stride),
+					"trained blocks of noise":     replaceTrainedBlocks(previous, f.generateNoise(), stride),
+				}
+				for range 8 {
+					updates := generateUpdates()
+					updates[0] = replays[name]
+					f.requireRefusals(f.auditRound(updates), map[int]Reason{0: ReasonReplay})
+				}
+			})
+		})
+	}
+}
+
+// Lab 0 repeats its batches every two rounds at a low learning rate, so its epochs differ by a small gradient.
+func TestLabWithAFixedDataOrderAndShortEpochsIsApproved(t *testing.T) {
+	knownbug.ExpectFailure(t, "0:replay", func(t *testing.T) {
+		f := newFixture(t, 10)
+		epoch := f.generateUpdates()[:2]
+		f.runRounds(12, func() [][]float32 {
+			updates := f.generateUpdates()
+			updates[0] = combineVectors(1, epoch[f.round%2], 0.05, updates[0])
+			return updates
+		})
 	})
 }
