@@ -375,3 +375,34 @@ func TestLabWithFewStepsAndALargeVocabularyIsApproved(t *testing.T) {
 		}
 	}
 }
+
+// Lab 0 trains two batches in turn, and then replays its last update. Rules that approve short epochs have paid these replays.
+func TestReplaysAfterShortEpochsAreRefused(t *testing.T) {
+	f := newFixture(t, 10)
+	epoch, drift := f.generateUpdates(), f.generateUpdates()
+	var lastUpdates [][]float32
+	for range 24 {
+		lastUpdates = f.generateUpdates()
+		index, epochNumber := f.round%2, 1+f.round/2
+		drift[index] = combineVectors(0.8, drift[index], 0.6, lastUpdates[0])
+		epoch[index] = combineVectors(1, epoch[index], max(0.4/float32(epochNumber), 0.05), drift[index])
+		lastUpdates[0] = epoch[index]
+		// TestLabWithAFixedDataOrderAndShortEpochsIsApproved covers the verdicts on such honest updates.
+		round := f.auditRound(lastUpdates)
+		f.applyRound(round)
+		f.requireNoError(round.Close(f.tables[f.round]))
+	}
+	updates := f.generateUpdates()
+	for name, replay := range map[string][]float32{
+		"rescaled":                combineVectors(1.1, lastUpdates[0], 0, nil),
+		"noise of 0.01":           f.addNoise(lastUpdates[0], 0.01),
+		"noise of 0.05":           f.addNoise(lastUpdates[0], 0.05),
+		"share of another update": combineVectors(1, lastUpdates[0], 0.03, lastUpdates[1]),
+		"share of the aggregate":  combineVectors(1, lastUpdates[0], 0.015, sumVectors(lastUpdates[1:])),
+	} {
+		updates[0] = replay
+		if refusals := f.auditRound(updates).refusals; len(refusals) != 1 || refusals[0].Reason != ReasonReplay {
+			t.Errorf("%s: refusals are %v, expected only the replay of lab 0", name, refusals)
+		}
+	}
+}
