@@ -150,3 +150,11 @@ func TestOfflineLedgerReportsOnlyCertifiedRollbacks(t *testing.T) {
 		l.requireOutput(test.expected, append(test.paths, second, "--details", "--first-round=2", "--last-round=2")...)
 	}
 }
+
+func TestZeroPaddedRoundsAreDecimal(t *testing.T) {
+	l := newOfflineLedger(t)
+	for _, round := range []uint64{8, 10} {
+		path := l.writeRound("round.json", l.decideRound(l.Config, round, ""), signing.Hash{2}, signing.Hash{9})
+		l.requireOutput(fmt.Sprintf("\n%d,0,lab-0,", round), path, fmt.Sprintf("--first-round=%03d", round), "--last-round", fmt.Sprintf("%04d", round))
+	}
+}

@@ -85,6 +85,7 @@ func runCommand(args []string) error {
 		kong.BindSingletonProvider(newSignalContext),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 	}
+	options = append(options, listIntegerMappers()...)
 	for _, name := range slices.Sorted(maps.Keys(commands)) {
 		options = append(options, commands[name])
 	}
