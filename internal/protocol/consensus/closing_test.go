@@ -341,3 +341,21 @@ func TestRestartAfterAnEarlyClosingKeepsTheGracePeriod(t *testing.T) {
 		}
 	}
 }
+
+func TestObserverReportsTheGraceStepThatLacksAQuorum(t *testing.T) {
+	for _, signerCount := range []int{2, 0} {
+		c := newCluster(t, 5, 4, nil)
+		c.judge = ignoreHeader
+		c.publish(4)
+		c.runUntil(testPeriod + time.Second)
+		for _, node := range c.nodes[signerCount:4] {
+			node.DisableSigning()
+		}
+		c.runUntil(c.getGraceEnd())
+		status, awaited := c.nodes[3].GetStatus(), c.nodes[3].ListAwaitedNodes()
+		expected := []genesis.Participant{0, 1, 2, 3}[signerCount:]
+		if !status.IsAwaitingMarkers || status.MarkerCount != signerCount || !slices.Equal(awaited, expected) {
+			t.Errorf("status %+v and the awaited nodes %v, expected %d markers and nodes %v", status, awaited, signerCount, expected)
+		}
+	}
+}

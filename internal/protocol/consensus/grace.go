@@ -84,9 +84,11 @@ func (g *gracePeriod) isMarkerDue() bool {
 	return g.endedCounts[step] > g.config.FaultBound() || step == g.graceStep && g.checkOrArmTimer(g.getStepEnd(step))
 }
 
-// isAwaitingMarkers reports whether the node has ended a step that no quorum has ended, and has not cut.
+// isAwaitingMarkers reports whether the node has ended a step that no quorum has ended, and has not cut. A node that
+// does not sign emits no marker, so its timer alone ends the step.
 func (g *gracePeriod) isAwaitingMarkers() bool {
-	return !g.schedule.hasCut && g.graceStep > 0 && g.endedSteps[g.self] >= g.graceStep
+	return !g.schedule.hasCut && g.graceStep > 0 && g.graceStep <= markerCount &&
+		(g.endedSteps[g.self] >= g.graceStep || g.now >= g.getStepEnd(g.graceStep))
 }
 
 func (g *gracePeriod) isGraceOver() bool {

@@ -194,8 +194,9 @@ type Status struct {
 	// DeadlineCount, WitnessCounts (by layer) and SignatureCount count creators.
 	DeadlineCount, SignatureCount int
 	WitnessCounts                 []int
-	// MarkerCount creators have ended the step of the grace period at whose end the node waits. It is 0 at other times.
-	MarkerCount int
+	// IsAwaitingMarkers says that the node waits at the end of a step of the grace period, which MarkerCount creators have ended.
+	IsAwaitingMarkers bool
+	MarkerCount       int
 }
 
 // GetStatus returns the current Status.
@@ -209,7 +210,7 @@ func (r *Round) GetStatus() Status {
 		DeadlineCount: r.schedule.deadlineCount, SignatureCount: r.certification.validCount + len(r.certification.unverified), WitnessCounts: slices.Clone(r.follower.layerCounts),
 	}
 	if r.grace.isAwaitingMarkers() {
-		status.MarkerCount = r.grace.endedCounts[r.grace.graceStep]
+		status.IsAwaitingMarkers, status.MarkerCount = true, r.grace.endedCounts[r.grace.graceStep]
 	}
 	switch status.Phase {
 	case PhaseDeadline, PhaseDecided:

@@ -141,7 +141,7 @@ func (r *Replica) explainStall() string {
 
 // findBlockingStep returns the step of the vote that needs a quorum next, and the number of nodes that have taken it.
 func findBlockingStep(status consensus.Status, quorum int) (count int, step string) {
-	if status.MarkerCount > 0 {
+	if status.IsAwaitingMarkers {
 		return status.MarkerCount, "ended the present step of the grace period"
 	}
 	count, step = status.DeadlineCount, "passed the deadline"
