@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // The lifetimes of the first three groups of ExtraCallCount calls are 1, 2 and 4 times MinBlobTimeout.
@@ -40,4 +41,24 @@ func TestRefusedRetrievalDoesNotDelayALightNode(t *testing.T) {
 	if elapsed, baseline := measureRoundTime(true), measureRoundTime(false); elapsed > baseline {
 		t.Errorf("the round took %v, and %v without the retrieval", elapsed, baseline)
 	}
+}
+
+// See journal/bug-retrieval-misses-only-holder.md.
+func TestRetrievalFindsTheOnlyHolderInALargeRoster(t *testing.T) {
+	knownbug.ExpectFailure(t, "did not find the checkpoint", func(t *testing.T) {
+		checkpoint := Blob{Kind: BlobCheckpoint, Round: 1}
+		for holder := 1; holder < 100; holder += 10 {
+			c := newCluster(t, 100, 100, 4)
+			n := c.nodes[0]
+			for _, other := range c.nodes[13:] {
+				n.disconnect(other)
+			}
+			c.nodes[holder].stored[checkpoint] = true
+			n.input(0, func() { n.Retrieve(c.Now(), checkpoint) })
+			c.RunFor(time.Minute)
+			if n.retrievals[0].Blobs == nil {
+				t.Errorf("the node did not find the checkpoint at node %d", holder)
+			}
+		}
+	})
 }
