@@ -17,5 +17,6 @@ at the arrival of its last chunk, because only the next poll clears the timeout.
 **Cost.** A faulty lab that delays its key by 5 s can defer its refusal until 17.25 s after the closing instead of 5.25 s; 14.6 s at true size. These figures are computed, not measured.
 
 **Limit.** An upload that needs more than those 12 s after the restart, as with a model of twice the true size, has only the ordinary timeouts beyond them.
+A restart without a late key needed [another fix](bug-restart-with-timely-key-refused.md).
 
 **Tests.** `TestKeyWithinTheRestartTimeoutGrantsTheUploadTime` and `TestResumedUploadIsNotRefusedWhenItsLastChunkArrives`.

@@ -55,8 +55,8 @@ type link struct {
 	asLab, asHolder source
 	// deferred holds the requests that wait for spare upload capacity.
 	deferred []update.ChunkID
-	// activeAt is when the link opened or a chunk last moved.
-	activeAt time.Duration
+	// openedAt is when the link opened, and activeAt when it did or a chunk last moved.
+	openedAt, activeAt time.Duration
 	// lastMessageAt is when its last message arrived, and sentAt the step of the last message to it.
 	lastMessageAt, sentAt time.Duration
 	outbox                Message
@@ -143,6 +143,9 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	if isHandshake {
 		wasOpen := p.isOpen
 		p.isOpen, p.interest, p.activeAt = true, 0, now
+		if !wasOpen {
+			p.openedAt = now
+		}
 		if !wasOpen && r.publisher.isUploading() && slices.Contains(r.machine.base, p.id) {
 			r.publisher.reassignUnsentChunks()
 		}

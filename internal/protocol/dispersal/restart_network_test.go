@@ -1,0 +1,53 @@
+package dispersal_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+)
+
+// restartCase kills the first light lab, which has the slowest supported uplink, killOffset after its publish in round 2.
+// The other light lab does not publish, so the round closes at its deadline.
+type restartCase struct {
+	publishLead, killOffset, downtime string
+}
+
+func (c restartCase) requireAccepted(t *testing.T, fullNodeCount int, roundTrip string) {
+	const format = `
+seed = 3
+full_nodes = %[1]d
+labs = %[3]d
+genesis = {round_period = "2m"}
+model = {parameters = 40_000_000, trainer = "synthetic"}
+publish = [{median = "1s"}, {nodes = "%[1]d", rounds = "2", before_deadline = %[5]q, median = "0s"}, {nodes = "%[2]d", rounds = "2", skip = true}]
+link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = %[4]q}, {nodes = "%[1]d", upload_mbit = 20}]
+fault = [{kind = "kill", nodes = "%[1]d", round = 2, trigger = "publish", offset = %[6]q, duration = %[7]q}]
+`
+	text := fmt.Sprintf(format, fullNodeCount, fullNodeCount+1, fullNodeCount+2, roundTrip, c.publishLead, c.killOffset, c.downtime)
+	if decision := simulateScenario(t, 2, text).Rounds[1].Decisions[fullNodeCount]; decision.Outcome != certificate.OutcomeAccept {
+		t.Errorf("the decision is %+v, expected accept", decision)
+	}
+}
+
+// See journal/bug-restart-with-timely-key-refused.md.
+func TestRestartedLabWithATimelyKeyLosesNoUpdate(t *testing.T) {
+	for name, test := range map[string]restartCase{
+		"reconnects at the closing":     {"8400ms", "100ms", "8200ms"},
+		"down for 2.5 s after its key":  {"1500ms", "2400ms", "2500ms"},
+		"down for 4.1 s after its key":  {"1500ms", "2400ms", "4100ms"},
+		"few chunks before the failure": {"500ms", "1400ms", "4100ms"},
+	} {
+		for _, fullNodeCount := range []int{4, 13, 31} {
+			t.Run(fmt.Sprintf("%s with %d full nodes", name, fullNodeCount), func(t *testing.T) { test.requireAccepted(t, fullNodeCount, "60ms") })
+		}
+	}
+}
+
+// The lab starts within 3 s of the closing. See journal/bug-restart-key-late-on-long-paths.md.
+func TestRestartedLabOnLongPathsLosesNoUpdate(t *testing.T) {
+	knownbug.ExpectFailure(t, `the decision is .*rejected.*, expected accept`, func(t *testing.T) {
+		restartCase{"8400ms", "100ms", "11200ms"}.requireAccepted(t, 31, "250ms")
+	})
+}

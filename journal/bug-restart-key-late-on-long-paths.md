@@ -1,0 +1,15 @@
+# On long paths, the key of a restarted lab arrives too late
+
+Status: open
+
+**Found by** a model-run fixer, in a simulated grid of kill and restart times. It was not run on real processes.
+
+**How it showed.** With 31 full nodes and round trips of 250 ms, a light lab was killed at its 202 and started again within 3 s of the closing.
+It had links to six full nodes 5.25 s after the closing, but none had its key, and all refused the update. The documents promised delivery after a reconnection within 5 s.
+
+**Cause.** The 5.25 s must also cover the key check, the closing proof, the reveal and its gossip, which all take round trips.
+
+**No fix was built.** The 25 nodes without a link to the lab cannot tell it from one that withholds its key. `TestLabThatFailsAtTheClosingHasTimeToRestart` requires
+their refusal within 5.5 s, and a longer timeout would let every such lab delay a round by as much.
+
+**Test.** `TestRestartedLabOnLongPathsLosesNoUpdate` is expected to fail.
