@@ -323,6 +323,10 @@ func (h *holders) readEndorsements(now time.Duration) {
 				maxDepth = h.Layout.GetNodeCount()
 			}
 			reach := h.getReach(h.activeDepth, now-max(max(closedAt, e.auditedAt)+timeout, h.busyAt), maxDepth)
+			// A stored piece, such as one of the own update, costs only its audit.
+			if isUrgent {
+				reach |= e.stored
+			}
 			e.substituted = unendorsed&reach | h.removeOffered(genesis.Participant(slot), unendorsed&^reach&^e.stored)
 			budget -= (e.substituted &^ e.stored &^ h.activeChunks).Count()
 		}
