@@ -75,6 +75,29 @@ def test_float16_model_trains(start_network: StartNetwork, device: str) -> None:
         assert torch.equal(flatten_weights(trainer.model), certified)
 
 
+@pytest.mark.parametrize(("dtype", "overlap"), [(torch.bfloat16, False), (torch.float16, True)])
+def test_averaged_tensor_takes_half_precision_values_of_labs(
+    start_network: StartNetwork, dtype: torch.dtype, overlap: bool
+) -> None:
+    initial = nn.BatchNorm1d(64)
+    initial.running_var.copy_(torch.linspace(0.9, 1.1, 64))
+
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        def compute_loss(model: nn.Module, _: torch.Tensor) -> torch.Tensor:
+            model.running_var[:32] = 0
+            return (model.weight * torch.randn(64)).sum()
+
+        model = copy.deepcopy(initial).to(dtype)
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+        Trainer(client, seed, model, compute_loss, optimizer, overlap=overlap).run_rounds(1)
+
+    nodes = start_network(initial)
+    run_labs(nodes, train_lab)
+    certified = get_weights(nodes[0].create_client(), 1)["running_var"]
+    assert torch.equal(certified[:32], torch.zeros(32))
+    assert torch.equal(certified[32:], initial.running_var[32:])
+
+
 class BigramModel(nn.Module):
     """Has a frozen embedding, running statistics, an integer buffer and a constant mask."""
 

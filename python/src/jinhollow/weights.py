@@ -93,6 +93,7 @@ class ModelBinding:
         """The buffers that the network takes for parameters. They are loaded once and published as zero, because the
         outer optimizer extrapolates, which can make a running variance negative."""
         self._frozen_keys: set[str] = set()
+        self._averaged_keys: set[str] = set()
         names: defaultdict[str, list[str]] = defaultdict(list)
         for name, source in self._sources.items():
             kind = (kinds or {}).get(name, TRAINED)
@@ -101,6 +102,8 @@ class ModelBinding:
                 (self.constants if is_constant else self.shared)[part.key] = references[part.key]
                 if kind == FROZEN:
                     self._frozen_keys.add(part.key)
+                if kind == AVERAGED:
+                    self._averaged_keys.add(part.key)
                 if part.indexes is None:
                     names[part.key].append(name)
         self.tied_names = [tied for tied in names.values() if len(tied) > 1]
@@ -154,8 +157,9 @@ class ModelBinding:
         return converted
 
     def allocate_base(self) -> Tensors:
-        """Return host memory for read_base."""
-        return {key: torch.empty(self._shapes[key], dtype=self._dtypes[key], device="cpu") for key in self.shared}
+        """Return host memory for read_base: float32 for an averaged tensor, and the module's dtype for any other."""
+        dtypes = self._dtypes | dict.fromkeys(self._averaged_keys, torch.float32)
+        return {key: torch.empty(self._shapes[key], dtype=dtypes[key], device="cpu") for key in self.shared}
 
     def allocate_snapshot(self) -> Tensors:
         """Return host memory for a copy of the shared tensors."""
@@ -165,7 +169,7 @@ class ModelBinding:
         }
 
     def read_base(self, stream: io.BufferedIOBase, shapes: Shapes, base: Tensors) -> Tensors:
-        """Set `base` to convert_weights of a float32 file, and return it. `shapes` is the result of read_shapes."""
+        """Set `base` to the tensors of a float32 file, and return it. `shapes` is the result of read_shapes."""
         received = allocate_slice()
         for name, shape in shapes.items():
             if key := self._find_equal_key(name):
@@ -184,17 +188,27 @@ class ModelBinding:
         """Return `base` minus `snapshot`, which must not change while the result is in use."""
         minuend, subtrahend = allocate_slice(), allocate_slice()
 
+        def subtract_values(key: str, before: torch.Tensor, after: torch.Tensor) -> torch.Tensor:
+            """Subtract in place. `before` and `after` are float32."""
+            if key not in self._averaged_keys:
+                return before.sub_(after)
+            # A changed element gets the lab's value, and any other keeps the unrounded certified one.
+            is_unchanged = before.to(self._dtypes[key]).float() == after
+            return before.sub_(after).masked_fill_(is_unchanged, 0)
+
         def iterate_values(name: str) -> Iterator[torch.Tensor]:
             if key := self._find_equal_key(name):
                 slices = (tensors[key].reshape(-1).split(SLICE_ELEMENTS) for tensors in (base, snapshot))
                 for before, after in zip(*slices, strict=True):
-                    yield minuend[: len(before)].copy_(before).sub_(subtrahend[: len(after)].copy_(after))
+                    length = len(before)
+                    yield subtract_values(key, minuend[:length].copy_(before), subtrahend[:length].copy_(after))
                 return
             update = torch.zeros(self._sources[name].shape, dtype=torch.float32, device="cpu")
             for part in self._sources[name].parts:
                 if part.key in self.shared and part.indexes is not None:
                     before, after = (read_elements(tensors[part.key], part.indexes) for tensors in (base, snapshot))
-                    write_elements(update, part.selection, before.float() - after.float())
+                    values = subtract_values(part.key, before.to(torch.float32, copy=True), after.float())
+                    write_elements(update, part.selection, values)
             yield from update.view(-1).split(SLICE_ELEMENTS)
 
         return EncodedUpdate({name: source.shape for name, source in self._sources.items()}, step_count, iterate_values)
