@@ -222,6 +222,67 @@ def test_changes_by_training_loop_keep_progress(start_network: StartNetwork) -> 
         assert restored_steps in ([], [2])
 
 
+def load_module_state(model: nn.Module, saved: nn.Module, _: Path) -> None:
+    model.load_state_dict(saved.state_dict())
+
+
+def clamp_parameters(model: nn.Module) -> None:
+    for parameter in model.parameters():
+        parameter.data.clamp_(-0.12, 0.12)
+
+
+UNSAMPLED_SWAP = pytest.mark.xfail(strict=True, reason="known issue: no hook runs between the clamp and the swap")
+
+
+@pytest.mark.parametrize(
+    ("swap_weights", "restore_weights", "is_clamp_first"),
+    [
+        (load_module_state, load_module_state, True),
+        (load_module_state, load_module_state, False),
+        (load_module_state, copy_data, True),
+        pytest.param(load_module_state, copy_data, False, marks=UNSAMPLED_SWAP),
+        pytest.param(copy_data, load_module_state, True, marks=UNSAMPLED_SWAP),
+    ],
+)
+def test_clamp_and_undone_swap_keep_progress(
+    start_network: StartNetwork,
+    tmp_path: Path,
+    swap_weights: Callable[..., None],
+    restore_weights: Callable[..., None],
+    is_clamp_first: bool,
+) -> None:
+    job = Job()
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    job.run_steps(20)
+    if is_clamp_first:
+        clamp_parameters(job.model)
+    backup = copy.deepcopy(job.model)
+    backup.load_state_dict(job.model.state_dict())  # The copy has the monitor's hooks too.
+    swap_weights(job.model, INITIAL, tmp_path)
+    restore_weights(job.model, backup, tmp_path)
+    if not is_clamp_first:
+        clamp_parameters(job.model)
+    job.run_steps(1)
+    lab.abort()
+    assert not lab.has_certified_weights
+
+
+@pytest.mark.parametrize("load_weights", [load_module_state, copy_data])
+def test_repeated_load_of_recent_checkpoint_is_found(
+    start_network: StartNetwork, tmp_path: Path, load_weights: Callable[..., None]
+) -> None:
+    job = Job()
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    job.run_steps(20)
+    saved = copy.deepcopy(job.model)
+    job.run_steps(1)
+    load_weights(job.model, saved, tmp_path)
+    load_module_state(job.model, saved, tmp_path)
+    job.run_steps(1)
+    lab.abort()
+    assert lab.has_certified_weights
+
+
 def test_rare_changes_of_one_tensor_keep_progress(
     start_network: StartNetwork, caplog: pytest.LogCaptureFixture
 ) -> None:

@@ -77,6 +77,23 @@ class WeightSample:
         return Sampler(tensors).read_sample()
 
 
+class _StateDictLoads:
+    """The calls of load_state_dict on one module since the last step."""
+
+    def __init__(self, references: Sequence[TensorReference]) -> None:
+        self._initial_sample = WeightSample(references)
+        self._was_restored = False
+        self.has_changed_values = False
+
+    def record_result(self) -> None:
+        self._was_restored = self._initial_sample.is_unchanged()
+        self.has_changed_values |= not self._was_restored
+
+    def is_restored(self) -> bool:
+        """Report whether the last call, or a later write, has restored the values from before the first call."""
+        return self._was_restored or self._initial_sample.is_unchanged()
+
+
 class WeightMonitor:
     """Samples the parameters around every step and every load. journal/client-invariant.md derives the thresholds.
 
@@ -101,13 +118,20 @@ class WeightMonitor:
         self._checksum_count = 0
         self._coefficients = zeros[:0]
         self._has_step = False
+        self._owned_references: dict[nn.Module, list[TensorReference]] = {}
+        for reference in self._references:
+            self._owned_references.setdefault(reference.owner, []).append(reference)
+        self._loads: dict[nn.Module, _StateDictLoads] = {}
         self._forbids_change = True
         self._allows_change = False
         self._read_time = 0.0
 
     def register_hooks(self) -> list[RemovableHandle]:
-        owners = {reference.owner for reference in self._references}
-        return [owner.register_load_state_dict_pre_hook(self._forbid_change) for owner in owners]
+        hooks = []
+        for owner in self._owned_references:
+            hooks.append(owner.register_load_state_dict_pre_hook(self._forbid_change))
+            hooks.append(owner.register_load_state_dict_post_hook(self._record_load_result))
+        return hooks
 
     def refresh_tensors(self) -> None:
         self._sampler = Sampler(reference.tensor for reference in self._references)
@@ -117,7 +141,7 @@ class WeightMonitor:
         before, change = self._sample, self._read_change()
         norms = self._sum_by_tensor(change.square()).sqrt()
         checksums = self._compute_checksums()
-        if self._forbids_change:
+        if self._forbids_change or (self._loads and not self._is_swap_undone()):
             is_overwritten, self._read_time = change.any(), 0.0
         else:
             min_counts = 0.9 * self._step_element_counts
@@ -140,6 +164,7 @@ class WeightMonitor:
         self._is_overwritten = self._is_overwritten | is_overwritten
         self._regular_norms = torch.maximum(0.99 * self._regular_norms, norms * ~is_overwritten)
         self._forbids_change = self._allows_change = False
+        self._loads.clear()
         self._checksums[self._checksum_count % len(self._checksums)] = checksums
         self._checksum_count += 1
 
@@ -167,6 +192,7 @@ class WeightMonitor:
         """Accept the present values. The last sample must be from before the load."""
         if self._before_load is None:
             self._before_load = self._sample
+        self._loads.clear()
         self.refresh_tensors()
         self._sample = self._sampler.read_sample()
         kept = [sample.to(self._sample.device) for sample in self._loaded_samples if sample.shape == self._sample.shape]
@@ -215,8 +241,18 @@ class WeightMonitor:
                     setattr(self, name, value.to(self._sample.device))
         return self._sample - previous.to(self._sample.device)
 
-    def _forbid_change(self, *_: object) -> None:
-        self._forbids_change = True
+    def _forbid_change(self, owner: nn.Module, *_: object) -> None:
+        if owner in self._owned_references and owner not in self._loads:
+            self._loads[owner] = _StateDictLoads(self._owned_references[owner])
+
+    def _record_load_result(self, owner: nn.Module, *_: object) -> None:
+        if owner in self._loads:
+            self._loads[owner].record_result()
+
+    def _is_swap_undone(self) -> bool:
+        # A call that changes nothing is no swap: torch.distributed.checkpoint loads in place before load_state_dict.
+        loads = self._loads.values()
+        return any(load.has_changed_values for load in loads) and all(load.is_restored() for load in loads)
 
     def __reduce__(self) -> tuple[type[Self], tuple[References]]:
         # A pickled or copied module takes its hooks along. They must not refer to the original's parameters.
