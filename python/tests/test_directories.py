@@ -102,6 +102,22 @@ def test_diverged_copies_keep_work_of_unmoved_round(
     assert not torch.equal(flatten_weights(models[0]), certified)
 
 
+@pytest.mark.parametrize("major_offset", [-1, 0, 1])
+def test_only_recipe_of_later_major_transformers_version_is_refused(
+    start_network: StartNetwork, binary: Path, tmp_path: Path, major_offset: int
+) -> None:
+    create_language_model().save_pretrained(directory := tmp_path / "pretrained")
+    version = f"{int(transformers.__version__.split('.')[0]) + major_offset}.99.0.dev0"
+    config_file = directory / "config.json"
+    config_file.write_text(json.dumps(json.loads(config_file.read_text()) | {"transformers_version": version}))
+    node = start_with_recipe(start_network, binary, directory)
+    if major_offset > 0:
+        with pytest.raises(jinhollow.ModelMismatchError, match=f"transformers_version is {version}"):
+            open_lab(node, load_pretrained(directory))
+    else:
+        open_lab(node, load_pretrained(directory))
+
+
 def test_configuration_with_infinity_matches_its_recipe(
     start_network: StartNetwork, binary: Path, tmp_path: Path
 ) -> None:

@@ -82,6 +82,7 @@ def _list_mismatches(
 ) -> Iterator[str]:
     base = commitment.get("base_model", {})
     if committed := commitment.get("config") or base.get("config"):
+        yield from _compare_transformers_version(str(committed.get("transformers_version")))
         # A model may be one part of its directory's configuration, such as the text model.
         parts = [committed, *(value for value in committed.values() if isinstance(value, dict))]
         committed = next((part for part in parts if part.get("model_type") == pretrained.config.model_type), committed)
@@ -99,6 +100,17 @@ def _list_mismatches(
     # A PEFT model does not record its adapter's directory, whose tokenizer may extend that of the base model.
     directory = model_directory or ("" if "adapter_config" in commitment else source)
     yield from _compare_files(commitment.get("files", {}), directory, revision if directory == source else None)
+
+
+def _compare_transformers_version(recipe_version: str) -> Iterator[str]:
+    """Report an earlier major version, which takes defaults for renamed keys on both sides of the comparison."""
+    installed_version = sys.modules["transformers"].__version__
+    installed_major, recipe_major = (version.partition(".")[0] for version in (installed_version, recipe_version))
+    if recipe_major.isdecimal() and int(installed_major) < int(recipe_major):
+        yield (
+            f"the recipe's transformers_version is {recipe_version}, and Transformers {installed_version} ignores the "
+            f"keys of later major versions; install transformers>={recipe_major}"
+        )
 
 
 def _compare_padding_index(pretrained: Any, expected_config: Any) -> Iterator[str]:
