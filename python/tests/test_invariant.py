@@ -127,6 +127,18 @@ def test_tie_of_different_network_tensors_is_refused(start_network: StartNetwork
         aliased.open_lab(client)
 
 
+def test_tie_of_copies_with_compression_error_is_accepted(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture
+) -> None:
+    initial, job = copy.deepcopy(INITIAL), Job()
+    initial[2].bias.data = initial[0].bias.data.round(decimals=2)
+    tie_parameters(job)
+    job.optimizer = torch.optim.Adam(job.model.parameters())
+    job.open_lab(start_network(initial)[0].create_client()).abort()
+    assert torch.equal(job.model[0].bias, initial[2].bias)
+    assert "ties '0.bias' and '2.bias'" in caplog.text
+
+
 def test_parameters_with_common_elements_are_refused(start_network: StartNetwork, tmp_path: Path) -> None:
     model, fused = nn.Sequential(nn.Linear(32, 16), nn.Linear(16, 32)), torch.zeros(16, 64)
     model[1].weight.data.copy_(model[0].weight.t())

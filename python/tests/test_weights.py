@@ -69,6 +69,13 @@ def test_update_of_untrained_model_contains_no_rounding_error(dtype: torch.dtype
     assert not update.any()
 
 
+def test_tie_of_independent_tensors_with_common_mean_is_refused() -> None:
+    norm = nn.LayerNorm(64, bias=False)
+    binding = ModelBinding(nn.Sequential(norm, norm), {"0.weight": [64], "1.weight": [64]})
+    with pytest.raises(jinhollow.ModelMismatchError, match="differ in the network"):
+        binding.check_ties({name: 1 + 0.05 * torch.randn(64) for name in ("0.weight", "1.weight")})
+
+
 def test_channels_last_parameters_are_encoded_row_major() -> None:
     model = nn.Conv2d(3, 4, 2, bias=False).to(memory_format=torch.channels_last)
     binding = ModelBinding(model, {"weight": [4, 3, 2, 2]})

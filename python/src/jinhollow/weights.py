@@ -15,6 +15,7 @@ from jinhollow.errors import ModelMismatchError
 from jinhollow.indexes import read_elements, write_elements
 from jinhollow.names import Shapes, find_unsaved_keys, match_names
 from jinhollow.replicas import check_unsharded
+from jinhollow.reporter import logger
 from jinhollow.tensors import References, Tensors, find_aliased_keys, find_unique_references, is_finite
 
 # The kinds of tensors in a genesis file, and the safetensors metadata entry that carries them.
@@ -22,6 +23,10 @@ TRAINED, AVERAGED, FROZEN = "", "averaged", "frozen"
 _KINDS_KEY = "jinhollow_kinds"
 # An averaged tensor travels uncompressed in every update. Larger buffers are usually constant masks or position tables.
 _MAX_AVERAGED_ELEMENTS = 1 << 14
+# The copies of a tied tensor may differ by this fraction of its centered norm. Independent tensors differ by 1.41.
+_MAX_TIE_CENTERED_ERROR = 0.5
+# They may also differ by this fraction of its norm, because a scalar's centered norm is zero.
+_MAX_TIE_RELATIVE_ERROR = 0.01
 
 
 def save_model(
@@ -136,11 +141,21 @@ class ModelBinding:
                 raise ModelMismatchError(f"the optimizer trains tensor {key!r}, which the network {state}")
 
     def check_ties(self, initial_weights: Tensors) -> None:
-        """Raise ModelMismatchError if the module ties tensors that differ in the network's initial model."""
+        """Raise ModelMismatchError if the module ties tensors that differ in the network's initial model.
+
+        It tolerates compression error, which the copies have if an earlier run's checkpoint is the initial model.
+        """
         for first, *others in self.tied_names:
             for name in others:
-                if not torch.equal(initial_weights[first], initial_weights[name]):
-                    raise ModelMismatchError(f"the module ties {first!r} and {name!r}, which differ in the network")
+                values = initial_weights[first]
+                if torch.equal(values, initial_weights[name]):
+                    continue
+                message = f"the module ties {first!r} and {name!r}, which differ in the network"
+                centered_norm = (values - values.mean()).norm()
+                tolerance = max(_MAX_TIE_CENTERED_ERROR * centered_norm, _MAX_TIE_RELATIVE_ERROR * values.norm())
+                if values.dist(initial_weights[name]) > tolerance:
+                    raise ModelMismatchError(message)
+                logger.warning("%s; the small difference is expected only if a checkpoint founded the run", message)
 
     def convert_weights(self, weights: Tensors, keys: Collection[str]) -> Tensors:
         """Return the module tensors `keys` in their dtypes, so that an update against them has no rounding error."""
