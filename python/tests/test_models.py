@@ -98,6 +98,36 @@ def test_averaged_tensor_takes_half_precision_values_of_labs(
     assert torch.equal(certified[32:], initial.running_var[32:])
 
 
+def create_extended_model(extension: str) -> nn.Module:
+    model, coordinates = create_model(), torch.rand(8)
+    if extension == "script":
+        model.scripted = torch.jit.script(nn.Sequential(nn.GELU(), nn.BatchNorm1d(4)))
+    elif extension == "meshgrid":
+        for name, grid in zip(
+            ("rows", "columns"), torch.meshgrid(coordinates, coordinates, indexing="ij"), strict=True
+        ):
+            model.register_buffer(name, grid)
+    elif extension == "unfold":
+        model.register_buffer("windows", coordinates.unfold(0, 4, 1))
+    else:
+        model.register_buffer("adjacency", torch.eye(8).to_sparse(layout=getattr(torch, extension)))
+    return model
+
+
+@pytest.mark.parametrize("extension", ["script", "meshgrid", "unfold", "sparse_coo", "sparse_csr"])
+def test_model_with_scripted_module_or_non_dense_buffer_trains(
+    start_network: StartNetwork, tmp_path: Path, extension: str
+) -> None:
+    models = [create_extended_model(extension) for _ in range(5)]
+    nodes = start_network(models[-1])
+    trainers = run_labs(nodes, lambda client, seed: Trainer(client, seed, models[seed]).run_rounds(2))
+    assert all(trainer.list_accepted_rounds() == [1, 2] for trainer in trainers)
+    (tmp_path / "exported.safetensors").write_bytes(nodes[0].create_client().get_model(2))
+    jinhollow.load_model(models[-1], tmp_path / "exported.safetensors")
+    for name, expected in get_weights(nodes[0].create_client(), 2).items():
+        assert all(torch.equal(model.state_dict()[name], expected) for model in models)
+
+
 class BigramModel(nn.Module):
     """Has a frozen embedding, running statistics, an integer buffer and a constant mask."""
 

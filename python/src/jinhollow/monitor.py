@@ -8,7 +8,14 @@ import torch
 from torch import nn
 from torch.utils.hooks import RemovableHandle
 
-from jinhollow.tensors import References, TensorReference, get_local_shard, is_sharded, supports_arithmetic
+from jinhollow.tensors import (
+    References,
+    TensorReference,
+    count_spanned_elements,
+    get_local_shard,
+    is_sharded,
+    supports_arithmetic,
+)
 
 _SAMPLE_ELEMENTS = 256
 # Reading a result from a GPU blocks the host, so it happens at most this often between two publications.
@@ -47,8 +54,9 @@ class Sampler:
             self._addresses, self._views = addresses, {}
             indexes: dict[tuple[torch.device, torch.dtype], list[torch.Tensor]] = {}
             for index, shard in zip(self._tensors, shards, strict=True):
-                count = min(shard.numel(), _SAMPLE_ELEMENTS)
-                offset = int(shard.storage_offset()) + (shard.numel() - count) // 2
+                stored_count = min(shard.numel(), count_spanned_elements(shard))
+                count = min(stored_count, _SAMPLE_ELEMENTS)
+                offset = int(shard.storage_offset()) + (stored_count - count) // 2
                 view = shard.detach().as_strided([count], [1], offset)
                 self._views.setdefault((shard.device, shard.dtype), []).append(view)
                 indexes.setdefault((shard.device, shard.dtype), []).append(torch.full([count], index, device="cpu"))
@@ -129,8 +137,9 @@ class WeightMonitor:
     def register_hooks(self) -> list[RemovableHandle]:
         hooks = []
         for owner in self._owned_references:
-            hooks.append(owner.register_load_state_dict_pre_hook(self._forbid_change))
-            hooks.append(owner.register_load_state_dict_post_hook(self._record_load_result))
+            # A ScriptModule runs these hooks, but overrides the methods that register them with ones that raise.
+            hooks.append(nn.Module._register_load_state_dict_pre_hook(owner, self._forbid_change, with_module=True))
+            hooks.append(nn.Module.register_load_state_dict_post_hook(owner, self._record_load_result))
         return hooks
 
     def refresh_tensors(self) -> None:

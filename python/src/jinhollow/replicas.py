@@ -9,7 +9,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from jinhollow.control import ControlGroup, find_default_group
 from jinhollow.errors import UnsupportedError
-from jinhollow.tensors import find_unique_references, is_sharded
+from jinhollow.tensors import find_unique_references, is_sharded, remove_internal_overlap
 
 Visitor = Callable[[str, torch.Tensor], object]
 """Receives the key and the whole value of a tensor, on rank 0 only."""
@@ -68,6 +68,7 @@ class Replicas:
         self.reshard()
         for key in keys:
             tensor: Any = self.references[key].tensor
+            remove_internal_overlap(tensor)
             value = self._visit_tensor(key, visit)
             if self._group is not None:
                 distributed.broadcast(value, self._leader_rank, self._group)

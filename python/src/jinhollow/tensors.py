@@ -39,7 +39,7 @@ References = dict[str, TensorReference]
 
 def list_references(module: nn.Module, prefix: str = "") -> Iterator[tuple[str, TensorReference]]:
     """Yield every parameter and buffer under each name that it would have without wrappers."""
-    for attribute, tensor in (module._parameters | module._buffers).items():
+    for attribute, tensor in (*module._parameters.items(), *module._buffers.items()):
         if tensor is not None and tensor.numel() > 0:
             yield prefix + attribute, TensorReference(module, attribute)
     is_wrapper = isinstance(module, DataParallel | DistributedDataParallel)
@@ -70,7 +70,7 @@ def get_local_shard(tensor: torch.Tensor) -> torch.Tensor:
 
 def supports_arithmetic(tensor: torch.Tensor) -> bool:
     """Report whether `tensor` is dense and floating-point. PyTorch can only convert and copy float8."""
-    return tensor.is_floating_point() and tensor.itemsize > 1 and not tensor.is_sparse
+    return tensor.is_floating_point() and tensor.itemsize > 1 and tensor.layout == torch.strided
 
 
 def is_finite(tensor: torch.Tensor) -> bool:
@@ -81,14 +81,38 @@ def is_finite(tensor: torch.Tensor) -> bool:
     return bool(torch.stack(shard.aminmax()).isfinite().all())
 
 
+def _has_strided_storage(tensor: torch.Tensor) -> bool:
+    is_strided = type(tensor) in (torch.Tensor, nn.Parameter) and tensor.layout == torch.strided
+    return is_strided and tensor.numel() > 0 and not tensor.is_meta
+
+
+def count_spanned_elements(tensor: torch.Tensor) -> int:
+    """Return the length of the storage range from the first to the last element of `tensor`."""
+    last_index = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
+    return last_index + 1 if tensor.numel() else 0
+
+
+def has_internal_overlap(tensor: torch.Tensor) -> bool:
+    """Report whether elements of `tensor` share memory, as after expand, meshgrid or unfold."""
+    if not _has_strided_storage(tensor):
+        return False
+    is_expanded = any(size > 1 and stride == 0 for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
+    return is_expanded or count_spanned_elements(tensor) < tensor.numel()
+
+
+def remove_internal_overlap(tensor: torch.Tensor) -> None:
+    """Give each element of `tensor` its own memory, so that it is writable."""
+    if has_internal_overlap(tensor):
+        tensor.data = tensor.data.contiguous()
+
+
 def find_aliased_keys(references: References) -> tuple[str, str] | None:
     """Return the keys of two tensors that have an element in common on this rank, if there are any."""
     spans = []
     for key, reference in references.items():
         shard = get_local_shard(reference.tensor)
-        if type(shard) in (torch.Tensor, nn.Parameter) and shard.numel() and not (shard.is_meta or shard.is_sparse):
-            last_index = sum((size - 1) * stride for size, stride in zip(shard.shape, shard.stride(), strict=True))
-            end = shard.data_ptr() + (last_index + 1) * shard.itemsize
+        if _has_strided_storage(shard):
+            end = shard.data_ptr() + count_spanned_elements(shard) * shard.itemsize
             spans.append((str(shard.device), shard.data_ptr(), key, end, shard))
     spans.sort()
     for index, (device, start, key, end, shard) in enumerate(spans):

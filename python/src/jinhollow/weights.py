@@ -16,7 +16,15 @@ from jinhollow.indexes import read_elements, write_elements
 from jinhollow.names import Shapes, find_unsaved_keys, match_names
 from jinhollow.replicas import check_unsharded
 from jinhollow.reporter import logger
-from jinhollow.tensors import References, Tensors, find_aliased_keys, find_unique_references, is_finite
+from jinhollow.tensors import (
+    References,
+    Tensors,
+    find_aliased_keys,
+    find_unique_references,
+    has_internal_overlap,
+    is_finite,
+    remove_internal_overlap,
+)
 
 # The kinds of tensors in a genesis file, and the safetensors metadata entry that carries them.
 TRAINED, AVERAGED, FROZEN = "", "averaged", "frozen"
@@ -45,7 +53,8 @@ def save_model(
     kinds = {}
     for name, reference in references.items():
         tensor = reference.tensor
-        is_storable_buffer = reference.is_persistent_float_buffer and is_finite(tensor)
+        is_dense = tensor.layout == torch.strided
+        is_storable_buffer = reference.is_persistent_float_buffer and is_dense and is_finite(tensor)
         is_float_parameter = not reference.is_buffer and tensor.is_floating_point()
         if name in averaged or (is_storable_buffer and tensor.numel() <= _MAX_AVERAGED_ELEMENTS):
             kinds[name] = AVERAGED
@@ -53,7 +62,9 @@ def save_model(
             kinds[name] = TRAINED
         elif include_frozen and (is_storable_buffer or is_float_parameter):
             kinds[name] = FROZEN
-    _check_aliases({name: references[name] for name, kind in kinds.items() if kind != FROZEN})
+    mutable = {name: references[name] for name, kind in kinds.items() if kind != FROZEN}
+    # ModelBinding gives a tensor with internal overlap its own memory.
+    _check_aliases({name: value for name, value in mutable.items() if not has_internal_overlap(value.tensor)})
     tensors = {name: references[name].tensor.detach().cpu().contiguous() for name in kinds}
     metadata = {"format": "pt", _KINDS_KEY: json.dumps({name: kind for name, kind in kinds.items() if kind != TRAINED})}
     safetensors.torch.save_file(tensors, os.fspath(path), metadata)
@@ -116,6 +127,8 @@ class ModelBinding:
         # The network advances each copy independently. All labs and `model export --template` take the last name's.
         self._unused_names = {name for tied in self.tied_names for name in sorted(tied)[:-1]}
         tensors = {key: reference.tensor for key, reference in (self.shared | self.constants).items()}
+        for tensor in tensors.values():
+            remove_internal_overlap(tensor)
         self._shapes = {key: tensor.shape for key, tensor in tensors.items()}
         self._dtypes = {key: tensor.dtype for key, tensor in tensors.items()}
         self._is_cuda = any(tensor.is_cuda for tensor in tensors.values())
