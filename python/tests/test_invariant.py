@@ -117,6 +117,20 @@ def test_changed_module_is_refused_before_publishing(
     assert not client.get_status().published
 
 
+@pytest.mark.xfail(
+    strict=True, raises=jinhollow.ModelMismatchError, reason="known issue: a trainable local parameter is refused"
+)
+def test_omitted_parameter_with_own_optimizer_stays_local(start_network: StartNetwork) -> None:
+    client, job = start_network(INITIAL)[0].create_client(), Job()
+    job.model.append(nn.Linear(32, 32))
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"'5\.weight'"):
+        jinhollow.Lab(job.model, torch.optim.Adam(job.model.parameters()), client=client)
+    lab = job.open_lab(client, steps_per_round=4, overlap=True)
+    job.run_steps(4)
+    lab.abort()
+    assert lab.published_round == 1
+
+
 def test_tie_of_different_network_tensors_is_refused(start_network: StartNetwork) -> None:
     client, tied, aliased = start_network(INITIAL)[0].create_client(), Job(), Job()
     tie_parameters(tied)
