@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -16,8 +17,8 @@ type Task struct {
 	Base []float32
 	// EditBatch, if not nil, modifies each batch before the gradient step.
 	EditBatch func(batch []Example)
-	// PublishTime, if not zero, ends the local steps early. The first step always runs.
-	PublishTime time.Time
+	// PublishTime, if not nil, ends the local steps early, and may decrease during them. The first step always runs.
+	PublishTime *atomic.Pointer[time.Time]
 }
 
 // Producer returns a pseudo-gradient (base minus trained weights), which the caller then owns.
@@ -94,7 +95,7 @@ func (l *Lab) Train(ctx context.Context, task Task) ([]float32, error) {
 		l.applyAdamStep(weights, gradient)
 		l.TrainingLoss, l.StepCount = lossSum/float64(stepCount), stepCount
 		stepDuration := time.Since(startTime) / time.Duration(stepCount)
-		if !task.PublishTime.IsZero() && time.Until(task.PublishTime) < stepDuration {
+		if task.PublishTime != nil && time.Until(*task.PublishTime.Load()) < stepDuration {
 			break
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -17,8 +18,9 @@ import (
 )
 
 const (
-	statusTimeout = 30 * time.Second
-	retryInterval = 500 * time.Millisecond
+	statusTimeout      = 30 * time.Second
+	retryInterval      = 500 * time.Millisecond
+	advicePollInterval = 500 * time.Millisecond
 )
 
 // Hooks let localnet schedule and observe publishing. Each may be nil.
@@ -170,8 +172,16 @@ func (r *runner) computeUpdate(ctx context.Context, round uint64) (update *compu
 		if update.task.Base, err = r.downloadWeights(ctx, round-1); err != nil {
 			return nil, err
 		}
-		if update.task.PublishTime, err = r.getPublishTime(ctx); err != nil {
+		publishTime, err := r.getPublishTime(ctx, r.uploadDuration)
+		if err != nil {
 			return nil, err
+		}
+		if !publishTime.IsZero() {
+			update.task.PublishTime = new(atomic.Pointer[time.Time])
+			update.task.PublishTime.Store(&publishTime)
+			pollContext, cancel := context.WithCancel(ctx)
+			defer cancel()
+			go r.pollPublishTime(pollContext, update.task.PublishTime, r.uploadDuration)
 		}
 	}
 	if r.produce != nil {
@@ -180,13 +190,22 @@ func (r *runner) computeUpdate(ctx context.Context, round uint64) (update *compu
 	return update, err
 }
 
+// pollPublishTime lowers publishTime until ctx ends, because the node corrects its deadline and its lead during a round.
+func (r *runner) pollPublishTime(ctx context.Context, publishTime *atomic.Pointer[time.Time], uploadDuration time.Duration) {
+	for parallel.Sleep(ctx, advicePollInterval) {
+		if advised, err := r.getPublishTime(ctx, uploadDuration); err == nil && !advised.IsZero() && advised.Before(*publishTime.Load()) {
+			publishTime.Store(&advised)
+		}
+	}
+}
+
 // getPublishTime returns when the local steps must end, or zero if the node knows no future deadline.
-func (r *runner) getPublishTime(ctx context.Context) (time.Time, error) {
+func (r *runner) getPublishTime(ctx context.Context, uploadDuration time.Duration) (time.Time, error) {
 	status, err := r.client.GetStatus(ctx)
 	if err != nil || status.SecondsToDeadline <= 0 {
 		return time.Time{}, err
 	}
-	return time.Now().Add(time.Duration(status.SecondsToPublish*float64(time.Second)) - 2*r.uploadDuration), nil
+	return time.Now().Add(time.Duration(status.SecondsToPublish*float64(time.Second)) - 2*uploadDuration), nil
 }
 
 func (r *runner) downloadWeights(ctx context.Context, round uint64) ([]float32, error) {

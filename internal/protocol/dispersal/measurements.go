@@ -66,6 +66,17 @@ func (m *Machine) SetMeasurements(measurements Measurements) {
 	m.measurements, m.saved, m.restoredTransferTime = measurements, measurements, measurements.TransferTime
 }
 
+// EstimatePublishLead is Round.GetPublishLead for a round that is not open yet. It assumes the declared link rate.
+func EstimatePublishLead(options RoundOptions, measurements Measurements) time.Duration {
+	a := advisor{roundState: &roundState{
+		RoundOptions: options, timing: options.Tuning.GetSchedule(options.Config), labCount: len(listUpdateOrder(options.Config, options.Round)),
+	}}
+	a.creator, _ = a.Config.CreatorIndex(a.Self)
+	a.applyLinkRate(0)
+	a.transferLead = a.computeTransferLead()
+	return min(a.computeLead(measurements), a.timing.MaxPublishLead())
+}
+
 // uploadMeter measures the own upload over the time in which sent chunks are unacknowledged. At other times the
 // receivers limit the rate, and not the uplink.
 type uploadMeter struct {

@@ -1,6 +1,39 @@
 package replica
 
-import "github.com/jinhollow/jinhollow/internal/protocol/signer"
+import (
+	"slices"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+)
+
+// headerOutput tracks the own header from its release until the driver has sent it.
+type headerOutput uint8
+
+const (
+	headerNotPending headerOutput = iota
+	// headerAwaitsGossip: gossip has yet to flush an own event with the header.
+	headerAwaitsGossip
+	// headerQueued: the next result of Ready has the header.
+	headerQueued
+	// headerReturned: the previous result of Ready had the header.
+	headerReturned
+)
+
+// trackOwnHeader detects the output of gossip that sends the own header: a flush after its event, or its relay.
+func (r *Replica) trackOwnHeader(ready *gossip.Ready) {
+	round := r.round
+	if round.headerOutput != headerAwaitsGossip {
+		return
+	}
+	tip := round.consensus.GetGraph().GetTip(round.consensus.GetSelf())
+	isFlushed := tip != nil && tip.View.AtLeast(lattice.Accept).Has(lattice.Slot(r.roster.Self)) && len(ready.Messages) > 0
+	if isFlushed || slices.ContainsFunc(ready.DelayedHeaders, func(header certificate.Header) bool { return header.Participant == r.roster.Self }) {
+		round.headerOutput = headerQueued
+	}
+}
 
 // getConfirmedRound returns the open round if its update may be answered with 202 before the table, and otherwise 0.
 func (r *Replica) getConfirmedRound() uint64 {
@@ -13,7 +46,17 @@ func (r *Replica) getConfirmedRound() uint64 {
 // confirmHeader applies isOwnHeaderTimely once the header has been sent. That the node's own DAG finds it timely would
 // not suffice: faulty nodes can hide their deadline events from the others.
 func (r *Replica) confirmHeader() {
-	if round := r.round; round != nil && !round.isHeaderConfirmed && round.permission != signer.PermitNothing && r.signer.GetOwnHeader() != nil {
+	round := r.round
+	if round == nil || round.headerOutput == headerAwaitsGossip {
+		return
+	}
+	// r.now precedes the fsyncs of this Ready, which delay the header.
+	if round.headerOutput == headerQueued {
+		round.headerOutput = headerReturned
+		return
+	}
+	round.headerOutput = headerNotPending
+	if !round.isHeaderConfirmed && round.permission != signer.PermitNothing && r.signer.GetOwnHeader() != nil {
 		round.isHeaderConfirmed = r.isOwnHeaderTimely()
 	}
 }

@@ -23,8 +23,11 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	status.Phase, status.StallReason = r.getPhase()
 	r.describeSigning(&snapshot)
 	r.describeFreshness(&snapshot)
+	if round != nil {
+		status.PublishLead = r.getPublishLead()
+	}
 	if round != nil && round.transfer != nil {
-		status.PublishLead, status.UploadProblem = r.getPublishLead(), round.transfer.DescribeUploadProblem()
+		status.UploadProblem = round.transfer.DescribeUploadProblem()
 	}
 	snapshot.ConfirmedRound = r.getConfirmedRound()
 	if round != nil && round.state == stateOpen {
@@ -38,7 +41,11 @@ func (r *Replica) TakeSnapshot() Snapshot {
 // saturation begins only when the labs publish, so the current lag does not predict it.
 func (r *Replica) getPublishLead() time.Duration {
 	schedule := r.timing.GetSchedule(r.round.Config)
-	lead := r.round.transfer.GetPublishLead() + 2*schedule.SaturationDelay(r.catchUp.GetPeakLag())
+	lead := r.round.estimatedLead
+	if r.round.transfer != nil {
+		lead = r.round.transfer.GetPublishLead()
+	}
+	lead += 2 * schedule.SaturationDelay(r.catchUp.GetPeakLag())
 	return min(lead, schedule.MaxPublishLead()) + schedule.HeaderSpread()
 }
 

@@ -83,8 +83,11 @@ func (r *Replica) Publish(now time.Duration, number uint64, key dispersal.Key, c
 	r.logger.Info("update published", "round", number, "payload_hash", key.PayloadHash.Short())
 	r.emit(Event{Kind: EventPublish, Round: number, Header: &header})
 	r.releaseHeader(header)
+	if r.round.consensus != nil {
+		r.round.headerOutput = headerAwaitsGossip
+	}
 	r.ReleasePayload(now, number, key)
-	// The next Ready confirms the header, because now precedes the sync of the WAL.
+	// A later Ready confirms the header, because now precedes the sync of the WAL.
 	if !r.catchUp.IsBeforeDeadline(now, r.timing.GetSchedule(r.round.Config).ConfirmationMargin()) {
 		r.catchUp.RequestSamples(now)
 	}

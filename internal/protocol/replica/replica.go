@@ -116,6 +116,8 @@ type Replica struct {
 	// unsavedSigner and unsavedEvidence are output that waits for the end of a disk failure.
 	unsavedSigner   *signer.Ready
 	unsavedEvidence []certificate.Evidence
+	// measurements is the last record that was restored, or that dispersal has asked to store.
+	measurements dispersal.Measurements
 	// unsavedMeasurements is what retryMeasurements has yet to store, or nil.
 	unsavedMeasurements []byte
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/consensus"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
@@ -48,7 +49,8 @@ type round struct {
 	// deadline is unset until the timer of round 1 starts.
 	deadline machine.Deadline
 	// resumedAt is when the node last began to receive after it may have missed the closing.
-	resumedAt machine.Deadline
+	resumedAt    machine.Deadline
+	headerOutput headerOutput
 	// isHeaderConfirmed says that isOwnHeaderTimely has held.
 	isHeaderConfirmed bool
 	// progressAt is when the deadline passed, the chain last grew, or draining began.
@@ -59,6 +61,8 @@ type round struct {
 	// transfer exists from signer.PermitNotes on. deferred holds its inputs until then.
 	transfer transfer
 	deferred []func(transfer)
+	// estimatedLead replaces transfer.GetPublishLead while transfer is nil.
+	estimatedLead time.Duration
 
 	// The other fields are those of a full node. consensus is that of gossip.
 	gossip    gossip.Protocol
@@ -124,6 +128,7 @@ func (r *Replica) openRound() {
 	r.signer.OpenRound(signerRound)
 	r.catchUp.OpenRound(r.now)
 	r.startTimer()
+	round.estimatedLead = dispersal.EstimatePublishLead(r.buildTransferOptions(), r.measurements)
 	r.logger.Info("round opened", "round", round.Round, "base_model", round.baseModelHash.Short())
 	r.emit(Event{Kind: EventOpen, Round: round.Round})
 	if r.head.Decision != nil {

@@ -44,13 +44,18 @@ type transfer interface {
 	DescribeUploadProblem() string
 }
 
-// openTransfer starts the data plane of the open round. It returns false after a disk failure.
-func (r *Replica) openTransfer() bool {
-	round, ownHeader := r.round, r.signer.GetOwnHeader()
-	options := dispersal.RoundOptions{
+func (r *Replica) buildTransferOptions() dispersal.RoundOptions {
+	round := r.round
+	return dispersal.RoundOptions{
 		Config: round.Config, Round: round.Round, Self: r.roster.Self, Layout: round.layout, Geometry: r.options.Cache.GetGeometry(round.Config),
 		Tuning: r.timing,
 	}
+}
+
+// openTransfer starts the data plane of the open round. It returns false after a disk failure.
+func (r *Replica) openTransfer() bool {
+	round, ownHeader := r.round, r.signer.GetOwnHeader()
+	options := r.buildTransferOptions()
 	if round.consensus != nil {
 		options.AuditStripes = round.layout.GetAuditStripes(round.consensus.GetSelf())
 	}
