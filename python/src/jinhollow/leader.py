@@ -32,6 +32,9 @@ _UPLOAD_STALL_SECONDS = 10.0
 _MIN_STORED_BYTES_PER_SECOND = 50e6
 _COMPARED_ELEMENTS = 256
 _MAX_CARRIED_RESTORES = 2
+# A first update with fewer than steps_per_round steps needs this fraction of a period of training. It has the lab's full
+# weight, so the other labs' updates can be clipped to its norm.
+_MIN_TRAINING_FRACTION = 1 / 3
 
 
 @dataclass(frozen=True)
@@ -102,6 +105,7 @@ class Leader:
         self._has_model_moved = False
         self._step_time = self._snapshot_time = self._close_time = time.monotonic()
         self._step_seconds = self._max_step_seconds = 0.0
+        self._min_publish_time = math.inf  # Set by the first step, and by the first after a fault discards all steps.
         self._final_error: Exception | None = None
         self.published_round = 0
         self.follows_refusal = False
@@ -135,6 +139,9 @@ class Leader:
             )
         if self._weights == _Weights.CERTIFIED:
             self._weights = _Weights.TRAINED
+        if self._round and self._weights == _Weights.TRAINED:
+            min_training_seconds = _MIN_TRAINING_FRACTION * self._round.period_seconds
+            self._min_publish_time = min(self._min_publish_time, time.monotonic() + min_training_seconds)
         self._has_new_step = self._has_step_since_load = self.synchronizer.has_new_step = True
         if step_count is not None:
             self._step_count += step_count
@@ -155,6 +162,7 @@ class Leader:
         if self._final_error:
             error, self._final_error = self._final_error, None
             raise error
+        self._defer_short_update()
         must_wait = self._must_wait()
         if self._weights == _Weights.INVALID and not must_wait:
             return self._start_restore()
@@ -186,6 +194,10 @@ class Leader:
         self.monitor.begin_step()  # A callback may publish some time after the last step.
         self._check_overwrite(must_read=True)
         if self._weights == _Weights.INVALID:
+            return False
+        if self._is_update_zero():
+            logger.debug("round %d: not publishing %d steps without an effect", self._round.number, self._step_count)
+            self._step_count = 0
             return False
         logger.debug("round %d: publishing %d steps", self._round.number, self._step_count)
         self._round.step_count, self._step_count = self._step_count, 0
@@ -259,23 +271,56 @@ class Leader:
             source = "weights of the last valid update" if self._carried else "certified weights"
             logger.warning("round %d: %s; continuing from the %s", self.round_number, cause, source)
         self._weights, self._step_count = _Weights.INVALID, 0
+        if not self._carried:
+            self._min_publish_time = math.inf
+
+    def _is_update_zero(self) -> bool:
+        """Report whether the snapshot's parameters equal the base, as after a step at learning rate 0."""
+        assert self._round
+        return all(
+            torch.equal(tensor, self._round.base[key])
+            for key, tensor in self.synchronizer.snapshot.items()
+            if not self.binding.shared[key].is_buffer
+        )
 
     def _has_update(self) -> bool:
-        """Report whether the round has its update, from this Lab or an earlier one."""
-        return self._round is not None and (self._round.snapshot_taken.is_set() or self._round.was_published)
+        """Report whether the round has its update, from this Lab or an earlier one, or is deferred and gets none."""
+        return self._round is not None and (
+            self._round.snapshot_taken.is_set() or self._round.was_published or self._round.is_deferred
+        )
 
     def _has_unpublished_steps(self) -> bool:
         return self._weights == _Weights.TRAINED and self._step_count > 0
 
+    def _can_publish(self) -> bool:
+        assert self._round
+        return not self._round.is_paused and not self._has_update() and self._has_unpublished_steps()
+
+    def _has_all_steps(self) -> bool:
+        return self._step_count >= (self._schedule.steps_per_round or math.inf)
+
+    def _is_update_short(self) -> bool:
+        return not self._has_all_steps() and time.monotonic() < self._min_publish_time
+
+    def _defer_short_update(self) -> None:
+        if not self._round or not self._can_publish() or not self._is_update_short():
+            return
+        if self._estimate_next_step_end() >= self._round.max_publish_time:
+            self._round.is_deferred = True
+            self._snapshot_time = time.monotonic()  # Overlap lasts for a period from now, as after a snapshot.
+            logger.info("round %d: training began too late; its steps go into the next update", self._round.number)
+
     def _is_update_due(self) -> bool:
-        if not self._round or self._round.is_paused or self._has_update() or not self._has_unpublished_steps():
+        if not self._round or not self._can_publish() or self._is_update_short():
             return False
-        if self._schedule.steps_per_round and self._step_count >= self._schedule.steps_per_round:
-            return True
+        return self._has_all_steps() or self._estimate_next_step_end() >= self._round.publish_time
+
+    def _estimate_next_step_end(self) -> float:
+        assert self._round
         # The decaying maximum allows for a periodic slow step, such as one with an evaluation. It is capped, because
         # after one long pause the following rounds would otherwise publish at their first step.
         next_step_seconds = max(self._step_seconds, min(self._max_step_seconds, self._round.period_seconds / 8))
-        return time.monotonic() + next_step_seconds >= self._round.publish_time
+        return time.monotonic() + next_step_seconds
 
     def _must_wait(self) -> bool:
         if not self._round:
@@ -285,7 +330,9 @@ class Leader:
             return self._has_new_step
         if not self._has_update():
             return False
-        if not self._schedule.overlap or self._weights == _Weights.INVALID:
+        # The next round's update may be due at its first step, so a deferred round trains until _min_publish_time.
+        must_train = self._round.is_deferred and time.monotonic() + self._step_seconds < self._min_publish_time
+        if not (self._schedule.overlap or must_train) or self._weights == _Weights.INVALID:
             return True
         # Steps on a stale model are bounded, so that a stalled network does not produce an oversized update.
         if self._schedule.steps_per_round and 2 * self._step_count >= self._schedule.steps_per_round - 1:
@@ -296,8 +343,7 @@ class Leader:
         assert self._round
         if self._state == _State.CLOSED:
             return Action.CONTINUE
-        is_round_open = not self._round.is_paused and not self._has_update()
-        must_publish = self._state == _State.CLOSING and is_round_open and self._has_unpublished_steps()
+        must_publish = self._state == _State.CLOSING and self._can_publish()
         must_wait = not must_publish and time.monotonic() < self._get_close_deadline()
         if not must_wait and self._round.snapshot_taken.is_set():
             must_wait = not self._round.retain_base()
@@ -318,12 +364,13 @@ class Leader:
         """Return the time until which close() waits for the next round."""
         assert self._round
         is_uploading, timeout = self._round.snapshot_taken.is_set(), self._schedule.close_timeout
-        awaits_round = is_uploading or (self._round.was_published and self._has_unpublished_steps())
+        awaits_round = is_uploading or (self._has_update() and self._has_unpublished_steps())
         if not awaits_round and self._round.confirmation_time >= self._close_time:
             return -math.inf
         start_time = max(self._close_time, self._snapshot_time)
         is_sending = is_uploading and self._round.upload_end_time == math.inf
-        if timeout is None and is_uploading and self._snapshot_time < self._close_time:
+        was_due = self._round.is_deferred or (is_uploading and self._snapshot_time < self._close_time)
+        if timeout is None and awaits_round and was_due:
             # The deadline is at most one period away, and the transfers may need another.
             timeout = 2 * self._round.period_seconds + 2 * _NEAR_DEADLINE_SECONDS
         elif timeout is None:
@@ -386,9 +433,10 @@ class Leader:
                 return self._start_load(_Weights.TRAINED)
             # Steps that missed their round are dropped, since they are relative to an earlier model. So are those on a
             # model that a rollback has undone.
-            has_update = previous.snapshot_taken.is_set() or previous.was_published
+            keeps_all_steps = previous.was_published or previous.is_deferred
+            has_update = previous.snapshot_taken.is_set() or keeps_all_steps
             if self._step_count and has_update and next_round.rollback_round < previous.number:
-                self._origin = previous.base if previous.was_published else self.synchronizer.snapshot
+                self._origin = previous.base if keeps_all_steps else self.synchronizer.snapshot
                 return self._start_load(_Weights.TRAINED)
         if self._has_unpublished_steps():
             logger.warning("round %d: dropping %d steps that are not in its model", previous.number, self._step_count)
