@@ -143,3 +143,15 @@ def test_only_repeated_long_upload_sets_estimate(start_network: StartNetwork, sl
 
     for estimate in run_labs(nodes, train_lab):
         assert estimate >= LongUploadClient.UPLOAD_SECONDS if len(slow_rounds) > 1 else estimate <= 30
+
+
+def test_slow_link_leaves_time_for_training(start_network: StartNetwork) -> None:
+    node, job = start_network(INITIAL)[0], Job()
+    client = LongUploadClient(node.api_url, node.api_token)
+    client.slow_rounds = (1,)
+    with job.open_lab(client, close_timeout=0) as lab:
+        job.run_steps(5)
+    open_round = lab._leader._round
+    status = replace(client.get_status(), seconds_to_publish=open_round.period_seconds)
+    lab._leader.synchronizer._update_publish_time(open_round, status)
+    assert open_round.period_seconds / 4 < open_round.publish_time - time.monotonic() < open_round.period_seconds / 2

@@ -293,7 +293,10 @@ class Synchronizer:
     def _update_publish_time(self, open_round: OpenRound, status: Status) -> None:
         if status.current and status.round == open_round.number:
             open_round.max_publish_time = time.monotonic() + status.seconds_to_publish - self._upload_seconds
-            open_round.publish_time = open_round.max_publish_time - self._upload_seconds
+            # On a slow link, a margin as long as the measured upload would leave no time for training.
+            is_measured = 0 < self._last_upload_seconds < math.inf
+            margin_seconds = min(self._upload_seconds, open_round.period_seconds / 8 if is_measured else math.inf)
+            open_round.publish_time = open_round.max_publish_time - margin_seconds
 
     def _publish_snapshot(self, open_round: OpenRound) -> None:
         open_round.update = update = self._binding.encode_update(open_round.base, self.snapshot, open_round.step_count)
