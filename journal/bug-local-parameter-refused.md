@@ -1,6 +1,6 @@
 # The documented way to keep a parameter local raises `ModelMismatchError`
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the clients.
 
@@ -8,7 +8,6 @@ Status: open
 
 **Cause.** `_list_mismatches` in `names.py` refuses every omitted tensor with `requires_grad`, whichever optimizer has it.
 
-**What was tried.** The check cannot be deleted, because `load_model` and `test_mismatch_names_tensor_and_shapes` need it. `Leader` must turn it off with an argument of
-`ModelBinding`, and rely on `check_module`. That change has not landed.
+**Fix.** Only `load_model` keeps that check. `Lab` relies on `check_module`, which refuses the omitted tensors of its optimizers.
 
-**Test.** `test_omitted_parameter_with_own_optimizer_stays_local` in `python/tests/test_invariant.py`, an expected failure.
+**Test.** `test_omitted_parameter_with_own_optimizer_stays_local` in `python/tests/test_invariant.py`.

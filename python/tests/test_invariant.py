@@ -117,9 +117,6 @@ def test_changed_module_is_refused_before_publishing(
     assert not client.get_status().published
 
 
-@pytest.mark.xfail(
-    strict=True, raises=jinhollow.ModelMismatchError, reason="known issue: a trainable local parameter is refused"
-)
 def test_omitted_parameter_with_own_optimizer_stays_local(start_network: StartNetwork) -> None:
     client, job = start_network(INITIAL)[0].create_client(), Job()
     job.model.append(nn.Linear(32, 32))
