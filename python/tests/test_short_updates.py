@@ -155,3 +155,24 @@ def test_slow_link_leaves_time_for_training(start_network: StartNetwork) -> None
     status = replace(client.get_status(), seconds_to_publish=open_round.period_seconds)
     lab._leader.synchronizer._update_publish_time(open_round, status)
     assert open_round.period_seconds / 4 < open_round.publish_time - time.monotonic() < open_round.period_seconds / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: carried work is clipped like any update")
+def test_most_carried_work_enters_the_model(start_network: StartNetwork) -> None:
+    nodes, job = start_network(INITIAL, round_seconds=4), Job()
+    client = nodes[0].create_client()
+    lab = job.open_lab(client, steps_per_round=10)
+    while sum(result.accepted for result in lab.results) < 4:
+        job.run_steps(1)
+
+    def train_lab(lab_client: jinhollow.Client, index: int) -> None:
+        own_job = Job(index) if index else job
+        own_lab = own_job.open_lab(lab_client, steps_per_round=10) if index else lab
+        while not any(result.model_moved for result in own_lab.results):
+            own_job.run_steps(1)
+        own_lab.abort()
+
+    run_labs(nodes, train_lab)
+    moved_round = next(result.round for result in lab.results if result.model_moved)
+    factors = {entry["participant"]: entry["clip_factor"] for entry in client.get_contributions(moved_round)}
+    assert factors.get(0, 0) > 0.75
