@@ -281,3 +281,22 @@ func FuzzSkipAgreement(f *testing.F) {
 		}
 	})
 }
+
+// Nodes 1 and 2 sign the model, and then lose the only copies of the piece and the aggregate. Peers keep their notes.
+func TestSkipSucceedsAfterTheSignersLoseTheirDisks(t *testing.T) {
+	knownbug.ExpectFailure(t, `round 1 is not certified.*MissingSkipCount:1`, func(t *testing.T) {
+		c := newClusterWithoutPiece(t, 4)
+		for _, n := range c.nodes[1:3] {
+			n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, 1) })
+		}
+		c.RunFor(time.Minute)
+		for _, n := range c.nodes[1:3] {
+			n.restartInRound(0)
+			n.SetCompleteStripes(c.Now(), 1, 0)
+		}
+		for _, n := range c.nodes {
+			_ = n.runCommand((*Machine).Skip) // Nodes 1 and 2 refuse.
+		}
+		c.requireFinalized(1)
+	})
+}

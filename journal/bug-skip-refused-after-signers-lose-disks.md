@@ -1,0 +1,16 @@
+# A skip is refused after the signers of a model lose their disks
+
+Status: open
+
+**Found by** a model-run tester of the operator's tools.
+
+**Symptom.** Two of four full nodes signed a round's model and lost their disks before the others had one of its four stripes. The round stayed stalled after
+`--force-signing`, and the forced node refused `model skip`. Only the nodes with lost disks named the stripe in `stall_reason`. The same crash without the disk loss resumed unaided.
+
+**Cause.** Every copy of the stripe's result and of some of its pieces is lost, so the round needs a skip. Peers still hold the two signatures, which one faulty node could
+complete to a certificate. A skip therefore needs three requesters that have not signed, and only two exist. The intact nodes do not name the stripe because it is attested, so they demand no pieces.
+
+**Attempts.** No code change was tried. Ignoring the signatures would allow two certified models. Nodes keep those signatures only in memory: after all four
+were stopped together and started, `model skip` resumed the round within 5 s (one run on real processes).
+
+**Test.** `TestSkipSucceedsAfterTheSignersLoseTheirDisks` is expected to fail.
