@@ -15,4 +15,6 @@ In two runs of two rounds with 168 nodes on 4 cores, 46 signed updates were `mis
 Labs that followed the advice did lose updates, and the advice [now covers the lag of earlier rounds](bug-advice-ignored-saturated-cpus.md).
 With that fix 8 and 6 of the 83 labs that ignored the advice were still `missing`. A lab is also exposed while its node has measured no lag.
 
-**Test.** `TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` is expected to fail, and runs on request.
+In the simulator, with 44 labs at `cpu_speed = 0.002` that publish from 4 s before the deadline, 73 of seeds 1 to 124 lose timely updates as `missing`: 1 to 4 updates in each of 101 of the 496 rounds.
+
+**Tests.** `TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` is expected to fail, and runs on request. `TestSaturatedSeedsLoseNoTimelyUpdate` simulates seeds 1 to 12, and is expected to fail.

@@ -32,3 +32,5 @@ A round that would have been emptied can take four grace periods, which exceeds 
 `TestSaturatedNodeDefersTheClockQueryAndConfirmsByTheEarliestSample` and `TestOverloadExtendsTheGracePeriodOnlyWhileVerdictsArrive`.
 
 **Open:** 600 full nodes have not been run with all rules. `TestSaturatedNetworkLosesNoTimelyUpdate` has that scenario.
+In the simulator, 19 full nodes at `cpu_speed = 0.001` with a period of 30 s empty 31 of the 40 rounds of seeds 1 to 10, and break promise 4 in all of them, also with the
+[wait for slow audits](bug-slow-audit-empties-a-round.md). A limit above four grace periods was not tried. `TestLowestCPUSpeedDoesNotEmptyARound` runs seeds 1 to 3, and is expected to fail.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/dag"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
@@ -26,13 +27,16 @@ type gracePeriod struct {
 	endedCounts [markerCount + 1]int
 	// minEnd is the result of extendGraceOnOverload, which last raised it at extendedAt.
 	minEnd, extendedAt time.Duration
+	// auditInputs is the argument of SetAuditInputs.
+	auditInputs lattice.Bits
 }
 
 func newGracePeriod(state *roundState, schedule *schedule) *gracePeriod {
-	return &gracePeriod{roundState: state, schedule: schedule, endedSteps: make([]int, len(state.config.FullNodes))}
+	return &gracePeriod{roundState: state, schedule: schedule, endedSteps: make([]int, len(state.config.FullNodes)), auditInputs: state.graph.Space.NewBits()}
 }
 
 // GetGraceEnd returns the time of the own cut if a quorum takes part from now on, once the round is closed.
+// The cut is later while isAwaitingAudits is true.
 func (r *Round) GetGraceEnd() (at time.Duration, isClosed bool) {
 	if r.grace.graceStep == 0 {
 		return 0, false
@@ -114,4 +118,26 @@ func (r *Round) extendGraceOnOverload() {
 	if 2*activeCount > len(r.followed) && r.unapprovable.isMajority(r.schedule.timely.Without(r.tally.refreshResolved())) {
 		g.minEnd, g.extendedAt = min(r.now+2*r.timing.MinGraceStep(), r.schedule.graceStart+maxOverloadGraceFactor*r.timing.Grace()), r.now
 	}
+}
+
+// SetAuditInputs takes the updates whose audit stripes the node has submitted to its audit.
+func (r *Round) SetAuditInputs(updates lattice.Bits) {
+	clear(r.grace.auditInputs)
+	r.grace.auditInputs.AddAll(updates)
+}
+
+// isAwaitingAudits reports whether most updates are unresolved inputs of the own audit, and no quorum has finished its audit or cut.
+// An audit gives its approvals together, so a cut would empty the round. It runs outside the event loop, so the lag does not show
+// that it is slow. Every correct node starts it before GetGraceEnd, so faulty nodes and labs cannot prolong the wait.
+func (r *Round) isAwaitingAudits() bool {
+	if !r.unapprovable.isMajority(r.schedule.timely.Intersect(r.grace.auditInputs).Without(r.tally.refreshResolved())) {
+		return false
+	}
+	finishedCount := 0
+	for _, event := range r.followed {
+		if !event.GetApproved().IsEmpty() || r.unapprovable.isMajority(event.GetRefused()) || event.GetLayerCount() > 0 {
+			finishedCount++
+		}
+	}
+	return finishedCount < r.config.Quorum() && !r.checkOrArmTimer(r.schedule.graceStart+maxOverloadGraceFactor*r.timing.Grace())
 }

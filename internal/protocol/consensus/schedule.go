@@ -198,7 +198,7 @@ func (r *Round) checkTimers() {
 	if !r.schedule.hasMarkedDeadline && r.checkOrArmTimerAfter(r.schedule.timer, 0) {
 		r.schedule.markDeadline()
 	}
-	if !r.schedule.hasCut && r.grace.isGraceOver() {
+	if !r.schedule.hasCut && r.grace.isGraceOver() && !r.isAwaitingAudits() {
 		r.schedule.markCut()
 	}
 }

@@ -68,6 +68,7 @@ func (c *fakeConsensus) GetActiveTime(creator genesis.Creator) time.Duration {
 	return math.MaxInt64
 }
 func (c *fakeConsensus) SetArriving(updates lattice.Bits)   { c.arriving = updates }
+func (c *fakeConsensus) SetAuditInputs(lattice.Bits)        {}
 func (c *fakeConsensus) GetLag() time.Duration              { return c.lag }
 func (c *fakeConsensus) HasForks() bool                     { return c.hasForks }
 func (c *fakeConsensus) GetGraceEnd() (time.Duration, bool) { return c.graceEnd.Get() }

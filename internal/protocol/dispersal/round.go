@@ -30,6 +30,7 @@ type Consensus interface {
 	GetResolved() lattice.Bits
 	GetUnapprovable() lattice.Bits
 	SetArriving(updates lattice.Bits)
+	SetAuditInputs(updates lattice.Bits)
 	CountRefusals(participant genesis.Participant) int
 	HasDeclined(creator genesis.Creator, participant genesis.Participant, stripe int) bool
 	GetEnoughEndorsed(stripe int) lattice.Bits

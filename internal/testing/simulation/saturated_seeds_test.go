@@ -1,0 +1,51 @@
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"regexp"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+)
+
+// checkSaturatedSeed runs the scenario of TestConfirmedUpdatesAreTimelyOnSaturatedCPUs with another seed and cpu_speed.
+func checkSaturatedSeed(t *testing.T, seed uint64, cpuSpeed float64, trace io.Writer) error {
+	text := fmt.Sprintf("seed = %d\nlabs = 44\nfull_nodes = 19\nrounds = %d\n[genesis]\nround_period = %q\n", seed, confirmationRoundCount, confirmationPeriod) +
+		"[model]\nparameters = 100000\ntrainer = 'synthetic'\n[[publish]]\nskip = true\n[[link]]\nround_trip = '100ms'\n[[host]]\n" +
+		fmt.Sprintf("cpu_speed = %g\n", cpuSpeed)
+	return checkConfirmations(t.Context(), text, new(answerCounts), trace)
+}
+
+// The audit ends after the grace period in one round of each seed. See journal/bug-slow-audit-empties-a-round.md.
+func TestSlowAuditDoesNotEmptyARound(t *testing.T) {
+	// TestSaturatedSeedsLoseNoTimelyUpdate covers this open bug.
+	missingPattern := regexp.MustCompile(`^4 of 4 rounds have finished: \[( ?failure in round \d: \d+ of \d+ timely honest updates were accepted, ` +
+		`expected all; lost were those of labs \d+(,\d+){0,2}, the first as missing)+\]$`)
+	for _, seed := range []uint64{4, 10, 20, 22} {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			if err := checkSaturatedSeed(t, seed, 0.002, nil); err != nil && !missingPattern.MatchString(err.Error()) {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// See journal/bug-headers-late-on-saturated-hosts.md.
+func TestSaturatedSeedsLoseNoTimelyUpdate(t *testing.T) {
+	knownbug.ExpectFailure(t, `lost were those of labs [-,\d]+, the first as missing`, func(t *testing.T) {
+		runSeeds(t, 12, func(seed uint64, trace io.Writer) (string, error) {
+			return "", checkSaturatedSeed(t, seed, 0.002, trace)
+		})
+	})
+}
+
+// See journal/bug-saturated-cpus-empty-a-round.md.
+func TestLowestCPUSpeedDoesNotEmptyARound(t *testing.T) {
+	knownbug.ExpectFailure(t, `: 0 of \d+ timely honest updates were accepted`, func(t *testing.T) {
+		runSeeds(t, 3, func(seed uint64, trace io.Writer) (string, error) {
+			return "", checkSaturatedSeed(t, seed, 0.001, trace)
+		})
+	})
+}
