@@ -395,3 +395,16 @@ def test_round_without_step_is_reported(start_network: StartNetwork, caplog: pyt
         first_round = lab.round
         client.get_model(first_round + 2, wait=60)
     assert f"round {first_round} passed without a step" in caplog.text
+
+
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_sample_of_column_slice_has_only_its_elements(start_network: StartNetwork, is_overwritten: bool) -> None:
+    job, matrix = Job(), torch.zeros(32, 2048)
+    job.model[4].weight.data = matrix[:, :64]
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    (matrix[:, :64] if is_overwritten else matrix[:, 64:]).fill_(1)
+    has_certified_weights = lab.has_certified_weights
+    job.run_steps(1)
+    lab.abort()
+    assert has_certified_weights != is_overwritten
+    assert torch.equal(flatten_weights(job.model), flatten_weights(INITIAL)) == is_overwritten

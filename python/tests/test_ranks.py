@@ -86,3 +86,31 @@ def test_every_rank_gets_end_of_run_and_final_model(start_network: StartNetwork,
     client = nodes[0].create_client()
     final = flatten_weights(get_weights(client, client.get_status().finalized_round))
     assert all(torch.equal(lab_weights, final) for lab_weights in weights)
+
+
+def create_strided_model(rank: int) -> nn.Module:
+    """Return a module with a column slice, and a buffer whose strides depend on `rank`."""
+    model = nn.Linear(8, 8)
+    model.register_buffer("columns", torch.rand(32, 32)[:, :8])
+    model.register_buffer("transposed", torch.rand(8, 4).T if rank else torch.rand(4, 8))
+    return model
+
+
+def load_strided_buffers(mode: str) -> dict[str, torch.Tensor]:
+    distributed.init_process_group("gloo")
+    module = create_strided_model(distributed.get_rank())
+    if mode == "ddp":
+        model = nn.parallel.DistributedDataParallel(module)
+    else:
+        model = fsdp.fully_shard(module, mesh=distributed.init_device_mesh("cpu", (2,)))
+    other_columns = module.columns.as_strided([32, 24], [32, 1], 8).fill_(distributed.get_rank())
+    Trainer(None, 0, model).lab.abort()
+    assert (other_columns == distributed.get_rank()).all()
+    return dict(module.named_buffers())
+
+
+def test_every_rank_loads_noncontiguous_tensors(start_network: StartNetwork, tmp_path: Path, mode: str) -> None:
+    initial = create_strided_model(0)
+    with start_ranks(start_network(initial)[0], tmp_path, 2, load_strided_buffers, mode) as wait_for_ranks:
+        for buffers in wait_for_ranks():
+            assert torch.equal(flatten_weights(buffers), flatten_weights(dict(initial.named_buffers())))

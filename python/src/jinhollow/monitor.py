@@ -8,14 +8,7 @@ import torch
 from torch import nn
 from torch.utils.hooks import RemovableHandle
 
-from jinhollow.tensors import (
-    References,
-    TensorReference,
-    count_spanned_elements,
-    get_local_shard,
-    is_sharded,
-    supports_arithmetic,
-)
+from jinhollow.tensors import References, TensorReference, get_local_shard, is_sharded, supports_arithmetic
 
 _SAMPLE_ELEMENTS = 256
 # Reading a result from a GPU blocks the host, so it happens at most this often between two publications.
@@ -36,6 +29,19 @@ def is_plain(tensor: torch.Tensor) -> bool:
     return type(tensor) in (torch.Tensor, nn.Parameter) and supports_arithmetic(tensor) and not tensor.is_meta
 
 
+def _locate_sample(tensor: torch.Tensor, count: int) -> tuple[torch.Tensor, torch.Tensor | None]:
+    """Return a view of the middle `count` elements of `tensor` in storage order, and None.
+
+    If `tensor` has gaps or overlap in its storage, return a view of all elements and the indexes for Tensor.take.
+    """
+    dimensions = sorted(range(tensor.dim()), key=lambda dimension: -tensor.stride()[dimension])
+    view = tensor.detach().permute(dimensions)
+    start = (tensor.numel() - count) // 2
+    if view.is_contiguous():
+        return view.view(-1)[start : start + count], None
+    return view, torch.arange(start, start + count, device=tensor.device)
+
+
 class Sampler:
     """Copies a fixed sample of each tensor, with one kernel per device and dtype."""
 
@@ -44,7 +50,7 @@ class Sampler:
         self.tensor_indexes = torch.zeros(1, dtype=torch.int64, device="cpu")
         """For each value of the last sample, the index of its tensor."""
         self._addresses: list[int] = []
-        self._views: dict[tuple[torch.device, torch.dtype], list[torch.Tensor]] = {}
+        self._views: dict[tuple[torch.device, torch.dtype], list[tuple[torch.Tensor, torch.Tensor | None]]] = {}
 
     @torch.no_grad()
     def read_sample(self) -> torch.Tensor:
@@ -54,14 +60,14 @@ class Sampler:
             self._addresses, self._views = addresses, {}
             indexes: dict[tuple[torch.device, torch.dtype], list[torch.Tensor]] = {}
             for index, shard in zip(self._tensors, shards, strict=True):
-                stored_count = min(shard.numel(), count_spanned_elements(shard))
-                count = min(stored_count, _SAMPLE_ELEMENTS)
-                offset = int(shard.storage_offset()) + (stored_count - count) // 2
-                view = shard.detach().as_strided([count], [1], offset)
-                self._views.setdefault((shard.device, shard.dtype), []).append(view)
+                count = min(shard.numel(), _SAMPLE_ELEMENTS)
+                self._views.setdefault((shard.device, shard.dtype), []).append(_locate_sample(shard, count))
                 indexes.setdefault((shard.device, shard.dtype), []).append(torch.full([count], index, device="cpu"))
             self.tensor_indexes = torch.cat([part for parts in indexes.values() for part in parts]).to(shards[0].device)
-        parts = [torch.cat(views).float() for views in self._views.values()] or [torch.zeros(1, device="cpu")]
+        parts = [
+            torch.cat([view if selection is None else view.take(selection) for view, selection in views]).float()
+            for views in self._views.values()
+        ] or [torch.zeros(1, device="cpu")]
         return torch.cat([part.to(parts[0].device) for part in parts]).nan_to_num_(0, 0, 0)
 
 

@@ -71,7 +71,11 @@ class Replicas:
             remove_internal_overlap(tensor)
             value = self._visit_tensor(key, visit)
             if self._group is not None:
-                distributed.broadcast(value, self._leader_rank, self._group)
+                # Gloo copies consecutive storage elements and ignores the strides, which may differ between ranks.
+                contiguous_value = value.contiguous()
+                distributed.broadcast(contiguous_value, self._leader_rank, self._group)
+                if not value.is_contiguous():
+                    value.copy_(contiguous_value)
             if is_sharded(tensor):
                 from torch.distributed.tensor import distribute_tensor
 
