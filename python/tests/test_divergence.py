@@ -130,3 +130,19 @@ def test_carried_weights_that_diverge_in_every_round_are_dropped(start_network: 
             job.run_steps(1)
     lab.abort()
     assert torch.equal(flatten_weights(job.model), flatten_weights(INITIAL))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a local parameter stays NaN")
+def test_nonfinite_local_parameter_is_restored(start_network: StartNetwork) -> None:
+    job, head = Job(), nn.Linear(32, 32).requires_grad_(False)
+    job.model.append(head)
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    local_optimizer = torch.optim.Adam(head.requires_grad_().parameters())
+    job.model[4].weight.data.fill_(torch.nan)
+    for _ in range(2):
+        job.model.zero_grad()
+        compute_loss(job.model).backward()
+        local_optimizer.step()
+        job.optimizer.step()
+    lab.abort()
+    assert compute_loss(job.model).isfinite()

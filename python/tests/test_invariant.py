@@ -117,6 +117,9 @@ def test_changed_module_is_refused_before_publishing(
     assert not client.get_status().published
 
 
+@pytest.mark.xfail(
+    strict=True, raises=jinhollow.ModelMismatchError, reason="known issue: a trainable local parameter is refused"
+)
 def test_omitted_parameter_with_own_optimizer_stays_local(start_network: StartNetwork) -> None:
     client, job = start_network(INITIAL)[0].create_client(), Job()
     job.model.append(nn.Linear(32, 32))
@@ -408,3 +411,17 @@ def test_sample_of_column_slice_has_only_its_elements(start_network: StartNetwor
     lab.abort()
     assert has_certified_weights != is_overwritten
     assert torch.equal(flatten_weights(job.model), flatten_weights(INITIAL)) == is_overwritten
+
+
+@pytest.mark.xfail(
+    strict=True, raises=jinhollow.ModelMismatchError, reason="known issue: a trainable local parameter is refused"
+)
+@pytest.mark.parametrize("case", ["wrapper", "load_model"])
+def test_module_with_local_head_matches_names(start_network: StartNetwork, tmp_path: Path, case: str) -> None:
+    job, head = Job(), nn.Linear(32, 32)
+    if case == "wrapper":
+        model = nn.ModuleDict({"body": job.model, "head": head})
+        jinhollow.Lab(model, job.optimizer, client=start_network(INITIAL)[0].create_client()).abort()
+    else:
+        jinhollow.save_model(INITIAL, tmp_path / "model.safetensors")
+        jinhollow.load_model(job.model.append(head), tmp_path / "model.safetensors")

@@ -82,12 +82,7 @@ class Leader:
     def __init__(self, model: nn.Module, optimizers: Optimizers, waiter: NodeWaiter, schedule: Schedule) -> None:
         tensors = waiter.retry_request(waiter.client.get_network)["model"]["tensors"]
         shapes = {tensor["name"]: tensor["shape"] for tensor in tensors}
-        self.binding = ModelBinding(
-            model,
-            shapes,
-            {tensor["name"]: tensor.get("kind", TRAINED) for tensor in tensors},
-            allows_local_parameters=True,
-        )
+        self.binding = ModelBinding(model, shapes, {tensor["name"]: tensor.get("kind", TRAINED) for tensor in tensors})
         if self.binding.constants or self.binding.tied_names:
             self._apply_initial_model(waiter)
         self._local_buffers = {

@@ -45,7 +45,7 @@ class Source:
     parts: list[Part]
 
 
-def match_names(model: nn.Module, shapes: Shapes, *, allows_local_parameters: bool = False) -> dict[str, Source]:
+def match_names(model: nn.Module, shapes: Shapes) -> dict[str, Source]:
     """Return the Source of each name in `shapes`, or raise ModelMismatchError."""
     tensors = {key: reference.tensor for key, reference in find_unique_references(model).items()}
     keys = {id(tensor): key for key, tensor in tensors.items()}
@@ -59,8 +59,7 @@ def match_names(model: nn.Module, shapes: Shapes, *, allows_local_parameters: bo
         patterns += getattr(module, "_keys_to_ignore_on_load_unexpected", None) or []
     ignored_name = re.compile("|".join(dict.fromkeys(patterns)))
     sources = {name: Source(list(shape), []) for name, shape in shapes.items() if ignored_name.search(name)} | best
-    optional_keys = set(tensors) if allows_local_parameters else find_unsaved_keys(model)
-    if mismatches := list(_list_mismatches(sources, shapes, tensors, optional_keys)):
+    if mismatches := list(_list_mismatches(sources, shapes, tensors, find_unsaved_keys(model))):
         suffix = "; ..." if len(mismatches) > _MAX_LISTED_MISMATCHES else ""
         raise ModelMismatchError("; ".join(mismatches[:_MAX_LISTED_MISMATCHES]) + suffix)
     return sources

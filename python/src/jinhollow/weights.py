@@ -98,17 +98,9 @@ class ModelBinding:
     the module, so any thread may call the other methods.
     """
 
-    def __init__(
-        self,
-        model: nn.Module,
-        shapes: Shapes,
-        kinds: Mapping[str, str] | None = None,
-        *,
-        allows_local_parameters: bool = False,
-    ) -> None:
-        """With `allows_local_parameters`, only check_module refuses a trainable tensor that `shapes` omits."""
+    def __init__(self, model: nn.Module, shapes: Shapes, kinds: Mapping[str, str] | None = None) -> None:
         self._model = model
-        self._sources = match_names(model, shapes, allows_local_parameters=allows_local_parameters)
+        self._sources = match_names(model, shapes)
         self._unsaved_keys = find_unsaved_keys(model)
         references = find_unique_references(model)
         self.shared: References = {}
