@@ -11,7 +11,8 @@ each update had verdicts of all seven other full nodes and no refusal, but too f
 |---|---|---|
 | dfec6be | 1 of 12 | 0 of 60 |
 | Before the fix | 2 of 12 | 0 of 60 |
-| With the fix | 0 of 48 | |
+| With the fix and earlier approvals (e29e055) | 0 of 48 | |
+| With the fix | 0 of 36 | |
 
 The ports of a real run are part of its network id, so the ring can differ between runs. The simulator's audit endorses every piece at once, so it lacks cause 1.
 One of the 48 runs failed in round 9 instead, while 12 networks and a test suite shared 6 cores: a header that was signed 0.8 s before the closing was `missing`, and its lab got 409 `late`.
@@ -23,14 +24,11 @@ One of the 48 runs failed in round 9 instead, while 12 networks and a test suite
 2. The approvals waited 2 s for the keys of the three nodes, which were lost with their disks. That left 0.74 s, and detecting a silent holder takes 0.67 s.
 3. Substitutes still fetched most pieces in time, as relays, which they do at any rank. That rule omitted stored pieces, so the update that lacked an endorsement was the substitute's own.
 
-**Fix.** From `SubstitutionLead` before the end of the grace period, verdicts wait for no update that lacks its key or a reliable source. Keys still get one `HolderTimeout` from the closing,
-and the approvals still wait if more than half of the labs are affected. The timeouts and refusals are unchanged. In the second half of the grace period a node also audits, at any rank, a stored piece that lacks enough endorsements.
-In the scenario the approvals now come 0.8 s after a closing at the deadline, and the last endorsements after about 1.5 s.
+**Fix.** In the second half of the grace period a node audits, at any rank, a stored piece that lacks enough endorsements. That removes cause 3.
 
-**Failed attempt.** Auditing stored pieces at any rank in the first half too failed `TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline` and `TestConfirmedUpdatesAreTimelyOnSaturatedCPUs`.
+**Failed attempts.** Auditing stored pieces at any rank in the first half too failed `TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline` and `TestConfirmedUpdatesAreTimelyOnSaturatedCPUs`.
+Starting the approvals 0.7 s after the closing [changed the verdicts on other labs](bug-early-approvals-change-verdicts.md), and was reverted.
 
-**Cost.** At a period of 8 s the audit may judge the updates together 1.2 s sooner. An update that arrives later is judged against those before it. At 2 minutes the rule applies only to the last 5 to 7.6 s of the 45 s.
+**Limit.** Causes 1 and 2 remain, so at a period of 8 s substitutes have only about 0.7 s when a key is missing.
 
-**Limit.** An update that reliable holders keep offering still delays the approvals until `ApprovalLead` before the cut.
-
-**Tests.** `TestMissingKeyOrPayloadLeavesTimeForSubstitution` and `TestStoredPieceWithoutEnoughEndorsementsIsAuditedAtAnyRank`.
+**Test.** `TestStoredPieceWithoutEnoughEndorsementsIsAuditedAtAnyRank`.

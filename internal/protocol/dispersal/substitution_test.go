@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // setShortPeriod gives a grace period of 3 s and a ProgressTimeout of 2 s.
@@ -12,29 +13,30 @@ func setShortPeriod(file *genesis.File) {
 	file.Settings.RoundPeriod = genesis.Duration(8 * time.Second)
 }
 
-// See journal/bug-missing-key-delays-substitution.md.
-func TestMissingKeyOrPayloadLeavesTimeForSubstitution(t *testing.T) {
+// requireApprovalsWaitForPausedLab delays the key or the payload of lightLab by pause from the closing.
+// See journal/bug-early-approvals-change-verdicts.md.
+func requireApprovalsWaitForPausedLab(t *testing.T, pause time.Duration, edits ...func(*genesis.File)) {
 	for _, hasKey := range []bool{false, true} {
-		f := newFixture(t, true, 1000, setShortPeriod)
+		f := newFixture(t, true, 1000, edits...)
 		f.addHeaders(lightLab)
 		f.closeRound(lightLab + 1)
 		f.storeChunks(primaryChunks, lightLab+1)
 		if hasKey {
 			f.closeRound(lightLab)
 		}
-		if f.advance(f.timing.HolderTimeout()); f.isFlushed {
+		if f.advance(pause); f.isFlushed {
 			t.Errorf("hasKey %t: the audit is flushed at %v, while the update may still arrive", hasKey, f.now)
-		}
-		// The endorsements spread, the silent holders are detected, and their substitutes' endorsements spread.
-		latestFlushAt := f.timing.Grace() - f.timing.HolderTimeout() - 2*f.timing.Feedback()
-		if f.advance(latestFlushAt - f.now); !f.isFlushed {
-			t.Errorf("hasKey %t: the audit is not flushed at %v", hasKey, f.now)
-		}
-		if f.advance(f.timing.TransferPoll()); f.verdictFlushCount == 0 {
-			t.Errorf("hasKey %t: the verdicts are not flushed one step later, at %v", hasKey, f.now)
 		}
 		f.requireUnavailable()
 	}
+}
+
+func TestApprovalsWaitForAPausedLabAtAShortPeriod(t *testing.T) {
+	requireApprovalsWaitForPausedLab(t, 1200*time.Millisecond, setShortPeriod)
+}
+
+func TestApprovalsWaitForAPausedLabUntilRestartTimeout(t *testing.T) {
+	knownbug.ExpectFailure(t, `the audit is flushed at 4s`, func(t *testing.T) { requireApprovalsWaitForPausedLab(t, 4*time.Second) })
 }
 
 // A substitute stores all pieces of its own update, and so never fetches them as a relay.

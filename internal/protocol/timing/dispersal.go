@@ -54,11 +54,6 @@ func (s Schedule) MaxAcknowledgementGap() time.Duration { return 2 * s.DeliveryT
 // ApprovalLead is the time before the end of the grace period at which approvals stop waiting for incomplete updates: 3.85 s.
 func (s Schedule) ApprovalLead() time.Duration { return s.Feedback() + s.Scale(2*time.Second) }
 
-// SubstitutionLead is ApprovalLead plus the time to detect silent holders and to spread their substitutes' endorsements: 7.55 s.
-func (s Schedule) SubstitutionLead() time.Duration {
-	return s.ApprovalLead() + s.HolderTimeout() + s.Feedback()
-}
-
 // PublishMargin is the time that a node needs to encode, seal and store an update: 2 s.
 func (s Schedule) PublishMargin() time.Duration { return min(s.Period/8, 2*time.Second) }
 
