@@ -34,7 +34,7 @@ _COMPARED_ELEMENTS = 256
 _MAX_CARRIED_RESTORES = 2
 # A first update with fewer than steps_per_round steps needs this fraction of a period of training. It has the lab's full
 # weight, so the other labs' updates can be clipped to its norm.
-_MIN_TRAINING_FRACTION = 1 / 3
+_MIN_TRAINING_FRACTION = 1 / 8
 
 
 @dataclass(frozen=True)
@@ -202,6 +202,7 @@ class Leader:
         logger.debug("round %d: publishing %d steps", self._round.number, self._step_count)
         self._round.step_count, self._step_count = self._step_count, 0
         self._snapshot_time, self.published_round = time.monotonic(), self._round.number
+        self._min_publish_time = -math.inf  # It applies only to the first update.
         if self._state == _State.CLOSING:
             self._state = _State.DRAINING
         self._round.snapshot_taken.set()
@@ -302,13 +303,20 @@ class Leader:
     def _is_update_short(self) -> bool:
         return not self._has_all_steps() and time.monotonic() < self._min_publish_time
 
+    def _is_deferral_provisional(self) -> bool:
+        """Report whether a step that is faster than estimated can still complete the update before `publish_time`."""
+        assert self._round
+        return self._round.is_deferred and time.monotonic() < self._round.publish_time
+
     def _defer_short_update(self) -> None:
-        if not self._round or not self._can_publish() or not self._is_update_short():
+        if not self._round:
             return
-        if self._estimate_next_step_end() >= self._round.max_publish_time:
+        if self._is_deferral_provisional():
+            self._round.is_deferred = False
+        is_last_step = self._estimate_next_step_end() >= self._round.publish_time
+        if is_last_step and self._can_publish() and self._is_update_short():
             self._round.is_deferred = True
             self._snapshot_time = time.monotonic()  # Overlap lasts for a period from now, as after a snapshot.
-            logger.info("round %d: training began too late; its steps go into the next update", self._round.number)
 
     def _is_update_due(self) -> bool:
         if not self._round or not self._can_publish() or self._is_update_short():
@@ -328,7 +336,7 @@ class Leader:
         if self._round.is_paused:
             # The step that loaded the round returns, so that a loop that has reached its end can close.
             return self._has_new_step
-        if not self._has_update():
+        if not self._has_update() or self._is_deferral_provisional():
             return False
         # The next round's update may be due at its first step, so a deferred round trains until _min_publish_time.
         must_train = self._round.is_deferred and time.monotonic() + self._step_seconds < self._min_publish_time
@@ -345,6 +353,9 @@ class Leader:
             return Action.CONTINUE
         must_publish = self._state == _State.CLOSING and self._can_publish()
         must_wait = not must_publish and time.monotonic() < self._get_close_deadline()
+        if not must_wait and self._round.is_deferred:  # The timeout has expired before the next round.
+            self._round.is_deferred = False
+            must_publish = self._can_publish()
         if not must_wait and self._round.snapshot_taken.is_set():
             must_wait = not self._round.retain_base()
         try:
@@ -419,6 +430,9 @@ class Leader:
         if previous is None:
             self._snapshot_time = time.monotonic()
             return self._start_load(_Weights.CERTIFIED)
+        if previous.is_deferred:
+            logger.info("round %d: training began too late; its steps go into the next update", previous.number)
+            self._has_step_since_load = True  # The deferred steps belong to next_round, so close() publishes them.
         self.follows_refusal = previous.was_refused
         has_moved = next_round.model_hash != previous.model_hash
         self._has_model_moved |= has_moved

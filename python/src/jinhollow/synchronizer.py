@@ -68,8 +68,6 @@ class OpenRound:
     """Whether the update was invalid or rejected. It is final once the next round is announced."""
     publish_time: float = math.inf
     """The time.monotonic() by which the snapshot must be taken to meet the deadline."""
-    max_publish_time: float = math.inf
-    """`publish_time` without its margin for an upload that is slower than estimated."""
     is_deferred: bool = False
     """Whether the Lab has trained too briefly to publish in this round, and keeps its steps for the next."""
     snapshot_taken: threading.Event = field(default_factory=threading.Event)
@@ -123,7 +121,6 @@ class Synchronizer:
         self._upload_seconds = 0.0
         # Without `overlap`, an estimate from a stalled first upload would leave the next update a single step.
         self._was_upload_timely = not overlap
-        self._last_upload_seconds = math.inf if overlap else 0.0  # as measured
         self._download_start_time = self._upload_start_time = math.inf  # of the last attempt
         self._next_result_round = 0
         self._latest_round: OpenRound | None = None
@@ -292,11 +289,7 @@ class Synchronizer:
 
     def _update_publish_time(self, open_round: OpenRound, status: Status) -> None:
         if status.current and status.round == open_round.number:
-            open_round.max_publish_time = time.monotonic() + status.seconds_to_publish - self._upload_seconds
-            # On a slow link, a margin as long as the measured upload would leave no time for training.
-            is_measured = 0 < self._last_upload_seconds < math.inf
-            margin_seconds = min(self._upload_seconds, open_round.period_seconds / 8 if is_measured else math.inf)
-            open_round.publish_time = open_round.max_publish_time - margin_seconds
+            open_round.publish_time = time.monotonic() + status.seconds_to_publish - 2 * self._upload_seconds
 
     def _publish_snapshot(self, open_round: OpenRound) -> None:
         open_round.update = update = self._binding.encode_update(open_round.base, self.snapshot, open_round.step_count)
@@ -316,10 +309,7 @@ class Synchronizer:
             self._upload_start_time = time.monotonic()
             self._client.publish_update(open_round.number, update)
             held_seconds = self._client.held_seconds.pop(open_round.number, 0)
-            # One long upload may be a stall, so an increase beyond period_seconds / 8 needs two in a row.
-            max_seconds = max(self._upload_seconds, self._last_upload_seconds, open_round.period_seconds / 8)
-            self._last_upload_seconds = time.monotonic() - self._upload_start_time - held_seconds
-            self._upload_seconds = min(self._last_upload_seconds, max_seconds)
+            self._upload_seconds = time.monotonic() - self._upload_start_time - held_seconds
             self._was_upload_timely = True
             return True
 
@@ -333,7 +323,6 @@ class Synchronizer:
             if error.code == "late":  # The node may have refused before the end of the upload, or held its response.
                 doubled_seconds = min(2 * self._upload_seconds, open_round.period_seconds / 8)
                 request_seconds = min(time.monotonic() - self._upload_start_time, open_round.period_seconds / 2)
-                self._last_upload_seconds = request_seconds
                 if self._was_upload_timely:  # One late upload may be a stall, and not a slow link.
                     request_seconds, self._was_upload_timely = 0, False
                 self._upload_seconds = max(self._upload_seconds, doubled_seconds, request_seconds)

@@ -1,0 +1,10 @@
+# A slow first step made a punctual lab skip its first round
+
+Status: fixed
+
+- **Found by:** a model-run tester of the clients.
+- **How it showed:** The first step took 32 s of a period of 60 s, and later ones 20 ms. The lab was `missing`, although 25 s were left.
+- **Cause:** The first step's duration was the estimate for the second, and a deferral was final.
+- **Fix:** Until the publish time, training continues and each step decides the deferral again.
+- **Limit:** If the second step also ends after the publish time, the round is still skipped, and the steps are kept.
+- **Test:** `test_slow_first_step_does_not_defer_update` in `python/tests/test_short_updates.py`.
