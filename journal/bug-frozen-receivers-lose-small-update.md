@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The lab offered the chunk to one neighbour per attempt, with doubling timeouts, which took longer than the holders wait. The rule that offers the last eighth of the chunks to all neighbours never applied below 8 chunks.
 
-**Fix.** The last unacknowledged chunk goes to all neighbours once a receiver has failed to request it. The tester's case then accepts the update.
+**Fix.** The last unacknowledged chunk goes to all neighbours once a receiver has failed to request it. The tester's case then accepts the update. A [further fix](bug-frozen-receivers-lose-two-chunks.md) covers 2 to 7 chunks.
 
 **Failed attempt.** Doing so after any failed attempt lost the update of a full node with 1 Mbit/s in `TestSlowFullNodeThatPublishesAsAdvisedLosesNoUpdate`. So a receiver that requests the chunk and never acknowledges it still costs one attempt.
 
