@@ -17,7 +17,7 @@ type Task struct {
 	Base []float32
 	// EditBatch, if not nil, modifies each batch before the gradient step.
 	EditBatch func(batch []Example)
-	// PublishTime, if not nil, ends the local steps early, and may decrease during them. The first step always runs.
+	// PublishTime, unless nil or zero, ends the local steps early, and may be set or decrease during them. The first step always runs.
 	PublishTime *atomic.Pointer[time.Time]
 }
 
@@ -95,7 +95,7 @@ func (l *Lab) Train(ctx context.Context, task Task) ([]float32, error) {
 		l.applyAdamStep(weights, gradient)
 		l.TrainingLoss, l.StepCount = lossSum/float64(stepCount), stepCount
 		stepDuration := time.Since(startTime) / time.Duration(stepCount)
-		if task.PublishTime != nil && time.Until(*task.PublishTime.Load()) < stepDuration {
+		if task.PublishTime != nil && !task.PublishTime.Load().IsZero() && time.Until(*task.PublishTime.Load()) < stepDuration {
 			break
 		}
 	}

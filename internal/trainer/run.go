@@ -172,17 +172,15 @@ func (r *runner) computeUpdate(ctx context.Context, round uint64) (update *compu
 		if update.task.Base, err = r.downloadWeights(ctx, round-1); err != nil {
 			return nil, err
 		}
-		publishTime, err := r.getPublishTime(ctx, r.uploadDuration)
+		publishTime, err := r.getPublishTime(ctx, round, r.uploadDuration)
 		if err != nil {
 			return nil, err
 		}
-		if !publishTime.IsZero() {
-			update.task.PublishTime = new(atomic.Pointer[time.Time])
-			update.task.PublishTime.Store(&publishTime)
-			pollContext, cancel := context.WithCancel(ctx)
-			defer cancel()
-			go r.pollPublishTime(pollContext, update.task.PublishTime, r.uploadDuration)
-		}
+		update.task.PublishTime = new(atomic.Pointer[time.Time])
+		update.task.PublishTime.Store(&publishTime)
+		pollContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go r.pollPublishTime(pollContext, round, update.task.PublishTime, r.uploadDuration)
 	}
 	if r.produce != nil {
 		update.values, err = r.produce(ctx, update.task)
@@ -191,17 +189,21 @@ func (r *runner) computeUpdate(ctx context.Context, round uint64) (update *compu
 }
 
 // pollPublishTime lowers publishTime until ctx ends, because the node corrects its deadline and its lead during a round.
-func (r *runner) pollPublishTime(ctx context.Context, publishTime *atomic.Pointer[time.Time], uploadDuration time.Duration) {
+func (r *runner) pollPublishTime(ctx context.Context, round uint64, publishTime *atomic.Pointer[time.Time], uploadDuration time.Duration) {
 	for parallel.Sleep(ctx, advicePollInterval) {
-		if advised, err := r.getPublishTime(ctx, uploadDuration); err == nil && !advised.IsZero() && advised.Before(*publishTime.Load()) {
+		advised, err := r.getPublishTime(ctx, round, uploadDuration)
+		if previous := *publishTime.Load(); err == nil && !advised.IsZero() && (previous.IsZero() || advised.Before(previous)) {
 			publishTime.Store(&advised)
 		}
 	}
 }
 
-// getPublishTime returns when the local steps must end, or zero if the node knows no future deadline.
-func (r *runner) getPublishTime(ctx context.Context, uploadDuration time.Duration) (time.Time, error) {
+// getPublishTime returns when the local steps of round must end: now if its deadline has passed, and zero if the node does not know it.
+func (r *runner) getPublishTime(ctx context.Context, round uint64, uploadDuration time.Duration) (time.Time, error) {
 	status, err := r.client.GetStatus(ctx)
+	if err == nil && (status.Round > round || (status.Current && status.SecondsToDeadline <= 0)) {
+		return time.Now(), nil
+	}
 	if err != nil || status.SecondsToDeadline <= 0 {
 		return time.Time{}, err
 	}
