@@ -1,19 +1,20 @@
 # Nodes that were partitioned together were current with a late deadline
 
-Status: fixed
+Status: open
 
 **Found by** a model-run tester of the core, on real processes.
 
 **How it showed.** A light node and one of 7 full nodes were cut off together for 4.5 s from just before a deadline. The next round's first current status had a deadline that was 4.3 s late, and `jinhollow train` got 409 `late`.
+A second tester cut off a light node and two of 7 full nodes with TCP resets. In 3 of 9 runs the deadline was 4.8 to 4.9 s late, until samples corrected it after 0.4 to 1.6 s.
 
 **Cause.** A closing counted as possibly late only after 2.5 s without any peer's input, and the two nodes kept sampling each other. The trainer [read the advice once](bug-publish-lead-zero-after-return.md).
 
-**Fix.** A closing may also be late if it is 2 s overdue while at most one full neighbour, or half of them, has sent input within 2.5 s. The node is then not current until a quorum has reported the next deadline. In the tester's case the error is then under 0.2 s, and the update is accepted.
-The rule misses [an early closing, and is off on saturated CPUs](bug-late-deadline-after-early-closing.md).
+**Mitigation.** `jinhollow train` polls the advice, as the Python client does, so the first tester's case loses no update. A trainer that reads the advice once can still lose one.
 
-**Failed attempt.** Without the condition on the neighbours, the rule also applied in the saturated network of `TestConfirmedUpdatesAreTimelyOnSaturatedCPUs`, which then failed.
-That test depends on its seed: its scenario failed on 28 of the seeds 1 to 48 before the attempt, and on 30 with it.
+**Failed attempts.**
+- A closing counted as possibly late if it was 2 s overdue. That also applied in the saturated network of `TestConfirmedUpdatesAreTimelyOnSaturatedCPUs`, which then failed.
+  That test depends on its seed: its scenario failed on 28 of the seeds 1 to 48 before the attempt, and on 30 with it.
+- The same rule applied only if at most one full neighbour, or half of them, had sent input within 2.5 s. The error in the first case was then under 0.2 s.
+  But reset links are no neighbours, so the rule missed the second case, and it [cost a lab with one neighbour a round](bug-one-neighbor-loses-round.md). It was removed.
 
-**Cost.** Such a node calls the full nodes once, and its next 202 waits for evidence that the header has spread. A lab that reaches no quorum is not current in that round.
-
-**Test.** `TestOverdueClosingAfterAPartitionWithOnePeerNeedsSamples`.
+**Test.** The subtest `one active neighbor` of `TestOverdueClosingAfterAPartitionWithOnePeerNeedsSamples` is expected to fail.

@@ -25,12 +25,29 @@ func checkLateClosing(t *testing.T, offset time.Duration, activeCount genesis.Pa
 	}
 }
 
+// See journal/bug-late-deadline-after-short-cut.md.
 func TestOverdueClosingAfterAPartitionWithOnePeerNeedsSamples(t *testing.T) {
-	checkLateClosing(t, 4*time.Second, 1, true)
+	t.Run("one active neighbor", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "activeCount 1: mayBeLate is false", func(t *testing.T) { checkLateClosing(t, 4*time.Second, 1, true) })
+	})
 	checkLateClosing(t, 4*time.Second, 2, false)
 }
 
 // See journal/bug-late-deadline-after-early-closing.md.
 func TestEarlyClosingAfterAPartitionWithOnePeerNeedsSamples(t *testing.T) {
 	knownbug.ExpectFailure(t, "activeCount 1: mayBeLate is false", func(t *testing.T) { checkLateClosing(t, -time.Minute, 1, true) })
+}
+
+func TestOverdueClosingWithOnlyOneNeighborNeedsNoSamples(t *testing.T) {
+	f, deadline := openSecondRound(t, 2*time.Second)
+	f.runUntil(deadline-time.Second, deadline)
+	f.links.neighbors = f.links.neighbors[:1]
+	for ; f.now < deadline+4*time.Second; f.now += 100 * time.Millisecond {
+		f.Receive(f.now, Input{Peer: f.links.neighbors[0].id, Channel: machine.ChannelGossip})
+		f.run()
+	}
+	f.gossipOutput.DeadlineQuorum = true
+	if f.run(); !f.isClosed() || f.closing.mayBeLate {
+		t.Errorf("isClosed is %t and mayBeLate is %t, expected true and false", f.isClosed(), f.closing.mayBeLate)
+	}
 }

@@ -19,8 +19,6 @@ type links struct {
 type neighbor struct {
 	id      genesis.Participant
 	purpose machine.Purpose
-	// lastInputAt is when its last message, call or reply arrived.
-	lastInputAt time.Duration
 }
 
 func (l *links) findNeighbor(id genesis.Participant) *neighbor {

@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
@@ -42,31 +41,11 @@ func (r *Replica) startTimer() {
 
 // recordInput takes the time of a peer's input. A connected node is never idle, because it samples its neighbours,
 // also if one sample goes to a silent one.
-func (r *Replica) recordInput(now time.Duration, peer genesis.Participant) {
-	if r.round != nil && (r.lastInputAt.IsDue(now-r.timing.IdleTimeout-r.timing.MaintenanceInterval) || r.isPartitionedAtClosing(now)) {
+func (r *Replica) recordInput(now time.Duration) {
+	if r.round != nil && r.lastInputAt.IsDue(now-r.timing.IdleTimeout-r.timing.MaintenanceInterval) {
 		r.round.resumedAt = machine.At(now)
 	}
 	r.now, r.lastInputAt = now, machine.At(now)
-	if sender := r.links.findNeighbor(peer); sender != nil {
-		sender.lastInputAt = now
-	}
-}
-
-// isPartitionedAtClosing reports whether the closing is IdleTimeout overdue, and at most one full neighbour, or half of them, has
-// sent recent input. Nodes that are partitioned together keep sampling each other. On saturated CPUs queries would only add load.
-func (r *Replica) isPartitionedAtClosing(now time.Duration) bool {
-	if r.isClosed() || !r.round.deadline.IsDue(now-r.timing.IdleTimeout) || r.catchUp.GetPeakLag() > r.timing.StallLag {
-		return false
-	}
-	fullCount, activeCount := 0, 0
-	for _, neighbor := range r.links.neighbors {
-		if r.round.Config.IsFull(neighbor.id) {
-			if fullCount++; now-neighbor.lastInputAt < r.timing.IdleTimeout+r.timing.MaintenanceInterval {
-				activeCount++
-			}
-		}
-	}
-	return activeCount <= max(fullCount/2, 1)
 }
 
 // hasJustResumed reports whether the node may still be receiving what it has missed in the open round.
