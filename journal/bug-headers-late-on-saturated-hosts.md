@@ -17,4 +17,7 @@ With that fix 8 and 6 of the 83 labs that ignored the advice were still `missing
 
 In the simulator, with 44 labs at `cpu_speed = 0.002` that publish from 4 s before the deadline, 73 of seeds 1 to 124 lose timely updates as `missing`: 1 to 4 updates in each of 101 of the 496 rounds.
 
+One of three runs of `scale/150-one-machine` at ffbfa74 lost one timely update as `missing`, and took 37.9 s. Its virtual CPUs waited 745 s for the host,
+against at most 270 s in the other runs and three of dfec6be, which all passed. The loss was not traced.
+
 **Tests.** `TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` is expected to fail, and runs on request. `TestSaturatedSeedsLoseNoTimelyUpdate` simulates seeds 1 to 12, and is expected to fail.

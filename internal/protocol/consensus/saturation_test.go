@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // The nodes endorse one update per third of the grace period, and approve all of them only after its nominal end.
@@ -82,4 +83,24 @@ func TestCutWaitsForAQuorumOfAudits(t *testing.T) {
 			checkKinds(t, c.runToDecision(time.Minute).Table, test.expected)
 		})
 	}
+}
+
+// See journal/bug-slow-audit-empties-a-round.md.
+func TestCutWaitsForEndorsementsOfASlowAudit(t *testing.T) {
+	knownbug.ExpectFailure(t, "rrrrrrr", func(t *testing.T) {
+		c := newCluster(t, 7, 7, nil)
+		c.judge = func(node *testNode, header certificate.Header) { node.Approve(c.Now(), header) }
+		c.publish(7)
+		c.runUntil(testPeriod)
+		for _, node := range c.nodes {
+			node.SetAuditInputs(node.GetTimely())
+		}
+		c.runUntil(testPeriod + 2*c.nodes[0].timing.Grace())
+		for _, node := range c.nodes {
+			for participant := range 7 {
+				node.Endorse(c.Now(), c.newHeader(participant, ""), node.layout.GetStripes())
+			}
+		}
+		checkKinds(t, c.runToDecision(time.Minute).Table, "aaaaaaa")
+	})
 }
