@@ -237,3 +237,24 @@ def test_most_carried_work_enters_the_model(start_network: StartNetwork) -> None
     moved_round = next(result.round for result in lab.results if result.model_moved)
     factors = {entry["participant"]: entry["clip_factor"] for entry in client.get_contributions(moved_round)}
     assert factors.get(0, 0) > 0.75
+
+
+def test_close_publishes_deferred_steps_if_next_round_is_open(start_network: StartNetwork) -> None:
+    nodes, job = start_network(INITIAL, round_seconds=ROUND_SECONDS), Job()
+    with job.open_lab(client := ExpiredAdviceClient(nodes[3]), close_timeout=0) as lab:
+        start_round(nodes[:3], 1)
+        wait_for_publish_time(lab)
+        job.run_steps(10)
+        assert lab._leader.synchronizer.wait_for_round(1, 6 * ROUND_SECONDS)
+    assert list(client.updates) == [2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: deferred steps wait for one more step")
+def test_deferred_steps_that_are_due_are_published_at_load(start_network: StartNetwork) -> None:
+    job, client = Job(), ExpiredAdviceClient(start_network(INITIAL, round_seconds=ROUND_SECONDS)[0], last_round=2)
+    lab = job.open_lab(client, overlap=False)
+    wait_for_publish_time(lab)
+    while lab.round <= 1:
+        job.run_steps(1)
+    lab.abort()
+    assert lab.published_round == 2

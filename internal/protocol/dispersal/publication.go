@@ -199,13 +199,6 @@ func (pub *publisher) offerFurtherCopies(now time.Duration) {
 	// The last eighth goes to all neighbours. Otherwise each faulty receiver of those chunks could cost one more attempt.
 	if unacknowledged := pub.Geometry.GetAllChunks() &^ own.acknowledged; own.attemptCount > 0 && 8*unacknowledged.Count() <= pub.Geometry.ChunkCount {
 		chunks |= unacknowledged
-	} else if pub.Geometry.ChunkCount < 8 {
-		// So does each of fewer than 8 chunks, if a receiver has failed to request it. A requested one may be queued on a slow uplink.
-		for _, p := range pub.fullPeers {
-			if p.hasFailed {
-				chunks |= unacknowledged & p.assigned &^ p.sentOwn
-			}
-		}
 	}
 	for _, p := range pub.fullPeers {
 		pub.offerChunks(p, chunks)

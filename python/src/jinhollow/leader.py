@@ -353,9 +353,6 @@ class Leader:
             return Action.CONTINUE
         must_publish = self._state == _State.CLOSING and self._can_publish()
         must_wait = not must_publish and time.monotonic() < self._get_close_deadline()
-        if not must_wait and self._round.is_deferred:  # The timeout has expired before the next round.
-            self._round.is_deferred = False
-            must_publish = self._can_publish()
         if not must_wait and self._round.snapshot_taken.is_set():
             must_wait = not self._round.retain_base()
         try:
@@ -369,6 +366,9 @@ class Leader:
             return self._enter_round(next_round)
         if must_wait:
             return Action.WAIT
+        if self._round.is_deferred:  # The timeout has expired before the next round.
+            self._round.is_deferred = False
+            must_publish = self._can_publish()
         return Action.PUBLISH if must_publish else self._finish_close()
 
     def _get_close_deadline(self) -> float:
