@@ -1,6 +1,6 @@
 # Frozen full nodes cost a connected lab its small update
 
-Status: fixed
+Status: open
 
 **Found by** a model-run tester of the core, on real processes.
 
@@ -8,10 +8,10 @@ Status: fixed
 
 **Cause.** The lab offered the chunk to one neighbour per attempt, with doubling timeouts, which took longer than the holders wait. The rule that offers the last eighth of the chunks to all neighbours never applied below 8 chunks.
 
-**Fix.** The last unacknowledged chunk goes to all neighbours once a receiver has failed to request it. The tester's case then accepts the update. A [further fix](bug-frozen-receivers-lose-two-chunks.md) covers 2 to 7 chunks.
+**Reverted fix.** The last unacknowledged chunk goes to all neighbours once a receiver has failed to request it. The tester's case then accepts the update. A [further fix](bug-frozen-receivers-lose-two-chunks.md) covers 2 to 7 chunks.
 
 **Failed attempt.** Doing so after any failed attempt lost the update of a full node with 1 Mbit/s in `TestSlowFullNodeThatPublishesAsAdvisedLosesNoUpdate`. So a receiver that requests the chunk and never acknowledges it still costs one attempt.
 
-**Cost.** After such a failure, a lab with fewer than 8 chunks can send one of them to every neighbour.
+Both rules were [reverted](bug-frozen-receivers-lose-two-chunks.md), because slow uplinks fared worse.
 
-**Test.** `TestOnlyChunkIsOfferedToAllNeighborsAfterOneFrozenReceiver`.
+**Test.** `TestOnlyChunkIsOfferedToAllNeighborsAfterOneFrozenReceiver`, expected to fail.

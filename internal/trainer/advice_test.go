@@ -3,6 +3,7 @@ package trainer
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 func TestTrainerFollowsAdviceThatBecomesEarlier(t *testing.T) {
@@ -39,4 +41,25 @@ func TestTrainerFollowsAdviceThatBecomesEarlier(t *testing.T) {
 	if _, err := r.computeUpdate(ctx, 1); err != nil || requestCount.Load() < 3 {
 		t.Errorf("computeUpdate returned %v after %d status requests, expected nil after at least 3", err, requestCount.Load())
 	}
+}
+
+// See journal/bug-trainer-late-on-slow-link.md.
+func TestLateUploadRaisesTheUploadDuration(t *testing.T) {
+	knownbug.ExpectFailure(t, "uploadDuration is 0", func(t *testing.T) {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			io.Copy(io.Discard, request.Body)
+			writer.WriteHeader(http.StatusConflict)
+			json.NewEncoder(writer).Encode(api.Error{Code: api.CodeLate})
+		}))
+		defer server.Close()
+		recipe := DefaultRecipe()
+		r := newRunner(must(api.NewClient(api.ClientOptions{URL: server.URL})), Options{Recipe: recipe})
+		r.unsent = &computedUpdate{task: Task{Round: 1}, values: recipe.BuildInitialWeights()}
+		if err := r.trainRound(t.Context(), 1); err != nil {
+			t.Fatal(err)
+		}
+		if r.uploadDuration == 0 {
+			t.Error("uploadDuration is 0 after a late upload")
+		}
+	})
 }
