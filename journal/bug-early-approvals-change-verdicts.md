@@ -1,8 +1,6 @@
-# A paused lab changes the verdicts on other labs
+# A paused lab changed the verdicts on other labs
 
-Status: open
-
-The regression at short periods is fixed. The form with a pause beyond `ProgressTimeout` is open.
+Status: fixed
 
 **Found by** a model-run tester of dispersal.
 
@@ -15,17 +13,20 @@ The regression at short periods is fixed. The form with a pause beyond `Progress
 |---|---|---|
 | c924296 | 0 of 4 | 2 of 2 |
 | e29e055 | 4 of 4 | 2 of 2 |
-| With the fix | 0 of 4 | Not run |
+| With the first fix | 0 of 4 | 2 of 2 |
+| With both fixes | 0 of 4 | 0 of 2 |
 
-**Cause.** The audit compares the updates that it has at `Flush`, and its verdicts are final. Without the late updates, `waiveSharedChecks` does not reach a third of the weight.
+**Cause.** The audit gave all its verdicts 3 s after the closing, but an update is accepted until 5.25 s. Without the late updates, `waiveSharedChecks` does not reach a third of the weight.
 With at most a third of the weight, the typical norm is NaN, and the statistical checks pass.
-The [fix for missing keys](bug-missing-key-delays-substitution.md) moved `Flush` from 2 s to 0.7 s after the closing at a period of 8 s.
+The [fix for missing keys](bug-missing-key-delays-substitution.md) had also moved `Flush` from 2 s to 0.7 s after the closing at a period of 8 s.
 
-**Fix.** That rule is deleted, so the approvals wait `ProgressTimeout` for a key again. The cost is less time to replace silent holders, which the linked entry measures.
+**Fix.** The first fix deleted that rule. The second gives the audit two stages. `FlushApprovals` runs at the old time, and only approves. It waits until the audited updates have over twice the attackers' weight,
+so that every typical value lies between honest ones. `Flush` runs once each absent update has had the time for a restart. It measures the population again, judges the remaining updates, and gives the refusals.
 
-**Open.** By default the approvals start 3 s after the closing, but an update is accepted until 5.25 s. Two rules were considered, and neither was implemented:
+**Cost.** In a round with a withheld update, the refusals of the audit come after the restart timeout instead of 3 s. So do the approvals, if at most two thirds of the weight are audited.
 
-- Counting weight instead of labs in `flushAuditIfComplete` does not cover the similar updates, where the paused lab has a tenth of the weight.
-- Waiting for `RestartTimeout` contradicts `TestApprovalsWaitForAPayloadFromItsHeaderOn`, and leaves still less time to replace silent holders.
+**Limit.** An approval is not withdrawn, so an update near a bound can pass although the late updates would have moved that bound.
 
-**Tests.** `TestApprovalsWaitForAPausedLabAtAShortPeriod`. `TestApprovalsWaitForAPausedLabUntilRestartTimeout` is expected to fail. Both check the time of `Flush`, not the verdicts.
+**Tests.** `TestLateUpdateWaivesACheckForEarlierUpdates`, `TestOversizedUpdateIsRefusedWithAnyNumberOfLateUpdates`, `TestUnevenUpdatesAreJudgedWithTheLateUpdates`, `TestApprovalsWaitForAPausedLabAtAShortPeriod`
+and `TestAuditRefusalsWaitForASlowUploadUntilTheDeadlineOfAnEarlyRound`. `TestAuditRefusalsWaitForAPausedLabUntilRestartTimeout` replaces an expected failure that required all approvals to wait,
+which contradicts `TestApprovalsWaitForAPayloadFromItsHeaderOn`.

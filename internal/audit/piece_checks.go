@@ -237,7 +237,7 @@ func (r *Round) judgeUnevenEntries(isFinal bool) (verdicts []Verdict) {
 		case refusals[e] == nil && hasReference || isShared:
 			e.isUneven = false
 			verdicts = append(verdicts, e.endorsePieces()...)
-		case r.population != nil && r.checkEvenness(e, getLargestReference) != nil:
+		case r.population != nil && !r.defersRefusals && r.checkEvenness(e, getLargestReference) != nil:
 			e.isRefusalWaivable = true
 			verdicts = append(verdicts, e.refuse(refusals[e])...)
 		default:

@@ -40,7 +40,10 @@ type Round struct {
 	// measured holds the entries that have a measurement, and unjudged those of them that wait for Flush.
 	measured, unjudged []*entry
 	approved           []*entry
-	population         *population // Nil before Flush.
+	population         *population // Nil before the first approvals.
+	// defersRefusals is true from FlushApprovals until Flush, which judges the entries in deferred again.
+	defersRefusals bool
+	deferred       []*entry
 	// uneven holds the entries whose endorsements wait for a comparison with the other labs' pieces.
 	uneven []*entry
 	// waivedChecks holds the checks that would refuse an honest lab in this round.
@@ -151,6 +154,18 @@ func (r *Round) FlushPieces(isFinal bool) []Verdict {
 	return r.judgeUnevenEntries(isFinal)
 }
 
+// FlushApprovals starts the approvals while further updates may arrive. It precedes Flush, which gives all refusals, because
+// a further update can waive a check. The approvals wait until attackers cannot have half of the measured weight.
+func (r *Round) FlushApprovals() []Verdict {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed {
+		return nil
+	}
+	r.defersRefusals = true
+	return r.judgeEntries()
+}
+
 // Flush approves or refuses every update whose audit pieces have arrived. A later update is judged at once,
 // against those before it.
 func (r *Round) Flush() []Verdict {
@@ -158,6 +173,9 @@ func (r *Round) Flush() []Verdict {
 	defer r.mutex.Unlock()
 	if r.isClosed {
 		return nil
+	}
+	if machine.Take(&r.defersRefusals) && len(r.deferred) > 0 {
+		r.population, r.unjudged = nil, append(r.unjudged, machine.Take(&r.deferred)...)
 	}
 	return r.judgeEntries()
 }
@@ -231,19 +249,25 @@ func (r *Round) addMeasurement(e *entry, result *measurement) []Verdict {
 	defer r.mutex.Unlock()
 	e.measurement = result
 	r.measured, r.unjudged = append(r.measured, e), append(r.unjudged, e)
-	if r.population == nil || r.isClosed {
+	if r.population == nil && !r.defersRefusals || r.isClosed {
 		return nil
 	}
 	return r.judgeEntries()
 }
 
 func (r *Round) judgeEntries() (verdicts []Verdict) {
+	if r.defersRefusals && r.population == nil && sumWeights(r.listLabs()) <= 2*r.getAttackerBound() {
+		return nil
+	}
 	// Updates that arrive after Flush renew the population when they have doubled it, which keeps the cost linear.
 	if r.population == nil || len(r.measured) > 2*r.population.entryCount {
 		r.population = r.measurePopulation()
 	}
 	verdicts = r.judgeUnevenEntries(false)
 	entries := slices.DeleteFunc(machine.Take(&r.unjudged), func(e *entry) bool { return e.refusal != nil })
+	if r.defersRefusals {
+		entries = r.deferUnevenEntries(entries)
+	}
 	slices.SortFunc(entries, comparePriorities)
 	approvedCount := len(r.approved)
 	for isFinal := false; !isFinal; isFinal = !r.waiveSharedChecks() {
@@ -253,6 +277,10 @@ func (r *Round) judgeEntries() (verdicts []Verdict) {
 		}
 	}
 	for _, e := range entries {
+		if e.refusal != nil && r.defersRefusals {
+			e.refusal, e.isRefusalWaivable, r.deferred = nil, false, append(r.deferred, e)
+			continue
+		}
 		verdict := Verdict{Header: e.header, Refusal: e.refusal}
 		if e.isApproved = e.refusal == nil; e.isApproved {
 			for _, endorsement := range e.endorsePieces() {
@@ -263,6 +291,18 @@ func (r *Round) judgeEntries() (verdicts []Verdict) {
 		verdicts = append(verdicts, verdict)
 	}
 	return verdicts
+}
+
+// deferUnevenEntries adds the uneven entries, which Flush may refuse, to r.deferred. It returns the other ones.
+func (r *Round) deferUnevenEntries(entries []*entry) (even []*entry) {
+	for _, e := range entries {
+		if e.isUneven {
+			r.deferred = append(r.deferred, e)
+		} else {
+			even = append(even, e)
+		}
+	}
+	return even
 }
 
 // judgeEntry sets the entry's refusal, or adds it to r.approved. It is called in order of priority, and again after each waiver.

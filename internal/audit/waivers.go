@@ -58,7 +58,7 @@ func (r *Round) waiveSharedChecks() bool {
 			r.waivedChecks[check] = true
 		}
 	}
-	if len(r.waivedChecks) == previousCount && r.exceedsAttackerBound(refused) && !r.approvesStep() {
+	if len(r.waivedChecks) == previousCount && !r.defersRefusals && r.exceedsAttackerBound(refused) && !r.approvesStep() {
 		for check := range byCheck {
 			r.waivedChecks[check] = true
 		}

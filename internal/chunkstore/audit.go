@@ -37,10 +37,12 @@ func (r *Round) queueAudits(jobs *dispersal.Jobs) {
 	if jobs.FlushVerdicts {
 		r.audits = append(r.audits, r.newPieceFlush(false))
 	}
-	if jobs.FlushAudit {
+	if jobs.FinishAudit {
 		r.audits = append(r.audits, auditJob{flush: r.auditor.Flush})
+	} else if jobs.FlushAudit {
+		r.audits = append(r.audits, auditJob{flush: r.auditor.FlushApprovals})
 	}
-	if len(jobs.Audits) > 0 || jobs.FlushAudit {
+	if len(jobs.Audits) > 0 || jobs.FinishAudit {
 		if r.pieceTimer == nil {
 			r.pieceTimer = time.AfterFunc(pieceTimeout, r.queueFinalFlush)
 		}

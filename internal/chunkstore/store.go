@@ -35,6 +35,7 @@ type Auditor interface {
 	AddHeader(certificate.Header) []audit.Verdict
 	AddPiece(header certificate.Header, stripe int, piece []byte) []audit.Verdict
 	FlushPieces(isFinal bool) []audit.Verdict
+	FlushApprovals() []audit.Verdict
 	Flush() []audit.Verdict
 }
 

@@ -94,7 +94,7 @@ type fixture struct {
 	neighbors, unavailable       []genesis.Participant
 	reveals                      []Key
 	complete                     availability.StripeSet
-	isFlushed                    bool
+	isFlushed, isFinished        bool
 	noteCount, verdictFlushCount int
 }
 
@@ -178,6 +178,7 @@ func (f *fixture) collectOutput() {
 		f.noteCount++
 	}
 	f.reveals, f.isFlushed = append(f.reveals, ready.Reveals...), f.isFlushed || ready.FlushAudit
+	f.isFinished = f.isFinished || ready.FinishAudit
 }
 
 // advance lets duration pass, during which servers answer every request at once.

@@ -302,6 +302,7 @@ func (r *Round) runTimers(now time.Duration) {
 		// This order leaves the audit one step for its approvals, which then share the event.
 		r.deliveries.flushVerdictsIfComplete()
 		r.deliveries.flushAuditIfComplete()
+		r.deliveries.finishAuditIfComplete()
 		r.holders.reportCompleteStripes()
 	}
 	r.lastStep = now

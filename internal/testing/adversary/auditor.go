@@ -28,6 +28,8 @@ func (a auditor) FlushPieces(isFinal bool) []audit.Verdict {
 	return a.alterVerdicts(a.Auditor.FlushPieces(isFinal))
 }
 
+func (a auditor) FlushApprovals() []audit.Verdict { return a.alterVerdicts(a.Auditor.FlushApprovals()) }
+
 func (a auditor) Flush() []audit.Verdict { return a.alterVerdicts(a.Auditor.Flush()) }
 
 func (a auditor) alterVerdicts(verdicts []audit.Verdict) (altered []audit.Verdict) {
