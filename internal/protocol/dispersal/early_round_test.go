@@ -9,7 +9,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/internal/testing/simulation"
 )
@@ -35,7 +34,6 @@ func TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline(t *testing.T) {
 	for _, test := range []struct {
 		name, text string
 		// Without adversaries and slow labs, the decisions take 3.2 and 1.8 s. A drip takes 45 s, and a slower one 450 s.
-		// TestDripAtTheDeadlineAddsAtMost8SecondsAtTrueSize has a seed with which the second case misses its limit.
 		maxSeconds float64
 	}{
 		{"drip at the deadline on slow links", slowLinks + slowUpload + lateUpload, 3.2 + 8},
@@ -52,9 +50,7 @@ func TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline(t *testing.T) {
 
 // See journal/bug-idle-quorum-delays-refusal.md.
 func TestDripAtTheDeadlineAddsAtMost8SecondsAtTrueSize(t *testing.T) {
-	knownbug.ExpectFailure(t, `takes [.\d]+ s and accepts 16 honest updates`, func(t *testing.T) {
-		requireDecisionsWithin(t, "seed = 2"+fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)+formatAdversary("drip", "0-3")+lateUpload, 1.8+8)
-	})
+	requireDecisionsWithin(t, "seed = 2"+fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)+formatAdversary("drip", "0-3")+lateUpload, 1.8+8)
 }
 
 func requireDecisionsWithin(t *testing.T, text string, maxSeconds float64) {

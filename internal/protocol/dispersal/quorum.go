@@ -11,6 +11,9 @@ import (
 // maxProbeNoteCount bounds the notes of a quorumProbe, which share gossip.MaxProgressCount with those before the closing.
 const maxProbeNoteCount = 48
 
+// maxSilenceNoteCount is the number of notes after which checkSilence sends no probe, which leaves the others to confirmQuorum.
+const maxSilenceNoteCount = maxProbeNoteCount / 4
+
 // probeFlag follows the progress in a note that requests a note of every full node.
 const probeFlag = 1
 
@@ -30,6 +33,9 @@ type quorumProbe struct {
 	// refusableAt is one ProgressTimeout after a timed-out update last waited without a sign of a quorum. At the end of a partition
 	// notes and events arrive before the chunks.
 	refusableAt time.Duration
+	// silenceProbedAt is when checkSilence found the quorum silent, and isSilenceProbeDue says that its probe is unsent.
+	silenceProbedAt   machine.Deadline
+	isSilenceProbeDue bool
 }
 
 func (q *quorumProbe) isActiveSince(creator genesis.Creator, since time.Duration) bool {
@@ -60,6 +66,21 @@ func (q *quorumProbe) confirmQuorum(now time.Duration) bool {
 	return q.isConfirmed
 }
 
+// checkSilence defers the refusals while no quorum has been active for ProgressTimeout. An idle quorum is silent too, so with mayProbe
+// a probe precedes that by the time that its answers take. Unlike the probe of confirmQuorum, it restarts no timeout.
+func (q *quorumProbe) checkSilence(now time.Duration, mayProbe bool) {
+	mayProbe = mayProbe && q.noteCount < maxSilenceNoteCount
+	timeout, answerTime := q.timing.ProgressTimeout(), 2*q.timing.Dissemination()
+	switch {
+	case q.isQuorumActiveSince(now - max(timeout-answerTime, q.timing.HolderTimeout())):
+		q.silenceProbedAt.Clear()
+	case mayProbe && !q.silenceProbedAt.IsSet():
+		q.silenceProbedAt, q.isSilenceProbeDue = machine.At(now), true
+	case (!mayProbe || q.silenceProbedAt.IsDue(now-answerTime)) && !q.isQuorumActiveSince(now-timeout):
+		q.refusableAt = now + timeout
+	}
+}
+
 // isOverdue reports whether the probe has lacked a quorum for longer than its answers take.
 func (q *quorumProbe) isOverdue(now time.Duration) bool {
 	return q.startedAt.IsDue(now-2*q.timing.Feedback()) && !q.confirmQuorum(now)
@@ -69,11 +90,12 @@ func (q *quorumProbe) isOverdue(now time.Duration) bool {
 func (q *quorumProbe) sendNote(now time.Duration) {
 	isProbing := q.startedAt.IsSet() && !q.isConfirmed
 	isAnswerDue := machine.Take(&q.isRequested) && !q.isActiveSince(q.creator, now-q.timing.HolderTimeout())
-	if !isAnswerDue && (!isProbing || q.isSent) || q.isDecided || q.noteCount == maxProbeNoteCount {
+	isSilenceProbeDue := machine.Take(&q.isSilenceProbeDue)
+	if !isAnswerDue && !isSilenceProbeDue && (!isProbing || q.isSent) || q.isDecided || q.noteCount == maxProbeNoteCount {
 		return
 	}
 	q.ready.ProgressNote = binary.BigEndian.AppendUint16(nil, uint16(q.holders.noted[q.creator]))
-	if isProbing {
+	if isProbing || isSilenceProbeDue {
 		q.ready.ProgressNote, q.isSent = append(q.ready.ProgressNote, probeFlag), true
 	}
 	q.notedAt[q.creator], q.noteCount = machine.At(now), q.noteCount+1

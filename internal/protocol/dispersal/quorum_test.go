@@ -85,3 +85,20 @@ func TestEndOfAPartitionWithoutAProbeLeavesTimeForTheChunks(t *testing.T) {
 	f.advance(time.Second)
 	f.requireUnavailable(lightLab)
 }
+
+// The second update stays unresolved for longer than maxProbeNoteCount probes would last.
+func TestProbesOfAnIdleQuorumLeaveNotesForTheRefusal(t *testing.T) {
+	f, _ := newHolder(t)
+	f.dag.silentCount = fullNodeCount
+	f.closeRound(lightLab, lightLab+1)
+	f.storeChunks(allChunks, lightLab+1)
+	for answeredCount := 0; f.now < 5*time.Minute; f.advance(100 * millisecond) {
+		if f.noteCount > answeredCount {
+			answeredCount = f.noteCount
+			f.answerProbe(fullNodeCount)
+		}
+	}
+	if f.noteCount != maxSilenceNoteCount {
+		t.Errorf("the node has sent %d probes, expected %d", f.noteCount, maxSilenceNoteCount)
+	}
+}
