@@ -1,9 +1,10 @@
 # With very long steps, a starting trainer misses two rounds
 
-Status: open
+Status: fixed
 
 - **Found by:** a model-run tester of the trainers' fixes.
 - **How it showed:** With `overlap=False`, a period of 20 s and steps of 13.5 s, the first two rounds were `missing`.
 - **Cause:** From reading: the [deferral of a short first update](bug-late-starters-discard-carried-work.md) introduced it. After the load, deferred steps wait for one more step, which ends after the deadline.
-- **Fix:** None was tried. The deferral stays, because without it a late starter erases other labs' work.
-- **Test:** `test_deferred_steps_that_are_due_are_published_at_load`, expected to fail.
+- **Fix:** A load publishes the kept steps if another step would miss the round, also those of an overlap. It takes the shorter of the last two steps, so that one pause does not count. In the original case the second round is accepted, with the steps of the first.
+- **Limit:** The first round is still `missing`, because one long first step may be a compilation with almost no training.
+- **Tests:** `test_deferred_steps_that_are_due_are_published_at_load` in `python/tests/test_short_updates.py`, and `test_overlapped_steps_are_published_at_load_only_if_steps_are_long` in `python/tests/test_upload_margin.py`.

@@ -1,9 +1,12 @@
 # A trainer whose link becomes slow loses two rounds
 
-Status: open
+Status: fixed
 
 - **Found by:** a model-run tester of the fixes to the API and the client.
 - **How it showed:** With a period of 12 s, uploads began to take 4 s, and two rounds were `missing` (2 of 2 runs).
 - **Cause:** One late upload counts as a stall and at most doubles the estimate. Only the second gives its duration.
 - **Failed attempt:** Using the first duration lost one round, but [left the update after a stall one step](bug-slow-trainer-uplink.md). The duration alone does not distinguish the two cases.
-- **Test:** `test_late_upload_after_timely_one_prepares_for_slow_link` in `python/tests/test_connection_faults.py`, an expected failure.
+- **Fix:** The first late upload moves the publish time, and a short update [trains into the margin](bug-stalled-timely-upload-empties-next-round.md). The original case loses one round, with and without overlap.
+- **Cost:** After one late stall, the next update can have as little as an eighth of a period of training.
+- **Limit:** A late upload takes a part of the next round. If the rest is too short for another upload, that round is lost too, as with uploads of 31 s at a period of 40 s.
+- **Test:** `test_publish_time_allows_for_one_late_upload` in `python/tests/test_upload_margin.py`.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/model"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 func TestTrainerFollowsAdviceThatBecomesEarlier(t *testing.T) {
@@ -45,21 +44,33 @@ func TestTrainerFollowsAdviceThatBecomesEarlier(t *testing.T) {
 
 // See journal/bug-trainer-late-on-slow-link.md.
 func TestLateUploadRaisesTheUploadDuration(t *testing.T) {
-	knownbug.ExpectFailure(t, "uploadDuration is 0", func(t *testing.T) {
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			io.Copy(io.Discard, request.Body)
-			writer.WriteHeader(http.StatusConflict)
-			json.NewEncoder(writer).Encode(api.Error{Code: api.CodeLate})
-		}))
-		defer server.Close()
-		recipe := DefaultRecipe()
-		r := newRunner(must(api.NewClient(api.ClientOptions{URL: server.URL})), Options{Recipe: recipe})
-		r.unsent = &computedUpdate{task: Task{Round: 1}, values: recipe.BuildInitialWeights()}
-		if err := r.trainRound(t.Context(), 1); err != nil {
-			t.Fatal(err)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		io.Copy(io.Discard, request.Body)
+		writer.WriteHeader(http.StatusConflict)
+		json.NewEncoder(writer).Encode(api.Error{Code: api.CodeLate})
+	}))
+	defer server.Close()
+	recipe := DefaultRecipe()
+	r := newRunner(must(api.NewClient(api.ClientOptions{URL: server.URL})), Options{Recipe: recipe})
+	r.unsent = &computedUpdate{task: Task{Round: 1}, values: recipe.BuildInitialWeights()}
+	if err := r.trainRound(t.Context(), 1); err != nil {
+		t.Fatal(err)
+	}
+	if r.uploadDuration == 0 {
+		t.Error("uploadDuration is 0 after a late upload")
+	}
+}
+
+func TestLongUploadLeavesTimeForSteps(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(writer).Encode(api.Status{Round: 1, SecondsToDeadline: 4802, SecondsToPublish: 4800})
+	}))
+	defer server.Close()
+	r := newRunner(must(api.NewClient(api.ClientOptions{URL: server.URL})), Options{Recipe: DefaultRecipe()})
+	for uploadDuration, expected := range map[time.Duration]time.Duration{10 * time.Minute: time.Hour, 40 * time.Minute: 10 * time.Minute} {
+		publishTime, err := r.getPublishTime(t.Context(), 1, uploadDuration)
+		if actual := time.Until(publishTime).Round(time.Minute); err != nil || actual != expected {
+			t.Errorf("uploadDuration %v leaves %v for steps (error %v), expected %v", uploadDuration, actual, err, expected)
 		}
-		if r.uploadDuration == 0 {
-			t.Error("uploadDuration is 0 after a late upload")
-		}
-	})
+	}
 }

@@ -53,7 +53,7 @@ type runner struct {
 	produce   Producer   // Nil if the synthetic update is streamed.
 	lab       *Lab       // Nil for the synthetic trainer.
 	evaluator *Evaluator // Nil unless the validation loss is reported.
-	// uploadDuration is that of the last successful publish request.
+	// uploadDuration is that of the last successful publish request, or of a longer late one since.
 	uploadDuration time.Duration
 	// unsent is the update of a publish request that failed. The retry sends the same values.
 	unsent *computedUpdate
@@ -147,6 +147,9 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 	result, err := r.publishUpdate(ctx, round, update.values)
 	if err == nil {
 		r.uploadDuration = time.Since(startTime) - time.Duration(result.HeldSeconds*float64(time.Second))
+	} else if api.GetErrorCode(err) == api.CodeLate {
+		// The node may have refused before the end of the upload.
+		r.uploadDuration = max(r.uploadDuration, time.Since(startTime))
 	}
 	if r.Hooks.AfterPublish != nil {
 		r.Hooks.AfterPublish(round, err)
@@ -207,7 +210,9 @@ func (r *runner) getPublishTime(ctx context.Context, round uint64, uploadDuratio
 	if err != nil || status.SecondsToDeadline <= 0 {
 		return time.Time{}, err
 	}
-	return time.Now().Add(time.Duration(status.SecondsToPublish*float64(time.Second)) - 2*uploadDuration), nil
+	// The lower bound keeps a stalled upload or a slow link from leaving the update a single step.
+	remaining := time.Duration(status.SecondsToPublish * float64(time.Second))
+	return time.Now().Add(max(remaining-2*uploadDuration, remaining/8)), nil
 }
 
 func (r *runner) downloadWeights(ctx context.Context, round uint64) ([]float32, error) {

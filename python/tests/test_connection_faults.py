@@ -122,7 +122,11 @@ def test_one_late_upload_after_timely_one_at_most_doubles_estimate(start_network
     assert timely_seconds <= lab._leader.synchronizer._upload_seconds <= 2 * timely_seconds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the first late upload counts as a stall")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="contradicts test_one_late_upload_after_timely_one_at_most_doubles_estimate",
+)
 def test_late_upload_after_timely_one_prepares_for_slow_link(start_network: StartNetwork) -> None:
     """The next upload over a link that stays slow is timely only if twice the estimate covers its duration."""
     nodes, job = start_network(INITIAL), Job()

@@ -78,7 +78,7 @@ def test_lab_publishes_although_advice_is_always_expired(
     assert lab.published_round
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a start in the upload margin is deferred")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the minimum training time is an eighth of the period")
 def test_first_update_uses_upload_margin_for_training(start_network: StartNetwork) -> None:
     job, client = Job(), start_network(INITIAL)[0].create_client()
     lab = job.open_lab(client)
@@ -171,13 +171,11 @@ class LongUploadClient(jinhollow.Client):
 
 
 EARLY_SNAPSHOT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: a snapshot is early by twice the last upload's duration"
+    strict=True, raises=AssertionError, reason="contradicts test_publish_time_allows_twice_the_last_upload"
 )
 
 
-@pytest.mark.parametrize(
-    "slow_rounds", [pytest.param((1,), marks=EARLY_SNAPSHOT), pytest.param((2,), marks=EARLY_SNAPSHOT), (1, 2)]
-)
+@pytest.mark.parametrize("slow_rounds", [(1,), (2,), (1, 2)])
 def test_only_repeated_long_upload_sets_estimate(start_network: StartNetwork, slow_rounds: tuple[int, ...]) -> None:
     nodes = start_network(INITIAL)
 
@@ -249,7 +247,6 @@ def test_close_publishes_deferred_steps_if_next_round_is_open(start_network: Sta
     assert list(client.updates) == [2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: deferred steps wait for one more step")
 def test_deferred_steps_that_are_due_are_published_at_load(start_network: StartNetwork) -> None:
     job, client = Job(), ExpiredAdviceClient(start_network(INITIAL, round_seconds=ROUND_SECONDS)[0], last_round=2)
     lab = job.open_lab(client, overlap=False)

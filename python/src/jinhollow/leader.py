@@ -32,8 +32,8 @@ _UPLOAD_STALL_SECONDS = 10.0
 _MIN_STORED_BYTES_PER_SECOND = 50e6
 _COMPARED_ELEMENTS = 256
 _MAX_CARRIED_RESTORES = 2
-# A first update with fewer than steps_per_round steps needs this fraction of a period of training. It has the lab's full
-# weight, so the other labs' updates can be clipped to its norm.
+# An update with fewer than steps_per_round steps is short until it has this fraction of a period of training. It has
+# the lab's full weight, so the other labs' updates can be clipped to its norm.
 _MIN_TRAINING_FRACTION = 1 / 8
 
 
@@ -104,8 +104,9 @@ class Leader:
         self._has_step_since_load = False
         self._has_model_moved = False
         self._step_time = self._snapshot_time = self._close_time = time.monotonic()
-        self._step_seconds = self._max_step_seconds = 0.0
-        self._min_publish_time = math.inf  # Set by the first step, and by the first after a fault discards all steps.
+        self._step_seconds = self._previous_step_seconds = self._max_step_seconds = 0.0
+        self._min_publish_time = math.inf  # Set by the first step of each update.
+        self._is_first_update = True  # Also after a fault discards all steps.
         self._final_error: Exception | None = None
         self.published_round = 0
         self.follows_refusal = False
@@ -140,12 +141,14 @@ class Leader:
         if self._weights == _Weights.CERTIFIED:
             self._weights = _Weights.TRAINED
         if self._round and self._weights == _Weights.TRAINED:
+            # The duration of a job's first step may be that of a compilation.
+            start_time = time.monotonic() if self._is_first_update else self._step_time
             min_training_seconds = _MIN_TRAINING_FRACTION * self._round.period_seconds
-            self._min_publish_time = min(self._min_publish_time, time.monotonic() + min_training_seconds)
+            self._min_publish_time = min(self._min_publish_time, start_time + min_training_seconds)
         self._has_new_step = self._has_step_since_load = self.synchronizer.has_new_step = True
         if step_count is not None:
             self._step_count += step_count
-            self._step_seconds = time.monotonic() - self._step_time
+            self._previous_step_seconds, self._step_seconds = self._step_seconds, time.monotonic() - self._step_time
             self._max_step_seconds = max(self._step_seconds, 0.99 * self._max_step_seconds)
 
     def begin_close(self) -> None:
@@ -166,7 +169,7 @@ class Leader:
         must_wait = self._must_wait()
         if self._weights == _Weights.INVALID and not must_wait:
             return self._start_restore()
-        if self._has_new_step and self._is_update_due():
+        if self._is_update_due():
             return Action.PUBLISH
         if must_wait or self._has_new_step:
             try:
@@ -202,7 +205,7 @@ class Leader:
         logger.debug("round %d: publishing %d steps", self._round.number, self._step_count)
         self._round.step_count, self._step_count = self._step_count, 0
         self._snapshot_time, self.published_round = time.monotonic(), self._round.number
-        self._min_publish_time = -math.inf  # It applies only to the first update.
+        self._min_publish_time, self._is_first_update = math.inf, False
         if self._state == _State.CLOSING:
             self._state = _State.DRAINING
         self._round.snapshot_taken.set()
@@ -271,9 +274,8 @@ class Leader:
         if self._weights != _Weights.INVALID:
             source = "weights of the last valid update" if self._carried else "certified weights"
             logger.warning("round %d: %s; continuing from the %s", self.round_number, cause, source)
-        self._weights, self._step_count = _Weights.INVALID, 0
-        if not self._carried:
-            self._min_publish_time = math.inf
+        self._weights, self._step_count, self._min_publish_time = _Weights.INVALID, 0, math.inf
+        self._is_first_update |= not self._carried
 
     def _is_update_zero(self) -> bool:
         """Report whether the snapshot's parameters equal the base, as after a step at learning rate 0."""
@@ -286,9 +288,9 @@ class Leader:
 
     def _has_update(self) -> bool:
         """Report whether the round has its update, from this Lab or an earlier one, or is deferred and gets none."""
-        return self._round is not None and (
-            self._round.snapshot_taken.is_set() or self._round.was_published or self._round.is_deferred
-        )
+        assert self._round
+        is_skipped = self._round.is_deferred and time.monotonic() >= self._round.last_publish_time
+        return self._round.snapshot_taken.is_set() or self._round.was_published or is_skipped
 
     def _has_unpublished_steps(self) -> bool:
         return self._weights == _Weights.TRAINED and self._step_count > 0
@@ -303,24 +305,26 @@ class Leader:
     def _is_update_short(self) -> bool:
         return not self._has_all_steps() and time.monotonic() < self._min_publish_time
 
-    def _is_deferral_provisional(self) -> bool:
-        """Report whether a step that is faster than estimated can still complete the update before `publish_time`."""
-        assert self._round
-        return self._round.is_deferred and time.monotonic() < self._round.publish_time
-
     def _defer_short_update(self) -> None:
-        if not self._round:
+        if not self._round or not self._is_first_update:
             return
-        if self._is_deferral_provisional():
-            self._round.is_deferred = False
         is_last_step = self._estimate_next_step_end() >= self._round.publish_time
         if is_last_step and self._can_publish() and self._is_update_short():
             self._round.is_deferred = True
             self._snapshot_time = time.monotonic()  # Overlap lasts for a period from now, as after a snapshot.
 
     def _is_update_due(self) -> bool:
-        if not self._round or not self._can_publish() or self._is_update_short():
+        if not self._round or not self._can_publish():
             return False
+        if self._is_update_short() and self._is_first_update:
+            return False
+        if not self._has_new_step:
+            # The loop may end at this load, so it publishes only if another step would miss the round. A single long
+            # step may have been a pause.
+            step_seconds = min(self._step_seconds, self._previous_step_seconds)
+            return time.monotonic() + step_seconds >= self._round.last_publish_time
+        if self._is_update_short():
+            return self._estimate_next_step_end() >= self._round.last_publish_time
         return self._has_all_steps() or self._estimate_next_step_end() >= self._round.publish_time
 
     def _estimate_next_step_end(self) -> float:
@@ -336,10 +340,11 @@ class Leader:
         if self._round.is_paused:
             # The step that loaded the round returns, so that a loop that has reached its end can close.
             return self._has_new_step
-        if not self._has_update() or self._is_deferral_provisional():
+        if not self._has_update():
             return False
         # The next round's update may be due at its first step, so a deferred round trains until _min_publish_time.
-        must_train = self._round.is_deferred and time.monotonic() + self._step_seconds < self._min_publish_time
+        is_deferred = self._round.is_deferred and self._is_first_update
+        must_train = is_deferred and time.monotonic() + self._step_seconds < self._min_publish_time
         if not (self._schedule.overlap or must_train) or self._weights == _Weights.INVALID:
             return True
         # Steps on a stale model are bounded, so that a stalled network does not produce an oversized update.
@@ -366,9 +371,8 @@ class Leader:
             return self._enter_round(next_round)
         if must_wait:
             return Action.WAIT
-        if self._round.is_deferred:  # The timeout has expired before the next round.
-            self._round.is_deferred = False
-            must_publish = self._can_publish()
+        if self._round.is_deferred and not self._round.snapshot_taken.is_set():
+            must_publish = self._has_unpublished_steps()  # The timeout has expired before the next round.
         return Action.PUBLISH if must_publish else self._finish_close()
 
     def _get_close_deadline(self) -> float:
@@ -380,7 +384,7 @@ class Leader:
             return -math.inf
         start_time = max(self._close_time, self._snapshot_time)
         is_sending = is_uploading and self._round.upload_end_time == math.inf
-        was_due = self._round.is_deferred or (is_uploading and self._snapshot_time < self._close_time)
+        was_due = self._snapshot_time < self._close_time if is_uploading else self._round.is_deferred
         if timeout is None and awaits_round and was_due:
             # The deadline is at most one period away, and the transfers may need another.
             timeout = 2 * self._round.period_seconds + 2 * _NEAR_DEADLINE_SECONDS
@@ -404,7 +408,8 @@ class Leader:
         assert self._round
         self._state, number = _State.CLOSED, self._round.number
         if self._round.snapshot_taken.is_set():
-            is_sent = self._round.upload_end_time < math.inf
+            is_sent = self._round.was_uploaded
+            self._step_count += 0 if is_sent else self._round.step_count
             outcome = "`jinhollow model export` writes its model later" if is_sent else "the node has not taken it"
             logger.warning("round %d: closing before the round of the last update has ended; %s", number, outcome)
         elif self._round.confirmation_time < self._close_time and (
@@ -430,9 +435,12 @@ class Leader:
         if previous is None:
             self._snapshot_time = time.monotonic()
             return self._start_load(_Weights.CERTIFIED)
-        if previous.is_deferred:
+        if previous.has_deferred_steps:
             logger.info("round %d: training began too late; its steps go into the next update", previous.number)
             self._has_step_since_load = True  # The deferred steps belong to next_round, so close() publishes them.
+            self._step_count += previous.step_count
+            if self._state == _State.DRAINING:
+                self._state = _State.CLOSING
         self.follows_refusal = previous.was_refused
         has_moved = next_round.model_hash != previous.model_hash
         self._has_model_moved |= has_moved
@@ -447,14 +455,14 @@ class Leader:
                 return self._start_load(_Weights.TRAINED)
             # Steps that missed their round are dropped, since they are relative to an earlier model. So are those on a
             # model that a rollback has undone.
-            keeps_all_steps = previous.was_published or previous.is_deferred
+            keeps_all_steps = previous.was_published or previous.has_deferred_steps
             has_update = previous.snapshot_taken.is_set() or keeps_all_steps
             if self._step_count and has_update and next_round.rollback_round < previous.number:
                 self._origin = previous.base if keeps_all_steps else self.synchronizer.snapshot
                 return self._start_load(_Weights.TRAINED)
         if self._has_unpublished_steps():
             logger.warning("round %d: dropping %d steps that are not in its model", previous.number, self._step_count)
-        self._step_count = 0
+        self._step_count, self._min_publish_time = 0, math.inf
         return self._start_restore()
 
     def _update_carried_weights(self, unmoved_round: OpenRound) -> None:

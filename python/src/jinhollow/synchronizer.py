@@ -66,17 +66,28 @@ class OpenRound:
     """Whether the node has reported the next round."""
     was_refused: bool = False
     """Whether the update was invalid or rejected. It is final once the next round is announced."""
+    was_missing: bool = False
+    """Whether the certified decision is "missing". It is final before the next model is downloaded."""
     publish_time: float = math.inf
-    """The time.monotonic() by which the snapshot must be taken to meet the deadline."""
+    """The time.monotonic() at which the snapshot is due. It leaves a margin for a slower upload than expected."""
+    last_publish_time: float = math.inf
+    """The same without the margin, in which a short update continues to train."""
     is_deferred: bool = False
-    """Whether the Lab has trained too briefly to publish in this round, and keeps its steps for the next."""
+    """Whether a first update was too short at `publish_time`. It may still be published by `last_publish_time`."""
     snapshot_taken: threading.Event = field(default_factory=threading.Event)
     step_count: int = 0
     """The steps since the previous snapshot. It is set before `snapshot_taken`."""
     update: EncodedUpdate | None = None
     upload_end_time: float = math.inf
     """The time.monotonic() at which the node took or refused the update."""
+    was_uploaded: bool = False
+    """Whether the node has confirmed the update. It is set before `upload_end_time`."""
     _base_claims: dict[str, bool] = field(default_factory=dict)
+
+    @property
+    def has_deferred_steps(self) -> bool:
+        """Whether the update was deferred and the round lacks it, so that its steps go into the next round."""
+        return self.is_deferred and (self.was_missing or not self.snapshot_taken.is_set())
 
     def retain_base(self) -> bool:
         """Keep `base` as it is, and return False if the next model, which has arrived in full, is overwriting it."""
@@ -84,7 +95,8 @@ class OpenRound:
 
     def recycle_base(self) -> bool:
         """Report whether the next model may overwrite `base`."""
-        return self.snapshot_taken.is_set() and not self._base_claims.setdefault("is_retained", False)
+        is_unused = self.snapshot_taken.is_set() and not self.has_deferred_steps
+        return is_unused and not self._base_claims.setdefault("is_retained", False)
 
 
 def _is_paused(status: Status, network: Any) -> bool:
@@ -118,9 +130,10 @@ class Synchronizer:
         self.reporter = Reporter(waiter.client)
         self._waiter, self._client = waiter, waiter.client
         self._binding = binding
-        self._upload_seconds = 0.0
+        self._upload_seconds = 0.0  # The estimate for the link, which one stalled upload at most doubles.
+        self._last_upload_seconds = 0.0  # Zero until an upload has been timed.
         # Without `overlap`, an estimate from a stalled first upload would leave the next update a single step.
-        self._was_upload_timely = not overlap
+        self._trusts_first_upload = overlap
         self._download_start_time = self._upload_start_time = math.inf  # of the last attempt
         self._next_result_round = 0
         self._latest_round: OpenRound | None = None
@@ -184,7 +197,7 @@ class Synchronizer:
             request_time = time.monotonic()
             if not (status := self._waiter.poll_status(awaited_round + 1)):
                 continue
-            error, last_round = find_final_error(status), status.finalized_round
+            error, last_round, status_time = find_final_error(status), status.finalized_round, time.monotonic()
             if isinstance(error, LabRemovedError):
                 if not previous:
                     raise error
@@ -206,6 +219,8 @@ class Synchronizer:
             if has_newer_model and not open_round and not is_overdue:
                 self._waiter.stopped.wait(POLL_SECONDS)
                 continue
+            if open_round:
+                self._update_publish_time(open_round, status, time.monotonic() - status_time)
             if previous and not has_newer_model:
                 previous.confirmation_time = request_time
             if is_overdue:
@@ -287,9 +302,17 @@ class Synchronizer:
             if open_round.snapshot_taken.wait(POLL_SECONDS):
                 return True
 
-    def _update_publish_time(self, open_round: OpenRound, status: Status) -> None:
+    def _update_publish_time(self, open_round: OpenRound, status: Status, status_age_seconds: float = 0) -> None:
         if status.current and status.round == open_round.number:
-            open_round.publish_time = time.monotonic() + status.seconds_to_publish - 2 * self._upload_seconds
+            advised_time = time.monotonic() - status_age_seconds + status.seconds_to_publish
+            min_seconds, max_seconds = sorted((self._upload_seconds, self._last_upload_seconds))
+            open_round.last_publish_time = advised_time - min_seconds
+            open_round.publish_time = advised_time - 2 * max_seconds
+
+    def _record_upload(self, seconds: float, min_stall_seconds: float) -> None:
+        """Update the estimate. A duration above `min_stall_seconds` at most doubles it, unless it is repeated."""
+        max_seconds = max(2 * self._upload_seconds, self._last_upload_seconds, min_stall_seconds)
+        self._upload_seconds, self._last_upload_seconds = min(seconds, max_seconds), seconds
 
     def _publish_snapshot(self, open_round: OpenRound) -> None:
         open_round.update = update = self._binding.encode_update(open_round.base, self.snapshot, open_round.step_count)
@@ -309,8 +332,9 @@ class Synchronizer:
             self._upload_start_time = time.monotonic()
             self._client.publish_update(open_round.number, update)
             held_seconds = self._client.held_seconds.pop(open_round.number, 0)
-            self._upload_seconds = time.monotonic() - self._upload_start_time - held_seconds
-            self._was_upload_timely = True
+            upload_seconds = time.monotonic() - self._upload_start_time - held_seconds
+            self._record_upload(upload_seconds, open_round.period_seconds / 8)
+            open_round.was_uploaded = True
             return True
 
         try:
@@ -322,10 +346,9 @@ class Synchronizer:
             open_round.was_refused = error.code == "invalid_update"
             if error.code == "late":  # The node may have refused before the end of the upload, or held its response.
                 doubled_seconds = min(2 * self._upload_seconds, open_round.period_seconds / 8)
-                request_seconds = min(time.monotonic() - self._upload_start_time, open_round.period_seconds / 2)
-                if self._was_upload_timely:  # One late upload may be a stall, and not a slow link.
-                    request_seconds, self._was_upload_timely = 0, False
-                self._upload_seconds = max(self._upload_seconds, doubled_seconds, request_seconds)
+                request_seconds = time.monotonic() - self._upload_start_time
+                min_stall_seconds = math.inf if self._trusts_first_upload and not self._last_upload_seconds else 0
+                self._record_upload(max(self._upload_seconds, doubled_seconds, request_seconds), min_stall_seconds)
             if error.status != http.HTTPStatus.CONFLICT and not open_round.was_refused:
                 raise
             logger.warning("round %d: update not published: %s", open_round.number, error)
@@ -353,6 +376,7 @@ class Synchronizer:
             ]
             self._next_result_round = number + 1
         previous.was_refused |= RoundResult(previous.number, accepted=False, reason="rejected") in results
+        previous.was_missing |= RoundResult(previous.number, accepted=False, reason="missing") in results
         return results
 
     def _fetch_ledger_page(self, number: int, *, is_required: bool) -> Any:

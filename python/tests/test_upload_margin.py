@@ -1,0 +1,144 @@
+"""A short update trains into the upload margin, and deferred steps survive a late upload."""
+
+import math
+import time
+from dataclasses import replace
+
+import pytest
+import torch
+from localnet import Node
+from regression import INITIAL, Job
+from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights, run_labs
+from test_connection_faults import StallingClient
+from test_end_states import start_round
+from test_short_updates import ROUND_SECONDS, ExpiredAdviceClient, LongUploadClient, wait_for_publish_time
+
+import jinhollow
+from jinhollow.client import Body
+
+
+class LateFirstUploadClient(ExpiredAdviceClient):
+    def publish_update(self, round_number: int, update: Body) -> str:
+        if round_number == 1:
+            raise jinhollow.ApiError(409, "late", "the deadline of round 1 has passed")
+        return super().publish_update(round_number, update)
+
+
+class LostResponseClient(ExpiredAdviceClient):
+    """Loses the response to each upload, once its round is finalized."""
+
+    def publish_update(self, round_number: int, update: Body) -> str:
+        super().publish_update(round_number, update)
+        self.get_status(round_number + 1, wait=TIMEOUT_SECONDS)
+        raise ConnectionResetError
+
+
+def publish_in_upload_margin(job: Job, client: jinhollow.Client, other_nodes: list[Node]) -> jinhollow.Lab:
+    """Return a Lab that has taken its first step after `publish_time`, and has published in round 1."""
+    lab = job.open_lab(client, close_timeout=0)
+    start_round(other_nodes, 1)
+    lab._leader.synchronizer._upload_seconds = ROUND_SECONDS
+    wait_for_publish_time(lab)
+    while not lab.published_round and lab.round == 1:
+        job.run_steps(1)
+    lab._leader.synchronizer._upload_seconds = 0.01
+    assert lab.published_round == 1 and lab._leader._round.step_count > 1
+    return lab
+
+
+@pytest.mark.parametrize("client_class", [ExpiredAdviceClient, LostResponseClient])
+def test_accepted_update_from_upload_margin_is_not_repeated(
+    start_network: StartNetwork, client_class: type[ExpiredAdviceClient]
+) -> None:
+    nodes, job = start_network(INITIAL, round_seconds=2 * ROUND_SECONDS), Job()
+    with publish_in_upload_margin(job, client := client_class(nodes[3], last_round=0), nodes[:3]) as lab:
+        assert lab._leader.synchronizer.wait_for_round(1, TIMEOUT_SECONDS)
+    assert list(client.updates) == [1] and lab.results[0].accepted and lab.has_certified_weights
+
+
+def test_late_update_from_upload_margin_keeps_its_steps(
+    start_network: StartNetwork, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("jinhollow.synchronizer._LARGE_BASE_BYTES", 0)  # A download may then overwrite the base.
+    nodes, job = start_network(INITIAL, round_seconds=2 * ROUND_SECONDS), Job()
+    with publish_in_upload_margin(job, client := LateFirstUploadClient(nodes[3], last_round=0), nodes[:3]) as lab:
+        expected = flatten_weights(INITIAL) - flatten_weights(job.model)
+        assert lab._leader.synchronizer.wait_for_round(1, TIMEOUT_SECONDS)
+    assert lab.results[0].model_moved
+    torch.testing.assert_close(client.updates[2], expected)
+
+
+def test_updates_after_long_uploads_have_all_steps(start_network: StartNetwork) -> None:
+    nodes = start_network(INITIAL)
+
+    def train_lab(_: jinhollow.Client, index: int) -> None:
+        job, client = Job(index), LongUploadClient(nodes[index].api_url, nodes[index].api_token)
+        client.slow_rounds = (1, 2)
+        with job.open_lab(client, steps_per_round=10) as lab:
+            while lab.round <= 3:
+                if lab.round > 1:
+                    wait_for_publish_time(lab)
+                job.run_steps(1)
+
+    run_labs(nodes, train_lab)
+    for round_number in (2, 3):
+        assert {entry["steps"] for entry in nodes[0].create_client().get_contributions(round_number)} == {10}
+
+
+def test_publish_time_allows_for_one_late_upload(start_network: StartNetwork) -> None:
+    nodes, job = start_network(INITIAL), Job()
+    others, client = start_round(nodes[:3], 1), StallingClient(nodes[3].api_url, nodes[3].api_token)
+    with job.open_lab(client, steps_per_round=5, close_timeout=0) as lab:
+        job.run_steps(7)
+    others.result(TIMEOUT_SECONDS)
+    status = replace(client.get_status(), seconds_to_publish=2 * client.UPLOAD_SECONDS)
+    lab._leader.synchronizer._update_publish_time(lab._leader._round, status)
+    assert lab._leader._round.publish_time <= time.monotonic()
+
+
+@pytest.mark.parametrize(("long_step_count", "expected_round"), [(1, 1), (2, 2)])
+def test_overlapped_steps_are_published_at_load_only_if_steps_are_long(
+    start_network: StartNetwork, long_step_count: int, expected_round: int
+) -> None:
+    nodes, job = start_network(INITIAL), Job()
+    lab = job.open_lab(nodes[3].create_client(), steps_per_round=10, overlap=True)
+    job.run_steps(10)
+    period_seconds = lab._leader._round.period_seconds
+    lab._leader._step_time -= (long_step_count - 1) * period_seconds  # Adds to the next step's measured duration.
+    job.run_steps(1)
+    start_round(nodes[:3], 1).result(TIMEOUT_SECONDS)
+    assert lab._leader.synchronizer.wait_for_round(1, TIMEOUT_SECONDS)
+    lab._leader._step_time -= period_seconds
+    job.run_steps(1)
+    lab.abort()
+    assert lab.published_round == expected_round
+
+
+def test_close_reports_deferred_steps_that_are_late(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture
+) -> None:
+    job = Job()
+    with job.open_lab(LateFirstUploadClient(start_network(INITIAL)[0]), close_timeout=0) as lab:
+        wait_for_publish_time(lab)
+        job.run_steps(10)
+    assert "closing with 10 steps that are not published" in caplog.text
+    assert "writes its model later" not in caplog.text
+
+
+def test_close_publishes_late_deferred_steps_in_next_round(start_network: StartNetwork) -> None:
+    nodes, job = start_network(INITIAL, round_seconds=ROUND_SECONDS), Job()
+
+    class TimeoutExtendingClient(LateFirstUploadClient):
+        """Lets the next model arrive within the timeout that follows the late upload."""
+
+        def publish_update(self, round_number: int, update: Body) -> str:
+            lab._leader._schedule = replace(lab._leader._schedule, close_timeout=math.inf if round_number == 1 else 0)
+            return super().publish_update(round_number, update)
+
+    with job.open_lab(client := TimeoutExtendingClient(nodes[3]), close_timeout=0) as lab:
+        start_round(nodes[:3], 1)
+        wait_for_publish_time(lab)
+        job.run_steps(10)
+        expected = flatten_weights(INITIAL) - flatten_weights(job.model)
+    assert list(client.updates) == [2]
+    torch.testing.assert_close(client.updates[2], expected)
