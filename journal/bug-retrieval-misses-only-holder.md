@@ -1,6 +1,6 @@
 # A retrieval misses the only holder in a large roster
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the operator's tools.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** A retrieval ends after 10 s without a chunk. In that time it asks the neighbours and about 40 other nodes.
 
-**Fix.** None was tried. Asking all of 600 nodes at the present rate would hold a request for 150 s. The approvers of a rollback hold its checkpoint, and could be asked first.
+**Fix.** At that timeout the node requests one missing chunk from every full node that it has not asked, 32 per second. It downloads from those that deliver,
+and fails 10 s after the last request. Asking a rollback's approvers first would not have covered the repair of a damaged file.
 
-**Test.** `TestRetrievalFindsTheOnlyHolderInALargeRoster`, expected to fail.
+**Cost.** By arithmetic, a retrieval of a file that none of 600 full nodes has takes about 37 s instead of 10 s, and a connection to each. That also applies to each attempt of a backfill.
+
+**Test.** `TestRetrievalFindsTheOnlyHolderInALargeRoster`, `TestRetrievalAsksEveryNodeDespiteSilentOnes`.

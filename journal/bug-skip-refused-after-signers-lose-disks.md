@@ -8,9 +8,15 @@ Status: open
 `--force-signing`, and the forced node refused `model skip`. Only the nodes with lost disks named the stripe in `stall_reason`. The same crash without the disk loss resumed unaided.
 
 **Cause.** Every copy of the stripe's result and of some of its pieces is lost, so the round needs a skip. Peers still hold the two signatures, which one faulty node could
-complete to a certificate. A skip therefore needs three requesters that have not signed, and only two exist. The intact nodes do not name the stripe because it is attested, so they demand no pieces.
+complete to a certificate. A skip therefore needs three requesters that have not signed, and only two exist. The intact nodes did not name the stripe because it is attested, so they demand no pieces.
 
-**Attempts.** No code change was tried. Ignoring the signatures would allow two certified models. Nodes keep those signatures only in memory: after all four
+**Partial fix.** `stall_reason` also names an attested stripe once no chunk has arrived for 10 s.
+
+**Why the refusal stays.** No rule can allow this skip and exclude a second model. Suppose that one of the two other nodes is faulty, has added its signature to the two, keeps that
+certificate to itself and requests the skip. The other three receive exactly the same messages as here, even if all four request it, so they would certify a second model.
+A signer cannot revoke its signature, because a certificate verifies offline.
+
+**Workaround.** Nodes keep those signatures only in memory: after all four
 were stopped together and started, `model skip` resumed the round within 5 s (one run on real processes).
 
-**Test.** `TestSkipSucceedsAfterTheSignersLoseTheirDisks` is expected to fail.
+**Test.** `TestSkipSucceedsAfterTheSignersLoseTheirDisks` is expected to fail. `TestEveryNodeNamesAnAttestedStripeThatNoPeerSupplies` covers the status.

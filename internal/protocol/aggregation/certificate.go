@@ -86,7 +86,7 @@ func (r *round) listSigners(isSelected func(certificate.ModelStatement) bool) la
 
 // Status says what the open round's model certificate is waiting for.
 type Status struct {
-	// LackingStripes have neither an own result nor enough matching attestations.
+	// LackingStripes have no own result, and either too few matching attestations or an attested result that no peer supplies.
 	LackingStripes availability.StripeSet
 	// Rollback is the model that the round returns to, while the node lacks it.
 	Rollback *Model
@@ -105,7 +105,7 @@ func (m *Machine) GetStatus() Status {
 	if r == nil {
 		return Status{}
 	}
-	status := Status{LackingStripes: r.demand.Stripes}
+	status := Status{LackingStripes: r.demand.Stripes | r.unsupplied}
 	if m.model.state != stateComputed {
 		status.Rollback = r.rollback
 	}

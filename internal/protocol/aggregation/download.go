@@ -49,6 +49,9 @@ type download struct {
 	queue []int
 	// requestedAt is the time of the last request.
 	startedAt, requestedAt time.Duration
+	// askedPeers have had a request since the last chunk arrived. searchedAt is the time of the last one by searchRemainingPeers.
+	askedPeers map[genesis.Participant]bool
+	searchedAt time.Duration
 	// parts is the contents of a held BlobManifest.
 	parts []Blob
 }
@@ -96,6 +99,8 @@ type downloader struct {
 	behindSince machine.Deadline
 	// refusingPeers holds the peers that have refused a call since the last chunk.
 	refusingPeers map[genesis.Participant]bool
+	// retrievalSources have delivered a chunk of a running retrieval, and may be its only holders.
+	retrievalSources []genesis.Participant
 
 	rotation       *fetch.Rotation
 	extraPeers     []genesis.Participant
@@ -113,7 +118,7 @@ func (m *Machine) newDownloader() downloader {
 func (m *Machine) require(blob Blob, reason reason) *download {
 	d := m.downloader.downloads[blob]
 	if d == nil {
-		d = &download{blob: blob, size: m.history.GetBlobSize(blob), startedAt: m.now}
+		d = &download{blob: blob, size: m.history.GetBlobSize(blob), startedAt: m.now, askedPeers: map[genesis.Participant]bool{}}
 		d.chunkCount = int((d.size + ChunkBytes - 1) / ChunkBytes)
 		d.received, d.callCounts = lattice.NewSet[int](d.chunkCount), make([]int, d.chunkCount)
 		for chunk := range d.chunkCount {
@@ -194,10 +199,12 @@ func (m *Machine) HandleFetch(now time.Duration, job Fetch, roots []signing.Hash
 	state.flow.Complete(now, job.Peer, id)
 	if state.retrievalFlow.Complete(now, job.Peer, id) {
 		state.retrievedAt = now
+		state.recordRetrievalSource(job.Peer)
 	}
 	if !d.isHeld() && !d.received.Has(job.Chunk) {
 		d.received.Add(job.Chunk)
 		d.receivedCount++
+		clear(d.askedPeers)
 		d.parts = ListParts(d.blob.Round, roots)
 	}
 }
@@ -256,7 +263,7 @@ func (m *Machine) requestChunk(d *download, chunk int, peer genesis.Participant,
 		flow.extraCalls[job], flow.lastExtraCallAt = true, m.now
 	}
 	d.callCounts[chunk]++
-	d.requestedAt = m.now
+	d.requestedAt, d.askedPeers[peer] = m.now, true
 }
 
 // allowExtraCall reports whether flow is below ExtraCallCount, after it has dropped the calls whose lifetime has passed (journal/overlapped-tail.md).
@@ -304,6 +311,11 @@ func (m *Machine) selectPeer(d *download, flow *flowControl) (best genesis.Parti
 		}
 		if s.contains(d.blob) || (isWidelyHeld && (!isAnnounced || isSearching)) {
 			considerPeer(s.id)
+		}
+	}
+	if flow == m.downloader.retrievalFlow && isSearching {
+		for _, peer := range m.downloader.retrievalSources {
+			considerPeer(peer)
 		}
 	}
 	if isSearching && m.allowExtraCall(flow) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // The lifetimes of the first three groups of ExtraCallCount calls are 1, 2 and 4 times MinBlobTimeout.
@@ -45,20 +44,37 @@ func TestRefusedRetrievalDoesNotDelayALightNode(t *testing.T) {
 
 // See journal/bug-retrieval-misses-only-holder.md.
 func TestRetrievalFindsTheOnlyHolderInALargeRoster(t *testing.T) {
-	knownbug.ExpectFailure(t, "did not find the checkpoint", func(t *testing.T) {
-		checkpoint := Blob{Kind: BlobCheckpoint, Round: 1}
-		for holder := 1; holder < 100; holder += 10 {
-			c := newCluster(t, 100, 100, 4)
-			n := c.nodes[0]
-			for _, other := range c.nodes[13:] {
-				n.disconnect(other)
-			}
-			c.nodes[holder].stored[checkpoint] = true
-			n.input(0, func() { n.Retrieve(c.Now(), checkpoint) })
-			c.RunFor(time.Minute)
-			if n.retrievals[0].Blobs == nil {
-				t.Errorf("the node did not find the checkpoint at node %d", holder)
-			}
+	checkpoint := Blob{Kind: BlobCheckpoint, Round: 1}
+	for holder := 1; holder < 100; holder += 10 {
+		c := newCluster(t, 100, 100, 4)
+		n := c.nodes[0]
+		for _, other := range c.nodes[13:] {
+			n.disconnect(other)
 		}
-	})
+		c.nodes[holder].stored[checkpoint] = true
+		n.input(0, func() { n.Retrieve(c.Now(), checkpoint) })
+		c.RunFor(time.Minute)
+		if n.retrievals[0].Blobs == nil {
+			t.Errorf("the node did not find the checkpoint at node %d", holder)
+		}
+	}
+}
+
+// A third of the nodes never answer.
+func TestRetrievalAsksEveryNodeDespiteSilentOnes(t *testing.T) {
+	checkpoint := Blob{Kind: BlobCheckpoint, Round: 1}
+	for _, holder := range []int{0, 20, 50, 80, 110} { // 0 stands for no holder.
+		c := newCluster(t, 180, 180, 4)
+		n := c.nodes[0]
+		for _, other := range c.nodes[13:] {
+			n.disconnect(other)
+			other.isSilent = other.id > 120
+		}
+		c.nodes[holder].stored[checkpoint] = true
+		n.input(0, func() { n.Retrieve(c.Now(), checkpoint) })
+		c.RunFor(30 * time.Second)
+		if len(n.retrievals) != 1 || (n.retrievals[0].Blobs != nil) != (holder != 0) {
+			t.Errorf("holder %d: retrievals are %v, expected one, with blobs unless holder is 0", holder, n.retrievals)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -229,4 +230,28 @@ func TestSkipNoticeIsFinalBeforeItIsPublished(t *testing.T) {
 	c.config.Settings.ProtocolVersion = 3
 	requireError(t, c.nodes[0].Skip(c.Now(), 1), "")
 	requireError(t, c.nodes[0].Recompute(c.Now(), 1), "final")
+}
+
+// The first two holders of stripe 2 attest it, and lose its result before another node has downloaded it.
+func TestEveryNodeNamesAnAttestedStripeThatNoPeerSupplies(t *testing.T) {
+	c := newCluster(t, 4, 4, 4)
+	c.cutRound(c.newTable(4), c.layout.GetStripes())
+	c.decideRound(0, c.newTable(4), "")
+	for _, n := range c.nodes {
+		complete := c.layout.GetStripes()
+		if n.isSilent = c.layout.GetRank(2, genesis.Creator(n.id)) < 2; !n.isSilent {
+			complete &^= 1 << 2
+		}
+		n.input(0, func() { n.SetCompleteStripes(c.Now(), 1, complete) })
+	}
+	if c.RunFor(3 * time.Second); c.nodes[0].GetStatus().LackingStripes != 0 {
+		t.Errorf("status is %+v at the start of the download, expected no LackingStripes", c.nodes[0].GetStatus())
+	}
+	c.RunFor(12 * time.Second)
+	c.requireStall(1)
+	for _, id := range c.layout.GetOrder(2)[2:] {
+		if text := c.nodes[id].GetStatus().Explain(c.config); !strings.Contains(text, "stripes [2]") {
+			t.Errorf("node %d has the stall reason %q, expected it to name stripe 2", id, text)
+		}
+	}
 }

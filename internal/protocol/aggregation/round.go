@@ -60,6 +60,8 @@ type results struct {
 	computation *Computation
 	computing   availability.StripeSet
 	retryAt     time.Duration
+	// unsupplied are the parts with a known root whose download has had no chunk for CallTimeout, nor has any other.
+	unsupplied availability.StripeSet
 	// parts is the aggregate, while the node holds all of it.
 	parts []Blob
 }
@@ -221,10 +223,13 @@ func (m *Machine) advanceResults() {
 	for index := range r.attested.indexes.All() {
 		roots.set(index, r.attested.values[index])
 	}
+	r.unsupplied = 0
 	for index := range roots.indexes.All() {
 		if part := newPart(r.number, index, roots.values[index]); m.require(part, reasonAttested).isHeld() {
 			active = active.With(index)
 			m.offerPart(part)
+		} else if m.checkOrArmTimer(max(m.downloader.downloads[part].startedAt, m.downloader.receivedAt) + m.timing.CallTimeout) {
+			r.unsupplied = r.unsupplied.With(index)
 		}
 	}
 	r.parts = nil
