@@ -205,7 +205,7 @@ func (m *Machine) updateClock() {
 			Accept: func(_ genesis.Participant, reply *Input) bool { return reply != nil && reply.isPromptSample },
 		})
 	}
-	if m.freshness.state != StateCurrent {
+	if state := m.GetState(); state != StateCurrent && state != StateFollowing {
 		m.freshness.wasInterrupted, c.hasPrecededClosing = true, false
 	} else if m.round.number > m.head.CertifiedRound && !isOver {
 		m.freshness.wasInterrupted = m.freshness.wasInterrupted && c.query.IsActive()
@@ -233,6 +233,7 @@ func (m *Machine) sampleNeighbors(count int) {
 		s.sample, s.sampleTime = m.callOnce(s.id, encodeProgressRequest(), func(reply *Input) {
 			if reply != nil {
 				m.neighborhood.replyTime = m.now
+				m.countNeighborReply(reply)
 			}
 		}), m.now
 	}

@@ -16,6 +16,8 @@ import (
 //	Confirming      A sample claims none, and no round is decided                     AwaitingQuorum
 //	Confirming      A sample claims none, and the next certificate is overdue         Overdue
 //	Confirming      A sample claims none otherwise                                    Current
+//	Confirming      Neighbours confirm two rounds in turn, and none was missed        Following
+//	Following       Neighbours confirm a third, or as from Confirming                 Current
 //	AwaitingQuorum  A sample reports that the timer of round 1 runs                   Current
 //	AwaitingQuorum  A certificate arrives                                             Confirming
 //	Overdue         A certificate arrives                                             Confirming
@@ -31,6 +33,8 @@ const (
 	StateAwaitingQuorum
 	StateOverdue
 	StateCurrent
+	// StateFollowing is StateConfirming on a node that follows the rounds through its neighbours after a short interruption.
+	StateFollowing
 )
 
 type freshness struct {
@@ -48,6 +52,7 @@ type freshness struct {
 	// progressTime is when the history last grew or a quorum confirmed it.
 	progressTime  time.Duration
 	isolatedSince time.Duration
+	following     following
 
 	// requested is the time of the latest call of Confirm that is not satisfied, and requestedCheck serves it.
 	requested      machine.Deadline
@@ -103,6 +108,7 @@ func (m *Machine) markStale(cause string) {
 	if c.state != StateConfirming {
 		c.state, c.cause = StateConfirming, cause
 	}
+	c.following = following{}
 	c.check.cancel()
 }
 
@@ -144,10 +150,11 @@ func (m *Machine) updateFreshness() {
 		c.quorumTime = machine.At(m.now)
 		return
 	}
+	m.updateFollowing()
 	switch {
 	case c.state != StateCurrent:
 	case m.now-c.isolatedSince > m.timing.FallbackTimeout:
-		m.markStale(fmt.Sprintf("the node has had no link to a full node for over %v", m.timing.FallbackTimeout))
+		m.markInterrupted(fmt.Sprintf("the node has had no link to a full node for over %v", m.timing.FallbackTimeout))
 	case m.isCertificateOverdue():
 		m.markStale("the next certificate is overdue")
 	}
@@ -200,7 +207,7 @@ func (m *Machine) confirmHistory(role Role, mayRepeat bool) {
 
 func (m *Machine) becomeCurrent() {
 	c := &m.freshness
-	c.state, c.hasBeenCurrent = StateCurrent, true
+	c.state, c.hasBeenCurrent, c.following = StateCurrent, true, following{}
 	c.confirmedRound, c.isolatedSince = m.head.CertifiedRound, m.now
 	c.check.cancel()
 	m.fetcher.isBehindQuery = false
@@ -234,7 +241,12 @@ func (m *Machine) MarkModelSigned() { m.freshness.signedModelRound = m.round.num
 func (m *Machine) GetConfirmationTime() machine.Deadline { return m.freshness.quorumTime }
 
 // GetState returns the state. It is valid after Ready.
-func (m *Machine) GetState() State { return m.freshness.state }
+func (m *Machine) GetState() State {
+	if m.freshness.state == StateConfirming && m.freshness.following.roundCount >= followingRoundCount {
+		return StateFollowing
+	}
+	return m.freshness.state
+}
 
 // IsCurrent reports whether a node that holds the model of finalizedRound may present it as the latest. The model of
 // the newest round may still be on its way. The answer is valid until GetExpiryTime.

@@ -108,7 +108,7 @@ func (m *Machine) advance(now time.Duration) {
 	lateness := now - max(m.now, m.nextMaintenance)
 	m.now, m.isChanged = max(m.now, now), true
 	if lateness > m.getSchedule().SuspensionThreshold() {
-		m.markStale("the process was suspended")
+		m.markInterrupted("the process was suspended")
 		// Its replies may be from before the suspension. startRequestedConfirmation repeats it.
 		m.freshness.requestedCheck.cancel()
 	}

@@ -36,16 +36,49 @@ func TestReconnectedNodeDoesNotReportThatItHasNoLink(t *testing.T) {
 }
 
 func TestNodeWithoutAQuorumIsCurrentAfterItHasReconnected(t *testing.T) {
+	c, light := reconnectToMinority(t)
+	for range 2 {
+		c.certifyRound(c.nodes[:10], missing)
+		c.runFor(10 * time.Second)
+	}
+	if light.head.CertifiedRound != 3 {
+		t.Fatalf("CertifiedRound is %d, expected 3", light.head.CertifiedRound)
+	}
+	if !light.IsCurrent(3) {
+		t.Errorf("the node follows the certificates, and is not current: %s", light.ExplainState())
+	}
+}
+
+// Each delay is followed by a certificate, which the minority may have held since it was cut off.
+func TestOldCertificatesOfAMinorityDoNotMakeAReconnectedNodeCurrent(t *testing.T) {
+	for name, delays := range map[string][]time.Duration{
+		"one certificate":               {0},
+		"after the certificate timeout": {4 * time.Minute, 10 * time.Second, 10 * time.Second, 10 * time.Second},
+		"after a missed round":          {0, 0, 10 * time.Second, 10 * time.Second, 10 * time.Second},
+	} {
+		c, light := reconnectToMinority(t)
+		for _, delay := range delays {
+			if delay > 0 {
+				c.runFor(delay)
+			}
+			c.certifyRound(c.nodes, missing)
+		}
+		if c.runFor(10 * time.Second); light.GetState() == StateCurrent {
+			t.Errorf("%s: the state is StateCurrent, expected another", name)
+		}
+	}
+}
+
+// See journal/bug-one-neighbor-after-reconnect.md.
+func TestNodeWithoutAQuorumIsCurrentAfterItHasMissedARound(t *testing.T) {
 	knownbug.ExpectFailure(t, "follows the certificates, and is not current", func(t *testing.T) {
 		c, light := reconnectToMinority(t)
-		for range 2 {
+		c.certifyRound(c.nodes[:10], missing)
+		for range 10 {
 			c.certifyRound(c.nodes[:10], missing)
 			c.runFor(10 * time.Second)
 		}
-		if light.head.CertifiedRound != 3 {
-			t.Fatalf("CertifiedRound is %d, expected 3", light.head.CertifiedRound)
-		}
-		if !light.IsCurrent(3) {
+		if !light.IsCurrent(12) {
 			t.Errorf("the node follows the certificates, and is not current: %s", light.ExplainState())
 		}
 	})

@@ -26,6 +26,8 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"registration ends at the quorum", "registration.go", "case s.startMode != ModeActive &&", "case"},
 		{"a quorum clears the uncertainty", "registration.go", "r.replyCount == r.otherCount", "true"},
 		{"a copy clears the uncertainty", "registration.go", "record.LockID != s.options.LockID", "false"},
+		{"following replaces a pending renewal", "registration.go", "= r.wasRegistered && ", "= "},
+		{"every renewal needs a sample", "registration.go", "r.hasCompleted && r.hasMissedNoRound", "false"},
 		{"no renewal", "signer.go", "history != catchup.StateCurrent || ", ""},
 		{"every shutdown is clean", "signer.go", "s.record.Mode = s.startMode", "s.record.Mode = ModeStopped"},
 		{"new link gets no session", "signer.go", "{RecipientSessions: s.listSessions(peer)}", "{}"},

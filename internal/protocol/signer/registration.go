@@ -42,6 +42,9 @@ type registration struct {
 	retryTime       machine.Deadline
 	// decidedRound is the last round that a replying node has decided, perhaps without a certificate.
 	decidedRound uint64
+	// wasRegistered says that the process was registered when the node last ceased to be current. hasMissedNoRound says
+	// that the node has then become current from catchup.StateFollowing.
+	wasRegistered, hasMissedNoRound bool
 
 	query *fetch.Query[nodepb.SignerReply]
 	tally
@@ -69,6 +72,17 @@ func (s *Signer) suspendRegistration() {
 	if s.state == stateRegistering || s.state == stateRegistered {
 		s.state = stateCatchingUp
 		s.registration.query.Cancel()
+	}
+}
+
+// recordHistoryState runs before history replaces s.history.
+func (s *Signer) recordHistoryState(history catchup.State) {
+	r := &s.registration
+	if s.history == catchup.StateCurrent {
+		r.wasRegistered = s.state == stateRegistered
+	}
+	if history != s.history {
+		r.hasMissedNoRound = r.wasRegistered && s.history == catchup.StateFollowing && history == catchup.StateCurrent
 	}
 }
 
@@ -132,6 +146,9 @@ func (s *Signer) startRegistration() {
 	required, target := s.role.GetQuorumSize(), otherCount
 	switch {
 	case s.record.Mode == ModeRecovering || s.history == catchup.StateOverdue:
+	case r.hasCompleted && r.hasMissedNoRound:
+		// Its neighbours have had a whole round to show it a later session.
+		required, target = 1, s.role.GetSampleSize()
 	case r.hasCompleted || s.startMode == ModeFirstStart && s.head.GetDecidedRound() == 0:
 		required, target = s.role.GetSampleSize(), s.role.GetSampleSize()
 	case s.startMode != ModeActive && s.head.GetDecidedRound() >= max(s.record.AbstainThrough, s.record.UncertainThrough):

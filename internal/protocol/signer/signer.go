@@ -185,6 +185,7 @@ func (s *Signer) Follow(now time.Duration, head catchup.Head, history catchup.St
 	}
 	s.Tick(now)
 	isNewConfig := head.Config != s.head.Config
+	s.recordHistoryState(history)
 	s.head, s.history = head, history
 	s.isFounder = s.isFounder || history == catchup.StateAwaitingQuorum
 	if isNewConfig {

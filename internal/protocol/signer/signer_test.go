@@ -455,3 +455,25 @@ func TestProcessThatIsSupersededRepeatedlyBacksOff(t *testing.T) {
 		t.Error("the registration has not completed")
 	}
 }
+
+func TestRenewalNeedsOneReplyOnlyIfTheNodeHasMissedNoRound(t *testing.T) {
+	for name, test := range map[string]struct {
+		states   []catchup.State
+		expected Permission
+	}{
+		"following":       {[]catchup.State{catchup.StateConfirming, catchup.StateFollowing}, PermitHeader},
+		"missed round":    {[]catchup.State{catchup.StateConfirming, catchup.StateFollowing, catchup.StateConfirming}, PermitNothing},
+		"pending renewal": {[]catchup.State{catchup.StateConfirming, catchup.StateCurrent, catchup.StateConfirming, catchup.StateFollowing}, PermitNothing},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 7, 4)
+			p := c.startProcess(c.newRecord(ModeFirstStart))
+			c.unreachable = c.Config.FullNodes[2:]
+			for _, state := range test.states {
+				p.Follow(c.Now(), c.head, state)
+			}
+			c.advanceRound(p)
+			p.requirePermissions(test.expected, test.expected)
+		})
+	}
+}
