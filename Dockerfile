@@ -19,7 +19,7 @@ ENTRYPOINT ["python", "/opt/jinhollow/examples/train_pretrained.py"]
 
 FROM scratch AS node
 COPY --from=build /jinhollow /jinhollow
-ENV JINHOLLOW_CONFIG=/lab/node/node.toml
+ENV JINHOLLOW_CONFIG=/lab/node/node.toml TMPDIR=/lab
 WORKDIR /lab
 EXPOSE 7000 7100
 ENTRYPOINT ["/jinhollow"]

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -44,6 +45,8 @@ type exchange struct {
 	requestClass
 	pool      *slotPool // the one in which the handler holds a slot, or nil
 	readyTime time.Time // when the request or its new connection arrived, or its long poll ended
+
+	writtenByteCount atomic.Int64
 
 	mutex sync.Mutex
 	// progressTime is when the exchange last got a slot or completed progressBytes.
@@ -101,6 +104,7 @@ func (e *exchange) Write(data []byte) (int, error) {
 		_ = e.controller.SetWriteDeadline(e.beginTransfer())
 		count, err := e.ResponseWriter.Write(chunk)
 		e.endTransfer(count)
+		e.writtenByteCount.Add(int64(count))
 		if written += count; err != nil {
 			return written, err
 		}
@@ -144,14 +148,20 @@ func (e *exchange) getIdleTime() time.Duration {
 	return time.Since(e.progressTime)
 }
 
-// getStallTime is getIdleTime while the exchange waits for its client, and otherwise 0.
+// getStallTime is getIdleTime divided by getWindowStepRatio while the exchange waits for its client, and otherwise 0.
 func (e *exchange) getStallTime() time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if !e.isTransferring {
 		return 0
 	}
-	return time.Since(e.progressTime)
+	return time.Duration(float64(time.Since(e.progressTime)) / e.getWindowStepRatio())
+}
+
+// getWindowStepRatio returns the largest likely step of the client's receive window, in units of progressBytes.
+func (e *exchange) getWindowStepRatio() float64 {
+	byteCount := e.writtenByteCount.Load()
+	return float64(min(max(byteCount/windowStepDivisor, minWindowStepBytes), maxWindowStepBytes, max(byteCount, progressBytes))) / progressBytes
 }
 
 // abort makes the handler return soon. Any goroutine may call it.

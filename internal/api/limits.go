@@ -19,7 +19,7 @@ const (
 	// defaultStallTimeout bounds one read from or write to a client.
 	defaultStallTimeout = 30 * time.Second
 
-	// The server holds at most maxIdleConnections + maxRequests descriptors.
+	// The server holds at most maxIdleConnections + maxRequests connections, and one temporary file per request.
 	maxIdleConnections = 128
 	maxRequests        = 64
 	// minIdleTime protects a new connection until its goroutine has run.
@@ -31,6 +31,15 @@ const (
 	// maxContendedIdleTime is the same for maxRequests. It leaves a request the time to get a slot of its own pool.
 	maxContendedIdleTime = 3 * maxContendedStallTime
 
+	// A client's kernel reopens a full receive window in steps. Those grow with its buffer, which holds at most the bytes
+	// sent so far. So a response gets the time of 1/windowStepDivisor of those bytes, within these bounds.
+	minWindowStepBytes = 512 << 10
+	windowStepDivisor  = 8
+	maxWindowStepBytes = 2 << 20
+
+	// minSpoolBytes is the least budget of the temporary files of uploads.
+	minSpoolBytes = 256 << 20
+
 	maxConcurrentUploads = 2
 	requestBurst         = 50
 )
@@ -41,6 +50,7 @@ type slotPools struct {
 	requests *slotPool
 	// uploads bounds the memory of updates being encoded.
 	uploads *slotPool
+	spools  *spoolBudget
 	// currentModels and earlierModels bound the CPU time and disk reads of model downloads.
 	currentModels, earlierModels *slotPool
 	// documents bounds reads of the archive, and the memory and CPU of JSON responses.
@@ -56,6 +66,7 @@ func newSlotPools() slotPools {
 	return slotPools{
 		requests:      requests,
 		uploads:       newSlotPool(maxConcurrentUploads, 0),
+		spools:        &spoolBudget{byteCounts: map[*exchange]int64{}},
 		currentModels: newSlotPool(4, 0),
 		earlierModels: newSlotPool(2, 0),
 		documents:     newSlotPool(4, 0),

@@ -115,3 +115,18 @@ func TestOneHostCannotEvictConnectionOfAnother(t *testing.T) {
 		}
 	})
 }
+
+// The client's kernel has taken byteCount bytes at once. Its window then stays closed.
+func TestStallTimeoutOfADownloadGrowsWithItsPossibleReceiveBuffer(t *testing.T) {
+	for byteCount, expected := range map[int]time.Duration{128 << 10: 500 * time.Millisecond, 1 << 20: 2 * time.Second, 8 << 20: 4 * time.Second, 32 << 20: 8 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			e, _ := newExchange(&httptest.ResponseRecorder{}, httptest.NewRequestWithContext(t.Context(), "GET", "/", nil), time.Minute)
+			_, err := e.Write(make([]byte, byteCount))
+			requireNoError(t, err)
+			e.beginTransfer()
+			if time.Sleep(expected); e.getStallTime() != maxContendedStallTime {
+				t.Errorf("byteCount %d: stall time after %v is %v, expected %v", byteCount, expected, e.getStallTime(), maxContendedStallTime)
+			}
+		})
+	}
+}

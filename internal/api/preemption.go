@@ -42,7 +42,11 @@ func (p *slotPool) selectStalled(running []*exchange) *exchange {
 		if holder == leader && holder.getTotalByteCount() >= progressBytes {
 			return 1
 		}
-		return max(p.countRecentAborts(holder.requestClass), 1)
+		abortCount := max(p.countRecentAborts(holder.requestClass), 1)
+		if abortCount > 1 || len(p.waiters) >= maxRequests/2 {
+			return abortCount * holder.getWindowStepRatio() // A flood gets no time for its receive buffers.
+		}
+		return 1
 	})
 }
 

@@ -71,6 +71,18 @@ func (p *slotPool) acquire(e *exchange) error {
 	return err
 }
 
+// tryAcquire takes a slot only if one is free. It ignores requestRate.
+func (p *slotPool) tryAcquire(e *exchange) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isFree := len(p.holders)+len(p.waiters) < p.capacity
+	if isFree {
+		p.holders = append(p.holders, e)
+		e.recordProgress()
+	}
+	return isFree
+}
+
 // waitForRate blocks until requestRate permits one more request, or ctx ends.
 func (p *slotPool) waitForRate(ctx context.Context) error {
 	if p.requestRate == 0 {

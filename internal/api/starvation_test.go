@@ -1,15 +1,15 @@
 package api
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // requireSlotDuringFlood has the trainer wait for a slot while a request with floodScope arrives every 10 ms, and stalls.
@@ -233,38 +233,63 @@ func TestBurstDoesNotAbortTheTrainersWaitingRequest(t *testing.T) {
 
 // The trainer uploads at 10 Mbit/s. Until it has sent more than a stalled request, nothing distinguishes the two.
 func TestSlowUploadCompletesDuringAFloodInItsClass(t *testing.T) {
-	knownbug.ExpectFailure(t, "the slow upload was aborted", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			pool := newSlotPools().uploads
-			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-			var requests sync.WaitGroup
-			defer requests.Wait()
-			defer cancel()
-			// runUpload transfers stepCount times progressBytes. If stepCount is 0, it stalls after 200 KiB.
-			runUpload := func(stepCount int) (isComplete bool) {
-				e, _ := newExchange(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "PUT", "/", nil), time.Minute)
-				defer e.leavePool()
-				if e.switchPool(pool) == nil && stepCount == 0 {
-					e.endTransfer(200 << 10)
-					e.beginTransfer()
-					<-e.ctx.Done()
-				}
-				for range stepCount {
-					e.beginTransfer()
-					time.Sleep(100 * time.Millisecond)
-					e.endTransfer(progressBytes)
-				}
-				return e.ctx.Err() == nil
+	synctest.Test(t, func(t *testing.T) {
+		pools := newSlotPools()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		defer cancel()
+		// runUpload transfers stepCount times progressBytes. If stepCount is 0, it stalls after 200 KiB.
+		runUpload := func(stepCount int) (isComplete bool) {
+			e, _ := newExchange(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "PUT", "/", nil), time.Minute)
+			defer pools.requests.release(e)
+			e.body = io.NopCloser(delayedReader{bytes.NewReader(make([]byte, stepCount*progressBytes)), e.ctx, 100 * time.Millisecond})
+			if stepCount == 0 {
+				e.body = io.NopCloser(io.MultiReader(bytes.NewReader(make([]byte, 200<<10)), delayedReader{ctx: e.ctx, delay: time.Hour}))
 			}
-			requests.Go(func() {
-				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-					requests.Go(func() { runUpload(0) })
-				}
-			})
-			if time.Sleep(5*time.Second + time.Millisecond); !runUpload(8) {
-				t.Error("the slow upload was aborted")
+			return pools.requests.acquire(e) == nil && pools.receiveUpload(e, e, 8*progressBytes, drainBody) == nil && e.ctx.Err() == nil
+		}
+		requests.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				requests.Go(func() { runUpload(0) })
 			}
 		})
+		if time.Sleep(5*time.Second + time.Millisecond); !runUpload(8) {
+			t.Error("the slow upload was aborted")
+		}
+	})
+}
+
+// Each request of the flood has the trainer's class, fills a receive buffer of 8 MiB and stalls.
+func TestFloodOfDownloadsWithLargeReceiveBuffersDoesNotStarveTheTrainer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newSlotPools().currentModels
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		defer cancel()
+		newRequest := func() *exchange {
+			e, _ := newExchange(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", "/", nil), time.Minute)
+			return e
+		}
+		requests.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				requests.Go(func() {
+					e := newRequest()
+					defer e.leavePool()
+					if e.switchPool(pool) == nil {
+						e.writtenByteCount.Store(8 << 20)
+						e.endTransfer(8 << 20)
+						e.beginTransfer()
+						<-e.ctx.Done()
+					}
+				})
+			}
+		})
+		time.Sleep(5*time.Second + time.Millisecond)
+		if err := newRequest().switchPool(pool); err != nil {
+			t.Errorf("the trainer got no slot: %v", err)
+		}
 	})
 }
 

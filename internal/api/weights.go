@@ -3,10 +3,12 @@ package api
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/model"
 )
 
@@ -21,7 +23,7 @@ func (s *Server) publishUpdate(w http.ResponseWriter, r *http.Request) error {
 		return &http.MaxBytesError{Limit: limit}
 	}
 	body := bufio.NewReaderSize(http.MaxBytesReader(w, r.Body, limit), progressBytes)
-	result, err := s.publishBody(r, body)
+	result, err := s.publishBody(r, body, limit)
 	if err != nil {
 		// A client that sends its whole body before it reads would see a connection reset instead of the error.
 		_, _ = io.Copy(io.Discard, body)
@@ -30,26 +32,34 @@ func (s *Server) publishUpdate(w http.ResponseWriter, r *http.Request) error {
 	return writeJSONWithStatus(w, http.StatusAccepted, result)
 }
 
-func (s *Server) publishBody(r *http.Request, body *bufio.Reader) (PublishResult, error) {
+func (s *Server) publishBody(r *http.Request, body *bufio.Reader, maxBodyBytes int64) (PublishResult, error) {
 	round, err := parseRound(r)
 	if err != nil {
 		return PublishResult{}, err
 	}
 	// A client that stalls this early takes no slot.
 	if _, err := body.Peek(progressBytes); err != nil && err != io.EOF {
-		return PublishResult{}, newError(http.StatusServiceUnavailable, CodeUnavailable, "read the update: %v", err)
+		return PublishResult{}, convertReadError(err)
 	}
-	if err := getExchange(r).switchPool(s.pools.uploads); err != nil {
-		return PublishResult{}, err
-	}
-	header, err := s.Publisher.Publish(r.Context(), round, body)
-	getExchange(r).leavePool() // The slot bounds the memory of encoding, which a held response does not need.
+	var header certificate.Header
+	err = s.pools.receiveUpload(getExchange(r), body, maxBodyBytes, func(body io.Reader) (err error) {
+		header, err = s.Publisher.Publish(r.Context(), round, body)
+		return err
+	})
 	if err != nil {
 		return PublishResult{}, err
 	}
 	signedAt := time.Now()
 	err = s.node.ConfirmUpdate(r.Context(), round)
 	return PublishResult{Round: round, PayloadHash: header.PayloadHash.String(), HeldSeconds: time.Since(signedAt).Seconds()}, err
+}
+
+// convertReadError makes a failed read of an update retryable, unless the body is too large.
+func convertReadError(err error) error {
+	if errors.As(err, new(*http.MaxBytesError)) {
+		return err
+	}
+	return newError(http.StatusServiceUnavailable, CodeUnavailable, "read the update: %v", err)
 }
 
 func (s *Server) getModel(w http.ResponseWriter, r *http.Request) error {
