@@ -1,6 +1,6 @@
 # Clamping and a swap with one `load_state_dict` discard the round's work
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the clients.
 
@@ -9,7 +9,8 @@ Status: open
 
 **Cause.** No hook runs between the clamp and the copy, so the monitor never samples the intermediate values.
 
-**What was tried.** Samples around each call fix the other sequences. The first of these two has the same samples as the load of a checkpoint after a copy in place,
-so only a heuristic could accept it. None was built.
+**Fix.** A swap also counts as undone if the calls changed more sampled values than now differ from the last step, and those that differ are only clamped or pruned.
+A checkpoint of an earlier step differs in other values, and still counts. Limit: an edit of all values, such as normalizing every tensor, must still use
+`load_state_dict` for both directions or for neither.
 
-**Test.** The expected failures of `test_clamp_and_undone_swap_keep_progress` in `python/tests/test_invariant.py`.
+**Test.** `test_clamp_and_undone_swap_keep_progress` in `python/tests/test_invariant.py`. `test_mixed_swap_that_ends_with_earlier_step_is_found` covers what must still count.

@@ -11,6 +11,6 @@ Progress after 101 steps was -0.0002, against 0.074 without the swap.
 
 **Fix.** The monitor samples each module before and after the call. If the calls changed values and every module has its earlier ones again, the rules for a change
 without `load_state_dict` apply. The tester's run now reaches 0.080. Cost: up to two samples per module and call, one of which waits for a GPU.
-[One variant](bug-clamp-and-mixed-swap.md) is open.
+[One variant](bug-clamp-and-mixed-swap.md) has its own fix.
 
 **Test.** `test_clamp_and_undone_swap_keep_progress` in `python/tests/test_invariant.py`. `test_repeated_load_of_recent_checkpoint_is_found` covers what must still count.

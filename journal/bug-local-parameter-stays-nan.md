@@ -1,6 +1,6 @@
 # With a trained local parameter, one NaN batch costs every later round
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the clients.
 
@@ -9,6 +9,10 @@ Status: open
 **Cause.** `BufferBackup` restores only local buffers, and the client resets only the state of its own optimizers.
 
 **What was tried.** `BufferBackup` also restored trainable local parameters. With SGD the lab then lost 1 of 6 updates, but with Adam still 5, because the local optimizer's moments stay NaN
-(one run each). That change was dropped, and `Lab()` [refuses such a module again](bug-local-parameter-refused.md). The bug remains for a local parameter that is unfrozen after `Lab()`.
+(one run each).
 
-**Test.** `test_nonfinite_local_parameter_is_restored` in `python/tests/test_divergence.py`, an expected failure.
+**Fix.** A global step hook finds the optimizers of local parameters. Each load backs the parameters up, or restores all of them if one is not finite on any rank.
+It also resets their optimizer's state and their gradients if those are not finite, because the local step may follow the load.
+Cost: two host copies of the trainable local parameters on each rank. Limit: values that are huge but finite are not restored.
+
+**Test.** `test_nonfinite_local_parameter_is_restored` and `test_nan_batch_with_local_parameter_costs_one_round` in `python/tests/test_divergence.py`.

@@ -132,7 +132,6 @@ def test_carried_weights_that_diverge_in_every_round_are_dropped(start_network: 
     assert torch.equal(flatten_weights(job.model), flatten_weights(INITIAL))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a local parameter stays NaN")
 def test_nonfinite_local_parameter_is_restored(start_network: StartNetwork) -> None:
     job, head = Job(), nn.Linear(32, 32).requires_grad_(False)
     job.model.append(head)
@@ -144,5 +143,32 @@ def test_nonfinite_local_parameter_is_restored(start_network: StartNetwork) -> N
         compute_loss(job.model).backward()
         local_optimizer.step()
         job.optimizer.step()
+    lab.abort()
+    assert compute_loss(job.model).isfinite()
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+@pytest.mark.parametrize("is_local_step_first", [False, True])
+def test_nan_batch_with_local_parameter_costs_one_round(
+    start_network: StartNetwork, is_local_step_first: bool, overlap: bool
+) -> None:
+    job, head = Job(), nn.Linear(32, 32)
+    job.model.append(head)
+    optimizers, initial_weight = [job.optimizer, torch.optim.Adam(head.parameters())], head.weight.detach().clone()
+    lab = job.open_lab(start_network(INITIAL, round_seconds=4)[0].create_client(), steps_per_round=6, overlap=overlap)
+
+    def run_step(loss_factor: float) -> None:
+        job.model.zero_grad()
+        (loss_factor * compute_loss(job.model)).backward()
+        for optimizer in reversed(optimizers) if is_local_step_first else optimizers:
+            optimizer.step()
+
+    for loss_factor in (1, torch.nan):
+        round_number = lab.round
+        run_step(loss_factor)
+        while lab.round == round_number:
+            run_step(1)
+    assert not torch.equal(head.weight, initial_weight)
+    run_step(1)
     lab.abort()
     assert compute_loss(job.model).isfinite()

@@ -117,9 +117,6 @@ def test_changed_module_is_refused_before_publishing(
     assert not client.get_status().published
 
 
-@pytest.mark.xfail(
-    strict=True, raises=jinhollow.ModelMismatchError, reason="known issue: a trainable local parameter is refused"
-)
 def test_omitted_parameter_with_own_optimizer_stays_local(start_network: StartNetwork) -> None:
     client, job = start_network(INITIAL)[0].create_client(), Job()
     job.model.append(nn.Linear(32, 32))
@@ -199,13 +196,26 @@ def test_partial_copy_of_local_checkpoint_is_found(
     assert "overwritten" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: unknown values in a part of the model count as training")
 def test_partial_copy_of_foreign_checkpoint_is_found(
     start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
 ) -> None:
     job, other = Job(), Job(seed=1)
     lab = job.open_lab(start_network(INITIAL)[0].create_client())
     other.run_steps(5)
+    job.run_steps(45)
+    copy_data(job.model[0], other.model[0], tmp_path)
+    job.run_steps(1)
+    lab.abort()
+    assert "overwritten" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: unknown values in a part of the model count as training")
+def test_partial_copy_of_foreign_checkpoint_with_equal_progress_is_found(
+    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    job, other = Job(), Job(seed=1)
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    other.run_steps(45)
     job.run_steps(45)
     copy_data(job.model[0], other.model[0], tmp_path)
     job.run_steps(1)
@@ -257,17 +267,14 @@ def clamp_parameters(model: nn.Module) -> None:
         parameter.data.clamp_(-0.12, 0.12)
 
 
-UNSAMPLED_SWAP = pytest.mark.xfail(strict=True, reason="known issue: no hook runs between the clamp and the swap")
-
-
 @pytest.mark.parametrize(
     ("swap_weights", "restore_weights", "is_clamp_first"),
     [
         (load_module_state, load_module_state, True),
         (load_module_state, load_module_state, False),
         (load_module_state, copy_data, True),
-        pytest.param(load_module_state, copy_data, False, marks=UNSAMPLED_SWAP),
-        pytest.param(copy_data, load_module_state, True, marks=UNSAMPLED_SWAP),
+        (load_module_state, copy_data, False),
+        (copy_data, load_module_state, True),
     ],
 )
 def test_clamp_and_undone_swap_keep_progress(
@@ -413,9 +420,6 @@ def test_sample_of_column_slice_has_only_its_elements(start_network: StartNetwor
     assert torch.equal(flatten_weights(job.model), flatten_weights(INITIAL)) == is_overwritten
 
 
-@pytest.mark.xfail(
-    strict=True, raises=jinhollow.ModelMismatchError, reason="known issue: a trainable local parameter is refused"
-)
 @pytest.mark.parametrize("case", ["wrapper", "load_model"])
 def test_module_with_local_head_matches_names(start_network: StartNetwork, tmp_path: Path, case: str) -> None:
     job, head = Job(), nn.Linear(32, 32)
@@ -425,3 +429,30 @@ def test_module_with_local_head_matches_names(start_network: StartNetwork, tmp_p
     else:
         jinhollow.save_model(INITIAL, tmp_path / "model.safetensors")
         jinhollow.load_model(job.model.append(head), tmp_path / "model.safetensors")
+
+
+def test_load_model_warns_of_local_head_and_refuses_ambiguous_wrapper(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    jinhollow.save_model(INITIAL, model_file := tmp_path / "model.safetensors")
+    jinhollow.load_model(Job().model.append(nn.Linear(32, 32)), model_file)
+    assert "lacks 2 trainable tensors of the module, such as '5.bias'" in caplog.text
+    with pytest.raises(jinhollow.ModelMismatchError):
+        jinhollow.load_model(nn.ModuleDict({"first": Job().model, "second": Job().model}), model_file)
+
+
+@pytest.mark.parametrize("is_copy_first", [False, True])
+def test_mixed_swap_that_ends_with_earlier_step_is_found(
+    start_network: StartNetwork, tmp_path: Path, is_copy_first: bool
+) -> None:
+    job = Job()
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    job.run_steps(20)
+    saved = copy.deepcopy(job.model)
+    job.run_steps(1)
+    copy_data(saved[2:], job.model[2:], tmp_path)  # Only the first layer is outdated.
+    (copy_data if is_copy_first else load_module_state)(job.model, INITIAL, tmp_path)
+    (load_module_state if is_copy_first else copy_data)(job.model, saved, tmp_path)
+    job.run_steps(1)
+    lab.abort()
+    assert lab.has_certified_weights

@@ -16,6 +16,7 @@ from jinhollow.client import Client
 from jinhollow.errors import LabRemovedError, RunEndedError
 from jinhollow.evaluation import enter_evaluation_mode, find_rescaling_modules, undo_rescaling
 from jinhollow.leader import Action, Leader, Schedule
+from jinhollow.local import LocalParameters
 from jinhollow.monitor import WeightSample
 from jinhollow.optimizers import Optimizers
 from jinhollow.recipe import check_recipe
@@ -131,11 +132,13 @@ class Lab:
             references = self._replicas.references
             self._local_references = {key: references[key] for key in sorted(references.keys() - set(self._keys))}
             self._buffer_backup = BufferBackup(self._local_references)
+            self._local_parameters = LocalParameters(self._local_references)
             self._synchronize()
         except BaseException:
             self.abort()
             raise
         self._hooks += self._leader.monitor.register_hooks() if self._leader else []
+        self._hooks += self._local_parameters.register_hooks()
         self._hooks += self._optimizers.register_hooks(self._begin_step, self._end_step, self._discard_diverged_weights)
 
     @property
@@ -280,6 +283,7 @@ class Lab:
             logger.warning(
                 "round %d: restored %d buffers that were not finite, such as %r", self.round, len(keys), keys[0]
             )
+        self._recover_local_parameters()
         with self._optimizers.translate_weight_copies():
             self._write_tensors(Leader.load_tensor)
         if evaluate := self._evaluate if is_new_round else None:
@@ -298,6 +302,24 @@ class Lab:
         self._reset_diverged_state(is_new_round=is_new_round)
         if evaluate:
             self._replicas.control.raise_if_any_rank_failed(evaluation_error)
+
+    def _recover_local_parameters(self) -> None:
+        parameters = self._local_parameters
+        if not self._replicas.control.find_maximum(parameters.has_nonfinite_value()):
+            parameters.back_up_values()
+        elif keys := parameters.restore_values():
+            logger.warning(
+                "round %d: restored %d local parameters, such as %r, because one was not finite",
+                self.round,
+                len(keys),
+                keys[0],
+            )
+        if reset_count := parameters.reset_nonfinite_state():
+            logger.warning(
+                "round %d: reset the optimizer's state of %d local parameters, because it was not finite",
+                self.round,
+                reset_count,
+            )
 
     def _write_tensors(self, visit: Callable[[Leader, str, torch.Tensor], None]) -> None:
         self._loaded_sample = None

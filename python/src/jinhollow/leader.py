@@ -82,7 +82,8 @@ class Leader:
     def __init__(self, model: nn.Module, optimizers: Optimizers, waiter: NodeWaiter, schedule: Schedule) -> None:
         tensors = waiter.retry_request(waiter.client.get_network)["model"]["tensors"]
         shapes = {tensor["name"]: tensor["shape"] for tensor in tensors}
-        self.binding = ModelBinding(model, shapes, {tensor["name"]: tensor.get("kind", TRAINED) for tensor in tensors})
+        kinds = {tensor["name"]: tensor.get("kind", TRAINED) for tensor in tensors}
+        self.binding = ModelBinding(model, shapes, kinds, optimizers.list_trained_parameters())
         if self.binding.constants or self.binding.tied_names:
             self._apply_initial_model(waiter)
         self._local_buffers = {

@@ -83,8 +83,14 @@ class WeightSample:
 
     def is_unchanged(self) -> bool:
         """Report whether the tensors still have the sampled values, on any device."""
+        return not self.count_changed_values()
+
+    def count_changed_values(self) -> int:
+        """Return the number of sampled values that the tensors no longer have."""
         sample = self._read_sample()
-        return torch.equal(sample, self._sample.to(sample.device))
+        if sample.shape != self._sample.shape:
+            return len(self._sample)
+        return int((sample != self._sample.to(sample.device)).count_nonzero())
 
     def _read_sample(self) -> torch.Tensor:
         tensors = (reference.tensor if sharded is None else sharded for reference, sharded in self._sources)
@@ -97,11 +103,11 @@ class _StateDictLoads:
     def __init__(self, references: Sequence[TensorReference]) -> None:
         self._initial_sample = WeightSample(references)
         self._was_restored = False
-        self.has_changed_values = False
+        self.max_changed_count = 0
 
     def record_result(self) -> None:
-        self._was_restored = self._initial_sample.is_unchanged()
-        self.has_changed_values |= not self._was_restored
+        changed_count = self._initial_sample.count_changed_values()
+        self._was_restored, self.max_changed_count = not changed_count, max(self.max_changed_count, changed_count)
 
     def is_restored(self) -> bool:
         """Report whether the last call, or a later write, has restored the values from before the first call."""
@@ -113,8 +119,8 @@ class WeightMonitor:
 
     The parameters count as overwritten if they change between two steps, and either the change precedes the first step,
     or load_state_dict took part in it, or it covers nearly all trained elements and is much larger than the steps and
-    the changes that the loop makes regularly. So do they if such a change returns one tensor to loaded
-    values, or to those of an earlier step. Clamping, pruning, and a swap that is undone therefore do not count.
+    the changes that the loop makes regularly. So do they if such a change returns one tensor to the values of an
+    earlier step, or over halfway to loaded ones. Clamping, pruning, and a swap that is undone therefore do not count.
     """
 
     def __init__(self, references: References) -> None:
@@ -154,19 +160,19 @@ class WeightMonitor:
     def begin_step(self) -> None:
         """Record the change since the last step or load. It does not wait for a GPU."""
         before, change = self._sample, self._read_change()
-        norms = self._sum_by_tensor(change.square()).sqrt()
+        before, norms = before.to(change.device), self._sum_by_tensor(change.square()).sqrt()
         checksums = self._compute_checksums()
-        if self._forbids_change or (self._loads and not self._is_swap_undone()):
+        if self._forbids_change or (self._loads and not self._is_swap_undone(before)):
             is_overwritten, self._read_time = change.any(), 0.0
         else:
             min_counts = 0.9 * self._step_element_counts
             is_large = norms > torch.maximum(3 * self._step_norms, 2 * self._regular_norms)
             is_candidate = is_large & (self._step_element_counts >= _MIN_STEP_ELEMENTS)
-            replaced = self._find_replaced_values(before.to(change.device))
+            replaced = self._find_replaced_values(before)
             restored = replaced & (self._sample == self._loaded_samples).any(0)
             if not is_candidate.is_cpu or is_candidate.any():
                 is_repeated = (self._checksums[: self._checksum_count] == checksums).any(0)
-                restored |= replaced & is_repeated[self._sampler.tensor_indexes]
+                restored |= replaced & (is_repeated | self._find_reverted_tensors(before))[self._sampler.tensor_indexes]
             is_replaced, is_restored = (
                 (is_candidate & (self._sum_by_tensor(mask) >= min_counts)).any() for mask in (replaced, restored)
             )
@@ -233,6 +239,15 @@ class WeightMonitor:
             is_replaced &= after != bounds[indexes]
         return is_replaced & ~torch.isclose(after * before.roll(1), after.roll(1) * before, rtol=1e-5, atol=0)
 
+    def _find_reverted_tensors(self, before: torch.Tensor) -> torch.Tensor:
+        """Return the mask of the tensors that have lost over half of their distance from the values of a load."""
+        is_closer = torch.zeros_like(self._step_norms, dtype=torch.bool)
+        for loaded in self._loaded_samples:
+            previous, present = (self._sum_by_tensor((sample - loaded).square()) for sample in (before, self._sample))
+            is_closer |= 4 * present < previous
+        # Rescaling a tensor that has grown also has that effect, but changes no sign.
+        return is_closer & (self._sum_by_tensor(before * self._sample < 0) > 0)
+
     def _compute_checksums(self) -> torch.Tensor:
         """Return a random linear function of the bit patterns of each tensor's sample, modulo a prime."""
         if self._coefficients.shape != self._sample.shape:
@@ -264,10 +279,18 @@ class WeightMonitor:
         if owner in self._loads:
             self._loads[owner].record_result()
 
-    def _is_swap_undone(self) -> bool:
+    def _is_swap_undone(self, before: torch.Tensor) -> bool:
         # A call that changes nothing is no swap: torch.distributed.checkpoint loads in place before load_state_dict.
         loads = self._loads.values()
-        return any(load.has_changed_values for load in loads) and all(load.is_restored() for load in loads)
+        changed_count = sum(load.max_changed_count for load in loads)
+        if changed_count and all(load.is_restored() for load in loads):
+            return True
+        # If one direction of the swap is a copy in place, no sample separates it from a clamp. The calls have then changed
+        # more values than differ from `before`, and those that differ are only clamped or pruned.
+        return (
+            changed_count > int((self._sample != before).count_nonzero())
+            and not self._find_replaced_values(before).any()
+        )
 
     def __reduce__(self) -> tuple[type[Self], tuple[References]]:
         # A pickled or copied module takes its hooks along. They must not refer to the original's parameters.

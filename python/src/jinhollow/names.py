@@ -3,7 +3,7 @@
 import re
 import sys
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from math import prod
 from typing import Any
@@ -45,12 +45,19 @@ class Source:
     parts: list[Part]
 
 
-def match_names(model: nn.Module, shapes: Shapes) -> dict[str, Source]:
-    """Return the Source of each name in `shapes`, or raise ModelMismatchError."""
+def match_names(
+    model: nn.Module, shapes: Shapes, required_parameters: Iterable[torch.Tensor] | None = None
+) -> dict[str, Source]:
+    """Return the Source of each name in `shapes`, or raise ModelMismatchError.
+
+    The sources must cover `required_parameters`, by default all trainable ones.
+    """
     tensors = {key: reference.tensor for key, reference in find_unique_references(model).items()}
     keys = {id(tensor): key for key, tensor in tensors.items()}
+    required_ids = set(keys if required_parameters is None else map(id, required_parameters))
+    optional_keys = find_unsaved_keys(model) | {keys[tensor_id] for tensor_id in keys.keys() - required_ids}
     best: dict[str, Source] = {}
-    for root in _list_roots(model):
+    for root in (roots := list(_list_roots(model))):
         best = max(best, _find_sources(root, shapes, keys), key=len)
         if len(best) == len(shapes):
             break
@@ -58,11 +65,20 @@ def match_names(model: nn.Module, shapes: Shapes) -> dict[str, Source]:
     for module in model.modules():  # from_pretrained skips these tensors of a checkpoint.
         patterns += getattr(module, "_keys_to_ignore_on_load_unexpected", None) or []
     ignored_name = re.compile("|".join(dict.fromkeys(patterns)))
-    sources = {name: Source(list(shape), []) for name, shape in shapes.items() if ignored_name.search(name)} | best
-    if mismatches := list(_list_mismatches(sources, shapes, tensors, find_unsaved_keys(model))):
-        suffix = "; ..." if len(mismatches) > _MAX_LISTED_MISMATCHES else ""
-        raise ModelMismatchError("; ".join(mismatches[:_MAX_LISTED_MISMATCHES]) + suffix)
-    return sources
+    ignored = {name: Source(list(shape), []) for name, shape in shapes.items() if ignored_name.search(name)}
+    if not (mismatches := list(_list_mismatches(ignored | best, shapes, tensors, optional_keys))):
+        return ignored | best
+    # A module around the model may have local parameters. The model is then the only trainable descendant that matches.
+    matches = {}
+    for root in model.modules():
+        if root not in roots and any(parameter.requires_grad for parameter in root.parameters()):
+            sources = ignored | _find_sources(root, shapes, keys)
+            if not any(_list_mismatches(sources, shapes, tensors, optional_keys)):
+                matches[frozenset(part.key for source in sources.values() for part in source.parts)] = sources
+    if len(matches) == 1:
+        return matches.popitem()[1]
+    suffix = "; ..." if len(mismatches) > _MAX_LISTED_MISMATCHES else ""
+    raise ModelMismatchError("; ".join(mismatches[:_MAX_LISTED_MISMATCHES]) + suffix)
 
 
 def find_unsaved_keys(model: nn.Module) -> set[str]:
@@ -177,7 +193,7 @@ def _batch_layers(tensors: Tensors) -> list[Tensors]:
 
 
 def _list_mismatches(
-    sources: Mapping[str, Source], shapes: Shapes, tensors: Tensors, unsaved_keys: set[str]
+    sources: Mapping[str, Source], shapes: Shapes, tensors: Tensors, optional_keys: set[str]
 ) -> Iterator[str]:
     element_counts: Counter[str] = Counter()
     for name, shape in shapes.items():
@@ -192,7 +208,7 @@ def _list_mismatches(
     for key, tensor in tensors.items():
         in_module = f"tensor {key!r} has shape {list(tensor.shape)} in the module"
         if key not in element_counts:
-            if tensor.requires_grad and key not in unsaved_keys:
+            if tensor.requires_grad and key not in optional_keys:
                 yield f"trainable {in_module} and is not in the network"
         elif element_counts[key] < tensor.numel():
             yield f"{in_module}, and only {element_counts[key]} of its elements are in the network"

@@ -2,7 +2,7 @@
 
 import inspect
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -144,21 +144,7 @@ class Optimizers:
 
     def reset_state(self, is_kept: Callable[[list[torch.Tensor]], bool] = lambda _: False) -> int:
         """Reset the state of each parameter unless `is_kept` accepts its tensors, and return their number."""
-        reset_count = 0
-        for optimizer in self._list_local_optimizers():
-            # Adagrad's constructor creates the state, not its first step. A CUDA graph holds the state's addresses.
-            keeps_tensors = isinstance(optimizer, torch.optim.Adagrad) or optimizer.defaults.get("capturable")
-            for state in optimizer.state.values():
-                tensors = list(filter(torch.is_tensor, state.values())) if isinstance(state, dict) else []
-                if not tensors or is_kept(tensors):
-                    continue
-                reset_count += 1
-                if keeps_tensors:
-                    for tensor in tensors:
-                        tensor.zero_()
-                else:
-                    state.clear()
-        return reset_count
+        return reset_optimizer_state(self._list_local_optimizers(), is_kept)
 
     def _count_step(self, optimizer: Optimizer, *, is_skipped: bool) -> int | None:
         self._stepped[optimizer] = self._stepped.pop(optimizer, None)
@@ -179,6 +165,25 @@ class Optimizers:
     def _list_local_optimizers(self) -> list[Optimizer]:
         # ZeroRedundancyOptimizer keeps this rank's state in its attribute optim.
         return [getattr(optimizer, "optim", optimizer) for optimizer in self._optimizers]
+
+
+def reset_optimizer_state(optimizers: Iterable[Optimizer], is_kept: Callable[[list[torch.Tensor]], bool]) -> int:
+    """Like Optimizers.reset_state, for any `optimizers`."""
+    reset_count = 0
+    for optimizer in optimizers:
+        # Adagrad's constructor creates the state, not its first step. A CUDA graph holds the state's addresses.
+        keeps_tensors = isinstance(optimizer, torch.optim.Adagrad) or optimizer.defaults.get("capturable")
+        for state in optimizer.state.values():
+            tensors = list(filter(torch.is_tensor, state.values())) if isinstance(state, dict) else []
+            if not tensors or is_kept(tensors):
+                continue
+            reset_count += 1
+            if keeps_tensors:
+                for tensor in tensors:
+                    tensor.zero_()
+            else:
+                state.clear()
+    return reset_count
 
 
 def _find_weight_copies(optimizer: Optimizer) -> list[tuple[torch.Tensor, torch.Tensor]]:

@@ -85,7 +85,9 @@ def load_model(model: nn.Module, path: str | os.PathLike[str]) -> None:
     with safetensors.safe_open(os.fspath(path), "pt") as file:
         kinds = json.loads((file.metadata() or {}).get(_KINDS_KEY, "{}"))
     weights = safetensors.torch.load_file(os.fspath(path))
-    binding = ModelBinding(model, {name: tensor.shape for name, tensor in weights.items()}, kinds)
+    binding = ModelBinding(
+        model, {name: tensor.shape for name, tensor in weights.items()}, kinds, required_parameters=[]
+    )
     references = binding.shared | binding.constants
     for key, value in binding.convert_weights(weights, references).items():
         references[key].tensor.copy_(value)
@@ -98,9 +100,16 @@ class ModelBinding:
     the module, so any thread may call the other methods.
     """
 
-    def __init__(self, model: nn.Module, shapes: Shapes, kinds: Mapping[str, str] | None = None) -> None:
+    def __init__(
+        self,
+        model: nn.Module,
+        shapes: Shapes,
+        kinds: Mapping[str, str] | None = None,
+        required_parameters: Iterable[torch.Tensor] | None = None,
+    ) -> None:
+        """The network must have `required_parameters`, by default all trainable ones. Any other stays local."""
         self._model = model
-        self._sources = match_names(model, shapes)
+        self._sources = match_names(model, shapes, required_parameters)
         self._unsaved_keys = find_unsaved_keys(model)
         references = find_unique_references(model)
         self.shared: References = {}
@@ -132,6 +141,13 @@ class ModelBinding:
         self._shapes = {key: tensor.shape for key, tensor in tensors.items()}
         self._dtypes = {key: tensor.dtype for key, tensor in tensors.items()}
         self._is_cuda = any(tensor.is_cuda for tensor in tensors.values())
+        omitted_keys = references.keys() - tensors.keys() - self._unsaved_keys
+        if local_keys := sorted(key for key in omitted_keys if references[key].tensor.requires_grad):
+            logger.warning(
+                "the network's model lacks %d trainable tensors of the module, such as %r; they keep their local values",
+                len(local_keys),
+                local_keys[0],
+            )
 
     def check_module(self, trained_parameters: Iterable[torch.Tensor]) -> None:
         """Raise ModelMismatchError unless the module still has the shared tensors, and only they are trained."""
