@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The copies may differ by half of the tensor's centered norm, or 1% of its norm, with a warning. Independent tensors differ by 1.41 centered norms. In one run
 of 7 labs, the copies of an embedding of 256 × 196 differed by 0.015 after 41 rounds, and by about 0.02 from round 101 to 506. The margin is for fewer labs and bits,
-which were not measured. Cost: a wrong tie of two nearly equal tensors only warns, in any run, because the genesis file does not say that a checkpoint founded it.
+which were not measured. Cost: [a wrong tie of two nearly equal tensors](bug-similar-tensors-tied.md) can only warn.
 
 **Test.** `test_tie_of_copies_with_compression_error_is_accepted` in `python/tests/test_invariant.py`. `test_tie_of_independent_tensors_with_common_mean_is_refused`
 in `python/tests/test_weights.py` covers what must still raise.

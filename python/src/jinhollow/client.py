@@ -126,6 +126,17 @@ class Client:
         """Return the result of get_model as a stream."""
         return self._open("GET", f"/v1/models/{round_number}?wait={wait:f}s", None, wait)
 
+    def _has_initial_momentum(self, parameter_count: int, wait: float) -> bool:
+        """Report whether model 0 has outer momentum, which only a checkpoint of an earlier run can give it."""
+        trailing_zero_count = 0
+        with self._open("GET", f"/v1/checkpoints/0?wait={wait:f}s", None, wait) as response:
+            while data := response.read(1 << 20):
+                nonzero_length = len(data.rstrip(b"\0"))
+                trailing_zero_count = len(data) - nonzero_length + (0 if nonzero_length else trailing_zero_count)
+            if response.length:
+                raise HTTPException(f"the checkpoint of round 0 lacks its last {response.length} bytes")
+        return trailing_zero_count < 4 * parameter_count  # Every checkpoint format ends with the 32-bit momenta.
+
     def get_contributions(self, round_number: int) -> Any:
         """Return the weight, the step count and the clip factor of each update in a finalized round's aggregate."""
         return self.get_json(f"/v1/rounds/{round_number}/contributions")["labs"]

@@ -499,7 +499,10 @@ class Leader:
         client = waiter.client
         try:
             weights = waiter.retry_request(lambda: client.get_weights(0, wait=60))
-            self.binding.check_ties(weights)
+            parameter_count = sum(map(torch.numel, weights.values()))
+            self.binding.check_ties(
+                weights, lambda: waiter.retry_request(lambda: client._has_initial_momentum(parameter_count, wait=60))
+            )
         except ApiError as error:
             if error.code not in ("not_found", "pruned"):
                 raise

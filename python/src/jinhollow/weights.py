@@ -1,10 +1,11 @@
 """Converts between the tensors of a module and those of a network's model."""
 
+import functools
 import io
 import json
 import os
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 
 import safetensors.torch
 import torch
@@ -31,10 +32,13 @@ TRAINED, AVERAGED, FROZEN = "", "averaged", "frozen"
 _KINDS_KEY = "jinhollow_kinds"
 # An averaged tensor travels uncompressed in every update. Larger buffers are usually constant masks or position tables.
 _MAX_AVERAGED_ELEMENTS = 1 << 14
-# The copies of a tied tensor may differ by this fraction of its centered norm. Independent tensors differ by 1.41.
+# In a checkpoint, the copies of a tied tensor may differ by this fraction of its centered norm. Independent tensors
+# differ by 1.41.
 _MAX_TIE_CENTERED_ERROR = 0.5
 # They may also differ by this fraction of its norm, because a scalar's centered norm is zero.
 _MAX_TIE_RELATIVE_ERROR = 0.01
+# The only tolerance for a plain file, which may be an earlier run's export. The copies in one run differed by 0.02.
+_MAX_EXPORT_TIE_CENTERED_ERROR = 0.05
 
 
 def save_model(
@@ -169,11 +173,13 @@ class ModelBinding:
                 state = "freezes" if key in self.shared else "does not have"
                 raise ModelMismatchError(f"the optimizer trains tensor {key!r}, which the network {state}")
 
-    def check_ties(self, initial_weights: Tensors) -> None:
+    def check_ties(self, initial_weights: Tensors, is_checkpoint: Callable[[], bool] = lambda: True) -> None:
         """Raise ModelMismatchError if the module ties tensors that differ in the network's initial model.
 
-        It tolerates compression error, which the copies have if an earlier run's checkpoint is the initial model.
+        It tolerates compression error, which the copies have if the initial model is from an earlier run.
+        `is_checkpoint` reports whether that is certain. It is called only if the result depends on it.
         """
+        is_checkpoint = functools.cache(is_checkpoint)
         for first, *others in self.tied_names:
             for name in others:
                 values = initial_weights[first]
@@ -182,9 +188,11 @@ class ModelBinding:
                 message = f"the module ties {first!r} and {name!r}, which differ in the network"
                 centered_norm = (values - values.mean()).norm()
                 tolerance = max(_MAX_TIE_CENTERED_ERROR * centered_norm, _MAX_TIE_RELATIVE_ERROR * values.norm())
-                if values.dist(initial_weights[name]) > tolerance:
+                distance = values.dist(initial_weights[name])
+                requires_checkpoint = distance > _MAX_EXPORT_TIE_CENTERED_ERROR * centered_norm
+                if distance > tolerance or (requires_checkpoint and not is_checkpoint()):
                     raise ModelMismatchError(message)
-                logger.warning("%s; the small difference is expected only if a checkpoint founded the run", message)
+                logger.warning("%s; the small difference is expected only in a model from an earlier run", message)
 
     def convert_weights(self, weights: Tensors, keys: Collection[str]) -> Tensors:
         """Return the module tensors `keys` in their dtypes, so that an update against them has no rounding error."""

@@ -1,0 +1,57 @@
+"""A module may tie network tensors that differ only if they are the diverged copies of an earlier run."""
+
+import copy
+from contextlib import AbstractContextManager
+from typing import Any
+
+import pytest
+import torch
+from regression import INITIAL, Job
+from support import TIMEOUT_SECONDS, StartNetwork
+from test_end_states import start_round
+from test_invariant import tie_parameters
+from torch import nn
+
+import jinhollow
+
+
+def create_model_with_similar_biases(relative_distance: float) -> nn.Module:
+    model = copy.deepcopy(INITIAL)
+    bias = model[0].bias.data
+    model[2].bias.data = bias + relative_distance * bias.roll(1)
+    return model
+
+
+def open_tied_lab(client: jinhollow.Client) -> jinhollow.Lab:
+    job = Job()
+    tie_parameters(job)
+    job.optimizer = torch.optim.Adam(job.model.parameters())
+    return job.open_lab(client)
+
+
+WITHIN_COMPRESSION_ERROR = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="known issue: a wrong tie within compression error only warns"
+)
+
+
+@pytest.mark.parametrize("relative_distance", [0.1, pytest.param(0.01, marks=WITHIN_COMPRESSION_ERROR)])
+def test_tie_of_similar_tensors_is_refused(start_network: StartNetwork, relative_distance: float) -> None:
+    node = start_network(create_model_with_similar_biases(relative_distance))[0]
+    with pytest.raises(jinhollow.ModelMismatchError, match="differ in the network"):
+        open_tied_lab(node.create_client()).abort()
+
+
+class ContinuedRunClient(jinhollow.Client):
+    """Gets the state after round 1 as model 0, as in a run that this checkpoint has founded."""
+
+    def _open(self, method: str, path: str, *arguments: Any) -> AbstractContextManager[Any]:
+        return super()._open(method, path.replace("/0?", "/1?"), *arguments)
+
+
+def test_tie_of_similar_tensors_in_checkpoint_is_accepted(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture
+) -> None:
+    nodes = start_network(create_model_with_similar_biases(0.1))
+    start_round(nodes, 1).result(TIMEOUT_SECONDS)
+    open_tied_lab(ContinuedRunClient(nodes[0].api_url, nodes[0].api_token)).abort()
+    assert "ties '0.bias' and '2.bias'" in caplog.text
