@@ -142,3 +142,17 @@ def test_close_publishes_late_deferred_steps_in_next_round(start_network: StartN
         expected = flatten_weights(INITIAL) - flatten_weights(job.model)
     assert list(client.updates) == [2]
     torch.testing.assert_close(client.updates[2], expected)
+
+
+def test_long_gap_after_each_load_does_not_end_training(start_network: StartNetwork) -> None:
+    def train_lab(client: jinhollow.Client, index: int) -> None:
+        job = Job(index)
+        with job.open_lab(client, steps_per_round=10) as lab:
+            while lab.round <= 3:
+                if lab.has_certified_weights:
+                    lab._leader._step_time -= lab._leader._round.period_seconds  # Adds to the next step's duration.
+                job.run_steps(1)
+
+    run_labs(nodes := start_network(INITIAL), train_lab)
+    for round_number in (1, 2, 3):
+        assert {entry["steps"] for entry in nodes[0].create_client().get_contributions(round_number)} == {10}

@@ -106,6 +106,8 @@ class Leader:
         self._has_model_moved = False
         self._step_time = self._snapshot_time = self._close_time = time.monotonic()
         self._step_seconds = self._previous_step_seconds = self._max_step_seconds = 0.0
+        self._regular_step_seconds = math.inf  # of the last step that did not follow a load
+        self._follows_load = False
         self._min_publish_time = math.inf  # Set by the first step of each update.
         self._is_first_update = True  # Also after a fault discards all steps.
         self._final_error: Exception | None = None
@@ -141,15 +143,21 @@ class Leader:
             )
         if self._weights == _Weights.CERTIFIED:
             self._weights = _Weights.TRAINED
+        step_seconds = time.monotonic() - self._step_time
+        if self._follows_load:  # The loop may have validated or saved the model, which it does not repeat in the round.
+            step_seconds = min(step_seconds, self._regular_step_seconds)
         if self._round and self._weights == _Weights.TRAINED:
             # The duration of a job's first step may be that of a compilation.
-            start_time = time.monotonic() if self._is_first_update else self._step_time
+            start_time = time.monotonic() - (0 if self._is_first_update else step_seconds)
             min_training_seconds = _MIN_TRAINING_FRACTION * self._round.period_seconds
             self._min_publish_time = min(self._min_publish_time, start_time + min_training_seconds)
         self._has_new_step = self._has_step_since_load = self.synchronizer.has_new_step = True
         if step_count is not None:
             self._step_count += step_count
-            self._previous_step_seconds, self._step_seconds = self._step_seconds, time.monotonic() - self._step_time
+            self._previous_step_seconds, self._step_seconds = self._step_seconds, step_seconds
+            if not self._follows_load:
+                self._regular_step_seconds = step_seconds
+            self._follows_load = False
             self._max_step_seconds = max(self._step_seconds, 0.99 * self._max_step_seconds)
 
     def begin_close(self) -> None:
@@ -493,6 +501,7 @@ class Leader:
 
     def _start_load(self, result: _Weights, source: WeightBackup | None = None) -> Action:
         self._weights, self._has_new_step, self._source = result, False, source
+        self._follows_load = True
         return Action.LOAD
 
     def _apply_initial_model(self, waiter: NodeWaiter) -> None:
