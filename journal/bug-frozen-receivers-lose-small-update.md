@@ -1,6 +1,6 @@
 # Frozen full nodes cost a connected lab its small update
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the core, on real processes.
 
@@ -8,10 +8,9 @@ Status: open
 
 **Cause.** The lab offered the chunk to one neighbour per attempt, with doubling timeouts, which took longer than the holders wait. The rule that offers the last eighth of the chunks to all neighbours never applied below 8 chunks.
 
-**Reverted fix.** The last unacknowledged chunk goes to all neighbours once a receiver has failed to request it. The tester's case then accepts the update. A [further fix](bug-frozen-receivers-lose-two-chunks.md) covers 2 to 7 chunks.
+**Fix.** Below 8 chunks, a chunk that its receiver has not requested by the end of an attempt is offered to all neighbours. The first request claims it, and the lab withdraws the other offers.
+So each attempt still uploads one copy. The tester's case then accepted the update (one run). A receiver that requests a chunk and never acknowledges it still costs one attempt.
 
-**Failed attempt.** Doing so after any failed attempt lost the update of a full node with 1 Mbit/s in `TestSlowFullNodeThatPublishesAsAdvisedLosesNoUpdate`. So a receiver that requests the chunk and never acknowledges it still costs one attempt.
+**Failed attempt.** Serving every such request [lost the updates of slow uplinks](bug-frozen-receivers-lose-two-chunks.md).
 
-Both rules were [reverted](bug-frozen-receivers-lose-two-chunks.md), because slow uplinks fared worse.
-
-**Test.** `TestOnlyChunkIsOfferedToAllNeighborsAfterOneFrozenReceiver`, expected to fail.
+**Tests.** `TestOnlyChunkIsOfferedToAllNeighborsAfterOneFrozenReceiver`, `TestChunkThatIsOfferedToAllNeighborsIsSentOnce`.

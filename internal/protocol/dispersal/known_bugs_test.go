@@ -15,11 +15,17 @@ func TestTransferBeyondHalfAPeriodAndTheGracePeriodLosesNoUpdate(t *testing.T) {
 	})
 }
 
-// See journal/bug-slow-full-node-behind-slow-holders.md.
-func TestSlowFullNodeBehindSlowHoldersLosesNoUpdate(t *testing.T) {
-	const failurePattern = `: \[failure in round 2: 15 of 16 timely honest updates were accepted, expected all; lost were those of labs 9, the first as rejected\]\n`
-	knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) {
-		const slowUplink = "[[link]]\nnodes = '9'\nupload_mbit = 5\n"
-		requireAllAccepted(t, simulateScenario(t, 2, fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)+slowUplink+formatAdversary("slow_serve", "0-3")))
+// See journal/bug-forwarding-delays-own-upload.md.
+func TestSlowFullNodeThatForwardsOtherUpdatesLosesNoUpdate(t *testing.T) {
+	const text = `
+labs = 11
+full_nodes = 10
+genesis = {round_period = "40s", stripes = 1}
+model = {parameters = 4_000_000, trainer = "synthetic"}
+publish = [{median = "1s"}, {nodes = "9", rounds = "2", advised = true, median = "0s"}]
+link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "200ms"}, {nodes = "9", upload_mbit = 3}, {nodes = "0-2,9", round_trip = "20ms"}]
+`
+	knownbug.ExpectFailure(t, `lost were those of labs 9, the first as rejected`, func(t *testing.T) {
+		requireAllAccepted(t, simulateScenario(t, 2, text))
 	})
 }

@@ -22,6 +22,17 @@ func (l *ChunkList) Add(participant genesis.Participant, chunks update.ChunkSet)
 	}
 }
 
+// removeChunks deletes chunks of participant's payload.
+func (l *ChunkList) removeChunks(participant genesis.Participant, chunks update.ChunkSet) {
+	kept := (*l)[:0]
+	for other, index := range l.All() {
+		if other != participant || !chunks.Contains(index) {
+			kept.Add(other, 1<<index)
+		}
+	}
+	*l = kept
+}
+
 // Count returns the number of chunks.
 func (l ChunkList) Count() int { return len(l) / chunkEntryBytes }
 
@@ -47,7 +58,8 @@ type Message struct {
 	TransferMilliseconds uint64
 	// ReceivedCount accompanies Requests. It is the number of chunks that the sender has received from the receiver since it last said so.
 	ReceivedCount uint64
-	// Announcements can be requested from the sender. Rejections were requested and are not available, unless the message announces them again.
+	// Announcements can be requested from the sender. Rejections are not available, unless the message announces them again.
+	// They were requested, or are offers of the sender's own payload that it withdraws.
 	Announcements, Requests, Rejections ChunkList
 	// ClosingProof goes from a full node to a light node, which answers with its Reveal.
 	ClosingProof, Reveal []byte

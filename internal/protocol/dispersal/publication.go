@@ -11,6 +11,9 @@ import (
 
 const maxAttemptDoublings = 2
 
+// An attempt with fewer than smallChunkCount chunks reaches too few neighbours to show which ones are frozen.
+const smallChunkCount = 8
+
 // publisher is the lab's side of a Round, on full and light nodes alike. It knows nothing of the holder's downloads.
 type publisher struct {
 	*roundState
@@ -30,6 +33,8 @@ type publication struct {
 	acknowledged, acknowledgedBefore update.ChunkSet
 	attemptCount                     int
 	wasComplete                      bool
+	// unclaimed chunks are offered to all neighbours, and sent only to the first that requests them.
+	unclaimed update.ChunkSet
 	// attemptAt is when the attempt began, and activeAt when a chunk was last requested or acknowledged.
 	attemptAt, activeAt time.Duration
 	// attemptEnd is set once half of the attempt's receivers are done.
@@ -179,6 +184,9 @@ func (pub *publisher) advancePublication(now time.Duration) {
 			p.hasFailed = p.assigned&^acknowledged != 0
 			p.hasEverFailed = p.hasEverFailed || p.hasFailed
 		}
+		if pub.Geometry.ChunkCount < smallChunkCount {
+			own.unclaimed = pub.Geometry.GetAllChunks() &^ sent
+		}
 		own.attemptCount++
 		own.attemptAt, own.activeAt, own.acknowledgedBefore = now, now, acknowledged
 		own.attemptEnd.Clear()
@@ -200,8 +208,9 @@ func (pub *publisher) offerFurtherCopies(now time.Duration) {
 	if unacknowledged := pub.Geometry.GetAllChunks() &^ own.acknowledged; own.attemptCount > 0 && 8*unacknowledged.Count() <= pub.Geometry.ChunkCount {
 		chunks |= unacknowledged
 	}
+	own.unclaimed &^= chunks | own.acknowledged
 	for _, p := range pub.fullPeers {
-		pub.offerChunks(p, chunks)
+		pub.offerChunks(p, chunks|own.unclaimed)
 	}
 }
 

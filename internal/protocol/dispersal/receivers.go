@@ -52,11 +52,37 @@ func (pub *publisher) reassignUnsentChunks() {
 	for _, p := range pub.fullPeers {
 		if !p.hasFailed {
 			// After a restart or an outage the neighbours open one by one, and each would fetch all that it was ever assigned.
-			p.offered &^= p.assigned &^ p.sentOwn
+			pub.withdrawOffers(p, p.assigned)
 			p.assigned &= p.sentOwn
 		}
 	}
 	pub.assignFirstCopies()
+}
+
+// claimChunk assigns an unclaimed chunk to receiver, which has requested it, and withdraws the other offers of it.
+func (pub *publisher) claimChunk(receiver *peer, index int) {
+	chunk := pub.publication.unclaimed & (1 << index)
+	if chunk == 0 {
+		return
+	}
+	for _, p := range pub.fullPeers {
+		// A failed receiver keeps its assignment for markSlowReceivers.
+		if pub.withdrawOffers(p, chunk); !p.hasFailed {
+			p.assigned &^= chunk
+		}
+	}
+	pub.publication.unclaimed &^= chunk
+	receiver.assigned |= chunk
+}
+
+// withdrawOffers rejects in advance those of chunks that p has not requested. Otherwise p would back off after a request for each.
+func (pub *publisher) withdrawOffers(p *peer, chunks update.ChunkSet) {
+	chunks &= p.offered &^ p.sentOwn
+	p.offered &^= chunks
+	p.outbox.Announcements.removeChunks(pub.Self, chunks)
+	if p.outbox.Rejections.Count()+chunks.Count() <= maxPendingChunks {
+		p.outbox.Rejections.Add(pub.Self, chunks)
+	}
 }
 
 // markSlowReceivers finds the receivers of whose first copies the lab sent at least half to another node as well, and twice

@@ -25,3 +25,9 @@ link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "20ms"}, {nodes 
 		})
 	}
 }
+
+// See journal/bug-slow-full-node-behind-slow-holders.md.
+func TestSlowFullNodeBehindSlowHoldersLosesNoUpdate(t *testing.T) {
+	const slowUplink = "[[link]]\nnodes = '9'\nupload_mbit = 5\n"
+	requireAllAccepted(t, simulateScenario(t, 2, fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)+slowUplink+formatAdversary("slow_serve", "0-3")))
+}

@@ -134,6 +134,9 @@ func (d *downloads) failRequest(now time.Duration, p *peer, key chunkKey) {
 	} else if s.requests.Fail(now, p.id, key) {
 		*d.getAvailable(p, key.participant) &^= 1 << key.index
 		d.recordFailure(p, key)
+	} else if key.participant == p.id {
+		// The lab has withdrawn its offer.
+		*d.getAvailable(p, key.participant) &^= 1 << key.index
 	}
 }
 

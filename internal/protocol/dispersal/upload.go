@@ -73,6 +73,7 @@ func (u *uploads) serveRequests(now time.Duration, p *peer, requests ChunkList) 
 			}
 		case participant == u.Self && u.publisher.publication != nil && !p.sentOwn.Contains(index):
 			p.sentOwn |= 1 << index
+			u.publisher.claimChunk(p, index)
 			u.publisher.publication.activeAt = now
 			u.publisher.publication.meter.busySince.Arm(now)
 			chunks = append(chunks, chunk)
