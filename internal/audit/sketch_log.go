@@ -41,7 +41,7 @@ func formatSegmentName(round uint64) string {
 func openHistoryLog(options Options, name string, replay func(record []byte) error) (*store.Log, error) {
 	name = path.Join(options.Directory, name)
 	log, err := store.OpenLog(options.FS, name, func(_ int64, record []byte) error { return replay(record) })
-	if !errors.Is(err, store.ErrCorrupt) {
+	if !errors.Is(err, store.ErrCorrupt) && !errors.Is(err, store.ErrUnreadable) {
 		return log, err
 	}
 	options.Logger.Warn("discarding a corrupt audit history file", "error", err)

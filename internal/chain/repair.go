@@ -40,6 +40,12 @@ func (c *Chain) runScrubber(ctx context.Context) {
 		case <-c.scrubRequests:
 		case <-timeout:
 			skippedRound = c.GetHead().FirstDamagedRound
+			// LacksRound reads the disk here, so that updateDamagedRound does not while it holds c.writeMutex.
+			if c.GetArchive().RetryUnreadableBlocks(skippedRound); !c.GetArchive().LacksRound(skippedRound) {
+				c.writeMutex.Lock()
+				c.updateDamagedRound(skippedRound)
+				c.writeMutex.Unlock()
+			}
 		case <-ticks:
 			c.GetArchive().DropIndexes()
 		}

@@ -161,6 +161,12 @@ func (a *Archive) DropIndexes() {
 	}
 }
 
+// RetryUnreadableBlocks makes the next access to round read the blocks of its segments again that were unreadable.
+func (a *Archive) RetryUnreadableBlocks(round uint64) {
+	a.decisions.dropIncompleteIndex(round)
+	a.models.dropIncompleteIndex(round)
+}
+
 func getDecoded[T any](a *Archive, log *roundLog, round uint64, read func(*wire.Reader) T) (value T, err error) {
 	record, err := log.getRecord(round)
 	if errors.Is(err, ErrLost) && a.OnLost != nil {

@@ -15,6 +15,8 @@ import (
 var (
 	// ErrCorrupt reports damage to data that had been synced.
 	ErrCorrupt = errors.New("stored data is corrupt")
+	// ErrUnreadable reports stored data that the disk fails to read. Unlike ErrCorrupt, it may be temporary.
+	ErrUnreadable = errors.New("stored data is unreadable")
 	// ErrLocked reports that another process holds the directory lock.
 	ErrLocked = errors.New("data directory is in use by another process")
 )
@@ -66,20 +68,26 @@ func HasFile(fileSystem FS, name string) bool {
 
 // ReadFile returns the contents of a file, which the caller must verify. An unreadable block is returned as zeros.
 func ReadFile(fileSystem FS, name string) ([]byte, error) {
+	data, _, err := readAvailableBlocks(fileSystem, name)
+	return data, err
+}
+
+// readAvailableBlocks is ReadFile that also reports whether every block was readable.
+func readAvailableBlocks(fileSystem FS, name string) (data []byte, isComplete bool, err error) {
 	file, err := fileSystem.OpenFile(name, os.O_RDONLY)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer file.Close()
 	size, err := file.Size()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	data := make([]byte, size)
-	if _, err := io.ReadFull(io.NewSectionReader(ZeroUnreadableBlocks(file), 0, size), data); err != nil {
-		return nil, fmt.Errorf("read %s: %w", name, err)
+	data, blocks := make([]byte, size), &zeroingFile{File: file}
+	if _, err := io.ReadFull(io.NewSectionReader(blocks, 0, size), data); err != nil {
+		return nil, false, fmt.Errorf("read %s: %w", name, err)
 	}
-	return data, nil
+	return data, blocks.readError == nil, nil
 }
 
 // WriteFileAtomic durably replaces a file: after a crash it has either its old
@@ -114,8 +122,13 @@ func CopyFileAtomic(fileSystem FS, name string, contents io.Reader) error {
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(fmt.Errorf("write %s: %w", name, err), fileSystem.RemoveAll(temporaryName))
 	}
-	if err := fileSystem.Rename(temporaryName, name); err != nil {
+	return renameDurably(fileSystem, temporaryName, name)
+}
+
+// renameDurably renames a file within its directory.
+func renameDurably(fileSystem FS, oldName, newName string) error {
+	if err := fileSystem.Rename(oldName, newName); err != nil {
 		return err
 	}
-	return fileSystem.SyncDirectory(path.Dir(name))
+	return fileSystem.SyncDirectory(path.Dir(newName))
 }

@@ -51,6 +51,7 @@ type Log struct {
 	name       string
 	file       File
 	salt       [saltSize]byte
+	tailPolicy tailPolicy
 
 	syncMutex sync.Mutex // serializes fsync calls; taken before mutex
 
@@ -65,9 +66,9 @@ type Log struct {
 // OpenLog opens or creates a log, and its directory, and passes each record to
 // replay in order. replay may be nil and may keep record; offset is what Append
 // returned. A torn tail is truncated, and damage to synced data gives
-// ErrCorrupt. The replayed records are durable once OpenLog returns.
+// ErrCorrupt or ErrUnreadable. The replayed records are durable once OpenLog returns.
 func OpenLog(fileSystem FS, name string, replay func(offset int64, record []byte) error) (*Log, error) {
-	log, err := openLazyLog(fileSystem, name, replay)
+	log, err := openLazyLog(fileSystem, name, truncateUnreadableTail, replay)
 	if err != nil {
 		return nil, err
 	}
@@ -78,8 +79,18 @@ func OpenLog(fileSystem FS, name string, replay func(offset int64, record []byte
 	return log, nil
 }
 
+// tailPolicy states what happens to a log's tail that is unreadable, together with any marker that would prove it synced.
+type tailPolicy int
+
+const (
+	// truncateUnreadableTail treats it as torn, which it is after a failed fsync.
+	truncateUnreadableTail tailPolicy = iota
+	// keepUnreadableTail fails with ErrUnreadable.
+	keepUnreadableTail
+)
+
 // openLazyLog is OpenLog, but leaves the header of an empty log to the first Append, so that it needs no free space.
-func openLazyLog(fileSystem FS, name string, replay func(offset int64, record []byte) error) (*Log, error) {
+func openLazyLog(fileSystem FS, name string, policy tailPolicy, replay func(offset int64, record []byte) error) (*Log, error) {
 	if err := fileSystem.MkdirAll(path.Dir(name)); err != nil {
 		return nil, err
 	}
@@ -87,7 +98,7 @@ func openLazyLog(fileSystem FS, name string, replay func(offset int64, record []
 	if err != nil {
 		return nil, err
 	}
-	log := &Log{fileSystem: fileSystem, name: name, file: file}
+	log := &Log{fileSystem: fileSystem, name: name, file: file, tailPolicy: policy}
 	if err := log.recoverFile(replay); err != nil {
 		file.Close()
 		return nil, fmt.Errorf("open log %s: %w", name, err)
@@ -141,13 +152,14 @@ func (l *Log) syncFileAndDirectory() error {
 }
 
 func (l *Log) replayFrames(fileSize int64, replay func(offset int64, record []byte) error) error {
-	reader := bufio.NewReaderSize(io.NewSectionReader(ZeroUnreadableBlocks(l.file), 0, fileSize), scanBufferSize)
+	file := &zeroingFile{File: l.file}
+	reader := bufio.NewReaderSize(io.NewSectionReader(file, 0, fileSize), scanBufferSize)
 	var header [logHeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return err
 	}
 	if string(header[:4]) != logMagic || crc32.Checksum(header[:16], castagnoliTable) != binary.LittleEndian.Uint32(header[16:]) {
-		return fmt.Errorf("invalid file header: %w", ErrCorrupt)
+		return fmt.Errorf("invalid file header: %w", file.getDamageError())
 	}
 	if version := binary.LittleEndian.Uint32(header[4:]); version != logVersion {
 		return fmt.Errorf("log format version is %d, expected %d", version, logVersion)
@@ -156,7 +168,7 @@ func (l *Log) replayFrames(fileSize int64, replay func(offset int64, record []by
 	for l.size = logHeaderSize; l.size < fileSize; {
 		body, isMarker, err := readFrame(reader, fileSize-l.size)
 		if errors.Is(err, ErrCorrupt) {
-			return l.truncateTornTail(fileSize)
+			return l.truncateTornTail(file, fileSize)
 		}
 		if err == nil && !isMarker && replay != nil {
 			err = replay(l.size+frameHeaderSize, body)
@@ -211,12 +223,12 @@ func computeChecksum(lengthField []byte, parts ...[]byte) uint32 {
 
 // truncateTornTail drops everything from the invalid frame at l.size, unless a
 // later marker states that this frame had been synced.
-func (l *Log) truncateTornTail(fileSize int64) error {
+func (l *Log) truncateTornTail(file *zeroingFile, fileSize int64) error {
 	const markerSize = frameHeaderSize + markerBodySize
 	buffer := make([]byte, scanBufferSize+markerSize)
 	for offset := l.size; offset < fileSize; offset += scanBufferSize {
 		window := buffer[:min(int64(len(buffer)), fileSize-offset)]
-		if count, err := ZeroUnreadableBlocks(l.file).ReadAt(window, offset); count < len(window) {
+		if count, err := file.ReadAt(window, offset); count < len(window) {
 			return err
 		}
 		for len(window) >= markerSize {
@@ -226,10 +238,13 @@ func (l *Log) truncateTornTail(fileSize int64) error {
 			}
 			body, isMarker, err := readFrame(bytes.NewReader(window[index:]), int64(len(window)-index))
 			if err == nil && isMarker && binary.LittleEndian.Uint64(body[saltSize:]) > uint64(l.size) {
-				return fmt.Errorf("invalid frame at synced offset %d: %w", l.size, ErrCorrupt)
+				return fmt.Errorf("invalid frame at synced offset %d: %w", l.size, file.getDamageError())
 			}
 			window = window[index+1:]
 		}
+	}
+	if file.readError != nil && l.tailPolicy == keepUnreadableTail {
+		return file.getDamageError()
 	}
 	return l.file.Truncate(l.size)
 }

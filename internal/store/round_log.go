@@ -156,6 +156,14 @@ func (s *segment) release() error {
 	return s.closeLog()
 }
 
+// dropIncompleteIndex makes the next access scan the segment of round, if a retained file may hold more of its records.
+func (r *roundLog) dropIncompleteIndex(round uint64) {
+	s := r.getSegment(round)
+	if names, _ := listRetainedFiles(r.fileSystem, s.name); len(names) > 0 {
+		s.index.Store(nil)
+	}
+}
+
 func (r *roundLog) hasRecord(round uint64) (bool, error) {
 	index, err := r.getIndex(r.getSegment(round), nil)
 	return err == nil && index[round%segmentRounds] != 0, err

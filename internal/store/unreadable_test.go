@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"errors"
+	"math/rand/v2"
 	"strings"
 	"syscall"
 	"testing"
@@ -64,4 +66,53 @@ func TestArchiveWithAnEmptySegmentOpensOnAFullDisk(t *testing.T) {
 	fileSystem.SetWriteError(nil)
 	requireNoError(archive.PutDecision(makeDecision(128, "")))
 	must(must(OpenArchive(fileSystem.CrashClone(nil))).GetDecision(128))
+}
+
+func TestTemporaryReadErrorsLoseNoArchivedRound(t *testing.T) {
+	const roundCount = 140
+	original := memoryfs.New()
+	archive := must(OpenArchive(original))
+	for round := uint64(1); round <= roundCount; round++ {
+		requireNoError(archive.PutDecision(makeDecision(round, "amendment")))
+	}
+	for seed := range uint64(40) {
+		fileSystem, random := original.Clone(), rand.New(rand.NewPCG(seed, 0))
+		for range 3 {
+			// Reads fail from firstOffset on: all of them with an even seed, and otherwise half.
+			firstOffset := 4096 * random.Int64N(3)
+			failing, err := OpenArchive(disk.FailReads(fileSystem, func(_ string, _, end int64) bool {
+				return end > firstOffset && (seed%2 == 0 || random.IntN(2) == 0)
+			}))
+			if err == nil {
+				failing.GetDecision(1)
+				failing.PutDecision(makeDecision(1+random.Uint64N(roundCount), "amendment"))
+			} else if errors.Is(err, ErrCorrupt) {
+				t.Fatalf("seed %d: a read error is reported as corruption: %v", seed, err)
+			}
+			fileSystem = fileSystem.CrashClone(nil)
+		}
+		archive := must(OpenArchive(fileSystem))
+		for round := uint64(1); round <= roundCount; round++ {
+			if _, err := archive.GetDecision(round); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
+		if count := len(archive.ListTransitions(roundCount + 1)); count != roundCount {
+			t.Fatalf("seed %d: the archive has %d transitions, expected %d", seed, count, roundCount)
+		}
+		if names := must(fileSystem.ReadDir("archive/decisions")); len(names) != 2 {
+			t.Fatalf("seed %d: the archive has the files %v, expected 2 segments", seed, names)
+		}
+	}
+}
+
+func TestUnreadableLogIsNotReportedAsCorrupt(t *testing.T) {
+	fileSystem := memoryfs.New()
+	log := must(OpenLog(fileSystem, "log", nil))
+	must(log.Append([]byte("record")))
+	requireNoError(log.Sync())
+	_, err := OpenLog(disk.FailReads(fileSystem, func(string, int64, int64) bool { return true }), "log", nil)
+	if !errors.Is(err, syscall.EIO) || errors.Is(err, ErrCorrupt) {
+		t.Errorf("the error is %v, expected EIO", err)
+	}
 }
