@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 from contextlib import AbstractContextManager
 from pathlib import Path
@@ -198,3 +199,22 @@ def test_documented_shell_loop_outlasts_restart_and_ends_with_run(
                 assert nodes[0].create_client().get_origin(1, 3)["outcome"] == "accept"
         finally:
             shell.kill()
+
+
+def test_stalled_status_request_does_not_delay_upload(start_network: StartNetwork) -> None:
+    node, job = start_network(INITIAL)[0], Job()
+    client, stalled, released = node.create_client(), threading.Event(), threading.Event()
+
+    def stall_first_request(*arguments: Any) -> jinhollow.Status:
+        if not stalled.is_set():
+            stalled.set()
+            released.wait(TIMEOUT_SECONDS)
+        return jinhollow.Client.get_status(client, *arguments)
+
+    with job.open_lab(client, close_timeout=0):
+        client.get_status = stall_first_request
+        assert stalled.wait(TIMEOUT_SECONDS)
+        job.run_steps(5)
+    is_published = node.create_client().get_status().published
+    released.set()
+    assert is_published

@@ -312,3 +312,15 @@ def test_compressed_indexes_select_same_elements() -> None:
         assert torch.equal(read_elements(values, compress_indexes(indexes)), values[indexes.flatten()])
     for mask in (numbered >= 12, numbered % 2 == 1, numbered == 5):
         assert torch.equal(read_elements(values, compress_mask(mask)), values[mask.flatten()])
+
+
+def test_adapter_with_randomized_base_model_is_refused(
+    start_network: StartNetwork, binary: Path, tmp_path: Path
+) -> None:
+    create_language_model().save_pretrained(base_directory := tmp_path / "base")
+    config = peft.LoraConfig(target_modules=["q_proj"], init_lora_weights="pissa_niter_2")
+    adapter = peft.get_peft_model(load_pretrained(base_directory), config)
+    adapter.save_pretrained(tmp_path / "adapter", save_embedding_layers=False)
+    node = start_with_recipe(start_network, binary, tmp_path / "adapter", "--base-model", base_directory)
+    with pytest.raises(jinhollow.ModelMismatchError, match="randomized SVD"):
+        open_lab(node, adapter)

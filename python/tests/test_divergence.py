@@ -172,3 +172,18 @@ def test_nan_batch_with_local_parameter_costs_one_round(
     run_step(1)
     lab.abort()
     assert compute_loss(job.model).isfinite()
+
+
+@pytest.mark.parametrize("value", [torch.nan, 1000])
+@pytest.mark.parametrize("has_carried_work", [False, True])
+def test_close_before_end_of_round_leaves_no_diverged_weights(
+    start_network: StartNetwork, has_carried_work: bool, value: float
+) -> None:
+    job, expected = Job(), flatten_weights(INITIAL)
+    client = start_network(INITIAL, round_seconds=6)[0].create_client()
+    with job.open_lab(client, steps_per_round=5, close_timeout=0) as lab:
+        while has_carried_work and not any(result.accepted for result in lab.results):
+            job.run_steps(1)
+            expected = flatten_weights(job.model)
+        lab.run_step(lambda: job.model[0].bias.data.fill_(value))
+    assert torch.equal(flatten_weights(job.model), expected)

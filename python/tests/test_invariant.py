@@ -456,3 +456,51 @@ def test_mixed_swap_that_ends_with_earlier_step_is_found(
     job.run_steps(1)
     lab.abort()
     assert lab.has_certified_weights
+
+
+@pytest.mark.parametrize("dimension", [0, 1])
+def test_normalization_after_load_keeps_progress(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture, dimension: int
+) -> None:
+    def normalize_matrices(model: nn.Module) -> None:
+        for layer in model[::2]:
+            layer.bias.requires_grad_(False)
+            layer.weight.data.div_(layer.weight.data.norm(dim=dimension, keepdim=True))
+
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        job = Job(seed)
+        normalize_matrices(job.model)
+        lab = job.open_lab(client, steps_per_round=200, overlap=True)
+        while lab.published_round < 2:
+            job.run_steps(1)
+            normalize_matrices(job.model)
+        lab.abort()
+
+    normalize_matrices(initial := copy.deepcopy(INITIAL))
+    run_labs(start_network(initial), train_lab)
+    assert "overwritten" not in caplog.text
+
+
+def test_embedding_with_max_norm_keeps_progress(start_network: StartNetwork, caplog: pytest.LogCaptureFixture) -> None:
+    model = nn.Embedding(100, 128, max_norm=1)
+    optimizer = torch.optim.SGD(model.parameters())
+    lab = jinhollow.Lab(model, optimizer, client=start_network(model)[0].create_client())
+    for index in torch.arange(100):
+        optimizer.zero_grad()
+        model(index).sum().backward()
+        optimizer.step()
+    lab.abort()
+    assert "overwritten" not in caplog.text
+
+
+def test_changed_frozen_buffer_is_reported(
+    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    job, model_file = Job(), tmp_path / "initial.safetensors"
+    for name in ("codebook", "table"):
+        job.model.register_buffer(name, torch.ones(1024, 32))
+    jinhollow.save_model(job.model, model_file, include_frozen=True)
+    with job.open_lab(start_network(model_file)[0].create_client(), close_timeout=0):
+        job.model.codebook.mul_(2)
+        job.run_steps(1)
+    assert "training changes 1 buffers, such as 'codebook'" in caplog.text

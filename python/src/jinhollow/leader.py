@@ -91,6 +91,7 @@ class Leader:
             for key, reference in find_unique_references(model).items()
             if reference.is_persistent_float_buffer and key not in self.binding.shared
         }
+        self._frozen_buffer_keys = sorted(key for key in self.binding.frozen_keys if self.binding.shared[key].is_buffer)
         self._optimizers = optimizers
         self._schedule = schedule
         self._state = _State.TRAINING
@@ -364,7 +365,7 @@ class Leader:
     def _choose_closing_action(self) -> Action:
         assert self._round
         if self._state == _State.CLOSED:
-            return Action.CONTINUE
+            return self._check_final_weights()
         must_publish = self._state == _State.CLOSING and self._can_publish()
         must_wait = not must_publish and time.monotonic() < self._get_close_deadline()
         if not must_wait and self._round.snapshot_taken.is_set():
@@ -427,15 +428,24 @@ class Leader:
             logger.warning("round %d: closing without the node's confirmation that no newer model exists", number)
         if self._has_unpublished_steps():
             logger.warning("round %d: closing with %d steps that are not published", number, self._step_count)
-        if (self._weights == _Weights.TRAINED or self._carried) and not self._has_model_moved:
+        if (self._weights != _Weights.TRAINED and not self._carried) or self._has_model_moved:
+            return self._start_load(_Weights.CERTIFIED)
+        if self._round.was_refused:
+            self.invalidate_weights("the last update was refused")
+        if self._weights == _Weights.TRAINED:
+            return self._start_load(_Weights.TRAINED)  # It finds values that are not finite.
+        return self._start_load(_Weights.TRAINED if self._carried else _Weights.CERTIFIED, self._carried)
+
+    def _check_final_weights(self) -> Action:
+        if self._weights == _Weights.INVALID:
+            return self._start_load(_Weights.TRAINED if self._carried else _Weights.CERTIFIED, self._carried)
+        if self._weights == _Weights.TRAINED:
             logger.warning(
                 "round %d: the certified model has not moved since training began, "
                 "so the module keeps this lab's own weights, which are not certified",
-                number,
+                self.round_number,
             )
-            is_valid = self._weights == _Weights.TRAINED
-            return Action.CONTINUE if is_valid else self._start_load(_Weights.TRAINED, self._carried)
-        return self._start_load(_Weights.CERTIFIED)
+        return Action.CONTINUE
 
     def _enter_round(self, next_round: OpenRound) -> Action:
         previous, self._round, self._has_step_since_load = self._round, next_round, False
@@ -522,8 +532,12 @@ class Leader:
             self.binding.constants[key].tensor.detach().copy_(value)
 
     def _warn_of_local_buffers(self) -> None:
+        assert self._round
         buffers, self._local_buffers = self._local_buffers, {}
-        if keys := [key for key, (buffer, initial) in buffers.items() if compute_checksums([buffer.tensor]) != initial]:
+        frozen_keys, self._frozen_buffer_keys = self._frozen_buffer_keys, []
+        keys = [key for key, (buffer, initial) in buffers.items() if compute_checksums([buffer.tensor]) != initial]
+        keys += [key for key in frozen_keys if not torch.equal(self.synchronizer.snapshot[key], self._round.base[key])]
+        if keys:
             logger.warning(
                 "training changes %d buffers, such as %r, that the genesis file does not mark as averaged, "
                 "so exported models lack their values; see jinhollow.save_model",

@@ -120,7 +120,7 @@ class WeightMonitor:
     The parameters count as overwritten if they change between two steps, and either the change precedes the first step,
     or load_state_dict took part in it, or it covers nearly all trained elements and is much larger than the steps and
     the changes that the loop makes regularly. So do they if such a change returns one tensor to the values of an
-    earlier step, or over halfway to loaded ones. Clamping, pruning, and a swap that is undone therefore do not count.
+    earlier step, or over halfway to loaded ones. Clamping, pruning, rescaling and a swap that is undone do not count.
     """
 
     def __init__(self, references: References) -> None:
@@ -131,6 +131,7 @@ class WeightMonitor:
         zeros = self._sample.new_zeros(len(self._references) + 1)
         self._step_norms = self._step_element_counts = self._regular_norms = zeros
         self._is_overwritten = zeros[-1].bool()
+        self._regular_count = zeros[-1]  # The decaying maximum of the number of values that change between two steps.
         self._before_load: torch.Tensor | None = None
         self._loaded_samples = self._sample[None][:0]
         row_count = min(_MAX_CHECKSUM_STEPS, _MAX_CHECKSUMS // len(zeros))
@@ -180,10 +181,16 @@ class WeightMonitor:
             # In half precision a step changes so few elements that pruning or clamping is widespread too.
             trained_count = (self._step_element_counts > 0)[self._sampler.tensor_indexes].count_nonzero()
             is_total = change.count_nonzero() >= 0.9 * trained_count
-            is_overwritten = is_restored | (is_widespread & is_large[-1] & (is_total | is_replaced))
+            # A normalization is large after a load. It changes no sign, and scales whole rows or follows every step.
+            is_rescaled = (before.sign() == self._sample.sign()).all() & (
+                (2 * replaced.count_nonzero() < change.count_nonzero())
+                | (change.count_nonzero() < 2 * self._regular_count)
+            )
+            is_overwritten = is_restored | (is_widespread & is_large[-1] & (is_total | is_replaced) & ~is_rescaled)
             is_overwritten &= not self._allows_change
         self._is_overwritten = self._is_overwritten | is_overwritten
         self._regular_norms = torch.maximum(0.99 * self._regular_norms, norms * ~is_overwritten)
+        self._regular_count = torch.maximum(0.9 * self._regular_count, change.count_nonzero() * ~is_overwritten)
         self._forbids_change = self._allows_change = False
         self._loads.clear()
         self._checksums[self._checksum_count % len(self._checksums)] = checksums

@@ -145,6 +145,11 @@ def _compare_adapter(adapter: Any, committed: Mapping[str, Any]) -> Iterator[str
     own, other = (config.get("init_lora_weights") for config in (actual, expected))
     if own != other and any(_BASE_CHANGING_INITIALIZATION.fullmatch(str(value)) for value in (own, other)):
         yield f"adapter_config.init_lora_weights is {own!r}, expected {other!r}"
+    if str(other).startswith("pissa_niter_"):
+        yield (
+            f"adapter_config.init_lora_weights is {other!r}, whose randomized SVD gives each lab and each load of the "
+            "export another base model; found the run with 'pissa'"
+        )
 
 
 def _compare_values(path: str, actual: Any, expected: Any) -> Iterator[str]:

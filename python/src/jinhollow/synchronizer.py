@@ -7,6 +7,7 @@ import math
 import tempfile
 import threading
 import time
+from concurrent.futures import Future
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from http.client import HTTPResponse
@@ -292,15 +293,33 @@ class Synchronizer:
 
     def _wait_for_snapshot(self, open_round: OpenRound) -> bool:
         """Keep `publish_time` current until the snapshot is taken. Return False if the round ends first."""
+        result: Future[None] = Future()
+
+        def resolve_result() -> None:
+            try:
+                self._poll_until_snapshot(open_round)
+                result.set_result(None)
+            except Exception as error:  # noqa: BLE001 - Future.result raises it.
+                result.set_exception(error)
+
+        # The polls have their own thread, so that a stalled one does not delay the upload.
+        threading.Thread(target=resolve_result, name="jinhollow-status", daemon=True).start()
+        while not result.done():
+            if open_round.snapshot_taken.wait(POLL_SECONDS / 10):
+                return True
+        result.result()
+        return open_round.snapshot_taken.is_set()
+
+    def _poll_until_snapshot(self, open_round: OpenRound) -> None:
         while True:
             request_time = time.monotonic()
             if status := self._waiter.poll_status():
                 if status.finalized_round >= open_round.number or find_final_error(status):
-                    return False
+                    return
                 open_round.confirmation_time = request_time
                 self._update_publish_time(open_round, status)
             if open_round.snapshot_taken.wait(POLL_SECONDS):
-                return True
+                return
 
     def _update_publish_time(self, open_round: OpenRound, status: Status, status_age_seconds: float = 0) -> None:
         if status.current and status.round == open_round.number:

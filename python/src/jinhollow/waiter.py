@@ -37,7 +37,7 @@ def find_final_error(status: Status) -> RunEndedError | LabRemovedError | None:
 
 
 class NodeWaiter:
-    """Makes the requests of one thread to a node. Any thread may set `stopped`."""
+    """Makes the requests of one Lab to a node. Any thread may call it, or set `stopped`."""
 
     def __init__(self, client: Client) -> None:
         self.client = client

@@ -121,7 +121,7 @@ class ModelBinding:
         self.constants: References = {}
         """The buffers that the network takes for parameters. They are loaded once and published as zero, because the
         outer optimizer extrapolates, which can make a running variance negative."""
-        self._frozen_keys: set[str] = set()
+        self.frozen_keys: set[str] = set()
         self._averaged_keys: set[str] = set()
         names: defaultdict[str, list[str]] = defaultdict(list)
         for name, source in self._sources.items():
@@ -130,7 +130,7 @@ class ModelBinding:
                 is_constant = references[part.key].is_buffer and kind == TRAINED
                 (self.constants if is_constant else self.shared)[part.key] = references[part.key]
                 if kind == FROZEN:
-                    self._frozen_keys.add(part.key)
+                    self.frozen_keys.add(part.key)
                 if kind == AVERAGED:
                     self._averaged_keys.add(part.key)
                 if part.indexes is None:
@@ -159,7 +159,7 @@ class ModelBinding:
         for key, reference in self.shared.items():
             if references.get(key) != reference or reference.tensor.shape != self._shapes[key]:
                 raise ModelMismatchError(f"tensor {key!r} was removed, replaced, tied or resized after Lab was created")
-        _check_aliases({key: reference for key, reference in self.shared.items() if key not in self._frozen_keys})
+        _check_aliases({key: reference for key, reference in self.shared.items() if key not in self.frozen_keys})
         keys = {id(reference.tensor): key for key, reference in references.items()}
         for parameter in trained_parameters:
             if id(parameter) not in keys:
@@ -169,7 +169,7 @@ class ModelBinding:
                 )
             if (key := keys[id(parameter)]) in self._unsaved_keys and parameter.grad is None:
                 continue
-            if key not in self.shared or key in self._frozen_keys:
+            if key not in self.shared or key in self.frozen_keys:
                 state = "freezes" if key in self.shared else "does not have"
                 raise ModelMismatchError(f"the optimizer trains tensor {key!r}, which the network {state}")
 
