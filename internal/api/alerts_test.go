@@ -137,3 +137,31 @@ func TestAlertTellsALabThatUpgradedEarlyToGoBack(t *testing.T) {
 		}
 	}
 }
+
+// The history in the lab's data directory ends with its removal.
+func TestLabThatWasAddedAgainIsNotReportedAsRemovedBeforeItsCatchUp(t *testing.T) {
+	nodetest.Run(t, alertTestOptions, func(t *testing.T, w *nodetest.Network) {
+		lab := w.Labs[4]
+		applyAmendment := func(amendment genesis.Amendment) {
+			for _, voter := range w.Labs[:3] {
+				nodetest.Must(voter.Propose(t.Context(), string(nodetest.Must(amendment.Encode()))))
+			}
+			time.Sleep(3 * alertTestOptions.Period)
+		}
+		w.StartAll()
+		w.RunRound(1)
+		applyAmendment(genesis.Amendment{Remove: []genesis.Participant{4}})
+		lab.Stop()
+		lab.Start()
+		waitForDocument(t, lab, "/v1/status", `"phase":"removed"`)
+		lab.Stop()
+		applyAmendment(genesis.Amendment{Add: []genesis.Member{{Name: "added again", PublicKey: lab.Key.Public()}}})
+		heal := w.Partition(lab)
+		lab.Start()
+		if document := getDocument(t, lab, "/v1/status"); !strings.Contains(document, `"phase":"joining"`) {
+			t.Errorf("the status is %s, expected the phase joining", document)
+		}
+		heal()
+		waitForDocument(t, lab, "/v1/status", `"membership":"member"`)
+	})
+}

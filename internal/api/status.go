@@ -67,6 +67,9 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 	status.RecentRounds, status.LastRollback = s.recentRounds.listRounds(ctx, s.node, nodeStatus)
 	status.DialErrors, status.lastRunningRound = s.node.ListDialFailures(), s.node.FindLastRunningRound(nodeStatus.DecidedRound)
 	status.Membership, status.Participant = s.node.GetMembership()
+	if status.Membership == node.Removed && s.node.MayBeCatchingUp() {
+		status.Membership, status.Participant = node.Joining, nil // Trainers exit on node.Removed.
+	}
 	config := s.node.GetConfig()
 	status.Version, status.ProtocolVersion, status.OtherVersions = s.Version, genesis.ProtocolVersion, s.node.ListOtherVersions()
 	status.TotalWeight, status.Proposals = config.TotalWeight(), s.countProposals(status)

@@ -144,7 +144,32 @@ func (s *Store) listMissingFiles(round uint64) []fileID {
 			missing = append(missing, fileID{Checkpoint, recent})
 		}
 	}
-	return slices.DeleteFunc(missing, func(id fileID) bool { return s.files.Exists(id.kind, id.round) })
+	missing = slices.DeleteFunc(missing, func(id fileID) bool { return s.files.Exists(id.kind, id.round) })
+	return append(missing, s.listMissingOfLastInterval(firstRecentRound, base)...)
+}
+
+// listMissingOfLastInterval covers the models from firstRound to lastRound, which only Retention.ModelRounds keeps. It returns the
+// missing files of the last checkpoint interval that lacks any, because peers that have pruned those have no earlier ones.
+func (s *Store) listMissingOfLastInterval(firstRound, lastRound uint64) (missing []fileID) {
+	nextHasAggregate := false
+	for round := lastRound; round >= max(firstRound, 1); round-- {
+		hasAggregate, isIntervalStart := s.files.Exists(Aggregate, round), round%aggregation.CheckpointInterval == 0
+		isAggregateStored := hasAggregate
+		if !isAggregateStored {
+			aggregate, err := s.getCertifiedBlob(fileID{Aggregate, round})
+			hasAggregate = err == nil && !aggregate.Root.IsZero()
+		}
+		if nextHasAggregate && (isIntervalStart || !hasAggregate) && !s.files.Exists(Checkpoint, round) {
+			missing = append(missing, fileID{Checkpoint, round})
+		}
+		if isIntervalStart && len(missing) > 0 {
+			break
+		}
+		if nextHasAggregate = hasAggregate; hasAggregate && !isAggregateStored && round > firstRound {
+			missing = append(missing, fileID{Aggregate, round})
+		}
+	}
+	return missing
 }
 
 // listRetainableCheckpoints returns, in ascending order, a superset of the checkpoints before base that

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/ledger"
 	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/transport"
 	"github.com/jinhollow/jinhollow/signing"
@@ -47,6 +48,16 @@ func (n *Node) GetMembership() (Membership, *genesis.Participant) {
 			return Joining, nil
 		}
 	}
+}
+
+// MayBeCatchingUp reports whether the node has fetched or loaded its last decision within CallTimeout, and was not current
+// in that round or the one before. A removal in such a history may precede a vote that has added the key again.
+func (n *Node) MayBeCatchingUp() bool {
+	s, head, now := n.snapshot.Load(), n.chain.GetHead(), n.now()
+	if s.lastCurrentRound > 0 && head.GetDecidedRound() <= s.lastCurrentRound+1 {
+		return false
+	}
+	return s.GetStatus(now).DecidedRound < head.GetDecidedRound() || now-s.decidedAt < timing.Defaults.CallTimeout
 }
 
 // ListAwaitedNodes returns the full nodes without which the round in progress cannot take its next step. It returns

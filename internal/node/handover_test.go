@@ -267,3 +267,22 @@ func TestRandomRosterChanges(t *testing.T) {
 		})
 	}
 }
+
+func TestNewFullNodesFetchEvidenceFromTheRemovedOnes(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		w.IsEvidenceExpected = true
+		w.StartAll()
+		sendSecondHeader(w, w.Labs[4], w.Labs[4].MustPublish(1))
+		w.WaitForRound(2)
+		amendment := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}
+		for range 4 {
+			lab := w.AddLab()
+			amendment.Add = append(amendment.Add, describeLab(lab, true))
+			lab.Start()
+		}
+		approveAmendment(w, amendment, w.Labs[:3])
+		for _, lab := range w.Labs[5:] {
+			w.WaitUntil(fmt.Sprintf("lab %d has the proof", lab.Index), func() bool { return len(nodetest.Must(lab.ListEvidence())) == 1 })
+		}
+	})
+}

@@ -305,3 +305,28 @@ func TestJoiningLightNodeFetchesNoOlderCheckpoint(t *testing.T) {
 		}
 	})
 }
+
+func TestLongerModelRoundsSurviveTheReplacementOfEveryDisk(t *testing.T) {
+	options := nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod, Timeout: time.Hour}
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		setRetention := func(options *node.Options) { options.Retention.ModelRounds = 20 }
+		for _, lab := range w.Labs {
+			lab.Start(setRetention)
+		}
+		runRounds(w, 1, 28)
+		for _, lab := range w.Labs[:3] {
+			nodetest.Must(lab.Propose(w.Context, "[settings]\nstate = 'ended'\n"))
+		}
+		time.Sleep(time.Second)
+		runRounds(w, 29, 29)
+		expected := nodetest.Must(w.Labs[0].ListModels())
+		for _, lab := range w.Labs {
+			lab.Stop()
+			lab.Disk = memoryfs.New()
+			lab.Start(setRetention)
+			time.Sleep(time.Minute)
+			requireModels(w, lab, expected...)
+		}
+		nodetest.Must(w.Labs[0].ReadModel(10))
+	})
+}

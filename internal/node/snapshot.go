@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
@@ -13,6 +14,9 @@ type snapshot struct {
 	replica.Snapshot
 	timelines  []Timeline
 	superseded chan struct{}
+	// lastCurrentRound is the last round in which the process was current, or 0. decidedAt is when DecidedRound took its value.
+	lastCurrentRound uint64
+	decidedAt        time.Duration
 }
 
 // publishSnapshot replaces the snapshot if it has changed.
@@ -28,9 +32,23 @@ func (l *loop) publishSnapshot() {
 	} else {
 		next.timelines = previous.timelines
 	}
+	next.recordProgress(previous, n.now())
 	if n.snapshot.Store(next); previous != nil {
 		close(previous.superseded)
 		n.logNewProblems(previous.GetStatus(n.now()), current)
+	}
+}
+
+// recordProgress sets lastCurrentRound and decidedAt. previous may be nil.
+func (s *snapshot) recordProgress(previous *snapshot, now time.Duration) {
+	status := s.GetStatus(now)
+	if s.decidedAt = now; previous != nil {
+		if s.lastCurrentRound = previous.lastCurrentRound; previous.GetStatus(now).DecidedRound == status.DecidedRound {
+			s.decidedAt = previous.decidedAt
+		}
+	}
+	if status.IsCurrent {
+		s.lastCurrentRound = status.Round
 	}
 }
 

@@ -120,7 +120,7 @@ func (m *Machine) fetchEvidence() {
 		return
 	}
 	if b.sources == nil {
-		b.sources = m.getHeadRole().ShufflePeers(m.options.Random)
+		b.sources = m.shuffleArchiveSources()
 	}
 	b.query = m.queries.Start(&query{
 		Peers: b.sources, Required: 1,

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 )
 
@@ -17,11 +18,8 @@ func (m *Machine) fetchRecipe() {
 	if !r.isMissing || !m.role.IsMember || r.query.IsActive() {
 		return
 	}
-	// After a change that replaces all full nodes, only the former ones have the recipe.
-	role := m.getHeadRole()
-	sources := slices.Concat(role.Config.FullNodes, ListFormerFullNodes(m.head.Config, m.options.Store))
 	r.query = m.queries.Start(&query{
-		Peers: role.shuffleOthers(slices.Compact(slices.Sorted(slices.Values(sources))), m.options.Random), Required: 1,
+		Peers: m.shuffleArchiveSources(), Required: 1,
 		BuildRequest: func() []byte {
 			return nodepb.Encode(&nodepb.Request{Kind: &nodepb.Request_Recipe{Recipe: new(nodepb.Empty)}})
 		},
@@ -30,4 +28,11 @@ func (m *Machine) fetchRecipe() {
 			return !r.isMissing
 		},
 	})
+}
+
+// shuffleArchiveSources includes the former full nodes. After a change that replaces all, only they have the recipe and the evidence.
+func (m *Machine) shuffleArchiveSources() *fetch.Rotation {
+	role := m.getHeadRole()
+	sources := slices.Concat(role.Config.FullNodes, ListFormerFullNodes(m.head.Config, m.options.Store))
+	return role.shuffleOthers(slices.Compact(slices.Sorted(slices.Values(sources))), m.options.Random)
 }
