@@ -208,3 +208,15 @@ def test_error_in_evaluate_keeps_local_progress(start_network: StartNetwork) -> 
     lab.abort()
     alone.run_steps(step_count)
     assert torch.equal(flatten_weights(job.model), flatten_weights(alone.model))
+
+
+def test_close_of_restarted_trainer_waits_to_publish_its_steps(
+    start_network: StartNetwork, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("jinhollow.leader._NEAR_DEADLINE_SECONDS", 1)
+    monkeypatch.setattr("jinhollow.leader._SHORT_CLOSE_SECONDS", 0.1)
+    client = RecordingClient(start_network(INITIAL, round_seconds=20)[0])
+    for job in (Job(), Job(seed=1)):
+        with job.open_lab(client):
+            job.run_steps(10)
+    assert list(client.updates) == [1, 2]

@@ -394,7 +394,7 @@ class Leader:
             return -math.inf
         start_time = max(self._close_time, self._snapshot_time)
         is_sending = is_uploading and self._round.upload_end_time == math.inf
-        was_due = self._snapshot_time < self._close_time if is_uploading else self._round.is_deferred
+        was_due = not is_uploading or self._snapshot_time < self._close_time
         if timeout is None and awaits_round and was_due:
             # The deadline is at most one period away, and the transfers may need another.
             timeout = 2 * self._round.period_seconds + 2 * _NEAR_DEADLINE_SECONDS
