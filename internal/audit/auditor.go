@@ -49,6 +49,7 @@ type Auditor struct {
 	isUnapplied          func(uint64, genesis.Participant, fingerprint.Fingerprint) bool
 	version1Digests      version1Digests
 	averagedDigests      *averagedDigests
+	signDigests          signDigests
 	sampleFiles          sampleFiles
 
 	mutex     sync.Mutex
@@ -64,6 +65,7 @@ func Open(options Options) (_ *Auditor, err error) {
 	a := &Auditor{
 		secret: options.Secret, maxHistorySamples: cmp.Or(options.MaxHistorySamples, DefaultMaxHistorySamples), isUnapplied: options.IsUnapplied,
 		acceptedFingerprints: acceptedFingerprints{getTable: options.GetTable, logger: options.Logger}, sampleFiles: sampleFiles{options},
+		signDigests: signDigests{digestLog: digestLog{options: options, name: digestLogName}},
 	}
 	if a.version1Digests, err = loadVersion1Digests(options); err != nil {
 		return nil, err
@@ -80,7 +82,7 @@ func Open(options Options) (_ *Auditor, err error) {
 
 // Close closes the history files. The next Round.Close opens them again, and first writes what has failed before.
 func (a *Auditor) Close() error {
-	return errors.Join(a.sketchLog.closeSegment(), closeLog(&a.averagedDigests.log))
+	return errors.Join(a.sketchLog.closeSegment(), closeLog(&a.averagedDigests.log), closeLog(&a.signDigests.log))
 }
 
 // RoundOptions configures OpenRound.
@@ -115,6 +117,7 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	r.history = a.history.selectFor(r, options.RollbackRound)
+	r.otherWidthDigests = a.signDigests.loadOtherWidths(layout.Width)
 	return r
 }
 

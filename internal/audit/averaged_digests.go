@@ -12,7 +12,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
-	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -24,12 +23,8 @@ const averagedLogName = "averaged.log"
 
 // averagedDigests replaces the fingerprints of updates that change only averaged tensors, which a fingerprint does not cover.
 type averagedDigests struct {
-	options Options
-
 	mutex sync.Mutex
-	log   *store.Log // Nil until a record is appended.
-	// unsaved holds the records whose write has failed.
-	unsaved [][]byte
+	digestLog
 	// rounds maps the digest of each accepted one to its round.
 	rounds map[uint64]uint64
 }
@@ -70,15 +65,8 @@ func hashAveragedValues(secret [32]byte, layout codec.Layout, stripe int, piece 
 }
 
 func loadAveragedDigests(options Options) (*averagedDigests, error) {
-	d := &averagedDigests{options: options, rounds: map[uint64]uint64{}}
-	if names, err := options.FS.ReadDir(options.Directory); err != nil || !slices.Contains(names, averagedLogName) {
-		return d, err
-	}
-	log, err := openHistoryLog(options, averagedLogName, d.addRecord)
-	if err != nil {
-		return nil, err
-	}
-	return d, log.Close()
+	d := &averagedDigests{digestLog: digestLog{options: options, name: averagedLogName}, rounds: map[uint64]uint64{}}
+	return d, d.replayRecords(d.addRecord)
 }
 
 func (d *averagedDigests) addRecord(record []byte) error {
@@ -103,7 +91,7 @@ func (d *averagedDigests) containsBefore(round, digest uint64) bool {
 }
 
 // addRound adds the digests of the updates of r that table accepts, and stores them durably after those of failed calls.
-func (d *averagedDigests) addRound(r *Round, table certificate.Table) (err error) {
+func (d *averagedDigests) addRound(r *Round, table certificate.Table) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var digests signing.Message
@@ -116,21 +104,5 @@ func (d *averagedDigests) addRound(r *Round, table certificate.Table) (err error
 	if len(digests) > 0 {
 		d.unsaved = append(d.unsaved, append(signing.Message{historyVersion}.Uint64(r.number).Uint32(uint32(len(digests)/8)), digests...))
 	}
-	if len(d.unsaved) == 0 {
-		return nil
-	}
-	if d.log == nil {
-		if d.log, err = openHistoryLog(d.options, averagedLogName, func([]byte) error { return nil }); err != nil {
-			return err
-		}
-	}
-	for _, record := range d.unsaved {
-		if _, err := d.log.Append(record); err != nil {
-			return err
-		}
-	}
-	if err = d.log.Sync(); err == nil {
-		d.unsaved = nil
-	}
-	return err
+	return d.saveRecords()
 }

@@ -68,7 +68,7 @@ func (r *Round) checkValues(e *entry) *Refusal {
 	if e.getFingerprint() == (fingerprint.Fingerprint{}) && e.digest == 0 && r.population.hasDenseAverages {
 		return &Refusal{Reason: ReasonNormTooSmall}
 	}
-	if r.auditor.averagedDigests.containsBefore(r.number, e.digest) && !r.isValidRepeat(e.header) {
+	if (r.auditor.averagedDigests.containsBefore(r.number, e.digest) || r.repeatsOtherWidth(e)) && !r.isValidRepeat(e.header) {
 		return &Refusal{Reason: ReasonExactReplay}
 	}
 	return r.checkIdentical(e)

@@ -34,6 +34,8 @@ type Round struct {
 	// momentumError is what rounding took from momentum. It has enough signal to pass a replayed aggregate.
 	momentumError  sample
 	momentumSketch sketch
+	// otherWidthDigests is the result of signDigests.loadOtherWidths.
+	otherWidthDigests []uint64
 
 	mutex   sync.Mutex // Guards the fields below and the entries.
 	entries map[entryKey]*entry
@@ -71,6 +73,9 @@ type entry struct {
 	digest uint64
 	// averagedBlocks covers the audit pieces of an update with the fingerprint 0.
 	averagedBlocks blockCounts
+	// signs is the sum of fingerprint.ComputeSigns over the audit pieces, which have nonzeroBlockCount nonzero trained blocks.
+	signs             uint64
+	nonzeroBlockCount int
 	// isUneven reports that the entry is in Round.uneven.
 	isUneven bool
 	// sparsePieces holds the nonzero pieces with too few nonzero blocks to judge. Only the norm of the audit pieces bounds them.
@@ -110,6 +115,11 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 	if hasZeroFingerprint && r.sampler.auditStripes.Contains(stripe) {
 		averagedHash, averagedBlocks = hashAveragedValues(r.auditor.secret, r.layout, stripe, piece)
 	}
+	var signs fingerprint.Fingerprint
+	var nonzeroBlockCount int
+	if r.sampler.auditStripes.Contains(stripe) {
+		signs, nonzeroBlockCount = fingerprint.ComputeSigns(r.layout, stripe, piece)
+	}
 	values := r.sampler.readPiece(stripe, piece)
 	statistics, canJudge := r.measurePiece(header.Participant, stripe, values, norm)
 
@@ -123,6 +133,8 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 			r.sampler.copyToAuditStripeSample(e.sample, stripe, values)
 			e.auditStripeSquareSum += float64(norm) * float64(norm)
 			e.digest += norm + averagedHash
+			e.signs += signs.Uint64()
+			e.nonzeroBlockCount += nonzeroBlockCount
 			e.averagedBlocks.total += averagedBlocks.total
 			e.averagedBlocks.nonzero += averagedBlocks.nonzero
 			if r.sampler.auditStripes&^e.received == 0 {
@@ -195,7 +207,7 @@ func (r *Round) Close(table certificate.Table) error {
 	r.auditor.history = next
 	r.auditor.sampleFiles.saveHistory(next)
 	err := r.auditor.sketchLog.appendRound(next.rounds[len(next.rounds)-1], uint64(r.config.Settings.Audit.SketchRounds))
-	return errors.Join(err, r.auditor.averagedDigests.addRound(r, table))
+	return errors.Join(err, r.auditor.averagedDigests.addRound(r, table), r.auditor.signDigests.addRound(r, table))
 }
 
 // editEntry calls edit under the lock, unless the update is refused.

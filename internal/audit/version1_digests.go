@@ -9,7 +9,7 @@ import (
 )
 
 // digestLogName is the replay history of protocol version 1, whose payload hashes have no fingerprint.
-// Nothing appends to it. It has one record per round, with big-endian integers:
+// Only signDigests appends to it. Version 1 wrote one record per round, with big-endian integers:
 //
 //	version (1) | round (8) | digest stripe (1) | count (4) | count x digest (8)
 const digestLogName = "digests.log"
@@ -29,6 +29,9 @@ func loadVersion1Digests(options Options) (result version1Digests, _ error) {
 }
 
 func (d *version1Digests) addRecord(record []byte) error {
+	if isSignRecord(record) {
+		return nil
+	}
 	reader := wire.NewReader(record)
 	reader.Version(historyVersion)
 	reader.Uint64()

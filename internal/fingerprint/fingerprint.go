@@ -58,6 +58,24 @@ func ComputePiece(layout codec.Layout, stripe int, piece []byte) Fingerprint {
 	return truncateSum(sum)
 }
 
+// ComputeSigns is ComputePiece for only the signs, which an upload has at every width. It also counts the nonzero blocks.
+func ComputeSigns(layout codec.Layout, stripe int, piece []byte) (_ Fingerprint, nonzeroCount int) {
+	var sum uint64
+	var group codec.Group
+	position, stride := uint64(layout.GetGlobalBlock(stripe, 0)), uint64(layout.GetGlobalBlock(0, 1))
+	for index := range layout.GetBlockCount(stripe) {
+		if uint(index)%codec.GroupBlocks == 0 {
+			layout.LoadGroup(&group, piece, index/codec.GroupBlocks)
+		}
+		if block := group.GetBlock(index); block.ScaleCode != 0 {
+			sum += foldProduct(foldProduct(block.Plane2^0x8ebc6af09c88c6e3, position^0x589965cc75374cc3), 0xa0761d6478bd642f)
+			nonzeroCount++
+		}
+		position += stride
+	}
+	return truncateSum(sum), nonzeroCount
+}
+
 // Sum returns the fingerprint of an update from the terms of all its pieces.
 func Sum(terms []Fingerprint) Fingerprint {
 	var sum uint64

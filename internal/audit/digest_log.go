@@ -1,0 +1,51 @@
+package audit
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/internal/store"
+)
+
+// digestLog is a history log that is never pruned. Its file is created with its first record.
+type digestLog struct {
+	options Options
+	name    string
+	log     *store.Log // Nil until a record is appended.
+	// unsaved holds the records that are not durable yet.
+	unsaved [][]byte
+}
+
+// replayRecords passes each record to replay. One whose write has failed may be passed twice.
+func (l *digestLog) replayRecords(replay func(record []byte) error) error {
+	err := closeLog(&l.log)
+	for _, record := range l.unsaved {
+		err = errors.Join(err, replay(record))
+	}
+	if names, listError := l.options.FS.ReadDir(l.options.Directory); !slices.Contains(names, l.name) {
+		return errors.Join(err, listError)
+	}
+	log, openError := openHistoryLog(l.options, l.name, replay)
+	return errors.Join(err, openError, closeLog(&log))
+}
+
+// saveRecords stores l.unsaved durably.
+func (l *digestLog) saveRecords() (err error) {
+	if len(l.unsaved) == 0 {
+		return nil
+	}
+	if l.log == nil {
+		if l.log, err = openHistoryLog(l.options, l.name, func([]byte) error { return nil }); err != nil {
+			return err
+		}
+	}
+	for _, record := range l.unsaved {
+		if _, err := l.log.Append(record); err != nil {
+			return err
+		}
+	}
+	if err = l.log.Sync(); err == nil {
+		l.unsaved = nil
+	}
+	return err
+}
