@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -47,12 +48,13 @@ func (s sample) selectSlots(slots []int) sample {
 // The signal is that of a fit of those blocks alone to replaySources. The fit of the whole sample follows the repeating rows,
 // and so adds its sources' training to a replay's innovation.
 func (p *population) measureChangingBlocks(e *entry) (concentration, signal float64) {
-	values := e.sample.selectSlots(p.getChangingSlots())
+	slots := slices.DeleteFunc(slices.Clone(p.getChangingSlots()), e.repeatsBlock)
+	values := e.sample.selectSlots(slots)
 	if values.setWeights() == 0 {
 		return 0, 0
 	}
 	var residualSum, energySum float64
-	for _, slot := range p.getChangingSlots() {
+	for _, slot := range slots {
 		residualSum += e.computeResidualEnergy(slot)
 		energySum += float64(e.sample[slot].computeEnergy())
 	}
@@ -67,4 +69,15 @@ func (p *population) trainsChangingBlocks(e *entry) bool {
 	}
 	concentration, signal := p.measureChangingBlocks(e)
 	return concentration >= minConcentration && signal >= minUpperSignal
+}
+
+// repeatsBlock reports whether a sampled block is a multiple of that of one of replaySources. What a rescaled block adds to
+// its source is a part of that source's gradient, so it has a signal.
+func (e *entry) repeatsBlock(slot int) bool {
+	block := &e.sample[slot]
+	return slices.ContainsFunc(e.replaySources, func(source sample) bool {
+		other := &source[slot]
+		normProduct := float32(math.Sqrt(float64(multiplyLevels(block, block) * multiplyLevels(other, other))))
+		return other.scale > 0 && multiplyLevels(block, other) > staleRepetition*normProduct
+	})
 }
