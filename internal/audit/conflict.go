@@ -28,6 +28,8 @@ const (
 	// On larger transformers, minority languages meet all those bounds at times, with a median signal above maxConflictSignal,
 	// or twice that while the majority still agrees. Label flippers there do too, but cost no loss (journal/weights.md).
 	maxConflictSignal = 10
+	// A block that only one side trains has a median scale of over 100 times the other side's. Label flippers reach about 2.
+	minExclusiveScaleRatio = 8
 	// The conflict ends as soon as the group is excluded. So its labs stay excluded while their updates shrink
 	// the weights, for at most maxExclusionRounds.
 	maxExclusionRounds = 48
@@ -84,6 +86,31 @@ func (r ranking) isLargeGroup(group ranking) bool {
 	return groupWeight*len(r.labs) >= minGroupSize*totalWeight && float64(groupWeight) >= minGroupShare*float64(totalWeight)
 }
 
+// findRelativeScales returns each slot's median scale over the labs of r, as a multiple of the median scale of each lab's sample.
+func (r ranking) findRelativeScales(slotCount int) []float64 {
+	scales, medianScales := make([]float64, slotCount), map[*entry]float32{}
+	for _, e := range r.labs {
+		medianScales[e] = e.sample.computeMedianScale()
+	}
+	for slot := range scales {
+		scales[slot] = r.findLowerTypical(func(e *entry) float64 { return float64(e.sample[slot].scale / medianScales[e]) })
+	}
+	return scales
+}
+
+// hasExclusiveBlock reports whether only a nonempty group or only the other peers train some sampled block, such as the
+// embedding of a token that one language lacks. Labs with wrong labels have the majority's inputs, and train the same blocks.
+func (p *population) hasExclusiveBlock(group ranking) bool {
+	slotCount := len(group.labs[0].sample)
+	majorityScales := ranking{labs: p.peers}.selectLabs(func(e *entry) bool { return !p.disagrees(e) }).findRelativeScales(slotCount)
+	for slot, scale := range group.findRelativeScales(slotCount) {
+		if max(scale, majorityScales[slot]) > minExclusiveScaleRatio*min(scale, majorityScales[slot]) {
+			return true
+		}
+	}
+	return false
+}
+
 // findConflictLimit returns the agreement below which labs belong to a group that contradicts all others, or NaN without such a group.
 func (p *population) findConflictLimit(labs ranking) float64 {
 	group := labs.selectLabs(func(e *entry) bool { return p.disagrees(e) && p.agreesWithDissenters(e) })
@@ -97,9 +124,10 @@ func (p *population) findConflictLimit(labs ranking) float64 {
 	signal := group.findLowerTypical(func(e *entry) float64 { return e.signal })
 	isLanguage := signal >= 2*maxConflictSignal || (signal >= maxConflictSignal && p.agreement < minMajorityAgreement)
 	switch contradicts := labs.isLargeGroup(group) && isMinority && !isLanguage && agreement < -minConflictShare*p.agreement; {
-	case contradicts && isUnlearned:
+	case !contradicts || p.hasExclusiveBlock(group):
+	case isUnlearned:
 		return -p.agreement / 3
-	case contradicts && isStrong:
+	case isStrong:
 		// The typical agreement may be near 0 here, where some honest labs disagree a little.
 		return -max(p.agreement/3, minStrongConflict/2)
 	}
