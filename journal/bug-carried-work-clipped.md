@@ -5,5 +5,16 @@ Status: open
 - **Found by:** a model-run tester of the clients.
 - **How it showed:** Two of seven labs trained through four rounds that did not move the model. When two more labs started, 19% of that work entered the model.
 - **Cause:** The aggregate clips every update to the norm that over a third of the weight reaches.
-- **Attempts:** [Late starters no longer publish almost empty updates](bug-late-starters-discard-carried-work.md), which had clipped it to nothing. Carrying the part that clipping removed was not tried.
+- **Attempts:** [Late starters no longer publish almost empty updates](bug-late-starters-discard-carried-work.md), which had clipped it to nothing.
+- **The aggregate cannot fix it:** Only labs with under a third of the weight are clipped. The test requires that they enter one step with several times their weight, which attackers could then do too.
+- **The client can:** It keeps `1 - clip_factor` times such an update for the next one. In the table, two of seven labs train a small GPT alone, and then four do, through the real codec, audit and aggregate.
+  Cells give the held-out loss 12 rounds later, one per seed. No update was refused. Interpolating between the lab's weights and the new model gained less, and was refused as `subtraction` on real nodes.
+
+  | Rounds before; rounds carried | Clipped work dropped | Clipped work kept | Plain mean |
+  |---|---|---|---|
+  | 2; 4 | 2.471, 2.474 | 2.454, 2.455 | 2.452, 2.456 |
+  | 20; 4 | 2.262, 2.251 | 2.250, 2.239 | 2.240, 2.246 |
+  | 10; 16 | 2.370, 2.348 | 2.301, 2.290 | 2.285, 2.294 |
+  | 10; 60 | 2.359 | 2.158 | Not run |
+
 - **Test:** `test_most_carried_work_enters_the_model`, expected to fail.

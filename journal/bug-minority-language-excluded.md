@@ -31,10 +31,25 @@ logarithms of their blocks' scale ratios. The table gives the group's median dis
 | Label flips on the built-in model, 20 labs, early, IID and not | 51 | 0.82 | 1.01 to 1.03 | 1.08 |
 
 With no conflict above 1.2, the run above lost no update, and ended at a loss of 2.110 instead of 2.259. Single nodes still refused the group 39 times. Early label flips by 24 small labs were
-paid as before (50% and 31%, 30 rounds, seed 503). **This is the best lead, and was not adopted:** the bound was chosen on that one run, and the other rows of `label_flip` did not run.
-A flipper that scales its blocks unevenly would presumably pass.
+paid as before (50% and 31%, 30 rounds, seed 503). **It was not adopted:** on four new seeds, three runs still lost 12 to 24 updates.
+
+**Partial fix.** The difference lies in very few blocks, presumably the rows of tokens that one language lacks, and a standard deviation dilutes it. The largest ratio of the two sides' median scales in one block
+was 2.4 to 1,012 for languages, and above 19 in nine of ten samples. For label flippers it was at most 2.1 in 35 of 36 samples. So a group with a ratio above 8 is in no conflict.
+
+| Updates lost of 400; final loss | Before, seed 711 | After, seed 721, which chose no bound |
+|---|---|---|
+| English among Python | 12; 2.275 | 0; 2.095 |
+| German among C | 54; 2.670 | 0; 2.141 |
+| English among Go | 39; 2.402 | 0; 2.240 |
+| English among German | 48; 2.556 | 0; 2.263 |
+
+The run of seed 514 lost none on ten real nodes. Label flips on the built-in model cost up to 0.035 nats, where 0.037 was documented.
+
+**Cost.** Flippers that scale a few blocks evade the check. With a large vocabulary, rare tokens presumably exempt most groups.
+
+**What remains.** A group without such a block in most nodes' samples, and the refusals as `copy` below.
 
 Three Russian labs among English ones, at 50 steps per round, also lost 3 of their 60 updates as `copy` in rounds 3 to 5. Their cosines were 0.86 to 0.93, and those of their innovations
 0.70 to 0.82. Copies with noise of 0.3 have 0.88 and 0.78.
 
-**Test.** `TestMinorityLanguageIsNoOutlier`, which is expected to fail.
+**Tests.** `TestGroupWithOtherTokensIsNoOutlier` fails without the fix. `TestMinorityLanguageIsNoOutlier`, whose labs all train the same blocks, is still expected to fail.

@@ -28,7 +28,18 @@ The rule was chosen on those runs. With other samples, of one of them and of a n
 `replay:noise=0.03` in the case `vocabulary` is paid in 3 of 38 rounds, as before.
 
 **Cost.** A model-run tester of this fix replayed an update with 5 to 30% of its dense rows halved, on seven real nodes. That difference is a part of the old gradient, so it has the signal.
-In two runs each, 27 of 48 such replays were paid with the rule and 17 of 48 without. The rule stays: a replayer could already add noise of 0.1 and be paid, and a lost honest update is worse.
+In two runs each, 27 of 48 such replays were paid with the rule and 17 of 48 without.
+
+**That cost is removed:** a block that is a multiple of its source's no longer counts as trained. `TestReplayWithRescaledTrainedBlocksIsRefused` fails without that.
+Four new recorded runs, which chose no bound, were each audited with three seeds:
+
+| Rule | Slow lab's updates lost, of 120 | Replays with halved rows paid, of 48 | Replays times 0.8 to 1.4 paid, of 48 |
+|---|---|---|---|
+| None | 18 | 9 | 31 |
+| Changing blocks | 2 | 29 | 25 |
+| **Without the rescaled ones** | **1** | **6** | 27 |
+
+The labs with 8 steps lost none of 480. In two of those runs on five real nodes, the slow lab lost none of 20, and 1 of 8 replays with halved rows was paid.
 
 **What remains.** A sample of 256 blocks has about six of the dense layers, and can have too few. `explain` advises to take as many steps as the others, who lost no update.
 
