@@ -1,6 +1,6 @@
 # Nodes that were partitioned together were current with a late deadline
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the core, on real processes.
 
@@ -17,4 +17,10 @@ A second tester cut off a light node and two of 7 full nodes with TCP resets. In
 - The same rule applied only if at most one full neighbour, or half of them, had sent input within 2.5 s. The error in the first case was then under 0.2 s.
   But reset links are no neighbours, so the rule missed the second case, and it [cost a lab with one neighbour a round](bug-one-neighbor-loses-round.md). It was removed.
 
-**Test.** The subtest `one active neighbor` of `TestOverdueClosingAfterAPartitionWithOnePeerNeedsSamples` is expected to fail.
+**Fix.** A node suspects a partition if a full neighbour is silent or was disconnected in this round, and at most one has sent input within 3.5 s, or at most f once the closing is 2 s overdue.
+After such a closing it asks a quorum for samples before it is current. That query times out, so a false suspicion costs no round.
+Of 42 simulated partitions of a light node with one or two of 7 full nodes, 28 gave a first deadline that was over 1 s late, and 3 do now, all [at an early closing](bug-late-deadline-after-early-closing.md).
+
+**Cost.** One query, and up to 3 s in which the node is not current, in each round after such a suspicion.
+
+**Tests.** `TestOverdueClosingAfterAPartitionWithOnePeerNeedsSamples`, `TestNodesThatWerePartitionedTogetherReportNoLateDeadline`, `TestDeadlineCheckWithoutAQuorumTimesOut`.

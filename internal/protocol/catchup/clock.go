@@ -42,6 +42,9 @@ type roundClock struct {
 	needsSamples bool
 	// query asks all full nodes for samples. It starts at most once per round.
 	query *query
+	// check is the query of CheckDeadline, which is cancelled at checkEnd.
+	check    *query
+	checkEnd time.Duration
 	// nextSample is when the next neighbour is asked.
 	nextSample time.Duration
 }
@@ -52,6 +55,7 @@ func (s sample) isRecent(now, maxAge time.Duration) bool { return now-s.sentAt <
 
 func (m *Machine) resetClock() {
 	m.clock.query.Cancel()
+	m.clock.check.Cancel()
 	// Otherwise a node that reaches no quorum would pass the interruption on to every later round.
 	m.freshness.wasInterrupted = m.freshness.wasInterrupted && !m.clock.hasPrecededClosing
 	m.clock = roundClock{
@@ -70,6 +74,15 @@ func (m *Machine) SetDeadline(now, at time.Duration, needsSamples bool) {
 		// A node that has not been current with time left in the previous round may have learned of its closing late.
 		m.freshness.wasInterrupted = m.freshness.wasInterrupted || needsSamples
 		c.needsSamples = c.needsSamples || m.freshness.wasInterrupted && m.round.number > 1
+	}
+}
+
+// CheckDeadline asks a quorum for samples, and the node is not current meanwhile. Unlike the query for needsSamples it ends
+// after FallbackTimeout, so that a node that reaches no quorum keeps its round.
+func (m *Machine) CheckDeadline(now time.Duration) {
+	m.advance(now)
+	if c := &m.clock; m.round.number > m.head.CertifiedRound && c.role.IsMember && c.check == nil && !c.needsSamples && !m.queries.IsCPUSaturated {
+		c.check, c.checkEnd = m.startClockQuery(), m.now+min(m.timing.FallbackTimeout, m.getSchedule().Period/8)
 	}
 }
 
@@ -200,10 +213,10 @@ func (m *Machine) updateClock() {
 	if isOver {
 		c.query.Cancel()
 	} else if c.query == nil && m.round.number > m.head.CertifiedRound && !isStarting && m.needsClockQuery() {
-		c.query = m.queries.Start(&query{
-			Peers: role.OrderPeers(), Required: role.GetQuorumSize(), BuildRequest: encodeProgressRequest,
-			Accept: func(_ genesis.Participant, reply *Input) bool { return reply != nil && reply.isPromptSample },
-		})
+		c.query = m.startClockQuery()
+	}
+	if isOver || m.now >= c.checkEnd {
+		c.check.Cancel()
 	}
 	if state := m.GetState(); state != StateCurrent && state != StateFollowing {
 		m.freshness.wasInterrupted, c.hasPrecededClosing = true, false
@@ -211,6 +224,13 @@ func (m *Machine) updateClock() {
 		m.freshness.wasInterrupted = m.freshness.wasInterrupted && c.query.IsActive()
 		c.hasPrecededClosing = c.hasPrecededClosing || c.earliestBound.IsSet() && !c.earliestBound.IsDue(m.now)
 	}
+}
+
+func (m *Machine) startClockQuery() *query {
+	return m.queries.Start(&query{
+		Peers: m.clock.role.OrderPeers(), Required: m.clock.role.GetQuorumSize(), BuildRequest: encodeProgressRequest,
+		Accept: func(_ genesis.Participant, reply *Input) bool { return reply != nil && reply.isPromptSample },
+	})
 }
 
 // needsClockQuery reports whether the deadline may be late. A full node starts the timer of round 1 by itself.

@@ -24,7 +24,8 @@ func (r *Replica) followChain() {
 	r.head = head
 	r.handleNewDecisions()
 	if head.CertifiedRound != previous.CertifiedRound {
-		r.closing.certifiedAt, r.closing.mayBeLate = r.now, r.closing.mayBeLate || r.hasJustResumed()
+		r.closing.certifiedAt = r.now
+		r.checkLateness()
 	}
 	r.catchUp.SetHead(r.now, head)
 	r.signer.Follow(r.now, head, r.catchUp.GetState())

@@ -36,6 +36,7 @@ type CatchUp interface {
 	OpenRound(now time.Duration)
 	CloseRound(now time.Duration)
 	SetDeadline(now, at time.Duration, needsSamples bool)
+	CheckDeadline(now time.Duration)
 	ResumeDeadline(now, at time.Duration)
 	IsResumingDeadline() bool
 	MarkDeadlinePassed()

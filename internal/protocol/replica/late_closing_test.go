@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // checkLateClosing gives a node input from only activeCount of its 3 neighbours for 5 s, and then the closing, offset after its deadline.
@@ -28,14 +27,14 @@ func checkLateClosing(t *testing.T, offset time.Duration, activeCount genesis.Pa
 // See journal/bug-late-deadline-after-short-cut.md.
 func TestOverdueClosingAfterAPartitionWithOnePeerNeedsSamples(t *testing.T) {
 	t.Run("one active neighbor", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "activeCount 1: mayBeLate is false", func(t *testing.T) { checkLateClosing(t, 4*time.Second, 1, true) })
+		checkLateClosing(t, 4*time.Second, 1, true)
 	})
 	checkLateClosing(t, 4*time.Second, 2, false)
 }
 
 // See journal/bug-late-deadline-after-early-closing.md.
 func TestEarlyClosingAfterAPartitionWithOnePeerNeedsSamples(t *testing.T) {
-	knownbug.ExpectFailure(t, "activeCount 1: mayBeLate is false", func(t *testing.T) { checkLateClosing(t, -time.Minute, 1, true) })
+	checkLateClosing(t, -time.Minute, 1, true)
 }
 
 func TestOverdueClosingWithOnlyOneNeighborNeedsNoSamples(t *testing.T) {

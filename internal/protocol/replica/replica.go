@@ -105,6 +105,7 @@ type Replica struct {
 	publishedRound uint64
 	// lastInputAt is when a peer's last message, call or reply arrived.
 	lastInputAt machine.Deadline
+	partition   partitionDetector
 	// round is the open round, or nil. draining is its predecessor while that still forwards gossip.
 	round, draining *round
 	links           links

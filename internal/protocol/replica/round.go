@@ -48,6 +48,8 @@ type round struct {
 	state roundState
 	// deadline is unset until the timer of round 1 starts.
 	deadline machine.Deadline
+	// hasLostFullNeighbor says that a link to a full node has closed in this round.
+	hasLostFullNeighbor bool
 	// resumedAt is when the node last began to receive after it may have missed the closing.
 	resumedAt    machine.Deadline
 	headerOutput headerOutput
