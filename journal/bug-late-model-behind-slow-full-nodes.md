@@ -13,6 +13,19 @@ With 10 full nodes the last model now takes about 61 s, which is within the limi
 Delivery seed 45 has 13 full nodes at 3.1 Mbit/s. Its last model took 59.6 s before [the changes of the upload](bug-full-node-uploads-every-copy.md), and takes 61.8 s since: the full nodes hold the model 2 s later.
 Of the delivery seeds 9 to 95, 15 have a late model, after up to 150 s.
 
+One aggregate of 5.2 MB for each light node, over the sum of the full nodes' uplinks, gives these lower bounds. Only the first three exclude a fix by scheduling.
+
+| Case | Light nodes | Uplinks in Mbit/s | Lower bound |
+|---|---|---|---|
+| 4 full nodes, one failed | 26 | 3 × 3.5 | 103 s |
+| Delivery seed 42 | 22 | 4 × 2.71 | 84 s |
+| Seed 50 | 17 | 4 × 2.19 | 81 s |
+| Seed 26 | 15 | 4 × 2.97 | 53 s |
+| Seed 52 | 28 | 7 × 3.65 | 46 s |
+| Seed 53 | 23 | 10 × 3.44 | 28 s |
+| Seed 40 | 19 | 10 × 3.02 | 26 s |
+| Seed 45 | 17 | 13 × 3.13 | 17 s |
+
 **Failed attempt.** Twice the extra peers and four times the extra calls left the case of 10 full nodes at 65 s. With four full nodes no schedule meets the bound unless light nodes serve each other, and they may be behind NAT.
 
 **Test.** `TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate` is expected to fail at 4 full nodes, with this violation and no other. So is `TestModelIsTimelyInDeliverySeed45`.

@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** The advice is at most half a period early, and promise 4 bounds the grace period.
 
+No schedule can fix the test's case. Its 30 updates of 3.9 MB each need two holders, so the four full nodes must download at least 56 copies, or 1,750 Mbit.
+Their downlinks have 12.8 Mbit/s together. That takes 137 s, which exceeds the whole period of 120 s.
+
 **Attempts.** A lead of up to nine tenths of the period raised the accepted updates from 13 to 14 of 30, because the model of the previous round arrives only half a period before the deadline. A longer grace period
 breaks promise 4. What remains is a deadline that follows the measured transfer, on which the nodes would have to agree in a new protocol version. A vote for a longer `round_period` does the same.
 

@@ -95,6 +95,8 @@ type Machine struct {
 	ownTransferTime, restoredTransferTime time.Duration
 	// wasUploadIncomplete says that the last round with an own payload was decided before that was acknowledged.
 	wasUploadIncomplete bool
+	// wasRateDiscarded says that the rate of the last upload was attributed to an outage.
+	wasRateDiscarded bool
 	// measuredMbit is the highest download rate that the open round has measured, or 0. The next round starts with it.
 	measuredMbit float64
 	// avoidedUntil holds the first round in which a slow receiver gets first copies again.
