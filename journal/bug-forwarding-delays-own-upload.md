@@ -14,6 +14,8 @@ Forwarding pauses only after the own upload has been busy for 1.5 s, and queued 
 - Pausing the forwarding from the release on, if the last upload was slow: 76 and 4.
 - In addition, not offering the last eighth to all neighbours on a congested uplink: 74 and 4.
 - Instead of that, a four times longer stall timeout for the first upload: 75 and 7.
+- Only pacing the forwarding at the measured rate until the own upload is complete: 75 and 0, but the longest round at 4 Mbit/s took 127 s instead of 105.
+  That cannot help a first upload, and the test's update was still lost. So its case has a further cause, which was not traced.
 
 A bound on the forwarded bytes in flight was not tried. It needs an acknowledgement of each chunk, and receivers report their count only with a further request.
 

@@ -10,5 +10,7 @@ Status: open
 
 **Failed attempts.** Repeating a late request to an idle lab gave 4.1 s, but loads slow uplinks: one test's round took 106 s against 25, and another's 30.2 s against 30.
 Repeating it only to a lab that is a full node still gave 30.2 s, and left 5 of 48 seeds over 5 s.
+A trace of seed 26 shows that nodes also prefer holders that have delivered nothing to a lab that has. Reversing that after any holder's failure lowered the seeds over 5 s from 4 to 1 of 60,
+and the worst round from 6.7 to 5.6 s. It was dropped: the same seeds still took 4.9 s or more against a mean of 1.7 s, and it moves requests to the labs' uplinks.
 
 **Test.** `TestLateAnswersDoNotSlowLaterRounds` is expected to fail with seed 26, in which 7 of 8 rounds take 5.4 to 6.7 s. Its seed 2 passes since [a full node uploads one copy first](bug-full-node-uploads-every-copy.md).
