@@ -15,9 +15,15 @@ In two runs of two rounds with 168 nodes on 4 cores, 46 signed updates were `mis
 Labs that followed the advice did lose updates, and the advice [now covers the lag of earlier rounds](bug-advice-ignored-saturated-cpus.md).
 With that fix 8 and 6 of the 83 labs that ignored the advice were still `missing`. A lab is also exposed while its node has measured no lag.
 
-In the simulator, with 44 labs at `cpu_speed = 0.002` that publish from 4 s before the deadline, 73 of seeds 1 to 124 lose timely updates as `missing`: 1 to 4 updates in each of 101 of the 496 rounds.
+In the simulator, with 44 labs at `cpu_speed = 0.002` that publish from 4 s before the deadline, 73 of seeds 1 to 124 lost timely updates as `missing`: 1 to 4 updates in each of 101 of the 496 rounds.
 
 One of three runs of `scale/150-one-machine` at ffbfa74 lost one timely update as `missing`, and took 37.9 s. Its virtual CPUs waited 745 s for the host,
 against at most 270 s in the other runs and three of dfec6be, which all passed. The loss was not traced.
 
-**Tests.** `TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` is expected to fail, and runs on request. `TestSaturatedSeedsLoseNoTimelyUpdate` simulates seeds 1 to 12, and is expected to fail.
+**Partial fix.** In simulated traces, a busy event loop often handled the header in its first batch after the deadline, and marked the deadline before that batch's inputs.
+It now marks it after them, if the batch starts within 20 times its lag and at most 200 ms. That is within the 0.25 s by which promise 4 lets a late update count.
+On seeds 1 to 40, the `missing` updates fell from 38 of 5,002 to 4 of 5,212, all in a first round. None had got a 202, before or after. It was not run on real processes.
+
+**Open.** A header that takes longer cannot be told from a late one.
+
+**Tests.** `TestHeaderThatABusyEventLoopHasQueuedPrecedesTheDeadline`. `TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` is expected to fail, and runs on request. `TestSaturatedSeedsLoseNoTimelyUpdate` simulates seeds 1 to 12, and is expected to fail.

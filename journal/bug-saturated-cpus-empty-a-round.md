@@ -26,11 +26,20 @@ The grace period also ended while verdicts were still arriving. Above a lag of 1
 | All rules | 300 accepted, 27 s | 300 accepted, 29 s |
 
 **Cost.** On saturated CPUs a failed holder, source or lab is given up later, by up to 9 s per timeout, and a late deadline is corrected only once the lag falls.
-A round that would have been emptied can take four grace periods, which exceeds promise 4.
+A round that would have been emptied can take 16 grace periods, which exceeds promise 4.
 
 **Tests.** `TestOnSaturatedCPUsOnlyAHolderWithoutProgressLags`, `TestSaturatedCPUCountsAsNeitherASlowLinkNorAFailedSource`,
 `TestSaturatedNodeDefersTheClockQueryAndConfirmsByTheEarliestSample` and `TestOverloadExtendsTheGracePeriodOnlyWhileVerdictsArrive`.
 
+**Second cause.** In the simulator, 19 full nodes at `cpu_speed = 0.001` with a period of 30 s still emptied most rounds. Their lag was mostly 0: if each batch of the event loop is longer
+than a gossip tick, the tick is due when it is armed, and is never late. Above 30 ms the lag of catch-up's periodic timer now counts too. An overloaded node also waits for 16 grace periods instead of four.
+
+| Seeds 1 to 10 | Emptied rounds of 40 | Rejected updates | Mean time to the decision |
+|---|---|---|---|
+| Before | 31 | 852 of 1,121 | 91 s |
+| After, with the [fix for queued headers](bug-headers-late-on-saturated-hosts.md) | 0 | 0 of 1,211 | 60 s |
+
+The tests are `TestLowestCPUSpeedDoesNotEmptyARound` and `TestPunctualGossipTicksHideNoSaturation`.
+
 **Open:** 600 full nodes have not been run with all rules. `TestSaturatedNetworkLosesNoTimelyUpdate` has that scenario.
-In the simulator, 19 full nodes at `cpu_speed = 0.001` with a period of 30 s empty 31 of the 40 rounds of seeds 1 to 10, and break promise 4 in all of them, also with the
-[wait for slow audits](bug-slow-audit-empties-a-round.md). A limit above four grace periods was not tried. `TestLowestCPUSpeedDoesNotEmptyARound` runs seeds 1 to 3, and is expected to fail.
+The simulated decisions take up to 70 s, and 44 updates are `missing`. `TestLowestCPUSpeedBreaksNoPromise` is expected to fail.

@@ -27,8 +27,9 @@ type gracePeriod struct {
 	endedCounts [markerCount + 1]int
 	// minEnd is the result of extendGraceOnOverload, which last raised it at extendedAt.
 	minEnd, extendedAt time.Duration
-	// auditInputs is the argument of SetAuditInputs.
-	auditInputs lattice.Bits
+	// auditInputs and auditLatency are the arguments of SetAuditInputs and SetAuditLatency.
+	auditInputs  lattice.Bits
+	auditLatency time.Duration
 }
 
 func newGracePeriod(state *roundState, schedule *schedule) *gracePeriod {
@@ -99,11 +100,16 @@ func (g *gracePeriod) isGraceOver() bool {
 	return g.graceStep == timing.GraceStepCount && g.checkOrArmTimer(g.getStepEnd(g.graceStep)) && g.checkOrArmTimer(g.minEnd)
 }
 
-// maxOverloadGraceFactor times Grace bounds the grace period of an overloaded node.
-const maxOverloadGraceFactor = 4
+// maxOverloadGraceFactor times Grace bounds the grace period of a node that waits for the audits of others, and is not slow itself.
+// maxExtendedGraceFactor times Grace bounds the grace period with all extensions.
+const maxOverloadGraceFactor, maxExtendedGraceFactor = 4, 16
+
+func (g *gracePeriod) getMaxEnd() time.Duration {
+	return g.schedule.graceStart + maxExtendedGraceFactor*g.timing.Grace()
+}
 
 // extendGraceOnOverload leaves an overloaded node two more steps whenever most creators have given new verdicts while most
-// updates are unresolved. A cut would then empty the round. Faulty nodes and labs are too few to meet either condition.
+// updates are unresolved. A cut would then empty the round. Faulty nodes are too few to meet the first condition.
 func (r *Round) extendGraceOnOverload() {
 	g := r.grace
 	if r.schedule.hasCut || !timing.IsOverloaded(r.GetLag()) {
@@ -115,8 +121,8 @@ func (r *Round) extendGraceOnOverload() {
 			activeCount++
 		}
 	}
-	if 2*activeCount > len(r.followed) && r.unapprovable.isMajority(r.schedule.timely.Without(r.tally.refreshResolved())) {
-		g.minEnd, g.extendedAt = min(r.now+2*r.timing.MinGraceStep(), r.schedule.graceStart+maxOverloadGraceFactor*r.timing.Grace()), r.now
+	if 2*activeCount > len(r.followed) && r.areMostUpdatesUnresolved(r.schedule.timely) {
+		g.minEnd, g.extendedAt = min(r.now+2*r.timing.MinGraceStep(), g.getMaxEnd()), r.now
 	}
 }
 
@@ -126,18 +132,36 @@ func (r *Round) SetAuditInputs(updates lattice.Bits) {
 	r.grace.auditInputs.AddAll(updates)
 }
 
-// isAwaitingAudits reports whether most updates are unresolved inputs of the own audit, and no quorum has finished its audit or cut.
-// An audit gives its approvals together, so a cut would empty the round. It runs outside the event loop, so the lag does not show
-// that it is slow. Every correct node starts it before GetGraceEnd, so faulty nodes and labs cannot prolong the wait.
+// SetAuditLatency takes the longest time that the node's audit has needed for a piece in this round.
+func (r *Round) SetAuditLatency(latency time.Duration) { r.grace.auditLatency = latency }
+
+// auditLatencyFactor times the own audit's latency covers the audits of substitutes, which start only after those of the holders.
+const auditLatencyFactor = 3
+
+// isAwaitingAudits reports whether most timely updates are unresolved inputs of the own audit, while that is slow or no quorum has
+// finished its audit or cut. An audit gives its verdicts together, so a cut would empty the round. It runs outside the event loop, so the
+// lag does not show that it is slow. Every correct node starts it before GetGraceEnd, so faulty nodes and labs cannot prolong the wait.
 func (r *Round) isAwaitingAudits() bool {
-	if !r.unapprovable.isMajority(r.schedule.timely.Intersect(r.grace.auditInputs).Without(r.tally.refreshResolved())) {
+	g := r.grace
+	auditDelay := auditLatencyFactor * g.auditLatency
+	limit := min(r.schedule.graceStart+maxOverloadGraceFactor*r.timing.Grace()+auditDelay, g.getMaxEnd())
+	if timing.IsOverloaded(r.GetLag()) {
+		limit = g.getMaxEnd()
+	}
+	if !r.areMostUpdatesUnresolved(g.auditInputs) || r.checkOrArmTimer(limit) {
 		return false
 	}
 	finishedCount := 0
 	for _, event := range r.followed {
-		if !event.GetApproved().IsEmpty() || r.unapprovable.isMajority(event.GetRefused()) || event.GetLayerCount() > 0 {
+		hasAudited := !event.GetApproved().IsEmpty() && len(event.GetEndorsements()) > 0
+		if hasAudited || 2*event.GetRefused().Count() > r.schedule.timely.Count() || event.GetLayerCount() > 0 {
 			finishedCount++
 		}
 	}
-	return finishedCount < r.config.Quorum() && !r.checkOrArmTimer(r.schedule.graceStart+maxOverloadGraceFactor*r.timing.Grace())
+	return finishedCount < r.config.Quorum() || !r.checkOrArmTimer(g.getStepEnd(g.graceStep)+auditDelay)
+}
+
+// areMostUpdatesUnresolved reports whether more than half of the timely updates are unresolved and in candidates.
+func (r *Round) areMostUpdatesUnresolved(candidates lattice.Bits) bool {
+	return 2*r.schedule.timely.Intersect(candidates).Without(r.tally.refreshResolved()).Count() > r.schedule.timely.Count()
 }

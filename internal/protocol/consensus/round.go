@@ -146,7 +146,7 @@ func NewWithAuthor(options Options, author Author) *Round {
 		options: options, config: config, self: self, timing: options.Tuning.GetSchedule(config), layout: layout, author: author,
 	}}
 	parameters := dag.Parameters{RoundContext: options.RoundContext, StripeCount: layout.GetStripeCount(), SignatureCache: options.SignatureCache}
-	parameters.Tuning, r.Load.Memory = options.Tuning, r.timing.IdleTimeout
+	parameters.Tuning, r.Load.Memory, r.Load.StallLag = options.Tuning, r.timing.IdleTimeout, r.timing.StallLag
 	r.graph = dag.NewGraph(parameters, (*observer)(r))
 	r.buffer = dag.NewBuffer(r.graph)
 	r.evaluator = voting.NewEvaluator(r.graph, layout)
@@ -164,7 +164,8 @@ func NewWithAuthor(options Options, author Author) *Round {
 }
 
 // Tick advances the time. Every other input does so too, so that a node that
-// resumes after a pause notices its deadline before it handles anything.
+// resumes after a pause notices its deadline before it handles anything. Within timing.GetInputDelay
+// of the deadline only Ready marks it, because the inputs before that were queued while the event loop was busy.
 func (r *Round) Tick(now time.Duration) {
 	r.now = max(r.now, now)
 	if !r.hasTime && !r.isRestoring {
@@ -173,7 +174,7 @@ func (r *Round) Tick(now time.Duration) {
 	}
 	r.hasInput = r.hasInput || r.wakeup.IsDue(r.now)
 	if r.hasInput {
-		r.checkTimers()
+		r.checkTimers(timing.GetInputDelay(max(r.GetLag(), r.Load.FallbackLag)))
 	}
 }
 

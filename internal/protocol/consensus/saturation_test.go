@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // The nodes endorse one update per third of the grace period, and approve all of them only after its nominal end.
@@ -87,20 +86,84 @@ func TestCutWaitsForAQuorumOfAudits(t *testing.T) {
 
 // See journal/bug-slow-audit-empties-a-round.md.
 func TestCutWaitsForEndorsementsOfASlowAudit(t *testing.T) {
-	knownbug.ExpectFailure(t, "rrrrrrr", func(t *testing.T) {
-		c := newCluster(t, 7, 7, nil)
-		c.judge = func(node *testNode, header certificate.Header) { node.Approve(c.Now(), header) }
-		c.publish(7)
-		c.runUntil(testPeriod)
-		for _, node := range c.nodes {
-			node.SetAuditInputs(node.GetTimely())
+	c := newCluster(t, 7, 7, nil)
+	c.judge = func(node *testNode, header certificate.Header) { node.Approve(c.Now(), header) }
+	c.publish(7)
+	c.runUntil(testPeriod)
+	for _, node := range c.nodes {
+		node.SetAuditInputs(node.GetTimely())
+	}
+	c.runUntil(testPeriod + 2*c.nodes[0].timing.Grace())
+	for _, node := range c.nodes {
+		for participant := range 7 {
+			node.Endorse(c.Now(), c.newHeader(participant, ""), node.layout.GetStripes())
 		}
-		c.runUntil(testPeriod + 2*c.nodes[0].timing.Grace())
+	}
+	checkKinds(t, c.runToDecision(time.Minute).Table, "aaaaaaa")
+}
+
+// Each node has approved and endorsed one update, so a quorum counts as finished. The other verdicts follow after graceCount grace periods.
+func TestCutWaitsForFurtherBatchesOfASlowAudit(t *testing.T) {
+	for name, test := range map[string]struct {
+		publisherCount, latencyGraceCount, graceCount int
+		expected                                      string
+	}{
+		"slow audit":                {7, 1, 3, "aaaaaaa"},
+		"beyond four grace periods": {7, 3, 8, "aaaaaaa"},
+		"few publishers":            {3, 1, 3, "aaammmm"},
+		"fast audit":                {7, 0, 2, "arrrrrr"},
+		"beyond three latencies":    {7, 1, 5, "arrrrrr"},
+		"beyond the time limit":     {7, 10, maxExtendedGraceFactor + 1, "arrrrrr"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 7, 7, nil)
+			c.judge = func(*testNode, certificate.Header) {}
+			c.publish(test.publisherCount)
+			c.runUntil(testPeriod)
+			grace := c.nodes[0].timing.Grace()
+			for _, node := range c.nodes {
+				node.accept(c.Now(), c.newHeader(0, ""), node.layout.GetStripes())
+			}
+			c.runUntil(testPeriod + grace/2)
+			for _, node := range c.nodes {
+				node.SetAuditInputs(node.GetTimely())
+				node.SetAuditLatency(time.Duration(test.latencyGraceCount) * grace)
+			}
+			c.runUntil(testPeriod + time.Duration(test.graceCount)*grace)
+			for _, node := range c.nodes {
+				for participant := range test.publisherCount {
+					node.accept(c.Now(), c.newHeader(participant, ""), node.layout.GetStripes())
+				}
+			}
+			checkKinds(t, c.runToDecision(time.Minute).Table, test.expected)
+		})
+	}
+}
+
+// See journal/bug-saturated-cpus-empty-a-round.md.
+func TestPunctualGossipTicksHideNoSaturation(t *testing.T) {
+	node := newCluster(t, 4, 4, nil).nodes[0]
+	node.Load.Observe(node.now, 0)
+	for fallbackLag, expected := range map[time.Duration]time.Duration{node.timing.StallLag: 0, 2 * node.timing.StallLag: 2 * node.timing.StallLag} {
+		if node.Load.FallbackLag = fallbackLag; node.GetLag() != expected {
+			t.Errorf("with FallbackLag %v the lag is %v, expected %v", fallbackLag, node.GetLag(), expected)
+		}
+	}
+}
+
+// The event loop is busy from before the deadline until it handles the header. See journal/bug-headers-late-on-saturated-hosts.md.
+func TestHeaderThatABusyEventLoopHasQueuedPrecedesTheDeadline(t *testing.T) {
+	for lateness, expected := range map[time.Duration]string{150 * time.Millisecond: "aaaaaaaam", 201 * time.Millisecond: "aaaaaaamm"} {
+		c := newCluster(t, 9, 7, nil)
+		c.publish(7)
+		c.runUntil(testPeriod - testStep)
+		c.RunUntil(testPeriod + lateness)
 		for _, node := range c.nodes {
-			for participant := range 7 {
-				node.Endorse(c.Now(), c.newHeader(participant, ""), node.layout.GetStripes())
+			node.Load.FallbackLag = 20 * time.Millisecond
+			if err := node.AddHeader(c.Now(), c.newHeader(7, "")); err != nil {
+				t.Fatal(err)
 			}
 		}
-		checkKinds(t, c.runToDecision(time.Minute).Table, "aaaaaaa")
-	})
+		checkKinds(t, c.runToDecision(time.Minute).Table, expected)
+	}
 }

@@ -193,9 +193,9 @@ func (s *schedule) countDeadlineEvent(event *dag.Event) {
 	}
 }
 
-// checkTimers enters the phases that the time alone decides.
-func (r *Round) checkTimers() {
-	if !r.schedule.hasMarkedDeadline && r.checkOrArmTimerAfter(r.schedule.timer, 0) {
+// checkTimers enters the phases that the time alone decides. The deadline must be overdue by deadlineDelay.
+func (r *Round) checkTimers(deadlineDelay time.Duration) {
+	if !r.schedule.hasMarkedDeadline && r.checkOrArmTimerAfter(r.schedule.timer, deadlineDelay) {
 		r.schedule.markDeadline()
 	}
 	if !r.schedule.hasCut && r.grace.isGraceOver() && !r.isAwaitingAudits() {
@@ -214,7 +214,7 @@ func (r *Round) updateSchedule() {
 		r.grace.advanceGraceStep()
 		r.extendGraceOnOverload()
 	}
-	r.checkTimers()
+	r.checkTimers(0)
 	if r.unapprovable.updateUnapprovable() {
 		r.refuseUnapprovable()
 	}

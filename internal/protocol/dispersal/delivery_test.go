@@ -390,3 +390,20 @@ func TestIncompleteUpdateIsArrivingUntilTheDeadlineOfAnEarlyRound(t *testing.T) 
 		}
 	}
 }
+
+// See journal/bug-slow-audit-empties-a-round.md.
+func TestAuditLatencyRunsFromTheSubmissionOfAPieceToItsAudit(t *testing.T) {
+	f, _ := newHolder(t)
+	f.closeRound(lightLab)
+	f.advance(5 * time.Second)
+	f.entries[lightLab].submitted = primaryChunks
+	f.advance(10 * time.Second)
+	pendingLatency := f.dag.auditLatency
+	f.HandleAudit(f.now, lightLab, f.AuditStripes)
+	f.advance(5 * time.Second)
+	for _, latency := range []time.Duration{pendingLatency, f.dag.auditLatency} {
+		if (latency - 10*time.Second).Abs() > 2*f.timing.TransferPoll() {
+			t.Errorf("the audit latency is %v, expected 10s", latency)
+		}
+	}
+}

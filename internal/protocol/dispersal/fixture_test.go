@@ -44,8 +44,8 @@ type fakeConsensus struct {
 	hasForks    bool
 	graceEnd    machine.Deadline
 	// The first silentCount creators send no event. The others always have just sent one.
-	silentCount int
-	lag         time.Duration
+	silentCount       int
+	lag, auditLatency time.Duration
 }
 
 func (c *fakeConsensus) GetTimely() lattice.Bits               { return c.timely }
@@ -67,12 +67,13 @@ func (c *fakeConsensus) GetActiveTime(creator genesis.Creator) time.Duration {
 	}
 	return math.MaxInt64
 }
-func (c *fakeConsensus) SetArriving(updates lattice.Bits)   { c.arriving = updates }
-func (c *fakeConsensus) SetAuditInputs(lattice.Bits)        {}
-func (c *fakeConsensus) GetLag() time.Duration              { return c.lag }
-func (c *fakeConsensus) HasForks() bool                     { return c.hasForks }
-func (c *fakeConsensus) GetGraceEnd() (time.Duration, bool) { return c.graceEnd.Get() }
-func (c *fakeConsensus) GetClosingProof() []byte            { return []byte(validProof) }
+func (c *fakeConsensus) SetArriving(updates lattice.Bits)      { c.arriving = updates }
+func (c *fakeConsensus) SetAuditInputs(lattice.Bits)           {}
+func (c *fakeConsensus) SetAuditLatency(latency time.Duration) { c.auditLatency = latency }
+func (c *fakeConsensus) GetLag() time.Duration                 { return c.lag }
+func (c *fakeConsensus) HasForks() bool                        { return c.hasForks }
+func (c *fakeConsensus) GetGraceEnd() (time.Duration, bool)    { return c.graceEnd.Get() }
+func (c *fakeConsensus) GetClosingProof() []byte               { return []byte(validProof) }
 func (c *fakeConsensus) GetEnoughEndorsed(stripe int) lattice.Bits {
 	if c.endorsedStripes.Contains(stripe) {
 		return c.timely.Without(c.unendorsed)

@@ -31,6 +31,7 @@ type Consensus interface {
 	GetUnapprovable() lattice.Bits
 	SetArriving(updates lattice.Bits)
 	SetAuditInputs(updates lattice.Bits)
+	SetAuditLatency(latency time.Duration)
 	CountRefusals(participant genesis.Participant) int
 	HasDeclined(creator genesis.Creator, participant genesis.Participant, stripe int) bool
 	GetEnoughEndorsed(stripe int) lattice.Bits
@@ -299,6 +300,7 @@ func (r *Round) runTimers(now time.Duration) {
 	if r.isFull() {
 		r.downloads.planDownloads(now)
 		r.downloads.requestChunks(now)
+		r.deliveries.measureAuditLatency(now)
 		// This order leaves the audit one step for its approvals, which then share the event.
 		r.deliveries.flushVerdictsIfComplete()
 		r.deliveries.flushAuditIfComplete()

@@ -8,11 +8,18 @@ import (
 const (
 	// GraceStepCount is the number of steps of the grace period. One outage can take the quorum from one of them.
 	GraceStepCount = 3
+	// maxInputDelay is below the 250 ms after the deadline within which an update may still count.
+	maxInputDelay = 200 * time.Millisecond
 	// layerCredit is the time by which one deadline event or witness of every creator shortens a stall.
 	layerCredit = 8 * time.Second
 	// minLeaderCount is the number of ranks that have a turn of their own in wave 0.
 	minLeaderCount = 3
 )
+
+// GetInputDelay bounds the time for which an event loop with an average lag may have queued an input: up to 200 ms.
+func GetInputDelay(lag time.Duration) time.Duration {
+	return min(lag*(maxInputDelay/preemptionInterval), maxInputDelay)
+}
 
 // MaxStall is the longest stall that raises the rates of fetching and admission, 512 times: 4.5 s.
 func (p *Parameters) MaxStall() time.Duration { return 9 * p.StallStep }
