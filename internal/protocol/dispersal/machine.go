@@ -99,6 +99,8 @@ type Machine struct {
 	wasRateDiscarded bool
 	// measuredMbit is the highest download rate that the open round has measured, or 0. The next round starts with it.
 	measuredMbit float64
+	// roundTrips holds the shortest round trip to each full neighbour that has answered a hello, up to MaxRoundTrip.
+	roundTrips map[genesis.Participant]time.Duration
 	// avoidedUntil holds the first round in which a slow receiver gets first copies again.
 	avoidedUntil map[genesis.Participant]uint64
 	floodCosts   floodCosts
@@ -126,7 +128,7 @@ func (m *Machine) OpenRound(now time.Duration, options RoundOptions) *Round {
 		m.round.advisor.transferTimes = []time.Duration{m.ownTransferTime}
 	}
 	for _, id := range m.connected {
-		m.round.addPeer(id)
+		m.round.addPeer(now, id)
 	}
 	return m.round
 }
@@ -141,10 +143,10 @@ func (m *Machine) CloseRound() {
 }
 
 // AddPeer reports a new neighbour of machine.PurposePayload.
-func (m *Machine) AddPeer(_ time.Duration, id genesis.Participant) {
+func (m *Machine) AddPeer(now time.Duration, id genesis.Participant) {
 	m.connected = append(m.connected, id)
 	if m.round != nil {
-		m.round.addPeer(id)
+		m.round.addPeer(now, id)
 	}
 }
 

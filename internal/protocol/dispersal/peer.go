@@ -57,6 +57,8 @@ type link struct {
 	deferred []update.ChunkID
 	// openedAt is when the link opened, and activeAt when it did or a chunk last moved.
 	openedAt, activeAt time.Duration
+	// addedAt is when the first hello was sent.
+	addedAt time.Duration
 	// lastMessageAt is when its last message arrived, and sentAt the step of the last message to it.
 	lastMessageAt, sentAt time.Duration
 	outbox                Message
@@ -81,7 +83,7 @@ func (r *roundState) getAvailable(p *peer, participant genesis.Participant) *upd
 	return nil
 }
 
-func (r *Round) addPeer(id genesis.Participant) {
+func (r *Round) addPeer(now time.Duration, id genesis.Participant) {
 	if !r.Config.IsActive(id) || !(r.isFull() || r.Config.IsFull(id)) {
 		return
 	}
@@ -92,7 +94,7 @@ func (r *Round) addPeer(id genesis.Participant) {
 	if p.isFull && r.isFull() {
 		payloadCount = len(r.entries)
 	}
-	p.link = &link{available: make([]update.ChunkSet, payloadCount), outbox: Message{IsHello: true, Interest: r.downloads.interest}}
+	p.link = &link{addedAt: now, available: make([]update.ChunkSet, payloadCount), outbox: Message{IsHello: true, Interest: r.downloads.interest}}
 	p.asLab, p.asHolder = source{peer: p, requests: r.downloads.labRequests}, source{peer: p, requests: r.downloads.holderRequests}
 	if r.peers = append(r.peers, p); p.isFull {
 		r.fullPeers = append(r.fullPeers, p)
@@ -133,6 +135,9 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	isHandshake := message.IsHello || message.IsReply
 	if isHandshake {
 		r.ready.Charges = append(r.ready.Charges, machine.Charge{Peer: p.id, Cost: handshakeCost})
+	}
+	if message.IsReply && p.isFull {
+		r.deliveries.measureRoundTrip(now, p)
 	}
 	if message.IsHello {
 		r.downloads.cancelRequests(p)

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // restartCase kills the first light lab, which has the slowest supported uplink, killOffset after its publish in round 2.
@@ -47,7 +46,5 @@ func TestRestartedLabWithATimelyKeyLosesNoUpdate(t *testing.T) {
 
 // The lab starts within 3 s of the closing. See journal/bug-restart-key-late-on-long-paths.md.
 func TestRestartedLabOnLongPathsLosesNoUpdate(t *testing.T) {
-	knownbug.ExpectFailure(t, `the decision is .*rejected.*, expected accept`, func(t *testing.T) {
-		restartCase{"8400ms", "100ms", "11200ms"}.requireAccepted(t, 31, "250ms")
-	})
+	restartCase{"8400ms", "100ms", "11200ms"}.requireAccepted(t, 31, "250ms")
 }

@@ -3,6 +3,8 @@ package dispersal
 import (
 	"testing"
 	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
 )
 
 // An upload at the slowest supported rate takes 7.8 s. See journal/bug-restart-refused-during-upload.md.
@@ -51,4 +53,15 @@ func TestResumedUploadIsNotRefusedWhenItsLastChunkArrives(t *testing.T) {
 	}
 	f.advance(5 * time.Second)
 	f.requireUnavailable()
+}
+
+// See journal/bug-restart-key-late-on-long-paths.md.
+func TestUpdateOfFewChunksGetsTheUploadTimeWithoutAFirstChunk(t *testing.T) {
+	f := newFixture(t, true, 4, func(file *genesis.File) { file.Settings.Stripes, file.Model.Tensors[0].Shape = 4, []int{1_000_000} })
+	f.closeRound(lightLab)
+	uploadTime := f.getSlowestUploadTime(f.Geometry.ChunkCount)
+	f.advance(f.timing.RestartTimeout() + uploadTime)
+	f.requireUnavailable()
+	f.advance(uploadTime/2 + 300*millisecond)
+	f.requireUnavailable(lightLab)
 }
