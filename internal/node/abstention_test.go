@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/link"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
@@ -46,5 +45,5 @@ func TestLostDiskCostsTwoRoundsIfTheNodeRegistersInItsFirstRound(t *testing.T) {
 
 func TestLostDiskCostsTwoRoundsIfARoundEndsDuringTheCatchUp(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "is still missing in round", func(t *testing.T) { requireTwoLostRounds(t, recoveryPeriod-100*time.Millisecond) })
+	requireTwoLostRounds(t, recoveryPeriod-100*time.Millisecond)
 }

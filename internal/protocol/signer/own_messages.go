@@ -82,6 +82,7 @@ func (s *Signer) compareOwnHeader(header certificate.Header) {
 // handleUnknownMessage reacts to proof that the key has signed something in round that the disk lacks. Only a whole
 // round without such a message ends an abstention.
 func (s *Signer) handleUnknownMessage(round uint64, description string) {
+	s.rounds.unknownMessageRound = max(s.rounds.unknownMessageRound, round)
 	if round >= s.record.AbstainThrough && !s.AdoptsOwnEvents(round) {
 		s.startRecovery(fmt.Sprintf("peers hold %s of round %d that this key signed and the data directory lacks", description, round))
 	}

@@ -152,7 +152,7 @@ func (s *Signer) describeCaller(caller genesis.Participant) *nodepb.Registration
 	if round.DAG == nil {
 		return reply
 	}
-	reply.Progress.OpenRound = round.Number
+	reply.Progress.OpenRound, reply.RoundAgeMilliseconds = round.Number, s.getRoundAgeMilliseconds(caller)
 	if header, found := round.DAG.FindHeader(caller); found {
 		reply.CallerHeader = header.Append(nil)
 	}

@@ -65,7 +65,8 @@ type tally struct {
 	// rivalFreeCount counts the replies of nodes outside rivalHolders.
 	rivalFreeCount int
 	// replyTimeout ends the wait for further replies after those of a quorum.
-	replyTimeout machine.Deadline
+	replyTimeout    machine.Deadline
+	shortAbstention shortAbstention
 }
 
 func (s *Signer) suspendRegistration() {
@@ -173,6 +174,7 @@ func (s *Signer) startRegistration() {
 func (s *Signer) countRegistrationReply(reply *nodepb.RegistrationReply) {
 	r := &s.registration
 	r.replyCount++
+	s.countRoundAge(reply)
 	if reply.IsVoting {
 		r.voterCount++
 	}
@@ -226,6 +228,7 @@ func (s *Signer) completeRegistration() {
 	r.replyTimeout.Clear()
 	switch {
 	case record.Mode == ModeRecovering:
+		s.startShortAbstention()
 		record.Mode, record.AbstainThrough = ModeActive, max(record.AbstainThrough, s.head.CertifiedRound+AbstentionRounds)
 		s.isRecordChanged = true
 	case !r.hasCompleted && s.startMode == ModeActive:

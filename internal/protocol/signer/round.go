@@ -31,6 +31,8 @@ type roundState struct {
 	authorizedThrough uint64
 	// lastWALRound is the last round whose own messages the disk accounts for.
 	lastWALRound uint64
+	// unknownMessageRound is the last round with an own message that the disk lacks.
+	unknownMessageRound uint64
 	// peerHeaders and peerEvents are the own messages that registrations have revealed, from the open round on.
 	peerHeaders []certificate.Header
 	peerEvents  []certificate.EventClaim

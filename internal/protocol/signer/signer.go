@@ -141,6 +141,10 @@ type Signer struct {
 	startMode       Mode
 	isRecordChanged bool
 
+	// startTime is that of the process, and certifiedAt when head.CertifiedRound last changed.
+	startTime   time.Duration
+	certifiedAt machine.Deadline
+
 	now       time.Duration
 	isChanged bool
 	ready     Ready
@@ -158,7 +162,7 @@ var _ Machine = (*Signer)(nil)
 
 // New returns a Signer. Its first inputs are the stored decisions after Options.LastWALRound, for HandleDecision.
 func New(now time.Duration, options Options) *Signer {
-	s := &Signer{options: options, wakeup: machine.At(now), head: options.Head, registrar: newRegistrar(options.Registry)}
+	s := &Signer{options: options, startTime: now, wakeup: machine.At(now), head: options.Head, registrar: newRegistrar(options.Registry)}
 	s.timing = options.Tuning.Resolve()
 	s.queries.Timing = s.timing
 	s.record = Record{NetworkID: s.head.Config.NetworkID, Mode: ModeRecovering, Cause: "the data directory was empty"}
@@ -185,6 +189,9 @@ func (s *Signer) Follow(now time.Duration, head catchup.Head, history catchup.St
 	}
 	s.Tick(now)
 	isNewConfig := head.Config != s.head.Config
+	if head.CertifiedRound != s.head.CertifiedRound {
+		s.certifiedAt = machine.At(s.now)
+	}
 	s.recordHistoryState(history)
 	s.head, s.history = head, history
 	s.isFounder = s.isFounder || history == catchup.StateAwaitingQuorum
@@ -214,6 +221,7 @@ func (s *Signer) Ready() Ready {
 	}
 	s.updateKeyCheck()
 	s.updateRegistration()
+	s.updateShortAbstention()
 	s.updateStandby()
 	s.saveRegistry()
 	if machine.Take(&s.isRecordChanged) {
@@ -222,7 +230,7 @@ func (s *Signer) Ready() Ready {
 	s.wakeup = s.queries.IssueCalls(s.now, machine.ChannelSigner, &s.ready.Output)
 	for _, timer := range [...]machine.Deadline{
 		s.keyCheck.timeout, s.registration.countTime, s.registration.retryTime, s.registration.replyTimeout,
-		s.rounds.standbyEnd, s.registrar.saveTime,
+		s.rounds.standbyEnd, s.registrar.saveTime, s.registration.shortAbstention.timeout,
 	} {
 		s.wakeup.Merge(timer.Get())
 	}
