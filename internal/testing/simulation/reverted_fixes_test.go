@@ -59,6 +59,8 @@ var revertedFixes = []struct {
 	}},
 	{"a node that sees a closing late keeps a late deadline", "fairness", "0", "'(pause|partition)'", [][3]string{
 		{"catchup/clock.go", "if len(earlier) > faultBound {", "if len(earlier) > faultBound && (c.needsSamples || !c.deadline.IsSet()) {"},
+		{"catchup/clock.go", "c.needsSamples || m.freshness.wasInterrupted && m.round.number > 1", "c.needsSamples || needsSamples"},
+		{"replica/timer.go", "c.mayBeLate && !c.isQueryOptional", "false"},
 	}},
 	{"holders wait for the first copies behind a slow uplink", "fairness", "0", "(?s)40000000.*upload_mbit = (20|50)\ndownload_mbit = 1000", [][3]string{
 		{"dispersal/source.go", "\td.markBottlenecks()\n\td.hedgeRequests(now)\n", ""},
