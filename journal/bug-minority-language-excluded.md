@@ -45,7 +45,8 @@ was 2.4 to 1,012 for languages, and above 19 in nine of ten samples. For label f
 
 The run of seed 514 lost none on ten real nodes. Label flips on the built-in model cost up to 0.035 nats, where 0.037 was documented.
 
-**Cost.** Flippers that scale a few blocks evade the check. With a large vocabulary, rare tokens presumably exempt most groups.
+**Cost.** Label flips on the GPT, which change its inputs too, are paid in 88 to 100% of the rounds instead of 37 to 100%. They still cost no loss.
+Flippers that scale a few blocks evade the check. With a large vocabulary, rare tokens presumably exempt most groups.
 
 **What remains.** A group without such a block in most nodes' samples, and the refusals as `copy` below.
 
