@@ -50,6 +50,7 @@ func (c *explainCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	warnIfNotCurrent(ctx, client)
 	return c.printResult(report, report.Summary+"\n")
 }
 

@@ -98,6 +98,8 @@ func (c *ledgerExportCommand) openEntries(ctx context.Context) (iter.Seq2[ledger
 		if _, err := client.GetConfirmedStatus(ctx); err != nil {
 			return nil, fmt.Errorf("find the last decided round, the default of --last-round: %w", err)
 		}
+	} else if c.Details {
+		warnIfNotCurrent(ctx, client) // A later round can undo these.
 	}
 	return func(yield func(ledger.DetailedEntry, error) bool) {
 		for page := (api.LedgerPage{NextRound: &c.FirstRound, LastRound: c.LastRound}); page.NextRound != nil; {

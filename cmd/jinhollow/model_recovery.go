@@ -74,6 +74,9 @@ func (c *modelRollbackCommand) approveRollback(ctx context.Context, client *api.
 	if err != nil {
 		return api.Proposal{}, err
 	}
+	if !status.Current {
+		return api.Proposal{}, fmt.Errorf("the node is not current, and may lack a rollback after round %d; repeat the command", status.DecidedRound)
+	}
 	if last := status.LastRollback; last != nil && last.TargetRound == c.Round && !c.Again {
 		return api.Proposal{}, inputErrorf("round %d has already rolled the model back to round %d; --again proposes to discard the training since then too",
 			last.AgreedRound, last.TargetRound)
