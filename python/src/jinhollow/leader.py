@@ -14,7 +14,7 @@ from jinhollow.monitor import WeightMonitor, is_plain
 from jinhollow.optimizers import Optimizers
 from jinhollow.reporter import logger
 from jinhollow.shard import Shard
-from jinhollow.synchronizer import OpenRound, Synchronizer
+from jinhollow.synchronizer import OpenRound, Remainder, Synchronizer
 from jinhollow.tensors import Tensors, compute_checksums, find_unique_references, is_finite, supports_arithmetic
 from jinhollow.waiter import NodeWaiter
 from jinhollow.weights import TRAINED, ModelBinding
@@ -100,6 +100,8 @@ class Leader:
         self._origin: Tensors | None = None  # During a load, the weights since which local progress is kept.
         self._carried: WeightBackup | None = None  # The last snapshot on the present base that was not refused.
         self._restore_count = 0  # since that snapshot
+        self._carried_share = 0.0  # The share of the work of unmoved rounds that no aggregate has taken yet.
+        self._remainder: Remainder | None = None  # During a load, the clipped work that the parameters keep.
         self._source: WeightBackup | None = None  # During a load, what it takes instead of the base.
         self._step_count = 0  # since the last snapshot
         self._has_new_step = False  # since the last CONTINUE or load
@@ -218,6 +220,7 @@ class Leader:
         self._min_publish_time, self._is_first_update = math.inf, False
         if self._state == _State.CLOSING:
             self._state = _State.DRAINING
+        self._round.carried_share = self._carried_share
         self._round.snapshot_taken.set()
         self._warn_of_local_buffers()
         return True
@@ -238,6 +241,9 @@ class Leader:
                 tensor.copy_((tensor - origin + base).clamp(tensor.minimum(base), tensor.maximum(base)))
             else:
                 tensor.sub_(origin).add_(base)
+                if self._remainder:
+                    update = self._remainder.base.read_tensor(key).to(tensor.device).sub_(origin)
+                    tensor.sub_(update, alpha=self._remainder.factor)
         if not is_finite(tensor):
             self.invalidate_weights(f"tensor {key!r} is not finite")
 
@@ -254,7 +260,7 @@ class Leader:
 
     def end_load(self) -> None:
         """Check that the optimizer trains the network's tensors, and that they hold the loaded values."""
-        self._origin = self._source = None
+        self._origin = self._source = self._remainder = None
         self.monitor.record_load()
         if self._state != _State.TRAINING:
             return
@@ -464,13 +470,20 @@ class Leader:
         has_moved = next_round.model_hash != previous.model_hash
         self._has_model_moved |= has_moved
         if has_moved:
-            self._carried = None
+            self._carried, self._carried_share = None, 0
         elif previous.snapshot_taken.is_set():
+            self._carried_share = 1
             self._update_carried_weights(previous)
         # Weights that continue a refused update would carry a divergence into every later round.
         if self._weights == _Weights.TRAINED and not previous.was_refused:
             if not has_moved:
                 # The next update is again the base minus the weights, so it replaces the one that had no effect.
+                return self._start_load(_Weights.TRAINED)
+            is_next_model = next_round.number == previous.number + 1 and next_round.rollback_round < previous.number
+            if previous.remainder and is_next_model:
+                # A minority cannot enlarge one step, so its carried work enters the model over several rounds.
+                self._origin, self._remainder = self.synchronizer.snapshot, previous.remainder
+                self._carried_share = previous.carried_share * previous.remainder.factor
                 return self._start_load(_Weights.TRAINED)
             # Steps that missed their round are dropped, since they are relative to an earlier model. So are those on a
             # model that a rollback has undone.
@@ -512,6 +525,8 @@ class Leader:
     def _start_load(self, result: _Weights, source: WeightBackup | None = None) -> Action:
         self._weights, self._has_new_step, self._source = result, False, source
         self._follows_load = True
+        if result == _Weights.CERTIFIED:
+            self._carried_share = 0
         return Action.LOAD
 
     def _apply_initial_model(self, waiter: NodeWaiter) -> None:

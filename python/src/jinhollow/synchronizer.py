@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from http.client import HTTPResponse
 from typing import Any
 
+from jinhollow.backup import WeightBackup
 from jinhollow.client import Status
 from jinhollow.encoding import EncodedUpdate, iterate_data, read_shapes
 from jinhollow.errors import ApiError, LabRemovedError
@@ -29,6 +30,8 @@ _ASSUMED_UPLOAD_FACTOR = 10
 _LARGE_BASE_BYTES = 128 << 20
 # A lab learns of its removal before the model of that round exists, and its peers may disconnect before it arrives.
 _LAST_MODEL_TIMEOUT_SECONDS = 60.0
+# A smaller share of the carried work is dropped, or a lab that is clipped in every round would carry it forever.
+_MIN_CARRIED_SHARE = 0.05
 
 
 @dataclass(frozen=True)
@@ -41,6 +44,14 @@ class RoundResult:
     """None if accepted; otherwise "missing", "rejected", "equivocation" or "banned"."""
     model_moved: bool = field(default=True, compare=False)
     """False if the round had too few updates, or a rollback or a skipped aggregate discarded them."""
+
+
+@dataclass(frozen=True)
+class Remainder:
+    """What the aggregate has clipped from an update with carried work: `factor` times (`base` minus the snapshot)."""
+
+    factor: float
+    base: WeightBackup
 
 
 @dataclass
@@ -78,6 +89,10 @@ class OpenRound:
     snapshot_taken: threading.Event = field(default_factory=threading.Event)
     step_count: int = 0
     """The steps since the previous snapshot. It is set before `snapshot_taken`."""
+    carried_share: float = 0.0
+    """The share of the work of unmoved rounds that the update contains. It is set before `snapshot_taken`."""
+    remainder: Remainder | None = None
+    """It is final once the next round is announced."""
     update: EncodedUpdate | None = None
     upload_end_time: float = math.inf
     """The time.monotonic() at which the node took or refused the update."""
@@ -240,6 +255,7 @@ class Synchronizer:
         """Return the round after `status.finalized_round`, or None if the node lacks its base model."""
         if previous:
             previous.is_superseded = True
+            previous.remainder = self._fetch_remainder(previous, status)
         try:
             base = self._download_base(status, previous)
         except ApiError as error:
@@ -410,6 +426,28 @@ class Synchronizer:
                 return {}
 
         return self._waiter.retry_request(request_page)
+
+    def _fetch_remainder(self, previous: OpenRound, status: Status) -> Remainder | None:
+        """Call this before the download, which may overwrite `previous.base`."""
+        number, message = previous.number, "round %d: dropping any carried work that the aggregate has clipped: %s"
+        if not previous.carried_share or status.finalized_round != number or status.model_hash == previous.model_hash:
+            return None
+
+        def request_clip_factors() -> dict[int | None, float]:
+            try:
+                return {entry["participant"]: entry["clip_factor"] for entry in self._client.get_contributions(number)}
+            except ApiError as error:  # Training does not wait for the repair of an aggregate.
+                logger.warning(message, number, error)
+                return {}
+
+        factor = 1 - self._waiter.retry_request(request_clip_factors).get(status.participant, 1)
+        if factor * previous.carried_share < _MIN_CARRIED_SHARE:
+            return None
+        try:
+            return Remainder(factor, WeightBackup(previous.base))
+        except OSError as error:
+            logger.warning(message, number, error)
+            return None
 
     def _log_results(self, previous: OpenRound | None, status: Status, results: list[RoundResult]) -> None:
         reasons = {entry["number"]: entry.get("unmoved_reason") for entry in status.recent_rounds}

@@ -1,0 +1,39 @@
+"""Carried work that the aggregate clips goes into the next updates."""
+
+import pytest
+import torch
+from regression import INITIAL, Job
+from support import StartNetwork, flatten_weights, run_labs
+from test_lifecycle import RecordingClient
+
+import jinhollow
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_clipped_carried_work_is_published_again(start_network: StartNetwork, overlap: bool) -> None:
+    nodes, job = start_network(INITIAL, round_seconds=4), Job()
+    client = RecordingClient(nodes[0])
+    lab = job.open_lab(client, steps_per_round=10, overlap=overlap)
+    while sum(result.accepted for result in lab.results) < 4:
+        job.run_steps(1)
+
+    def train_lab(lab_client: jinhollow.Client, index: int) -> None:
+        own_job = Job(index) if index else job
+        own_lab = own_job.open_lab(lab_client, steps_per_round=10, overlap=overlap) if index else lab
+        while own_lab.round <= last_round:
+            own_job.run_steps(1)
+            if index == 0 and not factors and lab.results[-1].model_moved:
+                contributions = client.get_contributions(lab.results[-1].round)
+                factors.update({entry["participant"]: entry["clip_factor"] for entry in contributions})
+        own_lab.abort()
+
+    factors: dict[int, float] = {}
+    last_round = lab.round + 10
+    carried_work = flatten_weights(INITIAL) - flatten_weights(job.model)
+    run_labs(nodes, train_lab)
+    moved_round = next(result.round for result in lab.results if result.model_moved)
+    assert factors[0] < 0.75
+    repeated_share = torch.dot(client.updates[moved_round + 1], carried_work) / carried_work.square().sum()
+    assert repeated_share > (1 - factors[0]) / 2
+    assert all(result.reason != "rejected" for result in lab.results)
+    assert lab._leader._carried_share == 0
