@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
@@ -126,6 +127,13 @@ func computePieceMedian(pieces []pieceStatistics, getValue func(*pieceStatistics
 
 // measureEvenness compares the pieces of an update with each other. If they differ, it adds the entry to r.uneven.
 func (r *Round) measureEvenness(e *entry) {
+	e.measureDeviations()
+	if !e.isUneven && r.checkEvenness(e, func(uint8) stripeReference { return stripeReference{} }) != nil {
+		e.isUneven, r.uneven = true, append(r.uneven, e)
+	}
+}
+
+func (e *entry) measureDeviations() {
 	blockNorm := computePieceMedian(e.pieces, func(p *pieceStatistics) float32 { return p.blockNorm })
 	scale := computePieceMedian(e.pieces, func(p *pieceStatistics) float32 { return p.medianScale })
 	direction := computePieceMedian(e.pieces, func(p *pieceStatistics) float32 { return p.direction })
@@ -134,9 +142,6 @@ func (r *Round) measureEvenness(e *entry) {
 		piece.normRatio, piece.scaleRatio, piece.directionExcess = piece.blockNorm/blockNorm, piece.medianScale/scale, piece.direction-direction
 	}
 	e.medianBlockNorm = computePieceMedian(slices.Concat(e.pieces, e.sparsePieces), func(p *pieceStatistics) float32 { return p.blockNorm })
-	if !e.isUneven && r.checkEvenness(e, func(uint8) stripeReference { return stripeReference{} }) != nil {
-		e.isUneven, r.uneven = true, append(r.uneven, e)
-	}
 }
 
 // stripeReference holds the deviations that may be an honest lab's in one stripe. The zero value permits none.
@@ -174,15 +179,19 @@ func (r *Round) checkEvenness(e *entry, getReference func(stripe uint8) stripeRe
 	return nil
 }
 
+// getReferenceRank returns the largest weight that may exceed a stripe's reference.
+func (r ranking) getReferenceRank() int {
+	return max(min(r.attackerBound, sumWeights(r.labs)-r.attackerBound-1), 0)
+}
+
 // computeStripeReference returns the deviations that over a third of the weight reaches in a stripe. With honest labs
 // absent, it suffices that at most a third does not reach them.
-// A substitute holder gets a stripe of some labs only, so a lab whose piece is absent counts with its largest value, or with
-// an infinite one if expectsPieces is set.
-func (r ranking) computeStripeReference(stripe uint8, expectsPieces bool) stripeReference {
-	rank := max(min(r.attackerBound, sumWeights(r.labs)-r.attackerBound-1), 0)
+// A lab whose piece is absent counts with its largest value. A lab with a pending piece of expectedStripes counts with an infinite one.
+func (r ranking) computeStripeReference(stripe uint8, expectedStripes availability.StripeSet) stripeReference {
+	rank := r.getReferenceRank()
 	findShared := func(getValue func(*entry, *pieceStatistics) float32) float32 {
 		return float32(r.findByRank(rank, func(e *entry) float64 {
-			if expectsPieces && !e.received.Contains(int(stripe)) {
+			if e.selectPendingStripes(expectedStripes) != 0 {
 				return math.Inf(1)
 			}
 			var largest float32
@@ -205,12 +214,12 @@ func (r ranking) computeStripeReference(stripe uint8, expectsPieces bool) stripe
 	}
 }
 
-// cacheStripeReferences returns computeStripeReference for one value of expectsPieces, and computes each stripe once.
-func (r ranking) cacheStripeReferences(expectsPieces bool) func(stripe uint8) stripeReference {
+// cacheStripeReferences returns computeStripeReference for one value of expectedStripes, and computes each stripe once.
+func (r ranking) cacheStripeReferences(expectedStripes availability.StripeSet) func(stripe uint8) stripeReference {
 	references := map[uint8]stripeReference{}
 	return func(stripe uint8) stripeReference {
 		if _, isComputed := references[stripe]; !isComputed {
-			references[stripe] = r.computeStripeReference(stripe, expectsPieces)
+			references[stripe] = r.computeStripeReference(stripe, expectedStripes)
 		}
 		return references[stripe]
 	}
@@ -218,17 +227,11 @@ func (r ranking) cacheStripeReferences(expectsPieces bool) func(stripe uint8) st
 
 // judgeUnevenEntries implements FlushPieces.
 func (r *Round) judgeUnevenEntries(isFinal bool) (verdicts []Verdict) {
-	if r.uneven = slices.DeleteFunc(r.uneven, func(e *entry) bool { return e.refusal != nil }); len(r.uneven) == 0 {
+	comparison := r.compareUnevenEntries()
+	if comparison == nil {
 		return nil
 	}
-	withPieces := slices.DeleteFunc(slices.Collect(maps.Values(r.entries)), func(e *entry) bool { return e.received == 0 })
-	labs, refusals := ranking{listDistinctLabs(withPieces), r.getAttackerBound()}, map[*entry]*Refusal{}
-	getReference, getLargestReference := labs.cacheStripeReferences(false), labs.cacheStripeReferences(!isFinal)
-	for _, e := range r.uneven {
-		if refusal := r.checkEvenness(e, getReference); refusal != nil {
-			refusals[e] = refusal
-		}
-	}
+	labs, refusals := comparison.ranking, comparison.refusals
 	// Before Flush the labs at hand may be just the attackers, which would then be their own reference.
 	hasReference := r.population != nil || sumWeights(labs.labs) > 2*labs.attackerBound
 	isShared := r.exceedsAttackerBound(slices.Collect(maps.Keys(refusals)))
@@ -237,7 +240,7 @@ func (r *Round) judgeUnevenEntries(isFinal bool) (verdicts []Verdict) {
 		case refusals[e] == nil && hasReference || isShared:
 			e.isUneven = false
 			verdicts = append(verdicts, e.endorsePieces()...)
-		case r.population != nil && !r.defersRefusals && r.checkEvenness(e, getLargestReference) != nil:
+		case r.population != nil && !r.defersRefusals && (isFinal || comparison.deviatesOnCommonStripes(e, true)):
 			e.isRefusalWaivable = true
 			verdicts = append(verdicts, e.refuse(refusals[e])...)
 		default:

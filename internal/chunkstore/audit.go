@@ -14,8 +14,8 @@ import (
 // maxAuditBatch bounds the jobs whose verdicts are reported together.
 const maxAuditBatch = 32
 
-// pieceTimeout is the time without a new piece after which the audit expects none. A substitute holder gets a stripe
-// of one lab after the other, and may get that of an attacker alone.
+// pieceTimeout is the time without a new piece after which the audit expects none. It bounds the wait for reference
+// stripes, whose pieces a lab may withhold. A request for such a stripe restarts it, and so does every new chunk after that.
 const pieceTimeout = 3 * time.Second
 
 type auditJob struct {
@@ -35,7 +35,7 @@ func (r *Round) queueAudits(jobs *dispersal.Jobs) {
 		r.audits = append(r.audits, auditJob{Audit: job, writeCount: r.file.writeCount.Load()})
 	}
 	if jobs.FlushVerdicts {
-		r.audits = append(r.audits, r.newPieceFlush(false))
+		r.audits = append(r.audits, auditJob{flush: func() []audit.Verdict { return r.auditor.FlushPieces(false) }})
 	}
 	if jobs.FinishAudit {
 		r.audits = append(r.audits, auditJob{flush: r.auditor.Flush})
@@ -43,23 +43,48 @@ func (r *Round) queueAudits(jobs *dispersal.Jobs) {
 		r.audits = append(r.audits, auditJob{flush: r.auditor.FlushApprovals})
 	}
 	if len(jobs.Audits) > 0 || jobs.FinishAudit {
-		if r.pieceTimer == nil {
-			r.pieceTimer = time.AfterFunc(pieceTimeout, r.queueFinalFlush)
-		}
-		r.pieceTimer.Reset(pieceTimeout)
+		r.restartPieceTimer()
 	}
 	r.startAuditing()
 }
 
-func (r *Round) newPieceFlush(isFinal bool) auditJob {
-	return auditJob{flush: func() []audit.Verdict { return r.auditor.FlushPieces(isFinal) }}
+// restartPieceTimer requires r.mutex.
+func (r *Round) restartPieceTimer() {
+	r.pieceDeadline = time.Now().Add(pieceTimeout)
+	if r.pieceTimer == nil {
+		r.pieceTimer = time.AfterFunc(pieceTimeout, r.queueFinalFlush)
+	}
+	r.pieceTimer.Reset(pieceTimeout)
+}
+
+// requestReferenceStripes adds the auditor's new reference stripes to the results. It reports whether the round has any.
+func (r *Round) requestReferenceStripes() bool {
+	stripes := r.auditor.FindReferenceStripes()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if added := stripes &^ r.referenceStripes; added != 0 {
+		r.referenceStripes |= added
+		r.results.ReferenceStripes |= added
+		r.restartPieceTimer()
+	}
+	return r.referenceStripes != 0
+}
+
+// flushAfterTimeout is final unless pieceDeadline has moved since queueFinalFlush, or the audits before it need a reference stripe.
+func (r *Round) flushAfterTimeout() []audit.Verdict {
+	r.requestReferenceStripes()
+	r.mutex.Lock()
+	hasQueuedPieces := slices.ContainsFunc(r.audits, func(job auditJob) bool { return job.Stripes != 0 })
+	isFinal := !hasQueuedPieces && !time.Now().Before(r.pieceDeadline)
+	r.mutex.Unlock()
+	return r.auditor.FlushPieces(isFinal)
 }
 
 func (r *Round) queueFinalFlush() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.ctx.Err() == nil {
-		r.audits = append(r.audits, r.newPieceFlush(true))
+		r.audits = append(r.audits, auditJob{flush: r.flushAfterTimeout})
 		r.startAuditing()
 	}
 }
@@ -111,6 +136,10 @@ func (r *Round) auditBatch(batch []auditJob) {
 		} else {
 			completed = append(completed, job.Audit)
 		}
+	}
+	// Jobs.FlushVerdicts does not follow the pieces of a reference stripe.
+	if r.requestReferenceStripes() {
+		verdicts = append(verdicts, r.auditor.FlushPieces(false))
 	}
 	if r.reportFailure(<-syncError) == nil {
 		r.addResults(func(results *Results) {

@@ -17,6 +17,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/update"
@@ -35,6 +36,7 @@ type Auditor interface {
 	AddHeader(certificate.Header) []audit.Verdict
 	AddPiece(header certificate.Header, stripe int, piece []byte) []audit.Verdict
 	FlushPieces(isFinal bool) []audit.Verdict
+	FindReferenceStripes() availability.StripeSet
 	FlushApprovals() []audit.Verdict
 	Flush() []audit.Verdict
 }
@@ -73,6 +75,8 @@ type Results struct {
 	// Audits are the completed jobs, without the stripes that were damaged. The pieces of Verdicts are durable.
 	Audits   []dispersal.Audit
 	Verdicts []audit.Verdict
+	// ReferenceStripes is the argument of dispersal.Round.AddReferenceStripes, if it is not empty.
+	ReferenceStripes availability.StripeSet
 	// Err is the first disk failure. No verdict follows it.
 	Err error
 }
@@ -103,9 +107,12 @@ type Round struct {
 	uploads    map[genesis.Participant][]update.ChunkID
 	audits     []auditJob
 	isAuditing bool
-	// pieceTimer expires pieceTimeout after the last audit was queued. It is nil before the first.
-	pieceTimer *time.Timer
-	results    Results
+	// pieceTimer expires at pieceDeadline. It is nil before the first audit is queued.
+	pieceTimer    *time.Timer
+	pieceDeadline time.Time
+	// referenceStripes is the union of all Results.ReferenceStripes.
+	referenceStripes availability.StripeSet
+	results          Results
 }
 
 // OpenRound opens a round, with the chunks that an earlier process stored for it, and deletes the files of earlier rounds.

@@ -33,6 +33,7 @@ type endorser struct{}
 
 func (endorser) AddHeader(certificate.Header) []audit.Verdict { return nil }
 func (endorser) FlushPieces(bool) []audit.Verdict             { return nil }
+func (endorser) FindReferenceStripes() availability.StripeSet { return 0 }
 func (endorser) FlushApprovals() []audit.Verdict              { return nil }
 func (endorser) Flush() []audit.Verdict                       { return nil }
 func (endorser) AddPiece(header certificate.Header, stripe int, _ []byte) []audit.Verdict {

@@ -71,6 +71,10 @@ func (l *loop) takeChunkResults() {
 	for _, job := range results.Audits {
 		l.replica.HandleAudit(now, job.Header.Participant, job.Stripes)
 	}
+	if results.ReferenceStripes != 0 {
+		l.node.logger.Debug("the audit needs reference stripes", "round", chunks.Round, "stripes", results.ReferenceStripes)
+		l.replica.AddReferenceStripes(now, results.ReferenceStripes)
+	}
 	for _, chunk := range results.Damaged {
 		l.node.logger.Warn("a stored chunk is damaged", "round", chunks.Round, "participant", chunk.Participant, "chunk", chunk.Index)
 		l.replica.HandleDamage(now, chunk)

@@ -30,7 +30,7 @@ func (d *downloads) planDownloads(now time.Duration) {
 				needed = d.holders.primaryChunks | d.holders.relayed[participant]
 			}
 		case stateRevealed:
-			needed = auditChunks | d.holders.activeChunks | d.holders.relayed[participant] | e.substituted | e.declined
+			needed = auditChunks | d.holders.activeChunks | d.holders.relayed[participant] | e.substituted | e.declined | d.holders.referenceChunks
 			d.submitPieces(now, e, needed|d.holders.auditChunks)
 			needed |= mostlyStored
 		case stateAccepted:

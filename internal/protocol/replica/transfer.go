@@ -37,6 +37,7 @@ type transfer interface {
 	AddHeaders(now time.Duration, headers []certificate.Header)
 	AddKey(now time.Duration, key dispersal.Key)
 	HandleAudit(now time.Duration, participant genesis.Participant, stripes availability.StripeSet)
+	AddReferenceStripes(now time.Duration, stripes availability.StripeSet)
 	AddRefusal(now time.Duration, participant genesis.Participant)
 	HandleDamage(now time.Duration, chunk update.ChunkID)
 	HandleConsensus(now time.Duration)
@@ -138,6 +139,11 @@ func (r *Replica) HandleChunk(now time.Duration, sender genesis.Participant, chu
 // HandleAudit reports the stripes of an Audit job that the audit has seen.
 func (r *Replica) HandleAudit(now time.Duration, participant genesis.Participant, stripes availability.StripeSet) {
 	r.round.transfer.HandleAudit(now, participant, stripes)
+}
+
+// AddReferenceStripes reports the stripes of which the audit needs the pieces of all updates.
+func (r *Replica) AddReferenceStripes(now time.Duration, stripes availability.StripeSet) {
+	r.round.transfer.AddReferenceStripes(now, stripes)
 }
 
 // HandleDamage reports that a stored chunk is lost.

@@ -1,0 +1,85 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+)
+
+// auditAsSubstitute delivers the audit stripes of all updates, and after Flush extraStripes of lab 0. It then delivers the
+// reference stripes piece by piece, and returns them. See journal/bug-substitute-refuses-uneven-update.md.
+func (f *fixture) auditAsSubstitute(updates [][]float32, extraStripes availability.StripeSet) (_ *testRound, fetched availability.StripeSet) {
+	round := f.openRound()
+	deliverPieces := func(lab int, stripes availability.StripeSet) {
+		header, pieces := f.encodeUpdate(lab, updates[lab])
+		for stripe := range stripes.All() {
+			round.recordVerdicts(round.AddPiece(header, stripe, pieces[stripe]))
+			round.recordVerdicts(round.FlushPieces(false))
+		}
+	}
+	for lab := range updates {
+		deliverPieces(lab, f.auditStripes)
+	}
+	round.recordVerdicts(round.Flush())
+	deliverPieces(0, extraStripes)
+	for stripes := round.FindReferenceStripes(); stripes&^fetched != 0; stripes = round.FindReferenceStripes() {
+		fetched |= stripes
+		for lab := range updates {
+			deliverPieces(lab, stripes)
+		}
+	}
+	return round, fetched
+}
+
+func (r *testRound) requireEndorsedAfterTimeout(lab int, expected availability.StripeSet) {
+	r.fixture.Helper()
+	r.recordVerdicts(r.FlushPieces(true))
+	r.fixture.requireRefusals(r, nil)
+	if r.endorsed[lab] != expected {
+		r.fixture.Errorf("the endorsed stripes of lab %d are %b, expected %b", lab, r.endorsed[lab], expected)
+	}
+}
+
+func TestSubstituteHolderEndorsesADeviationThatOtherLabsShare(t *testing.T) {
+	for name := range shapeCases {
+		t.Run(name, func(t *testing.T) {
+			f := newSizedFixture(t, 7, 1<<17, testStripeCount)
+			f.config.Settings.Audit.BehaviorChecks = name != "weight decay in one stripe of one lab"
+			constant := f.generateNoise()
+			f.runRounds(3, func() [][]float32 { return f.generateShapedUpdates(name, constant) })
+			round, _ := f.auditAsSubstitute(f.generateShapedUpdates(name, constant), 1<<3)
+			round.requireEndorsedAfterTimeout(0, f.auditStripes.With(3))
+		})
+	}
+}
+
+// Stripes 2 and 3 are small in all updates. They lower the median of lab 0 only, whose audit pieces then deviate.
+func TestExtraStripesThatShiftTheMedianCauseNoRefusal(t *testing.T) {
+	f := newFixture(t, 7)
+	updates := f.generateGaussianUpdates()
+	for lab, update := range updates {
+		scaled := combineVectors(0.05, update, 0, nil)
+		updates[lab] = replaceStripe(replaceStripe(update, 2, scaled), 3, scaled)
+	}
+	round, _ := f.auditAsSubstitute(updates, 0b1100)
+	round.requireEndorsedAfterTimeout(0, 0b1111)
+}
+
+func TestSubstituteHolderRefusesADeviationOfAtMostAThirdOfTheWeight(t *testing.T) {
+	for unevenCount, expected := range []map[int]Reason{nil, {0: ReasonNormTooLarge}, {0: ReasonNormTooLarge, 1: ReasonNormTooLarge}, nil} {
+		f := newFixture(t, 7)
+		updates := f.generateGaussianUpdates()
+		for lab, update := range updates[:unevenCount] {
+			updates[lab] = replaceStripe(update, 3, combineVectors(10, update, 0, nil))
+		}
+		// No FlushPieces is final, so the refusals need no timeout.
+		round, fetched := f.auditAsSubstitute(updates, 0b1100)
+		f.requireRefusals(round, expected)
+		if round.endorsed[0].Contains(3) != (expected == nil) {
+			t.Errorf("unevenCount %d: the endorsed stripes of lab 0 are %b", unevenCount, round.endorsed[0])
+		}
+		if expectedStripes := availability.StripeSet(min(unevenCount, 1) << 3); fetched != expectedStripes {
+			t.Errorf("unevenCount %d: the reference stripes are %b, expected %b", unevenCount, fetched, expectedStripes)
+		}
+	}
+}
