@@ -867,7 +867,7 @@ func (*SignerRequest_KeyCheckNonce) isSignerRequest_Kind() {}
 
 func (*SignerRequest_Session) isSignerRequest_Kind() {}
 
-// SignerReply answers a SignerRequest with the field of its kind.
+// SignerReply answers a SignerRequest with the field of its kind. A key check also gets registration.caller_sessions.
 type SignerReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KeyCheck      *KeyCheckReply         `protobuf:"bytes,1,opt,name=key_check,json=keyCheck,proto3" json:"key_check,omitempty"`

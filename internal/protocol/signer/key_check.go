@@ -25,41 +25,58 @@ type keyCheck struct {
 	nonce   signing.Message
 	query   *fetch.Query[nodepb.SignerReply]
 	timeout machine.Deadline
+	// hasFinished says that query has ended. The node dials once search has ended too, or at dialTime.
+	hasFinished bool
+	dialTime    machine.Deadline
+	// hasSeenSession says that a reply has claimed a session of the key.
+	hasSeenSession bool
+	search         keySearch
 }
 
 // ListKeyCheckPeers returns the default of Options.KeyCheckPeers.
-func ListKeyCheckPeers(role catchup.Role) (peers []genesis.Participant) {
+func ListKeyCheckPeers(role catchup.Role) []genesis.Participant {
 	if !role.IsMember {
 		return nil
 	}
 	if !role.IsFull {
 		return catchup.ListInitialUplinks(role)
 	}
+	peers := listGossipNeighbors(role)
+	return peers[:min(len(peers), keyCheckPeerCount)]
+}
+
+func listGossipNeighbors(role catchup.Role) (peers []genesis.Participant) {
 	creator, _ := role.Config.CreatorIndex(role.Self)
 	for _, neighbor := range gossip.NewTopology(role.Config).GetNeighbors(creator) {
 		peers = append(peers, role.Config.FullNodes[neighbor])
 	}
-	return peers[:min(len(peers), keyCheckPeerCount)]
+	return peers
 }
 
 func (s *Signer) buildProofMessage(nonce []byte) signing.Message {
 	return signing.NewMessage("key-in-use", s.record.NetworkID).Bytes(nonce)
 }
 
+func (c *keyCheck) buildRequest() []byte {
+	return nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_KeyCheckNonce{KeyCheckNonce: c.nonce}})
+}
+
 func (s *Signer) startKeyCheck() {
 	c, remainingCount := &s.keyCheck, len(s.options.KeyCheckPeers)
+	// If the stored roster lacks the key, search starts once the catch-up has added it.
+	for len(c.nonce) < nonceBytes && (remainingCount > 0 || !s.role.IsMember) {
+		c.nonce = c.nonce.Uint64(s.options.Random.Uint64())
+	}
 	if remainingCount == 0 {
 		c.timeout = machine.At(s.now)
 		return
 	}
-	for len(c.nonce) < nonceBytes {
-		c.nonce = c.nonce.Uint64(s.options.Random.Uint64())
-	}
-	request := nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_KeyCheckNonce{KeyCheckNonce: c.nonce}})
 	c.timeout = machine.At(s.now + s.timing.KeyCheckTimeout)
+	c.dialTime = c.timeout
 	c.query = s.queries.Start(&fetch.Query[nodepb.SignerReply]{
-		Peers: fetch.NewRotation(s.options.KeyCheckPeers, nil), Required: remainingCount, BuildRequest: func() []byte { return request },
+		Peers: fetch.NewRotation(s.options.KeyCheckPeers, nil), Required: remainingCount, BuildRequest: c.buildRequest,
 		Accept: func(peer genesis.Participant, reply *nodepb.SignerReply) bool {
+			c.hasSeenSession = c.hasSeenSession || len(reply.GetRegistration().GetCallerSessions()) > 0
 			if reply.GetKeyCheck().GetIsPending() {
 				return false
 			}
@@ -83,11 +100,18 @@ func (s *Signer) checkKeyProof(peer genesis.Participant, signature []byte) {
 }
 
 func (s *Signer) updateKeyCheck() {
-	if s.state == stateCheckingKey && !s.keyCheck.timeout.IsSet() {
+	c := &s.keyCheck
+	if s.state == stateCheckingKey && !c.hasFinished && !c.timeout.IsSet() {
 		s.startKeyCheck()
 	}
-	if s.keyCheck.timeout.Expire(s.now) {
-		s.keyCheck.query.Cancel()
+	if c.timeout.Expire(s.now) {
+		c.query.Cancel()
+		c.hasFinished = true
+	}
+	s.updateKeySearch()
+	isDialDue := c.dialTime.Expire(s.now)
+	if s.state == stateCheckingKey && c.hasFinished && (isDialDue || !c.search.query.IsActive()) {
+		c.dialTime.Clear()
 		s.state, s.ready.MayDialNeighbors = stateCatchingUp, true
 	}
 }

@@ -50,7 +50,11 @@ func (s *Signer) ServeCall(now time.Duration, peer genesis.Participant, data []b
 		return nil, err
 	}
 	if nonce := request.GetKeyCheckNonce(); len(nonce) == nonceBytes {
-		return nodepb.Encode(&nodepb.SignerReply{KeyCheck: s.serveKeyCheck(peer, nonce)}), nil
+		reply := &nodepb.SignerReply{KeyCheck: s.serveKeyCheck(peer, nonce)}
+		if sessions := s.listSessions(peer); sessions != nil {
+			reply.Registration = &nodepb.RegistrationReply{CallerSessions: sessions}
+		}
+		return nodepb.Encode(reply), nil
 	}
 	if request.GetSession() == nil {
 		return nil, errors.New("the request has neither a nonce nor a session")

@@ -108,7 +108,7 @@ func (s *Signer) updateRegistration() {
 		}
 	}
 	if s.state == stateCatchingUp && !s.registration.retryTime.IsSet() && isRunning && (s.history == catchup.StateCurrent || mayBlockRound) &&
-		(s.options.ConfirmStart == nil || s.options.ConfirmStart()) {
+		!s.keyCheck.search.query.IsActive() && (s.options.ConfirmStart == nil || s.options.ConfirmStart()) {
 		s.beginSession()
 		s.startRegistration()
 	}

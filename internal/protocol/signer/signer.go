@@ -33,7 +33,8 @@ const MaxMessageBytes = 1 << 10
 //
 //	From          Event                                                         To
 //	checkingKey   No neighbour of the key proves that it runs                   catchingUp
-//	checkingKey   One does                                                      stopped
+//	checkingKey,
+//	catchingUp    One does, before the first session                            stopped
 //	catchingUp    The history is current, or a stalled round may need the node  registering
 //	registering   Enough full nodes have answered                               registered
 //	registering   The first one meets a greater session                         catchingUp, with a greater one
@@ -231,6 +232,7 @@ func (s *Signer) Ready() Ready {
 	for _, timer := range [...]machine.Deadline{
 		s.keyCheck.timeout, s.registration.countTime, s.registration.retryTime, s.registration.replyTimeout,
 		s.rounds.standbyEnd, s.registrar.saveTime, s.registration.shortAbstention.timeout,
+		s.keyCheck.dialTime, s.keyCheck.search.timeout,
 	} {
 		s.wakeup.Merge(timer.Get())
 	}
@@ -242,6 +244,8 @@ func (s *Signer) stop(cause error) {
 	s.registration.query.Cancel()
 	s.keyCheck.query.Cancel()
 	s.keyCheck.timeout.Clear()
+	s.keyCheck.dialTime.Clear()
+	s.keyCheck.search.cancelQuery()
 	s.state, s.ready.Stop = stateStopped, cause
 }
 

@@ -1,0 +1,136 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
+)
+
+// keySearchTest starts a process of role while another one with its key has links to linkedPeers.
+type keySearchTest struct {
+	*cluster
+	role        catchup.Role
+	running     *Signer
+	linkedPeers []genesis.Participant
+	// Calls to frozenPeers never return. If isRunningFrozen, running answers no challenge.
+	frozenPeers     []genesis.Participant
+	isRunningFrozen bool
+}
+
+// newKeySearchTest returns a network whose only light node is participant fullNodeCount.
+func newKeySearchTest(t *testing.T, fullNodeCount, participant int) *keySearchTest {
+	c := newCluster(t, 4, 4)
+	c.Network = testnetwork.New(fullNodeCount+1, fullNodeCount)
+	c.head.Config, c.peers = c.Config, nil
+	for index := range c.Keys {
+		c.peers = append(c.peers, c.newPeer(index, nil))
+	}
+	k := &keySearchTest{cluster: c, role: catchup.FindRole(c.Config, c.Keys[participant].Public()), running: c.peers[participant]}
+	for _, peer := range c.peers {
+		if err := peer.registerSession(k.role.Self, k.running.registration.session.encode()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return k
+}
+
+func (k *keySearchTest) forwardChallenges() {
+	for _, peer := range k.linkedPeers {
+		for _, challenge := range k.peers[peer].Ready().Messages {
+			if err := k.running.Receive(k.Now(), peer, challenge.Data); err != nil {
+				k.t.Fatal(err)
+			}
+		}
+	}
+	for _, proof := range k.running.Ready().Messages {
+		if err := k.peers[proof.Peer].Receive(k.Now(), k.role.Self, proof.Data); err != nil {
+			k.t.Fatal(err)
+		}
+	}
+}
+
+// runSecondProcess runs a process for 15 s, with a latency of 600 ms per call. It returns when the process may dial, and its error.
+func (k *keySearchTest) runSecondProcess(record *Record) (second *Signer, dialTime time.Duration, err error) {
+	const step, latency = 50 * time.Millisecond, 600 * time.Millisecond
+	for _, peer := range k.linkedPeers {
+		k.peers[peer].AddPeer(k.Now(), k.role.Self)
+	}
+	options := Options{Key: k.Keys[k.role.Self], Head: k.head, Record: record, Random: k.random, KeyCheckPeers: ListKeyCheckPeers(k.role)}
+	if record == nil || record.Mode == ModeFirstStart {
+		options.Head.CertifiedRound = 0
+	}
+	second = New(k.Now(), options)
+	calls := map[time.Duration][]machine.Call{}
+	k.RunSteps(15*time.Second, step, func() {
+		for _, call := range calls[k.Now()] {
+			if !slices.Contains(k.frozenPeers, call.Peer) {
+				result := machine.CallResult{ID: call.ID, Peer: call.Peer}
+				result.Response, result.Err = k.peers[call.Peer].ServeCall(k.Now(), k.role.Self, call.Request)
+				second.HandleCallResult(k.Now(), result)
+			}
+		}
+		if !k.isRunningFrozen {
+			k.forwardChallenges()
+		}
+		ready := machine.Advance(second, k.Now())
+		calls[k.Now()+latency], err = ready.Calls, errors.Join(err, ready.Stop)
+		if ready.MayDialNeighbors {
+			dialTime = k.Now()
+			second.Follow(k.Now(), k.head, catchup.StateCurrent)
+		}
+	})
+	return second, dialTime, err
+}
+
+func (k *keySearchTest) requireRefusedStart(record *Record) {
+	if second, _, err := k.runSecondProcess(record); !errors.Is(err, ErrKeyInUse) || second.registration.query != nil {
+		k.t.Fatalf("the error is %v and the record %+v, expected ErrKeyInUse before any session", err, second.record)
+	}
+}
+
+func TestKeyCheckFindsALightNodeWithAnyUplinks(t *testing.T) {
+	for _, fullNodeCount := range []int{10, 600} {
+		for _, mode := range []Mode{ModeFirstStart, ModeActive, ModeStopped, ModeRecovering} {
+			t.Run(fmt.Sprintf("%d full nodes, mode %v", fullNodeCount, mode), func(t *testing.T) {
+				k := newKeySearchTest(t, fullNodeCount, fullNodeCount)
+				isInitial := func(peer genesis.Participant) bool { return slices.Contains(ListKeyCheckPeers(k.role), peer) }
+				order := slices.DeleteFunc(k.role.OrderPeers().Fill(nil, fullNodeCount, nil), isInitial)
+				k.frozenPeers, k.linkedPeers = order[:fullNodeCount/10], order[len(order)-3:]
+				k.requireRefusedStart(k.newRecord(mode))
+			})
+		}
+	}
+}
+
+func TestKeyCheckFindsAProcessWhileItsKeyCheckPeersAreFrozen(t *testing.T) {
+	for name, participant := range map[string]int{"full node": 0, "light node": 10} {
+		t.Run(name, func(t *testing.T) {
+			k := newKeySearchTest(t, 10, participant)
+			k.frozenPeers, k.linkedPeers = ListKeyCheckPeers(k.role), []genesis.Participant{1, 2, 4}
+			if k.role.IsFull {
+				k.linkedPeers = listGossipNeighbors(k.role)[keyCheckPeerCount:]
+			}
+			k.requireRefusedStart(k.newRecord(ModeActive))
+		})
+	}
+}
+
+func TestReplacementOfAFrozenLightNodeRegistersDespiteFrozenFullNodes(t *testing.T) {
+	for _, fullNodeCount := range []int{10, 600} {
+		k := newKeySearchTest(t, fullNodeCount, fullNodeCount)
+		k.frozenPeers, k.linkedPeers = k.Config.FullNodes[:k.Config.FaultBound()], k.Config.FullNodes[fullNodeCount-3:]
+		k.isRunningFrozen = true
+		second, dialTime, err := k.runSecondProcess(nil)
+		if err != nil || second.state != stateRegistered || dialTime > second.timing.KeyCheckTimeout+50*time.Millisecond {
+			t.Errorf("%d full nodes: error %v, state %d, dial time %v, expected a registration and a dial within KeyCheckTimeout",
+				fullNodeCount, err, second.state, dialTime)
+		}
+	}
+}
