@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -29,13 +30,28 @@ func (l *digestLog) replayRecords(replay func(record []byte) error) error {
 	return errors.Join(err, openError, closeLog(&log))
 }
 
+// openLog sets l.log, and removes from l.unsaved the records that failed saves have stored.
+func (l *digestLog) openLog() (err error) {
+	missing := l.unsaved
+	l.log, err = openHistoryLog(l.options, l.name, func(stored []byte) error {
+		if len(missing) > 0 && bytes.Equal(stored, missing[0]) {
+			missing = missing[1:]
+		}
+		return nil
+	})
+	if err == nil {
+		l.unsaved = missing
+	}
+	return err
+}
+
 // saveRecords stores l.unsaved durably.
 func (l *digestLog) saveRecords() (err error) {
 	if len(l.unsaved) == 0 {
 		return nil
 	}
 	if l.log == nil {
-		if l.log, err = openHistoryLog(l.options, l.name, func([]byte) error { return nil }); err != nil {
+		if err := l.openLog(); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,30 @@
+package audit
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/testing/disk"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
+)
+
+func TestFailedSavesStoreEachDigestRecordOnce(t *testing.T) {
+	const recordCount = 30
+	var countdown disk.Countdown
+	log := digestLog{options: Options{FS: disk.Inject(memoryfs.New(), countdown.CheckOperation), Directory: "audit"}, name: digestLogName}
+	for index := range recordCount {
+		countdown.FailOperation(index, syscall.EIO)
+		log.unsaved = append(log.unsaved, []byte{byte(index)})
+		if log.saveRecords() != nil {
+			closeLog(&log.log)
+		}
+	}
+	countdown.Cancel()
+	if err := log.saveRecords(); err != nil {
+		t.Fatal(err)
+	}
+	storedCount := 0
+	if err := log.replayRecords(func([]byte) error { storedCount++; return nil }); err != nil || storedCount != recordCount {
+		t.Errorf("the log has %d records and the error %v, expected %d and none", storedCount, err, recordCount)
+	}
+}
