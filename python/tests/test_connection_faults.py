@@ -123,23 +123,6 @@ def test_one_late_upload_after_timely_one_at_most_doubles_estimate(start_network
     assert timely_seconds <= lab._leader.synchronizer._upload_seconds <= 2 * timely_seconds
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="contradicts test_one_late_upload_after_timely_one_at_most_doubles_estimate",
-)
-def test_late_upload_after_timely_one_prepares_for_slow_link(start_network: StartNetwork) -> None:
-    """The next upload over a link that stays slow is timely only if twice the estimate covers its duration."""
-    nodes, job = start_network(INITIAL), Job()
-    others = start_round(nodes[:3], 1)
-    with job.open_lab(StallingClient(nodes[3].api_url, nodes[3].api_token), steps_per_round=5, close_timeout=0) as lab:
-        job.run_steps(5)
-        lab._leader.synchronizer._upload_seconds = 0.01  # The measured value depends on the machine's load.
-        job.run_steps(2)
-    others.result(TIMEOUT_SECONDS)
-    assert 2 * lab._leader.synchronizer._upload_seconds >= SlowUploadClient.UPLOAD_SECONDS
-
-
 def test_late_first_upload_without_overlap_at_most_doubles_estimate(start_network: StartNetwork) -> None:
     node, job = start_network(INITIAL)[0], Job()
     with job.open_lab(SlowUploadClient(node.api_url, node.api_token), overlap=False, close_timeout=0) as lab:

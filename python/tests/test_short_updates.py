@@ -8,7 +8,7 @@ import pytest
 import torch
 from localnet import Node
 from regression import INITIAL, Job
-from support import StartNetwork, flatten_weights, run_labs
+from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights, run_labs
 from test_end_states import start_round
 from test_lifecycle import RecordingClient, wait_until
 
@@ -78,12 +78,17 @@ def test_lab_publishes_although_advice_is_always_expired(
     assert lab.published_round
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the minimum training time is an eighth of the period")
-def test_first_update_uses_upload_margin_for_training(start_network: StartNetwork) -> None:
+SHORT_TRAINING = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: training in the upload margin ends after period / 8"
+)
+
+
+@pytest.mark.parametrize("period_seconds", [8, pytest.param(3, marks=SHORT_TRAINING)])
+def test_first_update_uses_upload_margin_for_training(start_network: StartNetwork, period_seconds: int) -> None:
     job, client = Job(), start_network(INITIAL)[0].create_client()
     lab = job.open_lab(client)
     lab._leader.synchronizer._upload_seconds = client.get_status().seconds_to_publish / 2
-    lab._leader._round.period_seconds = 3  # The minimum training time is then 1 s.
+    lab._leader._round.period_seconds = period_seconds
     wait_for_publish_time(lab)
     start_time = time.monotonic()
     while not lab.published_round:
@@ -93,14 +98,14 @@ def test_first_update_uses_upload_margin_for_training(start_network: StartNetwor
     assert lab.published_round == 1 and training_seconds >= 1
 
 
-def test_first_update_is_not_delayed_into_upload_margin(start_network: StartNetwork) -> None:
+def test_first_step_in_upload_margin_is_deferred(start_network: StartNetwork) -> None:
     job, client = Job(), start_network(INITIAL)[0].create_client()
     lab = job.open_lab(client)
     lab._leader.synchronizer._upload_seconds = client.get_status().seconds_to_publish / 2
     wait_for_publish_time(lab)
     job.run_steps(1)
     lab.abort()
-    assert lab._leader._round.is_deferred
+    assert lab._leader._round.is_deferred and lab.published_round == 0
 
 
 @pytest.mark.parametrize("overlap", [False, True])
@@ -170,11 +175,6 @@ class LongUploadClient(jinhollow.Client):
         return result
 
 
-EARLY_SNAPSHOT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="contradicts test_publish_time_allows_twice_the_last_upload"
-)
-
-
 @pytest.mark.parametrize("slow_rounds", [(1,), (2,), (1, 2)])
 def test_only_repeated_long_upload_sets_estimate(start_network: StartNetwork, slow_rounds: tuple[int, ...]) -> None:
     nodes = start_network(INITIAL)
@@ -203,17 +203,20 @@ def test_publish_time_allows_twice_the_last_upload(start_network: StartNetwork, 
     assert lab._leader._round.publish_time <= time.monotonic()
 
 
-@EARLY_SNAPSHOT
+@SHORT_TRAINING
 def test_slow_link_leaves_time_for_training(start_network: StartNetwork) -> None:
-    node, job = start_network(INITIAL)[0], Job()
-    client = LongUploadClient(node.api_url, node.api_token)
+    nodes, job = start_network(INITIAL), Job()
+    others, client = start_round(nodes[:3], 1), LongUploadClient(nodes[3].api_url, nodes[3].api_token)
     client.slow_rounds = (1,)
-    with job.open_lab(client, close_timeout=0) as lab:
-        job.run_steps(5)
+    lab = job.open_lab(client, steps_per_round=5, overlap=False)
+    job.run_steps(6)
+    lab.abort()
+    others.result(TIMEOUT_SECONDS)
     open_round = lab._leader._round
     status = replace(client.get_status(), seconds_to_publish=open_round.period_seconds)
     lab._leader.synchronizer._update_publish_time(open_round, status)
-    assert open_round.period_seconds / 4 < open_round.publish_time - time.monotonic() < open_round.period_seconds / 2
+    snapshot_time = max(open_round.publish_time, min(lab._leader._min_publish_time, open_round.last_publish_time))
+    assert open_round.period_seconds / 4 < snapshot_time - time.monotonic() < open_round.period_seconds / 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: carried work is clipped like any update")

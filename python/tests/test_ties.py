@@ -55,3 +55,11 @@ def test_tie_of_similar_tensors_in_checkpoint_is_accepted(
     start_round(nodes, 1).result(TIMEOUT_SECONDS)
     open_tied_lab(ContinuedRunClient(nodes[0].api_url, nodes[0].api_token)).abort()
     assert "ties '0.bias' and '2.bias'" in caplog.text
+
+
+@WITHIN_COMPRESSION_ERROR
+def test_tie_of_different_tensors_in_checkpoint_is_refused(start_network: StartNetwork) -> None:
+    nodes = start_network(create_model_with_similar_biases(0.3))
+    start_round(nodes, 1).result(TIMEOUT_SECONDS)
+    with pytest.raises(jinhollow.ModelMismatchError, match="differ in the network"):
+        open_tied_lab(ContinuedRunClient(nodes[0].api_url, nodes[0].api_token)).abort()

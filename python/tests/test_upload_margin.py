@@ -89,11 +89,34 @@ def test_publish_time_allows_for_one_late_upload(start_network: StartNetwork) ->
     nodes, job = start_network(INITIAL), Job()
     others, client = start_round(nodes[:3], 1), StallingClient(nodes[3].api_url, nodes[3].api_token)
     with job.open_lab(client, steps_per_round=5, close_timeout=0) as lab:
-        job.run_steps(7)
+        job.run_steps(5)
+        lab._leader.synchronizer._upload_seconds = 0.01  # The measured value depends on the machine's load.
+        job.run_steps(2)
     others.result(TIMEOUT_SECONDS)
     status = replace(client.get_status(), seconds_to_publish=2 * client.UPLOAD_SECONDS)
     lab._leader.synchronizer._update_publish_time(lab._leader._round, status)
     assert lab._leader._round.publish_time <= time.monotonic()
+
+
+class SlowingLinkClient(jinhollow.Client):
+    """Delays each upload after round 1 by 70% of the period."""
+
+    def publish_update(self, round_number: int, update: Body) -> str:
+        time.sleep(0.7 * ROUND_SECONDS if round_number > 1 else 0)
+        return super().publish_update(round_number, update)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a late upload delays the next one")
+def test_late_upload_costs_only_its_round(start_network: StartNetwork) -> None:
+    node, job = start_network(INITIAL, round_seconds=ROUND_SECONDS)[0], Job()
+    lab = job.open_lab(client := SlowingLinkClient(node.api_url, node.api_token), overlap=False)
+    while lab.published_round < 2:
+        job.run_steps(1)
+    next_round = lab.published_round + 1
+    while lab.round <= next_round:
+        job.run_steps(1)
+    lab.abort()
+    assert client.get_origin(next_round, 0)["outcome"] == "accept"
 
 
 @pytest.mark.parametrize(("long_step_count", "expected_round"), [(1, 1), (2, 2)])

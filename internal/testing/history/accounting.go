@@ -28,6 +28,9 @@ const (
 // reconnectionTime is what a node needs after an outage to dial its peers, check its key and register.
 const reconnectionTime = 5 * time.Second
 
+// maxOutageLead is how long before the deadline an outage may end and still excuse a lab without a timely publish.
+const maxOutageLead = 15 * time.Second
+
 // roundAccount holds the result of every honest lab of a round.
 type roundAccount struct {
 	round uint64
@@ -91,17 +94,20 @@ func (h *History) classifyExclusion(round uint64, decision certificate.DecisionE
 	node, isPublished := &h.nodes[index], len(steps.publishes) > 0
 	schedule := h.scenario.GetPublishTime(index, round)
 	isScheduledFromOpening := !schedule.IsAdvised && schedule.BeforeDeadline == 0
+	hasRecentOutage := node.disconnections.overlaps(limit.add(-maxOutageLead), max(limit, firstCut))
 	// The header of a rejected update is in the table, so the update was timely whenever it was published.
 	if isPublished && (steps.publishes[0].Time <= limit || decision.Reason == "rejected") {
 		// A lab is back in time if its uplink can still carry the update before the deadline.
 		publishTime, lastUploadStart := steps.publishes[0].Time, limit.add(-h.getUploadTime(index, round))
 		// An outage that delays the opening also delays a publish that is scheduled from it.
 		wasDelayed := isScheduledFromOpening && publishTime > lastUploadStart && node.disconnections.overlaps(firstOpening, steps.open)
-		losesUpdate := func(start Entry) bool { return start.IsRolledBack && publishTime < start.Time && start.Time < firstCut }
+		losesUpdate := func(start uncleanStart) bool { return start.IsRolledBack && publishTime < start.Time && start.Time < firstCut }
 		// An outage that has ended before the publish explains nothing, unless it has left too little time for the upload.
 		end := max(publishTime, firstCut)
 		wasDisconnected := node.disconnections.overlaps(min(publishTime, lastUploadStart), end) && node.isDisconnectedDuring(min(lastUploadStart, firstCut), end)
 		switch {
+		case publishTime > limit && !hasRecentOutage:
+			return LabLost
 		case wasDelayed || wasDisconnected:
 			return LabDisconnected
 		case slices.ContainsFunc(node.uncleanStarts, losesUpdate):
@@ -116,9 +122,9 @@ func (h *History) classifyExclusion(round uint64, decision certificate.DecisionE
 	switch {
 	case !isPublished && steps.refusalCode == "" && (schedule.Skip || isExternal || !h.GetConfig(round).AcceptsUpdates() || isVoter):
 		return LabAbsent
-	case node.isDisconnectedDuring(min(limit, firstCut), limit):
+	case hasRecentOutage && node.isDisconnectedDuring(min(limit, firstCut), limit):
 		return LabDisconnected
-	case !isPublished && slices.ContainsFunc(node.uncleanStarts, func(start Entry) bool { return h.mustAbstain(start, round, firstCut) }):
+	case !isPublished && slices.ContainsFunc(node.uncleanStarts, func(start uncleanStart) bool { return h.mustAbstain(start, round, firstCut) }):
 		return LabRecovering
 	case isExternal || steps.open != 0 && steps.open <= limit && steps.trained > limit:
 		return LabLate
@@ -135,7 +141,10 @@ func (n *nodeHistory) isDisconnectedDuring(start, end Time) bool {
 }
 
 // mustAbstain reports whether the process of an unclean start may sign no header in round (docs/protocol.md, "Start").
-func (h *History) mustAbstain(start Entry, round uint64, firstCut Time) bool {
+func (h *History) mustAbstain(start uncleanStart, round uint64, firstCut Time) bool {
+	if round < start.openRound || round > start.openRound+abstentionRounds {
+		return false
+	}
 	// The process registers once it has been connected to a quorum for reconnectionTime.
 	registration := start.Time.add(reconnectionTime)
 	for _, outage := range h.nodes[start.Node].outages {

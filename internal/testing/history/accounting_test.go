@@ -74,6 +74,32 @@ func TestReportAccountsForEveryHonestLab(t *testing.T) {
 	}
 }
 
+// Lab 5 loses its disk in round 1, and is cut off until round 5 opens.
+func TestRecoveryExcusesAtMostThreeRounds(t *testing.T) {
+	run := newTestRun(t, "", testEdits{})
+	history := New(run.scenario, run.Config)
+	history.nodes[5].outages = intervals{{getTestTime(1, 1), getTestTime(5, 0)}}
+	start := uncleanStart{Entry: Entry{Time: getTestTime(1, 2), Node: 5, IsRolledBack: true}, openRound: 1}
+	for round := uint64(1); round <= 5; round++ {
+		if actual, expected := history.mustAbstain(start, round, getTestTime(round, 10)), round <= 3; actual != expected {
+			t.Errorf("mustAbstain is %t in round %d, expected %t", actual, round, expected)
+		}
+	}
+}
+
+// The timer of round 2 expires at 90 s, 80 s after the cut. The outage ends 82 s before the expiry.
+func TestEarlyOutageExcusesNoLabWithoutATimelyPublish(t *testing.T) {
+	for _, kind := range []certificate.Kind{certificate.Missing, certificate.Rejected} {
+		run := newTestRun(t, "[[publish]]\nadvised = true\n[[link]]\nupload_mbit = 0.000001\n"+partitionScenario, excludeLab(kind))
+		run.closeEarly(9, 90)
+		run.addFault(getTestTime(2, 2), getTestTime(2, 8), 5)
+		run.findEntry(KindPublish, 5, 2).Time = getTestTime(2, 90)
+		if labs := run.buildReport().Rounds[1].HonestLabs; labs[LabLost].String() != "5" {
+			t.Errorf("kind %v: honest_labs is %v, expected lab 5 under %q", kind, labs, LabLost)
+		}
+	}
+}
+
 // The other 999 updates of the record are accepted.
 func TestOneLostUpdateFailsALargeRun(t *testing.T) {
 	const labCount = 1000

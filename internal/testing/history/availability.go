@@ -54,7 +54,7 @@ type nodeHistory struct {
 	// abstainsThroughRound is the last round that the node may not sign after a lost disk.
 	abstainsThroughRound uint64
 	// uncleanStarts are the entries with which the node joined, or started after anything but a clean stop.
-	uncleanStarts []Entry
+	uncleanStarts []uncleanStart
 	// disconnections are the times in which the node was down, or cut off from full nodes that form a quorum without it.
 	disconnections intervals
 	// outages are the times in which the node was down or not connected to a quorum of correct nodes.
@@ -65,6 +65,12 @@ type nodeHistory struct {
 	progress     []Entry
 	peakRSSBytes uint64
 	trace        []TraceRow
+}
+
+// uncleanStart is a KindStart entry, with the round that was open in the network.
+type uncleanStart struct {
+	Entry
+	openRound uint64
 }
 
 // faultOccurrence is one round's instance of a scenario fault, or (with index
@@ -100,7 +106,7 @@ func (h *History) addProcessEntry(entry Entry) {
 	case KindStart:
 		h.endExternalFault(entry)
 		if (node.hasStarted || h.finalizedRound > 0) && (entry.IsRolledBack || !h.wasStoppedCleanly(entry.Node)) {
-			node.uncleanStarts = append(node.uncleanStarts, entry)
+			node.uncleanStarts = append(node.uncleanStarts, uncleanStart{entry, h.finalizedRound + 1})
 		}
 		node.hasStarted, node.isUp, node.isSuspended = true, true, false
 		if entry.IsRolledBack {

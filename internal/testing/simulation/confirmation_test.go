@@ -116,9 +116,11 @@ func checkConfirmations(ctx context.Context, scenarioText string, counts *answer
 		n.runBeforeDeadline(func() time.Duration { return publishWindow }, func() { n.host.After(delay, publish) })
 	}
 	report := r.run(ctx)
-	if len(report.Violations) > 0 || len(report.Rounds) != confirmationRoundCount {
-		return fmt.Errorf("%d of %d rounds have finished: %v", len(report.Rounds), confirmationRoundCount, report.Violations)
+	reportError := fmt.Errorf("%d of %d rounds have finished: %v", len(report.Rounds), confirmationRoundCount, report.Violations)
+	if len(report.Rounds) != confirmationRoundCount {
+		return reportError
 	}
+	// An update that is missing after its 202 takes precedence, so that a violation that the caller expects does not hide it.
 	for _, update := range confirmed {
 		disconnectsLab := func(fault scenario.Fault) bool {
 			start := firstOpenings[fault.Round] + time.Duration(fault.Offset)
@@ -129,9 +131,12 @@ func checkConfirmations(ctx context.Context, scenarioText string, counts *answer
 			update.acceptedCount.Add(1)
 		case slices.ContainsFunc(s.Faults, disconnectsLab):
 			counts.disconnected.Add(1)
-		default:
+		case decision.Reason == "missing" || len(report.Violations) == 0:
 			return fmt.Errorf("lab %d got 202 in round %d and stayed connected, but is %s", update.lab, update.round, decision.Reason)
 		}
+	}
+	if len(report.Violations) > 0 {
+		return reportError
 	}
 	return nil
 }
@@ -172,7 +177,9 @@ func TestOneFalseRefusalAtFourFullNodesCostsNoUpdate(t *testing.T) {
 			}
 		}
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
-			knownbug.ExpectFailure(t, `lost were those of labs \d+, the first as rejected`, func(t *testing.T) { checkSeed(t, "") })
+			const failurePattern = `4 of 4 rounds have finished: \[failure in round \d: \d+ of \d+ timely honest updates were accepted, ` +
+				`expected all; lost were those of labs \d+, the first as rejected\]\n`
+			knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) { checkSeed(t, "") })
 		})
 		t.Run(fmt.Sprintf("seed %d without false refusals", seed), func(t *testing.T) { checkSeed(t, noFalseRefusals) })
 	}

@@ -134,17 +134,22 @@ func (d *drawnScenario) drawUnevenHosts() {
 	}
 }
 
-func (d *drawnScenario) drawAttackRounds() string { return choose(d.random, "all", "2-") }
+// attackScope holds the rounds of an adversary, and its line of TOML for the victims.
+type attackScope struct{ rounds, victimsLine string }
 
-func (d *drawnScenario) addAdversary(kind string, nodes []int) {
-	d.addAdversaryInRounds(kind, nodes, d.drawAttackRounds())
+func (d *drawnScenario) drawAttackScope() attackScope {
+	return attackScope{choose(d.random, "all", "2-"), choose(d.random, "", "victims = '30% of all'\n")}
 }
 
-func (d *drawnScenario) addAdversaryInRounds(kind string, nodes []int, rounds string) {
+func (d *drawnScenario) addAdversary(kind string, nodes []int) {
+	d.addScopedAdversary(kind, nodes, d.drawAttackScope())
+}
+
+func (d *drawnScenario) addScopedAdversary(kind string, nodes []int, scope attackScope) {
 	d.attackKinds = append(d.attackKinds, kind)
 	d.honestLabs = slices.DeleteFunc(d.honestLabs, func(lab int) bool { return slices.Contains(nodes, lab) })
 	fmt.Fprintf(&d.attacks, "[[adversary]]\nkind = '%s'\nnodes = '%s'\nrounds = '%s'\n%s",
-		kind, formatNodes(nodes), rounds, choose(d.random, "", "victims = '30% of all'\n"))
+		kind, formatNodes(nodes), scope.rounds, scope.victimsLine)
 }
 
 // drawNodeKind favours mutate_messages, of which each run tries only a few mutations.
@@ -209,13 +214,13 @@ func (d *drawnScenario) drawDelayingLabs(count int) {
 	labs := slices.Clone(d.honestLabs[:count])
 	d.maxAddedTime = maxTimeAddedByCombinedDelays
 	indexes := d.random.Perm(len(kinds))[:2]
+	scopes := []attackScope{d.drawAttackScope(), d.drawAttackScope()}
 	for position, index := range indexes {
-		rounds := d.drawAttackRounds()
 		// An equivocator is banned after its first round, so its other attack must not start later.
-		if kinds[indexes[1-position]] == scenario.AdversaryEquivocate {
-			rounds = "all"
+		if kinds[indexes[1-position]] == scenario.AdversaryEquivocate && scopes[1-position].rounds == "all" {
+			scopes[position].rounds = "all"
 		}
-		d.addAdversaryInRounds(kinds[index], labs, rounds)
+		d.addScopedAdversary(kinds[index], labs, scopes[position])
 	}
 }
 

@@ -1,0 +1,9 @@
+# The upload margin leaves an update an eighth of a period of training
+
+Status: open
+
+- **Found by:** a model-run reviewer of the changed tests.
+- **How it showed:** After an upload of 60 s at a period of 120 s, the next snapshot is due after 15 s, although over 30 s of training would fit. A first update that starts in the margin also ends after an eighth of a period.
+- **Cause:** The margin is twice the last upload's duration, and an update [trains into it](bug-slow-link-publishes-single-steps.md) only until its minimum training time.
+- **Tried:** A bounded margin, and a minimum of a third of a period. Both were reverted, because they [lost updates on a slow link](bug-slow-link-loses-update.md).
+- **Tests:** `test_slow_link_leaves_time_for_training` and one case of `test_first_update_uses_upload_margin_for_training` in `python/tests/test_short_updates.py` are expected to fail.
