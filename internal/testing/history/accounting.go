@@ -101,7 +101,9 @@ func (h *History) classifyExclusion(round uint64, decision certificate.DecisionE
 		publishTime, lastUploadStart := steps.publishes[0].Time, limit.add(-h.getUploadTime(index, round))
 		// An outage that delays the opening also delays a publish that is scheduled from it.
 		wasDelayed := isScheduledFromOpening && publishTime > lastUploadStart && node.disconnections.overlaps(firstOpening, steps.open)
-		losesUpdate := func(start uncleanStart) bool { return start.IsRolledBack && publishTime < start.Time && start.Time < firstCut }
+		losesUpdate := func(start uncleanStart) bool {
+			return start.IsRolledBack && publishTime < start.Time && start.Time < firstCut
+		}
 		// An outage that has ended before the publish explains nothing, unless it has left too little time for the upload.
 		end := max(publishTime, firstCut)
 		wasDisconnected := node.disconnections.overlaps(min(publishTime, lastUploadStart), end) && node.isDisconnectedDuring(min(lastUploadStart, firstCut), end)
