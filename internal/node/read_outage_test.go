@@ -10,6 +10,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/testing/disk"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -50,4 +51,31 @@ func TestReadOutageOnAllNodesLosesNoRound(t *testing.T) {
 			})
 		}
 	}
+}
+
+// See journal/bug-read-error-at-start-halts.md.
+func TestNodesResumeAfterAReadOutageDuringTheirStart(t *testing.T) {
+	knownbug.ExpectFailure(t, "lacks round 1 after the outage", func(t *testing.T) {
+		nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+			w.StartAll()
+			for round := uint64(1); round <= 4; round++ {
+				w.RunRound(round)
+			}
+			for _, lab := range w.Labs {
+				lab.Stop()
+			}
+			outageEnd := time.Now().Add(2 * time.Second)
+			for _, lab := range w.Labs {
+				lab.Start(func(options *node.Options) {
+					options.FS = disk.FailReads(options.FS, func(name string, _, _ int64) bool {
+						return time.Now().Before(outageEnd) && strings.HasPrefix(name, "archive/decisions")
+					})
+				})
+			}
+			time.Sleep(time.Minute)
+			if _, err := w.Labs[0].GetRound(1); err != nil {
+				t.Errorf("the node lacks round 1 after the outage: %v", err)
+			}
+		})
+	})
 }

@@ -78,3 +78,15 @@ func TestRetrievalAsksEveryNodeDespiteSilentOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestRetrievalOfAnAggregateThatNoPeerHoldsFails(t *testing.T) {
+	for _, stripeCount := range []int{1, 4} {
+		c := newCluster(t, 7, 7, stripeCount)
+		n := c.nodes[0]
+		n.input(0, func() { n.Retrieve(c.Now(), Blob{Kind: BlobManifest, Round: 1}) })
+		c.RunFor(time.Minute)
+		if len(n.retrievals) != 1 || n.retrievals[0].Blobs != nil {
+			t.Errorf("%d stripes: retrievals are %v, expected one without blobs", stripeCount, n.retrievals)
+		}
+	}
+}

@@ -43,10 +43,12 @@ func (m *Machine) advanceRetrievals() {
 // them per PollInterval. It reports whether CallTimeout has passed since the last of those requests.
 func (m *Machine) searchRemainingPeers(target Blob) (isExhausted bool) {
 	state := &m.downloader
-	d := state.downloads[target]
-	for _, part := range d.parts {
-		if d.isHeld() {
-			d = state.downloads[part]
+	d := state.downloads[target] // Nil for an aggregate of one part, which has no manifest.
+	if target.Kind == BlobManifest {
+		for _, part := range m.requireManifest(target, reasonRetrieved) {
+			if d == nil || d.isHeld() {
+				d = state.downloads[part]
+			}
 		}
 	}
 	if !m.checkOrArmTimer(d.searchedAt + m.timing.PollInterval) {
