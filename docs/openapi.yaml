@@ -335,6 +335,7 @@ components:
                 enum: [bad_request, invalid_update, unauthorized, forbidden, not_found, method_not_allowed, late,
                        already_published, round_not_open, banned, pruned, too_large, internal, unavailable, not_current]
               message: {type: string}
+              held_seconds: {type: number, minimum: 0, description: How long the node held the response to an update that it had signed.}
 
   schemas:
     Count: {type: integer, minimum: 0}

@@ -1,6 +1,9 @@
 package api
 
 import (
+	"context"
+	"errors"
+	"io"
 	"testing"
 	"time"
 
@@ -26,5 +29,23 @@ func TestUpdateJustBeforeTheDeadlineIsAnsweredByTheTable(t *testing.T) {
 	requireNoError(t, readError)
 	if kind := record.Decision.Table[4].Kind; (kind == certificate.Missing) != (err != nil) {
 		t.Errorf("the answer is %v, and the table has %v", err, kind)
+	}
+}
+
+// undeliveredPublisher reports success for an update that reaches no peer.
+type undeliveredPublisher struct{}
+
+func (undeliveredPublisher) Publish(_ context.Context, _ uint64, body io.Reader) (certificate.Header, error) {
+	_, err := io.Copy(io.Discard, body)
+	return certificate.Header{}, err
+}
+
+func TestLateResponseHasHeldSeconds(t *testing.T) {
+	t.Parallel()
+	labs := startLabs(t, 5, func(file *genesis.File) { file.Settings.RoundPeriod = genesis.Duration(4 * time.Second) })
+	labs[4].server.Publisher = undeliveredPublisher{}
+	_, err := labs[4].client.PublishUpdate(t.Context(), 1, encodeTensors(t, testTensors, generateUpdate(1)))
+	if apiError, ok := errors.AsType[*Error](err); !ok || apiError.Code != CodeLate || apiError.HeldSeconds <= 0 {
+		t.Errorf("the error is %#v, expected %q with held_seconds", err, CodeLate)
 	}
 }

@@ -76,5 +76,5 @@ func writeJSONWithStatus(w http.ResponseWriter, httpStatus int, value any) error
 }
 
 func writeError(w http.ResponseWriter, apiError *Error) {
-	_ = writeJSONWithStatus(w, apiError.HTTPStatus, apiError) // Two strings always encode.
+	_ = writeJSONWithStatus(w, apiError.HTTPStatus, apiError) // Strings and a finite number always encode.
 }

@@ -36,6 +36,8 @@ type Error struct {
 	HTTPStatus int    `json:"-"`
 	Code       string `json:"code"`
 	Message    string `json:"message"`
+	// HeldSeconds is as in PublishResult, for a publish request that failed after its update was signed.
+	HeldSeconds float64 `json:"held_seconds,omitempty"`
 }
 
 func (e *Error) Error() string {

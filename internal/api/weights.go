@@ -50,8 +50,12 @@ func (s *Server) publishBody(r *http.Request, body *bufio.Reader, maxBodyBytes i
 		return PublishResult{}, err
 	}
 	signedAt := time.Now()
-	err = s.node.ConfirmUpdate(r.Context(), round)
-	return PublishResult{Round: round, PayloadHash: header.PayloadHash.String(), HeldSeconds: time.Since(signedAt).Seconds()}, err
+	if err := s.node.ConfirmUpdate(r.Context(), round); err != nil {
+		apiError := convertError(err)
+		apiError.HeldSeconds = time.Since(signedAt).Seconds()
+		return PublishResult{}, apiError
+	}
+	return PublishResult{Round: round, PayloadHash: header.PayloadHash.String(), HeldSeconds: time.Since(signedAt).Seconds()}, nil
 }
 
 // convertReadError makes a failed read of an update retryable, unless the body is too large.

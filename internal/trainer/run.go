@@ -147,9 +147,9 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 	result, err := r.publishUpdate(ctx, round, update.values)
 	if err == nil {
 		r.uploadDuration = time.Since(startTime) - time.Duration(result.HeldSeconds*float64(time.Second))
-	} else if api.GetErrorCode(err) == api.CodeLate {
+	} else if apiError, ok := errors.AsType[*api.Error](err); ok && apiError.Code == api.CodeLate {
 		// The node may have refused before the end of the upload.
-		r.uploadDuration = max(r.uploadDuration, time.Since(startTime))
+		r.uploadDuration = max(r.uploadDuration, time.Since(startTime)-time.Duration(apiError.HeldSeconds*float64(time.Second)))
 	}
 	if r.Hooks.AfterPublish != nil {
 		r.Hooks.AfterPublish(round, err)

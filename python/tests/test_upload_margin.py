@@ -1,8 +1,13 @@
 """A short update trains into the upload margin, and deferred steps survive a late upload."""
 
+import email
+import json
 import math
 import time
+import urllib.error
+import urllib.request
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 import torch
@@ -179,3 +184,47 @@ def test_long_gap_after_each_load_does_not_end_training(start_network: StartNetw
     run_labs(nodes := start_network(INITIAL), train_lab)
     for round_number in (1, 2, 3):
         assert {entry["steps"] for entry in nodes[0].create_client().get_contributions(round_number)} == {10}
+
+
+def test_held_late_response_does_not_count_as_upload_time(start_network: StartNetwork) -> None:
+    job, client, held_seconds = Job(), start_network(INITIAL)[0].create_client(), 3
+    open_request = client._opener.open
+
+    def hold_update(request: urllib.request.Request, timeout: float) -> object:
+        if not request.full_url.endswith("/update"):
+            return open_request(request, timeout=timeout)
+        time.sleep(held_seconds)
+        body = json.dumps({"code": "late", "message": "the deadline has passed", "held_seconds": held_seconds})
+        headers = email.message_from_string("Content-Type: application/json")
+        response = mock.Mock(length=len(body), read=body.encode, __enter__=mock.Mock(), __exit__=mock.Mock())
+        response.closed = False
+        raise urllib.error.HTTPError(request.full_url, 409, "Conflict", headers, response)
+
+    client._opener.open = hold_update
+    with job.open_lab(client, close_timeout=0) as lab:
+        lab._leader.synchronizer._upload_seconds = 0.01  # The measured value depends on the machine's load.
+        job.run_steps(5)
+    assert 0 < lab._leader.synchronizer._last_upload_seconds < held_seconds
+
+
+@pytest.mark.parametrize(("gap_periods", "is_repeated"), [(1, True), (5, False)])
+def test_gap_after_load_counts_once_similar_gap_has_missed_round(
+    start_network: StartNetwork, gap_periods: int, is_repeated: bool
+) -> None:
+    nodes, job = start_network(INITIAL, round_seconds=2 * ROUND_SECONDS), Job()
+    lab = job.open_lab(nodes[3].create_client(), overlap=True)
+
+    def run_step_after_gap(period_count: int) -> None:
+        lab._leader._step_time -= period_count * lab._leader._round.period_seconds
+        job.run_steps(1)
+
+    run_step_after_gap(1)
+    job.run_steps(2)
+    start_round(nodes[:3], 1)
+    assert lab._leader.synchronizer.wait_for_round(1, TIMEOUT_SECONDS)
+    lab._leader._step_time = time.monotonic()
+    run_step_after_gap(gap_periods)
+    lab._leader._regular_step_seconds = 0.001  # as after a round that ends with fast steps
+    run_step_after_gap(1)
+    lab.abort()
+    assert (lab.published_round == 2) == is_repeated

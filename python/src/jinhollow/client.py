@@ -180,7 +180,7 @@ class Client:
                 text = content.decode(errors="replace").strip()[:200]
                 raise ApiError(error.code, "unknown", f"{method} {request.full_url}: {text}") from None
             document = _decode_json(content)
-            raise ApiError(error.code, document["code"], document["message"]) from None
+            raise ApiError(error.code, document["code"], document["message"], document.get("held_seconds", 0)) from None
         except OSError as error:
             error.add_note(f"The request was {method} {request.full_url}.")
             raise

@@ -35,6 +35,9 @@ _MAX_CARRIED_RESTORES = 2
 # An update with fewer than steps_per_round steps is short until it has this fraction of a period of training. It has
 # the lab's full weight, so the other labs' updates can be clipped to its norm.
 _MIN_TRAINING_FRACTION = 1 / 8
+# Once a repeated gap has missed a round, the gap after a load counts in full for this many rounds. The cause may have
+# been a single pause, so the number is finite, and each further miss multiplies it by the same factor.
+_GAP_BACKOFF_FACTOR = 8
 
 
 @dataclass(frozen=True)
@@ -111,6 +114,8 @@ class Leader:
         self._step_seconds = self._previous_step_seconds = self._max_step_seconds = 0.0
         self._regular_step_seconds = math.inf  # of the last step that did not follow a load
         self._follows_load = False
+        self._load_gap_seconds = 0.0  # of the last step that followed a load
+        self._gap_round_count, self._last_gap_round = 1, 0  # See _GAP_BACKOFF_FACTOR.
         self._min_publish_time = math.inf  # Set by the first step of each update.
         self._is_first_update = True  # Also after a fault discards all steps.
         self._final_error: Exception | None = None
@@ -146,9 +151,7 @@ class Leader:
             )
         if self._weights == _Weights.CERTIFIED:
             self._weights = _Weights.TRAINED
-        step_seconds = time.monotonic() - self._step_time
-        if self._follows_load:  # The loop may have validated or saved the model, which it does not repeat in the round.
-            step_seconds = min(step_seconds, self._regular_step_seconds)
+        step_seconds = self._measure_step()
         if self._round and self._weights == _Weights.TRAINED:
             # The duration of a job's first step may be that of a compilation.
             start_time = time.monotonic() - (0 if self._is_first_update else step_seconds)
@@ -162,6 +165,20 @@ class Leader:
                 self._regular_step_seconds = step_seconds
             self._follows_load = False
             self._max_step_seconds = max(self._step_seconds, 0.99 * self._max_step_seconds)
+
+    def _measure_step(self) -> float:
+        """Return the step's duration in seconds, without a gap after a load that the loop is not known to repeat."""
+        seconds = time.monotonic() - self._step_time
+        repeats_gap = self.round_number <= self._last_gap_round
+        if self._follows_load:  # The loop may have validated or saved the model.
+            self._load_gap_seconds = seconds
+            return seconds if repeats_gap else min(seconds, self._regular_step_seconds)
+        if self._round and not repeats_gap and not self._round.snapshot_taken.is_set():
+            is_similar_gap = self._round.period_seconds / 8 < seconds < 2 * self._load_gap_seconds
+            if is_similar_gap and time.monotonic() >= self._round.last_publish_time:
+                self._gap_round_count *= _GAP_BACKOFF_FACTOR
+                self._last_gap_round = self._round.number + self._gap_round_count
+        return seconds
 
     def begin_close(self) -> None:
         self.monitor.begin_step()

@@ -381,7 +381,7 @@ class Synchronizer:
             open_round.was_refused = error.code == "invalid_update"
             if error.code == "late":  # The node may have refused before the end of the upload, or held its response.
                 doubled_seconds = min(2 * self._upload_seconds, open_round.period_seconds / 8)
-                request_seconds = time.monotonic() - self._upload_start_time
+                request_seconds = time.monotonic() - self._upload_start_time - error.held_seconds
                 min_stall_seconds = math.inf if self._trusts_first_upload and not self._last_upload_seconds else 0
                 self._record_upload(max(self._upload_seconds, doubled_seconds, request_seconds), min_stall_seconds)
             if error.status != http.HTTPStatus.CONFLICT and not open_round.was_refused:
