@@ -3,10 +3,13 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
@@ -27,6 +30,11 @@ type drawnScenario struct {
 	isLoaded bool
 	// spareNodes are the full nodes that may still fail, and honestLabs those that are no adversary, in random order.
 	spareNodes, honestLabs []int
+	// absentLabs publish in no round.
+	absentLabs []int
+	// dependentFaultRounds holds, by fault number from 1, the round of each fault with TriggerPublish whose nodes are
+	// all in absentLabs or targets of an earlier fault. Only a run shows whether one of them recovers in time to publish.
+	dependentFaultRounds map[int]int
 	// attackKinds are those of all adversaries.
 	attackKinds []string
 	// maxAddedTime, if not 0, bounds what the adversaries add to each round.
@@ -215,12 +223,36 @@ func (d *drawnScenario) drawDelayingLabs(count int) {
 	d.maxAddedTime = maxTimeAddedByCombinedDelays
 	indexes := d.random.Perm(len(kinds))[:2]
 	scopes := []attackScope{d.drawAttackScope(), d.drawAttackScope()}
+	roundsByKind := map[string]string{}
 	for position, index := range indexes {
 		// An equivocator is banned after its first round, so its other attack must not start later.
 		if kinds[indexes[1-position]] == scenario.AdversaryEquivocate && scopes[1-position].rounds == "all" {
 			scopes[position].rounds = "all"
 		}
 		d.addScopedAdversary(kinds[index], labs, scopes[position])
+		roundsByKind[kinds[index]] = scopes[position].rounds
+	}
+	// With one stripe, withhold_piece withholds every chunk, so drip has none to delay in the same rounds.
+	slowRounds, withheldRounds := roundsByKind[scenario.AdversarySlowUpload], roundsByKind[scenario.AdversaryWithholdPiece]
+	if slowRounds != "" && (withheldRounds == "all" || withheldRounds == slowRounds) {
+		d.ensureSeveralStripes()
+	}
+}
+
+// ensureSeveralStripes sets stripes = 4 if stripes = 0 selects a single stripe.
+func (d *drawnScenario) ensureSeveralStripes() {
+	text := d.network.String()
+	s, err := scenario.Parse([]byte(text), scenario.Overrides{})
+	if err != nil {
+		panic(err)
+	}
+	config, err := BuildGenesis(s)
+	if err != nil {
+		panic(err)
+	}
+	if availability.GetStripeCount(config) == 1 {
+		d.network.Reset()
+		d.network.WriteString(strings.Replace(text, "stripes = 0", "stripes = 4", 1))
 	}
 }
 
@@ -259,6 +291,7 @@ func (d *drawnScenario) drawPublishTimes() {
 	// With an absent lab every round lasts until its deadline, whatever the adversaries publish.
 	if d.maxAddedTime != 0 || d.random.IntN(2) == 0 {
 		fmt.Fprintf(&d.network, "[[publish]]\nnodes = '%d'\nskip = true\n", d.honestLabs[0])
+		d.absentLabs = []int{d.honestLabs[0]}
 	}
 }
 
@@ -286,6 +319,8 @@ func (d *drawnScenario) drawRollingRestart() {
 // drawOutages lets the remaining spare nodes and any light nodes fail, in different rounds, at any phase.
 func (d *drawnScenario) drawOutages() {
 	random := d.random
+	affectedLabs, faultCount := slices.Clone(d.absentLabs), 0
+	d.dependentFaultRounds = map[int]int{}
 	for round := 1; round < d.roundCount; round++ {
 		nodes := slices.DeleteFunc(slices.Clone(d.honestLabs), func(lab int) bool {
 			return lab < d.fullNodeCount && !slices.Contains(d.spareNodes, lab) || lab >= d.fullNodeCount && random.IntN(3) > 0
@@ -301,6 +336,44 @@ func (d *drawnScenario) drawOutages() {
 		if random.IntN(3) == 0 {
 			trigger, offset = choose(random, scenario.TriggerPublish, scenario.TriggerFirstDecision), drawDuration(random, time.Second)
 		}
+		// TriggerPublish fires only if one of nodes publishes.
+		if trigger == scenario.TriggerPublish && slices.Equal(nodes, d.absentLabs) {
+			trigger = scenario.TriggerFirstDecision
+		}
 		d.addFault(kind, nodes, round, trigger, offset, choose(random, d.period/2, drawDuration(random, d.period)), extraKeys)
+		faultCount++
+		if trigger == scenario.TriggerPublish && !slices.ContainsFunc(nodes, func(lab int) bool { return !slices.Contains(affectedLabs, lab) }) {
+			d.dependentFaultRounds[faultCount] = round
+		}
+		affectedLabs = append(affectedLabs, nodes...)
 	}
+}
+
+var untriggeredFaultPattern = regexp.MustCompile(`^failure in round \d+: fault (\d+) \(.*\) never acted$`)
+
+// replaceUnreachedTrigger gives TriggerFirstDecision to the first fault that problems report as never having acted, and reports
+// whether it did. It changes nothing unless every problem is such a report for a fault in dependentFaultRounds.
+func (d *drawnScenario) replaceUnreachedTrigger(problems []error) bool {
+	var faultNumbers []int
+	for _, problem := range problems {
+		match := untriggeredFaultPattern.FindStringSubmatch(problem.Error())
+		if match == nil {
+			return false
+		}
+		faultNumber, _ := strconv.Atoi(match[1])
+		if d.dependentFaultRounds[faultNumber] == 0 {
+			return false
+		}
+		faultNumbers = append(faultNumbers, faultNumber)
+	}
+	if len(faultNumbers) == 0 {
+		return false
+	}
+	faultNumber := slices.Min(faultNumbers)
+	prefix := fmt.Sprintf("round = %d\ntrigger = '", d.dependentFaultRounds[faultNumber])
+	text := strings.Replace(d.faults.String(), prefix+scenario.TriggerPublish, prefix+scenario.TriggerFirstDecision, 1)
+	d.faults.Reset()
+	d.faults.WriteString(text)
+	delete(d.dependentFaultRounds, faultNumber)
+	return true
 }

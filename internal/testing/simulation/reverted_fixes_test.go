@@ -62,10 +62,6 @@ var revertedFixes = []struct {
 		{"catchup/clock.go", "c.needsSamples || m.freshness.wasInterrupted && m.round.number > 1", "c.needsSamples || needsSamples"},
 		{"replica/timer.go", "c.mayBeLate && !c.isQueryOptional", "false"},
 	}},
-	{"holders wait for the first copies behind a slow uplink", "fairness", "0", "(?s)40000000.*upload_mbit = (20|50)\ndownload_mbit = 1000", [][3]string{
-		{"dispersal/source.go", "\td.markBottlenecks()\n\td.hedgeRequests(now)\n", ""},
-		{"dispersal/publication.go", "\t\tpub.markSlowReceivers()\n", ""},
-	}},
 	{"the first advice assumes the declared links", "fairness", "0", "(?s)40000000.*upload_mbit = (20|50)\ndownload_mbit = 1000", [][3]string{
 		{"dispersal/advice.go", "unmeasuredLinkShare = 1.0 / 6", "unmeasuredLinkShare = 1.0"},
 	}},
@@ -78,22 +74,37 @@ func TestMutantsOfFixesAreCaught(t *testing.T) {
 			edits = append(edits, mutant.Edit{File: "../../protocol/" + edit[0], Original: edit[1], Replacement: edit[2]})
 		}
 		m := mutant.Mutant{Name: fix.name, File: edits[0].File, Original: edits[0].Original, Replacement: edits[0].Replacement, FurtherEdits: edits[1:]}
-		match := m.Check(t, "violation: (.*\n)*?.*("+fix.violation+"): (.*\n)+? *replay with .*", "-timeout", "0", "-run", "TestScenarioSeeds$", ".",
+		match := m.Check(t, buildViolationPattern(fix.violation), "-timeout", "0", "-run", "TestScenarioSeeds$", ".",
 			"-seeds", "2000", "-full-nodes", fix.fullNodeCount, "-containing", fix.containing, "-max-failures", "1")
 		if match != "" {
-			requireSeedPasses(t, match[strings.LastIndex(match, "replay with"):])
+			requireSeedPasses(t, match[strings.LastIndex(match, "replay with"):], drawScenario)
 		}
+	}
+	// The networks of TestScenarioSeeds lose no update with this mutant. See journal/bug-slow-uplink-mutant-survives.md.
+	m := mutant.Mutant{
+		Name: "holders wait for the first copies behind a slow uplink",
+		File: "../../protocol/dispersal/source.go", Original: "\td.markBottlenecks()\n\td.hedgeRequests(now)\n",
+		FurtherEdits: []mutant.Edit{{File: "../../protocol/dispersal/publication.go", Original: "\t\tpub.markSlowReceivers()\n"}},
+	}
+	match := m.Check(t, buildViolationPattern("fairness"), "-timeout", "0", "-run", "TestSlowUplinkSeeds$", ".", "-seeds", "64", "-max-failures", "1")
+	if match != "" {
+		requireSeedPasses(t, match[strings.LastIndex(match, "replay with"):], func(seed uint64, _ int) *drawnScenario { return drawSlowUplinkScenario(seed) })
 	}
 }
 
+// buildViolationPattern returns a regular expression for the output of runSeeds from a violation to its replay line.
+func buildViolationPattern(violation string) string {
+	return "violation: (.*\n)*?.*(" + violation + "): (.*\n)+? *replay with .*"
+}
+
 // requireSeedPasses shows that a seed has failed because of the mutant.
-func requireSeedPasses(t *testing.T, replayLine string) {
+func requireSeedPasses(t *testing.T, replayLine string, drawSeed func(seed uint64, fullNodeCount int) *drawnScenario) {
 	var seed uint64
 	var nodeCount int
 	if _, err := fmt.Sscanf(replayLine, "replay with -first-seed %d -seeds 1 -full-nodes %d", &seed, &nodeCount); err != nil {
 		t.Fatalf("parse %q: %v", replayLine, err)
 	}
-	if _, err := drawScenario(seed, nodeCount).check(t.Context(), nil); err != nil {
+	if _, err := drawSeed(seed, nodeCount).check(t.Context(), nil); err != nil {
 		t.Errorf("seed %d also fails without the mutant: %v", seed, err)
 	}
 }

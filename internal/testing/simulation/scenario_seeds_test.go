@@ -92,6 +92,12 @@ func (d *drawnScenario) check(ctx context.Context, trace io.Writer) (figures see
 		return figures, err
 	}
 	problems := d.checkReport(report, &figures)
+	if d.replaceUnreachedTrigger(problems) {
+		if trace != nil {
+			fmt.Fprint(trace, d.getText())
+		}
+		return d.check(ctx, trace)
+	}
 	if d.maxAddedTime != 0 && !d.isLoaded && problems == nil {
 		baseline, err := simulateText(ctx, d.network.String(), nil)
 		if err != nil {
@@ -162,6 +168,15 @@ func TestScenarioSeedReplaysExactly(t *testing.T) {
 		}
 		if traces[0].String() != traces[1].String() {
 			t.Errorf("two runs of seed %d have different logs", seed)
+		}
+	}
+}
+
+// See journal/bug-drawn-faults-never-act.md.
+func TestDrawnFaultsAndAdversariesAct(t *testing.T) {
+	for _, seed := range []uint64{466, 805, 3049, 4636, 5191} {
+		if _, err := drawScenario(seed, 0).check(t.Context(), nil); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }
