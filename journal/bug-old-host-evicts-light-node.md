@@ -14,8 +14,7 @@ Returning to the initial uplinks was not built: it fails while they are down.
 
 Cost: a light node's start makes one more call to every full node. A frozen one delays it by up to 1 s, which before held only for the initial uplinks. The node still dials within 2.25 s.
 
-**Limits,** from reading and not reproduced. A process that has no network for its first 2.25 s, or whose stored roster is outdated, dials before it has asked the right full nodes,
-and its links can replace those that the check needs. A full node does not repeat its check then. The newer process can win in those cases; safety does not depend on the check.
+A start [without a network or with an outdated roster](bug-second-process-evicts-running-node.md) is a separate, open bug.
 
 **Tests.** `TestKeyCheckFindsALightNodeWithAnyUplinks`, with 10 and 600 full nodes, and `TestKeyCheckFindsAProcessWhileItsKeyCheckPeersAreFrozen` fail without the fix.
 `TestReplacementOfAFrozenLightNodeRegistersDespiteFrozenFullNodes` checks that a replacement still starts.

@@ -36,7 +36,7 @@ or those of substitutes, may need a later batch. "Most updates" also counted the
 
 The runs at 120 s used a draft that counted the latency in polls.
 
-**Cost.** A round that would have been emptied can take 16 grace periods, which exceeds promise 4.
+**Cost.** A round that would have been emptied can take 16 grace periods, which [exceeds promise 4](bug-slow-fsync-delays-decision.md).
 
 **Limit.** A node with a fast audit does not wait for the second batch of slow substitutes, and no node waits for a minority of the updates.
 

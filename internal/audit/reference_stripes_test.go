@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // auditAsSubstitute delivers the audit stripes of all updates, and after Flush extraStripes of lab 0. It then delivers the
@@ -82,4 +83,36 @@ func TestSubstituteHolderRefusesADeviationOfAtMostAThirdOfTheWeight(t *testing.T
 			t.Errorf("unevenCount %d: the reference stripes are %b, expected %b", unevenCount, fetched, expectedStripes)
 		}
 	}
+}
+
+// All updates have the same large stripe 3. FlushPieces(true) is the call of package chunkstore after 3 s without a chunk.
+// See journal/bug-late-reference-stripe-refuses-update.md.
+func TestSubstituteHolderEndorsesASharedDeviationAfterALateReferenceStripe(t *testing.T) {
+	checkAudit := func(t *testing.T, isAfterTimeout bool) {
+		f := newFixture(t, 7)
+		updates, round := f.generateGaussianUpdates(), f.openRound()
+		deliverPieces := func(lab int, stripes availability.StripeSet) {
+			header, pieces := f.encodeUpdate(lab, updates[lab])
+			for stripe := range stripes.All() {
+				round.recordVerdicts(round.AddPiece(header, stripe, pieces[stripe]))
+				round.recordVerdicts(round.FlushPieces(false))
+			}
+		}
+		for lab, update := range updates {
+			updates[lab] = replaceStripe(update, 3, combineVectors(10, update, 0, nil))
+			deliverPieces(lab, f.auditStripes)
+		}
+		round.recordVerdicts(round.Flush())
+		deliverPieces(0, 0b1100)
+		stripes := round.FindReferenceStripes()
+		round.recordVerdicts(round.FlushPieces(isAfterTimeout))
+		for lab := range updates {
+			deliverPieces(lab, stripes)
+		}
+		round.requireEndorsedAfterTimeout(0, 0b1111)
+	}
+	t.Run("before the timeout", func(t *testing.T) { checkAudit(t, false) })
+	t.Run("after the timeout", func(t *testing.T) {
+		knownbug.ExpectFailure(t, `refusals are map\[0:norm_too_large: the norm of stripe 3`, func(t *testing.T) { checkAudit(t, true) })
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/ledger"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -75,4 +76,22 @@ func TestNetworkOfVersion3TrainsBeforeAndAfterItsVoteForVersion4(t *testing.T) {
 		runDeterministicRound(w, 2, 1, 1)
 		runDeterministicRound(w, 3, 0, 0, 1, 1, 1)
 	})
+}
+
+// See journal/bug-protocol-version-3.md.
+func TestDeterministicTrainerIsAcceptedAfterAnUnmovedRoundInVersions3And4(t *testing.T) {
+	checkVersion := func(t *testing.T, version int) {
+		editGenesis := func(file *genesis.File) { file.Settings.ProtocolVersion = version }
+		options := nodetest.Options{Labs: 5, FullNodes: 4, Period: 5 * time.Second, EditGenesis: editGenesis}
+		nodetest.Run(t, options, func(_ *testing.T, w *nodetest.Network) {
+			w.StartAll()
+			runDeterministicRound(w, 1, 1, 1, 1, 1, 1)
+			runDeterministicRound(w, 2, 1, 1)
+			runDeterministicRound(w, 3, 0, 0, 1, 1, 1)
+		})
+	}
+	t.Run("version 3", func(t *testing.T) {
+		knownbug.ExpectFailure(t, `round 3 have the credits \[1 1 1\]`, func(t *testing.T) { checkVersion(t, 3) })
+	})
+	t.Run("version 4", func(t *testing.T) { checkVersion(t, 4) })
 }

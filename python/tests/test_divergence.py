@@ -187,3 +187,26 @@ def test_close_before_end_of_round_leaves_no_diverged_weights(
             expected = flatten_weights(job.model)
         lab.run_step(lambda: job.model[0].bias.data.fill_(value))
     assert torch.equal(flatten_weights(job.model), expected)
+
+
+FINITE_DIVERGENCE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: a huge but finite local parameter is not restored"
+)
+
+
+@pytest.mark.parametrize("value", [torch.inf, pytest.param(1e9, marks=FINITE_DIVERGENCE)])
+def test_diverged_local_parameter_costs_one_round(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture, value: float
+) -> None:
+    job, head = Job(optimizer_class=torch.optim.SGD), nn.Linear(32, 32)
+    job.model.append(head)
+    client = start_network(INITIAL, round_seconds=10)[0].create_client()
+    lab = job.open_lab(client, steps_per_round=1, overlap=False)
+    while "invalid_update" not in caplog.text and lab.round <= 5:
+        head.bias.data.fill_(value)
+        job.run_steps(1)
+    refused_round = lab.published_round
+    while lab.published_round == refused_round:
+        job.run_steps(1)
+    lab.abort()
+    assert caplog.text.count("invalid_update") == 1, caplog.text

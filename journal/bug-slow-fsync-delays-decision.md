@@ -1,0 +1,14 @@
+# Slow fsyncs on the full nodes delay a decision by over 60 s
+
+Status: open
+
+**Found by** a model-run review of the [fix for slow audits](bug-slow-audit-empties-a-round.md).
+
+**Symptom.** In that fix's runs on real processes, payload fsyncs of 23 and 46 s gave a decision 71 and 89 s after the deadline. In the simulator, with 5 s for every fsync of 7 full nodes,
+round 2 has no decision after 60 s, and round 3 also has two timely updates `missing`. With 1 s no promise is broken. The assumptions of promise 4 do not bound a disk's latency.
+
+**Cause.** A node waits for slow audits for up to 16 grace periods, because a cut would reject their updates. The simulated delay also applies to the WAL, and was not traced.
+
+**Attempts.** None since that fix. The earlier cut emptied the round.
+
+**Test.** `TestDecisionIsTimelyWithSlowFsyncsOnAllFullNodes` is expected to fail at 5 s, and passes at 1 s.
