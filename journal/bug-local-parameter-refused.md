@@ -1,6 +1,6 @@
 # The documented way to keep a parameter local raises `ModelMismatchError`
 
-Status: fixed
+Status: open
 
 **Found by** a model-run tester of the clients.
 
@@ -12,9 +12,9 @@ Status: fixed
 **What was tried.** `Lab` turned the check off and relied on `check_module`. Then [one NaN batch cost every later round](bug-local-parameter-stays-nan.md),
 and `load_model` and the wrapper were still refused. A refusal at the start was the smaller harm, so that change was reverted.
 
-**Fix.** The network must have only the parameters that `Lab`'s optimizers train. Any other stays local, with a warning. If the names do not match otherwise,
+**Fix**, for `Lab` only. The network must have only the parameters that `Lab`'s optimizers train. Any other stays local, with a warning. If the names do not match otherwise,
 the model is the only trainable descendant that matches. A local parameter now [recovers from NaN](bug-local-parameter-stays-nan.md).
-Cost: for a module with more layers than the file, `load_model` warns instead of raising, because it cannot tell them from a local head.
+The same change to `load_model` was reverted. It cannot tell extra layers from a local head, so an export of 2 layers left a module of 4 with random weights.
 
 **Test.** `test_omitted_parameter_with_own_optimizer_stays_local`, `test_module_with_local_head_matches_names` and
-`test_load_model_warns_of_local_head_and_refuses_ambiguous_wrapper` in `python/tests/test_invariant.py`.
+`test_load_model_refuses_extra_layers_and_ambiguous_wrapper` in `python/tests/test_invariant.py`. The second is expected to fail for `load_model`.

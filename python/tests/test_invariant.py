@@ -420,7 +420,12 @@ def test_sample_of_column_slice_has_only_its_elements(start_network: StartNetwor
     assert torch.equal(flatten_weights(job.model), flatten_weights(INITIAL)) == is_overwritten
 
 
-@pytest.mark.parametrize("case", ["wrapper", "load_model"])
+LOCAL_HEAD_IS_REFUSED = pytest.mark.xfail(
+    strict=True, raises=jinhollow.ModelMismatchError, reason="journal/bug-local-parameter-refused.md"
+)
+
+
+@pytest.mark.parametrize("case", ["wrapper", pytest.param("load_model", marks=LOCAL_HEAD_IS_REFUSED)])
 def test_module_with_local_head_matches_names(start_network: StartNetwork, tmp_path: Path, case: str) -> None:
     job, head = Job(), nn.Linear(32, 32)
     if case == "wrapper":
@@ -431,12 +436,11 @@ def test_module_with_local_head_matches_names(start_network: StartNetwork, tmp_p
         jinhollow.load_model(job.model.append(head), tmp_path / "model.safetensors")
 
 
-def test_load_model_warns_of_local_head_and_refuses_ambiguous_wrapper(
-    tmp_path: Path, caplog: pytest.LogCaptureFixture
-) -> None:
+def test_load_model_refuses_extra_layers_and_ambiguous_wrapper(tmp_path: Path) -> None:
     jinhollow.save_model(INITIAL, model_file := tmp_path / "model.safetensors")
-    jinhollow.load_model(Job().model.append(nn.Linear(32, 32)), model_file)
-    assert "lacks 2 trainable tensors of the module, such as '5.bias'" in caplog.text
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"5\.weight"):
+        jinhollow.load_model(Job().model.append(nn.Linear(32, 32)), model_file)
+    jinhollow.load_model(Job().model.append(nn.Linear(32, 32).requires_grad_(False)), model_file)
     with pytest.raises(jinhollow.ModelMismatchError):
         jinhollow.load_model(nn.ModuleDict({"first": Job().model, "second": Job().model}), model_file)
 

@@ -89,9 +89,7 @@ def load_model(model: nn.Module, path: str | os.PathLike[str]) -> None:
     with safetensors.safe_open(os.fspath(path), "pt") as file:
         kinds = json.loads((file.metadata() or {}).get(_KINDS_KEY, "{}"))
     weights = safetensors.torch.load_file(os.fspath(path))
-    binding = ModelBinding(
-        model, {name: tensor.shape for name, tensor in weights.items()}, kinds, required_parameters=[]
-    )
+    binding = ModelBinding(model, {name: tensor.shape for name, tensor in weights.items()}, kinds)
     references = binding.shared | binding.constants
     for key, value in binding.convert_weights(weights, references).items():
         references[key].tensor.copy_(value)
