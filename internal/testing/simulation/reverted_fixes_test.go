@@ -37,15 +37,6 @@ var revertedFixes = []struct {
 			u.onlyDisputedSince.Arm(u.now)
 			return !unresolved.IsSubset(u.abandoned) && !u.checkOrArmTimerAfter(u.onlyDisputedSince, u.timing.Feedback())`},
 	}},
-	{"a burst of events is admitted before a later header", "fairness", "31", "(?s)cpu_speed = 0.06.*event_flood", [][3]string{
-		{"dag/admission_limit.go", "return p.sequence > account.chargedHeight", "return false"},
-		{"dag/backlog.go", "max(b.nextTurns[creator]-b.firstTurn, 0)", "len(b.turns)"},
-		{"dag/queued_headers.go", "g.registerStandaloneHeader(headers[index])", ""},
-		// The push of a header and its fast repair near the deadline also keep it timely.
-		{"gossip/round.go", "event); isPushed {", "event); isPushed && false {"},
-		{"gossip/route.go", "if !r.isNearDeadline() {", "if true {"},
-		{"gossip/route.go", "r.requestFromAllClaimants(pending) || ", ""},
-	}},
 	{"a late key delays the refusal of other updates", "delay", "16", "(?s)stagger_keys.*withhold_piece|withhold_piece.*stagger_keys", [][3]string{
 		// Three rules each end this delay: a timeout is remembered, a key is no progress, and a disputed or own update delays no refusal.
 		{"dispersal/delivery.go", "e.hasEverTimedOut || e.hasTimedOut || isLate", "e.hasTimedOut || isLate && false"},
@@ -67,29 +58,52 @@ var revertedFixes = []struct {
 	}},
 }
 
+// revertedLoadFixes are like revertedFixes, but need more load than TestScenarioSeeds draws. The test testName, which
+// runs the scenarios of drawSeed, must report a violation of fairness within 64 seeds.
+var revertedLoadFixes = []struct {
+	name, testName string
+	drawSeed       func(seed uint64) *drawnScenario
+	edits          [][3]string
+}{
+	{"a burst of events is admitted before a later header", "TestEventFloodSeeds", drawEventFloodScenario, [][3]string{
+		{"dag/admission_limit.go", "return p.sequence > account.chargedHeight", "return false"},
+		{"dag/backlog.go", "max(b.nextTurns[creator]-b.firstTurn, 0)", "len(b.turns)"},
+		{"dag/queued_headers.go", "g.registerStandaloneHeader(headers[index])", ""},
+		// The push of a header and its fast repair near the deadline also keep it timely.
+		{"gossip/round.go", "event); isPushed {", "event); isPushed && false {"},
+		{"gossip/route.go", "if !r.isNearDeadline() {", "if true {"},
+		{"gossip/route.go", "r.requestFromAllClaimants(pending) || ", ""},
+	}},
+	{"holders wait for the first copies behind a slow uplink", "TestSlowUplinkSeeds", drawSlowUplinkScenario, [][3]string{
+		{"dispersal/source.go", "\td.markBottlenecks()\n\td.hedgeRequests(now)\n", ""},
+		{"dispersal/publication.go", "\t\tpub.markSlowReceivers()\n", ""},
+	}},
+}
+
 func TestMutantsOfFixesAreCaught(t *testing.T) {
 	for _, fix := range revertedFixes {
-		var edits []mutant.Edit
-		for _, edit := range fix.edits {
-			edits = append(edits, mutant.Edit{File: "../../protocol/" + edit[0], Original: edit[1], Replacement: edit[2]})
-		}
-		m := mutant.Mutant{Name: fix.name, File: edits[0].File, Original: edits[0].Original, Replacement: edits[0].Replacement, FurtherEdits: edits[1:]}
-		match := m.Check(t, buildViolationPattern(fix.violation), "-timeout", "0", "-run", "TestScenarioSeeds$", ".",
+		match := buildMutant(fix.name, fix.edits).Check(t, buildViolationPattern(fix.violation), "-timeout", "0", "-run", "TestScenarioSeeds$", ".",
 			"-seeds", "2000", "-full-nodes", fix.fullNodeCount, "-containing", fix.containing, "-max-failures", "1")
 		if match != "" {
 			requireSeedPasses(t, match[strings.LastIndex(match, "replay with"):], drawScenario)
 		}
 	}
-	// The networks of TestScenarioSeeds lose no update with this mutant. See journal/bug-slow-uplink-mutant-survives.md.
-	m := mutant.Mutant{
-		Name: "holders wait for the first copies behind a slow uplink",
-		File: "../../protocol/dispersal/source.go", Original: "\td.markBottlenecks()\n\td.hedgeRequests(now)\n",
-		FurtherEdits: []mutant.Edit{{File: "../../protocol/dispersal/publication.go", Original: "\t\tpub.markSlowReceivers()\n"}},
+	for _, fix := range revertedLoadFixes {
+		match := buildMutant(fix.name, fix.edits).Check(t, buildViolationPattern("fairness"), "-timeout", "0", "-run", fix.testName+"$", ".",
+			"-seeds", "64", "-max-failures", "1")
+		if match != "" {
+			requireSeedPasses(t, match[strings.LastIndex(match, "replay with"):], func(seed uint64, _ int) *drawnScenario { return fix.drawSeed(seed) })
+		}
 	}
-	match := m.Check(t, buildViolationPattern("fairness"), "-timeout", "0", "-run", "TestSlowUplinkSeeds$", ".", "-seeds", "64", "-max-failures", "1")
-	if match != "" {
-		requireSeedPasses(t, match[strings.LastIndex(match, "replay with"):], func(seed uint64, _ int) *drawnScenario { return drawSlowUplinkScenario(seed) })
+}
+
+// buildMutant takes each of protocolEdits as a file under internal/protocol, its original text and the replacement.
+func buildMutant(name string, protocolEdits [][3]string) mutant.Mutant {
+	var edits []mutant.Edit
+	for _, edit := range protocolEdits {
+		edits = append(edits, mutant.Edit{File: "../../protocol/" + edit[0], Original: edit[1], Replacement: edit[2]})
 	}
+	return mutant.Mutant{Name: name, File: edits[0].File, Original: edits[0].Original, Replacement: edits[0].Replacement, FurtherEdits: edits[1:]}
 }
 
 // buildViolationPattern returns a regular expression for the output of runSeeds from a violation to its replay line.
