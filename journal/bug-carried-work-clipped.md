@@ -17,4 +17,5 @@ Status: open
   | 10; 16 | 2.370, 2.348 | 2.301, 2.290 | 2.285, 2.294 |
   | 10; 60 | 2.359 | 2.158 | Not run |
 
+- **Limit:** The table is for an unbounded remainder. The client [keeps it for at most 4 rounds](bug-remainder-accumulates.md), because the audit refused longer ones on real nodes. The loss with that bound is not measured.
 - **Test:** `test_most_carried_work_enters_the_model`, expected to fail.

@@ -1,12 +1,15 @@
 """Carried work that the aggregate clips goes into the next updates."""
 
+from unittest import mock
+
 import pytest
 import torch
 from regression import INITIAL, Job
-from support import StartNetwork, flatten_weights, run_labs
+from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights, run_labs
 from test_lifecycle import RecordingClient
 
 import jinhollow
+from jinhollow.synchronizer import Remainder
 
 
 @pytest.mark.parametrize("overlap", [False, True])
@@ -37,3 +40,31 @@ def test_clipped_carried_work_is_published_again(start_network: StartNetwork, ov
     assert repeated_share > (1 - factors[0]) / 2
     assert all(result.reason != "rejected" for result in lab.results)
     assert lab._leader._carried_share == 0
+
+
+class ClippedClient(RecordingClient):
+    """Reports CLIP_FACTOR for every update, as for a lab with many more steps than the others."""
+
+    CLIP_FACTOR = 0.1
+
+    def get_contributions(self, round_number: int) -> list[dict[str, float]]:
+        return [entry | {"clip_factor": self.CLIP_FACTOR} for entry in super().get_contributions(round_number)]
+
+
+@pytest.mark.parametrize(("carrier_count", "expected_factors"), [(1, [0.4, 0.3, 0.2, 0.1]), (2, [])])
+def test_remainder_of_regularly_clipped_lab_is_bounded(
+    start_network: StartNetwork, carrier_count: int, expected_factors: list[float]
+) -> None:
+    nodes = start_network(INITIAL, round_seconds=20)
+
+    def train_lab(client: jinhollow.Client, index: int) -> None:
+        if index >= carrier_count:
+            client.get_model(1, wait=TIMEOUT_SECONDS)
+        job = Job(index)
+        with job.open_lab(ClippedClient(nodes[index]), steps_per_round=10) as lab:
+            while lab.round <= 8:
+                job.run_steps(1)
+
+    with mock.patch("jinhollow.synchronizer.Remainder", wraps=Remainder) as create_remainder:
+        run_labs(nodes, train_lab)
+    assert [call.args[0] for call in create_remainder.call_args_list] == pytest.approx(expected_factors)

@@ -25,7 +25,7 @@ from test_lifecycle import wait_until
 
 import jinhollow
 from jinhollow.client import Body
-from jinhollow.waiter import NodeWaiter
+from jinhollow.waiter import POLL_SECONDS, NodeWaiter
 
 
 @pytest.mark.parametrize("status", ["200 OK", "404 Not Found"])
@@ -201,3 +201,22 @@ def test_stalled_status_request_does_not_delay_upload(start_network: StartNetwor
     is_published = node.create_client().get_status().published
     released.set()
     assert is_published
+
+
+@pytest.mark.parametrize("stalled_arguments", [(0, 0), (2, POLL_SECONDS)], ids=["before_upload", "after_upload"])
+def test_stalled_status_request_is_repeated(start_network: StartNetwork, stalled_arguments: tuple[int, float]) -> None:
+    nodes, job = start_network(INITIAL), Job()
+    client, stalled, released = nodes[3].create_client(), threading.Event(), threading.Event()
+
+    def stall_one_request(round_number: int = 0, wait: float = 0) -> jinhollow.Status:
+        if (round_number, wait) == stalled_arguments and not stalled.is_set():
+            stalled.set()
+            released.wait(TIMEOUT_SECONDS)
+        return jinhollow.Client.get_status(client, round_number, wait)
+
+    start_round(nodes[:3], 1)
+    with job.open_lab(client, close_timeout=30) as lab:
+        client.get_status = stall_one_request
+        job.run_steps(10)
+    released.set()
+    assert stalled.is_set() and lab.results == [jinhollow.RoundResult(1, accepted=True, reason=None)]

@@ -12,6 +12,8 @@ from torch import nn
 
 import jinhollow
 from jinhollow.client import Body
+from jinhollow.optimizers import reset_optimizer_state
+from jinhollow.tensors import is_finite
 
 
 @pytest.mark.parametrize("fused", [False, True])
@@ -210,3 +212,12 @@ def test_diverged_local_parameter_costs_one_round(
         job.run_steps(1)
     lab.abort()
     assert caplog.text.count("invalid_update") == 1, caplog.text
+
+
+def test_nonfinite_sparse_momentum_is_reset() -> None:
+    model = nn.Embedding(10, 4, sparse=True)
+    optimizer = torch.optim.SGD(model.parameters(), momentum=0.9)
+    for factor, expected_count in ((1, 0), (torch.nan, 1)):
+        (factor * model(torch.arange(3))).sum().backward()
+        optimizer.step()
+        assert reset_optimizer_state([optimizer], lambda tensors: all(map(is_finite, tensors))) == expected_count

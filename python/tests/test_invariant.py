@@ -508,3 +508,17 @@ def test_changed_frozen_buffer_is_reported(
         job.model.codebook.mul_(2)
         job.run_steps(1)
     assert "training changes 1 buffers, such as 'codebook'" in caplog.text
+
+
+@pytest.mark.parametrize(("threshold", "is_overwrite"), [(0.02, False), (torch.inf, True)])
+def test_pruning_with_rescaling_is_overwrite_only_if_no_value_remains(
+    start_network: StartNetwork, caplog: pytest.LogCaptureFixture, threshold: float, is_overwrite: bool
+) -> None:
+    job = Job()
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    job.run_steps(10)
+    for parameter in job.model.parameters():
+        parameter.data.mul_(2 * (parameter.abs() > threshold))
+    job.run_steps(2)
+    lab.abort()
+    assert ("overwritten" in caplog.text) == is_overwrite

@@ -500,7 +500,7 @@ class Leader:
             if previous.remainder and is_next_model:
                 # A minority cannot enlarge one step, so its carried work enters the model over several rounds.
                 self._origin, self._remainder = self.synchronizer.snapshot, previous.remainder
-                self._carried_share = previous.carried_share * previous.remainder.factor
+                self._carried_share = previous.remainder.carried_share
                 return self._start_load(_Weights.TRAINED)
             # Steps that missed their round are dropped, since they are relative to an earlier model. So are those on a
             # model that a rollback has undone.

@@ -66,7 +66,7 @@ class LocalParameters:
         """Like Optimizers.reset_nonfinite_state. It also zeroes such gradients, which a later step would apply."""
         for parameter in self._copies:
             gradient = parameter.grad
-            if gradient is not None and not is_finite(gradient._values() if gradient.is_sparse else gradient):
+            if gradient is not None and not is_finite(gradient):
                 get_local_shard(gradient).zero_()
         return reset_optimizer_state(self._optimizers, lambda tensors: all(map(is_finite, tensors)))
 

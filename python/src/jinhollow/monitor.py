@@ -181,8 +181,9 @@ class WeightMonitor:
             # In half precision a step changes so few elements that pruning or clamping is widespread too.
             trained_count = (self._step_element_counts > 0)[self._sampler.tensor_indexes].count_nonzero()
             is_total = change.count_nonzero() >= 0.9 * trained_count
-            # A normalization is large after a load. It changes no sign, and scales whole rows or follows every step.
-            is_rescaled = (before.sign() == self._sample.sign()).all() & (
+            # A normalization is large after a load. It inverts no sign, and scales whole rows or follows every step.
+            keeps_signs = ((before.sign() == self._sample.sign()) | (self._sample == 0)).all() & self._sample.any()
+            is_rescaled = keeps_signs & (
                 (2 * replaced.count_nonzero() < change.count_nonzero())
                 | (change.count_nonzero() < 2 * self._regular_count)
             )

@@ -32,6 +32,8 @@ _LARGE_BASE_BYTES = 128 << 20
 _LAST_MODEL_TIMEOUT_SECONDS = 60.0
 # A smaller share of the carried work is dropped, or a lab that is clipped in every round would carry it forever.
 _MIN_CARRIED_SHARE = 0.05
+# The audit refuses an update that consists mostly of earlier ones, so at most this many in a row have a remainder.
+_MAX_REMAINDER_ROUNDS = 4
 
 
 @dataclass(frozen=True)
@@ -52,6 +54,7 @@ class Remainder:
 
     factor: float
     base: WeightBackup
+    carried_share: float
 
 
 @dataclass
@@ -91,6 +94,7 @@ class OpenRound:
     """The steps since the previous snapshot. It is set before `snapshot_taken`."""
     carried_share: float = 0.0
     """The share of the work of unmoved rounds that the update contains. It is set before `snapshot_taken`."""
+    accepted_participants: set[int] = field(default_factory=set)
     remainder: Remainder | None = None
     """It is final once the next round is announced."""
     update: EncodedUpdate | None = None
@@ -152,6 +156,7 @@ class Synchronizer:
         self._trusts_first_upload = overlap
         self._download_start_time = self._upload_start_time = math.inf  # of the last attempt
         self._next_result_round = 0
+        self._remainder_round_count = 0  # The number of further updates that may have a remainder.
         self._latest_round: OpenRound | None = None
         self._error: Exception | None = None
         self._changed = threading.Condition()
@@ -255,6 +260,12 @@ class Synchronizer:
         """Return the round after `status.finalized_round`, or None if the node lacks its base model."""
         if previous:
             previous.is_superseded = True
+            if previous.snapshot_taken.is_set() and previous.model_hash == status.model_hash:
+                # If over a third of the weight carries work, the clip norm allows for it.
+                weights = [0 if member.get("removed") else member.get("weight", 1) for member in network["members"]]
+                carrier_weight = sum(weights[participant] for participant in previous.accepted_participants)
+                is_minority = 3 * carrier_weight <= sum(weights)
+                self._remainder_round_count = _MAX_REMAINDER_ROUNDS if is_minority else 0
             previous.remainder = self._fetch_remainder(previous, status)
         try:
             base = self._download_base(status, previous)
@@ -355,7 +366,7 @@ class Synchronizer:
         def upload_update() -> bool:
             # The status is cheaper than an upload that the node refuses, which may go on for several rounds.
             # A node that is not current takes the update too, and delivers it as soon as it can.
-            status = self._client.get_status()
+            status = self._waiter.fetch_status()
             error = find_final_error(status)
             if error or status.finalized_round >= open_round.number:
                 cause = error or "the round is finalized"
@@ -409,6 +420,9 @@ class Synchronizer:
                 for entry in page["entries"]
                 if entry["participant"] == status.participant and not effect["paused"]
             ]
+            if number == previous.number:
+                accepted = (entry for entry in page.get("entries", []) if entry["outcome"] == "accept")
+                previous.accepted_participants = {entry["participant"] for entry in accepted}
             self._next_result_round = number + 1
         previous.was_refused |= RoundResult(previous.number, accepted=False, reason="rejected") in results
         previous.was_missing |= RoundResult(previous.number, accepted=False, reason="missing") in results
@@ -440,11 +454,15 @@ class Synchronizer:
                 logger.warning(message, number, error)
                 return {}
 
-        factor = 1 - self._waiter.retry_request(request_clip_factors).get(status.participant, 1)
-        if factor * previous.carried_share < _MIN_CARRIED_SHARE:
+        clip_factor = self._waiter.retry_request(request_clip_factors).get(status.participant, 1)
+        carried_share = (1 - clip_factor) * previous.carried_share
+        # Each further round takes at most the clip norm, and a larger remainder could exceed the audit's norm limit.
+        factor = min(1 - clip_factor, self._remainder_round_count * clip_factor)
+        if not factor or carried_share < _MIN_CARRIED_SHARE:
             return None
+        self._remainder_round_count -= 1
         try:
-            return Remainder(factor, WeightBackup(previous.base))
+            return Remainder(factor, WeightBackup(previous.base), carried_share)
         except OSError as error:
             logger.warning(message, number, error)
             return None

@@ -76,6 +76,8 @@ def supports_arithmetic(tensor: torch.Tensor) -> bool:
 def is_finite(tensor: torch.Tensor) -> bool:
     """Report whether this rank's part of `tensor` has neither NaN nor infinity, without allocating a mask."""
     shard = get_local_shard(tensor.detach())
+    if shard.is_sparse:
+        shard = shard._values()
     if shard.numel() == 0 or not supports_arithmetic(shard):
         return True
     return bool(torch.stack(shard.aminmax()).isfinite().all())

@@ -1,6 +1,7 @@
 """Waits for a node that may be unreachable or behind the network."""
 
 import http
+import queue
 import threading
 import time
 import urllib.error
@@ -13,6 +14,7 @@ from jinhollow.errors import ApiError, LabRemovedError, RunEndedError
 from jinhollow.reporter import REQUEST_ERRORS, logger
 
 POLL_SECONDS = 0.5
+_HEDGE_SECONDS = 1.0
 _Result = TypeVar("_Result")
 
 
@@ -50,12 +52,35 @@ class NodeWaiter:
 
         The result is None if the network may be beyond that status: the node is not current, nor in a final state.
         """
-        status = self.retry_request(lambda: self.client.get_status(round_number, POLL_SECONDS))
+        status = self.retry_request(lambda: self.fetch_status(round_number, POLL_SECONDS))
         obstacle = status.stall_reason or status.not_signing_reason or status.upload_problem
         if obstacle and obstacle != self._logged_obstacle:
             logger.info("round %d: the node reports: %s", status.round, obstacle)
         self._logged_obstacle = obstacle
         return status if status.current or find_final_error(status) else None
+
+    def fetch_status(self, round_number: int = 0, wait: float = 0) -> Status:
+        """Like Client.get_status, but hedge an unanswered request at doubling intervals. The first outcome counts."""
+        outcomes: queue.SimpleQueue[Status | Exception] = queue.SimpleQueue()
+
+        def request_status() -> None:
+            try:
+                outcomes.put(self.client.get_status(round_number, wait))
+            except Exception as error:  # noqa: BLE001 - The calling thread raises it.
+                outcomes.put(error)
+
+        timeout = wait + _HEDGE_SECONDS
+        while not self.stopped.is_set():
+            threading.Thread(target=request_status, name="jinhollow-request", daemon=True).start()
+            try:
+                outcome = outcomes.get(timeout=timeout)
+            except queue.Empty:
+                timeout *= 2
+                continue
+            if isinstance(outcome, Exception):
+                raise outcome
+            return outcome
+        raise StoppedError
 
     def retry_request(self, request: Callable[[], _Result]) -> _Result:
         """Call `request` until it fails with neither a connection error, a timeout nor a status of 500 or above.
