@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"errors"
+	"path"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -17,6 +18,10 @@ type digestLog struct {
 	unsaved [][]byte
 }
 
+func openDigestLog(options Options, name string, replay func(record []byte) error) (*store.Log, error) {
+	return store.SalvageLog(options.FS, path.Join(options.Directory, name), func(_ int64, record []byte) error { return replay(record) })
+}
+
 // replayRecords passes each record to replay. One whose write has failed may be passed twice.
 func (l *digestLog) replayRecords(replay func(record []byte) error) error {
 	err := closeLog(&l.log)
@@ -26,14 +31,14 @@ func (l *digestLog) replayRecords(replay func(record []byte) error) error {
 	if names, listError := l.options.FS.ReadDir(l.options.Directory); !slices.Contains(names, l.name) {
 		return errors.Join(err, listError)
 	}
-	log, openError := openHistoryLog(l.options, l.name, replay)
+	log, openError := openDigestLog(l.options, l.name, replay)
 	return errors.Join(err, openError, closeLog(&log))
 }
 
 // openLog sets l.log, and removes from l.unsaved the records that failed saves have stored.
 func (l *digestLog) openLog() (err error) {
 	missing := l.unsaved
-	l.log, err = openHistoryLog(l.options, l.name, func(stored []byte) error {
+	l.log, err = openDigestLog(l.options, l.name, func(stored []byte) error {
 		if len(missing) > 0 && bytes.Equal(stored, missing[0]) {
 			missing = missing[1:]
 		}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"log/slog"
 	"syscall"
 	"testing"
 
@@ -26,5 +27,24 @@ func TestFailedSavesStoreEachDigestRecordOnce(t *testing.T) {
 	storedCount := 0
 	if err := log.replayRecords(func([]byte) error { storedCount++; return nil }); err != nil || storedCount != recordCount {
 		t.Errorf("the log has %d records and the error %v, expected %d and none", storedCount, err, recordCount)
+	}
+}
+
+func TestTemporaryReadErrorLosesNoDigestRecord(t *testing.T) {
+	isFailing := false
+	fileSystem := disk.FailReads(memoryfs.New(), func(string, int64, int64) bool { return isFailing })
+	options := Options{FS: fileSystem, Directory: "audit", Logger: slog.New(slog.DiscardHandler)}
+	log := digestLog{options: options, name: digestLogName, unsaved: [][]byte{{1}}}
+	if err := log.saveRecords(); err != nil {
+		t.Fatal(err)
+	}
+	storedCount := 0
+	for _, isFailing = range []bool{true, false} {
+		if err := log.replayRecords(func([]byte) error { storedCount++; return nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if storedCount != 1 {
+		t.Errorf("the log has %d records after the read error, expected 1", storedCount)
 	}
 }

@@ -21,7 +21,7 @@ type version1Digests struct {
 }
 
 func loadVersion1Digests(options Options) (result version1Digests, _ error) {
-	log, err := openHistoryLog(options, digestLogName, result.addRecord)
+	log, err := openDigestLog(options, digestLogName, result.addRecord)
 	if err != nil {
 		return result, err
 	}

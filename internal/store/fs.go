@@ -72,6 +72,15 @@ func ReadFile(fileSystem FS, name string) ([]byte, error) {
 	return data, err
 }
 
+// ReadWholeFile is ReadFile for a file that no peer can replace. An unreadable block gives ErrUnreadable.
+func ReadWholeFile(fileSystem FS, name string) ([]byte, error) {
+	data, isComplete, err := readAvailableBlocks(fileSystem, name)
+	if err == nil && !isComplete {
+		return nil, fmt.Errorf("read %s: %w", name, ErrUnreadable)
+	}
+	return data, err
+}
+
 // readAvailableBlocks is ReadFile that also reports whether every block was readable.
 func readAvailableBlocks(fileSystem FS, name string) (data []byte, isComplete bool, err error) {
 	file, err := fileSystem.OpenFile(name, os.O_RDONLY)

@@ -38,7 +38,7 @@ func ReadState(fileSystem store.FS, networkID signing.Hash, logger *slog.Logger)
 	if state.Record, err = readRecord(fileSystem, networkID, logger); err != nil {
 		return state, err
 	}
-	if state.Registry, err = store.ReadFile(fileSystem, registryName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if state.Registry, err = store.ReadWholeFile(fileSystem, registryName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return state, err
 	}
 	walRounds, err := wal.ListRounds(fileSystem)
@@ -49,7 +49,7 @@ func ReadState(fileSystem store.FS, networkID signing.Hash, logger *slog.Logger)
 }
 
 func readRecord(fileSystem store.FS, networkID signing.Hash, logger *slog.Logger) (*signer.Record, error) {
-	data, err := store.ReadFile(fileSystem, RecordName)
+	data, err := store.ReadWholeFile(fileSystem, RecordName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
