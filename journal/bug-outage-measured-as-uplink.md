@@ -12,9 +12,7 @@ Frozen receivers had the same effect, and once caused a false `upload_problem`.
 **Failed attempt.** Counting a gap of over 6 s between acknowledgements as one `ChunkTimeout` passes the test. But parallel chunks on a slow uplink are acknowledged together, after such gaps too.
 In a unit test an upload of 16 s then got a lead of 4.5 s instead of 37.8 s, which would lose updates. The meter needs the transport's progress in bytes to tell the cases apart.
 
-**Partial fix.** A complete upload keeps the previous rate if a gap between acknowledgements exceeded the whole upload time at that rate by 12 s. The second such upload in a row counts.
-So the advice for an uplink that really has become that much slower follows one round later.
+**Reverted fix.** A complete upload kept the previous rate once if a gap between acknowledgements exceeded the whole upload time at that rate by 12 s.
+A model-run tester then lowered an uplink from 4 to 0.19 or 0.35 Mbit/s for good. The next update, published as advised, was rejected after its 202 in 4 of 4 runs, against 0 of 3 without the rule.
 
-A lab's first upload has no previous rate, and still counts. Discarding it would leave a lab below a sixth of the slowest supported rate with too short a lead for one more round. Shorter gaps count too.
-
-**Tests.** `TestOnlyTheSecondConsecutiveOutageLowersAMeasuredUplinkRate` passes. `TestOutageDuringUploadDoesNotLowerTheUplinkRate`, with a first upload, is expected to fail.
+**Test.** `TestOutageDuringUploadDoesNotLowerTheUplinkRate` is expected to fail.

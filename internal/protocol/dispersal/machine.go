@@ -95,8 +95,6 @@ type Machine struct {
 	ownTransferTime, restoredTransferTime time.Duration
 	// wasUploadIncomplete says that the last round with an own payload was decided before that was acknowledged.
 	wasUploadIncomplete bool
-	// wasRateDiscarded says that the rate of the last upload was attributed to an outage.
-	wasRateDiscarded bool
 	// measuredMbit is the highest download rate that the open round has measured, or 0. The next round starts with it.
 	measuredMbit float64
 	// roundTrips holds the shortest round trip to each full neighbour that has answered a hello, up to MaxRoundTrip.

@@ -86,11 +86,6 @@ type uploadMeter struct {
 	isCongested bool
 	// isResumed says that an earlier process began the upload. Its chunks are acknowledged at once, so no rate is measured.
 	isResumed bool
-	// maxGap is the longest part of busyFor without a new acknowledgement, and gap the current one.
-	gap, maxGap       time.Duration
-	acknowledgedCount int
-	// previousMbit is the Measurements.UplinkMbit at the release.
-	previousMbit float64
 }
 
 func (pub *publisher) measureUpload(now time.Duration) {
@@ -105,10 +100,6 @@ func (pub *publisher) measureUpload(now time.Duration) {
 		acknowledgedCount += acknowledged.Count()
 		receiverCount += min(p.sentOwn.Count(), 1)
 		waitingCount += min((p.sentOwn &^ acknowledged).Count(), 1)
-	}
-	own.meter.gap += now - since
-	if own.meter.maxGap = max(own.meter.maxGap, own.meter.gap); acknowledgedCount != own.meter.acknowledgedCount {
-		own.meter.gap, own.meter.acknowledgedCount = 0, acknowledgedCount
 	}
 	own.meter.busyFor, own.meter.busySince = own.meter.busyFor+now-since, machine.At(now)
 	own.meter.isCongested = own.meter.busyFor >= pub.timing.ChunkTimeout() && (2*waitingCount > receiverCount || wasCongested && waitingCount > 0)
@@ -131,18 +122,6 @@ func (pub *publisher) finishUploadMeasurement() {
 	}
 	if m.wasUploadIncomplete = !own.wasComplete; own.wasComplete && m.measurements.UplinkMbit > 0 && !pub.isFull() && sentCount > pub.Geometry.ChunkCount {
 		m.measurements.UplinkMbit = max(m.measurements.UplinkMbit*float64(pub.Geometry.ChunkCount)/float64(sentCount), minUplinkMbit)
-	}
-	pub.discardOutageMeasurement()
-}
-
-// discardOutageMeasurement restores the previous rate after a complete upload with a gap that this rate does not explain.
-// An uplink that has become slow has such gaps too, so the second such upload in a row counts.
-func (pub *publisher) discardOutageMeasurement() {
-	own, m := pub.publication, pub.machine
-	maxGap := getTransferTime(pub.Geometry.ChunkCount*pub.Geometry.ChunkBytes, own.expectedMbit) + pub.timing.MaxAcknowledgementGap()
-	m.wasRateDiscarded = !m.wasRateDiscarded && own.wasComplete && own.meter.previousMbit > 0 && own.meter.maxGap > maxGap
-	if m.wasRateDiscarded {
-		m.measurements.UplinkMbit = own.meter.previousMbit
 	}
 }
 

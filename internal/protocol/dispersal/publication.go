@@ -67,7 +67,7 @@ func (r *Round) startPublication(now time.Duration, key Key, newChunks update.Ch
 		return
 	}
 	r.selectPayload(key.ID)
-	meter := uploadMeter{isResumed: newChunks&^e.stored == 0, previousMbit: r.machine.measurements.UplinkMbit}
+	meter := uploadMeter{isResumed: newChunks&^e.stored == 0}
 	e.stored |= newChunks
 	// Holders request nothing before the header has reached them.
 	r.publisher.publication = &publication{

@@ -24,26 +24,3 @@ func TestOutageDuringUploadDoesNotLowerTheUplinkRate(t *testing.T) {
 		}
 	})
 }
-
-func TestOnlyTheSecondConsecutiveOutageLowersAMeasuredUplinkRate(t *testing.T) {
-	f := newMeasuredFixture(t, false, 1000)
-	peers := f.neighbors
-	f.connect(peers...)
-	for index, isLowered := range []bool{false, true} {
-		f.Release(f.now, Key{ID: getPayloadID(lightLab)})
-		f.advance(100 * millisecond)
-		f.runUpload(peers, 0, 0)
-		f.advance(25 * time.Second)
-		for _, peer := range peers {
-			f.announce(peer, f.findPeer(peer).sentOwn, lightLab)
-		}
-		f.advance(200 * millisecond)
-		f.openNextRound()
-		if mbit := f.machine.measurements.UplinkMbit; (mbit < slowestUplinkMbit) != isLowered {
-			t.Errorf("upload %d: UplinkMbit is %.3g, expected isLowered=%t", index+1, mbit, isLowered)
-		}
-		for _, peer := range peers {
-			f.receive(peer, Message{IsReply: true, Interest: allChunks})
-		}
-	}
-}
