@@ -116,3 +116,34 @@ func TestSubstituteHolderEndorsesASharedDeviationAfterALateReferenceStripe(t *te
 		knownbug.ExpectFailure(t, `refusals are map\[0:norm_too_large: the norm of stripe 3`, func(t *testing.T) { checkAudit(t, true) })
 	})
 }
+
+// Stripe 3 of all updates nearly repeats, and the node is a substitute holder of it for lab 0 in two rounds.
+// See journal/bug-substitute-refuses-repeating-stripe.md.
+func TestSubstituteHolderEndorsesASharedRepetitionInItsSecondRound(t *testing.T) {
+	checkAudit := func(t *testing.T, firstAuditStripes availability.StripeSet) {
+		f := newFixture(t, 7)
+		constant := f.generateNoise()
+		generateUpdates := func() [][]float32 {
+			updates := f.generateGaussianUpdates()
+			for lab, update := range updates {
+				updates[lab] = replaceStripe(update, 3, combineVectors(0.1, update, 1, constant))
+			}
+			return updates
+		}
+		for _, f.auditStripes = range []availability.StripeSet{firstAuditStripes, 0b0011} {
+			updates := generateUpdates()
+			round, fetched := f.auditAsSubstitute(updates, 0b1000&^f.auditStripes)
+			t.Logf("round %d: the reference stripes are %b", f.round, fetched)
+			round.requireEndorsedAfterTimeout(0, 0b1011)
+			for lab, update := range updates {
+				_, round.pieces[lab] = f.encodeUpdate(lab, update)
+			}
+			f.applyRound(round)
+			f.requireNoError(round.Close(f.tables[f.round]))
+		}
+	}
+	t.Run("with earlier pieces of all labs", func(t *testing.T) { checkAudit(t, 0b1011) })
+	t.Run("with an earlier piece of lab 0 only", func(t *testing.T) {
+		knownbug.ExpectFailure(t, `round 2: refusals are map\[0:partial_replay: stripe 3`, func(t *testing.T) { checkAudit(t, 0b0011) })
+	})
+}
