@@ -14,9 +14,12 @@ var ErrUndelivered = errors.New("stopped before the update was delivered")
 // startupConnectTimeout is the time from a node's start in which Drain does not take the lack of neighbours for isolation.
 const startupConnectTimeout = 10 * time.Second
 
+// drainQuorumTimeout bounds Drain's wait for the quorum that starts the timer of round 1. Without a timer a round never stalls.
+const drainQuorumTimeout = 10 * time.Second
+
 // Drain prepares Close: the node takes no further update, and delivers the one that it has signed. A sealed update counts
 // only if its node reveals the key at the closing, so Drain waits until the round has its model. It returns earlier if
-// the round stalls, the node is isolated or ctx ends, and then with ErrUndelivered unless the round is decided.
+// the round stalls or does not start, the node is isolated or ctx ends, and then with ErrUndelivered unless the round is decided.
 func (n *Node) Drain(ctx context.Context) error {
 	n.isDraining.Store(true)
 	// A publication in progress has passed its check of isDraining.
@@ -39,9 +42,22 @@ func (n *Node) Drain(ctx context.Context) error {
 	startup, cancel := context.WithTimeout(ctx, startupConnectTimeout-n.now())
 	defer cancel()
 	_ = n.waitForSnapshot(startup, isOver) // The next wait returns every error but the end of startup.
-	err := n.waitForSnapshot(ctx, func(current *snapshot, status Status) bool {
+	isOverOrIsolated := func(current *snapshot, status Status) bool {
 		return isOver(current, status) || status.NeighborCount == 0 && !status.IsCurrent
+	}
+	_ = n.waitForSnapshot(ctx, func(current *snapshot, status Status) bool {
+		return isOverOrIsolated(current, status) || current.IsWaitingForQuorum
 	})
+	quorumContext, cancelQuorumWait := context.WithTimeout(ctx, drainQuorumTimeout)
+	defer cancelQuorumWait()
+	err := n.waitForSnapshot(quorumContext, func(current *snapshot, status Status) bool {
+		return isOverOrIsolated(current, status) || !current.IsWaitingForQuorum
+	})
+	if err == nil {
+		err = n.waitForSnapshot(ctx, isOverOrIsolated)
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("no quorum within %v: %s", drainQuorumTimeout, n.GetStatus().StallReason)
+	}
 	status := n.GetStatus()
 	if status.DecidedRound >= initial.Round {
 		return nil

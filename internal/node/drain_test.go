@@ -190,3 +190,44 @@ func TestDrainAfterARestartOnAFailedDiskReportsTheUpdate(t *testing.T) {
 		_ = lab.Kill()
 	})
 }
+
+func TestDrainInRound1WaitsForAQuorumUntilATimeout(t *testing.T) {
+	for name, test := range map[string]struct {
+		index         int
+		quorumReturns bool
+	}{
+		"full node without a quorum":  {0, false},
+		"light node without a quorum": {4, false},
+		"full node, quorum returns":   {0, true},
+		"light node, quorum returns":  {4, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 30 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+				w.StartAll()
+				stopping := w.Labs[test.index]
+				stopping.MustPublish(1)
+				w.Require(stopping.ConfirmUpdate(w.Context, 1))
+				for _, lab := range w.Labs {
+					_ = lab.Kill()
+				}
+				for _, index := range []int{0, 1, 4} {
+					w.Labs[index].Start()
+				}
+				time.Sleep(15 * time.Second)
+				ctx, cancel := context.WithTimeout(w.Context, time.Minute)
+				defer cancel()
+				start, result := time.Now(), make(chan error, 1)
+				go func() { result <- stopping.Drain(ctx) }()
+				if test.quorumReturns {
+					time.Sleep(3 * time.Second)
+					w.Labs[2].Start()
+					w.Labs[3].Start()
+					w.Require(<-result)
+					requireAccepted(t, w, 1, stopping)
+				} else if w.RequireErrorIs(<-result, node.ErrUndelivered); time.Since(start) > 10*time.Second {
+					t.Errorf("Drain took %v, expected at most 10s", time.Since(start))
+				}
+			})
+		})
+	}
+}

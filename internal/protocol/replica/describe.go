@@ -21,6 +21,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 		status.FinalizedRound, status.ModelHash = r.model.Round, r.model.Hash
 	}
 	status.Phase, status.StallReason = r.getPhase()
+	snapshot.IsWaitingForQuorum = status.Phase == PhaseWaitingForQuorum
 	r.describeSigning(&snapshot)
 	r.describeFreshness(&snapshot)
 	if round != nil {

@@ -61,6 +61,8 @@ type Status struct {
 
 // Snapshot is a replica's state in a form that changes seldom, and that other goroutines may read. It is comparable.
 type Snapshot struct {
+	// IsWaitingForQuorum says that round 1 is open and its timer has not started, also if the phase is PhaseCatchingUp.
+	IsWaitingForQuorum bool
 	// HasModel is false until the node holds any model.
 	HasModel bool
 	// IsAboutToSign is true while only catch-up or the signer's registration keeps the node from signing.

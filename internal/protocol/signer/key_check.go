@@ -61,11 +61,18 @@ func (c *keyCheck) buildRequest() []byte {
 	return nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_KeyCheckNonce{KeyCheckNonce: c.nonce}})
 }
 
+func (s *Signer) generateNonce() (nonce signing.Message) {
+	for len(nonce) < nonceBytes {
+		nonce = nonce.Uint64(s.options.Random.Uint64())
+	}
+	return nonce
+}
+
 func (s *Signer) startKeyCheck() {
 	c, remainingCount := &s.keyCheck, len(s.options.KeyCheckPeers)
 	// If the stored roster lacks the key, search starts once the catch-up has added it.
-	for len(c.nonce) < nonceBytes && (remainingCount > 0 || !s.role.IsMember) {
-		c.nonce = c.nonce.Uint64(s.options.Random.Uint64())
+	if remainingCount > 0 || !s.role.IsMember {
+		c.nonce = s.generateNonce()
 	}
 	if remainingCount == 0 {
 		c.timeout = machine.At(s.now)
@@ -116,10 +123,11 @@ func (s *Signer) updateKeyCheck() {
 	}
 }
 
-// answerChallenge proves nothing during the own check, so that of two processes that start together one continues.
+// answerChallenge proves nothing during the own check or search, so that of two processes that start together one continues.
 func (s *Signer) answerChallenge(peer genesis.Participant, nonce []byte) {
 	proof := &nodepb.KeyProof{Nonce: nonce}
-	if s.state != stateCheckingKey && s.state != stateStopped && !bytes.Equal(nonce, s.keyCheck.nonce) {
+	isChecking := s.state == stateCheckingKey || s.keyCheck.search.query.IsActive()
+	if !isChecking && s.state != stateStopped && !bytes.Equal(nonce, s.keyCheck.nonce) {
 		signature := s.options.Key.Sign(s.buildProofMessage(nonce))
 		proof.Signature = signature[:]
 	}

@@ -32,6 +32,10 @@ func (s *Signer) updateKeySearch() {
 	if isStarting && !isFounding && c.nonce != nil && search.config != s.head.Config {
 		search.cancelQuery()
 		search.config = s.head.Config
+		// Peers cache the proofs of the previous nonce, whose signer may since have exited on a proof of this process.
+		if s.state == stateCatchingUp {
+			c.nonce = s.generateNonce()
+		}
 		if s.role.IsFull {
 			neighbors := listGossipNeighbors(s.role)
 			s.startKeySearch(fetch.NewRotation(neighbors, nil), len(neighbors))

@@ -134,3 +134,51 @@ func TestReplacementOfAFrozenLightNodeRegistersDespiteFrozenFullNodes(t *testing
 		}
 	}
 }
+
+// startWithoutFullNodes returns a process whose calls have failed for 4 s, so that it has dialled and still searches.
+func (k *keySearchTest) startWithoutFullNodes() *Signer {
+	process := New(k.Now(), Options{
+		Key: k.Keys[k.role.Self], Head: k.head, Record: k.newRecord(ModeActive), Random: k.random, KeyCheckPeers: ListKeyCheckPeers(k.role),
+	})
+	k.RunSteps(4*time.Second, 50*time.Millisecond, func() {
+		for _, call := range machine.Advance(process, k.Now()).Calls {
+			process.HandleCallResult(k.Now(), machine.CallResult{ID: call.ID, Peer: call.Peer, Err: errors.New("connection refused")})
+		}
+	})
+	return process
+}
+
+// requestProof sends the nonce of caller through peer to prover, and returns the signature in the reply of peer.
+func (k *keySearchTest) requestProof(caller, prover *Signer, peer genesis.Participant) []byte {
+	k.running, k.linkedPeers = prover, []genesis.Participant{peer}
+	k.peers[peer].AddPeer(k.Now(), k.role.Self)
+	k.peers[peer].serveKeyCheck(k.role.Self, caller.keyCheck.nonce)
+	k.forwardChallenges()
+	return k.peers[peer].serveKeyCheck(k.role.Self, caller.keyCheck.nonce).Signature
+}
+
+func TestTwoSearchingProcessesDoNotStopEachOther(t *testing.T) {
+	k := newKeySearchTest(t, 4, 4)
+	first, second := k.startWithoutFullNodes(), k.startWithoutFullNodes()
+	secondProof, firstProof := k.requestProof(first, second, 0), k.requestProof(second, first, 1)
+	first.checkKeyProof(0, secondProof)
+	second.checkKeyProof(1, firstProof)
+	if first.state == stateStopped && second.state == stateStopped {
+		t.Fatal("both processes have stopped, expected at most one")
+	}
+}
+
+func TestProofFromAnEarlierSearchDoesNotStopAProcess(t *testing.T) {
+	k := newKeySearchTest(t, 4, 4)
+	process := k.startWithoutFullNodes()
+	staleProof := k.requestProof(process, k.running, 0)
+	k.head.Config, k.head.CertifiedRound = testnetwork.New(5, 4).Config, k.head.CertifiedRound+1
+	process.Follow(k.Now(), k.head, catchup.StateConfirming)
+	machine.Advance(process, k.Now())
+	if process.checkKeyProof(0, staleProof); process.state == stateStopped {
+		t.Fatal("a proof from before the roster change has stopped the process")
+	}
+	if process.checkKeyProof(0, k.requestProof(process, k.running, 0)); process.state != stateStopped {
+		t.Fatalf("the state is %d after a new proof, expected stateStopped", process.state)
+	}
+}
