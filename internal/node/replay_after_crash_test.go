@@ -1,0 +1,103 @@
+package node_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+	"github.com/jinhollow/jinhollow/internal/testing/link"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+)
+
+// failWritesAfterDecision makes the decision of round the last state that lab persists, and then increments decidedCount.
+func failWritesAfterDecision(lab *nodetest.Lab, round uint64, decidedCount *atomic.Int32) func(*node.Options) {
+	return func(options *node.Options) {
+		observeEvent, disk := options.Observer, lab.Disk
+		options.Observer = func(event node.Event) {
+			observeEvent(event)
+			if event.Kind == node.EventDecision && event.Round == round {
+				disk.SetWriteError(syscall.EIO)
+				decidedCount.Add(1)
+			}
+		}
+	}
+}
+
+// requireOldUploadRejected publishes a light lab's upload of round 2 again after its sketch has expired. The replay of a trained
+// tensor follows a vote on update_bits, so for both kinds only the full nodes' digests identify it.
+func requireOldUploadRejected(t *testing.T, kind genesis.TensorKind, hasCrash bool) {
+	const originalRound, voteRound, replayRound = 2, 5, 10
+	options := nodetest.Options{
+		Labs: 5, FullNodes: 4, Period: 20 * time.Second, Timeout: 10 * time.Minute, Link: link.Profile{RoundTrip: 80 * time.Millisecond},
+		EditGenesis: func(file *genesis.File) {
+			file.Model.Tensors = slices.Clone(file.Model.Tensors)
+			file.Model.Tensors[0].Kind, file.Settings.Stripes = kind, 1
+			file.Settings.Audit.SketchRounds, file.Settings.Audit.BehaviorChecks = 1, false
+		},
+	}
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		fullNodes, lightLab := w.Labs[:4], w.Labs[4]
+		var decidedCount atomic.Int32
+		for _, lab := range w.Labs {
+			if hasCrash && lab != lightLab {
+				lab.Start(failWritesAfterDecision(lab, originalRound, &decidedCount))
+			} else {
+				lab.Start()
+			}
+		}
+		w.WaitUntilAllSign()
+		w.RunRound(1)
+		for _, lab := range w.Labs {
+			lab.MustPublish(originalRound)
+		}
+		if hasCrash {
+			w.WaitUntil("all full nodes have the decision", func() bool { return int(decidedCount.Load()) >= len(fullNodes) })
+			for _, lab := range fullNodes {
+				_ = lab.Kill() // It returns the injected write error.
+			}
+			for _, lab := range fullNodes {
+				lab.Start()
+			}
+		}
+		// No lab publishes in the next round, which a restarted node may skip.
+		w.WaitForRound(originalRound + 1)
+		for round := uint64(originalRound + 2); round < replayRound; round++ {
+			if round == voteRound && kind == genesis.Trained {
+				for _, lab := range fullNodes {
+					nodetest.Must(lab.Propose(w.Context, "[settings]\nupdate_bits = 2\n"))
+				}
+			}
+			w.RunRound(round)
+		}
+		nodetest.Must(lightLab.Publish(w.Context, replayRound, lightLab.BuildUpdate(originalRound, 0)))
+		for _, lab := range fullNodes {
+			lab.MustPublish(replayRound)
+		}
+		w.WaitForRound(replayRound)
+		isAccepted := func(round uint64) bool {
+			return nodetest.Must(lightLab.GetRound(round)).Decision.Table[lightLab.Index].Kind == certificate.Accept
+		}
+		if !isAccepted(originalRound) {
+			t.Fatalf("round %d does not accept the original upload", originalRound)
+		}
+		if isAccepted(replayRound) {
+			t.Errorf("round %d accepts the upload of round %d again", replayRound, originalRound)
+		}
+	})
+}
+
+// See journal/bug-crash-loses-replay-digests.md.
+func TestReplayIsRejectedAfterACrashBetweenDecisionAndModel(t *testing.T) {
+	for name, kind := range map[string]genesis.TensorKind{"sign digests": genesis.Trained, "averaged digests": genesis.Averaged} {
+		t.Run(name+" without a crash", func(t *testing.T) { requireOldUploadRejected(t, kind, false) })
+		t.Run(name+" with a crash", func(t *testing.T) {
+			knownbug.ExpectFailure(t, "round 10 accepts the upload of round 2 again", func(t *testing.T) { requireOldUploadRejected(t, kind, true) })
+		})
+	}
+}

@@ -1,0 +1,29 @@
+# At a short period, crashes cost connected labs their uneven updates
+
+Status: open
+
+**Found by** a model-run tester of the core.
+
+**How it showed.** 10 full and 4 light nodes ran as real processes, with a period of 12 s and round trips of 160 ms. Every update had one large value. A light lab with 7 of the weight of 20
+was killed after its publish, and 3 full nodes were killed too. Connected labs got a 202 and were `rejected` without any refusal: 26 of 220 updates in three runs, and 0 of 90 in a later one.
+None was lost with even updates (of 90), if the light lab stayed up (of 90), or at a period of 30 s (of 50).
+
+**It became more frequent through the [fix of early approvals](bug-early-approvals-change-verdicts.md).** A build before that fix lost 6 of 220. These samples are small, and the losses cluster by round.
+
+**Cause.** With at most twice the attackers' weight audited, the audit gives no approval and endorses no uneven update before `Flush`. That waits for the crashed lab's restart,
+until `ApprovalLead` before the end of the grace period. At this period about 1.1 s remain, but a further substitution can take `HolderTimeout` plus `Feedback`, about 1.4 s.
+
+These runs of one round used whole nodes in virtual time, with round trips of 200 ms and the three adjacent full nodes whose crash caused the most losses.
+
+| Variant | Runs with a lost update |
+|---|---|
+| Unchanged | 21 of 22 |
+| Even updates; the light lab stays up; a period of 30 s | 0 of 22 each |
+| `Flush` in place of `FlushApprovals`, as before the fix of early approvals | 10 of 20 |
+| Uneven updates are endorsed from `FlushApprovals` on | 14 of 24 |
+| `Flush` at the latest 1.5 s before the end of the grace period | 0 of 20 |
+
+**No fix was built,** for lack of time. The last variant is a candidate, but it shortens the wait for a paused lab, on which the fix of early approvals depends. No other test was run with it.
+
+**Tests.** `TestAuditFinishesInTimeForASubstitution` shows the timing deterministically. `TestConnectedLabsAreAcceptedAfterAHeavyLabAndFullNodesCrash` shows the loss, and runs on request because it depends on a race.
+Each has one expected failure, and controls that pass.
