@@ -18,4 +18,5 @@ Status: open
   | 10; 60 | 2.359 | 2.158 | Not run |
 
 - **Limit:** The table is for an unbounded remainder. The client [keeps it for at most 4 rounds](bug-remainder-accumulates.md), because the audit refused longer ones on real nodes. The loss with that bound is not measured.
-- **Test:** `test_most_carried_work_enters_the_model`, expected to fail.
+  If a second of four labs starts one round before the rest, the first has no remainder, and a model-run tester saw it lose 70% of its work.
+- **Test:** `test_most_carried_work_enters_the_model` and `test_first_lab_of_staggered_start_keeps_remainder`, expected to fail.

@@ -68,3 +68,19 @@ def test_remainder_of_regularly_clipped_lab_is_bounded(
     with mock.patch("jinhollow.synchronizer.Remainder", wraps=Remainder) as create_remainder:
         run_labs(nodes, train_lab)
     assert [call.args[0] for call in create_remainder.call_args_list] == pytest.approx(expected_factors)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-carried-work-clipped.md")
+def test_first_lab_of_staggered_start_keeps_remainder(start_network: StartNetwork) -> None:
+    nodes = start_network(INITIAL, round_seconds=10)
+
+    def train_lab(client: jinhollow.Client, index: int) -> None:
+        client.get_model(min(index, 2), wait=TIMEOUT_SECONDS)
+        job = Job(index)
+        with job.open_lab(ClippedClient(nodes[index]), steps_per_round=10) as lab:
+            while lab.round <= 4:
+                job.run_steps(1)
+
+    with mock.patch("jinhollow.synchronizer.Remainder", wraps=Remainder) as create_remainder:
+        run_labs(nodes, train_lab)
+    assert create_remainder.called

@@ -220,3 +220,15 @@ def test_stalled_status_request_is_repeated(start_network: StartNetwork, stalled
         job.run_steps(10)
     released.set()
     assert stalled.is_set() and lab.results == [jinhollow.RoundResult(1, accepted=True, reason=None)]
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="journal/bug-atexit-close-loses-update.md")
+def test_status_request_needs_no_new_thread(monkeypatch: pytest.MonkeyPatch, start_network: StartNetwork) -> None:
+    waiter = NodeWaiter(start_network(INITIAL)[0].create_client())
+
+    def refuse_thread(_: threading.Thread) -> None:
+        raise RuntimeError("can't create new thread at interpreter shutdown")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(threading.Thread, "start", refuse_thread)
+        assert waiter.fetch_status().round == 1

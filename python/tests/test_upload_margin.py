@@ -207,14 +207,14 @@ def test_held_late_response_does_not_count_as_upload_time(start_network: StartNe
     assert 0 < lab._leader.synchronizer._last_upload_seconds < held_seconds
 
 
-@pytest.mark.parametrize(("gap_periods", "is_repeated"), [(1, True), (5, False)])
+@pytest.mark.parametrize(("gap_periods", "is_repeated"), [(0.3, False), (1, True), (5, False)])
 def test_gap_after_load_counts_once_similar_gap_has_missed_round(
-    start_network: StartNetwork, gap_periods: int, is_repeated: bool
+    start_network: StartNetwork, gap_periods: float, is_repeated: bool
 ) -> None:
     nodes, job = start_network(INITIAL, round_seconds=2 * ROUND_SECONDS), Job()
     lab = job.open_lab(nodes[3].create_client(), overlap=True)
 
-    def run_step_after_gap(period_count: int) -> None:
+    def run_step_after_gap(period_count: float) -> None:
         lab._leader._step_time -= period_count * lab._leader._round.period_seconds
         job.run_steps(1)
 

@@ -13,6 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/attack"
 	"github.com/jinhollow/jinhollow/internal/testing/byzantine"
+	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
@@ -35,6 +36,7 @@ type drawnScenario struct {
 	// dependentFaultRounds holds, by fault number from 1, the round of each fault with TriggerPublish whose nodes are
 	// all in absentLabs or targets of an earlier fault. Only a run shows whether one of them recovers in time to publish.
 	dependentFaultRounds map[int]int
+	dependentFaultNodes  map[int][]int
 	// attackKinds are those of all adversaries.
 	attackKinds []string
 	// maxAddedTime, if not 0, bounds what the adversaries add to each round.
@@ -320,7 +322,7 @@ func (d *drawnScenario) drawRollingRestart() {
 func (d *drawnScenario) drawOutages() {
 	random := d.random
 	affectedLabs, faultCount := slices.Clone(d.absentLabs), 0
-	d.dependentFaultRounds = map[int]int{}
+	d.dependentFaultRounds, d.dependentFaultNodes = map[int]int{}, map[int][]int{}
 	for round := 1; round < d.roundCount; round++ {
 		nodes := slices.DeleteFunc(slices.Clone(d.honestLabs), func(lab int) bool {
 			return lab < d.fullNodeCount && !slices.Contains(d.spareNodes, lab) || lab >= d.fullNodeCount && random.IntN(3) > 0
@@ -343,7 +345,7 @@ func (d *drawnScenario) drawOutages() {
 		d.addFault(kind, nodes, round, trigger, offset, choose(random, d.period/2, drawDuration(random, d.period)), extraKeys)
 		faultCount++
 		if trigger == scenario.TriggerPublish && !slices.ContainsFunc(nodes, func(lab int) bool { return !slices.Contains(affectedLabs, lab) }) {
-			d.dependentFaultRounds[faultCount] = round
+			d.dependentFaultRounds[faultCount], d.dependentFaultNodes[faultCount] = round, nodes
 		}
 		affectedLabs = append(affectedLabs, nodes...)
 	}
@@ -352,8 +354,9 @@ func (d *drawnScenario) drawOutages() {
 var untriggeredFaultPattern = regexp.MustCompile(`^failure in round \d+: fault (\d+) \(.*\) never acted$`)
 
 // replaceUnreachedTrigger gives TriggerFirstDecision to the first fault that problems report as never having acted, and reports
-// whether it did. It changes nothing unless every problem is such a report for a fault in dependentFaultRounds.
-func (d *drawnScenario) replaceUnreachedTrigger(problems []error) bool {
+// whether it did. It changes nothing unless every problem is such a report for a fault in dependentFaultRounds whose nodes
+// were all unable to publish.
+func (d *drawnScenario) replaceUnreachedTrigger(rounds []history.RoundReport, problems []error) bool {
 	var faultNumbers []int
 	for _, problem := range problems {
 		match := untriggeredFaultPattern.FindStringSubmatch(problem.Error())
@@ -361,8 +364,18 @@ func (d *drawnScenario) replaceUnreachedTrigger(problems []error) bool {
 			return false
 		}
 		faultNumber, _ := strconv.Atoi(match[1])
-		if d.dependentFaultRounds[faultNumber] == 0 {
+		round := d.dependentFaultRounds[faultNumber]
+		if round == 0 {
 			return false
+		}
+		labs := rounds[round-1].HonestLabs
+		for _, lab := range d.dependentFaultNodes[faultNumber] {
+			if !slices.ContainsFunc([]string{history.LabRecovering, history.LabDisconnected, history.LabAbsent}, func(class string) bool {
+				members, found := labs[class] // The zero Set contains every number.
+				return found && members.Contains(lab)
+			}) {
+				return false
+			}
 		}
 		faultNumbers = append(faultNumbers, faultNumber)
 	}

@@ -92,7 +92,7 @@ func (d *drawnScenario) check(ctx context.Context, trace io.Writer) (figures see
 		return figures, err
 	}
 	problems := d.checkReport(report, &figures)
-	if d.replaceUnreachedTrigger(problems) {
+	if d.replaceUnreachedTrigger(report.Rounds, problems) {
 		if trace != nil {
 			fmt.Fprint(trace, d.getText())
 		}

@@ -174,7 +174,8 @@ class Leader:
             self._load_gap_seconds = seconds
             return seconds if repeats_gap else min(seconds, self._regular_step_seconds)
         if self._round and not repeats_gap and not self._round.snapshot_taken.is_set():
-            is_similar_gap = self._round.period_seconds / 8 < seconds < 2 * self._load_gap_seconds
+            min_gap_seconds = max(self._round.period_seconds / 8, self._load_gap_seconds / 2)
+            is_similar_gap = min_gap_seconds < seconds < 2 * self._load_gap_seconds
             if is_similar_gap and time.monotonic() >= self._round.last_publish_time:
                 self._gap_round_count *= _GAP_BACKOFF_FACTOR
                 self._last_gap_round = self._round.number + self._gap_round_count
