@@ -9,4 +9,4 @@ ruff check --quiet
 mypy
 export JINHOLLOW_BINARY=$tools_directory/jinhollow
 go build -o "$JINHOLLOW_BINARY" ../cmd/jinhollow
-OMP_NUM_THREADS=1 pytest --quiet --numprocesses=2 --dist=loadfile "$@"
+OMP_NUM_THREADS=1 pytest --quiet --numprocesses="$((($(nproc) + 7) / 8))" --dist=loadfile "$@"
