@@ -204,7 +204,7 @@ paths:
   /v1/rounds/{round}/contributions:
     get:
       operationId: getContributions
-      summary: The updates that a finalized round applied, from its stored aggregate. 410 once that is deleted, and 503 while a damaged one is fetched again.
+      summary: The updates that a finalized round applied, from its stored aggregate. 410 once that is deleted or if it precedes protocol version 3, and 503 while a damaged one is fetched again.
       parameters: [{$ref: "#/components/parameters/Round"}]
       responses:
         "200":

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/jinhollow/jinhollow/internal/api"
 )
 
 // scriptTimeout bounds one waiting command of a script.
@@ -122,12 +124,20 @@ func captureOutput(script *testscript.TestScript, _ bool, args []string) {
 	script.Setenv(args[0], match[1])
 }
 
-// downloadDocument implements "download API_ADDRESS TOKEN_FILE PATH FILE".
-func downloadDocument(script *testscript.TestScript, _ bool, args []string) {
+// downloadDocument implements "download API_ADDRESS TOKEN_FILE PATH FILE". With "!" the request must fail, and stderr has its error.
+func downloadDocument(script *testscript.TestScript, isNegated bool, args []string) {
 	client := newScriptClient(script, args[0], args[1])
 	defer client.Close()
 	var document json.RawMessage
-	script.Check(client.GetJSON(context.Background(), args[2], &document))
+	err := client.GetJSON(context.Background(), args[2], &document)
+	if isNegated {
+		if err == nil {
+			script.Fatalf("GET %s returned %s, expected an error", args[2], document)
+		}
+		fmt.Fprintln(script.Stderr(), api.GetErrorCode(err), err)
+		return
+	}
+	script.Check(err)
 	script.Check(os.WriteFile(script.MkAbs(args[3]), document, 0o600))
 }
 
