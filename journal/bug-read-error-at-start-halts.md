@@ -1,14 +1,26 @@
-# A read error during the start hides the archive until another restart
+# A read error during the start hid the archive until another restart
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the storage fixes, on real processes.
 
-**How it showed.** All four nodes started while reads of the archive failed for 2 s. They then reported round 1 and signed nothing. No message advised the restart that restores everything.
-With the fault on one or two nodes, those caught up from their peers.
+**How it showed.** All four nodes started while reads of the archive failed for 2 s. They then reported round 1 as current and signed nothing.
 
-**Cause.** The chain's head is loaded from the readable records. The scrubber retries a [retained file](bug-read-error-erases-archive.md) only for rounds up to that head.
+**Cause.** The chain's head is loaded from the readable records. The scrubber retried a [retained file](bug-read-error-erases-archive.md) only for rounds up to that head.
 
-**No fix was tried.** The scrubber could retry the last segment and advance the head, which the replica would have to follow.
+**Fix.** The chain retries the retained files after its head, at intervals that grow from 1 to 16 s, and advances the head as catch-up would. A node whose WAL is ahead of its
+archive is not current, and its `stall_reason` names the rounds. The other files had defects of the same kind:
 
-**Test.** `TestNodesResumeAfterAReadOutageDuringTheirStart` is expected to fail.
+| After a read error at the start | Before | Now |
+|---|---|---|
+| Audit sketches and their samples | Deleted | Retained, and loaded in the first round in which they are readable, as are the digests |
+| Evidence | Hidden until a restart | Retried with the archive |
+| Stored chunks | Forgotten, and overwritten if the watermark was unreadable too | Kept and retried every 5 s. The round reopens once a missing one is readable |
+| `proposals`, `addresses` | Loaded as empty, then overwritten | The start fails. While the archive is behind the WAL they are not overwritten |
+
+An unreadable tail of a WAL is [still truncated](bug-read-error-erases-archive.md). The audit's `state` file, which a power loss also loses, is still replaced.
+
+**Cost.** After a bad sector in `proposals` or `addresses`, an operator must delete that file.
+
+**Tests.** `TestNodesResumeAfterAReadOutageDuringTheirStart`, `TestUnreadableArchiveIsNotCurrentAndLosesNoProposal`, `TestUnreadableProposalsAndAddressesDoNotLoadAsEmpty`,
+`TestTemporaryReadErrorAtTheStartLosesNoSketchOrSample` and `TestTemporaryReadErrorDuringRecoveryLosesNoChunk` fail without the fix. `TestEvidenceIsRestoredAfterAReadErrorDuringTheOpen` covers the evidence.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The audit replaced an unreadable log by an empty one.
 
-**Fix.** The digest logs are [retained and restored](bug-read-error-erases-archive.md) like the archive. A node reads them again only at its next start or change of width,
-so until then an [upload at another width](bug-upload-paid-again-at-another-width.md) can still pass its audit.
+**Fix.** The digest logs are [retained and restored](bug-read-error-erases-archive.md) like the archive. A node [reads them again](bug-read-error-at-start-halts.md) in the first round in which they are readable.
+Until then an [upload at another width](bug-upload-paid-again-at-another-width.md) can still pass its audit.
 
 **Test.** `TestTemporaryReadErrorLosesNoDigestRecord`.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The [fix for bad sectors](bug-unreadable-archive-block.md) read a failing block as zeros. The repair then replaced the only file by a copy without those records, or truncated them as a torn tail.
 
-**Fix.** An archive file with an unreadable block is never truncated or deleted. It is retained under another name, and its records are restored at each start, and every 5 s while no peer supplies a round that the node had loaded ([open bug](bug-read-error-at-start-halts.md)). It is deleted once all of it has been read.
+**Fix.** An archive file with an unreadable block is never truncated or deleted. It is retained under another name, and its records are restored at each start, and [periodically](bug-read-error-at-start-halts.md) while no peer supplies them. It is deleted once all of it has been read.
 An unreadable WAL is a disk failure that the node retries, instead of a stop with the advice to discard the data directory.
 
 An unreadable tail of a WAL behind a readable header is still truncated, because a failed fsync leaves such a tail. If it had been synced, the node has less than it recorded and abstains.

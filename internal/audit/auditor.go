@@ -11,6 +11,8 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"path"
+	"slices"
 	"sync"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -55,10 +57,12 @@ type Auditor struct {
 	mutex     sync.Mutex
 	history   history
 	sketchLog *sketchLog
+	// isIncomplete reports that a read error may have hidden stored records.
+	isIncomplete bool
 }
 
 // Open loads the history. A corrupt file is discarded with a warning: without it the node refuses less.
-func Open(options Options) (_ *Auditor, err error) {
+func Open(options Options) (*Auditor, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -67,17 +71,50 @@ func Open(options Options) (_ *Auditor, err error) {
 		acceptedFingerprints: acceptedFingerprints{getTable: options.GetTable, logger: options.Logger}, sampleFiles: sampleFiles{options},
 		signDigests: signDigests{digestLog: digestLog{options: options, name: digestLogName}},
 	}
-	if a.version1Digests, err = loadVersion1Digests(options); err != nil {
+	if err := a.loadHistory(); err != nil {
 		return nil, err
 	}
-	if a.averagedDigests, err = loadAveragedDigests(options); err != nil {
-		return nil, err
-	}
-	if a.sketchLog, a.history.rounds, err = openSketchLog(options); err != nil {
-		return nil, err
-	}
-	a.sampleFiles.restoreHistory(&a.history, a.maxHistorySamples)
 	return a, nil
+}
+
+// loadHistory replaces the history in memory with that of the files, which must be closed. After an error it is unchanged.
+func (a *Auditor) loadHistory() error {
+	options := a.sampleFiles.options
+	version1, version1Error := loadVersion1Digests(options)
+	averaged, averagedError := loadAveragedDigests(options)
+	if err := errors.Join(version1Error, averagedError); err != nil {
+		return err
+	}
+	log, rounds, err := openSketchLog(options)
+	if err != nil {
+		return err
+	}
+	a.version1Digests, a.averagedDigests, a.sketchLog, a.history = version1, averaged, log, history{rounds: rounds}
+	a.signDigests.loadedWidth, a.isIncomplete = 0, len(a.listRetainedFiles()) > 0
+	a.sampleFiles.restoreHistory(&a.history, a.maxHistorySamples)
+	return nil
+}
+
+// listRetainedFiles returns the base names of the history files that had a read error.
+func (a *Auditor) listRetainedFiles() []string {
+	names, _ := a.sampleFiles.options.FS.ReadDir(a.sampleFiles.options.Directory)
+	return slices.DeleteFunc(names, func(name string) bool { return !store.IsRetainedFile(name) })
+}
+
+// reloadIncompleteHistory loads the history again once the retained files are readable, and the files have all that is in memory.
+func (a *Auditor) reloadIncompleteHistory() {
+	options := a.sampleFiles.options
+	isUnreadable := func(name string) bool {
+		_, err := store.ReadWholeFile(options.FS, path.Join(options.Directory, name))
+		return err != nil
+	}
+	unsavedCount := len(a.sketchLog.unsaved) + len(a.averagedDigests.unsaved) + len(a.signDigests.unsaved)
+	if !a.isIncomplete || unsavedCount > 0 || slices.ContainsFunc(a.listRetainedFiles(), isUnreadable) {
+		return
+	}
+	if err := errors.Join(a.Close(), a.loadHistory()); err != nil {
+		options.Logger.Warn("load the audit history again after a read error", "error", err)
+	}
 }
 
 // Close closes the history files. The next Round.Close opens them again, and first writes what has failed before.
@@ -116,8 +153,11 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.reloadIncompleteHistory()
 	r.history = a.history.selectFor(r, options.RollbackRound)
+	isNewWidth := layout.Width != a.signDigests.loadedWidth
 	r.otherWidthDigests = a.signDigests.loadOtherWidths(layout.Width)
+	a.isIncomplete = a.isIncomplete || isNewWidth && len(a.listRetainedFiles()) > 0
 	return r
 }
 

@@ -205,7 +205,11 @@ func (r *Round) Close(table certificate.Table) error {
 	r.auditor.mutex.Lock()
 	defer r.auditor.mutex.Unlock()
 	r.auditor.history = next
-	r.auditor.sampleFiles.saveHistory(next)
+	firstUnknownRound := r.number
+	if r.auditor.isIncomplete {
+		firstUnknownRound -= min(r.number, uint64(r.config.Settings.Audit.SketchRounds))
+	}
+	r.auditor.sampleFiles.saveHistory(next, firstUnknownRound)
 	err := r.auditor.sketchLog.appendRound(next.rounds[len(next.rounds)-1], uint64(r.config.Settings.Audit.SketchRounds))
 	return errors.Join(err, r.auditor.averagedDigests.addRound(r, table), r.auditor.signDigests.addRound(r, table))
 }

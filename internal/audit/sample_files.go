@@ -44,11 +44,15 @@ func computeFileChecksum(record roundRecord, contents []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE(encodeRoundRecord(record)), crc32.IEEETable, contents)
 }
 
-// saveHistory stores the last round of h, and deletes the files of the rounds that h has dropped. The audit works without them, so it only logs a failure.
-func (f sampleFiles) saveHistory(h history) {
+// saveHistory stores the last round of h, and deletes the files of the rounds that h has dropped. It keeps those from firstUnknownRound
+// on, whose sketches a read error may have hidden. The audit works without the files, so it only logs a failure.
+func (f sampleFiles) saveHistory(h history, firstUnknownRound uint64) {
 	last, isRetained := h.rounds[len(h.rounds)-1], map[string]bool{}
 	for _, record := range h.rounds {
 		isRetained[formatSampleFileName(record.round)] = true
+	}
+	for round := firstUnknownRound; round < last.round; round++ {
+		isRetained[formatSampleFileName(round)] = true
 	}
 	names, err := f.options.FS.ReadDir(f.options.Directory)
 	for _, name := range names {

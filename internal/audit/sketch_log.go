@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -37,20 +38,6 @@ func formatSegmentName(round uint64) string {
 	return fmt.Sprintf("%s%020d.log", segmentPrefix, round-round%segmentRounds)
 }
 
-// openHistoryLog opens a log and passes each record to replay. It replaces a corrupt log with an empty one.
-func openHistoryLog(options Options, name string, replay func(record []byte) error) (*store.Log, error) {
-	name = path.Join(options.Directory, name)
-	log, err := store.OpenLog(options.FS, name, func(_ int64, record []byte) error { return replay(record) })
-	if !errors.Is(err, store.ErrCorrupt) && !errors.Is(err, store.ErrUnreadable) {
-		return log, err
-	}
-	options.Logger.Warn("discarding a corrupt audit history file", "error", err)
-	if err := options.FS.RemoveAll(name); err != nil {
-		return nil, err
-	}
-	return store.OpenLog(options.FS, name, nil)
-}
-
 // openSketchLog also returns the stored rounds, oldest first.
 func openSketchLog(options Options) (_ *sketchLog, rounds []roundRecord, _ error) {
 	l := &sketchLog{options: options}
@@ -64,18 +51,21 @@ func openSketchLog(options Options) (_ *sketchLog, rounds []roundRecord, _ error
 	}
 	names, err := options.FS.ReadDir(options.Directory)
 	for _, name := range names {
-		if err == nil && strings.HasPrefix(name, segmentPrefix) {
-			err = l.openSegment(name, replay)
+		// A crash inside store.SalvageLog can leave only the retained file of a segment.
+		if stem, _, _ := strings.Cut(name, "."); err == nil && strings.HasPrefix(name, segmentPrefix) && stem+".log" != l.segmentName {
+			err = l.openSegment(stem+".log", replay)
 		}
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, l.closeSegment())
 	}
+	// The records of a retained file follow later ones.
+	slices.SortFunc(rounds, func(first, second roundRecord) int { return cmp.Compare(first.round, second.round) })
 	return l, rounds, nil
 }
 
 func (l *sketchLog) openSegment(name string, replay func(record []byte) error) error {
-	segment, err := openHistoryLog(l.options, name, replay)
+	segment, err := openDigestLog(l.options, name, replay)
 	if err != nil {
 		return err
 	}

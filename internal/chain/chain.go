@@ -47,6 +47,7 @@ func Open(fileSystem store.FS, genesisConfig *genesis.Config) (*Chain, error) {
 	c.archive.Store(archive)
 	c.head.Store(head)
 	c.scrubber.Go(func() { c.runScrubber(ctx) })
+	c.scrubber.Go(func() { c.retryUnreadableRecords(ctx) })
 	return c, nil
 }
 

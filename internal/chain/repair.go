@@ -15,6 +15,8 @@ const (
 	scrubInterval = 24 * time.Hour
 	// repairTimeout is how long one damaged round may keep the others from being requested.
 	repairTimeout = 5 * time.Second
+	// maxReadRetryDelay bounds the interval of retryUnreadableRecords.
+	maxReadRetryDelay = 16 * time.Second
 )
 
 // runScrubber sets Head.FirstDamagedRound. It reads the whole archive at the start and once per
@@ -50,6 +52,55 @@ func (c *Chain) runScrubber(ctx context.Context) {
 			c.GetArchive().DropIndexes()
 		}
 	}
+}
+
+// retryUnreadableRecords recovers what read errors have hidden from Open: evidence, and the certificates after the head.
+// No peer supplies them if all nodes had the error. The delay grows, because a bad sector never becomes readable.
+func (c *Chain) retryUnreadableRecords(ctx context.Context) {
+	for delay := time.Second; ; delay = min(2*delay, maxReadRetryDelay) {
+		lacksEvidence := c.GetArchive().RetryUnreadableEvidence()
+		if mayLackRounds := c.retryUnreadableRounds(ctx); !mayLackRounds && !lacksEvidence {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+	}
+}
+
+// retryUnreadableRounds advances the head through the certificates that have become readable. It reports whether more may follow.
+func (c *Chain) retryUnreadableRounds(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		round := c.GetHead().CertifiedRound + 1
+		err := c.addArchivedRound(round)
+		if errors.Is(err, store.ErrNotFound) {
+			hasRetried := c.GetArchive().RetryUnreadableBlocks(round)
+			if err = c.addArchivedRound(round); errors.Is(err, store.ErrNotFound) {
+				return hasRetried
+			}
+		}
+		if err != nil {
+			break
+		}
+	}
+	return true
+}
+
+func (c *Chain) addArchivedRound(round uint64) error {
+	decision, err := c.GetArchive().GetDecision(round)
+	if err == nil {
+		err = c.AddDecision(decision)
+	}
+	if err != nil {
+		return err
+	}
+	model, err := c.GetArchive().GetModel(round)
+	if err != nil {
+		return err
+	}
+	return c.AddModel(model)
 }
 
 // isDamaged reports whether the archive is under repair and takes the certificates of round.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/jinhollow/jinhollow/internal/parallel"
 	"github.com/jinhollow/jinhollow/internal/store"
@@ -23,6 +24,11 @@ const spareFileName = "spare"
 // A chunk file of which a round uses less than 80% shrinks by 1/shrinkDivisor.
 const shrinkDivisor = 16
 
+const readRetryInterval = 5 * time.Second
+
+// errReadableAgain is reported as a disk failure, after which the node opens the round again and so recovers the chunks.
+var errReadableAgain = errors.New("chunks that were unreadable when the round opened are readable again")
+
 // chunkFile is a round's chunks, one update.Frame per fixed-size slot, in order of arrival.
 //
 // It has no checksum and no header. Recovery verifies every slot's proof, whose leaf covers the format version, the
@@ -32,6 +38,8 @@ type chunkFile struct {
 	slotBytes int
 	// slotCount counts the allocated slots, and writeCount the completed writes.
 	slotCount, writeCount atomic.Int64
+	// unreadableOffsets holds the slots that recoverChunks could not read.
+	unreadableOffsets []int64
 
 	// allocationLock keeps Reserve from overwriting a slot that is being allocated, and guards unwrittenSlots.
 	allocationLock chan struct{}
@@ -114,7 +122,7 @@ func (s *Store) removeFilesBefore(round uint64) error {
 }
 
 // recoverChunks indexes the valid slots of the chunk file. Any other read treats an error as a disk failure, which leads
-// here: a chunk is given up only if it is still unreadable then, because the file may have the only copy.
+// here: a chunk that is still unreadable then is fetched again, but its slot is kept, because the file may have the only copy.
 func (r *Round) recoverChunks() error {
 	size, err := r.file.Size()
 	slotBytes := int64(r.file.slotBytes)
@@ -126,7 +134,11 @@ func (r *Round) recoverChunks() error {
 	parallel.ForEach(int(slotCount), func(slot int) {
 		buffer, offset := getScratch(r.file.slotBytes), int64(slot)*slotBytes
 		defer scratchPool.Put(buffer)
-		count, diskError := store.ZeroUnreadableBlocks(r.file).ReadAt(*buffer, offset)
+		count, diskError := r.file.ReadAt(*buffer, offset)
+		hasReadError := diskError != nil && diskError != io.EOF
+		if hasReadError {
+			count, diskError = store.ZeroUnreadableBlocks(r.file).ReadAt(*buffer, offset)
+		}
 		var root signing.Hash
 		frame, _, frameError := r.CutFrame((*buffer)[:count])
 		if frameError == nil {
@@ -142,11 +154,40 @@ func (r *Round) recoverChunks() error {
 		defer r.mutex.Unlock()
 		if diskError != nil && diskError != io.EOF {
 			err = diskError
-		} else if frameError == nil {
+		} else if frameError == nil || hasReadError {
 			r.file.slotCount.Store(max(r.file.slotCount.Load(), int64(slot)+1))
+		}
+		if frameError != nil && hasReadError {
+			r.file.unreadableOffsets = append(r.file.unreadableOffsets, offset)
 		}
 	})
 	return err
+}
+
+// retryUnreadableSlots reports errReadableAgain once one of file.unreadableOffsets has a chunk that the round still lacks.
+func (r *Round) retryUnreadableSlots() {
+	buffer := make([]byte, r.file.slotBytes)
+	isReadable := func(offset int64) bool {
+		if r.ctx.Err() != nil {
+			return false
+		}
+		count, diskError := r.file.ReadAt(buffer, offset)
+		frame, _, err := r.CutFrame(buffer[:count])
+		if err == nil {
+			_, err = r.VerifyFrame(frame)
+		}
+		if err == nil && !r.isIntact(frame) {
+			r.reportFailure(errReadableAgain)
+		}
+		return diskError == nil || diskError == io.EOF
+	}
+	for offsets := r.file.unreadableOffsets; len(offsets) > 0; offsets = slices.DeleteFunc(offsets, isReadable) {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-time.After(readRetryInterval):
+		}
+	}
 }
 
 // getBatchSize returns the number of frames that share one write or one message.

@@ -129,6 +129,9 @@ func (s *Store) OpenRound(format update.Format, auditor Auditor) (*Round, error)
 	if open := s.round.Swap(r); open != nil {
 		panic(fmt.Sprintf("chunkstore: round %d opens while round %d is open", r.Round, open.Round))
 	}
+	if len(r.file.unreadableOffsets) > 0 {
+		r.users.Go(r.retryUnreadableSlots)
+	}
 	return r, nil
 }
 

@@ -46,6 +46,7 @@ func (l *loop) open() (err error) {
 	if err != nil {
 		return err
 	}
+	l.storage.hasUnloadedRecords = l.storage.isChainBehindWAL()
 	l.followRosterAddress()
 	l.replica, err = replica.New(n.now(), replica.Options{
 		Key: n.options.Key, Storage: l.storage, History: modelstore.History{Chain: n.chain}, Model: heldModel, Random: newRandom(),

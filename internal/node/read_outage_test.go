@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -9,9 +10,13 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/node/addressbook"
+	"github.com/jinhollow/jinhollow/internal/node/proposals"
+	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/disk"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 func TestReadOutageOnAllNodesLosesNoRound(t *testing.T) {
@@ -53,29 +58,68 @@ func TestReadOutageOnAllNodesLosesNoRound(t *testing.T) {
 	}
 }
 
+// restartDuringReadOutage restarts all labs while reads of the files with prefix fail for duration.
+func restartDuringReadOutage(w *nodetest.Network, prefix string, duration time.Duration) {
+	for _, lab := range w.Labs {
+		lab.Stop()
+	}
+	outageEnd := time.Now().Add(duration)
+	for _, lab := range w.Labs {
+		lab.Start(func(options *node.Options) {
+			options.FS = disk.FailReads(options.FS, func(name string, _, _ int64) bool {
+				return time.Now().Before(outageEnd) && strings.HasPrefix(name, prefix)
+			})
+		})
+	}
+}
+
 // See journal/bug-read-error-at-start-halts.md.
 func TestNodesResumeAfterAReadOutageDuringTheirStart(t *testing.T) {
-	knownbug.ExpectFailure(t, "lacks round 1 after the outage", func(t *testing.T) {
-		nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
-			w.StartAll()
-			for round := uint64(1); round <= 4; round++ {
-				w.RunRound(round)
-			}
-			for _, lab := range w.Labs {
-				lab.Stop()
-			}
-			outageEnd := time.Now().Add(2 * time.Second)
-			for _, lab := range w.Labs {
-				lab.Start(func(options *node.Options) {
-					options.FS = disk.FailReads(options.FS, func(name string, _, _ int64) bool {
-						return time.Now().Before(outageEnd) && strings.HasPrefix(name, "archive/decisions")
-					})
-				})
-			}
-			time.Sleep(time.Minute)
-			if _, err := w.Labs[0].GetRound(1); err != nil {
-				t.Errorf("the node lacks round 1 after the outage: %v", err)
-			}
-		})
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		for round := uint64(1); round <= 4; round++ {
+			w.RunRound(round)
+		}
+		restartDuringReadOutage(w, "archive/decisions", 2*time.Second)
+		time.Sleep(time.Minute)
+		if _, err := w.Labs[0].GetRound(1); err != nil {
+			t.Fatalf("the node lacks round 1 after the outage: %v", err)
+		}
+		w.WaitForRound(6)
 	})
+}
+
+func TestUnreadableArchiveIsNotCurrentAndLosesNoProposal(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		for _, lab := range w.Labs {
+			nodetest.Must(lab.Propose(w.Context, "[settings]\nban_rounds = 5\n"))
+		}
+		runRounds(w, 1, 4)
+		nodetest.Must(w.Labs[0].Propose(w.Context, "[settings]\nban_rounds = 6\n"))
+		restartDuringReadOutage(w, "archive", 30*time.Second)
+		time.Sleep(20 * time.Second)
+		if status := w.Labs[0].GetStatus(); status.IsCurrent || !strings.Contains(status.StallReason, "archive") {
+			t.Errorf("IsCurrent is %t and StallReason %q, expected false and a reason that names the archive", status.IsCurrent, status.StallReason)
+		}
+		w.WaitForRound(6)
+		if count := len(w.Labs[0].GetProposals()); count != 1 {
+			t.Errorf("the node has %d proposals, expected 1", count)
+		}
+	})
+}
+
+func TestUnreadableProposalsAndAddressesDoNotLoadAsEmpty(t *testing.T) {
+	fileSystem, config := memoryfs.New(), testnetwork.New(4, 4).Config
+	for _, name := range []string{"proposals", "addresses"} {
+		if err := store.WriteFileAtomic(fileSystem, name, make([]byte, 100)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	failing := disk.FailReads(fileSystem, func(string, int64, int64) bool { return true })
+	_, poolError := proposals.Load(failing, config)
+	_, bookError := addressbook.Load(failing, config)
+	if !errors.Is(poolError, store.ErrUnreadable) || !errors.Is(bookError, store.ErrUnreadable) {
+		t.Errorf("the errors are %v and %v, expected ErrUnreadable", poolError, bookError)
+	}
 }

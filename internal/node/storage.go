@@ -36,6 +36,8 @@ type storage struct {
 	auditRound *audit.Round
 	// hasUnsavedRecords says that the last SaveNewRecords failed, so the next one stores and returns all records.
 	hasUnsavedRecords bool
+	// hasUnloadedRecords says that the archive lacked rounds at the start, so stored records may belong to a later config.
+	hasUnloadedRecords bool
 	// sessionWatchers holds the channels of watchSessions.
 	sessionWatchers map[genesis.Participant]chan struct{}
 	// unsavedConflict is the proof that saveConflict has yet to store, or nil.
@@ -83,9 +85,19 @@ func (s *storage) OpenWAL(round uint64) (replica.WAL, replica.WALContents, error
 	return wal.Open(s.node.options.FS, round)
 }
 
+// isChainBehindWAL reports whether an earlier process had certificates that the chain lacks.
+func (s *storage) isChainBehindWAL() bool {
+	return s.node.chain.GetHead().CertifiedRound+1 < s.signerState.LastWALRound
+}
+
 func (s *storage) SetConfig(config *genesis.Config) {
 	s.node.proposals.SetConfig(config)
 	s.node.addresses.SetConfig(config)
+	if n := s.node; s.hasUnloadedRecords {
+		if err := errors.Join(n.proposals.MergeFile(n.options.FS), n.addresses.MergeFile(n.options.FS)); err != nil {
+			n.logger.Warn("read the proposals and the address records again", "error", err)
+		}
+	}
 }
 
 func (s *storage) ListChanges() []certificate.Change { return s.node.proposals.List() }
@@ -96,7 +108,14 @@ func (s *storage) CanReceiveChange(peer genesis.Participant, digest signing.Hash
 
 func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords [][]byte, err error) {
 	n := s.node
+	if s.hasUnloadedRecords && !s.isChainBehindWAL() {
+		s.SetConfig(n.GetConfig())
+		s.hasUnloadedRecords, s.hasUnsavedRecords = false, true
+	}
 	changes, records := n.proposals.TakeNewApprovals(), n.addresses.TakeChanges()
+	if s.hasUnloadedRecords {
+		return changes, encodeAddressRecords(records), nil
+	}
 	if s.hasUnsavedRecords {
 		changes, records = n.proposals.List(), n.addresses.List()
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"path"
 	"slices"
 	"sync"
 
@@ -161,10 +162,31 @@ func (a *Archive) DropIndexes() {
 	}
 }
 
-// RetryUnreadableBlocks makes the next access to round read the blocks of its segments again that were unreadable.
-func (a *Archive) RetryUnreadableBlocks(round uint64) {
-	a.decisions.dropIncompleteIndex(round)
-	a.models.dropIncompleteIndex(round)
+// RetryUnreadableBlocks reads the blocks of the segments of round again that were unreadable. It reports whether there were any.
+func (a *Archive) RetryUnreadableBlocks(round uint64) (hasRetried bool) {
+	for _, log := range []*roundLog{a.decisions, a.models} {
+		if log.dropIncompleteIndex(round) {
+			hasRetried = true
+			_, _ = log.hasRecord(round) // After an error the next access scans the segment.
+		}
+	}
+	return hasRetried
+}
+
+// RetryUnreadableEvidence stores the evidence that was unreadable when a was opened. It reports whether any may remain.
+func (a *Archive) RetryUnreadableEvidence() (isIncomplete bool) {
+	fileSystem, name := a.evidenceLog.fileSystem, a.evidenceLog.name
+	retainedNames, err := listRetainedFiles(fileSystem, name)
+	for _, retainedName := range retainedNames {
+		data, isComplete, _ := readAvailableBlocks(fileSystem, path.Join(path.Dir(name), retainedName))
+		isIncomplete = isIncomplete || !isComplete
+		for _, record := range listIntactRecords(data) {
+			if evidence, decodeError := certificate.Decode(record, certificate.ReadEvidence); decodeError == nil {
+				err = cmp.Or(err, a.PutEvidence(evidence))
+			}
+		}
+	}
+	return isIncomplete || err != nil
 }
 
 func getDecoded[T any](a *Archive, log *roundLog, round uint64, read func(*wire.Reader) T) (value T, err error) {

@@ -156,12 +156,14 @@ func (s *segment) release() error {
 	return s.closeLog()
 }
 
-// dropIncompleteIndex makes the next access scan the segment of round, if a retained file may hold more of its records.
-func (r *roundLog) dropIncompleteIndex(round uint64) {
+// dropIncompleteIndex reports whether a retained file may hold more records of the segment of round. If so, the next access scans it.
+func (r *roundLog) dropIncompleteIndex(round uint64) bool {
 	s := r.getSegment(round)
-	if names, _ := listRetainedFiles(r.fileSystem, s.name); len(names) > 0 {
-		s.index.Store(nil)
+	if names, err := listRetainedFiles(r.fileSystem, s.name); err == nil && len(names) == 0 {
+		return false
 	}
+	s.index.Store(nil)
+	return true
 }
 
 func (r *roundLog) hasRecord(round uint64) (bool, error) {

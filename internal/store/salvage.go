@@ -56,6 +56,9 @@ func listRetainedFiles(fileSystem FS, name string) ([]string, error) {
 	return slices.DeleteFunc(names, func(other string) bool { return !strings.HasPrefix(other, prefix) }), err
 }
 
+// IsRetainedFile reports whether SalvageLog has retained the file name because of a read error.
+func IsRetainedFile(name string) bool { return strings.Contains(name, retainedInfix) }
+
 // rewriteLog replaces the file name by one with its intact records, and retains it if it has an unreadable block.
 func rewriteLog(fileSystem FS, name string) error {
 	temporaryName := name + ".tmp"

@@ -7,9 +7,11 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	. "github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
+	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
 func TestUnreadableBlockCostsOnlyItsRounds(t *testing.T) {
@@ -114,5 +116,21 @@ func TestUnreadableLogIsNotReportedAsCorrupt(t *testing.T) {
 	_, err := OpenLog(disk.FailReads(fileSystem, func(string, int64, int64) bool { return true }), "log", nil)
 	if !errors.Is(err, syscall.EIO) || errors.Is(err, ErrCorrupt) {
 		t.Errorf("the error is %v, expected EIO", err)
+	}
+}
+
+func TestEvidenceIsRestoredAfterAReadErrorDuringTheOpen(t *testing.T) {
+	fileSystem, isFailing := memoryfs.New(), true
+	network := testnetwork.New(4, 4)
+	signHeader := func(payloadByte byte) certificate.Header {
+		return certificate.Header{Round: 1, PayloadHash: [32]byte{payloadByte}}.Sign(network.Config.NetworkID, network.Keys[0])
+	}
+	requireNoError(must(OpenArchive(fileSystem)).PutEvidence(certificate.NewHeaderEvidence(signHeader(1), signHeader(2))))
+	archive := must(OpenArchive(disk.FailReads(fileSystem, func(string, int64, int64) bool { return isFailing })))
+	for expectedCount := range 2 {
+		if isIncomplete := archive.RetryUnreadableEvidence(); isIncomplete != isFailing || len(archive.ListEvidence()) != expectedCount {
+			t.Errorf("isIncomplete is %t with %d records, expected %t with %d", isIncomplete, len(archive.ListEvidence()), isFailing, expectedCount)
+		}
+		isFailing = false
 	}
 }

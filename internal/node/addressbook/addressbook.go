@@ -102,21 +102,31 @@ type Book struct {
 // Load returns the book that Save wrote, or an empty one.
 func Load(fileSystem store.FS, config *genesis.Config) (*Book, error) {
 	book := &Book{config: config, records: map[genesis.Participant]Record{}, hints: map[genesis.Participant]Record{}, changed: map[genesis.Participant]bool{}}
-	data, err := store.ReadFile(fileSystem, fileName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return book, nil
-	} else if err != nil {
+	if err := book.MergeFile(fileSystem); err != nil {
 		return nil, err
+	}
+	clear(book.changed)
+	return book, nil
+}
+
+// MergeFile adds the stored records. A read error is returned, because Save would replace the file.
+func (b *Book) MergeFile(fileSystem store.FS) error {
+	data, err := store.ReadWholeFile(fileSystem, fileName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	// Each record is signed, and peers resend them, so a damaged file only loses its tail.
 	reader := wire.NewReader(data)
 	for range reader.Count(minRecordSize) {
-		if record := ReadRecord(reader); !book.Add(record) {
-			book.addHint(record)
+		if record := ReadRecord(reader); !b.Add(record) {
+			b.mutex.Lock()
+			if _, hasValidRecord := b.records[record.Participant]; !hasValidRecord {
+				b.addHint(record)
+			}
+			b.mutex.Unlock()
 		}
 	}
-	clear(book.changed)
-	return book, nil
+	return nil
 }
 
 // Save durably writes the book. Calls must not overlap.

@@ -47,18 +47,24 @@ type proposal struct {
 func Load(fileSystem store.FS, config *genesis.Config) (*Pool, error) {
 	pool := new(Pool)
 	pool.SetConfig(config)
-	data, err := store.ReadFile(fileSystem, fileName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return pool, nil
-	} else if err != nil {
+	if err := pool.MergeFile(fileSystem); err != nil {
 		return nil, err
-	}
-	// Approvals are signed, and peers resend them, so a damaged file only loses its tail.
-	for reader := wire.NewReader(data); reader.Remaining() > 0; {
-		_ = pool.Add(certificate.ReadChange(reader))
 	}
 	pool.TakeNewApprovals()
 	return pool, nil
+}
+
+// MergeFile adds the stored proposals for the pool's configuration. A read error is returned, because Save would replace the file.
+func (p *Pool) MergeFile(fileSystem store.FS) error {
+	data, err := store.ReadWholeFile(fileSystem, fileName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// Approvals are signed, and peers resend them, so a damaged file only loses its tail.
+	for reader := wire.NewReader(data); reader.Remaining() > 0; {
+		_ = p.Add(certificate.ReadChange(reader))
+	}
+	return nil
 }
 
 // Save durably writes the pool. Calls must not overlap.

@@ -78,6 +78,12 @@ func (r *Replica) describeFreshness(snapshot *Snapshot) {
 		}
 		status.StallReason = r.catchUp.ExplainState()
 	}
+	// A WAL follows the model certificate of the round before it.
+	if r.head.CertifiedRound+1 < r.initialWALRound && r.diskFailure == nil {
+		status.IsCurrent, status.Phase = false, PhaseCatchingUp
+		status.StallReason = fmt.Sprintf("rounds %d to %d of the archive are unreadable or damaged; retrying the disk and asking the peers",
+			r.head.CertifiedRound+1, r.initialWALRound-1)
+	}
 	if conflict := r.catchUp.GetConflict(); conflict != nil {
 		if status.Conflict = conflict.String(); status.StallReason != "" {
 			status.StallReason = status.Conflict + "; " + status.StallReason

@@ -95,6 +95,8 @@ type Replica struct {
 	head catchup.Head
 	// handledRound is that of the last call of handleDecision. It is behind head only during a disk failure.
 	handledRound uint64
+	// initialWALRound is SignerState.LastWALRound at the start.
+	initialWALRound uint64
 	// model is the newest certified model that the node has held, or nil.
 	model  *aggregation.Model
 	roster roster
