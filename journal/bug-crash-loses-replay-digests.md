@@ -1,17 +1,20 @@
-# A crash loses a round's digests, so its uploads can be paid again
+# A crash lost a round's digests, so its uploads could be paid again
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the core.
 
 **How it showed.** On real processes, all four full nodes were killed at a round's decision, and restarted with their disks. After the sketches had expired and a vote had changed `update_bits` from 3 to 2,
 a lab uploaded its file of that round again. 4 of 4 such replays were accepted, 0 of 6 without the crash, and 0 of 3 when two full nodes crashed.
 
-**Cause.** Only the audit's `Round.Close` stores the [sign digests](bug-upload-paid-again-at-another-width.md). It runs when the round has its model, over the measurements in memory.
-A node that restarts after the decision does not audit the accepted updates again, so it stores no digest.
+**Cause.** Only the audit's `Round.Close` stored the [sign digests](bug-upload-paid-again-at-another-width.md), from the measurements in memory, once the round had its model.
+A node that restarts after the decision does not audit the accepted updates again. The digests of updates with only averaged tensors had the same defect, and their replay needs no vote.
 
-`averagedDigests` has the same defect. So an update that changes only averaged tensors is paid again without any vote. That was reproduced in virtual time, and not run on real processes.
+**Fix.** A node syncs the digests of all measured updates to `audit/pending.log` before it releases an approval. When the round closes, or a later one opens, it keeps those that the certified table accepts.
+So every honest approver of an accepted update has its digest. Auditing the stored pieces again was not built: a node that restarts after the model certificate never reopens the round.
 
-**No fix was attempted,** for lack of time. A restarted node could compute both digests from its stored audit pieces.
+The sketches of that round are still lost, so a noisy replay of it is not compared with its original.
 
-**Test.** `TestReplayIsRejectedAfterACrashBetweenDecisionAndModel` is expected to fail for both kinds of digest. Its controls without a crash pass.
+**Cost.** One fsync per batch of approvals, concurrent with that of the pieces. A restart appends the last round's digests a second time, 4.8 kB at 600 labs.
+
+**Tests.** `TestReplayIsRejectedAfterACrashBetweenDecisionAndModel` fails without the fix, for both kinds of digest. `TestDigestsSurviveAPowerLossBeforeTheRoundCloses` covers a round that is never reopened.

@@ -52,6 +52,7 @@ type Auditor struct {
 	version1Digests      version1Digests
 	averagedDigests      *averagedDigests
 	signDigests          signDigests
+	pendingDigests       pendingDigests
 	sampleFiles          sampleFiles
 
 	mutex     sync.Mutex
@@ -69,7 +70,8 @@ func Open(options Options) (*Auditor, error) {
 	a := &Auditor{
 		secret: options.Secret, maxHistorySamples: cmp.Or(options.MaxHistorySamples, DefaultMaxHistorySamples), isUnapplied: options.IsUnapplied,
 		acceptedFingerprints: acceptedFingerprints{getTable: options.GetTable, logger: options.Logger}, sampleFiles: sampleFiles{options},
-		signDigests: signDigests{digestLog: digestLog{options: options, name: digestLogName}},
+		signDigests:    signDigests{digestLog: digestLog{options: options, name: digestLogName}},
+		pendingDigests: pendingDigests{digestLog: digestLog{options: options, name: pendingLogName}},
 	}
 	if err := a.loadHistory(); err != nil {
 		return nil, err
@@ -82,7 +84,7 @@ func (a *Auditor) loadHistory() error {
 	options := a.sampleFiles.options
 	version1, version1Error := loadVersion1Digests(options)
 	averaged, averagedError := loadAveragedDigests(options)
-	if err := errors.Join(version1Error, averagedError); err != nil {
+	if err := errors.Join(version1Error, averagedError, a.pendingDigests.loadLastRound()); err != nil {
 		return err
 	}
 	log, rounds, err := openSketchLog(options)
@@ -119,7 +121,7 @@ func (a *Auditor) reloadIncompleteHistory() {
 
 // Close closes the history files. The next Round.Close opens them again, and first writes what has failed before.
 func (a *Auditor) Close() error {
-	return errors.Join(a.sketchLog.closeSegment(), closeLog(&a.averagedDigests.log), closeLog(&a.signDigests.log))
+	return errors.Join(a.sketchLog.closeSegment(), closeLog(&a.averagedDigests.log), closeLog(&a.signDigests.log), closeLog(&a.pendingDigests.log))
 }
 
 // RoundOptions configures OpenRound.
@@ -154,6 +156,7 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.reloadIncompleteHistory()
+	a.commitDigestsBefore(r.number)
 	r.history = a.history.selectFor(r, options.RollbackRound)
 	isNewWidth := layout.Width != a.signDigests.loadedWidth
 	r.otherWidthDigests = a.signDigests.loadOtherWidths(layout.Width)

@@ -8,10 +8,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
-	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/wire"
 	"github.com/jinhollow/jinhollow/signing"
 )
@@ -90,19 +88,13 @@ func (d *averagedDigests) containsBefore(round, digest uint64) bool {
 	return isAccepted && acceptedRound < round
 }
 
-// addRound adds the digests of the updates of r that table accepts, and stores them durably after those of failed calls.
-func (d *averagedDigests) addRound(r *Round, table certificate.Table) error {
+// addRound adds the digests of the accepted updates of round. saveRecords stores them.
+func (d *averagedDigests) addRound(round uint64, digests []uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	var digests signing.Message
-	for _, e := range r.measured {
-		isAveraged := e.getFingerprint() == fingerprint.Fingerprint{} && e.auditStripeSquareSum == 0 && e.digest != 0
-		if isAveraged && table[e.header.Participant] == (certificate.Value{Kind: certificate.Accept, PayloadHash: e.header.PayloadHash}) {
-			digests, d.rounds[e.digest] = digests.Uint64(e.digest), r.number
-		}
+	record := signing.Message{historyVersion}.Uint64(round).Uint32(uint32(len(digests)))
+	for _, digest := range digests {
+		record, d.rounds[digest] = record.Uint64(digest), round
 	}
-	if len(digests) > 0 {
-		d.unsaved = append(d.unsaved, append(signing.Message{historyVersion}.Uint64(r.number).Uint32(uint32(len(digests)/8)), digests...))
-	}
-	return d.saveRecords()
+	d.unsaved = append(d.unsaved, record)
 }

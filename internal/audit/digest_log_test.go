@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 )
@@ -66,5 +67,21 @@ func TestTemporaryReadErrorAtTheStartLosesNoSketchOrSample(t *testing.T) {
 		if record.round != uint64(index+1) || !record.hasSamples() {
 			t.Errorf("record %d has round %d and hasSamples %t, expected %d and true", index, record.round, record.hasSamples(), index+1)
 		}
+	}
+}
+
+func TestDigestsSurviveAPowerLossBeforeTheRoundCloses(t *testing.T) {
+	const labCount = 7
+	f := newFixture(t, labCount)
+	for range 3 {
+		round := f.auditRound(f.generateUpdates())
+		f.requireNoError(round.SaveDigests())
+		f.applyRound(round)
+		f.tables[f.round][0] = certificate.Value{Kind: certificate.Rejected}
+		f.restartAuditor()
+	}
+	f.openRound()
+	if count, expected := len(f.auditor.signDigests.loadOtherWidths(f.layout.Width-1)), 3*(labCount-1); count != expected {
+		t.Errorf("the history has %d sign digests, expected %d", count, expected)
 	}
 }

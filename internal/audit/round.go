@@ -51,6 +51,8 @@ type Round struct {
 	// waivedChecks holds the checks that would refuse an honest lab in this round.
 	waivedChecks map[Reason]bool
 	isClosed     bool
+	// pendingCount is the number of entries of measured that addPendingDigests has taken.
+	pendingCount int
 }
 
 type entryKey struct {
@@ -211,7 +213,12 @@ func (r *Round) Close(table certificate.Table) error {
 	}
 	r.auditor.sampleFiles.saveHistory(next, firstUnknownRound)
 	err := r.auditor.sketchLog.appendRound(next.rounds[len(next.rounds)-1], uint64(r.config.Settings.Audit.SketchRounds))
-	return errors.Join(err, r.auditor.averagedDigests.addRound(r, table), r.auditor.signDigests.addRound(r, table))
+	r.addPendingDigests()
+	r.auditor.commitDigests(r.number, table)
+	if err := errors.Join(err, r.auditor.saveCommittedDigests()); err != nil {
+		return err
+	}
+	return r.auditor.pendingDigests.removeLargeLog()
 }
 
 // editEntry calls edit under the lock, unless the update is refused.

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/fingerprint"
 	"github.com/jinhollow/jinhollow/internal/wire"
@@ -58,21 +56,15 @@ func (d *signDigests) loadOtherWidths(width codec.Width) []uint64 {
 	return d.otherWidths
 }
 
-// addRound stores the digests of the updates of r that table accepts, after those of failed calls.
-func (d *signDigests) addRound(r *Round, table certificate.Table) error {
-	var digests signing.Message
-	for _, e := range r.measured {
-		accept := certificate.Value{Kind: certificate.Accept, PayloadHash: e.header.PayloadHash}
-		// Honest updates can have the same signs in a few blocks.
-		if e.nonzeroBlockCount >= minSampleBlockCount && int(e.header.Participant) < len(table) && table[e.header.Participant] == accept {
-			digests = digests.Uint64(r.computeSignDigest(e))
-		}
+// addRound adds the digests of the accepted updates of one round. saveRecords stores them.
+func (d *signDigests) addRound(width codec.Width, digests []uint64) {
+	record := signing.Message{signRecordVersion, byte(width)}.Uint32(uint32(len(digests)))
+	for _, digest := range digests {
+		record = record.Uint64(digest)
 	}
-	// Under protocol version 3 a node may return to release 0.3.0, which cannot read the record.
-	if len(digests) > 0 && r.config.Settings.Has(genesis.RuleClaims) {
-		d.unsaved = append(d.unsaved, append(signing.Message{signRecordVersion, byte(r.layout.Width)}.Uint32(uint32(len(digests)/8)), digests...))
+	if d.unsaved = append(d.unsaved, record); width != d.loadedWidth {
+		d.loadedWidth = 0
 	}
-	return d.saveRecords()
 }
 
 // computeSignDigest returns the signs of an update, followed by the origin hash: that of its lab and its base model's momentum,

@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -141,7 +142,11 @@ func (r *Round) auditBatch(batch []auditJob) {
 	if r.requestReferenceStripes() {
 		verdicts = append(verdicts, r.auditor.FlushPieces(false))
 	}
-	if r.reportFailure(<-syncError) == nil {
+	var saveError error
+	if slices.ContainsFunc(slices.Concat(verdicts...), func(verdict audit.Verdict) bool { return verdict.IsApproved }) {
+		saveError = r.auditor.SaveDigests()
+	}
+	if r.reportFailure(cmp.Or(<-syncError, saveError)) == nil {
 		r.addResults(func(results *Results) {
 			results.Audits = append(results.Audits, completed...)
 			results.Verdicts = append(results.Verdicts, slices.Concat(verdicts...)...)

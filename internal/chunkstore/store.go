@@ -39,6 +39,7 @@ type Auditor interface {
 	FindReferenceStripes() availability.StripeSet
 	FlushApprovals() []audit.Verdict
 	Flush() []audit.Verdict
+	SaveDigests() error
 }
 
 // Options configures a Store.

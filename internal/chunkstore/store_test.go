@@ -35,6 +35,7 @@ func (endorser) AddHeader(certificate.Header) []audit.Verdict { return nil }
 func (endorser) FlushPieces(bool) []audit.Verdict             { return nil }
 func (endorser) FindReferenceStripes() availability.StripeSet { return 0 }
 func (endorser) FlushApprovals() []audit.Verdict              { return nil }
+func (endorser) SaveDigests() error                           { return nil }
 func (endorser) Flush() []audit.Verdict                       { return nil }
 func (endorser) AddPiece(header certificate.Header, stripe int, _ []byte) []audit.Verdict {
 	return []audit.Verdict{{Header: header, Stripes: 1 << stripe}}

@@ -10,7 +10,6 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/link"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
@@ -96,8 +95,6 @@ func requireOldUploadRejected(t *testing.T, kind genesis.TensorKind, hasCrash bo
 func TestReplayIsRejectedAfterACrashBetweenDecisionAndModel(t *testing.T) {
 	for name, kind := range map[string]genesis.TensorKind{"sign digests": genesis.Trained, "averaged digests": genesis.Averaged} {
 		t.Run(name+" without a crash", func(t *testing.T) { requireOldUploadRejected(t, kind, false) })
-		t.Run(name+" with a crash", func(t *testing.T) {
-			knownbug.ExpectFailure(t, "round 10 accepts the upload of round 2 again", func(t *testing.T) { requireOldUploadRejected(t, kind, true) })
-		})
+		t.Run(name+" with a crash", func(t *testing.T) { requireOldUploadRejected(t, kind, true) })
 	}
 }
