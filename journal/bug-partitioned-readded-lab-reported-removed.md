@@ -1,13 +1,16 @@
-# A lab that was added again reports `removed` while it reaches no peer
+# A lab that was added again reported `removed` while it reached no peer
 
-Status: open
+Status: fixed
 
-**Found by** a model-run review of the [fix for its catch-up](bug-readded-lab-reported-removed.md). It was not run on real processes.
+**Found by** a model-run review of the [fix for its catch-up](bug-readded-lab-reported-removed.md).
 
 **Symptom.** A lab was removed, stopped, added again and started during a partition. After 15 s its phase was `removed`, at which a trainer exits.
 
-**Cause.** Once its history has not grown for 10 s, a node takes its membership from that history, also if no peer has answered.
+**Cause.** Once its history had not grown for 10 s, a node took its membership from that history, also if no peer had answered.
 
-**Attempts.** None.
+**Fix.** A node that was not current at its removal reports `removed` only while over f full nodes refuse its key, or if the run has ended. In a large network over 12 refusals suffice
+if they are most of its dial failures. Otherwise it reports `joining`, and names the full nodes that it cannot reach.
 
-**Test.** `TestLabThatWasAddedAgainIsNotReportedAsRemovedDuringAPartition` is expected to fail. `TestLabThatWasAddedAgainIsNotReportedAsRemovedBeforeItsCatchUp` is the control.
+**Cost.** The trainer of a removed lab that restarts without a network waits instead of exiting.
+
+**Test.** `TestLabThatWasAddedAgainIsNotReportedAsRemovedDuringAPartition` fails without the fix. `TestLabThatWasAddedAgainIsNotReportedAsRemovedBeforeItsCatchUp` requires `removed` from a connected node.

@@ -9,6 +9,6 @@ Status: fixed
 **Cause.** The status took the membership from the local history, also while that was still growing.
 
 **Fix.** A node that was not current at its removal reports `joining` until its history has not grown for 10 s. That also covers a start from a directory that ends with the
-removal. Cost: a removed lab that restarts reports `joining` for 10 s. A [longer partition](bug-partitioned-readded-lab-reported-removed.md) is a separate, open bug.
+removal. Cost: a removed lab that restarts reports `joining` for 10 s. A [longer partition](bug-partitioned-readded-lab-reported-removed.md) was a separate bug.
 
 **Test.** `TestLabThatWasAddedAgainIsNotReportedAsRemovedBeforeItsCatchUp`.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -169,26 +168,24 @@ func TestLabThatWasAddedAgainIsNotReportedAsRemovedBeforeItsCatchUp(t *testing.T
 
 // TestLabThatWasAddedAgainIsNotReportedAsRemovedBeforeItsCatchUp is the control. See journal/bug-partitioned-readded-lab-reported-removed.md.
 func TestLabThatWasAddedAgainIsNotReportedAsRemovedDuringAPartition(t *testing.T) {
-	knownbug.ExpectFailure(t, `after a partition of 15 s.*"phase":"removed"`, func(t *testing.T) {
-		nodetest.Run(t, alertTestOptions, func(t *testing.T, w *nodetest.Network) {
-			lab := w.Labs[4]
-			applyAmendment := func(amendment genesis.Amendment) {
-				for _, voter := range w.Labs[:3] {
-					nodetest.Must(voter.Propose(t.Context(), string(nodetest.Must(amendment.Encode()))))
-				}
-				time.Sleep(3 * alertTestOptions.Period)
+	nodetest.Run(t, alertTestOptions, func(t *testing.T, w *nodetest.Network) {
+		lab := w.Labs[4]
+		applyAmendment := func(amendment genesis.Amendment) {
+			for _, voter := range w.Labs[:3] {
+				nodetest.Must(voter.Propose(t.Context(), string(nodetest.Must(amendment.Encode()))))
 			}
-			w.StartAll()
-			w.RunRound(1)
-			applyAmendment(genesis.Amendment{Remove: []genesis.Participant{4}})
-			lab.Stop()
-			applyAmendment(genesis.Amendment{Add: []genesis.Member{{Name: "added again", PublicKey: lab.Key.Public()}}})
-			defer w.Partition(lab)()
-			lab.Start()
-			time.Sleep(15 * time.Second)
-			if document := getDocument(t, lab, "/v1/status"); strings.Contains(document, `"phase":"removed"`) {
-				t.Errorf("after a partition of 15 s the status is %s, expected another phase", document)
-			}
-		})
+			time.Sleep(3 * alertTestOptions.Period)
+		}
+		w.StartAll()
+		w.RunRound(1)
+		applyAmendment(genesis.Amendment{Remove: []genesis.Participant{4}})
+		lab.Stop()
+		applyAmendment(genesis.Amendment{Add: []genesis.Member{{Name: "added again", PublicKey: lab.Key.Public()}}})
+		defer w.Partition(lab)()
+		lab.Start()
+		time.Sleep(15 * time.Second)
+		if document := getDocument(t, lab, "/v1/status"); strings.Contains(document, `"phase":"removed"`) {
+			t.Errorf("after a partition of 15 s the status is %s, expected another phase", document)
+		}
 	})
 }

@@ -67,7 +67,7 @@ func (s *Server) buildStatus(ctx context.Context) Status {
 	status.RecentRounds, status.LastRollback = s.recentRounds.listRounds(ctx, s.node, nodeStatus)
 	status.DialErrors, status.lastRunningRound = s.node.ListDialFailures(), s.node.FindLastRunningRound(nodeStatus.DecidedRound)
 	status.Membership, status.Participant = s.node.GetMembership()
-	if status.Membership == node.Removed && s.node.MayBeCatchingUp() {
+	if status.Membership == node.Removed && s.node.MayBeCatchingUp(isRefusedByFullNodes(status.DialErrors, s.node.GetPeerConfig())) {
 		status.Membership, status.Participant = node.Joining, nil // Trainers exit on node.Removed.
 	}
 	config := s.node.GetConfig()

@@ -50,12 +50,16 @@ func (n *Node) GetMembership() (Membership, *genesis.Participant) {
 	}
 }
 
-// MayBeCatchingUp reports whether the node has fetched or loaded its last decision within CallTimeout, and was not current
-// in that round or the one before. A removal in such a history may precede a vote that has added the key again.
-func (n *Node) MayBeCatchingUp() bool {
+// MayBeCatchingUp reports whether a removal in the node's history may precede a vote that has added the key again. That is
+// excluded if the node was current in the round of its last decision or the one before. Otherwise it takes CallTimeout without a
+// new decision, and either isKeyRefused, which says that the full nodes refuse the key, or the end of the run.
+func (n *Node) MayBeCatchingUp(isKeyRefused bool) bool {
 	s, head, now := n.snapshot.Load(), n.chain.GetHead(), n.now()
 	if s.lastCurrentRound > 0 && head.GetDecidedRound() <= s.lastCurrentRound+1 {
 		return false
+	}
+	if !isKeyRefused && head.Config.Settings.State != genesis.Ended {
+		return true
 	}
 	return s.GetStatus(now).DecidedRound < head.GetDecidedRound() || now-s.decidedAt < timing.Defaults.CallTimeout
 }
