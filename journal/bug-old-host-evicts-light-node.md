@@ -14,7 +14,7 @@ Returning to the initial uplinks was not built: it fails while they are down.
 
 Cost: a light node's start makes one more call to every full node. A frozen one delays it by up to 1 s, which before held only for the initial uplinks. The node still dials within 2.25 s.
 
-A start [without a network or with an outdated roster](bug-second-process-evicts-running-node.md) is a separate, open bug.
+A start [without a network or with an outdated roster](bug-second-process-evicts-running-node.md) was a separate bug.
 
 **Tests.** `TestKeyCheckFindsALightNodeWithAnyUplinks`, with 10 and 600 full nodes, and `TestKeyCheckFindsAProcessWhileItsKeyCheckPeersAreFrozen` fail without the fix.
 `TestReplacementOfAFrozenLightNodeRegistersDespiteFrozenFullNodes` checks that a replacement still starts.

@@ -77,7 +77,7 @@ func (r *Replica) advanceSigner() {
 	}
 	r.addOutput(&ready.Output)
 	r.ready.Registry, r.ready.Stop = ready.Registry, ready.Stop
-	r.links.mayDial = r.links.mayDial || ready.MayDialNeighbors
+	r.links.mayDial = r.links.mayDial && !ready.SuspendDialing || ready.MayDialNeighbors
 	if r.canRaisePermission() {
 		r.raisePermission(r.signer.GetPermission())
 	}

@@ -3,6 +3,7 @@ package signer
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
@@ -22,6 +23,8 @@ const (
 // which forward it over their link to the key and return the signature that comes back. Only the key's holder can
 // produce one, so a faulty peer cannot prevent a start. Safety does not depend on the check.
 type keyCheck struct {
+	// config is the one whose full nodes the check calls.
+	config  *genesis.Config
 	nonce   signing.Message
 	query   *fetch.Query[nodepb.SignerReply]
 	timeout machine.Deadline
@@ -30,7 +33,15 @@ type keyCheck struct {
 	dialTime    machine.Deadline
 	// hasSeenSession says that a reply has claimed a session of the key.
 	hasSeenSession bool
-	search         keySearch
+	// hasReply says that a peer has replied since startTime. Without a reply the check has shown nothing, so probe then
+	// calls the full nodes until one replies. mustRepeat says that the first reply came after an outage.
+	startTime            time.Duration
+	hasReply, mustRepeat bool
+	failureCount         int
+	probe                *fetch.Query[nodepb.SignerReply]
+	// isRepeatAfterOutage bounds the repetitions to one per config, so that slow replies cannot prevent a start.
+	isRepeatAfterOutage bool
+	search              keySearch
 }
 
 // ListKeyCheckPeers returns the default of Options.KeyCheckPeers.
@@ -68,8 +79,42 @@ func (s *Signer) generateNonce() (nonce signing.Message) {
 	return nonce
 }
 
-func (s *Signer) startKeyCheck() {
-	c, remainingCount := &s.keyCheck, len(s.options.KeyCheckPeers)
+func (c *keyCheck) cancelQueries() {
+	c.query.Cancel()
+	c.probe.Cancel()
+	c.timeout.Clear()
+	c.dialTime.Clear()
+	c.search.cancelQuery()
+}
+
+// repeatKeyCheck starts over with a new nonce. Peers cache the proofs of the previous one, whose signer may since have
+// exited on a proof of this process.
+func (s *Signer) repeatKeyCheck() {
+	s.keyCheck.cancelQueries()
+	s.keyCheck = keyCheck{hasSeenSession: s.keyCheck.hasSeenSession}
+	s.state, s.ready.SuspendDialing = stateCheckingKey, true
+	s.startKeyCheck(ListKeyCheckPeers(s.role))
+}
+
+// recordKeyCheckReply takes the outcome of any call of the check. reply is nil if the call has failed.
+func (s *Signer) recordKeyCheckReply(reply *nodepb.SignerReply) {
+	c := &s.keyCheck
+	if reply.GetKeyCheck() == nil {
+		c.failureCount++
+	} else if !c.hasReply {
+		followsOutage := c.failureCount >= keyCheckPeerCount || s.now-c.startTime > s.timing.RequestTimeout
+		c.hasReply, c.mustRepeat = true, c.probe != nil || followsOutage && !c.isRepeatAfterOutage && !s.isFounding()
+	}
+}
+
+// isFounding reports whether the start may be part of the founding. All nodes then start at once, and each call to a new peer costs a TLS handshake.
+func (s *Signer) isFounding() bool {
+	return s.startMode == ModeFirstStart && s.head.GetDecidedRound() == 0 && !s.keyCheck.hasSeenSession
+}
+
+func (s *Signer) startKeyCheck(peers []genesis.Participant) {
+	c, remainingCount := &s.keyCheck, len(peers)
+	c.config, c.startTime = s.head.Config, s.now
 	// If the stored roster lacks the key, search starts once the catch-up has added it.
 	if remainingCount > 0 || !s.role.IsMember {
 		c.nonce = s.generateNonce()
@@ -81,8 +126,9 @@ func (s *Signer) startKeyCheck() {
 	c.timeout = machine.At(s.now + s.timing.KeyCheckTimeout)
 	c.dialTime = c.timeout
 	c.query = s.queries.Start(&fetch.Query[nodepb.SignerReply]{
-		Peers: fetch.NewRotation(s.options.KeyCheckPeers, nil), Required: remainingCount, BuildRequest: c.buildRequest,
+		Peers: fetch.NewRotation(peers, nil), Required: remainingCount, BuildRequest: c.buildRequest,
 		Accept: func(peer genesis.Participant, reply *nodepb.SignerReply) bool {
+			s.recordKeyCheckReply(reply)
 			c.hasSeenSession = c.hasSeenSession || len(reply.GetRegistration().GetCallerSessions()) > 0
 			if reply.GetKeyCheck().GetIsPending() {
 				return false
@@ -109,7 +155,12 @@ func (s *Signer) checkKeyProof(peer genesis.Participant, signature []byte) {
 func (s *Signer) updateKeyCheck() {
 	c := &s.keyCheck
 	if s.state == stateCheckingKey && !c.hasFinished && !c.timeout.IsSet() {
-		s.startKeyCheck()
+		s.startKeyCheck(s.options.KeyCheckPeers)
+	}
+	// Under another config a running process has links to other nodes.
+	if isNewConfig := c.nonce != nil && c.config != s.head.Config; s.isStarting() && (isNewConfig || c.mustRepeat) {
+		s.repeatKeyCheck()
+		c.isRepeatAfterOutage = !isNewConfig
 	}
 	if c.timeout.Expire(s.now) {
 		c.query.Cancel()
@@ -117,10 +168,25 @@ func (s *Signer) updateKeyCheck() {
 	}
 	s.updateKeySearch()
 	isDialDue := c.dialTime.Expire(s.now)
-	if s.state == stateCheckingKey && c.hasFinished && (isDialDue || !c.search.query.IsActive()) {
+	switch {
+	case s.state != stateCheckingKey || !c.hasFinished || c.probe != nil:
+	case c.query != nil && !c.hasReply && !c.isRepeatAfterOutage:
+		c.probe = s.queries.Start(&fetch.Query[nodepb.SignerReply]{
+			Peers: s.role.OrderPeers(), Required: keyCheckPeerCount, BuildRequest: c.buildRequest,
+			Accept: func(_ genesis.Participant, reply *nodepb.SignerReply) bool {
+				s.recordKeyCheckReply(reply)
+				return c.hasReply
+			},
+		})
+	case isDialDue || !c.search.query.IsActive():
 		c.dialTime.Clear()
 		s.state, s.ready.MayDialNeighbors = stateCatchingUp, true
 	}
+}
+
+// isStarting reports whether the process has yet to begin its first session.
+func (s *Signer) isStarting() bool {
+	return s.state == stateCheckingKey || s.state == stateCatchingUp && s.registration.query == nil
 }
 
 // answerChallenge proves nothing during the own check or search, so that of two processes that start together one continues.

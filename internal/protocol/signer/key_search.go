@@ -12,9 +12,7 @@ import (
 // keySearch extends the key check to every full node that can have a link to the key: a light node may have replaced all
 // of its initial uplinks, and a full node's Options.KeyCheckPeers may be down. No session begins while query is active.
 type keySearch struct {
-	// config is the one whose full nodes query calls.
-	config *genesis.Config
-	query  *fetch.Query[nodepb.SignerReply]
+	query *fetch.Query[nodepb.SignerReply]
 	// timeout is unset until a quorum has replied, which the registration requires anyway.
 	timeout machine.Deadline
 }
@@ -26,16 +24,7 @@ func (k *keySearch) cancelQuery() {
 
 func (s *Signer) updateKeySearch() {
 	c, search := &s.keyCheck, &s.keyCheck.search
-	isStarting := s.state == stateCheckingKey || s.state == stateCatchingUp && s.registration.query == nil
-	// At the founding all nodes start at once, and each call to a new peer costs a TLS handshake.
-	isFounding := s.startMode == ModeFirstStart && s.head.GetDecidedRound() == 0 && !c.hasSeenSession
-	if isStarting && !isFounding && c.nonce != nil && search.config != s.head.Config {
-		search.cancelQuery()
-		search.config = s.head.Config
-		// Peers cache the proofs of the previous nonce, whose signer may since have exited on a proof of this process.
-		if s.state == stateCatchingUp {
-			c.nonce = s.generateNonce()
-		}
+	if s.isStarting() && !s.isFounding() && c.nonce != nil && search.query == nil {
 		if s.role.IsFull {
 			neighbors := listGossipNeighbors(s.role)
 			s.startKeySearch(fetch.NewRotation(neighbors, nil), len(neighbors))
@@ -56,6 +45,7 @@ func (s *Signer) startKeySearch(peers *fetch.Rotation, peerCount int) {
 	search.query = s.queries.Start(&fetch.Query[nodepb.SignerReply]{
 		Peers: peers, Required: peerCount, BuildRequest: s.keyCheck.buildRequest, Finish: search.cancelQuery,
 		Accept: func(peer genesis.Participant, reply *nodepb.SignerReply) bool {
+			s.recordKeyCheckReply(reply)
 			if len(replied) < quorumSize {
 				quorumTime = s.now
 			}

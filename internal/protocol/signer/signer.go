@@ -35,6 +35,7 @@ const MaxMessageBytes = 1 << 10
 //	checkingKey   No neighbour of the key proves that it runs                   catchingUp
 //	checkingKey,
 //	catchingUp    One does, before the first session                            stopped
+//	catchingUp    The config changes before the first session                   checkingKey
 //	catchingUp    The history is current, or a stalled round may need the node  registering
 //	registering   Enough full nodes have answered                               registered
 //	registering   The first one meets a greater session                         catchingUp, with a greater one
@@ -98,8 +99,9 @@ type Ready struct {
 	machine.Output
 	// Registry, if not nil, is to be stored in the background. HandleRegistrySaved reports the end of the attempt.
 	Registry []byte
-	// MayDialNeighbors is set once. An earlier link would replace that of a process that the key check is looking for.
-	MayDialNeighbors bool
+	// MayDialNeighbors is set when the key check ends. An earlier link would replace that of a process that it is looking for.
+	// SuspendDialing is set when the check starts again. MayDialNeighbors takes precedence.
+	MayDialNeighbors, SuspendDialing bool
 	// Stop, if not nil, wraps ErrKeyInUse. The process must exit.
 	Stop error
 }
@@ -242,10 +244,7 @@ func (s *Signer) Ready() Ready {
 
 func (s *Signer) stop(cause error) {
 	s.registration.query.Cancel()
-	s.keyCheck.query.Cancel()
-	s.keyCheck.timeout.Clear()
-	s.keyCheck.dialTime.Clear()
-	s.keyCheck.search.cancelQuery()
+	s.keyCheck.cancelQueries()
 	s.state, s.ready.Stop = stateStopped, cause
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/internal/testing/simnet"
 )
@@ -83,10 +82,10 @@ publish = [{median = "20s"}]
 `, fullNodeCount)
 }
 
-// runWithControl expects c to fail, and to pass with a current roster and without an outage.
+// runWithControl runs c, and also with a current roster and without an outage.
 func (c secondProcessCase) runWithControl(t *testing.T) {
 	t.Run("control", secondProcessCase{scenarioText: c.scenarioText, nodeIndex: c.nodeIndex, diskRound: 5}.requireSecondProcessExit)
-	t.Run("fault", func(t *testing.T) { knownbug.ExpectFailure(t, "the first process exited", c.requireSecondProcessExit) })
+	t.Run("fault", c.requireSecondProcessExit)
 }
 
 // See journal/bug-second-process-evicts-running-node.md.
