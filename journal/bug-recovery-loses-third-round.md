@@ -14,5 +14,6 @@ Status: open
   so that it serves as the spare round. With 200 seeds, 3 of 507 recoveries then lose 3 rounds, and none has a stale answer or evidence. Those three were not traced.
 - **Cost:** In that case an earlier process, if it still runs and all its neighbours are unreachable, has the rest of round R+1 instead of a whole further round to learn of the session.
 - **What stays open:** Round R+1 can be decided before all nodes have replied, or hold a message of the earlier process. No rule can bound the rounds that end during a long catch-up.
+  The round of the registration is always lost, because an earlier process may [still run and have signed in it](bug-partition-postpones-abstention.md).
 - **Test:** `TestLostDiskCostsTwoRoundsIfARoundEndsDuringTheCatchUp`, `TestAbstentionIsShortenedOnlyAfterARoundEndedDuringTheCatchUp`.
   `TestLostDiskCostsTwoRoundsIfTwoRoundsEndDuringTheCatchUp` is expected to fail.

@@ -9,8 +9,14 @@ if one of 7 full nodes was down, or if the crash was a power loss. Full and ligh
 A clean stop cost no round.
 
 **Cause.** After a crash a node [signs no header through round D+1](../docs/protocol.md#start), where D is the last decided round. During the aggregation, D is the round in progress.
-The node cannot exclude that its earlier process held that round's model and signed in the next. Only the same directory lock and a reply of every full node lift the rule.
+The node cannot exclude that its earlier process held that round's model and signed in the next.
 
-**Attempts.** None. `TestCrashAfterTheDecisionSkipsTheNextRound` requires the rule, which prevents a second header.
+**Partial fix.** A registration reply states that its sender has not signed the open round's model. If a quorum of other nodes says so, and the process holds its predecessor's directory lock,
+that predecessor ended before the model existed. The node then skips only the round in progress.
 
-**Test.** `TestRestartDuringAggregationSkipsOnlyTheRoundInProgress` is expected to fail in both cases. It passes after a process crash with all full nodes running.
+**Why the rest stays.** After a power loss the lock is new, as it is for a copy of a running node. The two get the same replies if the running node's neighbours are outside the quorum.
+The model may be certified a moment later, and that node then signs in the next round before it learns of the session. A rule that lets the first sign lets the copy sign a second header.
+Likewise, once the model may exist and a full node is down, that node may hold a header that the directory lacks.
+
+**Tests.** `TestRestartDuringAggregationSkipsOnlyTheRoundInProgress` fails without the fix with one full node down, and is expected to fail after a power loss.
+`TestCrashBeforeTheModelSkipsNoFurtherRoundOnlyIfTheProcessHasEnded` and `TestCrashAfterTheDecisionSkipsTheNextRound` cover the rule's limits.

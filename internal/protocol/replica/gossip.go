@@ -104,6 +104,7 @@ func (r *Replica) distributeItems(ready *gossip.Ready) {
 			r.countOnlineNode()
 		case gossip.NoteModel:
 			if note.Creator == r.roster.Self {
+				round.hasSignedModel = true
 				r.catchUp.MarkModelSigned()
 			}
 		case gossip.NoteClosed:

@@ -76,6 +76,7 @@ type round struct {
 	// lastHeaderAt is when the last header before the deadline arrived.
 	lastHeaderAt       machine.Deadline
 	hasSubmittedChange bool
+	hasSignedModel     bool
 }
 
 func (r *Replica) getFinalizedRound() uint64 {
@@ -117,7 +118,7 @@ func (r *Replica) openRound() {
 	r.publishedRound = 0 // The WAL says whether the header has become durable.
 	signerRound := signer.Round{
 		Number: round.Round, Self: r.roster.Self, BaseModelHash: round.baseModelHash, OwnHeader: contents.OwnHeader,
-		CountSyncedRecords: countedWAL.getSyncedCount,
+		CountSyncedRecords: countedWAL.getSyncedCount, HasSignedModel: func() bool { return round.hasSignedModel },
 	}
 	if r.roster.IsFull {
 		if !r.checkWrite("replay the WAL", round.Round, r.startGossip(contents.Records)) {

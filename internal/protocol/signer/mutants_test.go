@@ -28,6 +28,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		{"unsigned session", "registration.go", " && other.isSignedBy(s.head.Config, s.role.Self)", ""},
 		{"registration ends at the quorum", "registration.go", "case s.startMode != ModeActive &&", "case"},
 		{"a quorum clears the uncertainty", "registration.go", "r.replyCount == r.otherCount", "true"},
+		{"fewer than a quorum deny the model", "registration.go", "[round] >= s.head.Config.Quorum()", "[round] >= s.head.Config.Quorum()-1"},
 		{"a copy clears the uncertainty", "registration.go", "record.LockID != s.options.LockID", "false"},
 		{"following replaces a pending renewal", "registration.go", "= r.wasRegistered && ", "= "},
 		{"every renewal needs a sample", "registration.go", "r.hasCompleted && r.hasMissedNoRound", "false"},

@@ -153,6 +153,10 @@ func (s *Signer) describeCaller(caller genesis.Participant) *nodepb.Registration
 		return reply
 	}
 	reply.Progress.OpenRound, reply.RoundAgeMilliseconds = round.Number, s.getRoundAgeMilliseconds(caller)
+	// Earlier releases always send 0 here, so only a positive value claims that the open round's model is unsigned.
+	if round.HasSignedModel != nil && !round.HasSignedModel() && s.GetPermission() != PermitNothing {
+		reply.Progress.SignedModelRound = round.Number - 1
+	}
 	if header, found := round.DAG.FindHeader(caller); found {
 		reply.CallerHeader = header.Append(nil)
 	}

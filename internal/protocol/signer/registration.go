@@ -62,6 +62,8 @@ type tally struct {
 	decidedRounds []uint64
 	// verifiedUncertainThrough is Record.UncertainThrough without those claims. It is 0 unless this query has set that field.
 	verifiedUncertainThrough uint64
+	// unsignedModelCounts counts, by round, the replies that claim to have signed no model of it.
+	unsignedModelCounts map[uint64]int
 	// rivalFreeCount counts the replies of nodes outside rivalHolders.
 	rivalFreeCount int
 	// replyTimeout ends the wait for further replies after those of a quorum.
@@ -156,7 +158,7 @@ func (s *Signer) startRegistration() {
 		target = required
 	}
 	request := nodepb.Encode(&nodepb.SignerRequest{Kind: &nodepb.SignerRequest_Session{Session: r.session.encode()}})
-	s.state, r.tally = stateRegistering, tally{requiredCount: required, otherCount: otherCount}
+	s.state, r.tally = stateRegistering, tally{requiredCount: required, otherCount: otherCount, unsignedModelCounts: map[uint64]int{}}
 	r.query = s.queries.Start(&fetch.Query[nodepb.SignerReply]{
 		Peers: s.role.OrderPeers(), Required: target, BuildRequest: func() []byte { return request },
 		Accept: func(peer genesis.Participant, reply *nodepb.SignerReply) bool {
@@ -193,6 +195,13 @@ func (s *Signer) countRegistrationReply(reply *nodepb.RegistrationReply) {
 	}
 	if r.hasRefutedClaims() && s.record.UncertainThrough > r.verifiedUncertainThrough && s.options.Recovery == RecoveryAutomatic {
 		s.record.UncertainThrough, s.isRecordChanged = r.verifiedUncertainThrough, true
+	}
+	if lastSignedRound := reply.Progress.GetSignedModelRound(); lastSignedRound > 0 {
+		r.unsignedModelCounts[lastSignedRound+1]++
+	}
+	// The ended process cannot have held a model that a quorum has not signed, so it has not opened the next round.
+	if round := s.head.CertifiedRound + 1; r.mayClearUncertainty && r.unsignedModelCounts[round] >= s.head.Config.Quorum() && s.record.UncertainThrough > round {
+		s.record.UncertainThrough, s.isRecordChanged = round, true
 	}
 	// What the ended process may have signed and lost has reached nobody.
 	if r.mayClearUncertainty && r.replyCount == r.otherCount {

@@ -22,6 +22,8 @@ type Round struct {
 	DAG DAG
 	// CountSyncedRecords, if set, returns the number of durable records in the round's WAL.
 	CountSyncedRecords func() int
+	// HasSignedModel, if set, reports whether the key has signed a model of the round, also in an earlier process.
+	HasSignedModel func() bool
 }
 
 type roundState struct {

@@ -111,6 +111,34 @@ func TestCrashAfterTheDecisionSkipsTheNextRound(t *testing.T) {
 	p.requirePermissions(PermitNotes, PermitNotes, PermitHeader)
 }
 
+func TestCrashBeforeTheModelSkipsNoFurtherRoundOnlyIfTheProcessHasEnded(t *testing.T) {
+	for name, test := range map[string]struct {
+		lockID string
+		// hasSignedModel is that of full node 2, without which no quorum claims an unsigned model.
+		hasSignedModel func() bool
+		expected       Permission // in round 6
+	}{
+		"a quorum has not signed": {"a", func() bool { return false }, PermitHeader},
+		"another lock":            {"b", func() bool { return false }, PermitNotes},
+		"one node has signed":     {"a", func() bool { return true }, PermitNotes},
+		"one node makes no claim": {"a", nil, PermitNotes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 7, 4)
+			c.head.Decision, c.unreachable = new(certificate.Decision), []genesis.Participant{1}
+			for _, peer := range c.peers {
+				peer.rounds.open.HasSignedModel = func() bool { return false }
+			}
+			c.peers[2].rounds.open.HasSignedModel = test.hasSignedModel
+			record := c.newRecord(ModeActive)
+			record.LockID = "a"
+			p := c.startProcess(record, func(options *Options) { options.LockID = test.lockID })
+			c.head.Decision = nil
+			p.requirePermissions(PermitNotes, test.expected)
+		})
+	}
+}
+
 func TestRegistrationNeedsAQuorumOfValidReplies(t *testing.T) {
 	for name, breakPeer := range map[string]func(c *cluster){
 		"unreachable":   func(c *cluster) { c.unreachable = append(c.unreachable, 1) },

@@ -53,9 +53,7 @@ func TestRestartDuringAggregationSkipsOnlyTheRoundInProgress(t *testing.T) {
 	const failurePattern = `node 8 published in rounds \[1 4\]`
 	t.Run("all full nodes run", func(t *testing.T) { checkRestartDuringAggregation(t, (*node).kill, "") })
 	t.Run("one full node is down", func(t *testing.T) {
-		knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) {
-			checkRestartDuringAggregation(t, (*node).kill, `fault = [{kind = "kill", nodes = "5", round = 1}]`)
-		})
+		checkRestartDuringAggregation(t, (*node).kill, `fault = [{kind = "kill", nodes = "5", round = 1}]`)
 	})
 	t.Run("power loss", func(t *testing.T) {
 		knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) { checkRestartDuringAggregation(t, (*node).losePower, "") })
