@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import threading
 import time
 from contextlib import AbstractContextManager
@@ -222,7 +223,6 @@ def test_stalled_status_request_is_repeated(start_network: StartNetwork, stalled
     assert stalled.is_set() and lab.results == [jinhollow.RoundResult(1, accepted=True, reason=None)]
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="journal/bug-atexit-close-loses-update.md")
 def test_status_request_needs_no_new_thread(monkeypatch: pytest.MonkeyPatch, start_network: StartNetwork) -> None:
     waiter = NodeWaiter(start_network(INITIAL)[0].create_client())
 
@@ -232,3 +232,25 @@ def test_status_request_needs_no_new_thread(monkeypatch: pytest.MonkeyPatch, sta
     with monkeypatch.context() as patch:
         patch.setattr(threading.Thread, "start", refuse_thread)
         assert waiter.fetch_status().round == 1
+
+
+ATEXIT_SCRIPT = """
+import atexit, threading
+from unittest import mock
+import jinhollow
+from regression import Job
+
+atexit.register(lambda: (lab.close(), print(lab.results, lab.has_certified_weights)))
+job = Job()
+lab = job.open_lab(jinhollow.Client(), close_timeout=30)
+job.run_steps(10)
+threading.Thread.start = mock.Mock(side_effect=RuntimeError("can't create new thread at interpreter shutdown"))
+"""
+
+
+def test_atexit_handler_registered_before_lab_publishes_last_update(start_network: StartNetwork) -> None:
+    nodes = start_network(INITIAL)
+    start_round(nodes[:3], 1)
+    options = {"cwd": Path(__file__).parent, "env": nodes[3].get_environment(), "timeout": TIMEOUT_SECONDS}
+    output = subprocess.check_output([sys.executable, "-c", ATEXIT_SCRIPT], text=True, **options)
+    assert output == f"{[jinhollow.RoundResult(1, accepted=True, reason=None)]} True\n"

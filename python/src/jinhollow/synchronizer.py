@@ -7,7 +7,6 @@ import math
 import tempfile
 import threading
 import time
-from concurrent.futures import Future
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from http.client import HTTPResponse
@@ -20,7 +19,7 @@ from jinhollow.errors import ApiError, LabRemovedError
 from jinhollow.reporter import Reporter, logger
 from jinhollow.shard import Shard, compute_shard
 from jinhollow.tensors import Tensors
-from jinhollow.waiter import POLL_SECONDS, NodeWaiter, StoppedError, find_final_error
+from jinhollow.waiter import POLL_SECONDS, NodeWaiter, StoppedError, find_final_error, start_call
 from jinhollow.weights import ModelBinding
 
 _STOP_TIMEOUT_SECONDS = 5.0
@@ -135,6 +134,17 @@ def _write_data(file: io.BufferedIOBase, data: memoryview) -> None:
         ) from error
 
 
+_running_synchronizers: set["Synchronizer"] = set()
+
+
+# Handlers run in reverse order of registration, so this one follows any that the program registers for Lab.close.
+@atexit.register
+def _stop_synchronizers() -> None:
+    """The interpreter aborts if it finalizes while a daemon thread is inside a PyTorch operation."""
+    for synchronizer in list(_running_synchronizers):
+        synchronizer.stop()
+
+
 class Synchronizer:
     """Downloads each certified model and publishes each snapshot, retrying while the node is unavailable.
 
@@ -162,8 +172,7 @@ class Synchronizer:
         self._changed = threading.Condition()
         self._thread = threading.Thread(target=self._run, name="jinhollow", daemon=True)
         self._thread.start()
-        # The interpreter aborts if it finalizes while a daemon thread is inside a PyTorch operation.
-        atexit.register(self.stop)
+        _running_synchronizers.add(self)
 
     def wait_for_round(self, after: int, timeout: float) -> OpenRound | None:
         """Return the newest round if its number exceeds `after` within `timeout` seconds.
@@ -183,7 +192,7 @@ class Synchronizer:
 
     def stop(self) -> None:
         """Stop the thread after its request in flight, without waiting for a node that does not answer."""
-        atexit.unregister(self.stop)
+        _running_synchronizers.discard(self)
         self._waiter.stopped.set()
         deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
         self._thread.join(_STOP_TIMEOUT_SECONDS)
@@ -320,17 +329,8 @@ class Synchronizer:
 
     def _wait_for_snapshot(self, open_round: OpenRound) -> bool:
         """Keep `publish_time` current until the snapshot is taken. Return False if the round ends first."""
-        result: Future[None] = Future()
-
-        def resolve_result() -> None:
-            try:
-                self._poll_until_snapshot(open_round)
-                result.set_result(None)
-            except Exception as error:  # noqa: BLE001 - Future.result raises it.
-                result.set_exception(error)
-
         # The polls have their own thread, so that a stalled one does not delay the upload.
-        threading.Thread(target=resolve_result, name="jinhollow-status", daemon=True).start()
+        result = start_call(lambda: self._poll_until_snapshot(open_round))
         while not result.done():
             if open_round.snapshot_taken.wait(POLL_SECONDS / 10):
                 return True

@@ -6,6 +6,7 @@ import threading
 import time
 import urllib.error
 from collections.abc import Callable
+from concurrent.futures import Future
 from typing import TypeVar
 
 from jinhollow.client import Client, Status
@@ -20,6 +21,23 @@ _Result = TypeVar("_Result")
 
 class StoppedError(Exception):
     """Unwinds a thread that waits once NodeWaiter.stopped is set."""
+
+
+def start_call(function: Callable[[], _Result]) -> Future[_Result]:
+    """Call `function` in a daemon thread, or in this thread if the interpreter cannot start one."""
+    future: Future[_Result] = Future()
+
+    def resolve_future() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:  # noqa: BLE001 - Future.result raises it.
+            future.set_exception(error)
+
+    try:
+        threading.Thread(target=resolve_future, name="jinhollow-request", daemon=True).start()
+    except RuntimeError:  # The process is at its thread limit, or Python 3.12.2 has begun its shutdown.
+        resolve_future()
+    return future
 
 
 def find_final_error(status: Status) -> RunEndedError | LabRemovedError | None:
@@ -61,25 +79,14 @@ class NodeWaiter:
 
     def fetch_status(self, round_number: int = 0, wait: float = 0) -> Status:
         """Like Client.get_status, but hedge an unanswered request at doubling intervals. The first outcome counts."""
-        outcomes: queue.SimpleQueue[Status | Exception] = queue.SimpleQueue()
-
-        def request_status() -> None:
-            try:
-                outcomes.put(self.client.get_status(round_number, wait))
-            except Exception as error:  # noqa: BLE001 - The calling thread raises it.
-                outcomes.put(error)
-
+        outcomes: queue.SimpleQueue[Future[Status]] = queue.SimpleQueue()
         timeout = wait + _HEDGE_SECONDS
         while not self.stopped.is_set():
-            threading.Thread(target=request_status, name="jinhollow-request", daemon=True).start()
+            start_call(lambda: self.client.get_status(round_number, wait)).add_done_callback(outcomes.put)
             try:
-                outcome = outcomes.get(timeout=timeout)
+                return outcomes.get(timeout=timeout).result()
             except queue.Empty:
                 timeout *= 2
-                continue
-            if isinstance(outcome, Exception):
-                raise outcome
-            return outcome
         raise StoppedError
 
     def retry_request(self, request: Callable[[], _Result]) -> _Result:
