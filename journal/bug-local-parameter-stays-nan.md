@@ -13,6 +13,6 @@ Status: fixed
 
 **Fix.** A global step hook finds the optimizers of local parameters. Each load backs the parameters up, or restores all of them if one is not finite on any rank.
 It also resets their optimizer's state and their gradients if those are not finite, because the local step may follow the load.
-Cost: two host copies of the trainable local parameters on each rank. [Huge but finite values](bug-huge-local-parameter-not-restored.md) are a separate, open bug.
+Cost: two host copies of the trainable local parameters on each rank. [Huge but finite values](bug-huge-local-parameter-not-restored.md) were a separate bug.
 
 **Test.** `test_nonfinite_local_parameter_is_restored` and `test_nan_batch_with_local_parameter_costs_one_round` in `python/tests/test_divergence.py`.

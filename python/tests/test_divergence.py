@@ -191,12 +191,7 @@ def test_close_before_end_of_round_leaves_no_diverged_weights(
     assert torch.equal(flatten_weights(job.model), expected)
 
 
-FINITE_DIVERGENCE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: a huge but finite local parameter is not restored"
-)
-
-
-@pytest.mark.parametrize("value", [torch.inf, pytest.param(1e9, marks=FINITE_DIVERGENCE)])
+@pytest.mark.parametrize("value", [torch.inf, 1e9])
 def test_diverged_local_parameter_costs_one_round(
     start_network: StartNetwork, caplog: pytest.LogCaptureFixture, value: float
 ) -> None:
@@ -212,6 +207,38 @@ def test_diverged_local_parameter_costs_one_round(
         job.run_steps(1)
     lab.abort()
     assert caplog.text.count("invalid_update") == 1, caplog.text
+
+
+@pytest.mark.parametrize(
+    ("gradient", "follows_refusal", "is_backed_up"),
+    [(1e9, True, False), (1e9, True, True), (1e9, False, False), (0.5, True, False)],
+)
+def test_local_parameter_is_restored_only_after_growth_and_refusal(
+    start_network: StartNetwork, gradient: float, follows_refusal: bool, is_backed_up: bool
+) -> None:
+    job, head = Job(), nn.LayerNorm(32)
+    job.model.append(head)
+    optimizer = torch.optim.SGD(head.parameters(), lr=1, momentum=0.5)
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    head.bias.grad = torch.full_like(head.bias, gradient)
+    optimizer.step()
+    lab.abort()
+    if is_backed_up:  # With overlap, a load follows the first steps of an update.
+        lab._recover_local_parameters()
+    lab._leader.follows_refusal = follows_refusal
+    lab._recover_local_parameters()
+    optimizer.step()
+    expected = 0 if follows_refusal and gradient > 1 else -2.5 * gradient
+    torch.testing.assert_close(head.bias.data, torch.full_like(head.bias, expected))
+
+
+def test_close_before_end_of_round_restores_grown_local_parameter(start_network: StartNetwork) -> None:
+    job, head = Job(optimizer_class=torch.optim.SGD), nn.Linear(32, 32)
+    job.model.append(head)
+    with job.open_lab(start_network(INITIAL)[0].create_client(), close_timeout=0):
+        head.bias.data.fill_(1e9)
+        job.run_steps(1)
+    assert head.bias.abs().max() < 1
 
 
 def test_nonfinite_sparse_momentum_is_reset() -> None:

@@ -24,7 +24,7 @@ from jinhollow.replicas import Replicas
 from jinhollow.reporter import enable_default_logging, logger
 from jinhollow.shard import Shard
 from jinhollow.synchronizer import RoundResult
-from jinhollow.tensors import BufferBackup
+from jinhollow.tensors import BufferBackup, is_finite
 from jinhollow.waiter import wait_until_current
 
 _Result = TypeVar("_Result")
@@ -304,22 +304,20 @@ class Lab:
             self._replicas.control.raise_if_any_rank_failed(evaluation_error)
 
     def _recover_local_parameters(self) -> None:
-        parameters = self._local_parameters
-        if not self._replicas.control.find_maximum(parameters.has_nonfinite_value()):
+        parameters, find_maximum = self._local_parameters, self._replicas.control.find_maximum
+        follows_refusal = find_maximum(bool(self._leader and self._leader.follows_refusal))
+        has_grown = follows_refusal and find_maximum(parameters.has_grown_value())
+        cause = "grew in a round whose update was refused" if has_grown else "was not finite"
+        if not has_grown and not find_maximum(parameters.has_nonfinite_value()):
             parameters.back_up_values()
         elif keys := parameters.restore_values():
-            logger.warning(
-                "round %d: restored %d local parameters, such as %r, because one was not finite",
-                self.round,
-                len(keys),
-                keys[0],
-            )
-        if reset_count := parameters.reset_nonfinite_state():
-            logger.warning(
-                "round %d: reset the optimizer's state of %d local parameters, because it was not finite",
-                self.round,
-                reset_count,
-            )
+            message = "round %d: restored %d local parameters, such as %r, because one %s"
+            logger.warning(message, self.round, len(keys), keys[0], cause)
+        if follows_refusal and find_maximum(parameters.has_grown_value()):  # The last backup had diverged already.
+            parameters.restore_values()
+        if reset_count := parameters.reset_state(lambda tensor: not has_grown and is_finite(tensor)):
+            message = "round %d: reset the optimizer's state of %d local parameters, because a value %s"
+            logger.warning(message, self.round, reset_count, cause)
 
     def _write_tensors(self, visit: Callable[[Leader, str, torch.Tensor], None]) -> None:
         self._loaded_sample = None

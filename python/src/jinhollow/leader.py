@@ -121,7 +121,7 @@ class Leader:
         self._final_error: Exception | None = None
         self.published_round = 0
         self.follows_refusal = False
-        """Whether the update before the present round was invalid or rejected."""
+        """Whether the update before the present load was invalid or rejected."""
         self.monitor = WeightMonitor(self.binding.shared)
         self.synchronizer = Synchronizer(waiter, self.binding, overlap=schedule.overlap)
 
@@ -441,6 +441,7 @@ class Leader:
     def _finish_close(self) -> Action:
         assert self._round
         self._state, number = _State.CLOSED, self._round.number
+        self.follows_refusal = self._round.was_refused
         if self._round.snapshot_taken.is_set():
             is_sent = self._round.was_uploaded
             self._step_count += 0 if is_sent else self._round.step_count

@@ -1,6 +1,7 @@
 """Recovers the parameters that the network omits, and their optimizers, from a divergence."""
 
 import functools
+import math
 import weakref
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable
@@ -11,7 +12,11 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils.hooks import RemovableHandle
 
 from jinhollow.optimizers import reset_optimizer_state
-from jinhollow.tensors import References, get_local_shard, is_finite
+from jinhollow.tensors import References, get_local_shard, is_finite, supports_arithmetic
+
+# A parameter has grown if its largest magnitude exceeds both this multiple of its oldest backup's, and the minimum.
+_MAX_GROWTH_FACTOR = 10
+_MIN_GROWN_MAGNITUDE = 1.0
 
 _hooks: OrderedDict[int, Callable[[Optimizer], None]] = OrderedDict()
 
@@ -24,6 +29,11 @@ def _register_global_hook() -> None:
             hook(optimizer)
 
     register_optimizer_step_pre_hook(torch.compiler.disable(call_hooks))
+
+
+def _compute_max_magnitude(tensor: torch.Tensor) -> float:
+    shard = get_local_shard(tensor.detach())
+    return float(torch.linalg.vector_norm(shard, math.inf)) if shard.numel() and supports_arithmetic(shard) else 0
 
 
 class LocalParameters:
@@ -47,6 +57,15 @@ class LocalParameters:
         """Report whether a parameter holds NaN or infinity."""
         return not all(map(is_finite, self._copies))
 
+    def has_grown_value(self) -> bool:
+        """Report whether a trainable parameter has grown by over _MAX_GROWTH_FACTOR since its oldest backup."""
+        return any(
+            _compute_max_magnitude(parameter)
+            > max(_MAX_GROWTH_FACTOR * _compute_max_magnitude(copies[0]), _MIN_GROWN_MAGNITUDE)
+            for parameter, copies in self._copies.items()
+            if parameter.requires_grad
+        )
+
     def back_up_values(self) -> None:
         self._copy_parameters(parameter for parameter in self._keys if parameter.requires_grad)
 
@@ -62,13 +81,13 @@ class LocalParameters:
                     keys.append(self._keys[parameter])
         return keys
 
-    def reset_nonfinite_state(self) -> int:
-        """Like Optimizers.reset_nonfinite_state. It also zeroes such gradients, which a later step would apply."""
+    def reset_state(self, is_kept: Callable[[torch.Tensor], bool]) -> int:
+        """Like Optimizers.reset_state. It also zeroes gradients that are not kept, which a later step would apply."""
         for parameter in self._copies:
             gradient = parameter.grad
-            if gradient is not None and not is_finite(gradient):
+            if gradient is not None and not is_kept(gradient):
                 get_local_shard(gradient).zero_()
-        return reset_optimizer_state(self._optimizers, lambda tensors: all(map(is_finite, tensors)))
+        return reset_optimizer_state(self._optimizers, lambda tensors: all(map(is_kept, tensors)))
 
     def _record_optimizer(self, optimizer: Optimizer) -> None:
         parameters = (parameter for group in optimizer.param_groups for parameter in group["params"])
