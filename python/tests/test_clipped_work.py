@@ -70,7 +70,6 @@ def test_remainder_of_regularly_clipped_lab_is_bounded(
     assert [call.args[0] for call in create_remainder.call_args_list] == pytest.approx(expected_factors)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-carried-work-clipped.md")
 def test_first_lab_of_staggered_start_keeps_remainder(start_network: StartNetwork) -> None:
     nodes = start_network(INITIAL, round_seconds=10)
 

@@ -273,8 +273,10 @@ class Synchronizer:
                 # If over a third of the weight carries work, the clip norm allows for it.
                 weights = [0 if member.get("removed") else member.get("weight", 1) for member in network["members"]]
                 carrier_weight = sum(weights[participant] for participant in previous.accepted_participants)
-                is_minority = 3 * carrier_weight <= sum(weights)
-                self._remainder_round_count = _MAX_REMAINDER_ROUNDS if is_minority else 0
+                if 3 * carrier_weight <= sum(weights):
+                    self._remainder_round_count = _MAX_REMAINDER_ROUNDS
+                elif not previous.carried_share:  # Otherwise a minority may have carried the earlier rounds' work.
+                    self._remainder_round_count = 0
             previous.remainder = self._fetch_remainder(previous, status)
         try:
             base = self._download_base(status, previous)
