@@ -36,13 +36,20 @@ func OpenModel(paths []string, networkTensors []genesis.Tensor) (*model.Files, e
 	return files, nil
 }
 
-// CheckTrainable returns an error if the weights at path are not the parameters that a lab would train.
+// CheckTrainable returns an error if the weights at path are not the parameters that a lab would train, or if
+// each lab would train them on another base model.
 func CheckTrainable(path string) error {
 	if name, err := model.FindWeightFile(path); err == nil {
 		path = filepath.Join(path, name)
 	}
 	config := readConfigBeside(path, "adapter_config.json")
-	if filepath.Base(path) == "adapter_model.safetensors" && (config["peft_type"] == "P_TUNING" || config["prefix_projection"] == true) {
+	if filepath.Base(path) != "adapter_model.safetensors" {
+		return nil
+	}
+	if initialization, _ := config["init_lora_weights"].(string); strings.HasPrefix(initialization, "pissa_niter_") {
+		return fmt.Errorf(`%s has init_lora_weights %q, whose randomized SVD gives each lab another base model; create the adapter with "pissa"`, path, initialization)
+	}
+	if config["peft_type"] == "P_TUNING" || config["prefix_projection"] == true {
 		return fmt.Errorf("%s holds the output of the adapter's prompt encoder instead of its parameters; write those with jinhollow.save_model", path)
 	}
 	return nil

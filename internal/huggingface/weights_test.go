@@ -2,6 +2,7 @@ package huggingface
 
 import (
 	"bytes"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -67,5 +68,16 @@ func TestExportOfDivergedCopiesIsTied(t *testing.T) {
 	_, values, err := model.ReadSafetensors(merged, equalTensors)
 	if expected := []float32{0, 1, 2, 3, 6, 7, 6, 7, 8, 9}; err != nil || !slices.Equal(values, expected) {
 		t.Errorf("export has %v (error %v), expected %v", values, err, expected)
+	}
+}
+
+func TestAdapterWithRandomizedBaseModelIsNotTrainable(t *testing.T) {
+	for initialization, isTrainable := range map[string]bool{`true`: true, `"pissa"`: true, `"pissa_niter_2"`: false} {
+		directory := createDirectory(t, map[string]string{"adapter_config.json": `{"init_lora_weights": ` + initialization + `}`, "adapter_model.safetensors": ""})
+		for _, path := range []string{directory, filepath.Join(directory, "adapter_model.safetensors")} {
+			if err := CheckTrainable(path); (err == nil) != isTrainable {
+				t.Errorf("init_lora_weights %s: CheckTrainable(%q) returned %v", initialization, path, err)
+			}
+		}
 	}
 }
