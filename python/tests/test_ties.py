@@ -5,6 +5,7 @@ from contextlib import AbstractContextManager
 from typing import Any
 
 import pytest
+import safetensors.torch
 import torch
 from regression import INITIAL, Job
 from support import TIMEOUT_SECONDS, StartNetwork
@@ -57,9 +58,20 @@ def test_tie_of_similar_tensors_in_checkpoint_is_accepted(
     assert "ties '0.bias' and '2.bias'" in caplog.text
 
 
-@WITHIN_COMPRESSION_ERROR
 def test_tie_of_different_tensors_in_checkpoint_is_refused(start_network: StartNetwork) -> None:
     nodes = start_network(create_model_with_similar_biases(0.3))
     start_round(nodes, 1).result(TIMEOUT_SECONDS)
     with pytest.raises(jinhollow.ModelMismatchError, match="differ in the network"):
         open_tied_lab(ContinuedRunClient(nodes[0].api_url, nodes[0].api_token)).abort()
+
+
+def test_tie_of_diverged_copies_with_equal_updates_is_accepted(start_network: StartNetwork) -> None:
+    nodes, generator = start_network(create_model_with_similar_biases(0.4)), torch.Generator().manual_seed(0)
+    for node in nodes:
+        update = {
+            name: 0.01 * torch.randn(value.shape, generator=generator) for name, value in INITIAL.named_parameters()
+        }
+        update["2.bias"] = update["0.bias"].clone()
+        node.create_client().get_status(1, wait=TIMEOUT_SECONDS)
+        node.create_client().publish_update(1, safetensors.torch.save(update))
+    open_tied_lab(ContinuedRunClient(nodes[0].api_url, nodes[0].api_token)).abort()

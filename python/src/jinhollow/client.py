@@ -5,13 +5,13 @@ import os
 import ssl
 import urllib.error
 import urllib.request
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, fields
 from http.client import HTTPException, HTTPResponse
 from typing import Any, cast
 
-from jinhollow.encoding import EncodedUpdate, read_tensors
+from jinhollow.encoding import EncodedUpdate, iterate_data, read_checkpoint_version, read_tensors, read_values
 from jinhollow.errors import ApiError
 from jinhollow.tensors import Tensors
 
@@ -126,16 +126,23 @@ class Client:
         """Return the result of get_model as a stream."""
         return self._open("GET", f"/v1/models/{round_number}?wait={wait:f}s", None, wait)
 
-    def _has_initial_momentum(self, parameter_count: int, wait: float) -> bool:
-        """Report whether model 0 has outer momentum, which only a checkpoint of an earlier run can give it."""
-        trailing_zero_count = 0
+    def _get_initial_momenta(self, shapes: Mapping[str, Sequence[int]], names: Collection[str], wait: float) -> Tensors:
+        """Return the outer momenta of `names` in model 0, or no tensor unless a checkpoint has founded the run.
+
+        `shapes` has all tensors, in the order of the genesis file.
+        """
+        momenta, has_momentum = {}, False
         with self._open("GET", f"/v1/checkpoints/0?wait={wait:f}s", None, wait) as response:
-            while data := response.read(1 << 20):
-                nonzero_length = len(data.rstrip(b"\0"))
-                trailing_zero_count = len(data) - nonzero_length + (0 if nonzero_length else trailing_zero_count)
-            if response.length:
-                raise HTTPException(f"the checkpoint of round 0 lacks its last {response.length} bytes")
-        return trailing_zero_count < 4 * parameter_count  # Every checkpoint format ends with the 32-bit momenta.
+            if read_checkpoint_version(response) != 2:  # Version 1 has fixed-point values.
+                return {}
+            for _ in iterate_data(response, shapes):  # The weights precede the momenta.
+                pass
+            for name, shape in shapes.items():
+                values = read_values(response, shape)
+                has_momentum = has_momentum or bool(values.any())
+                if name in names:
+                    momenta[name] = values
+        return momenta if has_momentum else {}
 
     def get_contributions(self, round_number: int) -> Any:
         """Return the weight, the step count and the clip factor of each update in a finalized round's aggregate."""

@@ -87,6 +87,13 @@ def read_shapes(stream: io.BufferedIOBase) -> dict[str, list[int]]:
     return {name: header[name]["shape"] for name in sorted(header, key=lambda name: header[name]["data_offsets"])}
 
 
+def read_checkpoint_version(stream: io.BufferedIOBase) -> int:
+    """Read a checkpoint file up to its weights, and return the checkpoint's version. See docs/protocol.md."""
+    description_length = int.from_bytes(_fill_buffer(stream, memoryview(bytearray(12)))[8:], "little")
+    header = _fill_buffer(stream, memoryview(bytearray(description_length + 64)))[description_length:]
+    return int.from_bytes(header[4:8], "little")
+
+
 def read_values(stream: io.BufferedIOBase, shape: Sequence[int]) -> torch.Tensor:
     """Read the next values of a file."""
     return fill_values(stream, torch.empty(shape, dtype=torch.float32, device="cpu"))

@@ -11,6 +11,7 @@ from torch import nn
 from jinhollow.backup import WeightBackup
 from jinhollow.errors import ApiError, LabRemovedError, ModelMismatchError, RunEndedError, UnsupportedError
 from jinhollow.monitor import WeightMonitor, is_plain
+from jinhollow.names import Shapes
 from jinhollow.optimizers import Optimizers
 from jinhollow.reporter import logger
 from jinhollow.shard import Shard
@@ -88,7 +89,7 @@ class Leader:
         kinds = {tensor["name"]: tensor.get("kind", TRAINED) for tensor in tensors}
         self.binding = ModelBinding(model, shapes, kinds, optimizers.list_trained_parameters())
         if self.binding.constants or self.binding.tied_names:
-            self._apply_initial_model(waiter)
+            self._apply_initial_model(waiter, shapes)
         self._local_buffers = {
             key: (reference, compute_checksums([reference.tensor]))
             for key, reference in find_unique_references(model).items()
@@ -548,13 +549,13 @@ class Leader:
             self._carried_share = 0
         return Action.LOAD
 
-    def _apply_initial_model(self, waiter: NodeWaiter) -> None:
+    def _apply_initial_model(self, waiter: NodeWaiter, shapes: Shapes) -> None:
         client = waiter.client
         try:
             weights = waiter.retry_request(lambda: client.get_weights(0, wait=60))
-            parameter_count = sum(map(torch.numel, weights.values()))
+            names = {name for tied in self.binding.tied_names for name in tied}
             self.binding.check_ties(
-                weights, lambda: waiter.retry_request(lambda: client._has_initial_momentum(parameter_count, wait=60))
+                weights, lambda: waiter.retry_request(lambda: client._get_initial_momenta(shapes, names, wait=60))
             )
         except ApiError as error:
             if error.code not in ("not_found", "pruned"):

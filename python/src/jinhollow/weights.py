@@ -32,12 +32,16 @@ TRAINED, AVERAGED, FROZEN = "", "averaged", "frozen"
 _KINDS_KEY = "jinhollow_kinds"
 # An averaged tensor travels uncompressed in every update. Larger buffers are usually constant masks or position tables.
 _MAX_AVERAGED_ELEMENTS = 1 << 14
-# In a checkpoint, the copies of a tied tensor may differ by this fraction of its centered norm. Independent tensors
-# differ by 1.41.
+# In a checkpoint, the copies of a tied tensor may differ by this fraction of its centered norm. Measured copies differ
+# by up to 0.37, and independent tensors by 1.41. journal/bug-similar-tensors-tied.md has the measurements.
 _MAX_TIE_CENTERED_ERROR = 0.5
-# They may also differ by this fraction of its norm, because a scalar's centered norm is zero.
+# Copies get equal updates. If their outer momenta differ by over this fraction of the larger norm, the second tolerance
+# replaces _MAX_TIE_CENTERED_ERROR.
+_MAX_TIE_MOMENTUM_ERROR = 0.7
+_MAX_UNCONFIRMED_TIE_CENTERED_ERROR = 0.3
+# Copies may also differ by this fraction of their norm, because a scalar's centered norm is zero.
 _MAX_TIE_RELATIVE_ERROR = 0.01
-# The only tolerance for a plain file, which may be an earlier run's export. The copies in one run differed by 0.02.
+# The only tolerance for a plain file, which may be an earlier run's export.
 _MAX_EXPORT_TIE_CENTERED_ERROR = 0.05
 
 
@@ -171,13 +175,13 @@ class ModelBinding:
                 state = "freezes" if key in self.shared else "does not have"
                 raise ModelMismatchError(f"the optimizer trains tensor {key!r}, which the network {state}")
 
-    def check_ties(self, initial_weights: Tensors, is_checkpoint: Callable[[], bool] = lambda: True) -> None:
+    def check_ties(self, initial_weights: Tensors, fetch_momenta: Callable[[], Tensors] = dict) -> None:
         """Raise ModelMismatchError if the module ties tensors that differ in the network's initial model.
 
         It tolerates compression error, which the copies have if the initial model is from an earlier run.
-        `is_checkpoint` reports whether that is certain. It is called only if the result depends on it.
+        `fetch_momenta` returns no tensor unless that model is a checkpoint. It is called only if the result needs it.
         """
-        is_checkpoint = functools.cache(is_checkpoint)
+        fetch_momenta = functools.cache(fetch_momenta)
         for first, *others in self.tied_names:
             for name in others:
                 values = initial_weights[first]
@@ -185,10 +189,13 @@ class ModelBinding:
                     continue
                 message = f"the module ties {first!r} and {name!r}, which differ in the network"
                 centered_norm = (values - values.mean()).norm()
-                tolerance = max(_MAX_TIE_CENTERED_ERROR * centered_norm, _MAX_TIE_RELATIVE_ERROR * values.norm())
-                distance = values.dist(initial_weights[name])
-                requires_checkpoint = distance > _MAX_EXPORT_TIE_CENTERED_ERROR * centered_norm
-                if distance > tolerance or (requires_checkpoint and not is_checkpoint()):
+                tolerance, distance = _MAX_EXPORT_TIE_CENTERED_ERROR * centered_norm, values.dist(initial_weights[name])
+                if distance > tolerance and (momenta := fetch_momenta()):
+                    momentum_norm = max(momenta[first].norm(), momenta[name].norm())
+                    is_confirmed = momenta[first].dist(momenta[name]) <= _MAX_TIE_MOMENTUM_ERROR * momentum_norm
+                    max_error = _MAX_TIE_CENTERED_ERROR if is_confirmed else _MAX_UNCONFIRMED_TIE_CENTERED_ERROR
+                    tolerance = max(max_error * centered_norm, _MAX_TIE_RELATIVE_ERROR * values.norm())
+                if distance > tolerance:
                     raise ModelMismatchError(message)
                 logger.warning("%s; the small difference is expected only in a model from an earlier run", message)
 
