@@ -17,6 +17,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/jinhollow/jinhollow/internal/api"
+	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 )
 
 const (
@@ -25,6 +26,7 @@ const (
 
 	exitFailure    = 1 // The command ran and failed.
 	exitInputError = 2 // An argument, a flag or an input file is invalid.
+	exitKeyInUse   = 3 // Another process runs with the node's key, so a supervisor must not restart this one.
 )
 
 var commands = map[string]kong.Option{}
@@ -37,7 +39,6 @@ func registerCommand(name, help string, command any, tags ...string) {
 }
 
 // inputError selects exit code exitInputError. So does a request that the node refuses as malformed.
-// Every other error selects exitFailure.
 type inputError struct{ error }
 
 func (e inputError) Unwrap() error { return e.error }
@@ -53,11 +54,18 @@ func main() {
 		return
 	}
 	fmt.Fprintln(os.Stderr, "jinhollow:", err)
+	os.Exit(getExitCode(err))
+}
+
+func getExitCode(err error) int {
 	apiError, isAPIError := errors.AsType[*api.Error](err)
 	if errors.As(err, &inputError{}) || isAPIError && apiError.Code == api.CodeBadRequest {
-		os.Exit(exitInputError)
+		return exitInputError
 	}
-	os.Exit(exitFailure)
+	if errors.Is(err, signer.ErrKeyInUse) {
+		return exitKeyInUse
+	}
+	return exitFailure
 }
 
 // newSignalContext returns a context that SIGINT and SIGTERM cancel. A second signal, or shutdownTimeout,

@@ -16,6 +16,10 @@ import (
 
 // dial is transport.Options.Dial.
 func (n *Node) dial(ctx context.Context, peer genesis.Participant, address string) (net.Conn, error) {
+	// A blocked event loop cannot learn of a replacement with the same key, whose link each new connection would replace.
+	if err := n.waitForBlockedLoop(ctx); err != nil {
+		return nil, err
+	}
 	hint, hasHint := n.addresses.FindHint(peer, address)
 	_, isOverridden := n.options.PeerAddresses[peer]
 	// A stolen key may have signed the hint, so it must not hide the roster's address.

@@ -102,6 +102,7 @@ func (l *loop) advance() (nextTick time.Duration) {
 	l.takeChunkResults()
 	for range maxStepsPerBatch {
 		now := l.node.now()
+		l.node.lastLoopTime.Store(int64(now))
 		l.execute(l.replica.Ready(now))
 		if nextTick = l.replica.GetNextTick(); nextTick > now {
 			break

@@ -42,6 +42,8 @@ type Node struct {
 	snapshot    atomic.Pointer[snapshot]
 	publishSlot *semaphore.Weighted
 	isDraining  atomic.Bool
+	// lastLoopTime is the value of now at the event loop's last step. It takes one in every timing.Parameters.MaintenanceInterval.
+	lastLoopTime atomic.Int64
 }
 
 // Start restores the node from its data directory and joins the network.

@@ -2,8 +2,11 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
 // task runs on the event loop.
@@ -27,6 +30,18 @@ func (n *Node) postTask(from resource.Sender, byteCount int, run task) {
 
 func (n *Node) reportDiskFailure(err error) {
 	n.postResult(func(l *loop) { l.replica.HandleDiskFailure(err) })
+}
+
+// waitForBlockedLoop waits for the next step of the event loop, if it has taken none for CallTimeout.
+func (n *Node) waitForBlockedLoop(ctx context.Context) error {
+	for n.now()-time.Duration(n.lastLoopTime.Load()) > timing.Defaults.CallTimeout {
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("this node's event loop is blocked; check its disk: %w", ctx.Err())
+		case <-time.After(timing.Defaults.MinRetryDelay):
+		}
+	}
+	return nil
 }
 
 // callOnLoop is callOnLoopFor the API.

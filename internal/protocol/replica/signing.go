@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -61,6 +62,8 @@ func (r *Replica) hasHadNumber(participant genesis.Participant) bool {
 func (r *Replica) advanceSigner() {
 	r.signer.Follow(r.now, r.head, r.catchUp.GetState())
 	if r.diskFailure != nil && r.unsavedSigner != nil {
+		// Without a disk the process cannot supersede a session, and would keep taking the links of its replacement.
+		r.ready.Stop = cmp.Or(r.unsavedSigner.Stop, r.signer.CheckRivalSession())
 		return
 	}
 	var ready signer.Ready

@@ -341,7 +341,17 @@ func (s *Signer) countRivalReply(peer genesis.Participant) {
 	}
 }
 
-func (s *Signer) yieldToRival(holder genesis.Participant) {
-	s.stop(fmt.Errorf("%w: it started after this one and has registered with participant %d; "+
-		"start this node again only if that one is gone", ErrKeyInUse, holder))
+func (s *Signer) yieldToRival(holder genesis.Participant) { s.stop(newRivalError(holder)) }
+
+func newRivalError(holder genesis.Participant) error {
+	return fmt.Errorf("%w: it started after this one and has registered with participant %d; "+
+		"start this node again only if that one is gone", ErrKeyInUse, holder)
+}
+
+// CheckRivalSession returns ErrKeyInUse if a full node has shown a greater session that the process has not superseded.
+func (s *Signer) CheckRivalSession() error {
+	if holders := s.registration.rivalHolders; len(holders) > 0 {
+		return newRivalError(holders[0])
+	}
+	return nil
 }

@@ -125,6 +125,7 @@ type Machine interface {
 	HandleCallResult(now time.Duration, result machine.CallResult)
 	HandleRegistrySaved(now time.Duration, err error)
 	HasSavedSessions(peer genesis.Participant) bool
+	CheckRivalSession() error
 	Close() *Record
 }
 
