@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -19,12 +20,17 @@ import (
 
 var errBlobNotFound = errors.New("blob not found")
 
-// servedFile is a file that a peer has asked for. It is hashed once, whatever peers request.
+// indexRetryDelay bounds the work that requests cause for a file that cannot be read in full.
+const indexRetryDelay = 5 * time.Second
+
+// servedFile is a file that a peer has asked for. If it is readable it is hashed once, whatever peers request.
 type servedFile struct {
 	file     store.File
 	getIndex func() fileIndex
 	// reportOnce keeps requests for a damaged chunk from causing more than one check of the file.
 	reportOnce sync.Once
+	// retryTime is when an empty index expires, or nil.
+	retryTime atomic.Pointer[time.Time]
 }
 
 // fileIndex holds the Merkle trees of a file. It is empty if the file cannot be read in full.
@@ -117,20 +123,29 @@ func (s *Store) openServedFile(id fileID) (*servedFile, error) {
 	s.servedMutex.Lock()
 	defer s.servedMutex.Unlock()
 	if served := s.servedFiles[id]; served != nil {
-		return served, nil
+		if retryTime := served.retryTime.Load(); retryTime == nil || time.Now().Before(*retryTime) {
+			return served, nil
+		}
+		served.file.Close()
+		delete(s.servedFiles, id)
 	}
 	file, err := s.files.Open(id.kind, id.round)
 	if err != nil {
 		return nil, err
 	}
-	s.servedFiles[id] = &servedFile{file: file, getIndex: sync.OnceValue(func() fileIndex {
+	served := &servedFile{file: file}
+	served.getIndex = sync.OnceValue(func() fileIndex {
 		index := s.indexFile(id, file)
+		if len(index.sections) == 0 {
+			served.retryTime.Store(new(time.Now().Add(indexRetryDelay)))
+		}
 		if certified, err := s.getCertifiedBlob(id); err == nil && certified.Root != index.root {
 			s.suspectFile(id)
 		}
 		return index
-	})}
-	return s.servedFiles[id], nil
+	})
+	s.servedFiles[id] = served
+	return served, nil
 }
 
 func (s *Store) closeServedFile(id fileID) {

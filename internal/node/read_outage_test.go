@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
 	"github.com/jinhollow/jinhollow/internal/node/proposals"
@@ -122,4 +123,29 @@ func TestUnreadableProposalsAndAddressesDoNotLoadAsEmpty(t *testing.T) {
 	if !errors.Is(poolError, store.ErrUnreadable) || !errors.Is(bookError, store.ErrUnreadable) {
 		t.Errorf("the errors are %v and %v, expected ErrUnreadable", poolError, bookError)
 	}
+}
+
+// See journal/bug-read-error-stops-serving-pin.md.
+func TestPinIsServedAfterAReadOutage(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod, Timeout: 10 * time.Minute}, func(t *testing.T, w *nodetest.Network) {
+		var isFailing atomic.Bool
+		for _, lab := range w.Labs {
+			lab.Start(func(options *node.Options) {
+				options.FS = disk.FailReads(options.FS, func(name string, _, _ int64) bool { return isFailing.Load() && name == "models/pinned-1" })
+			})
+		}
+		w.WaitUntilAllSign()
+		w.RunRound(1)
+		w.Require(w.Labs[0].PinModel(w.Context, 1))
+		target := genesis.Rollback{Round: 1, ModelHash: w.Labs[0].GetStatus().ModelHash}
+		runRounds(w, 2, 12)
+		amendment := string(nodetest.Must(genesis.Amendment{Rollback: &target}.Encode()))
+		for _, hasOutage := range []bool{true, false} {
+			isFailing.Store(hasOutage)
+			if _, err := w.Labs[1].Propose(w.Context, amendment); (err != nil) != hasOutage {
+				t.Errorf("hasOutage is %t, and the proposal of the rollback returns %v", hasOutage, err)
+			}
+			time.Sleep(10 * time.Second)
+		}
+	})
 }
