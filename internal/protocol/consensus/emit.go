@@ -142,7 +142,8 @@ func (r *Round) emitDueEvent() bool {
 // node a look-up, and may turn out to be the carrier of a fork bomb (journal/event-format.md).
 func (r *Round) selectParents(kind eventKind, draft *dag.Draft) []*dag.Event {
 	isOwnHeader := len(draft.Headers) == 1 && draft.Headers[0].Participant == r.options.Self
-	if kind == kindTicket || kind == kindCopy && isOwnHeader {
+	// After a fork a parent can need a fetch at each hop, and every later header in the own chain would wait for it.
+	if kind == kindTicket || kind == kindCopy && (isOwnHeader || r.HasForks()) {
 		return nil
 	}
 	parents := r.graph.SelectParents(r.self, draft.SelfParent, r.followed)

@@ -15,6 +15,11 @@ const (
 	eventBurst          = 16
 	// sharedRateCount is the number of honest creators whose highest rate the leading creators share. The others share as much.
 	sharedRateCount = 8
+	// A creator is flooding while it has signed an event more than floodEventCount beyond that height. Verdicts alone cannot
+	// cause that. The flooding creators share the rate of one honest creator (journal/bug-floods-on-saturated-cores.md).
+	floodEventCount = unchargedEventCount + eventBurst + MaxEndorsingEvents
+	// floodStallDivisor divides the stall duration that raises their rate. Every round that replaces a holder stalls for seconds.
+	floodStallDivisor = 8
 )
 
 // admissionLimit holds each creator's tokens, and the height up to which its events are charged.
@@ -33,12 +38,14 @@ type eventAccount struct {
 	chargedHeight uint32
 	// isLeading says that the creator has exceeded unchargedEventCount in this round.
 	isLeading bool
+	// signedHeight is the highest sequence that a leading creator is known to have signed.
+	signedHeight uint32
 }
 
 // isOverAdmissionLimit charges the creator for the event at p, and reports whether it lacks the tokens.
 func (b *Buffer) isOverAdmissionLimit(p position) bool {
 	creator := genesis.Creator(p.creator)
-	if p.sequence <= b.commonHeight+unchargedEventCount || b.graph.IsForker(creator) {
+	if p.sequence <= b.getUnchargedHeight(creator) || b.graph.IsForker(creator) {
 		return false
 	}
 	account := &b.accounts[creator]
@@ -46,6 +53,12 @@ func (b *Buffer) isOverAdmissionLimit(p position) bool {
 		account.isLeading = true
 		b.leadingCount++
 	}
+	// A creator that starts to flood with a single burst forfeits its tokens.
+	if !b.isFlooding(creator) && p.sequence > max(b.commonHeight, b.graph.heights[creator])+floodEventCount && !b.isHonestCreatorLeading() {
+		limit := b.getEventLimit(creator)
+		account.tokens.Charge(b.now, limit, max(account.tokens.GetBalance(b.now, limit), 0))
+	}
+	account.signedHeight = max(account.signedHeight, p.sequence)
 	b.chargeForEvents(creator, p)
 	return p.sequence > account.chargedHeight
 }
@@ -79,7 +92,7 @@ func (b *Buffer) chargeForParents(pending *pendingEvent) {
 // any.
 func (b *Buffer) chargeForEvents(chargedCreator genesis.Creator, last position) (isCharged bool) {
 	account := &b.accounts[last.creator]
-	height := max(account.chargedHeight, b.commonHeight+unchargedEventCount, b.graph.heights[last.creator])
+	height := max(account.chargedHeight, b.getUnchargedHeight(genesis.Creator(last.creator)), b.graph.heights[last.creator])
 	for ; height < last.sequence && b.accounts[chargedCreator].tokens.Take(b.now, b.getEventLimit(chargedCreator), 1); isCharged = true {
 		height++
 		account.chargedHeight = height
@@ -88,12 +101,37 @@ func (b *Buffer) chargeForEvents(chargedCreator genesis.Creator, last position) 
 }
 
 func (b *Buffer) getEventLimit(chargedCreator genesis.Creator) resource.Limit {
+	if b.isFlooding(chargedCreator) {
+		return b.buildStallLimit(1/float64(b.leadingCount)/b.timing.EventGap().Seconds(), eventBurst, b.stalledFor/floodStallDivisor)
+	}
 	sharerCount := len(b.accounts)
 	if b.accounts[chargedCreator].isLeading {
 		sharerCount = b.leadingCount
 	}
 	rate := min(1, sharedRateCount/float64(sharerCount)) / b.timing.EventGap().Seconds()
 	return b.buildStallLimit(rate, eventBurst, b.stalledFor)
+}
+
+func (l *admissionLimit) isFlooding(creator genesis.Creator) bool {
+	return l.accounts[creator].signedHeight > l.commonHeight+floodEventCount
+}
+
+// isHonestCreatorLeading reports whether more than f creators lead, as they do at a node that catches up with a busy round.
+func (b *Buffer) isHonestCreatorLeading() bool { return b.leadingCount > b.graph.Config.FaultBound() }
+
+// getUnchargedHeight returns the sequence up to which the events of creator cost no token.
+func (b *Buffer) getUnchargedHeight(creator genesis.Creator) uint32 {
+	if b.isFlooding(creator) && !b.isHonestCreatorLeading() {
+		return b.commonHeight
+	}
+	return b.commonHeight + unchargedEventCount
+}
+
+// isPremature reports whether the event of a flooding creator at sequence is more than two bursts beyond all that are charged or
+// admitted. A known forker's events have no admission limit.
+func (b *Buffer) isPremature(creator genesis.Creator, sequence uint32) bool {
+	height := max(b.accounts[creator].chargedHeight, b.commonHeight, b.graph.heights[creator])
+	return b.isFlooding(creator) && sequence > height+2*eventBurst && !b.graph.IsForker(creator) && !b.isHonestCreatorLeading()
 }
 
 // buildStallLimit returns the Limit of a bucket whose rate grows with the stall duration, because the stall may be due to an
@@ -118,6 +156,10 @@ func (b *Buffer) countHeight(event *Event) {
 	if b.creatorCounts[event.Sequence-1]++; b.creatorCounts[event.Sequence-1] == b.graph.Config.FaultBound()+1 {
 		b.commonHeight = event.Sequence
 		for creator := range genesis.Creator(len(b.accounts)) {
+			// An honest creator that has carried many headers must afford as many further events as the others emit.
+			if b.isFlooding(creator) {
+				b.accounts[creator].tokens.Refund(1)
+			}
 			b.releaseDeferred(creator)
 		}
 	}

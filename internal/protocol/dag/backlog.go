@@ -24,6 +24,9 @@ type Backlog struct {
 	heights []uint32
 	// continuingBytes holds, by source, the length of the entries that continue a chain.
 	continuingBytes map[genesis.Creator]int
+	// floodTips holds the newest entry of each queued chain that would make its creator flooding.
+	floodTips map[genesis.Creator]queuedEnvelope
+	postponed []postponedChain // by creator
 }
 
 type queuedEnvelope struct {
@@ -39,6 +42,7 @@ func NewBacklog(graph *Graph) *Backlog {
 	return &Backlog{
 		graph: graph, buffer: graph.buffer, heights: make([]uint32, len(graph.heights)),
 		nextTurns: make([]int, len(graph.heights)), continuingBytes: map[genesis.Creator]int{},
+		floodTips: map[genesis.Creator]queuedEnvelope{}, postponed: make([]postponedChain, len(graph.heights)),
 	}
 }
 
@@ -56,9 +60,10 @@ func (b *Backlog) GetReceivedHeight(creator genesis.Creator) uint32 {
 	return b.buffer.skipPending(creator, max(b.buffer.GetHeldHeight(creator), b.heights[creator]))
 }
 
-// HasCapacity reports whether the Buffer would keep the event that follows creator's GetReceivedHeight.
+// HasCapacity reports whether the Buffer would get and keep the event that follows creator's GetReceivedHeight.
 func (b *Backlog) HasCapacity(creator genesis.Creator) bool {
-	return b.buffer.hasCapacity(ID{Creator: creator, Sequence: b.GetReceivedHeight(creator) + 1})
+	next := ID{Creator: creator, Sequence: b.GetReceivedHeight(creator) + 1}
+	return b.buffer.hasCapacity(next) && !b.buffer.isPremature(creator, next.Sequence)
 }
 
 // Push queues an envelope whose creator is in range, and keeps it. It reports false for a copy of an admitted event.
@@ -71,6 +76,9 @@ func (b *Backlog) Push(source genesis.Creator, envelope []byte) bool {
 	if entry.continuesChain {
 		b.heights[creator] = sequence
 		b.continuingBytes[source] += len(envelope)
+		if sequence > b.buffer.commonHeight+floodEventCount && !b.buffer.isFlooding(creator) {
+			b.floodTips[creator] = entry
+		}
 	}
 	turnIndex := max(b.nextTurns[creator]-b.firstTurn, 0)
 	if turnIndex == len(b.turns) {
@@ -96,12 +104,18 @@ func (b *Backlog) takeEnvelopes(maxCount int) []queuedEnvelope {
 	return taken
 }
 
-// Process removes the next maxCount envelopes and passes them to add, which calls Buffer.Add or discards them.
+// Process removes the next maxCount envelopes and passes them to add, which calls Buffer.Add or discards them. It postpones the
+// premature ones until a later call. They count as received, but not in Len.
 func (b *Backlog) Process(maxCount int, add func([]Batch)) {
-	taken := b.takeEnvelopes(maxCount)
-	if len(taken) == 0 {
+	taken := b.takePostponed(maxCount / 2)
+	if taken = append(taken, b.takeEnvelopes(maxCount-len(taken))...); len(taken) == 0 {
 		return
 	}
+	if tips := b.takeFloodTips(); len(tips) > 0 {
+		add(tips)
+	}
+	takenCount := len(taken)
+	taken = slices.DeleteFunc(taken, b.postponeEnvelope)
 	var batches []Batch
 	envelopes, start := make([][]byte, len(taken)), 0
 	for index, entry := range taken {
@@ -121,7 +135,7 @@ func (b *Backlog) Process(maxCount int, add func([]Batch)) {
 			b.heights[creator] = 0
 		}
 	}
-	if b.buffer.isBehind = b.length > 0; !b.buffer.isBehind {
+	if b.buffer.isBehind = b.length > 0; !b.buffer.isBehind && len(taken) == takenCount {
 		clear(b.uninspected)
 		b.uninspected = b.uninspected[:0]
 	}

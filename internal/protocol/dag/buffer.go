@@ -183,6 +183,13 @@ func (in *addition) selectEnvelope(batchIndex int, envelope []byte) {
 		in.countInvalid(batchIndex)
 		return
 	}
+	// The candidates may use up the creator's capacity, and c would then be verified only to be discarded.
+	if in.mayExhaustCapacity(c.Creator) {
+		in.admitSelected()
+		if slices.Contains(in.faultySources, in.batches[batchIndex].Source) {
+			return
+		}
+	}
 	// An event that is missing but not yet requested is not awaited, or a neighbour could push past the fetch budget.
 	missing := in.missing[c.ID]
 	isRequested := missing != nil && missing.attempt > 0
@@ -201,6 +208,20 @@ func (in *addition) selectEnvelope(batchIndex int, envelope []byte) {
 		in.ancestorBudget--
 	}
 	in.candidates, in.batchIndexes = append(in.candidates, c), append(in.batchIndexes, batchIndex)
+}
+
+// mayExhaustCapacity reports whether creator has capacity left, but none if all its candidates become pending.
+func (in *addition) mayExhaustCapacity(creator genesis.Creator) bool {
+	freeBytes := in.timing.PendingBytes - in.pendingBytes[creator]
+	if freeBytes <= 0 || in.graph.IsForker(creator) {
+		return false
+	}
+	for _, c := range in.candidates {
+		if c.Creator == creator {
+			freeBytes -= c.getPendingSize()
+		}
+	}
+	return freeBytes <= 0
 }
 
 func (in *addition) admitSelected() {

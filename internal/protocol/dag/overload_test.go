@@ -165,3 +165,57 @@ func TestHonestEventThatCitesEveryForkerIsFetchedWithoutAStall(t *testing.T) {
 		t.Errorf("%d events are pending after 200 ms", f.receiver.Len())
 	}
 }
+
+// With 100 full nodes, one creator may emit 8.6 events per second.
+func TestFloodingCreatorsShareTheRateOfOneCreator(t *testing.T) {
+	const flooderCount, chainLength, burstCount = 16, 160, 16 * 32
+	f := newFloodFixture(t)
+	f.sendFlood(flooderCount, chainLength)
+	if f.runScans(10*time.Second, 0); len(f.receiver.GetEvents()) > burstCount+86 {
+		t.Errorf("%d events are admitted after 10 s, expected at most %d", len(f.receiver.GetEvents()), burstCount+86)
+	}
+	if f.runScans(time.Second, 8*time.Second); len(f.receiver.GetEvents()) > burstCount+121 {
+		t.Errorf("%d events are admitted after a stall of 8 s, expected at most %d", len(f.receiver.GetEvents()), burstCount+121)
+	}
+	if f.runScans(time.Second, 36*time.Second); f.receiver.Len() > 0 {
+		t.Errorf("%d events are pending after a stall of 36 s", f.receiver.Len())
+	}
+}
+
+func TestShortStallAdmitsAFloodThatAnotherCreatorCites(t *testing.T) {
+	f := newFloodFixture(t)
+	envelopes, _ := f.createBranch(40, 1, 0, f.sendFlood(4, 300)[:1])
+	f.receiver.receive(0, envelopes...)
+	if f.runScans(time.Second, timing.Defaults.MaxStall()); f.receiver.GetHeights()[40] != 1 || f.receiver.GetHeights()[1] > 40 {
+		t.Errorf("the heights are %v, expected the citing event and at most 40 events of an uncited creator", f.receiver.GetHeights()[:41])
+	}
+}
+
+func TestFloodingCreatorAdvancesWithTheCommonHeight(t *testing.T) {
+	for commonHeight, isExpected := range map[int]bool{4: true, 12: false} {
+		f := newFloodFixture(t)
+		envelopes, _ := f.createBranch(99, floodEventCount+12, 0, nil)
+		f.receiver.receive(0, envelopes...)
+		f.sendFlood(f.Config.FaultBound(), commonHeight)
+		if height := int(f.receiver.GetHeights()[99]); height < 31+commonHeight || f.receiver.isFlooding(99) != isExpected {
+			t.Errorf("the height is %d and isFlooding %v, expected at least %d and %v", height, f.receiver.isFlooding(99), 31+commonHeight, isExpected)
+		}
+	}
+}
+
+func TestEventsBeyondPendingBytesAreNeitherVerifiedNorRequested(t *testing.T) {
+	f := newFloodFixture(t)
+	cache, backlog := NewSignatureCache(), NewBacklog(f.receiver.Graph)
+	f.receiver.SignatureCache = cache
+	chain, _ := f.createBranch(0, 600, 0, nil)
+	for range 8 {
+		f.receiver.receive(f.now, chain[f.receiver.GetHeldHeight(0):]...)
+		f.runScans(timing.Defaults.ScanInterval, 0)
+	}
+	if heldCount := int(f.receiver.GetHeldHeight(0)); cache.Work.SignatureCount != heldCount {
+		t.Errorf("%d signatures are verified for %d held events", cache.Work.SignatureCount, heldCount)
+	}
+	if backlog.HasCapacity(0) {
+		t.Errorf("HasCapacity is true with %d pending events", f.receiver.Len())
+	}
+}

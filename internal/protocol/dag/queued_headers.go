@@ -11,9 +11,12 @@ import (
 )
 
 // RegisterHeaders verifies and registers the unknown headers of the envelopes that were queued since its previous
-// call, so that the own deadline event carries them although the node is behind. It returns the sources of invalid ones.
+// call, so that the own deadline event carries them although Process has left or postponed them. It returns the sources of invalid ones.
 func (b *Backlog) RegisterHeaders() (faultySources []genesis.Creator) {
 	g, entries := b.graph, machine.Take(&b.uninspected)
+	if len(entries) == 0 {
+		return nil
+	}
 	var headers []certificate.Header
 	var checks []Check
 	var sources []genesis.Creator

@@ -133,3 +133,60 @@ func TestHeaderSpreadsWithinTheMarginOfAConfirmation(t *testing.T) {
 		}
 	}
 }
+
+// Saturated CPUs leave no time for a repair, or for a tree of many hops.
+func TestHeaderNearTheDeadlineCrossesTwoHopsWithoutASubscription(t *testing.T) {
+	for leadTime, isExpected := range map[time.Duration]bool{5 * time.Second: false, 500 * time.Millisecond: true} {
+		n := newNetworkWithScriptedNodes(t, 4, 3)
+		n.filter = func(from, to int, message []byte) []byte {
+			if from == 0 && to == 2 {
+				return nil
+			}
+			return message
+		}
+		n.RunFor(testDeadline - leadTime - 200*time.Millisecond - n.Now())
+		n.apply(2, func(node *testNode) { node.setUpstream(0, node.peersByCreator[3], true) })
+		n.RunFor(200 * time.Millisecond)
+		n.publish(0, "")
+		n.RunFor(3 * n.delay)
+		if hasHeader := len(n.nodes[2].graph.GetHeaders(0)) > 0; hasHeader != isExpected {
+			t.Errorf("with leadTime %v, hasHeader is %v after two hops, expected %v", leadTime, hasHeader, isExpected)
+		}
+	}
+}
+
+// Only node 1 is linked to the publisher, and only node 2 to node 1, so the other honest nodes need a repair.
+func TestHeaderIsRepairedAtItsThirdHopWithinTheMarginOfAConfirmation(t *testing.T) {
+	const nodeCount, honestCount = 13, 9
+	n := newNetworkWithScriptedNodes(t, nodeCount, honestCount)
+	n.filter = func(from, to int, message []byte) []byte {
+		if from < 2 && to != from+1 {
+			return nil
+		}
+		return message
+	}
+	for honest := 2; honest < honestCount; honest++ {
+		n.apply(honest, func(node *testNode) { node.RemovePeer(n.Now(), 0) })
+	}
+	n.RunFor(testDeadline - n.nodes[0].timing.ConfirmationMargin() - 200*time.Millisecond - n.Now())
+	for honest := 3; honest < honestCount; honest++ {
+		n.apply(honest, func(node *testNode) { node.setUpstream(0, node.peersByCreator[nodeCount-1], true) })
+	}
+	n.RunFor(200 * time.Millisecond)
+	n.publish(0, "")
+	for _, node := range n.nodes[3:honestCount] {
+		for faulty := honestCount; faulty < nodeCount; faulty++ {
+			n.send(faulty, node.index, EncodeBatch(1, &Batch{Announcements: []uint32{0, 9}}))
+		}
+		slices.SortFunc(node.peers, func(a, b *peer) int { return int(b.creator - a.creator) })
+		for _, p := range node.peers {
+			p.duplicateScore = 14
+		}
+	}
+	n.RunFor(3*n.delay + n.nodes[0].timing.HeaderSpread())
+	for _, node := range n.nodes[:honestCount] {
+		if len(node.graph.GetHeaders(0)) == 0 {
+			t.Errorf("node %d lacks the header %v before its deadline", node.index, testDeadline-n.Now())
+		}
+	}
+}

@@ -238,3 +238,49 @@ func TestDeadlineEventCarriesTheHeaderOfAQueuedEvent(t *testing.T) {
 		t.Errorf("the deadline event lacks the header, or the backlog of %d is empty", f.node.backlog.Len())
 	}
 }
+
+func TestFloodInOneBurstIsPostponedUnverifiedButItsHeaderCounts(t *testing.T) {
+	f := newSlowNodeFixture(t)
+	header := certificate.Header{Participant: 1, Round: 1}.Sign(f.Config.NetworkID, f.Keys[1])
+	carrier := f.source.Sign(dag.Draft{Creator: 1, SelfParent: f.source.GetTip(1), Body: dag.Body{Headers: []certificate.Header{header}}}, f.Keys[1])
+	f.deliver(1, append(f.listChain(1), carrier)...)
+	f.cache.Work.SignatureCount = 0
+	f.tick()
+	graph := f.node.GetConsensus().GetGraph()
+	if count := f.cache.Work.SignatureCount; count > 40 || graph.GetHeights()[1] > 1 || len(graph.GetHeaders(1)) != 1 {
+		t.Errorf("a tick verifies %d signatures, admits %d events and registers %d headers, expected at most 40, at most 1 and 1",
+			count, graph.GetHeights()[1], len(graph.GetHeaders(1)))
+	}
+	for range 30 {
+		f.tick()
+	}
+	if count := f.node.GetStatistics().RepairRequests; graph.GetHeights()[1] != 401 || count > 0 {
+		t.Errorf("the height is %d after %d repairs, expected 401 and 0", graph.GetHeights()[1], count)
+	}
+}
+
+func TestForgedPostponedEventsAreRepaired(t *testing.T) {
+	f := newSlowNodeFixture(t)
+	chain, heights := f.listChain(3), f.node.GetConsensus().GetGraph().GetHeights()
+	forged := slices.Clone(chain)
+	for index := 40; index < len(chain)-1; index++ {
+		forged[index] = corruptSignature(chain[index])
+	}
+	f.deliver(1, forged...)
+	f.check(f.node.Receive(f.Now(), 2, EncodeBatch(1, &Batch{Announcements: []uint32{3, 400}})))
+	for end := f.Now() + 20*time.Second; heights[3] < 400 && f.Now() < end; f.RunFor(10 * time.Millisecond) {
+		f.node.Tick(f.Now())
+		for _, message := range f.node.Ready().Messages {
+			_, batch, err := DecodeBatch(message.Data)
+			f.check(err)
+			f.check(visitHeights(batch.Requests, len(f.node.streams), func(_ int, height uint32) { f.deliver(message.Peer, chain[height:]...) }))
+			for _, request := range batch.FetchRequests {
+				reply, _, err := f.source.Serve(request)
+				f.check(errors.Join(err, f.node.Receive(f.Now(), message.Peer, EncodeBatch(1, &Batch{FetchReplies: [][]byte{reply}}))))
+			}
+		}
+	}
+	if heights[3] != 400 || !f.node.isFaulty(1) || f.node.isFaulty(2) {
+		t.Errorf("the height is %d, and isFaulty is %v for the forger and %v for neighbour 2", heights[3], f.node.isFaulty(1), f.node.isFaulty(2))
+	}
+}

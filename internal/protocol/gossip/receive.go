@@ -197,10 +197,8 @@ func (r *Round) processInbox() {
 			}
 		}
 	})
-	if r.backlog.IsBehind() {
-		for _, source := range r.backlog.RegisterHeaders() {
-			r.reportFaulty(source)
-		}
+	for _, source := range r.backlog.RegisterHeaders() {
+		r.reportFaulty(source)
 	}
 	r.verifyNotes()
 }

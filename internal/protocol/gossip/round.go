@@ -288,8 +288,7 @@ func (r *Round) appendEvents(events []*dag.Event) {
 		size := r.graph.GetEnvelopeSize(event)
 		if event.FirstBranch && event.Sequence == r.streams[event.Creator].height+1 {
 			r.extendStream(int(event.Creator), size)
-			// No subscription and no repair, which faulty nodes can influence, delays the first hop of a header.
-			isPushed := event.Creator == r.self && len(r.graph.GetBody(event).Headers) > 0
+			isPushed := r.isUrgentHeader(event)
 			for _, p := range r.peers {
 				if r.compareChecksum(p, event); isPushed {
 					r.markUnsent(p, int(event.Creator))
@@ -300,6 +299,13 @@ func (r *Round) appendEvents(events []*dag.Event) {
 			r.itemBytes += size + itemOverheadBytes
 		}
 	}
+}
+
+// isUrgentHeader reports whether event carries a header and goes to all neighbours. No subscription and no repair, which faulty
+// nodes can influence, delays the first hop of a header, or near the deadline its second (journal/bug-floods-on-saturated-cores.md).
+func (r *Round) isUrgentHeader(event *dag.Event) bool {
+	isSecondHop := r.peersByCreator[event.Creator] != nil && r.isNearDeadline()
+	return (event.Creator == r.self || isSecondHop) && len(r.graph.GetBody(event).Headers) > 0
 }
 
 // extendStream counts a newly admitted item and queues it, or its announcement, for each neighbour.

@@ -161,7 +161,8 @@ type delivery struct {
 // recordDelivery takes an unverified item. It counts for its sender only in confirmDelivery.
 func (r *Round) recordDelivery(p *peer, stream int, sequence uint32) {
 	s := &r.streams[stream]
-	if held := r.getHeldHeight(stream); sequence <= held {
+	// Near the deadline, duplicates result from isUrgentHeader and show no delay.
+	if held := r.getHeldHeight(stream); sequence <= held && !r.isNearDeadline() {
 		p.duplicateScore = min(p.duplicateScore+1, (timing.MaxRepairScale-1)*duplicatesPerStep)
 	} else if sequence == held+1 && !r.isLinked(s.delivery.source) {
 		s.delivery = delivery{p, sequence, s.repair != nil && slices.Contains(s.repair.requested, p)}

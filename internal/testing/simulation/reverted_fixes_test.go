@@ -68,6 +68,7 @@ var revertedLoadFixes = []struct {
 	{"a burst of events is admitted before a later header", "TestEventFloodSeeds", drawEventFloodScenario, [][3]string{
 		{"dag/admission_limit.go", "return p.sequence > account.chargedHeight", "return false"},
 		{"dag/backlog.go", "max(b.nextTurns[creator]-b.firstTurn, 0)", "len(b.turns)"},
+		{"dag/postponed.go", "if !b.buffer.isPremature(creator, sequence) {", "if true {"},
 		{"dag/queued_headers.go", "g.registerStandaloneHeader(headers[index])", ""},
 		// The push of a header and its fast repair near the deadline also keep it timely.
 		{"gossip/round.go", "event); isPushed {", "event); isPushed && false {"},
