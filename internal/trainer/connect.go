@@ -41,16 +41,19 @@ func checkRunning(status api.Status) error {
 // It returns ErrRunEnded, ErrRemoved or ErrVotingOnly if no round will open for the lab.
 func WaitForNode(ctx context.Context, client *api.Client, logger *slog.Logger) (genesis.Participant, []byte, error) {
 	for attempt := 0; ; attempt++ {
-		status, err := client.GetStatus(ctx)
+		requestContext, cancel := context.WithTimeout(ctx, defaultIdleTimeout)
+		status, err := client.GetStatus(requestContext)
 		if err == nil {
 			err = checkRunning(status)
 		}
 		if err == nil && status.Phase == "open" && status.NotSigningReason == "" {
 			var recipe []byte
-			if recipe, err = client.GetRecipe(ctx); err == nil {
+			if recipe, err = client.GetRecipe(requestContext); err == nil {
+				cancel()
 				return *status.Participant, recipe, nil
 			}
 		}
+		cancel()
 		if isPermanent(err) {
 			return 0, nil, err
 		}

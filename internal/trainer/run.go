@@ -1,6 +1,7 @@
 package trainer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ const (
 	statusTimeout      = 30 * time.Second
 	retryInterval      = 500 * time.Millisecond
 	advicePollInterval = 500 * time.Millisecond
+	// defaultIdleTimeout ends a request without progress. It exceeds statusTimeout, for which the node may block.
+	defaultIdleTimeout = 2 * statusTimeout
 )
 
 // Hooks let localnet schedule and observe publishing. Each may be nil.
@@ -44,6 +47,8 @@ type Options struct {
 	Hooks      Hooks
 	// Logger may be nil.
 	Logger *slog.Logger
+	// idleTimeout replaces defaultIdleTimeout in tests.
+	idleTimeout time.Duration
 }
 
 // runner is the state of Run.
@@ -72,7 +77,7 @@ func Run(ctx context.Context, client *api.Client, options Options) error {
 	}
 	r := newRunner(client, options)
 	for round := uint64(1); ctx.Err() == nil && r.isInRange(round); {
-		status, err := client.WaitForStatus(ctx, round, statusTimeout)
+		status, err := r.waitForStatus(ctx, round)
 		if err == nil {
 			err = checkRunning(status)
 		}
@@ -102,6 +107,7 @@ func Run(ctx context.Context, client *api.Client, options Options) error {
 
 func newRunner(client *api.Client, options Options) *runner {
 	r := &runner{Options: options, client: client}
+	r.idleTimeout = cmp.Or(r.idleTimeout, defaultIdleTimeout)
 	if r.Logger == nil {
 		r.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -118,6 +124,12 @@ func newRunner(client *api.Client, options Options) *runner {
 		r.produce = r.Middleware(r.produce)
 	}
 	return r
+}
+
+func (r *runner) waitForStatus(ctx context.Context, round uint64) (api.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.idleTimeout)
+	defer cancel()
+	return r.client.WaitForStatus(ctx, round, statusTimeout)
 }
 
 func (r *runner) isInRange(round uint64) bool { return r.LastRound == 0 || round <= r.LastRound }
@@ -144,9 +156,17 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 		return nil
 	}
 	startTime := time.Now()
-	result, err := r.publishUpdate(ctx, round, update.values)
+	uploadContext, cancel := context.WithCancelCause(ctx)
+	if r.lab != nil {
+		go r.cancelLateUpload(uploadContext, round, cancel)
+	}
+	result, err := r.publishUpdate(uploadContext, round, update.values)
+	cancel(nil)
+	cancellation, isCancelled := errors.AsType[lateUploadError](err)
 	if err == nil {
 		r.uploadDuration = time.Since(startTime) - time.Duration(result.HeldSeconds*float64(time.Second))
+	} else if isCancelled {
+		r.uploadDuration = cancellation.nextRoundDuration // The duration is unknown.
 	} else if apiError, ok := errors.AsType[*api.Error](err); ok && apiError.Code == api.CodeLate {
 		// The node may have refused before the end of the upload.
 		r.uploadDuration = max(r.uploadDuration, time.Since(startTime)-time.Duration(apiError.HeldSeconds*float64(time.Second)))
@@ -157,6 +177,8 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 	switch code := api.GetErrorCode(err); {
 	case code == api.CodeLate || code == api.CodeAlreadyPublished || code == api.CodeBanned:
 		r.Logger.Warn("the node refused the update", "round", round, "error", err)
+	case isCancelled:
+		r.Logger.Warn("cancelled the upload", "round", round, "error", err)
 	case err != nil:
 		r.unsent = update
 		return err
@@ -167,6 +189,24 @@ func (r *runner) trainRound(ctx context.Context, round uint64) (err error) {
 		r.reportLosses(ctx, update.task)
 	}
 	return nil
+}
+
+// lateUploadError is the cause with which cancelLateUpload cancels an upload.
+type lateUploadError struct{ nextRoundDuration time.Duration }
+
+func (lateUploadError) Error() string { return "the round is finalized" }
+
+// cancelLateUpload calls cancel once round is finalized and the upload has lasted a quarter of the next round, which
+// it would delay. A shorter upload continues, because it gives the link's rate.
+func (r *runner) cancelLateUpload(ctx context.Context, round uint64, cancel context.CancelCauseFunc) {
+	for startTime := time.Now(); parallel.Sleep(ctx, retryInterval); {
+		if status, err := r.waitForStatus(ctx, round+1); err == nil && status.Current && status.FinalizedRound >= round && status.SecondsToDeadline > 0 {
+			remaining := time.Duration(status.SecondsToDeadline * float64(time.Second))
+			parallel.Sleep(ctx, max(remaining/4-time.Since(startTime), retryInterval))
+			cancel(lateUploadError{remaining})
+			return
+		}
+	}
 }
 
 func (r *runner) computeUpdate(ctx context.Context, round uint64) (update *computedUpdate, err error) {
@@ -203,6 +243,8 @@ func (r *runner) pollPublishTime(ctx context.Context, round uint64, publishTime 
 
 // getPublishTime returns when the local steps of round must end: now if its deadline has passed, and zero if the node does not know it.
 func (r *runner) getPublishTime(ctx context.Context, round uint64, uploadDuration time.Duration) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.idleTimeout)
+	defer cancel()
 	status, err := r.client.GetStatus(ctx)
 	if err == nil && (status.Round > round || (status.Current && status.SecondsToDeadline <= 0)) {
 		return time.Now(), nil
@@ -216,12 +258,14 @@ func (r *runner) getPublishTime(ctx context.Context, round uint64, uploadDuratio
 }
 
 func (r *runner) downloadWeights(ctx context.Context, round uint64) ([]float32, error) {
+	ctx, timer := startIdleTimer(ctx, r.idleTimeout)
+	defer timer.stop()
 	body, err := r.client.GetModel(ctx, round, statusTimeout)
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
-	_, weights, err := model.ReadSafetensors(connectionReader{body}, r.Recipe.ListTensors())
+	_, weights, err := model.ReadSafetensors(connectionReader{timer.wrapReader(body)}, r.Recipe.ListTensors())
 	if err != nil {
 		return nil, fmt.Errorf("read the model of round %d: %w", round, err)
 	}
@@ -240,8 +284,10 @@ func (r connectionReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *runner) publishUpdate(ctx context.Context, round uint64, update []float32) (api.PublishResult, error) {
+	ctx, timer := startIdleTimer(ctx, 2*r.idleTimeout) // The node may hold its response for 45 s.
+	defer timer.stop()
 	if r.produce == nil {
-		return r.client.PublishUpdate(ctx, round, streamSyntheticUpdate(r.Recipe, r.Participant, round))
+		return r.client.PublishUpdate(ctx, round, timer.wrapReader(io.NopCloser(streamSyntheticUpdate(r.Recipe, r.Participant, round))))
 	}
 	var stepCount int
 	if r.lab != nil {
@@ -250,16 +296,21 @@ func (r *runner) publishUpdate(ctx context.Context, round uint64, update []float
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() { writer.CloseWithError(model.WriteUpdate(writer, r.Recipe.ListTensors(), update, stepCount)) }()
-	return r.client.PublishUpdate(ctx, round, reader)
+	return r.client.PublishUpdate(ctx, round, timer.wrapReader(reader))
 }
 
 // reportLosses feeds the status page. A failure is only logged.
 func (r *runner) reportLosses(ctx context.Context, task Task) {
-	err := r.client.ReportLoss(ctx, task.Round, api.LossReport{TrainingLoss: &r.lab.TrainingLoss})
+	reportLoss := func(round uint64, report api.LossReport) error {
+		ctx, cancel := context.WithTimeout(ctx, r.idleTimeout/6) // The next round waits for it.
+		defer cancel()
+		return r.client.ReportLoss(ctx, round, report)
+	}
+	err := reportLoss(task.Round, api.LossReport{TrainingLoss: &r.lab.TrainingLoss})
 	if err == nil && r.evaluator != nil {
 		loss := r.evaluator.ComputeLoss(task.Base)
 		r.Logger.Info("evaluated", "model_round", task.Round-1, "validation_loss", loss)
-		err = r.client.ReportLoss(ctx, task.Round-1, api.LossReport{ValidationLoss: &loss})
+		err = reportLoss(task.Round-1, api.LossReport{ValidationLoss: &loss})
 	}
 	if err != nil && ctx.Err() == nil {
 		r.Logger.Warn("could not report the loss", "round", task.Round, "error", err)

@@ -3,6 +3,7 @@
 import email
 import json
 import math
+import threading
 import time
 import urllib.error
 import urllib.request
@@ -111,7 +112,6 @@ class SlowingLinkClient(jinhollow.Client):
         return super().publish_update(round_number, update)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a late upload delays the next one")
 def test_late_upload_costs_only_its_round(start_network: StartNetwork) -> None:
     node, job = start_network(INITIAL, round_seconds=ROUND_SECONDS)[0], Job()
     lab = job.open_lab(client := SlowingLinkClient(node.api_url, node.api_token), overlap=False)
@@ -228,3 +228,24 @@ def test_gap_after_load_counts_once_similar_gap_has_missed_round(
     run_step_after_gap(1)
     lab.abort()
     assert (lab.published_round == 2) == is_repeated
+
+
+def test_upload_that_outlasts_its_round_is_cancelled(start_network: StartNetwork) -> None:
+    nodes, job, released, iterators = start_network(INITIAL), Job(), threading.Event(), []
+
+    class StalledResponseClient(jinhollow.Client):
+        def publish_update(self, round_number: int, update: Body) -> str:
+            result = super().publish_update(round_number, update)
+            iterators.append(iter(update))
+            next(iterators[0])
+            released.wait(TIMEOUT_SECONDS)
+            return result
+
+    start_round(nodes[:3], 1)
+    with job.open_lab(StalledResponseClient(nodes[3].api_url, nodes[3].api_token), close_timeout=30) as lab:
+        job.run_steps(10)
+        lab._leader._round.period_seconds = 1
+    released.set()
+    assert lab.results == [jinhollow.RoundResult(1, accepted=True, reason=None)] and lab.has_certified_weights
+    with pytest.raises(ConnectionAbortedError):
+        next(iterators[0])

@@ -47,11 +47,22 @@ class EncodedUpdate:
         self._names, self._iterate_values = list(shapes), iterate_values
         self.read_time = -math.inf
         """The time.monotonic() at which the last slice was taken."""
+        self.is_cancelled = False
+        """Once any thread has set it, an iteration raises instead of yielding, so the values may change."""
 
     def __len__(self) -> int:
         return len(self._prefix) + self._data_length
 
     def __iter__(self) -> Iterator[memoryview]:
+        slices = self._iterate_slices()
+        while not self.is_cancelled:
+            if (data := next(slices, None)) is None:
+                return
+            if not self.is_cancelled:
+                yield data
+        raise ConnectionAbortedError("the upload is cancelled")
+
+    def _iterate_slices(self) -> Iterator[memoryview]:
         yield memoryview(self._prefix)
         for name in self._names:
             for values in self._iterate_values(name):

@@ -7,7 +7,8 @@ import math
 import tempfile
 import threading
 import time
-from contextlib import AbstractContextManager
+from concurrent import futures
+from contextlib import AbstractContextManager, suppress
 from dataclasses import dataclass, field
 from http.client import HTTPResponse
 from typing import Any
@@ -25,6 +26,8 @@ from jinhollow.weights import ModelBinding
 _STOP_TIMEOUT_SECONDS = 5.0
 # Until an upload has been timed, it is assumed to take this many times as long as a download.
 _ASSUMED_UPLOAD_FACTOR = 10
+# An upload that outlasts its round is cancelled after this fraction of a period. A shorter one gives the link's rate.
+_MIN_CANCELLED_UPLOAD_FRACTION = 1 / 4
 # A model of this size is downloaded into a temporary file, and then overwrites the previous base.
 _LARGE_BASE_BYTES = 128 << 20
 # A lab learns of its removal before the model of that round exists, and its peers may disconnect before it arrives.
@@ -377,12 +380,7 @@ class Synchronizer:
             if status.not_signing_reason or status.round < open_round.number:
                 return False
             self._update_publish_time(open_round, status)
-            self._upload_start_time = time.monotonic()
-            self._client.publish_update(open_round.number, update)
-            held_seconds = self._client.held_seconds.pop(open_round.number, 0)
-            upload_seconds = time.monotonic() - self._upload_start_time - held_seconds
-            self._record_upload(upload_seconds, open_round.period_seconds / 8)
-            open_round.was_uploaded = True
+            self._send_update(open_round, update)
             return True
 
         try:
@@ -401,6 +399,28 @@ class Synchronizer:
                 raise
             logger.warning("round %d: update not published: %s", open_round.number, error)
         open_round.upload_end_time = time.monotonic()
+
+    def _send_update(self, open_round: OpenRound, update: EncodedUpdate) -> None:
+        """Make one upload attempt. Cancel it if it outlasts the round, since it would delay the next update."""
+
+        def measure_upload() -> float:
+            self._client.publish_update(number, update)
+            return time.monotonic() - self._upload_start_time - self._client.held_seconds.pop(number, 0)
+
+        number, self._upload_start_time = open_round.number, time.monotonic()
+        upload = start_call(measure_upload)
+        futures.wait([upload], _MIN_CANCELLED_UPLOAD_FRACTION * open_round.period_seconds)
+        with suppress(StoppedError):  # stop() waits for the request in flight.
+            while not upload.done():
+                status = self._waiter.poll_status(number + 1)
+                futures.wait([upload], POLL_SECONDS / 5)
+                if status and status.finalized_round >= number and not upload.done():
+                    update.is_cancelled = True
+                    self._record_upload(open_round.period_seconds, 0)  # The duration is unknown.
+                    logger.warning("round %d: upload cancelled, because the round is finalized", number)
+                    return
+        self._record_upload(upload.result(), open_round.period_seconds / 8)
+        open_round.was_uploaded = True
 
     def _warn_of_idle_round(self, open_round: OpenRound) -> None:
         has_step, self.has_new_step = self.has_new_step, False
