@@ -12,8 +12,9 @@ from torch import nn
 
 import jinhollow
 from jinhollow.client import Body
+from jinhollow.monitor import WeightMonitor
 from jinhollow.optimizers import reset_optimizer_state
-from jinhollow.tensors import is_finite
+from jinhollow.tensors import find_unique_references, is_finite
 
 
 @pytest.mark.parametrize("fused", [False, True])
@@ -248,3 +249,16 @@ def test_nonfinite_sparse_momentum_is_reset() -> None:
         (factor * model(torch.arange(3))).sum().backward()
         optimizer.step()
         assert reset_optimizer_state([optimizer], lambda tensors: all(map(is_finite, tensors))) == expected_count
+
+
+def test_nan_step_after_nan_round_does_not_count_as_undone_load() -> None:
+    model = copy.deepcopy(INITIAL)
+    monitor = WeightMonitor(find_unique_references(model))
+    for _ in range(2):
+        model.load_state_dict(INITIAL.state_dict())
+        monitor.record_load()
+        for _ in range(40):
+            monitor.begin_step()
+            for parameter in model.parameters():
+                parameter.data.fill_(torch.nan)
+            assert not monitor.end_step(is_last=True)

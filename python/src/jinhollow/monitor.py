@@ -209,7 +209,7 @@ class WeightMonitor:
         has_undone_load = False
         if before_load is not None and before_load.shape == loaded.shape:
             step_norm = self._step_norms[-1] if self._has_step else 0.025 * loaded.norm()
-            is_changed = change != 0
+            is_changed = (change != 0) & (self._sample != 0)  # A sample has zero for a value that is not finite.
             step_norm = torch.maximum(step_norm, ((self._sample - before_load) * is_changed).norm())
             has_undone_load = bool(((loaded - before_load) * is_changed).norm() > 4 * step_norm)
         self._has_step = True
