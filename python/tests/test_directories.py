@@ -1,8 +1,10 @@
 """A Hugging Face directory that founds a run can be trained and exported, and Lab checks what it has loaded."""
 
+import copy
 import json
 import subprocess
 from collections.abc import Callable
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -324,3 +326,34 @@ def test_adapter_with_randomized_base_model_is_refused(
     node = start_with_recipe(start_network, binary, tmp_path / "adapter", "--base-model", base_directory)
     with pytest.raises(jinhollow.ModelMismatchError, match="randomized SVD"):
         open_lab(node, adapter)
+
+
+@pytest.mark.parametrize("modules_to_save", [[], ["pooler"]])
+def test_adapter_with_frozen_tensor_that_base_model_lacks_is_refused(
+    start_network: StartNetwork, binary: Path, tmp_path: Path, modules_to_save: list[str]
+) -> None:
+    sizes = {"vocab_size": 64, "hidden_size": 32, "num_attention_heads": 2, "num_hidden_layers": 1}
+    transformers.BertForMaskedLM(transformers.BertConfig(**sizes)).save_pretrained(tmp_path / "base")
+    base = transformers.AutoModelForSequenceClassification.from_pretrained(tmp_path / "base")
+    model = peft.get_peft_model(base, peft.LoraConfig(task_type="SEQ_CLS", modules_to_save=list(modules_to_save)))
+    model.save_pretrained(tmp_path / "adapter")
+    node = start_with_recipe(start_network, binary, tmp_path / "adapter")
+    with nullcontext() if modules_to_save else pytest.raises(jinhollow.ModelMismatchError, match=r"pooler\.dense"):
+        open_lab(node, model)
+
+
+@pytest.mark.parametrize("uses_lora", [False, True])
+@pytest.mark.parametrize("model_type", ["llama", "bert"])
+def test_tied_trainable_tokens_are_loaded_as_by_peft(tmp_path: Path, model_type: str, uses_lora: bool) -> None:
+    base, indexes = create_language_model(model_type, tie_word_embeddings=True), [1, 2]
+    config = peft.LoraConfig(trainable_token_indices=indexes)
+    model = peft.get_peft_model(
+        copy.deepcopy(base), config if uses_lora else peft.TrainableTokensConfig(token_indices=indexes)
+    )
+    model.save_pretrained(tmp_path, save_embedding_layers=True)  # The default after resize_token_embeddings.
+    tensors = safetensors.torch.load_file(path := tmp_path / "adapter_model.safetensors")
+    copies = {name: torch.randn_like(tensor) for name, tensor in tensors.items() if name.endswith("tokens_delta")}
+    assert len(copies) == 2
+    safetensors.torch.save_file({name: tensor.clone() for name, tensor in (tensors | copies).items()}, path)
+    jinhollow.load_model(model, path)
+    assert torch.equal(flatten_weights(model), flatten_weights(peft.PeftModel.from_pretrained(base, tmp_path)))

@@ -522,3 +522,37 @@ def test_pruning_with_rescaling_is_overwrite_only_if_no_value_remains(
     job.run_steps(2)
     lab.abort()
     assert ("overwritten" in caplog.text) == is_overwrite
+
+
+def test_frozen_integer_and_boolean_tensors_are_distributed(start_network: StartNetwork, tmp_path: Path) -> None:
+    founder, job, reader, path = Job(), Job(), Job(), tmp_path / "initial.safetensors"
+    for model in (founder.model, job.model, reader.model):
+        model.register_buffer("mask", torch.rand(256) < 0.5)
+        model.permutation = nn.Parameter(torch.randperm(256), requires_grad=False)
+    jinhollow.save_model(founder.model, path, include_frozen=True)
+    client = start_network(path)[0].create_client()
+    with job.open_lab(client, close_timeout=0):
+        job.run_steps(1)
+    assert client.get_status().published
+    (exported := tmp_path / "exported.safetensors").write_bytes(client.get_model(0))
+    jinhollow.load_model(reader.model, exported)
+    for model in (job.model, reader.model):
+        assert torch.equal(model.mask, founder.model.mask) and torch.equal(model.permutation, founder.model.permutation)
+
+
+def test_inexact_conversion_of_integer_tensor_is_refused(tmp_path: Path) -> None:
+    model, path = nn.Linear(2, 2), tmp_path / "model.safetensors"
+    model.register_buffer("seeds", torch.tensor([0.5]).repeat(1 << 15))
+    jinhollow.save_model(model, path, include_frozen=True)
+    model.seeds = torch.full([1 << 15], 2**24 + 1)
+    with pytest.raises(jinhollow.ModelMismatchError, match="'seeds'"):
+        jinhollow.load_model(model, path)
+    with pytest.raises(ValueError, match="'seeds'"):
+        jinhollow.save_model(model, path, include_frozen=True)
+
+
+def test_trainable_parameter_without_elements_is_ignored(start_network: StartNetwork) -> None:
+    job = Job()
+    job.model.empty = nn.Parameter(torch.empty(0))
+    job.optimizer.add_param_group({"params": [job.model.empty]})
+    job.open_lab(start_network(INITIAL)[0].create_client()).abort()

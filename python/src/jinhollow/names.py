@@ -3,7 +3,7 @@
 import re
 import sys
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from math import prod
 from typing import Any
@@ -13,7 +13,7 @@ from torch import nn
 
 from jinhollow.errors import ModelMismatchError
 from jinhollow.indexes import Indexes, compress_indexes, compress_mask, count_elements
-from jinhollow.tensors import Tensors, find_unique_references, list_references
+from jinhollow.tensors import Tensors, find_unique_references, is_integral, list_references
 
 Shapes = Mapping[str, Sequence[int]]
 
@@ -22,6 +22,7 @@ _MAX_LISTED_MISMATCHES = 10
 _MAX_TRACED_ELEMENTS = 1 << 26
 # Older checkpoints hold these constants, which current Transformers models compute instead.
 _OBSOLETE_NAME = re.compile(r"\.(rotary_emb\.inv_freq|(attn|attention)\.(masked_)?bias)$")
+_TOKEN_DELTA_SUFFIX = ".trainable_tokens_delta"
 
 
 @dataclass(frozen=True)
@@ -43,14 +44,20 @@ class Source:
 
     shape: list[int]
     parts: list[Part]
+    is_preferred: bool = False
+    """Whether a tied module tensor takes the values of this copy, regardless of the order of the names."""
 
 
 def match_names(
-    model: nn.Module, shapes: Shapes, required_parameters: Iterable[torch.Tensor] | None = None
+    model: nn.Module,
+    shapes: Shapes,
+    required_parameters: Iterable[torch.Tensor] | None = None,
+    frozen_names: Collection[str] = (),
 ) -> dict[str, Source]:
     """Return the Source of each name in `shapes`, or raise ModelMismatchError.
 
-    The sources must cover `required_parameters`, by default all trainable ones.
+    The sources must cover `required_parameters`, by default all trainable ones. Only those of `frozen_names` may be
+    integer or boolean tensors.
     """
     tensors = {key: reference.tensor for key, reference in find_unique_references(model).items()}
     keys = {id(tensor): key for key, tensor in tensors.items()}
@@ -66,14 +73,14 @@ def match_names(
         patterns += getattr(module, "_keys_to_ignore_on_load_unexpected", None) or []
     ignored_name = re.compile("|".join(dict.fromkeys(patterns)))
     ignored = {name: Source(list(shape), []) for name, shape in shapes.items() if ignored_name.search(name)}
-    if not (mismatches := list(_list_mismatches(ignored | best, shapes, tensors, optional_keys))):
+    if not (mismatches := list(_list_mismatches(ignored | best, shapes, tensors, optional_keys, frozen_names))):
         return ignored | best
     # A module around the model may have local parameters. The model is then the only trainable descendant that matches.
     matches = {}
     for root in model.modules():
         if root not in roots and any(parameter.requires_grad for parameter in root.parameters()):
             sources = ignored | _find_sources(root, shapes, keys)
-            if not any(_list_mismatches(sources, shapes, tensors, optional_keys)):
+            if not any(_list_mismatches(sources, shapes, tensors, optional_keys, frozen_names)):
                 matches[frozenset(part.key for source in sources.values() for part in source.parts)] = sources
     if len(matches) == 1:
         return matches.popitem()[1]
@@ -116,12 +123,18 @@ def _list_roots(module: nn.Module) -> Iterator[nn.Module]:
 def _find_sources(root: nn.Module, shapes: Shapes, keys: Mapping[int, str]) -> dict[str, Source]:
     tensors = {name: reference.tensor for name, reference in list_references(root)}
     aliases = {name: parameter for name, parameter in root.named_parameters() if id(parameter) in keys} | tensors
+    preferred_names: dict[int, str] = {}
     if (peft := sys.modules.get("peft")) and getattr(root, "peft_config", None):
-        aliases |= _list_adapter_aliases(peft, root, tensors, find_adapter_name(root))
+        aliases |= _list_adapter_aliases(peft, root, tensors, adapter_name := find_adapter_name(root))
+        # PEFT can save every copy of tied trainable tokens, and loads the last one of the adapter's state_dict.
+        preferred_names = {id(tensor): name for name, tensor in aliases.items() if name.endswith(_TOKEN_DELTA_SUFFIX)}
+        for name, tensor in tensors.items():
+            if name.endswith(f"{_TOKEN_DELTA_SUFFIX}.{adapter_name}"):
+                aliases[name.removesuffix(f".{adapter_name}")] = tensor
     if prefix := getattr(root, "base_model_prefix", None):  # A checkpoint may lack it, also beside the head.
         aliases = {name.removeprefix(f"{prefix}."): tensor for name, tensor in aliases.items()} | aliases
     sources = {
-        name: Source(list(aliases[name].shape), [Part(keys[id(aliases[name])])])
+        name: Source(list(aliases[name].shape), [Part(keys[id(aliases[name])])], name in preferred_names.values())
         for name in shapes
         if id(aliases.get(name)) in keys
     }
@@ -193,7 +206,11 @@ def _batch_layers(tensors: Tensors) -> list[Tensors]:
 
 
 def _list_mismatches(
-    sources: Mapping[str, Source], shapes: Shapes, tensors: Tensors, optional_keys: set[str]
+    sources: Mapping[str, Source],
+    shapes: Shapes,
+    tensors: Tensors,
+    optional_keys: set[str],
+    frozen_names: Collection[str],
 ) -> Iterator[str]:
     element_counts: Counter[str] = Counter()
     for name, shape in shapes.items():
@@ -205,12 +222,13 @@ def _list_mismatches(
             yield f"{in_network} and shape {sources[name].shape} in the module"
         for part in sources[name].parts:
             element_counts[part.key] += count_elements(tensors[part.key], part.indexes)
+    frozen_keys = {part.key for name in frozen_names if name in sources for part in sources[name].parts}
     for key, tensor in tensors.items():
         in_module = f"tensor {key!r} has shape {list(tensor.shape)} in the module"
         if key not in element_counts:
-            if tensor.requires_grad and key not in optional_keys:
+            if tensor.requires_grad and tensor.is_leaf and key not in optional_keys:
                 yield f"trainable {in_module} and is not in the network"
         elif element_counts[key] < tensor.numel():
             yield f"{in_module}, and only {element_counts[key]} of its elements are in the network"
-        elif not tensor.is_floating_point():
+        elif not tensor.is_floating_point() and not (key in frozen_keys and is_integral(tensor)):
             yield f"tensor {key!r} has dtype {tensor.dtype} in the module, expected a floating-point one"

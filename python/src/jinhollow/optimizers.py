@@ -52,7 +52,8 @@ class Optimizers:
         return not any(self._step_counts[:-1])
 
     def list_trained_parameters(self) -> list[torch.Tensor]:
-        return [tensor for tensor in self._list_parameters() if tensor.requires_grad or tensor.grad is not None]
+        parameters = filter(torch.numel, self._list_parameters())
+        return [tensor for tensor in parameters if tensor.requires_grad or tensor.grad is not None]
 
     def learn_step_order(self) -> bool:
         """Adopt the order of the steps since the last call if every optimizer has taken one, and report whether it has."""

@@ -6,7 +6,7 @@ import json
 import os
 import re
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -14,8 +14,10 @@ import torch
 from torch import nn
 
 from jinhollow.errors import ApiError, ModelMismatchError
-from jinhollow.names import find_adapter_name
+from jinhollow.monitor import is_plain
+from jinhollow.names import find_adapter_name, match_names
 from jinhollow.reporter import logger
+from jinhollow.tensors import find_unique_references, get_local_shard, list_references
 from jinhollow.waiter import NodeWaiter
 
 # These keys do not change the function that the weights compute, or the tensors' shapes already cover them.
@@ -54,6 +56,43 @@ def check_recipe(
         return
     if mismatches := list(_list_mismatches(commitment, pretrained, adapter, model_directory)):
         raise ModelMismatchError("the model differs from the network's recipe: " + "; ".join(mismatches))
+    if "base_model" in commitment and (names := _list_random_parameters(model, pretrained, description["tensors"])):
+        raise ModelMismatchError(
+            f"the frozen parameters {names} are neither in the base model's files nor in the network, so each lab has "
+            "other random values; found the run with their module in modules_to_save, or remove it if it is unused"
+        )
+
+
+def _list_random_parameters(model: nn.Module, pretrained: Any, network_tensors: Sequence[Any]) -> list[str]:
+    """Return the names of the frozen parameters that from_pretrained has initialized, and the network does not load."""
+    shapes = {tensor["name"]: tensor["shape"] for tensor in network_tensors}
+    sources, references = match_names(model, shapes, [], shapes).values(), find_unique_references(model)
+    loaded_ids = {id(references[part.key].tensor) for source in sources for part in source.parts}
+    candidate_names = set()
+    for name, reference in list_references(pretrained):
+        tensor = reference.tensor
+        # Transformers 5 marks each loaded parameter. PEFT keeps an unused original of each of modules_to_save.
+        is_loaded = id(tensor) in loaded_ids or getattr(tensor, "_is_hf_initialized", False)
+        if not (is_loaded or reference.is_buffer or tensor.requires_grad or ".original_module." in name):
+            shard = get_local_shard(tensor)
+            if is_plain(shard) and shard.numel() and shard.min() != shard.max():
+                candidate_names.add(name.replace(".base_layer.", "."))
+    if not candidate_names:
+        return []
+    revision = getattr(pretrained.config, "_commit_hash", None)
+    try:
+        with torch.random.fork_rng(devices=[]):
+            _, report = type(pretrained).from_pretrained(
+                pretrained.name_or_path,
+                revision=revision,
+                local_files_only=True,
+                device_map="meta",
+                output_loading_info=True,
+            )
+    except Exception as error:  # noqa: BLE001 - The constructor may be the user's.
+        logger.warning("missing tensors of the base model are not checked, because it cannot be loaded: %s", error)
+        return []
+    return sorted(candidate_names.intersection(report["missing_keys"]))
 
 
 def _find_trained_model(model: nn.Module) -> tuple[Any, Any]:

@@ -73,7 +73,9 @@ class Replicas:
             if self._group is not None:
                 # Gloo copies consecutive storage elements and ignores the strides, which may differ between ranks.
                 contiguous_value = value.contiguous()
-                distributed.broadcast(contiguous_value, self._leader_rank, self._group)
+                # Gloo lacks some integer dtypes, such as int16.
+                data = contiguous_value if value.is_floating_point() else contiguous_value[..., None].view(torch.uint8)
+                distributed.broadcast(data, self._leader_rank, self._group)
                 if not value.is_contiguous():
                     value.copy_(contiguous_value)
             if is_sharded(tensor):

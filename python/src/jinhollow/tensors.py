@@ -88,6 +88,13 @@ def _has_strided_storage(tensor: torch.Tensor) -> bool:
     return is_strided and tensor.numel() > 0 and not tensor.is_meta
 
 
+def is_integral(tensor: torch.Tensor) -> bool:
+    """Report whether `tensor` is a dense integer or boolean tensor, and not a quantized one."""
+    return _has_strided_storage(tensor) and not (
+        tensor.is_floating_point() or tensor.is_complex() or tensor.is_quantized
+    )
+
+
 def count_spanned_elements(tensor: torch.Tensor) -> int:
     """Return the length of the storage range from the first to the last element of `tensor`."""
     last_index = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride(), strict=True))

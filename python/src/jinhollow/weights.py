@@ -24,6 +24,7 @@ from jinhollow.tensors import (
     find_unique_references,
     has_internal_overlap,
     is_finite,
+    is_integral,
     remove_internal_overlap,
 )
 
@@ -70,10 +71,20 @@ def save_model(
             kinds[name] = TRAINED
         elif include_frozen and (is_storable_buffer or is_float_parameter):
             kinds[name] = FROZEN
+        elif include_frozen and reference.attribute not in reference.owner._non_persistent_buffers_set:
+            if not is_integral(tensor):
+                logger.warning("tensor %r stays each lab's own, because it is not dense, real and finite", name)
+            elif not torch.equal(tensor.float().to(tensor.dtype), tensor):
+                raise ValueError(f"include_frozen cannot store tensor {name!r}, because float32 would round its values")
+            elif reference.attribute != "num_batches_tracked":
+                kinds[name] = FROZEN
     mutable = {name: references[name] for name, kind in kinds.items() if kind != FROZEN}
     # ModelBinding gives a tensor with internal overlap its own memory.
     _check_aliases({name: value for name, value in mutable.items() if not has_internal_overlap(value.tensor)})
     tensors = {name: references[name].tensor.detach().cpu().contiguous() for name in kinds}
+    tensors |= {
+        name: tensor.float() for name, tensor in tensors.items() if kinds[name] == FROZEN and is_integral(tensor)
+    }
     metadata = {"format": "pt", _KINDS_KEY: json.dumps({name: kind for name, kind in kinds.items() if kind != TRAINED})}
     safetensors.torch.save_file(tensors, os.fspath(path), metadata)
 
@@ -115,14 +126,15 @@ class ModelBinding:
     ) -> None:
         """The network must have `required_parameters`, by default all trainable ones. Any other stays local."""
         self._model = model
-        self._sources = match_names(model, shapes, required_parameters)
+        frozen_names = [name for name, kind in (kinds or {}).items() if kind == FROZEN]
+        self._sources = match_names(model, shapes, required_parameters, frozen_names)
         self._unsaved_keys = find_unsaved_keys(model)
         references = find_unique_references(model)
         self.shared: References = {}
         """The tensors that every round publishes and loads."""
         self.constants: References = {}
         """The buffers that the network takes for parameters. They are loaded once and published as zero, because the
-        outer optimizer extrapolates, which can make a running variance negative."""
+        outer optimizer extrapolates, which can make a running variance negative. So are integer and boolean tensors."""
         self.frozen_keys: set[str] = set()
         self._averaged_keys: set[str] = set()
         names: defaultdict[str, list[str]] = defaultdict(list)
@@ -130,8 +142,9 @@ class ModelBinding:
             kind = (kinds or {}).get(name, TRAINED)
             for part in source.parts:
                 is_constant = references[part.key].is_buffer and kind == TRAINED
+                is_constant |= is_integral(references[part.key].tensor)
                 (self.constants if is_constant else self.shared)[part.key] = references[part.key]
-                if kind == FROZEN:
+                if kind == FROZEN and not is_constant:
                     self.frozen_keys.add(part.key)
                 if kind == AVERAGED:
                     self._averaged_keys.add(part.key)
@@ -140,7 +153,9 @@ class ModelBinding:
         self.tied_names = [tied for tied in names.values() if len(tied) > 1]
         """The groups of network tensors that are one tensor in the module."""
         # The network advances each copy independently. All labs and `model export --template` take the last name's.
-        self._unused_names = {name for tied in self.tied_names for name in sorted(tied)[:-1]}
+        self._unused_names: set[str] = set()
+        for tied in self.tied_names:
+            self._unused_names.update(sorted(tied, key=lambda name: (self._sources[name].is_preferred, name))[:-1])
         tensors = {key: reference.tensor for key, reference in (self.shared | self.constants).items()}
         for tensor in tensors.values():
             remove_internal_overlap(tensor)
@@ -205,6 +220,10 @@ class ModelBinding:
         for name in self._sources.keys() - self._unused_names:
             for part in (part for part in self._sources[name].parts if part.key in keys):
                 dtype = self._dtypes[part.key]
+                if not dtype.is_floating_point and (weights[name].to(dtype).float() != weights[name]).any():
+                    raise ModelMismatchError(
+                        f"tensor {part.key!r} has dtype {dtype}, which cannot hold the network's values"
+                    )
                 if part.indexes is None:
                     converted[part.key] = weights[name].to(dtype)
                     continue
