@@ -244,3 +244,14 @@ def test_overlapped_steps_on_undone_model_are_dropped(
     job.run_steps(1)
     lab.abort()
     assert lab.round == 4 and not holds_model(job, client, 3), "the steps after the rollback overlap again"
+
+
+def test_rollback_to_base_model_drops_work_of_its_round(start_network: StartNetwork, binary: Path) -> None:
+    nodes = start_network(INITIAL)
+    job, lab = train_first_round(nodes)
+    approve_change(binary, nodes[:3], "model", "rollback", "1")
+    wait_until_agreed(nodes)
+    start_round(nodes[:3], 2)
+    job.run_steps(STEP_COUNT)
+    lab.abort()
+    assert lab.round == 3 and holds_model(job, nodes[3].create_client(), 1) and lab._leader._carried is None

@@ -556,3 +556,17 @@ def test_trainable_parameter_without_elements_is_ignored(start_network: StartNet
     job.model.empty = nn.Parameter(torch.empty(0))
     job.optimizer.add_param_group({"params": [job.model.empty]})
     job.open_lab(start_network(INITIAL)[0].create_client()).abort()
+
+
+def test_changed_frozen_parameter_is_reported(
+    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    job, model_file = Job(), tmp_path / "initial.safetensors"
+    for name in ("average", "table"):
+        job.model.register_parameter(name, nn.Parameter(torch.ones(32), requires_grad=False))
+    jinhollow.save_model(job.model, model_file, include_frozen=True)
+    with job.open_lab(start_network(model_file)[0].create_client(), close_timeout=0):
+        job.run_steps(2)
+        job.model.average.lerp_(job.model[4].bias.detach(), 0.01)
+        job.run_steps(1)
+    assert "training changes 1 parameters, such as 'average'" in caplog.text

@@ -95,7 +95,7 @@ class Leader:
             for key, reference in find_unique_references(model).items()
             if reference.is_persistent_float_buffer and key not in self.binding.shared
         }
-        self._frozen_buffer_keys = sorted(key for key in self.binding.frozen_keys if self.binding.shared[key].is_buffer)
+        self._frozen_keys = sorted(self.binding.frozen_keys)
         self._optimizers = optimizers
         self._schedule = schedule
         self._state = _State.TRAINING
@@ -489,27 +489,27 @@ class Leader:
         self.follows_refusal = previous.was_refused
         has_moved = next_round.model_hash != previous.model_hash
         self._has_model_moved |= has_moved
-        if has_moved:
+        is_rolled_back = next_round.rollback_round >= previous.number  # The restored model may be previous.base.
+        if has_moved or is_rolled_back:
             self._carried, self._carried_share = None, 0
         elif previous.snapshot_taken.is_set():
             self._carried_share = 1
             self._update_carried_weights(previous)
-        # Weights that continue a refused update would carry a divergence into every later round.
-        if self._weights == _Weights.TRAINED and not previous.was_refused:
+        # Weights that continue a refused update would carry a divergence into every later round. A rollback
+        # discards all steps that precede it.
+        if self._weights == _Weights.TRAINED and not previous.was_refused and not is_rolled_back:
             if not has_moved:
                 # The next update is again the base minus the weights, so it replaces the one that had no effect.
                 return self._start_load(_Weights.TRAINED)
-            is_next_model = next_round.number == previous.number + 1 and next_round.rollback_round < previous.number
-            if previous.remainder and is_next_model:
+            if previous.remainder and next_round.number == previous.number + 1:
                 # A minority cannot enlarge one step, so its carried work enters the model over several rounds.
                 self._origin, self._remainder = self.synchronizer.snapshot, previous.remainder
                 self._carried_share = previous.remainder.carried_share
                 return self._start_load(_Weights.TRAINED)
-            # Steps that missed their round are dropped, since they are relative to an earlier model. So are those on a
-            # model that a rollback has undone.
+            # Steps that missed their round are dropped, since they are relative to an earlier model.
             keeps_all_steps = previous.was_published or previous.has_deferred_steps
             has_update = previous.snapshot_taken.is_set() or keeps_all_steps
-            if self._step_count and has_update and next_round.rollback_round < previous.number:
+            if self._step_count and has_update:
                 self._origin = previous.base if keeps_all_steps else self.synchronizer.snapshot
                 return self._start_load(_Weights.TRAINED)
         if self._has_unpublished_steps():
@@ -569,13 +569,17 @@ class Leader:
     def _warn_of_local_buffers(self) -> None:
         assert self._round
         buffers, self._local_buffers = self._local_buffers, {}
-        frozen_keys, self._frozen_buffer_keys = self._frozen_buffer_keys, []
+        frozen_keys, self._frozen_keys = self._frozen_keys, []
         keys = [key for key, (buffer, initial) in buffers.items() if compute_checksums([buffer.tensor]) != initial]
         keys += [key for key in frozen_keys if not torch.equal(self.synchronizer.snapshot[key], self._round.base[key])]
-        if keys:
-            logger.warning(
-                "training changes %d buffers, such as %r, that the genesis file does not mark as averaged, "
-                "so exported models lack their values; see jinhollow.save_model",
-                len(keys),
-                keys[0],
-            )
+        parameter_keys = [key for key in keys if key not in buffers and not self.binding.shared[key].is_buffer]
+        buffer_keys = [key for key in keys if key not in parameter_keys]
+        for kind, changed_keys in (("buffers", buffer_keys), ("parameters", parameter_keys)):
+            if changed_keys:
+                logger.warning(
+                    "training changes %d %s, such as %r, that the genesis file does not mark as averaged, "
+                    "so exported models lack their values; see jinhollow.save_model",
+                    len(changed_keys),
+                    kind,
+                    changed_keys[0],
+                )
