@@ -29,6 +29,6 @@ One of the 48 runs failed in round 9 instead, while 12 networks and a test suite
 **Failed attempts.** Auditing stored pieces at any rank in the first half too failed `TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline` and `TestConfirmedUpdatesAreTimelyOnSaturatedCPUs`.
 Starting the approvals 0.7 s after the closing [changed the verdicts on other labs](bug-early-approvals-change-verdicts.md), and was reverted.
 
-**Limit.** Causes 1 and 2 remain, so at a period of 8 s substitutes have only about 0.7 s when a key is missing.
+**Limit.** Causes 1 and 2 remain, but since [a later fix](bug-uneven-updates-miss-short-grace.md) substitutes fetch before the approvals.
 
 **Test.** `TestStoredPieceWithoutEnoughEndorsementsIsAuditedAtAnyRank`.

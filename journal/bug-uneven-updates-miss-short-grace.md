@@ -1,6 +1,6 @@
 # At a short period, crashes cost connected labs their uneven updates
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the core.
 
@@ -23,7 +23,18 @@ These runs of one round used whole nodes in virtual time, with round trips of 20
 | Uneven updates are endorsed from `FlushApprovals` on | 14 of 24 |
 | `Flush` at the latest 1.5 s before the end of the grace period | 0 of 20 |
 
-**No fix was built,** for lack of time. The last variant is a candidate, but it shortens the wait for a paused lab, on which the fix of early approvals depends. No other test was run with it.
+A trace showed that no substitute fetched anything for the first 3 s after the closing. The median holder had endorsed nothing, which counts as a busy network.
+The exception for the second half of the grace period needed `FlushApprovals`, which waited for the crashed lab too. Sparse and single pieces also wait for the approval, with the same result.
 
-**Tests.** `TestAuditFinishesInTimeForASubstitution` shows the timing deterministically. `TestConnectedLabsAreAcceptedAfterAHeavyLabAndFullNodesCrash` shows the loss, and runs on request because it depends on a race.
-Each has one expected failure, and controls that pass.
+**Fix.** In the second half of the grace period, a node whose audit waits only for updates without a key or an offer no longer takes the network for busy.
+So the substitutes have their pieces at the final judgement. The times of the audit are unchanged: the last variant would shorten the wait for a paused lab, on which the fix of early approvals depends.
+
+| Runs | Before | After |
+|---|---|---|
+| Virtual time, periods of 8 to 15 s, uneven or sparse updates, a crashed lab of weight 1 or 7, five sets of crashed full nodes: runs with a lost update | 12 of 320 | 0 of 320 |
+| The tester's case on real processes, one run each: updates lost | 5 of 90 | 0 of 90 |
+
+**Cost.** In such a round more substitutes than needed fetch the unendorsed pieces. That traffic was not measured.
+
+**Tests.** `TestSubstitutesFetchWhileTheAuditWaitsForACrashedLab` and `TestConnectedLabsAreAcceptedAfterAHeavyLabAndFullNodesCrash`.
+`TestAuditFinishesInTimeForASubstitution` requires the timing of the last variant, and so is still expected to fail.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/link"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
@@ -60,17 +59,9 @@ func (c shortGraceCase) requireConnectedLabsAccepted(t *testing.T) {
 
 // See journal/bug-uneven-updates-miss-short-grace.md.
 func TestConnectedLabsAreAcceptedAfterAHeavyLabAndFullNodesCrash(t *testing.T) {
-	knownbug.SkipUnlessRequested(t)
 	const shortPeriod = 12 * time.Second
 	t.Run("even updates", shortGraceCase{period: shortPeriod, hasHeavyLabCrash: true}.requireConnectedLabsAccepted)
 	t.Run("running heavy lab", shortGraceCase{period: shortPeriod, isUneven: true}.requireConnectedLabsAccepted)
 	t.Run("period of 30 s", shortGraceCase{period: 30 * time.Second, isUneven: true, hasHeavyLabCrash: true}.requireConnectedLabsAccepted)
-	t.Run("period of 12 s", func(t *testing.T) {
-		knownbug.ExpectFailure(t, `the update of connected lab \d+ is not accepted`, func(t *testing.T) {
-			// The loss is nondeterministic, and occurs in most runs.
-			for range 10 {
-				shortGraceCase{period: shortPeriod, isUneven: true, hasHeavyLabCrash: true}.requireConnectedLabsAccepted(t)
-			}
-		})
-	})
+	t.Run("period of 12 s", shortGraceCase{period: shortPeriod, isUneven: true, hasHeavyLabCrash: true}.requireConnectedLabsAccepted)
 }

@@ -51,6 +51,8 @@ type holders struct {
 	hasJudgedHolders bool
 	// hasActivePieces says that the active pieces of all awaited updates have been audited at some time.
 	hasActivePieces bool
+	// isAuditBlocked says that the final judgement waits only for updates of which the node can fetch nothing.
+	isAuditBlocked bool
 	// activeDepth is the largest depth that any stripe needs without the lagging creators.
 	activeDepth int
 	// noted, endorsedCounts and isLagging are indexed by creator. noted is the progress in its last note.
@@ -319,7 +321,11 @@ func (h *holders) readEndorsements(now time.Duration) {
 	// More than f holders may be slow without lagging. In the second half of the grace period, a node that has all its active
 	// pieces therefore substitutes at any rank.
 	graceEnd, _ := h.Consensus.GetGraceEnd()
-	isUrgent := h.hasActivePieces && now >= graceEnd-h.timing.Grace()/2
+	isUrgent, busyAt := (h.hasActivePieces || h.isAuditBlocked) && now >= graceEnd-h.timing.Grace()/2, h.busyAt
+	// Endorsements of uneven or sparse pieces may wait for the final judgement, which can leave no time for a substitution.
+	if isUrgent && h.isAuditBlocked {
+		busyAt = 0
+	}
 	for slot, unendorsed := range h.listUnendorsedChunks(due) {
 		e := &h.entries[slot]
 		if e.unendorsed&^unendorsed != 0 {
@@ -332,7 +338,7 @@ func (h *holders) readEndorsements(now time.Duration) {
 			if isUrgent {
 				maxDepth = h.Layout.GetNodeCount()
 			}
-			reach := h.getReach(h.activeDepth, now-max(max(closedAt, e.auditedAt)+timeout, h.busyAt), maxDepth)
+			reach := h.getReach(h.activeDepth, now-max(max(closedAt, e.auditedAt)+timeout, busyAt), maxDepth)
 			// A stored piece, such as one of the own update, costs only its audit.
 			if isUrgent {
 				reach |= e.stored
