@@ -1,6 +1,6 @@
 # A substitute holder refuses an honest update with a stripe that all labs repeat
 
-Status: open
+Status: fixed
 
 **Found by** a model-run tester of the audit. [An earlier fix](bug-substitute-refuses-uneven-update.md) does not cover this case of `partial_replay`.
 
@@ -14,7 +14,8 @@ With real training and one large value added to each update, one of seven full n
 In the first round the substitute has the stripe of one lab only. That piece shows no deviation, so the node fetches no reference stripe.
 In the second round the piece repeats, and the node fetches the other labs' pieces, but has no earlier ones. `computeStripeReference` counts their NaN as 0.
 
-**Attempts.** No fix was tried. To confirm the cause, a temporary build counted that NaN as 1, and the test passed. Its effect on the detection of replays was not measured.
-The tester proposes to refuse a repetition only if the node has earlier pieces of that stripe for enough weight.
+**Fix.** In a stripe's reference, a piece without an earlier one counts as a repetition. So does a piece whose earlier ones are over 3 rounds older than another lab's, which caused the same refusal.
 
-**Test.** `TestSubstituteHolderEndorsesASharedRepetitionInItsSecondRound` is expected to fail with an earlier piece of one lab only, and passes with earlier pieces of all labs.
+**Cost.** A substitute endorses the first replayed piece that it sees. It has then fetched the other labs' pieces, and refuses the following ones. The checks for exact replays of an update are unchanged.
+
+**Tests.** `TestSubstituteHolderEndorsesASharedRepetitionInItsSecondRound`, `TestSubstituteHolderEndorsesASharedRepetitionWithOutdatedPiecesOfOtherLabs` and `TestSubstituteHolderRefusesARepetitionOfOneLabFromItsThirdRoundOn`.

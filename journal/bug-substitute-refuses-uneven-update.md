@@ -14,7 +14,7 @@ Such a stripe also shifts the medians of those few updates, so that their other 
 Otherwise `FindReferenceStripes` names the missing stripes, and the node fetches them of every update. Each new chunk restarts the 3 s, and the cut ends the download.
 
 **Cost.** Such a node downloads a further stripe of all updates, also for a poisoned one. An update that shifts its medians can cost every stripe that the node has of it.
-That is not measured on saturated links. A [late reference stripe](bug-late-reference-stripe-refuses-update.md) is a separate, open bug.
+That is not measured on saturated links. A [late reference stripe](bug-late-reference-stripe-refuses-update.md) is a separate bug.
 
 | On real processes, 4 full nodes | Before | After |
 |---|---|---|

@@ -173,4 +173,6 @@ type Verdict struct {
 	IsApproved bool
 	// Refusal excludes Stripes and IsApproved.
 	Refusal *Refusal
+	// IsProvisional reports that another lab's pending piece could explain Refusal. A later endorsement withdraws it.
+	IsProvisional bool
 }

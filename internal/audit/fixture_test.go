@@ -186,22 +186,27 @@ type testRound struct {
 	endorsed   map[int]availability.StripeSet
 	isApproved map[int]bool
 	refusals   map[int]Refusal
+	// isProvisional marks the refusals that an endorsement withdraws, as in consensus.Round.DeferRefusal.
+	isProvisional map[int]bool
 }
 
 func (f *fixture) openRound() *testRound {
 	f.round++
 	round := f.auditor.OpenRound(RoundOptions{Config: f.config, Round: f.round, Base: f.state, AuditStripes: f.auditStripes, RollbackRound: f.rollbackRound})
-	return &testRound{round, f, map[int][][]byte{}, map[int]availability.StripeSet{}, map[int]bool{}, map[int]Refusal{}}
+	return &testRound{round, f, map[int][][]byte{}, map[int]availability.StripeSet{}, map[int]bool{}, map[int]Refusal{}, map[int]bool{}}
 }
 
 func (r *testRound) recordVerdicts(verdicts []Verdict) {
 	for _, verdict := range verdicts {
 		participant := int(verdict.Header.Participant)
 		r.endorsed[participant] |= verdict.Stripes
+		if verdict.Stripes != 0 && r.isProvisional[participant] {
+			delete(r.refusals, participant)
+		}
 		if verdict.IsApproved {
 			r.isApproved[participant] = true
 		} else if verdict.Refusal != nil {
-			r.refusals[participant] = *verdict.Refusal
+			r.refusals[participant], r.isProvisional[participant] = *verdict.Refusal, verdict.IsProvisional
 		}
 	}
 }

@@ -69,7 +69,9 @@ type pieceStatistics struct {
 	// direction is the cosine to the outer momentum.
 	direction float32
 	// repetition is the largest cosine to an earlier piece of the same lab and stripe, or NaN.
-	repetition          float32
+	repetition float32
+	// previousRound is the round of the newest of those pieces, or 0.
+	previousRound       uint64
 	missesTrainedBlocks bool
 	isMostlyDecay       bool
 	sketch              pieceSketch
@@ -98,7 +100,10 @@ func (r *Round) measurePiece(participant genesis.Participant, stripe int, values
 	statistics.isMostlyDecay = pieceSample.computeCosine(r.weightSamples[stripe]()) > minDecayCosine
 	for _, earlier := range r.history.pieces[pieceKey{participant, statistics.stripe}] {
 		cosine := float32(estimateCosine(statistics.sketch[:], earlier.sketch[:]))
-		if earlier.round < r.history.firstUnappliedRound && !(cosine < statistics.repetition) {
+		if earlier.round >= r.history.firstUnappliedRound {
+			continue
+		}
+		if statistics.previousRound = max(statistics.previousRound, earlier.round); !(cosine < statistics.repetition) {
 			statistics.repetition = cosine
 		}
 	}
@@ -187,6 +192,7 @@ func (r ranking) getReferenceRank() int {
 // computeStripeReference returns the deviations that over a third of the weight reaches in a stripe. With honest labs
 // absent, it suffices that at most a third does not reach them.
 // A lab whose piece is absent counts with its largest value. A lab with a pending piece of expectedStripes counts with an infinite one.
+// A piece counts as a repetition if the node has no earlier one, or only far older ones than of another lab.
 func (r ranking) computeStripeReference(stripe uint8, expectedStripes availability.StripeSet) stripeReference {
 	rank := r.getReferenceRank()
 	findShared := func(getValue func(*entry, *pieceStatistics) float32) float32 {
@@ -206,9 +212,23 @@ func (r ranking) computeStripeReference(stripe uint8, expectedStripes availabili
 			return float64(largest)
 		}))
 	}
+	var newestRound uint64
+	for _, e := range r.labs {
+		for index := range e.pieces {
+			if piece := &e.pieces[index]; piece.stripe == stripe {
+				newestRound = max(newestRound, piece.previousRound)
+			}
+		}
+	}
+	getRepetition := func(_ *entry, p *pieceStatistics) float32 {
+		if p.stripe == stripe && p.blockCount >= minPieceSampleBlocks && (p.previousRound == 0 || p.previousRound+pieceHistoryLength < newestRound) {
+			return 1
+		}
+		return p.repetition
+	}
 	return stripeReference{
 		normRatio:        findShared(func(e *entry, p *pieceStatistics) float32 { return p.blockNorm / e.medianBlockNorm }),
-		repetition:       findShared(func(_ *entry, p *pieceStatistics) float32 { return p.repetition }),
+		repetition:       findShared(getRepetition),
 		directionExcess:  findShared(func(_ *entry, p *pieceStatistics) float32 { return p.directionExcess }),
 		directionDeficit: findShared(func(_ *entry, p *pieceStatistics) float32 { return -p.directionExcess }),
 	}
@@ -236,15 +256,17 @@ func (r *Round) judgeUnevenEntries(isFinal bool) (verdicts []Verdict) {
 	hasReference := r.population != nil || sumWeights(labs.labs) > 2*labs.attackerBound
 	isShared := r.exceedsAttackerBound(slices.Collect(maps.Keys(refusals)))
 	for _, e := range machine.Take(&r.uneven) {
-		switch {
+		switch mayRefuse := r.population != nil && !r.defersRefusals; {
 		case refusals[e] == nil && hasReference || isShared:
 			e.isUneven = false
 			verdicts = append(verdicts, e.endorsePieces()...)
-		case r.population != nil && !r.defersRefusals && (isFinal || comparison.deviatesOnCommonStripes(e, true)):
+		case mayRefuse && comparison.deviatesOnCommonStripes(e, true):
 			e.isRefusalWaivable = true
 			verdicts = append(verdicts, e.refuse(refusals[e])...)
 		default:
-			r.uneven = append(r.uneven, e)
+			if r.uneven = append(r.uneven, e); mayRefuse && isFinal {
+				verdicts = append(verdicts, Verdict{Header: e.header, Refusal: refusals[e], IsProvisional: true})
+			}
 		}
 	}
 	return verdicts

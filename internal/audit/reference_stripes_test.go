@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // auditAsSubstitute delivers the audit stripes of all updates, and after Flush extraStripes of lab 0. It then delivers the
@@ -112,9 +111,7 @@ func TestSubstituteHolderEndorsesASharedDeviationAfterALateReferenceStripe(t *te
 		round.requireEndorsedAfterTimeout(0, 0b1111)
 	}
 	t.Run("before the timeout", func(t *testing.T) { checkAudit(t, false) })
-	t.Run("after the timeout", func(t *testing.T) {
-		knownbug.ExpectFailure(t, `refusals are map\[0:norm_too_large: the norm of stripe 3`, func(t *testing.T) { checkAudit(t, true) })
-	})
+	t.Run("after the timeout", func(t *testing.T) { checkAudit(t, true) })
 }
 
 // Stripe 3 of all updates nearly repeats, and the node is a substitute holder of it for lab 0 in two rounds.
@@ -143,7 +140,77 @@ func TestSubstituteHolderEndorsesASharedRepetitionInItsSecondRound(t *testing.T)
 		}
 	}
 	t.Run("with earlier pieces of all labs", func(t *testing.T) { checkAudit(t, 0b1011) })
-	t.Run("with an earlier piece of lab 0 only", func(t *testing.T) {
-		knownbug.ExpectFailure(t, `round 2: refusals are map\[0:partial_replay: stripe 3`, func(t *testing.T) { checkAudit(t, 0b0011) })
-	})
+	t.Run("with an earlier piece of lab 0 only", func(t *testing.T) { checkAudit(t, 0b0011) })
+}
+
+// runSubstituteRound completes a round in which the node is a substitute holder of stripe 3 for lab 0.
+func (f *fixture) runSubstituteRound(updates [][]float32, expected map[int]Reason) {
+	f.Helper()
+	round, _ := f.auditAsSubstitute(updates, 0b1000)
+	f.requireRefusals(round, expected)
+	if round.endorsed[0].Contains(3) != (expected == nil) {
+		f.Fatalf("round %d: the endorsed stripes of lab 0 are %b", f.round, round.endorsed[0])
+	}
+	for lab, update := range updates {
+		_, round.pieces[lab] = f.encodeUpdate(lab, update)
+	}
+	f.applyRound(round)
+	f.requireNoError(round.Close(f.tables[f.round]))
+}
+
+// Stripe 3 of all updates repeats after round 1. The node has the other labs' pieces of it from round 1 only.
+func TestSubstituteHolderEndorsesASharedRepetitionWithOutdatedPiecesOfOtherLabs(t *testing.T) {
+	f := newFixture(t, 7)
+	f.runRounds(1, f.generateGaussianUpdates)
+	f.round += pieceHistoryLength
+	constant := f.generateNoise()
+	for range 3 {
+		updates := f.generateGaussianUpdates()
+		for lab, update := range updates {
+			updates[lab] = replaceStripe(update, 3, combineVectors(0.1, update, 1, constant))
+		}
+		f.runSubstituteRound(updates, nil)
+	}
+}
+
+// The reference stripe of round 2 gives the node the other labs' earlier pieces.
+func TestSubstituteHolderRefusesARepetitionOfOneLabFromItsThirdRoundOn(t *testing.T) {
+	f := newFixture(t, 7)
+	constant := f.generateNoise()
+	for index := range 8 {
+		updates := f.generateGaussianUpdates()
+		updates[0] = replaceStripe(updates[0], 3, constant)
+		var expected map[int]Reason
+		if index >= 2 {
+			expected = map[int]Reason{0: ReasonPartialReplay}
+		}
+		f.runSubstituteRound(updates, expected)
+	}
+}
+
+// Labs 0 and 1 are the attackers, and the piece of honest lab 2 is pending too.
+func TestWithheldReferenceStripeYieldsNoEndorsement(t *testing.T) {
+	f := newFixture(t, 7)
+	updates, round := f.generateGaussianUpdates(), f.openRound()
+	updates[0] = replaceStripe(updates[0], 3, combineVectors(10, updates[0], 0, nil))
+	for lab, update := range updates {
+		header, pieces := f.encodeUpdate(lab, update)
+		if lab == 1 || lab == 2 {
+			pieces = pieces[:3]
+		}
+		for stripe, piece := range pieces {
+			round.recordVerdicts(round.AddPiece(header, stripe, piece))
+		}
+	}
+	round.recordVerdicts(round.Flush())
+	if verdicts := round.FlushPieces(true); len(verdicts) != 1 || verdicts[0].Refusal == nil || !verdicts[0].Encode().IsProvisional {
+		t.Errorf("the verdicts after the timeout are %+v, expected one provisional refusal", verdicts)
+	}
+	round.publishUpdate(2, updates[2])
+	if verdicts := round.FlushPieces(false); len(verdicts) != 1 || verdicts[0].Refusal == nil || verdicts[0].IsProvisional {
+		t.Errorf("the verdicts with the pieces of all honest labs are %+v, expected one final refusal", verdicts)
+	}
+	if round.endorsed[0].Contains(3) {
+		t.Error("stripe 3 of lab 0 is endorsed")
+	}
 }

@@ -158,7 +158,7 @@ func (r *Round) AddPiece(header certificate.Header, stripe int, piece []byte) []
 }
 
 // FlushPieces judges the uneven updates by the pieces that have arrived. From Flush on, it refuses those that no further
-// piece of another lab could explain. With isFinal it expects no such piece.
+// piece of another lab could explain. With isFinal it gives the remaining ones a provisional refusal.
 func (r *Round) FlushPieces(isFinal bool) []Verdict {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

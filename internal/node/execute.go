@@ -82,7 +82,8 @@ func (l *loop) takeChunkResults() {
 	l.checkOwnPayload(chunks, results.Damaged)
 	for _, verdict := range results.Verdicts {
 		if verdict.Refusal != nil {
-			l.node.logger.Debug("update refused", "round", chunks.Round, "participant", verdict.Header.Participant, "refusal", verdict.Refusal)
+			l.node.logger.Debug("update refused", "round", chunks.Round, "participant", verdict.Header.Participant, "refusal", verdict.Refusal,
+				"is_provisional", verdict.IsProvisional)
 		}
 		l.replica.HandleVerdict(now, verdict.Encode())
 	}

@@ -215,6 +215,7 @@ func (r *Round) updateSchedule() {
 		r.extendGraceOnOverload()
 	}
 	r.checkTimers(0)
+	r.signDeferredRefusals()
 	if r.unapprovable.updateUnapprovable() {
 		r.refuseUnapprovable()
 	}

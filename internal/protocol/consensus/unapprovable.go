@@ -119,14 +119,14 @@ func (u *unapprovableUpdates) updateUnapprovable() (hasRun bool) {
 	return true
 }
 
-// refuseUnapprovable signs refusals with an empty reason, once no other update is unresolved.
+// refuseUnapprovable signs refusals with the reason of DeferRefusal or an empty one, once no other update is unresolved.
 func (r *Round) refuseUnapprovable() {
 	unresolved := r.schedule.timely.Without(r.tally.refreshResolved())
 	if !unresolved.IsSubset(r.unapprovable.unapprovableSet) || r.unapprovable.isMajority(unresolved) {
 		return
 	}
 	for slot := range unresolved.Without(r.verdicts.refused).All() {
-		r.Refuse(r.now, r.graph.GetHeaders(genesis.Participant(slot))[0], nil)
+		r.Refuse(r.now, r.graph.GetHeaders(genesis.Participant(slot))[0], r.verdicts.deferredReasons[genesis.Participant(slot)])
 		r.FlushVerdicts(r.now)
 	}
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type ownVerdicts struct {
 	approved, refused lattice.Bits
 	// reasons holds the unsent refusals, by participant.
 	reasons [][]byte
+	// deferredReasons holds the arguments of DeferRefusal that are neither signed nor withdrawn.
+	deferredReasons map[genesis.Participant][]byte
 
 	// unsent holds the participants with a verdict that is in no own event.
 	unsent lattice.Bits
@@ -40,6 +43,7 @@ func newOwnVerdicts(state *roundState, schedule *schedule, tally *verdictTally) 
 		roundState: state, schedule: schedule, tally: tally,
 		endorsed: newStripeBits(state.graph), approved: space.NewBits(), refused: space.NewBits(), unsent: space.NewBits(),
 		reasons: make([][]byte, len(state.config.Members)), primaryStripes: state.layout.GetActiveStripes(state.self, state.layout.GetMinDepth()),
+		deferredReasons: map[genesis.Participant][]byte{},
 	}
 }
 
@@ -50,6 +54,7 @@ func (r *Round) Endorse(now time.Duration, header certificate.Header, stripes av
 		return
 	}
 	own, slot := r.verdicts, lattice.Slot(header.Participant)
+	delete(own.deferredReasons, header.Participant)
 	for stripe := range (stripes & r.layout.GetStripes()).All() {
 		own.endorsed[stripe].Add(slot)
 		if !r.getOwnTip().GetEndorsed(stripe).Has(slot) {
@@ -87,6 +92,26 @@ func (r *Round) Refuse(now time.Duration, header certificate.Header, reason []by
 		own.reasons[slot] = append([]byte{}, reason...)
 		own.unsent.Add(slot)
 	}
+}
+
+// DeferRefusal calls Refuse one Feedback before the end of the grace period, unless Endorse is called for header first.
+// An earlier refusal could end the round while the audit still lacks data (journal/bug-late-reference-stripe-refuses-update.md).
+func (r *Round) DeferRefusal(now time.Duration, header certificate.Header, reason []byte) {
+	if r.beginVerdict(now, header) {
+		r.verdicts.deferredReasons[header.Participant] = slices.Clone(reason)
+	}
+}
+
+func (r *Round) signDeferredRefusals() {
+	graceEnd, isClosed := r.GetGraceEnd()
+	if len(r.verdicts.deferredReasons) == 0 || !isClosed || !r.checkOrArmTimer(graceEnd-r.timing.Feedback()) {
+		return
+	}
+	for _, participant := range slices.Sorted(maps.Keys(r.verdicts.deferredReasons)) {
+		r.Refuse(r.now, r.graph.GetHeaders(participant)[0], r.verdicts.deferredReasons[participant])
+	}
+	clear(r.verdicts.deferredReasons)
+	r.FlushVerdicts(r.now)
 }
 
 // FlushVerdicts ends the open batch of verdicts.

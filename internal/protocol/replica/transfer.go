@@ -21,6 +21,8 @@ type Verdict struct {
 	IsApproved bool
 	// Refusal, if not nil, is the encoded reason for which the node refuses the update.
 	Refusal []byte
+	// IsProvisional selects consensus.Round.DeferRefusal for Refusal.
+	IsProvisional bool
 }
 
 // transfer is what a replica needs of a dispersal.Round.
@@ -160,7 +162,9 @@ func (r *Replica) HandleVerdict(now time.Duration, verdict Verdict) {
 	if verdict.IsApproved {
 		core.Approve(now, verdict.Header)
 	}
-	if verdict.Refusal != nil {
+	if verdict.IsProvisional {
+		core.DeferRefusal(now, verdict.Header, verdict.Refusal)
+	} else if verdict.Refusal != nil {
 		core.Refuse(now, verdict.Header, verdict.Refusal)
 		r.round.transfer.AddRefusal(now, verdict.Header.Participant)
 	}
