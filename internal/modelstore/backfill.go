@@ -67,7 +67,7 @@ func (s *Store) backfillNextFile(b *backfill) time.Duration {
 	if self, isMember := head.Config.FindParticipant(s.options.Key); !isMember || !head.Config.IsFull(self) || b.round+1 < head.CertifiedRound {
 		return delay
 	}
-	missing := s.listMissingFiles(b.round)
+	missing := append(s.listMissingPins(), s.listMissingFiles(b.round)...)
 	maps.DeleteFunc(b.retries, func(id fileID, _ fetch.Backoff) bool { return !slices.Contains(missing, id) })
 	for _, id := range missing {
 		retry, hasFailed := b.retries[id]
@@ -79,7 +79,8 @@ func (s *Store) backfillNextFile(b *backfill) time.Duration {
 			continue
 		}
 		cost := s.getBudgetCost(id)
-		if budgetDelay := b.budget.GetDelay(now, backfillLimit, cost); budgetDelay > 0 {
+		// The open round may need a pin, so it does not wait for the budget.
+		if budgetDelay := b.budget.GetDelay(now, backfillLimit, cost); budgetDelay > 0 && id.kind != Pinned {
 			return budgetDelay
 		}
 		err := s.replaceFile(s.ctx, id)
@@ -108,6 +109,19 @@ func (s *Store) getBudgetCost(id fileID) float64 {
 		return convertToBudgetUnits(GetAggregateSize(config), checkpointBytes)
 	}
 	return convertToBudgetUnits(checkpointBytes, checkpointBytes)
+}
+
+// listMissingPins returns the required pins that are not stored. Peers keep an approval when its signer loses its disk.
+func (s *Store) listMissingPins() (missing []fileID) {
+	if s.options.ListRequiredPins == nil {
+		return nil
+	}
+	for _, round := range s.options.ListRequiredPins() {
+		if !s.files.Exists(Pinned, round) {
+			missing = append(missing, fileID{Pinned, round})
+		}
+	}
+	return missing
 }
 
 // listMissingFiles returns the files that pruneFiles would have kept through round and that are not stored, most durable first.

@@ -122,7 +122,7 @@ func (s *Store) fetchChunk(job aggregation.Fetch, buffer *heldBlob) {
 	var response []byte
 	err := buffer.retryFailedWrite()
 	if err == nil {
-		response, err = s.options.Call(ctx, job.Peer, blob.EncodeRequest(job.Blob, job.Chunk))
+		response, err = s.requestChunk(ctx, job)
 	}
 	if err == nil {
 		if err = buffer.AddChunk(job.Chunk, response); err != nil && !errors.Is(err, errDownloadNotStored) {
@@ -138,6 +138,17 @@ func (s *Store) fetchChunk(job aggregation.Fetch, buffer *heldBlob) {
 		}
 	}
 	s.options.Post(func(now time.Duration, machine aggregation.JobHandler) { machine.HandleFetch(now, job, roots, err) })
+}
+
+// requestChunk falls back on the node's own pin, which may have been stored after the start of the download.
+func (s *Store) requestChunk(ctx context.Context, job aggregation.Fetch) ([]byte, error) {
+	response, err := s.options.Call(ctx, job.Peer, blob.EncodeRequest(job.Blob, job.Chunk))
+	if err != nil && job.Blob.Kind == aggregation.BlobCheckpoint {
+		if pinned, pinError := s.serveFromFile(fileID{Pinned, job.Blob.Round}, job.Blob, job.Chunk); pinError == nil {
+			return pinned, nil
+		}
+	}
+	return response, err
 }
 
 // startComputation cancels the previous computation, whose table job supersedes.

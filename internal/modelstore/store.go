@@ -43,6 +43,8 @@ type Options struct {
 	Post func(input func(now time.Duration, machine aggregation.JobHandler))
 	// IsPastDeadline reports whether the open round has passed its deadline. Only ServeChunk calls it.
 	IsPastDeadline func() bool
+	// ListRequiredPins, which may be nil, returns the rounds that the node's approvals of pending rollbacks oblige it to pin.
+	ListRequiredPins func() []uint64
 	// ReportDiskFailure is told of each failed write of the current model's files, which the Store then repeats.
 	ReportDiskFailure func(error)
 }

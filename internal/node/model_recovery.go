@@ -78,10 +78,17 @@ func (n *Node) pinRollbackTarget(ctx context.Context, amendment string) error {
 	return nil
 }
 
-func (n *Node) hasApprovedRollback(round uint64) bool {
-	isOwn := func(approval certificate.Signature) bool { return approval.Signer == n.GetStatus().Participant }
-	return slices.ContainsFunc(n.proposals.List(), func(change certificate.Change) bool {
-		rollback := findRollback(n.GetConfig(), change.Amendment)
-		return rollback != nil && rollback.Round == round && slices.ContainsFunc(change.Approvals.Signatures, isOwn)
-	})
+// listApprovedRollbacks returns the target rounds of the pending rollbacks that have this node's approval.
+func (n *Node) listApprovedRollbacks() (rounds []uint64) {
+	role := catchup.FindRole(n.GetConfig(), n.options.Key.Public())
+	isOwn := func(approval certificate.Signature) bool { return role.IsMember && approval.Signer == role.Self }
+	for _, change := range n.proposals.List() {
+		if !slices.ContainsFunc(change.Approvals.Signatures, isOwn) {
+			continue
+		}
+		if rollback := findRollback(role.Config, change.Amendment); rollback != nil {
+			rounds = append(rounds, rollback.Round)
+		}
+	}
+	return rounds
 }

@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
@@ -173,5 +175,46 @@ func TestPromotedNodeChecksRollbackBeforeItsStatusFollows(t *testing.T) {
 		if err := <-result; err == nil || !strings.Contains(err.Error(), "the rollback has model_hash") {
 			t.Errorf("a rollback to a wrong model gives the error %v, expected a mismatch of model_hash", err)
 		}
+	})
+}
+
+func TestApproverOfARollbackRestoresItsPinAfterALostDisk(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		approver := w.Labs[0]
+		nodetest.Must(approver.Propose(w.Context, encodeRollback(1, approver.GetStatus().ModelHash)))
+		w.WaitUntil("the approval has spread", func() bool { return len(w.Labs[1].GetProposals()) == 1 })
+		w.RunRound(2)
+		approver.Stop()
+		approver.Disk = memoryfs.New()
+		approver.Start()
+		w.WaitForRound(4)
+		if pins := nodetest.Must(approver.ListPinnedModels()); !slices.Equal(pins, []uint64{1}) {
+			t.Errorf("the approver has pins %v, expected [1]", pins)
+		}
+		if pins := nodetest.Must(w.Labs[1].ListPinnedModels()); len(pins) > 0 {
+			t.Errorf("a node without an approval has pins %v, expected none", pins)
+		}
+	})
+}
+
+func TestOneNewPinResumesAStalledRollbackOnAllNodes(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		amendment, online := encodeRollback(1, w.Labs[0].GetStatus().ModelHash), w.Labs[:3]
+		w.RunRound(2)
+		w.Labs[3].Stop()
+		for _, lab := range online {
+			nodetest.Must(lab.Propose(w.Context, amendment))
+		}
+		time.Sleep(time.Second)
+		for _, lab := range online {
+			w.Require(lab.Disk.RemoveAll(modelstore.FormatName(modelstore.Pinned, 1)))
+		}
+		waitForStallReason(w, online[0], "no peer has supplied the checkpoint of round 1")
+		w.Require(online[0].PinModel(w.Context, 1))
+		w.WaitUntil("the rollback is certified", func() bool { return online[0].GetConfig().Rollback != nil })
 	})
 }

@@ -48,7 +48,7 @@ func (n *Node) PinModel(ctx context.Context, round uint64) error {
 
 // UnpinModel deletes the pinned checkpoint of round, if there is one, unless a pending rollback relies on it.
 func (n *Node) UnpinModel(round uint64) error {
-	if n.hasApprovedRollback(round) {
+	if slices.Contains(n.listApprovedRollbacks(), round) {
 		return fmt.Errorf("%w: this node has approved a pending rollback to round %d, which needs the pin", ErrInvalidChange, round)
 	}
 	if err := n.models.Unpin(round); err != nil {

@@ -53,7 +53,7 @@ func (n *Node) openStores() (heldModel *aggregation.Model, err error) {
 	})
 	n.models, heldModel, err = modelstore.Open(modelstore.Options{
 		FS: fileSystem, Chain: n.chain, Key: n.options.Key.Public(), Retention: n.options.Retention, Logger: n.logger,
-		Pieces: n.options.Factory.NewPieceSource(n.chunks), ReportDiskFailure: n.reportDiskFailure,
+		Pieces: n.options.Factory.NewPieceSource(n.chunks), ReportDiskFailure: n.reportDiskFailure, ListRequiredPins: n.listApprovedRollbacks,
 		IsPastDeadline: func() bool {
 			current := n.snapshot.Load()
 			return current != nil && current.GetStatus(n.now()).TimeToDeadline == 0
