@@ -286,3 +286,32 @@ func TestNewFullNodesFetchEvidenceFromTheRemovedOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestFormerFullNodesRemainSourcesAfterALaterRemoval(t *testing.T) {
+	nodetest.Run(t, handoverOptions, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		founders := w.Labs[:4]
+		runMemberRound(w, 1, founders)
+		w.Require(founders[0].PinModel(w.Context, 1))
+		rollback := encodeRollback(1, founders[0].GetStatus().ModelHash)
+		// From round 12 on, no node fetches the aggregate of round 1.
+		for round := uint64(2); round <= 12; round++ {
+			runMemberRound(w, round, founders)
+		}
+		amendment := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}
+		for range 5 {
+			lab := w.AddLab()
+			amendment.Add = append(amendment.Add, describeLab(lab, true))
+			lab.Start()
+		}
+		successors := w.Labs[4:]
+		approveAmendment(w, amendment, founders)
+		runMemberRound(w, 13, founders)
+		runMemberRound(w, 14, successors)
+		approveAmendment(w, genesis.Amendment{Remove: []genesis.Participant{8}}, successors)
+		runMemberRound(w, 15, successors)
+		runMemberRound(w, 16, successors[:4])
+		_, err := successors[0].Propose(w.Context, rollback)
+		w.Require(err)
+	})
+}

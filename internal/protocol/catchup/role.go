@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -62,11 +63,17 @@ func SelectNewestConfig(config, bootstrap *genesis.Config) *genesis.Config {
 	return config
 }
 
-// ListFormerFullNodes returns the full nodes that the last change before config to drop any has removed or demoted.
-func ListFormerFullNodes(config *genesis.Config, store Store) (former []genesis.Participant) {
-	for earlier := config; len(former) == 0 && earlier.FirstRound > 1; {
+// ListFormerFullNodes returns the full nodes of all earlier configs that are not full nodes of config. No node knows
+// when the others have fetched their files, so a later change does not drop them.
+func ListFormerFullNodes(config *genesis.Config, store Store) []genesis.Participant {
+	former := map[genesis.Participant]bool{}
+	for earlier := config; earlier.FirstRound > 1; {
 		earlier = store.GetConfig(earlier.FirstRound - 1)
-		former = slices.DeleteFunc(slices.Clone(earlier.FullNodes), config.IsFull)
+		for _, participant := range earlier.FullNodes {
+			if !config.IsFull(participant) {
+				former[participant] = true
+			}
+		}
 	}
-	return former
+	return slices.Sorted(maps.Keys(former))
 }
