@@ -58,9 +58,10 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 	if input.Record, err = n.findOwnExplanation(ctx, resource.SenderAPI, round, participant); err != nil {
 		return explain.Report{}, err
 	}
-	// A node that adopted the decision from a certificate may have seen none of the round's events.
-	if input.Record == nil || (input.Value != nil && input.Record.CountVerdicts() == 0 && input.Value.Kind != certificate.Missing) {
-		if source, record := n.fetchExplanation(ctx, round, participant); record != nil && (input.Record == nil || record.CountVerdicts() > 0 || !input.Record.HasHeader) {
+	// A node that adopted the decision from a certificate may have seen only some of the round's events. Earlier
+	// releases did not store IsPartial.
+	if own := input.Record; own == nil || (input.Value != nil && (own.IsPartial || own.CountVerdicts() == 0) && input.Value.Kind != certificate.Missing) {
+		if source, record := n.fetchExplanation(ctx, round, participant); record != nil && (own == nil || record.CountVerdicts() >= max(own.CountVerdicts(), 1) || !own.HasHeader) {
 			input.Source, input.Record = source, record
 		}
 	}

@@ -26,8 +26,8 @@ const RetainedRounds = 1000
 // Record is one full node's view of one participant's update. Its size is linear in the roster.
 type Record struct {
 	HasHeader, IsTimely bool
-	// IsDuplicate is that of consensus.Explanation.
-	IsDuplicate bool
+	// IsDuplicate and IsPartial are those of consensus.Explanation.
+	IsDuplicate, IsPartial bool
 	// Shortfall holds the stripes without enough endorsements.
 	Shortfall availability.StripeSet
 	Endorsers []genesis.Participant
@@ -46,7 +46,7 @@ type RefusalGroup struct {
 func NewRecord(explanation consensus.Explanation) Record {
 	record := Record{
 		HasHeader: len(explanation.Headers) > 0, IsTimely: explanation.IsTimely, IsDuplicate: explanation.IsDuplicate,
-		Shortfall: explanation.Shortfall,
+		IsPartial: explanation.IsPartial, Shortfall: explanation.Shortfall,
 	}
 	record.Endorsers = slices.Grow(record.Endorsers, len(explanation.Endorsers))
 	for _, endorser := range explanation.Endorsers {
@@ -94,6 +94,7 @@ const (
 	flagHasHeader   = 1
 	flagIsTimely    = 2
 	flagIsDuplicate = 4
+	flagIsPartial   = 8
 	maxGroupCount   = 32
 	directory       = "explanations"
 )
@@ -109,6 +110,9 @@ func (r Record) Encode() []byte {
 	}
 	if r.IsDuplicate {
 		data[1] |= flagIsDuplicate
+	}
+	if r.IsPartial {
+		data[1] |= flagIsPartial
 	}
 	data = append(appendSet(data.Uint64(uint64(r.Shortfall)), r.Endorsers), byte(len(r.Refusals)))
 	for _, group := range r.Refusals {
@@ -135,7 +139,7 @@ func DecodeRecord(data []byte) (Record, error) {
 	flags := reader.Uint8()
 	record := Record{
 		HasHeader: flags&flagHasHeader != 0, IsTimely: flags&flagIsTimely != 0, IsDuplicate: flags&flagIsDuplicate != 0,
-		Shortfall: availability.StripeSet(reader.Uint64()), Endorsers: readSet(reader),
+		IsPartial: flags&flagIsPartial != 0, Shortfall: availability.StripeSet(reader.Uint64()), Endorsers: readSet(reader),
 	}
 	groupCount := reader.Uint8()
 	if groupCount > maxGroupCount {

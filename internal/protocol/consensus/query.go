@@ -95,6 +95,8 @@ type Explanation struct {
 	Evidence      *certificate.Evidence
 	// IsDuplicate says that the decision rejects the update, and accepts another one with its verified certificate.ValueDigest.
 	IsDuplicate bool
+	// IsPartial says that the node's own DAG has not decided the round, so it may lack the verdicts behind an adopted decision.
+	IsPartial bool
 }
 
 // Endorser is a full node and the stripes that it endorses.
@@ -147,7 +149,7 @@ func (r *Round) explainEndorsements(participant genesis.Participant, buffer []En
 		IsBanned: !r.graph.IsEligible(participant), Headers: slices.Clone(r.graph.GetHeaders(participant)),
 		IsTimely:  r.schedule.timely.Has(lattice.Slot(participant)),
 		Shortfall: r.GetShortfall(certificate.Header{Participant: participant}), Evidence: r.graph.GetEvidence(participant), Endorsers: buffer,
-		ApprovalCount: r.CountApprovals(participant),
+		ApprovalCount: r.CountApprovals(participant), IsPartial: r.certification.decided == nil,
 	}
 	explanation.IsDuplicate = explanation.Shortfall == 0 && len(explanation.Headers) > 0 && r.isRejectedDuplicate(explanation.Headers[0])
 	for creator, stripes := range r.GetEndorsedStripes(participant) {

@@ -1,0 +1,37 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+)
+
+func TestNodeThatCrashedBeforeTheApprovalsExplainsTheRefusal(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 6, FullNodes: 5, Period: 20 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.WaitUntilAllSign()
+		// The approvals wait for the payload of this header.
+		light, crashed := w.Labs[5], w.Labs[4]
+		header := w.Labs[0].MustPublish(1)
+		light.SendHeader(certificate.Header{Participant: 5, Round: 1, BaseModelHash: header.BaseModelHash}.Sign(w.Config.NetworkID, light.Key))
+		for _, lab := range w.Labs[1:4] {
+			lab.MustPublish(1)
+		}
+		nodetest.Must(crashed.Publish(w.Context, 1, nodetest.EncodeVector(nodetest.BuildVector(1, 4, 1))))
+		time.Sleep(time.Second)
+		w.Require(crashed.Kill())
+		w.WaitForRound(2)
+		crashed.Start()
+		for _, round := range []uint64{2, 4} {
+			w.WaitForRound(round)
+			for _, lab := range []*nodetest.Lab{w.Labs[0], crashed} {
+				report := nodetest.Must(lab.Explain(w.Context, 1, 4))
+				if len(report.Refusals) == 0 || report.Refusals[0].Reason != "norm_too_large" {
+					t.Errorf("after round %d lab %d reports %q, expected norm_too_large", round, lab.Index, report.Summary)
+				}
+			}
+		}
+	})
+}
