@@ -39,7 +39,8 @@ func listAlerts(status Status, config *genesis.Config) []string {
 		addAlert("This key is not in the roster yet. The labs add it with `jinhollow roster propose --add`.")
 		return alerts
 	case status.Membership == node.Joining:
-		addAlert("This key is not in the roster yet, as far as this node knows. If the labs have added it, the node must reach a full node to learn that.")
+		addAlert("This key is not in the roster yet, as far as this node knows. If the labs have added it, the node must reach a full node to learn that. " +
+			"If all that it knows have moved or left, set [peer_addresses] or bootstrap_file in node.toml.")
 		addAlert(waitingFormat, describeAwaitedNodes(status, status.peerConfig))
 		return alerts
 	case status.KeyRefused:

@@ -72,6 +72,13 @@ func (h *Host) newConnection(raw net.Conn) *connection {
 	return c
 }
 
+func (h *Host) isRosterMember() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	_, isMember := h.config.FindParticipant(h.publicKey)
+	return isMember
+}
+
 // authenticate runs the TLS handshake. expected is the dialed peer, or nil for an inbound connection.
 func (h *Host) authenticate(ctx context.Context, c *connection, expected *peer) error {
 	config := h.tlsConfig.Clone()
@@ -100,6 +107,15 @@ func (h *Host) authenticate(ctx context.Context, c *connection, expected *peer) 
 		c.stream = tls.Client(c.socket, config)
 	} else {
 		config.GetConfigForClient = h.logVersionMismatch
+		verifyCaller := config.VerifyConnection
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			err := verifyCaller(state)
+			// The caller takes the TLS alert as proof that the roster lacks its key, but only a member learns of later rosters.
+			if errors.Is(err, ErrUnknownKey) && !h.isRosterMember() {
+				c.socket.Close()
+			}
+			return err
+		}
 		c.stream = tls.Server(c.socket, config)
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
