@@ -9,9 +9,7 @@ Every update is accepted and the decision is timely, but the last node holds the
 
 **Cause,** from the rates. Only full nodes serve the aggregate, and it does not exist before the closing. Three uplinks of 3.5 Mbit/s carry 79 MB in 60 s,
 which is less than 26 copies of even an update of 3.9 MB. A longer period does not help.
-With 10 full nodes the last model now takes about 61 s, which is within the limit only with the time that its downlink needs.
-Delivery seed 45 has 13 full nodes at 3.1 Mbit/s. Its last model took 59.6 s before [the changes of the upload](bug-full-node-uploads-every-copy.md), and takes 61.8 s since: the full nodes hold the model 2 s later.
-Of the delivery seeds 9 to 95, 15 have a late model, after up to 150 s.
+Also, all first requests were overdue after 1 s, and their repetitions lengthened the queues: about 30% of the delivered chunks were duplicates.
 
 One aggregate of 5.2 MB for each light node, over the sum of the full nodes' uplinks, gives these lower bounds. Only the first three exclude a fix by scheduling.
 
@@ -28,4 +26,8 @@ One aggregate of 5.2 MB for each light node, over the sum of the full nodes' upl
 
 **Failed attempt.** Twice the extra peers and four times the extra calls left the case of 10 full nodes at 65 s. With four full nodes no schedule meets the bound unless light nodes serve each other, and they may be behind NAT.
 
-**Test.** `TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate` is expected to fail at 4 full nodes, with this violation and no other. So is `TestModelIsTimelyInDeliverySeed45`.
+**Partial fix.** The least timeout is now the time in which the declared capacities answer all light nodes' first requests, up to 10 s. If that exceeds 1 s, a light node starts with one chunk per source.
+The last model takes 48 s instead of 60 with 10 full nodes, and 41 s instead of 62 in delivery seed 45. Of the delivery seeds 9 to 95, 10 instead of 15 have a late model, after up to 117 s instead of 150.
+On such links, a request to a frozen source is repeated after up to 3.3 s instead of 0.33 s. Links that are slower than declared gain nothing.
+
+**Tests.** `TestModelIsTimelyInDeliverySeed45`. `TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate` is expected to fail at 4 full nodes, with this violation and no other.

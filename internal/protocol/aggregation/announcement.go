@@ -75,6 +75,8 @@ type source struct {
 	id genesis.Participant
 	announcement
 	messageCount int
+	// hedgedAt is when hedgeRequests last chose it.
+	hedgedAt time.Duration
 }
 
 // announcer tells the neighbours of each part as the node gets it.

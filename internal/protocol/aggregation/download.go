@@ -18,6 +18,12 @@ const (
 	// lightWindowBytes is a light node's first window. All light nodes start together, so a larger one queues for over a
 	// second at the slowest full nodes.
 	lightWindowBytes = 3 * ChunkBytes
+	// fullWindowBytes is a full node's. It holds a sixteenth of a 20 MB aggregate, which is what each neighbour has to supply
+	// among 600 full nodes, so that takes one round trip.
+	fullWindowBytes = 6 * ChunkBytes
+	// A light node's first requests to all its sources are about firstRequestBytes, or half of a smaller aggregate.
+	firstRequestBytes         = 8 * ChunkBytes
+	aggregateBitsPerParameter = 4
 )
 
 // reason is why a blob is needed, and decides who is asked for it.
@@ -72,16 +78,37 @@ type flowControl struct {
 	lastExtraCallAt, extraCallLifetime time.Duration
 }
 
-func (m *Machine) newFlowControl(isFull bool) *flowControl {
-	// The first window holds a sixteenth of a 20 MB aggregate, which is what each neighbour of a full node has to supply
-	// among 600, so that takes one round trip. The largest is the transport's limit on concurrent calls.
+// estimateQueueTime returns the time in which the full nodes' declared capacities answer the first requests of all light nodes for an
+// aggregate. A request that is repeated sooner only lengthens the queues (journal/bug-late-model-behind-slow-full-nodes.md).
+func estimateQueueTime(config *genesis.Config) time.Duration {
+	lightCount, totalMbit := 0, 0.0
+	for index := range config.Members {
+		if id := genesis.Participant(index); config.IsFull(id) {
+			totalMbit += config.CapacityMbit(id)
+		} else if config.IsActive(id) {
+			lightCount++
+		}
+	}
+	bitCount := min(8*firstRequestBytes, aggregateBitsPerParameter*float64(config.Model.ParameterCount())/2)
+	return time.Duration(min(float64(lightCount)*bitCount/totalMbit*float64(time.Microsecond), float64(time.Hour)))
+}
+
+func (m *Machine) getInitialWindowBytes() int {
+	switch {
+	case m.isFull:
+		return fullWindowBytes
+	case estimateQueueTime(m.peerConfig) > m.timing.RequestTimeout:
+		return ChunkBytes
+	}
+	return lightWindowBytes
+}
+
+func (m *Machine) newFlowControl(initialWindowBytes int) *flowControl {
+	// The largest window is the transport's limit on concurrent calls.
 	options := fetch.Options{
-		MinWindowBytes: ChunkBytes, InitialWindowBytes: 6 * ChunkBytes, MaxWindowBytes: 16 * ChunkBytes,
+		MinWindowBytes: ChunkBytes, InitialWindowBytes: initialWindowBytes, MaxWindowBytes: 16 * ChunkBytes,
 		QueueDelay: m.timing.MaxRoundTrip, MinTimeout: m.timing.RequestTimeout, KeepsOverdue: true,
 		Backoff: fetch.Backoff{Min: m.timing.MinRetryDelay, Max: m.timing.PollInterval},
-	}
-	if !isFull {
-		options.InitialWindowBytes = lightWindowBytes
 	}
 	tracker := fetch.NewTracker[chunkID](options)
 	tracker.SetMaxLossDelay(m.timing.MaxLossDelay())
@@ -109,7 +136,7 @@ type downloader struct {
 
 func (m *Machine) newDownloader() downloader {
 	return downloader{
-		downloads: map[Blob]*download{}, flow: m.newFlowControl(true), retrievalFlow: m.newFlowControl(true),
+		downloads: map[Blob]*download{}, flow: m.newFlowControl(fullWindowBytes), retrievalFlow: m.newFlowControl(fullWindowBytes),
 		refusingPeers: map[genesis.Participant]bool{},
 	}
 }
@@ -280,9 +307,13 @@ func (m *Machine) allowExtraCall(flow *flowControl) bool {
 // every round (journal/overlapped-tail.md).
 func (m *Machine) hedgeRequests(d *download, flow *flowControl) {
 	for _, s := range m.announcer.sources {
-		if !s.contains(d.blob) || m.isSlow(s.id) || flow.GetPendingBytes(s.id) > 0 || flow.GetCapacity(m.now, s.id) == 0 {
+		// Small parts share one announcer up to ChunkBytes. Otherwise each would take a round trip of its own.
+		pendingBytes := flow.GetPendingBytes(s.id)
+		isIdle := pendingBytes == 0 || s.hedgedAt == m.now && int64(pendingBytes)+d.size <= ChunkBytes
+		if !s.contains(d.blob) || m.isSlow(s.id) || !isIdle || flow.GetCapacity(m.now, s.id) == 0 {
 			continue
 		}
+		s.hedgedAt = m.now
 		for chunk := range d.chunkCount {
 			if !d.received.Has(chunk) && flow.GetCapacity(m.now, s.id) > 0 && m.allowExtraCall(flow) {
 				m.requestChunk(d, chunk, s.id, flow)

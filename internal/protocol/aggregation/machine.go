@@ -137,8 +137,9 @@ func (m *Machine) SetPeerConfig(now time.Duration, config *genesis.Config, other
 	self, isMember := config.FindParticipant(m.options.Key)
 	isFirstConfig := m.peerConfig == nil
 	if m.peerConfig, m.isFull = config, isMember && config.IsFull(self); isFirstConfig {
-		m.downloader.flow = m.newFlowControl(m.isFull)
+		m.downloader.flow = m.newFlowControl(m.getInitialWindowBytes())
 	}
+	m.downloader.flow.SetMinTimeout(min(max(estimateQueueTime(config), m.timing.RequestTimeout), m.timing.CallTimeout))
 	sources := slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.FullNodes, otherSources))))
 	others := slices.DeleteFunc(sources, func(peer genesis.Participant) bool { return isMember && peer == self })
 	m.downloader.rotation, m.downloader.extraPeers = fetch.NewRotation(others, m.options.Random), nil

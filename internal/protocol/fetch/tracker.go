@@ -101,6 +101,9 @@ func NewTracker[K comparable](options Options) *Tracker[K] {
 // SetMaxLossDelay lets Options.QueueDelay rise to delay on long paths, so that packet loss does not shrink the windows.
 func (t *Tracker[K]) SetMaxLossDelay(delay time.Duration) { t.maxLossDelay = delay }
 
+// SetMinTimeout replaces Options.MinTimeout.
+func (t *Tracker[K]) SetMinTimeout(timeout time.Duration) { t.options.MinTimeout = timeout }
+
 // SetProcessingDelay attributes delay of each latency to a saturated CPU. That part neither shrinks a window nor counts towards the
 // timeout, because smaller batches and repeated requests take more CPU time.
 func (t *Tracker[K]) SetProcessingDelay(delay time.Duration) { t.processingDelay = delay }

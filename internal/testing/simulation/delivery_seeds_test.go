@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
@@ -57,11 +56,7 @@ func TestDeliverySeeds(t *testing.T) {
 // See journal/bug-late-model-behind-slow-full-nodes.md.
 func TestModelIsTimelyInDeliverySeed45(t *testing.T) {
 	t.Parallel()
-	const failurePattern = `: violation of promise 4 in round 1: nodes [-,\d]+ were connected and held no model 1m0s after the deadline; ` +
-		`the longest delay is 6\d(\.\d+)?s\nFAIL`
-	knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) {
-		if _, err := drawDeliveryScenario(45).check(t.Context(), nil); err != nil {
-			t.Error(err)
-		}
-	})
+	if _, err := drawDeliveryScenario(45).check(t.Context(), nil); err != nil {
+		t.Error(err)
+	}
 }
