@@ -15,4 +15,10 @@ In a unit test an upload of 16 s then got a lead of 4.5 s instead of 37.8 s, whi
 **Reverted fix.** A complete upload kept the previous rate once if a gap between acknowledgements exceeded the whole upload time at that rate by 12 s.
 A model-run tester then lowered an uplink from 4 to 0.19 or 0.35 Mbit/s for good. The next update, published as advised, was rejected after its 202 in 4 of 4 runs, against 0 of 3 without the rule.
 
-**Test.** `TestOutageDuringUploadDoesNotLowerTheUplinkRate` is expected to fail.
+**Partial fix.** Chunks are parallel only across receivers. On one connection they are serial, so all but one message per receiver were sent after the gap, whatever its cause.
+Their rate counts if it is higher, up to the previous rate, or 20 Mbit/s for a first upload. On real processes with 10M parameters, the lead after the outage is 2.7 s instead of 60.7 s.
+The uplinks that fell to 0.19 and 0.35 Mbit/s lose no update, in one run each.
+
+**What remains.** An update with at most one message of 256 KiB per receiver, such as the 1M parameters of the first report, gives no such sample. Nor does an upload that the outage leaves incomplete.
+
+**Tests.** `TestOutageDuringUploadDoesNotLowerTheUplinkRate` and `TestGapsOfASlowerUplinkLowerTheUplinkRate`. `TestOutageDuringASmallUploadDoesNotLowerTheUplinkRate` is expected to fail.

@@ -18,6 +18,6 @@ They requested the stale offers one by one, and backed off for up to 3 s after e
 | 5 Mbit/s | 7 | 1 | 96 s | 76 s |
 | 12 Mbit/s | 0 | 0 | 85 s | 58 s |
 
-The remaining losses were not traced. The node also [forwards other updates first](bug-forwarding-delays-own-upload.md), which is open.
+The remaining losses were not traced. The node also [forwarded other updates first](bug-forwarding-delays-own-upload.md).
 
 **Tests.** `TestSlowFullNodeBehindSlowHoldersLosesNoUpdate`, `TestReassignedChunksAreWithdrawn`, `TestWithdrawnOfferIsNotRequested`.

@@ -15,17 +15,17 @@ func TestTransferBeyondHalfAPeriodAndTheGracePeriodLosesNoUpdate(t *testing.T) {
 	})
 }
 
-// See journal/bug-forwarding-delays-own-upload.md.
-func TestSlowFullNodeThatForwardsOtherUpdatesLosesNoUpdate(t *testing.T) {
+// An upload takes 12.5 s, and the lead is 20 s. See journal/bug-retries-delay-slow-upload.md.
+func TestLightLabWithOneMbitThatPublishesAsAdvisedLosesNoUpdate(t *testing.T) {
 	const text = `
-labs = 11
-full_nodes = 10
+labs = 17
+full_nodes = 16
 genesis = {round_period = "40s", stripes = 1}
 model = {parameters = 4_000_000, trainer = "synthetic"}
-publish = [{median = "1s"}, {nodes = "9", rounds = "2", advised = true, median = "0s"}]
-link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "200ms"}, {nodes = "9", upload_mbit = 3}, {nodes = "0-2,9", round_trip = "20ms"}]
+publish = [{median = "1s"}, {nodes = "16", rounds = "2-", advised = true, median = "0s"}]
+link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "20ms"}, {nodes = "16", upload_mbit = 1}]
 `
-	knownbug.ExpectFailure(t, `lost were those of labs 9, the first as rejected`, func(t *testing.T) {
+	knownbug.ExpectFailure(t, `lost were those of labs 16, the first as rejected`, func(t *testing.T) {
 		requireAllAccepted(t, simulateScenario(t, 2, text))
 	})
 }

@@ -97,6 +97,8 @@ type Machine struct {
 	wasUploadIncomplete bool
 	// measuredMbit is the highest download rate that the open round has measured, or 0. The next round starts with it.
 	measuredMbit float64
+	// confirmedMbit is the highest rate at which the neighbours have confirmed chunks in the open round, or 0.
+	confirmedMbit float64
 	// roundTrips holds the shortest round trip to each full neighbour that has answered a hello, up to MaxRoundTrip.
 	roundTrips map[genesis.Participant]time.Duration
 	// avoidedUntil holds the first round in which a slow receiver gets first copies again.

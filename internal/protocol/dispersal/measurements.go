@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/update"
@@ -86,6 +87,12 @@ type uploadMeter struct {
 	isCongested bool
 	// isResumed says that an earlier process began the upload. Its chunks are acknowledged at once, so no rate is measured.
 	isResumed bool
+	// The distinct acknowledged chunks became distinctCount when busyFor was progressedAfter.
+	distinctCount   int
+	progressedAfter time.Duration
+	// The last long gap between acknowledgements ended when busyFor was gapEndedAfter. At least afterGapCount chunks were sent later.
+	gapEndedAfter time.Duration
+	afterGapCount int
 }
 
 func (pub *publisher) measureUpload(now time.Duration) {
@@ -97,7 +104,12 @@ func (pub *publisher) measureUpload(now time.Duration) {
 	}
 	for _, p := range pub.fullPeers {
 		acknowledged := p.sentOwn & *pub.getAvailable(p, pub.Self)
-		acknowledgedCount += acknowledged.Count()
+		// A peer also announces a chunk that it has from another source, while the lab's copy is still queued.
+		if p.confirmsChunks {
+			acknowledgedCount += min(acknowledged.Count(), p.linkConfirmedCount)
+		} else {
+			acknowledgedCount += acknowledged.Count()
+		}
 		receiverCount += min(p.sentOwn.Count(), 1)
 		waitingCount += min((p.sentOwn &^ acknowledged).Count(), 1)
 	}
@@ -106,11 +118,37 @@ func (pub *publisher) measureUpload(now time.Duration) {
 	if waitingCount == 0 {
 		own.meter.busySince.Clear()
 	}
+	pub.recordAcknowledgementGap(receiverCount)
 	// The first acknowledgements take a round trip, which says nothing about the rate.
 	if !own.meter.isResumed && (own.meter.busyFor >= pub.timing.ChunkTimeout()/2 || own.acknowledged == pub.Geometry.GetAllChunks()) {
 		bitCount := float64(max(acknowledgedCount, own.acknowledged.Count(), 1) * pub.Geometry.ChunkBytes * 8)
-		pub.machine.measurements.UplinkMbit = max(bitCount/float64(own.meter.busyFor.Microseconds()+1), minUplinkMbit)
+		pub.machine.measurements.UplinkMbit = max(bitCount/float64(own.meter.busyFor.Microseconds()+1), pub.getRateAfterGap(), minUplinkMbit)
 	}
+}
+
+// recordAcknowledgementGap finds gaps of over a DeliveryTimeout. One is an outage, or else the time in which a slow uplink has sent
+// one message to each of receiverCount receivers in parallel. In both cases their further messages are sent after it.
+func (pub *publisher) recordAcknowledgementGap(receiverCount int) {
+	meter, count := &pub.publication.meter, pub.publication.acknowledged.Count()
+	if count <= meter.distinctCount {
+		return
+	}
+	if meter.busyFor-meter.progressedAfter > pub.timing.DeliveryTimeout() {
+		parallelCount := receiverCount * max(update.TargetChunkBytes/pub.Geometry.ChunkBytes, 1)
+		meter.gapEndedAfter, meter.afterGapCount = meter.busyFor, pub.Geometry.ChunkCount-meter.distinctCount-parallelCount
+	}
+	meter.distinctCount, meter.progressedAfter = count, meter.busyFor
+}
+
+// getRateAfterGap returns a lower bound of the uplink's rate since the last gap of a complete upload, up to previousMbit, or 0.
+// See journal/bug-outage-measured-as-uplink.md.
+func (pub *publisher) getRateAfterGap() float64 {
+	own := pub.publication
+	if own.meter.afterGapCount <= 0 || own.acknowledged != pub.Geometry.GetAllChunks() {
+		return 0
+	}
+	elapsed := own.meter.busyFor - own.meter.gapEndedAfter + pub.timing.TransferPoll()
+	return min(float64(own.meter.afterGapCount*pub.Geometry.ChunkBytes*8)/float64(elapsed.Microseconds()), own.previousMbit)
 }
 
 // finishUploadMeasurement lowers a light node's rate by the chunks that holders had to request again, for which the advice must leave
@@ -137,6 +175,8 @@ type transferMeter struct {
 	// busyTime is the part of the transfer that precedes the closing.
 	busyTime time.Duration
 	idle     idleMeter
+	// overdue holds the updates that were pending one Feedback before the end of the grace period. It is nil until then.
+	overdue lattice.Bits
 }
 
 // measureBusyTime runs at the closing. It leaves out the time for which stored updates have waited for the deadline.
@@ -144,7 +184,7 @@ func (a *advisor) measureBusyTime(now time.Duration, activeChunks update.ChunkSe
 	a.measureIdleTime(now)
 	times := []time.Duration{0}
 	for index := range a.entries {
-		if e := &a.entries[index]; e.header != nil && activeChunks&^e.stored != 0 {
+		if e := &a.entries[index]; e.header != nil && activeChunks&^e.stored != 0 && !a.hasNoSource(now, genesis.Participant(index)) {
 			times = append(times, a.transferMeter.idle.getActiveTime(e.headerAt, now))
 		} else if e.header != nil {
 			times = append(times, a.getDownloadTime(e))
@@ -153,6 +193,16 @@ func (a *advisor) measureBusyTime(now time.Duration, activeChunks update.ChunkSe
 	slices.Sort(times)
 	ownTime, start := times[(len(times)-1)*(stragglerDivisor-1)/stragglerDivisor], a.getMedianHeaderTime(now)
 	a.transferMeter.busyTime = min(max(ownTime, a.transferMeter.slowerHolderAt-start), now-start)
+}
+
+// hasNoSource reports whether participant's update has starved without progress for a ChunkTimeout, and only silent neighbours offer
+// a further chunk of it. Its lab has then probably failed, and the holders' links are not the cause.
+func (a *advisor) hasNoSource(now time.Duration, participant genesis.Participant) bool {
+	e := &a.entries[participant]
+	return min(e.starvedFor, now-e.progressAt) >= a.timing.ChunkTimeout() && !slices.ContainsFunc(a.peers, func(p *peer) bool {
+		available := a.getAvailable(p, participant)
+		return available != nil && *available&^e.stored != 0 && now < p.lastMessageAt+a.timing.ProgressTimeout()
+	})
 }
 
 func (a *advisor) getDownloadTime(e *entry) time.Duration {
@@ -179,13 +229,23 @@ func (a *advisor) measureTransfer(now time.Duration, hasCut bool) {
 	graceEnd, _ := a.Consensus.GetGraceEnd()
 	// An early round can wait a whole period for the upload of one lab, however few labs there are.
 	isComplete := stragglerDivisor*(timelyCount-meter.endorsedCount) < timelyCount || meter.endorsedCount > 0 && meter.endorsedCount == timelyCount-1
-	// A refused update is resolved without endorsements, and is not a slow one. A single pending update is more likely due to its
-	// lab than to the holders' links.
-	pendingCount := a.Consensus.GetTimely().Without(endorsed).Without(a.Consensus.GetResolved()).Count()
+	// A refused update is resolved without endorsements, and is not a slow one.
+	if meter.overdue == nil && now >= graceEnd-a.timing.Feedback() {
+		meter.overdue = a.Consensus.GetTimely().Without(a.Consensus.GetResolved())
+	}
+	// In a short grace period, the substitutes for failed holders endorse only in its last Feedback. So the count at the cut decides.
+	pendingCount := 0
+	for slot := range meter.overdue.All() {
+		// An update without a key cannot be endorsed, whatever the links.
+		if !endorsed.Has(slot) && a.entries[slot].hasKey && !a.hasNoSource(now, genesis.Participant(slot)) {
+			pendingCount++
+		}
+	}
 	isLimitedByLabs := !isComplete && now < graceEnd-a.timing.Grace() && 3*(timelyCount-meter.endorsedCount) <= timelyCount &&
 		a.areAllStarved(a.Consensus.GetTimely().Without(endorsed))
-	hasRunOutOfTime := pendingCount > 1 && stragglerDivisor*pendingCount >= timelyCount && now >= graceEnd-a.timing.Feedback()
-	if meter.isDone = isComplete || isLimitedByLabs || hasRunOutOfTime || hasCut; !meter.isDone {
+	// A single pending update is more likely due to its lab than to the holders' links.
+	hasRunOutOfTime := pendingCount > 1 && stragglerDivisor*pendingCount >= timelyCount
+	if meter.isDone = isComplete || isLimitedByLabs || hasCut; !meter.isDone {
 		return
 	}
 	// If the endorsements follow the keys at once, the transfer ended at an unknown earlier time.

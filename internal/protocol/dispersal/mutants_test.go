@@ -74,7 +74,7 @@ var mutants = [][4]string{
 	{"the transfer is not measured", "round.go", "r.advisor.measureTransfer(now, r.holders.demand != nil)", ""},
 	{"silent receivers lengthen the next attempt", "publication.go", ", pub.timing.MaxAcknowledgementGap())", ")"},
 	{"reports are relayed", "measurements.go", "cmp.Or(a.machine.ownTransferTime,", "cmp.Or(a.machine.measurements.TransferTime,"},
-	{"refused updates count as slow", "measurements.go", ".Without(a.Consensus.GetResolved()).Count()", ".Count()"},
+	{"refused updates count as slow", "measurements.go", ".Without(a.Consensus.GetResolved())", ""},
 	{"the measured transfer is ignored", "advice.go", "transferTime*5/4", "transferTime*0"},
 	{"the first advice trusts the capacities", "advice.go", "GetPrimaryLoad()/unmeasuredLinkShare", "GetPrimaryLoad()"},
 	{"the first advice trusts the uplink", "advice.go", "unmeasuredLinkShare*a.getSlowestUplinkMbit()", "a.getSlowestUplinkMbit()"},

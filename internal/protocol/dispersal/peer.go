@@ -23,8 +23,8 @@ type peer struct {
 	sentCount, deliveredCount int
 	// lostCount is the part of sentCount that was own chunks which no neighbour had acknowledged when their link closed.
 	lostCount int
-	// reportedCount is the part of deliveredCount that it was told. confirmedCount is what it has reported during the own upload.
-	reportedCount, confirmedCount int
+	// confirmedCount is the number of received chunks that it has reported during the own upload.
+	confirmedCount int
 	// hasFailed says that it left first copies of the own payload unacknowledged in the last attempt, and hasEverFailed in any.
 	hasFailed, hasEverFailed bool
 	// firstAssigned is what it had been assigned when the upload was first complete.
@@ -55,6 +55,14 @@ type link struct {
 	asLab, asHolder source
 	// deferred holds the requests that wait for spare upload capacity.
 	deferred []update.ChunkID
+	// blockedSince is when the sendWindow first held back one of the deferred requests.
+	blockedSince machine.Deadline
+	// confirmsChunks says that both ends are full nodes, and that the peer sends Message.ReceivedCount also without requests.
+	confirmsChunks bool
+	// linkSentCount counts the chunks sent to such a peer, and linkConfirmedCount those that it has reported.
+	linkSentCount, linkConfirmedCount int
+	// unreportedCount is the next Message.ReceivedCount.
+	unreportedCount int
 	// openedAt is when the link opened, and activeAt when it did or a chunk last moved.
 	openedAt, activeAt time.Duration
 	// addedAt is when the first hello was sent.
@@ -149,7 +157,7 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 		wasOpen := p.isOpen
 		p.isOpen, p.interest, p.activeAt = true, 0, now
 		if !wasOpen {
-			p.openedAt = now
+			p.openedAt, p.confirmsChunks = now, message.ConfirmsChunks && p.isFull && r.isFull()
 		}
 		if !wasOpen && r.publisher.isUploading() && slices.Contains(r.machine.base, p.id) {
 			r.publisher.reassignUnsentChunks()
@@ -162,6 +170,7 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 		p.interest |= added
 		r.announceStored(p, added)
 	}
+	p.linkConfirmedCount += int(min(message.ReceivedCount, uint64(p.countUnconfirmedChunks())))
 	if r.publisher.isUploading() {
 		p.confirmedCount += int(min(message.ReceivedCount, uint64(p.sentCount-p.confirmedCount)))
 	}
@@ -250,9 +259,9 @@ func (r *Round) mayDelayOutbox(p *peer) bool {
 func (r *Round) sendOutbox(p *peer) {
 	if p.outbox.Round = r.Round; p.outbox.IsHello || p.outbox.IsReply {
 		p.outbox.TransferMilliseconds = uint64(r.machine.ownTransferTime.Milliseconds())
-	}
-	if len(p.outbox.Requests) > 0 {
-		p.outbox.ReceivedCount, p.reportedCount = uint64(p.deliveredCount-p.reportedCount), p.deliveredCount
+		p.outbox.ConfirmsChunks = p.isFull && r.isFull()
+	} else if len(p.outbox.Requests) > 0 || p.confirmsChunks {
+		p.outbox.ReceivedCount = uint64(machine.Take(&p.unreportedCount))
 	}
 	if data := p.outbox.Encode(); data != nil {
 		r.ready.Send(p.id, machine.ChannelPayloadControl, data)

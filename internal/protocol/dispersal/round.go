@@ -162,6 +162,7 @@ func newRound(now time.Duration, m *Machine, options RoundOptions) *Round {
 	r.probe = &quorumProbe{roundState: state, holders: r.holders, notedAt: make([]machine.Deadline, len(options.Config.FullNodes))}
 	r.deliveries = &deliveryMonitor{roundState: state, holders: r.holders, downloads: r.downloads, probe: r.probe}
 	r.uploads = &uploads{roundState: state, holders: r.holders, publisher: r.publisher}
+	r.uploads.window = sendWindow{roundState: state, advisor: r.advisor, publisher: r.publisher, previousMbit: machine.Take(&m.confirmedMbit)}
 	if r.Stored == nil {
 		r.Stored = map[update.ID]update.ChunkSet{}
 	}

@@ -66,6 +66,13 @@ func (d *downloads) markBottlenecks() {
 	}
 }
 
+// isLabFastAndIdle reports whether lab offers chunk, owes none, and has delivered its earlier chunks within the hedge delay in total.
+func (d *downloads) isLabFastAndIdle(lab genesis.Participant, chunk update.ChunkSet) bool {
+	p := d.findPeer(lab)
+	return p != nil && *d.getAvailable(p, lab)&chunk != 0 && p.asLab.isReliable() && d.labRequests.GetPendingBytes(lab) == 0 &&
+		p.asLab.requestedFor < d.timing.ChunkTimeout()/3
+}
+
 // hedgeRequests lets a late chunk be requested once from another reliable holder, while that displaces no other request (journal/source-selection.md).
 func (d *downloads) hedgeRequests(now time.Duration) {
 	if getTransferTime(d.holderRequests.GetTotalPendingBytes()+d.labRequests.GetTotalPendingBytes(), d.linkMbit) > d.timing.MaxHedgeBacklog() {
@@ -77,7 +84,14 @@ func (d *downloads) hedgeRequests(now time.Duration) {
 		isAlternative := func(p *peer) bool {
 			return p.id != participant && p.available[participant]&chunk != 0 && p.asHolder.isReliable() && d.holderRequests.GetPendingBytes(p.id) == 0
 		}
-		if d.hedged[participant]&chunk == 0 && slices.ContainsFunc(d.fullPeers, isAlternative) {
+		if d.hedged[participant]&chunk != 0 {
+			continue
+		}
+		hasHolder := slices.ContainsFunc(d.fullPeers, isAlternative)
+		if hasHolder || request.Peer != participant && d.isLabFastAndIdle(participant, chunk) {
+			if !hasHolder {
+				d.failed[participant] |= chunk
+			}
 			*d.getAvailable(d.findPeer(request.Peer), participant) &^= chunk
 			d.hedged[participant] |= chunk
 			d.pending[participant] &^= chunk

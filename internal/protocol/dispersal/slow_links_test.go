@@ -7,7 +7,6 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // advisedScenario takes the number of labs and of full nodes. Its updates have a quarter of the true size.
@@ -214,9 +213,6 @@ adversary = [{nodes = "0-3", kind = "slow_serve", factor = 0.3}]
 	}
 	t.Run("version 3", func(t *testing.T) { checkSeed(t, 2, 3) })
 	t.Run("newest version", func(t *testing.T) { checkSeed(t, 2, genesis.ProtocolVersion) })
-	t.Run("several timeouts", func(t *testing.T) {
-		// A round that loses an update or takes 7 s fails the test (journal/bug-slow-holders-cost-several-timeouts.md).
-		const failurePattern = `several_timeouts \(.*\)\n(.*: round \d(: [.\d]+ s| accepts 12 updates and takes [56]\.\d s.*)\n){9,}FAIL`
-		knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) { checkSeed(t, 26, genesis.ProtocolVersion) })
-	})
+	// See journal/bug-slow-holders-cost-several-timeouts.md.
+	t.Run("several timeouts", func(t *testing.T) { checkSeed(t, 26, genesis.ProtocolVersion) })
 }

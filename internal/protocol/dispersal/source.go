@@ -114,6 +114,7 @@ func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk
 	if r.scheduleStep(now); p == nil {
 		return
 	}
+	p.unreportedCount++
 	if s := p.getSource(chunk.Participant); !isExpected {
 		r.downloads.failRequest(now, p, key)
 	} else if wasOverdue := s.requests.IsOverdue(sender); s.requests.Complete(now, sender, key) {

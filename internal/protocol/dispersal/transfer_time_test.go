@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/lattice"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
@@ -59,6 +60,33 @@ func TestOutageIsNoTransferTime(t *testing.T) {
 		f.advance(time.Second)
 		if actual := f.machine.measurements.TransferTime; (actual-4*time.Second).Abs() > 500*millisecond || f.DescribeUploadProblem() != "" {
 			t.Errorf("the transfer time is %v, expected 4s; the upload problem is %q", actual, f.DescribeUploadProblem())
+		}
+	}
+}
+
+// Substitutes endorse 1.6 s after the closing, in a grace period of 2.1 s. See journal/bug-failed-nodes-reported-as-slow-links.md.
+func TestFailedNodesAtAShortPeriodDoNotShowSlowLinks(t *testing.T) {
+	for _, failedLabCount := range []int{0, 4} {
+		f := newFixture(t, true, 1000, func(file *genesis.File) { file.Settings.RoundPeriod = genesis.Duration(4 * time.Second) })
+		labs := f.listLightLabs(9)
+		f.dag.unendorsed = lattice.NewBits(labCount)
+		for _, lab := range labs[:failedLabCount] {
+			f.dag.unendorsed.Add(lattice.Slot(lab))
+		}
+		f.addHeaders(labs[:6]...)
+		f.storeChunks(allChunks, labs[failedLabCount:6]...)
+		for _, lab := range labs[6:] {
+			f.advance(time.Second)
+			f.addHeaders(lab)
+			f.storeChunks(allChunks, lab)
+		}
+		f.closeRound(labs...)
+		f.advance(1600 * millisecond)
+		f.dag.endorsedStripes = f.Layout.GetStripes()
+		f.advance(400 * millisecond)
+		f.advisor.measureTransfer(f.now, true)
+		if actual := f.machine.measurements.TransferTime; actual == 0 || actual > 2*time.Second || f.DescribeUploadProblem() != "" {
+			t.Errorf("%d failed labs: the transfer time is %v, expected up to 2s; the upload problem is %q", failedLabCount, actual, f.DescribeUploadProblem())
 		}
 	}
 }

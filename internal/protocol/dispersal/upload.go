@@ -26,6 +26,7 @@ type uploads struct {
 	*roundState
 	holders   *holders
 	publisher *publisher
+	window    sendWindow
 
 	// allChunks is charged for every sent chunk, and overQuotaChunks for the deferred ones.
 	allChunks, overQuotaChunks resource.Bucket
@@ -77,7 +78,7 @@ func (u *uploads) serveRequests(now time.Duration, p *peer, requests ChunkList) 
 			u.publisher.publication.activeAt = now
 			u.publisher.publication.meter.busySince.Arm(now)
 			chunks = append(chunks, chunk)
-		case p.sentCount+len(chunks) < u.getCredit(p) && len(p.deferred) == 0 && !u.publisher.isUplinkCongested():
+		case p.sentCount+len(chunks) < u.getCredit(p) && len(p.deferred) == 0 && !u.publisher.isUplinkCongested() && !u.window.isFullFor(p, len(chunks)):
 			chunks = append(chunks, chunk)
 		default:
 			p.deferred = append(p.deferred, chunk)
@@ -123,13 +124,18 @@ func (pub *publisher) measureForwarding(now time.Duration) {
 // returnDeferredRequests rejects the deferred requests and announces their chunks again. Most have found another source (journal/source-selection.md).
 func (pub *publisher) returnDeferredRequests() {
 	for _, p := range pub.fullPeers {
-		count := min(len(p.deferred), maxPendingChunks-p.outbox.Rejections.Count())
-		for _, chunk := range p.deferred[:count] {
-			p.outbox.Rejections.Add(chunk.Participant, 1<<chunk.Index)
-			p.outbox.Announcements.Add(chunk.Participant, 1<<chunk.Index)
-		}
-		p.deferred = p.deferred[count:]
+		p.returnDeferredRequests()
 	}
+}
+
+func (l *link) returnDeferredRequests() {
+	count := min(len(l.deferred), maxPendingChunks-l.outbox.Rejections.Count())
+	for _, chunk := range l.deferred[:count] {
+		l.outbox.Rejections.Add(chunk.Participant, 1<<chunk.Index)
+		l.outbox.Announcements.Add(chunk.Participant, 1<<chunk.Index)
+	}
+	l.deferred = l.deferred[count:]
+	l.blockedSince.Clear()
 }
 
 func (u *uploads) sendChunks(now time.Duration, p *peer, chunks []update.ChunkID) {
@@ -138,6 +144,7 @@ func (u *uploads) sendChunks(now time.Duration, p *peer, chunks []update.ChunkID
 	}
 	p.sentCount, p.activeAt = p.sentCount+len(chunks), now
 	chargeChunks(now, &u.allChunks, u.getUploadLimit(usableShare), len(chunks))
+	u.window.recordSend(now, p, len(chunks))
 	u.ready.Sends = append(u.ready.Sends, Send{p.id, chunks})
 }
 
@@ -145,15 +152,26 @@ func (u *uploads) sendChunks(now time.Duration, p *peer, chunks []update.ChunkID
 // It reports whether chunks wait for tokens.
 func (u *uploads) sendDeferredChunks(now time.Duration) (isThrottled bool) {
 	getQuotaUse := func(p *peer) float64 { return float64(p.sentCount) / float64(u.getCredit(p)) }
+	u.window.measureSends(now)
 	for !u.publisher.isUplinkCongested() {
 		var best *peer
 		for _, p := range u.fullPeers {
-			if len(p.deferred) > 0 && (best == nil || getQuotaUse(p) < getQuotaUse(best)) {
+			switch {
+			case len(p.deferred) == 0:
+				p.blockedSince.Clear()
+			case !u.window.admitsSend(now, p):
+				p.blockedSince.Arm(now)
+			case best == nil || getQuotaUse(p) < getQuotaUse(best):
 				best = p
 			}
 		}
 		if best == nil {
 			return false
+		}
+		// After a ChunkTimeout the peer has asked other sources.
+		if best.blockedSince.IsDue(now - u.timing.ChunkTimeout()) {
+			best.returnDeferredRequests()
+			continue
 		}
 		overQuotaLimit := u.getUploadLimit(minOverQuotaShare)
 		// A holder with a slow uplink is always over its quota. In a small network it needs more than that from each neighbour.

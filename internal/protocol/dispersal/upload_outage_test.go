@@ -4,23 +4,72 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // See journal/bug-outage-measured-as-uplink.md.
 func TestOutageDuringUploadDoesNotLowerTheUplinkRate(t *testing.T) {
+	f, peers := newLab(t)
+	f.requireLeadAfterOutage(peers)
+}
+
+// No receiver has a second chunk, so the acknowledgements equal those of a slow uplink.
+func TestOutageDuringASmallUploadDoesNotLowerTheUplinkRate(t *testing.T) {
 	knownbug.ExpectFailure(t, `the lead after an outage of 25 s is .*, expected at most 20s`, func(t *testing.T) {
-		f, peers := newLab(t)
+		f := newFixture(t, false, 1000, func(file *genesis.File) {
+			file.Settings.Stripes, file.Model.Tensors[0].Shape = 1, []int{1_000_000}
+		})
+		f.machine.AddPeer(f.now, f.neighbors[0])
+		f.machine.AddPeer(f.now, f.neighbors[1])
+		peers := f.neighbors[:2]
 		for _, peer := range peers {
-			f.receive(peer, Message{Requests: listChunks(f.getOffer(peer), lightLab)})
+			f.receive(peer, Message{IsReply: true})
 		}
-		f.advance(25 * time.Second)
-		for _, peer := range peers {
-			f.announce(peer, f.findPeer(peer).sentOwn, lightLab)
+		f.Release(f.now, Key{ID: getPayloadID(lightLab)})
+		f.advance(100 * millisecond)
+		f.requireLeadAfterOutage(peers)
+	})
+}
+
+func (f *fixture) requireLeadAfterOutage(peers []genesis.Participant) {
+	for _, peer := range peers {
+		f.receive(peer, Message{Requests: listChunks(f.getOffer(peer), lightLab)})
+	}
+	f.advance(25 * time.Second)
+	for _, peer := range peers {
+		f.announce(peer, f.findPeer(peer).sentOwn, lightLab)
+	}
+	f.advance(200 * millisecond)
+	if f.MarkDecided(); f.GetPublishLead() > 20*time.Second {
+		f.t.Errorf("the lead after an outage of 25 s is %v, expected at most 20s", f.GetPublishLead())
+	}
+}
+
+// The uplink has fallen from 100 Mbit/s to one chunk per 2.5 s. Each receiver's next chunk is acknowledged at the same time.
+func TestGapsOfASlowerUplinkLowerTheUplinkRate(t *testing.T) {
+	const chunkTime = 2500 * millisecond
+	f, peers := newLab(t)
+	f.publisher.publication.expectedMbit = 100
+	for _, peer := range peers {
+		f.receive(peer, Message{Requests: listChunks(f.getOffer(peer), lightLab)})
+	}
+	for f.publisher.isUploading() {
+		var waiting []*peer
+		for _, p := range f.fullPeers {
+			if p.sentOwn != p.available[0] {
+				waiting = append(waiting, p)
+			}
+		}
+		f.advance(time.Duration(len(waiting))*chunkTime - 200*millisecond)
+		for _, p := range waiting {
+			remaining := p.sentOwn &^ p.available[0]
+			f.announce(p.id, remaining&-remaining, lightLab)
 		}
 		f.advance(200 * millisecond)
-		if f.MarkDecided(); f.GetPublishLead() > 20*time.Second {
-			t.Errorf("the lead after an outage of 25 s is %v, expected at most 20s", f.GetPublishLead())
-		}
-	})
+	}
+	expected := float64(8*f.Geometry.ChunkBytes) / float64(chunkTime.Microseconds())
+	if actual := f.machine.measurements.UplinkMbit; actual < 0.9*expected || actual > 1.1*expected {
+		t.Errorf("UplinkMbit is %.2f, expected %.2f", actual, expected)
+	}
 }

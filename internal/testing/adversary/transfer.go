@@ -85,6 +85,11 @@ func (t *Transfer) Receive(now time.Duration, peer genesis.Participant, data []b
 			t.greedyOutput.Send(peer, machine.ChannelPayloadControl, encoded)
 		}
 	}
+	// The wrapped machine would take its delayed chunks for a slow uplink, and reject the requests that an attack holds.
+	if err == nil && message.ConfirmsChunks && (message.IsHello || message.IsReply) {
+		message.ConfirmsChunks = false
+		data = message.Encode()
+	}
 	return t.Protocol.Receive(now, peer, data)
 }
 
