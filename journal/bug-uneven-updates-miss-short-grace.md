@@ -33,6 +33,7 @@ So the substitutes have their pieces at the final judgement. The times of the au
 |---|---|---|
 | Virtual time, periods of 8 to 15 s, uneven or sparse updates, a crashed lab of weight 1 or 7, five sets of crashed full nodes: runs with a lost update | 12 of 320 | 0 of 320 |
 | The tester's case on real processes, one run each: updates lost | 5 of 90 | 0 of 90 |
+| `localnet` with a period of 8 s, one of 4 full nodes `silent` and two labs with `stagger_keys`: runs in which a full node lost its own update | 6 of 66 | 0 of 76 |
 
 **Cost.** In such a round more substitutes than needed fetch the unendorsed pieces. That traffic was not measured.
 
