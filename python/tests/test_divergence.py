@@ -262,3 +262,16 @@ def test_nan_step_after_nan_round_does_not_count_as_undone_load() -> None:
             for parameter in model.parameters():
                 parameter.data.fill_(torch.nan)
             assert not monitor.end_step(is_last=True)
+
+
+@pytest.mark.parametrize("value", [3.0, 1e9, torch.nan])
+def test_refusal_keeps_local_parameter_of_previous_round(start_network: StartNetwork, value: float) -> None:
+    job, head = Job(), nn.LayerNorm(32)
+    job.model.append(head)
+    lab = job.open_lab(start_network(INITIAL)[0].create_client())
+    lab.abort()
+    for bias, follows_refusal in [(3.0, False), (value, True)]:
+        head.bias.data.fill_(bias)
+        lab._leader.follows_refusal = follows_refusal
+        lab._recover_local_parameters()
+    assert (head.bias == 3).all()

@@ -570,3 +570,19 @@ def test_changed_frozen_parameter_is_reported(
         job.model.average.lerp_(job.model[4].bias.detach(), 0.01)
         job.run_steps(1)
     assert "training changes 1 parameters, such as 'average'" in caplog.text
+
+
+def test_integer_counter_stays_local_and_changed_mask_is_reported(
+    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    job, model_file = Job(), tmp_path / "initial.safetensors"
+    job.model.register_buffer("counter", torch.tensor([0]))
+    for name in ("mask", "table"):
+        job.model.register_buffer(name, torch.tensor([True, False]))
+    jinhollow.save_model(job.model, model_file, include_frozen=True)
+    job.model.counter.fill_(20)
+    with job.open_lab(start_network(model_file)[0].create_client(), close_timeout=0):
+        job.model.mask.logical_not_()
+        job.run_steps(1)
+    assert job.model.counter == 20 and "'counter' stays each lab's own" in caplog.text
+    assert "training changes 1 buffers, such as 'mask'" in caplog.text

@@ -306,15 +306,17 @@ class Lab:
     def _recover_local_parameters(self) -> None:
         parameters, find_maximum = self._local_parameters, self._replicas.control.find_maximum
         follows_refusal = find_maximum(bool(self._leader and self._leader.follows_refusal))
-        has_grown = follows_refusal and find_maximum(parameters.has_grown_value())
+        has_grown = follows_refusal and find_maximum(
+            parameters.has_grown_value(since_oldest=False) or parameters.has_grown_value(since_oldest=True)
+        )
         cause = "grew in a round whose update was refused" if has_grown else "was not finite"
         if not has_grown and not find_maximum(parameters.has_nonfinite_value()):
             parameters.back_up_values()
         elif keys := parameters.restore_values():
             message = "round %d: restored %d local parameters, such as %r, because one %s"
             logger.warning(message, self.round, len(keys), keys[0], cause)
-        if follows_refusal and find_maximum(parameters.has_grown_value()):  # The last backup had diverged already.
-            parameters.restore_values()
+        if follows_refusal and find_maximum(parameters.has_grown_value(since_oldest=True)):
+            parameters.restore_values()  # The last backup had diverged already.
         if reset_count := parameters.reset_state(lambda tensor: not has_grown and is_finite(tensor)):
             message = "round %d: reset the optimizer's state of %d local parameters, because a value %s"
             logger.warning(message, self.round, reset_count, cause)

@@ -96,6 +96,11 @@ class Leader:
             if reference.is_persistent_float_buffer and key not in self.binding.shared
         }
         self._frozen_keys = sorted(self.binding.frozen_keys)
+        self._integral_constants = {
+            key: reference.tensor.to("cpu", copy=True)
+            for key, reference in self.binding.constants.items()
+            if not reference.tensor.is_floating_point()
+        }
         self._optimizers = optimizers
         self._schedule = schedule
         self._state = _State.TRAINING
@@ -572,7 +577,10 @@ class Leader:
         frozen_keys, self._frozen_keys = self._frozen_keys, []
         keys = [key for key, (buffer, initial) in buffers.items() if compute_checksums([buffer.tensor]) != initial]
         keys += [key for key in frozen_keys if not torch.equal(self.synchronizer.snapshot[key], self._round.base[key])]
-        parameter_keys = [key for key in keys if key not in buffers and not self.binding.shared[key].is_buffer]
+        constants, self._integral_constants = self._integral_constants, {}
+        references = self.binding.shared | self.binding.constants
+        keys += [key for key, initial in constants.items() if not torch.equal(references[key].tensor.cpu(), initial)]
+        parameter_keys = [key for key in keys if key not in buffers and not references[key].is_buffer]
         buffer_keys = [key for key in keys if key not in parameter_keys]
         for kind, changed_keys in (("buffers", buffer_keys), ("parameters", parameter_keys)):
             if changed_keys:

@@ -14,9 +14,11 @@ from torch.utils.hooks import RemovableHandle
 from jinhollow.optimizers import reset_optimizer_state
 from jinhollow.tensors import References, get_local_shard, is_finite, supports_arithmetic
 
-# A parameter has grown if its largest magnitude exceeds both this multiple of its oldest backup's, and the minimum.
+# A parameter has grown if its largest magnitude exceeds both this multiple of a backup's, and a minimum.
 _MAX_GROWTH_FACTOR = 10
 _MIN_GROWN_MAGNITUDE = 1.0
+# The minimum for the older backup is higher, because an accepted round may have trained a parameter from zero since.
+_MIN_DIVERGED_MAGNITUDE = 100.0
 
 _hooks: OrderedDict[int, Callable[[Optimizer], None]] = OrderedDict()
 
@@ -57,11 +59,12 @@ class LocalParameters:
         """Report whether a parameter holds NaN or infinity."""
         return not all(map(is_finite, self._copies))
 
-    def has_grown_value(self) -> bool:
-        """Report whether a trainable parameter has grown by over _MAX_GROWTH_FACTOR since its oldest backup."""
+    def has_grown_value(self, *, since_oldest: bool) -> bool:
+        """Report whether a trainable parameter has grown since its last backup, or its oldest one."""
+        index, min_magnitude = (0, _MIN_DIVERGED_MAGNITUDE) if since_oldest else (-1, _MIN_GROWN_MAGNITUDE)
         return any(
             _compute_max_magnitude(parameter)
-            > max(_MAX_GROWTH_FACTOR * _compute_max_magnitude(copies[0]), _MIN_GROWN_MAGNITUDE)
+            > max(_MAX_GROWTH_FACTOR * _compute_max_magnitude(copies[index]), min_magnitude)
             for parameter, copies in self._copies.items()
             if parameter.requires_grad
         )

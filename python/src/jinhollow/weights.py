@@ -74,9 +74,12 @@ def save_model(
         elif include_frozen and reference.attribute not in reference.owner._non_persistent_buffers_set:
             if not is_integral(tensor):
                 logger.warning("tensor %r stays each lab's own, because it is not dense, real and finite", name)
+            elif tensor.numel() == 1:
+                if reference.attribute != "num_batches_tracked":
+                    logger.warning("tensor %r stays each lab's own, because it may be a counter or a flag", name)
             elif not torch.equal(tensor.float().to(tensor.dtype), tensor):
                 raise ValueError(f"include_frozen cannot store tensor {name!r}, because float32 would round its values")
-            elif reference.attribute != "num_batches_tracked":
+            else:
                 kinds[name] = FROZEN
     mutable = {name: references[name] for name, kind in kinds.items() if kind != FROZEN}
     # ModelBinding gives a tensor with internal overlap its own memory.
