@@ -40,6 +40,11 @@ func (b *Backlog) RegisterHeaders() (faultySources []genesis.Creator) {
 	return faultySources
 }
 
+// HasUnknownHeader reports whether an unverified envelope with a valid position carries a participant's first header.
+func (g *Graph) HasUnknownHeader(envelope []byte) bool {
+	return slices.ContainsFunc(g.peekHeaders(envelope), func(header certificate.Header) bool { return len(g.headers[header.Participant]) == 0 })
+}
+
 // peekHeaders returns the unverified headers of an envelope whose body starts with one, as every honest carrier's does.
 func (g *Graph) peekHeaders(envelope []byte) []certificate.Header {
 	_, sequence, _ := PeekPosition(envelope)

@@ -284,3 +284,21 @@ func TestForgedPostponedEventsAreRepaired(t *testing.T) {
 		t.Errorf("the height is %d, and isFaulty is %v for the forger and %v for neighbour 2", heights[3], f.node.isFaulty(1), f.node.isFaulty(2))
 	}
 }
+
+func TestOverloadDelaysNoHeaderByATickNearTheDeadline(t *testing.T) {
+	n := newNetworkWithScriptedNodes(t, 4, 3)
+	n.RunFor(testDeadline - 3*n.delay - n.Now())
+	for index := range 3 {
+		n.apply(index, func(node *testNode) {
+			for range 100 {
+				node.core.Load.Observe(n.Now(), 100*time.Millisecond)
+			}
+			node.scheduleFlush()
+			node.Tick(n.Now())
+		})
+	}
+	n.publish(0, "")
+	if n.RunFor(n.delay + 10*time.Millisecond); len(n.nodes[1].graph.GetHeaders(0)) == 0 {
+		t.Error("node 1 lacks the header after one link delay")
+	}
+}

@@ -125,6 +125,9 @@ func (r *Round) receiveItems(p *peer, batch *Batch) error {
 		if !ok || int(creator) >= r.creatorCount {
 			return fmt.Errorf("event envelope of %d bytes has no valid creator and sequence", len(envelope))
 		}
+		if r.isOverloadedNearDeadline() && r.graph.HasUnknownHeader(envelope) {
+			r.flushTimer.Arm(r.now)
+		}
 		if r.recordDelivery(p, int(creator), sequence); !r.backlog.Push(p.creator, envelope) {
 			r.applyReceipt(p.creator, dag.Receipt{Duplicate: 1})
 		}

@@ -289,6 +289,9 @@ func (r *Round) appendEvents(events []*dag.Event) {
 		if event.FirstBranch && event.Sequence == r.streams[event.Creator].height+1 {
 			r.extendStream(int(event.Creator), size)
 			isPushed := r.isUrgentHeader(event)
+			if isPushed && r.isOverloadedNearDeadline() {
+				r.flushTimer.Arm(r.now)
+			}
 			for _, p := range r.peers {
 				if r.compareChecksum(p, event); isPushed {
 					r.markUnsent(p, int(event.Creator))
@@ -306,6 +309,11 @@ func (r *Round) appendEvents(events []*dag.Event) {
 func (r *Round) isUrgentHeader(event *dag.Event) bool {
 	isSecondHop := r.peersByCreator[event.Creator] != nil && r.isNearDeadline()
 	return (event.Creator == r.self || isSecondHop) && len(r.graph.GetBody(event).Headers) > 0
+}
+
+// isOverloadedNearDeadline reports whether a new header gets a tick of its own. OverloadTick would delay it at every hop.
+func (r *Round) isOverloadedNearDeadline() bool {
+	return r.isNearDeadline() && timing.IsOverloaded(r.core.Load.GetLag(r.now))
 }
 
 // extendStream counts a newly admitted item and queues it, or its announcement, for each neighbour.
