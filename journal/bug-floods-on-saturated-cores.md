@@ -23,5 +23,36 @@ Status: open
 - **A failed attempt at `fork_bomb`,** on 4 cores, with labs that publish early, one run each. 100 full nodes decided 30 s after the deadline and lost no update. `Buffer.Tick` took 9% of an honest node's time,
   half of it in the walk, which visits a completed ancestor only once per pass. 130 full nodes had no decision after 88 s, when the run was stopped. Two changes were tried together: an interval between scans that
   grows with the lag, and a stall that counts less again above a lag of 30 ms, so that `buildStallLimit` grows later. The median cut came after 41 instead of 53 s, but the decision only after 93 s, with 16,728 events.
-  Neither was kept. The vote took 51 s of that, so the next step is to find out whether honest cuts descend from the bombs. Nothing was tried against `event_flood`.
+  Neither was kept. The vote took 51 s of that, so the next step is to find out whether honest cuts descend from the bombs.
 - **Test:** `TestFloodOnSaturatedCoresBreaksNoPromise`, expected to fail. It runs on request, under `taskset` with 4 cores.
+
+## Partial fix
+
+| Cause | Change | Test |
+|---|---|---|
+| Replacing the flooders as holders stalls the round, which raised the admission rate until every node had the whole flood | Creators that are over 128 events ahead get an eighth of the rate, and a stall counts an eighth for it | `TestFloodingCreatorsShareTheRateOfOneCreator`, `TestShortStallAdmitsAFloodThatAnotherCreatorCites`, `TestFloodingCreatorAdvancesWithTheCommonHeight` |
+| Each admission freed room for one event, and a repair then verified 32. Replies took 15% of an honest node's time | Capacity is checked before signatures, and a repair needs half of it free | `TestEventsBeyondPendingBytesAreNeitherVerifiedNorRequested` |
+| A burst was verified while the labs published | Its newest event is verified first, and most of the rest is postponed | `TestFloodInOneBurstIsPostponedUnverifiedButItsHeaderCounts` |
+| An event with a fork proof could cite a carrier, and its creator's header then waited for that | After a fork such events have no other-parents | `TestHeaderAfterAForkProofWaitsForNoOtherCreator` |
+| A header waited for trees, repairs and the longer ticks of overload | Near the deadline it is pushed over two hops, and starts a tick | `TestHeaderNearTheDeadlineCrossesTwoHopsWithoutASubscription`, `TestOverloadDelaysNoHeaderByATickNearTheDeadline` |
+
+The last two causes come from reading, and their gains were not measured separately. The same scenario, on 8 cores of a shared machine, one run each, before; after:
+
+| Adversary | Honest updates lost | Slowest decision, s | CPU seconds of a node, median | Events |
+|---|---|---|---|---|
+| None | 0; 0 | 11.4; 11.3 | 1.4; 1.4 | 1,106; 1,070 |
+| `event_flood` | 1; 0 | 41; 34 | 6.3; 3.7 | 31,318; 10,009 |
+| `event_flood` in one burst, `--seed 2` | 12; 0 | 58; 53 | 3.8; 2.7 | 34,741; 9,322 |
+| `fork_bomb` | 18; 0 | 31; 35 | 2.1; 2.6 | 1,962; 2,766 |
+| `frame` | 0; 0 | 45; 43 | 3.2; 3.4 | 5,339; 4,494 |
+| `repeat_messages` | 0; 0 | 42; 44 | 6.1; 6.4 | 2,290; 2,292 |
+
+Most runs shared their cores with another network that was starting or idle. The 18 updates were lost while another was busy, so that row shows no gain.
+With every change but the tick for a header, and beside two or more other networks, `fork_bomb` lost 2 updates, `frame` 10, and one of two rounds without a fault 1, as it did before the changes.
+
+**Cost.** An honest node that faulty labs have made emit 128 events more than the others gets the lower rate too. That was not measured.
+
+**Rejected:** no other-parents in any event that only carries items. Three existing tests fail with it.
+
+**Open.** The margin is small. A flooder that stays within 128 events keeps its burst of 32 and the old rate. Nothing has changed for `repeat_messages`, whose cost is spread over
+handshakes, calls and reads, and whose attackers use half of all CPU time. Under every flood, most of the round's time passes between the approvals and the last endorsements.

@@ -24,6 +24,8 @@ against at most 270 s in the other runs and three of dfec6be, which all passed. 
 It now marks it after them, if the batch starts within 20 times its lag and at most 200 ms. That is within the 0.25 s by which promise 4 lets a late update count.
 On seeds 1 to 40, the `missing` updates fell from 38 of 5,002 to 4 of 5,212, all in a first round. None had got a 202, before or after. It was not run on real processes.
 
+Near the deadline a header is now also [pushed over two hops, without waiting for a tick](bug-floods-on-saturated-cores.md#partial-fix).
+
 **Open.** A header that takes longer cannot be told from a late one.
 
 **Tests.** `TestHeaderThatABusyEventLoopHasQueuedPrecedesTheDeadline`. `TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts` is expected to fail, and runs on request. `TestSaturatedSeedsLoseNoTimelyUpdate` simulates seeds 1 to 12, and is expected to fail.
