@@ -90,3 +90,24 @@ func TestFailedNodesAtAShortPeriodDoNotShowSlowLinks(t *testing.T) {
 		}
 	}
 }
+
+// A quarter of the updates are never endorsed. They count as a slow transfer only if they are unresolved.
+func TestOnlyUnresolvedUpdatesAreExtrapolatedAtTheCut(t *testing.T) {
+	for _, isRefused := range []bool{false, true} {
+		f := newMeasuredFixture(t, true, 1000)
+		labs := f.listLightLabs(20)
+		f.dag.endorsedStripes, f.dag.unendorsed = f.Layout.GetStripes(), lattice.NewBits(labCount)
+		for _, lab := range labs[:5] {
+			if f.dag.unendorsed.Add(lattice.Slot(lab)); isRefused {
+				f.dag.resolved.Add(lattice.Slot(lab))
+			}
+		}
+		f.closeRound(labs...)
+		f.storeChunks(allChunks, labs...)
+		f.advanceWithEndorsements(f.timing.Grace())
+		f.advisor.measureTransfer(f.now, true)
+		if actual := f.machine.measurements.TransferTime; (actual > f.timing.Grace()) == isRefused {
+			t.Errorf("isRefused=%t: TransferTime is %v, expected over %v only without refusals", isRefused, actual, f.timing.Grace())
+		}
+	}
+}
