@@ -8,6 +8,8 @@ Status: fixed
 
 **Cause.** A removed node learns of no later roster, so it refused the new key for good. The joining node took that refusal as proof that the vote was outstanding.
 
-**Fix.** A node whose own key is not in its roster closes the connection without a TLS alert. The joining node then reports it as unreachable, and that alert names `bootstrap_file` and `[peer_addresses]`.
+**Fix.** A node whose own key is not in its roster closes the connection without a TLS alert, unless it has seen the removal of the caller. The joining node then reports it as unreachable, and that alert names `bootstrap_file` and `[peer_addresses]`.
 
-**Test.** `TestRemovedNodesDoNotTellAJoiningNodeToWaitForItsVote`.
+**A first version** sent no alert to any key. A model-run tester of that fix found that a removed lab then never learned of its removal after a handover, and its trainer waited without end.
+
+**Tests.** `TestRemovedNodesDoNotTellAJoiningNodeToWaitForItsVote` and `TestRemovedNodesTellARemovedLabThatItsKeyIsRefused`.

@@ -10,23 +10,48 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
+// replaceFounders starts four new full nodes, and votes them in for participants 0 to 3.
+func replaceFounders(w *nodetest.Network) {
+	amendment := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}
+	for range 4 {
+		lab := w.AddLab()
+		amendment.Add = append(amendment.Add, genesis.Member{Name: fmt.Sprint("successor", lab.Index), PublicKey: lab.Key.Public(), Address: lab.Address, Full: true})
+		lab.Start()
+	}
+	stateRecorder{Network: w}.proposeChange(w.Labs[:3], amendment)
+}
+
 func TestRemovedNodesDoNotTellAJoiningNodeToWaitForItsVote(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
 		w.RunRound(1)
-		amendment := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}
-		for range 4 {
-			lab := w.AddLab()
-			amendment.Add = append(amendment.Add, genesis.Member{Name: fmt.Sprint("successor", lab.Index), PublicKey: lab.Key.Public(), Address: lab.Address, Full: true})
-			lab.Start()
-		}
-		stateRecorder{Network: w}.proposeChange(w.Labs[:3], amendment)
+		replaceFounders(w)
 		w.WaitUntil("the successors finalize round 4", func() bool { return w.Labs[4].GetStatus().FinalizedRound >= 4 })
 		joining := w.AddLab()
 		joining.Start()
 		time.Sleep(20 * time.Second)
 		if status := getDocument(t, joining, "/v1/status"); strings.Contains(status, "roster propose --add") || !strings.Contains(status, "bootstrap_file") {
 			t.Errorf("the status is %s, expected an alert that names bootstrap_file and no vote", status)
+		}
+	})
+}
+
+func TestRemovedNodesTellARemovedLabThatItsKeyIsRefused(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		offline := w.Labs[4]
+		offline.Stop()
+		stateRecorder{Network: w}.proposeChange(w.Labs[:3], genesis.Amendment{Remove: []genesis.Participant{4}})
+		for _, lab := range w.Labs[:3] {
+			w.WaitUntil("participant 4 is removed", func() bool { return !lab.GetConfig().IsActive(4) })
+		}
+		replaceFounders(w)
+		w.WaitUntil("the successors finalize round 8", func() bool { return w.Labs[5].GetStatus().FinalizedRound >= 8 })
+		offline.Start()
+		time.Sleep(20 * time.Second)
+		if status := NewServer(offline.Node, Tokens{}).buildStatus(w.Context); !status.KeyRefused {
+			t.Errorf("key_refused is false, with the dial errors %v", status.DialErrors)
 		}
 	})
 }

@@ -61,7 +61,8 @@ func (n *Node) Explain(ctx context.Context, round uint64, participant genesis.Pa
 	// A node that adopted the decision from a certificate may have seen only some of the round's events. Earlier
 	// releases did not store IsPartial.
 	if own := input.Record; own == nil || (input.Value != nil && (own.IsPartial || own.CountVerdicts() == 0) && input.Value.Kind != certificate.Missing) {
-		if source, record := n.fetchExplanation(ctx, round, participant); record != nil && (own == nil || record.CountVerdicts() >= max(own.CountVerdicts(), 1) || !own.HasHeader) {
+		requiresHeader := input.Value != nil && (input.Value.Kind == certificate.Accept || input.Value.Kind == certificate.Rejected)
+		if source, record := n.fetchExplanation(ctx, round, participant, requiresHeader); record != nil && (own == nil || record.CountVerdicts() >= max(own.CountVerdicts(), 1) || !own.HasHeader) {
 			input.Source, input.Record = source, record
 		}
 	}
@@ -87,7 +88,8 @@ func (n *Node) findOwnExplanation(ctx context.Context, from resource.Sender, rou
 }
 
 // fetchExplanation returns another full node's record, or nil. It waits for up to 2f+1 records, so that most are honest.
-func (n *Node) fetchExplanation(ctx context.Context, round uint64, participant genesis.Participant) (genesis.Participant, *explain.Record) {
+// With requiresHeader, the certified table proves a header, so a record without one is of a node that missed the round.
+func (n *Node) fetchExplanation(ctx context.Context, round uint64, participant genesis.Participant, requiresHeader bool) (genesis.Participant, *explain.Record) {
 	type reply struct {
 		source genesis.Participant
 		record explain.Record
@@ -110,7 +112,7 @@ func (n *Node) fetchExplanation(ctx context.Context, round uint64, participant g
 	var sources []genesis.Participant
 	var records []explain.Record
 	for index := 0; index < len(peers) && len(records) <= 2*config.FaultBound(); index++ {
-		if received := <-replies; received.err == nil {
+		if received := <-replies; received.err == nil && (received.record.HasHeader || !requiresHeader) {
 			sources, records = append(sources, received.source), append(records, received.record)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -31,6 +32,30 @@ func TestNodeThatCrashedBeforeTheApprovalsExplainsTheRefusal(t *testing.T) {
 				if len(report.Refusals) == 0 || report.Refusals[0].Reason != "norm_too_large" {
 					t.Errorf("after round %d lab %d reports %q, expected norm_too_large", round, lab.Index, report.Summary)
 				}
+			}
+		}
+	})
+}
+
+func TestEmptyRecordsOfReplacedDisksHideNoRefusal(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.WaitUntilAllSign()
+		for _, lab := range w.Labs[:4] {
+			lab.MustPublish(1)
+		}
+		light := w.Labs[4]
+		nodetest.Must(light.Publish(w.Context, 1, nodetest.EncodeVector(nodetest.BuildVector(1, 4, 1))))
+		w.WaitForRound(2)
+		for _, lab := range w.Labs[2:4] {
+			lab.Stop()
+			lab.Disk = memoryfs.New()
+			lab.Start()
+			w.WaitForRound(light.GetStatus().Round + 3)
+		}
+		for range 20 { // Each call asks the full nodes in a random order.
+			if report := nodetest.Must(light.Explain(w.Context, 1, 4)); len(report.Refusals) == 0 || report.Refusals[0].Reason != "norm_too_large" {
+				t.Fatalf("the report is %q, expected norm_too_large", report.Summary)
 			}
 		}
 	})

@@ -72,11 +72,13 @@ func (h *Host) newConnection(raw net.Conn) *connection {
 	return c
 }
 
-func (h *Host) isRosterMember() bool {
+// canRefuseKey reports whether a TLS alert, which the caller takes as proof that the roster lacks key, is justified. Only
+// a member learns of later rosters, so any other node refuses only a key whose removal it has seen.
+func (h *Host) canRefuseKey(key signing.PublicKey) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	_, isMember := h.config.FindParticipant(h.publicKey)
-	return isMember
+	return isMember || slices.ContainsFunc(h.config.Members, func(member genesis.Member) bool { return member.PublicKey == key })
 }
 
 // authenticate runs the TLS handshake. expected is the dialed peer, or nil for an inbound connection.
@@ -110,8 +112,7 @@ func (h *Host) authenticate(ctx context.Context, c *connection, expected *peer) 
 		verifyCaller := config.VerifyConnection
 		config.VerifyConnection = func(state tls.ConnectionState) error {
 			err := verifyCaller(state)
-			// The caller takes the TLS alert as proof that the roster lacks its key, but only a member learns of later rosters.
-			if errors.Is(err, ErrUnknownKey) && !h.isRosterMember() {
+			if errors.Is(err, ErrUnknownKey) && !h.canRefuseKey(signing.PublicKey(state.PeerCertificates[0].PublicKey.(ed25519.PublicKey))) {
 				c.socket.Close()
 			}
 			return err
