@@ -400,6 +400,7 @@ components:
               protocol_version: {type: integer}
         weight: {$ref: "#/components/schemas/Count", description: This lab's weight in the roster.}
         total_weight: {$ref: "#/components/schemas/Count"}
+        last_rollback_unknown: {type: boolean, description: "True if the archive was unreadable or too slow, so that `last_rollback` and `undone` may be missing or outdated."}
         last_rollback:
           type: object
           additionalProperties: false

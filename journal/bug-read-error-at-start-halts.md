@@ -16,11 +16,7 @@ archive is not current, and its `stall_reason` names the rounds. The other files
 | Audit sketches and their samples | Deleted | Retained, and loaded in the first round in which they are readable, as are the digests |
 | Evidence | Hidden until a restart | Retried with the archive |
 | Stored chunks | Forgotten, and overwritten if the watermark was unreadable too | Kept and retried every 5 s. The round reopens once a missing one is readable |
-| `proposals`, `addresses` | Loaded as empty, then overwritten | The start fails. While the archive is behind the WAL they are not overwritten |
-
-An unreadable tail of a WAL is [still truncated](bug-read-error-erases-archive.md). The audit's `state` file, which a power loss also loses, is still replaced.
-
-**Cost.** After a bad sector in `proposals` or `addresses`, an operator must delete that file.
+| `proposals`, `addresses` | Loaded as empty, then overwritten | [Retained and merged later](bug-read-error-replaces-small-files.md). While the archive is behind the WAL they are not overwritten |
 
 **Tests.** `TestNodesResumeAfterAReadOutageDuringTheirStart`, `TestUnreadableArchiveIsNotCurrentAndLosesNoProposal`, `TestUnreadableProposalsAndAddressesDoNotLoadAsEmpty`,
 `TestTemporaryReadErrorAtTheStartLosesNoSketchOrSample` and `TestTemporaryReadErrorDuringRecoveryLosesNoChunk` fail without the fix. `TestEvidenceIsRestoredAfterAReadErrorDuringTheOpen` covers the evidence.

@@ -11,9 +11,9 @@ Status: fixed
 **Fix.** An archive file with an unreadable block is never truncated or deleted. It is retained under another name, and its records are restored at each start, and [periodically](bug-read-error-at-start-halts.md) while no peer supplies them. It is deleted once all of it has been read.
 An unreadable WAL is a disk failure that the node retries, instead of a stop with the advice to discard the data directory.
 
-An unreadable tail of a WAL behind a readable header is still truncated, because a failed fsync leaves such a tail. If it had been synced, the node has less than it recorded and abstains.
+An unreadable tail of a WAL was a [separate bug](bug-read-error-truncates-wal.md).
 Retrying for some seconds was not built: any longer outage would still have erased the file.
 
-**Cost.** A permanent bad sector leaves one extra copy of its file, which each scan reads again. One in the synced part of a WAL keeps the node from signing, with the error in its status, until its operator replaces the data directory.
+**Cost.** A permanent bad sector leaves one extra copy of its file, which each scan reads again. One in the synced part of a WAL keeps the node from signing, with the error in its status, until the other nodes have finished that round.
 
 **Test.** `TestTemporaryReadErrorsLoseNoArchivedRound`, `TestUnreadableLogIsNotReportedAsCorrupt`, `TestReadOutageOnAllNodesLosesNoRound`.

@@ -77,6 +77,9 @@ func (c *modelRollbackCommand) approveRollback(ctx context.Context, client *api.
 	if !status.Current {
 		return api.Proposal{}, fmt.Errorf("the node is not current, and may lack a rollback after round %d; repeat the command", status.DecidedRound)
 	}
+	if status.LastRollbackUnknown && !c.Again {
+		return api.Proposal{}, fmt.Errorf("the node cannot read its archive, which may have a rollback to round %d; repeat the command", c.Round)
+	}
 	if last := status.LastRollback; last != nil && last.TargetRound == c.Round && !c.Again {
 		return api.Proposal{}, inputErrorf("round %d has already rolled the model back to round %d; --again proposes to discard the training since then too",
 			last.AgreedRound, last.TargetRound)

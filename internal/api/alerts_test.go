@@ -189,3 +189,22 @@ func TestLabThatWasAddedAgainIsNotReportedAsRemovedDuringAPartition(t *testing.T
 		}
 	})
 }
+
+func TestRemovedLabThatRestartsDuringTheHandoverIsReportedAsRemoved(t *testing.T) {
+	nodetest.Run(t, manualRoundOptions, func(t *testing.T, w *nodetest.Network) {
+		lab := w.Labs[4]
+		w.StartAll()
+		w.RunRound(1)
+		approveAmendment(w, string(nodetest.Must(new(genesis.Amendment{Remove: []genesis.Participant{4}}).Encode())))
+		for _, publisher := range w.Labs {
+			publisher.MustPublish(2)
+		}
+		waitForDocument(t, lab, "/v1/status", `"phase":"removed"`)
+		lab.Stop()
+		lab.Start()
+		time.Sleep(20 * time.Second)
+		if document := getDocument(t, lab, "/v1/status"); !strings.Contains(document, `"phase":"removed"`) {
+			t.Errorf("20 s after the restart the status is %s, expected the phase removed", document)
+		}
+	})
+}

@@ -22,9 +22,16 @@ func formatTimeFilePath(round uint64) string {
 
 // readTimeFile treats a missing or damaged file as empty, because the times are only informational.
 func (s *Server) readTimeFile(path string) map[uint64]int64 {
-	var times map[uint64]int64
-	if encoded, err := store.ReadFile(s.node.GetFS(), path); err != nil || json.Unmarshal(encoded, &times) != nil || times == nil {
-		return map[uint64]int64{}
+	times := map[uint64]int64{}
+	for _, encoded := range readWithRetainedFiles(s.node.GetFS(), path) {
+		maps.Copy(times, decodeTimes(encoded))
+	}
+	return times
+}
+
+func decodeTimes(encoded []byte) (times map[uint64]int64) {
+	if json.Unmarshal(encoded, &times) != nil {
+		return nil
 	}
 	return times
 }
@@ -48,10 +55,13 @@ func (s *Server) listRecentTimes() map[string]map[uint64]int64 {
 
 func (s *Server) saveDecisionTimes() {
 	for path, times := range s.listRecentTimes() {
-		stored := s.readTimeFile(path)
-		maps.Copy(times, stored)
-		if encoded, err := json.Marshal(times); err == nil && len(times) > len(stored) && s.node.GetFS().MkdirAll(timeDirectory) == nil {
-			_ = store.WriteFileAtomic(s.node.GetFS(), path, encoded) // The node reports a failing disk.
+		merge := func(encoded []byte) { maps.Copy(times, decodeTimes(encoded)) }
+		encode := func() []byte {
+			encoded, _ := json.Marshal(times) // A map of integers always encodes.
+			return encoded
+		}
+		if s.node.GetFS().MkdirAll(timeDirectory) == nil {
+			_, _ = store.MergeFile(s.node.GetFS(), path, merge, encode) // The node reports a failing disk.
 		}
 	}
 }

@@ -69,15 +69,45 @@ func (s *Server) collectHistory() []historyEntry {
 	return s.history.listEntries()
 }
 
-// loadHistory ignores a missing or damaged file, because the history is only informational.
-func (s *Server) loadHistory() {
+// mergeEncoded adds the values of a stored file that h lacks. It ignores a damaged file, because the history is only informational.
+func (h *history) mergeEncoded(encoded []byte) {
 	var file historyFile
-	encoded, err := store.ReadFile(s.node.GetFS(), historyFileName)
-	if err == nil && json.Unmarshal(encoded, &file) == nil && file.Version == historyVersion {
-		for _, entry := range file.Rounds {
-			s.history.addEntry(entry)
-		}
+	if json.Unmarshal(encoded, &file) != nil || file.Version != historyVersion {
+		return
 	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var merged history
+	for _, entry := range append(file.Rounds, h.rounds...) {
+		merged.addEntry(entry)
+	}
+	h.rounds = merged.rounds
+}
+
+// loadHistory ignores a read error, because saveHistory reads the file again.
+func (s *Server) loadHistory() {
+	for _, encoded := range readWithRetainedFiles(s.node.GetFS(), historyFileName) {
+		s.history.mergeEncoded(encoded)
+	}
+}
+
+// readWithRetainedFiles returns the unverified contents of name, and then those of its retained files.
+func readWithRetainedFiles(fileSystem store.FS, name string) [][]byte {
+	files, _ := store.ReadRetainedFiles(fileSystem, name) // A concurrent store.MergeFile writes name before it deletes these.
+	current, _ := store.ReadFile(fileSystem, name)
+	contents := [][]byte{current}
+	for _, file := range files {
+		contents = append(contents, file.Data)
+	}
+	return contents
+}
+
+// saveHistory ignores errors, because the node reports a failing disk.
+func (s *Server) saveHistory() {
+	_, _ = store.MergeFile(s.node.GetFS(), historyFileName, s.history.mergeEncoded, func() []byte {
+		encoded, _ := json.Marshal(historyFile{historyVersion, s.collectHistory()}) // All values are finite.
+		return encoded
+	})
 }
 
 // persistHistory saves the history periodically, and a last time when ctx is cancelled.
@@ -86,8 +116,6 @@ func (s *Server) persistHistory(ctx context.Context) {
 		parallel.Sleep(ctx, historySaveInterval)
 		isRunning = ctx.Err() == nil
 		s.saveDecisionTimes()
-		if encoded, err := json.Marshal(historyFile{historyVersion, s.collectHistory()}); err == nil {
-			_ = store.WriteFileAtomic(s.node.GetFS(), historyFileName, encoded) // The node reports a failing disk.
-		}
+		s.saveHistory()
 	}
 }

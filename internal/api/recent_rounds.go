@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -15,7 +17,12 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node"
 )
 
-const maxRecentRounds = 10
+const (
+	maxRecentRounds = 10
+	// incompleteListTTL is the time for which a list with a read error is cached.
+	incompleteListTTL  = time.Second
+	unknownOutcomeText = "whose outcome is unknown"
+)
 
 // RecentRound is the decision on the node's own update in one round.
 type RecentRound struct {
@@ -50,23 +57,37 @@ type recentRoundList struct {
 	// configRound is the FirstRound of the config in force. A rollback changes it before the node holds the model.
 	decidedRound, finalizedRound, configRound uint64
 	rounds                                    []RecentRound
-	// lastRollback is nil if there is none, and while the archive has to fetch the certificate of one again.
-	lastRollback *ledger.Rollback
+	lastRollback                              rollbackStatus
+	// expiresAt is zero unless a read has failed.
+	expiresAt time.Time
 }
 
-// listRounds returns the rounds in ascending order, and the last rollback. If ctx ends first, it returns an earlier list.
-func (c *recentRoundCache) listRounds(ctx context.Context, n *node.Node, status node.Status) ([]RecentRound, *ledger.Rollback) {
+type rollbackStatus struct {
+	// rollback is nil if there is none. With isUnknown a later one may exist.
+	rollback  *ledger.Rollback
+	isUnknown bool
+}
+
+// listRounds returns the rounds in ascending order, and the last rollback, which is nil if there certainly is none.
+// If ctx ends first, it returns what still holds of an earlier list.
+func (c *recentRoundCache) listRounds(ctx context.Context, n *node.Node, status node.Status) ([]RecentRound, *rollbackStatus) {
 	configRound := n.GetConfig().FirstRound
 	isCurrent := func(list *recentRoundList) bool {
-		return list != nil && list.decidedRound >= status.DecidedRound && list.finalizedRound >= status.FinalizedRound && list.configRound >= configRound
+		return list != nil && list.decidedRound >= status.DecidedRound && list.finalizedRound >= status.FinalizedRound && list.configRound >= configRound &&
+			(list.expiresAt.IsZero() || time.Now().Before(list.expiresAt))
 	}
 	for !isCurrent(c.latest.Load()) && ctx.Err() == nil {
 		loaded := c.loads.DoChan("", func() (any, error) {
 			list := &recentRoundList{decidedRound: status.DecidedRound, finalizedRound: status.FinalizedRound, configRound: configRound, rounds: []RecentRound{}}
-			if rollbacks, err := n.ListRollbacks(); err == nil {
-				if list.rounds = loadRecentRounds(n, status, rollbacks); len(rollbacks) > 0 {
-					list.lastRollback = &rollbacks[len(rollbacks)-1]
+			rollbacks, err := n.ListRollbacks()
+			isComplete := false
+			if list.lastRollback.isUnknown = err != nil; err == nil {
+				if list.rounds, isComplete = loadRecentRounds(n, status, rollbacks); len(rollbacks) > 0 {
+					list.lastRollback.rollback = &rollbacks[len(rollbacks)-1]
 				}
+			}
+			if !isComplete {
+				list.expiresAt = time.Now().Add(incompleteListTTL)
 			}
 			c.latest.Store(list)
 			return nil, nil
@@ -76,18 +97,28 @@ func (c *recentRoundCache) listRounds(ctx context.Context, n *node.Node, status 
 		case <-ctx.Done():
 		}
 	}
-	if list := c.latest.Load(); list != nil {
-		return list.rounds, list.lastRollback
+	list := c.latest.Load()
+	if list == nil {
+		return []RecentRound{}, &rollbackStatus{isUnknown: true}
 	}
-	return []RecentRound{}, nil
+	isOutdated := func(round RecentRound) bool {
+		return round.Round <= status.FinalizedRound && !round.ModelMoved && round.UnmovedReason == ""
+	}
+	lastRollback := &rollbackStatus{list.lastRollback.rollback, list.lastRollback.isUnknown || !isCurrent(list)}
+	if *lastRollback == (rollbackStatus{}) {
+		lastRollback = nil
+	}
+	return slices.DeleteFunc(slices.Clone(list.rounds), isOutdated), lastRollback
 }
 
 // loadRecentRounds omits a round in which the lab could not publish, and one that the archive has to fetch again.
-func loadRecentRounds(n *node.Node, status node.Status, rollbacks ledger.Rollbacks) []RecentRound {
-	rounds := []RecentRound{}
+// isComplete is false if a later call with the same status may return more.
+func loadRecentRounds(n *node.Node, status node.Status, rollbacks ledger.Rollbacks) (rounds []RecentRound, isComplete bool) {
+	rounds, isComplete = []RecentRound{}, true
 	for round, readCount := status.DecidedRound, 0; round > 0 && len(rounds) < maxRecentRounds && readCount < 4*maxRecentRounds; round-- {
 		record, err := n.GetRound(round)
-		if readCount++; err != nil {
+		if readCount++; err != nil || record.Model == nil && round <= status.FinalizedRound {
+			isComplete = false
 			continue
 		}
 		participant := n.FindParticipant(record.Config)
@@ -97,6 +128,7 @@ func loadRecentRounds(n *node.Node, status node.Status, rollbacks ledger.Rollbac
 		}
 		table := record.Decision.Table
 		entry, reason := certificate.NewDecisionEntry(*participant, table[*participant]), explainUnmovedModel(n, record)
+		isComplete = isComplete && !strings.Contains(reason, unknownOutcomeText)
 		rounds = append(rounds, RecentRound{
 			participant: *participant, Round: round, Outcome: entry.Outcome, Reason: entry.Reason,
 			AcceptedCount: len(table.Accepted()), RequiredCount: model.GetMinUpdateCount(record.Config),
@@ -112,7 +144,7 @@ func loadRecentRounds(n *node.Node, status node.Status, rollbacks ledger.Rollbac
 		}
 	}
 	slices.Reverse(rounds)
-	return rounds
+	return rounds, isComplete
 }
 
 // explainUnmovedModel returns why the updates of a round did not move the model, or "" if they did or still may.
@@ -139,7 +171,7 @@ func explainUnmovedModel(n *node.Node, record node.RoundRecord) string {
 func describeRollback(history ledger.History, round uint64, rollback *genesis.Rollback) string {
 	switch outcome, err := history.GetRollbackOutcome(round, rollback); {
 	case err != nil:
-		return fmt.Sprintf("it agreed on a rollback to round %d, whose outcome is unknown: %v", rollback.Round, err)
+		return fmt.Sprintf("it agreed on a rollback to round %d, %s: %v", rollback.Round, unknownOutcomeText, err)
 	case outcome == ledger.RollbackPending:
 		return fmt.Sprintf("it agreed on a rollback to round %d, which is not certified yet", rollback.Round)
 	case outcome == ledger.RollbackSkipped:

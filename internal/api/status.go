@@ -60,11 +60,15 @@ func (s *Server) waitForStatus(r *http.Request) error {
 }
 
 func (s *Server) buildStatus(ctx context.Context) Status {
-	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	// A shutdown cancels ctx, but still sends the response.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), inspectionTimeout)
 	defer cancel()
 	nodeStatus := s.node.GetStatus()
 	status := s.convertStatus(nodeStatus)
-	status.RecentRounds, status.LastRollback = s.recentRounds.listRounds(ctx, s.node, nodeStatus)
+	recentRounds, lastRollback := s.recentRounds.listRounds(ctx, s.node, nodeStatus)
+	if status.RecentRounds = recentRounds; lastRollback != nil {
+		status.LastRollback, status.LastRollbackUnknown = lastRollback.rollback, lastRollback.isUnknown
+	}
 	status.DialErrors, status.lastRunningRound = s.node.ListDialFailures(), s.node.FindLastRunningRound(nodeStatus.DecidedRound)
 	status.Membership, status.Participant = s.node.GetMembership()
 	if status.Membership == node.Removed && s.node.MayBeCatchingUp(isRefusedByFullNodes(status.DialErrors, s.node.GetPeerConfig())) {

@@ -89,7 +89,9 @@ type Status struct {
 	Weight       int              `json:"weight"`
 	TotalWeight  int              `json:"total_weight"`
 	LastRollback *ledger.Rollback `json:"last_rollback,omitempty"`
-	Proposals    ProposalCounts   `json:"proposals"`
+	// LastRollbackUnknown is true if the archive was unreadable or too slow, so that LastRollback may be missing or outdated.
+	LastRollbackUnknown bool           `json:"last_rollback_unknown,omitempty"`
+	Proposals           ProposalCounts `json:"proposals"`
 	// Alerts states in sentences which of the above needs an operator's attention.
 	Alerts []string `json:"alerts"`
 

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/jinhollow/jinhollow/certificate"
@@ -92,8 +93,12 @@ func (a *Auditor) loadHistory() error {
 		return err
 	}
 	a.version1Digests, a.averagedDigests, a.sketchLog, a.history = version1, averaged, log, history{rounds: rounds}
-	a.signDigests.loadedWidth, a.isIncomplete = 0, len(a.listRetainedFiles()) > 0
 	a.sampleFiles.restoreHistory(&a.history, a.maxHistorySamples)
+	lacksSketches := slices.ContainsFunc(a.listRetainedFiles(), func(name string) bool { return strings.HasPrefix(name, segmentPrefix) })
+	if err := a.sampleFiles.restoreState(&a.history, lacksSketches); err != nil {
+		options.Logger.Warn("ignoring an audit history file", "name", stateFileName, "error", err)
+	}
+	a.signDigests.loadedWidth, a.isIncomplete = 0, len(a.listRetainedFiles()) > 0
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"math"
 	"os"
 	"path"
@@ -75,21 +76,72 @@ func (f sampleFiles) writeFile(name string, record roundRecord, contents signing
 	return errors.Join(err, file.Close())
 }
 
-// restoreHistory adds the valid files to a history that has only its sketches.
+// restoreHistory adds the valid sample files to a history that has only its sketches.
 func (f sampleFiles) restoreHistory(h *history, maxHistorySamples int) {
 	for index := h.countExpiredRounds(maxHistorySamples); index < len(h.rounds); index++ {
 		record := h.rounds[index]
 		f.readFile(formatSampleFileName(record.round), record, func(data []byte) error { return decodeSamples(data, &h.rounds[index]) })
 	}
-	if len(h.rounds) > 0 {
-		f.readFile(stateFileName, h.rounds[len(h.rounds)-1], func(data []byte) error { return decodeState(data, h) })
+}
+
+// restoreState adds the state file to h, and the exclusions and commonDataLabs of retained ones. It retains a state file that is
+// unreadable, or that it cannot verify while lacksSketches is true.
+func (f sampleFiles) restoreState(h *history, lacksSketches bool) error {
+	fileSystem, name := f.options.FS, path.Join(f.options.Directory, stateFileName)
+	data, err := store.ReadWholeFile(fileSystem, name)
+	switch {
+	case len(h.rounds) > 0 && hasValidChecksum(h.rounds[len(h.rounds)-1], data):
+		err = decodeState(data[:len(data)-crc32.Size], h)
+	case errors.Is(err, store.ErrUnreadable) || err == nil && lacksSketches:
+		err = store.RetainFile(fileSystem, name)
 	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	files, err := store.ReadRetainedFiles(fileSystem, name)
+	for _, file := range files {
+		index := slices.IndexFunc(h.rounds, func(record roundRecord) bool { return hasValidChecksum(record, file.Data) })
+		if index >= 0 {
+			var retained history
+			if err := decodeState(file.Data[:len(file.Data)-crc32.Size], &retained); err != nil {
+				return err
+			}
+			h.mergeEarlierState(retained, h.rounds[index].round)
+			if err := f.writeFile(stateFileName, h.rounds[len(h.rounds)-1], encodeState(*h)); err != nil {
+				return err
+			}
+		}
+		if index >= 0 || file.IsComplete && !lacksSketches {
+			err = errors.Join(err, fileSystem.RemoveAll(file.Name))
+		}
+	}
+	return err
+}
+
+// mergeEarlierState adds to h, which no round uses yet, what later rounds cannot regain of the state after round.
+func (h *history) mergeEarlierState(earlier history, round uint64) {
+	for participant, last := range earlier.exclusions {
+		isAcceptedLater := func(update *source) bool { return update.round > round && update.isAccepted }
+		last.isActive = last.isActive && !slices.ContainsFunc(h.listNewest(participant, len(h.rounds)), isAcceptedLater)
+		earlier.exclusions[participant] = last
+	}
+	maps.Copy(earlier.exclusions, h.exclusions)
+	maps.Copy(earlier.commonDataLabs, h.commonDataLabs)
+	if earlier.rounds = h.rounds; round == h.rounds[len(h.rounds)-1].round {
+		*h = earlier
+	}
+	h.exclusions, h.commonDataLabs = earlier.exclusions, earlier.commonDataLabs
+}
+
+func hasValidChecksum(record roundRecord, data []byte) bool {
+	end := len(data) - crc32.Size
+	return end >= 0 && binary.BigEndian.Uint32(data[end:]) == computeFileChecksum(record, data[:end])
 }
 
 func (f sampleFiles) readFile(name string, record roundRecord, decode func([]byte) error) {
 	data, err := store.ReadFile(f.options.FS, path.Join(f.options.Directory, name))
-	if end := len(data) - crc32.Size; err == nil && end >= 0 && binary.BigEndian.Uint32(data[end:]) == computeFileChecksum(record, data[:end]) {
-		err = decode(data[:end])
+	if hasValidChecksum(record, data) {
+		err = decode(data[:len(data)-crc32.Size])
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		f.options.Logger.Warn("ignoring an audit history file", "name", name, "error", err)

@@ -52,13 +52,13 @@ func (n *Node) GetMembership() (Membership, *genesis.Participant) {
 
 // MayBeCatchingUp reports whether a removal in the node's history may precede a vote that has added the key again. That is
 // excluded if the node was current in the round of its last decision or the one before. Otherwise it takes CallTimeout without a
-// new decision, and either isKeyRefused, which says that the full nodes refuse the key, or the end of the run.
+// new decision, and isKeyRefused, which says that the full nodes refuse the key, or their confirmation during a handover, or the end of the run.
 func (n *Node) MayBeCatchingUp(isKeyRefused bool) bool {
 	s, head, now := n.snapshot.Load(), n.chain.GetHead(), n.now()
 	if s.lastCurrentRound > 0 && head.GetDecidedRound() <= s.lastCurrentRound+1 {
 		return false
 	}
-	if !isKeyRefused && head.Config.Settings.State != genesis.Ended {
+	if !isKeyRefused && !s.IsRemovalConfirmed && head.Config.Settings.State != genesis.Ended {
 		return true
 	}
 	return s.GetStatus(now).DecidedRound < head.GetDecidedRound() || now-s.decidedAt < timing.Defaults.CallTimeout

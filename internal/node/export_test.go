@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/chunkstore"
+	"github.com/jinhollow/jinhollow/internal/update"
 )
 
 // The tests of whole networks are in package node_test, because nodetest imports this package.
@@ -31,3 +33,9 @@ func (n *Node) HasHeaderOf(participant genesis.Participant) bool {
 
 // BeginClose stops the node without waiting for it.
 func (n *Node) BeginClose() { n.stop(ErrClosed) }
+
+// BeginStorePayload runs the part of StorePayload on the event loop, and returns the rest.
+func (n *Node) BeginStorePayload(round uint64, payload *update.Payload) func() error {
+	chunks := must(callOnLoop(context.Background(), n, func(l *loop) (*chunkstore.Round, error) { return l.storage.chunks, nil }))
+	return func() error { return n.storePayloadIn(chunks, round, payload) }
+}

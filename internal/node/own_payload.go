@@ -52,7 +52,12 @@ func (n *Node) StorePayload(ctx context.Context, round uint64, payload *update.P
 	if err != nil {
 		return err
 	}
-	if err = chunks.StorePayload(payload); errors.Is(err, chunkstore.ErrClosed) {
+	return n.storePayloadIn(chunks, round, payload)
+}
+
+func (n *Node) storePayloadIn(chunks *chunkstore.Round, round uint64, payload *update.Payload) error {
+	// A disk failure and a shutdown also close chunks, and the round may then open again.
+	if err := chunks.StorePayload(payload); errors.Is(err, chunkstore.ErrClosed) && round <= n.chain.GetHead().GetDecidedRound() {
 		return replica.NewLateError(round)
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotSigning, err)

@@ -110,6 +110,9 @@ func (n *Node) checkPublication(ctx context.Context, number uint64) (*certificat
 // has no base model hash and no signature.
 func (n *Node) findEarlierHeader(number uint64) (*certificate.Header, error) {
 	head := n.chain.GetHead()
+	if number > head.CertifiedRound+1 {
+		return nil, nil // The config of round number is unknown, so an update cannot be compared with a receipt.
+	}
 	config := head.GetConfig(number)
 	for _, header := range readHeaderFile(n.options.FS, receiptDirectory, number) {
 		if header.Verify(config) == nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
 	"github.com/jinhollow/jinhollow/internal/node/proposals"
+	"github.com/jinhollow/jinhollow/internal/node/wal"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
@@ -146,6 +147,112 @@ func TestPinIsServedAfterAReadOutage(t *testing.T) {
 				t.Errorf("hasOutage is %t, and the proposal of the rollback returns %v", hasOutage, err)
 			}
 			time.Sleep(10 * time.Second)
+		}
+	})
+}
+
+func TestNodesStartWithUnreadableProposalsAndRestoreThem(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		nodetest.Must(w.Labs[0].Propose(w.Context, "[settings]\nban_rounds = 5\n"))
+		w.RunRound(1)
+		restartDuringReadOutage(w, "proposals", 20*time.Second)
+		nodetest.Must(w.Labs[0].Propose(w.Context, "[settings]\nban_rounds = 6\n"))
+		w.WaitUntil("a peer has both proposals", func() bool { return len(w.Labs[1].GetProposals()) == 2 })
+		w.Require(store.WriteFileAtomic(w.Labs[0].Disk, "addresses", make([]byte, 4)))
+		restartDuringReadOutage(w, "addresses", 24*time.Hour)
+		w.WaitUntilAllSign()
+	})
+}
+
+func TestNodeSignsAgainAfterAPermanentReadErrorInItsWAL(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		lab := w.Labs[3]
+		lab.MustPublish(2)
+		lab.Kill()
+		lab.Start(func(options *node.Options) {
+			options.FS = disk.FailReads(options.FS, func(name string, _, _ int64) bool { return name == wal.FormatName(2) })
+		})
+		w.WaitForRound(2)
+		w.WaitUntilAllSign()
+		if round := lab.GetStatus().Round; round > 4 {
+			t.Errorf("the node signs again in round %d, expected at most 4", round)
+		}
+	})
+}
+
+func TestUploadDuringADiskFailureIsNotLate(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: time.Minute}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		time.Sleep(time.Second)
+		lab := w.Labs[3]
+		pieces := nodetest.Must(lab.EncodeUpdate(2, lab.BuildUpdate(2, 0)))
+		storePayload := lab.BeginStorePayload(2, nodetest.Must(lab.SealUpdate(2, pieces)))
+		lab.Disk.SetWriteError(syscall.ENOSPC)
+		w.Labs[0].MustPublish(2)
+		w.WaitUntil("the node reports the disk failure", func() bool { return strings.Contains(lab.GetStatus().StallReason, "disk") })
+		if err := storePayload(); !errors.Is(err, node.ErrNotSigning) {
+			t.Errorf("the error is %v, expected ErrNotSigning", err)
+		}
+		lab.Disk.SetWriteError(nil)
+		w.WaitUntilAllSign()
+		lab.MustPublish(2)
+	})
+}
+
+// startDuringReadOutage starts lab while reads of the files with prefix fail for duration.
+func startDuringReadOutage(lab *nodetest.Lab, prefix string, duration time.Duration) {
+	outageEnd := time.Now().Add(duration)
+	lab.Start(func(options *node.Options) {
+		options.FS = disk.FailReads(options.FS, func(name string, _, _ int64) bool {
+			return time.Now().Before(outageEnd) && strings.HasPrefix(name, prefix)
+		})
+	})
+}
+
+func applyAmendmentByVote(w *nodetest.Network, amendment string) {
+	for _, voter := range w.Labs[:3] {
+		nodetest.Must(voter.Propose(w.Context, amendment))
+	}
+	time.Sleep(35 * time.Second)
+}
+
+func TestLabThatWasAddedAgainStartsWithAnUnreadableArchive(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second, Timeout: 10 * time.Minute}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.RunRound(1)
+		lab := w.Labs[4]
+		for _, amendment := range []genesis.Amendment{{Remove: []genesis.Participant{4}}, {Add: []genesis.Member{{Name: "added again", PublicKey: lab.Key.Public()}}}} {
+			applyAmendmentByVote(w, string(nodetest.Must(amendment.Encode())))
+		}
+		lab.Stop()
+		lab.Start()
+		w.WaitUntilAllSign()
+		lab.Stop()
+		startDuringReadOutage(lab, "archive/decisions", 3*time.Second)
+		w.WaitUntil("the lab signs as participant 5", func() bool {
+			status := lab.GetStatus()
+			return status.IsCurrent && status.Participant == 5 && status.NotSigningReason == ""
+		})
+	})
+}
+
+func TestIdenticalRetryIsNoConflictWhileTheArchiveIsUnreadable(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		applyAmendmentByVote(w, "[settings]\nupdate_bits = 2\n")
+		lab := w.Labs[3]
+		round := lab.GetStatus().Round + 1
+		w.WaitForRound(round - 1)
+		lab.MustPublish(round)
+		lab.Kill()
+		defer w.Partition(lab)()
+		startDuringReadOutage(lab, "archive/decisions", 3*time.Second)
+		if _, err := lab.PublishVariant(round, 0); !errors.Is(err, node.ErrNotSigning) {
+			t.Errorf("the error is %v, expected ErrNotSigning", err)
 		}
 	})
 }

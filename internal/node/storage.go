@@ -3,11 +3,14 @@ package node
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/audit"
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
+	"github.com/jinhollow/jinhollow/internal/node/addressbook"
+	"github.com/jinhollow/jinhollow/internal/node/proposals"
 	"github.com/jinhollow/jinhollow/internal/node/signerfiles"
 	"github.com/jinhollow/jinhollow/internal/node/wal"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
@@ -38,6 +41,10 @@ type storage struct {
 	hasUnsavedRecords bool
 	// hasUnloadedRecords says that the archive lacked rounds at the start, so stored records may belong to a later config.
 	hasUnloadedRecords bool
+	// hasRestoredRecords says that no retained file has proposals or address records. Until then they are read again at nextRestoreTime.
+	hasRestoredRecords bool
+	nextRestoreTime    time.Duration
+	walOpener          wal.Opener
 	// sessionWatchers holds the channels of watchSessions.
 	sessionWatchers map[genesis.Participant]chan struct{}
 	// unsavedConflict is the proof that saveConflict has yet to store, or nil.
@@ -82,7 +89,7 @@ func (s *storage) OpenWAL(round uint64) (replica.WAL, replica.WALContents, error
 	if err := s.saveRecipe(); err != nil {
 		return nil, replica.WALContents{}, err
 	}
-	return wal.Open(s.node.options.FS, round)
+	return s.walOpener.Open(s.node.options.FS, round)
 }
 
 // isChainBehindWAL reports whether an earlier process had certificates that the chain lacks.
@@ -94,7 +101,9 @@ func (s *storage) SetConfig(config *genesis.Config) {
 	s.node.proposals.SetConfig(config)
 	s.node.addresses.SetConfig(config)
 	if n := s.node; s.hasUnloadedRecords {
-		if err := errors.Join(n.proposals.MergeFile(n.options.FS), n.addresses.MergeFile(n.options.FS)); err != nil {
+		proposalError := n.retainIfUnreadable(proposals.FileName, n.proposals.MergeFile(n.options.FS))
+		addressError := n.retainIfUnreadable(addressbook.FileName, n.addresses.MergeFile(n.options.FS))
+		if err := errors.Join(proposalError, addressError); err != nil {
 			n.logger.Warn("read the proposals and the address records again", "error", err)
 		}
 	}
@@ -112,6 +121,7 @@ func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords
 		s.SetConfig(n.GetConfig())
 		s.hasUnloadedRecords, s.hasUnsavedRecords = false, true
 	}
+	s.restoreRetainedRecords()
 	changes, records := n.proposals.TakeNewApprovals(), n.addresses.TakeChanges()
 	if s.hasUnloadedRecords {
 		return changes, encodeAddressRecords(records), nil

@@ -38,10 +38,10 @@ func (n *Node) openStores() (heldModel *aggregation.Model, err error) {
 	if n.chain, err = chain.Open(fileSystem, n.options.Genesis); err != nil {
 		return nil, fmt.Errorf("open the archive: %w", err)
 	}
-	if n.proposals, err = proposals.Load(fileSystem, n.GetConfig()); err != nil {
+	if n.proposals, err = loadOrRetain(n, proposals.FileName, proposals.Load); err != nil {
 		return nil, fmt.Errorf("read the proposals: %w", err)
 	}
-	if n.addresses, err = addressbook.Load(fileSystem, n.GetConfig()); err != nil {
+	if n.addresses, err = loadOrRetain(n, addressbook.FileName, addressbook.Load); err != nil {
 		return nil, fmt.Errorf("read the address records: %w", err)
 	}
 	n.recipe.Store(n.readRecipe())

@@ -51,7 +51,8 @@ type Log struct {
 	name       string
 	file       File
 	salt       [saltSize]byte
-	tailPolicy tailPolicy
+	// maxSyncedSize is an upper bound on the bytes that were synced before the log was opened.
+	maxSyncedSize int64
 
 	syncMutex sync.Mutex // serializes fsync calls; taken before mutex
 
@@ -66,9 +67,15 @@ type Log struct {
 // OpenLog opens or creates a log, and its directory, and passes each record to
 // replay in order. replay may be nil and may keep record; offset is what Append
 // returned. A torn tail is truncated, and damage to synced data gives
-// ErrCorrupt or ErrUnreadable. The replayed records are durable once OpenLog returns.
+// ErrCorrupt. An unreadable block gives ErrUnreadable, because it may hide a marker. The replayed records are durable once OpenLog returns.
 func OpenLog(fileSystem FS, name string, replay func(offset int64, record []byte) error) (*Log, error) {
-	log, err := openLazyLog(fileSystem, name, truncateUnreadableTail, replay)
+	return ReopenLog(fileSystem, name, unknownSyncedSize, replay)
+}
+
+// ReopenLog is OpenLog with the GetSyncedSize of the file's last Log. It truncates an unreadable tail from syncedSize on,
+// which a failed fsync can leave.
+func ReopenLog(fileSystem FS, name string, syncedSize int64, replay func(offset int64, record []byte) error) (*Log, error) {
+	log, err := openLazyLog(fileSystem, name, syncedSize, replay)
 	if err != nil {
 		return nil, err
 	}
@@ -79,18 +86,10 @@ func OpenLog(fileSystem FS, name string, replay func(offset int64, record []byte
 	return log, nil
 }
 
-// tailPolicy states what happens to a log's tail that is unreadable, together with any marker that would prove it synced.
-type tailPolicy int
-
-const (
-	// truncateUnreadableTail treats it as torn, which it is after a failed fsync.
-	truncateUnreadableTail tailPolicy = iota
-	// keepUnreadableTail fails with ErrUnreadable.
-	keepUnreadableTail
-)
+const unknownSyncedSize = math.MaxInt64
 
 // openLazyLog is OpenLog, but leaves the header of an empty log to the first Append, so that it needs no free space.
-func openLazyLog(fileSystem FS, name string, policy tailPolicy, replay func(offset int64, record []byte) error) (*Log, error) {
+func openLazyLog(fileSystem FS, name string, maxSyncedSize int64, replay func(offset int64, record []byte) error) (*Log, error) {
 	if err := fileSystem.MkdirAll(path.Dir(name)); err != nil {
 		return nil, err
 	}
@@ -98,7 +97,7 @@ func openLazyLog(fileSystem FS, name string, policy tailPolicy, replay func(offs
 	if err != nil {
 		return nil, err
 	}
-	log := &Log{fileSystem: fileSystem, name: name, file: file, tailPolicy: policy}
+	log := &Log{fileSystem: fileSystem, name: name, file: file, maxSyncedSize: maxSyncedSize}
 	if err := log.recoverFile(replay); err != nil {
 		file.Close()
 		return nil, fmt.Errorf("open log %s: %w", name, err)
@@ -243,7 +242,7 @@ func (l *Log) truncateTornTail(file *zeroingFile, fileSize int64) error {
 			window = window[index+1:]
 		}
 	}
-	if file.readError != nil && l.tailPolicy == keepUnreadableTail {
+	if file.readError != nil && l.size < l.maxSyncedSize {
 		return file.getDamageError()
 	}
 	return l.file.Truncate(l.size)
@@ -372,6 +371,13 @@ func (l *Log) Size() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.size
+}
+
+// GetSyncedSize returns a length that covers every record that OpenLog or Sync has reported as durable.
+func (l *Log) GetSyncedSize() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.syncedSize
 }
 
 // Close closes the file without syncing it.

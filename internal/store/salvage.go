@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"path"
 	"slices"
@@ -31,11 +30,11 @@ func SalvageLog(fileSystem FS, name string, replay func(offset int64, record []b
 		}
 		return replay(offset, record)
 	}
-	log, err := openLazyLog(fileSystem, name, keepUnreadableTail, replayStored)
+	log, err := openLazyLog(fileSystem, name, unknownSyncedSize, replayStored)
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnreadable) {
 		clear(isStored)
 		if err = rewriteLog(fileSystem, name); err == nil {
-			log, err = openLazyLog(fileSystem, name, keepUnreadableTail, replayStored)
+			log, err = openLazyLog(fileSystem, name, unknownSyncedSize, replayStored)
 		}
 	}
 	if err != nil {
@@ -77,7 +76,7 @@ func rewriteLog(fileSystem FS, name string) error {
 		return err
 	}
 	if !isComplete {
-		if err := renameDurably(fileSystem, name, name+retainedInfix+rand.Text()); err != nil {
+		if err := RetainFile(fileSystem, name); err != nil {
 			return err
 		}
 	}

@@ -134,3 +134,17 @@ func TestEvidenceIsRestoredAfterAReadErrorDuringTheOpen(t *testing.T) {
 		isFailing = false
 	}
 }
+
+func TestTemporaryReadErrorInTheTailLosesNoSyncedRecord(t *testing.T) {
+	fileSystem, recordCount := memoryfs.New(), 0
+	log := must(OpenLog(fileSystem, "log", nil))
+	must(log.Append([]byte(strings.Repeat("x", 5000))))
+	requireNoError(log.Sync())
+	if _, err := OpenLog(disk.FailReads(fileSystem, func(_ string, _, end int64) bool { return end > 4096 }), "log", nil); !errors.Is(err, ErrUnreadable) {
+		t.Errorf("the error is %v, expected ErrUnreadable", err)
+	}
+	must(OpenLog(fileSystem, "log", func(int64, []byte) error { recordCount++; return nil }))
+	if recordCount != 1 {
+		t.Errorf("the log has %d records after the read error, expected 1", recordCount)
+	}
+}

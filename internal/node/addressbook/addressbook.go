@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	fileName      = "addresses"
+	// FileName is the file that Save writes.
+	FileName      = "addresses"
 	formatVersion = 1
 	minRecordSize = 1 + 4 + 8 + 4 + 4 + len(signing.Signature{})
 )
@@ -111,10 +112,15 @@ func Load(fileSystem store.FS, config *genesis.Config) (*Book, error) {
 
 // MergeFile adds the stored records. A read error is returned, because Save would replace the file.
 func (b *Book) MergeFile(fileSystem store.FS) error {
-	data, err := store.ReadWholeFile(fileSystem, fileName)
+	data, err := store.ReadWholeFile(fileSystem, FileName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	b.mergeEncoded(data)
+	return nil
+}
+
+func (b *Book) mergeEncoded(data []byte) {
 	// Each record is signed, and peers resend them, so a damaged file only loses its tail.
 	reader := wire.NewReader(data)
 	for range reader.Count(minRecordSize) {
@@ -126,11 +132,19 @@ func (b *Book) MergeFile(fileSystem store.FS) error {
 			b.mutex.Unlock()
 		}
 	}
-	return nil
+}
+
+// RestoreRetainedFiles is store.MergeFile for the book. It must not overlap with Save.
+func (b *Book) RestoreRetainedFiles(fileSystem store.FS) (isIncomplete bool, err error) {
+	return store.MergeFile(fileSystem, FileName, b.mergeEncoded, b.encodeRecords)
 }
 
 // Save durably writes the book. Calls must not overlap.
 func (b *Book) Save(fileSystem store.FS) error {
+	return store.WriteFileAtomic(fileSystem, FileName, b.encodeRecords())
+}
+
+func (b *Book) encodeRecords() []byte {
 	b.mutex.Lock()
 	records := slices.AppendSeq(slices.Collect(maps.Values(b.records)), maps.Values(b.hints))
 	b.mutex.Unlock()
@@ -138,7 +152,7 @@ func (b *Book) Save(fileSystem store.FS) error {
 	for _, record := range records {
 		data = record.Append(data)
 	}
-	return store.WriteFileAtomic(fileSystem, fileName, data)
+	return data
 }
 
 // SetConfig turns the records that config voids into hints.

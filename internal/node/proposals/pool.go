@@ -21,7 +21,8 @@ import (
 // to the pool. A proposal with f+1 approvals needs no sponsor.
 const MaxPerSponsor = 8
 
-const fileName = "proposals"
+// FileName is the file that Save writes.
+const FileName = "proposals"
 
 // ErrLimit reports a proposal all of whose signers have reached MaxPerSponsor.
 var ErrLimit = fmt.Errorf("the proposer already has %d pending proposals", MaxPerSponsor)
@@ -56,24 +57,36 @@ func Load(fileSystem store.FS, config *genesis.Config) (*Pool, error) {
 
 // MergeFile adds the stored proposals for the pool's configuration. A read error is returned, because Save would replace the file.
 func (p *Pool) MergeFile(fileSystem store.FS) error {
-	data, err := store.ReadWholeFile(fileSystem, fileName)
+	data, err := store.ReadWholeFile(fileSystem, FileName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	p.mergeEncoded(data)
+	return nil
+}
+
+func (p *Pool) mergeEncoded(data []byte) {
 	// Approvals are signed, and peers resend them, so a damaged file only loses its tail.
 	for reader := wire.NewReader(data); reader.Remaining() > 0; {
 		_ = p.Add(certificate.ReadChange(reader))
 	}
-	return nil
+}
+
+// RestoreRetainedFiles is store.MergeFile for the pool. It must not overlap with Save.
+func (p *Pool) RestoreRetainedFiles(fileSystem store.FS) (isIncomplete bool, err error) {
+	return store.MergeFile(fileSystem, FileName, p.mergeEncoded, p.encodeChanges)
 }
 
 // Save durably writes the pool. Calls must not overlap.
 func (p *Pool) Save(fileSystem store.FS) error {
-	var data []byte
+	return store.WriteFileAtomic(fileSystem, FileName, p.encodeChanges())
+}
+
+func (p *Pool) encodeChanges() (data []byte) {
 	for _, change := range p.List() {
 		data = change.Append(data)
 	}
-	return store.WriteFileAtomic(fileSystem, fileName, data)
+	return data
 }
 
 // SetConfig empties the pool if config is another one.

@@ -39,13 +39,28 @@ type writer struct {
 // Open opens or creates the WAL of round and deletes those of earlier rounds
 // but one. The newest file therefore tells in which round the node last took part.
 func Open(fileSystem store.FS, round uint64) (replica.WAL, replica.WALContents, error) {
-	var contents replica.WALContents
-	log, err := store.OpenLog(fileSystem, FormatName(round), func(_ int64, record []byte) error {
-		return decodeRecord(&contents, record)
-	})
+	return new(Opener).Open(fileSystem, round)
+}
+
+// Opener remembers the last WAL that it has opened, so that it can truncate an unreadable tail that was never synced.
+type Opener struct {
+	lastRound uint64
+	lastLog   *store.Log
+}
+
+// Open is the function Open. An earlier WAL of round must be closed.
+func (o *Opener) Open(fileSystem store.FS, round uint64) (_ replica.WAL, contents replica.WALContents, err error) {
+	var log *store.Log
+	replay := func(_ int64, record []byte) error { return decodeRecord(&contents, record) }
+	if o.lastLog != nil && o.lastRound == round {
+		log, err = store.ReopenLog(fileSystem, FormatName(round), o.lastLog.GetSyncedSize(), replay)
+	} else {
+		log, err = store.OpenLog(fileSystem, FormatName(round), replay)
+	}
 	if err != nil {
 		return nil, contents, err
 	}
+	o.lastRound, o.lastLog = round, log
 	rounds, err := ListRounds(fileSystem)
 	for _, earlier := range rounds {
 		if earlier+1 < round {

@@ -14,6 +14,9 @@ import (
 // maxPushedRounds bounds the certificates that a light client is sent unasked.
 const maxPushedRounds = 2
 
+// maxRemovalConfirmations bounds the polls that IsRemovalConfirmed needs in a large network.
+const maxRemovalConfirmations = 13
+
 // certificateFetcher asks neighbours for the certificates that they announce, and other full nodes if that fails.
 type certificateFetcher struct {
 	// growthTime is when the history last grew.
@@ -27,6 +30,8 @@ type certificateFetcher struct {
 	hasGrownSincePoll bool
 	// isBehindQuery says that the reply to a confirmation has claimed certificates that the node lacks.
 	isBehindQuery bool
+	// confirmingPeers holds the full nodes that have answered a poll of a non-member since growthTime, and claimed no further certificate.
+	confirmingPeers []genesis.Participant
 
 	repair *query
 	// comparison fetches the decision of a peer that names another one than the node has.
@@ -36,7 +41,7 @@ type certificateFetcher struct {
 }
 
 func (f *certificateFetcher) recordGrowth(now time.Duration) {
-	f.growthTime, f.hasGrownSincePoll, f.isBehindQuery = now, true, false
+	f.growthTime, f.hasGrownSincePoll, f.isBehindQuery, f.confirmingPeers = now, true, false, nil
 	for _, request := range f.requests.ListPending(now + 1) {
 		f.requests.RemovePeer(request.Peer)
 	}
@@ -110,10 +115,19 @@ func (m *Machine) pollCertificates() {
 			if len(m.neighborhood.sources) == 0 {
 				m.callOnce(peer, nodepb.Encode(&nodepb.Request{Kind: &nodepb.Request_Addresses{Addresses: new(nodepb.Empty)}}), nil)
 			}
+			isConfirmation := reply.progress != nil && !reply.isForeign && !m.head.IsBehind(reply.progress)
+			if !m.role.IsMember && isConfirmation && !slices.Contains(f.confirmingPeers, peer) {
+				f.confirmingPeers = append(f.confirmingPeers, peer)
+			}
 			m.pullCertificates(reply, m.now+m.timing.FallbackTimeout)
 			return true
 		},
 	})
+}
+
+// IsRemovalConfirmed reports whether the key is not in the roster, and over f full nodes or maxRemovalConfirmations claim no later certificate.
+func (m *Machine) IsRemovalConfirmed() bool {
+	return len(m.fetcher.confirmingPeers) >= min(m.head.Config.FaultBound()+1, maxRemovalConfirmations)
 }
 
 func (m *Machine) buildPollRequest() []byte {

@@ -60,6 +60,7 @@ type CatchUp interface {
 	IsCurrent(finalizedRound uint64) bool
 	GetExpiryTime() time.Duration
 	GetConfirmationTime() machine.Deadline
+	IsRemovalConfirmed() bool
 	GetConflict() *catchup.Conflict
 	GetCertifiedRound(peer genesis.Participant) (uint64, bool)
 	GetDeadline() machine.Deadline

@@ -40,6 +40,9 @@ func (r *Replica) restoreSigner() error {
 // hasHadNumber reports whether the node's lab is or was participant. A lab that is removed and added again keeps its key
 // but not its number, and one whose key is replaced keeps its number.
 func (r *Replica) hasHadNumber(participant genesis.Participant) bool {
+	if int(participant) >= len(r.head.Config.Members) && r.head.CertifiedRound+1 < r.initialWALRound {
+		return true // The archive lacks the round that has assigned participant.
+	}
 	numbers := []genesis.Participant{r.roster.Self}
 	for config := r.head.Config; !slices.Contains(numbers, participant); config = r.storage.GetConfig(config.FirstRound - 1) {
 		// The entry of a removed member stays in the roster.

@@ -63,6 +63,8 @@ type Status struct {
 type Snapshot struct {
 	// IsWaitingForQuorum says that round 1 is open and its timer has not started, also if the phase is PhaseCatchingUp.
 	IsWaitingForQuorum bool
+	// IsRemovalConfirmed is catchup.Machine.IsRemovalConfirmed.
+	IsRemovalConfirmed bool
 	// HasModel is false until the node holds any model.
 	HasModel bool
 	// IsAboutToSign is true while only catch-up or the signer's registration keeps the node from signing.

@@ -25,7 +25,7 @@ func (s *Signer) HandleDecision(config *genesis.Config, decision certificate.Dec
 // checkWALLength starts a recovery if the WAL of the open round has lost records since the round was last closed.
 func (s *Signer) checkWALLength() {
 	open := s.rounds.open
-	if open.CountSyncedRecords == nil || open.Number != s.record.WALRound || s.AdoptsOwnEvents(open.Number) {
+	if open.CountSyncedRecords == nil || open.Number != s.record.WALRound || s.isWALDeleted(open.Number) || s.AdoptsOwnEvents(open.Number) {
 		return
 	}
 	if count := open.CountSyncedRecords(); count < s.record.WALRecordCount && open.Number > s.record.AbstainThrough {

@@ -62,7 +62,7 @@ func (s *Signer) OpenRound(round Round) {
 // CloseRound says that the node has finished or dropped the open round.
 func (s *Signer) CloseRound() {
 	r := &s.rounds
-	if r.open.CountSyncedRecords != nil {
+	if r.open.CountSyncedRecords != nil && !s.isWALDeleted(r.open.Number) {
 		s.record.WALRound, s.record.WALRecordCount = r.open.Number, r.open.CountSyncedRecords()
 	}
 	r.open, r.isClosed, r.hasCut, r.hasDecided = Round{}, false, false, false

@@ -505,3 +505,14 @@ func TestRenewalNeedsOneReplyOnlyIfTheNodeHasMissedNoRound(t *testing.T) {
 		})
 	}
 }
+
+func TestPrunedWALStartsNoRecovery(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	record := c.newRecord(ModeStopped)
+	record.WALRound, record.WALRecordCount = c.head.CertifiedRound+1, 3
+	s := New(0, Options{Key: c.Keys[0], Head: c.head, Record: record, Random: c.random, LastWALRound: record.WALRound + 4})
+	s.OpenRound(Round{Number: record.WALRound, CountSyncedRecords: func() int { return 0 }})
+	if s.record.Mode == ModeRecovering {
+		t.Error("the signer recovers because a WAL that it has pruned is empty")
+	}
+}
