@@ -152,7 +152,8 @@ func (c *Client) SendJSON(ctx context.Context, method, path string, request, res
 	return decodeResponse(body, result)
 }
 
-// Send sends one authenticated request and returns the response body, which the caller closes.
+// Send sends one authenticated request and returns the response body, which the caller closes. It fails if the
+// node stops responding; see sendWithTimeout.
 func (c *Client) Send(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, body)
 	if err != nil {
@@ -163,7 +164,7 @@ func (c *Client) Send(ctx context.Context, method, path string, body io.Reader) 
 		token = c.voteToken
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := c.httpClient.Do(request)
+	response, err := c.sendWithTimeout(request)
 	if err != nil {
 		return nil, err
 	}
