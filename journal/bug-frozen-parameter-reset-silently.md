@@ -6,5 +6,5 @@ Status: fixed
 - **How it showed:** With `include_frozen=True`, a moving average in a parameter had its initial value after `close()`, and nothing was logged.
 - **Cause:** The [warning](bug-frozen-buffer-reset-silently.md) covered only buffers.
 - **Fix:** The first update compares all frozen tensors with their certified values.
-- **Cost and limits:** A change that begins after the first update is not reported.
+- **Cost and limits:** A change that begins after the first update needed [another fix](bug-pruning-mask-reset-silently.md).
 - **Test:** `test_changed_frozen_parameter_is_reported` in `python/tests/test_invariant.py`.

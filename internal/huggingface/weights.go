@@ -3,9 +3,12 @@ package huggingface
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -52,7 +55,52 @@ func CheckTrainable(path string) error {
 	if config["peft_type"] == "P_TUNING" || config["prefix_projection"] == true {
 		return fmt.Errorf("%s holds the output of the adapter's prompt encoder instead of its parameters; write those with jinhollow.save_model", path)
 	}
+	if config["save_only_topk_weights"] == true {
+		return fmt.Errorf("%s holds only the largest of the adapter's logits; create the adapter without save_only_topk_weights", path)
+	}
+	if bias, _ := config["bias"].(string); bias != "" && bias != "none" {
+		baseDirectory, _ := config[baseModelKey].(string)
+		if name := findOmittedBias(path, baseDirectory); name != "" {
+			return fmt.Errorf(`%s lacks tensor %q, which bias %q trains but PEFT does not save; create the adapter with bias "none", or a LoRA adapter with "all"`, path, name, bias)
+		}
+	}
 	return nil
+}
+
+// findOmittedBias returns the name of an adapted module's bias that the base model has and the adapter lacks, or "".
+func findOmittedBias(adapterPath, baseDirectory string) string {
+	adapterNames := "." + strings.Join(readTensorNames(adapterPath), "\n.")
+	entries, _ := os.ReadDir(baseDirectory)
+	for _, entry := range entries {
+		if !weightPattern.MatchString(entry.Name()) {
+			continue
+		}
+		for _, name := range readTensorNames(filepath.Join(baseDirectory, entry.Name())) {
+			module, isBias := strings.CutSuffix(name, ".bias")
+			if strings.Count(module, ".") > 1 { // A model without a head lacks the first component.
+				_, module, _ = strings.Cut(module, ".")
+			}
+			hasTensor := func(prefix string) bool { return strings.Contains(adapterNames, "."+module+"."+prefix) }
+			if isBias && hasTensor("") && !hasTensor("bias") && !hasTensor("base_layer.bias") {
+				return name
+			}
+		}
+	}
+	return ""
+}
+
+// readTensorNames returns the sorted keys of a safetensors header, or nil if path has no valid one.
+func readTensorNames(path string) []string {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	var header map[string]struct{}
+	if json.NewDecoder(io.NewSectionReader(file, 8, model.MaxSafetensorsHeaderSize)).Decode(&header) != nil {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(header))
 }
 
 // readConfigBeside reads a configuration of the directory that is or contains path. It returns nil if there is no valid one.

@@ -357,3 +357,50 @@ def test_tied_trainable_tokens_are_loaded_as_by_peft(tmp_path: Path, model_type:
     safetensors.torch.save_file({name: tensor.clone() for name, tensor in (tensors | copies).items()}, path)
     jinhollow.load_model(model, path)
     assert torch.equal(flatten_weights(model), flatten_weights(peft.PeftModel.from_pretrained(base, tmp_path)))
+
+
+@pytest.mark.parametrize("output_name", ["last_hidden_state", "pooler_output"])
+def test_random_pooler_is_refused_only_if_loss_depends_on_it(
+    start_network: StartNetwork, binary: Path, tmp_path: Path, output_name: str
+) -> None:
+    sizes = {"vocab_size": 64, "hidden_size": 32, "num_attention_heads": 2, "num_hidden_layers": 1}
+    transformers.BertForMaskedLM(transformers.BertConfig(**sizes)).save_pretrained(tmp_path / "base")
+    model = peft.get_peft_model(transformers.AutoModel.from_pretrained(tmp_path / "base"), peft.LoraConfig())
+    model.save_pretrained(tmp_path / "adapter")
+    client = start_with_recipe(start_network, binary, tmp_path / "adapter").create_client()
+    optimizer, is_used = torch.optim.AdamW(model.parameters()), output_name == "pooler_output"
+    lab = jinhollow.Lab(model, optimizer, client=client, close_timeout=0)
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"pooler\.dense") if is_used else nullcontext(), lab:
+        model(torch.arange(8)[None])[output_name][..., 0].sum().backward()
+        optimizer.step()
+    assert client.get_status().published != is_used
+    assert not model.pooler.dense._forward_hooks
+
+
+@pytest.mark.parametrize(
+    ("config", "has_bias", "expected_error"),
+    [
+        (peft.LoraConfig(bias="lora_only"), True, "lora_only"),
+        (peft.LoraConfig(bias="lora_only"), False, None),
+        (peft.LoraConfig(bias="all"), True, None),
+        (peft.VBLoRAConfig(vector_length=8, save_only_topk_weights=True), False, "save_only_topk_weights"),
+        (peft.VBLoRAConfig(vector_length=8), False, None),
+    ],
+)
+def test_adapter_directory_is_joinable_or_refused(
+    binary: Path, tmp_path: Path, config: peft.PeftConfig, has_bias: bool, expected_error: str | None
+) -> None:
+    create_language_model(attention_bias=has_bias, mlp_bias=True).save_pretrained(tmp_path / "base")
+    model = peft.get_peft_model(load_pretrained(tmp_path / "base"), config)
+    model.save_pretrained(tmp_path / "adapter")
+    for index in range(4):
+        command = [binary, "keygen", "--name", f"lab{index}", "--address", f"127.0.0.1:{7000 + index}"]
+        command += ["--weight", "1", "--key", f"lab{index}.key", "--entry", f"lab{index}.toml"]
+        subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
+    command = [binary, "genesis", "create", "--model", "adapter", *tmp_path.glob("lab*.toml")]
+    result = subprocess.run(command, cwd=tmp_path, check=False, capture_output=True, text=True)
+    if expected_error:
+        assert result.returncode and expected_error in result.stderr
+    else:
+        assert result.returncode == 0, result.stderr
+        jinhollow.load_model(model, tmp_path / "adapter" / "adapter_model.safetensors")

@@ -586,3 +586,24 @@ def test_integer_counter_stays_local_and_changed_mask_is_reported(
         job.run_steps(1)
     assert job.model.counter == 20 and "'counter' stays each lab's own" in caplog.text
     assert "training changes 1 buffers, such as 'mask'" in caplog.text
+
+
+@pytest.mark.parametrize("dtype", [torch.bool, torch.float32])
+def test_change_of_frozen_tensor_after_first_update_logs_warning(
+    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture, dtype: torch.dtype
+) -> None:
+    def create_job(seed: int) -> Job:
+        job = Job(seed)
+        job.model.mask = nn.Parameter(torch.ones(32, dtype=dtype), requires_grad=False)
+        return job
+
+    def train_lab(client: jinhollow.Client, seed: int) -> None:
+        job = create_job(seed)
+        with job.open_lab(client, steps_per_round=1):
+            job.run_steps(1)
+            job.model.mask[16:] = seed > 0
+            job.run_steps(2)
+
+    jinhollow.save_model(create_job(0).model, path := tmp_path / "initial.safetensors", include_frozen=True)
+    run_labs(start_network(path), train_lab)
+    assert caplog.text.count("such as 'mask'") == 1

@@ -114,3 +114,30 @@ def test_every_rank_loads_noncontiguous_tensors(start_network: StartNetwork, tmp
     with start_ranks(start_network(initial)[0], tmp_path, 2, load_strided_buffers, mode) as wait_for_ranks:
         for buffers in wait_for_ranks():
             assert torch.equal(flatten_weights(buffers), flatten_weights(dict(initial.named_buffers())))
+
+
+def create_quantized_model() -> nn.Module:
+    model = create_model()
+    model.quantized = nn.Parameter(torch.randint(100, (5, 3), dtype=torch.int8), requires_grad=False)
+    return model
+
+
+def load_integer_parameter(mode: str) -> torch.Tensor:
+    distributed.init_process_group("gloo")
+    module = create_quantized_model()
+    module.quantized.zero_()
+    if mode == "ddp":
+        model = nn.parallel.DistributedDataParallel(module)
+    else:
+        model = fsdp.fully_shard(module, mesh=distributed.init_device_mesh("cpu", (2,)))
+    trainer = Trainer(None, 0, model, overlap=True)
+    trainer.run_steps(STEP_COUNT)
+    trainer.lab.abort()
+    assert trainer.lab.published_round == 1
+    return module.quantized.data if mode == "ddp" else module.quantized.full_tensor()
+
+
+def test_every_rank_loads_frozen_integer_parameter(start_network: StartNetwork, tmp_path: Path, mode: str) -> None:
+    jinhollow.save_model(initial := create_quantized_model(), path := tmp_path / "0.safetensors", include_frozen=True)
+    with start_ranks(start_network(path)[0], tmp_path, 2, load_integer_parameter, mode) as wait_for_ranks:
+        assert all(torch.equal(values, initial.quantized) for values in wait_for_ranks())

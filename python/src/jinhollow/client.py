@@ -11,7 +11,11 @@ from dataclasses import dataclass, fields
 from http.client import HTTPException, HTTPResponse
 from typing import Any, cast
 
-from jinhollow.encoding import EncodedUpdate, iterate_data, read_checkpoint_version, read_tensors, read_values
+from jinhollow.encoding import (
+    EncodedUpdate,
+    iterate_momenta,
+    read_tensors,
+)
 from jinhollow.errors import ApiError
 from jinhollow.tensors import Tensors
 
@@ -133,12 +137,7 @@ class Client:
         """
         momenta, has_momentum = {}, False
         with self._open("GET", f"/v1/checkpoints/0?wait={wait:f}s", None, wait) as response:
-            if read_checkpoint_version(response) != 2:  # Version 1 has fixed-point values.
-                return {}
-            for _ in iterate_data(response, shapes):  # The weights precede the momenta.
-                pass
-            for name, shape in shapes.items():
-                values = read_values(response, shape)
+            for name, values in iterate_momenta(response, shapes):
                 has_momentum = has_momentum or bool(values.any())
                 if name in names:
                     momenta[name] = values

@@ -19,7 +19,7 @@ from jinhollow.leader import Action, Leader, Schedule
 from jinhollow.local import LocalParameters
 from jinhollow.monitor import WeightSample
 from jinhollow.optimizers import Optimizers
-from jinhollow.recipe import check_recipe
+from jinhollow.recipe import PoolerGuard, check_recipe
 from jinhollow.replicas import Replicas
 from jinhollow.reporter import enable_default_logging, logger
 from jinhollow.shard import Shard
@@ -116,19 +116,21 @@ class Lab:
         self._leader_error: Exception | None = None
         self._is_step_running = False
         self._is_evaluating = False
+        self._pooler_guard = PoolerGuard({})
 
         waiter = wait_until_current(self._replicas.control, client)
 
         def create_leader() -> tuple[list[str], list[str]]:
             assert waiter
             schedule = Schedule(steps_per_round, steps_per_round is None if overlap is None else overlap, close_timeout)
-            check_recipe(waiter, model, recipe, model_directory)
+            self._pooler_guard = PoolerGuard(check_recipe(waiter, model, recipe, model_directory))
             self._leader = Leader(model, self._optimizers, waiter, schedule)
             return list(self._leader.binding.shared), list(self._leader.binding.constants)
 
         try:
             self._keys, constant_keys = self._replicas.control.call_on_leader(create_leader)
-            self._replicas.write_tensors(constant_keys, None)
+            self._replicas.write_tensors(constant_keys, partial(self._call_leader, Leader.load_constant))
+            self._call_leader(Leader.record_constants)
             references = self._replicas.references
             self._local_references = {key: references[key] for key in sorted(references.keys() - set(self._keys))}
             self._buffer_backup = BufferBackup(self._local_references)
@@ -138,6 +140,7 @@ class Lab:
             self.abort()
             raise
         self._hooks += self._leader.monitor.register_hooks() if self._leader else []
+        self._hooks += self._pooler_guard.register_hooks()
         self._hooks += self._local_parameters.register_hooks()
         self._hooks += self._optimizers.register_hooks(self._begin_step, self._end_step, self._discard_diverged_weights)
 
@@ -219,9 +222,15 @@ class Lab:
         if self._is_step_running:
             return
         self._has_loaded_certified_weights = False
+        self._call_leader(self._check_pooler)
         self._call_leader(Leader.end_step, step_count)
         if step_count is not None:
             self._end_iteration()
+
+    def _check_pooler(self, leader: Leader) -> None:
+        if error := self._pooler_guard.take_error():
+            leader.invalidate_weights("the loss depends on a random pooler")
+            raise error
 
     def _end_iteration(self) -> None:
         self._synchronize()

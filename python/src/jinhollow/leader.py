@@ -16,7 +16,15 @@ from jinhollow.optimizers import Optimizers
 from jinhollow.reporter import logger
 from jinhollow.shard import Shard
 from jinhollow.synchronizer import OpenRound, Remainder, Synchronizer
-from jinhollow.tensors import Tensors, compute_checksums, find_unique_references, is_finite, supports_arithmetic
+from jinhollow.tensors import (
+    Tensors,
+    compute_checksums,
+    find_unique_references,
+    get_local_shard,
+    is_finite,
+    is_sharded,
+    supports_arithmetic,
+)
 from jinhollow.waiter import NodeWaiter
 from jinhollow.weights import TRAINED, ModelBinding
 
@@ -88,6 +96,7 @@ class Leader:
         shapes = {tensor["name"]: tensor["shape"] for tensor in tensors}
         kinds = {tensor["name"]: tensor.get("kind", TRAINED) for tensor in tensors}
         self.binding = ModelBinding(model, shapes, kinds, optimizers.list_trained_parameters())
+        self._sharded_constants: Tensors = {}  # The values that load_constant has yet to write.
         if self.binding.constants or self.binding.tied_names:
             self._apply_initial_model(waiter, shapes)
         self._local_buffers = {
@@ -96,11 +105,7 @@ class Leader:
             if reference.is_persistent_float_buffer and key not in self.binding.shared
         }
         self._frozen_keys = sorted(self.binding.frozen_keys)
-        self._integral_constants = {
-            key: reference.tensor.to("cpu", copy=True)
-            for key, reference in self.binding.constants.items()
-            if not reference.tensor.is_floating_point()
-        }
+        self._integral_constants: Tensors = {}
         self._optimizers = optimizers
         self._schedule = schedule
         self._state = _State.TRAINING
@@ -142,6 +147,19 @@ class Leader:
     @property
     def has_certified_weights(self) -> bool:
         return self._weights == _Weights.CERTIFIED
+
+    def load_constant(self, key: str, tensor: torch.Tensor) -> None:
+        """The Visitor that distributes binding.constants. Call record_constants after the last tensor."""
+        if key in self._sharded_constants:
+            tensor.copy_(self._sharded_constants.pop(key))
+
+    def record_constants(self) -> None:
+        """Copy this rank's integer and boolean constants, which each update compares."""
+        self._integral_constants = {
+            key: get_local_shard(reference.tensor).to("cpu", copy=True)
+            for key, reference in self.binding.constants.items()
+            if not reference.tensor.is_floating_point()
+        }
 
     def begin_step(self) -> None:
         self.monitor.begin_step()
@@ -569,17 +587,22 @@ class Leader:
             # Every lab publishes zero for a constant, so the newest model has it, up to the noise of compression.
             weights = waiter.retry_request(lambda: client.get_weights(client.get_status().finalized_round, wait=60))
         for key, value in self.binding.convert_weights(weights, self.binding.constants).items():
-            self.binding.constants[key].tensor.detach().copy_(value)
+            if is_sharded(tensor := self.binding.constants[key].tensor):
+                self._sharded_constants[key] = value
+            else:
+                tensor.detach().copy_(value)
 
     def _warn_of_local_buffers(self) -> None:
         assert self._round
         buffers, self._local_buffers = self._local_buffers, {}
-        frozen_keys, self._frozen_keys = self._frozen_keys, []
+        frozen_keys, constants = self._frozen_keys, self._integral_constants
         keys = [key for key, (buffer, initial) in buffers.items() if compute_checksums([buffer.tensor]) != initial]
         keys += [key for key in frozen_keys if not torch.equal(self.synchronizer.snapshot[key], self._round.base[key])]
-        constants, self._integral_constants = self._integral_constants, {}
         references = self.binding.shared | self.binding.constants
-        keys += [key for key, initial in constants.items() if not torch.equal(references[key].tensor.cpu(), initial)]
+        shards = {key: get_local_shard(references[key].tensor) for key in constants}
+        keys += [key for key, initial in constants.items() if not torch.equal(shards[key].cpu(), initial)]
+        self._frozen_keys = sorted(set(frozen_keys).difference(keys))
+        self._integral_constants = {key: initial for key, initial in constants.items() if key not in keys}
         parameter_keys = [key for key in keys if key not in buffers and not references[key].is_buffer]
         buffer_keys = [key for key in keys if key not in parameter_keys]
         for kind, changed_keys in (("buffers", buffer_keys), ("parameters", parameter_keys)):

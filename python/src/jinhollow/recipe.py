@@ -6,18 +6,19 @@ import json
 import os
 import re
 import sys
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import torch
 from torch import nn
+from torch.utils.hooks import RemovableHandle
 
 from jinhollow.errors import ApiError, ModelMismatchError
 from jinhollow.monitor import is_plain
 from jinhollow.names import find_adapter_name, match_names
 from jinhollow.reporter import logger
-from jinhollow.tensors import find_unique_references, get_local_shard, list_references
+from jinhollow.tensors import References, find_unique_references, get_local_shard, list_references
 from jinhollow.waiter import NodeWaiter
 
 # These keys do not change the function that the weights compute, or the tensors' shapes already cover them.
@@ -29,13 +30,19 @@ _LOCAL_KEYS = re.compile(
 )
 # These values of init_lora_weights also change the weights of the base model.
 _BASE_CHANGING_INITIALIZATION = re.compile(r"pissa.*|olora|corda|loftq|lora_ga")
+_POOLER_PARAMETER_NAME = re.compile(r"(^|\.)pooler\.(dense\.)?(weight|bias)$")
+# The heads of these classes compute their logits from the pooler's output.
+_POOLING_CLASS_NAME = re.compile(r"For(SequenceClassification|MultipleChoice|NextSentencePrediction)$")
 _CHAT_TEMPLATE_NAME = re.compile(r"additional_chat_templates/[^/\\]+")
 
 
 def check_recipe(
     waiter: NodeWaiter, model: nn.Module, expected_recipe: bytes | None, model_directory: str | os.PathLike[str] | None
-) -> None:
-    """Raise ValueError unless the network has `expected_recipe`, and ModelMismatchError if `model` contradicts it."""
+) -> References:
+    """Raise ValueError unless the network has `expected_recipe`, and ModelMismatchError if `model` contradicts it.
+
+    Return the random frozen parameters of a pooler that may be unused, for PoolerGuard.
+    """
     description = waiter.retry_request(waiter.client.get_network)["model"]
     if expected_recipe is not None:
         recipe_hash = hashlib.sha256(expected_recipe).hexdigest()
@@ -43,7 +50,7 @@ def check_recipe(
             raise ValueError(f"recipe has SHA-256 {recipe_hash}, expected the network's {description['recipe_hash']}")
     pretrained, adapter = _find_trained_model(model)
     if pretrained is None or not description.get("recipe_bytes"):
-        return
+        return {}
     try:
         encoded = expected_recipe or waiter.retry_request(waiter.client.get_recipe)
         commitment = json.loads(encoded, object_hook=_decode_float)["huggingface"]
@@ -51,24 +58,63 @@ def check_recipe(
         if error.code != "not_found":
             raise
         logger.warning("the model's configuration is not checked, because no node has supplied the recipe: %s", error)
-        return
+        return {}
     except (ValueError, KeyError, TypeError):  # The recipe has another format.
-        return
+        return {}
     if mismatches := list(_list_mismatches(commitment, pretrained, adapter, model_directory)):
         raise ModelMismatchError("the model differs from the network's recipe: " + "; ".join(mismatches))
-    if "base_model" in commitment and (names := _list_random_parameters(model, pretrained, description["tensors"])):
-        raise ModelMismatchError(
-            f"the frozen parameters {names} are neither in the base model's files nor in the network, so each lab has "
-            "other random values; found the run with their module in modules_to_save, or remove it if it is unused"
-        )
+    if "base_model" not in commitment:
+        return {}
+    references = _list_random_parameters(model, pretrained, description["tensors"])
+    # A classification head with a dense layer of its own replaces the pooler.
+    has_own_pooler = hasattr(getattr(pretrained, "classifier", None), "dense")
+    uses_pooler = _POOLING_CLASS_NAME.search(type(pretrained).__name__) and not has_own_pooler
+    if names := [name for name in references if uses_pooler or not _POOLER_PARAMETER_NAME.search(name)]:
+        raise _create_random_parameter_error(names)
+    if references:
+        message = "the base model's files lack %s, so pooler_output differs between labs and must not be used"
+        logger.warning(message, sorted(references))
+    return references
 
 
-def _list_random_parameters(model: nn.Module, pretrained: Any, network_tensors: Sequence[Any]) -> list[str]:
-    """Return the names of the frozen parameters that from_pretrained has initialized, and the network does not load."""
+def _create_random_parameter_error(names: Iterable[str]) -> ModelMismatchError:
+    return ModelMismatchError(
+        f"the frozen parameters {sorted(names)} are neither in the base model's files nor in the network, so each lab "
+        "has other random values; found the run with their module in modules_to_save, or remove it if it is unused"
+    )
+
+
+class PoolerGuard:
+    """Detects a loss that depends on a random pooler, which an encoder computes even if its output is unused.
+
+    It adds a zero scalar to the output, which gets a gradient only from such a loss.
+    """
+
+    def __init__(self, references: References) -> None:
+        self._references = references
+        self._probe = torch.zeros((), dtype=torch.float32, device="cpu", requires_grad=True)
+
+    def register_hooks(self) -> list[RemovableHandle]:
+        owners = {reference.owner for reference in self._references.values()}
+        return [owner.register_forward_hook(self._add_probe) for owner in owners]
+
+    def _add_probe(self, _module: nn.Module, _inputs: object, output: torch.Tensor) -> torch.Tensor:
+        return output + self._probe
+
+    def take_error(self) -> ModelMismatchError | None:
+        """Return an error if a backward pass has reached the pooler since the last call."""
+        gradient, self._probe.grad = self._probe.grad, None
+        # torch.compile gives an unused output a zero gradient, which a non-finite batch turns into NaN.
+        is_used = gradient is not None and gradient.abs() > 0
+        return _create_random_parameter_error(self._references) if is_used else None
+
+
+def _list_random_parameters(model: nn.Module, pretrained: Any, network_tensors: Sequence[Any]) -> References:
+    """Return the frozen parameters that from_pretrained has initialized, and the network does not load."""
     shapes = {tensor["name"]: tensor["shape"] for tensor in network_tensors}
     sources, references = match_names(model, shapes, [], shapes).values(), find_unique_references(model)
     loaded_ids = {id(references[part.key].tensor) for source in sources for part in source.parts}
-    candidate_names = set()
+    candidates = {}
     for name, reference in list_references(pretrained):
         tensor = reference.tensor
         # Transformers 5 marks each loaded parameter. PEFT keeps an unused original of each of modules_to_save.
@@ -76,9 +122,9 @@ def _list_random_parameters(model: nn.Module, pretrained: Any, network_tensors: 
         if not (is_loaded or reference.is_buffer or tensor.requires_grad or ".original_module." in name):
             shard = get_local_shard(tensor)
             if is_plain(shard) and shard.numel() and shard.min() != shard.max():
-                candidate_names.add(name.replace(".base_layer.", "."))
-    if not candidate_names:
-        return []
+                candidates[name.replace(".base_layer.", ".")] = reference
+    if not candidates:
+        return {}
     revision = getattr(pretrained.config, "_commit_hash", None)
     try:
         with torch.random.fork_rng(devices=[]):
@@ -91,8 +137,8 @@ def _list_random_parameters(model: nn.Module, pretrained: Any, network_tensors: 
             )
     except Exception as error:  # noqa: BLE001 - The constructor may be the user's.
         logger.warning("missing tensors of the base model are not checked, because it cannot be loaded: %s", error)
-        return []
-    return sorted(candidate_names.intersection(report["missing_keys"]))
+        return {}
+    return {name: reference for name, reference in candidates.items() if name in report["missing_keys"]}
 
 
 def _find_trained_model(model: nn.Module) -> tuple[Any, Any]:

@@ -90,9 +90,8 @@ def _has_strided_storage(tensor: torch.Tensor) -> bool:
 
 def is_integral(tensor: torch.Tensor) -> bool:
     """Report whether `tensor` is a dense integer or boolean tensor, and not a quantized one."""
-    return _has_strided_storage(tensor) and not (
-        tensor.is_floating_point() or tensor.is_complex() or tensor.is_quantized
-    )
+    is_dense = is_sharded(tensor) or _has_strided_storage(tensor)
+    return is_dense and not (tensor.is_floating_point() or tensor.is_complex() or tensor.is_quantized)
 
 
 def count_spanned_elements(tensor: torch.Tensor) -> int:

@@ -36,10 +36,9 @@ _MAX_AVERAGED_ELEMENTS = 1 << 14
 # In a checkpoint, the copies of a tied tensor may differ by this fraction of its centered norm. Measured copies differ
 # by up to 0.37, and independent tensors by 1.41. journal/bug-similar-tensors-tied.md has the measurements.
 _MAX_TIE_CENTERED_ERROR = 0.5
-# Copies get equal updates. If their outer momenta differ by over this fraction of the larger norm, the second tolerance
-# replaces _MAX_TIE_CENTERED_ERROR.
+# Copies get equal updates. If their outer momenta differ by over this fraction of the larger norm, the tolerance of
+# a plain file replaces _MAX_TIE_CENTERED_ERROR.
 _MAX_TIE_MOMENTUM_ERROR = 0.7
-_MAX_UNCONFIRMED_TIE_CENTERED_ERROR = 0.3
 # Copies may also differ by this fraction of their norm, because a scalar's centered norm is zero.
 _MAX_TIE_RELATIVE_ERROR = 0.01
 # The only tolerance for a plain file, which may be an earlier run's export.
@@ -211,7 +210,7 @@ class ModelBinding:
                 if distance > tolerance and (momenta := fetch_momenta()):
                     momentum_norm = max(momenta[first].norm(), momenta[name].norm())
                     is_confirmed = momenta[first].dist(momenta[name]) <= _MAX_TIE_MOMENTUM_ERROR * momentum_norm
-                    max_error = _MAX_TIE_CENTERED_ERROR if is_confirmed else _MAX_UNCONFIRMED_TIE_CENTERED_ERROR
+                    max_error = _MAX_TIE_CENTERED_ERROR if is_confirmed else _MAX_EXPORT_TIE_CENTERED_ERROR
                     tolerance = max(max_error * centered_norm, _MAX_TIE_RELATIVE_ERROR * values.norm())
                 if distance > tolerance:
                     raise ModelMismatchError(message)
