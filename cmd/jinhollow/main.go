@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	version         = "0.4.0.dev0"
+	version         = "0.4.0"
 	shutdownTimeout = 20 * time.Second
 
 	exitFailure    = 1 // The command ran and failed.

@@ -7,7 +7,7 @@ from jinhollow.shard import Shard, get_shard
 from jinhollow.synchronizer import RoundResult
 from jinhollow.weights import load_model, save_model
 
-__version__ = "0.4.0.dev0"
+__version__ = "0.4.0"
 __all__ = [
     "ApiError",
     "Client",
