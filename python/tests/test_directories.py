@@ -377,6 +377,15 @@ def test_random_pooler_is_refused_only_if_loss_depends_on_it(
     assert not model.pooler.dense._forward_hooks
 
 
+def create_adapter_genesis(binary: Path, directory: Path) -> subprocess.CompletedProcess[str]:
+    for index in range(4):
+        command = [binary, "keygen", "--name", f"lab{index}", "--address", f"127.0.0.1:{7000 + index}"]
+        command += ["--weight", "1", "--key", f"lab{index}.key", "--entry", f"lab{index}.toml"]
+        subprocess.run(command, cwd=directory, check=True, capture_output=True)
+    command = [binary, "genesis", "create", "--model", "adapter", *directory.glob("lab*.toml")]
+    return subprocess.run(command, cwd=directory, check=False, capture_output=True, text=True)
+
+
 @pytest.mark.parametrize(
     ("config", "has_bias", "expected_error"),
     [
@@ -393,14 +402,18 @@ def test_adapter_directory_is_joinable_or_refused(
     create_language_model(attention_bias=has_bias, mlp_bias=True).save_pretrained(tmp_path / "base")
     model = peft.get_peft_model(load_pretrained(tmp_path / "base"), config)
     model.save_pretrained(tmp_path / "adapter")
-    for index in range(4):
-        command = [binary, "keygen", "--name", f"lab{index}", "--address", f"127.0.0.1:{7000 + index}"]
-        command += ["--weight", "1", "--key", f"lab{index}.key", "--entry", f"lab{index}.toml"]
-        subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
-    command = [binary, "genesis", "create", "--model", "adapter", *tmp_path.glob("lab*.toml")]
-    result = subprocess.run(command, cwd=tmp_path, check=False, capture_output=True, text=True)
+    result = create_adapter_genesis(binary, tmp_path)
     if expected_error:
         assert result.returncode and expected_error in result.stderr
     else:
         assert result.returncode == 0, result.stderr
+        jinhollow.load_model(model, tmp_path / "adapter" / "adapter_model.safetensors")
+
+
+@pytest.mark.xfail(strict=True, raises=jinhollow.ModelMismatchError, reason="the base model's biases are unknown")
+def test_adapter_of_remote_base_model_is_joinable_or_refused(binary: Path, tmp_path: Path) -> None:
+    model = peft.get_peft_model(create_language_model(attention_bias=True), peft.LoraConfig(bias="lora_only"))
+    model.peft_config["default"].base_model_name_or_path = "organization/base"
+    model.save_pretrained(tmp_path / "adapter", save_embedding_layers=False)
+    if create_adapter_genesis(binary, tmp_path).returncode == 0:
         jinhollow.load_model(model, tmp_path / "adapter" / "adapter_model.safetensors")
