@@ -26,6 +26,7 @@ The uplink's rate also no longer counts a queued copy that its receiver had from
 | Real, 16 full nodes, 1 Mbit/s, period 60 s | 2 of 4 | 0 of 4 |
 | Real, the same at 30 s | 3 of 4 | 3 of 4 |
 
+"After" was measured with a longer wait before further attempts, which has [since been deleted](bug-stalled-links-delay-retry.md).
 The simulated rounds have 4M parameters, 10 or 16 full nodes and a period of 40 s. In the last row the first update is accepted after 17.5 s instead of 24.8.
 That is over half a period, so the later rounds open too late for an upload.
 

@@ -8,10 +8,10 @@ Status: open
 
 **Cause.** Parallel chunks are acknowledged together. If that takes longer than expected, or over 12 s, the lab takes its receivers for faulty and sends the chunks to others too. Those copies take the uplink from the first ones.
 
-**Partial fix.** If more than f receivers wait, one is correct, so the lab waits four times as long as expected. In 144 simulated rounds at 1 Mbit/s, that lowered a light lab's lost updates from 59 to 41.
-A full node now loses 30. In both cases 12 are first updates, whose advice assumes 3.3 Mbit/s. None is lost at 2 Mbit/s or more.
+**Failed attempts.** Waiting four times as long while more than f receivers wait lowered a light lab's lost updates from 59 to 41 in 144 simulated rounds at 1 Mbit/s.
+It [lost updates behind stalled links](bug-stalled-links-delay-retry.md), and was deleted.
 
-**What remains.** With at most f waiting receivers, a slow uplink and faulty receivers give the same acknowledgements. A longer wait there would let faulty nodes delay a lab of their choice.
+A slow uplink, stalled links and faulty receivers give the same acknowledgements. A longer wait for at most f receivers would let faulty nodes delay a lab of their choice.
 A wait that followed the measured rate below 3.3 Mbit/s grew with silent receivers, and failed `TestSilentReceiversDelayAnUploadByABoundedTimeInEveryRound`. The lab would need the transport's progress in bytes.
 
 **Test.** `TestLightLabWithOneMbitThatPublishesAsAdvisedLosesNoUpdate` is expected to fail.

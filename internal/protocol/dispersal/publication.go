@@ -12,9 +12,6 @@ import (
 
 const maxAttemptDoublings = 2
 
-// An attempt whose delay is not due to faulty receivers may take maxUplinkSlowdown times as long as expected.
-const maxUplinkSlowdown = 4
-
 // An attempt with fewer than smallChunkCount chunks reaches too few neighbours to show which ones are frozen.
 const smallChunkCount = 8
 
@@ -132,7 +129,7 @@ func (pub *publisher) advancePublication(now time.Duration) {
 		return
 	}
 	var acknowledged, sent update.ChunkSet
-	receiverCount, doneCount, waitingCount := 0, 0, 0
+	receiverCount, doneCount := 0, 0
 	// What only a suspect receiver stores may never reach the holders, and goes to another neighbour if there is one.
 	hasOtherReceiver := slices.ContainsFunc(pub.fullPeers, func(p *peer) bool { return p.isOpen && !p.isSuspect })
 	for _, p := range pub.fullPeers {
@@ -143,7 +140,6 @@ func (pub *publisher) advancePublication(now time.Duration) {
 	for _, p := range pub.fullPeers {
 		if p.assigned&^own.acknowledgedBefore != 0 && !p.hasFailed {
 			receiverCount, sent = receiverCount+1, sent|p.sentOwn
-			waitingCount += min((p.sentOwn &^ acknowledged).Count(), 1)
 			if p.assigned&^acknowledged == 0 {
 				doneCount++
 			}
@@ -184,11 +180,6 @@ func (pub *publisher) advancePublication(now time.Duration) {
 	// lower the measured rate by the time for which the lab waits for them.
 	queuedCount := (sent &^ acknowledged).Count()
 	queueTime := min(getTransferTime(queuedCount*pub.Geometry.ChunkBytes, own.expectedMbit), pub.timing.MaxAcknowledgementGap())
-	// One of more than f waiting receivers is correct, so the uplink is slower than expected, and further copies would delay the first.
-	if waitingCount > pub.Config.FaultBound() {
-		minMbit := max(own.expectedMbit, unmeasuredLinkShare*pub.getSlowestUplinkMbit()) / maxUplinkSlowdown
-		queueTime = max(queueTime, min(getTransferTime(queuedCount*pub.Geometry.ChunkBytes, minMbit), pub.timing.MaxPublishLead()))
-	}
 	isStalled := now >= own.activeAt+attemptTimeout+max(queueTime, pub.getSlowestUploadTime(queuedCount))
 	if !isComplete && (isStalled || own.attemptEnd.IsDue(now)) {
 		for _, p := range pub.fullPeers {

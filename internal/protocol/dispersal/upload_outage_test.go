@@ -73,3 +73,32 @@ func TestGapsOfASlowerUplinkLowerTheUplinkRate(t *testing.T) {
 		t.Errorf("UplinkMbit is %.2f, expected %.2f", actual, expected)
 	}
 }
+
+// The links to all receivers but the first stall after their requests. See journal/bug-stalled-links-delay-retry.md.
+func TestStalledLinksDelayTheSecondAttemptByTheExpectedUploadTime(t *testing.T) {
+	const uplinkMbit, fullCount = 4, 4
+	f := newFixture(t, false, 1000, func(file *genesis.File) {
+		file.Settings.Stripes = 1
+		for index := fullCount; index < len(file.Members); index++ {
+			file.Members[index].Full, file.Members[index].Address = false, ""
+		}
+	})
+	f.machine.SetMeasurements(Measurements{UplinkMbit: uplinkMbit})
+	for _, peer := range f.neighbors {
+		f.machine.AddPeer(f.now, peer)
+		f.receive(peer, Message{IsReply: true})
+	}
+	f.Release(f.now, Key{ID: getPayloadID(lightLab)})
+	f.advance(100 * millisecond)
+	for _, peer := range f.neighbors {
+		f.receive(peer, Message{Requests: listChunks(f.getOffer(peer), lightLab)})
+	}
+	reachable := f.neighbors[0]
+	firstOffer := f.getOffer(reachable)
+	f.advance(getTransferTime(firstOffer.Count()*f.Geometry.ChunkBytes, uplinkMbit))
+	f.announce(reachable, firstOffer, lightLab)
+	timeout := f.timing.ChunkTimeout() + getTransferTime((f.Geometry.ChunkCount-firstOffer.Count())*f.Geometry.ChunkBytes, uplinkMbit)
+	if f.advance(timeout); f.getOffer(reachable)&^firstOffer == 0 {
+		t.Errorf("node %d has no further offer %v after its acknowledgement", reachable, timeout)
+	}
+}
