@@ -188,19 +188,21 @@ type testRound struct {
 	refusals   map[int]Refusal
 	// isProvisional marks the refusals that an endorsement withdraws, as in consensus.Round.DeferRefusal.
 	isProvisional map[int]bool
+	// allowsWithdrawal enables that withdrawal. Otherwise refusals also retains every provisional refusal.
+	allowsWithdrawal bool
 }
 
 func (f *fixture) openRound() *testRound {
 	f.round++
 	round := f.auditor.OpenRound(RoundOptions{Config: f.config, Round: f.round, Base: f.state, AuditStripes: f.auditStripes, RollbackRound: f.rollbackRound})
-	return &testRound{round, f, map[int][][]byte{}, map[int]availability.StripeSet{}, map[int]bool{}, map[int]Refusal{}, map[int]bool{}}
+	return &testRound{round, f, map[int][][]byte{}, map[int]availability.StripeSet{}, map[int]bool{}, map[int]Refusal{}, map[int]bool{}, false}
 }
 
 func (r *testRound) recordVerdicts(verdicts []Verdict) {
 	for _, verdict := range verdicts {
 		participant := int(verdict.Header.Participant)
 		r.endorsed[participant] |= verdict.Stripes
-		if verdict.Stripes != 0 && r.isProvisional[participant] {
+		if r.allowsWithdrawal && verdict.Stripes != 0 && r.isProvisional[participant] {
 			delete(r.refusals, participant)
 		}
 		if verdict.IsApproved {

@@ -90,6 +90,7 @@ func TestSubstituteHolderEndorsesASharedDeviationAfterALateReferenceStripe(t *te
 	checkAudit := func(t *testing.T, isAfterTimeout bool) {
 		f := newFixture(t, 7)
 		updates, round := f.generateGaussianUpdates(), f.openRound()
+		round.allowsWithdrawal = isAfterTimeout
 		deliverPieces := func(lab int, stripes availability.StripeSet) {
 			header, pieces := f.encodeUpdate(lab, updates[lab])
 			for stripe := range stripes.All() {

@@ -63,5 +63,10 @@ func TestConnectedLabsAreAcceptedAfterAHeavyLabAndFullNodesCrash(t *testing.T) {
 	t.Run("even updates", shortGraceCase{period: shortPeriod, hasHeavyLabCrash: true}.requireConnectedLabsAccepted)
 	t.Run("running heavy lab", shortGraceCase{period: shortPeriod, isUneven: true}.requireConnectedLabsAccepted)
 	t.Run("period of 30 s", shortGraceCase{period: 30 * time.Second, isUneven: true, hasHeavyLabCrash: true}.requireConnectedLabsAccepted)
-	t.Run("period of 12 s", shortGraceCase{period: shortPeriod, isUneven: true, hasHeavyLabCrash: true}.requireConnectedLabsAccepted)
+	t.Run("period of 12 s", func(t *testing.T) {
+		// The loss depended on a race, so a single run can miss a regression.
+		for range 10 {
+			shortGraceCase{period: shortPeriod, isUneven: true, hasHeavyLabCrash: true}.requireConnectedLabsAccepted(t)
+		}
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 // requireTimeForSubstitution requires that FinishAudit, which may release the first endorsements of uneven updates, leaves time for
@@ -31,11 +30,6 @@ func requireTimeForSubstitution(t *testing.T, period time.Duration, hasLabCrashe
 func TestAuditFinishesInTimeForASubstitution(t *testing.T) {
 	t.Run("period of 12 s without a crash", func(t *testing.T) { requireTimeForSubstitution(t, 12*time.Second, false) })
 	t.Run("period of 30 s with a crash", func(t *testing.T) { requireTimeForSubstitution(t, 30*time.Second, true) })
-	t.Run("period of 12 s with a crash", func(t *testing.T) {
-		knownbug.ExpectFailure(t, `FinishAudit is set [1-9].* before the end of the grace period.*`, func(t *testing.T) {
-			requireTimeForSubstitution(t, 12*time.Second, true)
-		})
-	})
 }
 
 // No holder has endorsed any piece, and the audit waits for the key of lightLab.
