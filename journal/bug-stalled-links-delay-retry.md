@@ -12,6 +12,7 @@ A correct receiver also waits if its link has stalled. The uplink was idle while
 
 **Fix.** The rule is deleted. The same runs lose 0 of 6 updates.
 
-**Cost.** The rule had lowered a light lab's lost updates from 59 to 41 in 144 simulated rounds at 1 Mbit/s, a twentieth of the slowest supported uplink.
+**Cost.** At 1 Mbit/s, a twentieth of the slowest supported uplink, a lab loses its update in 15 of 24 simulated rounds instead of 7. At 2, 3 and 5 Mbit/s it loses none in 72, as before.
+Those rounds have 4M parameters, 10 or 16 full nodes and a period of 40 s. A real full node with 2 Mbit/s, one of 10, lost none in 8 rounds of 30 s.
 
 **Test.** `TestStalledLinksDelayTheSecondAttemptByTheExpectedUploadTime`.
