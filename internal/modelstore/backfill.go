@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
@@ -64,10 +65,20 @@ func (s *Store) backfillNextFile(b *backfill) time.Duration {
 	now, delay := time.Since(b.startTime), maxBackfillRetryDelay
 	// Catch-up has priority, and peers have pruned the files of a node that is behind.
 	head := s.options.Chain.GetHead()
-	if self, isMember := head.Config.FindParticipant(s.options.Key); !isMember || !head.Config.IsFull(self) || b.round+1 < head.CertifiedRound {
+	if b.round+1 < head.CertifiedRound {
 		return delay
 	}
-	missing := append(s.listMissingPins(), s.listMissingFiles(b.round)...)
+	var missing []fileID
+	self, isMember := head.Config.FindParticipant(s.options.Key)
+	if isMember && head.Config.IsFull(self) {
+		missing = append(s.listMissingPins(), s.listMissingFiles(b.round)...)
+	} else {
+		missing = s.listMissingHandoverFiles(head.Config, b.round)
+	}
+	limit := backfillLimit
+	if !isMember { // A removed node finalizes no rounds, so each round_period counts as one.
+		limit.Rate += backfillBudgetShare * budgetPerRound / head.Config.Settings.Period().Seconds()
+	}
 	maps.DeleteFunc(b.retries, func(id fileID, _ fetch.Backoff) bool { return !slices.Contains(missing, id) })
 	for _, id := range missing {
 		retry, hasFailed := b.retries[id]
@@ -80,12 +91,12 @@ func (s *Store) backfillNextFile(b *backfill) time.Duration {
 		}
 		cost := s.getBudgetCost(id)
 		// The open round may need a pin, so it does not wait for the budget.
-		if budgetDelay := b.budget.GetDelay(now, backfillLimit, cost); budgetDelay > 0 && id.kind != Pinned {
+		if budgetDelay := b.budget.GetDelay(now, limit, cost); budgetDelay > 0 && id.kind != Pinned {
 			return budgetDelay
 		}
 		err := s.replaceFile(s.ctx, id)
 		if !errors.Is(err, ErrUnavailable) { // A peer also charges a download that the node then fails to store.
-			b.budget.Charge(now, backfillLimit, cost)
+			b.budget.Charge(now, limit, cost)
 		}
 		if err == nil && id.kind == Checkpoint && id.round < aggregation.GetOldestServedCheckpoint(b.round) {
 			// The checkpoint may displace another.
@@ -122,6 +133,20 @@ func (s *Store) listMissingPins() (missing []fileID) {
 		}
 	}
 	return missing
+}
+
+// listMissingHandoverFiles returns the checkpoints of listMissingFiles(round) up to the node's removal or demotion, or nil
+// if it was no full node before config. It may be their only source for later full nodes, because the nodes that were
+// removed before it refuse every key that was added after their removal.
+func (s *Store) listMissingHandoverFiles(config *genesis.Config, round uint64) []fileID {
+	for earlier := config; earlier.FirstRound > 1; {
+		lastRound := earlier.FirstRound - 1
+		earlier = s.history.GetConfig(lastRound)
+		if self, isMember := earlier.FindParticipant(s.options.Key); isMember && earlier.IsFull(self) && !config.IsFull(self) {
+			return slices.DeleteFunc(s.listMissingFiles(round), func(id fileID) bool { return id.kind != Checkpoint || id.round > lastRound })
+		}
+	}
+	return nil
 }
 
 // listMissingFiles returns the files that pruneFiles would have kept through round and that are not stored, most durable first.

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
@@ -313,5 +314,62 @@ func TestFormerFullNodesRemainSourcesAfterALaterRemoval(t *testing.T) {
 		runMemberRound(w, 16, successors[:4])
 		_, err := successors[0].Propose(w.Context, rollback)
 		w.Require(err)
+	})
+}
+
+func TestRemovedFullNodesFinishTheirBackfill(t *testing.T) {
+	runTwoHandovers(t, genesis.Amendment{Remove: []genesis.Participant{4, 5, 6, 7}}, false)
+}
+
+func TestDemotedFullNodesFinishTheirBackfill(t *testing.T) {
+	runTwoHandovers(t, genesis.Amendment{Demote: []genesis.Participant{4, 5, 6, 7}}, false)
+}
+
+func TestRemovedFullNodesResumeTheirBackfillAfterARestart(t *testing.T) {
+	knownbug.SkipUnlessRequested(t)
+	knownbug.ExpectFailure(t, "lacks checkpoint 16", func(t *testing.T) {
+		runTwoHandovers(t, genesis.Amendment{Remove: []genesis.Participant{4, 5, 6, 7}}, true)
+	})
+}
+
+// runTwoHandovers replaces all full nodes twice, and requires that the last ones get a checkpoint of the founders. The
+// removed founders refuse the keys that the second vote adds, so only their successors can supply it.
+func runTwoHandovers(t *testing.T, secondAmendment genesis.Amendment, restartsSuccessors bool) {
+	options := handoverOptions
+	options.Timeout = 6 * time.Hour
+	nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		addFullNodes := func(amendment genesis.Amendment, approvers []*nodetest.Lab) []*nodetest.Lab {
+			for range 4 {
+				lab := w.AddLab()
+				amendment.Add = append(amendment.Add, describeLab(lab, true))
+				lab.Start(func(options *node.Options) { options.Bootstrap = approvers[0].GetConfig() })
+			}
+			approveAmendment(w, amendment, approvers)
+			return w.Labs[len(w.Labs)-4:]
+		}
+		founders := w.Labs[:4]
+		for round := uint64(1); round <= 20; round++ {
+			runMemberRound(w, round, founders)
+		}
+		expected := nodetest.Must(founders[0].ReadModel(16))
+		successors := addFullNodes(genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}, founders)
+		runMemberRound(w, 21, founders)
+		runMemberRound(w, 22, successors)
+		fullNodes := addFullNodes(secondAmendment, successors)
+		runMemberRound(w, 23, successors)
+		if restartsSuccessors {
+			for _, lab := range successors {
+				lab.Stop()
+				lab.Start()
+			}
+		}
+		for range 12 {
+			time.Sleep(5 * time.Minute)
+			if actual, _ := fullNodes[0].ReadModel(16); bytes.Equal(actual, expected) {
+				return
+			}
+		}
+		t.Fatalf("lab %d lacks checkpoint 16 an hour after the second vote", fullNodes[0].Index)
 	})
 }
