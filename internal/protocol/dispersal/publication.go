@@ -100,6 +100,7 @@ func (r *Round) announceRepairedChunks(now time.Duration) {
 // MarkDecided ends the search for receivers of the own payload, which the node still serves.
 func (r *Round) MarkDecided() {
 	if r.publisher.publication != nil && !r.isDecided {
+		r.publisher.countLastAcknowledgements()
 		r.publisher.finishUploadMeasurement()
 	}
 	if !r.isDecided {
@@ -107,6 +108,17 @@ func (r *Round) MarkDecided() {
 	}
 	r.isDecided = true
 	r.advisor.saveMeasurements()
+}
+
+// countLastAcknowledgements advances a running upload to the last message, if that arrived after the last poll.
+func (pub *publisher) countLastAcknowledgements() {
+	var lastMessageAt time.Duration
+	for _, p := range pub.fullPeers {
+		lastMessageAt = max(lastMessageAt, p.lastMessageAt)
+	}
+	if measuredAt, isBusy := pub.publication.meter.busySince.Get(); isBusy && !pub.publication.wasComplete && lastMessageAt >= measuredAt {
+		pub.advancePublication(lastMessageAt)
+	}
 }
 
 func (pub *publisher) isUploading() bool {

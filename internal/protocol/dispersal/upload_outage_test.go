@@ -102,3 +102,21 @@ func TestStalledLinksDelayTheSecondAttemptByTheExpectedUploadTime(t *testing.T) 
 		t.Errorf("node %d has no further offer %v after its acknowledgement", reachable, timeout)
 	}
 }
+
+// No poll runs between the acknowledgements and the decision. See journal/bug-decision-drops-last-acknowledgements.md.
+func TestAcknowledgementsJustBeforeTheDecisionCountInTheUplinkRate(t *testing.T) {
+	const uploadTime = 2 * time.Second
+	f, peers := newLab(t)
+	for _, peer := range peers {
+		f.receive(peer, Message{Requests: listChunks(f.getOffer(peer), lightLab)})
+	}
+	f.advance(uploadTime)
+	for _, peer := range peers {
+		f.announce(peer, f.findPeer(peer).sentOwn, lightLab)
+	}
+	f.MarkDecided()
+	expected := float64(8*f.Geometry.ChunkCount*f.Geometry.ChunkBytes) / float64(uploadTime.Microseconds())
+	if actual := f.machine.measurements.UplinkMbit; actual < 0.9*expected || actual > 1.1*expected || f.machine.wasUploadIncomplete {
+		t.Errorf("UplinkMbit is %.2f and wasUploadIncomplete is %t, expected %.2f and false", actual, f.machine.wasUploadIncomplete, expected)
+	}
+}
