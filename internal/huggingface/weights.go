@@ -69,13 +69,17 @@ func CheckTrainable(path string) error {
 
 // findOmittedBias returns the name of an adapted module's bias that the base model has and the adapter lacks, or "".
 func findOmittedBias(adapterPath, baseDirectory string) string {
-	adapterNames := "." + strings.Join(readTensorNames(adapterPath), "\n.")
+	adapterNames := "." + strings.Join(slices.Collect(maps.Keys(readHeader(adapterPath))), "\n.")
 	entries, _ := os.ReadDir(baseDirectory)
 	for _, entry := range entries {
 		if !weightPattern.MatchString(entry.Name()) {
 			continue
 		}
-		for _, name := range readTensorNames(filepath.Join(baseDirectory, entry.Name())) {
+		header := readHeader(filepath.Join(baseDirectory, entry.Name()))
+		for _, name := range slices.Sorted(maps.Keys(header)) {
+			if shape, _ := header[name].Shape.([]any); len(shape) != 1 { // A causal mask, such as GPT-2's attn.bias, has rank 4.
+				continue
+			}
 			module, isBias := strings.CutSuffix(name, ".bias")
 			if strings.Count(module, ".") > 1 { // A model without a head lacks the first component.
 				_, module, _ = strings.Cut(module, ".")
@@ -89,18 +93,21 @@ func findOmittedBias(adapterPath, baseDirectory string) string {
 	return ""
 }
 
-// readTensorNames returns the sorted keys of a safetensors header, or nil if path has no valid one.
-func readTensorNames(path string) []string {
+// headerEntry describes a tensor, or is __metadata__, whose values are strings.
+type headerEntry struct{ Shape any }
+
+// readHeader returns the entries of a safetensors header, or nil if path has no valid one.
+func readHeader(path string) map[string]headerEntry {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
-	var header map[string]struct{}
+	var header map[string]headerEntry
 	if json.NewDecoder(io.NewSectionReader(file, 8, model.MaxSafetensorsHeaderSize)).Decode(&header) != nil {
 		return nil
 	}
-	return slices.Sorted(maps.Keys(header))
+	return header
 }
 
 // readConfigBeside reads a configuration of the directory that is or contains path. It returns nil if there is no valid one.

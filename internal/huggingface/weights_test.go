@@ -81,3 +81,27 @@ func TestAdapterWithRandomizedBaseModelIsNotTrainable(t *testing.T) {
 		}
 	}
 }
+
+func TestCausalMaskIsNotAnOmittedBias(t *testing.T) {
+	createModel := func(name string, shape []int) string {
+		var encoded bytes.Buffer
+		if err := model.WriteSafetensors(&encoded, []genesis.Tensor{{Name: name, Shape: shape}}, make([]float32, 4)); err != nil {
+			t.Fatal(err)
+		}
+		return createDirectory(t, map[string]string{"model.safetensors": encoded.String()})
+	}
+	adapterDirectory := createModel("base_model.model.transformer.h.0.attn.c_attn.lora_A.weight", []int{2, 2})
+	for _, test := range []struct {
+		name     string
+		shape    []int
+		expected string
+	}{
+		{"h.0.attn.bias", []int{1, 1, 2, 2}, ""},
+		{"h.0.attn.c_attn.bias", []int{4}, "h.0.attn.c_attn.bias"},
+	} {
+		name := findOmittedBias(filepath.Join(adapterDirectory, "model.safetensors"), createModel(test.name, test.shape))
+		if name != test.expected {
+			t.Errorf("base tensor %q of shape %v: omitted bias %q, expected %q", test.name, test.shape, name, test.expected)
+		}
+	}
+}

@@ -417,3 +417,20 @@ def test_adapter_of_remote_base_model_is_joinable_or_refused(binary: Path, tmp_p
     model.save_pretrained(tmp_path / "adapter", save_embedding_layers=False)
     if create_adapter_genesis(binary, tmp_path).returncode == 0:
         jinhollow.load_model(model, tmp_path / "adapter" / "adapter_model.safetensors")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: inputs omits PoolerGuard's probe")
+def test_random_pooler_is_refused_if_backward_has_inputs(
+    start_network: StartNetwork, binary: Path, tmp_path: Path
+) -> None:
+    sizes = {"vocab_size": 64, "hidden_size": 32, "num_attention_heads": 2, "num_hidden_layers": 1}
+    transformers.BertForMaskedLM(transformers.BertConfig(**sizes)).save_pretrained(tmp_path / "base")
+    model = peft.get_peft_model(transformers.AutoModel.from_pretrained(tmp_path / "base"), peft.LoraConfig())
+    model.save_pretrained(tmp_path / "adapter")
+    client = start_with_recipe(start_network, binary, tmp_path / "adapter").create_client()
+    parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
+    optimizer = torch.optim.AdamW(parameters)
+    lab = jinhollow.Lab(model, optimizer, client=client, close_timeout=0)
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"pooler\.dense"), lab:
+        model(torch.arange(8)[None]).pooler_output[..., 0].sum().backward(inputs=parameters)
+        optimizer.step()

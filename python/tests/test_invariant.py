@@ -607,3 +607,20 @@ def test_change_of_frozen_tensor_after_first_update_logs_warning(
     jinhollow.save_model(create_job(0).model, path := tmp_path / "initial.safetensors", include_frozen=True)
     run_labs(start_network(path), train_lab)
     assert caplog.text.count("such as 'mask'") == 1
+
+
+@pytest.mark.parametrize("deletes_attribute", [False, True])
+def test_removed_boolean_buffer_logs_warning(
+    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture, deletes_attribute: bool
+) -> None:
+    job = Job(0)
+    job.model.register_buffer("mask", torch.arange(32) < 16)
+    jinhollow.save_model(job.model, path := tmp_path / "initial.safetensors", include_frozen=True)
+    client = start_network(path)[0].create_client()
+    with job.open_lab(client, close_timeout=0):
+        job.model.register_buffer("mask", None)
+        if deletes_attribute:
+            del job.model.mask
+        job.run_steps(1)
+    assert client.get_status().published
+    assert caplog.text.count("such as 'mask'") == 1

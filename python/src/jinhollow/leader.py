@@ -599,8 +599,10 @@ class Leader:
         keys = [key for key, (buffer, initial) in buffers.items() if compute_checksums([buffer.tensor]) != initial]
         keys += [key for key in frozen_keys if not torch.equal(self.synchronizer.snapshot[key], self._round.base[key])]
         references = self.binding.shared | self.binding.constants
-        shards = {key: get_local_shard(references[key].tensor) for key in constants}
-        keys += [key for key, initial in constants.items() if not torch.equal(shards[key].cpu(), initial)]
+        for key, initial in constants.items():
+            tensor = getattr(references[key].owner, references[key].attribute, None)
+            if tensor is None or not torch.equal(get_local_shard(tensor).cpu(), initial):
+                keys.append(key)
         self._frozen_keys = sorted(set(frozen_keys).difference(keys))
         self._integral_constants = {key: initial for key, initial in constants.items() if key not in keys}
         parameter_keys = [key for key in keys if key not in buffers and not references[key].is_buffer]
