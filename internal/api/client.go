@@ -43,6 +43,9 @@ func NewClient(options ClientOptions) (*Client, error) {
 		return nil, fmt.Errorf("API URL %q is not of the form http://HOST:PORT or https://HOST:PORT", options.URL)
 	}
 	transport := &http.Transport{IdleConnTimeout: time.Minute, WriteBufferSize: 64 << 10, ReadBufferSize: 64 << 10}
+	// HTTP/2 would retry a request that has timed out on the same connection.
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
 	if options.CAFile != "" {
 		certificates, err := input.ReadFile(options.CAFile, input.MaxTextBytes)
 		if err != nil {

@@ -2,7 +2,9 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -79,5 +81,41 @@ func TestCancelledHTTP2RequestReturnsCause(t *testing.T) {
 	client := &Client{baseURL: server.URL, httpClient: server.Client()}
 	if _, err := client.PublishUpdate(ctx, 1, strings.NewReader("update")); !errors.Is(err, cause) {
 		t.Errorf("PublishUpdate returned %v, expected %v", err, cause)
+	}
+}
+
+// A timeout closes an HTTP/1 connection, but only resets one stream of an HTTP/2 connection.
+func TestRetryAfterCancellationUsesNewConnection(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	addresses := make(chan string, 2)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if addresses <- request.RemoteAddr; request.URL.Path == "/stalled" {
+			cancel()
+			<-request.Context().Done()
+			panic(http.ErrAbortHandler) // A response could overtake the cancellation.
+		}
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	client, err := NewClient(ClientOptions{URL: server.URL})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	transport := client.httpClient.Transport.(*http.Transport)
+	transport.CloseIdleConnections() // Selects the protocols before a custom TLSClientConfig can disable HTTP/2.
+	transport.TLSClientConfig = cmp.Or(transport.TLSClientConfig, &tls.Config{})
+	transport.TLSClientConfig.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	if _, err := client.Send(ctx, http.MethodGet, "/stalled", nil); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the error is %v, expected context.Canceled", err)
+	}
+	body, err := client.Send(t.Context(), http.MethodGet, "/retry", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	body.Close()
+	if first, second := <-addresses, <-addresses; first == second {
+		t.Errorf("both requests came from %s, expected two connections", first)
 	}
 }

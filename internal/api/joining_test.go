@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -36,22 +37,46 @@ func TestRemovedNodesDoNotTellAJoiningNodeToWaitForItsVote(t *testing.T) {
 	})
 }
 
+// removeLabAndReplaceFounders stops and removes participant 4, replaces the full nodes, and returns the removed lab.
+func removeLabAndReplaceFounders(w *nodetest.Network) *nodetest.Lab {
+	w.StartAll()
+	w.RunRound(1)
+	offline := w.Labs[4]
+	offline.Stop()
+	stateRecorder{Network: w}.proposeChange(w.Labs[:3], genesis.Amendment{Remove: []genesis.Participant{4}})
+	for _, lab := range w.Labs[:3] {
+		w.WaitUntil("participant 4 is removed", func() bool { return !lab.GetConfig().IsActive(4) })
+	}
+	replaceFounders(w)
+	w.WaitUntil("the successors finalize round 8", func() bool { return w.Labs[5].GetStatus().FinalizedRound >= 8 })
+	return offline
+}
+
 func TestRemovedNodesTellARemovedLabThatItsKeyIsRefused(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
-		w.StartAll()
-		w.RunRound(1)
-		offline := w.Labs[4]
-		offline.Stop()
-		stateRecorder{Network: w}.proposeChange(w.Labs[:3], genesis.Amendment{Remove: []genesis.Participant{4}})
-		for _, lab := range w.Labs[:3] {
-			w.WaitUntil("participant 4 is removed", func() bool { return !lab.GetConfig().IsActive(4) })
-		}
-		replaceFounders(w)
-		w.WaitUntil("the successors finalize round 8", func() bool { return w.Labs[5].GetStatus().FinalizedRound >= 8 })
+		offline := removeLabAndReplaceFounders(w)
 		offline.Start()
 		time.Sleep(20 * time.Second)
 		if status := NewServer(offline.Node, Tokens{}).buildStatus(w.Context); !status.KeyRefused {
 			t.Errorf("key_refused is false, with the dial errors %v", status.DialErrors)
+		}
+	})
+}
+
+// See journal/bug-readded-lab-refused-after-handover.md.
+func TestLabThatWasAddedAgainAfterAHandoverIsNotRefused(t *testing.T) {
+	isRefused := false
+	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
+		lab := removeLabAndReplaceFounders(w)
+		stateRecorder{Network: w}.proposeChange(w.Labs[5:8], genesis.Amendment{Add: []genesis.Member{{Name: "returning", PublicKey: lab.Key.Public()}}})
+		w.WaitUntil("participant 9 is added", func() bool { return w.Labs[5].GetConfig().IsActive(9) })
+		lab.Start()
+		time.Sleep(20 * time.Second)
+		isRefused = NewServer(lab.Node, Tokens{}).buildStatus(w.Context).KeyRefused
+	})
+	knownbug.ExpectFailure(t, "key_refused", func(t *testing.T) {
+		if isRefused {
+			t.Error("key_refused is true for a member")
 		}
 	})
 }
