@@ -32,9 +32,12 @@ func (c *Chain) runScrubber(ctx context.Context) {
 				c.writeMutex.Lock()
 				c.updateDamagedRound(round)
 				c.writeMutex.Unlock()
-				timeout = time.After(repairTimeout)
 				break
 			}
+		}
+		// handleGap requests no pass while FirstDamagedRound is set, so the timer must also run if this pass found no round.
+		if c.GetHead().FirstDamagedRound != 0 {
+			timeout = time.After(repairTimeout)
 		}
 		select {
 		case <-ctx.Done():

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
@@ -160,5 +162,37 @@ func TestRoundThatNoPeerHasDoesNotBlockTheRepairOfLaterOnes(t *testing.T) {
 			}
 		}
 		requireRepair(t, "after a peer has returned", c, source)
+	})
+}
+
+func TestRetainedFileIsRereadAfterEachReadOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const round, blockBytes = 100, 4096
+		network := testnetwork.New(4, 4)
+		_, sourceDisk := buildArchive(t, network)
+		var isFailing atomic.Bool
+		c := mustOpen(t, disk.FailReads(sourceDisk.CrashClone(nil), func(name string, _, end int64) bool {
+			return isFailing.Load() && end > blockBytes && (name == "archive/decisions/000000000000.log" || store.IsRetainedFile(name))
+		}), network)
+		synctest.Wait()
+		for outage := 1; outage <= 2; outage++ {
+			isFailing.Store(true)
+			c.GetArchive().DropIndexes()
+			if _, err := c.GetArchive().GetDecision(round); !errors.Is(err, store.ErrLost) {
+				t.Fatalf("during outage %d the error is %v, expected ErrLost", outage, err)
+			}
+			synctest.Wait()
+			isFailing.Store(false)
+			// Reopen restores the records before repairTimeout, so the scrubber's next pass finds no missing round.
+			if outage == 1 {
+				if err := c.Reopen(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			time.Sleep(2 * repairTimeout)
+			if _, err := c.GetArchive().GetDecision(round); err != nil || c.GetHead().FirstDamagedRound != 0 {
+				t.Errorf("after outage %d the error is %v and FirstDamagedRound is %d, expected nil and 0", outage, err, c.GetHead().FirstDamagedRound)
+			}
+		}
 	})
 }
