@@ -119,8 +119,12 @@ func (r *roundLog) scanSegment(s *segment) (_ *segmentIndex, err error) {
 	if err := r.recordError(s.closeLog()); err != nil {
 		return nil, err
 	}
-	index, lastRound := new(segmentIndex), uint64(0)
+	index, lastRound, lastOffset := new(segmentIndex), uint64(0), int64(0)
 	s.log, err = SalvageLog(r.fileSystem, s.name, func(offset int64, record []byte) error {
+		if offset <= lastOffset { // The file has been replaced, and may lack records of the first replay.
+			clear(index[:])
+		}
+		lastOffset = offset
 		if len(record) >= roundPrefixSize {
 			round := binary.LittleEndian.Uint64(record)
 			index[round%segmentRounds], lastRound = offset, max(lastRound, round)
@@ -218,6 +222,9 @@ func (r *roundLog) putRecord(round uint64, record []byte, isEquivalent func(stor
 	}
 	if offset := index[round%segmentRounds]; offset != 0 {
 		stored, err := s.log.ReadRecord(offset)
+		if err == nil && (len(stored) < roundPrefixSize || binary.LittleEndian.Uint64(stored) != round) {
+			err = ErrCorrupt // offset refers to a replaced file.
+		}
 		if err == nil && !isEquivalent(stored[roundPrefixSize:]) {
 			return fmt.Errorf("%s: round %d %w", r.directory, round, ErrConflict)
 		}

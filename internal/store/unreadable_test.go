@@ -148,3 +148,38 @@ func TestTemporaryReadErrorInTheTailLosesNoSyncedRecord(t *testing.T) {
 		t.Errorf("the log has %d records after the read error, expected 1", recordCount)
 	}
 }
+
+// The scan replays the records before a flipped bit. The rewrite then cannot read some of them.
+func TestRewriteThatLosesScannedRecordsCausesNoConflict(t *testing.T) {
+	const name, roundCount = "archive/decisions/000000000000.log", 100
+	fileSystem := memoryfs.New()
+	archive := must(OpenArchive(fileSystem))
+	for round := uint64(1); round <= roundCount; round++ {
+		requireNoError(archive.PutDecision(makeDecision(round, "")))
+	}
+	data := must(ReadFile(fileSystem, name))
+	// A first rewrite removes the sync markers, so that an old offset is the start of a record after the second.
+	data[len(data)*9/10] ^= 1
+	requireNoError(WriteFileAtomic(fileSystem, name, data))
+	must(OpenArchive(fileSystem))
+	data = must(ReadFile(fileSystem, name))
+	data[len(data)*3/4] ^= 1
+	for failureMask := range 1 << 8 { // Bit i fails read i of the segment.
+		clone, remainingMask := fileSystem.Clone(), 0
+		archive := must(OpenArchive(disk.FailReads(clone, func(readName string, _, _ int64) bool {
+			if readName != name {
+				return IsRetainedFile(readName)
+			}
+			isFailure := remainingMask&1 == 1
+			remainingMask >>= 1
+			return isFailure
+		})))
+		requireNoError(WriteFileAtomic(clone, name, data))
+		remainingMask = failureMask
+		for round := uint64(1); round <= roundCount; round++ {
+			if err := archive.PutDecision(makeDecision(round, "")); errors.Is(err, ErrConflict) {
+				t.Fatalf("PutDecision with failureMask %b: %v", failureMask, err)
+			}
+		}
+	}
+}
