@@ -80,7 +80,7 @@ type segment struct {
 // NewGroup returns a Group with one subflow, which is a result of WrapSocket.
 func NewGroup(first net.Conn) *Group {
 	g := &Group{Conn: first, closed: make(chan struct{}), arrivals: make(chan segment, MaxSubflows), early: map[uint32]segment{}}
-	g.startTime = time.Now()
+	g.startTime, g.getState = time.Now(), GetState
 	g.AddSubflow(first)
 	return g
 }

@@ -36,13 +36,15 @@ type sender struct {
 	// loses whole flights of subflows, which then wait for their retransmission timeout.
 	pacing    resource.Bucket
 	startTime time.Time
+	// getState is GetState, except in tests.
+	getState func(net.Conn) (State, bool)
 }
 
 // Write gives each subflow only what it can send soon, because the receiver waits for the slowest segment.
 func (g *Group) Write(data []byte) (writtenCount int, err error) {
 	for writtenCount < len(data) && err == nil {
 		subflows, rest := g.getSubflows(), data[writtenCount:]
-		sample := pollSubflows(subflows)
+		sample := g.pollSubflows(subflows)
 		now := time.Now()
 		allowedBytes := g.window.update(now, sample, len(rest))
 		pollCount := min(max(g.window.limitBytes/bytesPerPoll, minPollsPerRoundTrip), maxPollsPerRoundTrip)
@@ -135,11 +137,11 @@ func (s *subflow) getFreeBytes(horizon time.Duration, allowsQueueing bool) int {
 }
 
 // pollSubflows refreshes the state of the subflows that have unacknowledged data, and summarizes it.
-func pollSubflows(subflows []*subflow) (sample pathSample) {
+func (g *Group) pollSubflows(subflows []*subflow) (sample pathSample) {
 	var weightedRoundTrips, totalWeight float64
 	for _, s := range subflows {
 		if previous := s.state; !s.isEmpty {
-			s.state, s.hasState = GetState(s.Conn)
+			s.state, s.hasState = g.getState(s.Conn)
 			s.isEmpty = s.hasState && s.state.InFlightBytes+s.state.UnsentBytes == 0
 			sample.sentPackets += int(s.state.SentPackets - previous.SentPackets)
 			sample.lostPackets += int(s.state.RetransmittedCount - previous.RetransmittedCount)
