@@ -255,3 +255,32 @@ def test_rollback_to_base_model_drops_work_of_its_round(start_network: StartNetw
     job.run_steps(STEP_COUNT)
     lab.abort()
     assert lab.round == 3 and holds_model(job, nodes[3].create_client(), 1) and lab._leader._carried is None
+
+
+class UnknownRollbackClient(jinhollow.Client):
+    """Gets the first status after a rollback as from a node whose archive is slow."""
+
+    has_hidden_rollback = False
+
+    def get_json(self, path: str, wait: float = 0) -> Any:
+        document = super().get_json(path, wait)
+        if path.startswith("/v1/status?round=3") and "last_rollback" in document and not self.has_hidden_rollback:
+            self.has_hidden_rollback = document["finalized_round"] == 2
+            return document | {"last_rollback": None, "last_rollback_unknown": True}
+        return document
+
+
+def test_work_is_not_kept_while_last_rollback_is_unknown(start_network: StartNetwork, binary: Path) -> None:
+    nodes, job = start_network(INITIAL), Job()
+    client = UnknownRollbackClient(nodes[-1].api_url, nodes[-1].api_token)
+    start_round(nodes, 1).result(TIMEOUT_SECONDS)
+    assert client.get_status(2, TIMEOUT_SECONDS).round == 2
+    lab = job.open_lab(client, steps_per_round=STEP_COUNT)
+    approve_change(binary, nodes[:3], "model", "rollback", "1")
+    wait_until_agreed(nodes)
+    steps = start_thread(job.run_steps, STEP_COUNT)
+    wait_until(lambda: client.get_status().published)
+    start_round(nodes[:3], 2).result(TIMEOUT_SECONDS)
+    steps.result(TIMEOUT_SECONDS)
+    lab.abort()
+    assert client.has_hidden_rollback and lab.round == 3 and holds_model(job, client, 1)

@@ -48,6 +48,7 @@ class Status:
     weight: int = 1
     key_refused: bool = False
     last_rollback: Any = None
+    last_rollback_unknown: bool = False
 
 
 def _check_header(response: HTTPResponse) -> None:

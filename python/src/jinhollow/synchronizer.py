@@ -242,7 +242,9 @@ class Synchronizer:
                 continue
             results += self._fetch_results(previous, status, last_round) if previous else []
             open_round, has_newer_model = None, status.finalized_round >= awaited_round
-            if has_newer_model:
+            # A lab that misses a rollback would keep the steps that it has undone.
+            may_miss_rollback = status.last_rollback_unknown and previous is not None and error is None
+            if has_newer_model and not may_miss_rollback:
                 network = self._waiter.retry_request(self._client.get_network)
                 is_same_model = previous and previous.model_hash == status.model_hash
                 if previous and is_same_model and previous.is_paused and _is_paused(status, network):
