@@ -363,10 +363,7 @@ def test_tied_trainable_tokens_are_loaded_as_by_peft(tmp_path: Path, model_type:
 def test_random_pooler_is_refused_only_if_loss_depends_on_it(
     start_network: StartNetwork, binary: Path, tmp_path: Path, output_name: str
 ) -> None:
-    sizes = {"vocab_size": 64, "hidden_size": 32, "num_attention_heads": 2, "num_hidden_layers": 1}
-    transformers.BertForMaskedLM(transformers.BertConfig(**sizes)).save_pretrained(tmp_path / "base")
-    model = peft.get_peft_model(transformers.AutoModel.from_pretrained(tmp_path / "base"), peft.LoraConfig())
-    model.save_pretrained(tmp_path / "adapter")
+    model = create_adapter_with_random_pooler(tmp_path)
     client = start_with_recipe(start_network, binary, tmp_path / "adapter").create_client()
     optimizer, is_used = torch.optim.AdamW(model.parameters()), output_name == "pooler_output"
     lab = jinhollow.Lab(model, optimizer, client=client, close_timeout=0)
@@ -419,18 +416,47 @@ def test_adapter_of_remote_base_model_is_joinable_or_refused(binary: Path, tmp_p
         jinhollow.load_model(model, tmp_path / "adapter" / "adapter_model.safetensors")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: inputs omits PoolerGuard's probe")
-def test_random_pooler_is_refused_if_backward_has_inputs(
-    start_network: StartNetwork, binary: Path, tmp_path: Path
-) -> None:
+def create_adapter_with_random_pooler(directory: Path) -> peft.PeftModel:
     sizes = {"vocab_size": 64, "hidden_size": 32, "num_attention_heads": 2, "num_hidden_layers": 1}
-    transformers.BertForMaskedLM(transformers.BertConfig(**sizes)).save_pretrained(tmp_path / "base")
-    model = peft.get_peft_model(transformers.AutoModel.from_pretrained(tmp_path / "base"), peft.LoraConfig())
-    model.save_pretrained(tmp_path / "adapter")
+    transformers.BertForMaskedLM(transformers.BertConfig(**sizes)).save_pretrained(directory / "base")
+    model = peft.get_peft_model(transformers.AutoModel.from_pretrained(directory / "base"), peft.LoraConfig())
+    model.save_pretrained(directory / "adapter")
+    return model
+
+
+@pytest.mark.parametrize("output_name", ["last_hidden_state", "pooler_output"])
+@pytest.mark.parametrize(("has_inputs", "is_compiled"), [(True, False), (False, True), (True, True)])
+def test_random_pooler_is_checked_with_backward_inputs_and_after_compilation(
+    start_network: StartNetwork, binary: Path, tmp_path: Path, output_name: str, has_inputs: bool, is_compiled: bool
+) -> None:
+    model = create_adapter_with_random_pooler(tmp_path)
     client = start_with_recipe(start_network, binary, tmp_path / "adapter").create_client()
     parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
-    optimizer = torch.optim.AdamW(parameters)
+    optimizer, is_used = torch.optim.AdamW(parameters), output_name == "pooler_output"
+    torch.compiler.reset()
+    model = torch.compile(model, backend="aot_eager", fullgraph=True, disable=not is_compiled)
+
+    def run_step() -> None:
+        loss = sum(model(torch.arange(8)[None] + offset)[output_name][..., 0].sum() for offset in range(2))
+        loss.backward(inputs=parameters if has_inputs else None)
+        optimizer.step()
+
+    run_step()
+    lab = jinhollow.Lab(model, optimizer, client=client, close_timeout=0)
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"pooler\.dense") if is_used else nullcontext(), lab:
+        run_step()
+    assert client.get_status().published != is_used
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: no gradient reaches the pooler")
+def test_random_pooler_is_refused_if_its_output_is_detached(
+    start_network: StartNetwork, binary: Path, tmp_path: Path
+) -> None:
+    model = create_adapter_with_random_pooler(tmp_path)
+    client = start_with_recipe(start_network, binary, tmp_path / "adapter").create_client()
+    optimizer = torch.optim.AdamW(model.parameters())
     lab = jinhollow.Lab(model, optimizer, client=client, close_timeout=0)
     with pytest.raises(jinhollow.ModelMismatchError, match=r"pooler\.dense"), lab:
-        model(torch.arange(8)[None]).pooler_output[..., 0].sum().backward(inputs=parameters)
+        output = model(torch.arange(8)[None])
+        output.last_hidden_state.mean(1).dist(output.pooler_output.detach()).backward()
         optimizer.step()

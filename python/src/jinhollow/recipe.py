@@ -2,10 +2,12 @@
 
 import dataclasses
 import hashlib
+import itertools
 import json
 import os
 import re
 import sys
+import weakref
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -84,29 +86,77 @@ def _create_random_parameter_error(names: Iterable[str]) -> ModelMismatchError:
     )
 
 
-class PoolerGuard:
-    """Detects a loss that depends on a random pooler, which an encoder computes even if its output is unused.
+# A custom operator cannot take an object, and a tensor argument must not change between two backward passes.
+_pooler_flags: weakref.WeakValueDictionary[int, torch.Tensor] = weakref.WeakValueDictionary()
+_pooler_flag_ids = itertools.count()
 
-    It adds a zero scalar to the output, which gets a gradient only from such a loss.
-    """
+
+@torch.library.custom_op("jinhollow::record_gradient", mutates_args=())
+def _record_gradient(gradient: torch.Tensor, flag_id: int) -> torch.Tensor:
+    """Copy `gradient`, and set the flag unless it is zero. As an operator it also runs in a compiled backward pass."""
+    if (flag := _pooler_flags.get(flag_id)) is not None:
+        # torch.compile gives an unused output a zero gradient, which a non-finite batch turns into NaN.
+        flag.logical_or_((gradient.abs() > 0).any().to(flag.device))
+    return gradient.clone()
+
+
+_record_gradient.register_fake(lambda gradient, _flag_id: gradient.clone())
+_record_gradient.register_autograd(lambda _ctx, gradient: (gradient, None))
+
+
+class _GradientProbe(torch.autograd.Function):
+    """The identity. It lies on the path to the adapter's parameters, so `backward(inputs=...)` cannot skip it."""
+
+    generate_vmap_rule = True
+
+    @staticmethod
+    def forward(output: torch.Tensor, _leaf: torch.Tensor, _flag_id: int) -> torch.Tensor:
+        return output.clone()
+
+    @staticmethod
+    def setup_context(ctx: Any, inputs: tuple[Any, ...], output: torch.Tensor) -> None:
+        ctx.flag_id = inputs[2]
+
+    @staticmethod
+    def backward(ctx: Any, gradient: torch.Tensor) -> tuple[torch.Tensor, None, None]:
+        return _record_gradient(gradient, ctx.flag_id), None, None
+
+
+class _EagerGradientProbe(_GradientProbe):
+    """Also supports forward-mode differentiation, with which torch.compile refuses a function."""
+
+    @staticmethod
+    def jvp(_ctx: Any, *tangents: torch.Tensor) -> torch.Tensor:
+        return tangents[0]
+
+
+class PoolerGuard:
+    """Detects a loss that depends on a random pooler, which an encoder computes even if its output is unused."""
 
     def __init__(self, references: References) -> None:
         self._references = references
-        self._probe = torch.zeros((), dtype=torch.float32, device="cpu", requires_grad=True)
+        devices = (reference.tensor.device for reference in references.values())
+        self._flag_id = next(_pooler_flag_ids)
+        self._flag = _pooler_flags[self._flag_id] = torch.zeros((), dtype=torch.bool, device=next(devices, "cpu"))
+        # The probe's output needs a gradient even if all earlier layers are frozen.
+        self._leaf = torch.zeros((), device=self._flag.device, requires_grad=True)
 
     def register_hooks(self) -> list[RemovableHandle]:
         owners = {reference.owner for reference in self._references.values()}
+        if owners:
+            torch.compiler.reset()  # Code that is already compiled ignores a new hook.
         return [owner.register_forward_hook(self._add_probe) for owner in owners]
 
     def _add_probe(self, _module: nn.Module, _inputs: object, output: torch.Tensor) -> torch.Tensor:
-        return output + self._probe
+        probe: Any = _GradientProbe if torch.compiler.is_compiling() else _EagerGradientProbe
+        return probe.apply(output, self._leaf, self._flag_id) if torch.is_grad_enabled() else output
 
     def take_error(self) -> ModelMismatchError | None:
         """Return an error if a backward pass has reached the pooler since the last call."""
-        gradient, self._probe.grad = self._probe.grad, None
-        # torch.compile gives an unused output a zero gradient, which a non-finite batch turns into NaN.
-        is_used = gradient is not None and gradient.abs() > 0
-        return _create_random_parameter_error(self._references) if is_used else None
+        if not self._flag:
+            return None
+        self._flag.zero_()
+        return _create_random_parameter_error(self._references)
 
 
 def _list_random_parameters(model: nn.Module, pretrained: Any, network_tensors: Sequence[Any]) -> References:
