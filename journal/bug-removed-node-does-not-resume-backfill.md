@@ -1,13 +1,13 @@
-# A removed full node does not resume its backfill after a restart
+# A removed full node did not resume its backfill after a restart
 
-Status: open
+Status: fixed
 
 **Found by** a model-run developer, in a test of the fix for [two handovers](bug-two-handovers-lose-checkpoints.md).
 
 **Symptom.** Two votes each replace all full nodes. If all nodes of the second roster restart before they have the founders' older checkpoints, the third roster does not get them.
 
-**Cause (from reading).** A process that starts outside the roster gives its aggregation machine no peers (`hasBeenMember` in `replica`), so it downloads nothing. The founders refuse the keys of the third roster.
+**Cause.** A process that started outside the roster gave its aggregation machine no peers (`hasBeenMember` in `replica`), so it downloaded nothing. The founders refuse the keys of the third roster.
 
-**Tried.** Only the fix above, which covers nodes that keep running.
+**Fix.** The machine also gets peers if the chain shows that the key was that of a full node which a vote has removed. The backfill uses the same rule, `FindLastRoundAsFullNode`. Cost: such a node downloads after a restart what it would have without one.
 
-**Test.** `TestRemovedFullNodesResumeTheirBackfillAfterARestart` is expected to fail, with `JINHOLLOW_KNOWN_BUGS=1`.
+**Test.** `TestRemovedFullNodesResumeTheirBackfillAfterARestart` fails without the fix.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** A removed node learns no later roster, so the founders refuse the keys of the second vote. The successors, which can connect to both, stopped their backfill when they were removed or demoted.
 
-**Fix.** A former full node goes on fetching the retained checkpoints up to its last round as a full node. A removed one counts each `round_period` as a round for its fetch budget. The transport accepts the same keys as before. Cost: former full nodes download these files, and retry those that no peer supplies, at intervals that grow to 6 hours. [A restart](bug-removed-node-does-not-resume-backfill.md) still ends the backfill of a removed node.
+**Fix.** A former full node goes on fetching the retained checkpoints up to its last round as a full node. A removed one counts each `round_period` as a round for its fetch budget. The transport accepts the same keys as before. Cost: former full nodes download these files, and retry those that no peer supplies, at intervals that grow to 6 hours. [A restart](bug-removed-node-does-not-resume-backfill.md) needed a second fix.
 
 **Test.** `TestRemovedFullNodesFinishTheirBackfill`, `TestDemotedFullNodesFinishTheirBackfill`.

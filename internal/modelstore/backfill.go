@@ -9,6 +9,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
+	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
 	"github.com/jinhollow/jinhollow/internal/protocol/fetch"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
@@ -139,14 +140,11 @@ func (s *Store) listMissingPins() (missing []fileID) {
 // if it was no full node before config. It may be their only source for later full nodes, because the nodes that were
 // removed before it refuse every key that was added after their removal.
 func (s *Store) listMissingHandoverFiles(config *genesis.Config, round uint64) []fileID {
-	for earlier := config; earlier.FirstRound > 1; {
-		lastRound := earlier.FirstRound - 1
-		earlier = s.history.GetConfig(lastRound)
-		if self, isMember := earlier.FindParticipant(s.options.Key); isMember && earlier.IsFull(self) && !config.IsFull(self) {
-			return slices.DeleteFunc(s.listMissingFiles(round), func(id fileID) bool { return id.kind != Checkpoint || id.round > lastRound })
-		}
+	lastRound := catchup.FindLastRoundAsFullNode(config, s.options.Key, s.history.GetConfig)
+	if lastRound == 0 {
+		return nil
 	}
-	return nil
+	return slices.DeleteFunc(s.listMissingFiles(round), func(id fileID) bool { return id.kind != Checkpoint || id.round > lastRound })
 }
 
 // listMissingFiles returns the files that pruneFiles would have kept through round and that are not stored, most durable first.

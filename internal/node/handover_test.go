@@ -12,7 +12,6 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
@@ -326,10 +325,7 @@ func TestDemotedFullNodesFinishTheirBackfill(t *testing.T) {
 }
 
 func TestRemovedFullNodesResumeTheirBackfillAfterARestart(t *testing.T) {
-	knownbug.SkipUnlessRequested(t)
-	knownbug.ExpectFailure(t, "lacks checkpoint 16", func(t *testing.T) {
-		runTwoHandovers(t, genesis.Amendment{Remove: []genesis.Participant{4, 5, 6, 7}}, true)
-	})
+	runTwoHandovers(t, genesis.Amendment{Remove: []genesis.Participant{4, 5, 6, 7}}, true)
 }
 
 // runTwoHandovers replaces all full nodes twice, and requires that the last ones get a checkpoint of the founders. The

@@ -63,6 +63,19 @@ func SelectNewestConfig(config, bootstrap *genesis.Config) *genesis.Config {
 	return config
 }
 
+// FindLastRoundAsFullNode returns the last round in which key was that of a full node that a vote up to config has removed
+// or demoted, or 0. getConfig returns the config of an earlier round.
+func FindLastRoundAsFullNode(config *genesis.Config, key signing.PublicKey, getConfig func(round uint64) *genesis.Config) uint64 {
+	for earlier := config; earlier.FirstRound > 1; {
+		lastRound := earlier.FirstRound - 1
+		earlier = getConfig(lastRound)
+		if role := FindRole(earlier, key); role.IsFull && !config.IsFull(role.Self) {
+			return lastRound
+		}
+	}
+	return 0
+}
+
 // ListFormerFullNodes returns the full nodes of all earlier configs that are not full nodes of config. No node knows
 // when the others have fetched their files, so a later change does not drop them.
 func ListFormerFullNodes(config *genesis.Config, store Store) []genesis.Participant {

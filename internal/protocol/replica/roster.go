@@ -31,7 +31,9 @@ func (r *Replica) updateRoster() {
 	if r.ready.PeerConfig = catchup.SelectNewestConfig(config, r.options.Bootstrap); r.ready.PeerConfig == config {
 		r.ready.HandoverConfig = handover
 	}
-	if r.roster.hasBeenMember && (isNewRoster || config != r.head.Config) {
+	// A removed full node continues its backfill after a restart.
+	mayDownload := r.roster.hasBeenMember || catchup.FindLastRoundAsFullNode(config, r.options.Key.Public(), r.storage.GetConfig) > 0
+	if mayDownload && (isNewRoster || config != r.head.Config) {
 		r.aggregation.SetPeerConfig(r.now, config, slices.Concat(r.head.Config.FullNodes, catchup.ListFormerFullNodes(config, r.storage)))
 	}
 }
