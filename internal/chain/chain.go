@@ -60,9 +60,9 @@ func (c *Chain) Reopen() error {
 	if err != nil {
 		return err
 	}
-	err = c.archive.Swap(archive).Close()
+	c.archive.Store(archive)
 	if decision := c.GetHead().Decision; decision != nil {
-		err = errors.Join(err, archive.PutDecision(*decision))
+		err = archive.PutDecision(*decision)
 	}
 	c.requestScrub()
 	return err

@@ -40,6 +40,7 @@ type Archive struct {
 	writeMutex    sync.Mutex // held across an fsync; taken before mutex
 	transitionLog *Log
 	evidenceLog   *Log
+	isClosed      bool
 
 	mutex       sync.Mutex
 	transitions map[uint64]certificate.Transition
@@ -76,8 +77,12 @@ func OpenArchive(fileSystem FS) (*Archive, error) {
 }
 
 // Reopen returns a new Archive of fileSystem that has the transitions and evidence of a, also if their files have
-// lost them, and that reports the rounds that its files have lost as ErrLost. The caller closes a.
+// lost them, and that reports the rounds that its files have lost as ErrLost. It first closes a, also if it then fails,
+// because a read can rewrite a damaged file, and two Archives that do so at once can delete its records.
 func (a *Archive) Reopen(fileSystem FS) (*Archive, error) {
+	if err := a.Close(); err != nil {
+		return nil, err
+	}
 	next, err := OpenArchive(fileSystem)
 	if err != nil {
 		return nil, err
@@ -97,8 +102,15 @@ func (a *Archive) Reopen(fileSystem FS) (*Archive, error) {
 	return next, nil
 }
 
-// Close closes the archive's files.
+// Close waits for the running writes and scans, and ends all access that could change a file. The indexed rounds, the
+// transitions and the evidence stay readable. A second call does nothing.
 func (a *Archive) Close() error {
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
+	if a.isClosed {
+		return nil
+	}
+	a.isClosed = true
 	err := errors.Join(a.decisions.closeSegments(), a.models.closeSegments())
 	for _, log := range []*Log{a.transitionLog, a.evidenceLog} {
 		if log != nil {
@@ -246,6 +258,9 @@ func putEntry[K comparable, V any](a *Archive, log *Log, entries map[K]V, key K,
 	defer a.writeMutex.Unlock()
 	if stored, found := entries[key]; found {
 		return stored, nil
+	}
+	if a.isClosed {
+		return value, errArchiveClosed
 	}
 	if _, err := appendDurably(log, record); err != nil {
 		return value, err

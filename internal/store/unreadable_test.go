@@ -183,3 +183,53 @@ func TestRewriteThatLosesScannedRecordsCausesNoConflict(t *testing.T) {
 		}
 	}
 }
+
+// renameHookFS calls beforeRename before each Rename.
+type renameHookFS struct {
+	FS
+	beforeRename func(newName string)
+}
+
+func (f renameHookFS) Rename(oldName, newName string) error {
+	f.beforeRename(newName)
+	return f.FS.Rename(oldName, newName)
+}
+
+// See journal/bug-reopen-races-with-salvage.md.
+func TestReaderDuringReopenLosesNoArchivedRound(t *testing.T) {
+	const name = "archive/decisions/000000000000.log"
+	fileSystem := memoryfs.New()
+	previous := must(OpenArchive(fileSystem))
+	requireNoError(previous.PutDecision(makeDecision(1, "")))
+	previous.DropIndexes()
+	// The read error ends between the retention of the segment and its replacement.
+	isFailing := true
+	failing := disk.FailReads(fileSystem, func(string, int64, int64) bool { return isFailing })
+	next := must(previous.Reopen(renameHookFS{failing, func(newName string) {
+		if newName == name {
+			isFailing = false
+			previous.GetDecision(1)
+		}
+	}}))
+	next.RetryUnreadableBlocks(1)
+	if _, err := next.GetDecision(1); err != nil || isFailing {
+		t.Errorf("the error is %v and isFailing is %t, expected nil and false", err, isFailing)
+	}
+}
+
+func TestReopenCanBeRepeatedAfterAFailure(t *testing.T) {
+	fileSystem := memoryfs.New()
+	previous := must(OpenArchive(fileSystem))
+	evidence := certificate.NewHeaderEvidence(certificate.Header{Round: 7}, certificate.Header{Round: 7, PayloadHash: [32]byte{1}})
+	requireNoError(errors.Join(previous.PutDecision(makeDecision(1, "")), previous.PutEvidence(evidence), fileSystem.RemoveAll("archive/evidence.log")))
+	fileSystem.SetWriteError(syscall.ENOSPC)
+	if _, err := previous.Reopen(fileSystem); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the error is %v, expected ENOSPC", err)
+	}
+	must(previous.GetDecision(1))
+	fileSystem.SetWriteError(nil)
+	if count := len(must(previous.Reopen(fileSystem)).ListEvidence()); count != 1 {
+		t.Errorf("the archive has %d proofs, expected 1", count)
+	}
+	requireNoError(previous.Close())
+}
