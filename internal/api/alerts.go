@@ -44,7 +44,8 @@ func listAlerts(status Status, config *genesis.Config) []string {
 		addAlert(waitingFormat, describeAwaitedNodes(status, status.peerConfig))
 		return alerts
 	case status.KeyRefused:
-		addAlert("The network refuses this node's key, which a vote may have removed or replaced.")
+		addAlert("The network refuses this node's key, which a vote may have removed or replaced. " +
+			"If the labs have replaced the full nodes and then added the key again, set bootstrap_file in node.toml.")
 		return alerts
 	case status.Phase == string(node.PhaseCatchingUp):
 		addAlert("This node is catching up: %s.", status.StallReason)

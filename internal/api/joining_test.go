@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
@@ -72,7 +73,19 @@ func TestLabThatWasAddedAgainAfterAHandoverIsNotRefused(t *testing.T) {
 		w.WaitUntil("participant 9 is added", func() bool { return w.Labs[5].GetConfig().IsActive(9) })
 		lab.Start()
 		time.Sleep(20 * time.Second)
-		isRefused = NewServer(lab.Node, Tokens{}).buildStatus(w.Context).KeyRefused
+		status := NewServer(lab.Node, Tokens{}).buildStatus(w.Context)
+		if isRefused = status.KeyRefused; !strings.Contains(strings.Join(status.Alerts, " "), "bootstrap_file") {
+			t.Errorf("the alerts are %q, expected one that names bootstrap_file", status.Alerts)
+		}
+		lab.Stop()
+		lab.Start(func(options *node.Options) { options.Bootstrap = w.Labs[5].GetConfig() })
+		w.WaitUntil("the lab is current as participant 9", func() bool {
+			status := NewServer(lab.Node, Tokens{}).buildStatus(w.Context)
+			if status.KeyRefused || status.Membership == node.Removed {
+				t.Fatalf("with bootstrap_file, KeyRefused is %t and Membership is %s", status.KeyRefused, status.Membership)
+			}
+			return status.Current && *status.Participant == 9
+		})
 	})
 	knownbug.ExpectFailure(t, "key_refused", func(t *testing.T) {
 		if isRefused {
