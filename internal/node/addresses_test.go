@@ -230,3 +230,22 @@ func TestCopyThatCannotListenBeginsNoSession(t *testing.T) {
 		w.WaitForAccept(lab)
 	})
 }
+
+// The node knows only the addresses of the genesis file, so it depends on the dials of its peers.
+func TestFullNodeWithALostDiskFindsPeersThatHaveAllMoved(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.ShortPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		w.WaitForRound(1)
+		for _, moved := range w.Labs[1:] {
+			moved.Stop()
+			moved.Address = nodetest.FormatAddress(50 + moved.Index)
+			moved.Start(func(options *node.Options) { options.AdvertisedAddress = moved.Address })
+			w.WaitUntilAllSign()
+		}
+		lab := w.Labs[0]
+		lab.Kill()
+		lab.Disk = memoryfs.New()
+		lab.Start()
+		w.WaitForAccept(lab)
+	})
+}
