@@ -178,7 +178,7 @@ paths:
   /v1/proposals:
     get:
       operationId: listProposals
-      summary: The pending changes of roster and settings.
+      summary: The pending changes of roster and settings. 503 `unavailable` if the node knows none and cannot read the stored ones.
       responses:
         "200":
           description: The proposals.

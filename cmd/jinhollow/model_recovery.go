@@ -61,7 +61,8 @@ func (c *modelRollbackCommand) Run(ctx context.Context) error {
 // approveRollback keeps a command that comes after the quorum's from proposing the same rollback once more.
 func (c *modelRollbackCommand) approveRollback(ctx context.Context, client *api.Client, amendment string) (api.Proposal, error) {
 	proposals, err := client.ListProposals(ctx)
-	if err != nil {
+	// If the node cannot read its proposals, Propose approves a pending rollback too.
+	if err != nil && api.GetErrorCode(err) != api.CodeUnavailable {
 		return api.Proposal{}, err
 	}
 	for _, proposal := range proposals {

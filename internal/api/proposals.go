@@ -43,9 +43,16 @@ func (s *Server) describeChange(change certificate.Change) Proposal {
 }
 
 func (s *Server) listProposals(w http.ResponseWriter, _ *http.Request) error {
+	// The check comes first, because the node deletes a retained file after it has restored its proposals.
+	readError := s.node.CheckStoredProposals()
 	proposals := []Proposal{}
 	for _, change := range s.node.GetProposals() {
 		proposals = append(proposals, s.describeChange(change))
+	}
+	// Known proposals are listed in any case, so that a permanent bad sector does not prevent a vote.
+	if len(proposals) == 0 && readError != nil {
+		return newError(http.StatusServiceUnavailable, CodeUnavailable,
+			"the node may have stored proposals: %v; if the error persists, delete that file from the data directory", readError)
 	}
 	return writeJSON(w, proposals)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/node/proposals"
 	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
@@ -104,5 +105,34 @@ func TestStatusDoesNotCacheAReadError(t *testing.T) {
 		if status := server.buildStatus(w.Context); status.LastRollback == nil || len(status.RecentRounds) != 4 {
 			t.Errorf("LastRollback is %v with %d recent rounds, expected that of round 3 with 4", status.LastRollback, len(status.RecentRounds))
 		}
+	})
+}
+
+// See journal/bug-unreadable-proposals-listed-as-none.md.
+func TestUnreadableProposalsAreNotListedAsNone(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		nodetest.Must(w.Labs[0].Propose(w.Context, "[settings]\nban_rounds = 5\n"))
+		var isFailing atomic.Bool
+		isFailing.Store(true)
+		for _, lab := range w.Labs {
+			lab.Stop()
+		}
+		for _, lab := range w.Labs {
+			lab.Start(func(options *node.Options) {
+				options.FS = disk.FailReads(options.FS, func(name string, _, _ int64) bool {
+					return isFailing.Load() && strings.HasPrefix(name, proposals.FileName)
+				})
+			})
+		}
+		w.WaitUntilAllSign()
+		if document := getDocument(t, w.Labs[0], "/v1/proposals"); !strings.Contains(document, `"code":"unavailable"`) {
+			t.Errorf("the response during the read error is %s, expected the code unavailable", document)
+		}
+		// A permanent bad sector must not prevent later votes.
+		nodetest.Must(w.Labs[1].Propose(w.Context, "[settings]\nban_rounds = 6\n"))
+		waitForDocument(t, w.Labs[0], "/v1/proposals", "ban_rounds = 6")
+		isFailing.Store(false)
+		waitForDocument(t, w.Labs[0], "/v1/proposals", "ban_rounds = 5")
 	})
 }

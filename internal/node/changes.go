@@ -6,12 +6,19 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/node/proposals"
 	"github.com/jinhollow/jinhollow/internal/protocol/catchup"
+	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
 // GetProposals returns the pending changes of the current configuration, with their approvals so far.
 func (n *Node) GetProposals() []certificate.Change { return n.proposals.List() }
+
+// CheckStoredProposals returns an error if a read error may hide stored proposals from GetProposals.
+func (n *Node) CheckStoredProposals() error {
+	return store.CheckRetainedFiles(n.options.FS, proposals.FileName)
+}
 
 // Propose approves amendment, the TOML text of a genesis.Amendment, and spreads
 // it to the other nodes. Once a quorum of full nodes has approved it, a round

@@ -3,13 +3,24 @@ package store
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path"
+	"strings"
 )
 
 // RetainFile renames a file that had a read error, which may be temporary, so that the next write of name does not replace it.
 func RetainFile(fileSystem FS, name string) error {
 	return renameDurably(fileSystem, name, name+retainedInfix+rand.Text())
+}
+
+// CheckRetainedFiles returns ErrUnreadable if name has a retained file, whose records may not have been restored.
+func CheckRetainedFiles(fileSystem FS, name string) error {
+	baseNames, err := listRetainedFiles(fileSystem, name)
+	if err == nil && len(baseNames) > 0 {
+		return fmt.Errorf("%w: %s", ErrUnreadable, strings.Join(baseNames, ", "))
+	}
+	return err
 }
 
 // RetainedFile is a file that RetainFile has renamed.
