@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
+	"github.com/jinhollow/jinhollow/internal/modelstore"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/node/proposals"
+	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/disk"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
@@ -115,6 +117,32 @@ func TestNoDiskFailureLosesAConfirmedProposal(t *testing.T) {
 				w.T.Fatalf("%d of %d confirmed proposals are durable", count, proposalCount)
 			}
 			w.WaitUntil("a peer has the proposal", func() bool { return len(w.Labs[0].GetProposals()) == proposalCount })
+			w.WaitUntilAllSign()
+		})
+	})
+}
+
+// The approval of a rollback is the only vote that reads the disk.
+func TestNoDiskFailureLosesThePinOfAConfirmedRollbackApproval(t *testing.T) {
+	runForReadsAndWrites(t, func(s *diskSweep) {
+		w, name := s.w, modelstore.FormatName(modelstore.Pinned, 1)
+		w.RunRound(1)
+		amendment := encodeRollback(1, s.lab.GetStatus().ModelHash)
+		w.Require(w.Labs[0].PinModel(w.Context, 1))
+		expected := nodetest.Must(store.ReadFile(w.Labs[0].Disk, name))
+		w.RunRound(2)
+		s.run(func(arm, disarm func()) {
+			w.Require(s.lab.Disk.RemoveAll(name))
+			arm()
+			_, err := s.lab.Propose(w.Context, amendment)
+			if disarm(); err != nil {
+				nodetest.Must(s.lab.Propose(w.Context, amendment))
+			}
+			crashedDisk := s.lab.Disk.CrashClone(nil)
+			pin, err := store.ReadFile(crashedDisk, name)
+			if count := len(nodetest.Must(proposals.Load(crashedDisk, w.Config)).List()); count != 1 || !bytes.Equal(pin, expected) {
+				w.T.Fatalf("%d proposals are durable, expected 1, and the pin has %d bytes with error %v, expected its checkpoint", count, len(pin), err)
+			}
 			w.WaitUntilAllSign()
 		})
 	})
