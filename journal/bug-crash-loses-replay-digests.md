@@ -13,7 +13,7 @@ A node that restarts after the decision does not audit the accepted updates agai
 **Fix.** A node syncs the digests of all measured updates to `audit/pending.log` before it releases an approval. When the round closes, or a later one opens, it keeps those that the certified table accepts.
 So every honest approver of an accepted update has its digest. Auditing the stored pieces again was not built: a node that restarts after the model certificate never reopens the round.
 
-The sketches of that round are [still lost](bug-crash-loses-sketches.md), so a noisy replay of it is not compared with its original.
+A [later fix](bug-crash-loses-sketches.md) keeps the sketches of that round too.
 
 **Cost.** One fsync per batch of approvals, concurrent with that of the pieces. A restart appends the last round's digests a second time, 4.8 kB at 600 labs.
 

@@ -162,6 +162,7 @@ func (a *Auditor) OpenRound(options RoundOptions) *Round {
 	defer a.mutex.Unlock()
 	a.reloadIncompleteHistory()
 	a.commitDigestsBefore(r.number)
+	a.restorePendingRound(r, options.RollbackRound)
 	r.history = a.history.selectFor(r, options.RollbackRound)
 	isNewWidth := layout.Width != a.signDigests.loadedWidth
 	r.otherWidthDigests = a.signDigests.loadOtherWidths(layout.Width)

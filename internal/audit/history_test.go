@@ -290,7 +290,11 @@ func FuzzHistoryRecords(f *testing.F) {
 	f.Add(encodeRoundRecord(roundRecord{round: 1, sources: []source{{participant: 3}}}))
 	f.Add([]byte(encodeSamples(roundRecord{sources: []source{{sample: make(sample, 2)}}})))
 	f.Add([]byte(encodeState(history{momentum: []sample{make(sample, 1)}, pieces: map[pieceKey][]earlierPiece{{}: {{}}}})))
+	f.Add(encodePendingSample(pendingSample{samples: []sample{make(sample, 1)}, pieces: make([]pieceStatistics, 1)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		if pending, err := decodePendingSample(data); err == nil && len(encodePendingSample(pending)) != len(data) {
+			t.Errorf("the pending sample %x encodes to %x", data, encodePendingSample(pending))
+		}
 		if (&averagedDigests{rounds: map[uint64]uint64{}}).addRecord(data) == nil && (len(data)-13)%8 != 0 {
 			t.Errorf("a record of averaged digests of %d bytes was accepted", len(data))
 		}
@@ -300,7 +304,7 @@ func FuzzHistoryRecords(f *testing.F) {
 		if state := (history{}); decodeState(data, &state) == nil && len(encodeState(state)) > len(data) {
 			t.Errorf("the state %x encodes to %x", data, encodeState(state))
 		}
-		if new(version1Digests).addRecord(data) == nil && (len(data)-14)%8 != 0 {
+		if !isSignRecord(data) && new(version1Digests).addRecord(data) == nil && (len(data)-14)%8 != 0 {
 			t.Errorf("a digest record of %d bytes was accepted", len(data))
 		}
 		if record, err := decodeRoundRecord(data); err == nil && !slices.Equal(encodeRoundRecord(record), data) {

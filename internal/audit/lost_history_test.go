@@ -1,11 +1,11 @@
 package audit
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/testing/disk"
-	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
 func TestTemporaryReadErrorAtTheStartLosesNoExclusion(t *testing.T) {
@@ -29,18 +29,92 @@ func TestTemporaryReadErrorAtTheStartLosesNoExclusion(t *testing.T) {
 	}
 }
 
-// TestNoisyReplaysAreRefusedAfterRestart is the control. See journal/bug-crash-loses-sketches.md.
-func TestNoisyReplayIsRefusedAfterACrashBeforeTheRoundCloses(t *testing.T) {
-	knownbug.ExpectFailure(t, `round 5: refusals are map\[\]`, func(t *testing.T) {
-		f := newFixture(t, 7)
-		f.runHonestRounds(3)
-		originals := f.generateUpdates()
-		round := f.auditRound(originals)
-		f.requireNoError(round.SaveDigests())
+// interruptions end a round after its approvals and without Round.Close, and apply it.
+var interruptions = map[string]func(f *fixture, round *testRound){
+	"restart in the next round": func(f *fixture, round *testRound) {
 		f.applyRound(round)
 		f.reopenAuditor()
-		updates := f.generateUpdates()
-		updates[1] = f.addNoise(originals[2], 0.1)
-		f.runRound(updates, map[int]Reason{1: ReasonReplay})
-	})
+	},
+	"catch-up without a restart": func(f *fixture, round *testRound) { f.applyRound(round) },
+	"restart in the decided round": func(f *fixture, round *testRound) {
+		f.reopenAuditor()
+		f.round--
+		reopened := f.openRound()
+		f.applyRound(round)
+		f.requireNoError(reopened.Close(f.tables[f.round]))
+	},
+}
+
+func TestNoisyReplayIsRefusedAfterACrashBeforeTheRoundCloses(t *testing.T) {
+	for name, interruptRound := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 7)
+			f.runHonestRounds(3)
+			originals := f.generateUpdates()
+			round := f.auditRound(originals)
+			f.requireNoError(round.SaveDigests())
+			interruptRound(f, round)
+			for range 2 {
+				updates := f.generateUpdates()
+				updates[1] = f.addNoise(originals[2+f.round%2], 0.1)
+				f.runRound(updates, map[int]Reason{1: ReasonReplay})
+				f.reopenAuditor()
+			}
+		})
+	}
+}
+
+// With the same history, an interruption cannot cause a refusal.
+func TestInterruptedRoundsGiveTheHistoryOfClosedOnes(t *testing.T) {
+	for name, interruptRound := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			control, f := newFixture(t, 7), newFixture(t, 7)
+			for range 4 {
+				updates := control.generateUpdates()
+				updates[control.round] = nil
+				control.runRound(updates, nil)
+				round := f.auditRound(updates)
+				f.requireNoError(round.SaveDigests())
+				interruptRound(f, round)
+			}
+			actual, expected := f.openRound().history, control.openRound().history
+			// The results of a judgement are not restored. Without commonDataLabs, more labs are exempt.
+			expected.commonDataLabs = actual.commonDataLabs
+			if !reflect.DeepEqual(actual, expected) {
+				t.Error("the history of round 5 differs from that of a node without interruptions")
+			}
+		})
+	}
+}
+
+func TestInterruptedRoundIsNotRestoredIfUnusable(t *testing.T) {
+	for name, change := range map[string]func(f *fixture){
+		"rollback":      func(f *fixture) { f.rollbackRound = f.round },
+		"audit stripes": func(f *fixture) { f.auditStripes = 0b111 },
+		"missing table": func(f *fixture) { delete(f.tables, f.round) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 7)
+			round := f.auditRound(f.generateUpdates())
+			f.requireNoError(round.SaveDigests())
+			f.applyRound(round)
+			f.restartAuditor()
+			change(f)
+			if roundCount := len(f.runRound(f.generateUpdates(), nil).history.rounds); roundCount != 0 {
+				t.Errorf("the history of round 2 has %d rounds, expected 0", roundCount)
+			}
+		})
+	}
+}
+
+func TestPendingSamplesSurviveAPowerLoss(t *testing.T) {
+	f := newFixture(t, 7)
+	originals := f.generateUpdates()
+	round := f.auditRound(originals)
+	f.requireNoError(round.SaveDigests())
+	f.applyRound(round)
+	f.restartAuditor()
+	updates := f.generateUpdates()
+	updates[1] = f.addNoise(originals[2], 0.1)
+	f.runRound(updates, map[int]Reason{1: ReasonReplay})
 }

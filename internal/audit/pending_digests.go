@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// pendingLogName has one record per pendingDigest, with big-endian integers:
+	// pendingLogName has one record per pendingSample, and one per pendingDigest, with big-endian integers:
 	//
 	//	version (1) | round (8) | participant (4) | payload hash (32) | width (1) | value (8)
 	pendingLogName = "pending.log"
@@ -33,18 +33,27 @@ type pendingDigest struct {
 	value uint64
 }
 
-// pendingDigests is the write-ahead log of signDigests and averagedDigests, because a node that restarts after a decision does
-// not audit its round again. Auditor.mutex guards it.
+// pendingDigests is the write-ahead log of signDigests, averagedDigests and the history, because a node that restarts after a decision
+// does not audit its round again. Auditor.mutex guards it.
 type pendingDigests struct {
 	digestLog
 	digests []pendingDigest
+	// samples are those of one round.
+	samples []pendingSample
 }
 
-// loadLastRound adds the stored digests of the newest round. Round.SaveDigests has committed those of earlier ones.
+// loadLastRound adds the stored digests and samples of the newest round. Round.SaveDigests has committed those of earlier ones.
 func (p *pendingDigests) loadLastRound() error {
 	var digests []pendingDigest
 	var lastRound uint64
 	err := p.replayRecords(func(record []byte) error {
+		if len(record) > 0 && record[0] == sampleRecordVersion {
+			pending, err := decodePendingSample(record)
+			if err == nil {
+				p.insertSample(pending)
+			}
+			return err
+		}
 		reader := wire.NewReader(record)
 		reader.Version(historyVersion)
 		digest := pendingDigest{round: reader.Uint64(), participant: genesis.Participant(reader.Uint32())}
@@ -67,7 +76,7 @@ func (p *pendingDigests) addDigest(digest pendingDigest) {
 	}
 }
 
-// removeLargeLog requires that all committed digests are durable.
+// removeLargeLog requires that all committed digests and the sketches are durable.
 func (p *pendingDigests) removeLargeLog() error {
 	if len(p.digests) > 0 {
 		return nil
@@ -78,7 +87,7 @@ func (p *pendingDigests) removeLargeLog() error {
 	return errors.Join(closeLog(&p.log), p.options.FS.RemoveAll(path.Join(p.options.Directory, p.name)))
 }
 
-// SaveDigests makes the digests of the measured updates durable. The caller releases no approval before it has returned.
+// SaveDigests makes the digests and the samples of the measured updates durable. The caller releases no approval before it has returned.
 func (r *Round) SaveDigests() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -87,6 +96,7 @@ func (r *Round) SaveDigests() error {
 	}
 	r.auditor.mutex.Lock()
 	defer r.auditor.mutex.Unlock()
+	r.addPendingSamples()
 	r.addPendingDigests()
 	if err := r.auditor.saveCommittedDigests(); err != nil {
 		return err

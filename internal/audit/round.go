@@ -203,22 +203,27 @@ func (r *Round) Close(table certificate.Table) error {
 		return nil
 	}
 	r.isClosed = true
-	next := r.history.addRound(r, table)
 	r.auditor.mutex.Lock()
 	defer r.auditor.mutex.Unlock()
-	r.auditor.history = next
+	r.addPendingDigests()
+	r.auditor.commitDigests(r.number, table)
+	if err := errors.Join(r.addToHistory(table), r.auditor.saveCommittedDigests()); err != nil {
+		return err
+	}
+	return r.auditor.pendingDigests.removeLargeLog()
+}
+
+// addToHistory adds the measured and the pending updates to the history, and stores it. It requires r.mutex and Auditor.mutex.
+func (r *Round) addToHistory(table certificate.Table) error {
+	r.restoreEntries()
+	next := r.history.addRound(r, table)
+	r.auditor.history, r.auditor.pendingDigests.samples = next, nil
 	firstUnknownRound := r.number
 	if r.auditor.isIncomplete {
 		firstUnknownRound -= min(r.number, uint64(r.config.Settings.Audit.SketchRounds))
 	}
 	r.auditor.sampleFiles.saveHistory(next, firstUnknownRound)
-	err := r.auditor.sketchLog.appendRound(next.rounds[len(next.rounds)-1], uint64(r.config.Settings.Audit.SketchRounds))
-	r.addPendingDigests()
-	r.auditor.commitDigests(r.number, table)
-	if err := errors.Join(err, r.auditor.saveCommittedDigests()); err != nil {
-		return err
-	}
-	return r.auditor.pendingDigests.removeLargeLog()
+	return r.auditor.sketchLog.appendRound(next.rounds[len(next.rounds)-1], uint64(r.config.Settings.Audit.SketchRounds))
 }
 
 // editEntry calls edit under the lock, unless the update is refused.
