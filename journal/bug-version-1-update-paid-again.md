@@ -9,7 +9,24 @@ Status: open
 **Cause.** The tables of version 1 have no fingerprints, so the check uses each node's log of keyed digests of one piece. Blocks of version 1 span tensors, and later ones do not. If a
 tensor other than the last has a size that is no multiple of 64, the same values give other pieces. Another stripe count or `update_bits` does so too. Release 0.3.0 has the same check.
 
-**Why it is open.** No fix was attempted. The old piece cannot be derived from the new one: its blocks have other boundaries and scales, and the node sees only quantized values. The old payloads are deleted.
-The sketches of version 1 could find such a replay within `sketch_rounds`, but need the old sampler and the values of its blocks, which a holder of some stripes lacks.
+**Why no fix is possible.** A check can use only what release 0.2.0 kept of an update. It deleted the payloads, and the sketches after `sketch_rounds` (256). What remains is the table's payload hash and each node's keyed digest.
+Both are SHA-256 hashes of the old encoding, so they match only a bit-exact reconstruction. The new pieces do not determine one, because both encodings round, with other block boundaries and scales.
+An attempt decoded the new pieces, and encoded them in the old layout. The update had 4,194,304 Gaussian values, and the digested piece 140,000 of them:
+
+| Blocks are shifted by | Levels that differ from the old ones | Entropy of an old level, given the new value and the true old scale | Candidates for the piece |
+|---|---|---|---|
+| 0 values | 0% | 0 bits | 1 |
+| 1 value | 0.7% | 0.019 bits | About 2^2,600 |
+| 32 values | 10.3% | 0.29 bits | About 2^40,000 |
+
+So no node can recognize an update whose sketch had expired before the upgrade. Three partial fixes were considered, and not built:
+
+| Option | Why not |
+|---|---|
+| The lab's own node encodes each upload in the old layout too | Only that node sees the unrounded values, and a replayer controls it |
+| Compare with the sketches of version 1 | They cover only the last 256 rounds, and have no samples. A sketch alone cannot tell a replay from honest updates at a cosine of [0.998](bug-slow-lab-refused-as-replay.md), or from [a later epoch](bug-later-epochs-refused-after-restart.md) |
+| Keep the old layout in upgraded networks | Release 0.3.0 has already changed it, and a vote on `update_bits` changes the pieces again |
+
+**Bound.** Each old update is paid at most once more, because its new fingerprint is then in a certified table. A noisy replay older than `sketch_rounds` [earns the same](../docs/threat-model.md#what-is-not-detected) in any version.
 
 **Test.** `TestReplayOfVersion1IsRefusedWithUnalignedTensors` is expected to fail. `TestReplayOfVersion1IsRefusedWithAlignedTensors` is its control.
