@@ -1,11 +1,10 @@
 # An adapter whose file lacks trained tensors founded a run that no lab could join
 
-Status: open
+Status: fixed
 
 - **Found by:** a model-run tester of the clients.
 - **How it showed:** `genesis create` accepted LoRA with `bias="lora_only"`, and VB-LoRA with `save_only_topk_weights`.
 - **Cause:** PEFT does not save those biases and logits. OFT and VeRA omit their biases even with `bias="all"`.
-- **Fix:** `genesis create` refuses such a directory, and names the option.
-- **Cost and limits:** Only the biases of adapted modules are checked, and only if `base_model_name_or_path` is a local directory. Otherwise `Lab` reports the missing tensor.
-- **Test:** `test_adapter_directory_is_joinable_or_refused` in `python/tests/test_directories.py`.
-- **Open:** A base model that is not local. `test_adapter_of_remote_base_model_is_joinable_or_refused` is expected to fail.
+- **Fix:** `genesis create` refuses such a directory, and names the option. It reads the base model's biases from the directory that the adapter names, or from the Hub's local cache. Without either, it refuses every `bias` except `"none"`, and `"all"` for LoRA, AdaLoRA and BOFT.
+- **Cost and limits:** Without the base model's safetensors files, the option is refused even if that model has no bias; `"none"` is then equivalent. Existing genesis files are not checked. With the files, only the biases of adapted modules are checked, and `Lab` reports any other missing tensor.
+- **Tests:** `test_adapter_directory_is_joinable_or_refused`, `test_adapter_of_remote_base_model_is_joinable_or_refused` and `test_biases_of_hub_base_model_are_read_from_cache` in `python/tests/test_directories.py`.

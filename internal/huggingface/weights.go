@@ -1,6 +1,7 @@
 package huggingface
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -59,12 +60,34 @@ func CheckTrainable(path string) error {
 		return fmt.Errorf("%s holds only the largest of the adapter's logits; create the adapter without save_only_topk_weights", path)
 	}
 	if bias, _ := config["bias"].(string); bias != "" && bias != "none" {
-		baseDirectory, _ := config[baseModelKey].(string)
+		const remedy = `create the adapter with bias "none", or a LoRA adapter with "all"`
+		baseName, _ := config[baseModelKey].(string)
+		baseDirectory := findBaseDirectory(baseName)
 		if name := findOmittedBias(path, baseDirectory); name != "" {
-			return fmt.Errorf(`%s lacks tensor %q, which bias %q trains but PEFT does not save; create the adapter with bias "none", or a LoRA adapter with "all"`, path, name, bias)
+			return fmt.Errorf("%s lacks tensor %q, which bias %q trains but PEFT does not save; %s", path, name, bias, remedy)
+		}
+		peftType, _ := config["peft_type"].(string)
+		if savesBiases := bias == "all" && slices.Contains([]string{"LORA", "ADALORA", "BOFT"}, peftType); baseDirectory == "" && !savesBiases {
+			return fmt.Errorf("%s has bias %q, whose trained biases PEFT does not save, and base model %q, which may have some, has no local safetensors files; download it, or %s", path, bias, baseName, remedy)
 		}
 	}
 	return nil
+}
+
+// findBaseDirectory returns a directory with the weights of name, a path or a repository in the Hub's local cache, or "".
+func findBaseDirectory(name string) string {
+	homeDirectory, _ := os.UserHomeDir()
+	cacheHome := cmp.Or(os.Getenv("XDG_CACHE_HOME"), filepath.Join(homeDirectory, ".cache"))
+	hubHome := cmp.Or(os.Getenv("HF_HOME"), filepath.Join(cacheHome, "huggingface"))
+	hubCache := cmp.Or(os.Getenv("HF_HUB_CACHE"), filepath.Join(hubHome, "hub"))
+	snapshots, _ := filepath.Glob(filepath.Join(hubCache, "models--"+strings.ReplaceAll(name, "/", "--"), "snapshots", "*"))
+	for _, directory := range append([]string{name}, snapshots...) {
+		entries, _ := os.ReadDir(directory)
+		if slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return weightPattern.MatchString(entry.Name()) }) {
+			return directory
+		}
+	}
+	return ""
 }
 
 // findOmittedBias returns the name of an adapted module's bias that the base model has and the adapter lacks, or "".

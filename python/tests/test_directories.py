@@ -407,7 +407,6 @@ def test_adapter_directory_is_joinable_or_refused(
         jinhollow.load_model(model, tmp_path / "adapter" / "adapter_model.safetensors")
 
 
-@pytest.mark.xfail(strict=True, raises=jinhollow.ModelMismatchError, reason="the base model's biases are unknown")
 def test_adapter_of_remote_base_model_is_joinable_or_refused(binary: Path, tmp_path: Path) -> None:
     model = peft.get_peft_model(create_language_model(attention_bias=True), peft.LoraConfig(bias="lora_only"))
     model.peft_config["default"].base_model_name_or_path = "organization/base"
@@ -460,3 +459,36 @@ def test_random_pooler_is_refused_if_its_output_is_detached(
         output = model(torch.arange(8)[None])
         output.last_hidden_state.mean(1).dist(output.pooler_output.detach()).backward()
         optimizer.step()
+
+
+@pytest.mark.parametrize(
+    ("bias", "has_bias", "is_cached", "expected_error"),
+    [
+        ("lora_only", False, True, None),
+        ("lora_only", True, True, "lacks tensor"),
+        ("lora_only", False, False, "no local safetensors files"),
+        ("all", True, False, None),
+    ],
+)
+def test_biases_of_hub_base_model_are_read_from_cache(
+    binary: Path,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    bias: Any,
+    has_bias: bool,
+    is_cached: bool,
+    expected_error: str | None,
+) -> None:
+    monkeypatch.setenv("HF_HUB_CACHE", str(tmp_path / "hub"))
+    base = create_language_model(attention_bias=has_bias)
+    if is_cached:
+        base.save_pretrained(tmp_path / "hub" / "models--organization--base" / "snapshots" / ("a" * 40))
+    model = peft.get_peft_model(base, peft.LoraConfig(bias=bias))
+    model.peft_config["default"].base_model_name_or_path = "organization/base"
+    model.save_pretrained(tmp_path / "adapter", save_embedding_layers=False)
+    result = create_adapter_genesis(binary, tmp_path)
+    if expected_error:
+        assert result.returncode == 2 and expected_error in result.stderr
+    else:
+        assert result.returncode == 0, result.stderr
+        jinhollow.load_model(model, tmp_path / "adapter" / "adapter_model.safetensors")
