@@ -10,6 +10,7 @@ This is a regression: dfec6be raised for any difference.
 **Cause.** The tolerance for diverged copies, half of the centered norm, applied to every run.
 
 **Fix.** Partial. That tolerance applies only if a checkpoint founded the run, and the two tensors' outer momenta differ by at most 0.7 of the larger norm.
+[A later fix](bug-true-tie-refused.md) removed the limit for those, and for tensors of under 64 elements.
 Any other pair may differ by 5%, because a plain export of an earlier run has diverged copies too, and nothing distinguishes it from a model with two similar tensors.
 Cost: a `Lab` whose copies differ by more than 5% downloads the checkpoint of round 0 once.
 

@@ -624,3 +624,15 @@ def test_removed_boolean_buffer_logs_warning(
         job.run_steps(1)
     assert client.get_status().published
     assert caplog.text.count("such as 'mask'") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: Lab loads every frozen tensor")
+def test_pruned_frozen_mask_is_kept_or_reported_after_restart(
+    start_network: StartNetwork, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    job = Job()
+    job.model.register_buffer("mask", torch.ones(32, dtype=torch.bool))
+    jinhollow.save_model(job.model, path := tmp_path / "initial.safetensors", include_frozen=True)
+    job.model.mask[16:] = False  # As the restarted trainer loads it from its own checkpoint.
+    job.open_lab(start_network(path)[0].create_client()).abort()
+    assert not job.model.mask.all() or "'mask'" in caplog.text

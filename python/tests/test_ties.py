@@ -3,19 +3,22 @@
 import copy
 import io
 import struct
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, nullcontext
+from pathlib import Path
 from typing import Any
 
 import pytest
 import safetensors.torch
 import torch
+from localnet import run_localnet
 from regression import INITIAL, Job
-from support import STEP_COUNT, TIMEOUT_SECONDS, StartNetwork, run_labs
+from support import LAB_COUNT, LONG_ROUND_SECONDS, STEP_COUNT, TIMEOUT_SECONDS, StartNetwork, run_labs
 from test_end_states import start_round
 from test_invariant import tie_parameters
 from torch import nn
 
 import jinhollow
+from jinhollow.weights import ModelBinding
 
 
 def create_model_with_similar_biases(relative_distance: float) -> nn.Module:
@@ -51,21 +54,22 @@ class ContinuedRunClient(jinhollow.Client):
         return super()._open(method, path.replace("/0?", "/1?"), *arguments)
 
 
+def publish_tied_update(client: jinhollow.Client, index: int) -> None:
+    job, base = Job(10 + index), client.get_weights(0, wait=TIMEOUT_SECONDS)
+    tie_parameters(job)
+    job.model.load_state_dict(base)
+    initial = copy.deepcopy(job.model.state_dict())
+    job.run_steps(STEP_COUNT)
+    update = {name: initial[name] - value for name, value in job.model.state_dict().items()}
+    client.get_status(1, wait=TIMEOUT_SECONDS)
+    client.publish_update(1, safetensors.torch.save(update))
+
+
 def test_tie_of_trained_copies_in_checkpoint_is_accepted(
     start_network: StartNetwork, caplog: pytest.LogCaptureFixture
 ) -> None:
-    def train_lab(client: jinhollow.Client, index: int) -> None:
-        job, base = Job(10 + index), client.get_weights(0, wait=TIMEOUT_SECONDS)
-        tie_parameters(job)
-        job.model.load_state_dict(base)
-        initial = copy.deepcopy(job.model.state_dict())
-        job.run_steps(STEP_COUNT)
-        update = {name: initial[name] - value for name, value in job.model.state_dict().items()}
-        client.get_status(1, wait=TIMEOUT_SECONDS)
-        client.publish_update(1, safetensors.torch.save(update))
-
     nodes = start_network(create_model_with_similar_biases(0.1))
-    run_labs(nodes, train_lab)
+    run_labs(nodes, publish_tied_update)
     open_tied_lab(ContinuedRunClient(nodes[0].api_url, nodes[0].api_token)).abort()
     assert "ties '0.bias' and '2.bias'" in caplog.text
 
@@ -101,3 +105,37 @@ def test_momenta_of_version_1_checkpoint_are_decoded(monkeypatch: pytest.MonkeyP
     monkeypatch.setattr(client, "_open", lambda *_: io.BytesIO(header + shifts + weights + values))
     momenta = client._get_initial_momenta({"first": [50], "second": [5, 10]}, ["second"], 0)
     assert torch.equal(momenta["second"], torch.ones(5, 10)) if momentum else not momenta
+
+
+@pytest.mark.parametrize(
+    ("size", "drift", "momentum_factors", "is_accepted"),
+    [
+        (1, 0.1, (1, 1), True),
+        (2, 0.3, (1, -1), True),
+        (64, 0.9, (1, 0.9), True),
+        (64, 0.9, (1, -1), False),
+        (64, 0.9, (0, 0), False),
+    ],
+)
+def test_tie_in_checkpoint_is_refused_only_with_evidence(
+    size: int, drift: float, momentum_factors: tuple[float, float], is_accepted: bool
+) -> None:
+    names, norm, generator = ["0.weight", "1.weight"], nn.LayerNorm(size, bias=False), torch.Generator().manual_seed(0)
+    values, error, momentum = torch.randn(3, size, generator=generator)
+    weights = dict(zip(names, (values, values + drift * error), strict=True))
+    momenta = {name: factor * momentum for name, factor in zip(names, momentum_factors, strict=True)}
+    binding = ModelBinding(nn.Sequential(norm, norm), {name: [size] for name in names})
+    with nullcontext() if is_accepted else pytest.raises(jinhollow.ModelMismatchError, match="differ in the network"):
+        binding.check_ties(weights, lambda: momenta)
+
+
+@pytest.mark.xfail(strict=True, raises=jinhollow.ModelMismatchError, reason="known issue: an export records no ties")
+def test_tie_of_diverged_copies_in_plain_export_is_accepted(
+    start_network: StartNetwork, binary: Path, tmp_path: Path
+) -> None:
+    nodes = start_network(create_model_with_similar_biases(0.1))
+    run_labs(nodes, publish_tied_update)
+    (directory := tmp_path / "continued").mkdir()
+    (path := directory / "export.safetensors").write_bytes(nodes[0].create_client().get_model(1, wait=TIMEOUT_SECONDS))
+    with run_localnet(binary, directory, path, lab_count=LAB_COUNT, round_seconds=LONG_ROUND_SECONDS) as continued:
+        open_tied_lab(continued[0].create_client()).abort()

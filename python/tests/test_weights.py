@@ -141,3 +141,17 @@ def test_saved_model_marks_buffers_and_frozen_tensors(tmp_path: Path) -> None:
     assert save_kinds() == expected
     expected |= {"codebook": "averaged", "table": "frozen", "bias": "frozen"}
     assert save_kinds(averaged=["codebook"], include_frozen=True) == expected
+
+
+@pytest.mark.parametrize("is_created_in_inference_mode", [False, True])
+def test_buffers_are_loaded_in_and_after_inference_mode(tmp_path: Path, is_created_in_inference_mode: bool) -> None:
+    saved, loaded = nn.Linear(4, 4), nn.Linear(4, 4)
+    saved.register_buffer("indexes", torch.arange(12).view(3, 4) % 4)
+    jinhollow.save_model(saved, path := tmp_path / "model.safetensors", include_frozen=True)
+    with torch.inference_mode(is_created_in_inference_mode):
+        loaded.register_buffer("indexes", torch.zeros(4, dtype=torch.int64).expand(3, 4))
+    for is_inference_mode in (True, False):
+        with torch.inference_mode(is_inference_mode):
+            jinhollow.load_model(loaded, path)
+        assert torch.equal(loaded.indexes, saved.indexes)
+        assert loaded.indexes.is_inference() == is_created_in_inference_mode

@@ -111,7 +111,8 @@ def has_internal_overlap(tensor: torch.Tensor) -> bool:
 def remove_internal_overlap(tensor: torch.Tensor) -> None:
     """Give each element of `tensor` its own memory, so that it is writable."""
     if has_internal_overlap(tensor):
-        tensor.data = tensor.data.contiguous()
+        with torch.inference_mode(tensor.is_inference()):  # The caller's mode must not change the kind of tensor.
+            tensor.data = tensor.data.contiguous()
 
 
 def find_aliased_keys(references: References) -> tuple[str, str] | None:

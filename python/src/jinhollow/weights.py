@@ -3,9 +3,11 @@
 import functools
 import io
 import json
+import math
 import os
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from contextlib import nullcontext
 
 import safetensors.torch
 import torch
@@ -33,13 +35,15 @@ TRAINED, AVERAGED, FROZEN = "", "averaged", "frozen"
 _KINDS_KEY = "jinhollow_kinds"
 # An averaged tensor travels uncompressed in every update. Larger buffers are usually constant masks or position tables.
 _MAX_AVERAGED_ELEMENTS = 1 << 14
-# In a checkpoint, the copies of a tied tensor may differ by this fraction of its centered norm. Measured copies differ
-# by up to 0.37, and independent tensors by 1.41. journal/bug-similar-tensors-tied.md has the measurements.
-_MAX_TIE_CENTERED_ERROR = 0.5
-# Copies get equal updates. If their outer momenta differ by over this fraction of the larger norm, the tolerance of
-# a plain file replaces _MAX_TIE_CENTERED_ERROR.
+# journal/bug-similar-tensors-tied.md and journal/bug-true-tie-refused.md have the measurements for these limits.
+# The copies of a tied tensor get equal updates, so their outer momenta differ by under this fraction of the larger norm.
 _MAX_TIE_MOMENTUM_ERROR = 0.7
-# Copies may also differ by this fraction of their norm, because a scalar's centered norm is zero.
+# With fewer elements, chance can make the momenta of copies dissimilar, or their centered norm tiny.
+_MIN_COMPARED_TIE_ELEMENTS = 64
+# In a checkpoint, copies without momentum may differ by this fraction of their centered norm. Independent tensors
+# differ by 1.41.
+_MAX_TIE_CENTERED_ERROR = 0.5
+# They may also differ by this fraction of their norm, because a nearly constant tensor's centered norm is tiny.
 _MAX_TIE_RELATIVE_ERROR = 0.01
 # The only tolerance for a plain file, which may be an earlier run's export.
 _MAX_EXPORT_TIE_CENTERED_ERROR = 0.05
@@ -109,7 +113,25 @@ def load_model(model: nn.Module, path: str | os.PathLike[str]) -> None:
     binding = ModelBinding(model, {name: tensor.shape for name, tensor in weights.items()}, kinds)
     references = binding.shared | binding.constants
     for key, value in binding.convert_weights(weights, references).items():
-        references[key].tensor.copy_(value)
+        tensor = references[key].tensor
+        with torch.inference_mode() if tensor.is_inference() else nullcontext():
+            tensor.copy_(value)
+
+
+def _compute_centered_norm(values: torch.Tensor) -> float:
+    return float((values - values.mean()).norm())
+
+
+def _compute_checkpoint_tie_tolerance(
+    values: torch.Tensor, momentum: torch.Tensor, other_momentum: torch.Tensor
+) -> float:
+    """Return the distance up to which two tensors of a checkpoint count as copies. Their drift has no bound."""
+    momentum_norm = max(momentum.norm(), other_momentum.norm())
+    has_similar_momenta = momentum.dist(other_momentum) < _MAX_TIE_MOMENTUM_ERROR * momentum_norm
+    if has_similar_momenta or values.numel() < _MIN_COMPARED_TIE_ELEMENTS:
+        return math.inf
+    max_error = _MAX_EXPORT_TIE_CENTERED_ERROR if momentum_norm else _MAX_TIE_CENTERED_ERROR
+    return max(max_error * _compute_centered_norm(values), _MAX_TIE_RELATIVE_ERROR * float(values.norm()))
 
 
 class ModelBinding:
@@ -205,16 +227,16 @@ class ModelBinding:
                 if torch.equal(values, initial_weights[name]):
                     continue
                 message = f"the module ties {first!r} and {name!r}, which differ in the network"
-                centered_norm = (values - values.mean()).norm()
-                tolerance, distance = _MAX_EXPORT_TIE_CENTERED_ERROR * centered_norm, values.dist(initial_weights[name])
+                tolerance = _MAX_EXPORT_TIE_CENTERED_ERROR * _compute_centered_norm(values)
+                distance = values.dist(initial_weights[name])
                 if distance > tolerance and (momenta := fetch_momenta()):
-                    momentum_norm = max(momenta[first].norm(), momenta[name].norm())
-                    is_confirmed = momenta[first].dist(momenta[name]) <= _MAX_TIE_MOMENTUM_ERROR * momentum_norm
-                    max_error = _MAX_TIE_CENTERED_ERROR if is_confirmed else _MAX_EXPORT_TIE_CENTERED_ERROR
-                    tolerance = max(max_error * centered_norm, _MAX_TIE_RELATIVE_ERROR * values.norm())
+                    tolerance = _compute_checkpoint_tie_tolerance(values, momenta[first], momenta[name])
                 if distance > tolerance:
-                    raise ModelMismatchError(message)
-                logger.warning("%s; the small difference is expected only in a model from an earlier run", message)
+                    raise ModelMismatchError(
+                        f"{message}; if they are copies in an earlier run's export, found the run from a checkpoint, "
+                        "or from the file that save_model writes after load_model"
+                    )
+                logger.warning("%s; the difference is expected only in a model from an earlier run", message)
 
     def convert_weights(self, weights: Tensors, keys: Collection[str]) -> Tensors:
         """Return the module tensors `keys` in their dtypes, so that an update against them has no rounding error."""
