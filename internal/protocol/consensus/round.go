@@ -163,10 +163,11 @@ func NewWithAuthor(options Options, author Author) *Round {
 	return r
 }
 
-// Tick advances the time. Every other input does so too, so that a node that
-// resumes after a pause notices its deadline before it handles anything. Within timing.GetInputDelay
-// of the deadline only Ready marks it, because the inputs before that were queued while the event loop was busy.
+// Tick advances the time. Every other input does so too, so that no input after the deadline precedes the deadline event,
+// except after a pause. Within timing.GetInputDelay of the deadline only Ready marks it, because the inputs before that
+// were queued while the event loop was busy.
 func (r *Round) Tick(now time.Duration) {
+	r.detectPause(now)
 	r.now = max(r.now, now)
 	if !r.hasTime && !r.isRestoring {
 		r.hasTime, r.hasInput = true, true

@@ -35,6 +35,9 @@ type schedule struct {
 
 	// timer is the argument of SetDeadline.
 	timer machine.Deadline
+	// expectedTick is the argument next of ExpectTick, and pauseRecoveryEnd the time before which timer is ignored after a pause.
+	expectedTick     machine.Deadline
+	pauseRecoveryEnd time.Duration
 	// hasMarkedDeadline says that the own deadline event exists or is due.
 	hasMarkedDeadline bool
 	// isDeadlineEarly says that the node had every header by then.
@@ -105,6 +108,22 @@ func (r *Round) SetDeadline(at time.Duration) {
 	}
 	r.schedule.timer = machine.At(at)
 	r.hasInput = true
+}
+
+// ExpectTick declares that the driver calls it again by next, unless the process is paused.
+func (r *Round) ExpectTick(now, next time.Duration) {
+	r.detectPause(now)
+	r.schedule.expectedTick = machine.At(next)
+}
+
+// detectPause runs before the time advances to now. After a pause that began before the deadline, the headers that
+// labs have sent in time are still in the sockets, so the timer waits for them. f+1 deadline events end that wait.
+func (r *Round) detectPause(now time.Duration) {
+	s := r.schedule
+	if at, isSet := s.expectedTick.Get(); isSet && now-at > r.timing.MaintenanceInterval && !s.timer.IsDue(r.now) {
+		s.pauseRecoveryEnd = now + min(now-at, r.timing.FallbackTimeout)
+		s.expectedTick.Clear()
+	}
 }
 
 // getStallDuration returns the time without progress. A stall raises the work that the node takes on, which would
@@ -195,7 +214,7 @@ func (s *schedule) countDeadlineEvent(event *dag.Event) {
 
 // checkTimers enters the phases that the time alone decides. The deadline must be overdue by deadlineDelay.
 func (r *Round) checkTimers(deadlineDelay time.Duration) {
-	if !r.schedule.hasMarkedDeadline && r.checkOrArmTimerAfter(r.schedule.timer, deadlineDelay) {
+	if !r.schedule.hasMarkedDeadline && r.checkOrArmTimerAfter(r.schedule.timer, deadlineDelay) && r.checkOrArmTimer(r.schedule.pauseRecoveryEnd) {
 		r.schedule.markDeadline()
 	}
 	if !r.schedule.hasCut && r.grace.isGraceOver() && !r.isAwaitingAudits() {

@@ -178,6 +178,9 @@ func (r *Replica) Ready(now time.Duration) *Ready {
 	r.advanceAggregation()
 	r.advanceDispersal()
 	r.advanceRounds()
+	if r.round != nil && r.round.consensus != nil {
+		r.round.consensus.ExpectTick(now, r.nextMaintenance)
+	}
 	r.confirmHeader()
 	r.releaseNeighborRequests()
 
