@@ -1,6 +1,8 @@
 package node
 
 import (
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 )
 
@@ -9,4 +11,10 @@ func (n *Node) ResetBudgets() {
 	n.budgets.Lock()
 	defer n.budgets.Unlock()
 	n.budgets.Budgets = resource.Budgets{}
+}
+
+// CheckSyncReply returns the error with which the node refuses response from peer, or nil.
+func (n *Node) CheckSyncReply(peer genesis.Participant, response []byte) error {
+	_, err := n.getReader().ReadReply(machine.Call{Peer: peer, Channel: machine.ChannelSync}, response)
+	return err
 }

@@ -12,6 +12,7 @@ import (
 	"runtime/metrics"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -152,6 +153,16 @@ func countAllocatedBytes() int {
 	return int(samples[0].Value.Uint64())
 }
 
+// requireNoLeak compares the process with the given earlier measurements, once idle connections have closed.
+func requireNoLeak(t *testing.T, liveBytes, goroutineCount int) {
+	t.Helper()
+	time.Sleep(5 * time.Second)
+	liveBytes, goroutineCount = measureLiveBytes()-liveBytes, runtime.NumGoroutine()-goroutineCount
+	if liveBytes > maxRetainedBytes || goroutineCount > 30 {
+		t.Errorf("the sweep leaves %d bytes and %d goroutines", liveBytes, goroutineCount)
+	}
+}
+
 func encodeRound(round uint64) []byte { return binary.BigEndian.AppendUint64(nil, round) }
 
 // inputSweep sends inputs to lab 0 from a bare transport with the key of faulty.
@@ -160,6 +171,8 @@ type inputSweep struct {
 	faulty *nodetest.Lab
 	host   *transport.Host
 	round  uint64
+	// closedLinkCount counts the links of all hosts that have closed.
+	closedLinkCount atomic.Int64
 	// samples holds one recorded input of each channel and order of magnitude.
 	samples [machine.ChannelCount]map[int][]byte
 }
@@ -181,7 +194,7 @@ func startInputSweep(w *nodetest.Network, faulty *nodetest.Lab) *inputSweep {
 		})
 	}
 	runRounds(w, 1, sweepRound)
-	nodetest.Must(w.Labs[5].Explain(w.Context, sweepRound, 0))
+	nodetest.Must(w.Labs[len(w.Labs)-1].Explain(w.Context, sweepRound, 0))
 	faulty.Stop()
 	for channel := range s.samples {
 		s.samples[channel] = map[int][]byte{}
@@ -198,9 +211,13 @@ func startInputSweep(w *nodetest.Network, faulty *nodetest.Lab) *inputSweep {
 // reconnect replaces the link, unless the node has left it open.
 func (s *inputSweep) reconnect() {
 	s.Labs[0].ResetBudgets()
-	if s.host != nil && len(s.host.GetNeighbors(machine.PurposePayload)) > 0 {
-		return
-	} else if s.host != nil {
+	if s.host == nil || len(s.host.GetNeighbors(machine.PurposePayload)) == 0 {
+		s.replaceHost()
+	}
+}
+
+func (s *inputSweep) replaceHost() {
+	if s.host != nil {
 		s.Require(s.host.Close())
 	}
 	options, purpose := s.faulty.BuildOptions(), machine.PurposeLight
@@ -208,6 +225,11 @@ func (s *inputSweep) reconnect() {
 		purpose = machine.PurposeGossip
 	}
 	s.host = nodetest.Must(transport.NewHost(transport.Options{Config: s.Config, Key: options.Key, Dial: options.Dial}))
+	s.host.HandleNeighbors(machine.PurposePayload, func(_ genesis.Participant, isUp bool) {
+		if !isUp {
+			s.closedLinkCount.Add(1)
+		}
+	})
 	s.host.Start()
 	s.host.SetNeighbors(purpose, []genesis.Participant{0})
 	s.host.SetNeighbors(machine.PurposePayload, []genesis.Participant{0})
@@ -302,11 +324,7 @@ func TestNoInputOfAMemberCostsUnboundedWorkOrMemory(t *testing.T) {
 				for _, kind := range inputTypes {
 					s.sweepType(kind)
 				}
-				time.Sleep(5 * time.Second)
-				liveBytes, goroutineCount = measureLiveBytes()-liveBytes, runtime.NumGoroutine()-goroutineCount
-				if liveBytes > maxRetainedBytes || goroutineCount > 30 {
-					t.Errorf("the sweep leaves %d bytes and %d goroutines", liveBytes, goroutineCount)
-				}
+				requireNoLeak(t, liveBytes, goroutineCount)
 			})
 		})
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 	"testing"
@@ -83,5 +84,22 @@ func TestUnsolicitedFramesAreThrottled(t *testing.T) {
 				t.Errorf("1.5 times the burst was read in %v, expected at least 0.5 s", elapsed)
 			}
 		})
+	}
+}
+
+func TestFrameIsReadAtItsLimitAndRefusedBeyond(t *testing.T) {
+	for kind := range frameKindCount {
+		limit := MaxRequestBytes
+		if kind == frameMessage || kind == frameResponse {
+			limit = MaxMessageBytes
+		}
+		for _, length := range []int{limit, limit + 1} {
+			sent := frame{kind: kind, channel: ChannelCount - 1, body: make([]byte, length)}
+			reader := bytes.NewReader(append(sent.appendHeader(nil), sent.body...))
+			// The body of a refused frame stays unread.
+			if _, err := readFrame(reader, new([frameHeaderBytes]byte), MaxMessageBytes); (err == nil) != (length == limit) || err != nil && reader.Len() != length {
+				t.Errorf("a frame of kind %d and %d bytes gives error %v, and leaves %d bytes", kind, length, err, reader.Len())
+			}
+		}
 	}
 }

@@ -70,22 +70,27 @@ func (l *Lab) BuildOptions() node.Options {
 	return options
 }
 
+// Listen returns a new listener for l.Address. Start calls it.
+func (l *Lab) Listen() net.Listener {
+	l.listener = &pipeListener{
+		address: l.Address, hostName: strconv.Itoa(l.hostIndex), connections: make(chan net.Conn), closed: make(chan struct{}),
+	}
+	l.network.mutex.Lock()
+	defer l.network.mutex.Unlock()
+	l.network.listeners[l.Address] = l.listener
+	return l.link.WrapListener(l.listener)
+}
+
 // Start starts the node, with edits applied to its options.
 func (l *Lab) Start(edits ...func(*node.Options)) {
 	n := l.network
 	n.T.Helper()
-	l.listener = &pipeListener{
-		address: l.Address, hostName: strconv.Itoa(l.hostIndex), connections: make(chan net.Conn), closed: make(chan struct{}),
-	}
 	options := l.BuildOptions()
-	options.Listener = l.link.WrapListener(l.listener)
+	options.Listener = l.Listen()
 	for _, edit := range edits {
 		edit(&options)
 	}
 	options.Factory = l.Headers.WrapFactory(options.Factory)
-	n.mutex.Lock()
-	n.listeners[l.Address] = l.listener
-	n.mutex.Unlock()
 	started, err := node.Start(options)
 	n.Require(err)
 	l.Node = started

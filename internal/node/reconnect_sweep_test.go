@@ -1,0 +1,166 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jinhollow/jinhollow/internal/blob"
+	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
+	"github.com/jinhollow/jinhollow/internal/protocol/gossip"
+	"github.com/jinhollow/jinhollow/internal/protocol/machine"
+	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
+	"github.com/jinhollow/jinhollow/internal/protocol/timing"
+	"github.com/jinhollow/jinhollow/internal/store"
+	"github.com/jinhollow/jinhollow/internal/testing/disk"
+	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+const (
+	// A flood uses floodLinkCount links, one after another, each for floodLinkTime.
+	floodLinkCount = 6
+	floodLinkTime  = 250 * time.Millisecond
+)
+
+// floodWithReconnects sends inputsPerLink inputs on each link, and returns the number of frames that the node sends on the
+// channel, or for calls the number of results. Closing a link cancels the calls that wait. It renews no budget.
+func (s *inputSweep) floodWithReconnects(kind inputType, inputsPerLink int, buildInput func() []byte) (responseCount int) {
+	for range floodLinkCount {
+		s.replaceHost()
+		ctx, cancel := context.WithTimeout(s.Context, floodLinkTime)
+		var callers sync.WaitGroup
+		var resultCount atomic.Int64
+		for range inputsPerLink {
+			if data := buildInput(); kind.isCall {
+				callers.Go(func() {
+					if _, err := s.host.Call(ctx, 0, kind.channel, data); err == nil {
+						resultCount.Add(1)
+					}
+				})
+			} else {
+				s.host.Send(0, kind.channel, data)
+			}
+			time.Sleep(floodLinkTime / time.Duration(2*inputsPerLink))
+		}
+		<-ctx.Done()
+		cancel()
+		if callers.Wait(); kind.isCall {
+			responseCount += int(resultCount.Load())
+		} else {
+			responseCount += int(s.host.GetTraffic().Channels[kind.channel].MessagesReceived)
+		}
+	}
+	return responseCount
+}
+
+// Together, the links ask for more than the budget admits. The test is serial, because it measures the whole process.
+func TestReconnectsRenewNoBudgetOfAnyChannel(t *testing.T) {
+	options := nodetest.Options{Labs: 5, FullNodes: 4, Period: 20 * time.Second, Timeout: time.Hour}
+	nodetest.RunSerially(t, options, func(t *testing.T, w *nodetest.Network) {
+		s := startInputSweep(w, w.Labs[3])
+		s.reconnect()
+		defer func() { s.host.Close() }()
+		liveBytes, goroutineCount, nonce := measureLiveBytes(), runtime.NumGoroutine(), make([]byte, 32)
+		for _, kind := range inputTypes {
+			// The budget admits burst inputs at once, and at most as many per second.
+			data, burst, minCount := []byte(nil), 32, 3
+			switch kind.channel {
+			case machine.ChannelGossip:
+				data, burst = gossip.EncodeBatch(s.round, &gossip.Batch{Handshake: gossip.Batch_HANDSHAKE_HELLO}), 14
+			case machine.ChannelNode:
+				data = nodepb.Encode(&nodepb.Message{RequestCertificates: true, AddressRecords: s.listAddressRecords(32)})
+			case machine.ChannelSync:
+				data = s.encodeHeaderSubmission(32)
+			case machine.ChannelSigner:
+				if data = nodepb.Encode(&nodepb.SignerMessage{ChallengeNonce: nonce}); kind.isCall {
+					data = encodeKeyCheckRequest(nonce)
+				}
+			case machine.ChannelPayloadControl:
+				data = (&dispersal.Message{Round: s.round, IsHello: true}).Encode()
+			case machine.ChannelPayload, machine.ChannelResult:
+				// These have no response. TestUselessInputIsThrottled bounds the bytes that the node reads.
+				data, minCount = bytes.Replace(s.findLargestSample(kind.channel), encodeRound(sweepRound), encodeRound(s.round), 1), 0
+			case machine.ChannelBlob:
+				data, burst = blob.EncodeRequest(s.getInitialCheckpoint(), 0), 3
+			case machine.ChannelExplain:
+				data, burst = encodeExplainRequest(s.round), 1024
+			}
+			start, before := time.Now(), countAllocatedBytes()
+			responseCount := s.floodWithReconnects(kind, min(max(burst, 8), 600), func() []byte { return data })
+			maxCount := int(float64(burst)*(1+time.Since(start).Seconds())) + 2*floodLinkCount
+			if allocation := countAllocatedBytes() - before; responseCount < minCount || responseCount > maxCount || allocation > maxInputAllocation+maxCount*8<<10 {
+				t.Errorf("channel %v: %d responses, expected %d to %d, and %d allocated bytes", kind.channel, responseCount, minCount, maxCount, allocation)
+			}
+			s.runRound()
+		}
+		requireNoLeak(t, liveBytes, goroutineCount)
+	})
+}
+
+// The test is serial, because it measures the whole process.
+func TestConflictingSessionsCostBoundedWorkAndStopNoOtherKey(t *testing.T) {
+	options := nodetest.Options{Labs: 5, FullNodes: 4, Period: 5 * time.Second, Timeout: time.Hour}
+	nodetest.RunSerially(t, options, func(t *testing.T, w *nodetest.Network) {
+		const registryName = "sessions"
+		s, receiver := startInputSweep(w, w.Labs[3]), w.Labs[0]
+		var saveCount atomic.Int64
+		receiver.Stop()
+		receiver.Start(func(options *node.Options) {
+			options.FS = disk.Inject(options.FS, func(operation, name string) error {
+				if operation == "rename" && strings.Contains(name, registryName) {
+					saveCount.Add(1)
+				}
+				return nil
+			})
+		})
+		s.runRound()
+		s.reconnect()
+		defer func() { s.host.Close() }()
+		readRegistry := func() []byte { return nodetest.Must(store.ReadWholeFile(receiver.Disk, registryName)) }
+		liveBytes, goroutineCount, initialBytes, index := measureLiveBytes(), runtime.NumGoroutine(), len(readRegistry()), uint64(0)
+		sign := func(generation, nonce uint64) []byte { return signSession(w.Config, s.faulty, generation, nonce) }
+		encodeOwn := func(session []byte) []byte { return nodepb.Encode(&nodepb.SignerMessage{SenderSession: session}) }
+		encodeShown := func(sessions ...[]byte) []byte {
+			return nodepb.Encode(&nodepb.SignerMessage{RecipientSessions: sessions})
+		}
+		for _, test := range []struct {
+			name       string
+			isCall     bool
+			buildInput func() []byte
+		}{
+			{"rising generations", false, func() []byte { return encodeOwn(sign(index, 0)) }},
+			{"rising generations", true, func() []byte { return encodeSessionRequest(sign(index, 0)) }},
+			{"versions of the last generation", false, func() []byte { return encodeOwn(sign(math.MaxUint64, index)) }},
+			{"versions of the last generation", true, func() []byte { return encodeSessionRequest(sign(math.MaxUint64, index)) }},
+			{"own sessions shown as the receiver's", false, func() []byte { return encodeShown(sign(index, 0), sign(index, 1), sign(math.MaxUint64, 0)) }},
+			{"replayed sessions of the receiver", false, func() []byte { return encodeShown(signSession(w.Config, receiver, 1, index)) }},
+			{"key checks", true, func() []byte { return encodeKeyCheckRequest(bytes.Repeat(encodeRound(index), 4)) }},
+		} {
+			saveCount.Store(0)
+			start, before := time.Now(), countAllocatedBytes()
+			s.floodWithReconnects(inputType{channel: machine.ChannelSigner, isCall: test.isCall}, 16, func() []byte {
+				index++
+				return test.buildInput()
+			})
+			allocation, addedBytes := countAllocatedBytes()-before, len(readRegistry())-initialBytes
+			// The registry keeps two entries per key, and had one of the faulty key.
+			maxAddedBytes, maxSaveCount := len(signing.PublicKey{})+len(sign(0, 0)), 2+int64(time.Since(start)/timing.Defaults.ScanInterval)
+			if allocation > maxInputAllocation || addedBytes > maxAddedBytes || saveCount.Load() > maxSaveCount {
+				t.Errorf("%s, isCall %v: %d allocated bytes, %d more in the registry, and %d saves", test.name, test.isCall, allocation, addedBytes, saveCount.Load())
+			}
+			if reason := receiver.GetStatus().NotSigningReason; reason != "" {
+				t.Fatalf("%s: the receiver does not sign: %s", test.name, reason)
+			}
+			s.runRound()
+		}
+		requireNoLeak(t, liveBytes, goroutineCount)
+	})
+}
