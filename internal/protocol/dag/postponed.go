@@ -14,6 +14,10 @@ type postponedChain struct {
 	byteCount    int
 }
 
+func (c *postponedChain) getFirstSequence() uint32 {
+	return c.lastSequence + 1 - uint32(len(c.entries))
+}
+
 // takeFloodTips empties floodTips. Verifying them first makes the rest of their chains premature. It returns none if more than f
 // creators would then lead, because this node is behind in that case.
 func (b *Backlog) takeFloodTips() (tips []Batch) {
@@ -57,7 +61,11 @@ func (b *Backlog) postponeEnvelope(entry queuedEnvelope) bool {
 func (b *Backlog) takePostponed(maxCount int) (taken []queuedEnvelope) {
 	for creator := range genesis.Creator(len(b.postponed)) {
 		chain := &b.postponed[creator]
-		for len(chain.entries) > 0 && len(taken) < maxCount && !b.buffer.isPremature(creator, chain.lastSequence+1-uint32(len(chain.entries))) {
+		// The pending events below the chain have expired. It must not count as received, or no repair would request them.
+		if len(chain.entries) > 0 && b.buffer.GetHeldHeight(creator)+1 < chain.getFirstSequence() {
+			b.heights[creator] = 0
+		}
+		for len(chain.entries) > 0 && len(taken) < maxCount && !b.buffer.isPremature(creator, chain.getFirstSequence()) {
 			taken = append(taken, chain.entries[0])
 			chain.byteCount -= max(len(chain.entries[0].envelope), contentOffset)
 			chain.entries[0], chain.entries = queuedEnvelope{}, chain.entries[1:]

@@ -259,16 +259,10 @@ func TestFloodInOneBurstIsPostponedUnverifiedButItsHeaderCounts(t *testing.T) {
 	}
 }
 
-func TestForgedPostponedEventsAreRepaired(t *testing.T) {
-	f := newSlowNodeFixture(t)
-	chain, heights := f.listChain(3), f.node.GetConsensus().GetGraph().GetHeights()
-	forged := slices.Clone(chain)
-	for index := 40; index < len(chain)-1; index++ {
-		forged[index] = corruptSignature(chain[index])
-	}
-	f.deliver(1, forged...)
-	f.check(f.node.Receive(f.Now(), 2, EncodeBatch(1, &Batch{Announcements: []uint32{3, 400}})))
-	for end := f.Now() + 20*time.Second; heights[3] < 400 && f.Now() < end; f.RunFor(10 * time.Millisecond) {
+// serveRepairs answers the node's requests until it has admitted the chain of creator, or for timeout.
+func (f slowNodeFixture) serveRepairs(creator genesis.Creator, timeout time.Duration) {
+	chain, heights := f.listChain(creator), f.node.GetConsensus().GetGraph().GetHeights()
+	for end := f.Now() + timeout; int(heights[creator]) < len(chain) && f.Now() < end; f.RunFor(10 * time.Millisecond) {
 		f.node.Tick(f.Now())
 		for _, message := range f.node.Ready().Messages {
 			_, batch, err := DecodeBatch(message.Data)
@@ -280,8 +274,45 @@ func TestForgedPostponedEventsAreRepaired(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestForgedPostponedEventsAreRepaired(t *testing.T) {
+	f := newSlowNodeFixture(t)
+	chain, heights := f.listChain(3), f.node.GetConsensus().GetGraph().GetHeights()
+	forged := slices.Clone(chain)
+	for index := 40; index < len(chain)-1; index++ {
+		forged[index] = corruptSignature(chain[index])
+	}
+	f.deliver(1, forged...)
+	f.check(f.node.Receive(f.Now(), 2, EncodeBatch(1, &Batch{Announcements: []uint32{3, 400}})))
+	f.serveRepairs(3, 20*time.Second)
 	if heights[3] != 400 || !f.node.isFaulty(1) || f.node.isFaulty(2) {
 		t.Errorf("the height is %d, and isFaulty is %v for the forger and %v for neighbour 2", heights[3], f.node.isFaulty(1), f.node.isFaulty(2))
+	}
+}
+
+// The chain's first event waits for a parent during an outage, so that all its verified events expire.
+func TestExpiredEventsBelowPostponedOnesAreRepaired(t *testing.T) {
+	f := newSlowNodeFixture(t)
+	// Node 2's graph is still empty.
+	f.source = f.nodes[2].GetConsensus().GetGraph()
+	parent := f.addEvent(2, false)
+	_, err := f.source.AddTrusted(f.source.Sign(dag.Draft{Creator: 3, Parents: []*dag.Event{f.source.GetTip(2)}}, f.Keys[3]))
+	f.check(err)
+	for range 199 {
+		f.addEvent(3, false)
+	}
+	f.deliver(1, f.listChain(3)...)
+	for isExpired := false; !isExpired && f.Now() < time.Minute; f.RunFor(10 * time.Millisecond) {
+		f.node.scheduleFlush()
+		f.node.Tick(f.Now())
+		isExpired = len(f.node.Ready().Dropped) > 0
+	}
+	f.deliver(2, parent)
+	f.check(f.node.Receive(f.Now(), 2, EncodeBatch(1, &Batch{Announcements: []uint32{3, 200}})))
+	f.serveRepairs(3, time.Minute)
+	if height := f.node.GetConsensus().GetGraph().GetHeights()[3]; height != 200 {
+		t.Errorf("the height is %d after %d repairs, expected 200", height, f.node.GetStatistics().RepairRequests)
 	}
 }
 
