@@ -406,3 +406,36 @@ func TestReplaysAfterShortEpochsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// countLowRankRefusals audits honest updates that lie mostly in rank dimensions, like those of an MLP with one output.
+// It returns the number of refusals by reason.
+func countLowRankRefusals(t *testing.T, rank int) map[Reason]int {
+	f, refusalCounts := newSizedFixture(t, 7, 4096, testStripeCount), map[Reason]int{}
+	basis := make([][]float32, rank)
+	for index := range basis {
+		basis[index] = f.generateNoise()
+	}
+	for range 30 {
+		updates := f.generateGaussianUpdates()
+		for lab := range updates {
+			for _, direction := range basis {
+				updates[lab] = combineVectors(1, updates[lab], float32(f.random.NormFloat64()/math.Sqrt(float64(rank))), direction)
+			}
+		}
+		round := f.auditRound(updates)
+		f.applyRound(round)
+		f.requireNoError(round.Close(f.tables[f.round]))
+		for _, refusal := range round.refusals {
+			refusalCounts[refusal.Reason]++
+		}
+	}
+	return refusalCounts
+}
+
+func TestChanceOppositionOfLowRankUpdatesIsNoSubtraction(t *testing.T) {
+	for _, rank := range []int{1, 2, 8} {
+		if refusalCount := countLowRankRefusals(t, rank)[ReasonSubtraction]; refusalCount > 0 {
+			t.Errorf("rank %d: %d honest updates are refused as subtraction, expected 0", rank, refusalCount)
+		}
+	}
+}

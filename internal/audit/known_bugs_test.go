@@ -100,3 +100,12 @@ func TestLabWithAFixedDataOrderAndShortEpochsIsApproved(t *testing.T) {
 		})
 	})
 }
+
+// See journal/bug-low-rank-updates-refused.md.
+func TestLowRankUpdatesAreApproved(t *testing.T) {
+	knownbug.ExpectFailure(t, "mixture:", func(t *testing.T) {
+		if refusalCounts := countLowRankRefusals(t, 3); len(refusalCounts) > 0 {
+			t.Errorf("the refusals of honest updates are %v, expected none", refusalCounts)
+		}
+	})
+}

@@ -213,6 +213,16 @@ func TestSubtractionOfHalfAnUpdateIsRefused(t *testing.T) {
 	f.runRound(updates, map[int]Reason{0: ReasonSubtraction})
 }
 
+func TestRefusedCopyOfTheSourceDoesNotHideASubtraction(t *testing.T) {
+	f := newFixture(t, 25)
+	victim, updates := f.runHonestRounds(5)[4][15], f.generateUpdates()
+	updates[1] = f.addNoise(victim, 0.1)
+	f.runRound(updates, map[int]Reason{1: ReasonReplay})
+	updates = f.generateUpdates()
+	updates[0] = combineVectors(1, updates[0], -0.5, victim)
+	f.runRound(updates, map[int]Reason{0: ReasonSubtraction})
+}
+
 func TestAttackersSetNoBoundWhileHonestLabsAreAbsent(t *testing.T) {
 	f := newFixture(t, 10)
 	f.runHonestRounds(2)
