@@ -492,3 +492,27 @@ def test_biases_of_hub_base_model_are_read_from_cache(
     else:
         assert result.returncode == 0, result.stderr
         jinhollow.load_model(model, tmp_path / "adapter" / "adapter_model.safetensors")
+
+
+@pytest.mark.parametrize("model_type", ["bert", "albert"])
+def test_pretraining_directory_is_bound_to_masked_language_model(tmp_path: Path, model_type: str) -> None:
+    sizes = {"vocab_size": 64, "hidden_size": 32, "intermediate_size": 32, "num_attention_heads": 2}
+    config = transformers.AutoConfig.for_model(model_type, num_hidden_layers=1, **sizes)
+    transformers.AutoModelForPreTraining.from_config(config).save_pretrained(tmp_path)
+    loaded = transformers.AutoModelForMaskedLM.from_config(config)
+    jinhollow.load_model(loaded, tmp_path / "model.safetensors")
+    expected = transformers.AutoModelForMaskedLM.from_pretrained(tmp_path)
+    assert torch.equal(flatten_weights(loaded), flatten_weights(expected))
+
+
+def test_names_are_converted_as_by_transformers_4(tmp_path: Path) -> None:
+    saved = nn.ModuleDict({"language_model": nn.ModuleDict({"model": nn.Linear(2, 3), "lm_head": nn.Linear(3, 2)})})
+    loaded = nn.ModuleDict({"model": nn.ModuleDict({"language_model": nn.Linear(2, 3)}), "lm_head": nn.Linear(3, 2)})
+    loaded._checkpoint_conversion_mapping = {
+        "^language_model.model": "model.language_model",
+        "^language_model.lm_head": "lm_head",
+        "^model": "unused",  # Only the first matching pattern applies.
+    }
+    jinhollow.save_model(saved, path := tmp_path / "model.safetensors")
+    jinhollow.load_model(loaded, path)
+    assert all(map(torch.equal, loaded.parameters(), saved.parameters()))

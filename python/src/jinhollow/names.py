@@ -22,6 +22,8 @@ _MAX_LISTED_MISMATCHES = 10
 _MAX_TRACED_ELEMENTS = 1 << 26
 # Older checkpoints hold these constants, which current Transformers models compute instead.
 _OBSOLETE_NAME = re.compile(r"\.(rotary_emb\.inv_freq|(attn|attention)\.(masked_)?bias)$")
+# The pretraining checkpoint of an encoder holds a sentence-level head, which its masked language model lacks.
+_SENTENCE_HEAD_PATTERN = r"(^|\.)(pooler(\.dense)?|cls\.seq_relationship|sop_classifier\.classifier)\.(weight|bias)$"
 _TOKEN_DELTA_SUFFIX = ".trainable_tokens_delta"
 
 
@@ -71,6 +73,7 @@ def match_names(
     patterns = [_OBSOLETE_NAME.pattern]
     for module in model.modules():  # from_pretrained skips these tensors of a checkpoint.
         patterns += getattr(module, "_keys_to_ignore_on_load_unexpected", None) or []
+        patterns += [_SENTENCE_HEAD_PATTERN] if type(module).__name__.endswith("ForMaskedLM") else []
     ignored_name = re.compile("|".join(dict.fromkeys(patterns)))
     ignored = {name: Source(list(shape), []) for name, shape in shapes.items() if ignored_name.search(name)}
     if not (mismatches := list(_list_mismatches(ignored | best, shapes, tensors, optional_keys, frozen_names))):
@@ -131,6 +134,11 @@ def _find_sources(root: nn.Module, shapes: Shapes, keys: Mapping[int, str]) -> d
         for name, tensor in tensors.items():
             if name.endswith(f"{_TOKEN_DELTA_SUFFIX}.{adapter_name}"):
                 aliases[name.removesuffix(f".{adapter_name}")] = tensor
+    if mapping := getattr(root, "_checkpoint_conversion_mapping", None):
+        converted_names = {name: _convert_name(name, mapping) for name in shapes}
+        aliases = {
+            name: aliases[new_name] for name, new_name in converted_names.items() if new_name in aliases
+        } | aliases
     if prefix := getattr(root, "base_model_prefix", None):  # A checkpoint may lack it, also beside the head.
         aliases = {name.removeprefix(f"{prefix}."): tensor for name, tensor in aliases.items()} | aliases
     sources = {
@@ -143,6 +151,11 @@ def _find_sources(root: nn.Module, shapes: Shapes, keys: Mapping[int, str]) -> d
         remaining = {name: tensor for name, tensor in tensors.items() if keys[id(tensor)] not in matched_keys}
         sources = dict(_trace_conversion(root, remaining, shapes, keys)) | sources
     return sources
+
+
+def _convert_name(name: str, mapping: Mapping[str, str]) -> str:
+    """Apply the first matching pattern of `mapping`, as from_pretrained of Transformers 4 does."""
+    return next((re.sub(pattern, new, name) for pattern, new in mapping.items() if re.search(pattern, name)), name)
 
 
 def _list_adapter_aliases(peft: Any, root: Any, tensors: Tensors, adapter_name: str) -> Tensors:
