@@ -516,3 +516,13 @@ def test_names_are_converted_as_by_transformers_4(tmp_path: Path) -> None:
     jinhollow.save_model(saved, path := tmp_path / "model.safetensors")
     jinhollow.load_model(loaded, path)
     assert all(map(torch.equal, loaded.parameters(), saved.parameters()))
+
+
+@pytest.mark.parametrize("options", [{}, {"use_dora": True}, {"modules_to_save": ["lm_head"]}])
+def test_adapter_directory_is_bound_to_injected_adapter(tmp_path: Path, options: dict[str, Any]) -> None:
+    base, config = create_language_model(), peft.LoraConfig(init_lora_weights=False, **options)
+    saved = peft.get_peft_model(copy.deepcopy(base), copy.deepcopy(config))
+    saved.save_pretrained(tmp_path, save_embedding_layers=False)
+    loaded = peft.inject_adapter_in_model(config, base)  # As add_adapter of Transformers does.
+    jinhollow.load_model(loaded, tmp_path / "adapter_model.safetensors")
+    assert torch.equal(flatten_weights(loaded), flatten_weights(saved))

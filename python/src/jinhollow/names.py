@@ -24,6 +24,7 @@ _MAX_TRACED_ELEMENTS = 1 << 26
 _OBSOLETE_NAME = re.compile(r"\.(rotary_emb\.inv_freq|(attn|attention)\.(masked_)?bias)$")
 # The pretraining checkpoint of an encoder holds a sentence-level head, which its masked language model lacks.
 _SENTENCE_HEAD_PATTERN = r"(^|\.)(pooler(\.dense)?|cls\.seq_relationship|sop_classifier\.classifier)\.(weight|bias)$"
+_ADAPTER_FILE_PREFIX = "base_model.model."
 _TOKEN_DELTA_SUFFIX = ".trainable_tokens_delta"
 
 
@@ -126,14 +127,18 @@ def _list_roots(module: nn.Module) -> Iterator[nn.Module]:
 def _find_sources(root: nn.Module, shapes: Shapes, keys: Mapping[int, str]) -> dict[str, Source]:
     tensors = {name: reference.tensor for name, reference in list_references(root)}
     aliases = {name: parameter for name, parameter in root.named_parameters() if id(parameter) in keys} | tensors
-    preferred_names: dict[int, str] = {}
+    preferred_names: set[str] = set()
     if (peft := sys.modules.get("peft")) and getattr(root, "peft_config", None):
         aliases |= _list_adapter_aliases(peft, root, tensors, adapter_name := find_adapter_name(root))
         # PEFT can save every copy of tied trainable tokens, and loads the last one of the adapter's state_dict.
-        preferred_names = {id(tensor): name for name, tensor in aliases.items() if name.endswith(_TOKEN_DELTA_SUFFIX)}
+        last_names = {id(tensor): name for name, tensor in aliases.items() if name.endswith(_TOKEN_DELTA_SUFFIX)}
+        preferred_names = set(last_names.values())
         for name, tensor in tensors.items():
             if name.endswith(f"{_TOKEN_DELTA_SUFFIX}.{adapter_name}"):
                 aliases[name.removesuffix(f".{adapter_name}")] = tensor
+        if not isinstance(root, peft.PeftModel):  # The adapter was injected, as by add_adapter of Transformers.
+            aliases = {_ADAPTER_FILE_PREFIX + name: tensor for name, tensor in aliases.items()} | aliases
+            preferred_names |= {_ADAPTER_FILE_PREFIX + name for name in preferred_names}
     if mapping := getattr(root, "_checkpoint_conversion_mapping", None):
         converted_names = {name: _convert_name(name, mapping) for name in shapes}
         aliases = {
@@ -142,7 +147,7 @@ def _find_sources(root: nn.Module, shapes: Shapes, keys: Mapping[int, str]) -> d
     if prefix := getattr(root, "base_model_prefix", None):  # A checkpoint may lack it, also beside the head.
         aliases = {name.removeprefix(f"{prefix}."): tensor for name, tensor in aliases.items()} | aliases
     sources = {
-        name: Source(list(aliases[name].shape), [Part(keys[id(aliases[name])])], name in preferred_names.values())
+        name: Source(list(aliases[name].shape), [Part(keys[id(aliases[name])])], name in preferred_names)
         for name in shapes
         if id(aliases.get(name)) in keys
     }
