@@ -24,6 +24,6 @@ Cells count the refusals by single nodes.
 A bound of several times the rms cosine of the innovations would disable the check on the GPT, where that is 0.37.
 
 **Result.** In 538 other runs, the updates lost as `subtraction` fell from 12 to 0 of 60,240 with several outputs, and from 74 to 31 of 20,370 with one. [Those 31 remain](bug-low-rank-updates-refused.md).
-Four of the worst runs lost 14 and 8 of 720 updates to it on real nodes. `oppose:factor=0.6` is paid as often as before.
+Four of the worst runs lost 14 and 8 of 720 updates to it on real nodes. `oppose:factor=0.6` is paid at most 2 percentage points more often in the [attack matrices](../docs/threat-model.md#measured-results).
 
 **Tests.** `TestChanceOppositionOfLowRankUpdatesIsNoSubtraction` fails without the fix. `TestRefusedCopyOfTheSourceDoesNotHideASubtraction` fails with refused updates in the fit.
