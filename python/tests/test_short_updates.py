@@ -8,7 +8,7 @@ import pytest
 import torch
 from localnet import Node
 from regression import INITIAL, Job
-from support import LONG_ROUND_SECONDS, TIMEOUT_SECONDS, StartNetwork, flatten_weights, run_labs
+from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights, run_labs
 from test_end_states import start_round
 from test_lifecycle import RecordingClient, wait_until
 
@@ -260,29 +260,7 @@ def test_deferred_steps_that_are_due_are_published_at_load(start_network: StartN
     assert lab.published_round == 2
 
 
-@pytest.mark.parametrize(
-    ("closing_step_count", "moves_model", "is_published"), [(1, True, False), (2, True, True), (1, False, True)]
-)
-def test_close_omits_only_update_with_almost_no_training(
-    start_network: StartNetwork,
-    caplog: pytest.LogCaptureFixture,
-    closing_step_count: int,
-    moves_model: bool,
-    is_published: bool,
-) -> None:
-    nodes, job = start_network(INITIAL, round_seconds=LONG_ROUND_SECONDS if moves_model else 4), Job()
-    with job.open_lab(client := RecordingClient(nodes[3]), steps_per_round=32, close_timeout=0) as lab:
-        if moves_model:
-            start_round(nodes[:3], 1)
-        while not lab.published_round:
-            job.run_steps(1)
-        job.run_steps(closing_step_count)
-    assert len(client.updates) == 1 + is_published
-    assert ("closing with 1 steps that are not published" in caplog.text) != is_published
-    assert lab.has_certified_weights == moves_model
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: close() publishes a job's only update")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: small closing updates set the norm limit")
 def test_complete_update_is_accepted_beside_jobs_of_one_step(start_network: StartNetwork) -> None:
     def train_lab(client: jinhollow.Client, index: int) -> jinhollow.Lab:
         job = Job(index, torch.optim.SGD)

@@ -44,9 +44,6 @@ _MAX_CARRIED_RESTORES = 2
 # An update with fewer than steps_per_round steps is short until it has this fraction of a period of training. It has
 # the lab's full weight, so the other labs' updates can be clipped to its norm.
 _MIN_TRAINING_FRACTION = 1 / 8
-# close() omits an update with under this fraction of the previous one's steps. If most of the weight publishes such
-# updates, the audit refuses the complete ones, whose norm can be over 32 times as large.
-_MIN_CLOSING_STEP_FRACTION = 1 / 16
 # Once a repeated gap has missed a round, the gap after a load counts in full for this many rounds. The cause may have
 # been a single pause, so the number is finite, and each further miss multiplies it by the same factor.
 _GAP_BACKOFF_FACTOR = 8
@@ -121,7 +118,6 @@ class Leader:
         self._remainder: Remainder | None = None  # During a load, the clipped work that the parameters keep.
         self._source: WeightBackup | None = None  # During a load, what it takes instead of the base.
         self._step_count = 0  # since the last snapshot
-        self._published_step_count = 0  # of the last snapshot
         self._has_new_step = False  # since the last CONTINUE or load
         self._has_step_since_load = False
         self._has_model_moved = False
@@ -261,8 +257,7 @@ class Leader:
             self._step_count = 0
             return False
         logger.debug("round %d: publishing %d steps", self._round.number, self._step_count)
-        self._round.step_count = self._published_step_count = self._step_count
-        self._step_count = 0
+        self._round.step_count, self._step_count = self._step_count, 0
         self._snapshot_time, self.published_round = time.monotonic(), self._round.number
         self._min_publish_time, self._is_first_update = math.inf, False
         if self._state == _State.CLOSING:
@@ -368,11 +363,6 @@ class Leader:
     def _is_update_short(self) -> bool:
         return not self._has_all_steps() and time.monotonic() < self._min_publish_time
 
-    def _is_update_negligible(self) -> bool:
-        """Report whether a closing update would have few steps, and no work of earlier rounds."""
-        has_few_steps = self._step_count < _MIN_CLOSING_STEP_FRACTION * self._published_step_count
-        return has_few_steps and self._has_model_moved and not self._carried_share
-
     def _defer_short_update(self) -> None:
         if not self._round or not self._is_first_update:
             return
@@ -424,7 +414,7 @@ class Leader:
         assert self._round
         if self._state == _State.CLOSED:
             return self._check_final_weights()
-        must_publish = self._state == _State.CLOSING and self._can_publish() and not self._is_update_negligible()
+        must_publish = self._state == _State.CLOSING and self._can_publish()
         must_wait = not must_publish and time.monotonic() < self._get_close_deadline()
         if not must_wait and self._round.snapshot_taken.is_set():
             must_wait = not self._round.retain_base()
