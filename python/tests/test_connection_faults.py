@@ -160,17 +160,20 @@ def test_wrong_url_raises_at_once() -> None:
         Job().open_lab(jinhollow.Client(f"http://127.0.0.1:{unused.getsockname()[1]}", "token"))
 
 
+def read_shell_loop() -> str:
+    return re.search(r"is this loop:\s+```sh(.*?)```", (REPOSITORY / "docs" / "api.md").read_text(), re.DOTALL)[1]
+
+
 @pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")
 def test_documented_shell_loop_outlasts_restart_and_ends_with_run(
     start_network: StartNetwork, binary: Path, tmp_path: Path
 ) -> None:
-    nodes, document = start_network(INITIAL), (REPOSITORY / "docs" / "api.md").read_text()
-    loop = re.search(r"is this loop:\s+```sh(.*?)```", document, re.DOTALL)
+    nodes = start_network(INITIAL)
     update = {name: 0.01 * torch.randn_like(tensor) for name, tensor in INITIAL.state_dict().items()}
     safetensors.torch.save_file(update, tmp_path / "prepared")
     approve_change(binary, nodes[:3], "roster", "propose", "--set=state=ended")
     wait_until_agreed(nodes)
-    script, errors_file = 'my-trainer() { cp prepared "$2"; }' + loop[1], tmp_path / "errors"
+    script, errors_file = 'my-trainer() { cp prepared "$2"; }' + read_shell_loop(), tmp_path / "errors"
     os.kill(nodes[3].pid, signal.SIGTERM)
     wait_until(lambda: subprocess.call(["curl", "-s", nodes[3].api_url], stdout=subprocess.DEVNULL))
     options = {"cwd": tmp_path, "env": nodes[3].get_environment()}
@@ -183,6 +186,36 @@ def test_documented_shell_loop_outlasts_restart_and_ends_with_run(
                 assert nodes[0].create_client().get_origin(1, 3)["outcome"] == "accept"
         finally:
             shell.kill()
+
+
+@pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")
+def test_documented_shell_loop_repeats_request_after_truncated_header(tmp_path: Path) -> None:
+    exchanges = [
+        ("GET /v1/status?round=1", '{"phase": "open", "current": true, "round": 1, "finalized_round": 0}'),
+        ("GET /v1/models/0", "weights"),
+        ("PUT /v1/rounds/1/update", "{}"),
+        ("GET /v1/status?round=2", '{"phase": "ended"}'),
+    ]
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(TIMEOUT_SECONDS)
+
+        def serve_requests() -> None:
+            for expected_request, body in exchanges:
+                for rest in ("", f"Content-Length: {len(body)}\r\n\r\n{body}"):
+                    with server.accept()[0] as connection, connection.makefile("rb") as reader:
+                        assert reader.readline().decode().startswith(expected_request)
+                        headers = http.client.parse_headers(reader)
+                        if "Expect" in headers:
+                            connection.sendall(b"HTTP/1.1 100 Continue\r\n\r\n")
+                        reader.read(int(headers.get("Content-Length", 0)))
+                        connection.sendall(f"HTTP/1.1 200 OK\r\n{rest}".encode())
+
+        result = start_thread(serve_requests)
+        script = 'sleep() { :; }; my-trainer() { cp "$1" "$2"; }' + read_shell_loop()
+        environment = os.environ | {"JINHOLLOW_API_URL": f"http://127.0.0.1:{server.getsockname()[1]}"}
+        subprocess.run(["bash", "-c", script], cwd=tmp_path, env=environment, check=True, timeout=TIMEOUT_SECONDS)
+        assert (tmp_path / "update.safetensors").read_text() == "weights"
+        result.result(TIMEOUT_SECONDS)
 
 
 def test_stalled_status_request_does_not_delay_upload(start_network: StartNetwork) -> None:
