@@ -8,7 +8,6 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/huggingface"
-	"github.com/jinhollow/jinhollow/signing"
 )
 
 type genesisRecipeCommand struct {
@@ -63,14 +62,9 @@ func deriveMatchingRecipe(modelPaths []string, description genesis.Model) ([]byt
 	if commitment == nil {
 		return nil, err
 	}
-	recipe, err := commitment.EncodeRecipe()
-	if err == nil && signing.Sum(recipe) != description.RecipeHash {
-		commitment.OmitNamedChatTemplates()
-		recipe, err = commitment.EncodeRecipe()
-	}
-	if err == nil && signing.Sum(recipe) != description.RecipeHash {
+	recipe, err := commitment.FindRecipe(description.RecipeHash)
+	if err == nil && recipe == nil {
 		fmt.Fprintf(os.Stderr, "warning: the network's recipe is not that of %s; the node fetches it from a full node that has it\n", modelPaths[0])
-		return nil, nil
 	}
 	return recipe, err
 }

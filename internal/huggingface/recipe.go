@@ -16,10 +16,10 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/input"
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 const (
@@ -29,9 +29,16 @@ const (
 )
 
 var (
+	chatTemplatePattern = regexp.MustCompile(`^` + ChatTemplateDirectory + `/.*\.jinja$`)
+	// vocabularyPattern matches the files of particular tokenizers, such as Mistral's and Marian's.
+	vocabularyPattern = regexp.MustCompile(`^(tekken.*\.json|tokenizer\.model\.v\w+|[^/]*\.(spm|tokenizer)|spm(_char)?\.model|bpe\.codes|dict\.txt|` +
+		`(byte_maps|emoji|(entity|target)_vocab|vocab-(src|tgt)|word_(pronunciation|shape))\.json)$`)
+	// laterPatterns match the files that the recipes of earlier releases lack, newest first.
+	laterPatterns = []*regexp.Regexp{vocabularyPattern, chatTemplatePattern}
 	// tokenizerPattern also matches the code of a model with trust_remote_code.
 	tokenizerPattern = regexp.MustCompile(`^(tokenizer.*\.(json|model)|vocab\.(json|txt)|merges\.txt|(special_tokens_map|added_tokens|(pre)?processor_config)\.json|` +
-		ChatTemplateDirectory + `/.*\.jinja|chat_template\.(jinja|json)|.*\.tiktoken|.*(piece|bpe)\.model|(modeling|configuration|tokenization)_.*\.py)$`)
+		`chat_template\.(jinja|json)|.*\.tiktoken|.*(piece|bpe)\.model|(modeling|configuration|tokenization)_.*\.py)$|` +
+		chatTemplatePattern.String() + `|` + vocabularyPattern.String())
 	weightPattern = regexp.MustCompile(`^model(-\d+-of-\d+)?\.safetensors$`)
 )
 
@@ -75,7 +82,8 @@ func ReadCommitment(directory, baseDirectory string) (*Commitment, error) {
 		}
 		return commitment, nil
 	}
-	if len(commitment.Files) == 0 {
+	// Vocabulary files do not count, so that the commitment still includes that of an earlier release.
+	if len(commitment.Files) == commitment.countFiles(vocabularyPattern) {
 		tokenizerFiles, err := hashFiles(baseDirectory, tokenizerPattern)
 		if err != nil {
 			return nil, err
@@ -91,14 +99,33 @@ func (c *Commitment) EncodeRecipe() ([]byte, error) {
 	return append(encoded, '\n'), err
 }
 
-// OmitNamedChatTemplates makes c the commitment of a release that did not read ChatTemplateDirectory.
-func (c *Commitment) OmitNamedChatTemplates() {
-	for ; c != nil; c = c.BaseModel {
-		maps.DeleteFunc(c.Files, func(name, _ string) bool { return isNamedChatTemplate(name) })
+// FindRecipe returns the recipe with recipeHash that this or an earlier release derives from c, or nil. It modifies c.
+func (c *Commitment) FindRecipe(recipeHash signing.Hash) ([]byte, error) {
+	for index := 0; ; index++ {
+		if recipe, err := c.EncodeRecipe(); err != nil || signing.Sum(recipe) == recipeHash {
+			return recipe, err
+		}
+		if index == len(laterPatterns) {
+			return nil, nil
+		}
+		c.omitFiles(laterPatterns[index])
 	}
 }
 
-func isNamedChatTemplate(name string) bool { return strings.HasPrefix(name, ChatTemplateDirectory+"/") }
+func (c *Commitment) omitFiles(pattern *regexp.Regexp) {
+	for ; c != nil; c = c.BaseModel {
+		maps.DeleteFunc(c.Files, func(name, _ string) bool { return pattern.MatchString(name) })
+	}
+}
+
+func (c *Commitment) countFiles(pattern *regexp.Regexp) (fileCount int) {
+	for name := range c.Files {
+		if pattern.MatchString(name) {
+			fileCount++
+		}
+	}
+	return fileCount
+}
 
 // CheckDirectory returns an error if directory contradicts the commitment in encodedRecipe. A recipe of another format
 // has none. It does not read the base model.
@@ -116,8 +143,10 @@ func CheckDirectory(encodedRecipe []byte, directory string) error {
 	}
 	delete(actual.AdapterConfig, baseModelKey)
 	expected := decoded.Commitment
-	if !slices.ContainsFunc(slices.Collect(maps.Keys(expected.Files)), isNamedChatTemplate) {
-		actual.OmitNamedChatTemplates()
+	for _, pattern := range laterPatterns {
+		if expected.countFiles(pattern) == 0 {
+			actual.omitFiles(pattern)
+		}
 	}
 	names := slices.Concat(listDifferences("config.json: ", actual.Config, expected.Config),
 		listDifferences("adapter_config.json: ", actual.AdapterConfig, expected.AdapterConfig), listDifferences("", actual.Files, expected.Files))

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/jinhollow/jinhollow/signing"
 )
 
 func createDirectory(t testing.TB, files map[string]string) string {
@@ -66,6 +68,37 @@ func TestRecipeCommitsToNamedChatTemplates(t *testing.T) {
 	}
 	if err := CheckDirectory([]byte(`{"huggingface": {"config": {}}}`), other); err != nil {
 		t.Errorf("the recipe of an earlier release refuses its directory: %v", err)
+	}
+}
+
+func TestRecipeCommitsToVocabularyFiles(t *testing.T) {
+	for _, name := range []string{"tekken.json", "source.spm", "spm.model", "tokenizer.model.v3", "bpe.codes", "vocab-src.json"} {
+		files := map[string]string{"config.json": "{}", ChatTemplateDirectory + "/tool_use.jinja": "template"}
+		earlierRecipe := buildRecipe(t, createDirectory(t, files))
+		files[name] = "first"
+		recipe := buildRecipe(t, createDirectory(t, files))
+		files[name] = "second"
+		other := createDirectory(t, files)
+		if err := CheckDirectory([]byte(recipe), other); !strings.Contains(fmt.Sprint(err), name) {
+			t.Errorf("error is %v, expected a difference in %s", err, name)
+		}
+		if err := CheckDirectory([]byte(earlierRecipe), other); err != nil {
+			t.Errorf("a recipe without %s refuses its directory: %v", name, err)
+		}
+	}
+}
+
+func TestFindRecipeOfEarlierRelease(t *testing.T) {
+	base := createDirectory(t, map[string]string{"config.json": "{}", "model.safetensors": "weights", "vocab.txt": "a"})
+	files := map[string]string{"adapter_config.json": fmt.Sprintf(`{%q: %q}`, baseModelKey, base)}
+	expected := buildRecipe(t, createDirectory(t, files))
+	files["tekken.json"] = "{}"
+	commitment, err := ReadCommitment(createDirectory(t, files), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := commitment.FindRecipe(signing.Sum([]byte(expected))); string(actual) != expected {
+		t.Errorf("recipe is %q with error %v, expected %q", actual, err, expected)
 	}
 }
 
