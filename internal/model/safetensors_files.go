@@ -134,10 +134,21 @@ func explainUntrained(decoder *tensorDecoder, name string, tensor fileTensor) st
 		return "has no elements"
 	case !tensor.isFloat():
 		return "has dtype " + tensor.DType
+	case isInfiniteScalar(decoder, name, tensor):
+		return "is an infinite scalar"
 	case isAdditiveMask(decoder, name, tensor):
 		return "is an attention mask"
 	}
 	return ""
+}
+
+// isInfiniteScalar recognizes an unset bound, such as that of a clamp. A read error recurs in NewReader.
+func isInfiniteScalar(decoder *tensorDecoder, name string, tensor fileTensor) bool {
+	isInfinite := false
+	return len(tensor.Shape) == 0 && decoder.readTensor(tensor.newReader(), name, tensor.tensorInfo, func(_ int, values []float32) error {
+		isInfinite = math.IsInf(float64(values[0]), 0)
+		return nil
+	}) == nil && isInfinite
 }
 
 // maxMaskValue is above the values that masks use for minus infinity, such as -1e9.

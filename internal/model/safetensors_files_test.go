@@ -125,3 +125,19 @@ func TestKindsComeFromMetadataAndNames(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesOmitInfiniteScalars(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "model.safetensors")
+	content := buildFile(`{"max":{"dtype":"F32","shape":[],"data_offsets":[0,4]},"min":{"dtype":"F32","shape":[],"data_offsets":[4,8]},`+
+		`"scale":{"dtype":"F32","shape":[],"data_offsets":[8,12]},"diverged":{"dtype":"F32","shape":[1],"data_offsets":[12,16]}}`,
+		[]float32{float32(math.Inf(1)), float32(math.Inf(-1)), 1, float32(math.Inf(1))})
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	files := must(OpenFiles(path))
+	defer files.Close()
+	const expected = "[{max is an infinite scalar} {min is an infinite scalar}]"
+	if actual := fmt.Sprint(files.Untrained); actual != expected {
+		t.Errorf("untrained tensors are %s, expected %s", actual, expected)
+	}
+}
