@@ -2,6 +2,7 @@ import dataclasses
 import shutil
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -61,3 +62,9 @@ def test_no_dataclass_has_default_that_python_3_11_refuses() -> None:
     ]
     assert jinhollow.RoundResult in classes
     assert not [field for value in classes for field in dataclasses.fields(value) if isinstance(field.default, slice)]
+
+
+def test_dependencies_include_torch_extra_of_safetensors() -> None:
+    """safetensors.torch 0.7.0 imports `packaging`, which only that extra requires."""
+    dependencies = tomllib.loads((REPOSITORY / "python" / "pyproject.toml").read_text())["project"]["dependencies"]
+    assert any(requirement.startswith("safetensors[torch]") for requirement in dependencies)
