@@ -56,25 +56,22 @@ func (c *initCommand) Run() error {
 		return err
 	}
 	configPath := filepath.Join(c.Directory, configFileName)
-	for _, name := range append([]string{configFileName, config.DataDirectory}, slices.Sorted(maps.Keys(files))...) {
+	if _, err := os.Lstat(configPath); err == nil {
+		return inputErrorf("%s already exists. Run init once per key; after a lost disk, start the node without it", configPath)
+	}
+	for _, name := range append([]string{config.DataDirectory}, slices.Sorted(maps.Keys(files))...) {
 		path := filepath.Join(c.Directory, name)
 		if name == config.GenesisFile && isSameFile(path, c.Genesis) {
 			delete(files, name)
-		} else if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-			return inputErrorf("%s already exists. Run init once per key; after a lost disk, start the node without it", path)
+		} else if _, err := os.Lstat(path); err == nil {
+			return inputErrorf("%s already exists, but %s does not. If no node has run with this key, delete what an interrupted init has left, "+
+				"or choose another directory. Otherwise restore %s and start the node without init", path, configPath, configFileName)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return inputError{err}
 		}
 	}
-	dataDirectory := filepath.Join(c.Directory, config.DataDirectory)
-	if err := c.initDataDirectory(dataDirectory, genesisConfig); err != nil {
-		return errors.Join(err, os.RemoveAll(dataDirectory))
-	}
-	if files[configFileName], err = config.Marshal(); err != nil {
+	if err := c.writeFiles(config, files, genesisConfig); err != nil {
 		return err
-	}
-	for name, content := range files {
-		if err := createFile(filepath.Join(c.Directory, name), content, privateFileMode); err != nil {
-			return err
-		}
 	}
 
 	result := map[string]any{"config": configPath, "network_id": genesisConfig.NetworkID, "participant": nil}
@@ -108,6 +105,35 @@ func (c *initCommand) buildFiles() (*node.ConfigFile, map[string][]byte, error) 
 		}
 	}
 	return config, files, checkListenAddresses(config)
+}
+
+// writeFiles creates the data directory, files and node.toml, and removes them after an error. node.toml is last, so that
+// it exists only in a complete directory.
+func (c *initCommand) writeFiles(config *node.ConfigFile, files map[string][]byte, genesisConfig *genesis.Config) (err error) {
+	configText, err := config.Marshal()
+	if err != nil {
+		return err
+	}
+	dataDirectory := filepath.Join(c.Directory, config.DataDirectory)
+	createdPaths := []string{dataDirectory}
+	defer func() {
+		if err != nil {
+			for _, path := range createdPaths {
+				err = errors.Join(err, os.RemoveAll(path))
+			}
+		}
+	}()
+	if err := c.initDataDirectory(dataDirectory, genesisConfig); err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		path := filepath.Join(c.Directory, name)
+		if err := createFile(path, files[name], privateFileMode); err != nil {
+			return err
+		}
+		createdPaths = append(createdPaths, path)
+	}
+	return createFile(filepath.Join(c.Directory, configFileName), configText, privateFileMode)
 }
 
 func (c *initCommand) initDataDirectory(directory string, genesisConfig *genesis.Config) error {
