@@ -14,7 +14,7 @@ import (
 func init() { registerCommand("explain", "Say why an update did or did not count.", &explainCommand{}) }
 
 type explainCommand struct {
-	Round       *uint64              `arg:"" optional:"" help:"A decided round, or the open one (default: the last decided round)."`
+	Round       *uint64              `arg:"" optional:"" help:"A decided round, or the open one (default: the last decided round in which this lab could publish)."`
 	Participant *genesis.Participant `arg:"" optional:"" help:"The lab's index in the roster (default: this lab)."`
 	clientFlags
 	outputFlags
@@ -39,7 +39,12 @@ func (c *explainCommand) Run(ctx context.Context) error {
 		if c.Round == nil && !status.Current {
 			return fmt.Errorf("the node is in phase %s and may lack the last round; name a round", status.Phase)
 		}
-		c.Round, c.Participant = cmp.Or(c.Round, new(max(status.DecidedRound, 1))), status.Participant
+		defaultRound := max(status.DecidedRound, 1)
+		// RecentRounds omits the rounds of a pause, and those in which the lab was removed or had weight 0.
+		if count := len(status.RecentRounds); count > 0 {
+			defaultRound = status.RecentRounds[count-1].Round
+		}
+		c.Round, c.Participant = cmp.Or(c.Round, &defaultRound), status.Participant
 		if *c.Round <= status.DecidedRound {
 			if *c.Participant, err = findParticipantInRound(ctx, client, *c.Participant, *c.Round); err != nil {
 				return err

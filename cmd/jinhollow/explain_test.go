@@ -49,3 +49,29 @@ func TestExplainUsesTheNumberThatTheLabHadInTheRound(t *testing.T) {
 		}
 	}
 }
+
+func TestExplainDefaultsToTheLastRoundInWhichTheLabCouldPublish(t *testing.T) {
+	for expected, recentRounds := range map[string][]api.RecentRound{
+		"4": {{Round: 3, Outcome: "accept"}, {Round: 4, Outcome: "exclude", Reason: "missing"}}, // Rounds 5 to 9 are paused.
+		"9": nil,
+	} {
+		rounds := make(chan string, 1)
+		mux := http.NewServeMux()
+		mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) {
+			json.NewEncoder(w).Encode(api.Status{Participant: new(genesis.Participant(0)), DecidedRound: 9, Current: true, RecentRounds: recentRounds})
+		})
+		mux.HandleFunc("/v1/network", func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(struct{}{}) })
+		mux.HandleFunc("/v1/rounds/{round}/origins/0/explanation", func(w http.ResponseWriter, r *http.Request) {
+			rounds <- r.PathValue("round")
+			json.NewEncoder(w).Encode(struct{}{})
+		})
+		server := httptest.NewServer(mux)
+		t.Cleanup(server.Close)
+		if err := runCommand([]string{"explain", "--api-url", server.URL, "--api-token", "token"}); err != nil {
+			t.Fatal(err)
+		}
+		if actual := <-rounds; actual != expected {
+			t.Errorf("the default round is %s, expected %s", actual, expected)
+		}
+	}
+}

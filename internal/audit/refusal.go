@@ -153,10 +153,25 @@ func (r *Refusal) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
+// hasMinNormRatio reports whether r is a norm_too_small of protocol version 1, which also refused small nonzero updates.
+// Later versions leave Limit zero.
+func (r Refusal) hasMinNormRatio() bool { return r.Reason == ReasonNormTooSmall && r.Limit > 0 }
+
+// GetAdvice says what a lab should change after this refusal.
+func (r Refusal) GetAdvice() string {
+	if r.hasMinNormRatio() {
+		return "Train all parameters with the recipe's learning rate and step count."
+	}
+	return r.Reason.GetAdvice()
+}
+
 // GetDetail describes the measurement in one clause.
 func (r Refusal) GetDetail() string {
 	if !r.Reason.isKnown() {
 		return "the refusal could not be decoded"
+	}
+	if r.hasMinNormRatio() {
+		return fmt.Sprintf("the norm of stripe %d is %.3g times the reference norm, and the minimum is %.3g", r.Stripe, r.Value, r.Limit)
 	}
 	// The final verb prints nothing; an indexed verb stops fmt from reporting unused arguments.
 	return fmt.Sprintf(reasonTexts[r.Reason].detail+"%[6]s", r.Stripe, r.Value, r.Limit, r.Other, r.OtherRound, "")

@@ -69,6 +69,21 @@ func TestReportOfDuplicateBlamesNeitherApprovalsNorTheDeadline(t *testing.T) {
 	}
 }
 
+func TestReportOfSmallNormKeepsTheStoredRatio(t *testing.T) {
+	for refusal, expected := range map[audit.Refusal]string{
+		{Reason: audit.ReasonNormTooSmall}: "the update is zero in the audited stripes, and most other labs' updates are not.\nWhat to change: Take at least one",
+		// Release 0.2.0 stored this refusal.
+		{Reason: audit.ReasonNormTooSmall, Stripe: 2, Value: 0.01, Limit: 0.05}: "stripe 2 is 0.01 times the reference norm, and the minimum is 0.05.\nWhat to change: Train all",
+	} {
+		config := testnetwork.New(4, 4).Config
+		record := Record{HasHeader: true, IsTimely: true, Refusals: []RefusalGroup{{refusal, config.FullNodes}}}
+		report := BuildReport(Input{Config: config, Round: 1, Value: &certificate.Value{Kind: certificate.Rejected}, Record: &record})
+		if !strings.Contains(report.Summary, expected) {
+			t.Errorf("summary is %q, expected it to contain %q", report.Summary, expected)
+		}
+	}
+}
+
 func TestEveryExclusionHasAdvice(t *testing.T) {
 	for kind, expected := range map[certificate.Kind]string{
 		certificate.Missing: "Publish before", certificate.Rejected: "Publish before", certificate.Equivocation: "exactly one node", certificate.Banned: "ban ends",
