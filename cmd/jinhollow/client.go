@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"net"
+	"os"
 	"strings"
 
 	"github.com/jinhollow/jinhollow/internal/api"
@@ -47,6 +48,23 @@ func (f clientFlags) newClient() (*api.Client, error) {
 		return nil, inputError{err}
 	}
 	return client, nil
+}
+
+// checkNotConfiguredFile refuses an outputPath that --config names. The content of a token file does not identify it.
+func (f clientFlags) checkNotConfiguredFile(outputPath string) error {
+	if info, err := os.Stat(f.Config); err != nil || !info.Mode().IsRegular() {
+		return nil // A pipe can be read only once, by newClient.
+	}
+	config, err := node.LoadConfigFile(f.Config)
+	if err != nil {
+		return nil // newClient reports the error, and an offline export needs no configuration.
+	}
+	for _, path := range []string{config.APITokenFile, config.APIReadTokenFile, config.APIVoteTokenFile, config.APICertificateFile, config.BootstrapFile} {
+		if isSameFile(path, outputPath) {
+			return inputErrorf("refusing to replace %s, to which %s refers", outputPath, f.Config)
+		}
+	}
+	return nil
 }
 
 // getLocalAPIURL returns the URL at which a client on the node's host reaches the API.

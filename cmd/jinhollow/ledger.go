@@ -43,6 +43,9 @@ func (c *ledgerExportCommand) Run(ctx context.Context) error {
 	if (c.Genesis == "") != (len(c.Documents) == 0) {
 		return inputErrorf("an offline export needs both --genesis and round documents")
 	}
+	if err := c.checkNotConfiguredFile(c.Output); err != nil {
+		return err
+	}
 	entries, err := c.openEntries(ctx)
 	if err != nil {
 		return err

@@ -35,6 +35,9 @@ type modelExportCommand struct {
 }
 
 func (c *modelExportCommand) Run(ctx context.Context) error {
+	if err := c.checkNotConfiguredFile(c.Output); err != nil {
+		return err
+	}
 	client, err := c.newClient()
 	if err != nil {
 		return err

@@ -18,6 +18,9 @@ type reportFlags struct {
 // printReport writes the report and its verdict, and returns an error if it has violations.
 func (f reportFlags) printReport(report *history.Report, progress io.Writer) error {
 	if f.Report != "" {
+		if err := checkOutputPath(f.Report); err != nil {
+			return err
+		}
 		text, err := json.MarshalIndent(report, "", " ")
 		if err != nil {
 			return err

@@ -34,6 +34,15 @@ import (
 //	audit/       sketches and digests of earlier updates (package audit)
 //	explanations/  endorsements and refusals of recent rounds (package explain)
 
+// IsDataDirectoryEntry reports whether the node owns the file or directory name at the top of its data directory.
+func IsDataDirectoryEntry(name string) bool {
+	return slices.Contains([]string{
+		measurementsFileName, timerFileName, "lock", signerfiles.RecordName, "sessions", receiptDirectory, headerDirectory, recipeFileName,
+		"addresses", "proposals", "archive", wal.Directory, payloadDirectory, "models", auditDirectory, "explanations", conflictFileName,
+		diskProbeFileName, "history.json", "decision_times",
+	}, name)
+}
+
 // InitDataDirectory prepares an empty directory for a key that has never signed
 // in this network. initialModel (safetensors or a checkpoint file) and recipe may
 // be nil; the node then fetches them from peers. fileSystem is rooted at the directory.
