@@ -298,9 +298,18 @@ func (c *connection) checkTimeouts() {
 		c.close(errors.New("write timeout"))
 	case c.readProgress.idleSweeps >= stallSweeps:
 		c.close(errors.New("read timeout"))
+	case c.kind == kindControl && c.readProgress.idleSweeps > 0 && c.isInLongBackoff():
+		c.close(errors.New("retransmission timeout"))
 	case c.kind == kindControl && !hasBacklog && c.writeProgress.idleSweeps >= keepaliveSweeps:
 		c.enqueue(frame{kind: frameKeepalive}, MaxControlQueueBytes)
 	case c.kind == kindCall:
 		c.sweepCallConnection()
 	}
+}
+
+// isInLongBackoff reports whether the path drops the connection's packets, and the kernel would not notice its repair soon.
+// The kernel of a frozen peer still acknowledges. See journal/bug-tcp-backoff-loses-update.md.
+func (c *connection) isInLongBackoff() bool {
+	state, _ := tcp.GetState(c.socket.Conn)
+	return state.TimeoutCount >= minBackoffTimeoutCount && state.RetransmissionTimeout > 2*maxRetransmissionTimeout
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -66,8 +67,14 @@ func newTLSConfig(key *signing.PrivateKey, networkID signing.Hash) (*tls.Config,
 	}, nil
 }
 
+func (h *Host) wrapSocket(raw net.Conn) net.Conn {
+	socket := tcp.WrapSocket(raw)
+	tcp.LimitRetransmissionTimeout(socket, cmp.Or(h.options.maxRetransmissionTimeout, maxRetransmissionTimeout))
+	return socket
+}
+
 func (h *Host) newConnection(raw net.Conn) *connection {
-	c := &connection{host: h, socket: &socket{Conn: tcp.WrapSocket(raw)}, wakeWriter: make(chan struct{}, 1)}
+	c := &connection{host: h, socket: &socket{Conn: h.wrapSocket(raw)}, wakeWriter: make(chan struct{}, 1)}
 	c.calls.issued, c.calls.served = map[uint16]chan frame{}, map[uint16]context.CancelFunc{}
 	return c
 }

@@ -28,6 +28,7 @@ const chunkBytes = 244 << 10
 
 // star is a sender with neighbours that all share one path of kernel TCP.
 type star struct {
+	path          *netpath.Path
 	hosts         []*Host // The sender is the first.
 	receivedBytes atomic.Int64
 	echoes        chan struct{}
@@ -49,7 +50,7 @@ func newStar(t testing.TB, conditions netpath.Conditions, neighborCount int, edi
 			t.Cleanup(func() { c.listeners[index].Close() })
 		}
 	})
-	s := &star{echoes: make(chan struct{}, 1)}
+	s := &star{path: path, echoes: make(chan struct{}, 1)}
 	var neighbors []genesis.Participant
 	for index := range neighborCount + 1 {
 		host := c.startHost(index, func(options *Options) {

@@ -217,7 +217,7 @@ func (h *Host) dialSubflow(c *connection, address string) error {
 	if err != nil {
 		return err
 	}
-	socket := tcp.WrapSocket(raw)
+	socket := h.wrapSocket(raw)
 	h.configureBulkSocket(socket)
 	stop := closeOnTimeout(ctx, socket)
 	if _, err = socket.Write(append([]byte{preambleJoin}, c.token[:]...)); err == nil {

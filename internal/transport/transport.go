@@ -101,6 +101,12 @@ const (
 	defaultSweepInterval = time.Second
 	connectTimeout       = 5 * time.Second
 	handshakeTimeout     = 15 * time.Second
+
+	// maxRetransmissionTimeout bounds the time from the end of an outage until a connection resumes. The kernel then
+	// closes a connection after 27 s without an acknowledgement, so a lower value would undercut stallSweeps.
+	maxRetransmissionTimeout = 2 * time.Second
+	// A kernel without that limit has a link replaced after minBackoffTimeoutCount timeouts, once a redial is faster than the next one.
+	minBackoffTimeoutCount = 3
 )
 
 // RedialBackoff is the delay between the attempts to dial a requested peer, of which a random part is waited.
@@ -175,7 +181,8 @@ type Options struct {
 	ServesOnlyRateTests bool
 
 	// Tests override these defaults. A negative maxSubflows disables groups.
-	sweepInterval     time.Duration
-	congestionControl string
-	maxSubflows       int
+	sweepInterval            time.Duration
+	maxRetransmissionTimeout time.Duration
+	congestionControl        string
+	maxSubflows              int
 }

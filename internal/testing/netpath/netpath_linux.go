@@ -17,6 +17,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -53,6 +54,7 @@ type Path struct {
 	namespace  *os.File
 	device     *os.File
 	goroutines sync.WaitGroup
+	isCut      atomic.Bool
 }
 
 type packet struct {
@@ -145,6 +147,9 @@ func (p *Path) Dial(ctx context.Context, address string) (connection net.Conn, e
 	return connection, err
 }
 
+// SetCut makes the path drop every further packet while isCut is true.
+func (p *Path) SetCut(isCut bool) { p.isCut.Store(isCut) }
+
 // Close drops the packets in flight.
 func (p *Path) Close() {
 	p.device.Close()
@@ -171,7 +176,7 @@ func (p *Path) readPackets() {
 			return
 		}
 		const ipv4WithoutOptions, destinationPortOffset = 0x45, 22
-		if buffer[0] != ipv4WithoutOptions || random.Float64()*100 < p.conditions.LossPercent {
+		if buffer[0] != ipv4WithoutOptions || p.isCut.Load() || random.Float64()*100 < p.conditions.LossPercent {
 			continue
 		}
 		direction := &directions[binary.BigEndian.Uint16(buffer[destinationPortOffset:])/(maxListenerPort+1)]

@@ -121,6 +121,15 @@ func SetCongestionControl(connection net.Conn, name string) (err error) {
 	return cmp.Or(controlError, err)
 }
 
+// LimitRetransmissionTimeout bounds the exponential backoff of a result of WrapSocket. It does nothing before Linux 6.15.
+func LimitRetransmissionTimeout(connection net.Conn, limit time.Duration) {
+	if s, isRaw := connection.(*rawSocket); isRaw {
+		_ = s.raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(limit.Milliseconds()))
+		})
+	}
+}
+
 // GetState returns the kernel's state of a result of WrapSocket, and false if it is not an open TCP socket.
 func GetState(connection net.Conn) (State, bool) {
 	s, isRaw := connection.(*rawSocket)
@@ -135,15 +144,17 @@ func GetState(connection net.Conn) (State, bool) {
 	})
 	packetBytes := int(info.Snd_mss)
 	return State{
-		RoundTrip:          time.Duration(info.Rtt) * time.Microsecond,
-		MinRoundTrip:       time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
-		PacketBytes:        packetBytes,
-		CongestionWindow:   int(info.Snd_cwnd) * packetBytes,
-		InFlightBytes:      int(info.Unacked-info.Sacked) * packetBytes,
-		UnsentBytes:        int(info.Notsent_bytes),
-		PacingRate:         float64(info.Pacing_rate),
-		SentPackets:        info.Data_segs_out,
-		RetransmittedCount: info.Total_retrans,
+		RoundTrip:             time.Duration(info.Rtt) * time.Microsecond,
+		MinRoundTrip:          time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+		PacketBytes:           packetBytes,
+		CongestionWindow:      int(info.Snd_cwnd) * packetBytes,
+		InFlightBytes:         int(info.Unacked-info.Sacked) * packetBytes,
+		UnsentBytes:           int(info.Notsent_bytes),
+		PacingRate:            float64(info.Pacing_rate),
+		RetransmissionTimeout: time.Duration(info.Rto) * time.Microsecond,
+		TimeoutCount:          int(info.Retransmits),
+		SentPackets:           info.Data_segs_out,
+		RetransmittedCount:    info.Total_retrans,
 	}, info.Min_rtt > 0 && packetBytes > 0 // Kernels before 4.6 and some sandboxes do not fill these fields.
 }
 

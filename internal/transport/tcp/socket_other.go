@@ -5,6 +5,7 @@ package tcp
 import (
 	"errors"
 	"net"
+	"time"
 )
 
 // WrapSocket returns connection. Only Linux has a cheaper way to use a socket.
@@ -12,6 +13,9 @@ func WrapSocket(connection net.Conn) net.Conn { return connection }
 
 // SetCongestionControl fails, because only Linux selects the algorithm per socket.
 func SetCongestionControl(net.Conn, string) error { return errors.ErrUnsupported }
+
+// LimitRetransmissionTimeout does nothing outside Linux.
+func LimitRetransmissionTimeout(net.Conn, time.Duration) {}
 
 // GetState returns false, because only Linux reports a socket's State.
 func GetState(net.Conn) (State, bool) { return State{}, false }

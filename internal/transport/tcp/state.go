@@ -11,6 +11,9 @@ type State struct {
 	InFlightBytes, UnsentBytes int
 	// PacingRate is in bytes per second.
 	PacingRate float64
+	// RetransmissionTimeout has doubled with each of the TimeoutCount consecutive timeouts without an acknowledgement.
+	RetransmissionTimeout time.Duration
+	TimeoutCount          int
 	// SentPackets includes RetransmittedCount. Both wrap around.
 	SentPackets, RetransmittedCount uint32
 }
