@@ -11,6 +11,7 @@ Frozen receivers had the same effect, and once caused a false `upload_problem`.
 
 **Failed attempt.** Counting a gap of over 6 s between acknowledgements as one `ChunkTimeout` passes the test. But parallel chunks on a slow uplink are acknowledged together, after such gaps too.
 In a unit test an upload of 16 s then got a lead of 4.5 s instead of 37.8 s, which would lose updates. The meter needs the transport's progress in bytes to tell the cases apart.
+That was not built: [faulty receivers and relays set that signal](bug-retries-delay-slow-upload.md), and a rate that is too high loses updates, while one that is too low costs only training time.
 
 **Reverted fix.** A complete upload kept the previous rate once if a gap between acknowledgements exceeded the whole upload time at that rate by 12 s.
 A model-run tester then lowered an uplink from 4 to 0.19 or 0.35 Mbit/s for good. The next update, published as advised, was rejected after its 202 in 4 of 4 runs, against 0 of 3 without the rule.

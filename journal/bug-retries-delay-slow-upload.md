@@ -12,6 +12,10 @@ Status: open
 It [lost updates behind stalled links](bug-stalled-links-delay-retry.md), and was deleted.
 
 A slow uplink, stalled links and faulty receivers give the same acknowledgements. A longer wait for at most f receivers would let faulty nodes delay a lab of their choice.
-A wait that followed the measured rate below 3.3 Mbit/s grew with silent receivers, and failed `TestSilentReceiversDelayAnUploadByABoundedTimeInEveryRound`. The lab would need the transport's progress in bytes.
+A wait that followed the measured rate below 3.3 Mbit/s grew with silent receivers, and failed `TestSilentReceiversDelayAnUploadByABoundedTimeInEveryRound`.
+
+**Progress in bytes.** An oracle in the simulator gave an upper bound: no attempt ended while the lab's uplink had a backlog. At 1 and 1.5 Mbit/s that lowered the lost updates from 41 to 14 in 144 rounds.
+A real node has no such signal. The kernel reports acknowledged bytes, which a faulty receiver sets, and which a TCP relay accepts without delivering them. So receivers that acknowledge slowly could
+hold a lab's attempt open until the holders refuse the update. That would trade a loss far below the supported rate for one that faulty nodes choose, and it was not built.
 
 **Test.** `TestLightLabWithOneMbitThatPublishesAsAdvisedLosesNoUpdate` is expected to fail.

@@ -37,7 +37,7 @@ func (a *advisor) computeLead(measurements Measurements) time.Duration {
 	if measurements.UplinkMbit == 0 {
 		transferTime = cmp.Or(transferTime, a.estimateTransferTime(a.Layout.GetPrimaryLoad()/unmeasuredLinkShare))
 	}
-	uploadTime := getTransferTime(a.Geometry.ChunkCount*a.Geometry.ChunkBytes, a.getExpectedUplinkMbit(measurements))
+	uploadTime := getTransferTime(a.Geometry.ChunkCount*a.Geometry.ChunkBytes, cmp.Or(measurements.getReliableUplinkMbit(), a.getExpectedUplinkMbit(measurements)))
 	// The delivery timeouts leave time to send chunks again only at about the slowest supported rate.
 	excessTime := max(uploadTime-a.getSlowestUploadTime(a.Geometry.ChunkCount)*5/4, 0)
 	uploadLead := uploadTime*3/2 + excessTime - a.timing.DeliveryTimeout()/2

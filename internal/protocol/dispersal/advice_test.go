@@ -52,6 +52,46 @@ func TestAdviceFollowsAnIncompleteUploadAndSurvivesARestart(t *testing.T) {
 	}
 }
 
+// One upload has a third of a shared uplink, and the later ones have all of it. See journal/bug-shared-uplink-loses-updates.md.
+func TestLeadFallsSlowlyAfterASlowUpload(t *testing.T) {
+	const uplinkMbit = 6
+	f := newFixture(t, false, 1000)
+	f.connect(f.neighbors...)
+	uploadAt := func(mbit float64) (nextLead time.Duration) {
+		f.Release(f.now, Key{ID: getPayloadID(lightLab)})
+		f.advance(100 * millisecond)
+		receivers := slices.DeleteFunc(slices.Clone(f.neighbors), func(peer genesis.Participant) bool { return f.getOffer(peer) == 0 })
+		f.runUpload(receivers, f.Geometry.ChunkCount, getTransferTime(f.Geometry.ChunkBytes, mbit))
+		f.openNextRound()
+		for _, peer := range f.neighbors {
+			f.receive(peer, Message{IsReply: true})
+		}
+		return f.GetPublishLead()
+	}
+	exclusiveLead, sharedLead := uploadAt(uplinkMbit), uploadAt(uplinkMbit/3)
+	lead := uploadAt(uplinkMbit)
+	if lead < sharedLead*3/4 || lead < 2*exclusiveLead {
+		t.Errorf("after one fast upload the lead is %v, expected nearer to %v than to %v", lead, sharedLead, exclusiveLead)
+	}
+	stored, err := DecodeMeasurements(f.machine.measurements.Encode())
+	if restartedLead := EstimatePublishLead(f.RoundOptions, stored); err != nil || restartedLead != lead {
+		t.Errorf("the lead after a restart is %v, expected %v; error %v", restartedLead, lead, err)
+	}
+	for range 9 {
+		lead = uploadAt(uplinkMbit)
+	}
+	if (lead - exclusiveLead).Abs() > time.Second {
+		t.Errorf("after ten fast uploads the lead is %v, expected %v", lead, exclusiveLead)
+	}
+}
+
+func TestOutageOfAFastUplinkLengthensOnlyTheNextLead(t *testing.T) {
+	f := newFixture(t, false, 1000)
+	if f.machine.SetMeasurements(Measurements{UplinkMbit: 200, EarlierUplinkMbit: 0.1}); f.GetPublishLead() != f.timing.PublishMargin() {
+		t.Errorf("the lead is %v, expected %v", f.GetPublishLead(), f.timing.PublishMargin())
+	}
+}
+
 func TestLightNodeFollowsTheMedianTransferTimeOfItsNeighbors(t *testing.T) {
 	for _, test := range []struct {
 		milliseconds []uint64

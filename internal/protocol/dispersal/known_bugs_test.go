@@ -29,3 +29,18 @@ link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "20ms"}, {nodes 
 		requireAllAccepted(t, simulateScenario(t, 2, text))
 	})
 }
+
+// The lead of 5 s is that for 12 Mbit/s, and the uplink has fallen to a sixth. See journal/bug-shared-uplink-loses-updates.md.
+func TestFirstSlowUploadLosesNoUpdate(t *testing.T) {
+	const text = `
+labs = 5
+full_nodes = 4
+genesis = {round_period = "2m"}
+model = {parameters = 10_000_000, trainer = "synthetic"}
+publish = [{median = "1s"}, {nodes = "4", before_deadline = "5s", median = "0s"}]
+link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "20ms"}, {nodes = "4", upload_mbit = 2}]
+`
+	knownbug.ExpectFailure(t, `lost were those of labs 4, the first as rejected`, func(t *testing.T) {
+		requireAllAccepted(t, simulateScenario(t, 1, text))
+	})
+}

@@ -22,12 +22,17 @@ const (
 	stragglerDivisor = 10
 	// maxExtrapolation bounds the transfer time of a round that ran out of time, as a multiple of the observed one.
 	maxExtrapolation = 3
+	// The rate on which the advice counts rises by maxUplinkGrowth per upload, and is at least minUplinkShare of the last one.
+	// That bounds the training time that one outage costs.
+	maxUplinkGrowth, minUplinkShare = 8.0 / 7, 0.25
 )
 
 // Measurements is what the publish advice rests on. It outlives a process. A field is 0 until it is measured.
 type Measurements struct {
 	// UplinkMbit is the rate at which the last upload of an own payload was acknowledged, whether or not it was completed.
 	UplinkMbit float64 `json:"uplink_mbit"`
+	// EarlierUplinkMbit is the result of getReliableUplinkMbit before that upload.
+	EarlierUplinkMbit float64 `json:"earlier_uplink_mbit,omitempty"`
 	// TransferTime is the time in which the network brings a round's updates to enough holders.
 	TransferTime time.Duration `json:"transfer_nanoseconds"`
 }
@@ -35,6 +40,15 @@ type Measurements struct {
 type storedMeasurements struct {
 	Version int `json:"version"`
 	Measurements
+}
+
+// getReliableUplinkMbit returns the rate on which the advice counts, or 0. It falls at once and rises slowly, because an upload is
+// fast while the other users of a shared uplink are idle. See journal/bug-shared-uplink-loses-updates.md.
+func (m Measurements) getReliableUplinkMbit() float64 {
+	if m.EarlierUplinkMbit == 0 {
+		return m.UplinkMbit
+	}
+	return min(m.UplinkMbit, max(m.EarlierUplinkMbit*maxUplinkGrowth, m.UplinkMbit*minUplinkShare))
 }
 
 // Encode returns the stored form.
@@ -55,7 +69,7 @@ func DecodeMeasurements(data []byte) (Measurements, error) {
 	if err := json.Unmarshal(data, &stored); err != nil {
 		return Measurements{}, err
 	}
-	isValidRate := stored.UplinkMbit == 0 || stored.UplinkMbit >= minUplinkMbit
+	isValidRate := (stored.UplinkMbit == 0 || stored.UplinkMbit >= minUplinkMbit) && stored.EarlierUplinkMbit >= 0
 	if stored.Version != measurementsVersion || !isValidRate || stored.TransferTime < 0 || stored.TransferTime > maxTransferTime {
 		return Measurements{}, fmt.Errorf("invalid values %+v, or a version other than %d", stored, measurementsVersion)
 	}
@@ -134,10 +148,14 @@ func (pub *publisher) recordAcknowledgementGap(receiverCount int) {
 		return
 	}
 	if meter.busyFor-meter.progressedAfter > pub.timing.DeliveryTimeout() {
-		parallelCount := receiverCount * max(update.TargetChunkBytes/pub.Geometry.ChunkBytes, 1)
-		meter.gapEndedAfter, meter.afterGapCount = meter.busyFor, pub.Geometry.ChunkCount-meter.distinctCount-parallelCount
+		meter.gapEndedAfter, meter.afterGapCount = meter.busyFor, pub.Geometry.ChunkCount-meter.distinctCount-pub.countParallelChunks(receiverCount)
 	}
 	meter.distinctCount, meter.progressedAfter = count, meter.busyFor
+}
+
+// countParallelChunks returns the number of chunks in one message to each of receiverCount receivers.
+func (pub *publisher) countParallelChunks(receiverCount int) int {
+	return receiverCount * max(update.TargetChunkBytes/pub.Geometry.ChunkBytes, 1)
 }
 
 // getRateAfterGap returns a lower bound of the uplink's rate since the last gap of a complete upload, up to previousMbit, or 0.

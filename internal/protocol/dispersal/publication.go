@@ -76,6 +76,7 @@ func (r *Round) startPublication(now time.Duration, key Key, newChunks update.Ch
 		expectedMbit: r.advisor.getExpectedUplinkMbit(r.machine.measurements),
 		previousMbit: cmp.Or(r.machine.measurements.UplinkMbit, r.getSlowestUplinkMbit()),
 	}
+	r.machine.measurements.EarlierUplinkMbit = r.machine.measurements.getReliableUplinkMbit()
 	r.publisher.assignFirstCopies()
 	r.publisher.offerFurtherCopies(now)
 	r.revealKey()
@@ -192,7 +193,14 @@ func (pub *publisher) advancePublication(now time.Duration) {
 	// lower the measured rate by the time for which the lab waits for them.
 	queuedCount := (sent &^ acknowledged).Count()
 	queueTime := min(getTransferTime(queuedCount*pub.Geometry.ChunkBytes, own.expectedMbit), pub.timing.MaxAcknowledgementGap())
-	isStalled := now >= own.activeAt+attemptTimeout+max(queueTime, pub.getSlowestUploadTime(queuedCount))
+	queueTime = max(queueTime, pub.getSlowestUploadTime(queuedCount))
+	// The lead of a supported uplink leaves no time for that wait. If a receiver is done, a light node's uplink works, and delivers
+	// the next message of any other receiver within gapTime. See journal/bug-all-first-receivers-stall.md.
+	if !pub.isFull() && doneCount > 0 && own.expectedMbit >= pub.getSlowestUplinkMbit() {
+		gapTime := pub.getSlowestUploadTime(2 * pub.countParallelChunks(receiverCount-doneCount))
+		queueTime = min(queueTime, max(gapTime, pub.timing.ChunkTimeout()))
+	}
+	isStalled := now >= own.activeAt+attemptTimeout+queueTime
 	if !isComplete && (isStalled || own.attemptEnd.IsDue(now)) {
 		for _, p := range pub.fullPeers {
 			p.hasFailed = p.assigned&^acknowledged != 0

@@ -103,6 +103,59 @@ func TestStalledLinksDelayTheSecondAttemptByTheExpectedUploadTime(t *testing.T) 
 	}
 }
 
+// startUploadToFourFullNodes returns a light lab with a measured uplink of uplinkMbit, whose receivers have requested their first copies.
+func startUploadToFourFullNodes(t *testing.T, uplinkMbit float64, parameterCount int) *fixture {
+	f := newFixture(t, false, 1000, func(file *genesis.File) {
+		file.Model.Tensors[0].Shape = []int{parameterCount}
+		for index := 4; index < len(file.Members); index++ {
+			file.Members[index].Full, file.Members[index].Address = false, ""
+		}
+	})
+	f.machine.SetMeasurements(Measurements{UplinkMbit: uplinkMbit})
+	for _, peer := range f.neighbors {
+		f.machine.AddPeer(f.now, peer)
+		f.receive(peer, Message{IsReply: true})
+	}
+	f.Release(f.now, Key{ID: getPayloadID(lightLab)})
+	f.advance(100 * millisecond)
+	for _, peer := range f.neighbors {
+		f.receive(peer, Message{Requests: listChunks(f.getOffer(peer), lightLab)})
+	}
+	return f
+}
+
+// The holders refuse an update after a ProgressTimeout without a chunk. See journal/bug-all-first-receivers-stall.md.
+func TestSecondAttemptOfAFastLabPrecedesTheProgressTimeout(t *testing.T) {
+	for _, uplinkMbit := range []float64{slowestUplinkMbit, 30, 100} {
+		f := startUploadToFourFullNodes(t, uplinkMbit, 40_000_000)
+		reachable := f.neighbors[0]
+		firstOffer := f.getOffer(reachable)
+		f.announce(reachable, firstOffer, lightLab)
+		if f.advance(f.timing.ProgressTimeout() - 200*millisecond); f.getOffer(reachable)&^firstOffer == 0 {
+			t.Errorf("at %v Mbit/s node %d has no further offer before the ProgressTimeout", uplinkMbit, reachable)
+		}
+	}
+}
+
+// The chunks have 2.4 MB, so that one for each of three receivers takes 2.9 s.
+func TestGapBetweenLargeChunksEndsNoAttempt(t *testing.T) {
+	f := startUploadToFourFullNodes(t, slowestUplinkMbit, 400_000_000)
+	f.announce(f.neighbors[0], f.getOffer(f.neighbors[0]), lightLab)
+	if f.advance(f.getSlowestUploadTime(3) + time.Second); f.publisher.publication.attemptCount != 0 {
+		t.Errorf("attemptCount is %d, expected 0", f.publisher.publication.attemptCount)
+	}
+}
+
+// See journal/bug-all-first-receivers-stall.md.
+func TestSecondAttemptPrecedesTheProgressTimeoutIfAllReceiversStall(t *testing.T) {
+	knownbug.ExpectFailure(t, `attemptCount is 0 at the ProgressTimeout`, func(t *testing.T) {
+		f := startUploadToFourFullNodes(t, 100, 40_000_000)
+		if f.advance(f.timing.ProgressTimeout()); f.publisher.publication.attemptCount == 0 {
+			t.Error("attemptCount is 0 at the ProgressTimeout, expected 1")
+		}
+	})
+}
+
 // No poll runs between the acknowledgements and the decision. See journal/bug-decision-drops-last-acknowledgements.md.
 func TestAcknowledgementsJustBeforeTheDecisionCountInTheUplinkRate(t *testing.T) {
 	const uploadTime = 2 * time.Second
