@@ -36,3 +36,20 @@ func TestLightNodeNeedsTheReceiptsOfAQuorum(t *testing.T) {
 		}
 	}
 }
+
+// The three uplinks can all be faulty. See journal/bug-read-back-exceeds-202-margin.md.
+func TestConfirmationLeavesTimeForTheReadBack(t *testing.T) {
+	for _, excess := range []time.Duration{-100 * time.Millisecond, 100 * time.Millisecond} {
+		c, light := newClockCluster(t)
+		c.setDeadlines(networkDeadline)
+		light.SetDeadline(c.Now(), networkDeadline, false)
+		schedule := light.getSchedule()
+		// The read-back starts after a quarter of the time left.
+		readBackTime := (schedule.MaxRoundTrip*7/2 + schedule.HeaderSpread()) * 4 / 3
+		c.runFor(networkDeadline - readBackTime - excess - c.Now())
+		light.DeliverHeader(c.Now(), c.signHeader(2, 1), networkDeadline-c.Now())
+		if hasTime := light.HasTimeForReadBack(c.Now()); hasTime != (excess > 0) {
+			t.Errorf("%v before the deadline HasTimeForReadBack is %t, and a read-back takes %v", readBackTime+excess, hasTime, readBackTime)
+		}
+	}
+}

@@ -56,7 +56,7 @@ func (r *Replica) confirmHeader() {
 		return
 	}
 	round.headerOutput = headerNotPending
-	if !round.isHeaderConfirmed && round.permission != signer.PermitNothing && r.signer.GetOwnHeader() != nil {
+	if !round.isHeaderConfirmed && !round.awaitsTable && round.permission != signer.PermitNothing && r.signer.GetOwnHeader() != nil {
 		round.isHeaderConfirmed = r.isOwnHeaderTimely()
 	}
 }
@@ -76,7 +76,9 @@ func (r *Replica) isOwnHeaderTimely() bool {
 	// A later deadline counts from the model certificate, which faulty nodes can give to one honest node first.
 	isWithinPeriod := round.Round == 1 || r.closing.round+1 == round.Round && r.now+margin < r.closing.at+schedule.Period
 	if isWithinPeriod && r.catchUp.IsBeforeEveryDeadline(r.now, margin) {
-		return true
+		// Receipts would be as late as the read-back, and would load the full nodes just before their deadline.
+		round.awaitsTable = !r.catchUp.HasTimeForReadBack(r.now)
+		return !round.awaitsTable
 	}
 	// If at most f deadline events lack the header after it has spread, those of f+1 honest nodes have it.
 	return r.catchUp.CheckHeaderSpread(r.now, spreadDelay) &&

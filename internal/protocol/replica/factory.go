@@ -46,6 +46,7 @@ type CatchUp interface {
 	ExpectChange(now time.Duration)
 	MarkModelSigned()
 	DeliverHeader(now time.Duration, header certificate.Header, timeToDeadline time.Duration)
+	HasTimeForReadBack(now time.Duration) bool
 	RequestSamples(now time.Duration)
 	Confirm(now time.Duration)
 

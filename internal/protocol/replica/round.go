@@ -55,6 +55,8 @@ type round struct {
 	headerOutput headerOutput
 	// isHeaderConfirmed says that isOwnHeaderTimely has held.
 	isHeaderConfirmed bool
+	// awaitsTable says that only the certified table can confirm the own header.
+	awaitsTable bool
 	// progressAt is when the deadline passed, the chain last grew, or draining began.
 	progressAt time.Duration
 	permission signer.Permission

@@ -185,6 +185,38 @@ func TestOneFalseRefusalAtFourFullNodesCostsNoUpdate(t *testing.T) {
 	}
 }
 
+// The lab has more time than ConfirmationMargin, but its three uplinks could be faulty. See journal/bug-read-back-exceeds-202-margin.md.
+func TestLightLabWithoutTimeForTheReadBackIsConfirmedByTheTable(t *testing.T) {
+	s, err := scenario.Parse([]byte(`
+labs = 11
+full_nodes = 10
+rounds = 2
+genesis = {round_period = "30s"}
+model = {parameters = 100000, trainer = "synthetic"}
+link = [{round_trip = "30ms"}]
+publish = [{skip = true}, {nodes = "10", skip = false, median = "0s", before_deadline = "1.6s"}, {nodes = "10", rounds = "2", before_deadline = "2.6s"}]
+`), scenario.Overrides{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := newScenarioRun(s, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var isConfirmed []bool
+	r.handleEvent = func(n *node, event replica.Event) {
+		if r.recordEvent(n, event); event.Kind == replica.EventPublish {
+			n.host.After(time.Second, func() {
+				isKnown, _ := n.replica.GetPublicationOutcome(event.Round)
+				isConfirmed = append(isConfirmed, isKnown)
+			})
+		}
+	}
+	if report := r.run(t.Context()); len(report.Violations) > 0 || !slices.Equal(isConfirmed, []bool{false, true}) {
+		t.Errorf("the confirmations after 1 s are %v, expected only the second; violations: %v", isConfirmed, report.Violations)
+	}
+}
+
 // At this cpu_speed the event loops are saturated while the labs publish.
 func TestConfirmedUpdatesAreTimelyOnSaturatedCPUs(t *testing.T) {
 	text := fmt.Sprintf("seed = 1\nlabs = 44\nfull_nodes = 19\nrounds = %d\n[genesis]\nround_period = %q\n", confirmationRoundCount, confirmationPeriod) +
