@@ -17,7 +17,7 @@ Status: open
   | 10; 16 | 2.370, 2.348 | 2.301, 2.290 | 2.285, 2.294 |
   | 10; 60 | 2.359 | 2.158 | Not run |
 
-- **Limit:** The table is for an unbounded remainder. The client [keeps it for at most 4 rounds](bug-remainder-accumulates.md), because the audit refused longer ones on real nodes. The loss with that bound is not measured.
+- **Limit:** The table is for an unbounded remainder. The client [keeps it for at most 4 rounds](bug-remainder-accumulates.md), because the audit refused longer ones on real nodes. It is also [at most one round's work](bug-remainder-refused-as-replay.md), which keeps little of that gain.
 - **Staggered start, fixed:** A model-run tester saw the first of four labs lose 70% of its work when a second started one round before the rest, because only the last unmoved round decided whether a minority had carried work.
-  Now any of the consecutive unmoved rounds does. In that case the first lab's clip factors are 0.30, 0.19, 0.23, 0.30, 0.50 and 1, instead of 0.32 and 1.
+  Now any of the consecutive unmoved rounds does. Before the bound of one round's work, the first lab's clip factors were then 0.30, 0.19, 0.23, 0.30, 0.50 and 1, instead of 0.32 and 1.
 - **Tests:** `test_most_carried_work_enters_the_model` is expected to fail. `test_first_lab_of_staggered_start_keeps_remainder` passes.

@@ -33,11 +33,15 @@ def test_clipped_carried_work_is_published_again(start_network: StartNetwork, ov
     factors: dict[int, float] = {}
     last_round = lab.round + 10
     carried_work = flatten_weights(INITIAL) - flatten_weights(job.model)
-    run_labs(nodes, train_lab)
+    with mock.patch("jinhollow.synchronizer.Remainder", wraps=Remainder) as create_remainder:
+        run_labs(nodes, train_lab)
     moved_round = next(result.round for result in lab.results if result.model_moved)
     assert factors[0] < 0.75
     repeated_share = torch.dot(client.updates[moved_round + 1], carried_work) / carried_work.square().sum()
-    assert repeated_share > (1 - factors[0]) / 2
+    carried_round_count = sum(number <= moved_round for number in client.updates)
+    remainder_factor = create_remainder.call_args_list[0].args[0]
+    assert remainder_factor <= 1 / carried_round_count, "the remainder exceeds the mean work of one round"
+    assert repeated_share > remainder_factor
     assert all(result.reason != "rejected" for result in lab.results)
     assert lab._leader._carried_share == 0
 

@@ -79,6 +79,8 @@ class OpenRound:
     """The last time.monotonic() at which a current node had no newer model than `base`."""
     rollback_round: int
     """The last round that ended with a rollback, or 0."""
+    work_round_count: int = 1
+    """The number of rounds whose work the update may contain. A remainder counts as one."""
     is_superseded: bool = False
     """Whether the node has reported the next round."""
     was_refused: bool = False
@@ -272,6 +274,7 @@ class Synchronizer:
         self, status: Status, network: Any, previous: OpenRound | None, request_time: float
     ) -> OpenRound | None:
         """Return the round after `status.finalized_round`, or None if the node lacks its base model."""
+        work_round_count = 1
         if previous:
             previous.is_superseded = True
             if previous.snapshot_taken.is_set() and previous.model_hash == status.model_hash:
@@ -283,6 +286,10 @@ class Synchronizer:
                 elif not previous.carried_share:  # Otherwise a minority may have carried the earlier rounds' work.
                     self._remainder_round_count = 0
             previous.remainder = self._fetch_remainder(previous, status)
+            if previous.model_hash == status.model_hash:
+                work_round_count = previous.work_round_count + previous.snapshot_taken.is_set()
+            elif previous.remainder:
+                work_round_count = 2
         try:
             base = self._download_base(status, previous)
         except ApiError as error:
@@ -304,6 +311,7 @@ class Synchronizer:
             was_published=status.published,
             confirmation_time=request_time,
             rollback_round=status.last_rollback["agreed_round"] if status.last_rollback else 0,
+            work_round_count=work_round_count,
         )
 
     def _download_base(self, status: Status, previous: OpenRound | None) -> Tensors:
@@ -481,7 +489,8 @@ class Synchronizer:
         clip_factor = self._waiter.retry_request(request_clip_factors).get(status.participant, 1)
         carried_share = (1 - clip_factor) * previous.carried_share
         # Each further round takes at most the clip norm, and a larger remainder could exceed the audit's norm limit.
-        factor = min(1 - clip_factor, self._remainder_round_count * clip_factor)
+        # A remainder above the lab's mean work per round could dominate the next update, which is then a replay.
+        factor = min(1 - clip_factor, self._remainder_round_count * clip_factor, 1 / previous.work_round_count)
         if not factor or carried_share < _MIN_CARRIED_SHARE:
             return None
         self._remainder_round_count -= 1
