@@ -121,7 +121,7 @@ func (r *Round) ExpectTick(now, next time.Duration) {
 func (r *Round) detectPause(now time.Duration) {
 	s := r.schedule
 	if at, isSet := s.expectedTick.Get(); isSet && now-at > r.timing.MaintenanceInterval && !s.timer.IsDue(r.now) {
-		s.pauseRecoveryEnd = now + min(now-at, r.timing.FallbackTimeout)
+		s.pauseRecoveryEnd = now + r.timing.GetPauseRecovery(now-at)
 		s.expectedTick.Clear()
 	}
 }

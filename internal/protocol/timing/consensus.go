@@ -21,6 +21,15 @@ func GetInputDelay(lag time.Duration) time.Duration {
 	return min(lag*(maxInputDelay/preemptionInterval), maxInputDelay)
 }
 
+// GetPauseRecovery is the time that a node needs to read what was sent to it during a pause: 200 ms. After a pause of
+// over CallTimeout its peers may have closed their connections, and it is 3 s.
+func (p *Parameters) GetPauseRecovery(pause time.Duration) time.Duration {
+	if pause > p.CallTimeout {
+		return p.FallbackTimeout
+	}
+	return maxInputDelay
+}
+
 // MaxStall is the longest stall that raises the rates of fetching and admission, 512 times: 4.5 s.
 func (p *Parameters) MaxStall() time.Duration { return 9 * p.StallStep }
 
