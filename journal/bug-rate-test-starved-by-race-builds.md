@@ -10,6 +10,6 @@ Status: fixed
 - **Fix:** The three tests run the real `tcp.Group` in virtual time, on a packet-level model of CUBIC with the same paths. One subflow carries 0.9 to 3.1 Mbit/s there, and 1.5 on the kernel.
   The limits are stricter: 25 Mbit/s instead of 10, a mean round trip of 220 ms instead of 250, and three round trips instead of four.
   They fail with one subflow, without the tolerance for loss, without the target delay, and with a small initial window.
-- **Cost:** Only `BenchmarkPath` measures rate and delay on kernel TCP. Two tests without timing check the socket's state, and that a bulk connection spreads its data over a group.
+- **Cost:** Only `BenchmarkPath` measures rate and delay on kernel TCP. Tests without timing check the socket's state, that a group polls it, and that a bulk connection spreads its data over a group.
 - **Tests:** `TestGroupFillsALossyPathWithoutBBR`, `TestTwoGroupsKeepALongQueueShort`, `TestIdleGroupDeliversTwoChunksInAFewRoundTrips`,
-  `TestBulkConnectionIsAFullGroupOnALossyPathWithoutBBR` and `TestStateReportsTheBytesThatWaitForTheReceiver`.
+  `TestBulkConnectionIsAFullGroupOnALossyPathWithoutBBR`, `TestStateReportsTheBytesThatWaitForTheReceiver`, `TestStateHasTheUnitsOfThePathModel` and `TestGroupPollsTheStateOfKernelSockets`.

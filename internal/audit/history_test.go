@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"math/rand/v2"
 	"reflect"
@@ -304,7 +305,13 @@ func FuzzHistoryRecords(f *testing.F) {
 		if state := (history{}); decodeState(data, &state) == nil && len(encodeState(state)) > len(data) {
 			t.Errorf("the state %x encodes to %x", data, encodeState(state))
 		}
-		if !isSignRecord(data) && new(version1Digests).addRecord(data) == nil && (len(data)-14)%8 != 0 {
+		// A sign record shares the log of version1Digests, which must ignore it.
+		var digests version1Digests
+		if err := digests.addRecord(data); bytes.HasPrefix(data, []byte{signRecordVersion}) {
+			if err != nil || digests.stripe != 0 || len(digests.digests.runs) != 0 {
+				t.Errorf("the sign record %x gives %+v and error %v, expected no effect", data, digests, err)
+			}
+		} else if err == nil && (len(data)-14)%8 != 0 {
 			t.Errorf("a digest record of %d bytes was accepted", len(data))
 		}
 		if record, err := decodeRoundRecord(data); err == nil && !slices.Equal(encodeRoundRecord(record), data) {

@@ -142,6 +142,10 @@ func GetState(connection net.Conn) (State, bool) {
 		unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
 			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	})
+	return convertTCPInfo(&info)
+}
+
+func convertTCPInfo(info *unix.TCPInfo) (State, bool) {
 	packetBytes := int(info.Snd_mss)
 	return State{
 		RoundTrip:             time.Duration(info.Rtt) * time.Microsecond,
