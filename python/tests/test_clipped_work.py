@@ -41,7 +41,7 @@ def test_clipped_carried_work_is_published_again(start_network: StartNetwork, ov
     carried_round_count = sum(number <= moved_round for number in client.updates)
     remainder_factor = create_remainder.call_args_list[0].args[0]
     assert remainder_factor <= 1 / carried_round_count, "the remainder exceeds the mean work of one round"
-    assert repeated_share > remainder_factor
+    assert repeated_share > remainder_factor > min(1 - factors[0], 1 / carried_round_count) / 2
     assert all(result.reason != "rejected" for result in lab.results)
     assert lab._leader._carried_share == 0
 
