@@ -76,23 +76,8 @@ func TestGapsOfASlowerUplinkLowerTheUplinkRate(t *testing.T) {
 
 // The links to all receivers but the first stall after their requests. See journal/bug-stalled-links-delay-retry.md.
 func TestStalledLinksDelayTheSecondAttemptByTheExpectedUploadTime(t *testing.T) {
-	const uplinkMbit, fullCount = 4, 4
-	f := newFixture(t, false, 1000, func(file *genesis.File) {
-		file.Settings.Stripes = 1
-		for index := fullCount; index < len(file.Members); index++ {
-			file.Members[index].Full, file.Members[index].Address = false, ""
-		}
-	})
-	f.machine.SetMeasurements(Measurements{UplinkMbit: uplinkMbit})
-	for _, peer := range f.neighbors {
-		f.machine.AddPeer(f.now, peer)
-		f.receive(peer, Message{IsReply: true})
-	}
-	f.Release(f.now, Key{ID: getPayloadID(lightLab)})
-	f.advance(100 * millisecond)
-	for _, peer := range f.neighbors {
-		f.receive(peer, Message{Requests: listChunks(f.getOffer(peer), lightLab)})
-	}
+	const uplinkMbit = 4
+	f := startUploadToFourFullNodes(t, uplinkMbit, func(file *genesis.File) { file.Settings.Stripes = 1 })
 	reachable := f.neighbors[0]
 	firstOffer := f.getOffer(reachable)
 	f.advance(getTransferTime(firstOffer.Count()*f.Geometry.ChunkBytes, uplinkMbit))
@@ -103,10 +88,14 @@ func TestStalledLinksDelayTheSecondAttemptByTheExpectedUploadTime(t *testing.T) 
 	}
 }
 
+func setParameterCount(parameterCount int) func(*genesis.File) {
+	return func(file *genesis.File) { file.Model.Tensors[0].Shape = []int{parameterCount} }
+}
+
 // startUploadToFourFullNodes returns a light lab with a measured uplink of uplinkMbit, whose receivers have requested their first copies.
-func startUploadToFourFullNodes(t *testing.T, uplinkMbit float64, parameterCount int) *fixture {
+func startUploadToFourFullNodes(t *testing.T, uplinkMbit float64, editGenesis func(*genesis.File)) *fixture {
 	f := newFixture(t, false, 1000, func(file *genesis.File) {
-		file.Model.Tensors[0].Shape = []int{parameterCount}
+		editGenesis(file)
 		for index := 4; index < len(file.Members); index++ {
 			file.Members[index].Full, file.Members[index].Address = false, ""
 		}
@@ -127,7 +116,7 @@ func startUploadToFourFullNodes(t *testing.T, uplinkMbit float64, parameterCount
 // The holders refuse an update after a ProgressTimeout without a chunk. See journal/bug-all-first-receivers-stall.md.
 func TestSecondAttemptOfAFastLabPrecedesTheProgressTimeout(t *testing.T) {
 	for _, uplinkMbit := range []float64{slowestUplinkMbit, 30, 100} {
-		f := startUploadToFourFullNodes(t, uplinkMbit, 40_000_000)
+		f := startUploadToFourFullNodes(t, uplinkMbit, setParameterCount(40_000_000))
 		reachable := f.neighbors[0]
 		firstOffer := f.getOffer(reachable)
 		f.announce(reachable, firstOffer, lightLab)
@@ -139,7 +128,7 @@ func TestSecondAttemptOfAFastLabPrecedesTheProgressTimeout(t *testing.T) {
 
 // The chunks have 2.4 MB, so that one for each of three receivers takes 2.9 s.
 func TestGapBetweenLargeChunksEndsNoAttempt(t *testing.T) {
-	f := startUploadToFourFullNodes(t, slowestUplinkMbit, 400_000_000)
+	f := startUploadToFourFullNodes(t, slowestUplinkMbit, setParameterCount(400_000_000))
 	f.announce(f.neighbors[0], f.getOffer(f.neighbors[0]), lightLab)
 	if f.advance(f.getSlowestUploadTime(3) + time.Second); f.publisher.publication.attemptCount != 0 {
 		t.Errorf("attemptCount is %d, expected 0", f.publisher.publication.attemptCount)
@@ -149,7 +138,7 @@ func TestGapBetweenLargeChunksEndsNoAttempt(t *testing.T) {
 // See journal/bug-all-first-receivers-stall.md.
 func TestSecondAttemptPrecedesTheProgressTimeoutIfAllReceiversStall(t *testing.T) {
 	knownbug.ExpectFailure(t, `attemptCount is 0 at the ProgressTimeout`, func(t *testing.T) {
-		f := startUploadToFourFullNodes(t, 100, 40_000_000)
+		f := startUploadToFourFullNodes(t, 100, setParameterCount(40_000_000))
 		if f.advance(f.timing.ProgressTimeout()); f.publisher.publication.attemptCount == 0 {
 			t.Error("attemptCount is 0 at the ProgressTimeout, expected 1")
 		}
