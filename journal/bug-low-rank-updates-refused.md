@@ -2,10 +2,10 @@
 
 Status: open
 
-**Found by** a model-run tester, on real nodes. It is the remainder of [a fixed bug](bug-chance-opposition-refused-as-subtraction.md), which describes the runs.
+**Found by** a model-run tester, on real nodes. [The entry on `subtraction`](bug-chance-opposition-refused-as-subtraction.md) describes the runs, and counts the refusals by that check.
 
-**Symptom.** MLPs of 2,000 to 4,600 parameters lose 25 of 60,240 honest updates if they have several outputs, and 45 of 20,370 with one. The reasons are `subtraction` (31), `opposed` (15), `replay` (9), `mixture` (6),
-`aggregate_replay` (5) and `no_signal` (4). The worst run, SGD on an MLP with one output, lost 15 of 210.
+**Symptom.** To the other checks, MLPs of 2,000 to 4,600 parameters lose 25 of 60,240 honest updates if they have several outputs, and 14 of 20,370 with one. The reasons are `opposed` (15), `replay` (9), `mixture` (6),
+`aggregate_replay` (5) and `no_signal` (4). The worst run, SGD on an MLP with one output, lost 15 of 210 to all checks. These counts were taken with the other entry's reverted fix, which only removed refusals as `subtraction`.
 
 **Cause.** The gradients have so few dimensions that the cosines and the novelty of honest labs differ by chance as much as the checks permit. All nodes sample most of such a model, so they err together.
 

@@ -431,11 +431,3 @@ func countLowRankRefusals(t *testing.T, rank int) map[Reason]int {
 	}
 	return refusalCounts
 }
-
-func TestChanceOppositionOfLowRankUpdatesIsNoSubtraction(t *testing.T) {
-	for _, rank := range []int{1, 2, 8} {
-		if refusalCount := countLowRankRefusals(t, rank)[ReasonSubtraction]; refusalCount > 0 {
-			t.Errorf("rank %d: %d honest updates are refused as subtraction, expected 0", rank, refusalCount)
-		}
-	}
-}

@@ -219,9 +219,7 @@ func (p *population) checkSubtraction(e *entry) *Refusal {
 	limit := p.oppositeCosine - maxSubtractionGap
 	// Labs whose data conflict oppose each other in every round, so their own earlier updates explain that.
 	isExplainedByOpposite := 1-e.residual/e.ownResidual > e.opposite.cosine*e.opposite.cosine/2
-	// Gradients of few dimensions oppose an earlier update by chance, but in directions that other sources have too.
-	// A subtraction also has the part that only its source has.
-	if e.opposite.cosine < limit && isExplainedByOpposite && e.computePartialCosine() > p.getPartialCosine()+maxSubtractionGap {
+	if e.opposite.cosine < limit && isExplainedByOpposite {
 		return newMatchRefusal(ReasonSubtraction, e.opposite, limit)
 	}
 	return nil

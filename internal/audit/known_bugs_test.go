@@ -109,3 +109,25 @@ func TestLowRankUpdatesAreApproved(t *testing.T) {
 		}
 	})
 }
+
+// See journal/bug-chance-opposition-refused-as-subtraction.md.
+func TestChanceOppositionOfLowRankUpdatesIsNoSubtraction(t *testing.T) {
+	knownbug.ExpectFailure(t, "refused as subtraction", func(t *testing.T) {
+		for _, rank := range []int{1, 2, 8} {
+			if refusalCount := countLowRankRefusals(t, rank)[ReasonSubtraction]; refusalCount > 0 {
+				t.Errorf("rank %d: %d honest updates are refused as subtraction, expected 0", rank, refusalCount)
+			}
+		}
+	})
+}
+
+// See journal/bug-subtraction-of-several-labs-paid.md.
+func TestSubtractionOfAMeanOfSeveralLabsIsRefused(t *testing.T) {
+	knownbug.ExpectFailure(t, `refusals are map\[\], expected map\[0:subtraction\]`, func(t *testing.T) {
+		f := newFixture(t, 25)
+		last, updates := f.runHonestRounds(5)[4], f.generateUpdates()
+		// The sum of 4 updates has twice the norm of one.
+		updates[0] = combineVectors(1, updates[0], -0.6/2, sumVectors(last[15:19]))
+		f.runRound(updates, map[int]Reason{0: ReasonSubtraction})
+	})
+}

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
@@ -61,8 +60,6 @@ type measurement struct {
 	hasShownCommonData bool
 	// replaySources are the samples of the weights, of the lab's own sources in the regression, and of nearest.
 	replaySources []sample
-	// oppositeControls are the samples of the weights and of the other sources in the regression that computePartialCosine removes.
-	oppositeControls []sample
 	regression
 	comparison
 }
@@ -111,21 +108,7 @@ func (r *Round) measureUpdate(participant genesis.Participant, values sample) *m
 	if m.replaySources = appendSamples([]sample{r.weights}, own); m.nearest.source != nil && m.nearest.source.participant != participant {
 		m.replaySources = appendSamples(m.replaySources, []*source{m.nearest.source})
 	}
-	// A refused update could be a copy of the opposite one.
-	controls := slices.DeleteFunc(foreign, func(other *source) bool {
-		return other == m.opposite.source || !other.isAccepted && other.participant != momentumParticipant
-	})
-	m.oppositeControls = appendSamples([]sample{r.weights}, slices.Concat(own, controls))
 	return m
-}
-
-// computePartialCosine returns the magnitude of the cosine to the opposite source after a fit of both to oppositeControls, or 0.
-func (e *entry) computePartialCosine() float64 {
-	if e.opposite.source == nil {
-		return 0
-	}
-	fit := regressSample(e.sample, e.oppositeControls, []sample{e.opposite.source.sample})
-	return math.Sqrt(max(1-fit.residual/fit.ownResidual, 0))
 }
 
 // loadExpiredSource returns a copy of a source of r.history with the sample from its file, which is nil if that is unreadable.

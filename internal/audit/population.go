@@ -66,8 +66,6 @@ type population struct {
 	hasNoisyGroup bool
 	// getChangingSlots is findChangingSlots. It is lazy, because only updates with a low novelty need it.
 	getChangingSlots func() []int
-	// getPartialCosine returns the typical result of computePartialCosine. It is lazy too.
-	getPartialCosine func() float64
 }
 
 // ranking picks typical values of the statistics of a round's labs. It counts weight, not labs.
@@ -157,7 +155,6 @@ func (r *Round) measurePopulation() *population {
 	p.agreement = labs.findLowerTypical(func(e *entry) float64 { return e.agreement })
 	p.weightCosine = labs.findUpperTypical(func(e *entry) float64 { return e.weightCosine })
 	p.oppositeCosine = labs.findLowerTypical(func(e *entry) float64 { return e.opposite.cosine })
-	p.getPartialCosine = sync.OnceValue(func() float64 { return labs.findLowerTypical((*entry).computePartialCosine) })
 	p.nearestAngle = labs.findLowerTypical(func(e *entry) float64 { return toAngle(e.nearest.cosine) })
 	p.isRewindRare = labs.findByRank(labs.attackerBound, func(e *entry) float64 { return e.rewound.cosine }) == 0
 	isCoherent := p.agreement >= minEarlyAgreement || (p.agreement >= minAgreement && len(r.history.rounds) >= earlyRoundCount)

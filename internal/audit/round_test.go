@@ -213,6 +213,22 @@ func TestSubtractionOfHalfAnUpdateIsRefused(t *testing.T) {
 	f.runRound(updates, map[int]Reason{0: ReasonSubtraction})
 }
 
+// The victim's updates resemble each other, so no single one explains much of the subtracted vector beyond the others.
+func TestSubtractionOfAMeanOfUpdatesIsRefused(t *testing.T) {
+	f := newFixture(t, 25)
+	victimBias, victimUpdates := f.generateUpdates()[0], [][]float32{}
+	f.runRounds(6, func() [][]float32 {
+		updates := f.generateUpdates()
+		updates[15] = combineVectors(0.7, updates[15], 0.7, victimBias)
+		victimUpdates = append(victimUpdates, updates[15])
+		return updates
+	})
+	updates := f.generateUpdates()
+	// The sum of 4 updates has 3.2 times the norm of one.
+	updates[0] = combineVectors(1, updates[0], -0.6/3.2, sumVectors(victimUpdates[2:]))
+	f.runRound(updates, map[int]Reason{0: ReasonSubtraction})
+}
+
 func TestRefusedCopyOfTheSourceDoesNotHideASubtraction(t *testing.T) {
 	f := newFixture(t, 25)
 	victim, updates := f.runHonestRounds(5)[4][15], f.generateUpdates()
