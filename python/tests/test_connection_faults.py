@@ -218,6 +218,15 @@ def test_documented_shell_loop_repeats_request_after_truncated_header(tmp_path: 
         result.result(TIMEOUT_SECONDS)
 
 
+@pytest.mark.skipif(not shutil.which("curl"), reason="needs curl")
+def test_documented_shell_function_accepts_no_content(start_network: StartNetwork) -> None:
+    node, function = start_network(INITIAL)[0], read_shell_loop().partition("round=1")[0]
+    node.create_client().get_status(1, wait=TIMEOUT_SECONDS)
+    request = """call -X PUT -d '{"training_loss": 1}' "$JINHOLLOW_API_URL/v1/rounds/1/loss" """
+    script = "sleep() { exit 1; }" + function + request
+    subprocess.run(["bash", "-c", script], env=node.get_environment(), check=True, timeout=TIMEOUT_SECONDS)
+
+
 def test_stalled_status_request_does_not_delay_upload(start_network: StartNetwork) -> None:
     node, job = start_network(INITIAL)[0], Job()
     client, stalled, released = node.create_client(), threading.Event(), threading.Event()

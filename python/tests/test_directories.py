@@ -415,10 +415,10 @@ def test_adapter_of_remote_base_model_is_joinable_or_refused(binary: Path, tmp_p
         jinhollow.load_model(model, tmp_path / "adapter" / "adapter_model.safetensors")
 
 
-def create_adapter_with_random_pooler(directory: Path) -> peft.PeftModel:
+def create_adapter_with_random_pooler(directory: Path, **options: Any) -> peft.PeftModel:
     sizes = {"vocab_size": 64, "hidden_size": 32, "num_attention_heads": 2, "num_hidden_layers": 1}
     transformers.BertForMaskedLM(transformers.BertConfig(**sizes)).save_pretrained(directory / "base")
-    model = peft.get_peft_model(transformers.AutoModel.from_pretrained(directory / "base"), peft.LoraConfig())
+    model = peft.get_peft_model(transformers.AutoModel.from_pretrained(directory / "base"), peft.LoraConfig(**options))
     model.save_pretrained(directory / "adapter")
     return model
 
@@ -526,3 +526,33 @@ def test_adapter_directory_is_bound_to_injected_adapter(tmp_path: Path, options:
     loaded = peft.inject_adapter_in_model(config, base)  # As add_adapter of Transformers does.
     jinhollow.load_model(loaded, tmp_path / "adapter_model.safetensors")
     assert torch.equal(flatten_weights(loaded), flatten_weights(saved))
+
+
+@pytest.mark.parametrize("output_name", ["last_hidden_state", "pooler_output"])
+def test_compiled_random_pooler_is_checked_after_frozen_encoder(
+    start_network: StartNetwork, binary: Path, tmp_path: Path, output_name: str
+) -> None:
+    model = create_adapter_with_random_pooler(tmp_path, target_modules=["pooler.dense"])
+    client = start_with_recipe(start_network, binary, tmp_path / "adapter").create_client()
+    parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
+    optimizer, is_used = torch.optim.AdamW(parameters), output_name == "pooler_output"
+    compiled_model = torch.compile(model, backend="aot_eager", fullgraph=True)
+    lab = jinhollow.Lab(model, optimizer, client=client, close_timeout=0)
+    with pytest.raises(jinhollow.ModelMismatchError, match=r"pooler\.dense") if is_used else nullcontext(), lab:
+        (compiled_model(torch.arange(8)[None])[output_name][..., 0].sum() + sum(map(torch.sum, parameters))).backward()
+        optimizer.step()
+    assert client.get_status().published != is_used
+
+
+@pytest.mark.parametrize("prefix", ["", "bert."])
+def test_legacy_suffixes_are_converted_as_by_transformers_4(tmp_path: Path, prefix: str) -> None:
+    convolution = nn.utils.parametrizations.weight_norm(nn.Conv1d(2, 3, 2, bias=False))
+    model = nn.ModuleDict({"bert": nn.ModuleDict({"LayerNorm": nn.LayerNorm(3), "conv": convolution})})
+    model.base_model_prefix = "bert"
+    legacy_names = ["LayerNorm.gamma", "LayerNorm.beta", "conv.weight_g", "conv.weight_v"]
+    expected = {
+        prefix + name: parameter.detach() + 1 for name, parameter in zip(legacy_names, model.parameters(), strict=True)
+    }
+    safetensors.torch.save_file(expected, path := tmp_path / "model.safetensors")
+    jinhollow.load_model(model, path)
+    assert all(map(torch.equal, model.parameters(), expected.values()))

@@ -636,3 +636,22 @@ def test_pruned_frozen_mask_is_kept_or_reported_after_restart(
     job.model.mask[16:] = False  # As the restarted trainer loads it from its own checkpoint.
     job.open_lab(start_network(path)[0].create_client()).abort()
     assert not job.model.mask.all() or "'mask'" in caplog.text
+
+
+def test_buffer_that_is_assigned_in_inference_mode_is_loaded(start_network: StartNetwork, tmp_path: Path) -> None:
+    initial = Job().model
+    initial.register_buffer("scale", torch.ones(8))
+    jinhollow.save_model(initial, path := tmp_path / "initial.safetensors")
+
+    def train_lab(client: jinhollow.Client, index: int) -> None:
+        job = Job(index)
+        with torch.inference_mode():
+            job.model.register_buffer("scale", torch.zeros(8))
+        with job.open_lab(client, steps_per_round=2, close_timeout=0):
+            assert torch.equal(job.model.scale, initial.scale)
+            with torch.inference_mode():
+                job.model.scale = torch.full((8,), 2.0 + index)
+            job.run_steps(2)
+            assert torch.equal(job.model.scale, client.get_weights(1, wait=60)["scale"])
+
+    run_labs(start_network(path), train_lab)

@@ -25,6 +25,13 @@ _OBSOLETE_NAME = re.compile(r"\.(rotary_emb\.inv_freq|(attn|attention)\.(masked_
 # The pretraining checkpoint of an encoder holds a sentence-level head, which its masked language model lacks.
 _SENTENCE_HEAD_PATTERN = r"(^|\.)(pooler(\.dense)?|cls\.seq_relationship|sop_classifier\.classifier)\.(weight|bias)$"
 _ADAPTER_FILE_PREFIX = "base_model.model."
+# Older checkpoints have these suffixes, which from_pretrained converts for every model.
+_LEGACY_SUFFIXES = {
+    r"LayerNorm\.gamma$": "LayerNorm.weight",
+    r"LayerNorm\.beta$": "LayerNorm.bias",
+    r"\.weight_g$": ".parametrizations.weight.original0",
+    r"\.weight_v$": ".parametrizations.weight.original1",
+}
 _TOKEN_DELTA_SUFFIX = ".trainable_tokens_delta"
 
 
@@ -140,12 +147,10 @@ def _find_sources(root: nn.Module, shapes: Shapes, keys: Mapping[int, str]) -> d
             aliases = {_ADAPTER_FILE_PREFIX + name: tensor for name, tensor in aliases.items()} | aliases
             preferred_names |= {_ADAPTER_FILE_PREFIX + name for name in preferred_names}
     if mapping := getattr(root, "_checkpoint_conversion_mapping", None):
-        converted_names = {name: _convert_name(name, mapping) for name in shapes}
-        aliases = {
-            name: aliases[new_name] for name, new_name in converted_names.items() if new_name in aliases
-        } | aliases
+        aliases = _add_converted_aliases(aliases, shapes, mapping)
     if prefix := getattr(root, "base_model_prefix", None):  # A checkpoint may lack it, also beside the head.
         aliases = {name.removeprefix(f"{prefix}."): tensor for name, tensor in aliases.items()} | aliases
+    aliases = _add_converted_aliases(aliases, shapes, _LEGACY_SUFFIXES)
     sources = {
         name: Source(list(aliases[name].shape), [Part(keys[id(aliases[name])])], name in preferred_names)
         for name in shapes
@@ -156,6 +161,12 @@ def _find_sources(root: nn.Module, shapes: Shapes, keys: Mapping[int, str]) -> d
         remaining = {name: tensor for name, tensor in tensors.items() if keys[id(tensor)] not in matched_keys}
         sources = dict(_trace_conversion(root, remaining, shapes, keys)) | sources
     return sources
+
+
+def _add_converted_aliases(aliases: Tensors, names: Iterable[str], mapping: Mapping[str, str]) -> Tensors:
+    """Return `aliases` with each other name of `names` that `mapping` converts to one of them."""
+    converted_names = {name: _convert_name(name, mapping) for name in names}
+    return {name: aliases[new_name] for name, new_name in converted_names.items() if new_name in aliases} | aliases
 
 
 def _convert_name(name: str, mapping: Mapping[str, str]) -> str:

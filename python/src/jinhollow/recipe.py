@@ -118,8 +118,10 @@ class _GradientProbe(torch.autograd.Function):
         ctx.flag_id = inputs[2]
 
     @staticmethod
-    def backward(ctx: Any, gradient: torch.Tensor) -> tuple[torch.Tensor, None, None]:
-        return _record_gradient(gradient, ctx.flag_id), None, None
+    def backward(ctx: Any, gradient: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, None]:
+        recorded = _record_gradient(gradient, ctx.flag_id)
+        # The compiler removes the operator unless a gradient depends on it, and `output` may need none.
+        return recorded, recorded.detach().sum(dtype=torch.float32), None
 
 
 class _EagerGradientProbe(_GradientProbe):

@@ -9,7 +9,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from jinhollow.control import ControlGroup, find_default_group
 from jinhollow.errors import UnsupportedError
-from jinhollow.tensors import find_unique_references, is_sharded, remove_internal_overlap
+from jinhollow.tensors import allow_inplace_update, find_unique_references, is_sharded, remove_internal_overlap
 
 Visitor = Callable[[str, torch.Tensor], object]
 """Receives the key and the whole value of a tensor, on rank 0 only."""
@@ -67,21 +67,26 @@ class Replicas:
         """Like read_tensors, but `visit` modifies the value in place, and every rank receives the result."""
         self.reshard()
         for key in keys:
-            tensor: Any = self.references[key].tensor
+            tensor = self.references[key].tensor
             remove_internal_overlap(tensor)
-            value = self._visit_tensor(key, visit)
-            if self._group is not None:
-                # Gloo copies consecutive storage elements and ignores the strides, which may differ between ranks.
-                contiguous_value = value.contiguous()
-                # Gloo lacks some integer dtypes, such as int16.
-                data = contiguous_value if value.is_floating_point() else contiguous_value[..., None].view(torch.uint8)
-                distributed.broadcast(data, self._leader_rank, self._group)
-                if not value.is_contiguous():
-                    value.copy_(contiguous_value)
-            if is_sharded(tensor):
-                from torch.distributed.tensor import distribute_tensor
+            with allow_inplace_update(tensor):
+                self._write_tensor(key, visit)
 
-                tensor.copy_(distribute_tensor(value, tensor.device_mesh, tensor.placements, src_data_rank=None))
+    def _write_tensor(self, key: str, visit: Visitor | None) -> None:
+        tensor: Any = self.references[key].tensor
+        value = self._visit_tensor(key, visit)
+        if self._group is not None:
+            # Gloo copies consecutive storage elements and ignores the strides, which may differ between ranks.
+            contiguous_value = value.contiguous()
+            # Gloo lacks some integer dtypes, such as int16.
+            data = contiguous_value if value.is_floating_point() else contiguous_value[..., None].view(torch.uint8)
+            distributed.broadcast(data, self._leader_rank, self._group)
+            if not value.is_contiguous():
+                value.copy_(contiguous_value)
+        if is_sharded(tensor):
+            from torch.distributed.tensor import distribute_tensor
+
+            tensor.copy_(distribute_tensor(value, tensor.device_mesh, tensor.placements, src_data_rank=None))
 
     def _visit_tensor(self, key: str, visit: Visitor | None) -> torch.Tensor:
         tensor: Any = self.references[key].tensor

@@ -1,6 +1,7 @@
 """Finds and inspects the tensors of a module, which may be wrapped or sharded."""
 
 from collections.abc import Iterable, Iterator
+from contextlib import AbstractContextManager, nullcontext
 from typing import NamedTuple
 
 import torch
@@ -106,6 +107,11 @@ def has_internal_overlap(tensor: torch.Tensor) -> bool:
         return False
     is_expanded = any(size > 1 and stride == 0 for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
     return is_expanded or count_spanned_elements(tensor) < tensor.numel()
+
+
+def allow_inplace_update(tensor: torch.Tensor) -> AbstractContextManager[None]:
+    """Return a context in which `tensor` is writable even if it was created in inference mode."""
+    return torch.inference_mode() if tensor.is_inference() else nullcontext()
 
 
 def remove_internal_overlap(tensor: torch.Tensor) -> None:

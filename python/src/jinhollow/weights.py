@@ -7,7 +7,6 @@ import math
 import os
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from contextlib import nullcontext
 
 import safetensors.torch
 import torch
@@ -22,6 +21,7 @@ from jinhollow.reporter import logger
 from jinhollow.tensors import (
     References,
     Tensors,
+    allow_inplace_update,
     find_aliased_keys,
     find_unique_references,
     has_internal_overlap,
@@ -114,7 +114,7 @@ def load_model(model: nn.Module, path: str | os.PathLike[str]) -> None:
     references = binding.shared | binding.constants
     for key, value in binding.convert_weights(weights, references).items():
         tensor = references[key].tensor
-        with torch.inference_mode() if tensor.is_inference() else nullcontext():
+        with allow_inplace_update(tensor):
             tensor.copy_(value)
 
 
