@@ -38,7 +38,7 @@ func registerCommand(name, help string, command any, tags ...string) {
 	commands[name] = kong.DynamicCommand(name, help, "", command, tags...)
 }
 
-// inputError selects exit code exitInputError. So does a request that the node refuses as malformed.
+// inputError selects exit code exitInputError, unless isSystemFailure holds. So does a request that the node refuses as malformed.
 type inputError struct{ error }
 
 func (e inputError) Unwrap() error { return e.error }
@@ -59,13 +59,19 @@ func main() {
 
 func getExitCode(err error) int {
 	apiError, isAPIError := errors.AsType[*api.Error](err)
-	if errors.As(err, &inputError{}) || isAPIError && apiError.Code == api.CodeBadRequest {
+	if errors.As(err, &inputError{}) && !isSystemFailure(err) || isAPIError && apiError.Code == api.CodeBadRequest {
 		return exitInputError
 	}
 	if errors.Is(err, signer.ErrKeyInUse) {
 		return exitKeyInUse
 	}
 	return exitFailure
+}
+
+// isSystemFailure reports whether err is an I/O error or an exhausted resource, which a valid argument can cause too.
+func isSystemFailure(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EIO, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}, errno)
 }
 
 // newSignalContext returns a context that SIGINT and SIGTERM cancel. A second signal, or shutdownTimeout,
