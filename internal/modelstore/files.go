@@ -110,6 +110,12 @@ func (f *Files) Exists(kind Kind, round uint64) bool {
 	return store.HasFile(f.fileSystem, FormatName(kind, round))
 }
 
+// isListed reports whether a file is known to be stored. Unlike Exists, it is false after an error.
+func (f *Files) isListed(id fileID) bool {
+	rounds, _ := f.List(id.kind)
+	return slices.Contains(rounds, id.round)
+}
+
 // Remove deletes a file if it exists.
 func (f *Files) Remove(kind Kind, round uint64) error {
 	return f.fileSystem.RemoveAll(FormatName(kind, round))

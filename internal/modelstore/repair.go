@@ -97,7 +97,7 @@ func (s *Store) repairFile(id fileID) error {
 		return nil
 	}
 	file, err := s.files.Open(id.kind, id.round)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err != nil && !s.files.isListed(id) {
 		return nil
 	}
 	if err == nil {

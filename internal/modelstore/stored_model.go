@@ -108,7 +108,8 @@ func (m *storedModel) openFirst(round uint64, kinds ...Kind) (_ io.ReaderAt, dam
 }
 
 func (m *storedModel) retrieveFile(ctx context.Context, id fileID) (io.ReaderAt, error) {
-	if !m.mustRepair {
+	// An open error makes a missing file count as damaged, and retention would never delete a new pin.
+	if !m.mustRepair || id.kind == Pinned && !m.store.files.isListed(id) {
 		return nil, fmt.Errorf("%s is %w", id, ErrUnavailable)
 	}
 	if err := m.store.retrieveFile(ctx, id); err != nil {

@@ -1,0 +1,55 @@
+package modelstore
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/jinhollow/jinhollow/internal/store"
+)
+
+// openErrorFS fails each open of failingName with EMFILE.
+type openErrorFS struct {
+	store.FS
+	failingName string
+}
+
+func (f openErrorFS) OpenFile(name string, flag int) (store.File, error) {
+	if name == f.failingName {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EMFILE}
+	}
+	return f.FS.OpenFile(name, flag)
+}
+
+// See journal/bug-open-error-creates-pins.md.
+func TestOpenErrorReplacesOnlyAnExistingPin(t *testing.T) {
+	pin := fileID{Pinned, 4}
+	for name, repair := range map[string]func(*Store) error{
+		"repairFile": func(s *Store) error { return s.repairFile(pin) },
+		"open": func(s *Store) error {
+			stored := &storedModel{store: s, mustRepair: true}
+			defer stored.close()
+			return stored.open(s.ctx, pin.round)
+		},
+	} {
+		for _, isPinned := range []bool{false, true} {
+			var downloadedFiles []fileID
+			s := openBackfillStore(t, func(_ *Store, id fileID) error {
+				downloadedFiles = append(downloadedFiles, id)
+				return ErrUnavailable
+			})
+			certifyEmptyRounds(t, s.options.Chain, 72)
+			if isPinned {
+				must(0, s.files.Write(pin.kind, pin.round))
+			}
+			s.files.fileSystem = openErrorFS{s.files.fileSystem, FormatName(pin.kind, pin.round)}
+			err := repair(s)
+			s.Close() // repairFiles may also download the pin.
+			if slices.Contains(downloadedFiles, pin) != isPinned || errors.Is(err, ErrPruned) {
+				t.Errorf("%s with isPinned %t downloads %v, and gives error %v", name, isPinned, downloadedFiles, err)
+			}
+		}
+	}
+}
