@@ -196,7 +196,7 @@ paths:
   /v1/proposals/{digest}/approval:
     put:
       operationId: putApproval
-      summary: Approve a pending proposal.
+      summary: Approve a pending proposal. 503 `unavailable` if the node does not know it and cannot read the stored ones.
       parameters: [{name: digest, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}]
       responses:
         "200": {$ref: "#/components/responses/Proposal"}

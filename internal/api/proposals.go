@@ -51,8 +51,7 @@ func (s *Server) listProposals(w http.ResponseWriter, _ *http.Request) error {
 	}
 	// Known proposals are listed in any case, so that a permanent bad sector does not prevent a vote.
 	if len(proposals) == 0 && readError != nil {
-		return newError(http.StatusServiceUnavailable, CodeUnavailable,
-			"the node may have stored proposals: %v; if the error persists, delete that file from the data directory", readError)
+		return readError
 	}
 	return writeJSON(w, proposals)
 }

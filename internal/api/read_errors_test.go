@@ -112,7 +112,7 @@ func TestStatusDoesNotCacheAReadError(t *testing.T) {
 func TestUnreadableProposalsAreNotListedAsNone(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
-		nodetest.Must(w.Labs[0].Propose(w.Context, "[settings]\nban_rounds = 5\n"))
+		digest := nodetest.Must(w.Labs[0].Propose(w.Context, "[settings]\nban_rounds = 5\n")).Digest(w.Labs[0].GetConfig().NetworkID)
 		var isFailing atomic.Bool
 		isFailing.Store(true)
 		for _, lab := range w.Labs {
@@ -128,6 +128,9 @@ func TestUnreadableProposalsAreNotListedAsNone(t *testing.T) {
 		w.WaitUntilAllSign()
 		if document := getDocument(t, w.Labs[0], "/v1/proposals"); !strings.Contains(document, `"code":"unavailable"`) {
 			t.Errorf("the response during the read error is %s, expected the code unavailable", document)
+		}
+		if _, err := w.Labs[0].Approve(w.Context, digest); err == nil || convertError(err).Code != CodeUnavailable {
+			t.Errorf("the approval during the read error gives error %v, expected the code unavailable", err)
 		}
 		// A permanent bad sector must not prevent later votes.
 		nodetest.Must(w.Labs[1].Propose(w.Context, "[settings]\nban_rounds = 6\n"))

@@ -15,9 +15,12 @@ import (
 // GetProposals returns the pending changes of the current configuration, with their approvals so far.
 func (n *Node) GetProposals() []certificate.Change { return n.proposals.List() }
 
-// CheckStoredProposals returns an error if a read error may hide stored proposals from GetProposals.
+// CheckStoredProposals returns ErrProposalsUnreadable if a read error may hide stored proposals from GetProposals.
 func (n *Node) CheckStoredProposals() error {
-	return store.CheckRetainedFiles(n.options.FS, proposals.FileName)
+	if err := store.CheckRetainedFiles(n.options.FS, proposals.FileName); err != nil {
+		return fmt.Errorf("%w: %w; if the error persists, delete that file from the data directory", ErrProposalsUnreadable, err)
+	}
+	return nil
 }
 
 // Propose approves amendment, the TOML text of a genesis.Amendment, and spreads
@@ -35,7 +38,12 @@ func (n *Node) Approve(ctx context.Context, digest signing.Hash) (certificate.Ch
 	if err := n.waitUntilReadyToVote(ctx); err != nil {
 		return certificate.Change{}, err
 	}
+	// The check comes first, because the node deletes a retained file after it has restored its proposals.
+	readError := n.CheckStoredProposals()
 	change, found := n.proposals.Find(digest)
+	if !found && readError != nil {
+		return change, fmt.Errorf("no known proposal has digest %s, but %w", digest, readError)
+	}
 	if !found {
 		return change, fmt.Errorf("%w: no pending proposal has digest %s", ErrInvalidChange, digest)
 	}

@@ -33,6 +33,8 @@ var (
 	ErrInvalidUpdate = errors.New("invalid update")
 	// ErrInvalidChange: a proposal or approval does not apply to the current configuration, or the node is not a full node.
 	ErrInvalidChange = errors.New("invalid change")
+	// ErrProposalsUnreadable: a read error may hide pending proposals.
+	ErrProposalsUnreadable = errors.New("the node may have stored proposals")
 	// ErrClosed: the node has shut down.
 	ErrClosed = errors.New("node is closed")
 )
