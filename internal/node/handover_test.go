@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
@@ -367,5 +368,46 @@ func runTwoHandovers(t *testing.T, secondAmendment genesis.Amendment, restartsSu
 			}
 		}
 		t.Fatalf("lab %d lacks checkpoint 16 an hour after the second vote", fullNodes[0].Index)
+	})
+}
+
+// See journal/bug-key-rotation-ends-backfill.md.
+func TestBackfillContinuesAfterAKeyRotation(t *testing.T) {
+	knownbug.SkipUnlessRequested(t)
+	knownbug.ExpectFailure(t, "lacks checkpoint 16", func(t *testing.T) {
+		options := handoverOptions
+		options.Timeout = 6 * time.Hour
+		nodetest.Run(t, options, func(t *testing.T, w *nodetest.Network) {
+			w.StartAll()
+			founders := w.Labs[:4]
+			for round := uint64(1); round <= 20; round++ {
+				runMemberRound(w, round, founders)
+			}
+			expected := nodetest.Must(founders[0].ReadModel(16))
+			handover, rotation := genesis.Amendment{Remove: []genesis.Participant{0, 1, 2, 3}}, genesis.Amendment{}
+			for range 4 {
+				lab := w.AddLab()
+				handover.Add = append(handover.Add, describeLab(lab, true))
+				replacement := genesis.KeyReplacement{Participant: genesis.Participant(lab.Index), PublicKey: testnetwork.NewKey(100 + lab.Index).Public()}
+				rotation.ReplaceKey = append(rotation.ReplaceKey, replacement)
+				lab.Start(func(options *node.Options) { options.Bootstrap = founders[0].GetConfig() })
+			}
+			successors := w.Labs[4:]
+			approveAmendment(w, handover, founders)
+			runMemberRound(w, 21, founders)
+			runMemberRound(w, 22, successors)
+			approveAmendment(w, rotation, successors)
+			runMemberRound(w, 23, successors)
+			for _, lab := range successors {
+				restartWithRotatedKey(lab)
+			}
+			for range 3 { // Without the rotation, the first 5 minutes suffice.
+				time.Sleep(5 * time.Minute)
+				if actual, _ := successors[0].ReadModel(16); bytes.Equal(actual, expected) {
+					return
+				}
+			}
+			t.Fatalf("lab %d lacks checkpoint 16 15 minutes after the key rotation", successors[0].Index)
+		})
 	})
 }
