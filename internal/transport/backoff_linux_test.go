@@ -45,10 +45,7 @@ func TestOutageRaisesNoRetransmissionTimeoutAboveTheLimit(t *testing.T) {
 		}
 		return isDone && control.TimeoutCount >= 5
 	})
-	s.hosts[0].checkTimeouts()
-	if s.hosts[0].checkTimeouts(); bulk.control.ctx.Err() != nil {
-		t.Errorf("the link is closed, expected it to resume: %v", bulk.control.closeError())
-	}
+	checkLinkIsReplaced(t, s, bulk)
 }
 
 // The limit of 2 minutes is that of Linux before 6.15.
@@ -56,6 +53,11 @@ func TestLinkInALongBackoffIsReplaced(t *testing.T) {
 	t.Parallel()
 	s, bulk := startOutage(t, 2*time.Minute)
 	waitUntil(t, "the retransmission timeout exceeds 4 s", bulk.control.isInLongBackoff)
+	checkLinkIsReplaced(t, s, bulk)
+}
+
+func checkLinkIsReplaced(t *testing.T, s *star, bulk *connection) {
+	t.Helper()
 	s.hosts[0].checkTimeouts()
 	if s.hosts[0].checkTimeouts(); bulk.control.ctx.Err() == nil {
 		t.Fatal("the link is open, expected a sweep to close it")

@@ -307,9 +307,9 @@ func (c *connection) checkTimeouts() {
 	}
 }
 
-// isInLongBackoff reports whether the path drops the connection's packets, and the kernel would not notice its repair soon.
+// isInLongBackoff reports whether the path drops the connection's packets, and may do so for good or until a distant retransmission.
 // The kernel of a frozen peer still acknowledges. See journal/bug-tcp-backoff-loses-update.md.
 func (c *connection) isInLongBackoff() bool {
 	state, _ := tcp.GetState(c.socket.Conn)
-	return state.TimeoutCount >= minBackoffTimeoutCount && state.RetransmissionTimeout > 2*maxRetransmissionTimeout
+	return state.TimeoutCount >= maxTimeoutCount || state.TimeoutCount >= minBackoffTimeoutCount && state.RetransmissionTimeout > 2*maxRetransmissionTimeout
 }

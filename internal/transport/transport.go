@@ -107,6 +107,8 @@ const (
 	maxRetransmissionTimeout = 2 * time.Second
 	// A kernel without that limit has a link replaced after minBackoffTimeoutCount timeouts, once a redial is faster than the next one.
 	minBackoffTimeoutCount = 3
+	// After maxTimeoutCount timeouts, at least 5 s, a link is replaced on every kernel: a firewall or NAT may have lost its state.
+	maxTimeoutCount = 5
 )
 
 // RedialBackoff is the delay between the attempts to dial a requested peer, of which a random part is waited.
