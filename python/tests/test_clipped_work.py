@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 import torch
 from regression import INITIAL, Job
-from support import TIMEOUT_SECONDS, StartNetwork, flatten_weights, run_labs
+from support import LAB_COUNT, TIMEOUT_SECONDS, StartNetwork, flatten_weights, run_labs
 from test_lifecycle import RecordingClient
 
 import jinhollow
@@ -87,3 +87,25 @@ def test_first_lab_of_staggered_start_keeps_remainder(start_network: StartNetwor
     with mock.patch("jinhollow.synchronizer.Remainder", wraps=Remainder) as create_remainder:
         run_labs(nodes, train_lab)
     assert create_remainder.called
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the bound is the mean work per round")
+def test_remainder_is_bounded_by_last_round_after_learning_rate_decay(start_network: StartNetwork) -> None:
+    jobs = [Job(index) for index in range(LAB_COUNT)]
+    nodes = start_network(INITIAL, round_seconds=10)
+    client = ClippedClient(nodes[0])
+    lab = jobs[0].open_lab(client, steps_per_round=10)
+    while not any(result.accepted for result in lab.results):
+        jobs[0].run_steps(1)
+    jobs[0].optimizer.param_groups[0]["lr"] /= 100
+    last_round = lab.round + 2
+
+    def train_lab(lab_client: jinhollow.Client, index: int) -> None:
+        with jobs[index].open_lab(lab_client, steps_per_round=10) if index else lab as own_lab:
+            while own_lab.round <= last_round:
+                jobs[index].run_steps(1)
+
+    run_labs(nodes, train_lab)
+    moved_round = next(result.round for result in lab.results if result.model_moved)
+    earlier_update, carried_update, next_update = (client.updates[moved_round + offset] for offset in (-1, 0, 1))
+    assert next_update.norm() < 3 * carried_update.dist(earlier_update), "the remainder exceeds the last round's work"
