@@ -131,3 +131,43 @@ func TestSubtractionOfAMeanOfSeveralLabsIsRefused(t *testing.T) {
 		f.runRound(updates, map[int]Reason{0: ReasonSubtraction})
 	})
 }
+
+// Each approved subtraction keeps the model from learning the data of lab 0, so more of its update repeats.
+// See journal/bug-subtracted-lab-loses-credit.md.
+func TestRepeatedSubtractionOfALabWithRareDataIsRefused(t *testing.T) {
+	knownbug.ExpectFailure(t, `[1-9]\d of 48 forged updates are approved, and [1-9]\d* updates of lab 0 are refused as replay`, func(t *testing.T) {
+		const attackRoundCount, attackerCount = 16, 3
+		f := newFixture(t, 10)
+		victimBias, gradientFactor := f.generateUpdates()[0], float32(0.3)
+		generateUpdates := func() [][]float32 {
+			updates := f.generateUpdates()
+			updates[0] = combineVectors(1, victimBias, gradientFactor, updates[0])
+			return updates
+		}
+		victimUpdate := f.runRounds(5, generateUpdates)[4][0]
+		var approvedCount, replayCount int
+		for range attackRoundCount {
+			updates := generateUpdates()
+			for lab := 1; lab <= attackerCount; lab++ {
+				updates[lab] = combineVectors(1, updates[lab], -0.4, victimUpdate)
+			}
+			victimUpdate = updates[0]
+			round := f.auditRound(updates)
+			f.applyRound(round)
+			f.requireNoError(round.Close(f.tables[f.round]))
+			for lab := 1; lab <= attackerCount; lab++ {
+				if round.isApproved[lab] {
+					approvedCount++
+					gradientFactor *= 0.9
+				}
+			}
+			if round.refusals[0].Reason == ReasonReplay {
+				replayCount++
+			}
+		}
+		if approvedCount > 0 || replayCount > 0 {
+			t.Errorf("%d of %d forged updates are approved, and %d updates of lab 0 are refused as replay, expected 0 and 0",
+				approvedCount, attackRoundCount*attackerCount, replayCount)
+		}
+	})
+}

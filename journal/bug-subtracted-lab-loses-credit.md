@@ -1,0 +1,23 @@
+# Attackers who subtract a lab with another language are paid, and that lab is refused
+
+Status: open
+
+**Found by** a model-run tester of the audit's fixes, on real nodes with default settings. 0532797 has the bug too.
+
+**Symptom.** Ten equal labs train a character MLP of 41,000 parameters for 80 rounds. The bytes of lab 0 are permuted, as another language. From round 6, three labs subtract its last update from theirs, as `oppose` does.
+The threat model said that the subtracted lab keeps its credit. A uniform guess has a loss of 4.85.
+
+| Run, on 3 seeds | Forged updates paid, of 225 | Refused updates of lab 0, of 80 | Loss on its texts |
+|---|---|---|---|
+| Factor 0.6 | 223, 224, 224 | 10, 3, 12 | 10.0, 8.3, 10.8 |
+| Factor 0.4 | 225, 225, 225 | 2, 2, 0 | 6.6, 6.3, 7.1 |
+| Factor 0.4, at 0532797 | 207, 211, 205 | 0, 8, 3 | 6.3, 6.3, 7.1 |
+| No attack | | 0, 0, 0 | 3.5, 3.5, 3.7 |
+
+The tester's first two rows precede the [revert of the partial cosine](bug-averaged-subtraction-paid.md). After it, one run of `jinhollow matrix-server` per factor paid 218 of 225, and lab 0 lost 3 and 0 updates.
+
+**Cause,** traced at factor 0.6. Consecutive updates of the victim have a cosine of 0.92 to 0.96, so an attacker's own earlier updates hold most of the subtracted vector. Its cosine to the victim is about -0.5, far below the bound,
+but foreign sources explain only about 0.11 of the rest, under the half of the squared cosine that `subtraction` requires. That exemption also protects the victim, whose cosine to the attackers is as low.
+The model moves away from the victim's data. Its direction falls below -0.3, which ends the exemptions of rare data, and in rounds in which its signal is also low, it is refused as `replay`.
+
+**Test.** `TestRepeatedSubtractionOfALabWithRareDataIsRefused` is expected to fail.
