@@ -115,6 +115,13 @@ func (c *initCommand) writeFiles(config *node.ConfigFile, files map[string][]byt
 		return err
 	}
 	dataDirectory := filepath.Join(c.Directory, config.DataDirectory)
+	if _, err := store.NewOSFS(c.Directory); err != nil { // Creates and syncs the parent directories.
+		return inputError{err}
+	}
+	// Mkdir fails for all but one of several concurrent commands, so only that one may remove dataDirectory.
+	if err := os.Mkdir(dataDirectory, 0o700); err != nil {
+		return inputError{err}
+	}
 	createdPaths := []string{dataDirectory}
 	defer func() {
 		if err != nil {
