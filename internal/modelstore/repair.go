@@ -12,6 +12,9 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/aggregation"
 )
 
+// repairRetryDelay follows a failed repair, which has queued its file again if it tried to read a model from it.
+const repairRetryDelay = time.Second
+
 // retrieval is a download for which any number of goroutines wait. errors has an entry for each file that one of them
 // needs, and is final when done is closed.
 type retrieval struct {
@@ -83,6 +86,10 @@ func (s *Store) repairFiles() {
 		case id := <-s.suspectFiles:
 			if err := s.repairFile(id); err != nil && s.ctx.Err() == nil {
 				s.options.Logger.Error("repair a model file", "file", id, "error", err)
+				select {
+				case <-time.After(repairRetryDelay):
+				case <-s.ctx.Done():
+				}
 			}
 		case <-s.ctx.Done():
 			return

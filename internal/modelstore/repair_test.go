@@ -4,8 +4,11 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/jinhollow/jinhollow/internal/store"
 )
@@ -52,4 +55,27 @@ func TestOpenErrorReplacesOnlyAnExistingPin(t *testing.T) {
 			}
 		}
 	}
+}
+
+// See journal/bug-failed-repair-repeats-without-delay.md.
+func TestFailedRepairIsRepeatedAfterADelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxDownloadCount = 20
+		var downloadCount atomic.Int64
+		pin := fileID{Pinned, 4}
+		s := openBackfillStore(t, func(s *Store, id fileID) error {
+			if id == pin && downloadCount.Add(1) == maxDownloadCount {
+				must(0, s.Unpin(pin.round)) // Ends a loop that would keep virtual time from advancing.
+			}
+			return ErrUnavailable
+		})
+		defer s.Close()
+		certifyEmptyRounds(t, s.options.Chain, 72)
+		must(0, s.files.Write(pin.kind, pin.round))
+		s.suspectFile(pin)
+		time.Sleep(5 * time.Second)
+		if count := downloadCount.Load(); count < 2 || count >= maxDownloadCount {
+			t.Errorf("%s is downloaded %d times in 5s, expected 2 to %d", pin, count, maxDownloadCount-1)
+		}
+	})
 }
