@@ -411,3 +411,42 @@ func TestBackfillContinuesAfterAKeyRotation(t *testing.T) {
 		})
 	})
 }
+
+// See journal/bug-two-handovers-lose-recipe.md.
+func TestRemovedFullNodesFetchAMissingRecipe(t *testing.T) {
+	nodetest.Run(t, handoverOptions, func(t *testing.T, w *nodetest.Network) {
+		w.StartAll()
+		replaceFullNodes := func(removed []genesis.Participant, approvers []*nodetest.Lab) []*nodetest.Lab {
+			amendment := genesis.Amendment{Remove: removed}
+			for range 4 {
+				lab := w.AddLab()
+				amendment.Add = append(amendment.Add, describeLab(lab, true))
+				lab.Start(func(options *node.Options) { options.Bootstrap = approvers[0].GetConfig() })
+			}
+			approveAmendment(w, amendment, approvers)
+			return w.Labs[len(w.Labs)-4:]
+		}
+		founders := w.Labs[:4]
+		successors := replaceFullNodes([]genesis.Participant{0, 1, 2, 3}, founders)
+		runMemberRound(w, 1, founders)
+		runMemberRound(w, 2, successors)
+		for _, lab := range w.Labs {
+			lab.Stop()
+		}
+		for _, lab := range successors {
+			w.Require(lab.Disk.RemoveAll("recipe"))
+			lab.Start()
+		}
+		runMemberRound(w, 3, successors)
+		fullNodes := replaceFullNodes([]genesis.Participant{4, 5, 6, 7}, successors)
+		runMemberRound(w, 4, successors)
+		runMemberRound(w, 5, fullNodes)
+		for _, lab := range successors {
+			lab.Stop()
+		}
+		for _, lab := range w.Labs[:8] {
+			lab.Start()
+		}
+		w.WaitUntil("lab 8 has the recipe", func() bool { recipe, _ := fullNodes[0].GetRecipe(); return string(recipe) == nodetest.Recipe })
+	})
+}

@@ -15,7 +15,11 @@ type recipeFetcher struct {
 
 func (m *Machine) fetchRecipe() {
 	r := &m.recipe
-	if !r.isMissing || !m.role.IsMember || r.query.IsActive() {
+	if !r.isMissing || r.query.IsActive() {
+		return
+	}
+	// A removed full node may be the only source for later members, whose keys the nodes removed before it refuse.
+	if !m.role.IsMember && FindLastRoundAsFullNode(m.head.Config, m.options.Key, m.options.Store.GetConfig) == 0 {
 		return
 	}
 	r.query = m.queries.Start(&query{
