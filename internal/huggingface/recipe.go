@@ -31,8 +31,8 @@ const (
 var (
 	chatTemplatePattern = regexp.MustCompile(`^` + ChatTemplateDirectory + `/.*\.jinja$`)
 	// vocabularyPattern matches the files of particular tokenizers, such as Mistral's and Marian's.
-	vocabularyPattern = regexp.MustCompile(`^(tekken.*\.json|tokenizer\.model\.v\w+|[^/]*\.(spm|tokenizer)|spm(_char)?\.model|bpe\.codes|dict\.txt|` +
-		`(byte_maps|emoji|(entity|target)_vocab|vocab-(src|tgt)|word_(pronunciation|shape))\.json)$`)
+	vocabularyPattern = regexp.MustCompile(`^(tekken.*\.json|tokenizer\.model\.v\w+|[^/]*\.(spm|tokenizer)|(spm(_char)?|tiktoken)\.model|bpe\.codes|dict\.txt|` +
+		`(byte_maps|emoji|normalizer|(entity|target)_vocab|vocab-(src|tgt)|word_(pronunciation|shape))\.json)$`)
 	// laterPatterns match the files that the recipes of earlier releases lack, newest first.
 	laterPatterns = []*regexp.Regexp{vocabularyPattern, chatTemplatePattern}
 	// tokenizerPattern also matches the code of a model with trust_remote_code.

@@ -72,7 +72,7 @@ func TestRecipeCommitsToNamedChatTemplates(t *testing.T) {
 }
 
 func TestRecipeCommitsToVocabularyFiles(t *testing.T) {
-	for _, name := range []string{"tekken.json", "source.spm", "spm.model", "tokenizer.model.v3", "bpe.codes", "vocab-src.json"} {
+	for _, name := range []string{"tekken.json", "source.spm", "spm.model", "tokenizer.model.v3", "bpe.codes", "vocab-src.json", "tiktoken.model", "normalizer.json"} {
 		files := map[string]string{"config.json": "{}", ChatTemplateDirectory + "/tool_use.jinja": "template"}
 		earlierRecipe := buildRecipe(t, createDirectory(t, files))
 		files[name] = "first"
