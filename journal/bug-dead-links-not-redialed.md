@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** A link is also redialed after five consecutive timeouts of its control connection. The tester's case loses 0 of 6 updates, and 0 of 6 at the advised time.
 
-**Cost.** An outage of over about 5 s costs the chunks in flight on every kernel. Other systems than Linux still wait for 30 s.
+**Cost.** An outage of over about 5 s costs the chunks in flight on every kernel, [which can lose an update](bug-redial-discards-upload.md). Other systems than Linux still wait for 30 s.
 
 **Test.** `TestOutageRaisesNoRetransmissionTimeoutAboveTheLimit` had required that such a link stays open. It now requires its replacement, and failed without the fix.
+A reviewer showed that no test then kept a link open after fewer timeouts. `TestShortOutageIsNoLongBackoff` does.

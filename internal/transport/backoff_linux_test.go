@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/internal/testing/netpath"
 	"github.com/jinhollow/jinhollow/internal/transport/tcp"
 )
@@ -65,4 +66,33 @@ func checkLinkIsReplaced(t *testing.T, s *star, bulk *connection) {
 	waitForNeighbors(t, s.hosts[0], PurposePayload)
 	s.path.SetCut(false)
 	waitForNeighbors(t, s.hosts[0], PurposePayload, 1)
+}
+
+func TestShortOutageIsNoLongBackoff(t *testing.T) {
+	for _, test := range []struct {
+		timeoutCount int
+		timeout      time.Duration
+		expected     bool
+	}{
+		{0, time.Minute, false}, {1, time.Second, false}, {2, 8 * time.Second, false}, {4, 2 * time.Second, false},
+		{4, 4 * time.Second, false}, {3, 5 * time.Second, true}, {5, 2 * time.Second, true},
+	} {
+		if actual := isLongBackoff(tcp.State{TimeoutCount: test.timeoutCount, RetransmissionTimeout: test.timeout}); actual != test.expected {
+			t.Errorf("%+v: got %v", test, actual)
+		}
+	}
+}
+
+// See journal/bug-redial-discards-upload.md.
+func TestChunkInFlightSurvivesALongOutage(t *testing.T) {
+	t.Parallel()
+	knownbug.SkipUnlessRequested(t)
+	knownbug.ExpectFailure(t, "the link is closed", func(t *testing.T) {
+		s, bulk := startOutage(t, 0)
+		waitUntil(t, "the link is in a long backoff", bulk.control.isInLongBackoff)
+		s.hosts[0].checkTimeouts()
+		if s.hosts[0].checkTimeouts(); bulk.control.ctx.Err() != nil {
+			t.Fatalf("the link is closed, expected it to resume: %v", bulk.control.closeError())
+		}
+	})
 }

@@ -311,5 +311,9 @@ func (c *connection) checkTimeouts() {
 // The kernel of a frozen peer still acknowledges. See journal/bug-tcp-backoff-loses-update.md.
 func (c *connection) isInLongBackoff() bool {
 	state, _ := tcp.GetState(c.socket.Conn)
+	return isLongBackoff(state)
+}
+
+func isLongBackoff(state tcp.State) bool {
 	return state.TimeoutCount >= maxTimeoutCount || state.TimeoutCount >= minBackoffTimeoutCount && state.RetransmissionTimeout > 2*maxRetransmissionTimeout
 }
