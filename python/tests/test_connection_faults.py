@@ -218,6 +218,15 @@ def test_documented_shell_loop_repeats_request_after_truncated_header(tmp_path: 
         result.result(TIMEOUT_SECONDS)
 
 
+@pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")
+def test_documented_shell_loop_ends_if_trainer_fails(start_network: StartNetwork, tmp_path: Path) -> None:
+    environment = start_network(INITIAL)[0].get_environment()
+    script = 'my-trainer() { return 1; }; curl() { case $* in */update*) kill $$;; esac; command curl "$@"; }'
+    command = ["bash", "-c", script + read_shell_loop()]
+    result = subprocess.run(command, cwd=tmp_path, env=environment, check=False, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 1, "the loop has tried to upload"
+
+
 @pytest.mark.skipif(not shutil.which("curl"), reason="needs curl")
 def test_documented_shell_function_accepts_no_content(start_network: StartNetwork) -> None:
     node, function = start_network(INITIAL)[0], read_shell_loop().partition("round=1")[0]
