@@ -15,6 +15,7 @@ import torch
 import transformers
 from localnet import Node
 from pretrained import compute_language_loss, create_language_model, export_directory
+from ranks import start_ranks
 from support import STEP_COUNT, StartNetwork, Trainer, flatten_weights, run_labs
 from test_end_states import approve_change, wait_until_agreed
 from test_frameworks import open_lab
@@ -459,6 +460,37 @@ def test_random_pooler_is_refused_if_its_output_is_detached(
         output = model(torch.arange(8)[None])
         output.last_hidden_state.mean(1).dist(output.pooler_output.detach()).backward()
         optimizer.step()
+
+
+def run_pooler_step(directory: Path, pooling_rank: int) -> bool:
+    """Return whether Lab refuses a step in which only the loss of `pooling_rank` depends on the random pooler."""
+    torch.distributed.init_process_group("gloo")
+    adapter = peft.get_peft_model(transformers.AutoModel.from_pretrained(directory / "base"), peft.LoraConfig())
+    model = nn.parallel.DistributedDataParallel(adapter)
+    optimizer = torch.optim.AdamW(model.parameters())
+    output_name = "pooler_output" if torch.distributed.get_rank() == pooling_rank else "last_hidden_state"
+    lab = jinhollow.Lab(model, optimizer, close_timeout=0)
+    try:
+        with lab:
+            model(torch.arange(8)[None])[output_name][..., 0].sum().backward()
+            optimizer.step()
+    except jinhollow.ModelMismatchError as error:
+        return "pooler.dense" in str(error)
+    return False
+
+
+_UNCHECKED_RANK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only rank 0 is checked")
+
+
+@pytest.mark.parametrize("pooling_rank", [0, pytest.param(1, marks=_UNCHECKED_RANK)])
+def test_random_pooler_is_refused_on_any_rank(
+    start_network: StartNetwork, binary: Path, tmp_path: Path, pooling_rank: int
+) -> None:
+    create_adapter_with_random_pooler(tmp_path)
+    node = start_with_recipe(start_network, binary, tmp_path / "adapter")
+    with start_ranks(node, tmp_path, 2, run_pooler_step, tmp_path, pooling_rank) as wait_for_ranks:
+        assert wait_for_ranks() == [True, True]
+    assert not node.create_client().get_status().published
 
 
 @pytest.mark.parametrize(
