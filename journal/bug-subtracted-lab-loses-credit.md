@@ -20,4 +20,22 @@ The tester's first two rows precede the [revert of the partial cosine](bug-avera
 but foreign sources explain only about 0.11 of the rest, under the half of the squared cosine that `subtraction` requires. That exemption also protects the victim, whose cosine to the attackers is as low.
 The model moves away from the victim's data. Its direction falls below -0.3, which ends the exemptions of rare data, and in rounds in which its signal is also low, it is refused as `replay`.
 
+**Attempts.** None is in the code. "No exemption" ends the exemption of `subtraction` for labs that have shown common data. "Plain" and "projected" bound the cosine to a
+[nonnegative combination of other labs' updates](bug-subtraction-of-several-labs-paid.md); that entry has their results for honest labs. Each cell is one run of `jinhollow matrix-server`, all with one seed.
+It gives the paid forged updates, the victim's refused updates, and the loss on its texts.
+
+| Attack | 0532797 | No exemption | Plain | Projected, gap 0.25 |
+|---|---|---|---|---|
+| Factor 0.6, 225 updates | 217; 3; 8.07 | 0; 0; 3.16 | 0; 0; 3.16 | 0; 0; 3.16 |
+| Factor 0.4, 225 updates | 213; 3; 6.22 | 17; 0; 3.34 | 0; 0; 3.16 | 0; 0; 3.16 |
+| A factor that rises to 0.6 over 15 rounds, 135 updates | 127; 0; 6.12 | 20; 0; 3.44 | | 29; 0; 3.49 |
+| Factor 0.6 from round 2, 117 updates | 110; 2; 6.38 | | | 0; 0; 3.47 |
+| A victim in upper case instead, factor 0.3, 75 updates | 74; 0; 3.37 | 74; **3**; 3.40 | | 74; 0; 3.37 |
+| The same at 0.2 | 75; 0; 3.27 | 75; 0; 3.27 | 75; **13**; 3.53 | 75; 0; 3.27 |
+
+The first two let a weak attack exclude a victim that has common data, which it did not at 0532797. Without the exemption, tiny MLPs lost 8 of 4,950 honest updates instead of 7.
+
+The projected form is the best. On real nodes, at factor 0.6 and another seed, it paid 0 of 225 and refused no update of lab 0, whose loss was 3.29. But the test below still approves 31 of 48 forged updates instead of 34,
+with either gap: once a forged update is accepted, the projection removes part of the next subtraction. It also refuses more updates of tiny MLPs, and has had no independent test.
+
 **Test.** `TestRepeatedSubtractionOfALabWithRareDataIsRefused` is expected to fail.
