@@ -72,11 +72,15 @@ func (s *Store) finishRetrieval(target aggregation.Blob, ids []aggregation.Blob)
 	})
 }
 
-// suspectFile queues id for repairFiles. If the queue is full, the next use or scrub of id does.
+// suspectFile queues id for repairFiles, unless it is queued. If the queue is full, the next use or scrub of id does.
 func (s *Store) suspectFile(id fileID) {
+	if _, isQueued := s.queuedFiles.LoadOrStore(id, nil); isQueued {
+		return
+	}
 	select {
 	case s.suspectFiles <- id:
 	default:
+		s.queuedFiles.Delete(id)
 	}
 }
 
@@ -84,6 +88,7 @@ func (s *Store) repairFiles() {
 	for {
 		select {
 		case id := <-s.suspectFiles:
+			s.queuedFiles.Delete(id)
 			if err := s.repairFile(id); err != nil && s.ctx.Err() == nil {
 				s.options.Logger.Error("repair a model file", "file", id, "error", err)
 				select {

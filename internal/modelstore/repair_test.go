@@ -79,3 +79,28 @@ func TestFailedRepairIsRepeatedAfterADelay(t *testing.T) {
 		}
 	})
 }
+
+// See journal/bug-lost-pin-blocks-repairs.md.
+func TestRequestsForALostPinDelayNoOtherRepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isOtherDownloaded atomic.Bool
+		lostPin, otherPin := fileID{Pinned, 4}, fileID{Pinned, 5}
+		s := openBackfillStore(t, func(_ *Store, id fileID) error {
+			if id == otherPin {
+				isOtherDownloaded.Store(true)
+			}
+			return ErrUnavailable
+		})
+		defer s.Close()
+		certifyEmptyRounds(t, s.options.Chain, 72)
+		must(0, s.files.Write(lostPin.kind, lostPin.round))
+		must(0, s.files.Write(otherPin.kind, otherPin.round))
+		for range 2 * cap(s.suspectFiles) {
+			s.suspectFile(lostPin)
+		}
+		s.suspectFile(otherPin)
+		if time.Sleep(5 * time.Second); !isOtherDownloaded.Load() {
+			t.Errorf("%s is not downloaded within 5s", otherPin)
+		}
+	})
+}

@@ -78,6 +78,7 @@ type Store struct {
 	leases      leases
 
 	suspectFiles chan fileID
+	queuedFiles  sync.Map // Its keys are the elements of suspectFiles.
 	// scrubbedRound belongs to the tasks of runInOrder.
 	scrubbedRound uint64
 	// finalizedRounds holds the newest round that backfillFiles has not taken yet.
