@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -110,6 +111,21 @@ func FuzzDirectoryMatchesOwnRecipe(f *testing.F) {
 			if err := CheckDirectory([]byte(buildRecipe(t, directory)), directory); err != nil {
 				t.Error(err)
 			}
+		}
+	})
+}
+
+// See journal/bug-recipe-omits-imported-code.md.
+func TestRecipeCommitsToImportedCode(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected a difference in layers.py", func(t *testing.T) {
+		files := map[string]string{
+			"config.json":        `{"auto_map": {"AutoModel": "modeling_custom.Model"}}`,
+			"modeling_custom.py": "from .layers import SIGN", "layers.py": "SIGN = 1",
+		}
+		recipe := buildRecipe(t, createDirectory(t, files))
+		files["layers.py"] = "SIGN = -1"
+		if err := CheckDirectory([]byte(recipe), createDirectory(t, files)); err == nil {
+			t.Error("got no error, expected a difference in layers.py")
 		}
 	})
 }
