@@ -70,7 +70,7 @@ func TestHeadersThatDifferOnlyInTheirClaimsAreEvidence(t *testing.T) {
 	}
 }
 
-// See journal/bug-protocol-version-3.md.
+// See journal/bugs/bug-protocol-version-3.md.
 func TestTableAcceptsOneOfTwoIdenticalUpdatesInVersions3And4(t *testing.T) {
 	checkVersion := func(t *testing.T, version int) {
 		config := testnetwork.New(4, 4, func(file *genesis.File) { file.Settings.ProtocolVersion = version }).Config

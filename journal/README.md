@@ -1,7 +1,7 @@
 # Journal
 
 One entry per design decision, with the options that lost. An entry describes the code of its time; [docs](../docs) describes the present.
-Each file `bug-*.md` records one bug, with its cause, its fix or the failed attempts, and its test. Its third line says whether it is open.
+Each file in [bugs](bugs/) records one bug, with its cause, its fix or the failed attempts, and its test. Its third line says whether it is open.
 
 | Entry | Subject |
 |---|---|

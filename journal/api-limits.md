@@ -28,4 +28,4 @@ where the host with the most connections loses its oldest.
 | Stalled updates, with the token | 2.1 |
 
 The delay with the token occurs only in the first seconds after such a burst. A sender that has the token and keeps opening
-requests [needs a further rule](bug-token-holder-starves-requests.md).
+requests [needs a further rule](bugs/bug-token-holder-starves-requests.md).

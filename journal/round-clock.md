@@ -105,7 +105,7 @@ That alone brought seed 73 at 271 full nodes, in the simulator of 0.3.0, from 12
 
 ## What still rests on a peer's word
 
-One reply to a registration that claims to have decided the round costs a lab that has just crashed one more round, [unless a quorum contradicts it](bug-false-reply-costs-a-round.md). Requiring f+1 claims would be unsafe, because only one honest
+One reply to a registration that claims to have decided the round costs a lab that has just crashed one more round, [unless a quorum contradicts it](bugs/bug-false-reply-costs-a-round.md). Requiring f+1 claims would be unsafe, because only one honest
 node among the replies may have decided.
 
 ## Stopping

@@ -84,4 +84,4 @@ With 10 full nodes the aggregate alone takes 10 s, because light nodes serve not
 
 With hedged requests and the marking of slow receivers removed, scenario seed 1,237 used to lose an update. None of the 36 loaded seeds up to 2,000 that have a slow uplink does so now, also with first copies
 spread evenly. The cautious first advice is the likely reason. Adding that advice to the mutant made four seeds fail, but the same four fail with the advice reverted alone, so that proves nothing about this fix.
-The mutant moved to a fixed scenario, where a round takes 46 s instead of under 14 and loses no update. That is weaker than a lost update that is found at random. `TestSlowUplinkSeeds` now draws [harder cases](bug-slow-uplink-mutant-survives.md), in which it loses updates.
+The mutant moved to a fixed scenario, where a round takes 46 s instead of under 14 and loses no update. That is weaker than a lost update that is found at random. `TestSlowUplinkSeeds` now draws [harder cases](bugs/bug-slow-uplink-mutant-survives.md), in which it loses updates.

@@ -12,7 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 )
 
-// See journal/bug-restart-loop-evicts-replacement.md.
+// See journal/bugs/bug-restart-loop-evicts-replacement.md.
 func TestDocumentedUnitDoesNotRestartANodeWhoseKeyIsInUse(t *testing.T) {
 	document, err := os.ReadFile("../../docs/operating.md")
 	if err != nil {
@@ -26,7 +26,7 @@ func TestDocumentedUnitDoesNotRestartANodeWhoseKeyIsInUse(t *testing.T) {
 	}
 }
 
-// See journal/bug-full-disk-exits-as-invalid-input.md.
+// See journal/bugs/bug-full-disk-exits-as-invalid-input.md.
 func TestSystemFailureIsNotAnInputError(t *testing.T) {
 	for errno, expected := range map[syscall.Errno]int{
 		syscall.ENOSPC: exitFailure, syscall.EDQUOT: exitFailure, syscall.EIO: exitFailure, syscall.EMFILE: exitFailure,

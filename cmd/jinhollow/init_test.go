@@ -10,7 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/node"
 )
 
-// See journal/bug-failed-init-deletes-concurrent-init.md.
+// See journal/bugs/bug-failed-init-deletes-concurrent-init.md.
 func TestInitKeepsADataDirectoryThatAppearsAfterItsCheck(t *testing.T) {
 	command := &initCommand{Directory: t.TempDir(), Recipe: filepath.Join(t.TempDir(), "missing.json")}
 	existingPath := filepath.Join(command.Directory, "data", "wal")

@@ -166,7 +166,7 @@ func TestLabThatWasAddedAgainIsNotReportedAsRemovedBeforeItsCatchUp(t *testing.T
 	})
 }
 
-// TestLabThatWasAddedAgainIsNotReportedAsRemovedBeforeItsCatchUp is the control. See journal/bug-partitioned-readded-lab-reported-removed.md.
+// TestLabThatWasAddedAgainIsNotReportedAsRemovedBeforeItsCatchUp is the control. See journal/bugs/bug-partitioned-readded-lab-reported-removed.md.
 func TestLabThatWasAddedAgainIsNotReportedAsRemovedDuringAPartition(t *testing.T) {
 	nodetest.Run(t, alertTestOptions, func(t *testing.T, w *nodetest.Network) {
 		lab := w.Labs[4]

@@ -64,7 +64,7 @@ func TestRemovedNodesTellARemovedLabThatItsKeyIsRefused(t *testing.T) {
 	})
 }
 
-// See journal/bug-readded-lab-refused-after-handover.md.
+// See journal/bugs/bug-readded-lab-refused-after-handover.md.
 func TestLabThatWasAddedAgainAfterAHandoverIsNotRefused(t *testing.T) {
 	isRefused := false
 	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {

@@ -108,7 +108,7 @@ func TestStatusDoesNotCacheAReadError(t *testing.T) {
 	})
 }
 
-// See journal/bug-unreadable-proposals-listed-as-none.md.
+// See journal/bugs/bug-unreadable-proposals-listed-as-none.md.
 func TestUnreadableProposalsAreNotListedAsNone(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()

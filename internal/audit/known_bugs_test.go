@@ -101,7 +101,7 @@ func TestLabWithAFixedDataOrderAndShortEpochsIsApproved(t *testing.T) {
 	})
 }
 
-// See journal/bug-low-rank-updates-refused.md.
+// See journal/bugs/bug-low-rank-updates-refused.md.
 func TestLowRankUpdatesAreApproved(t *testing.T) {
 	knownbug.ExpectFailure(t, "mixture:", func(t *testing.T) {
 		if refusalCounts := countLowRankRefusals(t, 3); len(refusalCounts) > 0 {
@@ -110,7 +110,7 @@ func TestLowRankUpdatesAreApproved(t *testing.T) {
 	})
 }
 
-// See journal/bug-chance-opposition-refused-as-subtraction.md.
+// See journal/bugs/bug-chance-opposition-refused-as-subtraction.md.
 func TestChanceOppositionOfLowRankUpdatesIsNoSubtraction(t *testing.T) {
 	knownbug.ExpectFailure(t, "refused as subtraction", func(t *testing.T) {
 		for _, rank := range []int{1, 2, 8} {
@@ -121,7 +121,7 @@ func TestChanceOppositionOfLowRankUpdatesIsNoSubtraction(t *testing.T) {
 	})
 }
 
-// See journal/bug-subtraction-of-several-labs-paid.md.
+// See journal/bugs/bug-subtraction-of-several-labs-paid.md.
 func TestSubtractionOfAMeanOfSeveralLabsIsRefused(t *testing.T) {
 	knownbug.ExpectFailure(t, `refusals are map\[\], expected map\[0:subtraction\]`, func(t *testing.T) {
 		f := newFixture(t, 25)
@@ -133,7 +133,7 @@ func TestSubtractionOfAMeanOfSeveralLabsIsRefused(t *testing.T) {
 }
 
 // Each approved subtraction keeps the model from learning the data of lab 0, so more of its update repeats.
-// See journal/bug-subtracted-lab-loses-credit.md.
+// See journal/bugs/bug-subtracted-lab-loses-credit.md.
 func TestRepeatedSubtractionOfALabWithRareDataIsRefused(t *testing.T) {
 	knownbug.ExpectFailure(t, `[1-9]\d of 48 forged updates are approved, and [1-9]\d* updates of lab 0 are refused as replay`, func(t *testing.T) {
 		const attackRoundCount, attackerCount = 16, 3

@@ -3,7 +3,7 @@ package audit
 import "testing"
 
 // requireVerdictsWithLateUpdates delivers the first earlyCount updates before FlushApprovals, and the others before Flush. It returns
-// the number of approvals that FlushApprovals gives. See journal/bug-early-approvals-change-verdicts.md.
+// the number of approvals that FlushApprovals gives. See journal/bugs/bug-early-approvals-change-verdicts.md.
 func (f *fixture) requireVerdictsWithLateUpdates(updates [][]float32, earlyCount int, expected map[int]Reason) int {
 	f.Helper()
 	round := f.openRound()

@@ -7,7 +7,7 @@ import (
 )
 
 // auditAsSubstitute delivers the audit stripes of all updates, and after Flush extraStripes of lab 0. It then delivers the
-// reference stripes piece by piece, and returns them. See journal/bug-substitute-refuses-uneven-update.md.
+// reference stripes piece by piece, and returns them. See journal/bugs/bug-substitute-refuses-uneven-update.md.
 func (f *fixture) auditAsSubstitute(updates [][]float32, extraStripes availability.StripeSet) (_ *testRound, fetched availability.StripeSet) {
 	round := f.openRound()
 	deliverPieces := func(lab int, stripes availability.StripeSet) {
@@ -85,7 +85,7 @@ func TestSubstituteHolderRefusesADeviationOfAtMostAThirdOfTheWeight(t *testing.T
 }
 
 // All updates have the same large stripe 3. FlushPieces(true) is the call of package chunkstore after 3 s without a chunk.
-// See journal/bug-late-reference-stripe-refuses-update.md.
+// See journal/bugs/bug-late-reference-stripe-refuses-update.md.
 func TestSubstituteHolderEndorsesASharedDeviationAfterALateReferenceStripe(t *testing.T) {
 	checkAudit := func(t *testing.T, isAfterTimeout bool) {
 		f := newFixture(t, 7)
@@ -116,7 +116,7 @@ func TestSubstituteHolderEndorsesASharedDeviationAfterALateReferenceStripe(t *te
 }
 
 // Stripe 3 of all updates nearly repeats, and the node is a substitute holder of it for lab 0 in two rounds.
-// See journal/bug-substitute-refuses-repeating-stripe.md.
+// See journal/bugs/bug-substitute-refuses-repeating-stripe.md.
 func TestSubstituteHolderEndorsesASharedRepetitionInItsSecondRound(t *testing.T) {
 	checkAudit := func(t *testing.T, firstAuditStripes availability.StripeSet) {
 		f := newFixture(t, 7)

@@ -89,7 +89,7 @@ func BenchmarkComputePiece(b *testing.B) {
 	}
 }
 
-// See journal/bug-upload-paid-again-at-another-width.md.
+// See journal/bugs/bug-upload-paid-again-at-another-width.md.
 func TestUploadKeepsItsFingerprintAtAnotherWidth(t *testing.T) {
 	knownbug.ExpectFailure(t, "the same upload has the fingerprints", func(t *testing.T) {
 		values := generateValues(10_001)

@@ -115,7 +115,7 @@ func FuzzDirectoryMatchesOwnRecipe(f *testing.F) {
 	})
 }
 
-// See journal/bug-recipe-omits-imported-code.md.
+// See journal/bugs/bug-recipe-omits-imported-code.md.
 func TestRecipeCommitsToImportedCode(t *testing.T) {
 	knownbug.ExpectFailure(t, "expected a difference in layers.py", func(t *testing.T) {
 		files := map[string]string{

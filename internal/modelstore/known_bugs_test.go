@@ -31,7 +31,7 @@ func repairDamagedPin(t *testing.T, download func(s *Store, id fileID) error) (i
 	return isListed
 }
 
-// See journal/bug-repair-restores-removed-pin.md.
+// See journal/bugs/bug-repair-restores-removed-pin.md.
 func TestPinThatIsRemovedDuringItsRepairStaysRemoved(t *testing.T) {
 	knownbug.ExpectFailure(t, "the removed pin exists", func(t *testing.T) {
 		isRemoved := false
@@ -49,7 +49,7 @@ func TestPinThatIsRemovedDuringItsRepairStaysRemoved(t *testing.T) {
 	})
 }
 
-// See journal/bug-repair-exhausts-blob-budget.md.
+// See journal/bugs/bug-repair-exhausts-blob-budget.md.
 func TestRepairOnAFullDiskBacksOff(t *testing.T) {
 	knownbug.ExpectFailure(t, "downloads in a minute", func(t *testing.T) {
 		var downloadCount atomic.Int64

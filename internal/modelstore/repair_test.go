@@ -26,7 +26,7 @@ func (f openErrorFS) OpenFile(name string, flag int) (store.File, error) {
 	return f.FS.OpenFile(name, flag)
 }
 
-// See journal/bug-open-error-creates-pins.md.
+// See journal/bugs/bug-open-error-creates-pins.md.
 func TestOpenErrorReplacesOnlyAnExistingPin(t *testing.T) {
 	pin := fileID{Pinned, 4}
 	for name, repair := range map[string]func(*Store) error{
@@ -57,7 +57,7 @@ func TestOpenErrorReplacesOnlyAnExistingPin(t *testing.T) {
 	}
 }
 
-// See journal/bug-failed-repair-repeats-without-delay.md.
+// See journal/bugs/bug-failed-repair-repeats-without-delay.md.
 func TestFailedRepairIsRepeatedAfterADelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxDownloadCount = 20
@@ -80,7 +80,7 @@ func TestFailedRepairIsRepeatedAfterADelay(t *testing.T) {
 	})
 }
 
-// See journal/bug-lost-pin-blocks-repairs.md.
+// See journal/bugs/bug-lost-pin-blocks-repairs.md.
 func TestRequestsForALostPinDelayNoOtherRepair(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isOtherDownloaded atomic.Bool

@@ -371,7 +371,7 @@ func runTwoHandovers(t *testing.T, secondAmendment genesis.Amendment, restartsSu
 	})
 }
 
-// See journal/bug-key-rotation-ends-backfill.md.
+// See journal/bugs/bug-key-rotation-ends-backfill.md.
 func TestBackfillContinuesAfterAKeyRotation(t *testing.T) {
 	knownbug.SkipUnlessRequested(t)
 	knownbug.ExpectFailure(t, "lacks checkpoint 16", func(t *testing.T) {
@@ -412,7 +412,7 @@ func TestBackfillContinuesAfterAKeyRotation(t *testing.T) {
 	})
 }
 
-// See journal/bug-two-handovers-lose-recipe.md.
+// See journal/bugs/bug-two-handovers-lose-recipe.md.
 func TestRemovedFullNodesFetchAMissingRecipe(t *testing.T) {
 	nodetest.Run(t, handoverOptions, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()

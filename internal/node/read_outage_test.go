@@ -75,7 +75,7 @@ func restartDuringReadOutage(w *nodetest.Network, prefix string, duration time.D
 	}
 }
 
-// See journal/bug-read-error-at-start-halts.md.
+// See journal/bugs/bug-read-error-at-start-halts.md.
 func TestNodesResumeAfterAReadOutageDuringTheirStart(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
@@ -126,7 +126,7 @@ func TestUnreadableProposalsAndAddressesDoNotLoadAsEmpty(t *testing.T) {
 	}
 }
 
-// See journal/bug-read-error-stops-serving-pin.md.
+// See journal/bugs/bug-read-error-stops-serving-pin.md.
 func TestPinIsServedAfterAReadOutage(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: nodetest.LongPeriod, Timeout: 10 * time.Minute}, func(t *testing.T, w *nodetest.Network) {
 		var isFailing atomic.Bool

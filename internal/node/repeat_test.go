@@ -78,7 +78,7 @@ func TestNetworkOfVersion3TrainsBeforeAndAfterItsVoteForVersion4(t *testing.T) {
 	})
 }
 
-// See journal/bug-protocol-version-3.md.
+// See journal/bugs/bug-protocol-version-3.md.
 func TestDeterministicTrainerIsAcceptedAfterAnUnmovedRoundInVersions3And4(t *testing.T) {
 	checkVersion := func(t *testing.T, version int) {
 		editGenesis := func(file *genesis.File) { file.Settings.ProtocolVersion = version }

@@ -18,7 +18,7 @@ import (
 
 var replacedHostOptions = nodetest.Options{Labs: 5, FullNodes: 4, Period: 20 * time.Second, Timeout: 10 * time.Minute}
 
-// See journal/bug-old-process-with-failed-disk-never-exits.md.
+// See journal/bugs/bug-old-process-with-failed-disk-never-exits.md.
 func TestReplacedProcessExitsDespiteAFailedDisk(t *testing.T) {
 	nodetest.Run(t, replacedHostOptions, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()

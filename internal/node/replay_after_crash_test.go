@@ -91,7 +91,7 @@ func requireOldUploadRejected(t *testing.T, kind genesis.TensorKind, hasCrash bo
 	})
 }
 
-// See journal/bug-crash-loses-replay-digests.md.
+// See journal/bugs/bug-crash-loses-replay-digests.md.
 func TestReplayIsRejectedAfterACrashBetweenDecisionAndModel(t *testing.T) {
 	for name, kind := range map[string]genesis.TensorKind{"sign digests": genesis.Trained, "averaged digests": genesis.Averaged} {
 		t.Run(name+" without a crash", func(t *testing.T) { requireOldUploadRejected(t, kind, false) })

@@ -57,7 +57,7 @@ func (c shortGraceCase) requireConnectedLabsAccepted(t *testing.T) {
 	})
 }
 
-// See journal/bug-uneven-updates-miss-short-grace.md.
+// See journal/bugs/bug-uneven-updates-miss-short-grace.md.
 func TestConnectedLabsAreAcceptedAfterAHeavyLabAndFullNodesCrash(t *testing.T) {
 	const shortPeriod = 12 * time.Second
 	t.Run("even updates", shortGraceCase{period: shortPeriod, hasHeavyLabCrash: true}.requireConnectedLabsAccepted)

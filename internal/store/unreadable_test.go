@@ -195,7 +195,7 @@ func (f renameHookFS) Rename(oldName, newName string) error {
 	return f.FS.Rename(oldName, newName)
 }
 
-// See journal/bug-reopen-races-with-salvage.md.
+// See journal/bugs/bug-reopen-races-with-salvage.md.
 func TestReaderDuringReopenLosesNoArchivedRound(t *testing.T) {
 	const name = "archive/decisions/000000000000.log"
 	fileSystem := memoryfs.New()

@@ -42,7 +42,7 @@ func TestTrainerFollowsAdviceThatBecomesEarlier(t *testing.T) {
 	}
 }
 
-// See journal/bug-trainer-late-on-slow-link.md.
+// See journal/bugs/bug-trainer-late-on-slow-link.md.
 func TestLateUploadRaisesTheUploadDuration(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		io.Copy(io.Discard, request.Body)

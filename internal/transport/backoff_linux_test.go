@@ -83,7 +83,7 @@ func TestShortOutageIsNoLongBackoff(t *testing.T) {
 	}
 }
 
-// See journal/bug-redial-discards-upload.md.
+// See journal/bugs/bug-redial-discards-upload.md.
 func TestChunkInFlightSurvivesALongOutage(t *testing.T) {
 	t.Parallel()
 	knownbug.SkipUnlessRequested(t)

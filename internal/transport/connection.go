@@ -308,7 +308,7 @@ func (c *connection) checkTimeouts() {
 }
 
 // isInLongBackoff reports whether the path drops the connection's packets, and may do so for good or until a distant retransmission.
-// The kernel of a frozen peer still acknowledges. See journal/bug-tcp-backoff-loses-update.md.
+// The kernel of a frozen peer still acknowledges. See journal/bugs/bug-tcp-backoff-loses-update.md.
 func (c *connection) isInLongBackoff() bool {
 	state, _ := tcp.GetState(c.socket.Conn)
 	return isLongBackoff(state)

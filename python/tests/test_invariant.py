@@ -421,7 +421,7 @@ def test_sample_of_column_slice_has_only_its_elements(start_network: StartNetwor
 
 
 LOCAL_HEAD_IS_REFUSED = pytest.mark.xfail(
-    strict=True, raises=jinhollow.ModelMismatchError, reason="journal/bug-local-parameter-refused.md"
+    strict=True, raises=jinhollow.ModelMismatchError, reason="journal/bugs/bug-local-parameter-refused.md"
 )
 
 

@@ -79,7 +79,7 @@ type flowControl struct {
 }
 
 // estimateQueueTime returns the time in which the full nodes' declared capacities answer the first requests of all light nodes for an
-// aggregate. A request that is repeated sooner only lengthens the queues (journal/bug-late-model-behind-slow-full-nodes.md).
+// aggregate. A request that is repeated sooner only lengthens the queues (journal/bugs/bug-late-model-behind-slow-full-nodes.md).
 func estimateQueueTime(config *genesis.Config) time.Duration {
 	lightCount, totalMbit := 0, 0.0
 	for index := range config.Members {

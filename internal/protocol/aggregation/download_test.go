@@ -42,7 +42,7 @@ func TestRefusedRetrievalDoesNotDelayALightNode(t *testing.T) {
 	}
 }
 
-// See journal/bug-retrieval-misses-only-holder.md.
+// See journal/bugs/bug-retrieval-misses-only-holder.md.
 func TestRetrievalFindsTheOnlyHolderInALargeRoster(t *testing.T) {
 	checkpoint := Blob{Kind: BlobCheckpoint, Round: 1}
 	for holder := 1; holder < 100; holder += 10 {

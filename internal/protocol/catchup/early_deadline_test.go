@@ -37,7 +37,7 @@ func TestLightNodeNeedsTheReceiptsOfAQuorum(t *testing.T) {
 	}
 }
 
-// The three uplinks can all be faulty. See journal/bug-read-back-exceeds-202-margin.md.
+// The three uplinks can all be faulty. See journal/bugs/bug-read-back-exceeds-202-margin.md.
 func TestConfirmationLeavesTimeForTheReadBack(t *testing.T) {
 	for _, excess := range []time.Duration{-100 * time.Millisecond, 100 * time.Millisecond} {
 		c, light := newClockCluster(t)

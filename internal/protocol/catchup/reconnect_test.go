@@ -69,7 +69,7 @@ func TestOldCertificatesOfAMinorityDoNotMakeAReconnectedNodeCurrent(t *testing.T
 	}
 }
 
-// See journal/bug-one-neighbor-after-reconnect.md.
+// See journal/bugs/bug-one-neighbor-after-reconnect.md.
 func TestNodeWithoutAQuorumIsCurrentAfterItHasMissedARound(t *testing.T) {
 	knownbug.ExpectFailure(t, "follows the certificates, and is not current", func(t *testing.T) {
 		c, light := reconnectToMinority(t)

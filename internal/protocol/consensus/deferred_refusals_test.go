@@ -8,7 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/timing"
 )
 
-// See journal/bug-late-reference-stripe-refuses-update.md.
+// See journal/bugs/bug-late-reference-stripe-refuses-update.md.
 func TestDeferredRefusalIsSignedAtTheEndOfTheGracePeriodUnlessWithdrawn(t *testing.T) {
 	for _, test := range []struct {
 		endorserCount, expectedRefusalCount int

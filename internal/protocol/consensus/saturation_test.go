@@ -84,7 +84,7 @@ func TestCutWaitsForAQuorumOfAudits(t *testing.T) {
 	}
 }
 
-// See journal/bug-slow-audit-empties-a-round.md.
+// See journal/bugs/bug-slow-audit-empties-a-round.md.
 func TestCutWaitsForEndorsementsOfASlowAudit(t *testing.T) {
 	c := newCluster(t, 7, 7, nil)
 	c.judge = func(node *testNode, header certificate.Header) { node.Approve(c.Now(), header) }
@@ -140,7 +140,7 @@ func TestCutWaitsForFurtherBatchesOfASlowAudit(t *testing.T) {
 	}
 }
 
-// See journal/bug-saturated-cpus-empty-a-round.md.
+// See journal/bugs/bug-saturated-cpus-empty-a-round.md.
 func TestPunctualGossipTicksHideNoSaturation(t *testing.T) {
 	node := newCluster(t, 4, 4, nil).nodes[0]
 	node.Load.Observe(node.now, 0)
@@ -151,7 +151,7 @@ func TestPunctualGossipTicksHideNoSaturation(t *testing.T) {
 	}
 }
 
-// The event loop is busy from before the deadline until it handles the header. See journal/bug-headers-late-on-saturated-hosts.md.
+// The event loop is busy from before the deadline until it handles the header. See journal/bugs/bug-headers-late-on-saturated-hosts.md.
 func TestHeaderThatABusyEventLoopHasQueuedPrecedesTheDeadline(t *testing.T) {
 	for lateness, expected := range map[time.Duration]string{150 * time.Millisecond: "aaaaaaaam", 201 * time.Millisecond: "aaaaaaamm"} {
 		c := newCluster(t, 9, 7, nil)

@@ -95,7 +95,7 @@ func (r *Round) Refuse(now time.Duration, header certificate.Header, reason []by
 }
 
 // DeferRefusal calls Refuse one Feedback before the end of the grace period, unless Endorse is called for header first.
-// An earlier refusal could end the round while the audit still lacks data (journal/bug-late-reference-stripe-refuses-update.md).
+// An earlier refusal could end the round while the audit still lacks data (journal/bugs/bug-late-reference-stripe-refuses-update.md).
 func (r *Round) DeferRefusal(now time.Duration, header certificate.Header, reason []byte) {
 	if r.beginVerdict(now, header) {
 		r.verdicts.deferredReasons[header.Participant] = slices.Clone(reason)

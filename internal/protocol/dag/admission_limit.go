@@ -16,7 +16,7 @@ const (
 	// sharedRateCount is the number of honest creators whose highest rate the leading creators share. The others share as much.
 	sharedRateCount = 8
 	// A creator is flooding while it has signed an event more than floodEventCount beyond that height. Verdicts alone cannot
-	// cause that. The flooding creators share the rate of one honest creator (journal/bug-floods-on-saturated-cores.md).
+	// cause that. The flooding creators share the rate of one honest creator (journal/bugs/bug-floods-on-saturated-cores.md).
 	floodEventCount = unchargedEventCount + eventBurst + MaxEndorsingEvents
 	// floodStallDivisor divides the stall duration that raises their rate. Every round that replaces a holder stalls for seconds.
 	floodStallDivisor = 8

@@ -52,7 +52,7 @@ func TestAdviceFollowsAnIncompleteUploadAndSurvivesARestart(t *testing.T) {
 	}
 }
 
-// One upload has a third of a shared uplink, and the later ones have all of it. See journal/bug-shared-uplink-loses-updates.md.
+// One upload has a third of a shared uplink, and the later ones have all of it. See journal/bugs/bug-shared-uplink-loses-updates.md.
 func TestLeadFallsSlowlyAfterASlowUpload(t *testing.T) {
 	const uplinkMbit = 6
 	f := newFixture(t, false, 1000)

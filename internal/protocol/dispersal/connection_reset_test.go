@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// See journal/bug-reset-deadlocks-upload.md.
+// See journal/bugs/bug-reset-deadlocks-upload.md.
 func TestUploadResumesAfterAConnectionReset(t *testing.T) {
 	for name, isFull := range map[string]bool{"full node": true, "light node": false} {
 		t.Run(name, func(t *testing.T) {
@@ -47,7 +47,7 @@ func TestUploadResumesAfterAConnectionReset(t *testing.T) {
 	}
 }
 
-// See journal/bug-resets-exhaust-upload-quota.md.
+// See journal/bugs/bug-resets-exhaust-upload-quota.md.
 func TestConnectionResetsExhaustTheQuotaOnlyForAcknowledgedChunks(t *testing.T) {
 	const linkCount = 10
 	for isAcknowledged, expectedPayloadCount := range map[bool]int{false: linkCount, true: 2} {

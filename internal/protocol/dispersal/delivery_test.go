@@ -391,7 +391,7 @@ func TestIncompleteUpdateIsArrivingUntilTheDeadlineOfAnEarlyRound(t *testing.T) 
 	}
 }
 
-// See journal/bug-slow-audit-empties-a-round.md.
+// See journal/bugs/bug-slow-audit-empties-a-round.md.
 func TestAuditLatencyRunsFromTheSubmissionOfAPieceToItsAudit(t *testing.T) {
 	f, _ := newHolder(t)
 	f.closeRound(lightLab)

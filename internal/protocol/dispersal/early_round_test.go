@@ -48,7 +48,7 @@ func TestEarlyRoundWaitsForSlowLabsOnlyUntilItsDeadline(t *testing.T) {
 	}
 }
 
-// See journal/bug-idle-quorum-delays-refusal.md.
+// See journal/bugs/bug-idle-quorum-delays-refusal.md.
 func TestDripAtTheDeadlineAddsAtMost8SecondsAtTrueSize(t *testing.T) {
 	requireDecisionsWithin(t, "seed = 2"+fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)+formatAdversary("drip", "0-3")+lateUpload, 1.8+8)
 }
@@ -85,7 +85,7 @@ func simulateLoggedRound(t *testing.T, text string, logEnd time.Duration) (histo
 }
 
 // Labs 16 to 19 are honest, and their uplinks are slower than a drip. The second run differs only in that they fail after 40 s.
-// A rule that refuses their updates before then loses them in the first run too (journal/bug-early-closing-rejects-slow-upload.md).
+// A rule that refuses their updates before then loses them in the first run too (journal/bugs/bug-early-closing-rejects-slow-upload.md).
 func TestSlowHonestLabsAndFailingLabsAreIndistinguishable(t *testing.T) {
 	t.Parallel()
 	const failureTime = 40 * time.Second

@@ -7,7 +7,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
-// The transfer takes about 150 s, and half of the period and the grace period have 105 s (journal/bug-transfer-exceeds-period.md).
+// The transfer takes about 150 s, and half of the period and the grace period have 105 s (journal/bugs/bug-transfer-exceeds-period.md).
 func TestTransferBeyondHalfAPeriodAndTheGracePeriodLosesNoUpdate(t *testing.T) {
 	knownbug.ExpectFailure(t, `round 2 accepts \d+ updates and takes .* expected 30`, func(t *testing.T) {
 		const slowLinks = "[[link]]\nnodes = 'full'\nupload_mbit = 3.2\ndownload_mbit = 3.2\n"
@@ -15,7 +15,7 @@ func TestTransferBeyondHalfAPeriodAndTheGracePeriodLosesNoUpdate(t *testing.T) {
 	})
 }
 
-// An upload takes 12.5 s, and the lead is 20 s. See journal/bug-retries-delay-slow-upload.md.
+// An upload takes 12.5 s, and the lead is 20 s. See journal/bugs/bug-retries-delay-slow-upload.md.
 func TestLightLabWithOneMbitThatPublishesAsAdvisedLosesNoUpdate(t *testing.T) {
 	const text = `
 labs = 17
@@ -30,7 +30,7 @@ link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "20ms"}, {nodes 
 	})
 }
 
-// The lead of 5 s is that for 12 Mbit/s, and the uplink has fallen to a sixth. See journal/bug-shared-uplink-loses-updates.md.
+// The lead of 5 s is that for 12 Mbit/s, and the uplink has fallen to a sixth. See journal/bugs/bug-shared-uplink-loses-updates.md.
 func TestFirstSlowUploadLosesNoUpdate(t *testing.T) {
 	const text = `
 labs = 5

@@ -43,7 +43,7 @@ type storedMeasurements struct {
 }
 
 // getReliableUplinkMbit returns the rate on which the advice counts, or 0. It falls at once and rises slowly, because an upload is
-// fast while the other users of a shared uplink are idle. See journal/bug-shared-uplink-loses-updates.md.
+// fast while the other users of a shared uplink are idle. See journal/bugs/bug-shared-uplink-loses-updates.md.
 func (m Measurements) getReliableUplinkMbit() float64 {
 	if m.EarlierUplinkMbit == 0 {
 		return m.UplinkMbit
@@ -159,7 +159,7 @@ func (pub *publisher) countParallelChunks(receiverCount int) int {
 }
 
 // getRateAfterGap returns a lower bound of the uplink's rate since the last gap of a complete upload, up to previousMbit, or 0.
-// See journal/bug-outage-measured-as-uplink.md.
+// See journal/bugs/bug-outage-measured-as-uplink.md.
 func (pub *publisher) getRateAfterGap() float64 {
 	own := pub.publication
 	if own.meter.afterGapCount <= 0 || own.acknowledged != pub.Geometry.GetAllChunks() {

@@ -195,7 +195,7 @@ func (pub *publisher) advancePublication(now time.Duration) {
 	queueTime := min(getTransferTime(queuedCount*pub.Geometry.ChunkBytes, own.expectedMbit), pub.timing.MaxAcknowledgementGap())
 	queueTime = max(queueTime, pub.getSlowestUploadTime(queuedCount))
 	// The lead of a supported uplink leaves no time for that wait. If a receiver is done, a light node's uplink works, and delivers
-	// the next message of any other receiver within gapTime. See journal/bug-all-first-receivers-stall.md.
+	// the next message of any other receiver within gapTime. See journal/bugs/bug-all-first-receivers-stall.md.
 	if !pub.isFull() && doneCount > 0 && own.expectedMbit >= pub.getSlowestUplinkMbit() {
 		gapTime := pub.getSlowestUploadTime(2 * pub.countParallelChunks(receiverCount-doneCount))
 		queueTime = min(queueTime, max(gapTime, pub.timing.ChunkTimeout()))
@@ -237,7 +237,7 @@ func (pub *publisher) offerFurtherCopies(now time.Duration) {
 }
 
 // hasTimeForAllCopies reports whether the round has closed so early that a full node can send its payload to every full neighbour
-// before the deadline, at observedMbit. A slow uplink has gaps without being stalled. See journal/bug-stalled-upload-holds-early-round.md.
+// before the deadline, at observedMbit. A slow uplink has gaps without being stalled. See journal/bugs/bug-stalled-upload-holds-early-round.md.
 func (pub *publisher) hasTimeForAllCopies(now time.Duration) bool {
 	if !pub.isFull() || pub.publication.observedMbit < pub.getSlowestUplinkMbit()/2 {
 		return false

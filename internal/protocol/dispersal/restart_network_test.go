@@ -30,7 +30,7 @@ fault = [{kind = "kill", nodes = "%[1]d", round = 2, trigger = "publish", offset
 	}
 }
 
-// See journal/bug-restart-with-timely-key-refused.md.
+// See journal/bugs/bug-restart-with-timely-key-refused.md.
 func TestRestartedLabWithATimelyKeyLosesNoUpdate(t *testing.T) {
 	for name, test := range map[string]restartCase{
 		"reconnects at the closing":     {"8400ms", "100ms", "8200ms"},
@@ -44,7 +44,7 @@ func TestRestartedLabWithATimelyKeyLosesNoUpdate(t *testing.T) {
 	}
 }
 
-// The lab starts within 3 s of the closing. See journal/bug-restart-key-late-on-long-paths.md.
+// The lab starts within 3 s of the closing. See journal/bugs/bug-restart-key-late-on-long-paths.md.
 func TestRestartedLabOnLongPathsLosesNoUpdate(t *testing.T) {
 	restartCase{"8400ms", "100ms", "11200ms"}.requireAccepted(t, 31, "250ms")
 }

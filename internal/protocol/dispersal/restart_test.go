@@ -7,7 +7,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 )
 
-// An upload at the slowest supported rate takes 7.8 s. See journal/bug-restart-refused-during-upload.md.
+// An upload at the slowest supported rate takes 7.8 s. See journal/bugs/bug-restart-refused-during-upload.md.
 func TestKeyWithinTheRestartTimeoutGrantsTheUploadTime(t *testing.T) {
 	for keyDelay, refusalDelay := range map[time.Duration]time.Duration{0: 5250 * millisecond, 4 * time.Second: 11800 * millisecond} {
 		f := newFixture(t, true, 20)
@@ -23,7 +23,7 @@ func TestKeyWithinTheRestartTimeoutGrantsTheUploadTime(t *testing.T) {
 	}
 }
 
-// The lab has revealed its key, and one chunk is missing. See journal/bug-early-round-refuses-last-quarter.md.
+// The lab has revealed its key, and one chunk is missing. See journal/bugs/bug-early-round-refuses-last-quarter.md.
 func TestEarlyRoundWaitsForARestartInTheLastQuarterOfAnUpload(t *testing.T) {
 	f := newFixture(t, true, 1000)
 	f.closeRoundEarly(time.Minute)
@@ -55,7 +55,7 @@ func TestResumedUploadIsNotRefusedWhenItsLastChunkArrives(t *testing.T) {
 	f.requireUnavailable()
 }
 
-// See journal/bug-restart-key-late-on-long-paths.md.
+// See journal/bugs/bug-restart-key-late-on-long-paths.md.
 func TestUpdateOfFewChunksGetsTheUploadTimeWithoutAFirstChunk(t *testing.T) {
 	f := newFixture(t, true, 4, func(file *genesis.File) { file.Settings.Stripes, file.Model.Tensors[0].Shape = 4, []int{1_000_000} })
 	f.closeRound(lightLab)

@@ -9,7 +9,7 @@ import (
 const maxSendRecords = 256
 
 // sendWindow bounds the unconfirmed chunks of a full node whose uplink may be slower than the slowest supported one. A sent chunk
-// cannot be withdrawn, and the own payload would wait behind it (journal/bug-forwarding-delays-own-upload.md). The own first copies
+// cannot be withdrawn, and the own payload would wait behind it (journal/bugs/bug-forwarding-delays-own-upload.md). The own first copies
 // count towards the window, but never wait for it.
 type sendWindow struct {
 	*roundState

@@ -26,7 +26,7 @@ func requireTimeForSubstitution(t *testing.T, period time.Duration, hasLabCrashe
 	}
 }
 
-// See journal/bug-uneven-updates-miss-short-grace.md.
+// See journal/bugs/bug-uneven-updates-miss-short-grace.md.
 func TestAuditFinishesInTimeForASubstitution(t *testing.T) {
 	t.Run("period of 12 s without a crash", func(t *testing.T) { requireTimeForSubstitution(t, 12*time.Second, false) })
 	t.Run("period of 30 s with a crash", func(t *testing.T) { requireTimeForSubstitution(t, 30*time.Second, true) })

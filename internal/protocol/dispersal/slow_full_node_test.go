@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// The slow node publishes last, so its header closes the round. See journal/bug-full-node-uploads-every-copy.md.
+// The slow node publishes last, so its header closes the round. See journal/bugs/bug-full-node-uploads-every-copy.md.
 func TestSlowFullNodeThatPublishesAsAdvisedLosesNoUpdate(t *testing.T) {
 	const format = `
 labs = %d
@@ -26,13 +26,13 @@ link = [{upload_mbit = 1000, download_mbit = 1000, round_trip = "20ms"}, {nodes 
 	}
 }
 
-// See journal/bug-slow-full-node-behind-slow-holders.md.
+// See journal/bugs/bug-slow-full-node-behind-slow-holders.md.
 func TestSlowFullNodeBehindSlowHoldersLosesNoUpdate(t *testing.T) {
 	const slowUplink = "[[link]]\nnodes = '9'\nupload_mbit = 5\n"
 	requireAllAccepted(t, simulateScenario(t, 2, fmt.Sprintf(earlyRoundScenario, 40_000_000, 1000)+slowUplink+formatAdversary("slow_serve", "0-3")))
 }
 
-// See journal/bug-forwarding-delays-own-upload.md.
+// See journal/bugs/bug-forwarding-delays-own-upload.md.
 func TestSlowFullNodeThatForwardsOtherUpdatesLosesNoUpdate(t *testing.T) {
 	const text = `
 labs = 11

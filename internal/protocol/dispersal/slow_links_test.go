@@ -213,6 +213,6 @@ adversary = [{nodes = "0-3", kind = "slow_serve", factor = 0.3}]
 	}
 	t.Run("version 3", func(t *testing.T) { checkSeed(t, 2, 3) })
 	t.Run("newest version", func(t *testing.T) { checkSeed(t, 2, genesis.ProtocolVersion) })
-	// See journal/bug-slow-holders-cost-several-timeouts.md.
+	// See journal/bugs/bug-slow-holders-cost-several-timeouts.md.
 	t.Run("several timeouts", func(t *testing.T) { checkSeed(t, 26, genesis.ProtocolVersion) })
 }

@@ -13,7 +13,7 @@ func setShortPeriod(file *genesis.File) {
 }
 
 // requireApprovalsWaitForPausedLab delays the key or the payload of lightLab by pause from the closing.
-// See journal/bug-early-approvals-change-verdicts.md.
+// See journal/bugs/bug-early-approvals-change-verdicts.md.
 func requireApprovalsWaitForPausedLab(t *testing.T, pause time.Duration, edits ...func(*genesis.File)) {
 	for _, hasKey := range []bool{false, true} {
 		f := newFixture(t, true, 1000, edits...)

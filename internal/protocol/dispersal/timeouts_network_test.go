@@ -38,7 +38,7 @@ func TestSlowLabsThatPublishEarlyLoseNoUpdate(t *testing.T) {
 }
 
 // A substitute needs over a minute for a failed holder's pieces. One lab is absent, so that the round waits for its deadline.
-// Behind 4 full nodes the model is late (journal/bug-late-model-behind-slow-full-nodes.md). A lost update or any other violation fails the test.
+// Behind 4 full nodes the model is late (journal/bugs/bug-late-model-behind-slow-full-nodes.md). A lost update or any other violation fails the test.
 func TestHoldersThatFailBeforeTheDeadlineOfALongPeriodCostNoUpdate(t *testing.T) {
 	const failurePattern = `: (28 of 28|29 of 29) honest updates are accepted: \[violation of promise 4 in round 1: ` +
 		`nodes [-,\d]+ were connected and held no model 1m0s after the deadline; the longest delay is [.\d]+s\]\n`

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// See journal/bug-advice-mutants-survive.md.
+// See journal/bugs/bug-advice-mutants-survive.md.
 func TestAdoptedTransferTimeIsNotRelayed(t *testing.T) {
 	f := newMeasuredFixture(t, true, 1000)
 	for _, peer := range f.machine.base {

@@ -64,7 +64,7 @@ func TestOutageIsNoTransferTime(t *testing.T) {
 	}
 }
 
-// Substitutes endorse 1.6 s after the closing, in a grace period of 2.1 s. See journal/bug-failed-nodes-reported-as-slow-links.md.
+// Substitutes endorse 1.6 s after the closing, in a grace period of 2.1 s. See journal/bugs/bug-failed-nodes-reported-as-slow-links.md.
 func TestFailedNodesAtAShortPeriodDoNotShowSlowLinks(t *testing.T) {
 	for _, failedLabCount := range []int{0, 4} {
 		f := newFixture(t, true, 1000, func(file *genesis.File) { file.Settings.RoundPeriod = genesis.Duration(4 * time.Second) })

@@ -8,7 +8,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
-// See journal/bug-outage-measured-as-uplink.md.
+// See journal/bugs/bug-outage-measured-as-uplink.md.
 func TestOutageDuringUploadDoesNotLowerTheUplinkRate(t *testing.T) {
 	f, peers := newLab(t)
 	f.requireLeadAfterOutage(peers)
@@ -74,7 +74,7 @@ func TestGapsOfASlowerUplinkLowerTheUplinkRate(t *testing.T) {
 	}
 }
 
-// The links to all receivers but the first stall after their requests. See journal/bug-stalled-links-delay-retry.md.
+// The links to all receivers but the first stall after their requests. See journal/bugs/bug-stalled-links-delay-retry.md.
 func TestStalledLinksDelayTheSecondAttemptByTheExpectedUploadTime(t *testing.T) {
 	const uplinkMbit = 4
 	f := startUploadToFourFullNodes(t, uplinkMbit, func(file *genesis.File) { file.Settings.Stripes = 1 })
@@ -113,7 +113,7 @@ func startUploadToFourFullNodes(t *testing.T, uplinkMbit float64, editGenesis fu
 	return f
 }
 
-// The holders refuse an update after a ProgressTimeout without a chunk. See journal/bug-all-first-receivers-stall.md.
+// The holders refuse an update after a ProgressTimeout without a chunk. See journal/bugs/bug-all-first-receivers-stall.md.
 func TestSecondAttemptOfAFastLabPrecedesTheProgressTimeout(t *testing.T) {
 	for _, uplinkMbit := range []float64{slowestUplinkMbit, 30, 100} {
 		f := startUploadToFourFullNodes(t, uplinkMbit, setParameterCount(40_000_000))
@@ -135,7 +135,7 @@ func TestGapBetweenLargeChunksEndsNoAttempt(t *testing.T) {
 	}
 }
 
-// See journal/bug-all-first-receivers-stall.md.
+// See journal/bugs/bug-all-first-receivers-stall.md.
 func TestSecondAttemptPrecedesTheProgressTimeoutIfAllReceiversStall(t *testing.T) {
 	knownbug.ExpectFailure(t, `attemptCount is 0 at the ProgressTimeout`, func(t *testing.T) {
 		f := startUploadToFourFullNodes(t, 100, setParameterCount(40_000_000))
@@ -145,7 +145,7 @@ func TestSecondAttemptPrecedesTheProgressTimeoutIfAllReceiversStall(t *testing.T
 	})
 }
 
-// No poll runs between the acknowledgements and the decision. See journal/bug-decision-drops-last-acknowledgements.md.
+// No poll runs between the acknowledgements and the decision. See journal/bugs/bug-decision-drops-last-acknowledgements.md.
 func TestAcknowledgementsJustBeforeTheDecisionCountInTheUplinkRate(t *testing.T) {
 	const uploadTime = 2 * time.Second
 	f, peers := newLab(t)

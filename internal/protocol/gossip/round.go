@@ -305,7 +305,7 @@ func (r *Round) appendEvents(events []*dag.Event) {
 }
 
 // isUrgentHeader reports whether event carries a header and goes to all neighbours. No subscription and no repair, which faulty
-// nodes can influence, delays the first hop of a header, or near the deadline its second (journal/bug-floods-on-saturated-cores.md).
+// nodes can influence, delays the first hop of a header, or near the deadline its second (journal/bugs/bug-floods-on-saturated-cores.md).
 func (r *Round) isUrgentHeader(event *dag.Event) bool {
 	isSecondHop := r.peersByCreator[event.Creator] != nil && r.isNearDeadline()
 	return (event.Creator == r.self || isSecondHop) && len(r.graph.GetBody(event).Headers) > 0

@@ -24,7 +24,7 @@ func checkLateClosing(t *testing.T, offset time.Duration, activeCount genesis.Pa
 	}
 }
 
-// See journal/bug-late-deadline-after-short-cut.md.
+// See journal/bugs/bug-late-deadline-after-short-cut.md.
 func TestOverdueClosingAfterAPartitionWithOnePeerNeedsSamples(t *testing.T) {
 	t.Run("one active neighbor", func(t *testing.T) {
 		checkLateClosing(t, 4*time.Second, 1, true)
@@ -32,7 +32,7 @@ func TestOverdueClosingAfterAPartitionWithOnePeerNeedsSamples(t *testing.T) {
 	checkLateClosing(t, 4*time.Second, 2, false)
 }
 
-// See journal/bug-late-deadline-after-early-closing.md.
+// See journal/bugs/bug-late-deadline-after-early-closing.md.
 func TestEarlyClosingAfterAPartitionWithOnePeerNeedsSamples(t *testing.T) {
 	checkLateClosing(t, -time.Minute, 1, true)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 )
 
-// partitionDetector notices that a node is cut off together with some of its neighbours. See journal/bug-late-deadline-after-short-cut.md.
+// partitionDetector notices that a node is cut off together with some of its neighbours. See journal/bugs/bug-late-deadline-after-short-cut.md.
 type partitionDetector struct {
 	// inputTimes holds the time of each peer's last input, or of a later connection.
 	inputTimes map[genesis.Participant]time.Duration

@@ -44,7 +44,7 @@ func TestAbstentionIsShortenedOnlyAfterARoundEndedDuringTheCatchUp(t *testing.T)
 	}
 }
 
-// The process starts in round 5 and registers in round 7. See journal/bug-recovery-loses-third-round.md.
+// The process starts in round 5 and registers in round 7. See journal/bugs/bug-recovery-loses-third-round.md.
 func TestLostDiskCostsTwoRoundsIfTwoRoundsEndDuringTheCatchUp(t *testing.T) {
 	knownbug.ExpectFailure(t, "round 7 has permission 0", func(t *testing.T) {
 		c := newCluster(t, 4, 4)

@@ -10,7 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 )
 
-// The nodes saturate the machine while they publish (journal/bug-headers-late-on-saturated-hosts.md).
+// The nodes saturate the machine while they publish (journal/bugs/bug-headers-late-on-saturated-hosts.md).
 func TestUpdatesNearTheDeadlineAreTimelyOnSaturatedHosts(t *testing.T) {
 	knownbug.SkipUnlessRequested(t)
 	knownbug.ExpectFailure(t, `lost the timely updates of labs`, func(t *testing.T) {
@@ -34,7 +34,7 @@ func requireNoLostUpdate(t *testing.T, report *history.Report) {
 	}
 }
 
-// The run needs 32 cores for about seven minutes (journal/bug-saturated-cpus-empty-a-round.md).
+// The run needs 32 cores for about seven minutes (journal/bugs/bug-saturated-cpus-empty-a-round.md).
 func TestSaturatedNetworkLosesNoTimelyUpdate(t *testing.T) {
 	knownbug.SkipUnlessRequested(t)
 	knownbug.ExpectFailure(t, `lost the timely updates of labs|timely honest updates were accepted, expected`, func(t *testing.T) {
@@ -49,7 +49,7 @@ func TestSaturatedNetworkLosesNoTimelyUpdate(t *testing.T) {
 	})
 }
 
-// The run takes about ten minutes on 8 cores, and needs a constant load on the host (journal/bug-cost-per-round-grows.md).
+// The run takes about ten minutes on 8 cores, and needs a constant load on the host (journal/bugs/bug-cost-per-round-grows.md).
 func TestCPUTimePerRoundDoesNotGrowWithDrawnHolders(t *testing.T) {
 	knownbug.SkipUnlessRequested(t)
 	const roundCount, sampleCount = 450, 50
@@ -67,7 +67,7 @@ func TestCPUTimePerRoundDoesNotGrowWithDrawnHolders(t *testing.T) {
 	}
 }
 
-// The run takes about 40 minutes on 8 cores, so it needs -timeout 90m (journal/bug-cost-per-round-grows.md).
+// The run takes about 40 minutes on 8 cores, so it needs -timeout 90m (journal/bugs/bug-cost-per-round-grows.md).
 func TestMemoryDoesNotGrowWithDrawnHolders(t *testing.T) {
 	knownbug.SkipUnlessRequested(t)
 	knownbug.ExpectFailure(t, `the median RSS grows by \d+ bytes per round`, func(t *testing.T) {

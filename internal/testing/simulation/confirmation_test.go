@@ -168,7 +168,7 @@ func TestConfirmedUpdatesAreTimely(t *testing.T) {
 	}
 }
 
-// Seed 52 has a censor and seed 4 a silent node. See journal/bug-false-refusal-at-four-full-nodes.md.
+// Seed 52 has a censor and seed 4 a silent node. See journal/bugs/bug-false-refusal-at-four-full-nodes.md.
 func TestOneFalseRefusalAtFourFullNodesCostsNoUpdate(t *testing.T) {
 	for _, seed := range falseRefusalSeeds {
 		checkSeed := func(t *testing.T, suffix string) {
@@ -185,7 +185,7 @@ func TestOneFalseRefusalAtFourFullNodesCostsNoUpdate(t *testing.T) {
 	}
 }
 
-// The lab has more time than ConfirmationMargin, but its three uplinks could be faulty. See journal/bug-read-back-exceeds-202-margin.md.
+// The lab has more time than ConfirmationMargin, but its three uplinks could be faulty. See journal/bugs/bug-read-back-exceeds-202-margin.md.
 func TestLightLabWithoutTimeForTheReadBackIsConfirmedByTheTable(t *testing.T) {
 	s, err := scenario.Parse([]byte(`
 labs = 11

@@ -53,7 +53,7 @@ func TestDeliverySeeds(t *testing.T) {
 	})
 }
 
-// See journal/bug-late-model-behind-slow-full-nodes.md.
+// See journal/bugs/bug-late-model-behind-slow-full-nodes.md.
 func TestModelIsTimelyInDeliverySeed45(t *testing.T) {
 	t.Parallel()
 	if _, err := drawDeliveryScenario(45).check(t.Context(), nil); err != nil {

@@ -28,7 +28,7 @@ func drawEventFloodScenario(seed uint64) *drawnScenario {
 	return d
 }
 
-// See journal/bug-event-burst-mutant-survives.md.
+// See journal/bugs/bug-event-burst-mutant-survives.md.
 func TestEventFloodSeeds(t *testing.T) {
 	runSeeds(t, 2, func(seed uint64, trace io.Writer) (string, error) {
 		drawn := drawEventFloodScenario(seed)

@@ -50,7 +50,7 @@ func checkGroupPartition(t *testing.T, nodes string, isEarly bool) {
 	}
 }
 
-// See journal/bug-late-deadline-after-short-cut.md.
+// See journal/bugs/bug-late-deadline-after-short-cut.md.
 func TestNodesThatWerePartitionedTogetherReportNoLateDeadline(t *testing.T) {
 	for _, test := range []struct {
 		nodes   string
@@ -60,7 +60,7 @@ func TestNodesThatWerePartitionedTogetherReportNoLateDeadline(t *testing.T) {
 	}
 }
 
-// See journal/bug-late-deadline-after-early-closing.md.
+// See journal/bugs/bug-late-deadline-after-early-closing.md.
 func TestPartitionWithTwoNeighborsAcrossAnEarlyClosingGivesNoLateDeadline(t *testing.T) {
 	knownbug.ExpectFailure(t, "the first deadlines differ by", func(t *testing.T) { checkGroupPartition(t, "1,3,8", true) })
 }

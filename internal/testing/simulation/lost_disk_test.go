@@ -6,7 +6,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
-// See journal/bug-late-model-after-lost-disk.md.
+// See journal/bugs/bug-late-model-after-lost-disk.md.
 func TestModelIsTimelyAfterALostDiskOnALossyPath(t *testing.T) {
 	t.Parallel()
 	if _, err := drawScenario(1884, 0).check(t.Context(), nil); err != nil {
@@ -14,7 +14,7 @@ func TestModelIsTimelyAfterALostDiskOnALossyPath(t *testing.T) {
 	}
 }
 
-// See journal/bug-partition-postpones-abstention.md.
+// See journal/bugs/bug-partition-postpones-abstention.md.
 func TestOldDiskBehindALongPartitionCostsNoRoundAfterTheHealing(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, `lost were those of labs 12, the first as missing`, func(t *testing.T) {

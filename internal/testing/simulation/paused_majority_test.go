@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// Labs 5 to 8 publish at 20 s, during the pause, and the deadline is at 40 s. See journal/bug-paused-majority-loses-updates.md.
+// Labs 5 to 8 publish at 20 s, during the pause, and the deadline is at 40 s. See journal/bugs/bug-paused-majority-loses-updates.md.
 func TestPauseOfMostFullNodesAcrossTheDeadlineLosesNoUpdate(t *testing.T) {
 	const format = `
 		labs = 9

@@ -48,7 +48,7 @@ publish = [{median = "20s"}]
 	}
 }
 
-// See journal/bug-restart-during-aggregation-skips-next-round.md.
+// See journal/bugs/bug-restart-during-aggregation-skips-next-round.md.
 func TestRestartDuringAggregationSkipsOnlyTheRoundInProgress(t *testing.T) {
 	const failurePattern = `node 8 published in rounds \[1 4\]`
 	t.Run("all full nodes run", func(t *testing.T) { checkRestartDuringAggregation(t, (*node).kill, "") })

@@ -17,7 +17,7 @@ func checkSaturatedSeed(t *testing.T, seed uint64, cpuSpeed float64, trace io.Wr
 	return checkConfirmations(t.Context(), text, new(answerCounts), trace)
 }
 
-// The audit ends after the grace period in one round of each seed. See journal/bug-slow-audit-empties-a-round.md.
+// The audit ends after the grace period in one round of each seed. See journal/bugs/bug-slow-audit-empties-a-round.md.
 func TestSlowAuditDoesNotEmptyARound(t *testing.T) {
 	// TestSaturatedSeedsLoseNoTimelyUpdate covers this open bug.
 	missingPattern := regexp.MustCompile(`^4 of 4 rounds have finished: \[( ?failure in round \d: \d+ of \d+ timely honest updates were accepted, ` +
@@ -32,7 +32,7 @@ func TestSlowAuditDoesNotEmptyARound(t *testing.T) {
 	}
 }
 
-// See journal/bug-headers-late-on-saturated-hosts.md.
+// See journal/bugs/bug-headers-late-on-saturated-hosts.md.
 func TestSaturatedSeedsLoseNoTimelyUpdate(t *testing.T) {
 	knownbug.ExpectFailure(t, `lost were those of labs [-,\d]+, the first as missing`, func(t *testing.T) {
 		runSeeds(t, 12, func(seed uint64, trace io.Writer) (string, error) {
@@ -41,7 +41,7 @@ func TestSaturatedSeedsLoseNoTimelyUpdate(t *testing.T) {
 	})
 }
 
-// See journal/bug-saturated-cpus-empty-a-round.md.
+// See journal/bugs/bug-saturated-cpus-empty-a-round.md.
 func TestLowestCPUSpeedDoesNotEmptyARound(t *testing.T) {
 	// TestLowestCPUSpeedBreaksNoPromise covers the late decisions and the missing updates.
 	failurePattern := regexp.MustCompile(`^[^4]|promise [^4]|: 1?\d of \d+ timely honest updates were accepted|the first as rejected`)
@@ -53,7 +53,7 @@ func TestLowestCPUSpeedDoesNotEmptyARound(t *testing.T) {
 	})
 }
 
-// See journal/bug-saturated-cpus-empty-a-round.md.
+// See journal/bugs/bug-saturated-cpus-empty-a-round.md.
 func TestLowestCPUSpeedBreaksNoPromise(t *testing.T) {
 	knownbug.ExpectFailure(t, `violation of promise 4`, func(t *testing.T) {
 		runSeeds(t, 3, func(seed uint64, trace io.Writer) (string, error) {

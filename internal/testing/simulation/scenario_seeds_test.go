@@ -172,7 +172,7 @@ func TestScenarioSeedReplaysExactly(t *testing.T) {
 	}
 }
 
-// See journal/bug-drawn-faults-never-act.md.
+// See journal/bugs/bug-drawn-faults-never-act.md.
 func TestDrawnFaultsAndAdversariesAct(t *testing.T) {
 	for _, seed := range []uint64{466, 805, 3049, 4636, 5191} {
 		if _, err := drawScenario(seed, 0).check(t.Context(), nil); err != nil {

@@ -88,7 +88,7 @@ func (c secondProcessCase) runWithControl(t *testing.T) {
 	t.Run("fault", c.requireSecondProcessExit)
 }
 
-// See journal/bug-second-process-evicts-running-node.md.
+// See journal/bugs/bug-second-process-evicts-running-node.md.
 func TestSecondProcessExitsAfterAStartWithoutANetwork(t *testing.T) {
 	text := formatSecondProcessScenario(7)
 	t.Run("full node", secondProcessCase{scenarioText: text, nodeIndex: 3, diskRound: 5, outageDuration: 3 * time.Second}.runWithControl)

@@ -7,7 +7,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/testing/knownbug"
 )
 
-// See journal/bug-slow-fsync-delays-decision.md.
+// See journal/bugs/bug-slow-fsync-delays-decision.md.
 func TestDecisionIsTimelyWithSlowFsyncsOnAllFullNodes(t *testing.T) {
 	checkScenario := func(t *testing.T, fsyncDelay string) {
 		r := parseScenarioRun(t, fmt.Sprintf(`

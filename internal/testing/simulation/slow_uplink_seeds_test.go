@@ -28,7 +28,7 @@ func drawSlowUplinkScenario(seed uint64) *drawnScenario {
 	return d
 }
 
-// See journal/bug-slow-uplink-mutant-survives.md.
+// See journal/bugs/bug-slow-uplink-mutant-survives.md.
 func TestSlowUplinkSeeds(t *testing.T) {
 	runSeeds(t, 2, func(seed uint64, trace io.Writer) (string, error) {
 		drawn := drawSlowUplinkScenario(seed)

@@ -35,7 +35,7 @@ TRAINED, AVERAGED, FROZEN = "", "averaged", "frozen"
 _KINDS_KEY = "jinhollow_kinds"
 # An averaged tensor travels uncompressed in every update. Larger buffers are usually constant masks or position tables.
 _MAX_AVERAGED_ELEMENTS = 1 << 14
-# journal/bug-similar-tensors-tied.md and journal/bug-true-tie-refused.md have the measurements for these limits.
+# journal/bugs/bug-similar-tensors-tied.md and journal/bugs/bug-true-tie-refused.md have the measurements for these limits.
 # The copies of a tied tensor get equal updates, so their outer momenta differ by under this fraction of the larger norm.
 _MAX_TIE_MOMENTUM_ERROR = 0.7
 # With fewer elements, chance can make the momenta of copies dissimilar, or their centered norm tiny.

@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Each resembles what some honest lab publishes: another language, a converged model, more steps, or coarser rounding.
 
-**Attempts.** [Weights](weights.md#what-is-not-fixed) has the tighter bounds that were tried, and what they cost honest labs.
+**Attempts.** [Weights](../weights.md#what-is-not-fixed) has the tighter bounds that were tried, and what they cost honest labs.
 
 **Test.** `TestSubtlePoisonIsNotPaid`, which is expected to fail and runs on request.

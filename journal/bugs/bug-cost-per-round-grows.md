@@ -4,7 +4,7 @@ Status: open
 
 The growth of the CPU time is fixed. That of the memory after round 700 is open.
 
-**Found by** a model-run test of [2,000 rounds](long-run.md).
+**Found by** a model-run test of [2,000 rounds](../long-run.md).
 
 **Symptom.** In `operations/drawn-holders` the CPU time per round rose by 28 to 49% until about round 700, and memory by 1.5 to 2.1 kB per round after that. No update was lost.
 
@@ -23,4 +23,4 @@ RSS still rose by 0.7 to 0.9 MB from rounds 251-300 to 401-450 of the second run
 
 **Tests.** `TestSyncDirectoryLinksOnlyChangedNames`. `TestCPUTimePerRoundDoesNotGrowWithDrawnHolders` runs on request. It has not been run itself; its sums for the second run are 5.14 and 5.07 s.
 `TestMemoryDoesNotGrowWithDrawnHolders` is expected to fail, and runs on request with `-timeout 90m`. It allows 0.5 kB per round from rounds 1,233-1,432 to 1,833-2,032, where the
-[measured RSS](measurements-0.3.0.md#long-runs-and-joining) rose from 44.0-44.5 to 44.9-45.8 MB. It has not been run, because it takes about 40 minutes.
+[measured RSS](../measurements-0.3.0.md#long-runs-and-joining) rose from 44.0-44.5 to 44.9-45.8 MB. It has not been run, because it takes about 40 minutes.

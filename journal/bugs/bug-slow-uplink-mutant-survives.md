@@ -7,7 +7,7 @@ Status: fixed
 **How it showed.** With "holders wait for the first copies behind a slow uplink", no selected scenario seed up to 2,000 lost an update. CI failed on the commits that run that share.
 
 **Cause.** A loaded scenario seed has at most 69 labs. The likely reason for the survival is that the slow node then forwards its first copies within the grace period, so the mutant only delays the round
-([source-selection](source-selection.md)).
+([source-selection](../source-selection.md)).
 
 **Fix.** `TestSlowUplinkSeeds` draws 100 to 199 labs on 4 or 7 full nodes, of which f have a slow uplink. It has the checks of the scenario seeds. The mutant, whose edits are unchanged, must lose an update there
 in a seed that passes without it.

@@ -2,7 +2,7 @@
 
 Status: open
 
-- **Found by:** the runs of [every adversary](every-adversary.md#150-real-processes) on 150 real processes.
+- **Found by:** the runs of [every adversary](../every-adversary.md#150-real-processes) on 150 real processes.
 - **How it shows:** 150 real full nodes ran on 8 cores of a shared machine, with `--scale 64` and the [rules for saturated CPUs](bug-saturated-cpus-empty-a-round.md).
   The scenario was `scenarios/adversaries/one-machine.toml` without its empty first round. The 49 attackers share those cores. Each figure is one run.
 
@@ -19,7 +19,7 @@ Status: open
 - **Attempts:** a refused neighbour's messages are now charged and ignored. Each used to close the link, so a framer caused a TLS handshake per link and
   second. The gain was not measured. The [faster repair of headers](bug-stolen-upstream-voids-202.md) does not explain the missing updates: in three
   alternating pairs of runs with a period of 30 s, 1 of 300 updates was `missing` with it and 2 without. Smaller budgets for redundant gossip
-  [did not help](dissemination.md#what-did-not-help-against-repeat_messages) earlier.
+  [did not help](../dissemination.md#what-did-not-help-against-repeat_messages) earlier.
 - **A failed attempt at `fork_bomb`,** on 4 cores, with labs that publish early, one run each. 100 full nodes decided 30 s after the deadline and lost no update. `Buffer.Tick` took 9% of an honest node's time,
   half of it in the walk, which visits a completed ancestor only once per pass. 130 full nodes had no decision after 88 s, when the run was stopped. Two changes were tried together: an interval between scans that
   grows with the lag, and a stall that counts less again above a lag of 30 ms, so that `buildStallLimit` grows later. The median cut came after 41 instead of 53 s, but the decision only after 93 s, with 16,728 events.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a run of the suite on a loaded machine ([ordinary-day](ordinary-day.md)).
+**Found by** a run of the suite on a loaded machine ([ordinary-day](../ordinary-day.md)).
 
 **Symptom.** In 3 of 1,000 runs, two of four full nodes never got the model notes of the two that had finished a round.
 

@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** The update of a lone language is larger than the others', and is clipped. The cause of the first gap is unknown, and may be noise.
 
-**Attempts.** [Weights](weights.md#what-is-not-fixed) has the variants. The best gives one light attacker far more influence, and changes the aggregate, which needs a new protocol version.
+**Attempts.** [Weights](../weights.md#what-is-not-fixed) has the variants. The best gives one light attacker far more influence, and changes the aggregate, which needs a new protocol version.
 
 **Test.** `TestLoneLanguageKeepsItsShareOfTheStep`, which is expected to fail.

@@ -12,6 +12,6 @@ the deadline, within the promised 5 s, but its update was `rejected`.
 **Fix.** The special case is deleted. They always count from the closing, or from a later header.
 
 **Cost.** A round in which a lab sends its header and no chunk takes about 2 s longer: 5.7 instead of 3.7 s from the deadline to the decision, simulated with 13 full nodes.
-The ordinary days in [Performance](../docs/performance.md) have such labs, and were not measured again.
+The ordinary days in [Performance](../../docs/performance.md) have such labs, and were not measured again.
 
 **Test.** `TestWithheldKeyOrPayloadTimesOutAfterClosing`.

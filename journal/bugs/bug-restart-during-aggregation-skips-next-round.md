@@ -8,7 +8,7 @@ Status: open
 if one of 7 full nodes was down, or if the crash was a power loss. Full and light nodes that crashed at the first decision and restarted 0.1 s later skipped round 3 under the same conditions.
 A clean stop cost no round.
 
-**Cause.** After a crash a node [signs no header through round D+1](../docs/protocol.md#start), where D is the last decided round. During the aggregation, D is the round in progress.
+**Cause.** After a crash a node [signs no header through round D+1](../../docs/protocol.md#start), where D is the last decided round. During the aggregation, D is the round in progress.
 The node cannot exclude that its earlier process held that round's model and signed in the next.
 
 **Partial fix.** A registration reply states that its sender has not signed the open round's model. If a quorum of other nodes says so, and the process holds its predecessor's directory lock,

@@ -27,6 +27,6 @@ So no node can recognize an update whose sketch had expired before the upgrade. 
 | Compare with the sketches of version 1 | They cover only the last 256 rounds, and have no samples. A sketch alone cannot tell a replay from honest updates at a cosine of [0.998](bug-slow-lab-refused-as-replay.md), or from [a later epoch](bug-later-epochs-refused-after-restart.md) |
 | Keep the old layout in upgraded networks | Release 0.3.0 has already changed it, and a vote on `update_bits` changes the pieces again |
 
-**Bound.** Each old update is paid at most once more, because its new fingerprint is then in a certified table. A noisy replay older than `sketch_rounds` [earns the same](../docs/threat-model.md#what-is-not-detected) in any version.
+**Bound.** Each old update is paid at most once more, because its new fingerprint is then in a certified table. A noisy replay older than `sketch_rounds` [earns the same](../../docs/threat-model.md#what-is-not-detected) in any version.
 
 **Test.** `TestReplayOfVersion1IsRefusedWithUnalignedTensors` is expected to fail. `TestReplayOfVersion1IsRefusedWithAlignedTensors` is its control.

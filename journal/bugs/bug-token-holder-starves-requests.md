@@ -8,7 +8,7 @@ Status: fixed
   polls of other clients on its host.
 - **Fix:** A token and a route form a class. A class with recent aborts queues last, and its stall timeout is divided by their number, so its backlog drains.
   The holder with the most bytes keeps the whole timeout. Connections and request slots are taken from the largest class, whose timeout shrinks in the same way. Serving the oldest first [was rejected
-  before](api-limits.md).
+  before](../api-limits.md).
 - **Failed attempt:** Each waiter looked for a stalled holder every 20 ms. Waiters that enter together have synchronized timers, and one instant aborts at most two
   uploads, so under 500 requests per second the queues stayed full. The test failed in 23 of 40 runs, depending on the order of simultaneous timers. Now the pool looks
   at every arrival and release, and has one timer that follows the shortest stall timeout.

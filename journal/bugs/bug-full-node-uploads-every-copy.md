@@ -12,8 +12,8 @@ advice left time for one and a half. The lost round lowered the measured rate, s
 **Fix.** The special case is deleted: a full node uploads as a light node does. A stricter condition would not cover the first round, whose rate is unknown,
 and requests that are queued on the uplink cannot be withdrawn.
 
-**Cost.** One more hop for a full node's payload. Earlier measurements put that at 0.8 s with [40 full nodes on a drawn ring](source-selection.md),
-and at 0.05 s in the mean of [48 scenario seeds](ablation.md).
+**Cost.** One more hop for a full node's payload. Earlier measurements put that at 0.8 s with [40 full nodes on a drawn ring](../source-selection.md),
+and at 0.05 s in the mean of [48 scenario seeds](../ablation.md).
 It also let [a stalled upload hold an early round](bug-stalled-upload-holds-early-round.md). With 4 of 13 full nodes that answer slowly, an early round of 4M parameters takes 25 to 38 s instead of 12 to 18 s.
 
 **Test.** `TestSlowFullNodeThatPublishesAsAdvisedLosesNoUpdate`.

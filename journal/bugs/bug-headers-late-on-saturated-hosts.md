@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** a model-run test of [150 real processes](every-adversary.md#150-real-processes).
+**Found by** a model-run test of [150 real processes](../every-adversary.md#150-real-processes).
 
 **Symptom.** Without a fault, 12 of 150 updates that were published up to 4.5 s before the deadline were `missing`.
 

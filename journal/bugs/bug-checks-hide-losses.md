@@ -10,7 +10,7 @@ the scenario seeds ignored an idle adversary, the fault plans allowed a model 12
 
 **Cause.** The exemptions were wider than the documented limits.
 
-**Fix.** Any lost update fails a run, and so does a model that is 60 s late. [The remaining exemptions](../docs/scenarios.md#report) concern the lab's own node.
+**Fix.** Any lost update fails a run, and so does a model that is 60 s late. [The remaining exemptions](../../docs/scenarios.md#report) concern the lab's own node.
 Five of 300 scenario seeds had an idle adversary, because an equivocator was banned before its second attack began. That attack now starts no later than the equivocation.
 The first version newly excused a published update if an outage had ended up to 5 s before the last moment for its upload. It no longer does if the publish followed the outage.
 A model-run reviewer found two more exemptions that were wider than at dfec6be, and restored their bounds. A recovery behind a partition excused over three rounds,

@@ -10,4 +10,4 @@ Status: open
 | [A trainer with a fixed seed stalls](bug-deterministic-trainer-stalls.md) | `TestDeterministicTrainerIsAcceptedAfterAnUnmovedRoundInVersions3And4` |
 | [Identical updates are both paid](bug-late-identical-update-paid.md) | `TestTableAcceptsOneOfTwoIdenticalUpdatesInVersions3And4` |
 
-**Fix.** Each fix changes signed bytes or validity rules, so it applies only once the network [votes for version 4](../CHANGELOG.md#upgrade-a-running-network).
+**Fix.** Each fix changes signed bytes or validity rules, so it applies only once the network [votes for version 4](../../CHANGELOG.md#upgrade-a-running-network).

@@ -9,8 +9,8 @@ Status: open
   in the 1 to 2 s between the node's return and its registration. That round is lost too.
 - **Failed attempt:** The abstention ended with round R+1 if no reply had decided that round, it showed no own message, and it lasted for three quarters of a period after the
   registration. The six affected seeds still had 6 such recoveries, and `TestLostDiskAbstainsAndReturns` failed: the rule gives up the
-  [spare round](recovery.md) in which a node notices a second process with its key.
-- **Partial fix:** A reply now states the age of its sender's round. The abstention [ends with round R+1](../docs/protocol.md#start) only if that round began after the process started,
+  [spare round](../recovery.md) in which a node notices a second process with its key.
+- **Partial fix:** A reply now states the age of its sender's round. The abstention [ends with round R+1](../../docs/protocol.md#start) only if that round began after the process started,
   so that it serves as the spare round. With 200 seeds, 3 of 507 recoveries then lose 3 rounds, and none has a stale answer or evidence. Those three were not traced.
 - **Cost:** In that case an earlier process, if it still runs and all its neighbours are unreachable, has the rest of round R+1 instead of a whole further round to learn of the session.
 - **What stays open:** Round R+1 can be decided before all nodes have replied, or hold a message of the earlier process. No rule can bound the rounds that end during a long catch-up.
