@@ -172,13 +172,13 @@ def create_model(size: str) -> Any:
     return llama(transformers.LlamaConfig.from_dict({"vocab_size": 32000} | shape | heads))
 
 
-def run_benchmark(network: Network, size: str) -> None:
+def run_benchmark(network: Network, size: str, device: str) -> None:
     torch.manual_seed(0)
-    model = create_model(size)
+    model = create_model(size).to(device)
     count = REPORT["parameter_count"] = sum(parameter.numel() for parameter in model.parameters())
     jinhollow.save_model(model, "model.safetensors")
     optimizer = torch.optim.SGD(model.parameters(), lr=1e-2)
-    tokens = torch.tensor(list(Path(__file__).read_bytes()))
+    tokens = torch.tensor(list(Path(__file__).read_bytes()), device=device)
 
     def take_step(index: int) -> None:
         batch = tokens[16 * index :][:16].unsqueeze(0)
@@ -230,7 +230,7 @@ def run_benchmark(network: Network, size: str) -> None:
         raise SystemExit(f"the exports of rounds 1 and 2 have the digests {digests}, expected one for each")
     with Path("final.safetensors").open("rb") as file:
         shapes = read_shapes(file)
-        if not all(torch.equal(read_values(file, shapes[name]), model.get_parameter(name)) for name in shapes):
+        if not all(torch.equal(read_values(file, shapes[name]), model.get_parameter(name).cpu()) for name in shapes):
             raise SystemExit("the export differs from the client's weights")
     network.record_usage("after_exports", count)
 
@@ -241,13 +241,14 @@ def main() -> None:
         "--size", choices=SIZES, default="40m", help="needs 56 bytes of memory and 32 of disk per parameter"
     )
     parser.add_argument("--base-port", type=int, default=27400, help="the first of 8 ports on loopback")
+    parser.add_argument("--device", default="cpu", help="the PyTorch device of lab 0's model")
     options = parser.parse_args()
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         network = Network(build_binary(directory), options.base_port)
         stack.enter_context(chdir(directory))
         stack.callback(network.kill_nodes)
-        run_benchmark(network, options.size)
+        run_benchmark(network, options.size, options.device)
     print(json.dumps(REPORT))
 
 
