@@ -27,7 +27,7 @@ class Llama(nn.Module):
             max_position_embeddings=recipe.context_length,
             use_cache=False,
         )
-        self.llama: nn.Module = LlamaForCausalLM(config)  # type: ignore[no-untyped-call]
+        self.llama: nn.Module = LlamaForCausalLM(config)
 
     def add_adapters(self) -> None:
         """Freeze all parameters and add LoRA adapters to the linear layers."""

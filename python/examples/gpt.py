@@ -49,7 +49,7 @@ class Block(nn.Module):
         query, key, value = self.attention_input(hidden).unflatten(-1, (3, self.head_count, -1)).permute(2, 0, 3, 1, 4)
         attended = functional.scaled_dot_product_attention(query, key, value, is_causal=True)
         hidden = hidden + self.attention_output(attended.transpose(1, 2).flatten(2))
-        return hidden.add(self.feed_forward(hidden))
+        return torch.add(hidden, self.feed_forward(hidden))
 
 
 class GPT(nn.Module):
