@@ -54,8 +54,7 @@ def test_spike_before_last_load_counts_for_refusal(start_network: StartNetwork) 
     job.run_steps(3)
     lab.abort()
     for follows_refusal, expected_count in [(False, 6), (True, 0)]:
-        lab._leader.follows_refusal = follows_refusal
-        lab._reset_diverged_state(is_new_round=True)
+        lab._exchange._reset_diverged_state(1, follows_refusal, is_new_round=True)
         assert sum(map(bool, job.optimizer.state.values())) == expected_count
 
 
@@ -225,9 +224,9 @@ def test_local_parameter_is_restored_only_after_growth_and_refusal(
     optimizer.step()
     lab.abort()
     if is_backed_up:  # With overlap, a load follows the first steps of an update.
-        lab._recover_local_parameters()
-    lab._leader.follows_refusal = follows_refusal
-    lab._recover_local_parameters()
+        lab._exchange._recover_local_parameters(1, False)
+
+    lab._exchange._recover_local_parameters(1, follows_refusal)
     optimizer.step()
     expected = 0 if follows_refusal and gradient > 1 else -2.5 * gradient
     torch.testing.assert_close(head.bias.data, torch.full_like(head.bias, expected))
@@ -272,6 +271,6 @@ def test_refusal_keeps_local_parameter_of_previous_round(start_network: StartNet
     lab.abort()
     for bias, follows_refusal in [(3.0, False), (value, True)]:
         head.bias.data.fill_(bias)
-        lab._leader.follows_refusal = follows_refusal
-        lab._recover_local_parameters()
+
+        lab._exchange._recover_local_parameters(1, follows_refusal)
     assert (head.bias == 3).all()

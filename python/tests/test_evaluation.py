@@ -12,7 +12,6 @@ from test_lifecycle import RecordingClient, wait_until
 from torch import nn
 
 import jinhollow
-from jinhollow.callback import CallbackLab
 
 
 def test_evaluation_inside_autocast_uses_certified_weights(start_network: StartNetwork) -> None:
@@ -133,13 +132,3 @@ def test_evaluation_sees_weights_in_optimizer_state(start_network: StartNetwork)
     job.open_lab(client, evaluate=lambda *_: copies.append(job.optimizer.state[weight]["ax"].clone())).abort()
     assert torch.equal(copies[0], INITIAL[0].weight)
     assert torch.equal(job.optimizer.state[weight]["ax"], INITIAL[0].weight)
-
-
-def test_evaluation_after_close_leaves_certified_function(start_network: StartNetwork) -> None:
-    initial = create_rescaling_model().eval()
-    model, batch = copy.deepcopy(initial), sample_batch(torch.Generator())
-    lab = CallbackLab(model, torch.optim.SGD(model.parameters()), client=start_network(initial)[0].create_client())
-    lab.close()
-    compute_language_loss(model, batch)
-    lab.restore_certified_weights()
-    assert torch.equal(model(batch).logits, initial(batch).logits)

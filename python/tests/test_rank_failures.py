@@ -13,7 +13,7 @@ from torch import distributed, nn
 from torch.distributed import fsdp
 
 import jinhollow
-from jinhollow.leader import Leader
+from jinhollow.exchange import HostWeights
 
 
 def create_job() -> Job:
@@ -41,9 +41,9 @@ def run_cases() -> jinhollow.Shard:
     for evaluate in (fail_on_rank_zero, fail_on_rank_one):
         with pytest.raises(Exception, match="injected"):
             create_job().open_lab(None, evaluate=evaluate)
-    for name in ("load_tensor", "copy_to_snapshot", "publish_snapshot"):
+    for name in ("load_tensor", "copy_to_snapshot", "check_snapshot"):
         with pytest.MonkeyPatch.context() as patch, pytest.raises(Exception, match="injected"):
-            patch.setattr(Leader, name, fail_on_rank_zero)
+            patch.setattr(HostWeights, name, fail_on_rank_zero)
             with (job := create_job()).open_lab(None, steps_per_round=2):
                 job.run_steps(2)
 

@@ -8,9 +8,7 @@ from torch import nn
 from torch.optim import Optimizer
 
 from jinhollow.errors import RunEndedError
-from jinhollow.evaluation import undo_rescaling
 from jinhollow.lab import Lab
-from jinhollow.leader import Leader
 from jinhollow.reporter import logger
 
 
@@ -35,17 +33,6 @@ class CallbackLab(Lab):
         """Report the framework's validation loss if it is that of a certified model, and not of local weights."""
         if self.has_certified_weights:
             self.report_validation_loss(loss)
-
-    def restore_certified_weights(self) -> None:
-        """After close(), undo the framework's own changes of the weights, such as loading its best checkpoint."""
-        if not self._has_loaded_certified_weights:
-            return
-        self._replicas.reshard()
-        undo_rescaling(self._rescaling_modules)
-        if self._call_leader(Leader.find_changed_tensor):
-            logger.warning("the weights were overwritten at the end of training; restoring the certified weights")
-        self._write_tensors(Leader.load_tensor)
-        self._receive_action()
 
     def _end_iteration(self) -> None:
         if self.is_step_order_known and self._optimizers.is_last_step_final:

@@ -29,6 +29,7 @@ class ControlGroup:
         self._rank = 0 if group is None else group.rank()
         self.is_leader = self._rank == 0
         self._backend: Any = None
+        self._deferred_error: Exception | None = None
         if group is not None and group.size() > 1:
             ranks = tuple(distributed.get_process_group_ranks(group))
             _created_counts[ranks] += 1
@@ -76,6 +77,27 @@ class ControlGroup:
             self.raise_on_all_ranks(error)
         value: _Value = received
         return value
+
+    @property
+    def has_deferred_error(self) -> bool:
+        return self._deferred_error is not None
+
+    def call_deferred(self, function: Callable[..., _Value], *arguments: object) -> _Value | None:
+        """Call `function` on this rank alone, and keep its exception, so that the ranks stay in step.
+
+        After an exception, calls do nothing and return None until raise_deferred_error.
+        """
+        if self._deferred_error is None:
+            try:
+                return function(*arguments)
+            except Exception as error:  # noqa: BLE001 - raise_deferred_error raises it.
+                self._deferred_error = error
+        return None
+
+    def raise_deferred_error(self) -> None:
+        """Raise on every rank if call_deferred has kept an exception on any."""
+        error, self._deferred_error = self._deferred_error, None
+        self.raise_if_any_rank_failed(error)
 
     def raise_if_any_rank_failed(self, error: Exception | None) -> None:
         """Call raise_on_all_ranks if any rank passes an exception."""

@@ -5,6 +5,7 @@ from typing import Any
 from transformers import TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
 from jinhollow.callback import BaseCallback
+from jinhollow.errors import UnsupportedError
 
 
 class LabCallback(BaseCallback, TrainerCallback):
@@ -20,6 +21,11 @@ class LabCallback(BaseCallback, TrainerCallback):
     def on_train_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
     ) -> None:
+        if args.load_best_model_at_end:
+            raise UnsupportedError(
+                "load_best_model_at_end would replace the certified weights by this lab's own checkpoint; "
+                "turn it off, and export the best round with `jinhollow model export --round`"
+            )
         self._open_lab(kwargs["model"], kwargs["optimizer"])
 
     def on_step_end(self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any) -> None:
@@ -52,7 +58,6 @@ class LabCallback(BaseCallback, TrainerCallback):
     ) -> None:
         assert self.lab
         self.lab.close()
-        self.lab.restore_certified_weights()
 
     def _close_if_stopping(self, control: TrainerControl) -> None:
         """Close before the Trainer's last evaluation and checkpoint, which then have the certified weights."""

@@ -14,17 +14,13 @@ from torch.utils.hooks import RemovableHandle
 
 from jinhollow.client import Client
 from jinhollow.errors import LabRemovedError, RunEndedError
-from jinhollow.evaluation import enter_evaluation_mode, find_rescaling_modules, undo_rescaling
+from jinhollow.exchange import WeightExchange
 from jinhollow.leader import Action, Leader, Schedule
-from jinhollow.local import LocalParameters
-from jinhollow.monitor import WeightSample
 from jinhollow.optimizers import Optimizers
-from jinhollow.recipe import PoolerGuard, check_recipe
 from jinhollow.replicas import Replicas
-from jinhollow.reporter import enable_default_logging, logger
+from jinhollow.reporter import enable_default_logging
 from jinhollow.shard import Shard
 from jinhollow.synchronizer import RoundResult
-from jinhollow.tensors import BufferBackup, is_finite
 from jinhollow.waiter import wait_until_current
 
 _Result = TypeVar("_Result")
@@ -99,55 +95,40 @@ class Lab:
         self.shard = Shard(0, 1)
         """This lab's index among the members that train in `round`, and their number."""
         self._has_loaded_certified_weights = False
-        self._loaded_sample: WeightSample | None = None
         self._model = model
         self._evaluate = evaluate
         self._loaded_round = 0
-        self._had_state_grown = False
-        self._replicas = Replicas(model, process_group)
-        self._rescaling_modules = find_rescaling_modules(model)
-        undo_rescaling(self._rescaling_modules)
+        replicas = Replicas(model, process_group)
+        self._control = replicas.control
         self._optimizers = Optimizers(model, optimizer)
         self._timings: dict[int, Timings] = {}
         self._loss_sum: torch.Tensor | float = 0.0
         self._loss_count = 0
         self._hooks: list[RemovableHandle] = []
         self._leader: Leader | None = None
-        self._leader_error: Exception | None = None
         self._is_step_running = False
         self._is_evaluating = False
-        self._pooler_guard = PoolerGuard({})
 
-        waiter = wait_until_current(self._replicas.control, client)
-
-        def create_leader() -> tuple[list[str], list[str]]:
-            assert waiter
+        waiter = wait_until_current(self._control, client)
+        self._exchange = WeightExchange(
+            model, self._optimizers, replicas, waiter, self._invalidate_weights, recipe, model_directory
+        )
+        if waiter and self._exchange.host:
             schedule = Schedule(steps_per_round, steps_per_round is None if overlap is None else overlap, close_timeout)
-            self._pooler_guard = PoolerGuard(check_recipe(waiter, model, recipe, model_directory))
-            self._leader = Leader(model, self._optimizers, waiter, schedule)
-            return list(self._leader.binding.shared), list(self._leader.binding.constants)
-
+            self._leader = Leader(self._exchange.host, waiter, schedule)
         try:
-            self._keys, constant_keys = self._replicas.control.call_on_leader(create_leader)
-            self._replicas.write_tensors(constant_keys, partial(self._call_leader, Leader.load_constant))
-            self._call_leader(Leader.record_constants)
-            references = self._replicas.references
-            self._local_references = {key: references[key] for key in sorted(references.keys() - set(self._keys))}
-            self._buffer_backup = BufferBackup(self._local_references)
-            self._local_parameters = LocalParameters(self._local_references)
             self._synchronize()
         except BaseException:
             self.abort()
             raise
-        self._hooks += self._leader.monitor.register_hooks() if self._leader else []
-        self._hooks += self._pooler_guard.register_hooks()
-        self._hooks += self._local_parameters.register_hooks()
-        self._hooks += self._optimizers.register_hooks(self._begin_step, self._end_step, self._discard_diverged_weights)
+        self._hooks += self._exchange.register_hooks()
+        on_divergence = partial(self._invalidate_weights, "GradScaler finds an overflow at every scale")
+        self._hooks += self._optimizers.register_hooks(self._begin_step, self._end_step, on_divergence)
 
     @property
     def has_certified_weights(self) -> bool:
         """Whether the model holds the certified weights of round `round - 1`, without local steps or other changes."""
-        return self._has_loaded_certified_weights and bool(self._loaded_sample and self._loaded_sample.is_unchanged())
+        return self._has_loaded_certified_weights and self._exchange.has_loaded_weights
 
     @property
     def results(self) -> list[RoundResult]:
@@ -187,8 +168,7 @@ class Lab:
         if not self._hooks or self._is_evaluating:
             return
         try:
-            self._replicas.reshard()
-            undo_rescaling(self._rescaling_modules)
+            self._exchange.begin_close()
             self._call_leader(Leader.begin_close)
             self._synchronize()
         finally:
@@ -214,29 +194,19 @@ class Lab:
 
     def _begin_step(self) -> None:
         if not self._is_step_running:
-            self._replicas.check_even_inputs()
-            undo_rescaling(self._rescaling_modules)
-            self._call_leader(Leader.begin_step)
+            self._exchange.begin_step()
 
     def _end_step(self, step_count: int | None) -> None:
         if self._is_step_running:
             return
         self._has_loaded_certified_weights = False
-        self._call_leader(self._check_pooler)
+        self._exchange.end_step(step_count)
         self._call_leader(Leader.end_step, step_count)
         if step_count is not None:
             self._end_iteration()
 
-    def _check_pooler(self, leader: Leader) -> None:
-        if error := self._pooler_guard.take_error():
-            leader.invalidate_weights("the loss depends on a random pooler")
-            raise error
-
     def _end_iteration(self) -> None:
         self._synchronize()
-
-    def _discard_diverged_weights(self) -> None:
-        self._call_leader(Leader.invalidate_weights, "GradScaler finds an overflow at every scale")
 
     def _synchronize(self) -> None:
         action = Action.WAIT
@@ -254,110 +224,58 @@ class Lab:
                 timings.load_seconds += time.monotonic() - action_time
 
     def _receive_action(self) -> Action:
+        self._raise_deferred_error()
         action = self._call_leader(Leader.choose_action)
         message = [Action.FAIL, 0, 0, 0, 0, 0]
         if (leader := self._leader) and action is not None:
             message = [action, leader.round_number, leader.published_round, leader.has_certified_weights, *leader.shard]
-        action_value, *state = self._replicas.control.broadcast_integers(message)
+        action_value, *state = self._control.broadcast_integers(message)
         if action_value == Action.FAIL:
-            error, self._leader_error = self._leader_error, None
-            try:
-                self._replicas.control.raise_on_all_ranks(error)
-            except Exception as raised:
-                # These two follow a complete load.
-                self._has_loaded_certified_weights &= isinstance(raised, RunEndedError | LabRemovedError)
-                raise
+            self._raise_deferred_error()
         self.round, self.published_round = state[:2]
         self._has_loaded_certified_weights, self.shard = bool(state[2]), Shard(*state[3:])
         return Action(action_value)
 
+    def _raise_deferred_error(self) -> None:
+        try:
+            self._control.raise_deferred_error()
+        except Exception as error:
+            # These two follow a complete load.
+            self._has_loaded_certified_weights &= isinstance(error, RunEndedError | LabRemovedError)
+            raise
+
     def _call_leader(self, method: Callable[..., _Result], *arguments: object) -> _Result | None:
-        """Call a method of Leader on rank 0. The ranks stay in step, and _receive_action raises a failure on all."""
-        if self._leader and self._leader_error is None:
-            try:
-                return method(self._leader, *arguments)
-            except Exception as error:  # noqa: BLE001
-                self._leader_error = error
-        return None
+        return self._control.call_deferred(method, self._leader, *arguments) if self._leader else None
+
+    def _invalidate_weights(self, cause: str) -> None:
+        if self._leader:
+            self._leader.invalidate_weights(cause)
 
     def _publish_update(self) -> None:
-        self._replicas.read_tensors(self._keys, partial(self._call_leader, Leader.copy_to_snapshot))
-        if self._call_leader(Leader.publish_snapshot) and self._loss_count:
+        has_changed = self._exchange.take_snapshot(self._leader.base if self._leader else None)
+        if self._call_leader(Leader.publish_snapshot, has_changed) and self._loss_count:
             self._report_loss(self.round, training_loss=float(self._loss_sum) / self._loss_count)
         self._loss_sum, self._loss_count = 0.0, 0
 
     def _load_model(self) -> None:
         is_new_round, self._loaded_round, evaluation_error = self.round > self._loaded_round, self.round, None
-        if keys := self._buffer_backup.restore_nonfinite():
-            logger.warning(
-                "round %d: restored %d buffers that were not finite, such as %r", self.round, len(keys), keys[0]
-            )
-        self._recover_local_parameters()
-        with self._optimizers.translate_weight_copies():
-            self._write_tensors(Leader.load_tensor)
-        if evaluate := self._evaluate if is_new_round else None:
-            self._write_tensors(Leader.swap_in_certified_tensor)
-            self._is_evaluating = True
-            try:
-                self._evaluate_model(evaluate)
-            except Exception as error:  # noqa: BLE001 - Every rank raises it once the load is complete.
-                evaluation_error = error
-            finally:
-                self._is_evaluating = False
-                self._write_tensors(Leader.swap_out_certified_tensor)
-        if self._leader and self._leader_error:
-            self._leader.invalidate_weights("the load has failed")
-        self._call_leader(Leader.end_load)
-        self._reset_diverged_state(is_new_round=is_new_round)
+        load = self._leader.take_load() if self._leader else None
+        with self._exchange.load_weights(self.round, load, is_new_round=is_new_round):
+            if evaluate := self._evaluate if is_new_round else None:
+                self._is_evaluating = True
+                try:
+                    with self._exchange.hold_certified_weights(load):
+                        loss = evaluate(self._model, self.round - 1)
+                    if loss is not None and not self._control.has_deferred_error:
+                        self.report_validation_loss(loss)
+                except Exception as error:  # noqa: BLE001 - Every rank raises it once the load is complete.
+                    evaluation_error = error
+                finally:
+                    self._is_evaluating = False
+            if self._control.has_deferred_error:
+                self._invalidate_weights("the load has failed")
         if evaluate:
-            self._replicas.control.raise_if_any_rank_failed(evaluation_error)
-
-    def _recover_local_parameters(self) -> None:
-        parameters, find_maximum = self._local_parameters, self._replicas.control.find_maximum
-        follows_refusal = find_maximum(bool(self._leader and self._leader.follows_refusal))
-        has_grown = follows_refusal and find_maximum(
-            parameters.has_grown_value(since_oldest=False) or parameters.has_grown_value(since_oldest=True)
-        )
-        cause = "grew in a round whose update was refused" if has_grown else "was not finite"
-        if not has_grown and not find_maximum(parameters.has_nonfinite_value()):
-            parameters.back_up_values()
-        elif keys := parameters.restore_values():
-            message = "round %d: restored %d local parameters, such as %r, because one %s"
-            logger.warning(message, self.round, len(keys), keys[0], cause)
-        if follows_refusal and find_maximum(parameters.has_grown_value(since_oldest=True)):
-            parameters.restore_values()  # The last backup had diverged already.
-        if reset_count := parameters.reset_state(lambda tensor: not has_grown and is_finite(tensor)):
-            message = "round %d: reset the optimizer's state of %d local parameters, because a value %s"
-            logger.warning(message, self.round, reset_count, cause)
-
-    def _write_tensors(self, visit: Callable[[Leader, str, torch.Tensor], None]) -> None:
-        self._loaded_sample = None
-        self._replicas.write_tensors(self._keys, partial(self._call_leader, visit))
-        self._loaded_sample = WeightSample([self._replicas.references[key] for key in self._keys])
-        torch.clear_autocast_cache()  # Inside an autocast block, it holds casts of the previous values.
-
-    def _evaluate_model(self, evaluate: Callable[[nn.Module, int], torch.Tensor | float | None]) -> None:
-        shared = [self._replicas.references[key] for key in self._keys]
-        with enter_evaluation_mode(self._model, shared, list(self._local_references.values())):
-            loss = evaluate(self._model, self.round - 1)
-        if loss is not None and self._leader_error is None:
-            self.report_validation_loss(loss)
-
-    def _reset_diverged_state(self, *, is_new_round: bool) -> None:
-        has_diverged = False
-        if is_new_round:
-            # The second moments of a loss spike would shrink the steps of many later rounds.
-            has_grown = self._replicas.control.find_maximum(self._optimizers.measure_state_growth())
-            follows_refusal = self._replicas.control.find_maximum(bool(self._leader and self._leader.follows_refusal))
-            # With overlap, the first steps of the refused update precede the last measurement.
-            has_diverged = bool((has_grown or self._had_state_grown) and follows_refusal)
-            self._had_state_grown = bool(has_grown)
-        if reset_count := self._optimizers.reset_state() if has_diverged else self._optimizers.reset_nonfinite_state():
-            cause = "it grew in a round whose update was refused" if has_diverged else "it was not finite"
-            logger.warning(
-                "round %d: reset the optimizer's state of %d parameters, because %s", self.round, reset_count, cause
-            )
-            self._optimizers.measure_state_growth()
+            self._control.raise_if_any_rank_failed(evaluation_error)
 
     def _report_loss(self, round_number: int, **losses: float) -> None:
         if self._leader:

@@ -5,28 +5,17 @@ import math
 import time
 from dataclasses import dataclass
 
-import torch
-from torch import nn
-
 from jinhollow.backup import WeightBackup
-from jinhollow.errors import ApiError, LabRemovedError, ModelMismatchError, RunEndedError, UnsupportedError
-from jinhollow.monitor import WeightMonitor, is_plain
-from jinhollow.names import Shapes
-from jinhollow.optimizers import Optimizers
+from jinhollow.errors import LabRemovedError, RunEndedError
+from jinhollow.exchange import HostWeights, Load
 from jinhollow.reporter import logger
 from jinhollow.shard import Shard
 from jinhollow.synchronizer import OpenRound, Remainder, Synchronizer
 from jinhollow.tensors import (
     Tensors,
-    compute_checksums,
-    find_unique_references,
-    get_local_shard,
     is_finite,
-    is_sharded,
-    supports_arithmetic,
 )
 from jinhollow.waiter import NodeWaiter
-from jinhollow.weights import TRAINED, ModelBinding
 
 # The leader waits in slices of this length, so that no collective operation of another rank times out.
 _WAIT_SECONDS = 1.0
@@ -39,7 +28,6 @@ _SHORT_CLOSE_SECONDS = 15.0
 # update at the given rate.
 _UPLOAD_STALL_SECONDS = 10.0
 _MIN_STORED_BYTES_PER_SECOND = 50e6
-_COMPARED_ELEMENTS = 256
 _MAX_CARRIED_RESTORES = 2
 # An update with fewer than steps_per_round steps is short until it has this fraction of a period of training. It has
 # the lab's full weight, so the other labs' updates can be clipped to its norm.
@@ -91,22 +79,7 @@ class _State(enum.Enum):
 class Leader:
     """The part of a Lab that exists only on rank 0."""
 
-    def __init__(self, model: nn.Module, optimizers: Optimizers, waiter: NodeWaiter, schedule: Schedule) -> None:
-        tensors = waiter.retry_request(waiter.client.get_network)["model"]["tensors"]
-        shapes = {tensor["name"]: tensor["shape"] for tensor in tensors}
-        kinds = {tensor["name"]: tensor.get("kind", TRAINED) for tensor in tensors}
-        self.binding = ModelBinding(model, shapes, kinds, optimizers.list_trained_parameters())
-        self._sharded_constants: Tensors = {}  # The values that load_constant has yet to write.
-        if self.binding.constants or self.binding.tied_names:
-            self._apply_initial_model(waiter, shapes)
-        self._local_buffers = {
-            key: (reference, compute_checksums([reference.tensor]))
-            for key, reference in find_unique_references(model).items()
-            if reference.is_persistent_float_buffer and key not in self.binding.shared
-        }
-        self._frozen_keys = sorted(self.binding.frozen_keys)
-        self._integral_constants: Tensors = {}
-        self._optimizers = optimizers
+    def __init__(self, host: HostWeights, waiter: NodeWaiter, schedule: Schedule) -> None:
         self._schedule = schedule
         self._state = _State.TRAINING
         self._round: OpenRound | None = None
@@ -133,8 +106,7 @@ class Leader:
         self.published_round = 0
         self.follows_refusal = False
         """Whether the update before the present load was invalid or rejected."""
-        self.monitor = WeightMonitor(self.binding.shared)
-        self.synchronizer = Synchronizer(waiter, self.binding, overlap=schedule.overlap)
+        self.synchronizer = Synchronizer(waiter, host.binding, host.snapshot, overlap=schedule.overlap)
 
     @property
     def round_number(self) -> int:
@@ -148,31 +120,8 @@ class Leader:
     def has_certified_weights(self) -> bool:
         return self._weights == _Weights.CERTIFIED
 
-    def load_constant(self, key: str, tensor: torch.Tensor) -> None:
-        """The Visitor that distributes binding.constants. Call record_constants after the last tensor."""
-        if key in self._sharded_constants:
-            tensor.copy_(self._sharded_constants.pop(key))
-
-    def record_constants(self) -> None:
-        """Copy this rank's integer and boolean constants, which each update compares."""
-        self._integral_constants = {
-            key: get_local_shard(reference.tensor).to("cpu", copy=True)
-            for key, reference in self.binding.constants.items()
-            if not reference.tensor.is_floating_point()
-        }
-
-    def begin_step(self) -> None:
-        self.monitor.begin_step()
-        self._check_overwrite(must_read=False)
-
     def end_step(self, step_count: int | None) -> None:
         """Record a step. Optimizers.register_hooks describes `step_count`."""
-        if self.monitor.end_step(is_last=step_count is not None) and not self._optimizers.are_builtin:
-            self._weights = _Weights.INVALID
-            raise UnsupportedError(
-                "the optimizer's step replaced the certified weights with its own copy; an optimizer with master "
-                "weights must keep them in optimizer.state, as one floating-point tensor per parameter"
-            )
         if self._weights == _Weights.CERTIFIED:
             self._weights = _Weights.TRAINED
         step_seconds = self._measure_step()
@@ -206,8 +155,6 @@ class Leader:
         return seconds
 
     def begin_close(self) -> None:
-        self.monitor.begin_step()
-        self._check_overwrite(must_read=True)
         # A loop that ends at the step that loads a round has asked for no work in that round.
         self._state = _State.CLOSING if self._has_step_since_load else _State.DRAINING
         self._close_time = time.monotonic()
@@ -240,19 +187,12 @@ class Leader:
         self._has_new_step, self._step_time = False, time.monotonic()
         return Action.CONTINUE
 
-    def copy_to_snapshot(self, key: str, tensor: torch.Tensor) -> None:
-        """The Visitor of Action.PUBLISH. Call publish_snapshot after the last tensor."""
-        self.synchronizer.snapshot[key].copy_(tensor)
-
-    def publish_snapshot(self) -> bool:
+    def publish_snapshot(self, has_changed: bool) -> bool:
         """Check the snapshot's provenance, and report whether it is being published."""
         assert self._round
-        self.binding.check_module(self._optimizers.list_trained_parameters())
-        self.monitor.begin_step()  # A callback may publish some time after the last step.
-        self._check_overwrite(must_read=True)
         if self._weights == _Weights.INVALID:
             return False
-        if self._is_update_zero():
+        if not has_changed:
             logger.debug("round %d: not publishing %d steps without an effect", self._round.number, self._step_count)
             self._step_count = 0
             return False
@@ -264,68 +204,17 @@ class Leader:
             self._state = _State.DRAINING
         self._round.carried_share = self._carried_share
         self._round.snapshot_taken.set()
-        self._warn_of_local_buffers()
         return True
 
-    def load_tensor(self, key: str, tensor: torch.Tensor) -> None:
-        """The Visitor of Action.LOAD. Call end_load after the last tensor."""
+    @property
+    def base(self) -> Tensors:
         assert self._round
-        if self._source:
-            tensor.copy_(self._source.read_tensor(key))
-            return
-        if self._weights != _Weights.TRAINED or not supports_arithmetic(tensor):
-            tensor.copy_(self._round.base[key])
-            return
-        if self._origin is not None:
-            base, origin = self._round.base[key].to(tensor.device), self._origin[key].to(tensor.device)
-            if self.binding.shared[key].is_buffer:
-                # A buffer stays between two valid values, so that a running variance cannot become negative.
-                tensor.copy_((tensor - origin + base).clamp(tensor.minimum(base), tensor.maximum(base)))
-            else:
-                tensor.sub_(origin).add_(base)
-                if self._remainder:
-                    update = self._remainder.base.read_tensor(key).to(tensor.device).sub_(origin)
-                    tensor.sub_(update, alpha=self._remainder.factor)
-        if not is_finite(tensor):
-            self.invalidate_weights(f"tensor {key!r} is not finite")
+        return self._round.base
 
-    def swap_in_certified_tensor(self, key: str, tensor: torch.Tensor) -> None:
-        """A Visitor for the first load of a round, when the snapshot's memory is free to keep the local weights."""
-        assert self._round
-        if self._weights != _Weights.CERTIFIED:
-            self.synchronizer.snapshot[key].copy_(tensor)
-            tensor.copy_(self._round.base[key])
-
-    def swap_out_certified_tensor(self, key: str, tensor: torch.Tensor) -> None:
-        assert self._round
-        tensor.copy_((self._round.base if self.has_certified_weights else self.synchronizer.snapshot)[key])
-
-    def end_load(self) -> None:
-        """Check that the optimizer trains the network's tensors, and that they hold the loaded values."""
-        self._origin = self._source = self._remainder = None
-        self.monitor.record_load()
-        if self._state != _State.TRAINING:
-            return
-        self.binding.check_module(self._optimizers.list_trained_parameters())
-        if self.has_certified_weights and (key := self.find_changed_tensor()):
-            raise ModelMismatchError(f"tensor {key!r} did not keep its loaded values; it shares memory with another")
-
-    def find_changed_tensor(self) -> str | None:
-        """Return the key of a shared tensor whose sampled values differ from the certified ones."""
-        assert self._round
-        for key, reference in self.binding.shared.items():
-            if is_plain(reference.tensor):
-                expected, actual = (
-                    tensor.detach().flatten()[-_COMPARED_ELEMENTS:].cpu()
-                    for tensor in (self._round.base[key], reference.tensor)
-                )
-                if not torch.equal(actual, expected.to(actual.dtype)):
-                    return key
-        return None
-
-    def _check_overwrite(self, *, must_read: bool) -> None:
-        if self.monitor.detect_overwrite(must_read=must_read):
-            self.invalidate_weights("the weights were overwritten, as by loading a checkpoint")
+    def take_load(self) -> Load:
+        origin, source, self._origin, self._source = self._origin, self._source, None, None
+        is_closing = self._state != _State.TRAINING
+        return Load(self.base, self.has_certified_weights, origin, source, self.follows_refusal, is_closing)
 
     def invalidate_weights(self, cause: str) -> None:
         """Replace the module's weights by the carried or the certified ones as soon as possible."""
@@ -334,15 +223,6 @@ class Leader:
             logger.warning("round %d: %s; continuing from the %s", self.round_number, cause, source)
         self._weights, self._step_count, self._min_publish_time = _Weights.INVALID, 0, math.inf
         self._is_first_update |= not self._carried
-
-    def _is_update_zero(self) -> bool:
-        """Report whether the snapshot's parameters equal the base, as after a step at learning rate 0."""
-        assert self._round
-        return all(
-            torch.equal(tensor, self._round.base[key])
-            for key, tensor in self.synchronizer.snapshot.items()
-            if not self.binding.shared[key].is_buffer
-        )
 
     def _has_update(self) -> bool:
         """Report whether the round has its update, from this Lab or an earlier one, or is deferred and gets none."""
@@ -524,11 +404,6 @@ class Leader:
             if not has_moved:
                 # The next update is again the base minus the weights, so it replaces the one that had no effect.
                 return self._start_load(_Weights.TRAINED)
-            if previous.remainder and next_round.number == previous.number + 1:
-                # A minority cannot enlarge one step, so its carried work enters the model over several rounds.
-                self._origin, self._remainder = self.synchronizer.snapshot, previous.remainder
-                self._carried_share = previous.remainder.carried_share
-                return self._start_load(_Weights.TRAINED)
             # Steps that missed their round are dropped, since they are relative to an earlier model.
             keeps_all_steps = previous.was_published or previous.has_deferred_steps
             has_update = previous.snapshot_taken.is_set() or keeps_all_steps
@@ -571,48 +446,3 @@ class Leader:
         if result == _Weights.CERTIFIED:
             self._carried_share = 0
         return Action.LOAD
-
-    def _apply_initial_model(self, waiter: NodeWaiter, shapes: Shapes) -> None:
-        client = waiter.client
-        try:
-            weights = waiter.retry_request(lambda: client.get_weights(0, wait=60))
-            names = {name for tied in self.binding.tied_names for name in tied}
-            self.binding.check_ties(
-                weights, lambda: waiter.retry_request(lambda: client._get_initial_momenta(shapes, names, wait=60))
-            )
-        except ApiError as error:
-            if error.code not in ("not_found", "pruned"):
-                raise
-            logger.warning("the module's ties are not checked, because the initial model is unavailable: %s", error)
-            # Every lab publishes zero for a constant, so the newest model has it, up to the noise of compression.
-            weights = waiter.retry_request(lambda: client.get_weights(client.get_status().finalized_round, wait=60))
-        for key, value in self.binding.convert_weights(weights, self.binding.constants).items():
-            if is_sharded(tensor := self.binding.constants[key].tensor):
-                self._sharded_constants[key] = value
-            else:
-                tensor.detach().copy_(value)
-
-    def _warn_of_local_buffers(self) -> None:
-        assert self._round
-        buffers, self._local_buffers = self._local_buffers, {}
-        frozen_keys, constants = self._frozen_keys, self._integral_constants
-        keys = [key for key, (buffer, initial) in buffers.items() if compute_checksums([buffer.tensor]) != initial]
-        keys += [key for key in frozen_keys if not torch.equal(self.synchronizer.snapshot[key], self._round.base[key])]
-        references = self.binding.shared | self.binding.constants
-        for key, initial in constants.items():
-            tensor = getattr(references[key].owner, references[key].attribute, None)
-            if tensor is None or not torch.equal(get_local_shard(tensor).cpu(), initial):
-                keys.append(key)
-        self._frozen_keys = sorted(set(frozen_keys).difference(keys))
-        self._integral_constants = {key: initial for key, initial in constants.items() if key not in keys}
-        parameter_keys = [key for key in keys if key not in buffers and not references[key].is_buffer]
-        buffer_keys = [key for key in keys if key not in parameter_keys]
-        for kind, changed_keys in (("buffers", buffer_keys), ("parameters", parameter_keys)):
-            if changed_keys:
-                logger.warning(
-                    "training changes %d %s, such as %r, that the genesis file does not mark as averaged, "
-                    "so exported models lack their values; see jinhollow.save_model",
-                    len(changed_keys),
-                    kind,
-                    changed_keys[0],
-                )

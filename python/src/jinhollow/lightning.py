@@ -1,28 +1,13 @@
 """A callback for lightning.Trainer."""
 
-from typing import Any
+from typing import Any, cast
 
 import torch
 from lightning.pytorch import Callback, LightningModule, Trainer
-from lightning.pytorch.callbacks import Checkpoint, StochasticWeightAveraging
+from lightning.pytorch.callbacks import StochasticWeightAveraging, WeightAveraging
 
 from jinhollow.callback import BaseCallback
-
-
-class _ClosingCallback(Callback):
-    def __init__(self, owner: BaseCallback) -> None:
-        self._owner = owner
-
-    def on_train_epoch_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
-        # With batch normalization, that callback adds an epoch in which the module holds the average.
-        holder: Any = trainer
-        averagers = (other for other in holder.callbacks if isinstance(other, StochasticWeightAveraging))
-        if any(trainer.current_epoch > averager.swa_end for averager in averagers):
-            self.on_train_end(trainer, pl_module)
-
-    def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
-        assert self._owner.lab
-        self._owner.lab.close()
+from jinhollow.errors import UnsupportedError
 
 
 class LabCallback(BaseCallback, Callback):
@@ -36,15 +21,15 @@ class LabCallback(BaseCallback, Callback):
     _has_validated_certified_weights = False
 
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        for callback in cast(Any, trainer).callbacks:
+            if isinstance(callback, StochasticWeightAveraging | WeightAveraging):
+                raise UnsupportedError(
+                    f"{type(callback).__name__} would replace the certified weights by an average of this lab's own; "
+                    "remove it, and average the exports of `jinhollow model export --round`"
+                )
         self._open_lab(pl_module, trainer.optimizers)
         assert self.lab
         self.lab.is_step_order_known = len(trainer.optimizers) == 1
-        # The Lab closes before the callbacks that replace the weights at the end, as weight averaging does. This one
-        # restores the certified weights after them.
-        holder: Any = trainer
-        others = (other for other in holder.callbacks if not isinstance(other, _ClosingCallback))
-        ordered = sorted(others, key=lambda other: (isinstance(other, Checkpoint), other is self))
-        holder.callbacks = [_ClosingCallback(self), *ordered]
 
     def on_before_backward(self, trainer: Trainer, pl_module: LightningModule, loss: torch.Tensor) -> None:
         assert self.lab
@@ -71,7 +56,7 @@ class LabCallback(BaseCallback, Callback):
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         assert self.lab
-        self.lab.restore_certified_weights()
+        self.lab.close()
 
     def on_exception(self, trainer: Trainer, pl_module: LightningModule, exception: BaseException) -> None:
         if self.lab:

@@ -157,8 +157,8 @@ class Synchronizer:
     finished reading `snapshot` before it announces the next OpenRound, so the buffer needs no lock.
     """
 
-    def __init__(self, waiter: NodeWaiter, binding: ModelBinding, *, overlap: bool) -> None:
-        self.snapshot = binding.allocate_snapshot()
+    def __init__(self, waiter: NodeWaiter, binding: ModelBinding, snapshot: Tensors, *, overlap: bool) -> None:
+        self.snapshot = snapshot
         self.results: list[RoundResult] = []
         self.has_new_step = False
         """Set by the training thread at each step, and cleared by this one at the end of each round."""
@@ -285,7 +285,6 @@ class Synchronizer:
                     self._remainder_round_count = _MAX_REMAINDER_ROUNDS
                 elif not previous.carried_share:  # Otherwise a minority may have carried the earlier rounds' work.
                     self._remainder_round_count = 0
-            previous.remainder = self._fetch_remainder(previous, status)
             if previous.model_hash == status.model_hash:
                 work_round_count = previous.work_round_count + previous.snapshot_taken.is_set()
             elif previous.remainder:
