@@ -67,12 +67,14 @@ type Message struct {
 	Announcements, Requests, Rejections ChunkList
 	// ClosingProof goes from a full node to a light node, which answers with its Reveal.
 	ClosingProof, Reveal []byte
+	// Progress, between full nodes, is a bitmap of the participants of whose updates the sender has stored more since it last said so.
+	Progress []byte
 }
 
-func (m *Message) getFields() ([2]*bool, [4]*uint64, [5]*[]byte) {
+func (m *Message) getFields() ([2]*bool, [4]*uint64, [6]*[]byte) {
 	return [...]*bool{&m.IsHello, &m.IsReply},
 		[...]*uint64{(*uint64)(&m.Interest), (*uint64)(&m.FirstCopies), &m.TransferMilliseconds, &m.ReceivedCount},
-		[...]*[]byte{(*[]byte)(&m.Announcements), (*[]byte)(&m.Requests), (*[]byte)(&m.Rejections), &m.ClosingProof, &m.Reveal}
+		[...]*[]byte{(*[]byte)(&m.Announcements), (*[]byte)(&m.Requests), (*[]byte)(&m.Rejections), &m.ClosingProof, &m.Reveal, &m.Progress}
 }
 
 // Encode returns the message's wire form, or nil if it has nothing but a round.

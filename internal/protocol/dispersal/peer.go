@@ -144,6 +144,9 @@ func (r *Round) receiveMessage(now time.Duration, p *peer, message *Message) err
 	if isHandshake {
 		r.ready.Charges = append(r.ready.Charges, machine.Charge{Peer: p.id, Cost: handshakeCost})
 	}
+	if err := r.deliveries.receiveProgress(p, message.Progress); err != nil {
+		return err
+	}
 	if message.IsReply && p.isFull {
 		r.deliveries.measureRoundTrip(now, p)
 	}

@@ -105,7 +105,8 @@ func (r *Round) HandleChunk(now time.Duration, sender genesis.Participant, chunk
 	r.downloads.meter.chunkCount, r.downloads.meter.recentChunks, r.downloads.meter.lastInputAt = r.downloads.meter.chunkCount+1, r.downloads.meter.recentChunks+1, now
 	isExpected := isStored && e.id == chunk.ID
 	if isExpected && !e.stored.Contains(chunk.Index) {
-		e.stored, e.storedAt, e.progressAt = e.stored|1<<chunk.Index, now, now
+		e.stored |= 1 << chunk.Index
+		r.recordProgress(now, chunk.Participant)
 		r.announcements.Add(chunk.Participant, 1<<chunk.Index)
 		if !r.holders.spareChunks.Contains(chunk.Index) {
 			e.downloadTime = now - e.headerAt
