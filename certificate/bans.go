@@ -39,9 +39,9 @@ const (
 	banGrowthFactor = 8
 )
 
-// escalate returns the ban that follows b for an equivocation in round. An offence
+// Escalate returns the ban that follows b for an equivocation in round. An offence
 // more than maxBanRounds after the end of b counts as a first one.
-func (b Ban) escalate(round, maxBanRounds uint64) Ban {
+func (b Ban) Escalate(round, maxBanRounds uint64) Ban {
 	banRounds := uint64(firstBanRounds)
 	if round <= b.LastRound+maxBanRounds {
 		banRounds = max(banRounds, banGrowthFactor*(b.LastRound-b.PunishedRound))
@@ -59,7 +59,7 @@ func (c RoundContext) computeNextBans(table Table, nextConfig *genesis.Config) B
 		case !settings.Has(genesis.RuleEscalatingBans):
 			next[participant] = Ban{PunishedRound: c.Round, LastRound: c.Round + settings.BanRounds}
 		default:
-			next[participant] = next[participant].escalate(c.Round, settings.BanRounds)
+			next[participant] = next[participant].Escalate(c.Round, settings.BanRounds)
 		}
 	}
 	if nextConfig.FirstRound == c.Round+1 {

@@ -23,30 +23,49 @@ type DecisionStatement struct {
 	NextConfigDigest signing.Hash `json:"next_config_digest"`
 	// NextSeed is the seed of the next round. It is zero in, and only in, a statement of protocol version 1.
 	NextSeed signing.Hash `json:"next_seed,omitzero"`
+	// NextPeriodState is that of the next round. It is present from genesis.RulePeriodExponent on.
+	NextPeriodState Optional[PeriodState] `json:"next_period_state,omitzero"`
 }
 
-// Version returns the version of the layout of s, which is the genesis.Settings.FormatVersion of its config.
+// statementDomains is indexed by DecisionStatement.Version.
+var statementDomains = [...]string{1: "decision", 2: "decision-v2", 3: "decision-v3"}
+
+// Version returns the version of the layout of s.
 func (s DecisionStatement) Version() int {
-	if s.NextSeed.IsZero() {
-		return 1
+	switch {
+	case s.NextPeriodState.IsPresent:
+		return 3
+	case !s.NextSeed.IsZero():
+		return 2
 	}
-	return 2
+	return 1
+}
+
+// getStatementVersion returns the DecisionStatement.Version of the rounds in which settings are in force.
+func getStatementVersion(settings genesis.Settings) int {
+	switch {
+	case settings.Has(genesis.RulePeriodExponent):
+		return 3
+	case settings.Has(genesis.RuleSeed):
+		return 2
+	}
+	return 1
 }
 
 func (s DecisionStatement) appendFields(message signing.Message) signing.Message {
 	message = message.Uint64(s.Round).Hash(s.PreviousDigest).Hash(s.TableRoot).Hash(s.BansDigest).Hash(s.ConfigDigest).Hash(s.NextConfigDigest)
-	if s.Version() == 1 {
-		return message
+	if s.Version() >= 2 {
+		message = message.Hash(s.NextSeed)
 	}
-	return message.Hash(s.NextSeed)
+	if s.Version() >= 3 {
+		message = s.NextPeriodState.Value.appendFields(message)
+	}
+	return message
 }
 
 // Message returns the signed bytes.
 func (s DecisionStatement) Message() signing.Message {
-	if s.Version() == 1 {
-		return s.appendFields(signing.NewMessage("decision", s.NetworkID))
-	}
-	return s.appendFields(signing.NewMessage("decision-v2", s.NetworkID))
+	return s.appendFields(signing.NewMessage(statementDomains[s.Version()], s.NetworkID))
 }
 
 // Digest identifies the statement, whichever quorum signed it.
@@ -60,8 +79,11 @@ func (s DecisionStatement) Verify(config *genesis.Config, certificate Certificat
 	if s.ConfigDigest != config.Digest || s.Round < config.FirstRound {
 		return fmt.Errorf("the statement of round %d names config %s, expected config %s, in force from round %d", s.Round, s.ConfigDigest, config.Digest, config.FirstRound)
 	}
-	if expected := config.Settings.FormatVersion(); s.Version() != expected {
+	if expected := getStatementVersion(config.Settings); s.Version() != expected {
 		return fmt.Errorf("the statement of round %d has the fields of format version %d, expected %d", s.Round, s.Version(), expected)
+	}
+	if err := s.NextPeriodState.Value.validate(); err != nil {
+		return fmt.Errorf("the statement of round %d: %w", s.Round, err)
 	}
 	if err := certificate.Verify(config, s.Message()); err != nil {
 		return fmt.Errorf("decision certificate of round %d: %w", s.Round, err)
@@ -85,6 +107,9 @@ func ReadDecisionStatement(reader *wire.Reader) DecisionStatement {
 	}
 	if version >= 2 {
 		reader.Fill(statement.NextSeed[:])
+	}
+	if version >= 3 {
+		statement.NextPeriodState = NewOptional(readPeriodState(reader))
 	}
 	if version != statement.Version() {
 		reader.Fail("unsupported format version %d, expected %d", version, statement.Version())

@@ -16,6 +16,8 @@ type RoundContext struct {
 	// Seed draws the round's holders, and is the input of its tickets.
 	Seed signing.Hash
 	Bans Bans
+	// PeriodState is the NextPeriodState of the previous round's statement, or zero.
+	PeriodState PeriodState
 }
 
 // NewFirstRoundContext returns the context of round 1.
@@ -39,6 +41,9 @@ func (c RoundContext) NewDecision(table Table, amendment string, ticketOutput si
 	if c.Config.Settings.Has(genesis.RuleSeed) {
 		statement.NextSeed = signing.NewMessage("seed", networkID).Uint64(c.Round).Hash(c.Seed).Hash(ticketOutput).Digest()
 	}
+	if c.Config.Settings.Has(genesis.RulePeriodExponent) {
+		statement.NextPeriodState = NewOptional(c.computeNextPeriodState(table, nextConfig))
+	}
 	return Decision{Statement: statement, Table: table, Amendment: amendment}
 }
 
@@ -51,6 +56,7 @@ func (c RoundContext) Advance(decision Decision) RoundContext {
 		PreviousDigest: decision.Statement.Digest(),
 		Seed:           decision.Statement.GetNextSeed(),
 		Bans:           c.computeNextBans(decision.Table, nextConfig),
+		PeriodState:    decision.Statement.NextPeriodState.Value,
 	}
 }
 

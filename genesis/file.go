@@ -5,6 +5,7 @@ package genesis
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -71,6 +72,9 @@ func Parse(text []byte) (*Config, error) {
 	}
 	if file.Model.InitialFormat != 0 && !file.Settings.Has(RuleInitialFormat) {
 		return nil, errors.New("initial_format needs protocol_version = 4")
+	}
+	if slices.ContainsFunc(file.Model.Tensors, func(tensor Tensor) bool { return !tensor.HasValues() }) && !file.Settings.Has(RuleDeclaredTensors) {
+		return nil, errors.New("the tensor kinds alias and local need protocol_version = 5")
 	}
 	networkID := signing.Sum(NormalizeText(text))
 	config := &Config{

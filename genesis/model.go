@@ -29,6 +29,10 @@ const (
 	Averaged TensorKind = "averaged"
 	// Frozen tensors never change.
 	Frozen TensorKind = "frozen"
+	// Alias is a second name of the tensor Target, as of a tied embedding. It has the shape of that tensor.
+	Alias TensorKind = "alias"
+	// Local tensors, such as a pruning mask, are each lab's own. They have no shape.
+	Local TensorKind = "local"
 )
 
 // Tensor is one named array of the model.
@@ -36,10 +40,18 @@ type Tensor struct {
 	Name  string     `toml:"name" json:"name"`
 	Shape []int      `toml:"shape" json:"shape"`
 	Kind  TensorKind `toml:"kind,omitempty" json:"kind,omitempty"`
+	// Target is set for, and only for, an Alias.
+	Target string `toml:"target,omitempty" json:"target,omitempty"`
 }
 
-// ElementCount returns the product of the shape.
+// HasValues reports whether t is part of the parameter vector, and so of updates, weights and checkpoints.
+func (t Tensor) HasValues() bool { return t.Kind != Alias && t.Kind != Local }
+
+// ElementCount returns the number of values that t has in the parameter vector: the product of the shape, or 0.
 func (t Tensor) ElementCount() int {
+	if !t.HasValues() {
+		return 0
+	}
 	count := 1
 	for _, dimension := range t.Shape {
 		count *= dimension
@@ -75,18 +87,20 @@ func (m Model) ParameterCount() int {
 
 // Validate checks the tensor list and the recipe size.
 func (m Model) Validate() error {
-	if len(m.Tensors) == 0 {
+	if !slices.ContainsFunc(m.Tensors, Tensor.HasValues) {
 		return errors.New("model has no tensors")
 	}
-	names := make(map[string]bool, len(m.Tensors))
-	var parameterCount int64
+	tensorsByName := make(map[string]Tensor, len(m.Tensors))
 	for _, tensor := range m.Tensors {
-		if tensor.Name == "" || names[tensor.Name] {
+		if _, isRepeated := tensorsByName[tensor.Name]; tensor.Name == "" || isRepeated {
 			return fmt.Errorf("tensor name %q is empty or repeated", tensor.Name)
 		}
-		names[tensor.Name] = true
-		if kinds := []TensorKind{Trained, Averaged, Frozen}; !slices.Contains(kinds, tensor.Kind) {
-			return fmt.Errorf("tensor %q has kind %q, expected one of %q", tensor.Name, tensor.Kind, kinds)
+		tensorsByName[tensor.Name] = tensor
+	}
+	var parameterCount int64
+	for _, tensor := range m.Tensors {
+		if err := tensor.validateKind(tensorsByName); err != nil {
+			return err
 		}
 		elementCount := int64(1)
 		for _, dimension := range tensor.Shape {
@@ -95,11 +109,28 @@ func (m Model) Validate() error {
 			}
 			elementCount *= int64(dimension)
 		}
-		parameterCount += elementCount
+		parameterCount += int64(tensor.ElementCount())
 	}
 	return errors.Join(
 		CheckParameterCount(parameterCount),
 		checkRange("initial_format", m.InitialFormat, 0, 1),
 		checkRange("recipe_bytes", m.RecipeBytes, 0, MaxRecipeBytes),
 	)
+}
+
+func (t Tensor) validateKind(tensorsByName map[string]Tensor) error {
+	kinds := []TensorKind{Trained, Averaged, Frozen, Alias, Local}
+	switch target, found := tensorsByName[t.Target]; {
+	case !slices.Contains(kinds, t.Kind):
+		return fmt.Errorf("tensor %q has kind %q, expected one of %q", t.Name, t.Kind, kinds)
+	case t.Kind != Alias && t.Target != "":
+		return fmt.Errorf("tensor %q has target %q, but is not an alias", t.Name, t.Target)
+	case t.Kind == Local && len(t.Shape) > 0:
+		return fmt.Errorf("local tensor %q has shape %v, expected []", t.Name, t.Shape)
+	case t.Kind == Alias && !(found && target.HasValues()):
+		return fmt.Errorf("alias %q has target %q, expected a trained, averaged or frozen tensor of the model", t.Name, t.Target)
+	case t.Kind == Alias && !slices.Equal(t.Shape, target.Shape):
+		return fmt.Errorf("alias %q has shape %v, but its target %q has shape %v", t.Name, t.Shape, t.Target, target.Shape)
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package genesis
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -54,6 +55,9 @@ type Settings struct {
 	ProtocolVersion int `toml:"protocol_version" json:"protocol_version"`
 	// RoundPeriod is the time between deadlines.
 	RoundPeriod Duration `toml:"round_period" json:"round_period"`
+	// StragglerTimeout is the time without progress after which a round stops waiting for an update. 0 selects the default
+	// of GetStragglerTimeout.
+	StragglerTimeout Duration `toml:"straggler_timeout,omitzero" json:"straggler_timeout"`
 	// BanRounds is the length of the longest ban, to which repeated equivocation escalates.
 	BanRounds uint64 `toml:"ban_rounds" json:"ban_rounds"`
 	// Stripes is the number of pieces of a payload: 1 is a flood, 0 chooses from the roster and model size.
@@ -68,7 +72,7 @@ type Settings struct {
 	HolderWarmupRounds uint64 `toml:"holder_warmup_rounds" json:"holder_warmup_rounds"`
 	// LinkMbit is the nominal link rate of a full node in Mbit/s, from which all nodes derive one transfer order.
 	LinkMbit float64 `toml:"link_mbit" json:"link_mbit"`
-	// UpdateBits is the number of bits per trained parameter of an update, without the scales.
+	// UpdateBits is the number of bits per trained parameter of an update, without the scales. It is fixed at the founding.
 	UpdateBits int `toml:"update_bits" json:"update_bits"`
 	// ScaledStep lets a round with under half of the weight move the model, by a step that is scaled by its share. It is off
 	// by default, because faulty labs can be most of such a round. Turn it on if many labs are often absent (journal/weights.md).
@@ -108,6 +112,12 @@ func getOmittedSettings() Settings {
 // Period returns RoundPeriod as a time.Duration.
 func (s Settings) Period() time.Duration { return time.Duration(s.RoundPeriod) }
 
+// GetStragglerTimeout returns StragglerTimeout, or its default for a round of the given period: 3 s, or a fortieth of period
+// if that is more.
+func (s Settings) GetStragglerTimeout(period time.Duration) time.Duration {
+	return cmp.Or(time.Duration(s.StragglerTimeout), max(3*time.Second, period/40))
+}
+
 // Validate returns an error that names every setting outside its range.
 func (s Settings) Validate() error {
 	var stateError error
@@ -121,6 +131,7 @@ func (s Settings) Validate() error {
 		checkRange("link_mbit", s.LinkMbit, minLinkMbit, maxLinkMbit),
 		checkRange("update_bits", s.UpdateBits, 1, 3),
 		checkRange("round_period", s.Period(), 100*time.Millisecond, 24*time.Hour),
+		checkRange("straggler_timeout", s.GetStragglerTimeout(0), 100*time.Millisecond, 24*time.Hour),
 		checkRange("ban_rounds", s.BanRounds, 0, 1<<32),
 		checkRange("stripes", s.Stripes, 0, MaxStripes),
 		checkRange("outer_rate", s.OuterRate, 0.001, 2),

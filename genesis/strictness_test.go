@@ -68,7 +68,7 @@ func TestFlawedRosterOfVersion1CanUpgrade(t *testing.T) {
 		"Remove = [4]":                     "<nil>",
 		"unban = [1]":                      "need protocol_version = 2",
 		"[settings]\nprotocol_version = 2": "<nil>",
-		"[settings]\nprotocol_version = 5": "protocol_version is 5",
+		"[settings]\nprotocol_version = 99": "protocol_version is 99",
 	})
 	expectAmendmentErrors(t, testnetwork.New(5, 4).Config, map[string]string{"[settings]\nprotocol_version = 1": "cannot go back"})
 }

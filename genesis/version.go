@@ -7,7 +7,7 @@ import (
 
 const (
 	// ProtocolVersion is the newest version of the protocol, under which this release founds networks.
-	ProtocolVersion = 4
+	ProtocolVersion = 5
 	// MinTrainingVersion is the oldest version under which it trains.
 	MinTrainingVersion = 3
 )
@@ -51,6 +51,15 @@ const (
 	RuleSkipAgreement Rule = 4
 	// RuleInitialFormat lets a genesis file commit to a model 0 of format version 1.
 	RuleInitialFormat Rule = 4
+
+	// RuleStragglerTimeout adds straggler_timeout.
+	RuleStragglerTimeout Rule = 5
+	// RuleDeclaredTensors adds the tensor kinds alias and local.
+	RuleDeclaredTensors Rule = 5
+	// RulePeriodExponent adds the next round's period to the decision statement.
+	RulePeriodExponent Rule = 5
+	// RuleFixedUpdateBits refuses a change of update_bits, after which an old update would have new bytes and be paid again.
+	RuleFixedUpdateBits Rule = 5
 )
 
 // AppliesTo reports whether protocolVersion has r.
@@ -59,7 +68,7 @@ func (r Rule) AppliesTo(protocolVersion int) bool { return protocolVersion >= in
 // Has reports whether the protocol version of s has rule.
 func (s Settings) Has(rule Rule) bool { return rule.AppliesTo(s.ProtocolVersion) }
 
-// FormatVersion returns the version of the layouts of decision statements, results and checkpoints.
+// FormatVersion returns the version of the layouts of results and checkpoints.
 // Later protocol versions keep those of version 2.
 func (s Settings) FormatVersion() int { return GetFormatVersion(s.ProtocolVersion) }
 
@@ -76,6 +85,9 @@ func (c *Config) CheckpointFormat(round uint64) int {
 
 // checkVersionedKeys refuses the keys that c's protocol version lacks. named holds the settings that the text of c names.
 func (c *Config) checkVersionedKeys(named Settings) error {
+	if c.Settings.StragglerTimeout != 0 && !c.Settings.Has(RuleStragglerTimeout) {
+		return errors.New("straggler_timeout needs protocol_version = 5")
+	}
 	if !c.Settings.Has(RuleWeights) {
 		if slices.ContainsFunc(c.Members, func(member Member) bool { return member.Resources != Resources{} }) {
 			return errors.New("weight and capacity_mbit need protocol_version = 3")

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/api"
 	"github.com/jinhollow/jinhollow/internal/huggingface"
 	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/trainer"
 )
 
@@ -130,7 +131,7 @@ func (c *genesisCreateCommand) loadInitialModel(version int) (initialModel, erro
 
 func (m initialModel) writeFiles(directory string) error {
 	var encoded bytes.Buffer
-	if err := model.WriteSafetensors(&encoded, m.tensors, m.state.GetWeights()); err != nil {
+	if err := safetensors.Write(&encoded, m.tensors, m.state.GetWeights()); err != nil {
 		return err
 	}
 	recipePath := filepath.Join(directory, "recipe.json")

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/jinhollow/jinhollow/internal/huggingface"
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 const publicDirectoryMode = 0o755
@@ -23,7 +23,7 @@ var privateKeyPattern = regexp.MustCompile(`-----BEGIN [A-Z ]*PRIVATE KEY-----\r
 
 // writeModelDirectory creates a copy of the template directory that holds weights, and returns the size of its weight file.
 func (c *modelExportCommand) writeModelDirectory(outputDirectory string, weights io.Reader) (byteCount int64, err error) {
-	weightName, err := model.FindWeightFile(c.Template)
+	weightName, err := safetensors.FindWeightFile(c.Template)
 	if err != nil {
 		return 0, inputErrorf("--template: %w", err)
 	}
@@ -51,7 +51,7 @@ func (c *modelExportCommand) writeMergedWeights(path string, weights io.Reader) 
 		return 0, err
 	}
 	defer os.Remove(downloadPath)
-	exported, err := model.OpenFiles(downloadPath)
+	exported, err := safetensors.OpenFiles(downloadPath)
 	if err != nil {
 		return 0, err
 	}

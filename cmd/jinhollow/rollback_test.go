@@ -14,7 +14,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/trainer"
 )
 
@@ -67,7 +67,7 @@ func compareLosses(script *testscript.TestScript, _ bool, args []string) {
 	recipe := readScriptRecipe(script)
 	var losses []float64
 	for _, file := range args[:2] {
-		_, weights, err := model.ReadSafetensors(bytes.NewBufferString(script.ReadFile(file)), recipe.ListTensors())
+		_, weights, err := safetensors.Read(bytes.NewBufferString(script.ReadFile(file)), recipe.ListTensors())
 		script.Check(err)
 		losses = append(losses, trainer.NewEvaluator(recipe).ComputeLoss(weights))
 	}

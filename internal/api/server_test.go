@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/testing/adversary"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testmodel"
@@ -107,7 +107,7 @@ func listenOnLoopback(t *testing.T) net.Listener {
 
 func encodeTensors(t *testing.T, tensors []genesis.Tensor, values []float32) *bytes.Buffer {
 	var encoded bytes.Buffer
-	requireNoError(t, model.WriteSafetensors(&encoded, tensors, values))
+	requireNoError(t, safetensors.Write(&encoded, tensors, values))
 	return &encoded
 }
 
@@ -169,7 +169,7 @@ func TestRoundThroughClient(t *testing.T) {
 	body, err := client.GetModel(ctx, 1, 0)
 	requireNoError(t, err)
 	defer body.Close()
-	if _, weights, err := model.ReadSafetensors(body, testTensors); err != nil || weights[0] == 0 {
+	if _, weights, err := safetensors.Read(body, testTensors); err != nil || weights[0] == 0 {
 		t.Fatalf("model of round 1 is unchanged or unreadable: %v", err)
 	}
 	requireCode(client.GetJSON(ctx, "/v1/rounds/1/origins/4", nil), CodeNotFound)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/certificate"
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 func init() {
@@ -18,7 +18,7 @@ func init() {
 }
 
 func (s *Server) publishUpdate(w http.ResponseWriter, r *http.Request) error {
-	limit := model.GetMaxSafetensorsSize(s.node.GetGenesis().Model.ParameterCount())
+	limit := safetensors.GetMaxSize(s.node.GetGenesis().Model.ParameterCount())
 	if r.ContentLength > limit {
 		return &http.MaxBytesError{Limit: limit}
 	}

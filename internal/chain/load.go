@@ -51,7 +51,7 @@ func loadLastCertifiedHead(fileSystem store.FS, archive *store.Archive, genesisC
 		return nil, fmt.Errorf("the config or the bans after round %d are %w", round, store.ErrNotFound)
 	}
 	head.CertifiedRound, head.ModelHash = round, model.Statement.ModelHash
-	head.PreviousDigest, head.Seed = statement.Digest(), statement.GetNextSeed()
+	head.PreviousDigest, head.Seed, head.PeriodState = statement.Digest(), statement.GetNextSeed(), statement.NextPeriodState.Value
 	return head, nil
 }
 

@@ -14,7 +14,7 @@ import (
 	"strings"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 // layerTensorPattern matches a tensor of a numbered layer or of a multi-token prediction module. It may be a copy of
@@ -24,10 +24,10 @@ var layerTensorPattern = regexp.MustCompile(`\.\d+\.|(^|\.)mtp[._]`)
 // embeddingPattern matches the names that Transformers ties. Other tensors may only start with equal values.
 var embeddingPattern = regexp.MustCompile(`(^|\.)((lm_head|embed_(tokens|in|out)|wte|(word_)?embeddings|shared)\.weight|predictions\.(decoder\.)?(weight|bias))$`)
 
-// OpenModel is model.OpenFiles without the copies of tied embeddings, which a network would advance independently.
+// OpenModel is safetensors.OpenFiles without the copies of tied embeddings, which a network would advance independently.
 // It keeps the copies in networkTensors, since a network that an earlier release founded has them.
-func OpenModel(paths []string, networkTensors []genesis.Tensor) (*model.Files, error) {
-	files, err := model.OpenFiles(paths...)
+func OpenModel(paths []string, networkTensors []genesis.Tensor) (*safetensors.Files, error) {
+	files, err := safetensors.OpenFiles(paths...)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +43,7 @@ func OpenModel(paths []string, networkTensors []genesis.Tensor) (*model.Files, e
 // CheckTrainable returns an error if the weights at path are not the parameters that a lab would train, or if
 // each lab would train them on another base model.
 func CheckTrainable(path string) error {
-	if name, err := model.FindWeightFile(path); err == nil {
+	if name, err := safetensors.FindWeightFile(path); err == nil {
 		path = filepath.Join(path, name)
 	}
 	config := readConfigBeside(path, "adapter_config.json")
@@ -127,7 +127,7 @@ func readHeader(path string) map[string]headerEntry {
 	}
 	defer file.Close()
 	var header map[string]headerEntry
-	if json.NewDecoder(io.NewSectionReader(file, 8, model.MaxSafetensorsHeaderSize)).Decode(&header) != nil {
+	if json.NewDecoder(io.NewSectionReader(file, 8, safetensors.MaxHeaderSize)).Decode(&header) != nil {
 		return nil
 	}
 	return header

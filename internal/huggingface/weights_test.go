@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 // All of these tensors start with equal values.
@@ -17,9 +17,9 @@ var equalTensors = []genesis.Tensor{
 	{Name: "mtp.embed_tokens.weight", Shape: []int{2, 1}},
 }
 
-func openTestModel(t *testing.T, config string, values []float32, networkTensors []genesis.Tensor) *model.Files {
+func openTestModel(t *testing.T, config string, values []float32, networkTensors []genesis.Tensor) *safetensors.Files {
 	var encoded bytes.Buffer
-	if err := model.WriteSafetensors(&encoded, equalTensors, values); err != nil {
+	if err := safetensors.Write(&encoded, equalTensors, values); err != nil {
 		t.Fatal(err)
 	}
 	directory := createDirectory(t, map[string]string{"config.json": config, "model.safetensors": encoded.String()})
@@ -65,7 +65,7 @@ func TestExportOfDivergedCopiesIsTied(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, values, err := model.ReadSafetensors(merged, equalTensors)
+	_, values, err := safetensors.Read(merged, equalTensors)
 	if expected := []float32{0, 1, 2, 3, 6, 7, 6, 7, 8, 9}; err != nil || !slices.Equal(values, expected) {
 		t.Errorf("export has %v (error %v), expected %v", values, err, expected)
 	}
@@ -85,7 +85,7 @@ func TestAdapterWithRandomizedBaseModelIsNotTrainable(t *testing.T) {
 func TestCausalMaskIsNotAnOmittedBias(t *testing.T) {
 	createModel := func(name string, shape []int) string {
 		var encoded bytes.Buffer
-		if err := model.WriteSafetensors(&encoded, []genesis.Tensor{{Name: name, Shape: shape}}, make([]float32, 4)); err != nil {
+		if err := safetensors.Write(&encoded, []genesis.Tensor{{Name: name, Shape: shape}}, make([]float32, 4)); err != nil {
 			t.Fatal(err)
 		}
 		return createDirectory(t, map[string]string{"model.safetensors": encoded.String()})

@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/node"},
 	{"internal/blob", "internal/chunkstore", "internal/chain", "internal/modelstore"},
 	{"internal/transport", "internal/audit", "internal/ledger"},
-	{"internal/store", "internal/model"},
+	{"internal/store", "internal/model", "internal/safetensors"},
 	{"internal/protocol"},
 	{"internal/update", "internal/fingerprint", "internal/codec"},
 	{"certificate", "genesis", "signing", "internal/merkle", "internal/parallel", "internal/weighted", "internal/wire", "internal/input", "internal/durable"},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 // All benchmarks run at the target size. -cpu 1 gives CPU time, and
@@ -63,12 +64,12 @@ func benchmarkAggregate(b *testing.B, layout codec.Layout) {
 
 func BenchmarkEncodeUpdate(b *testing.B) {
 	var file bytes.Buffer
-	if err := WriteSafetensors(&file, targetTensors, generateTargetValues()); err != nil {
+	if err := safetensors.Write(&file, targetTensors, generateTargetValues()); err != nil {
 		b.Fatal(err)
 	}
 	runAtEachWidth(b, 30, func(b *testing.B, layout codec.Layout) {
 		for b.Loop() {
-			must(EncodeUpdate(bytes.NewReader(file.Bytes()), targetTensors, layout))
+			must(safetensors.EncodeUpdate(bytes.NewReader(file.Bytes()), targetTensors, layout))
 		}
 	})
 }

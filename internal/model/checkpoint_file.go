@@ -11,6 +11,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
@@ -19,9 +20,9 @@ import (
 //
 //	| "JHCP" | version u32 | description length u32 | description (JSON) | checkpoint |
 const (
-	checkpointFileMagic      = "JHCP\x01\x00\x00\x00"
+	checkpointFileMagic      = safetensors.CheckpointFileMagic + "\x01\x00\x00\x00"
 	checkpointFilePrefix     = len(checkpointFileMagic) + 4
-	maxCheckpointDescription = MaxSafetensorsHeaderSize
+	maxCheckpointDescription = safetensors.MaxHeaderSize
 )
 
 type checkpointDescription struct {
@@ -45,7 +46,7 @@ func WriteCheckpointFile(writer io.Writer, tensors []genesis.Tensor, modelHash s
 
 // ReadInitialState reads the model of round 0 of a genesis file with the given
 // protocol version from safetensors, with zero momentum, or from a checkpoint file.
-// For safetensors, tensors is as in ReadSafetensors. It returns the tensors that it used.
+// For safetensors, tensors is as in safetensors.Read. It returns the tensors that it used.
 func ReadInitialState(reader io.Reader, version int, tensors []genesis.Tensor) ([]genesis.Tensor, *State, error) {
 	buffered := bufio.NewReader(reader)
 	prefix, _ := buffered.Peek(checkpointFilePrefix)
@@ -58,13 +59,13 @@ func ReadInitialState(reader io.Reader, version int, tensors []genesis.Tensor) (
 	}
 	if version > 1 && version <= genesis.ProtocolVersion {
 		var state *State
-		tensors, err := readParameters(buffered, tensors, func(tensors []genesis.Tensor) func(int, []float32) {
+		tensors, err := safetensors.ReadInto(buffered, tensors, func(tensors []genesis.Tensor) func(int, []float32) {
 			state = allocateState(genesis.GetFormatVersion(version), codec.NewLayout(tensors, 1))
 			return state.setWeights
 		})
 		return tensors, state, err
 	}
-	tensors, weights, err := ReadSafetensors(buffered, tensors)
+	tensors, weights, err := safetensors.Read(buffered, tensors)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -130,4 +131,28 @@ func validateInitialState(state *State, expectedHash signing.Hash, version int) 
 		}
 	}
 	return nil
+}
+
+// ExportWeights writes the weights in checkpoint, the encoding of a State, as float32 safetensors.
+func ExportWeights(writer io.Writer, tensors []genesis.Tensor, checkpoint io.Reader) error {
+	header, count := make([]byte, checkpointHeaderSize), genesis.Model{Tensors: tensors}.ParameterCount()
+	if _, err := io.ReadFull(checkpoint, header); err != nil {
+		return err
+	}
+	if bytes.HasPrefix(header, makeCheckpointPrefix(1, count)) {
+		data, err := io.ReadAll(io.MultiReader(bytes.NewReader(header), checkpoint))
+		if err != nil {
+			return err
+		}
+		state, err := LoadCheckpoint(data, tensors)
+		if err != nil {
+			return err
+		}
+		return safetensors.Write(writer, tensors, state.GetWeights())
+	}
+	if _, err := writer.Write(safetensors.EncodeHeader(tensors, 0)); err != nil {
+		return err
+	}
+	_, err := io.CopyBuffer(writer, io.LimitReader(checkpoint, 4*int64(count)), make([]byte, CheckpointChunkSize))
+	return err
 }

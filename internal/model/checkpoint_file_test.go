@@ -2,9 +2,12 @@ package model
 
 import (
 	"bytes"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 func FuzzReadInitialState(f *testing.F) {
@@ -30,4 +33,24 @@ func FuzzReadInitialState(f *testing.F) {
 			t.Fatal("an altered checkpoint file is accepted")
 		}
 	})
+}
+
+func TestExportWeightsRoundTrips(t *testing.T) {
+	tensors := []genesis.Tensor{{Name: "w", Shape: []int{70_001}}}
+	weights := generateValues(rand.New(rand.NewPCG(2, 2)), 70_001, 0.02)
+	weights[100], weights[70_000] = -1e4, 792.25
+	for version := 1; version <= genesis.ProtocolVersion; version++ {
+		state := must(NewState(version, tensors, weights))
+		var file bytes.Buffer
+		if err := ExportWeights(&file, tensors, bytes.NewReader(state.GetCheckpoint())); err != nil {
+			t.Fatal(err)
+		}
+		_, exported, err := safetensors.Read(&file, tensors)
+		if err != nil || !slices.Equal(exported, state.GetWeights()) || exported[100] != -1e4 || exported[70_000] != 792.25 {
+			t.Fatalf("version %d: exported weights differ from State.Weights (error %v)", version, err)
+		}
+		if version > 1 && !slices.Equal(exported, weights) {
+			t.Error("model 0 differs from the initial weights")
+		}
+	}
 }

@@ -314,7 +314,7 @@ func FuzzCheckpointAndResult(f *testing.F) {
 		if err != nil || validateInitialState(state, state.GetHash(), version) != nil || state.Apply([][]byte{result}, step) != nil {
 			return
 		}
-		if index := findNonFinite(state.GetWeights()); index >= 0 {
+		if index := codec.FindNonFinite(state.GetWeights()); index >= 0 {
 			t.Fatalf("weight %d is %v", index, state.GetWeights()[index])
 		}
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/model/legacy"
 )
 
 // A stripe's result is the clipped mean of its pieces at 4.125 bits per
@@ -30,7 +31,7 @@ const (
 // GetResultSize returns the length in bytes of a stripe's result.
 func (r Rules) GetResultSize(stripe int) int {
 	if !genesis.RuleClippedMean.AppliesTo(r.ProtocolVersion) {
-		return getVersion1ResultSize(r.Layout, stripe)
+		return legacy.GetResultSize(r.Layout, stripe)
 	}
 	return resultHeaderSize + r.Layout.GetBlockCount(stripe)*resultBlockSize + r.countContributionBytes(stripe)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/model/legacy"
 	"github.com/jinhollow/jinhollow/internal/weighted"
 )
 
@@ -63,7 +64,7 @@ func NewRules(config *genesis.Config, stripeCount int) Rules {
 // movesModel reports whether the updates take an outer step. Even a scaled one needs an honest lab, which bounds its size.
 func (r Rules) movesModel(updateCount, acceptedWeight int) bool {
 	if !genesis.RuleClippedMean.AppliesTo(r.ProtocolVersion) {
-		return updateCount >= version1MinUpdateCount
+		return updateCount >= legacy.MinUpdateCount
 	}
 	return r.Roster.isFullStep(updateCount, acceptedWeight) || (r.ScaledStep && acceptedWeight > r.Roster.getMaxFaultyWeight())
 }
@@ -85,7 +86,7 @@ func SumAcceptedWeight(config *genesis.Config, table certificate.Table) (weight 
 func GetMinWeight(config *genesis.Config) int {
 	rules := NewRules(config, 1)
 	if !config.Settings.Has(genesis.RuleClippedMean) {
-		return version1MinUpdateCount
+		return legacy.MinUpdateCount
 	}
 	if rules.ScaledStep {
 		return rules.Roster.getMaxFaultyWeight() + 1

@@ -15,10 +15,12 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
 	"github.com/jinhollow/jinhollow/internal/merkle"
+	"github.com/jinhollow/jinhollow/internal/model/legacy"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/signing"
 )
 
-// A State is its checkpoint. Numbers are little-endian. version1.go has the previous layout.
+// A State is its checkpoint. Numbers are little-endian. Package legacy has the previous layout.
 //
 //	0  | "JHMS" | version u32 | parameter count P u64 | 48 zero bytes |
 //	64 | P x weight float32 |
@@ -49,7 +51,7 @@ func GetCheckpointBlob(config *genesis.Config, round uint64) merkle.Blob {
 func newCheckpointBlob(version, parameterCount int) merkle.Blob {
 	size := checkpointHeaderSize + 8*int64(parameterCount)
 	if version == 1 {
-		size = getVersion1Offset(parameterCount, momentumSection+1)
+		size = legacy.GetCheckpointSize(parameterCount)
 	}
 	return merkle.Blob{Context: fmt.Appendf(nil, "jinhollow/checkpoint/v%d", version), Size: size, ChunkSize: CheckpointChunkSize}
 }
@@ -90,15 +92,15 @@ func NewState(version int, tensors []genesis.Tensor, weights []float32) (*State,
 	if len(weights) != layout.GetParameterCount() {
 		return nil, fmt.Errorf("parameter vector has %d values, the tensors have %d", len(weights), layout.GetParameterCount())
 	}
-	if index := findNonFinite(weights); index >= 0 {
-		return nil, fmt.Errorf("%s is %v, expected a finite value", describeElement(tensors, index), weights[index])
+	if index := codec.FindNonFinite(weights); index >= 0 {
+		return nil, fmt.Errorf("%s is %v, expected a finite value", safetensors.DescribeElement(tensors, index), weights[index])
 	}
 	if version < 1 || version > genesis.ProtocolVersion {
 		return nil, fmt.Errorf("protocol_version is %d, expected 1 to %d", version, genesis.ProtocolVersion)
 	}
 	state := allocateState(genesis.GetFormatVersion(version), layout)
 	if version == 1 {
-		return state, state.setVersion1Weights(weights)
+		return state, state.getLegacyState().SetWeights(weights)
 	}
 	state.setWeights(0, weights)
 	return state, nil
@@ -110,11 +112,6 @@ func (s *State) setWeights(start int, weights []float32) {
 	for index, weight := range weights {
 		putFloat32(encoded, index, weight)
 	}
-}
-
-// findNonFinite returns the index of the first infinity or NaN, or -1.
-func findNonFinite(values []float32) int {
-	return slices.IndexFunc(values, func(value float32) bool { return !codec.IsFinite(value) })
 }
 
 // LoadCheckpoint returns the State that a checkpoint of either version encodes, and takes
@@ -134,8 +131,8 @@ func LoadCheckpoint(checkpoint []byte, tensors []genesis.Tensor) (*State, error)
 			checkpoint[:len(prefix)], prefix, version, count)
 	}
 	if version == 1 {
-		if shift := slices.Max(state.getVersion1Shifts()); shift > maxShift {
-			return nil, fmt.Errorf("a checkpoint block has shift %d, expected at most %d", shift, maxShift)
+		if err := state.getLegacyState().Validate(); err != nil {
+			return nil, err
 		}
 	}
 	return state, nil
@@ -169,7 +166,7 @@ func (s *State) getSection(vector section) []byte {
 // decodeRange fills values from a vector, from parameter start on.
 func (s *State) decodeRange(vector section, start int, values []float32) {
 	if s.version == 1 {
-		s.decodeVersion1Range(vector, start, values)
+		s.getLegacyState().DecodeRange(legacy.Vector(vector), start, values)
 		return
 	}
 	encoded := s.getSection(vector)[4*start:]
@@ -200,4 +197,30 @@ func (s *State) decodeBlock(vector section, block int, values *[codec.BlockSize]
 	if span := s.layout.NewBlockCursor().GetSpan(block); span.Kind == genesis.Trained {
 		s.decodeRange(vector, span.Start, values[:span.End-span.Start])
 	}
+}
+
+// getLegacyState requires version 1.
+func (s *State) getLegacyState() legacy.State {
+	return legacy.State{Data: s.data, ParameterCount: s.GetParameterCount()}
+}
+
+// migrate converts a state of version 1 to version 2. The weights are exactly those that version 1 exports.
+func (s *State) migrate() {
+	if s.version != 1 {
+		return
+	}
+	migrated, count := allocateState(genesis.GetFormatVersion(genesis.ProtocolVersion), s.layout), s.GetParameterCount()
+	buffer := make([]float32, CheckpointChunkSize/4)
+	for _, vector := range []section{weightsSection, momentumSection} {
+		encoded := migrated.getSection(vector)
+		for start := 0; start < count; start += len(buffer) {
+			values := buffer[:min(len(buffer), count-start)]
+			s.decodeRange(vector, start, values)
+			for index, value := range values {
+				putFloat32(encoded, start+index, value)
+			}
+		}
+	}
+	s.data, s.version = migrated.data, migrated.version
+	s.invalidateTree()
 }

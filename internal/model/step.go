@@ -6,6 +6,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/model/legacy"
 	"github.com/jinhollow/jinhollow/internal/parallel"
 )
 
@@ -43,7 +44,7 @@ func (s *State) Apply(results [][]byte, step Step) error {
 	}
 	s.invalidateTree()
 	if !genesis.RuleClippedMean.AppliesTo(step.ProtocolVersion) {
-		s.applyVersion1(results, step)
+		s.getLegacyState().Apply(results, legacy.Step{Rate: step.Rate, Momentum: step.Momentum, LabCount: step.Roster.countLabs(), RejectedCount: step.RejectedCount})
 		return nil
 	}
 	s.migrate()

@@ -11,6 +11,7 @@ import (
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 )
 
@@ -146,15 +147,15 @@ func TestStepIsScaledByTheAcceptedWeight(t *testing.T) {
 func TestUpdateMetadataSetsTheStepCount(t *testing.T) {
 	config := newWeightedConfig([]int{1, 1, 1, 1}, false)
 	var file bytes.Buffer
-	must(0, WriteSafetensors(&file, config.Model.Tensors, make([]float32, weightedParameterCount)))
+	must(0, safetensors.Write(&file, config.Model.Tensors, make([]float32, weightedParameterCount)))
 	layout := codec.NewConfigLayout(config, 2)
 	encodeWith := func(metadata string) ([][]byte, error) {
-		return EncodeUpdate(bytes.NewReader(bytes.Replace(file.Bytes(), []byte(`"format":"pt"`), []byte(metadata), 1)), config.Model.Tensors, layout)
+		return safetensors.EncodeUpdate(bytes.NewReader(bytes.Replace(file.Bytes(), []byte(`"format":"pt"`), []byte(metadata), 1)), config.Model.Tensors, layout)
 	}
 	if stepCount := layout.ReadTrailer(must(encodeWith(`"steps":"128"`))[1]).StepCount; stepCount != 128 {
 		t.Errorf("step count is %d, expected 128", stepCount)
 	}
-	if _, err := encodeWith(`"steps":"-12"`); !errors.Is(err, ErrInvalidSafetensors) {
+	if _, err := encodeWith(`"steps":"-12"`); !errors.Is(err, safetensors.ErrInvalid) {
 		t.Errorf("error for a negative step count is %v", err)
 	}
 }

@@ -10,13 +10,13 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node/addressbook"
 	"github.com/jinhollow/jinhollow/internal/protocol/machine"
 	"github.com/jinhollow/jinhollow/internal/protocol/nodepb"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
 	"github.com/jinhollow/jinhollow/internal/testing/testmodel"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
@@ -33,7 +33,7 @@ func FuzzPeerInput(f *testing.F) {
 	config, key := network.Config, network.Keys[1]
 	disk := memoryfs.New()
 	var file bytes.Buffer
-	if err := errors.Join(model.WriteSafetensors(&file, config.Model.Tensors, weights), InitDataDirectory(disk, config, &file, nil)); err != nil {
+	if err := errors.Join(safetensors.Write(&file, config.Model.Tensors, weights), InitDataDirectory(disk, config, &file, nil)); err != nil {
 		f.Fatal(err)
 	}
 	refuseDial := func(context.Context, genesis.Participant, string) (net.Conn, error) { return nil, net.ErrClosed }

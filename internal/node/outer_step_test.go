@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
 // measureStep returns the largest change of a weight in round.
 func measureStep(w *nodetest.Network, round uint64) (largest float32) {
 	readWeights := func(round uint64) []float32 {
-		_, weights, err := model.ReadSafetensors(bytes.NewReader(nodetest.Must(w.Labs[0].ReadModel(round))), nil)
+		_, weights, err := safetensors.Read(bytes.NewReader(nodetest.Must(w.Labs[0].ReadModel(round))), nil)
 		w.Require(err)
 		return weights
 	}

@@ -7,11 +7,11 @@ import (
 	"io"
 
 	"github.com/jinhollow/jinhollow/internal/chunkstore"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/protocol/availability"
 	"github.com/jinhollow/jinhollow/internal/protocol/dispersal"
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/resource"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/update"
 )
 
@@ -23,7 +23,7 @@ func (n *Node) EncodeUpdate(round uint64, body io.Reader) ([][]byte, error) {
 	if self, _ := config.FindParticipant(n.options.Key.Public()); config.Weight(self) == 0 {
 		return nil, fmt.Errorf("%w: this member has weight 0 in round %d, so it only votes; a vote can give it a weight", ErrInvalidUpdate, round)
 	}
-	pieces, err := model.EncodeUpdate(body, config.Model.Tensors, availability.GetCodecLayout(config))
+	pieces, err := safetensors.EncodeUpdate(body, config.Model.Tensors, availability.GetCodecLayout(config))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
 	}

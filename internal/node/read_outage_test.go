@@ -243,7 +243,7 @@ func TestLabThatWasAddedAgainStartsWithAnUnreadableArchive(t *testing.T) {
 func TestIdenticalRetryIsNoConflictWhileTheArchiveIsUnreadable(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Labs: 4, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
 		w.StartAll()
-		applyAmendmentByVote(w, "[settings]\nupdate_bits = 2\n")
+		applyAmendmentByVote(w, "[settings]\nstripes = 3\n")
 		lab := w.Labs[3]
 		round := lab.GetStatus().Round + 1
 		w.WaitForRound(round - 1)

@@ -28,10 +28,9 @@ func failWritesAfterDecision(lab *nodetest.Lab, round uint64, decidedCount *atom
 	}
 }
 
-// requireOldUploadRejected publishes a light lab's upload of round 2 again after its sketch has expired. The replay of a trained
-// tensor follows a vote on update_bits, so for both kinds only the full nodes' digests identify it.
+// requireOldUploadRejected publishes a light lab's upload of round 2 again after its sketch has expired. Only the full nodes' digests identify it.
 func requireOldUploadRejected(t *testing.T, kind genesis.TensorKind, hasCrash bool) {
-	const originalRound, voteRound, replayRound = 2, 5, 10
+	const originalRound, replayRound = 2, 10
 	options := nodetest.Options{
 		Labs: 5, FullNodes: 4, Period: 20 * time.Second, Timeout: 10 * time.Minute, Link: link.Profile{RoundTrip: 80 * time.Millisecond},
 		EditGenesis: func(file *genesis.File) {
@@ -67,11 +66,6 @@ func requireOldUploadRejected(t *testing.T, kind genesis.TensorKind, hasCrash bo
 		// No lab publishes in the next round, which a restarted node may skip.
 		w.WaitForRound(originalRound + 1)
 		for round := uint64(originalRound + 2); round < replayRound; round++ {
-			if round == voteRound && kind == genesis.Trained {
-				for _, lab := range fullNodes {
-					nodetest.Must(lab.Propose(w.Context, "[settings]\nupdate_bits = 2\n"))
-				}
-			}
 			w.RunRound(round)
 		}
 		nodetest.Must(lightLab.Publish(w.Context, replayRound, lightLab.BuildUpdate(originalRound, 0)))

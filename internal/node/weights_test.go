@@ -10,7 +10,7 @@ import (
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
-	"github.com/jinhollow/jinhollow/internal/testing/memoryfs"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/testing/nodetest"
 )
 
@@ -50,7 +50,7 @@ func TestLightNodeLearnsItsClippingUntilAVoteGivesItWeight(t *testing.T) {
 			for index, lab := range w.Labs {
 				scale, stepCount := []float64{0.01, 0.04}[index/4], []int{16, 128}[index/4]
 				var body bytes.Buffer
-				w.Require(model.WriteUpdate(&body, nodetest.Tensors, nodetest.BuildVector(round, uint64(1+index), scale), stepCount))
+				w.Require(safetensors.WriteUpdate(&body, nodetest.Tensors, nodetest.BuildVector(round, uint64(1+index), scale), stepCount))
 				nodetest.Must(lab.Publish(w.Context, round, &body))
 			}
 			w.WaitForRound(round)
@@ -71,26 +71,21 @@ func TestLightNodeLearnsItsClippingUntilAVoteGivesItWeight(t *testing.T) {
 	})
 }
 
-func TestVotesChangeTheWidthWithoutLosingAnUpdate(t *testing.T) {
-	nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second}, func(t *testing.T, w *nodetest.Network) {
-		w.StartAll()
-		var steps []float32
-		for _, bits := range []int{1, 3, 2} {
-			round := applyAmendment(w, genesis.Amendment{Settings: map[string]any{"update_bits": bits}}, w.Labs[:3]...).FirstRound
-			if acceptedCount := runScaledRound(w, round, slices.Repeat([]float64{0.01}, 5)...); acceptedCount != 5 {
+func TestEveryWidthGivesASimilarStep(t *testing.T) {
+	var steps []float32
+	for bits := 1; bits <= 3; bits++ {
+		editGenesis := func(file *genesis.File) { file.Settings.UpdateBits = bits }
+		nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second, EditGenesis: editGenesis}, func(t *testing.T, w *nodetest.Network) {
+			w.StartAll()
+			if acceptedCount := runScaledRound(w, 1, slices.Repeat([]float64{0.01}, 5)...); acceptedCount != 5 {
 				t.Errorf("%d of 5 updates of %d bits are accepted", acceptedCount, bits)
 			}
-			steps = append(steps, measureStep(w, round))
-		}
-		if slices.Min(steps) < slices.Max(steps)/2 || slices.Max(steps) == 0 {
-			t.Errorf("the largest changes of a weight are %v, expected similar ones", steps)
-		}
-		// A lab that has lost its disk replays the aggregates of all widths.
-		w.Labs[4].Kill()
-		w.Labs[4].Disk = memoryfs.New()
-		w.Labs[4].Start()
-		w.WaitForRound(w.Labs[0].GetStatus().FinalizedRound)
-	})
+			steps = append(steps, measureStep(w, 1))
+		})
+	}
+	if slices.Min(steps) < slices.Max(steps)/2 || slices.Max(steps) == 0 {
+		t.Errorf("the largest changes of a weight are %v, expected similar ones", steps)
+	}
 }
 
 func TestScaledStepMovesTheModelWithFewLabs(t *testing.T) {

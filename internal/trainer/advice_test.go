@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 func TestTrainerFollowsAdviceThatBecomesEarlier(t *testing.T) {
@@ -30,7 +30,7 @@ func TestTrainerFollowsAdviceThatBecomesEarlier(t *testing.T) {
 		}
 	})
 	mux.HandleFunc("GET /", func(writer http.ResponseWriter, _ *http.Request) {
-		model.WriteSafetensors(writer, recipe.ListTensors(), recipe.BuildInitialWeights())
+		safetensors.Write(writer, recipe.ListTensors(), recipe.BuildInitialWeights())
 	})
 	server := httptest.NewServer(mux)
 	defer server.Close()

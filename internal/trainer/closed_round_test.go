@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 func TestTrainerEndsItsStepsWhenItsRoundIsClosed(t *testing.T) {
@@ -35,7 +35,7 @@ func TestTrainerEndsItsStepsWhenItsRoundIsClosed(t *testing.T) {
 				json.NewEncoder(writer).Encode(statuses[min(int(requestCount.Add(1)), len(statuses))-1])
 			})
 			mux.HandleFunc("GET /", func(writer http.ResponseWriter, _ *http.Request) {
-				model.WriteSafetensors(writer, recipe.ListTensors(), recipe.BuildInitialWeights())
+				safetensors.Write(writer, recipe.ListTensors(), recipe.BuildInitialWeights())
 			})
 			server := httptest.NewServer(mux)
 			defer server.Close()

@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 // scriptedNode answers each status request with the next element of statuses, and every update with 503.
@@ -36,7 +36,7 @@ func (n *scriptedNode) start(t *testing.T, recipe Recipe) (context.Context, *api
 			n.updates = append(n.updates, string(body))
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		case request.URL.Path != "/v1/status":
-			model.WriteSafetensors(writer, recipe.ListTensors(), recipe.BuildInitialWeights())
+			safetensors.Write(writer, recipe.ListTensors(), recipe.BuildInitialWeights())
 		case len(n.statuses) == 0:
 			t.Error("the trainer has continued after the last status")
 			cancel()

@@ -13,9 +13,9 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
 	"github.com/jinhollow/jinhollow/internal/parallel"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 const (
@@ -141,7 +141,7 @@ func isPermanent(err error) bool {
 		status := apiError.HTTPStatus
 		return status == http.StatusBadRequest || status == http.StatusUnauthorized || status == http.StatusForbidden || status == http.StatusRequestEntityTooLarge
 	}
-	return errors.Is(err, model.ErrInvalidSafetensors) || errors.Is(err, ErrRunEnded) || errors.Is(err, ErrRemoved) || errors.Is(err, ErrVotingOnly)
+	return errors.Is(err, safetensors.ErrInvalid) || errors.Is(err, ErrRunEnded) || errors.Is(err, ErrRemoved) || errors.Is(err, ErrVotingOnly)
 }
 
 // trainRound returns nil if there is nothing more to do in round.
@@ -265,7 +265,7 @@ func (r *runner) downloadWeights(ctx context.Context, round uint64) ([]float32, 
 		return nil, err
 	}
 	defer body.Close()
-	_, weights, err := model.ReadSafetensors(connectionReader{timer.wrapReader(body)}, r.Recipe.ListTensors())
+	_, weights, err := safetensors.Read(connectionReader{timer.wrapReader(body)}, r.Recipe.ListTensors())
 	if err != nil {
 		return nil, fmt.Errorf("read the model of round %d: %w", round, err)
 	}
@@ -295,7 +295,9 @@ func (r *runner) publishUpdate(ctx context.Context, round uint64, update []float
 	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
-	go func() { writer.CloseWithError(model.WriteUpdate(writer, r.Recipe.ListTensors(), update, stepCount)) }()
+	go func() {
+		writer.CloseWithError(safetensors.WriteUpdate(writer, r.Recipe.ListTensors(), update, stepCount))
+	}()
 	return r.client.PublishUpdate(ctx, round, timer.wrapReader(reader))
 }
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 func TestTrainerEndsItsStepsAtTheAdvisedTime(t *testing.T) {
@@ -21,7 +21,7 @@ func TestTrainerEndsItsStepsAtTheAdvisedTime(t *testing.T) {
 		json.NewEncoder(writer).Encode(api.Status{Round: 1, SecondsToDeadline: 3600, SecondsToPublish: 0.05})
 	})
 	mux.HandleFunc("GET /", func(writer http.ResponseWriter, _ *http.Request) {
-		model.WriteSafetensors(writer, recipe.ListTensors(), recipe.BuildInitialWeights())
+		safetensors.Write(writer, recipe.ListTensors(), recipe.BuildInitialWeights())
 	})
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		io.Copy(io.Discard, request.Body)

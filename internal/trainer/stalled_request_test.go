@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 // runWithStalledRequest trains two rounds against a server that does not answer the first request whose URL ends with
@@ -35,7 +35,7 @@ func runWithStalledRequest(t *testing.T, stalledSuffix string, idleTimeout time.
 			round := finalizedRound.Load()
 			json.NewEncoder(writer).Encode(api.Status{Round: round + 1, FinalizedRound: round, Current: true, SecondsToDeadline: 1})
 		case strings.HasPrefix(path, "/v1/models/"):
-			model.WriteSafetensors(writer, recipe.ListTensors(), recipe.BuildInitialWeights())
+			safetensors.Write(writer, recipe.ListTensors(), recipe.BuildInitialWeights())
 		case strings.HasSuffix(path, "/update"):
 			finalizedRound.Add(1)
 			io.WriteString(writer, "{}")

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 func TestStreamedUpdateEqualsProducedUpdate(t *testing.T) {
 	for _, parameterCount := range []int{MinParameterCount, poolValues, poolValues + 2*windowValues + 7} {
 		recipe := Recipe{Kind: KindSynthetic, Seed: 1, ParameterCount: parameterCount}
-		_, streamed, err := model.ReadSafetensors(streamSyntheticUpdate(recipe, 3, 5), recipe.ListTensors())
+		_, streamed, err := safetensors.Read(streamSyntheticUpdate(recipe, 3, 5), recipe.ListTensors())
 		if err != nil {
 			t.Fatal(err)
 		}

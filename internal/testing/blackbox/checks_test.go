@@ -20,9 +20,10 @@ type decision struct {
 }
 
 type roundDocument struct {
-	PreviousDigest   hexBytes `json:"previous_digest"`
-	BansDigest       hexBytes `json:"bans_digest"`
-	NextSeed         hexBytes `json:"next_seed"`
+	PreviousDigest   hexBytes                           `json:"previous_digest"`
+	BansDigest       hexBytes                           `json:"bans_digest"`
+	NextSeed         hexBytes                           `json:"next_seed"`
+	NextPeriodState  struct{ Exponent, Cooldown uint8 } `json:"next_period_state"`
 	Amendment        string
 	Decisions        []decision
 	Certificate      signatureList
@@ -106,8 +107,8 @@ func (c *checker) encodeStatement(round int, document roundDocument, current con
 		kind := slices.Index([]string{"missing", "rejected", "", "equivocation", "banned"}, entry.Reason)
 		leaves = append(leaves, encodeFields(binary.BigEndian, uint32(participant), uint8(kind), entry.PayloadHash))
 	}
-	return current.encodeMessage("decision-v2", uint64(round), c.rounds[round-1].digest, computeMerkleRoot(leaves),
-		document.BansDigest, current.digest, next.digest, document.NextSeed), next
+	return current.encodeMessage("decision-v3", uint64(round), c.rounds[round-1].digest, computeMerkleRoot(leaves),
+		document.BansDigest, current.digest, next.digest, document.NextSeed, document.NextPeriodState.Exponent, document.NextPeriodState.Cooldown), next
 }
 
 // buildRounds recomputes every model from the bodies that the clients sent (promises 2 and 3).

@@ -11,7 +11,7 @@ import (
 
 	"github.com/jinhollow/jinhollow/certificate"
 	"github.com/jinhollow/jinhollow/internal/api"
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/testing/history"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/worker"
@@ -134,7 +134,7 @@ func (l *launcher) probeLoss(n *localNode, round uint64) error {
 	if err != nil {
 		return err
 	}
-	_, weights, err := model.ReadSafetensors(body, l.initial.tensors)
+	_, weights, err := safetensors.Read(body, l.initial.tensors)
 	if err := errors.Join(err, body.Close()); err != nil {
 		return err
 	}

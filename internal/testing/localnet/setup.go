@@ -22,6 +22,7 @@ import (
 	"github.com/jinhollow/jinhollow/internal/input"
 	"github.com/jinhollow/jinhollow/internal/model"
 	"github.com/jinhollow/jinhollow/internal/node"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/store"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/scenario"
 	"github.com/jinhollow/jinhollow/internal/testing/localnet/worker"
@@ -55,7 +56,7 @@ func buildInitialModel(s *scenario.Scenario) (initial initialModel, err error) {
 			return initial, fmt.Errorf("model.file: %w", err)
 		}
 		defer file.Close()
-		if initial.tensors, initial.weights, err = model.ReadSafetensors(file.NewReader(), nil); err != nil {
+		if initial.tensors, initial.weights, err = safetensors.Read(file.NewReader(), nil); err != nil {
 			return initial, fmt.Errorf("model.file %s: %w", s.Model.InitialModel, err)
 		}
 	}
@@ -127,9 +128,9 @@ func (l *launcher) writeFiles() error {
 	if err != nil {
 		return err
 	}
-	var safetensors bytes.Buffer
+	var encoded bytes.Buffer
 	if err := errors.Join(
-		model.WriteSafetensors(&safetensors, l.initial.tensors, l.initial.weights),
+		safetensors.Write(&encoded, l.initial.tensors, l.initial.weights),
 		os.WriteFile(filepath.Join(l.Directory, worker.GenesisFileName), l.genesisText, 0o644),
 		os.WriteFile(filepath.Join(l.Directory, worker.PlanFileName), planText, 0o600),
 	); err != nil {
@@ -141,12 +142,12 @@ func (l *launcher) writeFiles() error {
 	for _, index := range l.plan.LocalNodes {
 		n := &localNode{index: index, directory: worker.GetNodeDirectory(l.Directory, index), token: rand.Text(), apiAddress: l.ports.takeAddress()}
 		l.nodes[index], l.localNodes = n, append(l.localNodes, n)
-		group.Go(func() error { return l.writeNodeFiles(n, safetensors.Bytes()) })
+		group.Go(func() error { return l.writeNodeFiles(n, encoded.Bytes()) })
 	}
 	return group.Wait()
 }
 
-func (l *launcher) writeNodeFiles(n *localNode, safetensors []byte) (err error) {
+func (l *launcher) writeNodeFiles(n *localNode, encoded []byte) (err error) {
 	if n.client, err = api.NewClient(api.ClientOptions{URL: n.getAPIURL(), Token: n.token}); err != nil {
 		return err
 	}
@@ -187,7 +188,7 @@ func (l *launcher) writeNodeFiles(n *localNode, safetensors []byte) (err error) 
 		// A lab that joins later gets the model from its peers.
 		return node.InitDataDirectory(fileSystem, l.genesis, nil, nil)
 	}
-	return node.InitDataDirectory(fileSystem, l.genesis, bytes.NewReader(safetensors), l.initial.recipe)
+	return node.InitDataDirectory(fileSystem, l.genesis, bytes.NewReader(encoded), l.initial.recipe)
 }
 
 // NodeInfo is an element of nodes.json.

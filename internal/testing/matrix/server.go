@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 // startRequest is the first request to Serve.
@@ -94,7 +94,7 @@ func (r *run) runFiles(ctx context.Context, updatePaths []string, modelPath stri
 		return nil, err
 	}
 	var encoded bytes.Buffer
-	if err := model.WriteSafetensors(&encoded, r.options.Tensors, r.state.GetWeights()); err != nil {
+	if err := safetensors.Write(&encoded, r.options.Tensors, r.state.GetWeights()); err != nil {
 		return nil, err
 	}
 	return outcomes, os.WriteFile(modelPath, encoded.Bytes(), 0o600)
@@ -106,5 +106,5 @@ func readVector(path string, tensors []genesis.Tensor) ([]genesis.Tensor, []floa
 		return nil, nil, err
 	}
 	defer file.Close()
-	return model.ReadSafetensors(file, tensors)
+	return safetensors.Read(file, tensors)
 }

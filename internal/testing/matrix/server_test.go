@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 	"github.com/jinhollow/jinhollow/internal/trainer"
 )
 
@@ -20,7 +20,7 @@ func TestServerDecidesAndAppliesARound(t *testing.T) {
 	writeVector := func(name string, values []float32) string {
 		var encoded bytes.Buffer
 		path := filepath.Join(directory, name)
-		if model.WriteSafetensors(&encoded, recipe.ListTensors(), values) != nil || os.WriteFile(path, encoded.Bytes(), 0o600) != nil {
+		if safetensors.Write(&encoded, recipe.ListTensors(), values) != nil || os.WriteFile(path, encoded.Bytes(), 0o600) != nil {
 			t.Fatalf("could not write %s", path)
 		}
 		return path

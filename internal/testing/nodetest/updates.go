@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/jinhollow/jinhollow/genesis"
-	"github.com/jinhollow/jinhollow/internal/model"
+	"github.com/jinhollow/jinhollow/internal/safetensors"
 )
 
 // Tensors is the model of every network.
@@ -33,7 +33,7 @@ func BuildVector(round, stream uint64, scale float64) []float32 {
 // EncodeVector returns values as a safetensors file of Tensors.
 func EncodeVector(values []float32) *bytes.Buffer {
 	var buffer bytes.Buffer
-	if err := model.WriteSafetensors(&buffer, Tensors, values); err != nil {
+	if err := safetensors.Write(&buffer, Tensors, values); err != nil {
 		panic(err)
 	}
 	return &buffer

@@ -17,6 +17,9 @@ from jinhollow_verify.encoding import (
     require,
 )
 
+_FORMAT_VERSIONS = {1: 1, 2: 2, 3: 2, 4: 2, 5: 3}
+"""The version of the decision statement's layout, by protocol version."""
+
 
 @dataclass(frozen=True)
 class Member:
@@ -37,8 +40,8 @@ class Config:
 
     @property
     def format_version(self) -> int:
-        """The version of the decision statement's layout. Protocol version 3 keeps that of version 2."""
-        return min(self.protocol_version, 2)
+        """The version of the decision statement's layout."""
+        return _FORMAT_VERSIONS[self.protocol_version]
 
     def get_member(self, participant: Any) -> Member:
         """Return a member that is not removed."""
@@ -131,7 +134,8 @@ def _parse_toml(text: bytes) -> dict[str, Any]:
 
 def _get_protocol_version(document: dict[str, Any], previous_version: int) -> int:
     version: int = document.get("settings", {}).get("protocol_version", previous_version)
-    require(version in range(previous_version, 5), f"protocol_version is {version!r}, expected {previous_version} to 4")
+    versions = range(previous_version, max(_FORMAT_VERSIONS) + 1)
+    require(version in versions, f"protocol_version is {version!r}, expected {versions[0]} to {versions[-1]}")
     return version
 
 

@@ -17,8 +17,10 @@ from jinhollow_verify.encoding import (
 from jinhollow_verify.merkle import compute_root, compute_root_from_proof
 
 _VERSION_1_HASHES = ("previous_digest", "table_root", "bans_digest", "config_digest", "next_config_digest")
-_STATEMENT_HASHES = {1: _VERSION_1_HASHES, 2: (*_VERSION_1_HASHES, "next_seed")}
-_STATEMENT_DOMAINS = {1: "decision", 2: "decision-v2"}
+_VERSION_2_HASHES = (*_VERSION_1_HASHES, "next_seed")
+_STATEMENT_HASHES = {1: _VERSION_1_HASHES, 2: _VERSION_2_HASHES, 3: _VERSION_2_HASHES}
+_STATEMENT_DOMAINS = {1: "decision", 2: "decision-v2", 3: "decision-v3"}
+_PERIOD_LIMITS = {"exponent": 3, "cooldown": 64}
 _MODEL_KEYS = ("model_hash", "aggregate_root", "model_certificate")
 _ACCEPT_KIND = 2
 _REPEAT_KIND = 5
@@ -73,7 +75,16 @@ def verify_transition(config: Config, transition: Any) -> Config:
 
 
 def _list_statement_keys(config: Config) -> tuple[str, ...]:
-    return ("network_id", "round", *_STATEMENT_HASHES[config.format_version])
+    period_keys = ["next_period_state"] if config.format_version >= 3 else []
+    return ("network_id", "round", *_STATEMENT_HASHES[config.format_version], *period_keys)
+
+
+def _encode_period(period: Any) -> bytes:
+    check_keys(period, "next_period_state", _PERIOD_LIMITS)
+    encoded = b"".join(encode_integer(period[key], f"next_period_state.{key}", 1) for key in _PERIOD_LIMITS)
+    for key, limit in _PERIOD_LIMITS.items():
+        require(period[key] <= limit, f"next_period_state.{key} is {period[key]}, expected 0 to {limit}")
+    return encoded
 
 
 def _check_statement(config: Config, statement: Any, certificate: Any) -> bytes:
@@ -81,6 +92,8 @@ def _check_statement(config: Config, statement: Any, certificate: Any) -> bytes:
     message = encode_prefix(_STATEMENT_DOMAINS[config.format_version], config.network_id)
     message += encode_integer(statement["round"], "round", 8)
     message += b"".join(decode_hex(statement[key], key) for key in _STATEMENT_HASHES[config.format_version])
+    if config.format_version >= 3:
+        message += _encode_period(statement["next_period_state"])
     require(statement["network_id"] == config.network_id.hex(), "network_id is not the genesis file's")
     require(statement["config_digest"] == config.digest.hex(), "config_digest is not the digest of the config")
     require(statement["round"] >= config.first_round, f"round is before the config's first round {config.first_round}")

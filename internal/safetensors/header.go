@@ -1,4 +1,6 @@
-package model
+// Package safetensors reads and writes parameter vectors as safetensors files, in constant memory, and opens models that
+// consist of several such files.
+package safetensors
 
 import (
 	"cmp"
@@ -24,8 +26,8 @@ const (
 	maxStoredElements = 1 << 40
 )
 
-// safetensorsHeader holds the tensors of a safetensors file by name.
-type safetensorsHeader map[string]tensorInfo
+// fileHeader holds the tensors of a safetensors file by name.
+type fileHeader map[string]tensorInfo
 
 type tensorInfo struct {
 	DType       string   `json:"dtype"`
@@ -40,15 +42,15 @@ func (t tensorInfo) getByteCount() int64 { return t.DataOffsets[1] - t.DataOffse
 func (t tensorInfo) isFloat() bool { return dataTypes[t.DType].decode != nil && t.getByteCount() > 0 }
 
 // readHeader returns the tensors and the metadata, and checks that the tensors' data is contiguous.
-func readHeader(reader io.Reader) (_ safetensorsHeader, metadata map[string]string, _ error) {
+func readHeader(reader io.Reader) (_ fileHeader, metadata map[string]string, _ error) {
 	var lengthField [8]byte
 	if err := readPart(reader, lengthField[:], "the header length"); err != nil {
 		return nil, nil, err
 	}
 	length := binary.LittleEndian.Uint64(lengthField[:])
-	if length > MaxSafetensorsHeaderSize {
+	if length > MaxHeaderSize {
 		return nil, nil, newFormatError("header length is %d, expected at most %d; the input starts with %q",
-			length, MaxSafetensorsHeaderSize, lengthField)
+			length, MaxHeaderSize, lengthField)
 	}
 	encoded := make([]byte, length)
 	if err := readPart(reader, encoded, "the header"); err != nil {
@@ -61,7 +63,7 @@ func readHeader(reader io.Reader) (_ safetensorsHeader, metadata map[string]stri
 	return header, metadata, header.validate()
 }
 
-func decodeHeader(encoded []byte) (_ safetensorsHeader, metadata map[string]string, _ error) {
+func decodeHeader(encoded []byte) (_ fileHeader, metadata map[string]string, _ error) {
 	var entries map[string]json.RawMessage
 	if err := json.Unmarshal(encoded, &entries); err != nil {
 		return nil, nil, err
@@ -76,7 +78,7 @@ func decodeHeader(encoded []byte) (_ safetensorsHeader, metadata map[string]stri
 	if err := json.Unmarshal([]byte(cmp.Or(metadata[kindsKey], "{}")), &kinds); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", kindsKey, err)
 	}
-	header := safetensorsHeader{}
+	header := fileHeader{}
 	for name, entry := range entries {
 		var info tensorInfo
 		if err := json.Unmarshal(entry, &info); err != nil {
@@ -91,7 +93,7 @@ func decodeHeader(encoded []byte) (_ safetensorsHeader, metadata map[string]stri
 	return header, metadata, nil
 }
 
-func (h safetensorsHeader) validate() error {
+func (h fileHeader) validate() error {
 	var position int64
 	for _, name := range h.listNamesByOffset() {
 		info, elementCount := h[name], int64(1)
@@ -113,7 +115,7 @@ func (h safetensorsHeader) validate() error {
 	return nil
 }
 
-func (h safetensorsHeader) listNamesByOffset() []string {
+func (h fileHeader) listNamesByOffset() []string {
 	return slices.SortedFunc(maps.Keys(h), func(a, b string) int {
 		first, second := h[a].DataOffsets, h[b].DataOffsets
 		return cmp.Or(slices.Compare(first[:], second[:]), cmp.Compare(a, b))
@@ -121,7 +123,7 @@ func (h safetensorsHeader) listNamesByOffset() []string {
 }
 
 // encode returns the length field and the header.
-func (h safetensorsHeader) encode(stepCount int) []byte {
+func (h fileHeader) encode(stepCount int) []byte {
 	// Hugging Face loaders require the format key.
 	metadata := map[string]string{"format": "pt"}
 	if stepCount > 0 {
@@ -148,7 +150,7 @@ func (h safetensorsHeader) encode(stepCount int) []byte {
 func marshalJSON(value any) []byte {
 	encoded, err := json.Marshal(value)
 	if err != nil {
-		panic(fmt.Sprintf("model: marshal safetensors header: %v", err))
+		panic(fmt.Sprintf("safetensors: marshal header: %v", err))
 	}
 	return encoded
 }

@@ -1,4 +1,4 @@
-package model
+package safetensors
 
 import (
 	"bytes"
@@ -13,7 +13,7 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"github.com/nlpodyssey/safetensors"
+	library "github.com/nlpodyssey/safetensors"
 
 	"github.com/jinhollow/jinhollow/genesis"
 	"github.com/jinhollow/jinhollow/internal/codec"
@@ -26,6 +26,13 @@ var (
 
 const smallHeader = `{"a":{"dtype":"F32","shape":[1,2],"data_offsets":[0,8]},"b":{"dtype":"F32","shape":[],"data_offsets":[8,12]}}`
 
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
 func buildFile(header string, data any) []byte {
 	return must(binary.Append(append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...), binary.LittleEndian, data))
 }
@@ -36,27 +43,30 @@ func TestEncodeUpdateAcceptsAnyTensorOrder(t *testing.T) {
 		{Name: "s", Shape: []int{}}, {Name: "a", Shape: []int{70}},
 	}
 	layout := codec.NewVectorLayout(genesis.Model{Tensors: tensors}.ParameterCount(), 3)
-	values := generateValues(rand.New(rand.NewPCG(1, 1)), layout.GetParameterCount(), 0.01)
+	values, random := make([]float32, layout.GetParameterCount()), rand.New(rand.NewPCG(1, 1))
+	for index := range values {
+		values[index] = 0.01 * float32(random.NormFloat64())
+	}
 	var ownFile bytes.Buffer
-	if err := WriteSafetensors(&ownFile, tensors, values); err != nil {
+	if err := Write(&ownFile, tensors, values); err != nil {
 		t.Fatal(err)
 	}
 	// The library parses our output and writes it again sorted by name.
-	views := map[string]safetensors.TensorView{}
-	for _, tensor := range must(safetensors.Deserialize(ownFile.Bytes())).Tensors() {
+	views := map[string]library.TensorView{}
+	for _, tensor := range must(library.Deserialize(ownFile.Bytes())).Tensors() {
 		views[tensor.Name] = tensor.TensorView
 	}
-	sortedFile := must(safetensors.Serialize(views, nil))
+	sortedFile := must(library.Serialize(views, nil))
 	for _, file := range [][]byte{ownFile.Bytes(), sortedFile} {
 		pieces := must(EncodeUpdate(iotest.HalfReader(bytes.NewReader(file)), tensors, layout))
 		if !reflect.DeepEqual(pieces, must(layout.Encode(values))) {
 			t.Error("streamed pieces differ from Layout.Encode")
 		}
-		if _, actual, err := ReadSafetensors(bytes.NewReader(file), tensors); err != nil || !slices.Equal(actual, values) {
-			t.Errorf("ReadSafetensors returned other values (error %v)", err)
+		if _, actual, err := Read(bytes.NewReader(file), tensors); err != nil || !slices.Equal(actual, values) {
+			t.Errorf("Read returned other values (error %v)", err)
 		}
 	}
-	actual, _, err := ReadSafetensors(&ownFile, nil)
+	actual, _, err := Read(&ownFile, nil)
 	if expected := []genesis.Tensor{tensors[3], tensors[1], tensors[2], tensors[0]}; err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("tensors are %v (error %v), expected %v", actual, err, expected)
 	}
@@ -66,29 +76,9 @@ func TestReadsEveryFloatTypeAndSkipsIntegers(t *testing.T) {
 	file := buildFile(`{"a":{"dtype":"F16","shape":[4],"data_offsets":[2,10]},"b":{"dtype":"BF16","shape":[1],"data_offsets":[0,2]},`+
 		`"count":{"dtype":"I16","shape":[],"data_offsets":[10,12]},"d":{"dtype":"F64","shape":[],"data_offsets":[12,20]}}`,
 		[]uint16{0xbfc0, 0x3c00, 0x8001, 0x7bff, 0x0400, 7, 0, 0, 0, 0x4000})
-	_, actual, err := ReadSafetensors(bytes.NewReader(file), nil)
+	_, actual, err := Read(bytes.NewReader(file), nil)
 	if expected := []float32{1, -0x1p-24, 65504, 0x1p-14, -1.5, 2}; err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("values are %v (error %v), expected %v", actual, err, expected)
-	}
-}
-
-func TestExportWeightsRoundTrips(t *testing.T) {
-	tensors := []genesis.Tensor{{Name: "w", Shape: []int{70_001}}}
-	weights := generateValues(rand.New(rand.NewPCG(2, 2)), 70_001, 0.02)
-	weights[100], weights[70_000] = -1e4, 792.25
-	for version := 1; version <= genesis.ProtocolVersion; version++ {
-		state := must(NewState(version, tensors, weights))
-		var file bytes.Buffer
-		if err := ExportWeights(&file, tensors, bytes.NewReader(state.GetCheckpoint())); err != nil {
-			t.Fatal(err)
-		}
-		_, exported, err := ReadSafetensors(&file, tensors)
-		if err != nil || !slices.Equal(exported, state.GetWeights()) || exported[100] != -1e4 || exported[70_000] != 792.25 {
-			t.Fatalf("version %d: exported weights differ from State.Weights (error %v)", version, err)
-		}
-		if version > 1 && !slices.Equal(exported, weights) {
-			t.Error("model 0 differs from the initial weights")
-		}
 	}
 }
 
@@ -115,15 +105,15 @@ func TestErrorsNameTheCause(t *testing.T) {
 		`header: invalid character`:                            buildFile("not JSON", valid),
 	} {
 		_, updateError := EncodeUpdate(bytes.NewReader(file), smallTensors, smallLayout)
-		_, _, weightsError := ReadSafetensors(bytes.NewReader(file), smallTensors)
+		_, _, weightsError := Read(bytes.NewReader(file), smallTensors)
 		for _, err := range []error{updateError, weightsError} {
-			if !errors.Is(err, ErrInvalidSafetensors) || !strings.Contains(err.Error(), expected) {
+			if !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), expected) {
 				t.Errorf("error is %v, expected %q", err, expected)
 			}
 		}
 	}
 	_, err := EncodeUpdate(bytes.NewReader(buildFile(smallHeader, []float32{3e6, 0, 0})), smallTensors, smallLayout)
-	if expected := `element 0 of tensor "a" is 3e+06`; !errors.Is(err, ErrInvalidSafetensors) || !strings.Contains(err.Error(), expected) {
+	if expected := `element 0 of tensor "a" is 3e+06`; !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), expected) {
 		t.Errorf("error is %v, expected %q", err, expected)
 	}
 	if _, err := EncodeUpdate(iotest.ErrReader(io.ErrClosedPipe), smallTensors, smallLayout); err != io.ErrClosedPipe {
@@ -137,8 +127,8 @@ func FuzzEncodeUpdate(f *testing.F) {
 		pieces, err := EncodeUpdate(bytes.NewReader(file), smallTensors, smallLayout)
 		if err == nil {
 			must(smallLayout.Decode(pieces))
-		} else if !errors.Is(err, ErrInvalidSafetensors) {
-			t.Fatalf("error %v does not match ErrInvalidSafetensors", err)
+		} else if !errors.Is(err, ErrInvalid) {
+			t.Fatalf("error %v does not match ErrInvalid", err)
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package model
+package safetensors
 
 import (
 	"bytes"
@@ -12,6 +12,9 @@ import (
 
 	"github.com/jinhollow/jinhollow/genesis"
 )
+
+// CheckpointFileMagic starts a checkpoint file of package model. No safetensors file starts with it.
+const CheckpointFileMagic = "JHCP"
 
 // Files is a model on disk: one or more safetensors shards, or one checkpoint file.
 type Files struct {
@@ -100,7 +103,7 @@ func (f *Files) addPaths(paths []string) error {
 
 func (f *Files) addFile(file *os.File) error {
 	var magic [4]byte
-	if _, err := file.ReadAt(magic[:], 0); err == nil && string(magic[:]) == checkpointFileMagic[:len(magic)] {
+	if _, err := file.ReadAt(magic[:], 0); err == nil && string(magic[:]) == CheckpointFileMagic {
 		f.checkpoint = file
 		return nil
 	}
@@ -172,7 +175,7 @@ func isAdditiveMask(decoder *tensorDecoder, name string, tensor fileTensor) bool
 	return err == nil && hasMaskedValue
 }
 
-// NewReader returns the input of ReadInitialState: the checkpoint file, or the shards as one safetensors file
+// NewReader returns the input of model.ReadInitialState: the checkpoint file, or the shards as one safetensors file
 // without the untrained tensors.
 func (f *Files) NewReader() io.Reader {
 	if f.checkpoint != nil {
@@ -219,7 +222,7 @@ func mergeTensors(tensors map[string]fileTensor) io.Reader {
 	slices.SortStableFunc(names, func(a, b string) int {
 		return dataTypes[tensors[b].DType].bitCount - dataTypes[tensors[a].DType].bitCount
 	})
-	header, readers := safetensorsHeader{}, make([]io.Reader, 1)
+	header, readers := fileHeader{}, make([]io.Reader, 1)
 	var position int64
 	for _, name := range names {
 		info := tensors[name].tensorInfo

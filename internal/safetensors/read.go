@@ -1,4 +1,4 @@
-package model
+package safetensors
 
 import (
 	"cmp"
@@ -16,23 +16,23 @@ import (
 )
 
 const (
-	// MaxSafetensorsHeaderSize bounds the JSON header of a safetensors input.
-	MaxSafetensorsHeaderSize = 4 << 20
+	// MaxHeaderSize bounds the JSON header of a safetensors input.
+	MaxHeaderSize = 4 << 20
 	// streamValues is the number of values that are read or written at a time.
 	streamValues = 32 << 10
 )
 
-// ErrInvalidSafetensors matches every error that the contents of a safetensors
+// ErrInvalid matches every error that the contents of a safetensors
 // input cause, as opposed to an error of its reader.
-var ErrInvalidSafetensors = errors.New("invalid safetensors")
+var ErrInvalid = errors.New("invalid safetensors")
 
 func newFormatError(format string, arguments ...any) error {
-	return fmt.Errorf("%w: %s", ErrInvalidSafetensors, fmt.Sprintf(format, arguments...))
+	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, arguments...))
 }
 
-// GetMaxSafetensorsSize returns the length of the longest valid input for a model.
-func GetMaxSafetensorsSize(parameterCount int) int64 {
-	return 8 + MaxSafetensorsHeaderSize + 8*int64(parameterCount)
+// GetMaxSize returns the length of the longest valid input for a model.
+func GetMaxSize(parameterCount int) int64 {
+	return 8 + MaxHeaderSize + 8*int64(parameterCount)
 }
 
 // EncodeUpdate reads a pseudo-gradient as safetensors and returns its pieces.
@@ -52,7 +52,7 @@ func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layou
 	err = readValues(reader, stored, tensors, encoder.EncodeRange)
 	if valueError := (*codec.ValueError)(nil); errors.As(err, &valueError) {
 		return nil, newFormatError("%s is %v, expected a finite value from %d to %d",
-			describeElement(tensors, valueError.Index), valueError.Value, -codec.MaxValue, codec.MaxValue)
+			DescribeElement(tensors, valueError.Index), valueError.Value, -codec.MaxValue, codec.MaxValue)
 	}
 	if err != nil {
 		return nil, err
@@ -60,19 +60,19 @@ func EncodeUpdate(reader io.Reader, tensors []genesis.Tensor, layout codec.Layou
 	return encoder.Finish()
 }
 
-// ReadSafetensors reads a parameter vector, as EncodeUpdate reads its input.
+// Read reads a parameter vector, as EncodeUpdate reads its input.
 // With nil tensors it takes the input's floating-point tensors, sorted by name. It returns
 // the tensors that it used.
-func ReadSafetensors(reader io.Reader, tensors []genesis.Tensor) (_ []genesis.Tensor, weights []float32, err error) {
-	tensors, err = readParameters(reader, tensors, func(tensors []genesis.Tensor) func(int, []float32) {
+func Read(reader io.Reader, tensors []genesis.Tensor) (_ []genesis.Tensor, weights []float32, err error) {
+	tensors, err = ReadInto(reader, tensors, func(tensors []genesis.Tensor) func(int, []float32) {
 		weights = make([]float32, genesis.Model{Tensors: tensors}.ParameterCount())
 		return func(offset int, values []float32) { copy(weights[offset:], values) }
 	})
 	return tensors, weights, err
 }
 
-// readParameters is ReadSafetensors into the memory of the function that allocate returns.
-func readParameters(reader io.Reader, tensors []genesis.Tensor,
+// ReadInto is Read into the memory of the function that allocate returns.
+func ReadInto(reader io.Reader, tensors []genesis.Tensor,
 	allocate func([]genesis.Tensor) (store func(offset int, values []float32)),
 ) ([]genesis.Tensor, error) {
 	stored, _, err := readHeader(reader)
@@ -84,15 +84,15 @@ func readParameters(reader io.Reader, tensors []genesis.Tensor,
 	}
 	store := allocate(tensors)
 	return tensors, readValues(reader, stored, tensors, func(offset int, values []float32) error {
-		if index := findNonFinite(values); index >= 0 {
-			return newFormatError("%s is %v, expected a finite value", describeElement(tensors, offset+index), values[index])
+		if index := codec.FindNonFinite(values); index >= 0 {
+			return newFormatError("%s is %v, expected a finite value", DescribeElement(tensors, offset+index), values[index])
 		}
 		store(offset, values)
 		return nil
 	})
 }
 
-func listTensors(stored safetensorsHeader) ([]genesis.Tensor, error) {
+func listTensors(stored fileHeader) ([]genesis.Tensor, error) {
 	var tensors []genesis.Tensor
 	for _, name := range slices.Sorted(maps.Keys(stored)) {
 		info := stored[name]
@@ -115,8 +115,8 @@ func inferKind(name string) genesis.TensorKind {
 	return genesis.Trained
 }
 
-// describeElement names the tensor and the element at an index of the parameter vector.
-func describeElement(tensors []genesis.Tensor, index int) string {
+// DescribeElement names the tensor and the element at an index of the parameter vector.
+func DescribeElement(tensors []genesis.Tensor, index int) string {
 	for ; index >= tensors[0].ElementCount(); tensors = tensors[1:] {
 		index -= tensors[0].ElementCount()
 	}
@@ -134,9 +134,12 @@ func readPart(reader io.Reader, buffer []byte, part string) error {
 
 // matchTensors checks stored against the model, and returns each model tensor's index in tensors. Integer and
 // boolean tensors outside the model, such as step counters and masks, are not trained and are allowed.
-func matchTensors(stored safetensorsHeader, tensors []genesis.Tensor) (map[string]int, error) {
+func matchTensors(stored fileHeader, tensors []genesis.Tensor) (map[string]int, error) {
 	indexes := make(map[string]int, len(tensors))
 	for index, tensor := range tensors {
+		if !tensor.HasValues() {
+			continue
+		}
 		switch info, found := stored[tensor.Name]; {
 		case !found:
 			return nil, newFormatError("tensor %q of shape %v is missing", tensor.Name, tensor.Shape)
@@ -156,7 +159,7 @@ func matchTensors(stored safetensorsHeader, tensors []genesis.Tensor) (map[strin
 }
 
 // readValues passes the input's data to consume as ranges of the parameter vector.
-func readValues(reader io.Reader, stored safetensorsHeader, tensors []genesis.Tensor,
+func readValues(reader io.Reader, stored fileHeader, tensors []genesis.Tensor,
 	consume func(offset int, values []float32) error,
 ) error {
 	indexes, err := matchTensors(stored, tensors)

@@ -1,4 +1,4 @@
-package model
+package safetensors
 
 import (
 	"bytes"
@@ -43,7 +43,7 @@ func TestFilesUseEveryShardAndListUntrainedTensors(t *testing.T) {
 	for _, paths := range [][]string{{"."}, {"model.safetensors.index.json"}, {secondShard, firstShard}} {
 		files := must(OpenFiles(paths...))
 		defer files.Close()
-		if _, weights, err := ReadSafetensors(files.NewReader(), nil); err != nil || !slices.Equal(weights, []float32{1, 2, 3, 4}) {
+		if _, weights, err := Read(files.NewReader(), nil); err != nil || !slices.Equal(weights, []float32{1, 2, 3, 4}) {
 			t.Errorf("%q: weights are %v (error %v)", paths, weights, err)
 		}
 		const expected = "[{count has dtype I32} {empty has no elements} {mask is an attention mask}]"
@@ -86,11 +86,11 @@ func TestReplaceWeightsKeepsUntrainedTensors(t *testing.T) {
 	var exported bytes.Buffer
 	expected := []float32{5, 6, 7, 8}
 	tensors := append(slices.Clone(smallTensors), genesis.Tensor{Name: "c", Shape: []int{1}})
-	if err := WriteSafetensors(&exported, tensors, expected); err != nil {
+	if err := Write(&exported, tensors, expected); err != nil {
 		t.Fatal(err)
 	}
 	merged := openContent(must(template.ReplaceWeights(openContent(&exported))))
-	_, weights, err := ReadSafetensors(merged.NewReader(), nil)
+	_, weights, err := Read(merged.NewReader(), nil)
 	if err != nil || !slices.Equal(weights, expected) || !reflect.DeepEqual(merged.Untrained, template.Untrained) {
 		t.Errorf("weights are %v and untrained tensors %v (error %v)", weights, merged.Untrained, err)
 	}
@@ -103,7 +103,7 @@ func TestReplaceWeightsKeepsUntrainedTensors(t *testing.T) {
 func TestReadsFloat8(t *testing.T) {
 	file := buildFile(`{"a":{"dtype":"F8_E4M3","shape":[4],"data_offsets":[0,4]},"b":{"dtype":"F8_E5M2","shape":[2],"data_offsets":[4,6]}}`,
 		[]byte{0x30, 0xfe, 0x01, 0x08, 0x3e, 0xfb})
-	_, actual, err := ReadSafetensors(bytes.NewReader(file), nil)
+	_, actual, err := Read(bytes.NewReader(file), nil)
 	if expected := []float32{0.5, -448, 0x1p-9, 0x1p-6, 1.5, -57344}; err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("values are %v (error %v), expected %v", actual, err, expected)
 	}
@@ -116,11 +116,11 @@ func TestKindsComeFromMetadataAndNames(t *testing.T) {
 	// The second iteration reads what the first one wrote.
 	buffer := bytes.NewBuffer(file)
 	for range 2 {
-		tensors, values, err := ReadSafetensors(buffer, nil)
-		if text := fmt.Sprint(tensors); text != "[{backbone [] frozen} {n.running_var [] averaged} {n.weight [] }]" {
+		tensors, values, err := Read(buffer, nil)
+		if text := fmt.Sprint(tensors); text != "[{backbone [] frozen } {n.running_var [] averaged } {n.weight []  }]" {
 			t.Fatalf("tensors are %s (error %v)", text, err)
 		}
-		if err := WriteSafetensors(buffer, tensors, values); err != nil {
+		if err := Write(buffer, tensors, values); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -1,4 +1,4 @@
-package model
+package safetensors
 
 import (
 	"errors"
@@ -15,12 +15,12 @@ func TestSparseModelAboveTheLimitIsRefusedByItsHeader(t *testing.T) {
 	if err := (genesis.Model{Tensors: tensors[:1]}).Validate(); err != nil {
 		t.Errorf("a model at the limit is refused: %v", err)
 	}
-	path, header := filepath.Join(t.TempDir(), "model.safetensors"), makeHeader(tensors, 0)
+	path, header := filepath.Join(t.TempDir(), "model.safetensors"), EncodeHeader(tensors, 0)
 	if err := errors.Join(os.WriteFile(path, header, 0o600), os.Truncate(path, int64(len(header))+4*(genesis.MaxParameters+1))); err != nil {
 		t.Fatal(err)
 	}
 	_, err := OpenFiles(path)
-	if err == nil || errors.Is(err, ErrInvalidSafetensors) || !strings.Contains(err.Error(), "8589934593 parameters, and a network carries at most 8589934592") {
+	if err == nil || errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "8589934593 parameters, and a network carries at most 8589934592") {
 		t.Errorf("the error is %v, expected one that names the count and the limit", err)
 	}
 }

@@ -1,0 +1,80 @@
+package certificate
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jinhollow/jinhollow/genesis"
+	"github.com/jinhollow/jinhollow/internal/wire"
+	"github.com/jinhollow/jinhollow/signing"
+)
+
+const (
+	// MaxPeriodExponent limits the period of a round to 8 times round_period.
+	MaxPeriodExponent = 3
+	// PeriodCooldownRounds is the number of rounds without overload after which the period halves.
+	PeriodCooldownRounds = 64
+)
+
+// PeriodState derives from all certified tables so far. The zero value is the state before round 1.
+type PeriodState struct {
+	// Exponent is the number of times that round_period is doubled.
+	Exponent uint8 `json:"exponent"`
+	// Cooldown is PeriodCooldownRounds after an overloaded round. Each other round decrements it, modulo that number.
+	Cooldown uint8 `json:"cooldown"`
+}
+
+// Period returns the time from the previous round's closing to this round's deadline.
+func (c RoundContext) Period() time.Duration {
+	return c.Config.Settings.Period() << c.PeriodState.Exponent
+}
+
+// IsOverloaded reports whether t accepts under half of the weight, although half of it had timely headers. A third of the
+// weight must be rejected, so that the faulty labs alone cannot make a round overloaded.
+func (t Table) IsOverloaded(config *genesis.Config) bool {
+	accepted, rejected, total := t.SumWeight(config, Accept), t.SumWeight(config, Rejected), config.TotalWeight()
+	return 2*accepted < total && 2*(accepted+rejected) >= total && 3*rejected >= total
+}
+
+// SumWeight returns the weight of the labs whose entry has the given kind.
+func (t Table) SumWeight(config *genesis.Config, kind Kind) (weight int) {
+	for index, value := range t {
+		if value.Kind == kind {
+			weight += config.Weight(genesis.Participant(index))
+		}
+	}
+	return weight
+}
+
+// computeNextPeriodState returns the state after the round that table decides. nextConfig governs the round after it.
+func (c RoundContext) computeNextPeriodState(table Table, nextConfig *genesis.Config) PeriodState {
+	switch state, isOverloaded := c.PeriodState, table.IsOverloaded(c.Config); {
+	case nextConfig.Settings.RoundPeriod != c.Config.Settings.RoundPeriod:
+		return PeriodState{}
+	case isOverloaded && state.Cooldown == PeriodCooldownRounds:
+		return PeriodState{min(state.Exponent+1, MaxPeriodExponent), PeriodCooldownRounds}
+	case isOverloaded:
+		return PeriodState{state.Exponent, PeriodCooldownRounds}
+	case state.Exponent == 0:
+		return PeriodState{}
+	case state.Cooldown == 1:
+		return PeriodState{state.Exponent - 1, 0}
+	default:
+		return PeriodState{state.Exponent, (state.Cooldown + PeriodCooldownRounds - 1) % PeriodCooldownRounds}
+	}
+}
+
+func (p PeriodState) validate() error {
+	if p.Exponent > MaxPeriodExponent || p.Cooldown > PeriodCooldownRounds {
+		return fmt.Errorf("the period has exponent %d and cooldown %d, expected at most %d and %d", p.Exponent, p.Cooldown, MaxPeriodExponent, PeriodCooldownRounds)
+	}
+	return nil
+}
+
+func (p PeriodState) appendFields(message signing.Message) signing.Message {
+	return message.Uint8(p.Exponent).Uint8(p.Cooldown)
+}
+
+func readPeriodState(reader *wire.Reader) PeriodState {
+	return PeriodState{Exponent: reader.Uint8(), Cooldown: reader.Uint8()}
+}

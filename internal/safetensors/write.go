@@ -1,0 +1,52 @@
+package safetensors
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/jinhollow/jinhollow/genesis"
+)
+
+// EncodeHeader returns the length field and the header of a float32 safetensors
+// file whose data section is the parameter vector.
+func EncodeHeader(tensors []genesis.Tensor, stepCount int) []byte {
+	header := fileHeader{}
+	var position int64
+	for _, tensor := range tensors {
+		if !tensor.HasValues() {
+			continue
+		}
+		end := position + 4*int64(tensor.ElementCount())
+		header[tensor.Name] = tensorInfo{DType: "F32", Shape: tensor.Shape, DataOffsets: [2]int64{position, end}, kind: tensor.Kind}
+		position = end
+	}
+	return header.encode(stepCount)
+}
+
+// Write writes a parameter vector as float32 safetensors.
+func Write(writer io.Writer, tensors []genesis.Tensor, values []float32) error {
+	return WriteUpdate(writer, tensors, values, 0)
+}
+
+// WriteUpdate is Write for a pseudo-gradient of stepCount optimizer steps. A stepCount of 0 is omitted.
+func WriteUpdate(writer io.Writer, tensors []genesis.Tensor, values []float32, stepCount int) error {
+	if count := (genesis.Model{Tensors: tensors}).ParameterCount(); len(values) != count {
+		return fmt.Errorf("parameter vector has %d values, the tensors have %d", len(values), count)
+	}
+	if _, err := writer.Write(EncodeHeader(tensors, stepCount)); err != nil {
+		return err
+	}
+	encoded := make([]byte, 4*streamValues)
+	for chunk := range slices.Chunk(values, streamValues) {
+		for index, value := range chunk {
+			binary.LittleEndian.PutUint32(encoded[4*index:], math.Float32bits(value))
+		}
+		if _, err := writer.Write(encoded[:4*len(chunk)]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
