@@ -65,9 +65,9 @@ func TestFlawedRosterOfVersion1CanUpgrade(t *testing.T) {
 		file.Members[1].Name, file.Members[1].Address = "lab-0", "0.0.0.0:1"
 	}).Config
 	expectAmendmentErrors(t, config, map[string]string{
-		"Remove = [4]":                     "<nil>",
-		"unban = [1]":                      "need protocol_version = 2",
-		"[settings]\nprotocol_version = 2": "<nil>",
+		"Remove = [4]":                      "<nil>",
+		"unban = [1]":                       "need protocol_version = 2",
+		"[settings]\nprotocol_version = 2":  "<nil>",
 		"[settings]\nprotocol_version = 99": "protocol_version is 99",
 	})
 	expectAmendmentErrors(t, testnetwork.New(5, 4).Config, map[string]string{"[settings]\nprotocol_version = 1": "cannot go back"})

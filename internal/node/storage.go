@@ -17,7 +17,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/replica"
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/store"
-	"github.com/jinhollow/jinhollow/signing"
 )
 
 // The disk counts as writable again once a file of this size can be synced.
@@ -110,10 +109,6 @@ func (s *storage) SetConfig(config *genesis.Config) {
 }
 
 func (s *storage) ListChanges() []certificate.Change { return s.node.proposals.List() }
-
-func (s *storage) CanReceiveChange(peer genesis.Participant, digest signing.Hash) bool {
-	return s.node.proposals.IsSupported(digest, s.node.host.GetLinkVersion(peer))
-}
 
 func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords [][]byte, err error) {
 	n := s.node

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -72,19 +73,23 @@ func TestLightNodeLearnsItsClippingUntilAVoteGivesItWeight(t *testing.T) {
 }
 
 func TestEveryWidthGivesASimilarStep(t *testing.T) {
-	var steps []float32
-	for bits := 1; bits <= 3; bits++ {
-		editGenesis := func(file *genesis.File) { file.Settings.UpdateBits = bits }
-		nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second, EditGenesis: editGenesis}, func(t *testing.T, w *nodetest.Network) {
-			w.StartAll()
-			if acceptedCount := runScaledRound(w, 1, slices.Repeat([]float64{0.01}, 5)...); acceptedCount != 5 {
-				t.Errorf("%d of 5 updates of %d bits are accepted", acceptedCount, bits)
-			}
-			steps = append(steps, measureStep(w, 1))
+	steps := make([]float32, 3)
+	t.Cleanup(func() { // It runs after the parallel subtests.
+		if slices.Min(steps) < slices.Max(steps)/2 || slices.Max(steps) == 0 {
+			t.Errorf("the largest changes of a weight are %v, expected similar ones", steps)
+		}
+	})
+	for index := range steps {
+		editGenesis := func(file *genesis.File) { file.Settings.UpdateBits = index + 1 }
+		t.Run(fmt.Sprint("update_bits=", index+1), func(t *testing.T) {
+			nodetest.Run(t, nodetest.Options{Labs: 5, FullNodes: 4, Period: 10 * time.Second, EditGenesis: editGenesis}, func(t *testing.T, w *nodetest.Network) {
+				w.StartAll()
+				if acceptedCount := runScaledRound(w, 1, slices.Repeat([]float64{0.01}, 5)...); acceptedCount != 5 {
+					t.Errorf("%d of 5 updates are accepted", acceptedCount)
+				}
+				steps[index] = measureStep(w, 1)
+			})
 		})
-	}
-	if slices.Min(steps) < slices.Max(steps)/2 || slices.Max(steps) == 0 {
-		t.Errorf("the largest changes of a weight are %v, expected similar ones", steps)
 	}
 }
 

@@ -39,8 +39,6 @@ type connection struct {
 	socket *socket
 	stream *tls.Conn
 	hello  []byte // The acceptor's hello, which the writer sends before the first frame.
-	// protocolVersion is the newest that both ends support.
-	protocolVersion int
 
 	// group is socket.Conn if the connection has subflows. extraSubflowCount excludes the first, and requires Host.mutex.
 	group             *tcp.Group

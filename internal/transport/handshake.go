@@ -59,7 +59,7 @@ func newTLSConfig(key *signing.PrivateKey, networkID signing.Hash) (*tls.Config,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
-		NextProtos:                  []string{formatALPN(genesis.ProtocolVersion, networkID), formatALPN(genesis.MinTrainingVersion, networkID)},
+		NextProtos:                  []string{formatALPN(genesis.ProtocolVersion, networkID)},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection compares the key with the roster.
 		SessionTicketsDisabled:      true,
@@ -91,7 +91,6 @@ func (h *Host) canRefuseKey(key signing.PublicKey) bool {
 // authenticate runs the TLS handshake. expected is the dialed peer, or nil for an inbound connection.
 func (h *Host) authenticate(ctx context.Context, c *connection, expected *peer) error {
 	config := h.tlsConfig.Clone()
-	config.NextProtos = h.listProtocols()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if !slices.Contains(config.NextProtos, state.NegotiatedProtocol) {
 			return fmt.Errorf("protocol %q differs from %q", state.NegotiatedProtocol, config.NextProtos)
@@ -131,7 +130,6 @@ func (h *Host) authenticate(ctx context.Context, c *connection, expected *peer) 
 	if err := c.stream.HandshakeContext(ctx); err != nil {
 		return explainHandshakeError(err)
 	}
-	c.protocolVersion = parseALPNVersion(c.stream.ConnectionState().NegotiatedProtocol)
 	c.socket.attachCounters(&c.peer.counters)
 	c.ctx, c.cancel = context.WithCancelCause(c.peer.ctx)
 	context.AfterFunc(c.ctx, func() { c.socket.Close() })

@@ -33,33 +33,10 @@ func parseALPNVersion(protocol string) int {
 	return version
 }
 
-// GetLinkVersion returns the newest protocol version that both this node and neighbour id support, or 0 without a link.
-func (h *Host) GetLinkVersion(id genesis.Participant) int {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if l := h.links[id]; l != nil {
-		return l.control.protocolVersion
-	}
-	return 0
-}
-
-// listProtocols returns the ALPN protocols that the node offers and accepts, newest first. Until the network has voted for the newest
-// version they include the previous one, so that labs can replace their binaries one at a time.
-func (h *Host) listProtocols() []string {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	protocols := h.tlsConfig.NextProtos
-	if h.config.Settings.ProtocolVersion == genesis.ProtocolVersion {
-		return protocols[:1]
-	}
-	return protocols
-}
-
 // logVersionMismatch warns of a dialer that names this network and another protocol version. The handshake with it
 // fails before authentication, so the warning can name only its address.
 func (h *Host) logVersionMismatch(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	isOffered := func(protocol string) bool { return slices.Contains(hello.SupportedProtos, protocol) }
-	if len(hello.SupportedProtos) == 0 || slices.ContainsFunc(h.listProtocols(), isOffered) {
+	if len(hello.SupportedProtos) == 0 || slices.Contains(hello.SupportedProtos, h.tlsConfig.NextProtos[0]) {
 		return nil, nil
 	}
 	version := parseALPNVersion(hello.SupportedProtos[0])

@@ -38,8 +38,6 @@ type Pool struct {
 type proposal struct {
 	change  certificate.Change
 	signers map[genesis.Participant]bool
-	// protocolVersion is that of the amended configuration.
-	protocolVersion int
 	// takenCount is the number of approvals that TakeNewApprovals has returned.
 	takenCount int
 }
@@ -120,14 +118,12 @@ func (p *Pool) Add(change certificate.Change) error {
 	if err != nil {
 		return err
 	}
-	if isKnown {
-		return p.mergeApprovals(digest, change, 0)
+	if !isKnown {
+		if _, err := config.Preview(change.Amendment); err != nil {
+			return err
+		}
 	}
-	amended, err := config.Preview(change.Amendment)
-	if err != nil {
-		return err
-	}
-	return p.mergeApprovals(digest, change, amended.Settings.ProtocolVersion)
+	return p.mergeApprovals(digest, change)
 }
 
 // selectNewApprovals returns the approvals that the pool lacks, or an error if it would not admit a new proposal with them.
@@ -157,8 +153,7 @@ func (p *Pool) findSponsor(approvals []certificate.Signature) (int, error) {
 }
 
 // mergeApprovals adds a verified change. The configuration and the pool may have changed during the verification.
-// protocolVersion is used only for a new proposal.
-func (p *Pool) mergeApprovals(digest signing.Hash, change certificate.Change, protocolVersion int) error {
+func (p *Pool) mergeApprovals(digest signing.Hash, change certificate.Change) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if change.ConfigDigest != p.config.Digest {
@@ -174,7 +169,7 @@ func (p *Pool) mergeApprovals(digest signing.Hash, change certificate.Change, pr
 			p.sponsorCounts[approvals[sponsor].Signer]++
 		}
 		change.Approvals = certificate.Certificate{}
-		known = &proposal{change: change, signers: map[genesis.Participant]bool{}, protocolVersion: protocolVersion}
+		known = &proposal{change: change, signers: map[genesis.Participant]bool{}}
 		p.proposals[digest] = known
 	}
 	for _, approval := range approvals {
@@ -198,14 +193,6 @@ func (p *Pool) AddEncoded(list [][]byte) error {
 		}
 	}
 	return nil
-}
-
-// IsSupported reports whether the pool has the proposal with digest, and that needs no version above protocolVersion.
-func (p *Pool) IsSupported(digest signing.Hash, protocolVersion int) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	known := p.proposals[digest]
-	return known != nil && known.protocolVersion <= protocolVersion
 }
 
 // Find returns the proposal with the given digest.

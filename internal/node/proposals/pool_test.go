@@ -87,24 +87,3 @@ func TestConcurrentAddsKeepTheLimitAndEachApprovalOnce(t *testing.T) {
 		}
 	}
 }
-
-func TestProposalOfANewerVersionIsNotSupportedByThePreviousOne(t *testing.T) {
-	const previousVersion = genesis.ProtocolVersion - 1
-	network := testnetwork.New(4, 4, func(file *genesis.File) { file.Settings.ProtocolVersion = previousVersion })
-	upgrade := certificate.Change{ConfigDigest: network.Config.Digest, Amendment: fmt.Sprintf("[settings]\nprotocol_version = %d\n", genesis.ProtocolVersion)}
-	upgrade.Approvals = network.Certify(upgrade.Message(network.Config.NetworkID))
-	other, disk := buildChange(network, 1, 0), memoryfs.New()
-	pool, _ := Load(disk, network.Config)
-	if err := errors.Join(pool.Add(upgrade), pool.Add(other), pool.Add(buildChange(network, 1, 1)), pool.Save(disk)); err != nil {
-		t.Fatal(err)
-	}
-	loaded, _ := Load(disk, network.Config)
-	for expected, change := range map[int]certificate.Change{genesis.ProtocolVersion: upgrade, previousVersion: other} {
-		digest := change.Digest(network.Config.NetworkID)
-		for _, pool := range []*Pool{pool, loaded} {
-			if !pool.IsSupported(digest, expected) || pool.IsSupported(digest, expected-1) {
-				t.Errorf("%q is not supported from exactly version %d on", change.Amendment, expected)
-			}
-		}
-	}
-}

@@ -25,9 +25,6 @@ const maxSavedBytesPerSecond = 4 << 20
 type Store interface {
 	// ListChanges returns the pending proposals, in the order of their digests.
 	ListChanges() []certificate.Change
-	// CanReceiveChange reports whether peer supports the protocol version of the proposal with digest. An older release
-	// takes any other for invalid, and disconnects its sender. After its upgrade AddPeer sends it all proposals.
-	CanReceiveChange(peer genesis.Participant, digest signing.Hash) bool
 	ListAddressRecords() [][]byte
 	// SaveNewRecords makes durable, and returns, the proposals and address records that have changed since the previous call.
 	SaveNewRecords() (changes []certificate.Change, addressRecords [][]byte, err error)
@@ -194,7 +191,7 @@ func (m *Machine) sendChanges(receiver *neighbor, changes []certificate.Change, 
 		case !receiver.unsentChanges[digest]:
 		case byteCount >= maxChangeBytesPerInterval:
 			remaining[digest] = true
-		case m.store.CanReceiveChange(receiver.id, digest):
+		default:
 			data := change.Append(nil)
 			message.Changes, byteCount = append(message.Changes, data), byteCount+len(data)
 		}

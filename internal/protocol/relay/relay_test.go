@@ -19,16 +19,10 @@ type memoryStore struct {
 	addressRecords [][]byte
 	savedCount     int
 	writeError     error
-	// unsupportedDigest is that of a proposal that no peer can receive.
-	unsupportedDigest signing.Hash
 }
 
 func (s *memoryStore) ListChanges() []certificate.Change { return s.changes }
 func (s *memoryStore) ListAddressRecords() [][]byte      { return s.addressRecords }
-
-func (s *memoryStore) CanReceiveChange(_ genesis.Participant, digest signing.Hash) bool {
-	return digest != s.unsupportedDigest
-}
 
 func (s *memoryStore) SaveNewRecords() (changes []certificate.Change, _ [][]byte, _ error) {
 	if s.writeError == nil {
@@ -128,14 +122,4 @@ func TestReconnectionsResendRecordsOncePerInterval(t *testing.T) {
 	if count := len(machine.Advance(m, 0).Messages); count != 1 {
 		t.Errorf("%d messages were sent, expected 1", count)
 	}
-}
-
-func TestPeerGetsAProposalOfANewerVersionOnlyAfterItsUpgrade(t *testing.T) {
-	m, store := newMachineWithPeer(true, "a", "b")
-	store.unsupportedDigest = store.changes[0].Digest(signing.Hash{})
-	requireSentCounts(t, m, 1, 0)
-	m.RemovePeer(1)
-	store.unsupportedDigest = signing.Hash{}
-	m.AddPeer(1)
-	requireSentCounts(t, m, 2, 0)
 }

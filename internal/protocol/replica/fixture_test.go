@@ -22,7 +22,6 @@ import (
 	"github.com/jinhollow/jinhollow/internal/protocol/signer"
 	"github.com/jinhollow/jinhollow/internal/testing/testnetwork"
 	"github.com/jinhollow/jinhollow/internal/update"
-	"github.com/jinhollow/jinhollow/signing"
 )
 
 // fixture is full node 0 of 4 in round 1. A script sets the next output of its machines, and reads from the log what
@@ -131,8 +130,6 @@ func (fakeStorage) LoadTimer() ([]byte, error)            { return nil, nil }
 func (fakeStorage) SaveTimer([]byte) error                { return nil }
 func (fakeStorage) ClosePayloads(certificate.Table) error { return nil }
 func (s fakeStorage) Reopen() error                       { return s.f.writeError }
-
-func (fakeStorage) CanReceiveChange(genesis.Participant, signing.Hash) bool { return true }
 
 func (fakeStorage) SaveNewRecords() ([]certificate.Change, [][]byte, error) { return nil, nil, nil }
 func (fakeStorage) OpenPayloads(PayloadOptions) (PayloadContents, error) {

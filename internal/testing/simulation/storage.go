@@ -142,10 +142,6 @@ func (s *storage) AddChanges(list [][]byte) error    { return s.proposals.AddEnc
 func (s *storage) ListChanges() []certificate.Change { return s.proposals.List() }
 func (s *storage) SetConfig(config *genesis.Config)  { s.proposals.SetConfig(config) }
 
-func (s *storage) CanReceiveChange(_ genesis.Participant, digest signing.Hash) bool {
-	return s.proposals.IsSupported(digest, genesis.ProtocolVersion)
-}
-
 func (s *storage) SaveNewRecords() (changes []certificate.Change, addressRecords [][]byte, err error) {
 	if changes = s.proposals.TakeNewApprovals(); len(changes) > 0 {
 		err = s.proposals.Save(s.disk.files)
